@@ -1,0 +1,3 @@
+module github.com/kestrel-mobile/perch
+
+go 1.26
