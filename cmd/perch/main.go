@@ -1,0 +1,73 @@
+// Command perch runs Perch's control servers and reflectors, manages a
+// cluster through its API, and starts, measures and checks labs.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// The exit statuses of every command.
+const (
+	exitFine        = 0
+	exitCouldNotRun = 1
+	exitProblem     = 2 // the command ran, and found a problem
+)
+
+func main() {
+	os.Exit(run())
+}
+
+func rootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "perch",
+		Short: "Keep every host's forwarding table in step with where the VMs are",
+		Long: `Perch is the control plane of a routed private cloud: it keeps every host's
+forwarding table in step with where the VMs are.
+
+Exit status: 0 fine, 1 could not run, 2 ran and found a problem.`,
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
+	})
+	for _, command := range []func() *cobra.Command{
+		// One line for each noun.
+	} {
+		root.AddCommand(command())
+	}
+	return root
+}
+
+// run executes the command line. A command's context ends at the first
+// SIGINT, SIGTERM or SIGHUP, so that it can clean up before it returns.
+func run() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	defer stop()
+
+	err := rootCommand().ExecuteContext(ctx)
+	if err == nil {
+		return exitFine
+	}
+	fmt.Fprintln(os.Stderr, "perch:", err)
+	if errors.As(err, new(problem)) {
+		return exitProblem
+	}
+	return exitCouldNotRun
+}
+
+// A problem is what a command that ran to its end found wrong, such as a
+// broken promise. Any other error means that the command could not run.
+type problem struct{ error }
+
+// problemf returns an error that makes perch exit with status 2.
+func problemf(format string, args ...any) error {
+	return problem{fmt.Errorf(format, args...)}
+}

@@ -1,0 +1,40 @@
+package main
+
+import (
+	"encoding/json"
+	"io"
+
+	"github.com/spf13/cobra"
+)
+
+// An output prints a command's result on stdout: as text, or with --json as
+// one JSON document and nothing else. Progress and errors go to stderr.
+type output struct {
+	cmd  *cobra.Command
+	json bool
+}
+
+// outputFlag gives cmd the --json flag.
+func outputFlag(cmd *cobra.Command) *output {
+	out := &output{cmd: cmd}
+	cmd.Flags().BoolVar(&out.json, "json", false, "print only JSON on stdout")
+	return out
+}
+
+// print writes result as JSON if that was asked for, and calls text if not.
+func (o *output) print(result any, text func(io.Writer)) error {
+	if !o.json {
+		text(o.cmd.OutOrStdout())
+		return nil
+	}
+	encoder := json.NewEncoder(o.cmd.OutOrStdout())
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(result)
+}
+
+// labFlag gives cmd the --lab flag, which names the directory of a running lab.
+func labFlag(cmd *cobra.Command) *string {
+	dir := cmd.Flags().String("lab", "", "use the running lab in `DIR`")
+	_ = cmd.MarkFlagDirname("lab") // fails only for a flag that does not exist
+	return dir
+}
