@@ -1,0 +1,170 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"time"
+)
+
+// Config says how to reach a cluster.
+type Config struct {
+	Servers []string // the control servers, as https://host:port
+	CAFile  string   // the cluster's ca.pem; the system's roots if empty
+	Token   string
+
+	// Patience bounds a call with all its attempts. The default is 15 s.
+	Patience time.Duration
+	// Hedge is how long a server may be silent before the next one is asked
+	// as well. The default is 200 ms. Calls that are slow by nature (batches,
+	// lists, waits for convergence) get five times as long.
+	Hedge time.Duration
+}
+
+// A Client talks to a cluster. It prefers the leader, turns to another server
+// when one is slow or fails, and repeats a write only under the same
+// idempotency key. It is safe for concurrent use, and should be shared.
+type Client struct {
+	cfg     Config
+	http    *http.Client
+	servers *servers
+
+	only      int  // if not anyServer, calls make one attempt, on this server
+	converged bool // writes ask for wait=converged
+}
+
+const anyServer = -1
+
+// New returns a client. It does not connect until it is used: see Warm.
+func New(cfg Config) (*Client, error) {
+	if len(cfg.Servers) == 0 {
+		return nil, errors.New("no control server is named: give at least one, as https://host:7400")
+	}
+	cfg.Patience = cmp.Or(cfg.Patience, 15*time.Second)
+	cfg.Hedge = cmp.Or(cfg.Hedge, 200*time.Millisecond)
+
+	var roots *x509.CertPool
+	if cfg.CAFile != "" {
+		pem, err := os.ReadFile(cfg.CAFile)
+		if err != nil {
+			return nil, fmt.Errorf("reading the cluster's CA: %w", err)
+		}
+		if roots = x509.NewCertPool(); !roots.AppendCertsFromPEM(pem) {
+			return nil, fmt.Errorf("%s holds no certificate: name the cluster's ca.pem", cfg.CAFile)
+		}
+	}
+	// With HTTP/2 one warm connection carries a burst, and giving up on an
+	// attempt does not cost the connection. Pings find one that has died.
+	transport := &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		TLSClientConfig:     &tls.Config{RootCAs: roots},
+		TLSHandshakeTimeout: 2 * time.Second,
+		ForceAttemptHTTP2:   true,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 4 * time.Second},
+		DisableCompression:  true,
+	}
+	known := &servers{list: make([]server, len(cfg.Servers))}
+	for i, url := range cfg.Servers {
+		known.list[i].url = strings.TrimSuffix(url, "/")
+	}
+	return &Client{cfg: cfg, http: &http.Client{Transport: transport}, servers: known, only: anyServer}, nil
+}
+
+// On returns a client whose every call makes exactly one attempt, on
+// Config.Servers[server]. It shares c's connections.
+func (c *Client) On(server int) *Client {
+	one := *c
+	one.only = server
+	return &one
+}
+
+// Converged returns a client whose writes answer only once every host that is
+// up has them. If a write is saved but the wait runs out, Result.Status is 202.
+func (c *Client) Converged() *Client {
+	waiting := *c
+	waiting.converged = true
+	return &waiting
+}
+
+// Warm connects to every server and finds the leader, so that neither the
+// first call nor the first failover pays for a handshake. It fails only if no
+// server answers.
+func (c *Client) Warm(ctx context.Context) error {
+	errs := make([]error, len(c.cfg.Servers))
+	var wg sync.WaitGroup
+	for i := range errs {
+		wg.Go(func() { _, errs[i] = c.On(i).Status(ctx) })
+	}
+	wg.Wait()
+	for _, err := range errs {
+		if err == nil {
+			return nil
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// Close drops the client's idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// servers remembers which server to ask first.
+type servers struct {
+	mu        sync.Mutex
+	list      []server
+	preferred int
+}
+
+type server struct {
+	url      string // never changes
+	name     string // empty until it has answered
+	failedAt time.Time
+}
+
+// shun is how long a server that failed is not preferred, even if another
+// still calls it the leader.
+const shun = time.Second
+
+func (s *servers) first() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.preferred
+}
+
+// failed notes that server i was slow, unreachable or without a majority.
+func (s *servers) failed(i int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.list[i].failedAt = time.Now()
+	if s.preferred == i {
+		s.preferred = (i + 1) % len(s.list)
+	}
+}
+
+// served notes that server i did what it was asked, and whom it follows.
+func (s *servers) served(i int, name, leader string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.list[i].name = name
+	if leader == "" {
+		return
+	}
+	// If no server is known by the leader's name, try one that has no name yet.
+	for _, wanted := range []string{leader, ""} {
+		for j, candidate := range s.list {
+			if candidate.name == wanted {
+				if time.Since(candidate.failedAt) > shun {
+					s.preferred = j
+				}
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,61 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+)
+
+// A Problem is an error as the server explains it (RFC 9457).
+type Problem struct {
+	Title  string `json:"title"`
+	Status int    `json:"status"`
+	Detail string `json:"detail" doc:"What is wrong, and what to change."`
+	Code   string `json:"code,omitempty" doc:"The reason, for programs."`
+}
+
+func (p *Problem) Error() string { return fmt.Sprintf("%s (%d %s)", p.Detail, p.Status, p.Title) }
+
+// The values of Problem.Code, and the status that each one comes with.
+const (
+	CodeInvalid       = "invalid"          // 400, 413, 415, 422: the request is malformed
+	CodeUnauthorized  = "unauthorized"     // 401
+	CodeNoTenant      = "no_tenant"        // 404
+	CodeNoVM          = "no_vm"            // 404
+	CodeNoHost        = "no_host"          // 404
+	CodeExists        = "exists"           // 409: the name, id or host address is in use
+	CodeAddressTaken  = "address_taken"    // 409
+	CodeFull          = "full"             // 409: no address, or no tenant id, is left
+	CodeHostDown      = "host_down"        // 409
+	CodeNotEmpty      = "not_empty"        // 409: the tenant still has VMs
+	CodeSeqMismatch   = "seq_mismatch"     // 412: If-Match failed
+	CodeAddressUnfit  = "address_unusable" // 422: outside the CIDR, or its first or last
+	CodeKeyReused     = "key_reused"       // 422: the key saved a different request
+	CodeOverloaded    = "overloaded"       // 429
+	CodeNoMajority    = "no_majority"      // 503
+	CodeHostUnreached = "host_unreached"   // 503: a look into a host got no answer
+	CodeUnknown       = "unknown"          // 504
+)
+
+// ErrUnknown is wrapped by the error of a write that may have been saved, or
+// may yet be. Send it again with the same key to find out.
+var ErrUnknown = errors.New("outcome unknown")
+
+// Refused reports whether err says that a write was not saved and never will
+// be: every attempt was either turned down or never left this machine.
+func Refused(err error) bool { return err != nil && !errors.Is(err, ErrUnknown) }
+
+// StatusOf returns the HTTP status behind err, or 0 if no server answered.
+func StatusOf(err error) int {
+	if p, ok := errors.AsType[*Problem](err); ok {
+		return p.Status
+	}
+	return 0
+}
+
+// CodeOf returns the Problem.Code behind err, or "" if there is none.
+func CodeOf(err error) string {
+	if p, ok := errors.AsType[*Problem](err); ok {
+		return p.Code
+	}
+	return ""
+}

@@ -1,0 +1,191 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// attemptLimit is a little over the 5 s in which a server always answers.
+	attemptLimit = 6 * time.Second
+	// retryPause separates rounds of attempts while no server can serve, as
+	// during an election.
+	retryPause = 25 * time.Millisecond
+)
+
+// A request is what every attempt of one call sends.
+type request struct {
+	method, path string
+	body         []byte
+	key          string
+	ifMatch      uint64
+	slow         bool // takes long even on a healthy server
+}
+
+// An outcome is how one attempt ended.
+type outcome struct {
+	server     int
+	status     int // 0 without an answer
+	body       []byte
+	err        error
+	unknown    bool // the server may have acted on it, without saying so
+	retryAfter time.Duration
+}
+
+// final reports whether another attempt would be told the same.
+func (o outcome) final() bool {
+	return o.status != 0 && o.status < 500 && o.status != http.StatusTooManyRequests
+}
+
+// call sends r, decodes the answer into out, and returns its status.
+func (c *Client) call(ctx context.Context, r request, out any) (int, error) {
+	var o outcome
+	if c.only == anyServer {
+		o = c.failover(ctx, r)
+	} else {
+		o = c.attempt(ctx, c.only, r)
+	}
+	if o.err == nil {
+		o.err = json.Unmarshal(o.body, out)
+		o.unknown = o.err != nil
+	}
+	if o.err != nil && o.unknown && r.method != http.MethodGet {
+		o.err = fmt.Errorf("%w: %w", ErrUnknown, o.err)
+	}
+	return o.status, o.err
+}
+
+// failover makes attempts, at most one at a time on each server, until one is
+// final. A silent server is not given up on: the next is asked as well.
+func (c *Client) failover(ctx context.Context, r request) outcome {
+	ctx, cancel := context.WithTimeout(ctx, c.cfg.Patience)
+	defer cancel()
+	hedge := c.cfg.Hedge
+	if r.slow {
+		hedge *= 5
+	}
+	var (
+		n        = len(c.cfg.Servers)
+		busy     = make([]bool, n)
+		outcomes = make(chan outcome, n)
+		pending  int
+		failures int
+		doubt    bool // an attempt that has ended may have been saved
+		last     outcome
+		latest   int
+	)
+	launch := func(from int) {
+		for i := range n {
+			if server := (from + i) % n; !busy[server] {
+				busy[server], latest = true, server
+				pending++
+				go func() { outcomes <- c.attempt(ctx, server, r) }()
+				return
+			}
+		}
+	}
+	launch(c.servers.first())
+	timer := time.NewTimer(hedge)
+	defer timer.Stop()
+	for {
+		select {
+		case <-timer.C:
+			if busy[latest] {
+				c.servers.failed(latest)
+			}
+			if last.status == http.StatusTooManyRequests {
+				launch(c.servers.first())
+			} else {
+				launch(latest + 1)
+			}
+			timer.Reset(hedge)
+
+		case last = <-outcomes:
+			busy[last.server] = false
+			pending--
+			doubt = doubt || last.unknown
+			switch {
+			case last.final():
+				// A refusal speaks for its own attempt alone.
+				last.unknown = doubt || pending > 0
+				return last
+			case last.status == http.StatusTooManyRequests:
+				timer.Reset(max(last.retryAfter, retryPause))
+			default:
+				c.servers.failed(last.server)
+				if failures++; failures < n {
+					timer.Reset(0)
+				} else {
+					timer.Reset(retryPause)
+				}
+			}
+
+		case <-ctx.Done():
+			last.unknown = doubt || pending > 0
+			if last.err == nil {
+				last.err = errors.New("no control server answered")
+			}
+			last.err = fmt.Errorf("%w; gave up: %w", last.err, ctx.Err())
+			return last
+		}
+	}
+}
+
+// attempt sends r to one server, once.
+func (c *Client) attempt(ctx context.Context, server int, r request) outcome {
+	ctx, cancel := context.WithTimeout(ctx, attemptLimit)
+	defer cancel()
+	var connected atomic.Bool // without a connection, nothing can have been sent
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn: func(httptrace.GotConnInfo) { connected.Store(true) },
+	})
+	req, err := http.NewRequestWithContext(ctx, r.method, c.servers.list[server].url+r.path, bytes.NewReader(r.body))
+	if err != nil {
+		return outcome{server: server, err: err}
+	}
+	req.Header.Set("Authorization", "Bearer "+c.cfg.Token)
+	if r.body != nil {
+		req.Header.Set("Content-Type", "application/json")
+	}
+	if r.key != "" {
+		req.Header.Set("Idempotency-Key", r.key)
+	}
+	if r.ifMatch != 0 {
+		req.Header.Set("If-Match", `"`+strconv.FormatUint(r.ifMatch, 10)+`"`)
+	}
+	resp, err := c.http.Do(req)
+	if err != nil {
+		return outcome{server: server, err: err, unknown: connected.Load()}
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+	if err != nil {
+		return outcome{server: server, err: err, unknown: true}
+	}
+
+	o := outcome{server: server, status: resp.StatusCode, body: body}
+	if o.status < 300 {
+		c.servers.served(server, resp.Header.Get(ServerHeader), resp.Header.Get(LeaderHeader))
+		return o
+	}
+	problem := new(Problem)
+	if json.Unmarshal(body, problem) != nil || problem.Status != o.status {
+		problem = &Problem{Title: http.StatusText(o.status), Status: o.status, Detail: strings.TrimSpace(string(body))}
+	}
+	o.err = problem
+	o.unknown = o.status >= 500 && o.status != http.StatusServiceUnavailable
+	if seconds, err := strconv.Atoi(resp.Header.Get("Retry-After")); err == nil {
+		o.retryAfter = time.Duration(seconds) * time.Second
+	}
+	return o
+}

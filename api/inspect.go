@@ -1,0 +1,87 @@
+package api
+
+import "net/netip"
+
+// These documents are looks into a running host. The host itself answers,
+// through a reflector, so they show what it holds and not what it should.
+
+// A Summary is a host's table in brief.
+type Summary struct {
+	Host       string    `json:"host"`
+	Cursor     uint64    `json:"cursor"`
+	Ready      bool      `json:"ready"`
+	Blocks     int       `json:"blocks"`
+	Exceptions int       `json:"exceptions" doc:"Owed ones included."`
+	Markers    int       `json:"markers"`
+	Owed       int       `json:"owed" doc:"Routes that their hosts have yet to announce."`
+	Digest     string    `json:"digest" doc:"Computed afresh from the table. Hosts at rest at the same cursor agree."`
+	VMs        []LocalVM `json:"vms" doc:"The VMs that the host runs."`
+	Clock      int64     `json:"clock" doc:"The host's clock as it answered, in Unix nanoseconds."`
+}
+
+// A LocalVM is a VM as its own host knows it.
+type LocalVM struct {
+	TenantID uint32     `json:"tenant_id"`
+	Tenant   string     `json:"tenant,omitempty"`
+	Address  netip.Addr `json:"address"`
+	Seq      uint64     `json:"seq"`
+}
+
+// A Table is all that a host holds.
+type Table struct {
+	Host   string    `json:"host"`
+	Cursor uint64    `json:"cursor"`
+	Ready  bool      `json:"ready"`
+	Blocks []Block   `json:"blocks"`
+	Routes []Route   `json:"routes"`
+	VMs    []LocalVM `json:"vms" doc:"The VMs that the host runs."`
+}
+
+// A Block routes one share of every tenant's CIDR to a host.
+type Block struct {
+	Share  int    `json:"share"`
+	HostID uint32 `json:"host_id"`
+	Host   string `json:"host,omitempty"`
+}
+
+// The kinds of Route.
+const (
+	Exception = "exception" // forwards to Host
+	Owed      = "owed"      // drops, until Host announces it
+	Marker    = "marker"    // drops: the VM has stopped
+)
+
+// A Route is for one address, and hides the block that covers it.
+type Route struct {
+	Kind     string     `json:"kind" enum:"exception,owed,marker"`
+	TenantID uint32     `json:"tenant_id"`
+	Tenant   string     `json:"tenant,omitempty"`
+	Address  netip.Addr `json:"address"`
+	HostID   uint32     `json:"host_id,omitempty"`
+	Host     string     `json:"host,omitempty"`
+	Seq      uint64     `json:"seq"`
+}
+
+// A Timeline is a host's record of when it applied what. The host keeps only
+// its latest events, and none unless it was started with --timeline.
+type Timeline struct {
+	Host   string  `json:"host"`
+	Events []Event `json:"events"`
+	Next   uint64  `json:"next" doc:"Pass this as ?after= to get only newer events."`
+	Lost   uint64  `json:"lost" doc:"Events that were asked for and are already overwritten."`
+}
+
+// The kinds of Event.
+const (
+	EventCursor = "cursor" // every change up to Seq is in the table
+	EventOwed   = "owed"   // change Seq came unannounced: not usable, although the cursor passes it
+	EventRoute  = "route"  // change Seq became usable out of order
+	EventVM     = "vm"     // the host started or stopped its own VM for change Seq
+)
+
+// An Event is one line of a Timeline.
+type Event struct {
+	Kind string `json:"kind" enum:"cursor,owed,route,vm"`
+	Seq  uint64 `json:"seq"`
+	At   int64  `json:"at" doc:"Unix nanoseconds, by the host's clock."`
+}

@@ -1,0 +1,60 @@
+package api
+
+// A Verb says what an Op does.
+type Verb string
+
+// The writes that the API knows, and the fields of Op that each one reads.
+const (
+	PutTenant    Verb = "put_tenant"    // Tenant, CIDR
+	DeleteTenant Verb = "delete_tenant" // Tenant
+	PutHost      Verb = "put_host"      // Host, ID, Address (ip:port)
+	Start        Verb = "start"         // Tenant, VM, Host; Address to choose one
+	Move         Verb = "move"          // Tenant, VM, Host; IfMatch
+	Stop         Verb = "stop"          // Tenant, VM; IfMatch
+)
+
+// MaxBatch is the most ops that one batch holds.
+const MaxBatch = 1000
+
+// An Op is one write, sent alone or in a batch.
+type Op struct {
+	Verb    Verb   `json:"op" doc:"put_tenant, delete_tenant, put_host, start, move or stop."`
+	Tenant  string `json:"tenant,omitempty"`
+	CIDR    string `json:"cidr,omitempty"`
+	VM      string `json:"vm,omitempty"`
+	Host    string `json:"host,omitempty"`
+	ID      uint32 `json:"id,omitempty"`
+	Address string `json:"address,omitempty"`
+
+	// Key makes the op safe to send again. The client invents one if it is empty.
+	Key     string `json:"key,omitempty" doc:"As the Idempotency-Key header."`
+	IfMatch uint64 `json:"if_match,omitempty" doc:"As the If-Match header: refuse unless this is the VM's seq."`
+}
+
+// A Result is the answer to one Op. Exactly one of its pointers is set.
+type Result struct {
+	Status  int           `json:"status" doc:"The HTTP status that the op would have got alone."`
+	VM      *Change       `json:"vm,omitempty"`
+	Tenant  *Tenant       `json:"tenant,omitempty"`
+	Host    *Registration `json:"host,omitempty"`
+	Problem *Problem      `json:"problem,omitempty"`
+}
+
+// Err returns the reason why the op was refused, or nil if it was saved.
+func (r Result) Err() error {
+	if r.Problem != nil {
+		return r.Problem
+	}
+	return nil
+}
+
+// A Batch is many writes in one request. They are applied in order, and each
+// is saved or refused by itself: a batch is not a transaction.
+type Batch struct {
+	Ops []Op `json:"ops" minItems:"1" maxItems:"1000"`
+}
+
+// BatchResults answers a Batch, op for op.
+type BatchResults struct {
+	Results []Result `json:"results"`
+}

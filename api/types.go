@@ -1,0 +1,86 @@
+// Package api is Perch's HTTP API as Go sees it: the documents that cross the
+// wire, and a client that rides out the loss of a control server.
+// docs/api.md describes the API itself.
+package api
+
+import "net/netip"
+
+// Every answer names the server that gave it and the leader that it follows,
+// so that a client can save its writes a hop.
+const (
+	ServerHeader = "Perch-Server"
+	LeaderHeader = "Perch-Leader"
+)
+
+// A Tenant is a private network. Tenants may use the same addresses.
+type Tenant struct {
+	Name string       `json:"name"`
+	ID   uint32       `json:"id" doc:"Tags the tenant's packets. Never reused."`
+	CIDR netip.Prefix `json:"cidr"`
+}
+
+// A VM is an address of a tenant, placed on a host.
+type VM struct {
+	Tenant  string     `json:"tenant"`
+	Name    string     `json:"name"`
+	Address netip.Addr `json:"address"`
+	Host    string     `json:"host"`
+	Seq     uint64     `json:"seq" doc:"Numbers the VM's last change in the one history of the cluster."`
+}
+
+// A Change is a VM as a start, a move or a stop left it.
+type Change struct {
+	VM
+	Fed bool `json:"fed" doc:"Whether other hosts must learn a route. False if the host's block says it all."`
+}
+
+// The states of a host.
+const (
+	Up   = "up"
+	Down = "down"
+)
+
+// A Registration is what is fixed about a host when it joins.
+type Registration struct {
+	Name    string         `json:"name"`
+	ID      uint32         `json:"id" doc:"The id in the host's certificate."`
+	Address netip.AddrPort `json:"address" doc:"Where other hosts send it packets."`
+	Share   int            `json:"share" doc:"Its block: this share of every tenant's CIDR. -1 if none was left."`
+}
+
+// A Host is a server that runs VMs, as the reflectors last saw it.
+type Host struct {
+	Registration
+	State  string `json:"state" enum:"up,down" doc:"Up once the host is heard and ready."`
+	Cursor uint64 `json:"cursor" doc:"Its table holds every change up to this seq."`
+	Routes int    `json:"routes" doc:"Blocks, exceptions and markers in its table."`
+}
+
+// Status is the cluster as one control server sees it. It needs no majority.
+type Status struct {
+	Server       string     `json:"server" doc:"The control server that answered."`
+	Leader       string     `json:"leader" doc:"Empty while there is none."`
+	Seq          uint64     `json:"seq" doc:"The last change that this server has applied."`
+	ConvergedSeq uint64     `json:"converged_seq" doc:"Every host that is up has every change up to this seq."`
+	Hosts        HostCounts `json:"hosts"`
+	Reflectors   []string   `json:"reflectors" doc:"The reflectors that this server hears."`
+	Tenants      int        `json:"tenants"`
+	VMs          int        `json:"vms"`
+	Markers      int        `json:"markers" doc:"Addresses whose VM stopped away from home, not yet released."`
+	ShareBits    int        `json:"share_bits" doc:"Every CIDR is cut into 2^share_bits shares. 0 until the first host joins."`
+}
+
+// HostCounts counts the registered hosts by state.
+type HostCounts struct {
+	Up   int `json:"up"`
+	Down int `json:"down"`
+}
+
+// MaxPage is the most items that one page of a list holds.
+const MaxPage = 10000
+
+// A Page is part of a list that is ordered by name.
+type Page[T any] struct {
+	Items []T    `json:"items"`
+	Next  string `json:"next,omitempty" doc:"Pass this as ?after= for the next page. Absent from the last."`
+}

@@ -1,0 +1,129 @@
+package api
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+)
+
+// Do sends one write to its own endpoint. A nil error means that it is saved;
+// otherwise Refused tells "never saved" from "unknown".
+func (c *Client) Do(ctx context.Context, op Op) (Result, error) {
+	type fields = map[string]any
+	var (
+		result Result
+		r      request
+		body   fields
+		out    any
+	)
+	switch op.Verb {
+	case PutTenant:
+		r.method, r.path, out = http.MethodPut, tenantPath(op.Tenant), &result.Tenant
+		body = fields{"cidr": op.CIDR}
+	case DeleteTenant:
+		r.method, r.path, out = http.MethodDelete, tenantPath(op.Tenant), &result.Tenant
+	case PutHost:
+		r.method, r.path, out = http.MethodPut, hostPath(op.Host), &result.Host
+		body = fields{"id": op.ID, "address": op.Address}
+	case Start:
+		r.method, r.path, out = http.MethodPost, tenantPath(op.Tenant)+"/vms", &result.VM
+		body = fields{"name": op.VM, "host": op.Host}
+		if op.Address != "" {
+			body["address"] = op.Address
+		}
+	case Move:
+		r.method, r.path, out = http.MethodPost, vmPath(op.Tenant, op.VM)+"/move", &result.VM
+		body = fields{"host": op.Host}
+	case Stop:
+		r.method, r.path, out = http.MethodDelete, vmPath(op.Tenant, op.VM), &result.VM
+	default:
+		return result, fmt.Errorf("there is no op %q", op.Verb)
+	}
+	r.key, r.ifMatch = c.keyFor(op), op.IfMatch
+	if body != nil {
+		r.body, _ = json.Marshal(body) // strings and numbers always encode
+	}
+	var err error
+	result.Status, err = c.write(ctx, r, out)
+	return result, err
+}
+
+// Batch sends up to MaxBatch writes in one request. With a nil error there is
+// a Result for each, which says whether the attempt that was answered saved it.
+func (c *Client) Batch(ctx context.Context, ops []Op) ([]Result, error) {
+	ops = slices.Clone(ops)
+	for i := range ops {
+		ops[i].Key = c.keyFor(ops[i])
+	}
+	body, _ := json.Marshal(Batch{Ops: ops}) // strings and numbers always encode
+	var answer BatchResults
+	_, err := c.write(ctx, request{method: http.MethodPost, path: "/v1/batch", body: body, slow: true}, &answer)
+	return answer.Results, err
+}
+
+// PutTenant creates a tenant, or confirms that it exists with that CIDR.
+func (c *Client) PutTenant(ctx context.Context, name, cidr string) (Tenant, error) {
+	r, err := c.Do(ctx, Op{Verb: PutTenant, Tenant: name, CIDR: cidr})
+	return value(r.Tenant), err
+}
+
+// DeleteTenant deletes a tenant that has no VMs.
+func (c *Client) DeleteTenant(ctx context.Context, name string) (Tenant, error) {
+	r, err := c.Do(ctx, Op{Verb: DeleteTenant, Tenant: name})
+	return value(r.Tenant), err
+}
+
+// PutHost registers a host, which takes packets at address (ip:port).
+func (c *Client) PutHost(ctx context.Context, name string, id uint32, address string) (Registration, error) {
+	r, err := c.Do(ctx, Op{Verb: PutHost, Host: name, ID: id, Address: address})
+	return value(r.Host), err
+}
+
+// Start places a new VM on a host. To choose its address, use Do.
+func (c *Client) Start(ctx context.Context, tenant, vm, host string) (Change, error) {
+	r, err := c.Do(ctx, Op{Verb: Start, Tenant: tenant, VM: vm, Host: host})
+	return value(r.VM), err
+}
+
+// Move moves a VM, with its address, to another host.
+func (c *Client) Move(ctx context.Context, tenant, vm, host string) (Change, error) {
+	r, err := c.Do(ctx, Op{Verb: Move, Tenant: tenant, VM: vm, Host: host})
+	return value(r.VM), err
+}
+
+// Stop stops a VM and frees its name and address.
+func (c *Client) Stop(ctx context.Context, tenant, vm string) (Change, error) {
+	r, err := c.Do(ctx, Op{Verb: Stop, Tenant: tenant, VM: vm})
+	return value(r.VM), err
+}
+
+func (c *Client) write(ctx context.Context, r request, out any) (int, error) {
+	if c.converged {
+		r.path += "?wait=converged"
+		r.slow = true
+	}
+	return c.call(ctx, r, out)
+}
+
+// keyFor gives a key to every op that may be sent twice.
+func (c *Client) keyFor(op Op) string {
+	if op.Key == "" && c.only == anyServer {
+		return rand.Text()
+	}
+	return op.Key
+}
+
+func tenantPath(tenant string) string { return "/v1/tenants/" + url.PathEscape(tenant) }
+func vmPath(tenant, vm string) string { return tenantPath(tenant) + "/vms/" + url.PathEscape(vm) }
+func hostPath(host string) string     { return "/v1/hosts/" + url.PathEscape(host) }
+
+func value[T any](p *T) (v T) {
+	if p != nil {
+		v = *p
+	}
+	return v
+}
