@@ -1,0 +1,169 @@
+package workload
+
+import (
+	"cmp"
+	"fmt"
+	"math/bits"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"strconv"
+)
+
+// An aged table is one after half an hour of peak: at least half as many
+// exceptions as VMs, and 25 markers for every 120 VMs. The fill overshoots
+// both by a tenth, since the load that follows undoes a few.
+const (
+	AgedExceptions = 60_000.0 / 120_000
+	AgedMarkers    = 25_000.0 / 120_000
+	agedSlack      = 1.1
+)
+
+// A Population says what a fleet is filled with. Zero fields take the defaults
+// in brackets.
+type Population struct {
+	Fleet      Fleet
+	Seed       uint64
+	VMsPerHost int  // [30]
+	Tenants    int  // [300], of Zipf sizes
+	CIDRBits   int  // one prefix length for every tenant [mixed sizes]
+	Aged       bool // move and stop VMs until the tables are aged
+}
+
+// Generate returns the trace that fills a fleet and then loads it.
+func Generate(p Population, l Load) (*Trace, error) {
+	g := NewGenerator(p)
+	setup, err := g.Fill()
+	if err != nil {
+		return nil, err
+	}
+	return &Trace{Fleet: p.Fleet, Setup: setup, Timed: g.Load(l)}, nil
+}
+
+// A Generator makes a fill and then any number of loads, each of which goes on
+// from where the last left the VMs. The same calls give the same steps.
+type Generator struct {
+	pop     Population
+	rng     *rand.Rand
+	hosts   []string
+	tenants []string
+	zipf    []float64 // zipf[i] is the share of the VMs that tenants 0 to i have
+
+	// Every running VM is in exactly one of these.
+	quiet, busy []*placement
+	named       uint64 // the number in the newest VM's name
+}
+
+// A placement is a running VM, as the generator expects it to be.
+type placement struct {
+	vmKey
+	host    string
+	stopped bool
+}
+
+// NewGenerator returns a generator for an empty fleet.
+func NewGenerator(p Population) *Generator {
+	p.VMsPerHost, p.Tenants = cmp.Or(p.VMsPerHost, 30), cmp.Or(p.Tenants, 300)
+	g := &Generator{pop: p, rng: rand.New(rand.NewPCG(p.Seed, 0)), hosts: span("host", 1, p.Fleet.Hosts)}
+	var sum float64
+	for rank := 1; rank <= p.Tenants; rank++ {
+		sum += 1 / float64(rank)
+		g.tenants, g.zipf = append(g.tenants, fmt.Sprintf("t%03d", rank)), append(g.zipf, sum)
+	}
+	for i := range g.zipf {
+		g.zipf[i] /= sum
+	}
+	return g
+}
+
+// Fill creates the tenants and places their VMs on hosts at random.
+func (g *Generator) Fill() ([]Step, error) {
+	vms := g.pop.Fleet.Hosts * g.pop.VMsPerHost
+	var steps []Step
+	for i, tenant := range g.tenants {
+		cidr, err := g.cidr(int(float64(vms) * g.zipf[0] / float64(i+1)))
+		if err != nil {
+			return nil, err
+		}
+		steps = append(steps, Step{Op: Tenant, Tenant: tenant, CIDR: cidr.String()})
+	}
+	var exceptions, markers int
+	if g.pop.Aged {
+		exceptions, markers = int(float64(vms)*AgedExceptions*agedSlack), int(float64(vms)*AgedMarkers*agedSlack)
+	}
+	// Stops come last, or later starts would reuse their addresses and so remove the markers.
+	for range vms + markers {
+		steps = append(steps, g.start(&g.quiet))
+	}
+	for _, vm := range g.quiet[:exceptions+markers] {
+		steps = append(steps, g.move(vm))
+	}
+	for _, vm := range g.quiet[:markers] {
+		steps = append(steps, stop(vm))
+	}
+	g.quiet = g.quiet[markers:]
+	return steps, nil
+}
+
+// Adopt takes the place of Fill on a fleet that an earlier run has filled: it
+// tells the generator of one running VM.
+func (g *Generator) Adopt(tenant, name, host string) {
+	if !slices.Contains(g.tenants, tenant) {
+		return
+	}
+	g.quiet = append(g.quiet, &placement{vmKey: vmKey{tenant, name}, host: host})
+	var number uint64
+	if _, err := fmt.Sscanf(name, "vm-%d", &number); err == nil {
+		g.named = max(g.named, number)
+	}
+}
+
+// privateRanges are where tenants' CIDRs begin, so that most of them overlap.
+var privateRanges = []netip.Prefix{
+	netip.MustParsePrefix("10.0.0.0/8"),
+	netip.MustParsePrefix("172.16.0.0/12"),
+	netip.MustParsePrefix("192.168.0.0/16"),
+}
+
+// cidr picks the CIDR of a tenant with about this many VMs. Of mixed sizes,
+// it has 4 to 512 times the addresses that the tenant needs.
+func (g *Generator) cidr(vms int) (netip.Prefix, error) {
+	const spare = 16 // a small tenant's size strays far from its mean
+	tightest := 32 - bits.Len(uint(2*(vms+spare)))
+	length := g.pop.CIDRBits
+	if length == 0 {
+		length = max(8, tightest-1-g.rng.IntN(7))
+	}
+	if length < 8 || length > tightest {
+		return netip.Prefix{}, fmt.Errorf("a /%d does not suit a tenant of %d VMs: use /8 to /%d", length, vms, tightest)
+	}
+	base := privateRanges[0]
+	if other := privateRanges[g.rng.IntN(len(privateRanges))]; other.Bits() <= length {
+		base = other
+	}
+	return netip.PrefixFrom(base.Addr(), length), nil
+}
+
+// start starts a new VM, and adds it to the pool.
+func (g *Generator) start(pool *[]*placement) Step {
+	rank, _ := slices.BinarySearch(g.zipf, g.rng.Float64())
+	g.named++
+	vm := &placement{
+		vmKey: vmKey{g.tenants[rank], "vm-" + strconv.FormatUint(g.named, 10)},
+		host:  g.hosts[g.rng.IntN(len(g.hosts))],
+	}
+	*pool = append(*pool, vm)
+	return Step{Op: Start, Tenant: vm.tenant, VM: vm.name, Host: vm.host}
+}
+
+func (g *Generator) move(vm *placement) Step {
+	for from := vm.host; vm.host == from && len(g.hosts) > 1; {
+		vm.host = g.hosts[g.rng.IntN(len(g.hosts))]
+	}
+	return Step{Op: Move, Tenant: vm.tenant, VM: vm.name, Host: vm.host}
+}
+
+func stop(vm *placement) Step {
+	vm.stopped = true
+	return Step{Op: Stop, Tenant: vm.tenant, VM: vm.name}
+}

@@ -1,0 +1,204 @@
+// Package workload describes load and faults as traces, generates traces from a
+// seed, and replays them against a cluster through its public API.
+//
+// A generated load is just a trace, so whatever the benchmark or the checker
+// ran can be written to a file and run again. docs/bench.md has the format.
+package workload
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// An Op is what a step does.
+type Op string
+
+// Writes go to the API.
+const (
+	Tenant Op = "tenant"
+	Start  Op = "start"
+	Move   Op = "move"
+	Stop   Op = "stop"
+)
+
+// Faults go to the nodes.
+const (
+	Kill     Op = "kill"
+	Pause    Op = "pause"
+	Resume   Op = "resume"
+	Restart  Op = "restart"
+	CopyDisk Op = "copy_disk"
+	Cut      Op = "cut"
+	Heal     Op = "heal"
+)
+
+// IsWrite reports whether the op is a request to the API, and so no fault.
+func (op Op) IsWrite() bool { return op == Tenant || op == Start || op == Move || op == Stop }
+
+// The disks that a node can restart with. A step that names none keeps its disk.
+const (
+	DiskKept  = "kept"
+	DiskEmpty = "empty"
+	DiskOld   = "old" // as of the last CopyDisk
+)
+
+// Leader names the control server that leads when a fault is applied. For
+// Restart and Resume it names the one that was last hit under this name.
+const Leader = "leader"
+
+// A Trace is a fleet, the writes that set it up, and a timed part.
+type Trace struct {
+	Fleet Fleet
+	Setup []Step // writes only, applied as fast as their order allows
+	Timed []Step // in order of At
+}
+
+// A Fleet says how many nodes of each role a trace needs.
+type Fleet struct {
+	Hosts      int `json:"hosts,omitempty"`
+	Controls   int `json:"controls,omitempty"`
+	Reflectors int `json:"reflectors,omitempty"`
+}
+
+// A Step is one write or one fault.
+type Step struct {
+	At time.Duration `json:"-"` // since the timed part began
+	Op Op            `json:"op"`
+
+	Tenant    string `json:"tenant,omitempty"`
+	CIDR      string `json:"cidr,omitempty"`
+	VM        string `json:"vm,omitempty"`
+	Host      string `json:"host,omitempty"`
+	Address   string `json:"address,omitempty"`
+	AddressOf string `json:"address_of,omitempty"` // a stopped VM whose address a start takes
+
+	Nodes  []string `json:"nodes,omitempty"`
+	Disk   string   `json:"disk,omitempty"`
+	From   []string `json:"from,omitempty"`    // the other side of a cut; empty means everyone
+	OneWay bool     `json:"one_way,omitempty"` // drop only what Nodes send to From
+}
+
+// Add merges steps into the timed part. Steps that are due together keep their
+// order, after those that were already there.
+func (t *Trace) Add(steps ...Step) {
+	t.Timed = append(t.Timed, steps...)
+	slices.SortStableFunc(t.Timed, func(a, b Step) int { return cmp.Compare(a.At, b.At) })
+}
+
+// Length is when the last step is due.
+func (t *Trace) Length() time.Duration {
+	if len(t.Timed) == 0 {
+		return 0
+	}
+	return t.Timed[len(t.Timed)-1].At
+}
+
+// Has reports whether the timed part has a step with this op.
+func (t *Trace) Has(op Op) bool {
+	return slices.ContainsFunc(t.Timed, func(s Step) bool { return s.Op == op })
+}
+
+// String gives the step in a few words, for logs and errors.
+func (s Step) String() string {
+	switch s.Op {
+	case Tenant:
+		return fmt.Sprintf("tenant %s %s", s.Tenant, s.CIDR)
+	case Start:
+		return fmt.Sprintf("start %s/%s on %s", s.Tenant, s.VM, s.Host)
+	case Move:
+		return fmt.Sprintf("move %s/%s to %s", s.Tenant, s.VM, s.Host)
+	case Stop:
+		return fmt.Sprintf("stop %s/%s", s.Tenant, s.VM)
+	}
+	return strings.TrimSpace(string(s.Op) + " " + strings.Join(s.Nodes, ","))
+}
+
+// HostName is the name of the host with this id. Ids count from 1.
+func HostName(id int) string { return "host-" + strconv.Itoa(id) }
+
+// HostRange names the hosts from first to last in one word of a fault's Nodes.
+func HostRange(first, last int) string { return HostName(first) + ".." + HostName(last) }
+
+// Or returns f with the counts that it leaves out taken from defaults.
+func (f Fleet) Or(defaults Fleet) Fleet {
+	return Fleet{
+		Hosts:      cmp.Or(f.Hosts, defaults.Hosts),
+		Controls:   cmp.Or(f.Controls, defaults.Controls),
+		Reflectors: cmp.Or(f.Reflectors, defaults.Reflectors),
+	}
+}
+
+// Nodes names every node of the fleet.
+func (f Fleet) Nodes() []string {
+	return slices.Concat(span("control", 1, f.Controls), span("reflector", 1, f.Reflectors), span("host", 1, f.Hosts))
+}
+
+// Expand turns ranges and groups into single names. It leaves Leader as it is,
+// since only a running cluster can say who that is.
+func (f Fleet) Expand(words []string) ([]string, error) {
+	var names []string
+	for _, word := range words {
+		switch word {
+		case Leader:
+			names = append(names, Leader)
+			continue
+		case "controls", "reflectors", "hosts":
+			role := strings.TrimSuffix(word, "s")
+			names = append(names, span(role, 1, f.count(role))...)
+			continue
+		}
+		from, to, isRange := strings.Cut(word, "..")
+		if !isRange {
+			to = from
+		}
+		role, first, err := f.parseNode(from)
+		if err != nil {
+			return nil, err
+		}
+		lastRole, last, err := f.parseNode(to)
+		if err != nil {
+			return nil, err
+		}
+		if role != lastRole || first > last {
+			return nil, fmt.Errorf("range %q must rise within one role, as host-100..host-139 does", word)
+		}
+		names = append(names, span(role, first, last)...)
+	}
+	return names, nil
+}
+
+func (f Fleet) parseNode(name string) (role string, id int, err error) {
+	role, number, _ := strings.Cut(name, "-")
+	id, err = strconv.Atoi(number)
+	if err != nil || f.count(role) == 0 || number != strconv.Itoa(id) {
+		return "", 0, fmt.Errorf("%q is no node: write host-7, a range like host-1..host-9, hosts, reflectors, controls or leader", name)
+	}
+	if id < 1 || id > f.count(role) {
+		return "", 0, fmt.Errorf("there is no %s: the fleet has %s-1 to %s-%d", name, role, role, f.count(role))
+	}
+	return role, id, nil
+}
+
+func (f Fleet) count(role string) int {
+	switch role {
+	case "control":
+		return f.Controls
+	case "reflector":
+		return f.Reflectors
+	case "host":
+		return f.Hosts
+	}
+	return 0
+}
+
+func span(role string, first, last int) []string {
+	var names []string
+	for id := first; id <= last; id++ {
+		names = append(names, role+"-"+strconv.Itoa(id))
+	}
+	return names
+}
