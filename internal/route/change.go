@@ -1,0 +1,59 @@
+package route
+
+// HistoryLimit is how many of the latest changes control servers and
+// reflectors keep at least. Whoever is further behind gets the whole state,
+// which by then is no larger than the changes.
+const HistoryLimit = 1 << 17
+
+// Effect says what a change does to every host's table.
+type Effect uint8
+
+const (
+	// NoRoute is a start or a stop at home, which the block covers, or a change
+	// that is not about an address.
+	NoRoute Effect = iota
+	// SetException is a start on, or a move to, a host whose block does not hold the address.
+	SetException
+	// SetMarker is a stop of a VM that had an exception.
+	SetMarker
+	// Remove is a start or a move that brings an address home from under an
+	// exception or a marker, or the release of a marker.
+	Remove
+)
+
+// Change is one step of the cluster's history. It is about a tenant, a host,
+// an address or, if all of those are zero, nothing that routing cares for.
+//
+//	          From  To
+//	start      0    new
+//	move      old   new    (which may be the same)
+//	stop      old    0
+//	release    0     0
+type Change struct {
+	Seq      Seq
+	Key      Key
+	From, To HostID
+	Effect   Effect
+
+	Tenant *Tenant // created or deleted; its Seq is the change's
+	Host   *Host   // added, changed or removed; its Seq is the change's
+}
+
+// Route returns the route that the change sets, as it is once announced.
+func (c Change) Route() (Route, bool) {
+	r := Route{Key: c.Key, Seq: c.Seq, Host: c.To}
+	switch c.Effect {
+	case SetException:
+		r.State = Announced
+	case SetMarker:
+		r.State = Marker
+	case Remove:
+		r.State = Removed
+	default:
+		return Route{}, false
+	}
+	return r, true
+}
+
+// Fed reports whether every host must hear of the change.
+func (c Change) Fed() bool { return c.Effect != NoRoute || c.Tenant != nil || c.Host != nil }

@@ -1,0 +1,122 @@
+package session
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/pki"
+)
+
+// Endpoint is the port of a control server or a reflector. It dials from the
+// address that it listens on.
+type Endpoint struct {
+	Dialer
+	tcp net.Listener
+
+	mu        sync.Mutex
+	listeners map[string]*listener // by protocol
+}
+
+// Listen opens the port. It turns down any protocol that has no Listener yet.
+func Listen(addr string, creds *pki.Credentials) (*Endpoint, error) {
+	tcp, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	e := &Endpoint{
+		Dialer:    Dialer{creds, tcp.Addr().(*net.TCPAddr).AddrPort().Addr().Unmap()},
+		tcp:       tcp,
+		listeners: map[string]*listener{},
+	}
+	go e.accept()
+	return e, nil
+}
+
+// Addr returns the address that the endpoint listens on.
+func (e *Endpoint) Addr() net.Addr { return e.tcp.Addr() }
+
+// Listener returns the connections that speak a protocol, from nodes that have
+// one of the roles. Their handshakes are done.
+func (e *Endpoint) Listener(protocol string, roles ...pki.Role) net.Listener {
+	l := &listener{addr: e.Addr(), roles: roles, conns: make(chan net.Conn)}
+	l.open, l.close = context.WithCancel(context.Background())
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.listeners[protocol] = l
+	return l
+}
+
+// Close closes the port and its listeners, but no connection that they returned.
+func (e *Endpoint) Close() error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, l := range e.listeners {
+		l.Close()
+	}
+	return e.tcp.Close()
+}
+
+func (e *Endpoint) accept() {
+	for {
+		tcp, err := e.tcp.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil: // out of file descriptors, most likely
+			time.Sleep(50 * time.Millisecond)
+		default:
+			go e.admit(tcp)
+		}
+	}
+}
+
+// admit hands a connection to its protocol's listener. The dialer is the one
+// to report a failure: TLS tells it why.
+func (e *Endpoint) admit(tcp net.Conn) {
+	e.mu.Lock()
+	listeners := maps.Clone(e.listeners)
+	e.mu.Unlock()
+	var chosen *listener
+	config := tlsConfig(e.Credentials, slices.Collect(maps.Keys(listeners)), func(peer pki.Identity, protocol string) error {
+		if chosen = listeners[protocol]; chosen == nil || !slices.Contains(chosen.roles, peer.Role) {
+			return fmt.Errorf("a %s may not speak %q here", peer.Role, protocol)
+		}
+		return nil
+	})
+	conn := tls.Server(newSocket(tcp), config)
+	if handshake(context.Background(), conn) != nil {
+		return
+	}
+	select {
+	case chosen.conns <- conn:
+	case <-chosen.open.Done():
+		tcp.Close()
+	}
+}
+
+type listener struct {
+	addr  net.Addr
+	roles []pki.Role
+	conns chan net.Conn
+	open  context.Context
+	close context.CancelFunc
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return conn, nil
+	case <-l.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *listener) Addr() net.Addr { return l.addr }
+func (l *listener) Close() error   { l.close(); return nil }

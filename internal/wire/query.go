@@ -1,0 +1,104 @@
+package wire
+
+import (
+	"bytes"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+// Query looks into a running host. It goes from a control server through any
+// reflector that has a session with the host, and the Answer comes back the same way.
+type Query struct {
+	ID    uint64
+	Host  route.HostID
+	About Subject
+	After uint64 // for AboutTimeline: how many events the asker has already
+}
+
+// Subject is what a Query asks for. Every Answer has the summary.
+type Subject uint8
+
+// The subjects of a Query.
+const (
+	AboutSummary Subject = iota
+	AboutRoutes
+	AboutTimeline
+)
+
+// Answer is what a host really holds.
+type Answer struct {
+	ID      uint64
+	Reached bool // false from a reflector that has no session with the host; the rest is zero
+
+	Clock                             uint64 // Unix nanoseconds
+	Ready                             bool
+	Feed                              string // the reflector that feeds it
+	Cursor                            route.Seq
+	Blocks, Exceptions, Markers, Owed uint32 // Exceptions includes Owed
+	Digest                            uint64 // of tenants, hosts, exceptions and markers, computed afresh
+	Up                                route.HostSet
+	VMs                               []route.Placement
+
+	// For AboutRoutes: the table at Cursor.
+	Tenants []route.Tenant
+	Hosts   []route.Host
+	Routes  Routes
+
+	// For AboutTimeline. First is above Query.After if events were overwritten.
+	First  uint64 // how many events came before these
+	Events []Event
+}
+
+// Event is an entry in a host's record of when it applied what.
+type Event struct {
+	Kind EventKind
+	Seq  route.Seq
+	At   uint64 // Unix nanoseconds
+}
+
+// EventKind says what happened to Event.Seq.
+type EventKind uint8
+
+const (
+	EventCursor EventKind = iota // every change up to it is in the table
+	EventOwed                    // it came without its announcement
+	EventRoute                   // it became usable, before or after the cursor passed it
+	EventVM                      // the host started or stopped its own VM for it
+)
+
+func (k EventKind) String() string { return [...]string{"cursor", "owed", "route", "vm"}[k] }
+
+func (*Query) kind() kind { return kindQuery }
+func (m *Query) fields(c *coder) {
+	c.uint64(&m.ID)
+	c.hostID(&m.Host)
+	number(c, &m.About, AboutTimeline)
+	c.uint64(&m.After)
+}
+
+func (*Answer) kind() kind { return kindAnswer }
+func (m *Answer) fields(c *coder) {
+	c.uint64(&m.ID)
+	c.bool(&m.Reached)
+	c.uint64(&m.Clock)
+	c.bool(&m.Ready)
+	c.string(&m.Feed)
+	c.seq(&m.Cursor)
+	for _, count := range []*uint32{&m.Blocks, &m.Exceptions, &m.Markers, &m.Owed} {
+		c.uint32(count)
+	}
+	c.uint64(&m.Digest)
+	c.hostSet(&m.Up)
+	list(c, &m.VMs, (*coder).placement)
+	list(c, &m.Tenants, (*coder).tenant)
+	list(c, &m.Hosts, (*coder).host)
+	if c.routes(&m.Routes); c.reading {
+		m.Routes.data = bytes.Clone(m.Routes.data)
+	}
+	c.uint64(&m.First)
+	list(c, &m.Events, func(c *coder, e *Event) {
+		number(c, &e.Kind, EventVM)
+		c.seq(&e.Seq)
+		c.uint64(&e.At)
+	})
+}

@@ -1,0 +1,77 @@
+package wire
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+// Routes is a list of routes, kept in its encoded form so that a host can walk
+// a snapshot without a second copy of it. A route takes about seven bytes: its
+// tenant, its offset, its host, and its state under the step from the last seq.
+type Routes struct {
+	data  []byte // always well-formed
+	count int
+	last  route.Seq
+}
+
+// Add appends r.
+func (rs *Routes) Add(r route.Route) {
+	rs.data = binary.AppendUvarint(rs.data, uint64(r.Key.Tenant()))
+	rs.data = binary.AppendUvarint(rs.data, uint64(r.Key.Offset()))
+	rs.data = binary.AppendUvarint(rs.data, uint64(r.Host))
+	rs.data = binary.AppendVarint(rs.data, int64(r.Seq-rs.last)<<2|int64(r.State))
+	rs.count, rs.last = rs.count+1, r.Seq
+}
+
+// Len returns the number of routes.
+func (rs *Routes) Len() int { return rs.count }
+
+// All yields the routes in the order in which they were added.
+func (rs *Routes) All() iter.Seq[route.Route] {
+	return func(yield func(route.Route) bool) {
+		var r route.Route
+		for data := rs.data; len(data) > 0; {
+			if data, _ = nextRoute(data, &r); !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+// nextRoute replaces r, the route before, with the first one in data.
+func nextRoute(data []byte, r *route.Route) (rest []byte, ok bool) {
+	var field [4]uint64
+	for i := range field {
+		x, n := binary.Uvarint(data)
+		if n <= 0 {
+			return nil, false
+		}
+		field[i], data = x, data[n:]
+	}
+	tenant, offset, host := field[0], field[1], field[2]
+	step := int64(field[3]>>1) ^ -int64(field[3]&1) // undoes AppendVarint's zigzag
+	*r = route.Route{
+		Key:   route.KeyOf(route.TenantID(tenant), uint32(offset)),
+		Seq:   r.Seq + route.Seq(step>>2),
+		Host:  route.HostID(host),
+		State: route.State(step & 3),
+	}
+	return data, tenant != 0 && tenant <= uint64(route.MaxTenant) && offset <= uint64(route.MaxOffset) &&
+		host <= uint64(route.MaxHost) && r.Seq <= route.MaxSeq
+}
+
+// routes checks the whole list as it reads, so that no table takes half of one.
+func (c *coder) routes(rs *Routes) {
+	if c.borrowed(&rs.data); !c.reading {
+		return
+	}
+	var r route.Route
+	rs.count = 0
+	for data, ok := rs.data, true; len(data) > 0; rs.count++ {
+		data, ok = nextRoute(data, &r)
+		c.require(ok)
+	}
+	rs.last = r.Seq
+}

@@ -1,0 +1,80 @@
+package wire
+
+import "github.com/kestrel-mobile/perch/internal/route"
+
+// This file has the messages that more than one kind of session uses.
+
+// Open is the first message from a host to a reflector, and from a reflector
+// to a control server. Who speaks is in the certificate, not here.
+type Open struct {
+	// Cursor, from a reflector, is the last change it has: zero asks for an
+	// Image. From a host it is how far its list of VMs goes (Assign.Through).
+	Cursor route.Seq
+	// Fleet is how many hosts a host knows of. From it, a reflector that reaches
+	// no control server can still tell whether it hears most of them.
+	Fleet uint32
+}
+
+// Keepalive goes from a reflector to a host, and both ways between a reflector
+// and a control server.
+type Keepalive struct {
+	Cursor route.Seq // how far the sender could feed the receiver
+	Intent route.Seq // the last change that the sender has
+	// Current, from a reflector, says that it has caught up with a leader since
+	// it started, so that it never fed anyone a change beyond Intent.
+	Current bool
+}
+
+// Notification says why the sender is about to close the session.
+type Notification struct{ Reason string }
+
+// Verdicts is a reflector's word on who is alive, for hosts and control
+// servers. It stands until the next one, or the end of the session.
+type Verdicts struct {
+	Sound    bool // false: the reflector may be the one that is cut off, and says nothing
+	Complete bool // a host that is not in Up is down, and not just unknown
+	Up       route.HostSet
+}
+
+// Barrier asks for a seq that the leader confirms after this message was sent.
+// It gets no answer while there is no leader, so the sender repeats it.
+type Barrier struct{ ID uint64 }
+
+// Confirmed answers the Barrier with that ID: no change committed before that
+// was sent has a seq above this one.
+type Confirmed struct {
+	ID  uint64
+	Seq route.Seq
+}
+
+func (*Open) kind() kind { return kindOpen }
+func (m *Open) fields(c *coder) {
+	c.seq(&m.Cursor)
+	c.uint32(&m.Fleet)
+}
+
+func (*Keepalive) kind() kind { return kindKeepalive }
+func (m *Keepalive) fields(c *coder) {
+	c.seq(&m.Cursor)
+	c.seq(&m.Intent)
+	c.bool(&m.Current)
+}
+
+func (*Notification) kind() kind        { return kindNotification }
+func (m *Notification) fields(c *coder) { c.string(&m.Reason) }
+
+func (*Verdicts) kind() kind { return kindVerdicts }
+func (m *Verdicts) fields(c *coder) {
+	c.bool(&m.Sound)
+	c.bool(&m.Complete)
+	c.hostSet(&m.Up)
+}
+
+func (*Barrier) kind() kind        { return kindBarrier }
+func (m *Barrier) fields(c *coder) { c.uint64(&m.ID) }
+
+func (*Confirmed) kind() kind { return kindConfirmed }
+func (m *Confirmed) fields(c *coder) {
+	c.uint64(&m.ID)
+	c.seq(&m.Seq)
+}

@@ -1,0 +1,146 @@
+// Package wire is the bytes of Perch's routing protocol; docs/protocol.md
+// describes them. A frame is a kind, a length and a message. Each message lists
+// its fields once, and that list both writes and reads it.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+// The protocols, as TLS negotiates them. A change that an older node could not
+// read gets a new number, so that a mismatch fails in the handshake.
+const (
+	HostProtocol    = "perch-host/1"    // a host dials a reflector
+	PeerProtocol    = "perch-peer/1"    // a reflector dials another
+	ControlProtocol = "perch-control/1" // a reflector dials a control server
+)
+
+// HeaderSize is the length of a frame's kind and length.
+const HeaderSize = 5
+
+// MaxFrame bounds a frame: room for the image of some ten million VMs.
+const MaxFrame = 256 << 20
+
+// ErrMalformed is in every error that Decode returns.
+var ErrMalformed = errors.New("malformed message")
+
+// Message is anything that a frame can hold.
+type Message interface {
+	kind() kind
+	fields(*coder)
+}
+
+type kind uint8
+
+const (
+	kindOpen kind = iota + 1
+	kindUpdate
+	kindNotification
+	kindKeepalive
+	kindProgress
+	kindAssign
+	kindAnnounce
+	kindSubscribe
+	kindRefresh
+	kindVerdicts
+	kindBarrier
+	kindConfirmed
+	kindHeard
+	kindSummary
+	kindImage
+	kindChanges
+	kindWatch
+	kindReport
+	kindQuery
+	kindAnswer
+)
+
+// Encode returns m's frame.
+func Encode(m Message) []byte {
+	c := coder{buf: make([]byte, HeaderSize, 64)}
+	m.fields(&c)
+	c.buf[0] = byte(m.kind())
+	binary.BigEndian.PutUint32(c.buf[1:], uint32(len(c.buf)-HeaderSize))
+	return c.buf
+}
+
+// FrameSize returns the length of the whole frame that begins with header.
+func FrameSize(header []byte) int { return HeaderSize + int(binary.BigEndian.Uint32(header[1:])) }
+
+// Decoder reads frames. The messages that come many times a second, which are
+// Update, Keepalive and Progress, cost it no allocation: they are valid only
+// until the next call, and while the frame is. All others are the caller's.
+type Decoder struct {
+	coder     coder
+	update    Update
+	keepalive Keepalive
+	progress  Progress
+}
+
+// Decode returns the message in a whole frame.
+func (d *Decoder) Decode(frame []byte) (Message, error) {
+	if len(frame) < HeaderSize || FrameSize(frame) != len(frame) {
+		return nil, fmt.Errorf("%w: wrong length", ErrMalformed)
+	}
+	m := d.blank(kind(frame[0]))
+	if m == nil {
+		return nil, fmt.Errorf("%w: unknown kind %d", ErrMalformed, frame[0])
+	}
+	d.coder = coder{buf: frame[HeaderSize:], reading: true}
+	m.fields(&d.coder)
+	if d.coder.failed || len(d.coder.buf) > 0 {
+		return nil, fmt.Errorf("%w: %T", ErrMalformed, m)
+	}
+	return m, nil
+}
+
+// Release lets go of the last frame, which may be a large one.
+func (d *Decoder) Release() { *d = Decoder{} }
+
+func (d *Decoder) blank(k kind) Message {
+	switch k {
+	case kindUpdate:
+		return &d.update
+	case kindKeepalive:
+		return &d.keepalive
+	case kindProgress:
+		return &d.progress
+	case kindOpen:
+		return new(Open)
+	case kindNotification:
+		return new(Notification)
+	case kindAssign:
+		return new(Assign)
+	case kindAnnounce:
+		return new(Announce)
+	case kindSubscribe:
+		return new(Subscribe)
+	case kindRefresh:
+		return new(Refresh)
+	case kindVerdicts:
+		return new(Verdicts)
+	case kindBarrier:
+		return new(Barrier)
+	case kindConfirmed:
+		return new(Confirmed)
+	case kindHeard:
+		return new(Heard)
+	case kindSummary:
+		return new(Summary)
+	case kindImage:
+		return new(Image)
+	case kindChanges:
+		return new(Changes)
+	case kindWatch:
+		return new(Watch)
+	case kindReport:
+		return new(Report)
+	case kindQuery:
+		return new(Query)
+	case kindAnswer:
+		return new(Answer)
+	}
+	return nil
+}
