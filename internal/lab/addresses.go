@@ -1,0 +1,76 @@
+package lab
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+)
+
+// An addressRange is the L of 127.L.0.0/16, in which each node of a lab has an
+// address of its own.
+type addressRange = byte
+
+const (
+	rangeCount = 254 // 127.0 is the machine's, and 127.255 has its broadcast address
+	// firstHostBlock is the third byte of the first hosts' addresses.
+	firstHostBlock = 16
+	// mostHosts is as many as there are addresses for.
+	mostHosts = (256-firstHostBlock)*256 - 1
+)
+
+// loopbackAddress returns a node's address, such as 127.L.16.7 for host-7.
+func loopbackAddress(r addressRange, role string, id int) string {
+	block := map[string]int{Control: 0, Reflector: 1, Host: firstHostBlock}[role]
+	return fmt.Sprintf("127.%d.%d.%d", r, block+id/256, id%256)
+}
+
+// claimRange finds a range that no other lab in this network namespace has,
+// and keeps others from it until release is called or the process ends. After
+// that, the sockets of the lab's nodes keep them from it.
+//
+// The search starts from the lab's directory, so that a lab tends to get the
+// same addresses again, and is unlikely to lose them while all its nodes are dead.
+func claimRange(dir string) (r addressRange, release func(), err error) {
+	for i := range uint32(rangeCount) {
+		r = addressRange(1 + (hashOf(dir)%rangeCount+i)%rangeCount)
+		// An abstract socket is a lock that is shared by all users, belongs to the
+		// network namespace as the addresses do, and cannot be left behind.
+		lock, err := net.Listen("unix", fmt.Sprintf("@perch-lab-%d", r))
+		if err != nil {
+			continue
+		}
+		if !inUse(r) {
+			return r, func() { lock.Close() }, nil
+		}
+		lock.Close()
+	}
+	return 0, nil, errors.New("every range of loopback addresses is taken; take a lab down first")
+}
+
+// inUse reports whether any socket waits for packets on an address of the range.
+func inUse(r addressRange) bool {
+	// A line is "slot: ADDRESS:PORT peer state ...", and these are the states of
+	// a listening TCP socket and of an unconnected UDP one.
+	for table, waiting := range map[string]string{"/proc/net/tcp": "0A", "/proc/net/udp": "07"} {
+		data, _ := os.ReadFile(table)
+		for line := range strings.Lines(string(data)) {
+			fields := strings.Fields(line)
+			if len(fields) < 4 || fields[3] != waiting {
+				continue
+			}
+			hex, _, _ := strings.Cut(fields[1], ":")
+			number, _ := strconv.ParseUint(hex, 16, 32)
+			if ip := binary.NativeEndian.AppendUint32(nil, uint32(number)); ip[0] == 127 && ip[1] == r {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func hashOf(dir string) uint32 { return crc32.ChecksumIEEE([]byte(dir)) }

@@ -1,0 +1,189 @@
+// Package lab runs a whole Perch cluster as real processes, and does to it what
+// the world does: it kills, pauses, restarts and cuts off its nodes.
+//
+// A lab is a directory:
+//
+//	lab.json      how to reach the cluster, and how to run each node
+//	ca.pem        the lab's own certificate authority
+//	certs/NODE/   a node's credentials
+//	data/NODE/    a node's state
+//	copies/NODE/  the last copy of that state
+//	logs/NODE.log a node's output
+//
+// Up starts a lab on this machine. To spread one over many, see Plan.
+package lab
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+)
+
+const (
+	labFile = "lab.json"
+	// startingFile is lab.json before the lab is ready. It lets Down find the
+	// nodes of a start that was killed halfway, while lab.json, which other
+	// programs wait for, appears only when all of it is true.
+	startingFile = "starting.json"
+)
+
+// The roles of nodes.
+const (
+	Control   = "control"
+	Reflector = "reflector"
+	Host      = "host"
+)
+
+// ErrSpread is the answer to anything that needs a node's process, when the
+// nodes are on other machines.
+var ErrSpread = errors.New("this lab's nodes run on other machines; act on a node from its own machine")
+
+// A Lab is a running cluster. Its exported fields are lab.json. Its methods
+// are safe for concurrent use.
+type Lab struct {
+	API      []string `json:"api"` // in the order of the control servers
+	CA       string   `json:"ca"`  // a path
+	Token    string   `json:"token"`
+	ProbeKey string   `json:"probe_key"` // in hex
+	Nodes    []*Node  `json:"nodes"`     // control servers, reflectors, hosts; each by id
+	LogDir   string   `json:"log_dir,omitempty"`
+	// Spread is set if the nodes run on other machines. Otherwise, Machine is
+	// set if Nodes is only this machine's share of such a lab.
+	Spread  bool   `json:"spread,omitempty"`
+	Machine string `json:"machine,omitempty"`
+	// LastLeader is the node that a fault last hit under the name "leader".
+	LastLeader string `json:"last_leader,omitempty"`
+
+	dir       string // absolute
+	file      string // labFile or startingFile
+	owned     bool   // the nodes die with this process
+	temporary bool   // Down removes dir
+	release   func() // gives up the claims on dir and the addresses; nil if there are none
+	byName    map[string]*Node
+
+	mu sync.Mutex // guards LastLeader and each node's PID, and orders faults
+}
+
+// A Node is one process of a lab.
+type Node struct {
+	Name  string `json:"name"`
+	Role  string `json:"role"`
+	ID    int    `json:"id"` // counts from 1 in each role
+	IP    string `json:"ip"`
+	Probe string `json:"probe,omitempty"` // where a host takes probes
+	// PID is where the node last ran. Anyone may restart a node from Argv, and
+	// pids are reused, so it is only a hint: a node is known by its Argv.
+	PID     int               `json:"pid,omitempty"`
+	Argv    []string          `json:"argv"`
+	Env     map[string]string `json:"env"`
+	DataDir string            `json:"data_dir"`
+}
+
+// Open returns the lab in dir, whether or not its nodes are running.
+func Open(dir string) (*Lab, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range []string{labFile, startingFile} {
+		data, err := os.ReadFile(filepath.Join(dir, file))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		l := &Lab{dir: dir, file: file}
+		if err := json.Unmarshal(data, l); err != nil {
+			return nil, fmt.Errorf("%s is damaged: %w", filepath.Join(dir, file), err)
+		}
+		l.index()
+		return l, nil
+	}
+	return nil, noLabError(dir)
+}
+
+// A noLabError is the name of a directory that holds no lab.
+type noLabError string
+
+func (dir noLabError) Error() string {
+	return fmt.Sprintf("there is no lab in %s; start one with 'perch lab up --dir %[1]s'", string(dir))
+}
+
+func (noLabError) Unwrap() error { return fs.ErrNotExist }
+
+func (l *Lab) index() {
+	l.byName = make(map[string]*Node, len(l.Nodes))
+	for _, node := range l.Nodes {
+		l.byName[node.Name] = node
+	}
+}
+
+// Dir returns the lab's directory.
+func (l *Lab) Dir() string { return l.dir }
+
+// Key returns the key that signs probes.
+func (l *Lab) Key() []byte {
+	key, _ := hex.DecodeString(l.ProbeKey) // with a damaged key, probes go unanswered
+	return key
+}
+
+// Node returns the node of that name, or nil.
+func (l *Lab) Node(name string) *Node { return l.byName[name] }
+
+// Controls returns the control servers, by id.
+func (l *Lab) Controls() []*Node { return l.withRole(Control) }
+
+// Reflectors returns the reflectors, by id.
+func (l *Lab) Reflectors() []*Node { return l.withRole(Reflector) }
+
+// Hosts returns the hosts, by id.
+func (l *Lab) Hosts() []*Node { return l.withRole(Host) }
+
+func (l *Lab) withRole(role string) []*Node {
+	var nodes []*Node
+	for _, node := range l.Nodes {
+		if node.Role == role {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// LogFile returns the file that holds a node's output, across restarts.
+func (l *Lab) LogFile(node *Node) string {
+	return filepath.Join(l.LogDir, node.Name+".log")
+}
+
+func (l *Lab) save() error {
+	return writeJSON(filepath.Join(l.dir, l.file), l)
+}
+
+// publish makes lab.json appear.
+func (l *Lab) publish() error {
+	l.file = labFile
+	if err := l.save(); err != nil {
+		return err
+	}
+	return os.RemoveAll(filepath.Join(l.dir, startingFile))
+}
+
+// writeJSON replaces a file in one step that survives a loss of power. Only
+// its owner can read it, since lab.json and plans hold secrets.
+func writeJSON(path string, value any) error {
+	file, err := os.CreateTemp(filepath.Dir(path), ".writing-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	encoder := json.NewEncoder(file)
+	encoder.SetIndent("", " ")
+	if err := errors.Join(encoder.Encode(value), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
+}

@@ -1,0 +1,118 @@
+package lab
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// What a lab needs, with some slack.
+const (
+	threadsPerHost = 6
+	memoryPerHost  = 6 << 20
+	// The control servers, the reflectors, and whatever drives the lab.
+	threadsForServers = 500
+	memoryForServers  = 512 << 20
+	filesForServers   = 200
+)
+
+// A Limit is something about this machine that bounds the size of a lab.
+type Limit struct {
+	Name  string `json:"name"`
+	Hosts int    `json:"hosts"` // how many more hosts it leaves room for
+	Raise string `json:"raise"` // how to raise it
+}
+
+// Limits returns the limits that apply to this process now.
+func Limits() []Limit {
+	var limits []Limit
+	add := func(name string, room, fixed, perHost int64, raise string) {
+		limits = append(limits, Limit{name, int(max(0, min((room-fixed)/perHost, mostHosts))), raise})
+	}
+	addThreads := func(name string, room int64, raise string) {
+		add(name, room, threadsForServers, threadsPerHost, raise)
+	}
+
+	threads := threadsInUse()
+	addThreads("process ids", numberIn("/proc/sys/kernel/pid_max")-threads, "sudo sysctl kernel.pid_max=4194304")
+	addThreads("threads", numberIn("/proc/sys/kernel/threads-max")-threads, "sudo sysctl kernel.threads-max=1000000")
+	if os.Geteuid() != 0 {
+		addThreads("the user's threads", rlimit(unix.RLIMIT_NPROC)-threads, "ulimit -u 100000")
+	}
+	addThreads("the cgroup's threads", cgroupRoom("pids.max", "pids.current"),
+		"raise pids.max (systemd's TasksMax, Docker's --pids-limit)")
+	// A reflector has a socket for each host.
+	add("open files", rlimit(unix.RLIMIT_NOFILE), filesForServers, 1,
+		"raise the hard limit of 'ulimit -n' (nofile in /etc/security/limits.conf)")
+	add("memory", sumOfKiB("/proc/meminfo", "MemAvailable:"), memoryForServers, memoryPerHost, "free some memory")
+	// What a cgroup has in use counts its page cache, which gives way.
+	add("the cgroup's memory", cgroupRoom("memory.max", ""), memoryForServers, memoryPerHost,
+		"raise memory.max (systemd's MemoryMax, Docker's --memory)")
+	return limits
+}
+
+// checkLimits says what to raise if the machine has no room for that many hosts.
+func checkLimits(hosts int) error {
+	var short []string
+	for _, limit := range Limits() {
+		if limit.Hosts < hosts {
+			short = append(short, fmt.Sprintf("  %s: room for %d; %s", limit.Name, limit.Hosts, limit.Raise))
+		}
+	}
+	if short == nil {
+		return nil
+	}
+	return fmt.Errorf("this machine has no room for %d hosts; ask for fewer, or raise its limits:\n%s",
+		hosts, strings.Join(short, "\n"))
+}
+
+const unlimited = math.MaxInt64
+
+// numberIn returns the number in a file; unlimited if there is no file, or it says "max".
+func numberIn(path string) int64 {
+	data, _ := os.ReadFile(path)
+	number, err := strconv.ParseInt(strings.TrimSpace(string(data)), 10, 64)
+	if err != nil {
+		return unlimited
+	}
+	return number
+}
+
+func threadsInUse() int64 {
+	data, _ := os.ReadFile("/proc/loadavg") // "0.20 0.18 0.12 1/80 11206"
+	_, afterSlash, _ := strings.Cut(string(data), "/")
+	total, _, _ := strings.Cut(afterSlash, " ")
+	threads, _ := strconv.ParseInt(total, 10, 64)
+	return threads
+}
+
+// rlimit returns a limit of this process. Go has raised that on files as far as it goes.
+func rlimit(resource int) int64 {
+	var limit unix.Rlimit
+	if unix.Getrlimit(resource, &limit) != nil {
+		return unlimited
+	}
+	return int64(min(limit.Cur, unlimited))
+}
+
+// cgroupRoom returns the least room under a limit in this process's cgroup
+// (version 2) and those above it. With no usedFile, nothing counts as used.
+func cgroupRoom(limitFile, usedFile string) int64 {
+	data, _ := os.ReadFile("/proc/self/cgroup")
+	_, group, _ := strings.Cut(string(data), "0::")
+	room := int64(unlimited)
+	const root = "/sys/fs/cgroup"
+	for dir := filepath.Join(root, strings.TrimSpace(group)); strings.HasPrefix(dir, root); dir = filepath.Dir(dir) {
+		limit := numberIn(filepath.Join(dir, limitFile))
+		if limit != unlimited && usedFile != "" {
+			limit -= numberIn(filepath.Join(dir, usedFile))
+		}
+		room = min(room, limit)
+	}
+	return room
+}

@@ -1,0 +1,162 @@
+package lab
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// signalTimeout is how long a process may take to obey SIGKILL or SIGSTOP. It
+// needs more than an instant only if it is stuck in the kernel, as in an fsync.
+const signalTimeout = time.Minute
+
+// A process is a node as it runs.
+type process struct {
+	node *Node
+	pid  int
+}
+
+// commandLine is the node's Argv as /proc shows it. It holds the lab's
+// directory and the node's name, so no other program has it.
+func (n *Node) commandLine() string {
+	return strings.Join(n.Argv, "\x00") + "\x00"
+}
+
+// find returns the processes of those nodes that are running. It searches the
+// whole machine only if some node is not where it last ran.
+func find(nodes []*Node) []process {
+	var found []process
+	for _, node := range nodes {
+		if commandLine(node.PID) != node.commandLine() {
+			return search(nodes)
+		}
+		found = append(found, process{node, node.PID})
+	}
+	return found
+}
+
+// search returns every process on the machine that is one of the nodes,
+// whoever started it.
+func search(nodes []*Node) []process {
+	wanted := make(map[string]*Node, len(nodes))
+	for _, node := range nodes {
+		wanted[node.commandLine()] = node
+	}
+	var (
+		mu    sync.Mutex
+		found []process
+	)
+	_ = inParallel(numberedEntries("/proc"), func(pid int) error {
+		if node := wanted[commandLine(pid)]; node != nil {
+			mu.Lock()
+			defer mu.Unlock()
+			node.PID = pid
+			found = append(found, process{node, pid})
+		}
+		return nil
+	})
+	return found
+}
+
+// signal sends sig, unless the process has ended. A pidfd names one process
+// for good, so by checking after opening it we cannot hit a stranger that was
+// given the same pid.
+func (p process) signal(sig unix.Signal) error {
+	fd, err := unix.PidfdOpen(p.pid, 0)
+	if err == nil {
+		defer unix.Close(fd)
+		if commandLine(p.pid) == p.node.commandLine() {
+			err = unix.PidfdSendSignal(fd, sig, nil, 0)
+		}
+	}
+	if err != nil && !errors.Is(err, unix.ESRCH) {
+		return fmt.Errorf("signalling %s (pid %d): %w", p.node.Name, p.pid, err)
+	}
+	return nil
+}
+
+func signalAll(processes []process, sig unix.Signal) error {
+	return inParallel(processes, func(p process) error { return p.signal(sig) })
+}
+
+// kill returns once the processes have ended, and so have let go of their
+// ports and files. SIGKILL ends a paused process too.
+func kill(processes []process) error {
+	if err := signalAll(processes, unix.SIGKILL); err != nil {
+		return err
+	}
+	defer children().reap()
+	return await(processes, exited, signalTimeout, "end")
+}
+
+// pause returns once no thread of the processes is running.
+func pause(processes []process) error {
+	if err := signalAll(processes, unix.SIGSTOP); err != nil {
+		return err
+	}
+	return await(processes, halted, signalTimeout, "pause")
+}
+
+func resume(processes []process) error {
+	return signalAll(processes, unix.SIGCONT)
+}
+
+// await polls until done holds for every process.
+func await(processes []process, done func(pid int) bool, timeout time.Duration, verb string) error {
+	deadline := time.Now().Add(timeout)
+	for _, p := range processes {
+		for !done(p.pid) {
+			if time.Now().After(deadline) {
+				return fmt.Errorf("%s (pid %d) did not %s within %v", p.node.Name, p.pid, verb, timeout)
+			}
+			time.Sleep(time.Millisecond)
+		}
+	}
+	return nil
+}
+
+// commandLine returns a process's arguments, or "" if it is dead or dying.
+func commandLine(pid int) string {
+	data, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/cmdline")
+	return string(data)
+}
+
+// exited reports whether a process has ended. A zombie has.
+func exited(pid int) bool { return allThreadsIn(pid, "ZX") }
+
+// halted reports whether a process is paused or has ended.
+func halted(pid int) bool { return allThreadsIn(pid, "TtZX") }
+
+// reaped reports whether not even a zombie is left of a process.
+func reaped(pid int) bool { return errors.Is(unix.Kill(pid, 0), unix.ESRCH) }
+
+// allThreadsIn reports whether each thread of a process is in one of the
+// states, given as the letters of proc_pid_stat(5).
+func allThreadsIn(pid int, states string) bool {
+	dir := "/proc/" + strconv.Itoa(pid) + "/task/"
+	return !slices.ContainsFunc(numberedEntries(dir), func(thread int) bool {
+		stat, _ := os.ReadFile(dir + strconv.Itoa(thread) + "/stat")
+		state := bytes.LastIndexByte(stat, ')') + 2 // after the program's name
+		return state < len(stat) && strings.IndexByte(states, stat[state]) < 0
+	})
+}
+
+// numberedEntries lists the pids in a directory of /proc, or none if it has gone.
+func numberedEntries(dir string) []int {
+	entries, _ := os.ReadDir(dir)
+	var pids []int
+	for _, entry := range entries {
+		if pid, err := strconv.Atoi(entry.Name()); err == nil {
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}
