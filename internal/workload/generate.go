@@ -105,6 +105,20 @@ func (g *Generator) Fill() ([]Step, error) {
 	return steps, nil
 }
 
+// Markers starts n VMs, moves them and stops them, to make up for markers that
+// have been released since the fill.
+func (g *Generator) Markers(n int) []Step {
+	var vms []*placement
+	var steps []Step
+	for range n {
+		steps = append(steps, g.start(&vms))
+	}
+	for _, vm := range vms {
+		steps = append(steps, g.move(vm), stop(vm))
+	}
+	return steps
+}
+
 // Adopt takes the place of Fill on a fleet that an earlier run has filled: it
 // tells the generator of one running VM.
 func (g *Generator) Adopt(tenant, name, host string) {

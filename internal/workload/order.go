@@ -31,6 +31,7 @@ type job struct {
 	followers []*job // later jobs that count this one among their waits
 	source    *job   // for AddressOf: the stop, if it had not ended when this job came
 	inherited netip.Addr
+	early     bool // a stop that came before its VM's address was known
 	doubt     bool // an attempt may have been saved without saying so
 }
 
@@ -61,7 +62,7 @@ func (p *pass) admit(s Step, due time.Time) {
 	case s.Address != "":
 		wanted, _ := netip.ParseAddr(s.Address) // the API refuses one that is malformed
 		for stop := range p.stops[s.Tenant] {
-			if stop.lane.address == wanted || stop.lane.starts > 0 {
+			if stop.lane.address == wanted || stop.early {
 				j.follow(stop)
 			}
 		}
@@ -73,7 +74,7 @@ func (p *pass) admit(s Step, due time.Time) {
 		if p.stops[s.Tenant] == nil {
 			p.stops[s.Tenant] = map[*job]bool{}
 		}
-		p.stops[s.Tenant][j] = true
+		p.stops[s.Tenant][j], j.early = true, j.lane.starts > 0
 	}
 	if j.lane.last = j; j.waits == 0 {
 		p.launch(j)

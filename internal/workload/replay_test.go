@@ -65,11 +65,11 @@ func TestOnlyWhatNeedsASlowStopWaitsForIt(t *testing.T) {
 		return 0
 	}}
 	allSaved(t, replay(t, f, Options{}, &Trace{
-		Setup: []Step{{Op: Start, VM: "a"}, {Op: Start, VM: "b", Address: "10.9.9.9"}},
+		Setup: []Step{{Op: Start, Tenant: "t", VM: "a"}, {Op: Start, Tenant: "t", VM: "b", Address: "10.9.9.9"}},
 		Timed: []Step{
-			{Op: Stop, VM: "a"}, {Op: Start, VM: "heir", AddressOf: "a"}, {Op: Start, VM: "a"},
-			{Op: Stop, VM: "b"}, {Op: Start, VM: "c", Address: "10.9.9.9"},
-			{Op: Start, VM: "other", Address: "10.8.8.8"},
+			{Op: Stop, Tenant: "t", VM: "a"}, {Op: Start, Tenant: "t", VM: "heir", AddressOf: "a"}, {Op: Start, Tenant: "t", VM: "a"},
+			{Op: Stop, Tenant: "t", VM: "b"}, {Op: Start, Tenant: "t", VM: "c", Address: "10.9.9.9"},
+			{Op: Start, Tenant: "t", VM: "other", Address: "10.8.8.8"},
 		},
 	}))
 	if got := f.vms["heir"].Address.String(); got != "10.0.0.0" {
@@ -80,7 +80,7 @@ func TestOnlyWhatNeedsASlowStopWaitsForIt(t *testing.T) {
 func TestTheReplayGoesOnFromTheRealState(t *testing.T) {
 	f := &fakeAPI{meddle: func(op api.Op) int { return map[string]int{"down": 409, "unheard": 504}[op.Host] }}
 	writes := replay(t, f, Options{Patience: 30 * time.Millisecond, OnAttempt: func(Attempt) {}}, &Trace{Timed: []Step{
-		{Op: Start, VM: "a"}, {Op: Move, VM: "a", Host: "down"}, {Op: Move, VM: "a", Host: "unheard"}, {Op: Stop, VM: "a"},
+		{Op: Start, Tenant: "t", VM: "a"}, {Op: Move, Tenant: "t", VM: "a", Host: "down"}, {Op: Move, Tenant: "t", VM: "a", Host: "unheard"}, {Op: Stop, Tenant: "t", VM: "a"},
 	}})
 	if !api.Refused(writes[1].Err) || !errors.Is(writes[2].Err, api.ErrUnknown) || writes[3].Err != nil {
 		t.Errorf("got %v; %v; %v", writes[1].Err, writes[2].Err, writes[3].Err)
