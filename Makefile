@@ -1,8 +1,26 @@
-.PHONY: build clean
+.PHONY: build demo test race lint clean
 
 # Static binaries: they run on any Linux machine, and start faster.
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
+
+demo: build
+	bin/perch demo
+
+# Several packages run real clusters with production timers. Two at a time
+# leave each enough of a small machine. Their results are never cached, since
+# go test cannot see that they depend on the programs that they build.
+test:
+	go test -count=1 -p 2 -timeout 15m ./...
+
+race:
+	go test -race -count=1 -p 2 -timeout 15m ./...
+
+lint:
+	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "run gofmt -w on:" $$unformatted; exit 1; }
+	go mod tidy -diff
+	go vet ./...
+	go tool staticcheck ./...
 
 clean:
 	rm -rf bin

@@ -40,6 +40,14 @@ Exit status: 0 fine, 1 could not run, 2 ran and found a problem.`,
 	})
 	for _, command := range []func() *cobra.Command{
 		// One line for each noun.
+		tenantCommand,
+		vmCommand,
+		hostCommand,
+		routeCommand,
+		pingCommand,
+		statusCommand,
+		labCommand,
+		demoCommand,
 	} {
 		root.AddCommand(command())
 	}

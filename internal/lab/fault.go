@@ -138,7 +138,7 @@ func (l *Lab) restart(nodes []*Node, disk string) error {
 	if err := inParallel(nodes, func(node *Node) error { return l.swapDisk(node, disk) }); err != nil {
 		return err
 	}
-	return errors.Join(l.start(nodes), l.save())
+	return errors.Join(l.start(nodes), l.save(), os.RemoveAll(filepath.Join(l.dir, downFile)))
 }
 
 func (l *Lab) swapDisk(node *Node, disk string) error {

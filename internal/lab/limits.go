@@ -28,14 +28,23 @@ type Limit struct {
 	Raise string `json:"raise"` // how to raise it
 }
 
-// Limits returns the limits that apply to this process now.
-func Limits() []Limit {
-	var limits []Limit
-	add := func(name string, room, fixed, perHost int64, raise string) {
-		limits = append(limits, Limit{name, int(max(0, min((room-fixed)/perHost, mostHosts))), raise})
+// Room is how large a lab this machine can hold.
+type Room struct {
+	Hosts  int     `json:"hosts"`
+	Limits []Limit `json:"limits"` // those that could matter
+}
+
+// MeasureRoom returns the room that this process has now.
+func MeasureRoom() Room {
+	room := Room{Hosts: mostHosts}
+	add := func(name string, free, fixed, perHost int64, raise string) {
+		if hosts := int(max(0, min((free-fixed)/perHost, mostHosts))); hosts < mostHosts {
+			room.Hosts = min(room.Hosts, hosts)
+			room.Limits = append(room.Limits, Limit{name, hosts, raise})
+		}
 	}
-	addThreads := func(name string, room int64, raise string) {
-		add(name, room, threadsForServers, threadsPerHost, raise)
+	addThreads := func(name string, free int64, raise string) {
+		add(name, free, threadsForServers, threadsPerHost, raise)
 	}
 
 	threads := threadsInUse()
@@ -53,13 +62,13 @@ func Limits() []Limit {
 	// What a cgroup has in use counts its page cache, which gives way.
 	add("the cgroup's memory", cgroupRoom("memory.max", ""), memoryForServers, memoryPerHost,
 		"raise memory.max (systemd's MemoryMax, Docker's --memory)")
-	return limits
+	return room
 }
 
 // checkLimits says what to raise if the machine has no room for that many hosts.
 func checkLimits(hosts int) error {
 	var short []string
-	for _, limit := range Limits() {
+	for _, limit := range MeasureRoom().Limits {
 		if limit.Hosts < hosts {
 			short = append(short, fmt.Sprintf("  %s: room for %d; %s", limit.Name, limit.Hosts, limit.Raise))
 		}

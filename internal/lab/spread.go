@@ -20,6 +20,7 @@ type ShareOptions struct {
 	Dir     string // for lab.json, credentials and data
 	LogDir  string // Dir/logs if empty
 	Bin     string // as in Options
+	Restart bool   // kill the nodes that are running, and start them too
 }
 
 // StartShare starts those of this machine's nodes that are not running, with
@@ -55,6 +56,11 @@ func (p *Plan) StartShare(ctx context.Context, options ShareOptions) (_ *Lab, st
 	// The credentials are written every time, since a loss of power can take them.
 	if err := l.install(p, placements, options.Bin); err != nil {
 		return nil, nil, err
+	}
+	if options.Restart {
+		if err := kill(find(l.Nodes)); err != nil {
+			return nil, nil, err
+		}
 	}
 	started = l.Stopped()
 	if err := errors.Join(l.startInBatches(ctx, started), l.publish()); err != nil {

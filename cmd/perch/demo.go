@@ -1,0 +1,34 @@
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/kestrel-mobile/perch/internal/cli"
+)
+
+func demoCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "demo",
+		Short: "Start a small cluster, move a VM under load, and watch packets follow it",
+		Long: `Start a small cluster, give two tenants the same address, move a VM under load,
+and watch packets follow it. On a terminal the cluster then stays up until Ctrl-C.`,
+		Args: exactly(0),
+	}
+	var demo cli.Demo
+	cmd.Flags().StringVar(&demo.Dir, "dir", "lab", "keep the lab in `DIR`")
+	cmd.Flags().IntVar(&demo.Hosts, "hosts", 100, "how many hosts")
+	cmd.Flags().BoolVar(&demo.Stay, "stay", term.IsTerminal(int(os.Stdin.Fd())) && term.IsTerminal(int(os.Stdout.Fd())),
+		"stay up afterwards, as on a terminal")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		demo.Out, demo.Program = cmd.OutOrStdout(), os.Args[0]
+		problem, err := demo.Run(cmd.Context())
+		if err == nil && problem != "" {
+			return problemf("%s", problem)
+		}
+		return err
+	}
+	return cmd
+}

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/cli"
+)
+
+func hostCommand() *cobra.Command {
+	return noun("host", "List and register hosts", hostListCommand(), hostRegisterCommand())
+}
+
+func hostListCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "list",
+		Short:   "List the hosts, with their state and how far each has come",
+		Example: "  perch host list --lab lab\n  perch host list --state down --lab lab",
+		Args:    exactly(0),
+	}
+	state := cmd.Flags().String("state", "", "list only the hosts in this `STATE`: up or down")
+	return clientCommand(cmd, func(ctx context.Context, c *cli.Cluster, _ []string) ([]api.Host, error) {
+		return c.ListHosts(ctx, *state)
+	}, cli.PrintHosts)
+}
+
+func hostRegisterCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "register NAME IP:PORT --id ID",
+		Short:   "Let a host join, and give it a block (a lab does this itself)",
+		Example: "  perch host register host-7 192.0.2.7:4790 --id 7",
+		Args:    exactly(2),
+	}
+	id := cmd.Flags().Uint32("id", 0, "the `ID` in the host's certificate (required)")
+	_ = cmd.MarkFlagRequired("id") // fails only for a flag that does not exist
+	return clientCommand(cmd, func(ctx context.Context, c *cli.Cluster, args []string) (api.Registration, error) {
+		return c.PutHost(ctx, args[0], *id, args[1])
+	}, func(w io.Writer, r api.Registration) {
+		fmt.Fprintf(w, "%s takes packets at %s, and has share %d\n", r.Name, r.Address, r.Share)
+	})
+}

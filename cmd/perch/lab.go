@@ -1,0 +1,108 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-mobile/perch/internal/cli"
+	"github.com/kestrel-mobile/perch/internal/lab"
+)
+
+func labCommand() *cobra.Command {
+	cmd := noun("lab", "Run a whole cluster as processes, and break it",
+		labUpCommand(), labDownCommand(), labLimitsCommand(), labPlanCommand(), labShareCommand(), labJoinCommand())
+	cmd.AddCommand(labFaultCommands()...)
+	return cmd
+}
+
+// shapeFlags gives cmd the flags that say what cluster a lab is.
+func shapeFlags(cmd *cobra.Command, timeline int) *lab.Options {
+	options := new(lab.Options)
+	flags := cmd.Flags()
+	flags.IntVar(&options.Hosts, "hosts", 20, "how many hosts")
+	flags.IntVar(&options.Controls, "controls", 3, "how many control servers: 1, 3 or 5")
+	flags.IntVar(&options.Reflectors, "reflectors", 3, "how many reflectors: 1 to 5")
+	flags.IntVar(&options.Timeline, "timeline", timeline, "have each host remember when it applied its last `N` events, as 'perch bench --lab' needs")
+	flags.DurationVar(&options.ReleaseAfter, "release-after", 0, "as for 'perch control'")
+	flags.IntVar(&options.ShareBits, "share-bits", 0, "as for 'perch control'")
+	return options
+}
+
+func labUpCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "up --dir DIR",
+		Short: "Start an empty cluster on this machine",
+		Long: `Start an empty cluster on this machine, with production timers and TLS. Each node
+is a process with a loopback address of its own; DIR/lab.json describes them.
+A stopped lab in DIR is replaced. Nothing is restarted unless you ask.
+
+Without --detach, the lab runs until Ctrl-C or 'perch lab down'.`,
+		Example: "  perch lab up --dir lab --hosts 100 --detach\n  perch status --lab lab\n  perch lab down --dir lab",
+		Args:    exactly(0),
+	}
+	options, out := shapeFlags(cmd, 0), outputFlag(cmd)
+	requiredString(cmd, &options.Dir, "dir", "keep the lab in `DIR`")
+	cmd.Flags().BoolVar(&options.Detach, "detach", false, "return once every host is ready, and leave the lab running")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		options.Progress = cmd.ErrOrStderr()
+		l, err := lab.Up(cmd.Context(), *options)
+		if err != nil {
+			return err
+		}
+		if err := printLab(out, l); options.Detach {
+			return err
+		}
+		l.Wait(cmd.Context())
+		return l.Down()
+	}
+	return cmd
+}
+
+func printLab(out *output, l *lab.Lab) error {
+	summary := cli.SummarizeLab(l)
+	return out.print(summary, func(w io.Writer) { cli.PrintLab(w, summary) })
+}
+
+func labDownCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "down --dir DIR",
+		Short:   "End every node of a lab, and remove its cuts; its files stay",
+		Example: "  perch lab down --dir lab",
+		Args:    exactly(0),
+	}
+	open, out := openLabFlag(cmd), outputFlag(cmd)
+	cmd.RunE = func(*cobra.Command, []string) error {
+		l, err := open()
+		if err != nil {
+			return err
+		}
+		if err := l.Down(); err != nil {
+			return err
+		}
+		return out.print(cli.SummarizeLab(l), func(w io.Writer) { fmt.Fprintf(w, "the lab in %s is down\n", l.Dir()) })
+	}
+	return cmd
+}
+
+// openLabFlag gives cmd the flag --dir, and returns the way to open that lab.
+func openLabFlag(cmd *cobra.Command) func() (*lab.Lab, error) {
+	var dir string
+	requiredString(cmd, &dir, "dir", "the lab's `DIR`")
+	return func() (*lab.Lab, error) { return lab.Open(dir) }
+}
+
+func labLimitsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "limits",
+		Short: "Show how many hosts this machine has room for, and how to make more",
+		Args:  exactly(0),
+	}
+	out := outputFlag(cmd)
+	cmd.RunE = func(*cobra.Command, []string) error {
+		room := lab.MeasureRoom()
+		return out.print(room, func(w io.Writer) { cli.PrintRoom(w, room) })
+	}
+	return cmd
+}

@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+)
+
+// A Change is a saved start, move or stop, and how long it took from the
+// moment that it was sent.
+type Change struct {
+	api.Change
+	SavedMS     float64 `json:"saved_ms"`
+	ConvergedMS float64 `json:"converged_ms,omitempty"` // only if that was waited for, and came
+
+	verb   api.Verb
+	waited bool
+}
+
+// SplitVM parses TENANT/VM.
+func SplitVM(text string) (tenant, vm string, err error) {
+	tenant, vm, _ = strings.Cut(text, "/")
+	if tenant == "" || vm == "" {
+		return "", "", fmt.Errorf("write %q as TENANT/VM, such as blue/web", text)
+	}
+	return tenant, vm, nil
+}
+
+// Change sends a start, a move or a stop. With wait, it returns once every host
+// that is up has it, or the server has tired of waiting.
+func (c *Cluster) Change(ctx context.Context, op api.Op, wait bool) (Change, error) {
+	if wait {
+		_, _ = c.Status(ctx) // keeps the TLS handshake out of the times; a failure will show again
+	}
+	op.Key = cmp.Or(op.Key, rand.Text())
+	began := time.Now()
+	result, err := c.Do(ctx, op)
+	if err != nil {
+		return Change{}, err
+	}
+	change := Change{Change: *result.VM, SavedMS: msSince(began), verb: op.Verb, waited: wait}
+	if wait {
+		// One request has one answer, and we want two times. A repeat under the same
+		// key changes nothing, but it does wait. Its failure cannot unsave the change.
+		if again, err := c.Converged().Do(ctx, op); err == nil && again.Status != http.StatusAccepted {
+			change.ConvergedMS = msSince(began)
+		}
+	}
+	return change, nil
+}
+
+// Problem says if the wait was in vain.
+func (c Change) Problem() string {
+	if c.waited && c.ConvergedMS == 0 {
+		return "the change is saved, but not every host has confirmed it; see 'perch host list' for those that lag"
+	}
+	return ""
+}
+
+// PrintChange words a change.
+func PrintChange(w io.Writer, c Change) {
+	did := map[api.Verb]string{api.Start: "started on", api.Move: "moved to", api.Stop: "stopped on"}[c.verb]
+	fmt.Fprintf(w, "%s/%s (%s) %s %s, seq %d\n", c.Tenant, c.Name, c.Address, did, c.Host, c.Seq)
+	if c.waited {
+		fmt.Fprintf(w, "saved after %.1f ms", c.SavedMS)
+		if c.ConvergedMS != 0 {
+			fmt.Fprintf(w, ", converged after %.1f ms", c.ConvergedMS)
+		}
+		fmt.Fprintln(w)
+	}
+}
+
+func msSince(t time.Time) float64 { return float64(time.Since(t).Microseconds()) / 1000 }

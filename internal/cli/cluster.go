@@ -1,0 +1,134 @@
+// Package cli does the work of perch's client commands, and words their results.
+// It knows a cluster only through the public API and probes.
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/lab"
+)
+
+// patience rides out an election and a frozen server, and still does not keep
+// a person waiting long for a cluster that is not there.
+const patience = 7 * time.Second
+
+// A Target is the flags that say which cluster to use. What they leave open is
+// taken from a lab that they name, and then from the environment.
+type Target struct {
+	Lab       string
+	Servers   []string
+	CAFile    string
+	Token     string
+	TokenFile string
+}
+
+// A Cluster is a client, and what else is known of the cluster that it reaches.
+type Cluster struct {
+	*api.Client
+	servers []string
+	lab     *lab.Lab // nil if the cluster was not named as one
+}
+
+// Connect returns the cluster that a target names. It sends nothing yet.
+func Connect(t Target) (*Cluster, error) {
+	if t.Lab == "" && len(t.Servers) == 0 {
+		t.Lab = os.Getenv("PERCH_LAB")
+	}
+	fallback := Target{CAFile: os.Getenv("PERCH_CA"), Token: os.Getenv("PERCH_TOKEN"), TokenFile: os.Getenv("PERCH_TOKEN_FILE")}
+	fallback.Servers = strings.FieldsFunc(os.Getenv("PERCH_SERVER"), func(r rune) bool { return r == ',' || r == ' ' })
+
+	c := new(Cluster)
+	var err error
+	if t.Lab != "" {
+		if c.lab, err = lab.Open(t.Lab); err != nil {
+			return nil, err
+		}
+		if c.lab.IsDown() {
+			return nil, fmt.Errorf("the lab in %s is down; start a new one with 'perch lab up --dir %[1]s'", t.Lab)
+		}
+		fallback = Target{Servers: c.lab.API, CAFile: c.lab.CA, Token: c.lab.Token}
+	}
+	if len(t.Servers) == 0 {
+		t.Servers = fallback.Servers
+	}
+	if len(t.Servers) == 0 {
+		return nil, errors.New("say which cluster: give --lab DIR, or --server URL with --ca and --token-file; or set PERCH_LAB or PERCH_SERVER")
+	}
+	if t.Token == "" && t.TokenFile == "" {
+		t.Token, t.TokenFile = fallback.Token, fallback.TokenFile
+	}
+	token, err := t.token()
+	if err != nil {
+		return nil, err
+	}
+	for _, server := range t.Servers {
+		if !strings.HasPrefix(server, "https://") {
+			return nil, fmt.Errorf("write the server %q as https://HOST:7400", server)
+		}
+	}
+	c.servers = t.Servers
+	c.Client, err = api.New(api.Config{Servers: t.Servers, CAFile: cmp.Or(t.CAFile, fallback.CAFile), Token: token, Patience: patience})
+	return c, err
+}
+
+func (t Target) token() (string, error) {
+	if t.Token != "" {
+		return t.Token, nil
+	}
+	if t.TokenFile == "" {
+		return "", errors.New("the API needs a token: give --token-file, or set PERCH_TOKEN")
+	}
+	data, err := os.ReadFile(t.TokenFile)
+	if err != nil {
+		return "", fmt.Errorf("reading the token: %w", err)
+	}
+	return strings.TrimSpace(string(data)), nil
+}
+
+// Explain adds to an error of the API what a person at the command line can do about it.
+func (c *Cluster) Explain(err error) error {
+	if advice := c.advice(err); advice != "" {
+		return fmt.Errorf("%w\n%s", err, advice)
+	}
+	return err
+}
+
+func (c *Cluster) advice(err error) string {
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	_, unreachable := errors.AsType[*net.OpError](err)
+	switch {
+	case errors.Is(err, api.ErrUnknown):
+		return "The change may or may not have been saved. Look before you repeat it."
+	case untrusted:
+		return "Give the cluster's ca.pem with --ca, and name the server as its certificate does."
+	case api.StatusOf(err) == http.StatusUnauthorized:
+		return "Check --token or --token-file."
+	case api.StatusOf(err) != 0:
+		return adviceByCode[api.CodeOf(err)]
+	case !unreachable && !errors.Is(err, context.DeadlineExceeded):
+		return ""
+	case c.lab != nil && !c.lab.Spread:
+		return fmt.Sprintf("No control server answers. Bring them back with 'perch lab restart controls --dir %s'.", c.lab.Dir())
+	}
+	return "No control server answers at " + strings.Join(c.servers, ", ") + "."
+}
+
+var adviceByCode = map[string]string{
+	api.CodeNoTenant:      "See 'perch tenant list', or use 'perch tenant create'.",
+	api.CodeNoVM:          "See 'perch vm list'.",
+	api.CodeNoHost:        "See 'perch host list'.",
+	api.CodeHostDown:      "See 'perch host list --state up'.",
+	api.CodeHostUnreached: "See 'perch host list --state down'.",
+	api.CodeNotEmpty:      "See 'perch vm list'.",
+	api.CodeNoMajority:    "See 'perch status'.",
+}

@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/kestrel-mobile/perch/api"
+)
+
+// ListVMs returns the VMs of some tenants, or of all if none is named. If host
+// is not empty, it returns only those on that host.
+func (c *Cluster) ListVMs(ctx context.Context, tenants []string, host string) ([]api.VM, error) {
+	if host != "" {
+		if _, err := c.Host(ctx, host); err != nil {
+			return nil, err
+		}
+	}
+	named := len(tenants) > 0
+	if !named {
+		all, err := c.Tenants(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, tenant := range all {
+			tenants = append(tenants, tenant.Name)
+		}
+	}
+	vms := []api.VM{}
+	for _, tenant := range tenants {
+		some, err := c.VMs(ctx, tenant)
+		if deletedMeanwhile := !named && api.CodeOf(err) == api.CodeNoTenant; err != nil && !deletedMeanwhile {
+			return nil, err
+		}
+		vms = append(vms, slices.DeleteFunc(some, func(vm api.VM) bool { return host != "" && vm.Host != host })...)
+	}
+	return vms, nil
+}
+
+// ListHosts returns the hosts by id: all, or only those in a state.
+func (c *Cluster) ListHosts(ctx context.Context, state string) ([]api.Host, error) {
+	if state != "" && state != api.Up && state != api.Down {
+		return nil, fmt.Errorf("a host's state is up or down, not %q", state)
+	}
+	hosts, err := c.Hosts(ctx)
+	slices.SortFunc(hosts, func(a, b api.Host) int { return cmp.Compare(a.ID, b.ID) })
+	return slices.DeleteFunc(hosts, func(h api.Host) bool { return state != "" && h.State != state }), err
+}
+
+// ListRoutes returns a host's table, with only one tenant's routes if one is named.
+func (c *Cluster) ListRoutes(ctx context.Context, host, tenant string) (api.Table, error) {
+	table, err := c.Routes(ctx, host)
+	if err != nil {
+		return table, err
+	}
+	if tenant != "" {
+		only, err := c.Tenant(ctx, tenant)
+		if err != nil {
+			return table, err
+		}
+		table.Routes = slices.DeleteFunc(table.Routes, func(r api.Route) bool { return r.TenantID != only.ID })
+		table.VMs = slices.DeleteFunc(table.VMs, func(vm api.LocalVM) bool { return vm.TenantID != only.ID })
+	}
+	slices.SortFunc(table.Routes, func(a, b api.Route) int {
+		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), a.Address.Compare(b.Address))
+	})
+	return table, nil
+}
+
+// PrintTenants lists tenants.
+func PrintTenants(w io.Writer, tenants []api.Tenant) {
+	t := newColumns(w, "TENANT", "ID", "CIDR")
+	defer t.Flush()
+	for _, tenant := range tenants {
+		t.row(tenant.Name, tenant.ID, tenant.CIDR)
+	}
+}
+
+// PrintVMs lists VMs.
+func PrintVMs(w io.Writer, vms []api.VM) {
+	t := newColumns(w, "VM", "ADDRESS", "HOST", "SEQ")
+	defer t.Flush()
+	for _, vm := range vms {
+		t.row(vm.Tenant+"/"+vm.Name, vm.Address, vm.Host, vm.Seq)
+	}
+}
+
+// PrintHosts lists hosts.
+func PrintHosts(w io.Writer, hosts []api.Host) {
+	t := newColumns(w, "HOST", "STATE", "ADDRESS", "SHARE", "CURSOR", "ROUTES")
+	defer t.Flush()
+	for _, h := range hosts {
+		t.row(h.Name, h.State, h.Address, h.Share, h.Cursor, h.Routes)
+	}
+}
+
+// PrintTable lists a host's routes. The blocks are the same on every host and
+// would bury the rest, so they are only counted unless asked for.
+func PrintTable(w io.Writer, table api.Table, blocks bool) {
+	state := "ready"
+	if !table.Ready {
+		state = "not ready"
+	}
+	fmt.Fprintf(w, "%s is %s, at seq %d, with %s\n", table.Host, state, table.Cursor, count(len(table.Blocks), "block"))
+	t := newColumns(w, "KIND", "TENANT", "ADDRESS", "NEXT HOP", "SEQ")
+	defer t.Flush()
+	if blocks {
+		for _, b := range table.Blocks {
+			t.row("block", "*", fmt.Sprint("share ", b.Share), b.Host, "-")
+		}
+	}
+	tenantName := func(name string, id uint32) string { return cmp.Or(name, fmt.Sprint("#", id)) }
+	for _, r := range table.Routes {
+		t.row(r.Kind, tenantName(r.Tenant, r.TenantID), r.Address, cmp.Or(r.Host, "-"), r.Seq)
+	}
+	for _, vm := range table.VMs {
+		t.row("local", tenantName(vm.Tenant, vm.TenantID), vm.Address, "-", vm.Seq)
+	}
+}
+
+// columns aligns rows, which appear at Flush.
+type columns struct{ *tabwriter.Writer }
+
+func newColumns(w io.Writer, firstRow ...any) columns {
+	c := columns{tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)}
+	c.row(firstRow...)
+	return c
+}
+
+func (c columns) row(cells ...any) {
+	fmt.Fprintf(c, strings.Repeat("%v\t", len(cells)-1)+"%v\n", cells...)
+}
+
+// count writes "1 host" or "2 hosts".
+func count(n int, thing string) string {
+	if n == 1 {
+		return "1 " + thing
+	}
+	return fmt.Sprintf("%d %ss", n, thing)
+}

@@ -1,0 +1,244 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-mobile/perch/internal/lab"
+	"github.com/kestrel-mobile/perch/probe"
+)
+
+const (
+	// probeLimit is how long a probe's reports may take before it counts as lost.
+	probeLimit = time.Second
+	// probesAtOnce keeps the reports within a socket's usual receive buffer.
+	probesAtOnce = 64
+)
+
+// A Ping is what became of packets for one address.
+type Ping struct {
+	Tenant    string     `json:"tenant"`
+	Address   netip.Addr `json:"address"`
+	Delivered int        `json:"delivered"`
+	Paths     []Path     `json:"paths"`
+}
+
+// A Path is the way that one packet took.
+type Path struct {
+	From   string  `json:"from"`
+	Hops   []Hop   `json:"hops"`
+	Result string  `json:"result"` // that of the last hop, or "lost"
+	MS     float64 `json:"ms"`     // until the last report came back
+}
+
+// A Hop is one host's report.
+type Hop struct {
+	Host   string `json:"host"`
+	Result string `json:"result"`
+	Next   string `json:"next,omitempty"`
+	Seq    uint64 `json:"seq"` // of the route used, 0 for a block; if delivered, of the VM's placement
+}
+
+const lost = "lost"
+
+// A sender is a host that is asked to make a packet.
+type sender struct {
+	name  string
+	probe netip.AddrPort
+}
+
+// Ping sends a packet for TENANT/VM or TENANT/ADDRESS from each of some hosts.
+func (c *Cluster) Ping(ctx context.Context, target string, from []string, keyFile string) (Ping, error) {
+	senders, err := c.senders(from)
+	if err != nil {
+		return Ping{}, err
+	}
+	key, err := c.probeKey(keyFile)
+	if err != nil {
+		return Ping{}, err
+	}
+	tenantID, ping, err := c.lookUp(ctx, target)
+	if err != nil {
+		return Ping{}, err
+	}
+	hosts, err := c.Hosts(ctx)
+	if err != nil {
+		return Ping{}, err
+	}
+	names := make(map[uint32]string)
+	for _, host := range hosts {
+		names[host.ID] = host.Name
+	}
+	prober, err := probe.NewClient(netip.Addr{}, key)
+	if err != nil {
+		return Ping{}, err
+	}
+	defer prober.Close()
+
+	ping.Paths = make([]Path, len(senders))
+	var probing errgroup.Group
+	probing.SetLimit(probesAtOnce)
+	for i, sender := range senders {
+		probing.Go(func() error {
+			limited, cancel := context.WithTimeout(ctx, probeLimit)
+			defer cancel()
+			began := time.Now()
+			reports, err := prober.Trace(limited, sender.probe, tenantID, ping.Address)
+			ping.Paths[i] = Path{From: sender.name, Hops: hopsOf(reports, names), Result: lost, MS: msSince(began)}
+			if err == nil {
+				ping.Paths[i].Result = reports[len(reports)-1].Result.String()
+			} else if !errors.Is(err, context.DeadlineExceeded) {
+				return err
+			}
+			return nil
+		})
+	}
+	err = probing.Wait()
+	for _, path := range ping.Paths {
+		if path.Result == probe.Delivered.String() {
+			ping.Delivered++
+		}
+	}
+	return ping, err
+}
+
+func hopsOf(reports []probe.Report, names map[uint32]string) []Hop {
+	hops := make([]Hop, len(reports))
+	for i, r := range reports {
+		hops[i] = Hop{Host: names[r.Host], Result: r.Result.String(), Next: names[r.Next], Seq: r.Seq}
+	}
+	return hops
+}
+
+func (c *Cluster) lookUp(ctx context.Context, target string) (tenantID uint32, ping Ping, err error) {
+	var name string
+	if ping.Tenant, name, err = SplitVM(target); err != nil {
+		return 0, ping, err
+	}
+	tenant, err := c.Tenant(ctx, ping.Tenant)
+	if err != nil {
+		return 0, ping, err
+	}
+	if ping.Address, err = netip.ParseAddr(name); err == nil {
+		return tenant.ID, ping, nil
+	}
+	vm, err := c.VM(ctx, ping.Tenant, name)
+	ping.Address = vm.Address
+	return tenant.ID, ping, err
+}
+
+func (c *Cluster) senders(from []string) (senders []sender, err error) {
+	for _, name := range from {
+		if address, err := netip.ParseAddrPort(name); err == nil {
+			senders = append(senders, sender{name, address})
+			continue
+		}
+		if c.lab == nil {
+			return nil, errors.New("without a lab, give --from the IP:PORT at which a host takes probes")
+		}
+		nodes, err := c.lab.Select(name)
+		if err != nil {
+			return nil, err
+		}
+		for _, node := range nodes {
+			if node.Role != lab.Host {
+				return nil, fmt.Errorf("only hosts send packets, and %s is none", node.Name)
+			}
+			address, err := netip.ParseAddrPort(node.Probe)
+			if err != nil {
+				return nil, fmt.Errorf("the probe address of %s: %w", node.Name, err)
+			}
+			senders = append(senders, sender{node.Name, address})
+		}
+	}
+	if len(senders) == 0 {
+		return nil, errors.New("name at least one host with --from")
+	}
+	return senders, nil
+}
+
+func (c *Cluster) probeKey(file string) ([]byte, error) {
+	if file == "" && c.lab != nil {
+		return c.lab.Key(), nil
+	}
+	if file = cmp.Or(file, os.Getenv("PERCH_PROBE_KEY_FILE")); file == "" {
+		return nil, errors.New("probes are signed: give the hosts' key with --probe-key-file")
+	}
+	data, err := os.ReadFile(file)
+	if err != nil {
+		return nil, fmt.Errorf("reading the probe key: %w", err)
+	}
+	key, err := hex.DecodeString(strings.TrimSpace(string(data)))
+	if err != nil {
+		return nil, fmt.Errorf("%s must hold the probe key in hex: %w", file, err)
+	}
+	return key, nil
+}
+
+// Problem says if a packet was not delivered.
+func (p Ping) Problem() string {
+	if p.Delivered < len(p.Paths) {
+		return fmt.Sprintf("%d of %s not delivered; see 'perch route list HOST' and 'perch status'",
+			len(p.Paths)-p.Delivered, count(len(p.Paths), "packet"))
+	}
+	return ""
+}
+
+// PrintPing shows each packet's way, or if there are many, how many ended alike.
+func PrintPing(w io.Writer, p Ping) {
+	const few = 10
+	if len(p.Paths) <= few {
+		for _, path := range p.Paths {
+			fmt.Fprintf(w, "%s/%s: %s (%.1f ms)\n", p.Tenant, p.Address, path.way(), path.MS)
+		}
+		return
+	}
+	var endings []string
+	senders := make(map[string][]string)
+	for _, path := range p.Paths {
+		ending := path.Result
+		if ending == probe.Delivered.String() {
+			ending += " on " + path.Hops[len(path.Hops)-1].Host
+		}
+		if !slices.Contains(endings, ending) {
+			endings = append(endings, ending)
+		}
+		senders[ending] = append(senders[ending], path.From)
+	}
+	for _, ending := range endings {
+		who := fmt.Sprintf("%d of %d hosts", len(senders[ending]), len(p.Paths))
+		if len(senders[ending]) <= few {
+			who = strings.Join(senders[ending], ", ")
+		}
+		fmt.Fprintf(w, "%s/%s: %s, from %s\n", p.Tenant, p.Address, ending, who)
+	}
+}
+
+// way is like "host-3 -(block)-> host-1: delivered".
+func (p Path) way() string {
+	if len(p.Hops) == 0 {
+		return p.From + " does not answer"
+	}
+	way := p.Hops[0].Host
+	for _, hop := range p.Hops {
+		switch {
+		case hop.Result != probe.Forwarded.String():
+		case hop.Seq == 0:
+			way += " -(block)-> " + hop.Next
+		default:
+			way += fmt.Sprintf(" -(exception, seq %d)-> %s", hop.Seq, hop.Next)
+		}
+	}
+	return way + ": " + p.Result
+}
