@@ -39,10 +39,6 @@ func (t *Table) Len() int { return t.used }
 // Digest sums up the routes, whatever the order that they came in.
 func (t *Table) Digest() uint64 { return t.digest }
 
-// Digest is what the route adds to a table's. It is blind to whether the route
-// is still owed, in which tables at the same seq may rightly differ.
-func (r Route) Digest() uint64 { return mix(mix(uint64(r.Key)) ^ pack(r).value>>2) }
-
 // Get returns the route for k.
 func (t *Table) Get(k Key) (Route, bool) {
 	s := t.slots[t.find(k)]
@@ -127,11 +123,4 @@ func (t *Table) distance(from, to int) int {
 		to += len(t.slots)
 	}
 	return to - from
-}
-
-// mix is the finalizer of SplitMix64.
-func mix(x uint64) uint64 {
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return x ^ x>>31
 }

@@ -5,15 +5,16 @@ import "github.com/kestrel-mobile/perch/internal/route"
 // This file has the messages between a host and a reflector, in the order in
 // which a move uses them.
 
-// Assign tells a host which VMs are its own. The first one of a session is the
+// Assign tells a host which VMs are its own. The first one of a session is a
 // greeting, to which the host announces its block and all its VMs. After it the
 // session carries every change to that list, in order, and before any Update
 // that passes the change.
 type Assign struct {
-	Through route.Seq   // the host's list is now as it was at this seq
-	Whole   bool        // VMs is the whole list, not changes to it
-	Block   route.Share // in a greeting
-	VMs     []Assignment
+	Through  route.Seq // the host's list is now as it was at this seq
+	Greeting bool
+	Whole    bool        // VMs is the whole list, not changes to it
+	Block    route.Share // in a greeting
+	VMs      []Assignment
 }
 
 // Assignment is one change to a host's list of VMs.
@@ -35,9 +36,10 @@ const (
 
 // Announce is a host's answer to an Assign, which reflectors pass to their peers.
 type Announce struct {
-	Path      Path        // empty from the host itself
-	Through   route.Seq   // the Assign that this answers
-	Block     route.Share // in answer to a greeting
+	Path      Path      // empty from the host itself
+	Through   route.Seq // the Assign that this answers
+	Greeting  bool      // it answers a greeting, and so has the block and every VM
+	Block     route.Share
 	Routes    []route.Placement
 	Withdrawn []route.Placement // each with the seq of the change that took the VM away
 }
@@ -79,6 +81,7 @@ type Refresh struct {
 func (*Assign) kind() kind { return kindAssign }
 func (m *Assign) fields(c *coder) {
 	c.seq(&m.Through)
+	c.bool(&m.Greeting)
 	c.bool(&m.Whole)
 	c.share(&m.Block)
 	list(c, &m.VMs, func(c *coder, a *Assignment) {
@@ -92,6 +95,7 @@ func (*Announce) kind() kind { return kindAnnounce }
 func (m *Announce) fields(c *coder) {
 	c.path(&m.Path)
 	c.seq(&m.Through)
+	c.bool(&m.Greeting)
 	c.share(&m.Block)
 	list(c, &m.Routes, (*coder).placement)
 	list(c, &m.Withdrawn, (*coder).placement)

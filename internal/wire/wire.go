@@ -32,6 +32,14 @@ type Message interface {
 	fields(*coder)
 }
 
+// Link is one end of a session as the protocol's rules see it: a socket in the
+// daemons, a queue in the simulator. None of its methods waits or calls back.
+type Link interface {
+	Queue(frame []byte) // which may be shared, and is never changed
+	Backlog() int       // bytes queued and not yet sent
+	Abort(cause error)
+}
+
 type kind uint8
 
 const (

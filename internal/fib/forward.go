@@ -1,0 +1,69 @@
+package fib
+
+import (
+	"net/netip"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/probe"
+)
+
+// Decision is what a host does with a packet.
+type Decision struct {
+	Result probe.Result
+	Tenant route.TenantID // if delivered, that of the VM
+	Seq    route.Seq      // of the route, zero for a block; if delivered, of the placement
+	Next   route.HostID   // if forwarded
+	Addr   netip.AddrPort // of Next
+}
+
+// Forward decides for a packet that begins at this host.
+func (t *Table) Forward(id route.TenantID, dst netip.Addr) Decision {
+	tenant, known := t.tenants[id]
+	k, inside := tenant.Key(dst)
+	if !known || !inside {
+		return Decision{Result: probe.NoRoute}
+	}
+	if placed, ok := t.local(k); ok {
+		return Decision{Result: probe.Delivered, Tenant: k.Tenant(), Seq: placed}
+	}
+
+	r := t.lookup(tenant, k)
+	addr, present := t.fleet.addr(r.Host)
+	switch {
+	case r.State != route.Announced:
+		return Decision{Result: probe.NoRoute, Seq: r.Seq}
+	case r.Host == t.self:
+		return Decision{Result: probe.NoSuchVM, Seq: r.Seq}
+	case !present || !t.up.Has(r.Host):
+		return Decision{Result: probe.NoRoute, Seq: r.Seq}
+	}
+	return Decision{Result: probe.Forwarded, Seq: r.Seq, Next: r.Host, Addr: addr}
+}
+
+// lookup returns the most specific route. An exception or a marker hides the
+// block even while it drops packets, since the block is an older location.
+func (t *Table) lookup(tenant route.Tenant, k route.Key) route.Route {
+	block := route.Route{Key: k, Host: t.fleet.owner(tenant.Share(k))}
+	r, ok := t.ahead[k]
+	if !ok {
+		r, ok = t.routes.Get(k)
+	}
+	if !ok || r.State == route.Removed || r.State == route.Announced && r.Host == block.Host {
+		return block
+	}
+	return r
+}
+
+// Receive decides for a packet from another host. If the VM has moved on, the
+// packet is relayed: at most once, and never back to where it began, so it
+// cannot visit a host twice whatever the tables say.
+func (t *Table) Receive(id route.TenantID, dst netip.Addr, from route.HostID, relayed bool) Decision {
+	d := t.Forward(id, dst)
+	if d.Result == probe.Forwarded && (relayed || d.Next == from) {
+		return Decision{Result: probe.NoSuchVM, Seq: d.Seq}
+	}
+	return d
+}
+
+// HostAt returns the host of the fleet that sends from an address.
+func (t *Table) HostAt(addr netip.AddrPort) (route.HostID, bool) { return t.fleet.at(addr) }

@@ -1,0 +1,72 @@
+package fib
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// FleetSize returns how many hosts the table knows of.
+func (t *Table) FleetSize() int { return t.fleet.size }
+
+// Progress says how far the table has come.
+func (t *Table) Progress() wire.Progress {
+	p := wire.Progress{
+		Cursor:  t.cursor,
+		Settled: t.cursor,
+		Routes:  uint32(t.fleet.blocks + t.routes.Len()),
+		Digest:  t.routes.Digest(),
+	}
+	for _, r := range t.owed {
+		if t.up.Has(r.Host) {
+			p.Settled = min(p.Settled, r.Seq-1)
+		}
+	}
+	return p
+}
+
+// Owed returns the keys of the owed routes whose hosts are up, and so could
+// have announced them.
+func (t *Table) Owed() (keys []route.Key) {
+	for k, r := range t.owed {
+		if t.up.Has(r.Host) {
+			keys = append(keys, k)
+		}
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+// Describe says what the table really holds, counting and summing it afresh.
+func (t *Table) Describe(withRoutes bool) *wire.Answer {
+	a := &wire.Answer{Cursor: t.cursor, Blocks: uint32(t.fleet.blocks), Up: slices.Clone(t.up), VMs: t.VMs()}
+	for _, tenant := range t.tenants {
+		a.Digest += tenant.Digest()
+	}
+	for h := range t.fleet.all() {
+		a.Digest += h.Digest()
+	}
+	for r := range t.routes.All() {
+		a.Digest += r.Digest()
+		switch r.State {
+		case route.Marker:
+			a.Markers++
+		case route.Owed:
+			a.Owed++
+			fallthrough
+		default:
+			a.Exceptions++
+		}
+		if withRoutes {
+			a.Routes.Add(r)
+		}
+	}
+	if withRoutes {
+		a.Hosts = slices.Collect(t.fleet.all())
+		a.Tenants = slices.SortedFunc(maps.Values(t.tenants), func(a, b route.Tenant) int { return cmp.Compare(a.ID, b.ID) })
+	}
+	return a
+}

@@ -1,0 +1,76 @@
+package fib
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// A leaver is a VM that has moved away, to a host that has not announced it
+// yet. It gets its packets here until there is a route to relay them on, or the
+// reflector gives up waiting: make before break, so that a move loses none.
+type leaver struct{ placed, left route.Seq }
+
+// Assigned returns the seq at which the host's list of VMs is known.
+func (t *Table) Assigned() route.Seq { return t.assigned }
+
+// Assign takes a host's own VMs from any reflector. Each session's assignments
+// have no gap, so the list is always as the furthest of them says.
+func (t *Table) Assign(m *wire.Assign) {
+	if m.Through <= t.assigned {
+		return
+	}
+	if m.Whole {
+		clear(t.vms)
+	}
+	for _, a := range m.VMs {
+		if m.Whole || a.Seq > t.assigned {
+			t.assign(a)
+		}
+	}
+	t.assigned = m.Through
+}
+
+func (t *Table) assign(a wire.Assignment) {
+	placed, running := t.vms[a.Key]
+	delete(t.vms, a.Key)
+	delete(t.leavers, a.Key)
+	switch {
+	case a.Action == wire.Run:
+		t.vms[a.Key] = a.Seq
+		// Should the VM go again before the feed has caught up, this keeps the
+		// address from falling back to where it was before it came.
+		t.runAhead(route.Route{Key: a.Key, Seq: a.Seq, Host: t.self})
+	case a.Action == wire.Leave && running && a.Seq > max(t.cursor, t.ahead[a.Key].Seq):
+		t.leavers[a.Key] = leaver{placed, a.Seq}
+	}
+	if a.Action != wire.Leave && a.Seq > t.assigned {
+		t.note(wire.EventVM, a.Seq)
+	}
+}
+
+// Hosts reports whether the VM placed by that change gets its packets here.
+func (t *Table) Hosts(k route.Key, placed route.Seq) bool {
+	seq, ok := t.local(k)
+	return ok && seq == placed
+}
+
+func (t *Table) local(k route.Key) (placed route.Seq, ok bool) {
+	if placed, ok = t.vms[k]; ok {
+		return placed, true
+	}
+	l, ok := t.leavers[k]
+	return l.placed, ok
+}
+
+// VMs returns the host's own VMs, oldest first.
+func (t *Table) VMs() []route.Placement {
+	vms := make([]route.Placement, 0, len(t.vms))
+	for k, seq := range t.vms {
+		vms = append(vms, route.Placement{Key: k, Seq: seq, Host: t.self})
+	}
+	slices.SortFunc(vms, func(a, b route.Placement) int { return cmp.Compare(a.Seq, b.Seq) })
+	return vms
+}

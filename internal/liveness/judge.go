@@ -1,0 +1,101 @@
+// Package liveness decides which hosts are alive. It does not go through
+// consensus: a dead host's routes must go even when no majority is left.
+//
+// Times are a reflector's running time, which stands still while it does.
+package liveness
+
+import (
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+const (
+	// Keepalive is how often a host and a reflector hear from each other.
+	Keepalive = 500 * time.Millisecond
+	// Recent is how long being heard counts towards being sound. It ends well
+	// before Hold, so a reflector that is cut off notices before it condemns.
+	Recent = 3 * Keepalive
+	// Silence ends a session. The next one is dialled afresh, which after a cut
+	// is quicker than TCP's back-off.
+	Silence = 4 * Keepalive
+	// Hold is how long a host stays up after it was last heard.
+	Hold = 6 * Keepalive
+	// listening is how long a reflector must have been sound before silence
+	// means anything: a hold time, and time for hosts to dial it.
+	listening = Hold + time.Second
+)
+
+// Reach is how much of the cluster a reflector has heard from recently.
+type Reach struct{ Controls, OfControls, Hosts, OfHosts int }
+
+// Sound reports whether the reflector is on the larger side of any cut.
+func (r Reach) Sound() bool {
+	return 2*r.Controls > r.OfControls || r.OfHosts > 0 && 2*r.Hosts > r.OfHosts
+}
+
+// Judge forms one reflector's verdicts. Its zero value has heard nothing.
+//
+// Peers tell each other whom they hear themselves, never whom they were told
+// of, so no rumour can keep a dead host alive by going round.
+type Judge struct {
+	upUntil    []time.Duration // by host
+	peers      map[uint32]testimony
+	sound      bool
+	soundSince time.Duration
+}
+
+type testimony struct {
+	*wire.Heard
+	at time.Duration
+}
+
+// Hear notes that a host is alive and doing its job.
+func (j *Judge) Hear(h route.HostID, now time.Duration) {
+	if missing := int(h) + 1 - len(j.upUntil); missing > 0 {
+		j.upUntil = append(j.upUntil, make([]time.Duration, missing)...)
+	}
+	j.upUntil[h] = now + Hold
+}
+
+// HearPeer notes whom another reflector hears, and reports whether that is news
+// and not a copy that came by a second path.
+func (j *Judge) HearPeer(m *wire.Heard, now time.Duration) bool {
+	origin := m.Path[0]
+	if last, ok := j.peers[origin]; ok && last.Boot == m.Boot && last.Count >= m.Count {
+		return false
+	}
+	if j.peers == nil {
+		j.peers = map[uint32]testimony{}
+	}
+	j.peers[origin] = testimony{m, now}
+	return true
+}
+
+// Heard returns the hosts that this reflector hears itself.
+func (j *Judge) Heard(now time.Duration) (heard route.HostSet) {
+	for h := len(j.upUntil) - 1; h > 0; h-- {
+		if now < j.upUntil[h] {
+			heard.Add(route.HostID(h))
+		}
+	}
+	return heard
+}
+
+// Verdicts returns the reflector's word on who is alive.
+func (j *Judge) Verdicts(reach Reach, now time.Duration) *wire.Verdicts {
+	if !j.sound {
+		j.soundSince = now
+	}
+	if j.sound = reach.Sound(); !j.sound {
+		return &wire.Verdicts{}
+	}
+	up := j.Heard(now)
+	for _, peer := range j.peers {
+		if now-peer.at < Recent {
+			up.AddAll(peer.Hosts)
+		}
+	}
+	return &wire.Verdicts{Sound: true, Complete: now-j.soundSince >= listening, Up: up}
+}

@@ -1,0 +1,29 @@
+package route
+
+import "encoding/binary"
+
+// A table's digest is the sum of the digests of what it holds, so it can be
+// kept up to date change by change. It finds accidents, not attacks.
+
+// Digest is blind to whether the route is still owed, in which tables at the
+// same seq may rightly differ.
+func (r Route) Digest() uint64 { return mix(mix(uint64(r.Key)) ^ pack(r).value>>2) }
+
+// Digest covers the tenant's id, and how its addresses are divided.
+func (t Tenant) Digest() uint64 {
+	return mix(mix(uint64(t.ID)) ^ uint64(number(t.CIDR.Addr()))<<16 ^ uint64(t.CIDR.Bits())<<8 ^ uint64(t.ShareBits))
+}
+
+// Digest covers the host's id, address and block.
+func (h Host) Digest() uint64 {
+	ip := h.Addr.Addr().As16()
+	sum := mix(uint64(h.ID)<<40 | uint64(h.Block)<<16 | uint64(h.Addr.Port()))
+	return mix(mix(sum^binary.BigEndian.Uint64(ip[:])) ^ binary.BigEndian.Uint64(ip[8:]))
+}
+
+// mix is the finalizer of SplitMix64.
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}

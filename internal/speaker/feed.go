@@ -1,0 +1,101 @@
+package speaker
+
+import (
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/liveness"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+const (
+	// lagLimit is how long the feed may take to show what a standby has shown.
+	// With no route to send, it shows that only in its next keepalive.
+	lagLimit = liveness.Keepalive + 200*time.Millisecond
+	// holdDown keeps a host from going straight back to a feed that failed it.
+	holdDown = 5 * time.Second
+
+	none = -1
+)
+
+// A feed is the choice of the session that carries the routes. The others are
+// open already, so a switch is one message, with no dial and no handshake.
+type feed struct {
+	from      int // a reflector that has a session, or none
+	stayUntil time.Duration
+}
+
+// standing is how a session compares with the feed.
+type standing struct {
+	reached route.Seq // the reflector has shown that it can feed this far
+	lead    route.Seq // something that it had reached before the feed did
+	ledAt   time.Duration
+}
+
+func (s *standing) advertised(cursor, feedReached route.Seq, now time.Duration) {
+	s.reached = max(s.reached, cursor)
+	if s.lead <= feedReached {
+		s.lead, s.ledAt = cursor, now
+	}
+}
+
+// Feed returns the reflector that carries the feed, if any does.
+func (s *Speaker) Feed() (reflector int, ok bool) { return s.feed.from, s.feed.from != none }
+
+func (s *Speaker) feedReached() route.Seq {
+	if s.feed.from == none {
+		return s.table.Cursor()
+	}
+	return max(s.table.Cursor(), s.sessions[s.feed.from].reached)
+}
+
+// chooseFeed leaves a feed that has ended or fallen behind, and otherwise
+// drifts back to the reflector that this host prefers, which spreads the load.
+func (s *Speaker) chooseFeed(now time.Duration) {
+	if s.feed.from != none && s.sessions[s.feed.from] == nil {
+		s.feed = feed{none, now + holdDown}
+	}
+	better := s.feed.from != none // the candidate is preferred to the feed
+	for rank := range s.sessions {
+		i := s.preference(rank)
+		candidate := s.sessions[i]
+		switch {
+		case i == s.feed.from:
+			better = false
+			continue
+		case candidate == nil || !candidate.greeted:
+			continue
+		case s.feed.from == none:
+		case candidate.lead > s.feedReached() && now-candidate.ledAt >= lagLimit:
+			s.feed.stayUntil = now + holdDown
+		case better && s.ready && now >= s.feed.stayUntil && candidate.reached >= s.feedReached():
+		default:
+			continue
+		}
+		s.switchFeed(i)
+		return
+	}
+}
+
+func (s *Speaker) switchFeed(to int) {
+	if s.feed.from != none {
+		send(s.sessions[s.feed.from].link, &wire.Subscribe{})
+	}
+	s.feed.from = to
+	send(s.sessions[to].link, &wire.Subscribe{On: true, Cursor: s.table.Cursor()})
+	for _, session := range s.sessions {
+		if session != nil {
+			session.lead = 0 // the new feed starts with a clean record
+		}
+	}
+}
+
+// preference orders the reflectors for this host, so that each is the first
+// choice of an equal part of the fleet, and that part scatters if it fails.
+func (s *Speaker) preference(rank int) int {
+	n, id := len(s.sessions), int(s.self)
+	if rank == 0 {
+		return id % n
+	}
+	return (id + 1 + (id/n+rank)%(n-1)) % n
+}

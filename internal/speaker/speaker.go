@@ -1,0 +1,223 @@
+// Package speaker is a host's side of the routing protocol. It holds a session
+// with every reflector, announces the host's VMs on each, and takes its feed
+// from one. It has no sockets or clocks: it is given messages and the time.
+package speaker
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/fib"
+	"github.com/kestrel-mobile/perch/internal/liveness"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+const (
+	// patience is how long a host that had no session waits for the others to
+	// return before it believes them down: the cut may have hit them all.
+	patience = 1500 * time.Millisecond
+	// maxRefresh is the most owed routes worth listing; beyond it a snapshot,
+	// which is encoded once for all, costs the reflector less.
+	maxRefresh = 4096
+)
+
+var errSilent = errors.New("the reflector has gone silent")
+
+// Speaker is one host's protocol state. It is not safe for concurrent use.
+type Speaker struct {
+	self  route.HostID
+	table *fib.Table
+
+	sessions []*session // by reflector; nil while there is none
+	feed     feed
+
+	belief       liveness.Belief
+	verdicts     []*wire.Verdicts // by reflector; they expire with its session
+	patientUntil time.Duration
+
+	// A host keeps no routes on disk, so after a start it must not forward until
+	// it is past all that it can have known before. That seq is the floor.
+	floor route.Seq
+	ready bool // never goes back to false
+}
+
+type session struct {
+	link    wire.Link
+	heard   time.Duration
+	greeted bool
+	latest  wire.Keepalive
+	standing
+}
+
+// New returns the speaker of a host that has just started.
+func New(self route.HostID, table *fib.Table, reflectors int) *Speaker {
+	return &Speaker{
+		self:     self,
+		table:    table,
+		sessions: make([]*session, reflectors),
+		verdicts: make([]*wire.Verdicts, reflectors),
+		feed:     feed{from: none},
+		floor:    route.MaxSeq,
+	}
+}
+
+// Ready reports whether the host has caught up since it started.
+func (s *Speaker) Ready() bool { return s.ready }
+
+// Connect begins a session with a reflector.
+func (s *Speaker) Connect(reflector int, link wire.Link, now time.Duration) {
+	if !s.connected() && s.ready {
+		s.patientUntil = now + patience
+	}
+	s.sessions[reflector] = &session{link: link, heard: now}
+	send(link, &wire.Open{Cursor: s.table.Assigned(), Fleet: uint32(s.table.FleetSize())})
+	s.report(link)
+}
+
+// Disconnect ends the session with a reflector. It removes no route.
+func (s *Speaker) Disconnect(reflector int, now time.Duration) {
+	s.sessions[reflector], s.verdicts[reflector] = nil, nil
+	s.chooseFeed(now)
+}
+
+// Receive takes a message from a reflector. An error should end the session.
+func (s *Speaker) Receive(reflector int, m wire.Message, now time.Duration) error {
+	from := s.sessions[reflector]
+	if from == nil {
+		return errSilent
+	}
+	from.heard = now
+	switch m := m.(type) {
+	case *wire.Update:
+		if err := s.table.Apply(m); err != nil {
+			return err
+		}
+		from.reached = max(from.reached, m.To)
+		if m.Confirm {
+			s.report(from.link)
+		}
+	case *wire.Assign:
+		s.table.Assign(m)
+		from.greeted = true
+		send(from.link, s.answer(m))
+		if m.Greeting {
+			s.report(from.link)
+		}
+	case *wire.Keepalive:
+		from.latest = *m
+		from.advertised(m.Cursor, s.feedReached(), now)
+		s.floorFromAll()
+		s.chooseFeed(now)
+		s.believe(now)
+	case *wire.Verdicts:
+		s.verdicts[reflector] = m
+		s.believe(now)
+	case *wire.Confirmed:
+		s.floor = min(s.floor, m.Seq)
+	default:
+		return fmt.Errorf("a host takes no %T", m)
+	}
+	if !s.ready && from.greeted && s.table.Cursor() >= s.floor {
+		s.ready = true
+		s.reportToAll()
+	}
+	return nil
+}
+
+// Tick is to be called every liveness.Keepalive.
+func (s *Speaker) Tick(now time.Duration) {
+	for i, session := range s.sessions {
+		if session != nil && now-session.heard >= liveness.Silence {
+			session.link.Abort(errSilent)
+			s.Disconnect(i, now)
+		}
+	}
+	s.chooseFeed(now)
+	s.reportToAll()
+	s.askForOwed()
+}
+
+// answer announces the VMs that an Assign placed here, and withdraws the others.
+func (s *Speaker) answer(m *wire.Assign) *wire.Announce {
+	answer := &wire.Announce{Through: m.Through, Greeting: m.Greeting, Block: m.Block}
+	if m.Greeting {
+		answer.Routes = s.table.VMs()
+		return answer
+	}
+	for _, a := range m.VMs {
+		p := route.Placement{Key: a.Key, Seq: a.Seq, Host: s.self}
+		if a.Action != wire.Run {
+			answer.Withdrawn = append(answer.Withdrawn, p)
+		} else if s.table.Hosts(a.Key, a.Seq) {
+			answer.Routes = append(answer.Routes, p)
+		}
+	}
+	return answer
+}
+
+// believe runs only when a reflector has just been heard. Were it to run when
+// a session ends, a host that is being cut off could be left believing
+// whichever session happened to last longest.
+func (s *Speaker) believe(now time.Duration) {
+	if s.belief.Revise(s.verdicts, now < s.patientUntil) {
+		s.table.SetUp(s.belief.Up())
+	}
+}
+
+// floorFromAll finds a floor without a leader: whatever this host knew before
+// it started, some reflector told it.
+func (s *Speaker) floorFromAll() {
+	var highest route.Seq
+	for _, session := range s.sessions {
+		if session == nil || !session.latest.Current {
+			return
+		}
+		highest = max(highest, session.latest.Intent)
+	}
+	s.floor = min(s.floor, highest)
+}
+
+// askForOwed is the slow way to get an owed route, for when the reflector that
+// fed it is no longer the feed, or does not hear its host.
+func (s *Speaker) askForOwed() {
+	keys := s.table.Owed()
+	if len(keys) == 0 {
+		return
+	}
+	for i, session := range s.sessions {
+		if session != nil {
+			tooMany := len(keys) > maxRefresh && i == s.feed.from
+			send(session.link, &wire.Refresh{Snapshot: tooMany, Keys: keys[:min(len(keys), maxRefresh)]})
+		}
+	}
+}
+
+func (s *Speaker) reportToAll() {
+	for _, session := range s.sessions {
+		if session != nil {
+			s.report(session.link)
+		}
+	}
+}
+
+func (s *Speaker) report(link wire.Link) {
+	p := s.table.Progress()
+	p.Ready = s.ready
+	send(link, &p)
+	if s.floor == route.MaxSeq {
+		send(link, &wire.Barrier{})
+	}
+}
+
+func (s *Speaker) connected() bool {
+	for _, session := range s.sessions {
+		if session != nil {
+			return true
+		}
+	}
+	return false
+}
+
+func send(link wire.Link, m wire.Message) { link.Queue(wire.Encode(m)) }
