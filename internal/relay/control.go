@@ -1,0 +1,128 @@
+package relay
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/rib"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// A controlSession brings the intent. Every control server sends all of it, and
+// the first copy counts, so losing one costs no time at all.
+type controlSession struct {
+	conn
+	answered bool
+}
+
+// AddControl begins a session with a control server.
+func (r *Relay) AddControl(link wire.Link, now time.Duration) Session {
+	r.advance(now)
+	c := &controlSession{conn: conn{link: link, heard: r.now}}
+	r.controls = append(r.controls, c)
+	c.send(&wire.Open{Cursor: r.intent()})
+	c.send(r.verdicts)
+	var all wire.Report
+	for h := range r.eachHost {
+		all.Hosts = append(all.Hosts, r.hostReport(h.id))
+	}
+	c.send(&all)
+	return c
+}
+
+func (c *controlSession) end(r *Relay) {
+	r.controls = slices.DeleteFunc(r.controls, func(other *controlSession) bool { return other == c })
+}
+
+func (c *controlSession) receive(r *Relay, m wire.Message) error {
+	c.answered = true
+	switch m := m.(type) {
+	case *wire.Changes:
+		return r.follow(m.Changes)
+	case *wire.Image:
+		r.load(m)
+	case *wire.Confirmed:
+		r.confirmed(m)
+	case *wire.Watch:
+		r.watch(m.Seq)
+	case *wire.Query:
+		r.query(c, m)
+	case *wire.Keepalive:
+	default:
+		return fmt.Errorf("a control server may not send %T", m)
+	}
+	return nil
+}
+
+func (r *Relay) intent() route.Seq {
+	if r.rib == nil {
+		return 0
+	}
+	return r.rib.Intent()
+}
+
+// follow takes the next changes, and passes them at once to the hosts concerned.
+func (r *Relay) follow(changes []route.Change) error {
+	if r.rib == nil || len(changes) > 0 && changes[0].Seq > r.rib.Intent()+1 {
+		return fmt.Errorf("the changes leave a gap after seq %d", r.intent())
+	}
+	var concerned []*hostSession
+	assign := func(id route.HostID, c route.Change, action wire.Action) {
+		if h := r.host(id); h != nil {
+			if len(h.unsent) == 0 {
+				concerned = append(concerned, h)
+			}
+			h.unsent = append(h.unsent, wire.Assignment{Key: c.Key, Seq: c.Seq, Action: action})
+		}
+	}
+	var joined []route.HostID
+	for _, c := range changes {
+		if c.Seq <= r.rib.Intent() {
+			continue
+		}
+		r.rib.Extend(c, r.now)
+		r.Counters.Intent++
+		switch {
+		case c.Host != nil:
+			joined = append(joined, c.Host.ID)
+		case c.To == 0:
+			assign(c.From, c, wire.Stop)
+		case c.From != c.To:
+			assign(c.From, c, wire.Leave)
+			fallthrough
+		default:
+			assign(c.To, c, wire.Run)
+		}
+	}
+	for _, h := range concerned {
+		h.assign(r, &wire.Assign{Through: r.rib.Intent(), VMs: h.unsent})
+		h.unsent = nil
+	}
+	for _, id := range joined {
+		if h := r.host(id); h != nil {
+			h.greet(r)
+		}
+	}
+	r.takeHeld()
+	r.publish()
+	return nil
+}
+
+// load starts over from an image: at the reflector's start, or when it has
+// fallen behind the control servers' history.
+func (r *Relay) load(image *wire.Image) {
+	r.Counters.Intent += uint64(len(image.Home) + len(image.Away) + len(image.History))
+	if r.rib != nil && image.Seq <= r.rib.Intent() {
+		return
+	}
+	r.rib = rib.New(image, r.Seed)
+	r.Logger.Info("loaded the intent", "seq", image.Seq, "hosts", len(image.Hosts), "routes", len(image.Away))
+	r.restartFeed()
+	for h := range r.eachHost {
+		h.greet(r)
+	}
+	r.takeHeld()
+	r.publish()
+}

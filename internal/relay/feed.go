@@ -1,0 +1,215 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/rib"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+const (
+	// pacePerHost sets the least time between two updates to a host. The cost
+	// of fan-out is waking the receivers, so it grows with the fleet.
+	pacePerHost = 5 * time.Microsecond
+	// window is how long a host may leave an update unconfirmed and still be
+	// sent more. A write that succeeds proves nothing: buffers hold seconds.
+	window = time.Second
+
+	// After loading an image the relay feeds nobody until hosts or peers have
+	// announced what is in it, or have stopped doing so.
+	firstAnnouncement = 750 * time.Millisecond
+	nextAnnouncement  = 250 * time.Millisecond
+)
+
+// feed is the state of the fan-out.
+type feed struct {
+	warm      bool // implies that there is a RIB
+	warmAt    time.Duration
+	owed      int           // while not warm: how many were, when last counted
+	publishAt time.Duration // when a change stops waiting; zero if none does
+
+	news    bool // some session may lack something
+	sweptAt time.Duration
+	watched route.Seq // someone waits for every host to reach this
+
+	// The updates that end at the RIB's present End, each encoded once.
+	end     rib.Position
+	updates map[updateKey]encoded
+
+	snapshots snapshots
+}
+
+type updateKey struct {
+	from    rib.Position
+	confirm bool
+}
+
+type encoded struct {
+	frame  []byte
+	routes int
+}
+
+// subscription is a host's place in the feed.
+type subscription struct {
+	subscribed   bool
+	position     rib.Position
+	resuming     bool      // it has been sent nothing since it subscribed
+	wantSnapshot bool      // although the history reaches its position
+	asked        route.Seq // the last cursor that it was asked to confirm
+	unconfirmed  sentAt    // an update that it has yet to confirm, or zero
+	repairedAt   time.Duration
+}
+
+// offered returns the cursor up to which the relay would feed a host.
+func (r *Relay) offered() route.Seq {
+	if !r.feed.warm {
+		return 0
+	}
+	return r.rib.Cursor()
+}
+
+func (r *Relay) restartFeed() {
+	r.feed = feed{warmAt: r.now + firstAnnouncement, owed: r.rib.Owed(), watched: r.feed.watched, updates: map[updateKey]encoded{}}
+	for h := range r.eachHost {
+		h.position = r.rib.Resume(h.position.Cursor)
+	}
+}
+
+// publish lets the changes that are ready into the feed.
+func (r *Relay) publish() {
+	if r.rib == nil {
+		return
+	}
+	f := &r.feed
+	f.publishAt = r.rib.Publish(r.knownDown, r.now)
+	if owed := r.rib.Owed(); !f.warm {
+		if owed < f.owed {
+			f.warmAt = max(f.warmAt, r.now+nextAnnouncement)
+		}
+		f.owed, f.warm = owed, owed == 0 || r.now >= f.warmAt
+		f.news = f.warm
+	}
+	if end := r.rib.End(); end != f.end {
+		f.news = f.news || r.rib.HasNews(f.end) || f.end.Cursor < f.watched
+		f.end = end
+		clear(f.updates)
+	}
+}
+
+func (r *Relay) subscribe(h *hostSession, m *wire.Subscribe) {
+	h.subscription = subscription{subscribed: m.On && r.rib != nil, resuming: true}
+	if h.subscribed {
+		h.position = r.rib.Resume(m.Cursor)
+		r.update(h, false)
+	}
+}
+
+func (r *Relay) refresh(h *hostSession, m *wire.Refresh) {
+	if !r.feed.warm || h.link.Backlog() > 0 {
+		return
+	}
+	if u := r.rib.Announced(m.Keys); u.Routes.Len() > 0 {
+		r.Counters.Fed += uint64(u.Routes.Len())
+		u.Confirm = true
+		h.send(u)
+		if m.Snapshot { // only now is it plain that one would help
+			h.wantSnapshot, r.feed.news = true, true
+		}
+	}
+}
+
+func (r *Relay) watch(seq route.Seq) {
+	if seq > r.feed.watched {
+		r.feed.watched, r.feed.news = seq, true
+	}
+}
+
+// confirm takes a host's new progress, and has its table mended if that is wrong.
+func (r *Relay) confirm(h *hostSession) {
+	if h.progress.Cursor >= h.unconfirmed.seq {
+		h.unconfirmed = sentAt{}
+		r.feed.snapshots.done(h)
+	}
+	if h.subscribed && r.now >= h.repairedAt && r.rib.Contradicts(h.progress.Cursor, h.progress.Digest) {
+		r.Logger.Warn("a host's table differs, and gets a snapshot", "host", h.id, "cursor", h.progress.Cursor)
+		r.Counters.Repairs++
+		h.wantSnapshot, h.repairedAt, r.feed.news = true, r.now+repairInterval, true
+	}
+}
+
+func (r *Relay) pace() time.Duration {
+	if r.rib == nil {
+		return 0
+	}
+	return time.Duration(r.rib.FleetSize()) * pacePerHost
+}
+
+func (r *Relay) feedDue() time.Duration {
+	due := never
+	if r.feed.news && r.feed.warm {
+		due = r.feed.sweptAt + r.pace()
+	}
+	if r.feed.publishAt != 0 {
+		due = min(due, r.feed.publishAt)
+	}
+	return due
+}
+
+// runFeed sweeps over the hosts, if there is news and the pace allows.
+func (r *Relay) runFeed() {
+	r.publish()
+	f := &r.feed
+	f.snapshots.expire(r.now)
+	if !f.warm || !f.news || r.now < f.sweptAt+r.pace() {
+		return
+	}
+	f.news, f.sweptAt = false, r.now
+	for h := range r.eachHost {
+		r.update(h, false)
+	}
+}
+
+// sendCursor brings a host's cursor up to date even if no route comes with it.
+func (r *Relay) sendCursor(h *hostSession) { r.update(h, true) }
+
+// update sends a host what it lacks. A host that is slow is passed over, and
+// later gets its backlog in one piece, so it never delays another.
+func (r *Relay) update(h *hostSession, evenCursor bool) {
+	f := &r.feed
+	if !h.subscribed || !f.warm || h.position.Cursor > f.end.Cursor {
+		return
+	}
+	watched := h.progress.Settled < f.watched
+	switch {
+	case h.wantSnapshot || r.rib.HasNews(h.position):
+	case watched && h.asked < min(f.watched, f.end.Cursor):
+	case evenCursor && h.position != f.end:
+	default:
+		return
+	}
+	if h.link.Backlog() > backlogLimit || h.unconfirmed.seq != 0 && r.now-h.unconfirmed.at > window {
+		return
+	}
+	if (h.wantSnapshot || !r.rib.Reaches(h.position)) && !r.sendSnapshot(h) {
+		return
+	}
+
+	key := updateKey{h.position, watched || h.resuming}
+	u, ok := f.updates[key]
+	if !ok {
+		m := r.rib.Since(key.from)
+		m.Confirm = key.confirm
+		u = encoded{wire.Encode(m), m.Routes.Len()}
+		f.updates[key] = u
+	}
+	h.link.Queue(u.frame)
+	r.Counters.Updates++
+	r.Counters.Fed += uint64(u.routes)
+	if h.position, h.resuming = f.end, false; key.confirm {
+		h.asked = f.end.Cursor
+	}
+	if h.unconfirmed.seq == 0 && f.end.Cursor > h.progress.Cursor {
+		h.unconfirmed = sentAt{f.end.Cursor, r.now}
+	}
+}

@@ -1,0 +1,215 @@
+package relay
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/liveness"
+	"github.com/kestrel-mobile/perch/internal/rib"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// answerLimit is how long a host may leave an assignment unanswered and still
+// count as heard.
+const answerLimit = 2 * time.Second
+
+var errNotOpen = errors.New("a session must begin with one Open")
+
+// A hostSession is in Relay.hosts from its Open on. From then on it has been
+// greeted whenever the relay has an intent.
+type hostSession struct {
+	conn
+	id          route.HostID
+	open        bool
+	fleet       int // as the host counts it
+	progress    wire.Progress
+	keepaliveAt time.Duration
+	barrier     uint64 // the first of the relay's barriers that would answer the host's; zero if it asked for none
+
+	unsent     []wire.Assignment
+	assigned   route.Seq // the host has, or has been sent, its list as far as this
+	block      route.Share
+	announced  bool      // it has answered the last greeting with its block
+	catchUp    route.Seq // where the feed was at that greeting
+	unanswered []sentAt  // oldest first
+
+	subscription
+}
+
+type sentAt struct {
+	seq route.Seq
+	at  time.Duration
+}
+
+// AddHost begins a session with the host that has proved this id.
+func (r *Relay) AddHost(id route.HostID, link wire.Link, now time.Duration) Session {
+	r.advance(now)
+	h := &hostSession{conn: conn{link: link, heard: r.now}, id: id}
+	if id > route.MaxHost {
+		r.abort(h, fmt.Errorf("a host's id is at most %d", route.MaxHost))
+	}
+	return h
+}
+
+func (h *hostSession) end(r *Relay) {
+	if h.open {
+		r.hosts[h.id] = nil
+		r.noteProgress(h.id, false)
+	}
+}
+
+func (r *Relay) host(id route.HostID) *hostSession {
+	if int(id) >= len(r.hosts) {
+		return nil
+	}
+	return r.hosts[id]
+}
+
+func (r *Relay) eachHost(yield func(*hostSession) bool) {
+	for _, h := range r.hosts {
+		if h != nil && !yield(h) {
+			return
+		}
+	}
+}
+
+func (h *hostSession) receive(r *Relay, m wire.Message) error {
+	if _, isOpen := m.(*wire.Open); isOpen == h.open {
+		return errNotOpen
+	}
+	switch m := m.(type) {
+	case *wire.Open:
+		h.begin(r, m)
+	case *wire.Progress:
+		h.progressed(r, *m)
+	case *wire.Announce:
+		return h.announce(r, m)
+	case *wire.Subscribe:
+		r.subscribe(h, m)
+	case *wire.Refresh:
+		r.refresh(h, m)
+	case *wire.Barrier:
+		r.barrier(h)
+	case *wire.Answer:
+		r.answer(h, m)
+	default:
+		return fmt.Errorf("a host may not send %T", m)
+	}
+	return nil
+}
+
+func (h *hostSession) begin(r *Relay, m *wire.Open) {
+	if old := r.host(h.id); old != nil {
+		r.abort(old, errReplaced)
+	}
+	if missing := int(h.id) + 1 - len(r.hosts); missing > 0 {
+		r.hosts = append(r.hosts, make([]*hostSession, missing)...)
+	}
+	r.hosts[h.id] = h
+	h.open, h.assigned, h.fleet = true, m.Cursor, int(m.Fleet)
+	h.send(r.verdicts)
+	if r.rib != nil {
+		h.greet(r)
+	}
+}
+
+func (h *hostSession) greet(r *Relay) {
+	m := r.rib.Greeting(h.id, h.assigned)
+	h.block, h.announced, h.catchUp = m.Block, false, r.offered()
+	h.assign(r, m)
+	h.keepalive(r)
+}
+
+func (h *hostSession) assign(r *Relay, m *wire.Assign) {
+	h.assigned = max(h.assigned, m.Through)
+	h.unanswered = append(h.unanswered, sentAt{m.Through, r.now})
+	r.Counters.Assigned += uint64(len(m.VMs))
+	h.send(m)
+}
+
+// announce takes a host's word that it runs the VMs that it was given.
+func (h *hostSession) announce(r *Relay, m *wire.Announce) error {
+	if r.rib == nil {
+		return errors.New("an announcement before any assignment")
+	}
+	for len(h.unanswered) > 0 && h.unanswered[0].seq <= m.Through {
+		h.unanswered = h.unanswered[1:]
+	}
+	h.announced = h.announced || m.Greeting && m.Block == h.block
+	r.Counters.Announced += uint64(len(m.Routes))
+	r.Counters.Withdrawn += uint64(len(m.Withdrawn))
+	defer r.publish()
+
+	for _, p := range m.Withdrawn {
+		p.Host = h.id
+		r.rib.Withdraw(p)
+	}
+	var news []route.Placement
+	for _, p := range m.Routes {
+		// An early one needs no holding: when its intent comes the host gets the
+		// assignment on this session too, and answers that.
+		p.Host = h.id
+		switch r.accept(p) {
+		case rib.Accepted:
+			news = append(news, p)
+		case rib.Forged:
+			r.Counters.Forged++
+			r.reflect(nil, news)
+			return fmt.Errorf("change %d did not give that address to this host", p.Seq)
+		}
+	}
+	r.reflect(nil, news)
+	return nil
+}
+
+// accept takes an announcement, from its host or from a peer. The old host of
+// a VM that moved gets the new route first, to relay what is on its way.
+func (r *Relay) accept(p route.Placement) rib.Outcome {
+	outcome := r.rib.Announce(p)
+	if outcome != rib.Accepted || p.Seq <= r.rib.Cursor() {
+		return outcome
+	}
+	c, _ := r.rib.Change(p.Seq)
+	if old := r.host(c.From); old != nil && old.subscribed && c.From != c.To {
+		var u wire.Update
+		rt, _ := c.Route()
+		u.Routes.Add(rt)
+		old.send(&u)
+		r.Counters.Fed++
+	}
+	return outcome
+}
+
+func (h *hostSession) progressed(r *Relay, p wire.Progress) {
+	if old := h.progress; p != old {
+		h.progress = p
+		r.noteProgress(h.id, old.Settled < r.feed.watched)
+		r.confirm(h)
+	}
+	if h.healthy(r) {
+		r.judge.Hear(h.id, r.now)
+	}
+}
+
+// healthy reports whether a host that speaks also deserves traffic. Without an
+// intent the relay can only go by its word.
+func (h *hostSession) healthy(r *Relay) bool {
+	overdue := len(h.unanswered) > 0 && r.now-h.unanswered[0].at > answerLimit
+	return h.progress.Ready && (r.rib == nil || h.announced && h.progress.Cursor >= h.catchUp && !overdue)
+}
+
+func (r *Relay) beatHosts() {
+	for h := range r.eachHost {
+		if r.now >= h.keepaliveAt {
+			h.keepalive(r)
+		}
+	}
+}
+
+func (h *hostSession) keepalive(r *Relay) {
+	h.keepaliveAt = r.now + liveness.Keepalive - beat/2
+	r.sendCursor(h)
+	h.send(&wire.Keepalive{Cursor: r.offered(), Intent: r.intent(), Current: r.rib != nil && r.intent() >= r.upward.floor})
+}

@@ -1,0 +1,148 @@
+package relay
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/rib"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// summaryInterval is how often peers compare notes, which mends whatever a
+// reflection that was lost with a session left owed.
+const summaryInterval = 500 * time.Millisecond
+
+// A peerSession is with another reflector.
+type peerSession struct {
+	conn
+	id uint32
+}
+
+// reflection is what a relay keeps for its peers, and from them.
+type reflection struct {
+	beats     uint64
+	summaryAt time.Duration
+
+	// What came before its intent:
+	held      map[route.Seq]route.Placement
+	summaries map[uint32]*wire.Summary // by first reflector
+}
+
+func newReflection() reflection {
+	return reflection{held: map[route.Seq]route.Placement{}, summaries: map[uint32]*wire.Summary{}}
+}
+
+// AddPeer begins a session with the reflector that has proved this id.
+func (r *Relay) AddPeer(id uint32, link wire.Link, now time.Duration) Session {
+	r.advance(now)
+	if i := slices.IndexFunc(r.peers, func(p *peerSession) bool { return p.id == id }); i >= 0 {
+		r.abort(r.peers[i], errReplaced)
+	}
+	p := &peerSession{conn{link: link, heard: r.now}, id}
+	r.peers = append(r.peers, p)
+	r.reflection.summaryAt = r.now
+	return p
+}
+
+func (p *peerSession) end(r *Relay) {
+	r.peers = slices.DeleteFunc(r.peers, func(other *peerSession) bool { return other == p })
+}
+
+func (p *peerSession) receive(r *Relay, m wire.Message) error {
+	switch m := m.(type) {
+	case *wire.Announce:
+		if !m.Path.Has(r.ID) { // RFC 4456 section 8: it has been here before
+			r.reflect(m.Path, slices.DeleteFunc(m.Routes, func(p route.Placement) bool { return !r.acceptOrHold(p) }))
+			r.publish()
+		}
+	case *wire.Heard:
+		if !m.Path.Has(r.ID) && r.judge.HearPeer(m, r.now) {
+			r.flood(m, &m.Path)
+		}
+	case *wire.Summary:
+		if !m.Path.Has(r.ID) {
+			r.reflection.summaries[m.Path[0]] = m
+			r.flood(m, &m.Path)
+			r.takeHeld()
+			r.publish()
+		}
+	default:
+		return fmt.Errorf("a reflector may not send %T", m)
+	}
+	return nil
+}
+
+// reflect passes on announcements that were news here. Unlike RFC 4456, it also
+// passes on those from other reflectors, so that one cut link loses nothing.
+func (r *Relay) reflect(path wire.Path, news []route.Placement) {
+	if len(news) > 0 {
+		m := &wire.Announce{Path: path, Routes: news}
+		r.Counters.Reflected += uint64(len(news) * r.flood(m, &m.Path))
+	}
+}
+
+// flood adds this reflector to a message's path, sends it to the peers that are
+// not on it, and returns how many those were.
+func (r *Relay) flood(m wire.Message, path *wire.Path) (sent int) {
+	*path = path.Via(r.ID)
+	frame := wire.Encode(m)
+	for _, p := range r.peers {
+		if !path.Has(p.id) {
+			p.link.Queue(frame)
+			sent++
+		}
+	}
+	return sent
+}
+
+// acceptOrHold takes a reflected announcement, and reports whether it was news.
+func (r *Relay) acceptOrHold(p route.Placement) bool {
+	if r.rib != nil && p.Seq <= r.rib.Intent() {
+		return r.accept(p) == rib.Accepted
+	}
+	held := r.reflection.held
+	if _, repeat := held[p.Seq]; repeat {
+		return false
+	}
+	if len(held) < route.HistoryLimit { // beyond that, the summaries will have to do
+		held[p.Seq] = p
+	}
+	return true
+}
+
+// takeHeld takes what the intent has caught up with.
+func (r *Relay) takeHeld() {
+	if r.rib == nil {
+		return
+	}
+	f := &r.reflection
+	for _, seq := range slices.Sorted(maps.Keys(f.held)) {
+		if seq <= r.rib.Intent() {
+			r.accept(f.held[seq])
+			delete(f.held, seq)
+		}
+	}
+	for _, origin := range slices.Sorted(maps.Keys(f.summaries)) {
+		if vouched, ok := r.rib.Vouched(f.summaries[origin]); ok {
+			delete(f.summaries, origin)
+			for _, p := range vouched {
+				r.accept(p)
+			}
+		}
+	}
+}
+
+func (r *Relay) beatPeers() {
+	f := &r.reflection
+	f.beats++
+	heard := &wire.Heard{Boot: r.Seed, Count: f.beats, Cursor: r.offered(), Hosts: r.judge.Heard(r.now)}
+	r.flood(heard, &heard.Path)
+	if r.feed.warm && r.now >= f.summaryAt {
+		f.summaryAt = r.now + summaryInterval
+		summary := r.rib.Summary()
+		r.flood(summary, &summary.Path)
+	}
+}

@@ -1,0 +1,238 @@
+// Package relay is a reflector's side of the routing protocol. It follows the
+// intent (control.go), passes assignments to hosts and takes their
+// announcements (hosts.go), reflects those to its peers (peers.go), and feeds
+// the routes to every host (feed.go).
+//
+// It has no sockets or clocks: it is given messages and the time.
+package relay
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/liveness"
+	"github.com/kestrel-mobile/perch/internal/rib"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+const (
+	// beat is how often the relay looks at its timers, and tells its peers that it runs.
+	beat = 50 * time.Millisecond
+	// longestStep is the most that the running clock moves at once. Beyond it
+	// the reflector was not running, and others' silence means nothing.
+	longestStep = 4 * beat
+)
+
+var (
+	errSilent   = errors.New("silent for too long")
+	errReplaced = errors.New("a newer session has taken its place")
+	errWoke     = errors.New("the reflector was frozen, and starts afresh")
+)
+
+// Config describes a reflector.
+type Config struct {
+	ID       uint32
+	Controls int    // how many control servers there are
+	Seed     uint64 // random, and new with each start
+	Logger   *slog.Logger
+}
+
+// Relay is one reflector's protocol state. It is not safe for concurrent use.
+type Relay struct {
+	Config
+	Counters Counters
+
+	wall time.Duration // the caller's clock, as last seen
+	now  time.Duration // the running clock, which all other times here are on
+
+	rib      *rib.RIB // nil until a control server has sent an image
+	judge    liveness.Judge
+	verdicts *wire.Verdicts
+
+	hosts    []*hostSession // by id; nil where there is none
+	peers    []*peerSession
+	controls []*controlSession
+
+	feed       feed
+	reflection reflection
+	upward     upward
+	nextBeat   time.Duration
+}
+
+// Counters count routes, once for each receiver, and faults.
+type Counters struct {
+	Intent, Assigned, Announced, Withdrawn, Reflected, Fed, Snapshot uint64
+
+	Updates uint64 // messages that carried the feed
+	Forged  uint64 // announcements that the intent contradicts
+	Repairs uint64 // tables found to differ, and sent a snapshot
+}
+
+// Session is the relay's state for one connection.
+type Session interface {
+	receive(r *Relay, m wire.Message) error
+	end(r *Relay)
+	common() *conn
+}
+
+// conn is what every kind of session has.
+type conn struct {
+	link   wire.Link
+	heard  time.Duration
+	closed bool
+}
+
+func (c *conn) common() *conn       { return c }
+func (c *conn) send(m wire.Message) { c.link.Queue(wire.Encode(m)) }
+
+// New returns the relay of a reflector that has just started.
+func New(config Config, now time.Duration) *Relay {
+	return &Relay{Config: config, wall: now, verdicts: &wire.Verdicts{}, reflection: newReflection(), upward: newUpward()}
+}
+
+// Receive takes a session's next message. One that breaks the protocol ends
+// that session, and nothing else.
+func (r *Relay) Receive(s Session, m wire.Message, now time.Duration) {
+	if r.advance(now); s.common().closed {
+		return
+	}
+	s.common().heard = r.now
+	if err := s.receive(r, m); err != nil {
+		r.abort(s, err)
+	}
+}
+
+// Disconnect forgets a session whose connection has ended.
+func (r *Relay) Disconnect(s Session) {
+	if c := s.common(); !c.closed {
+		c.closed = true
+		s.end(r)
+	}
+}
+
+func (r *Relay) abort(s Session, cause error) {
+	s.common().link.Abort(cause)
+	r.Disconnect(s)
+}
+
+// Due returns when Tick should next be called. Any other call may bring that forward.
+func (r *Relay) Due() time.Duration {
+	return min(r.nextBeat, r.feedDue(), r.upward.reportAt) - r.now + r.wall
+}
+
+// Tick does whatever is due.
+func (r *Relay) Tick(now time.Duration) {
+	r.advance(now)
+	if r.now >= r.nextBeat {
+		r.nextBeat = r.now + beat
+		r.dropSilent()
+		r.passVerdicts()
+		r.beatHosts()
+		r.beatPeers()
+		r.beatControls()
+	}
+	r.runFeed()
+	r.report()
+}
+
+// advance moves the running clock. After a long freeze the sockets hold old
+// words, perhaps of the dead, so the relay hangs up and listens anew.
+func (r *Relay) advance(wall time.Duration) {
+	step := max(0, wall-r.wall)
+	r.wall, r.now = r.wall+step, r.now+min(step, longestStep)
+	if step >= liveness.Silence {
+		r.Logger.Warn("woke from a freeze", "after", step)
+		r.eachSession(func(s Session) { r.abort(s, errWoke) })
+		r.judge, r.verdicts = liveness.Judge{}, &wire.Verdicts{}
+	}
+}
+
+func (r *Relay) dropSilent() {
+	r.eachSession(func(s Session) {
+		limit := wire.ControlSilence
+		if _, ok := s.(*hostSession); ok {
+			limit = liveness.Silence
+		}
+		if r.now-s.common().heard >= limit {
+			r.abort(s, errSilent)
+		}
+	})
+}
+
+// passVerdicts tells hosts and control servers of any change in who is alive.
+func (r *Relay) passVerdicts() {
+	v := r.judge.Verdicts(r.reach(), r.now)
+	if old := r.verdicts; v.Sound == old.Sound && v.Complete == old.Complete && v.Up.Equal(old.Up) {
+		return
+	}
+	if v.Sound != r.verdicts.Sound {
+		r.Logger.Info("reach changed", "sound", v.Sound, "reach", r.reach())
+	}
+	r.verdicts = v
+	frame := wire.Encode(v)
+	for _, c := range r.controls {
+		c.link.Queue(frame)
+	}
+	for h := range r.eachHost {
+		h.link.Queue(frame)
+	}
+}
+
+func (r *Relay) reach() liveness.Reach {
+	reach := liveness.Reach{OfControls: r.Controls}
+	for _, c := range r.controls {
+		if c.answered {
+			reach.Controls++
+		}
+	}
+	for h := range r.eachHost {
+		if r.now-h.heard < liveness.Recent {
+			reach.Hosts++
+		}
+		reach.OfHosts = max(reach.OfHosts, h.fleet)
+	}
+	if r.rib != nil && r.rib.FleetSize() > 0 {
+		reach.OfHosts = r.rib.FleetSize()
+	}
+	return reach
+}
+
+func (r *Relay) knownDown(h route.HostID) bool { return r.verdicts.Complete && !r.verdicts.Up.Has(h) }
+
+// eachSession may be given a function that ends the session.
+func (r *Relay) eachSession(do func(Session)) {
+	for _, c := range slices.Clone(r.controls) {
+		do(c)
+	}
+	for _, p := range slices.Clone(r.peers) {
+		do(p)
+	}
+	for h := range r.eachHost {
+		do(h)
+	}
+}
+
+// Status is a reflector's state, for its metrics.
+type Status struct {
+	Intent, Cursor                    route.Seq
+	Hosts, Fed, Peers, Controls, Owed int
+	Sound                             bool
+	Pace                              time.Duration
+}
+
+// Status returns the relay's state.
+func (r *Relay) Status() Status {
+	s := Status{Peers: len(r.peers), Controls: len(r.controls), Sound: r.verdicts.Sound, Pace: r.pace()}
+	if r.rib != nil {
+		s.Intent, s.Cursor, s.Owed = r.rib.Intent(), r.rib.Cursor(), r.rib.Owed()
+	}
+	for h := range r.eachHost {
+		if s.Hosts++; h.subscribed {
+			s.Fed++
+		}
+	}
+	return s
+}

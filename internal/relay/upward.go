@@ -1,0 +1,130 @@
+package relay
+
+import (
+	"maps"
+	"math"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+const (
+	never = time.Duration(math.MaxInt64 / 2)
+
+	reportDelay        = 100 * time.Millisecond
+	watchedReportDelay = 2 * time.Millisecond
+	queryLife          = 10 * time.Second
+)
+
+// upward is what a reflector does between its hosts and the control servers,
+// besides routing: barriers, reports of progress, and queries.
+type upward struct {
+	barriers      uint64 // how many were sent
+	barrierWanted bool
+	floor         route.Seq // confirmed by a leader since this reflector started
+
+	unreported route.HostSet
+	reportAt   time.Duration
+
+	lastQuery uint64
+	queries   map[uint64]query
+}
+
+type query struct {
+	from *controlSession
+	id   uint64
+	host route.HostID
+	at   time.Duration
+}
+
+func newUpward() upward {
+	return upward{floor: route.MaxSeq, reportAt: never, queries: map[uint64]query{}}
+}
+
+func (r *Relay) beatControls() {
+	u := &r.upward
+	r.toControls(&wire.Keepalive{Intent: r.intent()})
+	if u.barrierWanted || u.floor == route.MaxSeq {
+		u.barriers, u.barrierWanted = u.barriers+1, false
+		r.toControls(&wire.Barrier{ID: u.barriers})
+	}
+	maps.DeleteFunc(u.queries, func(_ uint64, q query) bool { return r.now-q.at > queryLife })
+}
+
+func (r *Relay) toControls(m wire.Message) {
+	frame := wire.Encode(m)
+	for _, c := range r.controls {
+		c.link.Queue(frame)
+	}
+}
+
+// barrier has a host wait for the answer to a barrier that is yet to be sent.
+// One barrier serves all the hosts that asked before it.
+func (r *Relay) barrier(h *hostSession) {
+	if r.upward.barrierWanted = true; h.barrier == 0 {
+		h.barrier = r.upward.barriers + 1
+	}
+}
+
+func (r *Relay) confirmed(m *wire.Confirmed) {
+	r.upward.floor = min(r.upward.floor, m.Seq)
+	frame := wire.Encode(&wire.Confirmed{Seq: m.Seq})
+	for h := range r.eachHost {
+		if h.barrier != 0 && h.barrier <= m.ID {
+			h.barrier = 0
+			h.link.Queue(frame)
+		}
+	}
+}
+
+// noteProgress puts a host in the next report.
+func (r *Relay) noteProgress(h route.HostID, watched bool) {
+	delay := reportDelay
+	if watched {
+		delay = watchedReportDelay
+	}
+	r.upward.unreported.Add(h)
+	r.upward.reportAt = min(r.upward.reportAt, r.now+delay)
+}
+
+func (r *Relay) report() {
+	u := &r.upward
+	if r.now < u.reportAt {
+		return
+	}
+	var m wire.Report
+	for id := range u.unreported.All() {
+		m.Hosts = append(m.Hosts, r.hostReport(id))
+	}
+	r.toControls(&m)
+	u.unreported, u.reportAt = u.unreported[:0], never
+}
+
+func (r *Relay) hostReport(id route.HostID) wire.HostReport {
+	h := r.host(id)
+	if h == nil {
+		return wire.HostReport{Host: id, Gone: true}
+	}
+	return wire.HostReport{Host: id, Cursor: h.progress.Cursor, Settled: h.progress.Settled, Routes: h.progress.Routes}
+}
+
+func (r *Relay) query(from *controlSession, m *wire.Query) {
+	h, u := r.host(m.Host), &r.upward
+	if h == nil {
+		from.send(&wire.Answer{ID: m.ID})
+		return
+	}
+	u.lastQuery++
+	u.queries[u.lastQuery] = query{from, m.ID, m.Host, r.now}
+	m.ID = u.lastQuery
+	h.send(m)
+}
+
+func (r *Relay) answer(from *hostSession, m *wire.Answer) {
+	if q, ok := r.upward.queries[m.ID]; ok && q.host == from.id {
+		delete(r.upward.queries, m.ID)
+		m.ID = q.id
+		q.from.send(m)
+	}
+}

@@ -1,0 +1,91 @@
+package rib
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// Position is how far a session has been fed. All sessions follow the same
+// history, so this is all that a reflector keeps for each.
+type Position struct {
+	Cursor route.Seq
+	late   int
+}
+
+// End returns the position of a session that has been fed everything.
+func (r *RIB) End() Position { return Position{r.cursor, r.lateGone + len(r.late)} }
+
+// Resume returns the position of a host that comes with a cursor, which it may
+// have from any reflector.
+func (r *RIB) Resume(cursor route.Seq) Position { return Position{cursor, r.End().late} }
+
+// HasNews reports whether a session lacks anything besides a newer cursor.
+func (r *RIB) HasNews(p Position) bool { return p.Cursor < r.lastFed || p.late < r.End().late }
+
+// Reaches reports whether the history goes back far enough for Since.
+func (r *RIB) Reaches(p Position) bool {
+	return p.Cursor >= r.oldest && (p.Cursor > 0 || r.cursor == 0)
+}
+
+// Since returns what takes a session from p, which is no further than End, to
+// End. However long the backlog, it holds each address once.
+func (r *RIB) Since(p Position) *wire.Update {
+	u := &wire.Update{From: p.Cursor, To: r.cursor}
+	for _, rt := range r.late[max(0, p.late-r.lateGone):] {
+		if now, _ := r.table.Get(rt.Key); now == rt && rt.Seq <= p.Cursor {
+			u.Routes.Add(rt)
+		}
+	}
+	for seq := p.Cursor + 1; seq <= r.cursor; seq++ {
+		e := r.entry(seq)
+		if e.Tenant != nil {
+			u.Tenants = append(u.Tenants, *e.Tenant)
+		}
+		if e.Host != nil {
+			u.Hosts = append(u.Hosts, *e.Host)
+		}
+		if rt, ok := e.Route(); ok {
+			switch now, held := r.table.Get(e.Key); {
+			case held && now.Seq == seq:
+				u.Routes.Add(now)
+			case !held && rt.State == route.Removed:
+				u.Routes.Add(route.Route{Key: rt.Key, Seq: seq, State: route.Removed})
+			}
+		}
+	}
+	return u
+}
+
+// Snapshot returns what takes any session that is no further than End to End.
+func (r *RIB) Snapshot() *wire.Update {
+	u := &wire.Update{
+		To:       r.cursor,
+		Snapshot: true,
+		Tenants:  slices.SortedFunc(maps.Values(r.tenants), func(a, b route.Tenant) int { return cmp.Compare(a.ID, b.ID) }),
+		Hosts:    slices.SortedFunc(maps.Values(r.hosts), func(a, b route.Host) int { return cmp.Compare(a.ID, b.ID) }),
+	}
+	for rt := range r.table.All() {
+		u.Routes.Add(rt)
+	}
+	return u
+}
+
+// Announced returns the routes for those keys that are announced exceptions.
+func (r *RIB) Announced(keys []route.Key) *wire.Update {
+	u := &wire.Update{}
+	for _, k := range keys {
+		if rt, ok := r.table.Get(k); ok && rt.State == route.Announced {
+			u.Routes.Add(rt)
+		}
+	}
+	return u
+}
+
+// Contradicts reports whether a table with that cursor and digest is known to be wrong.
+func (r *RIB) Contradicts(cursor route.Seq, digest uint64) bool {
+	return cursor > max(r.loaded, r.oldest) && cursor <= r.cursor && r.entry(cursor).digest != digest
+}

@@ -1,0 +1,204 @@
+// Package rib is what a reflector knows: the intent, which says who may
+// announce what, and the table that it feeds its hosts.
+//
+// A change waits between the two until its host announces it. If the host is
+// silent for too long the change goes on without it, as an owed route.
+package rib
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// Wait is how long a change waits for its announcement.
+const Wait = 100 * time.Millisecond
+
+// RIB is not safe for concurrent use.
+type RIB struct {
+	// history has the changes in (oldest, intent]. Those beyond the cursor wait.
+	history []entry
+	oldest  route.Seq
+	loaded  route.Seq // where this RIB began; oldest..loaded came with the image
+	cursor  route.Seq
+	lastFed route.Seq // no change in (lastFed, cursor] is for every host to hear
+
+	lists map[route.HostID]*list // at the intent
+
+	// At the cursor:
+	tenants map[route.TenantID]route.Tenant
+	hosts   map[route.HostID]route.Host
+	table   *route.Table
+	owed    map[route.Key]route.Route // the routes of the table that are in state Owed
+
+	late     []route.Route // fed as owed and announced since, in that order
+	lateGone int           // how many were trimmed from the front of late
+}
+
+type entry struct {
+	route.Change
+	replaces  route.Seq // the placement that a move or a stop ends
+	announced bool
+	waitUntil time.Duration
+	digest    uint64 // of the table after this change, for those in (loaded, cursor]
+}
+
+// A list is what one host was given.
+type list struct {
+	block   route.Share
+	vms     map[route.Key]route.Seq
+	changed route.Seq // vms has been the same since this seq
+}
+
+// New returns a RIB in which every exception is owed, until it is announced.
+func New(image *wire.Image, seed uint64) *RIB {
+	r := &RIB{
+		oldest:  image.Seq - route.Seq(len(image.History)),
+		loaded:  image.Seq,
+		cursor:  image.Seq,
+		lastFed: image.Seq,
+		lists:   map[route.HostID]*list{},
+		tenants: map[route.TenantID]route.Tenant{},
+		hosts:   map[route.HostID]route.Host{},
+		table:   route.NewTable(len(image.Away), seed),
+		owed:    map[route.Key]route.Route{},
+	}
+	for _, t := range image.Tenants {
+		r.tenants[t.ID] = t
+	}
+	for _, h := range image.Hosts {
+		r.hosts[h.ID], r.list(h.ID).block = h, h.Block
+	}
+	for _, p := range image.Home {
+		r.list(p.Host).vms[p.Key] = p.Seq
+	}
+	for _, p := range image.Away {
+		state := route.Marker
+		if p.Host != 0 {
+			r.list(p.Host).vms[p.Key], state = p.Seq, route.Owed
+		}
+		r.put(route.Route{Key: p.Key, Seq: p.Seq, Host: p.Host, State: state})
+	}
+	r.history = make([]entry, len(image.History))
+	for i, c := range image.History {
+		r.history[i].Change = c
+		r.list(c.From).changed, r.list(c.To).changed = c.Seq, c.Seq
+	}
+	return r
+}
+
+// Intent returns the seq of the last change that the RIB has.
+func (r *RIB) Intent() route.Seq { return r.oldest + route.Seq(len(r.history)) }
+
+// Cursor returns the seq of the table that it feeds.
+func (r *RIB) Cursor() route.Seq { return r.cursor }
+
+// FleetSize returns the number of hosts.
+func (r *RIB) FleetSize() int { return len(r.hosts) }
+
+// Extend takes the change that follows Intent.
+func (r *RIB) Extend(c route.Change, now time.Duration) {
+	e := entry{Change: c}
+	if c.To != 0 && c.Effect != route.NoRoute {
+		e.waitUntil = now + Wait
+	}
+	if c.From != 0 {
+		from := r.list(c.From)
+		e.replaces, from.changed = from.vms[c.Key], c.Seq
+		delete(from.vms, c.Key)
+	}
+	if c.To != 0 {
+		to := r.list(c.To)
+		to.vms[c.Key], to.changed = c.Seq, c.Seq
+	}
+	if c.Host != nil {
+		r.list(c.Host.ID).block = c.Host.Block
+	}
+	r.history = append(r.history, e)
+}
+
+// Greeting returns the first Assign for a host whose list of VMs goes as far as
+// has. It leaves out a list that the host knows already.
+func (r *RIB) Greeting(h route.HostID, has route.Seq) *wire.Assign {
+	l := r.list(h)
+	m := &wire.Assign{Through: r.Intent(), Greeting: true, Block: l.block, Whole: has < l.changed}
+	if m.Whole {
+		for k, seq := range l.vms {
+			m.VMs = append(m.VMs, wire.Assignment{Key: k, Seq: seq, Action: wire.Run})
+		}
+		slices.SortFunc(m.VMs, func(a, b wire.Assignment) int { return cmp.Compare(a.Seq, b.Seq) })
+	}
+	return m
+}
+
+// Publish moves the cursor over the changes that need wait no longer, and
+// returns when the next one will stop waiting: zero if none waits.
+func (r *RIB) Publish(down func(route.HostID) bool, now time.Duration) (next time.Duration) {
+	defer r.trim()
+	for r.cursor < r.Intent() {
+		e := r.entry(r.cursor + 1)
+		if !e.announced && now < e.waitUntil && !down(e.To) {
+			return e.waitUntil
+		}
+		r.publish(e)
+	}
+	return 0
+}
+
+func (r *RIB) publish(e *entry) {
+	if rt, ok := e.Route(); ok {
+		if rt.State == route.Announced && !e.announced {
+			rt.State = route.Owed
+		}
+		r.put(rt)
+	}
+	if t := e.Tenant; t != nil {
+		if r.tenants[t.ID] = *t; !t.CIDR.IsValid() {
+			delete(r.tenants, t.ID)
+		}
+	}
+	if h := e.Host; h != nil {
+		if r.hosts[h.ID] = *h; !h.Addr.IsValid() {
+			delete(r.hosts, h.ID)
+		}
+	}
+	if r.cursor, e.digest = e.Seq, r.table.Digest(); e.Fed() {
+		r.lastFed = e.Seq
+	}
+}
+
+func (r *RIB) put(rt route.Route) {
+	if r.table.Put(rt); rt.State == route.Owed {
+		r.owed[rt.Key] = rt
+	} else {
+		delete(r.owed, rt.Key)
+	}
+}
+
+// trim forgets the oldest history, a good piece at a time.
+func (r *RIB) trim() {
+	if extra := int(r.cursor-r.oldest) - route.HistoryLimit; extra > route.HistoryLimit/4 {
+		r.history = slices.Delete(r.history, 0, extra)
+		r.oldest += route.Seq(extra)
+	}
+	if extra := len(r.late) - route.HistoryLimit/4; extra > route.HistoryLimit/4 {
+		r.late = slices.Delete(r.late, 0, extra)
+		r.lateGone += extra
+	}
+}
+
+func (r *RIB) entry(seq route.Seq) *entry { return &r.history[seq-r.oldest-1] }
+
+func (r *RIB) waiting() []entry { return r.history[r.cursor-r.oldest:] }
+
+func (r *RIB) list(h route.HostID) *list {
+	l := r.lists[h]
+	if l == nil {
+		l = &list{vms: map[route.Key]route.Seq{}, changed: r.oldest}
+		r.lists[h] = l
+	}
+	return l
+}
