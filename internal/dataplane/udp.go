@@ -1,0 +1,138 @@
+// Package dataplane forwards tenants' packets. This one does it in the agent,
+// over UDP, and its only traffic is probes: a stand-in for a server's kernel
+// that is cheap enough to run thousands of times on one machine.
+package dataplane
+
+import (
+	"encoding/binary"
+	"errors"
+	"net"
+	"net/netip"
+	"sync/atomic"
+
+	"github.com/kestrel-mobile/perch/internal/fib"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/probe"
+)
+
+const (
+	maxPacket = 2048
+	// A probe's payload is its id, the address to report to, and a signature
+	// of both, so that no stranger can aim reports at a victim.
+	payloadSize = 8 + 16 + 2 + probe.TagSize
+)
+
+// Router decides for packets; see fib.Table. It must be safe for concurrent use.
+type Router interface {
+	Forward(tenant route.TenantID, dst netip.Addr) fib.Decision
+	// Receive also reports whether the sender may be a host of the fleet.
+	Receive(tenant route.TenantID, dst netip.Addr, from netip.AddrPort, relayed bool) (fib.Decision, bool)
+}
+
+// Config says where and as whom to forward.
+type Config struct {
+	Self     route.HostID
+	Listen   netip.AddrPort // for packets from other hosts
+	Probe    netip.AddrPort // for probe requests
+	ProbeKey []byte
+}
+
+// UDP is a running data plane. Its paths allocate nothing.
+type UDP struct {
+	Config
+	Malformed, Foreign atomic.Uint64 // datagrams dropped
+
+	router          Router
+	packets, probes *net.UDPConn
+}
+
+// ListenUDP starts to forward.
+func ListenUDP(config Config, router Router) (*UDP, error) {
+	packets, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(config.Listen))
+	if err != nil {
+		return nil, err
+	}
+	probes, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(config.Probe))
+	if err != nil {
+		packets.Close()
+		return nil, err
+	}
+	u := &UDP{Config: config, router: router, packets: packets, probes: probes}
+	go u.serve(probes, (*worker).originate)
+	go u.serve(packets, (*worker).receive)
+	return u, nil
+}
+
+// Close stops forwarding.
+func (u *UDP) Close() error { return errors.Join(u.packets.Close(), u.probes.Close()) }
+
+// A worker reads one socket, with buffers of its own.
+type worker struct {
+	*UDP
+	signer  *probe.Signer
+	in      [maxPacket]byte
+	payload [payloadSize]byte
+	out     [gpeSize + ipSize + udpSize + payloadSize]byte
+}
+
+func (u *UDP) serve(conn *net.UDPConn, handle func(*worker, []byte, netip.AddrPort)) {
+	w := &worker{UDP: u, signer: probe.NewSigner(u.ProbeKey)}
+	for {
+		n, from, err := conn.ReadFromUDPAddrPort(w.in[:])
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err == nil {
+			handle(w, w.in[:n], netip.AddrPortFrom(from.Addr().Unmap(), from.Port()))
+		}
+	}
+}
+
+// originate makes the packet that a probe request asks for.
+func (w *worker) originate(datagram []byte, asker netip.AddrPort) {
+	request, err := probe.ParseRequest(datagram, w.signer)
+	if err != nil {
+		w.Malformed.Add(1)
+		return
+	}
+	tenant := route.TenantID(request.Tenant)
+	d := w.router.Forward(tenant, request.Address)
+	if d.Result == probe.Forwarded {
+		ip := asker.Addr().As16()
+		payload := append(binary.BigEndian.AppendUint64(w.payload[:0], request.ID), ip[:]...)
+		payload = binary.BigEndian.AppendUint16(payload, asker.Port())
+		payload = append(payload, w.signer.Tag(payload)...)
+		w.packets.WriteToUDPAddrPort(appendPacket(w.out[:0], tenant, request.Address, payload), d.Addr)
+	}
+	w.report(asker, request.ID, 0, tenant, d)
+}
+
+// receive delivers, relays or drops a packet from another host.
+func (w *worker) receive(datagram []byte, from netip.AddrPort) {
+	p := packet(datagram)
+	if !p.valid() {
+		w.Malformed.Add(1)
+		return
+	}
+	hop := p.hop()
+	d, member := w.router.Receive(p.tenant(), p.dst(), from, hop > 1)
+	if !member {
+		w.Foreign.Add(1)
+		return
+	}
+	if d.Result == probe.Forwarded {
+		p.setTTL(p.ttl() - 1)
+		w.packets.WriteToUDPAddrPort(p, d.Addr)
+	}
+	if payload := p.probe(); len(payload) == payloadSize && w.signer.Signed(payload) {
+		asker := netip.AddrPortFrom(netip.AddrFrom16([16]byte(payload[8:])).Unmap(), binary.BigEndian.Uint16(payload[24:]))
+		w.report(asker, binary.BigEndian.Uint64(payload), hop, p.tenant(), d)
+	}
+}
+
+func (w *worker) report(to netip.AddrPort, id uint64, hop uint8, tenant route.TenantID, d fib.Decision) {
+	if d.Result == probe.Delivered {
+		tenant = d.Tenant
+	}
+	r := probe.Report{ID: id, Hop: hop, Result: d.Result, Host: uint32(w.Self), Next: uint32(d.Next), Tenant: uint32(tenant), Seq: uint64(d.Seq)}
+	w.probes.WriteToUDPAddrPort(r.Append(w.out[:0]), to)
+}

@@ -1,0 +1,160 @@
+// Package host is the agent that runs on every server: the sockets and timers
+// around a speaker, a table and a data plane.
+package host
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/dataplane"
+	"github.com/kestrel-mobile/perch/internal/fib"
+	"github.com/kestrel-mobile/perch/internal/liveness"
+	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/session"
+	"github.com/kestrel-mobile/perch/internal/speaker"
+	"github.com/kestrel-mobile/perch/internal/wire"
+	"github.com/kestrel-mobile/perch/probe"
+)
+
+// Config describes a host.
+type Config struct {
+	Credentials *pki.Credentials
+	Reflectors  session.Members
+	Listen      netip.AddrPort // for packets; sessions are dialled from its IP
+	Probe       netip.AddrPort
+	ProbeKey    []byte
+	Timeline    int // how many events to remember
+	Logger      *slog.Logger
+}
+
+type agent struct {
+	Config
+	started time.Time
+
+	mu       sync.Mutex
+	table    *fib.Table
+	speaker  *speaker.Speaker
+	timeline timeline
+	outbox   session.Outbox
+}
+
+// Run forwards packets until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	id := config.Credentials.Identity
+	if id.Role != pki.Host {
+		return fmt.Errorf("the certificate is for %s %s; a host needs one of its own", id.Role, id.Name)
+	}
+	self := route.HostID(id.ID)
+	a := &agent{Config: config, started: time.Now(), table: fib.New(self, rand.Uint64())}
+	a.speaker = speaker.New(self, a.table, len(config.Reflectors))
+	if config.Timeline > 0 {
+		a.timeline.ring = make([]event, config.Timeline)
+		a.table.Timeline = a.timeline.record
+	}
+	plane, err := dataplane.ListenUDP(dataplane.Config{Self: self, Listen: config.Listen, Probe: config.Probe, ProbeKey: config.ProbeKey}, a)
+	if err != nil {
+		return err
+	}
+	defer plane.Close()
+
+	var sessions sync.WaitGroup
+	defer sessions.Wait()
+	dialer := session.Dialer{Credentials: config.Credentials, From: config.Listen.Addr()}
+	for i, reflector := range config.Reflectors {
+		sessions.Go(func() {
+			dialer.Maintain(ctx, reflector, pki.Reflector, wire.HostProtocol, a.Logger, func(conn *session.Conn) error { return a.serve(i, conn) })
+		})
+	}
+	for ticks := time.Tick(liveness.Keepalive); ; {
+		select {
+		case <-ticks:
+			a.step(a.speaker.Tick)
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// serve runs one session with a reflector.
+func (a *agent) serve(reflector int, conn *session.Conn) error {
+	a.step(func(now time.Duration) { a.speaker.Connect(reflector, a.outbox.Link(conn), now) })
+	defer a.step(func(now time.Duration) { a.speaker.Disconnect(reflector, now) })
+	for {
+		m, err := conn.Receive()
+		if err != nil {
+			return err
+		}
+		if q, ok := m.(*wire.Query); ok {
+			conn.Send(a.answer(q))
+			continue
+		}
+		a.step(func(now time.Duration) {
+			wasReady := a.speaker.Ready()
+			if err = a.speaker.Receive(reflector, m, now); !wasReady && a.speaker.Ready() {
+				a.Logger.Info("ready", "cursor", a.table.Cursor(), "after", now)
+			}
+		})
+		if err != nil {
+			conn.Abort(err)
+			return err
+		}
+		if u, ok := m.(*wire.Update); ok && u.Snapshot {
+			time.AfterFunc(time.Second, debug.FreeOSMemory)
+		}
+	}
+}
+
+// step runs the protocol under the lock, and then sends what it queued.
+func (a *agent) step(do func(now time.Duration)) {
+	var few [5]*session.Conn
+	a.mu.Lock()
+	do(time.Since(a.started))
+	conns := a.outbox.Take(few[:0])
+	a.mu.Unlock()
+	for _, conn := range conns {
+		conn.Flush()
+	}
+}
+
+func (a *agent) answer(q *wire.Query) *wire.Answer {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	answer := a.table.Describe(q.About == wire.AboutRoutes)
+	answer.ID, answer.Reached, answer.Ready = q.ID, true, a.speaker.Ready()
+	if feed, ok := a.speaker.Feed(); ok {
+		answer.Feed = a.Reflectors[feed].Name
+	}
+	if q.About == wire.AboutTimeline {
+		answer.First, answer.Events = a.timeline.after(q.After)
+	}
+	answer.Clock = uint64(time.Now().UnixNano())
+	return answer
+}
+
+// Forward implements dataplane.Router.
+func (a *agent) Forward(tenant route.TenantID, dst netip.Addr) fib.Decision {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.speaker.Ready() {
+		return fib.Decision{Result: probe.NotReady}
+	}
+	return a.table.Forward(tenant, dst)
+}
+
+// Receive implements dataplane.Router.
+func (a *agent) Receive(tenant route.TenantID, dst netip.Addr, from netip.AddrPort, relayed bool) (fib.Decision, bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.speaker.Ready() {
+		return fib.Decision{Result: probe.NotReady}, true
+	}
+	sender, ok := a.table.HostAt(from)
+	return a.table.Receive(tenant, dst, sender, relayed), ok
+}
