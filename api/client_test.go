@@ -1,0 +1,131 @@
+package api
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func saves(w http.ResponseWriter, _ *http.Request) {
+	json.NewEncoder(w).Encode(Change{VM: VM{Name: "web", Seq: 7}})
+}
+
+func answers(status int) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(status)
+		json.NewEncoder(w).Encode(Problem{Status: status, Detail: "no"})
+	}
+}
+
+func frozen(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
+
+// cluster starts a server for each handler; nil is a server that is not running.
+func cluster(t *testing.T, handlers ...http.HandlerFunc) *Client {
+	cfg := Config{Patience: time.Second}
+	for _, h := range handlers {
+		if h == nil {
+			cfg.Servers = append(cfg.Servers, "http://127.0.0.1:1")
+			continue
+		}
+		s := httptest.NewServer(h)
+		t.Cleanup(s.Close)
+		cfg.Servers = append(cfg.Servers, s.URL)
+	}
+	c, err := New(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func TestOutcomes(t *testing.T) {
+	type servers = []http.HandlerFunc
+	for _, tc := range []struct {
+		name    string
+		servers servers
+		want    string
+	}{
+		{"healthy", servers{saves}, "saved"},
+		{"first dead", servers{nil, saves}, "saved"},
+		{"first frozen", servers{frozen, saves}, "saved"},
+		{"first in doubt", servers{answers(504), saves}, "saved"},
+		{"conflict", servers{answers(409), saves}, "refused"},
+		{"conflict after a dead server", servers{nil, answers(409)}, "refused"},
+		{"conflict after doubt", servers{answers(504), answers(409)}, "unknown"},
+		{"conflict while one is silent", servers{frozen, answers(409)}, "unknown"},
+		{"all frozen", servers{frozen, frozen}, "unknown"},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
+			t.Parallel()
+			_, err := cluster(t, tc.servers...).Stop(t.Context(), "blue", "web")
+			got := "saved"
+			if Refused(err) {
+				got = "refused"
+			} else if errors.Is(err, ErrUnknown) {
+				got = "unknown"
+			}
+			if got != tc.want {
+				t.Errorf("got %s (%v), want %s", got, err, tc.want)
+			}
+		})
+	}
+}
+
+func TestAttemptsShareOneKey(t *testing.T) {
+	var keys sync.Map
+	noting := func(h http.HandlerFunc) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			keys.Store(r.Header.Get("Idempotency-Key"), true)
+			h(w, r)
+		}
+	}
+	c := cluster(t, noting(answers(503)), noting(answers(504)), noting(saves))
+	if _, err := c.Move(t.Context(), "blue", "web", "host-2"); err != nil {
+		t.Fatal(err)
+	}
+	var seen []any
+	for key := range keys.Range {
+		seen = append(seen, key)
+	}
+	if len(seen) != 1 || seen[0] == "" {
+		t.Errorf("the attempts carried the keys %q, want one", seen)
+	}
+}
+
+func TestOnMakesOneAttempt(t *testing.T) {
+	var attempts atomic.Int32
+	c := cluster(t, saves, func(w http.ResponseWriter, r *http.Request) {
+		attempts.Add(1)
+		answers(503)(w, r)
+	})
+	_, err := c.On(1).Stop(t.Context(), "blue", "web")
+	if !Refused(err) || StatusOf(err) != 503 || attempts.Load() != 1 {
+		t.Errorf("got %v after %d attempts, want a 503 after one", err, attempts.Load())
+	}
+}
+
+func TestFindsTheLeader(t *testing.T) {
+	var last atomic.Value
+	named := func(name string) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			last.Store(name)
+			w.Header().Set(ServerHeader, name)
+			w.Header().Set(LeaderHeader, "c")
+			saves(w, r)
+		}
+	}
+	c := cluster(t, named("a"), named("b"), named("c"))
+	for range 4 {
+		if _, err := c.Stop(t.Context(), "blue", "web"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if last.Load() != "c" {
+		t.Errorf("the fourth write went to %s, not to the leader", last.Load())
+	}
+}
