@@ -11,6 +11,8 @@ type Summary struct {
 	Cursor     uint64    `json:"cursor"`
 	Ready      bool      `json:"ready"`
 	Blocks     int       `json:"blocks"`
+	HostsUp    int       `json:"hosts_up" doc:"How many hosts it believes to be up, and so forwards to."`
+	Feed       string    `json:"feed" doc:"The reflector that feeds it."`
 	Exceptions int       `json:"exceptions" doc:"Owed ones included."`
 	Markers    int       `json:"markers"`
 	Owed       int       `json:"owed" doc:"Routes that their hosts have yet to announce."`
@@ -42,6 +44,7 @@ type Block struct {
 	Share  int    `json:"share"`
 	HostID uint32 `json:"host_id"`
 	Host   string `json:"host,omitempty"`
+	Up     bool   `json:"up" doc:"Whether the table's own host believes this one to be up."`
 }
 
 // The kinds of Route.

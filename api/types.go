@@ -45,7 +45,7 @@ type Registration struct {
 	Name    string         `json:"name"`
 	ID      uint32         `json:"id" doc:"The id in the host's certificate."`
 	Address netip.AddrPort `json:"address" doc:"Where other hosts send it packets."`
-	Share   int            `json:"share" doc:"Its block: this share of every tenant's CIDR. -1 if none was left."`
+	Share   int            `json:"share" doc:"Its block: this share of every tenant's CIDR, counting from 1. 0 if none was left."`
 }
 
 // A Host is a server that runs VMs, as the reflectors last saw it.
@@ -60,6 +60,7 @@ type Host struct {
 type Status struct {
 	Server       string     `json:"server" doc:"The control server that answered."`
 	Leader       string     `json:"leader" doc:"Empty while there is none."`
+	Waiting      string     `json:"waiting,omitempty" doc:"Why this server takes no part in the cluster yet, if so."`
 	Seq          uint64     `json:"seq" doc:"The last change that this server has applied."`
 	ConvergedSeq uint64     `json:"converged_seq" doc:"Every host that is up has every change up to this seq."`
 	Hosts        HostCounts `json:"hosts"`
@@ -67,7 +68,7 @@ type Status struct {
 	Tenants      int        `json:"tenants"`
 	VMs          int        `json:"vms"`
 	Markers      int        `json:"markers" doc:"Addresses whose VM stopped away from home, not yet released."`
-	ShareBits    int        `json:"share_bits" doc:"Every CIDR is cut into 2^share_bits shares. 0 until the first host joins."`
+	ShareBits    int        `json:"share_bits" doc:"Every CIDR is cut into 2^share_bits shares. 0 until the first tenant or host."`
 }
 
 // HostCounts counts the registered hosts by state.

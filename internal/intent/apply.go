@@ -1,0 +1,180 @@
+package intent
+
+import (
+	"net/http"
+	"net/netip"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+// A Command is one entry of the log. All that the proposer knows and the state
+// does not, such as the time, travels in it.
+type Command struct {
+	At        time.Time
+	ShareBits uint8 // the proposer's setting; the first tenant or host fixes it for good
+	Ops       []Op
+
+	// Release asks to release up to this many markers made before ReleaseBefore.
+	Release       uint32
+	ReleaseBefore time.Time
+}
+
+// An Op is a client's write.
+type Op struct {
+	api.Op
+	// HostDown says that the proposer knew the op's host to be down. It is
+	// weighed here, last, so that it cannot hide the answer owed to a repeat.
+	HostDown bool
+}
+
+// A Reply answers a Command.
+type Reply struct {
+	Seq     route.Seq // no change that the results speak of comes after this one
+	Results []api.Result
+}
+
+// Apply carries out a command. An op that is refused changes nothing.
+func (s *State) Apply(cmd Command) Reply {
+	s.now = max(s.now, instantOf(cmd.At))
+	s.receipts.expire(s.now)
+	results := make([]api.Result, len(cmd.Ops))
+	for i, op := range cmd.Ops {
+		if r, problem := s.applyOnce(op, cmd.ShareBits); problem != nil {
+			results[i] = api.Result{Status: problem.Status, Problem: problem}
+		} else {
+			results[i] = s.result(op.Op, r)
+		}
+	}
+	s.release(cmd.Release, instantOf(cmd.ReleaseBefore))
+	return Reply{Seq: s.Seq(), Results: results}
+}
+
+// applyOnce applies an op, unless its key says that it has been.
+func (s *State) applyOnce(op Op, shareBits uint8) (receipt, *api.Problem) {
+	if problem := Validate(op.Op); problem != nil {
+		return receipt{}, problem
+	}
+	if op.Key == "" {
+		return s.apply(op, shareBits)
+	}
+	key, request := digests(op.Op)
+	if r, seen := s.receipts.find(key); seen && r.request == request {
+		return r, nil
+	} else if seen {
+		return receipt{}, Refusal(http.StatusUnprocessableEntity, api.CodeKeyReused,
+			"the idempotency key %q has saved a different request: use a new key for each write", op.Key)
+	}
+	r, problem := s.apply(op, shareBits)
+	if problem == nil {
+		r.key, r.request, r.at = key, request, s.now
+		s.receipts.add(r)
+	}
+	return r, problem
+}
+
+// apply takes only valid ops, so what it parses cannot fail to parse.
+func (s *State) apply(op Op, shareBits uint8) (receipt, *api.Problem) {
+	switch op.Verb {
+	case api.PutTenant:
+		s.fixShareBits(shareBits)
+		return s.putTenant(op.Tenant, netip.MustParsePrefix(op.CIDR))
+	case api.PutHost:
+		s.fixShareBits(shareBits)
+		return s.putHost(op.Host, route.HostID(op.ID), netip.MustParseAddrPort(op.Address))
+	}
+	t, problem := s.tenantNamed(op.Tenant)
+	if problem != nil {
+		return receipt{}, problem
+	}
+	switch op.Verb {
+	case api.DeleteTenant:
+		return s.deleteTenant(t)
+	case api.Start:
+		return s.start(t, op)
+	case api.Move:
+		return s.move(t, op)
+	default:
+		return s.stop(t, op)
+	}
+}
+
+func (s *State) fixShareBits(bits uint8) {
+	if s.shareBits == 0 {
+		s.shareBits = min(max(bits, 1), route.MaxShareBits)
+	}
+}
+
+func (s *State) putTenant(name string, cidr netip.Prefix) (receipt, *api.Problem) {
+	if t := s.tenants[name]; t != nil && t.CIDR == cidr {
+		return tenantReceipt(t.Tenant), nil
+	} else if t != nil {
+		return receipt{}, conflict(api.CodeExists, "tenant %s exists with %s, and a CIDR cannot change: use another name, or delete the tenant first", name, t.CIDR)
+	}
+	if s.lastTenant == route.MaxTenant {
+		return receipt{}, conflict(api.CodeFull, "all %d tenant ids have been used, and none is used twice: use a tenant that exists", route.MaxTenant)
+	}
+	s.lastTenant++
+	t := route.Tenant{ID: s.lastTenant, Seq: s.nextSeq(), CIDR: cidr, ShareBits: s.shareBits}
+	s.addTenant(name, t)
+	s.emit(route.Change{Tenant: &t})
+	return tenantReceipt(t), nil
+}
+
+// deleteTenant releases the tenant's markers after its deletion, not before:
+// once no table knows the tenant, there is no block for a release to uncover.
+func (s *State) deleteTenant(t *tenant) (receipt, *api.Problem) {
+	if t.vms > 0 {
+		return receipt{}, conflict(api.CodeNotEmpty, "tenant %s still runs %d VMs: stop them first", t.name, t.vms)
+	}
+	s.emit(route.Change{Tenant: &route.Tenant{ID: t.ID, Seq: s.nextSeq()}})
+	var keys []route.Key
+	s.markers.AscendRange(marker{key: route.KeyOf(t.ID, 0)}, marker{key: route.KeyOf(t.ID+1, 0)}, func(m marker) bool {
+		keys = append(keys, m.key)
+		return true
+	})
+	for _, key := range keys {
+		s.releaseMarker(key)
+	}
+	s.removeTenant(t)
+	return tenantReceipt(t.Tenant), nil
+}
+
+func (s *State) putHost(name string, id route.HostID, addr netip.AddrPort) (receipt, *api.Problem) {
+	if i, known := s.hostByName[name]; known {
+		if h := s.hosts[i]; h.ID != id || h.Addr != addr {
+			return receipt{}, conflict(api.CodeExists, "host %s is registered with id %d at %s: give those, or use another name", name, h.ID, h.Addr)
+		}
+		return receipt{host: id}, nil
+	}
+	if i, taken := s.hostByID[id]; taken {
+		return receipt{}, conflict(api.CodeExists, "host %s has id %d: issue %s a certificate with another id", s.hosts[i].name, id, name)
+	}
+	if i, taken := s.hostByAddr[addr]; taken {
+		return receipt{}, conflict(api.CodeExists, "host %s takes packets at %s: give %s another address", s.hosts[i].name, addr, name)
+	}
+	h := route.Host{ID: id, Seq: s.nextSeq(), Addr: addr}
+	if len(s.hosts) < 1<<s.shareBits {
+		h.Block = route.Share(len(s.hosts) + 1)
+	}
+	s.addHost(host{name, h})
+	s.emit(route.Change{Host: &h})
+	return receipt{host: id}, nil
+}
+
+// release hands the addresses of the oldest markers back to their blocks.
+func (s *State) release(limit uint32, before instant) {
+	for range limit {
+		m, ok := s.markerQueue.Min()
+		if !ok || m.at >= before {
+			return
+		}
+		s.releaseMarker(m.key)
+	}
+}
+
+func (s *State) releaseMarker(key route.Key) {
+	s.removeMarker(s.tenantByID[key.Tenant()], key)
+	s.emit(route.Change{Key: key, Effect: route.Remove})
+}

@@ -1,0 +1,116 @@
+package intent
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/kestrel-mobile/perch/api"
+)
+
+// version begins every command, reply and snapshot. It must rise with any
+// change to their bytes, or to what a command does.
+const version uint8 = 1
+
+// ErrVersion says that bytes come from a newer Perch. A server must stop at
+// such a command: to skip it would be to part ways with those that applied it.
+var ErrVersion = errors.New("written by a newer Perch: upgrade this server")
+
+func writer(size int) *coder { return &coder{buf: append(make([]byte, 0, size), version)} }
+
+func reader(data []byte) (*coder, error) {
+	switch {
+	case len(data) == 0 || data[0] < version:
+		return nil, ErrMalformed
+	case data[0] > version:
+		return nil, fmt.Errorf("version %d of the intent: %w", data[0], ErrVersion)
+	}
+	return &coder{buf: data[1:], reading: true}, nil
+}
+
+// Encode returns the command as the log holds it.
+func (cmd Command) Encode() []byte {
+	c := writer(32 + 80*len(cmd.Ops))
+	c.command(&cmd)
+	return c.buf
+}
+
+// DecodeCommand undoes Command.Encode.
+func DecodeCommand(data []byte) (cmd Command, err error) {
+	c, err := reader(data)
+	if err != nil {
+		return cmd, err
+	}
+	c.command(&cmd)
+	return cmd, c.end()
+}
+
+// Encode returns the reply as the leader sends it to the proposer.
+func (r Reply) Encode() []byte {
+	c := writer(16 + 64*len(r.Results))
+	c.reply(&r)
+	return c.buf
+}
+
+// DecodeReply undoes Reply.Encode.
+func DecodeReply(data []byte) (r Reply, err error) {
+	c, err := reader(data)
+	if err != nil {
+		return r, err
+	}
+	c.reply(&r)
+	return r, c.end()
+}
+
+func (c *coder) command(cmd *Command) {
+	c.time(&cmd.At)
+	number(c, &cmd.ShareBits)
+	list(c, &cmd.Ops, func(c *coder, op *Op) {
+		c.op(&op.Op)
+		c.bool(&op.HostDown)
+	})
+	number(c, &cmd.Release)
+	c.time(&cmd.ReleaseBefore)
+}
+
+func (c *coder) op(op *api.Op) {
+	text(c, &op.Verb)
+	for _, field := range []*string{&op.Tenant, &op.CIDR, &op.VM, &op.Host, &op.Address, &op.Key} {
+		text(c, field)
+	}
+	number(c, &op.ID)
+	number(c, &op.IfMatch)
+}
+
+func (c *coder) reply(r *Reply) {
+	number(c, &r.Seq)
+	list(c, &r.Results, (*coder).result)
+}
+
+func (c *coder) result(r *api.Result) {
+	number(c, &r.Status)
+	optional(c, &r.VM, func(c *coder, v *api.Change) {
+		text(c, &v.Tenant)
+		text(c, &v.Name)
+		c.address(&v.Address)
+		text(c, &v.Host)
+		number(c, &v.Seq)
+		c.bool(&v.Fed)
+	})
+	optional(c, &r.Tenant, func(c *coder, t *api.Tenant) {
+		text(c, &t.Name)
+		number(c, &t.ID)
+		c.address(&t.CIDR)
+	})
+	optional(c, &r.Host, func(c *coder, h *api.Registration) {
+		text(c, &h.Name)
+		number(c, &h.ID)
+		c.address(&h.Address)
+		number(c, &h.Share)
+	})
+	optional(c, &r.Problem, func(c *coder, p *api.Problem) {
+		text(c, &p.Title)
+		number(c, &p.Status)
+		text(c, &p.Detail)
+		text(c, &p.Code)
+	})
+}

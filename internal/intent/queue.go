@@ -1,0 +1,43 @@
+package intent
+
+import "slices"
+
+const chunkLen = 4096
+
+// A queue is first in, first out, and numbers its items. It is kept in chunks
+// and never changes an item, so that neither growing it nor taking a view of it
+// copies a million of them while writes wait.
+type queue[T any] struct {
+	chunks      []*[chunkLen]T // chunks[0] holds the item numbered first
+	first, next uint64         // the items are numbered from first to next-1
+}
+
+func (q *queue[T]) len() int { return int(q.next - q.first) }
+
+func (q *queue[T]) at(i uint64) *T { return &q.chunks[i/chunkLen-q.first/chunkLen][i%chunkLen] }
+
+func (q *queue[T]) push(item T) {
+	if q.next%chunkLen == 0 || len(q.chunks) == 0 {
+		q.chunks = append(q.chunks, new([chunkLen]T))
+	}
+	*q.at(q.next) = item
+	q.next++
+}
+
+func (q *queue[T]) pop() {
+	if q.first++; q.first%chunkLen == 0 {
+		q.chunks = slices.Delete(q.chunks, 0, 1)
+	}
+}
+
+// slice returns a copy of the items numbered from first to end-1.
+func (q *queue[T]) slice(first, end uint64) []T {
+	items := make([]T, 0, end-first)
+	for i := first; i < end; i++ {
+		items = append(items, *q.at(i))
+	}
+	return items
+}
+
+// view returns the queue as it is now, for reading while q goes on.
+func (q *queue[T]) view() queue[T] { return queue[T]{slices.Clone(q.chunks), q.first, q.next} }

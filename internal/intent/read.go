@@ -1,0 +1,171 @@
+package intent
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+// Counts says how much the state holds.
+type Counts struct {
+	Tenants, Hosts, VMs, Markers, Keys int
+	ShareBits                          int
+}
+
+// Counts returns how much the state holds.
+func (s *State) Counts() Counts {
+	return Counts{len(s.tenants), len(s.hosts), s.vms.Len(), s.markers.Len(), s.receipts.len(), int(s.shareBits)}
+}
+
+// Since returns up to limit changes after a cursor: none if the state has not
+// passed it. It reports false if the history no longer goes back that far.
+func (s *State) Since(cursor route.Seq, limit int) ([]route.Change, bool) {
+	first := uint64(cursor) + 1
+	if first >= s.history.next {
+		return nil, true
+	}
+	if first < s.history.first {
+		return nil, false
+	}
+	return s.history.slice(first, min(first+uint64(limit), s.history.next)), true
+}
+
+// HasMarkerBefore reports whether a release with that time would do anything.
+func (s *State) HasMarkerBefore(t time.Time) bool {
+	m, ok := s.markerQueue.Min()
+	return ok && m.at < instantOf(t)
+}
+
+// Tenant returns the tenant with a name.
+func (s *State) Tenant(name string) (api.Tenant, *api.Problem) {
+	t, problem := s.tenantNamed(name)
+	if problem != nil {
+		return api.Tenant{}, problem
+	}
+	return t.document(), nil
+}
+
+// VM returns a running VM.
+func (s *State) VM(tenant, name string) (api.VM, *api.Problem) {
+	t, problem := s.tenantNamed(tenant)
+	if problem != nil {
+		return api.VM{}, problem
+	}
+	v, problem := s.vmAt(t, name, 0)
+	if problem != nil {
+		return api.VM{}, problem
+	}
+	return s.document(t, v), nil
+}
+
+// Host returns the host with a name.
+func (s *State) Host(name string) (api.Registration, *api.Problem) {
+	h, problem := s.hostNamed(name)
+	return h.document(), problem
+}
+
+// HostID returns the id of the host with a name, or zero.
+func (s *State) HostID(name string) route.HostID {
+	if i, ok := s.hostByName[name]; ok {
+		return s.hosts[i].ID
+	}
+	return 0
+}
+
+// HostIDs returns the hosts' ids in order of joining, without the first few.
+func (s *State) HostIDs(skip int) (ids []route.HostID) {
+	for _, h := range s.hosts[min(skip, len(s.hosts)):] {
+		ids = append(ids, h.ID)
+	}
+	return ids
+}
+
+// HostName returns the name of the host with an id, or "".
+func (s *State) HostName(id route.HostID) string {
+	if i, ok := s.hostByID[id]; ok {
+		return s.hosts[i].name
+	}
+	return ""
+}
+
+// TenantByID returns the tenant with an id, and its name: "" if there is none.
+func (s *State) TenantByID(id route.TenantID) (route.Tenant, string) {
+	if t := s.tenantByID[id]; t != nil {
+		return t.Tenant, t.name
+	}
+	return route.Tenant{}, ""
+}
+
+// Tenants returns up to limit tenants whose names come after a given one.
+func (s *State) Tenants(after string, limit int) api.Page[api.Tenant] {
+	return page(s.tenants, after, limit, (*tenant).document)
+}
+
+// Hosts returns up to limit hosts whose names come after a given one.
+func (s *State) Hosts(after string, limit int) api.Page[api.Registration] {
+	return page(s.hostByName, after, limit, func(i int) api.Registration { return s.hosts[i].document() })
+}
+
+// VMs returns up to limit of a tenant's VMs whose names come after a given one.
+func (s *State) VMs(tenant, after string, limit int) (api.Page[api.VM], *api.Problem) {
+	p := api.Page[api.VM]{Items: []api.VM{}}
+	t, problem := s.tenantNamed(tenant)
+	if problem != nil {
+		return p, problem
+	}
+	s.vms.AscendGreaterOrEqual(vmNamed(t, after+"\x00"), func(v vm) bool {
+		if v.Key.Tenant() != t.ID {
+			return false
+		}
+		if len(p.Items) == limit {
+			p.Next = p.Items[limit-1].Name
+			return false
+		}
+		p.Items = append(p.Items, s.document(t, v))
+		return true
+	})
+	return p, nil
+}
+
+func page[V, T any](byName map[string]V, after string, limit int, document func(V) T) api.Page[T] {
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(byName)), func(name string) bool { return name <= after })
+	slices.Sort(names)
+	p := api.Page[T]{Items: []T{}}
+	if len(names) > limit {
+		names, p.Next = names[:limit], names[limit-1]
+	}
+	for _, name := range names {
+		p.Items = append(p.Items, document(byName[name]))
+	}
+	return p
+}
+
+func (s *State) tenantNamed(name string) (*tenant, *api.Problem) {
+	if t := s.tenants[name]; t != nil {
+		return t, nil
+	}
+	return nil, Refusal(http.StatusNotFound, api.CodeNoTenant, "there is no tenant named %s: check the name, or create the tenant first", name)
+}
+
+func (s *State) hostNamed(name string) (host, *api.Problem) {
+	if i, ok := s.hostByName[name]; ok {
+		return s.hosts[i], nil
+	}
+	return host{}, Refusal(http.StatusNotFound, api.CodeNoHost, "there is no host named %s: check the name, or register the host first", name)
+}
+
+func (t *tenant) document() api.Tenant {
+	return api.Tenant{Name: t.name, ID: uint32(t.ID), CIDR: t.CIDR}
+}
+
+func (h host) document() api.Registration {
+	return api.Registration{Name: h.name, ID: uint32(h.ID), Address: h.Addr, Share: int(h.Block)}
+}
+
+func (s *State) document(t *tenant, v vm) api.VM {
+	return api.VM{Tenant: t.name, Name: v.name, Address: t.Addr(v.Key), Host: s.hostWithID(v.Host).name, Seq: uint64(v.Seq)}
+}

@@ -1,0 +1,245 @@
+package intent
+
+import (
+	"cmp"
+	"io"
+	"slices"
+
+	"github.com/google/btree"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// A Snapshot is the state at one seq. It shares its memory with the state,
+// which copies what it later changes, so taking one does not stall writes, and
+// another goroutine can read it at leisure.
+type Snapshot struct {
+	header
+	tenants  []namedTenant
+	hosts    []host
+	vms      *btree.BTreeG[vm]
+	markers  *btree.BTreeG[marker]
+	receipts queue[receipt]
+	history  queue[route.Change]
+}
+
+type namedTenant struct {
+	name string
+	route.Tenant
+}
+
+// Snapshot returns the state as it is now.
+func (s *State) Snapshot() *Snapshot {
+	snap := &Snapshot{
+		header:   s.header,
+		hosts:    s.hosts,
+		vms:      s.vms.Clone(),
+		markers:  s.markers.Clone(),
+		receipts: s.receipts.view(),
+		history:  s.history.view(),
+	}
+	for _, t := range s.tenants {
+		snap.tenants = append(snap.tenants, namedTenant{t.name, t.Tenant})
+	}
+	slices.SortFunc(snap.tenants, func(a, b namedTenant) int { return cmp.Compare(a.ID, b.ID) })
+	return snap
+}
+
+// Image returns what a reflector needs of the snapshot.
+func (snap *Snapshot) Image() *wire.Image {
+	image := &wire.Image{
+		Seq:     route.Seq(snap.history.next - 1),
+		History: snap.history.slice(snap.history.first, snap.history.next),
+	}
+	tenants, hosts := map[route.TenantID]route.Tenant{}, map[route.HostID]route.Host{}
+	for _, t := range snap.tenants {
+		image.Tenants, tenants[t.ID] = append(image.Tenants, t.Tenant), t.Tenant
+	}
+	for _, h := range snap.hosts {
+		image.Hosts, hosts[h.ID] = append(image.Hosts, h.Host), h.Host
+	}
+	for v := range all(snap.vms) {
+		if atHome(tenants[v.Key.Tenant()], v.Key, hosts[v.Host]) {
+			image.Home = append(image.Home, v.Placement)
+		} else {
+			image.Away = append(image.Away, v.Placement)
+		}
+	}
+	for m := range all(snap.markers) {
+		image.Away = append(image.Away, route.Placement{Key: m.key, Seq: m.seq})
+	}
+	return image
+}
+
+// WriteTo writes the snapshot for Restore. Equal states give equal bytes.
+func (snap *Snapshot) WriteTo(w io.Writer) (written int64, err error) {
+	const bufferSize = 64 << 10
+	c := writer(2 * bufferSize)
+	flushAbove := func(size int) {
+		if len(c.buf) <= size {
+			return
+		}
+		if err == nil {
+			var n int
+			n, err = w.Write(c.buf)
+			written += int64(n)
+		}
+		c.buf = c.buf[:0]
+	}
+
+	c.header(&snap.header)
+	list(c, &snap.tenants, (*coder).namedTenant)
+	list(c, &snap.hosts, (*coder).namedHost)
+	number(c, new(snap.vms.Len()))
+	for v := range all(snap.vms) {
+		c.vm(&v)
+		flushAbove(bufferSize)
+	}
+	number(c, new(snap.markers.Len()))
+	for m := range all(snap.markers) {
+		c.marker(&m)
+		flushAbove(bufferSize)
+	}
+	number(c, new(snap.receipts.len()))
+	for i := snap.receipts.first; i < snap.receipts.next; i++ {
+		c.receipt(snap.receipts.at(i))
+		flushAbove(bufferSize)
+	}
+	number(c, &snap.history.first)
+	number(c, new(snap.history.len()))
+	for i := snap.history.first; i < snap.history.next; i++ {
+		c.change(snap.history.at(i))
+		flushAbove(bufferSize)
+	}
+	flushAbove(0)
+	return written, err
+}
+
+// Restore returns the state that Snapshot.WriteTo wrote.
+func Restore(r io.Reader) (*State, error) {
+	data, err := io.ReadAll(r)
+	if err != nil {
+		return nil, err
+	}
+	c, err := reader(data)
+	if err != nil {
+		return nil, err
+	}
+	s := New()
+	knownHost := func(id route.HostID) bool { return s.HostName(id) != "" }
+
+	c.header(&s.header)
+	c.each(func() {
+		var t namedTenant
+		if c.namedTenant(&t); c.require(checkCIDR(t.CIDR.String()) == nil) {
+			s.addTenant(t.name, t.Tenant)
+		}
+	})
+	c.each(func() {
+		var h host
+		c.namedHost(&h)
+		s.addHost(h)
+	})
+	c.each(func() {
+		var v vm
+		c.vm(&v)
+		if t := s.tenantByID[v.Key.Tenant()]; c.require(t != nil && knownHost(v.Host)) {
+			s.addVM(t, v)
+		}
+	})
+	c.each(func() {
+		var m marker
+		c.marker(&m)
+		if t := s.tenantByID[m.key.Tenant()]; c.require(t != nil) {
+			s.addMarker(t, m)
+		}
+	})
+	c.each(func() {
+		var r receipt
+		if c.receipt(&r); c.require(r.host == 0 || knownHost(r.host)) {
+			s.receipts.add(r)
+		}
+	})
+	number(c, &s.history.first)
+	c.require(s.history.first != 0 && s.history.first <= uint64(route.MaxSeq))
+	s.history.next = s.history.first
+	c.each(func() {
+		var change route.Change
+		c.change(&change)
+		s.emit(change)
+	})
+	if err := c.end(); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+func all[T any](tree *btree.BTreeG[T]) func(yield func(T) bool) {
+	return func(yield func(T) bool) { tree.Ascend(yield) }
+}
+
+func (c *coder) header(h *header) {
+	number(c, &h.now)
+	number(c, &h.shareBits)
+	number(c, &h.lastTenant)
+}
+
+func (c *coder) namedTenant(t *namedTenant) {
+	text(c, &t.name)
+	c.tenant(&t.Tenant)
+}
+
+func (c *coder) tenant(t *route.Tenant) {
+	number(c, &t.ID)
+	number(c, &t.Seq)
+	c.address(&t.CIDR)
+	number(c, &t.ShareBits)
+}
+
+func (c *coder) namedHost(h *host) {
+	text(c, &h.name)
+	c.host(&h.Host)
+}
+
+func (c *coder) host(h *route.Host) {
+	number(c, &h.ID)
+	number(c, &h.Seq)
+	c.address(&h.Addr)
+	number(c, &h.Block)
+}
+
+func (c *coder) vm(v *vm) {
+	text(c, &v.name)
+	number(c, &v.Key)
+	number(c, &v.Seq)
+	number(c, &v.Host)
+}
+
+func (c *coder) marker(m *marker) {
+	number(c, &m.key)
+	number(c, &m.seq)
+	number(c, &m.at)
+}
+
+func (c *coder) receipt(r *receipt) {
+	number(c, &r.key)
+	number(c, &r.request)
+	number(c, &r.at)
+	number(c, &r.seq)
+	c.ipv4(&r.addr)
+	number(c, &r.tenant)
+	number(c, &r.host)
+	number(c, &r.bits)
+	c.bool(&r.fed)
+}
+
+// change leaves out the seq, which is the change's place in the history.
+func (c *coder) change(change *route.Change) {
+	number(c, &change.Key)
+	number(c, &change.From)
+	number(c, &change.To)
+	number(c, &change.Effect)
+	optional(c, &change.Tenant, (*coder).tenant)
+	optional(c, &change.Host, (*coder).host)
+}

@@ -1,0 +1,176 @@
+// Package intent is what the cluster has agreed on: its tenants, its hosts, and
+// where each VM should run. It is the state machine behind the Raft log. It has
+// no clock and does no I/O, so the same commands give every server the same
+// answers and the same history of changes.
+package intent
+
+import (
+	"cmp"
+	"net/netip"
+	"time"
+
+	"github.com/google/btree"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+// State is the intent at one seq. It is not safe for concurrent use; a
+// Snapshot of it is.
+type State struct {
+	header
+
+	tenants     map[string]*tenant
+	tenantByID  map[route.TenantID]*tenant
+	hosts       []host // in order of joining, so hosts[i] has share i+1; never changed once appended
+	hostByName  map[string]int
+	hostByID    map[route.HostID]int
+	hostByAddr  map[netip.AddrPort]int
+	vms         *btree.BTreeG[vm]     // by tenant and name
+	markers     *btree.BTreeG[marker] // by key; no running VM has a marker's address
+	markerQueue *btree.BTreeG[marker] // the same markers, oldest first
+
+	receipts receipts
+	history  queue[route.Change] // indexed by seq; ends with the last change
+}
+
+// header is the part of the state that is not a collection.
+type header struct {
+	now        instant        // the latest time in any command, so it never goes back
+	shareBits  uint8          // zero until the first tenant or host, and then fixed
+	lastTenant route.TenantID // ids up to this one have been used
+}
+
+// An instant is a time in Unix milliseconds.
+type instant uint64
+
+func instantOf(t time.Time) instant { return instant(max(t.UnixMilli(), 0)) }
+
+type tenant struct {
+	name string
+	route.Tenant
+
+	vms int
+	// Both sets also hold the CIDR's first and last address, so that no search finds them.
+	running  bitmap // offsets that a VM has
+	occupied bitmap // offsets that a VM or a marker has
+}
+
+type host struct {
+	name string
+	route.Host
+}
+
+type vm struct {
+	name string
+	route.Placement
+}
+
+// A marker keeps the block hidden for an address whose VM stopped away from home.
+type marker struct {
+	key route.Key
+	seq route.Seq
+	at  instant
+}
+
+// New returns the state of a cluster in which nothing has happened.
+func New() *State {
+	const degree = 16
+	return &State{
+		tenants:    map[string]*tenant{},
+		tenantByID: map[route.TenantID]*tenant{},
+		hostByName: map[string]int{},
+		hostByID:   map[route.HostID]int{},
+		hostByAddr: map[netip.AddrPort]int{},
+		vms: btree.NewG(degree, func(a, b vm) bool {
+			if order := cmp.Compare(a.Key.Tenant(), b.Key.Tenant()); order != 0 {
+				return order < 0
+			}
+			return a.name < b.name
+		}),
+		markers:     btree.NewG(degree, func(a, b marker) bool { return a.key < b.key }),
+		markerQueue: btree.NewG(degree, func(a, b marker) bool { return a.seq < b.seq }),
+		receipts:    receipts{byKey: map[uint64]uint64{}},
+		history:     queue[route.Change]{first: 1, next: 1},
+	}
+}
+
+// Seq returns the seq of the last change.
+func (s *State) Seq() route.Seq { return route.Seq(s.history.next - 1) }
+
+func (s *State) nextSeq() route.Seq { return route.Seq(s.history.next) }
+
+// emit gives a change the next seq, and adds it to the history.
+func (s *State) emit(c route.Change) {
+	c.Seq = s.nextSeq()
+	if s.history.push(c); s.history.len() > route.HistoryLimit {
+		s.history.pop()
+	}
+}
+
+// atHome reports whether a host's block covers a key of this tenant.
+func atHome(t route.Tenant, key route.Key, h route.Host) bool {
+	return h.Block != route.NoShare && t.Share(key) == h.Block
+}
+
+// The functions below are the only ones that add to or take from the
+// collections, so that the indexes and the bitmaps stay in step with them.
+
+func (s *State) addTenant(name string, rt route.Tenant) {
+	t := &tenant{name: name, Tenant: rt, running: bitmap{}, occupied: bitmap{}}
+	for _, offset := range []uint32{0, t.Size() - 1} {
+		t.running.set(offset)
+		t.occupied.set(offset)
+	}
+	s.tenants[name], s.tenantByID[t.ID] = t, t
+}
+
+func (s *State) removeTenant(t *tenant) {
+	delete(s.tenants, t.name)
+	delete(s.tenantByID, t.ID)
+}
+
+func (s *State) addHost(h host) {
+	i := len(s.hosts)
+	s.hosts = append(s.hosts, h)
+	s.hostByName[h.name], s.hostByID[h.ID], s.hostByAddr[h.Addr] = i, i, i
+}
+
+func (s *State) addVM(t *tenant, v vm) {
+	s.vms.ReplaceOrInsert(v)
+	t.vms++
+	t.running.set(v.Key.Offset())
+	t.occupied.set(v.Key.Offset())
+}
+
+func (s *State) removeVM(t *tenant, v vm) {
+	s.vms.Delete(v)
+	t.vms--
+	t.running.clear(v.Key.Offset())
+	t.occupied.clear(v.Key.Offset())
+}
+
+func (s *State) addMarker(t *tenant, m marker) {
+	s.markers.ReplaceOrInsert(m)
+	s.markerQueue.ReplaceOrInsert(m)
+	t.occupied.set(m.key.Offset())
+}
+
+// removeMarker reports whether the key, which no VM has, had a marker.
+func (s *State) removeMarker(t *tenant, key route.Key) bool {
+	if !t.occupied.has(key.Offset()) {
+		return false
+	}
+	m, _ := s.markers.Delete(marker{key: key})
+	s.markerQueue.Delete(m)
+	t.occupied.clear(key.Offset())
+	return true
+}
+
+func (s *State) findVM(t *tenant, name string) (vm, bool) { return s.vms.Get(vmNamed(t, name)) }
+
+// vmNamed returns what to look for in State.vms.
+func vmNamed(t *tenant, name string) vm {
+	return vm{name: name, Placement: route.Placement{Key: route.KeyOf(t.ID, 0)}}
+}
+
+func (s *State) hostWithID(id route.HostID) host { return s.hosts[s.hostByID[id]] }

@@ -1,0 +1,118 @@
+package intent
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"net/netip"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+// maxKeyLen bounds an idempotency key.
+const maxKeyLen = 255
+
+// Validate returns what is wrong with an op whatever the state, or nil. An op
+// that fails here need never enter the log.
+func Validate(op api.Op) *api.Problem {
+	if len(op.Key) > maxKeyLen {
+		return invalid("the idempotency key has %d bytes: use at most %d", len(op.Key), maxKeyLen)
+	}
+	// used is the op without the fields that its verb does not read.
+	used := api.Op{Verb: op.Verb, Key: op.Key}
+	var problem *api.Problem
+	switch op.Verb {
+	case api.PutTenant:
+		used.Tenant, used.CIDR = op.Tenant, op.CIDR
+		problem = cmp.Or(CheckName("tenant", op.Tenant), checkCIDR(op.CIDR))
+	case api.DeleteTenant:
+		used.Tenant = op.Tenant
+		problem = CheckName("tenant", op.Tenant)
+	case api.PutHost:
+		used.Host, used.ID, used.Address = op.Host, op.ID, op.Address
+		problem = cmp.Or(CheckName("host", op.Host), checkHost(op.ID, op.Address))
+	case api.Start:
+		used.Tenant, used.VM, used.Host, used.Address = op.Tenant, op.VM, op.Host, op.Address
+		problem = cmp.Or(CheckName("tenant", op.Tenant), CheckName("VM", op.VM), CheckName("host", op.Host), checkAddress(op.Address))
+	case api.Move:
+		used.Tenant, used.VM, used.Host, used.IfMatch = op.Tenant, op.VM, op.Host, op.IfMatch
+		problem = cmp.Or(CheckName("tenant", op.Tenant), CheckName("VM", op.VM), CheckName("host", op.Host))
+	case api.Stop:
+		used.Tenant, used.VM, used.IfMatch = op.Tenant, op.VM, op.IfMatch
+		problem = cmp.Or(CheckName("tenant", op.Tenant), CheckName("VM", op.VM))
+	default:
+		return invalid("there is no op %.80q: use put_tenant, delete_tenant, put_host, start, move or stop", op.Verb)
+	}
+	switch {
+	case problem != nil:
+		return problem
+	case used.IfMatch != op.IfMatch:
+		return Refusal(http.StatusPreconditionFailed, api.CodeSeqMismatch, "only a move or a stop has a seq to match: leave out If-Match")
+	case used != op:
+		return invalid("a %s has no use for one of the fields given: leave it out", op.Verb)
+	}
+	return nil
+}
+
+// CheckName returns a problem unless name is a DNS label (RFC 1123) in lower case.
+func CheckName(what, name string) *api.Problem {
+	if name == "" {
+		return invalid("the %s has no name: give one", what)
+	}
+	ok := len(name) <= 63 && name[0] != '-' && name[len(name)-1] != '-'
+	for _, c := range []byte(name) {
+		ok = ok && ('a' <= c && c <= 'z' || '0' <= c && c <= '9' || c == '-')
+	}
+	if !ok {
+		return invalid("%.80q cannot name a %s: use up to 63 lower-case letters, digits and hyphens, with no hyphen first or last", name, what)
+	}
+	return nil
+}
+
+func checkCIDR(text string) *api.Problem {
+	cidr, err := netip.ParsePrefix(text)
+	switch {
+	case err != nil || !cidr.Addr().Is4():
+		return invalid("%.80q is not an IPv4 CIDR: write one like 10.0.0.0/16", text)
+	case cidr.Bits() < 8 || cidr.Bits() > 29:
+		return invalid("a tenant cannot have a /%d: use a prefix from /8 to /29", cidr.Bits())
+	case cidr != cidr.Masked():
+		return invalid("%s has bits set after its prefix: write %s", cidr, cidr.Masked())
+	}
+	return nil
+}
+
+func checkAddress(text string) *api.Problem {
+	if text == "" {
+		return nil
+	}
+	if addr, err := netip.ParseAddr(text); err != nil || !addr.Is4() {
+		return invalid("%.80q is not an IPv4 address: write one like 10.0.0.7, or leave it out", text)
+	}
+	return nil
+}
+
+func checkHost(id uint32, address string) *api.Problem {
+	if id == 0 || id > uint32(route.MaxHost) {
+		return invalid("a host cannot have id %d: give the id in its certificate, from 1 to %d", id, route.MaxHost)
+	}
+	addr, err := netip.ParseAddrPort(address)
+	if ip := addr.Addr(); err != nil || addr.Port() == 0 || ip.IsUnspecified() || ip.IsMulticast() || ip.Is4In6() || ip.Zone() != "" {
+		return invalid("%.80q is not where a host can take packets: write an IP address and a port, like 192.0.2.7:4790", address)
+	}
+	return nil
+}
+
+// Refusal returns a problem whose detail says what is wrong, then what to change.
+func Refusal(status int, code, format string, args ...any) *api.Problem {
+	return &api.Problem{Title: http.StatusText(status), Status: status, Code: code, Detail: fmt.Sprintf(format, args...)}
+}
+
+func invalid(format string, args ...any) *api.Problem {
+	return Refusal(http.StatusUnprocessableEntity, api.CodeInvalid, format, args...)
+}
+
+func conflict(code, format string, args ...any) *api.Problem {
+	return Refusal(http.StatusConflict, code, format, args...)
+}
