@@ -110,7 +110,11 @@ func PrintTable(w io.Writer, table api.Table, blocks bool) {
 	defer t.Flush()
 	if blocks {
 		for _, b := range table.Blocks {
-			t.row("block", "*", fmt.Sprint("share ", b.Share), b.Host, "-")
+			nextHop := b.Host
+			if !b.Up {
+				nextHop += " (down)"
+			}
+			t.row("block", "*", fmt.Sprint("share ", b.Share), nextHop, "-")
 		}
 	}
 	tenantName := func(name string, id uint32) string { return cmp.Or(name, fmt.Sprint("#", id)) }

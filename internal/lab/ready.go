@@ -84,7 +84,7 @@ func (l *Lab) awaitReady(ctx context.Context, say progress) error {
 	pending := hosts
 	err = poll(ctx, say, "know all the others", len(hosts), func() (int, error) {
 		pending, err = failing(pending, func(host *Node) error {
-			return checkHost(ctx, client, prober, host, seq)
+			return checkHost(ctx, client, prober, host, seq, len(hosts))
 		})
 		return len(hosts) - len(pending), err
 	})
@@ -95,7 +95,7 @@ func (l *Lab) awaitReady(ctx context.Context, say progress) error {
 }
 
 // checkHost returns why a host is not yet ready, or nil.
-func checkHost(ctx context.Context, client *api.Client, prober *probe.Client, host *Node, seq uint64) error {
+func checkHost(ctx context.Context, client *api.Client, prober *probe.Client, host *Node, seq uint64, fleet int) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	switch summary, err := client.Summary(ctx, host.Name); {
@@ -103,6 +103,8 @@ func checkHost(ctx context.Context, client *api.Client, prober *probe.Client, ho
 		return err
 	case !summary.Ready || summary.Cursor < seq:
 		return errors.New("it has not caught up")
+	case summary.HostsUp < fleet:
+		return fmt.Errorf("it believes only %d hosts to be up", summary.HostsUp)
 	}
 	// No tenant has the id 0, so a host that is ready answers "no route".
 	switch path, err := prober.Trace(ctx, netip.MustParseAddrPort(host.Probe), 0, netip.IPv4Unspecified()); {

@@ -1,0 +1,99 @@
+package cli_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"github.com/kestrel-mobile/perch/internal/lab"
+	"github.com/kestrel-mobile/perch/internal/lab/labtest"
+)
+
+func TestMain(m *testing.M) {
+	// In a network of their own, the scripts may cut links and pick any address.
+	if err := lab.Isolate(); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	os.Exit(m.Run())
+}
+
+// TestScripts runs the built program as a person would, against real labs.
+func TestScripts(t *testing.T) {
+	bin := labtest.Bin(t)
+	testscript.Run(t, testscript.Params{
+		Dir: "testdata",
+		Setup: func(env *testscript.Env) error {
+			env.Setenv("PATH", bin+":"+env.Getenv("PATH"))
+			env.Defer(func() { takeLabsDown(env.WorkDir) })
+			return nil
+		},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){
+			"perch":  func(ts *testscript.TestScript, _ bool, args []string) { expect(ts, 0, 0, args) },
+			"exits":  withStatus(0),
+			"until":  withStatus(30 * time.Second),
+			"isjson": isJSON,
+			"labenv": labEnv,
+		},
+	})
+}
+
+// withStatus returns a command "STATUS perch ARGS...", which must exit with
+// STATUS, and may be repeated for some time until it does.
+func withStatus(patience time.Duration) func(*testscript.TestScript, bool, []string) {
+	return func(ts *testscript.TestScript, _ bool, args []string) {
+		want, err := strconv.Atoi(args[0])
+		ts.Check(err)
+		expect(ts, want, patience, args[2:])
+	}
+}
+
+func expect(ts *testscript.TestScript, want int, patience time.Duration, args []string) {
+	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
+		err, got := ts.Exec("perch", args...), 0
+		if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+			got = exit.ExitCode()
+		} else {
+			ts.Check(err)
+		}
+		if got == want {
+			return
+		} else if time.Now().After(deadline) {
+			ts.Fatalf("exit status %d, want %d", got, want)
+		}
+	}
+}
+
+// isJSON checks that the last command printed one JSON document and nothing else.
+func isJSON(ts *testscript.TestScript, _ bool, _ []string) {
+	if !json.Valid([]byte(ts.ReadFile("stdout"))) {
+		ts.Fatalf("stdout is not JSON")
+	}
+}
+
+// labEnv sets $API and $PROBE (host-1's) from the lab in a directory.
+func labEnv(ts *testscript.TestScript, _ bool, args []string) {
+	l, err := lab.Open(ts.MkAbs(args[0]))
+	ts.Check(err)
+	ts.Setenv("API", strings.Join(l.API, ","))
+	ts.Setenv("PROBE", l.Node("host-1").Probe)
+}
+
+// takeLabsDown ends what a script that failed has left running.
+func takeLabsDown(dir string) {
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if l, err := lab.Open(filepath.Join(dir, entry.Name())); err == nil && !l.Spread {
+			_ = l.Down()
+		}
+	}
+}
