@@ -1,0 +1,131 @@
+// Package disk has the two kinds of file that consensus needs: a [Cell] and a
+// [Log]. Both are written with one fdatasync, and both read any torn or damaged
+// copy of themselves as a state that they once had, or as empty. Package guard
+// makes that as safe as any other old disk.
+package disk
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// cellSize is one sector, which a disk writes whole or not at all.
+const cellSize = 512
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Cell keeps one small value. It is overwritten in place, so it goes on working
+// when the disk is full. It is not safe for concurrent use.
+type Cell struct{ file *os.File }
+
+// OpenCell opens or creates a cell, and reads it into value unless it is empty
+// or damaged. Only one process at a time can have it open.
+func OpenCell(path string, value any) (*Cell, error) {
+	if err := makeDir(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cell{file}
+	if err := errors.Join(c.lock(), syncDir(filepath.Dir(path)), c.read(value)); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Cell) lock() error {
+	if err := syscall.Flock(int(c.file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return fmt.Errorf("%s is in use: give each node a data directory of its own (%w)", c.file.Name(), err)
+	}
+	return nil
+}
+
+func (c *Cell) read(value any) error {
+	var sector [cellSize]byte
+	if _, err := c.file.ReadAt(sector[:], 0); err != nil && err != io.EOF {
+		return err
+	}
+	body, _ := unframe(sector[:])
+	if body == nil {
+		return nil
+	}
+	// An earlier run may have died between its write and its sync.
+	return errors.Join(json.Unmarshal(body, value), syncData(c.file))
+}
+
+// Store returns once the value is durable.
+func (c *Cell) Store(value any) error {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	sector := appendFrame(make([]byte, 0, cellSize), body)
+	if len(sector) > cellSize {
+		return fmt.Errorf("%d bytes do not fit in %s", len(body), c.file.Name())
+	}
+	if _, err := c.file.WriteAt(sector[:cellSize], 0); err != nil {
+		return err
+	}
+	return syncData(c.file)
+}
+
+// Close lets another process open the cell.
+func (c *Cell) Close() error { return c.file.Close() }
+
+// A frame is the length and the CRC-32C of its body, then the body.
+const frameHeader = 8
+
+func appendFrame(buf []byte, parts ...[]byte) []byte {
+	start := len(buf)
+	buf = append(buf, make([]byte, frameHeader)...)
+	for _, part := range parts {
+		buf = append(buf, part...)
+	}
+	body := buf[start+frameHeader:]
+	binary.BigEndian.PutUint32(buf[start:], uint32(len(body)))
+	binary.BigEndian.PutUint32(buf[start+4:], crc32.Checksum(body, castagnoli))
+	return buf
+}
+
+// unframe returns a nil body unless buf begins with a sound frame.
+func unframe(buf []byte) (body, rest []byte) {
+	if len(buf) < frameHeader {
+		return nil, buf
+	}
+	size, sum := uint64(binary.BigEndian.Uint32(buf)), binary.BigEndian.Uint32(buf[4:])
+	rest = buf[frameHeader:]
+	if size == 0 || size > uint64(len(rest)) || crc32.Checksum(rest[:size], castagnoli) != sum {
+		return nil, buf
+	}
+	return rest[:size:size], rest[size:]
+}
+
+func syncData(file *os.File) error {
+	return os.NewSyscallError("fdatasync", syscall.Fdatasync(int(file.Fd())))
+}
+
+func makeDir(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(dir))
+}
+
+func syncDir(dir string) error {
+	file, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.Sync()
+}
