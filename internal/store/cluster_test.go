@@ -1,0 +1,338 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/session"
+	"github.com/kestrel-mobile/perch/internal/witness"
+)
+
+// eventually is far above any real wait, so that a busy machine fails no test.
+const eventually = 20 * time.Second
+
+// history is a machine that keeps every command up to its first space, and
+// answers with the command's place.
+type history struct {
+	mu       sync.Mutex
+	commands []string
+	restores int
+}
+
+func (h *history) Apply(cmd []byte) []byte {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	name, _, _ := bytes.Cut(cmd, []byte(" "))
+	h.commands = append(h.commands, string(name))
+	return []byte(strconv.Itoa(len(h.commands) - 1))
+}
+
+func (h *history) Snapshot() (io.WriterTo, error) {
+	var buf bytes.Buffer
+	return &buf, gob.NewEncoder(&buf).Encode(h.list())
+}
+
+func (h *history) Restore(r io.Reader) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.commands = nil
+	h.restores++
+	return gob.NewDecoder(r).Decode(&h.commands)
+}
+
+func (h *history) list() []string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Clip(h.commands)
+}
+
+// cluster runs servers c1, c2... and witnesses r1, r2... over real TLS and real
+// files. Each server reaches each other node through a proxy that can be cut.
+type cluster struct {
+	testing.TB
+	dir                  string
+	authority            *pki.Authority
+	controls, reflectors []string
+	direct               bool // no proxies: for benchmarks
+
+	mu      sync.Mutex
+	nodes   map[string]*testNode // those that run
+	addrs   map[string]string    // where each node last listened
+	proxies map[[2]string]string
+	cuts    map[[2]string]bool
+}
+
+type testNode struct {
+	*Store
+	history *history
+	stop    func()
+}
+
+func newCluster(t testing.TB, controls, reflectors int) *cluster {
+	c := planCluster(t, controls, reflectors)
+	c.start(c.everyone()...)
+	c.write("c1", "first")
+	c.settle()
+	return c
+}
+
+func planCluster(t testing.TB, controls, reflectors int) *cluster {
+	c := &cluster{TB: t, dir: t.TempDir(), nodes: map[string]*testNode{}, addrs: map[string]string{},
+		proxies: map[[2]string]string{}, cuts: map[[2]string]bool{}}
+	c.authority = must(pki.NewAuthority())
+	for i := range controls {
+		c.controls = append(c.controls, fmt.Sprint("c", i+1))
+	}
+	for i := range reflectors {
+		c.reflectors = append(c.reflectors, fmt.Sprint("r", i+1))
+	}
+	t.Cleanup(func() { c.kill(c.everyone()...) })
+	return c
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func (c *cluster) everyone() []string      { return slices.Concat(c.reflectors, c.controls) }
+func (c *cluster) path(name string) string { return filepath.Join(c.dir, name) }
+
+func (c *cluster) node(name string) *testNode {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.nodes[name]
+}
+
+func (c *cluster) start(names ...string) {
+	endpoints := map[string]*session.Endpoint{}
+	for _, name := range names {
+		id := pki.Identity{Role: pki.Control, Name: name, ID: uint32(name[1] - '0')}
+		if name[0] == 'r' {
+			id.Role = pki.Reflector
+		}
+		endpoints[name] = must(session.Listen("127.0.0.1:0", must(c.authority.Issue(id))))
+		c.mu.Lock()
+		c.addrs[name] = endpoints[name].Addr().String()
+		c.mu.Unlock()
+	}
+	for name, ep := range endpoints {
+		n, logger := &testNode{history: &history{}}, slog.New(slog.DiscardHandler)
+		if _, isTest := c.TB.(*testing.T); isTest {
+			logger = slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name)
+		}
+		if name[0] == 'r' {
+			ctx, cancel := context.WithCancel(context.Background())
+			var serving sync.WaitGroup
+			serving.Go(func() { must(0, witness.Serve(ctx, c.path(name), ep, logger)) })
+			n.stop = func() { ep.Close(); cancel(); serving.Wait() }
+		} else {
+			n.Store = must(Open(Config{c.path(name), ep, c.members(name, c.controls), c.members(name, c.reflectors), logger}, n.history))
+			n.stop = func() { ep.Close(); n.Close() }
+		}
+		c.mu.Lock()
+		c.nodes[name] = n
+		c.mu.Unlock()
+	}
+}
+
+// kill is as abrupt as a crash: a store that is closed writes and sends nothing.
+func (c *cluster) kill(names ...string) {
+	var stopping sync.WaitGroup
+	defer stopping.Wait()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, name := range names {
+		if n := c.nodes[name]; n != nil {
+			stopping.Go(n.stop)
+			delete(c.nodes, name)
+			delete(c.addrs, name)
+		}
+	}
+}
+
+// copyDisk works while the node runs, and so may tear the copy.
+func (c *cluster) copyDisk(name string) {
+	for os.RemoveAll(c.path(name + ".old")); os.CopyFS(c.path(name+".old"), os.DirFS(c.path(name))) != nil; {
+		os.RemoveAll(c.path(name + ".old"))
+	}
+}
+
+// restart takes a disk that is "kept", "empty" or "old".
+func (c *cluster) restart(name, disk string) {
+	c.kill(name)
+	if disk != "kept" {
+		must(0, os.RemoveAll(c.path(name)))
+	}
+	if disk == "old" {
+		must(0, os.CopyFS(c.path(name), os.DirFS(c.path(name+".old"))))
+	}
+	c.start(name)
+}
+
+// cut silently drops all between a node and the others named, or everyone.
+func (c *cluster) cut(name string, from ...string) {
+	if from == nil {
+		from = c.everyone()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, other := range from {
+		c.cuts[[2]string{name, other}], c.cuts[[2]string{other, name}] = true, true
+	}
+}
+
+func (c *cluster) heal() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	clear(c.cuts)
+}
+
+func (c *cluster) members(from string, names []string) (members session.Members) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, to := range names {
+		pair := [2]string{from, to}
+		if c.direct {
+			c.proxies[pair] = c.addrs[to]
+		} else if c.proxies[pair] == "" {
+			listener := must(net.Listen("tcp", "127.0.0.1:0"))
+			c.Cleanup(func() { listener.Close() })
+			c.proxies[pair] = listener.Addr().String()
+			go c.proxy(listener, pair)
+		}
+		members = append(members, session.Member{Name: to, Addr: c.proxies[pair]})
+	}
+	return members
+}
+
+func (c *cluster) proxy(listener net.Listener, pair [2]string) {
+	forward := func(to, from net.Conn) {
+		defer to.Close()
+		for buf := make([]byte, 32<<10); ; {
+			n, err := from.Read(buf)
+			c.mu.Lock()
+			cut := c.cuts[pair]
+			c.mu.Unlock()
+			if cut { // for good, like a connection deep in TCP's back-off
+				<-c.Context().Done()
+				return
+			}
+			if _, werr := to.Write(buf[:n]); err != nil || werr != nil {
+				return
+			}
+		}
+	}
+	for {
+		from, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		c.mu.Lock()
+		addr := c.addrs[pair[1]]
+		c.mu.Unlock()
+		if to, err := net.Dial("tcp", addr); err == nil {
+			go forward(to, from)
+			go forward(from, to)
+		} else {
+			from.Close()
+		}
+	}
+}
+
+func (c *cluster) until(what string, done func() bool) {
+	c.Helper()
+	for deadline := time.Now().Add(eventually); !done(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func (c *cluster) propose(name, cmd string) (place int, err error) {
+	ctx, cancel := context.WithTimeout(c.Context(), 4*time.Second)
+	defer cancel()
+	result, err := c.node(name).Propose(ctx, []byte(cmd))
+	if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(string(result))
+}
+
+// write insists until a command is saved.
+func (c *cluster) write(name, cmd string) {
+	c.Helper()
+	c.until(name+" saves a write", func() bool { _, err := c.propose(name, cmd); return err == nil })
+}
+
+// read returns a server's history, once it can show that to be current.
+func (c *cluster) read(name string) []string {
+	c.Helper()
+	c.until(name+" can read", func() bool { return c.node(name).Barrier(c.Context()) == nil })
+	return c.node(name).history.list()
+}
+
+func (c *cluster) expect(cmd string, at ...string) {
+	c.Helper()
+	for _, name := range at {
+		if !slices.Contains(c.read(name), cmd) {
+			c.Fatalf("%s has lost %q", name, cmd)
+		}
+	}
+}
+
+// roles returns the leader, and the other servers that run.
+func (c *cluster) roles() (leader string, followers []string) {
+	c.Helper()
+	c.until("there is a leader", func() bool {
+		leader, followers = "", nil
+		for _, name := range c.controls {
+			if n := c.node(name); n != nil && leader == "" && n.IsLeader() {
+				leader = name
+			} else if n != nil {
+				followers = append(followers, name)
+			}
+		}
+		return leader != ""
+	})
+	return leader, followers
+}
+
+// settle waits until every server that runs has caught up, and every witness
+// that runs is whole and has heard of all that the servers have applied.
+func (c *cluster) settle() {
+	c.Helper()
+	for _, name := range c.controls {
+		n := c.node(name)
+		if n == nil {
+			continue
+		}
+		c.read(name)
+		c.until(name+" has caught up", func() bool { return n.Waiting() == "" })
+		applied := n.machine.position()
+		for _, l := range n.witnesses {
+			c.until(l.Name+" is whole", func() bool {
+				reply, err := witness.Call(c.Context(), l, witness.Request{})
+				return c.node(l.Name) == nil || err == nil && reply.Whole && !reply.Last.Before(applied)
+			})
+		}
+	}
+}
+
+func big(name string) string { return name + " " + strings.Repeat("x", 512<<10) }

@@ -1,0 +1,169 @@
+package store
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/guard"
+	"github.com/kestrel-mobile/perch/internal/link"
+)
+
+// grace is how long the last server gets to answer before a witness is asked to
+// stand in for it. While all keep up, a write waits for no reflector.
+const grace = 2 * time.Millisecond
+
+// gate keeps the other servers' promises from Raft until [guard.Tally] says that
+// they may be relied on. So whatever Raft takes as won or committed is final.
+type gate struct {
+	node  *node
+	term  uint64
+	mark  func(index uint64) guard.Mark // what a witness is to note for an index
+	ctx   context.Context
+	close context.CancelFunc
+
+	mu      monitor
+	tally   guard.Tally
+	final   uint64    // may be relied on; only grows
+	blocked time.Time // since when a majority has waited for a witness, or zero
+}
+
+// hold records a promise and waits until it is final. It returns false if the
+// gate closes first, or if the server restarts and so has to promise again.
+func (g *gate) hold(peer int, p guard.Promise) (final bool) {
+	var wait time.Duration
+	g.mu.update(func() {
+		g.tally.Record(peer, p)
+		if g.tally.Everywhere(g.final) { // nobody was left behind last time
+			wait = grace
+		}
+		for _, other := range g.tally {
+			if g.tally.Everywhere(other.Index) {
+				g.advance(other.Index)
+			}
+		}
+		final = g.final >= p.Index
+	})
+	if final {
+		return true
+	}
+	ctx, cancel := context.WithCancel(g.ctx)
+	defer cancel()
+	defer time.AfterFunc(wait, func() { g.witness(ctx, p.Index) }).Stop()
+	g.mu.await(ctx, func() bool {
+		final = g.final >= p.Index
+		return final || g.tally[peer].Run != p.Run || g.tally[peer].Index < p.Index
+	})
+	return final
+}
+
+// witness makes an index final without the servers that are missing.
+func (g *gate) witness(ctx context.Context, index uint64) {
+	atMajority := g.mu.await(ctx, func() bool {
+		ok := g.tally.Majority(index)
+		if ok && g.final < index && g.blocked.IsZero() {
+			g.blocked = time.Now()
+		}
+		return ok
+	})
+	if !atMajority || !g.node.notary.note(ctx, g.mark(index)) {
+		return
+	}
+	for !g.callRoll(ctx, index) {
+		if !sleep(ctx, retryEvery) {
+			return
+		}
+	}
+	g.mu.update(func() { g.advance(index) })
+}
+
+func (g *gate) callRoll(ctx context.Context, index uint64) bool {
+	g.mu.Lock()
+	roll := g.tally.Roll(index)
+	g.mu.Unlock()
+	called := make([]*link.Link, len(roll.Runs))
+	for peer, run := range roll.Runs {
+		if run != 0 {
+			called[peer] = g.node.store.peers[peer]
+		}
+	}
+	return poll(ctx, called, func(peer int, status Status) bool {
+		g.sawRun(peer, status.Run)
+		return roll.Answer(peer, status.Run)
+	})
+}
+
+func (g *gate) advance(index uint64) {
+	if index > g.final {
+		g.final, g.blocked = index, time.Time{}
+	}
+}
+
+func (g *gate) sawRun(peer int, run guard.Run) {
+	g.mu.update(func() { g.tally.Record(peer, guard.Promise{Run: run}) })
+}
+
+func (g *gate) finalIndex() uint64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.final
+}
+
+// gates has a node's latest gates. Raft's terms only grow, so older ones are shut.
+type gates struct {
+	mu             sync.Mutex
+	votes, entries *gate
+}
+
+func (n *node) voteGate(term uint64) *gate {
+	return n.gate(&n.gates.votes, term, func(uint64) guard.Mark { return guard.Mark{Term: term} })
+}
+
+func (n *node) entryGate(term uint64) *gate {
+	return n.gate(&n.gates.entries, term, func(index uint64) guard.Mark {
+		return guard.Mark{Term: term, Last: guard.Position{Term: term, Index: index}}
+	})
+}
+
+func (n *node) gate(latest **gate, term uint64, mark func(uint64) guard.Mark) *gate {
+	n.gates.mu.Lock()
+	defer n.gates.mu.Unlock()
+	old := *latest
+	if old != nil && old.term == term {
+		return old
+	}
+	g := &gate{node: n, term: term, mark: mark, tally: make(guard.Tally, len(n.store.peers))}
+	g.ctx, g.close = context.WithCancel(n.ctx)
+	if old != nil && old.term > term {
+		g.close()
+		return g
+	}
+	if old != nil {
+		old.close()
+	}
+	*latest = g
+	return g
+}
+
+// closeUnless shuts the gate for entries once its term's lead is lost.
+func (gs *gates) closeUnless(leads func(term uint64) bool) {
+	gs.mu.Lock()
+	defer gs.mu.Unlock()
+	if g := gs.entries; g != nil && !leads(g.term) {
+		g.close()
+	}
+}
+
+// stuck reports whether the leader has been unable to commit for want of a
+// witness. A write that it took now could only end as "unknown".
+func (gs *gates) stuck() bool {
+	gs.mu.Lock()
+	g := gs.entries
+	gs.mu.Unlock()
+	if g == nil || g.ctx.Err() != nil {
+		return false
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return !g.blocked.IsZero() && time.Since(g.blocked) > patience/2
+}

@@ -1,0 +1,139 @@
+package store
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+// leaveBehind has the leader and one follower save "precious" while the other lags.
+// Then the leader dies. The follower's disk was copied beforehand.
+func (c *cluster) leaveBehind() (dead, holder, lagging string) {
+	leader, followers := c.roles()
+	c.copyDisk(followers[0])
+	c.cut(followers[1])
+	c.write(leader, "precious")
+	c.kill(leader, followers[0])
+	c.heal()
+	return leader, followers[0], followers[1]
+}
+
+// Plain Raft elects a leader here, and the write is gone.
+func TestABadDiskAndALaggingServerWaitForTheThird(t *testing.T) {
+	for _, disk := range []string{"old", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3, 3)
+			dead, holder, lagging := c.leaveBehind()
+			c.restart(holder, disk)
+			c.refuses(holder)
+			c.until("the lagging server has missed the leader", func() bool { return c.node(lagging).Leader() == "" })
+			c.refuses(lagging)
+			c.start(dead)
+			c.expect("precious", c.controls...)
+		})
+	}
+}
+
+func TestAnIntactDiskAndALaggingServerCarryOn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 3)
+	_, holder, lagging := c.leaveBehind()
+	c.kill(c.everyone()...) // all lose power, and one never returns
+	c.start("r1", "r2", "r3", holder, lagging)
+	c.write(lagging, "after")
+	c.expect("precious", holder, lagging)
+}
+
+func TestAnEmptyDiskHelpsAServerThatHasEverything(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 3)
+	_, holder, lagging := c.leaveBehind()
+	c.restart(lagging, "empty")
+	c.start(holder)
+	c.expect("precious", holder, lagging)
+}
+
+func TestAnEmptyWitnessDoesNotVouch(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 2)
+	c.kill("r2") // so that only r1 hears of the write
+	dead, holder, _ := c.leaveBehind()
+	c.start("r2")
+	c.restart("r1", "empty")
+	c.restart(holder, "old")
+	c.refuses(holder)
+	if why := c.node(holder).Waiting(); !strings.Contains(why, "silent: ["+dead+"]") || !strings.Contains(why, "no record: [r1]") {
+		t.Errorf("it waits because %q", why)
+	}
+	c.start(dead)
+	c.expect("precious", c.controls...)
+	c.settle() // which needs r1 to be refilled
+}
+
+func TestWritesNeedEveryServerOrOneWitness(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 3)
+	c.kill(c.reflectors...)
+	c.write("c1", "by-every-server")
+
+	leader, followers := c.roles()
+	c.kill(followers[0])
+	go c.propose(leader, "waits")
+	c.until("the leader has given up", func() bool {
+		n := c.node(leader).running()
+		return !c.node(leader).IsLeader() || n.gates.stuck()
+	})
+	c.refuses(leader)
+
+	c.restart("r2", "empty")
+	c.write(followers[1], "by-one-witness")
+	c.start(followers[0])
+	c.settle()
+	leader, followers = c.roles()
+	c.kill(leader) // one is enough for an election too
+	c.expect("by-one-witness", followers...)
+}
+
+func TestOneOfFiveRejoinsWithoutTheWitnesses(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5, 2)
+	c.kill("c5", "r2")
+	c.restart("c4", "empty")
+	c.settle()
+	c.kill("c3")
+	c.write("c4", "after")
+}
+
+func TestASingleServerNoticesItsOldDisk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	c.copyDisk("c1")
+	c.write("c1", "lost")
+	c.settle()
+	c.restart("c1", "old")
+	c.refuses("c1")
+
+	must(0, Override(c.path("c1")))
+	c.write("c1", "after")
+	c.settle()
+	c.restart("c1", "kept") // the witnesses now go by the new history
+	c.expect("after", "c1")
+}
+
+func TestTheOperatorCanGiveUpWhatWasLost(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	dead, holder, lagging := c.leaveBehind()
+	c.restart(holder, "empty")
+	c.until("it waits", func() bool { return strings.Contains(c.node(holder).Waiting(), "catching up") })
+	must(0, Override(c.path(holder)))
+	c.write(lagging, "after")
+
+	c.start(dead) // its log must yield
+	for _, name := range c.controls {
+		if got := c.read(name); !slices.Contains(got, "first") || !slices.Contains(got, "after") || slices.Contains(got, "precious") {
+			t.Errorf("%s has %v", name, got)
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/hashicorp/raft"
+)
+
+// leadership is a server's lead in one term. The zero value means no leader.
+type leadership struct {
+	name string
+	term uint64
+}
+
+// leaderView is who this server takes to be the leader. A wrong view costs a
+// retry and no more.
+type leaderView struct {
+	mu      monitor
+	current leadership
+	since   time.Time
+}
+
+func (v *leaderView) get() leadership {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.current
+}
+
+// set reports whether l is news.
+func (v *leaderView) set(l leadership) (changed bool) {
+	v.mu.update(func() {
+		if changed = l != v.current || v.since.IsZero(); changed {
+			v.current, v.since = l, time.Now()
+		}
+	})
+	return changed
+}
+
+// await waits for a leader, unless there has been none for too long already.
+func (v *leaderView) await(ctx context.Context) (l leadership, ok bool) {
+	v.mu.Lock()
+	l, since := v.current, v.since
+	v.mu.Unlock()
+	if l.name != "" {
+		return l, true
+	}
+	ctx, cancel := context.WithDeadline(ctx, since.Add(patience))
+	defer cancel()
+	ok = v.mu.await(ctx, func() bool { l = v.current; return l.name != "" })
+	return l, ok
+}
+
+// findLeader asks around while this server is outside Raft and hears no leader
+// by itself, so that it can still forward writes.
+func (s *Store) findLeader() {
+	for sleep(s.ctx, watchEvery) {
+		if s.running() != nil {
+			continue
+		}
+		var found leadership
+		poll(s.ctx, s.peers, func(peer int, status Status) bool {
+			if status.Leading {
+				found = leadership{s.peers[peer].Name, status.Term}
+			}
+			return status.Leading
+		})
+		if s.running() == nil {
+			s.leader.set(found)
+		}
+	}
+}
+
+// append is the leader's side of an attempt.
+func (s *Store) append(entry []byte) Outcome {
+	env, cmd, ok := unseal(entry)
+	n := s.running()
+	if !ok || n == nil || n.raft.State() != raft.Leader || n.raft.CurrentTerm() != env.term {
+		return Outcome{Fate: refused}
+	}
+	if len(cmd) > 0 { // barriers are few, and reads should survive a flood of writes
+		if n.gates.stuck() {
+			return Outcome{Fate: refused}
+		}
+		if !n.uncommitted.take(len(entry)) {
+			return Outcome{Fate: overloaded}
+		}
+		defer n.uncommitted.give(len(entry))
+	}
+
+	done := make(chan Outcome, 1)
+	go func() { // Raft leaves some futures unanswered when it shuts down
+		future := n.raft.Apply(entry, 0)
+		switch err := future.Error(); {
+		case err == nil:
+			done <- future.Response().(Outcome)
+		case errors.Is(err, raft.ErrNotLeader): // the only error given before the append
+			done <- Outcome{Fate: refused}
+		default:
+			done <- Outcome{}
+		}
+	}()
+	select {
+	case out := <-done:
+		return out
+	case <-n.ctx.Done():
+		return Outcome{}
+	}
+}

@@ -1,0 +1,174 @@
+package store
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"io"
+	"math/rand/v2"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/kestrel-mobile/perch/internal/guard"
+)
+
+// Machine is the state that commands change. Its methods are called one at a
+// time. It sees only commands that are final, each once, and never goes back.
+type Machine interface {
+	// Apply must be deterministic, and must not change cmd.
+	Apply(cmd []byte) []byte
+	// Snapshot must be quick. What it returns is written out later, while
+	// commands go on being applied.
+	Snapshot() (io.WriterTo, error)
+	// Restore replaces the whole state, or else leaves it as it was.
+	Restore(io.Reader) error
+}
+
+// envelope goes before each command in the log.
+type envelope struct {
+	term       uint64 // the entry is void if it is appended in any other
+	origin, id uint64 // the attempt that waits for it
+}
+
+const envelopeSize = 24
+
+func seal(env envelope, cmd []byte) []byte {
+	entry := make([]byte, 0, envelopeSize+len(cmd))
+	for _, word := range [...]uint64{env.term, env.origin, env.id} {
+		entry = binary.BigEndian.AppendUint64(entry, word)
+	}
+	return append(entry, cmd...)
+}
+
+func unseal(entry []byte) (env envelope, cmd []byte, ok bool) {
+	if len(entry) < envelopeSize {
+		return env, nil, false
+	}
+	word := binary.BigEndian.Uint64
+	return envelope{word(entry), word(entry[8:]), word(entry[16:])}, entry[envelopeSize:], true
+}
+
+// replica feeds Raft's entries to the machine, and tells this server's attempts
+// what became of theirs. It outlives the nodes that drive it.
+type replica struct {
+	machine Machine
+	origin  uint64 // names this process in envelopes
+
+	mu       monitor
+	applied  guard.Position // only grows; changed by Raft's one applying goroutine
+	lastID   uint64
+	expected map[uint64]expectation // by id; every term is at least applied.Term
+}
+
+type expectation struct {
+	term    uint64
+	outcome chan Outcome
+}
+
+func newReplica(machine Machine) *replica {
+	return &replica{machine: machine, origin: rand.Uint64(), expected: map[uint64]expectation{}}
+}
+
+// expect names an attempt in a term. The channel tells its fate, if the log does.
+func (r *replica) expect(term uint64) (id uint64, outcome <-chan Outcome) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	e := expectation{term, make(chan Outcome, 1)}
+	r.lastID++
+	if term < r.applied.Term {
+		e.outcome <- Outcome{Fate: refused}
+	} else {
+		r.expected[r.lastID] = e
+	}
+	return r.lastID, e.outcome
+}
+
+func (r *replica) forget(id uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.expected, id)
+}
+
+func (r *replica) position() guard.Position {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.applied
+}
+
+func (r *replica) awaitApplied(ctx context.Context, index uint64) bool {
+	return r.mu.await(ctx, func() bool { return r.applied.Index >= index })
+}
+
+// Apply returns an [Outcome].
+func (r *replica) Apply(entry *raft.Log) any {
+	if entry.Index <= r.position().Index {
+		return Outcome{} // a new node is replaying what an earlier one applied
+	}
+	out := Outcome{Fate: refused}
+	env, cmd, ok := unseal(entry.Data)
+	if ok && env.term == entry.Term {
+		out = Outcome{Fate: saved, Index: entry.Index}
+		if len(cmd) > 0 {
+			out.Result = r.machine.Apply(cmd)
+		}
+	}
+	r.mu.update(func() {
+		if entry.Term > r.applied.Term {
+			for id, e := range r.expected {
+				if e.term < entry.Term {
+					r.settle(id, Outcome{Fate: refused})
+				}
+			}
+		}
+		if env.origin == r.origin {
+			r.settle(env.id, out)
+		}
+		r.applied = guard.Position{Term: entry.Term, Index: entry.Index}
+	})
+	return out
+}
+
+func (r *replica) settle(id uint64, out Outcome) {
+	if e, ok := r.expected[id]; ok {
+		e.outcome <- out
+		delete(r.expected, id)
+	}
+}
+
+// Snapshot captures the machine behind its position, which may be past the one
+// that Raft has in mind while a new node replays.
+func (r *replica) Snapshot() (raft.FSMSnapshot, error) {
+	state, err := r.machine.Snapshot()
+	return snapshot{r.position(), state}, err
+}
+
+// Restore takes a snapshot that is ahead of the machine.
+func (r *replica) Restore(from io.ReadCloser) error {
+	var at guard.Position
+	if err := binary.Read(from, binary.BigEndian, &at); err != nil || at.Index <= r.position().Index {
+		return err
+	}
+	if err := r.machine.Restore(bufio.NewReader(from)); err != nil {
+		return err
+	}
+	r.mu.update(func() {
+		r.applied = at
+		clear(r.expected) // their entries may be among those skipped: only the leader can tell
+	})
+	return nil
+}
+
+type snapshot struct {
+	at    guard.Position
+	state io.WriterTo
+}
+
+func (s snapshot) Persist(sink raft.SnapshotSink) error {
+	if err := binary.Write(sink, binary.BigEndian, s.at); err != nil {
+		return err
+	}
+	_, err := s.state.WriteTo(sink)
+	return err
+}
+
+func (snapshot) Release() {}

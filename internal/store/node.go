@@ -1,0 +1,206 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/go-hclog"
+	"github.com/hashicorp/raft"
+
+	"github.com/kestrel-mobile/perch/internal/guard"
+)
+
+const (
+	// silence is how long a leader may go unheard. A follower looks every one to
+	// two of these, and the leader sends a heartbeat five to ten times in each.
+	silence = 200 * time.Millisecond
+	// watchEvery paces a node's chores, and so the notes that trail the log.
+	watchEvery = 50 * time.Millisecond
+	// leastSnapshot is the smallest weight of log that is worth a snapshot.
+	leastSnapshot = 8 << 20
+)
+
+var errStopped = errors.New("this server takes no part in Raft at present")
+
+// node is one run of Raft on this server's disk. It ends when the store closes
+// or the disk fails, and from that instant says nothing more to anyone.
+type node struct {
+	store *Store
+	id    guard.Run
+	disk  *storage
+	ctx   context.Context
+	stop  context.CancelCauseFunc
+
+	// floor is nil once the log has reached it. It and raft are set before started.
+	floor   atomic.Pointer[guard.Mark]
+	raft    *raft.Raft
+	started atomic.Bool
+
+	inbox    chan raft.RPC
+	heard    atomic.Pointer[time.Time] // when a leader last spoke
+	incoming incomingSnapshot
+
+	gates       gates
+	notary      *notary
+	uncommitted budget
+}
+
+func openNode(s *Store) (n *node, err error) {
+	n = &node{store: s, id: guard.Run(rand.Uint64() | 1), inbox: make(chan raft.RPC, 1)}
+	n.ctx, n.stop = context.WithCancelCause(s.ctx)
+	n.heard.Store(new(time.Time))
+	n.notary = newNotary(n)
+	if n.disk, err = openStorage(s.dir, s.logger, n.stop); err != nil {
+		n.stop(err)
+		return nil, err
+	}
+	return n, nil
+}
+
+// running returns the node, if it takes part in Raft.
+func (s *Store) running() *node {
+	if n := s.node.Load(); n != nil && n.started.Load() && n.ctx.Err() == nil {
+		return n
+	}
+	return nil
+}
+
+// run returns why the node ended.
+func (n *node) run() error {
+	defer n.disk.close()
+	floor, ok := n.findFloor()
+	if !ok {
+		return context.Cause(n.ctx)
+	}
+	if err := n.startRaft(floor); err != nil {
+		n.stop(err)
+		return err
+	}
+	var chores sync.WaitGroup
+	chores.Go(n.catchUp)
+	chores.Go(n.compact)
+	chores.Go(n.notary.run)
+	n.watch()
+	n.raft.Shutdown().Error()
+	chores.Wait()
+	return context.Cause(n.ctx)
+}
+
+func (n *node) startRaft(floor guard.Mark) (err error) {
+	// Every server begins its log with the same entry, so a new cluster and a
+	// lost disk need not be told apart. Names serve as addresses.
+	var members raft.Configuration
+	for _, m := range n.store.controls {
+		members.Servers = append(members.Servers, raft.Server{ID: raft.ServerID(m.Name), Address: raft.ServerAddress(m.Name)})
+	}
+	slices.SortFunc(members.Servers, func(a, b raft.Server) int { return cmp.Compare(a.ID, b.ID) })
+	if err := n.disk.abstainThrough(max(floor.Term, 1)); err != nil {
+		return err
+	}
+	if n.disk.current().Last.Index == 0 {
+		first := &raft.Log{Index: 1, Term: 1, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(members)}
+		if err := n.disk.StoreLog(first); err != nil {
+			return err
+		}
+	}
+	n.floor.Store(&floor)
+
+	config := raft.DefaultConfig()
+	config.LocalID = raft.ServerID(n.store.name)
+	config.Logger = raftLogger(n.store.logger)
+	config.HeartbeatTimeout, config.ElectionTimeout, config.LeaderLeaseTimeout = silence, silence, silence
+	config.CommitTimeout = silence / 2 // it only finds followers that went back: see announce
+	config.MaxAppendEntries = 1024
+	config.SnapshotThreshold = 1 << 62 // see compact
+	config.NoLegacyTelemetry = true
+	if n.raft, err = raft.NewRaft(config, n.store.machine, n.disk, n.disk, n.disk.snapshots, transport{n}); err != nil {
+		return err
+	}
+	if saved := n.raft.GetConfiguration().Configuration(); !slices.Equal(saved.Servers, members.Servers) {
+		err = fmt.Errorf("it belongs to a cluster of %v: list the same control servers", saved.Servers)
+		n.stop(err)
+		n.raft.Shutdown().Error()
+		return err
+	}
+	n.started.Store(true)
+	return nil
+}
+
+// watch follows Raft's idea of the leader until the node ends.
+func (n *node) watch() {
+	events := make(chan raft.Observation, 1)
+	n.raft.RegisterObserver(raft.NewObserver(events, false, nil))
+	tick := time.NewTicker(watchEvery)
+	defer tick.Stop()
+	defer n.store.leader.set(leadership{})
+	for {
+		select {
+		case <-events:
+		case <-tick.C:
+		case <-n.ctx.Done():
+			return
+		}
+		n.gates.closeUnless(n.leads)
+		var now leadership
+		term := n.raft.CurrentTerm()
+		if _, name := n.raft.LeaderWithID(); name != "" && term == n.raft.CurrentTerm() {
+			now = leadership{string(name), term}
+		}
+		leading := now.name == n.store.name
+		if n.store.leader.set(now) {
+			n.store.logger.Info("the leader has changed", "leader", now.name, "term", term)
+			if leading { // Raft hides its own first entry, and attempts of earlier terms wait to see one
+				go n.store.append(seal(envelope{term: term}, nil))
+			}
+		}
+		if applied := n.store.machine.position(); leading && applied.Term == term {
+			n.notary.trail(guard.Mark{Term: term, Last: applied})
+		}
+	}
+}
+
+func (n *node) leads(term uint64) bool {
+	return n.raft.State() == raft.Leader && n.raft.CurrentTerm() == term
+}
+
+// compact takes a snapshot whenever the log has grown by half the size of the
+// last one. So the disk stays in proportion to the state, and snapshots cost a
+// fixed share of the writing whatever the size of the commands.
+func (n *node) compact() {
+	var snapped uint64 // the index of the last snapshot
+	for due := int64(leastSnapshot); sleep(n.ctx, watchEvery); {
+		weight, applied := n.disk.unsnapped.Load(), n.raft.AppliedIndex()
+		if weight < due || applied <= snapped {
+			continue
+		}
+		// A tail is left for followers that are a moment behind.
+		first, _ := n.disk.Bounds()
+		config := n.raft.ReloadableConfig()
+		config.TrailingLogs = max(1, (applied-min(applied, max(first, snapped)))/4)
+		err := errors.Join(n.raft.ReloadConfig(config), n.raft.Snapshot().Error())
+		if list, _ := n.disk.snapshots.List(); err == nil && len(list) > 0 {
+			n.disk.unsnapped.Add(-weight)
+			snapped, due = list[0].Index, max(leastSnapshot, list[0].Size/2)
+		} else if sleep(n.ctx, reopenEvery) && !errors.Is(err, raft.ErrNothingNewToSnapshot) {
+			n.store.logger.Error("cannot take a snapshot, so the log goes on growing", "err", err)
+		}
+	}
+}
+
+// raftLogger shows Raft's own log at debug level only: it reports every missed
+// heartbeat as an error.
+func raftLogger(logger *slog.Logger) hclog.Logger {
+	if !logger.Enabled(context.Background(), slog.LevelDebug) {
+		return hclog.NewNullLogger()
+	}
+	output := slog.NewLogLogger(logger.Handler(), slog.LevelDebug).Writer()
+	return hclog.New(&hclog.LoggerOptions{Name: "raft", Output: output, DisableTime: true})
+}

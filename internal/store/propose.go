@@ -1,0 +1,184 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/guard"
+	"github.com/kestrel-mobile/perch/internal/link"
+)
+
+// patience is how long a command waits for a leader, or for news of its fate.
+// It outlasts an election that takes several rounds.
+const patience = 2 * time.Second
+
+// Fate is what became of one attempt to save a command.
+type Fate uint8
+
+// The fates. The zero value is the one that promises nothing.
+const (
+	unknown    Fate = iota
+	saved           // and applied, with a result
+	refused         // never to be applied, so it may be tried again
+	overloaded      // the same, but it had better not be
+)
+
+// Outcome is the answer to an attempt.
+type Outcome struct {
+	Fate   Fate
+	Index  uint64
+	Result []byte
+}
+
+// Propose saves a command, which must not be empty, and returns what the machine
+// made of it. It works on any server, and rides out an election. The command is
+// applied at most once, though perhaps not yet on this server.
+func (s *Store) Propose(ctx context.Context, cmd []byte) ([]byte, error) {
+	if !s.proposals.take(len(cmd)) {
+		return nil, ErrOverloaded
+	}
+	defer s.proposals.give(len(cmd))
+	switch out := s.submit(ctx, cmd); out.Fate {
+	case saved:
+		return out.Result, nil
+	case refused:
+		return nil, s.noMajority()
+	case overloaded:
+		return nil, ErrOverloaded
+	default:
+		return nil, ErrUnknown
+	}
+}
+
+// Barrier returns once the local machine holds all that was committed before
+// the call. It commits an empty entry, so a read is as safe as a write by the
+// same argument. Concurrent calls share one entry.
+func (s *Store) Barrier(ctx context.Context) error {
+	index := s.barriers.do(ctx, func() uint64 {
+		ctx, cancel := context.WithTimeout(s.ctx, patience)
+		defer cancel()
+		return s.submit(ctx, nil).Index
+	})
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if index == 0 || !s.machine.awaitApplied(ctx, index) {
+		return s.noMajority()
+	}
+	return nil
+}
+
+func (s *Store) noMajority() error {
+	if why := s.Waiting(); why != "" {
+		return fmt.Errorf("%w (%s: %s)", ErrNoMajority, s.name, why)
+	}
+	return ErrNoMajority
+}
+
+// submit tries one leader after another, while it is certain that none saved cmd.
+func (s *Store) submit(ctx context.Context, cmd []byte) Outcome {
+	var giveUp time.Time
+	for {
+		leader, ok := s.leader.await(ctx)
+		if !ok || ctx.Err() != nil {
+			return Outcome{Fate: refused}
+		}
+		if s.reachesMajority(ctx) {
+			if out := s.attempt(ctx, leader, cmd); out.Fate != refused {
+				return out
+			}
+		}
+		if giveUp.IsZero() {
+			giveUp = time.Now().Add(patience)
+		} else if time.Now().After(giveUp) || !sleep(ctx, retryEvery) {
+			return Outcome{Fate: refused}
+		}
+	}
+}
+
+// attempt hands cmd to one leader, in an entry that counts only in that leader's
+// term. If the leader dies, this server's own log tells what became of it: either
+// the entry turns up, or one of a later term does, after which it never can.
+func (s *Store) attempt(ctx context.Context, leader leadership, cmd []byte) Outcome {
+	id, fromLog := s.machine.expect(leader.term)
+	defer s.machine.forget(id)
+	entry := seal(envelope{leader.term, s.machine.origin, id}, cmd)
+
+	fromLeader := make(chan Outcome, 1)
+	go func() { fromLeader <- s.deliver(ctx, leader.name, entry) }()
+	var giveUp <-chan time.Time
+	for {
+		select {
+		case out := <-fromLog:
+			return out
+		case out := <-fromLeader:
+			if out.Fate != unknown {
+				return out
+			}
+			giveUp = time.After(patience)
+		case <-giveUp:
+			return Outcome{}
+		case <-ctx.Done():
+			return Outcome{}
+		case <-s.ctx.Done():
+			return Outcome{}
+		}
+	}
+}
+
+func (s *Store) deliver(ctx context.Context, leader string, entry []byte) Outcome {
+	if leader == s.name {
+		return s.append(entry)
+	}
+	out, err := link.Call[Outcome](ctx, s.peers[s.peer(leader)], "Propose", entry)
+	switch {
+	case errors.Is(err, link.ErrDown):
+		return Outcome{Fate: refused}
+	case err != nil:
+		return Outcome{}
+	}
+	return out
+}
+
+// reachesMajority keeps a server that touches only a minority from taking writes,
+// although the leader, or a detour to it, may be in that minority. Among three,
+// whoever passes a write on makes a majority, so nobody need be asked.
+func (s *Store) reachesMajority(ctx context.Context) bool {
+	missing := guard.Majority(len(s.controls)) - 1
+	return missing <= 1 || s.reaches.do(ctx, func() bool {
+		direct := make([]*link.Link, len(s.peers))
+		for i, peer := range s.peers {
+			direct[i] = peer.Direct()
+		}
+		return poll(s.ctx, direct, func(int, Status) bool { missing--; return missing == 0 })
+	})
+}
+
+// budget bounds the commands that wait: a fraction of a second's worth at full speed.
+type budget struct {
+	mu              sync.Mutex
+	commands, bytes int
+}
+
+const (
+	maxWaitingCommands = 16 << 10
+	maxWaitingBytes    = 16 << 20
+)
+
+func (b *budget) take(size int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.commands >= maxWaitingCommands || b.bytes >= maxWaitingBytes {
+		return false
+	}
+	b.commands, b.bytes = b.commands+1, b.bytes+size
+	return true
+}
+
+func (b *budget) give(size int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.commands, b.bytes = b.commands-1, b.bytes-size
+}

@@ -1,0 +1,206 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/kestrel-mobile/perch/internal/guard"
+	"github.com/kestrel-mobile/perch/internal/link"
+)
+
+// service answers the other servers. Its messages are exported for net/rpc's sake.
+type service struct{ store *Store }
+
+// Status answers surveys, roll calls and the search for a leader.
+type Status struct {
+	guard.Memory
+	Run     guard.Run // zero until the server has a floor
+	Leading bool
+}
+
+// Reply is Raft's response, and the run that gave it.
+type Reply[T any] struct {
+	Response T
+	Run      guard.Run
+}
+
+// Piece is part of a snapshot.
+type Piece struct {
+	Request raft.InstallSnapshotRequest
+	Offset  int64
+	Data    []byte
+}
+
+func askStatus(ctx context.Context, server *link.Link) (Status, error) {
+	return link.Call[Status](ctx, server, "Status", true)
+}
+
+func (v service) Status(_ bool, status *Status) error {
+	n := v.store.node.Load()
+	if n == nil {
+		return errStopped
+	}
+	if n.started.Load() {
+		status.Run, status.Whole, status.Leading = n.id, n.floor.Load() == nil, n.raft.State() == raft.Leader
+	}
+	status.Mark = n.disk.current() // read last: it must be at least as new as Whole
+	return n.ctx.Err()
+}
+
+func (v service) Propose(entry []byte, out *Outcome) error {
+	*out = v.store.append(entry)
+	return nil
+}
+
+func (v service) Append(req *raft.AppendEntriesRequest, reply *Reply[raft.AppendEntriesResponse]) error {
+	n := v.store.running()
+	if n == nil {
+		return errStopped
+	}
+	if v.store.peer(string(req.ID)) < 0 {
+		return errors.New("the sender is not among this server's control servers")
+	}
+	term := n.raft.CurrentTerm()
+	if req.Term >= term {
+		n.heard.Store(new(time.Now()))
+	}
+	if isHeartbeat(req) && req.Term == term {
+		// Answered here, so that a slow disk does not cost the leader its lease.
+		// Nothing but that lease rests on a heartbeat.
+		select {
+		case n.inbox <- raft.RPC{Command: req, RespChan: make(chan raft.RPCResponse, 1)}:
+		default:
+		}
+		reply.Response, reply.Run = raft.AppendEntriesResponse{Term: term, Success: true}, n.id
+		return nil
+	}
+	// Raft would commit up to the end of this log, even past what the request
+	// has shown to match the leader's.
+	req.LeaderCommitIndex = min(req.LeaderCommitIndex, req.PrevLogEntry+uint64(len(req.Entries)))
+	n.skipCompacted(req)
+	return pass(n, req, nil, reply)
+}
+
+// skipCompacted trims a request that starts inside the snapshot, as a repeated
+// one can. Raft would refuse it for ever, having no entry to compare; but what
+// is committed matches every later leader's log.
+func (n *node) skipCompacted(req *raft.AppendEntriesRequest) {
+	applied := n.raft.AppliedIndex()
+	if first, _ := n.disk.Bounds(); req.PrevLogEntry <= applied && (first == 0 || req.PrevLogEntry < first) {
+		req.Entries = req.Entries[min(applied-req.PrevLogEntry, uint64(len(req.Entries))):]
+		req.PrevLogEntry, req.PrevLogTerm = 0, 0
+	}
+}
+
+func (v service) PreVote(req *raft.RequestPreVoteRequest, reply *Reply[raft.RequestPreVoteResponse]) error {
+	n, err := v.voter(req.LastLogTerm, req.LastLogIndex)
+	if err != nil {
+		return err
+	}
+	if leader, _ := n.raft.LeaderWithID(); leader != "" && n.leaderIsSilent() {
+		req.Addr = []byte(leader) // the one candidate that Raft does not turn down while it has a leader
+	}
+	return pass(n, req, nil, reply)
+}
+
+func (v service) Vote(req *raft.RequestVoteRequest, reply *Reply[raft.RequestVoteResponse]) error {
+	n, err := v.voter(req.LastLogTerm, req.LastLogIndex)
+	if err != nil {
+		return err
+	}
+	req.LeadershipTransfer = n.leaderIsSilent()
+	return pass(n, req, nil, reply)
+}
+
+// voter returns the node, if it may consider a candidate whose log ends there.
+func (v service) voter(term, index uint64) (*node, error) {
+	switch n := v.store.running(); {
+	case n == nil:
+		return nil, errStopped
+	case !n.admits(term, index):
+		return nil, errBelowFloor
+	default:
+		return n, nil
+	}
+}
+
+// leaderIsSilent lets the first follower that misses the leader win. Left alone,
+// Raft turns it down until the voter's own random timer has run out as well.
+func (n *node) leaderIsSilent() bool {
+	return n.raft.State() == raft.Follower && time.Since(*n.heard.Load()) > silence*3/4
+}
+
+// incomingSnapshot gathers the pieces, so that Raft never waits for the network.
+type incomingSnapshot struct {
+	mu   sync.Mutex
+	of   guard.Mark // the sender's term, and the snapshot's last entry
+	data []byte
+}
+
+func (v service) Install(piece *Piece, reply *Reply[raft.InstallSnapshotResponse]) error {
+	n := v.store.running()
+	if n == nil {
+		return errStopped
+	}
+	req, in := &piece.Request, &n.incoming
+	of := guard.Mark{Term: req.Term, Last: guard.Position{Term: req.LastLogTerm, Index: req.LastLogIndex}}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if piece.Offset == 0 {
+		in.of, in.data = of, nil
+	}
+	if in.of != of || piece.Offset != int64(len(in.data)) {
+		return errors.New("a piece of the snapshot is missing")
+	}
+	if in.data = append(in.data, piece.Data...); int64(len(in.data)) < req.Size {
+		return nil
+	}
+	data := bytes.NewReader(in.data)
+	in.data = nil
+	return n.install(req, of.Last, data, reply)
+}
+
+func (n *node) install(req *raft.InstallSnapshotRequest, last guard.Position, data io.Reader, reply *Reply[raft.InstallSnapshotResponse]) error {
+	if n.disk.holds(last) || n.raft.AppliedIndex() >= last.Index {
+		// Raft would throw away the whole log, with entries promised since.
+		reply.Response = raft.InstallSnapshotResponse{Term: n.raft.CurrentTerm(), Success: true}
+		return nil
+	}
+	_, end := n.disk.Bounds()
+	if err := pass(n, req, data, reply); err != nil || !reply.Response.Success {
+		return err
+	}
+	n.disk.setLast(last)
+	n.disk.unsnapped.Store(0)
+	if end > last.Index {
+		// Raft goes on believing in the entries that it has just deleted, and
+		// would refuse all others.
+		n.stop(errors.New("starting again, because a snapshot has replaced a longer log"))
+	}
+	return nil
+}
+
+// pass hands a request to Raft and waits for its response.
+func pass[T any](n *node, req any, data io.Reader, reply *Reply[T]) error {
+	responses := make(chan raft.RPCResponse, 1)
+	select {
+	case n.inbox <- raft.RPC{Command: req, Reader: data, RespChan: responses}:
+	case <-n.ctx.Done():
+		return errStopped
+	}
+	select {
+	case r := <-responses:
+		if r.Error != nil {
+			return r.Error
+		}
+		reply.Response, reply.Run = *r.Response.(*T), n.id
+	case <-n.ctx.Done():
+	}
+	return n.ctx.Err() // the disk may have failed while Raft was at it
+}

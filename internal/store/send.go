@@ -1,0 +1,184 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/kestrel-mobile/perch/internal/guard"
+	"github.com/kestrel-mobile/perch/internal/link"
+)
+
+// messageSize is about the most that one call carries, so that heartbeats on
+// the same link are never far behind.
+const messageSize = 256 << 10
+
+var (
+	errBelowFloor = errors.New("the candidate may lack confirmed writes")
+	errNotFinal   = errors.New("the promise could not be made final")
+)
+
+// transport is the network as Raft sees it. A server's address is its name.
+type transport struct{ *node }
+
+var _ raft.WithPreVote = transport{}
+
+// AppendEntries sends entries, or a heartbeat.
+//
+// Raft backs off for up to ten seconds after failures, so a follower that came
+// back would be left waiting. Entries are therefore tried again here, and Raft
+// sees a failure only once the term is over.
+func (t transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, req *raft.AppendEntriesRequest, resp *raft.AppendEntriesResponse) error {
+	peer, g := t.store.peer(string(id)), t.entryGate(req.Term)
+	heartbeat := isHeartbeat(req)
+	req.Entries = firstMessage(req.Entries)
+	for {
+		if !heartbeat {
+			req.LeaderCommitIndex = max(req.LeaderCommitIndex, g.finalIndex())
+		}
+		reply, err := link.Call[Reply[raft.AppendEntriesResponse]](g.ctx, t.store.peers[peer], "Append", req)
+		if err == nil {
+			g.sawRun(peer, reply.Run)
+			if !reply.Response.Success || t.commit(g, peer, reply.Run, req) {
+				*resp = reply.Response
+				return nil
+			}
+		}
+		if heartbeat || !sleep(g.ctx, retryEvery) {
+			return cmp.Or(err, errNotFinal)
+		}
+	}
+}
+
+func isHeartbeat(req *raft.AppendEntriesRequest) bool {
+	return req.PrevLogEntry == 0 && len(req.Entries) == 0 && req.LeaderCommitIndex == 0
+}
+
+// firstMessage returns the entries that fit in one call. Raft goes by what is left
+// in its request, and sends the rest next.
+func firstMessage(entries []*raft.Log) []*raft.Log {
+	size := 0
+	for i, entry := range entries {
+		if size += len(entry.Data); size >= messageSize {
+			return entries[:i+1]
+		}
+	}
+	return entries
+}
+
+// commit reports whether Raft may hear that a follower has stored a request.
+func (t transport) commit(g *gate, peer int, run guard.Run, req *raft.AppendEntriesRequest) bool {
+	if len(req.Entries) == 0 {
+		return true
+	}
+	last := lastOf(req.Entries)
+	if last.Term != req.Term {
+		return true // Raft commits entries of earlier terms only along with its own
+	}
+	if !g.hold(peer, guard.Promise{Run: run, Index: last.Index}) {
+		return false
+	}
+	if req.LeaderCommitIndex < last.Index {
+		go t.announce(g, peer, req.RPCHeader, last)
+	}
+	return true
+}
+
+// announce tells a follower at once that an entry is committed. Raft would tell
+// it with the next entry, or on a timer that must then tick all the time.
+func (t transport) announce(g *gate, peer int, header raft.RPCHeader, last guard.Position) {
+	req := raft.AppendEntriesRequest{
+		RPCHeader: header, Term: g.term, PrevLogTerm: last.Term, PrevLogEntry: last.Index, LeaderCommitIndex: last.Index,
+	}
+	link.Call[Reply[raft.AppendEntriesResponse]](g.ctx, t.store.peers[peer], "Append", &req)
+}
+
+// RequestPreVote asks whether an election could be won. That promises nothing.
+func (t transport) RequestPreVote(id raft.ServerID, _ raft.ServerAddress, req *raft.RequestPreVoteRequest, resp *raft.RequestPreVoteResponse) error {
+	if !t.admits(req.LastLogTerm, req.LastLogIndex) {
+		return errBelowFloor
+	}
+	reply, err := link.Call[Reply[raft.RequestPreVoteResponse]](t.ctx, t.store.peers[t.store.peer(string(id))], "PreVote", req)
+	*resp = reply.Response
+	return err
+}
+
+// RequestVote asks for a vote, and keeps it from Raft until it is final.
+func (t transport) RequestVote(id raft.ServerID, _ raft.ServerAddress, req *raft.RequestVoteRequest, resp *raft.RequestVoteResponse) error {
+	if !t.admits(req.LastLogTerm, req.LastLogIndex) {
+		return errBelowFloor
+	}
+	peer, g := t.store.peer(string(id)), t.voteGate(req.Term)
+	reply, err := link.Call[Reply[raft.RequestVoteResponse]](g.ctx, t.store.peers[peer], "Vote", req)
+	if err != nil {
+		return err
+	}
+	if reply.Response.Granted && !g.hold(peer, guard.Promise{Run: reply.Run, Index: 1}) {
+		return errNotFinal
+	}
+	*resp = reply.Response
+	return nil
+}
+
+// admits reports whether this server may help a candidate whose log ends there.
+func (n *node) admits(term, index uint64) bool {
+	floor := n.floor.Load()
+	return floor == nil || floor.Admits(guard.Position{Term: term, Index: index})
+}
+
+// InstallSnapshot sends a snapshot in pieces. It holds only committed entries,
+// so the answer needs no gate.
+func (t transport) InstallSnapshot(id raft.ServerID, _ raft.ServerAddress, req *raft.InstallSnapshotRequest, resp *raft.InstallSnapshotResponse, data io.Reader) error {
+	ctx, to := t.entryGate(req.Term).ctx, t.store.peers[t.store.peer(string(id))]
+	if err := awaitRunning(ctx, to); err != nil {
+		return err
+	}
+	buf := make([]byte, messageSize)
+	for offset := int64(0); offset < req.Size; {
+		piece := Piece{Request: *req, Offset: offset, Data: buf[:min(messageSize, req.Size-offset)]}
+		if _, err := io.ReadFull(data, piece.Data); err != nil {
+			return err
+		}
+		reply, err := link.Call[Reply[raft.InstallSnapshotResponse]](ctx, to, "Install", &piece)
+		if err != nil {
+			return err
+		}
+		*resp = reply.Response
+		offset += int64(len(piece.Data))
+	}
+	return nil
+}
+
+// awaitRunning keeps a server's absence from counting as failures, as in AppendEntries.
+func awaitRunning(ctx context.Context, server *link.Link) error {
+	for {
+		if status, err := askStatus(ctx, server); err == nil && status.Run != 0 {
+			return nil
+		}
+		if !sleep(ctx, retryEvery) {
+			return ctx.Err()
+		}
+	}
+}
+
+// AppendEntriesPipeline declines, for pipelined answers would pass no gate.
+func (transport) AppendEntriesPipeline(raft.ServerID, raft.ServerAddress) (raft.AppendPipeline, error) {
+	return nil, raft.ErrPipelineReplicationNotSupported
+}
+
+// SetHeartbeatHandler declines Raft's fast path, which changes the term behind
+// the back of its main goroutine. See [service.Append] for what is done instead.
+func (transport) SetHeartbeatHandler(func(raft.RPC)) {}
+
+// TimeoutNow serves transfers of the lead, which the store never asks for.
+func (transport) TimeoutNow(raft.ServerID, raft.ServerAddress, *raft.TimeoutNowRequest, *raft.TimeoutNowResponse) error {
+	return errors.ErrUnsupported
+}
+
+func (t transport) Consumer() <-chan raft.RPC                                { return t.inbox }
+func (t transport) LocalAddr() raft.ServerAddress                            { return raft.ServerAddress(t.store.name) }
+func (transport) EncodePeer(_ raft.ServerID, addr raft.ServerAddress) []byte { return []byte(addr) }
+func (transport) DecodePeer(addr []byte) raft.ServerAddress                  { return raft.ServerAddress(addr) }

@@ -1,0 +1,195 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/kestrel-mobile/perch/internal/disk"
+	"github.com/kestrel-mobile/perch/internal/guard"
+)
+
+// What a data directory holds.
+const (
+	voteFile     = "vote"
+	logDir       = "log"
+	snapshotsDir = "snapshots" // Raft's choice
+	damagedDir   = "damaged"
+	overrideFile = "override"
+)
+
+// storage is a node's disk: Raft's log store and stable store. Raft panics at
+// some failed writes and carries on confused after others, so the first failure
+// stops the node instead, before anything that depends on it is answered.
+type storage struct {
+	*disk.Log
+	snapshots *raft.FileSnapshotStore
+	fail      func(error)
+	failed    atomic.Bool
+
+	// unsnapped is about how many bytes of log the next snapshot would replace.
+	unsnapped atomic.Int64
+
+	voting sync.Mutex // held across I/O
+	cell   *disk.Cell
+	vote   vote
+
+	mu   sync.Mutex
+	mark guard.Mark // the term, and the end of the log or snapshot
+}
+
+func openStorage(dir string, logger *slog.Logger, fail func(error)) (_ *storage, err error) {
+	s := &storage{fail: fail, vote: vote{map[string]uint64{}, map[string]string{}}}
+	if s.cell, err = disk.OpenCell(filepath.Join(dir, voteFile), &s.vote); err != nil {
+		return nil, err
+	}
+	if err = s.load(dir, logger); errors.Is(err, errDamaged) {
+		logger.Error("the data directory is damaged: setting it aside, to catch up from the others",
+			"err", err, "kept", filepath.Join(dir, damagedDir))
+		s.closeLog()
+		if err = setAside(dir); err == nil {
+			err = s.load(dir, logger)
+		}
+	}
+	if err != nil {
+		s.close()
+		return nil, err
+	}
+	return s, nil
+}
+
+var errDamaged = errors.New("the snapshot and the log do not add up")
+
+// load opens the snapshot and the log, and checks that the one leads to the other.
+func (s *storage) load(dir string, logger *slog.Logger) (err error) {
+	abandoned, _ := filepath.Glob(filepath.Join(dir, snapshotsDir, "*.tmp"))
+	for _, path := range abandoned {
+		os.RemoveAll(path)
+	}
+	if s.snapshots, err = raft.NewFileSnapshotStoreWithLogger(dir, 1, raftLogger(logger)); err != nil {
+		return err
+	}
+	last, err := s.checkSnapshot()
+	if err != nil {
+		return err
+	}
+	if s.Log, err = disk.OpenLog(filepath.Join(dir, logDir)); err != nil {
+		return err
+	}
+	first, end := s.Bounds()
+	switch {
+	case first > last.Index+1:
+		return errDamaged
+	case first <= last.Index && !s.holds(last): // a crash just after a leader sent the snapshot
+		err = s.Log.DeleteRange(first, end)
+	default:
+		var entry raft.Log
+		for s.GetLog(last.Index+1, &entry) == nil {
+			last = guard.Position{Term: entry.Term, Index: entry.Index}
+			s.unsnapped.Add(weight(&entry))
+		}
+	}
+	s.mark = guard.Mark{Term: max(s.vote.Numbers[keyTerm], last.Term), Last: last}
+	return err
+}
+
+// checkSnapshot returns where the snapshot ends, having verified its checksum.
+func (s *storage) checkSnapshot() (guard.Position, error) {
+	list, err := s.snapshots.List()
+	if err != nil || len(list) == 0 {
+		return guard.Position{}, err
+	}
+	meta, state, err := s.snapshots.Open(list[0].ID)
+	if err != nil {
+		if pathErr := new(fs.PathError); !errors.As(err, &pathErr) || errors.Is(err, fs.ErrNotExist) {
+			err = errors.Join(errDamaged, err)
+		}
+		return guard.Position{}, err
+	}
+	return guard.Position{Term: meta.Term, Index: meta.Index}, state.Close()
+}
+
+func setAside(dir string) error {
+	aside := filepath.Join(dir, damagedDir)
+	err := errors.Join(os.RemoveAll(aside), os.Mkdir(aside, 0o700))
+	for _, name := range []string{logDir, snapshotsDir} {
+		if e := os.Rename(filepath.Join(dir, name), filepath.Join(aside, name)); !errors.Is(e, fs.ErrNotExist) {
+			err = errors.Join(err, e)
+		}
+	}
+	return err
+}
+
+func (s *storage) holds(p guard.Position) bool {
+	var entry raft.Log
+	return s.GetLog(p.Index, &entry) == nil && entry.Term == p.Term
+}
+
+// weight is roughly what an entry costs to keep and to replay.
+func weight(entry *raft.Log) int64 { return int64(len(entry.Data)) + 128 }
+
+func (s *storage) current() guard.Mark {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.mark
+}
+
+func (s *storage) setLast(last guard.Position) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.mark = guard.Mark{Term: max(s.mark.Term, last.Term), Last: last}
+}
+
+// write makes a change, unless an earlier one has failed.
+func (s *storage) write(change func() error) error {
+	if s.failed.Load() {
+		return errStopped
+	}
+	err := change()
+	if err != nil {
+		s.fail(err)
+		s.failed.Store(true)
+	}
+	return err
+}
+
+func (s *storage) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log{entry}) }
+
+func (s *storage) StoreLogs(entries []*raft.Log) error {
+	return s.write(func() error {
+		if err := s.Log.StoreLogs(entries); err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			s.unsnapped.Add(weight(entry))
+		}
+		s.setLast(lastOf(entries))
+		return nil
+	})
+}
+
+func (s *storage) DeleteRange(from, to uint64) error {
+	return s.write(func() error { return s.Log.DeleteRange(from, to) })
+}
+
+func lastOf(entries []*raft.Log) guard.Position {
+	last := entries[len(entries)-1]
+	return guard.Position{Term: last.Term, Index: last.Index}
+}
+
+func (s *storage) closeLog() {
+	if s.Log != nil {
+		s.Log.Close()
+	}
+}
+
+func (s *storage) close() {
+	s.closeLog()
+	s.cell.Close()
+}

@@ -1,0 +1,173 @@
+// Package store keeps one history of commands on 1, 3 or 5 control servers, and
+// applies it to a state machine on each. It is hashicorp/raft behind a transport
+// that enforces the rules of package guard, so that a server which returns with
+// an old or empty disk costs time and never a confirmed write.
+//
+// A command travels through propose.go, send.go, receive.go, gate.go and
+// machine.go. A server starts through storage.go, survey.go and node.go.
+// docs/store.md has the whole picture.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/link"
+	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/session"
+	"github.com/kestrel-mobile/perch/internal/witness"
+)
+
+// Every error of Propose and Barrier is one of these.
+var (
+	// ErrNoMajority means that the command was not saved and never will be.
+	ErrNoMajority = errors.New("not saved: no majority of the control servers can be reached")
+	// ErrOverloaded means the same, because too many commands are waiting.
+	ErrOverloaded = errors.New("not saved: too many writes are waiting")
+	// ErrUnknown means that the command may be saved, now or later.
+	ErrUnknown = errors.New("the write may or may not have been saved")
+)
+
+const (
+	protocol = "perch-store/1"
+	// retryEvery paces whatever has failed and is tried again.
+	retryEvery = 20 * time.Millisecond
+	// reopenEvery paces the attempts to use a disk that has failed.
+	reopenEvery = time.Second
+)
+
+// Config says where a server keeps its data, and who else there is.
+type Config struct {
+	Dir      string
+	Endpoint *session.Endpoint // its certificate names this server
+	// Controls includes this server. The names are fixed for the cluster's life.
+	Controls session.Members
+	// Reflectors run package witness, and must be the same on every server.
+	Reflectors session.Members
+	Logger     *slog.Logger
+}
+
+// Store is one server's part of the cluster.
+type Store struct {
+	name      string
+	dir       string
+	controls  session.Members
+	logger    *slog.Logger
+	peers     []*link.Link // the other servers
+	witnesses []*link.Link
+
+	machine *replica
+	node    atomic.Pointer[node] // nil while the disk cannot be opened
+	leader  leaderView
+	waiting atomic.Pointer[string]
+
+	proposals budget
+	barriers  shared[uint64]
+	reaches   shared[bool]
+
+	ctx     context.Context
+	close   context.CancelFunc
+	workers sync.WaitGroup
+}
+
+// Open starts a server. It returns without waiting for the others. An empty
+// directory is right both for a new cluster and for a server that lost its disk.
+func Open(cfg Config, machine Machine) (*Store, error) {
+	s := &Store{
+		name:     cfg.Endpoint.Credentials.Name,
+		dir:      cfg.Dir,
+		controls: cfg.Controls,
+		logger:   cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
+		machine:  newReplica(machine),
+	}
+	self := cfg.Controls.Index(s.name)
+	if self < 0 {
+		return nil, fmt.Errorf("the certificate is for %s: add that name to the control servers (%s)", s.name, cfg.Controls)
+	}
+	s.ctx, s.close = context.WithCancel(context.Background())
+	s.leader.set(leadership{})
+	s.setWaiting("starting")
+
+	others := slices.Delete(slices.Clone(cfg.Controls), self, self+1)
+	var targets []link.Target
+	connect := func(members session.Members, role pki.Role, protocol string) (links []*link.Link) {
+		for _, member := range members {
+			target := link.Target{Member: member, Role: role, Protocol: protocol}
+			targets = append(targets, target)
+			links = append(links, link.Open(s.ctx, cfg.Endpoint, target, others))
+		}
+		return links
+	}
+	s.peers = connect(others, pki.Control, protocol)
+	s.witnesses = connect(cfg.Reflectors, pki.Reflector, witness.Protocol)
+
+	first, err := openNode(s)
+	if err != nil {
+		s.close()
+		return nil, err
+	}
+	s.dropOverride()
+	s.workers.Go(func() { link.Serve(s.ctx, cfg.Endpoint, protocol, service{s}) })
+	s.workers.Go(func() { link.ServeDetours(s.ctx, cfg.Endpoint, targets) })
+	s.workers.Go(func() { s.run(first) })
+	s.workers.Go(s.findLeader)
+	return s, nil
+}
+
+// run treats a disk that fails as a crash: the node stops at once, and a new one
+// starts from whatever the disk holds. Meanwhile writes are still forwarded.
+func (s *Store) run(n *node) {
+	for err := error(nil); ; n, err = openNode(s) {
+		if err == nil {
+			s.node.Store(n)
+			err = n.run()
+			s.node.Store(nil)
+		}
+		if s.ctx.Err() != nil {
+			return
+		}
+		s.setWaiting(fmt.Sprintf("cannot use %s, and will keep trying: %v", s.dir, err))
+		if !sleep(s.ctx, reopenEvery) {
+			return
+		}
+	}
+}
+
+// Leader returns the name of the leader, or "" if none is known.
+func (s *Store) Leader() string { return s.leader.get().name }
+
+// IsLeader reports whether this server believes that it leads. It may have been
+// deposed a moment ago: only [Store.Barrier] proves that a read is current.
+func (s *Store) IsLeader() bool { return s.Leader() == s.name }
+
+// Waiting says why this server is not a full member yet, or "" if it is.
+func (s *Store) Waiting() string { return *s.waiting.Load() }
+
+func (s *Store) setWaiting(why string) {
+	switch old := s.waiting.Swap(&why); {
+	case old == nil || *old == why:
+	case why == "":
+		s.logger.Info("the store has caught up, and votes as usual")
+	default:
+		s.logger.Warn("the store is waiting", "why", why)
+	}
+}
+
+// Close stops the server. The machine is not called once it has returned.
+func (s *Store) Close() error {
+	s.close()
+	s.workers.Wait()
+	return nil
+}
+
+// peer returns the place in s.peers of the server with that name, or -1.
+func (s *Store) peer(name string) int {
+	return slices.IndexFunc(s.peers, func(l *link.Link) bool { return l.Name == name })
+}

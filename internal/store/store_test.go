@@ -1,0 +1,206 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func TestEveryServerTakesWritesAndReadsThem(t *testing.T) {
+	for _, size := range [][2]int{{1, 0}, {1, 1}, {3, 0}, {3, 3}, {5, 3}} {
+		t.Run(fmt.Sprintf("%d servers %d reflectors", size[0], size[1]), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, size[0], size[1])
+			for _, name := range c.controls {
+				c.write(name, "from-"+name)
+				c.expect("from-"+name, c.controls...)
+			}
+			c.kill(c.everyone()...)
+			c.start(c.everyone()...)
+			c.expect("from-c1", c.controls...)
+		})
+	}
+}
+
+// A write that a dead or silent leader was given must end with a definite answer.
+func TestWritesRideOutTheLossOfTheLeader(t *testing.T) {
+	for _, fault := range []string{"killed", "silent"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3, 1)
+			leader, followers := c.roles()
+			var writers sync.WaitGroup
+			var saved atomic.Int64
+			var stop atomic.Bool
+			for w := range 8 {
+				writers.Go(func() {
+					for i := 0; !stop.Load(); i++ {
+						if _, err := c.propose(followers[w%2], fmt.Sprint(w, "-", i)); err != nil {
+							t.Errorf("a write failed: %v", err)
+							return
+						}
+						saved.Add(1)
+					}
+				})
+			}
+			c.until("writes flow", func() bool { return saved.Load() > 50 })
+			if fault == "killed" {
+				c.kill(leader)
+			} else {
+				c.cut(leader)
+			}
+			before := saved.Load()
+			c.until("writes flow again", func() bool { return saved.Load() > before+50 || t.Failed() })
+			stop.Store(true)
+			writers.Wait()
+			got := slices.DeleteFunc(slices.Clone(c.read(followers[0])), func(cmd string) bool { return cmd == "first" })
+			if int64(len(got)) != saved.Load() {
+				t.Errorf("%d writes were confirmed, and %d applied", saved.Load(), len(got))
+			}
+		})
+	}
+}
+
+func TestAMinorityRefusesWrites(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5, 1)
+	leader, followers := c.roles()
+	alone := followers[0]
+	c.cut(alone, followers[1:]...) // it still reaches the leader
+	c.refuses(alone)
+	c.cut(leader)
+	c.write(followers[1], "after")
+	c.until("the old leader has noticed", func() bool { return c.node(leader).Leader() == "" })
+	c.refuses(leader)
+	c.heal()
+	for _, name := range c.controls {
+		if got := c.read(name); slices.Contains(got, "refused") || !slices.Contains(got, "after") {
+			t.Errorf("%s has %v", name, got)
+		}
+	}
+}
+
+// refuses expects a server to turn down a write and a read, for want of a majority.
+func (c *cluster) refuses(name string) {
+	c.Helper()
+	read := make(chan error)
+	go func() { read <- c.node(name).Barrier(c.Context()) }()
+	_, writeErr := c.propose(name, "refused")
+	if readErr := <-read; !errors.Is(writeErr, ErrNoMajority) || !errors.Is(readErr, ErrNoMajority) {
+		c.Fatalf("%s answered a write with %v, and a read with %v", name, writeErr, readErr)
+	}
+}
+
+func TestAServerCutFromTheLeaderAloneWorksOn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	leader, followers := c.roles()
+	c.cut(leader, followers[0], "r1")
+	c.write(followers[0], "by-detour")
+	c.expect("by-detour", c.controls...)
+}
+
+func TestSnapshotsKeepTheDiskFlatAndRefillAServer(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	leader, followers := c.roles()
+	c.kill(followers[0])
+	const writes = 64 // four times leastSnapshot
+	for i := range writes {
+		c.write(leader, big(fmt.Sprint(i)))
+	}
+	c.until("the log is compacted", func() bool { return diskUse(c.path(leader)) < 2*leastSnapshot+(4<<20) })
+	c.restart(followers[0], "kept")
+	c.restart(followers[1], "kept")
+	c.settle()
+	c.restart(leader, "empty")
+	c.expect(fmt.Sprint(writes-1), c.controls...)
+	c.expect("0", c.controls...)
+	for _, name := range c.controls {
+		if c.node(name).history.restores == 0 {
+			t.Errorf("%s used no snapshot", name)
+		}
+	}
+}
+
+func diskUse(dir string) (bytes int64) {
+	filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil {
+			if info, err := entry.Info(); err == nil {
+				bytes += info.Size()
+			}
+		}
+		return nil
+	})
+	return bytes
+}
+
+func TestADamagedSnapshotIsSetAside(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	for i := range 20 {
+		c.write("c1", big(fmt.Sprint(i)))
+	}
+	var states []string
+	c.until("c2 has a snapshot", func() bool {
+		states, _ = filepath.Glob(filepath.Join(c.path("c2"), snapshotsDir, "*[0-9]", "state.bin"))
+		return len(states) > 0
+	})
+	c.kill("c2")
+	must(0, os.WriteFile(states[0], []byte("torn"), 0o600))
+	c.start("c2")
+	c.expect("0", "c2")
+	must(os.Stat(filepath.Join(c.path("c2"), damagedDir, snapshotsDir)))
+}
+
+func TestALeaderWhoseDiskFailsStandsAsideAndRecovers(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	leader, followers := c.roles()
+	// With a file in the place of its directory, the log can neither grow a new
+	// segment nor be opened again.
+	log := filepath.Join(c.path(leader), logDir)
+	must(0, os.Rename(log, log+".away"))
+	must(0, os.WriteFile(log, nil, 0o600))
+	for i := range 12 {
+		c.write(leader, big(fmt.Sprint(i)))
+	}
+	c.until("it says what is wrong", func() bool { return c.node(leader).Waiting() != "" })
+	c.write(leader, "forwarded")
+	c.expect("forwarded", followers...)
+
+	must(0, os.Remove(log))
+	must(0, os.Rename(log+".away", log))
+	c.settle()
+	if got, want := c.read(leader), c.read(followers[0]); !slices.Equal(got, want) {
+		t.Errorf("it has %v, and the others %v", got, want)
+	}
+}
+
+func TestTooManyWaitingWritesAreRefused(t *testing.T) {
+	t.Parallel()
+	c := planCluster(t, 3, 0)
+	c.start("c1") // alone, so writes wait for a leader
+	cmd := big("waits")
+	errs := make(chan error, 2*maxWaitingBytes/len(cmd))
+	for range cap(errs) {
+		go func() { _, err := c.propose("c1", cmd); errs <- err }()
+	}
+	if err := <-errs; !errors.Is(err, ErrOverloaded) {
+		t.Errorf("the first answer is %v", err)
+	}
+	for range cap(errs) - 1 {
+		<-errs
+	}
+	start := time.Now()
+	if _, err := c.propose("c1", cmd); !errors.Is(err, ErrNoMajority) || time.Since(start) >= patience {
+		t.Errorf("long without a leader, it answered %v after %v", err, time.Since(start))
+	}
+}

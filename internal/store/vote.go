@@ -1,0 +1,55 @@
+package store
+
+// The keys under which Raft keeps its term and its vote.
+const (
+	keyTerm     = "CurrentTerm"
+	keyVoteTerm = "LastVoteTerm"
+	keyVoteFor  = "LastVoteCand"
+)
+
+// vote is what Raft keeps in its stable store.
+type vote struct {
+	Numbers map[string]uint64
+	Names   map[string]string
+}
+
+// abstainThrough makes Raft believe that it has voted in term, for no server.
+// So it votes only in later terms, and follows no leader of an earlier one.
+func (s *storage) abstainThrough(term uint64) error {
+	return s.changeVote(func(v *vote) {
+		v.Numbers[keyTerm], v.Numbers[keyVoteTerm], v.Names[keyVoteFor] = term, term, "(nobody)"
+	})
+}
+
+func (s *storage) changeVote(change func(*vote)) error {
+	s.voting.Lock()
+	defer s.voting.Unlock()
+	change(&s.vote)
+	s.mu.Lock()
+	s.mark.Term = max(s.mark.Term, s.vote.Numbers[keyTerm])
+	s.mu.Unlock()
+	return s.write(func() error { return s.cell.Store(s.vote) })
+}
+
+// SetUint64 hides a failure, at which Raft would panic. The node has stopped by
+// then, so nobody hears of what was not saved.
+func (s *storage) SetUint64(key []byte, value uint64) error {
+	_ = s.changeVote(func(v *vote) { v.Numbers[string(key)] = value })
+	return nil
+}
+
+func (s *storage) Set(key, value []byte) error {
+	return s.changeVote(func(v *vote) { v.Names[string(key)] = string(value) })
+}
+
+func (s *storage) GetUint64(key []byte) (uint64, error) {
+	s.voting.Lock()
+	defer s.voting.Unlock()
+	return s.vote.Numbers[string(key)], nil
+}
+
+func (s *storage) Get(key []byte) ([]byte, error) {
+	s.voting.Lock()
+	defer s.voting.Unlock()
+	return []byte(s.vote.Names[string(key)]), nil
+}
