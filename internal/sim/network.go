@@ -1,0 +1,147 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// A node is a process.
+type node struct {
+	*world
+	name        string
+	boot        func() // makes its state afresh
+	running     bool
+	life        int // counts its starts and deaths
+	frozenUntil time.Duration
+	ends        []*end
+}
+
+func (n *node) start() {
+	n.kill()
+	n.running = true
+	n.boot()
+}
+
+func (n *node) kill() {
+	n.life, n.running, n.frozenUntil = n.life+1, false, 0
+	for _, e := range n.ends {
+		e.Abort(nil)
+	}
+	n.ends = nil
+}
+
+// later runs do after a delay, or once the node thaws, if it still lives.
+func (n *node) later(delay time.Duration, do func()) {
+	life := n.life
+	n.after(delay, func() {
+		switch {
+		case n.life != life:
+		case n.now < n.frozenUntil:
+			n.later(n.frozenUntil-n.now+n.upTo(time.Millisecond), do)
+		default:
+			do()
+		}
+	})
+}
+
+func (n *node) every(interval time.Duration, do func()) {
+	n.later(interval, func() {
+		do()
+		n.every(interval, do)
+	})
+}
+
+func (w *world) severed(a, b *node) bool { return w.cuts[[2]*node{a, b}] || w.cuts[[2]*node{b, a}] }
+
+// An end is one side of a connection. As with TCP, frames come in order or not
+// at all, and a cut holds them up for longer than it lasts.
+type end struct {
+	owner   *node
+	other   *end
+	closed  bool
+	inbox   [][]byte // a nil frame is the other side's hanging up
+	backOff time.Duration
+	decoder wire.Decoder
+	handler
+}
+
+type handler struct {
+	receive func(m wire.Message, frame []byte)
+	ended   func()
+}
+
+func (e *end) Backlog() int { return 0 }
+
+func (e *end) Queue(frame []byte) {
+	if to := e.other; !e.closed && !to.closed {
+		if to.inbox = append(to.inbox, frame); len(to.inbox) == 1 {
+			to.owner.later(to.owner.delay(), to.deliver)
+		}
+	}
+}
+
+func (e *end) Abort(error) {
+	if !e.closed {
+		e.Queue(nil)
+		e.closed = true
+		if e.owner.running {
+			e.owner.later(0, e.ended)
+		}
+	}
+}
+
+// delay is mostly short, and now and then long.
+func (w *world) delay() time.Duration {
+	if w.IntN(20) == 0 {
+		return w.upTo(w.slowest)
+	}
+	return w.upTo(time.Millisecond)
+}
+
+func (e *end) deliver() {
+	if e.owner.severed(e.owner, e.other.owner) && !e.closed {
+		e.backOff = max(200*time.Millisecond, 2*e.backOff)
+		e.owner.later(e.backOff, e.deliver)
+		return
+	}
+	frames := e.inbox
+	e.inbox, e.backOff = nil, 0
+	for _, frame := range frames {
+		if frame == nil || e.closed {
+			e.Abort(nil)
+			return
+		}
+		m, err := e.decoder.Decode(frame)
+		if err != nil {
+			e.owner.failf("%s cannot read %s: %v", e.owner.name, e.other.owner.name, err)
+			return
+		}
+		if e.owner.trace != nil {
+			e.owner.logf("%s -> %s: %T%+v", e.other.owner.name, e.owner.name, m, m)
+		}
+		e.receive(m, frame)
+	}
+}
+
+// maintain keeps a connection from n to a server, with session.Maintain's timing.
+func (n *node) maintain(server *node, dialled, accepted func(*end) handler) {
+	again := func(wasted time.Duration) {
+		n.later(wasted+100*time.Millisecond+n.upTo(600*time.Millisecond), func() { n.maintain(server, dialled, accepted) })
+	}
+	switch {
+	case n.severed(n, server):
+		again(500 * time.Millisecond)
+	case !server.running:
+		again(0)
+	case n.now < server.frozenUntil:
+		again(min(2*time.Second, server.frozenUntil-n.now))
+	default:
+		near, far := &end{owner: n}, &end{owner: server}
+		near.other, far.other = far, near
+		n.ends, server.ends = append(n.ends, near), append(server.ends, far)
+		far.handler = accepted(far)
+		h := dialled(near)
+		near.handler = handler{h.receive, func() { h.ended(); again(0) }}
+	}
+}

@@ -1,0 +1,102 @@
+// Package sim runs a small cluster in one goroutine, on a clock of its own,
+// through delays, duplicates, cuts, freezes and restarts. The nodes are the real
+// rule packages and speak the real bytes; only sockets and consensus are
+// pretended. A seed fixes everything, so a failure replays.
+package sim
+
+import (
+	"container/heap"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	controls   = 3
+	reflectors = 3
+	hosts      = 6
+)
+
+// A world is one run.
+type world struct {
+	*rand.Rand
+	trace io.Writer // nil if nobody looks
+	now   time.Duration
+	queue events
+	count int // of events scheduled, which orders those due together
+	err   error
+
+	controls   []*control
+	reflectors []*reflector
+	hosts      []*host
+	cuts       map[[2]*node]bool // from, to
+	slowest    time.Duration     // of a message, for now
+
+	truth truth
+}
+
+// Run plays one seed, and returns the first broken invariant. If trace is not
+// nil it gets every fault and message.
+func Run(seed uint64, trace io.Writer) error {
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, cuts: map[[2]*node]bool{}, slowest: time.Millisecond}
+	w.build()
+	w.play()
+	if w.err != nil {
+		return fmt.Errorf("seed %d, at %v: %w", seed, w.now, w.err)
+	}
+	return nil
+}
+
+func (w *world) failf(format string, args ...any) {
+	if w.err == nil {
+		w.err = fmt.Errorf(format, args...)
+	}
+}
+
+func (w *world) logf(format string, args ...any) {
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%9.3f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+// upTo returns a random time below limit.
+func (w *world) upTo(limit time.Duration) time.Duration { return time.Duration(w.Int64N(int64(limit))) }
+
+func (w *world) after(delay time.Duration, do func()) {
+	w.count++
+	heap.Push(&w.queue, event{w.now + max(delay, 0), w.count, do})
+}
+
+// run lets time pass.
+func (w *world) run(length time.Duration) {
+	end := w.now + length
+	for w.err == nil && len(w.queue) > 0 && w.queue[0].at <= end {
+		e := heap.Pop(&w.queue).(event)
+		w.now = e.at
+		e.do()
+	}
+	if w.err == nil {
+		w.now = end
+	}
+}
+
+type event struct {
+	at    time.Duration
+	order int
+	do    func()
+}
+
+type events []event
+
+func (q events) Len() int      { return len(q) }
+func (q events) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q events) Less(i, j int) bool {
+	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].order < q[j].order
+}
+func (q *events) Push(e any) { *q = append(*q, e.(event)) }
+func (q *events) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}
