@@ -48,6 +48,7 @@ Exit status: 0 fine, 1 could not run, 2 ran and found a problem.`,
 		statusCommand,
 		labCommand,
 		demoCommand,
+		reflectorCommand,
 	} {
 		root.AddCommand(command())
 	}

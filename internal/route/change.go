@@ -1,5 +1,7 @@
 package route
 
+import "fmt"
+
 // HistoryLimit is how many of the latest changes control servers and
 // reflectors keep at least. Whoever is further behind gets the whole state,
 // which by then is no larger than the changes.
@@ -57,3 +59,13 @@ func (c Change) Route() (Route, bool) {
 
 // Fed reports whether every host must hear of the change.
 func (c Change) Fed() bool { return c.Effect != NoRoute || c.Tenant != nil || c.Host != nil }
+
+func (c Change) String() string {
+	switch {
+	case c.Tenant != nil:
+		return fmt.Sprintf("#%d tenant %d %v", c.Seq, c.Tenant.ID, c.Tenant.CIDR)
+	case c.Host != nil:
+		return fmt.Sprintf("#%d host %d %v", c.Seq, c.Host.ID, c.Host.Addr)
+	}
+	return fmt.Sprintf("#%d %v %d->%d", c.Seq, c.Key, c.From, c.To)
+}

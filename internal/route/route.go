@@ -4,6 +4,7 @@ package route
 
 import (
 	"encoding/binary"
+	"fmt"
 	"net/netip"
 )
 
@@ -37,6 +38,8 @@ func (k Key) Tenant() TenantID { return TenantID(k >> 24) }
 
 // Offset returns the address's distance from the start of the CIDR.
 func (k Key) Offset() uint32 { return uint32(k) & MaxOffset }
+
+func (k Key) String() string { return fmt.Sprintf("%d+%d", k.Tenant(), k.Offset()) }
 
 // Share numbers one of the equal parts into which every CIDR is divided,
 // counting from 1. A host's block is the same share of every tenant.

@@ -100,7 +100,7 @@ func (w *world) commit(op api.Op) { w.agree(intent.Command{Ops: []intent.Op{{Op:
 func (w *world) agree(cmd intent.Command) {
 	cmd.At, cmd.ShareBits = epoch.Add(w.now), 4
 	for _, c := range w.truth.commit(cmd) {
-		w.logf("committed %+v", c)
+		w.logf("committed %v", c)
 	}
 	for _, c := range w.controls {
 		if c.running {

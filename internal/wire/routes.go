@@ -2,7 +2,9 @@ package wire
 
 import (
 	"encoding/binary"
+	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/kestrel-mobile/perch/internal/route"
 )
@@ -39,6 +41,9 @@ func (rs *Routes) All() iter.Seq[route.Route] {
 		}
 	}
 }
+
+// String lists the routes. It is for traces.
+func (rs Routes) String() string { return fmt.Sprint(slices.Collect(rs.All())) }
 
 // nextRoute replaces r, the route before, with the first one in data.
 func nextRoute(data []byte, r *route.Route) (rest []byte, ok bool) {
