@@ -1,0 +1,53 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-mobile/perch/internal/control"
+	"github.com/kestrel-mobile/perch/internal/pki"
+)
+
+func controlCommand() *cobra.Command {
+	var cfg control.Config
+	var certs, tokenFile string
+	cmd := &cobra.Command{
+		Use:   "control",
+		Short: "Run a control server",
+		Long: `Run a control server: it serves the API, agrees with the other control servers
+on where every VM runs, and tells the reflectors. Run 1, 3 or 5, all with the
+same --controls and --reflectors.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if cfg.Credentials, err = pki.Load(certs); err != nil {
+				return err
+			}
+			token, err := os.ReadFile(tokenFile)
+			if err != nil {
+				return fmt.Errorf("reading --admin-token-file: %w", err)
+			}
+			cfg.AdminToken = strings.TrimSpace(string(token))
+			cfg.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
+			return control.Run(cmd.Context(), cfg)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&certs, "certs", "", "directory with this server's ca.pem, cert.pem and key.pem")
+	flags.StringVar(&cfg.DataDir, "data-dir", "", "directory for the log and its snapshots")
+	flags.StringVar(&cfg.Listen, "listen", "0.0.0.0:7401", "address for the other control servers and the reflectors")
+	flags.StringVar(&cfg.API, "api", "0.0.0.0:7400", "address of the API")
+	flags.Var(&cfg.Controls, "controls", "every control server, this one included")
+	flags.Var(&cfg.Reflectors, "reflectors", "every reflector")
+	flags.StringVar(&tokenFile, "admin-token-file", "", "file with the API's bearer token")
+	flags.DurationVar(&cfg.ReleaseAfter, "release-after", 10*time.Minute, "how long an address stays hidden after its VM stopped away from home; 0 is for ever")
+	flags.Uint8Var(&cfg.ShareBits, "share-bits", 12, "cut every CIDR into 2^N shares, one for each host; fixed by the cluster's first write")
+	for _, name := range []string{"certs", "data-dir", "controls", "reflectors", "admin-token-file"} {
+		cmd.MarkFlagRequired(name)
+	}
+	return cmd
+}

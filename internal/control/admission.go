@@ -1,0 +1,157 @@
+package control
+
+import (
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+const (
+	admissionTick = 50 * time.Millisecond
+
+	// The window is what the fleet confirmed in the last horizon. If no more than
+	// that is unconfirmed, a change admitted now reaches the hosts in about that
+	// time: half of the 3 s that are promised.
+	horizon   = 1500 * time.Millisecond
+	minWindow = 16_000                 // lets an idle cluster take a burst
+	maxWindow = route.HistoryLimit / 2 // keeps hosts within reach of the history
+
+	// assuredRate, in writes a second, is admitted whatever the fleet confirms. It
+	// is over three times the peak, so that trouble with hosts never stops the API.
+	assuredRate = 1000
+
+	// A tenant floods if it writes more than floodRate a second and more than
+	// twice as much as all others, while those write at least quietRate.
+	floodRate = 1000
+	quietRate = 10
+)
+
+// admission decides which writes enter the log. Acknowledging a write promises
+// that it converges, so they are paced by what hosts confirm, and not by what
+// the log could take. Its measures come from the log and from the reflectors,
+// so every server comes to the same view without asking the others.
+type admission struct {
+	mu sync.Mutex
+
+	// A load is the ops that are on their way through this server, plus those
+	// applied, each of which fades away over a second. So it reads as a rate.
+	tenants map[string]*load
+	total   load
+
+	unconfirmed int // changes that the fleet lacked at the last tick, and ops applied since
+	window      int
+	confirmed   [horizon / admissionTick]route.Seq // at each of the last ticks
+	ticks       int
+}
+
+type load struct {
+	pending int
+	recent  float64
+}
+
+func (l load) rate() float64 { return float64(l.pending) + l.recent }
+
+func newAdmission() *admission { return &admission{tenants: map[string]*load{}, window: minWindow} }
+
+// admit takes all of a request's ops, or none. If it takes them, call done
+// once they have been answered.
+func (a *admission) admit(ops []intent.Op) *api.Problem {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if total := a.total.rate(); total >= assuredRate {
+		backlog := a.unconfirmed + a.total.pending
+		for _, op := range ops {
+			var own float64
+			if l := a.tenants[op.Tenant]; l != nil {
+				own = l.rate()
+			}
+			// The last fifth of the window is kept for tenants that write less than most.
+			others, heavy := total-own, own*float64(len(a.tenants)) >= total*0.99
+			switch {
+			case op.Tenant != "" && own > floodRate && own > 2*others && others >= quietRate:
+				return overloaded("tenant " + op.Tenant + " is writing more than its share")
+			case backlog >= a.window || heavy && backlog >= a.window*4/5:
+				return overloaded("the hosts have yet to confirm the changes before these")
+			}
+		}
+	}
+	a.add(ops, load{pending: 1})
+	return nil
+}
+
+func (a *admission) done(ops []intent.Op) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.add(ops, load{pending: -1})
+}
+
+// applied counts ops that came through the log, from any server.
+func (a *admission) applied(ops []intent.Op) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.add(ops, load{recent: 1})
+	a.unconfirmed += len(ops)
+}
+
+func (a *admission) add(ops []intent.Op, each load) {
+	for _, op := range ops {
+		l := a.tenants[op.Tenant]
+		if l == nil {
+			l = new(load)
+			a.tenants[op.Tenant] = l
+		}
+		l.pending += each.pending
+		l.recent += each.recent
+	}
+	a.total.pending += each.pending * len(ops)
+	a.total.recent += each.recent * float64(len(ops))
+}
+
+// tick takes the last seq, and the one that the fleet has confirmed.
+func (a *admission) tick(seq, confirmed route.Seq) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	oldest := &a.confirmed[a.ticks%len(a.confirmed)]
+	a.window = min(max(int(confirmed)-int(*oldest), minWindow), maxWindow)
+	a.unconfirmed = max(int(seq)-int(confirmed), 0)
+	*oldest = confirmed
+	a.ticks++
+
+	fade := 1 - admissionTick.Seconds()
+	a.total.recent *= fade
+	for name, l := range a.tenants {
+		if l.recent *= fade; l.pending == 0 && l.recent < 0.1 {
+			delete(a.tenants, name)
+		}
+	}
+}
+
+// backlog returns how many changes the fleet has yet to confirm, and how many it may.
+func (a *admission) backlog() (unconfirmed, window int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.unconfirmed, a.window
+}
+
+// pace tells admission how far the fleet has come.
+func (s *server) pace() {
+	seq := s.machine.seq()
+	confirmed, heard := s.fleet.confirmed()
+	if !heard {
+		confirmed = seq // nobody is waiting for these changes
+	}
+	s.admission.tick(seq, confirmed)
+	// Left alone, hosts confirm only with their keepalives. Before that delay
+	// turns a write away, find out how much of the backlog is real.
+	if unconfirmed, window := s.admission.backlog(); unconfirmed > window/2 {
+		s.fleet.watch(seq)
+	}
+}
+
+func overloaded(why string) *api.Problem {
+	return intent.Refusal(http.StatusTooManyRequests, api.CodeOverloaded, "%s, so nothing was saved: send it again in a second", why)
+}

@@ -1,0 +1,136 @@
+package control
+
+import (
+	"context"
+	"crypto/subtle"
+	"net/http"
+	"net/http/pprof"
+	"path"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/intent"
+)
+
+const (
+	// requestLimit leaves a second of the promised five for a busy machine.
+	requestLimit = 4 * time.Second
+	bodyLimit    = 2 * time.Second
+
+	// These bound the memory that requests hold, before admission has seen them.
+	// Batches have a budget of their own, so a flood of them shuts out no single write.
+	maxRequests   = 10_000
+	maxBody       = 4 << 10
+	maxBatchBody  = 1 << 20
+	maxBatchBytes = 16 << 20
+
+	batchPath   = "/v1/batch"
+	openAPIPath = "/openapi.json"
+)
+
+func (s *server) handler() http.Handler {
+	config := huma.DefaultConfig("Perch", "1")
+	config.Info.Description = "Start, move and stop VMs. 2xx means saved; 4xx and 503, never saved; 504, unknown."
+	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil
+	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
+	config.Security = []map[string][]string{{"token": {}}}
+
+	mux := http.NewServeMux()
+	v1 := humago.New(mux, config)
+	v1.UseMiddleware(s.measure, withinLimit)
+	s.addWrites(v1)
+	s.addReads(v1)
+	s.addLooks(v1)
+	mux.HandleFunc("GET /metrics", s.meters.serve)
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { noRoute(mux, w, r) })
+	return &door{server: s, mux: mux}
+}
+
+// operation describes an endpoint for huma.
+func operation(method, path, id, summary string) huma.Operation {
+	op := huma.Operation{
+		Method: method, Path: path, OperationID: id, Summary: summary,
+		DefaultStatus: http.StatusOK, MaxBodyBytes: maxBody, BodyReadTimeout: bodyLimit,
+		RejectUnknownQueryParameters: true,
+	}
+	if path == batchPath {
+		op.MaxBodyBytes = maxBatchBody
+	}
+	return op
+}
+
+func withinLimit(ctx huma.Context, next func(huma.Context)) {
+	limited, cancel := context.WithTimeout(ctx.Context(), requestLimit)
+	defer cancel()
+	next(huma.WithContext(ctx, limited))
+}
+
+// The door turns away what it can tell from a request's head alone.
+type door struct {
+	*server
+	mux        *http.ServeMux
+	requests   atomic.Int64
+	batchBytes atomic.Int64
+}
+
+func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set(api.ServerHeader, d.name)
+	w.Header().Set(api.LeaderHeader, d.store.Leader())
+	if r.URL.Path != openAPIPath && !d.authorized(r) {
+		d.meters.answered("unauthorized", http.StatusUnauthorized)
+		writeProblem(w, intent.Refusal(http.StatusUnauthorized, api.CodeUnauthorized, "the token is missing or wrong: send the header Authorization: Bearer TOKEN"))
+		return
+	}
+	if escaped := r.URL.EscapedPath(); path.Clean(escaped) != strings.TrimSuffix(escaped, "/") {
+		writeProblem(w, unknownPath(r)) // which the mux would redirect to something else
+		return
+	}
+
+	budget, cost, limit := &d.requests, int64(1), int64(maxRequests)
+	if r.URL.Path == batchPath {
+		budget, cost, limit = &d.batchBytes, max(r.ContentLength, maxBody), maxBatchBytes
+		if r.ContentLength < 0 || cost > maxBatchBody {
+			cost = maxBatchBody
+		}
+	}
+	defer budget.Add(-cost)
+	if budget.Add(cost) > limit {
+		d.meters.answered("unread", http.StatusTooManyRequests)
+		writeProblem(w, overloaded("this server has too many requests under way"))
+		return
+	}
+	r.Header.Set("Content-Type", "application/json") // there is no other kind, whatever curl -d says
+	d.mux.ServeHTTP(w, r)
+}
+
+func (d *door) authorized(r *http.Request) bool {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	return strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare([]byte(token), []byte(d.cfg.AdminToken)) == 1
+}
+
+// noRoute answers a request that no endpoint took.
+func noRoute(mux *http.ServeMux, w http.ResponseWriter, r *http.Request) {
+	var allowed []string
+	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete} {
+		if _, pattern := mux.Handler(&http.Request{Method: method, URL: r.URL}); pattern != "/" {
+			allowed = append(allowed, method)
+		}
+	}
+	if len(allowed) == 0 {
+		writeProblem(w, unknownPath(r))
+		return
+	}
+	w.Header().Set("Allow", strings.Join(allowed, ", "))
+	writeProblem(w, intent.Refusal(http.StatusMethodNotAllowed, api.CodeInvalid, "this path takes no %s: use %s", r.Method, strings.Join(allowed, " or ")))
+}
+
+func unknownPath(r *http.Request) *api.Problem {
+	return intent.Refusal(http.StatusNotFound, api.CodeInvalid, "there is nothing at %.200q: see %s for the paths", r.URL.Path, openAPIPath)
+}

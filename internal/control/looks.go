@@ -1,0 +1,174 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// This file has the looks into a running host. All that they show is the
+// host's own word, except for names, which hosts do not know.
+
+// maxTableLooks bounds the looks at whole tables under way: each is megabytes of JSON.
+const maxTableLooks = 8
+
+type getTimeline struct {
+	HostPath
+	After uint64 `query:"after" doc:"The next of an earlier answer."`
+}
+
+func (s *server) addLooks(v1 huma.API) {
+	routes := operation(http.MethodGet, "/v1/hosts/{host}/routes", "get-routes", "Ask a host for its whole table")
+	routes.Middlewares = huma.Middlewares{takingTurns(maxTableLooks)}
+	huma.Register(v1, routes, s.getRoutes)
+	huma.Register(v1, operation(http.MethodGet, "/v1/hosts/{host}/summary", "get-summary", "Ask a host for its table in brief"), s.getSummary)
+	huma.Register(v1, operation(http.MethodGet, "/v1/hosts/{host}/timeline", "get-timeline", "Ask a host when it applied what"), s.getTimeline)
+}
+
+// takingTurns lets n requests run at a time. One whose time runs out first goes
+// on without a turn, only to fail at once.
+func takingTurns(n int) func(huma.Context, func(huma.Context)) {
+	turns := make(chan struct{}, n)
+	return func(ctx huma.Context, next func(huma.Context)) {
+		select {
+		case turns <- struct{}{}:
+			defer func() { <-turns }()
+		case <-ctx.Context().Done():
+		}
+		next(ctx)
+	}
+}
+
+func (s *server) look(ctx context.Context, name string, q wire.Query) (*wire.Answer, error) {
+	host, err := s.registration(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	q.Host = route.HostID(host.ID)
+	if ctx.Err() == nil {
+		if answer := s.fleet.ask(ctx, q); answer != nil {
+			return answer, nil
+		}
+	}
+	return nil, failure(intent.Refusal(http.StatusServiceUnavailable, api.CodeHostUnreached,
+		"host %s did not answer through any reflector that this server hears: check that it runs and is connected", name))
+}
+
+func (s *server) getSummary(ctx context.Context, in *HostPath) (*found[api.Summary], error) {
+	a, err := s.look(ctx, in.Host, wire.Query{About: wire.AboutSummary})
+	if err != nil {
+		return nil, err
+	}
+	return &found[api.Summary]{api.Summary{
+		Host:       in.Host,
+		Cursor:     uint64(a.Cursor),
+		Ready:      a.Ready,
+		Feed:       a.Feed,
+		HostsUp:    a.Up.Len(),
+		Blocks:     int(a.Blocks),
+		Exceptions: int(a.Exceptions),
+		Markers:    int(a.Markers),
+		Owed:       int(a.Owed),
+		Digest:     fmt.Sprintf("%016x", a.Digest),
+		VMs:        s.directoryFor(a).localVMs(a.VMs),
+		Clock:      int64(a.Clock),
+	}}, nil
+}
+
+func (s *server) getRoutes(ctx context.Context, in *HostPath) (*found[api.Table], error) {
+	a, err := s.look(ctx, in.Host, wire.Query{About: wire.AboutRoutes})
+	if err != nil {
+		return nil, err
+	}
+	dir := s.directoryFor(a)
+	table := api.Table{
+		Host: in.Host, Cursor: uint64(a.Cursor), Ready: a.Ready, VMs: dir.localVMs(a.VMs),
+		Blocks: []api.Block{}, Routes: make([]api.Route, 0, a.Routes.Len()),
+	}
+	for _, h := range a.Hosts {
+		if h.Block != route.NoShare {
+			table.Blocks = append(table.Blocks, api.Block{Share: int(h.Block), HostID: uint32(h.ID), Host: dir.hosts[h.ID], Up: a.Up.Has(h.ID)})
+		}
+	}
+	slices.SortFunc(table.Blocks, func(a, b api.Block) int { return cmp.Compare(a.Share, b.Share) })
+
+	kinds := map[route.State]string{route.Announced: api.Exception, route.Owed: api.Owed, route.Marker: api.Marker}
+	for _, r := range slices.SortedFunc(a.Routes.All(), func(a, b route.Route) int { return cmp.Compare(a.Key, b.Key) }) {
+		at := dir.locate(r.Key)
+		table.Routes = append(table.Routes, api.Route{
+			Kind: kinds[r.State], TenantID: at.TenantID, Tenant: at.Tenant, Address: at.Address,
+			HostID: uint32(r.Host), Host: dir.hosts[r.Host], Seq: uint64(r.Seq),
+		})
+	}
+	return &found[api.Table]{table}, nil
+}
+
+func (s *server) getTimeline(ctx context.Context, in *getTimeline) (*found[api.Timeline], error) {
+	a, err := s.look(ctx, in.Host, wire.Query{About: wire.AboutTimeline, After: in.After})
+	if err != nil {
+		return nil, err
+	}
+	timeline := api.Timeline{
+		Host:   in.Host,
+		Events: make([]api.Event, len(a.Events)),
+		Next:   a.First + uint64(len(a.Events)),
+		Lost:   a.First - min(a.First, in.After),
+	}
+	for i, e := range a.Events {
+		timeline.Events[i] = api.Event{Kind: e.Kind.String(), Seq: uint64(e.Seq), At: int64(e.At)}
+	}
+	return &found[api.Timeline]{timeline}, nil
+}
+
+// A directory turns the ids and keys in one answer into names and addresses.
+type directory struct {
+	tenants     map[route.TenantID]route.Tenant
+	tenantNames map[route.TenantID]string
+	hosts       map[route.HostID]string
+}
+
+func (s *server) directoryFor(a *wire.Answer) directory {
+	dir := directory{map[route.TenantID]route.Tenant{}, map[route.TenantID]string{}, map[route.HostID]string{}}
+	s.machine.read(func(state *intent.State) {
+		for _, vm := range a.VMs {
+			id := vm.Key.Tenant()
+			dir.tenants[id], dir.tenantNames[id] = state.TenantByID(id)
+		}
+		for _, t := range a.Tenants {
+			_, name := state.TenantByID(t.ID)
+			dir.tenants[t.ID], dir.tenantNames[t.ID] = t, name
+		}
+		for _, h := range a.Hosts {
+			dir.hosts[h.ID] = state.HostName(h.ID)
+		}
+	})
+	return dir
+}
+
+// locate returns a key's tenant and, unless that has been deleted, its address.
+func (dir directory) locate(key route.Key) api.LocalVM {
+	at := api.LocalVM{TenantID: uint32(key.Tenant()), Tenant: dir.tenantNames[key.Tenant()]}
+	if t := dir.tenants[key.Tenant()]; t.CIDR.IsValid() {
+		at.Address = t.Addr(key)
+	}
+	return at
+}
+
+func (dir directory) localVMs(placements []route.Placement) []api.LocalVM {
+	slices.SortFunc(placements, func(a, b route.Placement) int { return cmp.Compare(a.Key, b.Key) })
+	vms := make([]api.LocalVM, len(placements))
+	for i, p := range placements {
+		vms[i] = dir.locate(p.Key)
+		vms[i].Seq = uint64(p.Seq)
+	}
+	return vms
+}

@@ -1,0 +1,121 @@
+package control
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+// machine is the intent as the store drives it and other goroutines read it.
+type machine struct {
+	fleet     *fleet
+	admission *admission
+	log       *slog.Logger
+
+	mu      sync.Mutex
+	state   *intent.State
+	hosts   int    // how many of the state's hosts the fleet has been told of
+	changed signal // raised when the state's seq rises
+}
+
+func newMachine(f *fleet, a *admission, log *slog.Logger) *machine {
+	return &machine{fleet: f, admission: a, log: log, state: intent.New()}
+}
+
+// Apply implements store.Machine.
+func (m *machine) Apply(data []byte) []byte {
+	cmd, err := intent.DecodeCommand(data)
+	if errors.Is(err, intent.ErrVersion) {
+		panic(err) // to go on would be to serve a state that the others do not have
+	} else if err != nil {
+		m.log.Error("skipping a command, as every server will", "err", err)
+		return nil
+	}
+	m.mu.Lock()
+	before := m.state.Seq()
+	reply := m.state.Apply(cmd)
+	if reply.Seq > before {
+		m.publish()
+	}
+	m.mu.Unlock()
+
+	if time.Since(cmd.At) < requestLimit { // and so not a replay of the log
+		m.admission.applied(cmd.Ops)
+	}
+	return reply.Encode()
+}
+
+// Snapshot implements store.Machine.
+func (m *machine) Snapshot() (io.WriterTo, error) { return m.snapshot(), nil }
+
+// Restore implements store.Machine.
+func (m *machine) Restore(r io.Reader) error {
+	state, err := intent.Restore(r)
+	if err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.state = state
+	m.publish()
+	return nil
+}
+
+func (m *machine) publish() {
+	m.changed.raise()
+	if joined := m.state.HostIDs(m.hosts); len(joined) > 0 {
+		m.hosts += len(joined)
+		m.fleet.register(joined)
+	}
+}
+
+// read runs f on the state. Writes wait meanwhile.
+func (m *machine) read(f func(*intent.State)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	f(m.state)
+}
+
+func (m *machine) snapshot() (snap *intent.Snapshot) {
+	m.read(func(s *intent.State) { snap = s.Snapshot() })
+	return snap
+}
+
+func (m *machine) seq() (seq route.Seq) {
+	m.read(func(s *intent.State) { seq = s.Seq() })
+	return seq
+}
+
+func (m *machine) counts() (counts intent.Counts) {
+	m.read(func(s *intent.State) { counts = s.Counts() })
+	return counts
+}
+
+// nextChange returns a channel that is closed when the seq next rises.
+func (m *machine) nextChange() <-chan struct{} {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.changed.wait()
+}
+
+// A signal wakes every goroutine that waits for it. Its owner's lock guards it.
+type signal struct{ c chan struct{} }
+
+func (s *signal) wait() <-chan struct{} {
+	if s.c == nil {
+		s.c = make(chan struct{})
+	}
+	return s.c
+}
+
+func (s *signal) raise() {
+	if s.c != nil {
+		close(s.c)
+		s.c = nil
+	}
+}

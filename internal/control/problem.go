@@ -1,0 +1,86 @@
+package control
+
+import (
+	"encoding/json"
+	"errors"
+	"maps"
+	"net/http"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/store"
+)
+
+const problemType = "application/problem+json"
+
+// An httpError is an api.Problem in the form that huma sends.
+type httpError struct{ api.Problem }
+
+func (e *httpError) GetStatus() int            { return e.Status }
+func (e *httpError) ContentType(string) string { return problemType }
+
+func (e *httpError) GetHeaders() http.Header {
+	switch e.Status {
+	case http.StatusUnauthorized:
+		return http.Header{"Www-Authenticate": {"Bearer"}}
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		return http.Header{"Retry-After": {"1"}}
+	}
+	return nil
+}
+
+// failure returns a handler's error for a problem, which may be nil.
+func failure(p *api.Problem) error {
+	if p == nil {
+		return nil
+	}
+	return &httpError{*p}
+}
+
+func writeProblem(w http.ResponseWriter, p *api.Problem) {
+	maps.Copy(w.Header(), (&httpError{*p}).GetHeaders())
+	w.Header().Set("Content-Type", problemType)
+	w.WriteHeader(p.Status)
+	json.NewEncoder(w).Encode(p)
+}
+
+// This variable is huma's only way to shape the errors that it finds itself.
+func init() { huma.NewError = malformed }
+
+// malformed puts huma's findings into the detail, where a person looks first.
+func malformed(status int, message string, errs ...error) huma.StatusError {
+	const maxFindings = 5
+	var findings []string
+	for _, err := range errs[:min(len(errs), maxFindings)] {
+		if detail, ok := errors.AsType[*huma.ErrorDetail](err); ok {
+			findings = append(findings, detail.Location+": "+detail.Message)
+		} else if err != nil {
+			findings = append(findings, err.Error())
+		}
+	}
+	if len(findings) > 0 {
+		message = strings.Join(findings, "; ")
+	}
+	return &httpError{*intent.Refusal(status, api.CodeInvalid, "%.1000s: correct the request, as %s describes it", message, openAPIPath)}
+}
+
+// writeFailure explains why the store gave no answer to a write.
+func writeFailure(err error) *api.Problem {
+	switch {
+	case errors.Is(err, store.ErrOverloaded):
+		return overloaded("the log has too many writes waiting")
+	case errors.Is(err, store.ErrNoMajority):
+		return intent.Refusal(http.StatusServiceUnavailable, api.CodeNoMajority, "%v: try another control server, or again shortly", err)
+	default:
+		return intent.Refusal(http.StatusGatewayTimeout, api.CodeUnknown, "%v: send it again with the same Idempotency-Key", err)
+	}
+}
+
+// unconfirmedRead answers a read whose barrier failed, which leaves nothing in doubt.
+func unconfirmedRead() error {
+	return failure(intent.Refusal(http.StatusServiceUnavailable, api.CodeNoMajority,
+		"no majority confirmed that this server is up to date: try another control server, or again shortly"))
+}

@@ -1,0 +1,175 @@
+// Package control is the control server. It serves the API, keeps the intent in
+// the replicated store, streams its changes to the reflectors, and learns from
+// them how far the hosts have come.
+//
+// A write travels through http.go, writes.go, admission.go, the store,
+// machine.go and link.go, in that order. What comes back is kept in fleet.go.
+package control
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/session"
+	"github.com/kestrel-mobile/perch/internal/store"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// Config is a control server's settings.
+type Config struct {
+	Credentials *pki.Credentials
+	DataDir     string
+	Listen      string // for control servers and reflectors
+	API         string // for clients
+	Controls    session.Members
+	Reflectors  session.Members
+	AdminToken  string
+
+	ReleaseAfter time.Duration // how long a marker stays; zero is for ever
+	ShareBits    uint8         // counts only until the cluster has a tenant or a host
+	Logger       *slog.Logger
+}
+
+func (cfg Config) check() error {
+	switch id := cfg.Credentials.Identity; {
+	case id.Role != pki.Control:
+		return fmt.Errorf("the certificate is for the %s %s: use a control server's", id.Role, id.Name)
+	case cfg.AdminToken == "":
+		return errors.New("the admin token is empty: put a long random one in its file")
+	case cfg.ShareBits < 1 || cfg.ShareBits > route.MaxShareBits:
+		return fmt.Errorf("a CIDR cannot have 2^%d shares: use from 1 to %d share bits", cfg.ShareBits, route.MaxShareBits)
+	case cfg.ReleaseAfter < 0:
+		return errors.New("a marker cannot be released before it is made: use a positive time, or 0 for never")
+	}
+	return nil
+}
+
+// A replicatedLog is what the server needs of the store.
+type replicatedLog interface {
+	Propose(ctx context.Context, cmd []byte) ([]byte, error)
+	Barrier(ctx context.Context) error
+	Leader() string
+	IsLeader() bool
+	Waiting() string
+}
+
+type server struct {
+	cfg       Config
+	name      string
+	store     replicatedLog
+	machine   *machine
+	fleet     *fleet
+	admission *admission
+	meters    *meters
+
+	// caughtUp says that a barrier has passed since the process started. Until
+	// then the machine may hold no more than an old or empty disk did.
+	caughtUp atomic.Bool
+}
+
+func newServer(cfg Config) *server {
+	s := &server{cfg: cfg, name: cfg.Credentials.Name, fleet: newFleet(), admission: newAdmission()}
+	s.machine = newMachine(s.fleet, s.admission, cfg.Logger)
+	s.meters = newMeters(s)
+	return s
+}
+
+// Run runs a control server until ctx ends.
+func Run(ctx context.Context, cfg Config) error {
+	if err := cfg.check(); err != nil {
+		return err
+	}
+	clients, err := net.Listen("tcp", cfg.API)
+	if err != nil {
+		return err
+	}
+	defer clients.Close()
+	endpoint, err := session.Listen(cfg.Listen, cfg.Credentials)
+	if err != nil {
+		return err
+	}
+	defer endpoint.Close()
+
+	s := newServer(cfg)
+	log, err := store.Open(store.Config{
+		Dir:        cfg.DataDir,
+		Endpoint:   endpoint,
+		Controls:   cfg.Controls,
+		Reflectors: cfg.Reflectors,
+		Logger:     cfg.Logger,
+	}, s.machine)
+	if err != nil {
+		return err
+	}
+	s.store = log
+	cfg.Logger.Info("control server started", "name", s.name, "api", clients.Addr(), "listen", endpoint.Addr())
+	err = s.serve(ctx, clients, endpoint.Listener(wire.ControlProtocol, pki.Reflector))
+	return errors.Join(err, log.Close())
+}
+
+// serve does all of the server's work, and returns when none is left running.
+func (s *server) serve(ctx context.Context, clients, reflectors net.Listener) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel()
+	tasks.Go(func() { s.acceptReflectors(ctx, reflectors) })
+	tasks.Go(func() { every(ctx, admissionTick, s.pace) })
+	tasks.Go(func() { every(ctx, releaseTick, func() { s.release(ctx) }) })
+
+	web := &http.Server{
+		Handler:           s.handler(),
+		TLSConfig:         &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{s.cfg.Credentials.Certificate}},
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 2000},
+		ReadHeaderTimeout: 5 * time.Second,
+		WriteTimeout:      time.Minute,
+		IdleTimeout:       5 * time.Minute,
+		MaxHeaderBytes:    16 << 10,
+		ErrorLog:          slog.NewLogLogger(s.cfg.Logger.Handler(), slog.LevelWarn),
+	}
+	tasks.Go(func() {
+		// Writes under way get a moment to be answered, so that they are not left unknown.
+		<-ctx.Done()
+		grace, cancel := context.WithTimeout(context.Background(), 500*time.Millisecond)
+		defer cancel()
+		if web.Shutdown(grace) != nil {
+			web.Close()
+		}
+	})
+	if err := web.ServeTLS(clients, "", ""); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// barrier returns once the machine holds all that was committed before the call.
+func (s *server) barrier(ctx context.Context) error {
+	err := s.store.Barrier(ctx)
+	if err == nil {
+		s.caughtUp.Store(true)
+	}
+	return err
+}
+
+func every(ctx context.Context, period time.Duration, do func()) {
+	ticker := time.NewTicker(period)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			do()
+		case <-ctx.Done():
+			return
+		}
+	}
+}

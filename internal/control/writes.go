@@ -1,0 +1,198 @@
+package control
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/intent"
+)
+
+// WriteOptions is what any write may carry. Like the other parts of requests,
+// it is exported only because huma fills it in by reflection.
+type WriteOptions struct {
+	Key     string `header:"Idempotency-Key" doc:"For 10 minutes or 1,000,000 writes, a repeat of a saved write gets the same answer and does nothing more."`
+	IfMatch string `header:"If-Match" doc:"For a move or a stop: refuse unless this is the VM's seq, in quotes."`
+	Wait    string `query:"wait" enum:"converged" doc:"Answer once every host that is up has the change; 202 if it is saved but the wait ran out."`
+}
+
+// TenantPath names a tenant.
+type TenantPath struct {
+	Tenant string `path:"tenant"`
+}
+
+// VMPath names a VM.
+type VMPath struct {
+	TenantPath
+	VM string `path:"vm"`
+}
+
+// HostPath names a host.
+type HostPath struct {
+	Host string `path:"host"`
+}
+
+type (
+	putTenant struct {
+		TenantPath
+		WriteOptions
+		Body struct {
+			CIDR string `json:"cidr" example:"10.0.0.0/16" doc:"IPv4, /8 to /29. All but its first and last address are usable."`
+		}
+	}
+	deleteTenant struct {
+		TenantPath
+		WriteOptions
+	}
+	putHost struct {
+		HostPath
+		WriteOptions
+		Body struct {
+			ID      uint32 `json:"id" doc:"The id in the host's certificate."`
+			Address string `json:"address" example:"192.0.2.7:4790" doc:"Where other hosts send it packets."`
+		}
+	}
+	startVM struct {
+		TenantPath
+		WriteOptions
+		Body struct {
+			Name    string `json:"name"`
+			Host    string `json:"host"`
+			Address string `json:"address,omitempty" doc:"Leave it out to get one from the host's block."`
+		}
+	}
+	moveVM struct {
+		VMPath
+		WriteOptions
+		Body struct {
+			Host string `json:"host"`
+		}
+	}
+	stopVM struct {
+		VMPath
+		WriteOptions
+	}
+	batch struct {
+		WriteOptions
+		Body api.Batch
+	}
+)
+
+// saved answers a write.
+type saved[T any] struct {
+	Status int
+	Body   *T
+}
+
+func (s *server) addWrites(v1 huma.API) {
+	huma.Register(v1, operation(http.MethodPut, "/v1/tenants/{tenant}", "put-tenant", "Create a tenant"),
+		func(ctx context.Context, in *putTenant) (*saved[api.Tenant], error) {
+			r, err := s.writeOne(ctx, in.WriteOptions, api.Op{Verb: api.PutTenant, Tenant: in.Tenant, CIDR: in.Body.CIDR})
+			return &saved[api.Tenant]{r.Status, r.Tenant}, err
+		})
+	huma.Register(v1, operation(http.MethodDelete, "/v1/tenants/{tenant}", "delete-tenant", "Delete a tenant that has no VMs"),
+		func(ctx context.Context, in *deleteTenant) (*saved[api.Tenant], error) {
+			r, err := s.writeOne(ctx, in.WriteOptions, api.Op{Verb: api.DeleteTenant, Tenant: in.Tenant})
+			return &saved[api.Tenant]{r.Status, r.Tenant}, err
+		})
+	huma.Register(v1, operation(http.MethodPut, "/v1/hosts/{host}", "put-host", "Register a host"),
+		func(ctx context.Context, in *putHost) (*saved[api.Registration], error) {
+			r, err := s.writeOne(ctx, in.WriteOptions, api.Op{Verb: api.PutHost, Host: in.Host, ID: in.Body.ID, Address: in.Body.Address})
+			return &saved[api.Registration]{r.Status, r.Host}, err
+		})
+	huma.Register(v1, operation(http.MethodPost, "/v1/tenants/{tenant}/vms", "start-vm", "Start a VM"),
+		func(ctx context.Context, in *startVM) (*saved[api.Change], error) {
+			r, err := s.writeOne(ctx, in.WriteOptions, api.Op{Verb: api.Start, Tenant: in.Tenant, VM: in.Body.Name, Host: in.Body.Host, Address: in.Body.Address})
+			return &saved[api.Change]{r.Status, r.VM}, err
+		})
+	huma.Register(v1, operation(http.MethodPost, "/v1/tenants/{tenant}/vms/{vm}/move", "move-vm", "Move a VM"),
+		func(ctx context.Context, in *moveVM) (*saved[api.Change], error) {
+			r, err := s.writeOne(ctx, in.WriteOptions, api.Op{Verb: api.Move, Tenant: in.Tenant, VM: in.VM, Host: in.Body.Host})
+			return &saved[api.Change]{r.Status, r.VM}, err
+		})
+	huma.Register(v1, operation(http.MethodDelete, "/v1/tenants/{tenant}/vms/{vm}", "stop-vm", "Stop a VM"),
+		func(ctx context.Context, in *stopVM) (*saved[api.Change], error) {
+			r, err := s.writeOne(ctx, in.WriteOptions, api.Op{Verb: api.Stop, Tenant: in.Tenant, VM: in.VM})
+			return &saved[api.Change]{r.Status, r.VM}, err
+		})
+	huma.Register(v1, operation(http.MethodPost, batchPath, "batch", "Make many writes, each saved or refused by itself"), s.batch)
+}
+
+func (s *server) batch(ctx context.Context, in *batch) (*saved[api.BatchResults], error) {
+	if in.IfMatch != "" {
+		return nil, failure(intent.Refusal(http.StatusUnprocessableEntity, api.CodeInvalid, "a batch has no seq to match: give each op its own if_match"))
+	}
+	for i := range in.Body.Ops {
+		if op := &in.Body.Ops[i]; op.Key == "" && in.Key != "" {
+			op.Key = in.Key + "#" + strconv.Itoa(i)
+		}
+	}
+	results, status, problem := s.write(ctx, in.Body.Ops, in.Wait != "")
+	return &saved[api.BatchResults]{status, &api.BatchResults{Results: results}}, failure(problem)
+}
+
+func (s *server) writeOne(ctx context.Context, options WriteOptions, op api.Op) (api.Result, error) {
+	op.Key = options.Key
+	if match := options.IfMatch; match != "" && match != "*" {
+		var err error
+		if op.IfMatch, err = strconv.ParseUint(strings.Trim(match, `"`), 10, 64); err != nil {
+			return api.Result{}, failure(intent.Refusal(http.StatusBadRequest, api.CodeInvalid, `If-Match is %.80s: give the VM's seq in quotes, like "42"`, match))
+		} else if op.IfMatch == 0 {
+			return api.Result{}, failure(intent.Refusal(http.StatusPreconditionFailed, api.CodeSeqMismatch, "no VM is at seq 0: give the seq of its last change"))
+		}
+	}
+	if problem := intent.Validate(op); problem != nil {
+		return api.Result{}, failure(problem)
+	}
+	results, status, problem := s.write(ctx, []api.Op{op}, options.Wait != "")
+	if problem != nil {
+		return api.Result{}, failure(problem)
+	}
+	results[0].Status = status
+	return results[0], failure(results[0].Problem)
+}
+
+// write puts ops through the log as one command. Whatever depends on the state
+// is refused there, in the log's order, and never from this server's own copy,
+// which may be behind.
+func (s *server) write(ctx context.Context, ops []api.Op, wait bool) ([]api.Result, int, *api.Problem) {
+	cmd := intent.Command{At: time.Now(), ShareBits: s.cfg.ShareBits, Ops: make([]intent.Op, len(ops))}
+	s.machine.read(func(state *intent.State) {
+		for i, op := range ops {
+			host := state.HostID(op.Host)
+			cmd.Ops[i] = intent.Op{Op: op, HostDown: host != 0 && s.fleet.down(host)}
+		}
+	})
+	if problem := s.admission.admit(cmd.Ops); problem != nil {
+		return nil, 0, problem
+	}
+	data, err := s.store.Propose(ctx, cmd.Encode())
+	s.admission.done(cmd.Ops)
+	var reply intent.Reply
+	if err == nil {
+		reply, err = intent.DecodeReply(data)
+	}
+	if err != nil {
+		return nil, 0, writeFailure(err)
+	}
+	s.meters.commit.UpdateDuration(cmd.At)
+
+	if wait && anySaved(reply.Results) && !s.fleet.await(ctx, reply.Seq) {
+		return reply.Results, http.StatusAccepted, nil
+	}
+	return reply.Results, http.StatusOK, nil
+}
+
+func anySaved(results []api.Result) bool {
+	for _, r := range results {
+		if r.Problem == nil {
+			return true
+		}
+	}
+	return false
+}
