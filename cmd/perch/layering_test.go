@@ -15,14 +15,14 @@ var layers = [][]string{
 	{"api", "probe"},
 	{"internal/route", "internal/wire"},
 	pure,
-	{"internal/pki", "internal/session", "internal/store", "internal/witness", "internal/dataplane"},
+	{"internal/pki", "internal/session", "internal/disk", "internal/link", "internal/store", "internal/witness", "internal/dataplane"},
 	{"internal/control", "internal/reflector", "internal/host", "internal/sim"},
 	outside,
 	{"cmd", "bench"},
 }
 
 // pure packages are rules that the daemons and the simulator drive alike.
-var pure = []string{"internal/intent", "internal/rib", "internal/fib", "internal/liveness", "internal/speaker", "internal/relay"}
+var pure = []string{"internal/guard", "internal/intent", "internal/rib", "internal/fib", "internal/liveness", "internal/speaker", "internal/relay"}
 
 // outside packages see a cluster as its users do, so what they find is worth believing.
 var outside = []string{"internal/lab", "internal/workload", "internal/bench", "internal/check", "internal/cli"}
