@@ -30,6 +30,9 @@ type Population struct {
 	Aged       bool // move and stop VMs until the tables are aged
 }
 
+// VMs is how many VMs run after the fill.
+func (p Population) VMs() int { return p.Fleet.Hosts * cmp.Or(p.VMsPerHost, 30) }
+
 // Generate returns the trace that fills a fleet and then loads it.
 func Generate(p Population, l Load) (*Trace, error) {
 	g := NewGenerator(p)
@@ -63,7 +66,7 @@ type placement struct {
 
 // NewGenerator returns a generator for an empty fleet.
 func NewGenerator(p Population) *Generator {
-	p.VMsPerHost, p.Tenants = cmp.Or(p.VMsPerHost, 30), cmp.Or(p.Tenants, 300)
+	p.Tenants = cmp.Or(p.Tenants, 300)
 	g := &Generator{pop: p, rng: rand.New(rand.NewPCG(p.Seed, 0)), hosts: span("host", 1, p.Fleet.Hosts)}
 	var sum float64
 	for rank := 1; rank <= p.Tenants; rank++ {
@@ -78,7 +81,7 @@ func NewGenerator(p Population) *Generator {
 
 // Fill creates the tenants and places their VMs on hosts at random.
 func (g *Generator) Fill() ([]Step, error) {
-	vms := g.pop.Fleet.Hosts * g.pop.VMsPerHost
+	vms := g.pop.VMs()
 	var steps []Step
 	for i, tenant := range g.tenants {
 		cidr, err := g.cidr(int(float64(vms) * g.zipf[0] / float64(i+1)))

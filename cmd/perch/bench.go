@@ -1,0 +1,90 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-mobile/perch/internal/bench"
+)
+
+func benchCommand() *cobra.Command {
+	var job bench.Job
+	var experiments []string
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure how soon changes reach the last host, and check every answer",
+		Long: `Bench starts a lab, fills it with VMs, and sends it an uneven, open-loop load,
+or replays a trace. It reports the time from when each write was due until the
+last connected host had it, over all hosts and all changes. Probes confirm the
+hosts' records, and at the end every table is compared with what the API
+acknowledged. A wrong answer, or a valid write that is never saved, is exit 2.
+
+Experiments, of which several can share one lab:
+
+` + bench.ListExperiments(),
+		Example: `  perch bench --hosts 4000 --aged
+  perch bench --hosts 1000 --experiment leader-kill,reflector-freeze
+  perch bench --rate 15000 --steady --batch 1000
+  perch bench --write-trace peak.jsonl && perch bench --trace peak.jsonl --json`,
+		Args: cobra.NoArgs,
+	}
+	out, labDir := outputFlag(cmd), labFlag(cmd)
+	flags := cmd.Flags()
+	flags.IntVar(&job.Population.Fleet.Hosts, "hosts", 200, "hosts in the lab, unless a trace says")
+	flags.IntVar(&job.Population.Fleet.Controls, "controls", 3, "control servers, likewise")
+	flags.IntVar(&job.Population.Fleet.Reflectors, "reflectors", 3, "reflectors, likewise")
+	flags.IntVar(&job.Population.VMsPerHost, "vms-per-host", 30, "VMs in the fill, for each host")
+	flags.IntVar(&job.Population.CIDRBits, "cidr-bits", 0, "give every tenant a CIDR of this prefix length (default mixed sizes)")
+	flags.BoolVar(&job.Population.Aged, "aged", false, "start from tables as after half an hour of peak")
+	flags.Uint64Var(&job.Population.Seed, "seed", 1, "seed of the fill and the load")
+	flags.IntVar(&job.Load.Rate, "rate", 300, "changes a second; one second in ten has three times as many")
+	flags.DurationVar(&job.Load.Duration, "duration", 0, "length of the load (default 20s, or each experiment's own)")
+	flags.BoolVar(&job.Load.Steady, "steady", false, "leave out the bursts")
+	flags.IntVar(&job.Batch, "batch", 0, "send up to `N` timed writes in one request")
+	flags.StringSliceVar(&experiments, "experiment", nil, "run the experiments with these `NAMES`, or all")
+	flags.StringVar(&job.Trace, "trace", "", "replay the trace in `FILE`")
+	writeTrace := flags.String("write-trace", "", "write the generated trace to `FILE`, and run nothing")
+	flags.StringVar(&job.Dir, "dir", "", "keep the lab, with its logs, in `DIR` (default a temporary one)")
+	flags.IntVar(&job.ShareBits, "share-bits", 0, "cut each CIDR into 2^`N` shares (default the control servers')")
+	cmd.MarkFlagsMutuallyExclusive("trace", "write-trace", "experiment")
+	for _, own := range []string{"hosts", "controls", "reflectors", "dir", "share-bits", "write-trace"} {
+		cmd.MarkFlagsMutuallyExclusive("lab", own)
+	}
+
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if job.Experiments, err = bench.Choose(experiments); err != nil {
+			return err
+		}
+		if job.Load.Duration == 0 && len(experiments) == 0 {
+			job.Load.Duration = 20 * time.Second
+		}
+		if *writeTrace != "" {
+			return job.WriteTrace(*writeTrace)
+		}
+		job.Lab, job.Progress = *labDir, cmd.ErrOrStderr()
+		results, err := job.Run(cmd.Context())
+		if len(results) == 0 {
+			return err
+		}
+		var document any = results[0]
+		if len(experiments) > 0 {
+			document = map[string]any{"experiments": results}
+		}
+		err = errors.Join(err, out.print(document, func(w io.Writer) {
+			for _, result := range results {
+				result.Print(w)
+			}
+		}))
+		for _, result := range results {
+			if result.Wrong > 0 {
+				err = errors.Join(err, problem{fmt.Errorf("%s: %d wrong; the first: %s", result.Name, result.Wrong, result.Problems[0])})
+			}
+		}
+		return err
+	}
+	return cmd
+}

@@ -1,0 +1,63 @@
+package bench
+
+import (
+	"iter"
+	"sort"
+
+	"github.com/kestrel-mobile/perch/api"
+)
+
+// An arrival is when one change came to one host, by the host's timeline.
+type arrival struct {
+	heard  moment // the first sign of it: the host cannot have acted on it before
+	usable moment // the host forwarded by it, or by a newer change of its place, from then on
+
+	passed  moment // the cursor did
+	owed    bool   // it came without its announcement
+	blocked bool   // the cursor passed it, but brought no usable route
+}
+
+// arrivals works out from a host's timeline when each change came to it. The
+// changes are in order of seq, and into has an element for each.
+func arrivals(into []arrival, changes []change, host uint32, events iter.Seq[api.Event], c clock) {
+	for i := range into {
+		into[i] = arrival{heard: never, usable: never, passed: never}
+	}
+	passed := 0
+	for e := range events {
+		when := c.ours(e.At)
+		if e.Kind == api.EventCursor {
+			for ; passed < len(changes) && changes[passed].seq <= e.Seq; passed++ {
+				into[passed].passed = when
+			}
+			continue
+		}
+		i := sort.Search(len(changes), func(i int) bool { return changes[i].seq >= e.Seq })
+		if i == len(changes) || changes[i].seq != e.Seq {
+			continue
+		}
+		a := &into[i]
+		a.heard = min(a.heard, when)
+		switch {
+		case e.Kind == api.EventOwed:
+			a.owed = true
+		// That the old host of a move has stopped the VM does not say that it can reach the new one.
+		case e.Kind == api.EventRoute || changes[i].host == host:
+			a.usable = min(a.usable, when)
+		}
+	}
+
+	for i := len(changes) - 1; i >= 0; i-- {
+		a := &into[i]
+		a.heard, a.blocked = min(a.heard, a.passed), a.owed
+		if next := changes[i].next; next >= 0 {
+			// An update carries only the newest state of a place. If that is owed, the host got nothing usable.
+			newer := &into[next]
+			a.blocked = a.blocked || newer.blocked && newer.passed == a.passed
+			a.usable = min(a.usable, newer.usable)
+		}
+		if !a.blocked {
+			a.usable = min(a.usable, a.passed)
+		}
+	}
+}

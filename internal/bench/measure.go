@@ -1,0 +1,143 @@
+package bench
+
+import (
+	"runtime"
+	"sync"
+	"time"
+)
+
+// A measurement is what all the hosts' timelines say of a round's changes.
+type measurement struct {
+	// last is when each change had reached every host that counts for it: never
+	// if one did not get it, and zero if no host counts.
+	last     []moment
+	lastHost []uint32
+	// caughtUp is, for each fault that reconnected hosts, when the changes
+	// acknowledged before it had reached those hosts, and theirs all others.
+	caughtUp []moment
+	probes   ProbeCounts
+}
+
+// evidence is what a round has gathered.
+type evidence struct {
+	changes  []change // in order of seq
+	faults   *schedule
+	records  []record               // by host id, less one
+	clocks   []clock                // likewise
+	probes   map[uint32][]*sighting // by the host that was asked
+	problems *problems
+}
+
+// measure goes through every change on every host.
+func (e *evidence) measure() *measurement {
+	// A route to a host that is not connected cannot be announced, so such a change counts nowhere.
+	stranded := make([]*outage, len(e.changes))
+	for i, c := range e.changes {
+		if c.running {
+			stranded[i] = e.faults.outage(c.host, c.due, c.acked.add(deadline))
+		}
+	}
+	parts := make([]*measurement, min(runtime.GOMAXPROCS(0), len(e.records)))
+	var workers sync.WaitGroup
+	for p := range parts {
+		parts[p] = &measurement{
+			last: make([]moment, len(e.changes)), lastHost: make([]uint32, len(e.changes)),
+			caughtUp: make([]moment, len(e.faults.faults)),
+		}
+		workers.Go(func() {
+			seen := make([]arrival, len(e.changes))
+			for i := p; i < len(e.records); i += len(parts) {
+				host := uint32(i + 1)
+				arrivals(seen, e.changes, host, e.records[i].events(), e.clocks[i])
+				parts[p].addHost(e, host, seen, stranded)
+				for _, s := range e.probes[host] {
+					e.judge(s, seen, &parts[p].probes)
+				}
+			}
+		})
+	}
+	workers.Wait()
+
+	m := parts[0]
+	for _, part := range parts[1:] {
+		m.merge(part)
+	}
+	for i, c := range e.changes {
+		// Other hosts reach a VM at home by the block, but only once they have
+		// dropped whatever route the address had before.
+		if !c.fed && c.prev >= 0 && m.last[i] != 0 {
+			m.reached(i, m.lastHost[c.prev], m.last[c.prev])
+		}
+		if m.last[i] == never {
+			e.problems.add("change %d never reached host-%d", c.seq, m.lastHost[i])
+		}
+	}
+	return m
+}
+
+func (m *measurement) addHost(e *evidence, host uint32, seen []arrival, stranded []*outage) {
+	outages, restarted := e.faults.outages[host], e.faults.restarted[host]
+	for i := range e.changes {
+		c, when := &e.changes[i], seen[i].usable
+		if !c.fed && c.host != host {
+			continue
+		}
+		// A host that was late before its outage began is not excused by it.
+		excuse := overlap(outages, c.due, min(when, c.acked.add(deadline)))
+		if excuse == nil && c.due < restarted {
+			continue // what it recorded died with its process
+		}
+		if s := stranded[i]; s != nil && when >= s.from && (excuse == nil || s.until > excuse.until) {
+			excuse = s
+		}
+		switch {
+		case excuse == nil || when == never:
+			m.reached(i, host, when) // faults are repaired before the timelines are read
+		case excuse.until != never && c.acked < at(e.faults.faults[excuse.endedBy].Began):
+			m.caughtUp[excuse.endedBy] = max(m.caughtUp[excuse.endedBy], when)
+		}
+	}
+}
+
+func (m *measurement) reached(change int, host uint32, when moment) {
+	if when > m.last[change] {
+		m.last[change], m.lastHost[change] = when, host
+	}
+}
+
+func (m *measurement) merge(other *measurement) {
+	for i, when := range other.last {
+		m.reached(i, other.lastHost[i], when)
+	}
+	for i, when := range other.caughtUp {
+		m.caughtUp[i] = max(m.caughtUp[i], when)
+	}
+	m.probes.Before += other.probes.Before
+	m.probes.After += other.probes.After
+	m.probes.Lost += other.probes.Lost
+}
+
+// faultWindow is how long after a fault it is judged.
+const faultWindow = 5 * time.Second
+
+// worstChange is the longest time to last host of the changes that were on
+// their way at some point in the window after a fault.
+func (m *measurement) worstChange(changes []change, fault moment) (worst time.Duration) {
+	for i, c := range changes {
+		if last := m.last[i]; c.timed && last != never && last >= fault && c.due < fault.add(faultWindow) {
+			worst = max(worst, last.since(c.due))
+		}
+	}
+	return worst
+}
+
+// writeGap is the longest time without an acknowledgement that overlaps the
+// window after a fault. The acks are in order.
+func writeGap(acks []moment, fault moment) (longest time.Duration) {
+	for i := 1; i < len(acks) && acks[i-1] < fault.add(faultWindow); i++ {
+		if acks[i] >= fault {
+			longest = max(longest, acks[i].since(acks[i-1]))
+		}
+	}
+	return longest
+}

@@ -1,0 +1,263 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/lab"
+	"github.com/kestrel-mobile/perch/internal/workload"
+)
+
+// A plan is what a round is to do.
+type plan struct {
+	name   string
+	steps  []workload.Step
+	length time.Duration // at least until the last step
+	batch  int
+	// beside, if set, runs beside the steps, and returns figures of its own.
+	beside func(context.Context, *round) (Figures, error)
+}
+
+// A round is one timed part.
+type round struct {
+	*Bench
+	plan
+	began   time.Time
+	meter   *meter
+	follow  *follower
+	figures Figures
+	applied chan workload.Fault // has room for each of the plan's faults
+
+	mu     sync.Mutex
+	faults *schedule
+}
+
+// run plays a plan, repairs what its faults left broken, and checks everything.
+func (b *Bench) run(ctx context.Context, p plan) (*Result, error) {
+	if len(p.steps) > 0 {
+		p.length = max(p.length, p.steps[len(p.steps)-1].At)
+	}
+	b.rounds++
+	table, err := b.settledSummary(ctx)
+	if err != nil {
+		return nil, err
+	}
+	result := &Result{
+		Name: p.name, Hosts: b.fleet.Hosts, Controls: b.fleet.Controls, Reflectors: b.fleet.Reflectors,
+		VMs: len(b.ledger.vms), Seconds: round3(p.length.Seconds()),
+		TableBefore: Table{table.Blocks, table.Exceptions, table.Markers},
+	}
+	before, err := b.readClocks(ctx)
+	if err = errors.Join(err, b.timelines.skip(ctx)); err != nil {
+		return nil, err
+	}
+
+	b.say("%s: %d steps in %v", p.name, len(p.steps), p.length.Round(time.Second))
+	r := &round{Bench: b, plan: p, faults: newSchedule(b.fleet), meter: newMeter(b.lab)}
+	if err := r.play(ctx); err != nil {
+		return nil, err
+	}
+	result.Figures, result.Usage = r.figures, r.meter.usage
+	e := &evidence{faults: r.faults, records: b.timelines.records, probes: r.follow.sightings, problems: &b.problems}
+	e.changes, result.Refused = b.ledger.take(b.journal.drain(), r.faults)
+
+	b.say("%s: reading %d timelines and tables", p.name, len(b.hosts))
+	if err := b.gather(ctx, e, before, result); ctx.Err() != nil || errors.Is(err, errOverwritten) {
+		return nil, err
+	} else if err != nil {
+		b.problems.add("%v", err) // the cluster did not recover, which is a finding
+	} else {
+		result.summarize(e, e.measure(), r)
+	}
+	result.Refused += b.refused
+	result.Wrong, result.Problems = b.problems.drain()
+	b.refused = 0
+	return result, nil
+}
+
+// play runs the timed part, and returns when every write has ended and every fault is undone.
+func (r *round) play(ctx context.Context) error {
+	// Collecting this program's own garbage would take cores from the cluster.
+	runtime.GC()
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
+
+	group, ctx := errgroup.WithContext(ctx)
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	faults := slices.DeleteFunc(slices.Clone(r.steps), func(s workload.Step) bool { return s.Op.IsWrite() })
+	r.applied = make(chan workload.Fault, len(faults))
+	r.follow = &follower{bench: r.Bench, ctx: ctx, sightings: map[uint32][]*sighting{}}
+	defer func(options workload.Options) { r.replayer.Options = options }(r.replayer.Options)
+	r.replayer.Batch, r.replayer.Patience, r.replayer.Apply = r.batch, r.length+time.Minute, r.apply
+	r.replayer.OnWrite = func(w workload.Write) { r.journal.add(w); r.follow.follow(w) }
+	allApplied := make(chan struct{}, len(faults))
+	r.replayer.OnFault = func(f workload.Fault) { r.note(f); r.applied <- f; allApplied <- struct{}{} }
+
+	r.meter.start()
+	r.began = time.Now()
+	var busy sync.WaitGroup
+	work := func(f func() error) {
+		busy.Add(1)
+		group.Go(func() error { defer busy.Done(); return f() })
+	}
+	work(func() error { return r.replayer.Play(ctx, r.began, r.steps) })
+	work(func() error { r.meter.run(ctx, r.began, r.length); return nil })
+	besideDone := make(chan struct{})
+	work(func() (err error) {
+		defer close(besideDone)
+		if r.beside != nil {
+			r.figures, err = r.beside(ctx, r)
+		}
+		return err
+	})
+	if len(faults) > 0 {
+		// Not after Play: writes that wait for a majority need the repairs.
+		work(func() error {
+			for range faults {
+				select {
+				case <-allApplied:
+				case <-ctx.Done():
+					return nil
+				}
+			}
+			<-besideDone
+			return r.repair(ctx)
+		})
+	}
+	group.Go(func() error { return r.timelines.drain(watching, r.reachable) })
+	group.Go(func() error { r.watchVerdicts(watching); return nil })
+	busy.Wait()
+	r.follow.open.Wait()
+	stopWatching()
+	return errors.Join(group.Wait(), r.meter.finish())
+}
+
+func (r *round) apply(ctx context.Context, s workload.Step) (done workload.Step, err error) {
+	var hosts []*lab.Node
+	if s.Op == workload.Restart {
+		names, _ := r.fleet.Expand(s.Nodes) // the lab reports a bad name
+		for _, name := range names {
+			if node := r.lab.Node(name); node != nil && node.Role == lab.Host {
+				hosts = append(hosts, node)
+			}
+		}
+	}
+	r.timelines.restart(hosts, func() {
+		r.meter.around(s, func() { done, err = workload.OnLab(r.lab)(ctx, s) })
+	})
+	return done, err
+}
+
+func (r *round) note(f workload.Fault) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.faults.add(f)
+}
+
+// repair undoes the faults in force, once that can no longer flatter a figure.
+func (r *round) repair(ctx context.Context) error {
+	r.mu.Lock()
+	steps, last := r.faults.repairs(), r.faults.faults[len(r.faults.faults)-1]
+	r.mu.Unlock()
+	if len(steps) == 0 || !workload.SleepUntil(ctx, r.began.Add(r.length+deadline)) || !workload.SleepUntil(ctx, last.Done.Add(faultWindow)) {
+		return nil
+	}
+	for _, s := range steps {
+		f := workload.Fault{Began: time.Now()}
+		var err error
+		if f.Step, err = r.apply(ctx, s); err != nil {
+			return fmt.Errorf("undoing the faults: %w", err)
+		}
+		f.Done = time.Now()
+		r.note(f)
+	}
+	return nil
+}
+
+func (r *round) reachable(host *lab.Node) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.faults.outage(uint32(host.ID), now(), now()) == nil
+}
+
+// watchVerdicts notes any time that the API has more hosts down than the faults explain.
+func (r *round) watchVerdicts(ctx context.Context) {
+	type verdict struct {
+		api.Status
+		asked, answered moment
+	}
+	var doubtful []verdict
+	for workload.SleepUntil(ctx, time.Now().Add(250*time.Millisecond)) {
+		asked := now()
+		if status, err := r.client.Status(ctx); err == nil && status.Hosts.Down > 0 {
+			doubtful = append(doubtful, verdict{status, asked, now()})
+		}
+	}
+	// Only now is every fault on the schedule. A server that one has hit may well be out of date.
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, v := range doubtful {
+		if out := r.faults.out(v.asked, v.answered); v.Hosts.Down > out && !r.faults.hit[v.Server] {
+			r.problems.add("%v into the run, %s had %d hosts down, and the faults explain %d",
+				v.asked.since(at(r.began)).Round(time.Millisecond), v.Server, v.Hosts.Down, out)
+		}
+	}
+}
+
+// gather completes the evidence once the cluster is at rest, and audits every table.
+func (b *Bench) gather(ctx context.Context, e *evidence, before map[string]*reading, result *Result) error {
+	table, err := b.settledSummary(ctx)
+	if err != nil {
+		return err
+	}
+	result.RoutesPerHost = table.Blocks + table.Exceptions + table.Markers
+	if err := b.timelines.fetchAll(ctx); err != nil {
+		return err
+	}
+	after, err := b.readClocks(ctx)
+	if err != nil {
+		return err
+	}
+	e.clocks = make([]clock, len(b.hosts))
+	for i, host := range b.hosts {
+		if before != nil {
+			e.clocks[i] = clock{*before[host.IP], *after[host.IP]}
+		}
+	}
+	return b.ledger.audit(ctx, b.client, b.hosts)
+}
+
+// settledSummary waits until every control server sees the whole fleet up and
+// converged on the ledger's last change, and returns one host's summary.
+func (b *Bench) settledSummary(ctx context.Context) (api.Summary, error) {
+	const limit = 30 * time.Second
+	giveUp := time.Now().Add(limit)
+	for server := 0; server < b.fleet.Controls; {
+		status, err := b.client.On(server).Status(ctx)
+		switch {
+		case err == nil && status.Leader != "" && status.Hosts.Up == b.fleet.Hosts && status.ConvergedSeq >= b.ledger.seq &&
+			(b.lab.Spread || len(status.Reflectors) == b.fleet.Reflectors):
+			server++
+		case err != nil && b.lab.Spread && server > 0:
+			server++ // machines fail by other means than this program's
+		case !workload.SleepUntil(ctx, time.Now().Add(50*time.Millisecond)):
+			return api.Summary{}, context.Cause(ctx)
+		case time.Now().After(giveUp):
+			err = errors.Join(fmt.Errorf("after %v the cluster has not settled on seq %d: control-%d says %+v", limit, b.ledger.seq, server+1, status), err)
+			if stopped := b.lab.Stopped(); len(stopped) > 0 {
+				err = fmt.Errorf("%w; not running: %s", err, lab.Describe(stopped))
+			}
+			return api.Summary{}, err
+		}
+	}
+	return b.client.Summary(ctx, b.hosts[0].Name)
+}
