@@ -49,6 +49,7 @@ Exit status: 0 fine, 1 could not run, 2 ran and found a problem.`,
 		controlCommand,
 		labCommand,
 		demoCommand,
+		benchCommand,
 		reflectorCommand,
 	} {
 		root.AddCommand(command())
