@@ -1,0 +1,54 @@
+package judge
+
+import (
+	"net/http"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/check/record"
+)
+
+// answer judges one attempt by what the faults allowed its server to do.
+func (j *judge) answer(a *record.Attempt) {
+	if a.Sent < j.run.Began {
+		return
+	}
+	s, c := j.schedule, a.Server-1
+	story := func(what string) func() string {
+		return func() string { return what + "\n  " + j.attemptLine(a) }
+	}
+	// A server gets a moment to open its port, and none is owed by one that may be dying.
+	upUntil := func(t record.Time) bool {
+		return s.surely(a.Sent.Add(-settle), t, func(st *state) bool { return st.runs(node(c)) && !st.diskFull.has(c) })
+	}
+	if a.Answered.Sub(a.Sent) > answerWithin && upUntil(a.Sent.Add(answerWithin)) {
+		j.check(Available, a.Sent, false, story("A running server did not answer within 5 s."))
+		return
+	}
+	if a.Verb == record.Read || a.Abandoned {
+		return
+	}
+
+	isolated := func(st *state) bool { return st.isolated.has(c) }
+	switch {
+	case s.surely(a.Sent.Add(-settle), a.Answered, isolated) && upUntil(a.Answered):
+		j.check(Majority, a.Sent, a.Status == http.StatusServiceUnavailable,
+			story("A server that had been without a majority for 3 s did not answer a write with 503."))
+	case s.surely(a.Sent, a.Answered, isolated) && a.Status != 0:
+		j.check(Majority, a.Sent, !a.Succeeded(), story("A server that reached no majority acknowledged a write."))
+	}
+
+	flooded := !s.surely(a.Sent.Add(-settle), a.Answered, func(st *state) bool { return !st.flooded })
+	switch {
+	case a.Status == http.StatusTooManyRequests && flooded:
+		j.check(Available, a.Sent, a.RetryAfter, story("A 429 did not say when to try again."))
+	case !j.quorum.owed(a.Server, a.Sent, a.Answered):
+	case a.Code == api.CodeHostDown:
+		if s.connected(a.Host, a.Sent, a.Answered) {
+			j.check(Available, a.Sent, false, story("A write was refused because its host was down, and that host was connected."))
+		}
+	default:
+		// Whether a conflict was real is for the saved promise to say.
+		served := a.Succeeded() || a.Status == http.StatusNotFound || a.Status == http.StatusConflict || a.Status == http.StatusPreconditionFailed
+		j.check(Available, a.Sent, served, story("A write failed although a majority had been in touch for 3 s."))
+	}
+}

@@ -1,0 +1,161 @@
+package judge
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/check/record"
+	"github.com/kestrel-mobile/perch/internal/workload"
+)
+
+// A schedule says what the faults allowed at any time. Applying a fault takes
+// a while, and meanwhile both the state before and the one after are possible.
+type schedule struct {
+	fleet
+	faults []record.Fault // by Begin
+	epochs []epoch        // from and until both rise; the first is from always, the last until never
+}
+
+// An epoch is a state, and all the time in which it may have been in force.
+type epoch struct {
+	*state
+	from, until record.Time
+}
+
+func newSchedule(f workload.Fleet, faults []record.Fault, clockError time.Duration) (*schedule, error) {
+	s := &schedule{fleet: fleet{f}, faults: slices.Clone(faults)}
+	slices.SortStableFunc(s.faults, func(a, b record.Fault) int { return cmp.Compare(a.Begin, b.Begin) })
+	s.epochs = []epoch{{firstState(s.fleet), always, never}}
+
+	applied := always
+	for _, fault := range s.faults {
+		fault.Begin, fault.End = fault.Begin.Add(-clockError), fault.End.Add(clockError)
+		applied = max(applied, fault.End)
+		steps := []record.Fault{fault}
+		if fault.Op == workload.Restart { // which first kills a node that is still there
+			steps = []record.Fault{{Op: workload.Kill, Nodes: fault.Nodes}, fault}
+		}
+		for _, step := range steps {
+			last := &s.epochs[len(s.epochs)-1]
+			next, err := last.after(step)
+			if err != nil {
+				return nil, fmt.Errorf("the %s at %d: %w", fault.Op, fault.Begin, err)
+			}
+			last.until = applied
+			s.epochs = append(s.epochs, epoch{next, fault.Begin, never})
+		}
+	}
+	return s, nil
+}
+
+// first returns the index of the first epoch that may have lasted until t.
+func (s *schedule) first(t record.Time) int {
+	return sort.Search(len(s.epochs), func(i int) bool { return s.epochs[i].until >= t })
+}
+
+// last returns the index of the last epoch that may have begun by t.
+func (s *schedule) last(t record.Time) int {
+	return sort.Search(len(s.epochs), func(i int) bool { return s.epochs[i].from > t }) - 1
+}
+
+// surely reports whether a condition held all the time from a to b.
+func (s *schedule) surely(a, b record.Time, holds func(*state) bool) bool {
+	for i := s.first(a); i < len(s.epochs) && s.epochs[i].from <= b; i++ {
+		if !holds(s.epochs[i].state) {
+			return false
+		}
+	}
+	return true
+}
+
+// lapse returns the last epoch up to t in which a condition did not hold. The
+// condition has surely held since that epoch's until.
+func (s *schedule) lapse(t record.Time, holds func(*state) bool) (index int, until record.Time) {
+	for i := s.last(t); i >= 0; i-- {
+		if !holds(s.epochs[i].state) {
+			return i, s.epochs[i].until
+		}
+	}
+	return -1, always
+}
+
+// connected reports whether a host counted as connected all the time from a to b.
+func (s *schedule) connected(id uint32, a, b record.Time) bool { return s.owed(id, id, a, b) }
+
+// owed reports whether delivery from one host to another was owed all the time
+// from a to b.
+func (s *schedule) owed(fromID, toID uint32, a, b record.Time) bool {
+	if !s.has(fromID) || !s.has(toID) {
+		return false
+	}
+	from, to := s.host(fromID), s.host(toID)
+	return s.surely(a.Add(-settle), b, func(st *state) bool {
+		return st.deliverable(from, to) && max(st.started[from], st.started[to]).Add(startup) <= a
+	})
+}
+
+// healed reports whether delivery that is owed at t was kept from being so by
+// a cut or a pause, a short while before.
+func (s *schedule) healed(fromID, toID uint32, t record.Time) bool {
+	from, to := s.host(fromID), s.host(toID)
+	return !s.surely(t.Add(-settle-aftermath), t, func(st *state) bool {
+		return st.deliverable(from, to) || st.status[from] == dead || st.status[to] == dead
+	})
+}
+
+// steady reports whether a placement, acknowledged at acked, was at some time
+// owed from one host to another, and no fault has touched either from then to b.
+func (s *schedule) steady(fromID, toID uint32, acked, a, b record.Time) bool {
+	if !s.has(fromID) || !s.has(toID) {
+		return false
+	}
+	from, to := s.host(fromID), s.host(toID)
+	_, since := s.lapse(b, func(st *state) bool { return st.untouched(from) && st.untouched(to) && st.linked(from, to) })
+	since = max(since, acked.Add(settle))
+	// If it was owed at any time in an epoch, it was just before the next began.
+	for t := a; t >= since; t = s.epochs[s.last(t)].from - 1 {
+		if s.owed(fromID, toID, t, t) {
+			return true
+		}
+	}
+	return false
+}
+
+// withdrawn reports whether, all the time from a to b, one host had to know
+// that another was dead.
+func (s *schedule) withdrawn(fromID, deadID uint32, a, b record.Time) bool {
+	if !s.has(fromID) || !s.has(deadID) {
+		return false
+	}
+	from, gone := s.host(fromID), s.host(deadID)
+	isDead := func(st *state) bool { return st.status[gone] == dead }
+	if !s.surely(a.Add(-withdrawal), b, isDead) ||
+		!s.surely(a.Add(-settle), b, func(st *state) bool { return st.sessions[from]&st.sound != 0 }) {
+		return false
+	}
+	// Only time with a sound reflector running counts.
+	_, t := s.lapse(a, isDead)
+	var counted time.Duration
+	for i := s.first(t); i < len(s.epochs) && s.epochs[i].from < a; i++ {
+		if e := s.epochs[i]; e.sound == 0 {
+			counted += max(0, e.from.Sub(t))
+			t = max(t, e.until)
+		}
+	}
+	return counted+max(0, a.Sub(t)) >= withdrawal
+}
+
+// adrift reports whether a host reached no sound reflector all the time from a
+// to b. If so, it lost the last one at some time between lost and since.
+func (s *schedule) adrift(id uint32, a, b record.Time) (lost, since record.Time, ok bool) {
+	h := s.host(id)
+	isAdrift := func(st *state) bool { return st.adrift(h) }
+	if !s.surely(a, b, isAdrift) {
+		return 0, 0, false
+	}
+	i, since := s.lapse(a, isAdrift)
+	return s.epochs[i+1].from, since, true
+}
