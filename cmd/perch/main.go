@@ -51,6 +51,7 @@ Exit status: 0 fine, 1 could not run, 2 ran and found a problem.`,
 		demoCommand,
 		benchCommand,
 		reflectorCommand,
+		checkCommand,
 	} {
 		root.AddCommand(command())
 	}

@@ -94,10 +94,10 @@ type judge struct {
 	frozen map[vantage]sighting
 }
 
-// Judge holds a record against every promise. The faults' times may be off by
-// clockError, if another machine's clock took them.
-func Judge(r *record.Record, clockError time.Duration) (*Verdict, error) {
-	schedule, err := newSchedule(r.Fleet, r.Faults, clockError)
+// Judge holds a record against every promise. It allows the faults' times to be
+// off by the record's clock error, since another machine may have taken them.
+func Judge(r *record.Record) (*Verdict, error) {
+	schedule, err := newSchedule(r.Fleet, r.Faults, r.ClockError)
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +111,7 @@ func Judge(r *record.Record, clockError time.Duration) (*Verdict, error) {
 		verdict: &Verdict{
 			Scenario: r.Scenario, Hosts: r.Fleet.Hosts, Seed: r.Seed, Seconds: r.Ended.Sub(r.Began).Seconds(),
 			Promises: make([]Promise, len(Promises)), Problems: slices.Clone(r.Problems), Faults: len(r.Faults),
-			ClockErrorMS: clockError.Seconds() * 1000, LongestStallMS: r.LongestStall.Seconds() * 1000,
+			ClockErrorMS: r.ClockError.Seconds() * 1000, LongestStallMS: r.LongestStall.Seconds() * 1000,
 		},
 	}
 	for i, name := range Promises {

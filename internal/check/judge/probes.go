@@ -127,6 +127,7 @@ func (j *judge) real(o *observation) bool {
 		j.check(promise, o.Sent, false, func() string {
 			return j.probeStory(o, fmt.Sprintf("host-%d acted on seq %d, and no saved change of this address says so.", r.Host, r.Seq))
 		})
+		return false
 	}
 	return true
 }

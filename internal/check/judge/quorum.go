@@ -33,7 +33,7 @@ type recovery struct {
 
 func newQuorum(s *schedule, began, ended record.Time) quorum {
 	q := quorum{began: began}
-	servers := make([]recovery, s.Controls)
+	servers := make([]recovery, s.Controls+s.Reflectors) // by node
 	faults := s.faults
 	for t := began; t <= ended; t = t.Add(tick) {
 		for ; len(faults) > 0 && faults[0].Begin <= t.Add(tick); faults = faults[1:] {
@@ -78,6 +78,8 @@ func (s *schedule) serving(t record.Time, servers []recovery) (serving group) {
 	}
 	lostData := groupOf(s.Controls, func(c int) bool { return servers[c].lostData })
 	restarted := groupOf(s.Controls, func(c int) bool { return servers[c].left > 0 })
+	// A reflector that lost its disk cannot vouch for a restarted server.
+	vouching := groupOf(s.Reflectors, func(r int) bool { return !servers[s.reflector(r)].lostData })
 	for m := group(1); m < 1<<s.Controls; m++ {
 		if 2*m.size() <= s.Controls || m&lostData != 0 {
 			continue
@@ -87,7 +89,7 @@ func (s *schedule) serving(t record.Time, servers []recovery) (serving group) {
 			witnesses &= groupOf(s.Reflectors, func(r int) bool { return st.linkedToAll(s.reflector(r), m) })
 			return m&st.diskFull == 0 && m == m&groupOf(s.Controls, func(c int) bool { return st.linkedToAll(node(c), m) })
 		})
-		if together && (witnesses.size() == s.Reflectors || witnesses != 0 && m&restarted == 0) {
+		if together && ((witnesses&vouching).size() == s.Reflectors || witnesses != 0 && m&restarted == 0) {
 			serving |= m
 		}
 	}

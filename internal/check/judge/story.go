@@ -102,27 +102,10 @@ func (j *judge) faultsUntil(t record.Time) string {
 		if f.Begin > t {
 			break
 		}
-		line := fmt.Sprintf("\n    %s  %s %s", j.clock(f.Begin), f.Op, few(f.Nodes))
-		if len(f.From) > 0 {
-			line += " from " + few(f.From)
-		}
-		if f.OneWay {
-			line += ", one way"
-		}
-		if f.Disk != "" {
-			line += ", disk " + f.Disk
-		}
-		lines = append(lines, strings.TrimRight(line, " "))
+		lines = append(lines, fmt.Sprintf("\n    %s  %s", j.clock(f.Begin), f))
 	}
 	if len(lines) == 0 {
 		return "\n  No fault so far."
 	}
 	return "\n  Faults:" + strings.Join(lines[max(0, len(lines)-storyLines):], "")
-}
-
-func few(names []string) string {
-	if len(names) <= 4 {
-		return strings.Join(names, ", ")
-	}
-	return fmt.Sprintf("%s, %s … %s (%d nodes)", names[0], names[1], names[len(names)-1], len(names))
 }

@@ -5,6 +5,7 @@
 package record
 
 import (
+	"fmt"
 	"net/netip"
 	"strconv"
 	"strings"
@@ -48,6 +49,9 @@ type Run struct {
 	Tenants map[string]uint32 `json:"tenants"`
 	// ReleaseAfter is how long after a stop its address may fall back to its block.
 	ReleaseAfter time.Duration `json:"release_after"`
+
+	// ClockError is how far the nodes' clocks may be from the checker's.
+	ClockError time.Duration `json:"clock_error,omitempty"`
 
 	// Exercises names the promises that the run fails without putting to the test.
 	Exercises []string `json:"exercises"`
@@ -192,6 +196,28 @@ type Fault struct {
 	From   []string    `json:"from,omitempty"`
 	OneWay bool        `json:"one_way,omitempty"`
 	Disk   string      `json:"disk,omitempty"`
+}
+
+// String gives the fault in a few words.
+func (f Fault) String() string {
+	words := string(f.Op) + " " + few(f.Nodes)
+	if len(f.From) > 0 {
+		words += " from " + few(f.From)
+	}
+	if f.OneWay {
+		words += ", one way"
+	}
+	if f.Disk != "" {
+		words += ", disk " + f.Disk
+	}
+	return strings.TrimSpace(words)
+}
+
+func few(names []string) string {
+	if len(names) <= 4 {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s, %s … %s (%d nodes)", names[0], names[1], names[len(names)-1], len(names))
 }
 
 // ID returns the number in a node's name, such as 7 for host-7, or 0.

@@ -1,0 +1,89 @@
+package check
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-mobile/perch/internal/check/record"
+)
+
+// roomy is the size of a small disk that is not full. Only what is used takes memory.
+const roomy = "size=8g"
+
+// disks are the tmpfs that a run has put under its control servers, in its own
+// mount namespace, so that it can fill them.
+type disks struct {
+	mounted []string
+	filled  map[string]bool // by node, at any time
+}
+
+// useSmallDisks moves each control server in turn to a tmpfs.
+func (s *stage) useSmallDisks() {
+	if s.Lab != "" {
+		s.fail(errors.New("only a lab of the check's own can be given a full disk: leave out --lab"))
+	}
+	for _, node := range s.lab.Controls()[len(s.disks.mounted):] {
+		if s.kill(node.Name); s.ctx.Err() != nil {
+			return
+		}
+		dir, aside := node.DataDir, node.DataDir+".before"
+		err := errors.Join(os.Rename(dir, aside), os.Mkdir(dir, 0o700), unix.Mount("tmpfs", dir, "tmpfs", 0, roomy))
+		if err == nil {
+			s.disks.mounted = append(s.disks.mounted, dir)
+			err = os.CopyFS(dir, os.DirFS(aside))
+		}
+		if err != nil {
+			s.fail(fmt.Errorf("giving %s a small disk: %w", node.Name, err))
+		}
+		s.restart(node.Name)
+		s.wait(2)
+	}
+}
+
+// fillDisk shrinks a server's disk to little more than it holds, and takes the rest.
+func (s *stage) fillDisk(name string) {
+	if s.ctx.Err() != nil {
+		return
+	}
+	if s.disks.filled == nil {
+		s.disks.filled = map[string]bool{}
+	}
+	s.disks.filled[name] = true
+	s.note(record.FillDisk, name)
+
+	const spare = 64 << 20 // the server goes on writing meanwhile
+	dir := s.lab.Node(name).DataDir
+	var disk unix.Statfs_t
+	err := unix.Statfs(dir, &disk)
+	if err == nil {
+		err = unix.Mount("", dir, "", unix.MS_REMOUNT, fmt.Sprintf("size=%d", (disk.Blocks-disk.Bfree)*uint64(disk.Bsize)+spare))
+	}
+	if err == nil {
+		err = os.WriteFile(filepath.Join(dir, "filler"), make([]byte, 2*spare), 0o600)
+	}
+	if !errors.Is(err, unix.ENOSPC) {
+		s.fail(errors.Join(fmt.Errorf("the disk of %s could not be filled", name), err))
+	}
+}
+
+// freeDisks makes room again, and restarts the servers, which may have stopped.
+func (s *stage) freeDisks(nodes names) {
+	for _, name := range nodes {
+		if dir := s.lab.Node(name).DataDir; s.ctx.Err() == nil {
+			if err := errors.Join(os.Remove(filepath.Join(dir, "filler")), unix.Mount("", dir, "", unix.MS_REMOUNT, roomy)); err != nil {
+				s.fail(fmt.Errorf("making room for %s: %w", name, err))
+			}
+		}
+	}
+	s.restart(nodes...)
+}
+
+func (d *disks) unmount() {
+	for _, dir := range d.mounted {
+		_ = unix.Unmount(dir, unix.MNT_DETACH) // at worst it goes with the namespace
+	}
+}

@@ -1,0 +1,97 @@
+package judge
+
+import (
+	"testing"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/check/record"
+)
+
+// doubt adds a move to host-2 that got a 504 while a server was down.
+func doubt(s *sketch) *record.Attempt {
+	s.fault(0.9, "kill control-3")
+	return s.ask(1, record.Move, 2, 504, 0)
+}
+
+func TestSaved(t *testing.T) {
+	try(t, []trial{
+		{"a plain life", "", func(s *sketch) {
+			s.move(1, 2, 20)
+			s.read(2, 2, 20)
+			s.stop(3, 2, 30)
+			s.ask(4, record.Read, 0, 404, 0)
+		}},
+		{"an acknowledged start is lost", "saved", func(s *sketch) { s.ask(1, record.Read, 0, 404, 0) }},
+		{"a stale read", "saved", func(s *sketch) { s.move(1, 2, 20); s.read(2, 1, 10) }},
+		{"a read beside a write sees either", "", func(s *sketch) { s.move(1, 2, 20); s.read(1.005, 1, 10) }},
+		{"a refused write happens", "saved", func(s *sketch) { doubt(s).Status = 503; s.read(2, 2, 20) }},
+		{"a refused write reaches the hosts", "saved", func(s *sketch) { doubt(s).Status = 503; s.probe(2, 5, forward(2, 20)) }},
+		{"an unknown write happens late", "", func(s *sketch) {
+			doubt(s)
+			s.read(2, 1, 10)
+			s.read(3, 2, 20)
+			s.probe(9, 5, forward(2, 20), deliver(20))
+		}},
+		{"an unknown write never happens", "", func(s *sketch) { doubt(s); s.read(20, 1, 10); s.probe(25, 5, forward(1, 0), deliver(10)) }},
+		{"an unknown write that only hosts show", "", func(s *sketch) { doubt(s); s.probe(9, 5, forward(2, 20), deliver(20)) }},
+		{"an unknown write is undone", "saved", func(s *sketch) { doubt(s); s.read(2, 2, 20); s.read(3, 1, 10) }},
+		{"an unknown write happens twice", "saved", func(s *sketch) { doubt(s); s.read(2, 2, 20); s.read(3, 2, 21) }},
+		{"an unknown stop that a read shows is due", "converged", func(s *sketch) {
+			doubt(s).Request = record.Request{Verb: record.Stop, Tenant: "red", VM: "web"}
+			s.ask(2, record.Read, 0, 404, 0)
+			s.probe(9, 5, forward(1, 0), deliver(10))
+		}},
+		{"a retry learns what the first attempt did", "", func(s *sketch) { key := doubt(s).Key; s.read(2, 2, 20); s.move(3, 2, 20).Key = key }},
+		{"a repeat makes a second change", "saved", func(s *sketch) { key := s.move(1, 2, 20).Key; s.move(2, 2, 21).Key = key }},
+		{"a repeat is refused", "saved", func(s *sketch) {
+			a := s.ask(2, record.Start, 1, 409, 0)
+			a.Key, a.Code = s.attempts[0].Key, api.CodeExists
+		}},
+		{"If-Match is ignored", "saved", func(s *sketch) { s.move(1, 2, 20); s.move(2, 3, 30).IfMatch = 10 }},
+		{"a right If-Match is refused", "saved", func(s *sketch) { s.ask(1, record.Move, 2, 412, 0).IfMatch = 10 }},
+		{"two VMs share an address", "saved", func(s *sketch) { s.start(1, 2, 20).VM = "db" }},
+		{"a stopped VM's address is reused", "", func(s *sketch) { s.stop(1, 1, 20); s.start(2, 2, 30).VM = "db" }},
+		{"a seq is issued twice", "saved", func(s *sketch) { s.start(1, 2, 10).Tenant = "blue" }},
+		{"seqs run backwards", "saved", func(s *sketch) { s.start(1, 2, 9).Tenant = "blue" }},
+	})
+}
+
+func TestMajority(t *testing.T) {
+	try(t, []trial{
+		{"a cut-off server acknowledges", "majority", func(s *sketch) { s.fault(1, "cut control-1"); s.move(1.1, 2, 20) }},
+		{"the write was sent before the cut", "", func(s *sketch) { s.move(1, 2, 20); s.fault(1.005, "cut control-1") }},
+		{"504 at first", "", func(s *sketch) { s.fault(1, "kill control-2 control-3"); s.ask(3, record.Move, 2, 504, 0) }},
+		{"504 after 3 s", "majority", func(s *sketch) { s.fault(1, "kill control-2 control-3"); s.ask(5, record.Move, 2, 504, 0) }},
+		{"503 after 3 s", "", func(s *sketch) { s.fault(1, "cut control-1 from controls one-way"); s.ask(5, record.Move, 2, 503, 0) }},
+	})
+}
+
+func TestAvailable(t *testing.T) {
+	refused := func(t float64, faults map[float64]string) func(*sketch) {
+		return func(s *sketch) {
+			for when, words := range faults {
+				s.fault(when, words)
+			}
+			s.ask(t, record.Move, 2, 503, 0)
+		}
+	}
+	type faults = map[float64]string
+	try(t, []trial{
+		{"refused with no fault", "available", refused(1, nil)},
+		{"refused during an election", "", refused(3, faults{1: "kill control-2"})},
+		{"refused 3 s after it", "available", refused(4.2, faults{1: "kill control-2"})},
+		{"one reflector is enough", "available", refused(2, faults{1: "kill reflector-1 reflector-2"})},
+		{"none is not", "", refused(9, faults{1: "kill reflectors"})},
+		{"one of two is back", "available", refused(5.2, faults{1: "kill control-2 control-3", 2: "restart control-2"})},
+		{"but a reflector is away", "", refused(30, faults{1: "kill control-2 control-3 reflector-1", 2: "restart control-2"})},
+		{"but with an old disk", "", refused(30, faults{1: "kill control-2 control-3", 2: "restart control-2 old"})},
+		{"an empty disk has been refilled", "available", refused(30, faults{1: "restart control-2 empty", 20: "kill control-3"})},
+		{"no answer in 5 s", "available", func(s *sketch) { s.read(1, 1, 10).Answered = at(6.5) }},
+		{"no answer from a frozen server", "", func(s *sketch) { s.fault(1, "pause control-1"); s.ask(2, record.Move, 2, 0, 0).Answered = at(8) }},
+		{"a connected host is called down", "available", func(s *sketch) { s.ask(1, record.Move, 2, 409, 0).Code = api.CodeHostDown }},
+		{"a dead one is", "", func(s *sketch) { s.fault(1, "kill host-2"); s.ask(5, record.Move, 2, 409, 0).Code = api.CodeHostDown }},
+		{"429 at the peak rate", "available", func(s *sketch) { s.ask(1, record.Move, 2, 429, 0).RetryAfter = true }},
+		{"429 in a flood", "", func(s *sketch) { s.fault(1, "flood"); s.ask(2, record.Move, 2, 429, 0).RetryAfter = true }},
+		{"429 without Retry-After", "available", func(s *sketch) { s.fault(1, "flood"); s.ask(2, record.Move, 2, 429, 0) }},
+	})
+}

@@ -1,0 +1,92 @@
+package check
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/check/record"
+	"github.com/kestrel-mobile/perch/internal/workload"
+)
+
+const (
+	// The flood's writers double each second, from the first number to the
+	// second, until the servers turn some away.
+	fewestWriters, mostWriters = 1 << 9, 1 << 15
+	floodHeld                  = 6 * time.Second // after that
+	// mostGrowth is how much memory a flood may add to one server. It is far
+	// above what a server's queues and a million idempotency keys need.
+	mostGrowth = 1 << 30
+)
+
+func overload(s *stage) {
+	s.wait(2)
+	before := s.largestServer()
+	s.note(record.Flood)
+	var (
+		writers    sync.WaitGroup
+		turnedAway atomic.Int64
+		n          int
+	)
+	flooding, stop := context.WithCancel(s.ctx)
+	for ; n < mostWriters && turnedAway.Load() == 0 && s.ctx.Err() == nil; s.wait(1) {
+		for goal := max(fewestWriters, 2*n); n < goal; n++ {
+			name, server := fmt.Sprintf("flood-%d", n), n%s.fleet.Controls
+			writers.Go(func() { s.floodWith(flooding, name, server, &turnedAway) })
+		}
+	}
+	s.sleep(floodHeld)
+	after := s.largestServer()
+	stop()
+	writers.Wait()
+	s.note(record.Calm)
+
+	s.say("%d writers were turned away %d times; the largest server went from %d to %d MiB", n, turnedAway.Load(), before>>20, after>>20)
+	s.expect(turnedAway.Load() > 0, "%d writers at once got no 429", n)
+	if after-before > mostGrowth {
+		s.problem("under a flood of writes a server grew from %d to %d MiB", before>>20, after>>20)
+	}
+	s.wait(6)
+}
+
+// floodWith moves one VM as fast as a server lets it, with no regard for Retry-After.
+func (s *stage) floodWith(flooding context.Context, name string, server int, turnedAway *atomic.Int64) {
+	next := record.Request{Verb: record.Start, Tenant: s.prefix + blue, VM: name}
+	for flooding.Err() == nil {
+		if next.Key == "" {
+			next.Key, next.Host = rand.Text()[:12], s.aim.anyHost()
+		}
+		switch a := s.caller.try(s.ctx, server, next); {
+		case a.Succeeded():
+			next.Verb, next.IfMatch, next.Key = record.Move, a.Got.Seq, ""
+		case a.Status == http.StatusConflict:
+			next.Key = ""
+			sleep(flooding, 100*time.Millisecond)
+		default:
+			if a.Status == http.StatusTooManyRequests {
+				turnedAway.Add(1)
+			}
+			sleep(flooding, 100*time.Millisecond)
+		}
+	}
+}
+
+// note records a fault that is no act of the lab's.
+func (s *stage) note(op workload.Op, nodes ...string) {
+	s.faults.Lock()
+	defer s.faults.Unlock()
+	s.applied(record.Fault{Begin: record.Now(), Op: op, Nodes: nodes})
+}
+
+// largestServer returns the private memory of the control server or reflector that has most.
+func (s *stage) largestServer() (most int64) {
+	for _, node := range append(s.lab.Controls(), s.lab.Reflectors()...) {
+		bytes, _ := s.lab.PrivateMemory(node) // 0 on another machine
+		most = max(most, bytes)
+	}
+	return most
+}

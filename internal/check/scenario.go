@@ -1,0 +1,141 @@
+package check
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/check/judge"
+	"github.com/kestrel-mobile/perch/internal/lab"
+	"github.com/kestrel-mobile/perch/internal/workload"
+)
+
+// A Scenario is a script of faults, which runs under load. When the script
+// ends, a control majority and a reflector are running, and every cut is healed.
+type Scenario struct {
+	Name  string `json:"name"`
+	About string `json:"about"`
+	// Exercises names the promises that it must put to the test, or fail.
+	Exercises []string `json:"exercises"`
+
+	script       func(*stage)
+	fleet        workload.Fleet // what it must have, whatever the options say
+	releaseAfter time.Duration
+	trace        *workload.Trace // replaces the usual fill and load
+	unmixed      bool            // it is left out of the random mix
+	greedy       bool            // it needs the machine to itself
+	faultless    bool            // any fleet will do
+}
+
+// basics are the promises that the load alone puts to the test.
+var basics = []string{judge.Saved, judge.Available, judge.Converged, judge.Steady, judge.NoRevert, judge.Isolated, judge.LoopFree}
+
+func also(promises ...string) []string { return slices.Concat(basics, promises) }
+
+// Scenarios returns every scenario.
+func Scenarios() []Scenario {
+	return slices.Concat(moveScenarios, controlScenarios, reflectorScenarios, hostScenarios, []Scenario{
+		{Name: "overload", About: "more writes than can be taken", Exercises: basics, script: overload, greedy: true},
+		{Name: "calm", About: "load alone, for --duration; with --lab, while others apply faults", Exercises: basics, script: calm, faultless: true},
+		{Name: "tour", About: "one fault of each kind, to try all eleven promises in a minute", Exercises: judge.Promises, script: tour},
+		{Name: "random", About: "the others at random, three at a time, for --duration", Exercises: basics, script: randomMix},
+	})
+}
+
+// Find returns the scenarios with these names, or every one for "all".
+func Find(wanted ...string) (found []Scenario, err error) {
+	all := Scenarios()
+	for _, name := range wanted {
+		if name == "all" {
+			return all, nil
+		}
+		i := slices.IndexFunc(all, func(s Scenario) bool { return s.Name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("there is no scenario %q: see 'perch check --list'", name)
+		}
+		found = append(found, all[i])
+	}
+	return found, nil
+}
+
+func (sc Scenario) fits(f workload.Fleet) error {
+	if f.Hosts < 3 && sc.trace == nil || !sc.faultless && (f.Hosts < 12 || f.Controls < 3 || f.Reflectors < 3) {
+		return fmt.Errorf("%s needs at least 12 hosts, 3 control servers and 3 reflectors: ask for more, or write a trace", sc.Name)
+	}
+	return nil
+}
+
+// FromTrace makes a scenario of a trace file. A promise that the trace does not
+// put to the test is no failure.
+func FromTrace(path string, defaults workload.Fleet) (Scenario, error) {
+	trace, err := workload.ReadFile(path, defaults.Or(workload.Fleet{Controls: 3, Reflectors: 3}))
+	if err != nil {
+		return Scenario{}, err
+	}
+	script := func(s *stage) {
+		began := time.Now()
+		s.play(began, s.renamed(slices.DeleteFunc(slices.Clone(trace.Timed), func(step workload.Step) bool { return !step.Op.IsWrite() })))
+		for _, step := range trace.Timed {
+			if !step.Op.IsWrite() && workload.SleepUntil(s.ctx, began.Add(step.At)) {
+				s.apply(lab.Fault{Op: string(step.Op), Nodes: step.Nodes, From: step.From, OneWay: step.OneWay, Disk: step.Disk})
+			}
+		}
+		workload.SleepUntil(s.ctx, began.Add(trace.Length()+time.Second))
+	}
+	return Scenario{Name: filepath.Base(path), script: script, fleet: trace.Fleet, trace: trace, faultless: true}, nil
+}
+
+func calm(s *stage) { s.sleep(s.Duration) }
+
+func tour(s *stage) {
+	s.wait(2)
+	hosts := s.hosts(6)
+	staleRelays(s)
+
+	s.kill(hosts[0])
+	s.isolate(hosts[1:3]...)
+	controls := s.controls()
+	s.isolate(controls[0])
+	s.wait(5)
+	s.heal()
+	s.wait(2)
+	reflector, _ := s.reflectors()
+	s.pause(reflector)
+	s.wait(5)
+	s.resume(reflector)
+	s.restart(hosts[0], hosts[3])
+
+	controls = s.controls()
+	s.kill(controls[:s.majority()]...)
+	s.wait(5)
+	s.restart(controls[:s.majority()]...)
+	s.wait(7)
+}
+
+// randomMix runs three scripts at a time: one on the control servers, one on the
+// reflectors and one on the hosts. A heal by one ends the others' cuts too,
+// which only adds to the variety: the judge goes by what was applied.
+func randomMix(s *stage) {
+	end := time.Now().Add(s.Duration)
+	var tracks sync.WaitGroup
+	for i, scenarios := range [][]Scenario{controlScenarios, reflectorScenarios, slices.Concat(moveScenarios, hostScenarios)} {
+		track := &stage{run: s.run, rng: rand.New(rand.NewPCG(s.Seed, uint64(10+i)))}
+		tracks.Go(func() {
+			for track.wait(10 * track.rng.Float64()); time.Now().Before(end) && s.ctx.Err() == nil; {
+				if sc := scenarios[track.rng.IntN(len(scenarios))]; !sc.unmixed {
+					s.say("-- %s", sc.Name)
+					sc.script(track)
+					track.wait(10 * track.rng.Float64())
+				}
+			}
+		})
+	}
+	if s.Duration >= 10*time.Minute { // once, since it multiplies the size of the record
+		s.sleep(time.Duration(s.rng.Int64N(int64(s.Duration))))
+		overload(&stage{run: s.run, rng: s.rng})
+	}
+	tracks.Wait()
+}

@@ -1,0 +1,147 @@
+package check
+
+import "github.com/kestrel-mobile/perch/internal/check/judge"
+
+var hostScenarios = []Scenario{
+	{Name: "host-crashes", About: "a host crashes, and returns", Exercises: also(judge.Withdrawn), script: crash(func(int) int { return 1 })},
+	{Name: "rack-crashes", About: "40 hosts crash together, or a tenth of a small fleet", Exercises: also(judge.Withdrawn),
+		script: crash(func(hosts int) int { return min(40, hosts/10) })},
+	{Name: "quarter-crashes", About: "a quarter of the hosts crash together", Exercises: also(judge.Withdrawn), script: crash(func(hosts int) int { return hosts / 4 })},
+	{Name: "crash-without-majority", About: "a host crashes while there is no control majority", Exercises: also(judge.Withdrawn, judge.Majority),
+		script: crashWithoutMajority, unmixed: true},
+	{Name: "crash-and-reflector-restart", About: "a host crashes, and reflectors restart in the same 10 s", Exercises: also(judge.Withdrawn),
+		script: crashAndReflectorRestart, unmixed: true},
+	{Name: "restart-behind", About: "hosts restart while a reflector lags, and some reach only that one", Exercises: also(judge.CaughtUp), script: restartBehind},
+	{Name: "long-cut", About: "hosts are cut off for 60 s, while their VMs are moved and stopped", Exercises: also(judge.Static, judge.CaughtUp), script: longCut},
+	{Name: "mass-heal", About: "a quarter of the hosts are cut off for 20 s, and heal at once", Exercises: also(judge.Static, judge.CaughtUp), script: massHeal},
+	{Name: "fleet-cut", About: "every host is cut from every reflector", Exercises: also(judge.Static, judge.CaughtUp), script: fleetCut},
+	{Name: "island", About: "a fifth of the hosts are cut off with one reflector", Exercises: also(judge.Static, judge.CaughtUp), script: island},
+	{Name: "host-stops-reading", About: "one host stops reading its sockets, one hears nothing, one is not heard", Exercises: also(judge.CaughtUp), script: stopsReading},
+}
+
+func crash(howMany func(hosts int) int) func(*stage) {
+	return func(s *stage) {
+		s.wait(3)
+		victims := s.hosts(howMany(s.fleet.Hosts))
+		s.kill(victims...)
+		s.wait(12)
+		s.restart(victims...)
+		s.wait(12)
+	}
+}
+
+func crashWithoutMajority(s *stage) {
+	s.wait(3)
+	lost, victim := s.controls()[:s.majority()], s.hosts(1)
+	s.kill(lost...)
+	s.wait(2)
+	s.kill(victim...)
+	s.wait(12)
+	s.restart(victim...)
+	s.wait(2)
+	s.restart(lost...)
+	s.wait(10)
+}
+
+func crashAndReflectorRestart(s *stage) {
+	s.wait(3)
+	victim := s.hosts(1)
+	s.kill(victim...)
+	for _, reflector := range s.shuffled(allReflectors)[:3] { // each before it could have given its verdict
+		s.wait(2.5)
+		s.restart(reflector)
+	}
+	s.wait(5)
+	s.restart(victim...)
+	s.wait(12)
+}
+
+func restartBehind(s *stage) {
+	s.wait(1)
+	behind, others := s.reflectors()
+	h := s.hosts(6)
+	v := s.start(red, h[4]).watch(23, h[:4]...)
+	s.wait(1)
+	s.cut(names{behind}, append(names{"controls"}, others...))
+	v.move(h[5])
+	s.wait(5)
+	s.kill(h[:4]...)
+	s.cut(h[:2], others)
+	s.restart(h[:4]...)
+	s.wait(11)
+	s.heal()
+	s.wait(5)
+}
+
+func longCut(s *stage) {
+	h := s.hosts(5)
+	var vms []*vm
+	for i := range 12 {
+		vms = append(vms, s.start(red, h[i%2]))
+	}
+	arrived := s.start(red, h[2]).move(h[0])
+	s.wait(4)
+	s.isolate(h[0])
+	s.cut(h[1:2], allReflectors) // this one still gets packets
+	s.wait(5)
+	arrived.stop()
+	for i, v := range vms {
+		switch i / 2 % 3 {
+		case 0:
+			v.move(h[3])
+		case 1:
+			v.stop()
+		case 2:
+			s.startAt(red, h[4], v.move(h[3]).stop().Address)
+		}
+		s.wait(2)
+	}
+	s.wait(30)
+	for _, v := range append(vms[:6], arrived) {
+		v.watch(4.5, h[:3]...)
+	}
+	s.wait(1)
+	s.heal()
+	s.wait(6)
+}
+
+func massHeal(s *stage) {
+	s.wait(4)
+	s.isolate(s.hosts(s.fleet.Hosts / 4)...)
+	s.wait(20)
+	s.heal()
+	s.wait(7)
+}
+
+func fleetCut(s *stage) {
+	s.wait(4)
+	s.cut(allHosts, allReflectors)
+	s.wait(10)
+	s.heal()
+	s.wait(7)
+}
+
+func island(s *stage) {
+	s.wait(4)
+	reflector, _ := s.reflectors()
+	islanders := append(s.hosts(s.fleet.Hosts/5), reflector)
+	s.cut(islanders, s.everyoneBut(islanders))
+	s.wait(15)
+	s.heal()
+	s.wait(7)
+}
+
+func stopsReading(s *stage) {
+	s.wait(2)
+	h := s.hosts(4)
+	s.pause(h[0])
+	s.mute(allReflectors, h[1:2])
+	s.mute(h[2:3], allReflectors)
+	for _, host := range h[:3] { // before anyone knows
+		s.start(red, h[3]).move(host).watch(24, h[3])
+	}
+	s.wait(20)
+	s.resume(h[0])
+	s.heal()
+	s.wait(6)
+}

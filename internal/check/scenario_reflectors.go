@@ -1,0 +1,93 @@
+package check
+
+import (
+	"github.com/kestrel-mobile/perch/internal/check/judge"
+	"github.com/kestrel-mobile/perch/internal/lab"
+)
+
+var reflectorScenarios = []Scenario{
+	{Name: "reflector-killed", About: "each reflector in turn is killed and restarted", Exercises: basics, script: reflectorKilled},
+	{Name: "reflector-frozen", About: "a reflector is frozen for 15 s, and woken", Exercises: basics, script: reflectorFrozen},
+	{Name: "reflector-cut-control", About: "a reflector is cut from the control servers only", Exercises: basics, script: reflectorCutFrom(allControls)},
+	{Name: "reflector-cut-peers", About: "a reflector is cut from its peers only", Exercises: basics, script: reflectorCutFrom(allReflectors)},
+	{Name: "reflector-cut-hosts", About: "a reflector is cut from its hosts only", Exercises: basics, script: reflectorCutFrom(allHosts)},
+	{Name: "reflector-detour", About: "two groups of hosts have a reflector each, and those meet only through a third", Exercises: basics, script: reflectorDetour},
+	{Name: "one-reflector-left", About: "all reflectors but one are dead: writes go on, and converge", Exercises: basics, script: oneReflectorLeft},
+	{Name: "no-reflector-left", About: "all reflectors are dead for 15 s, then one is back, empty", Exercises: also(judge.Static, judge.CaughtUp), script: noReflectorLeft},
+	{Name: "no-server-left", About: "every reflector and control server is dead: forwarding goes on", Exercises: also(judge.Static), script: noServerLeft, unmixed: true},
+}
+
+func reflectorKilled(s *stage) {
+	for _, reflector := range s.shuffled(allReflectors) {
+		s.wait(3)
+		s.kill(reflector)
+		s.wait(4)
+		s.restart(reflector)
+	}
+	s.wait(6)
+}
+
+func reflectorFrozen(s *stage) {
+	s.wait(2)
+	reflector, _ := s.reflectors()
+	s.pause(reflector)
+	s.wait(15)
+	s.resume(reflector)
+	s.wait(7)
+}
+
+func reflectorCutFrom(others names) func(*stage) {
+	return func(s *stage) {
+		for _, cut := range []func(nodes, from names){s.cut, s.mute} {
+			s.wait(2)
+			reflector, _ := s.reflectors()
+			cut(names{reflector}, others)
+			s.wait(8)
+			s.heal()
+			s.wait(3)
+		}
+		s.wait(2)
+	}
+}
+
+func reflectorDetour(s *stage) {
+	s.wait(2)
+	r, hosts := s.shuffled(allReflectors), s.hosts(s.fleet.Hosts/2)
+	left, right := hosts[:len(hosts)/2], hosts[len(hosts)/2:]
+	s.cut(r[:1], r[1:2])
+	s.cut(left, r[1:])
+	s.cut(right, append(names{r[0]}, r[2:]...))
+	s.wait(12)
+	s.heal()
+	s.wait(5)
+}
+
+func oneReflectorLeft(s *stage) {
+	s.wait(2)
+	_, others := s.reflectors()
+	s.kill(others...)
+	s.wait(12)
+	s.restart(others...)
+	s.wait(5)
+}
+
+func noReflectorLeft(s *stage) {
+	s.wait(4)
+	first, others := s.reflectors()
+	s.kill("reflectors")
+	s.wait(15)
+	s.restartWith(lab.DiskEmpty, first)
+	s.wait(8)
+	s.restart(others...)
+	s.wait(5)
+}
+
+func noServerLeft(s *stage) {
+	s.wait(4)
+	s.kill("controls", "reflectors")
+	s.wait(12)
+	s.restart("reflectors")
+	s.wait(5)
+	s.restart("controls")
+	s.wait(7)
+}

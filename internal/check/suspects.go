@@ -1,0 +1,80 @@
+package check
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/check/record"
+	"github.com/kestrel-mobile/perch/internal/workload"
+)
+
+// faulted turns the probes on the hosts that a fault hit, and on each deadline that it starts.
+func (a *aim) faulted(f record.Fault) {
+	var hit []uint32
+	for _, name := range slices.Concat(f.Nodes, f.From) {
+		if strings.HasPrefix(name, "host-") {
+			hit = append(hit, record.ID(name))
+		}
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	sample := []uint32{a.anyHost()}
+	for _, i := range rand.Perm(len(hit))[:min(len(hit), suspectsKept/2)] {
+		sample = append(sample, hit[i])
+	}
+	a.suspects = append(a.suspects, sample...)
+	a.suspects = a.suspects[max(0, len(a.suspects)-suspectsKept):]
+
+	switch f.Op {
+	case workload.Kill:
+		for _, h := range hit {
+			a.dead[h] = true
+		}
+		if len(hit) > 0 {
+			a.later(10*time.Second, func() (shots []shot) {
+				for from := range a.hosts {
+					shots = append(shots, a.pick(uint32(from+1), a.hosted[hit[rand.N(len(hit))]].targets))
+				}
+				return shots
+			})
+		}
+	case workload.Restart:
+		for _, h := range hit {
+			a.dead[h] = false
+		}
+		a.repaired(10*time.Second, hit)
+	case workload.Cut:
+		a.cutOff = append(a.cutOff, hit...)
+	case workload.Heal:
+		slices.Sort(a.cutOff)
+		a.repaired(deadline, slices.Compact(a.cutOff))
+		a.cutOff = nil
+	case workload.Resume:
+		a.repaired(deadline, hit)
+	}
+}
+
+// repaired probes from and to each of the hosts, the moment that it must have caught up.
+func (a *aim) repaired(after time.Duration, hosts []uint32) {
+	a.hotUntil = time.Now().Add(time.Second)
+	a.later(after, func() (shots []shot) {
+		for range max(1, 200/max(1, len(hosts))) {
+			for _, h := range hosts {
+				shots = append(shots, a.pick(h, a.recent.targets), a.pick(h, a.hosted[h].targets), a.pick(a.anyHost(), a.hosted[h].targets))
+			}
+		}
+		return shots
+	})
+}
+
+// later fires the shots that choose returns. It calls choose with a.mu held.
+func (a *aim) later(wait time.Duration, choose func() []shot) {
+	time.AfterFunc(wait, func() {
+		a.mu.Lock()
+		shots := choose()
+		a.mu.Unlock()
+		a.fire(shots)
+	})
+}
