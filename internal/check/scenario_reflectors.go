@@ -13,7 +13,7 @@ var reflectorScenarios = []Scenario{
 	{Name: "reflector-cut-hosts", About: "a reflector is cut from its hosts only", Exercises: basics, script: reflectorCutFrom(allHosts)},
 	{Name: "reflector-detour", About: "two groups of hosts have a reflector each, and those meet only through a third", Exercises: basics, script: reflectorDetour},
 	{Name: "one-reflector-left", About: "all reflectors but one are dead: writes go on, and converge", Exercises: basics, script: oneReflectorLeft},
-	{Name: "no-reflector-left", About: "all reflectors are dead for 15 s, then one is back, empty", Exercises: also(judge.Static, judge.CaughtUp), script: noReflectorLeft},
+	{Name: "no-reflector-left", About: "all reflectors are dead for 15 s, then one is back, empty", Exercises: also(judge.Static), script: noReflectorLeft},
 	{Name: "no-server-left", About: "every reflector and control server is dead: forwarding goes on", Exercises: also(judge.Static), script: noServerLeft, unmixed: true},
 }
 

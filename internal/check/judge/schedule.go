@@ -102,7 +102,8 @@ func (s *schedule) owed(fromID, toID uint32, a, b record.Time) bool {
 func (s *schedule) healed(fromID, toID uint32, t record.Time) bool {
 	from, to := s.host(fromID), s.host(toID)
 	return !s.surely(t.Add(-settle-aftermath), t, func(st *state) bool {
-		return st.deliverable(from, to) || st.status[from] == dead || st.status[to] == dead
+		held := len(st.cuts) > 0 || st.status[from] == paused || st.status[to] == paused
+		return !held || st.deliverable(from, to) || st.status[from] == dead || st.status[to] == dead
 	})
 }
 

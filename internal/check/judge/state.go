@@ -24,7 +24,6 @@ type fleet struct{ workload.Fleet }
 func (f fleet) size() int            { return f.Controls + f.Reflectors + f.Hosts }
 func (f fleet) reflector(i int) node { return node(f.Controls + i) }
 func (f fleet) host(id uint32) node  { return node(f.Controls + f.Reflectors + int(id) - 1) }
-func (f fleet) isHost(n node) bool   { return n >= f.host(1) }
 func (f fleet) has(id uint32) bool   { return id >= 1 && int(id) <= f.Hosts }
 
 // set returns, for each node, whether the words of a fault name it.
@@ -216,10 +215,7 @@ func (s *state) linked(a, b node) bool {
 	return s.runs(a) && s.runs(b) && !s.drops(a, b) && !s.drops(b, a)
 }
 
-// connected reports whether a host reaches a reflector that reaches a control majority.
-func (s *state) connected(h node) bool { return s.sessions[h]&s.informed != 0 }
-
-// deliverable reports whether two hosts are connected and can exchange
+// deliverable reports whether two hosts reach informed reflectors and can exchange
 // packets, and their reflectors can too.
 func (s *state) deliverable(from, to node) bool {
 	for r := range s.Reflectors {
