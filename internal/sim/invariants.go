@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 
@@ -28,6 +29,10 @@ type address struct {
 	ip      netip.Addr
 	home    route.HostID // or zero
 	history []version    // the first is from before its first use
+}
+
+func (a *address) String() string {
+	return fmt.Sprintf("address %v (home %d, versions %v)", a.key, a.home, a.history)
 }
 
 type version struct {
@@ -114,7 +119,7 @@ func (w *world) checkNoRevert(h *host, a *address, d fib.Decision) {
 			return
 		}
 	}
-	w.failf("%s had reached version %d of %+v, and now decides %+v", h.name, h.reached[a.key], *a, d)
+	w.failf("%s had reached version %d of %v, and now decides %+v", h.name, h.reached[a.key], a, d)
 }
 
 // follow sends a packet, and returns its path and what became of it.
@@ -124,7 +129,7 @@ func (w *world) follow(from *host, a *address) (path []route.HostID, d fib.Decis
 	for d.Result == probe.Forwarded {
 		next := w.hosts[d.Next-1]
 		if slices.Contains(path, next.id) {
-			w.failf("a packet for %+v loops: %v, then %d", *a, path, next.id)
+			w.failf("a packet for %v loops: %v, then %d", a, path, next.id)
 		}
 		if w.err != nil || !next.running || !next.speaker.Ready() {
 			break
@@ -133,7 +138,7 @@ func (w *world) follow(from *host, a *address) (path []route.HostID, d fib.Decis
 		path = append(path, next.id)
 	}
 	if d.Result == probe.Delivered && d.Tenant != a.key.Tenant() {
-		w.failf("a packet for %+v is delivered to tenant %d", *a, d.Tenant)
+		w.failf("a packet for %v is delivered to tenant %d", a, d.Tenant)
 	}
 	return path, d
 }
@@ -148,7 +153,7 @@ func (w *world) checkConverged() {
 			path, d := w.follow(h, a)
 			delivered := d.Result == probe.Delivered
 			if delivered != (want.host != 0) || delivered && (d.Seq != want.seq || len(path) > 2 || path[len(path)-1] != want.host) {
-				w.failf("%s has not converged on %+v: a packet goes %v, and ends in %+v", h.name, *a, path, d)
+				w.failf("%s has not converged on %v: a packet goes %v, and ends in %+v", h.name, a, path, d)
 			}
 		}
 	}
@@ -158,7 +163,7 @@ func (w *world) checkWithdrawn(dead *host) {
 	for _, h := range w.hosts {
 		for _, a := range w.truth.addresses {
 			if h != dead && h.table.Forward(a.key.Tenant(), a.ip).Next == dead.id {
-				w.failf("%s still forwards %+v to %s", h.name, *a, dead.name)
+				w.failf("%s still forwards %v to %s", h.name, a, dead.name)
 			}
 		}
 	}

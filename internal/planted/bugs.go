@@ -1,0 +1,56 @@
+package planted
+
+// Bugs lists what gets planted.
+var Bugs = []Bug{
+	{
+		Name: "ignore-the-seq", Simulated: true,
+		Edits: []Edit{
+			{"internal/fib/table.go", "case r.Seq <= t.cursor:\n\t\t\tt.fulfil(r)", "case r.Seq <= t.cursor:\n\t\t\tt.put(r)"},
+			{"internal/fib/table.go", "u.Snapshot && u.To >= t.cursor", "u.Snapshot"},
+			{"internal/speaker/feed.go", "Cursor: s.table.Cursor()}", "Cursor: 0}"},
+			{"internal/relay/feed.go", "r.rib.Contradicts(h.progress.Cursor, h.progress.Digest)", "false"},
+		},
+	},
+	{
+		Name: "delete-in-place-of-a-marker", Simulated: true,
+		Edits: []Edit{{"internal/route/change.go", "r.State = Marker", "r.State = Removed"}},
+	},
+	{
+		Name: "no-tenant-in-the-key", Simulated: true,
+		Edits: []Edit{{"internal/fib/forward.go", "\tif placed, ok := t.local(k); ok {",
+			"\tfor other := range t.vms {\n\t\tif _, ok := t.local(k); !ok && other.Offset() == k.Offset() {\n\t\t\tk = other\n\t\t}\n\t}\n\tif placed, ok := t.local(k); ok {"}},
+	},
+	{
+		Name: "relay-without-limit", Simulated: true,
+		Edits: []Edit{{"internal/fib/forward.go", "(relayed || d.Next == from)", "false"}},
+	},
+	{
+		Name: "flush-on-disconnect", Simulated: true,
+		Edits: []Edit{{"internal/speaker/speaker.go", "s.sessions[reflector], s.verdicts[reflector] = nil, nil",
+			"s.sessions[reflector], s.verdicts[reflector] = nil, nil\n\tif !s.connected() {\n\t\ts.belief = liveness.Belief{}\n\t\ts.table.SetUp(nil)\n\t}"}},
+	},
+	{
+		Name: "never-declare-down", Simulated: true,
+		Edits: []Edit{{"internal/liveness/judge.go", "now + Hold", "now + time.Hour"}},
+	},
+	{
+		Name: "forward-before-catching-up", Simulated: true,
+		Edits: []Edit{{"internal/speaker/speaker.go", "s.table.Cursor() >= s.floor", "s.table.Cursor() > 0"}},
+	},
+	{
+		Name: "use-routes-that-nobody-announced", Simulated: true,
+		Edits: []Edit{{"internal/rib/rib.go", "rt.State == route.Announced && !e.announced", "false"}},
+	},
+	{
+		Name: "resume-by-cursor-alone", Simulated: true,
+		Edits: []Edit{{"internal/speaker/speaker.go", "if len(keys) == 0 {", "if true {"}},
+	},
+	{
+		Name: "condemn-on-restart", Simulated: true,
+		Edits: []Edit{{"internal/liveness/judge.go", "now-j.soundSince >= listening", "true"}},
+	},
+	{
+		Name: "trust-any-summary", Simulated: true,
+		Edits: []Edit{{"internal/rib/announce.go", " && r.list(p.Host).vms[p.Key] == p.Seq", ""}},
+	},
+}

@@ -1,0 +1,122 @@
+package session
+
+import (
+	"errors"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+var authority = must(pki.NewAuthority())
+
+func dialer(a *pki.Authority, role pki.Role) Dialer {
+	return Dialer{Credentials: must(a.Issue(pki.Identity{Role: role, Name: "caller", ID: 7}))}
+}
+
+// listen returns a reflector that takes hosts.
+func listen(t *testing.T) (Member, net.Listener) {
+	e := must(Listen("127.0.0.1:0", must(authority.Issue(pki.Identity{Role: pki.Reflector, Name: "reflector-1", ID: 1}))))
+	t.Cleanup(func() { e.Close() })
+	return Member{"reflector-1", e.Addr().String()}, e.Listener(wire.HostProtocol, pki.Host)
+}
+
+func pair(t *testing.T) (host, reflector *Conn) {
+	member, listener := listen(t)
+	host = NewConn(must(dialer(authority, pki.Host).Dial(t.Context(), member, pki.Reflector, wire.HostProtocol)))
+	reflector = NewConn(must(listener.Accept()))
+	t.Cleanup(host.Close)
+	t.Cleanup(reflector.Close)
+	return host, reflector
+}
+
+func TestOnlyTheRightNodesConnect(t *testing.T) {
+	member, _ := listen(t)
+	stranger := must(pki.NewAuthority())
+	for name, c := range map[string]struct {
+		Dialer
+		to       Member
+		role     pki.Role
+		protocol string
+	}{
+		"another cluster's host": {dialer(stranger, pki.Host), member, pki.Reflector, wire.HostProtocol},
+		"the wrong role dials":   {dialer(authority, pki.Control), member, pki.Reflector, wire.HostProtocol},
+		"the wrong role answers": {dialer(authority, pki.Host), member, pki.Control, wire.HostProtocol},
+		"the wrong name answers": {dialer(authority, pki.Host), Member{"reflector-2", member.Addr}, pki.Reflector, wire.HostProtocol},
+		"another version":        {dialer(authority, pki.Host), member, pki.Reflector, "perch-host/99"},
+	} {
+		conn, err := c.Dial(t.Context(), c.to, c.role, c.protocol)
+		if err == nil { // in TLS 1.3 a client learns of its rejection when it reads
+			_, err = conn.Read(make([]byte, 1))
+		}
+		if err == nil {
+			t.Errorf("%s: connected", name)
+		}
+	}
+}
+
+func TestSendingNeverWaitsAndLosesNothing(t *testing.T) {
+	host, reflector := pair(t)
+	if want := (pki.Identity{Role: pki.Host, Name: "caller", ID: 7}); reflector.Peer != want {
+		t.Errorf("the peer is %v", reflector.Peer)
+	}
+	const count = 3000 // some 20 MB, more than the kernel holds
+	size := func(i int) int { return i * i * i % 2000 << (i % 2 * 4) }
+	for i := range count {
+		reflector.Send(&wire.Answer{ID: uint64(i), Feed: strings.Repeat("x", size(i)*(1+i%1000/999*50))})
+	}
+	for i := range count {
+		m := must(host.Receive()).(*wire.Answer)
+		if m.ID != uint64(i) || len(m.Feed) != size(i)*(1+i%1000/999*50) {
+			t.Fatalf("message %d came as %d, with %d bytes", i, m.ID, len(m.Feed))
+		}
+	}
+}
+
+func TestAPeerThatNeverReadsIsDropped(t *testing.T) {
+	_, reflector := pair(t)
+	reflector.Limit = 1 << 20
+	frame := wire.Encode(&wire.Answer{Feed: strings.Repeat("x", 10000)})
+	for range 10000 {
+		reflector.Queue(frame)
+		reflector.Flush()
+	}
+	if _, err := reflector.Receive(); !errors.Is(err, ErrBacklog) {
+		t.Errorf("the session ended with %v", err)
+	}
+}
+
+func TestAMalformedFrameEndsTheSession(t *testing.T) {
+	for name, frame := range map[string][]byte{
+		"unknown kind": {200, 0, 0, 0, 0},
+		"too long":     {1, 255, 255, 255, 255},
+		"bad field":    {1, 0, 0, 0, 1, 0x80},
+	} {
+		host, reflector := pair(t)
+		host.Queue(frame)
+		host.Flush()
+		if _, err := reflector.Receive(); !errors.Is(err, wire.ErrMalformed) {
+			t.Errorf("%s: %v", name, err)
+		}
+		if _, err := host.Receive(); err == nil {
+			t.Errorf("%s: the session is still open", name)
+		}
+	}
+}
+
+func TestAbortSaysWhy(t *testing.T) {
+	host, reflector := pair(t)
+	reflector.Abort(errors.New("you lied"))
+	if _, err := host.Receive(); err == nil || !strings.Contains(err.Error(), "you lied") {
+		t.Errorf("the session ended with %v", err)
+	}
+}

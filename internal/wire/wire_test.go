@@ -1,0 +1,88 @@
+package wire
+
+import (
+	"errors"
+	"net/netip"
+	"reflect"
+	"testing"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+// samples has a message of every kind, with no field left zero.
+func samples() []Message {
+	key := route.KeyOf(300, 70000)
+	tenant := route.Tenant{ID: 300, Seq: 4, CIDR: netip.MustParsePrefix("10.0.0.0/8"), ShareBits: 12}
+	host := route.Host{ID: 4000, Seq: 5, Addr: netip.MustParseAddrPort("192.0.2.7:4790"), Block: 9}
+	placed := []route.Placement{{Key: key, Seq: 6, Host: 4000}}
+	changes := []route.Change{{Seq: 4, Tenant: &tenant}, {Seq: 5, Host: &host}, {Seq: 6, Key: key, From: 1, To: 2, Effect: route.Remove}}
+	var routes Routes
+	routes.Add(route.Route{Key: key, Seq: route.MaxSeq, Host: route.MaxHost, State: route.Owed})
+	routes.Add(route.Route{Key: route.MaxKey, Seq: 1, State: route.Removed})
+	return []Message{
+		&Open{1, 2},
+		&Update{From: 1, To: 2, Snapshot: true, Confirm: true, Tenants: []route.Tenant{tenant, {ID: 1}}, Hosts: []route.Host{host, {ID: 1}}, Routes: routes},
+		&Notification{"why"},
+		&Keepalive{Cursor: 1, Intent: 2, Current: true},
+		&Progress{Cursor: 1, Settled: 2, Routes: 3, Digest: 1 << 63, Ready: true},
+		&Assign{Through: 1, Greeting: true, Whole: true, Block: 2, VMs: []Assignment{{Key: key, Seq: 3, Action: Stop}}},
+		&Announce{Path: Path{1, 2}, Through: 3, Greeting: true, Block: 4, Routes: placed, Withdrawn: placed},
+		&Subscribe{true, 1},
+		&Refresh{true, []route.Key{key}},
+		&Verdicts{true, true, route.HostSet{6}},
+		&Barrier{1},
+		&Confirmed{1, 2},
+		&Heard{Path{1}, 2, 3, 4, route.HostSet{6}},
+		&Summary{Path{1}, 2, []route.Seq{3}},
+		&Image{Seq: 6, Tenants: []route.Tenant{tenant}, Hosts: []route.Host{host}, Home: placed, Away: placed, History: changes},
+		&Changes{changes},
+		&Watch{1},
+		&Report{[]HostReport{{Host: 1, Gone: true, Cursor: 2, Settled: 3, Routes: 4}}},
+		&Query{ID: 1, Host: 2, About: AboutTimeline, After: 3},
+		&Answer{ID: 1, Reached: true, Clock: 2, Ready: true, Feed: "reflector-1", Cursor: 3, Blocks: 4, Exceptions: 5, Markers: 6, Owed: 7,
+			Digest: 8, Up: route.HostSet{6}, VMs: placed, Tenants: []route.Tenant{tenant}, Hosts: []route.Host{host}, Routes: routes,
+			First: 9, Events: []Event{{EventVM, 10, 11}}},
+	}
+}
+
+func TestEveryKindSurvivesTheWire(t *testing.T) {
+	var d Decoder
+	for i, m := range samples() {
+		got, err := d.Decode(Encode(m))
+		if err != nil || !reflect.DeepEqual(got, m) || m.kind() != kind(i+1) {
+			t.Errorf("sent %#v\n got %#v, %v", m, got, err)
+		}
+	}
+	if m := d.blank(kind(len(samples()) + 1)); m != nil {
+		t.Errorf("%T has no sample", m)
+	}
+}
+
+func TestATruncatedMessageIsMalformed(t *testing.T) {
+	for _, m := range samples() {
+		whole := Encode(m)
+		for size := HeaderSize; size < len(whole); size++ {
+			frame := append([]byte{whole[0], 0, 0, 0, byte(size - HeaderSize)}, whole[HeaderSize:size]...)
+			if _, err := new(Decoder).Decode(frame); !errors.Is(err, ErrMalformed) {
+				t.Errorf("the first %d bytes of a %T: %v", size, m, err)
+			}
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, m := range samples() {
+		frame := Encode(m)
+		f.Add(frame[0], frame[HeaderSize:])
+	}
+	f.Fuzz(func(t *testing.T, kind byte, body []byte) {
+		n := len(body)
+		m, err := new(Decoder).Decode(append([]byte{kind, byte(n >> 24), byte(n >> 16), byte(n >> 8), byte(n)}, body...))
+		if err != nil {
+			return
+		}
+		if again, err := new(Decoder).Decode(Encode(m)); err != nil || !reflect.DeepEqual(again, m) {
+			t.Errorf("read %#v\n and then %#v, %v", m, again, err)
+		}
+	})
+}
