@@ -3,7 +3,7 @@ module github.com/kestrel-mobile/perch
 go 1.26.0
 
 require (
-	github.com/VictoriaMetrics/metrics v1.45.1
+	github.com/VictoriaMetrics/metrics v1.45.0
 	github.com/anishathalye/porcupine v1.3.1
 	github.com/danielgtaylor/huma/v2 v2.40.0
 	github.com/google/btree v1.1.3
