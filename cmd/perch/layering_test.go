@@ -18,7 +18,7 @@ var layers = [][]string{
 	{"internal/pki", "internal/session", "internal/disk", "internal/link", "internal/store", "internal/witness", "internal/dataplane"},
 	{"internal/control", "internal/reflector", "internal/host", "internal/sim"},
 	outside,
-	{"cmd", "bench"},
+	{"cmd", "bench", "internal/planted"},
 }
 
 // pure packages are rules that the daemons and the simulator drive alike.
