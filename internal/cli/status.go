@@ -21,6 +21,7 @@ type Status struct {
 	api.Status
 	Controls int      `json:"controls"` // how many were asked
 	Silent   []string `json:"silent"`   // the URLs of those that did not answer
+	Adrift   []string `json:"adrift"`   // the names of those that answered, and follow no leader
 	// Unheard are reflectors that the server does not hear. Only of a lab is it
 	// known which there should be.
 	Unheard []string `json:"unheard_reflectors"`
@@ -37,11 +38,16 @@ func (c *Cluster) Survey(ctx context.Context) (Status, error) {
 	}
 	asking.Wait()
 
-	s := Status{Controls: len(c.servers), Silent: []string{}, Unheard: []string{}}
+	s := Status{Controls: len(c.servers), Silent: []string{}, Adrift: []string{}, Unheard: []string{}}
 	for i, answer := range answers {
 		if errs[i] != nil {
 			s.Silent = append(s.Silent, c.servers[i])
-		} else if s.Server == "" || betterInformed(answer, s.Status) {
+			continue
+		}
+		if answer.Leader == "" {
+			s.Adrift = append(s.Adrift, answer.Server)
+		}
+		if s.Server == "" || betterInformed(answer, s.Status) {
 			s.Status = answer
 		}
 	}
@@ -76,6 +82,8 @@ func (s Status) Problem() string {
 		return fmt.Sprintf("%s down; see 'perch host list --state down'", count(s.Hosts.Down, "host"))
 	case len(s.Silent) > 0:
 		return "no control server answers at " + strings.Join(s.Silent, ", ")
+	case len(s.Adrift) > 0:
+		return "the leader is not heard by " + strings.Join(s.Adrift, ", ")
 	case len(s.Unheard) > 0:
 		return s.Server + " does not hear " + strings.Join(s.Unheard, ", ")
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -36,6 +38,9 @@ func (l *Lab) cut(nodes, others []*Node, oneWay bool) error {
 		return errors.New("a lab that is spread over machines is cut in the network between them")
 	}
 	return withFirewall(func(conn *nftables.Conn) error {
+		if err := os.WriteFile(filepath.Join(l.dir, cutFile), nil, 0o644); err != nil {
+			return err
+		}
 		table := conn.AddTable(l.table())
 		chain := conn.AddChain(&nftables.Chain{
 			Table: table, Name: "input", Type: nftables.ChainTypeFilter,
@@ -74,7 +79,25 @@ func (l *Lab) cut(nodes, others []*Node, oneWay bool) error {
 }
 
 func (l *Lab) heal() error {
-	return removeTables(l.table().Name)
+	if err := removeTables(l.table().Name); err != nil {
+		return err
+	}
+	return os.RemoveAll(filepath.Join(l.dir, cutFile))
+}
+
+// healIfCut is heal for the end of a lab, which need not be root's doing.
+func (l *Lab) healIfCut() error {
+	if l.Spread || l.Machine != "" {
+		return nil
+	}
+	err := l.heal()
+	if !errors.Is(err, errNoFirewall) {
+		return err
+	}
+	if _, err := os.Stat(filepath.Join(l.dir, cutFile)); err == nil {
+		return fmt.Errorf("the lab has ended, but only root can remove its cuts: run 'sudo perch lab heal --dir %s'", l.dir)
+	}
+	return nil
 }
 
 // table is named for the lab's addresses and then its directory. So a new lab

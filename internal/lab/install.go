@@ -20,12 +20,14 @@ const (
 	probeKeyFile = "probe.key"
 	// downFile appears when the lab has been taken down.
 	downFile = "down"
+	// cutFile exists while there are cuts, for those who cannot read the firewall.
+	cutFile = "cut"
 )
 
 // contents is all that a lab puts in its directory. The files by which Open
 // knows it for a lab are last, so that they are removed last.
 var contents = []string{
-	"certs", "data", "copies", "logs", pki.AuthorityFile, tokenFile, probeKeyFile, downFile, labFile, startingFile,
+	"certs", "data", "copies", "logs", pki.AuthorityFile, tokenFile, probeKeyFile, downFile, cutFile, labFile, startingFile,
 }
 
 // lockDir makes a lab's directory, and keeps others from starting a lab in it
@@ -68,6 +70,9 @@ func clearDir(dir string) error {
 	}
 	if !old.Spread && len(search(old.Nodes)) > 0 {
 		return errRunning(dir)
+	}
+	if err := old.healIfCut(); err != nil {
+		return err
 	}
 	for _, name := range contents {
 		if err := os.RemoveAll(filepath.Join(dir, name)); err != nil {

@@ -22,6 +22,8 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -180,6 +182,9 @@ func writeJSON(path string, value any) error {
 		return err
 	}
 	defer os.Remove(file.Name())
+	if old := new(unix.Stat_t); unix.Stat(path, old) == nil {
+		_ = file.Chown(int(old.Uid), int(old.Gid)) // a command under sudo must not lock the lab's owner out
+	}
 	encoder := json.NewEncoder(file)
 	encoder.SetIndent("", " ")
 	if err := errors.Join(encoder.Encode(value), file.Sync(), file.Close()); err != nil {

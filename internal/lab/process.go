@@ -138,6 +138,12 @@ func halted(pid int) bool { return allThreadsIn(pid, "TtZX") }
 // reaped reports whether not even a zombie is left of a process.
 func reaped(pid int) bool { return errors.Is(unix.Kill(pid, 0), unix.ESRCH) }
 
+// hasOwnParent reports whether it is for some process other than init to reap p.
+func hasOwnParent(p process) bool {
+	status, _ := os.ReadFile("/proc/" + strconv.Itoa(p.pid) + "/status")
+	return !bytes.Contains(status, []byte("\nPPid:\t1\n"))
+}
+
 // allThreadsIn reports whether each thread of a process is in one of the
 // states, given as the letters of proc_pid_stat(5).
 func allThreadsIn(pid int, states string) bool {

@@ -68,13 +68,21 @@ func (l *Lab) awaitReady(ctx context.Context, say progress) error {
 	defer prober.Close()
 	hosts := l.Hosts()
 
-	// Any server may be asked later, so each must see every host up.
+	// Any server may be asked later, so each must see every other node.
 	var seq uint64
 	for server := range l.API {
 		err := poll(ctx, say, "are up", len(hosts), func() (int, error) {
 			status, err := client.On(server).Status(ctx)
+			switch {
+			case err != nil:
+				return 0, err
+			case status.Leader == "":
+				return 0, fmt.Errorf("%s follows no leader", status.Server)
+			case len(status.Reflectors) < len(l.Reflectors()):
+				return 0, fmt.Errorf("%s hears only the reflectors %v", status.Server, status.Reflectors)
+			}
 			seq = max(seq, status.Seq)
-			return status.Hosts.Up, errors.Join(err, fmt.Errorf("control-%d sees %d down", server+1, status.Hosts.Down))
+			return status.Hosts.Up, fmt.Errorf("%s sees %d down", status.Server, status.Hosts.Down)
 		})
 		if err != nil {
 			return err
@@ -154,7 +162,7 @@ func poll(ctx context.Context, say progress, what string, all int, count func() 
 			return fmt.Errorf("only %d of %d hosts %s, and no more for %v; see the logs: %w", n, all, what, stallLimit, why)
 		}
 		if time.Since(told) > time.Second {
-			say("%d of %d hosts %s", n, all, what)
+			say("%d of %d hosts %s (%v)", n, all, what, why)
 			told = time.Now()
 		}
 		sleep(ctx, 50*time.Millisecond)

@@ -134,8 +134,8 @@ func (l *Lab) Down() error {
 	defer l.mu.Unlock()
 	processes := search(l.Nodes)
 	err := kill(processes)
-	if l.Machine == "" && len(l.Nodes) > 0 {
-		err = errors.Join(err, unlessNoFirewall(l.heal()))
+	if len(l.Nodes) > 0 {
+		err = errors.Join(err, l.healIfCut())
 	}
 	if l.temporary {
 		err = errors.Join(err, os.RemoveAll(l.dir))
@@ -147,7 +147,7 @@ func (l *Lab) Down() error {
 	}
 	// The nodes of a detached lab are reaped by init, and some inits are slow.
 	// A zombie is harmless, but to "kill -0" it looks alive.
-	_ = await(processes, reaped, 5*time.Second, "go")
+	_ = await(slices.DeleteFunc(processes, hasOwnParent), reaped, 5*time.Second, "go")
 	return err
 }
 
