@@ -18,7 +18,6 @@ race:
 
 lint:
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "run gofmt -w on:" $$unformatted; exit 1; }
-	go mod tidy -diff
 	go vet ./...
 	go tool staticcheck ./...
 

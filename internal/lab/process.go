@@ -1,12 +1,8 @@
 package lab
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"os"
-	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -22,6 +18,9 @@ const signalTimeout = time.Minute
 type process struct {
 	node *Node
 	pid  int
+	// born tells it from a later owner of the pid. With thousands of nodes the
+	// machine has few pids to spare, and gives them out again at once.
+	born string
 }
 
 // commandLine is the node's Argv as /proc shows it. It holds the lab's
@@ -35,10 +34,10 @@ func (n *Node) commandLine() string {
 func find(nodes []*Node) []process {
 	var found []process
 	for _, node := range nodes {
-		if commandLine(node.PID) != node.commandLine() {
+		if commandLine(node.PID) != node.commandLine() || isThread(node.PID) {
 			return search(nodes)
 		}
-		found = append(found, process{node, node.PID})
+		found = append(found, process{node, node.PID, birth(node.PID)})
 	}
 	return found
 }
@@ -59,7 +58,7 @@ func search(nodes []*Node) []process {
 			mu.Lock()
 			defer mu.Unlock()
 			node.PID = pid
-			found = append(found, process{node, pid})
+			found = append(found, process{node, pid, birth(pid)})
 		}
 		return nil
 	})
@@ -77,11 +76,14 @@ func (p process) signal(sig unix.Signal) error {
 			err = unix.PidfdSendSignal(fd, sig, nil, 0)
 		}
 	}
-	if err != nil && !errors.Is(err, unix.ESRCH) {
+	if err != nil && !errors.Is(err, unix.ESRCH) && !p.gone() {
 		return fmt.Errorf("signalling %s (pid %d): %w", p.node.Name, p.pid, err)
 	}
 	return nil
 }
+
+// gone reports whether not even a zombie is left of the process.
+func (p process) gone() bool { return p.born == "" || birth(p.pid) != p.born }
 
 func signalAll(processes []process, sig unix.Signal) error {
 	return inParallel(processes, func(p process) error { return p.signal(sig) })
@@ -113,7 +115,7 @@ func resume(processes []process) error {
 func await(processes []process, done func(pid int) bool, timeout time.Duration, verb string) error {
 	deadline := time.Now().Add(timeout)
 	for _, p := range processes {
-		for !done(p.pid) {
+		for !done(p.pid) && !p.gone() {
 			if time.Now().After(deadline) {
 				return fmt.Errorf("%s (pid %d) did not %s within %v", p.node.Name, p.pid, verb, timeout)
 			}
@@ -121,48 +123,4 @@ func await(processes []process, done func(pid int) bool, timeout time.Duration, 
 		}
 	}
 	return nil
-}
-
-// commandLine returns a process's arguments, or "" if it is dead or dying.
-func commandLine(pid int) string {
-	data, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/cmdline")
-	return string(data)
-}
-
-// exited reports whether a process has ended. A zombie has.
-func exited(pid int) bool { return allThreadsIn(pid, "ZX") }
-
-// halted reports whether a process is paused or has ended.
-func halted(pid int) bool { return allThreadsIn(pid, "TtZX") }
-
-// reaped reports whether not even a zombie is left of a process.
-func reaped(pid int) bool { return errors.Is(unix.Kill(pid, 0), unix.ESRCH) }
-
-// hasOwnParent reports whether it is for some process other than init to reap p.
-func hasOwnParent(p process) bool {
-	status, _ := os.ReadFile("/proc/" + strconv.Itoa(p.pid) + "/status")
-	return !bytes.Contains(status, []byte("\nPPid:\t1\n"))
-}
-
-// allThreadsIn reports whether each thread of a process is in one of the
-// states, given as the letters of proc_pid_stat(5).
-func allThreadsIn(pid int, states string) bool {
-	dir := "/proc/" + strconv.Itoa(pid) + "/task/"
-	return !slices.ContainsFunc(numberedEntries(dir), func(thread int) bool {
-		stat, _ := os.ReadFile(dir + strconv.Itoa(thread) + "/stat")
-		state := bytes.LastIndexByte(stat, ')') + 2 // after the program's name
-		return state < len(stat) && strings.IndexByte(states, stat[state]) < 0
-	})
-}
-
-// numberedEntries lists the pids in a directory of /proc, or none if it has gone.
-func numberedEntries(dir string) []int {
-	entries, _ := os.ReadDir(dir)
-	var pids []int
-	for _, entry := range entries {
-		if pid, err := strconv.Atoi(entry.Name()); err == nil {
-			pids = append(pids, pid)
-		}
-	}
-	return pids
 }

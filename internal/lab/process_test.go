@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,7 +18,7 @@ func TestKillPauseAndRestart(t *testing.T) {
 	if got := Describe(l.Stopped()); got != "host-1..host-2" {
 		t.Errorf("stopped: %s", got)
 	}
-	if !reaped(l.Node("host-1").PID) {
+	if birth(l.Node("host-1").PID) != "" {
 		t.Error("a killed node is left as a zombie")
 	}
 	if !halted(l.Node("host-3").PID) || halted(l.Node("host-4").PID) {
@@ -99,6 +100,23 @@ func TestDownEndsExactlyItsOwnNodes(t *testing.T) {
 	}
 	if !l.IsDown() {
 		t.Error("the owner cannot tell that its lab was taken down")
+	}
+}
+
+func TestAStalePidMayBeAThreadOfTheSameNode(t *testing.T) {
+	l := testLab(t, 1, startStandIns)
+	node := l.Node("host-1")
+	pid := node.PID
+	eventually(t, "the node has a second thread", func() bool {
+		threads := slices.DeleteFunc(numberedEntries(procDir(pid)+"/task"), func(id int) bool { return id == pid })
+		if len(threads) > 0 {
+			node.PID = threads[0]
+		}
+		return node.PID != pid
+	})
+	apply(t, l, Fault{Op: Kill, Nodes: []string{"host-1"}})
+	if !exited(pid) {
+		t.Error("the node survived")
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -190,11 +191,21 @@ func (l *Lab) died() error {
 		pid := node.PID
 		l.mu.Unlock()
 		if pid != 0 && commandLine(pid) == "" {
-			log, _ := os.ReadFile(l.LogFile(node))
-			lines := strings.Split(strings.TrimSpace(string(log)), "\n")
-			return fmt.Errorf("%s ended as the lab started; %s ends:\n  %s",
-				node.Name, l.LogFile(node), strings.Join(lines[max(0, len(lines)-20):], "\n  "))
+			return fmt.Errorf("%s ended as the lab started; from %s:\n  %s", node.Name, l.LogFile(node), lastWords(l.LogFile(node)))
 		}
 	}
 	return nil
+}
+
+// lastWords returns the end of a log, or if the node crashed, the start of the
+// crash: the cause comes before thousands of lines of stacks.
+func lastWords(logFile string) string {
+	const most = 15
+	log, _ := os.ReadFile(logFile)
+	lines := strings.Split(strings.TrimSpace(string(log)), "\n")
+	from := slices.IndexFunc(lines, regexp.MustCompile("^(panic|fatal error|runtime): ").MatchString)
+	if from < 0 {
+		from = max(0, len(lines)-most)
+	}
+	return strings.Join(lines[from:min(from+most, len(lines))], "\n  ")
 }

@@ -147,7 +147,7 @@ func (l *Lab) Down() error {
 	}
 	// The nodes of a detached lab are reaped by init, and some inits are slow.
 	// A zombie is harmless, but to "kill -0" it looks alive.
-	_ = await(slices.DeleteFunc(processes, hasOwnParent), reaped, 5*time.Second, "go")
+	_ = await(processes, notInits, 5*time.Second, "go")
 	return err
 }
 

@@ -29,7 +29,7 @@ func (l *Lab) CPU(nodes ...*Node) (time.Duration, error) {
 // running share with no other process, added up.
 func (l *Lab) PrivateMemory(nodes ...*Node) (int64, error) {
 	return l.sum(nodes, func(pid int) int64 {
-		return sumOfKiB("/proc/"+strconv.Itoa(pid)+"/smaps_rollup", "Private_Clean:", "Private_Dirty:")
+		return sumOfKiB(procDir(pid)+"/smaps_rollup", "Private_Clean:", "Private_Dirty:")
 	})
 }
 
