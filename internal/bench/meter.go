@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -32,54 +31,53 @@ type meter struct {
 	usage Usage
 	err   error
 
-	mu       sync.Mutex
-	cpu      map[string]*odometer // by role
-	counters map[string]*odometer // by the reflectors' name for it
+	mu sync.Mutex
+	// base is what to take off a later reading of all nodes, to get what they
+	// have counted since the start. It falls by the counts of a process that ends.
+	base    counts
+	scraped map[*lab.Node]counts // each reflector's last answer, for when it is frozen
 }
 
-// An odometer adds up the rises of counters which a restart sets back to zero.
-type odometer struct {
-	last  map[*lab.Node]float64
-	total float64
-}
+// counts has processor seconds by role, and the reflectors' routes by kind and bytes.
+type counts map[string]float64
 
-func note(odometers map[string]*odometer, name string, node *lab.Node, value float64) {
-	o := odometers[name]
-	if o == nil {
-		o = &odometer{last: map[*lab.Node]float64{}}
-		odometers[name] = o
-	}
-	o.total += max(0, value-o.last[node])
-	o.last[node] = value
-}
+const sentBytes = "sent_bytes"
 
-func newMeter(l *lab.Lab) *meter {
-	return &meter{lab: l, cpu: map[string]*odometer{}, counters: map[string]*odometer{}}
-}
-
-// start takes the readings that the round is measured from.
-func (m *meter) start() {
-	m.read(m.lab.Nodes)
-	for _, odometers := range []map[string]*odometer{m.cpu, m.counters} {
-		for _, o := range odometers {
-			o.total = 0
-		}
+func (c counts) add(other counts, sign float64) {
+	for name, value := range other {
+		c[name] += sign * value
 	}
 }
 
-// around applies a fault, and keeps what the nodes that it ends had counted.
+func startMeter(l *lab.Lab) *meter {
+	m := &meter{lab: l, scraped: map[*lab.Node]counts{}}
+	m.base = m.read(l.Nodes)
+	return m
+}
+
+// around applies a fault, and keeps what the nodes that it hits had counted.
 func (m *meter) around(s workload.Step, apply func()) {
-	nodes, err := m.lab.Select(s.Nodes...)
-	if err != nil { // it names the leader
-		nodes = m.lab.Controls()
-	}
-	if s.Op != workload.Kill && s.Op != workload.Restart {
+	if s.Op != workload.Kill && s.Op != workload.Restart && s.Op != workload.Pause {
 		apply()
 		return
 	}
-	m.read(nodes)
-	apply()
-	m.read(nodes) // a counter that fell is a new process's, and has hardly begun
+	nodes, err := m.lab.Select(s.Nodes...)
+	if err != nil { // it names the leader, which may be any of them
+		nodes = m.lab.Controls()
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	before := m.read(nodes)
+	if apply(); s.Op == workload.Pause {
+		return
+	}
+	m.base.add(before, -1)
+	for _, node := range nodes {
+		delete(m.scraped, node)
+	}
+	if err != nil {
+		m.base.add(m.read(nodes), +1) // the others still run
+	}
 }
 
 // run reads the nodes until the timed part ends.
@@ -97,18 +95,24 @@ func (m *meter) run(ctx context.Context, began time.Time, length time.Duration) 
 		}
 	}
 	workload.SleepUntil(ctx, began.Add(length))
-	m.read(m.lab.Nodes)
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	cores := func(role string) float64 { return round3(m.cpu[role].total / length.Seconds()) }
-	m.usage.ControlCores, m.usage.ReflectorCores, m.usage.HostCores = cores(lab.Control), cores(lab.Reflector), cores(lab.Host)
+	used := m.read(m.lab.Nodes)
+	used.add(m.base, -1)
 	m.usage.RoutesSent = map[string]int64{}
-	for name, o := range m.counters {
-		if name == "" {
-			m.usage.ReflectorSentMiB = round3(o.total / mib)
-		} else {
-			m.usage.RoutesSent[name] = int64(o.total)
+	for name, value := range used {
+		switch cores := round3(value / length.Seconds()); name {
+		case lab.Control:
+			m.usage.ControlCores = cores
+		case lab.Reflector:
+			m.usage.ReflectorCores = cores
+		case lab.Host:
+			m.usage.HostCores = cores
+		case sentBytes:
+			m.usage.ReflectorSentMiB = round3(value / mib)
+		default:
+			m.usage.RoutesSent[name] = int64(value)
 		}
 	}
 }
@@ -139,35 +143,33 @@ func (m *meter) footprint(began time.Time, hosts []*lab.Node) Footprint {
 	}
 }
 
-func (m *meter) read(nodes []*lab.Node) {
+// read adds up what these nodes have counted since each last started.
+func (m *meter) read(nodes []*lab.Node) counts {
+	total := counts{}
 	if m.lab.Spread {
-		return
+		return total
 	}
-	stopped := m.lab.Stopped()
+	byRole := map[string][]*lab.Node{}
 	for _, node := range nodes {
-		var used time.Duration
-		var counters map[string]float64
-		runs := !slices.Contains(stopped, node)
-		if runs {
-			used, _ = m.lab.CPU(node) // it fails only for a spread lab
-		}
-		if runs && node.Role == lab.Reflector {
-			counters = scrape(node)
-		}
-		m.mu.Lock()
-		note(m.cpu, node.Role, node, used.Seconds())
-		for name, value := range counters {
-			note(m.counters, name, node, value)
-		}
-		m.mu.Unlock()
+		byRole[node.Role] = append(byRole[node.Role], node)
 	}
+	for role, some := range byRole {
+		used, _ := m.lab.CPU(some...) // it fails only for a spread lab
+		total[role] = used.Seconds()
+	}
+	for _, reflector := range byRole[lab.Reflector] {
+		if fresh := scrape(reflector); fresh != nil {
+			m.scraped[reflector] = fresh
+		}
+		total.add(m.scraped[reflector], +1)
+	}
+	return total
 }
 
-var counterLine = regexp.MustCompile(`(?m)^perch_reflector_(?:sent_bytes_total|routes_total\{kind="(\w+)"\}) (\S+)$`)
+var counterLine = regexp.MustCompile(`(?m)^perch_reflector_(?:(sent_bytes)_total|routes_total\{kind="(\w+)"\}) (\S+)$`)
 
-// scrape returns a reflector's counts of routes by kind, and of bytes under
-// the empty name. One that is frozen, or not yet listening, gives none.
-func scrape(reflector *lab.Node) map[string]float64 {
+// scrape returns a reflector's counters, or nil if it does not answer.
+func scrape(reflector *lab.Node) counts {
 	client := http.Client{Timeout: 500 * time.Millisecond}
 	answer, err := client.Get("http://" + flagOf(reflector, "--metrics") + "/metrics")
 	if err != nil {
@@ -175,9 +177,9 @@ func scrape(reflector *lab.Node) map[string]float64 {
 	}
 	defer answer.Body.Close()
 	text, _ := io.ReadAll(answer.Body)
-	counters := map[string]float64{}
+	counters := counts{}
 	for _, match := range counterLine.FindAllStringSubmatch(string(text), -1) {
-		counters[match[1]], _ = strconv.ParseFloat(match[2], 64)
+		counters[match[1]+match[2]], _ = strconv.ParseFloat(match[3], 64)
 	}
 	return counters
 }

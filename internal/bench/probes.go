@@ -154,6 +154,8 @@ func (e *evidence) explains(s *sighting, c change, st state) bool {
 		return sends(st.host, st.seq)
 	case st.away && r.Result == probe.NoRoute:
 		return true
+	case st.host == s.host && r.Result == probe.NoSuchVM:
+		return true // it has stopped the VM, which it does before the marker comes
 	case st.away && !st.mayBeReleased(s.back):
 		return false
 	case c.home == s.host:

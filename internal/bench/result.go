@@ -134,7 +134,7 @@ func (r *Result) summarize(e *evidence, m *measurement, round *round) {
 	}
 
 	slices.Sort(acked)
-	for i, f := range e.faults.faults[:cap(round.applied)] { // the rest are repairs
+	for i, f := range e.faults.faults[:round.planned] {
 		began := at(f.Began)
 		figures := FaultFigures{
 			At: millis(f.Began.Sub(round.began)), Op: string(f.Op),

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
-	"slices"
 	"sync"
 	"time"
 
@@ -35,7 +34,9 @@ type round struct {
 	meter   *meter
 	follow  *follower
 	figures Figures
-	applied chan workload.Fault // has room for each of the plan's faults
+	planned int                 // faults in the plan; any more are repairs
+	applied chan workload.Fault // has room for all of those
+	faulted chan struct{}       // closed once they are all in force
 
 	mu     sync.Mutex
 	faults *schedule
@@ -62,7 +63,7 @@ func (b *Bench) run(ctx context.Context, p plan) (*Result, error) {
 	}
 
 	b.say("%s: %d steps in %v", p.name, len(p.steps), p.length.Round(time.Second))
-	r := &round{Bench: b, plan: p, faults: newSchedule(b.fleet), meter: newMeter(b.lab)}
+	r := &round{Bench: b, plan: p, faults: newSchedule(b.fleet)}
 	if err := r.play(ctx); err != nil {
 		return nil, err
 	}
@@ -93,16 +94,19 @@ func (r *round) play(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	watching, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
-	faults := slices.DeleteFunc(slices.Clone(r.steps), func(s workload.Step) bool { return s.Op.IsWrite() })
-	r.applied = make(chan workload.Fault, len(faults))
+	for _, s := range r.steps {
+		if !s.Op.IsWrite() {
+			r.planned++
+		}
+	}
+	r.applied, r.faulted = make(chan workload.Fault, r.planned), make(chan struct{})
 	r.follow = &follower{bench: r.Bench, ctx: ctx, sightings: map[uint32][]*sighting{}}
 	defer func(options workload.Options) { r.replayer.Options = options }(r.replayer.Options)
 	r.replayer.Batch, r.replayer.Patience, r.replayer.Apply = r.batch, r.length+time.Minute, r.apply
 	r.replayer.OnWrite = func(w workload.Write) { r.journal.add(w); r.follow.follow(w) }
-	allApplied := make(chan struct{}, len(faults))
-	r.replayer.OnFault = func(f workload.Fault) { r.note(f); r.applied <- f; allApplied <- struct{}{} }
+	r.replayer.OnFault = r.note
 
-	r.meter.start()
+	r.meter = startMeter(r.lab)
 	r.began = time.Now()
 	var busy sync.WaitGroup
 	work := func(f func() error) {
@@ -111,28 +115,15 @@ func (r *round) play(ctx context.Context) error {
 	}
 	work(func() error { return r.replayer.Play(ctx, r.began, r.steps) })
 	work(func() error { r.meter.run(ctx, r.began, r.length); return nil })
-	besideDone := make(chan struct{})
 	work(func() (err error) {
-		defer close(besideDone)
 		if r.beside != nil {
 			r.figures, err = r.beside(ctx, r)
 		}
-		return err
+		if err != nil || r.planned == 0 {
+			return err
+		}
+		return r.repair(ctx) // not after Play, since writes may be waiting for a majority
 	})
-	if len(faults) > 0 {
-		// Not after Play: writes that wait for a majority need the repairs.
-		work(func() error {
-			for range faults {
-				select {
-				case <-allApplied:
-				case <-ctx.Done():
-					return nil
-				}
-			}
-			<-besideDone
-			return r.repair(ctx)
-		})
-	}
 	group.Go(func() error { return r.timelines.drain(watching, r.reachable) })
 	group.Go(func() error { r.watchVerdicts(watching); return nil })
 	busy.Wait()
@@ -161,10 +152,21 @@ func (r *round) note(f workload.Fault) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.faults.add(f)
+	if len(r.faults.faults) <= r.planned {
+		r.applied <- f
+	}
+	if len(r.faults.faults) == r.planned {
+		close(r.faulted)
+	}
 }
 
 // repair undoes the faults in force, once that can no longer flatter a figure.
 func (r *round) repair(ctx context.Context) error {
+	select {
+	case <-r.faulted:
+	case <-ctx.Done():
+		return nil
+	}
 	r.mu.Lock()
 	steps, last := r.faults.repairs(), r.faults.faults[len(r.faults.faults)-1]
 	r.mu.Unlock()
@@ -211,53 +213,4 @@ func (r *round) watchVerdicts(ctx context.Context) {
 				v.asked.since(at(r.began)).Round(time.Millisecond), v.Server, v.Hosts.Down, out)
 		}
 	}
-}
-
-// gather completes the evidence once the cluster is at rest, and audits every table.
-func (b *Bench) gather(ctx context.Context, e *evidence, before map[string]*reading, result *Result) error {
-	table, err := b.settledSummary(ctx)
-	if err != nil {
-		return err
-	}
-	result.RoutesPerHost = table.Blocks + table.Exceptions + table.Markers
-	if err := b.timelines.fetchAll(ctx); err != nil {
-		return err
-	}
-	after, err := b.readClocks(ctx)
-	if err != nil {
-		return err
-	}
-	e.clocks = make([]clock, len(b.hosts))
-	for i, host := range b.hosts {
-		if before != nil {
-			e.clocks[i] = clock{*before[host.IP], *after[host.IP]}
-		}
-	}
-	return b.ledger.audit(ctx, b.client, b.hosts)
-}
-
-// settledSummary waits until every control server sees the whole fleet up and
-// converged on the ledger's last change, and returns one host's summary.
-func (b *Bench) settledSummary(ctx context.Context) (api.Summary, error) {
-	const limit = 30 * time.Second
-	giveUp := time.Now().Add(limit)
-	for server := 0; server < b.fleet.Controls; {
-		status, err := b.client.On(server).Status(ctx)
-		switch {
-		case err == nil && status.Leader != "" && status.Hosts.Up == b.fleet.Hosts && status.ConvergedSeq >= b.ledger.seq &&
-			(b.lab.Spread || len(status.Reflectors) == b.fleet.Reflectors):
-			server++
-		case err != nil && b.lab.Spread && server > 0:
-			server++ // machines fail by other means than this program's
-		case !workload.SleepUntil(ctx, time.Now().Add(50*time.Millisecond)):
-			return api.Summary{}, context.Cause(ctx)
-		case time.Now().After(giveUp):
-			err = errors.Join(fmt.Errorf("after %v the cluster has not settled on seq %d: control-%d says %+v", limit, b.ledger.seq, server+1, status), err)
-			if stopped := b.lab.Stopped(); len(stopped) > 0 {
-				err = fmt.Errorf("%w; not running: %s", err, lab.Describe(stopped))
-			}
-			return api.Summary{}, err
-		}
-	}
-	return b.client.Summary(ctx, b.hosts[0].Name)
 }
