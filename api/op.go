@@ -51,7 +51,7 @@ func (r Result) Err() error {
 // A Batch is many writes in one request. They are applied in order, and each
 // is saved or refused by itself: a batch is not a transaction.
 type Batch struct {
-	Ops []Op `json:"ops" minItems:"1" maxItems:"1000"`
+	Ops []Op `json:"ops" nullable:"false" minItems:"1" maxItems:"1000"`
 }
 
 // BatchResults answers a Batch, op for op.

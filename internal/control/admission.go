@@ -17,7 +17,7 @@ const (
 	// that is unconfirmed, a change admitted now reaches the hosts in about that
 	// time: half of the 3 s that are promised.
 	horizon   = 1500 * time.Millisecond
-	minWindow = 16_000                 // lets an idle cluster take a burst
+	minWindow = 6000                   // what an idle fleet is trusted with, before it has shown its speed
 	maxWindow = route.HistoryLimit / 2 // keeps hosts within reach of the history
 
 	// assuredRate, in writes a second, is admitted whatever the fleet confirms. It

@@ -1,0 +1,86 @@
+package control
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+// crowd is n tenants that each write at a rate.
+func crowd(offered map[string]int, n, rate int) map[string]int {
+	for i := range n {
+		offered[fmt.Sprint("t", i)] = rate
+	}
+	return offered
+}
+
+// simulate offers writes, at so many a second for each tenant, to a fleet that
+// can take capacity a second and confirms them half a second later. It returns
+// the rates admitted, and the longest that a change waited for the fleet.
+func simulate(offered map[string]int, capacity int) (admitted map[string]int, worst time.Duration) {
+	const seconds, ticksPerSecond = 30, int(time.Second / admissionTick)
+	a, admitted := newAdmission(), map[string]int{}
+	var seq int
+	taken := make([]int, ticksPerSecond/2) // at each tick
+	for range seconds * ticksPerSecond {
+		for tenant, rate := range offered {
+			ops := []intent.Op{{Op: api.Op{Tenant: tenant}}}
+			for range rate / ticksPerSecond {
+				if a.admit(ops) == nil {
+					a.applied(ops)
+					a.done(ops)
+					admitted[tenant]++
+					seq++
+				}
+			}
+		}
+		cursor := min(seq, taken[len(taken)-1]+capacity/ticksPerSecond)
+		worst = max(worst, time.Duration(seq-cursor)*time.Second/time.Duration(max(capacity, 1)))
+		taken = append(taken, cursor)
+		a.tick(route.Seq(seq), route.Seq(taken[len(taken)-1-ticksPerSecond/2]))
+	}
+	for tenant := range admitted {
+		admitted[tenant] /= seconds
+	}
+	return admitted, worst
+}
+
+func TestAdmission(t *testing.T) {
+	type rates = map[string]int
+	for _, tc := range []struct {
+		name        string
+		offered     rates
+		capacity    int
+		least, most rates // admitted
+	}{
+		{"a fleet that keeps up is not held back", crowd(rates{"big": 5000}, 25, 1000), 40_000, rates{"big": 4900, "t0": 980}, nil},
+		{"a tenant alone may use it all", rates{"big": 30_000}, 10_000, rates{"big": 9500}, rates{"big": 11_000}},
+		{"a flood is held to a share", crowd(rates{"big": 30_000}, 15, 20), 40_000, rates{"t0": 20}, rates{"big": 2000}},
+		{"many floods leave room for the rest", crowd(rates{"small": 100}, 5, 6000), 10_000, rates{"small": 100, "t0": 1000}, nil},
+		{"a slow fleet", crowd(rates{}, 10, 2000), 3000, rates{"t0": 200}, nil},
+		{"the peak passes even if no host confirms", crowd(rates{}, 15, 60), 0, rates{"t0": 60}, nil},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
+			t.Parallel()
+			admitted, worst := simulate(tc.offered, tc.capacity)
+			t.Logf("the worst wait was %v", worst)
+			if tc.capacity > 0 && worst > 2*time.Second {
+				t.Errorf("a change waited %v for the fleet", worst)
+			}
+			for tenant, least := range tc.least {
+				if admitted[tenant] < least {
+					t.Errorf("%s got %d a second, want at least %d", tenant, admitted[tenant], least)
+				}
+			}
+			for tenant, most := range tc.most {
+				if admitted[tenant] > most {
+					t.Errorf("%s got %d a second, want at most %d", tenant, admitted[tenant], most)
+				}
+			}
+		})
+	}
+}

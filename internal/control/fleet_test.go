@@ -1,0 +1,59 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+type mute struct{ reflector }
+
+func (*mute) name() string { return "mute" }
+
+func TestConvergedSeq(t *testing.T) {
+	f, a, b := newFleet(), new(mute), new(mute)
+	f.register([]route.HostID{1, 2})
+	for _, step := range []struct {
+		what      string
+		do        func()
+		converged uint64
+		down      bool // host 2
+	}{
+		{"no reflector is heard", func() {}, 0, false},
+		{"a reflector has just started", func() { f.join(a); f.judge(a, &wire.Verdicts{Sound: true}) }, 0, false},
+		{"one host is heard, the other unknown", func() { f.report(a, settled(5, 1)) }, 0, false},
+		{"the other is down", func() { f.judge(a, verdicts(1)) }, 5, true},
+		{"a second reflector hears it", func() { f.join(b); f.judge(b, verdicts(1, 2)); f.report(b, settled(3, 1, 2)) }, 3, false},
+		{"the best report counts", func() { f.report(b, settled(6, 2)) }, 5, false},
+		{"it is owed a route", func() { f.report(b, &wire.Report{Hosts: []wire.HostReport{{Host: 2, Cursor: 9, Settled: 4}}}) }, 4, false},
+		{"its session ends", func() { f.report(b, &wire.Report{Hosts: []wire.HostReport{{Host: 2, Gone: true}}}) }, 4, false},
+		{"all hosts are down", func() { f.judge(a, verdicts()); f.judge(b, verdicts()) }, 10, true},
+		{"nobody stands by that", func() { f.leave(a); f.leave(b) }, 0, false},
+	} {
+		step.do()
+		if got := f.status(10).ConvergedSeq; got != step.converged || f.down(2) != step.down {
+			t.Fatalf("%s: converged at %d with host 2 down %v, want %d and %v", step.what, got, f.down(2), step.converged, step.down)
+		}
+	}
+}
+
+func TestAFewSlowHostsDoNotSetThePace(t *testing.T) {
+	f, r := newFleet(), new(mute)
+	var hosts []route.HostID
+	for h := range route.HostID(100) {
+		hosts = append(hosts, h+1)
+	}
+	f.register(hosts)
+	f.join(r)
+	f.judge(r, verdicts(hosts[:80]...)) // the rest are dead
+	f.report(r, settled(1, hosts...))
+	f.report(r, settled(500, hosts[5:80]...))
+	if seq, _ := f.confirmed(); seq != 500 {
+		t.Errorf("with 5 slow hosts, %d is confirmed", seq)
+	}
+	f.report(r, settled(1, hosts[:30]...))
+	if seq, _ := f.confirmed(); seq != 1 {
+		t.Errorf("with 30 slow hosts, %d is confirmed", seq)
+	}
+}

@@ -1,0 +1,170 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/session"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// memoryLog commits at once, or fails as it is told to.
+type memoryLog struct {
+	mu      sync.Mutex
+	machine *machine
+	err     error
+}
+
+func (l *memoryLog) Propose(_ context.Context, cmd []byte) ([]byte, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.err != nil {
+		return nil, l.err
+	}
+	return l.machine.Apply(cmd), nil
+}
+
+func (l *memoryLog) Barrier(context.Context) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.err
+}
+
+func (l *memoryLog) failWith(err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.err = err
+}
+
+func (*memoryLog) Leader() string  { return "control-1" }
+func (*memoryLog) IsLeader() bool  { return true }
+func (*memoryLog) Waiting() string { return "" }
+
+// A rig is a server on real sockets, with the hosts host-1 and host-2 and the
+// tenant blue. So its seq is 3.
+type rig struct {
+	testing.TB
+	*server
+	log       *memoryLog
+	client    *api.Client
+	web       http.Handler
+	authority *pki.Authority
+	endpoint  *session.Endpoint
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func newRig(t testing.TB, releaseAfter time.Duration) *rig {
+	authority := must(pki.NewAuthority())
+	creds := must(authority.Issue(pki.Identity{Role: pki.Control, Name: "control-1", ID: 1}, "127.0.0.1"))
+	dir := t.TempDir()
+	if err := creds.Save(dir); err != nil {
+		t.Fatal(err)
+	}
+	s := newServer(Config{Credentials: creds, AdminToken: "secret", ShareBits: 12, ReleaseAfter: releaseAfter, Logger: slog.New(slog.DiscardHandler)})
+	r := &rig{TB: t, server: s, log: &memoryLog{machine: s.machine}, authority: authority, endpoint: must(session.Listen("127.0.0.1:0", creds))}
+	s.store, r.web = r.log, s.handler()
+
+	clients, reflectors := must(net.Listen("tcp", "127.0.0.1:0")), r.endpoint.Listener(wire.ControlProtocol, pki.Reflector)
+	done := make(chan error)
+	go func() { done <- s.serve(t.Context(), clients, reflectors) }()
+	r.client = must(api.New(api.Config{Servers: []string{"https://" + clients.Addr().String()}, CAFile: filepath.Join(dir, pki.AuthorityFile), Token: "secret"})).On(0)
+	t.Cleanup(func() {
+		r.client.Close()
+		if err := <-done; err != nil {
+			t.Error(err)
+		}
+		r.endpoint.Close()
+	})
+
+	for id := uint32(1); id <= 2; id++ {
+		must(r.client.PutHost(t.Context(), fmt.Sprint("host-", id), id, fmt.Sprintf("192.0.2.%d:4790", id)))
+	}
+	must(r.client.PutTenant(t.Context(), "blue", "10.0.0.0/16"))
+	return r
+}
+
+// curl sends a request such as "GET /v1/status", with headers as "Name: value".
+func (r *rig) curl(line, body string, headers ...string) *httptest.ResponseRecorder {
+	method, target, _ := strings.Cut(line, " ")
+	req := httptest.NewRequest(method, target, strings.NewReader(body))
+	req.Header.Set("Authorization", "Bearer secret")
+	for _, header := range headers {
+		name, value, _ := strings.Cut(header, ": ")
+		req.Header.Set(name, value)
+	}
+	w := httptest.NewRecorder()
+	r.web.ServeHTTP(w, req)
+	return w
+}
+
+func (r *rig) eventually(what string, holds func(api.Status) bool) {
+	r.Helper()
+	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(5 * time.Millisecond) {
+		if status := must(r.client.Status(r.Context())); holds(status) {
+			return
+		} else if time.Now().After(deadline) {
+			r.Fatalf("waited in vain until %s: %+v", what, status)
+		}
+	}
+}
+
+// reflector opens a session as a reflector does, and keeps it alive.
+func (r *rig) reflector(cursor route.Seq) *session.Conn {
+	creds := must(r.authority.Issue(pki.Identity{Role: pki.Reflector, Name: "reflector-1", ID: 1}))
+	to := session.Member{Name: "control-1", Addr: r.endpoint.Addr().String()}
+	conn := session.NewConn(must(session.Dialer{Credentials: creds}.Dial(r.Context(), to, pki.Control, wire.ControlProtocol)))
+	r.Cleanup(conn.Close)
+	conn.Send(&wire.Open{Cursor: cursor})
+	go every(r.Context(), wire.ControlKeepalive, func() { conn.Send(&wire.Keepalive{}) })
+	return conn
+}
+
+// next returns the next message of type M, skipping others.
+func next[M wire.Message](t testing.TB, conn *session.Conn) M {
+	t.Helper()
+	defer time.AfterFunc(10*time.Second, conn.Close).Stop()
+	for {
+		m, err := conn.Receive()
+		if err != nil {
+			t.Fatalf("waiting for %T: %v", *new(M), err)
+		}
+		if wanted, ok := m.(M); ok {
+			return wanted
+		}
+	}
+}
+
+func verdicts(up ...route.HostID) *wire.Verdicts {
+	v := &wire.Verdicts{Sound: true, Complete: true}
+	for _, h := range up {
+		v.Up.Add(h)
+	}
+	return v
+}
+
+// settled reports that hosts have a seq.
+func settled(seq route.Seq, hosts ...route.HostID) *wire.Report {
+	report := new(wire.Report)
+	for _, h := range hosts {
+		report.Hosts = append(report.Hosts, wire.HostReport{Host: h, Cursor: seq, Settled: seq, Routes: 2})
+	}
+	return report
+}
