@@ -111,8 +111,10 @@ func (a *admission) add(ops []intent.Op, each load) {
 	a.total.recent += each.recent * float64(len(ops))
 }
 
-// tick takes the last seq, and the one that the fleet has confirmed.
-func (a *admission) tick(seq, confirmed route.Seq) {
+// tick takes the last seq, and the one that the fleet has confirmed. Left
+// alone, hosts confirm only with their keepalives; tick reports whether to hurry
+// them, before that delay turns a write away.
+func (a *admission) tick(seq, confirmed route.Seq) (hurry bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	oldest := &a.confirmed[a.ticks%len(a.confirmed)]
@@ -128,6 +130,7 @@ func (a *admission) tick(seq, confirmed route.Seq) {
 			delete(a.tenants, name)
 		}
 	}
+	return a.unconfirmed > a.window/2
 }
 
 // backlog returns how many changes the fleet has yet to confirm, and how many it may.
@@ -144,10 +147,7 @@ func (s *server) pace() {
 	if !heard {
 		confirmed = seq // nobody is waiting for these changes
 	}
-	s.admission.tick(seq, confirmed)
-	// Left alone, hosts confirm only with their keepalives. Before that delay
-	// turns a write away, find out how much of the backlog is real.
-	if unconfirmed, window := s.admission.backlog(); unconfirmed > window/2 {
+	if s.admission.tick(seq, confirmed) {
 		s.fleet.watch(seq)
 	}
 }

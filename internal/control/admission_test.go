@@ -19,12 +19,14 @@ func crowd(offered map[string]int, n, rate int) map[string]int {
 }
 
 // simulate offers writes, at so many a second for each tenant, to a fleet that
-// can take capacity a second and confirms them half a second later. It returns
-// the rates admitted, and the longest that a change waited for the fleet.
+// can take capacity a second. It confirms them half a second later, or a tenth
+// if hurried. simulate returns the rates admitted, and the longest that a change
+// waited for the fleet.
 func simulate(offered map[string]int, capacity int) (admitted map[string]int, worst time.Duration) {
 	const seconds, ticksPerSecond = 30, int(time.Second / admissionTick)
 	a, admitted := newAdmission(), map[string]int{}
-	var seq int
+	var seq, confirmed int
+	var hurried bool
 	taken := make([]int, ticksPerSecond/2) // at each tick
 	for range seconds * ticksPerSecond {
 		for tenant, rate := range offered {
@@ -41,7 +43,12 @@ func simulate(offered map[string]int, capacity int) (admitted map[string]int, wo
 		cursor := min(seq, taken[len(taken)-1]+capacity/ticksPerSecond)
 		worst = max(worst, time.Duration(seq-cursor)*time.Second/time.Duration(max(capacity, 1)))
 		taken = append(taken, cursor)
-		a.tick(route.Seq(seq), route.Seq(taken[len(taken)-1-ticksPerSecond/2]))
+		delay := ticksPerSecond / 2
+		if hurried {
+			delay = ticksPerSecond / 10
+		}
+		confirmed = max(confirmed, taken[len(taken)-1-delay])
+		hurried = a.tick(route.Seq(seq), route.Seq(confirmed))
 	}
 	for tenant := range admitted {
 		admitted[tenant] /= seconds
