@@ -21,12 +21,12 @@ The lab forks by itself and reaps on SIGCHLD. Owned nodes get `Pdeathsig`, which
 `kill -0`; this machine's init takes over a second.
 
 **What failed.** A third run started while other labs held 9,700 threads. The check of limits had passed,
-the pids then all but ran out, and a reflector crashed. That showed two bugs in the lab.
+but together they needed more pids than there were, and a reflector crashed, presumably for that. It showed two bugs in the lab.
 
 - It printed the last 20 lines of the dead node's log: the end of a dump of stacks, without the cause.
   It now prints the start of a crash.
-- "Pids are not reused within a millisecond" was a wrong guess. With few to spare, a dying host's pid went
-  at once to a thread, and `pidfd_open` failed with ENOENT. Worse was possible: `/proc` shows a thread with
+- "Pids are not reused within a millisecond" was a wrong guess. With few to spare, `pidfd_open` on a host's
+  pid failed with ENOENT, which is its answer for the id of a thread. Worse was possible: `/proc` shows a thread with
   its process's `argv`, and waiting for a pid to end can wait for a stranger. A process is now its pid
   and its time of birth, and threads are told apart (`TestAStalePidMayBeAThreadOfTheSameNode`).
 

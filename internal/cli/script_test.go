@@ -29,11 +29,19 @@ func TestMain(m *testing.M) {
 
 // TestScripts runs the built program as a person would, against real labs.
 func TestScripts(t *testing.T) {
-	bin := labtest.Bin(t)
+	bin, races := labtest.RaceBin(t), t.TempDir()
+	t.Cleanup(func() {
+		reports, _ := filepath.Glob(filepath.Join(races, "*"))
+		for _, file := range reports {
+			report, _ := os.ReadFile(file)
+			t.Errorf("a program had a data race:\n%s", report)
+		}
+	})
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata",
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("PATH", bin+":"+env.Getenv("PATH"))
+			env.Setenv("GORACE", "atexit_sleep_ms=0 log_path="+filepath.Join(races, "race"))
 			env.Defer(func() { takeLabsDown(env.WorkDir) })
 			return nil
 		},
