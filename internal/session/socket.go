@@ -1,9 +1,12 @@
 package session
 
 import (
+	"cmp"
+	"io"
 	"net"
 	"sync"
 	"syscall"
+	"unsafe"
 )
 
 // A socket lies under TLS. Once it is eager its writes never wait: TLS cannot
@@ -12,21 +15,61 @@ type socket struct {
 	net.Conn
 	raw   syscall.RawConn
 	eager bool
+	read  call
 
-	mu      sync.Mutex
-	spill   []byte // encrypted, and not yet with the kernel
-	attempt struct {
-		run  func(fd uintptr) bool // s.writeOnce, bound once so that a write allocates nothing
-		data []byte
-		err  error
+	mu    sync.Mutex
+	write call
+	spill []byte // encrypted, and not yet with the kernel
+}
+
+// A call is a read or a write, made behind the scheduler's back. An ordinary
+// system call wakes Go's monitor thread, in case it blocks, and on an otherwise
+// idle host that costs more than the message does. These never block.
+type call struct {
+	try  func(fd uintptr) (done bool) // bound once, so that a call allocates nothing
+	data []byte
+	n    int
+	err  error
+}
+
+func (c *call) make(trap, fd uintptr) (done bool) {
+	for {
+		n, _, errno := syscall.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(c.data))), uintptr(len(c.data)), syscall.MSG_NOSIGNAL, 0, 0)
+		switch c.n, c.err = 0, nil; errno {
+		case syscall.EINTR:
+			continue
+		case syscall.EAGAIN:
+			return false
+		case 0:
+			c.n = int(n)
+		default:
+			c.err = errno
+		}
+		return true
 	}
 }
 
 func newSocket(tcp net.Conn) *socket {
 	raw, _ := tcp.(*net.TCPConn).SyscallConn() // fails only for a nil connection
 	s := &socket{Conn: tcp, raw: raw}
-	s.attempt.run = s.writeOnce
+	s.read.try = func(fd uintptr) bool { return s.read.make(syscall.SYS_RECVFROM, fd) }
+	s.write.try = func(fd uintptr) bool { s.write.make(syscall.SYS_SENDTO, fd); return true }
 	return s
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	if !s.eager || len(p) == 0 {
+		return s.Conn.Read(p)
+	}
+	s.read.data = p
+	err := s.raw.Read(s.read.try)
+	switch s.read.data = nil; {
+	case err != nil:
+		return 0, err
+	case s.read.n == 0 && s.read.err == nil:
+		return 0, io.EOF
+	}
+	return s.read.n, s.read.err
 }
 
 func (s *socket) Write(p []byte) (int, error) {
@@ -35,25 +78,17 @@ func (s *socket) Write(p []byte) (int, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.attempt.data, s.attempt.err = p, nil
+	written := 0
 	if len(s.spill) == 0 {
-		if err := s.raw.Write(s.attempt.run); err != nil {
-			return 0, err
+		s.write.data = p
+		err := s.raw.Write(s.write.try)
+		if s.write.data = nil; err != nil || s.write.err != nil {
+			return 0, cmp.Or(err, s.write.err)
 		}
+		written = s.write.n
 	}
-	s.spill, s.attempt.data = append(s.spill, s.attempt.data...), nil
-	return len(p), s.attempt.err
-}
-
-func (s *socket) writeOnce(fd uintptr) (done bool) {
-	switch n, err := syscall.Write(int(fd), s.attempt.data); err {
-	case nil:
-		s.attempt.data = s.attempt.data[n:]
-	case syscall.EAGAIN, syscall.EINTR:
-	default:
-		s.attempt.err = err
-	}
-	return true
+	s.spill = append(s.spill, p[written:]...)
+	return len(p), nil
 }
 
 // spilled returns what the kernel had no room for.
