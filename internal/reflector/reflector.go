@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -25,7 +24,7 @@ const (
 	// table of some three million routes, in either direction.
 	hostLimit = 32 << 20
 	// flushBatch is how many sessions one goroutine writes to in a row.
-	flushBatch = 256
+	flushBatch = 128
 )
 
 // Config describes a reflector.
@@ -149,13 +148,11 @@ func (r *reflector) step(do func(now time.Duration)) {
 	conns := r.outbox.Take(nil)
 	r.mu.Unlock()
 
-	if len(conns) <= flushBatch/16 {
-		flush(conns)
-		return
+	for len(conns) > flushBatch {
+		go flush(conns[:flushBatch])
+		conns = conns[flushBatch:]
 	}
-	for batch := range slices.Chunk(conns, flushBatch) {
-		go flush(batch)
-	}
+	flush(conns)
 }
 
 func flush(conns []*session.Conn) {

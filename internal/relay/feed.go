@@ -9,9 +9,6 @@ import (
 )
 
 const (
-	// pacePerHost sets the least time between two updates to a host. The cost
-	// of fan-out is waking the receivers, so it grows with the fleet.
-	pacePerHost = 5 * time.Microsecond
 	// window is how long a host may leave an update unconfirmed and still be
 	// sent more. A write that succeeds proves nothing: buffers hold seconds.
 	window = time.Second
@@ -29,8 +26,6 @@ type feed struct {
 	owed      int           // while not warm: how many were, when last counted
 	publishAt time.Duration // when a change stops waiting; zero if none does
 
-	news    bool // some session may lack something
-	sweptAt time.Duration
 	watched route.Seq // someone waits for every host to reach this
 
 	// The updates that end at the RIB's present End, each encoded once.
@@ -58,6 +53,7 @@ type subscription struct {
 	wantSnapshot bool      // although the history reaches its position
 	asked        route.Seq // the last cursor that it was asked to confirm
 	unconfirmed  sentAt    // an update that it has yet to confirm, or zero
+	sampled      bool      // it was asked to confirm that one at once, and is being timed
 	repairedAt   time.Duration
 }
 
@@ -88,10 +84,14 @@ func (r *Relay) publish() {
 			f.warmAt = max(f.warmAt, r.now+nextAnnouncement)
 		}
 		f.owed, f.warm = owed, owed == 0 || r.now >= f.warmAt
-		f.news = f.warm
+		if f.warm {
+			r.startRound()
+		}
 	}
 	if end := r.rib.End(); end != f.end {
-		f.news = f.news || r.rib.HasNews(f.end) || f.end.Cursor < f.watched
+		if r.rib.HasNews(f.end) || f.end.Cursor < f.watched {
+			r.startRound()
+		}
 		f.end = end
 		clear(f.updates)
 	}
@@ -114,41 +114,43 @@ func (r *Relay) refresh(h *hostSession, m *wire.Refresh) {
 		u.Confirm = true
 		h.send(u)
 		if m.Snapshot { // only now is it plain that one would help
-			h.wantSnapshot, r.feed.news = true, true
+			h.wantSnapshot = true
+			r.startRound()
 		}
 	}
 }
 
 func (r *Relay) watch(seq route.Seq) {
 	if seq > r.feed.watched {
-		r.feed.watched, r.feed.news = seq, true
+		r.feed.watched = seq
+		r.startRound()
 	}
 }
 
 // confirm takes a host's new progress, and has its table mended if that is wrong.
 func (r *Relay) confirm(h *hostSession) {
 	if h.progress.Cursor >= h.unconfirmed.seq {
-		h.unconfirmed = sentAt{}
+		if h.sampled {
+			r.round.confirmed(r.now - h.unconfirmed.at)
+		}
+		h.unconfirmed, h.sampled = sentAt{}, false
 		r.feed.snapshots.done(h)
 	}
 	if h.subscribed && r.now >= h.repairedAt && r.rib.Contradicts(h.progress.Cursor, h.progress.Digest) {
 		r.Logger.Warn("a host's table differs, and gets a snapshot", "host", h.id, "cursor", h.progress.Cursor)
 		r.Counters.Repairs++
-		h.wantSnapshot, h.repairedAt, r.feed.news = true, r.now+repairInterval, true
+		h.wantSnapshot, h.repairedAt = true, r.now+repairInterval
+		r.startRound()
 	}
 }
 
-func (r *Relay) pace() time.Duration {
-	if r.rib == nil {
-		return 0
-	}
-	return time.Duration(r.rib.FleetSize()) * pacePerHost
-}
+// startRound has every host visited once more, from wherever the round is now.
+func (r *Relay) startRound() { r.round.left = len(r.hosts) }
 
 func (r *Relay) feedDue() time.Duration {
 	due := never
-	if r.feed.news && r.feed.warm {
-		due = r.feed.sweptAt + r.pace()
+	if r.feed.warm {
+		due = r.round.due(len(r.hosts))
 	}
 	if r.feed.publishAt != 0 {
 		due = min(due, r.feed.publishAt)
@@ -156,17 +158,16 @@ func (r *Relay) feedDue() time.Duration {
 	return due
 }
 
-// runFeed sweeps over the hosts, if there is news and the pace allows.
+// runFeed visits as many hosts as the pace allows.
 func (r *Relay) runFeed() {
 	r.publish()
-	f := &r.feed
-	f.snapshots.expire(r.now)
-	if !f.warm || !f.news || r.now < f.sweptAt+r.pace() {
+	if !r.feed.warm {
 		return
 	}
-	f.news, f.sweptAt = false, r.now
-	for h := range r.eachHost {
-		r.update(h, false)
+	for id := range r.round.visits(len(r.hosts), r.now) {
+		if h := r.hosts[id]; h != nil {
+			r.update(h, false)
+		}
 	}
 }
 
@@ -195,7 +196,8 @@ func (r *Relay) update(h *hostSession, evenCursor bool) {
 		return
 	}
 
-	key := updateKey{h.position, watched || h.resuming}
+	sample := h.unconfirmed.seq == 0 && f.end.Cursor > h.progress.Cursor && !h.resuming && r.round.wantsSample(r.now)
+	key := updateKey{h.position, watched || h.resuming || sample}
 	u, ok := f.updates[key]
 	if !ok {
 		m := r.rib.Since(key.from)
@@ -210,6 +212,6 @@ func (r *Relay) update(h *hostSession, evenCursor bool) {
 		h.asked = f.end.Cursor
 	}
 	if h.unconfirmed.seq == 0 && f.end.Cursor > h.progress.Cursor {
-		h.unconfirmed = sentAt{f.end.Cursor, r.now}
+		h.unconfirmed, h.sampled = sentAt{f.end.Cursor, r.now}, sample
 	}
 }

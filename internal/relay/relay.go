@@ -57,6 +57,7 @@ type Relay struct {
 	controls []*controlSession
 
 	feed       feed
+	round      round
 	reflection reflection
 	upward     upward
 	nextBeat   time.Duration
@@ -133,6 +134,8 @@ func (r *Relay) Tick(now time.Duration) {
 		r.beatHosts()
 		r.beatPeers()
 		r.beatControls()
+		r.round.adjust(len(r.hosts), r.now)
+		r.feed.snapshots.expire(r.now)
 	}
 	r.runFeed()
 	r.report()
@@ -225,7 +228,7 @@ type Status struct {
 
 // Status returns the relay's state.
 func (r *Relay) Status() Status {
-	s := Status{Peers: len(r.peers), Controls: len(r.controls), Sound: r.verdicts.Sound, Pace: r.pace()}
+	s := Status{Peers: len(r.peers), Controls: len(r.controls), Sound: r.verdicts.Sound, Pace: r.round.pace(len(r.hosts))}
 	if r.rib != nil {
 		s.Intent, s.Cursor, s.Owed = r.rib.Intent(), r.rib.Cursor(), r.rib.Owed()
 	}

@@ -33,7 +33,7 @@ type snapshots struct {
 func (r *Relay) sendSnapshot(h *hostSession) bool {
 	s := &r.feed.snapshots
 	if len(s.underWay) >= snapshotsAtOnce {
-		r.feed.news = true
+		r.startRound()
 		return false
 	}
 	if s.latest.frame == nil || s.position.Cursor < h.position.Cursor || !r.rib.Reaches(s.position) {

@@ -1,0 +1,95 @@
+package relay
+
+import (
+	"iter"
+	"slices"
+	"time"
+)
+
+const (
+	// pacePerHost sets the shortest round. The cost of fan-out is waking the
+	// receivers, not the bytes, so it grows with the fleet: 20 ms for 4,000.
+	pacePerHost = 5 * time.Microsecond
+	// slowestPace leaves most of the 3 s that are promised for everything else.
+	slowestPace = 400 * time.Millisecond
+	// stride is the least part of a round that is worth waking up for.
+	stride = time.Millisecond
+
+	sampleInterval = 4 * time.Millisecond
+	quickestLife   = 10 * time.Second
+)
+
+// A round goes over the hosts in a circle and gives each all that is known at
+// the moment of its turn. So a change waits for one round at most, and the work
+// is spread evenly. After a quiet time a whole round may run at once.
+//
+// Its pace follows what hosts confirm, because writes go on succeeding long
+// after the receivers, or the network, have fallen behind.
+type round struct {
+	next  int           // the id to visit
+	left  int           // visits until every host has had the latest news
+	spent time.Duration // the visits made so far are paid for at this time
+
+	slowdown time.Duration // added to the shortest round
+	sampleAt time.Duration
+	samples  []time.Duration
+	// quickest is the network's own round trip, which no pace would shorten.
+	quickest, quickestUntil time.Duration
+}
+
+func (r *round) pace(hosts int) time.Duration { return time.Duration(hosts)*pacePerHost + r.slowdown }
+
+func (r *round) due(hosts int) time.Duration {
+	if r.left == 0 {
+		return never
+	}
+	return r.spent + min(stride, r.pace(hosts))
+}
+
+// visits yields the ids whose turn has come.
+func (r *round) visits(hosts int, now time.Duration) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		if r.left == 0 {
+			return
+		}
+		cost := r.pace(hosts) / time.Duration(hosts)
+		for r.spent = max(r.spent, now-r.pace(hosts)); r.left > 0 && r.spent+cost <= now; {
+			r.next, r.left, r.spent = (r.next+1)%hosts, r.left-1, r.spent+cost
+			if !yield(r.next) {
+				return
+			}
+		}
+	}
+}
+
+// wantsSample reports whether the host now visited should be timed.
+func (r *round) wantsSample(now time.Duration) bool {
+	if now < r.sampleAt {
+		return false
+	}
+	r.sampleAt = now + sampleInterval
+	return true
+}
+
+// confirmed takes the time from an update to its confirmation. Hosts that never
+// answer give no sample, and so slow nobody.
+func (r *round) confirmed(took time.Duration) { r.samples = append(r.samples, took) }
+
+// adjust slows the round while the typical update queues somewhere for more
+// than half of one, and otherwise speeds it up again.
+func (r *round) adjust(hosts int, now time.Duration) {
+	pace, queued := r.pace(hosts), time.Duration(0)
+	if len(r.samples) > 0 {
+		slices.Sort(r.samples)
+		if r.samples[0] <= r.quickest || now >= r.quickestUntil {
+			r.quickest, r.quickestUntil = r.samples[0], now+quickestLife
+		}
+		queued = r.samples[len(r.samples)/2] - r.quickest
+		r.samples = r.samples[:0]
+	}
+	if queued > max(pace/2, stride) {
+		r.slowdown = min(r.slowdown+max(pace/4, stride), slowestPace)
+	} else {
+		r.slowdown = max(r.slowdown-max(pace/16, stride/4), 0)
+	}
+}
