@@ -165,14 +165,15 @@ func (r *Relay) runFeed() {
 		return
 	}
 	for id := range r.round.visits(len(r.hosts), r.now) {
-		if h := r.hosts[id]; h != nil {
+		switch h := r.hosts[id]; {
+		case h == nil:
+		case r.now >= h.keepaliveAt-2*beat: // it might as well share a packet with the update
+			h.keepalive(r)
+		default:
 			r.update(h, false)
 		}
 	}
 }
-
-// sendCursor brings a host's cursor up to date even if no route comes with it.
-func (r *Relay) sendCursor(h *hostSession) { r.update(h, true) }
 
 // update sends a host what it lacks. A host that is slow is passed over, and
 // later gets its backlog in one piece, so it never delays another.

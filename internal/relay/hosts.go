@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/liveness"
 	"github.com/kestrel-mobile/perch/internal/rib"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
@@ -198,18 +197,4 @@ func (h *hostSession) progressed(r *Relay, p wire.Progress) {
 func (h *hostSession) healthy(r *Relay) bool {
 	overdue := len(h.unanswered) > 0 && r.now-h.unanswered[0].at > answerLimit
 	return h.progress.Ready && (r.rib == nil || h.announced && h.progress.Cursor >= h.catchUp && !overdue)
-}
-
-func (r *Relay) beatHosts() {
-	for h := range r.eachHost {
-		if r.now >= h.keepaliveAt {
-			h.keepalive(r)
-		}
-	}
-}
-
-func (h *hostSession) keepalive(r *Relay) {
-	h.keepaliveAt = r.now + liveness.Keepalive - beat/2
-	r.sendCursor(h)
-	h.send(&wire.Keepalive{Cursor: r.offered(), Intent: r.intent(), Current: r.rib != nil && r.intent() >= r.upward.floor})
 }

@@ -18,7 +18,9 @@ const summaryInterval = 500 * time.Millisecond
 // A peerSession is with another reflector.
 type peerSession struct {
 	conn
-	id uint32
+	id          uint32
+	cursor      route.Seq     // that it last offered its hosts
+	behindSince time.Duration // zero while it keeps up
 }
 
 // reflection is what a relay keeps for its peers, and from them.
@@ -41,7 +43,7 @@ func (r *Relay) AddPeer(id uint32, link wire.Link, now time.Duration) Session {
 	if i := slices.IndexFunc(r.peers, func(p *peerSession) bool { return p.id == id }); i >= 0 {
 		r.abort(r.peers[i], errReplaced)
 	}
-	p := &peerSession{conn{link: link, heard: r.now}, id}
+	p := &peerSession{conn: conn{link: link, heard: r.now}, id: id}
 	r.peers = append(r.peers, p)
 	r.reflection.summaryAt = r.now
 	return p
@@ -59,6 +61,9 @@ func (p *peerSession) receive(r *Relay, m wire.Message) error {
 			r.publish()
 		}
 	case *wire.Heard:
+		if len(m.Path) == 1 {
+			p.cursor = m.Cursor
+		}
 		if !m.Path.Has(r.ID) && r.judge.HearPeer(m, r.now) {
 			r.flood(m, &m.Path)
 		}

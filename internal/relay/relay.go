@@ -57,6 +57,7 @@ type Relay struct {
 	controls []*controlSession
 
 	feed       feed
+	standby    standby
 	round      round
 	reflection reflection
 	upward     upward

@@ -23,6 +23,9 @@ func (r *RIB) End() Position { return Position{r.cursor, r.lateGone + len(r.late
 // have from any reflector.
 func (r *RIB) Resume(cursor route.Seq) Position { return Position{cursor, r.End().late} }
 
+// LastFed returns the seq of the last change that every host must hear of.
+func (r *RIB) LastFed() route.Seq { return r.lastFed }
+
 // HasNews reports whether a session lacks anything besides a newer cursor.
 func (r *RIB) HasNews(p Position) bool { return p.Cursor < r.lastFed || p.late < r.End().late }
 

@@ -9,9 +9,8 @@ import (
 )
 
 const (
-	// lagLimit is how long the feed may take to show what a standby has shown.
-	// With no route to send, it shows that only in its next keepalive.
-	lagLimit = liveness.Keepalive + 200*time.Millisecond
+	// trial is how long a new feed has to show what it can do.
+	trial = 200 * time.Millisecond
 	// holdDown keeps a host from going straight back to a feed that failed it.
 	holdDown = 5 * time.Second
 
@@ -22,21 +21,8 @@ const (
 // open already, so a switch is one message, with no dial and no handshake.
 type feed struct {
 	from      int // a reflector that has a session, or none
-	stayUntil time.Duration
-}
-
-// standing is how a session compares with the feed.
-type standing struct {
-	reached route.Seq // the reflector has shown that it can feed this far
-	lead    route.Seq // something that it had reached before the feed did
-	ledAt   time.Duration
-}
-
-func (s *standing) advertised(cursor, feedReached route.Seq, now time.Duration) {
-	s.reached = max(s.reached, cursor)
-	if s.lead <= feedReached {
-		s.lead, s.ledAt = cursor, now
-	}
+	since     time.Duration
+	stayUntil time.Duration // before which it is not left merely for a preferred one
 }
 
 // Feed returns the reflector that carries the feed, if any does.
@@ -53,7 +39,7 @@ func (s *Speaker) feedReached() route.Seq {
 // drifts back to the reflector that this host prefers, which spreads the load.
 func (s *Speaker) chooseFeed(now time.Duration) {
 	if s.feed.from != none && s.sessions[s.feed.from] == nil {
-		s.feed = feed{none, now + holdDown}
+		s.feed = feed{from: none, stayUntil: now + holdDown}
 	}
 	better := s.feed.from != none // the candidate is preferred to the feed
 	for rank := range s.sessions {
@@ -66,28 +52,32 @@ func (s *Speaker) chooseFeed(now time.Duration) {
 		case candidate == nil || !candidate.greeted:
 			continue
 		case s.feed.from == none:
-		case candidate.lead > s.feedReached() && now-candidate.ledAt >= lagLimit:
+		case candidate.latest.Due > s.feedReached() && now-s.feed.since >= s.trial():
 			s.feed.stayUntil = now + holdDown
 		case better && s.ready && now >= s.feed.stayUntil && candidate.reached >= s.feedReached():
 		default:
 			continue
 		}
-		s.switchFeed(i)
+		s.switchFeed(i, now)
 		return
 	}
 }
 
-func (s *Speaker) switchFeed(to int) {
+func (s *Speaker) switchFeed(to int, now time.Duration) {
 	if s.feed.from != none {
 		send(s.sessions[s.feed.from].link, &wire.Subscribe{})
 	}
-	s.feed.from = to
+	s.feed.from, s.feed.since = to, now
 	send(s.sessions[to].link, &wire.Subscribe{On: true, Cursor: s.table.Cursor()})
-	for _, session := range s.sessions {
-		if session != nil {
-			session.lead = 0 // the new feed starts with a clean record
-		}
+}
+
+// trial is longer for a host that waits for its first snapshot, since to switch
+// would be to queue again.
+func (s *Speaker) trial() time.Duration {
+	if s.table.Cursor() == 0 {
+		return liveness.Silence
 	}
+	return trial
 }
 
 // preference orders the reflectors for this host, so that each is the first

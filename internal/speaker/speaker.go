@@ -48,7 +48,7 @@ type session struct {
 	heard   time.Duration
 	greeted bool
 	latest  wire.Keepalive
-	standing
+	reached route.Seq // the reflector has shown that it can feed this far
 }
 
 // New returns the speaker of a host that has just started.
@@ -106,8 +106,7 @@ func (s *Speaker) Receive(reflector int, m wire.Message, now time.Duration) erro
 			s.report(from.link)
 		}
 	case *wire.Keepalive:
-		from.latest = *m
-		from.advertised(m.Cursor, s.feedReached(), now)
+		from.latest, from.reached = *m, max(from.reached, m.Cursor)
 		s.floorFromAll()
 		s.chooseFeed(now)
 		s.believe(now)

@@ -19,6 +19,7 @@ type Open struct {
 // and a control server.
 type Keepalive struct {
 	Cursor route.Seq // how far the sender could feed the receiver
+	Due    route.Seq // a feed that has not reached this is falling behind
 	Intent route.Seq // the last change that the sender has
 	// Current, from a reflector, says that it has caught up with a leader since
 	// it started, so that it never fed anyone a change beyond Intent.
@@ -56,6 +57,7 @@ func (m *Open) fields(c *coder) {
 func (*Keepalive) kind() kind { return kindKeepalive }
 func (m *Keepalive) fields(c *coder) {
 	c.seq(&m.Cursor)
+	c.seq(&m.Due)
 	c.seq(&m.Intent)
 	c.bool(&m.Current)
 }

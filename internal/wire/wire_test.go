@@ -23,7 +23,7 @@ func samples() []Message {
 		&Open{1, 2},
 		&Update{From: 1, To: 2, Snapshot: true, Confirm: true, Tenants: []route.Tenant{tenant, {ID: 1}}, Hosts: []route.Host{host, {ID: 1}}, Routes: routes},
 		&Notification{"why"},
-		&Keepalive{Cursor: 1, Intent: 2, Current: true},
+		&Keepalive{Cursor: 1, Due: 3, Intent: 2, Current: true},
 		&Progress{Cursor: 1, Settled: 2, Routes: 3, Digest: 1 << 63, Ready: true},
 		&Assign{Through: 1, Greeting: true, Whole: true, Block: 2, VMs: []Assignment{{Key: key, Seq: 3, Action: Stop}}},
 		&Announce{Path: Path{1, 2}, Through: 3, Greeting: true, Block: 4, Routes: placed, Withdrawn: placed},
