@@ -13,21 +13,21 @@ import (
 // history, so this is all that a reflector keeps for each.
 type Position struct {
 	Cursor route.Seq
-	late   int
+	strays int
 }
 
 // End returns the position of a session that has been fed everything.
-func (r *RIB) End() Position { return Position{r.cursor, r.lateGone + len(r.late)} }
+func (r *RIB) End() Position { return Position{r.cursor, r.straysGone + len(r.strays)} }
 
 // Resume returns the position of a host that comes with a cursor, which it may
 // have from any reflector.
-func (r *RIB) Resume(cursor route.Seq) Position { return Position{cursor, r.End().late} }
+func (r *RIB) Resume(cursor route.Seq) Position { return Position{cursor, r.End().strays} }
 
 // LastFed returns the seq of the last change that every host must hear of.
 func (r *RIB) LastFed() route.Seq { return r.lastFed }
 
 // HasNews reports whether a session lacks anything besides a newer cursor.
-func (r *RIB) HasNews(p Position) bool { return p.Cursor < r.lastFed || p.late < r.End().late }
+func (r *RIB) HasNews(p Position) bool { return p.Cursor < r.lastFed || p.strays < r.End().strays }
 
 // Reaches reports whether the history goes back far enough for Since.
 func (r *RIB) Reaches(p Position) bool {
@@ -38,8 +38,8 @@ func (r *RIB) Reaches(p Position) bool {
 // End. However long the backlog, it holds each address once.
 func (r *RIB) Since(p Position) *wire.Update {
 	u := &wire.Update{From: p.Cursor, To: r.cursor}
-	for _, rt := range r.late[max(0, p.late-r.lateGone):] {
-		if now, _ := r.table.Get(rt.Key); now == rt && rt.Seq <= p.Cursor {
+	for _, rt := range r.strays[max(0, p.strays-r.straysGone):] {
+		if now, _ := r.table.Get(rt.Key); rt.Seq > r.cursor || now == rt && rt.Seq <= p.Cursor {
 			u.Routes.Add(rt)
 		}
 	}

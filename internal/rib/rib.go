@@ -14,8 +14,12 @@ import (
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
-// Wait is how long a change waits for its announcement.
-const Wait = 100 * time.Millisecond
+const (
+	// Wait is how long a change waits for its announcement.
+	Wait = 100 * time.Millisecond
+	// patience is how long it holds up the changes behind it.
+	patience = 5 * time.Millisecond
+)
 
 // RIB is not safe for concurrent use.
 type RIB struct {
@@ -34,14 +38,18 @@ type RIB struct {
 	table   *route.Table
 	owed    map[route.Key]route.Route // the routes of the table that are in state Owed
 
-	late     []route.Route // fed as owed and announced since, in that order
-	lateGone int           // how many were trimmed from the front of late
+	// strays are the routes that are fed out of order: those that were announced
+	// after they were fed as owed, and those that overtook one that waits.
+	strays     []route.Route
+	straysGone int           // how many were trimmed from the front
+	overtakeAt time.Duration // when to look again for changes that can overtake
 }
 
 type entry struct {
 	route.Change
 	replaces  route.Seq // the placement that a move or a stop ends
 	announced bool
+	overtook  bool
 	waitUntil time.Duration
 	digest    uint64 // of the table after this change, for those in (loaded, cursor]
 }
@@ -135,17 +143,34 @@ func (r *RIB) Greeting(h route.HostID, has route.Seq) *wire.Assign {
 }
 
 // Publish moves the cursor over the changes that need wait no longer, and
-// returns when the next one will stop waiting: zero if none waits.
+// returns when to call it again: zero if no change waits.
 func (r *RIB) Publish(down func(route.HostID) bool, now time.Duration) (next time.Duration) {
 	defer r.trim()
 	for r.cursor < r.Intent() {
 		e := r.entry(r.cursor + 1)
 		if !e.announced && now < e.waitUntil && !down(e.To) {
-			return e.waitUntil
+			r.overtakeAt = max(r.overtakeAt, e.waitUntil-Wait+patience)
+			if now >= r.overtakeAt {
+				r.overtake()
+				r.overtakeAt = now + patience/2
+			}
+			return min(e.waitUntil, r.overtakeAt)
 		}
 		r.publish(e)
 	}
 	return 0
+}
+
+// overtake feeds the routes that are ready, so that one slow host does not make
+// everyone's changes late. They are fed again when the cursor reaches them.
+func (r *RIB) overtake() {
+	waiting := r.waiting()
+	for i := range waiting {
+		e := &waiting[i]
+		if rt, ok := e.Route(); ok && !e.overtook && (e.announced || e.To == 0) {
+			r.strays, e.overtook = append(r.strays, rt), true
+		}
+	}
 }
 
 func (r *RIB) publish(e *entry) {
@@ -184,9 +209,9 @@ func (r *RIB) trim() {
 		r.history = slices.Delete(r.history, 0, extra)
 		r.oldest += route.Seq(extra)
 	}
-	if extra := len(r.late) - route.HistoryLimit/4; extra > route.HistoryLimit/4 {
-		r.late = slices.Delete(r.late, 0, extra)
-		r.lateGone += extra
+	if extra := len(r.strays) - route.HistoryLimit/4; extra > route.HistoryLimit/4 {
+		r.strays = slices.Delete(r.strays, 0, extra)
+		r.straysGone += extra
 	}
 }
 
