@@ -48,7 +48,6 @@ type encoded struct {
 // subscription is a host's place in the feed.
 type subscription struct {
 	subscribed   bool
-	slow         bool // a standby, which gets its updates only with its keepalives
 	position     rib.Position
 	resuming     bool      // it has been sent nothing since it subscribed
 	wantSnapshot bool      // although the history reaches its position
@@ -99,7 +98,7 @@ func (r *Relay) publish() {
 }
 
 func (r *Relay) subscribe(h *hostSession, m *wire.Subscribe) {
-	h.subscription = subscription{subscribed: r.rib != nil, slow: !m.On, resuming: true}
+	h.subscription = subscription{subscribed: m.On && r.rib != nil, resuming: true}
 	if h.subscribed {
 		h.position = r.rib.Resume(m.Cursor)
 		r.update(h, false)
@@ -180,7 +179,7 @@ func (r *Relay) runFeed() {
 // later gets its backlog in one piece, so it never delays another.
 func (r *Relay) update(h *hostSession, evenCursor bool) {
 	f := &r.feed
-	if !h.subscribed || h.slow && !evenCursor || !f.warm || h.position.Cursor > f.end.Cursor {
+	if !h.subscribed || !f.warm || h.position.Cursor > f.end.Cursor {
 		return
 	}
 	watched := h.progress.Settled < f.watched

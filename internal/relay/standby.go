@@ -42,7 +42,7 @@ func (r *Relay) beatHosts() {
 		r.standby.alertAt = r.now + alertInterval - beat/2
 	}
 	for h := range r.eachHost {
-		if r.now >= h.keepaliveAt || alert && !h.slow && !h.subscribed {
+		if r.now >= h.keepaliveAt || alert && !h.subscribed {
 			h.keepalive(r)
 		}
 	}

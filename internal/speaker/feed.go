@@ -65,7 +65,7 @@ func (s *Speaker) chooseFeed(now time.Duration) {
 
 func (s *Speaker) switchFeed(to int, now time.Duration) {
 	if s.feed.from != none {
-		send(s.sessions[s.feed.from].link, &wire.Subscribe{Cursor: s.table.Cursor()})
+		send(s.sessions[s.feed.from].link, &wire.Subscribe{})
 	}
 	s.feed.from, s.feed.since = to, now
 	send(s.sessions[to].link, &wire.Subscribe{On: true, Cursor: s.table.Cursor()})

@@ -47,7 +47,6 @@ type session struct {
 	link    wire.Link
 	heard   time.Duration
 	greeted bool
-	copying bool // it sends a slow copy of the feed
 	latest  wire.Keepalive
 	reached route.Seq // the reflector has shown that it can feed this far
 }
@@ -111,10 +110,6 @@ func (s *Speaker) Receive(reflector int, m wire.Message, now time.Duration) erro
 		s.floorFromAll()
 		s.chooseFeed(now)
 		s.believe(now)
-		if s.ready && from.greeted && !from.copying && reflector != s.feed.from {
-			from.copying = true
-			send(from.link, &wire.Subscribe{Cursor: s.table.Cursor()})
-		}
 	case *wire.Verdicts:
 		s.verdicts[reflector] = m
 		s.believe(now)
