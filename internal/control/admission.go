@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"net/http"
 	"sync"
 	"time"
@@ -12,6 +13,10 @@ import (
 
 const (
 	admissionTick = 50 * time.Millisecond
+	// holdTicks is how long a request waits for room before it is refused. Room
+	// often comes sooner than the second that a 429 costs its client, and one who
+	// ignores Retry-After can no longer have this server parse as fast as it sends.
+	holdTicks = 3
 
 	// The window is what the fleet confirmed in the last horizon. If no more than
 	// that is unconfirmed, a change admitted now reaches the hosts in about that
@@ -46,6 +51,7 @@ type admission struct {
 	window      int
 	confirmed   [horizon / admissionTick]route.Seq // at each of the last ticks
 	ticks       int
+	ticked      signal
 }
 
 type load struct {
@@ -59,7 +65,24 @@ func newAdmission() *admission { return &admission{tenants: map[string]*load{}, 
 
 // admit takes all of a request's ops, or none. If it takes them, call done
 // once they have been answered.
-func (a *admission) admit(ops []intent.Op) *api.Problem {
+func (a *admission) admit(ctx context.Context, ops []intent.Op) *api.Problem {
+	for held := 0; ; held++ {
+		why, ticked := a.try(ops)
+		if why == "" {
+			return nil
+		} else if held == holdTicks {
+			return overloaded(why)
+		}
+		select {
+		case <-ticked:
+		case <-ctx.Done():
+			return overloaded(why)
+		}
+	}
+}
+
+// try takes the ops now, or says why not and when to try again.
+func (a *admission) try(ops []intent.Op) (why string, ticked <-chan struct{}) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if total := a.total.rate(); total >= assuredRate {
@@ -73,14 +96,14 @@ func (a *admission) admit(ops []intent.Op) *api.Problem {
 			others, heavy := total-own, own*float64(len(a.tenants)) >= total*0.99
 			switch {
 			case op.Tenant != "" && own > floodRate && own > 2*others && others >= quietRate:
-				return overloaded("tenant " + op.Tenant + " is writing more than its share")
+				return "tenant " + op.Tenant + " is writing more than its share", a.ticked.wait()
 			case backlog >= a.window || heavy && backlog >= a.window*4/5:
-				return overloaded("the hosts have yet to confirm the changes before these")
+				return "the hosts have yet to confirm the changes before these", a.ticked.wait()
 			}
 		}
 	}
 	a.add(ops, load{pending: 1})
-	return nil
+	return "", nil
 }
 
 func (a *admission) done(ops []intent.Op) {
@@ -122,6 +145,7 @@ func (a *admission) tick(seq, confirmed route.Seq) (hurry bool) {
 	a.unconfirmed = max(int(seq)-int(confirmed), 0)
 	*oldest = confirmed
 	a.ticks++
+	a.ticked.raise()
 
 	fade := 1 - admissionTick.Seconds()
 	a.total.recent *= fade

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,7 +33,7 @@ func simulate(offered map[string]int, capacity int) (admitted map[string]int, wo
 		for tenant, rate := range offered {
 			ops := []intent.Op{{Op: api.Op{Tenant: tenant}}}
 			for range rate / ticksPerSecond {
-				if a.admit(ops) == nil {
+				if why, _ := a.try(ops); why == "" {
 					a.applied(ops)
 					a.done(ops)
 					admitted[tenant]++
@@ -74,7 +75,6 @@ func TestAdmission(t *testing.T) {
 		t.Run(tc.name, func(t *testing.T) {
 			t.Parallel()
 			admitted, worst := simulate(tc.offered, tc.capacity)
-			t.Logf("the worst wait was %v", worst)
 			if tc.capacity > 0 && worst > 2*time.Second {
 				t.Errorf("a change waited %v for the fleet", worst)
 			}
@@ -90,4 +90,18 @@ func TestAdmission(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFloodGets429AndOthersDoNot(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	must(r.client.Start(t.Context(), "blue", "web", "host-1"))
+	// Ops that are on their way do not fade, however slow the test's machine.
+	r.admission.try(slices.Repeat([]intent.Op{{Op: api.Op{Tenant: "green"}}}, 300))
+	r.admission.try(slices.Repeat([]intent.Op{{Op: api.Op{Tenant: "red"}}}, 2*floodRate))
+	seq := r.machine.seq()
+	if w := r.curl("PUT /v1/tenants/red", `{"cidr":"10.0.0.0/16"}`); w.Code != 429 || w.Header().Get("Retry-After") == "" || r.machine.seq() != seq {
+		t.Errorf("the flooding tenant got %d %s", w.Code, w.Body)
+	}
+	must(r.client.Stop(t.Context(), "blue", "web"))
 }

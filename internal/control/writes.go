@@ -168,7 +168,7 @@ func (s *server) write(ctx context.Context, ops []api.Op, wait bool) ([]api.Resu
 			cmd.Ops[i] = intent.Op{Op: op, HostDown: host != 0 && s.fleet.down(host)}
 		}
 	})
-	if problem := s.admission.admit(cmd.Ops); problem != nil {
+	if problem := s.admission.admit(ctx, cmd.Ops); problem != nil {
 		return nil, 0, problem
 	}
 	data, err := s.store.Propose(ctx, cmd.Encode())
