@@ -122,7 +122,9 @@ func (c *Client) failover(ctx context.Context, r request) outcome {
 			case last.status == http.StatusTooManyRequests:
 				timer.Reset(max(last.retryAfter, retryPause))
 			default:
-				c.servers.failed(last.server)
+				if CodeOf(last.err) != CodeHostUnreached { // which is no fault of the server's
+					c.servers.failed(last.server)
+				}
 				if failures++; failures < n {
 					timer.Reset(0)
 				} else {
