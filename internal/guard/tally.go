@@ -16,7 +16,8 @@ type Promise struct {
 //
 // The owner may rely on an index in two cases:
 //
-//   - It is [Tally.Everywhere].
+//   - It is [Tally.Everywhere]. Votes need a [Tally.FullRoll] as well, because a
+//     server that forgot its vote can catch up with the old leader and seem sound.
 //   - These three happened, in this order: it was at a [Tally.Majority]; one
 //     witness noted it; and a [Roll] begun after that found a majority of the
 //     promises with the runs that gave them.
@@ -50,8 +51,13 @@ func (t Tally) count(index uint64) (n int) {
 }
 
 // Roll begins a roll call of the servers that have promised index.
-func (t Tally) Roll(index uint64) Roll {
-	r := Roll{Runs: make([]Run, len(t)), missing: Majority(1+len(t)) - 1}
+func (t Tally) Roll(index uint64) Roll { return t.roll(index, Majority(1+len(t))-1) }
+
+// FullRoll begins a roll call that every server must answer.
+func (t Tally) FullRoll(index uint64) Roll { return t.roll(index, len(t)) }
+
+func (t Tally) roll(index uint64, needed int) Roll {
+	r := Roll{Runs: make([]Run, len(t)), missing: needed}
 	for server, p := range t {
 		if p.Index >= index {
 			r.Runs[server] = p.Run
@@ -67,7 +73,7 @@ type Roll struct {
 }
 
 // Answer takes a server's answer to a question sent after the roll began, and
-// reports whether a majority is now present.
+// reports whether enough are now present.
 func (r *Roll) Answer(server int, run Run) bool {
 	if run != 0 && r.Runs[server] == run {
 		r.Runs[server] = 0

@@ -68,9 +68,6 @@ func Open(ctx context.Context, ep *session.Endpoint, to Target, via session.Memb
 // Direct returns the same link without its detours.
 func (l *Link) Direct() *Link { return &Link{l.Name, l.paths[:1]} }
 
-// Up reports whether a call made now would be sent.
-func (l *Link) Up() bool { return l.client() != nil }
-
 func (l *Link) client() *rpc.Client {
 	for i := range l.paths {
 		if c := l.paths[i].Load(); c != nil {

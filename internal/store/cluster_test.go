@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -186,76 +185,6 @@ func (c *cluster) restart(name, disk string) {
 	c.start(name)
 }
 
-// cut silently drops all between a node and the others named, or everyone.
-func (c *cluster) cut(name string, from ...string) {
-	if from == nil {
-		from = c.everyone()
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, other := range from {
-		c.cuts[[2]string{name, other}], c.cuts[[2]string{other, name}] = true, true
-	}
-}
-
-func (c *cluster) heal() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	clear(c.cuts)
-}
-
-func (c *cluster) members(from string, names []string) (members session.Members) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, to := range names {
-		pair := [2]string{from, to}
-		if c.direct {
-			c.proxies[pair] = c.addrs[to]
-		} else if c.proxies[pair] == "" {
-			listener := must(net.Listen("tcp", "127.0.0.1:0"))
-			c.Cleanup(func() { listener.Close() })
-			c.proxies[pair] = listener.Addr().String()
-			go c.proxy(listener, pair)
-		}
-		members = append(members, session.Member{Name: to, Addr: c.proxies[pair]})
-	}
-	return members
-}
-
-func (c *cluster) proxy(listener net.Listener, pair [2]string) {
-	forward := func(to, from net.Conn) {
-		defer to.Close()
-		for buf := make([]byte, 32<<10); ; {
-			n, err := from.Read(buf)
-			c.mu.Lock()
-			cut := c.cuts[pair]
-			c.mu.Unlock()
-			if cut { // for good, like a connection deep in TCP's back-off
-				<-c.Context().Done()
-				return
-			}
-			if _, werr := to.Write(buf[:n]); err != nil || werr != nil {
-				return
-			}
-		}
-	}
-	for {
-		from, err := listener.Accept()
-		if err != nil {
-			return
-		}
-		c.mu.Lock()
-		addr := c.addrs[pair[1]]
-		c.mu.Unlock()
-		if to, err := net.Dial("tcp", addr); err == nil {
-			go forward(to, from)
-			go forward(from, to)
-		} else {
-			from.Close()
-		}
-	}
-}
-
 func (c *cluster) until(what string, done func() bool) {
 	c.Helper()
 	for deadline := time.Now().Add(eventually); !done(); time.Sleep(5 * time.Millisecond) {
@@ -266,9 +195,13 @@ func (c *cluster) until(what string, done func() bool) {
 }
 
 func (c *cluster) propose(name, cmd string) (place int, err error) {
-	ctx, cancel := context.WithTimeout(c.Context(), 4*time.Second)
+	return c.node(name).propose(c.Context(), cmd)
+}
+
+func (n *testNode) propose(ctx context.Context, cmd string) (place int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 4*time.Second)
 	defer cancel()
-	result, err := c.node(name).Propose(ctx, []byte(cmd))
+	result, err := n.Propose(ctx, []byte(cmd))
 	if err != nil {
 		return 0, err
 	}

@@ -13,12 +13,15 @@ import (
 // stand in for it. While all keep up, a write waits for no reflector.
 const grace = 2 * time.Millisecond
 
+// aVote is the index that a vote promises.
+const aVote = 1
+
 // gate keeps the other servers' promises from Raft until [guard.Tally] says that
 // they may be relied on. So whatever Raft takes as won or committed is final.
 type gate struct {
 	node  *node
 	term  uint64
-	mark  func(index uint64) guard.Mark // what a witness is to note for an index
+	votes bool // it holds votes, not entries
 	ctx   context.Context
 	close context.CancelFunc
 
@@ -38,7 +41,7 @@ func (g *gate) hold(peer int, p guard.Promise) (final bool) {
 			wait = grace
 		}
 		for _, other := range g.tally {
-			if g.tally.Everywhere(other.Index) {
+			if !g.votes && g.tally.Everywhere(other.Index) {
 				g.advance(other.Index)
 			}
 		}
@@ -49,12 +52,22 @@ func (g *gate) hold(peer int, p guard.Promise) (final bool) {
 	}
 	ctx, cancel := context.WithCancel(g.ctx)
 	defer cancel()
+	if g.votes {
+		go g.elect(ctx)
+	}
 	defer time.AfterFunc(wait, func() { g.witness(ctx, p.Index) }).Stop()
 	g.mu.await(ctx, func() bool {
 		final = g.final >= p.Index
 		return final || g.tally[peer].Run != p.Run || g.tally[peer].Index < p.Index
 	})
 	return final
+}
+
+// elect makes an election final without a witness, if every server has voted.
+func (g *gate) elect(ctx context.Context) {
+	if g.callRoll(ctx, guard.Tally.FullRoll, aVote) {
+		g.mu.update(func() { g.advance(aVote) })
+	}
 }
 
 // witness makes an index final without the servers that are missing.
@@ -66,10 +79,14 @@ func (g *gate) witness(ctx context.Context, index uint64) {
 		}
 		return ok
 	})
-	if !atMajority || !g.node.notary.note(ctx, g.mark(index)) {
+	mark := guard.Mark{Term: g.term}
+	if !g.votes {
+		mark.Last = guard.Position{Term: g.term, Index: index}
+	}
+	if !atMajority || !g.node.notary.note(ctx, mark) {
 		return
 	}
-	for !g.callRoll(ctx, index) {
+	for !g.callRoll(ctx, guard.Tally.Roll, index) {
 		if !sleep(ctx, retryEvery) {
 			return
 		}
@@ -77,9 +94,9 @@ func (g *gate) witness(ctx context.Context, index uint64) {
 	g.mu.update(func() { g.advance(index) })
 }
 
-func (g *gate) callRoll(ctx context.Context, index uint64) bool {
+func (g *gate) callRoll(ctx context.Context, begin func(guard.Tally, uint64) guard.Roll, index uint64) bool {
 	g.mu.Lock()
-	roll := g.tally.Roll(index)
+	roll := begin(g.tally, index)
 	g.mu.Unlock()
 	called := make([]*link.Link, len(roll.Runs))
 	for peer, run := range roll.Runs {
@@ -115,24 +132,17 @@ type gates struct {
 	votes, entries *gate
 }
 
-func (n *node) voteGate(term uint64) *gate {
-	return n.gate(&n.gates.votes, term, func(uint64) guard.Mark { return guard.Mark{Term: term} })
-}
+func (n *node) voteGate(term uint64) *gate  { return n.gate(&n.gates.votes, term) }
+func (n *node) entryGate(term uint64) *gate { return n.gate(&n.gates.entries, term) }
 
-func (n *node) entryGate(term uint64) *gate {
-	return n.gate(&n.gates.entries, term, func(index uint64) guard.Mark {
-		return guard.Mark{Term: term, Last: guard.Position{Term: term, Index: index}}
-	})
-}
-
-func (n *node) gate(latest **gate, term uint64, mark func(uint64) guard.Mark) *gate {
+func (n *node) gate(latest **gate, term uint64) *gate {
 	n.gates.mu.Lock()
 	defer n.gates.mu.Unlock()
 	old := *latest
 	if old != nil && old.term == term {
 		return old
 	}
-	g := &gate{node: n, term: term, mark: mark, tally: make(guard.Tally, len(n.store.peers))}
+	g := &gate{node: n, term: term, votes: latest == &n.gates.votes, tally: make(guard.Tally, len(n.store.peers))}
 	g.ctx, g.close = context.WithCancel(n.ctx)
 	if old != nil && old.term > term {
 		g.close()

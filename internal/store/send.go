@@ -116,7 +116,7 @@ func (t transport) RequestVote(id raft.ServerID, _ raft.ServerAddress, req *raft
 	if err != nil {
 		return err
 	}
-	if reply.Response.Granted && !g.hold(peer, guard.Promise{Run: reply.Run, Index: 1}) {
+	if reply.Response.Granted && !g.hold(peer, guard.Promise{Run: reply.Run, Index: aVote}) {
 		return errNotFinal
 	}
 	*resp = reply.Response

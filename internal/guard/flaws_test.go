@@ -1,0 +1,75 @@
+package guard
+
+import "testing"
+
+// flaw leaves out one rule, to show that it is needed and that the model can tell.
+type flaw string
+
+const (
+	believeDisk        flaw = "believe the disk, as plain Raft does"
+	ignoreFloorTerm    flaw = "ignore the floor's term"
+	ignoreFloorEntry   flaw = "ignore the floor's entry"
+	oneWitnessVouches  flaw = "ask one witness, not all"
+	blankWitnessCounts flaw = "let an empty witness vouch"
+	noNoteOfEntries    flaw = "commit without a note"
+	noNoteOfVotes      flaw = "win an election without a note"
+	noRollForEntries   flaw = "commit without a roll call"
+	noRollForVotes     flaw = "win an election without a roll call"
+	noFullRoll         flaw = "win by every vote without a roll call"
+	noteTooSoon        flaw = "note what no majority has"
+	refillWhenDeposed  flaw = "let a deposed leader refill"
+	refillBeforeCommit flaw = "refill before the term's first commit"
+)
+
+func (f flaw) skipsNote(voting bool) bool {
+	return f == noNoteOfVotes && voting || f == noNoteOfEntries && !voting
+}
+
+func (f flaw) skipsRoll(voting bool) bool {
+	return f == noRollForVotes && voting || f == noRollForEntries && !voting
+}
+
+func (f flaw) floor(survey Survey, own Mark) (Mark, bool) {
+	switch f {
+	case believeDisk:
+		return own, true
+	case oneWitnessVouches:
+		survey.Witnesses = 1
+	case blankWitnessCounts:
+		for i := range survey.FromWitnesses {
+			survey.FromWitnesses[i].Whole = true
+		}
+	}
+	floor, sure := survey.Floor()
+	switch f {
+	case ignoreFloorTerm:
+		floor.Term = own.Term
+	case ignoreFloorEntry:
+		floor.Last = own.Last
+	}
+	return floor, sure
+}
+
+func TestEveryRuleIsNeeded(t *testing.T) {
+	basic := model{servers: 3, witnesses: 1, terms: 2, entries: 1, restarts: 1, losses: 1}
+	pair, wiped, twice := basic, basic, basic
+	pair.witnesses, wiped.wipes, twice.restarts, twice.losses = 2, 1, 2, 2
+	longer := wiped
+	longer.terms = 3
+	for f, m := range map[flaw]model{
+		believeDisk: basic, ignoreFloorTerm: basic, ignoreFloorEntry: basic, noteTooSoon: basic,
+		noNoteOfEntries: basic, noNoteOfVotes: basic, noRollForEntries: basic, noRollForVotes: basic,
+		oneWitnessVouches: pair, noFullRoll: twice,
+		blankWitnessCounts: wiped, refillWhenDeposed: wiped,
+		refillBeforeCommit: longer,
+	} {
+		t.Run(string(f), func(t *testing.T) {
+			t.Parallel()
+			m.flaw = f
+			states, wrong, story := m.explore()
+			if t.Logf("%v, after %d states:\n%s", wrong, states, story); wrong == sound {
+				t.Error("the model found nothing wrong")
+			}
+		})
+	}
+}

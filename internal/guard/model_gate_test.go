@@ -1,0 +1,183 @@
+package guard
+
+// The steps by which the model comes to rely on something, and what must hold.
+
+// verdict is an invariant that a state breaks.
+type verdict uint8
+
+const (
+	sound verdict = iota
+	twoLeaders
+	lostWrite
+	needlessWait
+)
+
+func (v verdict) String() string {
+	return [...]string{"sound", "two leaders in one term", "a committed entry is lost",
+		"a witness turns down a majority that has lost nothing"}[v]
+}
+
+// peer returns the place of server j among the peers of server i.
+func peer(i, j int) int {
+	if j > i {
+		return j - 1
+	}
+	return j
+}
+
+func (m model) tally(s *state, i int) Tally {
+	t := make(Tally, m.servers-1)
+	for j, p := range s.servers[i].gate.tally[:m.servers] {
+		if j != i {
+			t[peer(i, j)] = Promise{Run(p.run), uint64(p.index)}
+		}
+	}
+	return t
+}
+
+// record gives server i the promise of server j.
+func (m model) record(s *state, i, j int, index uint8) {
+	t, p := m.tally(s, i), &s.servers[i].gate.tally[j]
+	t.Record(peer(i, j), Promise{Run(s.servers[j].run), uint64(index)})
+	p.run, p.index = uint8(t[peer(i, j)].Run), uint8(t[peer(i, j)].Index)
+}
+
+// finalize takes an election, or an entry, one step towards being relied on.
+func (m model) finalize(s *state, i int, index uint8, emit emit) {
+	v, n := &s.servers[i], *s
+	tally, voting := m.tally(s, i), v.role == candidate
+	everywhere := tally.Everywhere(uint64(index))
+	if everywhere && (!voting || m.flaw == noFullRoll) || v.gate.noted == index && m.flaw.skipsRoll(voting) {
+		did := m.rely(&n, i, index)
+		emit(did, n)
+		return
+	}
+	if v.gate.noted == index {
+		m.answerRoll(s, i, emit)
+	}
+	if !tally.Majority(uint64(index)) && m.flaw != noteTooSoon {
+		return
+	}
+
+	g := &n.servers[i].gate
+	g.noted, g.present, g.full = index, 0, false
+	runs := tally.Roll(uint64(index)).Runs
+	for j := range m.servers {
+		if j != i {
+			g.roll[j] = uint8(runs[peer(i, j)])
+		}
+	}
+	mark := Mark{Term: uint64(v.term)}
+	if !voting {
+		mark.Last = Position{uint64(v.term), uint64(index)}
+	}
+	for w := range m.witnesses {
+		n := n
+		n.witnesses[w].note(mark, false)
+		m.checkWitness(&n, w)
+		emit(step{"server %d has witness %d take a note, and calls the roll", i, w}, n)
+	}
+	if m.witnesses == 0 || m.flaw.skipsNote(voting) {
+		emit(step{"server %[1]d calls the roll", i, 0}, n)
+	} else if g.full = true; everywhere {
+		emit(step{"server %[1]d calls the full roll", i, 0}, n)
+	}
+}
+
+// answerRoll has one more server answer the roll call of server i.
+func (m model) answerRoll(s *state, i int, emit emit) {
+	g := &s.servers[i].gate
+	for j := range m.servers {
+		if g.roll[j] == 0 || s.servers[j].role == surveying {
+			continue
+		}
+		called := make(Tally, m.servers-1)
+		for k, run := range g.roll {
+			if run != 0 {
+				called[peer(i, k)] = Promise{Run(run), 1}
+			}
+		}
+		roll := called.Roll(1)
+		if g.full {
+			roll = called.FullRoll(1)
+		}
+		for k, run := range g.roll {
+			if g.present&(1<<k) != 0 {
+				roll.Answer(peer(i, k), Run(run))
+			}
+		}
+		if n := *s; roll.Answer(peer(i, j), Run(s.servers[j].run)) {
+			did := m.rely(&n, i, g.noted)
+			emit(did, n)
+		} else if roll.Runs[peer(i, j)] == 0 {
+			n.servers[i].gate.present |= 1 << j
+			emit(step{"server %d answers the roll call of server %d", j, i}, n)
+		}
+	}
+}
+
+// rely lets Raft take an election as won, or an entry as committed.
+func (m model) rely(s *state, i int, index uint8) step {
+	v := &s.servers[i]
+	if v.role == candidate {
+		switch {
+		case s.elected&(1<<v.term) != 0:
+			s.wrong = twoLeaders
+		case v.term > s.committedIn && !v.log.has(s.committed):
+			s.wrong = lostWrite
+		}
+		s.elected |= 1 << v.term
+		v.role, v.gate = leader, gate{}
+		return step{"server %d leads term %d", i, int(v.term)}
+	}
+	v.gate = gate{tally: v.gate.tally, final: index}
+	switch entries := v.log.upTo(index); {
+	case s.committed.has(entries):
+	case entries.has(s.committed):
+		s.committed, s.committedIn = entries, v.term
+	default:
+		s.wrong = lostWrite
+	}
+	for j := range m.servers {
+		if o := s.servers[j]; o.role == leader && o.term > s.committedIn && !o.log.has(s.committed) {
+			s.wrong = lostWrite
+		}
+	}
+	return step{"server %d commits entry %d", i, int(index)}
+}
+
+// checkWitness demands that, while no disk is lost, every majority has a server
+// that a witness's new note admits.
+func (m model) checkWitness(s *state, w int) {
+	behind := 0
+	for i := range m.servers {
+		if !s.witnesses[w].mark.real().Admits(s.servers[i].log.last()) {
+			behind++
+		}
+	}
+	if s.losses == 0 && behind >= Majority(m.servers) {
+		s.wrong = needlessWait
+	}
+}
+
+// refill sends a leader's mark to a witness that it sees without a record.
+func (m model) refill(s *state, i int, emit emit) {
+	v, following := &s.servers[i], 0
+	for j := range m.servers {
+		if s.servers[j].role != surveying && s.servers[j].term == v.term {
+			following++
+		}
+	}
+	if v.gate.final == 0 && m.flaw != refillBeforeCommit || following < Majority(m.servers) && m.flaw != refillWhenDeposed {
+		return
+	}
+	for w := range m.witnesses {
+		if n := *s; !s.witnesses[w].whole {
+			n.witnesses[w].refill = mark{term: v.term}
+			if index := max(v.gate.final, v.gate.noted); index > 0 {
+				n.witnesses[w].refill = mark{v.term, v.term, index}
+			}
+			emit(step{"server %d sends witness %d a refill", i, w}, n)
+		}
+	}
+}

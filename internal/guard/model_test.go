@@ -1,0 +1,305 @@
+package guard
+
+// This file is a small cluster: Raft at its barest, around the real rules.
+// explore_test.go visits every state that it can reach.
+//
+// A request takes effect in one step, but whoever sent it may be any time in
+// acting on the answer, and need never hear that a server has restarted or that
+// a later term has begun. That stands for every delay, loss, pause and cut.
+
+const (
+	mostServers   = 5
+	mostWitnesses = 2
+	mostEntries   = 3
+)
+
+// model gives the size of the cluster, and how much may happen to it.
+type model struct {
+	servers, witnesses int
+	terms, entries     uint8 // the last term, and the longest log
+	restarts, losses   uint8 // of servers; a loss is a restart with an old or empty disk
+	wipes              uint8 // of witnesses
+	flaw               flaw
+}
+
+type mark struct{ term, lastTerm, lastIndex uint8 } // a Mark, in three bytes
+
+func (m mark) real() Mark {
+	return Mark{uint64(m.term), Position{uint64(m.lastTerm), uint64(m.lastIndex)}}
+}
+func small(m Mark) mark { return mark{uint8(m.Term), uint8(m.Last.Term), uint8(m.Last.Index)} }
+
+// log has the term of each entry, and zeros after the last.
+type log [mostEntries]uint8
+
+func (l log) len() (n uint8) {
+	for n < mostEntries && l[n] != 0 {
+		n++
+	}
+	return n
+}
+
+func (l log) upTo(n uint8) (prefix log) { copy(prefix[:n], l[:]); return prefix }
+func (l log) has(prefix log) bool       { return l.upTo(prefix.len()) == prefix }
+
+func (l log) last() Position {
+	if n := l.len(); n > 0 {
+		return Position{uint64(l[n-1]), uint64(n)}
+	}
+	return Position{}
+}
+
+type role uint8
+
+const (
+	follower role = iota
+	surveying
+	candidate
+	leader
+)
+
+type server struct {
+	term  uint8 // on disk
+	log   log   // on disk
+	voted bool  // in its term; after a restart it always acts as if it had
+
+	role         role
+	run          uint8
+	floor        mark  // while surveying, the highest heard; zero once it is reached
+	heard, whole uint8 // while surveying: a bit for each server, then each witness
+	lost         bool  // it has lost its disk, and no leader has brought it up to date
+
+	gate gate
+}
+
+// gate is what a candidate or a leader knows in its term.
+type gate struct {
+	tally [mostServers]struct{ run, index uint8 }
+	noted uint8 // the index that a witness has noted
+	// roll has the runs that a roll call for that index asks for, and present a bit
+	// for each that has answered.
+	roll    [mostServers]uint8
+	present uint8
+	full    bool // the roll call stands in for a note, so all must answer
+	final   uint8
+}
+
+type witness struct {
+	mark  mark
+	whole bool
+	// refill is on its way to it, if not zero.
+	refill mark
+}
+
+type state struct {
+	servers                 [mostServers]server
+	witnesses               [mostWitnesses]witness
+	restarts, losses, wipes uint8
+
+	// The rest is for the invariants alone.
+	elected     uint8 // a bit for each term that has had a leader
+	committed   log
+	committedIn uint8 // the lowest term in which all of that was committed
+	wrong       verdict
+}
+
+// step names a transition, for the story of a failure.
+type step struct {
+	format string
+	a, b   int
+}
+
+type emit func(step, state)
+
+// start is a sound cluster in which server 0 leads term 1, and has one entry.
+func (m model) start() (s state) {
+	for i := range m.servers {
+		s.servers[i] = server{term: 1, voted: true, run: 1}
+	}
+	for w := range m.witnesses {
+		s.witnesses[w] = witness{mark: mark{term: 1}, whole: true}
+	}
+	s.servers[0].role, s.servers[0].log, s.elected = leader, log{1}, 1<<1
+	return s
+}
+
+// next emits every state that one step leads to.
+func (m model) next(s *state, emit emit) {
+	for i := range m.servers {
+		m.restart(s, i, emit)
+		switch s.servers[i].role {
+		case surveying:
+			m.survey(s, i, emit)
+		case follower:
+			m.stand(s, i, emit)
+		case candidate:
+			m.stand(s, i, emit)
+			m.canvass(s, i, emit)
+			m.finalize(s, i, 1, emit)
+		case leader:
+			m.replicate(s, i, emit)
+			m.refill(s, i, emit)
+			for index := s.servers[i].gate.final + 1; index <= s.servers[i].log.len(); index++ {
+				if s.servers[i].log[index-1] == s.servers[i].term {
+					m.finalize(s, i, index, emit)
+				}
+			}
+		}
+	}
+	for w := range m.witnesses {
+		if n := *s; s.wipes < m.wipes {
+			n.wipes, n.witnesses[w] = s.wipes+1, witness{}
+			emit(step{"witness %[1]d loses its disk", w, 0}, n)
+		}
+		if n := *s; s.witnesses[w].refill != (mark{}) {
+			n.witnesses[w].note(s.witnesses[w].refill.real(), true)
+			n.witnesses[w].refill = mark{}
+			emit(step{"witness %[1]d is refilled", w, 0}, n)
+		}
+	}
+}
+
+func (w *witness) memory() Memory { return Memory{w.mark.real(), w.whole} }
+
+func (w *witness) note(m Mark, refill bool) {
+	memory := w.memory().Note(m, refill)
+	w.mark, w.whole = small(memory.Mark), memory.Whole
+}
+
+// restart keeps the disk, or takes it back to any shorter log and the lowest
+// term that goes with that.
+func (m model) restart(s *state, i int, emit emit) {
+	if s.restarts == m.restarts {
+		return
+	}
+	old, n := s.servers[i], *s
+	n.restarts++
+	n.servers[i] = server{term: old.term, log: old.log, role: surveying, run: old.run + 1, lost: old.lost}
+	emit(step{"server %[1]d restarts", i, 0}, n)
+
+	lost := 1
+	for j := range m.servers {
+		if j != i && s.servers[j].lost {
+			lost++
+		}
+	}
+	if s.losses == m.losses || lost >= Majority(m.servers) {
+		return
+	}
+	n.losses++
+	for keep := range old.log.len() + 1 {
+		kept := old.log.upTo(keep)
+		n.servers[i].term, n.servers[i].log, n.servers[i].lost = uint8(kept.last().Term), kept, true
+		emit(step{"server %d restarts with a bad disk that has %d entries", i, int(keep)}, n)
+	}
+}
+
+func (v *server) memory() Memory {
+	return Memory{Mark{uint64(v.term), v.log.last()}, v.role != surveying && v.floor == mark{}}
+}
+
+// survey brings a server one more answer, and its floor if that is enough.
+func (m model) survey(s *state, i int, emit emit) {
+	for source := range m.servers + m.witnesses {
+		if source == i || s.servers[i].heard&(1<<source) != 0 {
+			continue
+		}
+		var answer Memory
+		asked := step{"server %d surveys server %d", i, source}
+		if w := source - m.servers; w >= 0 {
+			answer, asked = s.witnesses[w].memory(), step{"server %d surveys witness %d", i, w}
+		} else {
+			answer = s.servers[source].memory()
+		}
+		n := *s
+		v := &n.servers[i]
+		v.floor = small(v.floor.real().Join(answer.Mark))
+		if v.heard |= 1 << source; answer.Whole {
+			v.whole |= 1 << source
+		}
+		if floor, sure := m.flaw.floor(m.answers(v), v.memory().Mark); sure {
+			*v = server{term: uint8(floor.Term), voted: true, log: v.log, run: v.run, lost: v.lost, floor: small(Mark{Last: floor.Last})}
+			v.liftFloor()
+		}
+		emit(asked, n)
+	}
+}
+
+// answers unpacks a survey. To save states, only the highest mark was kept.
+func (m model) answers(v *server) Survey {
+	survey := Survey{Servers: m.servers, Witnesses: m.witnesses, Own: v.memory().Mark}
+	for source := range m.servers + m.witnesses {
+		switch answer := (Memory{v.floor.real(), v.whole&(1<<source) != 0}); {
+		case v.heard&(1<<source) == 0:
+		case source < m.servers:
+			survey.FromServers = append(survey.FromServers, answer)
+		default:
+			survey.FromWitnesses = append(survey.FromWitnesses, answer)
+		}
+	}
+	return survey
+}
+
+func (v *server) liftFloor() {
+	if v.floor.real().Admits(v.log.last()) {
+		v.floor = mark{}
+	}
+}
+
+func (m model) stand(s *state, i int, emit emit) {
+	n := *s
+	if v := &n.servers[i]; v.term < m.terms && v.floor.real().Admits(v.log.last()) {
+		v.term, v.voted, v.role, v.gate = v.term+1, true, candidate, gate{}
+		emit(step{"server %d stands in term %d", i, int(v.term)}, n)
+	}
+}
+
+// reach delivers a request of some term, and reports whether it is heeded.
+func (v *server) reach(term uint8) bool {
+	if v.role == surveying || term < v.term {
+		return false
+	}
+	if term > v.term {
+		v.term, v.voted, v.role, v.gate = term, false, follower, gate{}
+	}
+	return true
+}
+
+func (m model) canvass(s *state, i int, emit emit) {
+	for j := range m.servers {
+		n := *s
+		c, v := &n.servers[i], &n.servers[j]
+		if v.reach(c.term) && !v.voted && !c.log.last().Before(v.log.last()) && v.floor.real().Admits(c.log.last()) {
+			v.voted = true
+			m.record(&n, i, j, 1)
+			emit(step{"server %d votes for server %d", j, i}, n)
+		}
+	}
+}
+
+func (m model) replicate(s *state, i int, emit emit) {
+	if n, length := *s, s.servers[i].log.len(); length < m.entries {
+		n.servers[i].log[length] = s.servers[i].term
+		emit(step{"server %d appends entry %d", i, int(length + 1)}, n)
+	}
+	for j := range m.servers {
+		for index := uint8(1); index <= s.servers[i].log.len(); index++ {
+			n := *s
+			l, v := &n.servers[i], &n.servers[j]
+			if j == i || !v.reach(l.term) {
+				break
+			}
+			if v.role, v.gate = follower, (gate{}); !v.log.has(l.log.upTo(index)) {
+				v.log = l.log.upTo(index)
+			}
+			v.liftFloor()
+			if v.floor == (mark{}) && index == l.log.len() {
+				v.lost = false
+			}
+			if l.log[index-1] == l.term {
+				m.record(&n, i, j, index)
+			}
+			emit(step{"server %d stores entries from server %d", j, i}, n)
+		}
+	}
+}
