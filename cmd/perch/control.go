@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/control"
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/store"
 )
 
 func controlCommand() *cobra.Command {
@@ -49,5 +51,32 @@ same --controls and --reflectors.`,
 	for _, name := range []string{"certs", "data-dir", "controls", "reflectors", "admin-token-file"} {
 		cmd.MarkFlagRequired(name)
 	}
+	cmd.AddCommand(overrideCommand())
+	return cmd
+}
+
+func overrideCommand() *cobra.Command {
+	var dir string
+	var accepted bool
+	cmd := &cobra.Command{
+		Use:   "override",
+		Short: "Make a waiting control server carry on, at the risk of losing confirmed writes",
+		Long: `A control server that has restarted waits until it can be sure that the cluster
+has forgotten nothing, and logs whom it waits for. Bring those back if you can.
+
+If they are gone for good, run this beside each server that waits, while it runs.
+Once a majority answers it, it carries on with the newest log among them. Writes
+that only the absent servers held are lost. Read docs/store.md first.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if !accepted {
+				return errors.New("this can lose confirmed writes: add --accept-data-loss if that is better than waiting")
+			}
+			return store.Override(cmd.Context(), dir)
+		},
+	}
+	cmd.Flags().StringVar(&dir, "data-dir", "", "the waiting server's data directory")
+	cmd.Flags().BoolVar(&accepted, "accept-data-loss", false, "confirm that writes may be lost")
+	cmd.MarkFlagRequired("data-dir")
 	return cmd
 }

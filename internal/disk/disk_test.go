@@ -47,7 +47,7 @@ func TestLogAgreesWithASlice(t *testing.T) {
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"append": func(t *rapid.T) {
-				size := rapid.SampledFrom([]int{0, 10, 100, segmentSize / 4}).Draw(t, "size")
+				size := rapid.SampledFrom([]int{0, 10, 100, 1000, 10_000, segmentSize / 3}).Draw(t, "size")
 				more := entries(next, rapid.Uint64Range(1, 4).Draw(t, "count"), term, size)
 				must(0, log.StoreLogs(more))
 				want, next = append(want, more...), next+uint64(len(more))

@@ -114,7 +114,7 @@ func TestASingleServerNoticesItsOldDisk(t *testing.T) {
 	c.restart("c1", "old")
 	c.refuses("c1")
 
-	must(0, Override(c.path("c1")))
+	must(0, Override(c.Context(), c.path("c1")))
 	c.write("c1", "after")
 	c.settle()
 	c.restart("c1", "kept") // the witnesses now go by the new history
@@ -127,7 +127,7 @@ func TestTheOperatorCanGiveUpWhatWasLost(t *testing.T) {
 	dead, holder, lagging := c.leaveBehind()
 	c.restart(holder, "empty")
 	c.until("it waits", func() bool { return strings.Contains(c.node(holder).Waiting(), "catching up") })
-	must(0, Override(c.path(holder)))
+	must(0, Override(c.Context(), c.path(holder)))
 	c.write(lagging, "after")
 
 	c.start(dead) // its log must yield

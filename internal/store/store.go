@@ -113,7 +113,6 @@ func Open(cfg Config, machine Machine) (*Store, error) {
 		s.close()
 		return nil, err
 	}
-	s.dropOverride()
 	s.workers.Go(func() { link.Serve(s.ctx, cfg.Endpoint, protocol, service{s}) })
 	s.workers.Go(func() { link.ServeDetours(s.ctx, cfg.Endpoint, targets) })
 	s.workers.Go(func() { s.run(first) })

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -16,14 +14,9 @@ import (
 	"github.com/kestrel-mobile/perch/internal/witness"
 )
 
-const (
-	// surveyWait is how long a survey waits for those it could do without. Their
-	// word matters only when more disks were lost than the cluster is built for.
-	surveyWait = 250 * time.Millisecond
-	// overrideTerms puts a cluster that was overridden past any term that the
-	// absent servers can have reached, so that their logs yield to its own.
-	overrideTerms = 1 << 20
-)
+// surveyWait is how long a survey waits for those it could do without. Their
+// word matters only when more disks were lost than the cluster is built for.
+const surveyWait = 250 * time.Millisecond
 
 // survey asks everyone what they remember, over and over, until it is closed.
 type survey struct {
@@ -133,45 +126,13 @@ func (n *node) catchUp() {
 			floor = lower
 			n.floor.Store(&lower)
 		}
-		if result.HasMajority() && n.store.overrideRequested() {
+		if result.HasMajority() && overrideRequested(n.store.dir) {
 			n.stop(errors.New("starting again, to carry out the operator's override"))
 			return
 		}
 	}
 	// From here on Raft's own comparison of logs is as strict as the floor.
 	n.floor.Store(nil)
-	n.store.dropOverride()
 	n.store.setWaiting("")
 }
 
-// Override tells the server that is running in dir, and waiting, to carry on with
-// the newest log among the servers that answer it, once they are a majority.
-// Confirmed writes that none of them holds are lost. See docs/store.md.
-func Override(dir string) error {
-	if _, err := os.Stat(filepath.Join(dir, voteFile)); err != nil {
-		return fmt.Errorf("%s is not a control server's data directory: %w", dir, err)
-	}
-	return os.WriteFile(filepath.Join(dir, overrideFile), nil, 0o600)
-}
-
-// overridden returns the floor that the operator has asked for, if any.
-func (n *node) overridden(result guard.Survey) (floor guard.Mark, ok bool) {
-	if !result.HasMajority() || !n.store.overrideRequested() {
-		return floor, false
-	}
-	heard, _ := result.Floor()
-	result.FromWitnesses = nil
-	floor, _ = result.Floor()
-	floor.Term = heard.Term + overrideTerms
-	n.store.logger.Error("the operator has overridden the guard: confirmed writes may be lost", "keeping", floor.Last, "witnessed", heard.Last)
-	n.store.dropOverride()
-	return floor, true
-}
-
-func (s *Store) overrideRequested() bool {
-	_, err := os.Stat(filepath.Join(s.dir, overrideFile))
-	return err == nil
-}
-
-// dropOverride sees to it that an override is never left for some later outage.
-func (s *Store) dropOverride() { os.Remove(filepath.Join(s.dir, overrideFile)) }

@@ -1,0 +1,61 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/guard"
+)
+
+const (
+	// overrideTerms puts a cluster that was overridden past any term that the
+	// absent servers can have reached, so that their logs yield to its own.
+	overrideTerms = 1 << 20
+	// overrideLife is how long a request holds. One that was left behind, or
+	// copied with the disk, must not decide some later outage.
+	overrideLife = 5 * time.Second
+)
+
+// Override tells the server that is running in dir, and waiting, to carry on with
+// the newest log among the servers that answer it, if they are a majority.
+// Confirmed writes that none of them holds are lost. See docs/store.md.
+//
+// The request is a file, which the server removes when it complies.
+func Override(ctx context.Context, dir string) error {
+	if _, err := os.Stat(filepath.Join(dir, voteFile)); err != nil {
+		return fmt.Errorf("%s is not a control server's data directory: %w", dir, err)
+	}
+	request := filepath.Join(dir, overrideFile)
+	if err := os.WriteFile(request, nil, 0o600); err != nil {
+		return err
+	}
+	for overrideRequested(dir) && sleep(ctx, retryEvery) {
+	}
+	if os.Remove(request) == nil {
+		return errors.New("nothing was changed: the server is not running, is not waiting, or hears no majority; see its log")
+	}
+	return nil
+}
+
+func overrideRequested(dir string) bool {
+	info, err := os.Stat(filepath.Join(dir, overrideFile))
+	return err == nil && time.Since(info.ModTime()) < overrideLife
+}
+
+// overridden returns the floor that the operator has asked for, if any.
+func (n *node) overridden(result guard.Survey) (floor guard.Mark, ok bool) {
+	dir := n.store.dir
+	if !result.HasMajority() || !overrideRequested(dir) || os.Remove(filepath.Join(dir, overrideFile)) != nil {
+		return floor, false
+	}
+	heard, _ := result.Floor()
+	result.FromWitnesses = nil
+	floor, _ = result.Floor()
+	floor.Term = heard.Term + overrideTerms
+	n.store.logger.Error("the operator has overridden the guard: confirmed writes may be lost", "keeping", floor.Last, "witnessed", heard.Last)
+	return floor, true
+}
