@@ -135,4 +135,3 @@ func (n *node) catchUp() {
 	n.floor.Store(nil)
 	n.store.setWaiting("")
 }
-
