@@ -1,4 +1,4 @@
-.PHONY: build demo test race lint clean
+.PHONY: build demo test race lint bench clean
 
 # Static binaries: they run on any Linux machine, and start faster.
 build:
@@ -20,6 +20,10 @@ lint:
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet ./...
 	go tool staticcheck ./...
+
+# Every published figure, which takes hours. bench/run.sh says how to take only some.
+bench: build
+	bench/run.sh
 
 clean:
 	rm -rf bin

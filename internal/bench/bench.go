@@ -27,7 +27,7 @@ import (
 )
 
 // TimelineEvents is how many events the hosts of a lab to be measured should
-// remember. It lasts about five minutes at 4,000 hosts.
+// remember. A round that makes more has them read as it goes.
 const TimelineEvents = 16384
 
 // deadline is what Perch promises for a change, and for a host that reconnects.
@@ -115,8 +115,9 @@ func (b *Bench) adopt(ctx context.Context) error {
 // Fill gives the lab this population, unless an earlier run has filled it.
 func (b *Bench) Fill(ctx context.Context, p workload.Population) error {
 	p.Fleet = b.fleet
-	if b.population = p; len(b.ledger.vms) > 0 {
-		b.say("the lab has %d VMs already, so it is not filled again", len(b.ledger.vms))
+	b.population = p
+	if _, filled := b.ledger.tenants[workload.TenantName(1)]; filled {
+		b.say("an earlier run has filled the lab, which has %d VMs", len(b.ledger.vms))
 		return nil
 	}
 	b.generator = workload.NewGenerator(p)
@@ -154,7 +155,11 @@ func (b *Bench) runLoad(ctx context.Context, p plan, load workload.Load) (*Resul
 	p.steps, p.length = trace.Timed, load.Duration
 	// Refused writes will leave the generator wrong about which VMs run.
 	b.generator = nil
-	return b.run(ctx, p)
+	result, err := b.run(ctx, p)
+	if err == nil && result.Wrong == 0 && result.Changes == 0 && result.Refused > 0 {
+		return nil, errors.New("every write was refused, so nothing was measured; is the lab only half filled? Start a fresh one")
+	}
+	return result, err
 }
 
 // generate returns a generator that knows the running VMs.

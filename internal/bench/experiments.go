@@ -17,7 +17,8 @@ import (
 type Experiment struct {
 	Name   string
 	About  string
-	Cuts   bool          // it needs a firewall
+	cuts   bool          // it needs a firewall
+	fast   bool          // it fills the hosts' timelines quickly
 	length time.Duration // of its load, unless the caller says otherwise
 	run    runner
 }
@@ -39,11 +40,11 @@ var Experiments = []Experiment{
 	{Name: "reflector-freeze", About: "worst change", length: faultRound, run: hit(workload.Pause, busiestReflector)},
 	{Name: "reflector-restart", About: "routes sent because of it, under load and at rest", length: 12 * time.Second, run: reflectorRestart},
 	{Name: "reflectors-down", About: "all down for 5 s: from one's return until every host is current", length: 14 * time.Second, run: reflectorsDown},
-	{Name: "heal", About: "a quarter of the hosts cut off for 60 s: until all are current", Cuts: true, length: 68 * time.Second, run: heal},
-	{Name: "cold-start", About: "every agent running with an empty table: until all are ready", Cuts: true, length: 10 * time.Second, run: coldStart},
+	{Name: "heal", About: "a quarter of the hosts cut off for 60 s: until all are current", cuts: true, length: 68 * time.Second, run: heal},
+	{Name: "cold-start", About: "every agent running with an empty table: until all are ready", cuts: true, length: 10 * time.Second, run: coldStart},
 	{Name: "flood", About: "the others' p99 while a tenant floods with single writes", length: 10 * time.Second, run: flood(256, 1)},
 	{Name: "flood-batch", About: "the same, flooding with batches", length: 10 * time.Second, run: flood(8, 500)},
-	{Name: "highest-rate", About: "the highest rate held with nothing later than 3 s, in batches", length: 30 * time.Second, run: highestRate},
+	{Name: "highest-rate", About: "the highest rate held with nothing later than 3 s, in batches", fast: true, length: 30 * time.Second, run: highestRate},
 	{Name: "soak", About: "memory and disk of every role over a long run", length: 30 * time.Minute, run: soak},
 }
 
@@ -77,9 +78,9 @@ func (b *Bench) Experiment(ctx context.Context, e Experiment, load workload.Load
 	load.Duration = cmp.Or(load.Duration, e.length)
 	result, err := e.run(ctx, b, plan{name: e.Name, batch: batch}, load)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", e.Name, err)
+		err = fmt.Errorf("%s: %w", e.Name, err)
 	}
-	return result, nil
+	return result, err
 }
 
 // figure sets one of a result's Figures.
@@ -110,7 +111,7 @@ func highestRate(ctx context.Context, b *Bench, p plan, load workload.Load) (*Re
 		rung := workload.Load{Rate: load.Rate * factor, Duration: load.Duration, Steady: true}
 		result, err := b.runLoad(ctx, p, rung)
 		if err != nil {
-			return nil, err
+			return best, err
 		}
 		b.say("%s: at %d a second, p99 %.0f ms, max %.0f ms, %d late, %d wrong",
 			p.name, rung.Rate, result.LastHost.P99, result.LastHost.Max, result.Late, result.Wrong)

@@ -21,6 +21,7 @@ func (b *Bench) gather(ctx context.Context, e *evidence, before map[string]*read
 	if err := b.timelines.fetchAll(ctx); err != nil {
 		return err
 	}
+	result.TimelineEvents = b.timelines.records[0].count
 	after, err := b.readClocks(ctx)
 	if err != nil {
 		return err

@@ -11,6 +11,10 @@ import (
 	"github.com/kestrel-mobile/perch/internal/workload"
 )
 
+// fastTimelineEvents is for the highest rates, at which reading the timelines
+// during a round would disturb it. It adds up to 4 MiB to each host.
+const fastTimelineEvents = 1 << 18
+
 // A Job is one run of perch bench: a trace, some experiments, or else a plain load.
 type Job struct {
 	Population  workload.Population
@@ -67,7 +71,7 @@ func (j Job) Run(ctx context.Context) (results []*Result, err error) {
 		}
 		fleet = FleetOf(l)
 	}
-	cuts := slices.ContainsFunc(j.Experiments, func(e Experiment) bool { return e.Cuts })
+	cuts := slices.ContainsFunc(j.Experiments, func(e Experiment) bool { return e.cuts })
 	var trace *workload.Trace
 	if j.Trace != "" {
 		if trace, err = workload.ReadFile(j.Trace, fleet); err != nil {
@@ -114,8 +118,12 @@ func (j Job) startLab(ctx context.Context, fleet workload.Fleet, cuts bool) (*la
 			return nil, err
 		}
 	}
+	timeline := TimelineEvents
+	if j.Batch > 1 || slices.ContainsFunc(j.Experiments, func(e Experiment) bool { return e.fast }) {
+		timeline = fastTimelineEvents
+	}
 	return lab.Up(ctx, lab.Options{
 		Hosts: fleet.Hosts, Controls: fleet.Controls, Reflectors: fleet.Reflectors,
-		Timeline: TimelineEvents, ShareBits: j.ShareBits, Dir: j.Dir, Bin: j.Bin, Progress: j.Progress,
+		Timeline: timeline, ShareBits: j.ShareBits, Dir: j.Dir, Bin: j.Bin, Progress: j.Progress,
 	})
 }

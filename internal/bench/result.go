@@ -36,6 +36,8 @@ type Result struct {
 	RoutesPerHost int   `json:"routes_per_host"` // at the end
 	Usage
 
+	TimelineEvents int `json:"timeline_events"` // of one host
+
 	Probes   ProbeCounts    `json:"probes"`
 	Faults   []FaultFigures `json:"faults,omitempty"`
 	Figures  Figures        `json:"figures,omitempty"`

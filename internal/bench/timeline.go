@@ -19,10 +19,15 @@ import (
 // A record is what one host's timeline said during a round. Half an hour of
 // 4,000 hosts is 300 million events, so each is packed into about five bytes.
 type record struct {
-	mu     sync.Mutex // held for a whole fetch, so that a restart cannot come in between
-	next   uint64     // how many events the host's process has given
-	packed []byte     // pairs of varints: the rise in seq with the kind, and in time
+	mu   sync.Mutex // held for a whole fetch, so that a restart cannot come in between
+	next uint64     // how many events the host's process has given
+	packedEvents
+}
+
+type packedEvents struct {
+	packed []byte // pairs of varints: the rise in seq with the kind, and in time
 	last   api.Event
+	count  int
 }
 
 var eventKinds = []string{api.EventCursor, api.EventOwed, api.EventRoute, api.EventVM}
@@ -36,6 +41,7 @@ func (r *record) add(e api.Event) {
 	r.packed = binary.AppendVarint(r.packed, int64(e.Seq-r.last.Seq)<<2|int64(kind))
 	r.packed = binary.AppendVarint(r.packed, e.At-r.last.At)
 	r.last = e
+	r.count++
 }
 
 func (r *record) events() iter.Seq[api.Event] {
@@ -110,8 +116,7 @@ func (t *timelines) skip(ctx context.Context) error {
 		if err := t.fetch(ctx, t.client, host); err != nil && !errors.Is(err, errOverwritten) {
 			return err
 		}
-		r := &t.records[host.ID-1]
-		r.packed, r.last = nil, api.Event{}
+		t.records[host.ID-1].packedEvents = packedEvents{}
 		return nil
 	})
 }
@@ -122,7 +127,7 @@ func (t *timelines) restart(hosts []*lab.Node, apply func()) {
 		r := &t.records[host.ID-1]
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.next, r.packed, r.last = 0, nil, api.Event{}
+		r.next, r.packedEvents = 0, packedEvents{}
 	}
 	apply()
 }

@@ -33,6 +33,9 @@ type Population struct {
 // VMs is how many VMs run after the fill.
 func (p Population) VMs() int { return p.Fleet.Hosts * cmp.Or(p.VMsPerHost, 30) }
 
+// TenantName names the generated tenant of this rank in size, counting from 1.
+func TenantName(rank int) string { return fmt.Sprintf("t%03d", rank) }
+
 // Generate returns the trace that fills a fleet and then loads it.
 func Generate(p Population, l Load) (*Trace, error) {
 	g := NewGenerator(p)
@@ -71,7 +74,7 @@ func NewGenerator(p Population) *Generator {
 	var sum float64
 	for rank := 1; rank <= p.Tenants; rank++ {
 		sum += 1 / float64(rank)
-		g.tenants, g.zipf = append(g.tenants, fmt.Sprintf("t%03d", rank)), append(g.zipf, sum)
+		g.tenants, g.zipf = append(g.tenants, TenantName(rank)), append(g.zipf, sum)
 	}
 	for i := range g.zipf {
 		g.zipf[i] /= sum
