@@ -15,6 +15,7 @@ end all of those and nothing else, and a lab that `bench` or `check` owns must d
 **Starting one.** `os/exec` holds a file for each child and a thread for each `Wait`: 4,000 more of each.
 The lab forks by itself and reaps on SIGCHLD. Owned nodes get `Pdeathsig`, which fires when the forking
 *thread* ends, so the forks run on threads that never do. There is no supervisor to die in its turn.
+A `lab up` that held 4,000 hosts had 45 threads and 12 open files, and 3 s after a SIGKILL none of its nodes was left.
 
 `perch lab up --hosts 4000 --detach` took 4.8 s and 4.1 s on 32 cores that were shared with other work, and
 `lab down` 3.3 s and 2.8 s. `down` also waits until init has reaped the nodes, since a zombie answers
