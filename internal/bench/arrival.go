@@ -40,7 +40,7 @@ func arrivals(into []arrival, changes []change, host uint32, events iter.Seq[api
 		a.heard = min(a.heard, when)
 		switch {
 		case e.Kind == api.EventOwed:
-			a.owed = true
+			a.owed = a.owed || a.passed == never // a restarted host may be owed what it once had
 		// That the old host of a move has stopped the VM does not say that it can reach the new one.
 		case e.Kind == api.EventRoute || changes[i].host == host:
 			a.usable = min(a.usable, when)

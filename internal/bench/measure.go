@@ -76,7 +76,7 @@ func (e *evidence) measure() *measurement {
 }
 
 func (m *measurement) addHost(e *evidence, host uint32, seen []arrival, stranded []*outage) {
-	outages, restarted := e.faults.outages[host], e.faults.restarted[host]
+	outages, gaps := e.faults.outages[host], e.records[host-1].gaps
 	for i := range e.changes {
 		c, when := &e.changes[i], seen[i].usable
 		if !c.fed && c.host != host {
@@ -84,8 +84,8 @@ func (m *measurement) addHost(e *evidence, host uint32, seen []arrival, stranded
 		}
 		// A host that was late before its outage began is not excused by it.
 		excuse := overlap(outages, c.due, min(when, c.acked.add(deadline)))
-		if excuse == nil && c.due < restarted {
-			continue // what it recorded died with its process
+		if gap := overlap(gaps, c.due, when); gap != nil && when != never && (excuse == nil || excuse.until < gap.until) {
+			continue // it may have come much sooner than the record shows
 		}
 		if s := stranded[i]; s != nil && when >= s.from && (excuse == nil || s.until > excuse.until) {
 			excuse = s

@@ -71,6 +71,14 @@ func TestTimeToLastHost(t *testing.T) {
 	}
 }
 
+func TestARestartedHostCountsUntilItsRecordEnds(t *testing.T) {
+	e := evidenceOf(scheduleOf(faultAtMs(9000, workload.Restart, "host-1")), "vm 1 110, cursor 2 260, owed 2 9100, cursor 3 9100", host2, host3)
+	e.records[0].gaps = []outage{{from: at(ms(290)), until: at(ms(9000))}}
+	if m := e.measure(); m.last[1] != at(ms(260)) || m.last[2] != at(ms(321)) {
+		t.Errorf("got %v", m.last)
+	}
+}
+
 func TestAChangeThatAHostNeverGetsIsWrong(t *testing.T) {
 	e := evidenceOf(scheduleOf(), "vm 1 110, cursor 2 220, owed 3 320, cursor 3 320", host2, host3)
 	e.measure()

@@ -101,7 +101,7 @@ func (e *evidence) judge(s *sighting, seen []arrival, counts *ProbeCounts) {
 	switch {
 	case followed == len(e.changes) || e.changes[followed].seq != s.seq:
 		return // the ledger has turned that answer down
-	case e.faults.outage(s.host, s.sent, s.back) != nil || s.sent < e.faults.restarted[s.host]:
+	case e.faults.outage(s.host, s.sent, s.back) != nil || overlap(e.records[s.host-1].gaps, s.sent, s.back) != nil:
 		return
 	case len(s.path) == 0:
 		counts.Lost++

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
@@ -125,6 +126,7 @@ func (r *round) play(ctx context.Context) error {
 		return r.repair(ctx) // not after Play, since writes may be waiting for a majority
 	})
 	group.Go(func() error { return r.timelines.drain(watching, r.reachable) })
+	group.Go(func() error { return r.rescue(watching) })
 	group.Go(func() error { r.watchVerdicts(watching); return nil })
 	busy.Wait()
 	r.follow.open.Wait()
@@ -132,15 +134,29 @@ func (r *round) play(ctx context.Context) error {
 	return errors.Join(group.Wait(), r.meter.finish())
 }
 
+// hostsOf returns the hosts that a fault names, each once.
+func (r *round) hostsOf(s workload.Step) []*lab.Node {
+	names, _ := r.fleet.Expand(s.Nodes) // the lab reports a bad name
+	named := setOf(names)
+	return slices.DeleteFunc(slices.Clone(r.hosts), func(host *lab.Node) bool { return !named[host.Name] })
+}
+
+// rescue reads the timelines of hosts shortly before a fault kills them.
+func (r *round) rescue(ctx context.Context) error {
+	for _, s := range r.steps {
+		if (s.Op == workload.Kill || s.Op == workload.Restart) && workload.SleepUntil(ctx, r.began.Add(s.At-time.Second)) {
+			if err := forEach(r.hostsOf(s), func(host *lab.Node) error { return r.timelines.try(ctx, host, r.reachable) }); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func (r *round) apply(ctx context.Context, s workload.Step) (done workload.Step, err error) {
 	var hosts []*lab.Node
 	if s.Op == workload.Restart {
-		names, _ := r.fleet.Expand(s.Nodes) // the lab reports a bad name
-		for _, name := range names {
-			if node := r.lab.Node(name); node != nil && node.Role == lab.Host {
-				hosts = append(hosts, node)
-			}
-		}
+		hosts = r.hostsOf(s)
 	}
 	r.timelines.restart(hosts, func() {
 		r.meter.around(s, func() { done, err = workload.OnLab(r.lab)(ctx, s) })

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -27,7 +28,7 @@ type schedule struct {
 	cuts         []cut
 
 	outages   map[uint32][]outage // by host id, in order
-	restarted map[uint32]moment   // when each host last lost its timeline
+	restarted map[uint32]moment   // when each host last started
 	hit       map[string]bool     // the nodes that any fault named
 }
 
@@ -52,8 +53,8 @@ func (s *schedule) add(f workload.Fault) {
 		}
 		s.revise(f)
 	}
+	maps.Copy(s.hit, setOf(slices.Concat(f.Nodes, f.From)))
 	for _, node := range f.Nodes {
-		s.hit[node] = true
 		switch f.Op {
 		case workload.Kill, workload.Restart:
 			s.dead[node], s.paused[node] = f.Op == workload.Kill, false
@@ -75,6 +76,7 @@ func (s *schedule) revise(f workload.Fault) {
 	controls, _ := s.fleet.Expand([]string{"controls"}) // groups always expand
 	reflectors, _ := s.fleet.Expand([]string{"reflectors"})
 	reflectors = slices.DeleteFunc(reflectors, func(r string) bool { return 2*s.inTouch(r, controls) <= len(controls) })
+	reflectors = s.largestGroup(reflectors)
 	named := setOf(f.Nodes)
 
 	for id := uint32(1); int(id) <= s.fleet.Hosts; id++ {
@@ -91,6 +93,25 @@ func (s *schedule) revise(f workload.Fault) {
 			s.outages[id] = append(outages, outage{from: at(f.Began), until: never})
 		}
 	}
+}
+
+// largestGroup returns the most reflectors that reach one another, directly or
+// through each other. Nothing is promised between hosts of different groups.
+func (s *schedule) largestGroup(reflectors []string) (largest []string) {
+	for _, first := range reflectors {
+		group := []string{first}
+		for range reflectors {
+			for _, r := range reflectors {
+				if !slices.Contains(group, r) && s.inTouch(r, group) > 0 {
+					group = append(group, r)
+				}
+			}
+		}
+		if len(group) > len(largest) {
+			largest = group
+		}
+	}
+	return largest
 }
 
 // inTouch counts the others with which a node can exchange packets.

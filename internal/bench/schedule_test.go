@@ -27,6 +27,8 @@ func TestWhoIsConnected(t *testing.T) {
 		"cuts add up": {
 			[]workload.Fault{cut(10, "reflector-1", "host-1"), cut(20, "host-1", "reflector-2"), faultAtMs(30, workload.Heal)},
 			map[int]int{19: 0, 20: 1, 3029: 1, 3030: 0}},
+		"its only reflector has no peer": {
+			[]workload.Fault{cut(10, "host-1", "reflector-1"), cut(20, "reflector-2", "reflector-1")}, map[int]int{19: 0, 20: 1}},
 		"its only reflector is cut off": {
 			[]workload.Fault{cut(10, "host-1", "reflector-1"), cut(20, "reflector-2")}, map[int]int{19: 0, 20: 1}},
 	} {

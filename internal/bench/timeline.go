@@ -21,13 +21,16 @@ import (
 type record struct {
 	mu   sync.Mutex // held for a whole fetch, so that a restart cannot come in between
 	next uint64     // how many events the host's process has given
-	packedEvents
+	read moment     // the record is complete up to this time
+	history
 }
 
-type packedEvents struct {
+// A history is the part of a record that each round begins afresh.
+type history struct {
 	packed []byte // pairs of varints: the rise in seq with the kind, and in time
 	last   api.Event
 	count  int
+	gaps   []outage // in which events died unread with the host's process
 }
 
 var eventKinds = []string{api.EventCursor, api.EventOwed, api.EventRoute, api.EventVM}
@@ -88,18 +91,19 @@ func flagOf(node *lab.Node, flag string) string {
 var errOverwritten = errors.New("events were overwritten before they could be read; measure a lab with a larger --timeline")
 
 // fetch adds a host's new events to its record.
-func (t *timelines) fetch(ctx context.Context, client *api.Client, host *lab.Node) error {
+func (t *timelines) fetch(ctx context.Context, host *lab.Node) error {
 	r := &t.records[host.ID-1]
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	timeline, err := client.Timeline(ctx, host.Name, r.next)
+	asked := now()
+	timeline, err := t.client.Timeline(ctx, host.Name, r.next)
 	if err != nil {
 		return fmt.Errorf("reading the timeline of %s: %w", host.Name, err)
 	}
 	for _, e := range timeline.Events {
 		r.add(e)
 	}
-	if r.next = timeline.Next; timeline.Lost > 0 {
+	if r.next, r.read = timeline.Next, asked; timeline.Lost > 0 {
 		return fmt.Errorf("%s: %d %w", host.Name, timeline.Lost, errOverwritten)
 	}
 	return nil
@@ -107,29 +111,44 @@ func (t *timelines) fetch(ctx context.Context, client *api.Client, host *lab.Nod
 
 // fetchAll completes every host's record.
 func (t *timelines) fetchAll(ctx context.Context) error {
-	return forEach(t.hosts, func(host *lab.Node) error { return t.fetch(ctx, t.client, host) })
+	return forEach(t.hosts, func(host *lab.Node) error { return t.fetch(ctx, host) })
 }
 
 // skip drops all events so far.
 func (t *timelines) skip(ctx context.Context) error {
 	return forEach(t.hosts, func(host *lab.Node) error {
-		if err := t.fetch(ctx, t.client, host); err != nil && !errors.Is(err, errOverwritten) {
+		if err := t.fetch(ctx, host); err != nil && !errors.Is(err, errOverwritten) {
 			return err
 		}
-		t.records[host.ID-1].packedEvents = packedEvents{}
+		t.records[host.ID-1].history = history{}
 		return nil
 	})
 }
 
-// restart calls apply, which restarts these hosts, and starts their records afresh.
+// restart calls apply, which restarts these hosts, and notes that their timelines begin again.
 func (t *timelines) restart(hosts []*lab.Node, apply func()) {
 	for _, host := range hosts {
-		r := &t.records[host.ID-1]
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.next, r.packedEvents = 0, packedEvents{}
+		t.records[host.ID-1].mu.Lock()
 	}
 	apply()
+	for _, host := range hosts {
+		r := &t.records[host.ID-1]
+		r.next, r.gaps = 0, append(r.gaps, outage{from: r.read, until: now()})
+		r.mu.Unlock()
+	}
+}
+
+// try is fetch for the timed part, in which a host may well not answer.
+func (t *timelines) try(ctx context.Context, host *lab.Node, reachable func(*lab.Node) bool) error {
+	if !reachable(host) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if err := t.fetch(ctx, host); errors.Is(err, errOverwritten) {
+		return err
+	}
+	return nil // the next fetch asks for the same events again
 }
 
 // drain keeps the hosts' rings from overflowing in a long round, until ctx
@@ -137,17 +156,6 @@ func (t *timelines) restart(hosts []*lab.Node, apply func()) {
 // by one, in half the time that it took to fill. A short round reads only that
 // one. Hosts that are not reachable wait for the next turn.
 func (t *timelines) drain(ctx context.Context, reachable func(*lab.Node) bool) error {
-	fetch := func(host *lab.Node) error {
-		if !reachable(host) {
-			return nil
-		}
-		ctx, cancel := context.WithTimeout(ctx, time.Second)
-		defer cancel()
-		if err := t.fetch(ctx, t.client, host); errors.Is(err, errOverwritten) {
-			return err
-		}
-		return nil // the next fetch asks for the same events again
-	}
 	gauge, record := t.hosts[len(t.hosts)-1], &t.records[len(t.hosts)-1]
 	count := func() uint64 {
 		record.mu.Lock()
@@ -155,7 +163,7 @@ func (t *timelines) drain(ctx context.Context, reachable func(*lab.Node) bool) e
 		return record.next
 	}
 	for began, base := time.Now(), count(); workload.SleepUntil(ctx, time.Now().Add(time.Second)); {
-		if err := fetch(gauge); err != nil {
+		if err := t.try(ctx, gauge, reachable); err != nil {
 			return err
 		}
 		if base = min(base, count()); count()-base < t.ring/2 {
@@ -165,7 +173,7 @@ func (t *timelines) drain(ctx context.Context, reachable func(*lab.Node) bool) e
 		began, base = time.Now(), count()
 		err := forEach(t.hosts, func(host *lab.Node) error {
 			workload.SleepUntil(ctx, began.Add(time.Duration(host.ID)*pace))
-			return fetch(host)
+			return t.try(ctx, host, reachable)
 		})
 		if err != nil {
 			return err
