@@ -1,6 +1,8 @@
 package liveness
 
 import (
+	"slices"
+
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
@@ -29,11 +31,26 @@ func (b *Belief) Revise(verdicts []*wire.Verdicts, patient bool) (changed bool) 
 	}
 	if complete && !patient {
 		b.judged = true
+		removeOverdue(up, verdicts)
 	} else {
 		up.AddAll(b.up)
 	}
 	b.up, b.scratch = up, b.up
 	return !b.up.Equal(b.scratch)
+}
+
+// removeOverdue overrules the reflectors that are cut off from the intent.
+func removeOverdue(up route.HostSet, verdicts []*wire.Verdicts) {
+	for _, v := range verdicts {
+		if v == nil {
+			continue
+		}
+		for h := range v.Overdue.All() {
+			if !slices.ContainsFunc(verdicts, func(o *wire.Verdicts) bool { return o != nil && o.Informed && o.Up.Has(h) }) {
+				up.Remove(h)
+			}
+		}
+	}
 }
 
 // Up returns the hosts that are up. It is valid until the next Revise.

@@ -5,6 +5,7 @@
 package liveness
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/route"
@@ -32,14 +33,18 @@ type Reach struct{ Controls, OfControls, Hosts, OfHosts int }
 
 // Sound reports whether the reflector is on the larger side of any cut.
 func (r Reach) Sound() bool {
-	return 2*r.Controls > r.OfControls || r.OfHosts > 0 && 2*r.Hosts > r.OfHosts
+	return r.informed() || r.OfHosts > 0 && 2*r.Hosts > r.OfHosts
 }
+
+func (r Reach) informed() bool { return 2*r.Controls > r.OfControls }
 
 // Judge forms one reflector's verdicts. Its zero value has heard nothing.
 //
 // Peers tell each other whom they hear themselves, never whom they were told
 // of, so no rumour can keep a dead host alive by going round.
 type Judge struct {
+	Debts
+
 	upUntil    []time.Duration // by host
 	peers      map[uint32]testimony
 	sound      bool
@@ -80,6 +85,9 @@ func (j *Judge) Heard(now time.Duration) (heard route.HostSet) {
 			heard.Add(route.HostID(h))
 		}
 	}
+	for h := range j.Overdue(now) {
+		heard.Remove(h)
+	}
 	return heard
 }
 
@@ -91,11 +99,27 @@ func (j *Judge) Verdicts(reach Reach, now time.Duration) *wire.Verdicts {
 	if j.sound = reach.Sound(); !j.sound {
 		return &wire.Verdicts{}
 	}
-	up := j.Heard(now)
+	v := &wire.Verdicts{Sound: true, Complete: now-j.soundSince >= listening, Informed: reach.informed(), Up: j.Heard(now)}
 	for _, peer := range j.peers {
-		if now-peer.at < Recent {
-			up.AddAll(peer.Hosts)
+		if now-peer.at >= Recent {
+			continue
+		}
+		// A peer that lacks a change cannot tell whether its host has carried it out.
+		heard := slices.Clone(peer.Hosts)
+		for h, owed := range j.Overdue(now) {
+			if peer.Cursor < owed {
+				heard.Remove(h)
+			}
+		}
+		v.Up.AddAll(heard)
+	}
+	for h := range j.Overdue(now) {
+		if v.Informed && v.Complete && !v.Up.Has(h) {
+			v.Overdue.Add(h)
 		}
 	}
-	return &wire.Verdicts{Sound: true, Complete: now-j.soundSince >= listening, Up: up}
+	return v
 }
+
+// Forget drops all that was heard, and begins to listen anew. Debts stand.
+func (j *Judge) Forget() { *j = Judge{Debts: j.Debts} }

@@ -84,6 +84,9 @@ func (r *Relay) follow(changes []route.Change) error {
 		}
 		r.rib.Extend(c, r.now)
 		r.Counters.Intent++
+		if c.From != 0 {
+			r.judge.Expect(c.From, c.Seq, r.now)
+		}
 		switch {
 		case c.Host != nil:
 			joined = append(joined, c.Host.ID)
@@ -119,6 +122,9 @@ func (r *Relay) load(image *wire.Image) {
 	}
 	r.rib = rib.New(image, r.Seed)
 	r.Logger.Info("loaded the intent", "seq", image.Seq, "hosts", len(image.Hosts), "routes", len(image.Away))
+	for _, h := range image.Hosts {
+		r.judge.Expect(h.ID, image.Seq, r.now)
+	}
 	r.restartFeed()
 	for h := range r.eachHost {
 		h.greet(r)

@@ -136,6 +136,7 @@ func (h *hostSession) announce(r *Relay, m *wire.Announce) error {
 	for len(h.unanswered) > 0 && h.unanswered[0].seq <= m.Through {
 		h.unanswered = h.unanswered[1:]
 	}
+	r.judge.Answer(h.id, m.Through)
 	h.announced = h.announced || m.Greeting && m.Block == h.block
 	r.Counters.Announced += uint64(len(m.Routes))
 	r.Counters.Withdrawn += uint64(len(m.Withdrawn))

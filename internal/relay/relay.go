@@ -150,7 +150,8 @@ func (r *Relay) advance(wall time.Duration) {
 	if step >= liveness.Silence {
 		r.Logger.Warn("woke from a freeze", "after", step)
 		r.eachSession(func(s Session) { r.abort(s, errWoke) })
-		r.judge, r.verdicts = liveness.Judge{}, &wire.Verdicts{}
+		r.judge.Forget()
+		r.verdicts = &wire.Verdicts{}
 	}
 }
 
@@ -169,7 +170,7 @@ func (r *Relay) dropSilent() {
 // passVerdicts tells hosts and control servers of any change in who is alive.
 func (r *Relay) passVerdicts() {
 	v := r.judge.Verdicts(r.reach(), r.now)
-	if old := r.verdicts; v.Sound == old.Sound && v.Complete == old.Complete && v.Up.Equal(old.Up) {
+	if v.Equal(r.verdicts) {
 		return
 	}
 	if v.Sound != r.verdicts.Sound {

@@ -18,6 +18,13 @@ func (s *HostSet) Add(h HostID) {
 	(*s)[h/8] |= 1 << (h % 8)
 }
 
+// Remove takes h out of the set.
+func (s HostSet) Remove(h HostID) {
+	if s.Has(h) {
+		s[h/8] &^= 1 << (h % 8)
+	}
+}
+
 // AddAll puts every host of other in the set.
 func (s *HostSet) AddAll(other HostSet) {
 	s.grow(len(other))

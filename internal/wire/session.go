@@ -34,7 +34,16 @@ type Notification struct{ Reason string }
 type Verdicts struct {
 	Sound    bool // false: the reflector may be the one that is cut off, and says nothing
 	Complete bool // a host that is not in Up is down, and not just unknown
+	Informed bool // it reaches a control majority, and so knows what hosts should be doing
 	Up       route.HostSet
+	// Overdue hosts may still run a VM that was taken from them. They are down,
+	// whatever a reflector that is not informed says.
+	Overdue route.HostSet
+}
+
+// Equal reports whether both say the same.
+func (m *Verdicts) Equal(o *Verdicts) bool {
+	return m.Sound == o.Sound && m.Complete == o.Complete && m.Informed == o.Informed && m.Up.Equal(o.Up) && m.Overdue.Equal(o.Overdue)
 }
 
 // Barrier asks for a seq that the leader confirms after this message was sent.
@@ -69,7 +78,9 @@ func (*Verdicts) kind() kind { return kindVerdicts }
 func (m *Verdicts) fields(c *coder) {
 	c.bool(&m.Sound)
 	c.bool(&m.Complete)
+	c.bool(&m.Informed)
 	c.hostSet(&m.Up)
+	c.hostSet(&m.Overdue)
 }
 
 func (*Barrier) kind() kind        { return kindBarrier }

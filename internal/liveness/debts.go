@@ -1,0 +1,54 @@
+package liveness
+
+import (
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+// letGo is how long a host has to let go of a VM. A stop at home sends no route,
+// so if its host does not hear of it, only the loss of the block ends delivery.
+// That has to happen within the 3 s in which a change must take effect.
+const letGo = 5 * Keepalive
+
+// Debts knows which hosts have yet to tell this reflector that they have let go
+// of a VM. Its zero value knows of none.
+type Debts struct {
+	recent   []debt // oldest first; none is overdue yet
+	answered map[route.HostID]route.Seq
+	overdue  map[route.HostID]route.Seq // the latest; always above what was answered
+}
+
+type debt struct {
+	host route.HostID
+	seq  route.Seq
+	due  time.Duration
+}
+
+// Expect notes that the change with that seq may have taken a VM from a host.
+func (d *Debts) Expect(h route.HostID, seq route.Seq, now time.Duration) {
+	d.recent = append(d.recent, debt{h, seq, now + letGo})
+}
+
+// Answer notes that a host has carried out its assignments up to a seq.
+func (d *Debts) Answer(h route.HostID, through route.Seq) {
+	if d.answered == nil {
+		d.answered = map[route.HostID]route.Seq{}
+	}
+	if d.answered[h] = max(d.answered[h], through); d.overdue[h] <= through {
+		delete(d.overdue, h)
+	}
+}
+
+// Overdue returns the hosts that are late, each with the seq that it owes.
+func (d *Debts) Overdue(now time.Duration) map[route.HostID]route.Seq {
+	if d.overdue == nil {
+		d.overdue = map[route.HostID]route.Seq{}
+	}
+	for ; len(d.recent) > 0 && d.recent[0].due <= now; d.recent = d.recent[1:] {
+		if late := d.recent[0]; d.answered[late.host] < late.seq {
+			d.overdue[late.host] = late.seq
+		}
+	}
+	return d.overdue
+}
