@@ -23,6 +23,9 @@ const (
 	Silence = 4 * Keepalive
 	// Hold is how long a host stays up after it was last heard.
 	Hold = 6 * Keepalive
+	// hearsay is how long a peer's word stands. It outlasts Recent and a control
+	// session, so that it too ends only once a reflector knows itself cut off.
+	hearsay = Silence
 	// listening is how long a reflector must have been sound before silence
 	// means anything: a hold time, and time for hosts to dial it.
 	listening = Hold + time.Second
@@ -101,7 +104,7 @@ func (j *Judge) Verdicts(reach Reach, now time.Duration) *wire.Verdicts {
 	}
 	v := &wire.Verdicts{Sound: true, Complete: now-j.soundSince >= listening, Informed: reach.informed(), Up: j.Heard(now)}
 	for _, peer := range j.peers {
-		if now-peer.at >= Recent {
+		if now-peer.at >= hearsay {
 			continue
 		}
 		// A peer that lacks a change cannot tell whether its host has carried it out.

@@ -109,10 +109,10 @@ func (s *Speaker) Receive(reflector int, m wire.Message, now time.Duration) erro
 		from.latest, from.reached = *m, max(from.reached, m.Cursor)
 		s.floorFromAll()
 		s.chooseFeed(now)
-		s.believe(now)
+		s.believe(reflector, now)
 	case *wire.Verdicts:
 		s.verdicts[reflector] = m
-		s.believe(now)
+		s.believe(reflector, now)
 	case *wire.Confirmed:
 		s.floor = min(s.floor, m.Seq)
 	default:
@@ -156,11 +156,11 @@ func (s *Speaker) answer(m *wire.Assign) *wire.Announce {
 	return answer
 }
 
-// believe runs only when a reflector has just been heard. Were it to run when
-// a session ends, a host that is being cut off could be left believing
+// believe runs only when a sound reflector has just been heard. Were it to run
+// when a session ends, a host that is being cut off could be left believing
 // whichever session happened to last longest.
-func (s *Speaker) believe(now time.Duration) {
-	if s.belief.Revise(s.verdicts, now < s.patientUntil) {
+func (s *Speaker) believe(heard int, now time.Duration) {
+	if v := s.verdicts[heard]; v != nil && v.Sound && s.belief.Revise(s.verdicts, now < s.patientUntil) {
 		s.table.SetUp(s.belief.Up())
 	}
 }
