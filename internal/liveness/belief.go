@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
@@ -17,10 +18,15 @@ type Belief struct {
 	up      route.HostSet
 	scratch route.HostSet
 	judged  bool
+	missed  []uint8 // by host: calls of Count since a reflector last said that it is up
 }
 
+// missedLimit is longer than listening, so it matters only if no reflector lasts that long.
+const missedLimit = uint8((listening + time.Second) / Keepalive)
+
 // Revise takes the latest verdicts of every live session, and reports whether
-// the belief changed. While patient, it lets hosts come up but none go down.
+// the belief changed. While patient, it lets hosts come up but none go down
+// on one verdict.
 func (b *Belief) Revise(verdicts []*wire.Verdicts, patient bool) (changed bool) {
 	up, complete := b.scratch[:0], false
 	for _, v := range verdicts {
@@ -30,13 +36,41 @@ func (b *Belief) Revise(verdicts []*wire.Verdicts, patient bool) (changed bool) 
 		}
 	}
 	if complete && !patient {
-		b.judged = true
+		b.judged, b.missed = true, nil
 		removeOverdue(up, verdicts)
 	} else {
-		up.AddAll(b.up)
+		b.keepUnlessMissed(&up)
 	}
 	b.up, b.scratch = up, b.up
 	return !b.up.Equal(b.scratch)
+}
+
+// Count is to be called every Keepalive. It adds up the time for which a host
+// has been missed by reflectors that hear most others, so that one restart after
+// another cannot keep a dead host up for ever.
+func (b *Belief) Count(verdicts []*wire.Verdicts) {
+	if slices.ContainsFunc(verdicts, func(v *wire.Verdicts) bool { return v != nil && v.Complete }) ||
+		!slices.ContainsFunc(verdicts, func(v *wire.Verdicts) bool { return v != nil && v.Sound && 2*v.Up.Len() >= b.up.Len() }) {
+		return
+	}
+	b.missed = append(b.missed, make([]uint8, max(0, 8*len(b.up)-len(b.missed)))...)
+	for h := range b.up.All() {
+		b.missed[h] = min(b.missed[h]+1, missedLimit)
+	}
+}
+
+// keepUnlessMissed adds to those that are said to be up those that were so before.
+func (b *Belief) keepUnlessMissed(up *route.HostSet) {
+	for h := range up.All() {
+		if int(h) < len(b.missed) {
+			b.missed[h] = 0
+		}
+	}
+	for h := range b.up.All() {
+		if int(h) >= len(b.missed) || b.missed[h] < missedLimit {
+			up.Add(h)
+		}
+	}
 }
 
 // removeOverdue overrules the reflectors that are cut off from the intent.

@@ -133,6 +133,7 @@ func (s *Speaker) Tick(now time.Duration) {
 			s.Disconnect(i, now)
 		}
 	}
+	s.belief.Count(s.verdicts)
 	s.chooseFeed(now)
 	s.reportToAll()
 	s.askForOwed()
