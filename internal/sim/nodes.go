@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
-func (w *world) build() {
+func (w *world) build(controls, reflectors int) {
 	w.truth = newTruth()
 	for i := range controls {
 		c := &control{}
@@ -108,7 +108,7 @@ func (w *world) hasMajority() bool {
 			running++
 		}
 	}
-	return 2*running > controls
+	return 2*running > len(w.controls)
 }
 
 type reflector struct {
@@ -119,7 +119,7 @@ type reflector struct {
 }
 
 func (r *reflector) boot() {
-	r.relay = relay.New(relay.Config{ID: r.id, Controls: controls, Seed: r.Uint64(), Logger: slog.New(slog.DiscardHandler)}, r.now)
+	r.relay = relay.New(relay.Config{ID: r.id, Controls: len(r.controls), Seed: r.Uint64(), Logger: slog.New(slog.DiscardHandler)}, r.now)
 	r.tick()
 	for _, c := range r.controls {
 		r.maintain(c.node, func(e *end) handler { return r.serve(r.relay.AddControl(e, r.now)) }, c.accept)
@@ -172,7 +172,7 @@ type host struct {
 
 func (h *host) boot() {
 	h.table = fib.New(h.id, h.Uint64())
-	h.speaker = speaker.New(h.id, h.table, reflectors)
+	h.speaker = speaker.New(h.id, h.table, len(h.reflectors))
 	h.every(liveness.Keepalive, func() { h.speaker.Tick(h.now) })
 	for i, r := range h.reflectors {
 		h.maintain(r.node,

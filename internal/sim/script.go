@@ -123,7 +123,7 @@ func (w *world) nodes() (all []*node) {
 }
 
 func (w *world) fault() {
-	targets := w.nodes()[:controls+reflectors+hosts-untouched]
+	targets := w.nodes()[:len(w.controls)+len(w.reflectors)+hosts-untouched]
 	for _, h := range w.hosts[:hosts-untouched] {
 		h.touched = true
 	}
@@ -172,7 +172,7 @@ func (w *world) killForGood(dead *host) {
 	}
 	first := w.upTo(4 * time.Second)
 	w.run(first)
-	for _, r := range w.reflectors[:w.IntN(reflectors+1)] {
+	for _, r := range w.reflectors[:w.IntN(len(w.reflectors)+1)] {
 		r.start()
 	}
 	w.run(withdrawWithin - first)

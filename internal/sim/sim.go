@@ -12,11 +12,7 @@ import (
 	"time"
 )
 
-const (
-	controls   = 3
-	reflectors = 3
-	hosts      = 6
-)
+const hosts = 6
 
 // A world is one run.
 type world struct {
@@ -39,13 +35,22 @@ type world struct {
 // Run plays one seed, and returns the first broken invariant. If trace is not
 // nil it gets every fault and message.
 func Run(seed uint64, trace io.Writer) error {
-	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, cuts: map[[2]*node]bool{}, slowest: time.Millisecond}
-	w.build()
+	w := newWorld(seed, 3, 3, trace)
 	w.play()
+	return w.verdict(seed)
+}
+
+func (w *world) verdict(seed uint64) error {
 	if w.err != nil {
 		return fmt.Errorf("seed %d, at %v: %w", seed, w.now, w.err)
 	}
 	return nil
+}
+
+func newWorld(seed uint64, controls, reflectors int, trace io.Writer) *world {
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, cuts: map[[2]*node]bool{}, slowest: time.Millisecond}
+	w.build(controls, reflectors)
+	return w
 }
 
 func (w *world) failf(format string, args ...any) {

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"flag"
+	"io"
 	"os"
 	"runtime"
 	"sync"
@@ -16,9 +17,11 @@ var (
 	seed  = flag.Uint64("seed", 0, "play only this seed, and print all that happens")
 )
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { playSeeds(t, Run) }
+
+func playSeeds(t *testing.T, play func(seed uint64, trace io.Writer) error) {
 	if *seed != 0 {
-		if err := Run(*seed, os.Stdout); err != nil {
+		if err := play(*seed, os.Stdout); err != nil {
 			t.Fatal(err)
 		}
 		return
@@ -28,9 +31,9 @@ func TestSeeds(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		players.Go(func() {
 			for n := played.Add(1); n <= *seeds && failed.Load() < 10; n = played.Add(1) {
-				if err := Run(*first+n-1, nil); err != nil {
+				if err := play(*first+n-1, nil); err != nil {
 					failed.Add(1)
-					t.Errorf("%v\n\treplay: go test ./internal/sim -run Seeds -seed %d", err, *first+n-1)
+					t.Errorf("%v\n\treplay: go test ./internal/sim -run %s -seed %d", err, t.Name(), *first+n-1)
 				}
 			}
 		})

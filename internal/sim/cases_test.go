@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+)
+
+// These are schedules that chance is unlikely to draw. Each is played with many
+// seeds, which shift the nodes' timers against each other.
+func playCase(t *testing.T, reflectors int, play func(w *world)) {
+	t.Helper()
+	for seed := range uint64(40) {
+		w := newWorld(seed, 3, reflectors, nil)
+		w.setUp()
+		w.commit(api.Op{Verb: api.PutTenant, Tenant: "quiet", CIDR: "10.0.0.0/24"})
+		w.commit(api.Op{Verb: api.Start, Tenant: "quiet", VM: "at-home", Host: "host-1"})
+		w.run(withdrawWithin + w.upTo(time.Second))
+		play(w)
+		if err := w.verdict(seed); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestAStopAtHomeEndsDeliveryThoughItsHostIsCutOff(t *testing.T) {
+	for _, keeps := range []int{0, 1} {
+		t.Run(fmt.Sprint("it keeps ", keeps, " reflector with no intent"), func(t *testing.T) {
+			playCase(t, 3, func(w *world) {
+				for _, c := range w.controls {
+					w.cut(w.reflectors[0].node, c.node)
+				}
+				for _, r := range w.reflectors[keeps:] {
+					w.cut(w.hosts[0].node, r.node)
+				}
+				w.commit(api.Op{Verb: api.Stop, Tenant: "quiet", VM: "at-home"})
+				w.run(convergeWithin)
+				w.checkConnected()
+			})
+		})
+	}
+}
+
+func TestADeadHostGoesThoughReflectorsKeepRestarting(t *testing.T) {
+	for _, reflectors := range []int{1, 3} {
+		playCase(t, reflectors, func(w *world) {
+			dead := w.hosts[0]
+			w.truth.steady, dead.touched = true, true
+			dead.kill()
+			for i, r := range w.reflectors {
+				w.after(time.Duration(i)*time.Second, func() {
+					for n := range time.Duration(4) {
+						w.after(n*3500*time.Millisecond, r.start)
+					}
+				})
+			}
+			w.run(withdrawWithin)
+			w.checkWithdrawn(dead)
+		})
+	}
+}
+
+func TestNoLiveHostGoesThoughReflectorsKeepRestarting(t *testing.T) {
+	playCase(t, 1, func(w *world) {
+		w.truth.steady = true
+		for range 60 {
+			w.reflectors[0].start()
+			w.run(w.upTo(time.Second))
+		}
+	})
+}
