@@ -196,6 +196,9 @@ func (r *Relay) update(h *hostSession, evenCursor bool) {
 	if (h.wantSnapshot || !r.rib.Reaches(h.position)) && !r.sendSnapshot(h) {
 		return
 	}
+	if f.end.Cursor-h.position.Cursor > longGap {
+		r.sendLong(h)
+	}
 
 	sample := h.unconfirmed.seq == 0 && f.end.Cursor > h.progress.Cursor && !h.resuming && r.round.wantsSample(r.now)
 	key := updateKey{h.position, watched || h.resuming || sample}
