@@ -71,7 +71,7 @@ func (p *peerSession) receive(r *Relay, m wire.Message) error {
 		if !m.Path.Has(r.ID) {
 			r.reflection.summaries[m.Path[0]] = m
 			r.flood(m, &m.Path)
-			r.takeHeld()
+			r.takeSummaries()
 			r.publish()
 		}
 	default:
@@ -130,6 +130,14 @@ func (r *Relay) takeHeld() {
 			delete(f.held, seq)
 		}
 	}
+	r.takeSummaries()
+}
+
+func (r *Relay) takeSummaries() {
+	if r.rib == nil {
+		return
+	}
+	f := &r.reflection
 	for _, origin := range slices.Sorted(maps.Keys(f.summaries)) {
 		if vouched, ok := r.rib.Vouched(f.summaries[origin]); ok {
 			delete(f.summaries, origin)
