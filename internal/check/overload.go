@@ -14,16 +14,22 @@ import (
 )
 
 const (
-	// The flood's writers double each second, from the first number to the
-	// second, until the servers turn some away.
-	fewestWriters, mostWriters = 1 << 9, 1 << 15
-	floodHeld                  = 6 * time.Second // after that
+	// The flood's writers double each second, from the first number to the second.
+	fewestWriters, mostWriters = 1 << 9, 1 << 13
+	floodHeld                  = 5 * time.Second // after that
+	// floodTenants is enough that no limit on one tenant hides the cluster's own.
+	floodTenants = 128
 	// mostGrowth is how much memory a flood may add to one server. It is far
 	// above what a server's queues and a million idempotency keys need.
 	mostGrowth = 1 << 30
 )
 
 func overload(s *stage) {
+	var tenants []workload.Step
+	for i := range floodTenants {
+		tenants = append(tenants, workload.Step{Op: workload.Tenant, Tenant: fmt.Sprintf("%sflood-%d", s.prefix, i), CIDR: theirCIDR})
+	}
+	_ = s.replayer.Setup(s.ctx, tenants) // fails only with s.ctx
 	s.wait(2)
 	before := s.largestServer()
 	s.note(record.Flood)
@@ -33,10 +39,11 @@ func overload(s *stage) {
 		n          int
 	)
 	flooding, stop := context.WithCancel(s.ctx)
-	for ; n < mostWriters && turnedAway.Load() == 0 && s.ctx.Err() == nil; s.wait(1) {
+	for ; n < mostWriters && s.ctx.Err() == nil; s.wait(1) {
 		for goal := max(fewestWriters, 2*n); n < goal; n++ {
-			name, server := fmt.Sprintf("flood-%d", n), n%s.fleet.Controls
-			writers.Go(func() { s.floodWith(flooding, name, server, &turnedAway) })
+			start := record.Request{Verb: record.Start, Tenant: tenants[n%floodTenants].Tenant, VM: fmt.Sprintf("vm-%d", n)}
+			server := n % s.fleet.Controls
+			writers.Go(func() { s.floodWith(flooding, start, server, &turnedAway) })
 		}
 	}
 	s.sleep(floodHeld)
@@ -53,9 +60,8 @@ func overload(s *stage) {
 	s.wait(6)
 }
 
-// floodWith moves one VM as fast as a server lets it, with no regard for Retry-After.
-func (s *stage) floodWith(flooding context.Context, name string, server int, turnedAway *atomic.Int64) {
-	next := record.Request{Verb: record.Start, Tenant: s.prefix + blue, VM: name}
+// floodWith starts one VM and moves it as fast as a server lets it, with no regard for Retry-After.
+func (s *stage) floodWith(flooding context.Context, next record.Request, server int, turnedAway *atomic.Int64) {
 	for flooding.Err() == nil {
 		if next.Key == "" {
 			next.Key, next.Host = rand.Text()[:12], s.aim.anyHost()

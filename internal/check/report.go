@@ -73,13 +73,13 @@ func (r *Report) Print(w io.Writer) {
 }
 
 func (r *Report) printStories(w io.Writer, most int) {
+	for _, problem := range r.Problems {
+		fmt.Fprintf(w, "%s: %s\n\n", r.Scenario, problem)
+	}
 	for _, p := range r.Promises {
 		for _, story := range p.Stories[:min(most, len(p.Stories))] {
 			fmt.Fprintf(w, "%s broke %q. %s\n\n", r.Scenario, p.Name, story)
 		}
-	}
-	for _, problem := range r.Problems {
-		fmt.Fprintf(w, "%s: %s\n\n", r.Scenario, problem)
 	}
 }
 
