@@ -20,8 +20,8 @@ import (
 	"github.com/kestrel-mobile/perch/internal/workload"
 )
 
-// attemptLimit is longer than the 5 s in which a server must answer.
-const attemptLimit = 6 * time.Second
+// attemptLimit leaves a server its 5 s even after a wait in the client.
+const attemptLimit = 10 * time.Second
 
 // A caller makes single attempts in plain HTTP, as docs/api.md describes them.
 // The Go client would hide a header, and a mistake that it shared with the server.
@@ -38,8 +38,8 @@ func newCaller(l *lab.Lab, seen func(*record.Attempt)) (*caller, error) {
 	transport := &http.Transport{
 		TLSClientConfig:   &tls.Config{RootCAs: roots},
 		ForceAttemptHTTP2: true,
-		MaxConnsPerHost:   64,
-		HTTP2:             &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 5 * time.Second},
+		MaxConnsPerHost:   128,
+		HTTP2:             &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: attemptLimit},
 	}
 	return &caller{l, &http.Client{Transport: transport}, seen}, err
 }
@@ -47,14 +47,23 @@ func newCaller(l *lab.Lab, seen func(*record.Attempt)) (*caller, error) {
 // try sends a request to one server, counted from 0, and records what came of it.
 func (c *caller) try(ctx context.Context, server int, r record.Request) *record.Attempt {
 	a := &record.Attempt{Request: r, Server: server + 1, Sent: record.Now()}
-	var connected atomic.Bool
+	var (
+		connected atomic.Bool
+		written   atomic.Int64 // a record.Time
+	)
 	limited, cancel := context.WithTimeout(ctx, attemptLimit)
 	defer cancel()
-	traced := httptrace.WithClientTrace(limited, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
+	traced := httptrace.WithClientTrace(limited, &httptrace.ClientTrace{
+		GotConn:      func(httptrace.GotConnInfo) { connected.Store(true) },
+		WroteRequest: func(httptrace.WroteRequestInfo) { written.Store(int64(record.Now())) },
+	})
 	if err := c.exchange(traced, c.lab.API[server], a); err != nil {
 		a.Status, a.Error, a.Unsent, a.Abandoned = 0, err.Error(), !connected.Load(), ctx.Err() != nil
 	}
-	a.Answered = record.Now()
+	a.Answered, a.Queued = record.Now(), max(0, record.Time(written.Load()).Sub(a.Sent))
+	if a.Status == 0 && a.Queued > attemptLimit/2 {
+		a.Abandoned = true // the server had less than its 5 s
+	}
 	c.seen(a)
 	return a
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,8 +15,10 @@ import (
 )
 
 const (
-	// The flood's writers double each second, from the first number to the second.
-	fewestWriters, mostWriters = 1 << 9, 1 << 13
+	// The flood's writers double each second, from the first number to the
+	// second. A small machine stops at writersPerCore, once some are turned away.
+	fewestWriters, mostWriters = 1 << 10, 1 << 15
+	writersPerCore             = 1 << 10
 	floodHeld                  = 5 * time.Second // after that
 	// floodTenants is enough that no limit on one tenant hides the cluster's own.
 	floodTenants = 128
@@ -38,8 +41,9 @@ func overload(s *stage) {
 		turnedAway atomic.Int64
 		n          int
 	)
+	enough := func() bool { return n >= writersPerCore*runtime.GOMAXPROCS(0) && turnedAway.Load() > 0 }
 	flooding, stop := context.WithCancel(s.ctx)
-	for ; n < mostWriters && s.ctx.Err() == nil; s.wait(1) {
+	for ; n < mostWriters && !enough() && s.ctx.Err() == nil; s.wait(1) {
 		for goal := max(fewestWriters, 2*n); n < goal; n++ {
 			start := record.Request{Verb: record.Start, Tenant: tenants[n%floodTenants].Tenant, VM: fmt.Sprintf("vm-%d", n)}
 			server := n % s.fleet.Controls

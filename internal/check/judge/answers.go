@@ -20,7 +20,7 @@ func (j *judge) answer(a *record.Attempt) {
 	upUntil := func(t record.Time) bool {
 		return s.surely(a.Sent.Add(-settle), t, func(st *state) bool { return st.runs(node(c)) && !st.diskFull.has(c) })
 	}
-	if a.Answered.Sub(a.Sent) > answerWithin && upUntil(a.Sent.Add(answerWithin)) {
+	if due := a.Sent.Add(a.Queued + answerWithin); a.Answered > due && upUntil(due) {
 		j.check(Available, a.Sent, false, story("A running server did not answer within 5 s."))
 		return
 	}

@@ -80,8 +80,9 @@ func (s *schedule) serving(t record.Time, servers []recovery) (serving group) {
 	restarted := groupOf(s.Controls, func(c int) bool { return servers[c].left > 0 })
 	// A reflector that lost its disk cannot vouch for a restarted server.
 	vouching := groupOf(s.Reflectors, func(r int) bool { return !servers[s.reflector(r)].lostData })
-	for m := group(1); m < 1<<s.Controls; m++ {
-		if 2*m.size() <= s.Controls || m&lostData != 0 {
+	all := group(1<<s.Controls - 1)
+	for m := group(1); m <= all; m++ {
+		if 2*(m&^lostData).size() <= s.Controls {
 			continue
 		}
 		witnesses := group(1<<s.Reflectors - 1) // in touch with all of m, all the time
@@ -89,8 +90,9 @@ func (s *schedule) serving(t record.Time, servers []recovery) (serving group) {
 			witnesses &= groupOf(s.Reflectors, func(r int) bool { return st.linkedToAll(s.reflector(r), m) })
 			return m&st.diskFull == 0 && m == m&groupOf(s.Controls, func(c int) bool { return st.linkedToAll(node(c), m) })
 		})
-		if together && ((witnesses&vouching).size() == s.Reflectors || witnesses != 0 && m&restarted == 0) {
-			serving |= m
+		// All the servers together need no witness: nobody else can know more.
+		if together && (m == all || (witnesses&vouching).size() == s.Reflectors || witnesses != 0 && m&restarted == 0) {
+			serving |= m &^ lostData
 		}
 	}
 	return serving

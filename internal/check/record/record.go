@@ -98,6 +98,8 @@ type Attempt struct {
 	Server   int  `json:"server"` // 1 for control-1
 	Sent     Time `json:"sent"`
 	Answered Time `json:"answered"` // or given up on
+	// Queued is how long after Sent the request left the client, if that is known.
+	Queued time.Duration `json:"queued,omitempty"`
 
 	Status     int       `json:"status,omitempty"` // 0 without an answer
 	Code       string    `json:"code,omitempty"`   // of the problem document
