@@ -76,14 +76,19 @@ func (t *Table) Apply(u *wire.Update) error {
 
 func (t *Table) extend(u *wire.Update) {
 	t.register(u, t.cursor)
-	for r := range u.Routes.All() {
-		switch {
-		case r.Seq <= t.cursor:
-			t.fulfil(r)
-		case r.Seq <= u.To:
-			t.put(r)
-		default:
-			t.runAhead(r)
+	var few [32]route.Route
+	for rest := u.Routes; rest.Len() > 0; {
+		routes := rest.Next(few[:])
+		t.routes.Prefetch(routes)
+		for _, r := range routes {
+			switch {
+			case r.Seq <= t.cursor:
+				t.fulfil(r)
+			case r.Seq <= u.To:
+				t.put(r)
+			default:
+				t.runAhead(r)
+			}
 		}
 	}
 }

@@ -5,7 +5,7 @@ var Bugs = []Bug{
 	{
 		Name: "ignore-the-seq", Simulated: true,
 		Edits: []Edit{
-			{"internal/fib/table.go", "case r.Seq <= t.cursor:\n\t\t\tt.fulfil(r)", "case r.Seq <= t.cursor:\n\t\t\tt.put(r)"},
+			{"internal/fib/table.go", "case r.Seq <= t.cursor:\n\t\t\t\tt.fulfil(r)", "case r.Seq <= t.cursor:\n\t\t\t\tt.put(r)"},
 			{"internal/fib/table.go", "u.Snapshot && u.To >= t.cursor", "u.Snapshot"},
 			{"internal/speaker/feed.go", "Cursor: s.table.Cursor()}", "Cursor: 0}"},
 			{"internal/relay/feed.go", "r.rib.Contradicts(h.progress.Cursor, h.progress.Digest)", "false"},

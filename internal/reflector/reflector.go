@@ -42,6 +42,10 @@ type reflector struct {
 	started time.Time
 	timer   *time.Timer
 
+	// hosts is taken before mu, by host sessions alone. So however many of
+	// those are busy, the intent and the timer wait behind one at most.
+	hosts sync.Mutex
+
 	mu     sync.Mutex
 	relay  *relay.Relay
 	outbox session.Outbox
@@ -114,8 +118,12 @@ func (r *reflector) accept(ctx context.Context, listener net.Listener) {
 
 // serve runs one session, as whatever its certificate says the peer is.
 func (r *reflector) serve(conn *session.Conn) error {
+	step := r.step
+	if conn.Peer.Role == pki.Host {
+		step = r.stepForHost
+	}
 	var s relay.Session
-	r.step(func(now time.Duration) {
+	step(func(now time.Duration) {
 		switch link := r.outbox.Link(conn); conn.Peer.Role {
 		case pki.Control:
 			s = r.relay.AddControl(link, now)
@@ -126,36 +134,42 @@ func (r *reflector) serve(conn *session.Conn) error {
 			s = r.relay.AddHost(route.HostID(conn.Peer.ID), link, now)
 		}
 	})
-	defer r.step(func(time.Duration) { r.relay.Disconnect(s) })
+	defer step(func(time.Duration) { r.relay.Disconnect(s) })
 	for {
 		m, err := conn.Receive()
 		if err != nil {
 			return err
 		}
-		r.step(func(now time.Duration) { r.relay.Receive(s, m, now) })
+		step(func(now time.Duration) { r.relay.Receive(s, m, now) })
 	}
 }
 
 // step runs the protocol under the lock, and then sends what it queued.
-func (r *reflector) step(do func(now time.Duration)) {
+func (r *reflector) step(do func(now time.Duration)) { flush(r.locked(do)) }
+
+func (r *reflector) stepForHost(do func(now time.Duration)) {
+	r.hosts.Lock()
+	conns := r.locked(do)
+	r.hosts.Unlock()
+	flush(conns)
+}
+
+func (r *reflector) locked(do func(now time.Duration)) []*session.Conn {
 	r.mu.Lock()
+	defer r.mu.Unlock()
 	now := time.Since(r.started)
 	do(now)
 	if due := r.relay.Due(); r.due == 0 || due < r.due {
 		r.due = due
 		r.timer.Reset(due - now)
 	}
-	conns := r.outbox.Take(nil)
-	r.mu.Unlock()
-
-	for len(conns) > flushBatch {
-		go flush(conns[:flushBatch])
-		conns = conns[flushBatch:]
-	}
-	flush(conns)
+	return r.outbox.Take(nil)
 }
 
 func flush(conns []*session.Conn) {
+	for ; len(conns) > flushBatch; conns = conns[flushBatch:] {
+		go flush(conns[:flushBatch])
+	}
 	for _, conn := range conns {
 		conn.Flush()
 	}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -63,7 +64,9 @@ func (r *Relay) intent() route.Seq {
 	return r.rib.Intent()
 }
 
-// follow takes the next changes, and passes them at once to the hosts concerned.
+// follow takes the next changes, and passes them at once to the hosts concerned
+// that this reflector feeds. The others get them from their own feeds, whose
+// reflectors pass the announcements on, so here they go with the next keepalive.
 func (r *Relay) follow(changes []route.Change) error {
 	if r.rib == nil || len(changes) > 0 && changes[0].Seq > r.rib.Intent()+1 {
 		return fmt.Errorf("the changes leave a gap after seq %d", r.intent())
@@ -71,7 +74,7 @@ func (r *Relay) follow(changes []route.Change) error {
 	var concerned []*hostSession
 	assign := func(id route.HostID, c route.Change, action wire.Action) {
 		if h := r.host(id); h != nil {
-			if len(h.unsent) == 0 {
+			if len(h.unsent) == 0 && h.subscribed {
 				concerned = append(concerned, h)
 			}
 			h.unsent = append(h.unsent, wire.Assignment{Key: c.Key, Seq: c.Seq, Action: action})
@@ -100,15 +103,17 @@ func (r *Relay) follow(changes []route.Change) error {
 		}
 	}
 	for _, h := range concerned {
-		h.assign(r, &wire.Assign{Through: r.rib.Intent(), VMs: h.unsent})
-		h.unsent = nil
+		h.sendAssignments(r)
 	}
 	for _, id := range joined {
 		if h := r.host(id); h != nil {
 			h.greet(r)
 		}
 	}
-	r.takeHeld()
+	for _, c := range changes {
+		r.takeHeld(c.Seq)
+	}
+	r.takeSummaries()
 	r.publish()
 	return nil
 }
@@ -129,6 +134,9 @@ func (r *Relay) load(image *wire.Image) {
 	for h := range r.eachHost {
 		h.greet(r)
 	}
-	r.takeHeld()
+	for _, seq := range slices.Sorted(maps.Keys(r.reflection.held)) {
+		r.takeHeld(seq)
+	}
+	r.takeSummaries()
 	r.publish()
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/rib"
@@ -12,6 +13,10 @@ const (
 	// window is how long a host may leave an update unconfirmed and still be
 	// sent more. A write that succeeds proves nothing: buffers hold seconds.
 	window = time.Second
+
+	// leastPatience is how long a change that waits for its host may hold up
+	// others. Overtaking sends routes twice, so it has to save half a round.
+	leastPatience = 5 * time.Millisecond
 
 	// After loading an image the relay feeds nobody until hosts or peers have
 	// announced what is in it, or have stopped doing so.
@@ -32,6 +37,7 @@ type feed struct {
 	end     rib.Position
 	updates map[updateKey]encoded
 
+	spans     []span // newest last
 	snapshots snapshots
 }
 
@@ -78,7 +84,7 @@ func (r *Relay) publish() {
 		return
 	}
 	f := &r.feed
-	f.publishAt = r.rib.Publish(r.knownDown, r.now)
+	f.publishAt = r.rib.Publish(r.knownDown, max(leastPatience, r.round.pace(len(r.hosts))/2), r.now)
 	if owed := r.rib.Owed(); !f.warm {
 		if owed < f.owed {
 			f.warmAt = max(f.warmAt, r.now+nextAnnouncement)
@@ -101,6 +107,7 @@ func (r *Relay) subscribe(h *hostSession, m *wire.Subscribe) {
 	h.subscription = subscription{subscribed: m.On && r.rib != nil, resuming: true}
 	if h.subscribed {
 		h.position = r.rib.Resume(m.Cursor)
+		h.sendAssignments(r)
 		r.update(h, false)
 	}
 }
@@ -112,6 +119,7 @@ func (r *Relay) refresh(h *hostSession, m *wire.Refresh) {
 	if u := r.rib.Announced(m.Keys); u.Routes.Len() > 0 {
 		r.Counters.Fed += uint64(u.Routes.Len())
 		u.Confirm = true
+		h.sendAssignments(r)
 		h.send(u)
 		if m.Snapshot { // only now is it plain that one would help
 			h.wantSnapshot = true
@@ -193,11 +201,12 @@ func (r *Relay) update(h *hostSession, evenCursor bool) {
 	if h.link.Backlog() > backlogLimit || h.unconfirmed.seq != 0 && r.now-h.unconfirmed.at > window {
 		return
 	}
+	h.sendAssignments(r)
 	if (h.wantSnapshot || !r.rib.Reaches(h.position)) && !r.sendSnapshot(h) {
 		return
 	}
-	if f.end.Cursor-h.position.Cursor > longGap {
-		r.sendLong(h)
+	for f.end.Cursor-h.position.Cursor > cmp.Or(r.ShortGap, shortGap) {
+		r.sendSpan(h)
 	}
 
 	sample := h.unconfirmed.seq == 0 && f.end.Cursor > h.progress.Cursor && !h.resuming && r.round.wantsSample(r.now)

@@ -116,9 +116,17 @@ func (h *hostSession) begin(r *Relay, m *wire.Open) {
 
 func (h *hostSession) greet(r *Relay) {
 	m := r.rib.Greeting(h.id, h.assigned)
-	h.block, h.announced, h.catchUp = m.Block, false, r.offered()
+	h.block, h.announced, h.catchUp, h.unsent = m.Block, false, r.offered(), nil
 	h.assign(r, m)
 	h.keepalive(r)
+}
+
+// sendAssignments must come before any route or cursor that the session is sent.
+func (h *hostSession) sendAssignments(r *Relay) {
+	if len(h.unsent) > 0 {
+		h.assign(r, &wire.Assign{Through: r.rib.Intent(), VMs: h.unsent})
+		h.unsent = nil
+	}
 }
 
 func (h *hostSession) assign(r *Relay, m *wire.Assign) {

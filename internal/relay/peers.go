@@ -118,19 +118,12 @@ func (r *Relay) acceptOrHold(p route.Placement) bool {
 	return true
 }
 
-// takeHeld takes what the intent has caught up with.
-func (r *Relay) takeHeld() {
-	if r.rib == nil {
-		return
+// takeHeld takes the announcement for a change, if it came before the intent did.
+func (r *Relay) takeHeld(seq route.Seq) {
+	if p, ok := r.reflection.held[seq]; ok && seq <= r.rib.Intent() {
+		delete(r.reflection.held, seq)
+		r.accept(p)
 	}
-	f := &r.reflection
-	for _, seq := range slices.Sorted(maps.Keys(f.held)) {
-		if seq <= r.rib.Intent() {
-			r.accept(f.held[seq])
-			delete(f.held, seq)
-		}
-	}
-	r.takeSummaries()
 }
 
 func (r *Relay) takeSummaries() {

@@ -38,6 +38,7 @@ type Config struct {
 	Controls int    // how many control servers there are
 	Seed     uint64 // random, and new with each start
 	Logger   *slog.Logger
+	ShortGap route.Seq // replaces the default, so that a short simulated history gets spans too
 }
 
 // Relay is one reflector's protocol state. It is not safe for concurrent use.
@@ -48,9 +49,10 @@ type Relay struct {
 	wall time.Duration // the caller's clock, as last seen
 	now  time.Duration // the running clock, which all other times here are on
 
-	rib      *rib.RIB // nil until a control server has sent an image
-	judge    liveness.Judge
-	verdicts *wire.Verdicts
+	rib        *rib.RIB // nil until a control server has sent an image
+	judge      liveness.Judge
+	verdicts   *wire.Verdicts
+	verdictsAt time.Duration // new ones wake every host, so they too keep to the pace
 
 	hosts    []*hostSession // by id; nil where there is none
 	peers    []*peerSession
@@ -137,6 +139,7 @@ func (r *Relay) Tick(now time.Duration) {
 		r.beatControls()
 		r.round.adjust(len(r.hosts), r.now)
 		r.feed.snapshots.expire(r.now)
+		r.expireSpans()
 	}
 	r.runFeed()
 	r.report()
@@ -170,9 +173,10 @@ func (r *Relay) dropSilent() {
 // passVerdicts tells hosts and control servers of any change in who is alive.
 func (r *Relay) passVerdicts() {
 	v := r.judge.Verdicts(r.reach(), r.now)
-	if v.Equal(r.verdicts) {
+	if v.Equal(r.verdicts) || v.Sound == r.verdicts.Sound && r.now < r.verdictsAt {
 		return
 	}
+	r.verdictsAt = r.now + 2*r.round.pace(len(r.hosts)) + beat/2
 	if v.Sound != r.verdicts.Sound {
 		r.Logger.Info("reach changed", "sound", v.Sound, "reach", r.reach())
 	}

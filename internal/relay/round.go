@@ -79,7 +79,9 @@ func (r *round) confirmed(took time.Duration) { r.samples = append(r.samples, to
 // than half of one, and otherwise speeds it up again.
 func (r *round) adjust(hosts int, now time.Duration) {
 	pace, queued := r.pace(hosts), time.Duration(0)
-	if len(r.samples) > 0 {
+	if len(r.samples) == 0 && r.left > 0 {
+		return // the round is busy, and no news is not good news
+	} else if len(r.samples) > 0 {
 		slices.Sort(r.samples)
 		if r.samples[0] <= r.quickest || now >= r.quickestUntil {
 			r.quickest, r.quickestUntil = r.samples[0], now+quickestLife

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/rib"
-	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
@@ -20,10 +19,6 @@ const (
 	snapshotsAtOnce = 128
 	// repairInterval spaces the snapshots for a host whose table stays wrong.
 	repairInterval = 10 * time.Second
-	// A host that lacks more than longGap changes gets them from the multiple of
-	// longStep below its cursor, so that hosts which were cut off together share one update.
-	longGap  = 8192
-	longStep = 1024
 )
 
 // snapshots shares one encoded snapshot among all the hosts that need one.
@@ -32,35 +27,6 @@ type snapshots struct {
 	position rib.Position
 	madeAt   time.Duration
 	underWay map[*hostSession]time.Duration
-
-	long map[route.Seq]longUpdate // by the cursor that it starts from
-}
-
-type longUpdate struct {
-	encoded
-	position rib.Position
-	madeAt   time.Duration
-}
-
-// sendLong takes a host most of the way over a long gap. To walk the history for
-// each of a thousand such hosts would hold the relay up for seconds.
-func (r *Relay) sendLong(h *hostSession) {
-	s, from := &r.feed.snapshots, r.rib.Resume(h.position.Cursor/longStep*longStep)
-	if !r.rib.Reaches(from) {
-		from.Cursor = h.position.Cursor
-	}
-	u := s.long[from.Cursor]
-	if u.position.Cursor <= h.position.Cursor || !r.rib.Reaches(u.position) {
-		m := r.rib.Since(from)
-		u = longUpdate{encoded{wire.Encode(m), m.Routes.Len()}, r.rib.End(), r.now}
-		if s.long == nil {
-			s.long = map[route.Seq]longUpdate{}
-		}
-		s.long[from.Cursor] = u
-	}
-	h.link.Queue(u.frame)
-	r.Counters.Fed += uint64(u.routes)
-	h.position, h.resuming = u.position, true
 }
 
 // sendSnapshot reports whether it was the host's turn.
@@ -90,6 +56,5 @@ func (s *snapshots) expire(now time.Duration) {
 	if now-s.madeAt > snapshotLife {
 		s.latest = encoded{}
 	}
-	maps.DeleteFunc(s.long, func(_ route.Seq, u longUpdate) bool { return now-u.madeAt > snapshotLife })
 	maps.DeleteFunc(s.underWay, func(_ *hostSession, at time.Duration) bool { return now-at > snapshotLife })
 }

@@ -41,8 +41,8 @@ func TestHostsBackFromALongCutShareOneUpdate(t *testing.T) {
 	s := newStage()
 	followers := make([]*follower, 3)
 	seq := route.Seq(11)
-	for ; seq < 3*longGap; seq++ {
-		if s.mark(seq); seq/3 == longStep { // their cursors differ a little
+	for ; seq < 20_000; seq++ {
+		if s.mark(seq); seq/3 == 1000 { // their cursors differ a little
 			f := &follower{Table: fib.New(1, 0)}
 			f.Apply(s.relay.rib.Snapshot())
 			followers[seq%3] = f

@@ -42,7 +42,7 @@ func (r *RIB) Announce(p route.Placement) Outcome {
 	// What came with the image, most hosts have had for long. To feed it again
 	// would be the resync storm; the few that are owed it ask.
 	if rt.Seq > r.loaded {
-		r.strays = append(r.strays, rt)
+		r.strays = append(r.strays, stray{Route: rt})
 	}
 	return Accepted
 }

@@ -23,6 +23,10 @@ func (r *RIB) End() Position { return Position{r.cursor, r.straysGone + len(r.st
 // have from any reflector.
 func (r *RIB) Resume(cursor route.Seq) Position { return Position{cursor, r.End().strays} }
 
+// Then returns where a session is once it has also been sent the changes, but
+// not the strays, up to end.
+func (p Position) Then(end Position) Position { return Position{end.Cursor, min(p.strays, end.strays)} }
+
 // LastFed returns the seq of the last change that every host must hear of.
 func (r *RIB) LastFed() route.Seq { return r.lastFed }
 
@@ -38,9 +42,9 @@ func (r *RIB) Reaches(p Position) bool {
 // End. However long the backlog, it holds each address once.
 func (r *RIB) Since(p Position) *wire.Update {
 	u := &wire.Update{From: p.Cursor, To: r.cursor}
-	for _, rt := range r.strays[max(0, p.strays-r.straysGone):] {
-		if now, _ := r.table.Get(rt.Key); rt.Seq > r.cursor || now == rt && rt.Seq <= p.Cursor {
-			u.Routes.Add(rt)
+	for _, s := range r.strays[max(0, p.strays-r.straysGone):] {
+		if r.stillStray(s, p.Cursor) {
+			u.Routes.Add(s.Route)
 		}
 	}
 	for seq := p.Cursor + 1; seq <= r.cursor; seq++ {
@@ -61,6 +65,15 @@ func (r *RIB) Since(p Position) *wire.Update {
 		}
 	}
 	return u
+}
+
+// stillStray reports whether a route needs feeding out of order to a session at a cursor.
+func (r *RIB) stillStray(s stray, cursor route.Seq) bool {
+	if s.early || s.Seq > cursor {
+		return s.Seq > r.cursor
+	}
+	now, _ := r.table.Get(s.Key)
+	return now == s.Route
 }
 
 // Snapshot returns what takes any session that is no further than End to End.

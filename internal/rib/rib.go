@@ -14,12 +14,8 @@ import (
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
-const (
-	// Wait is how long a change waits for its announcement.
-	Wait = 100 * time.Millisecond
-	// patience is how long it holds up the changes behind it.
-	patience = 5 * time.Millisecond
-)
+// Wait is how long a change waits for its announcement.
+const Wait = 100 * time.Millisecond
 
 // RIB is not safe for concurrent use.
 type RIB struct {
@@ -40,7 +36,7 @@ type RIB struct {
 
 	// strays are the routes that are fed out of order: those that were announced
 	// after they were fed as owed, and those that overtook one that waits.
-	strays     []route.Route
+	strays     []stray
 	straysGone int           // how many were trimmed from the front
 	overtakeAt time.Duration // when to look again for changes that can overtake
 }
@@ -52,6 +48,11 @@ type entry struct {
 	overtook  bool
 	waitUntil time.Duration
 	digest    uint64 // of the table after this change, for those in (loaded, cursor]
+}
+
+type stray struct {
+	route.Route
+	early bool
 }
 
 // A list is what one host was given.
@@ -142,9 +143,10 @@ func (r *RIB) Greeting(h route.HostID, has route.Seq) *wire.Assign {
 	return m
 }
 
-// Publish moves the cursor over the changes that need wait no longer, and
-// returns when to call it again: zero if no change waits.
-func (r *RIB) Publish(down func(route.HostID) bool, now time.Duration) (next time.Duration) {
+// Publish moves the cursor over the changes that need wait no longer. Once one
+// has waited for patience, those behind it overtake. It returns when to call it
+// again: zero if no change waits.
+func (r *RIB) Publish(down func(route.HostID) bool, patience, now time.Duration) (next time.Duration) {
 	defer r.trim()
 	for r.cursor < r.Intent() {
 		e := r.entry(r.cursor + 1)
@@ -168,7 +170,7 @@ func (r *RIB) overtake() {
 	for i := range waiting {
 		e := &waiting[i]
 		if rt, ok := e.Route(); ok && !e.overtook && (e.announced || e.To == 0) {
-			r.strays, e.overtook = append(r.strays, rt), true
+			r.strays, e.overtook = append(r.strays, stray{rt, true}), true
 		}
 	}
 }

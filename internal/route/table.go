@@ -12,6 +12,7 @@ type Table struct {
 	slots  []slot // always has an empty one, which ends every probe
 	used   int
 	seed   uint64 // keeps a tenant from choosing addresses that collide
+	sink   uint64 // keeps the compiler from dropping Prefetch's reads
 	digest uint64 // the sum of every route's Digest
 }
 
@@ -43,6 +44,14 @@ func (t *Table) Digest() uint64 { return t.digest }
 func (t *Table) Get(k Key) (Route, bool) {
 	s := t.slots[t.find(k)]
 	return s.route(), s.key != 0
+}
+
+// Prefetch reads the slots that the routes will need. The reads do not depend
+// on each other, so their cache misses overlap, where those of Put would not.
+func (t *Table) Prefetch(routes []Route) {
+	for _, r := range routes {
+		t.sink ^= t.slots[t.ideal(r.Key)].value
+	}
 }
 
 // Put makes r the route for its key, or removes that route if r says so.

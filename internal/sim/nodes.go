@@ -119,7 +119,7 @@ type reflector struct {
 }
 
 func (r *reflector) boot() {
-	r.relay = relay.New(relay.Config{ID: r.id, Controls: len(r.controls), Seed: r.Uint64(), Logger: slog.New(slog.DiscardHandler)}, r.now)
+	r.relay = relay.New(relay.Config{ID: r.id, Controls: len(r.controls), Seed: r.Uint64(), ShortGap: 4, Logger: slog.New(slog.DiscardHandler)}, r.now)
 	r.tick()
 	for _, c := range r.controls {
 		r.maintain(c.node, func(e *end) handler { return r.serve(r.relay.AddControl(e, r.now)) }, c.accept)

@@ -13,9 +13,9 @@ import (
 // a snapshot without a second copy of it. A route takes about seven bytes: its
 // tenant, its offset, its host, and its state under the step from the last seq.
 type Routes struct {
-	data  []byte // always well-formed
-	count int
-	last  route.Seq
+	data         []byte // always well-formed
+	count        int
+	before, last route.Seq // the seqs that the first route, and one added, step from
 }
 
 // Add appends r.
@@ -33,13 +33,25 @@ func (rs *Routes) Len() int { return rs.count }
 // All yields the routes in the order in which they were added.
 func (rs *Routes) All() iter.Seq[route.Route] {
 	return func(yield func(route.Route) bool) {
-		var r route.Route
+		r := route.Route{Seq: rs.before}
 		for data := rs.data; len(data) > 0; {
 			if data, _ = nextRoute(data, &r); !yield(r) {
 				return
 			}
 		}
 	}
+}
+
+// Next decodes as many routes as fit into buf, and drops them from the list.
+func (rs *Routes) Next(buf []route.Route) []route.Route {
+	n := min(len(buf), rs.count)
+	r := route.Route{Seq: rs.before}
+	for i := range n {
+		rs.data, _ = nextRoute(rs.data, &r)
+		buf[i] = r
+	}
+	rs.count, rs.before = rs.count-n, r.Seq
+	return buf[:n]
 }
 
 // String lists the routes. It is for traces.
@@ -73,7 +85,7 @@ func (c *coder) routes(rs *Routes) {
 		return
 	}
 	var r route.Route
-	rs.count = 0
+	rs.count, rs.before = 0, 0
 	for data, ok := rs.data, true; len(data) > 0; rs.count++ {
 		data, ok = nextRoute(data, &r)
 		c.require(ok)
