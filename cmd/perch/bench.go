@@ -48,7 +48,7 @@ Experiments, of which several can share one lab:
 	flags.StringSliceVar(&experiments, "experiment", nil, "run the experiments with these `NAMES`, or all")
 	flags.StringVar(&job.Trace, "trace", "", "replay the trace in `FILE`")
 	writeTrace := flags.String("write-trace", "", "write the generated trace to `FILE`, and run nothing")
-	flags.StringVar(&job.Dir, "dir", "", "keep the lab, with its logs, in `DIR` (default a temporary one)")
+	flags.StringVar(&job.Dir, "dir", "", "keep the lab, with its logs, in `DIR` (default a temporary one, kept on failure)")
 	flags.IntVar(&job.ShareBits, "share-bits", 0, "cut each CIDR into 2^`N` shares (default the control servers')")
 	cmd.MarkFlagsMutuallyExclusive("trace", "write-trace", "experiment")
 	for _, own := range []string{"hosts", "controls", "reflectors", "dir", "share-bits", "write-trace"} {

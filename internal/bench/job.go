@@ -3,7 +3,9 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"os"
 	"slices"
 
 	"github.com/kestrel-mobile/perch/api"
@@ -26,7 +28,7 @@ type Job struct {
 	// Lab is the directory of a running lab. If it is empty, the job starts a
 	// lab of its own, with these lab.Options.
 	Lab       string
-	Dir, Bin  string
+	Dir       string
 	ShareBits int
 
 	Progress io.Writer
@@ -83,7 +85,14 @@ func (j Job) Run(ctx context.Context) (results []*Result, err error) {
 		if l, err = j.startLab(ctx, fleet, cuts); err != nil {
 			return nil, err
 		}
-		defer func() { err = errors.Join(err, l.Down()) }()
+		defer func() {
+			failed := err != nil && ctx.Err() == nil || slices.ContainsFunc(results, func(r *Result) bool { return r.Wrong > 0 })
+			if err = errors.Join(err, l.Down()); failed {
+				fmt.Fprintln(j.Progress, "the nodes' logs are in", l.LogDir)
+			} else if j.Dir == "" {
+				err = errors.Join(err, os.RemoveAll(l.Dir()))
+			}
+		}()
 	}
 	b, err := Open(ctx, l, j.Progress)
 	if err != nil {
@@ -112,7 +121,7 @@ func (j Job) Run(ctx context.Context) (results []*Result, err error) {
 	return results, err
 }
 
-func (j Job) startLab(ctx context.Context, fleet workload.Fleet, cuts bool) (*lab.Lab, error) {
+func (j Job) startLab(ctx context.Context, fleet workload.Fleet, cuts bool) (_ *lab.Lab, err error) {
 	if cuts {
 		if err := lab.Isolate(); err != nil {
 			return nil, err
@@ -122,8 +131,20 @@ func (j Job) startLab(ctx context.Context, fleet workload.Fleet, cuts bool) (*la
 	if j.Batch > 1 || slices.ContainsFunc(j.Experiments, func(e Experiment) bool { return e.fast }) {
 		timeline = fastTimelineEvents
 	}
+	// The lab would remove a temporary directory of its own even after a failure.
+	dir := j.Dir
+	if dir == "" {
+		if dir, err = os.MkdirTemp("", "perch-bench-"); err != nil {
+			return nil, err
+		}
+		defer func() {
+			if err != nil {
+				os.RemoveAll(dir)
+			}
+		}()
+	}
 	return lab.Up(ctx, lab.Options{
 		Hosts: fleet.Hosts, Controls: fleet.Controls, Reflectors: fleet.Reflectors,
-		Timeline: timeline, ShareBits: j.ShareBits, Dir: j.Dir, Bin: j.Bin, Progress: j.Progress,
+		Timeline: timeline, ShareBits: j.ShareBits, Dir: dir, Progress: j.Progress,
 	})
 }
