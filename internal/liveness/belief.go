@@ -13,7 +13,9 @@ import (
 //
 // A host is up if any sound reflector says so, and down if none does and one
 // has listened long enough to know. Otherwise the belief stays as it was:
-// losing a reflector, or all of them, removes nothing.
+// losing a reflector, or all of them, removes nothing. A reflector that is cut
+// off from the intent cannot tell whether a host still runs a stopped VM, so its
+// word counts only while no informed one knows.
 type Belief struct {
 	up      route.HostSet
 	scratch route.HostSet
@@ -29,15 +31,15 @@ const missedLimit = uint8((listening + time.Second) / Keepalive)
 // on one verdict.
 func (b *Belief) Revise(verdicts []*wire.Verdicts, patient bool) (changed bool) {
 	up, complete := b.scratch[:0], false
+	informed := slices.ContainsFunc(verdicts, func(v *wire.Verdicts) bool { return v != nil && v.Informed && v.Complete })
 	for _, v := range verdicts {
-		if v != nil && v.Sound {
+		if v != nil && v.Sound && (v.Informed || !informed) {
 			up.AddAll(v.Up)
 			complete = complete || v.Complete
 		}
 	}
 	if complete && !patient {
 		b.judged, b.missed = true, nil
-		removeOverdue(up, verdicts)
 	} else {
 		b.keepUnlessMissed(&up)
 	}
@@ -69,20 +71,6 @@ func (b *Belief) keepUnlessMissed(up *route.HostSet) {
 	for h := range b.up.All() {
 		if int(h) >= len(b.missed) || b.missed[h] < missedLimit {
 			up.Add(h)
-		}
-	}
-}
-
-// removeOverdue overrules the reflectors that are cut off from the intent.
-func removeOverdue(up route.HostSet, verdicts []*wire.Verdicts) {
-	for _, v := range verdicts {
-		if v == nil {
-			continue
-		}
-		for h := range v.Overdue.All() {
-			if !slices.ContainsFunc(verdicts, func(o *wire.Verdicts) bool { return o != nil && o.Informed && o.Up.Has(h) }) {
-				up.Remove(h)
-			}
 		}
 	}
 }

@@ -116,11 +116,6 @@ func (j *Judge) Verdicts(reach Reach, now time.Duration) *wire.Verdicts {
 		}
 		v.Up.AddAll(heard)
 	}
-	for h := range j.Overdue(now) {
-		if v.Informed && v.Complete && !v.Up.Has(h) {
-			v.Overdue.Add(h)
-		}
-	}
 	return v
 }
 

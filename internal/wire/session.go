@@ -36,14 +36,11 @@ type Verdicts struct {
 	Complete bool // a host that is not in Up is down, and not just unknown
 	Informed bool // it reaches a control majority, and so knows what hosts should be doing
 	Up       route.HostSet
-	// Overdue hosts may still run a VM that was taken from them. They are down,
-	// whatever a reflector that is not informed says.
-	Overdue route.HostSet
 }
 
 // Equal reports whether both say the same.
 func (m *Verdicts) Equal(o *Verdicts) bool {
-	return m.Sound == o.Sound && m.Complete == o.Complete && m.Informed == o.Informed && m.Up.Equal(o.Up) && m.Overdue.Equal(o.Overdue)
+	return m.Sound == o.Sound && m.Complete == o.Complete && m.Informed == o.Informed && m.Up.Equal(o.Up)
 }
 
 // Barrier asks for a seq that the leader confirms after this message was sent.
@@ -80,7 +77,6 @@ func (m *Verdicts) fields(c *coder) {
 	c.bool(&m.Complete)
 	c.bool(&m.Informed)
 	c.hostSet(&m.Up)
-	c.hostSet(&m.Overdue)
 }
 
 func (*Barrier) kind() kind        { return kindBarrier }
