@@ -35,9 +35,10 @@ func playUnhealed(seed uint64, trace io.Writer) error {
 		w.load(time.Second)
 		w.run(convergeWithin)
 		w.checkConnected()
+		w.checkDeadAreGone()
 	}
 
-	// Each host keeps the cuts that it has, and loses the sound reflectors too.
+	// One host is left with one reflector, which is not sound.
 	island, rest := w.reflectors[0].node, w.nodes()
 	before := w.decisions(w.hosts[0])
 	for _, n := range rest {
@@ -120,6 +121,21 @@ func (w *world) checkConnected() {
 			if want.host == 0 && delivered || want.host != 0 && w.joined(h, w.hosts[want.host-1]) &&
 				(!h.speaker.Ready() || !delivered || d.Seq != want.seq || len(path) > 2) {
 				w.failf("%s is connected, but a packet for %v goes %v, and ends in %+v", h.name, a, path, d)
+			}
+		}
+	}
+}
+
+// checkDeadAreGone looks at the hosts that reach a sound reflector.
+func (w *world) checkDeadAreGone() {
+	for _, h := range w.hosts {
+		sound := len(w.informants(h)) > 0 || slices.ContainsFunc(w.reflectors, func(r *reflector) bool {
+			unheard := slices.DeleteFunc(slices.Clone(w.hosts), func(o *host) bool { return w.linked(r.node, o.node) })
+			return w.linked(h.node, r.node) && 2*len(unheard) < hosts
+		})
+		for _, next := range w.decisions(h) {
+			if sound && h.speaker.Ready() && next != 0 && !w.hosts[next-1].running {
+				w.failf("%s still forwards to host-%d", h.name, next)
 			}
 		}
 	}

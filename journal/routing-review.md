@@ -1,0 +1,60 @@
+# A review of routing, by someone who had not written it
+
+The simulator and `perch check` both passed. But the simulator healed every fault before it judged
+convergence, had three reflectors, and did not check `static`. So the code was read against the letter of each
+promise, and each suspicion was first made to fail: in `sim/cases_test.go` if it needs a rare schedule, or in
+`TestPromisesHoldWhileFaultsLast`, which has 1 to 5 reflectors and judges with the cuts still in force.
+
+## A stopped VM went on getting packets
+
+A stop at home sends no route; the VM's host is trusted to stop it. Let that host reach only a reflector that is
+cut from the control servers. It never hears of the stop, the reflector vouches for it, and every connected host
+sends to its block. The packet is delivered for as long as the cut lasts. A host cut from *all* reflectors broke the
+promise too, though narrowly: its hold time is 3 s, and so is the deadline.
+
+    host-2 is connected, but a packet for address 4+1 goes [2 1], and ends in {Result:delivered Seq:21}
+
+Now a host that has not let go of a VM after 2.5 s is down, whatever is left of its hold time (`liveness/debts.go`).
+A peer can speak for it only if the peer has that change. And a host that has the verdict of a reflector with a
+control majority ignores those without one.
+
+The first fix sent hosts the set of overdue hosts instead, to overrule as little as possible. It passed. But the set
+changes with each VM that is moved off a dead host, and each change is a message to the whole fleet. It was
+replaced by one bit.
+
+## A host on an island changed its mind
+
+`static` says that a host with no sound reflector forwards as it last did. After an earlier partial cut, it did not:
+
+    cut off, host-1 went from [3 6 5 0 4 4 4 0 0 6 3 ...] to [3 6 0 0 4 4 4 0 0 6 3 ...]
+
+Two races were closed together. The keepalives of the island's own reflector made the host revise its beliefs while
+its other sessions timed out one by one, so it kept the verdict of whichever lasted longest. Now only a sound
+reflector prompts that. And a peer's word expired after 1.5 s, just when the reflector finds itself unsound, so it
+could condemn first. A peer's word now lasts 2 s.
+
+## A dead host stayed up while reflectors kept restarting
+
+A reflector must listen for 4 s before it says "down". Restart each every 3.5 s, and none ever does, although a sound
+one is running nearly all the time (`TestADeadHostGoesThoughReflectorsKeepRestarting`). A shorter wait would endanger
+`steady` in a storm of handshakes. So the host adds up the time, across sessions, in which a sound reflector hears
+half of the hosts or more but not this one, and believes it down after 5 s.
+
+## Two costs that grew with the length of a cut
+
+`go test ./internal/relay -run xx -bench . -benchtime 1x`, on a busy machine:
+
+| Under the reflector's one lock | Before | After |
+|---|--:|--:|
+| 1,333 hosts return after 90,000 changes, while changes go on | 4,272 ms | 22 ms |
+| One peer's summary, at a reflector that holds 131,072 early announcements | 15 ms | 0.009 ms |
+
+Updates were cached until the next change, which at the peak is 3 ms, so every few hosts walked the whole history.
+Now those that are far behind share an update from a round cursor, for a second. The bytes still go to each.
+The summary sorted all that was held, and with five reflectors a summary comes by many paths.
+
+## Left as it is
+
+- Summaries are flooded without removing copies. That costs only while thousands of routes are owed.
+- A reflector that is not sound, but reaches one current control server, goes on feeding its hosts. Their tables
+  then move forward, which `static` read strictly does not allow, and which does no harm.
