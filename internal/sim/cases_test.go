@@ -71,3 +71,17 @@ func TestNoLiveHostGoesThoughReflectorsKeepRestarting(t *testing.T) {
 		}
 	})
 }
+
+func TestAHostBackFromACutLearnsOfADeathInTime(t *testing.T) {
+	playCase(t, 1, func(w *world) {
+		dead := w.hosts[0]
+		for _, h := range w.hosts[1:] {
+			w.cut(h.node, w.reflectors[0].node)
+		}
+		dead.kill()
+		w.run(withdrawWithin + w.upTo(time.Second))
+		clear(w.cuts)
+		w.run(convergeWithin)
+		w.checkWithdrawn(dead)
+	})
+}
