@@ -10,7 +10,7 @@ import (
 	"testing"
 )
 
-var deep = flag.Bool("deep", false, "also explore the models that take minutes and gigabytes")
+var deep = flag.Bool("deep", false, "also explore the models that take minutes")
 
 // explore visits every state, nearest first. If one is wrong it tells the
 // shortest story that leads there. States are told apart by a 64-bit hash.
@@ -28,8 +28,8 @@ func (m model) explore() (states int, wrong verdict, story string) {
 				h := hash(&s)
 				if _, seen := parents[h]; !seen {
 					parents[h], further = parent, append(further, s)
-					if s.wrong != sound {
-						bad, wrong = h, s.wrong
+					if v := m.verdict(&s); v != sound {
+						bad, wrong = h, v
 					}
 				}
 			})
@@ -103,6 +103,7 @@ func TestNoStateOfTheModelIsWrong(t *testing.T) {
 		{servers: 3, witnesses: 2, terms: 2, entries: 1, restarts: 1, losses: 1, wipes: 1},
 		{servers: 3, witnesses: 1, terms: 2, entries: 2, restarts: 1, losses: 1, wipes: 1},
 		{servers: 3, witnesses: 1, terms: 2, entries: 1, restarts: 2, losses: 2},
+		{servers: 5, witnesses: 1, terms: 1, entries: 1, restarts: 2, losses: 2},
 	}
 	if *deep {
 		models = append(models,
@@ -111,9 +112,8 @@ func TestNoStateOfTheModelIsWrong(t *testing.T) {
 			model{servers: 3, witnesses: 1, terms: 2, entries: 2, restarts: 2, losses: 2, wipes: 1},
 			model{servers: 3, witnesses: 1, terms: 3, entries: 1, restarts: 2, losses: 2},
 			model{servers: 3, witnesses: 1, terms: 2, entries: 1, restarts: 3, losses: 3},
+			model{servers: 5, witnesses: 1, terms: 1, entries: 1, restarts: 3, losses: 3},
 			model{servers: 5, witnesses: 1, terms: 2, entries: 1, restarts: 1, losses: 1},
-			model{servers: 5, witnesses: 0, terms: 2, entries: 1, restarts: 2, losses: 2},
-			model{servers: 5, witnesses: 1, terms: 2, entries: 1, restarts: 2, losses: 2},
 		)
 	}
 	for _, m := range models {

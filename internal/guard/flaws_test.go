@@ -11,6 +11,7 @@ const (
 	ignoreFloorEntry   flaw = "ignore the floor's entry"
 	oneWitnessVouches  flaw = "ask one witness, not all"
 	blankWitnessCounts flaw = "let an empty witness vouch"
+	behindServerCounts flaw = "count a server that has not caught up"
 	noNoteOfEntries    flaw = "commit without a note"
 	noNoteOfVotes      flaw = "win an election without a note"
 	noRollForEntries   flaw = "commit without a roll call"
@@ -35,6 +36,10 @@ func (f flaw) floor(survey Survey, own Mark) (Mark, bool) {
 		return own, true
 	case oneWitnessVouches:
 		survey.Witnesses = 1
+	case behindServerCounts:
+		for i := range survey.FromServers {
+			survey.FromServers[i].Whole = true
+		}
 	case blankWitnessCounts:
 		for i := range survey.FromWitnesses {
 			survey.FromWitnesses[i].Whole = true
@@ -62,6 +67,7 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 		oneWitnessVouches: pair, noFullRoll: twice,
 		blankWitnessCounts: wiped, refillWhenDeposed: wiped,
 		refillBeforeCommit: longer,
+		behindServerCounts: {servers: 5, witnesses: 1, terms: 1, entries: 1, restarts: 2, losses: 2},
 	} {
 		t.Run(string(f), func(t *testing.T) {
 			t.Parallel()

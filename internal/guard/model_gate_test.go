@@ -146,6 +146,29 @@ func (m model) rely(s *state, i int, index uint8) step {
 	return step{"server %d commits entry %d", i, int(index)}
 }
 
+// verdict adds to what the steps have found: no majority may be willing to elect
+// a server that lacks a committed entry, even past the model's last term.
+func (m model) verdict(s *state) verdict {
+	for _, c := range s.servers[:m.servers] {
+		willing := func(v server) bool {
+			return v.role != surveying && v.floor.real().Admits(c.log.last()) && !c.log.last().Before(v.log.last())
+		}
+		if c.log.has(s.committed) || !willing(c) {
+			continue
+		}
+		votes := 0
+		for _, v := range s.servers[:m.servers] {
+			if willing(v) {
+				votes++
+			}
+		}
+		if votes >= Majority(m.servers) {
+			return lostWrite
+		}
+	}
+	return s.wrong
+}
+
 // checkWitness demands that, while no disk is lost, every majority has a server
 // that a witness's new note admits.
 func (m model) checkWitness(s *state, w int) {

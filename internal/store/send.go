@@ -18,6 +18,7 @@ const messageSize = 256 << 10
 
 var (
 	errBelowFloor = errors.New("the candidate may lack confirmed writes")
+	errDiskHangs  = errors.New("the disk hangs")
 	errNotFinal   = errors.New("the promise could not be made final")
 )
 
@@ -32,6 +33,9 @@ var _ raft.WithPreVote = transport{}
 // back would be left waiting. Entries are therefore tried again here, and Raft
 // sees a failure only once the term is over.
 func (t transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, req *raft.AppendEntriesRequest, resp *raft.AppendEntriesResponse) error {
+	if t.disk.hangs() {
+		return errDiskHangs // Raft would go on sending heartbeats, and so keep the lead
+	}
 	peer, g := t.store.peer(string(id)), t.entryGate(req.Term)
 	heartbeat := isHeartbeat(req)
 	req.Entries = firstMessage(req.Entries)

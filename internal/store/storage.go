@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hashicorp/raft"
 
@@ -35,6 +36,9 @@ type storage struct {
 
 	// unsnapped is about how many bytes of log the next snapshot would replace.
 	unsnapped atomic.Int64
+
+	// appending is since when the log has been waiting for the disk, or nil.
+	appending atomic.Pointer[time.Time]
 
 	voting sync.Mutex // held across I/O
 	cell   *disk.Cell
@@ -161,7 +165,15 @@ func (s *storage) write(change func() error) error {
 
 func (s *storage) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log{entry}) }
 
+// hangs reports whether an append has taken so long that others should lead.
+func (s *storage) hangs() bool {
+	since := s.appending.Load()
+	return since != nil && time.Since(*since) > patience
+}
+
 func (s *storage) StoreLogs(entries []*raft.Log) error {
+	s.appending.Store(new(time.Now()))
+	defer s.appending.Store(nil)
 	return s.write(func() error {
 		if err := s.Log.StoreLogs(entries); err != nil {
 			return err

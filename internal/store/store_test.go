@@ -204,3 +204,11 @@ func TestTooManyWaitingWritesAreRefused(t *testing.T) {
 		t.Errorf("long without a leader, it answered %v after %v", err, time.Since(start))
 	}
 }
+
+func TestALeaderWhoseDiskHangsIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	leader, followers := c.roles()
+	c.node(leader).running().disk.appending.Store(new(time.Now().Add(-time.Hour)))
+	c.until("another leads", func() bool { return slices.Contains(followers, c.node(followers[0]).Leader()) })
+}
