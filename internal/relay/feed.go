@@ -113,14 +113,18 @@ func (r *Relay) subscribe(h *hostSession, m *wire.Subscribe) {
 }
 
 func (r *Relay) refresh(h *hostSession, m *wire.Refresh) {
-	if !r.feed.warm || h.link.Backlog() > 0 {
+	large := len(m.Keys) > parcel
+	if !r.feed.warm || h.link.Backlog() > 0 || large && !r.freight.hasRoom(h) {
 		return
 	}
 	if u := r.rib.Announced(m.Keys); u.Routes.Len() > 0 {
 		r.Counters.Fed += uint64(u.Routes.Len())
 		u.Confirm = true
 		h.sendAssignments(r)
-		h.send(u)
+		frame := wire.Encode(u)
+		if h.link.Queue(frame); large {
+			r.freight.ship(h, shipment{sentAt{at: r.now}, len(frame)})
+		}
 		if m.Snapshot { // only now is it plain that one would help
 			h.wantSnapshot = true
 			r.startRound()
@@ -142,7 +146,6 @@ func (r *Relay) confirm(h *hostSession) {
 			r.round.confirmed(r.now - h.unconfirmed.at)
 		}
 		h.unconfirmed, h.sampled = sentAt{}, false
-		r.feed.snapshots.done(h)
 	}
 	if h.subscribed && r.now >= h.repairedAt && r.rib.Contradicts(h.progress.Cursor, h.progress.Digest) {
 		r.Logger.Warn("a host's table differs, and gets a snapshot", "host", h.id, "cursor", h.progress.Cursor)
@@ -201,16 +204,30 @@ func (r *Relay) update(h *hostSession, evenCursor bool) {
 	if h.link.Backlog() > backlogLimit || h.unconfirmed.seq != 0 && r.now-h.unconfirmed.at > window {
 		return
 	}
-	h.sendAssignments(r)
-	if (h.wantSnapshot || !r.rib.Reaches(h.position)) && !r.sendSnapshot(h) {
+	snapshot := h.wantSnapshot || !r.rib.Reaches(h.position)
+	large := snapshot || r.rib.Behind(h.position) > parcel
+	if large && !r.freight.hasRoom(h) {
+		r.freight.wait(h)
 		return
 	}
-	for f.end.Cursor-h.position.Cursor > cmp.Or(r.ShortGap, shortGap) {
-		r.sendSpan(h)
+	h.sendAssignments(r)
+	bytes := 0
+	if snapshot {
+		bytes += r.sendSnapshot(h)
 	}
+	for f.end.Cursor-h.position.Cursor > cmp.Or(r.ShortGap, shortGap) {
+		bytes += r.sendSpan(h)
+	}
+	if bytes += r.sendRest(h, watched || large); large {
+		r.freight.ship(h, shipment{sentAt{f.end.Cursor, r.now}, bytes})
+	}
+}
 
+// sendRest takes a host to the end of the feed, and returns the bytes that took.
+func (r *Relay) sendRest(h *hostSession, confirm bool) int {
+	f := &r.feed
 	sample := h.unconfirmed.seq == 0 && f.end.Cursor > h.progress.Cursor && !h.resuming && r.round.wantsSample(r.now)
-	key := updateKey{h.position, watched || h.resuming || sample}
+	key := updateKey{h.position, confirm || h.resuming || sample}
 	u, ok := f.updates[key]
 	if !ok {
 		m := r.rib.Since(key.from)
@@ -227,4 +244,5 @@ func (r *Relay) update(h *hostSession, evenCursor bool) {
 	if h.unconfirmed.seq == 0 && f.end.Cursor > h.progress.Cursor {
 		h.unconfirmed, h.sampled = sentAt{f.end.Cursor, r.now}, sample
 	}
+	return len(u.frame)
 }

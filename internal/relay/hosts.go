@@ -26,6 +26,7 @@ type hostSession struct {
 	progress    wire.Progress
 	keepaliveAt time.Duration
 	barrier     uint64 // the first of the relay's barriers that would answer the host's; zero if it asked for none
+	inLine      bool   // for room to send it a large update
 
 	unsent     []wire.Assignment
 	assigned   route.Seq // the host has, or has been sent, its list as far as this
@@ -56,6 +57,7 @@ func (h *hostSession) end(r *Relay) {
 	if h.open {
 		r.hosts[h.id] = nil
 		r.noteProgress(h.id, false)
+		r.landFreight(h)
 	}
 }
 
@@ -196,6 +198,7 @@ func (h *hostSession) progressed(r *Relay, p wire.Progress) {
 		r.noteProgress(h.id, old.Settled < r.feed.watched)
 		r.confirm(h)
 	}
+	r.landFreight(h)
 	if h.healthy(r) {
 		r.judge.Hear(h.id, r.now)
 	}

@@ -61,6 +61,7 @@ type Relay struct {
 	feed       feed
 	standby    standby
 	round      round
+	freight    freight
 	reflection reflection
 	upward     upward
 	nextBeat   time.Duration
@@ -140,6 +141,7 @@ func (r *Relay) Tick(now time.Duration) {
 		r.round.adjust(len(r.hosts), r.now)
 		r.feed.snapshots.expire(r.now)
 		r.expireSpans()
+		r.expireFreight()
 	}
 	r.runFeed()
 	r.report()

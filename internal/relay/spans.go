@@ -28,8 +28,9 @@ type span struct {
 	madeAt time.Duration
 }
 
-// sendSpan takes a host at least half of the way to the end of the feed.
-func (r *Relay) sendSpan(h *hostSession) {
+// sendSpan takes a host at least half of the way to the end of the feed, and
+// returns the bytes that took.
+func (r *Relay) sendSpan(h *hostSession) int {
 	f, cursor := &r.feed, h.position.Cursor
 	gap := f.end.Cursor - cursor
 	i := len(f.spans) - 1
@@ -49,6 +50,7 @@ func (r *Relay) sendSpan(h *hostSession) {
 	h.link.Queue(f.spans[i].frame)
 	r.Counters.Fed += uint64(f.spans[i].routes)
 	h.position = h.position.Then(f.spans[i].to)
+	return len(f.spans[i].frame)
 }
 
 func (r *Relay) expireSpans() {

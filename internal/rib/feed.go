@@ -33,6 +33,9 @@ func (r *RIB) LastFed() route.Seq { return r.lastFed }
 // HasNews reports whether a session lacks anything besides a newer cursor.
 func (r *RIB) HasNews(p Position) bool { return p.Cursor < r.lastFed || p.strays < r.End().strays }
 
+// Behind returns how many changes and strays lie between p and End.
+func (r *RIB) Behind(p Position) int { return int(r.cursor-p.Cursor) + r.End().strays - p.strays }
+
 // Reaches reports whether the history goes back far enough for Since.
 func (r *RIB) Reaches(p Position) bool {
 	return p.Cursor >= r.oldest && (p.Cursor > 0 || r.cursor == 0)

@@ -11,6 +11,9 @@ import (
 const (
 	// trial is how long a new feed has to show what it can do.
 	trial = 200 * time.Millisecond
+	// The trial doubles with each feed in a row that fails it, up to this. When
+	// all are slow, every switch only has a backlog sent once more.
+	longestTrial = 8 * trial
 	// holdDown keeps a host from going straight back to a feed that failed it.
 	holdDown = 5 * time.Second
 
@@ -22,6 +25,7 @@ const (
 type feed struct {
 	from      int // a reflector that has a session, or none
 	since     time.Duration
+	trial     time.Duration
 	stayUntil time.Duration // before which it is not left merely for a preferred one
 }
 
@@ -53,8 +57,12 @@ func (s *Speaker) chooseFeed(now time.Duration) {
 			continue
 		case s.feed.from == none:
 		case candidate.latest.Due > s.feedReached() && now-s.feed.since >= s.trial():
-			s.feed.stayUntil = now + holdDown
+			if now >= s.feed.stayUntil {
+				s.feed.trial = 0
+			}
+			s.feed.trial, s.feed.stayUntil = min(max(2*s.feed.trial, trial), longestTrial), now+holdDown
 		case better && s.ready && now >= s.feed.stayUntil && candidate.reached >= s.feedReached():
+			s.feed.trial = 0
 		default:
 			continue
 		}
@@ -77,7 +85,7 @@ func (s *Speaker) trial() time.Duration {
 	if s.table.Cursor() == 0 {
 		return liveness.Silence
 	}
-	return trial
+	return max(s.feed.trial, trial)
 }
 
 // preference orders the reflectors for this host, so that each is the first

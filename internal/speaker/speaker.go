@@ -21,6 +21,8 @@ const (
 	// maxRefresh is the most owed routes worth listing; beyond it a snapshot,
 	// which is encoded once for all, costs the reflector less.
 	maxRefresh = 4096
+	// fewOwed routes fit in the packet of a keepalive, so asking costs nothing.
+	fewOwed = 64
 )
 
 var errSilent = errors.New("the reflector has gone silent")
@@ -32,6 +34,7 @@ type Speaker struct {
 
 	sessions []*session // by reflector; nil while there is none
 	feed     feed
+	tickedAt route.Seq // the cursor at the last Tick
 
 	belief       liveness.Belief
 	verdicts     []*wire.Verdicts // by reflector; they expire with its session
@@ -137,6 +140,7 @@ func (s *Speaker) Tick(now time.Duration) {
 	s.chooseFeed(now)
 	s.reportToAll()
 	s.askForOwed()
+	s.tickedAt = s.table.Cursor()
 }
 
 // answer announces the VMs that an Assign placed here, and withdraws the others.
@@ -183,7 +187,7 @@ func (s *Speaker) floorFromAll() {
 // fed it is no longer the feed, or does not hear its host.
 func (s *Speaker) askForOwed() {
 	keys := s.table.Owed()
-	if len(keys) == 0 {
+	if len(keys) == 0 || len(keys) > fewOwed && s.feedMayBringOwed() {
 		return
 	}
 	for i, session := range s.sessions {
@@ -192,6 +196,13 @@ func (s *Speaker) askForOwed() {
 			send(session.link, &wire.Refresh{Snapshot: tooMany, Keys: keys[:min(len(keys), maxRefresh)]})
 		}
 	}
+}
+
+// feedMayBringOwed reports whether the owed routes are new, or the feed has more
+// to send. A busy feed leaves every host owed thousands, and for all of them to
+// ask would keep it busy for good.
+func (s *Speaker) feedMayBringOwed() bool {
+	return s.table.Progress().Settled >= s.tickedAt || s.table.Cursor() < s.feedReached()
 }
 
 func (s *Speaker) reportToAll() {
