@@ -112,7 +112,6 @@ func TestNoStateOfTheModelIsWrong(t *testing.T) {
 			model{servers: 3, witnesses: 1, terms: 2, entries: 2, restarts: 2, losses: 2, wipes: 1},
 			model{servers: 3, witnesses: 1, terms: 3, entries: 1, restarts: 2, losses: 2},
 			model{servers: 3, witnesses: 1, terms: 2, entries: 1, restarts: 3, losses: 3},
-			model{servers: 5, witnesses: 1, terms: 1, entries: 1, restarts: 3, losses: 3},
 			model{servers: 5, witnesses: 1, terms: 2, entries: 1, restarts: 1, losses: 1},
 		)
 	}

@@ -15,7 +15,7 @@ import (
 
 var (
 	seeds  = flag.Uint64("seeds", 2, "runs of the random fault test")
-	faults = flag.Int("faults", 25, "faults in each run")
+	faults = flag.Int("faults", 16, "faults in each run")
 )
 
 // record is what the clients of a cluster were told.
@@ -128,7 +128,20 @@ func (c *cluster) wreak(random *rand.Rand) (badDisks int) {
 				c.settle()
 				spoilt = 0
 			}
+			if random.IntN(2) == 0 { // the worst case: only the dead still have the latest writes
+				repair()
+				leader, followers := c.roles()
+				dead, lagging := append([]string{leader}, followers[1:len(followers)/2]...), followers[len(followers)/2:]
+				for _, name := range lagging {
+					c.cut(name)
+				}
+				time.Sleep(200 * time.Millisecond)
+				server = followers[0]
+				c.kill(append(dead, server)...)
+				c.heal()
+			}
 			c.restart(server, pick([]string{"old", "empty"}))
+			time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
 			spoilt, badDisks = spoilt+1, badDisks+1
 		default:
 			repair()

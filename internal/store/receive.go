@@ -176,12 +176,11 @@ func (n *node) install(req *raft.InstallSnapshotRequest, last guard.Position, da
 	if err := pass(n, req, data, reply); err != nil || !reply.Response.Success {
 		return err
 	}
-	n.disk.setLast(last)
-	n.disk.unsnapped.Store(0)
+	n.disk.installed(last)
 	if end > last.Index {
 		// Raft goes on believing in the entries that it has just deleted, and
 		// would refuse all others.
-		n.stop(errors.New("starting again, because a snapshot has replaced a longer log"))
+		n.stop(errors.New("a snapshot has replaced a longer log"))
 	}
 	return nil
 }

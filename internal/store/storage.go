@@ -45,7 +45,7 @@ type storage struct {
 	vote   vote
 
 	mu   sync.Mutex
-	mark guard.Mark // the term, and the end of the log or snapshot
+	mark guard.Mark // the end of the log or snapshot, and the term, which Raft saves first
 }
 
 func openStorage(dir string, logger *slog.Logger, fail func(error)) (_ *storage, err error) {
@@ -144,10 +144,14 @@ func (s *storage) current() guard.Mark {
 	return s.mark
 }
 
-func (s *storage) setLast(last guard.Position) {
+// installed records that a leader's snapshot has replaced the log.
+func (s *storage) installed(last guard.Position) {
+	s.unsnapped.Store(0)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.mark = guard.Mark{Term: max(s.mark.Term, last.Term), Last: last}
+	if _, end := s.Bounds(); end == 0 { // else later entries have come already
+		s.mark.Last = last
+	}
 }
 
 // write makes a change, unless an earlier one has failed.
@@ -181,7 +185,9 @@ func (s *storage) StoreLogs(entries []*raft.Log) error {
 		for _, entry := range entries {
 			s.unsnapped.Add(weight(entry))
 		}
-		s.setLast(lastOf(entries))
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.mark.Last = lastOf(entries)
 		return nil
 	})
 }

@@ -132,7 +132,7 @@ func (s *Store) run(n *node) {
 		if s.ctx.Err() != nil {
 			return
 		}
-		s.setWaiting(fmt.Sprintf("cannot use %s, and will keep trying: %v", s.dir, err))
+		s.setWaiting(fmt.Sprintf("it has stopped, and starts again every %v: %v", reopenEvery, err))
 		if !sleep(s.ctx, reopenEvery) {
 			return
 		}

@@ -3,9 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -107,83 +104,6 @@ func TestAServerCutFromTheLeaderAloneWorksOn(t *testing.T) {
 	c.expect("by-detour", c.controls...)
 }
 
-func TestSnapshotsKeepTheDiskFlatAndRefillAServer(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3, 1)
-	leader, followers := c.roles()
-	c.kill(followers[0])
-	const writes = 64 // four times leastSnapshot
-	for i := range writes {
-		c.write(leader, big(fmt.Sprint(i)))
-	}
-	c.until("the log is compacted", func() bool { return diskUse(c.path(leader)) < 2*leastSnapshot+(4<<20) })
-	c.restart(followers[0], "kept")
-	c.restart(followers[1], "kept")
-	c.settle()
-	c.restart(leader, "empty")
-	c.expect(fmt.Sprint(writes-1), c.controls...)
-	c.expect("0", c.controls...)
-	for _, name := range c.controls {
-		if c.node(name).history.restores == 0 {
-			t.Errorf("%s used no snapshot", name)
-		}
-	}
-}
-
-func diskUse(dir string) (bytes int64) {
-	filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
-		if err == nil {
-			if info, err := entry.Info(); err == nil {
-				bytes += info.Size()
-			}
-		}
-		return nil
-	})
-	return bytes
-}
-
-func TestADamagedSnapshotIsSetAside(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3, 1)
-	for i := range 20 {
-		c.write("c1", big(fmt.Sprint(i)))
-	}
-	var states []string
-	c.until("c2 has a snapshot", func() bool {
-		states, _ = filepath.Glob(filepath.Join(c.path("c2"), snapshotsDir, "*[0-9]", "state.bin"))
-		return len(states) > 0
-	})
-	c.kill("c2")
-	must(0, os.WriteFile(states[0], []byte("torn"), 0o600))
-	c.start("c2")
-	c.expect("0", "c2")
-	must(os.Stat(filepath.Join(c.path("c2"), damagedDir, snapshotsDir)))
-}
-
-func TestALeaderWhoseDiskFailsStandsAsideAndRecovers(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3, 1)
-	leader, followers := c.roles()
-	// With a file in the place of its directory, the log can neither grow a new
-	// segment nor be opened again.
-	log := filepath.Join(c.path(leader), logDir)
-	must(0, os.Rename(log, log+".away"))
-	must(0, os.WriteFile(log, nil, 0o600))
-	for i := range 12 {
-		c.write(leader, big(fmt.Sprint(i)))
-	}
-	c.until("it says what is wrong", func() bool { return c.node(leader).Waiting() != "" })
-	c.write(leader, "forwarded")
-	c.expect("forwarded", followers...)
-
-	must(0, os.Remove(log))
-	must(0, os.Rename(log+".away", log))
-	c.settle()
-	if got, want := c.read(leader), c.read(followers[0]); !slices.Equal(got, want) {
-		t.Errorf("it has %v, and the others %v", got, want)
-	}
-}
-
 func TestTooManyWaitingWritesAreRefused(t *testing.T) {
 	t.Parallel()
 	c := planCluster(t, 3, 0)
@@ -203,12 +123,4 @@ func TestTooManyWaitingWritesAreRefused(t *testing.T) {
 	if _, err := c.propose("c1", cmd); !errors.Is(err, ErrNoMajority) || time.Since(start) >= patience {
 		t.Errorf("long without a leader, it answered %v after %v", err, time.Since(start))
 	}
-}
-
-func TestALeaderWhoseDiskHangsIsReplaced(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3, 1)
-	leader, followers := c.roles()
-	c.node(leader).running().disk.appending.Store(new(time.Now().Add(-time.Hour)))
-	c.until("another leads", func() bool { return slices.Contains(followers, c.node(followers[0]).Leader()) })
 }

@@ -127,7 +127,7 @@ func (n *node) catchUp() {
 			n.floor.Store(&lower)
 		}
 		if result.HasMajority() && overrideRequested(n.store.dir) {
-			n.stop(errors.New("starting again, to carry out the operator's override"))
+			n.stop(errors.New("the operator has asked for an override"))
 			return
 		}
 	}

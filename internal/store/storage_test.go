@@ -1,0 +1,152 @@
+package store
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/kestrel-mobile/perch/internal/disk"
+)
+
+func TestSnapshotsKeepTheDiskFlatAndRefillAServer(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	leader, followers := c.roles()
+	c.kill(followers[0])
+	const writes = 64 // four times leastSnapshot
+	for i := range writes {
+		c.write(leader, big(fmt.Sprint(i)))
+	}
+	c.until("the log is compacted", func() bool { return diskUse(c.path(leader)) < 2*leastSnapshot+(4<<20) })
+	c.restart(followers[0], "kept")
+	c.restart(followers[1], "kept")
+	c.settle()
+	c.restart(leader, "empty")
+	c.expect(fmt.Sprint(writes-1), c.controls...)
+	c.expect("0", c.controls...)
+	for _, name := range c.controls {
+		if c.node(name).history.restores == 0 {
+			t.Errorf("%s used no snapshot", name)
+		}
+	}
+}
+
+func diskUse(dir string) (bytes int64) {
+	filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil {
+			if info, err := entry.Info(); err == nil {
+				bytes += info.Size()
+			}
+		}
+		return nil
+	})
+	return bytes
+}
+
+func TestADamagedSnapshotIsSetAside(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	for i := range 20 {
+		c.write("c1", big(fmt.Sprint(i)))
+	}
+	var states []string
+	c.until("c2 has a snapshot", func() bool {
+		states, _ = filepath.Glob(filepath.Join(c.path("c2"), snapshotsDir, "*[0-9]", "state.bin"))
+		return len(states) > 0
+	})
+	c.kill("c2")
+	must(0, os.WriteFile(states[0], []byte("torn"), 0o600))
+	c.start("c2")
+	c.expect("0", "c2")
+	must(os.Stat(filepath.Join(c.path("c2"), damagedDir, snapshotsDir)))
+}
+
+func TestALeaderWhoseDiskFailsStandsAsideAndRecovers(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	leader, followers := c.roles()
+	// With a file in the place of its directory, the log can neither grow a new
+	// segment nor be opened again.
+	log := filepath.Join(c.path(leader), logDir)
+	must(0, os.Rename(log, log+".away"))
+	must(0, os.WriteFile(log, nil, 0o600))
+	for i := range 12 {
+		c.write(leader, big(fmt.Sprint(i)))
+	}
+	c.until("it says what is wrong", func() bool { return c.node(leader).Waiting() != "" })
+	c.write(leader, "forwarded")
+	c.expect("forwarded", followers...)
+
+	must(0, os.Remove(log))
+	must(0, os.Rename(log+".away", log))
+	c.settle()
+	if got, want := c.read(leader), c.read(followers[0]); !slices.Equal(got, want) {
+		t.Errorf("it has %v, and the others %v", got, want)
+	}
+}
+
+func TestALeaderWhoseDiskHangsIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	leader, followers := c.roles()
+	c.node(leader).running().disk.appending.Store(new(time.Now().Add(-time.Hour)))
+	c.until("another leads", func() bool { return slices.Contains(followers, c.node(followers[0]).Leader()) })
+}
+
+// A leader repeats a request whose answer was lost, and may repeat a snapshot.
+func TestRepeatsFromInsideTheSnapshotAreHarmless(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	for i := range 20 {
+		c.write("c1", big(fmt.Sprint(i)))
+	}
+	leader, followers := c.roles()
+	n := c.node(followers[0]).running()
+	c.until("the log is compacted", func() bool { first, _ := n.disk.Bounds(); return first > 3 })
+	header := raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(leader), Addr: []byte(leader)}
+	term := n.raft.CurrentTerm()
+
+	var appended Reply[raft.AppendEntriesResponse]
+	must(0, service{n.store}.Append(&raft.AppendEntriesRequest{
+		RPCHeader: header, Term: term, PrevLogEntry: 2, PrevLogTerm: term, Entries: []*raft.Log{{Index: 3, Term: term}},
+	}, &appended))
+	if !appended.Response.Success && appended.Response.Term == term {
+		t.Error("the request was refused")
+	}
+	must(0, service{n.store}.Install(&Piece{Data: []byte("x"), Request: raft.InstallSnapshotRequest{
+		RPCHeader: header, Term: term, LastLogIndex: 3, LastLogTerm: term, Size: 1,
+	}}, new(Reply[raft.InstallSnapshotResponse])))
+	if _, last := n.disk.Bounds(); last == 0 {
+		t.Error("an old snapshot has wiped the log")
+	}
+}
+
+// A deposed leader's log can be longer than the snapshot that replaces it.
+func TestASnapshotReplacesALongerLog(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	deposed, followers := c.roles()
+	c.kill(deposed)
+	log := must(disk.OpenLog(filepath.Join(c.path(deposed), logDir)))
+	var entry raft.Log
+	must(0, log.GetLog(must(log.LastIndex()), &entry))
+	for range 200 { // as if it had gone on appending, unheard
+		entry.Index++
+		must(0, log.StoreLog(&entry))
+	}
+	log.Close()
+	for i := range 20 {
+		c.write(followers[0], big(fmt.Sprint(i)))
+	}
+	for _, name := range followers {
+		c.until("the log is compacted", func() bool { first, _ := c.node(name).running().disk.Bounds(); return first > 10 })
+	}
+	c.start(deposed)
+	c.expect("19", deposed)
+}
