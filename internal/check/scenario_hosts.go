@@ -1,6 +1,10 @@
 package check
 
-import "github.com/kestrel-mobile/perch/internal/check/judge"
+import (
+	"slices"
+
+	"github.com/kestrel-mobile/perch/internal/check/judge"
+)
 
 var hostScenarios = []Scenario{
 	{Name: "host-crashes", About: "a host crashes, and returns", Exercises: also(judge.Withdrawn), script: crash(func(int) int { return 1 })},
@@ -12,10 +16,13 @@ var hostScenarios = []Scenario{
 	{Name: "crash-and-reflector-restart", About: "a host crashes, and reflectors restart in the same 10 s", Exercises: also(judge.Withdrawn),
 		script: crashAndReflectorRestart, unmixed: true},
 	{Name: "restart-behind", About: "hosts restart while a reflector lags, and some reach only that one", Exercises: also(judge.CaughtUp), script: restartBehind},
+	{Name: "stuck-behind", About: "VMs stop and leave on hosts that reach only a lagging reflector", Exercises: also(judge.CaughtUp), script: stuckBehind},
 	{Name: "long-cut", About: "hosts are cut off for 60 s, while their VMs are moved and stopped", Exercises: also(judge.Static, judge.CaughtUp), script: longCut},
 	{Name: "mass-heal", About: "a quarter of the hosts are cut off for 20 s, and heal at once", Exercises: also(judge.Static, judge.CaughtUp), script: massHeal},
 	{Name: "fleet-cut", About: "every host is cut from every reflector", Exercises: also(judge.Static, judge.CaughtUp), script: fleetCut},
 	{Name: "island", About: "a fifth of the hosts are cut off with one reflector", Exercises: also(judge.Static, judge.CaughtUp), script: island},
+	{Name: "shrinking-island", About: "an island with two reflectors and a control server loses them one by one", Exercises: also(judge.Static, judge.CaughtUp),
+		script: shrinkingIsland, unmixed: true},
 	{Name: "host-stops-reading", About: "one host stops reading its sockets, one hears nothing, one is not heard", Exercises: also(judge.CaughtUp), script: stopsReading},
 }
 
@@ -52,6 +59,13 @@ func crashAndReflectorRestart(s *stage) {
 		s.restart(reflector)
 	}
 	s.wait(5)
+	// Again, with restarts that go on past the deadline.
+	victim = append(victim, s.hosts(1)...)
+	s.kill(victim[1])
+	for i, reflectors := 0, s.shuffled(allReflectors); i < 16; i++ {
+		s.wait(0.8)
+		s.restart(reflectors[i%len(reflectors)])
+	}
 	s.restart(victim...)
 	s.wait(12)
 }
@@ -69,6 +83,21 @@ func restartBehind(s *stage) {
 	s.cut(h[:2], others)
 	s.restart(h[:4]...)
 	s.wait(11)
+	s.heal()
+	s.wait(5)
+}
+
+func stuckBehind(s *stage) {
+	h := s.hosts(4)
+	atHome, away, leaves := s.start(red, h[0]), s.start(red, h[3]).move(h[1]), s.start(red, h[2])
+	s.wait(3)
+	behind, others := s.reflectors()
+	s.cut(names{behind}, append(names{"controls"}, others...))
+	s.cut(h[:3], others)
+	for _, v := range []*vm{atHome.stop(), away.stop(), leaves.move(h[3])} {
+		v.watch(13, h...)
+	}
+	s.wait(9)
 	s.heal()
 	s.wait(5)
 }
@@ -122,12 +151,42 @@ func fleetCut(s *stage) {
 }
 
 func island(s *stage) {
-	s.wait(4)
 	reflector, _ := s.reflectors()
-	islanders := append(s.hosts(s.fleet.Hosts/5), reflector)
+	hosts := s.hosts(2 + s.fleet.Hosts/5)
+	deadBefore, diesThere, islanders := hosts[0], hosts[2], append(hosts[1:], reflector)
+	s.start(red, deadBefore).watch(40, hosts[1], hosts[3])
+	s.start(red, diesThere).watch(40, hosts[1], hosts[3])
+	s.kill(deadBefore)
+	s.wait(10.5)
 	s.cut(islanders, s.everyoneBut(islanders))
-	s.wait(15)
+	s.wait(9)
+	// Nothing that happens on the island may change what its hosts do.
+	s.kill(diesThere)
+	s.wait(6)
+	s.restart(reflector)
+	s.wait(6)
+	s.restart(diesThere)
+	s.wait(3)
 	s.heal()
+	s.restart(deadBefore)
+	s.wait(11)
+}
+
+func shrinkingIsland(s *stage) {
+	s.wait(4)
+	reflectors, control, hosts := s.shuffled(allReflectors)[:2], s.controls()[0], s.hosts(s.fleet.Hosts/3)
+	islanders := slices.Concat(hosts, reflectors, names{control})
+	s.cut(islanders, s.everyoneBut(islanders))
+	s.wait(7)
+	s.isolate(hosts[0])
+	s.pause(reflectors[0])
+	s.wait(6)
+	s.kill(control, reflectors[1])
+	s.wait(4)
+	s.resume(reflectors[0])
+	s.wait(6)
+	s.heal()
+	s.restart(control, reflectors[1])
 	s.wait(7)
 }
 

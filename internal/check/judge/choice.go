@@ -129,12 +129,20 @@ func (j *judge) static(o *observation, r record.Report) {
 	}
 	// If the address was settled when the host went adrift, we know what it last did.
 	lost--
-	if i := o.life.due(lost); !o.empty(i) && i == o.life.possible(since) && j.schedule.owed(o.From, o.changes[i].host, lost, lost) {
-		j.check(Static, o.Sent, o.sendsStraight(i, r), func() string {
-			return j.probeStory(o, fmt.Sprintf("host-%d reached no sound reflector since %s, and no longer acted on %s.",
-				o.From, j.clock(since), o.changeName(i)))
-		})
-		return
+	if i := o.life.due(lost); !o.empty(i) && i == o.life.possible(since) {
+		story := func(what string) func() string {
+			return func() string {
+				return j.probeStory(o, fmt.Sprintf("host-%d reached no sound reflector since %s, and %s.", o.From, j.clock(since), what))
+			}
+		}
+		switch host := o.changes[i].host; {
+		case j.schedule.owed(o.From, host, lost, lost):
+			j.check(Static, o.Sent, o.sendsStraight(i, r), story("no longer acted on "+o.changeName(i)))
+			return
+		case j.schedule.withdrawn(o.From, host, lost, lost) && r.Action == record.Forwarded && r.Next == host:
+			j.check(Static, o.Sent, false, story("took back a route that had been withdrawn"))
+			return
+		}
 	}
 	// Otherwise, once what was on its way has arrived, it must keep to what it does.
 	if o.Sent < since.Add(settle) || r.Action == record.NotReady {

@@ -70,19 +70,14 @@ func (j *judge) inFlux(o *observation) {
 		fmt.Sprintf("A connected host had not caught up with %s after 3 s.", o.changeName(o.due)))
 }
 
-// afterStop judges a probe for an address that had no VM 3 s ago. A host that
-// is cut off cannot know that its VM has stopped, and a block still leads to it.
+// afterStop judges a probe for an address that had no VM 3 s ago. Only if
+// neither end is connected can the VM still be reached.
 func (j *judge) afterStop(o *observation) {
 	connected := j.schedule.connected(o.From, o.Sent, o.ended)
-	const what = "A packet was delivered to a VM more than 3 s after its stop."
 	if last, delivered := o.delivery(); delivered {
 		if _, newer := j.firstToExplain(o, last, o.due); !newer {
-			first, ok := o.choice()
-			_, recent := j.firstToExplain(o, first, o.due)
-			if j.schedule.connected(last.Host, o.Sent, o.ended) {
-				j.converged(o, last.Host, false, what)
-			} else if connected && ok && !recent {
-				j.converged(o, o.From, false, what)
+			if connected || j.schedule.connected(last.Host, o.Sent, o.ended) {
+				j.converged(o, o.From, false, "A packet was delivered to a VM more than 3 s after its stop.")
 			}
 			return
 		}

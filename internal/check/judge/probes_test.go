@@ -16,8 +16,8 @@ func TestConverged(t *testing.T) {
 		}},
 		{"a later change excuses no older one", "converged", func(s *sketch) { s.move(1, 2, 20); s.move(5, 3, 30); s.probe(6, 5, forward(1, 0)) }},
 		{"delivered after a stop", "converged", func(s *sketch) { s.stop(1, 1, 20); s.probe(5, 5, forward(1, 0), deliver(10)) }},
-		{"by a host that could not know", "", func(s *sketch) {
-			s.fault(0.5, "cut host-1 from reflectors")
+		{"between hosts that could not know", "", func(s *sketch) {
+			s.fault(0.5, "cut host-1 host-5 from reflectors")
 			s.stop(1, 1, 20)
 			s.probe(5, 5, forward(1, 0), deliver(10))
 		}},
@@ -135,6 +135,7 @@ func TestStatic(t *testing.T) {
 			s.fault(5, "cut host-5 reflector-1 from controls reflector-2 reflector-3 host-1..host-4 host-6..host-10")
 			s.probe(12, 5, drop(0))
 		}},
+		{"forgets a death", "static", func(s *sketch) { s.fault(5, "kill host-1"); s.fault(16, "cut host-5"); s.probe(20, 5, forward(1, 0)) }},
 		{"changes its mind", "static", func(s *sketch) {
 			s.move(4.9, 2, 20)
 			s.fault(5, "cut host-5")
