@@ -10,8 +10,10 @@ demo: build
 # Several packages run real clusters with production timers. Two at a time
 # leave each enough of a small machine. Their results are never cached, since
 # go test cannot see that they depend on the programs that they build.
-test:
+# Then a small fleet gets one fault of each kind, and is held to every promise.
+test: build
 	go test -count=1 -p 2 -timeout 15m ./...
+	bin/perch check --hosts 20 --rate 100
 
 race:
 	go test -race -count=1 -p 2 -timeout 15m ./...
