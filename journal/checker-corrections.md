@@ -22,6 +22,12 @@ to the test. In the judge, restarted servers waited for a reflector that had los
 writes were never owed again. The design says that every server answering is enough. With that rule the same
 record has 21,281 checks of `available`, and no violation.
 
+## Short of the promise's words, from the start: to be reviewed
+
+- `available` is not demanded when it would rest on a reflector that lost its disk and has had no leader to
+  refill it. No safe design can tell that case from a loss of writes. docs/promises.md names it as a limit.
+- `available` allows 3 s after any change among the control servers, for an election.
+
 ## Failures that were not Perch's, and changed nothing
 
 In the first run of all scenarios, `move-twice` and `moved-then-stopped` failed: three hosts ended with "failed
@@ -40,3 +46,4 @@ run again as they were. A report now names nodes that died before it tells its s
 | `island` has deaths and a reflector's restart, and `shrinking-island` is new. `static` also forbids taking back a withdrawn route | Nothing more, although a reading of that code found a breach of `static` on islands |
 | `overload` floods 128 tenants, not one | |
 | Only a cut or a pause makes a check count for `caught-up`, so that a lost majority cannot stand in for one | |
+| `full-disk` makes room without restarting the servers, and they must answer, and not panic, while it is full | |

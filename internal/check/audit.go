@@ -63,8 +63,7 @@ func (r *run) inspectNodes() {
 	}
 	for _, node := range r.lab.Nodes {
 		log, _ := os.ReadFile(r.lab.LogFile(node)) // a node that logged nothing did not panic
-		panicked := bytes.Contains(log, []byte("\ngoroutine ")) || bytes.Contains(log, []byte("panic serving"))
-		if panicked && !r.disks.filled[node.Name] { // to stop is a fair answer to a full disk
+		if bytes.Contains(log, []byte("\ngoroutine ")) || bytes.Contains(log, []byte("panic serving")) {
 			r.problem("%s panicked: see %s", node.Name, r.lab.LogFile(node))
 		}
 	}

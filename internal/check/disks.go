@@ -16,10 +16,7 @@ const roomy = "size=8g"
 
 // disks are the tmpfs that a run has put under its control servers, in its own
 // mount namespace, so that it can fill them.
-type disks struct {
-	mounted []string
-	filled  map[string]bool // by node, at any time
-}
+type disks struct{ mounted []string }
 
 // useSmallDisks moves each control server in turn to a tmpfs.
 func (s *stage) useSmallDisks() {
@@ -49,10 +46,6 @@ func (s *stage) fillDisk(name string) {
 	if s.ctx.Err() != nil {
 		return
 	}
-	if s.disks.filled == nil {
-		s.disks.filled = map[string]bool{}
-	}
-	s.disks.filled[name] = true
 	s.note(record.FillDisk, name)
 
 	const spare = 64 << 20 // the server goes on writing meanwhile
@@ -70,7 +63,7 @@ func (s *stage) fillDisk(name string) {
 	}
 }
 
-// freeDisks makes room again, and restarts the servers, which may have stopped.
+// freeDisks makes room again. The servers must notice by themselves.
 func (s *stage) freeDisks(nodes names) {
 	for _, name := range nodes {
 		if dir := s.lab.Node(name).DataDir; s.ctx.Err() == nil {
@@ -79,7 +72,7 @@ func (s *stage) freeDisks(nodes names) {
 			}
 		}
 	}
-	s.restart(nodes...)
+	s.note(record.FreeDisk, nodes...)
 }
 
 func (d *disks) unmount() {

@@ -16,9 +16,9 @@ func (j *judge) answer(a *record.Attempt) {
 	story := func(what string) func() string {
 		return func() string { return what + "\n  " + j.attemptLine(a) }
 	}
-	// A server gets a moment to open its port, and none is owed by one that may be dying.
+	// A server gets a moment to open its port.
 	upUntil := func(t record.Time) bool {
-		return s.surely(a.Sent.Add(-settle), t, func(st *state) bool { return st.runs(node(c)) && !st.diskFull.has(c) })
+		return s.surely(a.Sent.Add(-settle), t, func(st *state) bool { return st.runs(node(c)) })
 	}
 	if due := a.Sent.Add(a.Queued + answerWithin); a.Answered > due && upUntil(due) {
 		j.check(Available, a.Sent, false, story("A running server did not answer within 5 s."))

@@ -91,7 +91,8 @@ func (s *schedule) serving(t record.Time, servers []recovery) (serving group) {
 			return m&st.diskFull == 0 && m == m&groupOf(s.Controls, func(c int) bool { return st.linkedToAll(node(c), m) })
 		})
 		// All the servers together need no witness: nobody else can know more.
-		if together && (m == all || (witnesses&vouching).size() == s.Reflectors || witnesses != 0 && m&restarted == 0) {
+		// A single one does, having nobody to compare its disk with.
+		if together && (m == all && s.Controls > 1 || (witnesses&vouching).size() == s.Reflectors || witnesses != 0 && m&restarted == 0) {
 			serving |= m &^ lostData
 		}
 	}

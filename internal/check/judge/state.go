@@ -125,7 +125,6 @@ func (s *state) after(f record.Fault) (*state, error) {
 		change(running, paused)
 	case workload.Restart:
 		change(running, dead)
-		next.diskFull &^= controls
 		for n, named := range nodes {
 			if named {
 				next.started[n] = f.End
@@ -144,6 +143,8 @@ func (s *state) after(f record.Fault) (*state, error) {
 		next.cuts = nil
 	case record.FillDisk:
 		next.diskFull |= controls
+	case record.FreeDisk:
+		next.diskFull &^= controls
 	case record.Flood, record.Calm:
 		next.flooded = f.Op == record.Flood
 	case workload.CopyDisk:

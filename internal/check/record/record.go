@@ -183,8 +183,9 @@ func (p *Probe) Ended() Time {
 
 // The faults that a record knows besides those of a trace.
 const (
-	FillDisk workload.Op = "fill_disk" // the node's disk has no room, until it restarts
-	Flood    workload.Op = "flood"     // more writes are sent than can be taken, until Calm
+	FillDisk workload.Op = "fill_disk" // the node's disk has no room, until FreeDisk
+	FreeDisk workload.Op = "free_disk"
+	Flood    workload.Op = "flood" // more writes are sent than can be taken, until Calm
 	Calm     workload.Op = "calm"
 )
 
