@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,8 +30,8 @@ const (
 	// is over three times the peak, so that trouble with hosts never stops the API.
 	assuredRate = 1000
 
-	// A tenant floods if it writes more than floodRate a second and more than
-	// twice as much as all others, while those write at least quietRate.
+	// A tenant dwarfs the others if it writes over twice as much as they all do,
+	// and they write at least quietRate a second. It is then held to floodRate.
 	floodRate = 1000
 	quietRate = 10
 )
@@ -88,14 +89,11 @@ func (a *admission) try(ops []intent.Op) (why string, ticked <-chan struct{}) {
 	if total := a.total.rate(); total >= assuredRate {
 		backlog := a.unconfirmed + a.total.pending
 		for _, op := range ops {
-			var own float64
-			if l := a.tenants[op.Tenant]; l != nil {
-				own = l.rate()
-			}
+			own, dominant := a.standing(op.Tenant)
 			// The last fifth of the window is kept for tenants that write less than most.
-			others, heavy := total-own, own*float64(len(a.tenants)) >= total*0.99
+			heavy := own*float64(len(a.tenants)) >= total*0.99
 			switch {
-			case op.Tenant != "" && own > floodRate && own > 2*others && others >= quietRate:
+			case dominant && own > floodRate:
 				return "tenant " + op.Tenant + " is writing more than its share", a.ticked.wait()
 			case backlog >= a.window || heavy && backlog >= a.window*4/5:
 				return "the hosts have yet to confirm the changes before these", a.ticked.wait()
@@ -104,6 +102,25 @@ func (a *admission) try(ops []intent.Op) (why string, ticked <-chan struct{}) {
 	}
 	a.add(ops, load{pending: 1})
 	return "", nil
+}
+
+// standing returns a tenant's rate, and whether that dwarfs the others'.
+func (a *admission) standing(tenant string) (own float64, dominant bool) {
+	if l := a.tenants[tenant]; l != nil {
+		own = l.rate()
+	}
+	others := a.total.rate() - own
+	return own, tenant != "" && own > 2*others && others >= quietRate
+}
+
+// crowdsOut reports whether admitted ops are from a tenant that dwarfs the others.
+func (a *admission) crowdsOut(ops []intent.Op) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.ContainsFunc(ops, func(op intent.Op) bool {
+		_, dominant := a.standing(op.Tenant)
+		return dominant
+	})
 }
 
 func (a *admission) done(ops []intent.Op) {

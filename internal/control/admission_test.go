@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/intent"
 	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/store"
 )
 
 // crowd is n tenants that each write at a rate.
@@ -104,4 +105,25 @@ func TestAFloodGets429AndOthersDoNot(t *testing.T) {
 		t.Errorf("the flooding tenant got %d %s", w.Code, w.Body)
 	}
 	must(r.client.Stop(t.Context(), "blue", "web"))
+}
+
+func TestALargeTenantsBatchGoesInSlices(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	r.admission.try(slices.Repeat([]intent.Op{{Op: api.Op{Tenant: "green"}}}, 2*quietRate))
+	var ops []api.Op
+	for i := range 10 * sliceOps {
+		ops = append(ops, api.Op{Verb: api.Start, Tenant: "blue", VM: fmt.Sprint("vm-", i), Host: "host-1", Key: fmt.Sprint(i)})
+	}
+	// The majority is lost after the first slice, so 503 would be a lie.
+	r.log.failAfter(1, store.ErrNoMajority)
+	if _, err := r.client.Batch(t.Context(), ops); api.StatusOf(err) != 504 || r.machine.counts().VMs != sliceOps {
+		t.Errorf("got %v, with %d VMs saved", err, r.machine.counts().VMs)
+	}
+	r.log.failAfter(0, nil)
+	for i, result := range must(r.client.Batch(t.Context(), ops)) {
+		if result.VM == nil || result.VM.Seq != uint64(4+i) {
+			t.Fatalf("op %d of the repeat got %+v", i, result)
+		}
+	}
 }

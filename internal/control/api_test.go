@@ -129,7 +129,7 @@ func TestWhenTheStoreFails(t *testing.T) {
 	r := newRig(t, 0)
 	must(r.client.Tenants(t.Context()))
 	for err, want := range map[error]int{store.ErrNoMajority: 503, store.ErrOverloaded: 429, store.ErrUnknown: 504, context.DeadlineExceeded: 504} {
-		r.log.failWith(err)
+		r.log.failAfter(0, err)
 		w := r.curl("DELETE /v1/tenants/blue", "")
 		if w.Code != want || (w.Header().Get("Retry-After") == "") != (want == 504) {
 			t.Errorf("%v became %d %v, want %d", err, w.Code, w.Header(), want)

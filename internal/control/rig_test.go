@@ -25,12 +25,13 @@ type memoryLog struct {
 	mu      sync.Mutex
 	machine *machine
 	err     error
+	grace   int // proposals that succeed before err applies
 }
 
 func (l *memoryLog) Propose(_ context.Context, cmd []byte) ([]byte, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.err != nil {
+	if l.grace--; l.grace < 0 && l.err != nil {
 		return nil, l.err
 	}
 	return l.machine.Apply(cmd), nil
@@ -42,10 +43,10 @@ func (l *memoryLog) Barrier(context.Context) error {
 	return l.err
 }
 
-func (l *memoryLog) failWith(err error) {
+func (l *memoryLog) failAfter(grace int, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.err = err
+	l.grace, l.err = grace, err
 }
 
 func (*memoryLog) Leader() string  { return "control-1" }

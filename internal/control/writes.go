@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -155,44 +154,4 @@ func (s *server) writeOne(ctx context.Context, options WriteOptions, op api.Op) 
 	}
 	results[0].Status = status
 	return results[0], failure(results[0].Problem)
-}
-
-// write puts ops through the log as one command. Whatever depends on the state
-// is refused there, in the log's order, and never from this server's own copy,
-// which may be behind.
-func (s *server) write(ctx context.Context, ops []api.Op, wait bool) ([]api.Result, int, *api.Problem) {
-	cmd := intent.Command{At: time.Now(), ShareBits: s.cfg.ShareBits, Ops: make([]intent.Op, len(ops))}
-	s.machine.read(func(state *intent.State) {
-		for i, op := range ops {
-			host := state.HostID(op.Host)
-			cmd.Ops[i] = intent.Op{Op: op, HostDown: host != 0 && s.fleet.down(host)}
-		}
-	})
-	if problem := s.admission.admit(ctx, cmd.Ops); problem != nil {
-		return nil, 0, problem
-	}
-	data, err := s.store.Propose(ctx, cmd.Encode())
-	s.admission.done(cmd.Ops)
-	var reply intent.Reply
-	if err == nil {
-		reply, err = intent.DecodeReply(data)
-	}
-	if err != nil {
-		return nil, 0, writeFailure(err)
-	}
-	s.meters.commit.UpdateDuration(cmd.At)
-
-	if wait && anySaved(reply.Results) && !s.fleet.await(ctx, reply.Seq) {
-		return reply.Results, http.StatusAccepted, nil
-	}
-	return reply.Results, http.StatusOK, nil
-}
-
-func anySaved(results []api.Result) bool {
-	for _, r := range results {
-		if r.Problem == nil {
-			return true
-		}
-	}
-	return false
 }
