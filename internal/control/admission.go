@@ -181,18 +181,6 @@ func (a *admission) backlog() (unconfirmed, window int) {
 	return a.unconfirmed, a.window
 }
 
-// pace tells admission how far the fleet has come.
-func (s *server) pace() {
-	seq := s.machine.seq()
-	confirmed, heard := s.fleet.confirmed()
-	if !heard {
-		confirmed = seq // nobody is waiting for these changes
-	}
-	if s.admission.tick(seq, confirmed) {
-		s.fleet.watch(seq)
-	}
-}
-
 func overloaded(why string) *api.Problem {
 	return intent.Refusal(http.StatusTooManyRequests, api.CodeOverloaded, "%s, so nothing was saved: send it again in a second", why)
 }

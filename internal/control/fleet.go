@@ -194,22 +194,17 @@ func (f *fleet) status(seq route.Seq) api.Status {
 	return status
 }
 
-// confirmed returns the cursor that nine in ten of the hosts that are up and
-// heard have reached, so that a few slow ones hold nobody back.
-func (f *fleet) confirmed() (route.Seq, bool) {
+// cursors returns the cursor of every host that is up and heard.
+func (f *fleet) cursors() []route.Seq {
 	f.mu.Lock()
+	defer f.mu.Unlock()
 	cursors := make([]route.Seq, 0, len(f.registered))
 	for h := range f.belief.Up().All() {
 		if r, heard := f.best(h); heard {
 			cursors = append(cursors, r.Cursor)
 		}
 	}
-	f.mu.Unlock()
-	if len(cursors) == 0 {
-		return 0, false
-	}
-	slices.Sort(cursors)
-	return cursors[min((len(cursors)+9)/10, len(cursors)/2)], true
+	return cursors
 }
 
 // reflectorsFor returns the live reflectors, first those that hear a host.

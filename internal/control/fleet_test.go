@@ -2,6 +2,7 @@ package control
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
@@ -38,22 +39,34 @@ func TestConvergedSeq(t *testing.T) {
 	}
 }
 
-func TestAFewSlowHostsDoNotSetThePace(t *testing.T) {
+func TestWhoSetsThePace(t *testing.T) {
 	f, r := newFleet(), new(mute)
 	var hosts []route.HostID
 	for h := range route.HostID(100) {
 		hosts = append(hosts, h+1)
 	}
 	f.register(hosts)
-	f.join(r)
-	f.judge(r, verdicts(hosts[:80]...)) // the rest are dead
-	f.report(r, settled(1, hosts...))
-	f.report(r, settled(500, hosts[5:80]...))
-	if seq, _ := f.confirmed(); seq != 500 {
-		t.Errorf("with 5 slow hosts, %d is confirmed", seq)
-	}
-	f.report(r, settled(1, hosts[:30]...))
-	if seq, _ := f.confirmed(); seq != 1 {
-		t.Errorf("with 30 slow hosts, %d is confirmed", seq)
+	var g gauge
+	for _, step := range []struct {
+		what      string
+		do        func()
+		confirmed route.Seq
+	}{
+		{"no host has been heard yet", func() { f.join(r) }, 900},
+		{"all are behind", func() { f.judge(r, verdicts(hosts...)); f.report(r, settled(1, hosts...)) }, 1},
+		{"a quarter are dead, and five slow", func() { f.judge(r, verdicts(hosts[:75]...)); f.report(r, settled(500, hosts[5:75]...)) }, 500},
+		{"thirty are slow", func() { f.report(r, settled(100, hosts[:30]...)) }, 100},
+		{"most drop out", func() { f.judge(r, verdicts(hosts[:10]...)); f.report(r, settled(900, hosts[:10]...)) }, 100},
+		{"the reflector is lost", func() { f.leave(r) }, 100},
+		{"that has lasted ten minutes", func() {
+			for range 10 * time.Minute / admissionTick {
+				g.read(900, nil)
+			}
+		}, 900},
+	} {
+		step.do()
+		if got := g.read(900, f.cursors()); got != step.confirmed {
+			t.Fatalf("%s: %d is confirmed, want %d", step.what, got, step.confirmed)
+		}
 	}
 }

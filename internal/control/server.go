@@ -124,7 +124,7 @@ func (s *server) serve(ctx context.Context, clients, reflectors net.Listener) er
 	defer tasks.Wait()
 	defer cancel()
 	tasks.Go(func() { s.acceptReflectors(ctx, reflectors) })
-	tasks.Go(func() { every(ctx, admissionTick, s.pace) })
+	tasks.Go(func() { s.pace(ctx) })
 	tasks.Go(func() { every(ctx, releaseTick, func() { s.release(ctx) }) })
 
 	web := &http.Server{
