@@ -50,11 +50,21 @@ half of the hosts or more but not this one, and believes it down after 5 s.
 | One peer's summary, at a reflector that holds 131,072 early announcements | 15 ms | 0.009 ms |
 
 Updates were cached until the next change, which at the peak is 3 ms, so every few hosts walked the whole history.
-Now those that are far behind share an update from a round cursor, for a second. The bytes still go to each.
+Now those that are far behind share an update for a second (since made general, as `relay/spans.go`). The bytes still go to each.
 The summary sorted all that was held, and with five reflectors a summary comes by many paths.
+
+## A slowed round spun
+
+One of 3,000 unhealed seeds never ended. A round was due after one millisecond, but in a small fleet that has been
+slowed down one visit costs more than that. The timer then fired again and again with nothing to do: a busy core in
+the daemon, and a clock that stands still in the simulator (`TestARoundIsDueOnlyWhenItCanVisit`).
 
 ## Left as it is
 
+These were reasoned, not run.
+
+- If every reflector has just restarted, none says "down" for 4 s. A host that is cut off at the same time can
+  deliver to a VM that was stopped at home for that long, and the promise is 3 s.
 - Summaries are flooded without removing copies. That costs only while thousands of routes are owed.
 - A reflector that is not sound, but reaches one current control server, goes on feeding its hosts. Their tables
   then move forward, which `static` read strictly does not allow, and which does no harm.

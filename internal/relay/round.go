@@ -43,7 +43,8 @@ func (r *round) due(hosts int) time.Duration {
 	if r.left == 0 {
 		return never
 	}
-	return r.spent + min(stride, r.pace(hosts))
+	pace := r.pace(hosts)
+	return r.spent + max(min(stride, pace), pace/time.Duration(hosts)) // one visit may cost more than a stride
 }
 
 // visits yields the ids whose turn has come.
