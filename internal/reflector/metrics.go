@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/VictoriaMetrics/metrics"
+
+	"github.com/kestrel-mobile/perch/internal/relay"
 )
 
-func (r *reflector) serveMetrics(ctx context.Context, addr string) error {
+func (r *loop) serveMetrics(ctx context.Context, addr string) error {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, _ *http.Request) { r.writeMetrics(w) })
 	server := &http.Server{Addr: addr, Handler: mux, ReadHeaderTimeout: 5 * time.Second}
@@ -18,10 +20,15 @@ func (r *reflector) serveMetrics(ctx context.Context, addr string) error {
 	return fmt.Errorf("serving metrics: %w", server.ListenAndServe())
 }
 
-func (r *reflector) writeMetrics(w io.Writer) {
-	r.mu.Lock()
-	count, status, sent := r.relay.Counters, r.relay.Status(), r.outbox.Bytes
-	r.mu.Unlock()
+func (r *loop) writeMetrics(w io.Writer) {
+	var (
+		count  relay.Counters
+		status relay.Status
+		sent   uint64
+	)
+	if !r.call(r.urgent, func() { count, status, sent = r.relay.Counters, r.relay.Status(), r.outbox.Bytes }) {
+		return
+	}
 
 	counter := func(name string, value uint64) { metrics.WriteCounterUint64(w, "perch_reflector_"+name, value) }
 	counter(`routes_total{kind="intent"}`, count.Intent)

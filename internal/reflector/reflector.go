@@ -9,22 +9,12 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
-	"time"
 
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/relay"
-	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/session"
 	"github.com/kestrel-mobile/perch/internal/wire"
 	"github.com/kestrel-mobile/perch/internal/witness"
-)
-
-const (
-	// hostLimit bounds what one host can make a reflector hold: room for a
-	// table of some three million routes, in either direction.
-	hostLimit = 32 << 20
-	// flushBatch is how many sessions one goroutine writes to in a row.
-	flushBatch = 128
 )
 
 // Config describes a reflector.
@@ -38,20 +28,6 @@ type Config struct {
 	Logger      *slog.Logger
 }
 
-type reflector struct {
-	started time.Time
-	timer   *time.Timer
-
-	// hosts is taken before mu, by host sessions alone. So however many of
-	// those are busy, the intent and the timer wait behind one at most.
-	hosts sync.Mutex
-
-	mu     sync.Mutex
-	relay  *relay.Relay
-	outbox session.Outbox
-	due    time.Duration // what the timer is set for
-}
-
 // Run relays routes until ctx ends.
 func Run(ctx context.Context, config Config) error {
 	self := config.Credentials.Identity
@@ -62,14 +38,13 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	r := &reflector{started: time.Now(), timer: time.NewTimer(0)}
-	r.relay = relay.New(relay.Config{ID: self.ID, Controls: len(config.Controls), Seed: rand.Uint64(), Logger: config.Logger}, 0)
 
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer endpoint.Close()
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
+	r := newLoop(running, relay.Config{ID: self.ID, Controls: len(config.Controls), Seed: rand.Uint64(), Logger: config.Logger})
 
 	tasks.Go(func() { stop(witness.Serve(running, config.DataDir, endpoint, config.Logger)) })
 	if config.Metrics != "" {
@@ -86,23 +61,13 @@ func Run(ctx context.Context, config Config) error {
 		}
 	}
 
-	for {
-		select {
-		case <-r.timer.C:
-			r.step(func(now time.Duration) {
-				r.relay.Tick(now)
-				r.due = 0
-			})
-		case <-running.Done():
-			if ctx.Err() != nil {
-				return nil
-			}
-			return context.Cause(running)
-		}
+	if r.run(); ctx.Err() != nil {
+		return nil
 	}
+	return context.Cause(running)
 }
 
-func (r *reflector) accept(ctx context.Context, listener net.Listener) {
+func (r *loop) accept(ctx context.Context, listener net.Listener) {
 	for {
 		tls, err := listener.Accept()
 		if err != nil {
@@ -113,64 +78,5 @@ func (r *reflector) accept(ctx context.Context, listener net.Listener) {
 			defer context.AfterFunc(ctx, conn.Close)()
 			r.serve(conn)
 		}()
-	}
-}
-
-// serve runs one session, as whatever its certificate says the peer is.
-func (r *reflector) serve(conn *session.Conn) error {
-	step := r.step
-	if conn.Peer.Role == pki.Host {
-		step = r.stepForHost
-	}
-	var s relay.Session
-	step(func(now time.Duration) {
-		switch link := r.outbox.Link(conn); conn.Peer.Role {
-		case pki.Control:
-			s = r.relay.AddControl(link, now)
-		case pki.Reflector:
-			s = r.relay.AddPeer(conn.Peer.ID, link, now)
-		default:
-			conn.Limit = hostLimit
-			s = r.relay.AddHost(route.HostID(conn.Peer.ID), link, now)
-		}
-	})
-	defer step(func(time.Duration) { r.relay.Disconnect(s) })
-	for {
-		m, err := conn.Receive()
-		if err != nil {
-			return err
-		}
-		step(func(now time.Duration) { r.relay.Receive(s, m, now) })
-	}
-}
-
-// step runs the protocol under the lock, and then sends what it queued.
-func (r *reflector) step(do func(now time.Duration)) { flush(r.locked(do)) }
-
-func (r *reflector) stepForHost(do func(now time.Duration)) {
-	r.hosts.Lock()
-	conns := r.locked(do)
-	r.hosts.Unlock()
-	flush(conns)
-}
-
-func (r *reflector) locked(do func(now time.Duration)) []*session.Conn {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	now := time.Since(r.started)
-	do(now)
-	if due := r.relay.Due(); r.due == 0 || due < r.due {
-		r.due = due
-		r.timer.Reset(due - now)
-	}
-	return r.outbox.Take(nil)
-}
-
-func flush(conns []*session.Conn) {
-	for ; len(conns) > flushBatch; conns = conns[flushBatch:] {
-		go flush(conns[:flushBatch])
-	}
-	for _, conn := range conns {
-		conn.Flush()
 	}
 }

@@ -154,6 +154,9 @@ func (c *Conn) Receive() (wire.Message, error) {
 	return m, nil
 }
 
+// LastSize returns the length of the frame that Receive last read.
+func (c *Conn) LastSize() int { return c.used }
+
 func (c *Conn) nextFrame() ([]byte, error) {
 	ahead := c.in[c.used:]
 	if c.decoder.Release(); cap(c.in) > chunkSize && len(ahead) <= bufferSize {

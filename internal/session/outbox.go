@@ -3,8 +3,8 @@ package session
 import "github.com/kestrel-mobile/perch/internal/wire"
 
 // Outbox notes which sessions a protocol's rules have queued frames for, so that
-// a daemon can run the rules under its lock and do the writing outside it. That
-// lock guards the Outbox and its links too.
+// a daemon can run the rules first and do the writing afterwards. Whatever guards
+// the rules must guard the Outbox and its links too.
 type Outbox struct {
 	Bytes   uint64 // queued so far
 	pending []*link

@@ -4,6 +4,7 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -102,6 +103,21 @@ func (d *Decoder) Decode(frame []byte) (Message, error) {
 		return nil, fmt.Errorf("%w: %T", ErrMalformed, m)
 	}
 	return m, nil
+}
+
+// Keep returns a decoded message in a form that stays valid.
+func Keep(m Message) Message {
+	switch m := m.(type) {
+	case *Update:
+		kept := *m
+		kept.Routes.data = bytes.Clone(m.Routes.data)
+		return &kept
+	case *Keepalive:
+		return new(*m)
+	case *Progress:
+		return new(*m)
+	}
+	return m
 }
 
 // Release lets go of the last frame, which may be a large one.

@@ -1,0 +1,172 @@
+package reflector
+
+import (
+	"context"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/relay"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/session"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+const (
+	// hostLimit bounds a host's frames, and those that wait for it: room for a
+	// table of some three million routes.
+	hostLimit = 32 << 20
+	// smallFrame is the most that a session may leave in a queue and read on.
+	// So the queues' length bounds their memory.
+	smallFrame = 1 << 10
+	queueSize  = 1 << 14
+
+	// hostBatch is how many of the hosts' messages the intent and the timer may wait behind.
+	hostBatch = 128
+	// The loop writes to a few sessions itself, and leaves more to other goroutines.
+	flushInline, flushBatch = 4, 96
+)
+
+// A loop is the one goroutine that runs the relay. Sessions queue their messages
+// for it. With a lock in its place, each message would wait for a thread to be
+// scheduled, and on a busy machine thousands of sessions then fall behind for good.
+type loop struct {
+	ctx     context.Context
+	started time.Time
+	urgent  chan event // from control servers and peers
+	hosts   chan event
+
+	relay  *relay.Relay
+	outbox session.Outbox
+}
+
+// An event is a session's message, or else something to do.
+type event struct {
+	from    relay.Session
+	message wire.Message
+	do      func()
+}
+
+func newLoop(ctx context.Context, config relay.Config) *loop {
+	return &loop{
+		ctx:     ctx,
+		started: time.Now(),
+		urgent:  make(chan event, queueSize),
+		hosts:   make(chan event, queueSize),
+		relay:   relay.New(config, 0),
+	}
+}
+
+func (r *loop) now() time.Duration { return time.Since(r.started) }
+
+// run returns when the context ends.
+func (r *loop) run() {
+	timer, armed := time.NewTimer(0), time.Duration(0)
+	for {
+		select {
+		case e := <-r.urgent:
+			r.handle(e)
+		case e := <-r.hosts:
+			r.handle(e)
+		case <-timer.C:
+			armed = -1
+		case <-r.ctx.Done():
+			return
+		}
+		for range len(r.urgent) {
+			r.handle(<-r.urgent)
+		}
+		for range min(len(r.hosts), hostBatch) {
+			r.handle(<-r.hosts)
+		}
+		if now := r.now(); now >= r.relay.Due() {
+			r.relay.Tick(now)
+		}
+		r.flush()
+		if due := r.relay.Due(); due != armed {
+			armed = due
+			timer.Reset(due - r.now())
+		}
+	}
+}
+
+func (r *loop) handle(e event) {
+	if e.do != nil {
+		e.do()
+	} else {
+		r.relay.Receive(e.from, e.message, r.now())
+	}
+}
+
+func (r *loop) flush() {
+	flush := func(conns []*session.Conn) {
+		for _, conn := range conns {
+			conn.Flush()
+		}
+	}
+	conns := r.outbox.Take(nil)
+	if len(conns) <= flushInline {
+		flush(conns)
+		return
+	}
+	for batch := range slices.Chunk(conns, flushBatch) {
+		go flush(batch)
+	}
+}
+
+// serve runs one session, as whatever its certificate says the peer is.
+func (r *loop) serve(conn *session.Conn) error {
+	queue := r.urgent
+	if conn.Peer.Role == pki.Host {
+		queue, conn.Limit = r.hosts, hostLimit
+	}
+	var s relay.Session
+	if !r.call(queue, func() { s = r.add(conn) }) {
+		return net.ErrClosed
+	}
+	defer r.post(queue, event{do: func() { r.relay.Disconnect(s) }})
+	for {
+		m, err := conn.Receive()
+		if err != nil {
+			return err
+		}
+		if r.post(queue, event{from: s, message: wire.Keep(m)}); conn.LastSize() > smallFrame {
+			r.call(queue, func() {})
+		}
+	}
+}
+
+func (r *loop) add(conn *session.Conn) relay.Session {
+	switch link := r.outbox.Link(conn); conn.Peer.Role {
+	case pki.Control:
+		return r.relay.AddControl(link, r.now())
+	case pki.Reflector:
+		return r.relay.AddPeer(conn.Peer.ID, link, r.now())
+	default:
+		return r.relay.AddHost(route.HostID(conn.Peer.ID), link, r.now())
+	}
+}
+
+func (r *loop) post(queue chan<- event, e event) {
+	select {
+	case queue <- e: // nearly always; it spares thousands of sessions the context's lock
+	default:
+		select {
+		case queue <- e:
+		case <-r.ctx.Done():
+		}
+	}
+}
+
+// call has the loop do something, and reports whether it did before it ended.
+func (r *loop) call(queue chan<- event, do func()) bool {
+	done := make(chan struct{})
+	r.post(queue, event{do: func() { do(); close(done) }})
+	select {
+	case <-done:
+		return true
+	case <-r.ctx.Done():
+		return false
+	}
+}
