@@ -177,7 +177,7 @@ func (h *hostSession) announce(r *Relay, m *wire.Announce) error {
 // accept takes an announcement, from its host or from a peer. The old host of
 // a VM that moved gets the new route first, to relay what is on its way.
 func (r *Relay) accept(p route.Placement) rib.Outcome {
-	outcome := r.rib.Announce(p)
+	outcome := r.rib.Announce(p, r.now)
 	if outcome != rib.Accepted || p.Seq <= r.rib.Cursor() {
 		return outcome
 	}

@@ -3,6 +3,7 @@ package rib
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
@@ -19,7 +20,7 @@ const (
 )
 
 // Announce checks a host's claim against the intent.
-func (r *RIB) Announce(p route.Placement) Outcome {
+func (r *RIB) Announce(p route.Placement, now time.Duration) Outcome {
 	if p.Seq > r.Intent() {
 		return Early
 	}
@@ -29,7 +30,9 @@ func (r *RIB) Announce(p route.Placement) Outcome {
 			return Forged
 		}
 		if p.Seq > r.cursor && e.Effect != route.NoRoute && !e.announced {
-			e.announced = true
+			if e.announced = true; e.waitUntil != 0 && now > e.waitUntil-Wait/2 {
+				r.slowAt = now
+			}
 			return Accepted
 		}
 	}

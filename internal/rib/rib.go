@@ -14,8 +14,15 @@ import (
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
-// Wait is how long a change waits for its announcement.
-const Wait = 100 * time.Millisecond
+const (
+	// Wait is how long a change waits for its announcement, unless other hosts
+	// are nearly as slow: then the fleet is busy, and to feed each route twice,
+	// first as owed, would make it busier.
+	Wait        = 100 * time.Millisecond
+	longestWait = time.Second
+	// overtakeLimit is the longest queue in which changes overtake, for the same reason.
+	overtakeLimit = 512
+)
 
 // RIB is not safe for concurrent use.
 type RIB struct {
@@ -38,6 +45,7 @@ type RIB struct {
 	// after they were fed as owed, and those that overtook one that waits.
 	strays     []stray
 	straysGone int           // how many were trimmed from the front
+	slowAt     time.Duration // when an announcement last came after half of Wait
 	overtakeAt time.Duration // when to look again for changes that can overtake
 }
 
@@ -150,13 +158,14 @@ func (r *RIB) Publish(down func(route.HostID) bool, patience, now time.Duration)
 	defer r.trim()
 	for r.cursor < r.Intent() {
 		e := r.entry(r.cursor + 1)
-		if !e.announced && now < e.waitUntil && !down(e.To) {
+		giveUp := max(e.waitUntil, min(r.slowAt+Wait/2, e.waitUntil+longestWait-Wait))
+		if !e.announced && e.waitUntil != 0 && now < giveUp && !down(e.To) {
 			r.overtakeAt = max(r.overtakeAt, e.waitUntil-Wait+patience)
 			if now >= r.overtakeAt {
 				r.overtake()
 				r.overtakeAt = now + patience/2
 			}
-			return min(e.waitUntil, r.overtakeAt)
+			return min(giveUp, r.overtakeAt)
 		}
 		r.publish(e)
 	}
@@ -167,6 +176,9 @@ func (r *RIB) Publish(down func(route.HostID) bool, patience, now time.Duration)
 // everyone's changes late. They are fed again when the cursor reaches them.
 func (r *RIB) overtake() {
 	waiting := r.waiting()
+	if len(waiting) > overtakeLimit {
+		return
+	}
 	for i := range waiting {
 		e := &waiting[i]
 		if rt, ok := e.Route(); ok && !e.overtook && (e.announced || e.To == 0) {

@@ -5,15 +5,24 @@ import (
 	"math/bits"
 )
 
+// parts is how many arrays a table is made of. Thousands of hosts hold the same
+// routes, so were it one, all would stop to grow it at the same change.
+const parts = 128
+
 // Table holds exceptions and markers. Half of all VMs can be in it, on each of
-// thousands of hosts, so it is one flat array with no pointers: 16 bytes a
-// slot, found by linear probing, which costs one cache miss a change.
+// thousands of hosts, so it is flat arrays with no pointers: 16 bytes a slot,
+// found by linear probing, which costs about one cache miss a change.
 type Table struct {
-	slots  []slot // always has an empty one, which ends every probe
 	used   int
 	seed   uint64 // keeps a tenant from choosing addresses that collide
-	sink   uint64 // keeps the compiler from dropping Prefetch's reads
 	digest uint64 // the sum of every route's Digest
+	sink   uint64 // keeps the compiler from dropping Prefetch's reads
+	parts  [parts]part
+}
+
+type part struct {
+	slots []slot // always has an empty one, which ends every probe
+	used  int
 }
 
 type slot struct {
@@ -29,9 +38,15 @@ func (s slot) route() Route {
 	return Route{Key: s.key, Seq: Seq(s.value >> 20), Host: HostID(s.value>>2) & MaxHost, State: State(s.value & 3)}
 }
 
-// NewTable returns an empty table with room for size routes.
+// NewTable returns an empty table with room for about size routes. Its parts
+// differ in size, so that they fill up at different times.
 func NewTable(size int, seed uint64) *Table {
-	return &Table{slots: make([]slot, 16+size*3/2), seed: seed}
+	t := &Table{seed: seed}
+	least := 16 + size/parts*4/3
+	for i := range t.parts {
+		t.parts[i].slots = make([]slot, least+least*i/parts/3)
+	}
+	return t
 }
 
 // Len returns the number of routes.
@@ -42,94 +57,100 @@ func (t *Table) Digest() uint64 { return t.digest }
 
 // Get returns the route for k.
 func (t *Table) Get(k Key) (Route, bool) {
-	s := t.slots[t.find(k)]
-	return s.route(), s.key != 0
+	p, i := t.find(k)
+	return p.slots[i].route(), p.slots[i].key != 0
 }
 
 // Prefetch reads the slots that the routes will need. The reads do not depend
 // on each other, so their cache misses overlap, where those of Put would not.
 func (t *Table) Prefetch(routes []Route) {
 	for _, r := range routes {
-		t.sink ^= t.slots[t.ideal(r.Key)].value
+		p, i := t.ideal(r.Key)
+		t.sink ^= p.slots[i].value ^ p.slots[min(i+3, len(p.slots)-1)].value
 	}
 }
 
 // Put makes r the route for its key, or removes that route if r says so.
 func (t *Table) Put(r Route) {
-	i := t.find(r.Key)
-	if old := t.slots[i]; old.key != 0 {
+	p, i := t.find(r.Key)
+	if old := p.slots[i]; old.key != 0 {
 		t.digest -= old.route().Digest()
-		t.used--
+		t.used, p.used = t.used-1, p.used-1
+		if r.State == Removed {
+			t.vacate(p, i)
+		}
 	}
 	if r.State == Removed {
-		t.vacate(i)
 		return
 	}
-	t.slots[i] = pack(r)
+	p.slots[i] = pack(r)
 	t.digest += r.Digest()
-	if t.used++; t.used*6 > len(t.slots)*5 {
-		t.grow()
+	if t.used, p.used = t.used+1, p.used+1; p.used*6 > len(p.slots)*5 {
+		t.grow(p)
 	}
 }
 
 // All yields the routes in no particular order.
 func (t *Table) All() iter.Seq[Route] {
 	return func(yield func(Route) bool) {
-		for _, s := range t.slots {
-			if s.key != 0 && !yield(s.route()) {
-				return
+		for i := range t.parts {
+			for _, s := range t.parts[i].slots {
+				if s.key != 0 && !yield(s.route()) {
+					return
+				}
 			}
 		}
 	}
 }
 
+// ideal returns the slot at which the search for k begins.
+func (t *Table) ideal(k Key) (*part, int) {
+	hash := mix(uint64(k) ^ t.seed)
+	p := &t.parts[hash%parts]
+	i, _ := bits.Mul64(hash, uint64(len(p.slots)))
+	return p, int(i)
+}
+
 // find returns the slot that holds k, or else the empty one where it belongs.
-func (t *Table) find(k Key) int {
-	i := t.ideal(k)
-	for t.slots[i].key != k && t.slots[i].key != 0 {
-		i = t.next(i)
+func (t *Table) find(k Key) (*part, int) {
+	p, i := t.ideal(k)
+	for p.slots[i].key != k && p.slots[i].key != 0 {
+		i = p.next(i)
 	}
-	return i
+	return p, i
 }
 
 // vacate empties a slot, and pulls back the routes that had to probe past it.
-func (t *Table) vacate(hole int) {
-	if t.slots[hole].key == 0 {
-		return
-	}
-	for i := t.next(hole); t.slots[i].key != 0; i = t.next(i) {
-		if t.distance(t.ideal(t.slots[i].key), i) >= t.distance(hole, i) {
-			t.slots[hole], hole = t.slots[i], i
+func (t *Table) vacate(p *part, hole int) {
+	for i := p.next(hole); p.slots[i].key != 0; i = p.next(i) {
+		if _, ideal := t.ideal(p.slots[i].key); p.distance(ideal, i) >= p.distance(hole, i) {
+			p.slots[hole], hole = p.slots[i], i
 		}
 	}
-	t.slots[hole] = slot{}
+	p.slots[hole] = slot{}
 }
 
-func (t *Table) grow() {
-	old := t.slots
-	t.slots = make([]slot, 16+t.used*8/5)
+func (t *Table) grow(p *part) {
+	old := p.slots
+	p.slots = make([]slot, len(old)*3/2)
 	for _, s := range old {
 		if s.key != 0 {
-			t.slots[t.find(s.key)] = s
+			_, i := t.find(s.key)
+			p.slots[i] = s
 		}
 	}
 }
 
-func (t *Table) ideal(k Key) int {
-	i, _ := bits.Mul64(mix(uint64(k)^t.seed), uint64(len(t.slots)))
-	return int(i)
-}
-
-func (t *Table) next(i int) int {
-	if i++; i == len(t.slots) {
+func (p *part) next(i int) int {
+	if i++; i == len(p.slots) {
 		return 0
 	}
 	return i
 }
 
-func (t *Table) distance(from, to int) int {
+func (p *part) distance(from, to int) int {
 	if to < from {
-		to += len(t.slots)
+		to += len(p.slots)
 	}
 	return to - from
 }

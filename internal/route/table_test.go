@@ -1,6 +1,7 @@
 package route
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"testing"
 
@@ -10,12 +11,13 @@ import (
 func TestTableAgreesWithAMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		table, twin := NewTable(0, rapid.Uint64().Draw(t, "seed")), map[Key]Route{}
-		for range rapid.IntRange(1, 600).Draw(t, "steps") {
+		random, offsets := rand.New(rand.NewPCG(table.seed, 0)), rapid.Uint32Range(1, 5000).Draw(t, "offsets")
+		for range rapid.IntRange(1, 30000).Draw(t, "steps") {
 			r := Route{
-				Key:   KeyOf(TenantID(rapid.IntRange(1, 3).Draw(t, "tenant")), rapid.Uint32Range(0, 60).Draw(t, "offset")),
-				Seq:   Seq(rapid.Uint64Range(1, uint64(MaxSeq)).Draw(t, "seq")),
-				Host:  HostID(rapid.Uint32Range(0, uint32(MaxHost)).Draw(t, "host")),
-				State: State(rapid.IntRange(0, int(Removed)).Draw(t, "state")),
+				Key:   KeyOf(1+TenantID(random.IntN(3)), random.Uint32N(offsets)),
+				Seq:   Seq(random.Uint64()) & MaxSeq,
+				Host:  HostID(random.Uint32()) & MaxHost,
+				State: State(random.IntN(4)),
 			}
 			table.Put(r)
 			if twin[r.Key] = r; r.State == Removed {
