@@ -43,7 +43,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "resume-by-cursor-alone", Simulated: true,
-		Edits: []Edit{{"internal/speaker/speaker.go", "if len(keys) == 0 {", "if true {"}},
+		Edits: []Edit{{"internal/speaker/speaker.go", "\ts.askForOwed(", "\t_ = s.askForOwed //"}},
 	},
 	{
 		Name: "condemn-on-restart", Simulated: true,
