@@ -71,11 +71,15 @@ func New(cfg Config) (*Client, error) {
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 4 * time.Second},
 		DisableCompression:  true,
 	}
+	conns := new(connections)
+	for i := range conns.transports {
+		conns.transports[i] = transport.Clone()
+	}
 	known := &servers{list: make([]server, len(cfg.Servers))}
 	for i, url := range cfg.Servers {
 		known.list[i].url = strings.TrimSuffix(url, "/")
 	}
-	return &Client{cfg: cfg, http: &http.Client{Transport: transport}, servers: known, only: anyServer}, nil
+	return &Client{cfg: cfg, http: &http.Client{Transport: conns}, servers: known, only: anyServer}, nil
 }
 
 // On returns a client whose every call makes exactly one attempt, on
@@ -101,7 +105,11 @@ func (c *Client) Warm(ctx context.Context) error {
 	errs := make([]error, len(c.cfg.Servers))
 	var wg sync.WaitGroup
 	for i := range errs {
-		wg.Go(func() { _, errs[i] = c.On(i).Status(ctx) })
+		wg.Go(func() {
+			for n := 0; n < lanes && errs[i] == nil; n++ {
+				_, errs[i] = c.On(i).Status(context.WithValue(ctx, laneKey{}, n))
+			}
+		})
 	}
 	wg.Wait()
 	for _, err := range errs {
