@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"strconv"
 	"sync"
@@ -114,13 +115,18 @@ func (t *timelines) fetchAll(ctx context.Context) error {
 	return forEach(t.hosts, func(host *lab.Node) error { return t.fetch(ctx, host) })
 }
 
-// skip drops all events so far.
+// skip drops all events so far, without having them sent.
 func (t *timelines) skip(ctx context.Context) error {
 	return forEach(t.hosts, func(host *lab.Node) error {
-		if err := t.fetch(ctx, host); err != nil && !errors.Is(err, errOverwritten) {
-			return err
+		r := &t.records[host.ID-1]
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		asked := now()
+		timeline, err := t.client.Timeline(ctx, host.Name, math.MaxInt64)
+		if err != nil {
+			return fmt.Errorf("reading the timeline of %s: %w", host.Name, err)
 		}
-		t.records[host.ID-1].history = history{}
+		r.next, r.read, r.history = timeline.Next, asked, history{}
 		return nil
 	})
 }
