@@ -54,9 +54,7 @@ func run(args []string) error {
 	if config.ProbeKey, err = hex.DecodeString(strings.TrimSpace(string(text))); err != nil || len(config.ProbeKey) == 0 {
 		return fmt.Errorf("%s must hold the probe key in hex", *keyFile)
 	}
-	// The heap is mostly one table with no pointers, which costs nothing to
-	// collect, so there is no reason to let garbage grow to the size of it.
-	debug.SetGCPercent(15)
+	debug.SetGCPercent(host.GCPercent)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	return host.Run(ctx, config)

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
-	"runtime/debug"
 	"sync"
 	"time"
 
@@ -77,10 +76,12 @@ func Run(ctx context.Context, config Config) error {
 		})
 	}
 	time.Sleep(time.Until(time.Now().Truncate(tickGrid).Add(tickGrid)))
-	for ticks := time.Tick(liveness.Keepalive); ; {
+	for ticks, n := time.Tick(liveness.Keepalive), id.ID; ; n++ {
 		select {
 		case <-ticks:
-			a.step(a.speaker.Tick)
+			if a.step(a.speaker.Tick); n%tidyEvery == 0 {
+				tidy()
+			}
 		case <-ctx.Done():
 			return nil
 		}
@@ -109,9 +110,6 @@ func (a *agent) serve(reflector int, conn *session.Conn) error {
 		if err != nil {
 			conn.Abort(err)
 			return err
-		}
-		if u, ok := m.(*wire.Update); ok && u.Snapshot {
-			time.AfterFunc(time.Second, debug.FreeOSMemory)
 		}
 	}
 }

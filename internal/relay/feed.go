@@ -15,7 +15,7 @@ const (
 	window = time.Second
 
 	// leastPatience is how long a change that waits for its host may hold up
-	// others. Overtaking sends routes twice, so it has to save half a round.
+	// others. Overtaking sends routes twice, so it is a whole round if that is more.
 	leastPatience = 5 * time.Millisecond
 
 	// After loading an image the relay feeds nobody until hosts or peers have
@@ -84,7 +84,7 @@ func (r *Relay) publish() {
 		return
 	}
 	f := &r.feed
-	f.publishAt = r.rib.Publish(r.knownDown, max(leastPatience, r.round.pace(len(r.hosts))/2), r.now)
+	f.publishAt = r.rib.Publish(r.knownDown, max(leastPatience, r.round.pace(len(r.hosts))), r.now)
 	if owed := r.rib.Owed(); !f.warm {
 		if owed < f.owed {
 			f.warmAt = max(f.warmAt, r.now+nextAnnouncement)

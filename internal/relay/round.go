@@ -77,7 +77,7 @@ func (r *round) wantsSample(now time.Duration) bool {
 func (r *round) confirmed(took time.Duration) { r.samples = append(r.samples, took) }
 
 // adjust slows the round while the typical update queues somewhere for more
-// than half of one, and otherwise speeds it up again.
+// than a quarter of one, and otherwise speeds it up again.
 func (r *round) adjust(hosts int, now time.Duration) {
 	pace, queued := r.pace(hosts), time.Duration(0)
 	if len(r.samples) == 0 && r.left > 0 {
@@ -90,7 +90,7 @@ func (r *round) adjust(hosts int, now time.Duration) {
 		queued = r.samples[len(r.samples)/2] - r.quickest
 		r.samples = r.samples[:0]
 	}
-	if queued > max(pace/2, stride) {
+	if queued > max(pace/4, stride) {
 		r.slowdown = min(r.slowdown+max(pace/4, stride), slowestPace)
 	} else {
 		r.slowdown = max(r.slowdown-max(pace/16, stride/4), 0)

@@ -21,7 +21,7 @@ const (
 	Wait        = 100 * time.Millisecond
 	longestWait = time.Second
 	// overtakeLimit is the longest queue in which changes overtake, for the same reason.
-	overtakeLimit = 512
+	overtakeLimit = 256
 )
 
 // RIB is not safe for concurrent use.
@@ -163,7 +163,7 @@ func (r *RIB) Publish(down func(route.HostID) bool, patience, now time.Duration)
 			r.overtakeAt = max(r.overtakeAt, e.waitUntil-Wait+patience)
 			if now >= r.overtakeAt {
 				r.overtake()
-				r.overtakeAt = now + patience/2
+				r.overtakeAt = now + patience/4
 			}
 			return min(giveUp, r.overtakeAt)
 		}
