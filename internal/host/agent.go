@@ -22,10 +22,6 @@ import (
 	"github.com/kestrel-mobile/perch/probe"
 )
 
-// tickGrid bunches the fleet's keepalives. A reflector pays far more for waking
-// up than for reading one, so it had better get a few hundred at a time.
-const tickGrid = 25 * time.Millisecond
-
 // Config describes a host.
 type Config struct {
 	Credentials *pki.Credentials
@@ -75,7 +71,6 @@ func Run(ctx context.Context, config Config) error {
 			dialer.Maintain(ctx, reflector, pki.Reflector, wire.HostProtocol, a.Logger, func(conn *session.Conn) error { return a.serve(i, conn) })
 		})
 	}
-	time.Sleep(time.Until(time.Now().Truncate(tickGrid).Add(tickGrid)))
 	for ticks, n := time.Tick(liveness.Keepalive), id.ID; ; n++ {
 		select {
 		case <-ticks:

@@ -2,7 +2,6 @@ package reflector
 
 import (
 	"context"
-	"net"
 	"slices"
 	"time"
 
@@ -43,7 +42,7 @@ type loop struct {
 
 // An event is a session's message, or else something to do.
 type event struct {
-	from    relay.Session
+	from    *relay.Session
 	message wire.Message
 	do      func()
 }
@@ -95,7 +94,7 @@ func (r *loop) handle(e event) {
 	if e.do != nil {
 		e.do()
 	} else {
-		r.relay.Receive(e.from, e.message, r.now())
+		r.relay.Receive(*e.from, e.message, r.now())
 	}
 }
 
@@ -115,23 +114,32 @@ func (r *loop) flush() {
 	}
 }
 
-// serve runs one session, as whatever its certificate says the peer is.
+// serve runs a session with a control server or a peer.
 func (r *loop) serve(conn *session.Conn) error {
-	queue := r.urgent
-	if conn.Peer.Role == pki.Host {
-		queue, conn.Limit = r.hosts, hostLimit
-	}
-	var s relay.Session
-	if !r.call(queue, func() { s = r.add(conn) }) {
-		return net.ErrClosed
-	}
-	defer r.post(queue, event{do: func() { r.relay.Disconnect(s) }})
+	take := r.begin(conn, r.urgent)
 	for {
 		m, err := conn.Receive()
-		if err != nil {
+		if take(m); err != nil {
 			return err
 		}
-		if r.post(queue, event{from: s, message: wire.Keep(m)}); conn.LastSize() > smallFrame {
+	}
+}
+
+// serveHost leaves a host's session to the poller.
+func (r *loop) serveHost(conn *session.Conn, poller *session.Poller) {
+	conn.Limit = hostLimit
+	poller.Add(conn, func() func(wire.Message) { return r.begin(conn, r.hosts) })
+}
+
+// begin adds a session, as whatever its certificate says the peer is. It
+// returns what takes each of its messages, and nil at its end.
+func (r *loop) begin(conn *session.Conn, queue chan<- event) func(wire.Message) {
+	s := new(relay.Session)
+	r.post(queue, event{do: func() { *s = r.add(conn) }})
+	return func(m wire.Message) {
+		if m == nil {
+			r.post(queue, event{do: func() { r.relay.Disconnect(*s) }})
+		} else if r.post(queue, event{from: s, message: wire.Keep(m)}); conn.LastSize() > smallFrame {
 			r.call(queue, func() {})
 		}
 	}

@@ -50,8 +50,16 @@ func Run(ctx context.Context, config Config) error {
 	if config.Metrics != "" {
 		tasks.Go(func() { stop(r.serveMetrics(running, config.Metrics)) })
 	}
-	go r.accept(running, endpoint.Listener(wire.HostProtocol, pki.Host))
-	go r.accept(running, endpoint.Listener(wire.PeerProtocol, pki.Reflector))
+	poller, err := session.NewPoller()
+	if err != nil {
+		return err
+	}
+	tasks.Go(func() { poller.Run(running) })
+	go accept(endpoint.Listener(wire.HostProtocol, pki.Host), func(conn *session.Conn) { r.serveHost(conn, poller) })
+	go accept(endpoint.Listener(wire.PeerProtocol, pki.Reflector), func(conn *session.Conn) {
+		defer context.AfterFunc(running, conn.Close)()
+		r.serve(conn)
+	})
 	for _, control := range config.Controls {
 		tasks.Go(func() { endpoint.Maintain(running, control, pki.Control, wire.ControlProtocol, config.Logger, r.serve) })
 	}
@@ -67,16 +75,12 @@ func Run(ctx context.Context, config Config) error {
 	return context.Cause(running)
 }
 
-func (r *loop) accept(ctx context.Context, listener net.Listener) {
+func accept(listener net.Listener, serve func(*session.Conn)) {
 	for {
 		tls, err := listener.Accept()
 		if err != nil {
 			return
 		}
-		go func() {
-			conn := session.NewConn(tls)
-			defer context.AfterFunc(ctx, conn.Close)()
-			r.serve(conn)
-		}()
+		go serve(session.NewConn(tls))
 	}
 }

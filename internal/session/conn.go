@@ -141,7 +141,9 @@ func (c *Conn) nextChunk() []byte {
 // After an error the session is closed.
 func (c *Conn) Receive() (wire.Message, error) {
 	frame, err := c.nextFrame()
-	if err != nil {
+	if err == errNoData {
+		return nil, err // which only a Poller sees
+	} else if err != nil {
 		return nil, c.fail(err)
 	}
 	m, err := c.decoder.Decode(frame)
@@ -158,11 +160,12 @@ func (c *Conn) Receive() (wire.Message, error) {
 func (c *Conn) LastSize() int { return c.used }
 
 func (c *Conn) nextFrame() ([]byte, error) {
-	ahead := c.in[c.used:]
-	if c.decoder.Release(); cap(c.in) > chunkSize && len(ahead) <= bufferSize {
-		c.in = nil
+	if ahead := c.in[c.used:]; c.used > 0 {
+		if c.decoder.Release(); cap(c.in) > 8*bufferSize && len(ahead) <= bufferSize {
+			c.in = nil
+		}
+		c.in, c.used = append(c.in[:0], ahead...), 0
 	}
-	c.in, c.used = append(c.in[:0], ahead...), 0
 	if err := c.fill(wire.HeaderSize); err != nil {
 		return nil, err
 	}

@@ -120,3 +120,26 @@ func TestAbortSaysWhy(t *testing.T) {
 		t.Errorf("the session ended with %v", err)
 	}
 }
+
+func TestAPollerReadsAndNoticesEitherEnd(t *testing.T) {
+	poller := must(NewPoller())
+	go poller.Run(t.Context())
+	for _, closer := range []string{"host", "reflector"} {
+		host, reflector := pair(t)
+		host.Send(&wire.Barrier{ID: 1})
+		got := make(chan wire.Message, 2)
+		poller.Add(reflector, func() func(wire.Message) { return func(m wire.Message) { got <- m } })
+
+		large := &wire.Answer{Feed: strings.Repeat("x", 10<<20)}
+		host.Send(large)
+		reflector.Send(large)
+		if (<-got).(*wire.Barrier).ID != 1 || (<-got).(*wire.Answer).Feed != large.Feed || must(host.Receive()).(*wire.Answer).Feed != large.Feed {
+			t.Fatal("a message was damaged")
+		}
+		reflector.Send(large) // and is still writing
+		map[string]*Conn{"host": host, "reflector": reflector}[closer].Close()
+		if m := <-got; m != nil {
+			t.Errorf("after the %s closed: %T", closer, m)
+		}
+	}
+}

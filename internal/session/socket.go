@@ -13,7 +13,7 @@ import (
 // take back half a record, so the socket keeps what the kernel has no room for.
 type socket struct {
 	net.Conn
-	raw   syscall.RawConn
+	raw   syscall.RawConn // a *detached, once a Poller reads the socket
 	eager bool
 	read  call
 

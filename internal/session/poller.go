@@ -1,0 +1,126 @@
+package session
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+const (
+	// With more than crowd sessions, a Poller rests between looks.
+	crowd = 500
+	rest  = time.Millisecond
+	// longestLook is how soon a Poller notices that it should end.
+	longestLook = 200 * time.Millisecond
+)
+
+// Poller reads thousands of sessions from one goroutine. To wake a thread costs
+// both the sender and the receiver several times what a small message does, so
+// a busy Poller lets messages gather for a moment and is woken by none of them.
+type Poller struct {
+	epoll int
+
+	mu       sync.Mutex
+	sessions map[int32]polled // by descriptor; nil once the Poller has ended
+}
+
+type polled struct {
+	conn   *Conn
+	socket *detached
+	take   func(wire.Message)
+}
+
+// NewPoller returns a Poller, which must then be Run.
+func NewPoller() (*Poller, error) {
+	epoll, err := syscall.EpollCreate1(syscall.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("epoll: %w", err)
+	}
+	return &Poller{epoll: epoll, sessions: map[int32]polled{}}, nil
+}
+
+// Add takes over a session that has not been used yet. Once it may be, Add calls
+// begin. What that returns gets each message, and nil when the session has ended.
+func (p *Poller) Add(c *Conn, begin func() (take func(wire.Message))) {
+	socket, err := c.socket.detach()
+	if err != nil {
+		c.fail(err)
+		return
+	}
+	s := polled{c, socket, begin()}
+	if !s.read() || !p.watch(s) { // TLS may have read ahead in the handshake
+		s.end()
+	}
+}
+
+func (p *Poller) watch(s polled) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	fd := s.socket.fd
+	if p.sessions == nil || syscall.EpollCtl(p.epoll, syscall.EPOLL_CTL_ADD, fd, &syscall.EpollEvent{Events: syscall.EPOLLIN, Fd: int32(fd)}) != nil {
+		return false
+	}
+	p.sessions[int32(fd)] = s
+	return true
+}
+
+// Run reads until ctx ends, and then ends every session.
+func (p *Poller) Run(ctx context.Context) {
+	events := make([]syscall.EpollEvent, 512)
+	for ctx.Err() == nil {
+		n, _ := syscall.EpollWait(p.epoll, events, int(longestLook.Milliseconds())) // it fails only if interrupted
+		sessions := 0
+		for _, e := range events[:max(n, 0)] {
+			p.mu.Lock()
+			s := p.sessions[e.Fd]
+			sessions = len(p.sessions)
+			p.mu.Unlock()
+			if !s.read() {
+				p.forget(s)
+			}
+		}
+		if sessions > crowd && n < len(events) {
+			time.Sleep(rest)
+		}
+	}
+
+	p.mu.Lock()
+	left := p.sessions
+	p.sessions = nil
+	p.mu.Unlock()
+	for _, s := range left {
+		s.end()
+	}
+	syscall.Close(p.epoll)
+}
+
+func (p *Poller) forget(s polled) {
+	p.mu.Lock()
+	delete(p.sessions, int32(s.socket.fd))
+	syscall.EpollCtl(p.epoll, syscall.EPOLL_CTL_DEL, s.socket.fd, nil)
+	p.mu.Unlock()
+	s.end()
+}
+
+// read takes what one read of the socket brings, so that no session can keep
+// the others waiting. It reports whether the session goes on.
+func (s polled) read() bool {
+	s.socket.mayRead = true
+	for {
+		m, err := s.conn.Receive()
+		if err != nil {
+			return err == errNoData
+		}
+		s.take(m)
+	}
+}
+
+func (s polled) end() {
+	s.conn.Close()
+	s.socket.release()
+	s.take(nil)
+}
