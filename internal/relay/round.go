@@ -8,8 +8,8 @@ import (
 
 const (
 	// pacePerHost sets the shortest round. The cost of fan-out is waking the
-	// receivers, not the bytes, so it grows with the fleet: 24 ms for 4,000.
-	pacePerHost = 6 * time.Microsecond
+	// receivers, not the bytes, so it grows with the fleet: 28 ms for 4,000.
+	pacePerHost = 7 * time.Microsecond
 	// slowestPace leaves most of the 3 s that are promised for everything else.
 	slowestPace = 400 * time.Millisecond
 	// stride is the least part of a round that is worth waking up for.
