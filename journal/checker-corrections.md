@@ -22,6 +22,13 @@ to the test. In the judge, restarted servers waited for a reflector that had los
 writes were never owed again. The design says that every server answering is enough. With that rule the same
 record has 21,281 checks of `available`, and no violation.
 
+**4. An If-Match that held is evidence of a placement.** `random --seed 5 --duration 30m` had two violations of
+`no-revert`: two hosts had "no route" by seq 294644, which the judge's history lacked. A start had been sent to a
+frozen server, its retry elsewhere got 409, and the frozen one saved it on waking, as an unknown write may be.
+The replayer learnt the seq by a read that the record does not get, and stopped the VM with `If-Match: "294644"`,
+which held. The judge now enters such a placement, if an unanswered write can have made it, and holds hosts to it
+like any other. The hosts were right. The same record was judged again; the run was not repeated.
+
 ## Short of the promise's words, from the start: to be reviewed
 
 - `available` is not demanded when it would rest on a reflector that lost its disk and has had no leader to

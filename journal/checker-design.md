@@ -7,7 +7,7 @@ its author's picture of the code shares the blind spots too.
 **Choice.** `perch check` was written from the documents, without reading the implementation. It has two
 halves that meet only in a saved record. The runner may believe what it likes, since it only aims. The judge
 takes what was owed from the faults, and what was true from the API's answers. So a record can be judged again
-by stricter rules, which was done twice on the first day, or with faults that others applied.
+by stricter rules, or with faults that others applied.
 
 ## Decisions
 
@@ -37,8 +37,8 @@ tables point at each other: in one run 462 probes went from one to the other and
 also fails any second relay.
 
 **Stream the probes, hold the API's history.** For 6 minutes of the random mix at 200 hosts (530,000 requests,
-2.1 million probes), `perch check --judge` took 21 s and 476 MiB. Both grow with the length of the run, and
-hardly with the fleet.
+2.1 million probes), `perch check --judge` took 21 s and 476 MiB. For 23 minutes (2.1 million and 7.5 million) it
+took 79 s and 1.8 GiB, on two cores, and recording them took 387 MiB. Judging grows with the length of the run.
 
 ## What we guessed wrong
 

@@ -34,6 +34,13 @@ func TestSaved(t *testing.T) {
 		}},
 		{"an unknown write never happens", "", func(s *sketch) { doubt(s); s.read(20, 1, 10); s.probe(25, 5, forward(1, 0), deliver(10)) }},
 		{"an unknown write that only hosts show", "", func(s *sketch) { doubt(s); s.probe(9, 5, forward(2, 20), deliver(20)) }},
+		{"an unknown start that only an If-Match shows", "", func(s *sketch) {
+			s.stop(0.5, 1, 15)
+			doubt(s).Request = record.Request{Verb: record.Start, Tenant: "red", VM: "db", Host: 2}
+			s.probe(2, 5, forward(2, 20), deliver(20))
+			stop := s.stop(9, 2, 30)
+			stop.VM, stop.IfMatch = "db", 20
+		}},
 		{"an unknown write is undone", "saved", func(s *sketch) { doubt(s); s.read(2, 2, 20); s.read(3, 1, 10) }},
 		{"an unknown write happens twice", "saved", func(s *sketch) { doubt(s); s.read(2, 2, 20); s.read(3, 2, 21) }},
 		{"an unknown stop that a read shows is due", "converged", func(s *sketch) {

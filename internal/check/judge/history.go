@@ -90,6 +90,20 @@ func (h *history) add(name vmName, attempts []*record.Attempt, writes []*write) 
 		h.enter(name.tenant, a.Got.Address, c)
 	}
 
+	// An If-Match that held shows a placement too, which its sender read elsewhere.
+	for _, w := range writes {
+		if _, seen := shown[w.IfMatch]; seen || w.IfMatch == 0 || w.ack == nil {
+			continue
+		}
+		for _, cause := range slices.Backward(open) {
+			if cause.Verb != record.Stop && cause.sent < w.sent && (w.Verb != record.Stop || cause.Host == w.ack.Got.Host) {
+				shown[w.IfMatch] = record.Placement{Address: w.ack.Got.Address, Host: cause.Host, Seq: w.IfMatch}
+				h.enter(name.tenant, w.ack.Got.Address, change{vm: name.vm, host: cause.Host, seq: w.IfMatch, earliest: cause.sent, known: w.ack.Answered})
+				break
+			}
+		}
+	}
+
 	for _, w := range open {
 		readAfter := last != nil && last.Sent > w.sent
 		if w.Verb == record.Start {
