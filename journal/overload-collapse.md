@@ -15,14 +15,14 @@ simulation and no 200-host scenario had shown it. Each cause was work that grows
 | Admission opened wide once hosts were down, as nobody was left to wait for | It shuts ([admission.md](admission.md)) |
 
 **Wrong guesses.** First, that other work on the machine was to blame; the quiet machine said no. Then that the first
-three fixes were enough: the fill took 160 s and hosts logged 468,000 silent sessions. The fourth brought it to 62 s and
+three fixes were enough: on a busy machine the fill took 160 s and hosts logged 468,000 silent sessions. The fourth brought it to 62 s and
 247,000, still collapsing. It ended only with the fifth, which was found on [separate machines](../docs/many-machines.md),
 where the network card is the limit. We never took the others out again, so we do not know that each is needed.
 
 **Then it was merely slow:** 44 s, in stalls of a second. `perf` showed the hosts growing their tables. All hold the same
 routes, so all 4,000 rehashed, and faulted in new pages, at the same change. A table is now 128 arrays of different sizes
 that fill at different times (`908c96c`). Late announcements also turned whole batches into owed routes, to be sent twice;
-a change now waits longer while other hosts are slow too. The fill then took 25 to 40 s. Growth is still half of what the
+a change now waits longer while other hosts are slow too. The fill then took 25 to 40 s. Growth is still a quarter of what the
 hosts do in it (`perf record -a -g`).
 
 **What freight cost.** A fixed 8 MiB in flight made the start of 4,000 empty hosts take 11.3 s
