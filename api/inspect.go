@@ -18,6 +18,8 @@ type Summary struct {
 	Owed       int       `json:"owed" doc:"Routes that their hosts have yet to announce."`
 	Digest     string    `json:"digest" doc:"Computed afresh from the table. Hosts at rest at the same cursor agree."`
 	VMs        []LocalVM `json:"vms" doc:"The VMs that the host runs."`
+	Malformed  uint64    `json:"malformed_packets" doc:"Packets and probe requests dropped as malformed or unsigned, since it started."`
+	Foreign    uint64    `json:"foreign_packets" doc:"Packets dropped because no host of the fleet sent them."`
 	Clock      int64     `json:"clock" doc:"The host's clock as it answered, in Unix nanoseconds."`
 }
 

@@ -80,6 +80,8 @@ func (s *server) getSummary(ctx context.Context, in *HostPath) (*found[api.Summa
 		Owed:       int(a.Owed),
 		Digest:     fmt.Sprintf("%016x", a.Digest),
 		VMs:        s.directoryFor(a).localVMs(a.VMs),
+		Malformed:  a.Malformed,
+		Foreign:    a.Foreign,
 		Clock:      int64(a.Clock),
 	}}, nil
 }

@@ -36,6 +36,7 @@ type Config struct {
 type agent struct {
 	Config
 	started time.Time
+	plane   *dataplane.UDP
 
 	mu       sync.Mutex
 	table    *fib.Table
@@ -61,6 +62,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	a.plane = plane
 	defer plane.Close()
 
 	var sessions sync.WaitGroup
@@ -126,6 +128,7 @@ func (a *agent) answer(q *wire.Query) *wire.Answer {
 	defer a.mu.Unlock()
 	answer := a.table.Describe(q.About == wire.AboutRoutes)
 	answer.ID, answer.Reached, answer.Ready = q.ID, true, a.speaker.Ready()
+	answer.Malformed, answer.Foreign = a.plane.Malformed.Load(), a.plane.Foreign.Load()
 	if feed, ok := a.speaker.Feed(); ok {
 		answer.Feed = a.Reflectors[feed].Name
 	}

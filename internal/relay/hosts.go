@@ -96,7 +96,7 @@ func (h *hostSession) receive(r *Relay, m wire.Message) error {
 	case *wire.Answer:
 		r.answer(h, m)
 	default:
-		return fmt.Errorf("a host may not send %T", m)
+		return fmt.Errorf("host %d may not send %T", h.id, m)
 	}
 	return nil
 }
@@ -167,7 +167,7 @@ func (h *hostSession) announce(r *Relay, m *wire.Announce) error {
 		case rib.Forged:
 			r.Counters.Forged++
 			r.reflect(nil, news)
-			return fmt.Errorf("change %d did not give that address to this host", p.Seq)
+			return fmt.Errorf("change %d did not give address %v to host %d", p.Seq, p.Key, h.id)
 		}
 	}
 	r.reflect(nil, news)

@@ -106,6 +106,7 @@ func (r *Relay) Receive(s Session, m wire.Message, now time.Duration) {
 	}
 	s.common().heard = r.now
 	if err := s.receive(r, m); err != nil {
+		r.Logger.Warn("ended a session that broke the protocol", "error", err)
 		r.abort(s, err)
 	}
 }

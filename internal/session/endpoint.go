@@ -83,6 +83,10 @@ func (e *Endpoint) admit(tcp net.Conn) {
 	e.mu.Lock()
 	listeners := maps.Clone(e.listeners)
 	e.mu.Unlock()
+	if len(listeners) == 0 { // the node is starting, and TLS would blame the caller's certificate
+		tcp.Close()
+		return
+	}
 	var chosen *listener
 	config := tlsConfig(e.Credentials, slices.Collect(maps.Keys(listeners)), func(peer pki.Identity, protocol string) error {
 		if chosen = listeners[protocol]; chosen == nil || !slices.Contains(chosen.roles, peer.Role) {

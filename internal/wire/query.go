@@ -36,6 +36,7 @@ type Answer struct {
 	Cursor                            route.Seq
 	Blocks, Exceptions, Markers, Owed uint32 // Exceptions includes Owed
 	Digest                            uint64 // of tenants, hosts, exceptions and markers, computed afresh
+	Malformed, Foreign                uint64 // datagrams dropped
 	Up                                route.HostSet
 	VMs                               []route.Placement
 
@@ -88,6 +89,8 @@ func (m *Answer) fields(c *coder) {
 		c.uint32(count)
 	}
 	c.uint64(&m.Digest)
+	c.uint64(&m.Malformed)
+	c.uint64(&m.Foreign)
 	c.hostSet(&m.Up)
 	list(c, &m.VMs, (*coder).placement)
 	list(c, &m.Tenants, (*coder).tenant)

@@ -40,7 +40,7 @@ func samples() []Message {
 		&Report{[]HostReport{{Host: 1, Gone: true, Cursor: 2, Settled: 3, Routes: 4}}},
 		&Query{ID: 1, Host: 2, About: AboutTimeline, After: 3},
 		&Answer{ID: 1, Reached: true, Clock: 2, Ready: true, Feed: "reflector-1", Cursor: 3, Blocks: 4, Exceptions: 5, Markers: 6, Owed: 7,
-			Digest: 8, Up: route.HostSet{6}, VMs: placed, Tenants: []route.Tenant{tenant}, Hosts: []route.Host{host}, Routes: routes,
+			Digest: 8, Malformed: 1, Foreign: 2, Up: route.HostSet{6}, VMs: placed, Tenants: []route.Tenant{tenant}, Hosts: []route.Host{host}, Routes: routes,
 			First: 9, Events: []Event{{EventVM, 10, 11}}},
 	}
 }
