@@ -2,14 +2,11 @@
 # Takes the figures that docs/ publishes, and makes their table and plots.
 #
 #   make bench                                     everything, three times
-#   make bench HOSTS=500 RUNS=1 PARTS="peak faults"
+#   make bench HOSTS=500 RUNS=1 PARTS=table
 #
 # The parts:
-#   peak      the floor and then Perch, at each of SIZES; and all reflectors down
-#   tenfold   the same at ten times the rate, at HOSTS, as are the next four
-#   faults    the experiments that break something, and probes during moves
-#   flood     a tenant that floods the API
-#   rate      the highest rate held
+#   table     the floor at both rates, then every experiment but the soak, at HOSTS
+#   growth    the floor, the peak, and all reflectors down, at the smaller SIZES
 #   soak      30 minutes of peak, once
 #   peers     BIRD and FRR at each of SIZES, once
 #   baseline  the commit BASELINE and this tree in turn, on one trace
@@ -22,7 +19,7 @@ cd "$(dirname "$0")/.."
 HOSTS=${HOSTS:-4000}
 SIZES=${SIZES:-$((HOSTS / 16)) $((HOSTS / 4)) $HOSTS}
 RUNS=${RUNS:-3}
-PARTS=${PARTS:-peak tenfold faults flood rate soak peers ${BASELINE:+baseline}}
+PARTS=${PARTS:-table growth soak peers ${BASELINE:+baseline}}
 OUT=${OUT:-bench/results}
 RATE=300
 
@@ -48,15 +45,28 @@ measure() {
 	[ -s "$stem.json" ] || { mv "$stem.json" "$stem.failed" && echo "$stem could not run" >&2; }
 }
 
-# experiments NAME HOSTS LIST [FLOOR_RATE] runs the floor, if it is given a
-# rate, and then the experiments on one lab.
-experiments() {
+# floor FILE HOSTS RATE TICKS runs the floor for the experiment that FILE names.
+floor() {
+	"$scratch/floor" local -hosts "$2" -senders 4 -rate "$3" -ticks "$4" -for 5s | tee "$1.floor" >&2
+}
+
+table() {
+	local stem ticks=25ms,20ms,10ms
+	if [ "$HOSTS" -lt 2000 ]; then ticks=20ms,10ms,0s; fi
+	stem=$(fresh "table-$HOSTS")
+	floor "$stem.tenfold" "$HOSTS" $((10 * RATE)) $ticks
+	floor "$stem.peak" "$HOSTS" $RATE $ticks
+	measure "$stem" bin/perch bench --hosts "$HOSTS" --rate $RATE --aged --experiment all
+}
+
+growth() {
 	local stem
-	stem=$(fresh "$1-$2")
-	if [ $# -gt 3 ]; then
-		"$scratch/floor" local -hosts "$2" -senders 4 -rate "$4" | tee "$stem.floor" >&2
-	fi
-	measure "$stem" bin/perch bench --hosts "$2" --rate $RATE --aged --experiment "$3"
+	for size in $SIZES; do
+		if [ "$size" = "$HOSTS" ]; then continue; fi
+		stem=$(fresh "growth-$size")
+		floor "$stem.peak" "$size" $RATE 10ms,0s
+		measure "$stem" bin/perch bench --hosts "$size" --rate $RATE --aged --experiment peak,reflectors-down
+	done
 }
 
 # peer NAME HOSTS ROUTES runs a peer in a network namespace of its own.
@@ -87,24 +97,19 @@ baseline() {
 	mkdir "$scratch/baseline"
 	git archive "${BASELINE:?name the commit to compare with}" | tar -x -C "$scratch/baseline"
 	make -C "$scratch/baseline" build >&2
-	bin/perch bench --hosts "$HOSTS" --rate $RATE --aged --duration 30s --write-trace "$scratch/trace.jsonl"
+	# The table is fresh, since the first baseline does not survive being aged.
+	bin/perch bench --hosts "$HOSTS" --rate $RATE --duration 20s --write-trace "$scratch/trace.jsonl"
 	for _ in $(seq "$RUNS"); do
 		measure "$(fresh "baseline-$HOSTS")" "$scratch/baseline/bin/perch" bench --trace "$scratch/trace.jsonl"
 		measure "$(fresh "current-$HOSTS")" bin/perch bench --trace "$scratch/trace.jsonl"
 	done
 }
 
-faults=moves,host-crash,follower-kill,leader-kill,leader-freeze,reflector-kill,reflector-freeze,reflector-restart,heal,cold-start
 for part in $PARTS; do
 	case $part in
-	peak) for _ in $(seq "$RUNS"); do for size in $SIZES; do experiments peak "$size" peak,reflectors-down $RATE; done; done ;;
-	tenfold) for _ in $(seq "$RUNS"); do experiments tenfold "$HOSTS" tenfold $((10 * RATE)); done ;;
-	faults) for _ in $(seq "$RUNS"); do experiments faults "$HOSTS" $faults; done ;;
-	flood) for _ in $(seq "$RUNS"); do experiments flood "$HOSTS" flood,flood-batch; done ;;
-	rate) for _ in $(seq "$RUNS"); do experiments rate "$HOSTS" highest-rate; done ;;
-	soak) experiments soak "$HOSTS" soak ;;
-	peers) peers ;;
-	baseline) baseline ;;
+	table | growth) for _ in $(seq "$RUNS"); do $part; done ;;
+	soak) measure "$(fresh "soak-$HOSTS")" bin/perch bench --hosts "$HOSTS" --rate $RATE --aged --experiment soak ;;
+	peers | baseline) $part ;;
 	*) echo "there is no part '$part'; see the top of $0" >&2 && exit 1 ;;
 	esac
 done

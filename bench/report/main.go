@@ -97,8 +97,8 @@ func read(dir string) (*results, error) {
 			if document.Experiments == nil {
 				document.Experiments = []bench.Result{document.Result}
 			}
-			floor, _ := os.ReadFile(filepath.Join(dir, stem+".floor")) // most runs have none
 			for _, result := range document.Experiments {
+				floor, _ := os.ReadFile(filepath.Join(dir, stem+"."+result.Name+".floor")) // most have none
 				r.runs = append(r.runs, run{result, stem, parseFloor(string(floor))})
 			}
 		}

@@ -15,11 +15,11 @@ tick 0s     hosts 1000  last host: p50 1.0 ms  p99 50.0 ms  max 1 ms
 `
 	dir := t.TempDir()
 	for name, text := range map[string]string{
-		"peak-4000-1.floor":  floor,
-		"peak-4000-2.floor":  floor,
-		"peak-4000-1.json":   `{"experiments": [{"name": "peak", "hosts": 4000, "last_host_ms": {"p99": 44}}]}`,
-		"peak-4000-2.json":   `{"experiments": [{"name": "peak", "hosts": 4000, "last_host_ms": {"p99": 84}}]}`,
-		"peak-4000-3.failed": "",
+		"peak-4000-1.peak.floor": floor,
+		"peak-4000-2.peak.floor": floor,
+		"peak-4000-1.json":       `{"experiments": [{"name": "peak", "hosts": 4000, "last_host_ms": {"p99": 44}}]}`,
+		"peak-4000-2.json":       `{"experiments": [{"name": "peak", "hosts": 4000, "last_host_ms": {"p99": 84}}]}`,
+		"peak-4000-3.failed":     "",
 		"faults-4000-1.json": `{"experiments": [{"name": "leader-kill", "hosts": 4000, "figures": {"write_gap_ms": 600}},
 			{"name": "heal", "hosts": 4000, "wrong": 1, "problems": ["a story"], "figures": {"current_ms": 5}}]}`,
 		"bird-4000x30-1.peer": "bird 4000x30 cold: did not finish: 25.8% done (time limit); time=240.0s route_msgs=9\n",

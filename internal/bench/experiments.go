@@ -101,7 +101,7 @@ func tenfold(ctx context.Context, b *Bench, p plan, load workload.Load) (*Result
 }
 
 // rateLadder is tried from the bottom, as multiples of the peak rate.
-var rateLadder = []int{25, 50, 75, 100, 150, 200}
+var rateLadder = []int{50, 75, 100, 150, 200}
 
 // highestRate returns the fastest round that had nothing late, or else the slowest.
 func highestRate(ctx context.Context, b *Bench, p plan, load workload.Load) (*Result, error) {
