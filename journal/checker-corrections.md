@@ -29,6 +29,11 @@ The replayer learnt the seq by a read that the record does not get, and stopped 
 which held. The judge now enters such a placement, if an unanswered write can have made it, and holds hosts to it
 like any other. The hosts were right. The same record was judged again; the run was not repeated.
 
+**A start on an address that the tenant cannot have is not a valid write.** A hand-written trace started a VM on
+10.9.0.6 in a 10.0.0.0/29. The API rightly said 422, and the judge called that a violation of `available`. The record
+now has each tenant's CIDR, and that refusal is excused only if the address is outside it, or its first or last.
+No scenario sends such a write.
+
 ## Short of the promise's words, from the start: to be reviewed
 
 - `available` is not demanded when it would rest on a reflector that lost its disk and has had no leader to

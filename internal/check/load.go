@@ -77,7 +77,7 @@ func (r *run) replayed(w workload.Attempt) {
 	if t := w.Result.Tenant; t != nil {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.summary.Tenants[t.Name] = t.ID
+		r.summary.Tenants[t.Name], r.summary.CIDRs[t.Name] = t.ID, t.CIDR
 	}
 	if w.Op.VM == "" {
 		return

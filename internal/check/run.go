@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -52,7 +53,7 @@ func newRun(ctx context.Context, l *lab.Lab, sc Scenario, o Options) (*run, erro
 		return nil, err
 	}
 	r.summary = record.Run{Scenario: sc.Name, Seed: o.Seed, Fleet: r.fleet, Exercises: sc.Exercises,
-		Tenants: map[string]uint32{}, ReleaseAfter: releaseAfter(l)}
+		Tenants: map[string]uint32{}, CIDRs: map[string]netip.Prefix{}, ReleaseAfter: releaseAfter(l)}
 	if o.Lab != "" {
 		r.prefix = fmt.Sprintf("check-%04x-", rand.N(1<<16))
 	}

@@ -42,6 +42,7 @@ func (j *judge) answer(a *record.Attempt) {
 	case a.Status == http.StatusTooManyRequests && flooded:
 		j.check(Available, a.Sent, a.RetryAfter, story("A 429 did not say when to try again."))
 	case !j.quorum.owed(a.Server, a.Sent, a.Answered):
+	case a.Code == api.CodeAddressUnfit && j.unusable(a.Request): // only valid writes are owed
 	case a.Code == api.CodeHostDown:
 		if s.connected(a.Host, a.Sent, a.Answered) {
 			j.check(Available, a.Sent, false, story("A write was refused because its host was down, and that host was connected."))
@@ -51,4 +52,14 @@ func (j *judge) answer(a *record.Attempt) {
 		served := a.Succeeded() || a.Status == http.StatusNotFound || a.Status == http.StatusConflict || a.Status == http.StatusPreconditionFailed
 		j.check(Available, a.Sent, served, story("A write failed although a majority had been in touch for 3 s."))
 	}
+}
+
+// unusable reports whether a request chose an address that its tenant is known
+// not to have: one outside the CIDR, or its first or last. Only a trace does that.
+func (j *judge) unusable(r record.Request) bool {
+	cidr, known := j.run.CIDRs[r.Tenant]
+	if !known || !r.Address.IsValid() {
+		return false
+	}
+	return !cidr.Contains(r.Address) || r.Address == cidr.Addr() || !cidr.Contains(r.Address.Next())
 }

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"net/netip"
 	"testing"
 
 	"github.com/kestrel-mobile/perch/api"
@@ -82,6 +83,13 @@ func TestAvailable(t *testing.T) {
 			s.ask(t, record.Move, 2, 503, 0)
 		}
 	}
+	calledUnusable := func(tenant, address string) func(*sketch) {
+		return func(s *sketch) {
+			a := s.ask(1, record.Start, 2, 422, 0)
+			a.Tenant, a.VM, a.Code = tenant, "db", api.CodeAddressUnfit
+			a.Address, _ = netip.ParseAddr(address)
+		}
+	}
 	type faults = map[float64]string
 	try(t, []trial{
 		{"refused with no fault", "available", refused(1, nil)},
@@ -98,6 +106,13 @@ func TestAvailable(t *testing.T) {
 		{"no answer from a frozen server", "", func(s *sketch) { s.fault(1, "pause control-1"); s.ask(2, record.Move, 2, 0, 0).Answered = at(8) }},
 		{"a connected host is called down", "available", func(s *sketch) { s.ask(1, record.Move, 2, 409, 0).Code = api.CodeHostDown }},
 		{"a dead one is", "", func(s *sketch) { s.fault(1, "kill host-2"); s.ask(5, record.Move, 2, 409, 0).Code = api.CodeHostDown }},
+		{"an address outside the CIDR is refused", "", calledUnusable("red", "10.0.1.1")},
+		{"and its first", "", calledUnusable("red", "10.0.0.0")},
+		{"and its last", "", calledUnusable("red", "10.0.0.255")},
+		{"and its second", "available", calledUnusable("red", "10.0.0.1")},
+		{"and its last but one", "available", calledUnusable("red", "10.0.0.254")},
+		{"and a start that chose none", "available", calledUnusable("red", "")},
+		{"and one whose CIDR the record lacks", "available", calledUnusable("blue", "10.0.1.1")},
 		{"429 at the peak rate", "available", func(s *sketch) { s.ask(1, record.Move, 2, 429, 0).RetryAfter = true }},
 		{"429 in a flood", "", func(s *sketch) { s.fault(1, "flood"); s.ask(2, record.Move, 2, 429, 0).RetryAfter = true }},
 		{"429 without Retry-After", "available", func(s *sketch) { s.fault(1, "flood"); s.ask(2, record.Move, 2, 429, 0) }},

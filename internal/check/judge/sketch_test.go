@@ -108,7 +108,8 @@ var (
 func (s *sketch) record() *record.Record {
 	return &record.Record{
 		Run: record.Run{Fleet: workload.Fleet{Hosts: 10, Controls: 3, Reflectors: 3}, Began: at(0), Ended: at(700),
-			Tenants: map[string]uint32{"red": 1, "blue": 2}, ReleaseAfter: 10 * time.Minute},
+			Tenants: map[string]uint32{"red": 1, "blue": 2}, ReleaseAfter: 10 * time.Minute,
+			CIDRs: map[string]netip.Prefix{"red": netip.MustParsePrefix("10.0.0.0/24")}},
 		Faults: s.faults, Attempts: each(s.attempts), Probes: each(s.probes),
 	}
 }

@@ -47,6 +47,8 @@ type Run struct {
 
 	// Tenants gives the id of each tenant, by name.
 	Tenants map[string]uint32 `json:"tenants"`
+	// CIDRs gives the CIDR of each tenant that the run created, by name.
+	CIDRs map[string]netip.Prefix `json:"cidrs,omitempty"`
 	// ReleaseAfter is how long after a stop its address may fall back to its block.
 	ReleaseAfter time.Duration `json:"release_after"`
 
