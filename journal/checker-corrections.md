@@ -34,6 +34,11 @@ like any other. The hosts were right. The same record was judged again; the run 
 now has each tenant's CIDR, and that refusal is excused only if the address is outside it, or its first or last.
 No scenario sends such a write.
 
+**A trace may end with the servers down.** One that ended by killing every control server and reflector kept
+`perch check` retrying its last writes for two minutes, and nobody was left to read the VMs back from. If no server
+answers a read for 5 s after a trace, the checker now brings them back, and records that like any fault. The judge is
+unchanged, and so are the scenarios and every trace that leaves a server answering.
+
 ## Short of the promise's words, from the start: to be reviewed
 
 - `available` is not demanded when it would rest on a reflector that lost its disk and has had no leader to

@@ -12,6 +12,7 @@ import (
 
 // The same record must pass with its faults, and fail without them.
 func TestARealRecordIsJudgedByItsFaults(t *testing.T) {
+	t.Parallel()
 	scenario, err := FromTrace("testdata/crash.jsonl", workload.Fleet{})
 	if err != nil {
 		t.Fatal(err)
@@ -37,5 +38,26 @@ func TestARealRecordIsJudgedByItsFaults(t *testing.T) {
 			report.Print(&text)
 			t.Errorf("with the faults in %q:\n%s", faults, &text)
 		}
+	}
+}
+
+func TestATraceMayEndWithEveryServerDown(t *testing.T) {
+	t.Parallel()
+	scenario, err := FromTrace("testdata/outage.jsonl", workload.Fleet{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir := t.TempDir()
+	if err := Record(t.Context(), scenario, Options{Dir: dir, Bin: labtest.Bin(t)}); err != nil {
+		t.Fatal(err)
+	}
+	report, err := Judge(dir, "", 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !report.OK {
+		var text strings.Builder
+		report.Print(&text)
+		t.Error(&text)
 	}
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -84,8 +85,35 @@ func FromTrace(path string, defaults workload.Fleet) (Scenario, error) {
 			}
 		}
 		workload.SleepUntil(s.ctx, began.Add(trace.Length()+time.Second))
+		s.reviveServers(trace)
 	}
 	return Scenario{Name: filepath.Base(path), script: script, fleet: trace.Fleet, trace: trace, faultless: true}, nil
+}
+
+// reviveServers undoes what a trace did to the control servers and reflectors,
+// if it ends with none able to answer. Otherwise its last writes could never be
+// settled, nor its VMs read back. The outage is first probed past its deadlines.
+func (s *stage) reviveServers(trace *workload.Trace) {
+	outage, cancel := context.WithTimeout(s.ctx, deadline+2*time.Second)
+	defer cancel()
+	if _, err := s.client.Tenants(outage); err == nil {
+		return
+	}
+	<-outage.Done()
+
+	if trace.Has(workload.Cut) {
+		s.heal()
+	}
+	servers, _ := s.fleet.Expand(slices.Concat(allControls, allReflectors)) // roles are always known
+	s.mu.Lock()
+	dead := slices.DeleteFunc(slices.Clone(servers), func(name string) bool { return !s.killed[name] })
+	s.mu.Unlock()
+	if len(dead) > 0 {
+		s.restart(dead...)
+	}
+	if trace.Has(workload.Pause) {
+		s.resume(servers...)
+	}
 }
 
 func calm(s *stage) { s.sleep(s.Duration) }
