@@ -41,12 +41,15 @@ func TestOnARealLab(t *testing.T) {
 
 	result := passed(open().Load(ctx, workload.Load{Rate: 150, Duration: 6 * time.Second, Steady: true}, 0))
 	text, _ := json.Marshal(result)
+	empty, _ := json.Marshal(Result{}) // as of a trace that is too short to measure
 	for _, field := range strings.Fields("hosts vms changes refused wrong last_host_ms ack_ms routes_per_host host_private_mib reflector_cores") {
-		if !strings.Contains(string(text), `"`+field+`":`) {
-			t.Errorf("the JSON lacks %s: %s", field, text)
+		for _, text := range []string{string(text), string(empty)} {
+			if !strings.Contains(text, `"`+field+`":`) {
+				t.Errorf("the JSON lacks %s: %s", field, text)
+			}
 		}
 	}
-	if result.VMs != 240 || result.Refused > 0 || result.LeftOut > 0 || result.RoutesSent["fed"] == 0 {
+	if result.VMs != 240 || result.HostPrivateMiB == 0 || result.ReflectorCores == 0 || result.Refused > 0 || result.LeftOut > 0 || result.RoutesSent["fed"] == 0 {
 		t.Errorf("got %s", text)
 	}
 

@@ -59,12 +59,13 @@ type Table struct {
 }
 
 // Usage is what the nodes used. It is summed over each role, except for a host's memory.
+// Programs count on two of the fields, so those are there even when they are zero.
 type Usage struct {
-	HostPrivateMiB   float64          `json:"host_private_mib,omitempty"`
+	HostPrivateMiB   float64          `json:"host_private_mib"`
 	ReflectorMiB     float64          `json:"reflector_private_mib,omitempty"`
 	ControlMiB       float64          `json:"control_private_mib,omitempty"`
 	HostCores        float64          `json:"host_cores,omitempty"`
-	ReflectorCores   float64          `json:"reflector_cores,omitempty"`
+	ReflectorCores   float64          `json:"reflector_cores"`
 	ControlCores     float64          `json:"control_cores,omitempty"`
 	ReflectorSentMiB float64          `json:"reflector_sent_mib,omitempty"`
 	RoutesSent       map[string]int64 `json:"routes_sent,omitempty"` // by kind, once for each receiver
