@@ -27,6 +27,7 @@ func TestDocuments(t *testing.T) {
 		{"GET /v1/hosts/host-2", ``, `{"name":"host-2","id":2,"address":"192.0.2.2:4790","share":2,"state":"down","cursor":0,"routes":0}`},
 		{"DELETE /v1/tenants/red", ``, `{"name":"red","id":2,"cidr":"10.0.0.0/16"}`},
 		{"GET /openapi.json", ``, `"openapi":"3.1.0"`},
+		{"GET /metrics", ``, "# TYPE perch_commit_seconds histogram"},
 		{"GET /metrics", ``, `perch_api_requests_total{operation="move-vm",status="200"} 1`},
 	} {
 		if w := r.curl(step.request, step.body); w.Code != 200 || !strings.Contains(w.Body.String(), step.want) {

@@ -18,6 +18,7 @@ type meters struct {
 }
 
 func newMeters(s *server) *meters {
+	metrics.ExposeMetadata(true) // without TYPE lines, Prometheus takes every series as untyped
 	set := metrics.NewSet()
 	return &meters{
 		server:      s,
