@@ -17,7 +17,7 @@ func (p *Problem) Error() string { return fmt.Sprintf("%s (%d %s)", p.Detail, p.
 
 // The values of Problem.Code, and the status that each one comes with.
 const (
-	CodeInvalid       = "invalid"          // 400, 404, 405, 413, 422: the request is malformed
+	CodeInvalid       = "invalid"          // 400, 404, 405, 408, 413, 422: the request is malformed
 	CodeUnauthorized  = "unauthorized"     // 401
 	CodeNoTenant      = "no_tenant"        // 404
 	CodeNoVM          = "no_vm"            // 404

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"crypto/subtle"
+	"io"
 	"net/http"
 	"net/http/pprof"
 	"path"
@@ -106,6 +107,11 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		writeProblem(w, overloaded("this server has too many requests under way"))
 		return
 	}
+	if r.ContentLength > maxBatchBody {
+		d.meters.answered("unread", http.StatusRequestEntityTooLarge)
+		refuseHuge(w, r)
+		return
+	}
 	r.Header.Set("Content-Type", "application/json") // there is no other kind, whatever curl -d says
 	d.mux.ServeHTTP(w, r)
 }
@@ -113,6 +119,16 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (d *door) authorized(r *http.Request) bool {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	return strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare([]byte(token), []byte(d.cfg.AdminToken)) == 1
+}
+
+// refuseHuge first lets the body pass, for as long as any may take: many clients
+// read nothing until they have sent it all, and would see only a reset.
+func refuseHuge(w http.ResponseWriter, r *http.Request) {
+	// If either fails, the answer is the same.
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyLimit))
+	_, _ = io.Copy(io.Discard, r.Body)
+	writeProblem(w, intent.Refusal(http.StatusRequestEntityTooLarge, api.CodeInvalid,
+		"the request body is too large: send at most %d bytes, or %d in a batch", maxBody, maxBatchBody))
 }
 
 // noRoute answers a request that no endpoint took.
