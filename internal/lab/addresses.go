@@ -36,6 +36,9 @@ func loopbackAddress(r addressRange, role string, id int) string {
 // The search starts from the lab's directory, so that a lab tends to get the
 // same addresses again, and is unlikely to lose them while all its nodes are dead.
 func claimRange(dir string) (r addressRange, release func(), err error) {
+	if lo, err := net.InterfaceByName("lo"); err == nil && lo.Flags&net.FlagUp == 0 {
+		return 0, nil, errors.New("the loopback interface is down, as in a new network namespace; run 'ip link set lo up'")
+	}
 	for i := range uint32(rangeCount) {
 		r = addressRange(1 + (hashOf(dir)%rangeCount+i)%rangeCount)
 		// An abstract socket is a lock that is shared by all users, belongs to the
