@@ -51,7 +51,7 @@ func RunMany(ctx context.Context, scenarios []Scenario, o Options, parallel int)
 			defer machine.Release(share)
 			reports[i] = runApart(ctx, self, sc, o)
 			if o.Progress != nil && ctx.Err() == nil {
-				fmt.Fprintln(o.Progress, reports[i].headline())
+				fmt.Fprintln(o.Progress, reports[i].Headline())
 			}
 		}()
 	}

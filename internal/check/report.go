@@ -66,10 +66,10 @@ func (r *Report) Print(w io.Writer) {
 	}
 	for _, scenario := range r.Scenarios {
 		if !scenario.OK {
-			fmt.Fprintln(w, scenario.headline())
+			fmt.Fprintln(w, scenario.Headline())
 		}
 	}
-	fmt.Fprintln(w, r.headline())
+	fmt.Fprintln(w, r.Headline())
 }
 
 func (r *Report) printStories(w io.Writer, most int) {
@@ -83,8 +83,8 @@ func (r *Report) printStories(w io.Writer, most int) {
 	}
 }
 
-// headline gives the verdict in one line.
-func (r *Report) headline() string {
+// Headline gives the verdict in one line.
+func (r *Report) Headline() string {
 	if r.OK {
 		return "ok    " + r.Scenario
 	}

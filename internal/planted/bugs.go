@@ -1,9 +1,11 @@
 package planted
 
+import "github.com/kestrel-mobile/perch/internal/check/judge"
+
 // Bugs lists what gets planted.
 var Bugs = []Bug{
 	{
-		Name: "ignore-the-seq", Simulated: true,
+		Name: "ignore-the-seq", Simulated: true, Scenario: "stuck-behind", Promise: judge.NoRevert,
 		Edits: []Edit{
 			{"internal/fib/table.go", "case r.Seq <= t.cursor:\n\t\t\t\tt.fulfil(r)", "case r.Seq <= t.cursor:\n\t\t\t\tt.put(r)"},
 			{"internal/fib/table.go", "u.Snapshot && u.To >= t.cursor", "u.Snapshot"},
@@ -12,29 +14,46 @@ var Bugs = []Bug{
 		},
 	},
 	{
-		Name: "delete-in-place-of-a-marker", Simulated: true,
+		Name: "delete-in-place-of-a-marker", Simulated: true, Scenario: "moved-then-stopped", Promise: judge.NoRevert,
 		Edits: []Edit{{"internal/route/change.go", "r.State = Marker", "r.State = Removed"}},
 	},
 	{
-		Name: "no-tenant-in-the-key", Simulated: true,
+		Name: "no-tenant-in-the-key", Simulated: true, Scenario: "shared-addresses", Promise: judge.Isolated,
 		Edits: []Edit{{"internal/fib/forward.go", "\tif placed, ok := t.local(k); ok {",
 			"\tfor other := range t.vms {\n\t\tif _, ok := t.local(k); !ok && other.Offset() == k.Offset() {\n\t\t\tk = other\n\t\t}\n\t}\n\tif placed, ok := t.local(k); ok {"}},
 	},
 	{
-		Name: "relay-without-limit", Simulated: true,
+		Name: "relay-without-limit", Simulated: true, Scenario: "stale-relays", Promise: judge.LoopFree,
 		Edits: []Edit{{"internal/fib/forward.go", "(relayed || d.Next == from)", "false"}},
 	},
 	{
-		Name: "flush-on-disconnect", Simulated: true,
+		// A leader that will not wait for slow followers counts what it sent as stored.
+		Name: "acknowledge-before-commit", Scenario: "leader-cut", Promise: judge.Saved,
+		Edits: []Edit{{"internal/store/send.go", `reply, err := link.Call[Reply[raft.AppendEntriesResponse]](g.ctx, t.store.peers[peer], "Append", req)`, `
+			brief, cancel := context.WithTimeout(g.ctx, silence/4)
+			defer cancel()
+			reply, err := link.Call[Reply[raft.AppendEntriesResponse]](brief, t.store.peers[peer], "Append", req)
+			if err != nil && !heartbeat && brief.Err() == context.DeadlineExceeded {
+				*resp = raft.AppendEntriesResponse{Term: req.Term, Success: true}
+				return nil
+			}`}},
+	},
+	{
+		// A restarted server finds out what it may have forgotten, and votes all the same.
+		Name: "no-vote-guard", Scenario: "old-disk", Promise: judge.Saved,
+		Edits: []Edit{{"internal/store/send.go", "floor.Admits(guard.Position{Term: term, Index: index})", "true"}},
+	},
+	{
+		Name: "flush-on-disconnect", Simulated: true, Scenario: "fleet-cut", Promise: judge.Static,
 		Edits: []Edit{{"internal/speaker/speaker.go", "s.sessions[reflector], s.verdicts[reflector] = nil, nil",
 			"s.sessions[reflector], s.verdicts[reflector] = nil, nil\n\tif !s.connected() {\n\t\ts.belief = liveness.Belief{}\n\t\ts.table.SetUp(nil)\n\t}"}},
 	},
 	{
-		Name: "never-declare-down", Simulated: true,
+		Name: "never-declare-down", Simulated: true, Scenario: "host-crashes", Promise: judge.Withdrawn,
 		Edits: []Edit{{"internal/liveness/judge.go", "now + Hold", "now + time.Hour"}},
 	},
 	{
-		Name: "forward-before-catching-up", Simulated: true,
+		Name: "forward-before-catching-up", Simulated: true, Scenario: "restart-behind", Promise: judge.NoRevert,
 		Edits: []Edit{{"internal/speaker/speaker.go", "s.table.Cursor() >= s.floor", "s.table.Cursor() > 0"}},
 	},
 	{
@@ -42,11 +61,11 @@ var Bugs = []Bug{
 		Edits: []Edit{{"internal/rib/rib.go", "rt.State == route.Announced && !e.announced", "false"}},
 	},
 	{
-		Name: "resume-by-cursor-alone", Simulated: true,
+		Name: "resume-by-cursor-alone", Simulated: true, Scenario: "reflector-detour", Promise: judge.Converged,
 		Edits: []Edit{{"internal/speaker/speaker.go", "\ts.askForOwed(", "\t_ = s.askForOwed //"}},
 	},
 	{
-		Name: "condemn-on-restart", Simulated: true,
+		Name: "condemn-on-restart", Simulated: true, Scenario: "no-reflector-left", Promise: judge.Steady,
 		Edits: []Edit{{"internal/liveness/judge.go", "now-j.soundSince >= listening", "true"}},
 	},
 	{

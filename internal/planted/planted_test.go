@@ -1,11 +1,18 @@
 package planted
 
 import (
+	"encoding/json"
 	"flag"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
+
+	"github.com/kestrel-mobile/perch/internal/check"
+	"github.com/kestrel-mobile/perch/internal/check/judge"
 )
 
 var hunt = flag.Bool("hunt", false, "build with each bug and look for it, which takes minutes")
@@ -21,7 +28,16 @@ func TestBugs(t *testing.T) {
 				t.Fatal(err)
 			}
 			if *hunt && bug.Simulated {
-				simulate(t, root, overlay)
+				t.Run("sim", func(t *testing.T) { simulate(t, root, overlay) })
+			}
+			if bug.Scenario == "" {
+				return
+			}
+			if _, err := check.Find(bug.Scenario); err != nil {
+				t.Fatal(err)
+			}
+			if *hunt {
+				t.Run("check", func(t *testing.T) { runCheck(t, root, overlay, bug) })
 			}
 		})
 	}
@@ -34,4 +50,32 @@ func simulate(t *testing.T, root, overlay string) {
 		t.Fatalf("the simulator did not find it:\n%s", out)
 	}
 	t.Logf("the simulator: %s", found)
+}
+
+// runCheck builds the programs with a bug, and has them check themselves. To
+// fail is not enough: they must name the promise that the bug breaks.
+func runCheck(t *testing.T, root, overlay string, bug Bug) {
+	bin := t.TempDir()
+	build := exec.Command("go", "-C", root, "build", overlay, "-buildvcs=false", "-o", bin, "./cmd/...")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v: bring the bug up to date\n%s", err, out)
+	}
+
+	var progress strings.Builder
+	run := exec.Command(filepath.Join(bin, "perch"), "check", "--scenario", bug.Scenario,
+		"--hosts", "40", "--rate", "100", "--dir", t.TempDir(), "--json")
+	run.Stderr = &progress
+	out, err := run.Output()
+	var report check.Report
+	if json.Unmarshal(out, &report) != nil {
+		t.Fatalf("perch check gave no verdict: %v\n%s", err, &progress)
+	}
+
+	i := slices.IndexFunc(report.Promises, func(p judge.Promise) bool { return p.Name == bug.Promise && p.Violations > 0 })
+	if status := run.ProcessState.ExitCode(); status != 2 || i < 0 {
+		report.Print(t.Output())
+		t.Fatalf("perch check exited with %d; want 2, with %q broken", status, bug.Promise)
+	}
+	t.Logf("%s\n%s", report.Headline(), report.Promises[i].Stories[0])
 }
