@@ -1,4 +1,4 @@
-.PHONY: build demo test race lint bench clean
+.PHONY: build demo test race lint fuzz planted bench clean
 
 # Static binaries: they run on any Linux machine, and start faster.
 build:
@@ -22,6 +22,17 @@ lint:
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet ./...
 	go tool staticcheck ./...
+
+# Every decoder, for FUZZTIME each. A failing input is saved in testdata, and is a test from then on.
+FUZZTIME = 10s
+fuzz:
+	@grep -ro --include='*_test.go' '^func Fuzz[A-Za-z]*' . | while IFS=': ' read -r file _ name; do \
+		echo "$$name"; go test "$$(dirname "$$file")" -run '^$$' -fuzz "^$$name\$$" -fuzztime $(FUZZTIME) || exit; \
+	done
+
+# Shows that the checks can fail: plants one bug at a time, and expects each to be found.
+planted:
+	go test ./internal/planted -count=1 -v -parallel 2 -timeout 30m -hunt
 
 # Every published figure, which takes hours. bench/run.sh says how to take only some.
 bench: build

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -214,4 +215,27 @@ func BenchmarkBatch(b *testing.B) {
 		}
 		must(r.client.Batch(b.Context(), ops))
 	}
+}
+
+// FuzzRequest sends anything to the paths that decode something. With a log that
+// never fails, whatever goes wrong is the client's fault.
+func FuzzRequest(f *testing.F) {
+	lines := []string{
+		"PUT /v1/tenants/red", "PUT /v1/hosts/host-3", "POST /v1/tenants/blue/vms", "POST /v1/tenants/blue/vms/web/move",
+		"DELETE /v1/tenants/blue/vms/web", "POST /v1/batch", "GET /v1/tenants/blue/vms", "GET /v1/tenants", "GET /v1/hosts",
+	}
+	for i, body := range []string{
+		`{"cidr":"10.0.0.0/29"}`, `{"id":3,"address":"192.0.2.3:4790"}`, `{"name":"web","host":"host-1","address":"10.0.0.9"}`, `{"host":"host-2"}`,
+		"", `{"ops":[{"op":"start","tenant":"blue","vm":"db","host":"host-1"}]}`, "", "", "",
+	} {
+		f.Add(uint8(i), body, "", "", "a", "5")
+	}
+	f.Fuzz(func(t *testing.T, which uint8, body, key, match, after, limit string) {
+		line := lines[int(which)%len(lines)] + "?" + url.Values{"after": {after}, "limit": {limit}}.Encode()
+		r := newRig(t, 0)
+		must(r.client.Start(t.Context(), "blue", "web", "host-1"))
+		if w := r.curl(line, body, "Idempotency-Key: "+key, "If-Match: "+match); w.Code >= 500 || !json.Valid(w.Body.Bytes()) {
+			t.Errorf("%s got %d %s", line, w.Code, w.Body)
+		}
+	})
 }

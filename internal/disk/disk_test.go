@@ -141,9 +141,12 @@ func TestCell(t *testing.T) {
 func FuzzOpenLog(f *testing.F) {
 	f.Add(appendFrame(nil, make([]byte, entryHeader+1)))
 	f.Fuzz(func(t *testing.T, file []byte) {
-		dir := t.TempDir()
-		must(0, os.WriteFile(filepath.Join(dir, "1"+segmentExt), file, 0o600))
-		must(OpenLog(dir)).Close()
+		// Few inputs have a right checksum by luck, so each is also tried as a body.
+		for _, segment := range [][]byte{file, appendFrame(nil, file)} {
+			dir := t.TempDir()
+			must(0, os.WriteFile(filepath.Join(dir, "1"+segmentExt), segment, 0o600))
+			must(OpenLog(dir)).Close()
+		}
 	})
 }
 
@@ -163,4 +166,20 @@ func BenchmarkLog(b *testing.B) {
 			b.ReportMetric(float64(times[len(times)*99/100].Microseconds()), "p99-µs")
 		})
 	}
+}
+
+func FuzzOpenCell(f *testing.F) {
+	f.Add(appendFrame(nil, []byte(`{"term":7}`)))
+	f.Fuzz(func(t *testing.T, file []byte) {
+		for _, sector := range [][]byte{file, appendFrame(nil, file)} {
+			path := filepath.Join(t.TempDir(), "cell")
+			must(0, os.WriteFile(path, sector, 0o600))
+			body, _ := unframe(sector)
+			if cell, err := OpenCell(path, new(map[string]uint64)); err == nil {
+				cell.Close()
+			} else if body == nil {
+				t.Errorf("a damaged cell should read as empty: %v", err)
+			}
+		}
+	})
 }

@@ -1,8 +1,10 @@
 package session
 
 import (
+	"bytes"
 	"errors"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 
@@ -142,4 +144,41 @@ func TestAPollerReadsAndNoticesEitherEnd(t *testing.T) {
 			t.Errorf("after the %s closed: %T", closer, m)
 		}
 	}
+}
+
+func FuzzMembers(f *testing.F) {
+	f.Add("control-1=192.0.2.1:7401,control-2=[::1]:7401")
+	f.Fuzz(func(t *testing.T, text string) {
+		var members, again Members
+		if members.Set(text) != nil {
+			return
+		}
+		if err := again.Set(members.String()); err != nil || !slices.Equal(again, members) {
+			t.Errorf("read %v, and then %v, %v", members, again, err)
+		}
+	})
+}
+
+// FuzzFrames feeds a connection any bytes, in pieces of any size.
+func FuzzFrames(f *testing.F) {
+	f.Add(slices.Concat(wire.Encode(&wire.Open{Cursor: 7}), wire.Encode(&wire.Keepalive{})), uint8(2))
+	f.Fuzz(func(t *testing.T, stream []byte, piece uint8) {
+		far, conn := pair(t)
+		conn.Limit = 1 << 20
+		go func() {
+			defer far.Close()
+			for chunk := range slices.Chunk(stream, 1+int(piece)) {
+				far.tls.Write(chunk)
+			}
+		}()
+		for rest := stream; ; rest = rest[conn.LastSize():] {
+			got, err := conn.Receive()
+			if err != nil {
+				return
+			}
+			if want, err := new(wire.Decoder).Decode(rest[:conn.LastSize()]); err != nil || !bytes.Equal(wire.Encode(got), wire.Encode(want)) {
+				t.Fatalf("received %#v in place of %#v, %v", got, want, err)
+			}
+		}
+	})
 }

@@ -72,3 +72,20 @@ func TestExpand(t *testing.T) {
 		t.Errorf("got %v, %v", got, err)
 	}
 }
+
+func FuzzRead(f *testing.F) {
+	f.Add(example)
+	f.Fuzz(func(t *testing.T, text string) {
+		trace, err := Read(strings.NewReader(text), Fleet{Hosts: 10, Controls: 3, Reflectors: 3})
+		if err != nil {
+			return
+		}
+		var out bytes.Buffer
+		if err := trace.Write(&out); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Read(&out, Fleet{}); err != nil {
+			t.Errorf("a trace was accepted, and its copy was not: %v", err)
+		}
+	})
+}

@@ -1,6 +1,8 @@
 package judge
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -80,4 +82,23 @@ func TestAStoryTellsTheWholeCase(t *testing.T) {
 			t.Errorf("the story lacks %q:\n%s", want, story)
 		}
 	}
+}
+
+// FuzzFaults judges with any list of faults, since people write those by hand.
+func FuzzFaults(f *testing.F) {
+	f.Add(`{"begin":1000000001000000000,"op":"cut","nodes":["host-1..host-3"],"from":["reflectors"]}
+{"begin":1000000002000000000,"end":1000000003000000000,"op":"restart","nodes":["control-2"],"disk":"old"}`)
+	f.Fuzz(func(t *testing.T, faults string) {
+		var s sketch
+		s.start(0, 1, 10)
+		s.probe(4, 5, forward(1, 0), deliver(10))
+		r, path := s.record(), filepath.Join(t.TempDir(), "faults.jsonl")
+		r.Ended = at(5)
+		if err := os.WriteFile(path, []byte(faults), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if r.AddFaults(path) == nil {
+			Judge(r)
+		}
+	})
 }
