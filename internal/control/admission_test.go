@@ -21,10 +21,10 @@ func crowd(offered map[string]int, n, rate int) map[string]int {
 }
 
 // simulate offers writes, at so many a second for each tenant, to a fleet that
-// can take capacity a second. It confirms them half a second later, or a tenth
-// if hurried. simulate returns the rates admitted, and the longest that a change
-// waited for the fleet.
-func simulate(offered map[string]int, capacity int) (admitted map[string]int, worst time.Duration) {
+// can take capacity a second. It confirms them half a second later, or after
+// haste if it is hurried. simulate returns the rates admitted, and the longest
+// that a change waited for the fleet.
+func simulate(offered map[string]int, capacity int, haste time.Duration) (admitted map[string]int, worst time.Duration) {
 	const seconds, ticksPerSecond = 30, int(time.Second / admissionTick)
 	a, admitted := newAdmission(), map[string]int{}
 	var seq, confirmed int
@@ -47,7 +47,7 @@ func simulate(offered map[string]int, capacity int) (admitted map[string]int, wo
 		taken = append(taken, cursor)
 		delay := ticksPerSecond / 2
 		if hurried {
-			delay = ticksPerSecond / 10
+			delay = int(haste / admissionTick)
 		}
 		confirmed = max(confirmed, taken[len(taken)-1-delay])
 		hurried = a.tick(route.Seq(seq), route.Seq(confirmed))
@@ -59,6 +59,8 @@ func simulate(offered map[string]int, capacity int) (admitted map[string]int, wo
 }
 
 func TestAdmission(t *testing.T) {
+	const keepsUp = "a fleet that keeps up is not held back"
+	const unhurried = 500 * time.Millisecond
 	type rates = map[string]int
 	for _, tc := range []struct {
 		name        string
@@ -66,30 +68,35 @@ func TestAdmission(t *testing.T) {
 		capacity    int
 		least, most rates // admitted
 	}{
-		{"a fleet that keeps up is not held back", crowd(rates{"big": 5000}, 25, 1000), 40_000, rates{"big": 4900, "t0": 980}, nil},
+		{keepsUp, crowd(rates{"big": 5000}, 25, 1000), 40_000, rates{"big": 4900, "t0": 980}, nil},
 		{"a tenant alone may use it all", rates{"big": 30_000}, 10_000, rates{"big": 9500}, rates{"big": 11_000}},
 		{"a flood is held to a share", crowd(rates{"big": 30_000}, 15, 20), 40_000, rates{"t0": 20}, rates{"big": 2000}},
 		{"many floods leave room for the rest", crowd(rates{"small": 100}, 5, 6000), 10_000, rates{"small": 100, "t0": 1000}, nil},
 		{"a slow fleet", crowd(rates{}, 10, 2000), 3000, rates{"t0": 200}, nil},
 		{"the peak passes even if no host confirms", crowd(rates{}, 15, 60), 0, rates{"t0": 60}, nil},
 	} {
-		t.Run(tc.name, func(t *testing.T) {
-			t.Parallel()
-			admitted, worst := simulate(tc.offered, tc.capacity)
-			if tc.capacity > 0 && worst > 2*time.Second {
-				t.Errorf("a change waited %v for the fleet", worst)
+		for _, haste := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, unhurried} {
+			if haste == unhurried && tc.name == keepsUp {
+				continue // nothing then tells it from a slow one, until it has shown its speed
 			}
-			for tenant, least := range tc.least {
-				if admitted[tenant] < least {
-					t.Errorf("%s got %d a second, want at least %d", tenant, admitted[tenant], least)
+			t.Run(fmt.Sprintf("%s, hurried to %v", tc.name, haste), func(t *testing.T) {
+				t.Parallel()
+				admitted, worst := simulate(tc.offered, tc.capacity, haste)
+				if tc.capacity > 0 && worst > 2*time.Second {
+					t.Errorf("a change waited %v for the fleet", worst)
 				}
-			}
-			for tenant, most := range tc.most {
-				if admitted[tenant] > most {
-					t.Errorf("%s got %d a second, want at most %d", tenant, admitted[tenant], most)
+				for tenant, least := range tc.least {
+					if admitted[tenant] < least {
+						t.Errorf("%s got %d a second, want at least %d", tenant, admitted[tenant], least)
+					}
 				}
-			}
-		})
+				for tenant, most := range tc.most {
+					if admitted[tenant] > most {
+						t.Errorf("%s got %d a second, want at most %d", tenant, admitted[tenant], most)
+					}
+				}
+			})
+		}
 	}
 }
 
