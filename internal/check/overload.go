@@ -16,10 +16,11 @@ import (
 
 const (
 	// The flood's writers double each second, from the first number to the
-	// second. A small machine stops at writersPerCore, once some are turned away.
-	fewestWriters, mostWriters = 1 << 10, 1 << 15
-	writersPerCore             = 1 << 10
-	floodHeld                  = 5 * time.Second // after that
+	// second. A small machine stops at writersPerCore, or at enoughWriters if
+	// that is more, once some are turned away.
+	fewestWriters, mostWriters    = 1 << 10, 1 << 15
+	writersPerCore, enoughWriters = 1 << 10, 1 << 13
+	floodHeld                     = 5 * time.Second // after that
 	// floodTenants is enough that no limit on one tenant hides the cluster's own.
 	floodTenants = 128
 	// mostGrowth is how much memory a flood may add to one server. It is far
@@ -41,7 +42,9 @@ func overload(s *stage) {
 		turnedAway atomic.Int64
 		n          int
 	)
-	enough := func() bool { return n >= writersPerCore*runtime.GOMAXPROCS(0) && turnedAway.Load() > 0 }
+	enough := func() bool {
+		return n >= max(enoughWriters, writersPerCore*runtime.GOMAXPROCS(0)) && turnedAway.Load() > 0
+	}
 	flooding, stop := context.WithCancel(s.ctx)
 	for ; n < mostWriters && !enough() && s.ctx.Err() == nil; s.wait(1) {
 		for goal := max(fewestWriters, 2*n); n < goal; n++ {

@@ -20,7 +20,12 @@ func (j *judge) answer(a *record.Attempt) {
 	upUntil := func(t record.Time) bool {
 		return s.surely(a.Sent.Add(-settle), t, func(st *state) bool { return st.runs(node(c)) })
 	}
-	if due := a.Sent.Add(a.Queued + answerWithin); a.Answered > due && upUntil(due) {
+	flooded := !s.surely(a.Sent.Add(-settle), a.Answered, func(st *state) bool { return !st.flooded })
+	due := a.Sent.Add(answerWithin)
+	if flooded { // and so is the checker's own client
+		due = due.Add(a.Queued)
+	}
+	if a.Answered > due && upUntil(due) {
 		j.check(Available, a.Sent, false, story("A running server did not answer within 5 s."))
 		return
 	}
@@ -37,7 +42,6 @@ func (j *judge) answer(a *record.Attempt) {
 		j.check(Majority, a.Sent, !a.Succeeded(), story("A server that reached no majority acknowledged a write."))
 	}
 
-	flooded := !s.surely(a.Sent.Add(-settle), a.Answered, func(st *state) bool { return !st.flooded })
 	switch {
 	case a.Status == http.StatusTooManyRequests && flooded:
 		j.check(Available, a.Sent, a.RetryAfter, story("A 429 did not say when to try again."))

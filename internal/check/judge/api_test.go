@@ -3,14 +3,15 @@ package judge
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/check/record"
 )
 
-// doubt adds a move to host-2 that got a 504 while a server was down.
+// doubt adds a move to host-2 that got a 504 from a server that had just come back.
 func doubt(s *sketch) *record.Attempt {
-	s.fault(0.9, "kill control-3")
+	s.fault(0.9, "restart control-1")
 	return s.ask(1, record.Move, 2, 504, 0)
 }
 
@@ -41,6 +42,11 @@ func TestSaved(t *testing.T) {
 			s.probe(2, 5, forward(2, 20), deliver(20))
 			stop := s.stop(9, 2, 30)
 			stop.VM, stop.IfMatch = "db", 20
+		}},
+		{"an If-Match holds with another VM's seq", "saved", func(s *sketch) {
+			s.start(0.5, 1, 20).Tenant = "blue"
+			doubt(s)
+			s.stop(9, 2, 30).IfMatch = 20
 		}},
 		{"an unknown write is undone", "saved", func(s *sketch) { doubt(s); s.read(2, 2, 20); s.read(3, 1, 10) }},
 		{"an unknown write happens twice", "saved", func(s *sketch) { doubt(s); s.read(2, 2, 20); s.read(3, 2, 21) }},
@@ -93,16 +99,24 @@ func TestAvailable(t *testing.T) {
 	type faults = map[float64]string
 	try(t, []trial{
 		{"refused with no fault", "available", refused(1, nil)},
-		{"refused during an election", "", refused(3, faults{1: "kill control-2"})},
-		{"refused 3 s after it", "available", refused(4.2, faults{1: "kill control-2"})},
+		{"refused during an election", "available", refused(1.1, faults{1: "kill control-2"})},
+		{"refused by a server that has just come back", "", refused(3, faults{1: "restart control-1"})},
 		{"one reflector is enough", "available", refused(2, faults{1: "kill reflector-1 reflector-2"})},
 		{"none is not", "", refused(9, faults{1: "kill reflectors control-3"})},
 		{"unless every server is there", "available", refused(9, faults{1: "kill reflectors", 2: "restart controls"})},
 		{"one of two is back", "available", refused(5.2, faults{1: "kill control-2 control-3", 2: "restart control-2"})},
 		{"but a reflector is away", "", refused(30, faults{1: "kill control-2 control-3 reflector-1", 2: "restart control-2"})},
 		{"but with an old disk", "", refused(30, faults{1: "kill control-2 control-3", 2: "restart control-2 old"})},
+		{"but a reflector was emptied with no leader", "", refused(30, faults{1: "kill control-2 control-3", 2: "restart reflector-1 empty", 3: "restart control-2"})},
+		{"a leader had 3 s to refill it", "available", refused(9, faults{1: "restart reflector-1 empty", 4.2: "kill control-2 control-3", 5: "restart control-2"})},
 		{"an empty disk has been refilled", "available", refused(30, faults{1: "restart control-2 empty", 20: "kill control-3"})},
 		{"no answer in 5 s", "available", func(s *sketch) { s.read(1, 1, 10).Answered = at(6.5) }},
+		{"nor is a wait in the client an excuse", "available", func(s *sketch) { a := s.read(1, 1, 10); a.Answered, a.Queued = at(6.5), time.Second }},
+		{"except in a flood", "", func(s *sketch) {
+			s.fault(0.5, "flood")
+			a := s.read(1, 1, 10)
+			a.Answered, a.Queued = at(6.5), time.Second
+		}},
 		{"no answer from a frozen server", "", func(s *sketch) { s.fault(1, "pause control-1"); s.ask(2, record.Move, 2, 0, 0).Answered = at(8) }},
 		{"a connected host is called down", "available", func(s *sketch) { s.ask(1, record.Move, 2, 409, 0).Code = api.CodeHostDown }},
 		{"a dead one is", "", func(s *sketch) { s.fault(1, "kill host-2"); s.ask(5, record.Move, 2, 409, 0).Code = api.CodeHostDown }},

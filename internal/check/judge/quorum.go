@@ -22,7 +22,7 @@ const tick = 50 * time.Millisecond
 // writes before it counts as any other.
 const (
 	rejoin = settle
-	refill = 10 * time.Second // if it lost data
+	refill = 10 * time.Second // for a control server that lost data, and may need a snapshot
 )
 
 // A recovery is a server's way back from a restart.
@@ -41,7 +41,7 @@ func newQuorum(s *schedule, began, ended record.Time) quorum {
 				named, _ := s.set(f.Nodes) // the schedule has accepted them
 				for c := range servers {
 					if named[c] {
-						servers[c].restart(f.Disk == workload.DiskEmpty || f.Disk == workload.DiskOld)
+						servers[c].restart(f.Disk == workload.DiskEmpty || f.Disk == workload.DiskOld, c < s.Controls)
 					}
 				}
 			}
@@ -60,9 +60,9 @@ func newQuorum(s *schedule, began, ended record.Time) quorum {
 	return q
 }
 
-func (r *recovery) restart(lostData bool) {
+func (r *recovery) restart(lostData, hasLog bool) {
 	r.left = rejoin
-	if r.lostData = r.lostData || lostData; r.lostData {
+	if r.lostData = r.lostData || lostData; r.lostData && hasLog {
 		r.left = refill
 	}
 }
@@ -71,11 +71,6 @@ func (r *recovery) restart(lostData bool) {
 // in the tick that begins at t.
 func (s *schedule) serving(t record.Time, servers []recovery) (serving group) {
 	from, until := t.Add(-settle), t.Add(tick)
-	// The loss of a server takes an election, which gets the same 3 s as a return.
-	before := s.epochs[s.first(from)].controlLinks()
-	if !s.surely(from, until, func(st *state) bool { return slices.Equal(st.controlLinks(), before) }) {
-		return 0
-	}
 	lostData := groupOf(s.Controls, func(c int) bool { return servers[c].lostData })
 	restarted := groupOf(s.Controls, func(c int) bool { return servers[c].left > 0 })
 	// A reflector that lost its disk cannot vouch for a restarted server.
@@ -101,19 +96,6 @@ func (s *schedule) serving(t record.Time, servers []recovery) (serving group) {
 
 func (s *state) linkedToAll(n node, controls group) bool {
 	return controls == controls&groupOf(s.Controls, func(c int) bool { return s.linked(n, node(c)) })
-}
-
-// controlLinks sums up all that could make the control servers change their
-// leader: who reaches whom, who reaches a reflector, and whose disk is full.
-func (s *state) controlLinks() []group {
-	links := []group{s.diskFull, 0}
-	for c := range s.Controls {
-		links = append(links, groupOf(s.Controls, func(k int) bool { return s.linked(node(c), node(k)) }))
-		if groupOf(s.Reflectors, func(r int) bool { return s.linked(node(c), s.reflector(r)) }) != 0 {
-			links[1] |= 1 << c
-		}
-	}
-	return links
 }
 
 // owed reports whether a server had to take writes all the time from a to b.

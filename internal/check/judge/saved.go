@@ -46,6 +46,7 @@ func (j *judge) saved(vms map[vmName][]*record.Attempt) {
 	}
 	j.history.finish()
 	j.oneHistory(acked)
+	j.oneChangeASeq()
 	j.oneVMAnAddress()
 }
 
@@ -103,6 +104,20 @@ func (j *judge) oneHistory(acked []write) {
 		}
 		if soonest == nil || w.ack.Answered < soonest.Answered {
 			soonest = w.ack
+		}
+	}
+}
+
+// oneChangeASeq does for the changes that only a read or an If-Match showed what
+// oneHistory does for the acknowledged: none may have another's seq.
+func (j *judge) oneChangeASeq() {
+	for _, life := range j.history.addresses {
+		for _, c := range life.changes {
+			if other := j.history.bySeq[c.seq]; !c.doubtful && other != life {
+				j.check(Saved, c.earliest, false, func() string {
+					return fmt.Sprintf("Two addresses had a change with seq %d.", c.seq) + j.lifeLines(life, c.earliest) + j.lifeLines(other, c.earliest)
+				})
+			}
 		}
 	}
 }

@@ -3,6 +3,7 @@ package judge
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/kestrel-mobile/perch/internal/check/record"
 )
@@ -85,6 +86,9 @@ func (j *judge) attemptLine(a *record.Attempt) string {
 	}
 	if a.Key != "" {
 		line += ", key " + a.Key
+	}
+	if a.Queued > 100*time.Millisecond {
+		line += fmt.Sprintf(", %.1f s in the client", a.Queued.Seconds())
 	}
 	switch {
 	case a.Succeeded():

@@ -101,6 +101,7 @@ type Attempt struct {
 	Sent     Time `json:"sent"`
 	Answered Time `json:"answered"` // or given up on
 	// Queued is how long after Sent the request left the client, if that is known.
+	// It is an excuse only in a flood, for a server too can hold a request back.
 	Queued time.Duration `json:"queued,omitempty"`
 
 	Status     int       `json:"status,omitempty"` // 0 without an answer
