@@ -1,10 +1,15 @@
 package check
 
 import (
+	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -61,6 +66,32 @@ func (s *stage) fillDisk(name string) {
 	if !errors.Is(err, unix.ENOSPC) {
 		s.fail(errors.Join(fmt.Errorf("the disk of %s could not be filled", name), err))
 	}
+}
+
+// untilFull waits for a sign that a filled disk is felt. A server may have set
+// room aside, and until the load has used that up, nothing is put to the test.
+func (s *stage) untilFull(felt func() bool) {
+	for end := time.Now().Add(time.Minute); s.ctx.Err() == nil && !felt(); s.wait(0.1) {
+		if time.Now().After(end) {
+			s.expect(false, "a disk was full for a minute, and it made no difference")
+			return
+		}
+	}
+}
+
+// deposed reports whether another server has taken the lead from this one.
+func (s *stage) deposed(name string) bool {
+	ctx, cancel := context.WithTimeout(s.ctx, deadline)
+	defer cancel()
+	leader, err := s.lab.Leader(ctx)
+	return err == nil && leader.Name != name
+}
+
+// refusesWrites tries one write, and reports whether the cluster failed to save it.
+func (s *stage) refusesWrites() bool {
+	key := strings.ToLower(rand.Text()[:12])
+	start := record.Request{Verb: record.Start, Tenant: s.prefix + red, VM: "vm-" + key, Host: s.aim.anyHost(), Key: key}
+	return s.caller.try(s.ctx, 0, start).Status >= http.StatusInternalServerError
 }
 
 // freeDisks makes room again. The servers must notice by themselves.

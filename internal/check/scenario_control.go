@@ -16,6 +16,7 @@ var controlScenarios = []Scenario{
 	{Name: "old-disk", About: "a server with an old disk meets a lagging one, while the third is down", Exercises: also(judge.Majority), script: badDisk(lab.DiskOld)},
 	{Name: "empty-disk", About: "the same with an empty disk", Exercises: also(judge.Majority), script: badDisk(lab.DiskEmpty)},
 	{Name: "one-back-of-two", About: "two of three are killed and one restarts intact: writes resume in 3 s", Exercises: also(judge.Majority), script: oneBack},
+	{Name: "one-back-after-refill", About: "the same, 3 s after a reflector lost its disk", Exercises: also(judge.Majority), script: oneBackAfterRefill},
 	{Name: "power-loss", About: "every node dies at once, and one control server never returns", Exercises: basics, script: powerLoss, unmixed: true},
 	{Name: "full-disk", About: "the leader's disk fills up, and then a majority's", Exercises: basics, script: fullDisk},
 }
@@ -119,6 +120,22 @@ func oneBack(s *stage) {
 	}
 }
 
+// oneBackAfterRefill needs the word of a reflector that knows only what a leader
+// has told it since it was emptied.
+func oneBackAfterRefill(s *stage) {
+	s.wait(2)
+	reflector, _ := s.reflectors()
+	s.restartWith(lab.DiskEmpty, reflector)
+	s.wait(3.3)
+	lost := s.controls()[:s.majority()]
+	s.kill(lost...)
+	s.wait(4)
+	s.restart(lost[0])
+	s.wait(6)
+	s.restart(lost[1:]...)
+	s.wait(4)
+}
+
 // powerLoss kills processes, so what they wrote without fsync survives. Only
 // real machines can test that.
 func powerLoss(s *stage) {
@@ -136,10 +153,12 @@ func fullDisk(s *stage) {
 	s.wait(7)
 	controls := s.controls()
 	s.fillDisk(controls[0])
+	s.untilFull(func() bool { return s.deposed(controls[0]) })
 	s.wait(7)
 	for _, name := range controls[1:s.majority()] {
 		s.fillDisk(name)
 	}
+	s.untilFull(s.refusesWrites)
 	s.wait(5)
 	s.freeDisks(controls[:s.majority()])
 	s.wait(8)

@@ -13,6 +13,7 @@ var moveScenarios = []Scenario{
 	{Name: "moved-then-stopped", About: "a VM stops away from home", Exercises: also(judge.CaughtUp), script: movedThenStopped},
 	{Name: "shared-addresses", About: "two tenants' VMs with one address trade hosts", Exercises: basics, script: sharedAddresses},
 	{Name: "stale-relays", About: "packets follow a chain of hosts with old tables", Exercises: also(judge.Static, judge.CaughtUp), script: staleRelays},
+	{Name: "announcement-missed", About: "hosts hear of a move, and are cut off when its new host announces it", Exercises: also(judge.CaughtUp), script: announcementMissed},
 	{Name: "marker-released", About: "a released address leads back to a host that still points away", Exercises: basics,
 		script: markerReleased, releaseAfter: 2 * time.Second, unmixed: true},
 	{Name: "new-host-crashes", About: "the new host of a moved VM crashes", Exercises: also(judge.Withdrawn), script: hostOfMovedVMCrashes(1)},
@@ -119,6 +120,22 @@ func staleRelays(s *stage) {
 	s.wait(2)
 	s.heal()
 	s.wait(4.5)
+}
+
+// announcementMissed has hosts come back with a table that is up to date but for
+// one route, and no later change to bring it.
+func announcementMissed(s *stage) {
+	h := s.hosts(5)
+	v := s.start(red, h[0]).watch(12, h[2:]...)
+	s.wait(1)
+	s.pause(h[1])
+	v.move(h[1])
+	s.wait(1)
+	s.cut(h[2:], allReflectors)
+	s.resume(h[1])
+	s.wait(4)
+	s.heal()
+	s.wait(7)
 }
 
 // markerReleased builds two tables that point at each other. The home host

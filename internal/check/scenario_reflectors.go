@@ -13,6 +13,7 @@ var reflectorScenarios = []Scenario{
 	{Name: "reflector-cut-hosts", About: "a reflector is cut from its hosts only", Exercises: basics, script: reflectorCutFrom(allHosts)},
 	{Name: "reflector-detour", About: "two groups of hosts have a reflector each, and those meet only through a third", Exercises: basics, script: reflectorDetour},
 	{Name: "one-reflector-left", About: "all reflectors but one are dead: writes go on, and converge", Exercises: basics, script: oneReflectorLeft},
+	{Name: "reflector-handover", About: "the other reflectors die while hosts are still finding a restarted one", Exercises: basics, script: reflectorHandover},
 	{Name: "no-reflector-left", About: "all reflectors are dead for 15 s, then one is back, empty", Exercises: also(judge.Static), script: noReflectorLeft},
 	{Name: "no-server-left", About: "every reflector and control server is dead: forwarding goes on", Exercises: also(judge.Static), script: noServerLeft, unmixed: true},
 }
@@ -68,6 +69,25 @@ func oneReflectorLeft(s *stage) {
 	s.kill(others...)
 	s.wait(12)
 	s.restart(others...)
+	s.wait(5)
+}
+
+// reflectorHandover leaves the first hosts to find a restarted reflector with
+// only its word, before it has heard from the rest.
+func reflectorHandover(s *stage) {
+	for _, overlap := range []float64{0.05, 0.15, 0.3} {
+		s.wait(3)
+		heir, others := s.reflectors()
+		s.kill(heir)
+		s.cut(names{heir}, others) // or they would tell it who is alive
+		s.wait(2)
+		s.restart(heir)
+		s.wait(overlap)
+		s.kill(others...)
+		s.wait(2)
+		s.heal()
+		s.restart(others...)
+	}
 	s.wait(5)
 }
 

@@ -49,7 +49,8 @@ var Bugs = []Bug{
 			"s.sessions[reflector], s.verdicts[reflector] = nil, nil\n\tif !s.connected() {\n\t\ts.belief = liveness.Belief{}\n\t\ts.table.SetUp(nil)\n\t}"}},
 	},
 	{
-		Name: "never-declare-down", Simulated: true, Scenario: "host-crashes", Promise: judge.Withdrawn,
+		// While writes go on, a dead host is soon given up for not letting go of a VM.
+		Name: "never-declare-down", Simulated: true, Scenario: "crash-without-majority", Promise: judge.Withdrawn,
 		Edits: []Edit{{"internal/liveness/judge.go", "now + Hold", "now + time.Hour"}},
 	},
 	{
@@ -61,11 +62,11 @@ var Bugs = []Bug{
 		Edits: []Edit{{"internal/rib/rib.go", "rt.State == route.Announced && !e.announced", "false"}},
 	},
 	{
-		Name: "resume-by-cursor-alone", Simulated: true, Scenario: "reflector-detour", Promise: judge.Converged,
+		Name: "resume-by-cursor-alone", Simulated: true, Scenario: "announcement-missed", Promise: judge.Converged,
 		Edits: []Edit{{"internal/speaker/speaker.go", "\ts.askForOwed(", "\t_ = s.askForOwed //"}},
 	},
 	{
-		Name: "condemn-on-restart", Simulated: true, Scenario: "no-reflector-left", Promise: judge.Steady,
+		Name: "condemn-on-restart", Simulated: true, Scenario: "reflector-handover", Promise: judge.Steady,
 		Edits: []Edit{{"internal/liveness/judge.go", "now-j.soundSince >= listening", "true"}},
 	},
 	{
