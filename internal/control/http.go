@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"path"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -25,7 +26,6 @@ const (
 
 	// These bound the memory that requests hold, before admission has seen them.
 	// Batches have a budget of their own, so a flood of them shuts out no single write.
-	maxRequests   = 10_000
 	maxBody       = 4 << 10
 	maxBatchBody  = 1 << 20
 	maxBatchBytes = 16 << 20
@@ -33,6 +33,12 @@ const (
 	batchPath   = "/v1/batch"
 	openAPIPath = "/openapi.json"
 )
+
+// maxRequests bounds the single requests under way. It goes by the processors, for
+// a server that takes more than it can finish in time owes 429 and gives 504.
+// Even the least holds all that a burst of the peak load sends while a server
+// waits for a leader.
+var maxRequests = min(max(1000*runtime.GOMAXPROCS(0), 2000), 10_000)
 
 func (s *server) handler() http.Handler {
 	config := huma.DefaultConfig("Perch", "1")
