@@ -12,7 +12,7 @@ three agree without a message, and a flood through all of them gets no more than
 1. *An idle fleet was trusted with 16,000 changes.* In `TestAdmission`'s model, a fleet that takes 3,000 a second then
    made a change wait 3.8 s. With 6,000 it is 1.5 s. That alone slowed the climb to 30,000 a second, and failed another case,
    because the model had left out that hosts are asked to confirm at once when the window is half full. The model now has
-   that, with its limits unchanged.
+   that, with its limits unchanged. [A review](checker-corrections.md#the-review) brought the old model back beside it.
 2. *Refusing at once.* A client that ignores `Retry-After` made the servers parse 216,000 ops a second only to refuse
    them. A request now waits up to 150 ms for room, which cut that to 27,375.
 3. *Limiting the rate but not the burst.* Changes are fed in order, so others still queued behind each admitted batch.

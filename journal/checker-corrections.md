@@ -4,7 +4,7 @@ A failing fault test is fixed in the system. When the check itself was wrong, it
 and listed here for someone else to review. Changes that only made it stricter are listed too, with the bugs
 that they find.
 
-## After a failure: to be reviewed
+## After a failure
 
 **1. The 5 s of an answer count from when the request left the client.** `overload` with 32,768 writers had 37
 answers later than 5 s, on a machine with a load average of 200 to 300. The time ran from the call, so it
@@ -39,7 +39,7 @@ No scenario sends such a write.
 answers a read for 5 s after a trace, the checker now brings them back, and records that like any fault. The judge is
 unchanged, and so are the scenarios and every trace that leaves a server answering.
 
-## Short of the promise's words, from the start: to be reviewed
+## Short of the promise's words, from the start
 
 - `available` is not demanded when it would rest on a reflector that lost its disk and has had no leader to
   refill it. No safe design can tell that case from a loss of writes. docs/promises.md names it as a limit.
@@ -48,8 +48,65 @@ unchanged, and so are the scenarios and every trace that leaves a server answeri
 ## Failures that were not Perch's, and changed nothing
 
 In the first run of all scenarios, `move-twice` and `moved-then-stopped` failed: three hosts ended with "failed
-to create new OS thread", at the second in which a 4,000-host lab used up the machine's process ids. They were
-run again as they were. A report now names nodes that died before it tells its stories.
+to create new OS thread", at the second in which a 4,000-host lab used up the machine's process ids. They were not run
+again until the review below. Then, unchanged, with `--hosts 40 --rate 100`, both passed: 153,012 and 101,882 probes.
+A report now names nodes that died before it tells its stories.
+
+## The review
+
+By someone who wrote none of the above, against the words of docs/promises.md. Where a change was looser than
+needed it was tightened, so the sections above say what was, and this one what is.
+
+| Change | As strict? | Done |
+|---|---|---|
+| 1. The 5 s count from when the request left | **No.** A server can hold a request in its client, by a slow handshake or by not reading, and that was excused at any load | Excused only in a flood. See below |
+| 2. Flood until turned away | **Not on a small machine**, where it could stop at 2,048 writers. The version that failed had 8,192 | Never fewer than 8,192 |
+| 3. All servers together owe writes | Yes: it only adds checks | |
+| 4. An If-Match is evidence | **Nearly.** The seq was believed even if another VM's change had it, so a server that ignored If-Match could hide behind any unanswered write | No two addresses may have a change with one seq, however it was shown |
+| An address outside the CIDR | Yes. The promise is about valid writes, and the judge works validity out for itself | |
+| A trace may end with the servers down | Yes. The canaries go on through those 5 s, so servers that ought to answer are caught before they are revived | |
+| 3 s for an election | **No.** The promise has no such grace, and Perch needs none | Removed. See below |
+| A reflector emptied with no leader | **Needed, but too wide.** The survivors see just what they would if that reflector alone had noted a write that an old disk has lost. But the excuse also lasted 10 s *with* a leader | 3 s, and the new `one-back-after-refill` holds Perch to it. The rest is still short of the promise, and a known limit |
+| `TestAdmission`'s model ([admission.md](admission.md)) | **No.** The hurry is real, and older than the change. But it was given 100 ms, and the old model was dropped | See below |
+
+**Elections.** The excuse covered the very seconds that the `leader-*` scenarios are there for. The same records,
+judged for `available` with and without it (200 hosts; no violation either way):
+
+| Checks | With | Without |
+|---|--:|--:|
+| `leader-killed` | 5,429 | 9,939 |
+| `leader-frozen` | 5,091 | 8,238 |
+| `leader-cut` | 6,970 | 15,865 |
+| `two-of-five` | 7,295 | 11,930 |
+
+Without it, `random --seed 5 --duration 30m` has none in 157,534 checks, and a random mix at 4,000 hosts none in 342,864.
+The judge's own tests had leaned on the excuse for their 504s, which now come from a server that has just restarted.
+
+**The 5 s.** First the excuse was removed altogether. `overload` at 200 hosts on a 32-core machine still passed: its slowest
+answer took 2.2 s. But with the checker and all 46 nodes on 4 cores it failed, with 4,706 answers later than 5 s from
+the call. The slowest took 7.9 s, and none more than 3.7 s after it had left the client. So the excuse is back for
+floods alone, and that record, judged again, passes. This is stricter than what was reviewed, and looser than the
+promise. The 37 late answers that began all this remain unexplained.
+
+**`TestAdmission`.** Every case now runs with hosts that confirm 100 and 300 ms after they are hurried, and with the old
+model, in which hurrying does nothing. The limits are the same. One case is left out of the old model, since it still
+fails there: a fleet that keeps up admits 4,814 a second of a tenant's 5,000, where 4,900 are wanted. It fails from 400 ms on.
+
+**`full-disk` passed without doing half its job.** A log grows 256 KiB at a time, and the second server's disk was freed
+again before that was used up: its log had no error. The scenario now waits until the leader is deposed, and then until a
+write fails, and fails if either takes a minute. Both servers now meet a full disk, and Perch passes.
+
+**`overload` on 2 cores found a fault in Perch, and still fails.** Each server took up to 10,000 requests, more than it
+could finish, and gave 504 where 429 was owed. It now takes 1,000 a processor, from 2,000 to 10,000. One run each of
+`taskset -c 28-29 perch check --scenario overload --hosts 40 --rate 100`:
+
+| | Violations of `available` | Writes never answered | Checker's longest stall |
+|---|--:|--:|--:|
+| 10,000 requests | 10,268 | 9,240 | 1,286 ms |
+| 2,000 requests | 16 | 101 | 461 ms |
+| And the flood on a connection for every 256 writers (dropped) | 5,559 | 1,120 | 5,821 ms |
+
+The 16 had not left the client in 10 s. The scenario was not eased for that.
 
 ## Only stricter
 

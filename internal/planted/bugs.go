@@ -5,7 +5,7 @@ import "github.com/kestrel-mobile/perch/internal/check/judge"
 // Bugs lists what gets planted.
 var Bugs = []Bug{
 	{
-		Name: "ignore-the-seq", Simulated: true, Scenario: "stuck-behind", Promise: judge.NoRevert,
+		Name: "ignore-the-seq", Simulated: true, Scenario: "stuck-behind", Promise: judge.Converged,
 		Edits: []Edit{
 			{"internal/fib/table.go", "case r.Seq <= t.cursor:\n\t\t\t\tt.fulfil(r)", "case r.Seq <= t.cursor:\n\t\t\t\tt.put(r)"},
 			{"internal/fib/table.go", "u.Snapshot && u.To >= t.cursor", "u.Snapshot"},
