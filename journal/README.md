@@ -1,0 +1,36 @@
+# Journal
+
+One entry for each key decision: the problem and how it showed, the options with their numbers, the choice, and what
+failed or was guessed wrong. An option that lost names the commit that still has it.
+
+| Routing | |
+|---|---|
+| [table-rule.md](table-rule.md) | A cursor with a layer on top; make before break; how owed routes avoid a storm |
+| [liveness.md](liveness.md) | Reflectors pass on only whom they hear themselves |
+| [blocks.md](blocks.md), [shares.md](shares.md) | Blocks against one route a VM, and how many shares |
+| [overtaking.md](overtaking.md) | Feed in order, or let routes pass a slow host |
+| [standbys.md](standbys.md) | Cursors with alerts, or a slow copy of the feed |
+
+| Speed | |
+|---|---|
+| [baseline.md](baseline.md) | The commit that later ones are measured against |
+| [fan-out.md](fan-out.md) | What waking a host costs, and the rolling round |
+| [overload-collapse.md](overload-collapse.md) | The worst bug so far, and its six causes |
+| [many-machines.md](many-machines.md) | What only separate machines showed |
+| [admission.md](admission.md) | Writes are paced by what hosts confirm |
+
+| Storage | |
+|---|---|
+| [store-guard.md](store-guard.md) | Surviving an old or empty disk |
+| [store-failover.md](store-failover.md) | Losing the leader |
+| [store-log.md](store-log.md) | Why the log on disk is our own |
+| [intent-state.md](intent-state.md) | A state machine that never makes a write wait |
+
+| Checking | |
+|---|---|
+| [checker-design.md](checker-design.md) | A checker that knows only the outside |
+| [checker-corrections.md](checker-corrections.md) | Every change to a check that had failed, and its review |
+| [planted-bugs.md](planted-bugs.md) | The checks can fail |
+| [routing-review.md](routing-review.md) | Six bugs that a fresh reading found |
+| [bench-measuring.md](bench-measuring.md) | Timing every change on every host |
+| [lab-processes.md](lab-processes.md), [lab-cuts-and-addresses.md](lab-cuts-and-addresses.md) | Thousands of processes, and cuts between them |
