@@ -68,3 +68,16 @@ These were reasoned, not run.
 - Summaries are flooded without removing copies. That costs only while thousands of routes are owed.
 - A reflector that is not sound, but reaches one current control server, goes on feeding its hosts. Their tables
   then move forward, which `static` read strictly does not allow, and which does no harm.
+
+## Later: a seventh, found by 100,000 seeds
+
+About one seed in 4,000 of `TestPromisesHoldWhileFaultsLast` failed (1584, 4302, 8283 and others, at `02ecbfd`); the usual
+few hundred never had. A VM moves away from home and stops, while both its first host and its last hear only a reflector
+that is cut from the control servers. The last host is declared down for not letting go, and the marker drops packets. But
+once the marker is released, packets go to the block's host, which was still up, and which relayed them to the stopped VM.
+In production that takes a ten-minute partial cut.
+
+Options: relay only for a few seconds after a VM has left; release a marker only when every host has it; or have the
+block's host take each marker as an assignment, and be down if it does not. We took the last. It uses the rule that was
+there already, needs no clock in the table, and costs one message for each stop away from home.
+`TestAReleasedAddressDoesNotLeadBackToAStoppedVM` fails without it.

@@ -43,6 +43,9 @@ func (t *Table) assign(a wire.Assignment) {
 		// Should the VM go again before the feed has caught up, this keeps the
 		// address from falling back to where it was before it came.
 		t.runAhead(route.Route{Key: a.Key, Seq: a.Seq, Host: t.self})
+	case a.Action == wire.Mark:
+		t.runAhead(route.Route{Key: a.Key, Seq: a.Seq, State: route.Marker})
+		return
 	case a.Action == wire.Leave && running && a.Seq > max(t.cursor, t.ahead[a.Key].Seq):
 		t.leavers[a.Key] = leaver{placed, a.Seq}
 	}

@@ -25,7 +25,8 @@ type debt struct {
 	due  time.Duration
 }
 
-// Expect notes that the change with that seq may have taken a VM from a host.
+// Expect notes that the change with that seq may have taken a VM from a host,
+// or from an address of its block.
 func (d *Debts) Expect(h route.HostID, seq route.Seq, now time.Duration) {
 	d.recent = append(d.recent, debt{h, seq, now + letGo})
 }

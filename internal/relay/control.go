@@ -90,6 +90,14 @@ func (r *Relay) follow(changes []route.Change) error {
 		if c.From != 0 {
 			r.judge.Expect(c.From, c.Seq, r.now)
 		}
+		// One day the marker goes, and packets come to the block's host again. It
+		// must not then still relay them to where the VM was.
+		if c.Effect == route.SetMarker {
+			if home := r.rib.Home(c.Key); home != 0 {
+				r.judge.Expect(home, c.Seq, r.now)
+				assign(home, c, wire.Mark)
+			}
+		}
 		switch {
 		case c.Host != nil:
 			joined = append(joined, c.Host.ID)

@@ -33,7 +33,10 @@ type RIB struct {
 	cursor  route.Seq
 	lastFed route.Seq // no change in (lastFed, cursor] is for every host to hear
 
-	lists map[route.HostID]*list // at the intent
+	// At the intent:
+	lists  map[route.HostID]*list
+	cidrs  map[route.TenantID]route.Tenant
+	owners map[route.Share]route.HostID
 
 	// At the cursor:
 	tenants map[route.TenantID]route.Tenant
@@ -78,16 +81,19 @@ func New(image *wire.Image, seed uint64) *RIB {
 		cursor:  image.Seq,
 		lastFed: image.Seq,
 		lists:   map[route.HostID]*list{},
+		cidrs:   map[route.TenantID]route.Tenant{},
+		owners:  map[route.Share]route.HostID{},
 		tenants: map[route.TenantID]route.Tenant{},
 		hosts:   map[route.HostID]route.Host{},
 		table:   route.NewTable(len(image.Away), seed),
 		owed:    map[route.Key]route.Route{},
 	}
 	for _, t := range image.Tenants {
-		r.tenants[t.ID] = t
+		r.tenants[t.ID], r.cidrs[t.ID] = t, t
 	}
 	for _, h := range image.Hosts {
-		r.hosts[h.ID], r.list(h.ID).block = h, h.Block
+		r.hosts[h.ID] = h
+		r.giveBlock(h)
 	}
 	for _, p := range image.Home {
 		r.list(p.Host).vms[p.Key] = p.Seq
@@ -132,9 +138,31 @@ func (r *RIB) Extend(c route.Change, now time.Duration) {
 		to.vms[c.Key], to.changed = c.Seq, c.Seq
 	}
 	if c.Host != nil {
-		r.list(c.Host.ID).block = c.Host.Block
+		r.giveBlock(*c.Host)
+	}
+	if t := c.Tenant; t != nil {
+		if r.cidrs[t.ID] = *t; !t.CIDR.IsValid() {
+			delete(r.cidrs, t.ID)
+		}
 	}
 	r.history = append(r.history, e)
+}
+
+func (r *RIB) giveBlock(h route.Host) {
+	l := r.list(h.ID)
+	delete(r.owners, l.block)
+	if l.block = h.Block; h.Block != route.NoShare {
+		r.owners[h.Block] = h.ID
+	}
+}
+
+// Home returns the host whose block holds an address, or zero.
+func (r *RIB) Home(k route.Key) route.HostID {
+	t, ok := r.cidrs[k.Tenant()]
+	if !ok {
+		return 0
+	}
+	return r.owners[t.Share(k)]
 }
 
 // Greeting returns the first Assign for a host whose list of VMs goes as far as

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/intent"
 )
 
 // These are schedules that chance is unlikely to draw. Each is played with many
@@ -83,5 +84,25 @@ func TestAHostBackFromACutLearnsOfADeathInTime(t *testing.T) {
 		clear(w.cuts)
 		w.run(convergeWithin)
 		w.checkWithdrawn(dead)
+	})
+}
+
+func TestAReleasedAddressDoesNotLeadBackToAStoppedVM(t *testing.T) {
+	playCase(t, 3, func(w *world) {
+		w.commit(api.Op{Verb: api.Move, Tenant: "quiet", VM: "at-home", Host: "host-2"})
+		w.run(convergeWithin)
+		// Its first host and its last now hear only a reflector that hears no news.
+		for _, c := range w.controls {
+			w.cut(w.reflectors[0].node, c.node)
+		}
+		for _, r := range w.reflectors[1:] {
+			w.cut(w.hosts[0].node, r.node)
+			w.cut(w.hosts[1].node, r.node)
+		}
+		w.commit(api.Op{Verb: api.Stop, Tenant: "quiet", VM: "at-home"})
+		w.run(withdrawWithin)
+		w.agree(intent.Command{Release: 100, ReleaseBefore: epoch.Add(w.now)})
+		w.run(convergeWithin)
+		w.checkConnected()
 	})
 }

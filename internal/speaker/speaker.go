@@ -152,9 +152,10 @@ func (s *Speaker) answer(m *wire.Assign) *wire.Announce {
 	}
 	for _, a := range m.VMs {
 		p := route.Placement{Key: a.Key, Seq: a.Seq, Host: s.self}
-		if a.Action != wire.Run {
+		switch {
+		case a.Action == wire.Leave || a.Action == wire.Stop:
 			answer.Withdrawn = append(answer.Withdrawn, p)
-		} else if s.table.Hosts(a.Key, a.Seq) {
+		case a.Action == wire.Run && s.table.Hosts(a.Key, a.Seq):
 			answer.Routes = append(answer.Routes, p)
 		}
 	}

@@ -27,11 +27,13 @@ type Assignment struct {
 // Action is what a host is to do with a VM.
 type Action uint8
 
-// A VM that leaves has moved to another host; one that stops is gone.
+// A VM that leaves has moved to another host; one that stops is gone. Mark is
+// for a VM that stopped elsewhere, with an address from this host's block.
 const (
 	Run Action = iota
 	Leave
 	Stop
+	Mark
 )
 
 // Announce is a host's answer to an Assign, which reflectors pass to their peers.
@@ -87,7 +89,7 @@ func (m *Assign) fields(c *coder) {
 	list(c, &m.VMs, func(c *coder, a *Assignment) {
 		c.key(&a.Key)
 		c.seq(&a.Seq)
-		number(c, &a.Action, Stop)
+		number(c, &a.Action, Mark)
 	})
 }
 
