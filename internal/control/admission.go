@@ -47,6 +47,7 @@ type admission struct {
 	// applied, each of which fades away over a second. So it reads as a rate.
 	tenants map[string]*load
 	total   load
+	busiest *load // of the tenants, as of the last write
 
 	unconfirmed int // changes that the fleet lacked at the last tick, and ops applied since
 	window      int
@@ -62,7 +63,9 @@ type load struct {
 
 func (l load) rate() float64 { return float64(l.pending) + l.recent }
 
-func newAdmission() *admission { return &admission{tenants: map[string]*load{}, window: minWindow} }
+func newAdmission() *admission {
+	return &admission{tenants: map[string]*load{}, busiest: new(load), window: minWindow}
+}
 
 // admit takes all of a request's ops, or none. If it takes them, call done
 // once they have been answered.
@@ -95,6 +98,8 @@ func (a *admission) try(ops []intent.Op) (why string, ticked <-chan struct{}) {
 			switch {
 			case dominant && own > floodRate:
 				return "tenant " + op.Tenant + " is writing more than its share", a.ticked.wait()
+			case a.tenants[op.Tenant] != a.busiest && total-a.busiest.rate() < assuredRate:
+				// One tenant has filled the window, and must not use up the others' assured rate.
 			case backlog >= a.window || heavy && backlog >= a.window*4/5:
 				return "the hosts have yet to confirm the changes before these", a.ticked.wait()
 			}
@@ -145,7 +150,9 @@ func (a *admission) add(ops []intent.Op, each load) {
 			a.tenants[op.Tenant] = l
 		}
 		l.pending += each.pending
-		l.recent += each.recent
+		if l.recent += each.recent; l.rate() > a.busiest.rate() {
+			a.busiest = l
+		}
 	}
 	a.total.pending += each.pending * len(ops)
 	a.total.recent += each.recent * float64(len(ops))

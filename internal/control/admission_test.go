@@ -134,3 +134,21 @@ func TestALargeTenantsBatchGoesInSlices(t *testing.T) {
 		}
 	}
 }
+
+func TestATenantThatFillsTheWindowShutsOutOnlyItself(t *testing.T) {
+	a := newAdmission()
+	by := func(tenant string, n int) []intent.Op {
+		return slices.Repeat([]intent.Op{{Op: api.Op{Tenant: tenant}}}, n)
+	}
+	a.applied(by("flood", 2*minWindow)) // through other servers, while everyone else was quiet
+	if why, _ := a.try(by("flood", 1)); why == "" {
+		t.Error("the flood goes on")
+	}
+	admitted := 0
+	for why := ""; why == ""; admitted++ {
+		why, _ = a.try(by(fmt.Sprint("t", admitted%300), 1))
+	}
+	if admitted < assuredRate || admitted > assuredRate+1 {
+		t.Errorf("the others got %d writes in, and are assured of %d", admitted, assuredRate)
+	}
+}
