@@ -32,3 +32,8 @@ but together they needed more pids than there were, and a reflector crashed, pre
   and its time of birth, and threads are told apart (`TestAStalePidMayBeAThreadOfTheSameNode`).
 
 The check of limits is still a look at one moment. Labs that start together can each pass it.
+
+**Later: a restart that came too soon.** In one run of all scenarios, a reflector restarted by `crash-and-reflector-restart`
+died of "address already in use", 3 ms after the kill; the other restarts took 10 ms or more. The lab took a process for ended
+when no thread that `/proc` listed was alive, and a listing can miss threads while others die. That cause is by reading, and
+was not reproduced. It now asks the process's pidfd, which the kernel marks only when the last thread has gone.

@@ -31,8 +31,17 @@ func birth(pid int) string { return statField(procDir(pid), birthField) }
 // further threads, for which /proc answers just the same.
 func isThread(pid int) bool { return unix.Tgkill(pid, pid, 0) == unix.ESRCH }
 
-// exited reports whether a process has ended. A zombie has.
-func exited(pid int) bool { return allThreadsIn(pid, "ZX") }
+// exited reports whether every thread of a process has ended, as a zombie's have.
+// A listing of its threads would not do: it can miss some while others die.
+func exited(pid int) bool {
+	fd, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return err == unix.ESRCH || isThread(pid)
+	}
+	defer unix.Close(fd)
+	ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+	return ready > 0
+}
 
 // halted reports whether a process is paused or has ended.
 func halted(pid int) bool { return allThreadsIn(pid, "TtZX") }
