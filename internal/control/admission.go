@@ -28,6 +28,7 @@ const (
 
 	// assuredRate, in writes a second, is admitted whatever the fleet confirms. It
 	// is over three times the peak, so that trouble with hosts never stops the API.
+	// The tenants beside the busiest have as much again between them.
 	assuredRate = 1000
 
 	// A tenant dwarfs the others if it writes over twice as much as they all do,

@@ -26,14 +26,19 @@ type Belief struct {
 // missedLimit is longer than listening, so it matters only if no reflector lasts that long.
 const missedLimit = uint8((listening + time.Second) / Keepalive)
 
+// Counts reports whether one reflector's verdicts, if any, carry weight among all.
+func Counts(v *wire.Verdicts, all []*wire.Verdicts) bool {
+	knows := func(other *wire.Verdicts) bool { return other != nil && other.Informed && other.Complete }
+	return v != nil && v.Sound && (v.Informed || !slices.ContainsFunc(all, knows))
+}
+
 // Revise takes the latest verdicts of every live session, and reports whether
 // the belief changed. While patient, it lets hosts come up but none go down
 // on one verdict.
 func (b *Belief) Revise(verdicts []*wire.Verdicts, patient bool) (changed bool) {
 	up, complete := b.scratch[:0], false
-	informed := slices.ContainsFunc(verdicts, func(v *wire.Verdicts) bool { return v != nil && v.Informed && v.Complete })
 	for _, v := range verdicts {
-		if v != nil && v.Sound && (v.Informed || !informed) {
+		if Counts(v, verdicts) {
 			up.AddAll(v.Up)
 			complete = complete || v.Complete
 		}

@@ -162,11 +162,11 @@ func (s *Speaker) answer(m *wire.Assign) *wire.Announce {
 	return answer
 }
 
-// believe runs only when a sound reflector has just been heard. Were it to run
-// when a session ends, a host that is being cut off could be left believing
-// whichever session happened to last longest.
+// believe runs only when a reflector whose word counts has just been heard.
+// Otherwise a host that is being cut off could be left believing whichever dead
+// session happened to last longest.
 func (s *Speaker) believe(heard int, now time.Duration) {
-	if v := s.verdicts[heard]; v != nil && v.Sound && s.belief.Revise(s.verdicts, now < s.patientUntil) {
+	if liveness.Counts(s.verdicts[heard], s.verdicts) && s.belief.Revise(s.verdicts, now < s.patientUntil) {
 		s.table.SetUp(s.belief.Up())
 	}
 }
