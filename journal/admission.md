@@ -37,3 +37,8 @@ down, and writes to them got 409. Its cause was not established.
 **Known limits.** The window follows cursors, and a cursor passes routes that are still owed: going by settled routes
 would let one silent host stop everybody. So a fleet whose announcements lag, while its feed does not, is not protected.
 Several tenants that flood together are held only by the window, so the others may wait its 1.5 s.
+
+**Later, at 4,000 hosts,** a flood of batches put the others' p99 at 30 and 6.4 times what it was (`--experiment flood-batch`, two runs). In
+the first, the p99 until saved was 1,124 ms: a 429 and its `Retry-After`. By our reading, a flood that starts while the others are quiet
+dwarfs nobody yet, and fills the window at once. The tenants beside the busiest now have the assured rate to themselves (`aaa3b12`).
+Their changes still queue behind that first surge: see [the results](../docs/results.md).

@@ -81,3 +81,8 @@ Options: relay only for a few seconds after a VM has left; release a marker only
 block's host take each marker as an assignment, and be down if it does not. We took the last. It uses the rule that was
 there already, needs no clock in the table, and costs one message for each stop away from home.
 `TestAReleasedAddressDoesNotLeadBackToAStoppedVM` fails without it.
+
+**And an eighth.** With that fix one seed of 100,000 failed, 10658, on `static`. A host was cut off together with one reflector.
+That reflector lost the control servers 50 ms before it knew itself unsound. In between, its message made the host weigh the
+verdicts again, and a dead session's old one, which was informed and lacked a live host, now overruled it. A host now revises its
+beliefs only when it hears a reflector whose word counts.
