@@ -35,5 +35,5 @@ The check of limits is still a look at one moment. Labs that start together can 
 
 **Later: a restart that came too soon.** In one run of all scenarios, a reflector restarted by `crash-and-reflector-restart`
 died of "address already in use", 3 ms after the kill; the other restarts took 10 ms or more. The lab took a process for ended
-when no thread that `/proc` listed was alive, and a listing can miss threads while others die. That cause is by reading, and
-was not reproduced. It now asks the process's pidfd, which the kernel marks only when the last thread has gone.
+when no thread that `/proc` listed was alive, and a listing can miss threads while others die. That cause is by reading; it
+happened once more, in a benchmark, before the change. It now asks the process's pidfd, which the kernel marks only when the last thread has gone.
