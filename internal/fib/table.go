@@ -32,7 +32,8 @@ type Table struct {
 	vms      map[route.Key]route.Seq
 	leavers  map[route.Key]leaver // no key is in vms too
 
-	up route.HostSet
+	up      route.HostSet
+	stopped map[route.Key]bool // holes in blocks; nil but for seconds after every reflector has restarted
 
 	// Timeline, if not nil, is told when each change takes effect.
 	Timeline func(wire.EventKind, route.Seq)
@@ -57,6 +58,17 @@ func (t *Table) Cursor() route.Seq { return t.cursor }
 
 // SetUp says which hosts are alive. Routes to the others stay, and drop packets.
 func (t *Table) SetUp(up route.HostSet) { t.up = append(t.up[:0], up...) }
+
+// SetStopped says which addresses their blocks must not be sent packets for: the
+// VMs have stopped, and their hosts may not know.
+func (t *Table) SetStopped(vms []route.Placement) {
+	if t.stopped = nil; len(vms) > 0 {
+		t.stopped = make(map[route.Key]bool, len(vms))
+	}
+	for _, p := range vms {
+		t.stopped[p.Key] = true
+	}
+}
 
 // Apply takes an update from any reflector, however old or often repeated.
 func (t *Table) Apply(u *wire.Update) error {

@@ -19,6 +19,11 @@ func (t *Table) Assigned() route.Seq { return t.assigned }
 // Assign takes a host's own VMs from any reflector. Each session's assignments
 // have no gap, so the list is always as the furthest of them says.
 func (t *Table) Assign(m *wire.Assign) {
+	for _, a := range m.VMs {
+		if a.Action == wire.Mark { // however far the list is: a greeting may have passed it
+			t.runAhead(route.Route{Key: a.Key, Seq: a.Seq, State: route.Marker})
+		}
+	}
 	if m.Through <= t.assigned {
 		return
 	}
@@ -26,7 +31,7 @@ func (t *Table) Assign(m *wire.Assign) {
 		clear(t.vms)
 	}
 	for _, a := range m.VMs {
-		if m.Whole || a.Seq > t.assigned {
+		if a.Action != wire.Mark && (m.Whole || a.Seq > t.assigned) {
 			t.assign(a)
 		}
 	}
@@ -43,9 +48,6 @@ func (t *Table) assign(a wire.Assignment) {
 		// Should the VM go again before the feed has caught up, this keeps the
 		// address from falling back to where it was before it came.
 		t.runAhead(route.Route{Key: a.Key, Seq: a.Seq, Host: t.self})
-	case a.Action == wire.Mark:
-		t.runAhead(route.Route{Key: a.Key, Seq: a.Seq, State: route.Marker})
-		return
 	case a.Action == wire.Leave && running && a.Seq > max(t.cursor, t.ahead[a.Key].Seq):
 		t.leavers[a.Key] = leaver{placed, a.Seq}
 	}

@@ -119,5 +119,12 @@ func (j *Judge) Verdicts(reach Reach, now time.Duration) *wire.Verdicts {
 	return v
 }
 
+// Doubtful reports whether most hosts have had time to be heard, although it is
+// too soon to condemn the rest. That is longer than a stop may take, so the
+// reflector then names the VMs that those hosts may have failed to stop.
+func (j *Judge) Doubtful(now time.Duration) bool {
+	return j.sound && now-j.soundSince >= Recent && now-j.soundSince < listening
+}
+
 // Forget drops all that was heard, and begins to listen anew. Debts stand.
 func (j *Judge) Forget() { *j = Judge{Debts: j.Debts} }

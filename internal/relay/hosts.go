@@ -33,6 +33,8 @@ type hostSession struct {
 	block      route.Share
 	announced  bool      // it has answered the last greeting with its block
 	catchUp    route.Seq // where the feed was at that greeting
+	marked     route.Seq // a greeting has no markers, so its answers count only once its cursor is here
+	answered   route.Seq // zero once the judge knows
 	unanswered []sentAt  // oldest first
 
 	subscription
@@ -119,6 +121,7 @@ func (h *hostSession) begin(r *Relay, m *wire.Open) {
 func (h *hostSession) greet(r *Relay) {
 	m := r.rib.Greeting(h.id, h.assigned)
 	h.block, h.announced, h.catchUp, h.unsent = m.Block, false, r.offered(), nil
+	h.marked = r.rib.LastMarker(h.id)
 	h.assign(r, m)
 	h.keepalive(r)
 }
@@ -146,7 +149,8 @@ func (h *hostSession) announce(r *Relay, m *wire.Announce) error {
 	for len(h.unanswered) > 0 && h.unanswered[0].seq <= m.Through {
 		h.unanswered = h.unanswered[1:]
 	}
-	r.judge.Answer(h.id, m.Through)
+	h.answered = max(h.answered, m.Through)
+	h.settle(r)
 	h.announced = h.announced || m.Greeting && m.Block == h.block
 	r.Counters.Announced += uint64(len(m.Routes))
 	r.Counters.Withdrawn += uint64(len(m.Withdrawn))
@@ -197,10 +201,19 @@ func (h *hostSession) progressed(r *Relay, p wire.Progress) {
 		h.progress = p
 		r.noteProgress(h.id, old.Settled < r.feed.watched)
 		r.confirm(h)
+		h.settle(r)
 	}
 	r.landFreight(h)
 	if h.healthy(r) {
 		r.judge.Hear(h.id, r.now)
+	}
+}
+
+// settle passes a host's last answer to the judge, once it can be relied on.
+func (h *hostSession) settle(r *Relay) {
+	if h.answered != 0 && h.progress.Cursor >= h.marked {
+		r.judge.Answer(h.id, h.answered)
+		h.answered = 0
 	}
 }
 

@@ -24,6 +24,8 @@ const (
 	// longestStep is the most that the running clock moves at once. Beyond it
 	// the reflector was not running, and others' silence means nothing.
 	longestStep = 4 * beat
+	// maxStopped bounds Verdicts.Stopped, which every host is sent with each verdict.
+	maxStopped = 256
 )
 
 var (
@@ -176,6 +178,9 @@ func (r *Relay) dropSilent() {
 // passVerdicts tells hosts and control servers of any change in who is alive.
 func (r *Relay) passVerdicts() {
 	v := r.judge.Verdicts(r.reach(), r.now)
+	if v.Informed && r.rib != nil && r.judge.Doubtful(r.now) {
+		v.Stopped = r.rib.StopsAtHome(v.Up, maxStopped)
+	}
 	if v.Equal(r.verdicts) || v.Sound == r.verdicts.Sound && r.now < r.verdictsAt {
 		return
 	}

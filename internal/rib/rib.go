@@ -6,7 +6,6 @@
 package rib
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -66,13 +65,6 @@ type stray struct {
 	early bool
 }
 
-// A list is what one host was given.
-type list struct {
-	block   route.Share
-	vms     map[route.Key]route.Seq
-	changed route.Seq // vms has been the same since this seq
-}
-
 // New returns a RIB in which every exception is owed, until it is announced.
 func New(image *wire.Image, seed uint64) *RIB {
 	r := &RIB{
@@ -109,6 +101,7 @@ func New(image *wire.Image, seed uint64) *RIB {
 	for i, c := range image.History {
 		r.history[i].Change = c
 		r.list(c.From).changed, r.list(c.To).changed = c.Seq, c.Seq
+		r.noteMarker(c)
 	}
 	return r
 }
@@ -137,6 +130,7 @@ func (r *RIB) Extend(c route.Change, now time.Duration) {
 		to := r.list(c.To)
 		to.vms[c.Key], to.changed = c.Seq, c.Seq
 	}
+	r.noteMarker(c)
 	if c.Host != nil {
 		r.giveBlock(*c.Host)
 	}
@@ -146,37 +140,6 @@ func (r *RIB) Extend(c route.Change, now time.Duration) {
 		}
 	}
 	r.history = append(r.history, e)
-}
-
-func (r *RIB) giveBlock(h route.Host) {
-	l := r.list(h.ID)
-	delete(r.owners, l.block)
-	if l.block = h.Block; h.Block != route.NoShare {
-		r.owners[h.Block] = h.ID
-	}
-}
-
-// Home returns the host whose block holds an address, or zero.
-func (r *RIB) Home(k route.Key) route.HostID {
-	t, ok := r.cidrs[k.Tenant()]
-	if !ok {
-		return 0
-	}
-	return r.owners[t.Share(k)]
-}
-
-// Greeting returns the first Assign for a host whose list of VMs goes as far as
-// has. It leaves out a list that the host knows already.
-func (r *RIB) Greeting(h route.HostID, has route.Seq) *wire.Assign {
-	l := r.list(h)
-	m := &wire.Assign{Through: r.Intent(), Greeting: true, Block: l.block, Whole: has < l.changed}
-	if m.Whole {
-		for k, seq := range l.vms {
-			m.VMs = append(m.VMs, wire.Assignment{Key: k, Seq: seq, Action: wire.Run})
-		}
-		slices.SortFunc(m.VMs, func(a, b wire.Assignment) int { return cmp.Compare(a.Seq, b.Seq) })
-	}
-	return m
 }
 
 // Publish moves the cursor over the changes that need wait no longer. Once one
@@ -260,12 +223,3 @@ func (r *RIB) trim() {
 func (r *RIB) entry(seq route.Seq) *entry { return &r.history[seq-r.oldest-1] }
 
 func (r *RIB) waiting() []entry { return r.history[r.cursor-r.oldest:] }
-
-func (r *RIB) list(h route.HostID) *list {
-	l := r.lists[h]
-	if l == nil {
-		l = &list{vms: map[route.Key]route.Seq{}, changed: r.oldest}
-		r.lists[h] = l
-	}
-	return l
-}

@@ -106,3 +106,60 @@ func TestAReleasedAddressDoesNotLeadBackToAStoppedVM(t *testing.T) {
 		w.checkConnected()
 	})
 }
+
+func TestAStopAtHomeEndsDeliveryThoughEveryReflectorHasJustRestarted(t *testing.T) {
+	for _, stopAfter := range []time.Duration{0, 500 * time.Millisecond} {
+		playCase(t, 3, func(w *world) {
+			w.truth.steady, w.hosts[0].touched = true, true
+			for _, r := range w.reflectors {
+				w.cut(w.hosts[0].node, r.node)
+				r.start()
+			}
+			if stopAfter > 0 {
+				w.run(stopAfter)
+			}
+			w.commit(api.Op{Verb: api.Stop, Tenant: "quiet", VM: "at-home"})
+			w.run(convergeWithin)
+			for range 60 { // and it stays so, through more restarts
+				w.checkConnected()
+				if w.run(100 * time.Millisecond); w.IntN(20) == 0 {
+					w.reflectors[w.IntN(3)].start()
+				}
+			}
+
+			clear(w.cuts)
+			w.commit(api.Op{Verb: api.Start, Tenant: "quiet", VM: "again", Host: "host-1", Address: w.truth.addresses[len(w.truth.addresses)-1].ip.String()})
+			w.run(convergeWithin)
+			w.checkConverged()
+		})
+	}
+}
+
+func TestAGreetingDoesNotStandInForAMarker(t *testing.T) {
+	playCase(t, 2, func(w *world) {
+		home, last, lagging, informed := w.hosts[0], w.hosts[1], w.reflectors[0], w.reflectors[1]
+		w.commit(api.Op{Verb: api.Move, Tenant: "quiet", VM: "at-home", Host: last.name})
+		w.run(convergeWithin)
+		for _, c := range w.controls {
+			w.cut(lagging.node, c.node)
+		}
+		w.cut(home.node, informed.node)
+		w.cut(last.node, informed.node)
+		w.commit(api.Op{Verb: api.Stop, Tenant: "quiet", VM: "at-home"})
+		w.run(withdrawWithin)
+
+		// The block's host gets through for long enough to answer a greeting, but
+		// not to be fed.
+		delete(w.cuts, [2]*node{home.node, informed.node})
+		for had := home.table.Assigned(); home.table.Assigned() == had; {
+			w.run(100 * time.Microsecond)
+		}
+		w.run(w.upTo(2 * time.Millisecond))
+		w.cut(home.node, informed.node)
+
+		w.run(withdrawWithin)
+		w.agree(intent.Command{Release: 100, ReleaseBefore: epoch.Add(w.now)})
+		w.run(convergeWithin)
+		w.checkConnected()
+	})
+}

@@ -168,6 +168,7 @@ func (s *Speaker) answer(m *wire.Assign) *wire.Announce {
 func (s *Speaker) believe(heard int, now time.Duration) {
 	if liveness.Counts(s.verdicts[heard], s.verdicts) && s.belief.Revise(s.verdicts, now < s.patientUntil) {
 		s.table.SetUp(s.belief.Up())
+		s.table.SetStopped(s.belief.Stopped())
 	}
 }
 

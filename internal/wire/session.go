@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/kestrel-mobile/perch/internal/route"
+import (
+	"slices"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+)
 
 // This file has the messages that more than one kind of session uses.
 
@@ -36,11 +40,15 @@ type Verdicts struct {
 	Complete bool // a host that is not in Up is down, and not just unknown
 	Informed bool // it reaches a control majority, and so knows what hosts should be doing
 	Up       route.HostSet
+	// Stopped is for the time before the verdicts are complete. It has VMs that
+	// stopped at home on hosts that are not in Up, and that may still run them.
+	Stopped []route.Placement
 }
 
 // Equal reports whether both say the same.
 func (m *Verdicts) Equal(o *Verdicts) bool {
-	return m.Sound == o.Sound && m.Complete == o.Complete && m.Informed == o.Informed && m.Up.Equal(o.Up)
+	return m.Sound == o.Sound && m.Complete == o.Complete && m.Informed == o.Informed &&
+		m.Up.Equal(o.Up) && slices.Equal(m.Stopped, o.Stopped)
 }
 
 // Barrier asks for a seq that the leader confirms after this message was sent.
@@ -77,6 +85,7 @@ func (m *Verdicts) fields(c *coder) {
 	c.bool(&m.Complete)
 	c.bool(&m.Informed)
 	c.hostSet(&m.Up)
+	list(c, &m.Stopped, (*coder).placement)
 }
 
 func (*Barrier) kind() kind        { return kindBarrier }

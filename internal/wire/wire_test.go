@@ -29,7 +29,7 @@ func samples() []Message {
 		&Announce{Path: Path{1, 2}, Through: 3, Greeting: true, Block: 4, Routes: placed, Withdrawn: placed},
 		&Subscribe{true, 1},
 		&Refresh{true, []route.Key{key}},
-		&Verdicts{true, true, true, route.HostSet{6}},
+		&Verdicts{true, true, true, route.HostSet{6}, []route.Placement{{Key: route.KeyOf(1, 9), Seq: 8, Host: 7}}},
 		&Barrier{1},
 		&Confirmed{1, 2},
 		&Heard{Path{1}, 2, 3, 4, route.HostSet{6}},

@@ -1,0 +1,81 @@
+package rib
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// A list is what one host was given.
+type list struct {
+	block   route.Share
+	vms     map[route.Key]route.Seq
+	changed route.Seq // vms has been the same since this seq
+	marked  route.Seq // no marker has been set in its block since this seq
+}
+
+func (r *RIB) list(h route.HostID) *list {
+	l := r.lists[h]
+	if l == nil {
+		l = &list{vms: map[route.Key]route.Seq{}, changed: r.oldest, marked: r.oldest}
+		r.lists[h] = l
+	}
+	return l
+}
+
+func (r *RIB) giveBlock(h route.Host) {
+	l := r.list(h.ID)
+	delete(r.owners, l.block)
+	if l.block = h.Block; h.Block != route.NoShare {
+		r.owners[h.Block] = h.ID
+	}
+}
+
+// Home returns the host whose block holds an address, or zero.
+func (r *RIB) Home(k route.Key) route.HostID {
+	t, ok := r.cidrs[k.Tenant()]
+	if !ok {
+		return 0
+	}
+	return r.owners[t.Share(k)]
+}
+
+// Greeting returns the first Assign for a host whose list of VMs goes as far as
+// has. It leaves out a list that the host knows already.
+func (r *RIB) Greeting(h route.HostID, has route.Seq) *wire.Assign {
+	l := r.list(h)
+	m := &wire.Assign{Through: r.Intent(), Greeting: true, Block: l.block, Whole: has < l.changed}
+	if m.Whole {
+		for k, seq := range l.vms {
+			m.VMs = append(m.VMs, wire.Assignment{Key: k, Seq: seq, Action: wire.Run})
+		}
+		slices.SortFunc(m.VMs, func(a, b wire.Assignment) int { return cmp.Compare(a.Seq, b.Seq) })
+	}
+	return m
+}
+
+func (r *RIB) noteMarker(c route.Change) {
+	if c.Effect == route.SetMarker {
+		r.list(r.Home(c.Key)).marked = c.Seq
+	}
+}
+
+// LastMarker returns a seq since which no marker has been set in a host's block.
+func (r *RIB) LastMarker(h route.HostID) route.Seq { return r.list(h).marked }
+
+// StopsAtHome returns the latest stops at home on hosts that are not up, newest
+// first, leaving out addresses that are back in use there.
+func (r *RIB) StopsAtHome(up route.HostSet, limit int) (stops []route.Placement) {
+	for i := len(r.history) - 1; i >= 0 && len(stops) < limit; i-- {
+		c := &r.history[i]
+		if c.From == 0 || c.To != 0 || c.Effect != route.NoRoute || up.Has(c.From) {
+			continue
+		}
+		if _, inUse := r.list(c.From).vms[c.Key]; !inUse {
+			stops = append(stops, route.Placement{Key: c.Key, Seq: c.Seq, Host: c.From})
+		}
+	}
+	return stops
+}

@@ -1,0 +1,32 @@
+# Two ways to reach a stopped VM
+
+Both were found by reading, and no run had shown either. Each now has a case in `internal/sim/cases_test.go`, written first and seen
+to fail (`go test ./internal/sim -run 'JustRestarted|StandIn'`).
+
+## Every reflector has just restarted
+
+A stop at home sends no route. If its host does not hear of it, delivery ends because that host is declared down after 2.5 s.
+But a reflector that has just started condemns nobody for 4 s, so a host cut off just then went on getting packets for a second too long.
+
+| Option | For | Against |
+|---|---|---|
+| Listen for 2.5 s, not 4 | One constant | 4,000 hosts took up to 1.7 s to be current again. Any that took longer would be condemned, which breaks `steady` |
+| Condemn early only hosts with a recent stop | Few are at risk | A new reflector does not know which stops are recent, and nearly every host has one in the history |
+| Feed every stop at home as a marker | No special case | Gives up what blocks are for |
+| **Name the addresses, not the hosts** | To drop packets for a stopped VM is never wrong, so it needs no certainty | A field in `Verdicts`, and a look-up in the table |
+
+Only the last was built; the others were reasoned. From 1.5 s after it is sound until its verdicts are complete, a reflector lists the stops at home on hosts that
+nobody hears. After an ordinary restart everyone is heard by then, and the list is empty. It goes to every host with every verdict, just when
+the reflector is busiest, so it is cut off at the newest 256. A quarter of the fleet makes that many in about 17 s of peak (calculated).
+
+## A greeting stood in for a marker
+
+The host of a block must take each marker in it, or count as down: once the marker is released it gets the packets again, and would relay
+them to where the VM was. But a greeting lists only running VMs, and the answer to it cleared that debt too. Now the answers on a session count
+only once the host's cursor has passed the last marker in its block.
+
+Mending that showed a second hole: a host ignored an assignment that another session's greeting had passed, markers included, and
+answered it all the same. It now takes a marker however far its list has come.
+
+**What failed.** The first test cut the host 2 ms after its greeting, and passed on the broken code, because the feed was quicker than that.
+The first fix kept a session's *last* answer and not its highest; the simulator, which repeats old messages, had a live host condemned at seed 27.
