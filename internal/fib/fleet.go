@@ -28,6 +28,11 @@ func (m member) addr() netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom16(m.ip).Unmap(), m.port)
 }
 
+// newFleet returns an empty fleet with room for about so many hosts.
+func newFleet(size int) fleet {
+	return fleet{hosts: make([]member, 0, size+1), owners: make([]route.HostID, 0, size+1)}
+}
+
 func (f *fleet) put(h route.Host) {
 	f.hosts, f.owners, f.byAddr = reach(f.hosts, int(h.ID)), reach(f.owners, int(h.Block)), nil
 	if old := f.hosts[h.ID]; old.present {

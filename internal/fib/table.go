@@ -89,8 +89,8 @@ func (t *Table) Apply(u *wire.Update) error {
 func (t *Table) extend(u *wire.Update) {
 	t.register(u, t.cursor)
 	var few [32]route.Route
-	for rest := u.Routes; rest.Len() > 0; {
-		routes := rest.Next(few[:])
+	for i := 0; i < u.Routes.Len(); i += len(few) {
+		routes := u.Routes.Read(i, few[:])
 		t.routes.Prefetch(routes)
 		for _, r := range routes {
 			switch {
@@ -109,7 +109,7 @@ func (t *Table) extend(u *wire.Update) {
 // had, two things can be newer: an announcement, and whatever is ahead.
 func (t *Table) merge(u *wire.Update) {
 	old := t.routes
-	t.routes, t.fleet = route.NewTable(u.Routes.Len(), t.seed), fleet{}
+	t.routes, t.fleet = route.NewTable(u.Routes.Len(), t.seed), newFleet(len(u.Hosts))
 	clear(t.tenants)
 	wasOwed := t.owed
 	t.owed = map[route.Key]route.Route{}
@@ -120,7 +120,7 @@ func (t *Table) merge(u *wire.Update) {
 			if had, ok := old.Get(r.Key); ok && had.Seq == r.Seq {
 				r.State = had.State
 			}
-		} else if wasOwed[r.Key].Seq == r.Seq {
+		} else if len(wasOwed) > 0 && wasOwed[r.Key].Seq == r.Seq {
 			t.note(wire.EventRoute, r.Seq)
 		}
 		t.put(r)
@@ -147,13 +147,13 @@ func (t *Table) register(u *wire.Update, after route.Seq) {
 
 func (t *Table) put(r route.Route) {
 	t.routes.Put(r)
-	if r.State != route.Owed {
+	if r.State == route.Owed {
+		t.owed[r.Key] = r
+		if r.Seq > t.cursor && t.ahead[r.Key].Seq != r.Seq {
+			t.note(wire.EventOwed, r.Seq)
+		}
+	} else if len(t.owed) > 0 {
 		delete(t.owed, r.Key)
-		return
-	}
-	t.owed[r.Key] = r
-	if r.Seq > t.cursor && t.ahead[r.Key].Seq != r.Seq {
-		t.note(wire.EventOwed, r.Seq)
 	}
 }
 

@@ -7,7 +7,10 @@ import (
 
 // parts is how many arrays a table is made of. Thousands of hosts hold the same
 // routes, so were it one, all would stop to grow it at the same change.
-const parts = 128
+const (
+	partBits = 7
+	parts    = 1 << partBits
+)
 
 // Table holds exceptions and markers. Half of all VMs can be in it, on each of
 // thousands of hosts, so it is flat arrays with no pointers: 16 bytes a slot,
@@ -23,6 +26,7 @@ type Table struct {
 type part struct {
 	slots []slot // always has an empty one, which ends every probe
 	used  int
+	plan  int // how many slots it takes when it first grows
 }
 
 type slot struct {
@@ -38,13 +42,14 @@ func (s slot) route() Route {
 	return Route{Key: s.key, Seq: Seq(s.value >> 20), Host: HostID(s.value>>2) & MaxHost, State: State(s.value & 3)}
 }
 
-// NewTable returns an empty table with room for about size routes. Its parts
-// differ in size, so that they fill up at different times.
+// NewTable returns an empty table that expects about size routes. Its parts
+// differ in size, and differently in each table, so that they fill up at
+// different times. Each gets its memory only when it is about to be filled.
 func NewTable(size int, seed uint64) *Table {
 	t := &Table{seed: seed}
-	least := 16 + size/parts*4/3
 	for i := range t.parts {
-		t.parts[i].slots = make([]slot, least+least*i/parts/3)
+		stagger := func(least int) int { return least + least*int((seed+uint64(i))%parts)/parts/3 }
+		t.parts[i] = part{slots: make([]slot, stagger(8)), plan: stagger(16 + size/parts*4/3)}
 	}
 	return t
 }
@@ -90,7 +95,8 @@ func (t *Table) Put(r Route) {
 	}
 }
 
-// All yields the routes in no particular order.
+// All yields the routes part by part. A key has the same part in every table,
+// so one that is filled in this order works in a few pages at a time.
 func (t *Table) All() iter.Seq[Route] {
 	return func(yield func(Route) bool) {
 		for i := range t.parts {
@@ -103,11 +109,12 @@ func (t *Table) All() iter.Seq[Route] {
 	}
 }
 
-// ideal returns the slot at which the search for k begins.
+// ideal returns the slot at which the search for k begins. The part needs no
+// seed: a tenant that crowds one only makes it grow.
 func (t *Table) ideal(k Key) (*part, int) {
-	hash := mix(uint64(k) ^ t.seed)
-	p := &t.parts[hash%parts]
-	i, _ := bits.Mul64(hash, uint64(len(p.slots)))
+	const golden = 0x9e3779b97f4a7c15
+	p := &t.parts[uint64(k)*golden>>(64-partBits)]
+	i, _ := bits.Mul64(mix(uint64(k)^t.seed), uint64(len(p.slots)))
 	return p, int(i)
 }
 
@@ -132,7 +139,8 @@ func (t *Table) vacate(p *part, hole int) {
 
 func (t *Table) grow(p *part) {
 	old := p.slots
-	p.slots = make([]slot, len(old)*3/2)
+	p.slots = make([]slot, max(len(old)*3/2, p.plan))
+	clear(p.slots) // a new page faults twice if it is read before it is written
 	for _, s := range old {
 		if s.key != 0 {
 			_, i := t.find(s.key)

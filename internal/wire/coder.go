@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"net/netip"
+	"slices"
 
 	"github.com/kestrel-mobile/perch/internal/route"
 )
@@ -38,8 +39,8 @@ func number[T ~uint8 | ~uint32 | ~uint64](c *coder, v *T, limit T) {
 	*v, c.buf = T(x), c.buf[n:]
 }
 
-// list codes a count and that many items. It grows with what is really there,
-// so a false count costs no memory.
+// list codes a count and that many items. Beyond a few thousand it grows with
+// what is really there, so a false count costs little memory.
 func list[T any](c *coder, items *[]T, item func(*coder, *T)) {
 	count := uint32(len(*items))
 	c.uint32(&count)
@@ -49,7 +50,7 @@ func list[T any](c *coder, items *[]T, item func(*coder, *T)) {
 		}
 		return
 	}
-	*items = nil
+	*items = slices.Grow([]T(nil), min(int(count), len(c.buf), 1<<12))
 	for ; count > 0 && !c.failed; count-- {
 		var zero T
 		*items = append(*items, zero)

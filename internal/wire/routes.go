@@ -4,91 +4,148 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"math/bits"
 	"slices"
 
 	"github.com/kestrel-mobile/perch/internal/route"
 )
 
 // Routes is a list of routes, kept in its encoded form so that a host can walk
-// a snapshot without a second copy of it. A route takes about seven bytes: its
-// tenant, its offset, its host, and its state under the step from the last seq.
+// a snapshot without a second copy of it. Each route is a row of bits, and each
+// column is as wide as its largest value needs: six to eight bytes a row.
+//
+// Varints would be no shorter, and every host would guess wrong at their lengths.
+// Columns have no branches, and no value in them can be too large.
 type Routes struct {
-	data         []byte // always well-formed
-	count        int
-	before, last route.Seq // the seqs that the first route, and one added, step from
+	data   []byte // count rows, lowest bit first; no row has tenant zero
+	count  int
+	first  route.Seq // the first route's; rows hold only the bits that differ from it
+	widths widths
 }
 
-// Add appends r.
-func (rs *Routes) Add(r route.Route) {
-	rs.data = binary.AppendUvarint(rs.data, uint64(r.Key.Tenant()))
-	rs.data = binary.AppendUvarint(rs.data, uint64(r.Key.Offset()))
-	rs.data = binary.AppendUvarint(rs.data, uint64(r.Host))
-	rs.data = binary.AppendVarint(rs.data, int64(r.Seq-rs.last)<<2|int64(r.State))
-	rs.count, rs.last = rs.count+1, r.Seq
+// widths says how many bits each column has.
+type widths struct{ tenant, offset, seq, hostAndState uint8 }
+
+var (
+	// The narrowest row bounds how many routes a frame can claim to hold.
+	narrowest = widths{8, 12, 4, 8}
+	widest    = widthsOf(route.Route{Key: route.MaxKey, Seq: route.MaxSeq, Host: route.MaxHost}, 0)
+)
+
+func widthsOf(r route.Route, first route.Seq) widths {
+	width := func(x uint64) uint8 { return uint8(bits.Len64(x)) }
+	return widths{width(uint64(r.Key.Tenant())), width(uint64(r.Key.Offset())), width(uint64(r.Seq ^ first)), width(uint64(r.Host)) + 2}
 }
+
+func (w widths) atLeast(v widths) widths {
+	return widths{max(w.tenant, v.tenant), max(w.offset, v.offset), max(w.seq, v.seq), max(w.hostAndState, v.hostAndState)}
+}
+
+func (w widths) row() int { return int(w.tenant + w.offset + w.seq + w.hostAndState) }
 
 // Len returns the number of routes.
 func (rs *Routes) Len() int { return rs.count }
 
+// Add appends r.
+func (rs *Routes) Add(r route.Route) {
+	if rs.count == 0 {
+		rs.first, rs.widths = r.Seq, narrowest
+	}
+	if wider := rs.widths.atLeast(widthsOf(r, rs.first)); wider != rs.widths {
+		narrow := *rs
+		rs.data, rs.count, rs.widths = nil, 0, wider
+		for r := range narrow.All() {
+			rs.addRow(r)
+		}
+	}
+	rs.addRow(r)
+}
+
+func (rs *Routes) addRow(r route.Route) {
+	w, at := rs.widths, rs.count*rs.widths.row()
+	put := func(x uint64, width uint8) {
+		if x <<= at % 8; at%8 != 0 {
+			x |= uint64(rs.data[at/8])
+		}
+		end := at + int(width)
+		rs.data, at = binary.LittleEndian.AppendUint64(rs.data[:at/8], x)[:(end+7)/8], end
+	}
+	put(uint64(r.Key.Tenant()), w.tenant)
+	put(uint64(r.Key.Offset()), w.offset)
+	put(uint64(r.Seq^rs.first), w.seq)
+	put(uint64(r.Host)<<2|uint64(r.State), w.hostAndState)
+	rs.count++
+}
+
+// Read decodes routes into buf, from the one with that index on, and returns
+// the part of buf that it filled.
+func (rs *Routes) Read(from int, buf []route.Route) []route.Route {
+	buf = buf[:min(len(buf), rs.count-from)]
+	w, at := rs.widths, uint(from*rs.widths.row())
+	next := func(width uint8) uint64 {
+		x := bitsFrom(rs.data, at) & (1<<(width%64) - 1)
+		at += uint(width)
+		return x
+	}
+	for i := range buf {
+		r := &buf[i]
+		tenant := route.TenantID(next(w.tenant))
+		r.Key = route.KeyOf(tenant, uint32(next(w.offset)))
+		r.Seq = route.Seq(next(w.seq)) ^ rs.first
+		last := next(w.hostAndState)
+		r.Host, r.State = route.HostID(last>>2), route.State(last&3)
+	}
+	return buf
+}
+
+// bitsFrom returns at least 57 bits of data, which is taken to end in zeros.
+func bitsFrom(data []byte, at uint) uint64 {
+	if data = data[at/8:]; len(data) < 8 {
+		var padded [8]byte
+		copy(padded[:], data)
+		data = padded[:]
+	}
+	return binary.LittleEndian.Uint64(data) >> (at % 8)
+}
+
 // All yields the routes in the order in which they were added.
 func (rs *Routes) All() iter.Seq[route.Route] {
 	return func(yield func(route.Route) bool) {
-		r := route.Route{Seq: rs.before}
-		for data := rs.data; len(data) > 0; {
-			if data, _ = nextRoute(data, &r); !yield(r) {
-				return
+		var few [32]route.Route
+		for i := 0; i < rs.count; i += len(few) {
+			for _, r := range rs.Read(i, few[:]) {
+				if !yield(r) {
+					return
+				}
 			}
 		}
 	}
 }
 
-// Next decodes as many routes as fit into buf, and drops them from the list.
-func (rs *Routes) Next(buf []route.Route) []route.Route {
-	n := min(len(buf), rs.count)
-	r := route.Route{Seq: rs.before}
-	for i := range n {
-		rs.data, _ = nextRoute(rs.data, &r)
-		buf[i] = r
-	}
-	rs.count, rs.before = rs.count-n, r.Seq
-	return buf[:n]
-}
-
 // String lists the routes. It is for traces.
 func (rs Routes) String() string { return fmt.Sprint(slices.Collect(rs.All())) }
 
-// nextRoute replaces r, the route before, with the first one in data.
-func nextRoute(data []byte, r *route.Route) (rest []byte, ok bool) {
-	var field [4]uint64
-	for i := range field {
-		x, n := binary.Uvarint(data)
-		if n <= 0 {
-			return nil, false
-		}
-		field[i], data = x, data[n:]
-	}
-	tenant, offset, host := field[0], field[1], field[2]
-	step := int64(field[3]>>1) ^ -int64(field[3]&1) // undoes AppendVarint's zigzag
-	*r = route.Route{
-		Key:   route.KeyOf(route.TenantID(tenant), uint32(offset)),
-		Seq:   r.Seq + route.Seq(step>>2),
-		Host:  route.HostID(host),
-		State: route.State(step & 3),
-	}
-	return data, tenant != 0 && tenant <= uint64(route.MaxTenant) && offset <= uint64(route.MaxOffset) &&
-		host <= uint64(route.MaxHost) && r.Seq <= route.MaxSeq
-}
-
 // routes checks the whole list as it reads, so that no table takes half of one.
 func (c *coder) routes(rs *Routes) {
-	if c.borrowed(&rs.data); !c.reading {
+	if c.borrowed(&rs.data); len(rs.data) == 0 {
+		if c.reading {
+			*rs = Routes{}
+		}
 		return
 	}
-	var r route.Route
-	rs.count, rs.before = 0, 0
-	for data, ok := rs.data, true; len(data) > 0; rs.count++ {
-		data, ok = nextRoute(data, &r)
-		c.require(ok)
+	w := &rs.widths
+	c.seq(&rs.first)
+	number(c, &w.tenant, widest.tenant)
+	number(c, &w.offset, widest.offset)
+	number(c, &w.seq, widest.seq)
+	number(c, &w.hostAndState, widest.hostAndState)
+	if c.require(*w == w.atLeast(narrowest)); !c.reading || c.failed {
+		return
 	}
-	rs.last = r.Seq
+	row := w.row()
+	rs.count = len(rs.data) * 8 / row
+	c.require(len(rs.data) == (rs.count*row+7)/8)
+	for i := range rs.count {
+		c.require(bitsFrom(rs.data, uint(i*row))&(1<<w.tenant-1) != 0)
+	}
 }

@@ -1,10 +1,14 @@
 package wire
 
 import (
+	"bytes"
 	"errors"
 	"net/netip"
 	"reflect"
+	"slices"
 	"testing"
+
+	"pgregory.net/rapid"
 
 	"github.com/kestrel-mobile/perch/internal/route"
 )
@@ -85,4 +89,43 @@ func FuzzDecode(f *testing.F) {
 			t.Errorf("read %#v\n and then %#v, %v", m, again, err)
 		}
 	})
+}
+
+func TestRoutesAgreeWithASlice(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		want := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) route.Route {
+			tenant := rapid.Uint32Range(1, uint32(route.MaxTenant)).Draw(t, "tenant")
+			return route.Route{
+				Key:   route.KeyOf(route.TenantID(tenant), rapid.Uint32Max(route.MaxOffset).Draw(t, "offset")),
+				Seq:   route.Seq(rapid.Uint64Max(uint64(route.MaxSeq)).Draw(t, "seq")),
+				Host:  route.HostID(rapid.Uint32Max(uint32(route.MaxHost)).Draw(t, "host")),
+				State: route.State(rapid.Uint8Max(3).Draw(t, "state")),
+			}
+		}), rapid.IntRange(0, 100).Draw(t, "least"), 200).Draw(t, "routes")
+		var sent Update
+		for _, r := range want {
+			sent.Routes.Add(r)
+		}
+		m, err := new(Decoder).Decode(Encode(&sent))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := &m.(*Update).Routes; got.Len() != len(want) || !slices.Equal(slices.Collect(got.All()), want) {
+			t.Fatalf("got %v", got)
+		}
+	})
+}
+
+func TestBadRowsAreMalformed(t *testing.T) {
+	for name, routes := range map[string]Routes{
+		"tenant zero":    {data: []byte{1, 0, 0, 0, 0, 1, 1, 1}, widths: narrowest},
+		"half a row":     {data: []byte{1, 0, 0, 0, 1, 0}, widths: narrowest},
+		"rows too small": {data: []byte{255}, widths: widths{1, 0, 0, 0}},
+		"host too large": {data: bytes.Repeat([]byte{255}, 6), widths: widths{8, 12, 4, 24}},
+	} {
+		frame := Encode(&Update{Routes: routes})
+		if _, err := new(Decoder).Decode(frame); !errors.Is(err, ErrMalformed) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
 }
