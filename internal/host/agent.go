@@ -87,6 +87,7 @@ func Run(ctx context.Context, config Config) error {
 
 // serve runs one session with a reflector.
 func (a *agent) serve(reflector int, conn *session.Conn) error {
+	conn.SmallRecords = true
 	a.step(func(now time.Duration) { a.speaker.Connect(reflector, a.outbox.Link(conn), now) })
 	defer a.step(func(now time.Duration) { a.speaker.Disconnect(reflector, now) })
 	for {

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	chunkSize  = 32 << 10 // encrypted at a time, so a stalled session holds no more than this
-	bufferSize = 1 << 10  // what a session keeps for reading, between large frames
+	chunkSize   = 32 << 10 // encrypted at a time, so a stalled session holds no more than this
+	bufferSize  = 1 << 10  // what a session reads into, between large frames
+	smallRecord = 512
 )
 
 // ErrBacklog ends a session whose peer has stopped reading.
@@ -29,6 +30,9 @@ type Conn struct {
 	// Limit bounds a frame received, and the frames waiting to be sent. Lower
 	// it before use for a peer that is not trusted with wire.MaxFrame.
 	Limit int
+	// SmallRecords is for a peer that has thousands of sessions. Its TLS keeps,
+	// for each and for good, a buffer of up to four times the largest record.
+	SmallRecords bool
 
 	tls    *tls.Conn
 	socket *socket
@@ -36,6 +40,7 @@ type Conn struct {
 	decoder wire.Decoder
 	in      []byte // in[:used] was the last frame; the rest has been read ahead
 	used    int
+	keep    int // the largest in that is worth keeping for the next frame
 
 	mu       sync.Mutex
 	queue    [][]byte // frames, which may be shared with other sessions and are never changed
@@ -48,7 +53,7 @@ type Conn struct {
 // NewConn takes over a connection from a Dialer or an Endpoint.
 func NewConn(conn net.Conn) *Conn {
 	secure := conn.(*tls.Conn)
-	c := &Conn{Peer: Peer(conn), Limit: wire.MaxFrame, tls: secure, socket: secure.NetConn().(*socket)}
+	c := &Conn{Peer: Peer(conn), Limit: wire.MaxFrame, tls: secure, socket: secure.NetConn().(*socket), keep: 8 * bufferSize}
 	c.socket.eager = true
 	return c
 }
@@ -102,12 +107,28 @@ func (c *Conn) write(mayWait bool) {
 		if chunk == nil {
 			return
 		}
-		if _, err := c.tls.Write(chunk); err != nil {
+		if err := c.encrypt(chunk); err != nil {
 			c.fail(err)
 			return
 		}
 		c.backlog.Add(-int64(len(chunk)))
 	}
+}
+
+// encrypt gives a chunk to the socket, which never waits.
+func (c *Conn) encrypt(chunk []byte) error {
+	if !c.SmallRecords || len(chunk) <= smallRecord {
+		_, err := c.tls.Write(chunk)
+		return err
+	}
+	c.socket.gather(true)
+	defer c.socket.gather(false)
+	for record := range slices.Chunk(chunk, smallRecord) {
+		if _, err := c.tls.Write(record); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // nextChunk takes the next bytes to write, joining small frames so that they
@@ -161,7 +182,7 @@ func (c *Conn) LastSize() int { return c.used }
 
 func (c *Conn) nextFrame() ([]byte, error) {
 	if ahead := c.in[c.used:]; c.used > 0 {
-		if c.decoder.Release(); cap(c.in) > 8*bufferSize && len(ahead) <= bufferSize {
+		if c.decoder.Release(); cap(c.in) > c.keep && len(ahead) <= bufferSize {
 			c.in = nil
 		}
 		c.in, c.used = append(c.in[:0], ahead...), 0

@@ -14,6 +14,8 @@ const (
 	// With more than crowd sessions, a Poller rests between looks.
 	crowd = 500
 	rest  = time.Millisecond
+	// readsPerTurn is some 32 KB, when the records are small.
+	readsPerTurn = 16
 	// longestLook is how soon a Poller notices that it should end.
 	longestLook = 200 * time.Millisecond
 )
@@ -51,6 +53,7 @@ func (p *Poller) Add(c *Conn, begin func() (take func(wire.Message))) {
 		c.fail(err)
 		return
 	}
+	c.keep = bufferSize
 	s := polled{c, socket, begin()}
 	if !s.read() || !p.watch(s) { // TLS may have read ahead in the handshake
 		s.end()
@@ -106,17 +109,20 @@ func (p *Poller) forget(s polled) {
 	s.end()
 }
 
-// read takes what one read of the socket brings, so that no session can keep
-// the others waiting. It reports whether the session goes on.
+// read takes what one read of the socket brings, or a few if there is more, so
+// that no session can keep the others waiting. It reports whether the session goes on.
 func (s polled) read() bool {
-	s.socket.mayRead = true
-	for {
+	for range readsPerTurn {
+		s.socket.mayRead, s.conn.socket.more = true, false
 		m, err := s.conn.Receive()
-		if err != nil {
+		for ; err == nil; m, err = s.conn.Receive() {
+			s.take(m)
+		}
+		if err != errNoData || !s.conn.socket.more {
 			return err == errNoData
 		}
-		s.take(m)
 	}
+	return true
 }
 
 func (s polled) end() {

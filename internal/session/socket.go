@@ -16,10 +16,12 @@ type socket struct {
 	raw   syscall.RawConn // a *detached, once a Poller reads the socket
 	eager bool
 	read  call
+	more  bool // the last read filled its buffer
 
-	mu    sync.Mutex
-	write call
-	spill []byte // encrypted, and not yet with the kernel
+	mu        sync.Mutex
+	write     call
+	spill     []byte // encrypted, and not yet with the kernel
+	gathering bool
 }
 
 // A call is a read or a write, made behind the scheduler's back. An ordinary
@@ -69,6 +71,7 @@ func (s *socket) Read(p []byte) (int, error) {
 	case s.read.n == 0 && s.read.err == nil:
 		return 0, io.EOF
 	}
+	s.more = s.read.n == len(p)
 	return s.read.n, s.read.err
 }
 
@@ -79,7 +82,7 @@ func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	written := 0
-	if len(s.spill) == 0 {
+	if len(s.spill) == 0 && !s.gathering {
 		s.write.data = p
 		err := s.raw.Write(s.write.try)
 		if s.write.data = nil; err != nil || s.write.err != nil {
@@ -91,7 +94,14 @@ func (s *socket) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// spilled returns what the kernel had no room for.
+// gather has writes spill, so that drain can send many records in one call.
+func (s *socket) gather(on bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.gathering = on
+}
+
+// spilled returns what is not yet with the kernel.
 func (s *socket) spilled() []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
