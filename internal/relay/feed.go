@@ -114,7 +114,10 @@ func (r *Relay) subscribe(h *hostSession, m *wire.Subscribe) {
 
 func (r *Relay) refresh(h *hostSession, m *wire.Refresh) {
 	large := len(m.Keys) > parcel
-	if !r.feed.warm || h.link.Backlog() > 0 || large && !r.freight.hasRoom(h) {
+	if !r.feed.warm || h.link.Backlog() > 0 {
+		return
+	} else if large && !r.freight.hasRoom(h) {
+		r.freight.postpone(h, m)
 		return
 	}
 	if u := r.rib.Announced(m.Keys); u.Routes.Len() > 0 {
@@ -123,7 +126,7 @@ func (r *Relay) refresh(h *hostSession, m *wire.Refresh) {
 		h.sendAssignments(r)
 		frame := wire.Encode(u)
 		if h.link.Queue(frame); large {
-			r.freight.ship(h, shipment{sentAt{at: r.now}, len(frame)})
+			r.freight.ship(h, sentAt{at: r.now}, len(frame))
 		}
 		if m.Snapshot { // only now is it plain that one would help
 			h.wantSnapshot = true
@@ -207,7 +210,7 @@ func (r *Relay) update(h *hostSession, evenCursor bool) {
 	snapshot := h.wantSnapshot || !r.rib.Reaches(h.position)
 	large := snapshot || r.rib.Behind(h.position) > parcel
 	if large && !r.freight.hasRoom(h) {
-		r.freight.wait(h)
+		r.waitForRoom(h, snapshot)
 		return
 	}
 	h.sendAssignments(r)
@@ -219,7 +222,7 @@ func (r *Relay) update(h *hostSession, evenCursor bool) {
 		bytes += r.sendSpan(h)
 	}
 	if bytes += r.sendRest(h, watched || large); large {
-		r.freight.ship(h, shipment{sentAt{f.end.Cursor, r.now}, bytes})
+		r.freight.ship(h, sentAt{f.end.Cursor, r.now}, bytes)
 	}
 }
 

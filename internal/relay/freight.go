@@ -3,11 +3,15 @@ package relay
 import (
 	"maps"
 	"time"
+
+	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
 const (
 	// parcel is the most changes that a host is sent without waiting for room.
 	parcel = 512
+	// shortBacklog is the most changes, or owed routes, that wait in the first line.
+	shortBacklog = 16 * parcel
 	// Of larger updates, as many bytes may be unconfirmed, over all hosts, as
 	// were confirmed in the last freightHorizon: so long they hold up a keepalive.
 	freightHorizon = 6 * beat
@@ -24,12 +28,29 @@ type freight struct {
 	bytes    int                        // the sum of underWay
 	landed   [freightHorizon / beat]int // bytes confirmed in each recent beat, this one first
 	underWay map[*hostSession]shipment
-	waiting  []*hostSession // first come, first served; each has inLine set
+
+	// The lines get equal shares of the bytes, so that a host that is nearly
+	// current never waits for a crowd that is far behind, nor starves it.
+	lines     [3]line
+	served    int                            // of the line that was served last, before that
+	refreshes map[*hostSession]*wire.Refresh // of hosts that are in a line
+}
+
+const (
+	shortLine = iota
+	longLine
+	snapshotLine
+)
+
+type line struct {
+	hosts  []*hostSession // first come, first served; each has inLine set
+	served int            // bytes; a line saves up none while it is empty
 }
 
 type shipment struct {
 	sentAt
-	bytes int
+	bytes  int
+	before wire.Progress // the host's; to say that again confirms nothing
 }
 
 func (f *freight) limit() (bytes int) {
@@ -45,28 +66,52 @@ func (f *freight) hasRoom(h *hostSession) bool {
 	return !busy && f.bytes < f.limit()
 }
 
-// wait puts a host in line, unless it is its own last update that it waits for.
-func (f *freight) wait(h *hostSession) {
-	if _, busy := f.underWay[h]; !busy && !h.inLine {
-		h.inLine, f.waiting = true, append(f.waiting, h)
+// waitForRoom puts a host in line for the update that it lacks.
+func (r *Relay) waitForRoom(h *hostSession, snapshot bool) {
+	switch {
+	case snapshot:
+		r.freight.join(snapshotLine, h)
+	case r.rib.Behind(h.position) > shortBacklog:
+		r.freight.join(longLine, h)
+	default:
+		r.freight.join(shortLine, h)
 	}
 }
 
-func (f *freight) ship(h *hostSession, s shipment) {
+// postpone puts a host in line for the answer to its latest Refresh.
+func (f *freight) postpone(h *hostSession, m *wire.Refresh) {
+	if f.join(shortLine, h); h.inLine && len(m.Keys) <= shortBacklog {
+		if f.refreshes == nil {
+			f.refreshes = map[*hostSession]*wire.Refresh{}
+		}
+		f.refreshes[h] = m
+	}
+}
+
+// join puts a host in a line, unless it is its own last update that it waits for.
+func (f *freight) join(which int, h *hostSession) {
+	if _, busy := f.underWay[h]; !busy && !h.inLine {
+		l := &f.lines[which]
+		h.inLine, l.hosts, l.served = true, append(l.hosts, h), max(l.served, f.served)
+	}
+}
+
+// ship counts an update against the limit, until the host has reached a seq.
+func (f *freight) ship(h *hostSession, sent sentAt, bytes int) {
 	if f.underWay == nil {
 		f.underWay = map[*hostSession]shipment{}
 	}
-	f.underWay[h], f.bytes = s, f.bytes+s.bytes
+	f.underWay[h], f.bytes = shipment{sent, bytes, h.progress}, f.bytes+bytes
 }
 
 // landFreight makes room once a host has confirmed what it was sent, or is gone.
 func (r *Relay) landFreight(h *hostSession) {
 	f := &r.freight
-	if s, ok := f.underWay[h]; ok && (h.closed || h.progress.Cursor >= s.seq) {
+	if s, ok := f.underWay[h]; ok && (h.closed || h.progress.Cursor >= s.seq && h.progress != s.before) {
 		if delete(f.underWay, h); !h.closed {
 			f.landed[0] += s.bytes
 		}
-		if f.bytes -= s.bytes; h.position != r.feed.end {
+		if f.bytes -= s.bytes; h.position != r.feed.end || h.wantSnapshot {
 			r.startRound()
 		}
 		r.serveLine()
@@ -90,10 +135,31 @@ func (r *Relay) expireFreight() {
 
 // serveLine must follow whatever makes room, so that no newcomer jumps the line.
 func (r *Relay) serveLine() {
-	for f := &r.freight; len(f.waiting) > 0 && f.bytes < f.limit(); {
-		h := f.waiting[0]
-		if f.waiting, h.inLine = f.waiting[1:], false; !h.closed {
-			r.update(h, true)
+	for f := &r.freight; f.bytes < f.limit(); {
+		l := f.nextLine()
+		if l == nil {
+			return
+		}
+		h, before := l.hosts[0], f.bytes
+		refresh := f.refreshes[h]
+		delete(f.refreshes, h)
+		l.hosts[0] = nil
+		l.hosts, h.inLine = l.hosts[1:], false
+		if !h.closed {
+			if r.update(h, true); refresh != nil && f.hasRoom(h) {
+				r.refresh(h, refresh)
+			}
+		}
+		f.served, l.served = l.served, l.served+f.bytes-before
+	}
+}
+
+// nextLine returns the line that has had the least, or nil if nobody waits.
+func (f *freight) nextLine() (next *line) {
+	for i := range f.lines {
+		if l := &f.lines[i]; len(l.hosts) > 0 && (next == nil || l.served < next.served) {
+			next = l
 		}
 	}
+	return next
 }

@@ -57,6 +57,9 @@ func TestHostsThatNeverConfirmOnlyDelayTheLine(t *testing.T) {
 	s := newStage()
 	hosts := crowd(s)
 	_, before := countServed(hosts)
+	for _, h := range s.hosts { // which would share the room with the crowd
+		s.relay.Disconnect(h.session)
+	}
 	s.hosts = nil
 	s.pass(freightLife + 200*time.Millisecond)
 	if _, after := countServed(hosts); after-before < leastFreight || after-before > leastFreight*9/8 {
