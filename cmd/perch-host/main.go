@@ -54,7 +54,7 @@ func run(args []string) error {
 	if config.ProbeKey, err = hex.DecodeString(strings.TrimSpace(string(text))); err != nil || len(config.ProbeKey) == 0 {
 		return fmt.Errorf("%s must hold the probe key in hex", *keyFile)
 	}
-	debug.SetGCPercent(host.GCPercent)
+	debug.SetGCPercent(host.LoadingGCPercent)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	return host.Run(ctx, config)

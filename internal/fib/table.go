@@ -123,7 +123,11 @@ func (t *Table) merge(u *wire.Update) {
 		} else if len(wasOwed) > 0 && wasOwed[r.Key].Seq == r.Seq {
 			t.note(wire.EventRoute, r.Seq)
 		}
-		t.put(r)
+		if r.State == route.Owed {
+			t.put(r)
+		} else {
+			t.routes.Put(r) // which spares a look into owed, for nearly all
+		}
 	}
 }
 
@@ -147,13 +151,13 @@ func (t *Table) register(u *wire.Update, after route.Seq) {
 
 func (t *Table) put(r route.Route) {
 	t.routes.Put(r)
-	if r.State == route.Owed {
-		t.owed[r.Key] = r
-		if r.Seq > t.cursor && t.ahead[r.Key].Seq != r.Seq {
-			t.note(wire.EventOwed, r.Seq)
-		}
-	} else if len(t.owed) > 0 {
+	if r.State != route.Owed {
 		delete(t.owed, r.Key)
+		return
+	}
+	t.owed[r.Key] = r
+	if r.Seq > t.cursor && t.ahead[r.Key].Seq != r.Seq {
+		t.note(wire.EventOwed, r.Seq)
 	}
 }
 

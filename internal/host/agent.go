@@ -76,7 +76,7 @@ func Run(ctx context.Context, config Config) error {
 	for ticks, n := time.Tick(liveness.Keepalive), id.ID; ; n++ {
 		select {
 		case <-ticks:
-			if a.step(a.speaker.Tick); n%tidyEvery == 0 {
+			if a.step(a.speaker.Tick); n%tidyEvery == 0 && a.ready() {
 				tidy()
 			}
 		case <-ctx.Done():
@@ -122,6 +122,12 @@ func (a *agent) step(do func(now time.Duration)) {
 	for _, conn := range conns {
 		conn.Flush()
 	}
+}
+
+func (a *agent) ready() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.speaker.Ready()
 }
 
 func (a *agent) answer(q *wire.Query) *wire.Answer {
