@@ -24,7 +24,7 @@ func (r *Relay) AddControl(link wire.Link, now time.Duration) Session {
 	c := &controlSession{conn: conn{link: link, heard: r.now}}
 	r.controls = append(r.controls, c)
 	c.send(&wire.Open{Cursor: r.intent()})
-	c.send(r.verdicts)
+	c.link.Queue(r.verdicts.frame)
 	var all wire.Report
 	for h := range r.eachHost {
 		all.Hosts = append(all.Hosts, r.hostReport(h.id))

@@ -193,6 +193,9 @@ func (r *Relay) runFeed() {
 // later gets its backlog in one piece, so it never delays another.
 func (r *Relay) update(h *hostSession, evenCursor bool) {
 	f := &r.feed
+	if h.subscribed && !h.inLine {
+		h.sendVerdicts(r)
+	}
 	if !h.subscribed || !f.warm || h.position.Cursor > f.end.Cursor {
 		return
 	}

@@ -26,6 +26,7 @@ type hostSession struct {
 	progress    wire.Progress
 	keepaliveAt time.Duration
 	barrier     uint64 // the first of the relay's barriers that would answer the host's; zero if it asked for none
+	verdicts    uint64 // the count of those that it was last sent
 	inLine      bool   // for room to send it a large update
 
 	unsent     []wire.Assignment
@@ -112,7 +113,7 @@ func (h *hostSession) begin(r *Relay, m *wire.Open) {
 	}
 	r.hosts[h.id] = h
 	h.open, h.assigned, h.fleet = true, m.Cursor, int(m.Fleet)
-	h.send(r.verdicts)
+	h.sendVerdicts(r)
 	if r.rib != nil {
 		h.greet(r)
 	}

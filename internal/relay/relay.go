@@ -24,8 +24,6 @@ const (
 	// longestStep is the most that the running clock moves at once. Beyond it
 	// the reflector was not running, and others' silence means nothing.
 	longestStep = 4 * beat
-	// maxStopped bounds Verdicts.Stopped, which every host is sent with each verdict.
-	maxStopped = 256
 )
 
 var (
@@ -51,10 +49,9 @@ type Relay struct {
 	wall time.Duration // the caller's clock, as last seen
 	now  time.Duration // the running clock, which all other times here are on
 
-	rib        *rib.RIB // nil until a control server has sent an image
-	judge      liveness.Judge
-	verdicts   *wire.Verdicts
-	verdictsAt time.Duration // new ones wake every host, so they too keep to the pace
+	rib      *rib.RIB // nil until a control server has sent an image
+	judge    liveness.Judge
+	verdicts verdicts
 
 	hosts    []*hostSession // by id; nil where there is none
 	peers    []*peerSession
@@ -97,7 +94,9 @@ func (c *conn) send(m wire.Message) { c.link.Queue(wire.Encode(m)) }
 
 // New returns the relay of a reflector that has just started.
 func New(config Config, now time.Duration) *Relay {
-	return &Relay{Config: config, wall: now, verdicts: &wire.Verdicts{}, reflection: newReflection(), upward: newUpward()}
+	r := &Relay{Config: config, wall: now, reflection: newReflection(), upward: newUpward()}
+	r.verdicts.set(&wire.Verdicts{})
+	return r
 }
 
 // Receive takes a session's next message. One that breaks the protocol ends
@@ -159,7 +158,7 @@ func (r *Relay) advance(wall time.Duration) {
 		r.Logger.Warn("woke from a freeze", "after", step)
 		r.eachSession(func(s Session) { r.abort(s, errWoke) })
 		r.judge.Forget()
-		r.verdicts = &wire.Verdicts{}
+		r.verdicts.set(&wire.Verdicts{})
 	}
 }
 
@@ -174,50 +173,6 @@ func (r *Relay) dropSilent() {
 		}
 	})
 }
-
-// passVerdicts tells hosts and control servers of any change in who is alive.
-func (r *Relay) passVerdicts() {
-	v := r.judge.Verdicts(r.reach(), r.now)
-	if v.Informed && r.rib != nil && r.judge.Doubtful(r.now) {
-		v.Stopped = r.rib.StopsAtHome(v.Up, maxStopped)
-	}
-	if v.Equal(r.verdicts) || v.Sound == r.verdicts.Sound && r.now < r.verdictsAt {
-		return
-	}
-	r.verdictsAt = r.now + 2*r.round.pace(len(r.hosts)) + beat/2
-	if v.Sound != r.verdicts.Sound {
-		r.Logger.Info("reach changed", "sound", v.Sound, "reach", r.reach())
-	}
-	r.verdicts = v
-	frame := wire.Encode(v)
-	for _, c := range r.controls {
-		c.link.Queue(frame)
-	}
-	for h := range r.eachHost {
-		h.link.Queue(frame)
-	}
-}
-
-func (r *Relay) reach() liveness.Reach {
-	reach := liveness.Reach{OfControls: r.Controls}
-	for _, c := range r.controls {
-		if c.answered {
-			reach.Controls++
-		}
-	}
-	for h := range r.eachHost {
-		if r.now-h.heard < liveness.Recent {
-			reach.Hosts++
-		}
-		reach.OfHosts = max(reach.OfHosts, h.fleet)
-	}
-	if r.rib != nil && r.rib.FleetSize() > 0 {
-		reach.OfHosts = r.rib.FleetSize()
-	}
-	return reach
-}
-
-func (r *Relay) knownDown(h route.HostID) bool { return r.verdicts.Complete && !r.verdicts.Up.Has(h) }
 
 // eachSession may be given a function that ends the session.
 func (r *Relay) eachSession(do func(Session)) {

@@ -65,7 +65,7 @@ func TestRoomNeverLeaks(t *testing.T) {
 		for _, shipment := range f.underWay {
 			bytes += shipment.bytes
 		}
-		for _, h := range f.waiting {
+		for _, h := range waiting(f) {
 			inLine[h] = true
 		}
 		for h := range r.eachHost {
@@ -73,12 +73,12 @@ func TestRoomNeverLeaks(t *testing.T) {
 				t.Fatalf("step %d: host %d is marked as in line: %v, and is in it: %v", step, h.id, h.inLine, inLine[h])
 			}
 		}
-		if bytes != f.bytes || len(inLine) != len(f.waiting) || len(f.waiting) > 0 && f.bytes < f.limit() {
-			t.Fatalf("step %d: %d bytes are under way, %d counted, %d allowed; %d hosts in %d places", step, bytes, f.bytes, f.limit(), len(inLine), len(f.waiting))
+		if bytes != f.bytes || len(inLine) != len(waiting(f)) || len(waiting(f)) > 0 && f.bytes < f.limit() {
+			t.Fatalf("step %d: %d bytes are under way, %d counted, %d allowed; %d hosts in %d places", step, bytes, f.bytes, f.limit(), len(inLine), len(waiting(f)))
 		}
 	}
-	if s.pass(4 * time.Second); f.bytes != 0 || len(f.waiting) != 0 {
-		t.Errorf("with every host gone, %d bytes are under way and %d hosts wait", f.bytes, len(f.waiting))
+	if s.pass(4 * time.Second); f.bytes != 0 || len(waiting(f)) != 0 {
+		t.Errorf("with every host gone, %d bytes are under way and %d hosts wait", f.bytes, len(waiting(f)))
 	}
 }
 
@@ -106,4 +106,12 @@ func TestAHostHasOneShipmentAtATime(t *testing.T) {
 	if h.say(&wire.Subscribe{On: true}); once == 0 || s.relay.freight.bytes != once {
 		t.Errorf("%d bytes were under way, and %d once it had asked again", once, s.relay.freight.bytes)
 	}
+}
+
+// waiting returns the hosts in every line.
+func waiting(f *freight) (hosts []*hostSession) {
+	for _, l := range f.lines {
+		hosts = append(hosts, l.hosts...)
+	}
+	return hosts
 }

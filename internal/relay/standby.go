@@ -50,6 +50,7 @@ func (r *Relay) beatHosts() {
 
 func (h *hostSession) keepalive(r *Relay) {
 	h.keepaliveAt = r.now + liveness.Keepalive
+	h.sendVerdicts(r)
 	h.sendAssignments(r)
 	r.update(h, true)
 	h.send(&wire.Keepalive{

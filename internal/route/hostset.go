@@ -12,6 +12,16 @@ type HostSet []byte
 // Has reports whether h is in the set.
 func (s HostSet) Has(h HostID) bool { return int(h/8) < len(s) && s[h/8]&(1<<(h%8)) != 0 }
 
+// HasAll reports whether every host of other is in the set.
+func (s HostSet) HasAll(other HostSet) bool {
+	for i, b := range other {
+		if b != 0 && (i >= len(s) || b&^s[i] != 0) {
+			return false
+		}
+	}
+	return true
+}
+
 // Add puts h in the set.
 func (s *HostSet) Add(h HostID) {
 	s.grow(int(h/8) + 1)

@@ -46,9 +46,12 @@ type Verdicts struct {
 }
 
 // Equal reports whether both say the same.
-func (m *Verdicts) Equal(o *Verdicts) bool {
+func (m *Verdicts) Equal(o *Verdicts) bool { return m.OnlyAddsTo(o) && m.Up.Equal(o.Up) }
+
+// OnlyAddsTo reports whether m says the same as o, but that more hosts may be up.
+func (m *Verdicts) OnlyAddsTo(o *Verdicts) bool {
 	return m.Sound == o.Sound && m.Complete == o.Complete && m.Informed == o.Informed &&
-		m.Up.Equal(o.Up) && slices.Equal(m.Stopped, o.Stopped)
+		m.Up.HasAll(o.Up) && slices.Equal(m.Stopped, o.Stopped)
 }
 
 // Barrier asks for a seq that the leader confirms after this message was sent.

@@ -1,0 +1,81 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/liveness"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// maxStopped bounds Verdicts.Stopped, which every host is sent with each verdict.
+const maxStopped = 256
+
+// verdicts is the relay's latest word on who is alive.
+type verdicts struct {
+	*wire.Verdicts
+	frame  []byte
+	count  uint64        // of all that there have been
+	nextAt time.Duration // bad news wakes every host, so it too keeps to the pace
+}
+
+func (v *verdicts) set(m *wire.Verdicts) { v.Verdicts, v.frame, v.count = m, wire.Encode(m), v.count+1 }
+
+// passVerdicts tells hosts and control servers of any change in who is alive.
+// That more hosts are up wakes nobody: it comes with the feed's next round, and
+// with a standby's next keepalive. One reflector's word is enough for it, and
+// while a fleet returns there is such news all the time.
+func (r *Relay) passVerdicts() {
+	v := r.judge.Verdicts(r.reach(), r.now)
+	if v.Informed && r.rib != nil && r.judge.Doubtful(r.now) {
+		v.Stopped = r.rib.StopsAtHome(v.Up, maxStopped)
+	}
+	goodNews := r.feed.warm && v.OnlyAddsTo(r.verdicts.Verdicts)
+	if v.Equal(r.verdicts.Verdicts) || !goodNews && v.Sound == r.verdicts.Sound && r.now < r.verdicts.nextAt {
+		return
+	}
+	if v.Sound != r.verdicts.Sound {
+		r.Logger.Info("reach changed", "sound", v.Sound, "reach", r.reach())
+	}
+	r.verdicts.set(v)
+	for _, c := range r.controls {
+		c.link.Queue(r.verdicts.frame)
+	}
+	if goodNews {
+		r.startRound()
+		return
+	}
+	r.verdicts.nextAt = r.now + 2*r.round.pace(len(r.hosts)) + beat/2
+	for h := range r.eachHost {
+		h.sendVerdicts(r)
+	}
+}
+
+// sendVerdicts sends the latest, unless the host has them.
+func (h *hostSession) sendVerdicts(r *Relay) {
+	if h.verdicts != r.verdicts.count {
+		h.verdicts = r.verdicts.count
+		h.link.Queue(r.verdicts.frame)
+	}
+}
+
+func (r *Relay) reach() liveness.Reach {
+	reach := liveness.Reach{OfControls: r.Controls}
+	for _, c := range r.controls {
+		if c.answered {
+			reach.Controls++
+		}
+	}
+	for h := range r.eachHost {
+		if r.now-h.heard < liveness.Recent {
+			reach.Hosts++
+		}
+		reach.OfHosts = max(reach.OfHosts, h.fleet)
+	}
+	if r.rib != nil && r.rib.FleetSize() > 0 {
+		reach.OfHosts = r.rib.FleetSize()
+	}
+	return reach
+}
+
+func (r *Relay) knownDown(h route.HostID) bool { return r.verdicts.Complete && !r.verdicts.Up.Has(h) }

@@ -1,0 +1,47 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/liveness"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// believes reports whether the last verdicts that it was sent have a host up.
+func (p *puppet) believes(h route.HostID) (up bool) {
+	for _, m := range p.got {
+		if v, ok := m.(*wire.Verdicts); ok {
+			up = v.Up.Has(h)
+		}
+	}
+	return up
+}
+
+func TestAStandbyHurriesOnlyWithBadNews(t *testing.T) {
+	s := newStage()
+	fed, standby := s.hosts[0], s.hosts[1]
+	standby.say(&wire.Subscribe{})
+	s.pass(5 * time.Second)
+
+	for s.hosts = s.hosts[:2]; s.relay.verdicts.Up.Has(3); {
+		s.pass(time.Millisecond)
+	}
+	if fed.believes(3) || standby.believes(3) {
+		t.Fatal("a host was not told at once that another is down")
+	}
+
+	for standby.got = nil; len(standby.got) == 0; { // until its next keepalive is far off
+		s.pass(time.Millisecond)
+	}
+	back := s.connect(3)
+	back.say(&wire.Announce{Through: 10, Greeting: true, Block: 3})
+	s.hosts = append(s.hosts, back)
+	if s.pass(2 * beat); !fed.believes(3) || standby.believes(3) {
+		t.Errorf("that a host is back was sent on the feed: %v, and on a standby: %v", fed.believes(3), standby.believes(3))
+	}
+	if s.pass(liveness.Keepalive); !standby.believes(3) {
+		t.Error("the standby's keepalive came without the verdicts")
+	}
+}
