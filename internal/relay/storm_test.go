@@ -2,6 +2,7 @@ package relay
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,28 +39,47 @@ func (f *follower) Queue(frame []byte) {
 }
 
 func TestHostsBackFromALongCutShareOneUpdate(t *testing.T) {
-	s := newStage()
-	followers := make([]*follower, 3)
-	seq := route.Seq(11)
-	for ; seq < 20_000; seq++ {
-		if s.mark(seq); seq/3 == 1000 { // their cursors differ a little
-			f := &follower{Table: fib.New(1, 0)}
-			f.Apply(s.relay.rib.Snapshot())
-			followers[seq%3] = f
+	// Their cursors differ a little, and the first to return need not be the furthest behind.
+	for _, cursors := range [][]route.Seq{{3000, 3001, 3002}, {3300, 3150, 3000}} {
+		followers := returnFromALongCut(t, cursors...)
+		for i, f := range followers {
+			if &f.largest[0] != &followers[0].largest[0] {
+				t.Errorf("of the hosts at %v, the one at %d got an update of its own", cursors, cursors[i])
+			}
 		}
 	}
+}
+
+func TestAHostIsNotSentASpanThatStartsAboveItsCursor(t *testing.T) {
+	returnFromALongCut(t, 9000, 3000)
+}
+
+// returnFromALongCut has hosts with these cursors subscribe in turn, and checks their tables.
+func returnFromALongCut(t *testing.T, cursors ...route.Seq) []*follower {
+	s := newStage()
+	followers := make([]*follower, len(cursors))
+	seq := route.Seq(11)
+	for ; seq < 20_000; seq++ {
+		s.mark(seq)
+		if i := slices.Index(cursors, seq); i >= 0 {
+			followers[i] = &follower{Table: fib.New(1, 0)}
+			followers[i].Apply(s.relay.rib.Snapshot())
+		}
+	}
+	snapshots := s.relay.Counters.Snapshot
 	for i, f := range followers {
 		s.mark(seq + route.Seq(i))
 		h := s.relay.AddHost(route.HostID(4+i), f, s.now)
 		s.relay.Receive(h, &wire.Open{}, s.now)
 		s.relay.Receive(h, &wire.Subscribe{On: true, Cursor: f.Cursor()}, s.now)
 		if p := f.Progress(); f.err != nil || p.Cursor != s.relay.rib.Cursor() || s.relay.rib.Contradicts(p.Cursor, p.Digest) {
-			t.Errorf("host %d ends with %+v, %v", i, p, f.err)
-		}
-		if &f.largest[0] != &followers[0].largest[0] {
-			t.Errorf("host %d got an update of its own", i)
+			t.Errorf("the host at %d ends with %+v, %v", cursors[i], p, f.err)
 		}
 	}
+	if s.relay.Counters.Snapshot != snapshots {
+		t.Error("they were sent the whole table, although the history reaches their cursors")
+	}
+	return followers
 }
 
 // BenchmarkSummaryWhileCutFromTheIntent is what a peer's summary costs a reflector
