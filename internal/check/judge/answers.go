@@ -20,13 +20,17 @@ func (j *judge) answer(a *record.Attempt) {
 	upUntil := func(t record.Time) bool {
 		return s.surely(a.Sent.Add(-settle), t, func(st *state) bool { return st.runs(node(c)) })
 	}
-	flooded := !s.surely(a.Sent.Add(-settle), a.Answered, func(st *state) bool { return !st.flooded })
+	calm := func(st *state) bool { return !st.flooded }
 	due := a.Sent.Add(answerWithin)
-	if flooded { // and so is the checker's own client
+	if !s.surely(a.Sent, due, calm) { // a flood swamps the checker's own client too
 		due = due.Add(a.Queued)
 	}
 	if a.Answered > due && upUntil(due) {
 		j.check(Available, a.Sent, false, story("A running server did not answer within 5 s."))
+		return
+	}
+	if a.Status == 0 && !a.Abandoned && upUntil(a.Answered) {
+		j.check(Available, a.Sent, false, story("A running server ended a request without an answer."))
 		return
 	}
 	if a.Verb == record.Read || a.Abandoned {
@@ -42,6 +46,7 @@ func (j *judge) answer(a *record.Attempt) {
 		j.check(Majority, a.Sent, !a.Succeeded(), story("A server that reached no majority acknowledged a write."))
 	}
 
+	flooded := !s.surely(a.Sent.Add(-settle), a.Answered, calm)
 	switch {
 	case a.Status == http.StatusTooManyRequests && flooded:
 		j.check(Available, a.Sent, a.RetryAfter, story("A 429 did not say when to try again."))

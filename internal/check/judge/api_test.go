@@ -48,6 +48,22 @@ func TestSaved(t *testing.T) {
 			doubt(s)
 			s.stop(9, 2, 30).IfMatch = 20
 		}},
+		{"an If-Match holds with the seq of the address's last VM", "saved", func(s *sketch) {
+			s.stop(0.5, 1, 15)
+			doubt(s).Request = record.Request{Verb: record.Start, Tenant: "red", VM: "www", Host: 2}
+			stop := s.stop(9, 2, 30)
+			stop.VM, stop.IfMatch = "www", 15
+		}},
+		{"an If-Match holds with a seq from before the unknown write", "saved", func(s *sketch) {
+			s.start(0.5, 1, 25).Tenant = "blue"
+			doubt(s)
+			s.stop(9, 2, 30).IfMatch = 20
+		}},
+		{"a read shows a seq that a later change is below", "saved", func(s *sketch) {
+			doubt(s)
+			s.read(2, 2, 30)
+			s.start(3, 1, 20).Tenant = "blue"
+		}},
 		{"an unknown write is undone", "saved", func(s *sketch) { doubt(s); s.read(2, 2, 20); s.read(3, 1, 10) }},
 		{"an unknown write happens twice", "saved", func(s *sketch) { doubt(s); s.read(2, 2, 20); s.read(3, 2, 21) }},
 		{"an unknown stop that a read shows is due", "converged", func(s *sketch) {
@@ -67,6 +83,38 @@ func TestSaved(t *testing.T) {
 		{"a stopped VM's address is reused", "", func(s *sketch) { s.stop(1, 1, 20); s.start(2, 2, 30).VM = "db" }},
 		{"a seq is issued twice", "saved", func(s *sketch) { s.start(1, 2, 10).Tenant = "blue" }},
 		{"seqs run backwards", "saved", func(s *sketch) { s.start(1, 2, 9).Tenant = "blue" }},
+	})
+}
+
+func TestConflicts(t *testing.T) {
+	refuse := func(s *sketch, t float64, code, address string) {
+		a := s.ask(t, record.Start, 2, 409, 0)
+		a.VM, a.Code = "db", code
+		a.Address, _ = netip.ParseAddr(address)
+	}
+	// fill starts VMs on the first n of the tenant's 254 addresses, of which one has a VM already.
+	fill := func(s *sketch, n int) {
+		for i := 1; i <= n; i++ {
+			if ip := netip.AddrFrom4([4]byte{10, 0, 0, byte(i)}); ip != theAddress {
+				a := s.start(0.5, 1, uint64(10+i))
+				a.VM, a.Got.Address = ip.String(), ip
+			}
+		}
+	}
+	unknownStart := func(s *sketch) {
+		doubt(s).Request = record.Request{Verb: record.Start, Tenant: "red", VM: "www", Host: 2}
+	}
+	try(t, []trial{
+		{"a move is refused for no reason", "saved", func(s *sketch) { s.ask(1, record.Move, 2, 409, 0) }},
+		{"an address is taken", "", func(s *sketch) { refuse(s, 1, api.CodeAddressTaken, "10.0.0.5") }},
+		{"but it never had a VM", "saved", func(s *sketch) { refuse(s, 1, api.CodeAddressTaken, "10.0.0.6") }},
+		{"but its VM has stopped", "saved", func(s *sketch) { s.stop(1, 1, 20); refuse(s, 2, api.CodeAddressTaken, "10.0.0.5") }},
+		{"while its VM stops", "", func(s *sketch) { s.stop(1, 1, 20); refuse(s, 1.005, api.CodeAddressTaken, "10.0.0.5") }},
+		{"perhaps by an unknown start", "", func(s *sketch) { unknownStart(s); refuse(s, 2, api.CodeAddressTaken, "10.0.0.6") }},
+		{"but that came later", "saved", func(s *sketch) { unknownStart(s); refuse(s, 0.5, api.CodeAddressTaken, "10.0.0.6") }},
+		{"a tenant is full", "", func(s *sketch) { fill(s, 254); refuse(s, 2, api.CodeFull, "") }},
+		{"but for one address", "saved", func(s *sketch) { fill(s, 253); refuse(s, 2, api.CodeFull, "") }},
+		{"which an unknown start may have", "", func(s *sketch) { fill(s, 253); unknownStart(s); refuse(s, 2, api.CodeFull, "") }},
 	})
 }
 
@@ -117,6 +165,15 @@ func TestAvailable(t *testing.T) {
 			a := s.read(1, 1, 10)
 			a.Answered, a.Queued = at(6.5), time.Second
 		}},
+		{"but not after it", "available", func(s *sketch) {
+			s.fault(0.3, "flood")
+			s.fault(0.5, "calm")
+			a := s.read(1, 1, 10)
+			a.Answered, a.Queued = at(6.5), time.Second
+		}},
+		{"a running server hangs up on a read", "available", func(s *sketch) { s.ask(1, record.Read, 0, 0, 0) }},
+		{"and on a write that it cannot take", "available", func(s *sketch) { s.fault(1, "cut control-1"); s.ask(2, record.Move, 2, 0, 0) }},
+		{"one that is killed may", "", func(s *sketch) { s.fault(1.005, "kill control-1"); s.ask(1, record.Read, 0, 0, 0) }},
 		{"no answer from a frozen server", "", func(s *sketch) { s.fault(1, "pause control-1"); s.ask(2, record.Move, 2, 0, 0).Answered = at(8) }},
 		{"a connected host is called down", "available", func(s *sketch) { s.ask(1, record.Move, 2, 409, 0).Code = api.CodeHostDown }},
 		{"a dead one is", "", func(s *sketch) { s.fault(1, "kill host-2"); s.ask(5, record.Move, 2, 409, 0).Code = api.CodeHostDown }},

@@ -19,6 +19,8 @@ type history struct {
 	// unplaced holds, by tenant, when the first start was sent that may have
 	// happened at an address that no answer ever gave.
 	unplaced map[uint32]record.Time
+	// openStarts holds, by tenant, every start that was neither acknowledged nor refused.
+	openStarts map[string][]*write
 }
 
 type address struct {
@@ -51,7 +53,7 @@ func (c change) stop() bool { return c.host == 0 }
 
 func newHistory(tenants map[string]uint32) *history {
 	return &history{tenants: tenants, lives: map[address]*life{}, bySeq: map[uint64]*life{},
-		users: map[netip.Addr]int{}, unplaced: map[uint32]record.Time{}}
+		users: map[netip.Addr]int{}, unplaced: map[uint32]record.Time{}, openStarts: map[string][]*write{}}
 }
 
 // add enters the changes of one VM. Its attempts are in the order of their answers.
@@ -107,6 +109,7 @@ func (h *history) add(name vmName, attempts []*record.Attempt, writes []*write) 
 	for _, w := range open {
 		readAfter := last != nil && last.Sent > w.sent
 		if w.Verb == record.Start {
+			h.openStarts[name.tenant] = append(h.openStarts[name.tenant], w)
 			if len(shown) == 0 && !readAfter {
 				id := h.tenants[name.tenant]
 				h.unplaced[id] = min(w.sent, cmp.Or(h.unplaced[id], never))

@@ -46,8 +46,13 @@ func (j *judge) saved(vms map[vmName][]*record.Attempt) {
 	}
 	j.history.finish()
 	j.oneHistory(acked)
-	j.oneChangeASeq()
+	j.oneOrder()
 	j.oneVMAnAddress()
+	for _, name := range names {
+		for _, a := range vms[name] {
+			j.conflict(a)
+		}
+	}
 }
 
 // writes groups a VM's attempts by key, and checks that repeats got the first answer.
@@ -108,16 +113,36 @@ func (j *judge) oneHistory(acked []write) {
 	}
 }
 
-// oneChangeASeq does for the changes that only a read or an If-Match showed what
-// oneHistory does for the acknowledged: none may have another's seq.
-func (j *judge) oneChangeASeq() {
+// oneOrder does for the changes that only a read or an If-Match showed what
+// oneHistory does for the acknowledged.
+func (j *judge) oneOrder() {
+	type event struct {
+		change
+		life *life
+	}
+	var events []event
 	for _, life := range j.history.addresses {
 		for _, c := range life.changes {
-			if other := j.history.bySeq[c.seq]; !c.doubtful && other != life {
-				j.check(Saved, c.earliest, false, func() string {
-					return fmt.Sprintf("Two addresses had a change with seq %d.", c.seq) + j.lifeLines(life, c.earliest) + j.lifeLines(other, c.earliest)
-				})
+			if !c.doubtful {
+				events = append(events, event{c, life})
 			}
+		}
+	}
+	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(b.seq, a.seq) })
+	soonest := event{change: change{known: never}} // of the changes with a higher seq, the first to be shown
+	for i, e := range events {
+		clash := func(other event, what string) {
+			j.check(Saved, e.earliest, false, func() string {
+				return fmt.Sprintf(what, e.seq, other.seq) + j.lifeLines(e.life, e.earliest) + j.lifeLines(other.life, e.earliest)
+			})
+		}
+		if i > 0 && events[i-1].seq == e.seq {
+			clash(events[i-1], "Two changes had seq %[1]d.")
+		} else if soonest.known < e.earliest {
+			clash(soonest, "The change with seq %d was asked for after the one with seq %d had been shown.")
+		}
+		if e.known < soonest.known {
+			soonest = e
 		}
 	}
 }
