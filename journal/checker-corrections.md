@@ -108,6 +108,41 @@ could finish, and gave 504 where 429 was owed. It now takes 1,000 a processor, f
 
 The 16 had not left the client in 10 s. The scenario was not eased for that.
 
+## The second review
+
+Of the tightenings above, and of one edit to a test, by someone who wrote none of them. Nothing was loosened. Each hole
+has a case in the judge's tests that the old judge let pass: 11 in all.
+
+| Change | As strict as the promise, and right? | Done |
+|---|---|---|
+| No grace for an election | Yes | |
+| 3 s for an emptied reflector | Yes. With no leader it is still short of the promise, as docs/promises.md says | |
+| Never fewer than 8,192 writers | Yes | |
+| A wait in the client is excused only in a flood | **Too wide.** It also covered calls made in the 3 s after one, when the flood's writers have all been answered | Only if the flood overlaps the call's 5 s. That much is still looser than the promise, and a known limit |
+| No two addresses share a seq | **Half.** An If-Match could hold with the seq of the address's previous VM, or with one that is older than the write that must have made it | Every change, however it was shown, has a seq of its own, in the order of real time |
+
+Two checks nearby could not fail at all:
+
+- **Any 409 counted as served.** `available` left it to `saved`, which looked only at "the name is in use". A server that answered
+  every write with `address_taken` or `full` broke no promise. Such a refusal now needs VMs, or unanswered starts, that explain it.
+- **A server could hang up** on a read, or on a write that it did not owe, so long as it did so within 5 s. That is now no answer.
+
+The requests of 54 kept records, 10,760,196 in all, were judged by the old judge and the new (`perch check --judge`, without
+their probes). The new one found no further violation, so these holes hid nothing there. `perch check --hosts 20 --rate 50`
+passes, and so does a trace that fills a /29 and gets both kinds of 409.
+
+Left as it is: if several unanswered writes could explain an If-Match, the judge takes the last. That can raise a false alarm.
+
+**`TestHostsBackFromALongCutShareOneUpdate` had become weaker** when spans replaced its constants (`ce41db8`). Its hosts return in the order
+of their cursors, so the first one's span fits the others even if it starts exactly at that cursor. They now return in both orders.
+
+| Planted bug | Before spans | After | Now |
+|---|---|---|---|
+| No update is shared | | found | found |
+| The shared update starts exactly at the first host's cursor | found | **missed** | found |
+| A host is sent a span that starts above its cursor | | missed | found |
+| A snapshot is sent in place of the backlog | | missed | found |
+
 ## Only stricter
 
 "Before" is the system at e26ea8e, with the new checker, and `--hosts 40 --rate 100`.
