@@ -40,6 +40,9 @@ func (t *Table) Owed() (keys []route.Key) {
 	return keys
 }
 
+// AllOwed is Owed, whether or not their hosts are up.
+func (t *Table) AllOwed() []route.Key { return slices.Sorted(maps.Keys(t.owed)) }
+
 // Describe says what the table really holds, counting and summing it afresh.
 func (t *Table) Describe(withRoutes bool) *wire.Answer {
 	a := &wire.Answer{Cursor: t.cursor, Blocks: uint32(t.fleet.blocks), Up: slices.Clone(t.up), VMs: t.VMs()}

@@ -26,7 +26,7 @@ func dialer(a *pki.Authority, role pki.Role) Dialer {
 }
 
 // listen returns a reflector that takes hosts.
-func listen(t *testing.T) (Member, net.Listener) {
+func listen(t testing.TB) (Member, net.Listener) {
 	e := must(Listen("127.0.0.1:0", must(authority.Issue(pki.Identity{Role: pki.Reflector, Name: "reflector-1", ID: 1}))))
 	t.Cleanup(func() { e.Close() })
 	return Member{"reflector-1", e.Addr().String()}, e.Listener(wire.HostProtocol, pki.Host)

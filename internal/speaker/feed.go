@@ -63,11 +63,20 @@ func (s *Speaker) chooseFeed(now time.Duration) {
 			s.feed.trial, s.feed.stayUntil = min(max(2*s.feed.trial, trial), longestTrial), now+holdDown
 		case better && s.ready && now >= s.feed.stayUntil && candidate.reached >= s.feedReached():
 			s.feed.trial = 0
+			s.askBeforeSwitch(candidate)
 		default:
 			continue
 		}
 		s.switchFeed(i, now)
 		return
+	}
+}
+
+// askBeforeSwitch covers the announcements that the old feed had yet to bring,
+// and that the new one takes to be known. Their hosts may not count as up yet.
+func (s *Speaker) askBeforeSwitch(to *session) {
+	if keys := s.table.AllOwed(); len(keys) > 0 && len(keys) <= maxRefresh {
+		send(to.link, &wire.Refresh{Keys: keys})
 	}
 }
 

@@ -81,31 +81,31 @@ func (rs *Routes) addRow(r route.Route) {
 // the part of buf that it filled.
 func (rs *Routes) Read(from int, buf []route.Route) []route.Route {
 	buf = buf[:min(len(buf), rs.count-from)]
-	w, at := rs.widths, uint(from*rs.widths.row())
-	next := func(width uint8) uint64 {
-		x := bitsFrom(rs.data, at) & (1<<(width%64) - 1)
-		at += uint(width)
-		return x
-	}
+	w, data := rs.widths, rs.data
+	row, seqAt, hostAt := uint(w.row()), uint(w.tenant+w.offset), uint(w.tenant+w.offset+w.seq)
+	tenantMask, offsetMask, seqMask, hostMask := mask(w.tenant), mask(w.offset), mask(w.seq), mask(w.hostAndState)
 	for i := range buf {
+		at := uint(from+i) * row
+		key, seq, host := bitsFrom(data, at), bitsFrom(data, at+seqAt), bitsFrom(data, at+hostAt)&hostMask
 		r := &buf[i]
-		tenant := route.TenantID(next(w.tenant))
-		r.Key = route.KeyOf(tenant, uint32(next(w.offset)))
-		r.Seq = route.Seq(next(w.seq)) ^ rs.first
-		last := next(w.hostAndState)
-		r.Host, r.State = route.HostID(last>>2), route.State(last&3)
+		r.Key = route.KeyOf(route.TenantID(key&tenantMask), uint32(key>>(w.tenant%64)&offsetMask))
+		r.Seq, r.Host, r.State = route.Seq(seq&seqMask)^rs.first, route.HostID(host>>2), route.State(host&3)
 	}
 	return buf
 }
 
+func mask(width uint8) uint64 { return 1<<width - 1 }
+
 // bitsFrom returns at least 57 bits of data, which is taken to end in zeros.
-func bitsFrom(data []byte, at uint) uint64 {
-	if data = data[at/8:]; len(data) < 8 {
-		var padded [8]byte
-		copy(padded[:], data)
-		data = padded[:]
+func bitsFrom(data []byte, at uint) (x uint64) {
+	i := at / 8
+	if end := i + 8; end <= uint(len(data)) {
+		return binary.LittleEndian.Uint64(data[i:end]) >> (at % 8)
 	}
-	return binary.LittleEndian.Uint64(data) >> (at % 8)
+	for j, b := range data[i:] {
+		x |= uint64(b) << (8 * j)
+	}
+	return x >> (at % 8)
 }
 
 // All yields the routes in the order in which they were added.
@@ -145,7 +145,10 @@ func (c *coder) routes(rs *Routes) {
 	row := w.row()
 	rs.count = len(rs.data) * 8 / row
 	c.require(len(rs.data) == (rs.count*row+7)/8)
+	tenantMask := mask(w.tenant)
+	lowest := tenantMask
 	for i := range rs.count {
-		c.require(bitsFrom(rs.data, uint(i*row))&(1<<w.tenant-1) != 0)
+		lowest = min(lowest, bitsFrom(rs.data, uint(i*row))&tenantMask)
 	}
+	c.require(lowest != 0)
 }
