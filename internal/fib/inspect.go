@@ -40,8 +40,14 @@ func (t *Table) Owed() (keys []route.Key) {
 	return keys
 }
 
-// AllOwed is Owed, whether or not their hosts are up.
-func (t *Table) AllOwed() []route.Key { return slices.Sorted(maps.Keys(t.owed)) }
+// AllOwed is Owed, whether or not their hosts are up. It returns none if there
+// are more than limit.
+func (t *Table) AllOwed(limit int) []route.Key {
+	if len(t.owed) > limit {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(t.owed))
+}
 
 // Describe says what the table really holds, counting and summing it afresh.
 func (t *Table) Describe(withRoutes bool) *wire.Answer {

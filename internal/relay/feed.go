@@ -114,7 +114,7 @@ func (r *Relay) subscribe(h *hostSession, m *wire.Subscribe) {
 
 func (r *Relay) refresh(h *hostSession, m *wire.Refresh) {
 	large := len(m.Keys) > parcel
-	if !r.feed.warm || h.link.Backlog() > 0 {
+	if !r.feed.warm || h.link.Backlog() > backlogLimit {
 		return
 	} else if large && !r.freight.hasRoom(h) {
 		r.freight.postpone(h, m)

@@ -146,9 +146,10 @@ func (r *Relay) serveLine() {
 		l.hosts[0] = nil
 		l.hosts, h.inLine = l.hosts[1:], false
 		if !h.closed {
-			if r.update(h, true); refresh != nil && f.hasRoom(h) {
+			if refresh != nil {
 				r.refresh(h, refresh)
 			}
+			r.update(h, true)
 		}
 		f.served, l.served = l.served, l.served+f.bytes-before
 	}

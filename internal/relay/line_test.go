@@ -115,3 +115,37 @@ func TestOnlyAConfirmationOfTheShipmentMakesRoom(t *testing.T) {
 		t.Errorf("the very report that asked for the snapshot counts as its arrival, and as %d bytes of bandwidth", s.relay.freight.landed[0])
 	}
 }
+
+// An unflushed link counts what was queued in the present step, as a real one does.
+type unflushed struct{ *puppet }
+
+func (u unflushed) Queue(frame []byte) {
+	u.puppet.Queue(frame)
+	u.backlog += len(frame)
+}
+
+func TestAPostponedRefreshIsAnsweredWhileTheCursorMoves(t *testing.T) {
+	const rare = route.Key(2 << 32)
+	q := newQueue(func(s *stage) {
+		s.control.say(&wire.Changes{Changes: []route.Change{{Seq: 11, Key: rare, To: 2, Effect: route.SetException}}})
+		s.hosts[1].say(&wire.Announce{Through: 11, Routes: []route.Placement{{Key: rare, Seq: 11, Host: 2}}})
+	})
+	keys := []route.Key{rare}
+	for i := range uint32(parcel) {
+		keys = append(keys, route.KeyOf(3, i))
+	}
+	h, began := q.hosts[0], q.now
+	q.relay.hosts[1].link = unflushed{h}
+	h.routes()
+	for !slices.ContainsFunc(h.routes(), func(r route.Route) bool { return r.Key == rare }) && q.now-began < time.Minute {
+		h.say(&wire.Refresh{Keys: keys})
+		for range 50 {
+			q.mark(q.relay.intent() + 1)
+			q.pass(10 * time.Millisecond)
+			h.backlog = 0
+		}
+	}
+	if took := q.now - began; took > time.Second {
+		t.Errorf("an answer of one route came after %v", took)
+	}
+}

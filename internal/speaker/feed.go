@@ -16,6 +16,8 @@ const (
 	longestTrial = 8 * trial
 	// holdDown keeps a host from going straight back to a feed that failed it.
 	holdDown = 5 * time.Second
+	// owedAtSwitch is as many routes as a reflector sends without waiting for room.
+	owedAtSwitch = 512
 
 	none = -1
 )
@@ -63,7 +65,6 @@ func (s *Speaker) chooseFeed(now time.Duration) {
 			s.feed.trial, s.feed.stayUntil = min(max(2*s.feed.trial, trial), longestTrial), now+holdDown
 		case better && s.ready && now >= s.feed.stayUntil && candidate.reached >= s.feedReached():
 			s.feed.trial = 0
-			s.askBeforeSwitch(candidate)
 		default:
 			continue
 		}
@@ -72,19 +73,16 @@ func (s *Speaker) chooseFeed(now time.Duration) {
 	}
 }
 
-// askBeforeSwitch covers the announcements that the old feed had yet to bring,
-// and that the new one takes to be known. Their hosts may not count as up yet.
-func (s *Speaker) askBeforeSwitch(to *session) {
-	if keys := s.table.AllOwed(); len(keys) > 0 && len(keys) <= maxRefresh {
-		send(to.link, &wire.Refresh{Keys: keys})
-	}
-}
-
+// switchFeed also asks for what is owed: the old feed may have had announcements
+// yet to bring, which the new one takes to be known.
 func (s *Speaker) switchFeed(to int, now time.Duration) {
 	if s.feed.from != none {
 		send(s.sessions[s.feed.from].link, &wire.Subscribe{})
 	}
 	s.feed.from, s.feed.since = to, now
+	if keys := s.table.AllOwed(owedAtSwitch); len(keys) > 0 {
+		send(s.sessions[to].link, &wire.Refresh{Keys: keys})
+	}
 	send(s.sessions[to].link, &wire.Subscribe{On: true, Cursor: s.table.Cursor()})
 }
 
