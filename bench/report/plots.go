@@ -63,8 +63,9 @@ func addFootprint(p *plot, f bench.Footprint) {
 	minute := math.Round(f.Seconds) / 60
 	p.add("one host", minute, f.HostMiB)
 	p.add("reflectors", minute, f.ReflectorMiB)
+	p.add("reflector disks", minute, f.ReflectorDiskMiB)
 	p.add("control servers", minute, f.ControlMiB)
-	p.add("their disks", minute, f.ControlDiskMiB)
+	p.add("control disks", minute, f.ControlDiskMiB)
 }
 
 // The picture's size, and the edges of its plotting area.

@@ -40,6 +40,10 @@ func (r *Result) Print(w io.Writer) {
 		row("reflectors", "%.2f cores, %.0f MiB, %.1f MiB sent", r.ReflectorCores, r.ReflectorMiB, r.ReflectorSentMiB)
 		row("control servers", "%.2f cores, %.0f MiB", r.ControlCores, r.ControlMiB)
 	}
+	for _, f := range r.Footprints {
+		row(fmt.Sprintf("MiB at %.0f s", f.Seconds), "a host %.1f; reflectors %.0f, on disk %.2f; control servers %.0f, on disk %.0f",
+			f.HostMiB, f.ReflectorMiB, f.ReflectorDiskMiB, f.ControlMiB, f.ControlDiskMiB)
+	}
 	for _, name := range slices.Sorted(maps.Keys(r.Figures)) {
 		row(name, "%.10g", r.Figures[name])
 	}
