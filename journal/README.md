@@ -16,6 +16,8 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [baseline.md](baseline.md) | The commit that later ones are measured against |
 | [fan-out.md](fan-out.md) | What waking a host costs, and the rolling round |
 | [overload-collapse.md](overload-collapse.md) | The worst bug so far, and its six causes |
+| [cold-start.md](cold-start.md) | 4,000 empty hosts, from 7 s to under 3; three lines for freight |
+| [reflector-memory.md](reflector-memory.md) | A buffer in TLS that never shrinks, and what else grows |
 | [many-machines.md](many-machines.md) | What only separate machines showed |
 | [admission.md](admission.md) | Writes are paced by what hosts confirm |
 
