@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/port"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/session"
 	"github.com/kestrel-mobile/perch/internal/store"
@@ -89,7 +90,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.check(); err != nil {
 		return err
 	}
-	clients, err := net.Listen("tcp", cfg.API)
+	clients, err := port.TCP(cfg.API)
 	if err != nil {
 		return err
 	}

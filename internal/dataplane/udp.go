@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/kestrel-mobile/perch/internal/fib"
+	"github.com/kestrel-mobile/perch/internal/port"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/probe"
 )
@@ -48,11 +49,11 @@ type UDP struct {
 
 // ListenUDP starts to forward.
 func ListenUDP(config Config, router Router) (*UDP, error) {
-	packets, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(config.Listen))
+	packets, err := port.UDP(config.Listen)
 	if err != nil {
 		return nil, err
 	}
-	probes, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(config.Probe))
+	probes, err := port.UDP(config.Probe)
 	if err != nil {
 		packets.Close()
 		return nil, err

@@ -9,15 +9,20 @@ import (
 
 	"github.com/VictoriaMetrics/metrics"
 
+	"github.com/kestrel-mobile/perch/internal/port"
 	"github.com/kestrel-mobile/perch/internal/relay"
 )
 
 func (r *loop) serveMetrics(ctx context.Context, addr string) error {
+	listener, err := port.TCP(addr)
+	if err != nil {
+		return fmt.Errorf("serving metrics: %w", err)
+	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, _ *http.Request) { r.writeMetrics(w) })
-	server := &http.Server{Addr: addr, Handler: mux, ReadHeaderTimeout: 5 * time.Second}
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 5 * time.Second}
 	context.AfterFunc(ctx, func() { server.Close() })
-	return fmt.Errorf("serving metrics: %w", server.ListenAndServe())
+	return fmt.Errorf("serving metrics: %w", server.Serve(listener))
 }
 
 func (r *loop) writeMetrics(w io.Writer) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/port"
 )
 
 // Endpoint is the port of a control server or a reflector. It dials from the
@@ -26,7 +27,7 @@ type Endpoint struct {
 
 // Listen opens the port. It turns down any protocol that has no Listener yet.
 func Listen(addr string, creds *pki.Credentials) (*Endpoint, error) {
-	tcp, err := net.Listen("tcp", addr)
+	tcp, err := port.TCP(addr)
 	if err != nil {
 		return nil, err
 	}

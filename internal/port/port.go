@@ -1,0 +1,39 @@
+// Package port opens the daemons' ports. A daemon that is restarted at once may
+// find its port still held by its predecessor, which the kernel has yet to
+// clear away, so it waits a little before it gives up.
+package port
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"syscall"
+	"time"
+)
+
+const (
+	patience = 3 * time.Second
+	pause    = 10 * time.Millisecond
+)
+
+// TCP listens for connections.
+func TCP(addr string) (net.Listener, error) {
+	return open(func() (net.Listener, error) { return net.Listen("tcp", addr) })
+}
+
+// UDP listens for datagrams.
+func UDP(addr netip.AddrPort) (*net.UDPConn, error) {
+	return open(func() (*net.UDPConn, error) { return net.ListenUDP("udp", net.UDPAddrFromAddrPort(addr)) })
+}
+
+func open[T any](listen func() (T, error)) (T, error) {
+	for began := time.Now(); ; time.Sleep(pause) {
+		socket, err := listen()
+		if !errors.Is(err, syscall.EADDRINUSE) {
+			return socket, err
+		} else if time.Since(began) >= patience {
+			return socket, fmt.Errorf("%w, and still was after %v: stop the process that has it ('ss -tulpn' shows which), or choose another address", err, patience)
+		}
+	}
+}
