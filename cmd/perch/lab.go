@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
@@ -27,6 +28,12 @@ func shapeFlags(cmd *cobra.Command, timeline int) *lab.Options {
 	flags.IntVar(&options.Timeline, "timeline", timeline, "have each host remember when it applied its last `N` events, as 'perch bench --lab' needs")
 	flags.DurationVar(&options.ReleaseAfter, "release-after", 0, "as for 'perch control'")
 	flags.IntVar(&options.ShareBits, "share-bits", 0, "as for 'perch control'")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if options.Controls == 0 || options.Reflectors == 0 { // which to lab.Options means the default
+			return errors.New("a lab cannot run without control servers or reflectors: use --controls 1, 3 or 5, and --reflectors 1 to 5")
+		}
+		return nil
+	}
 	return options
 }
 
