@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -55,17 +54,20 @@ type admission struct {
 	confirmed   [horizon / admissionTick]route.Seq // at each of the last ticks
 	ticks       int
 	ticked      signal
+
+	seats chan struct{} // holds a token for each that is taken: see seat
 }
 
 type load struct {
 	pending int
 	recent  float64
+	paidAt  time.Time // when the slices sent so far are due at the tenant's pace
 }
 
 func (l load) rate() float64 { return float64(l.pending) + l.recent }
 
 func newAdmission() *admission {
-	return &admission{tenants: map[string]*load{}, busiest: new(load), window: minWindow}
+	return &admission{tenants: map[string]*load{}, busiest: new(load), window: minWindow, seats: make(chan struct{}, seats)}
 }
 
 // admit takes all of a request's ops, or none. If it takes them, call done
@@ -90,18 +92,20 @@ func (a *admission) admit(ctx context.Context, ops []intent.Op) *api.Problem {
 func (a *admission) try(ops []intent.Op) (why string, ticked <-chan struct{}) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if tenant := a.outrunsPace(ops); tenant != "" {
+		return "tenant " + tenant + " has too many batches waiting", a.ticked.wait()
+	}
 	if total := a.total.rate(); total >= assuredRate {
 		backlog := a.unconfirmed + a.total.pending
 		for _, op := range ops {
-			own, dominant := a.standing(op.Tenant)
-			// The last fifth of the window is kept for tenants that write less than most.
-			heavy := own*float64(len(a.tenants)) >= total*0.99
+			own, others := a.standing(op.Tenant)
+			dwarfs := op.Tenant != "" && own > 2*others && others >= quietRate
 			switch {
-			case dominant && own > floodRate:
+			case dwarfs && own > floodRate:
 				return "tenant " + op.Tenant + " is writing more than its share", a.ticked.wait()
 			case a.tenants[op.Tenant] != a.busiest && total-a.busiest.rate() < assuredRate:
 				// One tenant has filled the window, and must not use up the others' assured rate.
-			case backlog >= a.window || heavy && backlog >= a.window*4/5:
+			case backlog >= a.window, backlog >= a.window*4/5 && a.heavy(op.Tenant): // the last fifth is for the light
 				return "the hosts have yet to confirm the changes before these", a.ticked.wait()
 			}
 		}
@@ -110,23 +114,18 @@ func (a *admission) try(ops []intent.Op) (why string, ticked <-chan struct{}) {
 	return "", nil
 }
 
-// standing returns a tenant's rate, and whether that dwarfs the others'.
-func (a *admission) standing(tenant string) (own float64, dominant bool) {
+// standing returns a tenant's rate, and that of all the others.
+func (a *admission) standing(tenant string) (own, others float64) {
 	if l := a.tenants[tenant]; l != nil {
 		own = l.rate()
 	}
-	others := a.total.rate() - own
-	return own, tenant != "" && own > 2*others && others >= quietRate
+	return own, a.total.rate() - own
 }
 
-// crowdsOut reports whether admitted ops are from a tenant that dwarfs the others.
-func (a *admission) crowdsOut(ops []intent.Op) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return slices.ContainsFunc(ops, func(op intent.Op) bool {
-		_, dominant := a.standing(op.Tenant)
-		return dominant
-	})
+// heavy reports whether a tenant writes as much as the mean of those that write.
+func (a *admission) heavy(tenant string) bool {
+	own, others := a.standing(tenant)
+	return own*float64(len(a.tenants)) >= (own+others)*0.99
 }
 
 func (a *admission) done(ops []intent.Op) {

@@ -9,8 +9,11 @@ import (
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/intent"
 	"github.com/kestrel-mobile/perch/internal/route"
-	"github.com/kestrel-mobile/perch/internal/store"
 )
+
+func by(tenant string, n int) []intent.Op {
+	return slices.Repeat([]intent.Op{{Op: api.Op{Tenant: tenant}}}, n)
+}
 
 // crowd is n tenants that each write at a rate.
 func crowd(offered map[string]int, n, rate int) map[string]int {
@@ -105,8 +108,8 @@ func TestAFloodGets429AndOthersDoNot(t *testing.T) {
 	r := newRig(t, 0)
 	must(r.client.Start(t.Context(), "blue", "web", "host-1"))
 	// Ops that are on their way do not fade, however slow the test's machine.
-	r.admission.try(slices.Repeat([]intent.Op{{Op: api.Op{Tenant: "green"}}}, 300))
-	r.admission.try(slices.Repeat([]intent.Op{{Op: api.Op{Tenant: "red"}}}, 2*floodRate))
+	r.admission.try(by("green", 300))
+	r.admission.try(by("red", 2*floodRate))
 	seq := r.machine.seq()
 	if w := r.curl("PUT /v1/tenants/red", `{"cidr":"10.0.0.0/16"}`); w.Code != 429 || w.Header().Get("Retry-After") == "" || r.machine.seq() != seq {
 		t.Errorf("the flooding tenant got %d %s", w.Code, w.Body)
@@ -114,32 +117,8 @@ func TestAFloodGets429AndOthersDoNot(t *testing.T) {
 	must(r.client.Stop(t.Context(), "blue", "web"))
 }
 
-func TestALargeTenantsBatchGoesInSlices(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 0)
-	r.admission.try(slices.Repeat([]intent.Op{{Op: api.Op{Tenant: "green"}}}, 2*quietRate))
-	var ops []api.Op
-	for i := range 10 * sliceOps {
-		ops = append(ops, api.Op{Verb: api.Start, Tenant: "blue", VM: fmt.Sprint("vm-", i), Host: "host-1", Key: fmt.Sprint(i)})
-	}
-	// The majority is lost after the first slice, so 503 would be a lie.
-	r.log.failAfter(1, store.ErrNoMajority)
-	if _, err := r.client.Batch(t.Context(), ops); api.StatusOf(err) != 504 || r.machine.counts().VMs != sliceOps {
-		t.Errorf("got %v, with %d VMs saved", err, r.machine.counts().VMs)
-	}
-	r.log.failAfter(0, nil)
-	for i, result := range must(r.client.Batch(t.Context(), ops)) {
-		if result.VM == nil || result.VM.Seq != uint64(4+i) {
-			t.Fatalf("op %d of the repeat got %+v", i, result)
-		}
-	}
-}
-
 func TestATenantThatFillsTheWindowShutsOutOnlyItself(t *testing.T) {
 	a := newAdmission()
-	by := func(tenant string, n int) []intent.Op {
-		return slices.Repeat([]intent.Op{{Op: api.Op{Tenant: tenant}}}, n)
-	}
 	a.applied(by("flood", 2*minWindow)) // through other servers, while everyone else was quiet
 	if why, _ := a.try(by("flood", 1)); why == "" {
 		t.Error("the flood goes on")

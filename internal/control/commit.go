@@ -2,22 +2,12 @@ package control
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/intent"
-)
-
-// Changes are fed in order, so every other tenant's next change waits while the
-// fleet digests a large batch. One from a tenant that crowds the others out is
-// therefore cut into slices, for as long as its client will not mind.
-const (
-	sliceOps   = 20
-	slicePause = 10 * time.Millisecond
-	sliceFor   = 700 * time.Millisecond
 )
 
 // write saves ops, and returns their results and the status of the whole.
@@ -34,9 +24,9 @@ func (s *server) write(ctx context.Context, requested []api.Op, wait bool) ([]ap
 	if problem := s.admission.admit(ctx, ops); problem != nil {
 		return nil, 0, problem
 	}
-	commit := s.commit
-	if len(ops) > sliceOps && s.admission.crowdsOut(ops) {
-		commit = s.commitSlices
+	commit := s.commitSlices
+	if len(ops) == 1 {
+		commit = s.commitSeated
 	}
 	reply, err := commit(ctx, ops)
 	if err != nil {
@@ -60,29 +50,4 @@ func (s *server) commit(ctx context.Context, ops []intent.Op) (intent.Reply, err
 	}
 	s.meters.commit.UpdateDuration(cmd.At)
 	return intent.DecodeReply(data)
-}
-
-// commitSlices is commit, a few ops at a time.
-func (s *server) commitSlices(ctx context.Context, ops []intent.Op) (whole intent.Reply, _ error) {
-	began, pace := time.Now(), time.NewTicker(slicePause)
-	defer pace.Stop()
-	for {
-		n := min(sliceOps, len(ops))
-		if time.Since(began) > sliceFor {
-			n = len(ops)
-		}
-		reply, err := s.commit(ctx, ops[:n])
-		if ops = ops[n:]; err != nil {
-			s.admission.done(ops)
-			if len(whole.Results) > 0 { // the cause may say "never saved", so it is not wrapped
-				err = fmt.Errorf("only the first %d ops are known to be done (then: %v)", len(whole.Results), err)
-			}
-			return whole, err
-		}
-		whole.Seq, whole.Results = reply.Seq, append(whole.Results, reply.Results...)
-		if len(ops) == 0 {
-			return whole, nil
-		}
-		<-pace.C
-	}
 }

@@ -2,8 +2,9 @@
 // the replicated store, streams its changes to the reflectors, and learns from
 // them how far the hosts have come.
 //
-// A write travels through http.go, writes.go, commit.go (past admission.go),
-// the store, machine.go and link.go. What comes back is kept in fleet.go.
+// A write travels through http.go, writes.go, commit.go (past admission.go,
+// and seats.go or slices.go), the store, machine.go and link.go.
+// What comes back is kept in fleet.go.
 package control
 
 import (

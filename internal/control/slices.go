@@ -1,0 +1,101 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/intent"
+)
+
+// Changes are fed in order, so every other tenant's next change waits while the
+// fleet digests a surge. A tenant that writes a third of everything therefore
+// has a pace, and its batches enter the log in slices that keep to it. They
+// share the pace, so that many at once go no faster than one.
+const (
+	// leastPace, in ops a second, gets the largest batch through in sliceBacklog.
+	leastPace = 1250
+	// While the others are quiet, a tenant's pace is loneGrowth times its recent
+	// rate, and so doubles every 60 ms. It must start slowly all the same, for
+	// what is in the log cannot be taken back when the others begin to write.
+	loneGrowth = 12
+
+	slicePause = 10 * time.Millisecond
+	// sliceCredit is how much of its pace a tenant may save up.
+	sliceCredit = 3 * slicePause
+	// sliceBacklog is how much of its pace a tenant may have waiting.
+	sliceBacklog = 800 * time.Millisecond
+	// After sliceFor the rest of a batch goes at once: its client would soon
+	// take this server for slow, and send it to another as well.
+	sliceFor = 900 * time.Millisecond
+)
+
+// paceOf returns a tenant's pace, or zero if it has none.
+func (a *admission) paceOf(tenant string) float64 {
+	switch own, others := a.standing(tenant); {
+	case tenant == "" || own <= max(others/2, 0):
+		return 0
+	case others < quietRate:
+		return max(leastPace, loneGrowth*a.tenants[tenant].recent)
+	default:
+		return max(leastPace, 2*others)
+	}
+}
+
+// outrunsPace returns a tenant of a batch whose slices would wait too long, if there is one.
+func (a *admission) outrunsPace(ops []intent.Op) (tenant string) {
+	if len(ops) == 1 {
+		return ""
+	}
+	for _, op := range ops {
+		if pace := a.paceOf(op.Tenant); pace > 0 && float64(a.tenants[op.Tenant].pending+len(ops)) > pace*sliceBacklog.Seconds() {
+			return op.Tenant
+		}
+	}
+	return ""
+}
+
+// slice returns how many of the admitted ops, from the first, may enter the log now.
+func (a *admission) slice(ops []intent.Op, now time.Time) int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for n, op := range ops {
+		if pace := a.paceOf(op.Tenant); pace > 0 {
+			l := a.tenants[op.Tenant]
+			if saved := now.Add(-sliceCredit); l.paidAt.Before(saved) {
+				l.paidAt = saved
+			} else if !l.paidAt.Before(now) {
+				return n
+			}
+			l.paidAt = l.paidAt.Add(time.Duration(float64(time.Second) / pace))
+		}
+	}
+	return len(ops)
+}
+
+// commitSlices is commit, at the pace of the ops' tenants.
+func (s *server) commitSlices(ctx context.Context, ops []intent.Op) (whole intent.Reply, _ error) {
+	began, pause := time.Now(), time.NewTicker(slicePause)
+	defer pause.Stop()
+	for ; ; <-pause.C {
+		n := len(ops)
+		if time.Since(began) < sliceFor {
+			n = s.admission.slice(ops, time.Now())
+		}
+		if n == 0 {
+			continue
+		}
+		reply, err := s.commit(ctx, ops[:n])
+		if ops = ops[n:]; err != nil {
+			s.admission.done(ops)
+			if len(whole.Results) > 0 { // the cause may say "never saved", so it is not wrapped
+				err = fmt.Errorf("only the first %d ops are known to be done (then: %v)", len(whole.Results), err)
+			}
+			return whole, err
+		}
+		whole.Seq, whole.Results = reply.Seq, append(whole.Results, reply.Results...)
+		if len(ops) == 0 {
+			return whole, nil
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package control
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/store"
+)
+
+// surge has eight clients send a batch over and over for two seconds, to an
+// idle server. The other tenants begin at the same time, at their rate. It
+// returns how many of the batches' ops entered the log in each tenth of a second.
+func surge(batch []intent.Op, others int) (tenths [20]int) {
+	a := newAdmission()
+	var clients [8][]intent.Op // the ops that each has admitted and waiting
+	for at := time.Duration(0); at < 2*time.Second; at += slicePause {
+		for i := range clients {
+			ops := &clients[i]
+			if len(*ops) == 0 {
+				if why, _ := a.try(batch); why == "" {
+					*ops = batch
+				}
+			}
+			n := a.slice(*ops, time.Unix(0, int64(at)))
+			a.applied((*ops)[:n])
+			a.done((*ops)[:n])
+			*ops = (*ops)[n:]
+			tenths[at/(100*time.Millisecond)] += n
+		}
+		for i := range others / int(time.Second/slicePause) {
+			a.applied(by(fmt.Sprint("other-", i), 1))
+		}
+		if at%admissionTick == 0 {
+			a.tick(0, 0) // the fleet keeps up
+		}
+	}
+	return tenths
+}
+
+func TestAFloodThatBeginsWhileAllIsQuietMakesNoSurge(t *testing.T) {
+	for _, size := range []int{10, 500, 999, api.MaxBatch} {
+		tenths := surge(by("flood", size), 300)
+		for i, n := range tenths {
+			if n > 200 || i == 0 && n == 0 {
+				t.Errorf("batches of %d: the log got %v", size, tenths)
+				break
+			}
+		}
+	}
+}
+
+func TestATenantAloneSoonHasNoPace(t *testing.T) {
+	if tenths := surge(by("alone", api.MaxBatch), 0); tenths[9] < 3000 {
+		t.Errorf("the log got %v", tenths)
+	}
+}
+
+func TestABatchOfManyTenantsGoesWhole(t *testing.T) {
+	var batch []intent.Op
+	for rank := 1; rank <= 100; rank++ {
+		batch = append(batch, by(fmt.Sprint("t", rank), 200/rank)...)
+	}
+	a := newAdmission()
+	if why, _ := a.try(batch); why != "" || a.slice(batch, time.Now()) != len(batch) {
+		t.Errorf("it was held back: %q", why)
+	}
+}
+
+func TestABatchThatFailsHalfWayIsUnknown(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	var ops []api.Op
+	for i := range 200 {
+		ops = append(ops, api.Op{Verb: api.Start, Tenant: "blue", VM: fmt.Sprint("vm-", i), Host: "host-1", Key: fmt.Sprint(i)})
+	}
+	// The majority is lost after the first slice, so 503 would be a lie.
+	r.log.failAfter(1, store.ErrNoMajority)
+	_, err := r.client.Batch(t.Context(), ops)
+	if saved := r.machine.counts().VMs; api.StatusOf(err) != 504 || saved == 0 || saved == len(ops) {
+		t.Errorf("got %v, with %d VMs saved", err, saved)
+	}
+	r.log.failAfter(0, nil)
+	for i, result := range must(r.client.Batch(t.Context(), ops)) {
+		if result.VM == nil || result.VM.Seq != uint64(4+i) {
+			t.Fatalf("op %d of the repeat got %+v", i, result)
+		}
+	}
+}
