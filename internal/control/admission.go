@@ -61,7 +61,9 @@ type admission struct {
 type load struct {
 	pending int
 	recent  float64
-	paidAt  time.Time // when the slices sent so far are due at the tenant's pace
+
+	paidAt  time.Time // when the tenant's pace allows its next op: see slices.go
+	prepaid float64   // ops that are in paidAt, and yet to be applied; it fades, as some never are
 }
 
 func (l load) rate() float64 { return float64(l.pending) + l.recent }
@@ -174,6 +176,7 @@ func (a *admission) tick(seq, confirmed route.Seq) (hurry bool) {
 	fade := 1 - admissionTick.Seconds()
 	a.total.recent *= fade
 	for name, l := range a.tenants {
+		l.prepaid *= fade
 		if l.recent *= fade; l.pending == 0 && l.recent < 0.1 {
 			delete(a.tenants, name)
 		}

@@ -24,11 +24,7 @@ func (s *server) write(ctx context.Context, requested []api.Op, wait bool) ([]ap
 	if problem := s.admission.admit(ctx, ops); problem != nil {
 		return nil, 0, problem
 	}
-	commit := s.commitSlices
-	if len(ops) == 1 {
-		commit = s.commitSeated
-	}
-	reply, err := commit(ctx, ops)
+	reply, err := s.commitSlices(ctx, ops)
 	if err != nil {
 		return nil, 0, writeFailure(err)
 	}

@@ -46,6 +46,7 @@ func (m *machine) Apply(data []byte) []byte {
 
 	if time.Since(cmd.At) < requestLimit { // and so not a replay of the log
 		m.admission.applied(cmd.Ops)
+		m.admission.charge(cmd.Ops, time.Now())
 	}
 	return reply.Encode()
 }

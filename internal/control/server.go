@@ -3,7 +3,7 @@
 // them how far the hosts have come.
 //
 // A write travels through http.go, writes.go, commit.go (past admission.go,
-// and seats.go or slices.go), the store, machine.go and link.go.
+// slices.go and seats.go), the store, machine.go and link.go.
 // What comes back is kept in fleet.go.
 package control
 

@@ -10,8 +10,8 @@ import (
 
 // Changes are fed in order, so every other tenant's next change waits while the
 // fleet digests a surge. A tenant that writes a third of everything therefore
-// has a pace, and its batches enter the log in slices that keep to it. They
-// share the pace, so that many at once go no faster than one.
+// has a pace, and its writes enter the log in slices that keep to it. All its
+// requests share the pace, on all servers, so many go no faster than one.
 const (
 	// leastPace, in ops a second, gets the largest batch through in sliceBacklog.
 	leastPace = 1250
@@ -21,13 +21,13 @@ const (
 	loneGrowth = 12
 
 	slicePause = 10 * time.Millisecond
-	// sliceCredit is how much of its pace a tenant may save up.
+	// sliceCredit is how much of its pace a tenant may save up, and a third of what it may owe.
 	sliceCredit = 3 * slicePause
-	// sliceBacklog is how much of its pace a tenant may have waiting.
+	// sliceBacklog is how much of its pace a tenant may have waiting in batches, on one server.
 	sliceBacklog = 800 * time.Millisecond
-	// After sliceFor the rest of a batch goes at once: its client would soon
-	// take this server for slow, and send it to another as well.
-	sliceFor = 900 * time.Millisecond
+	// After sliceFor the rest of a request goes at once, so as to be answered in
+	// time. It is enough for a backlog on each of three servers.
+	sliceFor = 3*sliceBacklog + 100*time.Millisecond
 )
 
 // paceOf returns a tenant's pace, or zero if it has none.
@@ -62,22 +62,45 @@ func (a *admission) slice(ops []intent.Op, now time.Time) int {
 	for n, op := range ops {
 		if pace := a.paceOf(op.Tenant); pace > 0 {
 			l := a.tenants[op.Tenant]
-			if saved := now.Add(-sliceCredit); l.paidAt.Before(saved) {
-				l.paidAt = saved
-			} else if !l.paidAt.Before(now) {
+			if !l.paidAt.Before(now) {
 				return n
 			}
-			l.paidAt = l.paidAt.Add(time.Duration(float64(time.Second) / pace))
+			l.pay(pace, now)
+			l.prepaid++
 		}
 	}
 	return len(ops)
 }
 
+// charge counts applied ops against their tenants' pace, unless slice has done so.
+func (a *admission) charge(ops []intent.Op, now time.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, op := range ops {
+		if pace := a.paceOf(op.Tenant); pace > 0 {
+			if l := a.tenants[op.Tenant]; l.prepaid > 0.5 {
+				l.prepaid--
+			} else if l.paidAt.Sub(now) < 3*sliceCredit {
+				l.pay(pace, now)
+			}
+		}
+	}
+}
+
+func (l *load) pay(pace float64, now time.Time) {
+	if saved := now.Add(-sliceCredit); l.paidAt.Before(saved) {
+		l.paidAt = saved
+	}
+	l.paidAt = l.paidAt.Add(time.Duration(float64(time.Second) / pace))
+}
+
 // commitSlices is commit, at the pace of the ops' tenants.
 func (s *server) commitSlices(ctx context.Context, ops []intent.Op) (whole intent.Reply, _ error) {
-	began, pause := time.Now(), time.NewTicker(slicePause)
-	defer pause.Stop()
-	for ; ; <-pause.C {
+	commit := s.commit
+	if len(ops) == 1 {
+		commit = s.commitSeated
+	}
+	for began := time.Now(); ; time.Sleep(slicePause) {
 		n := len(ops)
 		if time.Since(began) < sliceFor {
 			n = s.admission.slice(ops, time.Now())
@@ -85,7 +108,7 @@ func (s *server) commitSlices(ctx context.Context, ops []intent.Op) (whole inten
 		if n == 0 {
 			continue
 		}
-		reply, err := s.commit(ctx, ops[:n])
+		reply, err := commit(ctx, ops[:n])
 		if ops = ops[n:]; err != nil {
 			s.admission.done(ops)
 			if len(whole.Results) > 0 { // the cause may say "never saved", so it is not wrapped

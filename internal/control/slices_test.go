@@ -10,42 +10,47 @@ import (
 	"github.com/kestrel-mobile/perch/internal/store"
 )
 
-// surge has eight clients send a batch over and over for two seconds, to an
-// idle server. The other tenants begin at the same time, at their rate. It
-// returns how many of the batches' ops entered the log in each tenth of a second.
-func surge(batch []intent.Op, others int) (tenths [20]int) {
-	a := newAdmission()
-	var clients [8][]intent.Op // the ops that each has admitted and waiting
+// surge has nine clients send a request over and over for two seconds, to three
+// idle servers. The other tenants begin at the same time, at their rate. It
+// returns how many of the clients' ops entered the log in each tenth of a second.
+func surge(request []intent.Op, others int) (tenths [20]int) {
+	servers := []*admission{newAdmission(), newAdmission(), newAdmission()}
+	var clients [9][]intent.Op // the ops that each has admitted and waiting
 	for at := time.Duration(0); at < 2*time.Second; at += slicePause {
+		now := time.Unix(0, int64(at))
+		var log []intent.Op
 		for i := range clients {
-			ops := &clients[i]
+			a, ops := servers[i%len(servers)], &clients[i]
 			if len(*ops) == 0 {
-				if why, _ := a.try(batch); why == "" {
-					*ops = batch
+				if why, _ := a.try(request); why == "" {
+					*ops = request
 				}
 			}
-			n := a.slice(*ops, time.Unix(0, int64(at)))
-			a.applied((*ops)[:n])
+			n := a.slice(*ops, now)
 			a.done((*ops)[:n])
-			*ops = (*ops)[n:]
-			tenths[at/(100*time.Millisecond)] += n
+			log, *ops = append(log, (*ops)[:n]...), (*ops)[n:]
 		}
+		tenths[at/(100*time.Millisecond)] += len(log)
 		for i := range others / int(time.Second/slicePause) {
-			a.applied(by(fmt.Sprint("other-", i), 1))
+			log = append(log, by(fmt.Sprint("other-", i), 1)...)
 		}
-		if at%admissionTick == 0 {
-			a.tick(0, 0) // the fleet keeps up
+		for _, a := range servers {
+			a.applied(log)
+			a.charge(log, now)
+			if at%admissionTick == 0 {
+				a.tick(0, 0) // the fleet keeps up
+			}
 		}
 	}
 	return tenths
 }
 
 func TestAFloodThatBeginsWhileAllIsQuietMakesNoSurge(t *testing.T) {
-	for _, size := range []int{10, 500, 999, api.MaxBatch} {
+	for _, size := range []int{1, 10, 500, 999, api.MaxBatch} {
 		tenths := surge(by("flood", size), 300)
 		for i, n := range tenths {
-			if n > 200 || i == 0 && n == 0 {
-				t.Errorf("batches of %d: the log got %v", size, tenths)
+			if n > 250 || i == 0 && n == 0 {
+				t.Errorf("requests of %d: the log got %v", size, tenths)
 				break
 			}
 		}
