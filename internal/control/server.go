@@ -132,7 +132,7 @@ func (s *server) serve(ctx context.Context, clients, reflectors net.Listener) er
 	web := &http.Server{
 		Handler:           s.handler(),
 		TLSConfig:         &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{s.cfg.Credentials.Certificate}},
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 2000},
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1000}, // bounds what can queue unseen on one connection
 		ReadHeaderTimeout: 5 * time.Second,
 		WriteTimeout:      time.Minute,
 		IdleTimeout:       5 * time.Minute,
