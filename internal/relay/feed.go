@@ -181,7 +181,7 @@ func (r *Relay) runFeed() {
 	for id := range r.round.visits(len(r.hosts), r.now) {
 		switch h := r.hosts[id]; {
 		case h == nil:
-		case r.now >= h.keepaliveAt-2*beat: // it might as well share a packet with the update
+		case r.now >= h.keepaliveAt-keepaliveLead:
 			h.keepalive(r)
 		default:
 			r.update(h, false)

@@ -20,7 +20,9 @@ type peerSession struct {
 	conn
 	id          uint32
 	cursor      route.Seq     // that it last offered its hosts
+	fed         route.HostSet // the hosts that it then fed
 	behindSince time.Duration // zero while it keeps up
+	alertAt     time.Duration // when its hosts may next be told that it does not
 }
 
 // reflection is what a relay keeps for its peers, and from them.
@@ -62,7 +64,7 @@ func (p *peerSession) receive(r *Relay, m wire.Message) error {
 		}
 	case *wire.Heard:
 		if len(m.Path) == 1 {
-			p.cursor = m.Cursor
+			p.cursor, p.fed = m.Cursor, m.Fed
 		}
 		if !m.Path.Has(r.ID) && r.judge.HearPeer(m, r.now) {
 			r.flood(m, &m.Path)
@@ -144,7 +146,7 @@ func (r *Relay) takeSummaries() {
 func (r *Relay) beatPeers() {
 	f := &r.reflection
 	f.beats++
-	heard := &wire.Heard{Boot: r.Seed, Count: f.beats, Cursor: r.offered(), Hosts: r.judge.Heard(r.now)}
+	heard := &wire.Heard{Boot: r.Seed, Count: f.beats, Cursor: r.offered(), Hosts: r.judge.Heard(r.now), Fed: r.fedHosts()}
 	r.flood(heard, &heard.Path)
 	if r.feed.warm && r.now >= f.summaryAt {
 		f.summaryAt = r.now + summaryInterval

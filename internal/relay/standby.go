@@ -15,7 +15,9 @@ const (
 	// cursorSlack is the same for a cursor that no route comes with, which a
 	// feed brings only with its next keepalive.
 	cursorSlack = 2 * liveness.Keepalive
-	// When a peer falls behind, hosts are told this often, and for this long.
+	// keepaliveLead is how early a keepalive may leave, to share a packet with an update.
+	keepaliveLead = 2 * beat
+	// When a peer falls behind, its hosts are told this often, and for this long.
 	alertInterval = 2 * beat
 	alertLength   = liveness.Keepalive
 )
@@ -24,9 +26,8 @@ const (
 // thousands of hosts to watch its feed closely would cost more than the feed, so
 // the reflectors watch each other, and speak up early only when one falls behind.
 type standby struct {
-	past    []milestone // one for each recent beat, oldest first
-	due     route.Seq
-	alertAt time.Duration
+	past []milestone // one for each recent beat, oldest first
+	due  route.Seq
 }
 
 type milestone struct {
@@ -36,20 +37,31 @@ type milestone struct {
 
 // beatHosts sends the keepalives that are due.
 func (r *Relay) beatHosts() {
+	// After a stall of its own, a reflector has yet to read what its peers said meanwhile.
+	past := r.standby.past
+	stalled := len(past) > 0 && r.now-past[len(past)-1].at > 2*beat
 	r.reckonDue()
-	alert := r.peerIsBehind() && r.now >= r.standby.alertAt
-	if alert {
-		r.standby.alertAt = r.now + alertInterval - beat/2
+	var alerted route.HostSet
+	if !stalled {
+		alerted = r.toAlert()
 	}
 	for h := range r.eachHost {
-		if r.now >= h.keepaliveAt || alert && !h.subscribed {
+		if r.now >= h.keepaliveAt || alerted.Has(h.id) && !h.subscribed {
 			h.keepalive(r)
 		}
 	}
 }
 
+// nextKeepalive keeps each host to a phase of its own. Otherwise whatever once
+// reached many hosts together would have their keepalives leave in a burst for good.
+func nextKeepalive(id route.HostID, now time.Duration) time.Duration {
+	phase := time.Duration(id) * (liveness.Keepalive * 89 / 233) // the golden section spreads any run of ids
+	earliest := now + keepaliveLead
+	return earliest + liveness.Keepalive - (earliest+phase)%liveness.Keepalive
+}
+
 func (h *hostSession) keepalive(r *Relay) {
-	h.keepaliveAt = r.now + liveness.Keepalive
+	h.keepaliveAt = nextKeepalive(h.id, r.now)
 	h.sendVerdicts(r)
 	h.sendAssignments(r)
 	r.update(h, true)
@@ -78,16 +90,44 @@ func (r *Relay) reckonDue() {
 	}
 }
 
-// peerIsBehind reports whether some peer that feeds hosts has just fallen behind.
-func (r *Relay) peerIsBehind() (behind bool) {
+// toAlert returns the hosts to tell now, of those whose feed has just fallen
+// behind. A host goes to whoever tells it first, so the reflectors that keep up
+// begin with a share each. Later alerts go to all, in case one of them did not.
+func (r *Relay) toAlert() (hosts route.HostSet) {
+	shares, mine := 1, 0
 	for _, p := range r.peers {
-		switch {
-		case p.cursor == 0 || p.cursor >= r.standby.due:
-			p.behindSince = 0
-		case p.behindSince == 0:
+		if p.cursor == 0 || p.cursor >= r.standby.due {
+			p.behindSince, p.alertAt = 0, 0
+		} else if p.behindSince == 0 {
 			p.behindSince = r.now
 		}
-		behind = behind || p.behindSince != 0 && r.now-p.behindSince < alertLength
+		if p.cursor != 0 && p.behindSince == 0 {
+			if shares++; p.id < r.ID {
+				mine++
+			}
+		}
 	}
-	return behind
+	for _, p := range r.peers {
+		if p.behindSince == 0 || r.now < p.alertAt || r.now-p.behindSince >= alertLength {
+			continue
+		}
+		p.alertAt = r.now + alertInterval - beat/2
+		nth := 0
+		for id := range p.fed.All() {
+			if nth++; nth%shares == mine || r.now > p.behindSince {
+				hosts.Add(id)
+			}
+		}
+	}
+	return hosts
+}
+
+// fedHosts returns the hosts that take their feed from this reflector.
+func (r *Relay) fedHosts() (hosts route.HostSet) {
+	for h := range r.eachHost {
+		if h.subscribed {
+			hosts.Add(h.id)
+		}
+	}
+	return hosts
 }

@@ -27,6 +27,7 @@ type Heard struct {
 	Count  uint64 // rises within a run, which tells a copy from news
 	Cursor route.Seq
 	Hosts  route.HostSet
+	Fed    route.HostSet // the hosts that take their feed from it
 }
 
 // Summary opens a session between peers. Since both follow the same intent, it
@@ -47,6 +48,7 @@ func (m *Heard) fields(c *coder) {
 	c.uint64(&m.Count)
 	c.seq(&m.Cursor)
 	c.hostSet(&m.Hosts)
+	c.hostSet(&m.Fed)
 	c.require(len(m.Path) > 0)
 }
 

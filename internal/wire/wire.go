@@ -14,7 +14,7 @@ import (
 // read gets a new number, so that a mismatch fails in the handshake.
 const (
 	HostProtocol    = "perch-host/2"    // a host dials a reflector
-	PeerProtocol    = "perch-peer/1"    // a reflector dials another
+	PeerProtocol    = "perch-peer/2"    // a reflector dials another
 	ControlProtocol = "perch-control/2" // a reflector dials a control server
 )
 

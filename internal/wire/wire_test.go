@@ -36,7 +36,7 @@ func samples() []Message {
 		&Verdicts{true, true, true, route.HostSet{6}, []route.Placement{{Key: route.KeyOf(1, 9), Seq: 8, Host: 7}}},
 		&Barrier{1},
 		&Confirmed{1, 2},
-		&Heard{Path{1}, 2, 3, 4, route.HostSet{6}},
+		&Heard{Path{1}, 2, 3, 4, route.HostSet{6}, route.HostSet{2}},
 		&Summary{Path{1}, 2, []route.Seq{3}},
 		&Image{Seq: 6, Tenants: []route.Tenant{tenant}, Hosts: []route.Host{host}, Home: placed, Away: placed, History: changes},
 		&Changes{changes},
