@@ -7,12 +7,24 @@ import (
 	"github.com/kestrel-mobile/perch/internal/intent"
 )
 
-// Releases go in small steps, as each one is fed to every host. These allow
-// 10,000 a second, which is the stops of a cluster at its highest rate.
+// Releases go in small steps, as each one is fed to every host, ahead of changes
+// that someone waits for. The largest allows 10,000 a second, which is the stops
+// of a cluster at its highest rate.
 const (
 	releaseTick  = 250 * time.Millisecond
-	releaseBatch = 2500
+	leastRelease = 40
+	mostRelease  = 64 * leastRelease
 )
+
+// releaseStep returns how many markers to release now, of those made before a
+// time. The step doubles with each span by which the oldest is overdue, so the
+// markers of a mass stop trickle out, and yet a steady flood of them is kept up with.
+func releaseStep(hasMarkerBefore func(time.Time) bool, before time.Time, span time.Duration) (step uint32) {
+	for ; step < mostRelease && hasMarkerBefore(before); before = before.Add(-span) {
+		step = max(2*step, leastRelease)
+	}
+	return step
+}
 
 // release has the leader propose the release of the markers that are due. It is
 // never urgent, so it gives way to clients, and a failure waits for the next tick.
@@ -25,14 +37,14 @@ func (s *server) release(ctx context.Context) {
 	// counts from the answer. Better late than early.
 	now := time.Now()
 	before := now.Add(-after - min(after/10, 10*time.Second))
-	var due bool
-	s.machine.read(func(state *intent.State) { due = state.HasMarkerBefore(before) })
-	if !due {
+	var step uint32
+	s.machine.read(func(state *intent.State) { step = releaseStep(state.HasMarkerBefore, before, after/20) })
+	if step == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestLimit)
 	defer cancel()
-	cmd := intent.Command{At: now, Release: releaseBatch, ReleaseBefore: before}
+	cmd := intent.Command{At: now, Release: step, ReleaseBefore: before}
 	if _, err := s.store.Propose(ctx, cmd.Encode()); err != nil {
 		s.cfg.Logger.Debug("could not release markers", "err", err)
 	}
