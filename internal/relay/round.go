@@ -31,7 +31,6 @@ type round struct {
 	spent time.Duration // the visits made so far are paid for at this time
 
 	slowdown time.Duration // added to the shortest round
-	lasting  time.Duration // the part of slowdown that stays when the queue has gone
 	sampleAt time.Duration
 	samples  []time.Duration
 	// quickest is the network's own round trip, which no pace would shorten.
@@ -78,9 +77,7 @@ func (r *round) wantsSample(now time.Duration) bool {
 func (r *round) confirmed(took time.Duration) { r.samples = append(r.samples, took) }
 
 // adjust slows the round while the typical update queues somewhere for more
-// than a quarter of one, and otherwise speeds it up again. A round that is longer
-// by the excess drains the queue, and that part goes with it. Only a queue that
-// stays adds a part that lasts, so a hiccup costs little more than its own length.
+// than a quarter of one, and otherwise speeds it up again.
 func (r *round) adjust(hosts int, now time.Duration) {
 	pace, queued := r.pace(hosts), time.Duration(0)
 	if len(r.samples) == 0 && r.left > 0 {
@@ -93,13 +90,9 @@ func (r *round) adjust(hosts int, now time.Duration) {
 		queued = r.samples[len(r.samples)/2] - r.quickest
 		r.samples = r.samples[:0]
 	}
-	step := max(pace/4, stride)
-	excess := queued - step
-	if excess > 0 {
-		r.slowdown = min(r.lasting+excess, r.slowdown+step, slowestPace)
-		r.lasting = min(r.lasting+excess/8, r.slowdown)
+	if queued > max(pace/4, stride) {
+		r.slowdown = min(r.slowdown+max(pace/4, stride), slowestPace)
 	} else {
-		r.lasting = max(r.lasting+excess/4, 0)
-		r.slowdown = r.lasting
+		r.slowdown = max(r.slowdown-max(pace/16, stride/4), 0)
 	}
 }
