@@ -41,4 +41,67 @@ Several tenants that flood together are held only by the window, so the others m
 **Later, at 4,000 hosts,** a flood of batches put the others' p99 at 30 and 6.4 times what it was (`--experiment flood-batch`, two runs). In
 the first, the p99 until saved was 1,124 ms: a 429 and its `Retry-After`. By our reading, a flood that starts while the others are quiet
 dwarfs nobody yet, and fills the window at once. The tenants beside the busiest now have the assured rate to themselves (`aaa3b12`).
-Their changes still queue behind that first surge: see [the results](../docs/results.md).
+Their changes still queued behind that first surge: 3.4 times.
+
+## A flood of batches
+
+**Cause.** We printed, for each 100 ms of the round, the flood's ops and the others' worst time until saved and to the last host.
+The guess was right: 6,000 and 5,500 ops entered the log in the first 100 ms, unsliced because the others had been quiet for a few
+seconds. The others were saved within 73 ms, and then waited in the feed: 705 ms at first, and over 100 ms for 0.8 s.
+But it was only half. Every batch had slices of its own, and the three servers each admitted one at the same tick. So about once
+a second 1,500 ops went in at 6,000 a second, and cost the others 50 to 200 ms.
+
+**Options.** Remembering the others for longer would pass this experiment, and fail the next with a longer silence; it was not built.
+What was built is a pace for the *tenant*, which all its requests share, and which starts slowly even when it is alone (`slices.go`).
+
+`perch bench --hosts 4000 --aged --experiment flood-batch,flood`, the others' p99 over that of the calm round. Old and new ran in turn on
+a second 32-core machine, which is slower than that of [the results](../docs/results.md) (`tenfold` has a p99 of about 200 ms there).
+
+| | Batches | Single writes | Fill, s |
+|---|---|---|---|
+| Before (`c063b17`), first series | 17.8, 11.7, 12.4 | not run | 48.8, 20.1, 18.3 |
+| A pace on each server, for batches only | 2.5, 2.2, 2.5 | 2.1, 3.8, 2.3 | 24.3, 18.1, 19.2 |
+| Before, second series | 25.4, 7.8, 11.8 | 2.1, 1.5, 1.5 | 44.2, 24.0, 25.2 |
+| One pace for all servers and all writes (`b6e61a9`) | 1.2, 1.2, 1.2 | 1.9, 2.9, 1.4 | 21.1, 17.7, 16.8 |
+
+The first series ran `tenfold` first. The last row has that hour's changes to the reflectors too, and the first of its calm rounds were slow (74 and 68 ms).
+On the usual machine, the old code gave 12.8 and 9.3 for batches, and a pace on each server 1.3 and 1.5, which looked like enough. It lets three times
+the pace through, and only the slower machine showed that. Now a server also charges the tenant for what it sees in the log from the others.
+With that, the usual machine gave 1.7, 0.8 and 1.1 for batches, and 1.1, 1.2 and 1.1 for single writes. On the slower one single writes
+went past 2 in one run of three, before and after; why was not established.
+
+A batch of many tenants has no pace. `--experiment highest-rate` still holds 22,500 a second on the usual machine (p99 779 ms), and misses
+30,000 (worst 6.7 s), in one run. On the slower machine the middle version held 15,000 in three runs of three; the old one was not run there.
+
+**What it costs.** A tenant alone needs a few tenths of a second to reach full speed, and gets 429 if it opens with several full batches at once.
+One that has long been alone at full speed still delays the first changes of those who return.
+
+## A flood on two cores
+
+**How it showed.** `taskset -c 30,31 perch check --scenario overload` broke `available` 1,936 times, and once on 8 cores drew no 429.
+
+**Cause.** Not Perch's Go client: the flood uses plain `net/http`. Answers took over 1 s from the flood's third second, yet the first 429 came in its
+fifteenth, by when there were 32,768 writers and about 3,000 answers a second. That is a wait of 10 s, wherever it is spent. A server refused by counting
+requests in its handlers, and a log of that count showed it mostly far below the limit of 2,000: the queue stood in front, in the HTTP/2 connections and
+in the client. The hosts kept up, so the window stayed open too. What did show was the time to commit, which rose from 13 ms to about 1 s.
+
+**Choice** (`seats.go`). Heavy tenants have 256 single writes in the log at a time, and one that waits 150 ms for a seat gets 429. The first 429 now comes in the
+flood's first few seconds. The scenario is unchanged; as it always did, it stops growing at 8,192 writers on a small machine once it is turned away.
+Fewer streams on a connection bound what queues there, but make clients dial more. With each run on 2 cores of its own, 6 or 12 runs side by side:
+
+| Streams | Passed | Slowest answer from the call, s |
+|--:|--:|---|
+| 2,000 | 6 of 6 | 5.9, 6.9, 5.8, 5.2, 4.6, 5.7 |
+| 1,000 (chosen) | 6 of 6 | 5.9, 3.7, 4.3, 4.1, 3.7, 5.4 |
+| 500 | 4 of 4 | 4.8, 7.3, 4.8, 6.3 |
+| 250 | 1 of 2 | 8.3, 9.6 |
+
+Three more runs with 1,000, of the final code, passed with 6.3, 6.3 and 7.0 s, so its lead over 2,000 may be chance. These pass because the judge leaves out the
+wait inside the flood's own client, as it did before. From the call, answers on 2 cores can still take over 5 s.
+
+On 8 cores it passed twice, with 20,482 and 25,634 refusals and no answer later than 2.2 s. On 32 cores, with 32,768 writers and 2,000 streams, the slowest
+took 3.1 s (2.6 s before), and the other tenants got 104 refusals where they had got 1,478.
+
+**Still failing.** All three runs on 2 cores that a 4,000-host lab was using too (load average 100 to 470) failed, with 765, 2,613 and 5,554 violations. In the first, requests
+to one server stalled for 5 s, and we did not find where. In the second the log saved under 1,000 writes a second. Seats do not apply then, since a server
+cannot tell that from the peak load on a slow disk, which it must not refuse. The third was not examined.

@@ -96,7 +96,7 @@ fails there: a fleet that keeps up admits 4,814 a second of a tenant's 5,000, wh
 again before that was used up: its log had no error. The scenario now waits until the leader is deposed, and then until a
 write fails, and fails if either takes a minute. Both servers now meet a full disk, and Perch passes.
 
-**`overload` on 2 cores found a fault in Perch, and still fails.** Each server took up to 10,000 requests, more than it
+**`overload` on 2 cores found a fault in Perch** (and [later a second](admission.md#a-flood-on-two-cores)). Each server took up to 10,000 requests, more than it
 could finish, and gave 504 where 429 was owed. It now takes 1,000 a processor, from 2,000 to 10,000. One run each of
 `taskset -c 28-29 perch check --scenario overload --hosts 40 --rate 100`:
 
