@@ -19,6 +19,7 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [cold-start.md](cold-start.md) | 4,000 empty hosts, from 7 s to under 3; three lines for freight |
 | [reflector-memory.md](reflector-memory.md) | A buffer in TLS that never shrinks, and what else grows |
 | [many-machines.md](many-machines.md) | What only separate machines showed |
+| [tail.md](tail.md) | Three causes of late changes on separate machines, and a pace that failed |
 | [admission.md](admission.md) | Writes are paced by what hosts confirm |
 
 | Storage | |

@@ -37,6 +37,7 @@ When one reflector stalls, its hosts leave in a wave and the others' paces shoot
 
 The first row proves little: the runs did not alternate, and by the later ones each reflector's machine was losing about two
 cores to its neighbours. The second shows no gain, and the waves were still there. Neither change was kept.
+The causes were [found later](tail.md).
 
 ## Smaller things
 
