@@ -65,6 +65,6 @@ the machine. The ranges overlap. One kill before and one after missed the target
 
 | | Before (`fb9f3f7`) | With the bounded pace | After |
 |---|--:|--:|--:|
-| Peak, p99 | 39, 38, 43 | 36, 42, 37 | 46, 39 |
-| A reflector killed, worst change | 224, 161, 271 | 150, 239, 183 | 258, 192 |
-| A reflector frozen, worst change | 309, 247, 240 | 222, 249, 255 | 262, 225 |
+| Peak, p99 | 39, 38, 43 | 36, 42, 37 | 46, 39, 39 |
+| A reflector killed, worst change | 224, 161, 271 | 150, 239, 183 | 258, 192, 226 |
+| A reflector frozen, worst change | 309, 247, 240 | 222, 249, 255 | 262, 225, 252 |
