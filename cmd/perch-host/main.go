@@ -4,7 +4,6 @@ package main
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"flag"
 	"fmt"
@@ -13,10 +12,10 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
-	"strings"
 	"syscall"
 
 	"github.com/kestrel-mobile/perch/internal/host"
+	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
 )
 
@@ -30,29 +29,25 @@ func main() {
 func run(args []string) error {
 	config := host.Config{Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))}
 	flags := flag.NewFlagSet("perch-host", flag.ContinueOnError)
-	certs := flags.String("certs", "", "the `directory` with this host's ca.pem, cert.pem and key.pem")
-	keyFile := flags.String("probe-key-file", "", "the `file` with the key that signs probes, in hex")
-	flags.Var(&config.Reflectors, "reflectors", "every reflector, as `name=host:port,...`")
-	flags.TextVar(&config.Listen, "listen", netip.MustParseAddrPort("0.0.0.0:4790"), "the `address` for packets from other hosts")
-	flags.TextVar(&config.Probe, "probe", netip.MustParseAddrPort("0.0.0.0:4791"), "the `address` for probe requests")
+	dir := flags.String("node-dir", node.DefaultDir, "the `directory` that 'perch join' wrote")
+	flags.TextVar(&config.Listen, "listen", netip.AddrPort{}, "the `address` for packets from other hosts; by default the one that the host joined with")
+	flags.TextVar(&config.Probe, "probe", netip.AddrPort{}, "the `address` for probe requests; by default the port after --listen")
 	flags.IntVar(&config.Timeline, "timeline", 0, "remember when this many `events` took effect, for perch bench")
 	if err := flags.Parse(args); err != nil {
 		return err
 	}
-	if *certs == "" || *keyFile == "" || len(config.Reflectors) == 0 {
-		return errors.New("--certs, --probe-key-file and --reflectors are all needed; see --help")
-	}
 
 	var err error
-	if config.Credentials, err = pki.Load(*certs); err != nil {
+	if config.Node, err = node.Open(*dir, pki.Host); err != nil {
 		return err
 	}
-	text, err := os.ReadFile(*keyFile)
-	if err != nil {
-		return err
+	if !config.Listen.IsValid() {
+		if config.Listen, err = netip.ParseAddrPort(node.Listen(config.Node.Address)); err != nil {
+			return fmt.Errorf("the host joined with the address %q, which it cannot listen on: give --listen", config.Node.Address)
+		}
 	}
-	if config.ProbeKey, err = hex.DecodeString(strings.TrimSpace(string(text))); err != nil || len(config.ProbeKey) == 0 {
-		return fmt.Errorf("%s must hold the probe key in hex", *keyFile)
+	if !config.Probe.IsValid() {
+		config.Probe = netip.AddrPortFrom(config.Listen.Addr(), config.Listen.Port()+1)
 	}
 	debug.SetGCPercent(host.LoadingGCPercent)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

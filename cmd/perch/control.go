@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,24 +12,27 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-mobile/perch/internal/control"
+	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/store"
 )
 
 func controlCommand() *cobra.Command {
 	var cfg control.Config
-	var certs, tokenFile string
+	var dir, tokenFile string
 	cmd := &cobra.Command{
 		Use:   "control",
 		Short: "Run a control server",
 		Long: `Run a control server: it serves the API, agrees with the other control servers
-on where every VM runs, and tells the reflectors. Run 1, 3 or 5, all with the
-same --controls and --reflectors.`,
+on where every VM runs, and tells the reflectors. Run 1, 3 or 5.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if cfg.Credentials, err = pki.Load(certs); err != nil {
+			if cfg.Node, err = node.Open(dir, pki.Control); err != nil {
 				return err
 			}
+			members, _ := cfg.Node.Roster()
+			self, _ := members.Find(cfg.Node.Name)
+			cfg.Listen, cfg.API = cmp.Or(cfg.Listen, node.Listen(self.Addr)), cmp.Or(cfg.API, node.Listen(self.API))
 			token, err := os.ReadFile(tokenFile)
 			if err != nil {
 				return fmt.Errorf("reading --admin-token-file: %w", err)
@@ -39,18 +43,14 @@ same --controls and --reflectors.`,
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&certs, "certs", "", "directory with this server's ca.pem, cert.pem and key.pem")
-	flags.StringVar(&cfg.DataDir, "data-dir", "", "directory for the log and its snapshots")
-	flags.StringVar(&cfg.Listen, "listen", "0.0.0.0:7401", "address for the other control servers and the reflectors")
-	flags.StringVar(&cfg.API, "api", "0.0.0.0:7400", "address of the API")
-	flags.Var(&cfg.Controls, "controls", "every control server, this one included")
-	flags.Var(&cfg.Reflectors, "reflectors", "every reflector")
+	flags.StringVar(&dir, "node-dir", node.DefaultDir, "the `DIR` that 'perch init' or 'perch join' wrote")
+	flags.StringVar(&cfg.DataDir, "data-dir", node.DefaultDataDir, "the `DIR` for the log and its snapshots")
+	flags.StringVar(&cfg.Listen, "listen", "", "the `ADDRESS` for control servers and reflectors; by default the one in the roster")
+	flags.StringVar(&cfg.API, "api", "", "the `ADDRESS` of the API; by default the one in the roster")
 	flags.StringVar(&tokenFile, "admin-token-file", "", "file with the API's bearer token")
 	flags.DurationVar(&cfg.ReleaseAfter, "release-after", 10*time.Minute, "how long an address stays hidden after its VM stopped away from home; 0 is for ever")
 	flags.Uint8Var(&cfg.ShareBits, "share-bits", 12, "cut every CIDR into 2^N shares, one for each host; fixed by the cluster's first write")
-	for _, name := range []string{"certs", "data-dir", "controls", "reflectors", "admin-token-file"} {
-		cmd.MarkFlagRequired(name)
-	}
+	cmd.MarkFlagRequired("admin-token-file")
 	cmd.AddCommand(overrideCommand())
 	return cmd
 }

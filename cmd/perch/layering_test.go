@@ -13,9 +13,9 @@ const module = "github.com/kestrel-mobile/perch/"
 // own layer and those below. One that is not listed takes its parent's layer.
 var layers = [][]string{
 	{"api", "probe"},
-	{"internal/route", "internal/wire"},
+	{"internal/route", "internal/roster", "internal/wire"},
 	pure,
-	{"internal/pki", "internal/port", "internal/session", "internal/disk", "internal/link", "internal/store", "internal/witness", "internal/dataplane"},
+	{"internal/pki", "internal/node", "internal/port", "internal/session", "internal/disk", "internal/link", "internal/store", "internal/witness", "internal/dataplane"},
 	{"internal/control", "internal/reflector", "internal/host", "internal/sim"},
 	outside,
 	{"cmd", "bench", "internal/planted"},
@@ -42,7 +42,7 @@ func TestImportsPointDown(t *testing.T) {
 			case layerOf(ours) > layerOf(pkg):
 				t.Errorf("%s imports %s, which is above it", pkg, ours)
 			case within(pkg, outside...) && !within(ours, outside...) && layerOf(ours) > 0 &&
-				!(pkg == "internal/lab" && ours == "internal/pki"): // a lab issues certificates
+				!(pkg == "internal/lab" && within(ours, "internal/pki", "internal/node", "internal/roster")): // a lab sets its nodes up
 				t.Errorf("%s must know only the public interface, but imports %s", pkg, ours)
 			}
 		}

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"log/slog"
 	"os"
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/reflector"
 )
@@ -20,19 +22,15 @@ hosts concerned, and what those announce to every host. Run 1 to 5 of them.`,
 		Args: exactly(0),
 	}
 	flags := cmd.Flags()
-	certs := flags.String("certs", "", "the `DIR` with this reflector's ca.pem, cert.pem and key.pem")
-	flags.StringVar(&config.DataDir, "data-dir", "", "the `DIR` for its state")
-	flags.StringVar(&config.Listen, "listen", "0.0.0.0:7410", "the `ADDRESS` for hosts, control servers and other reflectors")
+	dir := flags.String("node-dir", node.DefaultDir, "the `DIR` that 'perch join' wrote")
+	flags.StringVar(&config.DataDir, "data-dir", node.DefaultDataDir, "the `DIR` for its state")
+	flags.StringVar(&config.Listen, "listen", "", "the `ADDRESS` for all other nodes; by default the one in the roster")
 	flags.StringVar(&config.Metrics, "metrics", "", "serve Prometheus metrics at this `ADDRESS`")
-	flags.Var(&config.Controls, "controls", "every control server")
-	flags.Var(&config.Reflectors, "reflectors", "every reflector, this one too")
-	for _, name := range []string{"certs", "data-dir", "controls", "reflectors"} {
-		cmd.MarkFlagRequired(name)
-	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if config.Credentials, err = pki.Load(*certs); err != nil {
+		if config.Node, err = node.Open(*dir, pki.Reflector); err != nil {
 			return err
 		}
+		config.Listen = cmp.Or(config.Listen, node.Listen(config.Node.Address))
 		return reflector.Run(cmd.Context(), config)
 	}
 	return cmd

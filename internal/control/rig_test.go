@@ -14,7 +14,9 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/session"
 	"github.com/kestrel-mobile/perch/internal/wire"
@@ -79,7 +81,7 @@ func newRig(t testing.TB, releaseAfter time.Duration) *rig {
 	if err := creds.Save(dir); err != nil {
 		t.Fatal(err)
 	}
-	s := newServer(Config{Credentials: creds, AdminToken: "secret", ShareBits: 12, ReleaseAfter: releaseAfter, Logger: slog.New(slog.DiscardHandler)})
+	s := newServer(Config{Node: &node.Dir{Credentials: creds}, AdminToken: "secret", ShareBits: 12, ReleaseAfter: releaseAfter, Logger: slog.New(slog.DiscardHandler)})
 	r := &rig{TB: t, server: s, log: &memoryLog{machine: s.machine}, authority: authority, endpoint: must(session.Listen("127.0.0.1:0", creds))}
 	s.store, r.web = r.log, s.handler()
 
@@ -130,7 +132,7 @@ func (r *rig) eventually(what string, holds func(api.Status) bool) {
 // reflector opens a session as a reflector does, and keeps it alive.
 func (r *rig) reflector(cursor route.Seq) *session.Conn {
 	creds := must(r.authority.Issue(pki.Identity{Role: pki.Reflector, Name: "reflector-1", ID: 1}))
-	to := session.Member{Name: "control-1", Addr: r.endpoint.Addr().String()}
+	to := roster.Member{Name: "control-1", Addr: r.endpoint.Addr().String()}
 	conn := session.NewConn(must(session.Dialer{Credentials: creds}.Dial(r.Context(), to, pki.Control, wire.ControlProtocol)))
 	r.Cleanup(conn.Close)
 	conn.Send(&wire.Open{Cursor: cursor})

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/port"
 	"github.com/kestrel-mobile/perch/internal/route"
@@ -29,13 +30,11 @@ import (
 
 // Config is a control server's settings.
 type Config struct {
-	Credentials *pki.Credentials
-	DataDir     string
-	Listen      string // for control servers and reflectors
-	API         string // for clients
-	Controls    session.Members
-	Reflectors  session.Members
-	AdminToken  string
+	Node       *node.Dir
+	DataDir    string
+	Listen     string // for control servers and reflectors
+	API        string // for clients
+	AdminToken string
 
 	ReleaseAfter time.Duration // how long a marker stays; zero is for ever
 	ShareBits    uint8         // counts only until the cluster has a tenant or a host
@@ -43,9 +42,7 @@ type Config struct {
 }
 
 func (cfg Config) check() error {
-	switch id := cfg.Credentials.Identity; {
-	case id.Role != pki.Control:
-		return fmt.Errorf("the certificate is for the %s %s: use a control server's", id.Role, id.Name)
+	switch {
 	case cfg.AdminToken == "":
 		return errors.New("the admin token is empty: put a long random one in its file")
 	case cfg.ShareBits < 1 || cfg.ShareBits > route.MaxShareBits:
@@ -80,7 +77,7 @@ type server struct {
 }
 
 func newServer(cfg Config) *server {
-	s := &server{cfg: cfg, name: cfg.Credentials.Name, fleet: newFleet(), admission: newAdmission()}
+	s := &server{cfg: cfg, name: cfg.Node.Name, fleet: newFleet(), admission: newAdmission()}
 	s.machine = newMachine(s.fleet, s.admission, cfg.Logger)
 	s.meters = newMeters(s)
 	return s
@@ -96,18 +93,19 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer clients.Close()
-	endpoint, err := session.Listen(cfg.Listen, cfg.Credentials)
+	endpoint, err := session.Listen(cfg.Listen, cfg.Node.Credentials)
 	if err != nil {
 		return err
 	}
 	defer endpoint.Close()
 
 	s := newServer(cfg)
+	members, _ := cfg.Node.Roster()
 	log, err := store.Open(store.Config{
 		Dir:        cfg.DataDir,
 		Endpoint:   endpoint,
-		Controls:   cfg.Controls,
-		Reflectors: cfg.Reflectors,
+		Controls:   members.Controls,
+		Reflectors: members.Reflectors,
 		Logger:     cfg.Logger,
 	}, s.machine)
 	if err != nil {
@@ -131,7 +129,7 @@ func (s *server) serve(ctx context.Context, clients, reflectors net.Listener) er
 
 	web := &http.Server{
 		Handler:           s.handler(),
-		TLSConfig:         &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{s.cfg.Credentials.Certificate}},
+		TLSConfig:         &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{s.cfg.Node.Certificate}},
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1000}, // bounds what can queue unseen on one connection
 		ReadHeaderTimeout: 5 * time.Second,
 		WriteTimeout:      time.Minute,

@@ -4,7 +4,6 @@ package host
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
@@ -14,7 +13,9 @@ import (
 	"github.com/kestrel-mobile/perch/internal/dataplane"
 	"github.com/kestrel-mobile/perch/internal/fib"
 	"github.com/kestrel-mobile/perch/internal/liveness"
+	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/session"
 	"github.com/kestrel-mobile/perch/internal/speaker"
@@ -24,19 +25,18 @@ import (
 
 // Config describes a host.
 type Config struct {
-	Credentials *pki.Credentials
-	Reflectors  session.Members
-	Listen      netip.AddrPort // for packets; sessions are dialled from its IP
-	Probe       netip.AddrPort
-	ProbeKey    []byte
-	Timeline    int // how many events to remember
-	Logger      *slog.Logger
+	Node     *node.Dir
+	Listen   netip.AddrPort // for packets; sessions are dialled from its IP
+	Probe    netip.AddrPort
+	Timeline int // how many events to remember
+	Logger   *slog.Logger
 }
 
 type agent struct {
 	Config
-	started time.Time
-	plane   *dataplane.UDP
+	reflectors roster.Members
+	started    time.Time
+	plane      *dataplane.UDP
 
 	mu       sync.Mutex
 	table    *fib.Table
@@ -47,18 +47,16 @@ type agent struct {
 
 // Run forwards packets until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	id := config.Credentials.Identity
-	if id.Role != pki.Host {
-		return fmt.Errorf("the certificate is for %s %s; a host needs one of its own", id.Role, id.Name)
-	}
+	id := config.Node.Identity
+	members, _ := config.Node.Roster()
 	self := route.HostID(id.ID)
-	a := &agent{Config: config, started: time.Now(), table: fib.New(self, rand.Uint64())}
-	a.speaker = speaker.New(self, a.table, len(config.Reflectors))
+	a := &agent{Config: config, reflectors: members.Reflectors, started: time.Now(), table: fib.New(self, rand.Uint64())}
+	a.speaker = speaker.New(self, a.table, len(members.Reflectors))
 	if config.Timeline > 0 {
 		a.timeline.ring = make([]event, config.Timeline)
 		a.table.Timeline = a.timeline.record
 	}
-	plane, err := dataplane.ListenUDP(dataplane.Config{Self: self, Listen: config.Listen, Probe: config.Probe, ProbeKey: config.ProbeKey}, a)
+	plane, err := dataplane.ListenUDP(dataplane.Config{Self: self, Listen: config.Listen, Probe: config.Probe, ProbeKey: config.Node.ProbeKey}, a)
 	if err != nil {
 		return err
 	}
@@ -67,8 +65,8 @@ func Run(ctx context.Context, config Config) error {
 
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
-	dialer := session.Dialer{Credentials: config.Credentials, From: config.Listen.Addr()}
-	for i, reflector := range config.Reflectors {
+	dialer := session.Dialer{Credentials: config.Node.Credentials, From: config.Listen.Addr()}
+	for i, reflector := range members.Reflectors {
 		sessions.Go(func() {
 			dialer.Maintain(ctx, reflector, pki.Reflector, wire.HostProtocol, a.Logger, func(conn *session.Conn) error { return a.serve(i, conn) })
 		})
@@ -137,7 +135,7 @@ func (a *agent) answer(q *wire.Query) *wire.Answer {
 	answer.ID, answer.Reached, answer.Ready = q.ID, true, a.speaker.Ready()
 	answer.Malformed, answer.Foreign = a.plane.Malformed.Load(), a.plane.Foreign.Load()
 	if feed, ok := a.speaker.Feed(); ok {
-		answer.Feed = a.Reflectors[feed].Name
+		answer.Feed = a.reflectors[feed].Name
 	}
 	if q.About == wire.AboutTimeline {
 		answer.First, answer.Events = a.timeline.after(q.After)

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
 )
 
@@ -27,7 +28,7 @@ const (
 // contents is all that a lab puts in its directory. The files by which Open
 // knows it for a lab are last, so that they are removed last.
 var contents = []string{
-	"certs", "data", "copies", "logs", pki.AuthorityFile, tokenFile, probeKeyFile, downFile, cutFile, labFile, startingFile,
+	"nodes", "data", "copies", "logs", pki.AuthorityFile, tokenFile, probeKeyFile, downFile, cutFile, labFile, startingFile,
 }
 
 // lockDir makes a lab's directory, and keeps others from starting a lab in it
@@ -112,15 +113,15 @@ func (l *Lab) install(p *Plan, placements []*Placement, bin string) error {
 	if err != nil {
 		return err
 	}
-	controls, reflectors := p.members(Control), p.members(Reflector)
+	members := string(node.EncodeRoster(p.roster()))
 	for _, placed := range placements {
 		node := placed.node(placed.Machine)
 		node.DataDir = filepath.Join(l.dir, "data", node.Name)
-		common := []string{"--certs", l.certDir(node.Name), "--listen", placed.listen(placed.Port), "--reflectors", reflectors}
+		common := []string{"--node-dir", l.nodeDir(node.Name), "--listen", placed.listen(placed.Port)}
 		switch node.Role {
 		case Control:
 			node.Argv = append([]string{perch, "control"}, common...)
-			node.Argv = append(node.Argv, "--controls", controls, "--data-dir", node.DataDir,
+			node.Argv = append(node.Argv, "--data-dir", node.DataDir,
 				"--api", placed.listen(apiPort), "--admin-token-file", filepath.Join(l.dir, tokenFile))
 			if p.ReleaseAfter != 0 {
 				node.Argv = append(node.Argv, "--release-after", p.ReleaseAfter.String())
@@ -130,10 +131,9 @@ func (l *Lab) install(p *Plan, placements []*Placement, bin string) error {
 			}
 		case Reflector:
 			node.Argv = append([]string{perch, "reflector"}, common...)
-			node.Argv = append(node.Argv, "--controls", controls, "--data-dir", node.DataDir, "--metrics", placed.listen(metricsPort))
+			node.Argv = append(node.Argv, "--data-dir", node.DataDir, "--metrics", placed.listen(metricsPort))
 		case Host:
 			node.Argv = append([]string{perchHost}, common...)
-			node.Argv = append(node.Argv, "--probe", placed.listen(placed.Port+1), "--probe-key-file", filepath.Join(l.dir, probeKeyFile))
 			if p.Timeline != 0 {
 				node.Argv = append(node.Argv, "--timeline", strconv.Itoa(p.Timeline))
 			}
@@ -150,13 +150,21 @@ func (l *Lab) install(p *Plan, placements []*Placement, bin string) error {
 		os.RemoveAll(filepath.Join(l.dir, downFile)),
 		writeFiles(l.dir, map[string]string{pki.AuthorityFile: p.Authority, tokenFile: p.Token, probeKeyFile: p.ProbeKey}),
 		inParallel(placements, func(placed *Placement) error {
-			files := map[string]string{pki.AuthorityFile: p.Authority, pki.CertificateFile: placed.Cert, pki.KeyFile: placed.Key}
-			return errors.Join(writeFiles(l.certDir(placed.Name), files), os.MkdirAll(l.Node(placed.Name).DataDir, 0o700))
+			files := map[string]string{
+				pki.AuthorityFile: p.Authority, pki.CertificateFile: placed.Cert, pki.KeyFile: placed.Key, node.RosterFile: members,
+			}
+			if placed.Role != Reflector {
+				files[node.ProbeKeyFile] = p.ProbeKey
+			}
+			if placed.Role == Host {
+				files[node.AddressFile] = hostAndPort(placed.Machine, placed.Port)
+			}
+			return errors.Join(writeFiles(l.nodeDir(placed.Name), files), os.MkdirAll(l.Node(placed.Name).DataDir, 0o700))
 		}),
 	)
 }
 
-func (l *Lab) certDir(name string) string { return filepath.Join(l.dir, "certs", name) }
+func (l *Lab) nodeDir(name string) string { return filepath.Join(l.dir, "nodes", name) }
 
 func writeFiles(dir string, files map[string]string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {

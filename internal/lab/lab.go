@@ -5,7 +5,7 @@
 //
 //	lab.json      how to reach the cluster, and how to run each node
 //	ca.pem        the lab's own certificate authority
-//	certs/NODE/   a node's credentials
+//	nodes/NODE/   a node's certificates and roster
 //	data/NODE/    a node's state
 //	copies/NODE/  the last copy of that state
 //	logs/NODE.log a node's output

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/roster"
 )
 
 // Ports. The hosts of one machine take two each, counting up from hostPort.
@@ -163,14 +164,19 @@ func (p *Plan) Shares() []Share {
 }
 
 // members returns the nodes of a role as the daemons' flags take them.
-func (p *Plan) members(role string) string {
-	var members []string
-	for _, node := range p.Nodes {
-		if node.Role == role {
-			members = append(members, node.Name+"="+hostAndPort(node.Machine, node.Port))
+func (p *Plan) roster() roster.Roster {
+	r := roster.Roster{Version: 1}
+	for _, n := range p.Nodes {
+		m := roster.Member{Name: n.Name, ID: uint32(n.ID), Addr: hostAndPort(n.Machine, n.Port)}
+		switch n.Role {
+		case Control:
+			m.API = hostAndPort(n.Machine, apiPort)
+			r.Controls = append(r.Controls, m)
+		case Reflector:
+			r.Reflectors = append(r.Reflectors, m)
 		}
 	}
-	return strings.Join(members, ",")
+	return r
 }
 
 // listen returns where the node listens for a port. A machine's name may stand

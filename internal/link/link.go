@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/session"
 )
 
@@ -37,7 +38,7 @@ var ErrDown = errors.New("no connection")
 
 // Target is the far end of a link.
 type Target struct {
-	session.Member
+	roster.Member
 	Role     pki.Role
 	Protocol string
 }
@@ -50,7 +51,7 @@ type Link struct {
 }
 
 // Open starts to connect. The servers in via must run [ServeDetours].
-func Open(ctx context.Context, ep *session.Endpoint, to Target, via session.Members) *Link {
+func Open(ctx context.Context, ep *session.Endpoint, to Target, via roster.Members) *Link {
 	l := &Link{Name: to.Name, paths: make([]atomic.Pointer[rpc.Client], 1+len(via))}
 	go l.keep(ctx, 0, redialDirect, func(ctx context.Context) (net.Conn, error) {
 		return ep.Dial(ctx, to.Member, to.Role, to.Protocol)

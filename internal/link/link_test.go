@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/session"
 )
 
@@ -31,7 +32,7 @@ func must[T any](v T, err error) T {
 func listen(t *testing.T, authority *pki.Authority, name string) (*session.Endpoint, Target) {
 	ep := must(session.Listen("127.0.0.1:0", must(authority.Issue(pki.Identity{Role: pki.Control, Name: name, ID: 1}))))
 	t.Cleanup(func() { ep.Close() })
-	return ep, Target{session.Member{Name: name, Addr: ep.Addr().String()}, pki.Control, "echo"}
+	return ep, Target{roster.Member{Name: name, Addr: ep.Addr().String()}, pki.Control, "echo"}
 }
 
 func until(t *testing.T, what string, done func() bool) {
@@ -74,7 +75,7 @@ func TestADetourPassesASilentPath(t *testing.T) {
 	silent := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer silent.Close()
 	target.Addr = silent.Addr().String()
-	l := Open(t.Context(), caller, target, session.Members{via.Member})
+	l := Open(t.Context(), caller, target, roster.Members{via.Member})
 	until(t, "a call gets through", func() bool { reply, _ := Call[string](t.Context(), l, "Echo", "hello"); return reply == "hello" })
 	if _, err := Call[string](t.Context(), l.Direct(), "Echo", "hello"); !errors.Is(err, ErrDown) {
 		t.Errorf("by the direct path: %v", err)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/session"
 )
 
@@ -62,7 +63,7 @@ func ServeDetours(ctx context.Context, ep *session.Endpoint, targets []Target) {
 	})
 }
 
-func dialDetour(ctx context.Context, ep *session.Endpoint, relay session.Member, target string) (net.Conn, error) {
+func dialDetour(ctx context.Context, ep *session.Endpoint, relay roster.Member, target string) (net.Conn, error) {
 	conn, err := ep.Dial(ctx, relay, pki.Control, detourProtocol)
 	if err != nil {
 		return nil, err

@@ -4,12 +4,12 @@ package reflector
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"sync"
 
+	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/relay"
 	"github.com/kestrel-mobile/perch/internal/session"
@@ -19,22 +19,18 @@ import (
 
 // Config describes a reflector.
 type Config struct {
-	Credentials *pki.Credentials
-	DataDir     string
-	Listen      string
-	Metrics     string // the address for Prometheus; none if empty
-	Controls    session.Members
-	Reflectors  session.Members // this one too
-	Logger      *slog.Logger
+	Node    *node.Dir
+	DataDir string
+	Listen  string
+	Metrics string // the address for Prometheus; none if empty
+	Logger  *slog.Logger
 }
 
 // Run relays routes until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	self := config.Credentials.Identity
-	if self.Role != pki.Reflector || config.Reflectors.Index(self.Name) < 0 {
-		return fmt.Errorf("the certificate is for %s %s, which is not in --reflectors", self.Role, self.Name)
-	}
-	endpoint, err := session.Listen(config.Listen, config.Credentials)
+	self := config.Node.Identity
+	members, _ := config.Node.Roster()
+	endpoint, err := session.Listen(config.Listen, config.Node.Credentials)
 	if err != nil {
 		return err
 	}
@@ -44,7 +40,7 @@ func Run(ctx context.Context, config Config) error {
 	defer endpoint.Close()
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	r := newLoop(running, relay.Config{ID: self.ID, Controls: len(config.Controls), Seed: rand.Uint64(), Logger: config.Logger})
+	r := newLoop(running, relay.Config{ID: self.ID, Controls: len(members.Controls), Seed: rand.Uint64(), Logger: config.Logger})
 
 	tasks.Go(func() { stop(witness.Serve(running, config.DataDir, endpoint, config.Logger)) })
 	if config.Metrics != "" {
@@ -60,10 +56,10 @@ func Run(ctx context.Context, config Config) error {
 		defer context.AfterFunc(running, conn.Close)()
 		r.serve(conn)
 	})
-	for _, control := range config.Controls {
+	for _, control := range members.Controls {
 		tasks.Go(func() { endpoint.Maintain(running, control, pki.Control, wire.ControlProtocol, config.Logger, r.serve) })
 	}
-	for _, peer := range config.Reflectors {
+	for _, peer := range members.Reflectors {
 		if self.Name < peer.Name { // of each pair, one dials
 			tasks.Go(func() { endpoint.Maintain(running, peer, pki.Reflector, wire.PeerProtocol, config.Logger, r.serve) })
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/roster"
 )
 
 const (
@@ -27,7 +28,7 @@ type Dialer struct {
 }
 
 // Dial connects to a member, which must prove its name and role.
-func (d Dialer) Dial(ctx context.Context, to Member, role pki.Role, protocol string) (net.Conn, error) {
+func (d Dialer) Dial(ctx context.Context, to roster.Member, role pki.Role, protocol string) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: connectTimeout}
 	if d.From.IsValid() && !d.From.IsUnspecified() {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(d.From, 0))

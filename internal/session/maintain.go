@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/roster"
 )
 
 // redialPause is the mean time between attempts. It never grows: a host has 3 s
@@ -15,7 +16,7 @@ const redialPause = 400 * time.Millisecond
 
 // Maintain keeps a session with a member until ctx ends. It calls serve for each
 // connection, which returns why that ended.
-func (d Dialer) Maintain(ctx context.Context, to Member, role pki.Role, protocol string, log *slog.Logger, serve func(*Conn) error) {
+func (d Dialer) Maintain(ctx context.Context, to roster.Member, role pki.Role, protocol string, log *slog.Logger, serve func(*Conn) error) {
 	reported := false // an outage is logged once, not at each attempt
 	for {
 		tls, err := d.Dial(ctx, to, role, protocol)

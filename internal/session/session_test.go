@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
@@ -26,10 +27,10 @@ func dialer(a *pki.Authority, role pki.Role) Dialer {
 }
 
 // listen returns a reflector that takes hosts.
-func listen(t testing.TB) (Member, net.Listener) {
+func listen(t testing.TB) (roster.Member, net.Listener) {
 	e := must(Listen("127.0.0.1:0", must(authority.Issue(pki.Identity{Role: pki.Reflector, Name: "reflector-1", ID: 1}))))
 	t.Cleanup(func() { e.Close() })
-	return Member{"reflector-1", e.Addr().String()}, e.Listener(wire.HostProtocol, pki.Host)
+	return roster.Member{Name: "reflector-1", Addr: e.Addr().String()}, e.Listener(wire.HostProtocol, pki.Host)
 }
 
 func pair(t *testing.T) (host, reflector *Conn) {
@@ -46,14 +47,14 @@ func TestOnlyTheRightNodesConnect(t *testing.T) {
 	stranger := must(pki.NewAuthority())
 	for name, c := range map[string]struct {
 		Dialer
-		to       Member
+		to       roster.Member
 		role     pki.Role
 		protocol string
 	}{
 		"another cluster's host": {dialer(stranger, pki.Host), member, pki.Reflector, wire.HostProtocol},
 		"the wrong role dials":   {dialer(authority, pki.Control), member, pki.Reflector, wire.HostProtocol},
 		"the wrong role answers": {dialer(authority, pki.Host), member, pki.Control, wire.HostProtocol},
-		"the wrong name answers": {dialer(authority, pki.Host), Member{"reflector-2", member.Addr}, pki.Reflector, wire.HostProtocol},
+		"the wrong name answers": {dialer(authority, pki.Host), roster.Member{Name: "reflector-2", Addr: member.Addr}, pki.Reflector, wire.HostProtocol},
 		"another version":        {dialer(authority, pki.Host), member, pki.Reflector, "perch-host/99"},
 	} {
 		conn, err := c.Dial(t.Context(), c.to, c.role, c.protocol)
@@ -144,19 +145,6 @@ func TestAPollerReadsAndNoticesEitherEnd(t *testing.T) {
 			t.Errorf("after the %s closed: %T", closer, m)
 		}
 	}
-}
-
-func FuzzMembers(f *testing.F) {
-	f.Add("control-1=192.0.2.1:7401,control-2=[::1]:7401")
-	f.Fuzz(func(t *testing.T, text string) {
-		var members, again Members
-		if members.Set(text) != nil {
-			return
-		}
-		if err := again.Set(members.String()); err != nil || !slices.Equal(again, members) {
-			t.Errorf("read %v, and then %v, %v", members, again, err)
-		}
-	})
 }
 
 // FuzzFrames feeds a connection any bytes, in pieces of any size.

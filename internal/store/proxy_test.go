@@ -3,7 +3,7 @@ package store
 import (
 	"net"
 
-	"github.com/kestrel-mobile/perch/internal/session"
+	"github.com/kestrel-mobile/perch/internal/roster"
 )
 
 // cut silently drops all between a node and the others named, or everyone.
@@ -24,7 +24,7 @@ func (c *cluster) heal() {
 	clear(c.cuts)
 }
 
-func (c *cluster) members(from string, names []string) (members session.Members) {
+func (c *cluster) members(from string, names []string) (members roster.Members) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, to := range names {
@@ -37,7 +37,7 @@ func (c *cluster) members(from string, names []string) (members session.Members)
 			c.proxies[pair] = listener.Addr().String()
 			go c.proxy(listener, pair)
 		}
-		members = append(members, session.Member{Name: to, Addr: c.proxies[pair]})
+		members = append(members, roster.Member{Name: to, Addr: c.proxies[pair]})
 	}
 	return members
 }

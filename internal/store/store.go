@@ -21,6 +21,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/link"
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/session"
 	"github.com/kestrel-mobile/perch/internal/witness"
 )
@@ -48,9 +49,9 @@ type Config struct {
 	Dir      string
 	Endpoint *session.Endpoint // its certificate names this server
 	// Controls includes this server. The names are fixed for the cluster's life.
-	Controls session.Members
+	Controls roster.Members
 	// Reflectors run package witness, and must be the same on every server.
-	Reflectors session.Members
+	Reflectors roster.Members
 	Logger     *slog.Logger
 }
 
@@ -58,7 +59,7 @@ type Config struct {
 type Store struct {
 	name      string
 	dir       string
-	controls  session.Members
+	controls  roster.Members
 	logger    *slog.Logger
 	peers     []*link.Link // the other servers
 	witnesses []*link.Link
@@ -97,7 +98,7 @@ func Open(cfg Config, machine Machine) (*Store, error) {
 
 	others := slices.Delete(slices.Clone(cfg.Controls), self, self+1)
 	var targets []link.Target
-	connect := func(members session.Members, role pki.Role, protocol string) (links []*link.Link) {
+	connect := func(members roster.Members, role pki.Role, protocol string) (links []*link.Link) {
 		for _, member := range members {
 			target := link.Target{Member: member, Role: role, Protocol: protocol}
 			targets = append(targets, target)

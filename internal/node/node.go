@@ -1,0 +1,151 @@
+// Package node is the directory that says who a node is, and whom it belongs
+// with. It is apart from the data directory, which a node can do without.
+package node
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/roster"
+)
+
+// Where a node keeps its files, unless it is told otherwise.
+const (
+	DefaultDir     = "/var/lib/perch/node"
+	DefaultDataDir = "/var/lib/perch/data"
+)
+
+// The files of a node's directory, besides those of package pki.
+const (
+	RosterFile   = "roster.json"
+	ProbeKeyFile = "probe.key" // in hex; not on reflectors
+	AddressFile  = "address"   // where a host takes packets
+)
+
+// Dir is a node's directory. It is safe for concurrent use.
+type Dir struct {
+	Path string
+	*pki.Credentials
+	ProbeKey []byte
+	// Address is where other nodes reach this one, as host:port.
+	Address string
+
+	mu      sync.Mutex
+	roster  roster.Roster
+	changed chan struct{} // closed when roster is replaced
+}
+
+// Open reads the directory of a node, which must have that role.
+func Open(path string, role pki.Role) (d *Dir, err error) {
+	if _, err := os.Stat(filepath.Join(path, pki.CertificateFile)); errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%s holds no node: run 'perch init' or 'perch join' first, or name another --node-dir", path)
+	}
+	d = &Dir{Path: path, changed: make(chan struct{})}
+	if d.Credentials, err = pki.Load(path); err != nil {
+		return nil, err
+	}
+	if d.Role != role {
+		return nil, fmt.Errorf("%s belongs to the %s %s, and not to a %s: name another --node-dir", path, d.Role, d.Name, role)
+	}
+	err = d.read(RosterFile, func(text string) error {
+		return errors.Join(json.Unmarshal([]byte(text), &d.roster), d.roster.Check())
+	})
+	if self, ok := d.roster.Find(d.Name); ok && role != pki.Host {
+		d.Address = self.Addr
+	} else if role == pki.Host {
+		err = errors.Join(err, d.read(AddressFile, func(text string) error { d.Address = text; return nil }))
+	} else if err == nil {
+		err = fmt.Errorf("%s is not in %s: if it was removed, join this machine afresh under a new name", d.Name, filepath.Join(path, RosterFile))
+	}
+	if role != pki.Reflector {
+		err = errors.Join(err, d.read(ProbeKeyFile, func(text string) (err error) {
+			if d.ProbeKey, err = hex.DecodeString(text); err != nil || len(d.ProbeKey) == 0 {
+				return errors.New("it must hold the probe key in hex")
+			}
+			return nil
+		}))
+	}
+	return d, err
+}
+
+func (d *Dir) read(name string, parse func(text string) error) error {
+	path := filepath.Join(d.Path, name)
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = parse(strings.TrimSpace(string(text)))
+	}
+	if err != nil {
+		return fmt.Errorf("cannot use %s (%w): put it back, or join this machine afresh", path, err)
+	}
+	return nil
+}
+
+// Roster returns the newest roster that the node has heard of, and a channel
+// that is closed when there is a newer one.
+func (d *Dir) Roster() (roster.Roster, <-chan struct{}) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.roster, d.changed
+}
+
+// Offer takes a roster, if it is newer than the node's. It counts from then on
+// even if it could not be saved.
+func (d *Dir) Offer(r roster.Roster) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if r.Version <= d.roster.Version {
+		return nil
+	}
+	if err := r.Check(); err != nil {
+		return err
+	}
+	close(d.changed)
+	d.roster, d.changed = r, make(chan struct{})
+	return WriteFile(filepath.Join(d.Path, RosterFile), EncodeRoster(r))
+}
+
+// EncodeRoster returns the contents of a RosterFile.
+func EncodeRoster(r roster.Roster) []byte {
+	text, _ := json.MarshalIndent(r, "", "  ") // it has only strings and numbers
+	return append(text, '\n')
+}
+
+// Listen returns where to listen in order to be reached at host:port. A name may
+// stand for any of the machine's addresses, so that is on all of them.
+func Listen(address string) string {
+	host, port, _ := net.SplitHostPort(address)
+	if _, err := netip.ParseAddr(host); err != nil {
+		return net.JoinHostPort("0.0.0.0", port)
+	}
+	return address
+}
+
+// WriteFile replaces a file whole or not at all, for its owner's eyes only.
+func WriteFile(path string, content []byte) error {
+	file, err := os.CreateTemp(filepath.Dir(path), ".new-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

@@ -1,0 +1,64 @@
+// Package roster says who a cluster's control servers and reflectors are.
+package roster
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+)
+
+// Roster lists the control servers and reflectors. It is never changed in place.
+type Roster struct {
+	// Version rises with each change, and a higher one replaces a lower one.
+	Version    uint64  `json:"version"`
+	Controls   Members `json:"controls"`
+	Reflectors Members `json:"reflectors"`
+}
+
+// Member is a control server or a reflector.
+type Member struct {
+	Name string `json:"name"`          // as in its certificate
+	ID   uint32 `json:"id"`            // likewise
+	Addr string `json:"address"`       // host:port, for other nodes
+	API  string `json:"api,omitempty"` // host:port, for a control server's clients
+}
+
+// Members are those of one role.
+type Members []Member
+
+// Index returns the position of the member with that name, or -1.
+func (ms Members) Index(name string) int {
+	return slices.IndexFunc(ms, func(m Member) bool { return m.Name == name })
+}
+
+func (ms Members) String() string {
+	names := make([]string, len(ms))
+	for i, m := range ms {
+		names[i] = m.Name
+	}
+	return strings.Join(names, ", ")
+}
+
+// Find returns the member with that name, of either role.
+func (r Roster) Find(name string) (Member, bool) {
+	all := slices.Concat(r.Controls, r.Reflectors)
+	if i := all.Index(name); i >= 0 {
+		return all[i], true
+	}
+	return Member{}, false
+}
+
+// Check reports what would keep a node from using the roster.
+func (r Roster) Check() error {
+	all := slices.Concat(r.Controls, r.Reflectors)
+	for i, m := range all {
+		if _, _, err := net.SplitHostPort(m.Addr); err != nil || m.Name == "" || m.ID == 0 {
+			return fmt.Errorf("the member %q needs a name, an id, and an address written as host:port", m.Name)
+		}
+		if all.Index(m.Name) != i {
+			return fmt.Errorf("%s is listed twice", m.Name)
+		}
+	}
+	return nil
+}
