@@ -78,7 +78,7 @@ func newRig(t testing.TB, releaseAfter time.Duration) *rig {
 	authority := must(pki.NewAuthority())
 	creds := must(authority.Issue(pki.Identity{Role: pki.Control, Name: "control-1", ID: 1}, "127.0.0.1"))
 	dir := t.TempDir()
-	if err := creds.Save(dir); err != nil {
+	if err := node.Create(dir, node.Contents{Credentials: creds}); err != nil {
 		t.Fatal(err)
 	}
 	s := newServer(Config{Node: &node.Dir{Credentials: creds}, AdminToken: "secret", ShareBits: 12, ReleaseAfter: releaseAfter, Logger: slog.New(slog.DiscardHandler)})

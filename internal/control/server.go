@@ -129,7 +129,7 @@ func (s *server) serve(ctx context.Context, clients, reflectors net.Listener) er
 
 	web := &http.Server{
 		Handler:           s.handler(),
-		TLSConfig:         &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{s.cfg.Node.Certificate}},
+		TLSConfig:         &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: s.certificate},
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1000}, // bounds what can queue unseen on one connection
 		ReadHeaderTimeout: 5 * time.Second,
 		WriteTimeout:      time.Minute,
@@ -150,6 +150,10 @@ func (s *server) serve(ctx context.Context, clients, reflectors net.Listener) er
 		return err
 	}
 	return nil
+}
+
+func (s *server) certificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	return s.cfg.Node.Certificate(), nil
 }
 
 // barrier returns once the machine holds all that was committed before the call.

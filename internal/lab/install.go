@@ -156,6 +156,9 @@ func (l *Lab) install(p *Plan, placements []*Placement, bin string) error {
 			if placed.Role != Reflector {
 				files[node.ProbeKeyFile] = p.ProbeKey
 			}
+			if placed.Role == Control {
+				files[pki.AuthorityKeyFile] = p.AuthorityKey
+			}
 			if placed.Role == Host {
 				files[node.AddressFile] = hostAndPort(placed.Machine, placed.Port)
 			}

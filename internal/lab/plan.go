@@ -36,7 +36,8 @@ const (
 type Plan struct {
 	Token        string        `json:"token"`
 	ProbeKey     string        `json:"probe_key"`
-	Authority    string        `json:"authority"` // ca.pem
+	Authority    string        `json:"authority"`     // ca.pem
+	AuthorityKey string        `json:"authority_key"` // installed only with control servers
 	Timeline     int           `json:"timeline,omitempty"`
 	ReleaseAfter time.Duration `json:"release_after,omitempty"`
 	ShareBits    int           `json:"share_bits,omitempty"`
@@ -96,7 +97,7 @@ func makePlan(options Options, machineOf func(role string, id int) string) (*Pla
 	probeKey := make([]byte, 32)
 	rand.Read(probeKey)
 	p := &Plan{
-		Token: rand.Text(), ProbeKey: hex.EncodeToString(probeKey), Authority: string(authority.PEM()),
+		Token: rand.Text(), ProbeKey: hex.EncodeToString(probeKey), Authority: string(authority.PEM()), AuthorityKey: string(authority.KeyPEM()),
 		Timeline: options.Timeline, ReleaseAfter: options.ReleaseAfter, ShareBits: options.ShareBits,
 	}
 	placed := make(map[string]int) // nodes so far, by machine
@@ -121,9 +122,9 @@ func (n *Placement) certify(authority *pki.Authority) error {
 	if err != nil {
 		return err
 	}
-	files, err := credentials.Files()
+	files := credentials.Files()
 	n.Cert, n.Key = string(files[pki.CertificateFile]), string(files[pki.KeyFile])
-	return err
+	return nil
 }
 
 // ReadPlan reads what Save wrote.

@@ -38,6 +38,8 @@ type Dir struct {
 	ProbeKey []byte
 	// Address is where other nodes reach this one, as host:port.
 	Address string
+	// Authority is nil but on control servers.
+	Authority *pki.Authority
 
 	mu      sync.Mutex
 	roster  roster.Roster
@@ -55,6 +57,11 @@ func Open(path string, role pki.Role) (d *Dir, err error) {
 	}
 	if d.Role != role {
 		return nil, fmt.Errorf("%s belongs to the %s %s, and not to a %s: name another --node-dir", path, d.Role, d.Name, role)
+	}
+	if role == pki.Control {
+		if d.Authority, err = pki.LoadAuthority(path); err != nil {
+			return nil, err
+		}
 	}
 	err = d.read(RosterFile, func(text string) error {
 		return errors.Join(json.Unmarshal([]byte(text), &d.roster), d.roster.Check())

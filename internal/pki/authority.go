@@ -2,45 +2,98 @@ package pki
 
 import (
 	"crypto/ecdsa"
-	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"errors"
+	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"time"
 )
 
 const (
-	authorityLife   = 10 * 365 * 24 * time.Hour
-	certificateLife = 365 * 24 * time.Hour
-	clockSlack      = time.Hour // a certificate must be good at once on a machine whose clock is behind
+	authorityLife = 30 * 365 * 24 * time.Hour
+	// DefaultLife is how long a node's certificate lasts, unless it is renewed.
+	DefaultLife = 365 * 24 * time.Hour
+	clockSlack  = time.Hour // a certificate must be good at once on a machine whose clock is behind
 )
 
 // Authority signs a cluster's certificates. It is safe for concurrent use.
 type Authority struct {
+	Life time.Duration // of what it signs; set it before use
+
 	cert *x509.Certificate
 	key  *ecdsa.PrivateKey
 }
 
 // NewAuthority makes the authority for a new cluster.
 func NewAuthority() (*Authority, error) {
-	cert, key, err := sign(&x509.Certificate{
+	key, err := NewKey()
+	if err != nil {
+		return nil, err
+	}
+	template := &x509.Certificate{
 		Subject:               pkix.Name{CommonName: "Perch cluster " + rand.Text()[:8]},
 		KeyUsage:              x509.KeyUsageCertSign,
 		IsCA:                  true,
 		BasicConstraintsValid: true,
 		MaxPathLenZero:        true,
-	}, authorityLife, nil)
-	return &Authority{cert, key}, err
+	}
+	cert, err := (&Authority{authorityLife, template, key}).sign(template, &key.PublicKey)
+	return &Authority{DefaultLife, cert, key}, err
+}
+
+// ParseAuthority undoes Authority.PEM and Authority.KeyPEM.
+func ParseAuthority(certPEM, keyPEM []byte) (*Authority, error) {
+	pair, err := tls.X509KeyPair(certPEM, keyPEM)
+	if err != nil {
+		return nil, err
+	}
+	key, ok := pair.PrivateKey.(*ecdsa.PrivateKey)
+	if !ok || !pair.Leaf.IsCA {
+		return nil, errors.New("they are not those of a Perch cluster's authority")
+	}
+	return &Authority{DefaultLife, pair.Leaf, key}, nil
+}
+
+// LoadAuthority reads the authority from a control server's directory.
+func LoadAuthority(dir string) (a *Authority, err error) {
+	cert, err1 := os.ReadFile(filepath.Join(dir, AuthorityFile))
+	key, err2 := os.ReadFile(filepath.Join(dir, AuthorityKeyFile))
+	if err = errors.Join(err1, err2); err == nil {
+		a, err = ParseAuthority(cert, key)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot use %s and %s in %s (%w): copy them from another control server", AuthorityFile, AuthorityKeyFile, dir, err)
+	}
+	return a, nil
 }
 
 // PEM returns the certificate that clients of the API must trust.
-func (a *Authority) PEM() []byte { return certificatePEM(a.cert) }
+func (a *Authority) PEM() []byte { return CertificatePEM(a.cert) }
 
-// Issue makes a node's key and certificate. Nodes know each other by identity,
-// so addresses (IPs or DNS names) matter only to clients of the API.
+// KeyPEM returns the key with which anyone can pose as any node of the cluster.
+func (a *Authority) KeyPEM() []byte { return KeyPEM(a.key) }
+
+// Issue makes a node's key and certificate.
 func (a *Authority) Issue(id Identity, addresses ...string) (*Credentials, error) {
+	key, err := NewKey()
+	if err != nil {
+		return nil, err
+	}
+	cert, err := a.Sign(id, &key.PublicKey, addresses...)
+	if err != nil {
+		return nil, err
+	}
+	return NewCredentials(a.cert, cert, key)
+}
+
+// Sign makes the certificate for a node that has its own key. Nodes know each
+// other by identity, so addresses (IPs or DNS names) matter only to clients of the API.
+func (a *Authority) Sign(id Identity, key *ecdsa.PublicKey, addresses ...string) (*x509.Certificate, error) {
 	template := &x509.Certificate{
 		Subject:     id.subject(),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
@@ -53,27 +106,29 @@ func (a *Authority) Issue(id Identity, addresses ...string) (*Credentials, error
 			template.DNSNames = append(template.DNSNames, address)
 		}
 	}
-	cert, key, err := sign(template, certificateLife, a)
+	return a.sign(template, key)
+}
+
+// Renew signs a certificate of its own again. The answer is of use only to whoever
+// has the same key, so it does not matter who asks.
+func (a *Authority) Renew(old *x509.Certificate) (*x509.Certificate, error) {
+	id, err := verify(old, poolOf(a.cert))
 	if err != nil {
 		return nil, err
 	}
-	return newCredentials(a.cert, tls.Certificate{Certificate: [][]byte{cert.Raw}, PrivateKey: key, Leaf: cert})
+	addresses := old.DNSNames[:len(old.DNSNames):len(old.DNSNames)]
+	for _, ip := range old.IPAddresses {
+		addresses = append(addresses, ip.String())
+	}
+	return a.Sign(id, old.PublicKey.(*ecdsa.PublicKey), addresses...) // it signs no other kind
 }
 
-// sign makes a key and its certificate, which signs itself if by is nil.
-func sign(template *x509.Certificate, life time.Duration, by *Authority) (*x509.Certificate, *ecdsa.PrivateKey, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+func (a *Authority) sign(template *x509.Certificate, key *ecdsa.PublicKey) (*x509.Certificate, error) {
+	now := time.Now()
+	template.NotBefore, template.NotAfter = now.Add(-clockSlack), now.Add(a.Life)
+	der, err := x509.CreateCertificate(rand.Reader, template, a.cert, key, a.key)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	template.NotBefore, template.NotAfter = time.Now().Add(-clockSlack), time.Now().Add(life)
-	if by == nil {
-		by = &Authority{template, key}
-	}
-	der, err := x509.CreateCertificate(rand.Reader, template, by.cert, key.Public(), by.key)
-	if err != nil {
-		return nil, nil, err
-	}
-	cert, err := x509.ParseCertificate(der)
-	return cert, key, err
+	return x509.ParseCertificate(der)
 }

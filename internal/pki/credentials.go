@@ -1,82 +1,113 @@
 package pki
 
 import (
+	"crypto/ecdsa"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
+	"time"
 )
 
 // The files in a node's directory of certificates.
 const (
-	AuthorityFile   = "ca.pem"
-	CertificateFile = "cert.pem"
-	KeyFile         = "key.pem"
+	AuthorityFile    = "ca.pem"
+	AuthorityKeyFile = "ca-key.pem" // only on control servers
+	CertificateFile  = "cert.pem"
+	KeyFile          = "key.pem"
 )
 
 // Credentials are what a node needs to prove who it is, and to check others.
+// They are safe for concurrent use.
 type Credentials struct {
 	Identity
-	Certificate tls.Certificate
 
+	key       *ecdsa.PrivateKey
+	current   atomic.Pointer[tls.Certificate] // always for Identity and key
 	authority *x509.Certificate
 	roots     *x509.CertPool
 }
 
-func newCredentials(authority *x509.Certificate, cert tls.Certificate) (*Credentials, error) {
-	c := &Credentials{Certificate: cert, authority: authority, roots: x509.NewCertPool()}
-	c.roots.AddCert(authority)
-	var err error
-	c.Identity, err = IdentityOf(cert.Leaf)
-	return c, err
-}
-
-// Load reads the credentials that Save wrote.
-func Load(dir string) (*Credentials, error) {
-	cert, err := tls.LoadX509KeyPair(filepath.Join(dir, CertificateFile), filepath.Join(dir, KeyFile))
-	if err != nil {
-		return nil, fmt.Errorf("%s must hold this node's %s, %s and %s: %w", dir, AuthorityFile, CertificateFile, KeyFile, err)
-	}
-	path := filepath.Join(dir, AuthorityFile)
-	text, err := os.ReadFile(path)
+// NewCredentials puts a key and its certificate together.
+func NewCredentials(authority, cert *x509.Certificate, key *ecdsa.PrivateKey) (*Credentials, error) {
+	id, err := IdentityOf(cert)
 	if err != nil {
 		return nil, err
 	}
-	block, _ := pem.Decode(text)
-	if block == nil {
-		return nil, fmt.Errorf("%s holds no PEM certificate", path)
+	if !key.PublicKey.Equal(cert.PublicKey) {
+		return nil, errors.New("the certificate is for another key")
 	}
-	authority, err := x509.ParseCertificate(block.Bytes)
+	c := &Credentials{Identity: id, key: key, authority: authority, roots: poolOf(authority)}
+	c.use(cert)
+	return c, nil
+}
+
+// Load reads the credentials from a directory that has their Files.
+func Load(dir string) (c *Credentials, err error) {
+	authority, err1 := load(dir, AuthorityFile, ParseCertificate)
+	cert, err2 := load(dir, CertificateFile, ParseCertificate)
+	key, err3 := load(dir, KeyFile, ParseKey)
+	if err = errors.Join(err1, err2, err3); err == nil {
+		c, err = NewCredentials(authority, cert, key)
+	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s must hold this node's %s, %s and %s: %w", dir, AuthorityFile, CertificateFile, KeyFile, err)
 	}
-	return newCredentials(authority, cert)
+	return c, nil
+}
+
+func load[T any](dir, name string, parse func([]byte) (T, error)) (parsed T, err error) {
+	text, err := os.ReadFile(filepath.Join(dir, name))
+	if err != nil {
+		return parsed, err
+	}
+	if parsed, err = parse(text); err != nil {
+		return parsed, fmt.Errorf("%s: %w", name, err)
+	}
+	return parsed, nil
 }
 
 // Files returns the contents of a directory of certificates, by file name.
-func (c *Credentials) Files() (map[string][]byte, error) {
-	key, err := x509.MarshalPKCS8PrivateKey(c.Certificate.PrivateKey)
+func (c *Credentials) Files() map[string][]byte {
 	return map[string][]byte{
-		AuthorityFile:   certificatePEM(c.authority),
-		CertificateFile: certificatePEM(c.Certificate.Leaf),
-		KeyFile:         pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}),
-	}, err
+		AuthorityFile:   CertificatePEM(c.authority),
+		CertificateFile: CertificatePEM(c.Certificate().Leaf),
+		KeyFile:         KeyPEM(c.key),
+	}
 }
 
-// Save writes the credentials to dir, for their owner's eyes only.
-func (c *Credentials) Save(dir string) error {
-	files, err := c.Files()
-	if err != nil {
-		return err
+// Certificate returns the node's newest certificate. Ask anew for each handshake.
+func (c *Credentials) Certificate() *tls.Certificate { return c.current.Load() }
+
+func (c *Credentials) use(cert *x509.Certificate) {
+	c.current.Store(&tls.Certificate{Certificate: [][]byte{cert.Raw}, PrivateKey: c.key, Leaf: cert})
+}
+
+// RenewAt returns when to ask for a new certificate: after a third of this one's
+// life, so that a node can be away for the other two.
+func (c *Credentials) RenewAt() time.Time {
+	cert := c.Certificate().Leaf
+	signed := cert.NotBefore.Add(clockSlack)
+	return signed.Add(cert.NotAfter.Sub(signed) / 3)
+}
+
+// Replace takes a renewed certificate, from a messenger who need not be trusted,
+// and reports whether it is newer than the one in use. Sessions that are open
+// carry on, as TLS looks at a certificate only in the handshake.
+func (c *Credentials) Replace(cert *x509.Certificate) (bool, error) {
+	if id, err := verify(cert, c.roots); err != nil {
+		return false, err
+	} else if id != c.Identity || !c.key.PublicKey.Equal(cert.PublicKey) {
+		return false, fmt.Errorf("the certificate for %s is not this node's", id.Name)
 	}
-	err = os.MkdirAll(dir, 0o700)
-	for name, content := range files {
-		err = errors.Join(err, os.WriteFile(filepath.Join(dir, name), content, 0o600))
+	newer := cert.NotBefore.After(c.Certificate().Leaf.NotBefore)
+	if newer {
+		c.use(cert)
 	}
-	return err
+	return newer, nil
 }
 
 // Verify returns who presented a chain, if this cluster's authority signed it.
@@ -84,12 +115,18 @@ func (c *Credentials) Verify(chain []*x509.Certificate) (Identity, error) {
 	if len(chain) == 0 {
 		return Identity{}, errors.New("the peer showed no certificate")
 	}
-	if _, err := chain[0].Verify(x509.VerifyOptions{Roots: c.roots}); err != nil {
-		return Identity{}, fmt.Errorf("the peer's certificate is not good in this cluster: %w", err)
-	}
-	return IdentityOf(chain[0])
+	return verify(chain[0], c.roots)
 }
 
-func certificatePEM(cert *x509.Certificate) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert.Raw})
+func verify(cert *x509.Certificate, roots *x509.CertPool) (Identity, error) {
+	if _, err := cert.Verify(x509.VerifyOptions{Roots: roots}); err != nil {
+		return Identity{}, fmt.Errorf("the certificate of %.80s is not good in this cluster: %w", cert.Subject.CommonName, err)
+	}
+	return IdentityOf(cert)
+}
+
+func poolOf(cert *x509.Certificate) *x509.CertPool {
+	pool := x509.NewCertPool()
+	pool.AddCert(cert)
+	return pool
 }

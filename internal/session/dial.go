@@ -60,7 +60,7 @@ func tlsConfig(creds *pki.Credentials, protocols []string, admit func(peer pki.I
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		CurvePreferences:            []tls.CurveID{tls.X25519},
-		Certificates:                []tls.Certificate{creds.Certificate},
+		Certificates:                []tls.Certificate{*creds.Certificate()},
 		NextProtos:                  protocols,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
