@@ -1,0 +1,78 @@
+package api
+
+import (
+	"context"
+	"net/netip"
+	"net/url"
+)
+
+// The verdicts of a Trace, besides Unknown: the probe got no report at all.
+const (
+	Reachable   = "reachable" // the probe was delivered where the intent says
+	Unreachable = "unreachable"
+)
+
+// A Trace is one address as each part of the cluster has it, from the intent
+// to a real packet.
+type Trace struct {
+	Tenant  string     `json:"tenant"`
+	Address netip.Addr `json:"address"`
+	VM      string     `json:"vm,omitempty" doc:"Absent if no VM has the address."`
+	From    string     `json:"from"`
+
+	Verdict  string    `json:"verdict" enum:"reachable,unreachable,unknown"`
+	Problems []Finding `json:"problems" doc:"Where the parts disagree or the packet was lost, nearest to the cause first."`
+	Notes    []Finding `json:"notes" doc:"What limits the trace, such as a part that did not answer."`
+
+	Intent      Entry   `json:"intent" doc:"The route that every table should have. Its seq is that of the VM's last change, even under a block."`
+	Confirmed   bool    `json:"confirmed" doc:"A majority confirmed that the intent is the latest."`
+	Reflectors  []Entry `json:"reflectors"`
+	Source      Entry   `json:"source" doc:"The entry of the host named by from."`
+	Destination *Entry  `json:"destination,omitempty" doc:"The entry of the VM's own host, if that is another."`
+	Probe       Probe   `json:"probe"`
+}
+
+// The kinds of Entry, besides those of a Route.
+const (
+	InBlock = "block"  // no route of its own: it goes to the host whose block holds it
+	Local   = "local"  // the VM runs on this very host
+	NoEntry = "none"   // not even a block covers it
+	Silent  = "silent" // the node did not answer
+)
+
+// An Entry is what one node holds for one address.
+type Entry struct {
+	Node     string `json:"node"`
+	Kind     string `json:"kind" enum:"block,exception,owed,marker,local,none,silent"`
+	Host     string `json:"host,omitempty" doc:"Where it leads."`
+	HostDown bool   `json:"host_down,omitempty" doc:"This node believes that host to be down."`
+	Seq      uint64 `json:"seq" doc:"Of the change that made the entry; 0 for a block."`
+	Cursor   uint64 `json:"cursor" doc:"The node has every change up to this seq."`
+	Feed     string `json:"feed,omitempty" doc:"Of a host: the reflector that feeds it."`
+	Agrees   bool   `json:"agrees" doc:"Whether it is what the intent calls for."`
+}
+
+// Lost is the result of a probe whose last report is missing.
+const Lost = "lost"
+
+// A Probe is the way that a real packet took.
+type Probe struct {
+	Hops   []Hop   `json:"hops"`
+	Result string  `json:"result" doc:"That of the last hop, or lost."`
+	MS     float64 `json:"ms" doc:"Until the last report came back."`
+}
+
+// A Hop is one host's report of a probe.
+type Hop struct {
+	Host   string `json:"host"`
+	Result string `json:"result" doc:"forwarded, delivered, no route, no such VM here, or not ready."`
+	Next   string `json:"next,omitempty"`
+	Seq    uint64 `json:"seq" doc:"Of the route used, 0 for a block; if delivered, of the VM's placement."`
+}
+
+// Trace follows an address, or a VM by its name, from a host. If from is empty
+// the server picks one.
+func (c *Client) Trace(ctx context.Context, tenant, address, from string) (Trace, error) {
+	query := url.Values{"tenant": {tenant}, "address": {address}, "from": {from}}
+	return get[Trace](ctx, c, request{path: "/v1/trace?" + query.Encode(), slow: true})
+}
