@@ -85,7 +85,7 @@ func newServer(cfg Config) *server {
 
 // Run runs a control server until ctx ends.
 func Run(ctx context.Context, cfg Config) error {
-	if err := cfg.check(); err != nil {
+	if err := errors.Join(cfg.check(), cfg.Node.Claim(cfg.DataDir)); err != nil {
 		return err
 	}
 	clients, err := port.TCP(cfg.API)

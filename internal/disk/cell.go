@@ -1,7 +1,7 @@
 // Package disk has the two kinds of file that consensus needs: a [Cell] and a
-// [Log]. Both are written with one fdatasync, and both read any torn or damaged
-// copy of themselves as a state that they once had, or as empty. Package guard
-// makes that as safe as any other old disk.
+// [Log]. Both are written with one fdatasync, and both read a torn copy of
+// themselves as a state that they once had, or as empty. Package guard makes that
+// as safe as any other old disk. Wrong bytes are another matter: see [ErrDamaged].
 package disk
 
 import (
@@ -16,8 +16,8 @@ import (
 	"syscall"
 )
 
-// cellSize is one sector, which a disk writes whole or not at all.
-const cellSize = 512
+// A disk writes a sector whole or not at all.
+const sectorSize = 512
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -25,8 +25,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // when the disk is full. It is not safe for concurrent use.
 type Cell struct{ file *os.File }
 
-// OpenCell opens or creates a cell, and reads it into value unless it is empty
-// or damaged. Only one process at a time can have it open.
+// OpenCell opens or creates a cell, and reads it into value unless it is empty.
+// Only one process at a time can have it open.
 func OpenCell(path string, value any) (*Cell, error) {
 	if err := makeDir(filepath.Dir(path)); err != nil {
 		return nil, err
@@ -51,13 +51,16 @@ func (c *Cell) lock() error {
 }
 
 func (c *Cell) read(value any) error {
-	var sector [cellSize]byte
+	var sector [sectorSize]byte
 	if _, err := c.file.ReadAt(sector[:], 0); err != nil && err != io.EOF {
 		return err
 	}
+	if zero(sector[:]) {
+		return nil
+	}
 	body, _ := unframe(sector[:])
 	if body == nil {
-		return nil
+		return Damaged(c.file.Name(), "it fails its checksum")
 	}
 	// An earlier run may have died between its write and its sync.
 	return errors.Join(json.Unmarshal(body, value), syncData(c.file))
@@ -69,11 +72,11 @@ func (c *Cell) Store(value any) error {
 	if err != nil {
 		return err
 	}
-	sector := appendFrame(make([]byte, 0, cellSize), body)
-	if len(sector) > cellSize {
+	sector := appendFrame(make([]byte, 0, sectorSize), body)
+	if len(sector) > sectorSize {
 		return fmt.Errorf("%d bytes do not fit in %s", len(body), c.file.Name())
 	}
-	if _, err := c.file.WriteAt(sector[:cellSize], 0); err != nil {
+	if _, err := c.file.WriteAt(sector[:sectorSize], 0); err != nil {
 		return err
 	}
 	return syncData(c.file)

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -90,10 +91,38 @@ func TestADamagedLogIsAShorterOne(t *testing.T) {
 		flipped[at] ^= 0x40
 		for _, damaged := range [][]byte{flipped, sound[:at]} {
 			must(0, os.WriteFile(path, damaged, 0o600))
+			// A wrong length in the last entry looks like a file that was cut short.
+			inLastLength := int64(at) >= ends[3] && int64(at) < ends[3]+4
+			if err := CheckLog(dir); errors.Is(err, ErrDamaged) != (len(damaged) == len(sound)) && !inLastLength {
+				t.Fatalf("a file of %d bytes, changed at byte %d: %v", len(damaged), at, err)
+			}
 			log := must(OpenLog(dir))
 			log.Close()
 			if intact, _ := slices.BinarySearch(ends, int64(at)+1); !slices.EqualFunc(log.entries, want[:intact], same) {
 				t.Fatalf("damage at byte %d left %d entries, not %d", at, len(log.entries), intact)
+			}
+		}
+	}
+}
+
+func TestALossOfPowerIsNotDamage(t *testing.T) {
+	dir := t.TempDir()
+	log := must(OpenLog(dir))
+	must(0, log.StoreLogs(entries(1, 12, 1, 333)))
+	path, ends := log.tail().path, log.tail().ends
+	log.Close()
+	sound := must(os.ReadFile(path))[:16*sectorSize]
+	for _, synced := range ends {
+		for lost := range 1 << 6 { // any of the next sectors
+			left := slices.Clone(sound)
+			for i := range 6 {
+				if from := (int(synced)/sectorSize + i) * sectorSize; lost>>i&1 == 1 {
+					clear(left[max(from, int(synced)) : from+sectorSize])
+				}
+			}
+			must(0, os.WriteFile(path, left, 0o600))
+			if err := CheckLog(dir); err != nil {
+				t.Fatalf("with sectors %06b after byte %d unwritten: %v", lost, synced, err)
 			}
 		}
 	}
@@ -133,8 +162,8 @@ func TestCell(t *testing.T) {
 
 	must(0, os.WriteFile(path, bytes.Replace(must(os.ReadFile(path)), []byte("kept"), []byte("kelp"), 1), 0o600))
 	value = ""
-	if must(OpenCell(path, &value)).Close(); value != "" {
-		t.Errorf("damaged, it has %q", value)
+	if _, err := OpenCell(path, &value); !errors.Is(err, ErrDamaged) || value != "" {
+		t.Errorf("damaged, it has %q: %v", value, err)
 	}
 }
 
@@ -145,6 +174,7 @@ func FuzzOpenLog(f *testing.F) {
 		for _, segment := range [][]byte{file, appendFrame(nil, file)} {
 			dir := t.TempDir()
 			must(0, os.WriteFile(filepath.Join(dir, "1"+segmentExt), segment, 0o600))
+			CheckLog(dir)
 			must(OpenLog(dir)).Close()
 		}
 	})
@@ -177,8 +207,8 @@ func FuzzOpenCell(f *testing.F) {
 			body, _ := unframe(sector)
 			if cell, err := OpenCell(path, new(map[string]uint64)); err == nil {
 				cell.Close()
-			} else if body == nil {
-				t.Errorf("a damaged cell should read as empty: %v", err)
+			} else if body == nil && !errors.Is(err, ErrDamaged) {
+				t.Errorf("a damaged cell should say so: %v", err)
 			}
 		}
 	})

@@ -27,7 +27,8 @@ type Log struct {
 var _ raft.MonotonicLogStore = (*Log)(nil)
 
 // OpenLog opens or creates the log in dir. It keeps the entries up to the first
-// that is damaged or does not follow from the one before, and drops the rest.
+// that is unsound or does not follow from the one before, and drops the rest.
+// [CheckLog] tells beforehand whether that would hide damage.
 func OpenLog(dir string) (*Log, error) {
 	if err := makeDir(dir); err != nil {
 		return nil, err

@@ -9,7 +9,7 @@ import (
 
 // version begins every command, reply and snapshot. It must rise with any
 // change to their bytes, or to what a command does.
-const version uint8 = 1
+const version uint8 = 2
 
 // ErrVersion says that bytes come from a newer Perch. A server must stop at
 // such a command: to skip it would be to part ways with those that applied it.

@@ -28,6 +28,9 @@ type Config struct {
 
 // Run relays routes until ctx ends.
 func Run(ctx context.Context, config Config) error {
+	if err := config.Node.Claim(config.DataDir); err != nil {
+		return err
+	}
 	self := config.Node.Identity
 	members, _ := config.Node.Roster()
 	endpoint, err := session.Listen(config.Listen, config.Node.Credentials)

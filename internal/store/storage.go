@@ -1,7 +1,11 @@
 package store
 
 import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
 	"errors"
+	"hash/crc64"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -21,7 +25,7 @@ const (
 	voteFile     = "vote"
 	logDir       = "log"
 	snapshotsDir = "snapshots" // Raft's choice
-	damagedDir   = "damaged"
+	asideDir     = "set-aside"
 	overrideFile = "override"
 )
 
@@ -50,12 +54,15 @@ type storage struct {
 
 func openStorage(dir string, logger *slog.Logger, fail func(error)) (_ *storage, err error) {
 	s := &storage{fail: fail, vote: vote{map[string]uint64{}, map[string]string{}}}
+	if err := errors.Join(disk.CheckLog(filepath.Join(dir, logDir)), checkSnapshots(dir)); err != nil {
+		return nil, err
+	}
 	if s.cell, err = disk.OpenCell(filepath.Join(dir, voteFile), &s.vote); err != nil {
 		return nil, err
 	}
-	if err = s.load(dir, logger); errors.Is(err, errDamaged) {
-		logger.Error("the data directory is damaged: setting it aside, to catch up from the others",
-			"err", err, "kept", filepath.Join(dir, damagedDir))
+	if err = s.load(dir, logger); errors.Is(err, errIncomplete) {
+		logger.Error("files are missing from the data directory: setting it aside, to catch up from the others",
+			"err", err, "kept", filepath.Join(dir, asideDir))
 		s.closeLog()
 		if err = setAside(dir); err == nil {
 			err = s.load(dir, logger)
@@ -68,7 +75,9 @@ func openStorage(dir string, logger *slog.Logger, fail func(error)) (_ *storage,
 	return s, nil
 }
 
-var errDamaged = errors.New("the snapshot and the log do not add up")
+// errIncomplete is what a copy of a running server's directory can come to. It is
+// one more kind of old disk.
+var errIncomplete = errors.New("the snapshot and the log do not add up")
 
 // load opens the snapshot and the log, and checks that the one leads to the other.
 func (s *storage) load(dir string, logger *slog.Logger) (err error) {
@@ -79,7 +88,7 @@ func (s *storage) load(dir string, logger *slog.Logger) (err error) {
 	if s.snapshots, err = raft.NewFileSnapshotStoreWithLogger(dir, 1, raftLogger(logger)); err != nil {
 		return err
 	}
-	last, err := s.checkSnapshot()
+	last, err := s.snapshotEnd()
 	if err != nil {
 		return err
 	}
@@ -89,7 +98,7 @@ func (s *storage) load(dir string, logger *slog.Logger) (err error) {
 	first, end := s.Bounds()
 	switch {
 	case first > last.Index+1:
-		return errDamaged
+		return errIncomplete
 	case first <= last.Index && !s.holds(last): // a crash just after a leader sent the snapshot
 		err = s.Log.DeleteRange(first, end)
 	default:
@@ -103,24 +112,43 @@ func (s *storage) load(dir string, logger *slog.Logger) (err error) {
 	return err
 }
 
-// checkSnapshot returns where the snapshot ends, having verified its checksum.
-func (s *storage) checkSnapshot() (guard.Position, error) {
+// snapshotEnd returns where the snapshot ends, if there is one.
+func (s *storage) snapshotEnd() (guard.Position, error) {
 	list, err := s.snapshots.List()
 	if err != nil || len(list) == 0 {
 		return guard.Position{}, err
 	}
 	meta, state, err := s.snapshots.Open(list[0].ID)
-	if err != nil {
-		if pathErr := new(fs.PathError); !errors.As(err, &pathErr) || errors.Is(err, fs.ErrNotExist) {
-			err = errors.Join(errDamaged, err)
-		}
+	if errors.Is(err, fs.ErrNotExist) {
+		return guard.Position{}, errors.Join(errIncomplete, err)
+	} else if err != nil {
 		return guard.Position{}, err
 	}
 	return guard.Position{Term: meta.Term, Index: meta.Index}, state.Close()
 }
 
+// checkSnapshots finds damage, and changes nothing. Raft would pass over a
+// snapshot whose description it cannot read.
+func checkSnapshots(dir string) error {
+	metas, _ := filepath.Glob(filepath.Join(dir, snapshotsDir, "*[0-9]", "meta.json"))
+	for _, path := range metas {
+		var meta struct{ CRC []byte }
+		statePath := filepath.Join(filepath.Dir(path), "state.bin")
+		text, err := os.ReadFile(path)
+		state, stateErr := os.ReadFile(statePath)
+		switch sum := crc64.Checksum(state, crc64.MakeTable(crc64.ECMA)); {
+		case err != nil || stateErr != nil: // for load to report
+		case json.Unmarshal(text, &meta) != nil:
+			return disk.Damaged(path, "it cannot be read")
+		case !bytes.Equal(meta.CRC, binary.BigEndian.AppendUint64(nil, sum)):
+			return disk.Damaged(statePath, "it fails its checksum")
+		}
+	}
+	return nil
+}
+
 func setAside(dir string) error {
-	aside := filepath.Join(dir, damagedDir)
+	aside := filepath.Join(dir, asideDir)
 	err := errors.Join(os.RemoveAll(aside), os.Mkdir(aside, 0o700))
 	for _, name := range []string{logDir, snapshotsDir} {
 		if e := os.Rename(filepath.Join(dir, name), filepath.Join(aside, name)); !errors.Is(e, fs.ErrNotExist) {

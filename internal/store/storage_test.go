@@ -1,11 +1,16 @@
 package store
 
 import (
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,22 +54,46 @@ func diskUse(dir string) (bytes int64) {
 	return bytes
 }
 
-func TestADamagedSnapshotIsSetAside(t *testing.T) {
+func TestDamageIsReportedAndLeftButMissingFilesAreAnOldDisk(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1)
-	for i := range 20 {
+	for i := range 44 {
 		c.write("c1", big(fmt.Sprint(i)))
 	}
-	var states []string
-	c.until("c2 has a snapshot", func() bool {
-		states, _ = filepath.Glob(filepath.Join(c.path("c2"), snapshotsDir, "*[0-9]", "state.bin"))
-		return len(states) > 0
-	})
+	dir := c.path("c2")
+	first := func(pattern string) string { return append(must(filepath.Glob(filepath.Join(dir, pattern))), "")[0] }
+	c.until("c2 has a snapshot", func() bool { return first("snapshots/*[0-9]/state.bin") != "" })
+	c.write("c2", big("last"))
 	c.kill("c2")
-	must(0, os.WriteFile(states[0], []byte("torn"), 0o600))
+
+	for _, pattern := range []string{"vote", "log/*.log", "snapshots/*[0-9]/state.bin", "snapshots/*[0-9]/meta.json"} {
+		path := first(pattern)
+		sound := must(os.ReadFile(path))
+		must(0, os.WriteFile(path, slices.Concat(sound[:9], []byte{'"', ^sound[10]}, sound[11:]), 0o600))
+		before := contents(dir)
+		_, err := openStorage(dir, slog.New(slog.DiscardHandler), nil)
+		if !errors.Is(err, disk.ErrDamaged) || !strings.Contains(err.Error(), path) || !maps.Equal(before, contents(dir)) {
+			t.Errorf("damage in %s must be named, and left as it is: %v", pattern, err)
+		}
+		must(0, os.WriteFile(path, sound, 0o600))
+	}
+
+	for _, path := range must(filepath.Glob(filepath.Join(dir, "snapshots/*/state.bin"))) {
+		must(0, os.Remove(path))
+	}
 	c.start("c2")
 	c.expect("0", "c2")
-	must(os.Stat(filepath.Join(c.path("c2"), damagedDir, snapshotsDir)))
+	must(os.Stat(filepath.Join(dir, asideDir, snapshotsDir)))
+}
+
+func contents(dir string) map[string][sha256.Size]byte {
+	sums := map[string][sha256.Size]byte{}
+	filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
+		data, _ := os.ReadFile(path)
+		sums[path] = sha256.Sum256(data)
+		return nil
+	})
+	return sums
 }
 
 func TestALeaderWhoseDiskFailsStandsAsideAndRecovers(t *testing.T) {

@@ -1,0 +1,76 @@
+package disk
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// ErrDamaged says that a file holds bytes that were never written to it.
+var ErrDamaged = errors.New("damaged")
+
+// Damaged returns the error for such a file.
+func Damaged(path, how string) error {
+	return fmt.Errorf("%s is %w: %s. Nothing was changed. Check the disk, move the data directory aside, and start with an empty one: "+
+		"the other nodes will refill it. If no other control server has the data, see 'perch restore --help'", path, ErrDamaged, how)
+}
+
+// longestEntry is far beyond any that the store appends.
+const longestEntry = 64 << 20
+
+// CheckLog finds damage in the log in dir, and changes nothing.
+func CheckLog(dir string) error {
+	paths, _ := filepath.Glob(filepath.Join(dir, "*"+segmentExt))
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		rest := data
+		for body := data; body != nil; {
+			body, rest = unframe(rest)
+		}
+		if at := len(data) - len(rest); !torn(data, at) {
+			return Damaged(path, fmt.Sprintf("the entry at byte %d fails its checksum", at))
+		}
+	}
+	return nil
+}
+
+// torn reports whether the unsound frame at an offset is what a loss of power
+// leaves, or a copy taken during a write: a part of it is missing, or still zero.
+func torn(data []byte, at int) bool {
+	if len(data)-at < frameHeader {
+		return true
+	}
+	size := int(binary.BigEndian.Uint32(data[at:]))
+	end := at + frameHeader + size
+	switch {
+	case size > longestEntry:
+		return false
+	case end > len(data):
+		return !hasFrame(data[at+1:])
+	}
+	for from := at; from < end; {
+		to := min(from-from%sectorSize+sectorSize, len(data))
+		if zero(data[from:to]) || to >= end && zero(data[end-1:to]) {
+			return true
+		}
+		from = to
+	}
+	return false
+}
+
+func hasFrame(data []byte) bool {
+	for at := range data {
+		if body, _ := unframe(data[at:]); len(body) >= entryHeader {
+			return true
+		}
+	}
+	return false
+}
+
+func zero(b []byte) bool { return len(bytes.TrimLeft(b, "\x00")) == 0 }

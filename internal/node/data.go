@@ -1,0 +1,55 @@
+package node
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/kestrel-mobile/perch/internal/disk"
+)
+
+// DataFormat numbers the layout of a data directory and of all that is in it.
+// It must rise with any change that an older Perch would misread.
+const DataFormat = 2
+
+const labelFile = "label.json"
+
+// A label says whose a data directory is.
+type label struct {
+	Format int    `json:"format"`
+	Node   string `json:"node"`
+	Key    string `json:"key"` // a hash of the node's public key, which outlasts its certificates
+}
+
+// Claim labels a data directory as this node's, or says why it cannot be. A log
+// that was left by another node, perhaps of another epoch, is not merely old.
+func (d *Dir) Claim(dataDir string) error {
+	key := sha256.Sum256(d.Certificate().Leaf.RawSubjectPublicKeyInfo)
+	want, path := label{DataFormat, d.Name, fmt.Sprintf("%x", key[:8])}, filepath.Join(dataDir, labelFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		text, _ = json.Marshal(want)
+		if err = os.MkdirAll(dataDir, 0o700); err == nil {
+			err = WriteFile(path, append(text, '\n'))
+		}
+	}
+	var found label
+	switch {
+	case err != nil:
+		return fmt.Errorf("cannot use the data directory (%w): name another with --data-dir", err)
+	case json.Unmarshal(text, &found) != nil || found.Format == 0:
+		return disk.Damaged(path, "it cannot be read")
+	case found.Format > DataFormat:
+		return fmt.Errorf("%s is in format %d, and this Perch reads only %d. Nothing was changed: run the newer Perch that wrote it", dataDir, found.Format, DataFormat)
+	case found.Format < DataFormat:
+		return fmt.Errorf("%s is in format %d, and this Perch reads only %d. Nothing was changed: run the Perch that wrote it, "+
+			"or move it aside and let the other nodes refill an empty one", dataDir, found.Format, DataFormat)
+	case found != want:
+		return fmt.Errorf("%s holds the data of %s with key %s, and this is %s with key %s. Nothing was changed: move it aside, or name another --data-dir",
+			dataDir, found.Node, found.Key, want.Node, want.Key)
+	}
+	return nil
+}

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-mobile/perch/internal/pki"
+)
+
+func TestADataDirectoryIsOneNodesInOneFormat(t *testing.T) {
+	authority, _ := pki.NewAuthority()
+	named := func(name string) *Dir {
+		creds, _ := authority.Issue(pki.Identity{Role: pki.Control, Name: name, ID: 1})
+		return &Dir{Credentials: creds}
+	}
+	owner, dir := named("control-1"), filepath.Join(t.TempDir(), "data")
+	for range 2 {
+		if err := owner.Claim(dir); err != nil {
+			t.Fatal(err)
+		}
+	}
+	path := filepath.Join(dir, labelFile)
+	sound, _ := os.ReadFile(path)
+	for _, c := range []struct {
+		by          *Dir
+		label, want string
+	}{
+		{named("control-2"), string(sound), "holds the data of control-1"},
+		{named("control-1"), string(sound), "holds the data of control-1"},
+		{owner, `{"format":999}`, "run the newer Perch"},
+		{owner, `{"format":1}`, "is in format 1"},
+		{owner, string(sound[3:]), "is damaged"},
+	} {
+		os.WriteFile(path, []byte(c.label), 0o600)
+		err := c.by.Claim(dir)
+		if after, _ := os.ReadFile(path); err == nil || !strings.Contains(err.Error(), c.want) || string(after) != c.label {
+			t.Errorf("want %q and no change; got %v", c.want, err)
+		}
+	}
+}
