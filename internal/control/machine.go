@@ -67,6 +67,15 @@ func (m *machine) Restore(r io.Reader) error {
 	return nil
 }
 
+// BeginEpoch implements store.Machine.
+func (m *machine) BeginEpoch(epoch uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.state.BeginEpoch(route.Epoch(min(epoch, uint64(route.MaxEpoch))))
+	m.log.Warn("a new epoch has begun, and every host takes a snapshot", "epoch", epoch, "seq", m.state.Seq())
+	m.publish()
+}
+
 func (m *machine) publish() {
 	m.changed.raise()
 	if joined := m.state.HostIDs(m.hosts); len(joined) > 0 {

@@ -112,8 +112,8 @@ func (s *State) putTenant(name string, cidr netip.Prefix) (receipt, *api.Problem
 	} else if t != nil {
 		return receipt{}, conflict(api.CodeExists, "tenant %s exists with %s, and a CIDR cannot change: use another name, or delete the tenant first", name, t.CIDR)
 	}
-	if s.lastTenant == route.MaxTenant {
-		return receipt{}, conflict(api.CodeFull, "all %d tenant ids have been used, and none is used twice: use a tenant that exists", route.MaxTenant)
+	if s.lastTenant >= s.Epoch().LastTenant() {
+		return receipt{}, conflict(api.CodeFull, "this epoch's tenant ids are used up, and none is used twice: use a tenant that exists, or begin a new epoch with a backup and a restore")
 	}
 	s.lastTenant++
 	t := route.Tenant{ID: s.lastTenant, Seq: s.nextSeq(), CIDR: cidr, ShareBits: s.shareBits}

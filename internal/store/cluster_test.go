@@ -45,6 +45,8 @@ func (h *history) Snapshot() (io.WriterTo, error) {
 	return &buf, gob.NewEncoder(&buf).Encode(h.list())
 }
 
+func (h *history) BeginEpoch(epoch uint64) { h.Apply(fmt.Append(nil, "epoch-", epoch)) }
+
 func (h *history) Restore(r io.Reader) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -119,6 +119,9 @@ func TestASingleServerNoticesItsOldDisk(t *testing.T) {
 	c.settle()
 	c.restart("c1", "kept") // the witnesses now go by the new history
 	c.expect("after", "c1")
+	if got := c.read("c1"); slices.Index(got, "epoch-1") != slices.Index(got, "after")-1 {
+		t.Errorf("the machine must hear of the new epoch before its first command: %v", got)
+	}
 }
 
 func TestTheOperatorCanGiveUpWhatWasLost(t *testing.T) {

@@ -22,6 +22,9 @@ type Machine interface {
 	Snapshot() (io.WriterTo, error)
 	// Restore replaces the whole state, or else leaves it as it was.
 	Restore(io.Reader) error
+	// BeginEpoch says that commands after the last one applied may have been
+	// confirmed, and then given up.
+	BeginEpoch(epoch uint64)
 }
 
 // envelope goes before each command in the log.
@@ -103,6 +106,9 @@ func (r *replica) awaitApplied(ctx context.Context, index uint64) bool {
 func (r *replica) Apply(entry *raft.Log) any {
 	if entry.Index <= r.position().Index {
 		return Outcome{} // a new node is replaying what an earlier one applied
+	}
+	if epoch := epochOf(entry.Term); epoch > epochOf(r.position().Term) {
+		r.machine.BeginEpoch(epoch)
 	}
 	out := Outcome{Fate: refused}
 	env, cmd, ok := unseal(entry.Data)

@@ -11,14 +11,9 @@ import (
 	"github.com/kestrel-mobile/perch/internal/guard"
 )
 
-const (
-	// overrideTerms puts a cluster that was overridden past any term that the
-	// absent servers can have reached, so that their logs yield to its own.
-	overrideTerms = 1 << 20
-	// overrideLife is how long a request holds. One that was left behind, or
-	// copied with the disk, must not decide some later outage.
-	overrideLife = 5 * time.Second
-)
+// overrideLife is how long a request holds. One that was left behind, or copied
+// with the disk, must not decide some later outage.
+const overrideLife = 5 * time.Second
 
 // Override tells the server that is running in dir, and waiting, to carry on with
 // the newest log among the servers that answer it, if they are a majority.
@@ -55,7 +50,7 @@ func (n *node) overridden(result guard.Survey) (floor guard.Mark, ok bool) {
 	heard, _ := result.Floor()
 	result.FromWitnesses = nil
 	floor, _ = result.Floor()
-	floor.Term = heard.Term + overrideTerms
+	floor.Term = firstTerm(epochOf(heard.Term) + 1)
 	n.store.logger.Error("the operator has overridden the guard: confirmed writes may be lost", "keeping", floor.Last, "witnessed", heard.Last)
 	return floor, true
 }

@@ -1,0 +1,43 @@
+package intent
+
+import (
+	"slices"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+// Epoch returns the epoch that the state is in.
+func (s *State) Epoch() route.Epoch { return s.Seq().Epoch() }
+
+// BeginEpoch makes this state the successor of one that went further and was
+// lost. Every VM and marker gets a seq above any that was issued, so it wins
+// over whatever the hosts have. With no history left, they all take a snapshot.
+// It does nothing unless the epoch is a later one.
+func (s *State) BeginEpoch(epoch route.Epoch) {
+	if epoch <= s.Epoch() {
+		return
+	}
+	var seq route.Seq
+	seq, s.lastTenant = epoch.Start()
+	for _, v := range slices.Collect(all(s.vms)) {
+		seq++
+		v.Seq = seq
+		s.vms.ReplaceOrInsert(v)
+	}
+	markers := slices.Collect(all(s.markerQueue))
+	s.markerQueue.Clear(false)
+	for _, m := range markers {
+		seq++
+		m.seq = seq
+		s.addMarker(s.tenantByID[m.key.Tenant()], m)
+	}
+	s.history = queue[route.Change]{first: uint64(seq) + 1, next: uint64(seq) + 1}
+	s.receipts = New().receipts
+}
+
+// WithoutPast returns the snapshot less what a new epoch would drop, which can be most of it.
+func (snap Snapshot) WithoutPast() *Snapshot {
+	snap.receipts = queue[receipt]{}
+	snap.history = queue[route.Change]{first: snap.history.next, next: snap.history.next}
+	return &snap
+}
