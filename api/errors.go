@@ -26,7 +26,7 @@ const (
 	CodeAddressTaken  = "address_taken"    // 409
 	CodeFull          = "full"             // 409: no address, or no tenant id, is left
 	CodeHostDown      = "host_down"        // 409
-	CodeNotEmpty      = "not_empty"        // 409: the tenant still has VMs
+	CodeNotEmpty      = "not_empty"        // 409: the tenant or host still has VMs
 	CodeSeqMismatch   = "seq_mismatch"     // 412: If-Match failed
 	CodeAddressUnfit  = "address_unusable" // 422: outside the CIDR, or its first or last
 	CodeKeyReused     = "key_reused"       // 422: the key saved a different request

@@ -8,6 +8,7 @@ const (
 	PutTenant    Verb = "put_tenant"    // Tenant, CIDR
 	DeleteTenant Verb = "delete_tenant" // Tenant
 	PutHost      Verb = "put_host"      // Host, ID, Address (ip:port)
+	DeleteHost   Verb = "delete_host"   // Host
 	Start        Verb = "start"         // Tenant, VM, Host; Address to choose one
 	Move         Verb = "move"          // Tenant, VM, Host; IfMatch
 	Stop         Verb = "stop"          // Tenant, VM; IfMatch
@@ -18,7 +19,7 @@ const MaxBatch = 1000
 
 // An Op is one write, sent alone or in a batch.
 type Op struct {
-	Verb    Verb   `json:"op" doc:"put_tenant, delete_tenant, put_host, start, move or stop."`
+	Verb    Verb   `json:"op" doc:"put_tenant, delete_tenant, put_host, delete_host, start, move or stop."`
 	Tenant  string `json:"tenant,omitempty"`
 	CIDR    string `json:"cidr,omitempty"`
 	VM      string `json:"vm,omitempty"`

@@ -29,6 +29,8 @@ func (c *Client) Do(ctx context.Context, op Op) (Result, error) {
 	case PutHost:
 		r.method, r.path, out = http.MethodPut, hostPath(op.Host), &result.Host
 		body = fields{"id": op.ID, "address": op.Address}
+	case DeleteHost:
+		r.method, r.path, out = http.MethodDelete, hostPath(op.Host), &result.Host
 	case Start:
 		r.method, r.path, out = http.MethodPost, tenantPath(op.Tenant)+"/vms", &result.VM
 		body = fields{"name": op.VM, "host": op.Host}
@@ -80,6 +82,12 @@ func (c *Client) DeleteTenant(ctx context.Context, name string) (Tenant, error) 
 // PutHost registers a host, which takes packets at address (ip:port).
 func (c *Client) PutHost(ctx context.Context, name string, id uint32, address string) (Registration, error) {
 	r, err := c.Do(ctx, Op{Verb: PutHost, Host: name, ID: id, Address: address})
+	return value(r.Host), err
+}
+
+// DeleteHost removes a host that has no VMs, and locks it out.
+func (c *Client) DeleteHost(ctx context.Context, name string) (Registration, error) {
+	r, err := c.Do(ctx, Op{Verb: DeleteHost, Host: name})
 	return value(r.Host), err
 }
 

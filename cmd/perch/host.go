@@ -12,7 +12,7 @@ import (
 )
 
 func hostCommand() *cobra.Command {
-	return noun("host", "List and register hosts", hostListCommand(), hostRegisterCommand())
+	return noun("host", "List, register and remove hosts", hostListCommand(), hostRegisterCommand(), hostRemoveCommand())
 }
 
 func hostListCommand() *cobra.Command {
@@ -41,5 +41,21 @@ func hostRegisterCommand() *cobra.Command {
 		return c.PutHost(ctx, args[0], *id, args[1])
 	}, func(w io.Writer, r api.Registration) {
 		fmt.Fprintf(w, "%s takes packets at %s, and has share %d\n", r.Name, r.Address, r.Share)
+	})
+}
+
+func hostRemoveCommand() *cobra.Command {
+	return clientCommand(&cobra.Command{
+		Use:   "remove NAME",
+		Short: "Remove a host that has no VMs, and lock it out",
+		Long: `Remove a host that has no VMs. The reflectors refuse it from then on, the other
+hosts drop its packets, and its block goes to the next host that joins. Its name
+and address may be used again; its id and certificate never.`,
+		Example: "  perch host remove host-7",
+		Args:    exactly(1),
+	}, func(ctx context.Context, c *cli.Cluster, args []string) (api.Registration, error) {
+		return c.DeleteHost(ctx, args[0])
+	}, func(w io.Writer, r api.Registration) {
+		fmt.Fprintf(w, "removed %s (id %d); stop perch-host there, and delete its node directory\n", r.Name, r.ID)
 	})
 }

@@ -84,8 +84,9 @@ func (f *fleet) update(change func()) {
 	f.converged = lowest
 }
 
+// register says which hosts there are.
 func (f *fleet) register(hosts []route.HostID) {
-	f.update(func() { f.registered = append(f.registered, hosts...) })
+	f.update(func() { f.registered = hosts })
 }
 
 func (f *fleet) join(r reflector) {

@@ -19,8 +19,8 @@ type machine struct {
 
 	mu      sync.Mutex
 	state   *intent.State
-	hosts   int    // how many of the state's hosts the fleet has been told of
-	changed signal // raised when the state's seq rises
+	hosts   route.Seq // the fleet has been told of the hosts as they were at this seq
+	changed signal    // raised when the state's seq rises
 }
 
 func newMachine(f *fleet, a *admission, log *slog.Logger) *machine {
@@ -78,9 +78,9 @@ func (m *machine) BeginEpoch(epoch uint64) {
 
 func (m *machine) publish() {
 	m.changed.raise()
-	if joined := m.state.HostIDs(m.hosts); len(joined) > 0 {
-		m.hosts += len(joined)
-		m.fleet.register(joined)
+	if changed := m.state.HostsChanged(); changed != m.hosts {
+		m.hosts = changed
+		m.fleet.register(m.state.HostIDs())
 	}
 }
 

@@ -108,15 +108,15 @@ func (s *server) getHost(ctx context.Context, in *HostPath) (*found[api.Host], e
 	return &found[api.Host]{s.fleet.describe(host)}, nil
 }
 
-// registration finds a host. A registration never changes, so only the answer
-// that there is none needs a barrier.
+// registration finds a host. A host that has just been removed may linger, as in
+// the list; the answer that there is none, or one from an old disk, needs a barrier.
 func (s *server) registration(ctx context.Context, name string) (api.Registration, error) {
 	if problem := intent.CheckName("host", name); problem != nil {
 		return api.Registration{}, failure(problem)
 	}
 	read := func(state *intent.State) (api.Registration, *api.Problem) { return state.Host(name) }
 	host, err := local(s, read)
-	if err != nil {
+	if err != nil || !s.caughtUp.Load() {
 		if host, err = latest(ctx, s, read); err != nil {
 			return api.Registration{}, err
 		}

@@ -56,6 +56,10 @@ type (
 			Address string `json:"address" example:"192.0.2.7:4790" doc:"Where other hosts send it packets."`
 		}
 	}
+	deleteHost struct {
+		HostPath
+		WriteOptions
+	}
 	startVM struct {
 		TenantPath
 		WriteOptions
@@ -102,6 +106,11 @@ func (s *server) addWrites(v1 huma.API) {
 	huma.Register(v1, operation(http.MethodPut, "/v1/hosts/{host}", "put-host", "Register a host"),
 		func(ctx context.Context, in *putHost) (*saved[api.Registration], error) {
 			r, err := s.writeOne(ctx, in.WriteOptions, api.Op{Verb: api.PutHost, Host: in.Host, ID: in.Body.ID, Address: in.Body.Address})
+			return &saved[api.Registration]{r.Status, r.Host}, err
+		})
+	huma.Register(v1, operation(http.MethodDelete, "/v1/hosts/{host}", "delete-host", "Remove a host that has no VMs, and lock it out"),
+		func(ctx context.Context, in *deleteHost) (*saved[api.Registration], error) {
+			r, err := s.writeOne(ctx, in.WriteOptions, api.Op{Verb: api.DeleteHost, Host: in.Host})
 			return &saved[api.Registration]{r.Status, r.Host}, err
 		})
 	huma.Register(v1, operation(http.MethodPost, "/v1/tenants/{tenant}/vms", "start-vm", "Start a VM"),

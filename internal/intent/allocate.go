@@ -24,9 +24,9 @@ func (s *State) allocate(t *tenant, h host) (uint32, bool) {
 // allocateAway chooses an address that will be an exception wherever it is
 // from, so it looks for the one that other hosts will miss least.
 func (s *State) allocateAway(t *tenant) (offset uint32, ok bool) {
-	// Shares that no host has come first, from the top, as hosts join from the bottom.
+	// Shares that no host has had come first, from the top, as hosts join from the bottom.
 	shares := uint32(1) << t.ShareBits
-	unowned := shares - min(shares, uint32(len(s.hosts)))
+	unowned := shares - uint32(s.lastShare)
 	for searched := uint32(0); searched < unowned; {
 		searched = min(2*searched+1, unowned)
 		if offset, ok = t.running.firstAbsent(t.Size()-searched*t.BlockSize(), t.Size()); ok {

@@ -83,6 +83,8 @@ func (s *State) apply(op Op, shareBits uint8) (receipt, *api.Problem) {
 	case api.PutHost:
 		s.fixShareBits(shareBits)
 		return s.putHost(op.Host, route.HostID(op.ID), netip.MustParseAddrPort(op.Address))
+	case api.DeleteHost:
+		return s.deleteHost(op.Host)
 	}
 	t, problem := s.tenantNamed(op.Tenant)
 	if problem != nil {
@@ -139,28 +141,6 @@ func (s *State) deleteTenant(t *tenant) (receipt, *api.Problem) {
 	}
 	s.removeTenant(t)
 	return tenantReceipt(t.Tenant), nil
-}
-
-func (s *State) putHost(name string, id route.HostID, addr netip.AddrPort) (receipt, *api.Problem) {
-	if i, known := s.hostByName[name]; known {
-		if h := s.hosts[i]; h.ID != id || h.Addr != addr {
-			return receipt{}, conflict(api.CodeExists, "host %s is registered with id %d at %s: give those, or use another name", name, h.ID, h.Addr)
-		}
-		return receipt{host: id}, nil
-	}
-	if i, taken := s.hostByID[id]; taken {
-		return receipt{}, conflict(api.CodeExists, "host %s has id %d: issue %s a certificate with another id", s.hosts[i].name, id, name)
-	}
-	if i, taken := s.hostByAddr[addr]; taken {
-		return receipt{}, conflict(api.CodeExists, "host %s takes packets at %s: give %s another address", s.hosts[i].name, addr, name)
-	}
-	h := route.Host{ID: id, Seq: s.nextSeq(), Addr: addr}
-	if len(s.hosts) < 1<<s.shareBits {
-		h.Block = route.Share(len(s.hosts) + 1)
-	}
-	s.addHost(host{name, h})
-	s.emit(route.Change{Host: &h})
-	return receipt{host: id}, nil
 }
 
 // release hands the addresses of the oldest markers back to their blocks.

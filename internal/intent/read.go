@@ -18,7 +18,7 @@ type Counts struct {
 
 // Counts returns how much the state holds.
 func (s *State) Counts() Counts {
-	return Counts{len(s.tenants), len(s.hosts), s.vms.Len(), s.markers.Len(), s.receipts.len(), int(s.shareBits)}
+	return Counts{len(s.tenants), len(s.hostByName), s.vms.Len(), s.markers.Len(), s.receipts.len(), int(s.shareBits)}
 }
 
 // Since returns up to limit changes after a cursor: none if the state has not
@@ -76,15 +76,7 @@ func (s *State) HostID(name string) route.HostID {
 	return 0
 }
 
-// HostIDs returns the hosts' ids in order of joining, without the first few.
-func (s *State) HostIDs(skip int) (ids []route.HostID) {
-	for _, h := range s.hosts[min(skip, len(s.hosts)):] {
-		ids = append(ids, h.ID)
-	}
-	return ids
-}
-
-// HostName returns the name of the host with an id, or "".
+// HostName returns the name of the host that has or had an id, or "".
 func (s *State) HostName(id route.HostID) string {
 	if i, ok := s.hostByID[id]; ok {
 		return s.hosts[i].name

@@ -45,7 +45,7 @@ func (s *State) result(op api.Op, r receipt) api.Result {
 	switch op.Verb {
 	case api.PutTenant, api.DeleteTenant:
 		result.Tenant = &api.Tenant{Name: op.Tenant, ID: uint32(r.tenant), CIDR: netip.PrefixFrom(addr, int(r.bits))}
-	case api.PutHost:
+	case api.PutHost, api.DeleteHost:
 		result.Host = new(s.hostWithID(r.host).document())
 	default:
 		v := api.VM{Tenant: op.Tenant, Name: op.VM, Address: addr, Host: s.hostWithID(r.host).name, Seq: uint64(r.seq)}

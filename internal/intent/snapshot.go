@@ -57,7 +57,9 @@ func (snap *Snapshot) Image() *wire.Image {
 		image.Tenants, tenants[t.ID] = append(image.Tenants, t.Tenant), t.Tenant
 	}
 	for _, h := range snap.hosts {
-		image.Hosts, hosts[h.ID] = append(image.Hosts, h.Host), h.Host
+		if !h.removed {
+			image.Hosts, hosts[h.ID] = append(image.Hosts, h.Host), h.Host
+		}
 	}
 	for v := range all(snap.vms) {
 		if atHome(tenants[v.Key.Tenant()], v.Key, hosts[v.Host]) {
@@ -183,6 +185,7 @@ func (c *coder) header(h *header) {
 	number(c, &h.now)
 	number(c, &h.shareBits)
 	number(c, &h.lastTenant)
+	number(c, &h.lastHost)
 }
 
 func (c *coder) namedTenant(t *namedTenant) {
@@ -200,6 +203,7 @@ func (c *coder) tenant(t *route.Tenant) {
 func (c *coder) namedHost(h *host) {
 	text(c, &h.name)
 	c.host(&h.Host)
+	c.bool(&h.removed)
 }
 
 func (c *coder) host(h *route.Host) {

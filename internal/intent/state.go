@@ -21,13 +21,17 @@ type State struct {
 
 	tenants     map[string]*tenant
 	tenantByID  map[route.TenantID]*tenant
-	hosts       []host // in order of joining, so hosts[i] has share i+1; never changed once appended
+	hosts       []host // in order of joining; snapshots share it, so an element is changed only in a copy
 	hostByName  map[string]int
-	hostByID    map[route.HostID]int
+	hostByID    map[route.HostID]int // unlike the other two, with those that were removed
 	hostByAddr  map[netip.AddrPort]int
 	vms         *btree.BTreeG[vm]     // by tenant and name
 	markers     *btree.BTreeG[marker] // by key; no running VM has a marker's address
 	markerQueue *btree.BTreeG[marker] // the same markers, oldest first
+
+	blocks       bitmap      // the shares that hosts have
+	lastShare    route.Share // no host has ever had a higher one
+	hostsChanged route.Seq
 
 	receipts receipts
 	history  queue[route.Change] // indexed by seq; ends with the last change
@@ -38,6 +42,7 @@ type header struct {
 	now        instant        // the latest time in any command, so it never goes back
 	shareBits  uint8          // zero until the first tenant or host, and then fixed
 	lastTenant route.TenantID // ids up to this one have been used
+	lastHost   route.HostID   // a host that joins gets the id after this one
 }
 
 // An instant is a time in Unix milliseconds.
@@ -53,11 +58,6 @@ type tenant struct {
 	// Both sets also hold the CIDR's first and last address, so that no search finds them.
 	running  bitmap // offsets that a VM has
 	occupied bitmap // offsets that a VM or a marker has
-}
-
-type host struct {
-	name string
-	route.Host
 }
 
 type vm struct {
@@ -81,6 +81,7 @@ func New() *State {
 		hostByName: map[string]int{},
 		hostByID:   map[route.HostID]int{},
 		hostByAddr: map[netip.AddrPort]int{},
+		blocks:     bitmap{},
 		vms: btree.NewG(degree, func(a, b vm) bool {
 			if order := cmp.Compare(a.Key.Tenant(), b.Key.Tenant()); order != 0 {
 				return order < 0
@@ -112,7 +113,7 @@ func atHome(t route.Tenant, key route.Key, h route.Host) bool {
 	return h.Block != route.NoShare && t.Share(key) == h.Block
 }
 
-// The functions below are the only ones that add to or take from the
+// The functions below, and those in hosts.go, are the only ones that add to or take from the
 // collections, so that the indexes and the bitmaps stay in step with them.
 
 func (s *State) addTenant(name string, rt route.Tenant) {
@@ -127,12 +128,6 @@ func (s *State) addTenant(name string, rt route.Tenant) {
 func (s *State) removeTenant(t *tenant) {
 	delete(s.tenants, t.name)
 	delete(s.tenantByID, t.ID)
-}
-
-func (s *State) addHost(h host) {
-	i := len(s.hosts)
-	s.hosts = append(s.hosts, h)
-	s.hostByName[h.name], s.hostByID[h.ID], s.hostByAddr[h.Addr] = i, i, i
 }
 
 func (s *State) addVM(t *tenant, v vm) {

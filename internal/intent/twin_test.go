@@ -22,11 +22,16 @@ import (
 type twin struct {
 	shareBits int
 	cidrs     map[string]netip.Prefix
-	hosts     []string // in order of joining
+	hosts     []string          // by share, and then those that have none
+	ids       map[string]uint32 // the latest of each name
+	removed   map[uint32]bool
 	vms       map[[2]string]api.VM
 	markers   map[place]time.Time
 	saved     map[string]savedWrite // by key
 }
+
+// vacant stands in twin.hosts for a host that was removed.
+const vacant = "-"
 
 type place struct {
 	tenant string
@@ -43,7 +48,15 @@ func (w *twin) refusal(op Op) string {
 	cidr, tenantExists := w.cidrs[op.Tenant]
 	vm, vmExists := w.vms[[2]string{op.Tenant, op.VM}]
 	switch {
+	case op.Verb == api.PutHost && (w.removed[op.ID] || slices.Contains(w.hosts, op.Host) && w.ids[op.Host] != op.ID):
+		return api.CodeExists
 	case op.Verb == api.PutHost:
+		return ""
+	case op.Verb == api.DeleteHost && !slices.Contains(w.hosts, op.Host):
+		return api.CodeNoHost
+	case op.Verb == api.DeleteHost && slices.ContainsFunc(slices.Collect(maps.Values(w.vms)), func(vm api.VM) bool { return vm.Host == op.Host }):
+		return api.CodeNotEmpty
+	case op.Verb == api.DeleteHost:
 		return ""
 	case op.Verb == api.PutTenant && tenantExists && cidr.String() != op.CIDR:
 		return api.CodeExists
@@ -99,9 +112,16 @@ func (w *twin) check(t *rapid.T, op Op, got api.Result, now time.Time) {
 	name := [2]string{op.Tenant, op.VM}
 	switch op.Verb {
 	case api.PutHost:
-		if !slices.Contains(w.hosts, op.Host) {
+		if w.ids[op.Host] = op.ID; slices.Contains(w.hosts, op.Host) {
+			break
+		}
+		if i := slices.Index(w.hosts, vacant); i >= 0 {
+			w.hosts[i] = op.Host
+		} else {
 			w.hosts = append(w.hosts, op.Host)
 		}
+	case api.DeleteHost:
+		w.hosts[slices.Index(w.hosts, op.Host)], w.removed[w.ids[op.Host]] = vacant, true
 	case api.PutTenant:
 		w.cidrs[op.Tenant] = netip.MustParsePrefix(op.CIDR)
 	case api.DeleteTenant:
@@ -222,9 +242,12 @@ func drawOp(t *rapid.T, w *twin) Op {
 	}
 	host := rapid.IntRange(1, 6).Draw(t, "host")
 	op := Op{Op: api.Op{Tenant: pick("tenant", "a", "b"), VM: fmt.Sprint("vm-", rapid.IntRange(0, 15).Draw(t, "vm")), Host: fmt.Sprint("host-", host)}}
-	switch op.Verb = api.Verb(pick("verb", "start", "start", "start", "move", "stop", "stop", "put_host", "put_tenant", "delete_tenant")); op.Verb {
+	switch op.Verb = api.Verb(pick("verb", "start", "start", "start", "move", "stop", "stop", "put_host", "put_host", "delete_host", "put_tenant", "delete_tenant")); op.Verb {
 	case api.PutHost:
 		op.Op = putHost(host)
+		op.ID += 10 * rapid.Uint32Range(0, 3).Draw(t, "life")
+	case api.DeleteHost:
+		op.Tenant, op.VM = "", ""
 	case api.PutTenant:
 		op.VM, op.Host, op.CIDR = "", "", pick("cidr", "10.0.0.0/28", "10.0.0.8/29", "10.0.0.0/27")
 	case api.DeleteTenant:
@@ -250,6 +273,7 @@ func TestAgainstTwin(t *testing.T) {
 			shareBits: rapid.IntRange(1, 4).Draw(t, "share bits"),
 			cidrs:     map[string]netip.Prefix{}, vms: map[[2]string]api.VM{},
 			markers: map[place]time.Time{}, saved: map[string]savedWrite{},
+			ids: map[string]uint32{}, removed: map[uint32]bool{},
 		}
 		s, replica, table, now := New(), New(), &follower{routes: map[route.Key]route.Placement{}}, epoch
 		for range rapid.IntRange(100, 300).Draw(t, "commands") {

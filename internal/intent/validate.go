@@ -32,6 +32,9 @@ func Validate(op api.Op) *api.Problem {
 	case api.PutHost:
 		used.Host, used.ID, used.Address = op.Host, op.ID, op.Address
 		problem = cmp.Or(CheckName("host", op.Host), checkHost(op.ID, op.Address))
+	case api.DeleteHost:
+		used.Host = op.Host
+		problem = CheckName("host", op.Host)
 	case api.Start:
 		used.Tenant, used.VM, used.Host, used.Address = op.Tenant, op.VM, op.Host, op.Address
 		problem = cmp.Or(CheckName("tenant", op.Tenant), CheckName("VM", op.VM), CheckName("host", op.Host), checkAddress(op.Address))
@@ -42,7 +45,7 @@ func Validate(op api.Op) *api.Problem {
 		used.Tenant, used.VM, used.IfMatch = op.Tenant, op.VM, op.IfMatch
 		problem = cmp.Or(CheckName("tenant", op.Tenant), CheckName("VM", op.VM))
 	default:
-		return invalid("there is no op %.80q: use put_tenant, delete_tenant, put_host, start, move or stop", op.Verb)
+		return invalid("there is no op %.80q: use put_tenant, delete_tenant, put_host, delete_host, start, move or stop", op.Verb)
 	}
 	switch {
 	case problem != nil:
