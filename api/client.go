@@ -108,6 +108,9 @@ func (c *Client) Warm(ctx context.Context) error {
 		wg.Go(func() {
 			for n := 0; n < lanes && errs[i] == nil; n++ {
 				_, errs[i] = c.On(i).Status(context.WithValue(ctx, laneKey{}, n))
+				if CodeOf(errs[i]) == CodeForbidden { // a tenant's token; the connection is warm all the same
+					errs[i] = nil
+				}
 			}
 		})
 	}

@@ -19,6 +19,9 @@ func (p *Problem) Error() string { return fmt.Sprintf("%s (%d %s)", p.Detail, p.
 const (
 	CodeInvalid       = "invalid"          // 400, 404, 405, 408, 413, 422: the request is malformed
 	CodeUnauthorized  = "unauthorized"     // 401
+	CodeForbidden     = "forbidden"        // 403: the token's role does not allow it
+	CodeNoToken       = "no_token"         // 404
+	CodeLastAdmin     = "last_admin"       // 409: no admin's token would be left
 	CodeNoTenant      = "no_tenant"        // 404
 	CodeNoVM          = "no_vm"            // 404
 	CodeNoHost        = "no_host"          // 404

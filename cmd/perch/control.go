@@ -3,10 +3,8 @@ package main
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,7 +17,7 @@ import (
 
 func controlCommand() *cobra.Command {
 	var cfg control.Config
-	var dir, tokenFile string
+	var dir string
 	cmd := &cobra.Command{
 		Use:   "control",
 		Short: "Run a control server",
@@ -33,11 +31,9 @@ on where every VM runs, and tells the reflectors. Run 1, 3 or 5.`,
 			members, _ := cfg.Node.Roster()
 			self, _ := members.Find(cfg.Node.Name)
 			cfg.Listen, cfg.API = cmp.Or(cfg.Listen, node.Listen(self.Addr)), cmp.Or(cfg.API, node.Listen(self.API))
-			token, err := os.ReadFile(tokenFile)
-			if err != nil {
-				return fmt.Errorf("reading --admin-token-file: %w", err)
+			if cfg.FirstToken, err = control.ReadFirstToken(dir); err != nil {
+				return err
 			}
-			cfg.AdminToken = strings.TrimSpace(string(token))
 			cfg.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
 			return control.Run(cmd.Context(), cfg)
 		},
@@ -47,10 +43,8 @@ on where every VM runs, and tells the reflectors. Run 1, 3 or 5.`,
 	flags.StringVar(&cfg.DataDir, "data-dir", node.DefaultDataDir, "the `DIR` for the log and its snapshots")
 	flags.StringVar(&cfg.Listen, "listen", "", "the `ADDRESS` for control servers and reflectors; by default the one in the roster")
 	flags.StringVar(&cfg.API, "api", "", "the `ADDRESS` of the API; by default the one in the roster")
-	flags.StringVar(&tokenFile, "admin-token-file", "", "file with the API's bearer token")
 	flags.DurationVar(&cfg.ReleaseAfter, "release-after", 10*time.Minute, "how long an address stays hidden after its VM stopped away from home; 0 is for ever")
 	flags.Uint8Var(&cfg.ShareBits, "share-bits", 12, "cut every CIDR into 2^N shares, one for each host; fixed by the cluster's first write")
-	cmd.MarkFlagRequired("admin-token-file")
 	cmd.AddCommand(overrideCommand())
 	return cmd
 }

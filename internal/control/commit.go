@@ -4,16 +4,39 @@ import (
 	"context"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/intent"
 )
 
-// write saves ops, and returns their results and the status of the whole.
+// write saves ops, and returns their results and the status of the whole. Those
+// that the caller may not make stop here: admission would count them against the
+// tenant that they name, and its answer would tell how busy that tenant is.
+func (s *server) write(ctx context.Context, requested []api.Op, wait bool) ([]api.Result, int, *api.Problem) {
+	caller := callerOf(ctx)
+	forbidden := func(op api.Op) bool { return caller.Permits(op) != nil }
+	if !slices.ContainsFunc(requested, forbidden) {
+		return s.writePermitted(ctx, requested, wait)
+	}
+	var results []api.Result
+	status, problem := http.StatusOK, (*api.Problem)(nil)
+	if permitted := slices.DeleteFunc(slices.Clone(requested), forbidden); len(permitted) > 0 {
+		if results, status, problem = s.writePermitted(ctx, permitted, wait); problem != nil {
+			return nil, 0, problem
+		}
+	}
+	for i, op := range requested {
+		if problem := caller.Permits(op); problem != nil {
+			results = slices.Insert(results, i, api.Result{Status: problem.Status, Problem: problem})
+		}
+	}
+	return results, status, nil
+}
+
+// writePermitted is write, for ops that the caller's role allows.
 // Whatever depends on the state is refused in the log's order, and never from
 // this server's own copy, which may be behind.
-func (s *server) write(ctx context.Context, requested []api.Op, wait bool) ([]api.Result, int, *api.Problem) {
+func (s *server) writePermitted(ctx context.Context, requested []api.Op, wait bool) ([]api.Result, int, *api.Problem) {
 	ops := make([]intent.Op, len(requested))
 	s.machine.read(func(state *intent.State) {
 		for i, op := range requested {
@@ -39,7 +62,12 @@ func (s *server) write(ctx context.Context, requested []api.Op, wait bool) ([]ap
 // commit puts admitted ops through the log as one command.
 func (s *server) commit(ctx context.Context, ops []intent.Op) (intent.Reply, error) {
 	defer s.admission.done(ops)
-	cmd := intent.Command{At: time.Now(), ShareBits: s.cfg.ShareBits, Ops: ops}
+	cmd := s.command(ctx)
+	cmd.Ops = ops
+	return s.propose(ctx, cmd)
+}
+
+func (s *server) propose(ctx context.Context, cmd intent.Command) (intent.Reply, error) {
 	data, err := s.store.Propose(ctx, cmd.Encode())
 	if err != nil {
 		return intent.Reply{}, err

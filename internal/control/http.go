@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"crypto/subtle"
 	"io"
 	"net/http"
 	"net/http/pprof"
@@ -47,17 +46,18 @@ func (s *server) handler() http.Handler {
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
 	config.Security = []map[string][]string{{"token": {}}}
 
-	mux := http.NewServeMux()
+	mux := &door{server: s, mux: http.NewServeMux()}
 	v1 := humago.New(mux, config)
 	v1.UseMiddleware(s.measure, withinLimit)
 	s.addWrites(v1)
+	s.addTokens(v1)
 	s.addReads(v1)
 	s.addLooks(v1)
 	mux.HandleFunc("GET /metrics", s.meters.serve)
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { noRoute(mux, w, r) })
-	return &door{server: s, mux: mux}
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { noRoute(mux.mux, w, r) })
+	return mux
 }
 
 // operation describes an endpoint for huma.
@@ -74,33 +74,64 @@ func operation(method, path, id, summary string) huma.Operation {
 }
 
 func withinLimit(ctx huma.Context, next func(huma.Context)) {
-	limited, cancel := context.WithTimeout(ctx.Context(), requestLimit)
+	arrived := time.Now()
+	if v, ok := ctx.Context().Value(visitKey{}).(*visit); ok {
+		arrived = v.arrived // checking the token may have taken a while
+	}
+	limited, cancel := context.WithDeadline(ctx.Context(), arrived.Add(requestLimit))
 	defer cancel()
 	next(huma.WithContext(ctx, limited))
 }
 
-// The door turns away what it can tell from a request's head alone.
+// The door turns away what it can tell from a request's head alone. Every
+// endpoint is registered with it, so none can be reached around it.
 type door struct {
 	*server
 	mux        *http.ServeMux
+	patterns   []string
 	requests   atomic.Int64
+	strangers  atomic.Int64 // requests that need no token, and so must not use up the others' budget
 	batchBytes atomic.Int64
+}
+
+// Handle adds an endpoint, for whom audiences says.
+func (d *door) Handle(pattern string, handler http.Handler) { d.HandleFunc(pattern, handler.ServeHTTP) }
+
+// HandleFunc is Handle for a function.
+func (d *door) HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request)) {
+	d.patterns = append(d.patterns, pattern)
+	who := audiences[pattern]
+	d.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		if who == anyone {
+			d.withinBudget(&d.strangers, handler, w, r)
+			return
+		}
+		arrived := time.Now()
+		token, problem := d.identify(r)
+		if problem == nil && !who.includes(token, r) {
+			problem = token.Forbidden()
+		}
+		if problem != nil {
+			d.meters.answered("unauthorized", problem.Status)
+			writeProblem(w, problem)
+			return
+		}
+		d.withinBudget(&d.requests, handler, w, r.WithContext(context.WithValue(r.Context(), visitKey{}, &visit{token, arrived})))
+	})
 }
 
 func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set(api.ServerHeader, d.name)
 	w.Header().Set(api.LeaderHeader, d.store.Leader())
-	if r.URL.Path != openAPIPath && !d.authorized(r) {
-		d.meters.answered("unauthorized", http.StatusUnauthorized)
-		writeProblem(w, intent.Refusal(http.StatusUnauthorized, api.CodeUnauthorized, "the token is missing or wrong: send the header Authorization: Bearer TOKEN"))
-		return
-	}
-	if escaped := r.URL.EscapedPath(); path.Clean(escaped) != strings.TrimSuffix(escaped, "/") {
+	if escaped := r.URL.EscapedPath(); escaped != "/" && path.Clean(escaped) != strings.TrimSuffix(escaped, "/") {
 		writeProblem(w, unknownPath(r)) // which the mux would redirect to something else
 		return
 	}
+	d.mux.ServeHTTP(w, r)
+}
 
-	budget, cost, limit := &d.requests, int64(1), int64(maxRequests)
+func (d *door) withinBudget(budget *atomic.Int64, handler http.HandlerFunc, w http.ResponseWriter, r *http.Request) {
+	cost, limit := int64(1), int64(maxRequests)
 	if r.URL.Path == batchPath {
 		budget, cost, limit = &d.batchBytes, max(r.ContentLength, maxBody), maxBatchBytes
 		if r.ContentLength < 0 || cost > maxBatchBody {
@@ -119,12 +150,7 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	r.Header.Set("Content-Type", "application/json") // there is no other kind, whatever curl -d says
-	d.mux.ServeHTTP(w, r)
-}
-
-func (d *door) authorized(r *http.Request) bool {
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	return strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare([]byte(token), []byte(d.cfg.AdminToken)) == 1
+	handler(w, r)
 }
 
 // refuseHuge first lets the body pass, for as long as any may take: many clients

@@ -19,7 +19,7 @@ func TestAHugeBodyIsAnsweredOnceItIsSent(t *testing.T) {
 
 	body := make([]byte, 16<<20) // more than the sockets hold
 	fmt.Fprintf(conn, "POST /v1/tenants/blue/vms HTTP/1.1\r\nHost: perch\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n",
-		r.cfg.AdminToken, len(body))
+		"secret", len(body))
 	if _, err := conn.Write(body); err != nil {
 		t.Fatal(err)
 	}

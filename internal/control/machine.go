@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/intent"
@@ -17,14 +18,18 @@ type machine struct {
 	admission *admission
 	log       *slog.Logger
 
+	keyring atomic.Pointer[intent.Keyring] // the state's, to be read without mu
+
 	mu      sync.Mutex
 	state   *intent.State
 	hosts   route.Seq // the fleet has been told of the hosts as they were at this seq
-	changed signal    // raised when the state's seq rises
+	changed signal    // raised when the state's seq rises, or its tokens change
 }
 
 func newMachine(f *fleet, a *admission, log *slog.Logger) *machine {
-	return &machine{fleet: f, admission: a, log: log, state: intent.New()}
+	m := &machine{fleet: f, admission: a, log: log, state: intent.New()}
+	m.keyring.Store(m.state.Keyring())
+	return m
 }
 
 // Apply implements store.Machine.
@@ -39,7 +44,7 @@ func (m *machine) Apply(data []byte) []byte {
 	m.mu.Lock()
 	before := m.state.Seq()
 	reply := m.state.Apply(cmd)
-	if reply.Seq > before {
+	if reply.Seq > before || m.state.Keyring() != m.keyring.Load() {
 		m.publish()
 	}
 	m.mu.Unlock()
@@ -77,6 +82,7 @@ func (m *machine) BeginEpoch(epoch uint64) {
 }
 
 func (m *machine) publish() {
+	m.keyring.Store(m.state.Keyring())
 	m.changed.raise()
 	if changed := m.state.HostsChanged(); changed != m.hosts {
 		m.hosts = changed

@@ -43,8 +43,8 @@ func (s *server) addReads(v1 huma.API) {
 
 // latest reads linearizably: from a state that has every write acknowledged before the call.
 func latest[T any](ctx context.Context, s *server, read func(*intent.State) (T, *api.Problem)) (*found[T], error) {
-	if err := s.barrier(ctx); err != nil {
-		return nil, unconfirmedRead()
+	if err := s.current(ctx); err != nil {
+		return nil, err
 	}
 	return local(s, read)
 }
@@ -66,7 +66,15 @@ func (s *server) getTenant(ctx context.Context, in *TenantPath) (*found[api.Tena
 
 func (s *server) listTenants(ctx context.Context, in *Paging) (*found[api.Page[api.Tenant]], error) {
 	return latest(ctx, s, func(state *intent.State) (api.Page[api.Tenant], *api.Problem) {
-		return state.Tenants(in.After, in.Limit), nil
+		own := callerOf(ctx).Tenant
+		if own == "" {
+			return state.Tenants(in.After, in.Limit), nil
+		}
+		page := api.Page[api.Tenant]{Items: []api.Tenant{}}
+		if t, problem := state.Tenant(own); problem == nil && own > in.After {
+			page.Items = append(page.Items, t)
+		}
+		return page, nil
 	})
 }
 
@@ -126,8 +134,8 @@ func (s *server) registration(ctx context.Context, name string) (api.Registratio
 
 func (s *server) listHosts(ctx context.Context, in *Paging) (*found[api.Page[api.Host]], error) {
 	if !s.caughtUp.Load() {
-		if err := s.barrier(ctx); err != nil {
-			return nil, unconfirmedRead()
+		if err := s.current(ctx); err != nil {
+			return nil, err
 		}
 	}
 	var registered api.Page[api.Registration]

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/intent"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/port"
@@ -30,11 +31,12 @@ import (
 
 // Config is a control server's settings.
 type Config struct {
-	Node       *node.Dir
-	DataDir    string
-	Listen     string // for control servers and reflectors
-	API        string // for clients
-	AdminToken string
+	Node    *node.Dir
+	DataDir string
+	Listen  string // for control servers and reflectors
+	API     string // for clients
+	// FirstToken, unless it is zero, becomes an admin's if the cluster has never known it.
+	FirstToken intent.Hash
 
 	ReleaseAfter time.Duration // how long a marker stays; zero is for ever
 	ShareBits    uint8         // counts only until the cluster has a tenant or a host
@@ -43,8 +45,6 @@ type Config struct {
 
 func (cfg Config) check() error {
 	switch {
-	case cfg.AdminToken == "":
-		return errors.New("the admin token is empty: put a long random one in its file")
 	case cfg.ShareBits < 1 || cfg.ShareBits > route.MaxShareBits:
 		return fmt.Errorf("a CIDR cannot have 2^%d shares: use from 1 to %d share bits", cfg.ShareBits, route.MaxShareBits)
 	case cfg.ReleaseAfter < 0:
@@ -70,6 +70,7 @@ type server struct {
 	fleet     *fleet
 	admission *admission
 	meters    *meters
+	doubts    doubts
 
 	// caughtUp says that a barrier has passed since the process started. Until
 	// then the machine may hold no more than an old or empty disk did.
@@ -125,6 +126,7 @@ func (s *server) serve(ctx context.Context, clients, reflectors net.Listener) er
 	defer cancel()
 	tasks.Go(func() { s.acceptReflectors(ctx, reflectors) })
 	tasks.Go(func() { s.pace(ctx) })
+	tasks.Go(func() { every(ctx, time.Second, func() { s.tendTokens(ctx) }) })
 	tasks.Go(func() { every(ctx, releaseTick, func() { s.release(ctx) }) })
 
 	web := &http.Server{

@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"cmp"
 	"net/http"
 	"net/netip"
 	"time"
@@ -15,6 +16,12 @@ type Command struct {
 	At        time.Time
 	ShareBits uint8 // the proposer's setting; the first tenant or host fixes it for good
 	Ops       []Op
+	Token     *TokenOp
+
+	// By is the token that asks, or zero for the server itself. Seed says that it is
+	// from the proposer's node directory, and so an admin's unless the state knows it.
+	By   Hash
+	Seed bool
 
 	// Release asks to release up to this many markers made before ReleaseBefore.
 	Release       uint32
@@ -33,6 +40,10 @@ type Op struct {
 type Reply struct {
 	Seq     route.Seq // no change that the results speak of comes after this one
 	Results []api.Result
+
+	// One of these answers a TokenOp.
+	Token   *api.Token
+	Problem *api.Problem
 }
 
 // Apply carries out a command. An op that is refused changes nothing.
@@ -40,6 +51,12 @@ func (s *State) Apply(cmd Command) Reply {
 	s.now = max(s.now, instantOf(cmd.At))
 	s.receipts.expire(s.now)
 	results := make([]api.Result, len(cmd.Ops))
+	if problem := s.authenticate(cmd); problem != nil {
+		for i := range results {
+			results[i] = api.Result{Status: problem.Status, Problem: problem}
+		}
+		return Reply{Seq: s.Seq(), Results: results, Problem: problem}
+	}
 	for i, op := range cmd.Ops {
 		if r, problem := s.applyOnce(op, cmd.ShareBits); problem != nil {
 			results[i] = api.Result{Status: problem.Status, Problem: problem}
@@ -48,18 +65,25 @@ func (s *State) Apply(cmd Command) Reply {
 		}
 	}
 	s.release(cmd.Release, instantOf(cmd.ReleaseBefore))
-	return Reply{Seq: s.Seq(), Results: results}
+	reply := Reply{Seq: s.Seq(), Results: results}
+	if cmd.Token != nil {
+		var t *Token
+		if t, reply.Problem = s.applyTokenOp(*cmd.Token); t != nil {
+			reply.Token = new(t.Token)
+		}
+	}
+	return reply
 }
 
 // applyOnce applies an op, unless its key says that it has been.
 func (s *State) applyOnce(op Op, shareBits uint8) (receipt, *api.Problem) {
-	if problem := Validate(op.Op); problem != nil {
+	if problem := cmp.Or(s.author.Permits(op.Op), Validate(op.Op)); problem != nil {
 		return receipt{}, problem
 	}
 	if op.Key == "" {
 		return s.apply(op, shareBits)
 	}
-	key, request := digests(op.Op)
+	key, request := digests(s.keyScope(), op.Op)
 	if r, seen := s.receipts.find(key); seen && r.request == request {
 		return r, nil
 	} else if seen {
@@ -140,6 +164,7 @@ func (s *State) deleteTenant(t *tenant) (receipt, *api.Problem) {
 		s.releaseMarker(key)
 	}
 	s.removeTenant(t)
+	s.revoke("", func(token *Token) bool { return token.Tenant == t.name }) // the next tenant of that name may be a stranger
 	return tenantReceipt(t.Tenant), nil
 }
 

@@ -29,7 +29,7 @@ func reader(data []byte) (*coder, error) {
 
 // Encode returns the command as the log holds it.
 func (cmd Command) Encode() []byte {
-	c := writer(32 + 80*len(cmd.Ops))
+	c := writer(64 + 80*len(cmd.Ops))
 	c.command(&cmd)
 	return c.buf
 }
@@ -70,6 +70,21 @@ func (c *coder) command(cmd *Command) {
 	})
 	number(c, &cmd.Release)
 	c.time(&cmd.ReleaseBefore)
+	c.hash(&cmd.By)
+	c.bool(&cmd.Seed)
+	optional(c, &cmd.Token, (*coder).tokenOp)
+}
+
+func (c *coder) tokenOp(op *TokenOp) {
+	text(c, &op.Name)
+	text(c, &op.Key)
+	optional(c, &op.Grant, func(c *coder, g *api.Grant) {
+		text(c, &g.Role)
+		for _, field := range []*string{&g.Tenant, &g.Joins, &g.Node, &g.SHA256} {
+			text(c, field)
+		}
+		number(c, &g.TTLSeconds)
+	})
 }
 
 func (c *coder) op(op *api.Op) {
@@ -84,6 +99,8 @@ func (c *coder) op(op *api.Op) {
 func (c *coder) reply(r *Reply) {
 	number(c, &r.Seq)
 	list(c, &r.Results, (*coder).result)
+	optional(c, &r.Token, (*coder).token)
+	optional(c, &r.Problem, (*coder).problem)
 }
 
 func (c *coder) result(r *api.Result) {
@@ -107,10 +124,12 @@ func (c *coder) result(r *api.Result) {
 		c.address(&h.Address)
 		number(c, &h.Share)
 	})
-	optional(c, &r.Problem, func(c *coder, p *api.Problem) {
-		text(c, &p.Title)
-		number(c, &p.Status)
-		text(c, &p.Detail)
-		text(c, &p.Code)
-	})
+	optional(c, &r.Problem, (*coder).problem)
+}
+
+func (c *coder) problem(p *api.Problem) {
+	text(c, &p.Title)
+	number(c, &p.Status)
+	text(c, &p.Detail)
+	text(c, &p.Code)
 }

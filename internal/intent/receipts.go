@@ -54,13 +54,23 @@ func (s *State) result(op api.Op, r receipt) api.Result {
 	return result
 }
 
+// keyScope gives the tokens of each tenant idempotency keys of their own, so that
+// they can neither find nor use up another's. Admins share the scope zero.
+func (s *State) keyScope() route.TenantID {
+	if t := s.tenants[s.author.Tenant]; t != nil {
+		return t.ID
+	}
+	return 0
+}
+
 // digests stands for an op's key, and for the whole op, by 64 bits each. If two
 // keys should ever collide, the second write is refused as a reuse of the key:
 // it does not get another's answer.
-func digests(op api.Op) (key, request uint64) {
+func digests(scope route.TenantID, op api.Op) (key, request uint64) {
 	c := coder{buf: make([]byte, 0, 128)}
 	c.op(&op)
-	keySum, requestSum := sha256.Sum256([]byte(op.Key)), sha256.Sum256(c.buf)
+	requestSum := sha256.Sum256(c.buf)
+	keySum := sha256.Sum256(append(binary.AppendUvarint(c.buf[:0], uint64(scope)), op.Key...))
 	return binary.BigEndian.Uint64(keySum[:]), binary.BigEndian.Uint64(requestSum[:])
 }
 

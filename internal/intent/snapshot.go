@@ -20,6 +20,7 @@ type Snapshot struct {
 	hosts    []host
 	vms      *btree.BTreeG[vm]
 	markers  *btree.BTreeG[marker]
+	keyring  *Keyring
 	receipts queue[receipt]
 	history  queue[route.Change]
 }
@@ -36,6 +37,7 @@ func (s *State) Snapshot() *Snapshot {
 		hosts:    s.hosts,
 		vms:      s.vms.Clone(),
 		markers:  s.markers.Clone(),
+		keyring:  s.keyring,
 		receipts: s.receipts.view(),
 		history:  s.history.view(),
 	}
@@ -91,6 +93,7 @@ func (snap *Snapshot) WriteTo(w io.Writer) (written int64, err error) {
 	}
 
 	c.header(&snap.header)
+	c.keyring(&snap.keyring)
 	list(c, &snap.tenants, (*coder).namedTenant)
 	list(c, &snap.hosts, (*coder).namedHost)
 	number(c, new(snap.vms.Len()))
@@ -132,6 +135,7 @@ func Restore(r io.Reader) (*State, error) {
 	knownHost := func(id route.HostID) bool { return s.HostName(id) != "" }
 
 	c.header(&s.header)
+	c.keyring(&s.keyring)
 	c.each(func() {
 		var t namedTenant
 		if c.namedTenant(&t); c.require(checkCIDR(t.CIDR.String()) == nil) {

@@ -33,6 +33,9 @@ type State struct {
 	lastShare    route.Share // no host has ever had a higher one
 	hostsChanged route.Seq
 
+	keyring *Keyring
+	author  author // of the command that is being applied
+
 	receipts receipts
 	history  queue[route.Change] // indexed by seq; ends with the last change
 }
@@ -49,6 +52,8 @@ type header struct {
 type instant uint64
 
 func instantOf(t time.Time) instant { return instant(max(t.UnixMilli(), 0)) }
+
+func (i instant) time() time.Time { return time.UnixMilli(int64(i)).UTC() }
 
 type tenant struct {
 	name string
@@ -90,6 +95,7 @@ func New() *State {
 		}),
 		markers:     btree.NewG(degree, func(a, b marker) bool { return a.key < b.key }),
 		markerQueue: btree.NewG(degree, func(a, b marker) bool { return a.seq < b.seq }),
+		keyring:     newKeyring(nil),
 		receipts:    receipts{byKey: map[uint64]uint64{}},
 		history:     queue[route.Change]{first: 1, next: 1},
 	}

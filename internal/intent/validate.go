@@ -16,8 +16,8 @@ const maxKeyLen = 255
 // Validate returns what is wrong with an op whatever the state, or nil. An op
 // that fails here need never enter the log.
 func Validate(op api.Op) *api.Problem {
-	if len(op.Key) > maxKeyLen {
-		return invalid("the idempotency key has %d bytes: use at most %d", len(op.Key), maxKeyLen)
+	if problem := checkKey(op.Key); problem != nil {
+		return problem
 	}
 	// used is the op without the fields that its verb does not read.
 	used := api.Op{Verb: op.Verb, Key: op.Key}
@@ -69,6 +69,13 @@ func CheckName(what, name string) *api.Problem {
 	}
 	if !ok {
 		return invalid("%.80q cannot name a %s: use up to 63 lower-case letters, digits and hyphens, with no hyphen first or last", name, what)
+	}
+	return nil
+}
+
+func checkKey(key string) *api.Problem {
+	if len(key) > maxKeyLen {
+		return invalid("the idempotency key has %d bytes: use at most %d", len(key), maxKeyLen)
 	}
 	return nil
 }

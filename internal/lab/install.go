@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
 )
@@ -121,8 +122,7 @@ func (l *Lab) install(p *Plan, placements []*Placement, bin string) error {
 		switch node.Role {
 		case Control:
 			node.Argv = append([]string{perch, "control"}, common...)
-			node.Argv = append(node.Argv, "--data-dir", node.DataDir,
-				"--api", placed.listen(apiPort), "--admin-token-file", filepath.Join(l.dir, tokenFile))
+			node.Argv = append(node.Argv, "--data-dir", node.DataDir, "--api", placed.listen(apiPort))
 			if p.ReleaseAfter != 0 {
 				node.Argv = append(node.Argv, "--release-after", p.ReleaseAfter.String())
 			}
@@ -158,6 +158,9 @@ func (l *Lab) install(p *Plan, placements []*Placement, bin string) error {
 			}
 			if placed.Role == Control {
 				files[pki.AuthorityKeyFile] = p.AuthorityKey
+			}
+			if placed.Role == Control {
+				files[node.FirstTokenFile] = api.HashSecret(p.Token)
 			}
 			if placed.Role == Host {
 				files[node.AddressFile] = hostAndPort(placed.Machine, placed.Port)

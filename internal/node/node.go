@@ -26,9 +26,10 @@ const (
 
 // The files of a node's directory, besides those of package pki.
 const (
-	RosterFile   = "roster.json"
-	ProbeKeyFile = "probe.key" // in hex; not on reflectors
-	AddressFile  = "address"   // where a host takes packets
+	RosterFile     = "roster.json"
+	ProbeKeyFile   = "probe.key"          // in hex; not on reflectors
+	FirstTokenFile = "first-token.sha256" // on control servers, if at all: the hash of an admin's token
+	AddressFile    = "address"            // where a host takes packets
 )
 
 // Dir is a node's directory. It is safe for concurrent use.

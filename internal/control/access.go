@@ -1,0 +1,126 @@
+package control
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/intent"
+)
+
+// An audience is who may call an endpoint.
+type audience uint8
+
+const (
+	admins  audience = iota
+	readers          // and admins
+	// tenants is admins, readers if it is a GET, and a tenant's token unless the
+	// path names another {tenant}. Without one, the handler must keep to the caller's.
+	tenants
+	invited // invitations alone
+	bearers // any good token
+	anyone  // no token is looked at
+)
+
+// audiences has every endpoint. One that is missing is for admins, and fails a test.
+var audiences = map[string]audience{
+	"GET /openapi.json": anyone,
+
+	"/": bearers, // which says that there is no such endpoint
+
+	"GET /v1/tenants":                         tenants,
+	"GET /v1/tenants/{tenant}":                tenants,
+	"GET /v1/tenants/{tenant}/vms":            tenants,
+	"GET /v1/tenants/{tenant}/vms/{vm}":       tenants,
+	"POST /v1/tenants/{tenant}/vms":           tenants,
+	"POST /v1/tenants/{tenant}/vms/{vm}/move": tenants,
+	"DELETE /v1/tenants/{tenant}/vms/{vm}":    tenants,
+	"POST /v1/batch":                          tenants,
+
+	"GET /metrics":                  readers,
+	"GET /v1/status":                readers,
+	"GET /v1/hosts":                 readers,
+	"GET /v1/hosts/{host}":          readers,
+	"GET /v1/hosts/{host}/routes":   readers,
+	"GET /v1/hosts/{host}/summary":  readers,
+	"GET /v1/hosts/{host}/timeline": readers,
+
+	"PUT /v1/tenants/{tenant}":    admins,
+	"DELETE /v1/tenants/{tenant}": admins,
+	"PUT /v1/hosts/{host}":        admins,
+	"GET /v1/tokens":              admins,
+	"PUT /v1/tokens/{name}":       admins,
+	"DELETE /v1/tokens/{name}":    admins,
+	"GET /debug/pprof/":           admins,
+	"GET /debug/pprof/profile":    admins,
+}
+
+// includes looks at no state, so a foreign tenant and an absent one get the same answer.
+func (a audience) includes(t *intent.Token, r *http.Request) bool {
+	switch {
+	case a == bearers:
+		return true
+	case a == invited || t.Role == api.Invited:
+		return a == invited && t.Role == api.Invited
+	case t.Role == api.Reader:
+		return a != admins && (r.Method == http.MethodGet || r.Method == http.MethodHead)
+	case t.Role == api.OneTenant:
+		named := r.PathValue("tenant")
+		return a == tenants && (named == "" || named == t.Tenant)
+	}
+	return t.Role == api.Admin
+}
+
+// A visit is what the door found out about a request, and left in its context.
+type visit struct {
+	token   *intent.Token
+	arrived time.Time
+}
+
+type visitKey struct{}
+
+// callerOf returns the token of a request, to any endpoint that is not for anyone.
+func callerOf(ctx context.Context) *intent.Token { return ctx.Value(visitKey{}).(*visit).token }
+
+// identify finds a request's token, as far as this server knows. That may be
+// behind, so whatever needs a majority checks again: a write as it is applied,
+// and all else in current.
+func (s *server) identify(r *http.Request) (*intent.Token, *api.Problem) {
+	var t *intent.Token
+	if scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") && secret != "" {
+		hash := intent.HashOf(secret)
+		if t = s.token(hash); t == nil {
+			if problem := s.resolveDoubt(r.Context()); problem != nil {
+				return nil, problem
+			}
+			t = s.token(hash)
+		}
+	}
+	return t, t.Check(time.Now())
+}
+
+// token returns the token with a hash, or nil if this server knows of none.
+func (s *server) token(hash intent.Hash) *intent.Token {
+	keyring := s.machine.keyring.Load()
+	if t := keyring.Find(hash); t != nil || hash != s.cfg.FirstToken {
+		return t
+	}
+	return keyring.SeedToken(hash)
+}
+
+// current returns once the machine holds all that was committed before the
+// call, provided that the caller's token is still good in it.
+func (s *server) current(ctx context.Context) error {
+	if err := s.barrier(ctx); err != nil {
+		return unconfirmedRead()
+	}
+	return failure(s.token(callerOf(ctx).Hash).Check(time.Now()))
+}
+
+// command returns an empty command in the caller's name.
+func (s *server) command(ctx context.Context) intent.Command {
+	by := callerOf(ctx).Hash
+	return intent.Command{At: time.Now(), ShareBits: s.cfg.ShareBits, By: by, Seed: by == s.cfg.FirstToken}
+}

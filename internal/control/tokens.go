@@ -1,0 +1,104 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/node"
+)
+
+type (
+	putToken struct {
+		Name string `path:"name"`
+		Body api.Grant
+	}
+	revokeToken struct {
+		Name string `path:"name"`
+		Key  string `header:"Idempotency-Key" doc:"Keeps a repeat from revoking a later token of the same name."`
+	}
+)
+
+func (s *server) addTokens(v1 huma.API) {
+	huma.Register(v1, operation(http.MethodPut, "/v1/tokens/{name}", "put-token", "Create a token or an invitation"),
+		func(ctx context.Context, in *putToken) (*saved[api.Token], error) {
+			return s.writeToken(ctx, intent.TokenOp{Name: in.Name, Grant: &in.Body})
+		})
+	huma.Register(v1, operation(http.MethodDelete, "/v1/tokens/{name}", "revoke-token", "Revoke a token or an invitation"),
+		func(ctx context.Context, in *revokeToken) (*saved[api.Token], error) {
+			return s.writeToken(ctx, intent.TokenOp{Name: in.Name, Key: in.Key})
+		})
+	huma.Register(v1, operation(http.MethodGet, "/v1/tokens", "list-tokens", "List the tokens and invitations that are good"),
+		func(ctx context.Context, in *Paging) (*found[api.Page[api.Token]], error) {
+			if err := s.plantFirstToken(ctx); err != nil {
+				return nil, unconfirmedRead()
+			}
+			return latest(ctx, s, func(state *intent.State) (api.Page[api.Token], *api.Problem) {
+				return state.Keyring().Good(time.Now(), in.After, in.Limit), nil
+			})
+		})
+}
+
+// writeToken goes past admission: it gives the hosts no work, and a flood must
+// not keep out the revocation that would end it.
+func (s *server) writeToken(ctx context.Context, op intent.TokenOp) (*saved[api.Token], error) {
+	if problem := op.Validate(); problem != nil {
+		return nil, failure(problem)
+	}
+	cmd := s.command(ctx)
+	cmd.Token = &op
+	reply, err := s.propose(ctx, cmd)
+	if err != nil {
+		return nil, failure(writeFailure(err))
+	} else if reply.Problem != nil {
+		return nil, failure(reply.Problem)
+	}
+	s.cfg.Logger.Info("changed a token", "name", op.Name, "role", reply.Token.Role, "revoked", op.Grant == nil, "by", callerOf(ctx).Name)
+	return &saved[api.Token]{http.StatusOK, reply.Token}, nil
+}
+
+// ReadFirstToken returns the hash in a node directory, or zero if it has none.
+func ReadFirstToken(dir string) (intent.Hash, error) {
+	path := filepath.Join(dir, node.FirstTokenFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return intent.Hash{}, nil
+	} else if err != nil {
+		return intent.Hash{}, err
+	}
+	hash, ok := intent.ParseHash(strings.TrimSpace(string(text)))
+	if !ok {
+		return hash, fmt.Errorf("%s must hold a token's SHA-256 in hex: delete it, or have 'perch token recover' write it anew", path)
+	}
+	return hash, nil
+}
+
+// plantFirstToken puts the node directory's token into the state, where admins
+// can see and revoke it. A write by that token does the same on its way, so
+// nothing waits for this.
+func (s *server) plantFirstToken(ctx context.Context) error {
+	first := s.cfg.FirstToken
+	if first == (intent.Hash{}) || s.machine.keyring.Load().Find(first) != nil {
+		return nil
+	}
+	_, err := s.propose(ctx, intent.Command{At: time.Now(), By: first, Seed: true})
+	return err
+}
+
+// tendTokens is the upkeep that no request waits for. A failure is tried again the next time.
+func (s *server) tendTokens(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, requestLimit)
+	defer cancel()
+	if err := s.plantFirstToken(ctx); err != nil {
+		s.cfg.Logger.Debug("could not save the first token", "err", err)
+	}
+}

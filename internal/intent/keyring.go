@@ -1,0 +1,156 @@
+package intent
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+)
+
+// A Hash stands for a token's secret. Secrets are long and random, so there is
+// no guessing for a slow hash to hinder.
+type Hash [sha256.Size]byte
+
+// HashOf returns the hash of a secret.
+func HashOf(secret string) Hash { return sha256.Sum256([]byte(secret)) }
+
+// ParseHash undoes api.HashSecret's hex.
+func ParseHash(text string) (Hash, bool) {
+	b, err := hex.DecodeString(text)
+	if err != nil || len(b) != sha256.Size {
+		return Hash{}, false
+	}
+	return Hash(b), Hash(b) != Hash{}
+}
+
+// A Token is an API token or an invitation. Once in a Keyring, it never changes.
+type Token struct {
+	api.Token
+	Hash      Hash
+	revokeKey string // the idempotency key that revoked it
+}
+
+// Check returns a problem unless the token is good. A nil token is an unknown one.
+func (t *Token) Check(now time.Time) *api.Problem {
+	switch {
+	case t == nil:
+		return Refusal(http.StatusUnauthorized, api.CodeUnauthorized, "the token is missing or wrong: send the header Authorization: Bearer TOKEN")
+	case t.Good(now):
+		return nil
+	case t.Revoked.IsZero():
+		return Refusal(http.StatusUnauthorized, api.CodeUnauthorized, "the token %s expired at %s: ask an admin for a new one", t.Name, t.Expires.Format(time.RFC3339))
+	}
+	return Refusal(http.StatusUnauthorized, api.CodeUnauthorized, "the token %s was revoked at %s: ask an admin for a new one", t.Name, t.Revoked.Format(time.RFC3339))
+}
+
+// Permits returns a problem unless the token's role allows an op. It looks at
+// no state, so its answer cannot tell what exists.
+func (t *Token) Permits(op api.Op) *api.Problem {
+	switch {
+	case t.Role == api.Admin:
+		return nil
+	case t.Role == api.OneTenant && op.Tenant == t.Tenant && op.Verb != api.PutTenant && op.Verb != api.DeleteTenant:
+		return nil // any other op that names a tenant is about a VM, or is invalid
+	case t.Role == api.Invited && t.Joins == "host" && op.Verb == api.PutHost && (t.Node == "" || t.Node == op.Host):
+		return nil
+	}
+	return t.Forbidden()
+}
+
+// Forbidden is the one answer to all that a token may not do.
+func (t *Token) Forbidden() *api.Problem {
+	may := "do anything but join a node"
+	switch t.Role {
+	case api.Reader:
+		may = "only read, and not the tokens or a backup"
+	case api.OneTenant:
+		may = "only read tenant " + t.Tenant + ", and start, move and stop its VMs"
+	case api.Invited:
+		may = "only join the " + t.Joins + " that it invites"
+	}
+	return Refusal(http.StatusForbidden, api.CodeForbidden, "the token %s may %s: use another token for this", t.Name, may)
+}
+
+// A Keyring is the tokens at one moment, with those that ended lately. It never
+// changes, so every request can look into it without holding up the state.
+type Keyring struct {
+	tokens []*Token // oldest first; no two that are good share a name
+	byHash map[Hash]*Token
+}
+
+func newKeyring(tokens []*Token) *Keyring {
+	k := &Keyring{tokens: tokens, byHash: make(map[Hash]*Token, len(tokens))}
+	for _, t := range tokens {
+		k.byHash[t.Hash] = t
+	}
+	return k
+}
+
+// Keyring returns the tokens as they are now.
+func (s *State) Keyring() *Keyring { return s.keyring }
+
+// Find returns the token with a hash, good or not, or else nil.
+func (k *Keyring) Find(h Hash) *Token { return k.byHash[h] }
+
+// Good returns up to limit good tokens whose names come after a given one.
+func (k *Keyring) Good(now time.Time, after string, limit int) api.Page[api.Token] {
+	byName := map[string]api.Token{}
+	for _, t := range k.tokens {
+		if t.Good(now) {
+			byName[t.Name] = t.Token
+		}
+	}
+	return page(byName, after, limit, func(t api.Token) api.Token { return t })
+}
+
+// last returns the newest token that matches, or nil.
+func (k *Keyring) last(matches func(*Token) bool) *Token {
+	for _, t := range slices.Backward(k.tokens) {
+		if matches(t) {
+			return t
+		}
+	}
+	return nil
+}
+
+func (c *coder) keyring(k **Keyring) {
+	var tokens []*Token
+	if !c.reading {
+		tokens = (*k).tokens
+	}
+	list(c, &tokens, func(c *coder, t **Token) {
+		if c.reading {
+			*t = new(Token)
+		}
+		c.token(&(*t).Token)
+		c.hash(&(*t).Hash)
+		text(c, &(*t).revokeKey)
+	})
+	if c.reading {
+		*k = newKeyring(tokens)
+	}
+}
+
+func (c *coder) token(t *api.Token) {
+	text(c, &t.Role)
+	for _, field := range []*string{&t.Name, &t.Tenant, &t.Joins, &t.Node, &t.CreatedBy, &t.RevokedBy} {
+		text(c, field)
+	}
+	for _, field := range []*time.Time{&t.Created, &t.Expires, &t.Revoked} {
+		ms := instantOf(*field)
+		if number(c, &ms); c.reading && ms != 0 {
+			*field = ms.time()
+		}
+	}
+}
+
+func (c *coder) hash(h *Hash) {
+	if c.reading {
+		copy(h[:], c.take(len(h)))
+	} else {
+		c.buf = append(c.buf, h[:]...)
+	}
+}
