@@ -14,7 +14,33 @@ type Roster struct {
 	Version    uint64  `json:"version"`
 	Controls   Members `json:"controls"`
 	Reflectors Members `json:"reflectors"`
+
+	// Those that were members once. They are refused, and their names and ids
+	// are not used again.
+	RemovedControls   Members `json:"removed_controls,omitempty"`
+	RemovedReflectors Members `json:"removed_reflectors,omitempty"`
 }
+
+// A Holder keeps the newest roster that a node has heard of.
+type Holder interface {
+	// Roster also returns a channel that is closed when there is a newer one.
+	Roster() (Roster, <-chan struct{})
+	// Offer takes a roster if it is newer, even if it fails to save it.
+	Offer(Roster) error
+}
+
+// State says how far a member counts: a control server towards a majority, a
+// reflector as a witness. A member goes through them in this order.
+type State string
+
+// The states. At most one member of a roster is entering or leaving, and then
+// nothing is decided that does not hold both with it and without it.
+const (
+	Joining  State = "joining" // not at all, for it has yet to run and catch up
+	Entering State = "entering"
+	Full     State = ""
+	Leaving  State = "leaving"
+)
 
 // Member is a control server or a reflector.
 type Member struct {
@@ -22,6 +48,8 @@ type Member struct {
 	ID   uint32 `json:"id"`            // likewise
 	Addr string `json:"address"`       // host:port, for other nodes
 	API  string `json:"api,omitempty"` // host:port, for a control server's clients
+
+	State State `json:"state,omitempty"`
 }
 
 // Members are those of one role.
@@ -30,6 +58,11 @@ type Members []Member
 // Index returns the position of the member with that name, or -1.
 func (ms Members) Index(name string) int {
 	return slices.IndexFunc(ms, func(m Member) bool { return m.Name == name })
+}
+
+// Counted leaves out the members that are joining, which may never run.
+func (ms Members) Counted() Members {
+	return slices.DeleteFunc(slices.Clone(ms), func(m Member) bool { return m.State == Joining })
 }
 
 func (ms Members) String() string {
@@ -47,6 +80,11 @@ func (r Roster) Find(name string) (Member, bool) {
 		return all[i], true
 	}
 	return Member{}, false
+}
+
+// Removed reports whether the member with that name has been removed.
+func (r Roster) Removed(name string) bool {
+	return r.RemovedControls.Index(name) >= 0 || r.RemovedReflectors.Index(name) >= 0
 }
 
 // Check reports what would keep a node from using the roster.
