@@ -79,3 +79,15 @@ func (t *Table) Describe(withRoutes bool) *wire.Answer {
 	}
 	return a
 }
+
+// Entry says what the table holds for one address, as Forward would find it.
+func (t *Table) Entry(k route.Key) *wire.Entry {
+	tenant, known := t.tenants[k.Tenant()]
+	if !known {
+		return &wire.Entry{}
+	}
+	e := &wire.Entry{Route: t.lookup(tenant, k)}
+	e.Down = e.Route.Host != 0 && !t.up.Has(e.Route.Host)
+	e.Local, _ = t.local(k)
+	return e
+}

@@ -74,13 +74,18 @@ func Run(ctx context.Context, config Config) error {
 	for ticks, n := time.Tick(liveness.Keepalive), id.ID; ; n++ {
 		select {
 		case <-ticks:
-			if a.step(a.speaker.Tick); n%tidyEvery == 0 && a.ready() {
+			if a.step(a.tick); n%tidyEvery == 0 && a.ready() {
 				tidy()
 			}
 		case <-ctx.Done():
 			return nil
 		}
 	}
+}
+
+func (a *agent) tick(now time.Duration) {
+	a.speaker.SetExpiry(a.Node.Expires())
+	a.speaker.Tick(now)
 }
 
 // serve runs one session with a reflector.
@@ -131,7 +136,13 @@ func (a *agent) ready() bool {
 func (a *agent) answer(q *wire.Query) *wire.Answer {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	answer := a.table.Describe(q.About == wire.AboutRoutes)
+	var answer *wire.Answer
+	if q.About == wire.AboutAddress { // which must not cost a pass over the table
+		answer = &wire.Answer{Cursor: a.table.Cursor(), Entry: a.table.Entry(q.Key)}
+		answer.Entry.Probe = a.Probe
+	} else {
+		answer = a.table.Describe(q.About == wire.AboutRoutes)
+	}
 	answer.ID, answer.Reached, answer.Ready = q.ID, true, a.speaker.Ready()
 	answer.Malformed, answer.Foreign = a.plane.Malformed.Load(), a.plane.Foreign.Load()
 	if feed, ok := a.speaker.Feed(); ok {

@@ -86,6 +86,9 @@ func (c *Credentials) use(cert *x509.Certificate) {
 	c.current.Store(&tls.Certificate{Certificate: [][]byte{cert.Raw}, PrivateKey: c.key, Leaf: cert})
 }
 
+// Expires returns when the newest certificate ends.
+func (c *Credentials) Expires() time.Time { return c.Certificate().Leaf.NotAfter }
+
 // RenewAt returns when to ask for a new certificate: after a third of this one's
 // life, so that a node can be away for the other two.
 func (c *Credentials) RenewAt() time.Time {

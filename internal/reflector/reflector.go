@@ -43,7 +43,7 @@ func Run(ctx context.Context, config Config) error {
 	defer endpoint.Close()
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	r := newLoop(running, relay.Config{ID: self.ID, Controls: len(members.Controls), Seed: rand.Uint64(), Logger: config.Logger})
+	r := newLoop(running, relay.Config{ID: self.ID, Controls: len(members.Controls), Seed: rand.Uint64(), Logger: config.Logger, Expires: config.Node.Expires})
 
 	tasks.Go(func() { stop(witness.Serve(running, config.DataDir, endpoint, config.Logger)) })
 	if config.Metrics != "" {

@@ -153,6 +153,7 @@ func (r *Relay) confirm(h *hostSession) {
 	if h.subscribed && r.now >= h.repairedAt && r.rib.Contradicts(h.progress.Cursor, h.progress.Digest) {
 		r.Logger.Warn("a host's table differs, and gets a snapshot", "host", h.id, "cursor", h.progress.Cursor)
 		r.Counters.Repairs++
+		r.upward.repairs[h.id] = r.now
 		h.wantSnapshot, h.repairedAt = true, r.now+repairInterval
 		r.startRound()
 	}

@@ -24,6 +24,7 @@ type hostSession struct {
 	open        bool
 	fleet       int // as the host counts it
 	progress    wire.Progress
+	expires     uint64 // its certificate, by its own word
 	keepaliveAt time.Duration
 	barrier     uint64 // the first of the relay's barriers that would answer the host's; zero if it asked for none
 	verdicts    uint64 // the count of those that it was last sent
@@ -98,6 +99,8 @@ func (h *hostSession) receive(r *Relay, m wire.Message) error {
 		r.barrier(h)
 	case *wire.Answer:
 		r.answer(h, m)
+	case *wire.Expiry:
+		h.expires = m.At
 	default:
 		return fmt.Errorf("host %d may not send %T", h.id, m)
 	}

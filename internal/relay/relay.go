@@ -38,7 +38,8 @@ type Config struct {
 	Controls int    // how many control servers there are
 	Seed     uint64 // random, and new with each start
 	Logger   *slog.Logger
-	ShortGap route.Seq // replaces the default, so that a short simulated history gets spans too
+	Expires  func() time.Time // when its certificate ends; may be nil
+	ShortGap route.Seq        // replaces the default, so that a short simulated history gets spans too
 }
 
 // Relay is one reflector's protocol state. It is not safe for concurrent use.

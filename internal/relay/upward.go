@@ -29,6 +29,7 @@ type upward struct {
 
 	lastQuery uint64
 	queries   map[uint64]query
+	repairs   map[route.HostID]time.Duration // when each host's table was last found to differ
 }
 
 type query struct {
@@ -39,7 +40,7 @@ type query struct {
 }
 
 func newUpward() upward {
-	return upward{floor: route.MaxSeq, reportAt: never, queries: map[uint64]query{}}
+	return upward{floor: route.MaxSeq, reportAt: never, queries: map[uint64]query{}, repairs: map[route.HostID]time.Duration{}}
 }
 
 func (r *Relay) beatControls() {
@@ -110,6 +111,10 @@ func (r *Relay) hostReport(id route.HostID) wire.HostReport {
 }
 
 func (r *Relay) query(from *controlSession, m *wire.Query) {
+	if m.Host == 0 {
+		from.send(r.examine(m))
+		return
+	}
 	h, u := r.host(m.Host), &r.upward
 	if h == nil {
 		from.send(&wire.Answer{ID: m.ID})

@@ -44,6 +44,8 @@ type Speaker struct {
 	// it is past all that it can have known before. That seq is the floor.
 	floor route.Seq
 	ready bool // never goes back to false
+
+	expires uint64 // what every session has been told of the certificate
 }
 
 type session struct {
@@ -77,6 +79,22 @@ func (s *Speaker) Connect(reflector int, link wire.Link, now time.Duration) {
 	s.sessions[reflector] = &session{link: link, heard: now}
 	send(link, &wire.Open{Cursor: s.table.Assigned(), Fleet: uint32(s.table.FleetSize())})
 	s.report(link)
+	if s.expires != 0 {
+		send(link, &wire.Expiry{At: s.expires})
+	}
+}
+
+// SetExpiry has the reflectors know when the host's certificate ends.
+func (s *Speaker) SetExpiry(at time.Time) {
+	if s.expires == uint64(at.Unix()) {
+		return
+	}
+	s.expires = uint64(at.Unix())
+	for _, session := range s.sessions {
+		if session != nil {
+			send(session.link, &wire.Expiry{At: s.expires})
+		}
+	}
 }
 
 // Disconnect ends the session with a reflector. It removes no route.

@@ -8,14 +8,19 @@ import (
 
 // Query looks into a running host. It goes from a control server through any
 // reflector that has a session with the host, and the Answer comes back the same way.
+// With no Host it is for the reflector itself.
 type Query struct {
 	ID    uint64
 	Host  route.HostID
 	About Subject
 	After uint64 // for AboutTimeline: how many events the asker has already
+
+	Key  route.Key // for AboutAddress
+	Due  route.Seq // for a reflector's Condition
+	Soon uint64    // likewise; Unix seconds
 }
 
-// Subject is what a Query asks for. Every Answer has the summary.
+// Subject is what a Query asks for. A host adds its summary to all but AboutAddress.
 type Subject uint8
 
 // The subjects of a Query.
@@ -23,6 +28,7 @@ const (
 	AboutSummary Subject = iota
 	AboutRoutes
 	AboutTimeline
+	AboutAddress
 )
 
 // Answer is what a host really holds.
@@ -48,6 +54,9 @@ type Answer struct {
 	// For AboutTimeline. First is above Query.After if events were overwritten.
 	First  uint64 // how many events came before these
 	Events []Event
+
+	Entry     *Entry     // for AboutAddress; nil from a reflector that has no intent yet
+	Condition *Condition // a reflector's summary
 }
 
 // Event is an entry in a host's record of when it applied what.
@@ -73,8 +82,11 @@ func (*Query) kind() kind { return kindQuery }
 func (m *Query) fields(c *coder) {
 	c.uint64(&m.ID)
 	c.hostID(&m.Host)
-	number(c, &m.About, AboutTimeline)
+	number(c, &m.About, AboutAddress)
 	c.uint64(&m.After)
+	number(c, &m.Key, route.MaxKey)
+	c.seq(&m.Due)
+	c.uint64(&m.Soon)
 }
 
 func (*Answer) kind() kind { return kindAnswer }
@@ -104,4 +116,6 @@ func (m *Answer) fields(c *coder) {
 		c.seq(&e.Seq)
 		c.uint64(&e.At)
 	})
+	optional(c, &m.Entry, (*coder).entry)
+	optional(c, &m.Condition, (*coder).condition)
 }

@@ -64,6 +64,7 @@ const (
 	kindReport
 	kindQuery
 	kindAnswer
+	kindExpiry
 )
 
 // Encode returns m's frame.
@@ -165,6 +166,8 @@ func (d *Decoder) blank(k kind) Message {
 		return new(Query)
 	case kindAnswer:
 		return new(Answer)
+	case kindExpiry:
+		return new(Expiry)
 	}
 	return nil
 }

@@ -42,10 +42,13 @@ func samples() []Message {
 		&Changes{changes},
 		&Watch{1},
 		&Report{[]HostReport{{Host: 1, Gone: true, Cursor: 2, Settled: 3, Routes: 4}}},
-		&Query{ID: 1, Host: 2, About: AboutTimeline, After: 3},
+		&Query{ID: 1, Host: 2, About: AboutTimeline, After: 3, Key: key, Due: 4, Soon: 5},
 		&Answer{ID: 1, Reached: true, Clock: 2, Ready: true, Feed: "reflector-1", Cursor: 3, Blocks: 4, Exceptions: 5, Markers: 6, Owed: 7,
 			Digest: 8, Malformed: 1, Foreign: 2, Up: route.HostSet{6}, VMs: placed, Tenants: []route.Tenant{tenant}, Hosts: []route.Host{host}, Routes: routes,
-			First: 9, Events: []Event{{EventVM, 10, 11}}},
+			First: 9, Events: []Event{{EventVM, 10, 11}},
+			Entry:     &Entry{route.Route{Key: key, Seq: 1, Host: 2, State: route.Owed}, true, 3, host.Addr},
+			Condition: &Condition{true, 1, 2, 3, 4, 5, route.HostSet{2}, route.HostSet{4}, route.HostSet{6}, []HostExpiry{{1, 2}}}},
+		&Expiry{1},
 	}
 }
 

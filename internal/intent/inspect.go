@@ -1,0 +1,84 @@
+package intent
+
+import (
+	"iter"
+	"net/http"
+	"net/netip"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+// Registrations returns every host, in no order.
+func (s *State) Registrations() []api.Registration {
+	all := make([]api.Registration, 0, len(s.hostByName))
+	for _, i := range s.hostByName {
+		all = append(all, s.hosts[i].document())
+	}
+	return all
+}
+
+// Placements returns the running VMs as they are now. The state may change
+// while they are read.
+func (s *State) Placements() iter.Seq[route.Placement] {
+	vms := s.vms.Clone()
+	return func(yield func(route.Placement) bool) {
+		vms.Ascend(func(v vm) bool { return yield(v.Placement) })
+	}
+}
+
+// A Location is what the intent says of one address.
+type Location struct {
+	Key     route.Key
+	Address netip.Addr
+	VM      string      // empty if none has the address
+	Placed  route.Seq   // the VM's last change
+	Route   route.Route // what tables should lead to; with seq zero it is a block
+}
+
+// Locate finds an address, or a running VM by its name. No name looks like an address.
+func (s *State) Locate(tenant, nameOrAddress string) (Location, *api.Problem) {
+	t, problem := s.tenantNamed(tenant)
+	if problem != nil {
+		return Location{}, problem
+	}
+	addr, err := netip.ParseAddr(nameOrAddress)
+	if err != nil {
+		v, problem := s.vmAt(t, nameOrAddress, 0)
+		if problem != nil {
+			return Location{}, problem
+		}
+		return s.locate(t, v), nil
+	}
+	key, inside := t.Key(addr)
+	if !inside {
+		return Location{}, Refusal(http.StatusUnprocessableEntity, api.CodeAddressUnfit,
+			"%s is outside %s, the network of tenant %s: check the address and the tenant", addr, t.CIDR, tenant)
+	}
+	found := vm{Placement: route.Placement{Key: key}}
+	if t.running.has(key.Offset()) {
+		s.vms.AscendGreaterOrEqual(vmNamed(t, ""), func(v vm) bool {
+			if v.Key == key {
+				found = v
+			}
+			return found.name == "" && v.Key.Tenant() == t.ID
+		})
+	}
+	return s.locate(t, found), nil
+}
+
+// locate takes a VM, or only its key if there is none.
+func (s *State) locate(t *tenant, v vm) Location {
+	at := Location{Key: v.Key, Address: t.Addr(v.Key), VM: v.name, Placed: v.Seq, Route: route.Route{Key: v.Key}}
+	for _, i := range s.hostByID {
+		if atHome(t.Tenant, v.Key, s.hosts[i].Host) {
+			at.Route.Host = s.hosts[i].ID
+		}
+	}
+	if m, ok := s.markers.Get(marker{key: v.Key}); ok {
+		at.Route = route.Route{Key: v.Key, Seq: m.seq, State: route.Marker}
+	} else if v.name != "" && v.Host != at.Route.Host {
+		at.Route = route.Route{Key: v.Key, Seq: v.Seq, Host: v.Host}
+	}
+	return at
+}

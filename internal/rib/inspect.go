@@ -1,0 +1,22 @@
+package rib
+
+import "github.com/kestrel-mobile/perch/internal/route"
+
+// Lookup returns the most specific route that the RIB feeds for an address.
+func (r *RIB) Lookup(k route.Key) route.Route {
+	if rt, ok := r.table.Get(k); ok {
+		return rt
+	}
+	return route.Route{Key: k, Host: r.Home(k)}
+}
+
+// Overdue counts the owed routes up to a seq, and returns the hosts that owe them.
+func (r *RIB) Overdue(due route.Seq) (n uint32, hosts route.HostSet) {
+	for _, rt := range r.owed {
+		if rt.Seq <= due {
+			n++
+			hosts.Add(rt.Host)
+		}
+	}
+	return n, hosts
+}
