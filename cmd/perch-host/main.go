@@ -3,11 +3,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
 	"fmt"
-	"log/slog"
+	"io"
 	"net/netip"
 	"os"
 	"os/signal"
@@ -15,8 +16,10 @@ import (
 	"syscall"
 
 	"github.com/kestrel-mobile/perch/internal/host"
+	"github.com/kestrel-mobile/perch/internal/monitor"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/settings"
 )
 
 func main() {
@@ -27,13 +30,16 @@ func main() {
 }
 
 func run(args []string) error {
-	config := host.Config{Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+	var config host.Config
+	var log settings.Log
 	flags := flag.NewFlagSet("perch-host", flag.ContinueOnError)
 	dir := flags.String("node-dir", node.DefaultDir, "the `directory` that 'perch join' wrote")
 	flags.TextVar(&config.Listen, "listen", netip.AddrPort{}, "the `address` for packets from other hosts; by default the one that the host joined with")
 	flags.TextVar(&config.Probe, "probe", netip.AddrPort{}, "the `address` for probe requests; by default the port after --listen")
 	flags.IntVar(&config.Timeline, "timeline", 0, "remember when this many `events` took effect, for perch bench")
-	if err := flags.Parse(args); err != nil {
+	flags.StringVar(&config.Metrics, "metrics", "", "the `address` for /metrics, /healthz and /readyz, or off; by default two ports after --listen")
+	log.AddFlags(flags)
+	if err := parse(flags, args); err != nil {
 		return err
 	}
 
@@ -49,8 +55,42 @@ func run(args []string) error {
 	if !config.Probe.IsValid() {
 		config.Probe = netip.AddrPortFrom(config.Listen.Addr(), config.Listen.Port()+1)
 	}
+	config.Metrics, config.Logger = cmp.Or(config.Metrics, monitor.Beside(config.Listen.String(), 2)), log.Logger()
 	debug.SetGCPercent(host.LoadingGCPercent)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	return host.Run(ctx, config)
+}
+
+// parse fills the flags from the arguments, and the rest from the environment.
+// It returns flag.ErrHelp once it has answered --help or --version.
+func parse(flags *flag.FlagSet, args []string) error {
+	version := flags.Bool("version", false, "print the version")
+	flags.SetOutput(io.Discard)
+	switch err := flags.Parse(args); {
+	case errors.Is(err, flag.ErrHelp):
+		fmt.Print("Run the host agent, on a machine that has done 'perch join'.\n\nFlags:\n")
+		flags.SetOutput(os.Stdout)
+		flags.PrintDefaults()
+		fmt.Println("\n" + settings.Help)
+		return err
+	case err != nil:
+		return fmt.Errorf("%w; see 'perch-host --help'", err)
+	case flags.NArg() > 0:
+		return fmt.Errorf("%q is not a flag; see 'perch-host --help'", flags.Arg(0))
+	case *version:
+		fmt.Print(settings.VersionLine(flags.Name()))
+		return flag.ErrHelp
+	}
+
+	var err error
+	closed := map[string]bool{"version": true}
+	flags.Visit(func(f *flag.Flag) { closed[f.Name] = true })
+	flags.VisitAll(func(f *flag.Flag) {
+		if !closed[f.Name] {
+			_, bad := settings.FromEnvironment(f.Name, f.Value)
+			err = errors.Join(err, bad)
+		}
+	})
+	return err
 }

@@ -3,8 +3,6 @@ package main
 import (
 	"cmp"
 	"errors"
-	"log/slog"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,12 +10,14 @@ import (
 	"github.com/kestrel-mobile/perch/internal/control"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/settings"
 	"github.com/kestrel-mobile/perch/internal/store"
 )
 
 func controlCommand() *cobra.Command {
 	var cfg control.Config
 	var dir string
+	var log *settings.Log
 	cmd := &cobra.Command{
 		Use:   "control",
 		Short: "Run a control server",
@@ -34,16 +34,18 @@ on where every VM runs, and tells the reflectors. Run 1, 3 or 5.`,
 			if cfg.FirstToken, err = control.ReadFirstToken(dir); err != nil {
 				return err
 			}
-			cfg.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
+			cfg.Logger = log.Logger()
 			return control.Run(cmd.Context(), cfg)
 		},
 	}
 	flags := cmd.Flags()
+	log = logFlags(cmd)
 	flags.StringVar(&dir, "node-dir", node.DefaultDir, "the `DIR` that 'perch init' or 'perch join' wrote")
 	flags.StringVar(&cfg.DataDir, "data-dir", node.DefaultDataDir, "the `DIR` for the log and its snapshots")
 	flags.StringVar(&cfg.Listen, "listen", "", "the `ADDRESS` for control servers and reflectors; by default the one in the roster")
 	flags.StringVar(&cfg.API, "api", "", "the `ADDRESS` of the API; by default the one in the roster")
 	flags.DurationVar(&cfg.ReleaseAfter, "release-after", 10*time.Minute, "how long an address stays hidden after its VM stopped away from home; 0 is for ever")
+	flags.DurationVar(&cfg.TimeEvery, "time-every", time.Second, "how often a change is timed to the last host, for the metrics; 0 is never")
 	flags.Uint8Var(&cfg.ShareBits, "share-bits", 12, "cut every CIDR into 2^N shares, one for each host; fixed by the cluster's first write")
 	cmd.AddCommand(overrideCommand())
 	return cmd

@@ -55,6 +55,7 @@ Exit status: 0 fine, 1 could not run, 2 ran and found a problem.`,
 	} {
 		root.AddCommand(command())
 	}
+	withSettings(root)
 	return root
 }
 

@@ -104,6 +104,12 @@ func (r *run) replayed(w workload.Attempt) {
 	}
 }
 
+func (r *run) wrote(w workload.Write) {
+	if see := r.onWrite.Load(); see != nil {
+		(*see)(w)
+	}
+}
+
 // attempted records any attempt, and aims probes at what it changed.
 func (r *run) attempted(a *record.Attempt) {
 	r.record.Attempt(a)

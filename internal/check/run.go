@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
@@ -37,6 +38,8 @@ type run struct {
 	aim      *aim
 	disks    disks
 
+	onWrite atomic.Pointer[func(workload.Write)] // if set, it sees how each write of the load ends
+
 	loading sync.WaitGroup // everything that may still send a request
 	faults  sync.Mutex     // lets one fault be applied at a time
 
@@ -64,7 +67,7 @@ func newRun(ctx context.Context, l *lab.Lab, sc Scenario, o Options) (*run, erro
 	r.prober, errs[3] = newProber(l, r.record)
 	r.ctx, r.fail = context.WithCancelCause(ctx)
 	r.aim = newAim(r.prober, r.fleet.Hosts)
-	r.replayer = workload.NewReplayer(workload.Options{Client: r.client, Servers: r.fleet.Controls, OnAttempt: r.replayed})
+	r.replayer = workload.NewReplayer(workload.Options{Client: r.client, Servers: r.fleet.Controls, OnAttempt: r.replayed, OnWrite: r.wrote})
 	return r, errors.Join(errs[:]...)
 }
 

@@ -39,6 +39,7 @@ func also(promises ...string) []string { return slices.Concat(basics, promises) 
 // Scenarios returns every scenario.
 func Scenarios() []Scenario {
 	return slices.Concat(moveScenarios, controlScenarios, reflectorScenarios, hostScenarios, []Scenario{
+		{Name: "rolling-restart", About: "every node in turn gets SIGTERM and starts again: no write may fail", Exercises: basics, script: rollingRestart},
 		{Name: "overload", About: "more writes than can be taken", Exercises: basics, script: overload, greedy: true},
 		{Name: "calm", About: "load alone, for --duration; with --lab, while others apply faults", Exercises: basics, script: calm, faultless: true},
 		{Name: "tour", About: "one fault of each kind, to try all eleven promises in a minute", Exercises: judge.Promises, script: tour},

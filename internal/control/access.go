@@ -27,6 +27,8 @@ const (
 // audiences has every endpoint. One that is missing is for admins, and fails a test.
 var audiences = map[string]audience{
 	"GET /openapi.json": anyone,
+	"GET /healthz":      anyone,
+	"GET /readyz":       anyone,
 
 	"/": bearers, // which says that there is no such endpoint
 
@@ -40,6 +42,7 @@ var audiences = map[string]audience{
 	"POST /v1/batch":                          tenants,
 
 	"GET /metrics":                  readers,
+	"GET /v1/series":                readers,
 	"GET /v1/status":                readers,
 	"GET /v1/hosts":                 readers,
 	"GET /v1/hosts/{host}":          readers,

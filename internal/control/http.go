@@ -54,6 +54,8 @@ func (s *server) handler() http.Handler {
 	s.addReads(v1)
 	s.addLooks(v1)
 	mux.HandleFunc("GET /metrics", s.meters.serve)
+	mux.HandleFunc("GET /healthz", s.meters.serve)
+	mux.HandleFunc("GET /readyz", s.meters.serve)
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { noRoute(mux.mux, w, r) })

@@ -16,6 +16,7 @@ import (
 type machine struct {
 	fleet     *fleet
 	admission *admission
+	series    *series
 	log       *slog.Logger
 
 	keyring atomic.Pointer[intent.Keyring] // the state's, to be read without mu
@@ -26,8 +27,8 @@ type machine struct {
 	changed signal    // raised when the state's seq rises, or its tokens change
 }
 
-func newMachine(f *fleet, a *admission, log *slog.Logger) *machine {
-	m := &machine{fleet: f, admission: a, log: log, state: intent.New()}
+func newMachine(f *fleet, a *admission, s *series, log *slog.Logger) *machine {
+	m := &machine{fleet: f, admission: a, series: s, log: log, state: intent.New()}
 	m.keyring.Store(m.state.Keyring())
 	return m
 }
@@ -52,6 +53,9 @@ func (m *machine) Apply(data []byte) []byte {
 	if time.Since(cmd.At) < requestLimit { // and so not a replay of the log
 		m.admission.applied(cmd.Ops)
 		m.admission.charge(cmd.Ops, time.Now())
+		if reply.Seq > before { // a new epoch skips seqs, and is one change
+			m.series.applied(min(int(reply.Seq-before), max(1, len(cmd.Ops)+int(cmd.Release))), reply.Seq, time.Now())
+		}
 	}
 	return reply.Encode()
 }

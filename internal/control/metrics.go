@@ -1,32 +1,30 @@
 package control
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 
 	"github.com/VictoriaMetrics/metrics"
 	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/kestrel-mobile/perch/internal/monitor"
 )
 
-// meters is what /metrics shows; docs/api.md lists it.
+// meters shows a control server to its monitors.
 type meters struct {
-	server      *server
-	set         *metrics.Set
-	commit      *metrics.PrometheusHistogram
-	changesSent *metrics.Counter
-	imagesSent  *metrics.Counter
+	server *server
+	commit *metrics.PrometheusHistogram
+
+	// The library writes no help, so each metric that it writes has a set of its own.
+	requests, commits       *metrics.Set
+	changesSent, imagesSent metrics.Counter
 }
 
 func newMeters(s *server) *meters {
-	metrics.ExposeMetadata(true) // without TYPE lines, Prometheus takes every series as untyped
-	set := metrics.NewSet()
-	return &meters{
-		server:      s,
-		set:         set,
-		commit:      set.NewPrometheusHistogramExt("perch_commit_seconds", metrics.ExponentialBuckets(0.00025, 2, 15)),
-		changesSent: set.NewCounter("perch_intent_changes_sent_total"),
-		imagesSent:  set.NewCounter("perch_intent_images_sent_total"),
-	}
+	m := &meters{server: s, requests: metrics.NewSet(), commits: metrics.NewSet()}
+	m.commit = m.commits.NewPrometheusHistogramExt("perch_commit_seconds", metrics.ExponentialBuckets(0.00025, 2, 15))
+	return m
 }
 
 func (s *server) measure(ctx huma.Context, next func(huma.Context)) {
@@ -35,37 +33,60 @@ func (s *server) measure(ctx huma.Context, next func(huma.Context)) {
 }
 
 func (m *meters) answered(operation string, status int) {
-	m.set.GetOrCreateCounter(fmt.Sprintf(`perch_api_requests_total{operation=%q,status="%d"}`, operation, status)).Inc()
+	m.requests.GetOrCreateCounter(fmt.Sprintf(`perch_api_requests_total{operation=%q,status="%d"}`, operation, status)).Inc()
 }
 
-func (m *meters) serve(w http.ResponseWriter, _ *http.Request) {
-	w.Header().Set("Content-Type", "text/plain; version=0.0.4")
+// serve answers /metrics, /healthz and /readyz.
+func (m *meters) serve(w http.ResponseWriter, r *http.Request) {
+	status, body := monitor.Answer(m, r.URL.Path)
+	w.Header().Set("Content-Type", monitor.ContentType)
+	w.WriteHeader(status)
+	w.Write(body)
+}
+
+// Unready implements monitor.Source. Once it is "" the server votes, so another
+// may be stopped.
+func (m *meters) Unready() string {
 	s := m.server
+	s.machine.seq() // which does not return if the machine has hung
+	if why := s.store.Waiting(); why != "" {
+		return why
+	} else if s.store.Leader() == "" {
+		return "it knows of no leader: see 'perch status'"
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), barrierLimit)
+	defer cancel()
+	if !s.caughtUp.Load() && s.barrier(ctx) != nil {
+		return "it has yet to catch up with the leader"
+	}
+	return ""
+}
+
+// Metrics implements monitor.Source.
+func (m *meters) Metrics() *monitor.Page {
+	s := m.server
+	p := monitor.NewPage(s.cfg.Node, m.Unready() == "")
 	status, counts := s.fleet.status(s.machine.seq()), s.machine.counts()
 	unconfirmed, window := s.admission.backlog()
-	leads := 0
-	if s.store.IsLeader() {
-		leads = 1
-	}
-	for _, gauge := range []struct {
-		name  string
-		value int
-	}{
-		{"perch_is_leader", leads},
-		{"perch_seq", int(status.Seq)},
-		{"perch_converged_seq", int(status.ConvergedSeq)},
-		{"perch_hosts_up", status.Hosts.Up},
-		{"perch_hosts_down", status.Hosts.Down},
-		{"perch_reflectors_heard", len(status.Reflectors)},
-		{"perch_tenants", counts.Tenants},
-		{"perch_vms", counts.VMs},
-		{"perch_markers", counts.Markers},
-		{"perch_idempotency_keys", counts.Keys},
-		{"perch_unconfirmed_changes", unconfirmed},
-		{"perch_admission_window", window},
-	} {
-		metrics.WriteGaugeUint64(w, gauge.name, uint64(gauge.value))
-	}
-	m.set.WritePrometheus(w)
-	metrics.WriteProcessMetrics(w)
+
+	p.Flag("perch_is_leader", "Whether this server believes that it leads.", s.store.IsLeader())
+	p.Gauge("perch_seq", "The last change that this server has.", float64(status.Seq))
+	p.Gauge("perch_converged_seq", "The last change that every host that is up has.", float64(status.ConvergedSeq))
+	p.Gauge("perch_hosts_up", "Hosts that a reflector hears.", float64(status.Hosts.Up))
+	p.Gauge("perch_hosts_down", "The other hosts.", float64(status.Hosts.Down))
+	p.Gauge("perch_reflectors_heard", "Reflectors that have a session with this server.", float64(len(status.Reflectors)))
+	p.Gauge("perch_tenants", "Tenants.", float64(counts.Tenants))
+	p.Gauge("perch_vms", "VMs that run.", float64(counts.VMs))
+	p.Gauge("perch_markers", "Addresses that stay hidden since their VM stopped.", float64(counts.Markers))
+	p.Gauge("perch_idempotency_keys", "Writes whose answers are kept for a repeat.", float64(counts.Keys))
+	p.Gauge("perch_unconfirmed_changes", "Changes that the fleet has yet to confirm.", float64(unconfirmed))
+	p.Gauge("perch_admission_window", "How many may be unconfirmed before writes get 429.", float64(window))
+	p.Counter("perch_intent_changes_sent_total", "Changes sent to reflectors.", float64(m.changesSent.Get()))
+	p.Counter("perch_intent_images_sent_total", "Whole intents sent to reflectors.", float64(m.imagesSent.Get()))
+	p.Family("perch_api_requests_total", "counter", "Requests answered.")
+	m.requests.WritePrometheus(p)
+	p.Family("perch_commit_seconds", "histogram", "From a proposal to its result.")
+	m.commits.WritePrometheus(p)
+	s.machine.series.write(p)
+	return p
 }

@@ -33,6 +33,7 @@ type foundVM struct {
 
 func (s *server) addReads(v1 huma.API) {
 	huma.Register(v1, operation(http.MethodGet, "/v1/status", "get-status", "See the cluster as this server does"), s.getStatus)
+	huma.Register(v1, operation(http.MethodGet, "/v1/series", "get-series", "See the last ten minutes' changes, and their time to the last host"), s.getSeries)
 	huma.Register(v1, operation(http.MethodGet, "/v1/tenants", "list-tenants", "List the tenants"), s.listTenants)
 	huma.Register(v1, operation(http.MethodGet, "/v1/tenants/{tenant}", "get-tenant", "Read a tenant"), s.getTenant)
 	huma.Register(v1, operation(http.MethodGet, "/v1/tenants/{tenant}/vms", "list-vms", "List a tenant's VMs"), s.listVMs)

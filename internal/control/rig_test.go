@@ -54,6 +54,7 @@ func (l *memoryLog) failAfter(grace int, err error) {
 
 func (*memoryLog) Leader() string  { return "control-1" }
 func (*memoryLog) IsLeader() bool  { return true }
+func (*memoryLog) HandOver()       {}
 func (*memoryLog) Waiting() string { return "" }
 
 // A rig is a server on real sockets, with the hosts host-1 and host-2 and the

@@ -39,6 +39,7 @@ type Config struct {
 	FirstToken intent.Hash
 
 	ReleaseAfter time.Duration // how long a marker stays; zero is for ever
+	TimeEvery    time.Duration // how often a change is timed to the last host; zero is never
 	ShareBits    uint8         // counts only until the cluster has a tenant or a host
 	Logger       *slog.Logger
 }
@@ -47,6 +48,8 @@ func (cfg Config) check() error {
 	switch {
 	case cfg.ShareBits < 1 || cfg.ShareBits > route.MaxShareBits:
 		return fmt.Errorf("a CIDR cannot have 2^%d shares: use from 1 to %d share bits", cfg.ShareBits, route.MaxShareBits)
+	case cfg.TimeEvery != 0 && cfg.TimeEvery < time.Second:
+		return errors.New("timing a change makes every host answer, so do it once a second at most: give --time-every 1s or more, or 0 for never")
 	case cfg.ReleaseAfter < 0:
 		return errors.New("a marker cannot be released before it is made: use a positive time, or 0 for never")
 	}
@@ -60,6 +63,7 @@ type replicatedLog interface {
 	Leader() string
 	IsLeader() bool
 	Waiting() string
+	HandOver()
 }
 
 type server struct {
@@ -79,7 +83,7 @@ type server struct {
 
 func newServer(cfg Config) *server {
 	s := &server{cfg: cfg, name: cfg.Node.Name, fleet: newFleet(), admission: newAdmission()}
-	s.machine = newMachine(s.fleet, s.admission, cfg.Logger)
+	s.machine = newMachine(s.fleet, s.admission, newSeries(cfg.TimeEvery), cfg.Logger)
 	s.meters = newMeters(s)
 	return s
 }
@@ -120,12 +124,14 @@ func Run(ctx context.Context, cfg Config) error {
 
 // serve does all of the server's work, and returns when none is left running.
 func (s *server) serve(ctx context.Context, clients, reflectors net.Listener) error {
-	ctx, cancel := context.WithCancel(ctx)
+	stopping := ctx
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx)) // the last requests still need the reflectors
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()
 	tasks.Go(func() { s.acceptReflectors(ctx, reflectors) })
 	tasks.Go(func() { s.pace(ctx) })
+	tasks.Go(func() { s.machine.series.timeChanges(ctx, s.fleet.await) })
 	tasks.Go(func() { every(ctx, time.Second, func() { s.tendTokens(ctx) }) })
 	tasks.Go(func() { every(ctx, releaseTick, func() { s.release(ctx) }) })
 
@@ -139,18 +145,20 @@ func (s *server) serve(ctx context.Context, clients, reflectors net.Listener) er
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          slog.NewLogLogger(s.cfg.Logger.Handler(), slog.LevelWarn),
 	}
-	tasks.Go(func() {
-		// Writes under way get a moment to be answered, so that they are not left unknown.
-		<-ctx.Done()
-		grace, cancel := context.WithTimeout(context.Background(), 500*time.Millisecond)
-		defer cancel()
-		if web.Shutdown(grace) != nil {
-			web.Close()
-		}
-	})
-	if err := web.ServeTLS(clients, "", ""); !errors.Is(err, http.ErrServerClosed) {
+	failed := make(chan error, 1)
+	tasks.Go(func() { failed <- web.ServeTLS(clients, "", "") })
+	defer web.Close()
+	select {
+	case err := <-failed:
 		return err
+	case <-stopping.Done():
 	}
+
+	s.store.HandOver()
+	// Writes under way get a moment to be answered, so that they are not left unknown.
+	grace, over := context.WithTimeout(ctx, 500*time.Millisecond)
+	defer over()
+	_ = web.Shutdown(grace) // the rest are cut off
 	return nil
 }
 

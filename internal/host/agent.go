@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/dataplane"
 	"github.com/kestrel-mobile/perch/internal/fib"
 	"github.com/kestrel-mobile/perch/internal/liveness"
+	"github.com/kestrel-mobile/perch/internal/monitor"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/roster"
@@ -28,7 +29,8 @@ type Config struct {
 	Node     *node.Dir
 	Listen   netip.AddrPort // for packets; sessions are dialled from its IP
 	Probe    netip.AddrPort
-	Timeline int // how many events to remember
+	Metrics  string // where to serve package monitor; nowhere if empty
+	Timeline int    // how many events to remember
 	Logger   *slog.Logger
 }
 
@@ -65,6 +67,7 @@ func Run(ctx context.Context, config Config) error {
 
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
+	sessions.Go(func() { monitor.Serve(ctx, config.Metrics, a, a.Logger) })
 	dialer := session.Dialer{Credentials: config.Node.Credentials, From: config.Listen.Addr()}
 	for i, reflector := range members.Reflectors {
 		sessions.Go(func() {

@@ -42,6 +42,8 @@ type Fault struct {
 	From   []string `json:"from,omitempty"`
 	OneWay bool     `json:"one_way,omitempty"` // drop only what Nodes send to From
 	Disk   string   `json:"disk,omitempty"`    // for Restart; DiskKept if empty
+	// Graceful has a Restart end the nodes with SIGTERM, and fail if they do not obey.
+	Graceful bool `json:"graceful,omitempty"`
 }
 
 // Apply returns once the fault is in force. The fault that it returns names
@@ -75,7 +77,7 @@ func (l *Lab) Apply(ctx context.Context, fault Fault) (Fault, error) {
 	case Resume:
 		err = resume(find(nodes))
 	case Restart:
-		err = l.restart(nodes, fault.Disk)
+		err = l.restart(nodes, fault.Disk, fault.Graceful)
 	case CopyDisk:
 		err = inParallel(nodes, l.copyDisk)
 	case Cut:
@@ -119,7 +121,7 @@ func (l *Lab) leaderFor(ctx context.Context, op string) (string, error) {
 	return node.Name, l.save()
 }
 
-func (l *Lab) restart(nodes []*Node, disk string) error {
+func (l *Lab) restart(nodes []*Node, disk string, graceful bool) error {
 	// Refuse what cannot be done before any harm is.
 	switch disk {
 	case "", DiskKept, DiskEmpty:
@@ -132,7 +134,11 @@ func (l *Lab) restart(nodes []*Node, disk string) error {
 	default:
 		return fmt.Errorf("a disk cannot be %q; use kept, empty or old", disk)
 	}
-	if err := kill(find(nodes)); err != nil {
+	end := kill
+	if graceful {
+		end = terminate
+	}
+	if err := end(find(nodes)); err != nil {
 		return err
 	}
 	if err := inParallel(nodes, func(node *Node) error { return l.swapDisk(node, disk) }); err != nil {

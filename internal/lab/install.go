@@ -101,7 +101,12 @@ func (p *Plan) newLab(dir string) *Lab {
 // node describes the placed node, as reached at ip.
 func (n *Placement) node(ip string) *Node {
 	node := &Node{Name: n.Name, Role: n.Role, ID: n.ID, IP: ip, Argv: []string{}, Env: map[string]string{}}
-	if n.Role == Host {
+	switch n.Role {
+	case Control:
+		node.Monitor = "https://" + hostAndPort(ip, apiPort)
+	case Reflector:
+		node.Monitor = "http://" + hostAndPort(ip, metricsPort)
+	case Host:
 		node.Probe = hostAndPort(ip, n.Port+1)
 	}
 	return node
@@ -115,6 +120,10 @@ func (l *Lab) install(p *Plan, placements []*Placement, bin string) error {
 		return err
 	}
 	members := string(node.EncodeRoster(p.roster()))
+	sharing := make(map[string]int)
+	for _, placed := range placements {
+		sharing[placed.Machine]++
+	}
 	for _, placed := range placements {
 		node := placed.node(placed.Machine)
 		node.DataDir = filepath.Join(l.dir, "data", node.Name)
@@ -134,6 +143,11 @@ func (l *Lab) install(p *Plan, placements []*Placement, bin string) error {
 			node.Argv = append(node.Argv, "--data-dir", node.DataDir, "--metrics", placed.listen(metricsPort))
 		case Host:
 			node.Argv = append([]string{perchHost}, common...)
+			if sharing[placed.Machine] == 1 {
+				node.Monitor = "http://" + hostAndPort(placed.Machine, placed.Port+2)
+			} else { // that port is the next host's
+				node.Argv = append(node.Argv, "--metrics", "off")
+			}
 			if p.Timeline != 0 {
 				node.Argv = append(node.Argv, "--timeline", strconv.Itoa(p.Timeline))
 			}

@@ -73,11 +73,12 @@ type Lab struct {
 
 // A Node is one process of a lab.
 type Node struct {
-	Name  string `json:"name"`
-	Role  string `json:"role"`
-	ID    int    `json:"id"` // counts from 1 in each role
-	IP    string `json:"ip"`
-	Probe string `json:"probe,omitempty"` // where a host takes probes
+	Name    string `json:"name"`
+	Role    string `json:"role"`
+	ID      int    `json:"id"` // counts from 1 in each role
+	IP      string `json:"ip"`
+	Probe   string `json:"probe,omitempty"`   // where a host takes probes
+	Monitor string `json:"monitor,omitempty"` // the URL under which it has /metrics, /healthz and /readyz
 	// PID is where the node last ran. Anyone may restart a node from Argv, and
 	// pids are reused, so it is only a hint: a node is known by its Argv.
 	PID     int               `json:"pid,omitempty"`

@@ -14,6 +14,9 @@ import (
 // needs more than an instant only if it is stuck in the kernel, as in an fsync.
 const signalTimeout = time.Minute
 
+// stopTimeout is what the units in deploy/ allow for obeying SIGTERM.
+const stopTimeout = 10 * time.Second
+
 // A process is a node as it runs.
 type process struct {
 	node *Node
@@ -97,6 +100,15 @@ func kill(processes []process) error {
 	}
 	defer children().reap()
 	return await(processes, exited, signalTimeout, "end")
+}
+
+// terminate is kill, but lets the processes finish what they are doing.
+func terminate(processes []process) error {
+	if err := signalAll(processes, unix.SIGTERM); err != nil {
+		return err
+	}
+	defer children().reap()
+	return await(processes, exited, stopTimeout, "stop")
 }
 
 // pause returns once no thread of the processes is running.

@@ -59,12 +59,13 @@ func (l *Lab) spawn(node *Node) (pid int, err error) {
 	return pid, nil
 }
 
-// environment returns this process's environment with overrides applied.
+// environment returns this process's environment with overrides applied, and
+// without the settings that were meant for this process: a node is its Argv and Env.
 func environment(overrides map[string]string) []string {
 	env := slices.DeleteFunc(os.Environ(), func(entry string) bool {
 		name, _, _ := strings.Cut(entry, "=")
 		_, overridden := overrides[name]
-		return overridden
+		return overridden || strings.HasPrefix(name, "PERCH_")
 	})
 	for name, value := range overrides {
 		env = append(env, name+"="+value)

@@ -1,66 +1,77 @@
 package reflector
 
 import (
-	"context"
-	"fmt"
-	"io"
-	"net/http"
-	"time"
-
-	"github.com/VictoriaMetrics/metrics"
-
-	"github.com/kestrel-mobile/perch/internal/port"
+	"github.com/kestrel-mobile/perch/internal/monitor"
+	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/relay"
 )
 
-func (r *loop) serveMetrics(ctx context.Context, addr string) error {
-	listener, err := port.TCP(addr)
-	if err != nil {
-		return fmt.Errorf("serving metrics: %w", err)
-	}
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, _ *http.Request) { r.writeMetrics(w) })
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 5 * time.Second}
-	context.AfterFunc(ctx, func() { server.Close() })
-	return fmt.Errorf("serving metrics: %w", server.Serve(listener))
+// meters shows a reflector to its monitors.
+type meters struct {
+	*loop
+	self *node.Dir
 }
 
-func (r *loop) writeMetrics(w io.Writer) {
-	var (
-		count  relay.Counters
-		status relay.Status
-		sent   uint64
-	)
-	if !r.call(r.urgent, func() { count, status, sent = r.relay.Counters, r.relay.Status(), r.outbox.Bytes }) {
-		return
-	}
+// A reading is all zero once the loop has ended.
+type reading struct {
+	relay.Status
+	count relay.Counters
+	sent  uint64
+}
 
-	counter := func(name string, value uint64) { metrics.WriteCounterUint64(w, "perch_reflector_"+name, value) }
-	counter(`routes_total{kind="intent"}`, count.Intent)
-	counter(`routes_total{kind="assigned"}`, count.Assigned)
-	counter(`routes_total{kind="announced"}`, count.Announced)
-	counter(`routes_total{kind="withdrawn"}`, count.Withdrawn)
-	counter(`routes_total{kind="reflected"}`, count.Reflected)
-	counter(`routes_total{kind="fed"}`, count.Fed)
-	counter(`routes_total{kind="snapshot"}`, count.Snapshot)
-	counter("sent_bytes_total", sent)
-	counter("updates_total", count.Updates)
-	counter("forged_announcements_total", count.Forged)
-	counter("table_repairs_total", count.Repairs)
-
-	gauge := func(name string, value float64) { metrics.WriteGaugeFloat64(w, "perch_reflector_"+name, value) }
-	gauge("intent_seq", float64(status.Intent))
-	gauge("cursor_seq", float64(status.Cursor))
-	gauge(`sessions{role="host"}`, float64(status.Hosts))
-	gauge(`sessions{role="reflector"}`, float64(status.Peers))
-	gauge(`sessions{role="control"}`, float64(status.Controls))
-	gauge("fed_hosts", float64(status.Fed))
-	gauge("owed_routes", float64(status.Owed))
-	gauge("pace_seconds", status.Pace.Seconds())
-	sound := 0.0
-	if status.Sound {
-		sound = 1
+func (m meters) read() reading {
+	taken := make(chan reading, 1)
+	if !m.call(m.urgent, func() { taken <- reading{m.relay.Status(), m.relay.Counters, m.outbox.Bytes} }) {
+		return reading{}
 	}
-	gauge("sound", sound)
-	metrics.WriteProcessMetrics(w)
+	return <-taken
+}
+
+// Unready implements monitor.Source.
+func (m meters) Unready() string { return m.read().unready() }
+
+// unready is strict enough that another reflector may be stopped once it is "".
+func (r reading) unready() string {
+	switch {
+	case r.Controls == 0:
+		return "it reaches no control server; its log says why"
+	case !r.Current:
+		return "it has yet to catch up with a leader of the control servers"
+	case !r.Sound:
+		return "it reaches neither a majority of the control servers nor most hosts"
+	case !r.Judging:
+		return "it is giving the hosts a few seconds to find it"
+	}
+	return ""
+}
+
+// Metrics implements monitor.Source.
+func (m meters) Metrics() *monitor.Page {
+	r := m.read()
+	p := monitor.NewPage(m.self, r.unready() == "")
+	p.Family("perch_reflector_routes_total", "counter", "Routes taken and sent, once for each receiver.")
+	routes := func(kind string, n uint64) { p.Sample(`perch_reflector_routes_total{kind="`+kind+`"}`, float64(n)) }
+	routes("intent", r.count.Intent)
+	routes("assigned", r.count.Assigned)
+	routes("announced", r.count.Announced)
+	routes("withdrawn", r.count.Withdrawn)
+	routes("reflected", r.count.Reflected)
+	routes("fed", r.count.Fed)
+	routes("snapshot", r.count.Snapshot)
+	p.Counter("perch_reflector_sent_bytes_total", "Bytes sent, before TLS.", float64(r.sent))
+	p.Counter("perch_reflector_updates_total", "Messages that carried the feed.", float64(r.count.Updates))
+	p.Counter("perch_reflector_forged_announcements_total", "Announcements that the intent contradicts.", float64(r.count.Forged))
+	p.Counter("perch_reflector_table_repairs_total", "Hosts' tables that differed, and were sent a snapshot.", float64(r.count.Repairs))
+
+	p.Gauge("perch_reflector_intent_seq", "The last change heard from the control servers.", float64(r.Intent))
+	p.Gauge("perch_reflector_cursor_seq", "The last change let into the feed.", float64(r.Cursor))
+	p.Family("perch_reflector_sessions", "gauge", "Sessions, by the role at the other end.")
+	p.Sample(`perch_reflector_sessions{role="host"}`, float64(r.Hosts))
+	p.Sample(`perch_reflector_sessions{role="reflector"}`, float64(r.Peers))
+	p.Sample(`perch_reflector_sessions{role="control"}`, float64(r.Controls))
+	p.Gauge("perch_reflector_fed_hosts", "Hosts that take their feed from this reflector.", float64(r.Fed))
+	p.Gauge("perch_reflector_owed_routes", "Routes that their hosts have yet to announce.", float64(r.Owed))
+	p.Gauge("perch_reflector_pace_seconds", "How long one round of the hosts takes.", r.Pace.Seconds())
+	p.Flag("perch_reflector_sound", "Whether it reaches a control majority, or most hosts.", r.Sound)
+	return p
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"sync"
 
+	"github.com/kestrel-mobile/perch/internal/monitor"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/relay"
@@ -22,7 +23,7 @@ type Config struct {
 	Node    *node.Dir
 	DataDir string
 	Listen  string
-	Metrics string // the address for Prometheus; none if empty
+	Metrics string // where to serve package monitor; nowhere if empty
 	Logger  *slog.Logger
 }
 
@@ -46,9 +47,7 @@ func Run(ctx context.Context, config Config) error {
 	r := newLoop(running, relay.Config{ID: self.ID, Controls: len(members.Controls), Seed: rand.Uint64(), Logger: config.Logger, Expires: config.Node.Expires})
 
 	tasks.Go(func() { stop(witness.Serve(running, config.DataDir, endpoint, config.Logger)) })
-	if config.Metrics != "" {
-		tasks.Go(func() { stop(r.serveMetrics(running, config.Metrics)) })
-	}
+	tasks.Go(func() { monitor.Serve(running, config.Metrics, meters{r, config.Node}, config.Logger) })
 	poller, err := session.NewPoller()
 	if err != nil {
 		return err

@@ -193,6 +193,8 @@ type Status struct {
 	Intent, Cursor                    route.Seq
 	Hosts, Fed, Peers, Controls, Owed int
 	Sound                             bool
+	Current                           bool // it feeds, and has all that a leader had when it started
+	Judging                           bool // it has been sound for long enough to say who is down
 	Pace                              time.Duration
 }
 
@@ -201,6 +203,7 @@ func (r *Relay) Status() Status {
 	s := Status{Peers: len(r.peers), Controls: len(r.controls), Sound: r.verdicts.Sound, Pace: r.round.pace(len(r.hosts))}
 	if r.rib != nil {
 		s.Intent, s.Cursor, s.Owed = r.rib.Intent(), r.rib.Cursor(), r.rib.Owed()
+		s.Current, s.Judging = r.feed.warm && s.Intent >= r.upward.floor, r.verdicts.Complete
 	}
 	for h := range r.eachHost {
 		if s.Hosts++; h.subscribed {

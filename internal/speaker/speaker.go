@@ -73,7 +73,7 @@ func (s *Speaker) Ready() bool { return s.ready }
 
 // Connect begins a session with a reflector.
 func (s *Speaker) Connect(reflector int, link wire.Link, now time.Duration) {
-	if !s.connected() && s.ready {
+	if s.Sessions() == 0 && s.ready {
 		s.patientUntil = now + patience
 	}
 	s.sessions[reflector] = &session{link: link, heard: now}
@@ -242,13 +242,14 @@ func (s *Speaker) report(link wire.Link) {
 	}
 }
 
-func (s *Speaker) connected() bool {
+// Sessions returns how many reflectors the host has a session with.
+func (s *Speaker) Sessions() (n int) {
 	for _, session := range s.sessions {
 		if session != nil {
-			return true
+			n++
 		}
 	}
-	return false
+	return n
 }
 
 func send(link wire.Link, m wire.Message) { link.Queue(wire.Encode(m)) }

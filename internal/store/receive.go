@@ -114,7 +114,7 @@ func (v service) Vote(req *raft.RequestVoteRequest, reply *Reply[raft.RequestVot
 	if err != nil {
 		return err
 	}
-	req.LeadershipTransfer = n.leaderIsSilent()
+	req.LeadershipTransfer = req.LeadershipTransfer || n.leaderIsSilent()
 	return pass(n, req, nil, reply)
 }
 

@@ -177,11 +177,6 @@ func (transport) AppendEntriesPipeline(raft.ServerID, raft.ServerAddress) (raft.
 // the back of its main goroutine. See [service.Append] for what is done instead.
 func (transport) SetHeartbeatHandler(func(raft.RPC)) {}
 
-// TimeoutNow serves transfers of the lead, which the store never asks for.
-func (transport) TimeoutNow(raft.ServerID, raft.ServerAddress, *raft.TimeoutNowRequest, *raft.TimeoutNowResponse) error {
-	return errors.ErrUnsupported
-}
-
 func (t transport) Consumer() <-chan raft.RPC                                { return t.inbox }
 func (t transport) LocalAddr() raft.ServerAddress                            { return raft.ServerAddress(t.store.name) }
 func (transport) EncodePeer(_ raft.ServerID, addr raft.ServerAddress) []byte { return []byte(addr) }

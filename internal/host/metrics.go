@@ -1,0 +1,36 @@
+package host
+
+import "github.com/kestrel-mobile/perch/internal/monitor"
+
+// Unready implements monitor.Source.
+func (a *agent) Unready() string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	switch _, fed := a.speaker.Feed(); {
+	case !fed && a.speaker.Ready():
+		return "it reaches no reflector, and forwards by the routes that it last had"
+	case !fed:
+		return "no reflector feeds it yet; its log says why"
+	case !a.speaker.Ready():
+		return "it is catching up, and forwards nothing until it has"
+	}
+	return ""
+}
+
+// Metrics implements monitor.Source. They are few, as each is a series for every
+// host, and none walks the table, as packets wait meanwhile.
+func (a *agent) Metrics() *monitor.Page {
+	a.mu.Lock()
+	progress, sessions, fleet := a.table.Progress(), a.speaker.Sessions(), a.table.FleetSize()
+	a.mu.Unlock()
+
+	p := monitor.NewPage(a.Node, a.Unready() == "")
+	p.Gauge("perch_host_cursor_seq", "The last change in the table.", float64(progress.Cursor))
+	p.Gauge("perch_host_routes", "Blocks, exceptions and markers in the table.", float64(progress.Routes))
+	p.Gauge("perch_host_known_hosts", "Hosts in the table.", float64(fleet))
+	p.Gauge("perch_host_sessions", "Reflectors that this host has a session with.", float64(sessions))
+	p.Family("perch_host_dropped_packets_total", "counter", "Packets that were malformed, or came from outside the fleet.")
+	p.Sample(`perch_host_dropped_packets_total{reason="malformed"}`, float64(a.plane.Malformed.Load()))
+	p.Sample(`perch_host_dropped_packets_total{reason="foreign"}`, float64(a.plane.Foreign.Load()))
+	return p
+}
