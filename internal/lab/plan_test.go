@@ -15,16 +15,19 @@ func TestPlanSpreadsHostsEvenly(t *testing.T) {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}
 
-	// Nodes listen on every address, and name each other as the plan does.
+	// Nodes listen on every address, leave the next host its ports, and name each other as the plan does.
 	standIns := testLab(t, 1, installStandIns)
 	l := plan.newLab(t.TempDir())
 	l.LogDir = t.TempDir()
 	must(t, l.install(plan, plan.Nodes, standIns.Dir()))
 	argv := l.Node("host-5").Argv
-	for _, word := range []string{"0.0.0.0:4792", "0.0.0.0:4793", "reflector-1=b:7410,reflector-2=c:7410"} {
+	for _, word := range []string{"0.0.0.0:4792", "off"} {
 		if !slices.Contains(argv, word) {
 			t.Errorf("host-5 runs as %q, without %s", argv, word)
 		}
+	}
+	if got := l.Node("host-5").Probe + " " + plan.roster().Reflectors[1].Addr; got != "e:4793 c:7410" {
+		t.Errorf("host-5's probes and reflector-2 are at %s", got)
 	}
 }
 

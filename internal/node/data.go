@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-
-	"github.com/kestrel-mobile/perch/internal/disk"
 )
 
 // DataFormat numbers the layout of a data directory and of all that is in it.
@@ -41,7 +39,8 @@ func (d *Dir) Claim(dataDir string) error {
 	case err != nil:
 		return fmt.Errorf("cannot use the data directory (%w): name another with --data-dir", err)
 	case json.Unmarshal(text, &found) != nil || found.Format == 0:
-		return disk.Damaged(path, "it cannot be read")
+		return fmt.Errorf("%s is damaged: it cannot be read. Nothing was changed. Check the disk, move the data directory aside, "+
+			"and let the other nodes refill an empty one. If no other control server has the data, see 'perch restore --help'", path)
 	case found.Format > DataFormat:
 		return fmt.Errorf("%s is in format %d, and this Perch reads only %d. Nothing was changed: run the newer Perch that wrote it", dataDir, found.Format, DataFormat)
 	case found.Format < DataFormat:
