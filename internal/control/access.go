@@ -30,6 +30,9 @@ var audiences = map[string]audience{
 	"GET /healthz":      anyone,
 	"GET /readyz":       anyone,
 
+	"GET /{$}":            anyone, // the console, whose files hold no data
+	"GET /console/{file}": anyone,
+
 	"/": bearers, // which says that there is no such endpoint
 
 	"GET /v1/tenants":                         tenants,
@@ -44,6 +47,7 @@ var audiences = map[string]audience{
 	"GET /metrics":                  readers,
 	"GET /v1/series":                readers,
 	"GET /v1/status":                readers,
+	"GET /v1/search":                readers,
 	"GET /v1/hosts":                 readers,
 	"GET /v1/hosts/{host}":          readers,
 	"GET /v1/hosts/{host}/routes":   readers,

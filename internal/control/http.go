@@ -15,6 +15,7 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/console"
 	"github.com/kestrel-mobile/perch/internal/intent"
 )
 
@@ -53,6 +54,9 @@ func (s *server) handler() http.Handler {
 	s.addTokens(v1)
 	s.addReads(v1)
 	s.addLooks(v1)
+	s.addSearch(v1)
+	mux.HandleFunc("GET /{$}", console.Serve)
+	mux.HandleFunc("GET /console/{file}", console.Serve)
 	mux.HandleFunc("GET /metrics", s.meters.serve)
 	mux.HandleFunc("GET /healthz", s.meters.serve)
 	mux.HandleFunc("GET /readyz", s.meters.serve)
