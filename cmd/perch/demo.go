@@ -14,7 +14,8 @@ func demoCommand() *cobra.Command {
 		Use:   "demo",
 		Short: "Start a small cluster, move a VM under load, and watch packets follow it",
 		Long: `Start a small cluster, give two tenants the same address, move a VM under load,
-and watch packets follow it. On a terminal the cluster then stays up until Ctrl-C.`,
+and watch packets follow it. On a terminal the cluster then stays up, with its
+web console, until you press Enter.`,
 		Args: exactly(0),
 	}
 	var demo cli.Demo
@@ -23,7 +24,7 @@ and watch packets follow it. On a terminal the cluster then stays up until Ctrl-
 	cmd.Flags().BoolVar(&demo.Stay, "stay", term.IsTerminal(int(os.Stdin.Fd())) && term.IsTerminal(int(os.Stdout.Fd())),
 		"stay up afterwards, as on a terminal")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		demo.Out, demo.Program = cmd.OutOrStdout(), os.Args[0]
+		demo.In, demo.Out, demo.Program = cmd.InOrStdin(), cmd.OutOrStdout(), os.Args[0]
 		problem, err := demo.Run(cmd.Context())
 		if err == nil && problem != "" {
 			return problemf("%s", problem)

@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
@@ -14,8 +16,8 @@ import (
 
 const (
 	demoRate = 300 // changes a second: the peak of a fleet of 4,000
-	// demoLoadLength outlasts the tour, even on a slow machine.
-	demoLoadLength = time.Minute
+	// demoLoadLength outlasts the tour, and fills the console's charts.
+	demoLoadLength = 10 * time.Minute
 	demoCIDR       = "10.0.0.0/16"
 )
 
@@ -24,8 +26,9 @@ const (
 type Demo struct {
 	Dir     string
 	Hosts   int
-	Stay    bool // keep the lab up afterwards, until the context ends
+	Stay    bool // keep the lab up afterwards, until In has a line or the context ends
 	Program string
+	In      io.Reader
 	Out     io.Writer
 
 	cluster *Cluster
@@ -52,11 +55,14 @@ func (d *Demo) Run(ctx context.Context) (problem string, err error) {
 	defer d.cluster.Close()
 
 	d.sameAddress(ctx)
-	d.underLoad(ctx, func() { d.move(ctx) })
-	if d.going() && d.Stay {
-		d.suggest()
-		l.Wait(ctx)
-	}
+	d.underLoad(ctx, func() {
+		d.move(ctx)
+		d.console(ctx, l)
+		if d.going() && d.Stay {
+			d.suggest()
+			d.waitForEnter(ctx, l)
+		}
+	})
 	return d.problem, d.err
 }
 
@@ -158,8 +164,36 @@ func (d *Demo) ping(ctx context.Context, vm, from, host string) {
 	}
 }
 
+// console prints a follower's address, so that the page outlives a kill of the leader.
+func (d *Demo) console(ctx context.Context, l *lab.Lab) {
+	if !d.going() {
+		return
+	}
+	server := l.API[0]
+	if leader, err := l.Leader(ctx); err == nil && leader == l.Controls()[0] {
+		server = l.API[1]
+	}
+	if !d.Stay {
+		d.say("The web console is at %s/ while the lab is up. To keep it up, run this on a terminal, or with --stay.", server)
+		return
+	}
+	d.say("Watch it all in the web console. Your browser will warn you first, as the lab is its own certificate authority.")
+	fmt.Fprintf(d.Out, "\n  %s/#token=%s\n", server, url.QueryEscape(l.Token))
+}
+
+func (d *Demo) waitForEnter(ctx context.Context, l *lab.Lab) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		if _, err := bufio.NewReader(d.In).ReadString('\n'); err == nil { // no input at all is not Enter
+			stop()
+		}
+	}()
+	l.Wait(ctx)
+}
+
 func (d *Demo) suggest() {
-	d.say("The cluster stays up until Ctrl-C. Some things to try in another terminal:")
+	d.say("The cluster stays up until you press Enter. Some things to try in another terminal:")
 	fmt.Fprintf(d.Out, `
   export PERCH_LAB=%[2]s
   %[1]s vm move blue/web host-1 --wait     back home: the exception goes
