@@ -1,0 +1,73 @@
+// Package deploy_test holds the files of this directory to the programs that read them.
+package deploy_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-mobile/perch/internal/lab"
+	"github.com/kestrel-mobile/perch/internal/lab/labtest"
+)
+
+func TestMain(m *testing.M) {
+	// In a network of its own, Prometheus finds its port free.
+	if err := lab.Isolate(); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	os.Exit(m.Run())
+}
+
+func TestTheRulesPassTheirOwnTests(t *testing.T) {
+	promtool := labtest.Need(t, "promtool", "prometheus")
+	run(t, "", promtool, "check", "rules", "--lint-fatal", "prometheus/alerts.yml")
+	run(t, "", promtool, "test", "rules", "prometheus/alerts_test.yml")
+}
+
+func TestSystemdAcceptsTheUnits(t *testing.T) {
+	analyze, bin := labtest.Need(t, "systemd-analyze", "systemd"), labtest.Bin(t)
+	for _, role := range []string{"control", "reflector", "host"} {
+		name := "perch-" + role + ".service"
+		unit := filepath.Join(t.TempDir(), name)
+		write(t, unit, strings.ReplaceAll(read(t, "systemd/"+name), "/usr/local/bin", bin))
+		if complaints := run(t, "", analyze, "verify", unit); strings.Contains(complaints, name) {
+			t.Errorf("%s", complaints) // a mistyped setting is only a warning
+		}
+		run(t, "", analyze, "security", "--offline=true", "--threshold=20", unit) // of 100, for a service with no limits
+	}
+}
+
+// run returns what a program printed, if it succeeded.
+func run(t *testing.T, input, program string, args ...string) string {
+	t.Helper()
+	cmd := exec.Command(program, args...)
+	cmd.Stdin = strings.NewReader(input)
+	output, err := cmd.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", cmd, err, output)
+	}
+	return string(output)
+}
+
+func read(t *testing.T, path string) string {
+	t.Helper()
+	text, err := os.ReadFile(path)
+	must(t, err)
+	return string(text)
+}
+
+func write(t *testing.T, path, text string) {
+	t.Helper()
+	must(t, os.WriteFile(path, []byte(text), 0o600))
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,95 @@
+# Run with: promtool test rules alerts_test.yml
+#
+# Each test lists all the alerts that fire, so it also shows that no other does.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+
+tests:
+  - name: a healthy cluster, through an election, a restart and the crash of a host
+    interval: 15s
+    input_series:
+      - {series: 'perch_is_leader{instance="a"}', values: 1x20 0x60}
+      - {series: 'perch_is_leader{instance="b"}', values: 0x21 1x60}
+      - {series: 'perch_api_requests_total{operation="move-vm",status="503"}', values: 0x20 900x60}
+      - {series: 'perch_api_requests_total{operation="get-summary",status="503"}', values: 0+100x80}
+      - {series: 'perch_time_to_last_host_seconds_count{instance="b"}', values: 0+15x80}
+      - {series: 'perch_time_to_last_host_seconds_bucket{instance="b",le="3"}', values: 0+15x30 461+15x50}
+      - {series: 'perch_reflectors_heard{instance="a"}', values: 0x80}
+      - {series: 'perch_reflectors_heard{instance="b"}', values: 3x80}
+      - {series: 'perch_hosts_down{instance="a"}', values: 4000x80}
+      - {series: 'perch_hosts_down{instance="b"}', values: 0x30 1 1 0x50}
+      - {series: 'perch_hosts_up{instance="a"}', values: 0x80}
+      - {series: 'perch_hosts_up{instance="b"}', values: 4000x80}
+      - {series: 'up{job="perch-control",instance="a"}', values: 1x20 0 0 1x60}
+      - {series: 'process_start_time_seconds{job="perch-control",instance="a"}', values: 1x20 300x60}
+      - {series: 'perch_reflector_sessions{instance="r",role="reflector"}', values: 2x80}
+      - {series: 'perch_members{instance="r",role="reflector"}', values: 3x80}
+      - {series: 'perch_certificate_renewal_timestamp_seconds{instance="r"}', values: 0x80}
+      - {series: 'perch_certificate_expiry_timestamp_seconds{instance="r"}', values: 6000x80}
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertstate="firing"}[20m])
+        eval_time: 20m
+        exp_samples: []
+
+  - name: the majority is lost, and so are the reflectors
+    interval: 15s
+    input_series:
+      - {series: 'perch_is_leader{instance="a"}', values: 0x40}
+      - {series: 'perch_ready{instance="a"}', values: 0x40}
+      - {series: 'perch_reflectors_heard{instance="a"}', values: 0x40}
+      - {series: 'perch_hosts_down{instance="a"}', values: 4000x40}
+      - {series: 'perch_api_requests_total{operation="move-vm",status="503"}', values: 0+4500x40}
+      - {series: 'up{job="perch-control",instance="b"}', values: 0x40}
+    promql_expr_test:
+      - expr: &firing group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="PerchNoLeader"}', value: 1}
+          - {labels: '{alertname="PerchNoReflector"}', value: 1}
+          - {labels: '{alertname="PerchNodeNotReady"}', value: 1}
+          - {labels: '{alertname="PerchServerDown"}', value: 1}
+          - {labels: '{alertname="PerchWritesFailing"}', value: 1}
+
+  - name: overload, with a rack down
+    interval: 15s
+    input_series:
+      - {series: 'perch_is_leader{instance="a"}', values: 1x60}
+      - {series: 'perch_time_to_last_host_seconds_count{instance="a"}', values: 0+15x60}
+      - {series: 'perch_time_to_last_host_seconds_bucket{instance="a",le="3"}', values: 0+14x60}
+      - {series: 'perch_api_requests_total{operation="batch",status="429"}', values: 0+100x60}
+      - {series: 'perch_commit_seconds_bucket{le="0.512"}', values: 0+10x60}
+      - {series: 'perch_commit_seconds_bucket{le="1.024"}', values: 0+20x60}
+      - {series: 'perch_commit_seconds_bucket{le="+Inf"}', values: 0+20x60}
+      - {series: 'perch_reflectors_heard{instance="a"}', values: 3x60}
+      - {series: 'perch_hosts_down{instance="a"}', values: 400x60}
+      - {series: 'perch_hosts_up{instance="a"}', values: 3600x60}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="PerchChangesSlow"}', value: 1}
+          - {labels: '{alertname="PerchCommitsSlow"}', value: 1}
+          - {labels: '{alertname="PerchHostsDown"}', value: 1}
+          - {labels: '{alertname="PerchManyHostsDown"}', value: 1}
+          - {labels: '{alertname="PerchWritesThrottled"}', value: 1}
+
+  - name: a reflector with every trouble that leaves it running
+    interval: 15s
+    input_series:
+      - {series: 'perch_is_leader{instance="a"}', values: 1x60}
+      - {series: 'perch_reflector_sessions{instance="r",role="reflector"}', values: 1x60}
+      - {series: 'perch_members{instance="r",role="reflector"}', values: 3x60}
+      - {series: 'perch_reflector_table_repairs_total{instance="r"}', values: 0x10 1x50}
+      - {series: 'perch_reflector_forged_announcements_total{instance="r"}', values: 0x10 1x50}
+      - {series: 'process_start_time_seconds{job="perch-reflector",instance="r"}', values: 0+15x60}
+      - {series: 'perch_certificate_renewal_timestamp_seconds{instance="r"}', values: 0x60}
+      - {series: 'perch_certificate_expiry_timestamp_seconds{instance="r"}', values: 1000x60}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="PerchCertificateNotRenewed"}', value: 1}
+          - {labels: '{alertname="PerchForgedAnnouncement"}', value: 1}
+          - {labels: '{alertname="PerchLinksMissing"}', value: 1}
+          - {labels: '{alertname="PerchNodeRestarting"}', value: 1}
+          - {labels: '{alertname="PerchTableDiffered"}', value: 1}
