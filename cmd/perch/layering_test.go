@@ -18,7 +18,7 @@ var layers = [][]string{
 	{"internal/pki", "internal/node", "internal/port", "internal/settings", "internal/monitor", "internal/session", "internal/disk", "internal/link", "internal/store", "internal/witness", "internal/dataplane"},
 	{"internal/control", "internal/console", "internal/reflector", "internal/host", "internal/sim"},
 	outside,
-	{"cmd", "bench", "internal/planted"},
+	{"cmd", "bench", "deploy", "internal/planted"},
 }
 
 // pure packages are rules that the daemons and the simulator drive alike.
