@@ -63,6 +63,8 @@ func Open(path string, role pki.Role) (d *Dir, err error) {
 		if d.Authority, err = pki.LoadAuthority(path); err != nil {
 			return nil, err
 		}
+	} else if err := d.Expired(); err != nil { // a control server can sign its own
+		return nil, err
 	}
 	err = d.read(RosterFile, func(text string) error {
 		return errors.Join(json.Unmarshal([]byte(text), &d.roster), d.roster.Check())

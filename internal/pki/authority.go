@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -109,14 +110,21 @@ func (a *Authority) Sign(id Identity, key *ecdsa.PublicKey, addresses ...string)
 	return a.sign(template, key)
 }
 
-// Renew signs a certificate of its own again. The answer is of use only to whoever
-// has the same key, so it does not matter who asks.
+// Recognize returns whose a certificate is, if the authority signed it, however long ago.
+func (a *Authority) Recognize(cert *x509.Certificate) (Identity, error) {
+	if err := cert.CheckSignatureFrom(a.cert); err != nil {
+		return Identity{}, fmt.Errorf("the certificate of %.80s is not this cluster's: %w", cert.Subject.CommonName, err)
+	}
+	return IdentityOf(cert)
+}
+
+// Renew signs a certificate of its own again, even one that has expired.
 func (a *Authority) Renew(old *x509.Certificate) (*x509.Certificate, error) {
-	id, err := verify(old, poolOf(a.cert))
+	id, err := a.Recognize(old)
 	if err != nil {
 		return nil, err
 	}
-	addresses := old.DNSNames[:len(old.DNSNames):len(old.DNSNames)]
+	addresses := slices.Clone(old.DNSNames)
 	for _, ip := range old.IPAddresses {
 		addresses = append(addresses, ip.String())
 	}

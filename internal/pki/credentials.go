@@ -93,24 +93,37 @@ func (c *Credentials) Expires() time.Time { return c.Certificate().Leaf.NotAfter
 // life, so that a node can be away for the other two.
 func (c *Credentials) RenewAt() time.Time {
 	cert := c.Certificate().Leaf
+	if now := time.Now(); now.Before(cert.NotBefore) { // it was signed by a clock that was wrong
+		return now
+	}
 	signed := cert.NotBefore.Add(clockSlack)
 	return signed.Add(cert.NotAfter.Sub(signed) / 3)
 }
 
-// Replace takes a renewed certificate, from a messenger who need not be trusted,
-// and reports whether it is newer than the one in use. Sessions that are open
-// carry on, as TLS looks at a certificate only in the handshake.
-func (c *Credentials) Replace(cert *x509.Certificate) (bool, error) {
-	if id, err := verify(cert, c.roots); err != nil {
-		return false, err
-	} else if id != c.Identity || !c.key.PublicKey.Equal(cert.PublicKey) {
-		return false, fmt.Errorf("the certificate for %s is not this node's", id.Name)
+// Expired returns nil until the certificate has expired, and then what to do.
+func (c *Credentials) Expired() error {
+	end := c.Certificate().Leaf.NotAfter
+	if !time.Now().After(end) {
+		return nil
 	}
-	newer := cert.NotBefore.After(c.Certificate().Leaf.NotBefore)
-	if newer {
-		c.use(cert)
+	return fmt.Errorf("the certificate of %s expired at %s: if this machine's clock is right, get a token from 'perch invite %s --name %[1]s', "+
+		"and run 'perch join TOKEN' here; the node keeps its id and all that it has", c.Name, end.Format(time.RFC3339), c.Role)
+}
+
+// Replace takes a renewed certificate, from a messenger who need not be trusted.
+// Sessions that are open carry on, as TLS looks at a certificate only in the handshake.
+func (c *Credentials) Replace(cert *x509.Certificate) error {
+	id, err := verify(cert, c.roots)
+	switch old := c.Certificate().Leaf; {
+	case err != nil:
+		return err
+	case id != c.Identity || !c.key.PublicKey.Equal(cert.PublicKey):
+		return fmt.Errorf("the certificate for %s is not this node's", id.Name)
+	case cert.Equal(old) || cert.NotBefore.Before(old.NotBefore) && old.NotBefore.Before(time.Now()):
+		return errors.New("the certificate is no newer than the one in use")
 	}
-	return newer, nil
+	c.use(cert)
+	return nil
 }
 
 // Verify returns who presented a chain, if this cluster's authority signed it.
