@@ -19,6 +19,7 @@ import (
 type Config struct {
 	Servers []string // the control servers, as https://host:port
 	CAFile  string   // the cluster's ca.pem; the system's roots if empty
+	CA      []byte   // its contents, in place of CAFile
 	Token   string
 
 	// Patience bounds a call with all its attempts. The default is 15 s.
@@ -51,14 +52,16 @@ func New(cfg Config) (*Client, error) {
 	cfg.Patience = cmp.Or(cfg.Patience, 15*time.Second)
 	cfg.Hedge = cmp.Or(cfg.Hedge, 200*time.Millisecond)
 
-	var roots *x509.CertPool
 	if cfg.CAFile != "" {
-		pem, err := os.ReadFile(cfg.CAFile)
-		if err != nil {
+		var err error
+		if cfg.CA, err = os.ReadFile(cfg.CAFile); err != nil {
 			return nil, fmt.Errorf("reading the cluster's CA: %w", err)
 		}
-		if roots = x509.NewCertPool(); !roots.AppendCertsFromPEM(pem) {
-			return nil, fmt.Errorf("%s holds no certificate: name the cluster's ca.pem", cfg.CAFile)
+	}
+	var roots *x509.CertPool
+	if cfg.CA != nil {
+		if roots = x509.NewCertPool(); !roots.AppendCertsFromPEM(cfg.CA) {
+			return nil, fmt.Errorf("%s holds no certificate: name the cluster's ca.pem", cmp.Or(cfg.CAFile, "the CA"))
 		}
 	}
 	// With HTTP/2 one warm connection carries a burst, and giving up on an
@@ -123,6 +126,9 @@ func (c *Client) Warm(ctx context.Context) error {
 	return errors.Join(errs...)
 }
 
+// CA returns the certificate that the client trusts, in PEM, or nil if it trusts the system's.
+func (c *Client) CA() []byte { return c.cfg.CA }
+
 // Close drops the client's idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
@@ -131,6 +137,7 @@ type servers struct {
 	mu        sync.Mutex
 	list      []server
 	preferred int
+	directory Directory
 }
 
 type server struct {

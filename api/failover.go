@@ -175,6 +175,7 @@ func (c *Client) attempt(ctx context.Context, server int, r request) outcome {
 		return outcome{server: server, err: err, unknown: true}
 	}
 
+	c.servers.learn(resp.Header.Get(ServersHeader))
 	o := outcome{server: server, status: resp.StatusCode, body: body}
 	if o.status < 300 {
 		c.servers.served(server, resp.Header.Get(ServerHeader), resp.Header.Get(LeaderHeader))

@@ -19,6 +19,7 @@ func clientCommand[T any](
 ) *cobra.Command {
 	var target cli.Target
 	flags := cmd.Flags()
+	flags.StringVar(&target.Settings, "config", "", "the `FILE` of client settings from 'perch init', if not ~/.config/perch/client.json ($PERCH_CONFIG)")
 	flags.StringVar(&target.Lab, "lab", "", "use the running lab in `DIR` ($PERCH_LAB)")
 	flags.StringSliceVar(&target.Servers, "server", nil, "a control server's `URL`; name them all to ride out a failure ($PERCH_SERVER)")
 	flags.StringVar(&target.CAFile, "ca", "", "the cluster's ca.pem `FILE` ($PERCH_CA)")

@@ -15,10 +15,10 @@ var layers = [][]string{
 	{"api", "probe"},
 	{"internal/route", "internal/roster", "internal/wire"},
 	pure,
-	{"internal/pki", "internal/node", "internal/port", "internal/settings", "internal/monitor", "internal/session", "internal/disk", "internal/link", "internal/store", "internal/witness", "internal/dataplane"},
+	{"internal/pki", "internal/node", "internal/port", "internal/settings", "internal/monitor", "internal/session", "internal/renew", "internal/disk", "internal/link", "internal/store", "internal/witness", "internal/dataplane"},
 	{"internal/control", "internal/console", "internal/reflector", "internal/host", "internal/sim"},
 	outside,
-	{"cmd", "bench", "deploy", "internal/planted"},
+	{"cmd", "internal/enrol", "bench", "deploy", "internal/planted"},
 }
 
 // pure packages are rules that the daemons and the simulator drive alike.

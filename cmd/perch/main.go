@@ -40,6 +40,9 @@ Exit status: 0 fine, 1 could not run, 2 ran and found a problem.`,
 	})
 	for _, command := range []func() *cobra.Command{
 		// One line for each noun.
+		initCommand,
+		inviteCommand,
+		joinCommand,
 		tenantCommand,
 		vmCommand,
 		hostCommand,

@@ -23,9 +23,10 @@ import (
 const patience = 7 * time.Second
 
 // A Target is the flags that say which cluster to use. What they leave open is
-// taken from a lab that they name, and then from the environment.
+// taken from a lab that they name, then from the environment, and last from the settings.
 type Target struct {
 	Lab       string
+	Settings  string // the file
 	Servers   []string
 	CAFile    string
 	Token     string
@@ -35,8 +36,9 @@ type Target struct {
 // A Cluster is a client, and what else is known of the cluster that it reaches.
 type Cluster struct {
 	*api.Client
-	servers []string
-	lab     *lab.Lab // nil if the cluster was not named as one
+	servers  []string
+	lab      *lab.Lab // nil if the cluster was not named as one
+	settings string   // the file, if the CA is from there
 }
 
 // Connect returns the cluster that a target names. It sends nothing yet.
@@ -61,11 +63,18 @@ func Connect(t Target) (*Cluster, error) {
 	if len(t.Servers) == 0 {
 		t.Servers = fallback.Servers
 	}
-	if len(t.Servers) == 0 {
-		return nil, errors.New("say which cluster: give --lab DIR, or --server URL with --ca and --token-file; or set PERCH_LAB or PERCH_SERVER")
-	}
 	if t.Token == "" && t.TokenFile == "" {
 		t.Token, t.TokenFile = fallback.Token, fallback.TokenFile
+	}
+	config := api.Config{CAFile: cmp.Or(t.CAFile, fallback.CAFile), Patience: patience}
+	if config.CAFile == "" { // the settings' token goes only to servers that their CA vouches for
+		if config.CA, err = c.complete(&t); err != nil {
+			return nil, err
+		}
+	}
+	if len(t.Servers) == 0 {
+		return nil, fmt.Errorf("say which cluster: give --lab DIR, or --server URL with --ca and --token-file; or set PERCH_LAB or PERCH_SERVER\n"+
+			"Or copy to %s the settings that 'perch init' wrote, or run that to make a new cluster.", SettingsPath(""))
 	}
 	token, err := t.token()
 	if err != nil {
@@ -77,7 +86,8 @@ func Connect(t Target) (*Cluster, error) {
 		}
 	}
 	c.servers = t.Servers
-	c.Client, err = api.New(api.Config{Servers: t.Servers, CAFile: cmp.Or(t.CAFile, fallback.CAFile), Token: token, Patience: patience})
+	config.Servers, config.Token = t.Servers, token
+	c.Client, err = api.New(config)
 	return c, err
 }
 
@@ -120,7 +130,7 @@ func (c *Cluster) advice(err error) string {
 	case c.lab != nil && !c.lab.Spread:
 		return fmt.Sprintf("No control server answers. Bring them back with 'perch lab restart controls --dir %s'.", c.lab.Dir())
 	}
-	return "No control server answers at " + strings.Join(c.servers, ", ") + "."
+	return "No control server answers at " + strings.Join(c.servers, ", ") + ". Start 'perch control' there or, if those are gone, name another with --server."
 }
 
 var adviceByCode = map[string]string{

@@ -27,6 +27,8 @@ const (
 // audiences has every endpoint. One that is missing is for admins, and fails a test.
 var audiences = map[string]audience{
 	"GET /openapi.json": anyone,
+	"GET /v1/ca":        anyone,
+	"POST /v1/join":     invited,
 	"GET /healthz":      anyone,
 	"GET /readyz":       anyone,
 
@@ -56,6 +58,7 @@ var audiences = map[string]audience{
 
 	"PUT /v1/tenants/{tenant}":    admins,
 	"DELETE /v1/tenants/{tenant}": admins,
+	"DELETE /v1/hosts/{host}":     admins,
 	"PUT /v1/hosts/{host}":        admins,
 	"GET /v1/tokens":              admins,
 	"PUT /v1/tokens/{name}":       admins,

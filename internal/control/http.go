@@ -52,6 +52,7 @@ func (s *server) handler() http.Handler {
 	v1.UseMiddleware(s.measure, withinLimit)
 	s.addWrites(v1)
 	s.addTokens(v1)
+	s.addJoin(v1, mux)
 	s.addReads(v1)
 	s.addLooks(v1)
 	s.addSearch(v1)
@@ -122,6 +123,7 @@ func (d *door) HandleFunc(pattern string, handler func(http.ResponseWriter, *htt
 			writeProblem(w, problem)
 			return
 		}
+		w.Header().Set(api.ServersHeader, d.directory().String())
 		d.withinBudget(&d.requests, handler, w, r.WithContext(context.WithValue(r.Context(), visitKey{}, &visit{token, arrived})))
 	})
 }

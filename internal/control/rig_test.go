@@ -52,6 +52,11 @@ func (l *memoryLog) failAfter(grace int, err error) {
 	l.grace, l.err = grace, err
 }
 
+func (*memoryLog) AddMember(_ context.Context, _ pki.Role, m roster.Member) (roster.Member, roster.Roster, error) {
+	m.ID = 2
+	return m, roster.Roster{}, nil
+}
+
 func (*memoryLog) Leader() string  { return "control-1" }
 func (*memoryLog) IsLeader() bool  { return true }
 func (*memoryLog) HandOver()       {}

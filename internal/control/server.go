@@ -23,6 +23,8 @@ import (
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/port"
+	"github.com/kestrel-mobile/perch/internal/renew"
+	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/session"
 	"github.com/kestrel-mobile/perch/internal/store"
@@ -38,10 +40,11 @@ type Config struct {
 	// FirstToken, unless it is zero, becomes an admin's if the cluster has never known it.
 	FirstToken intent.Hash
 
-	ReleaseAfter time.Duration // how long a marker stays; zero is for ever
-	TimeEvery    time.Duration // how often a change is timed to the last host; zero is never
-	ShareBits    uint8         // counts only until the cluster has a tenant or a host
-	Logger       *slog.Logger
+	ReleaseAfter    time.Duration // how long a marker stays; zero is for ever
+	TimeEvery       time.Duration // how often a change is timed to the last host; zero is never
+	ShareBits       uint8         // counts only until the cluster has a tenant or a host
+	CertificateLife time.Duration // of those that this server signs
+	Logger          *slog.Logger
 }
 
 func (cfg Config) check() error {
@@ -50,6 +53,8 @@ func (cfg Config) check() error {
 		return fmt.Errorf("a CIDR cannot have 2^%d shares: use from 1 to %d share bits", cfg.ShareBits, route.MaxShareBits)
 	case cfg.TimeEvery != 0 && cfg.TimeEvery < time.Second:
 		return errors.New("timing a change makes every host answer, so do it once a second at most: give --time-every 1s or more, or 0 for never")
+	case cfg.CertificateLife < 3*time.Second:
+		return errors.New("a certificate that lasts under 3 s cannot be renewed in time: give a longer life, such as 720h")
 	case cfg.ReleaseAfter < 0:
 		return errors.New("a marker cannot be released before it is made: use a positive time, or 0 for never")
 	}
@@ -60,6 +65,7 @@ func (cfg Config) check() error {
 type replicatedLog interface {
 	Propose(ctx context.Context, cmd []byte) ([]byte, error)
 	Barrier(ctx context.Context) error
+	AddMember(context.Context, pki.Role, roster.Member) (roster.Member, roster.Roster, error)
 	Leader() string
 	IsLeader() bool
 	Waiting() string
@@ -105,6 +111,10 @@ func Run(ctx context.Context, cfg Config) error {
 	defer endpoint.Close()
 
 	s := newServer(cfg)
+	cfg.Node.Authority.Life = cfg.CertificateLife
+	if err := s.freshen(ctx); err != nil {
+		return err
+	}
 	members, _ := cfg.Node.Roster()
 	log, err := store.Open(store.Config{
 		Dir:        cfg.DataDir,
@@ -118,6 +128,8 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	s.store = log
 	cfg.Logger.Info("control server started", "name", s.name, "api", clients.Addr(), "listen", endpoint.Addr())
+	go renew.Keep(ctx, cfg.Node, s.renewOwn, cfg.Logger)
+	go renew.Serve(ctx, endpoint, pki.Reflector, s.renew)
 	err = s.serve(ctx, clients, endpoint.Listener(wire.ControlProtocol, pki.Reflector))
 	return errors.Join(err, log.Close())
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/monitor"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/renew"
 	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/session"
@@ -69,6 +70,7 @@ func Run(ctx context.Context, config Config) error {
 	defer sessions.Wait()
 	sessions.Go(func() { monitor.Serve(ctx, config.Metrics, a, a.Logger) })
 	dialer := session.Dialer{Credentials: config.Node.Credentials, From: config.Listen.Addr()}
+	sessions.Go(func() { renew.Keep(ctx, config.Node, renew.Upstream(config.Node, dialer), a.Logger) })
 	for i, reflector := range members.Reflectors {
 		sessions.Go(func() {
 			dialer.Maintain(ctx, reflector, pki.Reflector, wire.HostProtocol, a.Logger, func(conn *session.Conn) error { return a.serve(i, conn) })

@@ -17,6 +17,7 @@ type Command struct {
 	ShareBits uint8 // the proposer's setting; the first tenant or host fixes it for good
 	Ops       []Op
 	Token     *TokenOp
+	Join      *Join
 
 	// By is the token that asks, or zero for the server itself. Seed says that it is
 	// from the proposer's node directory, and so an admin's unless the state knows it.
@@ -41,8 +42,9 @@ type Reply struct {
 	Seq     route.Seq // no change that the results speak of comes after this one
 	Results []api.Result
 
-	// One of these answers a TokenOp.
+	// These answer a TokenOp or a Join.
 	Token   *api.Token
+	Host    *api.Registration
 	Problem *api.Problem
 }
 
@@ -71,6 +73,10 @@ func (s *State) Apply(cmd Command) Reply {
 		if t, reply.Problem = s.applyTokenOp(*cmd.Token); t != nil {
 			reply.Token = new(t.Token)
 		}
+	}
+	if cmd.Join != nil {
+		reply.Host, reply.Problem = s.join(*cmd.Join, cmd.ShareBits)
+		reply.Seq = s.Seq()
 	}
 	return reply
 }

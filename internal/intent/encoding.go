@@ -73,6 +73,7 @@ func (c *coder) command(cmd *Command) {
 	c.hash(&cmd.By)
 	c.bool(&cmd.Seed)
 	optional(c, &cmd.Token, (*coder).tokenOp)
+	optional(c, &cmd.Join, (*coder).join)
 }
 
 func (c *coder) tokenOp(op *TokenOp) {
@@ -100,6 +101,7 @@ func (c *coder) reply(r *Reply) {
 	number(c, &r.Seq)
 	list(c, &r.Results, (*coder).result)
 	optional(c, &r.Token, (*coder).token)
+	optional(c, &r.Host, (*coder).registration)
 	optional(c, &r.Problem, (*coder).problem)
 }
 
@@ -118,12 +120,7 @@ func (c *coder) result(r *api.Result) {
 		number(c, &t.ID)
 		c.address(&t.CIDR)
 	})
-	optional(c, &r.Host, func(c *coder, h *api.Registration) {
-		text(c, &h.Name)
-		number(c, &h.ID)
-		c.address(&h.Address)
-		number(c, &h.Share)
-	})
+	optional(c, &r.Host, (*coder).registration)
 	optional(c, &r.Problem, (*coder).problem)
 }
 
@@ -132,4 +129,11 @@ func (c *coder) problem(p *api.Problem) {
 	number(c, &p.Status)
 	text(c, &p.Detail)
 	text(c, &p.Code)
+}
+
+func (c *coder) registration(h *api.Registration) {
+	text(c, &h.Name)
+	number(c, &h.ID)
+	c.address(&h.Address)
+	number(c, &h.Share)
 }

@@ -67,6 +67,7 @@ func (s *State) deleteHost(name string) (receipt, *api.Problem) {
 	s.hosts[s.hostByID[h.ID]], s.hostsChanged = h, h.Seq
 	delete(s.hostByName, h.name)
 	delete(s.hostByAddr, h.Addr)
+	delete(s.nodeKeys, nameOf(hostRole, h.name))
 	s.blocks.clear(uint32(h.Block))
 	s.emit(route.Change{Host: &route.Host{ID: h.ID, Seq: h.Seq}})
 	return receipt{host: h.ID}, nil

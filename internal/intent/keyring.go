@@ -31,6 +31,7 @@ type Token struct {
 	api.Token
 	Hash      Hash
 	revokeKey string // the idempotency key that revoked it
+	usedBy    Hash   // the key of the node that joined by it, if it is an invitation for one
 }
 
 // Check returns a problem unless the token is good. A nil token is an unknown one.
@@ -54,8 +55,6 @@ func (t *Token) Permits(op api.Op) *api.Problem {
 		return nil
 	case t.Role == api.OneTenant && op.Tenant == t.Tenant && op.Verb != api.PutTenant && op.Verb != api.DeleteTenant:
 		return nil // any other op that names a tenant is about a VM, or is invalid
-	case t.Role == api.Invited && t.Joins == "host" && op.Verb == api.PutHost && (t.Node == "" || t.Node == op.Host):
-		return nil
 	}
 	return t.Forbidden()
 }
@@ -128,6 +127,7 @@ func (c *coder) keyring(k **Keyring) {
 		c.token(&(*t).Token)
 		c.hash(&(*t).Hash)
 		text(c, &(*t).revokeKey)
+		c.hash(&(*t).usedBy)
 	})
 	if c.reading {
 		*k = newKeyring(tokens)

@@ -3,6 +3,7 @@ package intent
 import (
 	"cmp"
 	"io"
+	"maps"
 	"slices"
 
 	"github.com/google/btree"
@@ -21,6 +22,7 @@ type Snapshot struct {
 	vms      *btree.BTreeG[vm]
 	markers  *btree.BTreeG[marker]
 	keyring  *Keyring
+	nodeKeys map[nodeName]Hash
 	receipts queue[receipt]
 	history  queue[route.Change]
 }
@@ -38,6 +40,7 @@ func (s *State) Snapshot() *Snapshot {
 		vms:      s.vms.Clone(),
 		markers:  s.markers.Clone(),
 		keyring:  s.keyring,
+		nodeKeys: maps.Clone(s.nodeKeys),
 		receipts: s.receipts.view(),
 		history:  s.history.view(),
 	}
@@ -94,6 +97,7 @@ func (snap *Snapshot) WriteTo(w io.Writer) (written int64, err error) {
 
 	c.header(&snap.header)
 	c.keyring(&snap.keyring)
+	c.nodeKeys(snap.nodeKeys)
 	list(c, &snap.tenants, (*coder).namedTenant)
 	list(c, &snap.hosts, (*coder).namedHost)
 	number(c, new(snap.vms.Len()))
@@ -136,6 +140,7 @@ func Restore(r io.Reader) (*State, error) {
 
 	c.header(&s.header)
 	c.keyring(&s.keyring)
+	c.nodeKeys(s.nodeKeys)
 	c.each(func() {
 		var t namedTenant
 		if c.namedTenant(&t); c.require(checkCIDR(t.CIDR.String()) == nil) {

@@ -33,6 +33,8 @@ type State struct {
 	lastShare    route.Share // no host has ever had a higher one
 	hostsChanged route.Seq
 
+	nodeKeys map[nodeName]Hash // the key that each node joined with; a removed host has none
+
 	keyring *Keyring
 	author  author // of the command that is being applied
 
@@ -95,6 +97,7 @@ func New() *State {
 		}),
 		markers:     btree.NewG(degree, func(a, b marker) bool { return a.key < b.key }),
 		markerQueue: btree.NewG(degree, func(a, b marker) bool { return a.seq < b.seq }),
+		nodeKeys:    map[nodeName]Hash{},
 		keyring:     newKeyring(nil),
 		receipts:    receipts{byKey: map[uint64]uint64{}},
 		history:     queue[route.Change]{first: 1, next: 1},

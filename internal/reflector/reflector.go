@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/relay"
+	"github.com/kestrel-mobile/perch/internal/renew"
 	"github.com/kestrel-mobile/perch/internal/session"
 	"github.com/kestrel-mobile/perch/internal/wire"
 	"github.com/kestrel-mobile/perch/internal/witness"
@@ -58,6 +59,9 @@ func Run(ctx context.Context, config Config) error {
 		defer context.AfterFunc(running, conn.Close)()
 		r.serve(conn)
 	})
+	upstream := renew.Upstream(config.Node, endpoint.Dialer)
+	tasks.Go(func() { renew.Keep(running, config.Node, upstream, config.Logger) })
+	tasks.Go(func() { renew.Serve(running, endpoint, pki.Host, upstream) })
 	for _, control := range members.Controls {
 		tasks.Go(func() { endpoint.Maintain(running, control, pki.Control, wire.ControlProtocol, config.Logger, r.serve) })
 	}

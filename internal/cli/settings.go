@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/kestrel-mobile/perch/api"
+)
+
+// Settings are all that a client needs, in one file that can be copied to another machine.
+type Settings struct {
+	api.Directory        // follows the cluster as control servers come and go
+	CA            string `json:"ca"` // in PEM
+	Token         string `json:"token"`
+}
+
+// SettingsPath returns the file that a flag names or, if it is empty, the usual one.
+func SettingsPath(flag string) string {
+	dir, err := os.UserConfigDir()
+	if err != nil { // a service has no home
+		dir = "/etc"
+	}
+	return cmp.Or(flag, os.Getenv("PERCH_CONFIG"), filepath.Join(dir, "perch", "client.json"))
+}
+
+// LoadSettings reads what Save wrote. If there is no such file, the error is os.ErrNotExist.
+func LoadSettings(path string) (s Settings, err error) {
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(text, &s)
+	}
+	if err != nil {
+		return Settings{}, fmt.Errorf("cannot use the client settings in %s (%w): copy them again from the machine where 'perch init' ran", path, err)
+	}
+	return s, nil
+}
+
+// Save replaces the file whole or not at all, for its owner's eyes only.
+func (s Settings) Save(path string) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), ".new-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	encoder := json.NewEncoder(file)
+	encoder.SetIndent("", "  ")
+	if err := errors.Join(encoder.Encode(s), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
+}
+
+// complete fills what a target leaves open from the settings, and returns their CA: nil if there are none.
+func (c *Cluster) complete(t *Target) ([]byte, error) {
+	s, err := LoadSettings(SettingsPath(t.Settings))
+	if errors.Is(err, os.ErrNotExist) && t.Settings == "" {
+		return nil, nil
+	}
+	if len(t.Servers) == 0 {
+		t.Servers = s.Servers
+	}
+	if t.Token == "" && t.TokenFile == "" {
+		t.Token = s.Token
+	}
+	c.settings = SettingsPath(t.Settings)
+	return []byte(s.CA), err
+}
+
+// Close keeps what the cluster has said of its control servers, if it is the one
+// in the settings, and drops the connections.
+func (c *Cluster) Close() {
+	c.Client.Close()
+	if c.settings == "" {
+		return
+	}
+	// The file is read anew, for a command may run for long.
+	if s, err := LoadSettings(c.settings); err == nil && s.CA == string(c.CA()) && c.Directory().Version > s.Version {
+		s.Directory = c.Directory()
+		_ = s.Save(c.settings) // a file that is read-only is meant to stay as it is
+	}
+}

@@ -1,0 +1,174 @@
+package control
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/sha256"
+	"crypto/x509"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/node"
+	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/store"
+)
+
+type joinRequest struct{ Body api.JoinRequest }
+
+// An applicant is a node that wants a certificate, and has proved its key.
+type applicant struct {
+	roster.Member // its ID is zero unless it has joined before
+	role          pki.Role
+	key           *ecdsa.PublicKey
+	keyHash       intent.Hash
+}
+
+func (s *server) addJoin(v1 huma.API, mux *door) {
+	huma.Register(v1, operation(http.MethodPost, "/v1/join", "join", "Join a node to the cluster, with an invitation as the token"), s.join)
+	mux.HandleFunc("GET "+api.CAPath, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/x-pem-file")
+		w.Write(s.cfg.Node.Authority.PEM())
+	})
+}
+
+// join is made of steps that can each be repeated, so a join that is cut short
+// anywhere is finished by sending it again.
+func (s *server) join(ctx context.Context, in *joinRequest) (*found[api.Joined], error) {
+	a, problem := s.applicant(pki.Role(callerOf(ctx).Joins), in.Body)
+	if problem != nil {
+		return nil, failure(problem)
+	}
+	if err := s.current(ctx); err != nil {
+		return nil, err
+	}
+	if problem := s.vet(a); problem != nil {
+		return nil, failure(problem)
+	}
+	members, problem := s.enrol(ctx, &a)
+	if problem != nil {
+		return nil, failure(problem)
+	}
+
+	// Only a control server's certificate has an address. With one, any node could pose as the API there.
+	var addresses []string
+	joined := api.Joined{Roster: node.EncodeRoster(members)}
+	if a.role == pki.Control {
+		machine, _, _ := net.SplitHostPort(a.API)
+		addresses, joined.AuthorityKey = []string{machine}, string(s.cfg.Node.Authority.KeyPEM())
+	}
+	if a.role != pki.Reflector {
+		joined.ProbeKey = s.cfg.Node.ProbeKey
+	}
+	cert, err := s.cfg.Node.Authority.Sign(pki.Identity{Role: a.role, Name: a.Name, ID: a.ID}, a.key, addresses...)
+	if err != nil {
+		return nil, err
+	}
+	joined.Certificate = string(pki.CertificatePEM(cert))
+	s.cfg.Logger.Info("a node joined", "role", a.role, "name", a.Name, "id", a.ID, "address", a.Addr, "by", callerOf(ctx).Name)
+	return &found[api.Joined]{joined}, nil
+}
+
+// applicant checks all of a request that depends on no state.
+func (s *server) applicant(role pki.Role, r api.JoinRequest) (applicant, *api.Problem) {
+	invalid := func(reason any) (applicant, *api.Problem) {
+		return applicant{}, intent.Refusal(http.StatusUnprocessableEntity, api.CodeInvalid, "%v", reason)
+	}
+	if problem := intent.CheckName(string(role), r.Name); problem != nil {
+		return applicant{}, problem
+	}
+	member, err := node.Member(role, r.Name, r.Address)
+	if err != nil {
+		return invalid(err)
+	}
+	csr, err := x509.ParseCertificateRequest(r.CSR)
+	if err != nil || csr.CheckSignature() != nil {
+		return invalid("the csr is not a certificate request that its own key has signed: let 'perch join' make one")
+	}
+	key, ok := csr.PublicKey.(*ecdsa.PublicKey)
+	if !ok || key.Curve != elliptic.P256() {
+		return invalid("the key is of the wrong kind: use ECDSA on P-256")
+	}
+	if r.Expired != "" {
+		var id pki.Identity
+		old, err := pki.ParseCertificate([]byte(r.Expired))
+		if err == nil {
+			id, err = s.cfg.Node.Authority.Recognize(old)
+		}
+		if err != nil || id.Role != role || id.Name != r.Name || !key.Equal(old.PublicKey) {
+			return invalid("the old certificate is not this cluster's for that role, name and key: leave it out to join as a new node")
+		}
+		member.ID = id.ID
+	}
+	return applicant{member, role, key, sha256.Sum256(csr.RawSubjectPublicKeyInfo)}, nil
+}
+
+// vet refuses what the roster or a host's name rules out, before an invitation is spent on it.
+func (s *server) vet(a applicant) *api.Problem {
+	members, _ := s.cfg.Node.Roster()
+	var repeat, isHost bool
+	s.machine.read(func(state *intent.State) {
+		repeat, isHost = state.Joined(string(a.role), a.Name, a.keyHash), state.HostID(a.Name) != 0
+	})
+	_, listed := members.Find(a.Name)
+	switch {
+	case a.role != pki.Host && a.ID != 0 && !listed, a.role != pki.Host && repeat && members.Removed(a.Name):
+		return intent.NodeRemoved(a.Name)
+	case a.ID != 0 || repeat:
+		return nil
+	case members.Controls.Index(a.Name) >= 0 || members.RemovedControls.Index(a.Name) >= 0:
+		return intent.NameTaken("control server", a.Name)
+	case listed || members.Removed(a.Name):
+		return intent.NameTaken(string(pki.Reflector), a.Name)
+	case isHost:
+		return intent.NameTaken(string(pki.Host), a.Name)
+	}
+	for _, m := range slices.Concat(members.Controls, members.Reflectors) {
+		if m.Addr == a.Addr {
+			return intent.Refusal(http.StatusConflict, api.CodeExists,
+				"%s has the address %s: use another or, if this machine replaces it, run 'perch member remove %[1]s' first", m.Name, m.Addr)
+		}
+	}
+	return nil
+}
+
+// enrol spends the invitation, gives the applicant its id, and returns the roster for it.
+func (s *server) enrol(ctx context.Context, a *applicant) (roster.Roster, *api.Problem) {
+	cmd := s.command(ctx)
+	cmd.Join = &intent.Join{Name: a.Name, Address: a.Addr, Key: a.keyHash, ID: a.ID}
+	reply, err := s.propose(ctx, cmd)
+	members, _ := s.cfg.Node.Roster()
+	switch {
+	case err != nil:
+		return members, writeFailure(err)
+	case reply.Problem != nil:
+		return members, reply.Problem
+	case a.role == pki.Host:
+		a.ID = reply.Host.ID
+		return members, nil
+	}
+	a.Member, members, err = s.store.AddMember(ctx, a.role, a.Member)
+	if refusal, ok := errors.AsType[store.Refusal](err); ok {
+		return members, intent.Refusal(http.StatusConflict, api.CodeExists, "%v", refusal)
+	} else if err != nil {
+		return members, writeFailure(err)
+	}
+	return members, nil
+}
+
+// directory lists the control servers for clients.
+func (s *server) directory() api.Directory {
+	members, _ := s.cfg.Node.Roster()
+	d := api.Directory{Version: members.Version}
+	for _, m := range members.Controls {
+		d.Servers = append(d.Servers, "https://"+m.API)
+	}
+	return d
+}

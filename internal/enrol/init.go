@@ -1,0 +1,125 @@
+// Package enrol makes a machine a node: the first of a new cluster, or one that
+// joins with an invitation.
+package enrol
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/cli"
+	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/node"
+	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/roster"
+)
+
+// Options describe the node to be.
+type Options struct {
+	Dir     string
+	Name    string
+	Address string
+	NAT     bool // the address need not be one of this machine's own
+}
+
+// A Node is what a directory has been made into.
+type Node struct {
+	Role    pki.Role `json:"role"`
+	Name    string   `json:"name"`
+	ID      uint32   `json:"id"`
+	Address string   `json:"address"`
+	Dir     string   `json:"node_dir"`
+	Run     string   `json:"run"`                // the command that starts it
+	Again   bool     `json:"again,omitempty"`    // it had joined before
+	Client  string   `json:"settings,omitempty"` // the file with an admin's client settings
+}
+
+// Init makes a new cluster: its authority, the directory of its first control
+// server, and in the file settings, all that a client needs to be its admin.
+func Init(o Options, settings string) (Node, error) {
+	self, err := o.member(pki.Control)
+	if err != nil {
+		return Node{}, err
+	}
+	if err := node.Vacant(o.Dir); err != nil {
+		return Node{}, err
+	}
+	if _, err := os.Lstat(settings); err == nil {
+		return Node{}, fmt.Errorf("%s holds the token for another cluster, and is left as it is: delete it if that cluster is gone, or name another --config", settings)
+	}
+	if err := node.Writable(filepath.Dir(settings), "--config"); err != nil {
+		return Node{}, err
+	}
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		return Node{}, err
+	}
+	self.ID = 1
+	members, probeKey := roster.Roster{Version: 1, Controls: roster.Members{self}}, make([]byte, 32)
+	rand.Read(probeKey)
+
+	// The settings come first: a cluster whose token was lost is worse than a token for none.
+	admin := cli.Settings{Directory: api.Directory{Version: 1, Servers: []string{"https://" + self.API}}, CA: string(authority.PEM()), Token: api.NewSecret()}
+	if err := admin.Save(settings); err != nil {
+		return Node{}, err
+	}
+	firstToken := map[string][]byte{node.FirstTokenFile: []byte(api.HashSecret(admin.Token) + "\n")}
+	if err := node.CreateControl(o.Dir, authority, members, probeKey, firstToken); err != nil {
+		return Node{}, errors.Join(err, os.Remove(settings))
+	}
+	made := describe(o.Dir, pki.Identity{Role: pki.Control, Name: self.Name, ID: self.ID}, self.Addr)
+	made.Client = settings
+	return made, nil
+}
+
+// member checks the name and the address, which cannot be changed afterwards.
+func (o Options) member(role pki.Role) (roster.Member, error) {
+	if o.Name == "" || o.Address == "" {
+		return roster.Member{}, fmt.Errorf("say what the %s is called and where others reach it, as in --name %[1]s-1 --address 192.0.2.7", role)
+	}
+	if problem := intent.CheckName(string(role), o.Name); problem != nil {
+		return roster.Member{}, errors.New(problem.Detail)
+	}
+	m, err := node.Member(role, o.Name, o.Address)
+	if err != nil || o.NAT {
+		return m, err
+	}
+	machine, _, _ := net.SplitHostPort(m.Addr)
+	trial, err := net.ListenPacket("udp", net.JoinHostPort(machine, "0"))
+	if errors.Is(err, syscall.EADDRNOTAVAIL) {
+		return m, fmt.Errorf("%s is not this machine's address: give one of %s, or add --nat if it is forwarded here", machine, ownAddresses())
+	} else if err != nil {
+		return m, fmt.Errorf("cannot use the address %s (%w): give one of %s", machine, err, ownAddresses())
+	}
+	return m, trial.Close()
+}
+
+func ownAddresses() string {
+	var ips []string
+	addrs, _ := net.InterfaceAddrs() // they are only a hint
+	for _, addr := range addrs {
+		if own, ok := addr.(*net.IPNet); ok && !own.IP.IsLinkLocalUnicast() {
+			ips = append(ips, own.IP.String())
+		}
+	}
+	return "its own (" + strings.Join(ips, ", ") + ")"
+}
+
+func describe(dir string, id pki.Identity, address string) Node {
+	run := "perch " + string(id.Role)
+	if id.Role == pki.Host {
+		run = "perch-host"
+	}
+	if dir = filepath.Clean(dir); dir != node.DefaultDir {
+		if run += " --node-dir " + dir; id.Role != pki.Host {
+			run += " --data-dir " + dir + "-data"
+		}
+	}
+	return Node{Role: id.Role, Name: id.Name, ID: id.ID, Address: address, Dir: dir, Run: run}
+}
