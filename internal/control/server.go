@@ -143,6 +143,7 @@ func (s *server) serve(ctx context.Context, clients, reflectors net.Listener) er
 	defer cancel()
 	tasks.Go(func() { s.acceptReflectors(ctx, reflectors) })
 	tasks.Go(func() { s.pace(ctx) })
+	tasks.Go(func() { every(ctx, time.Second, func() { s.catchUpOnce(ctx) }) })
 	tasks.Go(func() { s.machine.series.timeChanges(ctx, s.fleet.await) })
 	tasks.Go(func() { every(ctx, time.Second, func() { s.tendTokens(ctx) }) })
 	tasks.Go(func() { every(ctx, releaseTick, func() { s.release(ctx) }) })
@@ -185,6 +186,15 @@ func (s *server) barrier(ctx context.Context) error {
 		s.caughtUp.Store(true)
 	}
 	return err
+}
+
+// catchUpOnce does not leave the first barrier to a read, which may come when there is no majority.
+func (s *server) catchUpOnce(ctx context.Context) {
+	if !s.caughtUp.Load() {
+		ctx, cancel := context.WithTimeout(ctx, barrierLimit)
+		defer cancel()
+		_ = s.barrier(ctx) // it is tried again
+	}
 }
 
 func every(ctx context.Context, period time.Duration, do func()) {

@@ -6,6 +6,11 @@ import (
 	"github.com/kestrel-mobile/perch/internal/route"
 )
 
+// lostHosts is how many host ids a new epoch skips, for hosts that joined in the
+// lost history and still have good certificates. It cannot skip all that there
+// might be, as every host indexes arrays by these ids.
+const lostHosts = 1024
+
 // Epoch returns the epoch that the state is in.
 func (s *State) Epoch() route.Epoch { return s.Seq().Epoch() }
 
@@ -19,6 +24,7 @@ func (s *State) BeginEpoch(epoch route.Epoch) {
 	}
 	var seq route.Seq
 	seq, s.lastTenant = epoch.Start()
+	s.lastHost = min(s.lastHost+lostHosts, route.MaxHost)
 	for _, v := range slices.Collect(all(s.vms)) {
 		seq++
 		v.Seq = seq
