@@ -30,6 +30,7 @@ const (
 	CodeFull          = "full"             // 409: no address, or no tenant id, is left
 	CodeHostDown      = "host_down"        // 409
 	CodeNotEmpty      = "not_empty"        // 409: the tenant or host still has VMs
+	CodeGone          = "gone"             // 410: the history does not have that seq
 	CodeSeqMismatch   = "seq_mismatch"     // 412: If-Match failed
 	CodeAddressUnfit  = "address_unusable" // 422: outside the CIDR, or its first or last
 	CodeKeyReused     = "key_reused"       // 422: the key saved a different request

@@ -181,14 +181,19 @@ func (c *Client) attempt(ctx context.Context, server int, r request) outcome {
 		c.servers.served(server, resp.Header.Get(ServerHeader), resp.Header.Get(LeaderHeader))
 		return o
 	}
-	problem := new(Problem)
-	if json.Unmarshal(body, problem) != nil || problem.Status != o.status {
-		problem = &Problem{Title: http.StatusText(o.status), Status: o.status, Detail: strings.TrimSpace(string(body))}
-	}
-	o.err = problem
+	o.err = problemOf(o.status, body)
 	o.unknown = o.status >= 500 && o.status != http.StatusServiceUnavailable
 	if seconds, err := strconv.Atoi(resp.Header.Get("Retry-After")); err == nil {
 		o.retryAfter = time.Duration(seconds) * time.Second
 	}
 	return o
+}
+
+// problemOf reads the body of an answer that is not a success.
+func problemOf(status int, body []byte) *Problem {
+	problem := new(Problem)
+	if json.Unmarshal(body, problem) != nil || problem.Status != status {
+		problem = &Problem{Title: http.StatusText(status), Status: status, Detail: strings.TrimSpace(string(body))}
+	}
+	return problem
 }

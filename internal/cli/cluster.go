@@ -135,6 +135,8 @@ func (c *Cluster) advice(err error) string {
 
 var adviceByCode = map[string]string{
 	api.CodeNoTenant:      "See 'perch tenant list', or use 'perch tenant create'.",
+	api.CodeNoToken:       "See 'perch token list'.",
+	api.CodeGone:          "Leave out --after.",
 	api.CodeNoVM:          "See 'perch vm list'.",
 	api.CodeNoHost:        "See 'perch host list'.",
 	api.CodeHostDown:      "See 'perch host list --state up'.",

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strings"
@@ -37,14 +38,16 @@ var audiences = map[string]audience{
 
 	"/": bearers, // which says that there is no such endpoint
 
-	"GET /v1/tenants":                         tenants,
-	"GET /v1/tenants/{tenant}":                tenants,
-	"GET /v1/tenants/{tenant}/vms":            tenants,
-	"GET /v1/tenants/{tenant}/vms/{vm}":       tenants,
-	"POST /v1/tenants/{tenant}/vms":           tenants,
-	"POST /v1/tenants/{tenant}/vms/{vm}/move": tenants,
-	"DELETE /v1/tenants/{tenant}/vms/{vm}":    tenants,
-	"POST /v1/batch":                          tenants,
+	"GET /v1/tenants":                                 tenants,
+	"GET /v1/tenants/{tenant}":                        tenants,
+	"GET /v1/tenants/{tenant}/vms":                    tenants,
+	"GET /v1/tenants/{tenant}/vms/{vm}":               tenants,
+	"POST /v1/tenants/{tenant}/vms":                   tenants,
+	"POST /v1/tenants/{tenant}/vms/{vm}/move":         tenants,
+	"DELETE /v1/tenants/{tenant}/vms/{vm}":            tenants,
+	"GET /v1/tenants/{tenant}/addresses/{ip}/history": tenants,
+	"GET /v1/changes":                                 tenants,
+	"POST /v1/batch":                                  tenants,
 
 	"GET /metrics":                  readers,
 	"GET /v1/series":                readers,
@@ -85,14 +88,17 @@ func (a audience) includes(t *intent.Token, r *http.Request) bool {
 
 // A visit is what the door found out about a request, and left in its context.
 type visit struct {
-	token   *intent.Token
-	arrived time.Time
+	token    *intent.Token
+	arrived  time.Time
+	lifetime context.Context // the request's own, without the limit that all but a stream keep to
 }
 
 type visitKey struct{}
 
+func visitOf(ctx context.Context) *visit { return ctx.Value(visitKey{}).(*visit) }
+
 // callerOf returns the token of a request, to any endpoint that is not for anyone.
-func callerOf(ctx context.Context) *intent.Token { return ctx.Value(visitKey{}).(*visit).token }
+func callerOf(ctx context.Context) *intent.Token { return visitOf(ctx).token }
 
 // identify finds a request's token, as far as this server knows. That may be
 // behind, so whatever needs a majority checks again: a write as it is applied,
@@ -114,7 +120,11 @@ func (s *server) identify(r *http.Request) (*intent.Token, *api.Problem) {
 // token returns the token with a hash, or nil if this server knows of none.
 func (s *server) token(hash intent.Hash) *intent.Token {
 	keyring := s.machine.keyring.Load()
-	if t := keyring.Find(hash); t != nil || hash != s.cfg.FirstToken {
+	t := keyring.Find(hash)
+	if !s.caughtUp.Load() && (t == nil || t.Revoked.IsZero()) {
+		t = cmp.Or(s.recalled.Find(hash), t)
+	}
+	if t != nil || hash != s.cfg.FirstToken {
 		return t
 	}
 	return keyring.SeedToken(hash)

@@ -53,6 +53,7 @@ func (s *server) handler() http.Handler {
 	s.addWrites(v1)
 	s.addTokens(v1)
 	s.addJoin(v1, mux)
+	s.addChanges(v1)
 	s.addReads(v1)
 	s.addLooks(v1)
 	s.addSearch(v1)
@@ -125,6 +126,7 @@ func (d *door) HandleFunc(pattern string, handler func(http.ResponseWriter, *htt
 		}
 		w.Header().Set(api.ServersHeader, d.directory().String())
 		d.withinBudget(&d.requests, handler, w, r.WithContext(context.WithValue(r.Context(), visitKey{}, &visit{token, arrived})))
+		d.withinBudget(&d.requests, handler, w, r.WithContext(context.WithValue(r.Context(), visitKey{}, &visit{token, arrived, r.Context()})))
 	})
 }
 

@@ -80,6 +80,8 @@ type server struct {
 	fleet     *fleet
 	admission *admission
 	meters    *meters
+	streams   streams
+	recalled  *intent.Keyring // see recallTokens
 	doubts    doubts
 
 	// caughtUp says that a barrier has passed since the process started. Until
@@ -91,6 +93,7 @@ func newServer(cfg Config) *server {
 	s := &server{cfg: cfg, name: cfg.Node.Name, fleet: newFleet(), admission: newAdmission()}
 	s.machine = newMachine(s.fleet, s.admission, newSeries(cfg.TimeEvery), cfg.Logger)
 	s.meters = newMeters(s)
+	s.recalled = recallTokens(cfg)
 	return s
 }
 
@@ -145,7 +148,7 @@ func (s *server) serve(ctx context.Context, clients, reflectors net.Listener) er
 	tasks.Go(func() { s.pace(ctx) })
 	tasks.Go(func() { every(ctx, time.Second, func() { s.catchUpOnce(ctx) }) })
 	tasks.Go(func() { s.machine.series.timeChanges(ctx, s.fleet.await) })
-	tasks.Go(func() { every(ctx, time.Second, func() { s.tendTokens(ctx) }) })
+	tasks.Go(func() { s.tendTokens(ctx) })
 	tasks.Go(func() { every(ctx, releaseTick, func() { s.release(ctx) }) })
 
 	web := &http.Server{

@@ -2,19 +2,13 @@ package control
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/intent"
-	"github.com/kestrel-mobile/perch/internal/node"
 )
 
 type (
@@ -64,41 +58,4 @@ func (s *server) writeToken(ctx context.Context, op intent.TokenOp) (*saved[api.
 	}
 	s.cfg.Logger.Info("changed a token", "name", op.Name, "role", reply.Token.Role, "revoked", op.Grant == nil, "by", callerOf(ctx).Name)
 	return &saved[api.Token]{http.StatusOK, reply.Token}, nil
-}
-
-// ReadFirstToken returns the hash in a node directory, or zero if it has none.
-func ReadFirstToken(dir string) (intent.Hash, error) {
-	path := filepath.Join(dir, node.FirstTokenFile)
-	text, err := os.ReadFile(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return intent.Hash{}, nil
-	} else if err != nil {
-		return intent.Hash{}, err
-	}
-	hash, ok := intent.ParseHash(strings.TrimSpace(string(text)))
-	if !ok {
-		return hash, fmt.Errorf("%s must hold a token's SHA-256 in hex: delete it, or have 'perch token recover' write it anew", path)
-	}
-	return hash, nil
-}
-
-// plantFirstToken puts the node directory's token into the state, where admins
-// can see and revoke it. A write by that token does the same on its way, so
-// nothing waits for this.
-func (s *server) plantFirstToken(ctx context.Context) error {
-	first := s.cfg.FirstToken
-	if first == (intent.Hash{}) || s.machine.keyring.Load().Find(first) != nil {
-		return nil
-	}
-	_, err := s.propose(ctx, intent.Command{At: time.Now(), By: first, Seed: true})
-	return err
-}
-
-// tendTokens is the upkeep that no request waits for. A failure is tried again the next time.
-func (s *server) tendTokens(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, requestLimit)
-	defer cancel()
-	if err := s.plantFirstToken(ctx); err != nil {
-		s.cfg.Logger.Debug("could not save the first token", "err", err)
-	}
 }

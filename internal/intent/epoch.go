@@ -37,13 +37,13 @@ func (s *State) BeginEpoch(epoch route.Epoch) {
 		m.seq = seq
 		s.addMarker(s.tenantByID[m.key.Tenant()], m)
 	}
-	s.history = queue[route.Change]{first: uint64(seq) + 1, next: uint64(seq) + 1}
+	s.history = queue[entry]{first: uint64(seq) + 1, next: uint64(seq) + 1}
 	s.receipts = New().receipts
 }
 
 // WithoutPast returns the snapshot less what a new epoch would drop, which can be most of it.
 func (snap Snapshot) WithoutPast() *Snapshot {
 	snap.receipts = queue[receipt]{}
-	snap.history = queue[route.Change]{first: snap.history.next, next: snap.history.next}
+	snap.history = queue[entry]{first: snap.history.next, next: snap.history.next}
 	return &snap
 }

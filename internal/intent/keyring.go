@@ -91,8 +91,13 @@ func newKeyring(tokens []*Token) *Keyring {
 // Keyring returns the tokens as they are now.
 func (s *State) Keyring() *Keyring { return s.keyring }
 
-// Find returns the token with a hash, good or not, or else nil.
-func (k *Keyring) Find(h Hash) *Token { return k.byHash[h] }
+// Find returns the token with a hash, good or not, or else nil. A nil keyring has none.
+func (k *Keyring) Find(h Hash) *Token {
+	if k == nil {
+		return nil
+	}
+	return k.byHash[h]
+}
 
 // Good returns up to limit good tokens whose names come after a given one.
 func (k *Keyring) Good(now time.Time, after string, limit int) api.Page[api.Token] {
@@ -113,6 +118,23 @@ func (k *Keyring) last(matches func(*Token) bool) *Token {
 		}
 	}
 	return nil
+}
+
+// Encode returns the keyring as a snapshot holds it.
+func (k *Keyring) Encode() []byte {
+	c := writer(128 * len(k.tokens))
+	c.keyring(&k)
+	return c.buf
+}
+
+// DecodeKeyring undoes Keyring.Encode.
+func DecodeKeyring(data []byte) (k *Keyring, err error) {
+	c, err := reader(data)
+	if err != nil {
+		return nil, err
+	}
+	c.keyring(&k)
+	return k, c.end()
 }
 
 func (c *coder) keyring(k **Keyring) {

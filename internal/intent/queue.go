@@ -30,14 +30,5 @@ func (q *queue[T]) pop() {
 	}
 }
 
-// slice returns a copy of the items numbered from first to end-1.
-func (q *queue[T]) slice(first, end uint64) []T {
-	items := make([]T, 0, end-first)
-	for i := first; i < end; i++ {
-		items = append(items, *q.at(i))
-	}
-	return items
-}
-
 // view returns the queue as it is now, for reading while q goes on.
 func (q *queue[T]) view() queue[T] { return queue[T]{slices.Clone(q.chunks), q.first, q.next} }

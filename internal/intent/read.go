@@ -31,7 +31,7 @@ func (s *State) Since(cursor route.Seq, limit int) ([]route.Change, bool) {
 	if first < s.history.first {
 		return nil, false
 	}
-	return s.history.slice(first, min(first+uint64(limit), s.history.next)), true
+	return changes(&s.history, first, min(first+uint64(limit), s.history.next)), true
 }
 
 // HasMarkerBefore reports whether a release with that time would do anything.

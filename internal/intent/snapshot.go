@@ -24,7 +24,7 @@ type Snapshot struct {
 	keyring  *Keyring
 	nodeKeys map[nodeName]Hash
 	receipts queue[receipt]
-	history  queue[route.Change]
+	history  queue[entry]
 }
 
 type namedTenant struct {
@@ -55,7 +55,7 @@ func (s *State) Snapshot() *Snapshot {
 func (snap *Snapshot) Image() *wire.Image {
 	image := &wire.Image{
 		Seq:     route.Seq(snap.history.next - 1),
-		History: snap.history.slice(snap.history.first, snap.history.next),
+		History: changes(&snap.history, snap.history.first, snap.history.next),
 	}
 	tenants, hosts := map[route.TenantID]route.Tenant{}, map[route.HostID]route.Host{}
 	for _, t := range snap.tenants {
@@ -117,8 +117,9 @@ func (snap *Snapshot) WriteTo(w io.Writer) (written int64, err error) {
 	}
 	number(c, &snap.history.first)
 	number(c, new(snap.history.len()))
+	past := historyCoder{coder: c, seen: map[route.TenantID]*tenant{}}
 	for i := snap.history.first; i < snap.history.next; i++ {
-		c.change(snap.history.at(i))
+		past.entry(snap.history.at(i))
 		flushAbove(bufferSize)
 	}
 	flushAbove(0)
@@ -175,10 +176,11 @@ func Restore(r io.Reader) (*State, error) {
 	number(c, &s.history.first)
 	c.require(s.history.first != 0 && s.history.first <= uint64(route.MaxSeq))
 	s.history.next = s.history.first
+	past := historyCoder{coder: c, live: s.tenantByID, seen: map[route.TenantID]*tenant{}}
 	c.each(func() {
-		var change route.Change
-		c.change(&change)
-		s.emit(change)
+		var e entry
+		past.entry(&e)
+		s.remember(e)
 	})
 	if err := c.end(); err != nil {
 		return nil, err

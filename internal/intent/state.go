@@ -39,7 +39,7 @@ type State struct {
 	author  author // of the command that is being applied
 
 	receipts receipts
-	history  queue[route.Change] // indexed by seq; ends with the last change
+	history  queue[entry] // indexed by seq; ends with the last change
 }
 
 // header is the part of the state that is not a collection.
@@ -100,7 +100,7 @@ func New() *State {
 		nodeKeys:    map[nodeName]Hash{},
 		keyring:     newKeyring(nil),
 		receipts:    receipts{byKey: map[uint64]uint64{}},
-		history:     queue[route.Change]{first: 1, next: 1},
+		history:     queue[entry]{first: 1, next: 1},
 	}
 }
 
@@ -108,14 +108,6 @@ func New() *State {
 func (s *State) Seq() route.Seq { return route.Seq(s.history.next - 1) }
 
 func (s *State) nextSeq() route.Seq { return route.Seq(s.history.next) }
-
-// emit gives a change the next seq, and adds it to the history.
-func (s *State) emit(c route.Change) {
-	c.Seq = s.nextSeq()
-	if s.history.push(c); s.history.len() > route.HistoryLimit {
-		s.history.pop()
-	}
-}
 
 // atHome reports whether a host's block covers a key of this tenant.
 func atHome(t route.Tenant, key route.Key, h route.Host) bool {

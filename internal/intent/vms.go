@@ -31,7 +31,7 @@ func (s *State) start(t *tenant, op Op) (receipt, *api.Problem) {
 	change := route.Change{Key: key, To: to.ID}
 	change.Effect = arrival(t, key, to, s.removeMarker(t, key))
 	s.addVM(t, vm{op.VM, route.Placement{Key: key, Seq: s.nextSeq(), Host: to.ID}})
-	return s.record(t, change, to), nil
+	return s.record(t, op.VM, change, to), nil
 }
 
 func (s *State) move(t *tenant, op Op) (receipt, *api.Problem) {
@@ -52,7 +52,7 @@ func (s *State) move(t *tenant, op Op) (receipt, *api.Problem) {
 	change.Effect = arrival(t, v.Key, to, !atHome(t.Tenant, v.Key, from.Host))
 	v.Seq, v.Host = s.nextSeq(), to.ID
 	s.vms.ReplaceOrInsert(v)
-	return s.record(t, change, to), nil
+	return s.record(t, v.name, change, to), nil
 }
 
 func (s *State) stop(t *tenant, op Op) (receipt, *api.Problem) {
@@ -69,7 +69,7 @@ func (s *State) stop(t *tenant, op Op) (receipt, *api.Problem) {
 		change.Effect = route.SetMarker
 		s.addMarker(t, marker{key: v.Key, seq: s.nextSeq(), at: s.now})
 	}
-	return s.record(t, change, from), nil
+	return s.record(t, v.name, change, from), nil
 }
 
 // arrival returns the effect of a VM's coming to a host. The key is hidden if
@@ -86,8 +86,8 @@ func arrival(t *tenant, key route.Key, to host, hidden bool) route.Effect {
 }
 
 // record emits a VM's change, and returns the receipt for it.
-func (s *State) record(t *tenant, change route.Change, h host) receipt {
-	s.emit(change)
+func (s *State) record(t *tenant, name string, change route.Change, h host) receipt {
+	s.emitVM(change, name)
 	return receipt{seq: s.Seq(), addr: t.Addr(change.Key).As4(), host: h.ID, fed: change.Fed()}
 }
 

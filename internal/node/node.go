@@ -29,6 +29,7 @@ const (
 	RosterFile     = "roster.json"
 	ProbeKeyFile   = "probe.key"          // in hex; not on reflectors
 	FirstTokenFile = "first-token.sha256" // on control servers, if at all: the hash of an admin's token
+	TokensFile     = "tokens.cache"       // a control server writes it, and can do without
 	AddressFile    = "address"            // where a host takes packets
 )
 

@@ -1,0 +1,39 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"net/url"
+	"time"
+)
+
+// Release is the one change that no client asks for: a marker's address goes back to its block.
+const Release Verb = "release"
+
+// A Record is one change in the history of the cluster.
+type Record struct {
+	Seq     uint64       `json:"seq"`
+	At      time.Time    `json:"at" doc:"By the clock of the server that took the request."`
+	By      string       `json:"by,omitempty" doc:"The name of the token that asked. Absent if none did. A tenant sees (admin) for any but its own."`
+	Verb    Verb         `json:"op" doc:"As in a batch, or release."`
+	Tenant  string       `json:"tenant,omitempty"`
+	CIDR    netip.Prefix `json:"cidr,omitzero"`
+	VM      string       `json:"vm,omitempty"`
+	Address netip.Addr   `json:"address,omitzero"`
+	From    string       `json:"from,omitempty" doc:"The host that the VM left."`
+	Host    string       `json:"host,omitempty" doc:"The host that the VM came to, or that was registered or removed."`
+}
+
+// A History is the recent changes of one address.
+type History struct {
+	Tenant  string     `json:"tenant"`
+	Address netip.Addr `json:"address"`
+	Records []Record   `json:"records" doc:"Oldest first."`
+	After   uint64     `json:"after" doc:"No change after this seq is missing. 0 if none is missing at all."`
+}
+
+// History returns up to limit of an address's latest changes. The read is linearizable.
+func (c *Client) History(ctx context.Context, tenant, address string, limit int) (History, error) {
+	return get[History](ctx, c, request{path: fmt.Sprintf("%s/addresses/%s/history?limit=%d", tenantPath(tenant), url.PathEscape(address), limit)})
+}

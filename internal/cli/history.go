@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/kestrel-mobile/perch/api"
+)
+
+// HistoryOf returns the history of an address, or of the one that a running VM has.
+func (c *Cluster) HistoryOf(ctx context.Context, tenant, addressOrVM string, limit int) (api.History, error) {
+	if !strings.ContainsAny(addressOrVM, ".:") {
+		vm, err := c.VM(ctx, tenant, addressOrVM)
+		if err != nil {
+			return api.History{}, err
+		}
+		addressOrVM = vm.Address.String()
+	}
+	return c.History(ctx, tenant, addressOrVM, limit)
+}
+
+// PrintHistory prints an address's changes, and says if there may be more.
+func PrintHistory(w io.Writer, h api.History) {
+	switch {
+	case len(h.Records) == 0 && h.After == 0:
+		fmt.Fprintf(w, "%s of tenant %s has never been used\n", h.Address, h.Tenant)
+	case len(h.Records) == 0:
+		fmt.Fprintf(w, "%s of tenant %s has not changed since seq %d, and older changes are not kept\n", h.Address, h.Tenant, h.After)
+	case h.After != 0:
+		fmt.Fprintf(w, "(any changes up to seq %d are not shown)\n", h.After)
+	}
+	for _, r := range h.Records {
+		PrintRecord(w, r)
+	}
+}
+
+// PrintRecord words a change in one line.
+func PrintRecord(w io.Writer, r api.Record) error {
+	vm := fmt.Sprintf("%s/%s (%s)", r.Tenant, r.VM, r.Address)
+	what := string(r.Verb)
+	switch r.Verb {
+	case api.Start:
+		what = fmt.Sprintf("%s started on %s", vm, r.Host)
+	case api.Move:
+		what = fmt.Sprintf("%s moved from %s to %s", vm, r.From, r.Host)
+	case api.Stop:
+		what = fmt.Sprintf("%s stopped on %s", vm, r.From)
+	case api.Release:
+		what = fmt.Sprintf("%s of tenant %s released to its block", r.Address, r.Tenant)
+	case api.PutTenant:
+		what = fmt.Sprintf("tenant %s created with %s", r.Tenant, r.CIDR)
+	case api.DeleteTenant:
+		what = fmt.Sprintf("tenant %s deleted", r.Tenant)
+	case api.PutHost:
+		what = fmt.Sprintf("host %s registered", r.Host)
+	case api.DeleteHost:
+		what = fmt.Sprintf("host %s removed", r.Host)
+	}
+	if r.By != "" {
+		what += ", by " + r.By
+	}
+	_, err := fmt.Fprintf(w, "%s  seq %d  %s\n", r.At.Format("2006-01-02T15:04:05.000Z07:00"), r.Seq, what)
+	return err
+}

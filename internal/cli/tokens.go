@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+)
+
+// A NewToken is a token with its secret.
+type NewToken struct {
+	api.Token
+	Secret string `json:"secret"`
+}
+
+// NewToken creates an API token, which lasts for ever if ttl is zero.
+func (c *Cluster) NewToken(ctx context.Context, name string, role api.Role, tenant string, ttl time.Duration) (t NewToken, err error) {
+	switch {
+	case role != api.Admin && role != api.Reader && role != api.OneTenant:
+		return t, fmt.Errorf("there is no role %q: use admin, reader or tenant, or 'perch invite' to let a node join", role)
+	case role == api.OneTenant && tenant == "":
+		return t, errors.New("say which tenant the token is for, with --tenant")
+	case ttl != 0 && (ttl < time.Second || ttl.Seconds() > math.MaxUint32):
+		return t, fmt.Errorf("a token cannot last %v: give --ttl a time such as 720h, or leave it out", ttl)
+	}
+	t.Token, t.Secret, err = c.CreateToken(ctx, name, api.Grant{Role: role, Tenant: tenant, TTLSeconds: uint32(ttl.Seconds())})
+	return t, err
+}
+
+// PrintTokens prints a table of tokens.
+func PrintTokens(w io.Writer, tokens []api.Token) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	defer table.Flush()
+	fmt.Fprintln(table, "NAME\tROLE\tCREATED\tBY\tEXPIRES")
+	for _, t := range tokens {
+		expires := "never"
+		if !t.Expires.IsZero() {
+			expires = t.Expires.Format(time.RFC3339)
+		}
+		role := strings.Join(strings.Fields(fmt.Sprintln(t.Role, t.Tenant, t.Joins, t.Node)), " ")
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", t.Name, role, t.Created.Format(time.RFC3339), cmp.Or(t.CreatedBy, "-"), expires)
+	}
+}

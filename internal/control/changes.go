@@ -1,0 +1,101 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"net/netip"
+	"strconv"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+type (
+	getHistory struct {
+		TenantPath
+		Address string `path:"ip"`
+		Limit   int    `query:"limit" default:"20" minimum:"1" maximum:"1000"`
+	}
+	watchChanges struct {
+		Tenant      string `query:"tenant" doc:"Only this tenant's changes."`
+		After       string `query:"after" doc:"Begin after this seq. From now on, if absent."`
+		LastEventID string `header:"Last-Event-ID" doc:"As after, and in its place."`
+	}
+)
+
+func (s *server) addChanges(v1 huma.API) {
+	huma.Register(v1, operation(http.MethodGet, "/v1/tenants/{tenant}/addresses/{ip}/history", "get-history", "Read an address's recent changes"), s.getHistory)
+	watch := operation(http.MethodGet, "/v1/changes", "watch-changes", "Follow the changes, as server-sent events")
+	watch.Responses = map[string]*huma.Response{"200": {
+		Description: "Each event named change has a Record as its data, and its seq as its id. One named problem is the last.",
+		Content:     map[string]*huma.MediaType{"text/event-stream": {Schema: &huma.Schema{Type: huma.TypeString}}},
+	}}
+	huma.Register(v1, watch, s.watchChanges)
+}
+
+func (s *server) getHistory(ctx context.Context, in *getHistory) (*found[api.History], error) {
+	addr, err := netip.ParseAddr(in.Address)
+	if problem := intent.CheckName("tenant", in.Tenant); problem != nil {
+		return nil, failure(problem)
+	} else if err != nil || !addr.Is4() {
+		return nil, failure(intent.Refusal(http.StatusUnprocessableEntity, api.CodeInvalid, "%.80q is not an IPv4 address: write one like 10.0.0.7", in.Address))
+	}
+	if err := s.current(ctx); err != nil {
+		return nil, err
+	}
+	history, problem := s.historyOf(ctx, in.Tenant, addr, in.Limit)
+	return &found[api.History]{history}, failure(problem)
+}
+
+// historyOf returns an address's latest changes, as far as this server has come.
+func (s *server) historyOf(ctx context.Context, tenant string, addr netip.Addr, limit int) (api.History, *api.Problem) {
+	var past intent.Past
+	var problem *api.Problem
+	if s.machine.read(func(state *intent.State) { past, problem = state.Past(tenant) }); problem != nil {
+		return api.History{}, problem
+	}
+	return past.Of(callerOf(ctx), addr, limit)
+}
+
+func (s *server) watchChanges(ctx context.Context, in *watchChanges) (*huma.StreamResponse, error) {
+	st := &stream{server: s, caller: callerOf(ctx), tenant: in.Tenant}
+	if st.caller.Role == api.OneTenant && in.Tenant != "" && in.Tenant != st.caller.Tenant {
+		return nil, failure(st.caller.Forbidden())
+	}
+	after := cmp.Or(in.LastEventID, in.After)
+	seq, err := strconv.ParseUint(cmp.Or(after, "0"), 10, 64)
+	if err != nil {
+		return nil, failure(intent.Refusal(http.StatusUnprocessableEntity, api.CodeInvalid, "cannot begin after %.80q: give a seq, or nothing for now", after))
+	}
+	// After the barrier, this server has every seq that another can have sent.
+	if err := s.current(ctx); err != nil {
+		return nil, err
+	}
+	var problem *api.Problem
+	s.machine.read(func(state *intent.State) {
+		if st.cursor = route.Seq(seq); after != "" {
+			_, _, problem = state.Records(st.caller, "", st.cursor, 0)
+		} else if st.cursor = state.Seq(); in.Tenant != "" { // one that resumes may have missed the tenant's deletion
+			_, problem = state.Tenant(in.Tenant)
+		}
+	})
+	if problem != nil {
+		return nil, failure(problem)
+	}
+	if !s.streams.open(st.caller.Tenant) {
+		return nil, failure(intent.Refusal(http.StatusTooManyRequests, api.CodeOverloaded, "too many streams are open: close one, or try another control server"))
+	}
+	return &huma.StreamResponse{Body: func(response huma.Context) {
+		defer s.streams.close(st.caller.Tenant)
+		response.SetHeader("Content-Type", "text/event-stream")
+		response.SetHeader("Cache-Control", "no-store")
+		response.SetStatus(http.StatusOK)
+		_, st.w = humago.Unwrap(response)
+		st.run(visitOf(ctx).lifetime)
+	}}, nil
+}

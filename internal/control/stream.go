@@ -1,0 +1,142 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+// A stream has no queue of its own, only a cursor into the history. So a slow
+// reader holds one step's worth of memory, until it falls off the history's end.
+const (
+	streamStep = 256 // changes looked at while writes wait
+	// streamRest keeps each write from waking every stream.
+	streamRest  = 20 * time.Millisecond
+	streamStall = 30 * time.Second
+
+	maxStreams       = 256 // of admins and readers, and as many again of tenants
+	maxTenantStreams = 8
+)
+
+// A stream sends one client the changes after a cursor.
+type stream struct {
+	*server
+	caller *intent.Token
+	tenant string
+	cursor route.Seq
+	w      http.ResponseWriter
+	buf    []byte // not yet sent
+}
+
+func (st *stream) run(ctx context.Context) {
+	var told time.Time // when the client last heard how far the stream has come
+	for moved := time.Now(); ; {
+		changed, before := st.machine.nextChange(), st.cursor
+		problem := st.step()
+		if st.cursor > before {
+			moved = time.Now()
+		} else if problem == nil && time.Since(moved) >= api.StreamKeepalive {
+			// A server that is cut off would look like a quiet cluster, and hear of no revocation.
+			problem, moved = st.checkMajority(ctx), time.Now()
+		}
+		if told.IsZero() { // a client that asked for "now" must learn when that was, before anything else
+			st.buf, told = append(fmt.Appendf(nil, "id: %d\n\n", before), st.buf...), time.Now()
+		} else if time.Since(told) >= api.StreamKeepalive {
+			st.buf, told = fmt.Appendf(st.buf, "id: %d\n\n", st.cursor), time.Now()
+		}
+		if problem != nil {
+			st.event("problem", problem)
+		}
+		if st.flush() != nil || problem != nil {
+			return
+		}
+		if st.cursor-before == streamStep {
+			continue
+		}
+		select {
+		case <-changed:
+			time.Sleep(streamRest)
+		case <-time.After(time.Until(told.Add(api.StreamKeepalive))):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// step checks the token in the same state that it reads, so no change that
+// comes after a revocation is sent.
+func (st *stream) step() (problem *api.Problem) {
+	var records []api.Record
+	st.machine.read(func(state *intent.State) {
+		if problem = st.token(st.caller.Hash).Check(time.Now()); problem == nil {
+			records, st.cursor, problem = state.Records(st.caller, st.tenant, st.cursor, streamStep)
+		}
+	})
+	for _, r := range records {
+		st.buf = fmt.Appendf(st.buf, "id: %d\n", r.Seq)
+		st.event("change", r)
+	}
+	return problem
+}
+
+func (st *stream) checkMajority(ctx context.Context) *api.Problem {
+	if err := st.barrier(ctx); err != nil {
+		return intent.Refusal(http.StatusServiceUnavailable, api.CodeNoMajority, "this server has lost its majority: go on from the last id on another")
+	}
+	return nil
+}
+
+func (st *stream) event(name string, data any) {
+	text, _ := json.Marshal(data) // records and problems always encode
+	st.buf = fmt.Appendf(st.buf, "event: %s\ndata: %s\n\n", name, text)
+}
+
+func (st *stream) flush() error {
+	if len(st.buf) == 0 {
+		return nil
+	}
+	control := http.NewResponseController(st.w)
+	_ = control.SetWriteDeadline(time.Now().Add(streamStall)) // if it fails, so does the write
+	_, err := st.w.Write(st.buf)
+	st.buf = st.buf[:0]
+	return cmp.Or(err, control.Flush())
+}
+
+// streams counts those that are open, so that tenants shut out neither an operator nor, unless they are many, each other.
+type streams struct {
+	mu       sync.Mutex
+	all      int
+	byTenant map[string]int // admins and readers are ""
+}
+
+func (s *streams) open(tenant string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if operators := s.byTenant[""]; tenant == "" && operators >= maxStreams ||
+		tenant != "" && (s.byTenant[tenant] >= maxTenantStreams || s.all-operators >= maxStreams) {
+		return false
+	}
+	if s.byTenant == nil {
+		s.byTenant = map[string]int{}
+	}
+	s.all++
+	s.byTenant[tenant]++
+	return true
+}
+
+func (s *streams) close(tenant string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.all--
+	if s.byTenant[tenant]--; s.byTenant[tenant] == 0 {
+		delete(s.byTenant, tenant)
+	}
+}

@@ -1,0 +1,81 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/node"
+)
+
+// This file has the tokens that a server knows from its node directory.
+
+// ReadFirstToken returns the hash in a node directory, or zero if it has none.
+func ReadFirstToken(dir string) (intent.Hash, error) {
+	path := filepath.Join(dir, node.FirstTokenFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return intent.Hash{}, nil
+	} else if err != nil {
+		return intent.Hash{}, err
+	}
+	hash, ok := intent.ParseHash(strings.TrimSpace(string(text)))
+	if !ok {
+		return hash, fmt.Errorf("%s must hold a token's SHA-256 in hex: delete it, or have 'perch token recover' write it anew", path)
+	}
+	return hash, nil
+}
+
+// plantFirstToken puts the node directory's token into the state, where admins
+// can see and revoke it. A write by that token does the same on its way, so
+// nothing waits for this.
+func (s *server) plantFirstToken(ctx context.Context) error {
+	first := s.cfg.FirstToken
+	if first == (intent.Hash{}) || s.machine.keyring.Load().Find(first) != nil {
+		return nil
+	}
+	_, err := s.propose(ctx, intent.Command{At: time.Now(), By: first, Seed: true})
+	return err
+}
+
+// recallTokens returns the tokens that this server last knew, or nil. A server
+// that restarts without a majority cannot replay its log, and may have an old
+// disk or none. Without these it would know no recent token and no recent
+// revocation, just when an operator needs its status most. They count only until
+// it has caught up, and never decide a write.
+func recallTokens(cfg Config) *intent.Keyring {
+	data, err := os.ReadFile(filepath.Join(cfg.Node.Path, node.TokensFile))
+	if err == nil {
+		var keyring *intent.Keyring
+		if keyring, err = intent.DecodeKeyring(data); err == nil {
+			return keyring
+		}
+	}
+	if !errors.Is(err, os.ErrNotExist) {
+		cfg.Logger.Warn("doing without the saved tokens until this server has caught up", "file", node.TokensFile, "err", err)
+	}
+	return nil
+}
+
+// tendTokens plants the first token, and keeps the file for recallTokens up to date.
+func (s *server) tendTokens(ctx context.Context) {
+	var saved *intent.Keyring
+	every(ctx, 250*time.Millisecond, func() {
+		ctx, cancel := context.WithTimeout(ctx, requestLimit)
+		defer cancel()
+		if !s.caughtUp.Load() && s.barrier(ctx) != nil || s.plantFirstToken(ctx) != nil {
+			return // until there is a majority
+		}
+		if keyring := s.machine.keyring.Load(); keyring != saved {
+			saved = keyring
+			if err := node.WriteFile(filepath.Join(s.cfg.Node.Path, node.TokensFile), keyring.Encode()); err != nil {
+				s.cfg.Logger.Warn("could not save the tokens: after a restart, new ones will need a majority", "err", err)
+			}
+		}
+	})
+}
