@@ -17,19 +17,11 @@ func clientCommand[T any](
 	run func(ctx context.Context, cluster *cli.Cluster, args []string) (T, error),
 	text func(io.Writer, T),
 ) *cobra.Command {
-	var target cli.Target
-	flags := cmd.Flags()
-	flags.StringVar(&target.Settings, "config", "", "the `FILE` of client settings from 'perch init', if not ~/.config/perch/client.json ($PERCH_CONFIG)")
-	flags.StringVar(&target.Lab, "lab", "", "use the running lab in `DIR` ($PERCH_LAB)")
-	flags.StringSliceVar(&target.Servers, "server", nil, "a control server's `URL`; name them all to ride out a failure ($PERCH_SERVER)")
-	flags.StringVar(&target.CAFile, "ca", "", "the cluster's ca.pem `FILE` ($PERCH_CA)")
-	flags.StringVar(&target.Token, "token", "", "the API's `TOKEN`, where other users may see it ($PERCH_TOKEN)")
-	flags.StringVar(&target.TokenFile, "token-file", "", "a `FILE` that holds the token ($PERCH_TOKEN_FILE)")
-	cmd.MarkFlagsMutuallyExclusive("token", "token-file")
+	target := targetFlags(cmd)
 	out := outputFlag(cmd)
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		cluster, err := cli.Connect(target)
+		cluster, err := cli.Connect(*target)
 		if err != nil {
 			return err
 		}
@@ -47,4 +39,18 @@ func clientCommand[T any](
 		return nil
 	}
 	return cmd
+}
+
+// targetFlags gives cmd the flags that say which cluster to use.
+func targetFlags(cmd *cobra.Command) *cli.Target {
+	var target cli.Target
+	flags := cmd.Flags()
+	flags.StringVar(&target.Settings, "config", "", "the `FILE` of client settings from 'perch init', if not ~/.config/perch/client.json ($PERCH_CONFIG)")
+	flags.StringVar(&target.Lab, "lab", "", "use the running lab in `DIR` ($PERCH_LAB)")
+	flags.StringSliceVar(&target.Servers, "server", nil, "a control server's `URL`; name them all to ride out a failure ($PERCH_SERVER)")
+	flags.StringVar(&target.CAFile, "ca", "", "the cluster's ca.pem `FILE` ($PERCH_CA)")
+	flags.StringVar(&target.Token, "token", "", "the API's `TOKEN`, where other users may see it ($PERCH_TOKEN)")
+	flags.StringVar(&target.TokenFile, "token-file", "", "a `FILE` that holds the token ($PERCH_TOKEN_FILE)")
+	cmd.MarkFlagsMutuallyExclusive("token", "token-file")
+	return &target
 }

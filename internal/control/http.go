@@ -125,7 +125,6 @@ func (d *door) HandleFunc(pattern string, handler func(http.ResponseWriter, *htt
 			return
 		}
 		w.Header().Set(api.ServersHeader, d.directory().String())
-		d.withinBudget(&d.requests, handler, w, r.WithContext(context.WithValue(r.Context(), visitKey{}, &visit{token, arrived})))
 		d.withinBudget(&d.requests, handler, w, r.WithContext(context.WithValue(r.Context(), visitKey{}, &visit{token, arrived, r.Context()})))
 	})
 }

@@ -29,6 +29,9 @@ type memoryLog struct {
 	machine *machine
 	err     error
 	grace   int // proposals that succeed before err applies
+
+	unheard  [][]byte // committed through other servers, and not yet applied on this one
+	barriers int
 }
 
 func (l *memoryLog) Propose(_ context.Context, cmd []byte) ([]byte, error) {
@@ -37,12 +40,23 @@ func (l *memoryLog) Propose(_ context.Context, cmd []byte) ([]byte, error) {
 	if l.grace--; l.grace < 0 && l.err != nil {
 		return nil, l.err
 	}
+	l.catchUp()
 	return l.machine.Apply(cmd), nil
+}
+
+func (l *memoryLog) catchUp() {
+	for _, cmd := range l.unheard {
+		l.machine.Apply(cmd)
+	}
+	l.unheard = nil
 }
 
 func (l *memoryLog) Barrier(context.Context) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.barriers++; l.err == nil {
+		l.catchUp()
+	}
 	return l.err
 }
 

@@ -1,0 +1,126 @@
+package control
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/store"
+)
+
+// moves moves the VM web n times, past admission.
+func (r *rig) moves(n int) {
+	cmd := intent.Command{At: time.Now().Add(-time.Minute)}
+	for range n {
+		cmd.Ops = append(cmd.Ops, intent.Op{Op: api.Op{Verb: api.Move, Tenant: "blue", VM: "web", Host: "host-2"}})
+	}
+	must(r.log.Propose(r.Context(), cmd.Encode()))
+}
+
+// listen opens a stream, and returns what waits for its end and gives its last line of data.
+func (r *rig) listen(secret string) (last func() string) {
+	web := httptest.NewServer(r.web)
+	r.Cleanup(web.Close)
+	ctx, cancel := context.WithTimeout(r.Context(), 20*time.Second)
+	r.Cleanup(cancel)
+	req := must(http.NewRequestWithContext(ctx, "GET", web.URL+"/v1/changes", nil))
+	req.Header.Set("Authorization", "Bearer "+secret)
+	resp := must(web.Client().Do(req))
+	return func() (data string) {
+		defer resp.Body.Close()
+		for lines := bufio.NewScanner(resp.Body); lines.Scan(); {
+			if text, ok := strings.CutPrefix(lines.Text(), "data: "); ok {
+				data = text
+			}
+		}
+		return data
+	}
+}
+
+func TestAStreamEndsAndSaysWhy(t *testing.T) {
+	t.Parallel()
+	for want, cause := range map[string]func(*rig){
+		"was revoked":       func(r *rig) { r.elsewhere("watcher", nil) },
+		"lost its majority": func(r *rig) { r.log.failAfter(0, store.ErrNoMajority) },
+		"no longer all kept": func(r *rig) {
+			must(r.client.Start(r.Context(), "blue", "web", "host-1"))
+			r.moves(route.HistoryLimit + 1)
+		},
+	} {
+		t.Run(want, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 0)
+			last := r.listen(r.grant("watcher", api.Grant{Role: api.Reader}))
+			if cause(r); !strings.Contains(last(), want) {
+				t.Error("the stream did not end with that")
+			}
+		})
+	}
+}
+
+func TestWhereAStreamBegins(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	for line, want := range map[string]string{
+		"GET /v1/changes":             "id: 3\n\n",
+		"GET /v1/changes?after=2":     "id: 2\n\nid: 3\nevent: change\ndata: {\"seq\":3,",
+		"GET /v1/changes?after=4":     `{"title":"Gone"`,
+		"GET /v1/changes?after=x":     `{"title":"Unprocessable Entity"`,
+		"GET /v1/changes?tenant=grey": `{"title":"Not Found"`,
+	} {
+		if got := r.send(try{line, ""}, "", "secret").Body.String(); !strings.HasPrefix(got, want) {
+			t.Errorf("%s got %q, want %q", line, got, want)
+		}
+	}
+	if w := r.curl("GET /v1/changes?after=0", "", "Last-Event-ID: 9"); w.Code != 410 {
+		t.Errorf("Last-Event-ID did not count: got %d", w.Code)
+	}
+}
+
+func TestAWatchOutlivesTheLimitOfARequest(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	must(r.client.Start(t.Context(), "blue", "web", "host-1"))
+	const moves = 10 * streamStep
+	next, done := uint64(1), errors.New("done")
+	err := r.client.Watch(t.Context(), api.Watch{
+		After:     new(uint64(0)),
+		Connected: func(string, uint64) { time.AfterFunc(requestLimit+time.Second/2, func() { r.moves(moves) }) },
+		Change: func(record api.Record) error {
+			if record.Seq != next {
+				return fmt.Errorf("got %+v, want seq %d", record, next)
+			} else if next++; next > 4+moves {
+				return done
+			}
+			return nil
+		},
+	})
+	if err != done {
+		t.Error(err)
+	}
+}
+
+func TestTenantsLeaveStreamsForOthers(t *testing.T) {
+	var s streams
+	for tenant := range maxStreams {
+		opened := 0
+		for s.open(fmt.Sprint(tenant)) {
+			opened++
+		}
+		if want := min(maxTenantStreams, max(0, maxStreams-tenant*maxTenantStreams)); opened != want {
+			t.Fatalf("tenant %d opened %d streams, want %d", tenant, opened, want)
+		}
+	}
+	if s.close("0"); !s.open("") || !s.open("late") {
+		t.Error("an operator was shut out, or a closed stream still counts")
+	}
+}

@@ -1,0 +1,221 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+)
+
+// These tests go over every endpoint that the door has, so a new one must be
+// thought about here: who may call it, what it shows a tenant, and whether it
+// may go on with a token that has been revoked elsewhere.
+
+// A try is a request, in which T stands for a tenant.
+type try struct{ line, body string }
+
+// tries has requests that succeed, for each endpoint that is open to tenants and
+// each that needs a body or a query to get anywhere.
+var tries = map[string][]try{
+	"GET /v1/tenants":                                 {{"GET /v1/tenants", ""}, {"GET /v1/tenants?limit=1", ""}, {"GET /v1/tenants?after=blue", ""}},
+	"GET /v1/tenants/{tenant}":                        {{"GET /v1/tenants/T", ""}},
+	"GET /v1/tenants/{tenant}/vms":                    {{"GET /v1/tenants/T/vms", ""}},
+	"GET /v1/tenants/{tenant}/vms/{vm}":               {{"GET /v1/tenants/T/vms/web", ""}},
+	"POST /v1/tenants/{tenant}/vms":                   {{"POST /v1/tenants/T/vms", `{"name":"db","host":"host-1"}`}},
+	"POST /v1/tenants/{tenant}/vms/{vm}/move":         {{"POST /v1/tenants/T/vms/web/move", `{"host":"host-2"}`}},
+	"DELETE /v1/tenants/{tenant}/vms/{vm}":            {{"DELETE /v1/tenants/T/vms/web", ""}},
+	"GET /v1/tenants/{tenant}/addresses/{ip}/history": {{"GET /v1/tenants/T/addresses/10.0.0.1/history", ""}},
+	"GET /v1/changes":                                 {{"GET /v1/changes?after=0", ""}, {"GET /v1/changes?after=0&tenant=T", ""}, {"GET /v1/changes?tenant=T", ""}},
+	"POST /v1/batch": {{"POST /v1/batch", `{"ops":[{"op":"stop","tenant":"T","vm":"web"}, {"op":"start","tenant":"blue","vm":"db","host":"host-1","key":"shared"},
+		{"op":"delete_tenant","tenant":"T"}, {"op":"put_tenant","tenant":"T","cidr":"10.1.0.0/16"}, {"op":"delete_host","host":"host-2"},
+		{"op":"put_host","tenant":"blue","host":"host-3","id":3,"address":"192.0.2.3:1"}]}`}},
+
+	"PUT /v1/tenants/{tenant}": {{"PUT /v1/tenants/green", `{"cidr":"10.0.0.0/16"}`}},
+	"PUT /v1/hosts/{host}":     {{"PUT /v1/hosts/host-3", `{"id":3,"address":"192.0.2.3:1"}`}},
+	"PUT /v1/tokens/{name}":    {{"PUT /v1/tokens/new", `{"role":"admin","sha256":"` + api.HashSecret("new") + `"}`}},
+}
+
+// withoutMajority is the endpoints that go by this server's own tokens, because
+// they must work when there is no majority to ask. They change nothing.
+var withoutMajority = []string{
+	"/", "GET /metrics", "GET /debug/pprof/", "GET /debug/pprof/profile", "GET /v1/status", "GET /v1/series",
+	"GET /v1/hosts", "GET /v1/hosts/{host}", "GET /v1/hosts/{host}/routes", "GET /v1/hosts/{host}/summary", "GET /v1/hosts/{host}/timeline",
+	"GET /v1/health", "GET /v1/fleet", "GET /v1/trace", "GET /v1/search", "GET /v1/members",
+}
+
+func triesFor(pattern string) []try {
+	if known := tries[pattern]; known != nil {
+		return known
+	}
+	line := strings.NewReplacer("{tenant}", "T", "{host}", "host-1", "{$}", "").Replace(pattern)
+	if !strings.Contains(line, " ") {
+		line = "GET " + line + "nothing"
+	}
+	return []try{{regexp.MustCompile(`\{.*?\}`).ReplaceAllString(line, "x"), ""}}
+}
+
+// send makes a request with a secret, and hangs up on a stream once it has said what it has.
+func (r *rig) send(tr try, tenant, secret string) *httptest.ResponseRecorder {
+	fill := func(text string) string { return regexp.MustCompile(`\bT\b`).ReplaceAllString(text, tenant) }
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	method, target, _ := strings.Cut(fill(tr.line), " ")
+	req := httptest.NewRequestWithContext(ctx, method, target, strings.NewReader(fill(tr.body)))
+	req.Header.Set("Authorization", "Bearer "+secret)
+	req.Header.Set("Idempotency-Key", "shared")
+	w := httptest.NewRecorder()
+	r.web.ServeHTTP(hangsUp{w, cancel}, req)
+	return w
+}
+
+type hangsUp struct {
+	http.ResponseWriter
+	hangUp func()
+}
+
+func (h hangsUp) Flush()                        { h.hangUp() }
+func (hangsUp) SetReadDeadline(time.Time) error { return nil }
+
+func eachEndpoint(t *testing.T, test func(t *testing.T, pattern string, who audience)) {
+	t.Parallel()
+	for _, pattern := range newRig(t, 0).web.(*door).patterns {
+		t.Run(pattern, func(t *testing.T) {
+			t.Parallel()
+			who, listed := audiences[pattern]
+			if !listed {
+				t.Fatal("say who may call this endpoint, in audiences")
+			}
+			test(t, pattern, who)
+		})
+	}
+}
+
+// blueWorld returns a rig in which blue runs a VM, and blue's secret. If it is
+// crowded, the tenant crimson has the same names, addresses and keys.
+func blueWorld(t *testing.T, crowded bool) (*rig, string) {
+	r := newRig(t, 0)
+	admin := r.client
+	if crowded {
+		must(admin.PutTenant(t.Context(), "crimson", "10.0.0.0/16"))
+		must(admin.Do(t.Context(), api.Op{Verb: api.Start, Tenant: "crimson", VM: "db", Host: "host-2", Key: "shared"}))
+		crimson := r.grant("crimson-ci", api.Grant{Role: api.OneTenant, Tenant: "crimson"})
+		if w := r.send(try{"POST /v1/tenants/T/vms", `{"name":"web","host":"host-1"}`}, "crimson", crimson); w.Code != 200 {
+			t.Fatal(w.Body)
+		}
+	}
+	name := map[bool]string{false: "ops", true: "ops-for-crimson"}[crowded]
+	r.curl("POST /v1/tenants/blue/vms", `{"name":"web","host":"host-1"}`, "Authorization: Bearer "+r.grant(name, api.Grant{Role: api.Admin}))
+	return r, r.grant("blue-ci", api.Grant{Role: api.OneTenant, Tenant: "blue"})
+}
+
+// Seqs are the cluster's, and do tell that others write; see docs/api.md.
+var seqsAndTimes = regexp.MustCompile(`"seq":\d+|"at":"[^"]*"|id: \d+|Etag:\S+`)
+
+func TestATenantCannotTellThatAnotherExists(t *testing.T) {
+	eachEndpoint(t, func(t *testing.T, pattern string, who audience) {
+		if who == tenants && tries[pattern] == nil {
+			t.Fatal("tenants may call this endpoint: add the requests with which one might pry to tries")
+		}
+		alone, aloneSecret := blueWorld(t, false)
+		crowded, crowdedSecret := blueWorld(t, true)
+		crimson := func() string { return crowded.curl("GET /v1/tenants/crimson/vms", "").Body.String() }
+		before := crimson()
+		for _, tenant := range []string{"crimson", "blue"} {
+			for _, tr := range triesFor(pattern) {
+				a, b := alone.send(tr, tenant, aloneSecret), crowded.send(tr, tenant, crowdedSecret)
+				answer := func(w *httptest.ResponseRecorder) string {
+					return seqsAndTimes.ReplaceAllString(fmt.Sprint(w.Code, w.Header(), w.Body), "")
+				}
+				switch {
+				case strings.Contains(b.Body.String(), "crimson"):
+					t.Errorf("%s speaks of the other tenant: %s", tr.line, b.Body)
+				case who == anyone:
+				case answer(a) != answer(b):
+					t.Errorf("%s for %s tells the two apart:\n%s\n%s", tr.line, tenant, answer(a), answer(b))
+				case who == tenants && tenant == "blue" && b.Code != 200, who != tenants && who != bearers && b.Code != 403:
+					t.Errorf("%s for %s got %d %s", tr.line, tenant, b.Code, b.Body)
+				}
+			}
+		}
+		if after := crimson(); after != before {
+			t.Errorf("the other tenant had %s, and has %s", before, after)
+		}
+	})
+}
+
+func TestEachRoleKeepsToItsEndpoints(t *testing.T) {
+	eachEndpoint(t, func(t *testing.T, pattern string, who audience) {
+		r, tr := newRig(t, 0), triesFor(pattern)[0]
+		expect := func(who, secret string, status int) {
+			if w := r.send(tr, "blue", secret); w.Code != status {
+				t.Errorf("%s got %d %s, want %d", who, w.Code, w.Body, status)
+			}
+		}
+		if who == anyone {
+			return
+		}
+		expect("nobody", "", 401)
+		expect("a stranger", "guess", 401)
+		if who != invited && who != bearers {
+			expect("an invitation", r.grant("new-host", api.Grant{Role: api.Invited, Joins: "host", TTLSeconds: 60}), 403)
+		}
+		if who != bearers && (who == admins || !strings.HasPrefix(pattern, "GET ")) {
+			expect("a reader", r.grant("dashboard", api.Grant{Role: api.Reader}), 403)
+		}
+	})
+}
+
+func TestARevocationThatThisServerHasNotHeardCounts(t *testing.T) {
+	eachEndpoint(t, func(t *testing.T, pattern string, who audience) {
+		if who == anyone || slices.Contains(withoutMajority, pattern) {
+			return
+		}
+		r, _ := blueWorld(t, false)
+		grant := api.Grant{Role: api.Admin}
+		if who == invited {
+			grant = api.Grant{Role: api.Invited, Joins: "host", TTLSeconds: 60}
+		}
+		secret, seq := r.grant("leaked", grant), r.machine.seq()
+		r.elsewhere("leaked", nil)
+		w := r.send(triesFor(pattern)[0], "blue", secret)
+		if !strings.Contains(w.Body.String(), "was revoked") || r.machine.seq() != seq {
+			t.Errorf("got %d %s\nCall server.current first; or if the request was at fault, add a good one to tries.", w.Code, w.Body)
+		}
+	})
+}
+
+func TestForbiddenOpsDoNotReachAdmission(t *testing.T) {
+	t.Parallel()
+	r, secret := blueWorld(t, false)
+	r.send(try{"POST /v1/batch", `{"ops":[{"op":"stop","tenant":"T","vm":"web"},{"op":"stop","tenant":"blue","vm":"web"}]}`}, "crimson", secret)
+	r.admission.mu.Lock()
+	defer r.admission.mu.Unlock()
+	if r.admission.tenants["crimson"] != nil {
+		t.Error("one tenant used up another's pace")
+	}
+}
+
+func TestATenantsNameIsNoHeirloom(t *testing.T) {
+	t.Parallel()
+	r, old := blueWorld(t, false)
+	stop := try{"DELETE /v1/tenants/T/vms/web", ""}
+	r.send(stop, "blue", old)
+	must(r.client.DeleteTenant(t.Context(), "blue"))
+	must(r.client.PutTenant(t.Context(), "blue", "10.0.0.0/16"))
+	if w := r.send(try{"GET /v1/tenants/T", ""}, "blue", old); w.Code != 401 {
+		t.Errorf("the earlier tenant's token got %d", w.Code)
+	}
+	heir := r.grant("blue-ci", api.Grant{Role: api.OneTenant, Tenant: "blue"})
+	for _, tr := range []try{stop, {"GET /v1/changes?after=0", ""}, {"GET /v1/tenants/T/addresses/10.0.0.1/history", ""}} {
+		if w := r.send(tr, "blue", heir); strings.Contains(w.Body.String(), "host-1") {
+			t.Errorf("%s showed the earlier tenant's VM: %s", tr.line, w.Body)
+		}
+	}
+}

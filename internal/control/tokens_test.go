@@ -1,0 +1,91 @@
+package control
+
+import (
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/node"
+	"github.com/kestrel-mobile/perch/internal/store"
+)
+
+// grant creates a token, and returns its secret.
+func (r *rig) grant(name string, g api.Grant) string {
+	_, secret, err := r.client.CreateToken(r.Context(), name, g)
+	return must(secret, err)
+}
+
+// elsewhere creates or revokes a token through another server.
+func (r *rig) elsewhere(name string, g *api.Grant) {
+	must(r.client.Tenants(r.Context())) // from here on, only a request makes this server catch up
+	r.log.mu.Lock()
+	defer r.log.mu.Unlock()
+	cmd := intent.Command{At: time.Now(), By: r.cfg.FirstToken, Token: &intent.TokenOp{Name: name, Grant: g}}
+	r.log.unheard = append(r.log.unheard, cmd.Encode())
+}
+
+func (r *rig) expect(status int, line, secret string) {
+	r.Helper()
+	if w := r.curl(line, "", "Authorization: Bearer "+secret); w.Code != status {
+		r.Errorf("%s got %d %s, want %d", line, w.Code, w.Body, status)
+	}
+}
+
+func TestAStaleServerRefusesNoGoodToken(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	r.elsewhere("fresh", &api.Grant{Role: api.Admin, SHA256: api.HashSecret("fresh")})
+	r.log.failAfter(0, store.ErrNoMajority)
+	r.expect(503, "GET /v1/status", "fresh")
+	r.expect(503, "DELETE /v1/tenants/blue", "fresh")
+	r.expect(200, "GET /v1/status", "secret")
+	r.expect(401, "GET /v1/status", "")
+	r.log.failAfter(0, nil)
+	r.expect(200, "GET /v1/status", "fresh")
+}
+
+func TestStrangersShareFewBarriers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	began := time.Now()
+	var strangers sync.WaitGroup
+	for range 200 {
+		strangers.Go(func() {
+			for range 5 {
+				r.expect(401, "DELETE /v1/tenants/blue", api.NewSecret())
+			}
+		})
+	}
+	strangers.Wait()
+	r.log.mu.Lock()
+	defer r.log.mu.Unlock()
+	if most := 2 + int(time.Since(began)/doubtEvery); r.log.barriers > most {
+		t.Errorf("1,000 guesses cost %d barriers, and may cost %d", r.log.barriers, most)
+	}
+}
+
+func TestAnEmptyServerWithoutAMajorityRecallsItsTokens(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	secret := r.grant("ops", api.Grant{Role: api.Admin})
+	must(r.client.RevokeToken(t.Context(), "admin"))
+	want := string(r.machine.keyring.Load().Encode())
+	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+		if got, _ := os.ReadFile(filepath.Join(r.cfg.Node.Path, node.TokensFile)); string(got) == want {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatal("the tokens were not saved")
+		}
+	}
+
+	again := &rig{TB: t, server: newServer(r.cfg)}
+	again.store = &memoryLog{machine: again.machine, err: store.ErrNoMajority}
+	again.web = again.handler()
+	again.expect(200, "GET /v1/status", secret)
+	again.expect(503, "DELETE /v1/tenants/blue", secret)
+	again.expect(401, "GET /v1/status", "secret") // although it is still the node directory's first token
+}
