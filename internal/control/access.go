@@ -27,11 +27,15 @@ const (
 
 // audiences has every endpoint. One that is missing is for admins, and fails a test.
 var audiences = map[string]audience{
-	"GET /openapi.json": anyone,
-	"GET /v1/ca":        anyone,
-	"POST /v1/join":     invited,
-	"GET /healthz":      anyone,
-	"GET /readyz":       anyone,
+	"GET /v1/ca":            anyone,
+	"GET /openapi.json":     anyone,
+	"GET /openapi.yaml":     anyone,
+	"GET /openapi-3.0.json": anyone,
+	"GET /openapi-3.0.yaml": anyone,
+	"GET /healthz":          anyone,
+	"GET /readyz":           anyone,
+
+	"POST /v1/join": invited,
 
 	"GET /{$}":            anyone, // the console, whose files hold no data
 	"GET /console/{file}": anyone,
@@ -61,8 +65,8 @@ var audiences = map[string]audience{
 
 	"PUT /v1/tenants/{tenant}":    admins,
 	"DELETE /v1/tenants/{tenant}": admins,
-	"DELETE /v1/hosts/{host}":     admins,
 	"PUT /v1/hosts/{host}":        admins,
+	"DELETE /v1/hosts/{host}":     admins,
 	"GET /v1/tokens":              admins,
 	"PUT /v1/tokens/{name}":       admins,
 	"DELETE /v1/tokens/{name}":    admins,

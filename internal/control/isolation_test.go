@@ -2,6 +2,11 @@ package control
 
 import (
 	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -39,7 +44,13 @@ var tries = map[string][]try{
 
 	"PUT /v1/tenants/{tenant}": {{"PUT /v1/tenants/green", `{"cidr":"10.0.0.0/16"}`}},
 	"PUT /v1/hosts/{host}":     {{"PUT /v1/hosts/host-3", `{"id":3,"address":"192.0.2.3:1"}`}},
+	"POST /v1/join":            {{"POST /v1/join", joinBody()}},
 	"PUT /v1/tokens/{name}":    {{"PUT /v1/tokens/new", `{"role":"admin","sha256":"` + api.HashSecret("new") + `"}`}},
+}
+
+func joinBody() string {
+	csr := must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{}, must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))))
+	return string(must(json.Marshal(api.JoinRequest{Name: "host-3", Address: "192.0.2.3", CSR: csr})))
 }
 
 // withoutMajority is the endpoints that go by this server's own tokens, because

@@ -102,7 +102,7 @@ func newRig(t testing.TB, releaseAfter time.Duration) *rig {
 	if err := node.Create(dir, node.Contents{Credentials: creds}); err != nil {
 		t.Fatal(err)
 	}
-	s := newServer(Config{Node: &node.Dir{Path: dir, Credentials: creds}, FirstToken: intent.HashOf("secret"), ShareBits: 12, ReleaseAfter: releaseAfter, Logger: slog.New(slog.DiscardHandler)})
+	s := newServer(Config{Node: &node.Dir{Path: dir, Authority: authority, Credentials: creds}, FirstToken: intent.HashOf("secret"), ShareBits: 12, ReleaseAfter: releaseAfter, Logger: slog.New(slog.DiscardHandler)})
 	r := &rig{TB: t, server: s, log: &memoryLog{machine: s.machine}, authority: authority, endpoint: must(session.Listen("127.0.0.1:0", creds))}
 	s.store, r.web = r.log, s.handler()
 
