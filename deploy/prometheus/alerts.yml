@@ -148,4 +148,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The certificate at {{ $labels.instance }} should have been renewed by now.
-          advice: The node's log says why it was not. Once it has expired, the node must join afresh.
+          advice: The node's log says why it was not. Once it has expired, run 'perch join' there with a new invitation.
