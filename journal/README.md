@@ -29,6 +29,10 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [store-log.md](store-log.md) | Why the log on disk is our own |
 | [intent-state.md](intent-state.md) | A state machine that never makes a write wait |
 
+| Operating | |
+|---|---|
+| [enrolment.md](enrolment.md) | Renewal that keeps the key; repeats of a join; why a freed block needs no quarantine |
+
 | Checking | |
 |---|---|
 | [checker-design.md](checker-design.md) | A checker that knows only the outside |

@@ -52,6 +52,8 @@ type Dir struct {
 func Open(path string, role pki.Role) (d *Dir, err error) {
 	if _, err := os.Stat(filepath.Join(path, pki.CertificateFile)); errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no node: run 'perch init' or 'perch join' first, or name another --node-dir", path)
+	} else if errors.Is(err, os.ErrPermission) {
+		return nil, fmt.Errorf("%s is another user's: run the node as that user, or give it the directory with 'chown -R'", path)
 	}
 	d = &Dir{Path: path, changed: make(chan struct{})}
 	if d.Credentials, err = pki.Load(path); err != nil {
@@ -148,7 +150,7 @@ func WriteFile(path string, content []byte) error {
 	}
 	defer os.Remove(file.Name())
 	_, err = file.Write(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(err, inherit(file.Name()), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	if err := os.Rename(file.Name(), path); err != nil {
