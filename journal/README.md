@@ -28,6 +28,8 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [store-failover.md](store-failover.md) | Losing the leader |
 | [store-log.md](store-log.md) | Why the log on disk is our own |
 | [intent-state.md](intent-state.md) | A state machine that never makes a write wait |
+| [tokens.md](tokens.md) | Tokens on servers that may be behind |
+| [history.md](history.md) | One history for reflectors, people and streams |
 
 | Operating | |
 |---|---|
