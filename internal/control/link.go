@@ -23,6 +23,8 @@ const (
 	barrierLimit = time.Second
 )
 
+var errUnlisted = errors.New("it is not in the roster")
+
 // A link is a reflector's session with this server. Its messages and their
 // order are described in wire/control.go.
 type link struct {
@@ -34,6 +36,7 @@ type link struct {
 	streaming sync.Mutex
 	sent      route.Seq // the reflector has, or has been sent, every change up to this one
 	imageDue  bool
+	roster    uint64 // the version that it has been sent
 
 	queries queries
 }
@@ -75,6 +78,9 @@ func (l *link) run(ctx context.Context) error {
 	open, ok := first.(*wire.Open)
 	if !ok {
 		return fmt.Errorf("a session must begin with Open, not %T", first)
+	}
+	if !l.sendRoster() {
+		return errUnlisted
 	}
 	l.cfg.Logger.Info("a reflector connected", "reflector", l.conn.Peer.Name, "cursor", open.Cursor)
 	l.sent, l.imageDue = open.Cursor, open.Cursor == 0
@@ -131,12 +137,18 @@ func (l *link) stream(ctx context.Context) {
 func (l *link) catchUp() route.Seq {
 	l.streaming.Lock()
 	defer l.streaming.Unlock()
-	for l.conn.Backlog() < maxBacklog {
+	for l.sendRoster() && l.conn.Backlog() < maxBacklog {
 		var changes []route.Change
 		var kept bool
 		l.machine.read(func(s *intent.State) { changes, kept = s.Since(l.sent, changesPerFrame) })
+		var image *wire.Image
 		if l.imageDue || !kept {
-			image := l.machine.snapshot().Image()
+			image = l.machine.snapshot().Image()
+		}
+		if !l.sendRoster() {
+			return 0
+		}
+		if image != nil {
 			l.sent, l.imageDue = image.Seq, false
 			l.conn.Send(image)
 			l.meters.imagesSent.Inc()
@@ -150,6 +162,22 @@ func (l *link) catchUp() route.Seq {
 		l.meters.changesSent.Add(len(changes))
 	}
 	return l.sent
+}
+
+// sendRoster brings the reflector's roster up to date, and reports whether the
+// reflector is in it. It comes between reading changes and sending them, so that
+// one that is removed gets nothing from after that: a host's floor rests on it.
+func (l *link) sendRoster() bool {
+	members, _ := l.cfg.Node.Roster()
+	if members.Version != l.roster {
+		l.roster = members.Version
+		l.conn.Send(&wire.Roster{Roster: members})
+	}
+	listed := members.Reflectors.Has(l.conn.Peer.Name, l.conn.Peer.ID)
+	if !listed {
+		l.conn.Abort(members.Lacks(l.conn.Peer.Name))
+	}
+	return listed
 }
 
 // confirm answers barriers: all that wait, by one round through the store.

@@ -15,9 +15,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/liveness"
 	"github.com/kestrel-mobile/perch/internal/monitor"
 	"github.com/kestrel-mobile/perch/internal/node"
-	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/renew"
-	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/session"
 	"github.com/kestrel-mobile/perch/internal/speaker"
@@ -37,15 +35,16 @@ type Config struct {
 
 type agent struct {
 	Config
-	reflectors roster.Members
-	started    time.Time
-	plane      *dataplane.UDP
+	started time.Time
+	plane   *dataplane.UDP
 
 	mu       sync.Mutex
 	table    *fib.Table
 	speaker  *speaker.Speaker
 	timeline timeline
 	outbox   session.Outbox
+	heardAt  time.Duration // the last message from any reflector
+	lost     bool          // the log has said that there has been none for long
 }
 
 // Run forwards packets until ctx ends.
@@ -53,8 +52,8 @@ func Run(ctx context.Context, config Config) error {
 	id := config.Node.Identity
 	members, _ := config.Node.Roster()
 	self := route.HostID(id.ID)
-	a := &agent{Config: config, reflectors: members.Reflectors, started: time.Now(), table: fib.New(self, rand.Uint64())}
-	a.speaker = speaker.New(self, a.table, len(members.Reflectors))
+	a := &agent{Config: config, started: time.Now(), table: fib.New(self, rand.Uint64())}
+	a.speaker = speaker.New(self, a.table, members)
 	if config.Timeline > 0 {
 		a.timeline.ring = make([]event, config.Timeline)
 		a.table.Timeline = a.timeline.record
@@ -71,11 +70,7 @@ func Run(ctx context.Context, config Config) error {
 	sessions.Go(func() { monitor.Serve(ctx, config.Metrics, a, a.Logger) })
 	dialer := session.Dialer{Credentials: config.Node.Credentials, From: config.Listen.Addr()}
 	sessions.Go(func() { renew.Keep(ctx, config.Node, renew.Upstream(config.Node, dialer), a.Logger) })
-	for i, reflector := range members.Reflectors {
-		sessions.Go(func() {
-			dialer.Maintain(ctx, reflector, pki.Reflector, wire.HostProtocol, a.Logger, func(conn *session.Conn) error { return a.serve(i, conn) })
-		})
-	}
+	sessions.Go(func() { a.dial(ctx, dialer) })
 	for ticks, n := time.Tick(liveness.Keepalive), id.ID; ; n++ {
 		select {
 		case <-ticks:
@@ -91,10 +86,12 @@ func Run(ctx context.Context, config Config) error {
 func (a *agent) tick(now time.Duration) {
 	a.speaker.SetExpiry(a.Node.Expires())
 	a.speaker.Tick(now)
+	a.checkLost(now)
 }
 
 // serve runs one session with a reflector.
-func (a *agent) serve(reflector int, conn *session.Conn) error {
+func (a *agent) serve(conn *session.Conn) error {
+	reflector := conn.Peer.ID
 	conn.SmallRecords = true
 	a.step(func(now time.Duration) { a.speaker.Connect(reflector, a.outbox.Link(conn), now) })
 	defer a.step(func(now time.Duration) { a.speaker.Disconnect(reflector, now) })
@@ -108,9 +105,13 @@ func (a *agent) serve(reflector int, conn *session.Conn) error {
 			continue
 		}
 		a.step(func(now time.Duration) {
-			wasReady := a.speaker.Ready()
+			wasReady, had := a.speaker.Ready(), a.speaker.Roster().Version
+			a.heardAt, a.lost = now, false
 			if err = a.speaker.Receive(reflector, m, now); !wasReady && a.speaker.Ready() {
 				a.Logger.Info("ready", "cursor", a.table.Cursor(), "after", now)
+			}
+			if members := a.speaker.Roster(); members.Version != had {
+				a.saveRoster(members)
 			}
 		})
 		if err != nil {
@@ -150,9 +151,7 @@ func (a *agent) answer(q *wire.Query) *wire.Answer {
 	}
 	answer.ID, answer.Reached, answer.Ready = q.ID, true, a.speaker.Ready()
 	answer.Malformed, answer.Foreign = a.plane.Malformed.Load(), a.plane.Foreign.Load()
-	if feed, ok := a.speaker.Feed(); ok {
-		answer.Feed = a.reflectors[feed].Name
-	}
+	answer.Feed = a.speaker.Feed()
 	if q.About == wire.AboutTimeline {
 		answer.First, answer.Events = a.timeline.after(q.After)
 	}

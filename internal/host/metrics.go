@@ -6,7 +6,7 @@ import "github.com/kestrel-mobile/perch/internal/monitor"
 func (a *agent) Unready() string {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	switch _, fed := a.speaker.Feed(); {
+	switch fed := a.speaker.Feed() != ""; {
 	case !fed && a.speaker.Ready():
 		return "it reaches no reflector, and forwards by the routes that it last had"
 	case !fed:

@@ -67,6 +67,16 @@ func (j *Judge) Hear(h route.HostID, now time.Duration) {
 	j.upUntil[h] = now + Hold
 }
 
+// Drop forgets a host that has left the fleet, and what it owed.
+func (j *Judge) Drop(h route.HostID) {
+	if int(h) < len(j.upUntil) {
+		j.upUntil[h] = 0
+	}
+	j.recent = slices.DeleteFunc(j.recent, func(d debt) bool { return d.host == h })
+	delete(j.answered, h)
+	delete(j.overdue, h)
+}
+
 // HearPeer notes whom another reflector hears, and reports whether that is news
 // and not a copy that came by a second path.
 func (j *Judge) HearPeer(m *wire.Heard, now time.Duration) bool {

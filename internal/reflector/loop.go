@@ -148,7 +148,7 @@ func (r *loop) begin(conn *session.Conn, queue chan<- event) func(wire.Message) 
 func (r *loop) add(conn *session.Conn) relay.Session {
 	switch link := r.outbox.Link(conn); conn.Peer.Role {
 	case pki.Control:
-		return r.relay.AddControl(link, r.now())
+		return r.relay.AddControl(conn.Peer.ID, link, r.now())
 	case pki.Reflector:
 		return r.relay.AddPeer(conn.Peer.ID, link, r.now())
 	default:

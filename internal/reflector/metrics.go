@@ -61,6 +61,7 @@ func (m meters) Metrics() *monitor.Page {
 	p.Counter("perch_reflector_sent_bytes_total", "Bytes sent, before TLS.", float64(r.sent))
 	p.Counter("perch_reflector_updates_total", "Messages that carried the feed.", float64(r.count.Updates))
 	p.Counter("perch_reflector_forged_announcements_total", "Announcements that the intent contradicts.", float64(r.count.Forged))
+	p.Counter("perch_reflector_refused_hosts_total", "Sessions refused because the intent lacks their hosts.", float64(r.count.Strangers))
 	p.Counter("perch_reflector_table_repairs_total", "Hosts' tables that differed, and were sent a snapshot.", float64(r.count.Repairs))
 
 	p.Gauge("perch_reflector_intent_seq", "The last change heard from the control servers.", float64(r.Intent))

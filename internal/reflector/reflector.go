@@ -45,7 +45,7 @@ func Run(ctx context.Context, config Config) error {
 	defer endpoint.Close()
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	r := newLoop(running, relay.Config{ID: self.ID, Controls: len(members.Controls), Seed: rand.Uint64(), Logger: config.Logger, Expires: config.Node.Expires})
+	r := newLoop(running, relay.Config{ID: self.ID, Roster: members, SaveRoster: config.saveRoster, Seed: rand.Uint64(), Logger: config.Logger, Expires: config.Node.Expires})
 
 	tasks.Go(func() { stop(witness.Serve(running, config.DataDir, endpoint, config.Logger)) })
 	tasks.Go(func() { monitor.Serve(running, config.Metrics, meters{r, config.Node}, config.Logger) })
@@ -55,21 +55,13 @@ func Run(ctx context.Context, config Config) error {
 	}
 	tasks.Go(func() { poller.Run(running) })
 	go accept(endpoint.Listener(wire.HostProtocol, pki.Host), func(conn *session.Conn) { r.serveHost(conn, poller) })
-	go accept(endpoint.Listener(wire.PeerProtocol, pki.Reflector), func(conn *session.Conn) {
-		defer context.AfterFunc(running, conn.Close)()
-		r.serve(conn)
-	})
 	upstream := renew.Upstream(config.Node, endpoint.Dialer)
 	tasks.Go(func() { renew.Keep(running, config.Node, upstream, config.Logger) })
 	tasks.Go(func() { renew.Serve(running, endpoint, pki.Host, upstream) })
-	for _, control := range members.Controls {
-		tasks.Go(func() { endpoint.Maintain(running, control, pki.Control, wire.ControlProtocol, config.Logger, r.serve) })
-	}
-	for _, peer := range members.Reflectors {
-		if self.Name < peer.Name { // of each pair, one dials
-			tasks.Go(func() { endpoint.Maintain(running, peer, pki.Reflector, wire.PeerProtocol, config.Logger, r.serve) })
-		}
-	}
+	go accept(endpoint.Listener(wire.PeerProtocol, pki.Reflector), func(conn *session.Conn) { r.servePeer(config, conn) })
+	tasks.Go(func() { stop(r.followRoster(config)) })
+	tasks.Go(func() { r.dial(config, endpoint.Dialer, pki.Control, wire.ControlProtocol) })
+	tasks.Go(func() { r.dial(config, endpoint.Dialer, pki.Reflector, wire.PeerProtocol) })
 
 	if r.run(); ctx.Err() != nil {
 		return nil

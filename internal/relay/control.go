@@ -15,13 +15,14 @@ import (
 // the first copy counts, so losing one costs no time at all.
 type controlSession struct {
 	conn
+	id       uint32
 	answered bool
 }
 
-// AddControl begins a session with a control server.
-func (r *Relay) AddControl(link wire.Link, now time.Duration) Session {
+// AddControl begins a session with the control server that has proved this id.
+func (r *Relay) AddControl(id uint32, link wire.Link, now time.Duration) Session {
 	r.advance(now)
-	c := &controlSession{conn: conn{link: link, heard: r.now}}
+	c := &controlSession{conn: conn{link: link, heard: r.now}, id: id}
 	r.controls = append(r.controls, c)
 	c.send(&wire.Open{Cursor: r.intent()})
 	c.link.Queue(r.verdicts.frame)
@@ -30,6 +31,7 @@ func (r *Relay) AddControl(link wire.Link, now time.Duration) Session {
 		all.Hosts = append(all.Hosts, r.hostReport(h.id))
 	}
 	c.send(&all)
+	r.keepIfListed(c, id, r.Roster.Controls)
 	return c
 }
 
@@ -50,6 +52,8 @@ func (c *controlSession) receive(r *Relay, m wire.Message) error {
 		r.watch(m.Seq)
 	case *wire.Query:
 		r.query(c, m)
+	case *wire.Roster:
+		r.takeRoster(m.Roster)
 	case *wire.Keepalive:
 	default:
 		return fmt.Errorf("a control server may not send %T", m)
@@ -80,7 +84,7 @@ func (r *Relay) follow(changes []route.Change) error {
 			h.unsent = append(h.unsent, wire.Assignment{Key: c.Key, Seq: c.Seq, Action: action})
 		}
 	}
-	var joined []route.HostID
+	var registrations []route.HostID
 	for _, c := range changes {
 		if c.Seq <= r.rib.Intent() {
 			continue
@@ -100,7 +104,7 @@ func (r *Relay) follow(changes []route.Change) error {
 		}
 		switch {
 		case c.Host != nil:
-			joined = append(joined, c.Host.ID)
+			registrations = append(registrations, c.Host.ID)
 		case c.To == 0:
 			assign(c.From, c, wire.Stop)
 		case c.From != c.To:
@@ -113,10 +117,8 @@ func (r *Relay) follow(changes []route.Change) error {
 	for _, h := range concerned {
 		h.sendAssignments(r)
 	}
-	for _, id := range joined {
-		if h := r.host(id); h != nil {
-			h.greet(r)
-		}
+	for _, id := range registrations {
+		r.reviewHost(id)
 	}
 	for _, c := range changes {
 		r.takeHeld(c.Seq)
@@ -133,15 +135,14 @@ func (r *Relay) load(image *wire.Image) {
 	if r.rib != nil && image.Seq <= r.rib.Intent() {
 		return
 	}
+	first := r.rib == nil
 	r.rib = rib.New(image, r.Seed)
 	r.Logger.Info("loaded the intent", "seq", image.Seq, "hosts", len(image.Hosts), "routes", len(image.Away))
 	for _, h := range image.Hosts {
 		r.judge.Expect(h.ID, image.Seq, r.now)
 	}
 	r.restartFeed()
-	for h := range r.eachHost {
-		h.greet(r)
-	}
+	r.reviewHosts(first)
 	for _, seq := range slices.Sorted(maps.Keys(r.reflection.held)) {
 		r.takeHeld(seq)
 	}

@@ -16,13 +16,15 @@ const answerLimit = 2 * time.Second
 
 var errNotOpen = errors.New("a session must begin with one Open")
 
-// A hostSession is in Relay.hosts from its Open on. From then on it has been
-// greeted whenever the relay has an intent.
+// A hostSession begins in the lobby, and is in Relay.hosts once it is admitted. From
+// then on it has been greeted whenever the relay has an intent.
 type hostSession struct {
 	conn
 	id          route.HostID
 	open        bool
-	fleet       int // as the host counts it
+	admitted    bool
+	enteredAt   time.Duration // the lobby
+	fleet       int           // as the host counts it
 	progress    wire.Progress
 	expires     uint64 // its certificate, by its own word
 	keepaliveAt time.Duration
@@ -53,16 +55,21 @@ func (r *Relay) AddHost(id route.HostID, link wire.Link, now time.Duration) Sess
 	h := &hostSession{conn: conn{link: link, heard: r.now}, id: id}
 	if id > route.MaxHost {
 		r.abort(h, fmt.Errorf("a host's id is at most %d", route.MaxHost))
+		return h
 	}
+	r.enter(h)
+	h.sendRoster(r)
 	return h
 }
 
 func (h *hostSession) end(r *Relay) {
-	if h.open {
-		r.hosts[h.id] = nil
-		r.noteProgress(h.id, false)
-		r.landFreight(h)
+	if !h.admitted {
+		r.leaveLobby(h)
+		return
 	}
+	r.hosts[h.id] = nil
+	r.noteProgress(h.id, false)
+	r.landFreight(h)
 }
 
 func (r *Relay) host(id route.HostID) *hostSession {
@@ -81,12 +88,17 @@ func (r *Relay) eachHost(yield func(*hostSession) bool) {
 }
 
 func (h *hostSession) receive(r *Relay, m wire.Message) error {
-	if _, isOpen := m.(*wire.Open); isOpen == h.open {
+	switch open, isOpen := m.(*wire.Open); {
+	case isOpen == h.open:
 		return errNotOpen
+	case isOpen:
+		h.open, h.assigned, h.fleet = true, open.Cursor, int(open.Fleet)
+		r.admit(h)
+		return nil
+	case !h.admitted: // a host repeats, in answer to its greeting, all that it has to say
+		return nil
 	}
 	switch m := m.(type) {
-	case *wire.Open:
-		h.begin(r, m)
 	case *wire.Progress:
 		h.progressed(r, *m)
 	case *wire.Announce:
@@ -105,21 +117,6 @@ func (h *hostSession) receive(r *Relay, m wire.Message) error {
 		return fmt.Errorf("host %d may not send %T", h.id, m)
 	}
 	return nil
-}
-
-func (h *hostSession) begin(r *Relay, m *wire.Open) {
-	if old := r.host(h.id); old != nil {
-		r.abort(old, errReplaced)
-	}
-	if missing := int(h.id) + 1 - len(r.hosts); missing > 0 {
-		r.hosts = append(r.hosts, make([]*hostSession, missing)...)
-	}
-	r.hosts[h.id] = h
-	h.open, h.assigned, h.fleet = true, m.Cursor, int(m.Fleet)
-	h.sendVerdicts(r)
-	if r.rib != nil {
-		h.greet(r)
-	}
 }
 
 func (h *hostSession) greet(r *Relay) {

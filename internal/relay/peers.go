@@ -48,6 +48,8 @@ func (r *Relay) AddPeer(id uint32, link wire.Link, now time.Duration) Session {
 	p := &peerSession{conn: conn{link: link, heard: r.now}, id: id}
 	r.peers = append(r.peers, p)
 	r.reflection.summaryAt = r.now
+	link.Queue(r.rosterFrame)
+	r.keepIfListed(p, id, r.Roster.Reflectors)
 	return p
 }
 
@@ -76,6 +78,8 @@ func (p *peerSession) receive(r *Relay, m wire.Message) error {
 			r.takeSummaries()
 			r.publish()
 		}
+	case *wire.Roster:
+		r.takeRoster(m.Roster)
 	default:
 		return fmt.Errorf("a reflector may not send %T", m)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/liveness"
 	"github.com/kestrel-mobile/perch/internal/rib"
+	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
@@ -27,19 +28,21 @@ const (
 )
 
 var (
-	errSilent   = errors.New("silent for too long")
-	errReplaced = errors.New("a newer session has taken its place")
-	errWoke     = errors.New("the reflector was frozen, and starts afresh")
+	errSilent    = errors.New("silent for too long")
+	errReplaced  = errors.New("a newer session has taken its place")
+	errDismissed = errors.New("the reflector has been removed from the cluster")
+	errWoke      = errors.New("the reflector was frozen, and starts afresh")
 )
 
 // Config describes a reflector.
 type Config struct {
-	ID       uint32
-	Controls int    // how many control servers there are
-	Seed     uint64 // random, and new with each start
-	Logger   *slog.Logger
-	Expires  func() time.Time // when its certificate ends; may be nil
-	ShortGap route.Seq        // replaces the default, so that a short simulated history gets spans too
+	ID         uint32
+	Seed       uint64 // random, and new with each start
+	Logger     *slog.Logger
+	Expires    func() time.Time    // when its certificate ends; may be nil
+	Roster     roster.Roster       // the newest that the relay has heard of
+	SaveRoster func(roster.Roster) // is told of each newer one; it must neither wait nor call back
+	ShortGap   route.Seq           // replaces the default, so that a short simulated history gets spans too
 }
 
 // Relay is one reflector's protocol state. It is not safe for concurrent use.
@@ -50,11 +53,13 @@ type Relay struct {
 	wall time.Duration // the caller's clock, as last seen
 	now  time.Duration // the running clock, which all other times here are on
 
-	rib      *rib.RIB // nil until a control server has sent an image
-	judge    liveness.Judge
-	verdicts verdicts
+	rib         *rib.RIB // nil until a control server has sent an image
+	judge       liveness.Judge
+	verdicts    verdicts
+	rosterFrame []byte
 
 	hosts    []*hostSession // by id; nil where there is none
+	lobby    []*hostSession // at most one for each id
 	peers    []*peerSession
 	controls []*controlSession
 
@@ -71,9 +76,10 @@ type Relay struct {
 type Counters struct {
 	Intent, Assigned, Announced, Withdrawn, Reflected, Fed, Snapshot uint64
 
-	Updates uint64 // messages that carried the feed
-	Forged  uint64 // announcements that the intent contradicts
-	Repairs uint64 // tables found to differ, and sent a snapshot
+	Updates   uint64 // messages that carried the feed
+	Forged    uint64 // announcements that the intent contradicts
+	Strangers uint64 // sessions refused, as the intent lacks their hosts
+	Repairs   uint64 // tables found to differ, and sent a snapshot
 }
 
 // Session is the relay's state for one connection.
@@ -96,6 +102,7 @@ func (c *conn) send(m wire.Message) { c.link.Queue(wire.Encode(m)) }
 // New returns the relay of a reflector that has just started.
 func New(config Config, now time.Duration) *Relay {
 	r := &Relay{Config: config, wall: now, reflection: newReflection(), upward: newUpward()}
+	r.rosterFrame = wire.Encode(&wire.Roster{Roster: config.Roster})
 	r.verdicts.set(&wire.Verdicts{})
 	return r
 }
@@ -139,6 +146,7 @@ func (r *Relay) Tick(now time.Duration) {
 		r.dropSilent()
 		r.passVerdicts()
 		r.beatHosts()
+		r.beatLobby()
 		r.beatPeers()
 		r.beatControls()
 		r.round.adjust(len(r.hosts), r.now)
@@ -182,6 +190,9 @@ func (r *Relay) eachSession(do func(Session)) {
 	}
 	for _, p := range slices.Clone(r.peers) {
 		do(p)
+	}
+	for _, h := range slices.Clone(r.lobby) {
+		do(h)
 	}
 	for h := range r.eachHost {
 		do(h)

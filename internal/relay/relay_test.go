@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
@@ -15,6 +16,12 @@ import (
 // and peers by hand, to do what honest ones never would.
 
 var key = route.KeyOf(1, 7)
+
+var members = roster.Roster{
+	Version:    1,
+	Controls:   roster.Members{{Name: "c1", ID: 1, Addr: "c1:1"}},
+	Reflectors: roster.Members{{Name: "r1", ID: 1, Addr: "r1:1"}, {Name: "r2", ID: 2, Addr: "r2:1"}, {Name: "r3", ID: 3, Addr: "r3:1"}},
+}
 
 // A puppet is the far end of a session.
 type puppet struct {
@@ -59,9 +66,9 @@ type stage struct {
 }
 
 func newStage() *stage {
-	s := &stage{relay: New(Config{ID: 1, Controls: 1, Logger: slog.New(slog.DiscardHandler)}, 0)}
+	s := &stage{relay: New(Config{ID: 1, Roster: members, SaveRoster: func(roster.Roster) {}, Logger: slog.New(slog.DiscardHandler)}, 0)}
 	s.control = &puppet{stage: s}
-	s.control.session = s.relay.AddControl(s.control, 0)
+	s.control.session = s.relay.AddControl(1, s.control, 0)
 	image := &wire.Image{Seq: 10}
 	for id := range route.HostID(3) {
 		image.Hosts = append(image.Hosts, route.Host{ID: id + 1, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.1:1"), Block: route.Share(id + 1)})

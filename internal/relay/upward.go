@@ -22,7 +22,8 @@ const (
 type upward struct {
 	barriers      uint64 // how many were sent
 	barrierWanted bool
-	floor         route.Seq // confirmed by a leader since this reflector started
+	floor         route.Seq // confirmed by a leader since this reflector started, and took its roster
+	floorAfter    uint64    // the barriers up to this one were sent before that
 
 	unreported route.HostSet
 	reportAt   time.Duration
@@ -69,7 +70,9 @@ func (r *Relay) barrier(h *hostSession) {
 }
 
 func (r *Relay) confirmed(m *wire.Confirmed) {
-	r.upward.floor = min(r.upward.floor, m.Seq)
+	if m.ID > r.upward.floorAfter {
+		r.upward.floor = min(r.upward.floor, m.Seq)
+	}
 	frame := wire.Encode(&wire.Confirmed{Seq: m.Seq})
 	for h := range r.eachHost {
 		if h.barrier != 0 && h.barrier <= m.ID {

@@ -60,7 +60,7 @@ func (h *hostSession) sendVerdicts(r *Relay) {
 }
 
 func (r *Relay) reach() liveness.Reach {
-	reach := liveness.Reach{OfControls: r.Controls}
+	reach := liveness.Reach{OfControls: len(r.Roster.Controls)}
 	for _, c := range r.controls {
 		if c.answered {
 			reach.Controls++

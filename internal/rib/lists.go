@@ -25,13 +25,23 @@ func (r *RIB) list(h route.HostID) *list {
 	return l
 }
 
-func (r *RIB) giveBlock(h route.Host) {
-	l := r.list(h.ID)
-	delete(r.owners, l.block)
-	if l.block = h.Block; h.Block != route.NoShare {
+func (r *RIB) register(h route.Host) {
+	if block := r.list(h.ID).block; r.owners[block] == h.ID {
+		delete(r.owners, block)
+	}
+	if !h.Addr.IsValid() {
+		r.registered.Remove(h.ID)
+		delete(r.lists, h.ID)
+		return
+	}
+	r.registered.Add(h.ID)
+	if r.list(h.ID).block = h.Block; h.Block != route.NoShare {
 		r.owners[h.Block] = h.ID
 	}
 }
+
+// Registered reports whether the intent has a host.
+func (r *RIB) Registered(h route.HostID) bool { return r.registered.Has(h) }
 
 // Home returns the host whose block holds an address, or zero.
 func (r *RIB) Home(k route.Key) route.HostID {

@@ -33,9 +33,10 @@ type RIB struct {
 	lastFed route.Seq // no change in (lastFed, cursor] is for every host to hear
 
 	// At the intent:
-	lists  map[route.HostID]*list
-	cidrs  map[route.TenantID]route.Tenant
-	owners map[route.Share]route.HostID
+	lists      map[route.HostID]*list
+	cidrs      map[route.TenantID]route.Tenant
+	owners     map[route.Share]route.HostID
+	registered route.HostSet
 
 	// At the cursor:
 	tenants map[route.TenantID]route.Tenant
@@ -85,7 +86,7 @@ func New(image *wire.Image, seed uint64) *RIB {
 	}
 	for _, h := range image.Hosts {
 		r.hosts[h.ID] = h
-		r.giveBlock(h)
+		r.register(h)
 	}
 	for _, p := range image.Home {
 		r.list(p.Host).vms[p.Key] = p.Seq
@@ -132,7 +133,7 @@ func (r *RIB) Extend(c route.Change, now time.Duration) {
 	}
 	r.noteMarker(c)
 	if c.Host != nil {
-		r.giveBlock(*c.Host)
+		r.register(*c.Host)
 	}
 	if t := c.Tenant; t != nil {
 		if r.cidrs[t.ID] = *t; !t.CIDR.IsValid() {

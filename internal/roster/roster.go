@@ -65,6 +65,17 @@ func (ms Members) Counted() Members {
 	return slices.DeleteFunc(slices.Clone(ms), func(m Member) bool { return m.State == Joining })
 }
 
+// Has reports whether the node with that certificate is a member.
+func (ms Members) Has(name string, id uint32) bool {
+	i := ms.Index(name)
+	return i >= 0 && ms[i].ID == id
+}
+
+// HasID reports whether a member has that id.
+func (ms Members) HasID(id uint32) bool {
+	return slices.ContainsFunc(ms, func(m Member) bool { return m.ID == id })
+}
+
 func (ms Members) String() string {
 	names := make([]string, len(ms))
 	for i, m := range ms {
@@ -85,6 +96,11 @@ func (r Roster) Find(name string) (Member, bool) {
 // Removed reports whether the member with that name has been removed.
 func (r Roster) Removed(name string) bool {
 	return r.RemovedControls.Index(name) >= 0 || r.RemovedReflectors.Index(name) >= 0
+}
+
+// Lacks returns what to tell a node that is refused for not being in the roster.
+func (r Roster) Lacks(name string) error {
+	return fmt.Errorf("%s is not in version %d of the roster: if 'perch member list' lacks it too, join its machine afresh under a new name", name, r.Version)
 }
 
 // Check reports what would keep a node from using the roster.

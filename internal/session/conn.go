@@ -172,7 +172,7 @@ func (c *Conn) Receive() (wire.Message, error) {
 		return nil, c.fail(err)
 	}
 	if n, ok := m.(*wire.Notification); ok {
-		return nil, c.fail(fmt.Errorf("closed by %s: %s", c.Peer.Name, n.Reason))
+		return nil, c.fail(fmt.Errorf("closed by %s: %w", c.Peer.Name, Refusal(n.Reason)))
 	}
 	return m, nil
 }

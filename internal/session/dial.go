@@ -27,7 +27,7 @@ type Dialer struct {
 	From        netip.Addr // the source address; the system picks if this is zero or unspecified
 }
 
-// Dial connects to a member, which must prove its name and role.
+// Dial connects to a member, which must prove its role, its name, and its id if that is known.
 func (d Dialer) Dial(ctx context.Context, to roster.Member, role pki.Role, protocol string) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: connectTimeout}
 	if d.From.IsValid() && !d.From.IsUnspecified() {
@@ -38,8 +38,8 @@ func (d Dialer) Dial(ctx context.Context, to roster.Member, role pki.Role, proto
 		return nil, err
 	}
 	config := tlsConfig(d.Credentials, []string{protocol}, func(peer pki.Identity, _ string) error {
-		if peer.Role != role || peer.Name != to.Name {
-			return fmt.Errorf("%s %s answered", peer.Role, peer.Name)
+		if peer.Role != role || peer.Name != to.Name || to.ID != 0 && peer.ID != to.ID {
+			return fmt.Errorf("%s %s answered, with id %d", peer.Role, peer.Name, peer.ID)
 		}
 		return nil
 	})

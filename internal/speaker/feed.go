@@ -31,8 +31,13 @@ type feed struct {
 	stayUntil time.Duration // before which it is not left merely for a preferred one
 }
 
-// Feed returns the reflector that carries the feed, if any does.
-func (s *Speaker) Feed() (reflector int, ok bool) { return s.feed.from, s.feed.from != none }
+// Feed returns the name of the reflector that carries the feed, if any does.
+func (s *Speaker) Feed() string {
+	if s.feed.from == none {
+		return ""
+	}
+	return s.roster.Reflectors[s.feed.from].Name
+}
 
 func (s *Speaker) feedReached() route.Seq {
 	if s.feed.from == none {

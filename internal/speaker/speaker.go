@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/fib"
 	"github.com/kestrel-mobile/perch/internal/liveness"
+	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
@@ -32,12 +33,13 @@ type Speaker struct {
 	self  route.HostID
 	table *fib.Table
 
-	sessions []*session // by reflector; nil while there is none
+	roster   roster.Roster
+	sessions []*session // in the order of the roster's reflectors; nil while there is none
 	feed     feed
 	tickedAt route.Seq // the cursor at the last Tick
 
 	belief       liveness.Belief
-	verdicts     []*wire.Verdicts // by reflector; they expire with its session
+	verdicts     []*wire.Verdicts // likewise; they expire with its session
 	patientUntil time.Duration
 
 	// A host keeps no routes on disk, so after a start it must not forward until
@@ -52,17 +54,19 @@ type session struct {
 	link    wire.Link
 	heard   time.Duration
 	greeted bool
+	roster  uint64 // the version that the reflector has
 	latest  wire.Keepalive
 	reached route.Seq // the reflector has shown that it can feed this far
 }
 
 // New returns the speaker of a host that has just started.
-func New(self route.HostID, table *fib.Table, reflectors int) *Speaker {
+func New(self route.HostID, table *fib.Table, members roster.Roster) *Speaker {
 	return &Speaker{
 		self:     self,
 		table:    table,
-		sessions: make([]*session, reflectors),
-		verdicts: make([]*wire.Verdicts, reflectors),
+		roster:   members,
+		sessions: make([]*session, len(members.Reflectors)),
+		verdicts: make([]*wire.Verdicts, len(members.Reflectors)),
 		feed:     feed{from: none},
 		floor:    route.MaxSeq,
 	}
@@ -71,8 +75,13 @@ func New(self route.HostID, table *fib.Table, reflectors int) *Speaker {
 // Ready reports whether the host has caught up since it started.
 func (s *Speaker) Ready() bool { return s.ready }
 
-// Connect begins a session with a reflector.
-func (s *Speaker) Connect(reflector int, link wire.Link, now time.Duration) {
+// Connect begins a session with the reflector that has proved this id.
+func (s *Speaker) Connect(id uint32, link wire.Link, now time.Duration) {
+	reflector := s.index(id)
+	if reflector == none {
+		link.Abort(errUnlisted)
+		return
+	}
 	if s.Sessions() == 0 && s.ready {
 		s.patientUntil = now + patience
 	}
@@ -98,13 +107,21 @@ func (s *Speaker) SetExpiry(at time.Time) {
 }
 
 // Disconnect ends the session with a reflector. It removes no route.
-func (s *Speaker) Disconnect(reflector int, now time.Duration) {
+func (s *Speaker) Disconnect(id uint32, now time.Duration) {
+	reflector := s.index(id)
+	if reflector == none {
+		return
+	}
 	s.sessions[reflector], s.verdicts[reflector] = nil, nil
 	s.chooseFeed(now)
 }
 
 // Receive takes a message from a reflector. An error should end the session.
-func (s *Speaker) Receive(reflector int, m wire.Message, now time.Duration) error {
+func (s *Speaker) Receive(id uint32, m wire.Message, now time.Duration) error {
+	reflector := s.index(id)
+	if reflector == none {
+		return errUnlisted
+	}
 	from := s.sessions[reflector]
 	if from == nil {
 		return errSilent
@@ -136,6 +153,10 @@ func (s *Speaker) Receive(reflector int, m wire.Message, now time.Duration) erro
 		s.believe(reflector, now)
 	case *wire.Confirmed:
 		s.floor = min(s.floor, m.Seq)
+	case *wire.Roster:
+		if from.roster, from.latest.Current = m.Version, false; m.Version > s.roster.Version {
+			s.follow(m.Roster, now)
+		}
 	default:
 		return fmt.Errorf("a host takes no %T", m)
 	}
@@ -151,7 +172,7 @@ func (s *Speaker) Tick(now time.Duration) {
 	for i, session := range s.sessions {
 		if session != nil && now-session.heard >= liveness.Silence {
 			session.link.Abort(errSilent)
-			s.Disconnect(i, now)
+			s.Disconnect(s.roster.Reflectors[i].ID, now)
 		}
 	}
 	s.belief.Count(s.verdicts)
@@ -188,19 +209,6 @@ func (s *Speaker) believe(heard int, now time.Duration) {
 		s.table.SetUp(s.belief.Up())
 		s.table.SetStopped(s.belief.Stopped())
 	}
-}
-
-// floorFromAll finds a floor without a leader: whatever this host knew before
-// it started, some reflector told it.
-func (s *Speaker) floorFromAll() {
-	var highest route.Seq
-	for _, session := range s.sessions {
-		if session == nil || !session.latest.Current {
-			return
-		}
-		highest = max(highest, session.latest.Intent)
-	}
-	s.floor = min(s.floor, highest)
 }
 
 // askForOwed is the slow way to get an owed route, for when the reflector that

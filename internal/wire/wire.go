@@ -13,9 +13,9 @@ import (
 // The protocols, as TLS negotiates them. A change that an older node could not
 // read gets a new number, so that a mismatch fails in the handshake.
 const (
-	HostProtocol    = "perch-host/2"    // a host dials a reflector
-	PeerProtocol    = "perch-peer/2"    // a reflector dials another
-	ControlProtocol = "perch-control/2" // a reflector dials a control server
+	HostProtocol    = "perch-host/3"    // a host dials a reflector
+	PeerProtocol    = "perch-peer/3"    // a reflector dials another
+	ControlProtocol = "perch-control/3" // a reflector dials a control server
 )
 
 // HeaderSize is the length of a frame's kind and length.
@@ -65,6 +65,7 @@ const (
 	kindQuery
 	kindAnswer
 	kindExpiry
+	kindRoster
 )
 
 // Encode returns m's frame.
@@ -168,6 +169,8 @@ func (d *Decoder) blank(k kind) Message {
 		return new(Answer)
 	case kindExpiry:
 		return new(Expiry)
+	case kindRoster:
+		return new(Roster)
 	}
 	return nil
 }

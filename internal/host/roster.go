@@ -1,0 +1,47 @@
+package host
+
+import (
+	"context"
+	"path/filepath"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/node"
+	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/session"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// lostAfter is how long a host goes without any session before it asks for help.
+const lostAfter = 5 * time.Second
+
+// dial keeps a session with every reflector of the roster, until ctx ends.
+func (a *agent) dial(ctx context.Context, dialer session.Dialer) {
+	session.Follow(ctx, func() (roster.Members, <-chan struct{}) {
+		members, changed := a.Node.Roster()
+		return members.Reflectors, changed
+	}, func(listed context.Context, reflector roster.Member) {
+		dialer.Maintain(listed, reflector, pki.Reflector, wire.HostProtocol, a.Logger, a.serve)
+	})
+}
+
+// saveRoster puts a roster that the speaker has taken in the node's directory,
+// from where dial has it. The feed does not wait for the disk.
+func (a *agent) saveRoster(members roster.Roster) {
+	a.Logger.Info("the roster has changed", "version", members.Version, "reflectors", members.Reflectors.String())
+	go func() {
+		if err := a.Node.Offer(members); err != nil {
+			a.Logger.Error("cannot save the roster, and so will start with an old one: see to the node directory", "error", err)
+		}
+	}()
+}
+
+// checkLost says, once for each outage, that no reflector answers.
+func (a *agent) checkLost(now time.Duration) {
+	if !a.lost && now-a.heardAt >= lostAfter {
+		a.lost = true
+		a.Logger.Error("no reflector answers, so this host's table stands still. Check the network, and 'perch status'. "+
+			"If all of these reflectors have been replaced, copy "+node.RosterFile+" from a control server's node directory, and restart this host",
+			"reflectors", a.speaker.Roster().Reflectors.String(), "roster", filepath.Join(a.Node.Path, node.RosterFile))
+	}
+}

@@ -1,0 +1,23 @@
+package wire
+
+import "github.com/kestrel-mobile/perch/internal/roster"
+
+// Roster says who the control servers and reflectors are. It goes from a control
+// server to a reflector, and from a reflector to its peers and hosts: at the start
+// of each session, and ahead of whatever the sender learnt after it.
+type Roster struct{ roster.Roster }
+
+func (*Roster) kind() kind { return kindRoster }
+func (m *Roster) fields(c *coder) {
+	c.uint64(&m.Version)
+	list(c, (*[]roster.Member)(&m.Controls), (*coder).member)
+	list(c, (*[]roster.Member)(&m.Reflectors), (*coder).member)
+	c.require(!c.reading || m.Check() == nil)
+}
+
+func (c *coder) member(m *roster.Member) {
+	c.string(&m.Name)
+	c.uint32(&m.ID)
+	c.string(&m.Addr)
+	c.string(&m.API)
+}
