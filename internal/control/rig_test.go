@@ -99,10 +99,11 @@ func newRig(t testing.TB, releaseAfter time.Duration) *rig {
 	authority := must(pki.NewAuthority())
 	creds := must(authority.Issue(pki.Identity{Role: pki.Control, Name: "control-1", ID: 1}, "127.0.0.1"))
 	dir := t.TempDir()
-	if err := node.Create(dir, node.Contents{Credentials: creds}); err != nil {
+	members := roster.Roster{Version: 1, Controls: roster.Members{{Name: "control-1", ID: 1, Addr: "127.0.0.1:1"}}, Reflectors: roster.Members{{Name: "reflector-1", ID: 1, Addr: "127.0.0.1:2"}}}
+	if err := node.Create(dir, node.Contents{Credentials: creds, Roster: members, ProbeKey: []byte{1}, Authority: authority}); err != nil {
 		t.Fatal(err)
 	}
-	s := newServer(Config{Node: &node.Dir{Path: dir, Authority: authority, Credentials: creds}, FirstToken: intent.HashOf("secret"), ShareBits: 12, ReleaseAfter: releaseAfter, Logger: slog.New(slog.DiscardHandler)})
+	s := newServer(Config{Node: must(node.Open(dir, pki.Control)), FirstToken: intent.HashOf("secret"), ShareBits: 12, ReleaseAfter: releaseAfter, Logger: slog.New(slog.DiscardHandler)})
 	r := &rig{TB: t, server: s, log: &memoryLog{machine: s.machine}, authority: authority, endpoint: must(session.Listen("127.0.0.1:0", creds))}
 	s.store, r.web = r.log, s.handler()
 

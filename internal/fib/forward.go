@@ -34,7 +34,7 @@ func (t *Table) Forward(id route.TenantID, dst netip.Addr) Decision {
 		return Decision{Result: probe.NoRoute, Seq: r.Seq}
 	case r.Host == t.self:
 		return Decision{Result: probe.NoSuchVM, Seq: r.Seq}
-	case !present || !t.up.Has(r.Host) || r.Seq == 0 && t.stopped[k]:
+	case !present || !t.up.Has(r.Host) || r.Seq == 0 && t.stopped[k] == r.Host:
 		return Decision{Result: probe.NoRoute, Seq: r.Seq}
 	}
 	return Decision{Result: probe.Forwarded, Seq: r.Seq, Next: r.Host, Addr: addr}
@@ -47,6 +47,10 @@ func (t *Table) lookup(tenant route.Tenant, k route.Key) route.Route {
 	r, ok := t.ahead[k]
 	if !ok {
 		r, ok = t.routes.Get(k)
+	}
+	// A move home can run ahead of the change that gave the block to that host.
+	if r.State == route.Removed && r.Host != 0 {
+		r.State = route.Announced
 	}
 	if !ok || r.State == route.Removed || r.State == route.Announced && r.Host == block.Host {
 		return block

@@ -33,7 +33,7 @@ type Table struct {
 	leavers  map[route.Key]leaver // no key is in vms too
 
 	up      route.HostSet
-	stopped map[route.Key]bool // holes in blocks; nil but for seconds after every reflector has restarted
+	stopped map[route.Key]route.HostID // holes in those hosts' blocks; nil but for seconds after every reflector has restarted
 
 	// Timeline, if not nil, is told when each change takes effect.
 	Timeline func(wire.EventKind, route.Seq)
@@ -63,10 +63,10 @@ func (t *Table) SetUp(up route.HostSet) { t.up = append(t.up[:0], up...) }
 // VMs have stopped, and their hosts may not know.
 func (t *Table) SetStopped(vms []route.Placement) {
 	if t.stopped = nil; len(vms) > 0 {
-		t.stopped = make(map[route.Key]bool, len(vms))
+		t.stopped = make(map[route.Key]route.HostID, len(vms))
 	}
 	for _, p := range vms {
-		t.stopped[p.Key] = true
+		t.stopped[p.Key] = p.Host
 	}
 }
 

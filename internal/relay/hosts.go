@@ -28,9 +28,10 @@ type hostSession struct {
 	progress    wire.Progress
 	expires     uint64 // its certificate, by its own word
 	keepaliveAt time.Duration
-	barrier     uint64 // the first of the relay's barriers that would answer the host's; zero if it asked for none
-	verdicts    uint64 // the count of those that it was last sent
-	inLine      bool   // for room to send it a large update
+	nudgeAt     time.Duration // when the host's patience has ended, and a keepalive lets it act on that; then never
+	barrier     uint64        // the first of the relay's barriers that would answer the host's; zero if it asked for none
+	verdicts    uint64        // the count of those that it was last sent
+	inLine      bool          // for room to send it a large update
 
 	unsent     []wire.Assignment
 	assigned   route.Seq // the host has, or has been sent, its list as far as this
@@ -64,7 +65,9 @@ func (r *Relay) AddHost(id route.HostID, link wire.Link, now time.Duration) Sess
 
 func (h *hostSession) end(r *Relay) {
 	if !h.admitted {
-		r.leaveLobby(h)
+		if r.lobby[h.id] == h {
+			delete(r.lobby, h.id)
+		}
 		return
 	}
 	r.hosts[h.id] = nil
@@ -88,16 +91,24 @@ func (r *Relay) eachHost(yield func(*hostSession) bool) {
 }
 
 func (h *hostSession) receive(r *Relay, m wire.Message) error {
-	switch open, isOpen := m.(*wire.Open); {
-	case isOpen == h.open:
+	if _, isOpen := m.(*wire.Open); isOpen == h.open {
 		return errNotOpen
-	case isOpen:
-		h.open, h.assigned, h.fleet = true, open.Cursor, int(open.Fleet)
-		r.admit(h)
-		return nil
-	case !h.admitted: // a host repeats, in answer to its greeting, all that it has to say
-		return nil
 	}
+	switch m := m.(type) {
+	case *wire.Open:
+		h.open, h.assigned, h.fleet = true, m.Cursor, int(m.Fleet)
+		r.admit(h)
+	case *wire.Expiry:
+		h.expires = m.At
+	default:
+		if h.admitted { // in the lobby it is ignored: a host repeats all of it once it is greeted
+			return h.serve(r, m)
+		}
+	}
+	return nil
+}
+
+func (h *hostSession) serve(r *Relay, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Progress:
 		h.progressed(r, *m)
@@ -111,8 +122,6 @@ func (h *hostSession) receive(r *Relay, m wire.Message) error {
 		r.barrier(h)
 	case *wire.Answer:
 		r.answer(h, m)
-	case *wire.Expiry:
-		h.expires = m.At
 	default:
 		return fmt.Errorf("host %d may not send %T", h.id, m)
 	}

@@ -3,9 +3,11 @@ package relay
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/liveness"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
@@ -25,22 +27,20 @@ var errRemoved = errors.New("this host has been removed from the cluster: stop i
 
 // enter puts a session in the lobby, in the place of any other of the same host.
 func (r *Relay) enter(h *hostSession) {
-	if old := r.waiting(h.id); old != nil {
+	if old := r.lobby[h.id]; old != nil {
 		r.abort(old, errReplaced)
 	}
 	h.admitted, h.enteredAt, h.barrier = false, r.now, 0
-	r.lobby = append(r.lobby, h)
+	r.lobby[h.id] = h
 }
 
-func (r *Relay) waiting(id route.HostID) *hostSession {
-	if i := slices.IndexFunc(r.lobby, func(h *hostSession) bool { return h.id == id }); i >= 0 {
-		return r.lobby[i]
+// eachWaiting yields the sessions in the lobby, which may leave it meanwhile.
+func (r *Relay) eachWaiting(yield func(*hostSession) bool) {
+	for _, id := range slices.Sorted(maps.Keys(r.lobby)) {
+		if h := r.lobby[id]; h != nil && !yield(h) {
+			return
+		}
 	}
-	return nil
-}
-
-func (r *Relay) leaveLobby(h *hostSession) {
-	r.lobby = slices.DeleteFunc(r.lobby, func(other *hostSession) bool { return other == h })
 }
 
 // admit begins to serve a host from the lobby, if it may be served.
@@ -54,8 +54,8 @@ func (r *Relay) admit(h *hostSession) {
 	if missing := int(h.id) + 1 - len(r.hosts); missing > 0 {
 		r.hosts = append(r.hosts, make([]*hostSession, missing)...)
 	}
-	r.leaveLobby(h)
-	r.hosts[h.id], h.admitted = h, true
+	delete(r.lobby, h.id)
+	r.hosts[h.id], h.admitted, h.nudgeAt = h, true, r.now+liveness.Patience+beat
 	h.sendVerdicts(r)
 	if r.rib != nil {
 		h.greet(r)
@@ -65,7 +65,7 @@ func (r *Relay) admit(h *hostSession) {
 // reviewHost acts on a change to a host's registration.
 func (r *Relay) reviewHost(id route.HostID) {
 	if r.rib.Registered(id) {
-		r.admit(r.waiting(id))
+		r.admit(r.lobby[id])
 		return
 	}
 	r.judge.Drop(id)
@@ -94,13 +94,13 @@ func (r *Relay) reviewHosts(first bool) {
 		r.hosts = r.hosts[:len(r.hosts)-1]
 	}
 	r.round.left = min(r.round.left, len(r.hosts))
-	for _, h := range slices.Clone(r.lobby) {
+	for h := range r.eachWaiting {
 		r.admit(h)
 	}
 }
 
 func (r *Relay) beatLobby() {
-	for _, h := range slices.Clone(r.lobby) {
+	for h := range r.eachWaiting {
 		if r.now-h.enteredAt >= lobbyLimit {
 			r.Counters.Strangers++
 			r.abort(h, fmt.Errorf("no host with id %d is registered, as of seq %d. If 'perch host list' lacks it, it was removed, "+

@@ -59,7 +59,7 @@ type Relay struct {
 	rosterFrame []byte
 
 	hosts    []*hostSession // by id; nil where there is none
-	lobby    []*hostSession // at most one for each id
+	lobby    map[route.HostID]*hostSession
 	peers    []*peerSession
 	controls []*controlSession
 
@@ -101,7 +101,7 @@ func (c *conn) send(m wire.Message) { c.link.Queue(wire.Encode(m)) }
 
 // New returns the relay of a reflector that has just started.
 func New(config Config, now time.Duration) *Relay {
-	r := &Relay{Config: config, wall: now, reflection: newReflection(), upward: newUpward()}
+	r := &Relay{Config: config, wall: now, lobby: map[route.HostID]*hostSession{}, reflection: newReflection(), upward: newUpward()}
 	r.rosterFrame = wire.Encode(&wire.Roster{Roster: config.Roster})
 	r.verdicts.set(&wire.Verdicts{})
 	return r
@@ -191,7 +191,7 @@ func (r *Relay) eachSession(do func(Session)) {
 	for _, p := range slices.Clone(r.peers) {
 		do(p)
 	}
-	for _, h := range slices.Clone(r.lobby) {
+	for h := range r.eachWaiting {
 		do(h)
 	}
 	for h := range r.eachHost {

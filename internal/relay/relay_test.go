@@ -57,7 +57,9 @@ func (p *puppet) routes() (routes []route.Route) {
 	return routes
 }
 
-// A stage is a relay with three hosts, and an intent at seq 10.
+const registered = 1400
+
+// A stage is a relay with an intent at seq 10, and sessions with the first three of its hosts.
 type stage struct {
 	relay   *Relay
 	now     time.Duration
@@ -70,7 +72,7 @@ func newStage() *stage {
 	s.control = &puppet{stage: s}
 	s.control.session = s.relay.AddControl(1, s.control, 0)
 	image := &wire.Image{Seq: 10}
-	for id := range route.HostID(3) {
+	for id := range route.HostID(registered) {
 		image.Hosts = append(image.Hosts, route.Host{ID: id + 1, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.1:1"), Block: route.Share(id + 1)})
 	}
 	s.control.say(image)
@@ -197,6 +199,7 @@ func TestReflectionHoldsWhatIsEarlyAndNeverLoops(t *testing.T) {
 	s := newStage()
 	second, third := &puppet{stage: s}, &puppet{stage: s}
 	second.session, third.session = s.relay.AddPeer(2, second, s.now), s.relay.AddPeer(3, third, s.now)
+	second.got, third.got = nil, nil // the roster
 	for _, path := range []wire.Path{{2}, {3, 2}} {
 		m := claim(11, 2)
 		m.Path = path

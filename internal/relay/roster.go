@@ -38,7 +38,7 @@ func (r *Relay) takeRoster(members roster.Roster) {
 	for h := range r.eachHost {
 		h.sendRoster(r)
 	}
-	for _, h := range slices.Clone(r.lobby) {
+	for h := range r.eachWaiting {
 		h.sendRoster(r)
 	}
 }

@@ -46,7 +46,7 @@ func (r *Relay) beatHosts() {
 		alerted = r.toAlert()
 	}
 	for h := range r.eachHost {
-		if r.now >= h.keepaliveAt || alerted.Has(h.id) && !h.subscribed {
+		if r.now >= min(h.keepaliveAt, h.nudgeAt) || alerted.Has(h.id) && !h.subscribed {
 			h.keepalive(r)
 		}
 	}
@@ -61,7 +61,9 @@ func nextKeepalive(id route.HostID, now time.Duration) time.Duration {
 }
 
 func (h *hostSession) keepalive(r *Relay) {
-	h.keepaliveAt = nextKeepalive(h.id, r.now)
+	if h.keepaliveAt = nextKeepalive(h.id, r.now); r.now >= h.nudgeAt {
+		h.nudgeAt = never
+	}
 	h.sendVerdicts(r)
 	h.sendAssignments(r)
 	r.update(h, true)

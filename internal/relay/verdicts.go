@@ -60,9 +60,10 @@ func (h *hostSession) sendVerdicts(r *Relay) {
 }
 
 func (r *Relay) reach() liveness.Reach {
-	reach := liveness.Reach{OfControls: len(r.Roster.Controls)}
+	controls := r.Roster.Controls.Counted()
+	reach := liveness.Reach{OfControls: len(controls)}
 	for _, c := range r.controls {
-		if c.answered {
+		if c.answered && controls.HasID(c.id) {
 			reach.Controls++
 		}
 	}

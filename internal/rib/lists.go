@@ -80,7 +80,7 @@ func (r *RIB) LastMarker(h route.HostID) route.Seq { return r.list(h).marked }
 func (r *RIB) StopsAtHome(up route.HostSet, limit int) (stops []route.Placement) {
 	for i := len(r.history) - 1; i >= 0 && len(stops) < limit; i-- {
 		c := &r.history[i]
-		if c.From == 0 || c.To != 0 || c.Effect != route.NoRoute || up.Has(c.From) {
+		if c.From == 0 || c.To != 0 || c.Effect != route.NoRoute || up.Has(c.From) || !r.Registered(c.From) {
 			continue
 		}
 		if _, inUse := r.list(c.From).vms[c.Key]; !inUse {

@@ -171,8 +171,13 @@ func (r *RIB) overtake() {
 	if len(waiting) > overtakeLimit {
 		return
 	}
+	blocksChange := false
 	for i := range waiting {
 		e := &waiting[i]
+		// What uncovers a block must not pass a change of its owner.
+		if blocksChange = blocksChange || e.Host != nil; blocksChange && e.Effect == route.Remove {
+			continue
+		}
 		if rt, ok := e.Route(); ok && !e.overtook && (e.announced || e.To == 0) {
 			r.strays, e.overtook = append(r.strays, stray{rt, true}), true
 		}

@@ -14,8 +14,10 @@ import (
 
 // truth is the agreed history, kept naively.
 type truth struct {
-	log   []intent.Command
-	state *intent.State
+	log     []intent.Command
+	state   *intent.State
+	rosters []listing
+	owners  map[route.Share][]route.HostID // all that a block has had, in turn
 
 	addresses []*address
 	table     map[route.Key]route.Route
@@ -27,22 +29,23 @@ type truth struct {
 type address struct {
 	key     route.Key
 	ip      netip.Addr
-	home    route.HostID // or zero
-	history []version    // the first is from before its first use
+	share   route.Share
+	history []version // the first is from before its first use
 }
 
 func (a *address) String() string {
-	return fmt.Sprintf("address %v (home %d, versions %v)", a.key, a.home, a.history)
+	return fmt.Sprintf("address %v (share %d, versions %v)", a.key, a.share, a.history)
 }
 
 type version struct {
 	seq     route.Seq
 	host    route.HostID
-	byBlock bool // no exception or marker hides the block
+	byBlock bool         // no exception or marker hides the block
+	home    route.HostID // or zero
 }
 
 func newTruth() truth {
-	return truth{state: intent.New(), table: map[route.Key]route.Route{}, digests: []uint64{0}, announced: map[route.Placement]bool{}}
+	return truth{state: intent.New(), owners: map[route.Share][]route.HostID{}, table: map[route.Key]route.Route{}, digests: []uint64{0}, announced: map[route.Placement]bool{}}
 }
 
 func (t *truth) commit(cmd intent.Command) []route.Change {
@@ -64,10 +67,24 @@ func (t *truth) commit(cmd intent.Command) []route.Change {
 		if c.Key != 0 {
 			_, hidden := t.table[c.Key]
 			a := t.address(c.Key)
-			a.history = append(a.history, version{c.Seq, c.To, !hidden})
+			a.history = append(a.history, version{c.Seq, c.To, !hidden, a.history[len(a.history)-1].home})
+		}
+		if h := c.Host; h != nil && h.Block != route.NoShare {
+			t.giveBlock(*h)
 		}
 	}
 	return changes
+}
+
+// giveBlock gives each address in a block a version with its new home.
+func (t *truth) giveBlock(h route.Host) {
+	t.owners[h.Block] = append(t.owners[h.Block], h.ID)
+	for _, a := range t.addresses {
+		if v := a.history[len(a.history)-1]; a.share == h.Block {
+			v.home = h.ID
+			a.history = append(a.history, v)
+		}
+	}
 }
 
 func (t *truth) address(k route.Key) *address {
@@ -75,9 +92,12 @@ func (t *truth) address(k route.Key) *address {
 		return t.addresses[i]
 	}
 	tenant, _ := t.state.TenantByID(k.Tenant())
-	a := &address{key: k, ip: tenant.Addr(k), history: []version{{byBlock: true}}}
-	if share := tenant.Share(k); share <= hosts { // they joined in order
-		a.home = route.HostID(share)
+	a := &address{key: k, ip: tenant.Addr(k), share: tenant.Share(k)}
+	for _, home := range t.owners[a.share] {
+		a.history = append(a.history, version{byBlock: true, home: home})
+	}
+	if a.history == nil {
+		a.history = []version{{byBlock: true}}
 	}
 	t.addresses = append(t.addresses, a)
 	return a
@@ -100,6 +120,7 @@ func (w *world) checkHost(h *host, m wire.Message) {
 		w.follow(h, a)
 	}
 	for _, other := range w.hosts {
+		other.touched = other.touched || w.stranded(other)
 		if w.truth.steady && !h.touched && !other.touched && !h.table.Describe(false).Up.Has(other.id) {
 			w.failf("%s has lost %s, though no fault touched either", h.name, other.name)
 		}
@@ -111,7 +132,7 @@ func (w *world) checkNoRevert(h *host, a *address, d fib.Decision) {
 		v := a.history[i]
 		to := v.host
 		if d.Seq == 0 {
-			to = a.home
+			to = v.home
 		}
 		named := d.Seq == v.seq || d.Seq == 0 && v.byBlock
 		if named && (d.Result != probe.Forwarded || d.Next == to) && (d.Result != probe.Delivered || h.id == to) {
@@ -145,6 +166,10 @@ func (w *world) follow(from *host, a *address) (path []route.HostID, d fib.Decis
 
 func (w *world) checkConverged() {
 	for _, h := range w.hosts {
+		if h.removed {
+			w.checkLockedOut(h)
+			continue
+		}
 		if !h.speaker.Ready() {
 			w.failf("%s is not ready", h.name)
 		}
@@ -162,7 +187,7 @@ func (w *world) checkConverged() {
 func (w *world) checkWithdrawn(dead *host) {
 	for _, h := range w.hosts {
 		for _, a := range w.truth.addresses {
-			if h != dead && h.table.Forward(a.key.Tenant(), a.ip).Next == dead.id {
+			if h != dead && !h.removed && h.table.Forward(a.key.Tenant(), a.ip).Next == dead.id {
 				w.failf("%s still forwards %v to %s", h.name, a, dead.name)
 			}
 		}

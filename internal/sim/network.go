@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
@@ -15,11 +16,13 @@ type node struct {
 	life        int // counts its starts and deaths
 	frozenUntil time.Duration
 	ends        []*end
+	dialling    map[*node]bool
+	rosters     []roster.Roster // that it has saved; the last is on its disk
 }
 
 func (n *node) start() {
 	n.kill()
-	n.running = true
+	n.running, n.dialling = true, map[*node]bool{}
 	n.boot()
 }
 
@@ -86,7 +89,7 @@ func (e *end) Abort(error) {
 		e.Queue(nil)
 		e.closed = true
 		if e.owner.running {
-			e.owner.later(0, e.ended)
+			e.owner.later(0, func() { e.ended() }) // which may not be set yet
 		}
 	}
 }
@@ -124,10 +127,21 @@ func (e *end) deliver() {
 	}
 }
 
-// maintain keeps a connection from n to a server, with session.Maintain's timing.
+// maintain keeps a connection from n to a server, for as long as that is in n's roster.
 func (n *node) maintain(server *node, dialled, accepted func(*end) handler) {
+	if !n.dialling[server] {
+		n.dialling[server] = true
+		n.dial(server, dialled, accepted)
+	}
+}
+
+// dial has session.Maintain's timing.
+func (n *node) dial(server *node, dialled, accepted func(*end) handler) {
+	if _, listed := n.listed().Find(server.name); !listed {
+		return
+	}
 	again := func(wasted time.Duration) {
-		n.later(wasted+100*time.Millisecond+n.upTo(600*time.Millisecond), func() { n.maintain(server, dialled, accepted) })
+		n.later(wasted+100*time.Millisecond+n.upTo(600*time.Millisecond), func() { n.dial(server, dialled, accepted) })
 	}
 	switch {
 	case n.severed(n, server):

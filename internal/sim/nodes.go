@@ -1,14 +1,15 @@
 package sim
 
 import (
-	"fmt"
 	"log/slog"
+	"net/netip"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/fib"
 	"github.com/kestrel-mobile/perch/internal/intent"
 	"github.com/kestrel-mobile/perch/internal/liveness"
 	"github.com/kestrel-mobile/perch/internal/relay"
+	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/speaker"
 	"github.com/kestrel-mobile/perch/internal/wire"
@@ -16,27 +17,23 @@ import (
 
 func (w *world) build(controls, reflectors int) {
 	w.truth = newTruth()
-	for i := range controls {
-		c := &control{}
-		c.node = &node{world: w, name: fmt.Sprint("control-", i+1), boot: c.boot}
-		w.controls = append(w.controls, c)
+	for range controls {
+		w.addControl()
 	}
-	for i := range reflectors {
-		r := &reflector{id: uint32(i + 1)}
-		r.node = &node{world: w, name: fmt.Sprint("reflector-", i+1), boot: r.boot}
-		w.reflectors = append(w.reflectors, r)
+	for range reflectors {
+		w.addReflector()
 	}
-	for i := range hosts {
-		h := &host{id: route.HostID(i + 1), reached: map[route.Key]int{}}
-		h.node = &node{world: w, name: fmt.Sprint("host-", i+1), boot: h.boot}
-		w.hosts = append(w.hosts, h)
+	for range hosts {
+		w.addHost()
 	}
+	w.relist()
 }
 
 // A control is a replica of the intent, which follows the agreed log at its own
 // speed, and starts again from nothing.
 type control struct {
 	*node
+	id      uint32
 	state   *intent.State
 	applied int
 	streams []*stream
@@ -44,7 +41,8 @@ type control struct {
 
 type stream struct {
 	*end
-	sent route.Seq
+	sent   route.Seq
+	roster uint64
 }
 
 func (c *control) boot() {
@@ -54,6 +52,11 @@ func (c *control) boot() {
 		for _, s := range c.streams {
 			s.Queue(wire.Encode(&wire.Keepalive{}))
 		}
+		for _, r := range c.reflectors { // as to its witnesses, which a control server dials
+			if members := c.listed(); r.running && !c.severed(c.node, r.node) && members.Version > r.listed().Version {
+				r.later(c.delay(), func() { r.relay.SetRoster(members, r.now) })
+			}
+		}
 	})
 }
 
@@ -61,12 +64,32 @@ func (c *control) follow() {
 	for ; c.applied < len(c.truth.log); c.applied++ {
 		c.state.Apply(c.truth.log[c.applied])
 	}
+	if members := c.roster(); members.Version > c.listed().Version {
+		c.rosters = append(c.rosters, members)
+	}
 	for _, s := range c.streams {
 		c.send(s)
 	}
 }
 
+// sendRoster reports whether the reflector is in it.
+func (c *control) sendRoster(s *stream) bool {
+	members := c.listed()
+	if s.roster != members.Version {
+		s.roster = members.Version
+		s.Queue(wire.Encode(&wire.Roster{Roster: members}))
+	}
+	_, listed := members.Find(s.other.owner.name)
+	if !listed {
+		s.Abort(nil)
+	}
+	return listed
+}
+
 func (c *control) send(s *stream) {
+	if !c.sendRoster(s) {
+		return
+	}
 	changes, _ := c.state.Since(s.sent, route.HistoryLimit)
 	if len(changes) > 10 && c.IntN(2) == 0 {
 		c.sendImage(s) // as if the history were short
@@ -87,8 +110,8 @@ func (c *control) accept(e *end) handler {
 	return handler{ended: func() {}, receive: func(m wire.Message, _ []byte) {
 		switch m := m.(type) {
 		case *wire.Open:
-			s := &stream{e, m.Cursor}
-			if c.streams = append(c.streams, s); m.Cursor == 0 {
+			s := &stream{end: e, sent: m.Cursor}
+			if c.streams = append(c.streams, s); c.sendRoster(s) && m.Cursor == 0 {
 				c.sendImage(s)
 			}
 			c.send(s)
@@ -119,15 +142,34 @@ type reflector struct {
 }
 
 func (r *reflector) boot() {
-	r.relay = relay.New(relay.Config{ID: r.id, Controls: len(r.controls), Seed: r.Uint64(), ShortGap: 4, Logger: slog.New(slog.DiscardHandler)}, r.now)
+	config := relay.Config{ID: r.id, Roster: r.listed(), SaveRoster: r.save, Seed: r.Uint64(), ShortGap: 4, Logger: slog.New(slog.DiscardHandler)}
+	r.relay = relay.New(config, r.now)
 	r.tick()
-	for _, c := range r.controls {
-		r.maintain(c.node, func(e *end) handler { return r.serve(r.relay.AddControl(e, r.now)) }, c.accept)
+	r.follow()
+}
+
+func (r *reflector) save(members roster.Roster) {
+	r.rosters = append(r.rosters, members)
+	r.later(r.delay(), r.follow)
+}
+
+// follow dials those in the roster, or stops if the reflector is not among them.
+func (r *reflector) follow() {
+	members := r.listed()
+	if !members.Reflectors.HasID(r.id) {
+		r.kill()
+		return
 	}
-	for _, peer := range r.reflectors[r.id:] {
-		r.maintain(peer.node,
-			func(e *end) handler { return r.serve(r.relay.AddPeer(peer.id, e, r.now)) },
-			func(e *end) handler { return peer.serve(peer.relay.AddPeer(r.id, e, r.now)) })
+	for _, m := range members.Controls {
+		c := r.everyControl[m.ID-1]
+		r.maintain(c.node, func(e *end) handler { return r.serve(r.relay.AddControl(c.id, e, r.now)) }, c.accept)
+	}
+	for _, m := range members.Reflectors {
+		if peer := r.everyReflector[m.ID-1]; peer.id > r.id {
+			r.maintain(peer.node,
+				func(e *end) handler { return r.serve(r.relay.AddPeer(peer.id, e, r.now)) },
+				func(e *end) handler { return peer.serve(peer.relay.AddPeer(r.id, e, r.now)) })
+		}
 	}
 }
 
@@ -166,22 +208,32 @@ type host struct {
 	table   *fib.Table
 	speaker *speaker.Speaker
 
+	removed bool
 	touched bool              // by a fault, ever
 	reached map[route.Key]int // the furthest it has been in each address's history, in any life
 }
 
 func (h *host) boot() {
 	h.table = fib.New(h.id, h.Uint64())
-	h.speaker = speaker.New(h.id, h.table, len(h.reflectors))
+	h.speaker = speaker.New(h.id, h.table, h.listed())
 	h.every(liveness.Keepalive, func() { h.speaker.Tick(h.now) })
-	for i, r := range h.reflectors {
+	h.follow()
+}
+
+func (h *host) address() netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(h.id)}), 4790)
+}
+
+func (h *host) follow() {
+	for _, m := range h.listed().Reflectors {
+		r := h.everyReflector[m.ID-1]
 		h.maintain(r.node,
-			func(e *end) handler { return h.serve(i, e) },
+			func(e *end) handler { return h.serve(r.id, e) },
 			func(e *end) handler { return r.serve(r.relay.AddHost(h.id, e, r.now)) })
 	}
 }
 
-func (h *host) serve(reflector int, e *end) handler {
+func (h *host) serve(reflector uint32, e *end) handler {
 	h.speaker.Connect(reflector, announcer{e, h}, h.now)
 	var seen [][]byte // what may come a second time, out of order
 	take := func(m wire.Message) {
@@ -189,6 +241,10 @@ func (h *host) serve(reflector int, e *end) handler {
 			h.failf("%s: %v", h.name, err)
 		}
 		h.checkHost(h, m)
+		if members := h.speaker.Roster(); members.Version > h.listed().Version {
+			h.rosters = append(h.rosters, members)
+			h.later(h.delay(), h.follow)
+		}
 	}
 	return handler{
 		ended: func() { h.speaker.Disconnect(reflector, h.now) },

@@ -26,7 +26,9 @@ func (w *world) play() {
 	w.slowest = []time.Duration{time.Millisecond, 30 * time.Millisecond, 300 * time.Millisecond}[w.IntN(3)]
 	w.truth.steady = true
 	for range 4 + w.IntN(12) {
-		w.fault()
+		if w.fault(); w.turnover {
+			w.changeMembers()
+		}
 		for end := w.now + w.upTo(2*time.Second); w.now < end && w.err == nil; {
 			for range 1 + w.IntN(4) { // a burst, so that changes race
 				w.write()
@@ -45,6 +47,9 @@ func (w *world) play() {
 			n.start()
 		}
 	}
+	for _, h := range w.hosts {
+		w.rescue(h)
+	}
 	w.run(thaw + convergeWithin)
 	w.checkConverged()
 
@@ -55,13 +60,13 @@ func (w *world) play() {
 
 func (w *world) setUp() {
 	for _, h := range w.hosts {
-		w.commit(api.Op{Verb: api.PutHost, Host: h.name, ID: uint32(h.id), Address: fmt.Sprintf("192.0.2.%d:4790", h.id)})
+		w.register(h)
 	}
 	for name := range len(cidrs) {
 		w.commit(api.Op{Verb: api.PutTenant, Tenant: fmt.Sprint("t", name), CIDR: cidrs[name]})
 	}
 	for _, n := range w.nodes() {
-		n.start()
+		n.join()
 	}
 	for range 10 {
 		w.write()
@@ -71,9 +76,11 @@ func (w *world) setUp() {
 // The tenants share their addresses, and the last is too small for blocks.
 var cidrs = []string{"10.0.0.0/27", "10.0.0.0/27", "10.0.0.0/29"}
 
+const vmsPerTenant = 3
+
 // write tries one change. There are few VMs and addresses, so that they collide.
 func (w *world) write() {
-	op := api.Op{Tenant: fmt.Sprint("t", w.IntN(len(cidrs))), VM: fmt.Sprint("vm", w.IntN(3)), Host: w.hosts[w.IntN(hosts)].name}
+	op := api.Op{Tenant: fmt.Sprint("t", w.IntN(len(cidrs))), VM: fmt.Sprint("vm", w.IntN(vmsPerTenant)), Host: w.hosts[w.IntN(len(w.hosts))].name}
 	_, missing := w.truth.state.VM(op.Tenant, op.VM)
 	switch {
 	case !w.hasMajority():

@@ -25,9 +25,14 @@ type world struct {
 
 	controls   []*control
 	reflectors []*reflector
-	hosts      []*host
-	cuts       map[[2]*node]bool // from, to
-	slowest    time.Duration     // of a message, for now
+	hosts      []*host // by id, from 1; also those that were removed
+
+	turnover       bool       // members come and go
+	everyControl   []*control // that there has been, by id
+	everyReflector []*reflector
+
+	cuts    map[[2]*node]bool // from, to
+	slowest time.Duration     // of a message, for now
 
 	truth truth
 }

@@ -16,9 +16,6 @@ import (
 )
 
 const (
-	// patience is how long a host that had no session waits for the others to
-	// return before it believes them down: the cut may have hit them all.
-	patience = 1500 * time.Millisecond
 	// maxRefresh is the most owed routes worth listing; beyond it a snapshot,
 	// which is encoded once for all, costs the reflector less.
 	maxRefresh = 4096
@@ -83,7 +80,7 @@ func (s *Speaker) Connect(id uint32, link wire.Link, now time.Duration) {
 		return
 	}
 	if s.Sessions() == 0 && s.ready {
-		s.patientUntil = now + patience
+		s.patientUntil = now + liveness.Patience
 	}
 	s.sessions[reflector] = &session{link: link, heard: now}
 	send(link, &wire.Open{Cursor: s.table.Assigned(), Fleet: uint32(s.table.FleetSize())})

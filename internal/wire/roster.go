@@ -10,8 +10,9 @@ type Roster struct{ roster.Roster }
 func (*Roster) kind() kind { return kindRoster }
 func (m *Roster) fields(c *coder) {
 	c.uint64(&m.Version)
-	list(c, (*[]roster.Member)(&m.Controls), (*coder).member)
-	list(c, (*[]roster.Member)(&m.Reflectors), (*coder).member)
+	for _, members := range []*roster.Members{&m.Controls, &m.Reflectors, &m.RemovedControls, &m.RemovedReflectors} {
+		list(c, (*[]roster.Member)(members), (*coder).member)
+	}
 	c.require(!c.reading || m.Check() == nil)
 }
 
@@ -20,4 +21,5 @@ func (c *coder) member(m *roster.Member) {
 	c.uint32(&m.ID)
 	c.string(&m.Addr)
 	c.string(&m.API)
+	c.string((*string)(&m.State))
 }

@@ -50,8 +50,8 @@ func samples() []Message {
 			Entry:     &Entry{route.Route{Key: key, Seq: 1, Host: 2, State: route.Owed}, true, 3, host.Addr},
 			Condition: &Condition{true, 1, 2, 3, 4, 5, route.HostSet{2}, route.HostSet{4}, route.HostSet{6}, []HostExpiry{{1, 2}}}},
 		&Expiry{1},
-			First: 9, Events: []Event{{EventVM, 10, 11}}},
-		&Roster{roster.Roster{Version: 1, Controls: roster.Members{{Name: "c", ID: 2, Addr: "c:1", API: "c:2"}}, Reflectors: roster.Members{{Name: "r", ID: 3, Addr: "r:1"}}}},
+		&Roster{roster.Roster{Version: 1, Controls: roster.Members{{Name: "c", ID: 2, Addr: "c:1", API: "c:2"}}, Reflectors: roster.Members{{Name: "r", ID: 3, Addr: "r:1", State: roster.Joining}},
+			RemovedControls: roster.Members{{Name: "d"}}, RemovedReflectors: roster.Members{{Name: "s"}}}},
 	}
 }
 
