@@ -151,8 +151,10 @@ func (w *world) replaceHost(old *host) *host {
 // it has yet to hear of, and none of those that it knows can tell it.
 func (w *world) stranded(h *host) bool {
 	known := func(r *reflector) bool { return h.listed().Reflectors.HasID(r.id) }
-	return slices.ContainsFunc(w.reflectors, func(r *reflector) bool { return !known(r) }) &&
-		!slices.ContainsFunc(w.reflectors, func(r *reflector) bool { return known(r) && r.running && w.now >= r.frozenUntil })
+	canTell := func(r *reflector) bool {
+		return known(r) && w.now >= r.frozenUntil && slices.ContainsFunc(w.controls, func(c *control) bool { return w.linked(r.node, c.node) })
+	}
+	return slices.ContainsFunc(w.reflectors, func(r *reflector) bool { return !known(r) }) && !slices.ContainsFunc(w.reflectors, canTell)
 }
 
 // rescue does what the log of a host asks for, once all its reflectors are gone.

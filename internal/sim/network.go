@@ -57,6 +57,8 @@ func (n *node) every(interval time.Duration, do func()) {
 
 func (w *world) severed(a, b *node) bool { return w.cuts[[2]*node{a, b}] || w.cuts[[2]*node{b, a}] }
 
+func (w *world) linked(a, b *node) bool { return a.running && b.running && !w.severed(a, b) }
+
 // An end is one side of a connection. As with TCP, frames come in order or not
 // at all, and a cut holds them up for longer than it lasts.
 type end struct {

@@ -78,8 +78,6 @@ func (w *world) load(length time.Duration) {
 	}
 }
 
-func (w *world) linked(a, b *node) bool { return a.running && b.running && !w.severed(a, b) }
-
 // informants returns the reflectors that make a host connected.
 func (w *world) informants(h *host) (informants []*reflector) {
 	for _, r := range w.reflectors {
