@@ -44,10 +44,11 @@ const (
 )
 
 // ControlHealth is a control server's word on itself. Of one that is down only
-// the name and address are known.
+// the name and addresses are known.
 type ControlHealth struct {
 	Name       string    `json:"name"`
 	Address    string    `json:"address"`
+	API        string    `json:"api" doc:"Its host:port for clients."`
 	State      string    `json:"state" enum:"current,behind,adrift,waiting,down" doc:"Down: it does not answer the server that was asked."`
 	Leader     string    `json:"leader" doc:"Whom it follows."`
 	Waiting    string    `json:"waiting,omitempty"`
@@ -60,7 +61,7 @@ type ControlHealth struct {
 type ReflectorHealth struct {
 	Name    string    `json:"name"`
 	Address string    `json:"address"`
-	State   string    `json:"state" enum:"current,behind,unsound,down"`
+	State   string    `json:"state" enum:"current,behind,unsound,down,unknown" doc:"Unknown: only other control servers hear it."`
 	Cursor  uint64    `json:"cursor" doc:"How far it can feed a host."`
 	Hosts   int       `json:"hosts" doc:"Hosts that have a session with it."`
 	Fed     int       `json:"fed" doc:"Hosts that take their feed from it."`

@@ -19,6 +19,7 @@ func clientCommand[T any](
 ) *cobra.Command {
 	target := targetFlags(cmd)
 	out := outputFlag(cmd)
+	completeNames(cmd, target)
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		cluster, err := cli.Connect(*target)
@@ -26,7 +27,9 @@ func clientCommand[T any](
 			return err
 		}
 		defer cluster.Close()
+		stop := showWaiting()
 		result, err := run(cmd.Context(), cluster, args)
+		stop()
 		if err != nil {
 			return cluster.Explain(err)
 		}

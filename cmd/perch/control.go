@@ -23,7 +23,8 @@ func controlCommand() *cobra.Command {
 		Short: "Run a control server",
 		Long: `Run a control server: it serves the API, agrees with the other control servers
 on where every VM runs, and tells the reflectors. Run 1, 3 or 5.`,
-		Args: cobra.NoArgs,
+		Example: "  perch control\n  perch control --node-dir /etc/perch --data-dir /srv/perch",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if cfg.Node, err = node.Open(dir, pki.Control); err != nil {
 				return err
@@ -64,7 +65,8 @@ has forgotten nothing, and logs whom it waits for. Bring those back if you can.
 If they are gone for good, run this beside each server that waits, while it runs.
 Once a majority answers it, it carries on with the newest log among them. Writes
 that only the absent servers held are lost. Read docs/store.md first.`,
-		Args: cobra.NoArgs,
+		Example: "  perch control override --data-dir /var/lib/perch/data --accept-data-loss",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if !accepted {
 				return errors.New("this can lose confirmed writes: add --accept-data-loss if that is better than waiting")

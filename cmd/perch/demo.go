@@ -16,7 +16,8 @@ func demoCommand() *cobra.Command {
 		Long: `Start a small cluster, give two tenants the same address, move a VM under load,
 and watch packets follow it. On a terminal the cluster then stays up, with its
 web console, until you press Enter.`,
-		Args: exactly(0),
+		Example: "  perch demo\n  perch demo --hosts 20 --dir /tmp/lab",
+		Args:    exactly(0),
 	}
 	var demo cli.Demo
 	cmd.Flags().StringVar(&demo.Dir, "dir", "lab", "keep the lab in `DIR`")

@@ -102,9 +102,10 @@ func openLabFlag(cmd *cobra.Command) func() (*lab.Lab, error) {
 
 func labLimitsCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "limits",
-		Short: "Show how many hosts this machine has room for, and how to make more",
-		Args:  exactly(0),
+		Use:     "limits",
+		Short:   "Show how many hosts this machine has room for, and how to make more",
+		Example: "  perch lab limits",
+		Args:    exactly(0),
 	}
 	out := outputFlag(cmd)
 	cmd.RunE = func(*cobra.Command, []string) error {

@@ -59,7 +59,8 @@ func labShareCommand() *cobra.Command {
 }
 
 func shareStartCommand(verb, short string) *cobra.Command {
-	cmd := &cobra.Command{Use: verb + " --plan FILE --machine NAME --dir DIR", Short: short, Example: spreadExample, Args: exactly(0)}
+	cmd := &cobra.Command{Use: verb + " --plan FILE --machine NAME --dir DIR", Short: short, Args: exactly(0)}
+	cmd.Example = "  perch lab share " + verb + " --plan plan.json --machine m1 --dir share"
 	read, out := readPlanFlag(cmd), outputFlag(cmd)
 	options := lab.ShareOptions{Restart: verb == "restart"}
 	requiredString(cmd, &options.Machine, "machine", "this machine's `NAME` in the plan")

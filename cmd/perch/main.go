@@ -52,6 +52,7 @@ Exit status: 0 fine, 1 could not run, 2 ran and found a problem.`,
 		historyCommand,
 		watchCommand,
 		tokenCommand,
+		traceCommand,
 		controlCommand,
 		labCommand,
 		demoCommand,
@@ -61,6 +62,7 @@ Exit status: 0 fine, 1 could not run, 2 ran and found a problem.`,
 	} {
 		root.AddCommand(command())
 	}
+	arrangeHelp(root)
 	withSettings(root)
 	return root
 }

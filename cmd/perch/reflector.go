@@ -18,7 +18,8 @@ func reflectorCommand() *cobra.Command {
 		Short: "Run a route reflector",
 		Long: `Run a route reflector. It passes each change from the control servers to the
 hosts concerned, and what those announce to every host. Run 1 to 5 of them.`,
-		Args: exactly(0),
+		Example: "  perch reflector\n  perch reflector --node-dir /etc/perch --data-dir /srv/perch",
+		Args:    exactly(0),
 	}
 	flags, log := cmd.Flags(), logFlags(cmd)
 	dir := flags.String("node-dir", node.DefaultDir, "the `DIR` that 'perch join' wrote")

@@ -35,7 +35,7 @@ be the same as another tenant's. Creating the same tenant again does nothing.`,
 	}, cli.PrintTenants)
 
 	remove := clientCommand(&cobra.Command{
-		Use:     "delete NAME",
+		Use:     "delete TENANT",
 		Short:   "Delete a tenant that has no VMs",
 		Example: "  perch tenant delete blue --lab lab",
 		Args:    exactly(1),

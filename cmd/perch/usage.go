@@ -7,12 +7,16 @@ import (
 	"github.com/spf13/cobra"
 )
 
+// nounKey is the annotation that a noun has.
+const nounKey = "noun"
+
 // noun returns a command that only groups its verbs. Left to itself, cobra
 // answers a mistyped verb with the help and exit status 0.
 func noun(name, short string, verbs ...*cobra.Command) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   name,
-		Short: short,
+		Use:         name,
+		Short:       short,
+		Annotations: map[string]string{nounKey: name},
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) == 0 {
 				return cmd.Help()

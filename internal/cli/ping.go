@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/lab"
 	"github.com/kestrel-mobile/perch/probe"
 )
@@ -36,21 +37,9 @@ type Ping struct {
 
 // A Path is the way that one packet took.
 type Path struct {
-	From   string  `json:"from"`
-	Hops   []Hop   `json:"hops"`
-	Result string  `json:"result"` // that of the last hop, or "lost"
-	MS     float64 `json:"ms"`     // until the last report came back
+	From string `json:"from"`
+	api.Probe
 }
-
-// A Hop is one host's report.
-type Hop struct {
-	Host   string `json:"host"`
-	Result string `json:"result"`
-	Next   string `json:"next,omitempty"`
-	Seq    uint64 `json:"seq"` // of the route used, 0 for a block; if delivered, of the VM's placement
-}
-
-const lost = "lost"
 
 // A sender is a host that is asked to make a packet.
 type sender struct {
@@ -95,7 +84,7 @@ func (c *Cluster) Ping(ctx context.Context, target string, from []string, keyFil
 			defer cancel()
 			began := time.Now()
 			reports, err := prober.Trace(limited, sender.probe, tenantID, ping.Address)
-			ping.Paths[i] = Path{From: sender.name, Hops: hopsOf(reports, names), Result: lost, MS: msSince(began)}
+			ping.Paths[i] = Path{sender.name, api.Probe{Hops: hopsOf(reports, names), Result: api.Lost, MS: msSince(began)}}
 			if err == nil {
 				ping.Paths[i].Result = reports[len(reports)-1].Result.String()
 			} else if !errors.Is(err, context.DeadlineExceeded) {
@@ -113,10 +102,10 @@ func (c *Cluster) Ping(ctx context.Context, target string, from []string, keyFil
 	return ping, err
 }
 
-func hopsOf(reports []probe.Report, names map[uint32]string) []Hop {
-	hops := make([]Hop, len(reports))
+func hopsOf(reports []probe.Report, names map[uint32]string) []api.Hop {
+	hops := make([]api.Hop, len(reports))
 	for i, r := range reports {
-		hops[i] = Hop{Host: names[r.Host], Result: r.Result.String(), Next: names[r.Next], Seq: r.Seq}
+		hops[i] = api.Hop{Host: names[r.Host], Result: r.Result.String(), Next: names[r.Next], Seq: r.Seq}
 	}
 	return hops
 }
@@ -189,7 +178,7 @@ func (c *Cluster) probeKey(file string) ([]byte, error) {
 // Problem says if a packet was not delivered.
 func (p Ping) Problem() string {
 	if p.Delivered < len(p.Paths) {
-		return fmt.Sprintf("%d of %s not delivered; see 'perch route list HOST' and 'perch status'",
+		return fmt.Sprintf("%d of %s not delivered; 'perch trace' finds out why",
 			len(p.Paths)-p.Delivered, count(len(p.Paths), "packet"))
 	}
 	return ""

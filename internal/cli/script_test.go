@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -46,11 +47,14 @@ func TestScripts(t *testing.T) {
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"perch":  func(ts *testscript.TestScript, _ bool, args []string) { expect(ts, 0, 0, args) },
-			"exits":  withStatus(0),
-			"until":  withStatus(30 * time.Second),
-			"isjson": isJSON,
-			"labenv": labEnv,
+			"perch":     func(ts *testscript.TestScript, _ bool, args []string) { expect(ts, 0, 0, args) },
+			"exits":     withStatus(0),
+			"until":     withStatus(30 * time.Second),
+			"shows":     shows,
+			"flawed":    buildFlawed,
+			"shortlife": shortenCertificate,
+			"isjson":    isJSON,
+			"labenv":    labEnv,
 		},
 	})
 }
@@ -77,6 +81,18 @@ func expect(ts *testscript.TestScript, want int, patience time.Duration, args []
 			return
 		} else if time.Now().After(deadline) {
 			ts.Fatalf("exit status %d, want %d", got, want)
+		}
+	}
+}
+
+// shows is a command "REGEXP perch ARGS...", which is repeated for some time until its output matches.
+func shows(ts *testscript.TestScript, _ bool, args []string) {
+	want := regexp.MustCompile("(?m)" + args[0])
+	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(100 * time.Millisecond) {
+		if _ = ts.Exec("perch", args[2:]...); want.MatchString(ts.ReadFile("stdout")) {
+			return
+		} else if time.Now().After(deadline) {
+			ts.Fatalf("no match for %q", args[0])
 		}
 	}
 }

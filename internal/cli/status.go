@@ -7,97 +7,184 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
 )
 
-// surveyLimit is how long a control server has to answer before it counts as silent.
-const surveyLimit = 2 * time.Second
+const (
+	// surveyLimit is how long a control server has to answer before it counts as silent.
+	surveyLimit = 4 * time.Second
+	// surveyGrace replaces it once all have answered that the others believe to run.
+	surveyGrace = 200 * time.Millisecond
+)
 
 // Status is the cluster as its best informed control server sees it.
 type Status struct {
+	Verdict  string        `json:"verdict"`
+	Problems []api.Finding `json:"problems"`
+	Notes    []api.Finding `json:"notes"`
+
 	api.Status
 	Controls int      `json:"controls"` // how many were asked
 	Silent   []string `json:"silent"`   // the URLs of those that did not answer
 	Adrift   []string `json:"adrift"`   // the names of those that answered, and follow no leader
-	// Unheard are reflectors that the server does not hear. Only of a lab is it
-	// known which there should be.
-	Unheard []string `json:"unheard_reflectors"`
+	Unheard  []string `json:"unheard_reflectors"`
+
+	HostStates      api.FleetCounts       `json:"host_states"`
+	ControlStates   []api.ControlHealth   `json:"control_states"`
+	ReflectorStates []api.ReflectorHealth `json:"reflector_states"`
 }
 
-// Survey asks every control server for the status.
+// Survey asks every control server at once, since any one may be dead, frozen,
+// or on the small side of a cut.
 func (c *Cluster) Survey(ctx context.Context) (Status, error) {
-	ctx, cancel := context.WithTimeout(ctx, surveyLimit)
-	defer cancel()
-	answers, errs := make([]api.Status, len(c.servers)), make([]error, len(c.servers))
-	var asking sync.WaitGroup
-	for i := range c.servers {
-		asking.Go(func() { answers[i], errs[i] = c.On(i).Status(ctx) })
-	}
-	asking.Wait()
-
+	answers, errs := c.askAll(ctx)
 	s := Status{Controls: len(c.servers), Silent: []string{}, Adrift: []string{}, Unheard: []string{}}
-	for i, answer := range answers {
-		if errs[i] != nil {
+	var best *api.Health
+	for i, h := range answers {
+		if h == nil {
 			s.Silent = append(s.Silent, c.servers[i])
 			continue
 		}
-		if answer.Leader == "" {
-			s.Adrift = append(s.Adrift, answer.Server)
+		if h.Status.Leader == "" {
+			s.Adrift = append(s.Adrift, h.Status.Server)
 		}
-		if s.Server == "" || betterInformed(answer, s.Status) {
-			s.Status = answer
+		if best == nil || betterInformed(h, best) {
+			best = h
 		}
 	}
-	if len(s.Silent) == s.Controls {
-		return s, errs[0]
+	if best == nil { // a refusal says more than a silence
+		return s, errs[max(0, slices.IndexFunc(errs, func(err error) bool { return api.StatusOf(err) != 0 }))]
 	}
-	if c.lab != nil {
-		for _, reflector := range c.lab.Reflectors() {
-			if !slices.Contains(s.Reflectors, reflector.Name) {
-				s.Unheard = append(s.Unheard, reflector.Name)
-			}
+
+	s.Verdict, s.Problems, s.Notes, s.Status = best.Verdict, best.Problems, best.Notes, best.Status
+	s.HostStates, s.ControlStates, s.ReflectorStates = best.Hosts, best.Controls, best.Reflectors
+	for _, r := range best.Reflectors {
+		if !slices.Contains(s.Reflectors, r.Name) {
+			s.Unheard = append(s.Unheard, r.Name)
 		}
+	}
+	if len(s.Silent) > len(best.Controls)-running(best) {
+		s.Notes = append(s.Notes, api.Finding{
+			Code: "client_unanswered", What: "this machine gets no status from " + strings.Join(s.Silent, ", "), Nodes: []string{},
+			Advice: "Check the way there, and compare this client's list of servers with 'perch member list'.",
+		})
 	}
 	return s, nil
 }
 
-func betterInformed(a, b api.Status) bool {
-	if (a.Leader == "") != (b.Leader == "") {
-		return a.Leader != ""
+// askAll returns an answer or an error for each server.
+func (c *Cluster) askAll(ctx context.Context) ([]*api.Health, []error) {
+	ctx, cancel := context.WithTimeout(ctx, surveyLimit)
+	defer cancel()
+	answers, errs := make([]*api.Health, len(c.servers)), make([]error, len(c.servers))
+	done := make(chan int)
+	for i := range c.servers {
+		go func() {
+			h, err := c.On(i).Health(ctx)
+			if errs[i] = err; err == nil {
+				answers[i] = &h
+			}
+			done <- i
+		}()
 	}
-	return a.Seq > b.Seq || a.Seq == b.Seq && a.Server == a.Leader
+	answered, expected := 0, 0
+	for range c.servers {
+		if h := answers[<-done]; h != nil {
+			if answered, expected = answered+1, max(expected, running(h)); answered == expected {
+				defer time.AfterFunc(surveyGrace, cancel).Stop()
+			}
+		}
+	}
+	return answers, errs
+}
+
+func running(h *api.Health) (n int) {
+	for _, c := range h.Controls {
+		if c.State != api.Down {
+			n++
+		}
+	}
+	return n
+}
+
+// betterInformed prefers the side of a cut that has the majority, and there the leader.
+func betterInformed(a, b *api.Health) bool {
+	rank := func(h *api.Health) int {
+		switch s := h.Status; {
+		case s.Leader == "" || 2*running(h) <= len(h.Controls):
+			return 0
+		case s.Leader != s.Server:
+			return 1
+		}
+		return 2
+	}
+	return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a.Status.Seq, b.Status.Seq), cmp.Compare(running(a), running(b))) > 0
 }
 
 // Problem says the worst that is wrong, if anything is.
-func (s Status) Problem() string {
-	switch {
-	case s.Leader == "":
-		return "there is no leader, so writes are refused; bring back a majority of the control servers"
-	case len(s.Reflectors) == 0:
-		return "no reflector is heard, so changes reach no host; bring one back"
-	case s.Hosts.Down > 0:
-		return fmt.Sprintf("%s down; see 'perch host list --state down'", count(s.Hosts.Down, "host"))
-	case len(s.Silent) > 0:
-		return "no control server answers at " + strings.Join(s.Silent, ", ")
-	case len(s.Adrift) > 0:
-		return "the leader is not heard by " + strings.Join(s.Adrift, ", ")
-	case len(s.Unheard) > 0:
-		return s.Server + " does not hear " + strings.Join(s.Unheard, ", ")
+func (s Status) Problem() string { return worst(s.Problems) }
+
+// PrintStatus gives the verdict, the counts, and then only what is wrong.
+func PrintStatus(w io.Writer, s Status) {
+	switch s.Verdict {
+	case api.Healthy:
+		fmt.Fprint(w, "HEALTHY: every host is up and current\n\n")
+	case api.Degraded:
+		fmt.Fprintf(w, "DEGRADED: %s, but changes are saved and reach most hosts\n\n", count(len(s.Problems), "problem"))
+	default:
+		fmt.Fprintf(w, "FAILING: %s\n\n", s.Problems[0].What)
 	}
-	return ""
+
+	controls, reflectors := map[string]int{}, map[string]int{}
+	for _, c := range s.ControlStates {
+		controls[c.State]++
+	}
+	for _, r := range s.ReflectorStates {
+		reflectors[r.State]++
+	}
+	h := s.HostStates
+	t := newColumns(w, "leader", cmp.Or(s.Leader, "none"))
+	t.row("control servers", tally(controls))
+	t.row("reflectors", tally(reflectors))
+	t.row("hosts", tally(map[string]int{api.Current: h.Current, api.Behind: h.Behind, api.Differs: h.Differs, api.Down: h.Down, api.Unknown: h.Unknown}))
+	t.row("VMs", fmt.Sprintf("%d, of %s", s.VMs, count(s.Tenants, "tenant")))
+	t.row("seq", fmt.Sprintf("%d saved, %d confirmed by every host that is up", s.Seq, s.ConvergedSeq))
+	t.Flush()
+	printFindings(w, s.Problems, s.Notes)
 }
 
-// PrintStatus words a status.
-func PrintStatus(w io.Writer, s Status) {
-	t := newColumns(w, "leader", cmp.Or(s.Leader, "none"))
-	defer t.Flush()
-	t.row("control servers", fmt.Sprintf("%d of %d answer", s.Controls-len(s.Silent), s.Controls))
-	t.row("reflectors", cmp.Or(strings.Join(s.Reflectors, ", "), "none"))
-	t.row("hosts", fmt.Sprintf("%d up, %d down", s.Hosts.Up, s.Hosts.Down))
-	t.row("tenants", s.Tenants)
-	t.row("VMs", s.VMs)
-	t.row("seq", fmt.Sprintf("%d saved, %d on every host that is up", s.Seq, s.ConvergedSeq))
+// tally writes "3998 of 4000 current, 2 down".
+func tally(states map[string]int) string {
+	all, others := states[api.Current], ""
+	for _, state := range []string{api.Behind, api.Differs, api.Adrift, api.Waiting, api.Unsound, api.Down, api.Unknown} {
+		if n := states[state]; n > 0 {
+			all, others = all+n, fmt.Sprintf("%s, %d %s", others, n, state)
+		}
+	}
+	if all == 0 {
+		return "none"
+	}
+	return fmt.Sprintf("%d of %d current%s", states[api.Current], all, others)
+}
+
+func printFindings(w io.Writer, problems, notes []api.Finding) {
+	for _, f := range problems {
+		fmt.Fprintf(w, "\nproblem  %s\n         -> %s\n", f.What, f.Advice)
+	}
+	for _, f := range notes {
+		fmt.Fprintf(w, "\nnote     %s\n         -> %s\n", f.What, f.Advice)
+	}
+}
+
+// worst sums problems up in one line.
+func worst(problems []api.Finding) string {
+	switch len(problems) {
+	case 0:
+		return ""
+	case 1:
+		return problems[0].What
+	}
+	return fmt.Sprintf("%s (and %d more)", problems[0].What, len(problems)-1)
 }

@@ -59,6 +59,7 @@ func (s *server) handler() http.Handler {
 	s.addSearch(v1)
 	mux.HandleFunc("GET /{$}", console.Serve)
 	mux.HandleFunc("GET /console/{file}", console.Serve)
+	s.addHealth(v1)
 	mux.HandleFunc("GET /metrics", s.meters.serve)
 	mux.HandleFunc("GET /healthz", s.meters.serve)
 	mux.HandleFunc("GET /readyz", s.meters.serve)

@@ -21,6 +21,8 @@ import (
 // maxTableLooks bounds the looks at whole tables under way: each is megabytes of JSON.
 const maxTableLooks = 8
 
+var routeKinds = map[route.State]string{route.Announced: api.Exception, route.Owed: api.Owed, route.Marker: api.Marker}
+
 type getTimeline struct {
 	HostPath
 	After uint64 `query:"after" doc:"The next of an earlier answer."`
@@ -103,11 +105,10 @@ func (s *server) getRoutes(ctx context.Context, in *HostPath) (*found[api.Table]
 	}
 	slices.SortFunc(table.Blocks, func(a, b api.Block) int { return cmp.Compare(a.Share, b.Share) })
 
-	kinds := map[route.State]string{route.Announced: api.Exception, route.Owed: api.Owed, route.Marker: api.Marker}
 	for _, r := range slices.SortedFunc(a.Routes.All(), func(a, b route.Route) int { return cmp.Compare(a.Key, b.Key) }) {
 		at := dir.locate(r.Key)
 		table.Routes = append(table.Routes, api.Route{
-			Kind: kinds[r.State], TenantID: at.TenantID, Tenant: at.Tenant, Address: at.Address,
+			Kind: routeKinds[r.State], TenantID: at.TenantID, Tenant: at.Tenant, Address: at.Address,
 			HostID: uint32(r.Host), Host: dir.hosts[r.Host], Seq: uint64(r.Seq),
 		})
 	}

@@ -103,10 +103,14 @@ func (s *server) listVMs(ctx context.Context, in *listVMs) (*found[api.Page[api.
 // they do without one wherever that cannot make them wrong.
 
 func (s *server) getStatus(context.Context, *struct{}) (*found[api.Status], error) {
+	return &found[api.Status]{s.status()}, nil
+}
+
+func (s *server) status() api.Status {
 	status, counts := s.fleet.status(s.machine.seq()), s.machine.counts()
 	status.Server, status.Leader, status.Waiting = s.name, s.store.Leader(), s.store.Waiting()
 	status.Tenants, status.VMs, status.Markers, status.ShareBits = counts.Tenants, counts.VMs, counts.Markers, counts.ShareBits
-	return &found[api.Status]{status}, nil
+	return status
 }
 
 func (s *server) getHost(ctx context.Context, in *HostPath) (*found[api.Host], error) {

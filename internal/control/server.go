@@ -83,6 +83,7 @@ type server struct {
 	streams   streams
 	recalled  *intent.Keyring // see recallTokens
 	doubts    doubts
+	sight
 
 	// caughtUp says that a barrier has passed since the process started. Until
 	// then the machine may hold no more than an old or empty disk did.
@@ -129,7 +130,8 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	s.store = log
+	s.store, s.dialer = log, endpoint.Dialer
+	go s.answerRollCalls(endpoint.Listener(rollCallProtocol, pki.Control))
 	cfg.Logger.Info("control server started", "name", s.name, "api", clients.Addr(), "listen", endpoint.Addr())
 	go renew.Keep(ctx, cfg.Node, s.renewOwn, cfg.Logger)
 	go renew.Serve(ctx, endpoint, pki.Reflector, s.renew)
@@ -147,6 +149,7 @@ func (s *server) serve(ctx context.Context, clients, reflectors net.Listener) er
 	tasks.Go(func() { s.acceptReflectors(ctx, reflectors) })
 	tasks.Go(func() { s.pace(ctx) })
 	tasks.Go(func() { every(ctx, time.Second, func() { s.catchUpOnce(ctx) }) })
+	tasks.Go(func() { every(ctx, ageTick, func() { s.ages.note(s.machine.seq(), time.Now()) }) })
 	tasks.Go(func() { s.machine.series.timeChanges(ctx, s.fleet.await) })
 	tasks.Go(func() { s.tendTokens(ctx) })
 	tasks.Go(func() { every(ctx, releaseTick, func() { s.release(ctx) }) })

@@ -70,7 +70,7 @@ func (s *State) Locate(tenant, nameOrAddress string) (Location, *api.Problem) {
 // locate takes a VM, or only its key if there is none.
 func (s *State) locate(t *tenant, v vm) Location {
 	at := Location{Key: v.Key, Address: t.Addr(v.Key), VM: v.name, Placed: v.Seq, Route: route.Route{Key: v.Key}}
-	for _, i := range s.hostByID {
+	for _, i := range s.hostByName {
 		if atHome(t.Tenant, v.Key, s.hosts[i].Host) {
 			at.Route.Host = s.hosts[i].ID
 		}

@@ -1,6 +1,6 @@
 // Package planted shows that Perch's checks can fail. It plants one bug at a
 // time, by a compiler overlay that leaves the source as it is, and expects the
-// simulator or perch check to find it. Only its own tests import it.
+// simulator or perch check to find it. Only tests import it.
 package planted
 
 import (

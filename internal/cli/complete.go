@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"context"
+	"strings"
+)
+
+// Names returns what may stand for a placeholder of a command's usage, such as
+// HOST, after the arguments before it. Each is a name, and may have a tab and a
+// description after it. A shell cannot show an error, so there are then no names.
+func (c *Cluster) Names(ctx context.Context, placeholder string, before []string, typed string) (names []string) {
+	switch placeholder {
+	case "TENANT":
+		tenants, _ := c.Tenants(ctx)
+		for _, t := range tenants {
+			names = append(names, t.Name+"\t"+t.CIDR.String())
+		}
+	case "TENANT/VM":
+		tenant, _, chosen := strings.Cut(typed, "/")
+		if !chosen {
+			for _, name := range c.Names(ctx, "TENANT", nil, typed) {
+				names = append(names, strings.Replace(name, "\t", "/\t", 1))
+			}
+			break
+		}
+		vms, _ := c.VMs(ctx, tenant)
+		for _, vm := range vms {
+			names = append(names, tenant+"/"+vm.Name+"\t"+vm.Address.String()+" on "+vm.Host)
+		}
+	case "ADDRESS", "ADDRESS|VM":
+		if len(before) == 0 {
+			break
+		}
+		vms, _ := c.VMs(ctx, before[len(before)-1])
+		for _, vm := range vms {
+			if placeholder == "ADDRESS|VM" && strings.HasPrefix(vm.Name, typed) {
+				names = append(names, vm.Name+"\t"+vm.Address.String()+" on "+vm.Host)
+			} else {
+				names = append(names, vm.Address.String()+"\t"+vm.Name+" on "+vm.Host)
+			}
+		}
+	case "HOST", "HOSTS":
+		hosts, _ := c.Hosts(ctx)
+		for _, h := range hosts {
+			names = append(names, h.Name+"\t"+h.State)
+		}
+	case "MEMBER":
+		health, _ := c.Health(ctx)
+		for _, m := range health.Controls {
+			names = append(names, m.Name+"\t"+m.State)
+		}
+		for _, m := range health.Reflectors {
+			names = append(names, m.Name+"\t"+m.State)
+		}
+	}
+	return names
+}

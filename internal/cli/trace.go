@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/kestrel-mobile/perch/api"
+)
+
+// A Trace is an address as each part of the cluster has it.
+type Trace struct {
+	api.Trace
+}
+
+// TraceAddress follows TENANT ADDRESS, TENANT VM, or either with a slash, from a host.
+func (c *Cluster) TraceAddress(ctx context.Context, args []string, from string) (t Trace, err error) {
+	tenant, address, ok := strings.Cut(strings.Join(args, "/"), "/")
+	if !ok {
+		return t, fmt.Errorf("say what to trace: 'perch trace %s ADDRESS', or a VM's name in place of its address", tenant)
+	}
+	t.Trace, err = c.Trace(ctx, tenant, address, from)
+	return t, err
+}
+
+// Problem says why the address cannot be reached, or what else is wrong on its way.
+func (t Trace) Problem() string { return worst(t.Problems) }
+
+// PrintTrace gives the verdict, what each part holds, and where they disagree.
+func PrintTrace(w io.Writer, t Trace) {
+	target := fmt.Sprintf("%s/%s", t.Tenant, t.Address)
+	if t.VM != "" {
+		target = fmt.Sprintf("%s/%s (%s)", t.Tenant, t.VM, t.Address)
+	}
+	fmt.Fprintf(w, "%s: %s from %s\n\n", strings.ToUpper(t.Verdict), target, t.From)
+
+	table := newColumns(w, "", "NODE", "ENTRY", "LEADS TO", "SEQ", "CURSOR", "AGREES")
+	row := func(part string, e api.Entry) {
+		if e.Kind == api.Silent {
+			table.row(part, e.Node, "no answer", "-", "-", "-", "?")
+			return
+		}
+		to, seq, agrees := cmp.Or(e.Host, "-"), "-", "yes"
+		if e.HostDown {
+			to += " (down)"
+		}
+		if e.Seq != 0 {
+			seq = fmt.Sprint(e.Seq)
+		}
+		if !e.Agrees {
+			agrees = "NO"
+		}
+		if e.Feed != "" {
+			e.Node += ", fed by " + e.Feed
+		}
+		table.row(part, e.Node, e.Kind, to, seq, e.Cursor, agrees)
+	}
+	row("intent", t.Intent)
+	for _, e := range t.Reflectors {
+		row("reflector", e)
+	}
+	row("from", t.Source)
+	if t.Destination != nil {
+		row("to", *t.Destination)
+	}
+	table.Flush()
+
+	fmt.Fprintf(w, "\nprobe    %s", Path{From: t.From, Probe: t.Probe}.way())
+	if hops := t.Probe.Hops; t.Probe.Result != api.Lost {
+		fmt.Fprintf(w, " (seq %d, %.1f ms)", hops[len(hops)-1].Seq, t.Probe.MS)
+	}
+	fmt.Fprintln(w)
+	printFindings(w, t.Problems, t.Notes)
+}

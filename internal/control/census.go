@@ -1,0 +1,132 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/diagnosis"
+	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+const (
+	// answerLimit is how long a member has to speak for itself. A frozen one costs a look this much.
+	answerLimit = 750 * time.Millisecond
+	// renewalMargin is how near its end a certificate is a problem, unless certificates are short-lived.
+	renewalMargin = 30 * 24 * time.Hour
+)
+
+// A census is the state of every host. It takes one question to each
+// reflector, and none to any host.
+type census struct {
+	now, soon  time.Time
+	due        route.Seq
+	reflectors map[string]*wire.Answer // of those that answered; each has a Condition
+	hosts      []diagnosis.Host        // in order of id
+}
+
+func (s *server) takeCensus() census {
+	ctx, cancel := context.WithTimeout(context.Background(), answerLimit)
+	defer cancel()
+	c, self := census{now: time.Now()}, s.cfg.Node
+	c.due, c.soon = s.ages.due(c.now), c.now.Add(min(renewalMargin, self.Expires().Sub(self.RenewAt())/2))
+	c.reflectors = s.fleet.askReflectors(ctx, wire.Query{Due: c.due, Soon: uint64(c.soon.Unix())})
+
+	var differing, repaired, owing route.HostSet
+	expires := map[route.HostID]time.Time{}
+	for name, a := range c.reflectors {
+		if a.Condition == nil {
+			delete(c.reflectors, name)
+			continue
+		}
+		differing.AddAll(a.Condition.Differing)
+		repaired.AddAll(a.Condition.Repaired)
+		owing.AddAll(a.Condition.Owing)
+		for _, e := range a.Condition.Expiring {
+			expires[e.Host] = time.Unix(int64(e.At), 0)
+		}
+	}
+
+	registered := s.registrations()
+	c.hosts = make([]diagnosis.Host, len(registered))
+	for i, r := range registered {
+		id := route.HostID(r.ID)
+		state, report := s.fleet.standing(id, c.due)
+		h := diagnosis.Host{Name: r.Name, ID: r.ID, State: state, Owing: owing.Has(id), Repaired: repaired.Has(id), Expires: expires[id]}
+		if differing.Has(id) && state != api.Down {
+			h.State = api.Differs
+		} else if state == api.Behind {
+			h.Lag, h.Owed = s.ages.lag(report.Settled, c.now), report.Cursor >= c.due
+		}
+		c.hosts[i] = h
+	}
+	return c
+}
+
+// registrations returns every host, in order of id.
+func (s *server) registrations() (all []api.Registration) {
+	s.machine.read(func(state *intent.State) { all = state.Registrations() })
+	slices.SortFunc(all, func(a, b api.Registration) int { return cmp.Compare(a.ID, b.ID) })
+	return all
+}
+
+// standing returns a host's state by what live reflectors say now, and never by memory.
+func (f *fleet) standing(h route.HostID, due route.Seq) (string, wire.HostReport) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch report, heard := f.best(h); {
+	case f.informed && f.belief.Down(h):
+		return api.Down, report
+	case !f.informed || !heard || !f.belief.Up().Has(h):
+		return api.Unknown, report
+	case report.Settled < due:
+		return api.Behind, report
+	default:
+		return api.Current, report
+	}
+}
+
+// askReflectors puts a query to every live reflector, and returns the answers by name.
+func (f *fleet) askReflectors(ctx context.Context, q wire.Query) map[string]*wire.Answer {
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	answers := map[string]*wire.Answer{}
+	for _, r := range f.reflectorsFor(0) {
+		asking.Go(func() {
+			if a := r.ask(ctx, q); a != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[r.name()] = a
+			}
+		})
+	}
+	asking.Wait()
+	return answers
+}
+
+// A rationed job runs for all who ask meanwhile, and rests between runs. So a
+// hundred consoles cost the cluster little more than one, and none costs nothing.
+type rationed[T any] struct {
+	mu    sync.Mutex
+	ended time.Time
+	value T // shared, so never changed
+}
+
+const rationRest = 100 * time.Millisecond
+
+func (r *rationed[T]) get(job func() T) T {
+	asked := time.Now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ended.Before(asked) {
+		time.Sleep(time.Until(r.ended.Add(rationRest)))
+		r.value = job()
+		r.ended = time.Now()
+	}
+	return r.value
+}

@@ -1,0 +1,116 @@
+package control
+
+import (
+	"context"
+	"iter"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/diagnosis"
+	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/session"
+)
+
+// sight is what the server keeps in order to say how the cluster is. The facts
+// come from census.go and rollcall.go, and package diagnosis judges them.
+type sight struct {
+	dialer session.Dialer
+	ages   ages
+	census rationed[census]
+	health rationed[api.Health]
+}
+
+func (s *server) addHealth(v1 huma.API) {
+	huma.Register(v1, operation(http.MethodGet, "/v1/health", "get-health", "Find what is wrong with the cluster, and what to do"), s.getHealth)
+	huma.Register(v1, operation(http.MethodGet, "/v1/fleet", "get-fleet", "See the state of every host"), s.getFleet)
+	huma.Register(v1, operation(http.MethodGet, "/v1/trace", "get-trace", "Follow an address from the intent to a real packet"), s.getTrace)
+}
+
+func (s *server) getFleet(context.Context, *struct{}) (*found[api.Fleet], error) {
+	hosts := s.census.get(s.takeCensus).hosts
+	fleet := api.Fleet{
+		Seq: uint64(s.machine.seq()), Counts: diagnosis.Count(hosts),
+		Names: make([]string, len(hosts)), IDs: make([]uint32, len(hosts)), States: make([]string, len(hosts)),
+	}
+	for i, h := range hosts {
+		fleet.Names[i], fleet.IDs[i], fleet.States[i] = h.Name, h.ID, h.State
+	}
+	return &found[api.Fleet]{fleet}, nil
+}
+
+func (s *server) getHealth(context.Context, *struct{}) (*found[api.Health], error) {
+	return &found[api.Health]{s.health.get(s.examine)}, nil
+}
+
+func (s *server) examine() api.Health {
+	members, _ := s.cfg.Node.Roster()
+	roll := make(chan []api.ControlHealth)
+	go func() { roll <- s.callRoll(members.Controls.Counted()) }()
+	c := s.census.get(s.takeCensus)
+
+	facts := diagnosis.Cluster{Controls: <-roll, Reflectors: []api.ReflectorHealth{}, Hosts: s.withVMs(c.hosts), Now: c.now, Soon: c.soon}
+	for _, member := range members.Reflectors.Counted() {
+		facts.Reflectors = append(facts.Reflectors, c.reflector(member, facts.Controls, s.name))
+	}
+	for _, member := range slices.Concat(members.Controls, members.Reflectors) {
+		if member.State == roster.Joining {
+			facts.Joining = append(facts.Joining, member.Name)
+		}
+	}
+	facts.Status = s.status()
+	return diagnosis.Health(facts)
+}
+
+func (c census) reflector(member roster.Member, controls []api.ControlHealth, self string) api.ReflectorHealth {
+	r := api.ReflectorHealth{Name: member.Name, Address: member.Addr, State: api.Down}
+	a := c.reflectors[member.Name]
+	if a == nil {
+		// If this server hears it too, it has frozen, and the others have yet to notice.
+		hears := func(s api.ControlHealth) bool { return slices.Contains(s.Reflectors, member.Name) }
+		if slices.ContainsFunc(controls, hears) && !slices.ContainsFunc(controls, func(s api.ControlHealth) bool { return s.Name == self && hears(s) }) {
+			r.State = api.Unknown
+		}
+		return r
+	}
+	says := a.Condition
+	r.Cursor, r.Expires = uint64(a.Cursor), time.Unix(int64(says.Expires), 0).UTC()
+	r.Hosts, r.Fed, r.Peers, r.Owed = int(says.Hosts), int(says.Fed), int(says.Peers), int(says.Owed)
+	switch {
+	case !says.Sound:
+		r.State = api.Unsound
+	case a.Cursor < c.due:
+		r.State = api.Behind
+	default:
+		r.State = api.Current
+	}
+	return r
+}
+
+// withVMs counts the VMs of the hosts that are down. That is a pass over all
+// VMs, so writes do not wait for it.
+func (s *server) withVMs(hosts []diagnosis.Host) []diagnosis.Host {
+	hosts = slices.Clone(hosts)
+	down := map[route.HostID]*diagnosis.Host{}
+	for i, h := range hosts {
+		if h.State == api.Down {
+			down[route.HostID(h.ID)] = &hosts[i]
+		}
+	}
+	if len(down) == 0 {
+		return hosts
+	}
+	var placements iter.Seq[route.Placement]
+	s.machine.read(func(state *intent.State) { placements = state.Placements() })
+	for p := range placements {
+		if h := down[p.Host]; h != nil {
+			h.VMs++
+		}
+	}
+	return hosts
+}

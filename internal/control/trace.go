@@ -1,0 +1,190 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/diagnosis"
+	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+	"github.com/kestrel-mobile/perch/probe"
+)
+
+// A trace confirms the intent, asks the nodes, and probes. With every part
+// silent, the three together stay within requestLimit.
+const (
+	confirmLimit = 500 * time.Millisecond
+	entryLimit   = queryHedge + 500*time.Millisecond
+	probeLimit   = 400 * time.Millisecond
+	probeTries   = 3 // one lost datagram is no finding
+)
+
+type getTrace struct {
+	Tenant  string `query:"tenant" required:"true" maxLength:"63"`
+	Address string `query:"address" required:"true" maxLength:"63" doc:"An address, or the name of a running VM."`
+	From    string `query:"from" maxLength:"63" doc:"The host that sends. By default, one that is up and does not run the VM."`
+}
+
+// A tracer gathers the facts about one address.
+type tracer struct {
+	*server
+	at    intent.Location
+	hosts []api.Registration // in order of id
+}
+
+func (s *server) getTrace(ctx context.Context, in *getTrace) (*found[api.Trace], error) {
+	confirming, cancel := context.WithTimeout(ctx, confirmLimit)
+	defer cancel()
+	err := s.current(confirming)
+	confirmed := err == nil
+	if refusal, ok := errors.AsType[*httpError](err); ok && refusal.Code != api.CodeNoMajority {
+		return nil, err
+	}
+
+	at, seq, problem := s.locate(in.Tenant, in.Address)
+	t := tracer{s, at, s.registrations()}
+	var from api.Registration
+	if problem == nil {
+		from, problem = t.source(in.From)
+	}
+	if problem != nil && problem.Status == http.StatusNotFound && !confirmed {
+		return nil, unconfirmedRead() // it may exist all the same
+	} else if problem != nil {
+		return nil, failure(problem)
+	}
+
+	path := diagnosis.Path{Due: uint64(s.ages.due(time.Now())), SourceDown: s.fleet.down(route.HostID(from.ID))}
+	path.Trace = api.Trace{Tenant: in.Tenant, Address: at.Address, VM: at.VM, From: from.Name, Confirmed: confirmed}
+	path.Intent = t.entry(s.name, &wire.Answer{Cursor: seq, Entry: &wire.Entry{Route: at.Route, Down: at.VM != "" && s.fleet.down(at.Route.Host)}})
+	path.Intent.Seq, path.Intent.Agrees = max(path.Intent.Seq, uint64(at.Placed)), true
+
+	var noSocket error
+	var asking sync.WaitGroup
+	asking.Go(func() { path.Reflectors = t.askReflectors(ctx) })
+	asking.Go(func() {
+		var probes netip.AddrPort
+		path.Source, probes = t.askHost(ctx, from)
+		path.Probe, noSocket = t.probe(ctx, probes)
+	})
+	if to := t.host(at.Route.Host); at.VM != "" && to != from {
+		asking.Go(func() {
+			entry, _ := t.askHost(ctx, to)
+			path.Destination = &entry
+		})
+	}
+	if asking.Wait(); noSocket != nil {
+		return nil, failure(intent.Refusal(http.StatusServiceUnavailable, api.CodeHostUnreached, "%s cannot open a socket for probes (%v): try another control server", s.name, noSocket))
+	}
+	after, _, _ := s.locate(in.Tenant, at.Address.String())
+	path.Changed = after != at
+	return &found[api.Trace]{diagnosis.Trace(path)}, nil
+}
+
+func (s *server) locate(tenant, address string) (at intent.Location, seq route.Seq, problem *api.Problem) {
+	s.machine.read(func(state *intent.State) {
+		at, problem = state.Locate(tenant, address)
+		seq = state.Seq()
+	})
+	return at, seq, problem
+}
+
+// source returns the host with a name, or else one whose packet has a way to go.
+func (t tracer) source(name string) (from api.Registration, problem *api.Problem) {
+	if name != "" {
+		t.machine.read(func(state *intent.State) { from, problem = state.Host(name) })
+		return from, problem
+	}
+	if len(t.hosts) == 0 {
+		return from, intent.Refusal(http.StatusNotFound, api.CodeNoHost, "there is no host to send from: have one join first")
+	}
+	for _, h := range t.hosts {
+		if id := route.HostID(h.ID); id != t.at.Route.Host && !t.fleet.down(id) {
+			return h, nil
+		}
+	}
+	return t.hosts[0], nil
+}
+
+// host returns the zero value for an id that no host has.
+func (t tracer) host(id route.HostID) (host api.Registration) {
+	if i, ok := slices.BinarySearchFunc(t.hosts, uint32(id), func(h api.Registration, id uint32) int { return cmp.Compare(h.ID, id) }); ok {
+		host = t.hosts[i]
+	}
+	return host
+}
+
+func (t tracer) askReflectors(ctx context.Context) []api.Entry {
+	ctx, cancel := context.WithTimeout(ctx, answerLimit)
+	defer cancel()
+	answers := t.fleet.askReflectors(ctx, wire.Query{About: wire.AboutAddress, Key: t.at.Key})
+	members, _ := t.cfg.Node.Roster()
+	entries := []api.Entry{}
+	for _, member := range members.Reflectors.Counted() {
+		entries = append(entries, t.entry(member.Name, answers[member.Name]))
+	}
+	return entries
+}
+
+// askHost also returns where the host takes probes. One that is silent may still forward,
+// and is tried at the usual port. The IP is never the host's to choose.
+func (t tracer) askHost(ctx context.Context, host api.Registration) (api.Entry, netip.AddrPort) {
+	ctx, cancel := context.WithTimeout(ctx, entryLimit)
+	defer cancel()
+	a, port := t.fleet.ask(ctx, wire.Query{Host: route.HostID(host.ID), About: wire.AboutAddress, Key: t.at.Key}), host.Address.Port()+1
+	if a != nil && a.Entry != nil {
+		port = a.Entry.Probe.Port()
+	}
+	return t.entry(host.Name, a), netip.AddrPortFrom(host.Address.Addr(), port)
+}
+
+func (t tracer) entry(node string, a *wire.Answer) api.Entry {
+	if a == nil || a.Entry == nil {
+		return api.Entry{Node: node, Kind: api.Silent}
+	}
+	rt := a.Entry.Route
+	e := api.Entry{Node: node, Host: t.host(rt.Host).Name, HostDown: a.Entry.Down, Seq: uint64(rt.Seq), Cursor: uint64(a.Cursor), Feed: a.Feed}
+	switch {
+	case a.Entry.Local != 0:
+		e.Kind, e.Host, e.HostDown, e.Seq = api.Local, node, false, uint64(a.Entry.Local)
+	case rt.Seq != 0:
+		e.Kind = routeKinds[rt.State]
+	case rt.Host != 0:
+		e.Kind = api.InBlock
+	default:
+		e.Kind = api.NoEntry
+	}
+	return e
+}
+
+func (t tracer) probe(ctx context.Context, from netip.AddrPort) (api.Probe, error) {
+	result := api.Probe{Hops: []api.Hop{}, Result: api.Lost}
+	prober, err := probe.NewClient(netip.Addr{}, t.cfg.Node.ProbeKey)
+	if err != nil {
+		return result, err
+	}
+	defer prober.Close()
+	var furthest []probe.Report
+	for try := 0; try < probeTries && result.Result == api.Lost; try++ {
+		attempt, cancel := context.WithTimeout(ctx, probeLimit)
+		began := time.Now()
+		reports, err := prober.Trace(attempt, from, uint32(t.at.Key.Tenant()), t.at.Address)
+		if cancel(); err == nil {
+			result.Result, result.MS = reports[len(reports)-1].Result.String(), float64(time.Since(began).Microseconds())/1000
+		}
+		if err == nil || len(reports) > len(furthest) {
+			furthest = reports
+		}
+	}
+	for _, r := range furthest {
+		result.Hops = append(result.Hops, api.Hop{Host: t.host(route.HostID(r.Host)).Name, Result: r.Result.String(), Next: t.host(route.HostID(r.Next)).Name, Seq: r.Seq})
+	}
+	return result, nil
+}

@@ -1,0 +1,125 @@
+// Package diagnosis turns what a control server has gathered into findings: what
+// is wrong, and what to do about it. It does no I/O. docs/troubleshooting.md
+// lists the findings by code.
+package diagnosis
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+)
+
+// Promise is how long a change may take to reach a host. Whoever lacks an older
+// one is behind. A cursor that no route comes with needs two keepalives and a
+// report to be seen, which is well within it.
+const Promise = 3 * time.Second
+
+// Cluster is the facts about a cluster, as one control server has them.
+type Cluster struct {
+	Status     api.Status
+	Controls   []api.ControlHealth
+	Reflectors []api.ReflectorHealth
+	Joining    []string // members that do not count yet, and are in neither list
+	Hosts      []Host   // in order of id
+
+	Now  time.Time
+	Soon time.Time // a certificate that ends before this should have been renewed
+}
+
+// Host is the facts about a host.
+type Host struct {
+	Name  string
+	ID    uint32
+	State string
+	Lag   time.Duration // if it is behind: the age of the oldest change that it lacks
+	VMs   int           // if it is down
+
+	Owed     bool      // it is behind only for want of announcements
+	Owing    bool      // it has not announced a VM that it was given
+	Repaired bool      // its table differed not long ago
+	Expires  time.Time // zero unless that is before Soon
+}
+
+// Health judges a cluster.
+func Health(c Cluster) api.Health {
+	r := newReport()
+	// Causes come before what they cause.
+	r.majority(c)
+	r.feed(c)
+	r.controls(c)
+	r.reflectors(c)
+	r.joining(c)
+	r.links(c)
+	r.hosts(c)
+	r.certificates(c)
+	r.redundancy(c)
+
+	h := api.Health{
+		Verdict: api.Healthy, Problems: r.problems, Notes: r.notes,
+		Controls: c.Controls, Reflectors: c.Reflectors, Hosts: Count(c.Hosts), Status: c.Status,
+	}
+	if r.failing || 2*h.Hosts.Current < len(c.Hosts) {
+		h.Verdict = api.Failing
+	} else if len(r.problems) > 0 {
+		h.Verdict = api.Degraded
+	}
+	return h
+}
+
+// Count counts hosts by state.
+func Count(hosts []Host) (n api.FleetCounts) {
+	counters := map[string]*int{api.Current: &n.Current, api.Behind: &n.Behind, api.Differs: &n.Differs, api.Down: &n.Down, api.Unknown: &n.Unknown}
+	for _, h := range hosts {
+		*counters[h.State]++
+	}
+	return n
+}
+
+type report struct {
+	problems, notes []api.Finding
+	failing         bool
+}
+
+func newReport() *report { return &report{problems: []api.Finding{}, notes: []api.Finding{}} }
+
+func (r *report) problem(code, what, advice string, nodes ...string) {
+	r.problems = append(r.problems, api.Finding{Code: code, What: what, Advice: advice, Nodes: append([]string{}, nodes...)})
+}
+
+// failure is a problem that stops changes.
+func (r *report) failure(code, what, advice string, nodes ...string) {
+	r.problem(code, what, advice, nodes...)
+	r.failing = true
+}
+
+func (r *report) note(code, what, advice string, nodes ...string) {
+	r.notes = append(r.notes, api.Finding{Code: code, What: what, Advice: advice, Nodes: append([]string{}, nodes...)})
+}
+
+func (c Cluster) controlsIn(states ...string) (names []string) {
+	for _, control := range c.Controls {
+		if slices.Contains(states, control.State) {
+			names = append(names, control.Name)
+		}
+	}
+	return names
+}
+
+func (c Cluster) reflectorsIn(states ...string) (names []string) {
+	for _, reflector := range c.Reflectors {
+		if slices.Contains(states, reflector.State) {
+			names = append(names, reflector.Name)
+		}
+	}
+	return names
+}
+
+func (c Cluster) hostsWith(holds func(Host) bool) (names []string) {
+	for _, h := range c.Hosts {
+		if holds(h) {
+			names = append(names, h.Name)
+		}
+	}
+	return names
+}

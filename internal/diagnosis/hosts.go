@@ -1,0 +1,74 @@
+package diagnosis
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+)
+
+const reportIt = "This is a bug or bad memory: keep the logs, and report it."
+
+// hosts makes one finding of each kind, however many hosts it concerns.
+func (r *report) hosts(c Cluster) {
+	r.absentHosts(c)
+	r.owedRoutes(c)
+
+	var lag time.Duration
+	for _, h := range c.Hosts {
+		if !h.Owed {
+			lag = max(lag, h.Lag)
+		}
+	}
+	if behind := c.hostsWith(func(h Host) bool { return h.State == api.Behind && !h.Owed }); len(behind) > 0 {
+		r.problem("host_behind", fmt.Sprintf("%s behind by up to %s, and may send packets to where VMs were", hostsAre(behind), roughly(lag)),
+			fmt.Sprintf("Check the load on %s and its links to the reflectors; if it stays behind, restart perch-host there. If many are behind, write less.", behind[0]), behind...)
+	}
+	if differing := c.hostsWith(func(h Host) bool { return h.State == api.Differs }); len(differing) > 0 {
+		r.problem("host_differs", fmt.Sprintf("the table of %s differs from the cluster's, so packets may go astray", list(differing)),
+			fmt.Sprintf("A reflector sends it the whole table. If this lasts, save 'perch route list %s --json', and restart perch-host there. %s", differing[0], reportIt), differing...)
+	}
+	if repaired := c.hostsWith(func(h Host) bool { return h.Repaired && h.State == api.Current }); len(repaired) > 0 {
+		r.note("host_repaired", fmt.Sprintf("the table of %s differed within the last hour, and has been repaired", list(repaired)), reportIt, repaired...)
+	}
+}
+
+func (r *report) absentHosts(c Cluster) {
+	if down := c.hostsWith(func(h Host) bool { return h.State == api.Down }); len(down) > 0 {
+		vms := 0
+		for _, h := range c.Hosts {
+			vms += h.VMs
+		}
+		what := fmt.Sprintf("%s down, with %s that cannot be reached", hostsAre(down), count(vms, "VM"))
+		then := fmt.Sprintf("Or move the VMs: 'perch vm list --host %s', then 'perch vm move'.", down[0])
+		if vms == 0 {
+			what, then = hostsAre(down)+" down, with no VMs", fmt.Sprintf("If it is gone for good: 'perch host remove %s'.", down[0])
+		}
+		first := "Check that perch-host runs there, and reaches the reflectors. "
+		if len(down) > 2 {
+			first = "Look for what they share: a switch, power, a rollout of perch-host. "
+		}
+		r.problem("host_down", what, first+then, down...)
+	}
+	unknown := c.hostsWith(func(h Host) bool { return h.State == api.Unknown })
+	if len(unknown) > 0 && len(c.reflectorsIn(api.Down, api.Unsound)) < len(c.Reflectors) { // or else that has been said
+		r.problem("host_unheard", fmt.Sprintf("%s not heard by %s, and not known to be down", hostsAre(unknown), c.Status.Server),
+			"Look again in 5 s: this passes when a host or a reflector has just started or stopped. If not, check the links to the reflectors.", unknown...)
+	}
+}
+
+// owedRoutes speaks only of hosts that are not down. What those owe is among their VMs.
+func (r *report) owedRoutes(c Cluster) {
+	owed := c.hostsWith(func(h Host) bool { return h.Owed })
+	if len(owed) == 0 {
+		return
+	}
+	what := fmt.Sprintf("%s owed routes, so packets for those VMs are dropped", hostsAre(owed))
+	owing := c.hostsWith(func(h Host) bool { return h.Owing && h.State != api.Down })
+	if len(owing) == 0 {
+		r.problem("routes_owed", what, fmt.Sprintf("'perch route list %s' shows which. Check its links to the reflectors.", owed[0]), owed...)
+		return
+	}
+	r.problem("routes_owed", fmt.Sprintf("%s: no announcement has come from %s", what, list(owing)),
+		fmt.Sprintf("'perch route list %s' shows which. Check the log of %s and its links to the reflectors, or restart perch-host there.", owed[0], owing[0]), owing...)
+}

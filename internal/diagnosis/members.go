@@ -1,0 +1,160 @@
+package diagnosis
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+)
+
+const stillForwarding = "Hosts keep forwarding as they last did."
+
+func (c Cluster) majority() int { return len(c.Controls)/2 + 1 }
+
+func (r *report) majority(c Cluster) {
+	down, waiting := c.controlsIn(api.Down), c.controlsIn(api.Waiting)
+	switch running := len(c.Controls) - len(down); {
+	case running < c.majority():
+		r.failure("no_majority",
+			fmt.Sprintf("no majority: %s reaches only %d of %d control servers, so writes are refused", c.Status.Server, running, len(c.Controls)),
+			fmt.Sprintf("Bring back %d of %s. %s If they are lost for good, see 'perch restore --help'.", c.majority()-running, list(down), stillForwarding), down...)
+	case c.Status.Leader != "" || len(c.controlsIn(api.Current, api.Behind)) >= c.majority():
+	case len(waiting) > 0:
+		r.failure("no_leader", "there is no leader, so writes are refused",
+			fmt.Sprintf("Bring back whatever %s must wait for. %s", list(waiting), stillForwarding), waiting...)
+	default:
+		r.failure("no_leader", "there is no leader, so writes are refused",
+			"An election takes under a second. If this lasts, look in the control servers' logs for a failing disk or link. "+stillForwarding)
+	}
+}
+
+func (r *report) feed(c Cluster) {
+	const add = "Add one: 'perch invite reflector' says how."
+	switch {
+	case len(c.Reflectors) == 0 && len(c.Hosts) == 0:
+		r.note("no_reflector", "the cluster has no reflector yet, and hosts will need one", add)
+	case len(c.Reflectors) == 0:
+		r.failure("no_reflector", "the cluster has no reflector, so changes reach no host", add)
+	case len(c.reflectorsIn(api.Down, api.Unsound)) == len(c.Reflectors):
+		r.failure("no_reflector", "no reflector is both running and sound, so changes reach no host, and nobody knows which hosts are up",
+			"Bring any one of them back. "+stillForwarding, c.reflectorsIn(api.Down, api.Unsound)...)
+	}
+}
+
+func (r *report) controls(c Cluster) {
+	margin := ""
+	if len(c.controlsIn(api.Current, api.Behind)) == c.majority() {
+		margin = "; if one more fails, writes stop"
+	}
+	for _, s := range c.Controls {
+		switch s.State {
+		case api.Down:
+			r.problem("control_down", fmt.Sprintf("%s is down, or cut off from %s%s", s.Name, c.Status.Server, margin),
+				fmt.Sprintf("Start 'perch control' on it, and check that %s can be reached. If it is gone for good: 'perch member remove %s', then 'perch invite control'.", s.Address, s.Name), s.Name)
+		case api.Waiting:
+			r.problem("control_waiting", fmt.Sprintf("%s takes no part yet: %s", s.Name, s.Waiting),
+				"It goes on by itself once it has caught up. Bring back any node that it names; only if those are lost, see 'perch control override --help'.", s.Name)
+		case api.Adrift:
+			if len(c.controlsIn(api.Current, api.Behind)) > 0 { // or else that is just the lack of a leader
+				r.problem("control_adrift", s.Name+" does not hear the leader"+margin, "Check its links to the other control servers, and its log.", s.Name)
+			}
+		case api.Behind:
+			r.problem("control_behind", fmt.Sprintf("%s is behind, at seq %d", s.Name, s.Seq),
+				"After a start it catches up by itself. If its seq does not rise, check its disk, its load and its log.", s.Name)
+		}
+	}
+}
+
+func (r *report) reflectors(c Cluster) {
+	margin := ""
+	if working := c.reflectorsIn(api.Current, api.Unknown); len(working) == 1 {
+		margin = "; only " + working[0] + " is left"
+	}
+	for _, s := range c.Reflectors {
+		switch s.State {
+		case api.Down:
+			r.problem("reflector_down", fmt.Sprintf("%s is down, or cut off from the control servers%s", s.Name, margin),
+				fmt.Sprintf("Start 'perch reflector' at %s. If it is gone for good: 'perch member remove %s', then 'perch invite reflector'.", s.Address, s.Name), s.Name)
+		case api.Unsound:
+			r.problem("reflector_unsound", fmt.Sprintf("%s is unsound: it reaches neither a majority of the control servers nor most hosts (%d of %d)%s", s.Name, s.Hosts, len(c.Hosts), margin),
+				"Check its network. Until then it says nothing of who is up.", s.Name)
+		case api.Behind:
+			r.problem("reflector_behind", fmt.Sprintf("%s is behind, at seq %d of %d%s", s.Name, s.Cursor, c.Status.Seq, margin),
+				"Its hosts turn to another by themselves. Check its load and its links to the control servers; a restart is safe.", s.Name)
+		}
+	}
+}
+
+func (r *report) joining(c Cluster) {
+	for _, name := range c.Joining {
+		r.problem("member_joining", name+" has joined, but does not count until it runs and has caught up",
+			fmt.Sprintf("Start 'perch control' or 'perch reflector' on it, and give it a few seconds. Or give up on it: 'perch member remove %s'.", name), name)
+	}
+}
+
+// links finds nodes that run and do not hear each other. That costs nothing
+// yet, and so would go unseen until the next failure.
+func (r *report) links(c Cluster) {
+	const advice = "Check the network and the firewalls between them. Changes go round the gap, but one more failure may stop them."
+	running := c.reflectorsIn(api.Current, api.Behind, api.Unsound, api.Unknown)
+	for _, s := range c.Controls {
+		unheard := slices.DeleteFunc(slices.Clone(running), func(name string) bool { return slices.Contains(s.Reflectors, name) })
+		if s.State != api.Down && len(unheard) > 0 {
+			r.problem("link_down", fmt.Sprintf("%s does not hear %s", s.Name, list(unheard)), advice, append(unheard, s.Name)...)
+		}
+	}
+	var lonely []string
+	for _, s := range c.Reflectors {
+		if s.State == api.Current && s.Peers < len(running)-1 {
+			lonely = append(lonely, s.Name)
+		}
+	}
+	if len(lonely) > 0 {
+		r.problem("link_down", "not every other reflector is heard by "+list(lonely), advice, lonely...)
+	}
+}
+
+func (r *report) certificates(c Cluster) {
+	var names []string
+	first := c.Soon
+	check := func(name string, expires time.Time) {
+		if !expires.IsZero() && expires.Before(c.Soon) {
+			if names = append(names, name); expires.Before(first) {
+				first = expires
+			}
+		}
+	}
+	for _, s := range c.Controls {
+		check(s.Name, s.Expires)
+	}
+	for _, s := range c.Reflectors {
+		check(s.Name, s.Expires)
+	}
+	for _, h := range c.Hosts {
+		check(h.Name, h.Expires)
+	}
+	if len(names) == 0 {
+		return
+	}
+	when := "has ended"
+	if first.After(c.Now) {
+		when = "ends in " + roughly(first.Sub(c.Now))
+	}
+	what := fmt.Sprintf("the certificate of %s %s", names[0], when)
+	if len(names) > 1 {
+		what = fmt.Sprintf("the certificates of %s are near their end: the first %s", list(names), when)
+	}
+	r.problem("certificate_ending", what,
+		"It should have renewed itself: see the node's log and its clock. After the end it cannot reconnect, and must join afresh.", names...)
+}
+
+// redundancy is about how the cluster is built. What is lost to a failure is said with that failure.
+func (r *report) redundancy(c Cluster) {
+	if n := len(c.Controls); n < 3 {
+		r.note("no_redundancy", fmt.Sprintf("with %s, the loss of one stops all writes", count(n, "control server")), "Run three: 'perch invite control'.")
+	}
+	if len(c.Reflectors) == 1 {
+		r.note("no_redundancy", "with 1 reflector, its loss keeps changes from every host", "Run three: 'perch invite reflector'.")
+	}
+}
