@@ -47,6 +47,7 @@ func Health(c Cluster) api.Health {
 	// Causes come before what they cause.
 	r.majority(c)
 	r.feed(c)
+	r.fleet(c)
 	r.controls(c)
 	r.reflectors(c)
 	r.joining(c)
@@ -59,7 +60,7 @@ func Health(c Cluster) api.Health {
 		Verdict: api.Healthy, Problems: r.problems, Notes: r.notes,
 		Controls: c.Controls, Reflectors: c.Reflectors, Hosts: Count(c.Hosts), Status: c.Status,
 	}
-	if r.failing || 2*h.Hosts.Current < len(c.Hosts) {
+	if r.failing {
 		h.Verdict = api.Failing
 	} else if len(r.problems) > 0 {
 		h.Verdict = api.Degraded

@@ -9,6 +9,16 @@ import (
 
 const reportIt = "This is a bug or bad memory: keep the logs, and report it."
 
+// fleet says when so many hosts are in trouble that the cluster as a whole is.
+// One route that is owed troubles every host, and only one VM.
+func (r *report) fleet(c Cluster) {
+	troubled := c.hostsWith(func(h Host) bool { return h.State != api.Current && !h.Owed })
+	if 2*len(troubled) > len(c.Hosts) && c.hasSoundReflector() {
+		r.failure("fleet_failing", fmt.Sprintf("changes do not reach most hosts: %d of %d are not current", len(troubled), len(c.Hosts)),
+			"Begin with the reflectors and their network, and the findings below.")
+	}
+}
+
 // hosts makes one finding of each kind, however many hosts it concerns.
 func (r *report) hosts(c Cluster) {
 	r.absentHosts(c)
@@ -51,7 +61,7 @@ func (r *report) absentHosts(c Cluster) {
 		r.problem("host_down", what, first+then, down...)
 	}
 	unknown := c.hostsWith(func(h Host) bool { return h.State == api.Unknown })
-	if len(unknown) > 0 && len(c.reflectorsIn(api.Down, api.Unsound)) < len(c.Reflectors) { // or else that has been said
+	if len(unknown) > 0 && c.hasSoundReflector() { // or else that has been said
 		r.problem("host_unheard", fmt.Sprintf("%s not heard by %s, and not known to be down", hostsAre(unknown), c.Status.Server),
 			"Look again in 5 s: this passes when a host or a reflector has just started or stopped. If not, check the links to the reflectors.", unknown...)
 	}

@@ -12,6 +12,10 @@ const stillForwarding = "Hosts keep forwarding as they last did."
 
 func (c Cluster) majority() int { return len(c.Controls)/2 + 1 }
 
+func (c Cluster) hasSoundReflector() bool {
+	return len(c.reflectorsIn(api.Down, api.Unsound)) < len(c.Reflectors)
+}
+
 func (r *report) majority(c Cluster) {
 	down, waiting := c.controlsIn(api.Down), c.controlsIn(api.Waiting)
 	switch running := len(c.Controls) - len(down); {
@@ -36,7 +40,7 @@ func (r *report) feed(c Cluster) {
 		r.note("no_reflector", "the cluster has no reflector yet, and hosts will need one", add)
 	case len(c.Reflectors) == 0:
 		r.failure("no_reflector", "the cluster has no reflector, so changes reach no host", add)
-	case len(c.reflectorsIn(api.Down, api.Unsound)) == len(c.Reflectors):
+	case !c.hasSoundReflector():
 		r.failure("no_reflector", "no reflector is both running and sound, so changes reach no host, and nobody knows which hosts are up",
 			"Bring any one of them back. "+stillForwarding, c.reflectorsIn(api.Down, api.Unsound)...)
 	}
