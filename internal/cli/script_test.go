@@ -53,6 +53,7 @@ func TestScripts(t *testing.T) {
 			"shows":     shows,
 			"flawed":    buildFlawed,
 			"shortlife": shortenCertificate,
+			"calm":      staysCalm,
 			"isjson":    isJSON,
 			"labenv":    labEnv,
 		},
