@@ -30,6 +30,8 @@ type Trace struct {
 	Source      Entry   `json:"source" doc:"The entry of the host named by from."`
 	Destination *Entry  `json:"destination,omitempty" doc:"The entry of the VM's own host, if that is another."`
 	Probe       Probe   `json:"probe"`
+
+	History []Record `json:"history" doc:"The address's last few changes, oldest first."`
 }
 
 // The kinds of Entry, besides those of a Route.

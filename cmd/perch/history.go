@@ -14,7 +14,7 @@ import (
 func historyCommand() *cobra.Command {
 	var limit int
 	cmd := &cobra.Command{
-		Use:   "history TENANT ADDRESS",
+		Use:   "history TENANT ADDRESS|VM",
 		Short: "Show an address's recent changes, and who made them",
 		Long: `Show an address's recent changes, and who made them. A running VM's name will do
 for its address. The cluster remembers its last 131,072 changes; to keep more,
@@ -44,6 +44,7 @@ nothing. It ends if it falls so far behind that the history no longer has its pl
 	cmd.Flags().StringVar(&watch.Tenant, "tenant", "", "only this `TENANT`'s changes")
 	cmd.Flags().Uint64Var(&after, "after", 0, "begin after this `SEQ`; from now on if not given")
 	cmd.Flags().Uint64Var(&count, "count", 0, "end after `N` changes")
+	completeNames(cmd, target)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		cluster, err := cli.Connect(*target)
 		if err != nil {

@@ -46,7 +46,7 @@ func hostRegisterCommand() *cobra.Command {
 
 func hostRemoveCommand() *cobra.Command {
 	return clientCommand(&cobra.Command{
-		Use:   "remove NAME",
+		Use:   "remove HOST",
 		Short: "Remove a host that has no VMs, and lock it out",
 		Long: `Remove a host that has no VMs. The reflectors refuse it from then on, the other
 hosts drop its packets, and its block goes to the next host that joins. Its name

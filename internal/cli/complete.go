@@ -27,13 +27,13 @@ func (c *Cluster) Names(ctx context.Context, placeholder string, before []string
 		for _, vm := range vms {
 			names = append(names, tenant+"/"+vm.Name+"\t"+vm.Address.String()+" on "+vm.Host)
 		}
-	case "ADDRESS", "ADDRESS|VM":
+	case "ADDRESS|VM":
 		if len(before) == 0 {
 			break
 		}
 		vms, _ := c.VMs(ctx, before[len(before)-1])
 		for _, vm := range vms {
-			if placeholder == "ADDRESS|VM" && strings.HasPrefix(vm.Name, typed) {
+			if strings.HasPrefix(vm.Name, typed) {
 				names = append(names, vm.Name+"\t"+vm.Address.String()+" on "+vm.Host)
 			} else {
 				names = append(names, vm.Address.String()+"\t"+vm.Name+" on "+vm.Host)

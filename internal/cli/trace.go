@@ -73,4 +73,10 @@ func PrintTrace(w io.Writer, t Trace) {
 	}
 	fmt.Fprintln(w)
 	printFindings(w, t.Problems, t.Notes)
+	if len(t.History) > 0 {
+		fmt.Fprintf(w, "\nlast changes (more with 'perch history %s %s'):\n", t.Tenant, t.Address)
+	}
+	for _, r := range t.History {
+		PrintRecord(w, r)
+	}
 }

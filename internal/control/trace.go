@@ -27,6 +27,8 @@ const (
 	probeTries   = 3 // one lost datagram is no finding
 )
 
+const traceHistory = 5
+
 type getTrace struct {
 	Tenant  string `query:"tenant" required:"true" maxLength:"63"`
 	Address string `query:"address" required:"true" maxLength:"63" doc:"An address, or the name of a running VM."`
@@ -83,6 +85,8 @@ func (s *server) getTrace(ctx context.Context, in *getTrace) (*found[api.Trace],
 	if asking.Wait(); noSocket != nil {
 		return nil, failure(intent.Refusal(http.StatusServiceUnavailable, api.CodeHostUnreached, "%s cannot open a socket for probes (%v): try another control server", s.name, noSocket))
 	}
+	history, _ := s.historyOf(ctx, in.Tenant, at.Address, traceHistory) // none, if the tenant has just gone
+	path.History = append([]api.Record{}, history.Records...)
 	after, _, _ := s.locate(in.Tenant, at.Address.String())
 	path.Changed = after != at
 	return &found[api.Trace]{diagnosis.Trace(path)}, nil

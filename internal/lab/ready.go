@@ -90,6 +90,23 @@ func (l *Lab) awaitReady(ctx context.Context, say progress) error {
 		}
 	}
 
+	// A link may yet be waiting to be dialled again, and 'perch status' would say so.
+	err = poll(ctx, say, "are up, and so is every link", len(hosts), func() (int, error) {
+		health, err := client.Health(ctx)
+		for _, problem := range health.Problems {
+			if problem.Code == "link_down" || problem.Code == "control_waiting" {
+				err = errors.New(problem.What)
+			}
+		}
+		if err != nil {
+			return 0, err
+		}
+		return len(hosts), nil
+	})
+	if err != nil {
+		return err
+	}
+
 	pending := hosts
 	err = poll(ctx, say, "know all the others", len(hosts), func() (int, error) {
 		pending, err = failing(pending, func(host *Node) error {
