@@ -6,6 +6,7 @@
 // the other servers and of the witnesses, which gives it a floor: a [Mark] at
 // or above every promise of its own that anybody relies on. In turn nobody
 // relies on promises until every later survey is sure to find them: see [Tally].
+// Who counts for either, while members come and go, is up to the [Council].
 //
 // The rules are pure. Package store drives them, and so does the exhaustive
 // model in this package's tests. docs/store.md explains them at length.
@@ -28,13 +29,15 @@ func (p Position) String() string { return fmt.Sprintf("entry %d of term %d", p.
 type Mark struct {
 	Term uint64   // the latest election; never below Last.Term
 	Last Position // the latest entry
+	// Roster is a fingerprint of the roster in force in the log that had Last.
+	Roster uint64
 }
 
 // Join returns the least mark that covers both.
 func (m Mark) Join(o Mark) Mark {
 	m.Term = max(m.Term, o.Term)
 	if m.Last.Before(o.Last) {
-		m.Last = o.Last
+		m.Last, m.Roster = o.Last, o.Roster
 	}
 	return m
 }
@@ -61,6 +64,3 @@ type Memory struct {
 func (m Memory) Note(mark Mark, refill bool) Memory {
 	return Memory{m.Join(mark), m.Whole || refill}
 }
-
-// Majority returns how many of so many servers decide.
-func Majority(servers int) int { return servers/2 + 1 }

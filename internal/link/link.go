@@ -4,6 +4,7 @@
 // because TCP takes minutes to notice a silent cut and many seconds to recover
 // from one. While the direct path is down it takes a detour through another
 // control server, so one cut pair of machines is no fault at all to its users.
+// The pings also carry the roster, to whichever end has the older one.
 package link
 
 import (
@@ -11,12 +12,12 @@ import (
 	"errors"
 	"net"
 	"net/rpc"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/roster"
-	"github.com/kestrel-mobile/perch/internal/session"
 )
 
 const (
@@ -36,42 +37,36 @@ const (
 // may have been carried out.
 var ErrDown = errors.New("no connection")
 
-// Target is the far end of a link.
-type Target struct {
-	roster.Member
-	Role     pki.Role
-	Protocol string
-}
-
-// Link is a connection to one target, kept up for as long as its context lasts.
+// Link is a connection to one member, kept up for as long as it is one.
 type Link struct {
-	Name string // the target's
-	// paths has the direct path, then the detours. Each is nil while it is down.
-	paths []atomic.Pointer[rpc.Client]
+	roster.Member
+	role    pki.Role
+	rosters roster.Holder
+	ctx     context.Context
+	close   context.CancelFunc
+	// paths has the direct path, then the detours. It is replaced, never changed.
+	paths atomic.Pointer[[]*path]
 }
 
-// Open starts to connect. The servers in via must run [ServeDetours].
-func Open(ctx context.Context, ep *session.Endpoint, to Target, via roster.Members) *Link {
-	l := &Link{Name: to.Name, paths: make([]atomic.Pointer[rpc.Client], 1+len(via))}
-	go l.keep(ctx, 0, redialDirect, func(ctx context.Context) (net.Conn, error) {
-		return ep.Dial(ctx, to.Member, to.Role, to.Protocol)
-	})
-	for i, relay := range via {
-		if relay.Name != to.Name {
-			go l.keep(ctx, 1+i, redialDetour, func(ctx context.Context) (net.Conn, error) {
-				return dialDetour(ctx, ep, relay, to.Name)
-			})
-		}
-	}
-	return l
-}
+// A path holds nil while it is down.
+type path = atomic.Pointer[rpc.Client]
 
 // Direct returns the same link without its detours.
-func (l *Link) Direct() *Link { return &Link{l.Name, l.paths[:1]} }
+func (l *Link) Direct() *Link {
+	direct := &Link{Member: l.Member, ctx: l.ctx}
+	direct.paths.Store(new((*l.paths.Load())[:1]))
+	return direct
+}
+
+// Up reports whether a call would be sent.
+func (l *Link) Up() bool { return l.client() != nil }
+
+// Closed reports whether the link will never be up again.
+func (l *Link) Closed() bool { return l.ctx.Err() != nil }
 
 func (l *Link) client() *rpc.Client {
-	for i := range l.paths {
-		if c := l.paths[i].Load(); c != nil {
+	for _, p := range *l.paths.Load() {
+		if c := p.Load(); c != nil {
 			return c
 		}
 	}
@@ -79,8 +74,11 @@ func (l *Link) client() *rpc.Client {
 }
 
 // Call calls a method of the service that the target passed to [Serve]. It does
-// not wait for a link that is down.
+// not wait for a link that is down, as a nil one is.
 func Call[Reply any](ctx context.Context, l *Link, method string, args any) (reply Reply, err error) {
+	if l == nil {
+		return reply, ErrDown
+	}
 	client := l.client()
 	if client == nil || ctx.Err() != nil {
 		return reply, ErrDown
@@ -97,39 +95,50 @@ func Call[Reply any](ctx context.Context, l *Link, method string, args any) (rep
 	}
 }
 
-// keep holds one path up for as long as it is wanted.
-func (l *Link) keep(ctx context.Context, path int, redial time.Duration, dial func(context.Context) (net.Conn, error)) {
-	wanted := func() bool { return path == 0 || l.paths[0].Load() == nil }
-	for ; ctx.Err() == nil; time.Sleep(redial) {
-		if !wanted() {
-			continue
+// addPath starts to keep one more path up. The first is the direct one. Calls
+// must not overlap.
+func (l *Link) addPath(ctx context.Context, redial time.Duration, dial func(context.Context) (net.Conn, error)) {
+	p := new(path)
+	paths := append(slices.Clip(*l.paths.Load()), p)
+	l.paths.Store(&paths)
+	wanted := func() bool { return p == paths[0] || paths[0].Load() == nil }
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(redial) {
+			if !wanted() {
+				continue
+			}
+			dialing, cancel := context.WithTimeout(ctx, deadAfter)
+			conn, err := dial(dialing)
+			cancel()
+			if err == nil {
+				l.use(ctx, p, conn, wanted)
+			}
 		}
-		dialing, cancel := context.WithTimeout(ctx, deadAfter)
-		conn, err := dial(dialing)
-		cancel()
-		if err == nil {
-			l.use(ctx, path, conn, wanted)
-		}
-	}
+	}()
 }
 
 // use offers a connection to callers until it fails a ping.
-func (l *Link) use(ctx context.Context, path int, conn net.Conn, wanted func() bool) {
+func (l *Link) use(ctx context.Context, p *path, conn net.Conn, wanted func() bool) {
 	// The client itself is never closed, only its connection. That way
 	// rpc.ErrShutdown is returned for no call that was sent.
 	client := rpc.NewClient(conn)
 	hangUp := func() {
-		l.paths[path].CompareAndSwap(client, nil)
+		p.CompareAndSwap(client, nil)
 		go conn.Close() // saying goodbye can block
 	}
 	defer hangUp()
 	defer context.AfterFunc(ctx, hangUp)()
+	var theirs uint64 // the version of the roster at the far end
 	for lastWanted := time.Now(); time.Since(lastWanted) < linger; time.Sleep(pingEvery) {
 		conn.SetDeadline(time.Now().Add(pingEvery + deadAfter))
-		if client.Call(pingerName+".Ping", true, new(bool)) != nil {
+		var reply Greeting
+		if client.Call(pingerName+".Ping", greet(l.rosters, theirs), &reply) != nil {
 			return
 		}
-		l.paths[path].Store(client)
+		reply.offer(l.rosters)
+		if theirs = reply.Version; !reply.Refused {
+			p.Store(client)
+		}
 		if wanted() {
 			lastWanted = time.Now()
 		}

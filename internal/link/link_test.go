@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/session"
@@ -29,10 +31,36 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func listen(t *testing.T, authority *pki.Authority, name string) (*session.Endpoint, Target) {
-	ep := must(session.Listen("127.0.0.1:0", must(authority.Issue(pki.Identity{Role: pki.Control, Name: name, ID: 1}))))
-	t.Cleanup(func() { ep.Close() })
-	return ep, Target{roster.Member{Name: name, Addr: ep.Addr().String()}, pki.Control, "echo"}
+// peer is a control server that knows no more than its own roster.
+type peer struct {
+	*node.Dir
+	ep     *session.Endpoint
+	member roster.Member
+}
+
+func listen(t *testing.T, names ...string) (peers []peer, all roster.Members) {
+	authority := must(pki.NewAuthority())
+	for _, name := range names {
+		ep := must(session.Listen("127.0.0.1:0", must(authority.Issue(pki.Identity{Role: pki.Control, Name: name, ID: 1}))))
+		t.Cleanup(func() { ep.Close() })
+		all = append(all, roster.Member{Name: name, ID: 1, Addr: ep.Addr().String()})
+		peers = append(peers, peer{&node.Dir{Path: t.TempDir()}, ep, all[len(all)-1]})
+	}
+	for _, p := range peers {
+		must(0, p.Offer(roster.Roster{Version: 1, Controls: all}))
+	}
+	return peers, all
+}
+
+func (p peer) mesh(t *testing.T) *Mesh {
+	return NewMesh(t.Context(), p.ep, p, map[pki.Role]string{pki.Control: "echo"})
+}
+
+func (p peer) version() uint64 { r, _ := p.Roster(); return r.Version }
+
+func echoes(t *testing.T, l *Link) bool {
+	reply, _ := Call[string](t.Context(), l, "Echo", "hello")
+	return reply == "hello"
 }
 
 func until(t *testing.T, what string, done func() bool) {
@@ -45,17 +73,16 @@ func until(t *testing.T, what string, done func() bool) {
 }
 
 func TestErrDownMeansNotSent(t *testing.T) {
-	authority := must(pki.NewAuthority())
-	caller, _ := listen(t, authority, "caller")
-	callee, target := listen(t, authority, "callee")
-	l := Open(t.Context(), caller, target, nil)
+	peers, _ := listen(t, "caller", "callee")
+	callee := peers[1]
+	l := peers[0].mesh(t).To(pki.Control, callee.member)
 	if _, err := Call[string](t.Context(), l, "Echo", "early"); !errors.Is(err, ErrDown) {
 		t.Errorf("before it is served: %v", err)
 	}
 
 	serving, hangUp := context.WithCancel(t.Context())
-	go Serve(serving, callee, "echo", echo{hangUp})
-	until(t, "a call gets through", func() bool { reply, _ := Call[string](t.Context(), l, "Echo", "hello"); return reply == "hello" })
+	go Serve(serving, callee.ep, callee, "echo", echo{hangUp})
+	until(t, "a call gets through", func() bool { return echoes(t, l) })
 	if _, err := Call[bool](t.Context(), l, "Die", true); err == nil || errors.Is(err, ErrDown) {
 		t.Errorf("a call that was carried out, and never answered: %v", err)
 	}
@@ -65,19 +92,41 @@ func TestErrDownMeansNotSent(t *testing.T) {
 }
 
 func TestADetourPassesASilentPath(t *testing.T) {
-	authority := must(pki.NewAuthority())
-	caller, _ := listen(t, authority, "caller")
-	relay, via := listen(t, authority, "relay")
-	callee, target := listen(t, authority, "callee")
-	go Serve(t.Context(), callee, "echo", echo{})
-	go ServeDetours(t.Context(), relay, []Target{target})
+	peers, all := listen(t, "caller", "relay", "callee")
+	caller, relay, callee := peers[0], peers[1], peers[2]
+	go Serve(t.Context(), callee.ep, callee, "echo", echo{})
+	go relay.mesh(t).ServeDetours()
 
 	silent := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer silent.Close()
-	target.Addr = silent.Addr().String()
-	l := Open(t.Context(), caller, target, roster.Members{via.Member})
-	until(t, "a call gets through", func() bool { reply, _ := Call[string](t.Context(), l, "Echo", "hello"); return reply == "hello" })
+	all = slices.Clone(all)
+	all[2].Addr = silent.Addr().String()
+	caller.Dir = &node.Dir{Path: t.TempDir()}
+	must(0, caller.Offer(roster.Roster{Version: 1, Controls: all}))
+	l := caller.mesh(t).To(pki.Control, all[2])
+	until(t, "a call gets through", func() bool { return echoes(t, l) })
 	if _, err := Call[string](t.Context(), l.Direct(), "Echo", "hello"); !errors.Is(err, ErrDown) {
 		t.Errorf("by the direct path: %v", err)
+	}
+}
+
+func TestANewServerBringsTheRosterAndARemovedOneIsTold(t *testing.T) {
+	peers, all := listen(t, "old", "new", "callee")
+	old, young, callee := peers[0], peers[1], peers[2]
+	must(0, callee.Offer(roster.Roster{Version: 2, Controls: roster.Members{all[0], all[2]}}))
+	go Serve(t.Context(), callee.ep, callee, "echo", echo{})
+	fromOld := old.mesh(t).To(pki.Control, callee.member)
+	until(t, "a member's call gets through", func() bool { return echoes(t, fromOld) })
+
+	must(0, young.Offer(roster.Roster{Version: 3, Controls: all[1:], RemovedControls: all[:1]}))
+	fromYoung := young.mesh(t).To(pki.Control, callee.member)
+	until(t, "the new one's call gets through", func() bool { return echoes(t, fromYoung) })
+	until(t, "the removed one knows", func() bool { return old.version() == 3 })
+
+	must(0, old.Offer(roster.Roster{Version: 4, Controls: all}))
+	for range 5 {
+		if time.Sleep(pingEvery); echoes(t, fromOld) || callee.version() != 3 {
+			t.Fatal("the removed one was heeded")
+		}
 	}
 }

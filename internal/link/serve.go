@@ -2,10 +2,10 @@ package link
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/rpc"
-	"slices"
 	"sync"
 	"time"
 
@@ -22,39 +22,80 @@ const (
 	abandonAfter = 10 * time.Second
 )
 
-// Serve answers control servers' calls until ctx ends. The service's methods
-// have the form that net/rpc asks for, and run concurrently.
-func Serve(ctx context.Context, ep *session.Endpoint, protocol string, service any) {
-	accept(ctx, ep, protocol, func(conn net.Conn) {
+// Serve answers the calls of the roster's control servers until ctx ends. The
+// service's methods have the form that net/rpc asks for, and run concurrently.
+//
+// Any other control server may only ping. That is how one that was removed
+// learns of it, and how one that is new to this node brings the roster with it.
+func Serve(ctx context.Context, ep *session.Endpoint, rosters roster.Holder, protocol string, service any) {
+	accept(ctx, ep, rosters, protocol, func(conn net.Conn, member bool) {
 		server := rpc.NewServer()
-		if server.RegisterName(serviceName, service) != nil || server.RegisterName(pingerName, pinger{conn}) != nil {
+		err := server.RegisterName(pingerName, pinger{conn, session.Peer(conn).Name, member, rosters})
+		if member {
+			err = errors.Join(err, server.RegisterName(serviceName, service))
+		}
+		if err != nil {
 			panic("link: the service has no methods that can be called")
 		}
 		server.ServeConn(conn)
 	})
 }
 
-type pinger struct{ conn net.Conn }
+// Greeting is a ping, and its answer. It is exported for net/rpc's sake.
+type Greeting struct {
+	Version uint64         // of the sender's roster
+	Roster  *roster.Roster // only if the other end's is older
+	Refused bool           // calls will not be answered
+}
 
-func (p pinger) Ping(bool, *bool) error { return p.conn.SetDeadline(time.Now().Add(abandonAfter)) }
+func greet(rosters roster.Holder, theirs uint64) Greeting {
+	r, _ := rosters.Roster()
+	if r.Version > theirs {
+		return Greeting{Version: r.Version, Roster: &r}
+	}
+	return Greeting{Version: r.Version}
+}
 
-// ServeDetours joins other control servers to any of the targets, until ctx
-// ends. A detour opens with the target's name, behind one byte of length.
-func ServeDetours(ctx context.Context, ep *session.Endpoint, targets []Target) {
-	accept(ctx, ep, detourProtocol, func(from net.Conn) {
+func (g Greeting) offer(rosters roster.Holder) {
+	if g.Roster != nil {
+		_ = rosters.Offer(*g.Roster) // if it is not saved, it is brought again after a restart
+	}
+}
+
+type pinger struct {
+	conn    net.Conn
+	peer    string
+	member  bool
+	rosters roster.Holder
+}
+
+func (p pinger) Ping(g Greeting, reply *Greeting) error {
+	if r, _ := p.rosters.Roster(); !r.Removed(p.peer) {
+		g.offer(p.rosters)
+	}
+	*reply = greet(p.rosters, g.Version)
+	reply.Refused = !p.member
+	return p.conn.SetDeadline(time.Now().Add(abandonAfter))
+}
+
+// ServeDetours joins other control servers to any member that the mesh has a
+// link to, until the mesh ends. A detour opens with that member's name, behind
+// one byte of length.
+func (m *Mesh) ServeDetours() {
+	accept(m.ctx, m.ep, m.rosters, detourProtocol, func(from net.Conn, member bool) {
 		var length [1]byte
-		if _, err := io.ReadFull(from, length[:]); err != nil {
+		if _, err := io.ReadFull(from, length[:]); err != nil || !member {
 			return
 		}
 		name := make([]byte, length[0])
 		_, err := io.ReadFull(from, name)
-		i := slices.IndexFunc(targets, func(t Target) bool { return t.Name == string(name) })
-		if err != nil || i < 0 {
+		target := m.Named(string(name))
+		if err != nil || target == nil {
 			return
 		}
-		dialing, cancel := context.WithTimeout(ctx, deadAfter)
+		dialing, cancel := context.WithTimeout(m.ctx, deadAfter)
 		defer cancel()
-		to, err := ep.Dial(dialing, targets[i].Member, targets[i].Role, targets[i].Protocol)
+		to, err := m.dial(dialing, target)
 		if err != nil {
 			return
 		}
@@ -88,7 +129,8 @@ func pipe(to, from net.Conn) {
 }
 
 // accept handles each connection, and returns once ctx and all of them have ended.
-func accept(ctx context.Context, ep *session.Endpoint, protocol string, handle func(net.Conn)) {
+// A connection ends when its peer becomes a member, or ceases to be one.
+func accept(ctx context.Context, ep *session.Endpoint, rosters roster.Holder, protocol string, handle func(conn net.Conn, member bool)) {
 	listener := ep.Listener(protocol, pki.Control)
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	var handlers sync.WaitGroup
@@ -99,10 +141,18 @@ func accept(ctx context.Context, ep *session.Endpoint, protocol string, handle f
 			return
 		}
 		handlers.Go(func() {
-			defer conn.Close()
-			defer context.AfterFunc(ctx, func() { conn.Close() })()
+			peer := session.Peer(conn).Name
+			isMember := func(r roster.Roster) bool { return r.Controls.Index(peer) >= 0 }
+			r, _ := rosters.Roster()
+			member := isMember(r)
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			go func() {
+				roster.Await(ctx, rosters, func(r roster.Roster) bool { return isMember(r) != member })
+				conn.Close()
+			}()
 			conn.SetDeadline(time.Now().Add(abandonAfter))
-			handle(conn)
+			handle(conn, member)
 		})
 	}
 }

@@ -45,7 +45,7 @@ type Dir struct {
 
 	mu      sync.Mutex
 	roster  roster.Roster
-	changed chan struct{} // closed when roster is replaced
+	changed chan struct{} // closed when roster is replaced; nil until it is asked for
 }
 
 // Open reads the directory of a node, which must have that role.
@@ -55,7 +55,7 @@ func Open(path string, role pki.Role) (d *Dir, err error) {
 	} else if errors.Is(err, os.ErrPermission) {
 		return nil, fmt.Errorf("%s is another user's: run the node as that user, or give it the directory with 'chown -R'", path)
 	}
-	d = &Dir{Path: path, changed: make(chan struct{})}
+	d = &Dir{Path: path}
 	if d.Credentials, err = pki.Load(path); err != nil {
 		return nil, err
 	}
@@ -107,6 +107,9 @@ func (d *Dir) read(name string, parse func(text string) error) error {
 func (d *Dir) Roster() (roster.Roster, <-chan struct{}) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if d.changed == nil {
+		d.changed = make(chan struct{})
+	}
 	return d.roster, d.changed
 }
 
@@ -121,8 +124,10 @@ func (d *Dir) Offer(r roster.Roster) error {
 	if err := r.Check(); err != nil {
 		return err
 	}
-	close(d.changed)
-	d.roster, d.changed = r, make(chan struct{})
+	if d.changed != nil {
+		close(d.changed)
+	}
+	d.roster, d.changed = r, nil
 	return WriteFile(filepath.Join(d.Path, RosterFile), EncodeRoster(r))
 }
 

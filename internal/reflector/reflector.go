@@ -47,7 +47,7 @@ func Run(ctx context.Context, config Config) error {
 	defer stop(nil)
 	r := newLoop(running, relay.Config{ID: self.ID, Roster: members, SaveRoster: config.saveRoster, Seed: rand.Uint64(), Logger: config.Logger, Expires: config.Node.Expires})
 
-	tasks.Go(func() { stop(witness.Serve(running, config.DataDir, endpoint, config.Logger)) })
+	tasks.Go(func() { stop(witness.Serve(running, config.DataDir, endpoint, config.Node, config.Logger)) })
 	tasks.Go(func() { monitor.Serve(running, config.Metrics, meters{r, config.Node}, config.Logger) })
 	poller, err := session.NewPoller()
 	if err != nil {

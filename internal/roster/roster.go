@@ -2,6 +2,7 @@
 package roster
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"slices"
@@ -27,6 +28,21 @@ type Holder interface {
 	Roster() (Roster, <-chan struct{})
 	// Offer takes a roster if it is newer, even if it fails to save it.
 	Offer(Roster) error
+}
+
+// Await shows each roster to done, and reports whether that held before ctx ended.
+func Await(ctx context.Context, h Holder, done func(Roster) bool) bool {
+	for {
+		r, changed := h.Roster()
+		if done(r) {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
 }
 
 // State says how far a member counts: a control server towards a majority, a

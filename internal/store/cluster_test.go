@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,7 +17,9 @@ import (
 	"testing"
 	"time"
 
+	nodedir "github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/session"
 	"github.com/kestrel-mobile/perch/internal/witness"
 )
@@ -62,24 +65,27 @@ func (h *history) list() []string {
 }
 
 // cluster runs servers c1, c2... and witnesses r1, r2... over real TLS and real
-// files. Each server reaches each other node through a proxy that can be cut.
+// files. Each has a loopback address of its own, and is reached through a proxy
+// that can cut it off from any other.
 type cluster struct {
 	testing.TB
 	dir                  string
 	authority            *pki.Authority
-	controls, reflectors []string
-	direct               bool // no proxies: for benchmarks
+	controls, reflectors []string // the members; only the test's own goroutine changes them
+	direct               bool     // no proxies: for benchmarks
 
 	mu      sync.Mutex
 	nodes   map[string]*testNode // those that run
 	addrs   map[string]string    // where each node last listened
-	proxies map[[2]string]string
+	proxies map[string]string
+	rosters map[string]roster.Roster // what each node starts with; under name.old, the copy
 	cuts    map[[2]string]bool
 }
 
 type testNode struct {
 	*Store
 	history *history
+	dir     *nodedir.Dir
 	stop    func()
 }
 
@@ -93,7 +99,7 @@ func newCluster(t testing.TB, controls, reflectors int) *cluster {
 
 func planCluster(t testing.TB, controls, reflectors int) *cluster {
 	c := &cluster{TB: t, dir: t.TempDir(), nodes: map[string]*testNode{}, addrs: map[string]string{},
-		proxies: map[[2]string]string{}, cuts: map[[2]string]bool{}}
+		proxies: map[string]string{}, rosters: map[string]roster.Roster{}, cuts: map[[2]string]bool{}}
 	c.authority = must(pki.NewAuthority())
 	for i := range controls {
 		c.controls = append(c.controls, fmt.Sprint("c", i+1))
@@ -101,7 +107,12 @@ func planCluster(t testing.TB, controls, reflectors int) *cluster {
 	for i := range reflectors {
 		c.reflectors = append(c.reflectors, fmt.Sprint("r", i+1))
 	}
-	t.Cleanup(func() { c.kill(c.everyone()...) })
+	t.Cleanup(func() {
+		c.mu.Lock()
+		running := slices.Collect(maps.Keys(c.nodes))
+		c.mu.Unlock()
+		c.kill(running...)
+	})
 	return c
 }
 
@@ -121,30 +132,59 @@ func (c *cluster) node(name string) *testNode {
 	return c.nodes[name]
 }
 
+func identityOf(name string) pki.Identity {
+	id := pki.Identity{Role: pki.Control, Name: name, ID: uint32(must(strconv.Atoi(name[1:])))}
+	if name[0] == 'r' {
+		id.Role = pki.Reflector
+	}
+	return id
+}
+
+// rosterOf returns the roster that a node has, or else the founders'.
+func (c *cluster) rosterOf(name string) roster.Roster {
+	if n := c.node(name); n != nil {
+		r, _ := n.dir.Roster()
+		return r
+	}
+	c.mu.Lock()
+	r, founders := c.rosters[name], c.rosters["founders"]
+	c.mu.Unlock()
+	if r.Version > 0 {
+		return r
+	} else if founders.Version == 0 {
+		founders = roster.Roster{Version: 1, Controls: c.members(c.controls...), Reflectors: c.members(c.reflectors...)}
+		c.setRoster("founders", founders)
+	}
+	return founders
+}
+
+func (c *cluster) setRoster(name string, r roster.Roster) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.rosters[name] = r
+}
+
 func (c *cluster) start(names ...string) {
 	endpoints := map[string]*session.Endpoint{}
 	for _, name := range names {
-		id := pki.Identity{Role: pki.Control, Name: name, ID: uint32(name[1] - '0')}
-		if name[0] == 'r' {
-			id.Role = pki.Reflector
-		}
-		endpoints[name] = must(session.Listen("127.0.0.1:0", must(c.authority.Issue(id))))
+		endpoints[name] = must(session.Listen(addressOf(name)+":0", must(c.authority.Issue(identityOf(name)))))
 		c.mu.Lock()
 		c.addrs[name] = endpoints[name].Addr().String()
 		c.mu.Unlock()
 	}
 	for name, ep := range endpoints {
-		n, logger := &testNode{history: &history{}}, slog.New(slog.DiscardHandler)
+		n, logger := &testNode{history: &history{}, dir: &nodedir.Dir{Path: c.dir}}, slog.New(slog.DiscardHandler)
 		if _, isTest := c.TB.(*testing.T); isTest {
 			logger = slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name)
 		}
+		must(0, n.dir.Offer(c.rosterOf(name)))
 		if name[0] == 'r' {
 			ctx, cancel := context.WithCancel(context.Background())
 			var serving sync.WaitGroup
-			serving.Go(func() { must(0, witness.Serve(ctx, c.path(name), ep, logger)) })
+			serving.Go(func() { must(0, witness.Serve(ctx, c.path(name), ep, n.dir, logger)) })
 			n.stop = func() { ep.Close(); cancel(); serving.Wait() }
 		} else {
-			n.Store = must(Open(Config{c.path(name), ep, c.members(name, c.controls), c.members(name, c.reflectors), logger}, n.history))
+			n.Store = must(Open(Config{c.path(name), ep, n.dir, logger}, n.history))
 			n.stop = func() { ep.Close(); n.Close() }
 		}
 		c.mu.Lock()
@@ -162,6 +202,7 @@ func (c *cluster) kill(names ...string) {
 	for _, name := range names {
 		if n := c.nodes[name]; n != nil {
 			stopping.Go(n.stop)
+			c.rosters[name], _ = n.dir.Roster()
 			delete(c.nodes, name)
 			delete(c.addrs, name)
 		}
@@ -170,16 +211,19 @@ func (c *cluster) kill(names ...string) {
 
 // copyDisk works while the node runs, and so may tear the copy.
 func (c *cluster) copyDisk(name string) {
+	c.setRoster(name+".old", c.rosterOf(name))
 	for os.RemoveAll(c.path(name + ".old")); os.CopyFS(c.path(name+".old"), os.DirFS(c.path(name))) != nil; {
 		os.RemoveAll(c.path(name + ".old"))
 	}
 }
 
-// restart takes a disk that is "kept", "empty" or "old".
+// restart takes a disk that is "kept", "empty" or "old". With a bad disk goes the
+// roster of the last copy, if one was made.
 func (c *cluster) restart(name, disk string) {
 	c.kill(name)
 	if disk != "kept" {
 		must(0, os.RemoveAll(c.path(name)))
+		c.setRoster(name, c.rosterOf(name+".old"))
 	}
 	if disk == "old" {
 		must(0, os.CopyFS(c.path(name), os.DirFS(c.path(name+".old"))))
@@ -261,7 +305,7 @@ func (c *cluster) settle() {
 		c.read(name)
 		c.until(name+" has caught up", func() bool { return n.Waiting() == "" })
 		applied := n.machine.position()
-		for _, l := range n.witnesses {
+		for _, l := range n.convene(n.Roster()).witnesses {
 			c.until(l.Name+" is whole", func() bool {
 				reply, err := witness.Call(c.Context(), l, witness.Request{})
 				return c.node(l.Name) == nil || err == nil && reply.Whole && !reply.Last.Before(applied)

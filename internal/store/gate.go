@@ -22,8 +22,11 @@ type gate struct {
 	node  *node
 	term  uint64
 	votes bool // it holds votes, not entries
-	ctx   context.Context
-	close context.CancelFunc
+	// ctx lasts for the term, and open only for as long as this roster does too.
+	ctx, open      context.Context
+	close, replace context.CancelFunc
+	seating        *seating
+	council        *council
 
 	mu      monitor
 	tally   guard.Tally
@@ -32,7 +35,7 @@ type gate struct {
 }
 
 // hold records a promise and waits until it is final. It returns false if the
-// gate closes first, or if the server restarts and so has to promise again.
+// gate closes or is replaced first, or if the server restarts and so has to promise again.
 func (g *gate) hold(peer int, p guard.Promise) (final bool) {
 	var wait time.Duration
 	g.mu.update(func() {
@@ -40,7 +43,7 @@ func (g *gate) hold(peer int, p guard.Promise) (final bool) {
 		if g.tally.Everywhere(g.final) { // nobody was left behind last time
 			wait = grace
 		}
-		for _, other := range g.tally {
+		for _, other := range g.tally.Promises {
 			if !g.votes && g.tally.Everywhere(other.Index) {
 				g.advance(other.Index)
 			}
@@ -50,7 +53,7 @@ func (g *gate) hold(peer int, p guard.Promise) (final bool) {
 	if final {
 		return true
 	}
-	ctx, cancel := context.WithCancel(g.ctx)
+	ctx, cancel := context.WithCancel(g.open)
 	defer cancel()
 	if g.votes {
 		go g.elect(ctx)
@@ -58,7 +61,7 @@ func (g *gate) hold(peer int, p guard.Promise) (final bool) {
 	defer time.AfterFunc(wait, func() { g.witness(ctx, p.Index) }).Stop()
 	g.mu.await(ctx, func() bool {
 		final = g.final >= p.Index
-		return final || g.tally[peer].Run != p.Run || g.tally[peer].Index < p.Index
+		return final || g.tally.Promises[peer].Run != p.Run || g.tally.Promises[peer].Index < p.Index
 	})
 	return final
 }
@@ -79,11 +82,7 @@ func (g *gate) witness(ctx context.Context, index uint64) {
 		}
 		return ok
 	})
-	mark := guard.Mark{Term: g.term}
-	if !g.votes {
-		mark.Last = guard.Position{Term: g.term, Index: index}
-	}
-	if !atMajority || !g.node.notary.note(ctx, mark) {
+	if !atMajority || !g.node.notary.note(ctx, g.council, g.mark(index)) {
 		return
 	}
 	for !g.callRoll(ctx, guard.Tally.Roll, index) {
@@ -94,6 +93,14 @@ func (g *gate) witness(ctx context.Context, index uint64) {
 	g.mu.update(func() { g.advance(index) })
 }
 
+// mark returns what a witness is to note of an index.
+func (g *gate) mark(index uint64) guard.Mark {
+	if g.votes {
+		return guard.Mark{Term: g.term}
+	}
+	return guard.Mark{Term: g.term, Last: guard.Position{Term: g.term, Index: index}, Roster: g.seating.fingerprint}
+}
+
 func (g *gate) callRoll(ctx context.Context, begin func(guard.Tally, uint64) guard.Roll, index uint64) bool {
 	g.mu.Lock()
 	roll := begin(g.tally, index)
@@ -101,7 +108,7 @@ func (g *gate) callRoll(ctx context.Context, begin func(guard.Tally, uint64) gua
 	called := make([]*link.Link, len(roll.Runs))
 	for peer, run := range roll.Runs {
 		if run != 0 {
-			called[peer] = g.node.store.peers[peer]
+			called[peer] = g.council.servers[peer]
 		}
 	}
 	return poll(ctx, called, func(peer int, status Status) bool {
@@ -135,20 +142,31 @@ type gates struct {
 func (n *node) voteGate(term uint64) *gate  { return n.gate(&n.gates.votes, term) }
 func (n *node) entryGate(term uint64) *gate { return n.gate(&n.gates.entries, term) }
 
+// gate returns the gate for a term, under the latest roster in the log. It is
+// closed if the term is over. Under a new roster all must promise afresh.
 func (n *node) gate(latest **gate, term uint64) *gate {
 	n.gates.mu.Lock()
 	defer n.gates.mu.Unlock()
 	old := *latest
-	if old != nil && old.term == term {
+	mark, seating := n.disk.seated()
+	over := mark.Term != term // and so the log may be another leader's by now
+	if old != nil && old.term == term && old.seating == seating && !over {
 		return old
 	}
-	g := &gate{node: n, term: term, votes: latest == &n.gates.votes, tally: make(guard.Tally, len(n.store.peers))}
-	g.ctx, g.close = context.WithCancel(n.ctx)
-	if old != nil && old.term > term {
+	g := &gate{node: n, term: term, votes: latest == &n.gates.votes, seating: seating, council: n.store.convene(seating.Roster)}
+	g.tally = guard.NewTally(g.council.Council)
+	if old != nil && old.term == term && !over {
+		old.replace()
+		g.ctx, g.close, g.final = old.ctx, old.close, old.finalIndex()
+	} else {
+		g.ctx, g.close = context.WithCancel(n.ctx)
+	}
+	g.open, g.replace = context.WithCancel(g.ctx)
+	if over {
 		g.close()
 		return g
 	}
-	if old != nil {
+	if old != nil && old.term < term {
 		old.close()
 	}
 	*latest = g

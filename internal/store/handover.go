@@ -15,7 +15,7 @@ import (
 // It only makes a server stand early. Its votes pass the same gate as any.
 func (s *Store) HandOver() {
 	n := s.running()
-	if n == nil || n.raft.State() != raft.Leader || len(s.peers) == 0 {
+	if n == nil || n.raft.State() != raft.Leader || len(s.Roster().Controls.Counted()) == 1 {
 		return
 	}
 	done := make(chan error, 1)
@@ -31,7 +31,7 @@ func (s *Store) HandOver() {
 
 // TimeoutNow asks the heir to stand for election at once.
 func (t transport) TimeoutNow(id raft.ServerID, _ raft.ServerAddress, req *raft.TimeoutNowRequest, resp *raft.TimeoutNowResponse) error {
-	reply, err := link.Call[Reply[raft.TimeoutNowResponse]](t.ctx, t.store.peers[t.store.peer(string(id))], "Stand", req)
+	reply, err := link.Call[Reply[raft.TimeoutNowResponse]](t.ctx, t.store.mesh.Named(string(id)), "Stand", req)
 	*resp = reply.Response
 	return err
 }

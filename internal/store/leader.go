@@ -60,9 +60,10 @@ func (s *Store) findLeader() {
 			continue
 		}
 		var found leadership
-		poll(s.ctx, s.peers, func(peer int, status Status) bool {
+		peers := s.convene(s.Roster()).servers
+		poll(s.ctx, peers, func(peer int, status Status) bool {
 			if status.Leading {
-				found = leadership{s.peers[peer].Name, status.Term}
+				found = leadership{peers[peer].Name, status.Term}
 			}
 			return status.Leading
 		})

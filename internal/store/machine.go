@@ -10,6 +10,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/kestrel-mobile/perch/internal/guard"
+	"github.com/kestrel-mobile/perch/internal/roster"
 )
 
 // Machine is the state that commands change. Its methods are called one at a
@@ -55,6 +56,7 @@ func unseal(entry []byte) (env envelope, cmd []byte, ok bool) {
 // what became of theirs. It outlives the nodes that drive it.
 type replica struct {
 	machine Machine
+	publish func(roster.Roster)
 	origin  uint64 // names this process in envelopes
 
 	mu       monitor
@@ -68,8 +70,8 @@ type expectation struct {
 	outcome chan Outcome
 }
 
-func newReplica(machine Machine) *replica {
-	return &replica{machine: machine, origin: rand.Uint64(), expected: map[uint64]expectation{}}
+func newReplica(machine Machine, publish func(roster.Roster)) *replica {
+	return &replica{machine: machine, publish: publish, origin: rand.Uint64(), expected: map[uint64]expectation{}}
 }
 
 // expect names an attempt in a term. The channel tells its fate, if the log does.
@@ -133,6 +135,9 @@ func (r *replica) Apply(entry *raft.Log) any {
 	})
 	return out
 }
+
+// StoreConfiguration publishes a roster before any later command is applied.
+func (r *replica) StoreConfiguration(_ uint64, c raft.Configuration) { r.publish(rosterOf(c)) }
 
 func (r *replica) settle(id uint64, out Outcome) {
 	if e, ok := r.expected[id]; ok {

@@ -3,25 +3,214 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 
+	"github.com/kestrel-mobile/perch/internal/guard"
+	"github.com/kestrel-mobile/perch/internal/link"
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/roster"
 )
+
+// mostMembers bounds each role. It leaves room to replace two of five at once.
+const mostMembers = 7
 
 // A Refusal says why the roster was not changed, and what to do instead.
 type Refusal string
 
 func (r Refusal) Error() string { return string(r) }
 
-// AddMember puts a control server or a reflector on the roster, as joining. It
-// returns the member, with an id if it had none, and a roster that has it. A
+func refusef(format string, args ...any) error { return Refusal(fmt.Sprintf(format, args...)) }
+
+// Roster returns the newest roster that this server knows to be committed.
+func (s *Store) Roster() roster.Roster {
+	r, _ := s.rosters.Roster()
+	return r
+}
+
+// AddMember puts a control server or a reflector on the roster, as joining. The
+// leader lets it count once it runs and has caught up.
+//
+// It returns the member, with an id if it had none, and a roster that has it. A
 // repeat is harmless. The error is a [Refusal], or one of Propose's.
-func (s *Store) AddMember(context.Context, pki.Role, roster.Member) (roster.Member, roster.Roster, error) {
-	return roster.Member{}, roster.Roster{}, errors.ErrUnsupported
+func (s *Store) AddMember(ctx context.Context, role pki.Role, m roster.Member) (roster.Member, roster.Roster, error) {
+	r, err := s.request(ctx, Change{Role: role, Member: m})
+	m, _ = r.Find(m.Name)
+	return m, r, err
 }
 
 // RemoveMember takes a member off the roster for good. A repeat is harmless.
 // The error is a [Refusal], or one of Propose's.
-func (s *Store) RemoveMember(context.Context, string) (roster.Roster, error) {
-	return roster.Roster{}, errors.ErrUnsupported
+func (s *Store) RemoveMember(ctx context.Context, name string) (roster.Roster, error) {
+	return s.request(ctx, Change{Member: roster.Member{Name: name}, Remove: true})
+}
+
+// Change asks the leader to add or remove a member.
+type Change struct {
+	Member roster.Member
+	Role   pki.Role // only to add
+	Remove bool
+}
+
+// Changed is the leader's answer. The zero value means to ask again.
+type Changed struct {
+	Roster  *roster.Roster // committed, and has the change
+	Refusal Refusal
+}
+
+// request asks one leader after another, as a change can be asked for twice.
+func (s *Store) request(ctx context.Context, c Change) (roster.Roster, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*patience)
+	defer cancel()
+	failure := s.noMajority()
+	for {
+		leader, ok := s.leader.await(ctx)
+		var answer Changed
+		var err error
+		if ok && leader.name == s.name {
+			answer = s.change(ctx, c)
+		} else {
+			answer, err = link.Call[Changed](ctx, s.mesh.Named(leader.name), "Change", c)
+		}
+		if !errors.Is(err, link.ErrDown) {
+			failure = ErrUnknown
+		}
+		switch r := s.Roster(); {
+		case answer.Roster != nil:
+			s.publish(*answer.Roster)
+			return *answer.Roster, nil
+		case c.Remove && r.Removed(c.Member.Name): // perhaps this server, to which no answer gets through
+			return r, nil
+		case answer.Refusal != "":
+			return roster.Roster{}, answer.Refusal
+		case !ok || !sleep(ctx, retryEvery):
+			return roster.Roster{}, failure
+		}
+	}
+}
+
+func (v service) Change(c Change, answer *Changed) error {
+	ctx, cancel := context.WithTimeout(v.store.ctx, patience)
+	defer cancel()
+	*answer = v.store.change(ctx, c)
+	return nil
+}
+
+// change is the leader's side of a request.
+func (s *Store) change(ctx context.Context, c Change) (answer Changed) {
+	n := s.running()
+	if n == nil {
+		return answer
+	}
+	r, err := n.reseat(ctx, func(r roster.Roster) (*seat, error) {
+		if c.Remove {
+			return n.planRemoval(ctx, r, c.Member.Name)
+		}
+		return planAddition(r, c.Role, c.Member)
+	})
+	if err == nil {
+		answer.Roster = &r
+	}
+	answer.Refusal, _ = errors.AsType[Refusal](err)
+	return answer
+}
+
+func planAddition(r roster.Roster, role pki.Role, m roster.Member) (*seat, error) {
+	m.State = roster.Joining
+	next, peers := seat{Member: m, Role: role}, 0
+	for _, s := range seatsOf(r) {
+		switch {
+		case s.Name == m.Name && s.Removed:
+			return nil, refusef("%s was removed, and a name is never used twice: choose another", m.Name)
+		case s.Name == m.Name && s.Role == role && s.Addr == m.Addr && s.API == m.API && (m.ID == 0 || m.ID == s.ID):
+			return nil, nil
+		case s.Name == m.Name:
+			return nil, refusef("%s is a %s at %s already: choose another name", s.Name, s.Role, s.Addr)
+		case s.Addr == m.Addr && !s.Removed:
+			return nil, refusef("%s has the address %s: use another, or first run 'perch member remove %[1]s'", s.Name, s.Addr)
+		case s.Role == role && s.ID == m.ID:
+			return nil, refusef("%s was given the id %d: choose another", s.Name, s.ID)
+		case s.Role == role:
+			if m.ID == 0 {
+				next.ID = max(next.ID, s.ID)
+			}
+			if !s.Removed {
+				peers++
+			}
+		}
+	}
+	if m.ID == 0 {
+		next.ID++
+	}
+	if role != pki.Control && role != pki.Reflector {
+		return nil, refusef("only control servers and reflectors are members, and %s is a %s", m.Name, role)
+	} else if peers >= mostMembers {
+		return nil, refusef("%d members have the role %s, which is the most: first remove one (see 'perch member list')", peers, role)
+	} else if err := with(r, next).Check(); err != nil {
+		return nil, Refusal(err.Error())
+	}
+	return &next, nil
+}
+
+func (n *node) planRemoval(ctx context.Context, r roster.Roster, name string) (*seat, error) {
+	seats := seatsOf(r)
+	i := slices.IndexFunc(seats, func(s seat) bool { return s.Name == name })
+	if i < 0 {
+		return nil, refusef("no control server or reflector is named %s: see 'perch member list'", name)
+	}
+	leaving, gone := seats[i], seats[i]
+	leaving.State, gone.Removed = roster.Leaving, true
+	after := with(r, gone)
+	switch {
+	case seats[i].Removed:
+		return nil, nil
+	case seats[i].State == roster.Joining:
+		return &gone, nil
+	case len(after.Controls.Counted()) == 0:
+		return nil, refusef("%s is the only control server: first add another with 'perch invite control', and start it", name)
+	}
+
+	present := n.store.convene(r).attendance(ctx)
+	present[n.store.name] = guard.Memory{}
+	var absent roster.Members
+	for _, m := range slices.Concat(after.Controls, after.Reflectors).Counted() {
+		if _, ok := present[m.Name]; !ok {
+			absent = append(absent, m)
+		}
+	}
+	working := func(m roster.Member) bool { return absent.Index(m.Name) < 0 }
+	switch {
+	case gone.Role == pki.Reflector && !slices.ContainsFunc(after.Reflectors.Counted(), working):
+		return nil, refusef("without %s no reflector would be running: first start another, or add one with 'perch invite reflector'", name)
+	case !n.store.convene(with(r, leaving)).works(present):
+		return nil, refusef("without %s too few members would be at work to save writes: first start or remove %s", name, absent)
+	}
+	return &leaving, nil
+}
+
+// with returns a roster as it would be with one seat changed or added.
+func with(r roster.Roster, changed seat) (next roster.Roster) {
+	seats := slices.DeleteFunc(seatsOf(r), func(s seat) bool { return s.Name == changed.Name })
+	for _, s := range append(seats, changed) {
+		*s.list(&next) = append(*s.list(&next), s.Member)
+	}
+	return next
+}
+
+// publish hands a committed roster to this node, whose links spread it.
+func (s *Store) publish(r roster.Roster) {
+	if err := s.rosters.Offer(r); err != nil {
+		s.logger.Warn("cannot save the roster, so after a restart this server will have to be told again", "err", err)
+	}
+}
+
+func (s *Store) stopOnceRemoved() {
+	if roster.Await(s.ctx, s.rosters, func(r roster.Roster) bool { return r.Controls.Index(s.name) < 0 }) {
+		s.close(s.errRemoved(s.Roster()))
+	}
+}
+
+func (s *Store) errRemoved(r roster.Roster) error {
+	return fmt.Errorf("%s was removed from the cluster, whose control servers are now %s: "+
+		"to use this machine again, delete its node and data directories, and join it under a new name", s.name, r.Controls)
 }

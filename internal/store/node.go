@@ -1,13 +1,10 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,12 +13,15 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/kestrel-mobile/perch/internal/guard"
+	"github.com/kestrel-mobile/perch/internal/roster"
 )
 
 const (
 	// silence is how long a leader may go unheard. A follower looks every one to
 	// two of these, and the leader sends a heartbeat five to ten times in each.
 	silence = 200 * time.Millisecond
+	// never is the silence that a server below its floor puts up with.
+	never = 100 * 365 * 24 * time.Hour
 	// watchEvery paces a node's chores, and so the notes that trail the log.
 	watchEvery = 50 * time.Millisecond
 	// leastSnapshot is the smallest weight of log that is worth a snapshot.
@@ -51,10 +51,11 @@ type node struct {
 	gates       gates
 	notary      *notary
 	uncommitted budget
+	changing    chan struct{} // held by whoever changes the roster
 }
 
 func openNode(s *Store) (n *node, err error) {
-	n = &node{store: s, id: guard.Run(rand.Uint64() | 1), inbox: make(chan raft.RPC, 1)}
+	n = &node{store: s, id: guard.Run(rand.Uint64() | 1), inbox: make(chan raft.RPC, 1), changing: make(chan struct{}, 1)}
 	n.ctx, n.stop = context.WithCancelCause(s.ctx)
 	n.heard.Store(new(time.Time))
 	n.notary = newNotary(n)
@@ -62,6 +63,7 @@ func openNode(s *Store) (n *node, err error) {
 		n.stop(err)
 		return nil, err
 	}
+	s.publish(n.disk.loadSeatings())
 	return n, nil
 }
 
@@ -76,37 +78,35 @@ func (s *Store) running() *node {
 // run returns why the node ended.
 func (n *node) run() error {
 	defer n.disk.close()
-	floor, ok := n.findFloor()
+	floor, members, ok := n.findFloor()
 	if !ok {
 		return context.Cause(n.ctx)
 	}
-	if err := n.startRaft(floor); err != nil {
+	if err := n.startRaft(floor, members); err != nil {
 		n.stop(err)
 		return err
 	}
 	var chores sync.WaitGroup
-	chores.Go(n.catchUp)
-	chores.Go(n.compact)
-	chores.Go(n.notary.run)
+	chores.Go(func() {
+		n.catchUp()
+		n.compact()
+	})
+	chores.Go(n.steward)
 	n.watch()
 	n.raft.Shutdown().Error()
 	chores.Wait()
 	return context.Cause(n.ctx)
 }
 
-func (n *node) startRaft(floor guard.Mark) (err error) {
-	// Every server begins its log with the same entry, so a new cluster and a
-	// lost disk need not be told apart. Names serve as addresses.
-	var members raft.Configuration
-	for _, m := range n.store.controls {
-		members.Servers = append(members.Servers, raft.Server{ID: raft.ServerID(m.Name), Address: raft.ServerAddress(m.Name)})
-	}
-	slices.SortFunc(members.Servers, func(a, b raft.Server) int { return cmp.Compare(a.ID, b.ID) })
+func (n *node) startRaft(floor guard.Mark, members roster.Roster) (err error) {
 	if err := n.disk.abstainThrough(max(floor.Term, 1)); err != nil {
 		return err
 	}
-	if n.disk.current().Last.Index == 0 {
-		first := &raft.Log{Index: 1, Term: 1, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(members)}
+	// If nobody has come further, the founders all begin their logs with the same
+	// entry. Any other empty log waits to be filled by a leader.
+	first := &raft.Log{Index: 1, Term: 1, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(configurationOf(members))}
+	founder := members.Controls.Counted().Index(n.store.name) >= 0
+	if founder && n.disk.current().Last.Index == 0 && floor.Admits(guard.Position{Term: first.Term, Index: first.Index}) {
 		if err := n.disk.StoreLog(first); err != nil {
 			return err
 		}
@@ -117,17 +117,16 @@ func (n *node) startRaft(floor guard.Mark) (err error) {
 	config.LocalID = raft.ServerID(n.store.name)
 	config.Logger = raftLogger(n.store.logger)
 	config.HeartbeatTimeout, config.ElectionTimeout, config.LeaderLeaseTimeout = silence, silence, silence
+	if !floor.Admits(n.disk.current().Last) {
+		// Until catchUp. A log this short may end at a roster of this server alone,
+		// which would elect itself with no message for the transport to stop.
+		config.HeartbeatTimeout, config.ElectionTimeout = never, never
+	}
 	config.CommitTimeout = silence / 2 // it only finds followers that went back: see announce
 	config.MaxAppendEntries = 1024
 	config.SnapshotThreshold = 1 << 62 // see compact
 	config.NoLegacyTelemetry = true
 	if n.raft, err = raft.NewRaft(config, n.store.machine, n.disk, n.disk, n.disk.snapshots, transport{n}); err != nil {
-		return err
-	}
-	if saved := n.raft.GetConfiguration().Configuration(); !slices.Equal(saved.Servers, members.Servers) {
-		err = fmt.Errorf("it belongs to a cluster of %v: list the same control servers", saved.Servers)
-		n.stop(err)
-		n.raft.Shutdown().Error()
 		return err
 	}
 	n.started.Store(true)
@@ -149,10 +148,14 @@ func (n *node) watch() {
 			return
 		}
 		n.gates.closeUnless(n.leads)
+		n.stopIfWentBack()
 		var now leadership
 		term := n.raft.CurrentTerm()
 		if _, name := n.raft.LeaderWithID(); name != "" && term == n.raft.CurrentTerm() {
 			now = leadership{string(name), term}
+		}
+		if n.floor.Load() != nil && n.leaderIsSilent() { // Raft would never notice
+			now = leadership{}
 		}
 		leading := now.name == n.store.name
 		if n.store.leader.set(now) {
@@ -162,7 +165,9 @@ func (n *node) watch() {
 			}
 		}
 		if applied := n.store.machine.position(); leading && applied.Term == term {
-			n.notary.trail(guard.Mark{Term: term, Last: applied})
+			if g := n.entryGate(term); g.ctx.Err() == nil {
+				n.notary.trail(g.council, g.mark(applied.Index))
+			}
 		}
 	}
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"sync"
 
 	"github.com/kestrel-mobile/perch/internal/guard"
 	"github.com/kestrel-mobile/perch/internal/link"
@@ -15,43 +14,39 @@ type notary struct {
 	node *node
 
 	mu     monitor
-	wanted guard.Mark // a majority has promised it; covers all that was ever sent
-	pushes uint64     // counts the requests to send it, changed or not
-	noted  guard.Mark // at least one witness has it on disk
+	wanted guard.Mark                // a majority has promised it; covers all that was ever sent
+	pushes uint64                    // counts the requests to send it, changed or not
+	noted  map[*link.Link]guard.Mark // what each witness has had on disk
 }
 
-func newNotary(n *node) *notary { return &notary{node: n} }
+func newNotary(n *node) *notary { return &notary{node: n, noted: map[*link.Link]guard.Mark{}} }
 
 // trail has every witness told of a mark, and does not wait.
-func (no *notary) trail(mark guard.Mark) {
+func (no *notary) trail(c *council, mark guard.Mark) {
 	no.mu.update(func() {
 		no.wanted = no.wanted.Join(mark)
 		no.pushes++
+		for _, l := range c.witnesses {
+			if _, told := no.noted[l]; !told {
+				no.noted[l] = guard.Mark{}
+				go no.tell(no.node.ctx, l)
+			}
+		}
 	})
 }
 
-// note reports whether a witness has noted the mark before ctx ended. A cluster
-// without witnesses needs none, for no survey can rest on them.
-func (no *notary) note(ctx context.Context, mark guard.Mark) bool {
-	if len(no.node.store.witnesses) == 0 {
-		return true
-	}
-	no.trail(mark)
-	return no.mu.await(ctx, func() bool { return no.noted.Covers(mark) })
-}
-
-func (no *notary) run() {
-	var all sync.WaitGroup
-	for _, l := range no.node.store.witnesses {
-		all.Go(func() { no.tell(no.node.ctx, l) })
-	}
-	all.Wait()
+// note reports whether the mark was witnessed before ctx ended.
+func (no *notary) note(ctx context.Context, c *council, mark guard.Mark) bool {
+	no.trail(c, mark)
+	return no.mu.await(ctx, func() bool {
+		return c.Witnessed(func(w int) bool { return no.noted[c.witnesses[w]].Covers(mark) })
+	})
 }
 
 func (no *notary) tell(ctx context.Context, l *link.Link) {
 	var told, push uint64
 	var mark guard.Mark
-	for no.mu.await(ctx, func() bool { push, mark = no.pushes, no.wanted; return push > told }) {
+	for !l.Closed() && no.mu.await(ctx, func() bool { push, mark = no.pushes, no.wanted; return push > told }) {
 		reply, err := witness.Call(ctx, l, witness.Request{Mark: mark})
 		if err != nil {
 			if !sleep(ctx, retryEvery) {
@@ -60,7 +55,7 @@ func (no *notary) tell(ctx context.Context, l *link.Link) {
 			continue
 		}
 		told = push
-		no.mu.update(func() { no.noted = no.noted.Join(mark) })
+		no.mu.update(func() { no.noted[l] = mark })
 		if !reply.Whole {
 			no.refill(ctx, l, reply.Run)
 		}
@@ -77,13 +72,8 @@ func (no *notary) refill(ctx context.Context, l *link.Link, run guard.Run) {
 	if s.machine.position().Term != mark.Term || mark.Last.Term != mark.Term {
 		return
 	}
-	missing := guard.Majority(len(s.controls)) - 1
-	followed := missing == 0 || poll(ctx, s.peers, func(_ int, status Status) bool {
-		if status.Run != 0 && status.Term == mark.Term {
-			missing--
-		}
-		return missing == 0
-	})
+	g := no.node.entryGate(mark.Term)
+	followed := g.council.majority(ctx, g.council.servers, func(status Status) bool { return status.Run != 0 && status.Term == mark.Term })
 	if followed && no.node.leads(mark.Term) {
 		if reply, err := witness.Call(ctx, l, witness.Request{Mark: mark, Refill: run}); err == nil && reply.Whole {
 			s.logger.Info("refilled a witness", "reflector", l.Name)

@@ -42,14 +42,12 @@ func overrideRequested(dir string) bool {
 }
 
 // overridden returns the floor that the operator has asked for, if any.
-func (n *node) overridden(result guard.Survey) (floor guard.Mark, ok bool) {
+func (n *node) overridden(result finding) (floor guard.Mark, ok bool) {
 	dir := n.store.dir
 	if !result.HasMajority() || !overrideRequested(dir) || os.Remove(filepath.Join(dir, overrideFile)) != nil {
 		return floor, false
 	}
-	heard, _ := result.Floor()
-	result.FromWitnesses = nil
-	floor, _ = result.Floor()
+	heard, floor := result.floor, result.ofServers
 	floor.Term = firstTerm(epochOf(heard.Term) + 1)
 	n.store.logger.Error("the operator has overridden the guard: confirmed writes may be lost", "keeping", floor.Last, "witnessed", heard.Last)
 	return floor, true

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/guard"
 	"github.com/kestrel-mobile/perch/internal/link"
+	"github.com/kestrel-mobile/perch/internal/roster"
 )
 
 // patience is how long a command waits for a leader, or for news of its fate.
@@ -132,7 +132,7 @@ func (s *Store) deliver(ctx context.Context, leader string, entry []byte) Outcom
 	if leader == s.name {
 		return s.append(entry)
 	}
-	out, err := link.Call[Outcome](ctx, s.peers[s.peer(leader)], "Propose", entry)
+	out, err := link.Call[Outcome](ctx, s.mesh.Named(leader), "Propose", entry)
 	switch {
 	case errors.Is(err, link.ErrDown):
 		return Outcome{Fate: refused}
@@ -146,13 +146,17 @@ func (s *Store) deliver(ctx context.Context, leader string, entry []byte) Outcom
 // although the leader, or a detour to it, may be in that minority. Among three,
 // whoever passes a write on makes a majority, so nobody need be asked.
 func (s *Store) reachesMajority(ctx context.Context) bool {
-	missing := guard.Majority(len(s.controls)) - 1
-	return missing <= 1 || s.reaches.do(ctx, func() bool {
-		direct := make([]*link.Link, len(s.peers))
-		for i, peer := range s.peers {
+	members := s.Roster()
+	if self := members.Controls.Index(s.name); len(members.Controls) <= 3 && self >= 0 && members.Controls[self].State != roster.Joining {
+		return true
+	}
+	return s.reaches.do(ctx, func() bool {
+		c := s.convene(members)
+		direct := make([]*link.Link, len(c.servers))
+		for i, peer := range c.servers {
 			direct[i] = peer.Direct()
 		}
-		return poll(s.ctx, direct, func(int, Status) bool { missing--; return missing == 0 })
+		return c.majority(s.ctx, direct, func(Status) bool { return true })
 	})
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"net"
 
 	"github.com/kestrel-mobile/perch/internal/roster"
@@ -24,26 +25,33 @@ func (c *cluster) heal() {
 	clear(c.cuts)
 }
 
-func (c *cluster) members(from string, names []string) (members roster.Members) {
+// addressOf returns the IP address that a node listens on, and dials from.
+func addressOf(name string) string { return fmt.Sprintf("127.0.%d.%s", name[0], name[1:]) }
+
+func nameAt(addr net.Addr) string {
+	ip := addr.(*net.TCPAddr).IP.To4()
+	return fmt.Sprintf("%c%d", ip[2], ip[3])
+}
+
+func (c *cluster) members(names ...string) (members roster.Members) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, to := range names {
-		pair := [2]string{from, to}
+	for _, name := range names {
 		if c.direct {
-			c.proxies[pair] = c.addrs[to]
-		} else if c.proxies[pair] == "" {
+			c.proxies[name] = c.addrs[name]
+		} else if c.proxies[name] == "" {
 			listener := must(net.Listen("tcp", "127.0.0.1:0"))
 			c.Cleanup(func() { listener.Close() })
-			c.proxies[pair] = listener.Addr().String()
-			go c.proxy(listener, pair)
+			c.proxies[name] = listener.Addr().String()
+			go c.proxy(listener, name)
 		}
-		members = append(members, roster.Member{Name: to, Addr: c.proxies[pair]})
+		members = append(members, roster.Member{Name: name, ID: identityOf(name).ID, Addr: c.proxies[name]})
 	}
 	return members
 }
 
-func (c *cluster) proxy(listener net.Listener, pair [2]string) {
-	forward := func(to, from net.Conn) {
+func (c *cluster) proxy(listener net.Listener, name string) {
+	forward := func(pair [2]string, to, from net.Conn) {
 		defer to.Close()
 		for buf := make([]byte, 32<<10); ; {
 			n, err := from.Read(buf)
@@ -65,11 +73,11 @@ func (c *cluster) proxy(listener net.Listener, pair [2]string) {
 			return
 		}
 		c.mu.Lock()
-		addr := c.addrs[pair[1]]
+		addr, pair := c.addrs[name], [2]string{nameAt(from.RemoteAddr()), name}
 		c.mu.Unlock()
 		if to, err := net.Dial("tcp", addr); err == nil {
-			go forward(to, from)
-			go forward(from, to)
+			go forward(pair, to, from)
+			go forward(pair, from, to)
 		} else {
 			from.Close()
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/guard"
 	"github.com/kestrel-mobile/perch/internal/link"
+	"github.com/kestrel-mobile/perch/internal/roster"
 )
 
 // service answers the other servers. Its messages are exported for net/rpc's sake.
@@ -22,6 +23,7 @@ type Status struct {
 	guard.Memory
 	Run     guard.Run // zero until the server has a floor
 	Leading bool
+	Members roster.Roster // the one that the mark names; only for surveys
 }
 
 // Reply is Raft's response, and the run that gave it.
@@ -38,10 +40,10 @@ type Piece struct {
 }
 
 func askStatus(ctx context.Context, server *link.Link) (Status, error) {
-	return link.Call[Status](ctx, server, "Status", true)
+	return link.Call[Status](ctx, server, "Status", false)
 }
 
-func (v service) Status(_ bool, status *Status) error {
+func (v service) Status(survey bool, status *Status) error {
 	n := v.store.node.Load()
 	if n == nil {
 		return errStopped
@@ -49,7 +51,10 @@ func (v service) Status(_ bool, status *Status) error {
 	if n.started.Load() {
 		status.Run, status.Whole, status.Leading = n.id, n.floor.Load() == nil, n.raft.State() == raft.Leader
 	}
-	status.Mark = n.disk.current() // read last: it must be at least as new as Whole
+	mark, seating := n.disk.seated() // read last: it must be at least as new as Whole
+	if status.Mark = mark; survey {
+		status.Members = seating.Roster
+	}
 	return n.ctx.Err()
 }
 
@@ -60,11 +65,8 @@ func (v service) Propose(entry []byte, out *Outcome) error {
 
 func (v service) Append(req *raft.AppendEntriesRequest, reply *Reply[raft.AppendEntriesResponse]) error {
 	n := v.store.running()
-	if n == nil {
+	if n == nil || n.stopIfWentBack() {
 		return errStopped
-	}
-	if v.store.peer(string(req.ID)) < 0 {
-		return errors.New("the sender is not among this server's control servers")
 	}
 	term := n.raft.CurrentTerm()
 	if req.Term >= term {
@@ -83,6 +85,8 @@ func (v service) Append(req *raft.AppendEntriesRequest, reply *Reply[raft.Append
 	// Raft would commit up to the end of this log, even past what the request
 	// has shown to match the leader's.
 	req.LeaderCommitIndex = min(req.LeaderCommitIndex, req.PrevLogEntry+uint64(len(req.Entries)))
+	n.incoming.mu.RLock()
+	defer n.incoming.mu.RUnlock()
 	n.skipCompacted(req)
 	return pass(n, req, nil, reply)
 }
@@ -99,7 +103,7 @@ func (n *node) skipCompacted(req *raft.AppendEntriesRequest) {
 }
 
 func (v service) PreVote(req *raft.RequestPreVoteRequest, reply *Reply[raft.RequestPreVoteResponse]) error {
-	n, err := v.voter(req.LastLogTerm, req.LastLogIndex)
+	n, err := v.voter(&req.RPCHeader, req.LastLogTerm, req.LastLogIndex)
 	if err != nil {
 		return err
 	}
@@ -110,7 +114,7 @@ func (v service) PreVote(req *raft.RequestPreVoteRequest, reply *Reply[raft.Requ
 }
 
 func (v service) Vote(req *raft.RequestVoteRequest, reply *Reply[raft.RequestVoteResponse]) error {
-	n, err := v.voter(req.LastLogTerm, req.LastLogIndex)
+	n, err := v.voter(&req.RPCHeader, req.LastLogTerm, req.LastLogIndex)
 	if err != nil {
 		return err
 	}
@@ -119,13 +123,18 @@ func (v service) Vote(req *raft.RequestVoteRequest, reply *Reply[raft.RequestVot
 }
 
 // voter returns the node, if it may consider a candidate whose log ends there.
-func (v service) voter(term, index uint64) (*node, error) {
+func (v service) voter(candidate *raft.RPCHeader, term, index uint64) (*node, error) {
 	switch n := v.store.running(); {
 	case n == nil:
 		return nil, errStopped
 	case !n.admits(term, index):
 		return nil, errBelowFloor
 	default:
+		// Raft turns down a candidate that has no vote in this server's log, which
+		// may just be behind. It goes by the id for that, and for nothing else.
+		if _, seating := n.disk.seated(); len(seating.Controls) > 0 {
+			candidate.ID = []byte(seating.Controls.Counted()[0].Name)
+		}
 		return n, nil
 	}
 }
@@ -138,8 +147,8 @@ func (n *node) leaderIsSilent() bool {
 
 // incomingSnapshot gathers the pieces, so that Raft never waits for the network.
 type incomingSnapshot struct {
-	mu   sync.Mutex
-	of   guard.Mark // the sender's term, and the snapshot's last entry
+	mu   sync.RWMutex // read-locked by appends, so none comes before storage.installed
+	of   guard.Mark   // the sender's term, and the snapshot's last entry
 	data []byte
 }
 
@@ -172,11 +181,12 @@ func (n *node) install(req *raft.InstallSnapshotRequest, last guard.Position, da
 		reply.Response = raft.InstallSnapshotResponse{Term: n.raft.CurrentTerm(), Success: true}
 		return nil
 	}
+	n.store.publish(rosterOf(raft.DecodeConfiguration(req.Configuration)))
 	_, end := n.disk.Bounds()
 	if err := pass(n, req, data, reply); err != nil || !reply.Response.Success {
 		return err
 	}
-	n.disk.installed(last)
+	n.disk.installed(req)
 	if end > last.Index {
 		// Raft goes on believing in the entries that it has just deleted, and
 		// would refuse all others.

@@ -22,7 +22,7 @@ var (
 	errNotFinal   = errors.New("the promise could not be made final")
 )
 
-// transport is the network as Raft sees it. A server's address is its name.
+// transport is the network as Raft sees it. A server's id is its name.
 type transport struct{ *node }
 
 var _ raft.WithPreVote = transport{}
@@ -36,14 +36,18 @@ func (t transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, req *ra
 	if t.disk.hangs() {
 		return errDiskHangs // Raft would go on sending heartbeats, and so keep the lead
 	}
-	peer, g := t.store.peer(string(id)), t.entryGate(req.Term)
 	heartbeat := isHeartbeat(req)
 	req.Entries = firstMessage(req.Entries)
 	for {
+		g := t.entryGate(req.Term)
+		peer, err := g.follower(id)
+		if err != nil {
+			return err
+		}
 		if !heartbeat {
 			req.LeaderCommitIndex = max(req.LeaderCommitIndex, g.finalIndex())
 		}
-		reply, err := link.Call[Reply[raft.AppendEntriesResponse]](g.ctx, t.store.peers[peer], "Append", req)
+		reply, err := link.Call[Reply[raft.AppendEntriesResponse]](g.ctx, g.council.servers[peer], "Append", req)
 		if err == nil {
 			g.sawRun(peer, reply.Run)
 			if !reply.Response.Success || t.commit(g, peer, reply.Run, req) {
@@ -55,6 +59,18 @@ func (t transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, req *ra
 			return cmp.Or(err, errNotFinal)
 		}
 	}
+}
+
+// follower returns a server's place in the council. Raft would also send its log
+// to reflectors and to those that were removed: for them, this waits out the term.
+//
+// So no server stores its own removal. With that entry it would neither stand,
+// nor vote for a shorter log, and could leave the rest without a leader.
+func (g *gate) follower(id raft.ServerID) (peer int, err error) {
+	if peer = g.council.place(string(id)); peer < 0 {
+		<-g.ctx.Done()
+	}
+	return peer, g.ctx.Err()
 }
 
 func isHeartbeat(req *raft.AppendEntriesRequest) bool {
@@ -97,7 +113,7 @@ func (t transport) announce(g *gate, peer int, header raft.RPCHeader, last guard
 	req := raft.AppendEntriesRequest{
 		RPCHeader: header, Term: g.term, PrevLogTerm: last.Term, PrevLogEntry: last.Index, LeaderCommitIndex: last.Index,
 	}
-	link.Call[Reply[raft.AppendEntriesResponse]](g.ctx, t.store.peers[peer], "Append", &req)
+	link.Call[Reply[raft.AppendEntriesResponse]](g.ctx, g.council.servers[peer], "Append", &req)
 }
 
 // RequestPreVote asks whether an election could be won. That promises nothing.
@@ -105,7 +121,7 @@ func (t transport) RequestPreVote(id raft.ServerID, _ raft.ServerAddress, req *r
 	if !t.admits(req.LastLogTerm, req.LastLogIndex) {
 		return errBelowFloor
 	}
-	reply, err := link.Call[Reply[raft.RequestPreVoteResponse]](t.ctx, t.store.peers[t.store.peer(string(id))], "PreVote", req)
+	reply, err := link.Call[Reply[raft.RequestPreVoteResponse]](t.ctx, t.store.mesh.Named(string(id)), "PreVote", req)
 	*resp = reply.Response
 	return err
 }
@@ -115,8 +131,12 @@ func (t transport) RequestVote(id raft.ServerID, _ raft.ServerAddress, req *raft
 	if !t.admits(req.LastLogTerm, req.LastLogIndex) {
 		return errBelowFloor
 	}
-	peer, g := t.store.peer(string(id)), t.voteGate(req.Term)
-	reply, err := link.Call[Reply[raft.RequestVoteResponse]](g.ctx, t.store.peers[peer], "Vote", req)
+	g := t.voteGate(req.Term)
+	peer := g.council.place(string(id))
+	if peer < 0 || t.disk.current().Last != (guard.Position{Term: req.LastLogTerm, Index: req.LastLogIndex}) {
+		return errNotFinal // the gate may have another roster than the candidate had
+	}
+	reply, err := link.Call[Reply[raft.RequestVoteResponse]](g.ctx, g.council.servers[peer], "Vote", req)
 	if err != nil {
 		return err
 	}
@@ -136,7 +156,12 @@ func (n *node) admits(term, index uint64) bool {
 // InstallSnapshot sends a snapshot in pieces. It holds only committed entries,
 // so the answer needs no gate.
 func (t transport) InstallSnapshot(id raft.ServerID, _ raft.ServerAddress, req *raft.InstallSnapshotRequest, resp *raft.InstallSnapshotResponse, data io.Reader) error {
-	ctx, to := t.entryGate(req.Term).ctx, t.store.peers[t.store.peer(string(id))]
+	g := t.entryGate(req.Term)
+	peer, err := g.follower(id)
+	if err != nil {
+		return err
+	}
+	ctx, to := g.ctx, g.council.servers[peer]
 	if err := awaitRunning(ctx, to); err != nil {
 		return err
 	}

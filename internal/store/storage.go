@@ -50,6 +50,8 @@ type storage struct {
 
 	mu   sync.Mutex
 	mark guard.Mark // the end of the log or snapshot, and the term, which Raft saves first
+	// seatings has the snapshot's roster and then the log's, up to mark.Last.
+	seatings []*seating
 }
 
 func openStorage(dir string, logger *slog.Logger, fail func(error)) (_ *storage, err error) {
@@ -173,13 +175,13 @@ func (s *storage) current() guard.Mark {
 }
 
 // installed records that a leader's snapshot has replaced the log.
-func (s *storage) installed(last guard.Position) {
+func (s *storage) installed(req *raft.InstallSnapshotRequest) {
 	s.unsnapped.Store(0)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, end := s.Bounds(); end == 0 { // else later entries have come already
-		s.mark.Last = last
-	}
+	s.mark.Last = guard.Position{Term: req.LastLogTerm, Index: req.LastLogIndex}
+	s.unseatFrom(0)
+	s.seat(guard.Position{Term: req.LastLogTerm, Index: req.ConfigurationIndex}, raft.DecodeConfiguration(req.Configuration))
 }
 
 // write makes a change, unless an earlier one has failed.
@@ -216,6 +218,10 @@ func (s *storage) StoreLogs(entries []*raft.Log) error {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.mark.Last = lastOf(entries)
+		s.unseatFrom(entries[0].Index)
+		for _, entry := range entries {
+			s.seatEntry(entry)
+		}
 		return nil
 	})
 }

@@ -1,10 +1,11 @@
-// Package store keeps one history of commands on 1, 3 or 5 control servers, and
+// Package store keeps one history of commands on the control servers, and
 // applies it to a state machine on each. It is hashicorp/raft behind a transport
 // that enforces the rules of package guard, so that a server which returns with
 // an old or empty disk costs time and never a confirmed write.
 //
 // A command travels through propose.go, send.go, receive.go, gate.go and
 // machine.go. A server starts through storage.go, survey.go and node.go.
+// The roster changes through members.go, steward.go and seating.go.
 // docs/store.md has the whole picture.
 package store
 
@@ -14,7 +15,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,21 +48,20 @@ const (
 type Config struct {
 	Dir      string
 	Endpoint *session.Endpoint // its certificate names this server
-	// Controls includes this server. The names are fixed for the cluster's life.
-	Controls roster.Members
-	// Reflectors run package witness, and must be the same on every server.
-	Reflectors roster.Members
-	Logger     *slog.Logger
+	// Rosters has the newest roster that is known to be committed, and is given
+	// each one that is. It may begin with an old one. The servers that found a
+	// cluster must all begin with the same.
+	Rosters roster.Holder
+	Logger  *slog.Logger
 }
 
 // Store is one server's part of the cluster.
 type Store struct {
-	name      string
-	dir       string
-	controls  roster.Members
-	logger    *slog.Logger
-	peers     []*link.Link // the other servers
-	witnesses []*link.Link
+	name    string
+	dir     string
+	logger  *slog.Logger
+	rosters roster.Holder
+	mesh    *link.Mesh
 
 	machine *replica
 	node    atomic.Pointer[node] // nil while the disk cannot be opened
@@ -74,7 +73,7 @@ type Store struct {
 	reaches   shared[bool]
 
 	ctx     context.Context
-	close   context.CancelFunc
+	close   context.CancelCauseFunc
 	workers sync.WaitGroup
 }
 
@@ -82,40 +81,28 @@ type Store struct {
 // directory is right both for a new cluster and for a server that lost its disk.
 func Open(cfg Config, machine Machine) (*Store, error) {
 	s := &Store{
-		name:     cfg.Endpoint.Credentials.Name,
-		dir:      cfg.Dir,
-		controls: cfg.Controls,
-		logger:   cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
-		machine:  newReplica(machine),
+		name:    cfg.Endpoint.Credentials.Name,
+		dir:     cfg.Dir,
+		rosters: cfg.Rosters,
+		logger:  cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
 	}
-	self := cfg.Controls.Index(s.name)
-	if self < 0 {
-		return nil, fmt.Errorf("the certificate is for %s: add that name to the control servers (%s)", s.name, cfg.Controls)
+	s.machine = newReplica(machine, s.publish)
+	if r := s.Roster(); r.Controls.Index(s.name) < 0 {
+		return nil, s.errRemoved(r)
 	}
-	s.ctx, s.close = context.WithCancel(context.Background())
+	s.ctx, s.close = context.WithCancelCause(context.Background())
 	s.leader.set(leadership{})
 	s.setWaiting("starting")
-
-	others := slices.Delete(slices.Clone(cfg.Controls), self, self+1)
-	var targets []link.Target
-	connect := func(members roster.Members, role pki.Role, protocol string) (links []*link.Link) {
-		for _, member := range members {
-			target := link.Target{Member: member, Role: role, Protocol: protocol}
-			targets = append(targets, target)
-			links = append(links, link.Open(s.ctx, cfg.Endpoint, target, others))
-		}
-		return links
-	}
-	s.peers = connect(others, pki.Control, protocol)
-	s.witnesses = connect(cfg.Reflectors, pki.Reflector, witness.Protocol)
+	s.mesh = link.NewMesh(s.ctx, cfg.Endpoint, cfg.Rosters, map[pki.Role]string{pki.Control: protocol, pki.Reflector: witness.Protocol})
 
 	first, err := openNode(s)
 	if err != nil {
-		s.close()
+		s.close(err)
 		return nil, err
 	}
-	s.workers.Go(func() { link.Serve(s.ctx, cfg.Endpoint, protocol, service{s}) })
-	s.workers.Go(func() { link.ServeDetours(s.ctx, cfg.Endpoint, targets) })
+	s.workers.Go(func() { link.Serve(s.ctx, cfg.Endpoint, cfg.Rosters, protocol, service{s}) })
+	s.workers.Go(s.mesh.ServeDetours)
+	s.workers.Go(s.stopOnceRemoved)
 	s.workers.Go(func() { s.run(first) })
 	s.workers.Go(s.findLeader)
 	return s, nil
@@ -129,6 +116,9 @@ func (s *Store) run(n *node) {
 			s.node.Store(n)
 			err = n.run()
 			s.node.Store(nil)
+		}
+		if errors.Is(err, errWentBack) {
+			s.close(errors.Join(err, setAside(s.dir)))
 		}
 		if s.ctx.Err() != nil {
 			return
@@ -162,12 +152,18 @@ func (s *Store) setWaiting(why string) {
 
 // Close stops the server. The machine is not called once it has returned.
 func (s *Store) Close() error {
-	s.close()
+	s.close(nil)
 	s.workers.Wait()
 	return nil
 }
 
-// peer returns the place in s.peers of the server with that name, or -1.
-func (s *Store) peer(name string) int {
-	return slices.IndexFunc(s.peers, func(l *link.Link) bool { return l.Name == name })
+// Wait returns why the server has stopped of its own accord, as it does when it
+// is removed, or nil if ctx ends first.
+func (s *Store) Wait(ctx context.Context) error {
+	select {
+	case <-s.ctx.Done():
+		return context.Cause(s.ctx)
+	case <-ctx.Done():
+		return nil
+	}
 }

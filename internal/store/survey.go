@@ -11,101 +11,153 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/guard"
 	"github.com/kestrel-mobile/perch/internal/link"
+	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/witness"
 )
 
-// surveyWait is how long a survey waits for those it could do without. Their
-// word matters only when more disks were lost than the cluster is built for.
-const surveyWait = 250 * time.Millisecond
+const (
+	// surveyWait is how long a survey waits for those it could do without. Their
+	// word matters only when more disks were lost than the cluster is built for.
+	surveyWait = 250 * time.Millisecond
+	// lonelyWait is how long a server that has nobody to ask waits to be dialled,
+	// in case the cluster has grown since its disk and its roster were copied.
+	lonelyWait = time.Second
+)
 
 // survey asks everyone what they remember, over and over, until it is closed.
 type survey struct {
 	store *Store
-	own   guard.Mark
+	own   Status
 	began time.Time
+	ctx   context.Context
 	close context.CancelFunc
 
-	mu      sync.Mutex
-	answers map[*link.Link]guard.Memory // the latest of each
+	mu sync.Mutex
+	// The latest answer of each that is being asked; nil until it gives one.
+	servers, witnesses map[*link.Link]*Status
 }
 
 func (n *node) beginSurvey() *survey {
-	ctx, cancel := context.WithCancel(n.ctx)
-	sv := &survey{store: n.store, own: n.disk.current(), began: time.Now(), close: cancel, answers: map[*link.Link]guard.Memory{}}
-	keepAsking := func(l *link.Link, ask func() (guard.Memory, error)) {
-		for ok := true; ok; ok = sleep(ctx, retryEvery) {
-			if memory, err := ask(); err == nil {
-				sv.mu.Lock()
-				sv.answers[l] = memory
-				sv.mu.Unlock()
-				sleep(ctx, surveyWait)
-			}
-		}
-	}
-	for _, l := range n.store.peers {
-		go keepAsking(l, func() (guard.Memory, error) {
-			status, err := askStatus(ctx, l)
-			return status.Memory, err
-		})
-	}
-	for _, l := range n.store.witnesses {
-		go keepAsking(l, func() (guard.Memory, error) {
-			reply, err := witness.Call(ctx, l, witness.Request{})
-			return reply.Memory, err
-		})
-	}
+	mark, seating := n.disk.seated()
+	sv := &survey{store: n.store, own: Status{Memory: guard.Memory{Mark: mark}, Members: seating.Roster}, began: time.Now(),
+		servers: map[*link.Link]*Status{}, witnesses: map[*link.Link]*Status{}}
+	sv.ctx, sv.close = context.WithCancel(n.ctx)
+	sv.result() // which starts the asking
 	return sv
 }
 
-// result returns the answers so far, and names those who cannot help yet.
-func (sv *survey) result() (result guard.Survey, silent, blank []string) {
+// finding is how far a survey has come.
+type finding struct {
+	guard.Survey
+	floor     guard.Mark
+	ofServers guard.Mark // the floor, if the witnesses were left out
+	members   roster.Roster
+	// named says that members is the roster that the floor names. If not, it is
+	// the newest that is committed, and somebody who has a later log is missing.
+	named         bool
+	silent, blank []string // those who cannot help yet
+}
+
+func (f finding) sure() bool { return f.named && f.Sure() }
+
+// result returns the answers so far, and starts to ask whomever they bring in.
+func (sv *survey) result() (f finding) {
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
-	s := sv.store
-	result = guard.Survey{Servers: len(s.controls), Witnesses: len(s.witnesses), Own: sv.own}
-	for i, l := range slices.Concat(s.peers, s.witnesses) {
-		switch memory, ok := sv.answers[l]; {
-		case !ok:
-			silent = append(silent, l.Name)
-		case i < len(s.peers):
-			result.FromServers = append(result.FromServers, memory)
-		default:
-			result.FromWitnesses = append(result.FromWitnesses, memory)
-			if !memory.Whole {
-				blank = append(blank, l.Name)
+	furthest := sv.own
+	f.ofServers = sv.own.Mark
+	for _, status := range sv.servers {
+		if status != nil {
+			if f.ofServers = f.ofServers.Join(status.Mark); furthest.Last.Before(status.Last) {
+				furthest = *status
 			}
 		}
 	}
-	return result, silent, blank
+	f.floor = f.ofServers
+	for _, status := range sv.witnesses {
+		if status != nil {
+			f.floor = f.floor.Join(status.Mark)
+		}
+	}
+
+	if f.members = sv.store.Roster(); furthest.Members.Version >= f.members.Version && furthest.Roster == f.floor.Roster {
+		f.members = furthest.Members
+	}
+	f.named = f.floor.Last.Index == 0 || fingerprint(f.members) == f.floor.Roster
+
+	c := sv.store.convene(f.members)
+	f.Council = c.Council
+	f.FromServers = sv.gather(&f, c.servers, sv.servers, func(l *link.Link) (Status, error) {
+		return link.Call[Status](sv.ctx, l, "Status", true)
+	})
+	f.FromWitnesses = sv.gather(&f, c.witnesses, sv.witnesses, func(l *link.Link) (Status, error) {
+		reply, err := witness.Call(sv.ctx, l, witness.Request{})
+		return Status{Memory: reply.Memory}, err
+	})
+	for w, answer := range f.FromWitnesses {
+		if answer == guard.Partial {
+			f.blank = append(f.blank, c.witnesses[w].Name)
+		}
+	}
+	return f
 }
 
-// findFloor waits until the server knows what it may have forgotten.
-func (n *node) findFloor() (floor guard.Mark, ok bool) {
+// gather returns the answers of some members, and sees to it that each is asked.
+func (sv *survey) gather(f *finding, links []*link.Link, latest map[*link.Link]*Status, ask func(*link.Link) (Status, error)) []guard.Answer {
+	keepAsking := func(l *link.Link) {
+		for ok := true; ok; ok = sleep(sv.ctx, retryEvery) {
+			if status, err := ask(l); err == nil {
+				sv.mu.Lock()
+				latest[l] = &status
+				sv.mu.Unlock()
+				sleep(sv.ctx, surveyWait)
+			}
+		}
+	}
+	answers := make([]guard.Answer, len(links))
+	for i, l := range links {
+		status, asked := latest[l]
+		if !asked {
+			latest[l] = nil
+			go keepAsking(l)
+		}
+		if status != nil {
+			answers[i] = status.Answer()
+		} else if m, _ := f.members.Find(l.Name); m.State != roster.Joining {
+			f.silent = append(f.silent, l.Name)
+		}
+	}
+	return answers
+}
+
+// findFloor waits until the server knows what it may have forgotten, and under
+// which roster.
+func (n *node) findFloor() (guard.Mark, roster.Roster, bool) {
 	sv := n.beginSurvey()
 	defer sv.close()
 	for sleep(n.ctx, retryEvery/4) {
-		result, silent, blank := sv.result()
-		if len(silent) > 0 && time.Since(sv.began) < surveyWait {
+		f, waited := sv.result(), time.Since(sv.began)
+		lonely := f.Alone() && !slices.Contains(f.FromWitnesses, guard.Whole)
+		if len(f.silent) > 0 && waited < surveyWait || lonely && waited < lonelyWait {
 			continue
 		}
-		floor, sure := result.Floor()
-		if forced, ok := n.overridden(result); ok {
-			return forced, true
+		if forced, ok := n.overridden(f); ok {
+			return forced, f.members, true
 		}
 		switch {
-		case !sure:
+		case f.Sure() && f.Alone() && (!f.named || !f.floor.Admits(sv.own.Last)):
+			n.store.setWaiting(fmt.Sprintf("its disk is old: it ends at %v with version %d of the roster, and the cluster has seen %v and version %d; "+
+				"put the newer disk back, or see `perch control override`", sv.own.Last, sv.own.Members.Version, f.floor.Last, f.members.Version))
+		case !f.sure():
 			n.store.setWaiting(fmt.Sprintf("it cannot tell whether its disk is current until every control server "+
 				"or every reflector has answered; silent: [%s], reflectors that have no record: [%s]",
-				strings.Join(silent, " "), strings.Join(blank, " ")))
-		case result.Servers == 1 && !floor.Admits(sv.own.Last):
-			n.store.setWaiting(fmt.Sprintf("its disk is old: it ends at %v, and a reflector has seen %v; "+
-				"put the newer disk back, or see `perch control override`", sv.own.Last, floor.Last))
+				strings.Join(f.silent, " "), strings.Join(f.blank, " ")))
 		default:
-			return floor, true
+			return f.floor, f.members, true
 		}
 		sleep(n.ctx, retryEvery)
 	}
-	return floor, false
+	return guard.Mark{}, roster.Roster{}, false
 }
 
 // catchUp lifts the floor once the log has reached it. Until then it surveys
@@ -116,22 +168,29 @@ func (n *node) catchUp() {
 		n.store.setWaiting(fmt.Sprintf("catching up to %v, and voting only for servers that have it", floor.Last))
 		sv := n.beginSurvey()
 		for time.Since(sv.began) < 2*surveyWait && !floor.Admits(n.disk.current().Last) && sleep(n.ctx, retryEvery) {
+			sv.result()
 		}
 		sv.close()
 		if n.ctx.Err() != nil {
 			return
 		}
-		result, _, _ := sv.result()
-		if lower, sure := result.Floor(); sure && lower.Last.Before(floor.Last) {
-			floor = lower
-			n.floor.Store(&lower)
+		f := sv.result()
+		if f.sure() && f.floor.Last.Before(floor.Last) {
+			floor = f.floor
+			n.floor.Store(&f.floor)
 		}
-		if result.HasMajority() && overrideRequested(n.store.dir) {
+		if f.HasMajority() && overrideRequested(n.store.dir) {
 			n.stop(errors.New("the operator has asked for an override"))
 			return
 		}
 	}
 	// From here on Raft's own comparison of logs is as strict as the floor.
 	n.floor.Store(nil)
+	if config := n.raft.ReloadableConfig(); config.HeartbeatTimeout == never {
+		config.HeartbeatTimeout, config.ElectionTimeout = silence, silence
+		if err := n.raft.ReloadConfig(config); err != nil {
+			n.stop(err)
+		}
+	}
 	n.store.setWaiting("")
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/disk"
 	"github.com/kestrel-mobile/perch/internal/guard"
 	"github.com/kestrel-mobile/perch/internal/link"
+	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/session"
 )
 
@@ -40,7 +41,8 @@ func Call(ctx context.Context, l *link.Link, req Request) (Reply, error) {
 }
 
 // Serve runs a witness until ctx ends. It fails only if it cannot open its file.
-func Serve(ctx context.Context, dataDir string, ep *session.Endpoint, logger *slog.Logger) (err error) {
+// The control servers also keep its roster up to date.
+func Serve(ctx context.Context, dataDir string, ep *session.Endpoint, rosters roster.Holder, logger *slog.Logger) (err error) {
 	w := &witness{run: guard.Run(rand.Uint64() | 1), logger: logger}
 	if w.cell, err = disk.OpenCell(filepath.Join(dataDir, "witness"), &w.memory); err != nil {
 		return err
@@ -49,7 +51,7 @@ func Serve(ctx context.Context, dataDir string, ep *session.Endpoint, logger *sl
 	if !w.memory.Whole {
 		logger.Info("the witness has no record, and cannot vouch for a control server until a leader has refilled it")
 	}
-	link.Serve(ctx, ep, Protocol, w)
+	link.Serve(ctx, ep, rosters, Protocol, w)
 	return nil
 }
 

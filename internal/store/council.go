@@ -1,0 +1,93 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/kestrel-mobile/perch/internal/guard"
+	"github.com/kestrel-mobile/perch/internal/link"
+	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/witness"
+)
+
+// council is a roster as the guard counts it, with a link for each other seat.
+type council struct {
+	guard.Council
+	servers, witnesses []*link.Link
+}
+
+var seatOf = map[roster.State]guard.Seat{
+	roster.Joining: guard.Out, roster.Entering: guard.Half, roster.Full: guard.Full, roster.Leaving: guard.Half,
+}
+
+func (s *Store) convene(r roster.Roster) *council {
+	c := new(council)
+	for _, m := range r.Controls {
+		if m.Name == s.name {
+			c.Own = seatOf[m.State]
+		} else {
+			c.Servers, c.servers = append(c.Servers, seatOf[m.State]), append(c.servers, s.mesh.To(pki.Control, m))
+		}
+	}
+	for _, m := range r.Reflectors {
+		c.Witnesses, c.witnesses = append(c.Witnesses, seatOf[m.State]), append(c.witnesses, s.mesh.To(pki.Reflector, m))
+	}
+	return c
+}
+
+// place returns where another server is in the council, or -1.
+func (c *council) place(name string) int {
+	return slices.IndexFunc(c.servers, func(l *link.Link) bool { return l.Name == name })
+}
+
+// majority asks the servers over links, which are in the council's order, and
+// reports whether those that agree make a majority with this one.
+func (c *council) majority(ctx context.Context, links []*link.Link, agrees func(Status) bool) bool {
+	agreed := make([]bool, len(links))
+	enough := func() bool { return c.Majority(func(peer int) bool { return agreed[peer] }) }
+	return enough() || poll(ctx, links, func(peer int, status Status) bool {
+		agreed[peer] = agrees(status)
+		return enough()
+	})
+}
+
+// attendance has the memory of each member that is at work, by name.
+type attendance map[string]guard.Memory
+
+// attendance leaves out servers that have yet to catch up, but no witness.
+func (c *council) attendance(ctx context.Context) attendance {
+	ctx, cancel := context.WithTimeout(ctx, patience/4)
+	defer cancel()
+	present := attendance{}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for i, l := range slices.Concat(c.servers, c.witnesses) {
+		asking.Go(func() {
+			var memory guard.Memory
+			if i >= len(c.servers) {
+				reply, err := witness.Call(ctx, l, witness.Request{})
+				if memory = reply.Memory; err != nil {
+					return
+				}
+			} else if status, err := askStatus(ctx, l); err == nil && status.Whole {
+				memory = status.Memory
+			} else {
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			present[l.Name] = memory
+		})
+	}
+	asking.Wait()
+	return present
+}
+
+// works reports whether this server could commit with those that are present.
+func (c *council) works(present attendance) bool {
+	return c.Works(
+		func(i int) bool { _, ok := present[c.servers[i].Name]; return ok },
+		func(w int) bool { _, ok := present[c.witnesses[w].Name]; return ok })
+}

@@ -1,0 +1,179 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/kestrel-mobile/perch/internal/guard"
+	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/roster"
+)
+
+var (
+	errNotLeading = errors.New("this server does not lead")
+	errWentBack   = errors.New("this server went back to an old disk and an old roster, and carried on apart from the cluster. " +
+		"Its log has been moved to " + asideDir + "/: start it again, and it will catch up")
+)
+
+// steward is the leader's standing duty to the roster. It finishes what another
+// leader left halfway, and lets members count once they have caught up.
+func (n *node) steward() {
+	var earlier guard.Position // applied one round ago
+	for ; sleep(n.ctx, watchEvery); earlier = n.store.machine.position() {
+		if n.raft.State() != raft.Leader {
+			continue
+		}
+		_, latest := n.disk.seated()
+		ready := n.readyToEnter(latest.Roster, earlier)
+		if ready == nil && halfway(latest.Roster) == nil && latest.Version == n.store.Roster().Version {
+			continue
+		}
+		// Whatever fails here is found undone in the next round, or by the next leader.
+		_, _ = n.reseat(n.ctx, func(r roster.Roster) (*seat, error) {
+			if r.Version != latest.Version {
+				return nil, nil
+			}
+			return ready, nil
+		})
+	}
+}
+
+// readyToEnter returns the next seat of a joining member that has come as far as
+// a position, unless the cluster could not commit once that member counts.
+func (n *node) readyToEnter(r roster.Roster, at guard.Position) *seat {
+	for _, s := range seatsOf(r) {
+		if l := n.store.mesh.Named(s.Name); s.State != roster.Joining || l == nil || !l.Up() {
+			continue
+		}
+		s.State = roster.Entering
+		c := n.store.convene(with(r, s))
+		if present := c.attendance(n.ctx); present[s.Name].Whole && !present[s.Name].Last.Before(at) && c.works(present) {
+			return &s
+		}
+	}
+	return nil
+}
+
+// halfway returns the last step of the member that is entering or leaving, if any.
+func halfway(r roster.Roster) *seat {
+	seats := seatsOf(r)
+	i := slices.IndexFunc(seats, func(s seat) bool { return seatOf[s.State] == guard.Half })
+	if i < 0 {
+		return nil
+	}
+	seats[i].State, seats[i].Removed = roster.Full, seats[i].State == roster.Leaving
+	return &seats[i]
+}
+
+// reseat changes one seat after another until plan asks for no more, and returns
+// the roster. Plan sees only rosters that are committed, and have nobody halfway.
+func (n *node) reseat(ctx context.Context, plan func(roster.Roster) (*seat, error)) (roster.Roster, error) {
+	select {
+	case n.changing <- struct{}{}:
+		defer func() { <-n.changing }()
+	case <-ctx.Done():
+		return roster.Roster{}, ctx.Err()
+	}
+	for {
+		known := n.store.Roster()
+		mark, latest := n.disk.seated()
+		// Raft's word that a roster is committed will not do: a single server gives
+		// it before the second has been asked. An entry behind it passes the gate.
+		err := n.await(ctx, func() error {
+			if n.store.append(seal(envelope{term: mark.Term}, nil)).Fate != saved {
+				return errNotLeading
+			}
+			return nil
+		})
+		if _, now := n.disk.seated(); err != nil || now != latest {
+			return roster.Roster{}, errNotLeading
+		}
+
+		next, version := halfway(latest.Roster), max(latest.Version, known.Version)+1
+		switch {
+		case known.Version > latest.Version && !overriddenSince(mark, latest):
+			n.stop(errWentBack)
+			return roster.Roster{}, errWentBack
+		case known.Version > latest.Version: // the override gave up changes, which every node must unlearn
+			next = &seatsOf(latest.Roster)[0]
+		case next != nil && next.Removed && next.Name == n.store.name:
+			n.store.HandOver() // see gate.follower
+			return roster.Roster{}, errNotLeading
+		case next == nil:
+			if next, err = plan(latest.Roster); next == nil {
+				return latest.Roster, err
+			}
+		}
+		next.Version = version
+		if err := n.await(ctx, func() error { return n.appendSeat(*next, latest) }); err != nil {
+			return roster.Roster{}, err
+		}
+	}
+}
+
+// appendSeat returns once Raft takes the change as committed. Raft refuses it if
+// another has come between.
+func (n *node) appendSeat(s seat, before *seating) error {
+	n.store.logger.Info("changing the roster", "member", s.Name, "state", s.describe(), "version", s.Version)
+	server := s.server()
+	switch {
+	case server.Suffrage == raft.Voter:
+		return n.raft.AddVoter(server.ID, server.Address, before.at.Index, 0).Error()
+	case s.Role == pki.Control && before.Controls.Counted().Index(s.Name) >= 0:
+		return n.raft.DemoteVoter(server.ID, before.at.Index, 0).Error()
+	default:
+		return n.raft.AddNonvoter(server.ID, server.Address, before.at.Index, 0).Error()
+	}
+}
+
+func (s seat) describe() string {
+	switch {
+	case s.Removed:
+		return "removed"
+	case s.State == roster.Full:
+		return "full"
+	}
+	return string(s.State)
+}
+
+// await does not outlast the node, as some of Raft's futures do.
+func (n *node) await(ctx context.Context, job func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- job() }()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-n.ctx.Done():
+		return errStopped
+	}
+}
+
+func overriddenSince(mark guard.Mark, latest *seating) bool {
+	return epochOf(mark.Term) > epochOf(latest.at.Term)
+}
+
+// stopIfWentBack catches a server that has started as a cluster of one, and then
+// hears of a roster that it never made. Its log may have the same terms as the
+// cluster's with other entries, which Raft could not tell apart.
+func (n *node) stopIfWentBack() (stopped bool) {
+	if _, latest := n.disk.seated(); n.floor.Load() != nil || !n.aloneIn(latest) {
+		return false
+	}
+	known := n.store.Roster() // first, for the log is ahead of it
+	mark, latest := n.disk.seated()
+	if stopped = n.aloneIn(latest) && known.Version > latest.Version && !overriddenSince(mark, latest); stopped {
+		n.stop(errWentBack)
+	}
+	return stopped
+}
+
+func (n *node) aloneIn(latest *seating) bool {
+	return len(latest.Controls) > 0 && !slices.ContainsFunc(latest.Controls, func(m roster.Member) bool {
+		return m.Name != n.store.name && m.State != roster.Joining
+	})
+}
