@@ -25,6 +25,8 @@ const (
 	CodeNoTenant      = "no_tenant"        // 404
 	CodeNoVM          = "no_vm"            // 404
 	CodeNoHost        = "no_host"          // 404
+	CodeNoMember      = "no_member"        // 404
+	CodeNeeded        = "needed"           // 409: the cluster could not work without that member
 	CodeExists        = "exists"           // 409: the name, id or host address is in use
 	CodeAddressTaken  = "address_taken"    // 409
 	CodeFull          = "full"             // 409: no address, or no tenant id, is left

@@ -55,6 +55,7 @@ func (s *server) handler() http.Handler {
 	s.addJoin(v1, mux)
 	s.addChanges(v1)
 	s.addReads(v1)
+	s.addMembers(v1)
 	s.addLooks(v1)
 	s.addSearch(v1)
 	mux.HandleFunc("GET /{$}", console.Serve)

@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/session"
+	"github.com/kestrel-mobile/perch/internal/store"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
@@ -69,6 +70,10 @@ func (l *memoryLog) failAfter(grace int, err error) {
 func (*memoryLog) AddMember(_ context.Context, _ pki.Role, m roster.Member) (roster.Member, roster.Roster, error) {
 	m.ID = 2
 	return m, roster.Roster{}, nil
+}
+
+func (*memoryLog) RemoveMember(_ context.Context, name string) (roster.Roster, error) {
+	return roster.Roster{}, store.Refusal(name + " is needed")
 }
 
 func (*memoryLog) Leader() string  { return "control-1" }

@@ -66,6 +66,7 @@ type replicatedLog interface {
 	Propose(ctx context.Context, cmd []byte) ([]byte, error)
 	Barrier(ctx context.Context) error
 	AddMember(context.Context, pki.Role, roster.Member) (roster.Member, roster.Roster, error)
+	RemoveMember(ctx context.Context, name string) (roster.Roster, error)
 	Leader() string
 	IsLeader() bool
 	Waiting() string
@@ -119,24 +120,25 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := s.freshen(ctx); err != nil {
 		return err
 	}
-	members, _ := cfg.Node.Roster()
-	log, err := store.Open(store.Config{
-		Dir:        cfg.DataDir,
-		Endpoint:   endpoint,
-		Controls:   members.Controls,
-		Reflectors: members.Reflectors,
-		Logger:     cfg.Logger,
-	}, s.machine)
+	log, err := store.Open(store.Config{Dir: cfg.DataDir, Endpoint: endpoint, Rosters: cfg.Node, Logger: cfg.Logger}, s.machine)
 	if err != nil {
 		return err
 	}
 	s.store, s.dialer = log, endpoint.Dialer
 	go s.answerRollCalls(endpoint.Listener(rollCallProtocol, pki.Control))
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	ended := make(chan error, 1)
+	go func() {
+		ended <- log.Wait(ctx)
+		stop()
+	}()
 	cfg.Logger.Info("control server started", "name", s.name, "api", clients.Addr(), "listen", endpoint.Addr())
 	go renew.Keep(ctx, cfg.Node, s.renewOwn, cfg.Logger)
 	go renew.Serve(ctx, endpoint, pki.Reflector, s.renew)
 	err = s.serve(ctx, clients, endpoint.Listener(wire.ControlProtocol, pki.Reflector))
-	return errors.Join(err, log.Close())
+	stop()
+	return errors.Join(err, <-ended, log.Close())
 }
 
 // serve does all of the server's work, and returns when none is left running.

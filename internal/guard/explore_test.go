@@ -15,6 +15,7 @@ var deep = flag.Bool("deep", false, "also explore the models that take minutes")
 // explore visits every state, nearest first. If one is wrong it tells the
 // shortest story that leads there. States are told apart by a 64-bit hash.
 func (m model) explore() (states int, wrong verdict, story string) {
+	m.convene()
 	seed := maphash.MakeSeed()
 	hash := func(s *state) uint64 { return maphash.Comparable(seed, m.renumbered(s)) }
 	start := m.start()
@@ -62,10 +63,10 @@ func (m model) renumbered(s *state) state {
 	for j := range order {
 		v := &s.servers[j]
 		traits := uint64(0)
-		for _, trait := range [...]uint8{v.term, uint8(v.role), v.run, v.log[0], v.log[1], v.log[2], v.floor.lastTerm} {
-			traits = traits<<3 | uint64(trait)
+		for _, trait := range [...]uint8{v.term, uint8(v.role), v.run, uint8(v.log[0]), uint8(v.log[1]), uint8(v.log[2]), v.floor.lastTerm} {
+			traits = traits<<3 ^ uint64(trait)
 		}
-		likeness[j] = traits << 32
+		likeness[j] = m.kind(j)<<60 | traits<<32
 		for i := range order { // and by what the others know of it
 			o := &s.servers[i]
 			known := o.gate.tally[j].index | o.gate.roll[j]<<2 | o.gate.present>>j&1<<4 | o.heard>>j&1<<5
@@ -94,8 +95,8 @@ func (m model) renumbered(s *state) state {
 }
 
 func (m model) String() string {
-	return fmt.Sprintf("servers=%d witnesses=%d terms=%d entries=%d restarts=%d losses=%d wipes=%d",
-		m.servers, m.witnesses, m.terms, m.entries, m.restarts, m.losses, m.wipes)
+	return fmt.Sprintf("%s terms=%d entries=%d restarts=%d losses=%d wipes=%d",
+		cmp.Or(m.plan, fmt.Sprintf("servers=%d witnesses=%d", m.servers, m.witnesses)), m.terms, m.entries, m.restarts, m.losses, m.wipes)
 }
 
 func TestNoStateOfTheModelIsWrong(t *testing.T) {
@@ -104,6 +105,15 @@ func TestNoStateOfTheModelIsWrong(t *testing.T) {
 		{servers: 3, witnesses: 1, terms: 2, entries: 2, restarts: 1, losses: 1, wipes: 1},
 		{servers: 3, witnesses: 1, terms: 2, entries: 1, restarts: 2, losses: 2},
 		{servers: 5, witnesses: 1, terms: 1, entries: 1, restarts: 2, losses: 2},
+		{plan: oneToTwo, terms: 3, entries: 3, restarts: 2, losses: 2},
+		{plan: twoToOne, terms: 3, entries: 3, restarts: 2, losses: 2, wipes: 1},
+		{plan: twoToThree, terms: 2, entries: 3, restarts: 1, losses: 1},
+		{plan: threeToTwo, terms: 2, entries: 3, restarts: 1, losses: 1},
+		{plan: threeToFour, terms: 2, entries: 2, restarts: 1, losses: 1},
+		{plan: fourToThree, terms: 2, entries: 2, restarts: 1, losses: 1},
+		{plan: firstWitness, terms: 2, entries: 2, restarts: 1, losses: 1},
+		{plan: secondWitness, terms: 2, entries: 2, restarts: 1, losses: 1},
+		{plan: witnessLeaves, terms: 2, entries: 2, restarts: 1, losses: 1},
 	}
 	if *deep {
 		models = append(models,

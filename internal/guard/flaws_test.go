@@ -1,6 +1,9 @@
 package guard
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 // flaw leaves out one rule, to show that it is needed and that the model can tell.
 type flaw string
@@ -20,6 +23,10 @@ const (
 	noteTooSoon        flaw = "note what no majority has"
 	refillWhenDeposed  flaw = "let a deposed leader refill"
 	refillBeforeCommit flaw = "refill before the term's first commit"
+	keepOwnRoster      flaw = "survey under the roster on the disk"
+	noHalfWitness      flaw = "let a new witness count at once"
+	changeTooSoon      flaw = "change the roster before the last change is final"
+	pairNeedsNoWitness flaw = "go from one server to two without a note"
 )
 
 func (f flaw) skipsNote(voting bool) bool {
@@ -30,29 +37,35 @@ func (f flaw) skipsRoll(voting bool) bool {
 	return f == noRollForVotes && voting || f == noRollForEntries && !voting
 }
 
-func (f flaw) floor(survey Survey, own Mark) (Mark, bool) {
-	switch f {
-	case believeDisk:
-		return own, true
-	case oneWitnessVouches:
-		survey.Witnesses = 1
-	case behindServerCounts:
-		for i := range survey.FromServers {
-			survey.FromServers[i].Whole = true
-		}
-	case blankWitnessCounts:
-		for i := range survey.FromWitnesses {
-			survey.FromWitnesses[i].Whole = true
+// floor returns the floor of server i, if its survey is sure.
+func (m model) floor(i int, v *server) (floor Mark, sure bool) {
+	own := v.memory().Mark
+	floor = own.Join(v.floor.real())
+	survey := m.answers(i, v, floor.Roster)
+	believe := func(answers []Answer) {
+		for i := range answers {
+			if answers[i] == Partial {
+				answers[i] = Whole
+			}
 		}
 	}
-	floor, sure := survey.Floor()
-	switch f {
+	switch m.flaw {
+	case believeDisk:
+		return own, true
+	case keepOwnRoster:
+		survey = m.answers(i, v, own.Roster)
+	case oneWitnessVouches:
+		survey.Witnesses, survey.FromWitnesses = []Seat{Full}, []Answer{slices.Max(survey.FromWitnesses)}
+	case behindServerCounts:
+		believe(survey.FromServers)
+	case blankWitnessCounts:
+		believe(survey.FromWitnesses)
 	case ignoreFloorTerm:
 		floor.Term = own.Term
 	case ignoreFloorEntry:
 		floor.Last = own.Last
 	}
-	return floor, sure
+	return floor, survey.Sure()
 }
 
 func TestEveryRuleIsNeeded(t *testing.T) {
@@ -67,6 +80,10 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 		oneWitnessVouches: pair, noFullRoll: twice,
 		blankWitnessCounts: wiped, refillWhenDeposed: wiped,
 		refillBeforeCommit: longer,
+		keepOwnRoster:      {plan: secondWitness, terms: 2, entries: 2, restarts: 1, losses: 1},
+		noHalfWitness:      {plan: "FFF|F. FFF|FF", terms: 2, entries: 1, restarts: 1, losses: 1},
+		changeTooSoon:      {plan: secondWitness, terms: 2, entries: 2, restarts: 1, losses: 1},
+		pairNeedsNoWitness: {plan: oneToTwo, terms: 2, entries: 2, restarts: 1, losses: 1},
 		behindServerCounts: {servers: 5, witnesses: 1, terms: 1, entries: 1, restarts: 2, losses: 2},
 	} {
 		t.Run(string(f), func(t *testing.T) {

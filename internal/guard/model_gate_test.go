@@ -25,11 +25,19 @@ func peer(i, j int) int {
 	return j
 }
 
+// other is the inverse of peer.
+func other(i, peer int) int {
+	if peer >= i {
+		return peer + 1
+	}
+	return peer
+}
+
 func (m model) tally(s *state, i int) Tally {
-	t := make(Tally, m.servers-1)
+	t := NewTally(m.council(s, i))
 	for j, p := range s.servers[i].gate.tally[:m.servers] {
 		if j != i {
-			t[peer(i, j)] = Promise{Run(p.run), uint64(p.index)}
+			t.Promises[peer(i, j)] = Promise{Run(p.run), uint64(p.index)}
 		}
 	}
 	return t
@@ -38,16 +46,22 @@ func (m model) tally(s *state, i int) Tally {
 // record gives server i the promise of server j.
 func (m model) record(s *state, i, j int, index uint8) {
 	t, p := m.tally(s, i), &s.servers[i].gate.tally[j]
+	if t.Council.Servers[peer(i, j)] == Out {
+		return // to save states
+	}
 	t.Record(peer(i, j), Promise{Run(s.servers[j].run), uint64(index)})
-	p.run, p.index = uint8(t[peer(i, j)].Run), uint8(t[peer(i, j)].Index)
+	p.run, p.index = uint8(t.Promises[peer(i, j)].Run), uint8(t.Promises[peer(i, j)].Index)
 }
 
 // finalize takes an election, or an entry, one step towards being relied on.
 func (m model) finalize(s *state, i int, index uint8, emit emit) {
 	v, n := &s.servers[i], *s
 	tally, voting := m.tally(s, i), v.role == candidate
+	if m.flaw == pairNeedsNoWitness && m.servers == 2 {
+		tally.Council.Witnesses = nil
+	}
 	everywhere := tally.Everywhere(uint64(index))
-	if everywhere && (!voting || m.flaw == noFullRoll) || v.gate.noted == index && m.flaw.skipsRoll(voting) {
+	if everywhere && (!voting || tally.Council.Alone() || m.flaw == noFullRoll) || v.gate.noted == index && m.flaw.skipsRoll(voting) {
 		did := m.rely(&n, i, index)
 		emit(did, n)
 		return
@@ -69,15 +83,18 @@ func (m model) finalize(s *state, i int, index uint8, emit emit) {
 	}
 	mark := Mark{Term: uint64(v.term)}
 	if !voting {
-		mark.Last = Position{uint64(v.term), uint64(index)}
+		mark.Last, mark.Roster = Position{uint64(v.term), uint64(index)}, uint64(v.log.roster())
 	}
 	for w := range m.witnesses {
+		if !m.council(s, i).Witnessed(func(noted int) bool { return noted == w }) {
+			continue
+		}
 		n := n
 		n.witnesses[w].note(mark, false)
 		m.checkWitness(&n, w)
 		emit(step{"server %d has witness %d take a note, and calls the roll", i, w}, n)
 	}
-	if m.witnesses == 0 || m.flaw.skipsNote(voting) {
+	if m.council(s, i).Witnessed(func(int) bool { return false }) || m.flaw.skipsNote(voting) {
 		emit(step{"server %[1]d calls the roll", i, 0}, n)
 	} else if g.full = true; everywhere {
 		emit(step{"server %[1]d calls the full roll", i, 0}, n)
@@ -91,10 +108,10 @@ func (m model) answerRoll(s *state, i int, emit emit) {
 		if g.roll[j] == 0 || s.servers[j].role == surveying {
 			continue
 		}
-		called := make(Tally, m.servers-1)
+		called := NewTally(m.council(s, i))
 		for k, run := range g.roll {
 			if run != 0 {
-				called[peer(i, k)] = Promise{Run(run), 1}
+				called.Promises[peer(i, k)] = Promise{Run(run), 1}
 			}
 		}
 		roll := called.Roll(1)
@@ -149,20 +166,14 @@ func (m model) rely(s *state, i int, index uint8) step {
 // verdict adds to what the steps have found: no majority may be willing to elect
 // a server that lacks a committed entry, even past the model's last term.
 func (m model) verdict(s *state) verdict {
-	for _, c := range s.servers[:m.servers] {
+	for i, c := range s.servers[:m.servers] {
 		willing := func(v server) bool {
 			return v.role != surveying && v.floor.real().Admits(c.log.last()) && !c.log.last().Before(v.log.last())
 		}
 		if c.log.has(s.committed) || !willing(c) {
 			continue
 		}
-		votes := 0
-		for _, v := range s.servers[:m.servers] {
-			if willing(v) {
-				votes++
-			}
-		}
-		if votes >= Majority(m.servers) {
+		if council := m.council(s, i); council.Own != Out && council.Majority(func(p int) bool { return willing(s.servers[other(i, p)]) }) {
 			return lostWrite
 		}
 	}
@@ -178,27 +189,26 @@ func (m model) checkWitness(s *state, w int) {
 			behind++
 		}
 	}
-	if s.losses == 0 && behind >= Majority(m.servers) {
+	if s.losses == 0 && m.plan == "" && behind >= majority(m.servers) {
 		s.wrong = needlessWait
 	}
 }
 
 // refill sends a leader's mark to a witness that it sees without a record.
 func (m model) refill(s *state, i int, emit emit) {
-	v, following := &s.servers[i], 0
-	for j := range m.servers {
-		if s.servers[j].role != surveying && s.servers[j].term == v.term {
-			following++
-		}
-	}
-	if v.gate.final == 0 && m.flaw != refillBeforeCommit || following < Majority(m.servers) && m.flaw != refillWhenDeposed {
+	v := &s.servers[i]
+	followed := m.council(s, i).Majority(func(p int) bool {
+		o := &s.servers[other(i, p)]
+		return o.role != surveying && o.term == v.term
+	})
+	if v.gate.final == 0 && m.flaw != refillBeforeCommit || !followed && m.flaw != refillWhenDeposed {
 		return
 	}
 	for w := range m.witnesses {
 		if n := *s; !s.witnesses[w].whole {
 			n.witnesses[w].refill = mark{term: v.term}
 			if index := max(v.gate.final, v.gate.noted); index > 0 {
-				n.witnesses[w].refill = mark{v.term, v.term, index}
+				n.witnesses[w].refill = mark{v.term, v.term, index, v.log.roster()}
 			}
 			emit(step{"server %d sends witness %d a refill", i, w}, n)
 		}

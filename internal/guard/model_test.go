@@ -10,7 +10,7 @@ package guard
 const (
 	mostServers   = 5
 	mostWitnesses = 2
-	mostEntries   = 3
+	mostEntries   = 4
 )
 
 // model gives the size of the cluster, and how much may happen to it.
@@ -19,18 +19,34 @@ type model struct {
 	terms, entries     uint8 // the last term, and the longest log
 	restarts, losses   uint8 // of servers; a loss is a restart with an old or empty disk
 	wipes              uint8 // of witnesses
-	flaw               flaw
+	// plan has the rosters that leaders may go through, if there is more than one:
+	// see model_roster_test.go. It stands in for servers and witnesses.
+	plan     string
+	flaw     flaw
+	councils [][]Council // by roster and owner
 }
 
-type mark struct{ term, lastTerm, lastIndex uint8 } // a Mark, in three bytes
+type mark struct{ term, lastTerm, lastIndex, roster uint8 } // a Mark, in four bytes
 
 func (m mark) real() Mark {
-	return Mark{uint64(m.term), Position{uint64(m.lastTerm), uint64(m.lastIndex)}}
+	return Mark{uint64(m.term), Position{uint64(m.lastTerm), uint64(m.lastIndex)}, uint64(m.roster)}
 }
-func small(m Mark) mark { return mark{uint8(m.Term), uint8(m.Last.Term), uint8(m.Last.Index)} }
 
-// log has the term of each entry, and zeros after the last.
-type log [mostEntries]uint8
+func small(m Mark) mark {
+	return mark{uint8(m.Term), uint8(m.Last.Term), uint8(m.Last.Index), uint8(m.Roster)}
+}
+
+// entry has its term, and the roster that is in force from it on.
+type entry uint8
+
+func entryOf(term, roster uint8) entry { return entry(roster<<2 | term) }
+func (e entry) term() uint8            { return uint8(e & 3) }
+func (e entry) roster() uint8          { return uint8(e >> 2) }
+
+// log has zeros after the last entry.
+type log [mostEntries]entry
+
+func (l log) roster() uint8 { return l[max(l.len(), 1)-1].roster() }
 
 func (l log) len() (n uint8) {
 	for n < mostEntries && l[n] != 0 {
@@ -44,7 +60,7 @@ func (l log) has(prefix log) bool       { return l.upTo(prefix.len()) == prefix 
 
 func (l log) last() Position {
 	if n := l.len(); n > 0 {
-		return Position{uint64(l[n-1]), uint64(n)}
+		return Position{uint64(l[n-1].term()), uint64(n)}
 	}
 	return Position{}
 }
@@ -120,6 +136,9 @@ func (m model) start() (s state) {
 		s.witnesses[w] = witness{mark: mark{term: 1}, whole: true}
 	}
 	s.servers[0].role, s.servers[0].log, s.elected = leader, log{1}, 1<<1
+	if m.plan != "" {
+		s.servers[0].log = log{} // which leaves more room for the plan
+	}
 	return s
 }
 
@@ -140,7 +159,7 @@ func (m model) next(s *state, emit emit) {
 			m.replicate(s, i, emit)
 			m.refill(s, i, emit)
 			for index := s.servers[i].gate.final + 1; index <= s.servers[i].log.len(); index++ {
-				if s.servers[i].log[index-1] == s.servers[i].term {
+				if s.servers[i].log[index-1].term() == s.servers[i].term {
 					m.finalize(s, i, index, emit)
 				}
 			}
@@ -177,13 +196,7 @@ func (m model) restart(s *state, i int, emit emit) {
 	n.servers[i] = server{term: old.term, log: old.log, role: surveying, run: old.run + 1, lost: old.lost}
 	emit(step{"server %[1]d restarts", i, 0}, n)
 
-	lost := 1
-	for j := range m.servers {
-		if j != i && s.servers[j].lost {
-			lost++
-		}
-	}
-	if s.losses == m.losses || lost >= Majority(m.servers) {
+	if s.losses == m.losses || !m.mayLose(s, i) {
 		return
 	}
 	n.losses++
@@ -195,7 +208,7 @@ func (m model) restart(s *state, i int, emit emit) {
 }
 
 func (v *server) memory() Memory {
-	return Memory{Mark{uint64(v.term), v.log.last()}, v.role != surveying && v.floor == mark{}}
+	return Memory{Mark{uint64(v.term), v.log.last(), uint64(v.log.roster())}, v.role != surveying && v.floor == mark{}}
 }
 
 // survey brings a server one more answer, and its floor if that is enough.
@@ -217,7 +230,7 @@ func (m model) survey(s *state, i int, emit emit) {
 		if v.heard |= 1 << source; answer.Whole {
 			v.whole |= 1 << source
 		}
-		if floor, sure := m.flaw.floor(m.answers(v), v.memory().Mark); sure {
+		if floor, sure := m.floor(i, v); sure {
 			*v = server{term: uint8(floor.Term), voted: true, log: v.log, run: v.run, lost: v.lost, floor: small(Mark{Last: floor.Last})}
 			v.liftFloor()
 		}
@@ -225,16 +238,15 @@ func (m model) survey(s *state, i int, emit emit) {
 	}
 }
 
-// answers unpacks a survey. To save states, only the highest mark was kept.
-func (m model) answers(v *server) Survey {
-	survey := Survey{Servers: m.servers, Witnesses: m.witnesses, Own: v.memory().Mark}
+// answers unpacks the survey of server i. To save states, only the highest mark was kept.
+func (m model) answers(i int, v *server, roster uint64) Survey {
+	survey := Survey{Council: m.councils[roster][i]}
 	for source := range m.servers + m.witnesses {
-		switch answer := (Memory{v.floor.real(), v.whole&(1<<source) != 0}); {
-		case v.heard&(1<<source) == 0:
-		case source < m.servers:
-			survey.FromServers = append(survey.FromServers, answer)
-		default:
+		answer := Answer(v.heard>>source&1 + v.whole>>source&1)
+		if source >= m.servers {
 			survey.FromWitnesses = append(survey.FromWitnesses, answer)
+		} else if source != i {
+			survey.FromServers = append(survey.FromServers, answer)
 		}
 	}
 	return survey
@@ -248,7 +260,7 @@ func (v *server) liftFloor() {
 
 func (m model) stand(s *state, i int, emit emit) {
 	n := *s
-	if v := &n.servers[i]; v.term < m.terms && v.floor.real().Admits(v.log.last()) {
+	if v := &n.servers[i]; v.term < m.terms && m.council(s, i).Own != Out && v.floor.real().Admits(v.log.last()) {
 		v.term, v.voted, v.role, v.gate = v.term+1, true, candidate, gate{}
 		emit(step{"server %d stands in term %d", i, int(v.term)}, n)
 	}
@@ -279,8 +291,9 @@ func (m model) canvass(s *state, i int, emit emit) {
 
 func (m model) replicate(s *state, i int, emit emit) {
 	if n, length := *s, s.servers[i].log.len(); length < m.entries {
-		n.servers[i].log[length] = s.servers[i].term
+		n.servers[i].log[length] = entryOf(s.servers[i].term, s.servers[i].log.roster())
 		emit(step{"server %d appends entry %d", i, int(length + 1)}, n)
+		m.changeRoster(s, i, emit)
 	}
 	for j := range m.servers {
 		for index := uint8(1); index <= s.servers[i].log.len(); index++ {
@@ -296,7 +309,7 @@ func (m model) replicate(s *state, i int, emit emit) {
 			if v.floor == (mark{}) && index == l.log.len() {
 				v.lost = false
 			}
-			if l.log[index-1] == l.term {
+			if l.log[index-1].term() == l.term {
 				m.record(&n, i, j, index)
 			}
 			emit(step{"server %d stores entries from server %d", j, i}, n)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -116,37 +117,35 @@ func (s *Store) change(ctx context.Context, c Change) (answer Changed) {
 }
 
 func planAddition(r roster.Roster, role pki.Role, m roster.Member) (*seat, error) {
-	m.State = roster.Joining
-	next, peers := seat{Member: m, Role: role}, 0
-	for _, s := range seatsOf(r) {
-		switch {
-		case s.Name == m.Name && s.Removed:
-			return nil, refusef("%s was removed, and a name is never used twice: choose another", m.Name)
-		case s.Name == m.Name && s.Role == role && s.Addr == m.Addr && s.API == m.API && (m.ID == 0 || m.ID == s.ID):
+	if r.Removed(m.Name) {
+		return nil, refusef("%s was removed, and a name is never used twice: choose another", m.Name)
+	}
+	peers, gone := *seat{Role: role}.list(&r), *seat{Role: role, Removed: true}.list(&r)
+	if old, ok := r.Find(m.Name); ok {
+		if peers.Index(m.Name) >= 0 && old.Addr == m.Addr && old.API == m.API && (m.ID == 0 || m.ID == old.ID) {
 			return nil, nil
-		case s.Name == m.Name:
-			return nil, refusef("%s is a %s at %s already: choose another name", s.Name, s.Role, s.Addr)
-		case s.Addr == m.Addr && !s.Removed:
-			return nil, refusef("%s has the address %s: use another, or first run 'perch member remove %[1]s'", s.Name, s.Addr)
-		case s.Role == role && s.ID == m.ID:
-			return nil, refusef("%s was given the id %d: choose another", s.Name, s.ID)
-		case s.Role == role:
-			if m.ID == 0 {
-				next.ID = max(next.ID, s.ID)
-			}
-			if !s.Removed {
-				peers++
-			}
+		}
+		return nil, refusef("%s is a member already, at %s: choose another name", old.Name, old.Addr)
+	}
+	for _, other := range slices.Concat(r.Controls, r.Reflectors) {
+		if other.Addr == m.Addr {
+			return nil, refusef("%s has the address %s: use another, or first run 'perch member remove %[1]s'", other.Name, other.Addr)
 		}
 	}
-	if m.ID == 0 {
-		next.ID++
+	var lastID uint32
+	for _, other := range slices.Concat(peers, gone) {
+		if lastID = max(lastID, other.ID); other.ID == m.ID {
+			return nil, refusef("%s was given the id %d: choose another", other.Name, other.ID)
+		}
 	}
-	if role != pki.Control && role != pki.Reflector {
+	m.ID, m.State = cmp.Or(m.ID, lastID+1), roster.Joining
+	next := seat{Member: m, Role: role}
+	switch err := with(r, next).Check(); {
+	case role != pki.Control && role != pki.Reflector:
 		return nil, refusef("only control servers and reflectors are members, and %s is a %s", m.Name, role)
-	} else if peers >= mostMembers {
-		return nil, refusef("%d members have the role %s, which is the most: first remove one (see 'perch member list')", peers, role)
-	} else if err := with(r, next).Check(); err != nil {
+	case len(peers) >= mostMembers:
+		return nil, refusef("%d members have the role %s, which is the most: first remove one (see 'perch member list')", len(peers), role)
+	case err != nil:
 		return nil, Refusal(err.Error())
 	}
 	return &next, nil
