@@ -22,6 +22,9 @@ const (
 	firstWitness  = "FFF|. FFF|h FFF|F"
 	secondWitness = "FFF|F. FFF|Fh FFF|FF"
 	witnessLeaves = "FFF|FF FFF|Fh FFF|F."
+
+	oneToThree      = "F..|F Fh.|F FF.|F FFh|F FFF|F"
+	witnessReplaced = "FF|F. FF|Fh FF|FF FF|hF FF|.F"
 )
 
 // convene works out the councils, once.
