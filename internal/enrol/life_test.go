@@ -1,0 +1,167 @@
+package enrol_test
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/cli"
+	"github.com/kestrel-mobile/perch/probe"
+)
+
+// client returns one that has yet to shake hands.
+func (s *site) client() *api.Client {
+	settings := must(cli.LoadSettings(filepath.Join(s.dir, ".config/perch/client.json")))
+	return must(api.New(api.Config{Servers: settings.Servers, CA: []byte(settings.CA), Token: settings.Token}))
+}
+
+// probe returns the id of the host that delivers a packet from the site's address n, or zero.
+func (s *site) probe(n int, tenant api.Tenant, to netip.Addr) uint32 {
+	prober := must(probe.NewClient(netip.Addr{}, must(hex.DecodeString(strings.TrimSpace(s.read("control-1/probe.key"))))))
+	defer prober.Close()
+	ctx, cancel := context.WithTimeout(s.Context(), time.Second)
+	defer cancel()
+	path, err := prober.Trace(ctx, netip.MustParseAddrPort(fmt.Sprintf("%s.%d:4791", s.net, n)), tenant.ID, to)
+	if err != nil || path[len(path)-1].Result != probe.Delivered {
+		return 0
+	}
+	return path[len(path)-1].Host
+}
+
+// inhabit makes a cluster of one control server, two reflectors, three hosts at
+// the addresses 11 to 13, and one tenant.
+func (s *site) inhabit(flags string) (*api.Client, api.Tenant) {
+	s.found(flags)
+	s.join("reflector-1", 5, "")
+	s.join("reflector-2", 6, "")
+	for n := 1; n <= 3; n++ {
+		s.join(fmt.Sprint("host-", n), 10+n, "")
+	}
+	s.awaitHosts(3)
+	client := s.client().Converged()
+	s.Cleanup(client.Close)
+	return client, must(client.PutTenant(s.Context(), "blue", "10.0.0.0/16"))
+}
+
+func TestCertificatesRenewUnderLoadWithNoBreak(t *testing.T) {
+	s := newSite(t)
+	client, blue := s.inhabit("--certificate-life 6s")
+	steady := must(client.Start(t.Context(), "blue", "steady", "host-3"))
+	must(client.Start(t.Context(), "blue", "restless", "host-1"))
+	before := map[string]int{}
+	for name := range s.daemons {
+		before[name] = len(s.read(name + ".log"))
+	}
+
+	ctx, stop := context.WithCancel(t.Context())
+	var load sync.WaitGroup
+	defer load.Wait()
+	defer stop()
+	repeat := func(what string, works func(n int) bool) {
+		load.Go(func() {
+			n := 0
+			for ; ctx.Err() == nil; n++ {
+				if !works(n) {
+					t.Errorf("%s %d failed", what, n)
+				}
+				time.Sleep(2 * time.Millisecond)
+			}
+			t.Logf("%d times: %s", n, what)
+		})
+	}
+	repeat("probe", func(n int) bool { return s.probe(11+n%2, blue, steady.Address) == 3 })
+	repeat("move and probe", func(n int) bool {
+		vm, err := client.Move(t.Context(), "blue", "restless", fmt.Sprint("host-", 1+n%3))
+		return err == nil && s.probe(13, blue, vm.Address) == uint32(1+n%3)
+	})
+	repeat("new connection to the API", func(int) bool {
+		fresh := s.client()
+		defer fresh.Close()
+		_, err := fresh.On(0).Status(t.Context())
+		return err == nil
+	})
+	for name, from := range before {
+		s.eventually(name+" renewed four times", func() bool { return strings.Count(s.read(name + ".log")[from:], "renewed the certificate") >= 4 })
+	}
+	stop()
+	load.Wait()
+	for name, from := range before {
+		if trouble := regexp.MustCompile(`.*(no session|lost a|renew the|level=ERROR).*`).FindString(s.read(name + ".log")[from:]); trouble != "" {
+			t.Errorf("%s logged: %s", name, trouble)
+		}
+	}
+
+	// Its first certificate has long expired, so this needs the one that it saved.
+	s.stop("host-1")
+	s.start("host-1", "it:\n  perch-host --node-dir host-1", "")
+	s.eventually("host-1 is back", func() bool { return s.probe(11, blue, steady.Address) == 3 })
+}
+
+func TestAnExpiredHostComesBackWithItsVMs(t *testing.T) {
+	s := newSite(t)
+	client, blue := s.inhabit("--certificate-life 5s")
+	vm, was := must(client.Start(t.Context(), "blue", "web", "host-2")), must(client.Host(t.Context(), "host-2"))
+	s.stop("host-2")
+	time.Sleep(5 * time.Second)
+	s.fails("perch-host --node-dir host-2", "expired at .*'perch invite host --name host-2'.*'perch join TOKEN'")
+
+	s.start("host-2", s.run("perch join "+s.run("perch invite host --name host-2")+" --node-dir host-2"), "")
+	s.eventually("its VM is reached", func() bool { return s.probe(11, blue, vm.Address) == was.ID })
+	if is := must(client.Host(t.Context(), "host-2")); is.Registration != was.Registration {
+		t.Errorf("it was %+v, and is %+v", was, is)
+	}
+}
+
+func TestARemovedHostIsLockedOutAndItsBlockPassedOn(t *testing.T) {
+	s := newSite(t)
+	client, blue := s.inhabit("--certificate-life 6s")
+	ctx := t.Context()
+	// Its block will have an exception, a marker, and an address that is plainly free.
+	away, marked := must(client.Start(ctx, "blue", "away", "host-2")), must(client.Start(ctx, "blue", "marked", "host-2"))
+	must(client.Start(ctx, "blue", "home", "host-2"))
+	other := must(client.Start(ctx, "blue", "other", "host-3"))
+	must(client.Move(ctx, "blue", "away", "host-3"))
+	must(client.Move(ctx, "blue", "marked", "host-3"))
+	must(client.Stop(ctx, "blue", "marked"))
+	s.fails("perch host remove host-2", "still has VMs.*home of tenant blue.*move or stop them")
+	home := must(client.Stop(ctx, "blue", "home"))
+	s.run("perch host remove host-2")
+
+	// It runs on, with a certificate that is good for now.
+	s.eventually("its packets are dropped", func() bool { return s.probe(12, blue, other.Address) == 0 })
+	s.eventually("it is told why it gets no certificate", func() bool {
+		return regexp.MustCompile(`could not renew.*(removed|not registered)`).MatchString(s.read("host-2.log"))
+	})
+	s.fails("perch join "+s.run("perch invite host")+" --node-dir host-2", "has been removed.*join it afresh")
+	if hosts := must(client.Status(ctx)).Hosts; hosts != (api.HostCounts{Up: 2}) {
+		t.Errorf("the status counts %+v", hosts)
+	}
+
+	s.stop("host-2")
+	s.start("heir", s.run("perch join "+s.run("perch invite host")+" --node-dir heir --name host-2 --address IP.12"), "")
+	s.awaitHosts(3)
+	if heir := must(client.Host(ctx, "host-2")); heir.ID != 4 || heir.Share != 2 {
+		t.Fatalf("the next host is %+v", heir)
+	}
+	if fresh := must(client.Start(ctx, "blue", "fresh", "host-2")); fresh.Address != home.Address || fresh.Fed {
+		t.Errorf("a start on it gave %+v", fresh)
+	}
+	for n := 11; n <= 13; n++ {
+		s.eventually("the block leads to the heir", func() bool { return s.probe(n, blue, home.Address) == 4 })
+		if a, m := s.probe(n, blue, away.Address), s.probe(n, blue, marked.Address); a != 3 || m != 0 {
+			t.Errorf("from %d, host %d delivers for the exception, and %d for the marker", n, a, m)
+		}
+	}
+	must(client.Move(ctx, "blue", "away", "host-2"))
+	if got := s.probe(11, blue, away.Address); got != 4 {
+		t.Errorf("host %d delivers for a VM that has come home", got)
+	}
+}
