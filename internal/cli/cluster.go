@@ -73,8 +73,8 @@ func Connect(t Target) (*Cluster, error) {
 		}
 	}
 	if len(t.Servers) == 0 {
-		return nil, fmt.Errorf("say which cluster: give --lab DIR, or --server URL with --ca and --token-file; or set PERCH_LAB or PERCH_SERVER\n"+
-			"Or copy to %s the settings that 'perch init' wrote, or run that to make a new cluster.", SettingsPath(""))
+		return nil, fmt.Errorf("say which cluster: give --lab DIR, or --server URL with --ca and --token-file; or set PERCH_LAB or PERCH_SERVER;\n"+
+			"or copy to %s the settings that 'perch init' wrote, or run that to make a new cluster", SettingsPath(""))
 	}
 	token, err := t.token()
 	if err != nil {
@@ -141,6 +141,6 @@ var adviceByCode = map[string]string{
 	api.CodeNoHost:        "See 'perch host list'.",
 	api.CodeHostDown:      "See 'perch host list --state up'.",
 	api.CodeHostUnreached: "See 'perch host list --state down'.",
-	api.CodeNotEmpty:      "See 'perch vm list'.",
+	api.CodeNotEmpty:      "See 'perch vm list TENANT', or 'perch vm list --host HOST'.",
 	api.CodeNoMajority:    "See 'perch status'.",
 }

@@ -147,11 +147,11 @@ func (t token) explain(err error) error {
 	_, untimely := errors.AsType[x509.CertificateInvalidError](err)
 	switch status := api.StatusOf(err); {
 	case untimely:
-		return fmt.Errorf("%w\nSet this machine's clock, and run the same command again.", err)
+		return fmt.Errorf("%w: set this machine's clock, and run the same command again", err)
 	case status == http.StatusUnauthorized:
 		return fmt.Errorf("the invitation has expired, or was revoked: get a new token from 'perch invite %s'", t.role)
 	case status >= 400 && status < 500 && status != http.StatusTooManyRequests:
 		return errors.New(problem.Detail)
 	}
-	return fmt.Errorf("the cluster did not finish the join: %w\nOnce 'perch status' shows a leader, run the same command again, which is safe.", err)
+	return fmt.Errorf("the cluster did not finish the join: run the same command again, which is safe, once 'perch status' shows a leader\n  %w", err)
 }
