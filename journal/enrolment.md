@@ -37,6 +37,8 @@ Three holes were found by thinking like a thief, before any test:
 The first thought was to hold a removed host's block back until its markers were released. There is no need. With no VM on the host nobody is
 at home in its block, so every address in use there is an exception or a marker. The next owner begins with no VMs, so they stay exactly that, and
 no route changes. The intent's twin test now removes and replaces hosts at random, and checks the table after every command.
+That is the intent's side only. What hosts and reflectors hold beside the table could still lead to a block's last owner in three ways, which were
+closed when the simulator learned to replace hosts (fd64c7b).
 
 A removed host stays in the intent as a record, because receipts and history name hosts by id. One thing did change: a server used to answer for a
 host from its own disk, as registrations never changed. Now it first passes one barrier after it starts.
