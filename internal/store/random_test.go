@@ -153,8 +153,9 @@ func (c *cluster) wreak(random *rand.Rand) (badDisks int) {
 }
 
 func (c *cluster) judge(rec *record) {
-	c.write("c1", "last") // after which no write of unknown fate is still on its way
-	final := c.read("c1")
+	first := c.controls[0]
+	c.write(first, "last") // after which no write of unknown fate is still on its way
+	final := c.read(first)
 	places := map[string]int{}
 	for place, name := range final {
 		if _, twice := places[name]; twice && name != "first" && name != "last" {
@@ -174,7 +175,7 @@ func (c *cluster) judge(rec *record) {
 	}
 	for _, name := range c.controls {
 		if !slices.Equal(c.read(name), final) {
-			c.Errorf("%s and c1 have different histories", name)
+			c.Errorf("%s and %s have different histories", name, first)
 		}
 	}
 }
