@@ -187,15 +187,6 @@ func (n *node) planRemoval(ctx context.Context, r roster.Roster, name string) (*
 	return &leaving, nil
 }
 
-// with returns a roster as it would be with one seat changed or added.
-func with(r roster.Roster, changed seat) (next roster.Roster) {
-	seats := slices.DeleteFunc(seatsOf(r), func(s seat) bool { return s.Name == changed.Name })
-	for _, s := range append(seats, changed) {
-		*s.list(&next) = append(*s.list(&next), s.Member)
-	}
-	return next
-}
-
 // publish hands a committed roster to this node, whose links spread it.
 func (s *Store) publish(r roster.Roster) {
 	if err := s.rosters.Offer(r); err != nil {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"hash/fnv"
+	"slices"
 
 	"github.com/hashicorp/raft"
 
@@ -12,25 +13,54 @@ import (
 	"github.com/kestrel-mobile/perch/internal/roster"
 )
 
-// The roster is Raft's configuration, so the two can never disagree. Whoever is
-// or was a member is one of Raft's servers, with its seat for an address. Only
-// the control servers that count have a vote.
+// The roster is part of Raft's configuration, so the two cannot disagree, and
+// Raft keeps it through snapshots and changes of leader. It is the address of a
+// server that has no vote and does not exist. The others are the control servers.
+const rosterID = "(roster)"
 
-// seat is one member's part of the roster. An entry changes one seat.
-type seat struct {
-	roster.Member
-	Role    pki.Role `json:"role"`
-	Removed bool     `json:"removed,omitempty"`
-	Version uint64   `json:"version"` // of the roster in which the seat last changed
+func configurationOf(r roster.Roster) raft.Configuration {
+	c := raft.Configuration{Servers: []raft.Server{{Suffrage: raft.Nonvoter, ID: rosterID, Address: rosterAddress(r)}}}
+	for _, m := range r.Controls {
+		server := raft.Server{Suffrage: raft.Voter, ID: raft.ServerID(m.Name), Address: raft.ServerAddress(m.Name)}
+		if m.State == roster.Joining {
+			server.Suffrage = raft.Nonvoter
+		}
+		c.Servers = append(c.Servers, server)
+	}
+	return c
 }
 
-func (s seat) server() raft.Server {
-	text, _ := json.Marshal(s) // it has only strings and numbers
-	server := raft.Server{Suffrage: raft.Nonvoter, ID: raft.ServerID(s.Name), Address: raft.ServerAddress(text)}
-	if s.Role == pki.Control && s.State != roster.Joining && !s.Removed {
-		server.Suffrage = raft.Voter
+func rosterAddress(r roster.Roster) raft.ServerAddress {
+	text, _ := json.Marshal(r) // it has only strings and numbers
+	return raft.ServerAddress(text)
+}
+
+// rosterOf reads the roster in a configuration. An entry changes only one of
+// Raft's servers, so one that gives or takes a vote is a step of the roster too.
+func rosterOf(c raft.Configuration) (r roster.Roster) {
+	_ = json.Unmarshal([]byte(c.Servers[0].Address), &r) // from rosterAddress, and behind a checksum since
+	for _, m := range r.Controls {
+		i := indexOf(c, m.Name)
+		switch votes := i >= 0 && c.Servers[i].Suffrage == raft.Voter; {
+		case m.State == roster.Joining && votes:
+			m.State = roster.Entering
+			return with(r, seat{Member: m, Role: pki.Control})
+		case m.State == roster.Leaving && !votes:
+			return with(r, seat{Member: m, Role: pki.Control, Removed: true})
+		}
 	}
-	return server
+	return r
+}
+
+func indexOf(c raft.Configuration, name string) int {
+	return slices.IndexFunc(c.Servers, func(s raft.Server) bool { return string(s.ID) == name })
+}
+
+// seat is one member's part of the roster.
+type seat struct {
+	roster.Member
+	Role    pki.Role
+	Removed bool
 }
 
 // list returns the part of a roster that the seat belongs in.
@@ -50,47 +80,41 @@ func (s seat) list(r *roster.Roster) *roster.Members {
 func seatsOf(r roster.Roster) (seats []seat) {
 	for _, kind := range []seat{{Role: pki.Control}, {Role: pki.Reflector}, {Role: pki.Control, Removed: true}, {Role: pki.Reflector, Removed: true}} {
 		for _, m := range *kind.list(&r) {
-			seats = append(seats, seat{m, kind.Role, kind.Removed, r.Version})
+			seats = append(seats, seat{m, kind.Role, kind.Removed})
 		}
 	}
 	return seats
 }
 
-func configurationOf(r roster.Roster) (c raft.Configuration) {
-	for _, s := range seatsOf(r) {
-		c.Servers = append(c.Servers, s.server())
+// with returns the next version of a roster, which has one seat changed or added.
+func with(r roster.Roster, changed seat) roster.Roster {
+	if changed.Removed {
+		changed.State = ""
 	}
-	return c
-}
-
-func rosterOf(c raft.Configuration) (r roster.Roster) {
-	for _, server := range c.Servers {
-		var s seat
-		_ = json.Unmarshal([]byte(server.Address), &s) // written by seat.server, and behind a checksum since
-		if server.Suffrage != s.server().Suffrage {
-			// Raft cannot take a vote away and change the address in one entry.
-			s.Removed, s.Version = true, s.Version+1
-		}
-		if s.Removed {
-			s.State = ""
-		}
-		*s.list(&r) = append(*s.list(&r), s.Member)
-		r.Version = max(r.Version, s.Version)
+	seats, next := seatsOf(r), roster.Roster{Version: r.Version + 1}
+	if i := slices.IndexFunc(seats, func(s seat) bool { return s.Name == changed.Name }); i >= 0 {
+		seats[i] = changed
+	} else {
+		seats = append(seats, changed)
 	}
-	return r
+	for _, s := range seats {
+		*s.list(&next) = append(*s.list(&next), s.Member)
+	}
+	return next
 }
 
 // fingerprint tells rosters apart. Versions cannot, until they are committed.
 func fingerprint(r roster.Roster) uint64 {
 	hash := fnv.New64a()
-	fmt.Fprint(hash, seatsOf(r))
+	fmt.Fprint(hash, r.Version, seatsOf(r))
 	return hash.Sum64()
 }
 
 // seating is a roster in the log. It need not be committed.
 type seating struct {
 	roster.Roster
-	fingerprint uint64
+	configuration raft.Configuration
+	fingerprint   uint64
 	// at is its entry. If that is in a snapshot, the term is the snapshot's.
 	at guard.Position
 }
@@ -139,7 +163,7 @@ func (s *storage) seatEntry(entry *raft.Log) {
 func (s *storage) seat(at guard.Position, c raft.Configuration) {
 	r := rosterOf(c)
 	s.mark.Roster = fingerprint(r)
-	s.seatings = append(s.seatings, &seating{r, s.mark.Roster, at})
+	s.seatings = append(s.seatings, &seating{r, c, s.mark.Roster, at})
 }
 
 // unseatFrom forgets the rosters in entries that have been replaced.

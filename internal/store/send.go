@@ -62,7 +62,7 @@ func (t transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, req *ra
 }
 
 // follower returns a server's place in the council. Raft would also send its log
-// to reflectors and to those that were removed: for them, this waits out the term.
+// to rosterID, and to a server that it has just removed: that waits out the term.
 //
 // So no server stores its own removal. With that entry it would neither stand,
 // nor vote for a shorter log, and could leave the rest without a leader.

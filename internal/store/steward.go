@@ -28,7 +28,7 @@ func (n *node) steward() {
 		}
 		_, latest := n.disk.seated()
 		ready := n.readyToEnter(latest.Roster, earlier)
-		if ready == nil && halfway(latest.Roster) == nil && latest.Version == n.store.Roster().Version {
+		if ready == nil && halfway(latest.Roster) == nil && latest.stray() == "" && latest.Version == n.store.Roster().Version {
 			continue
 		}
 		// Whatever fails here is found undone in the next round, or by the next leader.
@@ -92,41 +92,65 @@ func (n *node) reseat(ctx context.Context, plan func(roster.Roster) (*seat, erro
 			return roster.Roster{}, errNotLeading
 		}
 
-		next, version := halfway(latest.Roster), max(latest.Version, known.Version)+1
-		switch {
+		var step func() raft.IndexFuture
+		switch next, stray := halfway(latest.Roster), latest.stray(); {
 		case known.Version > latest.Version && !overriddenSince(mark, latest):
 			n.stop(errWentBack)
 			return roster.Roster{}, errWentBack
 		case known.Version > latest.Version: // the override gave up changes, which every node must unlearn
-			next = &seatsOf(latest.Roster)[0]
+			again := latest.Roster
+			again.Version = known.Version + 1
+			step = func() raft.IndexFuture { return n.raft.AddNonvoter(rosterID, rosterAddress(again), latest.at.Index, 0) }
 		case next != nil && next.Removed && next.Name == n.store.name:
 			n.store.HandOver() // see gate.follower
 			return roster.Roster{}, errNotLeading
-		case next == nil:
-			if next, err = plan(latest.Roster); next == nil {
-				return latest.Roster, err
+		case stray != "":
+			step = func() raft.IndexFuture { return n.appendStray(latest, stray) }
+		default:
+			if next == nil {
+				if next, err = plan(latest.Roster); next == nil {
+					return latest.Roster, err
+				}
 			}
+			step = func() raft.IndexFuture { return n.appendSeat(latest, *next) }
 		}
-		next.Version = version
-		if err := n.await(ctx, func() error { return n.appendSeat(*next, latest) }); err != nil {
+		if err := n.await(ctx, func() error { return step().Error() }); err != nil {
 			return roster.Roster{}, err
 		}
 	}
 }
 
-// appendSeat returns once Raft takes the change as committed. Raft refuses it if
-// another has come between.
-func (n *node) appendSeat(s seat, before *seating) error {
-	n.store.logger.Info("changing the roster", "member", s.Name, "state", s.describe(), "version", s.Version)
-	server := s.server()
+// appendSeat changes a seat. Raft refuses, here and below, if another change has come between.
+func (n *node) appendSeat(latest *seating, s seat) raft.IndexFuture {
+	n.store.logger.Info("changing the roster", "member", s.Name, "state", s.describe(), "version", latest.Version+1)
+	id, after := raft.ServerID(s.Name), latest.at.Index
 	switch {
-	case server.Suffrage == raft.Voter:
-		return n.raft.AddVoter(server.ID, server.Address, before.at.Index, 0).Error()
-	case s.Role == pki.Control && before.Controls.Counted().Index(s.Name) >= 0:
-		return n.raft.DemoteVoter(server.ID, before.at.Index, 0).Error()
+	case s.Role == pki.Control && s.State == roster.Entering:
+		return n.raft.AddVoter(id, raft.ServerAddress(id), after, 0)
+	case s.Removed && latest.Controls.Counted().Index(s.Name) >= 0:
+		return n.raft.RemoveServer(id, after, 0)
 	default:
-		return n.raft.AddNonvoter(server.ID, server.Address, before.at.Index, 0).Error()
+		return n.raft.AddNonvoter(rosterID, rosterAddress(with(latest.Roster, s)), after, 0)
 	}
+}
+
+// stray returns a control server without a vote that only one of Raft and the
+// roster has, or "".
+func (s *seating) stray() string {
+	for _, m := range slices.Concat(s.Controls, s.RemovedControls) {
+		if inRaft := indexOf(s.configuration, m.Name) >= 0; inRaft == s.Removed(m.Name) {
+			return m.Name
+		}
+	}
+	return ""
+}
+
+// appendStray has Raft begin, or cease, to send its log to a server without a vote.
+func (n *node) appendStray(latest *seating, name string) raft.IndexFuture {
+	if latest.Removed(name) {
+		return n.raft.RemoveServer(raft.ServerID(name), latest.at.Index, 0)
+	}
+	return n.raft.AddNonvoter(raft.ServerID(name), raft.ServerAddress(name), latest.at.Index, 0)
 }
 
 func (s seat) describe() string {
