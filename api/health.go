@@ -16,7 +16,7 @@ const (
 // cluster. It needs no majority.
 type Health struct {
 	Verdict    string            `json:"verdict" enum:"healthy,degraded,failing"`
-	Problems   []Finding         `json:"problems" doc:"Worst first. Empty if and only if the cluster is healthy."`
+	Problems   []Finding         `json:"problems" doc:"Causes before what they cause. Empty if and only if the cluster is healthy."`
 	Notes      []Finding         `json:"notes" doc:"Worth knowing, and no reason to get up at night."`
 	Controls   []ControlHealth   `json:"controls"`
 	Reflectors []ReflectorHealth `json:"reflectors"`

@@ -123,8 +123,8 @@ func betterInformed(a, b *api.Health) bool {
 	return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a.Status.Seq, b.Status.Seq), cmp.Compare(running(a), running(b))) > 0
 }
 
-// Problem says the worst that is wrong, if anything is.
-func (s Status) Problem() string { return worst(s.Problems) }
+// Problem says what is wrong, if anything is.
+func (s Status) Problem() string { return summary(s.Problems) }
 
 // PrintStatus gives the verdict, the counts, and then only what is wrong.
 func PrintStatus(w io.Writer, s Status) {
@@ -178,8 +178,8 @@ func printFindings(w io.Writer, problems, notes []api.Finding) {
 	}
 }
 
-// worst sums problems up in one line.
-func worst(problems []api.Finding) string {
+// summary sums problems up in one line.
+func summary(problems []api.Finding) string {
 	switch len(problems) {
 	case 0:
 		return ""

@@ -26,7 +26,7 @@ func (c *Cluster) TraceAddress(ctx context.Context, args []string, from string) 
 }
 
 // Problem says why the address cannot be reached, or what else is wrong on its way.
-func (t Trace) Problem() string { return worst(t.Problems) }
+func (t Trace) Problem() string { return summary(t.Problems) }
 
 // PrintTrace gives the verdict, what each part holds, and where they disagree.
 func PrintTrace(w io.Writer, t Trace) {
@@ -69,7 +69,10 @@ func PrintTrace(w io.Writer, t Trace) {
 
 	fmt.Fprintf(w, "\nprobe    %s", Path{From: t.From, Probe: t.Probe}.way())
 	if hops := t.Probe.Hops; t.Probe.Result != api.Lost {
-		fmt.Fprintf(w, " (seq %d, %.1f ms)", hops[len(hops)-1].Seq, t.Probe.MS)
+		if seq := hops[len(hops)-1].Seq; seq != 0 {
+			fmt.Fprintf(w, ", by seq %d", seq)
+		}
+		fmt.Fprintf(w, " (%.1f ms)", t.Probe.MS)
 	}
 	fmt.Fprintln(w)
 	printFindings(w, t.Problems, t.Notes)
