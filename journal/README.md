@@ -33,6 +33,7 @@ failed or was guessed wrong. An option that lost names the commit that still has
 
 | Operating | |
 |---|---|
+| [status.md](status.md) | What "behind" means; finding faults without waking hosts; nodes that run and are wrong |
 | [enrolment.md](enrolment.md) | Renewal that keeps the key; repeats of a join; why a freed block needs no quarantine |
 
 | Checking | |

@@ -2,6 +2,7 @@ package diagnosis
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/probe"
@@ -19,6 +20,7 @@ type Path struct {
 func Trace(p Path) api.Trace {
 	r := newReport()
 	r.intent(p)
+	r.owed(p)
 	for i := range p.Reflectors {
 		r.entry(p, &p.Reflectors[i], "'perch reflector'")
 	}
@@ -59,6 +61,20 @@ func (r *report) intent(p Path) {
 	}
 }
 
+// owed makes one finding of all the nodes that wait for the same announcement.
+func (r *report) owed(p Path) {
+	var waiting []string
+	for _, e := range append(slices.Clone(p.Reflectors), p.Source) {
+		if e.Kind == api.Owed && e.Seq == p.Intent.Seq {
+			waiting = append(waiting, e.Node)
+		}
+	}
+	if host := p.Intent.Host; len(waiting) > 0 && !p.Intent.HostDown {
+		r.problem("routes_owed", fmt.Sprintf("%s has not announced the VM to %s, so its route drops packets", host, list(waiting)),
+			fmt.Sprintf("If this lasts 3 s, check the log of %s and its links to the reflectors.", host), append(waiting, host)...)
+	}
+}
+
 // entry compares what a node holds with the intent.
 func (r *report) entry(p Path, e *api.Entry, program string) {
 	want := p.Intent
@@ -77,11 +93,7 @@ func (r *report) entry(p Path, e *api.Entry, program string) {
 		if explained := e.Node == want.Host && want.HostDown || e.Node == p.From && p.SourceDown; !explained {
 			r.note("silent", e.Node+" did not answer", "See 'perch status'.", e.Node)
 		}
-	case e.Kind == api.Owed && e.Seq == want.Seq:
-		if !want.HostDown {
-			r.problem("routes_owed", fmt.Sprintf("%s has no announcement from %s, so the route drops packets", e.Node, e.Host),
-				fmt.Sprintf("If this lasts 3 s, check the log of %s and its links to the reflectors.", e.Host), e.Node, e.Host)
-		}
+	case e.Kind == api.Owed && e.Seq == want.Seq: // see owed
 	case e.Seq > want.Cursor:
 		r.note("unconfirmed", fmt.Sprintf("%s has a newer change than %s", e.Node, want.Node), "Ask another control server.", e.Node)
 	case e.Cursor < needs && needs > p.Due:
