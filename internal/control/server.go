@@ -114,6 +114,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer endpoint.Close()
+	endpoint.LogTo(cfg.Logger)
 
 	s := newServer(cfg)
 	cfg.Node.Authority.Life = cfg.CertificateLife

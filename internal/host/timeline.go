@@ -28,7 +28,7 @@ func (t *timeline) record(kind wire.EventKind, seq route.Seq) {
 func (t *timeline) after(n uint64) (first uint64, events []wire.Event) {
 	size := uint64(len(t.ring))
 	first = min(t.count, max(n, t.count-min(t.count, size)))
-	for i := first; i < t.count; i++ {
+	for i := first; i < min(t.count, first+wire.MostEvents); i++ {
 		e := t.ring[i%size]
 		events = append(events, wire.Event{Kind: wire.EventKind(e.what & 3), Seq: route.Seq(e.what >> 2), At: uint64(e.at)})
 	}

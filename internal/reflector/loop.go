@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// hostLimit bounds a host's frames, and those that wait for it: room for a
+	// hostLimit bounds the frames that wait for a host: room for a
 	// table of some three million routes.
 	hostLimit = 32 << 20
 	// smallFrame is the most that a session may leave in a queue and read on.
@@ -35,6 +35,8 @@ type loop struct {
 	started time.Time
 	urgent  chan event // from control servers and peers
 	hosts   chan event
+
+	allowances allowances
 
 	relay  *relay.Relay
 	outbox session.Outbox
@@ -116,7 +118,12 @@ func (r *loop) flush() {
 
 // serve runs a session with a control server or a peer.
 func (r *loop) serve(conn *session.Conn) error {
-	take := r.begin(conn, r.urgent)
+	take := r.begin(conn, r.urgent, func(link wire.Link) relay.Session {
+		if conn.Peer.Role == pki.Control {
+			return r.relay.AddControl(conn.Peer.ID, link, r.now())
+		}
+		return r.relay.AddPeer(conn.Peer.ID, link, r.now())
+	})
 	for {
 		m, err := conn.Receive()
 		if take(m); err != nil {
@@ -127,32 +134,31 @@ func (r *loop) serve(conn *session.Conn) error {
 
 // serveHost leaves a host's session to the poller.
 func (r *loop) serveHost(conn *session.Conn, poller *session.Poller) {
-	conn.Limit = hostLimit
-	poller.Add(conn, func() func(wire.Message) { return r.begin(conn, r.hosts) })
+	meter := &meter{allowance: r.allowances.of(conn.Peer.ID)}
+	if err := meter.spend(tableCost); err != nil {
+		conn.Abort(err)
+		return
+	}
+	conn.Limit, conn.Screen, conn.Weigh = hostLimit, meter.screen, meter.weigh
+	poller.Add(conn, func() func(wire.Message) {
+		return r.begin(conn, r.hosts, func(link wire.Link) relay.Session {
+			meter.Link = link
+			return r.relay.AddHost(route.HostID(conn.Peer.ID), meter, r.now())
+		})
+	})
 }
 
-// begin adds a session, as whatever its certificate says the peer is. It
-// returns what takes each of its messages, and nil at its end.
-func (r *loop) begin(conn *session.Conn, queue chan<- event) func(wire.Message) {
+// begin has the loop add a session. It returns what takes each of its messages,
+// and nil at its end.
+func (r *loop) begin(conn *session.Conn, queue chan<- event, add func(wire.Link) relay.Session) func(wire.Message) {
 	s := new(relay.Session)
-	r.post(queue, event{do: func() { *s = r.add(conn) }})
+	r.post(queue, event{do: func() { *s = add(r.outbox.Link(conn)) }})
 	return func(m wire.Message) {
 		if m == nil {
 			r.post(queue, event{do: func() { r.relay.Disconnect(*s) }})
 		} else if r.post(queue, event{from: s, message: wire.Keep(m)}); conn.LastSize() > smallFrame {
 			r.call(queue, func() {})
 		}
-	}
-}
-
-func (r *loop) add(conn *session.Conn) relay.Session {
-	switch link := r.outbox.Link(conn); conn.Peer.Role {
-	case pki.Control:
-		return r.relay.AddControl(conn.Peer.ID, link, r.now())
-	case pki.Reflector:
-		return r.relay.AddPeer(conn.Peer.ID, link, r.now())
-	default:
-		return r.relay.AddHost(route.HostID(conn.Peer.ID), link, r.now())
 	}
 }
 

@@ -39,6 +39,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	endpoint.LogTo(config.Logger)
 
 	var tasks sync.WaitGroup
 	defer tasks.Wait()

@@ -14,6 +14,9 @@ import (
 // count as heard.
 const answerLimit = 2 * time.Second
 
+// mostUnanswered bounds what is kept for a host that never answers.
+const mostUnanswered = 1 << 16
+
 var errNotOpen = errors.New("a session must begin with one Open")
 
 // A hostSession begins in the lobby, and is in Relay.hosts once it is admitted. From
@@ -146,7 +149,11 @@ func (h *hostSession) sendAssignments(r *Relay) {
 
 func (h *hostSession) assign(r *Relay, m *wire.Assign) {
 	h.assigned = max(h.assigned, m.Through)
-	h.unanswered = append(h.unanswered, sentAt{m.Through, r.now})
+	if n := len(h.unanswered); n < mostUnanswered {
+		h.unanswered = append(h.unanswered, sentAt{m.Through, r.now})
+	} else {
+		h.unanswered[n-1].seq = m.Through
+	}
 	r.Counters.Assigned += uint64(len(m.VMs))
 	h.send(m)
 }
@@ -231,5 +238,5 @@ func (h *hostSession) settle(r *Relay) {
 // intent the relay can only go by its word.
 func (h *hostSession) healthy(r *Relay) bool {
 	overdue := len(h.unanswered) > 0 && r.now-h.unanswered[0].at > answerLimit
-	return h.progress.Ready && (r.rib == nil || h.announced && h.progress.Cursor >= h.catchUp && !overdue)
+	return h.progress.Ready && (r.rib == nil || h.announced && h.progress.Cursor >= h.catchUp && !overdue && !r.lags(h))
 }

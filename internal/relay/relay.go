@@ -66,6 +66,7 @@ type Relay struct {
 	feed       feed
 	standby    standby
 	round      round
+	laggards   laggards
 	freight    freight
 	reflection reflection
 	upward     upward
@@ -147,6 +148,7 @@ func (r *Relay) Tick(now time.Duration) {
 		r.passVerdicts()
 		r.beatHosts()
 		r.beatLobby()
+		r.beatLaggards()
 		r.beatPeers()
 		r.beatControls()
 		r.round.adjust(len(r.hosts), r.now)

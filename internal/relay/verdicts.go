@@ -67,15 +67,19 @@ func (r *Relay) reach() liveness.Reach {
 			reach.Controls++
 		}
 	}
+	if r.rib != nil {
+		reach.OfHosts = r.rib.FleetSize()
+	}
+	var claims []int // with no intent the hosts must say how many they are, and one may lie
 	for h := range r.eachHost {
 		if r.now-h.heard < liveness.Recent {
 			reach.Hosts++
 		}
-		reach.OfHosts = max(reach.OfHosts, h.fleet)
+		if reach.OfHosts == 0 && h.fleet > 0 {
+			claims = append(claims, h.fleet)
+		}
 	}
-	if r.rib != nil && r.rib.FleetSize() > 0 {
-		reach.OfHosts = r.rib.FleetSize()
-	}
+	reach.OfHosts = max(reach.OfHosts, median(claims))
 	return reach
 }
 

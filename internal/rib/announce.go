@@ -73,6 +73,20 @@ func (r *RIB) Change(seq route.Seq) (route.Change, bool) {
 // Owed returns how many routes of the table are owed.
 func (r *RIB) Owed() int { return len(r.owed) }
 
+// OwedUpTo returns the owed routes of changes up to a seq, by host.
+func (r *RIB) OwedUpTo(seq route.Seq) map[route.HostID][]route.Route {
+	owed := map[route.HostID][]route.Route{}
+	for _, rt := range r.owed {
+		if rt.Seq <= seq {
+			owed[rt.Host] = append(owed[rt.Host], rt)
+		}
+	}
+	return owed
+}
+
+// Owes reports whether a route that was owed still is.
+func (r *RIB) Owes(rt route.Route) bool { return r.owed[rt.Key] == rt }
+
 // Summary tells a peer which announcements this reflector has.
 func (r *RIB) Summary() *wire.Summary {
 	s := &wire.Summary{Cursor: r.cursor}

@@ -30,6 +30,10 @@ type Conn struct {
 	// Limit bounds a frame received, and the frames waiting to be sent. Lower
 	// it before use for a peer that is not trusted with wire.MaxFrame.
 	Limit int
+	// Screen, if not nil, sees the header of each frame before the rest is read,
+	// and Weigh each message. An error from either ends the session.
+	Screen func(header []byte) error
+	Weigh  func(wire.Message) error
 	// SmallRecords is for a peer that has thousands of sessions. Its TLS keeps,
 	// for each and for good, a buffer of up to four times the largest record.
 	SmallRecords bool
@@ -37,10 +41,11 @@ type Conn struct {
 	tls    *tls.Conn
 	socket *socket
 
-	decoder wire.Decoder
-	in      []byte // in[:used] was the last frame; the rest has been read ahead
-	used    int
-	keep    int // the largest in that is worth keeping for the next frame
+	decoder  wire.Decoder
+	in       []byte // in[:used] was the last frame; the rest has been read ahead
+	used     int
+	screened bool // the frame that is being read
+	keep     int  // the largest in that is worth keeping for the next frame
 
 	mu       sync.Mutex
 	queue    [][]byte // frames, which may be shared with other sessions and are never changed
@@ -174,6 +179,11 @@ func (c *Conn) Receive() (wire.Message, error) {
 	if n, ok := m.(*wire.Notification); ok {
 		return nil, c.fail(fmt.Errorf("closed by %s: %w", c.Peer.Name, Refusal(n.Reason)))
 	}
+	if c.Weigh != nil {
+		if err := c.Weigh(m); err != nil {
+			return nil, c.refuse(err)
+		}
+	}
 	return m, nil
 }
 
@@ -194,10 +204,16 @@ func (c *Conn) nextFrame() ([]byte, error) {
 	if size > c.Limit {
 		return nil, fmt.Errorf("%w: a frame of %d bytes", wire.ErrMalformed, size)
 	}
+	if c.Screen != nil && !c.screened {
+		if err := c.Screen(c.in[:wire.HeaderSize]); err != nil {
+			return nil, c.refuse(err)
+		}
+	}
+	c.screened = true
 	if err := c.fill(size); err != nil {
 		return nil, err
 	}
-	c.used = size
+	c.used, c.screened = size, false
 	return c.in[:size], nil
 }
 
@@ -217,9 +233,11 @@ func (c *Conn) fill(size int) error {
 func (c *Conn) Close() { c.fail(net.ErrClosed) }
 
 // Abort ends the session, and tells the peer why if that takes no waiting.
-func (c *Conn) Abort(cause error) {
+func (c *Conn) Abort(cause error) { c.refuse(cause) }
+
+func (c *Conn) refuse(cause error) error {
 	c.Send(&wire.Notification{Reason: cause.Error()})
-	c.fail(cause)
+	return c.fail(cause)
 }
 
 // fail closes the socket, and returns the first cause that there was.

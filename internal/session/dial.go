@@ -25,6 +25,8 @@ const (
 type Dialer struct {
 	Credentials *pki.Credentials
 	From        netip.Addr // the source address; the system picks if this is zero or unspecified
+
+	mismatches *mismatches // an Endpoint's
 }
 
 // Dial connects to a member, which must prove its role, its name, and its id if that is known.
@@ -37,14 +39,17 @@ func (d Dialer) Dial(ctx context.Context, to roster.Member, role pki.Role, proto
 	if err != nil {
 		return nil, err
 	}
-	config := tlsConfig(d.Credentials, []string{protocol}, func(peer pki.Identity, _ string) error {
+	config := tlsConfig(d.Credentials, []string{protocol, versionsProtocol}, func(peer pki.Identity, _ string) error {
 		if peer.Role != role || peer.Name != to.Name || to.ID != 0 && peer.ID != to.ID {
 			return fmt.Errorf("%s %s answered, with id %d", peer.Role, peer.Name, peer.ID)
 		}
 		return nil
 	})
 	conn := tls.Client(newSocket(tcp), config)
-	if err := handshake(ctx, conn); err != nil {
+	if err = handshake(ctx, conn); err == nil && conn.ConnectionState().NegotiatedProtocol != protocol {
+		err = d.askVersion(conn, protocol)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%s with %s %s at %s: %w", protocol, role, to.Name, to.Addr, err)
 	}
 	return conn, nil
@@ -81,7 +86,10 @@ func tlsConfig(creds *pki.Credentials, protocols []string, admit func(peer pki.I
 func handshake(ctx context.Context, conn *tls.Conn) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
+	socket := conn.NetConn().(*socket)
+	socket.shaking = true
 	err := conn.HandshakeContext(ctx)
+	socket.shaking = false
 	if err != nil {
 		conn.NetConn().Close()
 	}

@@ -19,7 +19,8 @@ import (
 // address that it listens on.
 type Endpoint struct {
 	Dialer
-	tcp net.Listener
+	tcp     net.Listener
+	doorway *doorway
 
 	mu        sync.Mutex
 	listeners map[string]*listener // by protocol
@@ -32,7 +33,8 @@ func Listen(addr string, creds *pki.Credentials) (*Endpoint, error) {
 		return nil, err
 	}
 	e := &Endpoint{
-		Dialer:    Dialer{creds, tcp.Addr().(*net.TCPAddr).AddrPort().Addr().Unmap()},
+		Dialer:    Dialer{creds, tcp.Addr().(*net.TCPAddr).AddrPort().Addr().Unmap(), &mismatches{logged: map[string]time.Time{}}},
+		doorway:   newDoorway(),
 		tcp:       tcp,
 		listeners: map[string]*listener{},
 	}
@@ -73,7 +75,11 @@ func (e *Endpoint) accept() {
 		case err != nil: // out of file descriptors, most likely
 			time.Sleep(50 * time.Millisecond)
 		default:
-			go e.admit(tcp)
+			if leave := e.doorway.enter(tcp); leave == nil {
+				tcp.Close()
+			} else {
+				go func() { defer leave(); e.admit(tcp) }()
+			}
 		}
 	}
 }
@@ -89,14 +95,28 @@ func (e *Endpoint) admit(tcp net.Conn) {
 		return
 	}
 	var chosen *listener
-	config := tlsConfig(e.Credentials, slices.Collect(maps.Keys(listeners)), func(peer pki.Identity, protocol string) error {
+	var offered string
+	served := slices.Collect(maps.Keys(listeners))
+	config := tlsConfig(e.Credentials, append(slices.Clip(served), versionsProtocol), func(peer pki.Identity, protocol string) error {
+		if protocol == versionsProtocol {
+			return nil
+		}
 		if chosen = listeners[protocol]; chosen == nil || !slices.Contains(chosen.roles, peer.Role) {
 			return fmt.Errorf("a %s may not speak %q here", peer.Role, protocol)
 		}
 		return nil
 	})
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if len(hello.SupportedProtos) > 0 {
+			offered = hello.SupportedProtos[0]
+		}
+		return nil, nil
+	}
 	conn := tls.Server(newSocket(tcp), config)
 	if handshake(context.Background(), conn) != nil {
+		return
+	} else if chosen == nil {
+		e.tellVersion(conn, offered, served)
 		return
 	}
 	select {

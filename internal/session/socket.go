@@ -9,14 +9,20 @@ import (
 	"unsafe"
 )
 
+// mostSpilled is well above a chunk. Only TLS itself would spill more, in answering
+// the key updates of a peer that does not read.
+const mostSpilled = 8 * chunkSize
+
 // A socket lies under TLS. Once it is eager its writes never wait: TLS cannot
 // take back half a record, so the socket keeps what the kernel has no room for.
 type socket struct {
 	net.Conn
-	raw   syscall.RawConn // a *detached, once a Poller reads the socket
-	eager bool
-	read  call
-	more  bool // the last read filled its buffer
+	raw     syscall.RawConn // a *detached, once a Poller reads the socket
+	eager   bool
+	shaking bool // the handshake is under way
+	shaken  int  // the bytes read for it
+	read    call
+	more    bool // the last read filled its buffer
 
 	mu        sync.Mutex
 	write     call
@@ -60,6 +66,14 @@ func newSocket(tcp net.Conn) *socket {
 }
 
 func (s *socket) Read(p []byte) (int, error) {
+	if s.shaking {
+		if s.shaken >= handshakeBytes {
+			return 0, errLongHandshake
+		}
+		n, err := s.Conn.Read(p)
+		s.shaken += n
+		return n, err
+	}
 	if !s.eager || len(p) == 0 {
 		return s.Conn.Read(p)
 	}
@@ -81,6 +95,9 @@ func (s *socket) Write(p []byte) (int, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if len(s.spill) > mostSpilled {
+		return 0, ErrBacklog
+	}
 	written := 0
 	if len(s.spill) == 0 && !s.gathering {
 		s.write.data = p

@@ -42,8 +42,13 @@ func number[T ~uint8 | ~uint32 | ~uint64](c *coder, v *T, limit T) {
 // list codes a count and that many items. Beyond a few thousand it grows with
 // what is really there, so a false count costs little memory.
 func list[T any](c *coder, items *[]T, item func(*coder, *T)) {
+	shortList(c, items, math.MaxUint32, item)
+}
+
+// shortList is a list that a host may send, of items that take far more memory than bytes.
+func shortList[T any](c *coder, items *[]T, most uint32, item func(*coder, *T)) {
 	count := uint32(len(*items))
-	c.uint32(&count)
+	number(c, &count, most)
 	if !c.reading {
 		for i := range *items {
 			item(c, &(*items)[i])

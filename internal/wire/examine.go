@@ -62,7 +62,7 @@ func (c *coder) condition(m *Condition) {
 	for _, set := range []*route.HostSet{&m.Owing, &m.Differing, &m.Repaired} {
 		c.hostSet(set)
 	}
-	list(c, &m.Expiring, func(c *coder, e *HostExpiry) {
+	shortList(c, &m.Expiring, uint32(route.MaxHost), func(c *coder, e *HostExpiry) {
 		c.hostID(&e.Host)
 		c.uint64(&e.At)
 	})

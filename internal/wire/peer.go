@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"math"
 	"slices"
 
 	"github.com/kestrel-mobile/perch/internal/route"
@@ -39,7 +40,7 @@ type Summary struct {
 	Owed   []route.Seq
 }
 
-func (c *coder) path(p *Path) { list(c, (*[]uint32)(p), (*coder).uint32) }
+func (c *coder) path(p *Path) { shortList(c, (*[]uint32)(p), math.MaxUint8, (*coder).uint32) }
 
 func (*Heard) kind() kind { return kindHeard }
 func (m *Heard) fields(c *coder) {

@@ -59,6 +59,12 @@ type Answer struct {
 	Condition *Condition // a reflector's summary
 }
 
+// mostListed bounds the memory that an Answer can decode to.
+const mostListed = 1 << 20
+
+// MostEvents is as many as an Answer may have. The asker gets the rest with its next.
+const MostEvents = mostListed
+
 // Event is an entry in a host's record of when it applied what.
 type Event struct {
 	Kind EventKind
@@ -104,14 +110,14 @@ func (m *Answer) fields(c *coder) {
 	c.uint64(&m.Malformed)
 	c.uint64(&m.Foreign)
 	c.hostSet(&m.Up)
-	list(c, &m.VMs, (*coder).placement)
-	list(c, &m.Tenants, (*coder).tenant)
-	list(c, &m.Hosts, (*coder).host)
+	shortList(c, &m.VMs, mostListed, (*coder).placement)
+	shortList(c, &m.Tenants, mostListed/4, (*coder).tenant)
+	shortList(c, &m.Hosts, uint32(route.MaxHost), (*coder).host)
 	if c.routes(&m.Routes); c.reading {
 		m.Routes.data = bytes.Clone(m.Routes.data)
 	}
 	c.uint64(&m.First)
-	list(c, &m.Events, func(c *coder, e *Event) {
+	shortList(c, &m.Events, MostEvents, func(c *coder, e *Event) {
 		number(c, &e.Kind, EventVM)
 		c.seq(&e.Seq)
 		c.uint64(&e.At)

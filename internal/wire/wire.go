@@ -80,6 +80,12 @@ func Encode(m Message) []byte {
 // FrameSize returns the length of the whole frame that begins with header.
 func FrameSize(header []byte) int { return HeaderSize + int(binary.BigEndian.Uint32(header[1:])) }
 
+// Holds reports whether the frame that begins with header holds a message of type M.
+func Holds[M Message](header []byte) bool {
+	var none M
+	return kind(header[0]) == none.kind()
+}
+
 // Decoder reads frames. The messages that come many times a second, which are
 // Update, Keepalive and Progress, cost it no allocation: they are valid only
 // until the next call, and while the frame is. All others are the caller's.

@@ -1,0 +1,118 @@
+package reflector
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// Each host has an allowance of the reflector's work, counted in bytes. It belongs
+// to the host's id, so a new session does not renew it. An honest host stays
+// within it even while it changes its feed as fast as it may.
+const (
+	allowanceRate = 8 << 20  // a second
+	allowanceMost = 64 << 20 // saved up
+
+	messageCost = 256
+	refreshCost = 64 << 10
+	// A session, and whatever may be answered with a whole table: eight a second.
+	tableCost = 1 << 20
+)
+
+// The largest frames that a host may send.
+const (
+	largestAnswer   = hostLimit
+	largestAnnounce = 8 << 20 // half a million VMs
+	largestOther    = 64 << 10
+)
+
+var errOverdrawn = errors.New("this host sends far more than any should: restart it, or remove it with 'perch host remove'")
+
+// allowances has an entry for each host that has connected, which the CA bounds.
+type allowances struct {
+	mu     sync.Mutex
+	byHost map[uint32]*allowance
+}
+
+type allowance struct {
+	mu sync.Mutex
+	// repaidAt is when the host will have saved up all that it can.
+	repaidAt time.Time
+}
+
+func (as *allowances) of(host uint32) *allowance {
+	as.mu.Lock()
+	defer as.mu.Unlock()
+	if as.byHost == nil {
+		as.byHost = map[uint32]*allowance{}
+	}
+	if as.byHost[host] == nil {
+		as.byHost[host] = new(allowance)
+	}
+	return as.byHost[host]
+}
+
+// spend fails, and spends nothing, if the host cannot afford it.
+func (a *allowance) spend(bytes int) error {
+	const most = allowanceMost / allowanceRate * time.Second
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	now := time.Now()
+	debt := max(a.repaidAt.Sub(now), 0) + time.Duration(bytes)*time.Second/allowanceRate
+	if debt > most {
+		return errOverdrawn
+	}
+	a.repaidAt = now.Add(debt)
+	return nil
+}
+
+// A meter charges one session to its host's allowance. It is also the session's
+// link, in order to see the queries: a host does not pay for what it was asked.
+type meter struct {
+	wire.Link
+	*allowance
+	asked atomic.Int64 // queries that have no answer yet
+}
+
+func (m *meter) Queue(frame []byte) {
+	if wire.Holds[*wire.Query](frame) {
+		m.asked.Add(1)
+	}
+	m.Link.Queue(frame)
+}
+
+// screen charges for a frame before it is read, and so before it takes memory.
+func (m *meter) screen(header []byte) error {
+	size, limit := wire.FrameSize(header), largestOther
+	cost := messageCost + size
+	if wire.Holds[*wire.Announce](header) {
+		limit = largestAnnounce
+	} else if wire.Holds[*wire.Answer](header) && m.asked.Load() > 0 {
+		m.asked.Add(-1)
+		limit, cost = largestAnswer, 0
+	}
+	if size > limit {
+		return fmt.Errorf("%w: a frame of kind %d with %d bytes, from a host", wire.ErrMalformed, header[0], size)
+	}
+	return m.spend(cost)
+}
+
+// weigh charges for the work that a message asks for.
+func (m *meter) weigh(message wire.Message) error {
+	switch message := message.(type) {
+	case *wire.Subscribe:
+		if message.On {
+			return m.spend(tableCost)
+		}
+	case *wire.Refresh:
+		if message.Snapshot {
+			return m.spend(tableCost)
+		}
+		return m.spend(refreshCost)
+	}
+	return nil
+}

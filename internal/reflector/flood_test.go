@@ -1,0 +1,147 @@
+package reflector
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"runtime"
+	"runtime/metrics"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// heapRoom is the most that one host may add to the live heap, of this whole process.
+const heapRoom = 96 << 20
+
+// An attack is what a host sends, over and over, in session after session.
+type attack struct {
+	sessions int // at once
+	deaf     bool
+	first    []byte
+	again    func() []byte // nil to stay silent
+}
+
+func frames(times int, messages ...wire.Message) (all []byte) {
+	for _, m := range messages {
+		all = append(all, wire.Encode(m)...)
+	}
+	return slices.Repeat(all, times)
+}
+
+func always(frames []byte) func() []byte { return func() []byte { return frames } }
+
+// unfinished returns a frame that lacks its last byte.
+func unfinished(m wire.Message, size int) []byte {
+	frame := make([]byte, size-1)
+	frame[0] = wire.Encode(m)[0]
+	binary.BigEndian.PutUint32(frame[1:], uint32(size-wire.HeaderSize))
+	return frame
+}
+
+// TestFloods is not parallel, as it weighs the heap.
+func TestFloods(t *testing.T) {
+	r := newRig(t)
+	const routes = 10_000
+	for batch := range routes / api.MaxBatch {
+		var ops []api.Op
+		for i := range api.MaxBatch {
+			ops = append(ops, api.Op{Verb: api.Start, Tenant: "blue", VM: fmt.Sprint("vm", batch, "-", i), Host: "host-2", Address: fmt.Sprintf("10.8.%d.%d", 4*batch+i/250, 1+i%250)})
+		}
+		must(r.client.Batch(t.Context(), ops))
+	}
+
+	open, keys := frames(1, &wire.Open{}), slices.Repeat([]route.Key{route.KeyOf(1, 8<<16+1)}, 4096)
+	empty := slices.Repeat([]route.Host{{ID: 1}}, 4<<20) // four bytes each, and 56 once decoded
+	attacks := map[string]func() attack{
+		"silent sessions":   func() attack { return attack{sessions: 200} },
+		"unfinished frames": func() attack { return attack{sessions: 32, first: unfinished(&wire.Announce{}, largestAnnounce)} },
+		"huge frames":       func() attack { return attack{sessions: 32, first: unfinished(&wire.Answer{}, largestAnswer)} },
+		"frames that swell": func() attack {
+			return attack{sessions: 4, first: open, again: always(frames(1, &wire.Answer{Hosts: empty}))}
+		},
+		"an image": func() attack {
+			return attack{sessions: 4, first: open, again: always(frames(1, &wire.Image{Hosts: empty}))}
+		},
+		"announcements": func() attack {
+			early := slices.Repeat([]route.Placement{{Key: keys[0], Seq: 1 << 20}}, 900_000)
+			return attack{sessions: 1, first: open, again: always(frames(1, &wire.Announce{Routes: early}))}
+		},
+		"small messages": func() attack {
+			return attack{sessions: 1, first: open, again: always(frames(1000, &wire.Barrier{}, &wire.Answer{}, &wire.Progress{}, &wire.Progress{Cursor: route.MaxSeq}))}
+		},
+		"refreshes": func() attack {
+			return attack{sessions: 1, first: open, again: always(frames(10, &wire.Refresh{Keys: keys[:512]}, &wire.Refresh{Keys: keys, Snapshot: true}))}
+		},
+		"snapshots, never read": func() attack {
+			return attack{sessions: 1, deaf: true, first: open, again: always(frames(1, &wire.Subscribe{On: true}, &wire.Progress{Cursor: route.MaxSeq}, &wire.Progress{}))}
+		},
+		"backlogs from everywhere": func() attack {
+			return attack{sessions: 1, first: open, again: func() []byte {
+				return frames(1, &wire.Subscribe{On: true, Cursor: rand.N[route.Seq](routes)}, &wire.Progress{Cursor: route.MaxSeq, Digest: rand.Uint64()})
+			}}
+		},
+	}
+	id := uint32(3)
+	for name, prepare := range attacks {
+		id++ // each begins with a whole allowance
+		r.register(id)
+		a := prepare()
+		before, most := liveHeap(), uint64(0)
+		ctx, cancel := context.WithCancel(t.Context())
+		var attackers sync.WaitGroup
+		for range a.sessions {
+			attackers.Go(func() { a.run(ctx, r, id) })
+		}
+		for end := time.Now().Add(time.Second); time.Now().Before(end); {
+			r.checkFeed()
+			most = max(most, liveHeap())
+		}
+		cancel()
+		attackers.Wait()
+		grown := max(most, before) - before
+		if t.Logf("%s: the heap grew by %d MiB", name, grown>>20); grown > heapRoom {
+			t.Errorf("%s: that is more than %d", name, heapRoom>>20)
+		}
+		runtime.KeepAlive(a)
+	}
+}
+
+func (a attack) run(ctx context.Context, r *rig, id uint32) {
+	for dialer := r.dialer(id); ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		if conn, err := dialer.Dial(ctx, r.roster.Reflectors[0], pki.Reflector, wire.HostProtocol); err == nil {
+			a.session(ctx, conn)
+		}
+	}
+}
+
+func (a attack) session(ctx context.Context, conn net.Conn) {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	if !a.deaf {
+		go io.Copy(io.Discard, conn)
+	}
+	_, err := conn.Write(a.first)
+	if a.again == nil {
+		<-ctx.Done()
+	}
+	for err == nil && ctx.Err() == nil {
+		_, err = conn.Write(a.again())
+	}
+}
+
+func liveHeap() uint64 {
+	runtime.GC()
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	return live[0].Value.Uint64()
+}

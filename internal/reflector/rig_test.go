@@ -1,0 +1,207 @@
+package reflector
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control"
+	"github.com/kestrel-mobile/perch/internal/host"
+	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/node"
+	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/probe"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+var probeKey = []byte("key")
+
+// A rig is a cluster of the real daemons in this process, each with its own
+// loopback IP: a control server, a reflector, and host-1 and host-2. Its tenant
+// blue has the VM web. Host-3 is registered, and left for a test to play.
+type rig struct {
+	*testing.T
+	authority *pki.Authority
+	net       [2]byte
+	roster    roster.Roster // the first
+	client    *api.Client
+	nodes     map[string]*daemon
+}
+
+type daemon struct {
+	dir  *node.Dir
+	log  *logbook
+	stop func() error // returns what its Run did
+}
+
+type logbook struct {
+	mu   sync.Mutex
+	text bytes.Buffer
+}
+
+func (l *logbook) Write(p []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.Write(p)
+}
+
+func (l *logbook) String() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.String()
+}
+
+func (l *logbook) logger() *slog.Logger { return slog.New(slog.NewTextHandler(l, nil)) }
+
+func (r *rig) ip(role pki.Role, id uint32) netip.Addr {
+	first := map[pki.Role]byte{pki.Control: 10, pki.Reflector: 20, pki.Host: 100}[role]
+	return netip.AddrFrom4([4]byte{127, r.net[0], r.net[1], first + byte(id)})
+}
+
+func (r *rig) member(role pki.Role, id uint32) roster.Member {
+	return roster.Member{Name: fmt.Sprint(role, "-", id), ID: id, Addr: netip.AddrPortFrom(r.ip(role, id), 7410).String()}
+}
+
+func (r *rig) credentials(role pki.Role, id uint32) *pki.Credentials {
+	return must(r.authority.Issue(pki.Identity{Role: role, Name: fmt.Sprint(role, "-", id), ID: id}, r.ip(role, id).String()))
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{T: t, authority: must(pki.NewAuthority()), net: [2]byte{byte(200 + rand.N(50)), byte(rand.N(256))}, nodes: map[string]*daemon{}}
+	server := r.member(pki.Control, 1)
+	server.API = netip.AddrPortFrom(r.ip(pki.Control, 1), 7400).String()
+	r.roster = roster.Roster{Version: 1, Controls: roster.Members{server}, Reflectors: roster.Members{r.member(pki.Reflector, 1)}}
+
+	data := t.TempDir()
+	d := r.start(r.create(pki.Control, 1, r.roster), func(ctx context.Context, dir *node.Dir, log *slog.Logger) error {
+		return control.Run(ctx, control.Config{Node: dir, DataDir: data, Listen: server.Addr, API: server.API,
+			FirstToken: intent.HashOf("secret"), ShareBits: 8, CertificateLife: time.Hour, Logger: log})
+	})
+	r.client = must(api.New(api.Config{Servers: []string{"https://" + server.API}, CAFile: filepath.Join(d.dir.Path, pki.AuthorityFile), Token: "secret"}))
+	t.Cleanup(func() { r.client.Close() })
+	r.startReflector(1, r.roster)
+	r.eventually("the control server takes writes", func() bool {
+		_, err := r.client.PutTenant(t.Context(), "blue", "10.0.0.0/12")
+		return err == nil
+	})
+	for id := uint32(1); id <= 3; id++ {
+		r.register(id)
+	}
+	r.startHost(r.create(pki.Host, 1, r.roster))
+	r.startHost(r.create(pki.Host, 2, r.roster))
+	must(r.client.Start(t.Context(), "blue", "web", "host-1"))
+	r.eventually("host-2 reaches web", func() bool { return r.probe(2) == 1 })
+	return r
+}
+
+func (r *rig) register(id uint32) {
+	must(r.client.PutHost(r.Context(), fmt.Sprint("host-", id), id, netip.AddrPortFrom(r.ip(pki.Host, id), 4790).String()))
+}
+
+func (r *rig) create(role pki.Role, id uint32, members roster.Roster) *node.Dir {
+	path := r.TempDir()
+	contents := node.Contents{Credentials: r.credentials(role, id), Roster: members, ProbeKey: probeKey, Address: netip.AddrPortFrom(r.ip(role, id), 4790).String()}
+	if role == pki.Control {
+		contents.Authority = r.authority
+	}
+	if err := node.Create(path, contents); err != nil {
+		r.Fatal(err)
+	}
+	return must(node.Open(path, role))
+}
+
+func (r *rig) start(dir *node.Dir, run func(context.Context, *node.Dir, *slog.Logger) error) *daemon {
+	ctx, cancel := context.WithCancel(context.Background())
+	d, ended := &daemon{dir: dir, log: new(logbook)}, make(chan error, 1)
+	go func() {
+		err := run(ctx, dir, d.log.logger())
+		fmt.Fprintln(d.log, "ended:", err)
+		ended <- err
+	}()
+	d.stop = sync.OnceValue(func() error { cancel(); return <-ended })
+	r.Cleanup(func() {
+		if d.stop(); r.Failed() {
+			r.Logf("%s:\n%.4000s", dir.Name, d.log)
+		}
+	})
+	r.nodes[dir.Name] = d
+	return d
+}
+
+func (r *rig) startReflector(id uint32, members roster.Roster) *daemon {
+	data := r.TempDir()
+	return r.start(r.create(pki.Reflector, id, members), func(ctx context.Context, dir *node.Dir, log *slog.Logger) error {
+		return Run(ctx, Config{Node: dir, DataDir: data, Listen: dir.Address, Logger: log})
+	})
+}
+
+func (r *rig) startHost(dir *node.Dir) *daemon {
+	return r.start(dir, func(ctx context.Context, dir *node.Dir, log *slog.Logger) error {
+		ip := r.ip(pki.Host, dir.ID)
+		return host.Run(ctx, host.Config{Node: dir, Listen: netip.AddrPortFrom(ip, 4790), Probe: netip.AddrPortFrom(ip, 4791), Logger: log})
+	})
+}
+
+func (r *rig) eventually(what string, holds func() bool) {
+	r.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			r.Fatalf("waited in vain until %s", what)
+		}
+	}
+}
+
+func (r *rig) awaitLog(log *logbook, words ...string) {
+	r.Helper()
+	for _, word := range words {
+		r.eventually("a log says "+word, func() bool { return strings.Contains(log.String(), word) })
+	}
+}
+
+// probe returns the host that gets a packet for web from another, or zero.
+func (r *rig) probe(from uint32) uint32 {
+	client := must(probe.NewClient(netip.MustParseAddr("127.0.0.1"), probeKey))
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(r.Context(), 200*time.Millisecond)
+	defer cancel()
+	path, err := client.Trace(ctx, netip.AddrPortFrom(r.ip(pki.Host, from), 4791), 1, netip.MustParseAddr("10.0.0.1"))
+	if err != nil || path[len(path)-1].Result != probe.Delivered {
+		return 0
+	}
+	return path[len(path)-1].Host
+}
+
+// checkFeed moves web there and back. Each move must take effect as soon as is promised.
+func (r *rig) checkFeed() {
+	r.Helper()
+	for _, to := range []uint32{2, 1} {
+		must(r.client.Move(r.Context(), "blue", "web", fmt.Sprint("host-", to)))
+		saved := time.Now()
+		r.eventually("web has moved", func() bool { return r.probe(1) == to && r.probe(2) == to })
+		if took := time.Since(saved); took > 3*time.Second {
+			r.Errorf("a move took %v", took)
+		}
+	}
+}
+
+func (r *rig) awaitConverged() {
+	r.Helper()
+	seq := must(r.client.Status(r.Context())).Seq
+	r.eventually("the fleet has converged", func() bool { return must(r.client.Status(r.Context())).ConvergedSeq >= seq })
+}

@@ -1,0 +1,73 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+const (
+	lagInterval = time.Second
+	// lagLimit is how many intervals a host may keep a change from converging.
+	// That is far beyond any that is honest, and has a feed.
+	lagLimit = 10
+)
+
+// laggards finds the hosts that speak, and answer their assignments, and yet keep
+// changes from converging: by never settling, or by never announcing a route,
+// for which all others then wait. Such a host is not heard, so that it goes down.
+type laggards struct {
+	nextAt time.Duration
+	marks  [lagLimit]mark // oldest first
+	// owing has the routes that each host had yet to announce at the oldest mark.
+	owing map[route.HostID][]route.Route
+}
+
+// A mark is how far things had come, while the reflector was informed.
+type mark struct {
+	offered route.Seq
+	settled route.Seq // by most hosts, so that a fleet that is slow as a whole loses none
+}
+
+// beatLaggards begins afresh whenever the reflector is not informed: hosts may then know better.
+func (r *Relay) beatLaggards() {
+	l := &r.laggards
+	if !r.feed.warm || !r.verdicts.Informed {
+		*l = laggards{}
+		return
+	} else if r.now < l.nextAt {
+		return
+	}
+	l.nextAt = r.now + lagInterval
+
+	var settled []route.Seq
+	for h := range r.eachHost {
+		settled = append(settled, h.progress.Settled)
+	}
+	copy(l.marks[:], l.marks[1:])
+	l.marks[lagLimit-1] = mark{r.offered(), min(median(settled), r.offered())}
+	l.owing = r.rib.OwedUpTo(l.marks[0].offered)
+}
+
+// lags reports whether a host holds up what was done lagLimit ago.
+func (r *Relay) lags(h *hostSession) bool {
+	l := &r.laggards
+	for owing := l.owing[h.id]; len(owing) > 0; owing = l.owing[h.id] {
+		if r.rib.Owes(owing[0]) {
+			return true
+		}
+		l.owing[h.id] = owing[1:]
+	}
+	// When the median has fallen back, a route is owed to all, and none is to blame.
+	return h.progress.Settled < min(l.marks[0].settled, l.marks[lagLimit-1].settled)
+}
+
+// median sorts values. Of two in the middle it returns the higher, and of none zero.
+func median[T route.Seq | int](values []T) T {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
+}
