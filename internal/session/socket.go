@@ -70,7 +70,7 @@ func (s *socket) Read(p []byte) (int, error) {
 		if s.shaken >= handshakeBytes {
 			return 0, errLongHandshake
 		}
-		n, err := s.Conn.Read(p)
+		n, err := s.Conn.Read(p[:min(len(p), handshakeBytes-s.shaken)])
 		s.shaken += n
 		return n, err
 	}

@@ -80,6 +80,13 @@ func TestATruncatedMessageIsMalformed(t *testing.T) {
 	}
 }
 
+func TestAnAnswerCannotSwellWithoutBound(t *testing.T) {
+	frame := Encode(&Answer{Hosts: slices.Repeat([]route.Host{{ID: 1}}, int(route.MaxHost)+1)})
+	if _, err := new(Decoder).Decode(frame); !errors.Is(err, ErrMalformed) {
+		t.Errorf("more hosts than there can be: %v", err)
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	for _, m := range samples() {
 		frame := Encode(m)
