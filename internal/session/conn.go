@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/wire"
@@ -18,6 +20,7 @@ const (
 	chunkSize   = 32 << 10 // encrypted at a time, so a stalled session holds no more than this
 	bufferSize  = 1 << 10  // what a session reads into, between large frames
 	smallRecord = 512
+	lastWords   = 100 * time.Millisecond
 )
 
 // ErrBacklog ends a session whose peer has stopped reading.
@@ -50,7 +53,7 @@ type Conn struct {
 	mu       sync.Mutex
 	queue    [][]byte // frames, which may be shared with other sessions and are never changed
 	flushing bool     // one goroutine is writing, and will also write what is queued meanwhile
-	cause    error    // why this end closed
+	cause    error    // why this end closed, or will once its queue is written
 	joined   []byte   // for the goroutine that is flushing
 	backlog  atomic.Int64
 }
@@ -145,6 +148,9 @@ func (c *Conn) nextChunk() []byte {
 		if c.flushing = false; cap(c.joined) > bufferSize {
 			c.joined = nil
 		}
+		if c.cause != nil {
+			c.socket.Close()
+		}
 		return nil
 	}
 	chunk, taken := c.queue[0], 1
@@ -232,12 +238,19 @@ func (c *Conn) fill(size int) error {
 // Close ends the session at once, without a word.
 func (c *Conn) Close() { c.fail(net.ErrClosed) }
 
-// Abort ends the session, and tells the peer why if that takes no waiting.
+// Abort ends the session, and tells the peer why. It does not wait: if another
+// goroutine is writing, that one closes the socket, or else a timer soon does.
 func (c *Conn) Abort(cause error) { c.refuse(cause) }
 
 func (c *Conn) refuse(cause error) error {
-	c.Send(&wire.Notification{Reason: cause.Error()})
-	return c.fail(cause)
+	c.Queue(wire.Encode(&wire.Notification{Reason: cause.Error()}))
+	c.mu.Lock()
+	c.cause = cmp.Or(c.cause, cause)
+	cause = c.cause
+	c.mu.Unlock()
+	c.Flush()
+	time.AfterFunc(lastWords, c.Close)
+	return cause
 }
 
 // fail closes the socket, and returns the first cause that there was.
