@@ -35,6 +35,8 @@ failed or was guessed wrong. An option that lost names the commit that still has
 |---|---|
 | [status.md](status.md) | What "behind" means; finding faults without waking hosts; nodes that run and are wrong |
 | [enrolment.md](enrolment.md) | Renewal that keeps the key; repeats of a join; why a freed block needs no quarantine |
+| [roster-and-floor.md](roster-and-floor.md) | Why an old roster cannot take a host back; the lobby; three ways to a block's last owner |
+| [hostile-hosts.md](hostile-hosts.md) | Seven attacks that worked, and the allowance |
 
 | Checking | |
 |---|---|

@@ -1,9 +1,13 @@
 package reflector
 
 import (
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/json"
 	"strings"
 	"testing"
 
+	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/roster"
@@ -11,30 +15,36 @@ import (
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
-// relist stands in for the store, which would take each step by consensus.
-func (r *rig) relist(version uint64, reflectors ...uint32) roster.Roster {
-	next := roster.Roster{Version: version, Controls: r.roster.Controls}
-	for _, id := range reflectors {
-		next.Reflectors = append(next.Reflectors, r.member(pki.Reflector, id))
-	}
-	if err := r.nodes["control-1"].dir.Offer(next); err != nil {
+// enrol puts reflector-2 in the roster, and returns that.
+func (r *rig) enrol() (members roster.Roster) {
+	_, secret, err := r.client.CreateToken(r.Context(), "invitation", api.Grant{Role: api.Invited, Joins: "reflector", TTLSeconds: 60})
+	if err != nil {
 		r.Fatal(err)
 	}
-	return next
+	guest := r.newClient(secret)
+	m, csr := r.member(pki.Reflector, 2), must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{}, must(pki.NewKey())))
+	joined := must(guest.Join(r.Context(), api.JoinRequest{Name: m.Name, Address: m.Addr, CSR: csr}))
+	if err := json.Unmarshal(joined.Roster, &members); err != nil {
+		r.Fatal(err)
+	}
+	return members
 }
 
 func TestHostsFollowTheRoster(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
-	saved := func(name string) uint64 {
+	saved := func(name string) bool {
 		members, _ := must(node.Open(r.nodes[name].dir.Path, pki.Host)).Roster()
-		return members.Version
+		return members.Reflectors.Counted().HasID(2)
 	}
-	r.startReflector(2, r.relist(100, 1, 2))
-	r.eventually("the hosts have saved it", func() bool { return saved("host-1") == 100 && saved("host-2") == 100 })
+	r.startReflector(2, r.enrol())
+	r.eventually("the hosts have saved it", func() bool { return saved("host-1") && saved("host-2") })
 	r.checkFeed()
 
-	r.relist(101, 2)
+	r.eventually("reflector-1 is removed", func() bool {
+		_, err := r.client.RemoveMember(t.Context(), "reflector-1") // which waits its turn
+		return err == nil
+	})
 	r.checkFeed()
 	r.awaitLog(r.nodes["reflector-1"].log, "ended: reflector-1 has been removed")
 	r.checkFeed()
@@ -47,7 +57,7 @@ func TestHostsFollowTheRoster(t *testing.T) {
 		if role == pki.Control {
 			conn.Send(&wire.Open{})
 		}
-		if why := refusal(conn, nil); !strings.Contains(why, "reflector-1 is not in version 101") {
+		if why := refusal(conn, nil); !strings.Contains(why, "reflector-1 is not in version") {
 			t.Errorf("%s ended its session with %q", to.Name, why)
 		}
 	}
@@ -92,7 +102,7 @@ func TestAMismatchOfVersionsIsInBothLogs(t *testing.T) {
 	defer newer.Close()
 	newer.LogTo(log.logger())
 	newer.Listener("perch-host/99", pki.Host)
-	r.relist(100, 1, 2)
+	r.enrol()
 	r.awaitLog(r.nodes["host-1"].log, "reflector-2", "perch-host/99", wire.HostProtocol, advice)
 	r.awaitLog(log, "perch-host/99", wire.HostProtocol, advice)
 

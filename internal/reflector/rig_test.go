@@ -89,12 +89,11 @@ func newRig(t *testing.T) *rig {
 	r.roster = roster.Roster{Version: 1, Controls: roster.Members{server}, Reflectors: roster.Members{r.member(pki.Reflector, 1)}}
 
 	data := t.TempDir()
-	d := r.start(r.create(pki.Control, 1, r.roster), func(ctx context.Context, dir *node.Dir, log *slog.Logger) error {
+	r.start(r.create(pki.Control, 1, r.roster), func(ctx context.Context, dir *node.Dir, log *slog.Logger) error {
 		return control.Run(ctx, control.Config{Node: dir, DataDir: data, Listen: server.Addr, API: server.API,
 			FirstToken: intent.HashOf("secret"), ShareBits: 8, CertificateLife: time.Hour, Logger: log})
 	})
-	r.client = must(api.New(api.Config{Servers: []string{"https://" + server.API}, CAFile: filepath.Join(d.dir.Path, pki.AuthorityFile), Token: "secret"}))
-	t.Cleanup(func() { r.client.Close() })
+	r.client = r.newClient("secret")
 	r.startReflector(1, r.roster)
 	r.eventually("the control server takes writes", func() bool {
 		_, err := r.client.PutTenant(t.Context(), "blue", "10.0.0.0/12")
@@ -108,6 +107,13 @@ func newRig(t *testing.T) *rig {
 	must(r.client.Start(t.Context(), "blue", "web", "host-1"))
 	r.eventually("host-2 reaches web", func() bool { return r.probe(2) == 1 })
 	return r
+}
+
+func (r *rig) newClient(token string) *api.Client {
+	ca := filepath.Join(r.nodes["control-1"].dir.Path, pki.AuthorityFile)
+	client := must(api.New(api.Config{Servers: []string{"https://" + r.roster.Controls[0].API}, CAFile: ca, Token: token}))
+	r.Cleanup(func() { client.Close() })
+	return client
 }
 
 func (r *rig) register(id uint32) {
