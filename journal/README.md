@@ -20,6 +20,7 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [reflector-memory.md](reflector-memory.md) | A buffer in TLS that never shrinks, and what else grows |
 | [many-machines.md](many-machines.md) | What only separate machines showed |
 | [tail.md](tail.md) | Three causes of late changes on separate machines, and a pace that failed |
+| [monitoring.md](monitoring.md) | Time to last host in production, metrics from a small agent, and a leader that hands over |
 | [admission.md](admission.md) | Writes are paced by what hosts confirm |
 
 | Storage | |

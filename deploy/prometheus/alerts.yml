@@ -13,6 +13,7 @@ groups:
           advice: >-
             Packets still flow. Run 'perch status': it says which servers are missing, and whom the
             others wait for. Bring those back. If they are gone for good, read docs/store.md first.
+            If it says that all is well, Prometheus cannot scrape them: check its token.
 
       - alert: PerchNoReflector
         expr: max(perch_reflectors_heard) == 0

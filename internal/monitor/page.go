@@ -30,9 +30,9 @@ func NewPage(self *node.Dir, ready bool) *Page {
 	p.Gauge("perch_certificate_expiry_timestamp_seconds", "When this node's certificate expires.", float64(self.Certificate().Leaf.NotAfter.Unix()))
 	p.Gauge("perch_certificate_renewal_timestamp_seconds", "When this node begins to ask for a new one.", float64(self.RenewAt().Unix()))
 	members, _ := self.Roster()
-	p.Family("perch_members", "gauge", "How many the cluster has, as far as this node knows.")
-	p.Sample(`perch_members{role="control"}`, float64(len(members.Controls)))
-	p.Sample(`perch_members{role="reflector"}`, float64(len(members.Reflectors)))
+	p.Family("perch_members", "gauge", "How many have finished joining, as far as this node knows.")
+	p.Sample(`perch_members{role="control"}`, float64(len(members.Controls.Counted())))
+	p.Sample(`perch_members{role="reflector"}`, float64(len(members.Reflectors.Counted())))
 
 	var used syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used) // fails only for a bad argument
