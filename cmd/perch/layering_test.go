@@ -16,7 +16,7 @@ var layers = [][]string{
 	{"internal/route", "internal/roster", "internal/wire"},
 	pure,
 	{"internal/pki", "internal/node", "internal/port", "internal/settings", "internal/monitor", "internal/session", "internal/renew", "internal/disk", "internal/link", "internal/store", "internal/witness", "internal/dataplane"},
-	{"internal/control", "internal/console", "internal/reflector", "internal/host", "internal/sim"},
+	{"internal/backup", "internal/control", "internal/console", "internal/reflector", "internal/host", "internal/sim"},
 	outside,
 	{"cmd", "internal/enrol", "bench", "deploy", "internal/planted"},
 }

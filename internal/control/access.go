@@ -72,6 +72,7 @@ var audiences = map[string]audience{
 	"PUT /v1/hosts/{host}":        admins,
 	"DELETE /v1/hosts/{host}":     admins,
 	"DELETE /v1/members/{name}":   admins,
+	"GET /v1/backup":              admins,
 	"GET /v1/tokens":              admins,
 	"PUT /v1/tokens/{name}":       admins,
 	"DELETE /v1/tokens/{name}":    admins,

@@ -57,6 +57,7 @@ func (s *server) handler() http.Handler {
 	s.addReads(v1)
 	s.addMembers(v1)
 	s.addLooks(v1)
+	s.addBackup(v1)
 	s.addSearch(v1)
 	mux.HandleFunc("GET /{$}", console.Serve)
 	mux.HandleFunc("GET /console/{file}", console.Serve)
