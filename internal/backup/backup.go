@@ -1,5 +1,5 @@
-// Package backup takes a copy of what the control servers hold, and begins a new
-// epoch from one. docs/operations.md says when to do which.
+// Package backup takes a copy of what the control servers hold, and reads one
+// back for package enrol to restore.
 package backup
 
 import (
@@ -55,10 +55,10 @@ func Save(path string, b api.Backup) error {
 // Contents is a backup that has been read and found sound.
 type Contents struct {
 	api.BackupInfo
-	state     *intent.State
-	roster    roster.Roster
-	authority *pki.Authority
-	probeKey  []byte
+	State     *intent.State
+	Roster    roster.Roster
+	Authority *pki.Authority
+	ProbeKey  []byte
 }
 
 // Open reads all of a backup, and changes nothing.
@@ -74,11 +74,11 @@ func Open(path string) (*Contents, error) {
 	if err := b.Verify(); err != nil {
 		return nil, fmt.Errorf("%s: %w. Nothing was changed", path, err)
 	}
-	c := &Contents{BackupInfo: b.BackupInfo, probeKey: b.Files[node.ProbeKeyFile]}
+	c := &Contents{BackupInfo: b.BackupInfo, ProbeKey: b.Files[node.ProbeKeyFile]}
 	var stateErr, authorityErr error
-	c.state, stateErr = intent.Restore(bytes.NewReader(b.Files[intentFile]))
-	c.authority, authorityErr = pki.ParseAuthority(b.Files[pki.AuthorityFile], b.Files[pki.AuthorityKeyFile])
-	if err := errors.Join(stateErr, authorityErr, json.Unmarshal(b.Files[node.RosterFile], &c.roster)); err != nil {
+	c.State, stateErr = intent.Restore(bytes.NewReader(b.Files[intentFile]))
+	c.Authority, authorityErr = pki.ParseAuthority(b.Files[pki.AuthorityFile], b.Files[pki.AuthorityKeyFile])
+	if err := errors.Join(stateErr, authorityErr, json.Unmarshal(b.Files[node.RosterFile], &c.Roster)); err != nil {
 		return nil, fmt.Errorf("%s is whole, but this Perch cannot read it (%w). Nothing was changed: use the Perch that wrote it", path, err)
 	}
 	return c, nil

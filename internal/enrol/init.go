@@ -1,5 +1,5 @@
-// Package enrol makes a machine a node: the first of a new cluster, or one that
-// joins with an invitation.
+// Package enrol makes a machine a node: the first of a new cluster, one that
+// joins with an invitation, or the first after a restore.
 package enrol
 
 import (
@@ -50,30 +50,40 @@ func Init(o Options, settings string) (Node, error) {
 	if err := node.Vacant(o.Dir); err != nil {
 		return Node{}, err
 	}
-	if _, err := os.Lstat(settings); err == nil {
-		return Node{}, fmt.Errorf("%s holds the token for another cluster, and is left as it is: delete it if that cluster is gone, or name another --config", settings)
-	}
-	if err := node.Writable(filepath.Dir(settings), "--config"); err != nil {
-		return Node{}, err
-	}
 	authority, err := pki.NewAuthority()
+	if err == nil {
+		err = vacantSettings(settings, authority)
+	}
 	if err != nil {
 		return Node{}, err
 	}
 	self.ID = 1
 	members, probeKey := roster.Roster{Version: 1, Controls: roster.Members{self}}, make([]byte, 32)
 	rand.Read(probeKey)
+	return found(o.Dir, settings, authority, members, probeKey)
+}
 
+// vacantSettings fails unless a cluster's client settings can go in a file.
+func vacantSettings(path string, authority *pki.Authority) error {
+	if old, err := cli.LoadSettings(path); !errors.Is(err, os.ErrNotExist) && old.CA != string(authority.PEM()) {
+		return fmt.Errorf("%s holds the token for another cluster, and is left as it is: delete it if that cluster is gone, or name another --config", path)
+	}
+	return node.Writable(filepath.Dir(path), "--config")
+}
+
+// found writes the directory of a roster's one control server, and the settings of a new admin.
+func found(dir, settings string, authority *pki.Authority, members roster.Roster, probeKey []byte) (Node, error) {
 	// The settings come first: a cluster whose token was lost is worse than a token for none.
-	admin := cli.Settings{Directory: api.Directory{Version: 1, Servers: []string{"https://" + self.API}}, CA: string(authority.PEM()), Token: api.NewSecret()}
+	self := members.Controls[0]
+	admin := cli.Settings{Directory: api.Directory{Version: members.Version, Servers: []string{"https://" + self.API}}, CA: string(authority.PEM()), Token: api.NewSecret()}
 	if err := admin.Save(settings); err != nil {
 		return Node{}, err
 	}
 	firstToken := map[string][]byte{node.FirstTokenFile: []byte(api.HashSecret(admin.Token) + "\n")}
-	if err := node.CreateControl(o.Dir, authority, members, probeKey, firstToken); err != nil {
+	if err := node.CreateControl(dir, authority, members, probeKey, firstToken); err != nil {
 		return Node{}, errors.Join(err, os.Remove(settings))
 	}
-	made := describe(o.Dir, pki.Identity{Role: pki.Control, Name: self.Name, ID: self.ID}, self.Addr)
+	made := describe(dir, pki.Identity{Role: pki.Control, Name: self.Name, ID: self.ID}, self.Addr)
 	made.Client = settings
 	return made, nil
 }

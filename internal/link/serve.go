@@ -156,3 +156,19 @@ func accept(ctx context.Context, ep *session.Endpoint, rosters roster.Holder, pr
 		})
 	}
 }
+
+// AskRoster returns a member's roster, which it gives even to a control server
+// that is not in it.
+func AskRoster(ctx context.Context, from session.Dialer, to roster.Member, role pki.Role, protocol string) (r roster.Roster, err error) {
+	conn, err := from.Dial(ctx, to, role, protocol)
+	if err != nil {
+		return r, err
+	}
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(abandonAfter))
+	var reply Greeting
+	if err = rpc.NewClient(conn).Call(pingerName+".Ping", Greeting{}, &reply); reply.Roster != nil {
+		r = *reply.Roster
+	}
+	return r, err
+}

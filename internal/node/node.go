@@ -131,6 +131,18 @@ func (d *Dir) Offer(r roster.Roster) error {
 	return WriteFile(filepath.Join(d.Path, RosterFile), EncodeRoster(r))
 }
 
+// ReadRoster reads some node's RosterFile.
+func ReadRoster(path string) (r roster.Roster, err error) {
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = errors.Join(json.Unmarshal(text, &r), r.Check())
+	}
+	if err != nil {
+		return r, fmt.Errorf("cannot use %s (%w): name the %s in a node's directory", path, err, RosterFile)
+	}
+	return r, nil
+}
+
 // EncodeRoster returns the contents of a RosterFile.
 func EncodeRoster(r roster.Roster) []byte {
 	text, _ := json.MarshalIndent(r, "", "  ") // it has only strings and numbers

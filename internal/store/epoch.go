@@ -3,8 +3,11 @@ package store
 // An epoch begins whenever confirmed writes may have been given up: at a restore
 // and at an override. It is the high half of Raft's term, so all that was
 // stored or witnessed in an earlier one yields to it with no rule of its own.
+// A restore does the same to the roster's version.
 const epochShift = 32
 
-func epochOf(term uint64) uint64 { return term >> epochShift }
+// EpochOf returns the epoch of a term, or the last restore's of a roster's version.
+func EpochOf(term uint64) uint64 { return term >> epochShift }
 
-func firstTerm(epoch uint64) uint64 { return epoch << epochShift }
+// FirstOf returns the first term of an epoch.
+func FirstOf(epoch uint64) uint64 { return epoch << epochShift }

@@ -109,7 +109,7 @@ func (r *replica) Apply(entry *raft.Log) any {
 	if entry.Index <= r.position().Index {
 		return Outcome{} // a new node is replaying what an earlier one applied
 	}
-	if epoch := epochOf(entry.Term); epoch > epochOf(r.position().Term) {
+	if epoch := EpochOf(entry.Term); epoch > EpochOf(r.position().Term) {
 		r.machine.BeginEpoch(epoch)
 	}
 	out := Outcome{Fate: refused}

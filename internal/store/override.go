@@ -48,7 +48,7 @@ func (n *node) overridden(result finding) (floor guard.Mark, ok bool) {
 		return floor, false
 	}
 	heard, floor := result.floor, result.ofServers
-	floor.Term = firstTerm(epochOf(heard.Term) + 1)
+	floor.Term = FirstOf(EpochOf(heard.Term) + 1)
 	n.store.logger.Error("the operator has overridden the guard: confirmed writes may be lost", "keeping", floor.Last, "witnessed", heard.Last)
 	return floor, true
 }

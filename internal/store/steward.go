@@ -178,7 +178,7 @@ func (n *node) await(ctx context.Context, job func() error) error {
 }
 
 func overriddenSince(mark guard.Mark, latest *seating) bool {
-	return epochOf(mark.Term) > epochOf(latest.at.Term)
+	return EpochOf(mark.Term) > EpochOf(latest.at.Term)
 }
 
 // stopIfWentBack catches a server that has started as a cluster of one, and then

@@ -37,7 +37,8 @@ var (
 )
 
 const (
-	protocol = "perch-store/1"
+	// Protocol is what control servers speak to each other.
+	Protocol = "perch-store/1"
 	// retryEvery paces whatever has failed and is tried again.
 	retryEvery = 20 * time.Millisecond
 	// reopenEvery paces the attempts to use a disk that has failed.
@@ -93,14 +94,14 @@ func Open(cfg Config, machine Machine) (*Store, error) {
 	s.ctx, s.close = context.WithCancelCause(context.Background())
 	s.leader.set(leadership{})
 	s.setWaiting("starting")
-	s.mesh = link.NewMesh(s.ctx, cfg.Endpoint, cfg.Rosters, map[pki.Role]string{pki.Control: protocol, pki.Reflector: witness.Protocol})
+	s.mesh = link.NewMesh(s.ctx, cfg.Endpoint, cfg.Rosters, map[pki.Role]string{pki.Control: Protocol, pki.Reflector: witness.Protocol})
 
 	first, err := openNode(s)
 	if err != nil {
 		s.close(err)
 		return nil, err
 	}
-	s.workers.Go(func() { link.Serve(s.ctx, cfg.Endpoint, cfg.Rosters, protocol, service{s}) })
+	s.workers.Go(func() { link.Serve(s.ctx, cfg.Endpoint, cfg.Rosters, Protocol, service{s}) })
 	s.workers.Go(s.mesh.ServeDetours)
 	s.workers.Go(s.stopOnceRemoved)
 	s.workers.Go(func() { s.run(first) })

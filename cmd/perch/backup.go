@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/backup"
+	"github.com/kestrel-mobile/perch/internal/cli"
+	"github.com/kestrel-mobile/perch/internal/enrol"
+	"github.com/kestrel-mobile/perch/internal/node"
+)
+
+func backupCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Save all that the control servers hold in a new file",
+		Long: `Save all that the control servers hold in a new file: tenants, hosts, VMs, tokens,
+and the CA with its key. Keep it as secret as the servers. Writes go on meanwhile.`,
+		Example: "  perch backup perch-2027-01-04.backup",
+		Args:    exactly(1),
+	}
+	return clientCommand(cmd, func(ctx context.Context, c *cli.Cluster, args []string) (api.BackupInfo, error) {
+		b, err := c.Backup(ctx)
+		if err != nil {
+			return api.BackupInfo{}, err
+		}
+		return b.BackupInfo, backup.Save(args[0], b)
+	}, func(w io.Writer, info api.BackupInfo) {
+		fmt.Fprintf(w, "Saved %s.\nThe file holds the CA's key, so keep it secret.\n", describeBackup(info))
+	})
+}
+
+func restoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore FILE --name NAME --address IP",
+		Short: "Make this machine the one control server of a cluster that has lost its own",
+		Long: `Make this machine the one control server of a cluster that has lost its own, with
+the state in a backup. All that was saved since is given up. Reflectors and hosts
+keep running, and go back to that state once the new server starts.
+
+It refuses while an old control server runs, starts nothing, and overwrites no node.`,
+		Example: "  perch restore perch-2027-01-04.backup --name control-5 --address 10.0.0.5\n  perch restore perch-2027-01-04.backup --check",
+		Args:    exactly(1),
+	}
+	var o enrol.Restoration
+	self, out, flags := nodeFlags(cmd), outputFlag(cmd), cmd.Flags()
+	flags.StringVar(&o.DataDir, "data-dir", node.DefaultDataDir, "the empty `DIR` to put the state in")
+	flags.StringSliceVar(&o.Forget, "forget", nil, "remove the reflector with this `NAME`, which is gone for good")
+	rosterFile := flags.String("roster", "", "a host's or reflector's roster.json `FILE`, if the backup's reflectors have been replaced")
+	settings := flags.String("config", "", "write the client settings to this `FILE`, not ~/.config/perch/client.json ($PERCH_CONFIG)")
+	check := flags.Bool("check", false, "only read the backup, and say what it holds")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		contents, err := backup.Open(args[0])
+		if err != nil {
+			return err
+		}
+		if *check {
+			return out.print(contents.BackupInfo, func(w io.Writer) { fmt.Fprintf(w, "It is sound, and has %s.\n", describeBackup(contents.BackupInfo)) })
+		}
+		if *rosterFile != "" {
+			if o.Roster, err = node.ReadRoster(*rosterFile); err != nil {
+				return err
+			}
+		}
+		o.Options, o.Settings = *self, cli.SettingsPath(*settings)
+		made, epoch, err := enrol.Restore(cmd.Context(), contents, o)
+		if err != nil {
+			return err
+		}
+		result := struct {
+			enrol.Node
+			Epoch  int            `json:"epoch"`
+			Backup api.BackupInfo `json:"backup"`
+		}{made, int(epoch), contents.BackupInfo}
+		return out.print(result, func(w io.Writer) {
+			fmt.Fprintf(w, "Restored %s.\n%s is the one control server of epoch %d.\n\nStart it:\n  %s\n", describeBackup(result.Backup), made.Name, epoch, made.Run)
+			fmt.Fprintf(w, `Then:
+  - invite more control servers;
+  - repeat the starts, moves and stops since the backup;
+  - revoke the tokens, and remove the hosts, that you had since: they are back;
+  - join the hosts that came since afresh.
+
+%s now leads to the new server, with a new admin's token.
+`, made.Client)
+		})
+	}
+	return cmd
+}
+
+func describeBackup(b api.BackupInfo) string {
+	return fmt.Sprintf("%d tenants, %d hosts and %d VMs, as of seq %d at %s", b.Tenants, b.Hosts, b.VMs, b.Seq, b.Taken.Local().Format(time.DateTime))
+}

@@ -1,0 +1,161 @@
+package enrol
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+
+	"github.com/kestrel-mobile/perch/internal/backup"
+	"github.com/kestrel-mobile/perch/internal/link"
+	"github.com/kestrel-mobile/perch/internal/node"
+	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/session"
+	"github.com/kestrel-mobile/perch/internal/store"
+	"github.com/kestrel-mobile/perch/internal/witness"
+)
+
+// Restoration describes the control server that a backup is to become.
+type Restoration struct {
+	Options
+	DataDir  string
+	Settings string        // the client's file
+	Roster   roster.Roster // another node's, which may be newer than the backup's
+	Forget   []string      // reflectors that are gone for good
+}
+
+// Restore writes the directories of one control server, which takes the place
+// of all the old ones in a new epoch. The reflectors and hosts stay.
+func Restore(ctx context.Context, c *backup.Contents, o Restoration) (Node, route.Epoch, error) {
+	self, err := o.member(pki.Control)
+	if err == nil {
+		err = cmp.Or(node.Vacant(o.Dir), vacantData(o.DataDir), vacantSettings(o.Settings, c.Authority))
+	}
+	if err != nil {
+		return Node{}, 0, err
+	}
+	last, err := lastRoster(ctx, c, o)
+	if err != nil {
+		return Node{}, 0, err
+	}
+	// Should a reflector have witnessed a later epoch, the new server finds that
+	// out as it starts, like any other with an old disk.
+	epoch := max(uint64(c.State.Epoch()), store.EpochOf(last.Version)) + 1
+	if epoch > uint64(route.MaxEpoch) {
+		return Node{}, 0, fmt.Errorf("this cluster has had all of its %d epochs: make a new one with 'perch init'", route.MaxEpoch)
+	}
+	members, err := succeed(last, self, o.Forget, epoch)
+	if err != nil {
+		return Node{}, 0, err
+	}
+
+	c.State.BeginEpoch(route.Epoch(epoch))
+	var made Node
+	if err = store.Seed(o.DataDir, members, c.State.Snapshot()); err == nil {
+		made, err = found(o.Dir, o.Settings, c.Authority, members, c.ProbeKey)
+	}
+	if err != nil {
+		return made, 0, errors.Join(err, store.Unseed(o.DataDir))
+	}
+	if made.Run = "perch control"; o.Dir != node.DefaultDir || o.DataDir != node.DefaultDataDir {
+		made.Run += " --node-dir " + o.Dir + " --data-dir " + o.DataDir
+	}
+	return made, route.Epoch(epoch), nil
+}
+
+func vacantData(dir string) error {
+	if files, _ := os.ReadDir(dir); slices.ContainsFunc(files, func(f os.DirEntry) bool { return f.Name() != "lost+found" }) {
+		return fmt.Errorf("%s is not empty, and is left as it is: move it aside, or name another --data-dir", dir)
+	}
+	return node.Writable(dir, "--data-dir")
+}
+
+// lastRoster asks the reflectors who the members were at the end, and makes sure
+// that no control server is left: a restore would take the fleet away from it.
+func lastRoster(ctx context.Context, c *backup.Contents, o Restoration) (roster.Roster, error) {
+	credentials, err := c.Authority.Issue(pki.Identity{Role: pki.Control, Name: o.Name, ID: 1})
+	if err != nil {
+		return roster.Roster{}, err
+	}
+	dialer, newest := session.Dialer{Credentials: credentials}, newer(c.Roster, o.Roster)
+	for {
+		asked := newest
+		running, _, heard := askAll(ctx, dialer, asked.Controls, pki.Control, store.Protocol)
+		if len(running) > 0 {
+			return heard, fmt.Errorf("the cluster still has control servers that run (%s), and a restore would give up all that was saved since the backup. "+
+				"Nothing was changed: see 'perch status', or stop them first", running)
+		}
+		_, silent, heard := askAll(ctx, dialer, asked.Reflectors.Counted(), pki.Reflector, witness.Protocol)
+		if newest = newer(asked, heard); newest.Version > asked.Version {
+			continue
+		}
+		if silent = slices.DeleteFunc(silent, func(m roster.Member) bool { return slices.Contains(o.Forget, m.Name) }); len(silent) > 0 {
+			return newest, fmt.Errorf("some reflectors do not answer (%s), and may know of a later epoch. Nothing was changed: start them, "+
+				"or name those that are gone for good with --forget. If they were replaced since the backup, give any host's roster.json with --roster", silent)
+		}
+		return newest, nil
+	}
+}
+
+func askAll(ctx context.Context, dialer session.Dialer, members roster.Members, role pki.Role, protocol string) (answered, silent roster.Members, newest roster.Roster) {
+	rosters, errs := make([]roster.Roster, len(members)), make([]error, len(members))
+	var askers sync.WaitGroup
+	for i, m := range members {
+		askers.Go(func() { rosters[i], errs[i] = link.AskRoster(ctx, dialer, m, role, protocol) })
+	}
+	askers.Wait()
+	for i, m := range members {
+		if errs[i] != nil {
+			silent = append(silent, m)
+		} else {
+			answered, newest = append(answered, m), newer(newest, rosters[i])
+		}
+	}
+	return answered, silent, newest
+}
+
+func newer(a, b roster.Roster) roster.Roster {
+	if b.Version > a.Version {
+		return b
+	}
+	return a
+}
+
+// succeed returns the first roster of an epoch. Every earlier control server is
+// removed in it, so one that comes back is refused.
+func succeed(last roster.Roster, self roster.Member, forget []string, epoch uint64) (roster.Roster, error) {
+	if _, taken := last.Find(self.Name); taken || last.Removed(self.Name) {
+		return last, fmt.Errorf("the cluster has had a member named %s, and a name is not used twice: give another --name", self.Name)
+	}
+	for _, name := range forget {
+		if last.Reflectors.Index(name) < 0 {
+			return last, fmt.Errorf("there is no reflector named %s to forget: there are %s", name, last.Reflectors)
+		}
+	}
+	next := roster.Roster{Version: store.FirstOf(epoch), RemovedControls: last.RemovedControls, RemovedReflectors: last.RemovedReflectors}
+	for _, m := range last.Controls {
+		m.State = roster.Full
+		next.RemovedControls = append(next.RemovedControls, m)
+	}
+	for _, m := range last.Reflectors {
+		if m.State != roster.Joining {
+			m.State = roster.Full
+		}
+		if slices.Contains(forget, m.Name) {
+			m.State = roster.Full
+			next.RemovedReflectors = append(next.RemovedReflectors, m)
+		} else {
+			next.Reflectors = append(next.Reflectors, m)
+		}
+	}
+	for _, m := range next.RemovedControls {
+		self.ID = max(self.ID, m.ID+1)
+	}
+	next.Controls = roster.Members{self}
+	return next, nil
+}

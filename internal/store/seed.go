@@ -1,0 +1,35 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/hashicorp/go-hclog"
+	"github.com/hashicorp/raft"
+
+	"github.com/kestrel-mobile/perch/internal/guard"
+	"github.com/kestrel-mobile/perch/internal/roster"
+)
+
+// Seed writes the data directory of a server that begins an epoch alone, with a
+// machine's snapshot. The roster's version must be FirstOf that epoch.
+func Seed(dir string, members roster.Roster, state io.WriterTo) error {
+	snapshots, err := raft.NewFileSnapshotStoreWithLogger(dir, 1, hclog.NewNullLogger())
+	if err != nil {
+		return err
+	}
+	at := guard.Position{Term: members.Version, Index: 1}
+	sink, err := snapshots.Create(raft.SnapshotVersionMax, at.Index, at.Term, configurationOf(members), at.Index, transport{})
+	if err != nil {
+		return err
+	}
+	if err := (snapshot{at, state}).Persist(sink); err != nil {
+		return errors.Join(err, sink.Cancel())
+	}
+	return sink.Close()
+}
+
+// Unseed undoes Seed.
+func Unseed(dir string) error { return os.RemoveAll(filepath.Join(dir, snapshotsDir)) }
