@@ -2,14 +2,16 @@ package main
 
 import (
 	"context"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/cli"
 )
 
 func statusCommand() *cobra.Command {
-	return clientCommand(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Say whether anything is wrong, and what to do about it",
 		Long: `Give a verdict on the cluster, its counts, and then only what is wrong, with what
@@ -20,9 +22,16 @@ to do about it. It needs one control server that runs, and no majority.
   FAILING   changes are refused, or reach few hosts or none
 
 The exit status is 2 if there is a problem. A note is not one.`,
-		Example: "  perch status\n  perch status --lab lab --json\n  perch status --server https://192.0.2.1:7400 --ca ca.pem --token-file token",
+		Example: "  perch status\n  perch status --wait 1m\n  perch status --lab lab --json\n  perch status --server https://192.0.2.1:7400 --ca ca.pem --token-file token",
 		Args:    exactly(0),
-	}, func(ctx context.Context, c *cli.Cluster, _ []string) (cli.Status, error) {
-		return c.Survey(ctx)
+	}
+	wait := cmd.Flags().Duration("wait", 0, "look again, for up to this long, until there is no problem")
+	return clientCommand(cmd, func(ctx context.Context, c *cli.Cluster, _ []string) (cli.Status, error) {
+		for deadline := time.Now().Add(*wait); ; time.Sleep(200 * time.Millisecond) {
+			status, err := c.Survey(ctx)
+			if err == nil && status.Problem() == "" || api.CodeOf(err) == api.CodeUnauthorized || ctx.Err() != nil || time.Now().After(deadline) {
+				return status, err
+			}
+		}
 	}, cli.PrintStatus)
 }

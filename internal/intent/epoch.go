@@ -6,7 +6,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/route"
 )
 
-// lostHosts is how many host ids a new epoch skips, for hosts that joined in the
+// lostHosts is how many host ids each epoch skips, for hosts that joined in the
 // lost history and still have good certificates. It cannot skip all that there
 // might be, as every host indexes arrays by these ids.
 const lostHosts = 1024
@@ -24,7 +24,7 @@ func (s *State) BeginEpoch(epoch route.Epoch) {
 	}
 	var seq route.Seq
 	seq, s.lastTenant = epoch.Start()
-	s.lastHost = min(s.lastHost+lostHosts, route.MaxHost)
+	s.lastHost = min(s.lastHost+lostHosts*route.HostID(epoch-s.Epoch()), route.MaxHost)
 	for _, v := range slices.Collect(all(s.vms)) {
 		seq++
 		v.Seq = seq
