@@ -58,7 +58,7 @@ export async function get(path, query = {}) {
   } catch {
     throw new Error('The control server does not answer.');
   }
-  if (response.status === 401) signOut('That token is wrong, expired or revoked. Try another.');
+  if (response.status === 401) signOut('That token is wrong, expired or revoked.');
   if (response.status === 403) signOut("That token may not see the fleet. Use a reader's or an admin's.");
   if (!response.ok) throw new Error(sentence(body.detail));
   return body;
@@ -72,10 +72,14 @@ export function follow(path, show) {
   const feed = { answer: null, at: Date.now(), error: null };
   async function ask() {
     const began = performance.now();
-    const outcome = await get(path).then((answer) => ({ answer, at: Date.now(), error: null }), (error) => ({ error }));
-    Object.assign(feed, outcome);
+    try {
+      const answer = await get(path);
+      show(answer); // first, since an answer that could not be shown has made nothing fresh
+      Object.assign(feed, { answer, at: Date.now(), error: null });
+    } catch (error) {
+      feed.error = error;
+    }
     setTimeout(ask, began + 1000 - performance.now());
-    if (!feed.error) show(feed.answer);
   }
   ask();
   return feed;

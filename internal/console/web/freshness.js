@@ -19,14 +19,14 @@ export function watchFreshness(feeds) {
     if (late.length > 0) {
       const since = Math.min(...late.map((feed) => feed.at));
       const why = late[0].error?.message ?? 'The control server does not answer.';
-      stale('silent', health, `${why} This is how things stood at ${clock(since)}. Trying again every second.`);
+      stale('silent', health, `${why} Nothing new since ${clock(since)}. Still trying.`);
       fill($('#freshness'), mark('warn'), `${server} · ${age(Date.now() - since)} old`);
       showVerdict('unknown', `No word from ${server}.`);
     } else if (health) {
-      const alone = !hasMajority(health);
-      if (alone) stale('alone', health, `${server} has no majority, so it may have missed changes. This is only its own view.`);
+      const doubt = doubtAbout(health);
+      if (doubt) stale('alone', health, `${server} ${doubt}, so it may have missed changes. This is only its own view.`);
       else live();
-      fill($('#freshness'), mark(alone ? 'warn' : 'good'), `${server} · ${alone ? 'no majority' : 'live'}`);
+      fill($('#freshness'), mark(doubt ? 'warn' : 'good'), `${server} · ${doubt ? 'stale' : 'live'}`);
       showVerdict(health.verdict, gist(health));
     } else {
       fill($('#verdict'), muted('Looking at the cluster…'));
@@ -34,7 +34,12 @@ export function watchFreshness(feeds) {
   }, 200);
 }
 
-const hasMajority = ({ status, problems }) => !status.waiting && !problems.some(({ code }) => code === 'no_majority');
+/** Says why a server that answers may not know the latest, if so. */
+function doubtAbout({ status, problems, controls }) {
+  if (problems.some(({ code }) => code === 'no_majority')) return 'has no majority';
+  const state = controls.find(({ name }) => name === status.server)?.state ?? 'waiting';
+  return { adrift: 'follows no leader', waiting: 'takes no part yet', behind: 'is behind the others' }[state];
+}
 
 const gist = ({ verdict }) => ({
   healthy: 'Every host has every change in time.',

@@ -15,5 +15,5 @@ function section(titles, nodes, state, figures) {
     nodes.map((node) => el('tr', {},
       el('th', { scope: 'row', title: node.address }, mark(TONES[node.state]), node.name),
       el('td', {}, state(node)),
-      figures(node).map((figure) => el('td', { class: 'muted' }, node.state === 'down' ? '–' : number(figure))))));
+      figures(node).map((figure) => el('td', { class: 'muted' }, ['down', 'unknown'].includes(node.state) ? '–' : number(figure))))));
 }
