@@ -85,7 +85,7 @@ func (b *tab) searchAndTrace() {
 	b.sees("#found", "VMs blue/web 10.0.0.1 on host-7")
 	b.picture("search")
 	b.press(kb.ArrowDown + kb.Enter)
-	b.sees("#traced", `^Reachable: blue/web \(10.0.0.1\) .* Intent host-7 exception .*( reflector-\d host-7 exception .* agrees){3} .* Probe host-7 .* delivered`)
+	b.sees("#traced", `^Reachable: blue/web \(10.0.0.1\) .* Intent host-7 exception .*( reflector-\d host-7 exception .* agrees){3} .* Probe host-7 .* delivered .* move to host-7`)
 	b.picture("trace")
 	b.noErrors()
 }

@@ -49,7 +49,7 @@ function chart(panel, kind) {
   function draw() {
     const { clientWidth: width, clientHeight: height } = plot;
     if (width <= LEFT) return;
-    const minutes = [2, 4, 6, 8].find((m) => series.seconds.length <= 60 * m) ?? 10;
+    const minutes = [1, 2, 3, 4, 6, 8].find((m) => series.seconds.length <= 60 * m) ?? 10;
     const end = series.seconds.at(-1)?.at ?? 0;
     const seconds = series.seconds.filter((second) => kind.value(second) !== null);
     const scale = kind.scale(seconds.map(kind.value));

@@ -62,4 +62,7 @@ export const sentence = (text) => text.replace(/^[a-z]+\b(?![-/])/, capital) + (
 
 /** A problem or a note from the API, as an entry of a list. */
 export const finding = (tone, { what, advice }) =>
-  el('li', { class: 'finding' }, mark(tone), el('b', {}, sentence(what)), ' ', advice ? muted(sentence(advice)) : null);
+  el('li', { class: 'finding' }, mark(tone), el('b', {}, sentence(what)), ' ', advice ? muted(withCommands(sentence(advice))) : null);
+
+/** Advice puts commands in quotes. As code, one click selects them. */
+const withCommands = (text) => text.split(/'(perch[^']*)'/).map((part, i) => (i % 2 ? el('code', {}, part) : part));

@@ -40,8 +40,11 @@ function render(trace) {
       trace.destination && entry(`Receiver, ${trace.destination.node}`, trace.destination),
       probe(trace)),
     findings.length > 0 && el('ul', {}, findings),
+    trace.history.length > 0 && el('p', { class: 'muted' }, 'Last changes: ', trace.history.slice(-3).map(change).join('; ')),
   ];
 }
+
+const change = ({ at, op, host, by }) => [clock(Date.parse(at)), op, host && `${op === 'move' ? 'to' : 'on'} ${host}`, by && `by ${by}`].filter(Boolean).join(' ');
 
 const KINDS = { block: 'by its block', local: 'runs here', marker: 'marker', none: 'no entry', exception: 'exception', owed: 'not announced' };
 
@@ -52,8 +55,9 @@ function entry(title, { kind, host, host_down: down, seq, cursor, agrees }, judg
 }
 
 function probe({ probe: { hops, result, ms }, verdict }) {
-  const path = hops.map((hop) => `${hop.host} ${hop.result}`);
-  return view('Probe', hops.at(-1)?.host ?? 'no report', result === 'lost' ? path : [...path, duration(ms)], [TONES[verdict], result]);
+  const path = hops.map((hop, i) => `${i ? 'to' : 'from'} ${hop.host}`);
+  const end = { delivered: hops.at(-1)?.host, lost: 'lost' }[result] ?? 'dropped';
+  return view('Probe', end, result === 'lost' ? path : [...path, duration(ms)], [TONES[verdict], result]);
 }
 
 const view = (title, headline, lines, [tone, judgement]) =>
