@@ -20,7 +20,7 @@ import (
 
 var (
 	fleetSize = flag.Int("hosts", 4000, "the size of BenchmarkFrames's lab")
-	watchFor  = flag.Duration("watch", 30*time.Second, "how long BenchmarkFrames watches")
+	watchFor  = flag.Duration("watch", 100*time.Second, "how long BenchmarkFrames watches")
 )
 
 // recordFrames notes the time from each frame to the next.
@@ -44,15 +44,15 @@ func BenchmarkFrames(t *testing.B) {
 
 	run(b, chromedp.Evaluate[float64](recordFrames))
 	var victims []string
-	for _, percent := range []int{13, 47, 72} {
-		victims = append(victims, workload.HostName(*fleetSize*percent/100+7))
+	for _, thousandths := range []int{132, 477, 724} {
+		victims = append(victims, workload.HostName(*fleetSize*thousandths/1000+1))
 	}
 	for began := time.Now(); time.Since(began) < *watchFor; {
 		turn := time.Since(began).Seconds()
 		b.do(chromedp.MouseEvent(input.DispatchMouseEventTypeMouseMoved, 570+500*math.Sin(turn), 440+120*math.Sin(3*turn)))
-		if len(victims) > 0 && time.Since(began) > *watchFor/time.Duration(len(victims)+1) {
-			b.fault(lab.Kill, victims[0])
-			victims = victims[1:]
+		if victims != nil && time.Since(began) > *watchFor/2 {
+			b.fault(lab.Kill, victims...)
+			victims = nil
 		}
 	}
 	frames := run(b, chromedp.Evaluate[[]float64](`frameTimes`))
@@ -64,7 +64,8 @@ func BenchmarkFrames(t *testing.B) {
 	}
 
 	b.sees("#legend", " 3 down")
-	b.press("/" + workload.HostName(*fleetSize/2))
+	b.click("#query")
+	b.press(workload.HostName(*fleetSize/2))
 	b.sees("#found", "VMs")
 	b.press(kb.ArrowUp + kb.Enter)
 	b.sees("#traced", "Probe")

@@ -23,10 +23,12 @@ const rate = {
   value: (second) => second.changes,
   format: number,
   scale(values) {
-    const most = Math.max(10, ...values);
+    // One burst must not flatten ten minutes, so what is far above the usual runs off the top.
+    const busy = values.filter((changes) => changes > 0).sort((a, b) => a - b);
+    const most = Math.max(10, busy.length && Math.min(busy.at(-1), 3 * busy[busy.length >> 1]));
     const power = 10 ** Math.floor(Math.log10(most));
     const top = power * [1, 2, 4, 6, 8, 10].find((step) => step * power >= most);
-    return { ticks: [0, top / 2, top], height: (changes) => changes / top };
+    return { ticks: [0, top / 2, top], height: (changes) => Math.min(1, changes / top), cut: busy.at(-1) > top && top };
   },
   summary: ({ seconds }) => `peak ${number(Math.max(0, ...seconds.map((second) => second.changes)))}`,
   marks: (points, { y }) => points.length ? [
@@ -61,7 +63,7 @@ function chart(panel, kind) {
     fill(plot,
       scale.ticks.flatMap((tick) => [
         svg('line', { class: 'grid', x1: LEFT, x2: width, y1: y(tick), y2: y(tick) }),
-        svg('text', { x: LEFT - 6, y: y(tick) + 4, 'text-anchor': 'end' }, kind.format(tick)),
+        svg('text', { x: LEFT - 6, y: y(tick) + 4, 'text-anchor': 'end' }, kind.format(tick) + (tick === scale.cut ? '+' : '')),
       ]),
       [[minutes, 'start'], [minutes / 2, 'middle'], [0, 'end']].map(([ago, anchor]) =>
         end > 0 && svg('text', { x: x(end - 60 * ago), y: height - 2, 'text-anchor': anchor }, clock(1000 * (end - 60 * ago)))),
