@@ -38,6 +38,7 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [enrolment.md](enrolment.md) | Renewal that keeps the key; repeats of a join; why a freed block needs no quarantine |
 | [roster-and-floor.md](roster-and-floor.md) | Why an old roster cannot take a host back; the lobby; three ways to a block's last owner |
 | [hostile-hosts.md](hostile-hosts.md) | Seven attacks that worked, and the allowance |
+| [console.md](console.md) | A page for the wall that never looks fine when it knows nothing; search without an index |
 
 | Checking | |
 |---|---|

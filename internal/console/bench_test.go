@@ -65,7 +65,7 @@ func BenchmarkFrames(t *testing.B) {
 
 	b.sees("#legend", " 3 down")
 	b.click("#query")
-	b.press(workload.HostName(*fleetSize/2))
+	b.press(workload.HostName(*fleetSize / 2))
 	b.sees("#found", "VMs")
 	b.press(kb.ArrowUp + kb.Enter)
 	b.sees("#traced", "Probe")

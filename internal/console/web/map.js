@@ -1,4 +1,4 @@
-// The fleet as one map: a cell for each host, in the order of their ids, so a host keeps its place.
+// The fleet as one map: a cell for each host, in the order of their ids.
 //
 // The canvas is drawn only when a state, the size or the theme changes. What
 // follows the pointer is ordinary elements on top of it.
