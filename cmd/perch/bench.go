@@ -32,7 +32,7 @@ Experiments, of which several can share one lab:
   perch bench --write-trace peak.jsonl && perch bench --trace peak.jsonl --json`,
 		Args: cobra.NoArgs,
 	}
-	out, labDir := outputFlag(cmd), labFlag(cmd)
+	out, labDir := outputFlag(cmd), cmd.Flags().String("lab", "", "measure the running lab in `DIR` ($PERCH_LAB does not count here)")
 	flags := cmd.Flags()
 	flags.IntVar(&job.Population.Fleet.Hosts, "hosts", 200, "hosts in the lab, unless a trace says")
 	flags.IntVar(&job.Population.Fleet.Controls, "controls", 3, "control servers, likewise")

@@ -52,7 +52,7 @@ See docs/promises.md and docs/checking.md.`,
 	flags.DurationVar(&f.Duration, "duration", time.Minute, "how long the scenarios random and calm go on")
 	flags.IntVar(&f.parallel, "parallel", 0, "labs to run side by side (default: what the machine allows)")
 	flags.StringVar(&f.Dir, "dir", "", "keep the record and the logs in `DIR` (default: a temporary one, kept on failure)")
-	flags.StringVar(&f.Lab, "lab", "", "check the running cluster in `DIR`, which keeps the check's tenants afterwards")
+	flags.StringVar(&f.Lab, "lab", "", "check the running cluster in `DIR`, which keeps the check's tenants afterwards ($PERCH_LAB does not count here)")
 	flags.StringVar(&f.judge, "judge", "", "run nothing, and judge the record in `DIR` again")
 	flags.StringVar(&f.faults, "faults", "", "judge with the faults in `FILE` as well, which others applied")
 	flags.DurationVar(&f.clockError, "clock-error", 0, "how far those faults' times may be off (default: as measured)")

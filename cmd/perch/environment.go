@@ -28,7 +28,8 @@ func fillFromEnvironment(flags *pflag.FlagSet) (err error) {
 	var open []*pflag.Flag
 	flags.VisitAll(func(f *pflag.Flag) {
 		// The flags that say which cluster to use name their variables, and read
-		// them themselves: a lab that is named outranks them all.
+		// them themselves: a lab that is named outranks them all, and none is loaded
+		// or broken unless the command line names it.
 		readsItsOwn := strings.Contains(f.Usage, "$"+settings.Variable(f.Name))
 		if !f.Changed && !readsItsOwn && f.Annotations[cobra.FlagSetByCobraAnnotation] == nil && !ruledOut(flags, f) {
 			open = append(open, f)

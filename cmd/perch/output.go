@@ -31,10 +31,3 @@ func (o *output) print(result any, text func(io.Writer)) error {
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(result)
 }
-
-// labFlag gives cmd the --lab flag, which names the directory of a running lab.
-func labFlag(cmd *cobra.Command) *string {
-	dir := cmd.Flags().String("lab", "", "use the running lab in `DIR`")
-	_ = cmd.MarkFlagDirname("lab") // fails only for a flag that does not exist
-	return dir
-}
