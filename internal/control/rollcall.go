@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/session"
 )
 
 // In rollCallProtocol a control server dials another, which sends one presence
@@ -41,6 +42,9 @@ func (s *server) answerRollCalls(listener net.Listener) {
 		}
 		go func() {
 			defer conn.Close()
+			if members, _ := s.cfg.Node.Roster(); members.Removed(session.Peer(conn).Name) {
+				return
+			}
 			// If either fails, the caller counts this server as down.
 			_ = conn.SetWriteDeadline(time.Now().Add(answerLimit))
 			_ = json.NewEncoder(conn).Encode(s.presence())

@@ -217,9 +217,9 @@ func TestAServerWhoseRosterHasNobodyElseThatIsLeftCatchesUp(t *testing.T) {
 	c.kill("c2", "c3", "r1")
 	c.write("c4", "precious")
 	c.settle()
-	c.kill("c5")
+	c.kill("c4", "c5")
 	c.restart("c1", "old") // and must vote for a server that its log has never heard of
-	c.until("c4 has lost the lead", func() bool { return c.node("c4").Leader() == "" || c.node("c1").Waiting() == "" })
+	c.start("c4")
 	c.expect("precious", "c1", "c4")
 }
 
@@ -248,7 +248,7 @@ func TestTheLeaderIsRemovedWithNoWriteFailing(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	for range 2 {
 		leader, followers := c.roles()
-		removed := make(chan error)
+		disk, removed := c.node(leader).running().disk, make(chan error)
 		go func() { _, err := c.node(leader).RemoveMember(t.Context(), leader); removed <- err }()
 		for i := 0; !c.rosterOf(followers[0]).Removed(leader); i++ {
 			must(c.propose(followers[0], fmt.Sprint(leader, "-", i)))
@@ -256,6 +256,9 @@ func TestTheLeaderIsRemovedWithNoWriteFailing(t *testing.T) {
 		must(0, <-removed)
 		c.remove(leader)
 		c.expectStop(leader, "was removed")
+		if _, latest := disk.seated(); latest.Removed(leader) {
+			t.Errorf("%s has stored its own removal, and so could have blocked an election", leader)
+		}
 	}
 }
 

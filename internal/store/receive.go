@@ -125,7 +125,7 @@ func (v service) Vote(req *raft.RequestVoteRequest, reply *Reply[raft.RequestVot
 // voter returns the node, if it may consider a candidate whose log ends there.
 func (v service) voter(candidate *raft.RPCHeader, term, index uint64) (*node, error) {
 	switch n := v.store.running(); {
-	case n == nil:
+	case n == nil || n.stopIfWentBack():
 		return nil, errStopped
 	case !n.admits(term, index):
 		return nil, errBelowFloor

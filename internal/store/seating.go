@@ -115,8 +115,7 @@ type seating struct {
 	roster.Roster
 	configuration raft.Configuration
 	fingerprint   uint64
-	// at is its entry. If that is in a snapshot, the term is the snapshot's.
-	at guard.Position
+	index         uint64 // of its entry
 }
 
 var noSeating = new(seating)
@@ -136,7 +135,7 @@ func (s *storage) loadSeatings() (committed roster.Roster) {
 	var entry raft.Log
 	if list, _ := s.snapshots.List(); len(list) > 0 {
 		entry.Index = list[0].Index
-		s.seat(guard.Position{Term: list[0].Term, Index: list[0].ConfigurationIndex}, list[0].Configuration)
+		s.seat(list[0].ConfigurationIndex, list[0].Configuration)
 	}
 	committed = s.lastSeating().Roster
 	for s.GetLog(entry.Index+1, &entry) == nil {
@@ -156,19 +155,19 @@ func (s *storage) lastSeating() *seating {
 
 func (s *storage) seatEntry(entry *raft.Log) {
 	if entry.Type == raft.LogConfiguration {
-		s.seat(guard.Position{Term: entry.Term, Index: entry.Index}, raft.DecodeConfiguration(entry.Data))
+		s.seat(entry.Index, raft.DecodeConfiguration(entry.Data))
 	}
 }
 
-func (s *storage) seat(at guard.Position, c raft.Configuration) {
+func (s *storage) seat(index uint64, c raft.Configuration) {
 	r := rosterOf(c)
 	s.mark.Roster = fingerprint(r)
-	s.seatings = append(s.seatings, &seating{r, c, s.mark.Roster, at})
+	s.seatings = append(s.seatings, &seating{r, c, s.mark.Roster, index})
 }
 
 // unseatFrom forgets the rosters in entries that have been replaced.
 func (s *storage) unseatFrom(index uint64) {
-	for len(s.seatings) > 0 && s.lastSeating().at.Index >= index {
+	for len(s.seatings) > 0 && s.lastSeating().index >= index {
 		s.seatings = s.seatings[:len(s.seatings)-1]
 		s.mark.Roster = s.lastSeating().fingerprint
 	}

@@ -14,6 +14,7 @@ import (
 
 var (
 	errNotLeading = errors.New("this server does not lead")
+	errRosterLost = errors.New("the log lacks a roster that was committed")
 	errWentBack   = errors.New("this server went back to an old disk and an old roster, and carried on apart from the cluster. " +
 		"Its log has been moved to " + asideDir + "/: start it again, and it will catch up")
 )
@@ -26,9 +27,10 @@ func (n *node) steward() {
 		if n.raft.State() != raft.Leader {
 			continue
 		}
-		_, latest := n.disk.seated()
+		mark, latest := n.disk.seated()
 		ready := n.readyToEnter(latest.Roster, earlier)
-		if ready == nil && halfway(latest.Roster) == nil && latest.stray() == "" && latest.Version == n.store.Roster().Version {
+		undone := halfway(latest.Roster) != nil || latest.stray() != "" || overriddenSince(mark, latest)
+		if ready == nil && !undone && latest.Version >= n.store.Roster().Version {
 			continue
 		}
 		// Whatever fails here is found undone in the next round, or by the next leader.
@@ -94,13 +96,14 @@ func (n *node) reseat(ctx context.Context, plan func(roster.Roster) (*seat, erro
 
 		var step func() raft.IndexFuture
 		switch next, stray := halfway(latest.Roster), latest.stray(); {
-		case known.Version > latest.Version && !overriddenSince(mark, latest):
-			n.stop(errWentBack)
-			return roster.Roster{}, errWentBack
-		case known.Version > latest.Version: // the override gave up changes, which every node must unlearn
+		case overriddenSince(mark, latest): // rosters may have been given up, and must yield to this one
 			again := latest.Roster
-			again.Version = known.Version + 1
-			step = func() raft.IndexFuture { return n.raft.AddNonvoter(rosterID, rosterAddress(again), latest.at.Index, 0) }
+			again.Version = FirstOf(EpochOf(mark.Term))
+			step = func() raft.IndexFuture { return n.raft.AddNonvoter(rosterID, rosterAddress(again), latest.index, 0) }
+		case known.Version > latest.Version:
+			n.stopIfWentBack() // whose reason, being the first, would stand
+			n.stop(errRosterLost)
+			return roster.Roster{}, errRosterLost
 		case next != nil && next.Removed && next.Name == n.store.name:
 			n.store.HandOver() // see gate.follower
 			return roster.Roster{}, errNotLeading
@@ -123,7 +126,7 @@ func (n *node) reseat(ctx context.Context, plan func(roster.Roster) (*seat, erro
 // appendSeat changes a seat. Raft refuses, here and below, if another change has come between.
 func (n *node) appendSeat(latest *seating, s seat) raft.IndexFuture {
 	n.store.logger.Info("changing the roster", "member", s.Name, "state", s.describe(), "version", latest.Version+1)
-	id, after := raft.ServerID(s.Name), latest.at.Index
+	id, after := raft.ServerID(s.Name), latest.index
 	switch {
 	case s.Role == pki.Control && s.State == roster.Entering:
 		return n.raft.AddVoter(id, raft.ServerAddress(id), after, 0)
@@ -148,9 +151,9 @@ func (s *seating) stray() string {
 // appendStray has Raft begin, or cease, to send its log to a server without a vote.
 func (n *node) appendStray(latest *seating, name string) raft.IndexFuture {
 	if latest.Removed(name) {
-		return n.raft.RemoveServer(raft.ServerID(name), latest.at.Index, 0)
+		return n.raft.RemoveServer(raft.ServerID(name), latest.index, 0)
 	}
-	return n.raft.AddNonvoter(raft.ServerID(name), raft.ServerAddress(name), latest.at.Index, 0)
+	return n.raft.AddNonvoter(raft.ServerID(name), raft.ServerAddress(name), latest.index, 0)
 }
 
 func (s seat) describe() string {
@@ -178,26 +181,31 @@ func (n *node) await(ctx context.Context, job func() error) error {
 }
 
 func overriddenSince(mark guard.Mark, latest *seating) bool {
-	return EpochOf(mark.Term) > EpochOf(latest.at.Term)
+	return EpochOf(mark.Term) > EpochOf(latest.Version)
 }
 
 // stopIfWentBack catches a server that has started as a cluster of one, and then
 // hears of a roster that it never made. Its log may have the same terms as the
 // cluster's with other entries, which Raft could not tell apart.
 func (n *node) stopIfWentBack() (stopped bool) {
-	if _, latest := n.disk.seated(); n.floor.Load() != nil || !n.aloneIn(latest) {
+	if _, latest := n.disk.seated(); n.floor.Load() != nil || !n.aloneIn(latest.Roster) {
 		return false
 	}
 	known := n.store.Roster() // first, for the log is ahead of it
 	mark, latest := n.disk.seated()
-	if stopped = n.aloneIn(latest) && known.Version > latest.Version && !overriddenSince(mark, latest); stopped {
+	switch {
+	case !n.aloneIn(latest.Roster) || known.Version <= latest.Version || overriddenSince(mark, latest):
+		return false
+	case n.aloneIn(known) || known.Controls.Index(n.store.name) < 0: // nobody would refill it, so its log stays
+		n.stop(errRosterLost)
+	default:
 		n.stop(errWentBack)
 	}
-	return stopped
+	return true
 }
 
-func (n *node) aloneIn(latest *seating) bool {
-	return len(latest.Controls) > 0 && !slices.ContainsFunc(latest.Controls, func(m roster.Member) bool {
+func (n *node) aloneIn(r roster.Roster) bool {
+	return len(r.Controls) > 0 && !slices.ContainsFunc(r.Controls, func(m roster.Member) bool {
 		return m.Name != n.store.name && m.State != roster.Joining
 	})
 }

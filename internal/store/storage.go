@@ -181,7 +181,7 @@ func (s *storage) installed(req *raft.InstallSnapshotRequest) {
 	defer s.mu.Unlock()
 	s.mark.Last = guard.Position{Term: req.LastLogTerm, Index: req.LastLogIndex}
 	s.unseatFrom(0)
-	s.seat(guard.Position{Term: req.LastLogTerm, Index: req.ConfigurationIndex}, raft.DecodeConfiguration(req.Configuration))
+	s.seat(req.ConfigurationIndex, raft.DecodeConfiguration(req.Configuration))
 }
 
 // write makes a change, unless an earlier one has failed.
