@@ -27,6 +27,7 @@ failed or was guessed wrong. An option that lost names the commit that still has
 |---|---|
 | [store-guard.md](store-guard.md) | Surviving an old or empty disk |
 | [epochs.md](epochs.md) | Restores and overrides go forward; damage, or only an old disk? |
+| [store-members.md](store-members.md) | Changing the members, when disks and rosters may go back |
 | [store-failover.md](store-failover.md) | Losing the leader |
 | [store-log.md](store-log.md) | Why the log on disk is our own |
 | [intent-state.md](intent-state.md) | A state machine that never makes a write wait |

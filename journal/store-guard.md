@@ -1,7 +1,7 @@
 # The guard: surviving an old or empty disk
 
 **Problem.** Raft loses confirmed writes when a server that stored them returns without them and meets a lagging one.
-With the survey switched off (`Survey.Floor` returning the server's own mark),
+With the survey switched off (the floor being the server's own mark),
 `TestABadDiskAndALaggingServerWaitForTheThird` gets a leader, and answers, from two servers that both lack a confirmed write.
 
 **Options.** The first three were reasoned about and not built.

@@ -3,10 +3,10 @@ package store
 // An epoch begins whenever confirmed writes may have been given up: at a restore
 // and at an override. It is the high half of Raft's term, so all that was
 // stored or witnessed in an earlier one yields to it with no rule of its own.
-// A restore does the same to the roster's version.
+// The roster's version goes along.
 const epochShift = 32
 
-// EpochOf returns the epoch of a term, or the last restore's of a roster's version.
+// EpochOf returns the epoch of a term, or of a roster's version.
 func EpochOf(term uint64) uint64 { return term >> epochShift }
 
 // FirstOf returns the first term of an epoch.
