@@ -25,6 +25,11 @@ run keeps a restarted host waiting, as a dead one does. Hosts cannot leave it ou
 A reflector cannot tell a removed host from one that is about to be registered: the image lists neither. Refusing both
 would cost a new host a redial, up to 0.7 s. So both wait in a lobby for 5 s, and a registration greets at once.
 
+The first version treated every host that the intent lacked in that way, and `perch check --scenario no-server-left` broke
+*steady* 37 times. A control server that has just started sends an image from before it has replayed its log, so the reflectors
+put the whole fleet in the lobby, and said that it was down. Absence from an intent means something only if that is current.
+Now a host that is ahead of a reflector's intent is heard, though given no routes: `TestAnOldIntentLocksNoHostOut`.
+
 ## What the simulator found
 
 `go test ./internal/sim -run Turnover` replaces nodes of every role under faults, and rolls rosters back. We had thought

@@ -150,6 +150,7 @@ func TestAHostThatIsNotRegisteredLearnsNothing(t *testing.T) {
 	r := newRig(t)
 	for _, id := range []uint32{uint32(route.MaxHost), math.MaxUint32} {
 		conn := r.connect(id)
+		conn.Send(&wire.Progress{Cursor: route.MaxSeq, Ready: true})
 		conn.Send(&wire.Subscribe{On: true})
 		conn.Send(&wire.Refresh{Keys: []route.Key{route.KeyOf(1, 1)}})
 		r.checkFeed()

@@ -68,6 +68,9 @@ func (r *Relay) intent() route.Seq {
 	return r.rib.Intent()
 }
 
+// current reports whether the intent has caught up with a leader; see upward.floor.
+func (r *Relay) current() bool { return r.rib != nil && r.intent() >= r.upward.floor }
+
 // follow takes the next changes, and passes them at once to the hosts concerned
 // that this reflector feeds. The others get them from their own feeds, whose
 // reflectors pass the announcements on, so here they go with the next keepalive.
@@ -77,7 +80,7 @@ func (r *Relay) follow(changes []route.Change) error {
 	}
 	var concerned []*hostSession
 	assign := func(id route.HostID, c route.Change, action wire.Action) {
-		if h := r.host(id); h != nil {
+		if h := r.host(id); h != nil && h.greeted {
 			if len(h.unsent) == 0 && h.subscribed {
 				concerned = append(concerned, h)
 			}
@@ -135,14 +138,13 @@ func (r *Relay) load(image *wire.Image) {
 	if r.rib != nil && image.Seq <= r.rib.Intent() {
 		return
 	}
-	first := r.rib == nil
 	r.rib = rib.New(image, r.Seed)
 	r.Logger.Info("loaded the intent", "seq", image.Seq, "hosts", len(image.Hosts), "routes", len(image.Away))
 	for _, h := range image.Hosts {
 		r.judge.Expect(h.ID, image.Seq, r.now)
 	}
 	r.restartFeed()
-	r.reviewHosts(first)
+	r.reviewHosts()
 	for _, seq := range slices.Sorted(maps.Keys(r.reflection.held)) {
 		r.takeHeld(seq)
 	}

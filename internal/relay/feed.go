@@ -104,7 +104,7 @@ func (r *Relay) publish() {
 }
 
 func (r *Relay) subscribe(h *hostSession, m *wire.Subscribe) {
-	h.subscription = subscription{subscribed: m.On && r.rib != nil, resuming: true}
+	h.subscription = subscription{subscribed: m.On && h.greeted, resuming: true}
 	if h.subscribed {
 		h.position = r.rib.Resume(m.Cursor)
 		h.sendAssignments(r)
@@ -114,7 +114,7 @@ func (r *Relay) subscribe(h *hostSession, m *wire.Subscribe) {
 
 func (r *Relay) refresh(h *hostSession, m *wire.Refresh) {
 	large := len(m.Keys) > parcel
-	if !r.feed.warm || h.link.Backlog() > backlogLimit {
+	if !h.greeted || !r.feed.warm || h.link.Backlog() > backlogLimit {
 		return
 	} else if large && !r.freight.hasRoom(h) {
 		r.freight.postpone(h, m)

@@ -19,12 +19,13 @@ const mostUnanswered = 1 << 16
 
 var errNotOpen = errors.New("a session must begin with one Open")
 
-// A hostSession begins in the lobby, and is in Relay.hosts once it is admitted. From
-// then on it has been greeted whenever the relay has an intent.
+// A hostSession begins in the lobby, and is in Relay.hosts once it is admitted.
+// It has been greeted whenever the intent has its host.
 type hostSession struct {
 	conn
 	id          route.HostID
 	open        bool
+	greeted     bool // and so is given routes
 	admitted    bool
 	enteredAt   time.Duration // the lobby
 	fleet       int           // as the host counts it
@@ -100,12 +101,14 @@ func (h *hostSession) receive(r *Relay, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Open:
 		h.open, h.assigned, h.fleet = true, m.Cursor, int(m.Fleet)
-		r.admit(h)
+		r.place(h)
 	case *wire.Expiry:
 		h.expires = m.At
 	default:
-		if h.admitted { // in the lobby it is ignored: a host repeats all of it once it is greeted
+		if h.admitted {
 			return h.serve(r, m)
+		} else if p, ok := m.(*wire.Progress); ok { // the rest a host repeats, once it is greeted
+			h.progress = *p
 		}
 	}
 	return nil
@@ -134,7 +137,7 @@ func (h *hostSession) serve(r *Relay, m wire.Message) error {
 func (h *hostSession) greet(r *Relay) {
 	m := r.rib.Greeting(h.id, h.assigned)
 	h.block, h.announced, h.catchUp, h.unsent = m.Block, false, r.offered(), nil
-	h.marked = r.rib.LastMarker(h.id)
+	h.greeted, h.marked = true, r.rib.LastMarker(h.id)
 	h.assign(r, m)
 	h.keepalive(r)
 }
@@ -160,7 +163,7 @@ func (h *hostSession) assign(r *Relay, m *wire.Assign) {
 
 // announce takes a host's word that it runs the VMs that it was given.
 func (h *hostSession) announce(r *Relay, m *wire.Announce) error {
-	if r.rib == nil {
+	if !h.greeted {
 		return errors.New("an announcement before any assignment")
 	}
 	for len(h.unanswered) > 0 && h.unanswered[0].seq <= m.Through {
@@ -234,9 +237,9 @@ func (h *hostSession) settle(r *Relay) {
 	}
 }
 
-// healthy reports whether a host that speaks also deserves traffic. Without an
-// intent the relay can only go by its word.
+// healthy reports whether a host that speaks also deserves traffic. Until
+// it is greeted, the relay can only go by its word.
 func (h *hostSession) healthy(r *Relay) bool {
 	overdue := len(h.unanswered) > 0 && r.now-h.unanswered[0].at > answerLimit
-	return h.progress.Ready && (r.rib == nil || h.announced && h.progress.Cursor >= h.catchUp && !overdue && !r.lags(h))
+	return h.progress.Ready && (!h.greeted || h.announced && h.progress.Cursor >= h.catchUp && !overdue && !r.lags(h))
 }

@@ -43,7 +43,9 @@ func (r *Relay) beatLaggards() {
 
 	var settled []route.Seq
 	for h := range r.eachHost {
-		settled = append(settled, h.progress.Settled)
+		if h.greeted {
+			settled = append(settled, h.progress.Settled)
+		}
 	}
 	copy(l.marks[:], l.marks[1:])
 	l.marks[lagLimit-1] = mark{r.offered(), min(median(settled), r.offered())}

@@ -13,12 +13,14 @@ import (
 )
 
 // A certificate is not enough for a host to be served: the intent must have it
-// too, and that is what locks a removed host out. One that the intent lacks may
-// only be a moment ahead of its registration, so it first waits in the lobby,
-// where it learns nothing but the roster and counts for nothing.
+// too, and that is what locks a removed host out. So a session is in one of three places:
 //
-// Without an intent the relay takes every host, as it then has no routes to give
-// away, and a dead host must go even while no control server runs.
+//   - Greeted, if the intent has the host. Only then does it get routes.
+//   - Admitted but not greeted, while the relay has no intent, or an older one than
+//     the host. It is taken at its word that it is alive, and told who else is: a
+//     dead host must go, and a live one stay, even while no control server runs.
+//   - In the lobby, where it counts for nothing. It may only be a moment ahead of
+//     its registration, so it may wait a little.
 
 // lobbyLimit is how long a host may wait to be registered.
 const lobbyLimit = 5 * time.Second
@@ -43,11 +45,30 @@ func (r *Relay) eachWaiting(yield func(*hostSession) bool) {
 	}
 }
 
-// admit begins to serve a host from the lobby, if it may be served.
-func (r *Relay) admit(h *hostSession) {
-	if h == nil || !h.open || r.rib != nil && !r.rib.Registered(h.id) {
+func (r *Relay) registered(id route.HostID) bool { return r.rib != nil && r.rib.Registered(id) }
+
+func (r *Relay) mayAdmit(h *hostSession) bool {
+	ahead := max(h.assigned, h.progress.Cursor) > r.intent()
+	return r.rib == nil || r.registered(h.id) || ahead && !(r.current() && r.verdicts.Informed)
+}
+
+// place moves a session that has not been greeted to where it now belongs.
+func (r *Relay) place(h *hostSession) {
+	if h == nil || !h.open || h.greeted {
 		return
 	}
+	switch may := r.mayAdmit(h); {
+	case may && !h.admitted:
+		r.admit(h)
+	case !may && h.admitted:
+		r.evict(h)
+	}
+	if r.registered(h.id) {
+		h.greet(r)
+	}
+}
+
+func (r *Relay) admit(h *hostSession) {
 	if old := r.host(h.id); old != nil {
 		r.abort(old, errReplaced)
 	}
@@ -56,16 +77,27 @@ func (r *Relay) admit(h *hostSession) {
 	}
 	delete(r.lobby, h.id)
 	r.hosts[h.id], h.admitted, h.nudgeAt = h, true, r.now+liveness.Patience+beat
-	h.sendVerdicts(r)
-	if r.rib != nil {
-		h.greet(r)
+	if h.progress != (wire.Progress{}) {
+		r.noteProgress(h.id, false)
 	}
+	h.sendVerdicts(r)
+}
+
+func (r *Relay) evict(h *hostSession) {
+	h.end(r)
+	r.enter(h)
+	// The pace goes by the highest id, which must not be a stranger's.
+	for len(r.hosts) > 0 && r.hosts[len(r.hosts)-1] == nil {
+		r.hosts = r.hosts[:len(r.hosts)-1]
+	}
+	r.round.left = min(r.round.left, len(r.hosts))
 }
 
 // reviewHost acts on a change to a host's registration.
 func (r *Relay) reviewHost(id route.HostID) {
-	if r.rib.Registered(id) {
-		r.admit(r.lobby[id])
+	if r.registered(id) {
+		r.place(r.host(id))
+		r.place(r.lobby[id])
 		return
 	}
 	r.judge.Drop(id)
@@ -75,39 +107,34 @@ func (r *Relay) reviewHost(id route.HostID) {
 	}
 }
 
-// reviewHosts acts on a new image. Before the first, no host was checked.
-func (r *Relay) reviewHosts(first bool) {
+// reviewHosts acts on a new image.
+func (r *Relay) reviewHosts() {
 	for h := range r.eachHost {
-		switch {
-		case r.rib.Registered(h.id):
+		if r.registered(h.id) {
 			h.greet(r)
-		case first:
-			h.end(r)
-			r.enter(h)
-			fallthrough
-		default:
+		} else if h.greeted {
 			r.reviewHost(h.id)
 		}
 	}
-	// The pace goes by the highest id, which must not be a stranger's.
-	for len(r.hosts) > 0 && r.hosts[len(r.hosts)-1] == nil {
-		r.hosts = r.hosts[:len(r.hosts)-1]
-	}
-	r.round.left = min(r.round.left, len(r.hosts))
 	for h := range r.eachWaiting {
-		r.admit(h)
+		r.place(h)
 	}
 }
 
 func (r *Relay) beatLobby() {
+	for h := range r.eachHost {
+		r.place(h)
+	}
 	for h := range r.eachWaiting {
-		if r.now-h.enteredAt >= lobbyLimit {
+		switch r.place(h); {
+		case h.admitted:
+		case r.now-h.enteredAt >= lobbyLimit:
 			r.Counters.Strangers++
-			r.abort(h, fmt.Errorf("no host with id %d is registered, as of seq %d. If 'perch host list' lacks it, it was removed, "+
-				"or joined after the backup that was restored: join the machine afresh with 'perch invite host'", h.id, r.intent()))
-		} else if h.open && r.now >= h.keepaliveAt {
+			r.abort(h, fmt.Errorf("no host with id %d is registered. If 'perch host list' lacks it, it was removed, "+
+				"or joined after the backup that was restored: join the machine afresh with 'perch invite host'", h.id))
+		case h.open && r.now >= h.keepaliveAt:
 			h.keepaliveAt = nextKeepalive(h.id, r.now)
-			h.send(&wire.Keepalive{})
+			h.send(&wire.Keepalive{Intent: r.intent(), Current: r.current()})
 		}
 	}
 }

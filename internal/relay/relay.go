@@ -216,7 +216,7 @@ func (r *Relay) Status() Status {
 	s := Status{Peers: len(r.peers), Controls: len(r.controls), Sound: r.verdicts.Sound, Pace: r.round.pace(len(r.hosts))}
 	if r.rib != nil {
 		s.Intent, s.Cursor, s.Owed = r.rib.Intent(), r.rib.Cursor(), r.rib.Owed()
-		s.Current, s.Judging = r.feed.warm && s.Intent >= r.upward.floor, r.verdicts.Complete
+		s.Current, s.Judging = r.feed.warm && r.current(), r.verdicts.Complete
 	}
 	for h := range r.eachHost {
 		if s.Hosts++; h.subscribed {

@@ -71,7 +71,7 @@ func (h *hostSession) keepalive(r *Relay) {
 		Cursor:  r.offered(),
 		Due:     min(r.standby.due, r.offered()),
 		Intent:  r.intent(),
-		Current: r.rib != nil && r.intent() >= r.upward.floor,
+		Current: r.current(),
 	})
 }
 

@@ -141,3 +141,32 @@ func TestAMoveHomeDoesNotLeadToTheBlocksLastOwner(t *testing.T) {
 		w.checkConverged()
 	})
 }
+
+// A control server that has just started may have replayed none of its log yet.
+func TestAnOldIntentLocksNoHostOut(t *testing.T) {
+	playCase(t, 3, func(w *world) {
+		w.truth.steady = true
+		for _, c := range w.controls {
+			c.kill()
+		}
+		for _, r := range w.reflectors {
+			r.start()
+		}
+		w.run(withdrawWithin)
+
+		log, c := w.truth.log, w.controls[0]
+		w.truth.log = log[:w.IntN(hosts)]
+		c.start()
+		w.run(withdrawWithin)
+		w.hosts[0].touched = true
+		w.hosts[0].kill()
+		w.run(withdrawWithin)
+		w.checkWithdrawn(w.hosts[0])
+
+		w.truth.log = log
+		w.controls[1].start()
+		w.hosts[0].start()
+		w.run(convergeWithin)
+		w.checkConverged()
+	})
+}
