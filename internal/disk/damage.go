@@ -18,6 +18,9 @@ func Damaged(path, how string) error {
 		"the other nodes will refill it. If no other control server has the data, see 'perch restore --help'", path, ErrDamaged, how)
 }
 
+// cacheLine is the grain at which a reader can overtake a write, and be overtaken.
+const cacheLine = 64
+
 // longestEntry is far beyond any that the store appends.
 const longestEntry = 64 << 20
 
@@ -54,9 +57,17 @@ func torn(data []byte, at int) bool {
 	case end > len(data):
 		return !hasFrame(data[at+1:])
 	}
+	// A few zeros at the edge of a line are too common in sound frames to be a sign.
+	return hasHole(data, at, end, sectorSize, 1) || hasHole(data, at, end, cacheLine, frameHeader)
+}
+
+// hasHole reports whether a frame is zero up to the end of some block, for at
+// least so many bytes: from the block's start or its own, or from its last byte.
+func hasHole(data []byte, at, end, block, least int) bool {
+	hole := func(b []byte) bool { return len(b) >= least && zero(b) }
 	for from := at; from < end; {
-		to := min(from-from%sectorSize+sectorSize, len(data))
-		if zero(data[from:to]) || to >= end && zero(data[end-1:to]) {
+		to := min(from-from%block+block, len(data))
+		if hole(data[from:to]) || to >= end && hole(data[end-1:to]) {
 			return true
 		}
 		from = to

@@ -128,6 +128,24 @@ func TestALossOfPowerIsNotDamage(t *testing.T) {
 	}
 }
 
+// The kernel does not keep a read from a write to the same page.
+func TestACopyThatRacedAWriteIsNotDamage(t *testing.T) {
+	dir := t.TempDir()
+	log := must(OpenLog(dir))
+	must(0, log.StoreLogs(entries(1, 4, 1, 150)))
+	path, ends := log.tail().path, log.tail().ends
+	log.Close()
+	sound := must(os.ReadFile(path))[:2*sectorSize]
+	for line := int(ends[0]) / cacheLine * cacheLine; line < int(ends[3]); line += cacheLine {
+		copied := slices.Clone(sound)
+		clear(copied[max(line, int(ends[0])) : line+cacheLine])
+		must(0, os.WriteFile(path, copied, 0o600))
+		if err := CheckLog(dir); err != nil {
+			t.Errorf("with the line at byte %d read too early: %v", line, err)
+		}
+	}
+}
+
 func TestFilesOfDifferentHistoriesDoNotJoin(t *testing.T) {
 	dir := t.TempDir()
 	log := must(OpenLog(dir))
