@@ -140,3 +140,12 @@ func TestTheOperatorCanGiveUpWhatWasLost(t *testing.T) {
 		}
 	}
 }
+
+func TestASingleServerNoticesTheLossOfItsVeryLastWrite(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	c.copyDisk("c1")
+	c.write("c1", "lost")
+	c.restart("c1", "old")
+	c.refuses("c1")
+}

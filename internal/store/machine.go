@@ -100,8 +100,9 @@ func (r *replica) position() guard.Position {
 	return r.applied
 }
 
-func (r *replica) awaitApplied(ctx context.Context, index uint64) bool {
-	return r.mu.await(ctx, func() bool { return r.applied.Index >= index })
+// awaitApplied goes by the term too, as a history that was given up has the same indexes.
+func (r *replica) awaitApplied(ctx context.Context, at guard.Position) bool {
+	return r.mu.await(ctx, func() bool { return !r.applied.Before(at) })
 }
 
 // Apply returns an [Outcome].
@@ -115,7 +116,7 @@ func (r *replica) Apply(entry *raft.Log) any {
 	out := Outcome{Fate: refused}
 	env, cmd, ok := unseal(entry.Data)
 	if ok && env.term == entry.Term {
-		out = Outcome{Fate: saved, Index: entry.Index}
+		out = Outcome{Fate: saved, At: guard.Position{Term: entry.Term, Index: entry.Index}}
 		if len(cmd) > 0 {
 			out.Result = r.machine.Apply(cmd)
 		}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 
 	"github.com/kestrel-mobile/perch/internal/guard"
 	"github.com/kestrel-mobile/perch/internal/link"
@@ -41,6 +42,24 @@ func (no *notary) note(ctx context.Context, c *council, mark guard.Mark) bool {
 	return no.mu.await(ctx, func() bool {
 		return c.Witnessed(func(w int) bool { return no.noted[c.witnesses[w]].Covers(mark) })
 	})
+}
+
+// noteIfAlone has a witness hear of a write before its client does. A server that
+// is alone has nothing else to tell it later that its disk is old. But it passes
+// no gate, and goes on without witnesses as a full cluster does.
+func (s *Store) noteIfAlone(ctx context.Context, at guard.Position) {
+	n := s.running()
+	if n == nil {
+		return
+	}
+	if _, latest := n.disk.seated(); !n.aloneIn(latest.Roster) {
+		return
+	}
+	if g := n.entryGate(at.Term); g.ctx.Err() == nil && slices.ContainsFunc(g.council.witnesses, (*link.Link).Up) {
+		ctx, cancel := context.WithTimeout(ctx, silence)
+		defer cancel()
+		n.notary.note(ctx, g.council, g.mark(at.Index))
+	}
 }
 
 func (no *notary) tell(ctx context.Context, l *link.Link) {

@@ -48,7 +48,8 @@ func (n *node) overridden(result finding) (floor guard.Mark, ok bool) {
 		return floor, false
 	}
 	heard, floor := result.floor, result.ofServers
-	floor.Term = FirstOf(EpochOf(heard.Term) + 1)
+	// The roster remembers an epoch even if every data directory has forgotten it.
+	floor.Term = FirstOf(EpochOf(max(heard.Term, result.members.Version)) + 1)
 	n.store.logger.Error("the operator has overridden the guard: confirmed writes may be lost", "keeping", floor.Last, "witnessed", heard.Last)
 	return floor, true
 }

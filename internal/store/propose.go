@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/guard"
 	"github.com/kestrel-mobile/perch/internal/link"
 	"github.com/kestrel-mobile/perch/internal/roster"
 )
@@ -29,7 +30,7 @@ const (
 // Outcome is the answer to an attempt.
 type Outcome struct {
 	Fate   Fate
-	Index  uint64
+	At     guard.Position // of the entry, if it was saved
 	Result []byte
 }
 
@@ -43,6 +44,7 @@ func (s *Store) Propose(ctx context.Context, cmd []byte) ([]byte, error) {
 	defer s.proposals.give(len(cmd))
 	switch out := s.submit(ctx, cmd); out.Fate {
 	case saved:
+		s.noteIfAlone(ctx, out.At)
 		return out.Result, nil
 	case refused:
 		return nil, s.noMajority()
@@ -57,14 +59,14 @@ func (s *Store) Propose(ctx context.Context, cmd []byte) ([]byte, error) {
 // the call. It commits an empty entry, so a read is as safe as a write by the
 // same argument. Concurrent calls share one entry.
 func (s *Store) Barrier(ctx context.Context) error {
-	index := s.barriers.do(ctx, func() uint64 {
+	at := s.barriers.do(ctx, func() guard.Position {
 		ctx, cancel := context.WithTimeout(s.ctx, patience)
 		defer cancel()
-		return s.submit(ctx, nil).Index
+		return s.submit(ctx, nil).At
 	})
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if index == 0 || !s.machine.awaitApplied(ctx, index) {
+	if at.Index == 0 || !s.machine.awaitApplied(ctx, at) {
 		return s.noMajority()
 	}
 	return nil

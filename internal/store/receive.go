@@ -65,7 +65,7 @@ func (v service) Propose(entry []byte, out *Outcome) error {
 
 func (v service) Append(req *raft.AppendEntriesRequest, reply *Reply[raft.AppendEntriesResponse]) error {
 	n := v.store.running()
-	if n == nil || n.stopIfWentBack() {
+	if n == nil || n.stopIfWentBack() || n.stopIfGivenUp(req.Term, guard.Position{Term: req.PrevLogTerm, Index: req.PrevLogEntry}, req.Entries) {
 		return errStopped
 	}
 	term := n.raft.CurrentTerm()
@@ -159,6 +159,9 @@ func (v service) Install(piece *Piece, reply *Reply[raft.InstallSnapshotResponse
 	}
 	req, in := &piece.Request, &n.incoming
 	of := guard.Mark{Term: req.Term, Last: guard.Position{Term: req.LastLogTerm, Index: req.LastLogIndex}}
+	if n.stopIfGivenUp(req.Term, of.Last, nil) {
+		return errStopped
+	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if piece.Offset == 0 {

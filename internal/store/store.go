@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/guard"
 	"github.com/kestrel-mobile/perch/internal/link"
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/roster"
@@ -70,7 +71,7 @@ type Store struct {
 	waiting atomic.Pointer[string]
 
 	proposals budget
-	barriers  shared[uint64]
+	barriers  shared[guard.Position]
 	reaches   shared[bool]
 
 	ctx     context.Context
@@ -118,7 +119,7 @@ func (s *Store) run(n *node) {
 			err = n.run()
 			s.node.Store(nil)
 		}
-		if errors.Is(err, errWentBack) {
+		if errors.Is(err, errWentBack) || errors.Is(err, errGivenUp) {
 			s.close(errors.Join(err, setAside(s.dir)))
 		}
 		if s.ctx.Err() != nil {
