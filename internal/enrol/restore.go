@@ -43,8 +43,8 @@ func Restore(ctx context.Context, c *backup.Contents, o Restoration) (Node, rout
 	if err != nil {
 		return Node{}, 0, err
 	}
-	// Should a reflector have witnessed a later epoch, the new server finds that
-	// out as it starts, like any other with an old disk.
+	// Should a reflector have witnessed an epoch too short to reach the roster, the
+	// new server finds that out as it starts, like any other with an old disk.
 	epoch := max(uint64(c.State.Epoch()), store.EpochOf(last.Version)) + 1
 	if epoch > uint64(route.MaxEpoch) {
 		return Node{}, 0, fmt.Errorf("this cluster has had all of its %d epochs: make a new one with 'perch init'", route.MaxEpoch)
@@ -56,7 +56,7 @@ func Restore(ctx context.Context, c *backup.Contents, o Restoration) (Node, rout
 
 	c.State.BeginEpoch(route.Epoch(epoch))
 	var made Node
-	if err = store.Seed(o.DataDir, members, c.State.Snapshot()); err == nil {
+	if err = cmp.Or(store.Seed(o.DataDir, members, c.State.Snapshot()), node.InheritAll(o.DataDir)); err == nil {
 		made, err = found(o.Dir, o.Settings, c.Authority, members, c.ProbeKey)
 	}
 	if err != nil {

@@ -72,6 +72,16 @@ func inherit(path string) error {
 	return nil
 }
 
+// InheritAll does the same for all that root has made in a directory.
+func InheritAll(dir string) error {
+	return filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || path == dir {
+			return err
+		}
+		return inherit(path)
+	})
+}
+
 // Create writes a new node's directory. It never overwrites a node.
 func Create(path string, c Contents) error {
 	if err := Vacant(path); err != nil {
