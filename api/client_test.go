@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -73,6 +74,17 @@ func TestOutcomes(t *testing.T) {
 				t.Errorf("got %s (%v), want %s", got, err, tc.want)
 			}
 		})
+	}
+}
+
+func TestARefusalIsToldRatherThanADeadServer(t *testing.T) {
+	t.Parallel()
+	c := cluster(t, answers(503), nil, nil, nil, nil, nil, nil)
+	if _, err := c.Stop(t.Context(), "blue", "web"); StatusOf(err) != 503 || !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("a write got %v, want the 503 and the deadline", err)
+	}
+	if err := c.Watch(t.Context(), Watch{}); StatusOf(err) != 503 {
+		t.Errorf("a watch got %v, want the 503", err)
 	}
 }
 

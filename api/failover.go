@@ -75,6 +75,7 @@ func (c *Client) failover(ctx context.Context, r request) outcome {
 		hedge *= 5
 	}
 	var (
+		began    = time.Now()
 		n        = len(c.cfg.Servers)
 		busy     = make([]bool, n)
 		outcomes = make(chan outcome, n)
@@ -82,6 +83,7 @@ func (c *Client) failover(ctx context.Context, r request) outcome {
 		failures int
 		doubt    bool // an attempt that has ended may have been saved
 		last     outcome
+		answered outcome // the last in which a server said why it could not serve
 		latest   int
 	)
 	launch := func(from int) {
@@ -114,6 +116,9 @@ func (c *Client) failover(ctx context.Context, r request) outcome {
 			busy[last.server] = false
 			pending--
 			doubt = doubt || last.unknown
+			if last.status != 0 {
+				answered = last
+			}
 			switch {
 			case last.final():
 				// A refusal speaks for its own attempt alone.
@@ -133,15 +138,27 @@ func (c *Client) failover(ctx context.Context, r request) outcome {
 			}
 
 		case <-ctx.Done():
+			if answered.status != 0 { // which says more than another server's silence
+				last = answered
+			}
 			last.unknown = doubt || pending > 0
 			if last.err == nil {
 				last.err = errors.New("no control server answered")
 			}
-			last.err = fmt.Errorf("%w; gave up: %w", last.err, ctx.Err())
+			last.err = fmt.Errorf("%w; %w", last.err, gaveUp{ctx.Err(), time.Since(began)})
 			return last
 		}
 	}
 }
+
+// gaveUp is a context's error, in words for a person.
+type gaveUp struct {
+	cause error
+	after time.Duration
+}
+
+func (g gaveUp) Error() string { return fmt.Sprintf("gave up after %.1f s", g.after.Seconds()) }
+func (g gaveUp) Unwrap() error { return g.cause }
 
 // attempt sends r to one server, once.
 func (c *Client) attempt(ctx context.Context, server int, r request) outcome {

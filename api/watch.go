@@ -43,15 +43,19 @@ func (c *Client) Watch(ctx context.Context, w Watch) error {
 	if server == anyServer {
 		server = c.servers.first()
 	}
+	var answered error // the last in which a server said why it could not serve
 	for ; ; server = (server + 1) % len(c.cfg.Servers) {
 		err := s.follow(ctx, c, server)
+		if StatusOf(err) != 0 {
+			answered = err
+		}
 		switch final := (outcome{status: StatusOf(err)}).final(); {
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case s.refusal != nil:
 			return s.refusal
 		case final, c.only != anyServer, !s.everOpen && time.Since(began) > c.cfg.Patience:
-			return err
+			return cmp.Or(answered, err)
 		case s.open && w.Lost != nil:
 			w.Lost(err)
 		}
