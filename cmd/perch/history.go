@@ -20,11 +20,11 @@ func historyCommand() *cobra.Command {
 for its address. The cluster remembers its last 131,072 changes; to keep more,
 save what 'perch watch --json' prints.`,
 		Example: "  perch history blue 10.0.0.7",
-		Args:    exactly(2),
+		Args:    withUsage(cobra.RangeArgs(1, 2)),
 	}
 	cmd.Flags().IntVar(&limit, "limit", 20, "show at most the last `N` changes")
 	return clientCommand(cmd, func(ctx context.Context, c *cli.Cluster, args []string) (api.History, error) {
-		return c.HistoryOf(ctx, args[0], args[1], limit)
+		return c.HistoryOf(ctx, args, limit)
 	}, cli.PrintHistory)
 }
 

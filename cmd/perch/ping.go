@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -14,16 +15,16 @@ func pingCommand() *cobra.Command {
 		Short: "Send a probe packet to a VM, and show the way it takes",
 		Long: `Have a host make a packet for a VM and forward it as it would any other, and
 show the way it takes. The exit status is 2 if a packet was not delivered.`,
-		Example: `  perch ping blue/web --lab lab
-  perch ping blue/10.0.0.1 --from host-9 --lab lab
+		Example: `  perch ping blue/web
+  perch ping blue/10.0.0.1 --from host-7,host-9
   perch ping blue/web --from hosts --lab lab
   perch ping blue/web --from 192.0.2.7:4791 --probe-key-file probe.key`,
-		Args: exactly(1),
+		Args: withUsage(cobra.RangeArgs(1, 2)),
 	}
-	from := cmd.Flags().StringSlice("from", []string{"host-1"},
-		"send from these `HOSTS`: in a lab a name, a range or \"hosts\"; anywhere, the IP:PORT at which a host takes probes")
-	keyFile := cmd.Flags().String("probe-key-file", "", "without a lab, the `FILE` with the key that signs probes ($PERCH_PROBE_KEY_FILE)")
+	from := cmd.Flags().StringSlice("from", nil,
+		"send from these `HOSTS`: names, or the IP:PORT at which each takes probes; in a lab also a range or \"hosts\"")
+	keyFile := cmd.Flags().String("probe-key-file", "", "for --from IP:PORT, the `FILE` with the key that signs probes ($PERCH_PROBE_KEY_FILE)")
 	return clientCommand(cmd, func(ctx context.Context, c *cli.Cluster, args []string) (cli.Ping, error) {
-		return c.Ping(ctx, args[0], *from, *keyFile)
+		return c.Ping(ctx, strings.Join(args, "/"), *from, *keyFile)
 	}, cli.PrintPing)
 }

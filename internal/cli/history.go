@@ -10,10 +10,16 @@ import (
 )
 
 // HistoryOf returns the history of an address, or of the one that a running VM has.
-func (c *Cluster) HistoryOf(ctx context.Context, tenant, addressOrVM string, limit int) (api.History, error) {
+func (c *Cluster) HistoryOf(ctx context.Context, args []string, limit int) (api.History, error) {
+	tenant, addressOrVM, ok := strings.Cut(strings.Join(args, "/"), "/")
+	if !ok {
+		return api.History{}, fmt.Errorf("say whose history: 'perch history %s ADDRESS', or a VM's name in place of its address", tenant)
+	}
 	if !strings.ContainsAny(addressOrVM, ".:") {
 		vm, err := c.VM(ctx, tenant, addressOrVM)
-		if err != nil {
+		if api.CodeOf(err) == api.CodeNoVM {
+			return api.History{}, fmt.Errorf("tenant %s runs no VM named %s: see 'perch vm list %[1]s' or, if it has stopped, give its address", tenant, addressOrVM)
+		} else if err != nil {
 			return api.History{}, err
 		}
 		addressOrVM = vm.Address.String()

@@ -49,6 +49,12 @@ type sender struct {
 
 // Ping sends a packet for TENANT/VM or TENANT/ADDRESS from each of some hosts.
 func (c *Cluster) Ping(ctx context.Context, target string, from []string, keyFile string) (Ping, error) {
+	if c.lab == nil && !slices.ContainsFunc(from, isAddress) {
+		return c.pingByServer(ctx, target, from)
+	}
+	if len(from) == 0 {
+		from = []string{"host-1"}
+	}
 	senders, err := c.senders(from)
 	if err != nil {
 		return Ping{}, err
@@ -102,6 +108,34 @@ func (c *Cluster) Ping(ctx context.Context, target string, from []string, keyFil
 	return ping, err
 }
 
+func isAddress(from string) bool { return strings.Contains(from, ":") }
+
+// pingByServer has a control server ask for the packets. Outside a lab, a
+// client has neither the probe key nor a way through the firewall.
+func (c *Cluster) pingByServer(ctx context.Context, target string, from []string) (ping Ping, err error) {
+	tenant, address, err := SplitVM(target)
+	if err != nil {
+		return ping, err
+	}
+	if slices.Contains(from, "hosts") {
+		return ping, errors.New("only a lab sends from every host: name a few with --from, or have 'perch status' compare all their tables")
+	}
+	if len(from) == 0 {
+		from = []string{""} // the server picks one
+	}
+	for _, host := range from {
+		trace, err := c.Trace(ctx, tenant, address, host)
+		if err != nil {
+			return Ping{}, err
+		}
+		ping.Tenant, ping.Address, ping.Paths = trace.Tenant, trace.Address, append(ping.Paths, Path{trace.From, trace.Probe})
+		if trace.Probe.Result == probe.Delivered.String() {
+			ping.Delivered++
+		}
+	}
+	return ping, nil
+}
+
 func hopsOf(reports []probe.Report, names map[uint32]string) []api.Hop {
 	hops := make([]api.Hop, len(reports))
 	for i, r := range reports {
@@ -134,7 +168,7 @@ func (c *Cluster) senders(from []string) (senders []sender, err error) {
 			continue
 		}
 		if c.lab == nil {
-			return nil, errors.New("without a lab, give --from the IP:PORT at which a host takes probes")
+			return nil, errors.New("give --from either names of hosts, or the IP:PORT at which each takes probes")
 		}
 		nodes, err := c.lab.Select(name)
 		if err != nil {
@@ -151,9 +185,6 @@ func (c *Cluster) senders(from []string) (senders []sender, err error) {
 			senders = append(senders, sender{node.Name, address})
 		}
 	}
-	if len(senders) == 0 {
-		return nil, errors.New("name at least one host with --from")
-	}
 	return senders, nil
 }
 
@@ -162,7 +193,7 @@ func (c *Cluster) probeKey(file string) ([]byte, error) {
 		return c.lab.Key(), nil
 	}
 	if file = cmp.Or(file, os.Getenv("PERCH_PROBE_KEY_FILE")); file == "" {
-		return nil, errors.New("probes are signed: give the hosts' key with --probe-key-file")
+		return nil, errors.New("probes are signed: give the hosts' probe.key with --probe-key-file, or give --from a host's name")
 	}
 	data, err := os.ReadFile(file)
 	if err != nil {
