@@ -93,5 +93,6 @@ It refuses while an old control server runs, starts nothing, and overwrites no n
 }
 
 func describeBackup(b api.BackupInfo) string {
-	return fmt.Sprintf("%d tenants, %d hosts and %d VMs, as of seq %d at %s", b.Tenants, b.Hosts, b.VMs, b.Seq, b.Taken.Local().Format(time.DateTime))
+	return fmt.Sprintf("%s, %s and %s, as of seq %d at %s",
+		cli.Count(b.Tenants, "tenant"), cli.Count(b.Hosts, "host"), cli.Count(b.VMs, "VM"), b.Seq, b.Taken.Local().Format(time.DateTime))
 }

@@ -52,6 +52,12 @@ func completeNames(cmd *cobra.Command, target *cli.Target) {
 	})
 }
 
+// offer has the shell complete a flag from a fixed list.
+func offer(cmd *cobra.Command, flag string, values ...string) {
+	// It fails only for a flag that does not exist.
+	_ = cmd.RegisterFlagCompletionFunc(flag, cobra.FixedCompletions(values, cobra.ShellCompDirectiveNoFileComp))
+}
+
 // placeholder returns the word for the nth argument in a usage such as "list [TENANT...]".
 func placeholder(use string, n int) string {
 	words := strings.Fields(use)[1:]

@@ -2,10 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/cli"
 )
 
@@ -30,7 +32,9 @@ func clientCommand[T any](
 		stop := showWaiting()
 		result, err := run(cmd.Context(), cluster, args)
 		stop()
-		if err != nil {
+		if err != nil && cmd.Context().Err() != nil && !errors.Is(err, api.ErrUnknown) {
+			return errors.New("interrupted")
+		} else if err != nil {
 			return cluster.Explain(err)
 		}
 		if err := out.print(result, func(w io.Writer) { text(w, result) }); err != nil {

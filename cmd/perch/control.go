@@ -65,7 +65,7 @@ has forgotten nothing, and logs whom it waits for. Bring those back if you can.
 If they are gone for good, run this beside each server that waits, while it runs.
 Once a majority answers it, it carries on with the newest log among them. Writes
 that only the absent servers held are lost. Read docs/store.md first.`,
-		Example: "  perch control override --data-dir /var/lib/perch/data --accept-data-loss",
+		Example: "  perch control override --accept-data-loss",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if !accepted {
@@ -74,8 +74,7 @@ that only the absent servers held are lost. Read docs/store.md first.`,
 			return store.Override(cmd.Context(), dir)
 		},
 	}
-	cmd.Flags().StringVar(&dir, "data-dir", "", "the waiting server's data directory")
+	cmd.Flags().StringVar(&dir, "data-dir", node.DefaultDataDir, "the waiting server's data `DIR`")
 	cmd.Flags().BoolVar(&accepted, "accept-data-loss", false, "confirm that writes may be lost")
-	cmd.MarkFlagRequired("data-dir")
 	return cmd
 }

@@ -19,10 +19,11 @@ func hostListCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "list",
 		Short:   "List the hosts, with their state and how far each has come",
-		Example: "  perch host list --lab lab\n  perch host list --state down --lab lab",
+		Example: "  perch host list\n  perch host list --state down",
 		Args:    exactly(0),
 	}
 	state := cmd.Flags().String("state", "", "list only the hosts in this `STATE`: up or down")
+	offer(cmd, "state", "up", "down")
 	return clientCommand(cmd, func(ctx context.Context, c *cli.Cluster, _ []string) ([]api.Host, error) {
 		return c.ListHosts(ctx, *state)
 	}, cli.PrintHosts)
@@ -31,7 +32,7 @@ func hostListCommand() *cobra.Command {
 func hostRegisterCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "register NAME IP:PORT --id ID",
-		Short:   "Let a host join, and give it a block (a lab does this itself)",
+		Short:   "Register a host that has a certificate from elsewhere ('perch join' and labs need none of this)",
 		Example: "  perch host register host-7 192.0.2.7:4790 --id 7",
 		Args:    exactly(2),
 	}

@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 // The exit statuses of every command.
@@ -36,6 +38,9 @@ Exit status: 0 fine, 1 could not run, 2 ran and found a problem.`,
 		SilenceErrors: true,
 	}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		if bad, ok := errors.AsType[*pflag.InvalidValueError](err); ok && bad.GetFlag().Value.Type() == "duration" {
+			return fmt.Errorf("--%s cannot be %q: write a time in s, m or h, such as 90s, 15m or 24h", bad.GetFlag().Name, bad.GetValue())
+		}
 		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
 	})
 	for _, command := range []func() *cobra.Command{
@@ -76,9 +81,12 @@ func run() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	defer stop()
 
-	err := rootCommand().ExecuteContext(ctx)
+	cmd, err := rootCommand().ExecuteContextC(ctx)
 	if err == nil {
 		return exitFine
+	}
+	if !cmd.HasParent() && cmd.CalledAs() == "" { // cobra found no such command
+		err = fmt.Errorf("%s\nSee 'perch --help' for the commands, or 'perch --version'.", strings.TrimSpace(err.Error()))
 	}
 	fmt.Fprintln(os.Stderr, "perch:", err)
 	if errors.As(err, new(problem)) {

@@ -21,7 +21,7 @@ func routeCommand() *cobra.Command {
   owed       the new host has not announced the address yet: packets are dropped
   marker     the VM has stopped: packets are dropped
   local      the VM runs on this host`,
-		Example: "  perch route list host-7 --lab lab\n  perch route list host-7 --tenant blue --blocks --lab lab",
+		Example: "  perch route list host-7\n  perch route list host-7 --tenant blue --blocks",
 		Args:    exactly(1),
 	}
 	tenant := list.Flags().String("tenant", "", "leave out the routes of all but this `TENANT`")

@@ -29,7 +29,8 @@ The exit status is 2 if there is a problem. A note is not one.`,
 	return clientCommand(cmd, func(ctx context.Context, c *cli.Cluster, _ []string) (cli.Status, error) {
 		for deadline := time.Now().Add(*wait); ; time.Sleep(200 * time.Millisecond) {
 			status, err := c.Survey(ctx)
-			if err == nil && status.Problem() == "" || api.CodeOf(err) == api.CodeUnauthorized || ctx.Err() != nil || time.Now().After(deadline) {
+			badToken := api.CodeOf(err) == api.CodeUnauthorized || api.CodeOf(err) == api.CodeForbidden
+			if err == nil && status.Problem() == "" || badToken || ctx.Err() != nil || time.Now().After(deadline) {
 				return status, err
 			}
 		}

@@ -17,7 +17,7 @@ func tenantCommand() *cobra.Command {
 		Short: "Create a tenant's private network",
 		Long: `Create a tenant's private network. The CIDR is IPv4, from /8 to /29, and may
 be the same as another tenant's. Creating the same tenant again does nothing.`,
-		Example: "  perch tenant create blue 10.0.0.0/16 --lab lab",
+		Example: "  perch tenant create blue 10.0.0.0/16",
 		Args:    exactly(2),
 	}, func(ctx context.Context, c *cli.Cluster, args []string) (api.Tenant, error) {
 		return c.PutTenant(ctx, args[0], args[1])
@@ -28,7 +28,7 @@ be the same as another tenant's. Creating the same tenant again does nothing.`,
 	list := clientCommand(&cobra.Command{
 		Use:     "list",
 		Short:   "List the tenants",
-		Example: "  perch tenant list --lab lab",
+		Example: "  perch tenant list",
 		Args:    exactly(0),
 	}, func(ctx context.Context, c *cli.Cluster, _ []string) ([]api.Tenant, error) {
 		return c.Tenants(ctx)
@@ -37,7 +37,7 @@ be the same as another tenant's. Creating the same tenant again does nothing.`,
 	remove := clientCommand(&cobra.Command{
 		Use:     "delete TENANT",
 		Short:   "Delete a tenant that has no VMs",
-		Example: "  perch tenant delete blue --lab lab",
+		Example: "  perch tenant delete blue",
 		Args:    exactly(1),
 	}, func(ctx context.Context, c *cli.Cluster, args []string) (api.Tenant, error) {
 		return c.DeleteTenant(ctx, args[0])

@@ -26,7 +26,7 @@ func tokenCommand() *cobra.Command {
 	}, cli.PrintTokens)
 
 	revoke := clientCommand(&cobra.Command{
-		Use:   "revoke NAME",
+		Use:   "revoke TOKEN-NAME",
 		Short: "End a token or an invitation for good",
 		Long: `End a token or an invitation for good. From then on it changes nothing, and its
 streams end. The last admin's token cannot be revoked.`,
@@ -45,7 +45,7 @@ func createTokenCommand() *cobra.Command {
 	var role, tenant string
 	var ttl time.Duration
 	cmd := &cobra.Command{
-		Use:   "create NAME",
+		Use:   "create NAME --role ROLE",
 		Short: "Create a token, and print its secret",
 		Long: `Create a token, and print its secret. The cluster keeps only a hash, so the secret
 cannot be shown again. The name is what the history gives as a change's author.
@@ -56,7 +56,8 @@ tenant's token may read that tenant, and start, move and stop its VMs.`,
   perch token create blue-ci --role tenant --tenant blue --ttl 720h`,
 		Args: exactly(1),
 	}
-	requiredString(cmd, &role, "role", "admin, reader or tenant")
+	cmd.Flags().StringVar(&role, "role", "", "the token's `ROLE`: admin, reader or tenant (required)")
+	offer(cmd, "role", "admin", "reader", "tenant")
 	cmd.Flags().StringVar(&tenant, "tenant", "", "the `TENANT` that a token with the role tenant is for")
 	cmd.Flags().DurationVar(&ttl, "ttl", 0, "how long the token lasts; for ever if not given")
 	return clientCommand(cmd, func(ctx context.Context, c *cli.Cluster, args []string) (cli.NewToken, error) {

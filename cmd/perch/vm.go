@@ -15,19 +15,19 @@ func vmCommand() *cobra.Command {
 		Short: "Start a VM on a host",
 		Long: `Start a VM on a host. Unless you choose its address, it gets one from the host's
 block, and then no other host needs a route for it.`,
-		Example: "  perch vm start blue/web host-1 --lab lab\n  perch vm start red/web host-2 --address 10.0.0.1 --lab lab",
+		Example: "  perch vm start blue/web host-1\n  perch vm start red/web host-2 --address 10.0.0.1",
 		Args:    exactly(2),
 	})
 	move := changeCommand(api.Move, &cobra.Command{
 		Use:     "move TENANT/VM HOST",
 		Short:   "Move a VM, with its address, to another host",
-		Example: "  perch vm move blue/web host-7 --wait --lab lab",
+		Example: "  perch vm move blue/web host-7 --wait",
 		Args:    exactly(2),
 	})
 	stop := changeCommand(api.Stop, &cobra.Command{
 		Use:     "stop TENANT/VM",
 		Short:   "Stop a VM, and free its name and address",
-		Example: "  perch vm stop blue/web --lab lab",
+		Example: "  perch vm stop blue/web",
 		Args:    exactly(1),
 	})
 	return noun("vm", "Start, move, stop and list VMs", start, move, stop, vmListCommand())
@@ -58,7 +58,7 @@ func vmListCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "list [TENANT...]",
 		Short:   "List the running VMs of some tenants, or of all",
-		Example: "  perch vm list blue --lab lab\n  perch vm list --host host-7 --lab lab",
+		Example: "  perch vm list blue\n  perch vm list --host host-7",
 	}
 	host := cmd.Flags().String("host", "", "list only the VMs on `HOST`")
 	return clientCommand(cmd, func(ctx context.Context, c *cli.Cluster, tenants []string) ([]api.VM, error) {

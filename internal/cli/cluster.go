@@ -22,6 +22,9 @@ import (
 // a person waiting long for a cluster that is not there.
 const patience = 7 * time.Second
 
+// InvitationPrefix begins every token for 'perch join'.
+const InvitationPrefix = "perchjoin1_"
+
 // A Target is the flags that say which cluster to use. What they leave open is
 // taken from a lab that they name, then from the environment, and last from the settings.
 type Target struct {
@@ -39,6 +42,7 @@ type Cluster struct {
 	servers  []string
 	lab      *lab.Lab // nil if the cluster was not named as one
 	settings string   // the file, if the CA is from there
+	tokenIn  string   // says so if the token is from there too
 }
 
 // Connect returns the cluster that a target names. It sends nothing yet.
@@ -73,8 +77,10 @@ func Connect(t Target) (*Cluster, error) {
 		}
 	}
 	if len(t.Servers) == 0 {
-		return nil, fmt.Errorf("say which cluster: give --lab DIR, or --server URL with --ca and --token-file; or set PERCH_LAB or PERCH_SERVER;\n"+
-			"or copy to %s the settings that 'perch init' wrote, or run that to make a new cluster", SettingsPath(""))
+		return nil, fmt.Errorf("say which cluster, for there is no %s:\n"+
+			"  copy that file from the machine and the user that ran 'perch init' (root, if it was under sudo),\n"+
+			"  or give --server URL with --ca and --token-file,\n"+
+			"  or for a lab, give --lab DIR", SettingsPath(""))
 	}
 	token, err := t.token()
 	if err != nil {
@@ -84,6 +90,9 @@ func Connect(t Target) (*Cluster, error) {
 		if !strings.HasPrefix(server, "https://") {
 			return nil, fmt.Errorf("write the server %q as https://HOST:7400", server)
 		}
+	}
+	if strings.HasPrefix(token, InvitationPrefix) {
+		return nil, errors.New("that token is an invitation, and only for 'perch join': get one for the API from 'perch token create'")
 	}
 	c.servers = t.Servers
 	config.Servers, config.Token = t.Servers, token
@@ -100,7 +109,7 @@ func (t Target) token() (string, error) {
 	}
 	data, err := os.ReadFile(t.TokenFile)
 	if err != nil {
-		return "", fmt.Errorf("reading the token: %w", err)
+		return "", fmt.Errorf("%w: give --token-file a file with the secret that 'perch token create' printed", err)
 	}
 	return strings.TrimSpace(string(data)), nil
 }
@@ -122,7 +131,8 @@ func (c *Cluster) advice(err error) string {
 	case untrusted:
 		return "Give the cluster's ca.pem with --ca, and name the server as its certificate does."
 	case api.StatusOf(err) == http.StatusUnauthorized:
-		return "Check --token or --token-file."
+		return fmt.Sprintf("Check %s. An admin can make another with 'perch token create'; if none is left, see 'perch token recover --help'.",
+			cmp.Or(c.tokenIn, "--token or --token-file"))
 	case api.StatusOf(err) != 0:
 		return adviceByCode[api.CodeOf(err)]
 	case !unreachable && !errors.Is(err, context.DeadlineExceeded):
@@ -130,7 +140,7 @@ func (c *Cluster) advice(err error) string {
 	case c.lab != nil && !c.lab.Spread:
 		return fmt.Sprintf("No control server answers. Bring them back with 'perch lab restart controls --dir %s'.", c.lab.Dir())
 	}
-	return "No control server answers at " + strings.Join(c.servers, ", ") + ". Start 'perch control' there or, if those are gone, name another with --server."
+	return "No control server answers at " + strings.Join(c.servers, ", ") + ". Start 'perch control' there or, if those are gone, name another with --server https://HOST:7400."
 }
 
 var adviceByCode = map[string]string{

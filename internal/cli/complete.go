@@ -44,6 +44,11 @@ func (c *Cluster) Names(ctx context.Context, placeholder string, before []string
 		for _, h := range hosts {
 			names = append(names, h.Name+"\t"+h.State)
 		}
+	case "TOKEN-NAME":
+		tokens, _ := c.Tokens(ctx)
+		for _, t := range tokens {
+			names = append(names, t.Name+"\t"+string(t.Role))
+		}
 	case "MEMBER":
 		health, _ := c.Health(ctx)
 		for _, m := range health.Controls {

@@ -24,13 +24,13 @@ func SummarizeLab(l *lab.Lab) LabSummary {
 // PrintLab announces a lab that has come up.
 func PrintLab(w io.Writer, l LabSummary) {
 	fmt.Fprintf(w, "the lab is up: %s, %s, %s\n",
-		count(l.Controls, "control server"), count(l.Reflectors, "reflector"), count(l.Hosts, "host"))
+		Count(l.Controls, "control server"), Count(l.Reflectors, "reflector"), Count(l.Hosts, "host"))
 	fmt.Fprintf(w, "try: perch status --lab %s\n", l.Dir)
 }
 
 // PrintRoom lists a machine's limits.
 func PrintRoom(w io.Writer, room lab.Room) {
-	fmt.Fprintf(w, "this machine has room for %s\n", count(room.Hosts, "host"))
+	fmt.Fprintf(w, "this machine has room for %s\n", Count(room.Hosts, "host"))
 	t := newColumns(w, "LIMIT", "HOSTS", "TO RAISE IT")
 	defer t.Flush()
 	for _, limit := range room.Limits {

@@ -105,7 +105,7 @@ func PrintTable(w io.Writer, table api.Table, blocks bool) {
 	if !table.Ready {
 		state = "not ready"
 	}
-	fmt.Fprintf(w, "%s is %s, at seq %d, with %s\n", table.Host, state, table.Cursor, count(len(table.Blocks), "block"))
+	fmt.Fprintf(w, "%s is %s, at seq %d, with %s\n", table.Host, state, table.Cursor, Count(len(table.Blocks), "block"))
 	t := newColumns(w, "KIND", "TENANT", "ADDRESS", "NEXT HOP", "SEQ")
 	defer t.Flush()
 	if blocks {
@@ -139,8 +139,8 @@ func (c columns) row(cells ...any) {
 	fmt.Fprintf(c, strings.Repeat("%v\t", len(cells)-1)+"%v\n", cells...)
 }
 
-// count writes "1 host" or "2 hosts".
-func count(n int, thing string) string {
+// Count writes "1 host" or "2 hosts".
+func Count(n int, thing string) string {
 	if n == 1 {
 		return "1 " + thing
 	}

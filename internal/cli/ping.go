@@ -210,7 +210,7 @@ func (c *Cluster) probeKey(file string) ([]byte, error) {
 func (p Ping) Problem() string {
 	if p.Delivered < len(p.Paths) {
 		return fmt.Sprintf("%d of %s not delivered; 'perch trace' finds out why",
-			len(p.Paths)-p.Delivered, count(len(p.Paths), "packet"))
+			len(p.Paths)-p.Delivered, Count(len(p.Paths), "packet"))
 	}
 	return ""
 }

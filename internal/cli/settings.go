@@ -67,7 +67,7 @@ func (c *Cluster) complete(t *Target) ([]byte, error) {
 		t.Servers = s.Servers
 	}
 	if t.Token == "" && t.TokenFile == "" {
-		t.Token = s.Token
+		t.Token, c.tokenIn = s.Token, "the token in "+SettingsPath(t.Settings)
 	}
 	c.settings = SettingsPath(t.Settings)
 	return []byte(s.CA), err

@@ -132,7 +132,7 @@ func PrintStatus(w io.Writer, s Status) {
 	case api.Healthy:
 		fmt.Fprint(w, "HEALTHY: every host is up and current\n\n")
 	case api.Degraded:
-		fmt.Fprintf(w, "DEGRADED: %s, but changes are saved and reach most hosts\n\n", count(len(s.Problems), "problem"))
+		fmt.Fprintf(w, "DEGRADED: %s, but changes are saved and reach most hosts\n\n", Count(len(s.Problems), "problem"))
 	default:
 		fmt.Fprintf(w, "FAILING: %s\n\n", s.Problems[0].What)
 	}
@@ -149,7 +149,7 @@ func PrintStatus(w io.Writer, s Status) {
 	t.row("control servers", tally(controls))
 	t.row("reflectors", tally(reflectors))
 	t.row("hosts", tally(map[string]int{api.Current: h.Current, api.Behind: h.Behind, api.Differs: h.Differs, api.Down: h.Down, api.Unknown: h.Unknown}))
-	t.row("VMs", fmt.Sprintf("%d, of %s", s.VMs, count(s.Tenants, "tenant")))
+	t.row("VMs", fmt.Sprintf("%d, of %s", s.VMs, Count(s.Tenants, "tenant")))
 	t.row("seq", fmt.Sprintf("%d saved, %d confirmed by every host that is up", s.Seq, s.ConvergedSeq))
 	t.Flush()
 	printFindings(w, s.Problems, s.Notes)

@@ -23,6 +23,8 @@ type NewToken struct {
 // NewToken creates an API token, which lasts for ever if ttl is zero.
 func (c *Cluster) NewToken(ctx context.Context, name string, role api.Role, tenant string, ttl time.Duration) (t NewToken, err error) {
 	switch {
+	case role == "":
+		return t, errors.New("say what the token may do, with --role admin, reader or tenant")
 	case role != api.Admin && role != api.Reader && role != api.OneTenant:
 		return t, fmt.Errorf("there is no role %q: use admin, reader or tenant, or 'perch invite' to let a node join", role)
 	case role == api.OneTenant && tenant == "":

@@ -158,7 +158,7 @@ func (s *State) putTenant(name string, cidr netip.Prefix) (receipt, *api.Problem
 // once no table knows the tenant, there is no block for a release to uncover.
 func (s *State) deleteTenant(t *tenant) (receipt, *api.Problem) {
 	if t.vms > 0 {
-		return receipt{}, conflict(api.CodeNotEmpty, "tenant %s still runs %d VMs: stop them first", t.name, t.vms)
+		return receipt{}, conflict(api.CodeNotEmpty, "tenant %s still runs VMs (%d): stop them first", t.name, t.vms)
 	}
 	s.emit(route.Change{Tenant: &route.Tenant{ID: t.ID, Seq: s.nextSeq()}})
 	var keys []route.Key

@@ -22,7 +22,7 @@ const overrideLife = 5 * time.Second
 // The request is a file, which the server removes when it complies.
 func Override(ctx context.Context, dir string) error {
 	if _, err := os.Stat(filepath.Join(dir, voteFile)); err != nil {
-		return fmt.Errorf("%s is not a control server's data directory: %w", dir, err)
+		return fmt.Errorf("%s is not a control server's data directory (%w): run this on the server's machine, with its --data-dir", dir, err)
 	}
 	request := filepath.Join(dir, overrideFile)
 	if err := os.WriteFile(request, nil, 0o600); err != nil {
