@@ -78,7 +78,7 @@ It refuses while an old control server runs, starts nothing, and overwrites no n
 			Backup api.BackupInfo `json:"backup"`
 		}{made, int(epoch), contents.BackupInfo}
 		return out.print(result, func(w io.Writer) {
-			fmt.Fprintf(w, "Restored %s.\n%s is the one control server of epoch %d.\n\nStart it:\n  %s\n", describeBackup(result.Backup), made.Name, epoch, made.Run)
+			fmt.Fprintf(w, "Restored %s.\n%s is the one control server of epoch %d.\n\nStart it:\n%s\n", describeBackup(result.Backup), made.Name, epoch, made.HowToStart())
 			fmt.Fprintf(w, `Then:
   - invite more control servers;
   - repeat the starts, moves and stops since the backup;

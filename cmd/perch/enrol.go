@@ -43,8 +43,8 @@ and overwrites nothing.`,
 			return err
 		}
 		return out.print(made, func(w io.Writer) {
-			fmt.Fprintf(w, "Made a new cluster, and its control server %s in %s.\n\nStart it:\n  %s\n", made.Name, made.Dir, made.Run)
-			fmt.Fprint(w, "Then invite the other nodes:\n  perch invite control\n  perch invite reflector\n  perch invite host\n\n")
+			fmt.Fprintf(w, "Made a new cluster, and its control server %s in %s.\n\nStart it:\n%s\n", made.Name, made.Dir, made.HowToStart())
+			fmt.Fprint(w, "Then invite the other nodes:\n  perch invite reflector\n  perch invite control\n  perch invite host\n\n")
 			if fmt.Fprintf(w, "%s has an admin's token, the CA and the servers' addresses.\n", made.Client); made.Client == cli.SettingsPath("") {
 				fmt.Fprint(w, "Commands on this machine need no flags. ")
 			} else {
@@ -114,10 +114,10 @@ way back after a certificate has expired. It never overwrites another node.`,
 		}
 		return out.print(made, func(w io.Writer) {
 			if made.Again {
-				fmt.Fprintf(w, "%s had joined before. It keeps its key and the id %d, and has a fresh certificate.\nStart it, or restart it:\n  %s\n", made.Name, made.ID, made.Run)
+				fmt.Fprintf(w, "%s had joined before. It keeps its key and the id %d, and has a fresh certificate.\nStart it, or restart it:\n%s\n", made.Name, made.ID, made.HowToStart())
 				return
 			}
-			fmt.Fprintf(w, "%s joined as %s %d, at %s.\nStart it:\n  %s\n", made.Name, made.Role, made.ID, made.Address, made.Run)
+			fmt.Fprintf(w, "%s joined as %s %d, at %s.\nStart it:\n%s\n", made.Name, made.Role, made.ID, made.Address, made.HowToStart())
 		})
 	}
 	return cmd

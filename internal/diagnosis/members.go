@@ -16,13 +16,25 @@ func (c Cluster) hasSoundReflector() bool {
 	return len(c.reflectorsIn(api.Down, api.Unsound)) < len(c.Reflectors)
 }
 
+// ifGone says how to replace a member, unless there is no majority to do that.
+func (c Cluster) ifGone(name, role string) string {
+	if len(c.Controls)-len(c.controlsIn(api.Down)) < c.majority() {
+		return ""
+	}
+	return fmt.Sprintf(" If it is gone for good: 'perch member remove %s', then 'perch invite %s'.", name, role)
+}
+
 func (r *report) majority(c Cluster) {
 	down, waiting := c.controlsIn(api.Down), c.controlsIn(api.Waiting)
 	switch running := len(c.Controls) - len(down); {
 	case running < c.majority():
+		whom := list(down)
+		if needed := c.majority() - running; needed < len(down) {
+			whom = fmt.Sprintf("%d of %s", needed, whom)
+		}
 		r.failure("no_majority",
 			fmt.Sprintf("no majority: %s reaches only %d of %d control servers, so writes are refused", c.Status.Server, running, len(c.Controls)),
-			fmt.Sprintf("Bring back %d of %s. %s If they are lost for good, see 'perch restore --help'.", c.majority()-running, list(down), stillForwarding), down...)
+			fmt.Sprintf("Bring back %s. %s Only if that cannot be, see 'perch restore --help'.", whom, stillForwarding), down...)
 	case c.Status.Leader != "" || len(c.controlsIn(api.Current, api.Behind)) >= c.majority():
 	case len(waiting) > 0:
 		r.failure("no_leader", "there is no leader, so writes are refused",
@@ -55,7 +67,7 @@ func (r *report) controls(c Cluster) {
 		switch s.State {
 		case api.Down:
 			r.problem("control_down", fmt.Sprintf("%s is down, or cut off from %s%s", s.Name, c.Status.Server, margin),
-				fmt.Sprintf("Start 'perch control' on it, and check that %s can be reached. If it is gone for good: 'perch member remove %s', then 'perch invite control'.", s.Address, s.Name), s.Name)
+				fmt.Sprintf("Start 'perch control' on it, and check that %s can be reached.%s", s.Address, c.ifGone(s.Name, "control")), s.Name)
 		case api.Waiting:
 			r.problem("control_waiting", fmt.Sprintf("%s takes no part yet: %s", s.Name, s.Waiting),
 				"It goes on by itself once it has caught up. Bring back any node that it names; only if those are lost, see 'perch control override --help'.", s.Name)
@@ -79,7 +91,7 @@ func (r *report) reflectors(c Cluster) {
 		switch s.State {
 		case api.Down:
 			r.problem("reflector_down", fmt.Sprintf("%s is down, or cut off from the control servers%s", s.Name, margin),
-				fmt.Sprintf("Start 'perch reflector' at %s. If it is gone for good: 'perch member remove %s', then 'perch invite reflector'.", s.Address, s.Name), s.Name)
+				fmt.Sprintf("Start 'perch reflector' at %s.%s", s.Address, c.ifGone(s.Name, "reflector")), s.Name)
 		case api.Unsound:
 			r.problem("reflector_unsound", fmt.Sprintf("%s is unsound: it reaches neither a majority of the control servers nor most hosts (%d of %d)%s", s.Name, s.Hosts, len(c.Hosts), margin),
 				"Check its network. Until then it says nothing of who is up.", s.Name)
@@ -150,7 +162,7 @@ func (r *report) certificates(c Cluster) {
 		what = fmt.Sprintf("the certificates of %s are near their end: the first %s", list(names), when)
 	}
 	r.problem("certificate_ending", what,
-		"It should have renewed itself: see the node's log and its clock. After the end it cannot reconnect, and must join afresh.", names...)
+		"It should have renewed itself: see the node's log and its clock. After the end it cannot reconnect, until it has run 'perch join' again.", names...)
 }
 
 // redundancy is about how the cluster is built. What is lost to a failure is said with that failure.

@@ -40,6 +40,18 @@ type Node struct {
 	Client  string   `json:"settings,omitempty"` // the file with an admin's client settings
 }
 
+// HowToStart returns the indented lines that start the node. The units in deploy/ are for the usual directories.
+func (n Node) HowToStart() string {
+	if n.Run != n.Role.Program() {
+		return "  " + n.Run
+	}
+	unit := "enable --now perch-"
+	if n.Again {
+		unit = "restart perch-"
+	}
+	return "  " + n.Run + "\nor with systemd:\n  systemctl " + unit + string(n.Role)
+}
+
 // Init makes a new cluster: its authority, the directory of its first control
 // server, and in the file settings, all that a client needs to be its admin.
 func Init(o Options, settings string) (Node, error) {
@@ -91,9 +103,9 @@ func found(dir, settings string, authority *pki.Authority, members roster.Roster
 // member checks the name and the address, which cannot be changed afterwards.
 func (o Options) member(role pki.Role) (roster.Member, error) {
 	if o.Name == "" || o.Address == "" {
-		return roster.Member{}, fmt.Errorf("say what the %s is called and where others reach it, as in --name %[1]s-1 --address 192.0.2.7", role)
+		return roster.Member{}, fmt.Errorf("say what the %s is called and where others reach it, as in --name %s-1 --address 192.0.2.7", role.Noun(), role)
 	}
-	if problem := intent.CheckName(string(role), o.Name); problem != nil {
+	if problem := intent.CheckName(role.Noun(), o.Name); problem != nil {
 		return roster.Member{}, errors.New(problem.Detail)
 	}
 	m, err := node.Member(role, o.Name, o.Address)
@@ -122,10 +134,7 @@ func ownAddresses() string {
 }
 
 func describe(dir string, id pki.Identity, address string) Node {
-	run := "perch " + string(id.Role)
-	if id.Role == pki.Host {
-		run = "perch-host"
-	}
+	run := id.Role.Program()
 	if dir = filepath.Clean(dir); dir != node.DefaultDir {
 		if run += " --node-dir " + dir; id.Role != pki.Host {
 			run += " --data-dir " + dir + "-data"

@@ -40,7 +40,7 @@ func TestEveryMistakeGetsAdvice(t *testing.T) {
 	s.fails("perch join "+hosts+" --node-dir host-2 --name host-2 --address IP.11", "give host-2 another address")
 	s.fails("perch join "+hosts+" --node-dir host-1 --name host-2 --address IP.12", "holds the node host-1 already")
 	s.fails("perch join "+hosts+" --node-dir control-1 --name control-1 --address IP.1", "holds the node control-1 already")
-	s.fails("perch reflector --node-dir host-1", "belongs to the host host-1")
+	s.fails("perch reflector --node-dir host-1", "belongs to the host host-1.*run 'perch-host'")
 
 	one := s.run("perch invite reflector")
 	s.fails("perch join "+one+" --node-dir r --name control-1 --address IP.5", "never used twice")

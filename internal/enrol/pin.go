@@ -41,7 +41,8 @@ func (t token) fetchCA(ctx context.Context) (*x509.Certificate, error) {
 	}
 
 	var reasons []string
-	advice := "Check that 'perch control' runs there, and that this machine can reach it. Then run the same command again."
+	advice := "Check that 'perch control' runs there, and that this machine can reach it. Then run the same command again.\n" +
+		"If those servers have been replaced, get a new token from 'perch invite'."
 	for range t.servers {
 		a := <-answers
 		if a.err == nil {

@@ -28,7 +28,7 @@ func Member(role pki.Role, name, address string) (roster.Member, error) {
 	ip, err := netip.ParseAddr(machine)
 	usable := err == nil && !ip.IsUnspecified() && !ip.IsMulticast() && ip.Zone() == ""
 	if !usable && (role == pki.Host || !isDNSName(machine)) {
-		return roster.Member{}, fmt.Errorf("%.80q is not where other nodes can reach a %s: give this machine's IP address, like 192.0.2.7", address, role)
+		return roster.Member{}, fmt.Errorf("%.80q is not where other nodes can reach a %s: give this machine's IP address, like 192.0.2.7", address, role.Noun())
 	}
 	m := roster.Member{Name: name, Addr: net.JoinHostPort(machine, strconv.FormatUint(port, 10))}
 	if role == pki.Control {

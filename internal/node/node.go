@@ -57,10 +57,11 @@ func Open(path string, role pki.Role) (d *Dir, err error) {
 	}
 	d = &Dir{Path: path}
 	if d.Credentials, err = pki.Load(path); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w\nPut that file back. If it is lost, remove the node from the cluster, delete its directories, and join this machine afresh", err)
 	}
 	if d.Role != role {
-		return nil, fmt.Errorf("%s belongs to the %s %s, and not to a %s: name another --node-dir", path, d.Role, d.Name, role)
+		return nil, fmt.Errorf("%s belongs to the %s %s, and not to a %s: run '%s', or name another --node-dir",
+			path, d.Role.Noun(), d.Name, role.Noun(), d.Role.Program())
 	}
 	if role == pki.Control {
 		if d.Authority, err = pki.LoadAuthority(path); err != nil {

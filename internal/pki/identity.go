@@ -19,6 +19,22 @@ const (
 	Host      Role = "host"
 )
 
+// Noun is what a node of the role is called in a sentence.
+func (r Role) Noun() string {
+	if r == Control {
+		return "control server"
+	}
+	return string(r)
+}
+
+// Program is the command that runs a node of the role.
+func (r Role) Program() string {
+	if r == Host {
+		return "perch-host"
+	}
+	return "perch " + string(r)
+}
+
 // Identity is who a node is. Ids count from 1 in each role.
 type Identity struct {
 	Role Role

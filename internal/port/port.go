@@ -33,7 +33,7 @@ func open[T any](listen func() (T, error)) (T, error) {
 		if !errors.Is(err, syscall.EADDRINUSE) {
 			return socket, err
 		} else if time.Since(began) >= patience {
-			return socket, fmt.Errorf("%w, and still was after %v: stop the process that has it ('ss -tulpn' shows which), or choose another address", err, patience)
+			return socket, fmt.Errorf("%w, and still was after %v: this node may be running already. If not, stop the process that has it ('ss -tulpn' shows which), or choose another address", err, patience)
 		}
 	}
 }
