@@ -24,6 +24,11 @@ func TestEveryMistakeGetsAdvice(t *testing.T) {
 	s.start("control-1", advice, "")
 
 	s.fails("perch invite router", "invite a control, a reflector or a host")
+	s.fails("perch invite host", "has no reflector.*'perch invite reflector'")
+	one := s.run("perch invite reflector")
+	s.fails("perch join "+one+" --node-dir r --name control-1 --address IP.5", "never used twice")
+	s.run("perch join " + one + " --node-dir r --name reflector-1 --address IP.5")
+
 	brief, hosts := s.run("perch invite host --ttl 1s"), s.run("perch invite host")
 	expired := time.After(time.Second)
 	const first = " --node-dir host-1 --name host-1 --address IP.11"
@@ -42,12 +47,12 @@ func TestEveryMistakeGetsAdvice(t *testing.T) {
 	s.fails("perch join "+hosts+" --node-dir control-1 --name control-1 --address IP.1", "holds the node control-1 already")
 	s.fails("perch reflector --node-dir host-1", "belongs to the host host-1.*run 'perch-host'")
 
-	one := s.run("perch invite reflector")
-	s.fails("perch join "+one+" --node-dir r --name control-1 --address IP.5", "never used twice")
-	s.run("perch join " + one + " --node-dir r --name reflector-1 --address IP.5")
 	s.fails("perch join "+one+" --node-dir r2 --name reflector-2 --address IP.6", "has been used: ask for another")
 	s.fails("perch join "+s.run("perch invite reflector")+" --node-dir r2 --name reflector-2 --address IP.5", "'perch member remove reflector-1'")
 	s.fails("perch join "+s.run("perch invite host --name host-3")+" --node-dir h --name host-4 --address IP.14", "for host-3 alone")
+
+	os.Remove(filepath.Join(s.dir, "host-1", "key.pem"))
+	s.fails("perch-host --node-dir host-1", "key.pem.*If it is lost, remove the node")
 
 	s.stop("control-1")
 	const second = " --node-dir host-2 --name host-2 --address IP.12"
@@ -60,7 +65,7 @@ func TestEveryMistakeGetsAdvice(t *testing.T) {
 func TestAJoinThatWasCutShortIsRunAgain(t *testing.T) {
 	s := newSite(t)
 	s.found("")
-	for i, role := range []string{"host", "reflector", "control"} {
+	for i, role := range []string{"reflector", "host", "control"} {
 		flags := " --node-dir " + role + " --name " + role + "-2 --address IP." + string(rune('2'+i))
 		token := s.run("perch invite " + role + " --name " + role + "-2")
 		first := s.run("perch join " + token + flags)

@@ -28,20 +28,18 @@ type token struct {
 	servers []string
 }
 
-const tokenPrefix = "perchjoin1_"
-
 // String returns one word for a shell. It ends in a checksum, so that a slip in
 // copying it is not taken for an impostor or for an expired invitation.
 func (t token) String() string {
 	words := append([]string{string(t.role), t.name, t.secret}, t.servers...)
 	data := append(t.pin[:], strings.Join(words, " ")...)
-	return tokenPrefix + base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
+	return cli.InvitationPrefix + base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
 }
 
 func parseToken(text string) (token, error) {
-	encoded, ok := strings.CutPrefix(strings.Join(strings.Fields(text), ""), tokenPrefix) // a terminal may have folded it
+	encoded, ok := strings.CutPrefix(strings.Join(strings.Fields(text), ""), cli.InvitationPrefix) // a terminal may have folded it
 	if !ok {
-		return token{}, errors.New("that is not a join token: get one from 'perch invite', which begins with " + tokenPrefix)
+		return token{}, errors.New("that is not a join token: get one from 'perch invite', which begins with " + cli.InvitationPrefix)
 	}
 	data, err := base64.RawURLEncoding.DecodeString(encoded)
 	if end := len(data) - crc32.Size; err == nil && end > sha256.Size && crc32.ChecksumIEEE(data[:end]) == binary.BigEndian.Uint32(data[end:]) {
@@ -72,6 +70,11 @@ func Invite(ctx context.Context, cluster *cli.Cluster, role pki.Role, name strin
 	if err != nil {
 		return Invitation{}, errors.New("an invitation pins the cluster's CA: give its ca.pem with --ca")
 	}
+	if role == pki.Host {
+		if err := needReflector(ctx, cluster); err != nil {
+			return Invitation{}, err
+		}
+	}
 	grant := api.Grant{Role: api.Invited, Joins: string(role), Node: name, TTLSeconds: uint32(life / time.Second)}
 	created, secret, err := cluster.CreateToken(ctx, fmt.Sprintf("invite-%s-%s", role, strings.ToLower(rand.Text()[:8])), grant)
 	if err != nil {
@@ -79,4 +82,14 @@ func Invite(ctx context.Context, cluster *cli.Cluster, role pki.Role, name strin
 	}
 	t := token{sha256.Sum256(ca.Raw), role, name, secret, cluster.Directory().Servers}
 	return Invitation{t.String(), created.Name, role, name, created.Expires}, nil
+}
+
+// needReflector keeps a host from joining with no reflector in its roster. Only
+// a reflector could tell it of one, so it would wait for ever.
+func needReflector(ctx context.Context, cluster *cli.Cluster) error {
+	members, err := cluster.Members(ctx)
+	if err == nil && !slices.ContainsFunc(members.Items, func(m api.Member) bool { return m.Role == string(pki.Reflector) }) {
+		return errors.New("the cluster has no reflector, and a host that joined now would never hear of one: begin with 'perch invite reflector'")
+	}
+	return err
 }
