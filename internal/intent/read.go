@@ -147,7 +147,7 @@ func (s *State) hostNamed(name string) (host, *api.Problem) {
 	if i, ok := s.hostByName[name]; ok {
 		return s.hosts[i], nil
 	}
-	return host{}, Refusal(http.StatusNotFound, api.CodeNoHost, "there is no host named %s: check the name, or have the host join first", name)
+	return host{}, Refusal(http.StatusNotFound, api.CodeNoHost, "there is no host named %s: check the name, or join or register the host first", name)
 }
 
 func (t *tenant) document() api.Tenant {
