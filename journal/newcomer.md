@@ -1,0 +1,25 @@
+# The guide by hand, with every mistake
+
+Someone who had read no code followed [the operator's guide](../docs/operations.md) on loopback addresses, with a directory and a
+home for each machine. They typed the wrong order, role, directory, user and token, interrupted commands, and killed, froze and
+damaged nodes. No command hung, and most messages said what to do. These did not.
+
+| What happened | Why no test saw it | Now |
+|---|---|---|
+| A host that joined before any reflector stayed down for good, though three then ran. `perch status` said to check its network | Tests that start a host bring a reflector first | `perch invite host` refuses until a reflector has joined |
+| With one of two servers dead, `perch vm move` said that *no* server answers, and `perch vm list` that there is no majority | The client told the last attempt's error, which is a matter of chance | A server's refusal is told before another's silence |
+| Without a majority, `perch status` advised `perch member remove`, which needs one | Each finding was tested alone | That advice is left out then |
+| `perch ping` could not be used outside a lab: it wanted an IP:PORT, the probe key, and a port that the guide has you close | It was written for the lab | Given hosts' names, it has a control server send the probe, as a trace does |
+| A machine with no client settings was told to run `perch init`, even if it was a node | | It says whose file to copy |
+| A VM was `blue/web` to `ping`, `blue web` to `history`, and either to `trace` | | All three take both |
+| Ctrl-C gave the error of some attempt, and `context canceled` | | `interrupted`, unless a write may have been saved |
+
+For the stranded host there were two other ways. The server could refuse the join, but by then the operator is on another machine.
+Or hosts could ask a control server for the roster, which is a new path through the firewall for a case that arises once.
+
+Left as they are:
+
+- `perch vm move --wait` to a host that has just frozen says *converged*, and exits with 0, once that host counts as down. Every host
+  that is up does have the change, but the VM cannot be reached. `perch status` and `perch trace` say so.
+- With control-1 dead, a slip of the finger removes the healthy control-2 with no question, if a majority is left.
+- `perch token list` shows an invitation that has been used, until it expires.
