@@ -8,6 +8,7 @@ damaged nodes. No command hung, and most messages said what to do. These did not
 |---|---|---|
 | A host that joined before any reflector stayed down for good, though three then ran. `perch status` said to check its network | Tests that start a host bring a reflector first | `perch invite host` refuses until a reflector has joined |
 | With one of two servers dead, `perch vm move` said that *no* server answers, and `perch vm list` that there is no majority | The client told the last attempt's error, which is a matter of chance | A server's refusal is told before another's silence |
+| Such a write could end with "outcome unknown: not saved" | The second half was one attempt's answer | It says only that the outcome is unknown |
 | Without a majority, `perch status` advised `perch member remove`, which needs one | Each finding was tested alone | That advice is left out then |
 | `perch ping` could not be used outside a lab: it wanted an IP:PORT, the probe key, and a port that the guide has you close | It was written for the lab | Given hosts' names, it has a control server send the probe, as a trace does |
 | A machine with no client settings was told to run `perch init`, even if it was a node | | It says whose file to copy |

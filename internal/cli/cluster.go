@@ -116,6 +116,10 @@ func (t Target) token() (string, error) {
 
 // Explain adds to an error of the API what a person at the command line can do about it.
 func (c *Cluster) Explain(err error) error {
+	if errors.Is(err, api.ErrUnknown) && api.CodeOf(err) == api.CodeNoMajority {
+		// The server's "not saved" speaks for one attempt alone, and would mislead.
+		err = fmt.Errorf("%w: no majority of the control servers can be reached; see 'perch status'", api.ErrUnknown)
+	}
 	if advice := c.advice(err); advice != "" {
 		return fmt.Errorf("%w\n%s", err, advice)
 	}
