@@ -223,6 +223,9 @@ func (m model) survey(s *state, i int, emit emit) {
 			answer, asked = s.witnesses[w].memory(), step{"server %d surveys witness %d", i, w}
 		} else {
 			answer = s.servers[source].memory()
+			if m.council(s, source).Own == Out { // it shows only what it has applied, which may be nothing
+				answer.Mark = Mark{Term: answer.Term}
+			}
 		}
 		n := *s
 		v := &n.servers[i]

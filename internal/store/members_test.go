@@ -4,10 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/hashicorp/raft"
+
+	"github.com/kestrel-mobile/perch/internal/disk"
 	"github.com/kestrel-mobile/perch/internal/roster"
 )
 
@@ -168,8 +173,8 @@ func TestADeadServerIsReplacedFromASnapshot(t *testing.T) {
 
 // The founder's old roster has only itself, and so has the start of every log.
 func TestTheFounderReturnsAsItWasWhenItWasAlone(t *testing.T) {
-	for _, disk := range []string{"old", "empty"} {
-		t.Run(disk, func(t *testing.T) {
+	for _, kind := range []string{"old", "empty"} {
+		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, 1, 1)
 			c.copyDisk("c1")
@@ -179,7 +184,7 @@ func TestTheFounderReturnsAsItWasWhenItWasAlone(t *testing.T) {
 			c.kill("c1", "c2")
 			c.heal()
 			c.cut("c1", "c3") // only the witness can tell it
-			c.restart("c1", disk)
+			c.restart("c1", kind)
 			c.refuses("c1")
 			c.heal()
 			c.refuses("c1")
@@ -248,7 +253,7 @@ func TestTheLeaderIsRemovedWithNoWriteFailing(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	for range 2 {
 		leader, followers := c.roles()
-		disk, removed := c.node(leader).running().disk, make(chan error)
+		stored, removed := c.node(leader).running().disk, make(chan error)
 		go func() { _, err := c.node(leader).RemoveMember(t.Context(), leader); removed <- err }()
 		for i := 0; !c.rosterOf(followers[0]).Removed(leader); i++ {
 			must(c.propose(followers[0], fmt.Sprint(leader, "-", i)))
@@ -256,7 +261,7 @@ func TestTheLeaderIsRemovedWithNoWriteFailing(t *testing.T) {
 		must(0, <-removed)
 		c.remove(leader)
 		c.expectStop(leader, "was removed")
-		if _, latest := disk.seated(); latest.Removed(leader) {
+		if _, latest := stored.seated(); latest.Removed(leader) {
 			t.Errorf("%s has stored its own removal, and so could have blocked an election", leader)
 		}
 	}
@@ -273,4 +278,28 @@ func TestAnOverrideGivesUpChangesOfTheRosterToo(t *testing.T) {
 	must(0, Override(t.Context(), c.path("c1")))
 	c.until("the reflector has unlearnt it", func() bool { return len(c.rosterOf("r1").Reflectors) == 1 })
 	c.write("c1", "after")
+}
+
+// A leader can send an entry to a joiner alone, and then lose it with its disk.
+func TestNobodyWaitsForAnEntryThatOnlyAJoinerHas(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0)
+	c.invite("c4")
+	c.settle()
+	leader, _ := c.roles()
+	c.kill(c.controls...)
+	must(0, os.CopyFS(c.path("c4"), os.DirFS(c.path(leader))))
+	log := must(disk.OpenLog(filepath.Join(c.path("c4"), logDir)))
+	var last raft.Log
+	must(0, log.GetLog(must(log.LastIndex()), &last))
+	must(0, log.StoreLog(&raft.Log{Index: last.Index + 1, Term: last.Term, Type: raft.LogNoop}))
+	log.Close()
+
+	c.start("c4", "c1", "c2")
+	c.until("they have heard each other", func() bool {
+		return strings.Contains(c.node("c1").Waiting(), "[c3]") && strings.Contains(c.node("c2").Waiting(), "[c3]")
+	})
+	c.start("c3")
+	c.write("c1", "after")
+	c.expect("after", "c4")
 }

@@ -52,9 +52,15 @@ func (v service) Status(survey bool, status *Status) error {
 		status.Run, status.Whole, status.Leading = n.id, n.floor.Load() == nil, n.raft.State() == raft.Leader
 	}
 	mark, seating := n.disk.seated() // read last: it must be at least as new as Whole
-	if status.Mark = mark; survey {
+	if survey {
+		// A server without a vote shows only what is committed. It could never be
+		// elected with more, so a floor that rested on that would stop everyone.
+		if applied := v.store.machine.position(); seating.Controls.Counted().Index(v.store.name) < 0 && applied.Before(mark.Last) {
+			mark, seating = n.disk.seatedAt(applied)
+		}
 		status.Members = seating.Roster
 	}
+	status.Mark = mark
 	return n.ctx.Err()
 }
 

@@ -127,6 +127,19 @@ func (s *storage) seated() (guard.Mark, *seating) {
 	return s.mark, s.lastSeating()
 }
 
+// seatedAt is seated as if the log ended at an entry that it holds, or were
+// empty if that entry's roster is no longer known.
+func (s *storage) seatedAt(last guard.Position) (guard.Mark, *seating) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, seating := range slices.Backward(s.seatings) {
+		if seating.index <= last.Index {
+			return guard.Mark{Term: s.mark.Term, Last: last, Roster: seating.fingerprint}, seating
+		}
+	}
+	return guard.Mark{Term: s.mark.Term}, noSeating
+}
+
 // loadSeatings finds the rosters on a disk that has just been opened, and returns
 // the snapshot's, which is committed.
 func (s *storage) loadSeatings() (committed roster.Roster) {
