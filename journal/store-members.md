@@ -17,7 +17,7 @@ old disk and an old `roster.json` asks the wrong ones, and can be sure of a floo
   removes it is noted by another, or is on every server, and covers all before it.
 
 The model now walks through plans of rosters: 1 to 2, 2 to 1, 2 to 3, 3 to 2, 3 to 4, 4 to 3, 1 to 3, and witnesses in, out and replaced. It found nothing wrong in 16
-models of up to 19,084,505 states (`go test ./internal/guard -deep -v -run NoState/F`), and a lost write for each of the four new rules left out.
+models of up to 19,075,823 states (`go test ./internal/guard -deep -v -run NoState/F`), and a lost write for each of the four new rules left out.
 It has no plan that branches, and it checks no liveness.
 
 **What hashicorp/raft does that had to be worked around.** All but the last were found by reading it.
@@ -33,12 +33,20 @@ It has no plan that branches, and it checks no liveness.
   under `-race` failed in all 12 seeds: Raft rewrites a follower's record when its address changes, and reads it elsewhere with no lock. Now
   the whole roster is the address of one server that does not exist, and real ones keep theirs.
 
-**Two bugs of our own.**
+**Three bugs of our own.** The random test strikes at the steps of each change, under load, with kills, cuts, and disks and rosters that go back:
+`go test ./internal/store -race -run FaultsDuring -seeds 40 -changes 12 -parallel 14`.
 
+- Its first run failed in seed 7. A leader had sent an entry to a joiner alone, and lost its disk. The joiner's answer became the others' floor,
+  and it could not stand, so they waited for ever. Now a server without a vote shows only what is committed: `TestNobodyWaitsForAnEntryThatOnlyAJoinerHas`.
 - A founder that had strayed alone was to set its log aside on hearing of the cluster. A second check, which only restarts Raft, sometimes came
   first, and it rejoined with a log whose terms matched the cluster's. `TestAFounderWithNobodyToAskIsFoundByTheOthers` caught it.
 - At first *any* leader that heard of a newer roster set its log aside. After an override, one returning node could have made each leader in
   turn do so. Found by reading. An override now moves the roster's version to the new epoch, and only a server that is alone sets anything aside.
+
+**A failure that is not fixed.** The second run, with that fix, passed 39 seeds (76,106 writes saved, none lost). Seed 36 gave up after 20 s on a
+joiner, which came to count just then. At a load average near 90, leaders were deposed about once a second and two servers took 19 s to catch up.
+Run alone to test that explanation, the whole seed took 16 s and passed. Catching up may also be slower than it need be: Raft reads up to 1,024 entries for
+each message, of which 256 KiB are sent. That was not measured.
 
 **What cannot be had.** A founder that goes back, with its roster, to before there was any reflector, and is cut off, cannot be told
 from a first start. It waits a second to be dialled. docs/store.md lists this among the limits.
