@@ -49,7 +49,7 @@ func TestAFloodThatBeginsWhileAllIsQuietMakesNoSurge(t *testing.T) {
 	for _, size := range []int{1, 10, 500, 999, api.MaxBatch} {
 		tenths := surge(by("flood", size), 300)
 		for i, n := range tenths {
-			if n > 250 || i == 0 && n == 0 {
+			if n > 200 || i == 0 && n == 0 {
 				t.Errorf("requests of %d: the log got %v", size, tenths)
 				break
 			}
