@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -139,5 +140,17 @@ func TestFindsTheLeader(t *testing.T) {
 	}
 	if last.Load() != "c" {
 		t.Errorf("the fourth write went to %s, not to the leader", last.Load())
+	}
+}
+
+func TestAWriteThatWasNeverSentIsNotInDoubt(t *testing.T) {
+	mute, err := net.Listen("tcp", "127.0.0.1:0") // which never shakes hands
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer mute.Close()
+	c, _ := New(Config{Servers: []string{"https://" + mute.Addr().String()}, Patience: 50 * time.Millisecond})
+	if _, err := c.Stop(t.Context(), "blue", "web"); err == nil || errors.Is(err, ErrUnknown) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -141,7 +141,11 @@ func (c *Client) failover(ctx context.Context, r request) outcome {
 			if answered.status != 0 { // which says more than another server's silence
 				last = answered
 			}
-			last.unknown = doubt || pending > 0
+			for range pending { // they end with ctx, and know whether they were sent
+				o := <-outcomes
+				doubt = doubt || o.unknown || o.err == nil
+			}
+			last.unknown = doubt
 			if last.err == nil {
 				last.err = errors.New("no control server answered")
 			}
