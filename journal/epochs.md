@@ -22,8 +22,7 @@ The same trick serves the store: the epoch is the high half of Raft's term and o
 And the state machine begins an epoch when it applies the first entry of such a term, so an override needs no command that could be lost.
 
 **Who knows the last epoch?** The reflectors. `perch restore` asks each for its roster, and refuses if one is silent or an old control server answers. That second
-check is for the drill on the wrong network, which would take a live fleet back to last night. An epoch begun by an override is not in the roster. The restored server
-then finds a witness ahead of it, and waits like any server with an old disk.
+check is for the drill on the wrong network, which would take a live fleet back to last night. An override puts its epoch in the roster too.
 
 **Host ids cannot jump so far,** since every host indexes arrays by them. Each epoch skips 1,024. That is a margin and no proof, and [the guide](../docs/operations.md#restore) says so.
 
