@@ -156,3 +156,13 @@ of their cursors, so the first one's span fits the others even if it starts exac
 | `overload` floods 128 tenants, not one | |
 | Only a cut or a pause makes a check count for `caught-up`, so that a lost majority cannot stand in for one | |
 | `full-disk` makes room without restarting the servers, and they must answer, and not panic, while it is full | |
+
+## A third reading
+
+Someone who wrote neither read two later changes.
+
+- **The judge's tightenings in `2d93656`.** Each only adds a way to fail. Sound.
+- **`stranded`, in the simulator** (`01af9ef`). The new test of turnover failed, and the check of untouched hosts was then eased: a host counts as cut
+  off while there is a reflector that it has not heard of, and none that it knows reaches a control server. That host cannot reach the only
+  reflectors that could vouch for it, so it *is* cut off, and no design could do better. It applies only while the roster changes, so the older
+  tests are as strict as before. [promises.md](../docs/promises.md) lists it as a limit.
