@@ -49,6 +49,9 @@ func (g *guide) follow(title string) {
 				if strings.HasPrefix(line, "perch init") || strings.HasPrefix(line, "perch restore") && machine != desk {
 					g.copy(machine, desk, settingsFile)
 				}
+				if machine == "control-1" && strings.HasPrefix(line, "perch status") {
+					g.mistake(desk, "perch tenant create early 172.16.0.0/16", "perch invite reflector")
+				}
 			}
 		}
 	}

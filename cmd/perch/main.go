@@ -86,7 +86,7 @@ func run() int {
 		return exitFine
 	}
 	if !cmd.HasParent() && cmd.CalledAs() == "" { // cobra found no such command
-		err = fmt.Errorf("%s\nSee 'perch --help' for the commands, or 'perch --version'.", strings.TrimSpace(err.Error()))
+		err = fmt.Errorf("%s\nSee 'perch --help' for the commands, or 'perch --version'", strings.TrimSpace(err.Error()))
 	}
 	fmt.Fprintln(os.Stderr, "perch:", err)
 	if errors.As(err, new(problem)) {

@@ -37,6 +37,12 @@ func (s *server) write(ctx context.Context, requested []api.Op, wait bool) ([]ap
 // Whatever depends on the state is refused in the log's order, and never from
 // this server's own copy, which may be behind.
 func (s *server) writePermitted(ctx context.Context, requested []api.Op, wait bool) ([]api.Result, int, *api.Problem) {
+	if r, _ := s.cfg.Node.Roster(); len(r.Controls.Counted()) == 1 && len(r.Reflectors.Counted()) == 0 {
+		// With nobody to ask, a new cluster cannot be told from a founder that has
+		// gone back to its first day and is cut off. What that saved would be lost.
+		return nil, 0, intent.Refusal(http.StatusConflict, api.CodeNeeded,
+			"the cluster saves no tenant, host or VM until a reflector runs: see 'perch invite reflector', and start the one that joins")
+	}
 	ops := make([]intent.Op, len(requested))
 	s.machine.read(func(state *intent.State) {
 		for i, op := range requested {

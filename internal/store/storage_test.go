@@ -124,8 +124,11 @@ func TestALeaderWhoseDiskHangsIsReplaced(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1)
 	leader, followers := c.roles()
-	c.node(leader).running().disk.appending.Store(new(time.Now().Add(-time.Hour)))
-	c.until("another leads", func() bool { return slices.Contains(followers, c.node(followers[0]).Leader()) })
+	c.until("another leads", func() bool {
+		// A real hang does not end with the next append, as this one would.
+		c.node(leader).running().disk.appending.Store(new(time.Now().Add(-time.Hour)))
+		return slices.Contains(followers, c.node(followers[0]).Leader())
+	})
 }
 
 // A leader repeats a request whose answer was lost, and may repeat a snapshot.
