@@ -38,7 +38,7 @@ func (d *Dir) Claim(dataDir string) error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("cannot use the data directory (%w): name another with --data-dir", err)
-	case json.Unmarshal(text, &found) != nil || found.Format == 0:
+	case json.Unmarshal(text, &found) != nil || found.Format == 0 || found.Node == "" || found.Key == "":
 		return fmt.Errorf("%s is damaged: it cannot be read. Nothing was changed. Check the disk, move the data directory aside, "+
 			"and let the other nodes refill an empty one. If no other control server has the data, see 'perch restore --help'", path)
 	case found.Format > DataFormat:
@@ -47,8 +47,8 @@ func (d *Dir) Claim(dataDir string) error {
 		return fmt.Errorf("%s is in format %d, and this Perch reads only %d. Nothing was changed: run the Perch that wrote it, "+
 			"or move it aside and let the other nodes refill an empty one", dataDir, found.Format, DataFormat)
 	case found != want:
-		return fmt.Errorf("%s holds the data of %s with key %s, and this is %s with key %s. Nothing was changed: move it aside, or name another --data-dir",
-			dataDir, found.Node, found.Key, want.Node, want.Key)
+		return fmt.Errorf("%s holds the data of %s with key %s, says its %s, and this is %s with key %s. Nothing was changed: move it aside, or name another --data-dir",
+			dataDir, found.Node, found.Key, labelFile, want.Node, want.Key)
 	}
 	return nil
 }

@@ -29,8 +29,8 @@ func TestADataDirectoryIsOneNodesInOneFormat(t *testing.T) {
 	}{
 		{named("control-2"), string(sound), "holds the data of control-1"},
 		{named("control-1"), string(sound), "holds the data of control-1"},
-		{owner, `{"format":999}`, "run the newer Perch"},
-		{owner, `{"format":1}`, "is in format 1"},
+		{owner, `{"format":999,"node":"a","key":"b"}`, "run the newer Perch"},
+		{owner, `{"format":1,"node":"a","key":"b"}`, "is in format 1"},
 		{owner, string(sound[3:]), "is damaged"},
 	} {
 		os.WriteFile(path, []byte(c.label), 0o600)

@@ -1,11 +1,7 @@
 package store
 
 import (
-	"bytes"
-	"encoding/binary"
-	"encoding/json"
 	"errors"
-	"hash/crc64"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -34,7 +30,7 @@ const (
 // stops the node instead, before anything that depends on it is answered.
 type storage struct {
 	*disk.Log
-	snapshots *raft.FileSnapshotStore
+	snapshots snapshots
 	fail      func(error)
 	failed    atomic.Bool
 
@@ -87,7 +83,7 @@ func (s *storage) load(dir string, logger *slog.Logger) (err error) {
 	for _, path := range abandoned {
 		os.RemoveAll(path)
 	}
-	if s.snapshots, err = raft.NewFileSnapshotStoreWithLogger(dir, 1, raftLogger(logger)); err != nil {
+	if s.snapshots, err = openSnapshots(dir, raftLogger(logger)); err != nil {
 		return err
 	}
 	last, err := s.snapshotEnd()
@@ -126,27 +122,8 @@ func (s *storage) snapshotEnd() (guard.Position, error) {
 	} else if err != nil {
 		return guard.Position{}, err
 	}
+	s.snapshots.seal(meta.ID)
 	return guard.Position{Term: meta.Term, Index: meta.Index}, state.Close()
-}
-
-// checkSnapshots finds damage, and changes nothing. Raft would pass over a
-// snapshot whose description it cannot read.
-func checkSnapshots(dir string) error {
-	metas, _ := filepath.Glob(filepath.Join(dir, snapshotsDir, "*[0-9]", "meta.json"))
-	for _, path := range metas {
-		var meta struct{ CRC []byte }
-		statePath := filepath.Join(filepath.Dir(path), "state.bin")
-		text, err := os.ReadFile(path)
-		state, stateErr := os.ReadFile(statePath)
-		switch sum := crc64.Checksum(state, crc64.MakeTable(crc64.ECMA)); {
-		case err != nil || stateErr != nil: // for load to report
-		case json.Unmarshal(text, &meta) != nil:
-			return disk.Damaged(path, "it cannot be read")
-		case !bytes.Equal(meta.CRC, binary.BigEndian.AppendUint64(nil, sum)):
-			return disk.Damaged(statePath, "it fails its checksum")
-		}
-	}
-	return nil
 }
 
 func setAside(dir string) error {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -77,6 +78,15 @@ func TestDamageIsReportedAndLeftButMissingFilesAreAnOldDisk(t *testing.T) {
 		}
 		must(0, os.WriteFile(path, sound, 0o600))
 	}
+
+	meta := first("snapshots/*[0-9]/meta.json")
+	sound := must(os.ReadFile(meta))
+	digit := bytes.Index(sound, []byte(`"Index":`)) + len(`"Index":`) + 1
+	must(0, os.WriteFile(meta, slices.Concat(sound[:digit], []byte{sound[digit] ^ 1}, sound[digit+1:]), 0o600))
+	if _, err := openStorage(dir, slog.New(slog.DiscardHandler), nil); !errors.Is(err, disk.ErrDamaged) {
+		t.Fatalf("a snapshot with another index: %v", err)
+	}
+	must(0, os.WriteFile(meta, sound, 0o600))
 
 	for _, path := range must(filepath.Glob(filepath.Join(dir, "snapshots/*/state.bin"))) {
 		must(0, os.Remove(path))
