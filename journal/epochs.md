@@ -41,5 +41,9 @@ Three tests expected the old healing, and were changed to expect the error.
 
 ## What failed
 
+**A wrong answer, found from outside.** Raft has a checksum for a snapshot's state, and none for the file that says where it ends. The independent check
+flipped one bit there (index 225 became 227). The server started, skipped two entries for good, and answered a linearizable read with an old seq. We
+had only checked that the file could be parsed. It now has a checksum beside it.
+
 The label that says whose a data directory is went into a package that the host agent imports, with an error from the package that has Raft's log.
 So `perch-host` linked Raft for seven minutes, until someone ran the test that forbids it.
