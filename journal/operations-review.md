@@ -20,6 +20,18 @@ That first test has real processes go through an override and two restores of on
 both old servers coming back with their data. By hand, a lab of 3 servers and 30 hosts went through an override, with one host cut off
 and the third server frozen. Each of its VMs was then reached from 30 of 30 hosts, none of them restarted.
 
+## An answer that outran its change
+
+`perch check --hosts 40 --scenario old-disk,empty-disk,leader-killed,majority-lost`, on a busy machine, broke `converged` in `old-disk`. The leader
+answered the write with seq 4466 and was killed before the goroutines that stream to the reflectors had run: all three stayed at 4465. The other two
+servers had to wait for it, so for 8 s no host had a change that its client had been promised. Nothing was lost.
+
+An answer now waits until its server has sent the change to one reflector, for 100 ms at most (`control/outlet.go`). The same command then passed, which proves
+little of so narrow a race; `TestAWriteIsAnsweredOnlyOnceAReflectorHasBeenSentIt` holds the order. No cost showed: in two runs each of
+`perch bench --hosts 50 --duration 8s`, on the same busy machine, the median answer took 3.5 and 3.1 ms before, and 3.3 and 2.7 ms after.
+
+Sent is not received. A loss of power, or a server that reaches no reflector, can still leave the gap, if the others then cannot commit.
+
 ## Changed tests
 
 - `TestAFloodThatBeginsWhileAllIsQuietMakesNoSurge` had its limit raised from 200 to 250 when it went from one server to three. It reaches 171, so the limit is 200 again.

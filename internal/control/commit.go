@@ -58,6 +58,7 @@ func (s *server) writePermitted(ctx context.Context, requested []api.Op, wait bo
 		return nil, 0, writeFailure(err)
 	}
 
+	s.outlet.await(ctx, reply.Seq)
 	isSaved := func(r api.Result) bool { return r.Problem == nil }
 	if wait && slices.ContainsFunc(reply.Results, isSaved) && !s.fleet.await(ctx, reply.Seq) {
 		return reply.Results, http.StatusAccepted, nil

@@ -118,9 +118,11 @@ func (l *link) run(ctx context.Context) error {
 func (l *link) stream(ctx context.Context) {
 	keepalive := time.NewTicker(wire.ControlKeepalive)
 	defer keepalive.Stop()
+	defer l.outlet.open()()
 	for {
 		changed := l.machine.nextChange()
 		sent := l.catchUp()
+		l.outlet.reach(sent)
 		select {
 		case <-changed:
 		case <-keepalive.C:

@@ -82,6 +82,7 @@ type server struct {
 	admission *admission
 	meters    *meters
 	streams   streams
+	outlet    outlet
 	recalled  *intent.Keyring // see recallTokens
 	doubts    doubts
 	sight

@@ -1,0 +1,60 @@
+package control
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+// outletLimit is how long an answer waits for a server that is slow to apply its own write.
+const outletLimit = 100 * time.Millisecond
+
+// The outlet holds back the answer to a write until the change is on its way to
+// a reflector. If this server died in between, the others might be unable to
+// commit for a long time, and hosts would lack a change that a client was promised.
+type outlet struct {
+	mu      sync.Mutex
+	links   int
+	sent    route.Seq // some reflector has been sent every change up to this one
+	changed signal
+}
+
+// open counts a reflector's session until the function that it returns is called.
+func (o *outlet) open() (close func()) {
+	o.update(func() { o.links++ })
+	return func() { o.update(func() { o.links-- }) }
+}
+
+func (o *outlet) reach(seq route.Seq) { o.update(func() { o.sent = max(o.sent, seq) }) }
+
+func (o *outlet) update(change func()) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	change()
+	o.changed.raise()
+}
+
+// pending returns nil unless a seq is still to be sent, and can be.
+func (o *outlet) pending(seq route.Seq) <-chan struct{} {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.links == 0 || o.sent >= seq {
+		return nil
+	}
+	return o.changed.wait()
+}
+
+func (o *outlet) await(ctx context.Context, seq route.Seq) {
+	limit := time.After(outletLimit)
+	for changed := o.pending(seq); changed != nil; changed = o.pending(seq) {
+		select {
+		case <-changed:
+		case <-limit:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
