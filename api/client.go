@@ -135,7 +135,7 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 // servers remembers which server to ask first.
 type servers struct {
 	mu        sync.Mutex
-	list      []server
+	list      []server // only grows, and begins with Config.Servers
 	preferred int
 	directory Directory
 }
@@ -144,6 +144,8 @@ type server struct {
 	url      string // never changes
 	name     string // empty until it has answered
 	failedAt time.Time
+	learnt   bool // from a directory, so perhaps out of this client's reach
+	gone     bool // removed from the cluster
 }
 
 // shun is how long a server that failed is not preferred, even if another
@@ -177,7 +179,7 @@ func (s *servers) served(i int, name, leader string) {
 	// If no server is known by the leader's name, try one that has no name yet.
 	for _, wanted := range []string{leader, ""} {
 		for j, candidate := range s.list {
-			if candidate.name == wanted {
+			if candidate.name == wanted && !candidate.gone && (wanted != "" || !candidate.learnt) {
 				if time.Since(candidate.failedAt) > shun {
 					s.preferred = j
 				}

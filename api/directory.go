@@ -1,6 +1,7 @@
 package api
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -21,7 +22,7 @@ func (d Directory) String() string {
 }
 
 // Directory returns the newest one in any answer so far, or else a zero one.
-// The client itself keeps to Config.Servers.
+// The client turns to those servers too, and no more to any that it drops.
 func (c *Client) Directory() Directory {
 	c.servers.mu.Lock()
 	defer c.servers.mu.Unlock()
@@ -33,7 +34,36 @@ func (s *servers) learn(header string) {
 	version, _ := strconv.ParseUint(digits, 10, 64) // zero, if there is no header
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if version > s.directory.Version && list != "" {
-		s.directory = Directory{version, strings.Fields(list)}
+	if version <= s.directory.Version || list == "" {
+		return
 	}
+	urls := strings.Fields(list)
+	for i, known := range s.list {
+		// One that no directory has named may be a proxy's address.
+		s.list[i].gone = !slices.Contains(urls, known.url) && (known.gone || slices.Contains(s.directory.Servers, known.url))
+	}
+	for _, url := range urls {
+		if !slices.ContainsFunc(s.list, func(known server) bool { return known.url == url }) {
+			s.list = append(s.list, server{url: url, learnt: true})
+		}
+	}
+	s.directory = Directory{version, urls}
+}
+
+// inTurn returns the servers that are worth asking, beginning with one or the next after it.
+func (s *servers) inTurn(from int) (order []int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range s.list {
+		if at := (from + i) % len(s.list); !s.list[at].gone {
+			order = append(order, at)
+		}
+	}
+	return order
+}
+
+func (s *servers) url(i int) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.list[i].url
 }

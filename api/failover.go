@@ -21,6 +21,8 @@ const (
 	// retryPause separates rounds of attempts while no server can serve, as
 	// during an election.
 	retryPause = 25 * time.Millisecond
+	// mostPending bounds the attempts of one call that are under way.
+	mostPending = 8
 )
 
 // A request is what every attempt of one call sends.
@@ -76,9 +78,8 @@ func (c *Client) failover(ctx context.Context, r request) outcome {
 	}
 	var (
 		began    = time.Now()
-		n        = len(c.cfg.Servers)
-		busy     = make([]bool, n)
-		outcomes = make(chan outcome, n)
+		busy     = map[int]bool{}
+		outcomes = make(chan outcome, mostPending)
 		pending  int
 		failures int
 		doubt    bool // an attempt that has ended may have been saved
@@ -87,8 +88,8 @@ func (c *Client) failover(ctx context.Context, r request) outcome {
 		latest   int
 	)
 	launch := func(from int) {
-		for i := range n {
-			if server := (from + i) % n; !busy[server] {
+		for _, server := range c.servers.inTurn(from) {
+			if !busy[server] && pending < mostPending {
 				busy[server], latest = true, server
 				pending++
 				go func() { outcomes <- c.attempt(ctx, server, r) }()
@@ -130,7 +131,7 @@ func (c *Client) failover(ctx context.Context, r request) outcome {
 				if CodeOf(last.err) != CodeHostUnreached { // which is no fault of the server's
 					c.servers.failed(last.server)
 				}
-				if failures++; failures < n {
+				if failures++; failures < len(c.servers.inTurn(0)) {
 					timer.Reset(0)
 				} else {
 					timer.Reset(retryPause)
@@ -172,7 +173,7 @@ func (c *Client) attempt(ctx context.Context, server int, r request) outcome {
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(httptrace.GotConnInfo) { connected.Store(true) },
 	})
-	req, err := http.NewRequestWithContext(ctx, r.method, c.servers.list[server].url+r.path, bytes.NewReader(r.body))
+	req, err := http.NewRequestWithContext(ctx, r.method, c.servers.url(server)+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return outcome{server: server, err: err}
 	}

@@ -44,7 +44,7 @@ func (c *Client) Watch(ctx context.Context, w Watch) error {
 		server = c.servers.first()
 	}
 	var answered error // the last in which a server said why it could not serve
-	for ; ; server = (server + 1) % len(c.cfg.Servers) {
+	for ; ; server = c.servers.inTurn(server + 1)[0] {
 		err := s.follow(ctx, c, server)
 		if StatusOf(err) != 0 {
 			answered = err
@@ -85,7 +85,7 @@ func (s *stream) follow(ctx context.Context, c *Client, server int) error {
 	if s.After != nil {
 		query.Set("after", strconv.FormatUint(*s.After, 10))
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, c.servers.list[server].url+"/v1/changes?"+query.Encode(), nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, c.servers.url(server)+"/v1/changes?"+query.Encode(), nil)
 	if err != nil {
 		return err
 	}
@@ -100,6 +100,7 @@ func (s *stream) follow(ctx context.Context, c *Client, server int) error {
 		return problemOf(resp.StatusCode, body)
 	}
 
+	c.servers.learn(resp.Header.Get(ServersHeader))
 	fields := map[string]string{}
 	for lines := bufio.NewReader(resp.Body); ; {
 		silence.Reset(streamSilence)
@@ -113,6 +114,7 @@ func (s *stream) follow(ctx context.Context, c *Client, server int) error {
 		} else if err := s.take(fields, resp.Header.Get(ServerHeader)); err != nil {
 			return err
 		} else {
+			c.servers.learn(fields["servers"])
 			clear(fields)
 		}
 	}

@@ -1,10 +1,14 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 )
 
 // streams sends the two changes after the seq that it is asked for, and then does something else.
@@ -50,5 +54,39 @@ func TestAWatchThatCannotBeginSaysSo(t *testing.T) {
 	t.Parallel()
 	if err := cluster(t, answers(503)).Watch(t.Context(), Watch{}); StatusOf(err) != 503 {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAClientOutlivesTheServersThatItWasGiven(t *testing.T) {
+	t.Parallel()
+	heir := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/status" {
+			fmt.Fprint(w, `{"seq": 7}`)
+			return
+		}
+		streams(func(w http.ResponseWriter, _ *http.Request, _ uint64) {
+			fmt.Fprint(w, "event: problem\ndata: {\"status\":410}\n\n")
+		})(w, r)
+	}))
+	defer heir.Close()
+	var removed atomic.Bool
+	c := cluster(t, func(w http.ResponseWriter, r *http.Request) {
+		if removed.Swap(true) {
+			answers(503)(w, r)
+			return
+		}
+		streams(func(w http.ResponseWriter, _ *http.Request, seq uint64) {
+			fmt.Fprintf(w, "servers: 2 %s\nid: %d\n\n", heir.URL, seq)
+		})(w, r)
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	var got []uint64
+	err := c.Watch(ctx, Watch{Change: func(r Record) error { got = append(got, r.Seq); return nil }})
+	if !slices.Equal(got, []uint64{11, 12, 13, 14}) {
+		t.Errorf("the watch got %v and then %v", got, err)
+	}
+	if status, err := c.Status(ctx); status.Seq != 7 {
+		t.Errorf("a call got %v", err)
 	}
 }

@@ -51,3 +51,20 @@ Sent is not received. A loss of power, or a server that reaches no reflector, ca
 - A reflector, and so whoever has an invitation for one, can stop every control server with a false roster. [The threat model](../docs/threat-model.md) trusts reflectors.
 
 No way was found for a host, a tenant or an invitation to get more than it is meant to. That rests on reading alone, as does finding nothing new in the changes of membership.
+
+## The check from outside
+
+Someone with only the documents and the programs built clusters of 30 hosts by `init` and `join`, and recorded clients and probes while members and hosts
+were replaced, certificates renewed, tokens revoked and backups restored, with kills, pauses, cuts and old disks at random in the midst of each.
+
+| Found | Fix |
+|---|---|
+| **One wrong bit in a snapshot's index gave wrong answers** | [A checksum](epochs.md#what-failed) |
+| A running `perch watch` went silent for good once its first three servers had been replaced. The client saved the new addresses for the *next* command, and used none itself | Every client turns to the servers that it hears of, and a stream says when they change |
+| A label with one letter's case flipped was accepted | It is compared byte for byte |
+
+One step of that check was changed after it failed. It had started every removed member at once, each with an old disk and roster, and three of them formed a
+second cluster. That is a copy of the whole past, which nothing can tell from the past itself, and it is outside [the stated limits](../docs/store.md#limits). They now return one at a time.
+Another person read that change and agreed, and the guide now says to wipe them.
+
+`TestALeaderWhoseDiskHangsIsReplaced` failed once in 150 runs, because its pretended hang ended with the next append. It now lasts.

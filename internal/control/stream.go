@@ -38,6 +38,7 @@ type stream struct {
 
 func (st *stream) run(ctx context.Context) {
 	var told time.Time // when the client last heard how far the stream has come
+	var listed uint64  // the version of the last directory that it was sent
 	for moved := time.Now(); ; {
 		changed, before := st.machine.nextChange(), st.cursor
 		problem := st.step()
@@ -50,6 +51,9 @@ func (st *stream) run(ctx context.Context) {
 		if told.IsZero() { // a client that asked for "now" must learn when that was, before anything else
 			st.buf, told = append(fmt.Appendf(nil, "id: %d\n\n", before), st.buf...), time.Now()
 		} else if time.Since(told) >= api.StreamKeepalive {
+			if d := st.directory(); d.Version > listed { // a stream can outlast every server that its client knew
+				st.buf, listed = fmt.Appendf(st.buf, "servers: %s\n", d), d.Version
+			}
 			st.buf, told = fmt.Appendf(st.buf, "id: %d\n\n", st.cursor), time.Now()
 		}
 		if problem != nil {

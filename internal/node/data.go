@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -22,6 +23,11 @@ type label struct {
 	Key    string `json:"key"` // a hash of the node's public key, which outlasts its certificates
 }
 
+func (l label) encode() []byte {
+	text, _ := json.Marshal(l) // it has only strings and a number
+	return append(text, '\n')
+}
+
 // Claim labels a data directory as this node's, or says why it cannot be. A log
 // that was left by another node, perhaps of another epoch, is not merely old.
 func (d *Dir) Claim(dataDir string) error {
@@ -29,16 +35,16 @@ func (d *Dir) Claim(dataDir string) error {
 	want, path := label{DataFormat, d.Name, fmt.Sprintf("%x", key[:8])}, filepath.Join(dataDir, labelFile)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
-		text, _ = json.Marshal(want)
+		text = want.encode()
 		if err = os.MkdirAll(dataDir, 0o700); err == nil {
-			err = WriteFile(path, append(text, '\n'))
+			err = WriteFile(path, text)
 		}
 	}
 	var found label
 	switch {
 	case err != nil:
 		return fmt.Errorf("cannot use the data directory (%w): name another with --data-dir", err)
-	case json.Unmarshal(text, &found) != nil || found.Format == 0 || found.Node == "" || found.Key == "":
+	case json.Unmarshal(text, &found) != nil || found.Format == 0 || found.Format == DataFormat && !bytes.Equal(text, found.encode()):
 		return fmt.Errorf("%s is damaged: it cannot be read. Nothing was changed. Check the disk, move the data directory aside, "+
 			"and let the other nodes refill an empty one. If no other control server has the data, see 'perch restore --help'", path)
 	case found.Format > DataFormat:

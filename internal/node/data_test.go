@@ -31,6 +31,7 @@ func TestADataDirectoryIsOneNodesInOneFormat(t *testing.T) {
 		{named("control-1"), string(sound), "holds the data of control-1"},
 		{owner, `{"format":999,"node":"a","key":"b"}`, "run the newer Perch"},
 		{owner, `{"format":1,"node":"a","key":"b"}`, "is in format 1"},
+		{owner, strings.Replace(string(sound), "node", "Node", 1), "is damaged"},
 		{owner, string(sound[3:]), "is damaged"},
 	} {
 		os.WriteFile(path, []byte(c.label), 0o600)
