@@ -39,6 +39,20 @@ its own control. From `perch bench --hosts 4000 --duration 90s --steady`, with a
 So a twentieth of the changes take about 1 ms longer. That slice also has the worst p99, but it rests on six changes,
 and is close to the next. `--time-every` makes timing rarer, or ends it.
 
+**And in processor time?** With all of operations in, control servers used about 0.2 cores more at 4,000 hosts, and reflectors 0.3
+([every run](../docs/results.md#what-operating-costs)). We suspected the timing, but whole runs differ by more than that. So a build timed
+changes only in every other 4 s, under `perch bench --lab DIR --steady --rate 360 --duration 132s`, while the processes' clocks were read. Cores, over 15 pairs:
+
+| | Timing | Not | Difference | Its standard error |
+|---|---|---|---|---|
+| control servers | 1.251 | 1.170 | 0.081 | 0.014 |
+| reflectors | 4.113 | 4.029 | 0.084 | 0.045 |
+| hosts | 7.693 | 7.684 | 0.009 | 0.107 |
+
+That is less than half of the rise, and 2% of the reflectors' work, so the default stays at a second. Profiles of the control servers, before and after
+at 100 hosts and after at 4,000, showed no one new cost; at 100 hosts the rise was only 0.05 cores. The reflectors were not profiled. The meter
+on each host's frames is the next suspect.
+
 ## Metrics from the host agent
 
 The metrics library imports net/http, which the agent must not link. So `internal/monitor` writes the text itself, and answers one
