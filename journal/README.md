@@ -50,6 +50,6 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [planted-bugs.md](planted-bugs.md) | The checks can fail |
 | [routing-review.md](routing-review.md) | Six bugs that a fresh reading found |
 | [operations-review.md](operations-review.md) | Seven more, in overrides, restores, disks and answers; and what is still in doubt |
-| [stopped-vms.md](stopped-vms.md) | Two ways to reach a stopped VM, and how they were closed |
+| [stopped-vms.md](stopped-vms.md) | Three ways to reach a stopped VM, and how they were closed |
 | [bench-measuring.md](bench-measuring.md) | Timing every change on every host |
 | [lab-processes.md](lab-processes.md), [lab-cuts-and-addresses.md](lab-cuts-and-addresses.md) | Thousands of processes, and cuts between them |

@@ -1,6 +1,6 @@
-# Two ways to reach a stopped VM
+# Three ways to reach a stopped VM
 
-Both were found by reading, and no run had shown either. Each now has a case in `internal/sim/cases_test.go`, written first and seen
+The first two were found by reading, and no run had shown either. Each now has a case in `internal/sim/cases_test.go`, written first and seen
 to fail (`go test ./internal/sim -run 'JustRestarted|StandIn'`).
 
 ## Every reflector has just restarted
@@ -30,3 +30,18 @@ answered it all the same. It now takes a marker however far its list has come.
 
 **What failed.** The first test cut the host 2 ms after its greeting, and passed on the broken code, because the feed was quicker than that.
 The first fix kept a session's *last* answer and not its highest; the simulator, which repeats old messages, had a live host condemned at seed 27.
+
+## A third: a reflector that catches up
+
+This one a run found. `shrinking-island` had passed every time before; at `bbe0c86` it broke `converged` twice, just after its heal, with packets
+delivered to VMs that had stopped 3 and 13 s earlier. The logic was old, and the timing new.
+
+A host has 2.5 s to let go of a VM, counted from when *that reflector* heard of the stop. So a reflector that restarted, or regained the control servers,
+gave the host a fresh 2.5 s for a stop that was long overdue elsewhere. Meanwhile it called the host up, and one "up" outvotes any "down".
+
+The first idea was to distrust a peer that is behind the image just loaded. That covers a restart only. Three cases in the simulator
+(`-run Revive`) all failed: a restart, a heal, and the host's own reflector being healed. So the rule is general. For half a second after a reflector regains
+the control servers, what it learns is old news, and is due at once. Alone that would condemn every host for the time of one answer, so the reflector also
+begins its 4 s of listening anew. And it no longer counts as informed before it has an intent.
+
+The price: for 4 s after the control servers return from an outage, no host is newly declared down, and `/readyz` of a reflector says "not yet".

@@ -41,6 +41,13 @@ func (d *Debts) Answer(h route.HostID, through route.Seq) {
 	}
 }
 
+// callIn makes every debt due now.
+func (d *Debts) callIn(now time.Duration) {
+	for i := range d.recent {
+		d.recent[i].due = now
+	}
+}
+
 // Overdue returns the hosts that are late, each with the seq that it owes.
 func (d *Debts) Overdue(now time.Duration) map[route.HostID]route.Seq {
 	if d.overdue == nil {

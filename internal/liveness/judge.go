@@ -51,10 +51,11 @@ func (r Reach) informed() bool { return 2*r.Controls > r.OfControls }
 type Judge struct {
 	Debts
 
-	upUntil    []time.Duration // by host
-	peers      map[uint32]testimony
-	sound      bool
-	soundSince time.Duration
+	upUntil []time.Duration // by host
+	peers   map[uint32]testimony
+	sound   bool
+	reach   Reach
+	since   time.Duration // when it last began to listen
 }
 
 type testimony struct {
@@ -109,13 +110,19 @@ func (j *Judge) Heard(now time.Duration) (heard route.HostSet) {
 
 // Verdicts returns the reflector's word on who is alive.
 func (j *Judge) Verdicts(reach Reach, now time.Duration) *wire.Verdicts {
-	if !j.sound {
-		j.soundSince = now
+	// What a reflector learns as it regains the control servers is old news. A host
+	// gets no more time for that, or a stopped VM would come back meanwhile. But
+	// every host has yet to answer it here, so nobody is condemned for a while.
+	if !j.sound || reach.informed() && !j.reach.informed() || reach.Controls > 0 && j.reach.Controls == 0 {
+		j.since = now
 	}
-	if j.sound = reach.Sound(); !j.sound {
+	if now-j.since < Keepalive {
+		j.callIn(now)
+	}
+	if j.reach, j.sound = reach, reach.Sound(); !j.sound {
 		return &wire.Verdicts{}
 	}
-	v := &wire.Verdicts{Sound: true, Complete: now-j.soundSince >= listening, Informed: reach.informed(), Up: j.Heard(now)}
+	v := &wire.Verdicts{Sound: true, Complete: now-j.since >= listening, Informed: reach.informed(), Up: j.Heard(now)}
 	for _, peer := range j.peers {
 		if now-peer.at >= hearsay {
 			continue
@@ -136,7 +143,7 @@ func (j *Judge) Verdicts(reach Reach, now time.Duration) *wire.Verdicts {
 // too soon to condemn the rest. That is longer than a stop may take, so the
 // reflector then names the VMs that those hosts may have failed to stop.
 func (j *Judge) Doubtful(now time.Duration) bool {
-	return j.sound && now-j.soundSince >= Recent && now-j.soundSince < listening
+	return j.sound && now-j.since >= Recent && now-j.since < listening
 }
 
 // Forget drops all that was heard, and begins to listen anew. Debts stand.

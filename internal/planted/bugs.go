@@ -67,7 +67,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "condemn-on-restart", Simulated: true, Scenario: "reflector-handover", Promise: judge.Steady,
-		Edits: []Edit{{"internal/liveness/judge.go", "now-j.soundSince >= listening", "true"}},
+		Edits: []Edit{{"internal/liveness/judge.go", "now-j.since >= listening", "true"}},
 	},
 	{
 		Name: "trust-any-summary", Simulated: true,

@@ -27,7 +27,7 @@ func (v *verdicts) set(m *wire.Verdicts) { v.Verdicts, v.frame, v.count = m, wir
 // while a fleet returns there is such news all the time.
 func (r *Relay) passVerdicts() {
 	v := r.judge.Verdicts(r.reach(), r.now)
-	if v.Informed && r.rib != nil && r.judge.Doubtful(r.now) {
+	if v.Informed && r.judge.Doubtful(r.now) {
 		v.Stopped = r.rib.StopsAtHome(v.Up, maxStopped)
 	}
 	goodNews := r.feed.warm && v.OnlyAddsTo(r.verdicts.Verdicts)
@@ -63,7 +63,7 @@ func (r *Relay) reach() liveness.Reach {
 	controls := r.Roster.Controls.Counted()
 	reach := liveness.Reach{OfControls: len(controls)}
 	for _, c := range r.controls {
-		if c.answered && controls.HasID(c.id) {
+		if c.answered && r.rib != nil && controls.HasID(c.id) {
 			reach.Controls++
 		}
 	}

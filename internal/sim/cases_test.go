@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/probe"
 )
 
 // These are schedules that chance is unlikely to draw. Each is played with many
@@ -162,4 +163,51 @@ func TestAGreetingDoesNotStandInForAMarker(t *testing.T) {
 		w.run(convergeWithin)
 		w.checkConnected()
 	})
+}
+
+// The host is down for not having stopped its VM. No reflector may bring it back
+// while that one learns of the stop, on a peer's word or on its own.
+func TestAReflectorThatCatchesUpDoesNotReviveAStoppedVM(t *testing.T) {
+	for name, catchUp := range map[string]func(w *world, lagging, other *reflector){
+		"another restarts": func(w *world, _, other *reflector) {
+			w.uncut(other)
+			other.start()
+		},
+		"another is healed": func(w *world, _, other *reflector) { w.uncut(other) },
+		"its own is healed, just as the host is cut off": func(w *world, lagging, _ *reflector) {
+			w.cut(w.hosts[0].node, lagging.node)
+			w.uncut(lagging)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playCase(t, 3, func(w *world) {
+				w.truth.steady, w.hosts[0].touched = true, true
+				for i, r := range w.reflectors[:2] {
+					for _, c := range w.controls {
+						w.cut(r.node, c.node)
+					}
+					w.cut(w.hosts[0].node, w.reflectors[1+i].node)
+				}
+				w.commit(api.Op{Verb: api.Stop, Tenant: "quiet", VM: "at-home"})
+				w.run(withdrawWithin)
+				catchUp(w, w.reflectors[0], w.reflectors[1])
+				stopped := w.truth.addresses[len(w.truth.addresses)-1]
+				for range 300 {
+					w.run(20 * time.Millisecond)
+					for _, h := range w.hosts[1:] {
+						if path, d := w.follow(h, stopped); d.Result == probe.Delivered {
+							w.failf("a packet for %v goes %v, and is delivered", stopped, path)
+						}
+					}
+				}
+			})
+		})
+	}
+}
+
+// uncut lets a reflector reach the control servers again.
+func (w *world) uncut(r *reflector) {
+	for _, c := range w.controls {
+		delete(w.cuts, [2]*node{r.node, c.node})
+	}
 }
