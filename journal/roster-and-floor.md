@@ -46,3 +46,9 @@ the wait for a keepalive (0.6 s) can add up to more than 3 s. A reflector now se
 
 The new test's own check was wrong at first. It counted a host as untouched by faults when no reflector that it knew could
 tell it of a new one. Such a host is cut off, and is now counted so.
+
+## One seed in 100,000
+
+Seed 7254 of `TestSeedsWithTurnover` had two untouched hosts lose each other. Both knew only a dead reflector and one that was not sound, and so had not heard of
+a new one, which declared them down. The first to find it believed that at once, since its session with the unsound reflector meant that it had not been "away".
+A host is now patient whenever it has had no *sound* reflector. The test was left as it was.

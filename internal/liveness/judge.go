@@ -23,7 +23,7 @@ const (
 	Silence = 4 * Keepalive
 	// Hold is how long a host stays up after it was last heard.
 	Hold = 6 * Keepalive
-	// Patience is how long a host that had no session waits for the others to
+	// Patience is how long a host that had no sound reflector waits for the others to
 	// return before it believes them down: the cut may have hit them all.
 	Patience = 3 * Keepalive
 	// hearsay is how long a peer's word stands. It outlasts Recent and a control

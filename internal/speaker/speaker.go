@@ -6,6 +6,7 @@ package speaker
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/fib"
@@ -79,7 +80,7 @@ func (s *Speaker) Connect(id uint32, link wire.Link, now time.Duration) {
 		link.Abort(errUnlisted)
 		return
 	}
-	if s.Sessions() == 0 && s.ready {
+	if s.ready && !slices.ContainsFunc(s.verdicts, func(v *wire.Verdicts) bool { return v != nil && v.Sound }) {
 		s.patientUntil = now + liveness.Patience
 	}
 	s.sessions[reflector] = &session{link: link, heard: now}
