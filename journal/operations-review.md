@@ -68,3 +68,7 @@ second cluster. That is a copy of the whole past, which nothing can tell from th
 Another person read that change and agreed, and the guide now says to wipe them.
 
 `TestALeaderWhoseDiskHangsIsReplaced` failed once in 150 runs, because its pretended hang ended with the next append. It now lasts.
+
+The check was repeated after each later fix. At the last, `bfa40cd`, one of its four seeds failed: ten connections were refused by a cut-off server, where it expected 503.
+That server had been removed a moment before, and had said so and stopped, as it should. A second reader agreed that the judge was wrong, but found the first correction
+too lax, as it also excused a crash during a removal. It now excuses a refusal only after that exit, and the same four records, judged again, have no violation in 5.5 million checks.
