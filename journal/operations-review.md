@@ -67,8 +67,10 @@ One step of that check was changed after it failed. It had started every removed
 second cluster. That is a copy of the whole past, which nothing can tell from the past itself, and it is outside [the stated limits](../docs/store.md#limits). They now return one at a time.
 Another person read that change and agreed, and the guide now says to wipe them.
 
-`TestALeaderWhoseDiskHangsIsReplaced` failed once in 150 runs, because its pretended hang ended with the next append. It now lasts.
+`TestALeaderWhoseDiskHangsIsReplaced` failed once in 150 runs, because its pretended hang ended with the next append. It now lasts. A second reader agreed, and saw it fail with the store's check for hangs taken out.
 
 The check was repeated after each later fix. At the last, `bfa40cd`, one of its four seeds failed: ten connections were refused by a cut-off server, where it expected 503.
 That server had been removed a moment before, and had said so and stopped, as it should. A second reader agreed that the judge was wrong, but found the first correction
-too lax, as it also excused a crash during a removal. It now excuses a refusal only after that exit, and the same four records, judged again, have no violation in 5.5 million checks.
+too lax, as it also excused a crash during a removal. It now excuses a refusal only from a server that said it was removed and stopped, and the same four records, judged again, have no violation in 5.5 million checks.
+A third reader found those ten refusals legitimate, but the rule still a little lax: the record has no time for the exit, so the excuse begins at the log's line before it.
+That is not mended. The next such check should record when each process ends.
