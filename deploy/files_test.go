@@ -2,25 +2,17 @@
 package deploy_test
 
 import (
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"github.com/kestrel-mobile/perch/internal/lab"
 	"github.com/kestrel-mobile/perch/internal/lab/labtest"
 )
 
-func TestMain(m *testing.M) {
-	// In a network of its own, Prometheus finds its port free.
-	if err := lab.Isolate(); err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
-	}
-	os.Exit(m.Run())
-}
+// In a network of its own, Prometheus finds its port free.
+func TestMain(m *testing.M) { labtest.Isolated(m) }
 
 func TestTheRulesPassTheirOwnTests(t *testing.T) {
 	promtool := labtest.Need(t, "promtool", "prometheus")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -36,6 +37,19 @@ func arrangeHelp(root *cobra.Command) {
 		}
 	}
 	borrowExamples(root)
+}
+
+// refuseUnknownTopics makes 'perch help' fail as a mistyped command does.
+func refuseUnknownTopics(root *cobra.Command) {
+	root.InitDefaultHelpCmd()
+	help, _, _ := root.Find([]string{"help"})
+	help.Example = "  perch help vm move"
+	help.Args = func(_ *cobra.Command, topic []string) error {
+		if _, rest, err := root.Find(topic); err != nil || len(rest) > 0 {
+			return fmt.Errorf("there is no command %q; see 'perch --help'", strings.Join(topic, " "))
+		}
+		return nil
+	}
 }
 
 // borrowExamples gives a noun that has none the first example of each of its verbs.

@@ -81,7 +81,9 @@ func run() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	defer stop()
 
-	cmd, err := rootCommand().ExecuteContextC(ctx)
+	root := rootCommand()
+	refuseUnknownTopics(root)
+	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return exitFine
 	}

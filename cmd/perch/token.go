@@ -70,6 +70,7 @@ tenant's token may read that tenant, and start, move and stop its VMs.`,
 
 func recoverTokenCommand() *cobra.Command {
 	var dir string
+	var out *output
 	cmd := &cobra.Command{
 		Use:   "recover",
 		Short: "Get a new admin's token on a control server's machine, when all are lost",
@@ -88,10 +89,10 @@ token's hash into the node directory, whose owner holds the cluster's keys anywa
 				return fmt.Errorf("%w: run this as the user that the control server runs as", err)
 			}
 			fmt.Fprintf(cmd.ErrOrStderr(), "restart %s to make this an admin's token; then revoke the lost ones, which 'perch token list' shows:\n", self.Name)
-			fmt.Fprintln(cmd.OutOrStdout(), secret)
-			return nil
+			return out.print(map[string]string{"secret": secret}, func(w io.Writer) { fmt.Fprintln(w, secret) })
 		},
 	}
+	out = outputFlag(cmd)
 	cmd.Flags().StringVar(&dir, "node-dir", node.DefaultDir, "the control server's node `DIR`")
 	return cmd
 }

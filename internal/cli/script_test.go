@@ -3,7 +3,6 @@ package cli_test
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,14 +18,8 @@ import (
 	"github.com/kestrel-mobile/perch/internal/lab/labtest"
 )
 
-func TestMain(m *testing.M) {
-	// In a network of their own, the scripts may cut links and pick any address.
-	if err := lab.Isolate(); err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
-	}
-	os.Exit(m.Run())
-}
+// In a network of their own, the scripts may cut links and pick any address.
+func TestMain(m *testing.M) { labtest.Isolated(m) }
 
 // TestScripts runs the built program as a person would, against real labs.
 func TestScripts(t *testing.T) {

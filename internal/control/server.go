@@ -20,9 +20,9 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/listen"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
-	"github.com/kestrel-mobile/perch/internal/port"
 	"github.com/kestrel-mobile/perch/internal/renew"
 	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/route"
@@ -105,7 +105,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := errors.Join(cfg.check(), cfg.Node.Claim(cfg.DataDir)); err != nil {
 		return err
 	}
-	clients, err := port.TCP(cfg.API)
+	clients, err := listen.TCP(cfg.API)
 	if err != nil {
 		return err
 	}

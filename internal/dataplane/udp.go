@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/kestrel-mobile/perch/internal/fib"
-	"github.com/kestrel-mobile/perch/internal/port"
+	"github.com/kestrel-mobile/perch/internal/listen"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/probe"
 )
@@ -49,11 +49,11 @@ type UDP struct {
 
 // ListenUDP starts to forward.
 func ListenUDP(config Config, router Router) (*UDP, error) {
-	packets, err := port.UDP(config.Listen)
+	packets, err := listen.UDP(config.Listen)
 	if err != nil {
 		return nil, err
 	}
-	probes, err := port.UDP(config.Probe)
+	probes, err := listen.UDP(config.Probe)
 	if err != nil {
 		packets.Close()
 		return nil, err

@@ -13,18 +13,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/lab"
 	"github.com/kestrel-mobile/perch/internal/lab/labtest"
 )
 
-func TestMain(m *testing.M) {
-	// In a network of their own, the nodes may have their usual ports.
-	if err := lab.Isolate(); err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
-	}
-	os.Exit(m.Run())
-}
+// In a network of their own, the nodes may have their usual ports.
+func TestMain(m *testing.M) { labtest.Isolated(m) }
 
 // A site is where an operator types commands. Each node has a directory of its
 // name there, and a loopback address.

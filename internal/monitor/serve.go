@@ -16,7 +16,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/port"
+	"github.com/kestrel-mobile/perch/internal/listen"
 )
 
 // Off, as an address, serves nothing.
@@ -68,7 +68,7 @@ func Serve(ctx context.Context, address string, source Source, logger *slog.Logg
 	if address == Off || address == "" {
 		return
 	}
-	listener, err := port.TCP(address)
+	listener, err := listen.TCP(address)
 	if err != nil {
 		logger.Error("serving no metrics and no health checks: give --metrics another address, and restart", "err", err)
 		return

@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/listen"
 	"github.com/kestrel-mobile/perch/internal/pki"
-	"github.com/kestrel-mobile/perch/internal/port"
 )
 
 // Endpoint is the port of a control server or a reflector. It dials from the
@@ -28,7 +28,7 @@ type Endpoint struct {
 
 // Listen opens the port. It turns down any protocol that has no Listener yet.
 func Listen(addr string, creds *pki.Credentials) (*Endpoint, error) {
-	tcp, err := port.TCP(addr)
+	tcp, err := listen.TCP(addr)
 	if err != nil {
 		return nil, err
 	}

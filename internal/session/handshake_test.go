@@ -9,7 +9,7 @@ import (
 
 // BenchmarkHandshake has both ends. Run it with -cpu 1.
 func BenchmarkHandshake(b *testing.B) {
-	member, listener := listen(b)
+	member, listener := listening(b)
 	caller := dialer(authority, pki.Host)
 	for b.Loop() {
 		near := must(caller.Dial(b.Context(), member, pki.Reflector, wire.HostProtocol))

@@ -22,7 +22,7 @@ func TestLargeMessagesLeaveNoBuffersBehind(t *testing.T) {
 	const sessions, budget = 100, 3 << 10 // bytes a session, at both its ends
 	poller := must(NewPoller())
 	go poller.Run(t.Context())
-	member, listener := listen(t)
+	member, listener := listening(t)
 	caller := dialer(authority, pki.Host)
 	got := make(chan wire.Message, sessions)
 	var hosts []*Conn

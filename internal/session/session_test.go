@@ -26,15 +26,15 @@ func dialer(a *pki.Authority, role pki.Role) Dialer {
 	return Dialer{Credentials: must(a.Issue(pki.Identity{Role: role, Name: "caller", ID: 7}))}
 }
 
-// listen returns a reflector that takes hosts.
-func listen(t testing.TB) (roster.Member, net.Listener) {
+// listening returns a reflector that takes hosts.
+func listening(t testing.TB) (roster.Member, net.Listener) {
 	e := must(Listen("127.0.0.1:0", must(authority.Issue(pki.Identity{Role: pki.Reflector, Name: "reflector-1", ID: 1}))))
 	t.Cleanup(func() { e.Close() })
 	return roster.Member{Name: "reflector-1", Addr: e.Addr().String()}, e.Listener(wire.HostProtocol, pki.Host)
 }
 
 func pair(t *testing.T) (host, reflector *Conn) {
-	member, listener := listen(t)
+	member, listener := listening(t)
 	host = NewConn(must(dialer(authority, pki.Host).Dial(t.Context(), member, pki.Reflector, wire.HostProtocol)))
 	reflector = NewConn(must(listener.Accept()))
 	t.Cleanup(host.Close)
@@ -43,7 +43,7 @@ func pair(t *testing.T) (host, reflector *Conn) {
 }
 
 func TestOnlyTheRightNodesConnect(t *testing.T) {
-	member, _ := listen(t)
+	member, _ := listening(t)
 	stranger := must(pki.NewAuthority())
 	for name, c := range map[string]struct {
 		Dialer

@@ -1,7 +1,7 @@
-// Package port opens the daemons' ports. A daemon that is restarted at once may
+// Package listen opens the daemons' ports. A daemon that is restarted at once may
 // find its port still held by its predecessor, which the kernel has yet to
 // clear away, so it waits a little before it gives up.
-package port
+package listen
 
 import (
 	"errors"
@@ -27,9 +27,9 @@ func UDP(addr netip.AddrPort) (*net.UDPConn, error) {
 	return open(func() (*net.UDPConn, error) { return net.ListenUDP("udp", net.UDPAddrFromAddrPort(addr)) })
 }
 
-func open[T any](listen func() (T, error)) (T, error) {
+func open[T any](bind func() (T, error)) (T, error) {
 	for began := time.Now(); ; time.Sleep(pause) {
-		socket, err := listen()
+		socket, err := bind()
 		if !errors.Is(err, syscall.EADDRINUSE) {
 			return socket, err
 		} else if time.Since(began) >= patience {
