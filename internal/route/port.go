@@ -1,0 +1,49 @@
+package route
+
+import (
+	"net"
+	"strconv"
+	"strings"
+)
+
+// Port names the network device through which a VM is attached to its host. It
+// is the seq of the VM's start. So it survives moves and restores and is never
+// reused: a tap that outlives its VM cannot get the packets of the next one
+// with that name or address. Zero is no port.
+type Port Seq
+
+// PortPrefix begins the name of every port.
+const PortPrefix = "perch-"
+
+// portDigits of base 32 hold any seq, and fill the 15 characters that Linux allows a device.
+const portDigits = 9
+
+// Name returns the name of the port's device, on whichever host it is.
+func (p Port) Name() string {
+	digits := strconv.FormatUint(uint64(p), 32)
+	return PortPrefix + strings.Repeat("0", portDigits-len(digits)) + digits
+}
+
+func (p Port) String() string { return p.Name() }
+
+// PortNamed undoes Name. It reports false for a name that no port has.
+func PortNamed(name string) (Port, bool) {
+	n, err := strconv.ParseUint(strings.TrimPrefix(name, PortPrefix), 32, 64)
+	if err != nil || n == 0 || n > uint64(MaxSeq) || Port(n).Name() != name {
+		return 0, false
+	}
+	return Port(n), true
+}
+
+// MAC returns the address of the VM's own end of the port. The low half of its
+// first byte is always 2, for a locally administered unicast address, and the
+// other 44 bits are the port.
+func (p Port) MAC() net.HardwareAddr {
+	return net.HardwareAddr{byte(p>>40)<<4 | 2, byte(p >> 32), byte(p >> 24), byte(p >> 16), byte(p >> 8), byte(p)}
+}
+
+// VM is a placement, with the port that it is reached through.
+type VM struct {
+	Placement
+	Port Port
+}
