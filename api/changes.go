@@ -21,6 +21,8 @@ type Record struct {
 	CIDR    netip.Prefix `json:"cidr,omitzero"`
 	VM      string       `json:"vm,omitempty"`
 	Address netip.Addr   `json:"address,omitzero"`
+	Port    string       `json:"port,omitempty" doc:"The VM's, for a start, a move or a stop."`
+	MAC     string       `json:"mac,omitempty"`
 	From    string       `json:"from,omitempty" doc:"The host that the VM left."`
 	Host    string       `json:"host,omitempty" doc:"The host that the VM came to, or that was registered or removed."`
 }

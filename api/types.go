@@ -26,6 +26,8 @@ type VM struct {
 	Address netip.Addr `json:"address"`
 	Host    string     `json:"host"`
 	Seq     uint64     `json:"seq" doc:"Numbers the VM's last change in the one history of the cluster."`
+	Port    string     `json:"port" doc:"What to name the VM's tap or veth on its host. It stays the same across moves, and is never reused."`
+	MAC     string     `json:"mac" doc:"The address to give the VM's own interface. It stays the same across moves."`
 }
 
 // A Change is a VM as a start, a move or a stop left it.

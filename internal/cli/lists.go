@@ -82,10 +82,10 @@ func PrintTenants(w io.Writer, tenants []api.Tenant) {
 
 // PrintVMs lists VMs.
 func PrintVMs(w io.Writer, vms []api.VM) {
-	t := newColumns(w, "VM", "ADDRESS", "HOST", "SEQ")
+	t := newColumns(w, "VM", "ADDRESS", "HOST", "SEQ", "PORT", "MAC")
 	defer t.Flush()
 	for _, vm := range vms {
-		t.row(vm.Tenant+"/"+vm.Name, vm.Address, vm.Host, vm.Seq)
+		t.row(vm.Tenant+"/"+vm.Name, vm.Address, vm.Host, vm.Seq, vm.Port, vm.MAC)
 	}
 }
 

@@ -126,8 +126,8 @@ func blueWorld(t *testing.T, crowded bool) (*rig, string) {
 	return r, r.grant("blue-ci", api.Grant{Role: api.OneTenant, Tenant: "blue"})
 }
 
-// Seqs are the cluster's, and do tell that others write; see docs/api.md.
-var seqsAndTimes = regexp.MustCompile(`"seq":\d+|"at":"[^"]*"|id: \d+|Etag:\S+`)
+// Seqs are the cluster's, and do tell that others write; see docs/access.md. A port and a MAC spell the seq of a start.
+var seqsAndTimes = regexp.MustCompile(`"seq":\d+|"port":"perch-\w{9}","mac":"[0-9a-f:]{17}"|"at":"[^"]*"|id: \d+|Etag:\S+`)
 
 func TestATenantCannotTellThatAnotherExists(t *testing.T) {
 	eachEndpoint(t, func(t *testing.T, pattern string, who audience) {

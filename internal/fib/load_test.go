@@ -23,11 +23,11 @@ func BenchmarkLoad(b *testing.B) {
 	}
 	for range routes {
 		key := route.KeyOf(1+rand.N(1+rand.N[route.TenantID](300)), rand.Uint32N(1<<16))
-		image.Away = append(image.Away, route.Placement{Key: key, Seq: 1 + rand.N[route.Seq](seqs), Host: 1 + rand.N[route.HostID](hosts)})
+		image.Away = append(image.Away, route.VM{Placement: route.Placement{Key: key, Seq: 1 + rand.N[route.Seq](seqs), Host: 1 + rand.N[route.HostID](hosts)}})
 	}
 	source := rib.New(image, rand.Uint64())
 	for _, p := range image.Away {
-		source.Announce(p, 0)
+		source.Announce(p.Placement, 0)
 	}
 	frame := wire.Encode(source.Snapshot())
 

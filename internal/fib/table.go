@@ -29,7 +29,7 @@ type Table struct {
 	ahead map[route.Key]route.Route // each is announced, and has a seq above the cursor
 
 	assigned route.Seq // vms is the host's list at this seq; never goes down
-	vms      map[route.Key]route.Seq
+	vms      map[route.Key]resident
 	leavers  map[route.Key]leaver // no key is in vms too
 
 	up      route.HostSet
@@ -48,7 +48,7 @@ func New(self route.HostID, seed uint64) *Table {
 		routes:  route.NewTable(0, seed),
 		owed:    map[route.Key]route.Route{},
 		ahead:   map[route.Key]route.Route{},
-		vms:     map[route.Key]route.Seq{},
+		vms:     map[route.Key]resident{},
 		leavers: map[route.Key]leaver{},
 	}
 }

@@ -8,10 +8,19 @@ import (
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
+// A resident is a VM that gets its packets on this host.
+type resident struct {
+	placed route.Seq
+	port   route.Port
+}
+
 // A leaver is a VM that has moved away, to a host that has not announced it
 // yet. It gets its packets here until there is a route to relay them on, or the
 // reflector gives up waiting: make before break, so that a move loses none.
-type leaver struct{ placed, left route.Seq }
+type leaver struct {
+	resident
+	left route.Seq
+}
 
 // Assigned returns the seq at which the host's list of VMs is known.
 func (t *Table) Assigned() route.Seq { return t.assigned }
@@ -39,17 +48,17 @@ func (t *Table) Assign(m *wire.Assign) {
 }
 
 func (t *Table) assign(a wire.Assignment) {
-	placed, running := t.vms[a.Key]
+	vm, running := t.vms[a.Key]
 	delete(t.vms, a.Key)
 	delete(t.leavers, a.Key)
 	switch {
 	case a.Action == wire.Run:
-		t.vms[a.Key] = a.Seq
+		t.vms[a.Key] = resident{a.Seq, a.Port}
 		// Should the VM go again before the feed has caught up, this keeps the
 		// address from falling back to where it was before it came.
 		t.runAhead(route.Route{Key: a.Key, Seq: a.Seq, Host: t.self})
 	case a.Action == wire.Leave && running && a.Seq > max(t.cursor, t.ahead[a.Key].Seq):
-		t.leavers[a.Key] = leaver{placed, a.Seq}
+		t.leavers[a.Key] = leaver{vm, a.Seq}
 	}
 	if a.Action != wire.Leave && a.Seq > t.assigned {
 		t.note(wire.EventVM, a.Seq)
@@ -63,18 +72,27 @@ func (t *Table) Hosts(k route.Key, placed route.Seq) bool {
 }
 
 func (t *Table) local(k route.Key) (placed route.Seq, ok bool) {
-	if placed, ok = t.vms[k]; ok {
-		return placed, true
+	if vm, ok := t.vms[k]; ok {
+		return vm.placed, true
 	}
 	l, ok := t.leavers[k]
 	return l.placed, ok
 }
 
+// Port returns the port of the VM that gets an address's packets here, which may be a leaver.
+func (t *Table) Port(k route.Key) (route.Port, bool) {
+	if vm, ok := t.vms[k]; ok {
+		return vm.port, true
+	}
+	l, ok := t.leavers[k]
+	return l.port, ok
+}
+
 // VMs returns the host's own VMs, oldest first.
 func (t *Table) VMs() []route.Placement {
 	vms := make([]route.Placement, 0, len(t.vms))
-	for k, seq := range t.vms {
-		vms = append(vms, route.Placement{Key: k, Seq: seq, Host: t.self})
+	for k, vm := range t.vms {
+		vms = append(vms, route.Placement{Key: k, Seq: vm.placed, Host: t.self})
 	}
 	slices.SortFunc(vms, func(a, b route.Placement) int { return cmp.Compare(a.Seq, b.Seq) })
 	return vms

@@ -9,7 +9,7 @@ import (
 
 // version begins every command, reply and snapshot. It must rise with any
 // change to their bytes, or to what a command does.
-const version uint8 = 2
+const version uint8 = 3
 
 // ErrVersion says that bytes come from a newer Perch. A server must stop at
 // such a command: to skip it would be to part ways with those that applied it.
@@ -113,6 +113,8 @@ func (c *coder) result(r *api.Result) {
 		c.address(&v.Address)
 		text(c, &v.Host)
 		number(c, &v.Seq)
+		text(c, &v.Port)
+		text(c, &v.MAC)
 		c.bool(&v.Fed)
 	})
 	optional(c, &r.Tenant, func(c *coder, t *api.Tenant) {

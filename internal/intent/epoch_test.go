@@ -30,7 +30,7 @@ func TestANewEpochOutranksWhatWasLost(t *testing.T) {
 	after, seen := restored.Snapshot().Image(), map[route.Seq]bool{}
 	old := append(before.Home, before.Away...)
 	for i, p := range append(after.Home, after.Away...) {
-		if p.Key != old[i].Key || p.Host != old[i].Host || p.Seq.Epoch() != 1 || p.Seq > after.Seq || seen[p.Seq] {
+		if p.Key != old[i].Key || p.Host != old[i].Host || p.Port != old[i].Port || p.Seq.Epoch() != 1 || p.Seq > after.Seq || seen[p.Seq] {
 			t.Errorf("%+v became %+v, at seq %d", old[i], p, after.Seq)
 		}
 		seen[p.Seq] = true

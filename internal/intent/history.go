@@ -98,6 +98,9 @@ func (e *entry) record(viewer *Token, hostWithID func(route.HostID) host) api.Re
 		return r
 	}
 	r.Verb, r.Address = api.Release, e.of.Addr(e.Key)
+	if e.Port != 0 {
+		r.Port, r.MAC = e.Port.Name(), e.Port.MAC().String()
+	}
 	if e.From != 0 {
 		r.Verb, r.From = api.Stop, hostWithID(e.From).name
 	}

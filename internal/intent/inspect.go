@@ -55,7 +55,7 @@ func (s *State) Locate(tenant, nameOrAddress string) (Location, *api.Problem) {
 		return Location{}, Refusal(http.StatusUnprocessableEntity, api.CodeAddressUnfit,
 			"%s is outside %s, the network of tenant %s: check the address and the tenant", addr, t.CIDR, tenant)
 	}
-	found := vm{Placement: route.Placement{Key: key}}
+	found := vm{VM: route.VM{Placement: route.Placement{Key: key}}}
 	if t.running.has(key.Offset()) {
 		s.vms.AscendGreaterOrEqual(vmNamed(t, ""), func(v vm) bool {
 			if v.Key == key {

@@ -3,6 +3,7 @@ package intent
 import (
 	"maps"
 	"net/http"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -59,7 +60,7 @@ func (s *State) VM(tenant, name string) (api.VM, *api.Problem) {
 	if problem != nil {
 		return api.VM{}, problem
 	}
-	return s.document(t, v), nil
+	return v.document(t.name, t.Addr(v.Key), s.HostName(v.Host)), nil
 }
 
 // Host returns the host with a name.
@@ -117,7 +118,7 @@ func (s *State) VMs(tenant, after string, limit int) (api.Page[api.VM], *api.Pro
 			p.Next = p.Items[limit-1].Name
 			return false
 		}
-		p.Items = append(p.Items, s.document(t, v))
+		p.Items = append(p.Items, v.document(t.name, t.Addr(v.Key), s.HostName(v.Host)))
 		return true
 	})
 	return p, nil
@@ -158,6 +159,6 @@ func (h host) document() api.Registration {
 	return api.Registration{Name: h.name, ID: uint32(h.ID), Address: h.Addr, Share: int(h.Block)}
 }
 
-func (s *State) document(t *tenant, v vm) api.VM {
-	return api.VM{Tenant: t.name, Name: v.name, Address: t.Addr(v.Key), Host: s.hostWithID(v.Host).name, Seq: uint64(v.Seq)}
+func (v vm) document(tenant string, addr netip.Addr, host string) api.VM {
+	return api.VM{Tenant: tenant, Name: v.name, Address: addr, Host: host, Seq: uint64(v.Seq), Port: v.Port.Name(), MAC: v.Port.MAC().String()}
 }

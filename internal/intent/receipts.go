@@ -26,6 +26,7 @@ type receipt struct {
 	at           instant
 
 	seq    route.Seq
+	port   route.Port
 	addr   [4]byte // of the VM, or of the tenant's CIDR
 	tenant route.TenantID
 	host   route.HostID
@@ -49,6 +50,7 @@ func (s *State) result(op api.Op, r receipt) api.Result {
 		result.Host = new(s.hostWithID(r.host).document())
 	default:
 		v := api.VM{Tenant: op.Tenant, Name: op.VM, Address: addr, Host: s.hostWithID(r.host).name, Seq: uint64(r.seq)}
+		v.Port, v.MAC = r.port.Name(), r.port.MAC().String()
 		result.VM = &api.Change{VM: v, Fed: r.fed}
 	}
 	return result

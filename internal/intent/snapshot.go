@@ -68,13 +68,13 @@ func (snap *Snapshot) Image() *wire.Image {
 	}
 	for v := range all(snap.vms) {
 		if atHome(tenants[v.Key.Tenant()], v.Key, hosts[v.Host]) {
-			image.Home = append(image.Home, v.Placement)
+			image.Home = append(image.Home, v.VM)
 		} else {
-			image.Away = append(image.Away, v.Placement)
+			image.Away = append(image.Away, v.VM)
 		}
 	}
 	for m := range all(snap.markers) {
-		image.Away = append(image.Away, route.Placement{Key: m.key, Seq: m.seq})
+		image.Away = append(image.Away, route.VM{Placement: route.Placement{Key: m.key, Seq: m.seq}})
 	}
 	return image
 }
@@ -229,6 +229,7 @@ func (c *coder) vm(v *vm) {
 	number(c, &v.Key)
 	number(c, &v.Seq)
 	number(c, &v.Host)
+	number(c, &v.Port)
 }
 
 func (c *coder) marker(m *marker) {
@@ -242,6 +243,7 @@ func (c *coder) receipt(r *receipt) {
 	number(c, &r.request)
 	number(c, &r.at)
 	number(c, &r.seq)
+	number(c, &r.port)
 	c.ipv4(&r.addr)
 	number(c, &r.tenant)
 	number(c, &r.host)
@@ -254,6 +256,7 @@ func (c *coder) change(change *route.Change) {
 	number(c, &change.Key)
 	number(c, &change.From)
 	number(c, &change.To)
+	number(c, &change.Port)
 	number(c, &change.Effect)
 	optional(c, &change.Tenant, (*coder).tenant)
 	optional(c, &change.Host, (*coder).host)

@@ -69,7 +69,7 @@ type tenant struct {
 
 type vm struct {
 	name string
-	route.Placement
+	route.VM
 }
 
 // A marker keeps the block hidden for an address whose VM stopped away from home.
@@ -166,7 +166,7 @@ func (s *State) findVM(t *tenant, name string) (vm, bool) { return s.vms.Get(vmN
 
 // vmNamed returns what to look for in State.vms.
 func vmNamed(t *tenant, name string) vm {
-	return vm{name: name, Placement: route.Placement{Key: route.KeyOf(t.ID, 0)}}
+	return vm{name, route.VM{Placement: route.Placement{Key: route.KeyOf(t.ID, 0)}}}
 }
 
 func (s *State) hostWithID(id route.HostID) host { return s.hosts[s.hostByID[id]] }

@@ -131,10 +131,13 @@ func (w *twin) check(t *rapid.T, op Op, got api.Result, now time.Time) {
 		if best := w.best(op); !slices.Contains(best, got.VM.Address) {
 			t.Fatalf("%+v got %s, want one of %v", op, got.VM.Address, best)
 		}
-		w.vms[name] = api.VM{Tenant: op.Tenant, Name: op.VM, Address: got.VM.Address, Host: op.Host, Seq: got.VM.Seq}
+		port := route.Port(got.VM.Seq)
+		w.vms[name] = api.VM{Tenant: op.Tenant, Name: op.VM, Address: got.VM.Address, Host: op.Host, Seq: got.VM.Seq, Port: port.Name(), MAC: port.MAC().String()}
 		delete(w.markers, place{op.Tenant, got.VM.Address})
 	case api.Move:
-		w.vms[name] = api.VM{Tenant: op.Tenant, Name: op.VM, Address: w.vms[name].Address, Host: op.Host, Seq: got.VM.Seq}
+		vm := w.vms[name]
+		vm.Host, vm.Seq = op.Host, got.VM.Seq
+		w.vms[name] = vm
 	case api.Stop:
 		if vm := w.vms[name]; w.owner(op.Tenant, vm.Address) != vm.Host {
 			w.markers[place{op.Tenant, vm.Address}] = now
@@ -224,7 +227,7 @@ func agree(t *rapid.T, s *State, f *follower, w *twin) {
 	}
 	image, got := s.Snapshot().Image(), map[place]string{}
 	for _, p := range image.Away {
-		if f.routes[p.Key] != p {
+		if f.routes[p.Key] != p.Placement {
 			t.Fatalf("the image has %+v, and the changes led to %+v", p, f.routes[p.Key])
 		}
 		tenant, name := s.TenantByID(p.Key.Tenant())

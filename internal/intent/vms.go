@@ -28,9 +28,9 @@ func (s *State) start(t *tenant, op Op) (receipt, *api.Problem) {
 		return receipt{}, hostDown(to)
 	}
 
-	change := route.Change{Key: key, To: to.ID}
+	change := route.Change{Key: key, To: to.ID, Port: route.Port(s.nextSeq())}
 	change.Effect = arrival(t, key, to, s.removeMarker(t, key))
-	s.addVM(t, vm{op.VM, route.Placement{Key: key, Seq: s.nextSeq(), Host: to.ID}})
+	s.addVM(t, vm{op.VM, route.VM{Placement: route.Placement{Key: key, Seq: s.nextSeq(), Host: to.ID}, Port: change.Port}})
 	return s.record(t, op.VM, change, to), nil
 }
 
@@ -48,7 +48,7 @@ func (s *State) move(t *tenant, op Op) (receipt, *api.Problem) {
 	}
 
 	from := s.hostWithID(v.Host)
-	change := route.Change{Key: v.Key, From: from.ID, To: to.ID}
+	change := route.Change{Key: v.Key, From: from.ID, To: to.ID, Port: v.Port}
 	change.Effect = arrival(t, v.Key, to, !atHome(t.Tenant, v.Key, from.Host))
 	v.Seq, v.Host = s.nextSeq(), to.ID
 	s.vms.ReplaceOrInsert(v)
@@ -62,7 +62,7 @@ func (s *State) stop(t *tenant, op Op) (receipt, *api.Problem) {
 	}
 
 	from := s.hostWithID(v.Host)
-	change := route.Change{Key: v.Key, From: from.ID}
+	change := route.Change{Key: v.Key, From: from.ID, Port: v.Port}
 	s.removeVM(t, v)
 	if !atHome(t.Tenant, v.Key, from.Host) {
 		// Deleting the exception would uncover the block, which is an older location.
@@ -88,7 +88,7 @@ func arrival(t *tenant, key route.Key, to host, hidden bool) route.Effect {
 // record emits a VM's change, and returns the receipt for it.
 func (s *State) record(t *tenant, name string, change route.Change, h host) receipt {
 	s.emitVM(change, name)
-	return receipt{seq: s.Seq(), addr: t.Addr(change.Key).As4(), host: h.ID, fed: change.Fed()}
+	return receipt{seq: s.Seq(), port: change.Port, addr: t.Addr(change.Key).As4(), host: h.ID, fed: change.Fed()}
 }
 
 // address returns the key for a new VM: the chosen address, or else a free one.

@@ -12,7 +12,7 @@ import (
 
 // DataFormat numbers the layout of a data directory and of all that is in it.
 // It must rise with any change that an older Perch would misread.
-const DataFormat = 2
+const DataFormat = 3
 
 const labelFile = "label.json"
 

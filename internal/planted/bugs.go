@@ -71,6 +71,6 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "trust-any-summary", Simulated: true,
-		Edits: []Edit{{"internal/rib/announce.go", " && r.list(p.Host).vms[p.Key] == p.Seq", ""}},
+		Edits: []Edit{{"internal/rib/announce.go", " && r.list(p.Host).vms[p.Key].seq == p.Seq", ""}},
 	},
 }

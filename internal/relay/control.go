@@ -84,7 +84,7 @@ func (r *Relay) follow(changes []route.Change) error {
 			if len(h.unsent) == 0 && h.subscribed {
 				concerned = append(concerned, h)
 			}
-			h.unsent = append(h.unsent, wire.Assignment{Key: c.Key, Seq: c.Seq, Action: action})
+			h.unsent = append(h.unsent, wire.Assignment{Key: c.Key, Seq: c.Seq, Action: action, Port: c.Port})
 		}
 	}
 	var registrations []route.HostID

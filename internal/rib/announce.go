@@ -106,7 +106,7 @@ func (r *RIB) Vouched(s *wire.Summary) (vouched []route.Placement, ok bool) {
 		return nil, false
 	}
 	consider := func(p route.Placement) {
-		if _, owed := slices.BinarySearch(s.Owed, p.Seq); !owed && p.Seq <= s.Cursor && r.list(p.Host).vms[p.Key] == p.Seq {
+		if _, owed := slices.BinarySearch(s.Owed, p.Seq); !owed && p.Seq <= s.Cursor && r.list(p.Host).vms[p.Key].seq == p.Seq {
 			vouched = append(vouched, p)
 		}
 	}

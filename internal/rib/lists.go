@@ -11,15 +11,21 @@ import (
 // A list is what one host was given.
 type list struct {
 	block   route.Share
-	vms     map[route.Key]route.Seq
+	vms     map[route.Key]placed
 	changed route.Seq // vms has been the same since this seq
 	marked  route.Seq // no marker has been set in its block since this seq
+}
+
+// placed is what a list says of one VM.
+type placed struct {
+	seq  route.Seq
+	port route.Port
 }
 
 func (r *RIB) list(h route.HostID) *list {
 	l := r.lists[h]
 	if l == nil {
-		l = &list{vms: map[route.Key]route.Seq{}, changed: r.oldest, marked: r.oldest}
+		l = &list{vms: map[route.Key]placed{}, changed: r.oldest, marked: r.oldest}
 		r.lists[h] = l
 	}
 	return l
@@ -58,8 +64,8 @@ func (r *RIB) Greeting(h route.HostID, has route.Seq) *wire.Assign {
 	l := r.list(h)
 	m := &wire.Assign{Through: r.Intent(), Greeting: true, Block: l.block, Whole: has < l.changed}
 	if m.Whole {
-		for k, seq := range l.vms {
-			m.VMs = append(m.VMs, wire.Assignment{Key: k, Seq: seq, Action: wire.Run})
+		for k, vm := range l.vms {
+			m.VMs = append(m.VMs, wire.Assignment{Key: k, Seq: vm.seq, Action: wire.Run, Port: vm.port})
 		}
 		slices.SortFunc(m.VMs, func(a, b wire.Assignment) int { return cmp.Compare(a.Seq, b.Seq) })
 	}

@@ -89,12 +89,12 @@ func New(image *wire.Image, seed uint64) *RIB {
 		r.register(h)
 	}
 	for _, p := range image.Home {
-		r.list(p.Host).vms[p.Key] = p.Seq
+		r.list(p.Host).vms[p.Key] = placed{p.Seq, p.Port}
 	}
 	for _, p := range image.Away {
 		state := route.Marker
 		if p.Host != 0 {
-			r.list(p.Host).vms[p.Key], state = p.Seq, route.Owed
+			r.list(p.Host).vms[p.Key], state = placed{p.Seq, p.Port}, route.Owed
 		}
 		r.put(route.Route{Key: p.Key, Seq: p.Seq, Host: p.Host, State: state})
 	}
@@ -124,12 +124,12 @@ func (r *RIB) Extend(c route.Change, now time.Duration) {
 	}
 	if c.From != 0 {
 		from := r.list(c.From)
-		e.replaces, from.changed = from.vms[c.Key], c.Seq
+		e.replaces, from.changed = from.vms[c.Key].seq, c.Seq
 		delete(from.vms, c.Key)
 	}
 	if c.To != 0 {
 		to := r.list(c.To)
-		to.vms[c.Key], to.changed = c.Seq, c.Seq
+		to.vms[c.Key], to.changed = placed{c.Seq, c.Port}, c.Seq
 	}
 	r.noteMarker(c)
 	if c.Host != nil {

@@ -35,6 +35,7 @@ type Change struct {
 	Seq      Seq
 	Key      Key
 	From, To HostID
+	Port     Port // of the VM that starts, moves or stops
 	Effect   Effect
 
 	Tenant *Tenant // created or deleted; its Seq is the change's

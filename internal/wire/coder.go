@@ -78,6 +78,7 @@ func optional[T any](c *coder, v **T, item func(*coder, *T)) {
 func (c *coder) uint32(v *uint32)       { number(c, v, math.MaxUint32) }
 func (c *coder) uint64(v *uint64)       { number(c, v, math.MaxUint64) }
 func (c *coder) seq(v *route.Seq)       { number(c, v, route.MaxSeq) }
+func (c *coder) port(v *route.Port)     { number(c, v, route.Port(route.MaxSeq)) }
 func (c *coder) hostID(v *route.HostID) { number(c, v, route.MaxHost) }
 func (c *coder) share(v *route.Share)   { number(c, v, 1<<route.MaxShareBits) }
 

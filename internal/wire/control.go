@@ -28,8 +28,8 @@ type Image struct {
 	Seq     route.Seq
 	Tenants []route.Tenant
 	Hosts   []route.Host
-	Home    []route.Placement // the running VMs that a block covers
-	Away    []route.Placement // the exceptions, and with host zero the markers
+	Home    []route.VM // the running VMs that a block covers
+	Away    []route.VM // the exceptions, and with host zero the markers
 	// History is the latest changes, ending with Seq. With it a reflector that
 	// has just started can resume its hosts from their cursors.
 	History []route.Change
@@ -59,6 +59,7 @@ func (c *coder) change(ch *route.Change) {
 	number(c, &ch.Key, route.MaxKey)
 	c.hostID(&ch.From)
 	c.hostID(&ch.To)
+	c.port(&ch.Port)
 	number(c, &ch.Effect, route.Remove)
 	optional(c, &ch.Tenant, (*coder).tenant)
 	optional(c, &ch.Host, (*coder).host)
@@ -73,13 +74,18 @@ func (c *coder) changes(run *[]route.Change) {
 	}
 }
 
+func (c *coder) vm(v *route.VM) {
+	c.placement(&v.Placement)
+	c.port(&v.Port)
+}
+
 func (*Image) kind() kind { return kindImage }
 func (m *Image) fields(c *coder) {
 	c.seq(&m.Seq)
 	list(c, &m.Tenants, (*coder).tenant)
 	list(c, &m.Hosts, (*coder).host)
-	list(c, &m.Home, (*coder).placement)
-	list(c, &m.Away, (*coder).placement)
+	list(c, &m.Home, (*coder).vm)
+	list(c, &m.Away, (*coder).vm)
 	c.changes(&m.History)
 	c.require(len(m.History) == 0 || m.History[len(m.History)-1].Seq == m.Seq)
 }

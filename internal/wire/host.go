@@ -22,6 +22,7 @@ type Assignment struct {
 	Key    route.Key
 	Seq    route.Seq
 	Action Action
+	Port   route.Port // for Run
 }
 
 // Action is what a host is to do with a VM.
@@ -90,6 +91,7 @@ func (m *Assign) fields(c *coder) {
 		c.key(&a.Key)
 		c.seq(&a.Seq)
 		number(c, &a.Action, Mark)
+		c.port(&a.Port)
 	})
 }
 

@@ -20,7 +20,8 @@ func samples() []Message {
 	tenant := route.Tenant{ID: 300, Seq: 4, CIDR: netip.MustParsePrefix("10.0.0.0/8"), ShareBits: 12}
 	host := route.Host{ID: 4000, Seq: 5, Addr: netip.MustParseAddrPort("192.0.2.7:4790"), Block: 9}
 	placed := []route.Placement{{Key: key, Seq: 6, Host: 4000}}
-	changes := []route.Change{{Seq: 4, Tenant: &tenant}, {Seq: 5, Host: &host}, {Seq: 6, Key: key, From: 1, To: 2, Effect: route.Remove}}
+	vms := []route.VM{{Placement: placed[0], Port: 3}}
+	changes := []route.Change{{Seq: 4, Tenant: &tenant}, {Seq: 5, Host: &host}, {Seq: 6, Key: key, From: 1, To: 2, Port: 3, Effect: route.Remove}}
 	var routes Routes
 	routes.Add(route.Route{Key: key, Seq: route.MaxSeq, Host: route.MaxHost, State: route.Owed})
 	routes.Add(route.Route{Key: route.MaxKey, Seq: 1, State: route.Removed})
@@ -30,7 +31,7 @@ func samples() []Message {
 		&Notification{"why"},
 		&Keepalive{Cursor: 1, Due: 3, Intent: 2, Current: true},
 		&Progress{Cursor: 1, Settled: 2, Routes: 3, Digest: 1 << 63, Ready: true},
-		&Assign{Through: 1, Greeting: true, Whole: true, Block: 2, VMs: []Assignment{{Key: key, Seq: 3, Action: Stop}}},
+		&Assign{Through: 1, Greeting: true, Whole: true, Block: 2, VMs: []Assignment{{Key: key, Seq: 3, Action: Stop, Port: 2}}},
 		&Announce{Path: Path{1, 2}, Through: 3, Greeting: true, Block: 4, Routes: placed, Withdrawn: placed},
 		&Subscribe{true, 1},
 		&Refresh{true, []route.Key{key}},
@@ -39,7 +40,7 @@ func samples() []Message {
 		&Confirmed{1, 2},
 		&Heard{Path{1}, 2, 3, 4, route.HostSet{6}, route.HostSet{2}},
 		&Summary{Path{1}, 2, []route.Seq{3}},
-		&Image{Seq: 6, Tenants: []route.Tenant{tenant}, Hosts: []route.Host{host}, Home: placed, Away: placed, History: changes},
+		&Image{Seq: 6, Tenants: []route.Tenant{tenant}, Hosts: []route.Host{host}, Home: vms, Away: vms, History: changes},
 		&Changes{changes},
 		&Watch{1},
 		&Report{[]HostReport{{Host: 1, Gone: true, Cursor: 2, Settled: 3, Routes: 4}}},
