@@ -19,10 +19,10 @@ func TestDocuments(t *testing.T) {
 	r := newRig(t, 0)
 	for _, step := range []struct{ request, body, want string }{
 		{"PUT /v1/tenants/red", `{"cidr":"10.0.0.0/16"}`, `{"name":"red","id":2,"cidr":"10.0.0.0/16"}`},
-		{"POST /v1/tenants/red/vms", `{"name":"web","host":"host-2"}`, `{"tenant":"red","name":"web","address":"10.0.0.16","host":"host-2","seq":5,"fed":false}`},
-		{"POST /v1/tenants/red/vms/web/move", `{"host":"host-1"}`, `{"tenant":"red","name":"web","address":"10.0.0.16","host":"host-1","seq":6,"fed":true}`},
-		{"GET /v1/tenants/red/vms/web", ``, `{"tenant":"red","name":"web","address":"10.0.0.16","host":"host-1","seq":6}`},
-		{"DELETE /v1/tenants/red/vms/web", ``, `{"tenant":"red","name":"web","address":"10.0.0.16","host":"host-1","seq":7,"fed":true}`},
+		{"POST /v1/tenants/red/vms", `{"name":"web","host":"host-2"}`, `{"tenant":"red","name":"web","address":"10.0.0.16","host":"host-2","seq":5,"port":"perch-000000005","mac":"02:00:00:00:00:05","fed":false}`},
+		{"POST /v1/tenants/red/vms/web/move", `{"host":"host-1"}`, `{"tenant":"red","name":"web","address":"10.0.0.16","host":"host-1","seq":6,"port":"perch-000000005","mac":"02:00:00:00:00:05","fed":true}`},
+		{"GET /v1/tenants/red/vms/web", ``, `{"tenant":"red","name":"web","address":"10.0.0.16","host":"host-1","seq":6,"port":"perch-000000005","mac":"02:00:00:00:00:05"}`},
+		{"DELETE /v1/tenants/red/vms/web", ``, `{"tenant":"red","name":"web","address":"10.0.0.16","host":"host-1","seq":7,"port":"perch-000000005","mac":"02:00:00:00:00:05","fed":true}`},
 		{"GET /v1/tenants/red/vms", ``, `{"items":[]}`},
 		{"GET /v1/tenants?limit=1", ``, `{"items":[{"name":"blue","id":1,"cidr":"10.0.0.0/16"}],"next":"blue"}`},
 		{"GET /v1/hosts/host-2", ``, `{"name":"host-2","id":2,"address":"192.0.2.2:4790","share":2,"state":"down","cursor":0,"routes":0}`},
