@@ -35,6 +35,8 @@ type Table struct {
 	up      route.HostSet
 	stopped map[route.Key]route.HostID // holes in those hosts' blocks; nil but for seconds after every reflector has restarted
 
+	changes *Changes // nil unless something mirrors the table
+
 	// Timeline, if not nil, is told when each change takes effect.
 	Timeline func(wire.EventKind, route.Seq)
 }
@@ -57,16 +59,23 @@ func New(self route.HostID, seed uint64) *Table {
 func (t *Table) Cursor() route.Seq { return t.cursor }
 
 // SetUp says which hosts are alive. Routes to the others stay, and drop packets.
-func (t *Table) SetUp(up route.HostSet) { t.up = append(t.up[:0], up...) }
+func (t *Table) SetUp(up route.HostSet) {
+	t.up = append(t.up[:0], up...)
+	t.changes.hosts()
+}
 
 // SetStopped says which addresses their blocks must not be sent packets for: the
 // VMs have stopped, and their hosts may not know.
 func (t *Table) SetStopped(vms []route.Placement) {
+	for k := range t.stopped {
+		t.changes.key(k)
+	}
 	if t.stopped = nil; len(vms) > 0 {
 		t.stopped = make(map[route.Key]route.HostID, len(vms))
 	}
 	for _, p := range vms {
 		t.stopped[p.Key] = p.Host
+		t.changes.key(p.Key)
 	}
 }
 
@@ -108,6 +117,7 @@ func (t *Table) extend(u *wire.Update) {
 // merge takes a snapshot that is no older than the cursor. Of what the table
 // had, two things can be newer: an announcement, and whatever is ahead.
 func (t *Table) merge(u *wire.Update) {
+	t.changes.all()
 	old := t.routes
 	t.routes, t.fleet = route.NewTable(u.Routes.Len(), t.seed), newFleet(len(u.Hosts))
 	clear(t.tenants)
@@ -145,12 +155,14 @@ func (t *Table) register(u *wire.Update, after route.Seq) {
 	for _, h := range u.Hosts {
 		if h.Seq > after {
 			t.fleet.put(h)
+			t.changes.hosts()
 		}
 	}
 }
 
 func (t *Table) put(r route.Route) {
 	t.routes.Put(r)
+	t.changes.key(r.Key)
 	if r.State != route.Owed {
 		delete(t.owed, r.Key)
 		return
@@ -176,6 +188,7 @@ func (t *Table) runAhead(r route.Route) {
 		return
 	}
 	t.ahead[r.Key] = r
+	t.changes.key(r.Key)
 	t.note(wire.EventRoute, r.Seq)
 	if t.leavers[r.Key].left <= r.Seq {
 		delete(t.leavers, r.Key)
@@ -190,6 +203,7 @@ func (t *Table) advance(to route.Seq) {
 		if r.Seq <= to {
 			t.fulfil(r)
 			delete(t.ahead, k)
+			t.changes.key(k)
 		}
 	}
 	for k, l := range t.leavers {

@@ -110,3 +110,11 @@ func (b *Belief) Up() route.HostSet { return b.up }
 
 // Down reports whether h is known to be down, and not just never heard of.
 func (b *Belief) Down(h route.HostID) bool { return b.judged && !b.up.Has(h) }
+
+// Assume takes over what was believed before a restart, unless a reflector has
+// already said who is down. It holds as any belief does: until one says so.
+func (b *Belief) Assume(up route.HostSet) {
+	if !b.judged {
+		b.up.AddAll(up)
+	}
+}

@@ -2,3 +2,155 @@
 // sockets or clocks: it is told what the kernel has, and returns the steps that
 // make up the difference, in an order that never uncovers an older location.
 package mirror
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/fib"
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+const (
+	// Linger is how long a tenant stays in the kernel after its last VM has left.
+	// Meanwhile the host relays for that VM, and one that comes back loads nothing.
+	Linger = 30 * time.Second
+	// Retry is how long a port that could not be wired is left alone.
+	Retry = time.Second
+)
+
+// Mirror is what a kernel has, once it has done all the steps that were
+// returned. It is not safe for concurrent use, and only Plan reads the table.
+type Mirror struct {
+	table   *fib.Table
+	adopted bool // the kernel has been read since the last plan
+	planned bool // ever
+
+	tenants map[route.TenantID]*tenant
+	wirings map[Wiring]bool              // true if whole
+	peers   map[Peer]bool                // likewise
+	ports   map[route.Port]time.Duration // those that are there, and when each may be wired
+
+	// What the table said at the last plan.
+	neighbours []fib.Neighbour
+	blocks     []netip.Addr // where each share goes
+	local      map[route.Key]route.Port
+
+	// inherited holds owed routes that an earlier agent had seen announced, by
+	// their seq. A reflector that has just restarted calls them all owed.
+	inherited map[route.Key]route.Seq
+}
+
+// A tenant is one that the kernel has anything of.
+type tenant struct {
+	route.Tenant      // all but the ID are zero until it is filled
+	listed, open bool // it is open in part, and in whole
+	keepUntil    time.Duration
+	routes       map[name]netip.Addr
+}
+
+// A name tells one of a tenant's routes from the others, in a sixth of the
+// space of a netip.Prefix and a Layer.
+type name struct {
+	addr  [4]byte
+	bits  uint8
+	layer Layer
+}
+
+func nameOf(layer Layer, addr netip.Addr, bits int) name {
+	return name{addr.As4(), uint8(bits), layer}
+}
+
+func (n name) route(tenant route.TenantID, via netip.Addr) Route {
+	return Route{tenant, n.layer, netip.PrefixFrom(netip.AddrFrom4(n.addr), int(n.bits)), via}
+}
+
+// garbled is the way of a route that is not as we would have set it. It is no host's.
+var garbled = netip.IPv4Unspecified()
+
+// New returns the mirror of a table, for a kernel that has nothing of ours.
+func New(table *fib.Table) *Mirror {
+	m := &Mirror{table: table, inherited: map[route.Key]route.Seq{}}
+	m.Adopt(NewState(), 0)
+	return m
+}
+
+// Adopt takes what has been read from the kernel in place of what was believed
+// of it: at the start, after steps have failed, and when someone else has been
+// at it. The next plan compares everything. Adopt keeps the state's maps.
+func (m *Mirror) Adopt(s *State, now time.Duration) {
+	old := m.tenants
+	m.adopted, m.wirings, m.peers = true, s.Wirings, s.Peers
+	m.tenants, m.ports = map[route.TenantID]*tenant{}, map[route.Port]time.Duration{}
+	for r, whole := range s.Routes {
+		if !whole {
+			r.Via = garbled
+		}
+		m.tenant(r.Tenant).routes[nameOf(r.Layer, r.Prefix.Addr(), r.Prefix.Bits())] = r.Via
+	}
+	for id, whole := range s.Tenants {
+		t := m.tenant(id)
+		t.listed, t.open, t.keepUntil = true, whole, now+Linger
+	}
+	for id, t := range old {
+		m.tenant(id).keepUntil = t.keepUntil
+	}
+	for port, usable := range s.Ports {
+		if usable {
+			m.ports[port] = 0
+		}
+	}
+}
+
+func (m *Mirror) tenant(id route.TenantID) *tenant {
+	if m.tenants[id] == nil {
+		m.tenants[id] = &tenant{Tenant: route.Tenant{ID: id}, routes: map[name]netip.Addr{}}
+	}
+	return m.tenants[id]
+}
+
+// SetPort says that a port has appeared or gone. One that appears is a new
+// device, whatever was wired under its name.
+func (m *Mirror) SetPort(port route.Port, present bool) {
+	if delete(m.ports, port); present {
+		m.ports[port] = 0
+	}
+	for w := range m.wirings {
+		if w.Port == port {
+			m.wirings[w] = false
+		}
+	}
+}
+
+// Refused says that the kernel did all of the last plan but to wire this port.
+func (m *Mirror) Refused(port route.Port, now time.Duration) {
+	_, present := m.ports[port]
+	if m.SetPort(port, present); present {
+		m.ports[port] = now + Retry
+	}
+}
+
+// Wired returns the ports that get their VMs' packets.
+func (m *Mirror) Wired() map[route.Port]bool {
+	wired := make(map[route.Port]bool, len(m.wirings))
+	for w, whole := range m.wirings {
+		if whole {
+			wired[w.Port] = true
+		}
+	}
+	return wired
+}
+
+// Size counts what the kernel has, and the VMs of this host that it has no port for.
+func (m *Mirror) Size() (tenants, routes, unwired int) {
+	for _, t := range m.tenants {
+		routes += len(t.routes)
+	}
+	unwired = len(m.local)
+	for _, whole := range m.wirings {
+		if whole {
+			unwired--
+		}
+	}
+	return len(m.tenants), routes, unwired
+}

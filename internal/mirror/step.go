@@ -108,3 +108,18 @@ type State struct {
 func NewState() *State {
 	return &State{map[Route]bool{}, map[route.TenantID]bool{}, map[Wiring]bool{}, map[Peer]bool{}, map[route.Port]bool{}}
 }
+
+// Up returns the hosts that the kernel sends packets to, which whoever set its
+// routes must have believed to be up.
+func (s *State) Up() (up route.HostSet) {
+	used := map[netip.Addr]bool{}
+	for r := range s.Routes {
+		used[r.Via] = true
+	}
+	for p := range s.Peers {
+		if used[p.Addr] && p.ID <= route.MaxHost {
+			up.Add(p.ID)
+		}
+	}
+	return up
+}

@@ -1,0 +1,124 @@
+package fib
+
+import (
+	"iter"
+	"net/netip"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+// mostChanges bounds Changes.Keys while nobody takes them.
+const mostChanges = 1 << 15
+
+// Changes says where a table may differ from when it was last asked. It leaves
+// out tenants and the host's own VMs, which are few enough to look at each time.
+type Changes struct {
+	All   bool
+	Hosts bool        // their addresses or blocks, or which are up
+	Keys  []route.Key // with repeats; not kept up once All is set
+}
+
+// TakeChanges returns what has changed since the last call. A table that is
+// never asked keeps no account.
+func (t *Table) TakeChanges() Changes {
+	if t.changes == nil {
+		t.changes = &Changes{All: true}
+	}
+	c := *t.changes
+	*t.changes = Changes{}
+	return c
+}
+
+func (c *Changes) key(k route.Key) {
+	if c != nil && !c.All {
+		c.Keys = append(c.Keys, k)
+		c.All = len(c.Keys) > mostChanges
+	}
+}
+
+func (c *Changes) hosts() {
+	if c != nil {
+		c.Hosts = true
+	}
+}
+
+func (c *Changes) all() {
+	if c != nil {
+		c.All = true
+	}
+}
+
+// Neighbour is another host, as this one sees it.
+type Neighbour struct {
+	Addr  netip.Addr
+	Block route.Share
+	Up    bool
+}
+
+// Neighbours returns the hosts by id. Of this one there is only the block.
+func (t *Table) Neighbours() []Neighbour {
+	all := make([]Neighbour, len(t.fleet.hosts))
+	for h := range t.fleet.all() {
+		if t.fleet.owner(h.Block) != h.ID {
+			h.Block = route.NoShare
+		}
+		if all[h.ID].Block = h.Block; h.ID != t.self {
+			all[h.ID].Addr, all[h.ID].Up = h.Addr.Addr(), t.up.Has(h.ID)
+		}
+	}
+	return all
+}
+
+// Tenant returns the tenant that has an id.
+func (t *Table) Tenant(id route.TenantID) (route.Tenant, bool) {
+	tenant, ok := t.tenants[id]
+	return tenant, ok
+}
+
+// Ports yields the VMs that get their packets here, leavers too.
+func (t *Table) Ports() iter.Seq2[route.Key, route.Port] {
+	return func(yield func(route.Key, route.Port) bool) {
+		for k, vm := range t.vms {
+			if !yield(k, vm.port) {
+				return
+			}
+		}
+		for k, l := range t.leavers {
+			if !yield(k, l.port) {
+				return
+			}
+		}
+	}
+}
+
+// Exception returns the route that hides an address's block, if one does. For a
+// VM of this host, and for a hole in a block, that is a marker.
+func (t *Table) Exception(tenant route.Tenant, k route.Key) (route.Route, bool) {
+	r := t.lookup(tenant, k)
+	if _, here := t.local(k); here || r.Seq == 0 && r.Host != 0 && t.stopped[k] == r.Host {
+		return route.Route{Key: k, State: route.Marker}, true
+	}
+	return r, r.Seq != 0
+}
+
+// Mentions yields every address that may have an Exception, other than for a
+// VM of this host, with each host that its answer depends on.
+func (t *Table) Mentions() iter.Seq2[route.Key, route.HostID] {
+	return func(yield func(route.Key, route.HostID) bool) {
+		for r := range t.routes.All() {
+			if !yield(r.Key, r.Host) {
+				return
+			}
+		}
+		for k, r := range t.ahead {
+			if !yield(k, r.Host) {
+				return
+			}
+		}
+		for k, h := range t.stopped {
+			if !yield(k, h) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,213 @@
+package mirror
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/fib"
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+// The stages of a plan, in the order in which they are done. A route is set
+// before the one beneath it changes, and deleted only after. So between any two
+// steps an address has its old answer or its new one or, if those differ, none.
+const (
+	removePeers = iota
+	addPeers
+	setExceptions
+	setBlocks
+	deleteBlocks
+	deleteExceptions
+	unwirePorts // first, since the next VM can have the same address
+	openTenants
+	wirePorts
+	closeTenants
+	empty // the tables of closed tenants, which no packet reaches
+	stages
+)
+
+// A plan is the making of one list of steps.
+type plan struct {
+	*Mirror
+	now   time.Duration
+	steps [stages][][]Step // in pieces, since to copy a long list as it grows takes most of the time
+
+	changed route.HostSet           // the neighbours that differ from the last plan's
+	whole   map[route.TenantID]bool // the tenants of which every route is compared
+}
+
+func (p *plan) add(stage int, s Step) {
+	const piece = 256
+	last := len(p.steps[stage]) - 1
+	if last < 0 || len(p.steps[stage][last]) == piece {
+		p.steps[stage], last = append(p.steps[stage], make([]Step, 0, min(last+1, 1)*piece)), last+1
+	}
+	p.steps[stage][last] = append(p.steps[stage][last], s)
+}
+
+// Plan returns the steps that bring the kernel up to the table, and takes them
+// to be done: if they fail, Adopt must follow. Its cost goes by what has changed
+// and by the host's own VMs; news of a host or a new tenant add one pass over the table.
+func (m *Mirror) Plan(now time.Duration) []Step {
+	changes := m.table.TakeChanges()
+	p := &plan{Mirror: m, now: now, whole: map[route.TenantID]bool{}}
+	all, wasLocal := changes.All || m.adopted, m.local
+	m.local = maps.Collect(m.table.Ports())
+
+	p.chooseTenants(all)
+	if all || changes.Hosts {
+		p.followNeighbours()
+	}
+	if !m.planned {
+		p.inherit()
+	}
+	for id := range p.whole {
+		p.compareAll(m.tenants[id])
+	}
+	if len(p.whole) > 0 || len(p.changed) > 0 {
+		for k, h := range m.table.Mentions() {
+			if p.changed.Has(h) || p.whole[k.Tenant()] {
+				p.compareException(k)
+			}
+		}
+	}
+	for _, k := range changes.Keys {
+		p.compareException(k)
+	}
+	for _, local := range []map[route.Key]route.Port{wasLocal, m.local} {
+		for k := range local {
+			p.compareException(k)
+		}
+	}
+	p.compareWirings()
+	m.adopted, m.planned = false, true
+	return slices.Concat(slices.Concat(p.steps[:]...)...)
+}
+
+// chooseTenants keeps those that have a VM here, or had one lately.
+func (p *plan) chooseTenants(all bool) {
+	for k := range p.local {
+		p.tenant(k.Tenant()).keepUntil = p.now + Linger
+	}
+	for id, t := range p.tenants {
+		latest, known := p.table.Tenant(id)
+		if !known || p.now >= t.keepUntil {
+			p.close(t)
+			continue
+		}
+		if all || t.Tenant != latest {
+			t.Tenant, p.whole[id] = latest, true
+		}
+		if !t.open {
+			t.listed, t.open = true, true
+			p.add(openTenants, Step{Op: OpenTenant, Tenant: id})
+		}
+	}
+}
+
+func (p *plan) close(t *tenant) {
+	if t.listed {
+		p.add(closeTenants, Step{Op: CloseTenant, Tenant: t.ID})
+	}
+	for _, layer := range []Layer{Block, Exception} {
+		for n := range t.routes {
+			if n.layer == layer {
+				p.add(empty, Step{Op: DeleteRoute, Route: n.route(t.ID, netip.Addr{})})
+			}
+		}
+	}
+	delete(p.tenants, t.ID)
+}
+
+// followNeighbours sees to the peers, and to the blocks of hosts that have changed.
+func (p *plan) followNeighbours() {
+	old := p.neighbours
+	p.neighbours = p.table.Neighbours()
+	var shares []route.Share
+	moved := p.adopted
+	for id := range route.HostID(max(len(old), len(p.neighbours))) {
+		if was, is := neighbour(old, id), neighbour(p.neighbours, id); was != is {
+			p.changed.Add(id)
+			shares, moved = append(shares, was.Block, is.Block), moved || was.Addr != is.Addr
+		}
+	}
+	if moved {
+		p.comparePeers()
+	}
+
+	p.blocks = p.blocks[:0]
+	for id, n := range p.neighbours {
+		p.blocks = append(p.blocks, make([]netip.Addr, max(0, int(n.Block)+1-len(p.blocks)))...)
+		p.blocks[n.Block] = p.via(route.HostID(id))
+	}
+	for id, t := range p.tenants {
+		if !p.whole[id] {
+			for _, share := range shares {
+				p.compareBlock(t, share)
+			}
+		}
+	}
+}
+
+func neighbour(all []fib.Neighbour, id route.HostID) fib.Neighbour {
+	if int(id) >= len(all) {
+		return fib.Neighbour{}
+	}
+	return all[id]
+}
+
+// via returns where packets for a host go: nowhere if it is this one, or down.
+func (p *plan) via(id route.HostID) netip.Addr {
+	if n := neighbour(p.neighbours, id); n.Up {
+		return n.Addr
+	}
+	return netip.Addr{}
+}
+
+func (p *plan) comparePeers() {
+	ids := make(map[netip.Addr]route.HostID, len(p.neighbours))
+	for id, n := range p.neighbours {
+		if n.Addr.IsValid() {
+			ids[n.Addr] = route.HostID(id)
+		}
+	}
+	for peer := range p.peers {
+		id, stays := ids[peer.Addr]
+		if !stays {
+			p.add(removePeers, Step{Op: RemovePeer, Peer: peer})
+		}
+		if !stays || id != peer.ID {
+			delete(p.peers, peer)
+		}
+	}
+	for addr, id := range ids {
+		if peer := (Peer{addr, id}); !p.peers[peer] {
+			p.peers[peer] = true
+			p.add(addPeers, Step{Op: AddPeer, Peer: peer})
+		}
+	}
+}
+
+func (p *plan) compareWirings() {
+	wanted := make(map[Wiring]bool, len(p.local))
+	for k, port := range p.local {
+		t := p.tenants[k.Tenant()]
+		if t == nil { // a VM can come before its tenant does
+			continue
+		}
+		w := Wiring{port, t.ID, t.Addr(k)}
+		wanted[w] = true
+		if from, present := p.ports[port]; present && p.now >= from && !p.wirings[w] {
+			p.wirings[w] = true
+			p.add(wirePorts, Step{Op: Wire, Wiring: w})
+		}
+	}
+	for w := range p.wirings {
+		if !wanted[w] {
+			delete(p.wirings, w)
+			p.add(unwirePorts, Step{Op: Unwire, Wiring: w})
+		}
+	}
+}
