@@ -53,6 +53,17 @@ func TestALeaverKeepsItsPortUntilThereIsARoute(t *testing.T) {
 	w.expect(t, "set exception 10.0.0.1/32 of tenant 1 via 192.0.0.3", "unwire perch-000000007 as 10.0.0.1 of tenant 1")
 }
 
+// An exception to the block's own host is left out, so it must come back before the block goes elsewhere.
+func TestABlockThatThisHostLosesStaysCovered(t *testing.T) {
+	w := running()
+	w.set(route.KeyOf(1, 0), route.Announced, self)
+	w.expect(t)
+	u := w.update()
+	u.Hosts = []route.Host{{ID: self, Seq: u.To, Addr: underlay(1)}, {ID: 6, Seq: u.To, Addr: underlay(6), Block: 1}}
+	w.table.Apply(u)
+	w.expect(t, "add peer 6 at 192.0.0.6", "set exception 10.0.0.0/32 of tenant 1 to drop", "set block 10.0.0.0/31 of tenant 1 via 192.0.0.6")
+}
+
 func TestARefusedPortIsNotWiredAndIsTriedAgain(t *testing.T) {
 	w := running()
 	w.mirror.Refused(7, w.now)

@@ -149,48 +149,52 @@ func (w *twin) tamper(t *rapid.T) {
 }
 
 func TestEveryStepIsSafe(t *testing.T) {
+	for range 20 { // of a hundred histories each; one bug took 839
+		rapid.Check(t, playHistory)
+	}
+}
+
+func playHistory(t *rapid.T) {
 	const all = 1 << 30
-	rapid.Check(t, func(t *rapid.T) {
-		w := newTwin()
-		w.follow(t, all)
-		t.Repeat(map[string]func(*rapid.T){
-			"change": func(t *rapid.T) {
-				w.change(t)
-				w.follow(t, all)
-			},
-			"fail": func(t *rapid.T) {
-				w.change(t)
-				if !w.follow(t, rapid.IntRange(0, 8).Draw(t, "steps")) {
-					w.mirror.Adopt(w.kernel.read(), w.now)
-					w.change(t)
-					w.follow(t, all)
-				}
-			},
-			"drift": func(t *rapid.T) {
-				w.tamper(t)
+	w := newTwin()
+	w.follow(t, all)
+	t.Repeat(map[string]func(*rapid.T){
+		"change": func(t *rapid.T) {
+			w.change(t)
+			w.follow(t, all)
+		},
+		"fail": func(t *rapid.T) {
+			w.change(t)
+			if !w.follow(t, rapid.IntRange(0, 8).Draw(t, "steps")) {
 				w.mirror.Adopt(w.kernel.read(), w.now)
+				w.change(t)
 				w.follow(t, all)
-			},
-			"ports": func(t *rapid.T) {
-				for _, port := range rapid.SliceOfN(anyPort, 1, 8).Draw(t, "ports") {
-					if w.kernel.unplug(port); !rapid.Bool().Draw(t, "gone") {
-						w.kernel.Ports[port] = true
-					}
-					w.mirror.SetPort(port, w.kernel.Ports[port])
+			}
+		},
+		"drift": func(t *rapid.T) {
+			w.tamper(t)
+			w.mirror.Adopt(w.kernel.read(), w.now)
+			w.follow(t, all)
+		},
+		"ports": func(t *rapid.T) {
+			for _, port := range rapid.SliceOfN(anyPort, 1, 8).Draw(t, "ports") {
+				if w.kernel.unplug(port); !rapid.Bool().Draw(t, "gone") {
+					w.kernel.Ports[port] = true
 				}
-				w.follow(t, all)
-			},
-			"wait": func(t *rapid.T) {
-				w.now += Linger / 2
-				w.follow(t, all)
-			},
-			"restart": func(t *rapid.T) {
-				again := New(w.table)
-				if again.Adopt(w.kernel.read(), w.now); len(again.Plan(w.now)) > 0 {
-					again.Adopt(w.kernel.read(), w.now)
-					t.Fatalf("a kernel that is right gets %v", again.Plan(w.now))
-				}
-			},
-		})
+				w.mirror.SetPort(port, w.kernel.Ports[port])
+			}
+			w.follow(t, all)
+		},
+		"wait": func(t *rapid.T) {
+			w.now += Linger / 2
+			w.follow(t, all)
+		},
+		"restart": func(t *rapid.T) {
+			again := New(w.table)
+			if again.Adopt(w.kernel.read(), w.now); len(again.Plan(w.now)) > 0 {
+				again.Adopt(w.kernel.read(), w.now)
+				t.Fatalf("a kernel that is right gets %v", again.Plan(w.now))
+			}
+		},
 	})
 }
