@@ -13,7 +13,8 @@ import (
 
 func labCommand() *cobra.Command {
 	cmd := noun("lab", "Run a whole cluster as processes, and break it",
-		labUpCommand(), labDownCommand(), labLimitsCommand(), labPlanCommand(), labShareCommand(), labJoinCommand())
+		labUpCommand(), labDownCommand(), labExecCommand(), labHypervisorCommand(),
+		labLimitsCommand(), labPlanCommand(), labShareCommand(), labJoinCommand())
 	cmd.AddCommand(labFaultCommands()...)
 	return cmd
 }
@@ -45,12 +46,18 @@ func labUpCommand() *cobra.Command {
 is a process with a loopback address of its own; DIR/lab.json describes them.
 A stopped lab in DIR is replaced. Nothing is restarted unless you ask.
 
+With --dataplane linux the kernel forwards real packets: each host and each VM
+has a network namespace, and 'perch lab exec' runs programs in them. That needs
+root, or a shell started by 'unshare -Urnm'.
+
 Without --detach, the lab runs until Ctrl-C or 'perch lab down'.`,
 		Example: "  perch lab up --dir lab --hosts 100 --detach\n  perch status --lab lab\n  perch lab down --dir lab",
 		Args:    exactly(0),
 	}
 	options, out := shapeFlags(cmd, 0), outputFlag(cmd)
 	requiredString(cmd, &options.Dir, "dir", "keep the lab in `DIR`")
+	cmd.Flags().StringVar(&options.Dataplane, "dataplane", lab.UDP, "what forwards packets: udp, a stand-in for large labs, or linux")
+	cmd.Flags().IntVar(&options.LinuxHosts, "linux-hosts", 0, "with --dataplane linux, leave all but the first `N` hosts as stand-ins")
 	cmd.Flags().BoolVar(&options.Detach, "detach", false, "return once every host is ready, and leave the lab running")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		options.Progress = cmd.ErrOrStderr()
@@ -75,7 +82,7 @@ func printLab(out *output, l *lab.Lab) error {
 func labDownCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "down --dir DIR",
-		Short:   "End every node of a lab, and remove its cuts; its files stay",
+		Short:   "End every node of a lab, and remove its cuts and VMs; its files stay",
 		Example: "  perch lab down --dir lab",
 		Args:    exactly(0),
 	}

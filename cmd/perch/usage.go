@@ -23,7 +23,9 @@ func noun(name, short string, verbs ...*cobra.Command) *cobra.Command {
 			}
 			var names []string
 			for _, verb := range cmd.Commands() {
-				names = append(names, verb.Name())
+				if !verb.Hidden {
+					names = append(names, verb.Name())
+				}
 			}
 			return fmt.Errorf("'%s' has no command %q; use one of: %s", cmd.CommandPath(), args[0], strings.Join(names, ", "))
 		},

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"net"
+	"net/netip"
 	"os"
 	"strconv"
 	"strings"
@@ -23,10 +24,28 @@ const (
 	mostHosts = (256-firstHostBlock)*256 - 1
 )
 
-// loopbackAddress returns a node's address, such as 127.L.16.7 for host-7.
-func loopbackAddress(r addressRange, role string, id int) string {
+func loopbackRange(r addressRange) netip.Prefix {
+	return netip.PrefixFrom(netip.AddrFrom4([4]byte{127, r}), 16)
+}
+
+// addressIn returns a node's address in a lab's /16, such as 127.L.16.7 for host-7.
+func addressIn(addresses netip.Prefix, role string, id int) string {
+	first := addresses.Addr().As4()
 	block := map[string]int{Control: 0, Reflector: 1, Host: firstHostBlock}[role]
-	return fmt.Sprintf("127.%d.%d.%d", r, block+id/256, id%256)
+	return fmt.Sprintf("%d.%d.%d.%d", first[0], first[1], block+id/256, id%256)
+}
+
+// claimLoopback returns a free range, cleared of the cuts of any dead lab.
+func claimLoopback(dir string) (addresses netip.Prefix, release func(), err error) {
+	r, release, err := claimRange(dir)
+	if err != nil {
+		return addresses, nil, err
+	}
+	if err := unlessNoFirewall(removeTables(tablePrefix(r))); err != nil {
+		release()
+		return addresses, nil, err
+	}
+	return loopbackRange(r), release, nil
 }
 
 // claimRange finds a range that no other lab in this network namespace has,

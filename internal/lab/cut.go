@@ -25,6 +25,9 @@ import (
 // A rule matches only between two nodes. Clients and probers are spared, since
 // Linux gives an unbound socket on loopback the address 127.0.0.1. Packets are
 // dropped as they arrive, because a drop on output is an error to the sender.
+//
+// With the Linux data plane the table is in the namespace of the lab's router,
+// where the same chain must also see the packets that pass through.
 
 // Where the addresses are in an IPv4 header. The two are adjacent.
 const (
@@ -42,9 +45,13 @@ func (l *Lab) cut(nodes, others []*Node, oneWay bool) error {
 			return err
 		}
 		table := conn.AddTable(l.table())
+		hook := nftables.ChainHookInput
+		if l.Hypervisor != nil {
+			hook = nftables.ChainHookPrerouting
+		}
 		chain := conn.AddChain(&nftables.Chain{
 			Table: table, Name: "input", Type: nftables.ChainTypeFilter,
-			Hooknum: nftables.ChainHookInput, Priority: nftables.ChainPriorityFilter,
+			Hooknum: hook, Priority: nftables.ChainPriorityFilter,
 		})
 
 		// A node on both sides of a cut still reaches itself.
@@ -87,7 +94,7 @@ func (l *Lab) heal() error {
 
 // healIfCut is heal for the end of a lab, which need not be root's doing.
 func (l *Lab) healIfCut() error {
-	if l.Spread || l.Machine != "" {
+	if l.Spread || l.Machine != "" || l.Hypervisor != nil { // a router takes its cuts with it
 		return nil
 	}
 	err := l.heal()

@@ -131,7 +131,7 @@ func TestLabsNeverShareAddresses(t *testing.T) {
 	// A detached lab holds no claim, only its nodes' sockets.
 	first, release, err := claimRange("same")
 	must(t, err)
-	address := netip.MustParseAddrPort(fmt.Sprintf("%s:%d", loopbackAddress(first, Host, 300), hostPort))
+	address := netip.MustParseAddrPort(fmt.Sprintf("%s:%d", addressIn(loopbackRange(first), Host, 300), hostPort))
 	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
 	must(t, err)
 	defer socket.Close()

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/lab/hypervisor"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
 )
@@ -29,7 +30,8 @@ const (
 // contents is all that a lab puts in its directory. The files by which Open
 // knows it for a lab are last, so that they are removed last.
 var contents = []string{
-	"nodes", "data", "copies", "logs", pki.AuthorityFile, tokenFile, probeKeyFile, downFile, cutFile, labFile, startingFile,
+	"nodes", "data", "copies", "logs", pki.AuthorityFile, tokenFile, probeKeyFile, downFile, cutFile,
+	hypervisor.SocketFile, hypervisor.JournalFile, labFile, startingFile,
 }
 
 // lockDir makes a lab's directory, and keeps others from starting a lab in it
@@ -72,6 +74,9 @@ func clearDir(dir string) error {
 	}
 	if !old.Spread && len(search(old.Nodes)) > 0 {
 		return errRunning(dir)
+	}
+	if _, err := old.stopHypervisor(); err != nil {
+		return err
 	}
 	if err := old.healIfCut(); err != nil {
 		return err
@@ -151,12 +156,18 @@ func (l *Lab) install(p *Plan, placements []*Placement, bin string) error {
 			if p.Timeline != 0 {
 				node.Argv = append(node.Argv, "--timeline", strconv.Itoa(p.Timeline))
 			}
-			// Thousands of hosts with a thread for each core would use up the pids.
-			node.Env["GOMAXPROCS"] = "1"
+			if placed.linux {
+				node.Dataplane, node.Argv = Linux, append(node.Argv, "--dataplane", Linux)
+			} else { // thousands of hosts with a thread for each core would use up the pids
+				node.Env["GOMAXPROCS"] = "1"
+			}
 		}
 		l.Nodes = append(l.Nodes, node)
 	}
 	l.index()
+	if l.Underlay.IsValid() {
+		l.installHypervisor(perch)
+	}
 
 	return errors.Join(
 		l.save(),

@@ -9,6 +9,7 @@
 //	data/NODE/    a node's state
 //	copies/NODE/  the last copy of that state
 //	logs/NODE.log a node's output
+//	ports.jsonl   with the Linux data plane, when each VM's port came and went
 //
 // Up starts a lab on this machine. To spread one over many, see Plan.
 package lab
@@ -19,6 +20,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"sync"
@@ -60,6 +62,10 @@ type Lab struct {
 	Machine string `json:"machine,omitempty"`
 	// LastLeader is the node that a fault last hit under the name "leader".
 	LastLeader string `json:"last_leader,omitempty"`
+	// Hypervisor is set if any host has the Linux data plane. It is the process
+	// that holds the namespaces and runs the VMs, and no fault can name it.
+	Hypervisor *Node        `json:"hypervisor,omitempty"`
+	Underlay   netip.Prefix `json:"underlay,omitzero"` // the nodes' addresses, in such a lab
 
 	dir       string // absolute
 	file      string // labFile or startingFile
@@ -73,12 +79,13 @@ type Lab struct {
 
 // A Node is one process of a lab.
 type Node struct {
-	Name    string `json:"name"`
-	Role    string `json:"role"`
-	ID      int    `json:"id"` // counts from 1 in each role
-	IP      string `json:"ip"`
-	Probe   string `json:"probe,omitempty"`   // where a host takes probes
-	Monitor string `json:"monitor,omitempty"` // the URL under which it has /metrics, /healthz and /readyz
+	Name      string `json:"name"`
+	Role      string `json:"role"`
+	ID        int    `json:"id"` // counts from 1 in each role
+	IP        string `json:"ip"`
+	Probe     string `json:"probe,omitempty"`     // where a host takes probes
+	Monitor   string `json:"monitor,omitempty"`   // the URL under which it has /metrics, /healthz and /readyz
+	Dataplane string `json:"dataplane,omitempty"` // Linux, for a host that is no stand-in
 	// PID is where the node last ran. Anyone may restart a node from Argv, and
 	// pids are reused, so it is only a hint: a node is known by its Argv.
 	PID     int               `json:"pid,omitempty"`

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -53,6 +54,10 @@ type Placement struct {
 	Port    int    `json:"port"`    // where other nodes reach it
 	Cert    string `json:"cert"`
 	Key     string `json:"key"`
+
+	// These are for a lab on one machine, whose plan is never saved.
+	pretend bool // Machine is one of the real machine's addresses
+	linux   bool // it is a host with the Linux data plane
 }
 
 // NewPlan gives the first machines to the control servers and the next to the
@@ -184,7 +189,7 @@ func (p *Plan) roster() roster.Roster {
 // for any of its addresses, so that is on all. But a loopback address is only a
 // pretend machine, and shares the real one's ports with the others.
 func (n *Placement) listen(port int) string {
-	if ip, err := netip.ParseAddr(n.Machine); err == nil && ip.IsLoopback() {
+	if ip, err := netip.ParseAddr(n.Machine); n.pretend || err == nil && ip.IsLoopback() {
 		return hostAndPort(n.Machine, port)
 	}
 	return hostAndPort("0.0.0.0", port)
@@ -195,9 +200,18 @@ func hostAndPort(host string, port int) string { return net.JoinHostPort(host, s
 // complete fills in the defaults, and checks the size of the lab.
 func (o *Options) complete() error {
 	o.Controls, o.Reflectors = cmp.Or(o.Controls, 3), cmp.Or(o.Reflectors, 3)
+	if o.Dataplane == Linux {
+		o.LinuxHosts = cmp.Or(o.LinuxHosts, o.Hosts)
+	}
 	switch {
+	case o.Dataplane != "" && o.Dataplane != UDP && o.Dataplane != Linux:
+		return fmt.Errorf("a data plane cannot be %q; use udp or linux", o.Dataplane)
 	case o.Hosts < 1 || o.Hosts > mostHosts:
 		return fmt.Errorf("a lab has from 1 to %d hosts, not %d", mostHosts, o.Hosts)
+	case o.LinuxHosts != 0 && o.Dataplane != Linux:
+		return errors.New("a lab with Linux hosts needs the Linux data plane; add --dataplane linux")
+	case o.LinuxHosts < 0 || o.LinuxHosts > o.Hosts:
+		return fmt.Errorf("a lab of %d hosts cannot have %d Linux hosts", o.Hosts, o.LinuxHosts)
 	case o.Controls != 1 && o.Controls != 3 && o.Controls != 5:
 		return fmt.Errorf("a lab has 1, 3 or 5 control servers, not %d", o.Controls)
 	case o.Reflectors < 1 || o.Reflectors > 5:

@@ -3,6 +3,7 @@ package lab
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -26,18 +27,26 @@ type process struct {
 	born string
 }
 
-// commandLine is the node's Argv as /proc shows it. It holds the lab's
-// directory and the node's name, so no other program has it.
-func (n *Node) commandLine() string {
-	return strings.Join(n.Argv, "\x00") + "\x00"
+// program is the node's Argv without the 'perch lab exec' that it begins with
+// if it runs in a namespace. That command replaces itself with the rest.
+func (n *Node) program() []string { return n.Argv[slices.Index(n.Argv, "--")+1:] }
+
+// commandLines are what /proc shows of the node: while it runs, and on its way
+// into its namespace. They hold the lab's directory and the node's name, so no
+// other program has them.
+func (n *Node) commandLines() []string {
+	return []string{strings.Join(n.program(), "\x00") + "\x00", strings.Join(n.Argv, "\x00") + "\x00"}
 }
+
+// runsAs reports whether pid is the node, or one of its threads.
+func (n *Node) runsAs(pid int) bool { return slices.Contains(n.commandLines(), commandLine(pid)) }
 
 // find returns the processes of those nodes that are running. It searches the
 // whole machine only if some node is not where it last ran.
 func find(nodes []*Node) []process {
 	var found []process
 	for _, node := range nodes {
-		if commandLine(node.PID) != node.commandLine() || isThread(node.PID) {
+		if !node.runsAs(node.PID) || isThread(node.PID) {
 			return search(nodes)
 		}
 		found = append(found, process{node, node.PID, birth(node.PID)})
@@ -50,7 +59,9 @@ func find(nodes []*Node) []process {
 func search(nodes []*Node) []process {
 	wanted := make(map[string]*Node, len(nodes))
 	for _, node := range nodes {
-		wanted[node.commandLine()] = node
+		for _, line := range node.commandLines() {
+			wanted[line] = node
+		}
 	}
 	var (
 		mu    sync.Mutex
@@ -75,7 +86,7 @@ func (p process) signal(sig unix.Signal) error {
 	fd, err := unix.PidfdOpen(p.pid, 0)
 	if err == nil {
 		defer unix.Close(fd)
-		if commandLine(p.pid) == p.node.commandLine() {
+		if p.node.runsAs(p.pid) {
 			err = unix.PidfdSendSignal(fd, sig, nil, 0)
 		}
 	}

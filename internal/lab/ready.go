@@ -203,7 +203,11 @@ func (l *Lab) whileAllRun(ctx context.Context) (context.Context, context.CancelF
 
 // died returns the last words of some node that was started and has ended.
 func (l *Lab) died() error {
-	for _, node := range l.Nodes {
+	nodes := l.Nodes
+	if l.Hypervisor != nil {
+		nodes = append([]*Node{l.Hypervisor}, nodes...)
+	}
+	for _, node := range nodes {
 		l.mu.Lock()
 		pid := node.PID
 		l.mu.Unlock()

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-mobile/perch/internal/lab/netns"
 )
 
 // start runs nodes that are not running.
@@ -37,6 +39,12 @@ func (l *Lab) spawn(node *Node) (pid int, err error) {
 		return 0, err
 	}
 	defer log.Close()
+	namespace, err := l.namespaceOf(node)
+	if err != nil {
+		return 0, err
+	} else if namespace != nil {
+		defer namespace.Close()
+	}
 
 	attr := &syscall.ProcAttr{
 		Dir:   "/",
@@ -45,10 +53,12 @@ func (l *Lab) spawn(node *Node) (pid int, err error) {
 		// In a process group of its own, a node does not hear the terminal's Ctrl-C.
 		Sys: &syscall.SysProcAttr{Setpgid: true},
 	}
-	if l.owned {
+	if l.owned && node == l.Hypervisor {
+		attr.Sys.Pdeathsig = syscall.SIGTERM // it has the VMs' programs to end
+	} else if l.owned {
 		attr.Sys.Pdeathsig = syscall.SIGKILL
 	}
-	if pid, err = children().start(node.Argv, attr); err != nil {
+	if pid, err = children().start(node.program(), attr, namespace); err != nil {
 		return 0, err
 	}
 	// The kernel resumes the parent a moment before it publishes the child's
@@ -104,11 +114,20 @@ var children = sync.OnceValue(func() *nursery {
 	return n
 })
 
-func (n *nursery) start(argv []string, attr *syscall.ProcAttr) (pid int, err error) {
+// start runs a program in a namespace, or in the caller's if that is nil.
+func (n *nursery) start(argv []string, attr *syscall.ProcAttr, namespace *netns.Namespace) (pid int, err error) {
+	fork := func() (err error) {
+		pid, err = syscall.ForkExec(argv[0], argv, attr)
+		return err
+	}
 	done := make(chan struct{})
 	n.forks <- func() {
 		defer close(done)
-		pid, err = syscall.ForkExec(argv[0], argv, attr)
+		if namespace == nil {
+			err = fork()
+		} else {
+			err = namespace.Do(fork)
+		}
 	}
 	<-done
 	if err != nil {

@@ -17,6 +17,11 @@ type Options struct {
 	Controls   int // 3 if zero
 	Reflectors int // 3 if zero
 
+	Dataplane string // UDP if empty
+	// LinuxHosts is how many hosts, from the first, have the Linux data plane.
+	// The rest are stand-ins. If it is zero, Dataplane goes for all.
+	LinuxHosts int
+
 	Timeline     int           // how many events each host remembers
 	ReleaseAfter time.Duration // how long markers last; the control servers' default if zero
 	ShareBits    int           // likewise
@@ -39,6 +44,11 @@ func Up(ctx context.Context, options Options) (_ *Lab, err error) {
 	if err := checkLimits(options.Hosts); err != nil {
 		return nil, err
 	}
+	if options.LinuxHosts > 0 {
+		if err := CheckLinux(); err != nil {
+			return nil, err
+		}
+	}
 	say := newProgress(options.Progress)
 	l, plan, err := create(options)
 	if err != nil {
@@ -56,6 +66,9 @@ func Up(ctx context.Context, options Options) (_ *Lab, err error) {
 
 	ctx, stop := l.whileAllRun(ctx)
 	defer stop()
+	if err := l.startHypervisor(ctx, say); err != nil {
+		return nil, err
+	}
 	if err := l.startInBatches(ctx, slices.Concat(l.Controls(), l.Reflectors())); err != nil {
 		return nil, err
 	}
@@ -94,19 +107,32 @@ func create(options Options) (l *Lab, plan *Plan, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	addresses, releaseAddresses, err := claimRange(dir)
+	if err := clearDir(dir); err != nil {
+		return nil, nil, errors.Join(err, lock.Close())
+	}
+	claim := claimLoopback
+	if options.LinuxHosts > 0 {
+		claim = claimUnderlay
+	}
+	addresses, releaseAddresses, err := claim(dir)
 	if err != nil {
 		return nil, nil, errors.Join(err, lock.Close())
 	}
 	release := func() { lock.Close(); releaseAddresses() }
 
-	plan, err = makePlan(options, func(role string, id int) string { return loopbackAddress(addresses, role, id) })
-	if err = errors.Join(err, clearDir(dir), unlessNoFirewall(removeTables(tablePrefix(addresses)))); err != nil {
+	plan, err = makePlan(options, func(role string, id int) string { return addressIn(addresses, role, id) })
+	if err != nil {
 		release()
 		return nil, nil, err
 	}
+	for _, placed := range plan.Nodes {
+		placed.pretend, placed.linux = true, placed.Role == Host && placed.ID <= options.LinuxHosts
+	}
 	l = plan.newLab(dir)
 	l.LogDir = filepath.Join(dir, "logs")
+	if options.LinuxHosts > 0 {
+		l.Underlay = addresses
+	}
 	l.owned, l.temporary, l.release = !options.Detach, options.Dir == "", release
 	return l, plan, nil
 }
@@ -124,7 +150,8 @@ func (l *Lab) startInBatches(ctx context.Context, nodes []*Node) error {
 	return nil
 }
 
-// Down ends every node, whoever last started it, and removes the lab's cuts.
+// Down ends every node, whoever last started it, and removes the lab's cuts,
+// VMs and network.
 // The directory stays, with the logs, unless it was temporary.
 func (l *Lab) Down() error {
 	if l.Spread {
@@ -134,6 +161,8 @@ func (l *Lab) Down() error {
 	defer l.mu.Unlock()
 	processes := search(l.Nodes)
 	err := kill(processes)
+	hypervisor, stopping := l.stopHypervisor()
+	processes, err = append(processes, hypervisor...), errors.Join(err, stopping)
 	if len(l.Nodes) > 0 {
 		err = errors.Join(err, l.healIfCut())
 	}

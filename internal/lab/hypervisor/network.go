@@ -1,0 +1,161 @@
+package hypervisor
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"net"
+	"net/netip"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-mobile/perch/internal/lab/netns"
+)
+
+// The underlay is a star, with a router in the middle:
+//
+//	the caller's namespace   lab-172-20 ---- uplink  +--------+
+//	host-1                         eth0 ---- host-1  | router |  control servers,
+//	host-2                         eth0 ---- host-2  +--------+  reflectors, stand-ins
+//
+// Nobody has a default route, and the caller's end forwards nothing, so there
+// is no way out. Every neighbour is fixed: ARP's table is the whole machine's,
+// and holds only 1,024 unless that is raised.
+
+const (
+	// nic is the name of a host's device, and of a VM's.
+	nic         = "eth0"
+	underlayMTU = 1500
+)
+
+// The ends of every link have the same two addresses.
+var (
+	routerMAC = net.HardwareAddr{0x0e, 0, 0, 0, 0, 1}
+	leafMAC   = net.HardwareAddr{0x0e, 0, 0, 0, 0, 2}
+)
+
+// The router and the caller have addresses in the third /24 of the underlay.
+func routerAddress(underlay netip.Prefix) netip.Addr { return reserved(underlay, 1) }
+func callerAddress(underlay netip.Prefix) netip.Addr { return reserved(underlay, 2) }
+
+func reserved(underlay netip.Prefix, last byte) netip.Addr {
+	first := underlay.Addr().As4()
+	return netip.AddrFrom4([4]byte{first[0], first[1], 2, last})
+}
+
+// A network does not change once it is built.
+type network struct {
+	underlay netip.Prefix
+	router   *netns.Namespace
+	hosts    map[string]*netns.Namespace // of the nodes that run VMs
+	nodes    map[string]*netns.Namespace // of every node
+}
+
+func buildNetwork(config Config) (_ *network, err error) {
+	n := &network{underlay: config.Underlay, hosts: make(map[string]*netns.Namespace), nodes: make(map[string]*netns.Namespace)}
+	if n.router, err = newMachine(); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			for _, namespace := range n.namespaces() {
+				namespace.Close()
+			}
+		}
+	}()
+	err = n.router.Do(func() error {
+		return errors.Join(netns.Sysctl("ipv4/ip_forward", "1"), netlink.AddrAdd(loopback, single(routerAddress(n.underlay))))
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range config.Nodes {
+		if err := n.add(node); err != nil {
+			return nil, fmt.Errorf("%s: %w", node.Name, err)
+		}
+	}
+	return n, n.connect(uplinkName(n.underlay), "uplink", callerAddress(n.underlay), func(link netlink.Link) error {
+		return errors.Join(netlink.LinkSetAlias(link, uplinkAlias(config.Dir)), netns.Sysctl("ipv4/conf/"+link.Attrs().Name+"/forwarding", "0"))
+	})
+}
+
+func (n *network) add(node Node) error {
+	if !node.RunsVMs {
+		n.nodes[node.Name] = n.router
+		// What is not bound to a node's address comes from the router's, and no cut touches it.
+		return n.router.Do(func() error {
+			return netlink.RouteAdd(&netlink.Route{
+				Table: unix.RT_TABLE_LOCAL, Type: unix.RTN_LOCAL, Scope: netlink.SCOPE_HOST, LinkIndex: loopback.Index,
+				Dst: netlink.NewIPNet(node.Address.AsSlice()), Src: routerAddress(n.underlay).AsSlice(),
+			})
+		})
+	}
+	host, err := newMachine()
+	if err != nil {
+		return err
+	}
+	n.hosts[node.Name], n.nodes[node.Name] = host, host
+	return host.Do(func() error { return n.connect(nic, node.Name, node.Address, nil) })
+}
+
+// connect links the calling thread's namespace to the router. If there is a
+// prepare, it gets the near end before that is up.
+func (n *network) connect(near, far string, address netip.Addr, prepare func(netlink.Link) error) error {
+	link := newVeth(near, far, n.router, underlayMTU)
+	link.HardwareAddr, link.PeerHardwareAddr = leafMAC, routerMAC
+	if err := netlink.LinkAdd(link); err != nil {
+		return fmt.Errorf("creating the device %s: %w", near, err)
+	}
+	if prepare != nil {
+		if err := prepare(link); err != nil {
+			return err
+		}
+	}
+	gateway := routerAddress(n.underlay)
+	return errors.Join(
+		netns.Sysctl("ipv6/conf/"+near+"/disable_ipv6", "1"),
+		configure(link, address, n.underlay, gateway),
+		fixNeighbour(link, gateway, routerMAC),
+		n.router.Do(func() error {
+			link, err := netlink.LinkByName(far)
+			if err != nil {
+				return err
+			}
+			route := &netlink.Route{LinkIndex: link.Attrs().Index, Dst: netlink.NewIPNet(address.AsSlice()), Scope: netlink.SCOPE_LINK}
+			return errors.Join(netns.Sysctl("ipv6/conf/"+far+"/disable_ipv6", "1"),
+				netlink.LinkSetUp(link), netlink.RouteAdd(route), fixNeighbour(link, address, leafMAC))
+		}))
+}
+
+func (n *network) namespaces() []*netns.Namespace {
+	all := []*netns.Namespace{n.router}
+	for _, host := range n.hosts {
+		all = append(all, host)
+	}
+	return all
+}
+
+// uplinkName names the one device that a lab has in the caller's namespace.
+func uplinkName(underlay netip.Prefix) string {
+	first := underlay.Addr().As4()
+	return fmt.Sprintf("lab-%d-%d", first[0], first[1])
+}
+
+// uplinkAlias tells it from the device of a later lab with the same addresses.
+func uplinkAlias(dir string) string {
+	return fmt.Sprintf("perch lab %08x", crc32.ChecksumIEEE([]byte(dir)))
+}
+
+// RemoveUplink takes the lab in dir out of the caller's namespace. That happens
+// by itself when the router's namespace ends, but not at once.
+func RemoveUplink(underlay netip.Prefix, dir string) error {
+	link, err := netlink.LinkByName(uplinkName(underlay))
+	if err == nil && link.Attrs().Alias == uplinkAlias(dir) {
+		err = netlink.LinkDel(link)
+	}
+	if err != nil && !isGone(err) {
+		return fmt.Errorf("removing the device %s: %w", uplinkName(underlay), err)
+	}
+	return nil
+}
