@@ -45,6 +45,8 @@ type Speaker struct {
 	floor route.Seq
 	ready bool // never goes back to false
 
+	kernel *kernel // nil if the table itself forwards
+
 	expires uint64 // what every session has been told of the certificate
 }
 
@@ -55,6 +57,7 @@ type session struct {
 	roster  uint64 // the version that the reflector has
 	latest  wire.Keepalive
 	reached route.Seq // the reflector has shown that it can feed this far
+	held
 }
 
 // New returns the speaker of a host that has just started.
@@ -85,7 +88,7 @@ func (s *Speaker) Connect(id uint32, link wire.Link, now time.Duration) {
 	}
 	s.sessions[reflector] = &session{link: link, heard: now}
 	send(link, &wire.Open{Cursor: s.table.Assigned(), Fleet: uint32(s.table.FleetSize())})
-	s.report(link)
+	s.report(s.sessions[reflector])
 	if s.expires != 0 {
 		send(link, &wire.Expiry{At: s.expires})
 	}
@@ -132,14 +135,14 @@ func (s *Speaker) Receive(id uint32, m wire.Message, now time.Duration) error {
 		}
 		from.reached = max(from.reached, m.To)
 		if m.Confirm {
-			s.report(from.link)
+			s.confirm(from)
 		}
 	case *wire.Assign:
 		s.table.Assign(m)
 		from.greeted = true
-		send(from.link, s.answer(m))
+		s.reply(from, s.answer(m))
 		if m.Greeting {
-			s.report(from.link)
+			s.confirm(from)
 		}
 	case *wire.Keepalive:
 		from.latest, from.reached = *m, max(from.reached, m.Cursor)
@@ -234,18 +237,34 @@ func (s *Speaker) feedMayBringOwed() bool {
 func (s *Speaker) reportToAll() {
 	for _, session := range s.sessions {
 		if session != nil {
-			s.report(session.link)
+			s.report(session)
 		}
 	}
 }
 
-func (s *Speaker) report(link wire.Link) {
+func (s *Speaker) report(to *session) {
+	var p wire.Progress
+	switch {
+	case s.kernel == nil:
+		p = s.progress()
+	case s.kernel.applied.Ready:
+		p = s.kernel.applied
+	default:
+		// The kernel is left alone until the table has caught up, and the feed
+		// goes on only while its updates are confirmed.
+		p = s.progress()
+		p.Settled, p.Ready = 0, false
+	}
+	send(to.link, &p)
+	if s.floor == route.MaxSeq {
+		send(to.link, &wire.Barrier{})
+	}
+}
+
+func (s *Speaker) progress() wire.Progress {
 	p := s.table.Progress()
 	p.Ready = s.ready
-	send(link, &p)
-	if s.floor == route.MaxSeq {
-		send(link, &wire.Barrier{})
-	}
+	return p
 }
 
 // Sessions returns how many reflectors the host has a session with.

@@ -1,0 +1,130 @@
+package speaker
+
+import (
+	"slices"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// A kernel takes changes later than the table does, and the speaker must claim
+// only what forwards packets. So it goes on taking messages and sending
+// keepalives, but keeps each answer and each step of progress back until the
+// data plane says that it has come that far.
+type kernel struct {
+	applied wire.Progress // zero until the first checkpoint is applied
+	unwired []route.Seq   // the host's VMs that had no port then, in order
+}
+
+// held is what a session has yet to be told.
+type held struct {
+	answers  []*wire.Announce // oldest first
+	released int              // how many came before those
+	asked    int              // how often the reflector has asked for progress
+	told     int              // and how many of those it has had
+}
+
+// A Checkpoint is the table at one moment, as far as reflectors hear of it.
+type Checkpoint struct {
+	progress wire.Progress
+	vms      []route.VM // oldest first
+	sessions []sessionPoint
+}
+
+type sessionPoint struct {
+	*session
+	answered, askedBy int
+}
+
+// Defer is for a data plane that applies the table later. Call it before any
+// session begins. Once the speaker is Ready, follow each call to it with a
+// Checkpoint and its Applied; one pair may serve many calls.
+func (s *Speaker) Defer() { s.kernel = new(kernel) }
+
+// Checkpoint must be taken together with the data plane's view of the table.
+// One that is never applied does no harm, since the next includes it.
+func (s *Speaker) Checkpoint() Checkpoint {
+	c := Checkpoint{progress: s.progress()}
+	for _, p := range s.table.VMs() {
+		port, _ := s.table.Port(p.Key)
+		c.vms = append(c.vms, route.VM{Placement: p, Port: port})
+	}
+	for _, session := range s.sessions {
+		if session != nil {
+			c.sessions = append(c.sessions, sessionPoint{session, session.released + len(session.answers), session.asked})
+		}
+	}
+	return c
+}
+
+// Applied says that the data plane forwards as the table did at a checkpoint,
+// and which ports it has wired. Checkpoints must be applied in order.
+func (s *Speaker) Applied(c Checkpoint, wired func(route.Port) bool) {
+	var unwired, running []route.Seq
+	var arrived []route.Placement
+	for _, vm := range c.vms {
+		if !wired(vm.Port) {
+			unwired = append(unwired, vm.Seq)
+		} else if running = append(running, vm.Seq); has(s.kernel.unwired, vm.Seq) {
+			arrived = append(arrived, vm.Placement)
+		}
+	}
+	becameReady := c.progress.Ready && !s.kernel.applied.Ready
+	s.kernel.applied, s.kernel.unwired = c.progress, unwired
+
+	for _, session := range s.sessions {
+		if session != nil && session.greeted && len(arrived) > 0 {
+			send(session.link, &wire.Announce{Routes: arrived})
+		}
+	}
+	for _, at := range c.sessions {
+		if !slices.Contains(s.sessions, at.session) {
+			continue
+		}
+		at.release(at.answered, running)
+		if at.told < at.askedBy || becameReady {
+			at.told = at.askedBy
+			s.report(at.session)
+		}
+	}
+}
+
+// release sends a session its answers up to the nth, without the VMs that do not run.
+func (session *session) release(n int, running []route.Seq) {
+	for ; session.released < n; session.released++ {
+		answer := session.answers[0]
+		session.answers = session.answers[1:]
+		answer.Routes = slices.DeleteFunc(answer.Routes, func(p route.Placement) bool { return !has(running, p.Seq) })
+		send(session.link, answer)
+	}
+}
+
+// Unwired returns how many of the host's VMs have no port.
+func (s *Speaker) Unwired() int {
+	if s.kernel == nil {
+		return 0
+	}
+	return len(s.kernel.unwired)
+}
+
+// reply sends the answer to an Assign, as soon as it is true.
+func (s *Speaker) reply(to *session, answer *wire.Announce) {
+	if s.kernel == nil {
+		send(to.link, answer)
+	} else {
+		to.answers = append(to.answers, answer)
+	}
+}
+
+// confirm reports the progress that the table has now, as soon as it is true.
+func (s *Speaker) confirm(to *session) {
+	if s.kernel == nil || !s.kernel.applied.Ready {
+		s.report(to)
+	}
+	to.asked++
+}
+
+func has(sorted []route.Seq, seq route.Seq) bool {
+	_, found := slices.BinarySearch(sorted, seq)
+	return found
+}
