@@ -18,7 +18,8 @@ import (
 // reader holds one step's worth of memory, until it falls off the history's end.
 const (
 	streamStep = 256 // changes looked at while writes wait
-	// streamRest keeps each write from waking every stream.
+	// streamRest is the least time from one waking of a stream to the next, which
+	// keeps each write from waking every stream. A change after a lull does not wait.
 	streamRest  = 20 * time.Millisecond
 	streamStall = 30 * time.Second
 
@@ -37,8 +38,9 @@ type stream struct {
 }
 
 func (st *stream) run(ctx context.Context) {
-	var told time.Time // when the client last heard how far the stream has come
-	var listed uint64  // the version of the last directory that it was sent
+	var told time.Time  // when the client last heard how far the stream has come
+	var woken time.Time // when a change last woke it
+	var listed uint64   // the version of the last directory that it was sent
 	for moved := time.Now(); ; {
 		changed, before := st.machine.nextChange(), st.cursor
 		problem := st.step()
@@ -67,7 +69,8 @@ func (st *stream) run(ctx context.Context) {
 		}
 		select {
 		case <-changed:
-			time.Sleep(streamRest)
+			time.Sleep(time.Until(woken.Add(streamRest)))
+			woken = time.Now()
 		case <-time.After(time.Until(told.Add(api.StreamKeepalive))):
 		case <-ctx.Done():
 			return

@@ -46,6 +46,13 @@ func newVeth(near, far string, there *netns.Namespace, mtu int) *netlink.Veth {
 	return link
 }
 
+// newMacvlan describes a device that sends and gets all the frames of a lower one.
+func newMacvlan(name string, lower int) *netlink.Macvlan {
+	attrs := netlink.NewLinkAttrs()
+	attrs.Name, attrs.ParentIndex = name, lower
+	return &netlink.Macvlan{LinkAttrs: attrs, Mode: netlink.MACVLAN_MODE_PASSTHRU}
+}
+
 // configure brings a device up with one address, and one route by way of a gateway.
 func configure(link netlink.Link, address netip.Addr, reach netip.Prefix, gateway netip.Addr) error {
 	route := &netlink.Route{
@@ -63,7 +70,10 @@ func fixNeighbour(link netlink.Link, address netip.Addr, mac net.HardwareAddr) e
 	return netlink.NeighSet(&netlink.Neigh{LinkIndex: link.Attrs().Index, State: netlink.NUD_PERMANENT, IP: address.AsSlice(), HardwareAddr: mac})
 }
 
-// isGone reports whether err says that there is no such device.
-func isGone(err error) bool {
-	return errors.As(err, new(netlink.LinkNotFoundError)) || errors.Is(err, unix.ENODEV)
+// unlessGone drops an error which says that there is no such device.
+func unlessGone(err error) error {
+	if errors.As(err, new(netlink.LinkNotFoundError)) || errors.Is(err, unix.ENODEV) {
+		return nil
+	}
+	return err
 }

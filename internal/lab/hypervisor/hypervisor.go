@@ -1,9 +1,9 @@
 // Package hypervisor is the hardware of a lab with the Linux data plane: the
 // network between the hosts, and whatever runs the VMs.
 //
-// A VM is a network namespace, and its port is one end of a veth. The
-// hypervisor learns where each VM should be as any client of the API would, and
-// keeps its port in that host's namespace. The rest is the agents' work.
+// A VM is a network namespace with a veth. The hypervisor learns where each VM
+// should be as any client of the API would, and keeps a port that leads to that
+// veth in that host's namespace. The rest is the agents' work.
 //
 // It runs as a process of its own, which alone holds the namespaces, so they
 // end with it. Others reach it through a Client.

@@ -48,25 +48,29 @@ func reserved(underlay netip.Prefix, last byte) netip.Addr {
 type network struct {
 	underlay netip.Prefix
 	router   *netns.Namespace
-	hosts    map[string]*netns.Namespace // of the nodes that run VMs
-	nodes    map[string]*netns.Namespace // of every node
+	// backstage has the outer ends of the VMs' veths. With no address and no
+	// route, it drops whatever a VM sends while it has no port.
+	backstage *netns.Namespace
+	hosts     map[string]*netns.Namespace // of the nodes that run VMs
+	nodes     map[string]*netns.Namespace // of every node
 }
 
+// buildNetwork does not clean up after a failure, which ends the process.
 func buildNetwork(config Config) (_ *network, err error) {
 	n := &network{underlay: config.Underlay, hosts: make(map[string]*netns.Namespace), nodes: make(map[string]*netns.Namespace)}
 	if n.router, err = newMachine(); err != nil {
 		return nil, err
 	}
-	defer func() {
-		if err != nil {
-			for _, namespace := range n.namespaces() {
-				namespace.Close()
-			}
-		}
-	}()
-	err = n.router.Do(func() error {
-		return errors.Join(netns.Sysctl("ipv4/ip_forward", "1"), netlink.AddrAdd(loopback, single(routerAddress(n.underlay))))
-	})
+	if n.backstage, err = newMachine(); err != nil {
+		return nil, err
+	}
+	err = errors.Join(
+		n.router.Do(func() error {
+			return errors.Join(netns.Sysctl("ipv4/ip_forward", "1"), netlink.AddrAdd(loopback, single(routerAddress(n.underlay))))
+		}),
+		n.backstage.Do(func() error {
+			return errors.Join(netns.Sysctl("ipv6/conf/default/disable_ipv6", "1"), netlink.LinkSetDown(loopback))
+		}))
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +133,7 @@ func (n *network) connect(near, far string, address netip.Addr, prepare func(net
 }
 
 func (n *network) namespaces() []*netns.Namespace {
-	all := []*netns.Namespace{n.router}
+	all := []*netns.Namespace{n.router, n.backstage}
 	for _, host := range n.hosts {
 		all = append(all, host)
 	}
@@ -154,7 +158,7 @@ func RemoveUplink(underlay netip.Prefix, dir string) error {
 	if err == nil && link.Attrs().Alias == uplinkAlias(dir) {
 		err = netlink.LinkDel(link)
 	}
-	if err != nil && !isGone(err) {
+	if unlessGone(err) != nil {
 		return fmt.Errorf("removing the device %s: %w", uplinkName(underlay), err)
 	}
 	return nil

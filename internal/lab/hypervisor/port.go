@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/vishvananda/netlink"
@@ -17,114 +18,119 @@ var gateway = netip.MustParseAddr("169.254.0.1")
 
 const guestMTU = underlayMTU - 36
 
-// nowhere is the host of a port that is on none. It waits in the router's
-// namespace, where it is down.
+// nowhere is the host of a VM that has no port.
 const nowhere = ""
 
-// A port is a VM's veth, as it really is. One end stays in the guest for good,
-// so the guest keeps its address and its sockets. The other goes from host to
-// host, where it is just like a tap that is deleted on one and created on the next.
+// A port is a VM's way into a host, as it really is:
+//
+//	guest             backstage          host
+//	eth0 ---- veth ---- end ==== macvlan ==== perch-00000002a
+//
+// The veth lasts as long as the VM, so like a real guest, this one sees nothing
+// of a move but silence. The port is deleted on one host and created on the
+// next, as a tap is. Moving the veth's end instead would hold up every change to
+// every route on the machine for some 30 ms: see journal/lab-ports.md.
 type port struct {
 	network *network
 	journal *journal
 
-	guest *netns.Namespace // nil before the first attempt
-	made  bool             // the veth exists
-	host  string           // where its outer end is
+	guest *netns.Namespace // nil until it is ready for use
+	end   int              // the index of the veth's end, backstage
+	host  string           // where the port is
 }
 
-func (p *port) namespace(host string) *netns.Namespace {
-	if host == nowhere {
-		return p.network.router
-	}
-	return p.network.hosts[host]
-}
-
-// bring puts the port on a host, and up. After an error it may be called again.
+// bring has the port be up on a host, or nowhere. After an error it may be called again.
 func (p *port) bring(vm api.VM, host string) error {
-	if p.made && p.host == host {
-		return nil
-	}
-	if p.made {
-		there := p.namespace(host)
-		err := p.leave(vm, func(link netlink.Link) error { return netlink.LinkSetNsFd(link, int(there.Fd())) })
-		if err != nil {
+	var deleting sync.WaitGroup
+	defer deleting.Wait()
+	if p.host != host && p.host != nowhere {
+		began := time.Now()
+		if err := p.unplug(vm, &deleting); err != nil {
 			return err
 		}
-	}
-	var err error
-	if p.host = host; !p.made {
-		err = p.create(vm)
-	}
-	if err == nil && host != nowhere {
-		if err = p.with(vm, netlink.LinkSetUp); err == nil {
-			p.journal.note(time.Now(), Arrived, vm, host)
-		}
-	}
-	if err != nil && p.made { // rather none than half of one
-		p.made = p.with(vm, netlink.LinkDel) != nil && !isGone(err)
-	}
-	return err
-}
-
-// leave takes the port from its host. If someone has deleted it, that is done already.
-func (p *port) leave(vm api.VM, how func(netlink.Link) error) error {
-	began := time.Now()
-	if err := p.with(vm, how); isGone(err) {
-		p.made = false
-	} else if err != nil {
-		return err
-	}
-	if p.host != nowhere {
 		p.journal.note(began, Left, vm, p.host)
+		p.host = nowhere
+	}
+	if p.host != host {
+		if err := p.plug(vm, p.network.hosts[host]); err != nil {
+			return err
+		}
+		p.journal.note(time.Now(), Arrived, vm, host)
+		p.host = host
 	}
 	return nil
 }
 
-// with acts on the outer end.
-func (p *port) with(vm api.VM, act func(netlink.Link) error) error {
-	return p.namespace(p.host).Do(func() error {
+func (p *port) plug(vm api.VM, host *netns.Namespace) error {
+	link := newMacvlan(vm.Port, p.end)
+	link.Flags, link.Namespace = net.FlagUp, netlink.NsFd(host.Fd())
+	return p.network.backstage.Do(func() error { return netlink.LinkAdd(link) })
+}
+
+// unplug returns as soon as the port is gone. The kernel answers a deletion
+// only much later, when no processor can be using the device any more.
+func (p *port) unplug(vm api.VM, deleting *sync.WaitGroup) error {
+	host := p.network.hosts[p.host]
+	return host.Do(func() error {
 		link, err := netlink.LinkByName(vm.Port)
-		if err != nil {
-			return err
+		failed := make(chan error, 1)
+		if err == nil {
+			deleting.Go(func() { failed <- host.Do(func() error { return netlink.LinkDel(link) }) })
 		}
-		return act(link)
+		for err == nil {
+			select {
+			case err := <-failed:
+				return unlessGone(err)
+			case <-time.After(100 * time.Microsecond):
+				_, err = netlink.LinkByIndex(link.Attrs().Index)
+			}
+		}
+		return unlessGone(err)
 	})
 }
 
-// create makes the veth, with the guest's end ready for use.
-func (p *port) create(vm api.VM) error {
-	mac, err := net.ParseMAC(vm.MAC)
-	if err == nil && p.guest == nil {
-		p.guest, err = newMachine()
+// powerOn makes the guest, if there is none yet.
+func (p *port) powerOn(vm api.VM) error {
+	if p.guest != nil {
+		return nil
 	}
+	mac, err := net.ParseMAC(vm.MAC)
 	if err != nil {
 		return err
 	}
-	return p.guest.Do(func() error {
-		link := newVeth(nic, vm.Port, p.namespace(p.host), guestMTU)
-		link.HardwareAddr = mac
-		if err := netlink.LinkAdd(link); err != nil {
-			return err
-		}
-		p.made = true
-		// A real guest does not see its link go down as it migrates. This one does,
-		// and would forget the gateway, ask too early, and not ask again for a second.
-		return errors.Join(netns.Sysctl("ipv4/conf/"+nic+"/arp_evict_nocarrier", "0"),
-			configure(link, vm.Address, netip.PrefixFrom(netip.IPv4Unspecified(), 0), gateway))
-	})
-}
-
-// remove deletes the veth.
-func (p *port) remove(vm api.VM) error {
-	if !p.made {
-		return nil
+	guest, err := newMachine()
+	if err != nil {
+		return err
 	}
-	return p.leave(vm, netlink.LinkDel)
+	link := newVeth(nic, vm.Port, p.network.backstage, guestMTU)
+	link.HardwareAddr = mac
+	err = errors.Join(
+		guest.Do(func() error {
+			if err := netlink.LinkAdd(link); err != nil {
+				return err
+			}
+			return configure(link, vm.Address, netip.PrefixFrom(netip.IPv4Unspecified(), 0), gateway)
+		}),
+		p.network.backstage.Do(func() error {
+			end, err := netlink.LinkByName(vm.Port)
+			if err != nil {
+				return err
+			}
+			p.end = end.Attrs().Index
+			return netlink.LinkSetUp(end)
+		}),
+		// The kernel lets a veth send only once it has noticed the other end
+		// coming up, and asking about a device has it notice now.
+		guest.Do(func() error { _, err := netlink.LinkByName(nic); return err }))
+	if err != nil {
+		return errors.Join(err, guest.Close())
+	}
+	p.guest = guest
+	return nil
 }
 
-// powerOff ends the guest. Looking for its programs means reading all of /proc,
-// which is spared if it can have none.
+// powerOff ends the guest, and with it the veth. Looking for its programs
+// means reading all of /proc, which is spared if it can have none.
 func (p *port) powerOff(entered bool) {
 	if p.guest == nil {
 		return

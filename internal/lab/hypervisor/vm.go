@@ -74,44 +74,49 @@ func (v *vm) nudge() {
 
 func (h *hypervisor) tend(ctx context.Context, v *vm) {
 	p := &port{network: h.network, journal: h.journal}
-	for {
+	for stopped := false; !stopped; {
 		select {
 		case <-v.wake:
 		case <-ctx.Done():
 		}
 		h.turns <- struct{}{}
-		h.mu.Lock()
-		want, stopped, entered, held := v.want, v.stopped, v.entered, h.held[nameOf(v.want)]
-		h.mu.Unlock()
-
-		var err error
-		switch {
-		case stopped:
-			err = p.remove(want)
-		case ctx.Err() != nil:
-		case held && p.host != want.Host, h.network.hosts[want.Host] == nil:
-			err = p.bring(want, nowhere)
-		default:
-			err = p.bring(want, want.Host)
-		}
+		stopped = h.step(ctx, v, p)
 		<-h.turns
-		if err != nil {
-			h.Logger.Error("cannot place a port", "vm", nameOf(want), "port", want.Port, "host", want.Host, "error", err)
-		}
-
-		if stopped {
-			p.powerOff(entered)
-			return
-		} else if ctx.Err() != nil {
-			return
-		} else if err != nil {
-			time.AfterFunc(retry, v.nudge)
-			continue
-		}
-		h.mu.Lock()
-		if v.guest = p.guest; p.host == want.Host {
-			v.settled = want.Seq
-		}
-		h.mu.Unlock()
 	}
+}
+
+// step brings a VM to what is wanted now, and reports whether that was its last.
+func (h *hypervisor) step(ctx context.Context, v *vm, p *port) (last bool) {
+	h.mu.Lock()
+	want, stopped, entered, held := v.want, v.stopped, v.entered, h.held[nameOf(v.want)]
+	h.mu.Unlock()
+	log := h.Logger.With("vm", nameOf(want), "port", want.Port)
+	if stopped {
+		if err := p.bring(want, nowhere); err != nil {
+			log.Error("cannot delete a port; it will go with its VM", "error", err)
+		}
+		p.powerOff(entered)
+		return true
+	} else if ctx.Err() != nil {
+		return true
+	}
+
+	host := want.Host
+	if held && p.host != host || h.network.hosts[host] == nil {
+		host = nowhere
+	}
+	err := p.powerOn(want)
+	if err == nil {
+		err = p.bring(want, host)
+	}
+	if err != nil {
+		log.Error("cannot place a port; will try again", "host", host, "error", err)
+		time.AfterFunc(retry, v.nudge)
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if v.guest = p.guest; p.host == want.Host {
+		v.settled = want.Seq
+	}
+	return false
 }
