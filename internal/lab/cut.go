@@ -26,8 +26,8 @@ import (
 // Linux gives an unbound socket on loopback the address 127.0.0.1. Packets are
 // dropped as they arrive, because a drop on output is an error to the sender.
 //
-// With the Linux data plane the table is in the namespace of the lab's router,
-// where the same chain must also see the packets that pass through.
+// With the Linux data plane the lab's router has the table, where the chain must
+// see the packets that pass through, and so has the namespace of the servers.
 
 // Where the addresses are in an IPv4 header. The two are adjacent.
 const (
@@ -94,7 +94,7 @@ func (l *Lab) heal() error {
 
 // healIfCut is heal for the end of a lab, which need not be root's doing.
 func (l *Lab) healIfCut() error {
-	if l.Spread || l.Machine != "" || l.Hypervisor != nil { // a router takes its cuts with it
+	if l.Spread || l.Machine != "" || l.Hypervisor != nil { // namespaces take their cuts with them
 		return nil
 	}
 	err := l.heal()

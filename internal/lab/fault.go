@@ -81,9 +81,9 @@ func (l *Lab) Apply(ctx context.Context, fault Fault) (Fault, error) {
 	case CopyDisk:
 		err = inParallel(nodes, l.copyDisk)
 	case Cut:
-		err = l.betweenNodes(func() error { return l.cut(nodes, from, fault.OneWay) })
+		err = l.betweenNodes(ctx, func() error { return l.cut(nodes, from, fault.OneWay) })
 	case Heal:
-		err = l.betweenNodes(l.heal)
+		err = l.betweenNodes(ctx, l.heal)
 	default:
 		err = fmt.Errorf("%q is not a fault; use kill, pause, resume, restart, copy_disk, cut or heal", fault.Op)
 	}

@@ -22,6 +22,10 @@ const (
 	Linux = "linux" // the kernel, in a network namespace for each host
 )
 
+// Router is a name for Inside and Command. That namespace sees every packet
+// to or from a host with the Linux data plane.
+const Router = hypervisor.Router
+
 // CheckLinux says what is missing for a lab with the Linux data plane, if
 // anything is. It changes nothing.
 func CheckLinux() error { return hypervisor.Check() }
@@ -64,7 +68,7 @@ func (l *Lab) startHypervisor(ctx context.Context, say progress) error {
 		return err
 	}
 	for ; ctx.Err() == nil; sleep(ctx, 10*time.Millisecond) {
-		if router, err := l.hypervisor().Router(ctx); err == nil {
+		if router, err := l.hypervisor().Open(ctx, Router); err == nil {
 			say("built a network on %s", l.Underlay)
 			return router.Close()
 		} else if !errors.Is(err, hypervisor.ErrNotRunning) {
@@ -97,17 +101,16 @@ func (l *Lab) namespaceOf(node *Node) (*netns.Namespace, error) {
 	return l.hypervisor().Open(context.Background(), node.Name)
 }
 
-// betweenNodes calls f in the namespace that sees every packet from node to node.
-func (l *Lab) betweenNodes(f func() error) error {
+// betweenNodes calls f in each namespace in which the lab has a firewall. Every
+// packet from node to node arrives in one of them.
+func (l *Lab) betweenNodes(ctx context.Context, f func() error) error {
 	if l.Hypervisor == nil {
 		return f()
 	}
-	router, err := l.hypervisor().Router(context.Background())
-	if err != nil {
+	if err := l.Inside(ctx, Router, f); err != nil {
 		return err
 	}
-	defer router.Close()
-	return router.Do(f)
+	return l.Inside(ctx, hypervisor.Servers, f)
 }
 
 // Inside calls f in the network namespace of a node, or of a VM named as

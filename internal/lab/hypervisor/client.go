@@ -24,12 +24,7 @@ var ErrNotRunning = errors.New("no lab with the Linux data plane is running")
 // A Client reaches the hypervisor of the lab in Dir.
 type Client struct{ Dir string }
 
-// Router returns the namespace through which every packet between nodes passes.
-func (c Client) Router(ctx context.Context) (*netns.Namespace, error) {
-	return c.ask(ctx, request{Op: opRouter})
-}
-
-// Open returns the namespace of a node, or of a VM named as TENANT/VM.
+// Open returns the namespace of a node, of a VM named as TENANT/VM, or Router or Servers.
 func (c Client) Open(ctx context.Context, name string) (*netns.Namespace, error) {
 	ctx, cancel := context.WithTimeout(ctx, startLimit)
 	defer cancel()

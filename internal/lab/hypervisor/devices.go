@@ -55,11 +55,12 @@ func newMacvlan(name string, lower int) *netlink.Macvlan {
 
 // configure brings a device up with one address, and one route by way of a gateway.
 func configure(link netlink.Link, address netip.Addr, reach netip.Prefix, gateway netip.Addr) error {
-	route := &netlink.Route{
-		LinkIndex: link.Attrs().Index, Gw: gateway.AsSlice(), Flags: int(netlink.FLAG_ONLINK), Src: address.AsSlice(),
-		Dst: &net.IPNet{IP: reach.Addr().AsSlice(), Mask: net.CIDRMask(reach.Bits(), 32)},
-	}
+	route := &netlink.Route{LinkIndex: link.Attrs().Index, Dst: ipNet(reach), Gw: gateway.AsSlice(), Flags: int(netlink.FLAG_ONLINK)}
 	return errors.Join(netlink.AddrAdd(link, single(address)), netlink.LinkSetUp(link), netlink.RouteAdd(route))
+}
+
+func ipNet(prefix netip.Prefix) *net.IPNet {
+	return &net.IPNet{IP: prefix.Addr().AsSlice(), Mask: net.CIDRMask(prefix.Bits(), 32)}
 }
 
 func single(address netip.Addr) *netlink.Addr {

@@ -35,7 +35,7 @@ type Config struct {
 type Node struct {
 	Name    string
 	Address netip.Addr
-	RunsVMs bool // it has a namespace of its own; the others share the router's
+	RunsVMs bool // it has a namespace of its own; the others share one
 }
 
 // busiest is how many ports change at once. The kernel does most of that work

@@ -3,7 +3,6 @@ package hypervisor
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"net"
 	"net/netip"
 
@@ -15,9 +14,11 @@ import (
 
 // The underlay is a star, with a router in the middle:
 //
-//	the caller's namespace   lab-172-20 ---- uplink  +--------+
-//	host-1                         eth0 ---- host-1  | router |  control servers,
-//	host-2                         eth0 ---- host-2  +--------+  reflectors, stand-ins
+//	the caller's namespace          lab-172-20 ---- uplink   +--------+
+//	host-1                                eth0 ---- host-1   |        |
+//	host-2                                eth0 ---- host-2   | router |
+//	control servers, reflectors           eth0 ---- servers  |        |
+//	  and stand-ins                                          +--------+
 //
 // Nobody has a default route, and the caller's end forwards nothing, so there
 // is no way out. Every neighbour is fixed: ARP's table is the whole machine's,
@@ -35,38 +36,51 @@ var (
 	leafMAC   = net.HardwareAddr{0x0e, 0, 0, 0, 0, 2}
 )
 
-// The router and the caller have addresses in the third /24 of the underlay.
-func routerAddress(underlay netip.Prefix) netip.Addr { return reserved(underlay, 1) }
-func callerAddress(underlay netip.Prefix) netip.Addr { return reserved(underlay, 2) }
+// The namespaces that are not a node's own, by the names that Client.Open takes.
+const (
+	Router  = "router"
+	Servers = "servers"
+)
 
-func reserved(underlay netip.Prefix, last byte) netip.Addr {
-	first := underlay.Addr().As4()
+// What is no node has an address in the third /24 of the underlay.
+const (
+	routerAddress  = 1
+	callerAddress  = 2
+	serversAddress = 3 // for sockets that are bound to no node's, which no cut touches
+)
+
+func (n *network) reserved(last byte) netip.Addr {
+	first := n.underlay.Addr().As4()
 	return netip.AddrFrom4([4]byte{first[0], first[1], 2, last})
 }
 
 // A network does not change once it is built.
 type network struct {
-	underlay netip.Prefix
-	router   *netns.Namespace
-	// backstage has the outer ends of the VMs' veths. With no address and no
+	underlay        netip.Prefix
+	router, servers *netns.Namespace
+	// backstage has the far ends of the VMs' veths. With no address and no
 	// route, it drops whatever a VM sends while it has no port.
 	backstage *netns.Namespace
 	hosts     map[string]*netns.Namespace // of the nodes that run VMs
-	nodes     map[string]*netns.Namespace // of every node
+	named     map[string]*netns.Namespace // of every node, Router and Servers
 }
 
 // buildNetwork does not clean up after a failure, which ends the process.
 func buildNetwork(config Config) (_ *network, err error) {
-	n := &network{underlay: config.Underlay, hosts: make(map[string]*netns.Namespace), nodes: make(map[string]*netns.Namespace)}
-	if n.router, err = newMachine(); err != nil {
-		return nil, err
+	n := &network{underlay: config.Underlay, hosts: make(map[string]*netns.Namespace)}
+	for _, namespace := range []**netns.Namespace{&n.router, &n.servers, &n.backstage} {
+		if *namespace, err = newMachine(); err != nil {
+			return nil, err
+		}
 	}
-	if n.backstage, err = newMachine(); err != nil {
-		return nil, err
-	}
+	n.named = map[string]*netns.Namespace{Router: n.router, Servers: n.servers}
 	err = errors.Join(
 		n.router.Do(func() error {
-			return errors.Join(netns.Sysctl("ipv4/ip_forward", "1"), netlink.AddrAdd(loopback, single(routerAddress(n.underlay))))
+			return errors.Join(netns.Sysctl("ipv4/ip_forward", "1"), netlink.AddrAdd(loopback, single(n.reserved(routerAddress))))
+		}),
+		n.servers.Do(func() error { return n.connect(nic, Servers, n.reserved(serversAddress), nil) }),
+		n.router.Do(func() error { // whatever is not found elsewhere
+			return netlink.RouteAdd(&netlink.Route{Dst: ipNet(n.underlay), Gw: n.reserved(serversAddress).AsSlice()})
 		}),
 		n.backstage.Do(func() error {
 			return errors.Join(netns.Sysctl("ipv6/conf/default/disable_ipv6", "1"), netlink.LinkSetDown(loopback))
@@ -79,19 +93,19 @@ func buildNetwork(config Config) (_ *network, err error) {
 			return nil, fmt.Errorf("%s: %w", node.Name, err)
 		}
 	}
-	return n, n.connect(uplinkName(n.underlay), "uplink", callerAddress(n.underlay), func(link netlink.Link) error {
+	return n, n.connect(uplinkName(n.underlay), "uplink", n.reserved(callerAddress), func(link netlink.Link) error {
 		return errors.Join(netlink.LinkSetAlias(link, uplinkAlias(config.Dir)), netns.Sysctl("ipv4/conf/"+link.Attrs().Name+"/forwarding", "0"))
 	})
 }
 
 func (n *network) add(node Node) error {
 	if !node.RunsVMs {
-		n.nodes[node.Name] = n.router
-		// What is not bound to a node's address comes from the router's, and no cut touches it.
-		return n.router.Do(func() error {
+		n.named[node.Name] = n.servers
+		// A local route is as good as an address, and thousands are added much sooner.
+		return n.servers.Do(func() error {
 			return netlink.RouteAdd(&netlink.Route{
 				Table: unix.RT_TABLE_LOCAL, Type: unix.RTN_LOCAL, Scope: netlink.SCOPE_HOST, LinkIndex: loopback.Index,
-				Dst: netlink.NewIPNet(node.Address.AsSlice()), Src: routerAddress(n.underlay).AsSlice(),
+				Dst: netlink.NewIPNet(node.Address.AsSlice()), Src: n.reserved(serversAddress).AsSlice(),
 			})
 		})
 	}
@@ -99,7 +113,7 @@ func (n *network) add(node Node) error {
 	if err != nil {
 		return err
 	}
-	n.hosts[node.Name], n.nodes[node.Name] = host, host
+	n.hosts[node.Name], n.named[node.Name] = host, host
 	return host.Do(func() error { return n.connect(nic, node.Name, node.Address, nil) })
 }
 
@@ -116,7 +130,7 @@ func (n *network) connect(near, far string, address netip.Addr, prepare func(net
 			return err
 		}
 	}
-	gateway := routerAddress(n.underlay)
+	gateway := n.reserved(routerAddress)
 	return errors.Join(
 		netns.Sysctl("ipv6/conf/"+near+"/disable_ipv6", "1"),
 		configure(link, address, n.underlay, gateway),
@@ -133,33 +147,9 @@ func (n *network) connect(near, far string, address netip.Addr, prepare func(net
 }
 
 func (n *network) namespaces() []*netns.Namespace {
-	all := []*netns.Namespace{n.router, n.backstage}
+	all := []*netns.Namespace{n.router, n.servers, n.backstage}
 	for _, host := range n.hosts {
 		all = append(all, host)
 	}
 	return all
-}
-
-// uplinkName names the one device that a lab has in the caller's namespace.
-func uplinkName(underlay netip.Prefix) string {
-	first := underlay.Addr().As4()
-	return fmt.Sprintf("lab-%d-%d", first[0], first[1])
-}
-
-// uplinkAlias tells it from the device of a later lab with the same addresses.
-func uplinkAlias(dir string) string {
-	return fmt.Sprintf("perch lab %08x", crc32.ChecksumIEEE([]byte(dir)))
-}
-
-// RemoveUplink takes the lab in dir out of the caller's namespace. That happens
-// by itself when the router's namespace ends, but not at once.
-func RemoveUplink(underlay netip.Prefix, dir string) error {
-	link, err := netlink.LinkByName(uplinkName(underlay))
-	if err == nil && link.Attrs().Alias == uplinkAlias(dir) {
-		err = netlink.LinkDel(link)
-	}
-	if unlessGone(err) != nil {
-		return fmt.Errorf("removing the device %s: %w", uplinkName(underlay), err)
-	}
-	return nil
 }

@@ -20,8 +20,7 @@ const SocketFile = "hypervisor.sock"
 
 // What a request can ask for.
 const (
-	opRouter  = "router"  // its namespace
-	opOpen    = "open"    // a node's or a VM's namespace
+	opOpen    = "open"    // a namespace
 	opSettled = "settled" // whether a VM's port has obeyed Seq
 	opHold    = "hold"
 	opRelease = "release"
@@ -98,10 +97,8 @@ func (h *hypervisor) answer(conn *net.UnixConn) {
 func (h *hypervisor) handle(r request) (*netns.Namespace, reply) {
 	v := h.vms[r.Name]
 	switch {
-	case r.Op == opRouter:
-		return h.network.router, reply{}
-	case r.Op == opOpen && h.network.nodes[r.Name] != nil:
-		return h.network.nodes[r.Name], reply{}
+	case r.Op == opOpen && h.network.named[r.Name] != nil:
+		return h.network.named[r.Name], reply{}
 	case !strings.Contains(r.Name, "/"):
 		return nil, reply{Error: fmt.Sprintf("the lab has no node %.80q; name a VM as TENANT/VM, or a host such as host-1", r.Name)}
 	case r.Op == opHold || r.Op == opRelease:
