@@ -22,7 +22,7 @@ var layers = [][]string{
 }
 
 // pure packages are rules that the daemons and the simulator drive alike.
-var pure = []string{"internal/guard", "internal/intent", "internal/rib", "internal/fib", "internal/mirror", "internal/liveness", "internal/speaker", "internal/diagnosis", "internal/relay"}
+var pure = []string{"internal/guard", "internal/intent", "internal/rib", "internal/fib", "internal/mirror", "internal/liveness", "internal/speaker", "internal/diagnosis", "internal/tally", "internal/relay"}
 
 // outside packages see a cluster as its users do, so what they find is worth believing.
 var outside = []string{"internal/lab", "internal/workload", "internal/bench", "internal/check", "internal/cli"}

@@ -79,10 +79,10 @@ func (s *server) registrations() (all []api.Registration) {
 func (f *fleet) standing(h route.HostID, due route.Seq) (string, wire.HostReport) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	switch report, heard := f.best(h); {
-	case f.informed && f.belief.Down(h):
+	switch report, heard := f.tally.Best(h); {
+	case f.tally.Down(h):
 		return api.Down, report
-	case !f.informed || !heard || !f.belief.Up().Has(h):
+	case !f.tally.Informed() || !heard || !f.tally.Up().Has(h):
 		return api.Unknown, report
 	case report.Settled < due:
 		return api.Behind, report

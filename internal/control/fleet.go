@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/liveness"
 	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/tally"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
@@ -18,148 +18,52 @@ type reflector interface {
 	ask(context.Context, wire.Query) *wire.Answer
 }
 
-// fleet is what the reflectors tell this server about the hosts. None of it
-// goes through the log, so it needs no majority, and each server has its own.
+// fleet is the tally of what the reflectors tell this server, and the waiting on it.
 type fleet struct {
-	mu         sync.Mutex
-	registered []route.HostID
-	sources    map[reflector]*source
-	belief     liveness.Belief
-	informed   bool // a live session's verdicts are sound, so the belief is not just a memory
-
-	// progress is by host id: the best that a live reflector reported. It stays
-	// when the last one loses the host.
-	progress reports
-	// converged is the lowest Settled of the hosts that are not known to be down.
-	// If there are none it is MaxSeq, but only on the word of a sound reflector.
-	converged route.Seq
-	advanced  signal    // raised when converged rises
-	watched   route.Seq // the highest seq that reflectors have been asked to watch
+	mu       sync.Mutex
+	tally    *tally.Tally[reflector]
+	advanced signal    // raised when a wait may be over
+	watched  route.Seq // the highest seq that reflectors have been asked to watch
+	overtime int       // how many wait for a port, after their seq has converged
 }
 
-// A source is what one reflector has said in its current session.
-type source struct {
-	verdicts *wire.Verdicts
-	hosts    reports
-}
+func newFleet() *fleet { return &fleet{tally: tally.New[reflector]()} }
 
-// reports is indexed by host id. An entry whose Host is zero is absent.
-type reports []wire.HostReport
-
-func (rs reports) get(h route.HostID) (wire.HostReport, bool) {
-	if int(h) >= len(rs) {
-		return wire.HostReport{}, false
-	}
-	return rs[h], rs[h].Host != 0 && !rs[h].Gone
-}
-
-func (rs *reports) put(r wire.HostReport) {
-	if missing := int(r.Host) + 1 - len(*rs); missing > 0 {
-		*rs = append(*rs, make(reports, missing)...)
-	}
-	(*rs)[r.Host] = r
-}
-
-func newFleet() *fleet { return &fleet{sources: map[reflector]*source{}} }
-
-// update runs a change to what the fleet knows, and draws the conclusions.
+// update runs a change to the tally, and wakes those who wait.
 func (f *fleet) update(change func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	change()
-
-	lowest := route.MaxSeq
-	for _, h := range f.registered {
-		if !f.belief.Down(h) {
-			p, _ := f.progress.get(h)
-			lowest = min(lowest, p.Settled)
-		}
-	}
-	if lowest == route.MaxSeq && !f.informed {
-		lowest = 0
-	}
-	if lowest > f.converged {
+	before := f.tally.Converged()
+	if change(); f.tally.Converged() > before || f.overtime > 0 {
 		f.advanced.raise()
 	}
-	f.converged = lowest
 }
 
 // register says which hosts there are.
-func (f *fleet) register(hosts []route.HostID) {
-	f.update(func() { f.registered = hosts })
-}
+func (f *fleet) register(hosts []route.HostID) { f.update(func() { f.tally.Register(hosts) }) }
 
 func (f *fleet) join(r reflector) {
 	var watched route.Seq
-	f.update(func() { f.sources[r], watched = new(source), f.watched })
+	f.update(func() { f.tally.Join(r); watched = f.watched })
 	if watched != 0 {
 		r.send(&wire.Watch{Seq: watched})
 	}
 }
 
-func (f *fleet) leave(r reflector) {
-	f.update(func() {
-		delete(f.sources, r)
-		f.revise()
-		for _, h := range f.registered {
-			f.merge(h)
-		}
-	})
-}
+func (f *fleet) leave(r reflector)                   { f.update(func() { f.tally.Leave(r) }) }
+func (f *fleet) judge(r reflector, m *wire.Verdicts) { f.update(func() { f.tally.Judge(r, m) }) }
+func (f *fleet) report(r reflector, m *wire.Report)  { f.update(func() { f.tally.Report(r, m) }) }
 
-func (f *fleet) judge(r reflector, verdicts *wire.Verdicts) {
-	f.update(func() {
-		f.sources[r].verdicts = verdicts
-		f.revise()
-	})
-}
-
-func (f *fleet) report(r reflector, report *wire.Report) {
-	f.update(func() {
-		for _, h := range report.Hosts {
-			f.sources[r].hosts.put(h)
-			f.merge(h.Host)
-		}
-	})
-}
-
-func (f *fleet) revise() {
-	var sound []*wire.Verdicts
-	for _, s := range f.sources {
-		if s.verdicts != nil && s.verdicts.Sound {
-			sound = append(sound, s.verdicts)
-		}
-	}
-	f.belief.Revise(sound, false)
-	f.informed = len(sound) > 0
-}
-
-func (f *fleet) merge(h route.HostID) {
-	if best, heard := f.best(h); heard {
-		f.progress.put(best)
-	}
-}
-
-// best returns the furthest that a live reflector has seen a host come.
-func (f *fleet) best(h route.HostID) (best wire.HostReport, heard bool) {
-	for _, s := range f.sources {
-		if r, ok := s.hosts.get(h); ok {
-			settled := max(best.Settled, r.Settled)
-			if !heard || r.Cursor > best.Cursor {
-				best = r
-			}
-			best.Settled, heard = settled, true
-		}
-	}
-	return best, heard
-}
-
-// down reports whether a host is known to be down now. An old verdict, with no
-// reflector left to stand by it, is no reason to refuse a write.
 func (f *fleet) down(h route.HostID) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.informed && f.belief.Down(h)
+	return f.tally.Down(h)
+}
+
+func (f *fleet) unwired() map[route.HostID][]route.Seq {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.tally.Unwired()
 }
 
 // describe adds what the reflectors say to a host's registration.
@@ -167,9 +71,9 @@ func (f *fleet) describe(r api.Registration) api.Host {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	id := route.HostID(r.ID)
-	p, _ := f.progress.get(id)
+	p := f.tally.Last(id)
 	h := api.Host{Registration: r, State: api.Down, Cursor: uint64(p.Cursor), Routes: int(p.Routes)}
-	if f.belief.Up().Has(id) {
+	if f.tally.Up().Has(id) {
 		h.State = api.Up
 	}
 	return h
@@ -179,15 +83,15 @@ func (f *fleet) describe(r api.Registration) api.Host {
 func (f *fleet) status(seq route.Seq) api.Status {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	status := api.Status{Seq: uint64(seq), ConvergedSeq: uint64(min(f.converged, seq)), Reflectors: []string{}}
-	for _, h := range f.registered {
-		if f.belief.Up().Has(h) {
+	status := api.Status{Seq: uint64(seq), ConvergedSeq: uint64(min(f.tally.Converged(), seq)), Reflectors: []string{}}
+	for _, h := range f.tally.Registered() {
+		if f.tally.Up().Has(h) {
 			status.Hosts.Up++
 		} else {
 			status.Hosts.Down++
 		}
 	}
-	for r := range f.sources {
+	for r := range f.tally.Reflectors() {
 		status.Reflectors = append(status.Reflectors, r.name())
 	}
 	slices.Sort(status.Reflectors)
@@ -199,9 +103,9 @@ func (f *fleet) status(seq route.Seq) api.Status {
 func (f *fleet) cursors() []route.Seq {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	cursors := make([]route.Seq, 0, len(f.registered))
-	for h := range f.belief.Up().All() {
-		if r, heard := f.best(h); heard {
+	cursors := make([]route.Seq, 0, len(f.tally.Registered()))
+	for h := range f.tally.Up().All() {
+		if r, heard := f.tally.Best(h); heard {
 			cursors = append(cursors, r.Cursor)
 		}
 	}
@@ -213,8 +117,8 @@ func (f *fleet) reflectorsFor(h route.HostID) []reflector {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	var hearing, others []reflector
-	for r, s := range f.sources {
-		if _, ok := s.hosts.get(h); ok {
+	for r := range f.tally.Reflectors() {
+		if f.tally.Hears(r, h) {
 			hearing = append(hearing, r)
 		} else {
 			others = append(others, r)
@@ -227,11 +131,8 @@ func (f *fleet) reflectorsFor(h route.HostID) []reflector {
 func (f *fleet) watch(seq route.Seq) {
 	var tell []reflector
 	f.mu.Lock()
-	if seq > max(f.watched, f.converged) {
-		f.watched = seq
-		for r := range f.sources {
-			tell = append(tell, r)
-		}
+	if seq > max(f.watched, f.tally.Converged()) {
+		f.watched, tell = seq, slices.Collect(f.tally.Reflectors())
 	}
 	f.mu.Unlock()
 	for _, r := range tell {
@@ -243,7 +144,7 @@ func (f *fleet) watch(seq route.Seq) {
 func (f *fleet) await(ctx context.Context, seq route.Seq) bool {
 	for {
 		f.mu.Lock()
-		converged, advanced := f.converged, f.advanced.wait()
+		converged, advanced := f.tally.Converged(), f.advanced.wait()
 		f.mu.Unlock()
 		if converged >= seq {
 			return true
@@ -254,5 +155,29 @@ func (f *fleet) await(ctx context.Context, seq route.Seq) bool {
 		case <-ctx.Done():
 			return false
 		}
+	}
+}
+
+// awaitPorts is for starts and moves whose seqs have converged. It reports whether
+// their ports were wired too, and their routes everywhere, before ctx ended.
+func (f *fleet) awaitPorts(ctx context.Context, placed []route.Placement) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.overtime++
+	defer func() { f.overtime-- }()
+	for {
+		for len(placed) > 0 && f.tally.Arrived(placed[0].Host, placed[0].Seq) {
+			placed = placed[1:]
+		}
+		if len(placed) == 0 || ctx.Err() != nil {
+			return len(placed) == 0
+		}
+		advanced := f.advanced.wait()
+		f.mu.Unlock()
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+		}
+		f.mu.Lock()
 	}
 }

@@ -2,6 +2,7 @@ package fib
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 
@@ -28,25 +29,18 @@ func (t *Table) Progress() wire.Progress {
 	return p
 }
 
-// Owed returns the keys of the owed routes whose hosts are up, and so could
-// have announced them.
-func (t *Table) Owed() (keys []route.Key) {
-	for k, r := range t.owed {
-		if t.up.Has(r.Host) {
-			keys = append(keys, k)
+// Owed yields the routes that are owed, in no order.
+func (t *Table) Owed() iter.Seq[route.Route] { return maps.Values(t.owed) }
+
+// Awaited yields those of them whose hosts are up, and so could announce them.
+func (t *Table) Awaited() iter.Seq[route.Route] {
+	return func(yield func(route.Route) bool) {
+		for _, r := range t.owed {
+			if t.up.Has(r.Host) && !yield(r) {
+				return
+			}
 		}
 	}
-	slices.Sort(keys)
-	return keys
-}
-
-// AllOwed is Owed, whether or not their hosts are up. It returns none if there
-// are more than limit.
-func (t *Table) AllOwed(limit int) []route.Key {
-	if len(t.owed) > limit {
-		return nil
-	}
-	return slices.Sorted(maps.Keys(t.owed))
 }
 
 // Describe says what the table really holds, counting and summing it afresh.

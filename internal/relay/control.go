@@ -26,9 +26,11 @@ func (r *Relay) AddControl(id uint32, link wire.Link, now time.Duration) Session
 	r.controls = append(r.controls, c)
 	c.send(&wire.Open{Cursor: r.intent()})
 	c.link.Queue(r.verdicts.frame)
-	var all wire.Report
+	all := wire.Report{Excuses: r.excuses.whole()}
 	for h := range r.eachHost {
-		all.Hosts = append(all.Hosts, r.hostReport(h.id))
+		if all.Hosts = append(all.Hosts, r.hostReport(h.id)); h.ports != nil {
+			all.Ports = append(all.Ports, r.hostPorts(h.id))
+		}
 	}
 	c.send(&all)
 	r.keepIfListed(c, id, r.Roster.Controls)
@@ -137,6 +139,9 @@ func (r *Relay) load(image *wire.Image) {
 	r.Counters.Intent += uint64(len(image.Home) + len(image.Away) + len(image.History))
 	if r.rib != nil && image.Seq <= r.rib.Intent() {
 		return
+	}
+	if r.rib != nil {
+		r.logExcuses(r.rib.AllExcused())
 	}
 	r.rib = rib.New(image, r.Seed)
 	r.Logger.Info("loaded the intent", "seq", image.Seq, "hosts", len(image.Hosts), "routes", len(image.Away))

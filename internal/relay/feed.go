@@ -44,6 +44,8 @@ type feed struct {
 type updateKey struct {
 	from    rib.Position
 	confirm bool
+	excuses uint64 // the version that the host has
+	standby bool   // it has only the excuses
 }
 
 type encoded struct {
@@ -85,6 +87,7 @@ func (r *Relay) publish() {
 	}
 	f := &r.feed
 	f.publishAt = r.rib.Publish(r.knownDown, max(leastPatience, r.round.pace(len(r.hosts))), r.now)
+	r.logExcuses(r.rib.ExcusesChanged())
 	if owed := r.rib.Owed(); !f.warm {
 		if owed < f.owed {
 			f.warmAt = max(f.warmAt, r.now+nextAnnouncement)
@@ -202,7 +205,7 @@ func (r *Relay) update(h *hostSession, evenCursor bool) {
 	}
 	watched := h.progress.Settled < f.watched
 	switch {
-	case h.wantSnapshot || r.rib.HasNews(h.position):
+	case h.wantSnapshot || r.rib.HasNews(h.position) || h.excuses.sent != r.excuses.version():
 	case watched && h.asked < min(f.watched, f.end.Cursor):
 	case evenCursor && h.position != f.end:
 	default:
@@ -234,15 +237,16 @@ func (r *Relay) update(h *hostSession, evenCursor bool) {
 func (r *Relay) sendRest(h *hostSession, confirm bool) int {
 	f := &r.feed
 	sample := h.unconfirmed.seq == 0 && f.end.Cursor > h.progress.Cursor && !h.resuming && r.round.wantsSample(r.now)
-	key := updateKey{h.position, confirm || h.resuming || sample}
+	key := updateKey{from: h.position, confirm: confirm || h.resuming || sample, excuses: h.excuses.sent}
 	u, ok := f.updates[key]
 	if !ok {
 		m := r.rib.Since(key.from)
-		m.Confirm = key.confirm
+		m.Confirm, m.Excuses = key.confirm, r.excusesSince(key.excuses)
 		u = encoded{wire.Encode(m), m.Routes.Len()}
 		f.updates[key] = u
 	}
 	h.link.Queue(u.frame)
+	h.excuses.bringTo(r.excuses.version())
 	r.Counters.Updates++
 	r.Counters.Fed += uint64(u.routes)
 	if h.position, h.resuming = f.end, false; key.confirm {

@@ -30,6 +30,8 @@ type hostSession struct {
 	enteredAt   time.Duration // the lobby
 	fleet       int           // as the host counts it
 	progress    wire.Progress
+	ports       *wire.Ports // nil if its VMs need none
+	excuses     excuseCopy
 	expires     uint64 // its certificate, by its own word
 	keepaliveAt time.Duration
 	nudgeAt     time.Duration // when the host's patience has ended, and a keepalive lets it act on that; then never
@@ -76,6 +78,9 @@ func (h *hostSession) end(r *Relay) {
 	}
 	r.hosts[h.id] = nil
 	r.noteProgress(h.id, false)
+	if h.ports != nil {
+		r.notePorts(h.id)
+	}
 	r.landFreight(h)
 }
 
@@ -104,6 +109,8 @@ func (h *hostSession) receive(r *Relay, m wire.Message) error {
 		r.place(h)
 	case *wire.Expiry:
 		h.expires = m.At
+	case *wire.Ports:
+		r.takePorts(h, m)
 	default:
 		if h.admitted {
 			return h.serve(r, m)
@@ -138,6 +145,9 @@ func (h *hostSession) greet(r *Relay) {
 	m := r.rib.Greeting(h.id, h.assigned)
 	h.block, h.announced, h.catchUp, h.unsent = m.Block, false, r.offered(), nil
 	h.greeted, h.marked = true, r.rib.LastMarker(h.id)
+	if h.ports != nil {
+		r.rib.SetUnwired(h.id, h.ports.Unwired)
+	}
 	h.assign(r, m)
 	h.keepalive(r)
 }
@@ -218,7 +228,9 @@ func (r *Relay) accept(p route.Placement) rib.Outcome {
 
 func (h *hostSession) progressed(r *Relay, p wire.Progress) {
 	if old := h.progress; p != old {
-		h.progress = p
+		if h.progress = p; p.Excuses >= r.excuses.forgotten {
+			h.excuses.lacks = 0
+		}
 		r.noteProgress(h.id, old.Settled < r.feed.watched)
 		r.confirm(h)
 		h.settle(r)

@@ -17,6 +17,7 @@ const (
 // laggards finds the hosts that speak, and answer their assignments, and yet keep
 // changes from converging: by never settling, or by never announcing a route,
 // for which all others then wait. Such a host is not heard, so that it goes down.
+// Nobody waits for a route that is excused, so a host may owe that for ever.
 type laggards struct {
 	nextAt time.Duration
 	marks  [lagLimit]mark // oldest first
@@ -44,7 +45,7 @@ func (r *Relay) beatLaggards() {
 	var settled []route.Seq
 	for h := range r.eachHost {
 		if h.greeted {
-			settled = append(settled, h.progress.Settled)
+			settled = append(settled, h.settled())
 		}
 	}
 	copy(l.marks[:], l.marks[1:])
@@ -62,7 +63,7 @@ func (r *Relay) lags(h *hostSession) bool {
 		l.owing[h.id] = owing[1:]
 	}
 	// When the median has fallen back, a route is owed to all, and none is to blame.
-	return h.progress.Settled < min(l.marks[0].settled, l.marks[lagLimit-1].settled)
+	return h.settled() < min(l.marks[0].settled, l.marks[lagLimit-1].settled)
 }
 
 // median sorts values. Of two in the middle it returns the higher, and of none zero.

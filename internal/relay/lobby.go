@@ -80,6 +80,9 @@ func (r *Relay) admit(h *hostSession) {
 	if h.progress != (wire.Progress{}) {
 		r.noteProgress(h.id, false)
 	}
+	if h.ports != nil {
+		r.notePorts(h.id)
+	}
 	h.sendVerdicts(r)
 }
 

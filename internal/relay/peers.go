@@ -139,10 +139,11 @@ func (r *Relay) takeSummaries() {
 	f := &r.reflection
 	for _, origin := range slices.Sorted(maps.Keys(f.summaries)) {
 		if vouched, ok := r.rib.Vouched(f.summaries[origin]); ok {
-			delete(f.summaries, origin)
 			for _, p := range vouched {
 				r.accept(p)
 			}
+			r.rib.TakeExcuses(f.summaries[origin])
+			delete(f.summaries, origin)
 		}
 	}
 }

@@ -67,6 +67,7 @@ type Relay struct {
 	standby    standby
 	round      round
 	laggards   laggards
+	excuses    excuses
 	freight    freight
 	reflection reflection
 	upward     upward
@@ -102,7 +103,7 @@ func (c *conn) send(m wire.Message) { c.link.Queue(wire.Encode(m)) }
 
 // New returns the relay of a reflector that has just started.
 func New(config Config, now time.Duration) *Relay {
-	r := &Relay{Config: config, wall: now, lobby: map[route.HostID]*hostSession{}, reflection: newReflection(), upward: newUpward()}
+	r := &Relay{Config: config, wall: now, lobby: map[route.HostID]*hostSession{}, reflection: newReflection(), excuses: newExcuses(), upward: newUpward()}
 	r.rosterFrame = wire.Encode(&wire.Roster{Roster: config.Roster})
 	r.verdicts.set(&wire.Verdicts{})
 	return r
@@ -148,6 +149,7 @@ func (r *Relay) Tick(now time.Duration) {
 		r.passVerdicts()
 		r.beatHosts()
 		r.beatLobby()
+		r.beatExcuses()
 		r.beatLaggards()
 		r.beatPeers()
 		r.beatControls()

@@ -66,6 +66,7 @@ func (h *hostSession) keepalive(r *Relay) {
 	}
 	h.sendVerdicts(r)
 	h.sendAssignments(r)
+	h.sendExcuses(r)
 	r.update(h, true)
 	h.send(&wire.Keepalive{
 		Cursor:  r.offered(),

@@ -26,6 +26,7 @@ type upward struct {
 	floorAfter    uint64    // the barriers up to this one were sent before that
 
 	unreported route.HostSet
+	newPorts   route.HostSet
 	reportAt   time.Duration
 
 	lastQuery uint64
@@ -89,6 +90,16 @@ func (r *Relay) noteProgress(h route.HostID, watched bool) {
 		delay = watchedReportDelay
 	}
 	r.upward.unreported.Add(h)
+	r.reportWithin(delay)
+}
+
+// notePorts does the same for its ports, for which someone may well be waiting.
+func (r *Relay) notePorts(h route.HostID) {
+	r.upward.newPorts.Add(h)
+	r.noteProgress(h, true)
+}
+
+func (r *Relay) reportWithin(delay time.Duration) {
 	r.upward.reportAt = min(r.upward.reportAt, r.now+delay)
 }
 
@@ -97,12 +108,15 @@ func (r *Relay) report() {
 	if r.now < u.reportAt {
 		return
 	}
-	var m wire.Report
+	m := wire.Report{Excuses: r.excuses.report()}
 	for id := range u.unreported.All() {
 		m.Hosts = append(m.Hosts, r.hostReport(id))
 	}
+	for id := range u.newPorts.All() {
+		m.Ports = append(m.Ports, r.hostPorts(id))
+	}
 	r.toControls(&m)
-	u.unreported, u.reportAt = u.unreported[:0], never
+	u.unreported, u.newPorts, u.reportAt = u.unreported[:0], u.newPorts[:0], never
 }
 
 func (r *Relay) hostReport(id route.HostID) wire.HostReport {
@@ -110,7 +124,14 @@ func (r *Relay) hostReport(id route.HostID) wire.HostReport {
 	if h == nil {
 		return wire.HostReport{Host: id, Gone: true}
 	}
-	return wire.HostReport{Host: id, Cursor: h.progress.Cursor, Settled: h.progress.Settled, Routes: h.progress.Routes}
+	return wire.HostReport{Host: id, Cursor: h.progress.Cursor, Settled: h.settled(), Routes: h.progress.Routes, Hearsay: h.progress.Hearsay}
+}
+
+func (r *Relay) hostPorts(id route.HostID) wire.HostPorts {
+	if h := r.host(id); h != nil && h.ports != nil {
+		return wire.HostPorts{Host: id, Ports: *h.ports}
+	}
+	return wire.HostPorts{Host: id}
 }
 
 func (r *Relay) query(from *controlSession, m *wire.Query) {

@@ -30,7 +30,7 @@ func (r *RIB) Announce(p route.Placement, now time.Duration) Outcome {
 			return Forged
 		}
 		if p.Seq > r.cursor && e.Effect != route.NoRoute && !e.announced {
-			if e.announced = true; e.waitUntil != 0 && now > e.waitUntil-Wait/2 {
+			if e.announced = true; e.waitUntil != 0 && now > e.waitUntil-Wait/2 && !r.unwired(e) {
 				r.slowAt = now
 			}
 			return Accepted
@@ -40,13 +40,12 @@ func (r *RIB) Announce(p route.Placement, now time.Duration) Outcome {
 	if !owed || rt.Seq != p.Seq || rt.Host != p.Host {
 		return Known
 	}
-	rt.State = route.Announced
-	r.put(rt)
 	// What came with the image, most hosts have had for long. To feed it again
 	// would be the resync storm; the few that are owed it ask.
-	if rt.Seq > r.loaded {
+	if rt.State = route.Announced; rt.Seq > r.loaded || r.excused[rt.Seq] {
 		r.strays = append(r.strays, stray{Route: rt})
 	}
+	r.put(rt)
 	return Accepted
 }
 
@@ -70,8 +69,8 @@ func (r *RIB) Change(seq route.Seq) (route.Change, bool) {
 	return r.entry(seq).Change, true
 }
 
-// Owed returns how many routes of the table are owed.
-func (r *RIB) Owed() int { return len(r.owed) }
+// Owed returns how many routes of the table are owed, and not excused.
+func (r *RIB) Owed() int { return len(r.owed) - len(r.excused) }
 
 // OwedUpTo returns the owed routes of changes up to a seq, by host.
 func (r *RIB) OwedUpTo(seq route.Seq) map[route.HostID][]route.Route {
@@ -84,12 +83,12 @@ func (r *RIB) OwedUpTo(seq route.Seq) map[route.HostID][]route.Route {
 	return owed
 }
 
-// Owes reports whether a route that was owed still is.
-func (r *RIB) Owes(rt route.Route) bool { return r.owed[rt.Key] == rt }
+// Owes reports whether a route that was owed still is, and has no excuse.
+func (r *RIB) Owes(rt route.Route) bool { return r.owed[rt.Key] == rt && !r.excused[rt.Seq] }
 
 // Summary tells a peer which announcements this reflector has.
 func (r *RIB) Summary() *wire.Summary {
-	s := &wire.Summary{Cursor: r.cursor}
+	s := &wire.Summary{Cursor: r.cursor, Excused: r.AllExcused()}
 	for _, rt := range r.owed {
 		s.Owed = append(s.Owed, rt.Seq)
 	}

@@ -10,10 +10,10 @@ func (r *RIB) Lookup(k route.Key) route.Route {
 	return route.Route{Key: k, Host: r.Home(k)}
 }
 
-// Overdue counts the owed routes up to a seq, and returns the hosts that owe them.
+// Overdue counts the routes up to a seq that are owed with no excuse, and returns the hosts that owe them.
 func (r *RIB) Overdue(due route.Seq) (n uint32, hosts route.HostSet) {
 	for _, rt := range r.owed {
-		if rt.Seq <= due {
+		if rt.Seq <= due && !r.excused[rt.Seq] {
 			n++
 			hosts.Add(rt.Host)
 		}

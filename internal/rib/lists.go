@@ -12,8 +12,9 @@ import (
 type list struct {
 	block   route.Share
 	vms     map[route.Key]placed
-	changed route.Seq // vms has been the same since this seq
-	marked  route.Seq // no marker has been set in its block since this seq
+	changed route.Seq   // vms has been the same since this seq
+	marked  route.Seq   // no marker has been set in its block since this seq
+	unwired []route.Seq // the VMs that have no port, in order, as the host last said
 }
 
 // placed is what a list says of one VM.

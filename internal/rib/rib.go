@@ -44,6 +44,9 @@ type RIB struct {
 	table   *route.Table
 	owed    map[route.Key]route.Route // the routes of the table that are in state Owed
 
+	excused        map[route.Seq]bool // those of them that wait for their ports
+	excusesChanged []route.Seq
+
 	// strays are the routes that are fed out of order: those that were announced
 	// after they were fed as owed, and those that overtook one that waits.
 	strays     []stray
@@ -80,6 +83,7 @@ func New(image *wire.Image, seed uint64) *RIB {
 		hosts:   map[route.HostID]route.Host{},
 		table:   route.NewTable(len(image.Away), seed),
 		owed:    map[route.Key]route.Route{},
+		excused: map[route.Seq]bool{},
 	}
 	for _, t := range image.Tenants {
 		r.tenants[t.ID], r.cidrs[t.ID] = t, t
@@ -151,6 +155,9 @@ func (r *RIB) Publish(down func(route.HostID) bool, patience, now time.Duration)
 	for r.cursor < r.Intent() {
 		e := r.entry(r.cursor + 1)
 		giveUp := max(e.waitUntil, min(r.slowAt+Wait/2, e.waitUntil+longestWait-Wait))
+		if r.unwired(e) { // which says nothing of how busy the fleet is
+			giveUp = e.waitUntil
+		}
 		if !e.announced && e.waitUntil != 0 && now < giveUp && !down(e.To) {
 			r.overtakeAt = max(r.overtakeAt, e.waitUntil-Wait+patience)
 			if now >= r.overtakeAt {
@@ -189,7 +196,9 @@ func (r *RIB) publish(e *entry) {
 		if rt.State == route.Announced && !e.announced {
 			rt.State = route.Owed
 		}
-		r.put(rt)
+		if r.put(rt); rt.State == route.Owed && r.unwired(e) {
+			r.excuse(rt.Seq)
+		}
 	}
 	if t := e.Tenant; t != nil {
 		if r.tenants[t.ID] = *t; !t.CIDR.IsValid() {
@@ -207,6 +216,7 @@ func (r *RIB) publish(e *entry) {
 }
 
 func (r *RIB) put(rt route.Route) {
+	r.endExcuse(rt.Key)
 	if r.table.Put(rt); rt.State == route.Owed {
 		r.owed[rt.Key] = rt
 	} else {

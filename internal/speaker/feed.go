@@ -16,8 +16,6 @@ const (
 	longestTrial = 8 * trial
 	// holdDown keeps a host from going straight back to a feed that failed it.
 	holdDown = 5 * time.Second
-	// owedAtSwitch is as many routes as a reflector sends without waiting for room.
-	owedAtSwitch = 512
 
 	none = -1
 )
@@ -78,16 +76,12 @@ func (s *Speaker) chooseFeed(now time.Duration) {
 	}
 }
 
-// switchFeed also asks for what is owed: the old feed may have had announcements
-// yet to bring, which the new one takes to be known.
 func (s *Speaker) switchFeed(to int, now time.Duration) {
 	if s.feed.from != none {
 		send(s.sessions[s.feed.from].link, &wire.Subscribe{})
 	}
 	s.feed.from, s.feed.since = to, now
-	if keys := s.table.AllOwed(owedAtSwitch); len(keys) > 0 {
-		send(s.sessions[to].link, &wire.Refresh{Keys: keys})
-	}
+	s.askNewFeed(s.sessions[to])
 	send(s.sessions[to].link, &wire.Subscribe{On: true, Cursor: s.table.Cursor()})
 }
 

@@ -12,12 +12,13 @@ import (
 // keepalives, but keeps each answer and each step of progress back until the
 // data plane says that it has come that far.
 type kernel struct {
-	applied wire.Progress // zero until the first checkpoint is applied
+	applied wire.Progress // with no excuses; zero until the first checkpoint is applied
 	unwired []route.Seq   // the host's VMs that had no port then, in order
 }
 
 // held is what a session has yet to be told.
 type held struct {
+	applied  wire.Progress
 	answers  []*wire.Announce // oldest first
 	released int              // how many came before those
 	asked    int              // how often the reflector has asked for progress
@@ -33,6 +34,7 @@ type Checkpoint struct {
 
 type sessionPoint struct {
 	*session
+	progress          wire.Progress
 	answered, askedBy int
 }
 
@@ -44,14 +46,15 @@ func (s *Speaker) Defer() { s.kernel = new(kernel) }
 // Checkpoint must be taken together with the data plane's view of the table.
 // One that is never applied does no harm, since the next includes it.
 func (s *Speaker) Checkpoint() Checkpoint {
-	c := Checkpoint{progress: s.progress()}
+	c := Checkpoint{progress: s.table.Progress()}
+	c.progress.Ready = s.ready
 	for _, p := range s.table.VMs() {
 		port, _ := s.table.Port(p.Key)
 		c.vms = append(c.vms, route.VM{Placement: p, Port: port})
 	}
 	for _, session := range s.sessions {
 		if session != nil {
-			c.sessions = append(c.sessions, sessionPoint{session, session.released + len(session.answers), session.asked})
+			c.sessions = append(c.sessions, sessionPoint{session, s.progress(session), session.released + len(session.answers), session.asked})
 		}
 	}
 	return c
@@ -69,18 +72,27 @@ func (s *Speaker) Applied(c Checkpoint, wired func(route.Port) bool) {
 			arrived = append(arrived, vm.Placement)
 		}
 	}
-	becameReady := c.progress.Ready && !s.kernel.applied.Ready
-	s.kernel.applied, s.kernel.unwired = c.progress, unwired
+	becameReady, changed := c.progress.Ready && !s.kernel.applied.Ready, !slices.Equal(unwired, s.kernel.unwired)
+	s.kernel.unwired = unwired
+	s.kernel.applied = s.kernel.limit(c.progress)
 
 	for _, session := range s.sessions {
-		if session != nil && session.greeted && len(arrived) > 0 {
+		if session == nil {
+			continue
+		}
+		session.applied = s.kernel.applied // if it has begun since the checkpoint
+		if session.greeted && len(arrived) > 0 {
 			send(session.link, &wire.Announce{Routes: arrived})
+		}
+		if changed {
+			send(session.link, s.kernel.ports())
 		}
 	}
 	for _, at := range c.sessions {
 		if !slices.Contains(s.sessions, at.session) {
 			continue
 		}
+		at.applied = s.kernel.limit(at.progress)
 		at.release(at.answered, running)
 		if at.told < at.askedBy || becameReady {
 			at.told = at.askedBy
@@ -99,12 +111,16 @@ func (session *session) release(n int, running []route.Seq) {
 	}
 }
 
-// Unwired returns how many of the host's VMs have no port.
-func (s *Speaker) Unwired() int {
-	if s.kernel == nil {
-		return 0
+func (k *kernel) ports() *wire.Ports {
+	return &wire.Ports{Unwired: k.unwired[:min(len(k.unwired), wire.MostUnwired)]}
+}
+
+// limit keeps progress from passing a VM with no port that there is no room to name.
+func (k *kernel) limit(p wire.Progress) wire.Progress {
+	if len(k.unwired) > wire.MostUnwired {
+		p.Settled = min(p.Settled, k.unwired[wire.MostUnwired]-1)
 	}
-	return len(s.kernel.unwired)
+	return p
 }
 
 // reply sends the answer to an Assign, as soon as it is true.

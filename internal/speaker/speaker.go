@@ -16,14 +16,6 @@ import (
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
-const (
-	// maxRefresh is the most owed routes worth listing; beyond it a snapshot,
-	// which is encoded once for all, costs the reflector less.
-	maxRefresh = 4096
-	// fewOwed routes fit in the packet of a keepalive, so asking costs nothing.
-	fewOwed = 64
-)
-
 var errSilent = errors.New("the reflector has gone silent")
 
 // Speaker is one host's protocol state. It is not safe for concurrent use.
@@ -57,6 +49,7 @@ type session struct {
 	roster  uint64 // the version that the reflector has
 	latest  wire.Keepalive
 	reached route.Seq // the reflector has shown that it can feed this far
+	excuses excuses
 	held
 }
 
@@ -88,6 +81,10 @@ func (s *Speaker) Connect(id uint32, link wire.Link, now time.Duration) {
 	}
 	s.sessions[reflector] = &session{link: link, heard: now}
 	send(link, &wire.Open{Cursor: s.table.Assigned(), Fleet: uint32(s.table.FleetSize())})
+	if s.kernel != nil {
+		s.sessions[reflector].applied = s.kernel.applied
+		send(link, s.kernel.ports())
+	}
 	s.report(s.sessions[reflector])
 	if s.expires != 0 {
 		send(link, &wire.Expiry{At: s.expires})
@@ -134,6 +131,7 @@ func (s *Speaker) Receive(id uint32, m wire.Message, now time.Duration) error {
 			return err
 		}
 		from.reached = max(from.reached, m.To)
+		from.excuses.take(m.Excuses)
 		if m.Confirm {
 			s.confirm(from)
 		}
@@ -212,28 +210,6 @@ func (s *Speaker) believe(heard int, now time.Duration) {
 	}
 }
 
-// askForOwed is the slow way to get an owed route, for when the reflector that
-// fed it is no longer the feed, or does not hear its host.
-func (s *Speaker) askForOwed() {
-	keys := s.table.Owed()
-	if len(keys) == 0 || len(keys) > fewOwed && s.feedMayBringOwed() {
-		return
-	}
-	for i, session := range s.sessions {
-		if session != nil {
-			tooMany := len(keys) > maxRefresh && i == s.feed.from
-			send(session.link, &wire.Refresh{Snapshot: tooMany, Keys: keys[:min(len(keys), maxRefresh)]})
-		}
-	}
-}
-
-// feedMayBringOwed reports whether the owed routes are new, or the feed has more
-// to send. A busy feed leaves every host owed thousands, and for all of them to
-// ask would keep it busy for good.
-func (s *Speaker) feedMayBringOwed() bool {
-	return s.table.Progress().Settled >= s.tickedAt || s.table.Cursor() < s.feedReached()
-}
-
 func (s *Speaker) reportToAll() {
 	for _, session := range s.sessions {
 		if session != nil {
@@ -246,25 +222,19 @@ func (s *Speaker) report(to *session) {
 	var p wire.Progress
 	switch {
 	case s.kernel == nil:
-		p = s.progress()
+		p = s.progress(to)
 	case s.kernel.applied.Ready:
-		p = s.kernel.applied
+		p = to.applied
 	default:
 		// The kernel is left alone until the table has caught up, and the feed
 		// goes on only while its updates are confirmed.
-		p = s.progress()
+		p = s.progress(to)
 		p.Settled, p.Ready = 0, false
 	}
 	send(to.link, &p)
 	if s.floor == route.MaxSeq {
 		send(to.link, &wire.Barrier{})
 	}
-}
-
-func (s *Speaker) progress() wire.Progress {
-	p := s.table.Progress()
-	p.Ready = s.ready
-	return p
 }
 
 // Sessions returns how many reflectors the host has a session with.

@@ -42,8 +42,10 @@ func number[T ~uint8 | ~uint32 | ~uint64](c *coder, v *T, limit T) {
 // list codes a count and that many items. Beyond a few thousand it grows with
 // what is really there, so a false count costs little memory.
 func list[T any](c *coder, items *[]T, item func(*coder, *T)) {
-	shortList(c, items, math.MaxUint32, item)
+	shortList(c, items, anyNumber, item)
 }
+
+const anyNumber = math.MaxUint32
 
 // shortList is a list that a host may send, of items that take far more memory than bytes.
 func shortList[T any](c *coder, items *[]T, most uint32, item func(*coder, *T)) {
@@ -67,6 +69,9 @@ func shortList[T any](c *coder, items *[]T, most uint32, item func(*coder, *T)) 
 func optional[T any](c *coder, v **T, item func(*coder, *T)) {
 	present := *v != nil
 	if c.bool(&present); !present {
+		if c.reading {
+			*v = nil
+		}
 		return
 	}
 	if c.reading {

@@ -44,7 +44,11 @@ type Watch struct{ Seq route.Seq }
 
 // Report has the hosts whose progress changed since the session's last Report.
 // A standby hears of it with each keepalive, so the feeding reflector is first.
-type Report struct{ Hosts []HostReport }
+type Report struct {
+	Hosts   []HostReport
+	Ports   []HostPorts // those that changed
+	Excuses *Excuses    // the routes that some host may be leaving out of its Settled; nil if they are as before
+}
 
 // HostReport is what a reflector last heard from a host; see Progress.
 type HostReport struct {
@@ -52,6 +56,7 @@ type HostReport struct {
 	Gone            bool // the session has ended, and the rest is zero
 	Cursor, Settled route.Seq
 	Routes          uint32
+	Hearsay         bool
 }
 
 func (c *coder) change(ch *route.Change) {
@@ -104,5 +109,11 @@ func (m *Report) fields(c *coder) {
 		c.seq(&h.Cursor)
 		c.seq(&h.Settled)
 		c.uint32(&h.Routes)
+		c.bool(&h.Hearsay)
 	})
+	list(c, &m.Ports, func(c *coder, p *HostPorts) {
+		c.hostID(&p.Host)
+		p.fields(c)
+	})
+	optional(c, &m.Excuses, (*coder).excuses)
 }

@@ -57,15 +57,19 @@ type Update struct {
 	Tenants  []route.Tenant
 	Hosts    []route.Host
 	Routes   Routes
+	Excuses  *Excuses // nil if they are as before
 }
 
 // Progress is a host's keepalive.
 type Progress struct {
 	Cursor  route.Seq // its table is the cluster's table at this seq
-	Settled route.Seq // and up to this one it is owed no route to a host that is up
+	Settled route.Seq // and up to this one it is owed no route to a host that is up, unless that is excused
 	Routes  uint32    // blocks, exceptions and markers
 	Digest  uint64    // of its exceptions and markers
 	Ready   bool
+
+	Excuses uint64 // the version of the receiver's that Settled rests on
+	Hearsay bool   // it also rests on another reflector's, for a host that the receiver does not call up
 }
 
 // Subscribe starts a session's feed from a cursor, or stops it.
@@ -114,6 +118,7 @@ func (m *Update) fields(c *coder) {
 	list(c, &m.Tenants, (*coder).tenant)
 	list(c, &m.Hosts, (*coder).host)
 	c.routes(&m.Routes)
+	optional(c, &m.Excuses, (*coder).excuses)
 	c.require(m.From <= m.To)
 }
 
@@ -124,6 +129,8 @@ func (m *Progress) fields(c *coder) {
 	c.uint32(&m.Routes)
 	c.uint64(&m.Digest)
 	c.bool(&m.Ready)
+	c.uint64(&m.Excuses)
+	c.bool(&m.Hearsay)
 }
 
 func (*Subscribe) kind() kind { return kindSubscribe }

@@ -35,9 +35,10 @@ type Heard struct {
 // can stand for a whole table of announcements: every exception in force at
 // Cursor has been announced, but for those with the seqs in Owed.
 type Summary struct {
-	Path   Path
-	Cursor route.Seq
-	Owed   []route.Seq
+	Path    Path
+	Cursor  route.Seq
+	Owed    []route.Seq
+	Excused []route.Seq // those of them that wait for their ports
 }
 
 func (c *coder) path(p *Path) { shortList(c, (*[]uint32)(p), math.MaxUint8, (*coder).uint32) }
@@ -57,6 +58,7 @@ func (*Summary) kind() kind { return kindSummary }
 func (m *Summary) fields(c *coder) {
 	c.path(&m.Path)
 	c.seq(&m.Cursor)
-	list(c, &m.Owed, (*coder).seq)
+	c.rising(&m.Owed, anyNumber)
+	c.rising(&m.Excused, anyNumber)
 	c.require(len(m.Path) > 0)
 }

@@ -14,7 +14,7 @@ import (
 // read gets a new number, so that a mismatch fails in the handshake.
 const (
 	HostProtocol    = "perch-host/4"    // a host dials a reflector
-	PeerProtocol    = "perch-peer/3"    // a reflector dials another
+	PeerProtocol    = "perch-peer/4"    // a reflector dials another
 	ControlProtocol = "perch-control/4" // a reflector dials a control server
 )
 
@@ -66,6 +66,7 @@ const (
 	kindAnswer
 	kindExpiry
 	kindRoster
+	kindPorts
 )
 
 // Encode returns m's frame.
@@ -177,6 +178,8 @@ func (d *Decoder) blank(k kind) Message {
 		return new(Expiry)
 	case kindRoster:
 		return new(Roster)
+	case kindPorts:
+		return new(Ports)
 	}
 	return nil
 }

@@ -22,15 +22,16 @@ func samples() []Message {
 	placed := []route.Placement{{Key: key, Seq: 6, Host: 4000}}
 	vms := []route.VM{{Placement: placed[0], Port: 3}}
 	changes := []route.Change{{Seq: 4, Tenant: &tenant}, {Seq: 5, Host: &host}, {Seq: 6, Key: key, From: 1, To: 2, Port: 3, Effect: route.Remove}}
+	excuses := &Excuses{1, true, []route.Seq{2, route.MaxSeq}, []route.Seq{3}}
 	var routes Routes
 	routes.Add(route.Route{Key: key, Seq: route.MaxSeq, Host: route.MaxHost, State: route.Owed})
 	routes.Add(route.Route{Key: route.MaxKey, Seq: 1, State: route.Removed})
 	return []Message{
 		&Open{1, 2},
-		&Update{From: 1, To: 2, Snapshot: true, Confirm: true, Tenants: []route.Tenant{tenant, {ID: 1}}, Hosts: []route.Host{host, {ID: 1}}, Routes: routes},
+		&Update{From: 1, To: 2, Snapshot: true, Confirm: true, Tenants: []route.Tenant{tenant, {ID: 1}}, Hosts: []route.Host{host, {ID: 1}}, Routes: routes, Excuses: excuses},
 		&Notification{"why"},
 		&Keepalive{Cursor: 1, Due: 3, Intent: 2, Current: true},
-		&Progress{Cursor: 1, Settled: 2, Routes: 3, Digest: 1 << 63, Ready: true},
+		&Progress{Cursor: 1, Settled: 2, Routes: 3, Digest: 1 << 63, Ready: true, Excuses: 4, Hearsay: true},
 		&Assign{Through: 1, Greeting: true, Whole: true, Block: 2, VMs: []Assignment{{Key: key, Seq: 3, Action: Stop, Port: 2}}},
 		&Announce{Path: Path{1, 2}, Through: 3, Greeting: true, Block: 4, Routes: placed, Withdrawn: placed},
 		&Subscribe{true, 1},
@@ -39,11 +40,11 @@ func samples() []Message {
 		&Barrier{1},
 		&Confirmed{1, 2},
 		&Heard{Path{1}, 2, 3, 4, route.HostSet{6}, route.HostSet{2}},
-		&Summary{Path{1}, 2, []route.Seq{3}},
+		&Summary{Path{1}, 2, []route.Seq{3, 4}, []route.Seq{4}},
 		&Image{Seq: 6, Tenants: []route.Tenant{tenant}, Hosts: []route.Host{host}, Home: vms, Away: vms, History: changes},
 		&Changes{changes},
 		&Watch{1},
-		&Report{[]HostReport{{Host: 1, Gone: true, Cursor: 2, Settled: 3, Routes: 4}}},
+		&Report{[]HostReport{{Host: 1, Gone: true, Cursor: 2, Settled: 3, Routes: 4, Hearsay: true}}, []HostPorts{{1, Ports{[]route.Seq{2}}}}, excuses},
 		&Query{ID: 1, Host: 2, About: AboutTimeline, After: 3, Key: key, Due: 4, Soon: 5},
 		&Answer{ID: 1, Reached: true, Clock: 2, Ready: true, Feed: "reflector-1", Cursor: 3, Blocks: 4, Exceptions: 5, Markers: 6, Owed: 7,
 			Digest: 8, Malformed: 1, Foreign: 2, Up: route.HostSet{6}, VMs: placed, Tenants: []route.Tenant{tenant}, Hosts: []route.Host{host}, Routes: routes,
@@ -53,6 +54,7 @@ func samples() []Message {
 		&Expiry{1},
 		&Roster{roster.Roster{Version: 1, Controls: roster.Members{{Name: "c", ID: 2, Addr: "c:1", API: "c:2"}}, Reflectors: roster.Members{{Name: "r", ID: 3, Addr: "r:1", State: roster.Joining}},
 			RemovedControls: roster.Members{{Name: "d"}}, RemovedReflectors: roster.Members{{Name: "s"}}}},
+		&Ports{[]route.Seq{1, 300}},
 	}
 }
 

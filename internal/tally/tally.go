@@ -1,0 +1,178 @@
+// Package tally is what a control server concludes from the reflectors' reports:
+// who is up, and which changes have converged. None of it goes through the log,
+// so it needs no majority, and each server has its own.
+package tally
+
+import (
+	"iter"
+	"maps"
+
+	"github.com/kestrel-mobile/perch/internal/liveness"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// Tally knows each reflector's session as an R. It is not safe for concurrent use.
+type Tally[R comparable] struct {
+	registered []route.HostID
+	sources    map[R]*source
+	belief     liveness.Belief
+	informed   bool // a live session's verdicts are sound, so the belief is not just a memory
+
+	// progress is by host id: the best that a live reflector reported. It stays
+	// when the last one loses the host.
+	progress reports
+	// converged is the lowest Settled of the hosts that are not known to be down.
+	// If there are none it is MaxSeq, but only on the word of a sound reflector.
+	converged route.Seq
+
+	ports
+}
+
+// A source is what one reflector has said in its current session.
+type source struct {
+	verdicts *wire.Verdicts
+	hosts    reports
+	excused  wire.SeqSet                  // what its hosts may have left out of Settled
+	unwired  map[route.HostID][]route.Seq // by the hosts' own word
+}
+
+// reports is indexed by host id. An entry whose Host is zero is absent.
+type reports []wire.HostReport
+
+func (rs reports) get(h route.HostID) (wire.HostReport, bool) {
+	if int(h) >= len(rs) {
+		return wire.HostReport{}, false
+	}
+	return rs[h], rs[h].Host != 0 && !rs[h].Gone
+}
+
+func (rs *reports) put(r wire.HostReport) {
+	if missing := int(r.Host) + 1 - len(*rs); missing > 0 {
+		*rs = append(*rs, make(reports, missing)...)
+	}
+	(*rs)[r.Host] = r
+}
+
+// New returns a tally that has heard nothing.
+func New[R comparable]() *Tally[R] { return &Tally[R]{sources: map[R]*source{}} }
+
+// Register says which hosts there are.
+func (t *Tally[R]) Register(hosts []route.HostID) {
+	t.registered = hosts
+	t.conclude()
+}
+
+// Join begins a reflector's session.
+func (t *Tally[R]) Join(r R) { t.sources[r] = &source{unwired: map[route.HostID][]route.Seq{}} }
+
+// Leave ends it.
+func (t *Tally[R]) Leave(r R) {
+	delete(t.sources, r)
+	t.revise()
+	for _, h := range t.registered {
+		t.merge(h)
+	}
+	t.conclude()
+}
+
+// Judge takes a reflector's verdicts.
+func (t *Tally[R]) Judge(r R, verdicts *wire.Verdicts) {
+	t.sources[r].verdicts = verdicts
+	t.revise()
+	t.conclude()
+}
+
+// Report takes a reflector's report.
+func (t *Tally[R]) Report(r R, report *wire.Report) {
+	s := t.sources[r]
+	t.takePorts(s, report)
+	for _, h := range report.Hosts {
+		s.hosts.put(h)
+		t.merge(h.Host)
+	}
+	t.conclude()
+}
+
+func (t *Tally[R]) revise() {
+	var sound []*wire.Verdicts
+	for _, s := range t.sources {
+		if s.verdicts != nil && s.verdicts.Sound {
+			sound = append(sound, s.verdicts)
+		}
+	}
+	t.belief.Revise(sound, false)
+	t.informed = len(sound) > 0
+}
+
+func (t *Tally[R]) merge(h route.HostID) {
+	best, heard := t.Best(h)
+	if heard {
+		t.progress.put(best)
+	}
+	t.noteExcusing(h, heard)
+}
+
+func (t *Tally[R]) conclude() {
+	t.converged, t.unsure = route.MaxSeq, false
+	for _, h := range t.registered {
+		if !t.belief.Down(h) {
+			p, _ := t.progress.get(h)
+			t.converged, t.unsure = min(t.converged, p.Settled), t.unsure || t.lost.Has(h)
+		}
+	}
+	if t.converged == route.MaxSeq && !t.informed {
+		t.converged = 0
+	}
+}
+
+// Best returns the furthest that a live reflector has seen a host come. A report
+// that rests on hearsay counts only if there is no other.
+func (t *Tally[R]) Best(h route.HostID) (best wire.HostReport, heard bool) {
+	for _, s := range t.sources {
+		switch r, ok := s.hosts.get(h); {
+		case !ok:
+		case !heard || best.Hearsay && !r.Hearsay:
+			best, heard = r, true
+		case best.Hearsay == r.Hearsay:
+			settled := max(best.Settled, r.Settled)
+			if r.Cursor > best.Cursor {
+				best = r
+			}
+			best.Settled = settled
+		}
+	}
+	return best, heard
+}
+
+// Last is Best or, if no reflector hears the host now, what that last was.
+func (t *Tally[R]) Last(h route.HostID) wire.HostReport {
+	p, _ := t.progress.get(h)
+	return p
+}
+
+// Converged returns the seq up to which every host that is up has every change,
+// but for the routes of VMs that have no port.
+func (t *Tally[R]) Converged() route.Seq { return t.converged }
+
+// Registered returns the hosts that there are.
+func (t *Tally[R]) Registered() []route.HostID { return t.registered }
+
+// Up returns the hosts that were last said to be up. It is valid until the next change.
+func (t *Tally[R]) Up() route.HostSet { return t.belief.Up() }
+
+// Informed reports whether a sound reflector stands by Up now.
+func (t *Tally[R]) Informed() bool { return t.informed }
+
+// Down reports whether a host is known to be down now. An old verdict, with no
+// reflector left to stand by it, is no reason to refuse a write.
+func (t *Tally[R]) Down(h route.HostID) bool { return t.informed && t.belief.Down(h) }
+
+// Reflectors yields the live sessions.
+func (t *Tally[R]) Reflectors() iter.Seq[R] { return maps.Keys(t.sources) }
+
+// Hears reports whether a reflector has a session with a host.
+func (t *Tally[R]) Hears(r R, h route.HostID) bool {
+	_, ok := t.sources[r].hosts.get(h)
+	return ok
+}
