@@ -174,6 +174,9 @@ func (w *world) checkConverged() {
 			w.failf("%s is not ready", h.name)
 		}
 		for _, a := range w.truth.addresses {
+			if w.undue(a) {
+				continue
+			}
 			want := a.history[len(a.history)-1]
 			path, d := w.follow(h, a)
 			delivered := d.Result == probe.Delivered

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/speaker"
+	"github.com/kestrel-mobile/perch/internal/tally"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
@@ -37,6 +38,9 @@ type control struct {
 	state   *intent.State
 	applied int
 	streams []*stream
+
+	tally *tally.Tally[*end]
+	heard route.HostSet // those that it has been told have ports
 }
 
 type stream struct {
@@ -47,6 +51,8 @@ type stream struct {
 
 func (c *control) boot() {
 	c.state, c.applied, c.streams = intent.New(), 0, nil
+	c.tally, c.heard = tally.New[*end](), nil
+	c.tally.Register(c.truth.state.HostIDs()) // a server answers no wait before it has caught up
 	c.every(wire.ControlKeepalive, func() {
 		c.follow()
 		for _, s := range c.streams {
@@ -107,7 +113,11 @@ func (c *control) sendImage(s *stream) {
 }
 
 func (c *control) accept(e *end) handler {
-	return handler{ended: func() {}, receive: func(m wire.Message, _ []byte) {
+	c.tally.Join(e)
+	return handler{ended: func() { c.tally.Leave(e); c.checkWaits() }, receive: func(m wire.Message, _ []byte) {
+		if c.arrivals != nil {
+			c.count(e, m)
+		}
 		switch m := m.(type) {
 		case *wire.Open:
 			s := &stream{end: e, sent: m.Cursor}
@@ -207,6 +217,7 @@ type host struct {
 	id      route.HostID
 	table   *fib.Table
 	speaker *speaker.Speaker
+	kernel  *kernel // nil for a stand-in
 
 	removed bool
 	touched bool              // by a fault, ever
@@ -216,7 +227,11 @@ type host struct {
 func (h *host) boot() {
 	h.table = fib.New(h.id, h.Uint64())
 	h.speaker = speaker.New(h.id, h.table, h.listed())
-	h.every(liveness.Keepalive, func() { h.speaker.Tick(h.now) })
+	if h.kernel != nil {
+		h.kernel.busy = false
+		h.speaker.Defer()
+	}
+	h.every(liveness.Keepalive, func() { h.speaker.Tick(h.now); h.program() })
 	h.follow()
 }
 
@@ -241,6 +256,7 @@ func (h *host) serve(reflector uint32, e *end) handler {
 			h.failf("%s: %v", h.name, err)
 		}
 		h.checkHost(h, m)
+		h.program()
 		if members := h.speaker.Roster(); members.Version > h.listed().Version {
 			h.rosters = append(h.rosters, members)
 			h.later(h.delay(), h.follow)
@@ -269,10 +285,14 @@ type announcer struct {
 
 func (a announcer) Queue(frame []byte) {
 	m, _ := new(wire.Decoder).Decode(frame)
-	if m, ok := m.(*wire.Announce); ok {
+	switch m := m.(type) {
+	case *wire.Announce:
 		for _, p := range m.Routes {
 			a.host.truth.announced[p] = true
+			a.host.checkAnnounced(p)
 		}
+	case *wire.Refresh:
+		a.host.refreshes++
 	}
 	a.end.Queue(frame)
 }

@@ -113,6 +113,9 @@ func (w *world) checkConnected() {
 			continue
 		}
 		for _, a := range w.truth.addresses {
+			if w.undue(a) {
+				continue
+			}
 			want := a.history[len(a.history)-1]
 			path, d := w.follow(h, a)
 			delivered := d.Result == probe.Delivered

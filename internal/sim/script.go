@@ -38,6 +38,16 @@ func (w *world) play() {
 		}
 	}
 
+	w.heal()
+	w.checkConverged()
+
+	if w.IntN(4) == 0 {
+		w.killForGood(w.hosts[hosts-1])
+	}
+}
+
+// heal ends every fault, and gives the cluster the time that it is promised.
+func (w *world) heal() {
 	w.logf("all is healed")
 	w.slowest = time.Millisecond
 	clear(w.cuts)
@@ -51,11 +61,6 @@ func (w *world) play() {
 		w.rescue(h)
 	}
 	w.run(thaw + convergeWithin)
-	w.checkConverged()
-
-	if w.IntN(4) == 0 {
-		w.killForGood(w.hosts[hosts-1])
-	}
 }
 
 func (w *world) setUp() {
@@ -107,7 +112,9 @@ func (w *world) commit(op api.Op) { w.agree(intent.Command{Ops: []intent.Op{{Op:
 func (w *world) agree(cmd intent.Command) {
 	cmd.At, cmd.ShareBits = epoch.Add(w.now), 4
 	for _, c := range w.truth.commit(cmd) {
-		w.logf("committed %v", c)
+		if w.logf("committed %v", c); w.arrivals != nil {
+			w.hypervise(c)
+		}
 	}
 	for _, c := range w.controls {
 		if c.running {

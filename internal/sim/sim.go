@@ -10,6 +10,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"time"
+
+	"github.com/kestrel-mobile/perch/internal/route"
 )
 
 const hosts = 6
@@ -33,6 +35,12 @@ type world struct {
 
 	cuts    map[[2]*node]bool // from, to
 	slowest time.Duration     // of a message, for now
+
+	// If hosts have kernels:
+	arrivals      map[route.Key]*arrival // of the running VMs; nil if they have none
+	portDelay     func() (delay time.Duration, comes bool)
+	slowestKernel time.Duration
+	refreshes     int // that hosts have sent
 
 	truth truth
 }
