@@ -7,7 +7,6 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/intent"
-	"github.com/kestrel-mobile/perch/internal/route"
 )
 
 // write saves ops, and returns their results and the status of the whole. Those
@@ -61,22 +60,10 @@ func (s *server) writePermitted(ctx context.Context, requested []api.Op, wait bo
 
 	s.outlet.await(ctx, reply.Seq)
 	isSaved := func(r api.Result) bool { return r.Problem == nil }
-	if wait && slices.ContainsFunc(reply.Results, isSaved) && !(s.fleet.await(ctx, reply.Seq) && s.fleet.awaitPorts(ctx, s.placements(requested, reply.Results))) {
+	if wait && slices.ContainsFunc(reply.Results, isSaved) && !s.converge(ctx, requested, reply) {
 		return reply.Results, http.StatusAccepted, nil
 	}
 	return reply.Results, http.StatusOK, nil
-}
-
-// placements returns the hosts and seqs of the starts and moves that were saved.
-func (s *server) placements(ops []api.Op, results []api.Result) (placed []route.Placement) {
-	s.machine.read(func(state *intent.State) {
-		for i, r := range results {
-			if r.VM != nil && ops[i].Verb != api.Stop {
-				placed = append(placed, route.Placement{Seq: route.Seq(r.VM.Seq), Host: state.HostID(r.VM.Host)})
-			}
-		}
-	})
-	return placed
 }
 
 // commit puts admitted ops through the log as one command.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -8,9 +9,11 @@ import (
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
-type mute struct{ reflector }
+type mute struct{ _ int } // with a size, so that no two are equal
 
-func (*mute) name() string { return "mute" }
+func (*mute) name() string                                 { return "mute" }
+func (*mute) send(wire.Message)                            {}
+func (*mute) ask(context.Context, wire.Query) *wire.Answer { return nil }
 
 func TestConvergedSeq(t *testing.T) {
 	f, a, b := newFleet(), new(mute), new(mute)

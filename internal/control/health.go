@@ -63,7 +63,7 @@ func (s *server) examine() api.Health {
 			facts.Joining = append(facts.Joining, member.Name)
 		}
 	}
-	facts.Status = s.status()
+	facts.Status, facts.MissingPorts = s.status(), s.missingPorts(c.due)
 	return diagnosis.Health(facts)
 }
 
@@ -105,9 +105,9 @@ func (s *server) withVMs(hosts []diagnosis.Host) []diagnosis.Host {
 	if len(down) == 0 {
 		return hosts
 	}
-	var placements iter.Seq[route.Placement]
+	var placements iter.Seq2[string, route.VM]
 	s.machine.read(func(state *intent.State) { placements = state.Placements() })
-	for p := range placements {
+	for _, p := range placements {
 		if h := down[p.Host]; h != nil {
 			h.VMs++
 		}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"errors"
 	"io"
 	"log/slog"
@@ -121,6 +122,18 @@ func (m *machine) nextChange() <-chan struct{} {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.changed.wait()
+}
+
+// await reports whether this server came to have a seq before ctx ended.
+func (m *machine) await(ctx context.Context, seq route.Seq) bool {
+	for changed := m.nextChange(); m.seq() < seq; changed = m.nextChange() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
 }
 
 // A signal wakes every goroutine that waits for it. Its owner's lock guards it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/VictoriaMetrics/metrics"
 	"github.com/danielgtaylor/huma/v2"
@@ -77,6 +78,7 @@ func (m *meters) Metrics() *monitor.Page {
 	p.Gauge("perch_reflectors_heard", "Reflectors that have a session with this server.", float64(len(status.Reflectors)))
 	p.Gauge("perch_tenants", "Tenants.", float64(counts.Tenants))
 	p.Gauge("perch_vms", "VMs that run.", float64(counts.VMs))
+	p.Gauge("perch_ports_missing", "VMs placed over 3 s ago whose hosts have no port for them.", float64(s.fleet.countUnwired(s.ages.due(time.Now()))))
 	p.Gauge("perch_markers", "Addresses that stay hidden since their VM stopped.", float64(counts.Markers))
 	p.Gauge("perch_idempotency_keys", "Writes whose answers are kept for a repeat.", float64(counts.Keys))
 	p.Gauge("perch_unconfirmed_changes", "Changes that the fleet has yet to confirm.", float64(unconfirmed))

@@ -68,6 +68,10 @@ func (s *server) getTrace(ctx context.Context, in *getTrace) (*found[api.Trace],
 	path.Intent = t.entry(s.name, &wire.Answer{Cursor: seq, Entry: &wire.Entry{Route: at.Route, Down: at.VM != "" && s.fleet.down(at.Route.Host)}})
 	path.Intent.Seq, path.Intent.Agrees = max(path.Intent.Seq, uint64(at.Placed)), true
 
+	if _, unwired := slices.BinarySearch(s.fleet.unwired()[at.Route.Host], at.Placed); unwired && at.VM != "" {
+		path.MissingPort = at.Port.Name()
+	}
+
 	var noSocket error
 	var asking sync.WaitGroup
 	asking.Go(func() { path.Reflectors = t.askReflectors(ctx) })

@@ -23,6 +23,8 @@ type Cluster struct {
 	Joining    []string // members that do not count yet, and are in neither list
 	Hosts      []Host   // in order of id
 
+	MissingPorts []MissingPort // of VMs placed longer ago than Promise
+
 	Now  time.Time
 	Soon time.Time // a certificate that ends before this should have been renewed
 }
@@ -53,6 +55,7 @@ func Health(c Cluster) api.Health {
 	r.joining(c)
 	r.links(c)
 	r.hosts(c)
+	r.missingPorts(c.MissingPorts)
 	r.certificates(c)
 	r.redundancy(c)
 

@@ -66,6 +66,7 @@ func TestTrace(t *testing.T) {
 		"an old change":      {func(p *Path) { p.Source = old }, api.Reachable, "behind", ""},
 		"a move meanwhile":   {func(p *Path) { p.Source, p.Changed = old, true }, api.Unknown, "changing", ""},
 		"a stale server":     {func(p *Path) { p.Source.Seq, p.Source.Cursor = 11, 11 }, api.Reachable, "", "unconfirmed"},
+		"no port":            {func(p *Path) { p.MissingPort, p.Source.Kind, p.Probe = "perch-1", api.Owed, endsOn("no route") }, api.Unreachable, "port_missing", ""},
 		"a host is starting": {func(p *Path) { p.Probe = endsOn("not ready") }, api.Unreachable, "not_ready", ""},
 		"a wrong belief":     {func(p *Path) { p.Source.HostDown, p.Probe = true, endsOn("no route") }, api.Unreachable, "believed_down", ""},
 		"the wrong host":     {func(p *Path) { p.Probe = endsOn("delivered") }, api.Unreachable, "not_delivered", ""},

@@ -11,9 +11,10 @@ import (
 // Path is the facts about one address. Its Trace lacks only the judgement.
 type Path struct {
 	api.Trace
-	Due        uint64 // a change up to this seq is older than Promise
-	Changed    bool   // the intent changed while the facts were gathered
-	SourceDown bool
+	Due         uint64 // a change up to this seq is older than Promise
+	Changed     bool   // the intent changed while the facts were gathered
+	SourceDown  bool
+	MissingPort string // its name, if the VM's host says that it has none
 }
 
 // Trace judges a path.
@@ -54,6 +55,8 @@ func (r *report) intent(p Path) {
 	case p.Intent.HostDown:
 		r.problem("host_down", fmt.Sprintf("%s, where the VM should run, is down", host),
 			fmt.Sprintf("Check that perch-host runs there and reaches the reflectors, or move the VM: 'perch vm move %s/%s HOST'.", p.Tenant, p.VM), host)
+	case p.MissingPort != "":
+		r.missingPorts([]MissingPort{{p.Tenant, p.VM, p.MissingPort, host}})
 	}
 	if p.SourceDown && (p.From != p.Intent.Host || p.VM == "") {
 		r.problem("host_down", p.From+" is down: it hears of no changes, and no host sends it replies",
@@ -69,7 +72,7 @@ func (r *report) owed(p Path) {
 			waiting = append(waiting, e.Node)
 		}
 	}
-	if host := p.Intent.Host; len(waiting) > 0 && !p.Intent.HostDown {
+	if host := p.Intent.Host; len(waiting) > 0 && !p.Intent.HostDown && p.MissingPort == "" {
 		r.problem("routes_owed", fmt.Sprintf("%s has not announced the VM to %s, so its route drops packets", host, list(waiting)),
 			fmt.Sprintf("If this lasts 3 s, check the log of %s and its links to the reflectors.", host), append(waiting, host)...)
 	}
@@ -117,7 +120,7 @@ func (r *report) probe(p Path) (verdict string) {
 		return api.Unknown
 	}
 	switch last := p.Probe.Hops[len(p.Probe.Hops)-1]; {
-	case p.Probe.Result == probe.Delivered.String() && p.VM != "" && last.Host == p.Intent.Host:
+	case p.Probe.Result == probe.Delivered.String() && p.VM != "" && p.MissingPort == "" && last.Host == p.Intent.Host:
 		return api.Reachable
 	case p.Probe.Result == probe.NotReady.String():
 		r.problem("not_ready", last.Host+" has started, and drops packets until it has caught up",

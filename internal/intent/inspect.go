@@ -18,12 +18,12 @@ func (s *State) Registrations() []api.Registration {
 	return all
 }
 
-// Placements returns the running VMs as they are now. The state may change
-// while they are read.
-func (s *State) Placements() iter.Seq[route.Placement] {
+// Placements returns the running VMs as they are now, with their names. The state
+// may change while they are read.
+func (s *State) Placements() iter.Seq2[string, route.VM] {
 	vms := s.vms.Clone()
-	return func(yield func(route.Placement) bool) {
-		vms.Ascend(func(v vm) bool { return yield(v.Placement) })
+	return func(yield func(string, route.VM) bool) {
+		vms.Ascend(func(v vm) bool { return yield(v.name, v.VM) })
 	}
 }
 
@@ -31,8 +31,9 @@ func (s *State) Placements() iter.Seq[route.Placement] {
 type Location struct {
 	Key     route.Key
 	Address netip.Addr
-	VM      string      // empty if none has the address
-	Placed  route.Seq   // the VM's last change
+	VM      string    // empty if none has the address
+	Placed  route.Seq // the VM's last change
+	Port    route.Port
 	Route   route.Route // what tables should lead to; with seq zero it is a block
 }
 
@@ -69,7 +70,7 @@ func (s *State) Locate(tenant, nameOrAddress string) (Location, *api.Problem) {
 
 // locate takes a VM, or only its key if there is none.
 func (s *State) locate(t *tenant, v vm) Location {
-	at := Location{Key: v.Key, Address: t.Addr(v.Key), VM: v.name, Placed: v.Seq, Route: route.Route{Key: v.Key}}
+	at := Location{Key: v.Key, Address: t.Addr(v.Key), VM: v.name, Placed: v.Seq, Port: v.Port, Route: route.Route{Key: v.Key}}
 	for _, i := range s.hostByName {
 		if atHome(t.Tenant, v.Key, s.hosts[i].Host) {
 			at.Route.Host = s.hosts[i].ID

@@ -1,0 +1,59 @@
+package control
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+func (r *rig) converges(op api.Op, seq route.Seq) bool {
+	ctx, cancel := context.WithTimeout(r.Context(), 50*time.Millisecond)
+	defer cancel()
+	vm := &api.Change{VM: api.VM{Host: op.Host, Seq: uint64(seq)}}
+	return r.converge(ctx, []api.Op{op}, intent.Reply{Seq: seq, Results: []api.Result{{VM: vm}}})
+}
+
+func TestAMissingPortIsSeenAndHoldsUpOnlyItsOwnWait(t *testing.T) {
+	r, from := newRig(t, time.Hour), new(mute)
+	start := api.Op{Verb: api.Start, Host: "host-1"}
+	r.curl("POST /v1/tenants/blue/vms", `{"name": "web", "host": "host-1"}`) // seq 4
+	r.curl("POST /v1/tenants/blue/vms", `{"name": "db", "host": "host-1"}`)
+	report := settled(5, 1, 2)
+	report.Ports = []wire.HostPorts{{Host: 1, Ports: wire.Ports{Unwired: []route.Seq{4}}}, {Host: 2, Ports: wire.Ports{Unwired: []route.Seq{5}}}}
+	r.fleet.join(from)
+	r.fleet.judge(from, verdicts(1, 2))
+	r.fleet.report(from, report)
+
+	if r.converges(start, 4) || !r.converges(start, 5) {
+		t.Error("only web should wait: what host-2 says of db means nothing")
+	}
+	if missing := r.missingPorts(5); len(missing) != 1 || missing[0].VM != "web" || missing[0].Port != route.Port(4).Name() {
+		t.Errorf("missing: %+v", missing)
+	}
+	want := "port " + route.Port(4).Name() + " has not appeared on host-1"
+	if w := r.curl("GET /v1/trace?tenant=blue&address=web", ""); w.Code != http.StatusOK || !strings.Contains(w.Body.String(), want) {
+		t.Errorf("the trace does not say %q: %s", want, w.Body)
+	}
+
+	time.AfterFunc(10*time.Millisecond, func() { r.fleet.report(from, &wire.Report{Ports: []wire.HostPorts{{Host: 1}}}) })
+	if !r.fleet.awaitPorts(t.Context(), []route.Placement{{Host: 1, Seq: 4}}) {
+		t.Error("the port's arrival did not end the wait")
+	}
+}
+
+func TestAServerThatLacksAChangeDoesNotCallItConverged(t *testing.T) {
+	r, from := newRig(t, time.Hour), new(mute)
+	r.fleet.register(nil) // as before it has read its log
+	r.fleet.join(from)
+	r.fleet.judge(from, verdicts(1, 2))
+	if r.converges(api.Op{Verb: api.Stop}, 100) {
+		t.Error("no host has reported")
+	}
+}
