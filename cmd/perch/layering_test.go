@@ -15,7 +15,7 @@ var layers = [][]string{
 	{"api", "probe"},
 	{"internal/route", "internal/roster", "internal/wire"},
 	pure,
-	{"internal/pki", "internal/node", "internal/listen", "internal/settings", "internal/monitor", "internal/session", "internal/renew", "internal/disk", "internal/link", "internal/store", "internal/witness", "internal/dataplane"},
+	{"internal/pki", "internal/node", "internal/listen", "internal/settings", "internal/monitor", "internal/session", "internal/renew", "internal/disk", "internal/link", "internal/store", "internal/witness", "internal/kernel", "internal/dataplane"},
 	{"internal/backup", "internal/control", "internal/console", "internal/reflector", "internal/host", "internal/sim"},
 	outside,
 	{"cmd", "internal/enrol", "bench", "deploy", "internal/planted"},

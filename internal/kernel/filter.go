@@ -1,0 +1,116 @@
+package kernel
+
+import (
+	"cmp"
+	"errors"
+	"reflect"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"github.com/mdlayher/netlink"
+)
+
+// filter is our connection to nftables. It lasts, as closing one after a change
+// waits for the kernel's readers, and as the watch knows our changes by its id.
+type filter struct {
+	*socket
+	nft *nftables.Conn
+}
+
+func dialFilter() (*filter, error) {
+	f := new(filter)
+	var err error
+	f.nft, err = nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(conn *netlink.Conn) (err error) {
+		f.socket, err = adopt(conn)
+		return err
+	}))
+	return f, err
+}
+
+// commit does all that was asked of f.nft, or none of it. When the kernel refuses
+// a transaction as a whole, the library miscounts the answers: it would wait for
+// ever, or take one that is left over for the answer to the next request.
+func (f *filter) commit() error {
+	err := cmp.Or(f.SetReadDeadline(time.Now().Add(5*time.Second)), f.nft.Flush(), f.SetReadDeadline(time.Time{}))
+	return cmp.Or(err, f.call(func(fd int) error { return f.drain(fd, func(syscall.NetlinkMessage) {}) }))
+}
+
+func (k *Kernel) ensureFilter() (changed bool, err error) {
+	for _, t := range ruleset(k.Listen) {
+		chains, err := k.filter.chains(t)
+		if err == nil && !k.filter.intact(t, chains) {
+			changed, err = true, k.filter.rewrite(t, chains)
+		}
+		if err != nil {
+			return changed, about("rules", err)
+		}
+	}
+	return changed, nil
+}
+
+// rewrite replaces a table's chains in one transaction and keeps its sets, so new
+// rules after an upgrade cost no packet.
+func (f *filter) rewrite(t table, old []*nftables.Chain) error {
+	f.nft.FlushTable(f.nft.AddTable(t.Table))
+	for _, c := range old {
+		f.nft.DelChain(c)
+	}
+	if cmp.Or(f.fill(t), f.commit()) == nil {
+		return nil
+	}
+	f.erase(t.Table) // something in it is in the way, such as a set of another type
+	return cmp.Or(f.fill(t), f.commit())
+}
+
+// erase adds a table first, so that it is no error if there is none.
+func (f *filter) erase(t *nftables.Table) { f.nft.DelTable(f.nft.AddTable(t)) }
+
+func (f *filter) fill(t table) (err error) {
+	f.nft.AddTable(t.Table)
+	for _, set := range t.sets {
+		set := *set
+		set.Table = t.Table
+		err = errors.Join(err, f.nft.AddSet(&set, nil))
+	}
+	for _, c := range t.chains {
+		c.Table = t.Table
+		f.nft.AddChain(&c.Chain)
+	}
+	for _, c := range t.chains {
+		for _, line := range c.lines {
+			line.Table, line.Chain = t.Table, &c.Chain
+			f.nft.AddRule(&line)
+		}
+	}
+	return err
+}
+
+func (f *filter) chains(t table) ([]*nftables.Chain, error) {
+	chains, err := f.nft.ListChainsOfTableFamily(t.Family)
+	return slices.DeleteFunc(chains, func(c *nftables.Chain) bool { return c.Table.Name != t.Name }), err
+}
+
+// intact reports whether the kernel has t, rule for rule. The sets must be there if the rules are.
+func (f *filter) intact(t table, chains []*nftables.Chain) bool {
+	listed, err := f.nft.ListTableOfFamily(t.Name, t.Family)
+	if err != nil || listed.Flags != 0 { // a flag can make a table dormant
+		return false
+	}
+	return slices.EqualFunc(chains, t.chains, func(got *nftables.Chain, want chain) bool {
+		want.Table = got.Table
+		lines, err := f.nft.GetRules(t.Table, got)
+		return err == nil && reflect.DeepEqual(*got, want.Chain) && slices.EqualFunc(lines, want.lines, sameLine)
+	})
+}
+
+func sameLine(got *nftables.Rule, want nftables.Rule) bool {
+	return slices.EqualFunc(got.Exprs, want.Exprs, func(got, want expr.Any) bool {
+		if _, counts := got.(*expr.Counter); counts {
+			got = &expr.Counter{}
+		}
+		return reflect.DeepEqual(got, want)
+	})
+}

@@ -1,0 +1,192 @@
+package kernel
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-mobile/perch/internal/mirror"
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+// reading is what the kernel has, on its way to becoming a mirror.State.
+type reading struct {
+	*mirror.State
+
+	devices    map[int32]device
+	addresses  map[netip.Addr][]int32 // the host's, and the devices that have each
+	neighbours map[neighbour]bool     // the permanent ones
+
+	// These hold parts of wirings. Each wiring takes its own out, and the rest are scraps.
+	senders     map[sender]bool
+	deadEnds    map[rule]bool
+	portEntries map[entry]bool
+
+	// scraps remove what is ours but has no name in State, so that no step could.
+	scraps   []request
+	findings map[finding]bool
+}
+
+// finding is something that only an operator can put right.
+type finding struct{ problem, detail string }
+
+// Read returns all that is ours in the kernel, and logs what is in its way. After
+// Setup it also removes scraps, such as the half of a wiring whose rule was deleted.
+func (k *Kernel) Read() (*mirror.State, error) {
+	r, err := k.read()
+	if err == nil && k.inCharge && r.littered() {
+		if err = k.sweep(r); err == nil {
+			r, err = k.read() // Linux deletes the first rule that has all that a scrap has
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("reading the kernel: %w", err)
+	}
+	for f := range r.findings {
+		if !k.reported[f] {
+			k.Logger.Warn(f.problem, "detail", f.detail)
+		}
+	}
+	k.reported, k.littered = r.findings, r.littered()
+	return r.State, nil
+}
+
+func (r *reading) littered() bool { return len(r.senders) > 0 || len(r.leftovers()) > 0 }
+
+func (k *Kernel) sweep(r *reading) error {
+	for s := range r.senders {
+		if err := k.filter.bar(s); err != nil {
+			return err
+		}
+	}
+	return k.routing.do(r.leftovers()...)
+}
+
+// leftovers removes the scraps, and the rules and routes that no wiring claimed.
+func (r *reading) leftovers() []request {
+	requests := r.scraps
+	for e := range r.portEntries {
+		requests = append(requests, e.remove())
+	}
+	for end := range r.deadEnds {
+		requests = append(requests, end.remove())
+	}
+	return requests
+}
+
+func (k *Kernel) read() (r *reading, err error) {
+	r = &reading{
+		State:     mirror.NewState(),
+		addresses: map[netip.Addr][]int32{}, neighbours: map[neighbour]bool{},
+		deadEnds: map[rule]bool{}, portEntries: map[entry]bool{}, findings: map[finding]bool{},
+	}
+	if err := k.readDevices(r); err != nil {
+		return nil, err
+	}
+	if r.senders, err = k.filter.senders(); err != nil {
+		return nil, err
+	}
+	if r.Peers, err = k.filter.peers(); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(k.readRules(r), k.readRoutes(r)); err != nil {
+		return nil, err
+	}
+	r.claimParts()
+	return r, nil
+}
+
+func (k *Kernel) readDevices(r *reading) (err error) {
+	if r.devices, err = k.routing.devices(); err != nil {
+		return err
+	}
+	for _, d := range r.devices {
+		if p, ok := d.port(); ok {
+			r.Ports[p] = d.usable()
+		} else if d.name == Tunnel && d.isTunnel() {
+			k.tunnel = d.index
+		}
+	}
+	return cmp.Or(
+		k.routing.dump(unix.RTM_GETADDR, ipv4Header(unix.SizeofIfAddrmsg), func(b []byte) {
+			addr, index := parseAddress(b)
+			r.addresses[addr] = append(r.addresses[addr], index)
+		}),
+		k.routing.dump(unix.RTM_GETNEIGH, ipv4Header(unix.SizeofNdMsg), func(b []byte) {
+			if n, permanent := parseNeighbour(b); permanent {
+				r.neighbours[n] = true
+			}
+		}))
+}
+
+func (k *Kernel) readRules(r *reading) error {
+	rules, err := k.routing.rules()
+	for _, l := range rules {
+		tenant, toTenant := tenantOf(l.table)
+		p, forPort := route.PortNamed(l.iif)
+		w := mirror.Wiring{Port: p, Tenant: tenant, Addr: l.from}
+		switch {
+		case !l.ours && (toTenant || forPort || l.iif == Tunnel):
+			r.findings[finding{"a rule that is not Perch's names a table or a device of Perch's, and may misdirect packets: delete it", l.String()}] = true
+		case !l.ours:
+		case l.plain && (l.rule == gatewayRule || l.rule == tunnelDeadEnd):
+		case l.plain && toTenant && l.rule == tenantRule(tenant):
+			r.Tenants[tenant] = true
+		case l.plain && toTenant && forPort && w.Addr.IsValid() && l.rule == portRule(w):
+			r.Wirings[w] = false
+		case l.plain && forPort && l.rule == deadEnd(l.iif):
+			r.deadEnds[l.rule] = true
+		default:
+			r.scraps = append(r.scraps, l.remove())
+		}
+	}
+	return err
+}
+
+func (k *Kernel) readRoutes(r *reading) error {
+	var kept []netip.Addr
+	for addr := range r.addresses {
+		if addr != Gateway && k.tunnel != 0 && k.keptByHost(addr) {
+			kept = append(kept, addr)
+		}
+	}
+	k.taken = make(map[place]bool)
+	return k.routing.entries(func(e entry) {
+		switch named, ok := e.named(); {
+		case e.protocol != ours:
+			k.taken[e.place] = true
+			r.findings[finding{"a route that is not Perch's is in a tenant's table, and may misdirect packets: delete it", e.String()}] = true
+		case e.metric == portMetric:
+			r.portEntries[e] = true
+		case !ok:
+			r.scraps = append(r.scraps, e.remove())
+		default:
+			r.Routes[named] = e == k.entryOf(named)
+			if i := slices.IndexFunc(kept, e.prefix.Contains); i >= 0 {
+				r.findings[finding{"VMs on this host cannot reach an address of their tenant's, as the host has it too: " + moveLocalRule,
+					fmt.Sprintf("%v of tenant %d", kept[i], named.Tenant)}] = true
+			}
+		}
+	})
+}
+
+// claimParts finds out which wirings are whole. A wiring is known by its rule.
+func (r *reading) claimParts() {
+	named := make(map[string]device)
+	for _, d := range r.devices {
+		named[d.name] = d
+	}
+	for w := range r.Wirings {
+		d := named[w.Port.Name()]
+		end, toVM := deadEnd(w.Port.Name()), portEntry(w, d.index)
+		r.Wirings[w] = d.usable() && d.dressed() && slices.Contains(r.addresses[Gateway], d.index) &&
+			r.neighbours[neighbour{d.index, w.Addr, string(w.Port.MAC())}] &&
+			r.senders[senderOf(w)] && r.deadEnds[end] && r.portEntries[toVM]
+		delete(r.senders, senderOf(w))
+		delete(r.deadEnds, end)
+		delete(r.portEntries, toVM)
+	}
+}

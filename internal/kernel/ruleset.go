@@ -1,0 +1,98 @@
+package kernel
+
+import (
+	"net/netip"
+
+	"github.com/google/nftables"
+	"golang.org/x/sys/unix"
+)
+
+// The filter's three tables have one name.
+const tableName = "perch"
+
+var (
+	ipTable  = &nftables.Table{Name: tableName, Family: nftables.TableFamilyIPv4}
+	ip6Table = &nftables.Table{Name: tableName, Family: nftables.TableFamilyIPv6}
+	arpTable = &nftables.Table{Name: tableName, Family: nftables.TableFamilyARP}
+
+	portAndAddr = nftables.MustConcatSetType(nftables.TypeIFName, nftables.TypeIPAddr)
+	addrAndMark = nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeMark)
+
+	// wired holds each wired port with its VM's address. A table can see only its own sets, so there are two.
+	wired    = &nftables.Set{ID: 1, Table: ipTable, Name: "wired", KeyType: portAndAddr}
+	wiredARP = &nftables.Set{ID: 2, Table: arpTable, Name: "wired", KeyType: portAndAddr}
+	// peers maps the address of every other host to its id, and origins holds the same pairs as keys.
+	peers   = &nftables.Set{ID: 3, Table: ipTable, Name: "peers", KeyType: nftables.TypeIPAddr, IsMap: true, DataType: nftables.TypeMark}
+	origins = &nftables.Set{ID: 4, Table: ipTable, Name: "origins", KeyType: addrAndMark}
+)
+
+const (
+	first = -450 // before connection tracking puts fragments together
+	last  = 450  // after whatever else may set a mark
+)
+
+// ruleset is the whole filter. It knows ports by the start of their names, so
+// one is closed from the moment that it appears, with or without an agent.
+//
+// A packet's mark says whether it may be relayed. It is the id of the host that
+// sent it, or zero if it has been relayed once, or began here.
+func ruleset(self netip.AddrPort) []table {
+	toTunnel := all(isUDP, is(destinationPort, port(self.Port())))
+	return []table{{ipTable, []*nftables.Set{wired, peers, origins}, []chain{
+		hooked("prerouting", unix.NF_INET_PRE_ROUTING, first,
+			line("", fromPort, goTo("from-port")),
+			line("", fromTunnel, goTo("tenant")),
+			line("tenants' flows would fill the host's table of connections", toTunnel, is(destination, self.Addr().AsSlice()), notFragment, notrack)),
+		plain("from-port",
+			line("not wired, or not from the VM's address", lacks(wired, inputName, source), drop),
+			line("to itself, which would cause an ICMP redirect", holds(wired, inputName, destination), drop),
+			line("too big for any route, which would cause an ICMP error", above(length, port(routeMTU)), drop),
+			line("", clearMark, goTo("tenant"))),
+		plain("tenant",
+			line("would expire here, and cause an ICMP error", below(ttl, []byte{2}), drop),
+			line("IP options would show the host's addresses", hasOptions, drop),
+			line("the host would put fragments together before it dropped them", isFragment, notUnicast, drop),
+			line("tenants with the same addresses must not share connections or fragments", notrack)),
+
+		hooked("input", unix.NF_INET_LOCAL_IN, last,
+			line("a VM must not reach the host", fromPort, drop),
+			line("a VM must not reach the host", fromTunnel, drop),
+			line("", toTunnel, goTo("from-peer"))),
+		plain("from-peer",
+			line("", isUDP, isNot(sourcePort, port(relayPort)), markBy(peers, source), accept),
+			line("relayed once already", markBy(peers, source), clearMark, accept),
+			line("not from a host of the fleet", drop)),
+
+		hooked("forward", unix.NF_INET_FORWARD, first,
+			line("", toPort, goTo("inside")),
+			line("", intoTunnel, goTo("inside")),
+			line("a VM must not reach the underlay", fromPort, drop),
+			line("a VM must not reach the underlay", fromTunnel, drop)),
+		plain("inside",
+			line("", fromPort, accept),
+			line("the underlay must not reach a VM", isNot(inputName, name(Tunnel)), drop),
+			line("a packet is relayed at most once", intoTunnel, unmarked, drop)),
+
+		hooked("output", unix.NF_INET_LOCAL_OUT, first,
+			line("the host must not reach a VM", toPort, drop),
+			line("the host must not reach a VM", intoTunnel, drop),
+			line("", toTunnel, is(source, self.Addr().AsSlice()), notrack, goTo("to-peer"))),
+		plain("to-peer",
+			line("", unmarked, accept),
+			line("a packet is never relayed to where it began", holds(origins, destination, mark), drop),
+			line("tells the next host not to relay", isUDP, setSourcePort(relayPort), clearMark)),
+	}}, {ip6Table, nil, []chain{
+		hooked("prerouting", unix.NF_INET_PRE_ROUTING, first,
+			line("tenants have no IPv6", fromPort, drop),
+			line("tenants have no IPv6", fromTunnel, drop)),
+		hooked("input", unix.NF_INET_LOCAL_IN, last,
+			line("the tunnel also listens on IPv6, where no host of the fleet is", toTunnel, drop)),
+		hooked("postrouting", unix.NF_INET_POST_ROUTING, first,
+			line("tenants have no IPv6", toPort, drop),
+			line("tenants have no IPv6", intoTunnel, drop)),
+	}}, {arpTable, []*nftables.Set{wiredARP}, []chain{
+		hooked("input", arpIn, first,
+			line("", fromPort, is(arpTarget, Gateway.AsSlice()), holds(wiredARP, inputName, arpSender), accept),
+			line("a VM may ask only for its gateway, and only as itself", fromPort, drop)),
+	}}}
+}

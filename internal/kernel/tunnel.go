@@ -1,0 +1,93 @@
+package kernel
+
+import (
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// Tunnel is the name of the one device through which all tenants reach other hosts.
+const Tunnel = "perch0"
+
+// The tunnel picks the outer source port of each flow from this range, so that
+// the underlay can spread flows over its paths.
+const (
+	firstSourcePort = 49152
+	lastSourcePort  = 65535
+)
+
+// relayPort is the outer source port of a packet that has been relayed, and of no other.
+const relayPort = firstSourcePort - 1
+
+var errForeignTunnel = fmt.Errorf("a device named %s exists, and Perch did not make it: rename or delete it", Tunnel)
+
+func (d device) isTunnel() bool { return d.kind == "vxlan" && d.group == ours }
+
+// tunnelDetails is "vxlan external gpe": IP packets with no Ethernet header, each
+// of whose routes says where it goes and with which tenant's id.
+func (k *Kernel) tunnelDetails() attributes {
+	return attributes{
+		bytesAttr(unix.IFLA_VXLAN_COLLECT_METADATA, []byte{1}),
+		bytesAttr(unix.IFLA_VXLAN_GPE, []byte{}),
+		bytesAttr(unix.IFLA_VXLAN_LEARNING, []byte{0}),
+		bytesAttr(unix.IFLA_VXLAN_PORT, port(k.Listen.Port())),
+		bytesAttr(unix.IFLA_VXLAN_PORT_RANGE, append(port(firstSourcePort), port(lastSourcePort)...)),
+	}
+}
+
+func (k *Kernel) ensureTunnel() (changed bool, err error) {
+	d, err := k.routing.device(Tunnel)
+	switch {
+	case err != nil:
+		return false, err
+	case d.index != 0 && !d.isTunnel():
+		return false, errForeignTunnel
+	case !d.has(k.tunnelDetails()):
+		if d, err = k.remakeTunnel(); err != nil {
+			return true, err
+		}
+	}
+	k.tunnel = d.index
+	if d.usable() && d.configured() {
+		return false, nil
+	}
+	return true, k.routing.do(d.configure(settings), d.change(unix.IFF_UP, attributes{numberAttr(unix.IFLA_MASTER, 0)}))
+}
+
+func (d device) has(details attributes) bool {
+	for _, want := range details {
+		if !slices.ContainsFunc(d.details, func(a attribute) bool { return a.Type == want.Type && slices.Equal(a.Data, want.Data) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// remakeTunnel is the only way to change the details of a tunnel. Its routes go with the old one.
+func (k *Kernel) remakeTunnel() (device, error) {
+	if err := k.removeTunnel(); err != nil {
+		return device{}, err
+	}
+	if err := k.routing.do(newTunnel(nestedAttr(unix.IFLA_INFO_DATA, k.tunnelDetails()...))); err != nil {
+		return device{}, err
+	}
+	return k.routing.device(Tunnel)
+}
+
+func newTunnel(info ...attribute) request {
+	b := body(deviceHeader(0, 0), textAttr(unix.IFLA_IFNAME, Tunnel), numberAttr(unix.IFLA_GROUP, ours),
+		nestedAttr(unix.IFLA_LINKINFO, append(info, textAttr(unix.IFLA_INFO_KIND, "vxlan"))...))
+	return request{kind: unix.RTM_NEWLINK, flags: unix.NLM_F_CREATE | unix.NLM_F_EXCL, body: b, about: device{name: Tunnel}}
+}
+
+// removeTunnel also finds one that was renamed, which would keep the UDP port.
+func (k *Kernel) removeTunnel() error {
+	devices, err := k.routing.devices()
+	for _, d := range devices {
+		if err == nil && d.isTunnel() {
+			err = k.routing.do(request{kind: unix.RTM_DELLINK, body: deviceHeader(d.index, 0), moot: []unix.Errno{unix.ENODEV}, about: d})
+		}
+	}
+	return err
+}
