@@ -39,7 +39,7 @@ func (k *Kernel) Read() (*mirror.State, error) {
 	r, err := k.read()
 	if err == nil && k.inCharge && r.littered() {
 		if err = k.sweep(r); err == nil {
-			r, err = k.read() // Linux deletes the first rule that has all that a scrap has
+			r, err = k.read()
 		}
 	}
 	if err != nil {
@@ -62,7 +62,7 @@ func (k *Kernel) sweep(r *reading) error {
 			return err
 		}
 	}
-	return k.routing.do(r.leftovers()...)
+	return k.routing.do(append(r.leftovers(), gatewayRule.add(), tunnelDeadEnd.add())...) // these may go with a scrap
 }
 
 // leftovers removes the scraps, and the rules and routes that no wiring claimed.
@@ -124,7 +124,7 @@ func (k *Kernel) readDevices(r *reading) (err error) {
 
 func (k *Kernel) readRules(r *reading) error {
 	rules, err := k.routing.rules()
-	for _, l := range rules {
+	for i, l := range rules {
 		tenant, toTenant := tenantOf(l.table)
 		p, forPort := route.PortNamed(l.iif)
 		w := mirror.Wiring{Port: p, Tenant: tenant, Addr: l.from}
@@ -140,7 +140,8 @@ func (k *Kernel) readRules(r *reading) error {
 		case l.plain && forPort && l.rule == deadEnd(l.iif):
 			r.deadEnds[l.rule] = true
 		default:
-			r.scraps = append(r.scraps, l.remove())
+			// Linux deletes the first rule that has all that this one has, which may be an earlier one.
+			r.scraps = append(r.scraps, slices.Repeat([]request{l.remove()}, i+1)...)
 		}
 	}
 	return err

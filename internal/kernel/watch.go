@@ -140,11 +140,21 @@ func (w *watch) routingNotice(m syscall.NetlinkMessage) {
 			w.meddled(n.device)
 		}
 	case unix.RTM_NEWNETCONF:
-		const ifindex = 1 // NETCONFA_IFINDEX
+		w.settingNotice(parse(m.Data[4:]))
+	}
+}
 
-		if attrs := parse(m.Data[4:]); len(attrs) == 2 { // one setting changed; a new device lists them all
-			w.meddled(int32(attrs.number(ifindex)))
-		}
+// noticed are the settings of whose changes Linux tells, by their numbers in linux/netconf.h.
+var noticed = map[uint16]setting{2: forwarding, 3: rpFilter, 5: proxyARP}
+
+// settingNotice cannot tell who made a change, so it looks at the value.
+func (w *watch) settingNotice(attrs attributes) {
+	const ifindex = 1
+	if len(attrs) != 2 { // a new device lists all its settings
+		return
+	}
+	if s, ok := noticed[attrs[1].Type]; ok && attrs.number(attrs[1].Type) != settings[s] {
+		w.meddled(int32(attrs.number(ifindex)))
 	}
 }
 

@@ -1,0 +1,97 @@
+package kernel
+
+import (
+	"fmt"
+	"net/netip"
+	"runtime"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-mobile/perch/internal/mirror"
+)
+
+func (h *host) check() string {
+	return fmt.Sprint(h.Do(func() error { return Check(h.config()) }))
+}
+
+func TestCheckChangesNothing(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 0).newHost(1)
+	for range 2 {
+		before := h.everything()
+		if got := h.check(); got != "<nil>" {
+			t.Error(got)
+		}
+		if h.open(); h.everything() != before {
+			t.Errorf("before:\n%s\nafter:\n%s", before, h.everything())
+		}
+		h.setup()
+	}
+}
+
+func TestCheckSaysAllThatIsWrong(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 0).newHost(1)
+	h.listen(4790)
+	h.sh("cd /proc/sys/net/ipv4/conf/all; echo 2 >rp_filter; echo 2 >arp_ignore")
+	mustContain(t, h.check(), "192.0.2.1:4790", "address already in use", "all.rp_filter is 2", "all.arp_ignore is 2")
+
+	// A thread has rights of its own, and ends with a goroutine that does not let go of it.
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		var none [2]unix.CapUserData
+		if err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &none[0]); err != nil {
+			t.Error(err)
+		}
+		result <- Check(h.config())
+	}()
+	mustContain(t, fmt.Sprint(<-result), "CAP_NET_ADMIN")
+}
+
+func TestADeviceWithOurNameIsLeftAlone(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 0).newHost(1)
+	h.sh("ip link add perch0 type vxlan external gpe dstport 4790")
+	before := h.sh("ip -d link")
+	mustContain(t, h.check(), "Perch did not make it")
+	h.open()
+	_, err := h.kernel.Setup()
+	mustContain(t, fmt.Sprint(err), "Perch did not make it")
+	must(t, h.Do(Remove))
+	if after := h.sh("ip -d link"); after != before {
+		t.Errorf("before:\n%s\nafter:\n%s", before, after)
+	}
+}
+
+func TestWhatIsNotOursIsReportedAndKeptAndAllElseIsRemoved(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 0).newHost(1)
+	v := h.plug(blue, "10.0.0.1")
+	squatted := mirror.Route{Tenant: blue, Layer: mirror.Block, Prefix: netip.MustParsePrefix("10.0.1.0/28"), Via: router}
+	h.sh(`ip route add 10.0.1.0/28 table 100000001 metric %d dev eth0; ip route add 10.9.0.0/16 proto 112 dev eth0
+		ip rule add priority 101 from 10.7.0.0/16 lookup 100000001; ip link set %v address %v; `+trackConnections,
+		placeOf(squatted).metric, v.Port, GatewayMAC)
+	before := h.everything()
+
+	h.open()
+	h.setup()
+	h.read()
+	h.point(blue, v.Addr, nil)
+	h.point(red, v.Addr, h)
+	h.apply(mirror.Step{Op: mirror.SetRoute, Route: squatted}, mirror.Step{Op: mirror.DeleteRoute, Route: squatted}, mirror.Step{Op: mirror.Wire, Wiring: v.Wiring})
+	h.read()
+	mustContain(t, h.log.String(), "route 10.0.1.0/28 table 100000001", "rule 101")
+	if n := strings.Count(h.log.String(), "\n"); n != 2 {
+		t.Errorf("want each reported once:\n%s", &h.log)
+	}
+
+	for range 2 {
+		must(t, h.Do(Remove))
+		if after := h.everything(); after != before {
+			t.Errorf("before:\n%s\nafter:\n%s", before, after)
+		}
+	}
+}
