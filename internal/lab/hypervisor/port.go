@@ -37,15 +37,15 @@ type port struct {
 	guest *netns.Namespace // nil until it is ready for use
 	end   int              // the index of the veth's end, backstage
 	host  string           // where the port is
+
+	deleting sync.WaitGroup // each holds a thread, after its port has gone
 }
 
 // bring has the port be up on a host, or nowhere. After an error it may be called again.
 func (p *port) bring(vm api.VM, host string) error {
-	var deleting sync.WaitGroup
-	defer deleting.Wait()
 	if p.host != host && p.host != nowhere {
 		began := time.Now()
-		if err := p.unplug(vm, &deleting); err != nil {
+		if err := p.unplug(vm); err != nil {
 			return err
 		}
 		p.journal.note(began, Left, vm, p.host)
@@ -69,13 +69,13 @@ func (p *port) plug(vm api.VM, host *netns.Namespace) error {
 
 // unplug returns as soon as the port is gone. The kernel answers a deletion
 // only much later, when no processor can be using the device any more.
-func (p *port) unplug(vm api.VM, deleting *sync.WaitGroup) error {
+func (p *port) unplug(vm api.VM) error {
 	host := p.network.hosts[p.host]
 	return host.Do(func() error {
 		link, err := netlink.LinkByName(vm.Port)
 		failed := make(chan error, 1)
 		if err == nil {
-			deleting.Go(func() { failed <- host.Do(func() error { return netlink.LinkDel(link) }) })
+			p.deleting.Go(func() { failed <- host.Do(func() error { return netlink.LinkDel(link) }) })
 		}
 		for err == nil {
 			select {

@@ -81,6 +81,7 @@ func (h *hypervisor) tend(ctx context.Context, v *vm) {
 		}
 		h.turns <- struct{}{}
 		stopped = h.step(ctx, v, p)
+		p.deleting.Wait()
 		<-h.turns
 	}
 }
