@@ -53,3 +53,4 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [stopped-vms.md](stopped-vms.md) | Three ways to reach a stopped VM, and how they were closed |
 | [bench-measuring.md](bench-measuring.md) | Timing every change on every host |
 | [lab-processes.md](lab-processes.md), [lab-cuts-and-addresses.md](lab-cuts-and-addresses.md) | Thousands of processes, and cuts between them |
+| [lab-namespaces.md](lab-namespaces.md), [lab-ports.md](lab-ports.md) | A lab for real packets that leaves nothing behind; why its ports are not moved |

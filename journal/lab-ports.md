@@ -1,0 +1,41 @@
+# How the lab moves a VM's port
+
+A lab's VM is a network namespace, and must keep its sockets when it moves. The gap in a ping across a
+move is one of Perch's figures, so the lab must not add to it unseen.
+
+## Options
+
+**Move the veth's outer end to the new host's namespace.** This was the first version (2a33b78). It is one request,
+and it worked. But each move took about 30 ms, and a hundred at once took a hundred times as long, though each had its own thread. The
+kernel waits for an RCU barrier in the middle of such a move, holding the lock that every change to a device or a
+route needs, in any namespace. So the lab would have stalled the very agents that it is there to measure.
+The guest also saw its link drop, which a migrating guest does not.
+
+**Delete the veth and make another.** A deletion waits for its barrier after giving up the lock. But the guest would
+lose its device, its routes and its ARP entry, and a capture in it would end. Not built.
+
+**A bridge or a tc redirect between the guest's veth and a new one.** The port stays a veth. But the far end of a veth can send only once a work queue
+has noticed the carrier, so a port that is up may yet lose a packet. Not built.
+
+**A macvlan in passthru mode on the far end of a veth that never moves.** Chosen. It is created up, in the host's namespace, in one
+request, and deleted from there: to an agent, just what a tap does. The guest sees only silence. The cost is one more kernel option,
+and that the lab's ports are neither taps nor veths, which the agent does not look at.
+
+`go test ./internal/lab/hypervisor -run - -bench Move -benchtime 10x` (3x for the first row), from the API's answer until every port has arrived, on 32 cores that were busy with other work:
+
+| | 1 VM | 100 VMs |
+|---|---|---|
+| Move the veth, and the stream as it was | 50 ms | 3,056 ms |
+| Macvlan, waiting for the kernel to answer the deletion | 39 ms | 286 ms |
+| Macvlan, going on as soon as the old one is gone | 5 ms | 262 ms |
+
+## Two things on the way
+
+The first measurement had every port leave 20 ms after the API's answer. `/v1/changes` rested for 20 ms after each waking, so that
+writes do not wake every stream, and so it delayed a lone change too. Now it keeps its wakings 20 ms apart instead. The bound on the
+work is the same, and a change after a lull goes out at once. Any real orchestrator gains as well.
+
+The hypervisor follows every control server at once and takes each change from the first to tell it. One stream would be silent for 3 s
+when its server is paused, and that delay would be taken for Perch's.
+
+Of quick moves from A to B to C, the port may skip B. Each VM has a goroutine that heads for the last place wanted, so there is no queue to fall behind.
