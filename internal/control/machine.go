@@ -81,7 +81,7 @@ func (m *machine) Restore(r io.Reader) error {
 func (m *machine) BeginEpoch(epoch uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.state.BeginEpoch(route.Epoch(min(epoch, uint64(route.MaxEpoch))))
+	m.state.BeginEpoch(route.Epoch(epoch))
 	m.log.Warn("a new epoch has begun, and every host takes a snapshot", "epoch", epoch, "seq", m.state.Seq())
 	m.publish()
 }

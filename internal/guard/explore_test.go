@@ -86,7 +86,7 @@ func (m model) renumbered(s *state) state {
 	for to, from := range order {
 		v, old := &n.servers[to], &s.servers[from]
 		*v = *old
-		v.heard, v.whole, v.gate.present = move(old.heard), move(old.whole), move(old.gate.present)
+		v.heard, v.whole, v.doubts, v.gate.present = move(old.heard), move(old.whole), move(old.doubts), move(old.gate.present)
 		for to, from := range order {
 			v.gate.tally[to], v.gate.roll[to] = old.gate.tally[from], old.gate.roll[from]
 		}
@@ -95,8 +95,8 @@ func (m model) renumbered(s *state) state {
 }
 
 func (m model) String() string {
-	return fmt.Sprintf("%s terms=%d entries=%d restarts=%d losses=%d wipes=%d",
-		cmp.Or(m.plan, fmt.Sprintf("servers=%d witnesses=%d", m.servers, m.witnesses)), m.terms, m.entries, m.restarts, m.losses, m.wipes)
+	return fmt.Sprintf("%s terms=%d entries=%d restarts=%d losses=%d wipes=%d copies=%v",
+		cmp.Or(m.plan, fmt.Sprintf("servers=%d witnesses=%d", m.servers, m.witnesses)), m.terms, m.entries, m.restarts, m.losses, m.wipes, m.copies)
 }
 
 func TestNoStateOfTheModelIsWrong(t *testing.T) {
@@ -105,6 +105,9 @@ func TestNoStateOfTheModelIsWrong(t *testing.T) {
 		{servers: 3, witnesses: 1, terms: 2, entries: 2, restarts: 1, losses: 1, wipes: 1},
 		{servers: 3, witnesses: 1, terms: 2, entries: 1, restarts: 2, losses: 2},
 		{servers: 5, witnesses: 1, terms: 1, entries: 1, restarts: 2, losses: 2},
+		{servers: 3, witnesses: 1, terms: 2, entries: 1, restarts: 1, losses: 1, wipes: 1, copies: true},
+		{servers: 3, witnesses: 1, terms: 2, entries: 1, restarts: 2, losses: 2, wipes: 1, copies: true},
+		{servers: 3, witnesses: 1, terms: 1, entries: 1, restarts: 3, losses: 3, wipes: 1, copies: true},
 		{plan: oneToTwo, terms: 3, entries: 3, restarts: 2, losses: 2},
 		{plan: twoToOne, terms: 3, entries: 2, restarts: 2, losses: 2, wipes: 1},
 		{plan: twoToThree, terms: 2, entries: 2, restarts: 1, losses: 1},
@@ -121,6 +124,12 @@ func TestNoStateOfTheModelIsWrong(t *testing.T) {
 			model{servers: 3, witnesses: 1, terms: 3, entries: 1, restarts: 2, losses: 2},
 			model{servers: 3, witnesses: 1, terms: 2, entries: 1, restarts: 3, losses: 3},
 			model{servers: 5, witnesses: 1, terms: 2, entries: 1, restarts: 1, losses: 1},
+			model{servers: 3, witnesses: 2, terms: 2, entries: 1, restarts: 1, losses: 1, wipes: 2, copies: true},
+			model{servers: 3, witnesses: 1, terms: 2, entries: 2, restarts: 2, losses: 2, wipes: 1, copies: true},
+			model{servers: 3, witnesses: 2, terms: 2, entries: 1, restarts: 2, losses: 2, wipes: 2, copies: true},
+			model{servers: 5, witnesses: 1, terms: 1, entries: 1, restarts: 3, losses: 3, wipes: 1, copies: true},
+			model{plan: threeToTwo, terms: 2, entries: 2, restarts: 2, losses: 2, wipes: 1, copies: true},
+			model{plan: secondWitness, terms: 2, entries: 2, restarts: 1, losses: 1, wipes: 1, copies: true},
 			model{plan: twoToOne, terms: 3, entries: 3, restarts: 2, losses: 2, wipes: 1},
 			model{plan: twoToThree, terms: 2, entries: 3, restarts: 1, losses: 1, wipes: 1},
 			model{plan: threeToTwo, terms: 2, entries: 3, restarts: 1, losses: 1, wipes: 1},

@@ -27,6 +27,9 @@ const (
 	noHalfWitness      flaw = "let a new witness count at once"
 	changeTooSoon      flaw = "change the roster before the last change is final"
 	pairNeedsNoWitness flaw = "go from one server to two without a note"
+	oldWitnessVouches  flaw = "let a witness that has restarted vouch for a bad disk"
+	badServersCount    flaw = "take no notice of the other servers' bad disks"
+	floorEndsDoubt     flaw = "take a bad disk for good once it has reached its floor"
 )
 
 func (f flaw) skipsNote(voting bool) bool {
@@ -42,10 +45,10 @@ func (m model) floor(i int, v *server) (floor Mark, sure bool) {
 	own := v.memory().Mark
 	floor = own.Join(v.floor.real())
 	survey := m.answers(i, v, floor.Roster)
-	believe := func(answers []Answer) {
+	mistake := func(answers []Answer, is, takenFor Answer) {
 		for i := range answers {
-			if answers[i] == Partial {
-				answers[i] = Whole
+			if answers[i] == is {
+				answers[i] = takenFor
 			}
 		}
 	}
@@ -57,9 +60,13 @@ func (m model) floor(i int, v *server) (floor Mark, sure bool) {
 	case oneWitnessVouches:
 		survey.Witnesses, survey.FromWitnesses = []Seat{Full}, []Answer{slices.Max(survey.FromWitnesses)}
 	case behindServerCounts:
-		believe(survey.FromServers)
+		mistake(survey.FromServers, Partial, Whole)
 	case blankWitnessCounts:
-		believe(survey.FromWitnesses)
+		mistake(survey.FromWitnesses, Partial, Whole)
+	case oldWitnessVouches:
+		mistake(survey.FromWitnesses, Doubted, Whole)
+	case badServersCount:
+		mistake(survey.FromServers, Doubted, Partial)
 	case ignoreFloorTerm:
 		floor.Term = own.Term
 	case ignoreFloorEntry:
@@ -80,6 +87,9 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 		oneWitnessVouches: pair, noFullRoll: twice,
 		blankWitnessCounts: wiped, refillWhenDeposed: wiped,
 		refillBeforeCommit: longer,
+		oldWitnessVouches:  {servers: 3, witnesses: 1, terms: 2, entries: 1, restarts: 1, losses: 1, wipes: 1, copies: true},
+		badServersCount:    {servers: 3, witnesses: 1, terms: 2, entries: 1, restarts: 2, losses: 2, copies: true},
+		floorEndsDoubt:     {servers: 3, witnesses: 1, terms: 2, entries: 1, restarts: 2, losses: 2, copies: true},
 		keepOwnRoster:      {plan: secondWitness, terms: 2, entries: 2, restarts: 1, losses: 1},
 		noHalfWitness:      {plan: "FFF|F. FFF|FF", terms: 2, entries: 1, restarts: 1, losses: 1},
 		changeTooSoon:      {plan: secondWitness, terms: 2, entries: 2, restarts: 1, losses: 1},

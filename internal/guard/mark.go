@@ -56,11 +56,20 @@ type Memory struct {
 	// once its log has reached its floor. A witness is whole from the time that
 	// a leader has refilled it, for as long as it keeps its disk.
 	Whole bool
+	// Doubted is true of a server that found its disk empty, or put back from a
+	// copy, until it holds an entry that was made and committed after that. Its
+	// floor will not do: a leader may yet rely on a promise that it has forgotten.
+	// It is true of a witness that was whole when it started, perhaps from an old
+	// disk, until a leader has refilled it.
+	Doubted bool `json:"-"`
 }
+
+// Restarted returns a witness's memory as it is read from the disk.
+func (m Memory) Restarted() Memory { return Memory{m.Mark, m.Whole, m.Whole} }
 
 // Note returns a witness's memory after it has been told of a mark. A refill
 // must come from a leader that has committed an entry of its term, and that a
-// majority still followed after this run of the witness was found not whole.
+// majority still followed after this run of the witness was found in need of one.
 func (m Memory) Note(mark Mark, refill bool) Memory {
-	return Memory{m.Join(mark), m.Whole || refill}
+	return Memory{m.Join(mark), m.Whole || refill, m.Doubted && !refill}
 }

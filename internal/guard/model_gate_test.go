@@ -147,7 +147,7 @@ func (m model) rely(s *state, i int, index uint8) step {
 		v.role, v.gate = leader, gate{}
 		return step{"server %d leads term %d", i, int(v.term)}
 	}
-	v.gate = gate{tally: v.gate.tally, final: index}
+	v.gate, v.doubted = gate{tally: v.gate.tally, final: index}, false
 	switch entries := v.log.upTo(index); {
 	case s.committed.has(entries):
 	case entries.has(s.committed):
@@ -194,7 +194,7 @@ func (m model) checkWitness(s *state, w int) {
 	}
 }
 
-// refill sends a leader's mark to a witness that it sees without a record.
+// refill sends a leader's mark to a witness that it sees without a record, or with a doubted one.
 func (m model) refill(s *state, i int, emit emit) {
 	v := &s.servers[i]
 	followed := m.council(s, i).Majority(func(p int) bool {
@@ -205,7 +205,7 @@ func (m model) refill(s *state, i int, emit emit) {
 		return
 	}
 	for w := range m.witnesses {
-		if n := *s; !s.witnesses[w].whole {
+		if n := *s; s.witnesses[w].memory().Answer() != Whole {
 			n.witnesses[w].refill = mark{term: v.term}
 			if index := max(v.gate.final, v.gate.noted); index > 0 {
 				n.witnesses[w].refill = mark{v.term, v.term, index, v.log.roster()}

@@ -19,6 +19,9 @@ type model struct {
 	terms, entries     uint8 // the last term, and the longest log
 	restarts, losses   uint8 // of servers; a loss is a restart with an old or empty disk
 	wipes              uint8 // of witnesses
+	// copies are losses that the server notices, which may strike any number of
+	// servers at once. With them a witness may also go back to an old disk.
+	copies bool
 	// plan has the rosters that leaders may go through, if there is more than one:
 	// see model_roster_test.go. It stands in for servers and witnesses.
 	plan     string
@@ -79,11 +82,12 @@ type server struct {
 	log   log   // on disk
 	voted bool  // in its term; after a restart it always acts as if it had
 
-	role         role
-	run          uint8
-	floor        mark  // while surveying, the highest heard; zero once it is reached
-	heard, whole uint8 // while surveying: a bit for each server, then each witness
-	lost         bool  // it has lost its disk, and no leader has brought it up to date
+	role                 role
+	run                  uint8
+	floor                mark  // while surveying, the highest heard; zero once it is reached
+	heard, whole, doubts uint8 // while surveying: a bit for each server, then each witness
+	doubted              bool  // on disk
+	lost                 bool  // it has lost its disk, and no leader has brought it up to date
 
 	gate gate
 }
@@ -101,8 +105,8 @@ type gate struct {
 }
 
 type witness struct {
-	mark  mark
-	whole bool
+	mark           mark
+	whole, doubted bool
 	// refill is on its way to it, if not zero.
 	refill mark
 }
@@ -170,6 +174,11 @@ func (m model) next(s *state, emit emit) {
 			n.wipes, n.witnesses[w] = s.wipes+1, witness{}
 			emit(step{"witness %[1]d loses its disk", w, 0}, n)
 		}
+		if n := *s; s.wipes < m.wipes && m.copies {
+			old := Memory{Mark: Mark{Term: 1}, Whole: true}.Restarted()
+			n.wipes, n.witnesses[w] = s.wipes+1, witness{small(old.Mark), old.Whole, old.Doubted, mark{}}
+			emit(step{"witness %[1]d restarts with its first disk", w, 0}, n)
+		}
 		if n := *s; s.witnesses[w].refill != (mark{}) {
 			n.witnesses[w].note(s.witnesses[w].refill.real(), true)
 			n.witnesses[w].refill = mark{}
@@ -178,11 +187,11 @@ func (m model) next(s *state, emit emit) {
 	}
 }
 
-func (w *witness) memory() Memory { return Memory{w.mark.real(), w.whole} }
+func (w *witness) memory() Memory { return Memory{w.mark.real(), w.whole, w.doubted} }
 
 func (w *witness) note(m Mark, refill bool) {
 	memory := w.memory().Note(m, refill)
-	w.mark, w.whole = small(memory.Mark), memory.Whole
+	w.mark, w.whole, w.doubted = small(memory.Mark), memory.Whole, memory.Doubted
 }
 
 // restart keeps the disk, or takes it back to any shorter log and the lowest
@@ -193,22 +202,23 @@ func (m model) restart(s *state, i int, emit emit) {
 	}
 	old, n := s.servers[i], *s
 	n.restarts++
-	n.servers[i] = server{term: old.term, log: old.log, role: surveying, run: old.run + 1, lost: old.lost}
+	n.servers[i] = server{term: old.term, log: old.log, role: surveying, run: old.run + 1, lost: old.lost, doubted: old.doubted}
 	emit(step{"server %[1]d restarts", i, 0}, n)
 
-	if s.losses == m.losses || !m.mayLose(s, i) {
+	if s.losses == m.losses || !m.copies && !m.mayLose(s, i) {
 		return
 	}
 	n.losses++
 	for keep := range old.log.len() + 1 {
 		kept := old.log.upTo(keep)
-		n.servers[i].term, n.servers[i].log, n.servers[i].lost = uint8(kept.last().Term), kept, true
+		n.servers[i].term, n.servers[i].log, n.servers[i].lost = uint8(kept.last().Term), kept, !m.copies
+		n.servers[i].doubted = m.copies
 		emit(step{"server %d restarts with a bad disk that has %d entries", i, int(keep)}, n)
 	}
 }
 
 func (v *server) memory() Memory {
-	return Memory{Mark{uint64(v.term), v.log.last(), uint64(v.log.roster())}, v.role != surveying && v.floor == mark{}}
+	return Memory{Mark{uint64(v.term), v.log.last(), uint64(v.log.roster())}, v.role != surveying && v.floor == mark{}, v.doubted}
 }
 
 // survey brings a server one more answer, and its floor if that is enough.
@@ -230,12 +240,16 @@ func (m model) survey(s *state, i int, emit emit) {
 		n := *s
 		v := &n.servers[i]
 		v.floor = small(v.floor.real().Join(answer.Mark))
-		if v.heard |= 1 << source; answer.Whole {
+		switch v.heard |= 1 << source; answer.Answer() {
+		case Whole:
 			v.whole |= 1 << source
+		case Doubted:
+			v.doubts |= 1 << source
 		}
 		if floor, sure := m.floor(i, v); sure {
-			*v = server{term: uint8(floor.Term), voted: true, log: v.log, run: v.run, lost: v.lost, floor: small(Mark{Last: floor.Last})}
+			*v = server{term: uint8(floor.Term), voted: true, log: v.log, run: v.run, lost: v.lost, doubted: v.doubted, floor: small(Mark{Last: floor.Last})}
 			v.liftFloor()
+			v.doubted = v.doubted && (m.flaw != floorEndsDoubt || v.floor != mark{})
 		}
 		emit(asked, n)
 	}
@@ -243,9 +257,9 @@ func (m model) survey(s *state, i int, emit emit) {
 
 // answers unpacks the survey of server i. To save states, only the highest mark was kept.
 func (m model) answers(i int, v *server, roster uint64) Survey {
-	survey := Survey{Council: m.councils[roster][i]}
+	survey := Survey{Council: m.councils[roster][i], Doubted: v.doubted}
 	for source := range m.servers + m.witnesses {
-		answer := Answer(v.heard>>source&1 + v.whole>>source&1)
+		answer := Answer(v.heard>>source&1 + v.doubts>>source&1 + v.whole>>source&1*2)
 		if source >= m.servers {
 			survey.FromWitnesses = append(survey.FromWitnesses, answer)
 		} else if source != i {
@@ -310,7 +324,7 @@ func (m model) replicate(s *state, i int, emit emit) {
 			}
 			v.liftFloor()
 			if v.floor == (mark{}) && index == l.log.len() {
-				v.lost = false
+				v.lost, v.doubted = false, false
 			}
 			if l.log[index-1].term() == l.term {
 				m.record(&n, i, j, index)

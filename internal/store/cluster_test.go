@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/guard"
 	nodedir "github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/roster"
@@ -26,6 +27,8 @@ import (
 
 // eventually is far above any real wait, so that a busy machine fails no test.
 const eventually = 20 * time.Second
+
+var quiet = slog.New(slog.DiscardHandler)
 
 // history is a machine that keeps every command up to its first space, and
 // answers with the command's place.
@@ -308,7 +311,7 @@ func (c *cluster) settle() {
 		for _, l := range n.convene(n.Roster()).witnesses {
 			c.until(l.Name+" is whole", func() bool {
 				reply, err := witness.Call(c.Context(), l, witness.Request{})
-				return c.node(l.Name) == nil || err == nil && reply.Whole && !reply.Last.Before(applied)
+				return c.node(l.Name) == nil || err == nil && reply.Answer() == guard.Whole && !reply.Last.Before(applied)
 			})
 		}
 	}

@@ -71,7 +71,7 @@ func (c *council) attendance(ctx context.Context) attendance {
 				if memory = reply.Memory; err != nil {
 					return
 				}
-			} else if status, err := askStatus(ctx, l); err == nil && status.Whole {
+			} else if status, err := askStatus(ctx, l); err == nil && status.Answer() == guard.Whole {
 				memory = status.Memory
 			} else {
 				return

@@ -9,6 +9,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/route"
 )
 
 // What a server has applied, Raft takes to match every later leader's log.
@@ -81,4 +84,41 @@ func TestAnOverrideDoesNotRepeatAnEpoch(t *testing.T) {
 		c.expect(fmt.Sprint("epoch-", epoch), "c1")
 		c.until("the reflectors hear of the epoch", func() bool { return EpochOf(c.rosterOf("r1").Version) == epoch })
 	}
+}
+
+// After a restore only the reflectors can tell the old servers that they are no longer the cluster.
+func TestServersThatAllRestartedWaitForAReflector(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 2)
+	c.kill(c.everyone()...)
+	c.start(c.controls...)
+	c.refuses("c1")
+	c.restart("r2", "empty")
+	c.expect("first", c.controls...)
+
+	c.kill(c.everyone()...)
+	c.setRoster("r1", roster.Roster{Version: FirstOf(1), Controls: c.members("c4"), Reflectors: c.members("r1", "r2"), RemovedControls: c.members(c.controls...)})
+	c.start("r1", "c1", "c2", "c3")
+	for _, name := range c.controls {
+		c.expectStop(name, "was removed")
+	}
+}
+
+// Its seqs would be those of the last epoch again, and hosts would ignore them.
+func TestNoOverrideGoesPastTheLastEpoch(t *testing.T) {
+	t.Parallel()
+	c := planCluster(t, 1, 1)
+	last := roster.Roster{Version: FirstOf(uint64(route.MaxEpoch)), Controls: c.members("c1"), Reflectors: c.members("r1")}
+	c.setRoster("founders", last)
+	must(0, Seed(c.path("c1"), last, must(new(history).Snapshot())))
+	c.start("c1", "r1")
+	c.write("c1", "first")
+	c.copyDisk("c1")
+	c.write("c1", "lost")
+	c.restart("c1", "old")
+	c.awaitReason("c1", "its disk is old")
+	if err := Override(c.Context(), c.path("c1")); err == nil {
+		t.Error("the override was carried out")
+	}
+	c.refuses("c1")
 }

@@ -78,17 +78,18 @@ func (s *Store) running() *node {
 // run returns why the node ended.
 func (n *node) run() error {
 	defer n.disk.close()
-	floor, members, ok := n.findFloor()
-	if !ok {
-		return context.Cause(n.ctx)
+	floor, members, err := n.findFloor()
+	if err == nil {
+		err = n.startRaft(floor, members)
 	}
-	if err := n.startRaft(floor, members); err != nil {
+	if err != nil {
 		n.stop(err)
 		return err
 	}
 	var chores sync.WaitGroup
 	chores.Go(func() {
 		n.catchUp()
+		n.endDoubt()
 		n.compact()
 	})
 	chores.Go(n.steward)

@@ -75,14 +75,15 @@ func (no *notary) tell(ctx context.Context, l *link.Link) {
 		}
 		told = push
 		no.mu.update(func() { no.noted[l] = mark })
-		if !reply.Whole {
+		if reply.Answer() != guard.Whole {
 			no.refill(ctx, l, reply.Run)
 		}
 	}
 }
 
-// refill makes whole a run of a witness that has been seen without a record. The
-// mark of a leader that is still current covers all that it can have forgotten.
+// refill makes whole a run of a witness that has been seen without a record, or
+// with one from before its start. The mark of a leader that is still current
+// covers all that it can have forgotten.
 func (no *notary) refill(ctx context.Context, l *link.Link, run guard.Run) {
 	s := no.node.store
 	no.mu.Lock()
@@ -94,7 +95,7 @@ func (no *notary) refill(ctx context.Context, l *link.Link, run guard.Run) {
 	g := no.node.entryGate(mark.Term)
 	followed := g.council.majority(ctx, g.council.servers, func(status Status) bool { return status.Run != 0 && status.Term == mark.Term })
 	if followed && no.node.leads(mark.Term) {
-		if reply, err := witness.Call(ctx, l, witness.Request{Mark: mark, Refill: run}); err == nil && reply.Whole {
+		if reply, err := witness.Call(ctx, l, witness.Request{Mark: mark, Refill: run}); err == nil && reply.Answer() == guard.Whole {
 			s.logger.Info("refilled a witness", "reflector", l.Name)
 		}
 	}

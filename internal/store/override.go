@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/guard"
+	"github.com/kestrel-mobile/perch/internal/route"
 )
 
 // overrideLife is how long a request holds. One that was left behind, or copied
@@ -19,7 +21,8 @@ const overrideLife = 5 * time.Second
 // the newest log among the servers that answer it, if they are a majority.
 // Confirmed writes that none of them holds are lost. See docs/store.md.
 //
-// The request is a file, which the server removes when it complies.
+// The request is a file, which the server removes when it complies, and writes
+// its reason in when it refuses.
 func Override(ctx context.Context, dir string) error {
 	if _, err := os.Stat(filepath.Join(dir, voteFile)); err != nil {
 		return fmt.Errorf("%s is not a control server's data directory (%w): run this on the server's machine, with its --data-dir", dir, err)
@@ -30,26 +33,34 @@ func Override(ctx context.Context, dir string) error {
 	}
 	for overrideRequested(dir) && sleep(ctx, retryEvery) {
 	}
-	if os.Remove(request) == nil {
-		return errors.New("nothing was changed: the server is not running, is not waiting, or hears no majority; see its log")
+	if reason, _ := os.ReadFile(request); os.Remove(request) == nil {
+		return errors.New("nothing was changed: " + cmp.Or(string(reason), "the server is not running, is not waiting, or hears no majority; see its log"))
 	}
 	return nil
 }
 
 func overrideRequested(dir string) bool {
 	info, err := os.Stat(filepath.Join(dir, overrideFile))
-	return err == nil && time.Since(info.ModTime()) < overrideLife
+	return err == nil && info.Size() == 0 && time.Since(info.ModTime()) < overrideLife
 }
 
 // overridden returns the floor that the operator has asked for, if any.
 func (n *node) overridden(result finding) (floor guard.Mark, ok bool) {
-	dir := n.store.dir
-	if !result.HasMajority() || !overrideRequested(dir) || os.Remove(filepath.Join(dir, overrideFile)) != nil {
+	if !result.HasMajority() || !overrideRequested(n.store.dir) {
 		return floor, false
 	}
 	heard, floor := result.floor, result.ofServers
 	// The roster remembers an epoch even if every data directory has forgotten it.
-	floor.Term = FirstOf(EpochOf(max(heard.Term, result.members.Version)) + 1)
+	epoch, request := EpochOf(max(heard.Term, result.members.Version))+1, filepath.Join(n.store.dir, overrideFile)
+	if epoch > uint64(route.MaxEpoch) {
+		reason := fmt.Appendf(nil, "this cluster has had all of its %d epochs: bring back what the server waits for, or make a new one with 'perch init'", route.MaxEpoch)
+		_ = os.WriteFile(request, reason, 0o600) // or else the request lapses
+		return floor, false
+	}
+	if os.Remove(request) != nil {
+		return floor, false
+	}
+	floor.Term = FirstOf(epoch)
 	n.store.logger.Error("the operator has overridden the guard: confirmed writes may be lost", "keeping", floor.Last, "witnessed", heard.Last)
 	return floor, true
 }

@@ -51,7 +51,8 @@ func (v service) Status(survey bool, status *Status) error {
 	if n.started.Load() {
 		status.Run, status.Whole, status.Leading = n.id, n.floor.Load() == nil, n.raft.State() == raft.Leader
 	}
-	mark, seating := n.disk.seated() // read last: it must be at least as new as Whole
+	status.Doubted = n.disk.doubted.Load()
+	mark, seating := n.disk.seated() // read last: it must be at least as new as Whole and Doubted
 	if survey {
 		// A server without a vote shows only what is committed. It could never be
 		// elected with more, so a floor that rested on that would stop everyone.

@@ -23,6 +23,7 @@ const (
 	snapshotsDir = "snapshots" // Raft's choice
 	asideDir     = "set-aside"
 	overrideFile = "override"
+	stampFile    = "stamp"
 )
 
 // storage is a node's disk: Raft's log store and stable store. Raft panics at
@@ -33,6 +34,8 @@ type storage struct {
 	snapshots snapshots
 	fail      func(error)
 	failed    atomic.Bool
+	dir       string
+	doubted   atomic.Bool // see [guard.Memory]
 
 	// unsnapped is about how many bytes of log the next snapshot would replace.
 	unsnapped atomic.Int64
@@ -51,20 +54,30 @@ type storage struct {
 }
 
 func openStorage(dir string, logger *slog.Logger, fail func(error)) (_ *storage, err error) {
-	s := &storage{fail: fail, vote: vote{map[string]uint64{}, map[string]string{}}}
+	s := &storage{fail: fail, dir: dir, vote: vote{Numbers: map[string]uint64{}, Names: map[string]string{}}}
 	if err := errors.Join(disk.CheckLog(filepath.Join(dir, logDir)), checkSnapshots(dir)); err != nil {
 		return nil, err
 	}
 	if s.cell, err = disk.OpenCell(filepath.Join(dir, voteFile), &s.vote); err != nil {
 		return nil, err
 	}
-	if err = s.load(dir, logger); errors.Is(err, errIncomplete) {
+	if s.wasPutBack() {
+		logger.Warn("the data directory was empty, copied or changed, and has not caught up since: it may be old")
+		err = s.doubt()
+	}
+	if err == nil {
+		err = s.load(dir, logger)
+	}
+	if errors.Is(err, errIncomplete) {
 		logger.Error("files are missing from the data directory: setting it aside, to catch up from the others",
 			"err", err, "kept", filepath.Join(dir, asideDir))
 		s.closeLog()
 		if err = setAside(dir); err == nil {
 			err = s.load(dir, logger)
 		}
+	}
+	if err == nil && s.mark.Last.Index == 0 {
+		err = s.doubt()
 	}
 	if err != nil {
 		s.close()

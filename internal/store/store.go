@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -120,7 +121,13 @@ func (s *Store) run(n *node) {
 			s.node.Store(nil)
 		}
 		if errors.Is(err, errWentBack) || errors.Is(err, errGivenUp) {
-			s.close(errors.Join(err, setAside(s.dir)))
+			// A machine cannot go back, so the process must end if it has applied anything.
+			if failed := setAside(s.dir); failed != nil || s.machine.position().Index > 0 {
+				s.close(errors.Join(err, failed))
+			} else if s.ctx.Err() == nil {
+				s.logger.Warn("the log is not the cluster's, and has been set aside", "kept", filepath.Join(s.dir, asideDir))
+				continue
+			}
 		}
 		if s.ctx.Err() != nil {
 			return

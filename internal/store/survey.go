@@ -39,7 +39,7 @@ type survey struct {
 
 func (n *node) beginSurvey() *survey {
 	mark, seating := n.disk.seated()
-	sv := &survey{store: n.store, own: Status{Memory: guard.Memory{Mark: mark}, Members: seating.Roster}, began: time.Now(),
+	sv := &survey{store: n.store, own: Status{Memory: guard.Memory{Mark: mark, Doubted: n.disk.doubted.Load()}, Members: seating.Roster}, began: time.Now(),
 		servers: map[*link.Link]*Status{}, witnesses: map[*link.Link]*Status{}}
 	sv.ctx, sv.close = context.WithCancel(n.ctx)
 	sv.result() // which starts the asking
@@ -54,11 +54,22 @@ type finding struct {
 	members   roster.Roster
 	// named says that members is the roster that the floor names. If not, it is
 	// the newest that is committed, and somebody who has a later log is missing.
-	named         bool
-	silent, blank []string // those who cannot help yet
+	named                    bool
+	silent, blank, restarted []string // those who cannot help yet
 }
 
 func (f finding) sure() bool { return f.named && f.Sure() }
+
+// explain says why a survey is not sure.
+func (f finding) explain() string {
+	why := fmt.Sprintf("it cannot tell whether its disk is current until every control server and one reflector, "+
+		"or every reflector, has answered; silent: [%s], reflectors that have no record: [%s]", strings.Join(f.silent, " "), strings.Join(f.blank, " "))
+	if f.Doubted || slices.Contains(f.FromServers, guard.Doubted) {
+		why += fmt.Sprintf("; a control server's disk is empty or a copy, so catching up needs one that kept its own, and reflectors "+
+			"that restarted cannot vouch for it: [%s]. If all are back, see `perch control override`", strings.Join(f.restarted, " "))
+	}
+	return why
+}
 
 // result returns the answers so far, and starts to ask whomever they bring in.
 func (sv *survey) result() (f finding) {
@@ -86,7 +97,7 @@ func (sv *survey) result() (f finding) {
 	f.named = f.floor.Last.Index == 0 || fingerprint(f.members) == f.floor.Roster
 
 	c := sv.store.convene(f.members)
-	f.Council = c.Council
+	f.Council, f.Doubted, f.Founding = c.Council, sv.own.Doubted, f.floor.Term <= 1 && f.members.Version <= 1
 	f.FromServers = sv.gather(&f, c.servers, sv.servers, func(l *link.Link) (Status, error) {
 		return link.Call[Status](sv.ctx, l, "Status", true)
 	})
@@ -95,8 +106,11 @@ func (sv *survey) result() (f finding) {
 		return Status{Memory: reply.Memory}, err
 	})
 	for w, answer := range f.FromWitnesses {
-		if answer == guard.Partial {
+		switch answer {
+		case guard.Partial:
 			f.blank = append(f.blank, c.witnesses[w].Name)
+		case guard.Doubted:
+			f.restarted = append(f.restarted, c.witnesses[w].Name)
 		}
 	}
 	return f
@@ -132,32 +146,44 @@ func (sv *survey) gather(f *finding, links []*link.Link, latest map[*link.Link]*
 
 // findFloor waits until the server knows what it may have forgotten, and under
 // which roster.
-func (n *node) findFloor() (guard.Mark, roster.Roster, bool) {
+func (n *node) findFloor() (guard.Mark, roster.Roster, error) {
 	sv := n.beginSurvey()
 	defer sv.close()
 	for sleep(n.ctx, retryEvery/4) {
 		f, waited := sv.result(), time.Since(sv.began)
-		lonely := f.Alone() && !slices.Contains(f.FromWitnesses, guard.Whole)
+		lonely := f.Alone() && !slices.Contains(f.FromWitnesses, guard.Whole) && len(f.restarted) == 0
+		if n.foundedAlone(sv.own.Members, f) {
+			return guard.Mark{}, roster.Roster{}, errWentBack
+		}
 		if len(f.silent) > 0 && waited < surveyWait || lonely && waited < lonelyWait {
 			continue
 		}
 		if forced, ok := n.overridden(f); ok {
-			return forced, f.members, true
+			return forced, f.members, nil
 		}
 		switch {
-		case f.Sure() && f.Alone() && (!f.named || !f.floor.Admits(sv.own.Last)):
+		case len(f.silent) == 0 && f.Alone() && (!f.named || !f.floor.Admits(sv.own.Last)):
 			n.store.setWaiting(fmt.Sprintf("its disk is old: it ends at %v with version %d of the roster, and the cluster has seen %v and version %d; "+
 				"put the newer disk back, or see `perch control override`", sv.own.Last, sv.own.Members.Version, f.floor.Last, f.members.Version))
 		case !f.sure():
-			n.store.setWaiting(fmt.Sprintf("it cannot tell whether its disk is current until every control server "+
-				"or every reflector has answered; silent: [%s], reflectors that have no record: [%s]",
-				strings.Join(f.silent, " "), strings.Join(f.blank, " ")))
+			n.store.setWaiting(f.explain())
 		default:
-			return f.floor, f.members, true
+			if f.Founding { // there has been nothing to forget
+				return f.floor, f.members, n.disk.stamp()
+			}
+			return f.floor, f.members, nil
 		}
 		sleep(n.ctx, retryEvery)
 	}
-	return guard.Mark{}, roster.Roster{}, false
+	return guard.Mark{}, roster.Roster{}, context.Cause(n.ctx)
+}
+
+// foundedAlone reports whether the log ends where this server was alone, and
+// another can show that the cluster has grown since. Such a log is old at best. At
+// worst the server has carried on apart, and Raft could not tell its entries from the cluster's.
+func (n *node) foundedAlone(own roster.Roster, f finding) bool {
+	answered := slices.ContainsFunc(f.FromServers, func(a guard.Answer) bool { return a != guard.Silent })
+	return answered && n.aloneIn(own) && !n.aloneIn(f.members) && f.members.Version > own.Version && EpochOf(n.disk.current().Term) <= EpochOf(f.members.Version)
 }
 
 // catchUp lifts the floor once the log has reached it. Until then it surveys
@@ -192,5 +218,18 @@ func (n *node) catchUp() {
 			n.stop(err)
 		}
 	}
-	n.store.setWaiting("")
+}
+
+// endDoubt stamps the disk, as soon as [guard.Memory] allows.
+func (n *node) endDoubt() {
+	for n.floor.Load() == nil && n.ctx.Err() == nil {
+		if !n.disk.doubted.Load() || n.store.Barrier(n.ctx) == nil {
+			if n.disk.stamp() == nil { // or else the node has stopped
+				n.store.setWaiting("")
+			}
+			return
+		}
+		n.store.setWaiting("its disk was empty or a copy, and no leader has brought it up to date yet")
+		sleep(n.ctx, retryEvery)
+	}
 }

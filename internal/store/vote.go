@@ -11,6 +11,7 @@ const (
 type vote struct {
 	Numbers map[string]uint64
 	Names   map[string]string
+	Stamp   int64 // not Raft's: see stamp.go
 }
 
 // abstainThrough makes Raft believe that it has voted in term, for no server.

@@ -48,7 +48,7 @@ func Serve(ctx context.Context, dataDir string, ep *session.Endpoint, rosters ro
 		return err
 	}
 	defer w.cell.Close()
-	if !w.memory.Whole {
+	if w.memory = w.memory.Restarted(); !w.memory.Whole {
 		logger.Info("the witness has no record, and cannot vouch for a control server until a leader has refilled it")
 	}
 	link.Serve(ctx, ep, rosters, Protocol, w)
