@@ -51,14 +51,17 @@ func (c *Cell) lock() error {
 }
 
 func (c *Cell) read(value any) error {
-	var sector [sectorSize]byte
-	if _, err := c.file.ReadAt(sector[:], 0); err != nil && err != io.EOF {
+	var sectors [2 * sectorSize]byte
+	if _, err := c.file.ReadAt(sectors[:], 0); err != nil && err != io.EOF {
 		return err
 	}
-	if zero(sector[:]) {
+	if zero(sectors[:sectorSize]) {
 		return nil
 	}
-	body, _ := unframe(sector[:])
+	body, _ := unframe(sectors[:sectorSize])
+	if body == nil {
+		body, _ = unframe(sectors[sectorSize:])
+	}
 	if body == nil {
 		return Damaged(c.file.Name(), "it fails its checksum")
 	}
@@ -72,14 +75,29 @@ func (c *Cell) Store(value any) error {
 	if err != nil {
 		return err
 	}
-	sector := appendFrame(make([]byte, 0, sectorSize), body)
-	if len(sector) > sectorSize {
+	frame := appendFrame(nil, body)
+	if len(frame) > sectorSize {
 		return fmt.Errorf("%d bytes do not fit in %s", len(body), c.file.Name())
 	}
-	if _, err := c.file.WriteAt(sector[:sectorSize], 0); err != nil {
-		return err
+	for _, w := range cellWrites(frame) {
+		if _, err := c.file.WriteAt(w.sector, w.offset); err != nil {
+			return err
+		}
 	}
 	return syncData(c.file)
+}
+
+type cellWrite struct {
+	sector []byte
+	offset int64
+}
+
+// cellWrites keeps the frame in a second sector while the first changes, for a
+// copy that catches it halfway. At rest there is one, so a wrong byte is noticed.
+func cellWrites(frame []byte) []cellWrite {
+	sector := make([]byte, sectorSize)
+	copy(sector, frame)
+	return []cellWrite{{sector, sectorSize}, {sector, 0}, {make([]byte, sectorSize), sectorSize}}
 }
 
 // Close lets another process open the cell.

@@ -24,10 +24,17 @@ const cacheLine = 64
 // longestEntry is far beyond any that the store appends.
 const longestEntry = 64 << 20
 
-// CheckLog finds damage in the log in dir, and changes nothing.
-func CheckLog(dir string) error {
+// CheckLog finds damage in the log in dir, and changes nothing. A loss of power
+// can tear only the last batch.
+func CheckLog(dir string) error { return checkLog(dir, false) }
+
+// CheckCopiedLog is CheckLog for a log that may have been copied while it grew,
+// and so can have a hole anywhere.
+func CheckCopiedLog(dir string) error { return checkLog(dir, true) }
+
+func checkLog(dir string, copied bool) error {
 	paths, _ := filepath.Glob(filepath.Join(dir, "*"+segmentExt))
-	for _, path := range paths {
+	for i, path := range paths {
 		data, err := os.ReadFile(path)
 		if err != nil {
 			return err
@@ -36,8 +43,11 @@ func CheckLog(dir string) error {
 		for body := data; body != nil; {
 			body, rest = unframe(rest)
 		}
-		if at := len(data) - len(rest); !torn(data, at) {
+		switch at := len(data) - len(rest); {
+		case !torn(data, at):
 			return Damaged(path, fmt.Sprintf("the entry at byte %d fails its checksum", at))
+		case !copied && !zero(rest) && (i < len(paths)-1 || hasFrame(rest, opensBatch)):
+			return Damaged(path, fmt.Sprintf("the entry at byte %d has been wiped, for later ones were written after it was saved", at))
 		}
 	}
 	return nil
@@ -55,7 +65,7 @@ func torn(data []byte, at int) bool {
 	case size > longestEntry:
 		return false
 	case end > len(data):
-		return !hasFrame(data[at+1:])
+		return !hasFrame(data[at+1:], 0)
 	}
 	// A few zeros at the edge of a line are too common in sound frames to be a sign.
 	return hasHole(data, at, end, sectorSize, 1) || hasHole(data, at, end, cacheLine, frameHeader)
@@ -75,9 +85,10 @@ func hasHole(data []byte, at, end, block, least int) bool {
 	return false
 }
 
-func hasFrame(data []byte) bool {
+// hasFrame looks for a sound entry that has some flags.
+func hasFrame(data []byte, flags byte) bool {
 	for at := range data {
-		if body, _ := unframe(data[at:]); len(body) >= entryHeader {
+		if body, _ := unframe(data[at:]); len(body) >= entryHeader && body[entryHeader-1]&flags == flags {
 			return true
 		}
 	}

@@ -231,3 +231,52 @@ func FuzzOpenCell(f *testing.F) {
 		}
 	})
 }
+
+func TestZerosInWhatWasDurableAreDamage(t *testing.T) {
+	dir := t.TempDir()
+	log := must(OpenLog(dir))
+	must(0, log.StoreLogs(entries(1, 6, 1, 333)))
+	must(0, log.StoreLogs(entries(7, 3, 1, segmentSize/3)))
+	path, ends := log.tail().path, log.tail().ends
+	wipe := func(at int64) error {
+		sound := must(os.ReadFile(path))
+		defer os.WriteFile(path, sound, 0o600)
+		wiped := slices.Clone(sound)
+		clear(wiped[at/sectorSize*sectorSize:][:sectorSize])
+		must(0, os.WriteFile(path, wiped, 0o600))
+		if err := CheckCopiedLog(dir); err != nil {
+			t.Errorf("a copy can have a hole at byte %d: %v", at, err)
+		}
+		return CheckLog(dir)
+	}
+	for _, at := range []int64{0, ends[1], ends[3]} {
+		if !errors.Is(wipe(at), ErrDamaged) {
+			t.Errorf("zeros at byte %d, before a later batch, pass for a torn write", at)
+		}
+	}
+	must(0, wipe(ends[7])) // in the last batch
+	must(0, log.StoreLogs(entries(10, 1, 1, 1)))
+	if log.Close(); !errors.Is(wipe(ends[7]), ErrDamaged) {
+		t.Error("zeros before a later file pass for a torn write")
+	}
+}
+
+// The copy has read the first half of the sector before a write, and the rest after it.
+func TestACopyThatRacedACellIsNotDamage(t *testing.T) {
+	path, value := filepath.Join(t.TempDir(), "cell"), ""
+	cell := must(OpenCell(path, &value))
+	defer cell.Close()
+	must(0, cell.Store("before"))
+	for _, w := range cellWrites(appendFrame(nil, []byte(`"after!"`))) {
+		old := must(os.ReadFile(path))
+		must(cell.file.WriteAt(w.sector, w.offset))
+		for half := range int64(20) {
+			copied := must(os.ReadFile(path))
+			copy(copied[w.offset:], old[w.offset:w.offset+half])
+			must(0, os.WriteFile(path+".copy", copied, 0o600))
+			if must(OpenCell(path+".copy", &value)).Close(); value != "before" && value != "after!" {
+				t.Fatalf("it has %q", value)
+			}
+		}
+	}
+}

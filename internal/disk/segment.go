@@ -20,6 +20,9 @@ const (
 	// The earlier term chains the entries, so that files copied at different
 	// times cannot add up to a log that never was.
 	entryHeader = 8 + 8 + 8 + 1
+	// opensBatch is set in the type of an entry that was written when all before
+	// it were durable.
+	opensBatch = 0x80
 )
 
 // segment is one file of a log, named after its first index.
@@ -63,7 +66,7 @@ func (s *segment) read(log []raft.Log) ([]raft.Log, error) {
 		entry := raft.Log{
 			Index: binary.BigEndian.Uint64(body),
 			Term:  binary.BigEndian.Uint64(body[8:]),
-			Type:  raft.LogType(body[24]),
+			Type:  raft.LogType(body[entryHeader-1] &^ opensBatch),
 			Data:  body[entryHeader:],
 		}
 		earlierTerm := binary.BigEndian.Uint64(body[16:])
@@ -87,7 +90,11 @@ func (s *segment) append(earlierTerm uint64, entries []*raft.Log) error {
 		header = binary.BigEndian.AppendUint64(header, entry.Index)
 		header = binary.BigEndian.AppendUint64(header, entry.Term)
 		header = binary.BigEndian.AppendUint64(header, earlierTerm)
-		buf = appendFrame(buf, append(header, byte(entry.Type)), entry.Data)
+		kind := byte(entry.Type)
+		if len(buf) == 0 {
+			kind |= opensBatch
+		}
+		buf = appendFrame(buf, append(header, kind), entry.Data)
 		s.ends = append(s.ends, start+int64(len(buf)))
 		earlierTerm = entry.Term
 	}

@@ -187,3 +187,19 @@ func TestTheWaysOfPuttingFilesBackAreNoticed(t *testing.T) {
 		}
 	}
 }
+
+// A copy of a running server's log can have any flaw, for entries are replaced as well as added.
+func TestAFlawInACopyIsSetAside(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	c.copyDisk("c2")
+	path := must(filepath.Glob(filepath.Join(c.path("c2.old"), logDir, "*")))[0]
+	log := must(os.ReadFile(path))
+	log[40] ^= 1
+	must(0, os.WriteFile(path, log, 0o600))
+	c.restart("c2", "old")
+	c.expect("first", "c2")
+	if !slices.Equal(log, must(os.ReadFile(filepath.Join(c.path("c2"), asideDir, logDir, filepath.Base(path))))) {
+		t.Error("the log was not kept as it was")
+	}
+}

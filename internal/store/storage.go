@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -55,21 +56,14 @@ type storage struct {
 
 func openStorage(dir string, logger *slog.Logger, fail func(error)) (_ *storage, err error) {
 	s := &storage{fail: fail, dir: dir, vote: vote{Numbers: map[string]uint64{}, Names: map[string]string{}}}
-	if err := errors.Join(disk.CheckLog(filepath.Join(dir, logDir)), checkSnapshots(dir)); err != nil {
-		return nil, err
-	}
 	if s.cell, err = disk.OpenCell(filepath.Join(dir, voteFile), &s.vote); err != nil {
 		return nil, err
 	}
-	if s.wasPutBack() {
-		logger.Warn("the data directory was empty, copied or changed, and has not caught up since: it may be old")
-		err = s.doubt()
-	}
-	if err == nil {
+	if err = s.inspect(logger); err == nil {
 		err = s.load(dir, logger)
 	}
 	if errors.Is(err, errIncomplete) {
-		logger.Error("files are missing from the data directory: setting it aside, to catch up from the others",
+		logger.Error("the data directory is not whole: setting it aside, to catch up from the others",
 			"err", err, "kept", filepath.Join(dir, asideDir))
 		s.closeLog()
 		if err = setAside(dir); err == nil {
@@ -84,6 +78,25 @@ func openStorage(dir string, logger *slog.Logger, fail func(error)) (_ *storage,
 		return nil, err
 	}
 	return s, nil
+}
+
+// inspect looks for damage, which it leaves as it is, and for signs of a copy.
+func (s *storage) inspect(logger *slog.Logger) error {
+	if err := checkSnapshots(s.dir); err != nil {
+		return err
+	}
+	log := filepath.Join(s.dir, logDir)
+	if !s.wasPutBack() {
+		return disk.CheckLog(log)
+	}
+	logger.Warn("the data directory was empty, copied or changed, and has not caught up since: it may be old")
+	if err := s.doubt(); err != nil {
+		return err
+	}
+	if err := disk.CheckCopiedLog(log); !errors.Is(err, disk.ErrDamaged) {
+		return err
+	}
+	return fmt.Errorf("%w: the log has a flaw, as a copy that raced with a write can", errIncomplete)
 }
 
 // errIncomplete is what a copy of a running server's directory can come to. It is
