@@ -85,9 +85,9 @@ func (s *schedule) serving(t record.Time, servers []recovery) (serving group) {
 			witnesses &= groupOf(s.Reflectors, func(r int) bool { return st.linkedToAll(s.reflector(r), m) })
 			return m&st.diskFull == 0 && m == m&groupOf(s.Controls, func(c int) bool { return st.linkedToAll(node(c), m) })
 		})
-		// All the servers together need no witness: nobody else can know more.
-		// A single one does, having nobody to compare its disk with.
-		if together && (m == all && s.Controls > 1 || (witnesses&vouching).size() == s.Reflectors || witnesses != 0 && m&restarted == 0) {
+		// All the servers together need no witness, unless all have restarted: a
+		// restore may have replaced them. A single one has nobody to compare its disk with.
+		if together && (m == all && s.Controls > 1 && (witnesses != 0 || restarted != all) || (witnesses&vouching).size() == s.Reflectors || witnesses != 0 && m&restarted == 0) {
 			serving |= m &^ lostData
 		}
 	}
