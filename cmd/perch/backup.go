@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -51,6 +52,8 @@ It refuses while an old control server runs, starts nothing, and overwrites no n
 	self, out, flags := nodeFlags(cmd), outputFlag(cmd), cmd.Flags()
 	flags.StringVar(&o.DataDir, "data-dir", node.DefaultDataDir, "the empty `DIR` to put the state in")
 	flags.StringSliceVar(&o.Forget, "forget", nil, "remove the reflector with this `NAME`, which is gone for good")
+	flags.BoolVar(&o.RevokeTokens, "revoke-tokens", false, "revoke all the backup's tokens; without this, one that was revoked since is good again")
+	flags.Uint32Var(&o.HostsSince, "hosts-since", 0, "at most `N` hosts have joined since the backup; needed above 1024, so that no id is used twice")
 	rosterFile := flags.String("roster", "", "a host's or reflector's roster.json `FILE`, if the backup's reflectors have been replaced")
 	settings := flags.String("config", "", "write the client settings to this `FILE`, not ~/.config/perch/client.json ($PERCH_CONFIG)")
 	check := flags.Bool("check", false, "only read the backup, and say what it holds")
@@ -68,28 +71,33 @@ It refuses while an old control server runs, starts nothing, and overwrites no n
 			}
 		}
 		o.Options, o.Settings = *self, cli.SettingsPath(*settings)
-		made, epoch, err := enrol.Restore(cmd.Context(), contents, o)
+		made, err := enrol.Restore(cmd.Context(), contents, o)
 		if err != nil {
 			return err
 		}
-		result := struct {
-			enrol.Node
-			Epoch  int            `json:"epoch"`
-			Backup api.BackupInfo `json:"backup"`
-		}{made, int(epoch), contents.BackupInfo}
-		return out.print(result, func(w io.Writer) {
-			fmt.Fprintf(w, "Restored %s.\n%s is the one control server of epoch %d.\n\nStart it:\n%s\n", describeBackup(result.Backup), made.Name, epoch, made.HowToStart())
-			fmt.Fprintf(w, `Then:
-  - invite more control servers;
-  - repeat the starts, moves and stops since the backup;
-  - revoke the tokens, and remove the hosts, that you had since: they are back;
-  - join the hosts that came since afresh.
-
-%s now leads to the new server, with a new admin's token.
-`, made.Client)
-		})
+		return out.print(made, func(w io.Writer) { describeRestored(w, made) })
 	}
 	return cmd
+}
+
+func describeRestored(w io.Writer, r enrol.Restored) {
+	fmt.Fprintf(w, "Restored %s.\n%s is the one control server of epoch %d.\n\n", describeBackup(r.Backup), r.Name, r.Epoch)
+	fmt.Fprintln(w, "Empty its two directories instead of starting it, and restore again:")
+	if len(r.Tokens) > 0 {
+		fmt.Fprintf(w, "  - with --revoke-tokens, if any of these was revoked since, for they are all good again: %s;\n", strings.Join(r.Tokens, ", "))
+	}
+	fmt.Fprintf(w, `  - with --hosts-since, if more than %d hosts have joined since, or two would share an id.
+
+Start it:
+%s
+Then:
+  - invite more control servers;
+  - repeat the starts, moves and stops since the backup;
+  - remove the hosts that you had removed since: they are back;
+  - join the hosts that came since afresh, with a new invitation.
+
+%s now leads to the new server, with a new admin's token.
+`, r.HostsSkipped, r.HowToStart(), r.Client)
 }
 
 func describeBackup(b api.BackupInfo) string {

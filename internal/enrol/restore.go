@@ -8,8 +8,11 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/backup"
+	"github.com/kestrel-mobile/perch/internal/intent"
 	"github.com/kestrel-mobile/perch/internal/link"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
@@ -27,45 +30,63 @@ type Restoration struct {
 	Settings string        // the client's file
 	Roster   roster.Roster // another node's, which may be newer than the backup's
 	Forget   []string      // reflectors that are gone for good
+
+	// HostsSince is at least how many hosts have joined since the backup, if that
+	// is more than intent.LostHosts. Their ids are not given out again.
+	HostsSince uint32
+	// RevokeTokens ends all the backup's tokens, as any may have been revoked since.
+	RevokeTokens bool
+}
+
+// Restored is the server that a backup has become.
+type Restored struct {
+	Node
+	Epoch  route.Epoch    `json:"epoch"`
+	Backup api.BackupInfo `json:"backup"`
+	// Tokens names those of the backup that are good, even if they were revoked since.
+	Tokens []string `json:"tokens,omitempty"`
+	// HostsSkipped is how many hosts may have joined since without an id being used twice.
+	HostsSkipped uint32 `json:"hosts_skipped"`
 }
 
 // Restore writes the directories of one control server, which takes the place
 // of all the old ones in a new epoch. The reflectors and hosts stay.
-func Restore(ctx context.Context, c *backup.Contents, o Restoration) (Node, route.Epoch, error) {
+func Restore(ctx context.Context, c *backup.Contents, o Restoration) (Restored, error) {
 	self, err := o.member(pki.Control)
 	if err == nil {
 		err = cmp.Or(node.Vacant(o.Dir), vacantData(o.DataDir), vacantSettings(o.Settings, c.Authority))
 	}
 	if err != nil {
-		return Node{}, 0, err
+		return Restored{}, err
 	}
 	last, err := lastRoster(ctx, c, o)
 	if err != nil {
-		return Node{}, 0, err
+		return Restored{}, err
 	}
 	// Should a reflector have witnessed an epoch too short to reach the roster, the
 	// new server finds that out as it starts, like any other with an old disk.
 	epoch := max(uint64(c.State.Epoch()), store.EpochOf(last.Version)) + 1
 	if epoch > uint64(route.MaxEpoch) {
-		return Node{}, 0, fmt.Errorf("this cluster has had all of its %d epochs: make a new one with 'perch init'", route.MaxEpoch)
+		return Restored{}, fmt.Errorf("this cluster has had all of its %d epochs: make a new one with 'perch init'", route.MaxEpoch)
 	}
 	members, err := succeed(last, self, o.Forget, epoch)
 	if err != nil {
-		return Node{}, 0, err
+		return Restored{}, err
 	}
 
 	c.State.BeginEpoch(route.Epoch(epoch))
-	var made Node
+	c.State.SkipHosts(o.HostsSince)
+	made := Restored{Epoch: route.Epoch(epoch), Backup: c.BackupInfo, Tokens: c.State.EndTokens(o.RevokeTokens, time.Now()), HostsSkipped: intent.LostHosts + o.HostsSince}
 	if err = cmp.Or(store.Seed(o.DataDir, members, c.State.Snapshot()), node.InheritAll(o.DataDir)); err == nil {
-		made, err = found(o.Dir, o.Settings, c.Authority, members, c.ProbeKey)
+		made.Node, err = found(o.Dir, o.Settings, c.Authority, members, c.ProbeKey)
 	}
 	if err != nil {
-		return made, 0, errors.Join(err, store.Unseed(o.DataDir))
+		return Restored{}, errors.Join(err, store.Unseed(o.DataDir))
 	}
 	if made.Run = "perch control"; o.Dir != node.DefaultDir || o.DataDir != node.DefaultDataDir {
 		made.Run += " --node-dir " + o.Dir + " --data-dir " + o.DataDir
 	}
-	return made, route.Epoch(epoch), nil
+	return made, nil
 }
 
 func vacantData(dir string) error {

@@ -1,6 +1,7 @@
 package enrol_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/cli"
 )
 
 // goesTo waits until hosts, named by their numbers, deliver a VM's packets at another.
@@ -109,4 +111,33 @@ func TestWhatARestoreWritesBelongsToTheNodesUser(t *testing.T) {
 		}
 		return err
 	}))
+}
+
+func TestARestoreSaysWhatComesBackAndCanEndIt(t *testing.T) {
+	s := newSite(t)
+	s.inhabit("")
+	_, secret, err := s.client().CreateToken(t.Context(), "leaked", api.Grant{Role: api.Reader})
+	must(0, err)
+	s.run("perch backup backup")
+	s.run("perch token revoke leaked")
+	s.stop("control-1")
+
+	const restore = "perch restore backup --node-dir control-2 --data-dir control-2-data --name control-2 --address IP.2"
+	if advice := s.run(restore); !strings.Contains(advice, "good again: admin, leaked;") || !strings.Contains(advice, "more than 1024 hosts") {
+		t.Errorf("it says: %s", advice)
+	}
+	must(0, errors.Join(os.RemoveAll(filepath.Join(s.dir, "control-2")), os.RemoveAll(filepath.Join(s.dir, "control-2-data"))))
+	s.start("control-2", s.run(restore+" --revoke-tokens --hosts-since 5000"), "")
+	s.awaitHosts(3)
+
+	settings := must(cli.LoadSettings(filepath.Join(s.dir, ".config/perch/client.json")))
+	thief := must(api.New(api.Config{Servers: settings.Servers, CA: []byte(settings.CA), Token: secret}))
+	defer thief.Close()
+	if _, err := thief.Status(t.Context()); api.CodeOf(err) != api.CodeUnauthorized {
+		t.Errorf("the revoked token got %v", err)
+	}
+	s.join("host-4", 14, "")
+	if id := must(s.client().Host(t.Context(), "host-4")).ID; id <= 3+5000 {
+		t.Errorf("a new host got the id %d", id)
+	}
 }

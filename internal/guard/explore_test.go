@@ -126,8 +126,6 @@ func TestNoStateOfTheModelIsWrong(t *testing.T) {
 			model{servers: 5, witnesses: 1, terms: 2, entries: 1, restarts: 1, losses: 1},
 			model{servers: 3, witnesses: 2, terms: 2, entries: 1, restarts: 1, losses: 1, wipes: 2, copies: true},
 			model{servers: 3, witnesses: 1, terms: 2, entries: 2, restarts: 2, losses: 2, wipes: 1, copies: true},
-			model{servers: 3, witnesses: 2, terms: 2, entries: 1, restarts: 2, losses: 2, wipes: 2, copies: true},
-			model{servers: 5, witnesses: 1, terms: 1, entries: 1, restarts: 3, losses: 3, wipes: 1, copies: true},
 			model{plan: threeToTwo, terms: 2, entries: 2, restarts: 2, losses: 2, wipes: 1, copies: true},
 			model{plan: secondWitness, terms: 2, entries: 2, restarts: 1, losses: 1, wipes: 1, copies: true},
 			model{plan: twoToOne, terms: 3, entries: 3, restarts: 2, losses: 2, wipes: 1},

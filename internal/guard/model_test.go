@@ -313,6 +313,9 @@ func (m model) replicate(s *state, i int, emit emit) {
 		m.changeRoster(s, i, emit)
 	}
 	for j := range m.servers {
+		if m.copies && m.councils[0][j].Own != Out && m.councils[s.servers[i].log.roster()][j].Own == Out {
+			continue // the store sends no server its own removal, and only these models rest on that
+		}
 		for index := uint8(1); index <= s.servers[i].log.len(); index++ {
 			n := *s
 			l, v := &n.servers[i], &n.servers[j]
