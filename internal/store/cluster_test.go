@@ -76,6 +76,7 @@ type cluster struct {
 	authority            *pki.Authority
 	controls, reflectors []string // the members; only the test's own goroutine changes them
 	direct               bool     // no proxies: for benchmarks
+	traceless            bool     // a server's old disk comes back as from a snapshot of the file system
 
 	mu      sync.Mutex
 	nodes   map[string]*testNode // those that run
@@ -230,6 +231,11 @@ func (c *cluster) restart(name, disk string) {
 	}
 	if disk == "old" {
 		must(0, os.CopyFS(c.path(name), os.DirFS(c.path(name+".old"))))
+	}
+	if disk == "old" && c.traceless {
+		s := must(openStorage(c.path(name), quiet, func(error) {}))
+		must(0, s.stamp())
+		s.close()
 	}
 	c.start(name)
 }

@@ -9,19 +9,6 @@ import (
 	"time"
 )
 
-// rollBack restarts a node with its old disk as a file system's snapshot would,
-// leaving no trace on the files.
-func (c *cluster) rollBack(name string) {
-	c.kill(name)
-	must(0, os.RemoveAll(c.path(name)))
-	must(0, os.CopyFS(c.path(name), os.DirFS(c.path(name+".old"))))
-	s := must(openStorage(c.path(name), quiet, func(error) {}))
-	must(0, s.stamp())
-	s.close()
-	c.setRoster(name, c.rosterOf(name+".old"))
-	c.start(name)
-}
-
 func (c *cluster) awaitReason(name, why string) {
 	c.Helper()
 	c.until(name+" says: "+why, func() bool { return strings.Contains(c.node(name).Waiting(), why) })
@@ -32,7 +19,8 @@ func TestADiskThatWentBackWithoutATraceWaitsToo(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 2)
 	dead, holder, _ := c.leaveBehind()
-	c.rollBack(holder)
+	c.traceless = true
+	c.restart(holder, "old")
 	c.refuses(holder)
 	c.awaitReason(holder, "catching up")
 	c.start(dead)

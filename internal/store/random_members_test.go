@@ -15,36 +15,34 @@ import (
 var changes = flag.Int("changes", 8, "changes of the roster in each run of its random test")
 
 func TestFaultsDuringChangesOfTheRosterLoseNothing(t *testing.T) {
-	for seed := range *seeds {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			c, rec := newCluster(t, 2+int(seed%2), 1), &record{saved: map[string]int{}}
-			var clients sync.WaitGroup
-			var stop atomic.Bool
-			for client := range 2 * (3 + *changes) { // also of servers yet to come, and of those that are gone
-				clients.Go(func() {
-					for i := 0; !stop.Load(); i++ {
-						c.request(rec, fmt.Sprint("c", 1+client/2), fmt.Sprint(client, "-", i), client%2 == 0 && i%3 == 0)
-						time.Sleep(5 * time.Millisecond)
-					}
-				})
-			}
-			halt := func() { stop.Store(true); clients.Wait() }
-			defer halt()
+	eachSeed(t, func(t *testing.T, seed uint64, traceless bool) {
+		c, rec := newCluster(t, 2+int(seed%2), 1), &record{saved: map[string]int{}}
+		c.traceless = traceless
+		var clients sync.WaitGroup
+		var stop atomic.Bool
+		for client := range 2 * (3 + *changes) { // also of servers yet to come, and of those that are gone
+			clients.Go(func() {
+				for i := 0; !stop.Load(); i++ {
+					c.request(rec, fmt.Sprint("c", 1+client/2), fmt.Sprint(client, "-", i), client%2 == 0 && i%3 == 0)
+					time.Sleep(5 * time.Millisecond)
+				}
+			})
+		}
+		halt := func() { stop.Store(true); clients.Wait() }
+		defer halt()
 
-			random := rand.New(rand.NewPCG(seed, 1))
-			for _, name := range c.controls {
-				c.copyDisk(name)
-			}
-			for change := range *changes {
-				c.changeAmidFaults(random, 4+change)
-			}
-			halt()
-			c.judge(rec)
-			t.Logf("roster version %d; %d writes saved, %d refused, %d unknown",
-				c.rosterOf(c.controls[0]).Version, len(rec.saved), len(rec.refused), rec.unknown)
-		})
-	}
+		random := rand.New(rand.NewPCG(seed, 1))
+		for _, name := range c.controls {
+			c.copyDisk(name)
+		}
+		for change := range *changes {
+			c.changeAmidFaults(random, 4+change)
+		}
+		halt()
+		c.judge(rec)
+		t.Logf("roster version %d; %d writes saved, %d refused, %d unknown",
+			c.rosterOf(c.controls[0]).Version, len(rec.saved), len(rec.refused), rec.unknown)
+	})
 }
 
 // changeAmidFaults adds a member with that number or removes one, and strikes at

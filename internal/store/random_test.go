@@ -27,28 +27,34 @@ type record struct {
 	length  int // of the history, at least, by the answers so far
 }
 
-func TestRandomFaultsLoseNothing(t *testing.T) {
+// eachSeed runs a test with old disks that a server can notice, and with ones that it cannot.
+func eachSeed(t *testing.T, test func(t *testing.T, seed uint64, traceless bool)) {
 	for seed := range *seeds {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			c, rec := newCluster(t, 3+2*int(seed%2), 2), &record{saved: map[string]int{}}
-			var clients sync.WaitGroup
-			var stop atomic.Bool
-			for client := range 2 * len(c.controls) {
-				clients.Go(func() {
-					for i := 0; !stop.Load(); i++ {
-						c.request(rec, c.controls[client/2], fmt.Sprint(client, "-", i), client%2 == 0 && i%3 == 0)
-						time.Sleep(5 * time.Millisecond)
-					}
-				})
-			}
-			badDisks := c.wreak(rand.New(rand.NewPCG(seed, 0)))
-			stop.Store(true)
-			clients.Wait()
-			c.judge(rec)
-			t.Logf("%d bad disks; %d writes saved, %d refused, %d unknown", badDisks, len(rec.saved), len(rec.refused), rec.unknown)
-		})
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { t.Parallel(); test(t, seed, true) })
+		t.Run(fmt.Sprint("copies ", seed), func(t *testing.T) { t.Parallel(); test(t, seed, false) })
 	}
+}
+
+func TestRandomFaultsLoseNothing(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64, traceless bool) {
+		c, rec := newCluster(t, 3+2*int(seed%2), 2), &record{saved: map[string]int{}}
+		c.traceless = traceless
+		var clients sync.WaitGroup
+		var stop atomic.Bool
+		for client := range 2 * len(c.controls) {
+			clients.Go(func() {
+				for i := 0; !stop.Load(); i++ {
+					c.request(rec, c.controls[client/2], fmt.Sprint(client, "-", i), client%2 == 0 && i%3 == 0)
+					time.Sleep(5 * time.Millisecond)
+				}
+			})
+		}
+		badDisks := c.wreak(rand.New(rand.NewPCG(seed, 0)))
+		stop.Store(true)
+		clients.Wait()
+		c.judge(rec)
+		t.Logf("%d bad disks; %d writes saved, %d refused, %d unknown", badDisks, len(rec.saved), len(rec.refused), rec.unknown)
+	})
 }
 
 // request writes, or reads, and checks that the answer is after all earlier ones.
