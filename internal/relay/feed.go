@@ -119,7 +119,11 @@ func (r *Relay) refresh(h *hostSession, m *wire.Refresh) {
 	large := len(m.Keys) > parcel
 	if !h.greeted || !r.feed.warm || h.link.Backlog() > backlogLimit {
 		return
-	} else if large && !r.freight.hasRoom(h) {
+	}
+	if m.Excused {
+		r.rib.ExcuseDown(m.Keys, r.knownDown)
+	}
+	if large && !r.freight.hasRoom(h) {
 		r.freight.postpone(h, m)
 		return
 	}

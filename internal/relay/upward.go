@@ -124,7 +124,7 @@ func (r *Relay) hostReport(id route.HostID) wire.HostReport {
 	if h == nil {
 		return wire.HostReport{Host: id, Gone: true}
 	}
-	return wire.HostReport{Host: id, Cursor: h.progress.Cursor, Settled: h.settled(), Routes: h.progress.Routes, Hearsay: h.progress.Hearsay}
+	return wire.HostReport{Host: id, Cursor: h.progress.Cursor, Settled: h.settled(), Routes: h.progress.Routes}
 }
 
 func (r *Relay) hostPorts(id route.HostID) wire.HostPorts {

@@ -38,6 +38,17 @@ func (r *RIB) TakeExcuses(s *wire.Summary) {
 	}
 }
 
+// ExcuseDown believes any host that some routes are excused elsewhere, but only
+// those to hosts that are down here, for which nobody else waits. That host hears
+// more reflectors than this one does, and would look like a laggard for it.
+func (r *RIB) ExcuseDown(keys []route.Key, down func(route.HostID) bool) {
+	for _, k := range keys {
+		if rt, owed := r.owed[k]; owed && down(rt.Host) {
+			r.excuse(rt.Seq)
+		}
+	}
+}
+
 // Excused reports whether the route of a change is owed, and excused.
 func (r *RIB) Excused(seq route.Seq) bool { return r.excused[seq] }
 

@@ -108,7 +108,7 @@ func (w *world) checkHost(h *host, m wire.Message) {
 	if p := h.table.Progress(); p.Digest != w.truth.digests[p.Cursor] {
 		w.failf("%s's table is not the cluster's at its cursor, %d", h.name, p.Cursor)
 	}
-	if _, idle := m.(*wire.Keepalive); !h.speaker.Ready() || idle && w.IntN(4) > 0 {
+	if _, idle := m.(*wire.Keepalive); !h.speaker.Ready() || w.unwatched || idle && w.IntN(4) > 0 {
 		return
 	}
 	for _, a := range w.truth.addresses {

@@ -173,3 +173,44 @@ func TestAHostMayBelieveAnotherReflectorsExcuse(t *testing.T) {
 		}
 	})
 }
+
+func TestThousandsOfAbsentPortsCauseNoStorm(t *testing.T) {
+	w := newWorld(1, 3, 3, nil).withKernels()
+	w.portDelay, w.slowestKernel = func() (time.Duration, bool) { return 0, false }, 2*time.Millisecond
+	w.setUp()
+	w.commit(api.Op{Verb: api.PutTenant, Tenant: "late", CIDR: "10.0.0.0/16"})
+	w.run(convergeWithin)
+	w.unwatched = true
+	for i := range 3000 { // with addresses from a block that nobody has
+		w.commit(api.Op{Verb: api.Start, Tenant: "late", VM: fmt.Sprint("vm", i), Host: w.hosts[i%hosts].name, Address: fmt.Sprint("10.0.", 200+i/250, ".", i%250)})
+		if i%100 == 0 {
+			w.run(100 * time.Millisecond)
+		}
+	}
+	for _, step := range []struct {
+		what string
+		do   func()
+	}{
+		{"they start", func() {}},
+		{"nothing happens", func() {}},
+		{"a reflector restarts", w.reflectors[0].start},
+		{"an agent restarts", w.hosts[0].start},
+		{"all reflectors restart", func() {
+			for _, r := range w.reflectors {
+				r.start()
+			}
+		}},
+	} {
+		step.do()
+		w.run(5 * time.Second)
+		w.checkPorts()
+		// One question from each host to each reflector is the most that a fault may cost.
+		if t.Logf("%s: %d Refresh", step.what, w.refreshes); w.refreshes > hosts*len(w.reflectors) {
+			t.Errorf("when %s, hosts ask %d times", step.what, w.refreshes)
+		}
+		w.refreshes = 0
+	}
+	if err := w.verdict(1); err != nil {
+		t.Fatal(err)
+	}
+}

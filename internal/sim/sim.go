@@ -40,7 +40,8 @@ type world struct {
 	arrivals      map[route.Key]*arrival // of the running VMs; nil if they have none
 	portDelay     func() (delay time.Duration, comes bool)
 	slowestKernel time.Duration
-	refreshes     int // that hosts have sent
+	refreshes     int  // that hosts have sent
+	unwatched     bool // there are too many addresses to check each after every message
 
 	truth truth
 }

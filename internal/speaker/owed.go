@@ -41,23 +41,14 @@ func (s *Speaker) excusedByAny(seq route.Seq) bool {
 func (s *Speaker) progress(to *session) wire.Progress {
 	p := s.table.Progress()
 	p.Ready, p.Excuses = s.ready, to.excuses.version
-	if p.Settled == p.Cursor || !s.excusedByAny(p.Settled+1) {
-		return p
-	}
-	// A reflector that does not hear a host cannot excuse it. If another's word
-	// did not count then, this host would look like a laggard for knowing better.
-	verdicts, borrowed := s.verdicts[slices.Index(s.sessions, to)], route.MaxSeq
-	p.Settled = p.Cursor
-	for r := range s.table.Awaited() {
-		switch {
-		case to.excuses.seqs[r.Seq]:
-		case verdicts != nil && !verdicts.Up.Has(r.Host) && s.excusedByAny(r.Seq):
-			borrowed = min(borrowed, r.Seq)
-		default:
-			p.Settled = min(p.Settled, r.Seq-1)
+	if to.excuses.seqs[p.Settled+1] {
+		p.Settled = p.Cursor
+		for r := range s.table.Awaited() {
+			if !to.excuses.seqs[r.Seq] {
+				p.Settled = min(p.Settled, r.Seq-1)
+			}
 		}
 	}
-	p.Hearsay = borrowed <= p.Settled
 	return p
 }
 
@@ -68,21 +59,32 @@ func (s *Speaker) askForOwed() {
 		if session == nil {
 			continue
 		}
-		var keys []route.Key
-		oldest := route.MaxSeq
+		var plain, excused []route.Route
 		for r := range s.table.Awaited() {
-			// A standby's excuses come with its keepalives, and so later than the feed's.
-			if !session.excuses.seqs[r.Seq] && (r.Seq <= session.latest.Cursor || !s.excusedByAny(r.Seq)) {
-				keys, oldest = append(keys, r.Key), min(oldest, r.Seq)
+			switch {
+			case session.excuses.seqs[r.Seq]:
+			case !s.excusedByAny(r.Seq):
+				plain = append(plain, r)
+			case r.Seq <= session.latest.Cursor: // or else its excuse may come with its next keepalive
+				excused = append(excused, r)
 			}
 		}
-		if len(keys) == 0 || len(keys) > fewOwed && (session.latest.Cursor == 0 || s.feedMayBring(oldest)) {
-			continue
-		}
-		slices.Sort(keys)
-		tooMany := len(keys) > maxRefresh && i == s.feed.from
-		send(session.link, &wire.Refresh{Snapshot: tooMany, Keys: keys[:min(len(keys), maxRefresh)]})
+		s.ask(session, plain, false, len(plain) > maxRefresh && i == s.feed.from)
+		s.ask(session, excused, true, false)
 	}
+}
+
+func (s *Speaker) ask(of *session, owed []route.Route, excused, snapshot bool) {
+	keys, oldest := make([]route.Key, len(owed)), route.MaxSeq
+	for i, r := range owed {
+		keys[i], oldest = r.Key, min(oldest, r.Seq)
+	}
+	cold := of.latest.Cursor == 0 // it would not answer
+	if len(keys) == 0 || len(keys) > fewOwed && (cold || s.feedMayBring(oldest)) {
+		return
+	}
+	slices.Sort(keys)
+	send(of.link, &wire.Refresh{Snapshot: snapshot, Excused: excused, Keys: keys[:min(len(keys), maxRefresh)]})
 }
 
 // feedMayBring reports whether the owed routes are new, or the feed has more

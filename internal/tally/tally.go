@@ -126,20 +126,15 @@ func (t *Tally[R]) conclude() {
 	}
 }
 
-// Best returns the furthest that a live reflector has seen a host come. A report
-// that rests on hearsay counts only if there is no other.
+// Best returns the furthest that a live reflector has seen a host come.
 func (t *Tally[R]) Best(h route.HostID) (best wire.HostReport, heard bool) {
 	for _, s := range t.sources {
-		switch r, ok := s.hosts.get(h); {
-		case !ok:
-		case !heard || best.Hearsay && !r.Hearsay:
-			best, heard = r, true
-		case best.Hearsay == r.Hearsay:
+		if r, ok := s.hosts.get(h); ok {
 			settled := max(best.Settled, r.Settled)
-			if r.Cursor > best.Cursor {
+			if !heard || r.Cursor > best.Cursor {
 				best = r
 			}
-			best.Settled = settled
+			best.Settled, heard = settled, true
 		}
 	}
 	return best, heard

@@ -56,7 +56,6 @@ type HostReport struct {
 	Gone            bool // the session has ended, and the rest is zero
 	Cursor, Settled route.Seq
 	Routes          uint32
-	Hearsay         bool
 }
 
 func (c *coder) change(ch *route.Change) {
@@ -109,7 +108,6 @@ func (m *Report) fields(c *coder) {
 		c.seq(&h.Cursor)
 		c.seq(&h.Settled)
 		c.uint32(&h.Routes)
-		c.bool(&h.Hearsay)
 	})
 	list(c, &m.Ports, func(c *coder, p *HostPorts) {
 		c.hostID(&p.Host)

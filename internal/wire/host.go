@@ -69,7 +69,6 @@ type Progress struct {
 	Ready   bool
 
 	Excuses uint64 // the version of the receiver's that Settled rests on
-	Hearsay bool   // it also rests on another reflector's, for a host that the receiver does not call up
 }
 
 // Subscribe starts a session's feed from a cursor, or stops it.
@@ -82,6 +81,7 @@ type Subscribe struct {
 // meanwhile, or for a snapshot if it is owed too many to list.
 type Refresh struct {
 	Snapshot bool
+	Excused  bool // another reflector has excused them all
 	Keys     []route.Key
 }
 
@@ -130,7 +130,6 @@ func (m *Progress) fields(c *coder) {
 	c.uint64(&m.Digest)
 	c.bool(&m.Ready)
 	c.uint64(&m.Excuses)
-	c.bool(&m.Hearsay)
 }
 
 func (*Subscribe) kind() kind { return kindSubscribe }
@@ -142,5 +141,6 @@ func (m *Subscribe) fields(c *coder) {
 func (*Refresh) kind() kind { return kindRefresh }
 func (m *Refresh) fields(c *coder) {
 	c.bool(&m.Snapshot)
+	c.bool(&m.Excused)
 	list(c, &m.Keys, (*coder).key)
 }
