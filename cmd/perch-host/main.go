@@ -15,7 +15,9 @@ import (
 	"runtime/debug"
 	"syscall"
 
+	"github.com/kestrel-mobile/perch/internal/dataplane"
 	"github.com/kestrel-mobile/perch/internal/host"
+	"github.com/kestrel-mobile/perch/internal/kernel"
 	"github.com/kestrel-mobile/perch/internal/monitor"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
@@ -34,13 +36,18 @@ func run(args []string) error {
 	var log settings.Log
 	flags := flag.NewFlagSet("perch-host", flag.ContinueOnError)
 	dir := flags.String("node-dir", node.DefaultDir, "the `directory` that 'perch join' wrote")
+	flags.StringVar((*string)(&config.Dataplane), "dataplane", string(dataplane.KindUDP), "the `kind` of forwarding: linux for VMs' packets, in the kernel; udp for probes alone, as in a large lab")
 	flags.TextVar(&config.Listen, "listen", netip.AddrPort{}, "the `address` for packets from other hosts; by default the one that the host joined with")
 	flags.TextVar(&config.Probe, "probe", netip.AddrPort{}, "the `address` for probe requests; by default the port after --listen")
 	flags.IntVar(&config.Timeline, "timeline", 0, "remember when this many `events` took effect, for perch bench")
 	flags.StringVar(&config.Metrics, "metrics", "", "the `address` for /metrics, /healthz and /readyz, or off; by default two ports after --listen")
 	log.AddFlags(flags)
+	remove := flags.Bool("remove", false, "take all that --dataplane linux has put in the kernel out of it, and exit; stop the agent first")
 	if err := parse(flags, args); err != nil {
 		return err
+	}
+	if *remove {
+		return kernel.Remove()
 	}
 
 	var err error
@@ -84,7 +91,7 @@ func parse(flags *flag.FlagSet, args []string) error {
 	}
 
 	var err error
-	closed := map[string]bool{"version": true}
+	closed := map[string]bool{"version": true, "remove": true}
 	flags.Visit(func(f *flag.Flag) { closed[f.Name] = true })
 	flags.VisitAll(func(f *flag.Flag) {
 		if !closed[f.Name] {

@@ -1,6 +1,3 @@
-// Package dataplane forwards tenants' packets. This one does it in the agent,
-// over UDP, and its only traffic is probes: a stand-in for a server's kernel
-// that is cheap enough to run thousands of times on one machine.
 package dataplane
 
 import (
@@ -12,6 +9,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/fib"
 	"github.com/kestrel-mobile/perch/internal/listen"
+	"github.com/kestrel-mobile/perch/internal/monitor"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/probe"
 )
@@ -23,22 +21,7 @@ const (
 	payloadSize = 8 + 16 + 2 + probe.TagSize
 )
 
-// Router decides for packets; see fib.Table. It must be safe for concurrent use.
-type Router interface {
-	Forward(tenant route.TenantID, dst netip.Addr) fib.Decision
-	// Receive also reports whether the sender may be a host of the fleet.
-	Receive(tenant route.TenantID, dst netip.Addr, from netip.AddrPort, relayed bool) (fib.Decision, bool)
-}
-
-// Config says where and as whom to forward.
-type Config struct {
-	Self     route.HostID
-	Listen   netip.AddrPort // for packets from other hosts
-	Probe    netip.AddrPort // for probe requests
-	ProbeKey []byte
-}
-
-// UDP is a running data plane. Its paths allocate nothing.
+// UDP is the plane that looks each packet up in the table itself. Its paths allocate nothing.
 type UDP struct {
 	Config
 	Malformed, Foreign atomic.Uint64 // datagrams dropped
@@ -63,6 +46,18 @@ func ListenUDP(config Config, router Router) (*UDP, error) {
 	go u.serve(packets, (*worker).receive)
 	return u, nil
 }
+
+// Follow has nothing to do, as there is no copy of the table to fall behind.
+func (u *UDP) Follow() {}
+
+// Unready implements Plane.
+func (u *UDP) Unready() string { return "" }
+
+// Dropped implements Plane.
+func (u *UDP) Dropped() (malformed, foreign uint64) { return u.Malformed.Load(), u.Foreign.Load() }
+
+// Metrics implements Plane.
+func (u *UDP) Metrics(*monitor.Page) {}
 
 // Close stops forwarding.
 func (u *UDP) Close() error { return errors.Join(u.packets.Close(), u.probes.Close()) }

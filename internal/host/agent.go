@@ -25,18 +25,19 @@ import (
 
 // Config describes a host.
 type Config struct {
-	Node     *node.Dir
-	Listen   netip.AddrPort // for packets; sessions are dialled from its IP
-	Probe    netip.AddrPort
-	Metrics  string // where to serve package monitor; nowhere if empty
-	Timeline int    // how many events to remember
-	Logger   *slog.Logger
+	Node      *node.Dir
+	Dataplane dataplane.Kind
+	Listen    netip.AddrPort // for packets; sessions are dialled from its IP
+	Probe     netip.AddrPort
+	Metrics   string // where to serve package monitor; nowhere if empty
+	Timeline  int    // how many events to remember
+	Logger    *slog.Logger
 }
 
 type agent struct {
 	Config
 	started time.Time
-	plane   *dataplane.UDP
+	plane   dataplane.Plane
 
 	mu       sync.Mutex
 	table    *fib.Table
@@ -58,7 +59,8 @@ func Run(ctx context.Context, config Config) error {
 		a.timeline.ring = make([]event, config.Timeline)
 		a.table.Timeline = a.timeline.record
 	}
-	plane, err := dataplane.ListenUDP(dataplane.Config{Self: self, Listen: config.Listen, Probe: config.Probe, ProbeKey: config.Node.ProbeKey}, a)
+	plane, err := dataplane.Open(config.Dataplane,
+		dataplane.Config{Self: self, Listen: config.Listen, Probe: config.Probe, ProbeKey: config.Node.ProbeKey, Logger: config.Logger}, a)
 	if err != nil {
 		return err
 	}
@@ -74,7 +76,8 @@ func Run(ctx context.Context, config Config) error {
 	for ticks, n := time.Tick(liveness.Keepalive), id.ID; ; n++ {
 		select {
 		case <-ticks:
-			if a.step(a.tick); n%tidyEvery == 0 && a.ready() {
+			a.step(a.tick)
+			if a.plane.Follow(); n%tidyEvery == 0 && a.ready() {
 				tidy()
 			}
 		case <-ctx.Done():
@@ -118,6 +121,7 @@ func (a *agent) serve(conn *session.Conn) error {
 			conn.Abort(err)
 			return err
 		}
+		a.plane.Follow()
 	}
 }
 
@@ -150,13 +154,18 @@ func (a *agent) answer(q *wire.Query) *wire.Answer {
 		answer = a.table.Describe(q.About == wire.AboutRoutes)
 	}
 	answer.ID, answer.Reached, answer.Ready = q.ID, true, a.speaker.Ready()
-	answer.Malformed, answer.Foreign = a.plane.Malformed.Load(), a.plane.Foreign.Load()
+	answer.Malformed, answer.Foreign = a.plane.Dropped()
 	answer.Feed = a.speaker.Feed()
 	if q.About == wire.AboutTimeline {
 		answer.First, answer.Events = a.timeline.after(q.After)
 	}
 	answer.Clock = uint64(time.Now().UnixNano())
 	return answer
+}
+
+// Locked implements dataplane.Agent.
+func (a *agent) Locked(do func(*fib.Table, *speaker.Speaker, time.Duration)) {
+	a.step(func(now time.Duration) { do(a.table, a.speaker, now) })
 }
 
 // Forward implements dataplane.Router.

@@ -14,7 +14,7 @@ func (a *agent) Unready() string {
 	case !a.speaker.Ready():
 		return "it is catching up, and forwards nothing until it has"
 	}
-	return ""
+	return a.plane.Unready()
 }
 
 // Metrics implements monitor.Source. They are few, as each is a series for every
@@ -29,8 +29,10 @@ func (a *agent) Metrics() *monitor.Page {
 	p.Gauge("perch_host_routes", "Blocks, exceptions and markers in the table.", float64(progress.Routes))
 	p.Gauge("perch_host_known_hosts", "Hosts in the table.", float64(fleet))
 	p.Gauge("perch_host_sessions", "Reflectors that this host has a session with.", float64(sessions))
+	malformed, foreign := a.plane.Dropped()
 	p.Family("perch_host_dropped_packets_total", "counter", "Packets that were malformed, or came from outside the fleet.")
-	p.Sample(`perch_host_dropped_packets_total{reason="malformed"}`, float64(a.plane.Malformed.Load()))
-	p.Sample(`perch_host_dropped_packets_total{reason="foreign"}`, float64(a.plane.Foreign.Load()))
+	p.Sample(`perch_host_dropped_packets_total{reason="malformed"}`, float64(malformed))
+	p.Sample(`perch_host_dropped_packets_total{reason="foreign"}`, float64(foreign))
+	a.plane.Metrics(p)
 	return p
 }

@@ -1,0 +1,237 @@
+package dataplane
+
+import (
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/fib"
+	"github.com/kestrel-mobile/perch/internal/kernel"
+	"github.com/kestrel-mobile/perch/internal/mirror"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/speaker"
+)
+
+const (
+	// rest is the least time between two readings of the kernel, so that one that
+	// keeps refusing, or a program that keeps undoing our work, does not take a core.
+	rest = 250 * time.Millisecond
+	// auditEvery is for drift that the kernel sends no word of. It is rare, since
+	// changes wait while the kernel is read.
+	auditEvery = 5 * time.Minute
+)
+
+// A forwarder is a kernel; see package kernel.
+type forwarder interface {
+	Setup() (changed bool, err error)
+	Read() (*mirror.State, error)
+	Apply([]mirror.Step) (refused map[route.Port]error, err error)
+	Events() <-chan kernel.Event
+	Close() error
+}
+
+// A follower keeps a kernel up with the table. It takes the agent's lock to plan
+// and to report, and never while it waits for the kernel. Whatever changes
+// during one round is done together in the next.
+type follower struct {
+	kernel   forwarder
+	agent    Agent
+	log      *slog.Logger
+	caughtUp *atomic.Bool // set once the first plan is done
+
+	wake, stop chan struct{}
+	running    sync.WaitGroup
+
+	// The rest belongs to run.
+	mirror  *mirror.Mirror
+	started bool      // the table has caught up, so the kernel may be changed
+	known   bool      // the mirror is what the kernel has; if not, nothing is planned or claimed
+	readAt  time.Time // when the last repair ended
+	refused map[route.Port]string
+
+	mu    sync.Mutex
+	state status
+}
+
+type status struct {
+	trouble                  string // why the kernel is behind the table, if it is
+	tenants, routes, unwired int
+	steps, repairs, errors   int
+}
+
+func follow(k forwarder, agent Agent, log *slog.Logger, caughtUp *atomic.Bool) *follower {
+	f := &follower{kernel: k, agent: agent, log: log, caughtUp: caughtUp, wake: make(chan struct{}, 1), stop: make(chan struct{})}
+	f.state.trouble = "it is bringing the kernel up to its table"
+	agent.Locked(func(table *fib.Table, s *speaker.Speaker, _ time.Duration) {
+		s.Defer()
+		f.mirror = mirror.New(table)
+	})
+	f.running.Go(f.run)
+	return f
+}
+
+func (f *follower) Follow() {
+	select {
+	case f.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (f *follower) Unready() string { return f.status().trouble }
+
+func (f *follower) Close() error {
+	close(f.stop)
+	f.running.Wait()
+	return f.kernel.Close()
+}
+
+func (f *follower) status() status {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.state
+}
+
+func (f *follower) record(change func(*status)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	change(&f.state)
+}
+
+func (f *follower) run() {
+	f.fail(f.read()) // while the table catches up
+	for events, audits := f.kernel.Events(), time.Tick(auditEvery); ; {
+		var rested <-chan time.Time
+		if f.fail(f.round()); f.started && !f.known {
+			rested = time.After(rest - time.Since(f.readAt))
+		}
+		select {
+		case e := <-events:
+			f.note(e)
+		case <-audits:
+			f.known = false
+		case <-f.wake:
+		case <-rested:
+		case <-f.stop:
+			return
+		}
+		for len(events) > 0 {
+			f.note(<-events)
+		}
+	}
+}
+
+func (f *follower) note(e kernel.Event) {
+	if !e.Drift {
+		f.mirror.SetPort(e.Port, e.Present)
+		return
+	}
+	f.known = false
+	f.log.Warn("something else may have changed Perch's routes, rules or devices, so they are being compared and put right")
+	f.record(func(s *status) { s.repairs++ })
+}
+
+// round makes sure of what the kernel has, and gives it what it lacks.
+func (f *follower) round() error {
+	first := !f.started
+	if first {
+		f.agent.Locked(func(_ *fib.Table, s *speaker.Speaker, _ time.Duration) { f.started = s.Ready() })
+	}
+	if !f.started || !f.known && time.Since(f.readAt) < rest {
+		return nil
+	}
+	if first || !f.known {
+		if err := f.repair(); err != nil {
+			return err
+		}
+	}
+	return f.apply()
+}
+
+func (f *follower) repair() error {
+	defer func() { f.readAt = time.Now() }()
+	changed, err := f.kernel.Setup()
+	if err != nil || f.known && !changed {
+		return err
+	}
+	return f.read()
+}
+
+func (f *follower) read() error {
+	state, err := f.kernel.Read()
+	if err != nil {
+		return err
+	}
+	var now time.Duration
+	var up route.HostSet
+	if !f.caughtUp.Load() {
+		up = state.Up() // or a restart that gets no verdict at once would drop every route
+	}
+	f.agent.Locked(func(_ *fib.Table, s *speaker.Speaker, at time.Duration) {
+		s.Assume(up)
+		now = at
+	})
+	f.mirror.Adopt(state, now)
+	f.known = true
+	return nil
+}
+
+func (f *follower) apply() error {
+	var steps []mirror.Step
+	var checkpoint speaker.Checkpoint
+	var planned time.Duration
+	f.agent.Locked(func(_ *fib.Table, s *speaker.Speaker, now time.Duration) {
+		steps, checkpoint, planned = f.mirror.Plan(now), s.Checkpoint(), now
+	})
+	began := time.Now()
+	if len(steps) > 0 {
+		refused, err := f.kernel.Apply(steps)
+		if err != nil {
+			return err
+		}
+		f.noteRefused(refused, planned+time.Since(began))
+	}
+	if !f.caughtUp.Swap(true) {
+		f.log.Info("the kernel has the table", "steps", len(steps), "took", time.Since(began))
+	}
+	wired := f.mirror.Wired()
+	f.agent.Locked(func(_ *fib.Table, s *speaker.Speaker, _ time.Duration) {
+		s.Applied(checkpoint, func(port route.Port) bool { return wired[port] })
+	})
+	f.record(func(s *status) {
+		s.trouble, s.steps = "", s.steps+len(steps)
+		s.tenants, s.routes, s.unwired = f.mirror.Size()
+	})
+	return nil
+}
+
+// noteRefused logs a port that is refused again and again only once.
+func (f *follower) noteRefused(refused map[route.Port]error, now time.Duration) {
+	if len(refused) == 0 {
+		return
+	}
+	if f.refused == nil || len(f.refused) > 1024 {
+		f.refused = map[route.Port]string{}
+	}
+	for port, err := range refused {
+		if f.mirror.Refused(port, now); f.refused[port] != err.Error() {
+			f.refused[port] = err.Error()
+			f.log.Error("cannot wire a port, so its VM is not announced; trying again every second", "port", port.Name(), "error", err)
+		}
+	}
+	f.record(func(s *status) { s.errors += len(refused) })
+}
+
+// fail takes the outcome of work on the kernel. After an error nothing is claimed
+// until a plan has gone through, so a host that stays behind is soon called down.
+func (f *follower) fail(err error) {
+	if err == nil {
+		return
+	}
+	f.known = false
+	trouble := "the kernel refuses: " + err.Error()
+	if f.status().trouble != trouble {
+		f.log.Error("the kernel is behind the table; trying again", "error", err)
+	}
+	f.record(func(s *status) { s.trouble, s.errors = trouble, s.errors+1 })
+}

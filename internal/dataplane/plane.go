@@ -1,0 +1,71 @@
+// Package dataplane forwards tenants' packets by a host's table, in one of two
+// ways. Linux has the kernel do it. UDP does it in the agent, and its only traffic
+// is probes: a stand-in that is cheap enough to run thousands of times on one machine.
+package dataplane
+
+import (
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/fib"
+	"github.com/kestrel-mobile/perch/internal/monitor"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/speaker"
+)
+
+// Plane is a running data plane. It is safe for concurrent use.
+type Plane interface {
+	// Follow says that the table may have changed. It never waits.
+	Follow()
+	// Unready says why packets do not go by the table, if they do not.
+	Unready() string
+	// Dropped counts the datagrams that the agent itself has turned away.
+	Dropped() (malformed, foreign uint64)
+	// Metrics adds the plane's own.
+	Metrics(*monitor.Page)
+	Close() error
+}
+
+// Router decides for packets; see fib.Table. It must be safe for concurrent use.
+type Router interface {
+	Forward(tenant route.TenantID, dst netip.Addr) fib.Decision
+	// Receive also reports whether the sender may be a host of the fleet.
+	Receive(tenant route.TenantID, dst netip.Addr, from netip.AddrPort, relayed bool) (fib.Decision, bool)
+}
+
+// Agent is what a plane has of the agent that runs it.
+type Agent interface {
+	Router
+	// Locked runs do with the table and the speaker to itself. Keepalives wait meanwhile.
+	Locked(do func(table *fib.Table, s *speaker.Speaker, now time.Duration))
+}
+
+// Config says where and as whom to forward.
+type Config struct {
+	Self     route.HostID
+	Listen   netip.AddrPort // for packets from other hosts
+	Probe    netip.AddrPort // for probe requests
+	ProbeKey []byte
+	Logger   *slog.Logger
+}
+
+// Kind names a data plane. All hosts of a cluster must have the same.
+type Kind string
+
+const (
+	KindUDP   Kind = "udp"
+	KindLinux Kind = "linux"
+)
+
+// Open starts a data plane, before the agent has any session.
+func Open(kind Kind, config Config, agent Agent) (Plane, error) {
+	switch kind {
+	case KindUDP:
+		return ListenUDP(config, agent)
+	case KindLinux:
+		return openLinux(config, agent)
+	}
+	return nil, fmt.Errorf("there is no data plane %q: give --dataplane %s or %s", kind, KindUDP, KindLinux)
+}
