@@ -33,6 +33,19 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 	}
 }
 
+func TestSystemdAcceptsTheKernelDropIn(t *testing.T) {
+	analyze, unit := labtest.Need(t, "systemd-analyze", "systemd"), filepath.Join(t.TempDir(), "perch-host.service")
+	write(t, unit, strings.ReplaceAll(read(t, "systemd/perch-host.service"), "/usr/local/bin", labtest.Bin(t)))
+	must(t, os.Mkdir(unit+".d", 0o700))
+	write(t, unit+".d/linux.conf", read(t, "systemd/perch-host-linux.conf"))
+	if complaints := run(t, "", analyze, "verify", unit); strings.Contains(complaints, "perch-host.service") {
+		t.Errorf("%s", complaints)
+	}
+	if report := run(t, "", analyze, "security", "--offline=true", "--threshold=20", unit); !strings.Contains(report, "Service has network configuration privileges") {
+		t.Errorf("the drop-in does not give CAP_NET_ADMIN:\n%s", report)
+	}
+}
+
 // run returns what a program printed, if it succeeded.
 func run(t *testing.T, input, program string, args ...string) string {
 	t.Helper()

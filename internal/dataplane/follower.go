@@ -48,7 +48,7 @@ type follower struct {
 	started bool      // the table has caught up, so the kernel may be changed
 	known   bool      // the mirror is what the kernel has; if not, nothing is planned or claimed
 	readAt  time.Time // when the last repair ended
-	refused map[route.Port]string
+	refused map[route.Port]string // what the log has said of ports that are still there
 
 	mu    sync.Mutex
 	state status
@@ -62,6 +62,7 @@ type status struct {
 
 func follow(k forwarder, agent Agent, log *slog.Logger, caughtUp *atomic.Bool) *follower {
 	f := &follower{kernel: k, agent: agent, log: log, caughtUp: caughtUp, wake: make(chan struct{}, 1), stop: make(chan struct{})}
+	f.refused = map[route.Port]string{}
 	f.state.trouble = "it is bringing the kernel up to its table"
 	agent.Locked(func(table *fib.Table, s *speaker.Speaker, _ time.Duration) {
 		s.Defer()
@@ -124,6 +125,7 @@ func (f *follower) run() {
 func (f *follower) note(e kernel.Event) {
 	if !e.Drift {
 		f.mirror.SetPort(e.Port, e.Present)
+		delete(f.refused, e.Port)
 		return
 	}
 	f.known = false
@@ -207,12 +209,6 @@ func (f *follower) apply() error {
 
 // noteRefused logs a port that is refused again and again only once.
 func (f *follower) noteRefused(refused map[route.Port]error, now time.Duration) {
-	if len(refused) == 0 {
-		return
-	}
-	if f.refused == nil || len(f.refused) > 1024 {
-		f.refused = map[route.Port]string{}
-	}
 	for port, err := range refused {
 		if f.mirror.Refused(port, now); f.refused[port] != err.Error() {
 			f.refused[port] = err.Error()

@@ -1,0 +1,228 @@
+package dataplane
+
+import (
+	"errors"
+	"log/slog"
+	"maps"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/fib"
+	"github.com/kestrel-mobile/perch/internal/kernel"
+	"github.com/kestrel-mobile/perch/internal/mirror"
+	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/speaker"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// A fakeKernel can be slow, or refuse.
+type fakeKernel struct {
+	sync.Mutex
+	state   *mirror.State
+	events  chan kernel.Event
+	delay   time.Duration
+	refusal error
+	changes int
+}
+
+func (k *fakeKernel) with(do func()) {
+	k.Lock()
+	defer k.Unlock()
+	do()
+}
+
+func (k *fakeKernel) Setup() (bool, error)        { return false, nil }
+func (k *fakeKernel) Events() <-chan kernel.Event { return k.events }
+func (k *fakeKernel) Close() error                { return nil }
+
+func (k *fakeKernel) Read() (*mirror.State, error) {
+	k.Lock()
+	defer k.Unlock()
+	s := k.state
+	return &mirror.State{Routes: maps.Clone(s.Routes), Tenants: maps.Clone(s.Tenants), Wirings: maps.Clone(s.Wirings), Peers: maps.Clone(s.Peers), Ports: maps.Clone(s.Ports)}, nil
+}
+
+func (k *fakeKernel) Apply(steps []mirror.Step) (map[route.Port]error, error) {
+	var delay time.Duration
+	k.with(func() { delay = k.delay })
+	time.Sleep(delay)
+	k.Lock()
+	defer k.Unlock()
+	if k.refusal != nil {
+		return nil, k.refusal
+	}
+	for _, s := range steps {
+		switch k.changes++; s.Op {
+		case mirror.SetRoute:
+			k.state.Routes[s.Route] = true
+		case mirror.OpenTenant:
+			k.state.Tenants[s.Tenant] = true
+		case mirror.Wire:
+			k.state.Wirings[s.Wiring] = true
+		case mirror.AddPeer:
+			k.state.Peers[s.Peer] = true
+		}
+	}
+	return nil, nil
+}
+
+// A rig is host 1 of two, with one VM, and the reflector that it reports to.
+type rig struct {
+	Router
+	wire.Link
+	*follower
+	fake *fakeKernel
+
+	lock      sync.Mutex
+	began     time.Time
+	table     *fib.Table
+	speaker   *speaker.Speaker
+	claimed   wire.Progress
+	announced bool
+}
+
+const thePort route.Port = 2
+
+func newKernel() *fakeKernel {
+	return &fakeKernel{state: mirror.NewState(), events: make(chan kernel.Event, 1)}
+}
+
+func (r *rig) Locked(do func(*fib.Table, *speaker.Speaker, time.Duration)) {
+	r.lock.Lock()
+	defer r.lock.Unlock()
+	do(r.table, r.speaker, time.Since(r.began))
+}
+
+func (r *rig) Queue(frame []byte) {
+	switch m, _ := new(wire.Decoder).Decode(frame); m := m.(type) {
+	case *wire.Progress:
+		r.claimed = *m
+	case *wire.Announce:
+		r.announced = r.announced || len(m.Routes) > 0
+	}
+}
+
+func (r *rig) receive(messages ...wire.Message) {
+	for _, m := range messages {
+		r.Locked(func(_ *fib.Table, s *speaker.Speaker, now time.Duration) { s.Receive(1, m, now) })
+		r.Follow()
+		synctest.Wait()
+	}
+}
+
+// keepalive returns what the host says at its next tick.
+func (r *rig) keepalive() (p wire.Progress) {
+	synctest.Wait()
+	r.Locked(func(_ *fib.Table, s *speaker.Speaker, _ time.Duration) { s.Tick(0); p = r.claimed })
+	return p
+}
+
+// start leaves the host one message short of ready.
+func start(t *testing.T, k *fakeKernel) *rig {
+	r := &rig{fake: k, began: time.Now(), table: fib.New(1, 0)}
+	r.speaker = speaker.New(1, r.table, roster.Roster{Reflectors: roster.Members{{ID: 1, Name: "reflector-1"}}})
+	r.follower = follow(k, r, slog.New(slog.DiscardHandler), new(atomic.Bool))
+	t.Cleanup(func() { r.follower.Close() })
+	r.Locked(func(_ *fib.Table, s *speaker.Speaker, now time.Duration) { s.Connect(1, r, now) })
+	r.receive(
+		&wire.Assign{Through: 2, Greeting: true, Whole: true, VMs: []wire.Assignment{{Key: route.KeyOf(1, 1), Seq: 2, Port: thePort}}},
+		&wire.Update{To: 2, Snapshot: true,
+			Tenants: []route.Tenant{{ID: 1, Seq: 1, CIDR: netip.MustParsePrefix("10.0.0.0/24"), ShareBits: 4}},
+			Hosts: []route.Host{
+				{ID: 1, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.1:4790"), Block: 1},
+				{ID: 2, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.2:4790"), Block: 2},
+			}})
+	return r
+}
+
+func running(t *testing.T) *rig {
+	r := start(t, newKernel())
+	r.receive(&wire.Verdicts{Sound: true, Complete: true, Informed: true, Up: route.HostSet{0b110}}, &wire.Confirmed{Seq: 2})
+	return r
+}
+
+func (r *rig) move(seq route.Seq) {
+	u := &wire.Update{From: seq - 1, To: seq, Confirm: true}
+	u.Routes.Add(route.Route{Key: route.KeyOf(1, 99), Seq: seq, Host: 2})
+	r.receive(u)
+}
+
+func TestAVMIsAnnouncedWhenItsPortComes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := running(t)
+		if !r.keepalive().Ready || r.announced || r.status().unwired != 1 {
+			t.Fatalf("with no port: announced %v, %+v", r.announced, r.status())
+		}
+		r.fake.events <- kernel.Event{Port: thePort, Present: true}
+		if r.keepalive(); !r.announced || r.status().unwired != 0 {
+			t.Fatalf("with the port: announced %v, %+v", r.announced, r.status())
+		}
+	})
+}
+
+func TestKeepalivesFlowAndClaimNothingWhileTheKernelIsBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := running(t)
+		r.fake.with(func() { r.fake.delay = time.Second })
+		if r.move(3); r.keepalive().Settled != 2 {
+			t.Errorf("the host claims %+v", r.claimed)
+		}
+		if time.Sleep(time.Second); r.keepalive().Settled != 3 {
+			t.Errorf("afterwards the host claims %+v", r.claimed)
+		}
+	})
+}
+
+func TestARefusalIsReportedAndTriedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := running(t)
+		r.fake.with(func() { r.fake.refusal = errors.New("out of memory") })
+		r.move(3)
+		time.Sleep(time.Second)
+		if r.keepalive().Settled != 2 || !strings.Contains(r.Unready(), "out of memory") || r.status().errors > 5 {
+			t.Errorf("the host claims %+v, with %+v", r.claimed, r.status())
+		}
+		r.fake.with(func() { r.fake.refusal = nil })
+		if time.Sleep(rest); r.keepalive().Settled != 3 || r.Unready() != "" {
+			t.Errorf("afterwards the host claims %+v, with %+v", r.claimed, r.status())
+		}
+	})
+}
+
+func TestDriftIsRepairedWithOrWithoutWord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := running(t)
+		right, _ := r.fake.Read()
+		for _, wait := range []time.Duration{rest, auditEvery} {
+			if r.fake.with(func() { clear(r.fake.state.Routes) }); wait == rest {
+				r.fake.events <- kernel.Event{Drift: true}
+			}
+			time.Sleep(wait)
+			synctest.Wait()
+			if got, _ := r.fake.Read(); len(got.Routes) == 0 || !maps.Equal(got.Routes, right.Routes) {
+				t.Errorf("after %v the routes are %v", wait, slices.Collect(maps.Keys(got.Routes)))
+			}
+		}
+	})
+}
+
+func TestARestartChangesNothingEvenWithNoVerdict(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := newKernel()
+		k.state, _ = running(t).fake.Read()
+		r := start(t, k)
+		if r.keepalive().Ready || r.Unready() == "" {
+			t.Error("the host is ready before it has caught up")
+		}
+		if r.receive(&wire.Confirmed{Seq: 2}); !r.keepalive().Ready || k.changes > 0 {
+			t.Errorf("the host claims %+v after %d changes", r.claimed, k.changes)
+		}
+	})
+}
