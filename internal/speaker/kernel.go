@@ -144,3 +144,9 @@ func has(sorted []route.Seq, seq route.Seq) bool {
 	_, found := slices.BinarySearch(sorted, seq)
 	return found
 }
+
+// Assume tells a host that has just started which others it took to be up before.
+func (s *Speaker) Assume(up route.HostSet) {
+	s.belief.Assume(up)
+	s.table.SetUp(s.belief.Up())
+}
