@@ -10,6 +10,7 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [blocks.md](blocks.md), [shares.md](shares.md) | Blocks against one route a VM, and how many shares |
 | [overtaking.md](overtaking.md) | Feed in order, or let routes pass a slow host |
 | [standbys.md](standbys.md) | Cursors with alerts, or a slow copy of the feed |
+| [mirror.md](mirror.md) | The kernel gets a difference, in one order; what a restart must not forget |
 
 | Speed | |
 |---|---|
