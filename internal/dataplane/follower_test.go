@@ -124,8 +124,8 @@ func (r *rig) keepalive() (p wire.Progress) {
 	return p
 }
 
-// start leaves the host one message short of ready.
-func start(t *testing.T, k *fakeKernel) *rig {
+// catchingUp leaves the host one message short of ready.
+func catchingUp(t *testing.T, k *fakeKernel) *rig {
 	r := &rig{fake: k, began: time.Now(), table: fib.New(1, 0)}
 	r.speaker = speaker.New(1, r.table, roster.Roster{Reflectors: roster.Members{{ID: 1, Name: "reflector-1"}}})
 	r.follower = follow(k, r, slog.New(slog.DiscardHandler), new(atomic.Bool))
@@ -143,7 +143,7 @@ func start(t *testing.T, k *fakeKernel) *rig {
 }
 
 func running(t *testing.T) *rig {
-	r := start(t, newKernel())
+	r := catchingUp(t, newKernel())
 	r.receive(&wire.Verdicts{Sound: true, Complete: true, Informed: true, Up: route.HostSet{0b110}}, &wire.Confirmed{Seq: 2})
 	return r
 }
@@ -217,7 +217,7 @@ func TestARestartChangesNothingEvenWithNoVerdict(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		k := newKernel()
 		k.state, _ = running(t).fake.Read()
-		r := start(t, k)
+		r := catchingUp(t, k)
 		if r.keepalive().Ready || r.Unready() == "" {
 			t.Error("the host is ready before it has caught up")
 		}
