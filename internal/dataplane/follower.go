@@ -45,9 +45,9 @@ type follower struct {
 
 	// The rest belongs to run.
 	mirror  *mirror.Mirror
-	started bool      // the table has caught up, so the kernel may be changed
-	known   bool      // the mirror is what the kernel has; if not, nothing is planned or claimed
-	readAt  time.Time // when the last repair ended
+	started bool                  // the table has caught up, so the kernel may be changed
+	known   bool                  // the mirror is what the kernel has; if not, nothing is planned or claimed
+	readAt  time.Time             // when the last repair ended
 	refused map[route.Port]string // what the log has said of ports that are still there
 
 	mu    sync.Mutex
