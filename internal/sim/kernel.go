@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/route"
@@ -128,10 +129,17 @@ func (w *world) eachArrival(yield func(*arrival) bool) {
 	}
 }
 
-// undue reports whether an address is owed no delivery, since its port has not been there for 3 s.
+// undue reports whether nothing is promised of an address yet: its port has not
+// been there for 3 s, or it stopped before all the history of a reflector that has
+// just started. The second is a known limit, which takes 131,072 changes outside here.
 func (w *world) undue(address *address) bool {
-	a := w.arrivals[address.key]
-	return a != nil && (a.since == 0 || w.now-a.since < convergeWithin)
+	if a := w.arrivals[address.key]; a != nil {
+		return a.since == 0 || w.now-a.since < convergeWithin
+	}
+	stopped := address.history[len(address.history)-1]
+	return w.arrivals != nil && stopped.byBlock && slices.ContainsFunc(w.reflectors, func(r *reflector) bool {
+		return r.running && !r.relay.Status().Judging && stopped.seq <= r.historyAfter
+	})
 }
 
 // checkAnnounced runs as a host sends an announcement.

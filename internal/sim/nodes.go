@@ -149,6 +149,8 @@ type reflector struct {
 	id    uint32
 	relay *relay.Relay
 	due   time.Duration // of the one timer that counts
+
+	historyAfter route.Seq // where that of its last image began
 }
 
 func (r *reflector) boot() {
@@ -187,6 +189,9 @@ func (r *reflector) serve(s relay.Session) handler {
 	return handler{
 		ended: func() { r.relay.Disconnect(s) },
 		receive: func(m wire.Message, _ []byte) {
+			if image, ok := m.(*wire.Image); ok && image.Seq > r.relay.Status().Intent {
+				r.historyAfter = image.Seq - route.Seq(len(image.History))
+			}
 			if r.relay.Receive(s, m, r.now); r.relay.Due() < r.due {
 				r.arm()
 			}

@@ -26,7 +26,7 @@ func TestAnUpgradeTakesNoHostDown(t *testing.T) {
 				}
 				w.run(time.Second + w.upTo(time.Second))
 				w.commit(op)
-				w.run(w.upTo(2 * time.Millisecond))
+				w.run(w.upTo([]time.Duration{2 * time.Millisecond, 600 * time.Millisecond}[w.IntN(2)])) // a standby may not have told it yet
 				h.kill()
 				w.run(2 * time.Second)
 				h.start()
