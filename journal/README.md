@@ -9,6 +9,7 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [liveness.md](liveness.md) | Reflectors pass on only whom they hear themselves |
 | [blocks.md](blocks.md), [shares.md](shares.md) | Blocks against one route a VM, and how many shares |
 | [overtaking.md](overtaking.md) | Feed in order, or let routes pass a slow host |
+| [late-ports.md](late-ports.md) | A port that is slow or never comes holds up no other change, and its own wait is exact |
 | [standbys.md](standbys.md) | Cursors with alerts, or a slow copy of the feed |
 | [mirror.md](mirror.md) | The kernel gets a difference, in one order; what a restart must not forget |
 

@@ -166,3 +166,10 @@ Someone who wrote neither read two later changes.
   off while there is a reflector that it has not heard of, and none that it knows reaches a control server. That host cannot reach the only
   reflectors that could vouch for it, so it *is* cut off, and no design could do better. It applies only while the roster changes, so the older
   tests are as strict as before. [promises.md](../docs/promises.md) lists it as a limit.
+
+## A stop before the history
+
+`TestPortsAppearWhileFaultsLast` was new, and failed at seed 10899: a VM that had stopped at home, on a host that heard only reflectors with an old intent, got packets 3 s after
+the one informed reflector had restarted. That reflector's image had come with a history that began after the stop, so it could not name it. The simulator shortens
+histories at random, where a real one has 131,072 changes. The tests with ports now pass over an address that leads to its block and has no VM, while a reflector that does not judge yet
+has no history of its last change. The older tests are as they were. [promises.md](../docs/promises.md) lists the limit. **Nobody but its author has read this change yet.**
