@@ -1,0 +1,81 @@
+package kernel
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/mirror"
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+// A host of a large fleet has a VM each of 30 tenants, and each tenant a block on every host.
+const (
+	tenantsOnHost     = 30
+	fleet             = 4000
+	exceptionsATenant = 667
+)
+
+func fullTable() (steps []mirror.Step) {
+	for tenant := range route.TenantID(tenantsOnHost) {
+		for i := range exceptionsATenant + fleet {
+			host := i * 7 % fleet
+			r := mirror.Route{Tenant: tenant + 1, Layer: mirror.Exception, Via: netip.AddrFrom4([4]byte{172, 16, byte(host >> 8), byte(host)})}
+			r.Prefix = netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 2), byte(i<<6 + 1)}), 32)
+			if block := i - exceptionsATenant; block >= 0 {
+				r.Layer, r.Prefix = mirror.Block, netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(block >> 4), byte(block << 4)}), 28)
+			}
+			steps = append(steps, mirror.Step{Op: mirror.SetRoute, Route: r})
+		}
+	}
+	return steps
+}
+
+// kernelMiB is the whole machine's, so it is only as exact as the machine is quiet.
+func kernelMiB(b *testing.B) (total float64) {
+	text, err := os.ReadFile("/proc/meminfo")
+	must(b, err)
+	for line := range strings.Lines(string(text)) {
+		var name string
+		var kib float64
+		if fmt.Sscan(line, &name, &kib); name == "SUnreclaim:" || name == "Percpu:" {
+			total += kib / 1024
+		}
+	}
+	return total
+}
+
+// timed reports how long f takes, in a unit such as "ms/load".
+func timed(b *testing.B, unit string, times int, f func(i int)) {
+	start := time.Now()
+	for i := range times {
+		f(i)
+	}
+	b.ReportMetric(time.Since(start).Seconds()*1000/float64(times), unit)
+}
+
+// Run it with -benchtime 1x.
+func BenchmarkFullSize(b *testing.B) {
+	steps := fullTable()
+	lastTenant := len(steps) - exceptionsATenant - fleet
+	for b.Loop() {
+		h := newSite(b, 1).hosts[0]
+		v, before := h.plug(blue, "10.0.0.2"), kernelMiB(b)
+		timed(b, "ms/29-tenants", 1, func(int) { h.apply(steps[:lastTenant]...) })
+		timed(b, "ms/30th-tenant", 1, func(int) { h.apply(steps[lastTenant:]...) })
+		b.ReportMetric(kernelMiB(b)-before, "kernel-MiB")
+		timed(b, "ms/move", 1000, func(i int) {
+			moved := steps[i%exceptionsATenant]
+			moved.Route.Via = steps[i+1].Route.Via
+			h.apply(moved)
+		})
+		timed(b, "ms/wire", 1, func(int) { h.apply(mirror.Step{Op: mirror.Wire, Wiring: v.Wiring}) })
+		timed(b, "ms/setup", 1, func(int) { h.setup() })
+		timed(b, "ms/read", 1, func(int) { h.read() })
+		timed(b, "ms/unwire", 1, func(int) { h.apply(mirror.Step{Op: mirror.Unwire, Wiring: v.Wiring}) })
+		timed(b, "ms/remove", 1, func(int) { must(b, h.Do(Remove)) })
+	}
+}
