@@ -45,12 +45,19 @@ func body(header []byte, attrs ...attribute) []byte {
 	return append(header, b...)
 }
 
-// parse decodes what the kernel sent. What cannot be decoded has no attributes,
-// and so is not recognised as ours.
-func parse(b []byte) attributes {
-	attrs, _ := netlink.UnmarshalAttributes(b)
-	for i := range attrs {
-		attrs[i].Type &^= unix.NLA_F_NESTED
+// parse decodes what the kernel sent, and points into b. Package netlink would
+// copy each value, which makes a full table much slower to read.
+func parse(b []byte) (attrs attributes) {
+	for len(b) >= unix.SizeofNlAttr {
+		size := int(native.Uint16(b))
+		if size < unix.SizeofNlAttr || size > len(b) {
+			break
+		}
+		if attrs == nil {
+			attrs = make(attributes, 0, 8)
+		}
+		attrs = append(attrs, bytesAttr(native.Uint16(b[2:])&^unix.NLA_F_NESTED, b[unix.SizeofNlAttr:size]))
+		b = b[min((size+3)&^3, len(b)):]
 	}
 	return attrs
 }

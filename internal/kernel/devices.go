@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -46,7 +47,7 @@ type device struct {
 }
 
 func parseDevice(b []byte) device {
-	attrs := parse(b[unix.SizeofIfInfomsg:])
+	attrs := parse(slices.Clone(b[unix.SizeofIfInfomsg:]))
 	info := attrs.nested(unix.IFLA_LINKINFO)
 	return device{
 		index:    int32(native.Uint32(b[4:])),

@@ -100,9 +100,10 @@ func TestAPortThatIsNotWiredReachesNothing(t *testing.T) {
 	m := newAmbush(t)
 	never, stopped := m.a.plug(blue, "10.0.0.3"), m.a.start(blue, "10.0.0.4")
 	m.a.apply(mirror.Step{Op: mirror.Unwire, Wiring: stopped.Wiring})
+	m.a.sh("ip route add unreachable 198.51.100.0/24") // which answers with an ICMP error
 	for _, v := range []*vm{never, stopped} {
 		m.a.sh("ip link set %v address %v; echo 1 >/proc/sys/net/ipv4/conf/%[1]v/forwarding", v.Port, GatewayMAC)
-		for _, to := range []netip.Addr{m.victim.Addr, m.a.addr, router} {
+		for _, to := range []netip.Addr{m.victim.Addr, m.a.addr, router, ip("198.51.100.1")} {
 			v.send(packet{from: v.Addr, to: to})
 		}
 	}
@@ -151,7 +152,10 @@ func TestWhatComesFromTheUnderlayGoesNowhere(t *testing.T) {
 	m.b.sh("ip route add %v dev %v", m.victim.Addr, m.victim.Port) // an operator's mistake
 	m.underlay.sh("ip route add %v via %v", m.victim.Addr, m.b.addr)
 	send(stranger, netip.AddrPortFrom(m.victim.Addr, 9), secret)
-	m.b.listen(0).WriteToUDPAddrPort(secret, netip.AddrPortFrom(m.victim.Addr, 9))
+	m.a.sh("ip route add %v encap ip id %d dst %v dev perch0", m.victim.Addr, blue, m.b.addr)
+	for _, h := range m.hosts {
+		h.listen(0).WriteToUDPAddrPort(secret, netip.AddrPortFrom(m.victim.Addr, 9))
+	}
 
 	hostA := mirror.Peer{Addr: m.a.addr, ID: 1}
 	m.b.apply(mirror.Step{Op: mirror.RemovePeer, Peer: hostA})
@@ -181,11 +185,19 @@ func TestAVMMayAskOnlyForItsGateway(t *testing.T) {
 func TestThereIsNoIPv6(t *testing.T) {
 	m := newAmbush(t)
 	tap := m.hostile.tap("eth0")
-	m.a.sh("ip addr add fe80::1/64 dev %v nodad", m.hostile.Port)
-	m.hostile.sh("ip addr add fe80::2/64 dev eth0 nodad; ip neigh add fe80::1 lladdr %v dev eth0", GatewayMAC)
-	for from, to := range map[*net.UDPConn]string{m.hostile.listen(0): "[fe80::1%999]:9", m.a.listen(0): "[fe80::2]:9"} {
-		from.WriteToUDPAddrPort(secret, netip.MustParseAddrPort(to))
+	here, there := ip("fd00::1"), ip("fd00::2")
+	m.a.sh("ip addr add %v/64 dev %v nodad; ip -6 route add fd01::/64 encap ip id 1 dst %v dev perch0", here, m.hostile.Port, m.b.addr)
+	m.b.sh("ip addr add %v/64 dev eth0 nodad", here)
+	datagram := slices.Concat([]byte{0x60, 0, 0, 0, 0, byte(8 + len(secret)), unix.IPPROTO_UDP, 64}, there.AsSlice(), here.AsSlice(),
+		port(9), port(9), port(uint16(8+len(secret))), port(0), secret)
+	network.PutUint16(datagram[46:], checksum(slices.Concat(datagram[4:6], []byte{0, unix.IPPROTO_UDP}, datagram[8:], []byte{0})))
+	tap.send(GatewayMAC, unix.ETH_P_IPV6, datagram)
+	atB := m.b.tap("eth0")
+	for _, to := range []string{"[fd00::2]:9", "[fd01::2]:9"} {
+		m.a.listen(0).WriteToUDPAddrPort(secret, netip.MustParseAddrPort(to))
 	}
+	atB.expect(0, "the other host")
+	m.a.listen(0).WriteToUDPAddrPort(append([]byte{0x0c, 0, 0, 2, 0, 0, byte(blue), 0}, datagram...), m.b.config().Listen)
 	m.nothingArrives()
 	if got := tap.heard(unix.ETH_P_IPV6); len(got) != 0 {
 		t.Errorf("the host spoke IPv6 to a VM: %x", got)

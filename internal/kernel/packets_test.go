@@ -39,12 +39,16 @@ func (p packet) bytes() []byte {
 	b = network.AppendUint16(b, uint16(28+len(p.options)+len(p.payload)))
 	b = network.AppendUint16(append(b, 0, 1), p.fragment)
 	b = slices.Concat(b, []byte{cmp.Or(p.ttl, 64), unix.IPPROTO_UDP, 0, 0}, p.from.AsSlice(), p.to.AsSlice(), p.options)
+	network.PutUint16(b[10:], checksum(b))
+	return slices.Concat(b, port(cmp.Or(p.fromPort, 9)), port(cmp.Or(p.toPort, 9)), port(uint16(8+len(p.payload))), port(0), p.payload)
+}
+
+func checksum(b []byte) uint16 {
 	sum := 0
 	for word := range slices.Chunk(b, 2) {
 		sum += int(network.Uint16(word))
 	}
-	network.PutUint16(b[10:], ^uint16(sum%0xffff))
-	return slices.Concat(b, port(cmp.Or(p.fromPort, 9)), port(cmp.Or(p.toPort, 9)), port(uint16(8+len(p.payload))), port(0), p.payload)
+	return ^uint16(sum % 0xffff)
 }
 
 // tunnelled wraps p as a host would.
