@@ -82,6 +82,9 @@ func (k *Kernel) checkRouting() error {
 	return nil
 }
 
+var errUserNamespace = errors.New("this kernel does not let nftables rewrite packets in a user namespace, " +
+	"and a host must mark those that it relays: run as the machine's own root, as with sudo")
+
 // checkFilter makes the filter under another name, and deletes it in the same transaction.
 func (k *Kernel) checkFilter() (err error) {
 	for _, t := range ruleset(k.Listen) {
@@ -89,7 +92,10 @@ func (k *Kernel) checkFilter() (err error) {
 		err = cmp.Or(err, k.filter.fill(t))
 		k.filter.nft.DelTable(t.Table)
 	}
-	if err := cmp.Or(err, k.filter.commit()); err != nil {
+	switch err := cmp.Or(err, k.filter.commit()); {
+	case errors.Is(err, unix.EPERM):
+		return errUserNamespace
+	case err != nil:
 		first, _, _ := strings.Cut(err.Error(), "\n")
 		return lacking("a part of nftables", "CONFIG_NF_TABLES_IPV4, _IPV6 and _ARP, CONFIG_NFT_CT and CONFIG_NFT_FIB_IPV4", errors.New(first))
 	}

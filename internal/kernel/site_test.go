@@ -2,9 +2,11 @@ package kernel
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -76,6 +78,12 @@ var router = ip("192.0.2.254")
 func newSite(t testing.TB, hosts int) *site {
 	s := &site{underlay: newMachine(t)}
 	s.underlay.sh("ip link add switch type bridge mcast_snooping 0; ip addr add %v/24 dev switch; ip link set switch up", router)
+	if err := s.underlay.Do(func() error { return Check(Config{Listen: netip.AddrPortFrom(router, 4790)}) }); err != nil {
+		if os.Getenv("CI") == "" && errors.Is(err, errUserNamespace) {
+			t.Skip(err)
+		}
+		t.Fatal(err)
+	}
 	var steps []mirror.Step
 	for i := 1; i <= hosts; i++ {
 		h := s.newHost(i)

@@ -2,6 +2,8 @@ package kernel
 
 import (
 	"fmt"
+	"io"
+	"net"
 	"net/netip"
 	"os"
 	"strings"
@@ -77,5 +79,53 @@ func BenchmarkFullSize(b *testing.B) {
 		timed(b, "ms/read", 1, func(int) { h.read() })
 		timed(b, "ms/unwire", 1, func(int) { h.apply(mirror.Step{Op: mirror.Unwire, Wiring: v.Wiring}) })
 		timed(b, "ms/remove", 1, func(int) { must(b, h.Do(Remove)) })
+	}
+}
+
+// BenchmarkStream times one TCP stream between two hosts with 30 VMs each, whose
+// rules come last. It does so by turns with the filter and without it.
+func BenchmarkStream(b *testing.B) {
+	var streams [2]func() time.Duration
+	for i := range streams {
+		s := newSite(b, 2)
+		var client, server *vm
+		for tenant := range route.TenantID(tenantsOnHost) {
+			client, server = s.hosts[0].start(tenant+1, "10.0.0.1"), s.hosts[1].start(tenant+1, "10.0.0.2")
+		}
+		for _, h := range s.hosts[:2*i] {
+			h.sh("nft flush ruleset")
+		}
+		streams[i] = stream(b, client, server)
+	}
+	var took [2]time.Duration
+	for b.Loop() {
+		for i, send := range streams {
+			took[i] += send()
+		}
+	}
+	for i, unit := range []string{"Gbit/s-filtered", "Gbit/s-bare"} {
+		b.ReportMetric(float64(b.N)*burst*8/float64(took[i]), unit)
+	}
+}
+
+const burst = 32 << 20
+
+// stream connects two VMs, and returns a function that sends one burst.
+func stream(b *testing.B, client, server *vm) func() time.Duration {
+	var listener net.Listener
+	var out net.Conn
+	must(b, server.Do(func() (err error) { listener, err = net.Listen("tcp4", ":9"); return err }))
+	defer listener.Close()
+	must(b, client.Do(func() (err error) { out, err = net.Dial("tcp4", "10.0.0.2:9"); return err }))
+	in, err := listener.Accept()
+	must(b, err)
+	b.Cleanup(func() { out.Close(); in.Close() })
+	sent, got := make([]byte, burst), make([]byte, burst)
+	return func() time.Duration {
+		start := time.Now()
+		go out.Write(sent)
+		_, err := io.ReadFull(in, got)
+		must(b, err)
+		return time.Since(start)
 	}
 }

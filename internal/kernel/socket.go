@@ -42,7 +42,8 @@ func dial(family int) (*socket, error) {
 		return nil, err
 	}
 	s, err := adopt(conn)
-	if err != nil {
+	// An error then has the kernel's words for it, and not a copy of the request.
+	if err := cmp.Or(err, conn.SetOption(netlink.CapAcknowledge, true), conn.SetOption(netlink.ExtendedAcknowledge, true)); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
 	return s, nil
@@ -54,14 +55,13 @@ func adopt(conn *netlink.Conn) (*socket, error) {
 		return nil, err
 	}
 	s := &socket{Conn: conn, raw: raw, in: make([]byte, 64<<10)}
-	err = s.call(func(fd int) error {
+	return s, s.call(func(fd int) error {
 		name, err := unix.Getsockname(fd)
 		if err == nil {
 			s.id = name.(*unix.SockaddrNetlink).Pid
 		}
 		return err
 	})
-	return s, cmp.Or(err, conn.SetOption(netlink.CapAcknowledge, true), conn.SetOption(netlink.ExtendedAcknowledge, true))
 }
 
 func (s *socket) call(f func(fd int) error) (err error) {
