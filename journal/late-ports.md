@@ -39,6 +39,8 @@ A cluster of stand-ins sends no `Ports` and no excuses. An Update, a Progress an
 With 3,000 absent ports on 6 hosts (`go test ./internal/sim -run Storm -v`), hosts sent 7 Refresh while the VMs started, and none at rest,
 nor when one reflector, one agent or every reflector restarted.
 
+Four [planted bugs](../internal/planted/bugs.go) each take one of these rules away. `TestSeedsWithPorts` finds every one within its first 10 seeds.
+
 ## What failed
 
 **Borrowed excuses.** A reflector that hears neither a host nor its peers cannot excuse that host's routes. Most of its hosts believe that host down, and

@@ -73,4 +73,20 @@ var Bugs = []Bug{
 		Name: "trust-any-summary", Simulated: true,
 		Edits: []Edit{{"internal/rib/announce.go", " && r.list(p.Host).vms[p.Key].seq == p.Seq", ""}},
 	},
+	{
+		Name: "announce-before-the-port", Simulated: true,
+		Edits: []Edit{{"internal/speaker/kernel.go", "return !has(running, p.Seq)", "return false"}},
+	},
+	{
+		Name: "wait-for-the-port-alone", Simulated: true,
+		Edits: []Edit{{"internal/tally/ports.go", "if s.excused[placed] {", "if false {"}},
+	},
+	{
+		Name: "end-an-excuse-unconfirmed", Simulated: true,
+		Edits: []Edit{{"internal/relay/excuses.go", "e.forgotten < confirmed ||", "confirmed >= 0 ||"}, {"internal/relay/excuses.go", "h.excuses.lacks = lowest", ""}},
+	},
+	{
+		Name: "trust-a-host-that-is-lost", Simulated: true,
+		Edits: []Edit{{"internal/tally/ports.go", " || !wired && t.unsure", ""}},
+	},
 }
