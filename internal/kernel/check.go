@@ -86,8 +86,12 @@ var errUserNamespace = errors.New("this kernel does not let nftables rewrite pac
 	"and a host must mark those that it relays: run as the machine's own root, as with sudo")
 
 // checkFilter makes the filter under another name, and deletes it in the same transaction.
+// A table that is there already has shown that it can be, so a restart writes nothing.
 func (k *Kernel) checkFilter() (err error) {
 	for _, t := range ruleset(k.Listen) {
+		if chains, err := k.filter.chains(t); err == nil && k.filter.intact(t, chains) {
+			continue
+		}
 		t.Table = &nftables.Table{Name: tableName + "-check", Family: t.Family}
 		err = cmp.Or(err, k.filter.fill(t))
 		k.filter.nft.DelTable(t.Table)
