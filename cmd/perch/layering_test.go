@@ -25,7 +25,7 @@ var layers = [][]string{
 var pure = []string{"internal/guard", "internal/intent", "internal/rib", "internal/fib", "internal/mirror", "internal/liveness", "internal/speaker", "internal/diagnosis", "internal/tally", "internal/relay"}
 
 // outside packages see a cluster as its users do, so what they find is worth believing.
-var outside = []string{"internal/lab", "internal/workload", "internal/bench", "internal/check", "internal/cli"}
+var outside = []string{"internal/lab", "internal/workload", "internal/bench", "internal/check", "internal/cli", "internal/traffic"}
 
 func TestImportsPointDown(t *testing.T) {
 	for pkg, imports := range list(t, "Imports", module+"...") {

@@ -1,0 +1,154 @@
+package traffic
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/lab"
+)
+
+var seeds = flag.Uint64("seeds", 2, "how many random histories to try")
+
+func TestKernelsAgreeWithTablesAfterRandomChangesAndFaults(t *testing.T) {
+	t.Parallel()
+	for seed := range *seeds {
+		t.Run(fmt.Sprint("seed-", seed+1), func(t *testing.T) {
+			s := &storm{world: newWorld(t, 6), Rand: rand.New(rand.NewPCG(seed+1, 0)), running: map[string]bool{}, held: map[string]bool{}}
+			s.tenant("narrow", "10.0.0.0/20") // its blocks are /32s
+			s.tenant("tiny", "10.0.0.0/28")   // it has none
+			for range 2 {
+				s.rage(10 * time.Second)
+				s.audit()
+			}
+			s.auditNotices()
+		})
+	}
+}
+
+// A storm makes random changes and faults.
+type storm struct {
+	*world
+	*rand.Rand
+	running, held map[string]bool // VMs, and those whose ports do not come
+	dead          string          // the host that the last rage left so
+}
+
+func pick[T any](s *storm, among []T) T { return among[s.IntN(len(among))] }
+
+func (s *storm) rage(length time.Duration) {
+	var undo func()
+	for i, end := 0, time.Now().Add(length); time.Now().Before(end); i++ {
+		if i%40 == 0 {
+			if undo != nil {
+				undo()
+			}
+			undo = s.strike()
+		}
+		s.change()
+		time.Sleep(20 * time.Millisecond)
+	}
+	undo()
+	s.dead = pick(s, s.lab.Hosts()).Name
+	for _, node := range s.lab.Stopped() {
+		s.fault(lab.Restart, node.Name)
+	}
+	s.fault(lab.Kill, s.dead)
+}
+
+func (s *storm) change() {
+	name := fmt.Sprintf("%s/vm-%d", pick(s, []string{"blue", "blue", "red", "narrow", "tiny"}), s.IntN(8))
+	write := op(api.Move, name, pick(s, s.lab.Hosts()).Name)
+	switch n := s.IntN(12); {
+	case !s.running[name]:
+		if write.Verb = api.Start; n < 4 {
+			write.Address = fmt.Sprintf("10.0.0.%d", 1+s.IntN(14))
+		}
+	case n < 3:
+		write.Verb, write.Host = api.Stop, ""
+	case n == 3 && !s.held[name]:
+		s.held[name] = true
+		s.must(s.lab.HoldPort(s.Context(), name))
+	case n < 8 && len(s.held) > 3:
+		released := pick(s, slices.Sorted(maps.Keys(s.held)))
+		delete(s.held, released)
+		s.must(s.lab.ReleasePort(s.Context(), released))
+	}
+	// A host may be down, and an address taken or outside its CIDR.
+	if _, err := s.client.Do(s.Context(), write); err == nil {
+		s.running[name] = write.Verb != api.Stop
+	} else if !api.Refused(err) {
+		s.Fatal(err)
+	}
+}
+
+// strike does harm, and returns what ends it. A node that it kills may stay dead until the rage is over.
+func (s *storm) strike() (undo func()) {
+	host, reflector := pick(s, s.lab.Hosts()).Name, pick(s, s.lab.Reflectors()).Name
+	switch s.IntN(7) {
+	case 0:
+		s.fault(lab.Kill, host)
+		return func() {}
+	case 1:
+		s.fault(lab.Kill, host)
+		return func() { s.fault(lab.Restart, host) }
+	case 2:
+		s.fault(lab.Pause, host)
+		return func() { s.fault(lab.Resume, host) }
+	case 3:
+		s.cutFromReflectors(host)
+		return func() { s.fault(lab.Heal) }
+	case 4:
+		s.fault(lab.Kill, "reflectors")
+		return func() { s.fault(lab.Restart, "reflectors") }
+	case 5:
+		s.fault(lab.Kill, "leader")
+		return func() { s.fault(lab.Restart, "leader") }
+	default:
+		s.fault(lab.Restart, reflector, host)
+		return func() {}
+	}
+}
+
+// audit waits out the deadlines, and then looks once.
+func (s *storm) audit() {
+	time.Sleep(max(withdrawal, startUp))
+	counts := map[string]int{Drop: 0, "port": 0, "tenant": 0}
+	for _, host := range s.lab.Hosts() {
+		if host.Name == s.dead {
+			continue
+		}
+		audit, err := NewAudit(s.Context(), s.lab, s.client, host.Name)
+		s.must(err)
+		lines, err := audit.Disagreements(s.Context(), s.lab)
+		if s.must(err); len(lines) > 0 {
+			s.Errorf("%s\n%s", strings.Join(lines, "\n"), s.kernel(host.Name))
+		}
+		for fate := range counts {
+			counts[fate] += audit.Count(fate)
+		}
+	}
+	if s.Logf("compared %v", counts); slices.Contains(slices.Collect(maps.Values(counts)), 0) {
+		s.Error("the audit did not meet every kind of route")
+	}
+}
+
+// auditNotices shows that an audit can fail.
+func (s *storm) auditNotices() {
+	s.restart(s.dead)
+	s.within(convergence, s.dead+" was up", func() bool { return s.state(s.dead) == api.Up })
+	vm := s.start("blue/last", s.dead)
+	audit, err := NewAudit(s.Context(), s.lab, s.client, vm.Host)
+	s.must(err)
+	s.fault(lab.Kill, vm.Host)
+	s.run(vm.Host, "ip route del %s table %s dev %s", vm.Address, s.table(vm), vm.Port)
+	if lines, err := audit.Disagreements(s.Context(), s.lab); err != nil || len(lines) != 1 {
+		s.Errorf("with one route missing, the audit found %q, %v", lines, err)
+	}
+}
