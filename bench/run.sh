@@ -9,6 +9,7 @@
 #   growth    the floor, the peak, and all reflectors down, at the smaller SIZES
 #   soak      30 minutes of peak, once
 #   peers     BIRD and FRR at each of SIZES, once
+#   linux     the Linux data plane: moves, throughput, and one real agent among HOSTS
 #   baseline  the commit BASELINE and this tree in turn, on one trace
 #
 # Results are added to OUT, so parts can be taken at different times. Run
@@ -19,7 +20,7 @@ cd "$(dirname "$0")/.."
 HOSTS=${HOSTS:-4000}
 SIZES=${SIZES:-$((HOSTS / 16)) $((HOSTS / 4)) $HOSTS}
 RUNS=${RUNS:-3}
-PARTS=${PARTS:-table growth soak peers ${BASELINE:+baseline}}
+PARTS=${PARTS:-table growth soak peers linux ${BASELINE:+baseline}}
 OUT=${OUT:-bench/results}
 RATE=300
 
@@ -93,6 +94,13 @@ peers() {
 	done
 }
 
+linux() {
+	local experiment
+	for experiment in moves throughput scale; do
+		"$scratch/linux" -hosts "$HOSTS" -rate $RATE $experiment | tee "$(fresh "linux-$experiment").txt" >&2 || status=1
+	done
+}
+
 baseline() {
 	mkdir "$scratch/baseline"
 	git archive "${BASELINE:?name the commit to compare with}" | tar -x -C "$scratch/baseline"
@@ -107,7 +115,7 @@ baseline() {
 
 for part in $PARTS; do
 	case $part in
-	table | growth) for _ in $(seq "$RUNS"); do $part; done ;;
+	table | growth | linux) for _ in $(seq "$RUNS"); do $part; done ;;
 	soak) measure "$(fresh "soak-$HOSTS")" bin/perch bench --hosts "$HOSTS" --rate $RATE --aged --experiment soak ;;
 	peers | baseline) $part ;;
 	*) echo "there is no part '$part'; see the top of $0" >&2 && exit 1 ;;
