@@ -30,3 +30,6 @@ the sender, and a cut must be silent. So the servers got a namespace of their ow
 
 `unshare -Ur` without `-n` gives every capability, and lets a thread leave for a new namespace, but not come back. Checking capabilities is therefore not
 enough: a thread first re-enters the namespace that it is in. The kernel's features are tried in a namespace that is thrown away, before the lab's directory is made.
+
+The lab was meant to work for anyone inside `unshare -Urnm`, and with stand-ins in the agents' place it did. The first run with real agents failed: Linux 7.3 refuses
+an nftables rule that rewrites a packet to any user namespace, and agents mark relayed packets so. On such a kernel the lab needs real root. It tries that rule too, and says so.

@@ -18,6 +18,7 @@ import (
 )
 
 func TestLinuxLabs(t *testing.T) {
+	labtest.NeedLinux(t)
 	bin := labtest.Bin(t)
 	for name, test := range map[string]func(desk){
 		"exec passes all through":     execPassesAllThrough,
@@ -26,6 +27,7 @@ func TestLinuxLabs(t *testing.T) {
 		"the owner is killed":         ownerIsKilled,
 		"the hypervisor is killed":    hypervisorIsKilled,
 		"a start fails":               startFails,
+		"in a user namespace":         inUserNamespace,
 		"rights are missing":          withoutRights,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -174,5 +176,16 @@ func withoutRights(d desk) {
 	}
 	if _, err := os.Stat(dir); err == nil {
 		d.Error("the lab's directory was made")
+	}
+}
+
+// Kernels differ on what a user namespace may do. The lab works, or says why not before it begins.
+func inUserNamespace(d desk) {
+	dir := filepath.Join(d.dir, "lab")
+	const script = `"$0" lab up --dir "$1" --hosts 1 --controls 1 --reflectors 1 --dataplane linux --detach && "$0" lab down --dir "$1"`
+	cmd := exec.Command(labtest.Need(d, "unshare", "util-linux"), "-Urnm", "sh", "-c", script, filepath.Join(d.bin, "perch"), dir)
+	out, err := cmd.CombinedOutput()
+	if _, absent := os.Stat(dir); err != nil && (absent == nil || !strings.Contains(string(out), "needs real root")) {
+		d.Errorf("%v: %s", err, out)
 	}
 }

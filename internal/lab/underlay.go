@@ -34,7 +34,7 @@ func claimUnderlay(dir string) (underlay netip.Prefix, release func(), err error
 		}
 	}
 	return underlay, nil, errors.New("this machine has routes into every /16 of 172.16.0.0/12 and 10.128.0.0/9; " +
-		"take a lab down, or give this one a network of its own, with 'unshare -Urnm'")
+		"take a lab down, or give this one a network of its own, with 'sudo unshare -nm'")
 }
 
 // routedPrefixes returns the destinations and gateways in every routing table.

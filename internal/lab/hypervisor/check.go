@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
@@ -14,7 +15,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/lab/netns"
 )
 
-const getRights = "run it with sudo, or as yourself in a shell started by 'unshare -Urnm'"
+const getRights = "run it with sudo, or if your kernel allows, as yourself in a shell started by 'unshare -Urnm'"
 
 // Check says what this process or its kernel lacks for a lab with the Linux
 // data plane. It tries each thing in a namespace that it then throws away.
@@ -41,7 +42,11 @@ func Check() error {
 		need("macvlan devices", "run 'sudo modprobe macvlan' (CONFIG_MACVLAN)", tryMacvlan())
 		need("VXLAN-GPE devices", "run 'sudo modprobe vxlan' (CONFIG_VXLAN)", tryTunnel())
 		need("routing rules", "use a kernel with CONFIG_IP_MULTIPLE_TABLES", tryRule())
-		need("nftables", "run 'sudo modprobe nf_tables' (CONFIG_NF_TABLES)", tryFirewall())
+		if err := tryFirewall(); errors.Is(err, os.ErrPermission) {
+			need("real root, since this kernel lets no user namespace rewrite packets", "run it with sudo, or in a shell started by 'sudo unshare -nm'", unix.EPERM)
+		} else {
+			need("nftables", "run 'sudo modprobe nf_tables' (CONFIG_NF_TABLES)", err)
+		}
 		return errors.Join(errs...)
 	})
 }
@@ -88,11 +93,20 @@ func tryRule() error {
 	return netlink.RuleAdd(rule)
 }
 
+// tryFirewall is "udp sport set 1", as agents mark the packets that they relay.
 func tryFirewall() error {
 	conn, err := nftables.New()
 	if err != nil {
 		return err
 	}
-	_, err = conn.ListTablesOfFamily(nftables.TableFamilyIPv4)
-	return err
+	table := conn.AddTable(&nftables.Table{Family: nftables.TableFamilyIPv4, Name: "trial"})
+	chain := conn.AddChain(&nftables.Chain{Table: table, Name: "trial"})
+	if err := conn.Flush(); err != nil {
+		return err
+	}
+	conn.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: []expr.Any{
+		&expr.Immediate{Register: unix.NFT_REG_1, Data: []byte{0, 1}},
+		&expr.Payload{OperationType: expr.PayloadWrite, Base: expr.PayloadBaseTransportHeader, Len: 2, SourceRegister: unix.NFT_REG_1},
+	}})
+	return conn.Flush()
 }

@@ -4,6 +4,8 @@ import (
 	"os"
 	"os/exec"
 	"testing"
+
+	"github.com/kestrel-mobile/perch/internal/lab"
 )
 
 // Need returns the path of a program that a test cannot do without, and that
@@ -15,10 +17,22 @@ func Need(t testing.TB, program, debianPackage string) string {
 	if err == nil {
 		return path
 	}
-	stop := t.Skipf
-	if os.Getenv("CI") != "" {
-		stop = t.Fatalf
-	}
-	stop("this test needs %s on the PATH: sudo apt-get install %s", program, debianPackage)
+	cannotRun(t, "this test needs %s on the PATH: sudo apt-get install %s", program, debianPackage)
 	return ""
+}
+
+// NeedLinux is Need for the rights and the kernel that the Linux data plane takes.
+func NeedLinux(t testing.TB) {
+	t.Helper()
+	if err := lab.CheckLinux(); err != nil {
+		cannotRun(t, "%v", err)
+	}
+}
+
+func cannotRun(t testing.TB, format string, args ...any) {
+	t.Helper()
+	if os.Getenv("CI") != "" {
+		t.Fatalf(format, args...)
+	}
+	t.Skipf(format, args...)
 }
