@@ -191,6 +191,7 @@ func (f *follower) apply() error {
 		if err != nil {
 			return err
 		}
+		f.log.Debug("changed the kernel", "steps", len(steps), "last", steps[len(steps)-1], "took", time.Since(began))
 		f.noteRefused(refused, planned+time.Since(began))
 	}
 	if !f.caughtUp.Swap(true) {
