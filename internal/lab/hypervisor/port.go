@@ -16,6 +16,10 @@ import (
 // What docs/linux.md asks of a guest.
 var gateway = netip.MustParseAddr("169.254.0.1")
 
+// gatewayMAC is what the agent gives a port. A tap takes it at once, but a macvlan
+// only after some 20 ms, for which it holds up the machine. So ours come with it.
+var gatewayMAC = net.HardwareAddr{0x06, 'p', 'e', 'r', 'c', 'h'}
+
 const guestMTU = underlayMTU - 36
 
 // nowhere is the host of a VM that has no port.
@@ -103,7 +107,7 @@ func (p *port) powerOn(vm api.VM) error {
 		return err
 	}
 	link := newVeth(nic, vm.Port, p.network.backstage, guestMTU)
-	link.HardwareAddr = mac
+	link.HardwareAddr, link.PeerHardwareAddr = mac, gatewayMAC
 	err = errors.Join(
 		guest.Do(func() error {
 			if err := netlink.LinkAdd(link); err != nil {
