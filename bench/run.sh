@@ -95,9 +95,10 @@ peers() {
 }
 
 linux() {
-	local experiment
-	for experiment in moves throughput scale; do
-		"$scratch/linux" -hosts "$HOSTS" -rate $RATE $experiment | tee "$(fresh "linux-$experiment").txt" >&2 || status=1
+	local experiment file
+	file=$(fresh "linux-$HOSTS").txt
+	for experiment in moves "-away 200ms moves" throughput "-hosts $HOSTS -rate $RATE scale"; do
+		"$scratch/linux" $experiment | tee -a "$file" >&2 || status=1
 	done
 }
 

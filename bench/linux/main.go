@@ -27,6 +27,7 @@ import (
 var (
 	bin    = flag.String("bin", "bin", "the directory of perch and perch-host")
 	moves  = flag.Int("moves", 300, "moves: how many")
+	away   = flag.Duration("away", 0, "moves: keep each port away for this long, as a real migration does")
 	runs   = flag.Int("runs", 5, "throughput: how many runs of each kind")
 	hosts  = flag.Int("hosts", 4000, "scale: the size of the fleet, with 30 VMs a host")
 	rate   = flag.Int("rate", 300, "scale: changes a second")
@@ -46,7 +47,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
 	if load, err := os.ReadFile("/proc/loadavg"); err == nil {
-		fmt.Printf("%s, on a machine whose load was %s\n", flag.Arg(0), strings.Fields(string(load))[0])
+		fmt.Printf("%s, on a machine whose load was %s\n", strings.Join(os.Args[1:], " "), strings.Fields(string(load))[0])
 	}
 	if err := experiment(ctx); err != nil {
 		log.Fatal(err)

@@ -2,11 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/lab"
 	"github.com/kestrel-mobile/perch/internal/traffic"
 	"github.com/kestrel-mobile/perch/internal/workload"
@@ -44,17 +46,14 @@ func measureMoves(ctx context.Context) error {
 	for at := 2; len(seqs) < *moves; {
 		at = (at+rand.IntN(fleet-1))%fleet + 1
 		began = append(began, time.Now())
-		change, err := s.api.Move(ctx, server.Tenant, server.Name, workload.HostName(at))
-		if err == nil {
-			err = s.AwaitPort(ctx, change.VM)
-		}
+		server, err = s.move(ctx, server, workload.HostName(at))
 		if err == nil {
 			err = settle()
 		}
 		if err != nil {
 			return err
 		}
-		seqs = append(seqs, change.Seq)
+		seqs = append(seqs, server.Seq)
 	}
 	began = append(began, time.Now())
 	echoes := pinger.Stop()
@@ -78,6 +77,21 @@ func measureMoves(ctx context.Context) error {
 	report("gap beyond that", beyond)
 	fmt.Printf("%d pings in %.1f s, %d lost\n", len(echoes), echoes[len(echoes)-1].Sent.Sub(echoes[0].Sent).Seconds(), len(traffic.Lost(echoes)))
 	return nil
+}
+
+// move returns once the VM's port is on its new host.
+func (s *site) move(ctx context.Context, vm api.VM, host string) (api.VM, error) {
+	if *away > 0 {
+		if err := s.HoldPort(ctx, traffic.Name(vm)); err != nil {
+			return vm, err
+		}
+	}
+	change, err := s.api.Move(ctx, vm.Tenant, vm.Name, host)
+	if err != nil {
+		return vm, err
+	}
+	time.Sleep(*away)
+	return change.VM, errors.Join(s.ReleasePort(ctx, traffic.Name(vm)), s.AwaitPort(ctx, change.VM))
 }
 
 func replyTimes(echoes []traffic.Echo) (times []time.Time) {
