@@ -1,6 +1,6 @@
 // Package planted shows that Perch's checks can fail. It plants one bug at a
 // time, by a compiler overlay that leaves the source as it is, and expects the
-// simulator or perch check to find it. Only tests import it.
+// simulator, perch check or real packets to find it. Only tests import it.
 package planted
 
 import (
@@ -19,6 +19,7 @@ type Bug struct {
 	Simulated bool   // the simulator must find it
 	Scenario  string // the scenario of perch check that must find it, if any
 	Promise   string // which promise that must find broken
+	Traffic   string // the test of package traffic that must find it, if any
 }
 
 // An Edit replaces text that occurs exactly once in a file.

@@ -20,7 +20,7 @@ var hunt = flag.Bool("hunt", false, "build with each bug and look for it, which 
 // TestBugs checks that each bug can still be planted and, with -hunt, that it is found.
 func TestBugs(t *testing.T) {
 	root, _ := filepath.Abs("../..")
-	for _, bug := range Bugs {
+	for _, bug := range slices.Concat(Bugs, kernelBugs) {
 		t.Run(bug.Name, func(t *testing.T) {
 			t.Parallel()
 			overlay, err := bug.Plant(root, t.TempDir())
@@ -29,6 +29,9 @@ func TestBugs(t *testing.T) {
 			}
 			if *hunt && bug.Simulated {
 				t.Run("sim", func(t *testing.T) { simulate(t, root, overlay) })
+			}
+			if *hunt && bug.Traffic != "" {
+				t.Run("traffic", func(t *testing.T) { sendTraffic(t, root, overlay, bug.Traffic) })
 			}
 			if bug.Scenario == "" {
 				return
@@ -50,6 +53,18 @@ func simulate(t *testing.T, root, overlay string) {
 		t.Fatalf("the simulator did not find it:\n%s", out)
 	}
 	t.Logf("the simulator: %s", found)
+}
+
+// sendTraffic runs a test that builds the programs itself, and so takes the overlay from the environment.
+func sendTraffic(t *testing.T, root, overlay, test string) {
+	run := exec.Command("go", "-C", root, "test", "-count=1", "./internal/traffic", "-run", "^"+test+"$")
+	run.Env = append(os.Environ(), "GOFLAGS="+overlay)
+	out, _ := run.CombinedOutput()
+	found := regexp.MustCompile(`--- FAIL: ` + test + `.*\n\s+(.{0,160})`).FindSubmatch(out)
+	if found == nil {
+		t.Fatalf("%s did not find it:\n%s", test, out)
+	}
+	t.Logf("%s", found[1])
 }
 
 // runCheck builds the programs with a bug, and has them check themselves. To

@@ -165,6 +165,12 @@ func TestNoWayToTheHostOrTheUnderlay(t *testing.T) {
 	sent, intoTunnel := tags{}, tags{}
 	inner, intoTunnel["what a stranger on the underlay sent into the tunnel"] = forged()
 	w.datagram(stranger, netip.AddrPortFrom(w.ip("host-2"), tunnelPort), tunnelled(red.ID, inner))
+	for _, to := range targets { // as a host would pass on a VM's packet, if the block of host-2 held that address
+		what := fmt.Sprintf("a tunnelled packet for %s", to)
+		sent[what] = newTag()
+		w.datagram("host-3", netip.AddrPortFrom(w.ip("host-2"), tunnelPort), tunnelled(red.ID, packet{from: victim.Address.Next(), to: to, payload: []byte(sent[what])}))
+		network.sees(what, sent[what])
+	}
 	for i, vm := range attackers {
 		s, port := w.sender(vm), w.capture("host-1", vm.Port)
 		try := func(p packet, what string) {

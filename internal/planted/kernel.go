@@ -1,0 +1,73 @@
+package planted
+
+const (
+	ruleset  = "internal/kernel/ruleset.go"
+	follower = "internal/dataplane/follower.go"
+)
+
+// kernelBugs are those of the Linux data plane.
+var kernelBugs = []Bug{
+	{
+		Name: "relay-to-the-origin", Traffic: "TestStaleRoutesMakeNoLoop",
+		Edits: []Edit{{ruleset, "holds(origins, destination, mark), drop", "holds(origins, destination, mark)"}},
+	},
+	{
+		Name: "relay-twice", Traffic: "TestStaleRoutesMakeNoLoop",
+		Edits: []Edit{{ruleset, "setSourcePort(relayPort), ", ""}},
+	},
+	{
+		Name: "any-source-address", Traffic: "TestSpoofedPacketsGoNowhere",
+		Edits: []Edit{
+			{ruleset, "lacks(wired, inputName, source), drop", "lacks(wired, inputName, source)"},
+			{"internal/kernel/rules.go", "from: w.Addr, ", ""},
+		},
+	},
+	{
+		Name: "believe-any-arp", Traffic: "TestSpoofedPacketsGoNowhere",
+		Edits: []Edit{{ruleset, "holds(wiredARP, inputName, arpSender), ", ""}},
+	},
+	{
+		Name: "open-until-wired", Traffic: "TestAPortThatIsNotWiredReachesNothing",
+		Edits: []Edit{
+			{ruleset, "lacks(wired, inputName, source), drop", "lacks(wired, inputName, source)"},
+			{ruleset, `reach the host", fromPort, drop`, `reach the host", fromPort`},
+		},
+	},
+	{
+		Name: "let-a-vm-reach-its-host", Traffic: "TestNoWayToTheHostOrTheUnderlay",
+		Edits: []Edit{{ruleset, `reach the host", fromPort, drop`, `reach the host", fromPort`}},
+	},
+	{
+		Name: "let-the-tunnel-reach-the-host", Traffic: "TestNoWayToTheHostOrTheUnderlay",
+		Edits: []Edit{{ruleset, `reach the host", fromTunnel, drop`, `reach the host", fromTunnel`}},
+	},
+	{
+		Name: "let-ipv6-in", Traffic: "TestNoWayToTheHostOrTheUnderlay",
+		Edits: []Edit{{ruleset, `no IPv6", fromPort, drop`, `no IPv6", fromPort`}},
+	},
+	{
+		Name: "tell-the-underlay-of-expiry", Traffic: "TestNoWayToTheHostOrTheUnderlay",
+		Edits: []Edit{{ruleset, "below(ttl, []byte{2}), drop", "below(ttl, []byte{2})"}},
+	},
+	{
+		Name: "trust-strangers", Traffic: "TestNoWayToTheHostOrTheUnderlay",
+		Edits: []Edit{{ruleset, `"not from a host of the fleet", drop`, `"", accept`}},
+	},
+	{
+		Name: "claim-before-the-kernel-has-it", Traffic: "TestConvergedMeansThatTheKernelsHaveIt",
+		Edits: []Edit{{follower, "s.Checkpoint(), now\n", "s.Checkpoint(), now\n\t\twired := f.mirror.Wired()\n" +
+			"\t\ts.Applied(checkpoint, func(port route.Port) bool { return wired[port] })\n"}},
+	},
+	{
+		Name: "nothing-beneath-a-port", Traffic: "TestAnOlderLocationIsNeverUncovered",
+		Edits: []Edit{{"internal/mirror/routes.go", "case !hides:", "case !hides || p.local[k] != 0:"}},
+	},
+	{
+		Name: "a-marker-is-no-route", Traffic: "TestMarkersOwedRoutesAndDeadHostsDrop",
+		Edits: []Edit{{"internal/mirror/routes.go", "case !hides:", "case !hides || r.State == route.Marker:"}},
+	},
+	{
+		Name: "change-the-kernel-before-catching-up", Traffic: "TestAnAgentCatchesUpAndThenCorrectsOnlyTheDifference",
+		Edits: []Edit{{follower, "f.started = s.Ready()", "f.started = true"}},
+	},
+}
