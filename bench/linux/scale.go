@@ -174,40 +174,6 @@ func (f *fleet) timeStart(ctx context.Context, tenant, name string) (time.Durati
 	return wired.Sub(sent), err
 }
 
-// restarts times the agent from its start until its kernel has a move that was made while it was away.
-func (f *fleet) restarts(ctx context.Context) error {
-	return f.underLoad(ctx, 25*time.Second, func(time.Time) error {
-		for i, kernel := range []string{"full", "full", "full", "empty"} {
-			_, err := f.Apply(ctx, lab.Fault{Op: lab.Kill, Nodes: []string{subject}})
-			if err == nil && kernel == "empty" {
-				_, err = f.run(ctx, subject, "%s/perch-host --remove", *bin)
-			}
-			host := workload.HostName(2 + i)
-			change, errMove := f.api.Move(ctx, f.anchor.Tenant, "mover", host)
-			began := time.Now()
-			_, errStart := f.Apply(ctx, lab.Fault{Op: lab.Restart, Nodes: []string{subject}})
-			if err := errors.Join(err, errMove, errStart); err != nil {
-				return err
-			}
-			current, err := f.awaitRoute(ctx, f.anchor, change.VM, host)
-			if err != nil {
-				return err
-			}
-			ready, err := await(ctx, "the agent was ready", 10*time.Millisecond, func() bool {
-				_, err := f.run(ctx, "control-1", "curl --fail --noproxy '*' %s/readyz", f.Node(subject).Monitor)
-				return err == nil
-			})
-			if err != nil {
-				return err
-			}
-			fmt.Printf("restart with the kernel %s: forwards by the current table after %.2f s, seen ready after %.2f s\n",
-				kernel, current.Sub(began).Seconds(), ready.Sub(began).Seconds())
-			time.Sleep(3 * time.Second)
-		}
-		return nil
-	})
-}
-
 func (f *fleet) audit(ctx context.Context) error {
 	time.Sleep(3 * time.Second)
 	audit, err := traffic.NewAudit(ctx, f.Lab, f.api, subject)

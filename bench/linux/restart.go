@@ -1,0 +1,82 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/lab"
+	"github.com/kestrel-mobile/perch/internal/workload"
+)
+
+// longestAbsence leaves the lab time to start the agent within the 2 s that must lose nothing.
+const longestAbsence = 1950 * time.Millisecond
+
+// restarts ends with one after the kernel was emptied, as by a reboot.
+func (f *fleet) restarts(ctx context.Context) error {
+	const times = 7
+	return f.underLoad(ctx, times*6*time.Second, func(time.Time) error {
+		for i := range times {
+			if err := f.restart(ctx, workload.HostName(2+i), i == times-1); err != nil {
+				return err
+			}
+			time.Sleep(time.Duration(i) * 70 * time.Millisecond) // out of step with the keepalives
+		}
+		return nil
+	})
+}
+
+// restart moves a VM to a host while the agent is away, and times the agent until its kernel has that.
+func (f *fleet) restart(ctx context.Context, host string, empty bool) error {
+	withdrawn := f.watchWithdrawal(ctx)
+	killed, kernel := time.Now(), "full"
+	_, err := f.Apply(ctx, lab.Fault{Op: lab.Kill, Nodes: []string{subject}})
+	if err == nil && empty {
+		kernel = "empty"
+		_, err = f.run(ctx, subject, "%s/perch-host --remove", *bin)
+	}
+	change, errMove := f.api.Move(ctx, f.anchor.Tenant, "mover", host)
+	time.Sleep(longestAbsence - time.Since(killed))
+	began := time.Now()
+	_, errStart := f.Apply(ctx, lab.Fault{Op: lab.Restart, Nodes: []string{subject}})
+	if err := errors.Join(err, errMove, errStart); err != nil {
+		return err
+	}
+	current, err := f.awaitRoute(ctx, f.anchor, change.VM, host)
+	if err != nil {
+		return err
+	}
+	time.Sleep(2 * time.Second)
+	down, err := withdrawn()
+	fmt.Printf("started after %.2f s with the kernel %s: current %.2f s later; another host had it withdrawn for %.2f s\n",
+		began.Sub(killed).Seconds(), kernel, current.Sub(began).Seconds(), down.Seconds())
+	return err
+}
+
+// watchWithdrawal asks another host, again and again, whether it believes all
+// to be up. The function that it returns ends that, and says for how long it did not.
+func (f *fleet) watchWithdrawal(ctx context.Context) func() (time.Duration, error) {
+	watching, stop := context.WithCancel(ctx)
+	var down time.Duration
+	done := make(chan error, 1)
+	go func() {
+		for last := time.Now(); watching.Err() == nil; last = time.Now() {
+			time.Sleep(5 * time.Millisecond)
+			summary, err := f.api.Summary(ctx, workload.HostName(*hosts))
+			if err != nil {
+				done <- err
+				return
+			}
+			if summary.HostsUp < *hosts {
+				down += time.Since(last)
+			}
+		}
+		done <- nil
+	}()
+	return func() (time.Duration, error) {
+		stop()
+		err := <-done
+		return down, err
+	}
+}
