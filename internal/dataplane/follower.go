@@ -100,7 +100,7 @@ func (f *follower) record(change func(*status)) {
 }
 
 func (f *follower) run() {
-	f.fail(f.read()) // while the table catches up
+	f.fail(f.prepare())
 	for events, audits := f.kernel.Events(), time.Tick(auditEvery); ; {
 		var rested <-chan time.Time
 		if f.fail(f.round()); f.started && !f.known {
@@ -120,6 +120,18 @@ func (f *follower) run() {
 			f.note(<-events)
 		}
 	}
+}
+
+// prepare reads the kernel while the table catches up. One that carries no tenant,
+// as after a boot, is set up at once: until then nothing keeps a VM from the host.
+func (f *follower) prepare() error {
+	if err := f.read(); err != nil {
+		return err
+	}
+	if tenants, _, _ := f.mirror.Size(); tenants > 0 {
+		return nil
+	}
+	return f.repair()
 }
 
 func (f *follower) note(e kernel.Event) {

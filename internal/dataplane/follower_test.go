@@ -30,6 +30,7 @@ type fakeKernel struct {
 	delay   time.Duration
 	refusal error
 	changes int
+	setUp   bool
 }
 
 func (k *fakeKernel) with(do func()) {
@@ -38,9 +39,13 @@ func (k *fakeKernel) with(do func()) {
 	do()
 }
 
-func (k *fakeKernel) Setup() (bool, error)        { return false, nil }
 func (k *fakeKernel) Events() <-chan kernel.Event { return k.events }
 func (k *fakeKernel) Close() error                { return nil }
+
+func (k *fakeKernel) Setup() (bool, error) {
+	k.with(func() { k.setUp = true })
+	return false, nil
+}
 
 func (k *fakeKernel) Read() (*mirror.State, error) {
 	k.Lock()
@@ -218,11 +223,19 @@ func TestARestartChangesNothingEvenWithNoVerdict(t *testing.T) {
 		k := newKernel()
 		k.state, _ = running(t).fake.Read()
 		r := catchingUp(t, k)
-		if r.keepalive().Ready || r.Unready() == "" {
-			t.Error("the host is ready before it has caught up")
+		if r.keepalive().Ready || r.Unready() == "" || k.setUp {
+			t.Error("the host is ready, or touches the kernel, before it has caught up")
 		}
 		if r.receive(&wire.Confirmed{Seq: 2}); !r.keepalive().Ready || k.changes > 0 {
 			t.Errorf("the host claims %+v after %d changes", r.claimed, k.changes)
+		}
+	})
+}
+
+func TestAnEmptyKernelIsClosedBeforeTheTableHasCaughtUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if r := catchingUp(t, newKernel()); !r.fake.setUp || r.fake.changes > 0 {
+			t.Errorf("set up: %v, with %d changes", r.fake.setUp, r.fake.changes)
 		}
 	})
 }

@@ -12,7 +12,7 @@ func (a *agent) Unready() string {
 	case !fed:
 		return "no reflector feeds it yet; its log says why"
 	case !a.speaker.Ready():
-		return "it is catching up, and forwards nothing until it has"
+		return "it is catching up, and uses none of its table until it has"
 	}
 	return a.plane.Unready()
 }

@@ -12,10 +12,9 @@ import (
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
-const (
-	self      route.HostID = 1
-	fleetSize              = 5
-)
+const self route.HostID = 1
+
+const fleetSize = 5
 
 // The tenants overlap. Their blocks are two addresses, one, and none; the second
 // has fewer shares than there are hosts.
