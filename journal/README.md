@@ -12,6 +12,7 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [late-ports.md](late-ports.md) | A port that is slow or never comes holds up no other change, and its own wait is exact |
 | [standbys.md](standbys.md) | Cursors with alerts, or a slow copy of the feed |
 | [mirror.md](mirror.md) | The kernel gets a difference, in one order; what a restart must not forget |
+| [kernel-filter.md](kernel-filter.md) | Keeping tenants apart in Linux: no ICMP, one relay, and what root is needed for |
 
 | Speed | |
 |---|---|
@@ -24,6 +25,7 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [tail.md](tail.md) | Three causes of late changes on separate machines, and a pace that failed |
 | [monitoring.md](monitoring.md) | Time to last host in production, metrics from a small agent, and a leader that hands over |
 | [admission.md](admission.md) | Writes are paced by what hosts confirm |
+| [kernel-routes.md](kernel-routes.md) | 140,000 routes in Linux: a hash that ignores the tunnel; nexthop objects; batches |
 
 | Storage | |
 |---|---|

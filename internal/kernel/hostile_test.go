@@ -110,6 +110,21 @@ func TestAPortThatIsNotWiredReachesNothing(t *testing.T) {
 	m.nothingArrives()
 }
 
+func TestPortsAreClosedBeforeTheAgentHasATable(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 0).newHost(1)
+	v, service := h.plug(blue, "10.0.0.1"), h.listen(9)
+	h.sh("ip link set %v address %v; echo 0 >/proc/sys/net/ipv4/conf/%[1]v/rp_filter", v.Port, GatewayMAC)
+	if v.send(packet{from: v.Addr, to: h.addr}); !receives(service, 5*time.Second) {
+		t.Fatal("the way to the host was never open")
+	}
+	h.open()
+	must(t, h.kernel.Seal())
+	if v.send(packet{from: v.Addr, to: h.addr}); receives(service, 30*time.Millisecond) {
+		t.Fatal("a program on the host got the packet")
+	}
+}
+
 // Rules and filter each keep tenants from the underlay, so that the loss of one is not enough.
 func TestOneDefenceIsEnough(t *testing.T) {
 	t.Parallel()

@@ -110,8 +110,11 @@ func port(n uint16) []byte { return binary.BigEndian.AppendUint16(nil, n) }
 
 func is(f field, value []byte) phrase    { return compare(f, expr.CmpOpEq, value) }
 func isNot(f field, value []byte) phrase { return compare(f, expr.CmpOpNeq, value) }
-func above(f field, value []byte) phrase { return compare(f, expr.CmpOpGt, value) }
 func below(f field, value []byte) phrase { return compare(f, expr.CmpOpLt, value) }
+
+func outside(f field, least, most []byte) phrase {
+	return phrase{f(1), &expr.Range{Op: expr.CmpOpNeq, Register: 1, FromData: least, ToData: most}}
+}
 
 // compare looks at as many bytes of the field as value has.
 func compare(f field, op expr.CmpOp, value []byte) phrase {

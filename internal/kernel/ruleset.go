@@ -46,7 +46,7 @@ func ruleset(self netip.AddrPort) []table {
 		plain("from-port",
 			line("not wired, or not from the VM's address", lacks(wired, inputName, source), drop),
 			line("to itself, which would cause an ICMP redirect", holds(wired, inputName, destination), drop),
-			line("too big for any route, which would cause an ICMP error", above(length, port(routeMTU)), drop),
+			line("too big for any route, or of unstated length: either could cause an ICMP error", outside(length, port(1), port(routeMTU)), drop),
 			line("", clearMark, goTo("tenant"))),
 		plain("tenant",
 			line("would expire here, and cause an ICMP error", below(ttl, []byte{2}), drop),
