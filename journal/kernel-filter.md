@@ -31,9 +31,15 @@ modules, since our socket option made the library misread the kernel's answer.
 
 ## Cost
 
-`go test ./internal/kernel -run - -bench Stream -benchtime 60x -count 3`: one TCP stream, with 30 VMs on each host, by turns with and without the filter.
+`go test ./internal/kernel -run - -bench Stream -benchtime 100x`: one TCP stream, with 30 VMs on each host, by turns with and without the filter.
 
-STREAM
+In eleven runs on a busy machine it kept 84% to 97%, and 92% in the median. With no filter on either side, three runs gave 97% to 102%.
+Against the least tunnel made by hand, `bench/linux throughput` gave 92% for TCP and 82% for datagrams of 64 bytes. That meets the
+aim of 90% for a stream, with little to spare.
+
+`perf` on the first of these put `fib_rules_lookup` at 5.7% of all samples, and the filter, which only half the packets passed, at 1.7%.
+Linux tries rules one by one, there are three for each VM and its tenant, and even the host's own packets pass them all. A `goto` could skip
+them, but would also skip an operator's rules with those priorities, so we have not done it. A host with hundreds of VMs will want it.
 
 ## What the checks found
 
