@@ -50,5 +50,5 @@ them, but would also skip an operator's rules with those priorities, so we have 
 - A change to a device's sysctl is announced in nobody's name, so the watch took our own set-up for drift. It now looks at the value.
   Notices of our other changes are dropped in the kernel, by a socket filter on the sender's id.
 - The filter was first installed once the agent had caught up. Until then the VMs of a host that had just booted could reach it.
-  Where there is no tunnel yet, it is now installed at once.
+  Where the kernel carries no tenant, it is now installed at once.
 - A VM that asks for its gateway before its port is wired would wait a second to ask again. Wiring sends a gratuitous ARP.

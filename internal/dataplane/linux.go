@@ -39,9 +39,6 @@ func openLinux(config Config, agent Agent) (Plane, error) {
 		probes.Close()
 		return nil, err
 	}
-	if err := k.Seal(); err != nil {
-		return nil, errors.Join(err, k.Close(), probes.Close())
-	}
 	return &linux{follow(k, agent, config.Logger, &router.ready), probes}, nil
 }
 

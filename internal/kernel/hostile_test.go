@@ -119,7 +119,7 @@ func TestPortsAreClosedBeforeTheAgentHasATable(t *testing.T) {
 		t.Fatal("the way to the host was never open")
 	}
 	h.open()
-	must(t, h.kernel.Seal())
+	h.setup()
 	if v.send(packet{from: v.Addr, to: h.addr}); receives(service, 30*time.Millisecond) {
 		t.Fatal("a program on the host got the packet")
 	}

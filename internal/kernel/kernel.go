@@ -40,7 +40,7 @@ type Kernel struct {
 
 	// tunnel is the index of our device, or zero if none has been seen.
 	tunnel int32
-	// inCharge is set by Setup. Until then Read changes nothing.
+	// inCharge is set by Setup. Until then nothing is changed.
 	inCharge bool
 	// littered says that the last Read found scraps, and left them.
 	littered bool
@@ -88,16 +88,6 @@ func (k *Kernel) Close() error {
 
 // Events tells of ports that come and go, and of changes by others to what is ours.
 func (k *Kernel) Events() <-chan Event { return k.watch.events }
-
-// Seal closes the ports of a host that has just booted, whose VMs could reach it
-// until Setup. Where there is a tunnel packets may be flowing, and it does nothing.
-func (k *Kernel) Seal() error {
-	d, err := k.routing.device(Tunnel)
-	if err == nil && d.index == 0 {
-		_, err = k.ensureFilter()
-	}
-	return err
-}
 
 // Setup makes or repairs what does not depend on the table, and reports whether
 // an earlier Read must be repeated. It changes nothing that is right, and so costs
