@@ -39,6 +39,7 @@ A cluster of stand-ins sends no `Ports` and no excuses. An Update, a Progress an
 With 3,000 absent ports on 6 hosts (`go test ./internal/sim -run Storm -v`), hosts sent 7 Refresh while the VMs started, and none at rest,
 nor when one reflector, one agent or every reflector restarted.
 
+At `119e5f6` the two tests with ports and the three older ones each passed 20,000 seeds (`go test ./internal/sim -run 'Seeds|FaultsLast' -seeds 20000`).
 Four [planted bugs](../internal/planted/bugs.go) each take one of these rules away. `TestSeedsWithPorts` finds every one within its first 10 seeds.
 
 ## What failed
