@@ -43,10 +43,10 @@ It has no plan that branches, and it checks no liveness.
 - At first *any* leader that heard of a newer roster set its log aside. After an override, one returning node could have made each leader in
   turn do so. Found by reading. An override now moves the roster's version to the new epoch, and only a server that is alone sets anything aside.
 
-**A failure that is not fixed.** The second run, with that fix, passed 39 seeds (76,106 writes saved, none lost). Seed 36 gave up after 20 s on a
+**A failure that was not fixed then.** The second run, with that fix, passed 39 seeds (76,106 writes saved, none lost). Seed 36 gave up after 20 s on a
 joiner, which came to count just then. At a load average near 90, leaders were deposed about once a second and two servers took 19 s to catch up.
 Run alone to test that explanation, the whole seed took 16 s and passed. Catching up may also be slower than it need be: Raft reads up to 1,024 entries for
-each message, of which 256 KiB are sent. That was not measured.
+each message, of which 256 KiB are sent. That was not measured. [The cause was found later](handshake-collapse.md).
 
 **What cannot be had.** A founder that goes back, with its roster, to before there was any reflector, and is cut off, cannot be told
 from a first start. It waits a second to be dialled. So a server that is alone, with no reflector, saves no tenant, host or VM: they are of no use

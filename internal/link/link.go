@@ -22,8 +22,8 @@ import (
 
 const (
 	pingEvery = 100 * time.Millisecond
-	// deadAfter is how long a ping or a dial may take. It is below the second
-	// that TCP waits before it repeats a lost SYN.
+	// deadAfter is how long a ping may take. A dial has the limits of package
+	// session: to give a slow handshake up so soon would only add one more to the load.
 	deadAfter = 700 * time.Millisecond
 	// A detour is tried less often than the direct path, which costs no
 	// handshake while the target is dead.
@@ -107,18 +107,17 @@ func (l *Link) addPath(ctx context.Context, redial time.Duration, dial func(cont
 			if !wanted() {
 				continue
 			}
-			dialing, cancel := context.WithTimeout(ctx, deadAfter)
-			conn, err := dial(dialing)
-			cancel()
-			if err == nil {
-				l.use(ctx, p, conn, wanted)
+			began := time.Now()
+			if conn, err := dial(ctx); err == nil {
+				l.use(ctx, p, conn, time.Since(began), wanted)
 			}
 		}
 	}()
 }
 
-// use offers a connection to callers until it fails a ping.
-func (l *Link) use(ctx context.Context, p *path, conn net.Conn, wanted func() bool) {
+// use offers a connection to callers until it fails a ping. Each ping gets longer
+// by what the last exchange took, as a new connection to a slow machine is slower still.
+func (l *Link) use(ctx context.Context, p *path, conn net.Conn, took time.Duration, wanted func() bool) {
 	// The client itself is never closed, only its connection. That way
 	// rpc.ErrShutdown is returned for no call that was sent.
 	client := rpc.NewClient(conn)
@@ -130,11 +129,13 @@ func (l *Link) use(ctx context.Context, p *path, conn net.Conn, wanted func() bo
 	defer context.AfterFunc(ctx, hangUp)()
 	var theirs uint64 // the version of the roster at the far end
 	for lastWanted := time.Now(); time.Since(lastWanted) < linger; time.Sleep(pingEvery) {
-		conn.SetDeadline(time.Now().Add(pingEvery + deadAfter))
+		began := time.Now()
+		conn.SetDeadline(began.Add(pingEvery + deadAfter + 2*took))
 		var reply Greeting
 		if client.Call(pingerName+".Ping", greet(l.rosters, theirs), &reply) != nil {
 			return
 		}
+		took = time.Since(began)
 		reply.offer(l.rosters)
 		if theirs = reply.Version; !reply.Refused {
 			p.Store(client)

@@ -3,6 +3,7 @@ package link
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"slices"
 	"testing"
@@ -95,6 +96,7 @@ func TestADetourPassesASilentPath(t *testing.T) {
 	peers, all := listen(t, "caller", "relay", "callee")
 	caller, relay, callee := peers[0], peers[1], peers[2]
 	go Serve(t.Context(), callee.ep, callee, "echo", echo{})
+	go Serve(t.Context(), relay.ep, relay, "echo", echo{})
 	go relay.mesh(t).ServeDetours()
 
 	silent := must(net.Listen("tcp", "127.0.0.1:0"))
@@ -108,6 +110,35 @@ func TestADetourPassesASilentPath(t *testing.T) {
 	if _, err := Call[string](t.Context(), l.Direct(), "Echo", "hello"); !errors.Is(err, ErrDown) {
 		t.Errorf("by the direct path: %v", err)
 	}
+}
+
+// slowly is a reader on a machine that is short of processors.
+type slowly struct{ io.Reader }
+
+func (s slowly) Read(p []byte) (int, error) {
+	n, err := s.Reader.Read(p)
+	time.Sleep(pingEvery + deadAfter)
+	return n, err
+}
+
+func TestALinkToASlowMachineComesUp(t *testing.T) {
+	peers, _ := listen(t, "caller", "callee")
+	callee := peers[1]
+	go Serve(t.Context(), callee.ep, callee, "echo", echo{})
+	proxy := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer proxy.Close()
+	go func() {
+		for from, err := proxy.Accept(); err == nil; from, err = proxy.Accept() {
+			if to, err := net.Dial("tcp", callee.member.Addr); err == nil {
+				go func() { io.Copy(to, from); to.Close() }()
+				go io.Copy(from, slowly{to})
+			}
+		}
+	}()
+	caller := peers[0]
+	caller.Dir = &node.Dir{Path: t.TempDir()}
+	l := caller.mesh(t).To(pki.Control, roster.Member{Name: "callee", ID: 1, Addr: proxy.Addr().String()})
+	until(t, "the link is up", l.Up)
 }
 
 func TestANewServerBringsTheRosterAndARemovedOneIsTold(t *testing.T) {

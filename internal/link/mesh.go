@@ -96,6 +96,9 @@ func (m *Mesh) addDetour(l, relay *Link) {
 	both, cancel := context.WithCancel(l.ctx)
 	context.AfterFunc(relay.ctx, cancel)
 	l.addPath(both, redialDetour, func(ctx context.Context) (net.Conn, error) {
+		if !relay.Direct().Up() { // or servers that are all slow would drown each other in handshakes
+			return nil, ErrDown
+		}
 		return dialDetour(ctx, m.ep, relay.Member, l.Name)
 	})
 }
