@@ -31,6 +31,8 @@ failed or was guessed wrong. An option that lost names the commit that still has
 |---|---|
 | [store-guard.md](store-guard.md) | Surviving an old or empty disk |
 | [epochs.md](epochs.md) | Restores and overrides go forward; damage, or only an old disk? |
+| [copied-disks.md](copied-disks.md) | Old disks on reflectors and servers at once; what can be told apart, and what cannot |
+| [handshake-collapse.md](handshake-collapse.md) | Why starved servers never found each other again |
 | [store-members.md](store-members.md) | Changing the members, when disks and rosters may go back |
 | [store-failover.md](store-failover.md) | Losing the leader |
 | [store-log.md](store-log.md) | Why the log on disk is our own |

@@ -37,6 +37,8 @@ loses every subset of six sectors after each entry.
 
 It errs towards "old", which the guard covers: a sector that was wiped to zeros, and damage in the very last entry, can pass for a torn write.
 
+Zeros before the last batch were [told apart later](copied-disks.md#zeros-and-copies-that-race).
+
 Three tests expected the old healing, and were changed to expect the error.
 
 ## What failed

@@ -40,6 +40,8 @@ Sent is not received. A loss of power, or a server that reaches no reflector, ca
 
 ## Still in doubt
 
+The first, second and fifth of these were [fixed later](copied-disks.md).
+
 - **A copy of a running node can still look damaged.** A throwaway loop read a file's newest bytes while it was written some 4,000 times a second.
   Of a log's 5.3 million reads 56 looked damaged before the fix, and 5 of 5.4 million after. Of a `vote` or `witness` file's 7.8 million, 68 do. A second
   sector would cure that, but then one wrong byte could not be reported. A follower that replaces entries in mid-copy can do the same. The node then refuses to start; nothing is lost.

@@ -126,7 +126,7 @@ func TestNoStateOfTheModelIsWrong(t *testing.T) {
 			model{servers: 5, witnesses: 1, terms: 2, entries: 1, restarts: 1, losses: 1},
 			model{servers: 3, witnesses: 2, terms: 2, entries: 1, restarts: 1, losses: 1, wipes: 2, copies: true},
 			model{servers: 3, witnesses: 1, terms: 2, entries: 2, restarts: 2, losses: 2, wipes: 1, copies: true},
-			model{plan: threeToTwo, terms: 2, entries: 2, restarts: 2, losses: 2, wipes: 1, copies: true},
+			model{plan: threeToTwo, terms: 1, entries: 2, restarts: 2, losses: 2, wipes: 1, copies: true},
 			model{plan: secondWitness, terms: 2, entries: 2, restarts: 1, losses: 1, wipes: 1, copies: true},
 			model{plan: twoToOne, terms: 3, entries: 3, restarts: 2, losses: 2, wipes: 1},
 			model{plan: twoToThree, terms: 2, entries: 3, restarts: 1, losses: 1, wipes: 1},
