@@ -122,8 +122,8 @@ func (s slowly) Read(p []byte) (int, error) {
 }
 
 func TestALinkToASlowMachineComesUp(t *testing.T) {
-	peers, _ := listen(t, "caller", "callee")
-	callee := peers[1]
+	peers, all := listen(t, "caller", "callee")
+	caller, callee := peers[0], peers[1]
 	go Serve(t.Context(), callee.ep, callee, "echo", echo{})
 	proxy := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer proxy.Close()
@@ -135,10 +135,11 @@ func TestALinkToASlowMachineComesUp(t *testing.T) {
 			}
 		}
 	}()
-	caller := peers[0]
+	all = slices.Clone(all)
+	all[1].Addr = proxy.Addr().String()
 	caller.Dir = &node.Dir{Path: t.TempDir()}
-	l := caller.mesh(t).To(pki.Control, roster.Member{Name: "callee", ID: 1, Addr: proxy.Addr().String()})
-	until(t, "the link is up", l.Up)
+	must(0, caller.Offer(roster.Roster{Version: 1, Controls: all}))
+	until(t, "the link is up", caller.mesh(t).To(pki.Control, all[1]).Up)
 }
 
 func TestANewServerBringsTheRosterAndARemovedOneIsTold(t *testing.T) {
