@@ -2,7 +2,7 @@
 
 **Problem.** [The guard](store-guard.md) believed a reflector with an old disk. A and B confirm a write while C lags, and a reflector notes it. A dies.
 B and that reflector come back with older copies, and B and C elect a leader without the write. `TestAnOldWitnessDoesNotVouchForABadDisk` showed it,
-as did six more tests in `internal/store/copies_test.go` for its relatives, each of which got a confirmation or a wrong history before the fix.
+and its relatives are beside it in `internal/store/copies_test.go`.
 
 ## What cannot be told apart
 
