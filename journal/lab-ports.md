@@ -46,3 +46,12 @@ With real agents, a move took about 40 ms to converge, and the agent's debug log
 the one request that sets the gateway's MAC. Twenty of those through `ip -batch` take 0.613 s on a macvlan that is up, 0.005 s on a tap and 0.004 s on a veth.
 That is a cost of the lab and not of a real port, so the lab's ports now come with that MAC: wiring then took 0.4 to 2.9 ms, and a move 13 to 21 ms.
 The price is that the lab no longer shows that the agent changes a MAC. The tests of `internal/kernel` do.
+
+## Two bugs of the lab
+
+On Debian's Linux 6.1, booted in QEMU, no port ever came: "file exists". The veth's end had the port's name, and that kernel looks for a clash in the
+namespace that asks, though the device is made for another. The end now has a name of its own.
+
+Once, on a busy machine, a traffic test failed because `perch lab exec` read an end of file from the hypervisor. A reader of a packet socket can be told that,
+if the other side writes and closes at just that moment. A scratch program that does only this saw it 2 times in 599,910, and never in 705,308 when the server
+let the client hang up first, as it now does. That is the only cause that we found; the one failure cannot prove that it was this.

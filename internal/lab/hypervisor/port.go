@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"strings"
 	"sync"
 	"time"
 
@@ -106,7 +107,9 @@ func (p *port) powerOn(vm api.VM) error {
 	if err != nil {
 		return err
 	}
-	link := newVeth(nic, vm.Port, p.network.backstage, guestMTU)
+	// Linux 6.1 refuses a port whose name is taken backstage, though it is made for elsewhere.
+	name := strings.Replace(vm.Port, "perch", "end", 1)
+	link := newVeth(nic, name, p.network.backstage, guestMTU)
 	link.HardwareAddr, link.PeerHardwareAddr = mac, gatewayMAC
 	err = errors.Join(
 		guest.Do(func() error {
@@ -116,7 +119,7 @@ func (p *port) powerOn(vm api.VM) error {
 			return configure(link, vm.Address, netip.PrefixFrom(netip.IPv4Unspecified(), 0), gateway)
 		}),
 		p.network.backstage.Do(func() error {
-			end, err := netlink.LinkByName(vm.Port)
+			end, err := netlink.LinkByName(name)
 			if err != nil {
 				return err
 			}

@@ -82,6 +82,13 @@ func (h *hypervisor) answer(conn *net.UnixConn) {
 	if n, err := conn.Read(message); err != nil || json.Unmarshal(message[:n], &r) != nil {
 		return
 	}
+	h.reply(conn, r)
+	// The client hangs up first. Linux can tell one that reads just as we write
+	// and close that the connection has ended, and keep the reply from it.
+	_, _ = conn.Read(message)
+}
+
+func (h *hypervisor) reply(conn *net.UnixConn, r request) {
 	// The lock keeps the namespace open until it is sent, and a first packet never waits.
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -90,7 +97,7 @@ func (h *hypervisor) answer(conn *net.UnixConn) {
 	if namespace != nil {
 		rights = unix.UnixRights(int(namespace.Fd()))
 	}
-	message, _ = json.Marshal(answer)
+	message, _ := json.Marshal(answer)
 	_, _, _ = conn.WriteMsgUnix(message, rights, nil) // the client may have given up
 }
 
