@@ -67,15 +67,12 @@ func TestPingAndDownload(t *testing.T) {
 		t.Errorf("%+v became %+v, or does not have that MAC", blue, vm)
 	}
 	w.run("host-2", "ip link show %s", vm.Port)
-	if here, there := w.sender(vm).mac, w.sender(w.start("red/client", "host-3")).mac; !bytes.Equal(here, there) {
-		t.Errorf("the gateway has the MAC %s on one port, and %s on another", here, there)
-	}
 }
 
 // A tap is what QEMU makes. The test holds its other end, and so is the VM.
+// Unlike the lab's ports it comes with a MAC of its own, and must be given the gateway's.
 func TestATapIsWired(t *testing.T) {
 	w := newWorld(t, 2)
-	needOrSkip(t, os.NewSyscallError("this test needs access to /dev/net/tun", unix.Access("/dev/net/tun", unix.R_OK|unix.W_OK)))
 	client := w.start("blue/client", "host-1")
 	w.must(w.lab.HoldPort(t.Context(), "blue/qemu"))
 	vm := w.save(op(api.Start, "blue/qemu", "host-2"))

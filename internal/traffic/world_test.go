@@ -83,16 +83,7 @@ func needLinux(t *testing.T) {
 	labtest.Need(t, "nft", "nftables")
 	labtest.Need(t, "ping", "iputils-ping")
 	labtest.Need(t, "curl", "curl")
-	needOrSkip(t, lab.CheckLinux())
-}
-
-// needOrSkip is labtest.Need for what no package brings.
-func needOrSkip(t *testing.T, missing error) {
-	if missing != nil && os.Getenv("CI") != "" {
-		t.Fatal(missing)
-	} else if missing != nil {
-		t.Skip(missing)
-	}
+	labtest.NeedLinux(t)
 }
 
 func (w *world) end() {
