@@ -26,6 +26,8 @@ const (
 	// Patience is how long a host that had no sound reflector waits for the others to
 	// return before it believes them down: the cut may have hit them all.
 	Patience = 3 * Keepalive
+	// catchingUp is how long an agent that has just started may take to get ready.
+	catchingUp = 4 * Keepalive
 	// hearsay is how long a peer's word stands. It outlasts Recent and a control
 	// session, so that it too ends only once a reflector knows itself cut off.
 	hearsay = Silence
@@ -52,6 +54,7 @@ type Judge struct {
 	Debts
 
 	upUntil []time.Duration // by host
+	spared  route.HostSet   // those that Spare has given more time since they were last heard
 	peers   map[uint32]testimony
 	sound   bool
 	reach   Reach
@@ -69,6 +72,17 @@ func (j *Judge) Hear(h route.HostID, now time.Duration) {
 		j.upUntil = append(j.upUntil, make([]time.Duration, missing)...)
 	}
 	j.upUntil[h] = now + Hold
+	j.spared.Remove(h)
+}
+
+// Spare notes that a host's agent has started again, and is catching up. Its
+// kernel forwards meanwhile, so a host that is still up is given time for that.
+// It is given it once: an agent that never gets ready goes down all the same.
+func (j *Judge) Spare(h route.HostID, now time.Duration) {
+	if int(h) < len(j.upUntil) && now < j.upUntil[h] && !j.spared.Has(h) {
+		j.upUntil[h] = max(j.upUntil[h], now+catchingUp)
+		j.spared.Add(h)
+	}
 }
 
 // Drop forgets a host that has left the fleet, and what it owed.

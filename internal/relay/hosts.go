@@ -238,6 +238,8 @@ func (h *hostSession) progressed(r *Relay, p wire.Progress) {
 	r.landFreight(h)
 	if h.healthy(r) {
 		r.judge.Hear(h.id, r.now)
+	} else if !p.Ready {
+		r.judge.Spare(h.id, r.now)
 	}
 }
 

@@ -45,3 +45,23 @@ func TestAStandbyHurriesOnlyWithBadNews(t *testing.T) {
 		t.Error("the standby's keepalive came without the verdicts")
 	}
 }
+
+func TestAnAgentThatIsBackInTimeMayCatchUpOnce(t *testing.T) {
+	s := newStage()
+	s.pass(5 * time.Second)
+	s.hosts = s.hosts[:2]
+	s.pass(liveness.Keepalive + 2*time.Second) // it went just before a keepalive, and was away for 2 s
+
+	restartFor := func(length time.Duration) (up bool) {
+		for end := s.now + length; s.now < end; s.pass(250 * time.Millisecond) {
+			s.connect(3).say(&wire.Progress{})
+		}
+		return s.relay.verdicts.Up.Has(3)
+	}
+	if !restartFor(1500 * time.Millisecond) {
+		t.Error("it was called down while it caught up")
+	}
+	if restartFor(time.Second) {
+		t.Error("it stays up by starting again and again")
+	}
+}
