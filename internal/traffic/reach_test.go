@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -155,5 +156,29 @@ func TestWithoutRightsNothingChanges(t *testing.T) {
 	}
 	if _, err := os.Stat(dir); err == nil {
 		t.Errorf("it made %s", dir)
+	}
+}
+
+// Linux takes a packet for a host's address as the host's own, by a rule that is
+// not Perch's. docs/linux.md tells the operator how to move it.
+func TestAVMWithTheAddressOfAHost(t *testing.T) {
+	w := newWorld(t, 2)
+	address := w.ip("host-1")
+	w.tenant("over", netip.PrefixFrom(address, 16).Masked().String())
+	client, namesake := w.start("over/client", "host-1"), w.startAt("over/namesake", "host-2", address.String())
+	if w.pings(client, address) {
+		t.Fatal("it is reached with the rule in its usual place, so docs/linux.md has a limit too many")
+	}
+	w.run("host-1", "ip rule add priority 1000 lookup local")
+	w.run("host-1", "ip rule del priority 0")
+
+	host, vm, s := w.inbox("host-1"), w.capture(Name(namesake), "eth0"), w.sender(client)
+	for _, to := range []string{"host-2", "host-1"} {
+		w.move(namesake, to)
+		w.run(Name(client), "ping -n -c 1 -W 3 %s", address)
+		tag := s.send(packet{to: address})
+		if vm.sees("its packet, on "+to, tag); host(tag) {
+			t.Errorf("host-1 got the packet of the VM on %s", to)
+		}
 	}
 }
