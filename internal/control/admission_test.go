@@ -4,103 +4,15 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/admission"
 	"github.com/kestrel-mobile/perch/internal/intent"
-	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/store"
 )
 
 func by(tenant string, n int) []intent.Op {
 	return slices.Repeat([]intent.Op{{Op: api.Op{Tenant: tenant}}}, n)
-}
-
-// crowd is n tenants that each write at a rate.
-func crowd(offered map[string]int, n, rate int) map[string]int {
-	for i := range n {
-		offered[fmt.Sprint("t", i)] = rate
-	}
-	return offered
-}
-
-// simulate offers writes, at so many a second for each tenant, to a fleet that
-// can take capacity a second. It confirms them half a second later, or after
-// haste if it is hurried. simulate returns the rates admitted, and the longest
-// that a change waited for the fleet.
-func simulate(offered map[string]int, capacity int, haste time.Duration) (admitted map[string]int, worst time.Duration) {
-	const seconds, ticksPerSecond = 30, int(time.Second / admissionTick)
-	a, admitted := newAdmission(), map[string]int{}
-	var seq, confirmed int
-	var hurried bool
-	taken := make([]int, ticksPerSecond/2) // at each tick
-	for range seconds * ticksPerSecond {
-		for tenant, rate := range offered {
-			ops := []intent.Op{{Op: api.Op{Tenant: tenant}}}
-			for range rate / ticksPerSecond {
-				if why, _ := a.try(ops); why == "" {
-					a.applied(ops)
-					a.done(ops)
-					admitted[tenant]++
-					seq++
-				}
-			}
-		}
-		cursor := min(seq, taken[len(taken)-1]+capacity/ticksPerSecond)
-		worst = max(worst, time.Duration(seq-cursor)*time.Second/time.Duration(max(capacity, 1)))
-		taken = append(taken, cursor)
-		delay := ticksPerSecond / 2
-		if hurried {
-			delay = int(haste / admissionTick)
-		}
-		confirmed = max(confirmed, taken[len(taken)-1-delay])
-		hurried = a.tick(route.Seq(seq), route.Seq(confirmed))
-	}
-	for tenant := range admitted {
-		admitted[tenant] /= seconds
-	}
-	return admitted, worst
-}
-
-func TestAdmission(t *testing.T) {
-	const keepsUp = "a fleet that keeps up is not held back"
-	const unhurried = 500 * time.Millisecond
-	type rates = map[string]int
-	for _, tc := range []struct {
-		name        string
-		offered     rates
-		capacity    int
-		least, most rates // admitted
-	}{
-		{keepsUp, crowd(rates{"big": 5000}, 25, 1000), 40_000, rates{"big": 4900, "t0": 980}, nil},
-		{"a tenant alone may use it all", rates{"big": 30_000}, 10_000, rates{"big": 9500}, rates{"big": 11_000}},
-		{"a flood is held to a share", crowd(rates{"big": 30_000}, 15, 20), 40_000, rates{"t0": 20}, rates{"big": 2000}},
-		{"many floods leave room for the rest", crowd(rates{"small": 100}, 5, 6000), 10_000, rates{"small": 100, "t0": 1000}, nil},
-		{"a slow fleet", crowd(rates{}, 10, 2000), 3000, rates{"t0": 200}, nil},
-		{"the peak passes even if no host confirms", crowd(rates{}, 15, 60), 0, rates{"t0": 60}, nil},
-	} {
-		for _, haste := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, unhurried} {
-			if haste == unhurried && tc.name == keepsUp {
-				continue // nothing then tells it from a slow one, until it has shown its speed
-			}
-			t.Run(fmt.Sprintf("%s, hurried to %v", tc.name, haste), func(t *testing.T) {
-				t.Parallel()
-				admitted, worst := simulate(tc.offered, tc.capacity, haste)
-				if tc.capacity > 0 && worst > 2*time.Second {
-					t.Errorf("a change waited %v for the fleet", worst)
-				}
-				for tenant, least := range tc.least {
-					if admitted[tenant] < least {
-						t.Errorf("%s got %d a second, want at least %d", tenant, admitted[tenant], least)
-					}
-				}
-				for tenant, most := range tc.most {
-					if admitted[tenant] > most {
-						t.Errorf("%s got %d a second, want at most %d", tenant, admitted[tenant], most)
-					}
-				}
-			})
-		}
-	}
 }
 
 func TestAFloodGets429AndOthersDoNot(t *testing.T) {
@@ -108,8 +20,8 @@ func TestAFloodGets429AndOthersDoNot(t *testing.T) {
 	r := newRig(t, 0)
 	must(r.client.Start(t.Context(), "blue", "web", "host-1"))
 	// Ops that are on their way do not fade, however slow the test's machine.
-	r.admission.try(by("green", 300))
-	r.admission.try(by("red", 2*floodRate))
+	r.admission.Admit(t.Context(), by("green", 300))
+	r.admission.Admit(t.Context(), by("red", 2000))
 	seq := r.machine.seq()
 	if w := r.curl("PUT /v1/tenants/red", `{"cidr":"10.0.0.0/16"}`); w.Code != 429 || w.Header().Get("Retry-After") == "" || r.machine.seq() != seq {
 		t.Errorf("the flooding tenant got %d %s", w.Code, w.Body)
@@ -117,17 +29,29 @@ func TestAFloodGets429AndOthersDoNot(t *testing.T) {
 	must(r.client.Stop(t.Context(), "blue", "web"))
 }
 
-func TestATenantThatFillsTheWindowShutsOutOnlyItself(t *testing.T) {
-	a := newAdmission()
-	a.applied(by("flood", 2*minWindow)) // through other servers, while everyone else was quiet
-	if why, _ := a.try(by("flood", 1)); why == "" {
-		t.Error("the flood goes on")
+func TestABatchThatFailsHalfWayIsUnknown(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	var ops []api.Op
+	for i := range 200 {
+		ops = append(ops, api.Op{Verb: api.Start, Tenant: "blue", VM: fmt.Sprint("vm-", i), Host: "host-1", Key: fmt.Sprint(i)})
 	}
-	admitted := 0
-	for why := ""; why == ""; admitted++ {
-		why, _ = a.try(by(fmt.Sprint("t", admitted%300), 1))
+	// The majority is lost after the first slice, so 503 would be a lie.
+	r.log.failAfter(1, store.ErrNoMajority)
+	_, err := r.client.Batch(t.Context(), ops)
+	if saved := r.machine.counts().VMs; api.StatusOf(err) != 504 || saved == 0 || saved == len(ops) {
+		t.Errorf("got %v, with %d VMs saved", err, saved)
 	}
-	if admitted < assuredRate || admitted > assuredRate+1 {
-		t.Errorf("the others got %d writes in, and are assured of %d", admitted, assuredRate)
+	r.log.failAfter(0, nil)
+	for i, result := range must(r.client.Batch(t.Context(), ops)) {
+		if result.VM == nil || result.VM.Seq != uint64(4+i) {
+			t.Fatalf("op %d of the repeat got %+v", i, result)
+		}
+	}
+}
+
+func TestAWriteWithNoSeatGets429(t *testing.T) {
+	if problem := writeFailure(admission.ErrNoSeat); problem.Status != 429 {
+		t.Errorf("got %v", problem)
 	}
 }

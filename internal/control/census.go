@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
@@ -15,7 +14,7 @@ import (
 )
 
 const (
-	// answerLimit is how long a member has to speak for itself. A frozen one costs a look this much.
+	// answerLimit is how long a member has to speak for itself. A frozen one costs a request this much.
 	answerLimit = 750 * time.Millisecond
 	// renewalMargin is how near its end a certificate is a problem, unless certificates are short-lived.
 	renewalMargin = 30 * 24 * time.Hour
@@ -89,44 +88,4 @@ func (f *fleet) standing(h route.HostID, due route.Seq) (string, wire.HostReport
 	default:
 		return api.Current, report
 	}
-}
-
-// askReflectors puts a query to every live reflector, and returns the answers by name.
-func (f *fleet) askReflectors(ctx context.Context, q wire.Query) map[string]*wire.Answer {
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	answers := map[string]*wire.Answer{}
-	for _, r := range f.reflectorsFor(0) {
-		asking.Go(func() {
-			if a := r.ask(ctx, q); a != nil {
-				mu.Lock()
-				defer mu.Unlock()
-				answers[r.name()] = a
-			}
-		})
-	}
-	asking.Wait()
-	return answers
-}
-
-// A rationed job runs for all who ask meanwhile, and rests between runs. So a
-// hundred consoles cost the cluster little more than one, and none costs nothing.
-type rationed[T any] struct {
-	mu    sync.Mutex
-	ended time.Time
-	value T // shared, so never changed
-}
-
-const rationRest = 100 * time.Millisecond
-
-func (r *rationed[T]) get(job func() T) T {
-	asked := time.Now()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.ended.Before(asked) {
-		time.Sleep(time.Until(r.ended.Add(rationRest)))
-		r.value = job()
-		r.ended = time.Now()
-	}
-	return r.value
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/route"
 )
 
 // write saves ops, and returns their results and the status of the whole. Those
@@ -50,10 +51,10 @@ func (s *server) writePermitted(ctx context.Context, requested []api.Op, wait bo
 			ops[i] = intent.Op{Op: op, HostDown: host != 0 && s.fleet.down(host)}
 		}
 	})
-	if problem := s.admission.admit(ctx, ops); problem != nil {
-		return nil, 0, problem
+	if why := s.admission.Admit(ctx, ops); why != nil {
+		return nil, 0, overloaded(why.Error())
 	}
-	reply, err := s.commitSlices(ctx, ops)
+	reply, err := s.admission.Commit(ctx, ops, s.commit)
 	if err != nil {
 		return nil, 0, writeFailure(err)
 	}
@@ -68,7 +69,6 @@ func (s *server) writePermitted(ctx context.Context, requested []api.Op, wait bo
 
 // commit puts admitted ops through the log as one command.
 func (s *server) commit(ctx context.Context, ops []intent.Op) (intent.Reply, error) {
-	defer s.admission.done(ops)
 	cmd := s.command(ctx)
 	cmd.Ops = ops
 	return s.propose(ctx, cmd)
@@ -81,4 +81,21 @@ func (s *server) propose(ctx context.Context, cmd intent.Command) (intent.Reply,
 	}
 	s.meters.commit.UpdateDuration(cmd.At)
 	return intent.DecodeReply(data)
+}
+
+// converge reports whether saved ops took effect everywhere before ctx ended.
+func (s *server) converge(ctx context.Context, ops []api.Op, reply intent.Reply) bool {
+	// A server that has just started can pass a write on before it knows of any host.
+	if !s.machine.await(ctx, reply.Seq) {
+		return false
+	}
+	var placed []route.Placement
+	s.machine.read(func(state *intent.State) {
+		for i, r := range reply.Results {
+			if r.VM != nil && ops[i].Verb != api.Stop {
+				placed = append(placed, route.Placement{Seq: route.Seq(r.VM.Seq), Host: state.HostID(r.VM.Host)})
+			}
+		}
+	})
+	return s.fleet.await(ctx, reply.Seq) && s.fleet.awaitPorts(ctx, placed)
 }

@@ -157,27 +157,3 @@ func (f *fleet) await(ctx context.Context, seq route.Seq) bool {
 		}
 	}
 }
-
-// awaitPorts is for starts and moves whose seqs have converged. It reports whether
-// their ports were wired too, and their routes everywhere, before ctx ended.
-func (f *fleet) awaitPorts(ctx context.Context, placed []route.Placement) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.overtime++
-	defer func() { f.overtime-- }()
-	for {
-		for len(placed) > 0 && f.tally.Arrived(placed[0].Host, placed[0].Seq) {
-			placed = placed[1:]
-		}
-		if len(placed) == 0 || ctx.Err() != nil {
-			return len(placed) == 0
-		}
-		advanced := f.advanced.wait()
-		f.mu.Unlock()
-		select {
-		case <-advanced:
-		case <-ctx.Done():
-		}
-		f.mu.Lock()
-	}
-}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/control/admission"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
@@ -49,7 +50,7 @@ func TestWhoSetsThePace(t *testing.T) {
 		hosts = append(hosts, h+1)
 	}
 	f.register(hosts)
-	var g gauge
+	var g admission.Gauge
 	for _, step := range []struct {
 		what      string
 		do        func()
@@ -62,13 +63,13 @@ func TestWhoSetsThePace(t *testing.T) {
 		{"most drop out", func() { f.judge(r, verdicts(hosts[:10]...)); f.report(r, settled(900, hosts[:10]...)) }, 100},
 		{"the reflector is lost", func() { f.leave(r) }, 100},
 		{"that has lasted ten minutes", func() {
-			for range 10 * time.Minute / admissionTick {
-				g.read(900, nil)
+			for range 10 * time.Minute / admission.TickEvery {
+				g.Read(900, nil)
 			}
 		}, 900},
 	} {
 		step.do()
-		if got := g.read(900, f.cursors()); got != step.confirmed {
+		if got := g.Read(900, f.cursors()); got != step.confirmed {
 			t.Fatalf("%s: %d is confirmed, want %d", step.what, got, step.confirmed)
 		}
 	}

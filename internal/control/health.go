@@ -17,9 +17,9 @@ import (
 	"github.com/kestrel-mobile/perch/internal/session"
 )
 
-// sight is what the server keeps in order to say how the cluster is. The facts
+// checkup is what the server keeps in order to say how the cluster is. The facts
 // come from census.go and rollcall.go, and package diagnosis judges them.
-type sight struct {
+type checkup struct {
 	dialer session.Dialer
 	ages   ages
 	census rationed[census]

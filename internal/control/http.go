@@ -2,21 +2,15 @@ package control
 
 import (
 	"context"
-	"io"
 	"net/http"
 	"net/http/pprof"
-	"path"
 	"runtime"
-	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
-	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/console"
-	"github.com/kestrel-mobile/perch/internal/intent"
 )
 
 const (
@@ -56,7 +50,7 @@ func (s *server) handler() http.Handler {
 	s.addChanges(v1)
 	s.addReads(v1)
 	s.addMembers(v1)
-	s.addLooks(v1)
+	s.addInspection(v1)
 	s.addBackup(v1)
 	s.addSearch(v1)
 	mux.HandleFunc("GET /{$}", console.Serve)
@@ -92,105 +86,4 @@ func withinLimit(ctx huma.Context, next func(huma.Context)) {
 	limited, cancel := context.WithDeadline(ctx.Context(), arrived.Add(requestLimit))
 	defer cancel()
 	next(huma.WithContext(ctx, limited))
-}
-
-// The door turns away what it can tell from a request's head alone. Every
-// endpoint is registered with it, so none can be reached around it.
-type door struct {
-	*server
-	mux        *http.ServeMux
-	patterns   []string
-	requests   atomic.Int64
-	strangers  atomic.Int64 // requests that need no token, and so must not use up the others' budget
-	batchBytes atomic.Int64
-}
-
-// Handle adds an endpoint, for whom audiences says.
-func (d *door) Handle(pattern string, handler http.Handler) { d.HandleFunc(pattern, handler.ServeHTTP) }
-
-// HandleFunc is Handle for a function.
-func (d *door) HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request)) {
-	d.patterns = append(d.patterns, pattern)
-	who := audiences[pattern]
-	d.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		if who == anyone {
-			d.withinBudget(&d.strangers, handler, w, r)
-			return
-		}
-		arrived := time.Now()
-		token, problem := d.identify(r)
-		if problem == nil && !who.includes(token, r) {
-			problem = token.Forbidden()
-		}
-		if problem != nil {
-			d.meters.answered("unauthorized", problem.Status)
-			writeProblem(w, problem)
-			return
-		}
-		w.Header().Set(api.ServersHeader, d.directory().String())
-		d.withinBudget(&d.requests, handler, w, r.WithContext(context.WithValue(r.Context(), visitKey{}, &visit{token, arrived, r.Context()})))
-	})
-}
-
-func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	w.Header().Set(api.ServerHeader, d.name)
-	w.Header().Set(api.LeaderHeader, d.store.Leader())
-	if escaped := r.URL.EscapedPath(); escaped != "/" && path.Clean(escaped) != strings.TrimSuffix(escaped, "/") {
-		writeProblem(w, unknownPath(r)) // which the mux would redirect to something else
-		return
-	}
-	d.mux.ServeHTTP(w, r)
-}
-
-func (d *door) withinBudget(budget *atomic.Int64, handler http.HandlerFunc, w http.ResponseWriter, r *http.Request) {
-	cost, limit := int64(1), int64(maxRequests)
-	if r.URL.Path == batchPath {
-		budget, cost, limit = &d.batchBytes, max(r.ContentLength, maxBody), maxBatchBytes
-		if r.ContentLength < 0 || cost > maxBatchBody {
-			cost = maxBatchBody
-		}
-	}
-	defer budget.Add(-cost)
-	if budget.Add(cost) > limit {
-		d.meters.answered("unread", http.StatusTooManyRequests)
-		writeProblem(w, overloaded("this server has too many requests under way"))
-		return
-	}
-	if r.ContentLength > maxBatchBody {
-		d.meters.answered("unread", http.StatusRequestEntityTooLarge)
-		refuseHuge(w, r)
-		return
-	}
-	r.Header.Set("Content-Type", "application/json") // there is no other kind, whatever curl -d says
-	handler(w, r)
-}
-
-// refuseHuge first lets the body pass, for as long as any may take: many clients
-// read nothing until they have sent it all, and would see only a reset.
-func refuseHuge(w http.ResponseWriter, r *http.Request) {
-	// If either fails, the answer is the same.
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyLimit))
-	_, _ = io.Copy(io.Discard, r.Body)
-	writeProblem(w, intent.Refusal(http.StatusRequestEntityTooLarge, api.CodeInvalid,
-		"the request body is too large: send at most %d bytes, or %d in a batch", maxBody, maxBatchBody))
-}
-
-// noRoute answers a request that no endpoint took.
-func noRoute(mux *http.ServeMux, w http.ResponseWriter, r *http.Request) {
-	var allowed []string
-	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete} {
-		if _, pattern := mux.Handler(&http.Request{Method: method, URL: r.URL}); pattern != "/" {
-			allowed = append(allowed, method)
-		}
-	}
-	if len(allowed) == 0 {
-		writeProblem(w, unknownPath(r))
-		return
-	}
-	w.Header().Set("Allow", strings.Join(allowed, ", "))
-	writeProblem(w, intent.Refusal(http.StatusMethodNotAllowed, api.CodeInvalid, "this path takes no %s: use %s", r.Method, strings.Join(allowed, " or ")))
-}
-
-func unknownPath(r *http.Request) *api.Problem {
-	return intent.Refusal(http.StatusNotFound, api.CodeInvalid, "there is nothing at %.200q: see %s for the paths", r.URL.Path, openAPIPath)
 }

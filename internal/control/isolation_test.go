@@ -206,9 +206,7 @@ func TestForbiddenOpsDoNotReachAdmission(t *testing.T) {
 	t.Parallel()
 	r, secret := blueWorld(t, false)
 	r.send(try{"POST /v1/batch", `{"ops":[{"op":"stop","tenant":"T","vm":"web"},{"op":"stop","tenant":"blue","vm":"web"}]}`}, "crimson", secret)
-	r.admission.mu.Lock()
-	defer r.admission.mu.Unlock()
-	if r.admission.tenants["crimson"] != nil {
+	if r.admission.Counts("crimson") {
 		t.Error("one tenant used up another's pace")
 	}
 }

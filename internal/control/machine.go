@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/control/admission"
+	"github.com/kestrel-mobile/perch/internal/control/series"
 	"github.com/kestrel-mobile/perch/internal/intent"
 	"github.com/kestrel-mobile/perch/internal/route"
 )
@@ -16,8 +18,8 @@ import (
 // machine is the intent as the store drives it and other goroutines read it.
 type machine struct {
 	fleet     *fleet
-	admission *admission
-	series    *series
+	admission *admission.Gate
+	series    *series.Recorder
 	log       *slog.Logger
 
 	keyring atomic.Pointer[intent.Keyring] // the state's, to be read without mu
@@ -28,7 +30,7 @@ type machine struct {
 	changed signal    // raised when the state's seq rises, or its tokens change
 }
 
-func newMachine(f *fleet, a *admission, s *series, log *slog.Logger) *machine {
+func newMachine(f *fleet, a *admission.Gate, s *series.Recorder, log *slog.Logger) *machine {
 	m := &machine{fleet: f, admission: a, series: s, log: log, state: intent.New()}
 	m.keyring.Store(m.state.Keyring())
 	return m
@@ -52,10 +54,9 @@ func (m *machine) Apply(data []byte) []byte {
 	m.mu.Unlock()
 
 	if time.Since(cmd.At) < requestLimit { // and so not a replay of the log
-		m.admission.applied(cmd.Ops)
-		m.admission.charge(cmd.Ops, time.Now())
+		m.admission.Applied(cmd.Ops, time.Now())
 		if reply.Seq > before { // a new epoch skips seqs, and is one change
-			m.series.applied(min(int(reply.Seq-before), max(1, len(cmd.Ops)+int(cmd.Release))), reply.Seq, time.Now())
+			m.series.Applied(min(int(reply.Seq-before), max(1, len(cmd.Ops)+int(cmd.Release))), reply.Seq, time.Now())
 		}
 	}
 	return reply.Encode()
@@ -134,21 +135,4 @@ func (m *machine) await(ctx context.Context, seq route.Seq) bool {
 		}
 	}
 	return true
-}
-
-// A signal wakes every goroutine that waits for it. Its owner's lock guards it.
-type signal struct{ c chan struct{} }
-
-func (s *signal) wait() <-chan struct{} {
-	if s.c == nil {
-		s.c = make(chan struct{})
-	}
-	return s.c
-}
-
-func (s *signal) raise() {
-	if s.c != nil {
-		close(s.c)
-		s.c = nil
-	}
 }

@@ -68,7 +68,7 @@ func (m *meters) Metrics() *monitor.Page {
 	s := m.server
 	p := monitor.NewPage(s.cfg.Node, m.Unready() == "")
 	status, counts := s.fleet.status(s.machine.seq()), s.machine.counts()
-	unconfirmed, window := s.admission.backlog()
+	unconfirmed, window := s.admission.Backlog()
 
 	p.Flag("perch_is_leader", "Whether this server believes that it leads.", s.store.IsLeader())
 	p.Gauge("perch_seq", "The last change that this server has.", float64(status.Seq))
@@ -89,6 +89,6 @@ func (m *meters) Metrics() *monitor.Page {
 	m.requests.WritePrometheus(p)
 	p.Family("perch_commit_seconds", "histogram", "From a proposal to its result.")
 	m.commits.WritePrometheus(p)
-	s.machine.series.write(p)
+	s.series.WriteMetrics(p)
 	return p
 }

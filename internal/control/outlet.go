@@ -15,16 +15,16 @@ const outletLimit = 100 * time.Millisecond
 // a reflector. If this server died in between, the others might be unable to
 // commit for a long time, and hosts would lack a change that a client was promised.
 type outlet struct {
-	mu      sync.Mutex
-	links   int
-	sent    route.Seq // some reflector has been sent every change up to this one
-	changed signal
+	mu       sync.Mutex
+	sessions int
+	sent     route.Seq // some reflector has been sent every change up to this one
+	changed  signal
 }
 
 // open counts a reflector's session until the function that it returns is called.
 func (o *outlet) open() (close func()) {
-	o.update(func() { o.links++ })
-	return func() { o.update(func() { o.links-- }) }
+	o.update(func() { o.sessions++ })
+	return func() { o.update(func() { o.sessions-- }) }
 }
 
 func (o *outlet) reach(seq route.Seq) { o.update(func() { o.sent = max(o.sent, seq) }) }
@@ -40,7 +40,7 @@ func (o *outlet) update(change func()) {
 func (o *outlet) pending(seq route.Seq) <-chan struct{} {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.links == 0 || o.sent >= seq {
+	if o.sessions == 0 || o.sent >= seq {
 		return nil
 	}
 	return o.changed.wait()

@@ -5,31 +5,13 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/diagnosis"
 	"github.com/kestrel-mobile/perch/internal/intent"
 	"github.com/kestrel-mobile/perch/internal/route"
 )
 
-// This file has wait=converged, and the VMs for which that takes more than
-// routes, since their ports have not appeared.
-
-// converge reports whether saved ops took effect everywhere before ctx ended.
-func (s *server) converge(ctx context.Context, ops []api.Op, reply intent.Reply) bool {
-	// A server that has just started can pass a write on before it knows of any host.
-	if !s.machine.await(ctx, reply.Seq) {
-		return false
-	}
-	var placed []route.Placement
-	s.machine.read(func(state *intent.State) {
-		for i, r := range reply.Results {
-			if r.VM != nil && ops[i].Verb != api.Stop {
-				placed = append(placed, route.Placement{Seq: route.Seq(r.VM.Seq), Host: state.HostID(r.VM.Host)})
-			}
-		}
-	})
-	return s.fleet.await(ctx, reply.Seq) && s.fleet.awaitPorts(ctx, placed)
-}
+// This file has the VMs whose ports have not appeared. For them, to converge
+// takes more than routes.
 
 // missingPorts returns the VMs placed up to a seq whose hosts say that they have no port.
 func (s *server) missingPorts(due route.Seq) (missing []diagnosis.MissingPort) {
@@ -62,4 +44,28 @@ func (f *fleet) countUnwired(due route.Seq) (n int) {
 		n += older
 	}
 	return n
+}
+
+// awaitPorts is for starts and moves whose seqs have converged. It reports whether
+// their ports were wired too, and their routes everywhere, before ctx ended.
+func (f *fleet) awaitPorts(ctx context.Context, placed []route.Placement) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.overtime++
+	defer func() { f.overtime-- }()
+	for {
+		for len(placed) > 0 && f.tally.Arrived(placed[0].Host, placed[0].Seq) {
+			placed = placed[1:]
+		}
+		if len(placed) == 0 || ctx.Err() != nil {
+			return len(placed) == 0
+		}
+		advanced := f.advanced.wait()
+		f.mu.Unlock()
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+		}
+		f.mu.Lock()
+	}
 }

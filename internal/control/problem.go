@@ -10,6 +10,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/admission"
 	"github.com/kestrel-mobile/perch/internal/intent"
 	"github.com/kestrel-mobile/perch/internal/store"
 )
@@ -70,7 +71,7 @@ func malformed(status int, message string, errs ...error) huma.StatusError {
 // writeFailure explains why the store gave no answer to a write.
 func writeFailure(err error) *api.Problem {
 	switch {
-	case errors.Is(err, store.ErrOverloaded):
+	case errors.Is(err, store.ErrOverloaded), errors.Is(err, admission.ErrNoSeat):
 		return overloaded("the log has too many writes waiting")
 	case errors.Is(err, store.ErrNoMajority):
 		return intent.Refusal(http.StatusServiceUnavailable, api.CodeNoMajority, "%v: try another control server, or again shortly", err)
@@ -83,4 +84,8 @@ func writeFailure(err error) *api.Problem {
 func unconfirmedRead() error {
 	return failure(intent.Refusal(http.StatusServiceUnavailable, api.CodeNoMajority,
 		"no majority confirmed that this server is up to date: try another control server, or again shortly"))
+}
+
+func overloaded(why string) *api.Problem {
+	return intent.Refusal(http.StatusTooManyRequests, api.CodeOverloaded, "%s, so nothing was saved: send it again in a second", why)
 }

@@ -44,12 +44,12 @@ func (qs *queries) answer(a *wire.Answer) {
 	}
 }
 
-// ask puts a query to a host through this link. It returns nil if the host was not reached.
-func (l *link) ask(ctx context.Context, q wire.Query) *wire.Answer {
+// ask puts a query to a host through this session. It returns nil if the host was not reached.
+func (r *reflectorSession) ask(ctx context.Context, q wire.Query) *wire.Answer {
 	var answer chan *wire.Answer
-	q.ID, answer = l.queries.open()
-	defer l.queries.take(q.ID)
-	l.send(&q)
+	q.ID, answer = r.queries.open()
+	defer r.queries.take(q.ID)
+	r.send(&q)
 	select {
 	case a := <-answer:
 		if a.Reached {
@@ -82,4 +82,22 @@ func (f *fleet) ask(ctx context.Context, q wire.Query) *wire.Answer {
 		}
 	}
 	return nil
+}
+
+// askReflectors puts a query to every live reflector, and returns the answers by name.
+func (f *fleet) askReflectors(ctx context.Context, q wire.Query) map[string]*wire.Answer {
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	answers := map[string]*wire.Answer{}
+	for _, r := range f.reflectorsFor(0) {
+		asking.Go(func() {
+			if a := r.ask(ctx, q); a != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[r.name()] = a
+			}
+		})
+	}
+	asking.Wait()
+	return answers
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -150,4 +151,10 @@ func (s *server) listHosts(ctx context.Context, in *Paging) (*found[api.Page[api
 		page.Items[i] = s.fleet.describe(host)
 	}
 	return &found[api.Page[api.Host]]{page}, nil
+}
+
+func (s *server) getSeries(context.Context, *struct{}) (*found[api.Series], error) {
+	recent := s.series.Recent(time.Now())
+	recent.Server = s.name
+	return &found[api.Series]{recent}, nil
 }

@@ -30,7 +30,7 @@ func releaseStep(hasMarkerBefore func(time.Time) bool, before time.Time, span ti
 // never urgent, so it gives way to clients, and a failure waits for the next tick.
 func (s *server) release(ctx context.Context) {
 	after := s.cfg.ReleaseAfter
-	if unconfirmed, window := s.admission.backlog(); after == 0 || !s.store.IsLeader() || unconfirmed > window*4/5 {
+	if unconfirmed, window := s.admission.Backlog(); after == 0 || !s.store.IsLeader() || unconfirmed > window*4/5 {
 		return
 	}
 	// A marker bears the time of its proposal by another clock, and its client

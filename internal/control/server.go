@@ -2,9 +2,9 @@
 // the replicated store, streams its changes to the reflectors, and learns from
 // them how far the hosts have come.
 //
-// A write travels through http.go, writes.go, commit.go (past admission.go,
-// slices.go and seats.go), the store, machine.go and link.go.
-// What comes back is kept in fleet.go.
+// A write travels through door.go, writes.go, commit.go, package admission, the
+// store, machine.go and reflectors.go. What comes back is kept in fleet.go. The
+// other files are endpoints, which http.go lists, and what those need.
 package control
 
 import (
@@ -19,6 +19,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/control/admission"
+	"github.com/kestrel-mobile/perch/internal/control/series"
 	"github.com/kestrel-mobile/perch/internal/intent"
 	"github.com/kestrel-mobile/perch/internal/listen"
 	"github.com/kestrel-mobile/perch/internal/node"
@@ -79,13 +81,14 @@ type server struct {
 	store     replicatedLog
 	machine   *machine
 	fleet     *fleet
-	admission *admission
+	admission *admission.Gate
+	series    *series.Recorder
 	meters    *meters
 	streams   streams
 	outlet    outlet
 	recalled  *intent.Keyring // see recallTokens
 	doubts    doubts
-	sight
+	checkup
 
 	// caughtUp says that a barrier has passed since the process started. Until
 	// then the machine may hold no more than an old or empty disk did.
@@ -93,8 +96,8 @@ type server struct {
 }
 
 func newServer(cfg Config) *server {
-	s := &server{cfg: cfg, name: cfg.Node.Name, fleet: newFleet(), admission: newAdmission()}
-	s.machine = newMachine(s.fleet, s.admission, newSeries(cfg.TimeEvery), cfg.Logger)
+	s := &server{cfg: cfg, name: cfg.Node.Name, fleet: newFleet(), admission: admission.New(), series: series.New(cfg.TimeEvery)}
+	s.machine = newMachine(s.fleet, s.admission, s.series, cfg.Logger)
 	s.meters = newMeters(s)
 	s.recalled = recallTokens(cfg)
 	return s
@@ -151,10 +154,10 @@ func (s *server) serve(ctx context.Context, clients, reflectors net.Listener) er
 	defer tasks.Wait()
 	defer cancel()
 	tasks.Go(func() { s.acceptReflectors(ctx, reflectors) })
-	tasks.Go(func() { s.pace(ctx) })
+	tasks.Go(func() { s.informAdmission(ctx) })
 	tasks.Go(func() { every(ctx, time.Second, func() { s.catchUpOnce(ctx) }) })
 	tasks.Go(func() { every(ctx, ageTick, func() { s.ages.note(s.machine.seq(), time.Now()) }) })
-	tasks.Go(func() { s.machine.series.timeChanges(ctx, s.fleet.await) })
+	tasks.Go(func() { s.series.TimeChanges(ctx, s.fleet.await) })
 	tasks.Go(func() { s.tendTokens(ctx) })
 	tasks.Go(func() { every(ctx, releaseTick, func() { s.release(ctx) }) })
 
@@ -183,6 +186,17 @@ func (s *server) serve(ctx context.Context, clients, reflectors net.Listener) er
 	defer over()
 	_ = web.Shutdown(grace) // the rest are cut off
 	return nil
+}
+
+// informAdmission keeps telling admission how far the fleet has come.
+func (s *server) informAdmission(ctx context.Context) {
+	var gauge admission.Gauge
+	every(ctx, admission.TickEvery, func() {
+		seq := s.machine.seq()
+		if hurry := s.admission.Tick(seq, gauge.Read(seq, s.fleet.cursors())); hurry {
+			s.fleet.watch(seq)
+		}
+	})
 }
 
 func (s *server) certificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {

@@ -1,4 +1,4 @@
-package control
+package admission
 
 import (
 	"fmt"
@@ -7,38 +7,37 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/intent"
-	"github.com/kestrel-mobile/perch/internal/store"
 )
 
 // surge has nine clients send a request over and over for two seconds, to three
 // idle servers. The other tenants begin at the same time, at their rate. It
 // returns how many of the clients' ops entered the log in each tenth of a second.
 func surge(request []intent.Op, others int) (tenths [20]int) {
-	servers := []*admission{newAdmission(), newAdmission(), newAdmission()}
+	servers := []*Gate{New(), New(), New()}
 	var clients [9][]intent.Op // the ops that each has admitted and waiting
 	for at := time.Duration(0); at < 2*time.Second; at += slicePause {
 		now := time.Unix(0, int64(at))
 		var log []intent.Op
 		for i := range clients {
-			a, ops := servers[i%len(servers)], &clients[i]
+			g, ops := servers[i%len(servers)], &clients[i]
 			if len(*ops) == 0 {
-				if why, _ := a.try(request); why == "" {
+				if why, _ := g.try(request); why == "" {
 					*ops = request
 				}
 			}
-			n := a.slice(*ops, now)
-			a.done((*ops)[:n])
+			n := g.slice(*ops, now)
+			g.done((*ops)[:n])
 			log, *ops = append(log, (*ops)[:n]...), (*ops)[n:]
 		}
 		tenths[at/(100*time.Millisecond)] += len(log)
 		for i := range others / int(time.Second/slicePause) {
 			log = append(log, by(fmt.Sprint("other-", i), 1)...)
 		}
-		for _, a := range servers {
-			a.applied(log)
-			a.charge(log, now)
-			if at%admissionTick == 0 {
-				a.tick(0, 0) // the fleet keeps up
+		for _, g := range servers {
+			g.count(log)
+			g.charge(log, now)
+			if at%TickEvery == 0 {
+				g.Tick(0, 0) // the fleet keeps up
 			}
 		}
 	}
@@ -68,29 +67,8 @@ func TestABatchOfManyTenantsGoesWhole(t *testing.T) {
 	for rank := 1; rank <= 100; rank++ {
 		batch = append(batch, by(fmt.Sprint("t", rank), 200/rank)...)
 	}
-	a := newAdmission()
-	if why, _ := a.try(batch); why != "" || a.slice(batch, time.Now()) != len(batch) {
+	g := New()
+	if why, _ := g.try(batch); why != "" || g.slice(batch, time.Now()) != len(batch) {
 		t.Errorf("it was held back: %q", why)
-	}
-}
-
-func TestABatchThatFailsHalfWayIsUnknown(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 0)
-	var ops []api.Op
-	for i := range 200 {
-		ops = append(ops, api.Op{Verb: api.Start, Tenant: "blue", VM: fmt.Sprint("vm-", i), Host: "host-1", Key: fmt.Sprint(i)})
-	}
-	// The majority is lost after the first slice, so 503 would be a lie.
-	r.log.failAfter(1, store.ErrNoMajority)
-	_, err := r.client.Batch(t.Context(), ops)
-	if saved := r.machine.counts().VMs; api.StatusOf(err) != 504 || saved == 0 || saved == len(ops) {
-		t.Errorf("got %v, with %d VMs saved", err, saved)
-	}
-	r.log.failAfter(0, nil)
-	for i, result := range must(r.client.Batch(t.Context(), ops)) {
-		if result.VM == nil || result.VM.Seq != uint64(4+i) {
-			t.Fatalf("op %d of the repeat got %+v", i, result)
-		}
 	}
 }

@@ -25,9 +25,9 @@ const (
 
 var errUnlisted = errors.New("it is not in the roster")
 
-// A link is a reflector's session with this server. Its messages and their
+// A reflectorSession streams the intent to one reflector. Its messages and their
 // order are described in wire/control.go.
-type link struct {
+type reflectorSession struct {
 	*server
 	conn     *session.Conn
 	barriers chan uint64 // ids that wait for an answer
@@ -42,36 +42,36 @@ type link struct {
 }
 
 func (s *server) acceptReflectors(ctx context.Context, listener net.Listener) {
-	var links sync.WaitGroup
-	defer links.Wait()
+	var sessions sync.WaitGroup
+	defer sessions.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	for {
 		conn, err := listener.Accept()
 		if err != nil {
 			return
 		}
-		l := &link{server: s, conn: session.NewConn(conn), barriers: make(chan uint64, 1024)}
-		links.Go(func() {
-			err := l.run(ctx)
-			l.conn.Abort(err)
+		r := &reflectorSession{server: s, conn: session.NewConn(conn), barriers: make(chan uint64, 1024)}
+		sessions.Go(func() {
+			err := r.run(ctx)
+			r.conn.Abort(err)
 			if ctx.Err() == nil {
-				s.cfg.Logger.Info("lost a reflector", "reflector", l.conn.Peer.Name, "err", err)
+				s.cfg.Logger.Info("lost a reflector", "reflector", r.conn.Peer.Name, "err", err)
 			}
 		})
 	}
 }
 
 // run serves the session, and returns why it ended.
-func (l *link) run(ctx context.Context) error {
+func (r *reflectorSession) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()
-	defer context.AfterFunc(ctx, l.conn.Close)()
-	silence := time.AfterFunc(wire.ControlSilence, func() { l.conn.Abort(errors.New("it fell silent")) })
+	defer context.AfterFunc(ctx, r.conn.Close)()
+	silence := time.AfterFunc(wire.ControlSilence, func() { r.conn.Abort(errors.New("it fell silent")) })
 	defer silence.Stop()
 
-	first, err := l.conn.Receive()
+	first, err := r.conn.Receive()
 	if err != nil {
 		return err
 	}
@@ -79,18 +79,18 @@ func (l *link) run(ctx context.Context) error {
 	if !ok {
 		return fmt.Errorf("a session must begin with Open, not %T", first)
 	}
-	if !l.sendRoster() {
+	if !r.sendRoster() {
 		return errUnlisted
 	}
-	l.cfg.Logger.Info("a reflector connected", "reflector", l.conn.Peer.Name, "cursor", open.Cursor)
-	l.sent, l.imageDue = open.Cursor, open.Cursor == 0
-	l.fleet.join(l)
-	defer l.fleet.leave(l)
-	tasks.Go(func() { l.stream(ctx) })
-	tasks.Go(func() { l.confirm(ctx) })
+	r.cfg.Logger.Info("a reflector connected", "reflector", r.conn.Peer.Name, "cursor", open.Cursor)
+	r.sent, r.imageDue = open.Cursor, open.Cursor == 0
+	r.fleet.join(r)
+	defer r.fleet.leave(r)
+	tasks.Go(func() { r.stream(ctx) })
+	tasks.Go(func() { r.confirm(ctx) })
 
 	for {
-		m, err := l.conn.Receive()
+		m, err := r.conn.Receive()
 		if err != nil {
 			return err
 		}
@@ -98,14 +98,14 @@ func (l *link) run(ctx context.Context) error {
 		switch m := m.(type) {
 		case *wire.Keepalive:
 		case *wire.Verdicts:
-			l.fleet.judge(l, m)
+			r.fleet.judge(r, m)
 		case *wire.Report:
-			l.fleet.report(l, m)
+			r.fleet.report(r, m)
 		case *wire.Answer:
-			l.queries.answer(m)
+			r.queries.answer(m)
 		case *wire.Barrier:
 			select {
-			case l.barriers <- m.ID:
+			case r.barriers <- m.ID:
 			default: // it will be repeated
 			}
 		default:
@@ -115,19 +115,19 @@ func (l *link) run(ctx context.Context) error {
 }
 
 // stream sends each change as soon as it is applied, and keepalives.
-func (l *link) stream(ctx context.Context) {
+func (r *reflectorSession) stream(ctx context.Context) {
 	keepalive := time.NewTicker(wire.ControlKeepalive)
 	defer keepalive.Stop()
-	defer l.outlet.open()()
+	defer r.outlet.open()()
 	for {
-		changed := l.machine.nextChange()
-		sent := l.catchUp()
-		l.outlet.reach(sent)
+		changed := r.machine.nextChange()
+		sent := r.catchUp()
+		r.outlet.reach(sent)
 		select {
 		case <-changed:
 		case <-keepalive.C:
-			seq := l.machine.seq()
-			l.conn.Send(&wire.Keepalive{Cursor: min(sent, seq), Intent: seq})
+			seq := r.machine.seq()
+			r.conn.Send(&wire.Keepalive{Cursor: min(sent, seq), Intent: seq})
 		case <-ctx.Done():
 			return
 		}
@@ -136,77 +136,77 @@ func (l *link) stream(ctx context.Context) {
 
 // catchUp sends what the reflector lacks, unless it is slow to read, and
 // returns how far it has been sent.
-func (l *link) catchUp() route.Seq {
-	l.streaming.Lock()
-	defer l.streaming.Unlock()
-	for l.sendRoster() && l.conn.Backlog() < maxBacklog {
+func (r *reflectorSession) catchUp() route.Seq {
+	r.streaming.Lock()
+	defer r.streaming.Unlock()
+	for r.sendRoster() && r.conn.Backlog() < maxBacklog {
 		var changes []route.Change
 		var kept bool
-		l.machine.read(func(s *intent.State) { changes, kept = s.Since(l.sent, changesPerFrame) })
+		r.machine.read(func(s *intent.State) { changes, kept = s.Since(r.sent, changesPerFrame) })
 		var image *wire.Image
-		if l.imageDue || !kept {
-			image = l.machine.snapshot().Image()
+		if r.imageDue || !kept {
+			image = r.machine.snapshot().Image()
 		}
-		if !l.sendRoster() {
+		if !r.sendRoster() {
 			return 0
 		}
 		if image != nil {
-			l.sent, l.imageDue = image.Seq, false
-			l.conn.Send(image)
-			l.meters.imagesSent.Inc()
+			r.sent, r.imageDue = image.Seq, false
+			r.conn.Send(image)
+			r.meters.imagesSent.Inc()
 			continue
 		}
 		if len(changes) == 0 {
 			break
 		}
-		l.sent = changes[len(changes)-1].Seq
-		l.conn.Send(&wire.Changes{Changes: changes})
-		l.meters.changesSent.Add(len(changes))
+		r.sent = changes[len(changes)-1].Seq
+		r.conn.Send(&wire.Changes{Changes: changes})
+		r.meters.changesSent.Add(len(changes))
 	}
-	return l.sent
+	return r.sent
 }
 
 // sendRoster brings the reflector's roster up to date, and reports whether the
 // reflector is in it. It comes between reading changes and sending them, so that
 // one that is removed gets nothing from after that: a host's floor rests on it.
-func (l *link) sendRoster() bool {
-	members, _ := l.cfg.Node.Roster()
-	if members.Version != l.roster {
-		l.roster = members.Version
-		l.conn.Send(&wire.Roster{Roster: members})
+func (r *reflectorSession) sendRoster() bool {
+	members, _ := r.cfg.Node.Roster()
+	if members.Version != r.roster {
+		r.roster = members.Version
+		r.conn.Send(&wire.Roster{Roster: members})
 	}
-	listed := members.Reflectors.Has(l.conn.Peer.Name, l.conn.Peer.ID)
+	listed := members.Reflectors.Has(r.conn.Peer.Name, r.conn.Peer.ID)
 	if !listed {
-		l.conn.Abort(members.Lacks(l.conn.Peer.Name))
+		r.conn.Abort(members.Lacks(r.conn.Peer.Name))
 	}
 	return listed
 }
 
 // confirm answers barriers: all that wait, by one round through the store.
-func (l *link) confirm(ctx context.Context) {
+func (r *reflectorSession) confirm(ctx context.Context) {
 	for {
 		var ids []uint64
 		select {
-		case id := <-l.barriers:
+		case id := <-r.barriers:
 			ids = append(ids, id)
 		case <-ctx.Done():
 			return
 		}
-		for range len(l.barriers) {
-			ids = append(ids, <-l.barriers)
+		for range len(r.barriers) {
+			ids = append(ids, <-r.barriers)
 		}
 		attempt, cancel := context.WithTimeout(ctx, barrierLimit)
-		err := l.barrier(attempt)
+		err := r.barrier(attempt)
 		cancel()
 		// The answer must follow the changes that it covers.
-		if seq := l.machine.seq(); err == nil && l.catchUp() >= seq {
+		if seq := r.machine.seq(); err == nil && r.catchUp() >= seq {
 			for _, id := range ids {
-				l.conn.Queue(wire.Encode(&wire.Confirmed{ID: id, Seq: seq}))
+				r.conn.Queue(wire.Encode(&wire.Confirmed{ID: id, Seq: seq}))
 			}
-			l.conn.Flush()
+			r.conn.Flush()
 		}
 	}
 }
 
-func (l *link) name() string        { return l.conn.Peer.Name }
-func (l *link) send(m wire.Message) { l.conn.Send(m) }
+func (r *reflectorSession) name() string        { return r.conn.Peer.Name }
+func (r *reflectorSession) send(m wire.Message) { r.conn.Send(m) }

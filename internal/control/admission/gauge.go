@@ -1,33 +1,23 @@
-package control
+package admission
 
 import (
-	"context"
 	"slices"
 
 	"github.com/kestrel-mobile/perch/internal/route"
 )
 
-// pace keeps telling admission how far the fleet has come.
-func (s *server) pace(ctx context.Context) {
-	var g gauge
-	every(ctx, admissionTick, func() {
-		seq := s.machine.seq()
-		if s.admission.tick(seq, g.read(seq, s.fleet.cursors())) {
-			s.fleet.watch(seq)
-		}
-	})
-}
-
-// A gauge turns the hosts' cursors into the one seq that the fleet has confirmed.
-type gauge struct {
+// A Gauge turns the hosts' cursors into the one seq that the fleet has confirmed.
+type Gauge struct {
 	confirmed route.Seq
 	usual     float64 // how many hosts have been heard lately
 }
 
-// usualFade, applied at each tick, halves gauge.usual in about 35 s.
+// usualFade, applied at each tick, halves Gauge.usual in about 35 s.
 const usualFade = 0.999
 
-func (g *gauge) read(seq route.Seq, cursors []route.Seq) route.Seq {
+// Read is to be called before each Tick, with the last seq and the cursors of the
+// hosts that are up. It may reorder them.
+func (g *Gauge) Read(seq route.Seq, cursors []route.Seq) route.Seq {
 	n := len(cursors)
 	g.usual = max(g.usual*usualFade, float64(n))
 	switch {

@@ -1,4 +1,4 @@
-package control
+package series
 
 import (
 	"context"
@@ -11,14 +11,13 @@ import (
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/monitor"
 	"github.com/kestrel-mobile/perch/internal/route"
-	"github.com/kestrel-mobile/perch/internal/store"
 )
 
 func TestOneChangeASecondIsTimedEvenWhileAnotherIsStuck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newSeries(time.Second)
+		s := New(time.Second)
 		needs := map[route.Seq]time.Duration{2: 40 * time.Millisecond, 10: time.Hour, 18: 3 * time.Second}
-		go s.timeChanges(t.Context(), func(ctx context.Context, seq route.Seq) bool {
+		go s.TimeChanges(t.Context(), func(ctx context.Context, seq route.Seq) bool {
 			if needs[seq] == 0 {
 				t.Errorf("change %d was timed", seq)
 			}
@@ -28,45 +27,28 @@ func TestOneChangeASecondIsTimedEvenWhileAnotherIsStuck(t *testing.T) {
 			return true
 		})
 		for seq := route.Seq(2); seq <= 24; seq += 2 {
-			s.applied(2, seq, time.Now())
+			s.Applied(2, seq, time.Now())
 			time.Sleep(250 * time.Millisecond)
 		}
 		time.Sleep(20 * time.Second)
 
-		recent := s.recent(time.Now())
+		recent := s.Recent(time.Now())
 		want := `[{"at":946684800,"changes":8,"last_host_ms":40},{"at":946684801,"changes":8,"last_host_ms":10000},` +
 			`{"at":946684802,"changes":8,"last_host_ms":3000},{"at":946684803,"changes":0,"last_host_ms":null}]`
-		if got := string(must(json.Marshal(recent.Seconds[:4]))); got != want || len(recent.Seconds) != 23 {
+		if got, _ := json.Marshal(recent.Seconds[:4]); string(got) != want || len(recent.Seconds) != 23 {
 			t.Errorf("got %d seconds, beginning %s", len(recent.Seconds), got)
 		}
 		if got := *recent.LastHost; got != (api.Quantiles{Samples: 3, P50: 3000, P99: 10000, Max: 10000}) {
 			t.Errorf("got %+v", got)
 		}
 		page := new(monitor.Page)
-		if s.write(page); !strings.Contains(string(*page), `perch_time_to_last_host_seconds_bucket{le="3"} 2`) {
+		if s.WriteMetrics(page); !strings.Contains(string(*page), `perch_time_to_last_host_seconds_bucket{le="3"} 2`) {
 			t.Errorf("got %s", *page)
 		}
 
 		time.Sleep(10 * time.Minute)
-		if recent := s.recent(time.Now()); len(recent.Seconds) != seriesSeconds || recent.LastHost != nil {
+		if recent := s.Recent(time.Now()); len(recent.Seconds) != keptSeconds || recent.LastHost != nil {
 			t.Errorf("ten minutes later there are %d seconds, and %+v", len(recent.Seconds), recent.LastHost)
 		}
 	})
-}
-
-func TestHealthAndReadinessNeedNoToken(t *testing.T) {
-	r := newRig(t, 0)
-	expect := func(line string, want int) {
-		t.Helper()
-		if got := r.curl(line, "", "Authorization: none"); got.Code != want {
-			t.Errorf("%s: got %d %s, want %d", line, got.Code, got.Body, want)
-		}
-	}
-	r.caughtUp.Store(false)
-	r.log.failAfter(0, store.ErrNoMajority)
-	expect("GET /healthz", 200)
-	expect("GET /readyz", 503)
-	r.log.failAfter(0, nil)
-	expect("GET /readyz", 200)
-	expect("GET /metrics", 401)
 }

@@ -15,11 +15,11 @@ import (
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
-// This file has the looks into a running host. All that they show is the
-// host's own word, except for names, which hosts do not know.
+// This file has the endpoints that inspect a running host. All that they show is
+// the host's own word, except for names, which hosts do not know.
 
-// maxTableLooks bounds the looks at whole tables under way: each is megabytes of JSON.
-const maxTableLooks = 8
+// maxTableReads bounds the reads of whole tables under way: each is megabytes of JSON.
+const maxTableReads = 8
 
 var routeKinds = map[route.State]string{route.Announced: api.Exception, route.Owed: api.Owed, route.Marker: api.Marker}
 
@@ -28,9 +28,9 @@ type getTimeline struct {
 	After uint64 `query:"after" doc:"The next of an earlier answer."`
 }
 
-func (s *server) addLooks(v1 huma.API) {
+func (s *server) addInspection(v1 huma.API) {
 	routes := operation(http.MethodGet, "/v1/hosts/{host}/routes", "get-routes", "Ask a host for its whole table")
-	routes.Middlewares = huma.Middlewares{takingTurns(maxTableLooks)}
+	routes.Middlewares = huma.Middlewares{takingTurns(maxTableReads)}
 	huma.Register(v1, routes, s.getRoutes)
 	huma.Register(v1, operation(http.MethodGet, "/v1/hosts/{host}/summary", "get-summary", "Ask a host for its table in brief"), s.getSummary)
 	huma.Register(v1, operation(http.MethodGet, "/v1/hosts/{host}/timeline", "get-timeline", "Ask a host when it applied what"), s.getTimeline)
@@ -50,7 +50,7 @@ func takingTurns(n int) func(huma.Context, func(huma.Context)) {
 	}
 }
 
-func (s *server) look(ctx context.Context, name string, q wire.Query) (*wire.Answer, error) {
+func (s *server) inspect(ctx context.Context, name string, q wire.Query) (*wire.Answer, error) {
 	host, err := s.registration(ctx, name)
 	if err != nil {
 		return nil, err
@@ -66,7 +66,7 @@ func (s *server) look(ctx context.Context, name string, q wire.Query) (*wire.Ans
 }
 
 func (s *server) getSummary(ctx context.Context, in *HostPath) (*found[api.Summary], error) {
-	a, err := s.look(ctx, in.Host, wire.Query{About: wire.AboutSummary})
+	a, err := s.inspect(ctx, in.Host, wire.Query{About: wire.AboutSummary})
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +81,7 @@ func (s *server) getSummary(ctx context.Context, in *HostPath) (*found[api.Summa
 		Markers:    int(a.Markers),
 		Owed:       int(a.Owed),
 		Digest:     fmt.Sprintf("%016x", a.Digest),
-		VMs:        s.directoryFor(a).localVMs(a.VMs),
+		VMs:        s.namesFor(a).localVMs(a.VMs),
 		Malformed:  a.Malformed,
 		Foreign:    a.Foreign,
 		Clock:      int64(a.Clock),
@@ -89,34 +89,34 @@ func (s *server) getSummary(ctx context.Context, in *HostPath) (*found[api.Summa
 }
 
 func (s *server) getRoutes(ctx context.Context, in *HostPath) (*found[api.Table], error) {
-	a, err := s.look(ctx, in.Host, wire.Query{About: wire.AboutRoutes})
+	a, err := s.inspect(ctx, in.Host, wire.Query{About: wire.AboutRoutes})
 	if err != nil {
 		return nil, err
 	}
-	dir := s.directoryFor(a)
+	known := s.namesFor(a)
 	table := api.Table{
-		Host: in.Host, Cursor: uint64(a.Cursor), Ready: a.Ready, VMs: dir.localVMs(a.VMs),
+		Host: in.Host, Cursor: uint64(a.Cursor), Ready: a.Ready, VMs: known.localVMs(a.VMs),
 		Blocks: []api.Block{}, Routes: make([]api.Route, 0, a.Routes.Len()),
 	}
 	for _, h := range a.Hosts {
 		if h.Block != route.NoShare {
-			table.Blocks = append(table.Blocks, api.Block{Share: int(h.Block), HostID: uint32(h.ID), Host: dir.hosts[h.ID], Up: a.Up.Has(h.ID)})
+			table.Blocks = append(table.Blocks, api.Block{Share: int(h.Block), HostID: uint32(h.ID), Host: known.hosts[h.ID], Up: a.Up.Has(h.ID)})
 		}
 	}
 	slices.SortFunc(table.Blocks, func(a, b api.Block) int { return cmp.Compare(a.Share, b.Share) })
 
 	for _, r := range slices.SortedFunc(a.Routes.All(), func(a, b route.Route) int { return cmp.Compare(a.Key, b.Key) }) {
-		at := dir.locate(r.Key)
+		at := known.locate(r.Key)
 		table.Routes = append(table.Routes, api.Route{
 			Kind: routeKinds[r.State], TenantID: at.TenantID, Tenant: at.Tenant, Address: at.Address,
-			HostID: uint32(r.Host), Host: dir.hosts[r.Host], Seq: uint64(r.Seq),
+			HostID: uint32(r.Host), Host: known.hosts[r.Host], Seq: uint64(r.Seq),
 		})
 	}
 	return &found[api.Table]{table}, nil
 }
 
 func (s *server) getTimeline(ctx context.Context, in *getTimeline) (*found[api.Timeline], error) {
-	a, err := s.look(ctx, in.Host, wire.Query{About: wire.AboutTimeline, After: in.After})
+	a, err := s.inspect(ctx, in.Host, wire.Query{About: wire.AboutTimeline, After: in.After})
 	if err != nil {
 		return nil, err
 	}
@@ -132,45 +132,45 @@ func (s *server) getTimeline(ctx context.Context, in *getTimeline) (*found[api.T
 	return &found[api.Timeline]{timeline}, nil
 }
 
-// A directory turns the ids and keys in one answer into names and addresses.
-type directory struct {
+// names turns the ids and keys in one answer into what people call them.
+type names struct {
 	tenants     map[route.TenantID]route.Tenant
 	tenantNames map[route.TenantID]string
 	hosts       map[route.HostID]string
 }
 
-func (s *server) directoryFor(a *wire.Answer) directory {
-	dir := directory{map[route.TenantID]route.Tenant{}, map[route.TenantID]string{}, map[route.HostID]string{}}
+func (s *server) namesFor(a *wire.Answer) names {
+	known := names{map[route.TenantID]route.Tenant{}, map[route.TenantID]string{}, map[route.HostID]string{}}
 	s.machine.read(func(state *intent.State) {
 		for _, vm := range a.VMs {
 			id := vm.Key.Tenant()
-			dir.tenants[id], dir.tenantNames[id] = state.TenantByID(id)
+			known.tenants[id], known.tenantNames[id] = state.TenantByID(id)
 		}
 		for _, t := range a.Tenants {
 			_, name := state.TenantByID(t.ID)
-			dir.tenants[t.ID], dir.tenantNames[t.ID] = t, name
+			known.tenants[t.ID], known.tenantNames[t.ID] = t, name
 		}
 		for _, h := range a.Hosts {
-			dir.hosts[h.ID] = state.HostName(h.ID)
+			known.hosts[h.ID] = state.HostName(h.ID)
 		}
 	})
-	return dir
+	return known
 }
 
 // locate returns a key's tenant and, unless that has been deleted, its address.
-func (dir directory) locate(key route.Key) api.LocalVM {
-	at := api.LocalVM{TenantID: uint32(key.Tenant()), Tenant: dir.tenantNames[key.Tenant()]}
-	if t := dir.tenants[key.Tenant()]; t.CIDR.IsValid() {
+func (known names) locate(key route.Key) api.LocalVM {
+	at := api.LocalVM{TenantID: uint32(key.Tenant()), Tenant: known.tenantNames[key.Tenant()]}
+	if t := known.tenants[key.Tenant()]; t.CIDR.IsValid() {
 		at.Address = t.Addr(key)
 	}
 	return at
 }
 
-func (dir directory) localVMs(placements []route.Placement) []api.LocalVM {
+func (known names) localVMs(placements []route.Placement) []api.LocalVM {
 	slices.SortFunc(placements, func(a, b route.Placement) int { return cmp.Compare(a.Key, b.Key) })
 	vms := make([]api.LocalVM, len(placements))
 	for i, p := range placements {
-		vms[i] = dir.locate(p.Key)
+		vms[i] = known.locate(p.Key)
 		vms[i].Seq = uint64(p.Seq)
 	}
 	return vms

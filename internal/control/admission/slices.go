@@ -1,4 +1,4 @@
-package control
+package admission
 
 import (
 	"context"
@@ -31,24 +31,24 @@ const (
 )
 
 // paceOf returns a tenant's pace, or zero if it has none.
-func (a *admission) paceOf(tenant string) float64 {
-	switch own, others := a.standing(tenant); {
+func (g *Gate) paceOf(tenant string) float64 {
+	switch own, others := g.standing(tenant); {
 	case tenant == "" || own <= max(others/2, 0):
 		return 0
 	case others < quietRate:
-		return max(leastPace, loneGrowth*a.tenants[tenant].recent)
+		return max(leastPace, loneGrowth*g.tenants[tenant].recent)
 	default:
 		return max(leastPace, 2*others)
 	}
 }
 
 // outrunsPace returns a tenant of a batch whose slices would wait too long, if there is one.
-func (a *admission) outrunsPace(ops []intent.Op) (tenant string) {
+func (g *Gate) outrunsPace(ops []intent.Op) (tenant string) {
 	if len(ops) == 1 {
 		return ""
 	}
 	for _, op := range ops {
-		if pace := a.paceOf(op.Tenant); pace > 0 && float64(a.tenants[op.Tenant].pending+len(ops)) > pace*sliceBacklog.Seconds() {
+		if pace := g.paceOf(op.Tenant); pace > 0 && float64(g.tenants[op.Tenant].pending+len(ops)) > pace*sliceBacklog.Seconds() {
 			return op.Tenant
 		}
 	}
@@ -56,12 +56,12 @@ func (a *admission) outrunsPace(ops []intent.Op) (tenant string) {
 }
 
 // slice returns how many of the admitted ops, from the first, may enter the log now.
-func (a *admission) slice(ops []intent.Op, now time.Time) int {
-	a.mu.Lock()
-	defer a.mu.Unlock()
+func (g *Gate) slice(ops []intent.Op, now time.Time) int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	for n, op := range ops {
-		if pace := a.paceOf(op.Tenant); pace > 0 {
-			l := a.tenants[op.Tenant]
+		if pace := g.paceOf(op.Tenant); pace > 0 {
+			l := g.tenants[op.Tenant]
 			if !l.paidAt.Before(now) {
 				return n
 			}
@@ -73,12 +73,12 @@ func (a *admission) slice(ops []intent.Op, now time.Time) int {
 }
 
 // charge counts applied ops against their tenants' pace, unless slice has done so.
-func (a *admission) charge(ops []intent.Op, now time.Time) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
+func (g *Gate) charge(ops []intent.Op, now time.Time) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	for _, op := range ops {
-		if pace := a.paceOf(op.Tenant); pace > 0 {
-			if l := a.tenants[op.Tenant]; l.prepaid > 0.5 {
+		if pace := g.paceOf(op.Tenant); pace > 0 {
+			if l := g.tenants[op.Tenant]; l.prepaid > 0.5 {
 				l.prepaid--
 			} else if l.paidAt.Sub(now) < 3*sliceCredit {
 				l.pay(pace, now)
@@ -94,23 +94,26 @@ func (l *load) pay(pace float64, now time.Time) {
 	l.paidAt = l.paidAt.Add(time.Duration(float64(time.Second) / pace))
 }
 
-// commitSlices is commit, at the pace of the ops' tenants.
-func (s *server) commitSlices(ctx context.Context, ops []intent.Op) (whole intent.Reply, _ error) {
-	commit := s.commit
+// Propose puts ops through the log as one command.
+type Propose func(context.Context, []intent.Op) (intent.Reply, error)
+
+// Commit proposes admitted ops at the pace of their tenants, and joins the replies.
+func (g *Gate) Commit(ctx context.Context, ops []intent.Op, propose Propose) (whole intent.Reply, _ error) {
 	if len(ops) == 1 {
-		commit = s.commitSeated
+		propose = g.seated(propose)
 	}
 	for began := time.Now(); ; time.Sleep(slicePause) {
 		n := len(ops)
 		if time.Since(began) < sliceFor {
-			n = s.admission.slice(ops, time.Now())
+			n = g.slice(ops, time.Now())
 		}
 		if n == 0 {
 			continue
 		}
-		reply, err := commit(ctx, ops[:n])
+		reply, err := propose(ctx, ops[:n])
+		g.done(ops[:n])
 		if ops = ops[n:]; err != nil {
-			s.admission.done(ops)
+			g.done(ops)
 			if len(whole.Results) > 0 { // the cause may say "never saved", so it is not wrapped
 				err = fmt.Errorf("only the first %d ops are known to be done (then: %v)", len(whole.Results), err)
 			}

@@ -1,0 +1,211 @@
+// Package admission decides which writes enter the log, and how fast.
+// Acknowledging a write promises that it converges, so writes are paced by what
+// hosts confirm, and not by what the log could take. A write passes three checks:
+//
+//   - the window, which bounds what the fleet has yet to confirm (gate.go, gauge.go);
+//   - its tenant's pace, which cuts a surge into slices (slices.go);
+//   - if it is a single op, a seat, which bounds those in the log at once (seats.go).
+package admission
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+const (
+	// TickEvery is how often to call Tick.
+	TickEvery = 50 * time.Millisecond
+	// holdTicks is how long a request waits for room before it is refused. Room
+	// often comes sooner than the second that a 429 costs its client, and one who
+	// ignores Retry-After can no longer have this server parse as fast as it sends.
+	holdTicks = 3
+
+	// The window is what the fleet confirmed in the last horizon. If no more than
+	// that is unconfirmed, a change admitted now reaches the hosts in about that
+	// time: half of the 3 s that are promised.
+	horizon   = 1500 * time.Millisecond
+	minWindow = 6000                   // what an idle fleet is trusted with, before it has shown its speed
+	maxWindow = route.HistoryLimit / 2 // keeps hosts within reach of the history
+
+	// assuredRate, in writes a second, is admitted whatever the fleet confirms. It
+	// is over three times the peak, so that trouble with hosts never stops the API.
+	// The tenants beside the busiest have as much again between them.
+	assuredRate = 1000
+
+	// A tenant dwarfs the others if it writes over twice as much as they all do,
+	// and they write at least quietRate a second. It is then held to floodRate.
+	floodRate = 1000
+	quietRate = 10
+)
+
+// A Gate stands before one server's log. Its measures come from the log and from
+// the reflectors, so every server comes to the same view without asking the others.
+type Gate struct {
+	mu sync.Mutex
+
+	// A load is the ops that are on their way through this server, plus those
+	// applied, each of which fades away over a second. So it reads as a rate.
+	tenants map[string]*load
+	total   load
+	busiest *load // of the tenants, as of the last write
+
+	unconfirmed int // changes that the fleet lacked at the last tick, and ops applied since
+	window      int
+	confirmed   [horizon / TickEvery]route.Seq // at each of the last ticks
+	ticks       int
+	ticked      chan struct{} // closed and replaced at each tick
+
+	seats chan struct{} // holds a token for each that is taken: see seats.go
+}
+
+type load struct {
+	pending int
+	recent  float64
+
+	paidAt  time.Time // when the tenant's pace allows its next op: see slices.go
+	prepaid float64   // ops that are in paidAt, and yet to be applied; it fades, as some never are
+}
+
+func (l load) rate() float64 { return float64(l.pending) + l.recent }
+
+// New returns a gate that has seen no write.
+func New() *Gate {
+	return &Gate{tenants: map[string]*load{}, busiest: new(load), window: minWindow, ticked: make(chan struct{}), seats: make(chan struct{}, seats)}
+}
+
+// Admit takes all of a request's ops, or says why it takes none. Those that it
+// takes must go on to Commit.
+func (g *Gate) Admit(ctx context.Context, ops []intent.Op) error {
+	for held := 0; ; held++ {
+		why, ticked := g.try(ops)
+		if why == "" {
+			return nil
+		} else if held == holdTicks {
+			return errors.New(why)
+		}
+		select {
+		case <-ticked:
+		case <-ctx.Done():
+			return errors.New(why)
+		}
+	}
+}
+
+// try takes the ops now, or says why not and when to try again.
+func (g *Gate) try(ops []intent.Op) (why string, ticked <-chan struct{}) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if tenant := g.outrunsPace(ops); tenant != "" {
+		return "tenant " + tenant + " has too many batches waiting", g.ticked
+	}
+	if total := g.total.rate(); total >= assuredRate {
+		backlog := g.unconfirmed + g.total.pending
+		for _, op := range ops {
+			own, others := g.standing(op.Tenant)
+			dwarfs := op.Tenant != "" && own > 2*others && others >= quietRate
+			switch {
+			case dwarfs && own > floodRate:
+				return "tenant " + op.Tenant + " is writing more than its share", g.ticked
+			case g.tenants[op.Tenant] != g.busiest && total-g.busiest.rate() < assuredRate:
+				// One tenant has filled the window, and must not use up the others' assured rate.
+			case backlog >= g.window, backlog >= g.window*4/5 && g.heavy(op.Tenant): // the last fifth is for the light
+				return "the hosts have yet to confirm the changes before these", g.ticked
+			}
+		}
+	}
+	g.add(ops, load{pending: 1})
+	return "", nil
+}
+
+// standing returns a tenant's rate, and that of all the others.
+func (g *Gate) standing(tenant string) (own, others float64) {
+	if l := g.tenants[tenant]; l != nil {
+		own = l.rate()
+	}
+	return own, g.total.rate() - own
+}
+
+// heavy reports whether a tenant writes as much as the mean of those that write.
+func (g *Gate) heavy(tenant string) bool {
+	own, others := g.standing(tenant)
+	return own*float64(len(g.tenants)) >= (own+others)*0.99
+}
+
+func (g *Gate) done(ops []intent.Op) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.add(ops, load{pending: -1})
+}
+
+// Applied takes note of ops that came through the log, from any server.
+func (g *Gate) Applied(ops []intent.Op, now time.Time) {
+	g.count(ops)
+	g.charge(ops, now)
+}
+
+func (g *Gate) count(ops []intent.Op) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.add(ops, load{recent: 1})
+	g.unconfirmed += len(ops)
+}
+
+func (g *Gate) add(ops []intent.Op, each load) {
+	for _, op := range ops {
+		l := g.tenants[op.Tenant]
+		if l == nil {
+			l = new(load)
+			g.tenants[op.Tenant] = l
+		}
+		l.pending += each.pending
+		if l.recent += each.recent; l.rate() > g.busiest.rate() {
+			g.busiest = l
+		}
+	}
+	g.total.pending += each.pending * len(ops)
+	g.total.recent += each.recent * float64(len(ops))
+}
+
+// Tick takes the last seq, and the one that the fleet has confirmed. Left
+// alone, hosts confirm only with their keepalives; Tick reports whether to hurry
+// them, before that delay turns a write away.
+func (g *Gate) Tick(seq, confirmed route.Seq) (hurry bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	oldest := &g.confirmed[g.ticks%len(g.confirmed)]
+	g.window = min(max(int(confirmed)-int(*oldest), minWindow), maxWindow)
+	g.unconfirmed = max(int(seq)-int(confirmed), 0)
+	*oldest = confirmed
+	g.ticks++
+	close(g.ticked)
+	g.ticked = make(chan struct{})
+
+	fade := 1 - TickEvery.Seconds()
+	g.total.recent *= fade
+	for name, l := range g.tenants {
+		l.prepaid *= fade
+		if l.recent *= fade; l.pending == 0 && l.recent < 0.1 {
+			delete(g.tenants, name)
+		}
+	}
+	return g.unconfirmed > g.window/2
+}
+
+// Backlog returns how many changes the fleet has yet to confirm, and how many it may.
+func (g *Gate) Backlog() (unconfirmed, window int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.unconfirmed, g.window
+}
+
+// Counts reports whether any recent write is held against a tenant.
+func (g *Gate) Counts(tenant string) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.tenants[tenant] != nil
+}

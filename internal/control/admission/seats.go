@@ -1,0 +1,46 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/intent"
+)
+
+// Hosts can take more changes than a server can take single requests. A server
+// that falls behind does not see it by counting those under way, for most then
+// wait in front of it: in sockets, and in their clients. What it can see is that
+// writes take longer. So only so many are in the log at a time, which is plenty
+// while each takes milliseconds, and one that waits long for a seat is refused.
+const (
+	seats    = 256
+	seatWait = holdTicks * TickEvery
+)
+
+// ErrNoSeat refuses a write that never entered the log.
+var ErrNoSeat = errors.New("no seat came free in time")
+
+// needsSeat spares the tenants that write less than most, and everyone while
+// the log saves less than the assured rate: a queue then means an election or a
+// slow disk, and not a flood.
+func (g *Gate) needsSeat(tenant string) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.total.recent >= assuredRate && g.heavy(tenant)
+}
+
+// seated has a single op wait for a seat if it needs one, first come, first served.
+func (g *Gate) seated(propose Propose) Propose {
+	return func(ctx context.Context, ops []intent.Op) (intent.Reply, error) {
+		if g.needsSeat(ops[0].Tenant) {
+			select {
+			case g.seats <- struct{}{}:
+				defer func() { <-g.seats }()
+			case <-time.After(seatWait):
+				return intent.Reply{}, ErrNoSeat
+			}
+		}
+		return propose(ctx, ops)
+	}
+}

@@ -1,0 +1,28 @@
+package control
+
+import (
+	"sync"
+	"time"
+)
+
+// A rationed job runs for all who ask meanwhile, and rests between runs. So a
+// hundred consoles cost the cluster little more than one, and none costs nothing.
+type rationed[T any] struct {
+	mu    sync.Mutex
+	ended time.Time
+	value T // shared, so never changed
+}
+
+const rationRest = 100 * time.Millisecond
+
+func (r *rationed[T]) get(job func() T) T {
+	asked := time.Now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ended.Before(asked) {
+		time.Sleep(time.Until(r.ended.Add(rationRest)))
+		r.value = job()
+		r.ended = time.Now()
+	}
+	return r.value
+}
