@@ -19,7 +19,7 @@ it has seen a 429.
 
 **3. All the control servers together owe writes.** `random --seed 1` failed because `available` was never put
 to the test. In the judge, restarted servers waited for a reflector that had lost its disk, and it for them, so
-writes were never owed again. The design says that every server answering is enough. With that rule the same
+writes were never owed again. The store is meant to go on once every server answers. With that rule the same
 record has 21,281 checks of `available`, and no violation.
 
 **4. An If-Match that held is evidence of a placement.** `random --seed 5 --duration 30m` had two violations of

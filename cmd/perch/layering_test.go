@@ -18,7 +18,7 @@ var layers = [][]string{
 	{"internal/pki", "internal/node", "internal/listen", "internal/settings", "internal/monitor", "internal/session", "internal/renew", "internal/disk", "internal/link", "internal/store", "internal/witness", "internal/kernel", "internal/dataplane"},
 	{"internal/backup", "internal/control", "internal/console", "internal/reflector", "internal/host", "internal/sim"},
 	outside,
-	{"cmd", "internal/enrol", "bench", "deploy", "internal/planted"},
+	{"cmd", "internal/enrol", "bench", "deploy", "docs", "internal/planted"},
 }
 
 // pure packages are rules that the daemons and the simulator drive alike.
@@ -26,6 +26,17 @@ var pure = []string{"internal/guard", "internal/intent", "internal/rib", "intern
 
 // outside packages see a cluster as its users do, so what they find is worth believing.
 var outside = []string{"internal/lab", "internal/workload", "internal/bench", "internal/check", "internal/cli", "internal/traffic"}
+
+var daemons = []string{"internal/control", "internal/reflector", "internal/host"}
+
+// owners has, for each large library, the few packages that hide it from the rest.
+var owners = map[string][]string{
+	"github.com/hashicorp/raft":      {"internal/store", "internal/disk"},
+	"github.com/danielgtaylor/huma":  {"internal/control"},
+	"github.com/spf13":               {"cmd/perch"},
+	"github.com/google/nftables":     {"internal/kernel", "internal/lab"},
+	"github.com/vishvananda/netlink": {"internal/kernel", "internal/lab", "bench/linux"},
+}
 
 func TestImportsPointDown(t *testing.T) {
 	for pkg, imports := range list(t, "Imports", module+"...") {
@@ -36,11 +47,16 @@ func TestImportsPointDown(t *testing.T) {
 		for _, imported := range imports {
 			ours, ok := strings.CutPrefix(imported, module)
 			switch {
-			case within(pkg, pure...) && slices.Contains([]string{"net", "os", "syscall", "crypto/tls"}, imported):
-				t.Errorf("%s must do no I/O, but imports %s", pkg, imported)
 			case !ok:
+				if library, owners := ownersOf(imported); owners != nil && !within(pkg, owners...) {
+					t.Errorf("%s imports %s, which only %v may know", pkg, library, owners)
+				}
 			case layerOf(ours) > layerOf(pkg):
 				t.Errorf("%s imports %s, which is above it", pkg, ours)
+			case within(ours, daemons...) && within(pkg, daemons...) && !within(ours, pkg):
+				t.Errorf("%s imports %s, but daemons share only the wire", pkg, ours)
+			case pkg == "internal/sim" && layerOf(ours) > layerOf(pure[0]):
+				t.Errorf("the simulator must drive only rules, but imports %s", ours)
 			case within(pkg, outside...) && !within(ours, outside...) && layerOf(ours) > 0 &&
 				!(pkg == "internal/lab" && within(ours, "internal/pki", "internal/node", "internal/roster")): // a lab sets its nodes up
 				t.Errorf("%s must know only the public interface, but imports %s", pkg, ours)
@@ -73,6 +89,15 @@ func list(t *testing.T, field, pattern string) map[string][]string {
 		}
 	}
 	return packages
+}
+
+func ownersOf(imported string) (library string, packages []string) {
+	for library, packages := range owners {
+		if within(imported, library) {
+			return library, packages
+		}
+	}
+	return "", nil
 }
 
 func layerOf(pkg string) int {
