@@ -7,16 +7,31 @@ build:
 demo: build
 	bin/perch demo
 
+# Debian keeps nft where an ordinary user's PATH does not look.
+export PATH := $(PATH):/usr/sbin:/sbin
+
+# go test hides what it skips. So a test that this machine cannot run says why in this file, which is printed last.
+test race: export SKIPPED_TESTS := $(CURDIR)/bin/skipped-tests
+forget-skips = mkdir -p bin && rm -f "$$SKIPPED_TESTS"
+report-skips = if [ -s "$$SKIPPED_TESTS" ]; then \
+		echo; echo "What ran has passed, but $$(wc -l <"$$SKIPPED_TESTS") tests were SKIPPED:"; sort "$$SKIPPED_TESTS" | uniq -c; \
+		echo 'To run the tests as root: sudo env "PATH=$$PATH" make $@. Or run .ci/run, which installs all that they need, and skips nothing.'; \
+	else echo "All tests have passed, and none was skipped."; fi
+
 # Several packages run real clusters with production timers. Two at a time
 # leave each enough of a small machine. Their results are never cached, since
 # go test cannot see that they depend on the programs that they build.
 # Then a small fleet gets one fault of each kind, and is held to every promise.
 test: build
+	@$(forget-skips)
 	go test -count=1 -p 2 -timeout 15m ./...
 	bin/perch check --hosts 20 --rate 100
+	@$(report-skips)
 
 race:
+	@$(forget-skips)
 	go test -race -count=1 -p 2 -timeout 15m ./...
+	@$(report-skips)
 
 lint:
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "run gofmt -w on:" $$unformatted; exit 1; }

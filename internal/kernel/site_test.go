@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
-	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -79,8 +78,8 @@ func newSite(t testing.TB, hosts int) *site {
 	s := &site{underlay: newMachine(t)}
 	s.underlay.sh("ip link add switch type bridge mcast_snooping 0; ip addr add %v/24 dev switch; ip link set switch up", router)
 	if err := s.underlay.Do(func() error { return Check(Config{Listen: netip.AddrPortFrom(router, 4790)}) }); err != nil {
-		if os.Getenv("CI") == "" && errors.Is(err, errUserNamespace) {
-			t.Skip(err)
+		if errors.Is(err, errUserNamespace) {
+			labtest.CannotRun(t, err)
 		}
 		t.Fatal(err)
 	}
