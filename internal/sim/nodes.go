@@ -107,7 +107,9 @@ func (c *control) send(s *stream) {
 
 func (c *control) sendImage(s *stream) {
 	image := c.state.Snapshot().Image()
-	image.History = image.History[c.IntN(len(image.History)+1):]
+	if !c.wholeHistory {
+		image.History = image.History[c.IntN(len(image.History)+1):]
+	}
 	s.Queue(wire.Encode(image))
 	s.sent = image.Seq
 }

@@ -36,6 +36,8 @@ type world struct {
 	cuts    map[[2]*node]bool // from, to
 	slowest time.Duration     // of a message, for now
 
+	wholeHistory bool // no image leaves any out, as if the run were far shorter than route.HistoryLimit
+
 	// If hosts have kernels:
 	arrivals      map[route.Key]*arrival // of the running VMs; nil if they have none
 	portDelay     func() (delay time.Duration, comes bool)

@@ -104,6 +104,27 @@ func TestAServerCutFromTheLeaderAloneWorksOn(t *testing.T) {
 	c.expect("by-detour", c.controls...)
 }
 
+// The leader keeps its term, so no election says what became of the writes on the link.
+func TestWritesInFlightSurviveTheCutOfOneLink(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	leader, followers := c.roles()
+	c.cut(leader, followers[0])
+	var writers sync.WaitGroup
+	const writes = 16
+	for w := range writes {
+		writers.Go(func() {
+			if _, err := c.propose(followers[0], fmt.Sprint("write-", w)); err != nil {
+				t.Errorf("a write failed: %v", err)
+			}
+		})
+	}
+	writers.Wait()
+	if got := slices.DeleteFunc(slices.Clone(c.read(leader)), func(cmd string) bool { return cmd == "first" }); len(got) != writes {
+		t.Errorf("of %d writes, these were applied: %v", writes, got)
+	}
+}
+
 func TestTooManyWaitingWritesAreRefused(t *testing.T) {
 	t.Parallel()
 	c := planCluster(t, 3, 0)
