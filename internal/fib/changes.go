@@ -95,7 +95,7 @@ func (t *Table) Ports() iter.Seq2[route.Key, route.Port] {
 // VM of this host, and for a hole in a block, that is a marker.
 func (t *Table) Exception(tenant route.Tenant, k route.Key) (route.Route, bool) {
 	r := t.lookup(tenant, k)
-	if _, here := t.local(k); here || r.Seq == 0 && r.Host != 0 && t.stopped[k] == r.Host {
+	if _, here := t.local(k); here || r.Seq == 0 && r.Host != 0 && t.holes.hosts[k] == r.Host {
 		return route.Route{Key: k, State: route.Marker}, true
 	}
 	return r, r.Seq != 0
@@ -115,7 +115,7 @@ func (t *Table) Mentions() iter.Seq2[route.Key, route.HostID] {
 				return
 			}
 		}
-		for k, h := range t.stopped {
+		for k, h := range t.holes.hosts {
 			if !yield(k, h) {
 				return
 			}

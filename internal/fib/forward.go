@@ -34,7 +34,7 @@ func (t *Table) Forward(id route.TenantID, dst netip.Addr) Decision {
 		return Decision{Result: probe.NoRoute, Seq: r.Seq}
 	case r.Host == t.self:
 		return Decision{Result: probe.NoSuchVM, Seq: r.Seq}
-	case !present || !t.up.Has(r.Host) || r.Seq == 0 && t.stopped[k] == r.Host:
+	case !present || !t.up.Has(r.Host) || r.Seq == 0 && t.holes.hosts[k] == r.Host:
 		return Decision{Result: probe.NoRoute, Seq: r.Seq}
 	}
 	return Decision{Result: probe.Forwarded, Seq: r.Seq, Next: r.Host, Addr: addr}

@@ -32,8 +32,8 @@ type Table struct {
 	vms      map[route.Key]resident
 	leavers  map[route.Key]leaver // no key is in vms too
 
-	up      route.HostSet
-	stopped map[route.Key]route.HostID // holes in those hosts' blocks; nil but for seconds after every reflector has restarted
+	up    route.HostSet
+	holes holes
 
 	changes *Changes // nil unless something mirrors the table
 
@@ -62,21 +62,6 @@ func (t *Table) Cursor() route.Seq { return t.cursor }
 func (t *Table) SetUp(up route.HostSet) {
 	t.up = append(t.up[:0], up...)
 	t.changes.hosts()
-}
-
-// SetStopped says which addresses their blocks must not be sent packets for: the
-// VMs have stopped, and their hosts may not know.
-func (t *Table) SetStopped(vms []route.Placement) {
-	for k := range t.stopped {
-		t.changes.key(k)
-	}
-	if t.stopped = nil; len(vms) > 0 {
-		t.stopped = make(map[route.Key]route.HostID, len(vms))
-	}
-	for _, p := range vms {
-		t.stopped[p.Key] = p.Host
-		t.changes.key(p.Key)
-	}
 }
 
 // Apply takes an update from any reflector, however old or often repeated.

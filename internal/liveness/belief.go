@@ -1,7 +1,6 @@
 package liveness
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -20,7 +19,6 @@ import (
 type Belief struct {
 	up      route.HostSet
 	scratch route.HostSet
-	stopped []route.Placement // at home, on hosts that are neither heard nor down yet
 	judged  bool
 	missed  []uint8 // by host: calls of Count since a reflector last said that it is up
 }
@@ -45,37 +43,14 @@ func (b *Belief) Revise(verdicts []*wire.Verdicts, patient bool) (changed bool) 
 			complete = complete || v.Complete
 		}
 	}
-	changed = b.reviseStopped(verdicts, up, complete && !patient)
 	if complete && !patient {
 		b.judged, b.missed = true, nil
 	} else {
 		b.keepUnlessMissed(&up)
 	}
 	b.up, b.scratch = up, b.up
-	return changed || !b.up.Equal(b.scratch)
+	return !b.up.Equal(b.scratch)
 }
-
-// reviseStopped keeps a stop that some reflector has named until its host is
-// heard again, or is down.
-func (b *Belief) reviseStopped(verdicts []*wire.Verdicts, heard route.HostSet, judged bool) (changed bool) {
-	var stopped []route.Placement
-	for _, p := range b.stopped {
-		if !judged && !heard.Has(p.Host) {
-			stopped = append(stopped, p)
-		}
-	}
-	for _, v := range verdicts {
-		if v != nil {
-			stopped = append(stopped, v.Stopped...)
-		}
-	}
-	slices.SortFunc(stopped, func(a, b route.Placement) int { return cmp.Compare(a.Seq, b.Seq) })
-	stopped, b.stopped = b.stopped, slices.Compact(stopped)
-	return !slices.Equal(stopped, b.stopped)
-}
-
-// Stopped returns VMs that must get no packets although their hosts count as up.
-func (b *Belief) Stopped() []route.Placement { return b.stopped }
 
 // Count is to be called every Keepalive. It adds up the time for which a host
 // has been missed by reflectors that hear most others, so that one restart after

@@ -6,9 +6,8 @@ import (
 	"github.com/kestrel-mobile/perch/internal/route"
 )
 
-// letGo is how long a host has to let go of a VM. A stop at home sends no route,
-// so if its host does not hear of it, only the loss of the block ends delivery.
-// That has to happen within the 3 s in which a change must take effect.
+// letGo is how long a host has to let go of a VM. One that has not by the time
+// that a change must take effect is out of touch with the intent, and gets no traffic.
 const letGo = 5 * Keepalive
 
 // Debts knows which hosts have yet to tell this reflector that they have let go
@@ -41,12 +40,8 @@ func (d *Debts) Answer(h route.HostID, through route.Seq) {
 	}
 }
 
-// callIn makes every debt due now.
-func (d *Debts) callIn(now time.Duration) {
-	for i := range d.recent {
-		d.recent[i].due = now
-	}
-}
+// Answered returns how far a host has carried out its assignments.
+func (d *Debts) Answered(h route.HostID) route.Seq { return d.answered[h] }
 
 // Overdue returns the hosts that are late, each with the seq that it owes.
 func (d *Debts) Overdue(now time.Duration) map[route.HostID]route.Seq {

@@ -57,7 +57,6 @@ type Judge struct {
 	spared  route.HostSet   // those that Spare has given more time since they were last heard
 	peers   map[uint32]testimony
 	sound   bool
-	reach   Reach
 	since   time.Duration // when it last began to listen
 }
 
@@ -82,6 +81,21 @@ func (j *Judge) Spare(h route.HostID, now time.Duration) {
 	if int(h) < len(j.upUntil) && now < j.upUntil[h] && !j.spared.Has(h) {
 		j.upUntil[h] = max(j.upUntil[h], now+catchingUp)
 		j.spared.Add(h)
+	}
+}
+
+// ExpectAll notes that the reflector has loaded the intent at a seq, which every
+// host has yet to answer. One that still listens condemns nobody, so it need give
+// them no time, and cannot bring back a host that is long overdue elsewhere.
+func (j *Judge) ExpectAll(hosts []route.Host, seq route.Seq, now time.Duration) {
+	for _, h := range hosts {
+		j.Expect(h.ID, seq, now)
+	}
+	if !j.sound || now-j.since < listening {
+		j.since = now
+		for i := range j.recent {
+			j.recent[i].due = now
+		}
 	}
 }
 
@@ -124,16 +138,10 @@ func (j *Judge) Heard(now time.Duration) (heard route.HostSet) {
 
 // Verdicts returns the reflector's word on who is alive.
 func (j *Judge) Verdicts(reach Reach, now time.Duration) *wire.Verdicts {
-	// What a reflector learns as it regains the control servers is old news. A host
-	// gets no more time for that, or a stopped VM would come back meanwhile. But
-	// every host has yet to answer it here, so nobody is condemned for a while.
-	if !j.sound || reach.informed() && !j.reach.informed() || reach.Controls > 0 && j.reach.Controls == 0 {
+	if !j.sound {
 		j.since = now
 	}
-	if now-j.since < Keepalive {
-		j.callIn(now)
-	}
-	if j.reach, j.sound = reach, reach.Sound(); !j.sound {
+	if j.sound = reach.Sound(); !j.sound {
 		return &wire.Verdicts{}
 	}
 	v := &wire.Verdicts{Sound: true, Complete: now-j.since >= listening, Informed: reach.informed(), Up: j.Heard(now)}
@@ -151,13 +159,6 @@ func (j *Judge) Verdicts(reach Reach, now time.Duration) *wire.Verdicts {
 		v.Up.AddAll(heard)
 	}
 	return v
-}
-
-// Doubtful reports whether most hosts have had time to be heard, although it is
-// too soon to condemn the rest. That is longer than a stop may take, so the
-// reflector then names the VMs that those hosts may have failed to stop.
-func (j *Judge) Doubtful(now time.Duration) bool {
-	return j.sound && now-j.since >= Recent && now-j.since < listening
 }
 
 // Forget drops all that was heard, and begins to listen anew. Debts stand.

@@ -31,8 +31,9 @@ func underlay(n int) netip.AddrPort {
 // A world changes a table in every way that it can be changed, with no regard
 // for what a cluster would do.
 type world struct {
-	table *fib.Table
-	seq   route.Seq
+	checked route.Seq // for holes
+	table   *fib.Table
+	seq     route.Seq
 }
 
 func newWorld() *world {
@@ -122,9 +123,14 @@ func (w *world) changes() map[string]func(*rapid.T) {
 		},
 		"verdict": func(t *rapid.T) { w.table.SetUp(route.HostSet{^rapid.Byte().Draw(t, "down")}) },
 		"holes": func(t *rapid.T) {
-			w.table.SetStopped(rapid.SliceOfN(rapid.Custom(func(t *rapid.T) route.Placement {
+			holes := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) route.Placement {
 				return route.Placement{Key: anyKey.Draw(t, "key"), Host: anyHost.Draw(t, "host")}
-			}), 0, 4).Draw(t, "stopped"))
+			}), 0, 4).Draw(t, "stopped")
+			for i := range holes {
+				w.checked++
+				holes[i].Seq = w.checked
+			}
+			w.table.TakeHoles(wire.Holes{Addresses: holes}, w.checked, nil)
 		},
 		"host": w.changeHost,
 		"tenant": func(t *rapid.T) {

@@ -145,9 +145,7 @@ func (r *Relay) load(image *wire.Image) {
 	}
 	r.rib = rib.New(image, r.Seed)
 	r.Logger.Info("loaded the intent", "seq", image.Seq, "hosts", len(image.Hosts), "routes", len(image.Away))
-	for _, h := range image.Hosts {
-		r.judge.Expect(h.ID, image.Seq, r.now)
-	}
+	r.judge.ExpectAll(image.Hosts, image.Seq, r.now)
 	r.restartFeed()
 	r.reviewHosts()
 	for _, seq := range slices.Sorted(maps.Keys(r.reflection.held)) {

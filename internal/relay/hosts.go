@@ -37,6 +37,7 @@ type hostSession struct {
 	nudgeAt     time.Duration // when the host's patience has ended, and a keepalive lets it act on that; then never
 	barrier     uint64        // the first of the relay's barriers that would answer the host's; zero if it asked for none
 	verdicts    uint64        // the count of those that it was last sent
+	holes       uint64        // likewise, the version of the holes
 	inLine      bool          // for room to send it a large update
 
 	unsent     []wire.Assignment

@@ -68,6 +68,7 @@ type Relay struct {
 	round      round
 	laggards   laggards
 	excuses    excuses
+	holes      holes
 	freight    freight
 	reflection reflection
 	upward     upward
@@ -106,6 +107,7 @@ func New(config Config, now time.Duration) *Relay {
 	r := &Relay{Config: config, wall: now, lobby: map[route.HostID]*hostSession{}, reflection: newReflection(), excuses: newExcuses(), upward: newUpward()}
 	r.rosterFrame = wire.Encode(&wire.Roster{Roster: config.Roster})
 	r.verdicts.set(&wire.Verdicts{})
+	r.holes.list = &wire.Holes{}
 	return r
 }
 
@@ -147,6 +149,7 @@ func (r *Relay) Tick(now time.Duration) {
 		r.nextBeat = r.now + beat
 		r.dropSilent()
 		r.passVerdicts()
+		r.beatHoles()
 		r.beatHosts()
 		r.beatLobby()
 		r.beatExcuses()

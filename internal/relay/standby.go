@@ -73,6 +73,8 @@ func (h *hostSession) keepalive(r *Relay) {
 		Due:     min(r.standby.due, r.offered()),
 		Intent:  r.intent(),
 		Current: r.current(),
+		Holes:   h.newHoles(r),
+		Checked: r.holes.checked,
 	})
 }
 

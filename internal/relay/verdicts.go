@@ -8,9 +8,6 @@ import (
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
-// maxStopped bounds Verdicts.Stopped, which every host is sent with each verdict.
-const maxStopped = 256
-
 // verdicts is the relay's latest word on who is alive.
 type verdicts struct {
 	*wire.Verdicts
@@ -27,9 +24,6 @@ func (v *verdicts) set(m *wire.Verdicts) { v.Verdicts, v.frame, v.count = m, wir
 // while a fleet returns there is such news all the time.
 func (r *Relay) passVerdicts() {
 	v := r.judge.Verdicts(r.reach(), r.now)
-	if v.Informed && r.judge.Doubtful(r.now) {
-		v.Stopped = r.rib.StopsAtHome(v.Up, maxStopped)
-	}
 	goodNews := r.feed.warm && v.OnlyAddsTo(r.verdicts.Verdicts)
 	if v.Equal(r.verdicts.Verdicts) || !goodNews && v.Sound == r.verdicts.Sound && r.now < r.verdicts.nextAt {
 		return

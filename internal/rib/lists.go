@@ -81,26 +81,3 @@ func (r *RIB) noteMarker(c route.Change) {
 
 // LastMarker returns a seq since which no marker has been set in a host's block.
 func (r *RIB) LastMarker(h route.HostID) route.Seq { return r.list(h).marked }
-
-// StopsAtHome returns the addresses that lead to the blocks of hosts that are not
-// up, and that such a host may still deliver: the latest stops at home, newest
-// first, and then the latest releases. It leaves out those back in use there.
-func (r *RIB) StopsAtHome(up route.HostSet, limit int) (stops []route.Placement) {
-	var releases []route.Placement
-	for i := len(r.history) - 1; i >= 0 && len(stops) < limit; i-- {
-		c := &r.history[i]
-		home, found := c.From, &stops
-		if c.To != 0 || c.Effect == route.SetMarker {
-			continue
-		} else if c.Effect == route.Remove && len(releases) < limit {
-			home, found = r.Home(c.Key), &releases
-		}
-		if home == 0 || up.Has(home) || !r.Registered(home) {
-			continue
-		}
-		if _, inUse := r.list(home).vms[c.Key]; !inUse {
-			*found = append(*found, route.Placement{Key: c.Key, Seq: c.Seq, Host: home})
-		}
-	}
-	return append(stops, releases[:min(len(releases), limit-len(stops))]...)
-}

@@ -114,6 +114,9 @@ func New(image *wire.Image, seed uint64) *RIB {
 // Intent returns the seq of the last change that the RIB has.
 func (r *RIB) Intent() route.Seq { return r.oldest + route.Seq(len(r.history)) }
 
+// Oldest returns the seq after which it has every change.
+func (r *RIB) Oldest() route.Seq { return r.oldest }
+
 // Cursor returns the seq of the table that it feeds.
 func (r *RIB) Cursor() route.Seq { return r.cursor }
 

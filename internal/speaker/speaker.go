@@ -50,6 +50,7 @@ type session struct {
 	latest  wire.Keepalive
 	reached route.Seq // the reflector has shown that it can feed this far
 	excuses excuses
+	holes   wire.Holes
 	held
 }
 
@@ -144,6 +145,7 @@ func (s *Speaker) Receive(id uint32, m wire.Message, now time.Duration) error {
 		}
 	case *wire.Keepalive:
 		from.latest, from.reached = *m, max(from.reached, m.Cursor)
+		s.takeHoles(reflector, m)
 		s.floorFromAll()
 		s.chooseFeed(now)
 		s.believe(reflector, now)
@@ -200,13 +202,22 @@ func (s *Speaker) answer(m *wire.Assign) *wire.Announce {
 	return answer
 }
 
+func (s *Speaker) takeHoles(reflector int, m *wire.Keepalive) {
+	from := s.sessions[reflector]
+	if m.Holes != nil {
+		from.holes = *m.Holes
+	}
+	if v := s.verdicts[reflector]; v != nil {
+		s.table.TakeHoles(from.holes, m.Checked, v.Up)
+	}
+}
+
 // believe runs only when a reflector whose word counts has just been heard.
 // Otherwise a host that is being cut off could be left believing whichever dead
 // session happened to last longest.
 func (s *Speaker) believe(heard int, now time.Duration) {
 	if liveness.Counts(s.verdicts[heard], s.verdicts) && s.belief.Revise(s.verdicts, now < s.patientUntil) {
 		s.table.SetUp(s.belief.Up())
-		s.table.SetStopped(s.belief.Stopped())
 	}
 }
 

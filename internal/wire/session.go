@@ -1,7 +1,7 @@
 package wire
 
 import (
-	"slices"
+	"fmt"
 
 	"github.com/kestrel-mobile/perch/internal/route"
 )
@@ -28,7 +28,22 @@ type Keepalive struct {
 	// Current, from a reflector, says that it has caught up with a leader since
 	// it started, so that it never fed anyone a change beyond Intent.
 	Current bool
+
+	// To a host:
+	Holes   *Holes    // nil if they are as before; a session begins with none
+	Checked route.Seq // they lack none up to this seq, and have none beyond it
 }
+
+// Holes lists, by seq, the addresses that have no VM although their blocks' hosts
+// have not confirmed it, and so may still deliver.
+type Holes struct {
+	// After is where the history of a reflector that has just started begins. Of
+	// older holes it knows only that the hosts it calls up have none.
+	After     route.Seq
+	Addresses []route.Placement
+}
+
+func (h *Holes) String() string { return fmt.Sprint(*h) }
 
 // Notification says why the sender is about to close the session.
 type Notification struct{ Reason string }
@@ -40,9 +55,6 @@ type Verdicts struct {
 	Complete bool // a host that is not in Up is down, and not just unknown
 	Informed bool // it reaches a control majority, and so knows what hosts should be doing
 	Up       route.HostSet
-	// Stopped is for the time before the verdicts are complete. It has VMs that
-	// stopped at home on hosts that are not in Up, and that may still run them.
-	Stopped []route.Placement
 }
 
 // Equal reports whether both say the same.
@@ -50,8 +62,7 @@ func (m *Verdicts) Equal(o *Verdicts) bool { return m.OnlyAddsTo(o) && m.Up.Equa
 
 // OnlyAddsTo reports whether m says the same as o, but that more hosts may be up.
 func (m *Verdicts) OnlyAddsTo(o *Verdicts) bool {
-	return m.Sound == o.Sound && m.Complete == o.Complete && m.Informed == o.Informed &&
-		m.Up.HasAll(o.Up) && slices.Equal(m.Stopped, o.Stopped)
+	return m.Sound == o.Sound && m.Complete == o.Complete && m.Informed == o.Informed && m.Up.HasAll(o.Up)
 }
 
 // Barrier asks for a seq that the leader confirms after this message was sent.
@@ -77,6 +88,11 @@ func (m *Keepalive) fields(c *coder) {
 	c.seq(&m.Due)
 	c.seq(&m.Intent)
 	c.bool(&m.Current)
+	optional(c, &m.Holes, func(c *coder, h *Holes) {
+		c.seq(&h.After)
+		list(c, &h.Addresses, (*coder).placement)
+	})
+	c.seq(&m.Checked)
 }
 
 func (*Notification) kind() kind        { return kindNotification }
@@ -88,7 +104,6 @@ func (m *Verdicts) fields(c *coder) {
 	c.bool(&m.Complete)
 	c.bool(&m.Informed)
 	c.hostSet(&m.Up)
-	list(c, &m.Stopped, (*coder).placement)
 }
 
 func (*Barrier) kind() kind        { return kindBarrier }

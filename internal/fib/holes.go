@@ -1,0 +1,58 @@
+package fib
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// holes are addresses whose blocks must not be sent their packets: the VMs have
+// stopped, and the blocks' hosts may not know.
+//
+// One reflector's word opens a hole, and one reflector's word closes it for good.
+// So it does not matter which sessions there are, or how stale some of them are.
+type holes struct {
+	checked route.Seq         // a hole up to here that is not open never will be; never goes down
+	open    []route.Placement // by seq
+	hosts   map[route.Key]route.HostID
+}
+
+// TakeHoles takes a reflector's list, which lacks none up to checked, and the
+// hosts that it calls up.
+func (t *Table) TakeHoles(list wire.Holes, checked route.Seq, up route.HostSet) {
+	s := &t.holes
+	before := len(s.open)
+	s.open = slices.DeleteFunc(s.open, func(p route.Placement) bool {
+		_, listed := slices.BinarySearchFunc(list.Addresses, p, bySeq)
+		return !listed && p.Seq <= checked && (p.Seq > list.After || up.Has(p.Host))
+	})
+	kept := len(s.open)
+	for _, p := range list.Addresses {
+		if i, known := slices.BinarySearchFunc(s.open, p, bySeq); !known && p.Seq > s.checked {
+			s.open = slices.Insert(s.open, i, p)
+		}
+	}
+	if list.After <= s.checked {
+		s.checked = max(s.checked, checked)
+	}
+	if before == kept && kept == len(s.open) {
+		return
+	}
+
+	old := s.hosts
+	s.hosts = make(map[route.Key]route.HostID, len(s.open))
+	for _, p := range s.open {
+		if s.hosts[p.Key] = p.Host; old[p.Key] != p.Host {
+			t.changes.key(p.Key)
+		}
+	}
+	for k := range old {
+		if s.hosts[k] == 0 {
+			t.changes.key(k)
+		}
+	}
+}
+
+func bySeq(a, b route.Placement) int { return cmp.Compare(a.Seq, b.Seq) }

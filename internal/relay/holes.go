@@ -1,0 +1,81 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/rib"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+const (
+	// holeAfter is how long a host has to confirm a stop at home. With a keepalive
+	// to carry the news, that leaves half of the 3 s in which delivery must end.
+	holeAfter = time.Second
+	// maxHoles bounds what every host is sent. Older holes are left to the rule
+	// that a host which does not let go of a VM is down.
+	maxHoles = 256
+)
+
+// holes ends delivery to VMs that stopped at home on hosts that have not said so.
+// Such a stop sends no route, so the reflector tells every host to drop the
+// address. That is never wrong, and so asks for no verdict and no peer's consent.
+type holes struct {
+	seen    route.Seq // every vacancy up to here is waiting, open, or done with
+	waiting []waitingVacancy
+	open    []rib.Vacancy // oldest first, and older than all that wait
+
+	// What hosts are told:
+	list    *wire.Holes
+	version uint64    // of list
+	checked route.Seq // list lacks no hole up to here
+}
+
+type waitingVacancy struct {
+	rib.Vacancy
+	until time.Duration
+}
+
+func (r *Relay) beatHoles() {
+	if r.rib == nil {
+		return
+	}
+	s := &r.holes
+	for v := range r.rib.Vacancies(s.seen) {
+		s.waiting = append(s.waiting, waitingVacancy{v, r.now + holeAfter})
+	}
+	s.seen, s.checked = r.rib.Intent(), r.rib.Intent()
+
+	closed := func(v rib.Vacancy) bool { return r.judge.Answered(v.Host) >= v.Owes || !r.rib.Vacant(v) }
+	for ; len(s.waiting) > 0; s.waiting = s.waiting[1:] {
+		v := s.waiting[0]
+		if r.now < v.until && !closed(v.Vacancy) {
+			s.checked = v.Seq - 1
+			break
+		}
+		s.open = append(s.open, v.Vacancy)
+	}
+	s.open = slices.DeleteFunc(s.open, closed)
+	s.open = slices.Delete(s.open, 0, max(0, len(s.open)-maxHoles))
+
+	after := r.rib.Oldest()
+	if r.verdicts.Complete { // a host that owes anything older is down by now
+		after = 0
+	}
+	if after != s.list.After || !slices.EqualFunc(s.open, s.list.Addresses, func(v rib.Vacancy, p route.Placement) bool { return v.Placement == p }) {
+		s.list, s.version = &wire.Holes{After: after}, s.version+1
+		for _, v := range s.open {
+			s.list.Addresses = append(s.list.Addresses, v.Placement)
+		}
+	}
+}
+
+// newHoles returns the list, or nil if the host has been sent it.
+func (h *hostSession) newHoles(r *Relay) *wire.Holes {
+	if h.holes == r.holes.version {
+		return nil
+	}
+	h.holes = r.holes.version
+	return r.holes.list
+}
