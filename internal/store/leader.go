@@ -75,9 +75,15 @@ func (s *Store) findLeader() {
 
 // append is the leader's side of an attempt.
 func (s *Store) append(entry []byte) Outcome {
+	if n := s.running(); n != nil {
+		return n.append(entry)
+	}
+	return Outcome{Fate: refused}
+}
+
+func (n *node) append(entry []byte) Outcome {
 	env, cmd, ok := unseal(entry)
-	n := s.running()
-	if !ok || n == nil || n.raft.State() != raft.Leader || n.raft.CurrentTerm() != env.term {
+	if !ok || n.raft.State() != raft.Leader || n.raft.CurrentTerm() != env.term {
 		return Outcome{Fate: refused}
 	}
 	if len(cmd) > 0 { // barriers are few, and reads should survive a flood of writes
@@ -92,7 +98,11 @@ func (s *Store) append(entry []byte) Outcome {
 
 	done := make(chan Outcome, 1)
 	go func() { // Raft leaves some futures unanswered when it shuts down
-		future := n.raft.Apply(entry, 0)
+		future := n.fences.apply(n.raft, env, entry)
+		if future == nil {
+			done <- Outcome{Fate: refused}
+			return
+		}
 		switch err := future.Error(); {
 		case err == nil:
 			done <- future.Response().(Outcome)

@@ -94,6 +94,14 @@ func (r *replica) forget(id uint64) {
 	delete(r.expected, id)
 }
 
+// refuse settles an attempt whose entry can no longer come, unless it has come,
+// or a snapshot may hide it.
+func (r *replica) refuse(id uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.settle(id, Outcome{Fate: refused})
+}
+
 func (r *replica) position() guard.Position {
 	r.mu.Lock()
 	defer r.mu.Unlock()

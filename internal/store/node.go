@@ -49,6 +49,7 @@ type node struct {
 	incoming incomingSnapshot
 
 	gates       gates
+	fences      fences
 	notary      *notary
 	uncommitted budget
 	changing    chan struct{} // held by whoever changes the roster

@@ -102,15 +102,17 @@ func (s *Store) submit(ctx context.Context, cmd []byte) Outcome {
 
 // attempt hands cmd to one leader, in an entry that counts only in that leader's
 // term. If the leader dies, this server's own log tells what became of it: either
-// the entry turns up, or one of a later term does, after which it never can.
+// the entry turns up, or one of a later term does, after which it never can. If
+// only the call is lost, a fence does the same.
 func (s *Store) attempt(ctx context.Context, leader leadership, cmd []byte) Outcome {
 	id, fromLog := s.machine.expect(leader.term)
 	defer s.machine.forget(id)
-	entry := seal(envelope{leader.term, s.machine.origin, id}, cmd)
+	env := envelope{leader.term, s.machine.origin, id}
+	entry := seal(env, cmd)
 
 	fromLeader := make(chan Outcome, 1)
 	go func() { fromLeader <- s.deliver(ctx, leader.name, entry) }()
-	var giveUp <-chan time.Time
+	var giveUp <-chan struct{}
 	for {
 		select {
 		case out := <-fromLog:
@@ -119,7 +121,10 @@ func (s *Store) attempt(ctx context.Context, leader leadership, cmd []byte) Outc
 			if out.Fate != unknown {
 				return out
 			}
-			giveUp = time.After(patience)
+			asking, stop := context.WithTimeout(ctx, patience)
+			defer stop()
+			giveUp = asking.Done()
+			go s.fence(asking, leader.name, env)
 		case <-giveUp:
 			return Outcome{}
 		case <-ctx.Done():

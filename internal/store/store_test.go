@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -122,6 +123,30 @@ func TestWritesInFlightSurviveTheCutOfOneLink(t *testing.T) {
 	writers.Wait()
 	if got := slices.DeleteFunc(slices.Clone(c.read(leader)), func(cmd string) bool { return cmd == "first" }); len(got) != writes {
 		t.Errorf("of %d writes, these were applied: %v", writes, got)
+	}
+}
+
+func TestAnAttemptThatArrivesAfterItsFenceIsRefused(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	name, followers := c.roles()
+	leader, follower := c.node(name), c.node(followers[0])
+	for cmd, want := range map[string]Fate{"early": saved, "late": refused} {
+		term := leader.leader.get().term
+		id, fromLog := follower.machine.expect(term)
+		env := envelope{term, follower.machine.origin, id}
+		if cmd == "early" {
+			leader.append(seal(env, []byte(cmd)))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), eventually)
+		follower.fence(ctx, name, env)
+		cancel()
+		if again := leader.append(seal(env, []byte(cmd))); again.Fate != refused || len(fromLog) == 0 || (<-fromLog).Fate != want {
+			t.Errorf("the fence did not settle the %s attempt", cmd)
+		}
+	}
+	if got := c.read(name); !slices.Equal(got, []string{"first", "early"}) {
+		t.Errorf("applied: %v", got)
 	}
 }
 
