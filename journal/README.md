@@ -57,6 +57,7 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [routing-review.md](routing-review.md) | Six bugs that a fresh reading found |
 | [operations-review.md](operations-review.md) | Seven more, in overrides, restores, disks and answers; and what is still in doubt |
 | [stopped-vms.md](stopped-vms.md) | Three ways to reach a stopped VM, and how they were closed |
+| [outside-check.md](outside-check.md) | Four bugs that a check from outside found, why ours had not, and the holes and fences that mend them |
 | [bench-measuring.md](bench-measuring.md) | Timing every change on every host |
 | [lab-processes.md](lab-processes.md), [lab-cuts-and-addresses.md](lab-cuts-and-addresses.md) | Thousands of processes, and cuts between them |
 | [lab-namespaces.md](lab-namespaces.md), [lab-ports.md](lab-ports.md) | A lab for real packets that leaves nothing behind; why its ports are not moved |

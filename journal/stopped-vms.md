@@ -45,3 +45,7 @@ the control servers, what it learns is old news, and is due at once. Alone that 
 begins its 4 s of listening anew. And it no longer counts as informed before it has an intent.
 
 The price: for 4 s after the control servers return from an outage, no host is newly declared down, and `/readyz` of a reflector says "not yet".
+
+## A fourth, and the end of the patches
+
+A check from outside found one more, and that this price broke `withdrawn`. [Holes](outside-check.md) replaced the first fix and most of the third.

@@ -10,6 +10,7 @@ var controlScenarios = []Scenario{
 	{Name: "leader-killed", About: "the leader is killed and restarted, twice", Exercises: basics, script: leaderKilled},
 	{Name: "leader-frozen", About: "the leader is frozen, and wakes deposed", Exercises: basics, script: leaderFrozen},
 	{Name: "leader-cut", About: "the leader is cut off: from all, from its peers, and one way", Exercises: also(judge.Majority), script: leaderCut},
+	{Name: "follower-cut", About: "one link is cut, between the leader and a follower", Exercises: basics, script: followerCut, unmixed: true},
 	{Name: "two-of-five", About: "two of five control servers are lost, the leader among them", Exercises: also(judge.Majority),
 		script: minorityLost, fleet: workload.Fleet{Controls: 5}},
 	{Name: "majority-lost", About: "the leader loses its followers: writes are refused, forwarding goes on", Exercises: also(judge.Majority), script: majorityLost},
@@ -57,6 +58,17 @@ func leaderCut(s *stage) {
 		s.wait(5)
 		s.heal()
 		s.wait(2)
+	}
+	s.wait(3)
+}
+
+func followerCut(s *stage) {
+	for i := range 4 {
+		s.wait(4)
+		controls := s.controls()
+		s.cut(controls[:1], controls[1+i%2:][:1])
+		s.wait(4)
+		s.heal()
 	}
 	s.wait(3)
 }

@@ -15,6 +15,10 @@ var hostScenarios = []Scenario{
 		script: crashWithoutMajority, unmixed: true},
 	{Name: "crash-and-reflector-restart", About: "a host crashes, and reflectors restart in the same 10 s", Exercises: also(judge.Withdrawn),
 		script: crashAndReflectorRestart, unmixed: true},
+	{Name: "thaw-and-majority-lost", About: "a host sleeps through a crash, and wakes as the control majority is lost for a second", Exercises: also(judge.Withdrawn),
+		script: thawAndMajorityLost, unmixed: true},
+	{Name: "stop-and-reflectors-lost", About: "a VM stops at home on a host that is cut off, and then all reflectors but one freeze", Exercises: basics,
+		script: stopAndReflectorsLost, unmixed: true},
 	{Name: "restart-behind", About: "hosts restart while a reflector lags, and some reach only that one", Exercises: also(judge.CaughtUp), script: restartBehind},
 	{Name: "stuck-behind", About: "VMs stop and leave on hosts that reach only a lagging reflector", Exercises: also(judge.CaughtUp), script: stuckBehind},
 	{Name: "long-cut", About: "hosts are cut off for 60 s, while their VMs are moved and stopped", Exercises: also(judge.Static, judge.CaughtUp), script: longCut},
@@ -68,6 +72,38 @@ func crashAndReflectorRestart(s *stage) {
 	}
 	s.restart(victim...)
 	s.wait(12)
+}
+
+func thawAndMajorityLost(s *stage) {
+	h := s.hosts(2)
+	v := s.start(red, h[0])
+	s.wait(4)
+	s.pause(h[1])
+	s.kill(h[0])
+	s.wait(9)
+	s.cut(allControls, allReflectors)
+	s.wait(2) // for their sessions to end
+	s.resume(h[1])
+	s.heal()
+	v.watch(6, h[1])
+	s.wait(7)
+	s.restart(h[0])
+	s.wait(11)
+}
+
+func stopAndReflectorsLost(s *stage) {
+	h := s.hosts(5)
+	v := s.start(red, h[0])
+	s.wait(4)
+	_, others := s.reflectors()
+	s.cut(h[:1], allReflectors)
+	v.stop().watch(8, h[1:]...)
+	s.wait(2)
+	s.pause(others...)
+	s.wait(6)
+	s.resume(others...)
+	s.heal()
+	s.wait(6)
 }
 
 func restartBehind(s *stage) {

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"strings"
@@ -55,5 +56,35 @@ func TestAServerThatLacksAChangeDoesNotCallItConverged(t *testing.T) {
 	r.fleet.judge(from, verdicts(1, 2))
 	if r.converges(api.Op{Verb: api.Stop}, 100) {
 		t.Error("no host has reported")
+	}
+}
+
+// A restarted server may hear of a write's seq, read its disk, and hear from
+// reflectors in any order. No step but the last may end the wait.
+func TestARestartedServerWaitsForEveryHostsReport(t *testing.T) {
+	r, from := newRig(t, time.Hour), new(mute)
+	var disk bytes.Buffer
+	r.machine.snapshot().WriteTo(&disk)
+	seq := r.machine.seq()
+
+	for _, order := range [][]int{{0, 1, 2, 3}, {1, 0, 2, 3}, {1, 2, 3, 0}, {2, 1, 0, 3}, {0, 2, 1, 3}} {
+		fleet := newFleet()
+		restarted := &server{fleet: fleet, machine: newMachine(fleet, r.machine.admission, r.machine.series, r.machine.log)}
+		fleet.join(from)
+		fleet.report(from, settled(seq-1, 2))
+		steps := []func(){
+			func() { restarted.machine.Restore(bytes.NewReader(disk.Bytes())) },
+			func() { fleet.judge(from, verdicts(1, 2)) },
+			func() { fleet.report(from, settled(seq, 1)) },
+			func() { fleet.report(from, settled(seq, 2)) },
+		}
+		for i, step := range order {
+			steps[step]()
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+			if got := restarted.converge(ctx, nil, intent.Reply{Seq: seq}); got != (i == len(order)-1) {
+				t.Errorf("after steps %v, converged is %v", order[:i+1], got)
+			}
+			cancel()
+		}
 	}
 }
