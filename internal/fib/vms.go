@@ -65,8 +65,8 @@ func (t *Table) assign(a wire.Assignment) {
 	}
 }
 
-// Hosts reports whether the VM placed by that change gets its packets here.
-func (t *Table) Hosts(k route.Key, placed route.Seq) bool {
+// Runs reports whether the VM placed by that change gets its packets here.
+func (t *Table) Runs(k route.Key, placed route.Seq) bool {
 	seq, ok := t.local(k)
 	return ok && seq == placed
 }

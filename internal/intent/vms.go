@@ -81,7 +81,7 @@ func arrival(t *tenant, key route.Key, to host, hidden bool) route.Effect {
 	case hidden:
 		return route.Remove
 	default:
-		return route.NoRoute
+		return route.NoEffect
 	}
 }
 

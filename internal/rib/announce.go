@@ -29,7 +29,7 @@ func (r *RIB) Announce(p route.Placement, now time.Duration) Outcome {
 		if e.Key != p.Key || e.To != p.Host {
 			return Forged
 		}
-		if p.Seq > r.cursor && e.Effect != route.NoRoute && !e.announced {
+		if p.Seq > r.cursor && e.Effect != route.NoEffect && !e.announced {
 			if e.announced = true; e.waitUntil != 0 && now > e.waitUntil-Wait/2 && !r.unwired(e) {
 				r.slowAt = now
 			}

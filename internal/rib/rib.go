@@ -126,7 +126,7 @@ func (r *RIB) FleetSize() int { return len(r.hosts) }
 // Extend takes the change that follows Intent.
 func (r *RIB) Extend(c route.Change, now time.Duration) {
 	e := entry{Change: c}
-	if c.To != 0 && c.Effect != route.NoRoute {
+	if c.To != 0 && c.Effect != route.NoEffect {
 		e.waitUntil = now + Wait
 	}
 	if c.From != 0 {

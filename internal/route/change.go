@@ -11,9 +11,9 @@ const HistoryLimit = 1 << 17
 type Effect uint8
 
 const (
-	// NoRoute is a start or a stop at home, which the block covers, or a change
+	// NoEffect is a start or a stop at home, which the block covers, or a change
 	// that is not about an address.
-	NoRoute Effect = iota
+	NoEffect Effect = iota
 	// SetException is a start on, or a move to, a host whose block does not hold the address.
 	SetException
 	// SetMarker is a stop of a VM that had an exception.
@@ -59,7 +59,7 @@ func (c Change) Route() (Route, bool) {
 }
 
 // Fed reports whether every host must hear of the change.
-func (c Change) Fed() bool { return c.Effect != NoRoute || c.Tenant != nil || c.Host != nil }
+func (c Change) Fed() bool { return c.Effect != NoEffect || c.Tenant != nil || c.Host != nil }
 
 func (c Change) String() string {
 	switch {

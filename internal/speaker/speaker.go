@@ -195,7 +195,7 @@ func (s *Speaker) answer(m *wire.Assign) *wire.Announce {
 		switch {
 		case a.Action == wire.Leave || a.Action == wire.Stop:
 			answer.Withdrawn = append(answer.Withdrawn, p)
-		case a.Action == wire.Run && s.table.Hosts(a.Key, a.Seq):
+		case a.Action == wire.Run && s.table.Runs(a.Key, a.Seq):
 			answer.Routes = append(answer.Routes, p)
 		}
 	}

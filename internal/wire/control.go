@@ -67,7 +67,7 @@ func (c *coder) change(ch *route.Change) {
 	number(c, &ch.Effect, route.Remove)
 	optional(c, &ch.Tenant, (*coder).tenant)
 	optional(c, &ch.Host, (*coder).host)
-	c.require(ch.Key.Tenant() != 0 || ch.From == 0 && ch.To == 0 && ch.Effect == route.NoRoute)
+	c.require(ch.Key.Tenant() != 0 || ch.From == 0 && ch.To == 0 && ch.Effect == route.NoEffect)
 }
 
 // changes codes a run of changes with no seq missing.
