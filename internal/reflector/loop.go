@@ -59,54 +59,54 @@ func newLoop(ctx context.Context, config relay.Config) *loop {
 	}
 }
 
-func (r *loop) now() time.Duration { return time.Since(r.started) }
+func (l *loop) now() time.Duration { return time.Since(l.started) }
 
 // run returns when the context ends.
-func (r *loop) run() {
+func (l *loop) run() {
 	timer, armed := time.NewTimer(0), time.Duration(0)
 	for {
 		select {
-		case e := <-r.urgent:
-			r.handle(e)
-		case e := <-r.hosts:
-			r.handle(e)
+		case e := <-l.urgent:
+			l.handle(e)
+		case e := <-l.hosts:
+			l.handle(e)
 		case <-timer.C:
 			armed = -1
-		case <-r.ctx.Done():
+		case <-l.ctx.Done():
 			return
 		}
-		for range len(r.urgent) {
-			r.handle(<-r.urgent)
+		for range len(l.urgent) {
+			l.handle(<-l.urgent)
 		}
-		for range min(len(r.hosts), hostBatch) {
-			r.handle(<-r.hosts)
+		for range min(len(l.hosts), hostBatch) {
+			l.handle(<-l.hosts)
 		}
-		if now := r.now(); now >= r.relay.Due() {
-			r.relay.Tick(now)
+		if now := l.now(); now >= l.relay.Due() {
+			l.relay.Tick(now)
 		}
-		r.flush()
-		if due := r.relay.Due(); due != armed {
+		l.flush()
+		if due := l.relay.Due(); due != armed {
 			armed = due
-			timer.Reset(due - r.now())
+			timer.Reset(due - l.now())
 		}
 	}
 }
 
-func (r *loop) handle(e event) {
+func (l *loop) handle(e event) {
 	if e.do != nil {
 		e.do()
 	} else {
-		r.relay.Receive(*e.from, e.message, r.now())
+		l.relay.Receive(*e.from, e.message, l.now())
 	}
 }
 
-func (r *loop) flush() {
+func (l *loop) flush() {
 	flush := func(conns []*session.Conn) {
 		for _, conn := range conns {
 			conn.Flush()
 		}
 	}
-	conns := r.outbox.Take(nil)
+	conns := l.outbox.Take(nil)
 	if len(conns) <= flushInline {
 		flush(conns)
 		return
@@ -117,12 +117,12 @@ func (r *loop) flush() {
 }
 
 // serve runs a session with a control server or a peer.
-func (r *loop) serve(conn *session.Conn) error {
-	take := r.begin(conn, r.urgent, func(link wire.Link) relay.Session {
+func (l *loop) serve(conn *session.Conn) error {
+	take := l.begin(conn, l.urgent, func(link wire.Link) relay.Session {
 		if conn.Peer.Role == pki.Control {
-			return r.relay.AddControl(conn.Peer.ID, link, r.now())
+			return l.relay.AddControl(conn.Peer.ID, link, l.now())
 		}
-		return r.relay.AddPeer(conn.Peer.ID, link, r.now())
+		return l.relay.AddPeer(conn.Peer.ID, link, l.now())
 	})
 	for {
 		m, err := conn.Receive()
@@ -133,54 +133,54 @@ func (r *loop) serve(conn *session.Conn) error {
 }
 
 // serveHost leaves a host's session to the poller.
-func (r *loop) serveHost(conn *session.Conn, poller *session.Poller) {
-	meter := &meter{allowance: r.allowances.of(conn.Peer.ID)}
+func (l *loop) serveHost(conn *session.Conn, poller *session.Poller) {
+	meter := &meter{allowance: l.allowances.of(conn.Peer.ID)}
 	if err := meter.spend(tableCost); err != nil {
 		conn.Abort(err)
 		return
 	}
 	conn.Limit, conn.Screen, conn.Weigh = hostLimit, meter.screen, meter.weigh
 	poller.Add(conn, func() func(wire.Message) {
-		return r.begin(conn, r.hosts, func(link wire.Link) relay.Session {
+		return l.begin(conn, l.hosts, func(link wire.Link) relay.Session {
 			meter.Link = link
-			return r.relay.AddHost(route.HostID(conn.Peer.ID), meter, r.now())
+			return l.relay.AddHost(route.HostID(conn.Peer.ID), meter, l.now())
 		})
 	})
 }
 
 // begin has the loop add a session. It returns what takes each of its messages,
 // and nil at its end.
-func (r *loop) begin(conn *session.Conn, queue chan<- event, add func(wire.Link) relay.Session) func(wire.Message) {
+func (l *loop) begin(conn *session.Conn, queue chan<- event, add func(wire.Link) relay.Session) func(wire.Message) {
 	s := new(relay.Session)
-	r.post(queue, event{do: func() { *s = add(r.outbox.Link(conn)) }})
+	l.post(queue, event{do: func() { *s = add(l.outbox.Link(conn)) }})
 	return func(m wire.Message) {
 		if m == nil {
-			r.post(queue, event{do: func() { r.relay.Disconnect(*s) }})
-		} else if r.post(queue, event{from: s, message: wire.Keep(m)}); conn.LastSize() > smallFrame {
-			r.call(queue, func() {})
+			l.post(queue, event{do: func() { l.relay.Disconnect(*s) }})
+		} else if l.post(queue, event{from: s, message: wire.Keep(m)}); conn.LastSize() > smallFrame {
+			l.call(queue, func() {})
 		}
 	}
 }
 
-func (r *loop) post(queue chan<- event, e event) {
+func (l *loop) post(queue chan<- event, e event) {
 	select {
 	case queue <- e: // nearly always; it spares thousands of sessions the context's lock
 	default:
 		select {
 		case queue <- e:
-		case <-r.ctx.Done():
+		case <-l.ctx.Done():
 		}
 	}
 }
 
 // call has the loop do something, and reports whether it did before it ended.
-func (r *loop) call(queue chan<- event, do func()) bool {
+func (l *loop) call(queue chan<- event, do func()) bool {
 	done := make(chan struct{})
-	r.post(queue, event{do: func() { do(); close(done) }})
+	l.post(queue, event{do: func() { do(); close(done) }})
 	select {
 	case <-done:
 		return true
-	case <-r.ctx.Done():
+	case <-l.ctx.Done():
 		return false
 	}
 }

@@ -13,17 +13,17 @@ import (
 
 // followRoster gives the relay each roster that the node hears of, until the
 // loop ends or the reflector has been removed.
-func (r *loop) followRoster(config Config) error {
+func (l *loop) followRoster(config Config) error {
 	for {
 		members, changed := config.Node.Roster()
 		if !members.Reflectors.Has(config.Node.Name, config.Node.ID) {
 			return fmt.Errorf("%s has been removed from the cluster: to use this machine again, join it afresh under a new name", config.Node.Name)
 		}
 		config.Logger.Info("following the roster", "version", members.Version, "controls", members.Controls.String(), "reflectors", members.Reflectors.String())
-		r.post(r.urgent, event{do: func() { r.relay.SetRoster(members, r.now()) }})
+		l.post(l.urgent, event{do: func() { l.relay.SetRoster(members, l.now()) }})
 		select {
 		case <-changed:
-		case <-r.ctx.Done():
+		case <-l.ctx.Done():
 			return nil
 		}
 	}
@@ -40,26 +40,26 @@ func (config Config) saveRoster(members roster.Roster) {
 
 // dial keeps a session with each control server, or with the peers whose names
 // sort after this reflector's: of each pair, one dials.
-func (r *loop) dial(config Config, dialer session.Dialer, role pki.Role, protocol string) {
-	session.Follow(r.ctx, func() (roster.Members, <-chan struct{}) {
+func (l *loop) dial(config Config, dialer session.Dialer, role pki.Role, protocol string) {
+	session.Follow(l.ctx, func() (roster.Members, <-chan struct{}) {
 		members, changed := config.Node.Roster()
 		if role == pki.Control {
 			return members.Controls, changed
 		}
 		return slices.DeleteFunc(slices.Clone(members.Reflectors), func(m roster.Member) bool { return m.Name <= config.Node.Name }), changed
 	}, func(listed context.Context, m roster.Member) {
-		dialer.Maintain(listed, m, role, protocol, config.Logger, r.serve)
+		dialer.Maintain(listed, m, role, protocol, config.Logger, l.serve)
 	})
 }
 
 // servePeer runs a session that another reflector has dialled. One that is
 // refused is told the roster, from which it sees whether it has been removed.
-func (r *loop) servePeer(config Config, conn *session.Conn) {
-	defer context.AfterFunc(r.ctx, conn.Close)()
+func (l *loop) servePeer(config Config, conn *session.Conn) {
+	defer context.AfterFunc(l.ctx, conn.Close)()
 	if members, _ := config.Node.Roster(); !members.Reflectors.Has(conn.Peer.Name, conn.Peer.ID) {
 		conn.Send(&wire.Roster{Roster: members})
 		conn.Abort(members.Lacks(conn.Peer.Name))
 		return
 	}
-	r.serve(conn)
+	l.serve(conn)
 }

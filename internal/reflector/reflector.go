@@ -46,25 +46,25 @@ func Run(ctx context.Context, config Config) error {
 	defer endpoint.Close()
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	r := newLoop(running, relay.Config{ID: self.ID, Roster: members, SaveRoster: config.saveRoster, Seed: rand.Uint64(), Logger: config.Logger, Expires: config.Node.Expires})
+	l := newLoop(running, relay.Config{ID: self.ID, Roster: members, SaveRoster: config.saveRoster, Seed: rand.Uint64(), Logger: config.Logger, Expires: config.Node.Expires})
 
 	tasks.Go(func() { stop(witness.Serve(running, config.DataDir, endpoint, config.Node, config.Logger)) })
-	tasks.Go(func() { monitor.Serve(running, config.Metrics, meters{r, config.Node}, config.Logger) })
+	tasks.Go(func() { monitor.Serve(running, config.Metrics, meters{l, config.Node}, config.Logger) })
 	poller, err := session.NewPoller()
 	if err != nil {
 		return err
 	}
 	tasks.Go(func() { poller.Run(running) })
-	go accept(endpoint.Listener(wire.HostProtocol, pki.Host), func(conn *session.Conn) { r.serveHost(conn, poller) })
+	go accept(endpoint.Listener(wire.HostProtocol, pki.Host), func(conn *session.Conn) { l.serveHost(conn, poller) })
 	upstream := renew.Upstream(config.Node, endpoint.Dialer)
 	tasks.Go(func() { renew.Keep(running, config.Node, upstream, config.Logger) })
 	tasks.Go(func() { renew.Serve(running, endpoint, pki.Host, upstream) })
-	go accept(endpoint.Listener(wire.PeerProtocol, pki.Reflector), func(conn *session.Conn) { r.servePeer(config, conn) })
-	tasks.Go(func() { stop(r.followRoster(config)) })
-	tasks.Go(func() { r.dial(config, endpoint.Dialer, pki.Control, wire.ControlProtocol) })
-	tasks.Go(func() { r.dial(config, endpoint.Dialer, pki.Reflector, wire.PeerProtocol) })
+	go accept(endpoint.Listener(wire.PeerProtocol, pki.Reflector), func(conn *session.Conn) { l.servePeer(config, conn) })
+	tasks.Go(func() { stop(l.followRoster(config)) })
+	tasks.Go(func() { l.dial(config, endpoint.Dialer, pki.Control, wire.ControlProtocol) })
+	tasks.Go(func() { l.dial(config, endpoint.Dialer, pki.Reflector, wire.PeerProtocol) })
 
-	if r.run(); ctx.Err() != nil {
+	if l.run(); ctx.Err() != nil {
 		return nil
 	}
 	return context.Cause(running)

@@ -15,12 +15,12 @@ import (
 // a while, and meanwhile both the state before and the one after are possible.
 type schedule struct {
 	fleet
-	faults []record.Fault // by Begin
-	epochs []epoch        // from and until both rise; the first is from always, the last until never
+	faults  []record.Fault // by Begin
+	periods []period       // from and until both rise; the first is from always, the last until never
 }
 
-// An epoch is a state, and all the time in which it may have been in force.
-type epoch struct {
+// A period is a state, and all the time in which it may have been in force.
+type period struct {
 	*state
 	from, until record.Time
 }
@@ -28,7 +28,7 @@ type epoch struct {
 func newSchedule(f workload.Fleet, faults []record.Fault, clockError time.Duration) (*schedule, error) {
 	s := &schedule{fleet: fleet{f}, faults: slices.Clone(faults)}
 	slices.SortStableFunc(s.faults, func(a, b record.Fault) int { return cmp.Compare(a.Begin, b.Begin) })
-	s.epochs = []epoch{{firstState(s.fleet), always, never}}
+	s.periods = []period{{firstState(s.fleet), always, never}}
 
 	applied := always
 	for _, fault := range s.faults {
@@ -39,44 +39,44 @@ func newSchedule(f workload.Fleet, faults []record.Fault, clockError time.Durati
 			steps = []record.Fault{{Op: workload.Kill, Nodes: fault.Nodes}, fault}
 		}
 		for _, step := range steps {
-			last := &s.epochs[len(s.epochs)-1]
+			last := &s.periods[len(s.periods)-1]
 			next, err := last.after(step)
 			if err != nil {
 				return nil, fmt.Errorf("the %s at %d: %w", fault.Op, fault.Begin, err)
 			}
 			last.until = applied
-			s.epochs = append(s.epochs, epoch{next, fault.Begin, never})
+			s.periods = append(s.periods, period{next, fault.Begin, never})
 		}
 	}
 	return s, nil
 }
 
-// first returns the index of the first epoch that may have lasted until t.
+// first returns the index of the first period that may have lasted until t.
 func (s *schedule) first(t record.Time) int {
-	return sort.Search(len(s.epochs), func(i int) bool { return s.epochs[i].until >= t })
+	return sort.Search(len(s.periods), func(i int) bool { return s.periods[i].until >= t })
 }
 
-// last returns the index of the last epoch that may have begun by t.
+// last returns the index of the last period that may have begun by t.
 func (s *schedule) last(t record.Time) int {
-	return sort.Search(len(s.epochs), func(i int) bool { return s.epochs[i].from > t }) - 1
+	return sort.Search(len(s.periods), func(i int) bool { return s.periods[i].from > t }) - 1
 }
 
 // surely reports whether a condition held all the time from a to b.
 func (s *schedule) surely(a, b record.Time, holds func(*state) bool) bool {
-	for i := s.first(a); i < len(s.epochs) && s.epochs[i].from <= b; i++ {
-		if !holds(s.epochs[i].state) {
+	for i := s.first(a); i < len(s.periods) && s.periods[i].from <= b; i++ {
+		if !holds(s.periods[i].state) {
 			return false
 		}
 	}
 	return true
 }
 
-// lapse returns the last epoch up to t in which a condition did not hold. The
-// condition has surely held since that epoch's until.
+// lapse returns the last period up to t in which a condition did not hold. The
+// condition has surely held since that period's until.
 func (s *schedule) lapse(t record.Time, holds func(*state) bool) (index int, until record.Time) {
 	for i := s.last(t); i >= 0; i-- {
-		if !holds(s.epochs[i].state) {
-			return i, s.epochs[i].until
+		if !holds(s.periods[i].state) {
+			return i, s.periods[i].until
 		}
 	}
 	return -1, always
@@ -116,8 +116,8 @@ func (s *schedule) steady(fromID, toID uint32, acked, a, b record.Time) bool {
 	from, to := s.host(fromID), s.host(toID)
 	_, since := s.lapse(b, func(st *state) bool { return st.untouched(from) && st.untouched(to) && st.linked(from, to) })
 	since = max(since, acked.Add(settle))
-	// If it was owed at any time in an epoch, it was just before the next began.
-	for t := a; t >= since; t = s.epochs[s.last(t)].from - 1 {
+	// If it was owed at any time in a period, it was just before the next began.
+	for t := a; t >= since; t = s.periods[s.last(t)].from - 1 {
 		if s.owed(fromID, toID, t, t) {
 			return true
 		}
@@ -140,10 +140,10 @@ func (s *schedule) withdrawn(fromID, deadID uint32, a, b record.Time) bool {
 	// Only time with a sound reflector running counts.
 	_, t := s.lapse(a, isDead)
 	var counted time.Duration
-	for i := s.first(t); i < len(s.epochs) && s.epochs[i].from < a; i++ {
-		if e := s.epochs[i]; e.sound == 0 {
-			counted += max(0, e.from.Sub(t))
-			t = max(t, e.until)
+	for i := s.first(t); i < len(s.periods) && s.periods[i].from < a; i++ {
+		if p := s.periods[i]; p.sound == 0 {
+			counted += max(0, p.from.Sub(t))
+			t = max(t, p.until)
 		}
 	}
 	return counted+max(0, a.Sub(t)) >= withdrawal
@@ -158,5 +158,5 @@ func (s *schedule) adrift(id uint32, a, b record.Time) (lost, since record.Time,
 		return 0, 0, false
 	}
 	i, since := s.lapse(a, isAdrift)
-	return s.epochs[i+1].from, since, true
+	return s.periods[i+1].from, since, true
 }
