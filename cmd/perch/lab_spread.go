@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-mobile/perch/internal/bench"
 	"github.com/kestrel-mobile/perch/internal/cli"
 	"github.com/kestrel-mobile/perch/internal/lab"
 )
@@ -25,8 +26,7 @@ one file, which holds every certificate and key. No name is looked up yet.`,
 		Example: spreadExample,
 		Args:    withUsage(cobra.MinimumNArgs(1)),
 	}
-	const timeline = 16384 // such a lab is usually there to be measured
-	options, out := shapeFlags(cmd, timeline), outputFlag(cmd)
+	options, out := shapeFlags(cmd, bench.TimelineEvents), outputFlag(cmd) // such a lab is usually there to be measured
 	var file string
 	requiredString(cmd, &file, "plan", "write the plan to `FILE`")
 	cmd.RunE = func(_ *cobra.Command, machines []string) error {

@@ -58,7 +58,7 @@ type Bench struct {
 
 // Open prepares to measure a lab. It takes whatever the lab holds as given.
 func Open(ctx context.Context, l *lab.Lab, progress io.Writer) (*Bench, error) {
-	b := &Bench{lab: l, fleet: FleetOf(l), hosts: l.Hosts(), progress: progress, opened: time.Now()}
+	b := &Bench{lab: l, fleet: workload.FleetOf(l), hosts: l.Hosts(), progress: progress, opened: time.Now()}
 	var err error
 	if b.client, err = l.Client(); err != nil {
 		return nil, err
@@ -81,11 +81,6 @@ func Open(ctx context.Context, l *lab.Lab, progress io.Writer) (*Bench, error) {
 func (b *Bench) Close() {
 	b.prober.Close()
 	b.client.Close()
-}
-
-// FleetOf counts a lab's nodes.
-func FleetOf(l *lab.Lab) workload.Fleet {
-	return workload.Fleet{Hosts: len(l.Hosts()), Controls: len(l.Controls()), Reflectors: len(l.Reflectors())}
 }
 
 func (b *Bench) adopt(ctx context.Context) error {

@@ -71,7 +71,7 @@ func (j Job) Run(ctx context.Context) (results []*Result, err error) {
 		if l, err = lab.Open(j.Lab); err != nil {
 			return nil, err
 		}
-		fleet = FleetOf(l)
+		fleet = workload.FleetOf(l)
 	}
 	cuts := slices.ContainsFunc(j.Experiments, func(e Experiment) bool { return e.cuts })
 	var trace *workload.Trace

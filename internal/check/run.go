@@ -51,7 +51,7 @@ type run struct {
 
 func newRun(ctx context.Context, l *lab.Lab, sc Scenario, o Options) (*run, error) {
 	r := &run{Options: o, scenario: sc, lab: l, vms: map[string]map[string]bool{}, killed: map[string]bool{},
-		fleet: workload.Fleet{Hosts: len(l.Hosts()), Controls: len(l.Controls()), Reflectors: len(l.Reflectors())}}
+		fleet: workload.FleetOf(l)}
 	if err := sc.fits(r.fleet); err != nil {
 		return nil, err
 	}

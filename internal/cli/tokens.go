@@ -8,7 +8,6 @@ import (
 	"io"
 	"math"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
@@ -38,15 +37,14 @@ func (c *Cluster) NewToken(ctx context.Context, name string, role api.Role, tena
 
 // PrintTokens prints a table of tokens.
 func PrintTokens(w io.Writer, tokens []api.Token) {
-	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	table := newColumns(w, "NAME", "ROLE", "CREATED", "BY", "EXPIRES")
 	defer table.Flush()
-	fmt.Fprintln(table, "NAME\tROLE\tCREATED\tBY\tEXPIRES")
 	for _, t := range tokens {
 		expires := "never"
 		if !t.Expires.IsZero() {
 			expires = t.Expires.Format(time.RFC3339)
 		}
 		role := strings.Join(strings.Fields(fmt.Sprintln(t.Role, t.Tenant, t.Joins, t.Node)), " ")
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", t.Name, role, t.Created.Format(time.RFC3339), cmp.Or(t.CreatedBy, "-"), expires)
+		table.row(t.Name, role, t.Created.Format(time.RFC3339), cmp.Or(t.CreatedBy, "-"), expires)
 	}
 }

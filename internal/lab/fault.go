@@ -50,7 +50,7 @@ type Fault struct {
 // each node singly, to record who was really hit.
 func (l *Lab) Apply(ctx context.Context, fault Fault) (Fault, error) {
 	if l.Spread {
-		return fault, ErrSpread
+		return fault, errSpread
 	}
 	nodes, err := l.resolve(ctx, fault.Op, fault.Nodes)
 	if err != nil {

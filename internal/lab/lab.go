@@ -43,9 +43,9 @@ const (
 	Host      = "host"
 )
 
-// ErrSpread is the answer to anything that needs a node's process, when the
+// errSpread is the answer to anything that needs a node's process, when the
 // nodes are on other machines.
-var ErrSpread = errors.New("this lab's nodes run on other machines; act on a node from its own machine")
+var errSpread = errors.New("this lab's nodes run on other machines; act on a node from its own machine")
 
 // A Lab is a running cluster. Its exported fields are lab.json. Its methods
 // are safe for concurrent use.

@@ -54,7 +54,7 @@ func (l *Lab) running(nodes []*Node) []process {
 
 func (l *Lab) sum(nodes []*Node, read func(pid int) int64) (int64, error) {
 	if l.Spread {
-		return 0, ErrSpread
+		return 0, errSpread
 	}
 	var total atomic.Int64
 	err := inParallel(l.running(nodes), func(p process) error {

@@ -19,8 +19,8 @@ import (
 	"github.com/kestrel-mobile/perch/internal/listen"
 )
 
-// Off, as an address, serves nothing.
-const Off = "off"
+// off, as an address, serves nothing.
+const off = "off"
 
 // Anyone may connect, so these bound what that costs.
 const (
@@ -65,7 +65,7 @@ func Beside(address string, ports int) string {
 // Serve answers at an address until ctx ends. If it cannot, it only says so:
 // that is no reason for a node to give up its job.
 func Serve(ctx context.Context, address string, source Source, logger *slog.Logger) {
-	if address == Off || address == "" {
+	if address == off || address == "" {
 		return
 	}
 	listener, err := listen.TCP(address)

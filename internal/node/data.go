@@ -10,9 +10,9 @@ import (
 	"path/filepath"
 )
 
-// DataFormat numbers the layout of a data directory and of all that is in it.
+// dataFormat numbers the layout of a data directory and of all that is in it.
 // It must rise with any change that an older Perch would misread.
-const DataFormat = 3
+const dataFormat = 3
 
 const labelFile = "label.json"
 
@@ -32,7 +32,7 @@ func (l label) encode() []byte {
 // that was left by another node, perhaps of another epoch, is not merely old.
 func (d *Dir) Claim(dataDir string) error {
 	key := sha256.Sum256(d.Certificate().Leaf.RawSubjectPublicKeyInfo)
-	want, path := label{DataFormat, d.Name, fmt.Sprintf("%x", key[:8])}, filepath.Join(dataDir, labelFile)
+	want, path := label{dataFormat, d.Name, fmt.Sprintf("%x", key[:8])}, filepath.Join(dataDir, labelFile)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
 		text = want.encode()
@@ -44,14 +44,14 @@ func (d *Dir) Claim(dataDir string) error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("cannot use the data directory (%w): name another with --data-dir", err)
-	case json.Unmarshal(text, &found) != nil || found.Format == 0 || found.Format == DataFormat && !bytes.Equal(text, found.encode()):
+	case json.Unmarshal(text, &found) != nil || found.Format == 0 || found.Format == dataFormat && !bytes.Equal(text, found.encode()):
 		return fmt.Errorf("%s is damaged: it cannot be read. Nothing was changed. Check the disk, move the data directory aside, "+
 			"and let the other nodes refill an empty one. If no other control server has the data, see 'perch restore --help'", path)
-	case found.Format > DataFormat:
-		return fmt.Errorf("%s is in format %d, and this Perch reads only %d. Nothing was changed: run the newer Perch that wrote it", dataDir, found.Format, DataFormat)
-	case found.Format < DataFormat:
+	case found.Format > dataFormat:
+		return fmt.Errorf("%s is in format %d, and this Perch reads only %d. Nothing was changed: run the newer Perch that wrote it", dataDir, found.Format, dataFormat)
+	case found.Format < dataFormat:
 		return fmt.Errorf("%s is in format %d, and this Perch reads only %d. Nothing was changed: run the Perch that wrote it, "+
-			"or move it aside and let the other nodes refill an empty one", dataDir, found.Format, DataFormat)
+			"or move it aside and let the other nodes refill an empty one", dataDir, found.Format, dataFormat)
 	case found != want:
 		return fmt.Errorf("%s holds the data of %s with key %s, says its %s, and this is %s with key %s. Nothing was changed: move it aside, or name another --data-dir",
 			dataDir, found.Node, found.Key, labelFile, want.Node, want.Key)

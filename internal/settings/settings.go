@@ -13,15 +13,15 @@ import (
 	"strings"
 )
 
-// Prefix begins the name of every variable.
-const Prefix = "PERCH_"
+// prefix begins the name of every variable.
+const prefix = "PERCH_"
 
 // Help is the last line of every command's help.
 const Help = "Every flag can also be set in the environment, as PERCH_NODE_DIR sets --node-dir. A flag wins."
 
 // Variable returns the name of the variable that stands for a flag.
 func Variable(flag string) string {
-	return Prefix + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
+	return prefix + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
 }
 
 // FromEnvironment sets a flag from its variable, and reports whether there was

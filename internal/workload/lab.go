@@ -14,3 +14,8 @@ func OnLab(l *lab.Lab) func(context.Context, Step) (Step, error) {
 		return s, err
 	}
 }
+
+// FleetOf counts a lab's nodes.
+func FleetOf(l *lab.Lab) Fleet {
+	return Fleet{Hosts: len(l.Hosts()), Controls: len(l.Controls()), Reflectors: len(l.Reflectors())}
+}

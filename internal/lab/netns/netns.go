@@ -18,8 +18,8 @@ import (
 // A Namespace is an open network namespace. Closing the file lets go of it.
 type Namespace struct{ *os.File }
 
-// Current returns the namespace of the calling thread.
-func Current() (*Namespace, error) {
+// current returns the namespace of the calling thread.
+func current() (*Namespace, error) {
 	file, err := os.Open("/proc/thread-self/ns/net")
 	if err != nil {
 		return nil, err
@@ -31,7 +31,7 @@ func Current() (*Namespace, error) {
 func New() (n *Namespace, err error) {
 	err = visit(
 		func() error { return os.NewSyscallError("unshare", unix.Unshare(unix.CLONE_NEWNET)) },
-		func() (err error) { n, err = Current(); return err })
+		func() (err error) { n, err = current(); return err })
 	return n, err
 }
 
@@ -48,7 +48,7 @@ func (n *Namespace) enter() error {
 func visit(leave, f func() error) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	home, err := Current()
+	home, err := current()
 	if err != nil {
 		return err
 	}
