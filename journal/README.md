@@ -51,7 +51,7 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | Checking | |
 |---|---|
 | [checker-design.md](checker-design.md) | A checker that knows only the outside |
-| [newcomer.md](newcomer.md) | The guide by hand, with every mistake: a stranded host, and advice that misled |
+| [newcomer.md](newcomer.md) | What newcomers stumbled on: in the guide a stranded host and advice that misled, in the code its names and its largest package |
 | [checker-corrections.md](checker-corrections.md) | Every change to a check that had failed, and its review |
 | [planted-bugs.md](planted-bugs.md) | The checks can fail |
 | [routing-review.md](routing-review.md) | Six bugs that a fresh reading found |

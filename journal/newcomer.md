@@ -1,4 +1,6 @@
-# The guide by hand, with every mistake
+# What newcomers stumbled on
+
+## The guide by hand, with every mistake
 
 Someone who had read no code followed [the operator's guide](../docs/operations.md) on loopback addresses, with a directory and a
 home for each machine. They typed the wrong order, role, directory, user and token, interrupted commands, and killed, froze and
@@ -24,3 +26,25 @@ Left as they are:
   that is up does have the change, but the VM cannot be reached. `perch status` and `perch trace` say so.
 - With control-1 dead, a slip of the finger removes the healthy control-2 with no question, if a majority is left.
 - `perch token list` shows an invitation that has been used, until it expires.
+
+## The code, read for the first time
+
+One move was followed from the request to a packet. The way is the ten steps of [the architecture](../docs/architecture.md#one-move), but that table
+named whole packages for its first steps, and sent the reader to the receiving end of the third. It now names files.
+
+**`internal/control` had 4,138 lines,** and admission's state could be reached from all of them: two methods of the server took its seats and
+undid its counts. `control/admission` is now a package, with one way through it, `Admit` and then `Commit`, and so is `control/series`. The endpoints for health, trace and
+joining were left: each needs the machine, the fleet and the roster, so a package for them would be an interface as wide as the server.
+
+**Words had two meanings, or none.** A `link` was a reflector's session and also an unrelated package; `pace` a tenant's and the fleet's; `NoRoute` a dropped packet and a change
+that needs no route; an `epoch` the store's and a stretch of the judge's schedule. One of each was renamed. Others, such as *stray*, *lobby* and *notary*, were in no document. They are good
+names once known, so they got [a glossary](../docs/architecture.md#more-words).
+
+**The layering test banned four imports,** and would have passed `time.Now` or `go` in a rule, either of which stops a seed from replaying. It now reads the
+source, and allows only listed packages and names. Nothing broke that. Nor was any link broken, or any function dead (`deadcode -test ./...`).
+
+Left doubled, on purpose:
+
+- The coders of `wire` and `intent`, since bytes on disks must outlive a protocol.
+- The models of faults in `bench` and `check/judge`, which would otherwise share their mistakes.
+- `control`'s `signal` and `doubts` resemble `store`'s `monitor` and `shared`. They differ in who holds the lock and in the rest between runs, and are too short for a package.
