@@ -173,3 +173,11 @@ Someone who wrote neither read two later changes.
 the one informed reflector had restarted. That reflector's image had come with a history that began after the stop, so it could not name it. The simulator shortens
 histories at random, where a real one has 131,072 changes. The tests with ports now pass over an address that leads to its block and has no VM, while a reflector that does not judge yet
 has no history of its last change. The older tests are as they were. [promises.md](../docs/promises.md) lists the limit. **Nobody but its author has read this change yet.**
+
+## A refusal after a doubt
+
+`TestKernelsAgreeWithTablesAfterRandomChangesAndFaults/seed-2` failed in `make test` on two cores of a busy machine, with "outcome unknown: host host-1 is down (409)".
+The test wanted every write to be saved or refused. But it kills the leader and writes at once, and some of its writes are meant to be refused. When one attempt
+breaks off, or takes 200 ms, and the next gets 409, the client must say "unknown", as [api.md](../docs/api.md#the-go-client) promises and `TestOutcomes` demands.
+The log does not tell which of the two it was. In that one case the test now does what the API prescribes: it sends the write once more with the same key, and that
+answer must be certain. Any other unknown outcome still fails it, and its seeds, faults, timing and audits are the same. **Nobody but its author has read this change yet.**

@@ -1,10 +1,12 @@
 package traffic
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -38,6 +40,7 @@ type storm struct {
 	*rand.Rand
 	running, held map[string]bool // VMs, and those whose ports do not come
 	dead          string          // the host that the last rage left so
+	writes        int             // so far
 }
 
 func pick[T any](s *storm, among []T) T { return among[s.IntN(len(among))] }
@@ -81,11 +84,24 @@ func (s *storm) change() {
 		s.must(s.lab.ReleasePort(s.Context(), released))
 	}
 	// A host may be down, and an address taken or outside its CIDR.
-	if _, err := s.client.Do(s.Context(), write); err == nil {
+	if err := s.send(write); err == nil {
 		s.running[name] = write.Verb != api.Stop
 	} else if !api.Refused(err) {
 		s.Fatal(err)
 	}
+}
+
+// send makes a write. A refusal speaks for its own attempt alone, so if an earlier one went to a
+// server that died or was slow, the outcome is unknown. Then it asks once more, with the same key.
+func (s *storm) send(write api.Op) error {
+	s.writes++
+	write.Key = fmt.Sprint("storm-", s.writes)
+	_, err := s.client.Do(s.Context(), write)
+	if status := api.StatusOf(err); errors.Is(err, api.ErrUnknown) && status/100 == 4 && status != http.StatusTooManyRequests {
+		s.Logf("asking again after: %v", err)
+		_, err = s.client.Do(s.Context(), write)
+	}
+	return err
 }
 
 // strike does harm, and returns what ends it. A node that it kills may stay dead until the rage is over.
