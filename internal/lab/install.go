@@ -183,8 +183,6 @@ func (l *Lab) install(p *Plan, placements []*Placement, bin string) error {
 			}
 			if placed.Role == Control {
 				files[pki.AuthorityKeyFile] = p.AuthorityKey
-			}
-			if placed.Role == Control {
 				files[node.FirstTokenFile] = api.HashSecret(p.Token)
 			}
 			if placed.Role == Host {

@@ -169,7 +169,7 @@ func (p *Plan) Shares() []Share {
 	return shares
 }
 
-// members returns the nodes of a role as the daemons' flags take them.
+// roster returns the plan's control servers and reflectors, as the cluster's first roster.
 func (p *Plan) roster() roster.Roster {
 	r := roster.Roster{Version: 1}
 	for _, n := range p.Nodes {
