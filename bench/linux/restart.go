@@ -4,21 +4,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/lab"
+	"github.com/kestrel-mobile/perch/internal/traffic"
 	"github.com/kestrel-mobile/perch/internal/workload"
 )
 
-// longestAbsence leaves the lab time to start the agent within the 2 s that must lose nothing.
-const longestAbsence = 1950 * time.Millisecond
+// longestAbsence is the longest that must lose no packet.
+const longestAbsence = 2 * time.Second
 
 // restarts ends with one after the kernel was emptied, as by a reboot.
 func (f *fleet) restarts(ctx context.Context) error {
 	const times = 7
 	return f.underLoad(ctx, times*6*time.Second, func(time.Time) error {
+		pid := f.Node(subject).PID
 		for i := range times {
-			if err := f.restart(ctx, workload.HostName(2+i), i == times-1); err != nil {
+			if err := f.restart(ctx, &pid, workload.HostName(2+i), i == times-1); err != nil {
 				return err
 			}
 			time.Sleep(time.Duration(i) * 70 * time.Millisecond) // out of step with the keepalives
@@ -28,19 +30,23 @@ func (f *fleet) restarts(ctx context.Context) error {
 }
 
 // restart moves a VM to a host while the agent is away, and times the agent until its kernel has that.
-func (f *fleet) restart(ctx context.Context, host string, empty bool) error {
+func (f *fleet) restart(ctx context.Context, pid *int, host string, empty bool) error {
+	next, err := traffic.NewSuccessor(ctx, f.Lab, f.Node(subject))
+	if err != nil {
+		return err
+	}
 	withdrawn := f.watchWithdrawal(ctx)
 	killed, kernel := time.Now(), "full"
-	_, err := f.Apply(ctx, lab.Fault{Op: lab.Kill, Nodes: []string{subject}})
-	if err == nil && empty {
+	if err = syscall.Kill(*pid, syscall.SIGKILL); err == nil && empty {
 		kernel = "empty"
+		time.Sleep(100 * time.Millisecond) // for it to let go of its ports
 		_, err = f.run(ctx, subject, "%s/perch-host --remove", *bin)
 	}
 	change, errMove := f.api.Move(ctx, f.anchor.Tenant, "mover", host)
 	time.Sleep(longestAbsence - time.Since(killed))
 	began := time.Now()
-	_, errStart := f.Apply(ctx, lab.Fault{Op: lab.Restart, Nodes: []string{subject}})
-	if err := errors.Join(err, errMove, errStart); err != nil {
+	*pid = next.Start()
+	if err := errors.Join(err, errMove); err != nil {
 		return err
 	}
 	current, err := f.awaitRoute(ctx, f.anchor, change.VM, host)

@@ -92,10 +92,16 @@ func (w *world) pingers(pairs [][2]api.VM) (pingers []*Pinger) {
 func TestABriefAbsenceLosesNothingAndRewritesNothing(t *testing.T) {
 	w := newWorld(t, 3)
 	pingers, m := w.pingers(w.busyHost()), w.monitor("host-2")
+	pid := w.lab.Node("host-2").PID
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM} {
-		w.must(syscall.Kill(w.lab.Node("host-2").PID, signal))
-		time.Sleep(briefly - 100*time.Millisecond) // which leaves the lab time to start it
-		w.restart("host-2")
+		next, err := NewSuccessor(t.Context(), w.lab, w.lab.Node("host-2"))
+		w.must(err)
+		time.Sleep(time.Second)
+		ended := time.Now()
+		w.must(syscall.Kill(pid, signal))
+		time.Sleep(briefly - time.Since(ended))
+		pid = next.Start()
+		t.Logf("%v at %s, and started %v later", signal, ended.Format(time.StampMilli), time.Since(ended))
 		time.Sleep(2 * convergence)
 		if changes := m.changes(); len(changes) > 0 {
 			t.Errorf("after it was %v, the agent changed:\n%s", signal, strings.Join(changes, ""))

@@ -88,9 +88,9 @@ func needLinux(t *testing.T) {
 
 func (w *world) end() {
 	if w.Failed() {
-		for _, host := range w.lab.Hosts() {
-			text, _ := os.ReadFile(w.lab.LogFile(host))
-			w.Logf("the end of %s's log:\n%s", host.Name, text[max(0, len(text)-2000):])
+		for _, node := range append(w.lab.Hosts(), w.lab.Reflectors()...) {
+			text, _ := os.ReadFile(w.lab.LogFile(node))
+			w.Logf("the end of %s's log:\n%s", node.Name, text[max(0, len(text)-2000):])
 		}
 	}
 	w.must(w.lab.Down())
