@@ -159,13 +159,10 @@ func (w *world) stop(vm api.VM) { w.Helper(); w.converge(op(api.Stop, Name(vm), 
 
 func (w *world) place(op api.Op) api.VM {
 	w.Helper()
-	vm := w.save(op)
-	w.must(w.lab.AwaitPort(w.Context(), vm))
-	w.within(convergence, fmt.Sprintf("%s wired %s", vm.Host, Name(vm)), func() bool { return w.fate(vm, vm.Address) == "port "+vm.Port })
-	w.within(convergence, "every host had "+Name(vm), func() bool {
-		status, err := w.client.Status(w.Context())
-		return err == nil && status.ConvergedSeq >= vm.Seq
-	})
+	vm := w.converge(op).VM.VM
+	if fate := w.fate(vm, vm.Address); fate != "port "+vm.Port {
+		w.Fatalf("%+v has converged, and its host's route for it is %q", op, fate)
+	}
 	return vm
 }
 
