@@ -40,7 +40,8 @@ are back. Either would cut traffic that the kernel had carried all along.
 - To leave the kernel alone until a complete verdict would hold up markers and moves for seconds, or for good. A third state for
   routes to hosts in doubt would need its own way to end. But the kernel *is* the old belief: it has routes only to hosts that were up. So
   the agent starts from that (`Belief.Assume`), and the usual rules end it.
-- An owed route is kept if, at the first plan, the kernel already sends that address to that very host. It is kept for that seq only.
+- An owed route is kept if, at the first plan, the kernel already sends that address to that very host. It is kept for that seq only,
+  and [for 5 s at most](real-packets.md).
 
 One thing is not carried over: a hole in a block, for a VM that stopped on a host that no reflector hears. Reflectors name those
 with their verdicts, before they greet a host. So one is lost only if the new agent gets ready by reflectors none of which is sound.

@@ -17,6 +17,9 @@ const (
 	Linger = 30 * time.Second
 	// Retry is how long a port that could not be wired is left alone.
 	Retry = time.Second
+	// Trust is how long a new agent keeps an owed route that its kernel has. By then
+	// that route's host has announced it again, is down, or has no port for the VM.
+	Trust = 5 * time.Second
 )
 
 // Mirror is what a kernel has, once it has done all the steps that were
@@ -38,7 +41,8 @@ type Mirror struct {
 
 	// inherited holds owed routes that an earlier agent had seen announced, by
 	// their seq. A reflector that has just restarted calls them all owed.
-	inherited map[route.Key]route.Seq
+	inherited  map[route.Key]route.Seq
+	trustUntil time.Duration // inherited is empty from then on
 }
 
 // A tenant is one that the kernel has anything of.

@@ -92,6 +92,17 @@ func TestARestartKeepsWhatIsOwedOnlyToTheSameHost(t *testing.T) {
 	w.expect(t, "set exception 10.0.0.3/32 of tenant 1 to drop")
 }
 
+func TestAnOwedRouteIsNotKeptForEver(t *testing.T) {
+	w := running()
+	w.set(there, route.Announced, 3)
+	w.expect(t, "set exception 10.0.0.3/32 of tenant 1 via 192.0.0.3")
+	w.set(there, route.Owed, 3) // placed there anew while the agent was away, and its port never comes
+	w.restart()
+	w.expect(t)
+	w.now += Trust
+	w.expect(t, "set exception 10.0.0.3/32 of tenant 1 to drop")
+}
+
 func TestAKernelShowsWhoWasUp(t *testing.T) {
 	w := running()
 	w.table.SetUp(route.HostSet{0b110110})

@@ -62,6 +62,8 @@ func (m *Mirror) Plan(now time.Duration) []Step {
 	}
 	if !m.planned {
 		p.inherit()
+	} else if now >= m.trustUntil {
+		p.disinherit()
 	}
 	for id := range p.whole {
 		p.compareAll(m.tenants[id])

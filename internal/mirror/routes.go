@@ -59,6 +59,7 @@ func (p *plan) compareException(k route.Key) {
 // already. To keep them uncovers nothing, and to drop them would cut traffic
 // that flowed all the while that the agent was away.
 func (p *plan) inherit() {
+	p.trustUntil = p.now + Trust
 	for k := range p.table.Mentions() {
 		t := p.tenants[k.Tenant()]
 		if t == nil {
@@ -73,6 +74,14 @@ func (p *plan) inherit() {
 				p.inherited[k] = r.Seq
 			}
 		}
+	}
+}
+
+// disinherit has those that are still owed drop, as they do in the table.
+func (p *plan) disinherit() {
+	for k := range p.inherited {
+		delete(p.inherited, k)
+		p.compareException(k)
 	}
 }
 

@@ -154,3 +154,20 @@ func TestAnAgentCatchesUpAndThenCorrectsOnlyTheDifference(t *testing.T) {
 		t.Errorf("only %s and %s had changed, and the agent did this:\n%s", moved.Address, stopped.Address, strings.Join(changes, ""))
 	}
 }
+
+// A new agent cannot tell this from a route that a restarted reflector calls owed, and so keeps it at first.
+func TestARouteThatBecameOwedWhileTheAgentWasAwayDrops(t *testing.T) {
+	w := newWorld(t, 3)
+	client, server := w.start("blue/client", "host-1"), w.startAt("blue/server", "host-2", "10.0.200.1")
+	w.fault(lab.Kill, "host-1")
+	w.must(w.lab.HoldPort(t.Context(), Name(server)))
+	w.save(op(api.Move, Name(server), "host-3"))
+	time.Sleep(time.Second) // for the port to leave
+	w.save(op(api.Move, Name(server), "host-2"))
+	time.Sleep(time.Second)
+	if w.fate(client, server.Address) == Drop {
+		t.Fatal("the kernel lost the route with no agent")
+	}
+	w.fault(lab.Restart, "host-1")
+	w.within(startUp, "host-1 dropped the route", func() bool { return w.fate(client, server.Address) == Drop })
+}

@@ -39,7 +39,7 @@ type Echo struct {
 }
 
 // A Pinger sends ICMP echoes from a VM at a steady pace. ping(8) cannot stand
-// in for it: once a reply is missing, that sends only every 10 ms.
+// in for it, since that sets its own pace when replies are missing.
 type Pinger struct {
 	conn     net.PacketConn
 	tag      string
