@@ -54,6 +54,7 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [newcomer.md](newcomer.md) | What newcomers stumbled on: in the guide a stranded host and advice that misled, in the code its names and its largest package |
 | [checker-corrections.md](checker-corrections.md) | Every change to a check that had failed, and its review |
 | [planted-bugs.md](planted-bugs.md) | The checks can fail |
+| [real-packets.md](real-packets.md) | The Linux data plane from outside: three findings, and four tests that were wrong |
 | [routing-review.md](routing-review.md) | Six bugs that a fresh reading found |
 | [operations-review.md](operations-review.md) | Seven more, in overrides, restores, disks and answers; and what is still in doubt |
 | [stopped-vms.md](stopped-vms.md) | Three ways to reach a stopped VM, and how they were closed |
