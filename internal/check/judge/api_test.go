@@ -154,6 +154,7 @@ func TestAvailable(t *testing.T) {
 		{"unless every server is there", "available", refused(9, faults{1: "kill reflectors", 2: "restart control-1 control-2"})},
 		{"if all have restarted they need one", "", refused(9, faults{1: "kill reflectors", 2: "restart controls"})},
 		{"and no more, even an empty one", "available", refused(9, faults{1: "kill reflectors", 2: "restart controls", 3: "restart reflector-1 empty"})},
+		{"which only a majority need reach", "available", refused(9, faults{1: "kill controls", 1.5: "cut control-3 from reflectors", 2: "restart reflector-1 empty", 3: "restart controls"})},
 		{"one of two is back", "available", refused(5.2, faults{1: "kill control-2 control-3", 2: "restart control-2"})},
 		{"but a reflector is away", "", refused(30, faults{1: "kill control-2 control-3 reflector-1", 2: "restart control-2"})},
 		{"but with an old disk", "", refused(30, faults{1: "kill control-2 control-3", 2: "restart control-2 old"})},

@@ -81,13 +81,17 @@ func (s *schedule) serving(t record.Time, servers []recovery) (serving group) {
 			continue
 		}
 		witnesses := group(1<<s.Reflectors - 1) // in touch with all of m, all the time
+		inReach := witnesses                    // likewise, with most of the servers
 		together := s.surely(from, until, func(st *state) bool {
 			witnesses &= groupOf(s.Reflectors, func(r int) bool { return st.linkedToAll(s.reflector(r), m) })
+			inReach &= groupOf(s.Reflectors, func(r int) bool {
+				return 2*groupOf(s.Controls, func(c int) bool { return st.linked(s.reflector(r), node(c)) }).size() > s.Controls
+			})
 			return m&st.diskFull == 0 && m == m&groupOf(s.Controls, func(c int) bool { return st.linkedToAll(node(c), m) })
 		})
 		// All the servers together need no witness, unless all have restarted: a
 		// restore may have replaced them. A single one has nobody to compare its disk with.
-		if together && (m == all && s.Controls > 1 && (witnesses != 0 || restarted != all) || (witnesses&vouching).size() == s.Reflectors || witnesses != 0 && m&restarted == 0) {
+		if together && (m == all && s.Controls > 1 && (inReach != 0 || restarted != all) || (witnesses&vouching).size() == s.Reflectors || witnesses != 0 && m&restarted == 0) {
 			serving |= m &^ lostData
 		}
 	}
