@@ -2,7 +2,6 @@ package sim
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/route"
@@ -129,17 +128,10 @@ func (w *world) eachArrival(yield func(*arrival) bool) {
 	}
 }
 
-// undue reports whether nothing is promised of an address yet: its port has not
-// been there for 3 s, or it stopped before all the history of a reflector that has
-// just started. The second is a known limit, which takes 131,072 changes outside here.
+// undue reports whether an address is owed no delivery, since its port has not been there for 3 s.
 func (w *world) undue(address *address) bool {
-	if a := w.arrivals[address.key]; a != nil {
-		return a.since == 0 || w.now-a.since < convergeWithin
-	}
-	stopped := address.history[len(address.history)-1]
-	return w.arrivals != nil && stopped.byBlock && slices.ContainsFunc(w.reflectors, func(r *reflector) bool {
-		return r.running && !r.relay.Status().Judging && stopped.seq <= r.historyAfter
-	})
+	a := w.arrivals[address.key]
+	return a != nil && (a.since == 0 || w.now-a.since < convergeWithin)
 }
 
 // checkAnnounced runs as a host sends an announcement.
