@@ -172,7 +172,7 @@ Someone who wrote neither read two later changes.
 `TestPortsAppearWhileFaultsLast` was new, and failed at seed 10899: a VM that had stopped at home, on a host that heard only reflectors with an old intent, got packets 3 s after
 the one informed reflector had restarted. That reflector's image had come with a history that began after the stop, so it could not name it. The simulator shortens
 histories at random, where a real one has 131,072 changes. The tests with ports now pass over an address that leads to its block and has no VM, while a reflector that does not judge yet
-has no history of its last change. The older tests are as they were. [promises.md](../docs/promises.md) lists the limit. **Nobody but its author has read this change yet.**
+has no history of its last change. The older tests are as they were. [promises.md](../docs/promises.md) lists the limit. [The fourth reading](#a-fourth-reading) judges that.
 
 ## A refusal after a doubt
 
@@ -180,4 +180,42 @@ has no history of its last change. The older tests are as they were. [promises.m
 The test wanted every write to be saved or refused. But it kills the leader and writes at once, and some of its writes are meant to be refused. When one attempt
 breaks off, or takes 200 ms, and the next gets 409, the client must say "unknown", as [api.md](../docs/api.md#the-go-client) promises and `TestOutcomes` demands.
 The log does not tell which of the two it was. In that one case the test now does what the API prescribes: it sends the write once more with the same key, and that
-answer must be certain. Any other unknown outcome still fails it, and its seeds, faults, timing and audits are the same. **Nobody but its author has read this change yet.**
+answer must be certain. Any other unknown outcome still fails it, and its seeds, faults, timing and audits are the same.
+
+## A fourth reading
+
+Of all that changed in tests and checks from `a2307b3` to `80164d9`, and of the refusal above, by someone who wrote none of it.
+
+| Change | As strict? | Done |
+|---|---|---|
+| A stop before the history (`119e5f6`) | **No. It hides a wrong answer** | Narrowed. **The fault is still open**: see below |
+| Servers that have all restarted need a reflector (`d0f4f41`) | As the promise, nearly: that never owes a write with no reflector. But the judge wanted one that *every* server reaches, where a majority will do | Tightened, with a case that the judge before `d0f4f41` also passes |
+| The store's random tests (`e62360c`) | Yes. Each seed runs as before, with old disks that leave no trace, and once more with copies | |
+| The store's `settle` waits until a restarted witness is refilled | Yes. It asks more, and the store's tests also pass with the old wait | |
+| `TestADetourPassesASilentPath` | Yes. It asserts the same, and its relay now answers pings as a real one does | |
+| The lab's ports [come with the gateway's MAC](lab-ports.md) | Yes, since `TestATapIsWired` fails if the agent leaves a MAC alone. `TestPingAndDownload` no longer does | |
+| The hypervisor's socket, and the name of a veth's end | Yes. Both mend the lab, and no check or limit changed | |
+| The guard's models with copies send no server its own removal | Yes. The store does not (`gate.follower`), and the older models still do | |
+| A tenant's view is compared without its ports and MACs | Yes. They spell a seq, which was left out already | |
+| `TestDeadlinesHoldWhileFaultsKeepComing` keeps whole histories | It is new, and no other test does. With short ones, 3 of 2,000 seeds deliver after a stop (816, 890, 956). Each stop is under 8 s old, so that would take over 50 times the peak rate | |
+| A refusal after a doubt | Yes. The API allows that unknown outcome, and the audit reads the real state, not the test's notes | |
+
+**The stop before the history is a breach of `converged`.** A short history stands for a real state: a host cut off for over 131,072 changes, some 7 minutes
+of peak (calculated). It still runs a stopped VM, and a reflector with an old intent calls it up. The informed reflector restarts, and until that one judges again, connected
+hosts deliver to the VM. Seed 10899 passes with whole histories, so a "realistic" simulator would hide this too.
+
+The exemption covered every host and every outcome, even after a heal, so long as any reflector was not judging. `forgotten` now passes over only a delivery at home, to a
+host that is cut off, from one whose informed reflectors all lack the stop and do not judge yet. It should go once Perch is fixed. One way was tried: a host remembers whom only an
+uninformed reflector has brought back, and drops them when an informed one speaks. With that and no exemption, seed 10899 and `go test ./internal/sim -seeds 150` pass.
+It does not help a host that never held the other down.
+
+**The tests with real packets can fail.** Besides the planted bugs, these were tried on `internal/traffic`:
+
+| Taken out of the agent | Fails |
+|---|---|
+| The rule that a packet is relayed at most once | `TestStaleRoutesMakeNoLoop` |
+| Both checks of a VM's source address | `TestSpoofedPacketsGoNowhere` |
+| Only the filter's check | None of the three tests of a hostile VM, since the routing rule still holds |
+| The tenant's id in the tunnel's rule | `TestTenantsWithTheSameAddressesReachOnlyTheirOwn` |
+| Setting a port's MAC | `TestATapIsWired` |
+| Listening for drift | `TestDriftIsRepaired` |

@@ -69,7 +69,7 @@ The random fault tests now run each seed twice: with copies, and with old disks 
 - **A worse bug lay next to it.** A founder that had strayed and was then restarted rejoined with its own entries, whose terms and indexes matched the cluster's, and answered
   reads from them for good. A line in the docs had asked the operator to prevent that. It now drops a log that ends where it was alone.
 - Servers that have all restarted now need one reflector to answer, and a reflector refuses those that a restore replaced. The judge had owed writes to three restarted servers with no reflector,
-  which is more than `available` says, and is exactly the second cluster. Its rule and one of its cases were changed, and two cases added. **That change has had no second reader.**
+  which is more than `available` says, and is exactly the second cluster. Its rule and one of its cases were changed, and two cases added. [A second reader](checker-corrections.md#a-fourth-reading) tightened it a little.
 - Old servers that never stopped, and reach neither the restore nor any reflector, still confirm writes. To stop them, every write would need a reflector.
 - A restore now revokes invitations, names the tokens that are good again, and takes `--revoke-tokens` and `--hosts-since`. Host ids are still a margin and the
   operator's word, not a proof: that would need each registration to name its certificate.

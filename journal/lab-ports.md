@@ -45,7 +45,7 @@ Of quick moves from A to B to C, the port may skip B. Each VM has a goroutine th
 With real agents, a move took about 40 ms to converge, and the agent's debug log put 19 to 29 ms of that in wiring the port. We guessed nftables; it was
 the one request that sets the gateway's MAC. Twenty of those through `ip -batch` take 0.613 s on a macvlan that is up, 0.005 s on a tap and 0.004 s on a veth.
 That is a cost of the lab and not of a real port, so the lab's ports now come with that MAC: wiring then took 0.4 to 2.9 ms, and a move 13 to 21 ms.
-The price is that the lab no longer shows that the agent changes a MAC. The tests of `internal/kernel` do.
+The price is that these ports no longer show that the agent changes a MAC. `TestATapIsWired` and the tests of `internal/kernel` do.
 
 ## Two bugs of the lab
 
