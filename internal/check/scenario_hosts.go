@@ -28,6 +28,8 @@ var hostScenarios = []Scenario{
 	{Name: "shrinking-island", About: "an island with two reflectors and a control server loses them one by one", Exercises: also(judge.Static, judge.CaughtUp),
 		script: shrinkingIsland, unmixed: true},
 	{Name: "host-stops-reading", About: "one host stops reading its sockets, one hears nothing, one is not heard", Exercises: also(judge.CaughtUp), script: stopsReading},
+	{Name: "fleet-returns", About: "all hosts lose all reflectors, one dies, and the rest return at once", Exercises: also(judge.Static, judge.CaughtUp, judge.Withdrawn), script: fleetReturns},
+	{Name: "third-parted", About: "a third of the hosts, a control server and a reflector are parted from the rest", Exercises: also(judge.Static, judge.CaughtUp), script: thirdParted},
 }
 
 func crash(howMany func(hosts int) int) func(*stage) {
@@ -239,4 +241,33 @@ func stopsReading(s *stage) {
 	s.resume(h[0])
 	s.heal()
 	s.wait(6)
+}
+
+// fleetReturns has every host return at once. Those that are back first must keep
+// their routes to the rest, and still lose those to one that died meanwhile.
+func fleetReturns(s *stage) {
+	s.wait(2)
+	dead := s.hosts(1)
+	s.cut(allHosts, allReflectors)
+	s.kill(dead...)
+	s.wait(11)
+	s.heal()
+	s.wait(6)
+	s.restart(dead...)
+	s.wait(4)
+}
+
+// thirdParted leaves a third of the fleet with a reflector that is not sound.
+// The others have just dialled one of theirs anew when it all comes together.
+func thirdParted(s *stage) {
+	s.wait(2)
+	reflector, others := s.reflectors()
+	s.isolate(append(s.hosts(s.fleet.Hosts/3), s.controls()[1], reflector)...)
+	s.wait(2.5)
+	s.pause(others[0])
+	s.wait(2.3)
+	s.resume(others[0])
+	s.wait(1.7)
+	s.heal()
+	s.wait(8)
 }
