@@ -24,7 +24,7 @@ const (
 	// Hold is how long a host stays up after it was last heard.
 	Hold = 6 * Keepalive
 	// Patience is how long a host that had no sound reflector waits for the others to
-	// return before it believes them down: the cut may have hit them all.
+	// return before it believes them down: the cut may have hit them all. A Crowd gets longer.
 	Patience = 3 * Keepalive
 	// catchingUp is how long an agent that has just started may take to get ready.
 	catchingUp = 4 * Keepalive
@@ -55,6 +55,7 @@ type Judge struct {
 
 	upUntil []time.Duration // by host
 	spared  route.HostSet   // those that Spare has given more time since they were last heard
+	crowds  []*Crowd        // that are on their way back
 	peers   map[uint32]testimony
 	sound   bool
 	since   time.Duration // when it last began to listen

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/liveness"
 	"github.com/kestrel-mobile/perch/internal/rib"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
@@ -34,11 +35,12 @@ type hostSession struct {
 	excuses     excuseCopy
 	expires     uint64 // its certificate, by its own word
 	keepaliveAt time.Duration
-	nudgeAt     time.Duration // when the host's patience has ended, and a keepalive lets it act on that; then never
-	barrier     uint64        // the first of the relay's barriers that would answer the host's; zero if it asked for none
-	verdicts    uint64        // the count of those that it was last sent
-	holes       uint64        // likewise, the version of the holes
-	inLine      bool          // for room to send it a large update
+	nudgeAt     time.Duration   // when the host's patience has ended, and a keepalive lets it act on that; then never
+	crowd       *liveness.Crowd // that it came back with; may be nil
+	barrier     uint64          // the first of the relay's barriers that would answer the host's; zero if it asked for none
+	verdicts    uint64          // the count of those that it was last sent
+	holes       uint64          // likewise, the version of the holes
+	inLine      bool            // for room to send it a large update
 
 	unsent     []wire.Assignment
 	assigned   route.Seq // the host has, or has been sent, its list as far as this

@@ -77,6 +77,7 @@ func (r *Relay) admit(h *hostSession) {
 	}
 	delete(r.lobby, h.id)
 	r.hosts[h.id], h.admitted, h.nudgeAt = h, true, r.now+liveness.Patience+beat
+	h.crowd = r.judge.Return(h.id, r.now)
 	if h.progress != (wire.Progress{}) {
 		r.noteProgress(h.id, false)
 	}

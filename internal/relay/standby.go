@@ -61,7 +61,11 @@ func nextKeepalive(id route.HostID, now time.Duration) time.Duration {
 }
 
 func (h *hostSession) keepalive(r *Relay) {
-	if h.keepaliveAt = nextKeepalive(h.id, r.now); r.now >= h.nudgeAt {
+	h.keepaliveAt = nextKeepalive(h.id, r.now)
+	awaited := h.crowd.AwaitedUntil()
+	if r.now < awaited {
+		h.nudgeAt = awaited
+	} else if r.now >= h.nudgeAt {
 		h.nudgeAt = never
 	}
 	h.sendVerdicts(r)
@@ -75,6 +79,7 @@ func (h *hostSession) keepalive(r *Relay) {
 		Current: r.current(),
 		Holes:   h.newHoles(r),
 		Checked: r.holes.checked,
+		Wait:    r.now < awaited,
 	})
 }
 

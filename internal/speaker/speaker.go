@@ -144,6 +144,7 @@ func (s *Speaker) Receive(id uint32, m wire.Message, now time.Duration) error {
 			s.confirm(from)
 		}
 	case *wire.Keepalive:
+		s.waitForCrowd(from.latest.Wait, m.Wait, now)
 		from.latest, from.reached = *m, max(from.reached, m.Cursor)
 		s.takeHoles(reflector, m)
 		s.floorFromAll()
@@ -209,6 +210,16 @@ func (s *Speaker) takeHoles(reflector int, m *wire.Keepalive) {
 	}
 	if v := s.verdicts[reflector]; v != nil {
 		s.table.TakeHoles(from.holes, m.Checked, v.Up)
+	}
+}
+
+// waitForCrowd has a host that is back from a cut stay patient for just as long as
+// a reflector asks. That saw the first of the crowd return, so it knows when the cut healed.
+func (s *Speaker) waitForCrowd(asked, asks bool, now time.Duration) {
+	if asks && now < s.patientUntil {
+		s.patientUntil = now + liveness.Patience
+	} else if asked && !asks {
+		s.patientUntil = 0
 	}
 }
 

@@ -32,6 +32,8 @@ type Keepalive struct {
 	// To a host:
 	Holes   *Holes    // nil if they are as before; a session begins with none
 	Checked route.Seq // they lack none up to this seq, and have none beyond it
+	// Wait says that many hosts were cut off with this one, and may still be on their way back.
+	Wait bool
 }
 
 // Holes lists, by seq, the addresses that have no VM although their blocks' hosts
@@ -93,6 +95,7 @@ func (m *Keepalive) fields(c *coder) {
 		list(c, &h.Addresses, (*coder).placement)
 	})
 	c.seq(&m.Checked)
+	c.bool(&m.Wait)
 }
 
 func (*Notification) kind() kind        { return kindNotification }

@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// newCrowdedWorld has enough hosts for a crowd, and all have found each other.
+func newCrowdedWorld(seed uint64) *world {
+	w := newWorld(seed, 3, 3, nil)
+	for len(w.hosts) < 48 {
+		w.addHost()
+	}
+	w.setUp()
+	w.run(withdrawWithin + w.upTo(time.Second))
+	return w
+}
+
+// Thousands that dial at once are not all through in Patience. Here a few are simply kept out.
+func TestTheFirstHostsBackFromACutKeepTheirRoutesToTheLast(t *testing.T) {
+	for seed := range uint64(8) {
+		w := newCrowdedWorld(seed)
+		dead, last := w.hosts[0], w.hosts[1:4]
+		w.truth.steady, dead.touched = true, true
+		for _, r := range w.reflectors {
+			for _, h := range w.hosts {
+				w.cut(h.node, r.node)
+			}
+		}
+		dead.kill()
+		w.run(withdrawWithin + w.upTo(time.Second))
+
+		clear(w.cuts)
+		for _, r := range w.reflectors {
+			for _, h := range last {
+				w.cut(h.node, r.node)
+			}
+		}
+		w.after(1200*time.Millisecond, func() { clear(w.cuts) }) // and a dial may take as long again
+		w.run(convergeWithin)
+		w.checkWithdrawn(dead)
+		if err := w.verdict(seed); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestAThirdOfTheFleetCatchesUpTogetherWithItsReflector(t *testing.T) {
+	for seed := range uint64(5) {
+		w := newCrowdedWorld(seed)
+		apart := []*node{w.controls[0].node, w.reflectors[0].node}
+		for _, h := range w.hosts[:len(w.hosts)/3] {
+			apart = append(apart, h.node)
+		}
+		for _, other := range w.nodes() {
+			for _, n := range apart {
+				if !slices.Contains(apart, other) {
+					w.cut(n, other)
+				}
+			}
+		}
+		w.after(2500*time.Millisecond, func() { w.reflectors[1].frozenUntil = w.now + 2300*time.Millisecond })
+		for range 13 {
+			w.write()
+			w.run(500 * time.Millisecond)
+		}
+		clear(w.cuts)
+		w.run(convergeWithin)
+		w.checkConverged()
+		if err := w.verdict(seed); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
