@@ -55,14 +55,15 @@ type Neighbour struct {
 	Up    bool
 }
 
-// Neighbours returns the hosts by id. Of this one there is only the block.
+// Neighbours returns the hosts by id. Of this one there is only the block, and
+// so it is with one that has an IPv6 address, which a kernel's tunnel cannot reach.
 func (t *Table) Neighbours() []Neighbour {
 	all := make([]Neighbour, len(t.fleet.hosts))
 	for h := range t.fleet.all() {
 		if t.fleet.owner(h.Block) != h.ID {
 			h.Block = route.NoShare
 		}
-		if all[h.ID].Block = h.Block; h.ID != t.self {
+		if all[h.ID].Block = h.Block; h.ID != t.self && h.Addr.Addr().Is4() {
 			all[h.ID].Addr, all[h.ID].Up = h.Addr.Addr(), t.up.Has(h.ID)
 		}
 	}
