@@ -28,6 +28,11 @@ const (
 	stages
 )
 
+var (
+	setStage    = [...]int{Block: setBlocks, Exception: setExceptions}
+	deleteStage = [...]int{Block: deleteBlocks, Exception: deleteExceptions}
+)
+
 // A plan is the making of one list of steps.
 type plan struct {
 	*Mirror
@@ -40,11 +45,15 @@ type plan struct {
 
 func (p *plan) add(stage int, s Step) {
 	const piece = 256
-	last := len(p.steps[stage]) - 1
-	if last < 0 || len(p.steps[stage][last]) == piece {
-		p.steps[stage], last = append(p.steps[stage], make([]Step, 0, min(last+1, 1)*piece)), last+1
+	switch pieces := p.steps[stage]; {
+	case len(pieces) == 0:
+		p.steps[stage] = [][]Step{{s}} // most plans are short
+	case len(pieces[len(pieces)-1]) == piece:
+		p.steps[stage] = append(pieces, append(make([]Step, 0, piece), s))
+	default:
+		last := &pieces[len(pieces)-1]
+		*last = append(*last, s)
 	}
-	p.steps[stage][last] = append(p.steps[stage][last], s)
 }
 
 // Plan returns the steps that bring the kernel up to the table, and takes them

@@ -88,14 +88,14 @@ func (p *plan) disinherit() {
 func (p *plan) set(t *tenant, n name, via netip.Addr) {
 	if had, ok := t.routes[n]; !ok || had != via {
 		t.routes[n] = via
-		p.add([...]int{Block: setBlocks, Exception: setExceptions}[n.layer], Step{Op: SetRoute, Route: n.route(t.ID, via)})
+		p.add(setStage[n.layer], Step{Op: SetRoute, Route: n.route(t.ID, via)})
 	}
 }
 
 func (p *plan) remove(t *tenant, n name) {
 	if _, ok := t.routes[n]; ok {
 		delete(t.routes, n)
-		p.add([...]int{Block: deleteBlocks, Exception: deleteExceptions}[n.layer], Step{Op: DeleteRoute, Route: n.route(t.ID, netip.Addr{})})
+		p.add(deleteStage[n.layer], Step{Op: DeleteRoute, Route: n.route(t.ID, netip.Addr{})})
 	}
 }
 
