@@ -17,9 +17,11 @@ const (
 	// rest is the least time between two readings of the kernel, so that one that
 	// keeps refusing, or a program that keeps undoing our work, does not take a core.
 	rest = 250 * time.Millisecond
-	// auditEvery is for drift that the kernel sends no word of. It is rare, since
-	// changes wait while the kernel is read.
-	auditEvery = 5 * time.Minute
+	// glanceEvery is for the few settings of whose change the kernel sends no word.
+	glanceEvery = 5 * time.Minute
+	// auditEvery is for drift that nobody has thought of. Changes wait while all routes
+	// are read, and wait=converged waits for the slowest of thousands of hosts.
+	auditEvery = 24 * time.Hour
 )
 
 // A forwarder is a kernel; see package kernel.
@@ -47,7 +49,7 @@ type follower struct {
 	mirror  *mirror.Mirror
 	started bool                  // the table has caught up, so the kernel may be changed
 	known   bool                  // the mirror is what the kernel has; if not, nothing is planned or claimed
-	readAt  time.Time             // when the last repair ended
+	readAt  time.Time             // when the last reading or repair ended
 	refused map[route.Port]string // what the log has said of ports that are still there
 
 	mu    sync.Mutex
@@ -100,15 +102,18 @@ func (f *follower) record(change func(*status)) {
 }
 
 func (f *follower) run() {
-	f.fail(f.prepare())
-	for events, audits := f.kernel.Events(), time.Tick(auditEvery); ; {
+	for events, glances, audits := f.kernel.Events(), time.Tick(glanceEvery), time.Tick(auditEvery); ; {
 		var rested <-chan time.Time
-		if f.fail(f.round()); f.started && !f.known {
+		if f.fail(f.round()); !f.known {
 			rested = time.After(rest - time.Since(f.readAt))
 		}
 		select {
 		case e := <-events:
 			f.note(e)
+		case <-glances:
+			if f.started {
+				f.fail(f.repair())
+			}
 		case <-audits:
 			f.known = false
 		case <-f.wake:
@@ -122,14 +127,16 @@ func (f *follower) run() {
 	}
 }
 
-// prepare reads the kernel while the table catches up. One that carries no tenant,
-// as after a boot, is set up at once: until then nothing keeps a VM from the host.
+// prepare reads the kernel while the table catches up. One that knows no other host
+// has no filter, as after a boot or "nft flush ruleset", and is set up at once: until
+// then nothing keeps a VM from the host, nor from the tunnel and so from other tenants.
 func (f *follower) prepare() error {
-	if err := f.read(); err != nil {
-		return err
-	}
-	if tenants, _, _ := f.mirror.Size(); tenants > 0 {
+	if f.known {
 		return nil
+	}
+	err := f.read()
+	if f.readAt = time.Now(); err != nil || f.mirror.HasPeers() {
+		return err
 	}
 	return f.repair()
 }
@@ -151,10 +158,12 @@ func (f *follower) round() error {
 	if first {
 		f.agent.Locked(func(_ *fib.Table, s *speaker.Speaker, _ time.Duration) { f.started = s.Ready() })
 	}
-	if !f.started || !f.known && time.Since(f.readAt) < rest {
+	switch {
+	case !f.known && time.Since(f.readAt) < rest:
 		return nil
-	}
-	if first || !f.known {
+	case !f.started:
+		return f.prepare()
+	case first || !f.known:
 		if err := f.repair(); err != nil {
 			return err
 		}

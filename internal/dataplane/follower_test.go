@@ -30,6 +30,7 @@ type fakeKernel struct {
 	delay   time.Duration
 	refusal error
 	changes int
+	reads   int
 	setUp   bool
 }
 
@@ -51,6 +52,7 @@ func (k *fakeKernel) Read() (*mirror.State, error) {
 	k.Lock()
 	defer k.Unlock()
 	s := k.state
+	k.reads++
 	return &mirror.State{Routes: maps.Clone(s.Routes), Tenants: maps.Clone(s.Tenants), Wirings: maps.Clone(s.Wirings), Peers: maps.Clone(s.Peers), Ports: maps.Clone(s.Ports)}, nil
 }
 
@@ -237,5 +239,19 @@ func TestAnEmptyKernelIsClosedBeforeTheTableHasCaughtUp(t *testing.T) {
 		if r := catchingUp(t, newKernel()); !r.fake.setUp || r.fake.changes > 0 {
 			t.Errorf("set up: %v, with %d changes", r.fake.setUp, r.fake.changes)
 		}
+	})
+}
+
+// With thousands of hosts one would always be reading, and every wait would be for that one.
+func TestAKernelThatNobodyTouchesIsSeldomRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := running(t)
+		r.fake.with(func() { r.fake.reads, r.fake.setUp = 0, false })
+		time.Sleep(time.Hour)
+		r.fake.with(func() {
+			if r.fake.reads > 0 || !r.fake.setUp {
+				t.Errorf("in an hour it was read %d times; its settings were looked at: %v", r.fake.reads, r.fake.setUp)
+			}
+		})
 	})
 }

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"net/netip"
 	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-mobile/perch/internal/fib"
 	"github.com/kestrel-mobile/perch/internal/kernel"
 	"github.com/kestrel-mobile/perch/internal/monitor"
 	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/speaker"
 	"github.com/kestrel-mobile/perch/probe"
 )
 
@@ -28,7 +30,7 @@ func openLinux(config Config, agent Agent) (Plane, error) {
 		return nil, err
 	}
 	// The probes' ports come first: a second agent must fail before it touches the kernel.
-	router := &probeRouter{Router: agent}
+	router := &probeRouter{Agent: agent}
 	config.Listen = shift(config.Listen, probeOffset)
 	probes, err := ListenUDP(config, router)
 	if err != nil {
@@ -59,22 +61,29 @@ func (l *linux) Metrics(p *monitor.Page) {
 
 // A probeRouter routes probes between ports that are probeOffset above those in the table.
 type probeRouter struct {
-	Router
+	Agent
 	ready atomic.Bool // the kernel has caught up with the table since the agent started
 }
 
 func (r *probeRouter) Forward(tenant route.TenantID, dst netip.Addr) fib.Decision {
-	return r.amend(r.Router.Forward(tenant, dst))
+	return r.amend(r.Agent.Forward(tenant, dst))
 }
 
 func (r *probeRouter) Receive(tenant route.TenantID, dst netip.Addr, from netip.AddrPort, relayed bool) (fib.Decision, bool) {
-	d, member := r.Router.Receive(tenant, dst, shift(from, -probeOffset), relayed)
+	d, member := r.Agent.Receive(tenant, dst, shift(from, -probeOffset), relayed)
 	return r.amend(d), member
 }
 
 func (r *probeRouter) amend(d fib.Decision) fib.Decision {
 	if !r.ready.Load() {
 		return fib.Decision{Result: probe.NotReady}
+	}
+	if d.Result == probe.Delivered {
+		r.Locked(func(_ *fib.Table, s *speaker.Speaker, _ time.Duration) {
+			if s.Unwired(d.Seq) {
+				d.Result = probe.NoSuchVM
+			}
+		})
 	}
 	d.Addr = shift(d.Addr, probeOffset)
 	return d

@@ -4,9 +4,11 @@
 package dataplane
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"syscall"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/fib"
@@ -63,7 +65,11 @@ const (
 func Open(kind Kind, config Config, agent Agent) (Plane, error) {
 	switch kind {
 	case KindUDP:
-		return ListenUDP(config, agent)
+		plane, err := ListenUDP(config, agent)
+		if errors.Is(err, syscall.EADDRINUSE) {
+			err = fmt.Errorf("%w. If it last ran with --dataplane linux, the kernel has the port: give that flag again, or run 'perch-host --remove'", err)
+		}
+		return plane, err
 	case KindLinux:
 		return openLinux(config, agent)
 	}

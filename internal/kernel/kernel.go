@@ -91,13 +91,13 @@ func (k *Kernel) Events() <-chan Event { return k.watch.events }
 
 // Setup makes or repairs what does not depend on the table, and reports whether
 // an earlier Read must be repeated. It changes nothing that is right, and so costs
-// no packet. The tunnel comes last, as it must not take packets before the filter
+// no packet. The tunnel is made last, as it must not take packets before the filter
 // and the rules are there to stop them.
 func (k *Kernel) Setup() (changed bool, err error) {
 	k.inCharge = true
 	k.watch.drifted.Store(false)
 	changed = k.littered
-	for _, ensure := range []func() (bool, error){k.ensureFilter, k.ensureRules, k.ensureTunnel} {
+	for _, ensure := range []func() (bool, error){k.ensureFilter, k.ensureRules, k.ensureTunnel, k.portsAltered} {
 		made, err := ensure()
 		if changed = changed || made; err != nil {
 			return changed, err
@@ -108,15 +108,18 @@ func (k *Kernel) Setup() (changed bool, err error) {
 
 // Apply does steps in order, and returns once the kernel has them. A port that
 // cannot be wired is named in refused, and holds up nothing. After any other
-// failure, no step that had to wait for the failed one has been done.
+// failure, no step that had to wait for the failed one has been done. Ports are
+// unwired even so: that can only lose packets, and a VM that has stopped must not send.
 func (k *Kernel) Apply(steps []mirror.Step) (refused map[route.Port]error, err error) {
 	refused = make(map[route.Port]error)
-	for len(steps) > 0 && err == nil {
+	for len(steps) > 0 {
 		n := 1
 		for n < len(steps) && steps[n].Alongside(steps[n-1]) {
 			n++
 		}
-		err = k.applyAlike(steps[:n], refused)
+		if err == nil || steps[0].Op == mirror.Unwire {
+			err = errors.Join(err, k.applyAlike(steps[:n], refused))
+		}
 		steps = steps[n:]
 	}
 	return refused, err

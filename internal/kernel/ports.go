@@ -34,7 +34,7 @@ func (k *Kernel) wire(w mirror.Wiring) error {
 	case k.taken[toVM.place]:
 		return fmt.Errorf("%v is there, and is not Perch's: delete it", toVM)
 	case k.keptByHost(w.Addr):
-		return fmt.Errorf("%v is also an address of this host, so the VM would get no packets: %s", w.Addr, moveLocalRule)
+		return fmt.Errorf("Linux takes %v for this host's own, or for a broadcast, so the VM would get no packets: %s", w.Addr, moveLocalRule)
 	}
 	if err := k.routing.do(deadEnd(d.name).add(), portRule(w).add(), d.gateway(unix.RTM_NEWADDR, unix.NLM_F_CREATE|unix.NLM_F_EXCL, unix.EEXIST)); err != nil {
 		return err
@@ -76,6 +76,23 @@ func (k *Kernel) disconnect(w mirror.Wiring) error {
 
 // dressed reports whether d has the MAC and the settings of a wired port.
 func (d device) dressed() bool { return d.configured() && slices.Equal(d.mac, GatewayMAC) }
+
+// portsAltered looks for a wired port with a setting of whose change Linux tells nothing.
+func (k *Kernel) portsAltered() (bool, error) {
+	devices, err := k.routing.devices()
+	if err != nil {
+		return false, err
+	}
+	senders, err := k.filter.senders()
+	for _, d := range devices {
+		for s := range senders {
+			if s.device == d.name && !d.configured() {
+				return true, nil
+			}
+		}
+	}
+	return false, err
+}
 
 // gateway adds or deletes the address for which the port answers ARP.
 func (d device) gateway(kind, flags uint16, moot ...unix.Errno) request {

@@ -36,6 +36,7 @@ type finding struct{ problem, detail string }
 // Read returns all that is ours in the kernel, and logs what is in its way. After
 // Setup it also removes scraps, such as the half of a wiring whose rule was deleted.
 func (k *Kernel) Read() (*mirror.State, error) {
+	k.watch.drifted.Store(false)
 	r, err := k.read()
 	if err == nil && k.inCharge && r.littered() {
 		if err = k.sweep(r); err == nil {

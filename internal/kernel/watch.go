@@ -22,7 +22,7 @@ type Event struct {
 	Port    route.Port
 	Present bool
 	// Drift says that another changed what is ours, or that news was lost. It is
-	// said once, and again only after the next Setup.
+	// said once, and again only after the next Setup or Read.
 	Drift bool
 }
 
@@ -170,10 +170,11 @@ func (w *watch) deviceNotice(now device, gone bool) {
 		}
 		return
 	}
-	if before.name == Tunnel && before.usable() {
+	p, wasPort := before.port()
+	if before.usable() && (before.name == Tunnel || wasPort && now.usable()) { // a port that is renamed keeps its route
 		w.drift()
 	}
-	if p, ok := before.port(); ok && before.usable() {
+	if wasPort && before.usable() {
 		w.send(Event{Port: p})
 	}
 	if p, ok := now.port(); ok && now.usable() {

@@ -145,6 +145,9 @@ func (m *Mirror) Wired() map[route.Port]bool {
 	return wired
 }
 
+// HasPeers reports whether the kernel takes packets from any other host.
+func (m *Mirror) HasPeers() bool { return len(m.peers) > 0 }
+
 // Size counts what the kernel has, and the VMs of this host that it has no port for.
 func (m *Mirror) Size() (tenants, routes, unwired int) {
 	for _, t := range m.tenants {

@@ -101,6 +101,9 @@ func (s *Speaker) Applied(c Checkpoint, wired func(route.Port) bool) {
 	}
 }
 
+// Unwired reports whether the VM placed by that change had no port at the last checkpoint.
+func (s *Speaker) Unwired(placed route.Seq) bool { return has(s.kernel.unwired, placed) }
+
 // release sends a session its answers up to the nth, without the VMs that do not run.
 func (session *session) release(n int, running []route.Seq) {
 	for ; session.released < n; session.released++ {
