@@ -34,7 +34,7 @@ func (k *Kernel) wire(w mirror.Wiring) error {
 	case k.taken[toVM.place]:
 		return fmt.Errorf("%v is there, and is not Perch's: delete it", toVM)
 	case k.keptByHost(w.Addr):
-		return fmt.Errorf("Linux takes %v for this host's own, or for a broadcast, so the VM would get no packets: %s", w.Addr, moveLocalRule)
+		return fmt.Errorf("%v is also an address of this host, or a broadcast, so the VM would get no packets: %s", w.Addr, moveLocalRule)
 	}
 	if err := k.routing.do(deadEnd(d.name).add(), portRule(w).add(), d.gateway(unix.RTM_NEWADDR, unix.NLM_F_CREATE|unix.NLM_F_EXCL, unix.EEXIST)); err != nil {
 		return err

@@ -94,7 +94,9 @@ func (m *Mirror) Adopt(s *State, now time.Duration) {
 	}
 	for id, whole := range s.Tenants {
 		t := m.tenant(id)
-		t.listed, t.open, t.keepUntil = true, whole, now+Linger
+		if t.listed, t.open = true, whole; !m.planned { // later, one that is not known was to be closed
+			t.keepUntil = now + Linger
+		}
 	}
 	for id, t := range old {
 		m.tenant(id).keepUntil = t.keepUntil

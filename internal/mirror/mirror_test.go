@@ -103,6 +103,17 @@ func TestAnOwedRouteIsNotKeptForEver(t *testing.T) {
 	w.expect(t, "set exception 10.0.0.3/32 of tenant 1 to drop")
 }
 
+func TestATenantThatCouldNotBeClosedDoesNotLingerAgain(t *testing.T) {
+	w := running()
+	w.assign(here, wire.Stop, 0)
+	w.now += Linger
+	w.mirror.Plan(w.now) // of which the kernel does nothing
+	w.mirror.Adopt(w.kernel.read(), w.now)
+	if steps := w.mirror.Plan(w.now); !slices.Contains(steps, Step{Op: CloseTenant, Tenant: 1}) {
+		t.Errorf("the plan is %v", steps)
+	}
+}
+
 func TestAKernelShowsWhoWasUp(t *testing.T) {
 	w := running()
 	w.table.SetUp(route.HostSet{0b110110})
