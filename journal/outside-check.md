@@ -14,16 +14,20 @@ stands for 2 s. It was [the fourth bug](stopped-vms.md) of its family, and all h
 | Ignore a peer that has gone quiet | Small | A fifth patch; and a frozen reflector's own verdict still stands on each host |
 | Feed every stop at home as a marker | No special case | Gives up what blocks are for |
 | Hosts drop what any live session lists | Needs one reflector | A stale one hides a new VM at that address, and a restarted one forgets |
-| **Holes, which one word opens and one word closes for good** | Needs one reflector, and no verdict | Two fields in the keepalive, and a list on each host |
+| **Holes, which one word opens and one word closes for good** | Needs one reflector, and no verdict | Two fields in each keepalive, and a list on each host |
 
 Only the last was built. A stop at home that its host has not confirmed in 1 s is a **hole**, and rides on the next keepalive to every host. It wakes nobody, so a slow fleet
-is not made slower. A reflector leaves a stop out only when the host has confirmed it or has been given the address again. Both stay true, so a host keeps one number, how far any
+is not made slower. A reflector leaves a stop out only when the host has confirmed it, to it or to a peer. That stays true, so a host keeps one number, how far any
 reflector has checked, and ignores older news. That replaced the list in `Verdicts`, its timer, and the rule by which hosts kept it.
 
 **What failed.** At first any omission closed a hole. An old case failed at seed 16: a restarted reflector whose history lacked the stop closed what another had opened. Such a reflector now says where its
 history begins.
 
-**What stays.** The 2.5 s rule, for a host that is stuck behind a lagging reflector, for more than 256 holes, and for an address that is given again to the same silent host.
+At first a hole also closed when its host was given the address again. We took that for rare, wrote it down as a limit, and landed it (`92aedc8`). The new scenario broke `converged` with it on its first run:
+a start takes the address that a stop has just freed, and the *old* VM got the packets. The simulator had looked only at addresses with no VM; once it asked which VM got a packet, 10 of 82 seeds failed.
+Now only a confirmation closes a hole, and peers pass those on. Seeds 8 and 299 then failed, with a marker released seconds after its stop, so a marker that the block's host has not taken is a hole too.
+
+**What stays.** The 2.5 s rule, for a host that is stuck behind a lagging reflector, and for more than 256 holes.
 
 ## A thawed host sent to dead ones for 4.6 s
 
@@ -53,3 +57,4 @@ A server that had just restarted passed a write on before it had read its own lo
 The new simulator test keeps a stopwatch on each condition of the two promises, and judges about ten times a second. Its first version drew faults evenly, and passed 1,000 seeds **on the broken code**:
 a host that is lost is down within 3 s, so chance seldom puts a stop and a second fault there. It now stops a VM as it hits the host, and hits servers just after that fault begins and as it ends.
 On the broken code, 10 seeds up to 678 fail, 9 for a stopped VM and 1 for a dead host (`go test ./internal/sim -run KeepComing -seeds 1500`, which stops at 10).
+The scenarios fail there too, at 24 hosts: `follower-cut` with 326 violations, `thaw-and-majority-lost` with 505, and `stop-and-reflectors-lost` with 2.

@@ -24,10 +24,7 @@ type holes struct {
 func (t *Table) TakeHoles(list wire.Holes, checked route.Seq, up route.HostSet) {
 	s := &t.holes
 	before := len(s.open)
-	s.open = slices.DeleteFunc(s.open, func(p route.Placement) bool {
-		_, listed := slices.BinarySearchFunc(list.Addresses, p, bySeq)
-		return !listed && p.Seq <= checked && (p.Seq > list.After || up.Has(p.Host))
-	})
+	s.open = slices.DeleteFunc(s.open, func(p route.Placement) bool { return list.Closes(p, checked, up) })
 	kept := len(s.open)
 	for _, p := range list.Addresses {
 		if i, known := slices.BinarySearchFunc(s.open, p, bySeq); !known && p.Seq > s.checked {

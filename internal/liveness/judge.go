@@ -124,6 +124,17 @@ func (j *Judge) HearPeer(m *wire.Heard, now time.Duration) bool {
 	return true
 }
 
+// PeerCloses reports whether the host of a hole has confirmed the stop to some
+// peer. That stays true, so it does not matter how old the peer's word is.
+func (j *Judge) PeerCloses(hole route.Placement) bool {
+	for _, peer := range j.peers {
+		if peer.Holes.Closes(hole, peer.Checked, peer.Hosts) {
+			return true
+		}
+	}
+	return false
+}
+
 // Heard returns the hosts that this reflector hears itself.
 func (j *Judge) Heard(now time.Duration) (heard route.HostSet) {
 	for h := len(j.upUntil) - 1; h > 0; h-- {

@@ -20,7 +20,8 @@ const (
 
 // holes ends delivery to VMs that stopped at home on hosts that have not said so.
 // Such a stop sends no route, so the reflector tells every host to drop the
-// address. That is never wrong, and so asks for no verdict and no peer's consent.
+// address, even if it has been given again: a host that lacks the stop lacks that
+// start too. So a hole asks for no verdict, and for no peer's consent.
 type holes struct {
 	seen    route.Seq // every vacancy up to here is waiting, open, or done with
 	waiting []waitingVacancy
@@ -47,7 +48,9 @@ func (r *Relay) beatHoles() {
 	}
 	s.seen, s.checked = r.rib.Intent(), r.rib.Intent()
 
-	closed := func(v rib.Vacancy) bool { return r.judge.Answered(v.Host) >= v.Owes || !r.rib.Vacant(v) }
+	closed := func(v rib.Vacancy) bool {
+		return r.judge.Answered(v.Host) >= v.Owes || !r.rib.Registered(v.Host) || r.judge.PeerCloses(v.Placement)
+	}
 	for ; len(s.waiting) > 0; s.waiting = s.waiting[1:] {
 		v := s.waiting[0]
 		if r.now < v.until && !closed(v.Vacancy) {

@@ -152,6 +152,7 @@ func (r *Relay) beatPeers() {
 	f := &r.reflection
 	f.beats++
 	heard := &wire.Heard{Boot: r.Seed, Count: f.beats, Cursor: r.offered(), Hosts: r.judge.Heard(r.now), Fed: r.fedHosts()}
+	heard.Holes, heard.Checked = *r.holes.list, r.holes.checked
 	r.flood(heard, &heard.Path)
 	if r.feed.warm && r.now >= f.summaryAt {
 		f.summaryAt = r.now + summaryInterval

@@ -6,9 +6,9 @@ import (
 	"github.com/kestrel-mobile/perch/internal/route"
 )
 
-// A Vacancy is an address that a change left to its block, with no VM: by a stop
-// at home, or by the release of a marker. Its Host is the block's, and nothing but
-// that host keeps its packets from a VM that has stopped.
+// A Vacancy is an address that a stop or a release has left with no VM. Its Host is
+// the block's: once no marker hides the block, nothing but that host keeps its
+// packets from a VM that has stopped.
 type Vacancy struct {
 	route.Placement
 	Owes route.Seq // the host drops them once it has carried out its assignments up to here
@@ -19,11 +19,11 @@ func (r *RIB) Vacancies(after route.Seq) iter.Seq[Vacancy] {
 	return func(yield func(Vacancy) bool) {
 		for seq := max(after, r.oldest) + 1; seq <= r.Intent(); seq++ {
 			c := &r.entry(seq).Change
-			if c.Key == 0 || c.To != 0 || c.Effect == route.SetMarker {
+			if c.Key == 0 || c.To != 0 {
 				continue
 			}
 			home := c.From
-			if home == 0 {
+			if c.Effect != route.NoEffect {
 				home = r.Home(c.Key)
 			}
 			if !r.Registered(home) {
@@ -35,14 +35,4 @@ func (r *RIB) Vacancies(after route.Seq) iter.Seq[Vacancy] {
 			}
 		}
 	}
-}
-
-// Vacant reports whether the block's host is still there, and has not been given
-// the address again.
-func (r *RIB) Vacant(v Vacancy) bool {
-	if !r.Registered(v.Host) {
-		return false
-	}
-	_, inUse := r.list(v.Host).vms[v.Key]
-	return !inUse
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,7 +21,7 @@ func playRestless(seed uint64, trace io.Writer) error {
 	w.wholeHistory = true
 	w.setUp()
 	w.commit(api.Op{Verb: api.PutTenant, Tenant: "quiet", CIDR: "10.0.0.0/24"})
-	c := &stopwatch{world: w, since: map[any]time.Duration{}}
+	c := &stopwatch{world: w, since: map[condition]time.Duration{}}
 	if w.run(time.Second); w.IntN(2) == 0 {
 		w.after(w.upTo(withdrawWithin), w.hosts[hosts-1].kill)
 	}
@@ -110,7 +111,8 @@ func (w *world) some(nodes []*node) (picked []*node) {
 // A stopwatch knows for how long each condition of a promise has held.
 type stopwatch struct {
 	*world
-	since map[any]time.Duration
+	since   map[condition]time.Duration
+	savedAt []time.Duration // by seq
 }
 
 // A condition is about one life of a node, or of each of two.
@@ -123,7 +125,7 @@ type condition struct {
 func about(what string, a, b *node) condition { return condition{what, a, b, a.life, b.life} }
 
 // held must be asked about a condition after every fault.
-func (c *stopwatch) held(key any, holds bool) time.Duration {
+func (c *stopwatch) held(key condition, holds bool) time.Duration {
 	if !holds {
 		delete(c.since, key)
 		return 0
@@ -149,7 +151,17 @@ func (c *stopwatch) reachesMost(r *reflector, what string, nodes []*node) time.D
 	return c.held(about(what, r.node, r.node), 2*reached > len(nodes))
 }
 
+// longStopped reports whether a VM must be out of reach, whoever has its address now.
+func (c *stopwatch) longStopped(a *address, placed route.Seq) bool {
+	return slices.ContainsFunc(a.history, func(v version) bool {
+		return v.seq > placed && v.host == 0 && c.now-c.savedAt[v.seq] >= convergeWithin
+	})
+}
+
 func (c *stopwatch) check() {
+	for len(c.savedAt) < len(c.truth.digests) {
+		c.savedAt = append(c.savedAt, c.now)
+	}
 	var connected, reachesSound, dead route.HostSet
 	all := c.nodes()
 	for _, r := range c.reflectors {
@@ -175,11 +187,9 @@ func (c *stopwatch) check() {
 		}
 	}
 	for _, a := range c.truth.addresses {
-		last := a.history[len(a.history)-1]
-		stopped := c.held(last.seq, last.host == 0) >= convergeWithin
 		for _, h := range started {
 			path, d := c.follow(h, a)
-			if stopped && connected.Has(h.id) && d.Result == probe.Delivered {
+			if connected.Has(h.id) && d.Result == probe.Delivered && c.longStopped(a, d.Seq) {
 				c.failf("%s is connected, but a packet for %v goes %v, and is delivered", h.name, a, path)
 			}
 			if reachesSound.Has(h.id) && dead.Has(h.table.Forward(a.key.Tenant(), a.ip).Next) {

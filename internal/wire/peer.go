@@ -29,6 +29,10 @@ type Heard struct {
 	Cursor route.Seq
 	Hosts  route.HostSet
 	Fed    route.HostSet // the hosts that take their feed from it
+
+	// As it tells its hosts. From these a peer learns what hosts have confirmed.
+	Holes   Holes
+	Checked route.Seq
 }
 
 // Summary opens a session between peers. Since both follow the same intent, it
@@ -51,6 +55,8 @@ func (m *Heard) fields(c *coder) {
 	c.seq(&m.Cursor)
 	c.hostSet(&m.Hosts)
 	c.hostSet(&m.Fed)
+	c.holes(&m.Holes)
+	c.seq(&m.Checked)
 	c.require(len(m.Path) > 0)
 }
 

@@ -1,7 +1,9 @@
 package wire
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/kestrel-mobile/perch/internal/route"
 )
@@ -36,13 +38,25 @@ type Keepalive struct {
 	Wait bool
 }
 
-// Holes lists, by seq, the addresses that have no VM although their blocks' hosts
-// have not confirmed it, and so may still deliver.
+// Holes lists, by seq, the addresses whose VMs have stopped although their blocks'
+// hosts have not confirmed it, and so may still deliver to them.
 type Holes struct {
 	// After is where the history of a reflector that has just started begins. Of
 	// older holes it knows only that the hosts it calls up have none.
 	After     route.Seq
 	Addresses []route.Placement
+}
+
+// Closes reports whether a hole is done with, by the word of a reflector that has
+// this list, has checked that far, and calls those hosts up.
+func (h *Holes) Closes(p route.Placement, checked route.Seq, up route.HostSet) bool {
+	_, listed := slices.BinarySearchFunc(h.Addresses, p.Seq, func(p route.Placement, seq route.Seq) int { return cmp.Compare(p.Seq, seq) })
+	return !listed && p.Seq <= checked && (p.Seq > h.After || up.Has(p.Host))
+}
+
+func (c *coder) holes(h *Holes) {
+	c.seq(&h.After)
+	list(c, &h.Addresses, (*coder).placement)
 }
 
 func (h *Holes) String() string { return fmt.Sprint(*h) }
@@ -90,10 +104,7 @@ func (m *Keepalive) fields(c *coder) {
 	c.seq(&m.Due)
 	c.seq(&m.Intent)
 	c.bool(&m.Current)
-	optional(c, &m.Holes, func(c *coder, h *Holes) {
-		c.seq(&h.After)
-		list(c, &h.Addresses, (*coder).placement)
-	})
+	optional(c, &m.Holes, (*coder).holes)
 	c.seq(&m.Checked)
 	c.bool(&m.Wait)
 }

@@ -39,7 +39,7 @@ func samples() []Message {
 		&Verdicts{true, true, true, route.HostSet{6}},
 		&Barrier{1},
 		&Confirmed{1, 2},
-		&Heard{Path{1}, 2, 3, 4, route.HostSet{6}, route.HostSet{2}},
+		&Heard{Path{1}, 2, 3, 4, route.HostSet{6}, route.HostSet{2}, Holes{5, []route.Placement{{Key: route.KeyOf(1, 9), Seq: 8, Host: 7}}}, 9},
 		&Summary{Path{1}, 2, []route.Seq{3, 4}, []route.Seq{4}},
 		&Image{Seq: 6, Tenants: []route.Tenant{tenant}, Hosts: []route.Host{host}, Home: vms, Away: vms, History: changes},
 		&Changes{changes},
