@@ -219,3 +219,7 @@ It does not help a host that never held the other down.
 | The tenant's id in the tunnel's rule | `TestTenantsWithTheSameAddressesReachOnlyTheirOwn` |
 | Setting a port's MAC | `TestATapIsWired` |
 | Listening for drift | `TestDriftIsRepaired` |
+
+In the next run on two cores, `TestABriefAbsenceLosesNothingAndRewritesNothing` lost up to 79 of 5,050 packets. Its host was withdrawn at 02.227, so it was last heard by 59.23 and ended
+by 59.73; by its own log, the new agent began at 02.553, and was ready 82 ms later. So the lab had taken 0.9 s or more to start it, where the test allowed 0.1 s, and the absence was not
+the 2 s that are promised. The test had been replaced meanwhile by one whose new agent already waits in the host's namespace ([real-packets.md](real-packets.md)).
