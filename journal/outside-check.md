@@ -58,3 +58,6 @@ The new simulator test keeps a stopwatch on each condition of the two promises, 
 a host that is lost is down within 3 s, so chance seldom puts a stop and a second fault there. It now stops a VM as it hits the host, and hits servers just after that fault begins and as it ends.
 On the broken code, 10 seeds up to 678 fail, 9 for a stopped VM and 1 for a dead host (`go test ./internal/sim -run KeepComing -seeds 1500`, which stops at 10).
 The scenarios fail there too, at 24 hosts: `follower-cut` with 326 violations, `thaw-and-majority-lost` with 505, and `stop-and-reflectors-lost` with 2.
+
+With the fixes, 10,000 seeds of each of the simulator's six random tests passed (`go test ./internal/sim -seeds 10000`), and so did the three scenarios at 24 hosts. None of that was at 4,000 hosts.
+A stop that is [older than a restarted reflector's history](checker-corrections.md#a-fourth-reading) gets no new hole, and that fault is still open.
