@@ -7,6 +7,8 @@ package fib
 
 import (
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
@@ -103,28 +105,30 @@ func (t *Table) extend(u *wire.Update) {
 // had, two things can be newer: an announcement, and whatever is ahead.
 func (t *Table) merge(u *wire.Update) {
 	t.changes.all()
-	old := t.routes
-	t.routes, t.fleet = route.NewTable(u.Routes.Len(), t.seed), newFleet(len(u.Hosts))
+	old, wasOwed := t.routes, t.owed
+	routes, owed := route.Load(new(u.Routes), t.seed)
+	t.routes, t.owed, t.fleet = routes, map[route.Key]route.Route{}, newFleet(len(u.Hosts))
 	clear(t.tenants)
-	wasOwed := t.owed
-	t.owed = map[route.Key]route.Route{}
 
 	t.register(u, 0)
-	for r := range u.Routes.All() {
-		if r.State == route.Owed {
-			if had, ok := old.Get(r.Key); ok && had.Seq == r.Seq {
-				r.State = had.State
-			}
-		} else if len(wasOwed) > 0 && wasOwed[r.Key].Seq == r.Seq {
+	for _, k := range slices.Sorted(maps.Keys(wasOwed)) {
+		if r, ok := routes.Get(k); ok && r.Seq == wasOwed[k].Seq && r.State != route.Owed {
 			t.note(wire.EventRoute, r.Seq)
 		}
-		if r.State == route.Owed {
-			t.put(r)
-		} else {
-			t.routes.Put(r) // which spares a look into owed, for nearly all
+	}
+	for _, r := range owed {
+		if had, ok := old.Get(r.Key); ok && had.Seq == r.Seq {
+			r.State = had.State
 		}
+		t.put(r)
 	}
 }
+
+// Unpack does a little of the work that a snapshot has left for later.
+func (t *Table) Unpack() { t.routes.Unpack() }
+
+// Packed reports whether any such work is left.
+func (t *Table) Packed() bool { return t.routes.Packed() }
 
 // register takes the tenants and hosts that changed after a seq.
 func (t *Table) register(u *wire.Update, after route.Seq) {

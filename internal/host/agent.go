@@ -77,7 +77,7 @@ func Run(ctx context.Context, config Config) error {
 		select {
 		case <-ticks:
 			a.step(a.tick)
-			if a.plane.Follow(); n%tidyEvery == 0 && a.ready() {
+			if a.plane.Follow(); n%tidyEvery == 0 && a.loaded() {
 				tidy()
 			}
 		case <-ctx.Done():
@@ -137,10 +137,10 @@ func (a *agent) step(do func(now time.Duration)) {
 	}
 }
 
-func (a *agent) ready() bool {
+func (a *agent) loaded() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.speaker.Ready()
+	return a.speaker.Ready() && !a.table.Packed()
 }
 
 func (a *agent) answer(q *wire.Query) *wire.Answer {

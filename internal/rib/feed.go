@@ -87,7 +87,7 @@ func (r *RIB) Snapshot() *wire.Update {
 		Tenants:  slices.SortedFunc(maps.Values(r.tenants), func(a, b route.Tenant) int { return cmp.Compare(a.ID, b.ID) }),
 		Hosts:    slices.SortedFunc(maps.Values(r.hosts), func(a, b route.Host) int { return cmp.Compare(a.ID, b.ID) }),
 	}
-	for rt := range r.table.All() {
+	for rt := range r.table.Sorted() {
 		u.Routes.Add(rt)
 	}
 	return u

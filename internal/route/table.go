@@ -21,12 +21,19 @@ type Table struct {
 	digest uint64 // the sum of every route's Digest
 	sink   uint64 // keeps the compiler from dropping Prefetch's reads
 	parts  [parts]part
+
+	packed int  // how many parts are: see packed.go
+	rows   Rows // nil if none is
 }
 
 type part struct {
 	slots []slot // always has an empty one, which ends every probe
 	used  int
 	plan  int // how many slots it takes when it first grows
+
+	// Its place in the table's rows, while it is packed; otherwise zero. Until
+	// then a slot hides the row of the same key, and may say that it was removed.
+	begin, end int
 }
 
 type slot struct {
@@ -45,11 +52,13 @@ func (s slot) route() Route {
 // NewTable returns an empty table that expects about size routes. Its parts
 // differ in size, and differently in each table, so that they fill up at
 // different times. Each gets its memory only when it is about to be filled.
-func NewTable(size int, seed uint64) *Table {
+func NewTable(size int, seed uint64) *Table { return newTable(size, seed, 8) }
+
+func newTable(size int, seed uint64, slots int) *Table {
 	t := &Table{seed: seed}
 	for i := range t.parts {
 		stagger := func(least int) int { return least + least*int((seed+uint64(i))%parts)/parts/3 }
-		t.parts[i] = part{slots: make([]slot, stagger(8)), plan: stagger(16 + size/parts*4/3)}
+		t.parts[i] = part{slots: make([]slot, stagger(slots)), plan: stagger(16 + size/parts*4/3)}
 	}
 	return t
 }
@@ -63,7 +72,19 @@ func (t *Table) Digest() uint64 { return t.digest }
 // Get returns the route for k.
 func (t *Table) Get(k Key) (Route, bool) {
 	p, i := t.find(k)
-	return p.slots[i].route(), p.slots[i].key != 0
+	return t.get(p, i, k)
+}
+
+// get is Get, after find.
+func (t *Table) get(p *part, i int, k Key) (Route, bool) {
+	switch r := p.slots[i].route(); {
+	case r.Key == 0 && p.packed():
+		return t.search(p, k)
+	case r.Key == 0 || r.State == Removed:
+		return Route{}, false
+	default:
+		return r, true
+	}
 }
 
 // Prefetch reads the slots that the routes will need. The reads do not depend
@@ -78,28 +99,35 @@ func (t *Table) Prefetch(routes []Route) {
 // Put makes r the route for its key, or removes that route if r says so.
 func (t *Table) Put(r Route) {
 	p, i := t.find(r.Key)
-	if old := p.slots[i]; old.key != 0 {
-		t.digest -= old.route().Digest()
-		t.used, p.used = t.used-1, p.used-1
-		if r.State == Removed {
-			t.vacate(p, i)
-		}
+	if old, ok := t.get(p, i, r.Key); ok {
+		t.used, t.digest = t.used-1, t.digest-old.Digest()
 	}
-	if r.State == Removed {
-		return
+	if r.State != Removed {
+		t.used, t.digest = t.used+1, t.digest+r.Digest()
 	}
-	p.slots[i] = pack(r)
-	t.digest += r.Digest()
-	if t.used, p.used = t.used+1, p.used+1; p.used*6 > len(p.slots)*5 {
+	if t.set(p, i, r); p.used*6 > len(p.slots)*5 {
 		t.grow(p)
 	}
 }
 
-// All yields the routes part by part. A key has the same part in every table,
-// so one that is filled in this order works in a few pages at a time.
+// set changes the slot that find gave for r, and leaves the table's sums alone.
+func (t *Table) set(p *part, i int, r Route) {
+	switch taken := p.slots[i].key != 0; {
+	case r.State != Removed || p.packed():
+		if p.slots[i] = pack(r); !taken {
+			p.used++
+		}
+	case taken:
+		t.vacate(p, i)
+		p.used--
+	}
+}
+
+// All yields the routes, and unpacks them as it goes.
 func (t *Table) All() iter.Seq[Route] {
 	return func(yield func(Route) bool) {
 		for i := range t.parts {
+			t.unpack(&t.parts[i])
 			for _, s := range t.parts[i].slots {
 				if s.key != 0 && !yield(s.route()) {
 					return
@@ -109,11 +137,16 @@ func (t *Table) All() iter.Seq[Route] {
 	}
 }
 
-// ideal returns the slot at which the search for k begins. The part needs no
-// seed: a tenant that crowds one only makes it grow.
-func (t *Table) ideal(k Key) (*part, int) {
+// partOf is the same in every table. It needs no seed: a tenant that crowds a
+// part only makes it grow.
+func partOf(k Key) uint64 {
 	const golden = 0x9e3779b97f4a7c15
-	p := &t.parts[uint64(k)*golden>>(64-partBits)]
+	return uint64(k) * golden >> (64 - partBits)
+}
+
+// ideal returns the slot at which the search for k begins.
+func (t *Table) ideal(k Key) (*part, int) {
+	p := &t.parts[partOf(k)]
 	i, _ := bits.Mul64(mix(uint64(k)^t.seed), uint64(len(p.slots)))
 	return p, int(i)
 }
@@ -138,15 +171,23 @@ func (t *Table) vacate(p *part, hole int) {
 }
 
 func (t *Table) grow(p *part) {
+	if p.packed() {
+		t.unpack(p)
+		return
+	}
 	old := p.slots
-	p.slots = make([]slot, max(len(old)*3/2, p.plan))
-	clear(p.slots) // a new page faults twice if it is read before it is written
+	p.renew(max(len(old)*3/2, p.plan))
 	for _, s := range old {
 		if s.key != 0 {
 			_, i := t.find(s.key)
 			p.slots[i] = s
 		}
 	}
+}
+
+func (p *part) renew(slots int) {
+	p.slots = make([]slot, slots)
+	clear(p.slots) // a new page faults twice if it is read before it is written
 }
 
 func (p *part) next(i int) int {

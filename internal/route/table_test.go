@@ -3,6 +3,7 @@ package route
 import (
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -12,35 +13,72 @@ func TestTableAgreesWithAMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		table, twin := NewTable(0, rapid.Uint64().Draw(t, "seed")), map[Key]Route{}
 		random, offsets := rand.New(rand.NewPCG(table.seed, 0)), rapid.Uint32Range(1, 5000).Draw(t, "offsets")
-		for range rapid.IntRange(1, 30000).Draw(t, "steps") {
-			r := Route{
-				Key:   KeyOf(1+TenantID(random.IntN(3)), random.Uint32N(offsets)),
-				Seq:   Seq(random.Uint64()) & MaxSeq,
-				Host:  HostID(random.Uint32()) & MaxHost,
-				State: State(random.IntN(4)),
-			}
-			table.Put(r)
-			if twin[r.Key] = r; r.State == Removed {
-				delete(twin, r.Key)
-			}
+		changeBoth(table, twin, random, offsets, rapid.IntRange(1, 30000).Draw(t, "steps"))
+		compare(t, table, twin, offsets)
+
+		sorted, rows := rapid.Bool().Draw(t, "sorted"), list(slices.Collect(table.Sorted()))
+		if !sorted {
+			slices.Reverse(rows)
 		}
-		var digest uint64
-		for k, want := range twin {
-			digest += want.Digest()
-			if got, ok := table.Get(k); !ok || got != want {
-				t.Fatalf("Get(%v) = %v, %v; want %v", k, got, ok, want)
-			}
+		table, owed := Load(rows, random.Uint64())
+		if len(rows) > 1 && table.Packed() != sorted {
+			t.Fatalf("rows in order: %v, but packed: %v", sorted, table.Packed())
 		}
-		for r := range table.All() {
-			if twin[r.Key] != r {
-				t.Fatalf("the table has %v, and should not", r)
-			}
+		if want := slices.DeleteFunc(slices.Clone(rows), func(r Route) bool { return r.State != Owed }); !slices.Equal(owed, want) {
+			t.Fatalf("%d routes are said to be owed; want %d", len(owed), len(want))
 		}
-		if table.Len() != len(twin) || table.Digest() != digest {
-			t.Fatalf("%d routes with digest %x; want %d with %x", table.Len(), table.Digest(), len(twin), digest)
+		for range rapid.IntRange(0, 40).Draw(t, "ticks") {
+			changeBoth(table, twin, random, offsets, rapid.IntRange(0, 500).Draw(t, "steps"))
+			table.Unpack()
+		}
+		compare(t, table, twin, offsets)
+		if table.Packed() || table.rows != nil {
+			t.Fatal("the table holds on to its rows after it has been read through")
 		}
 	})
 }
+
+func changeBoth(table *Table, twin map[Key]Route, random *rand.Rand, offsets uint32, steps int) {
+	for range steps {
+		r := Route{
+			Key:   KeyOf(1+TenantID(random.IntN(3)), random.Uint32N(offsets)),
+			Seq:   Seq(random.Uint64()) & MaxSeq,
+			Host:  HostID(random.Uint32()) & MaxHost,
+			State: State(random.IntN(4)),
+		}
+		table.Put(r)
+		if twin[r.Key] = r; r.State == Removed {
+			delete(twin, r.Key)
+		}
+	}
+}
+
+// compare asks for every key first, since to read a table through unpacks it.
+func compare(t *rapid.T, table *Table, twin map[Key]Route, offsets uint32) {
+	var digest uint64
+	for i := range 3 * offsets {
+		k := KeyOf(1+TenantID(i%3), i/3)
+		want, held := twin[k]
+		if got, ok := table.Get(k); ok != held || got != want {
+			t.Fatalf("Get(%v) = %v, %v; want %v", k, got, ok, want)
+		} else if held {
+			digest += want.Digest()
+		}
+	}
+	if table.Len() != len(twin) || table.Digest() != digest {
+		t.Fatalf("%d routes with digest %x; want %d with %x", table.Len(), table.Digest(), len(twin), digest)
+	}
+	all := slices.Collect(table.All())
+	if len(all) != len(twin) || slices.ContainsFunc(all, func(r Route) bool { return twin[r.Key] != r }) {
+		t.Fatalf("the table yields %d routes, and should yield just the %d of its twin", len(all), len(twin))
+	}
+}
+
+type list []Route
+
+func (l list) Len() int                           { return len(l) }
+func (l list) At(i int) Route                     { return l[i] }
+func (l list) Read(from int, buf []Route) []Route { return buf[:copy(buf, l[from:])] }
 
 func TestShares(t *testing.T) {
 	for _, c := range []struct {

@@ -48,6 +48,7 @@ type Conn struct {
 	in       []byte // in[:used] was the last frame; the rest has been read ahead
 	used     int
 	screened bool // the frame that is being read
+	lent     bool // the last frame was a snapshot, which a table goes on reading
 	keep     int  // the largest in that is worth keeping for the next frame
 
 	mu       sync.Mutex
@@ -185,6 +186,8 @@ func (c *Conn) Receive() (wire.Message, error) {
 	if n, ok := m.(*wire.Notification); ok {
 		return nil, c.fail(fmt.Errorf("closed by %s: %w", c.Peer.Name, Refusal(n.Reason)))
 	}
+	u, isUpdate := m.(*wire.Update)
+	c.lent = isUpdate && u.Snapshot
 	if c.Weigh != nil {
 		if err := c.Weigh(m); err != nil {
 			return nil, c.refuse(err)
@@ -198,7 +201,7 @@ func (c *Conn) LastSize() int { return c.used }
 
 func (c *Conn) nextFrame() ([]byte, error) {
 	if ahead := c.in[c.used:]; c.used > 0 {
-		if c.decoder.Release(); cap(c.in) > c.keep && len(ahead) <= bufferSize {
+		if c.decoder.Release(); c.lent || cap(c.in) > c.keep && len(ahead) <= bufferSize {
 			c.in = nil
 		}
 		c.in, c.used = append(c.in[:0], ahead...), 0

@@ -182,6 +182,7 @@ func (s *Speaker) Tick(now time.Duration) {
 	s.reportToAll()
 	s.askForOwed()
 	s.tickedAt = s.table.Cursor()
+	s.table.Unpack()
 }
 
 // answer announces the VMs that an Assign placed here, and withdraws the others.

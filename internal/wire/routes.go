@@ -94,6 +94,12 @@ func (rs *Routes) Read(from int, buf []route.Route) []route.Route {
 	return buf
 }
 
+// At returns the route with that index.
+func (rs *Routes) At(i int) route.Route {
+	var one [1]route.Route
+	return rs.Read(i, one[:])[0]
+}
+
 func mask(width uint8) uint64 { return 1<<width - 1 }
 
 // bitsFrom returns at least 57 bits of data, which is taken to end in zeros.

@@ -90,6 +90,7 @@ func Holds[M Message](header []byte) bool {
 // Decoder reads frames. The messages that come many times a second, which are
 // Update, Keepalive and Progress, cost it no allocation: they are valid only
 // until the next call, and while the frame is. All others are the caller's.
+// The routes of a snapshot outlive it, so its frame must never be written to again.
 type Decoder struct {
 	coder     coder
 	update    Update
