@@ -17,12 +17,22 @@ const lostAfter = 5 * time.Second
 
 // dial keeps a session with every reflector of the roster, until ctx ends.
 func (a *agent) dial(ctx context.Context, dialer session.Dialer) {
+	dialer.Gate = a
 	session.Follow(ctx, func() (roster.Members, <-chan struct{}) {
 		members, changed := a.Node.Roster()
 		return members.Reflectors, changed
 	}, func(listed context.Context, reflector roster.Member) {
 		dialer.Maintain(listed, reflector, pki.Reflector, wire.HostProtocol, a.Logger, a.serve)
 	})
+}
+
+// Reached implements session.Gate.
+func (a *agent) Reached() { a.step(a.speaker.Reached) }
+
+// HoldOff implements session.Gate.
+func (a *agent) HoldOff() (wait time.Duration) {
+	a.step(func(now time.Duration) { wait = a.speaker.HoldOff(now) })
+	return wait
 }
 
 // saveRoster puts a roster that the speaker has taken in the node's directory,

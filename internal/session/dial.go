@@ -25,8 +25,17 @@ const (
 type Dialer struct {
 	Credentials *pki.Credentials
 	From        netip.Addr // the source address; the system picks if this is zero or unspecified
+	Gate        Gate       // may be nil
 
 	mismatches *mismatches // an Endpoint's
+}
+
+// A Gate lets one of a node's sessions go before the others.
+type Gate interface {
+	// Reached is told of each connection, before its handshake.
+	Reached()
+	// HoldOff returns how long Maintain is to wait before it dials again, and asks again.
+	HoldOff() time.Duration
 }
 
 // Dial connects to a member, which must prove its role, its name, and its id if that is known.
@@ -38,6 +47,9 @@ func (d Dialer) Dial(ctx context.Context, to roster.Member, role pki.Role, proto
 	tcp, err := dialer.DialContext(ctx, "tcp", to.Addr)
 	if err != nil {
 		return nil, err
+	}
+	if d.Gate != nil {
+		d.Gate.Reached()
 	}
 	config := tlsConfig(d.Credentials, []string{protocol, versionsProtocol}, func(peer pki.Identity, _ string) error {
 		if peer.Role != role || peer.Name != to.Name || to.ID != 0 && peer.ID != to.ID {

@@ -33,7 +33,7 @@ func Listen(addr string, creds *pki.Credentials) (*Endpoint, error) {
 		return nil, err
 	}
 	e := &Endpoint{
-		Dialer:    Dialer{creds, tcp.Addr().(*net.TCPAddr).AddrPort().Addr().Unmap(), &mismatches{logged: map[string]time.Time{}}},
+		Dialer:    Dialer{Credentials: creds, From: tcp.Addr().(*net.TCPAddr).AddrPort().Addr().Unmap(), mismatches: &mismatches{logged: map[string]time.Time{}}},
 		doorway:   newDoorway(),
 		tcp:       tcp,
 		listeners: map[string]*listener{},

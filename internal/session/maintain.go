@@ -54,12 +54,25 @@ func (d Dialer) Maintain(ctx context.Context, to roster.Member, role pki.Role, p
 			log.Warn("no session; still trying", "with", to.Name, "error", err)
 			told = refusal
 		}
-		select {
-		case <-ctx.Done():
+		if !d.pause(ctx) {
 			return
-		case <-time.After(redialPause/4 + rand.N(redialPause*3/2)):
 		}
 	}
+}
+
+// pause waits for the next attempt, and reports whether there is to be one.
+func (d Dialer) pause(ctx context.Context) bool {
+	for wait := redialPause/4 + rand.N(redialPause*3/2); wait > 0; wait = d.Gate.HoldOff() {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(wait):
+		}
+		if d.Gate == nil {
+			break
+		}
+	}
+	return true
 }
 
 // Follow calls keep for each member that list returns, now or after its channel

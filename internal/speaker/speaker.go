@@ -39,6 +39,8 @@ type Speaker struct {
 
 	kernel *kernel // nil if the table itself forwards
 
+	reachedAt time.Duration // the first reflector, while not ready: see headstart.go
+
 	expires uint64 // what every session has been told of the certificate
 }
 

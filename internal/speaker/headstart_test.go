@@ -1,0 +1,63 @@
+package speaker
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/fib"
+	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+type deafLink struct{}
+
+func (deafLink) Queue([]byte) {}
+func (deafLink) Backlog() int { return 0 }
+func (deafLink) Abort(error)  {}
+
+func TestAHeadStartLastsOnlyWhileItsReflectorServes(t *testing.T) {
+	const reached, step = time.Minute, 50 * time.Millisecond
+	for _, c := range []struct {
+		name         string
+		ready        bool          // when the reflector was reached
+		leader       bool          // it confirms a floor
+		speaks, ends time.Duration // after it was reached
+		want         time.Duration
+	}{
+		{"all is well", false, true, time.Hour, time.Hour, headStart},
+		{"the host has a table", true, true, time.Hour, time.Hour, 0},
+		{"it is frozen", false, false, 0, time.Hour, firstWords},
+		{"it has no leader", false, false, time.Hour, time.Hour, firstWords},
+		{"it falls silent", false, true, 2 * step, time.Hour, 1500 * time.Millisecond},
+		{"its session ends", false, true, time.Second, time.Second, time.Second},
+	} {
+		s := New(64, fib.New(64, 0), roster.Roster{Reflectors: roster.Members{{ID: 1}, {ID: 2}}})
+		if s.HoldOff(reached) != 0 {
+			t.Fatal("a host that has reached nobody holds off")
+		}
+		s.ready = c.ready
+		if s.Reached(reached); c.speaks > 0 {
+			s.Connect(1, deafLink{}, reached)
+			s.Receive(1, &wire.Assign{Greeting: true, Whole: true}, reached)
+		}
+		if c.leader {
+			s.Receive(1, &wire.Confirmed{Seq: 9}, reached)
+		}
+		var since, askAt time.Duration
+		for ; ; since += step {
+			if since == c.ends {
+				s.Disconnect(1, reached+since)
+			} else if since < c.speaks {
+				s.Receive(1, &wire.Keepalive{}, reached+since)
+			}
+			if since >= askAt {
+				if askAt = since + s.HoldOff(reached+since); askAt == since {
+					break
+				}
+			}
+		}
+		if since != c.want {
+			t.Errorf("%s: the standby is dialled after %v; want %v", c.name, since, c.want)
+		}
+	}
+}
