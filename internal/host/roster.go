@@ -30,8 +30,8 @@ func (a *agent) dial(ctx context.Context, dialer session.Dialer) {
 func (a *agent) Reached() { a.step(a.speaker.Reached) }
 
 // HoldOff implements session.Gate.
-func (a *agent) HoldOff() (wait time.Duration) {
-	a.step(func(now time.Duration) { wait = a.speaker.HoldOff(now) })
+func (a *agent) HoldOff(backoff time.Duration) (wait time.Duration) {
+	a.step(func(now time.Duration) { wait = a.speaker.HoldOff(backoff, now) })
 	return wait
 }
 

@@ -30,14 +30,6 @@ type Dialer struct {
 	mismatches *mismatches // an Endpoint's
 }
 
-// A Gate lets one of a node's sessions go before the others.
-type Gate interface {
-	// Reached is told of each connection, before its handshake.
-	Reached()
-	// HoldOff returns how long Maintain is to wait before it dials again, and asks again.
-	HoldOff() time.Duration
-}
-
 // Dial connects to a member, which must prove its role, its name, and its id if that is known.
 func (d Dialer) Dial(ctx context.Context, to roster.Member, role pki.Role, protocol string) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: connectTimeout}
@@ -101,6 +93,7 @@ func handshake(ctx context.Context, conn *tls.Conn) error {
 	socket := conn.NetConn().(*socket)
 	socket.shaking = true
 	err := conn.HandshakeContext(ctx)
+	socket.endTurn()
 	socket.shaking = false
 	if err != nil {
 		conn.NetConn().Close()

@@ -1,10 +1,13 @@
 package session
 
 import (
+	"crypto/tls"
 	"errors"
 	"net"
 	"net/netip"
+	"runtime"
 	"sync"
+	"time"
 )
 
 // Until a handshake is done the other end is anyone at all, so what it can make a
@@ -17,18 +20,32 @@ const (
 	handshakesPerSource = 256
 )
 
-var errLongHandshake = errors.New("the handshake is too long")
+// turnLimit is how long a host's handshake may wait for a processor. After that
+// it is turned away, since by the time it was done the host might have given up.
+const turnLimit = handshakeTimeout / 4
+
+var (
+	errLongHandshake = errors.New("the handshake is too long")
+	errBusy          = errors.New("too many handshakes are waiting")
+)
+
+// busyAlert, TLS's internal_error, is how errBusy reaches the caller.
+const busyAlert tls.AlertError = 80
 
 // A doorway counts the handshakes that are under way.
 type doorway struct {
 	room chan struct{}
+	// turns bounds the hosts' handshakes that compute at once. Thousands of them
+	// would keep the standing sessions waiting, until those ended and dialled too.
+	turns chan struct{}
 
 	mu       sync.Mutex
 	bySource map[netip.Addr]int
 }
 
 func newDoorway() *doorway {
-	return &doorway{room: make(chan struct{}, mostHandshakes), bySource: map[netip.Addr]int{}}
+	turns := min(max(runtime.GOMAXPROCS(0)/2, 2), 8)
+	return &doorway{room: make(chan struct{}, mostHandshakes), turns: make(chan struct{}, turns), bySource: map[netip.Addr]int{}}
 }
 
 // enter waits for room, and returns what gives it back: nil if the source has too much.
@@ -42,6 +59,25 @@ func (d *doorway) enter(tcp net.Conn) (leave func()) {
 	return func() {
 		<-d.room
 		d.count(source, -1)
+	}
+}
+
+// takeTurn lets a handshake answer its hello. The turn ends when the socket is next
+// used, so it never waits for the caller, and one that stalls holds nobody up.
+func (d *doorway) takeTurn(s *socket) error {
+	select {
+	case d.turns <- struct{}{}:
+		s.turn = d.turns
+		return nil
+	case <-time.After(turnLimit):
+		return errBusy
+	}
+}
+
+func (s *socket) endTurn() {
+	if s.turn != nil {
+		<-s.turn
+		s.turn = nil
 	}
 }
 

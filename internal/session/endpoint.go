@@ -13,6 +13,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/listen"
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
 // Endpoint is the port of a control server or a reflector. It dials from the
@@ -106,13 +107,17 @@ func (e *Endpoint) admit(tcp net.Conn) {
 		}
 		return nil
 	})
+	socket := newSocket(tcp)
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if len(hello.SupportedProtos) > 0 {
 			offered = hello.SupportedProtos[0]
 		}
+		if offered == wire.HostProtocol {
+			return nil, e.doorway.takeTurn(socket)
+		}
 		return nil, nil
 	}
-	conn := tls.Server(newSocket(tcp), config)
+	conn := tls.Server(socket, config)
 	if handshake(context.Background(), conn) != nil {
 		return
 	} else if chosen == nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,14 +13,9 @@ import (
 	"github.com/kestrel-mobile/perch/internal/roster"
 )
 
-const (
-	// redialPause is the mean time between attempts. It never grows: a host has 3 s
-	// to catch up after a cut, however long the cut was.
-	redialPause = 400 * time.Millisecond
-	// lasting is how long a session must have stood to end an outage. One that
-	// is kept waiting, and then refused, does not.
-	lasting = 8 * time.Second
-)
+// lasting is how long a session must have stood to end an outage. One that
+// is kept waiting, and then refused, does not.
+const lasting = 8 * time.Second
 
 // Refusal is why the other end would not have a session, in words for an operator.
 type Refusal string
@@ -34,7 +28,9 @@ func (d Dialer) Maintain(ctx context.Context, to roster.Member, role pki.Role, p
 	// An outage is logged once, not at each attempt, and so is each new reason that is given for it.
 	var outage atomic.Bool
 	var told Refusal
+	redial := backoff{gate: d.Gate}
 	for {
+		began := time.Now()
 		tls, err := d.Dial(ctx, to, role, protocol)
 		if err == nil {
 			conn := NewConn(tls)
@@ -54,25 +50,10 @@ func (d Dialer) Maintain(ctx context.Context, to roster.Member, role pki.Role, p
 			log.Warn("no session; still trying", "with", to.Name, "error", err)
 			told = refusal
 		}
-		if !d.pause(ctx) {
+		if !redial.wait(ctx, err, time.Since(began)) {
 			return
 		}
 	}
-}
-
-// pause waits for the next attempt, and reports whether there is to be one.
-func (d Dialer) pause(ctx context.Context) bool {
-	for wait := redialPause/4 + rand.N(redialPause*3/2); wait > 0; wait = d.Gate.HoldOff() {
-		select {
-		case <-ctx.Done():
-			return false
-		case <-time.After(wait):
-		}
-		if d.Gate == nil {
-			break
-		}
-	}
-	return true
 }
 
 // Follow calls keep for each member that list returns, now or after its channel

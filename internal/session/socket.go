@@ -19,8 +19,9 @@ type socket struct {
 	net.Conn
 	raw     syscall.RawConn // a *detached, once a Poller reads the socket
 	eager   bool
-	shaking bool // the handshake is under way
-	shaken  int  // the bytes read for it
+	shaking bool          // the handshake is under way
+	shaken  int           // the bytes read for it
+	turn    chan struct{} // the doorway's, while the handshake has one
 	read    call
 	more    bool // the last read filled its buffer
 
@@ -67,7 +68,7 @@ func newSocket(tcp net.Conn) *socket {
 
 func (s *socket) Read(p []byte) (int, error) {
 	if s.shaking {
-		if s.shaken >= handshakeBytes {
+		if s.endTurn(); s.shaken >= handshakeBytes {
 			return 0, errLongHandshake
 		}
 		n, err := s.Conn.Read(p[:min(len(p), handshakeBytes-s.shaken)])
@@ -91,6 +92,7 @@ func (s *socket) Read(p []byte) (int, error) {
 
 func (s *socket) Write(p []byte) (int, error) {
 	if !s.eager {
+		s.endTurn()
 		return s.Conn.Write(p)
 	}
 	s.mu.Lock()

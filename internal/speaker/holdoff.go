@@ -1,0 +1,53 @@
+package speaker
+
+import (
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/liveness"
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+// Hosts that started behind a cut all return at once, and their standbys'
+// handshakes would then compete with the snapshots. So the first reflector that
+// an empty host reaches has a head start, for as long as it does its job.
+const (
+	// firstWords is how long it has to shake hands, and show that it reaches a leader.
+	firstWords = 750 * time.Millisecond
+	// headStart is the least that it then has. Hosts add up to standbySpread.
+	headStart     = 2 * time.Second
+	standbySpread = time.Second
+)
+
+// Reached notes that a reflector has answered a dial.
+func (s *Speaker) Reached(now time.Duration) {
+	if s.reachedAt == 0 && !s.ready {
+		s.reachedAt = now
+	}
+}
+
+// HoldOff returns how long to wait before dialling a reflector again, and to ask
+// again then. Only a host that is well fed keeps to a back-off.
+func (s *Speaker) HoldOff(backoff, now time.Duration) time.Duration {
+	left := func(length time.Duration) time.Duration {
+		if s.reachedAt == 0 {
+			return 0
+		}
+		return max(s.reachedAt+length-now, 0)
+	}
+	trusted := s.feedTrusted(now)
+	if trusted <= 0 {
+		return left(firstWords)
+	}
+	spread := standbySpread * time.Duration(s.self%64) / 64
+	return min(max(left(headStart+spread), backoff), trusted, liveness.Keepalive)
+}
+
+// feedTrusted returns for how much longer the host can do with its feed alone, if
+// it hears no more. That ends well before others would miss the host.
+func (s *Speaker) feedTrusted(now time.Duration) time.Duration {
+	i := s.feed.from
+	if i == none || s.floor == route.MaxSeq || s.verdicts[i] == nil || !s.verdicts[i].Informed {
+		return 0
+	}
+	return s.sessions[i].heard + 2*liveness.Keepalive - now
+}

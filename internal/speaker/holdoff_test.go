@@ -1,0 +1,67 @@
+package speaker
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/fib"
+	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+type deafLink struct{}
+
+func (deafLink) Queue([]byte) {}
+func (deafLink) Backlog() int { return 0 }
+func (deafLink) Abort(error)  {}
+
+func TestStandbysWaitOnlyWhileTheFeedServes(t *testing.T) {
+	const reached, step = time.Minute, 50 * time.Millisecond
+	for _, c := range []struct {
+		name          string
+		ready         bool          // when the reflector was reached
+		leader        bool          // it confirms a floor
+		speaks, ends  time.Duration // after it was reached
+		backoff, want time.Duration
+	}{
+		{"all is well", false, true, time.Hour, time.Hour, 0, headStart},
+		{"the host has a table", true, true, time.Hour, time.Hour, 0, 0},
+		{"it is frozen", false, false, 0, time.Hour, 0, firstWords},
+		{"it has no leader", false, false, time.Hour, time.Hour, 0, firstWords},
+		{"it falls silent", false, true, 2 * step, time.Hour, 0, time.Second + step},
+		{"its session ends", false, true, time.Second, time.Second, 0, time.Second},
+		{"a back-off, while all is well", true, true, time.Hour, time.Hour, 4 * time.Second, 4 * time.Second},
+		{"a back-off, with no leader", true, false, time.Hour, time.Hour, 4 * time.Second, 0},
+		{"a back-off, and it falls silent", true, true, 2 * step, time.Hour, 4 * time.Second, time.Second + step},
+	} {
+		s := New(64, fib.New(64, 0), roster.Roster{Reflectors: roster.Members{{ID: 1}, {ID: 2}}})
+		if s.HoldOff(time.Hour, reached) != 0 {
+			t.Fatal("a host that has reached nobody holds off")
+		}
+		s.ready = c.ready
+		if s.Reached(reached); c.speaks > 0 {
+			s.Connect(1, deafLink{}, reached)
+			s.Receive(1, &wire.Assign{Greeting: true, Whole: true}, reached)
+		}
+		if c.leader {
+			s.Receive(1, &wire.Confirmed{Seq: 9}, reached)
+			s.Receive(1, &wire.Verdicts{Sound: true, Informed: true}, reached)
+		}
+		var since, askAt time.Duration
+		for ; ; since += step {
+			if since == c.ends {
+				s.Disconnect(1, reached+since)
+			} else if since < c.speaks {
+				s.Receive(1, &wire.Keepalive{}, reached+since)
+			}
+			if since >= askAt {
+				if askAt = since + s.HoldOff(c.backoff-since, reached+since); askAt == since {
+					break
+				}
+			}
+		}
+		if since != c.want {
+			t.Errorf("%s: the standby is dialled after %v; want %v", c.name, since, c.want)
+		}
+	}
+}
