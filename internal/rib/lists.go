@@ -15,6 +15,23 @@ type list struct {
 	changed route.Seq   // vms has been the same since this seq
 	marked  route.Seq   // no marker has been set in its block since this seq
 	unwired []route.Seq // the VMs that have no port, in order, as the host last said
+
+	// recent has every change to vms after the seq recentAfter, if it has any.
+	recent      []wire.Assignment
+	recentAfter route.Seq
+}
+
+// mostRecent covers what can come between a host's Open and its greeting.
+const mostRecent = 4
+
+func (l *list) note(c route.Change, action wire.Action) {
+	switch len(l.recent) {
+	case 0:
+		l.recentAfter = l.changed
+	case mostRecent:
+		l.recentAfter, l.recent = l.recent[0].Seq, slices.Delete(l.recent, 0, 1)
+	}
+	l.changed, l.recent = c.Seq, append(l.recent, wire.Assignment{Key: c.Key, Seq: c.Seq, Action: action, Port: c.Port})
 }
 
 // placed is what a list says of one VM.
@@ -60,11 +77,15 @@ func (r *RIB) Home(k route.Key) route.HostID {
 }
 
 // Greeting returns the first Assign for a host whose list of VMs goes as far as
-// has. It leaves out a list that the host knows already.
+// has. It leaves out a list that the host knows already. One that is a moment
+// behind gets the changes, since a whole list does not say when a VM went, or
+// that it has moved and must be served until its new host has it.
 func (r *RIB) Greeting(h route.HostID, has route.Seq) *wire.Assign {
 	l := r.list(h)
 	m := &wire.Assign{Through: r.Intent(), Greeting: true, Block: l.block, Whole: has < l.changed}
-	if m.Whole {
+	if m.Whole && len(l.recent) > 0 && has >= max(l.recentAfter, 1) {
+		m.Whole, m.VMs = false, slices.DeleteFunc(slices.Clone(l.recent), func(a wire.Assignment) bool { return a.Seq <= has })
+	} else if m.Whole {
 		for k, vm := range l.vms {
 			m.VMs = append(m.VMs, wire.Assignment{Key: k, Seq: vm.seq, Action: wire.Run, Port: vm.port})
 		}

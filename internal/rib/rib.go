@@ -131,12 +131,17 @@ func (r *RIB) Extend(c route.Change, now time.Duration) {
 	}
 	if c.From != 0 {
 		from := r.list(c.From)
-		e.replaces, from.changed = from.vms[c.Key].seq, c.Seq
-		delete(from.vms, c.Key)
+		e.replaces = from.vms[c.Key].seq
+		if delete(from.vms, c.Key); c.To == 0 {
+			from.note(c, wire.Stop)
+		} else if c.To != c.From {
+			from.note(c, wire.Leave)
+		}
 	}
 	if c.To != 0 {
 		to := r.list(c.To)
-		to.vms[c.Key], to.changed = placed{c.Seq, c.Port}, c.Seq
+		to.vms[c.Key] = placed{c.Seq, c.Port}
+		to.note(c, wire.Run)
 	}
 	r.noteMarker(c)
 	if c.Host != nil {
