@@ -156,6 +156,7 @@ func (r *Relay) Tick(now time.Duration) {
 		r.beatLaggards()
 		r.beatPeers()
 		r.beatControls()
+		r.round.count(r.intent())
 		r.round.adjust(len(r.hosts), r.now)
 		r.feed.snapshots.expire(r.now)
 		r.expireSpans()

@@ -4,6 +4,8 @@ import (
 	"iter"
 	"slices"
 	"time"
+
+	"github.com/kestrel-mobile/perch/internal/route"
 )
 
 const (
@@ -14,6 +16,10 @@ const (
 	slowestPace = 400 * time.Millisecond
 	// stride is the least part of a round that is worth waking up for.
 	stride = 2 * time.Millisecond
+
+	// Each change wakes hosts too, for its assignments. So from busyRate changes a
+	// second a round takes longer, up to twice as long at busiestRate.
+	busyRate, busiestRate = 2000, 10_000
 
 	sampleInterval = 4 * time.Millisecond
 	quickestLife   = 10 * time.Second
@@ -31,13 +37,24 @@ type round struct {
 	spent time.Duration // the visits made so far are paid for at this time
 
 	slowdown time.Duration // added to the shortest round
+	rate     int           // changes a second; it rises at once, and fades
+	intent   route.Seq     // at the last beat
 	sampleAt time.Duration
 	samples  []time.Duration
 	// quickest is the network's own round trip, which no pace would shorten.
 	quickest, quickestUntil time.Duration
 }
 
-func (r *round) pace(hosts int) time.Duration { return time.Duration(hosts)*pacePerHost + r.slowdown }
+func (r *round) pace(hosts int) time.Duration {
+	least := time.Duration(hosts) * pacePerHost
+	return least + least*time.Duration(max(r.rate-busyRate, 0))/(busiestRate-busyRate) + r.slowdown
+}
+
+// count is to be told of the intent every beat.
+func (r *round) count(intent route.Seq) {
+	rate := int(min((intent-r.intent)*route.Seq(time.Second/beat), busiestRate))
+	r.intent, r.rate = intent, max(rate, r.rate*3/4)
+}
 
 func (r *round) due(hosts int) time.Duration {
 	if r.left == 0 {
