@@ -75,8 +75,8 @@ func Run(ctx context.Context, config Config) error {
 	sessions.Go(func() { a.dial(ctx, dialer) })
 	for ticks, n := time.Tick(liveness.Keepalive), id.ID; ; n++ {
 		select {
-		case due := <-ticks:
-			a.step(func(now time.Duration) { a.tick(time.Since(due), now) })
+		case <-ticks:
+			a.step(a.tick)
 			if a.plane.Follow(); n%tidyEvery == 0 && a.loaded() {
 				tidy()
 			}
@@ -86,8 +86,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 }
 
-func (a *agent) tick(late, now time.Duration) {
-	a.speaker.Woke(late, now)
+func (a *agent) tick(now time.Duration) {
 	a.speaker.SetExpiry(a.Node.Expires())
 	a.speaker.Tick(now)
 	a.checkLost(now)

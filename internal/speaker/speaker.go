@@ -39,7 +39,7 @@ type Speaker struct {
 
 	kernel *kernel // nil if the table itself forwards
 
-	dialling dialling
+	reachedAt time.Duration // the first reflector, while not ready: see holdoff.go
 
 	expires uint64 // what every session has been told of the certificate
 }
