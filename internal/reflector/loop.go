@@ -3,6 +3,7 @@ package reflector
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/pki"
@@ -36,6 +37,9 @@ type loop struct {
 	urgent  chan event // from control servers and peers
 	hosts   chan event
 
+	poller *session.Poller
+	queued atomic.Int64 // how long the hosts' last event waited, in nanoseconds; zero once none does
+
 	allowances allowances
 
 	relay  *relay.Relay
@@ -47,14 +51,16 @@ type event struct {
 	from    *relay.Session
 	message wire.Message
 	do      func()
+	posted  time.Duration
 }
 
-func newLoop(ctx context.Context, config relay.Config) *loop {
+func newLoop(ctx context.Context, config relay.Config, poller *session.Poller) *loop {
 	return &loop{
 		ctx:     ctx,
 		started: time.Now(),
 		urgent:  make(chan event, queueSize),
 		hosts:   make(chan event, queueSize),
+		poller:  poller,
 		relay:   relay.New(config, 0),
 	}
 }
@@ -78,10 +84,9 @@ func (l *loop) run() {
 		for range len(l.urgent) {
 			l.handle(<-l.urgent)
 		}
-		for range min(len(l.hosts), hostBatch) {
-			l.handle(<-l.hosts)
-		}
+		l.handleHosts()
 		if now := l.now(); now >= l.relay.Due() {
+			l.relay.SetLag(l.lag())
 			l.relay.Tick(now)
 		}
 		l.flush()
@@ -91,6 +96,22 @@ func (l *loop) run() {
 		}
 	}
 }
+
+func (l *loop) handleHosts() {
+	var e event
+	for range min(len(l.hosts), hostBatch) {
+		e = <-l.hosts
+		l.handle(e)
+	}
+	if len(l.hosts) == 0 {
+		l.queued.Store(0)
+	} else if e.posted != 0 {
+		l.queued.Store(int64(l.now() - e.posted))
+	}
+}
+
+// lag returns how far behind the reflector is with what its hosts have said.
+func (l *loop) lag() time.Duration { return l.poller.Lag() + time.Duration(l.queued.Load()) }
 
 func (l *loop) handle(e event) {
 	if e.do != nil {
@@ -133,14 +154,14 @@ func (l *loop) serve(conn *session.Conn) error {
 }
 
 // serveHost leaves a host's session to the poller.
-func (l *loop) serveHost(conn *session.Conn, poller *session.Poller) {
+func (l *loop) serveHost(conn *session.Conn) {
 	meter := &meter{allowance: l.allowances.of(conn.Peer.ID)}
 	if err := meter.spend(tableCost); err != nil {
 		conn.Abort(err)
 		return
 	}
 	conn.Limit, conn.Screen, conn.Weigh = hostLimit, meter.screen, meter.weigh
-	poller.Add(conn, func() func(wire.Message) {
+	l.poller.Add(conn, func() func(wire.Message) {
 		return l.begin(conn, l.hosts, func(link wire.Link) relay.Session {
 			meter.Link = link
 			return l.relay.AddHost(route.HostID(conn.Peer.ID), meter, l.now())
@@ -163,6 +184,7 @@ func (l *loop) begin(conn *session.Conn, queue chan<- event, add func(wire.Link)
 }
 
 func (l *loop) post(queue chan<- event, e event) {
+	e.posted = l.now()
 	select {
 	case queue <- e: // nearly always; it spares thousands of sessions the context's lock
 	default:

@@ -46,16 +46,17 @@ func Run(ctx context.Context, config Config) error {
 	defer endpoint.Close()
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	l := newLoop(running, relay.Config{ID: self.ID, Roster: members, SaveRoster: config.saveRoster, Seed: rand.Uint64(), Logger: config.Logger, Expires: config.Node.Expires})
-
-	tasks.Go(func() { stop(witness.Serve(running, config.DataDir, endpoint, config.Node, config.Logger)) })
-	tasks.Go(func() { monitor.Serve(running, config.Metrics, meters{l, config.Node}, config.Logger) })
 	poller, err := session.NewPoller()
 	if err != nil {
 		return err
 	}
+	l := newLoop(running, relay.Config{ID: self.ID, Roster: members, SaveRoster: config.saveRoster, Seed: rand.Uint64(), Logger: config.Logger, Expires: config.Node.Expires}, poller)
+	endpoint.PaceBy(l.lag)
+
+	tasks.Go(func() { stop(witness.Serve(running, config.DataDir, endpoint, config.Node, config.Logger)) })
+	tasks.Go(func() { monitor.Serve(running, config.Metrics, meters{l, config.Node}, config.Logger) })
 	tasks.Go(func() { poller.Run(running) })
-	go accept(endpoint.Listener(wire.HostProtocol, pki.Host), func(conn *session.Conn) { l.serveHost(conn, poller) })
+	go accept(endpoint.Listener(wire.HostProtocol, pki.Host), l.serveHost)
 	upstream := renew.Upstream(config.Node, endpoint.Dialer)
 	tasks.Go(func() { renew.Keep(running, config.Node, upstream, config.Logger) })
 	tasks.Go(func() { renew.Serve(running, endpoint, pki.Host, upstream) })

@@ -52,6 +52,7 @@ type Relay struct {
 
 	wall time.Duration // the caller's clock, as last seen
 	now  time.Duration // the running clock, which all other times here are on
+	lag  time.Duration
 
 	rib         *rib.RIB // nil until a control server has sent an image
 	judge       liveness.Judge
@@ -179,11 +180,15 @@ func (r *Relay) advance(wall time.Duration) {
 	}
 }
 
+// SetLag says how long hosts' messages may be waiting to be received. So much of
+// their silence is the reflector's own, and to hang up for it would only add handshakes.
+func (r *Relay) SetLag(lag time.Duration) { r.lag = min(lag, liveness.Hold) }
+
 func (r *Relay) dropSilent() {
 	r.eachSession(func(s Session) {
 		limit := wire.ControlSilence
 		if _, ok := s.(*hostSession); ok {
-			limit = liveness.Silence
+			limit = liveness.Silence + r.lag
 		}
 		if r.now-s.common().heard >= limit {
 			r.abort(s, errSilent)

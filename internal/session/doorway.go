@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,9 +21,15 @@ const (
 	handshakesPerSource = 256
 )
 
-// turnLimit is how long a host's handshake may wait for a processor. After that
-// it is turned away, since by the time it was done the host might have given up.
-const turnLimit = handshakeTimeout / 4
+const (
+	// turnLimit is how long a host's handshake may wait for its turn. After that
+	// it is turned away, since by the time it was done the host might have given up.
+	turnLimit = handshakeTimeout / 4
+	// A node that is more than mostLag behind with the sessions that it has makes
+	// each turn last slowTurn. A trickle still gets in, whatever the cause of the lag.
+	mostLag  = 100 * time.Millisecond
+	slowTurn = 100 * time.Millisecond
+)
 
 var (
 	errLongHandshake = errors.New("the handshake is too long")
@@ -38,6 +45,7 @@ type doorway struct {
 	// turns bounds the hosts' handshakes that compute at once. Thousands of them
 	// would keep the standing sessions waiting, until those ended and dialled too.
 	turns chan struct{}
+	lag   atomic.Pointer[func() time.Duration]
 
 	mu       sync.Mutex
 	bySource map[netip.Addr]int
@@ -68,6 +76,9 @@ func (d *doorway) takeTurn(s *socket) error {
 	select {
 	case d.turns <- struct{}{}:
 		s.turn = d.turns
+		if lag := d.lag.Load(); lag != nil && (*lag)() > mostLag {
+			time.Sleep(slowTurn)
+		}
 		return nil
 	case <-time.After(turnLimit):
 		return errBusy

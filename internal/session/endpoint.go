@@ -43,6 +43,9 @@ func Listen(addr string, creds *pki.Credentials) (*Endpoint, error) {
 	return e, nil
 }
 
+// PaceBy slows hosts' handshakes while lag says that the node is behind with its sessions.
+func (e *Endpoint) PaceBy(lag func() time.Duration) { e.doorway.lag.Store(&lag) }
+
 // Addr returns the address that the endpoint listens on.
 func (e *Endpoint) Addr() net.Addr { return e.tcp.Addr() }
 

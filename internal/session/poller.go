@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 // a busy Poller lets messages gather for a moment and is woken by none of them.
 type Poller struct {
 	epoll int
+	// busySince is when it began to read without a rest, or nil.
+	busySince atomic.Pointer[time.Time]
 
 	mu       sync.Mutex
 	sessions map[int32]polled // by descriptor; nil once the Poller has ended
@@ -76,6 +79,7 @@ func (p *Poller) Run(ctx context.Context) {
 	events := make([]syscall.EpollEvent, 512)
 	for ctx.Err() == nil {
 		n, _ := syscall.EpollWait(p.epoll, events, int(longestLook.Milliseconds())) // it fails only if interrupted
+		p.busySince.CompareAndSwap(nil, new(time.Now()))
 		sessions := 0
 		for _, e := range events[:max(n, 0)] {
 			p.mu.Lock()
@@ -86,8 +90,10 @@ func (p *Poller) Run(ctx context.Context) {
 				p.forget(s)
 			}
 		}
-		if sessions > crowd && n < len(events) {
-			time.Sleep(rest)
+		if n < len(events) {
+			if p.busySince.Store(nil); sessions > crowd {
+				time.Sleep(rest)
+			}
 		}
 	}
 
@@ -99,6 +105,14 @@ func (p *Poller) Run(ctx context.Context) {
 		s.end()
 	}
 	syscall.Close(p.epoll)
+}
+
+// Lag returns about the longest that a message can have been waiting to be read.
+func (p *Poller) Lag() time.Duration {
+	if since := p.busySince.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
 }
 
 func (p *Poller) forget(s polled) {

@@ -15,7 +15,7 @@ const (
 	firstWords = 750 * time.Millisecond
 	// headStart is the least that it then has. Hosts add up to standbySpread.
 	headStart     = 2 * time.Second
-	standbySpread = time.Second
+	standbySpread = 2 * time.Second
 )
 
 // Reached notes that a reflector has answered a dial.
