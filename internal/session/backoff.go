@@ -16,6 +16,7 @@ const (
 	// those that fail make others fail. So they earn a back-off, which doubles.
 	firstBackoff   = 500 * time.Millisecond
 	longestBackoff = 4 * time.Second
+	longestIfBusy  = 8 * time.Second
 )
 
 // A Gate knows whether a node can do without one of its sessions for now.
@@ -60,8 +61,12 @@ func (b *backoff) after(err error, stood time.Duration) (extra time.Duration, bi
 		b.length = 0
 		return 0, false
 	}
-	b.length = min(max(2*b.length, firstBackoff), longestBackoff)
-	return b.length/2 + rand.N(b.length/2), op != nil && op.Op == "remote error" && op.Err.Error() == busyAlert.Error()
+	longest := longestBackoff
+	if binding = op != nil && op.Op == "remote error" && op.Err.Error() == busyAlert.Error(); binding {
+		longest = longestIfBusy
+	}
+	b.length = min(max(2*b.length, firstBackoff), longest)
+	return b.length/2 + rand.N(b.length/2), binding
 }
 
 func sleep(ctx context.Context, d time.Duration) bool {
