@@ -223,3 +223,9 @@ It does not help a host that never held the other down.
 In the next run on two cores, `TestABriefAbsenceLosesNothingAndRewritesNothing` lost up to 79 of 5,050 packets. Its host was withdrawn at 02.227, so it was last heard by 59.23 and ended
 by 59.73; by its own log, the new agent began at 02.553, and was ready 82 ms later. So the lab had taken 0.9 s or more to start it, where the test allowed 0.1 s, and the absence was not
 the 2 s that are promised. The test had been replaced meanwhile by one whose new agent already waits in the host's namespace ([real-packets.md](real-packets.md)).
+
+## A script that lost its address
+
+`address-reused` once ended, at 24 hosts, with "the scenario did not go as planned": its start got 409 `address_taken`, and no promise was broken. The script stops a VM
+and starts another at that address, in the tenant that the canaries use too, and a start takes the lowest free address of its host's block. So by reading, a canary can get there
+in between, and the 409 is right. The frozen races now have a tenant of their own, with the same CIDR. Their steps, timing and expectations are as they were.

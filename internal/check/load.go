@@ -14,9 +14,10 @@ import (
 	"github.com/kestrel-mobile/perch/internal/workload"
 )
 
-// The checker's own two tenants, which have the same CIDR.
+// The checker's own tenants, which have the same CIDR.
 const (
 	red, blue = "check-red", "check-blue"
+	green     = "check-green" // no canary or race starts a VM here, so an address that a script frees stays free
 	theirCIDR = "10.0.0.0/12"
 )
 
@@ -24,7 +25,10 @@ const (
 // or nil if the scenario's trace has its own.
 func (r *run) fill() (generator *workload.Generator) {
 	r.summary.Began = record.Now()
-	steps := []workload.Step{{Op: workload.Tenant, Tenant: red, CIDR: theirCIDR}, {Op: workload.Tenant, Tenant: blue, CIDR: theirCIDR}}
+	var steps []workload.Step
+	for _, tenant := range []string{red, blue, green} {
+		steps = append(steps, workload.Step{Op: workload.Tenant, Tenant: tenant, CIDR: theirCIDR})
+	}
 	if trace := r.scenario.trace; trace != nil {
 		steps = append(steps, trace.Setup...)
 	} else {

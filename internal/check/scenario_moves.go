@@ -25,7 +25,7 @@ var moveScenarios = []Scenario{
 func frozenRace(s *stage, race func(v *vm, h names)) {
 	for round := range 8 {
 		h := s.hosts(5)
-		v := s.start(red, h[4*(round%2)]) // every other one is away from home
+		v := s.start(green, h[4*(round%2)]) // every other one is away from home
 		if round%2 == 1 {
 			v.move(h[0])
 		}
@@ -73,8 +73,8 @@ func frozenMiddle(s *stage, last int) {
 }
 
 func addressReused(s *stage) {
-	frozenRace(s, func(v *vm, h names) { s.startAt(red, h[1], v.stop().Address) })
-	frozenRace(s, func(v *vm, h names) { s.startAt(red, h[0], v.move(h[1]).stop().Address) })
+	frozenRace(s, func(v *vm, h names) { s.startAt(green, h[1], v.stop().Address) })
+	frozenRace(s, func(v *vm, h names) { s.startAt(green, h[0], v.move(h[1]).stop().Address) })
 }
 
 func movedThenStopped(s *stage) {
