@@ -22,6 +22,8 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [cold-start.md](cold-start.md) | 4,000 empty hosts, from 7 s to under 3; three lines for freight |
 | [reflector-memory.md](reflector-memory.md) | A buffer in TLS that never shrinks, and what else grows |
 | [many-machines.md](many-machines.md) | What only separate machines showed |
+| [reconnect-storm.md](reconnect-storm.md) | Handshakes that starve a reflector's loop, and what damps them |
+| [tenfold.md](tenfold.md) | The tail at ten times the rate is a full machine; why a killed reflector costs what it does |
 | [tail.md](tail.md) | Three causes of late changes on separate machines, and a pace that failed |
 | [monitoring.md](monitoring.md) | Time to last host in production, metrics from a small agent, and a leader that hands over |
 | [admission.md](admission.md) | Writes are paced by what hosts confirm |

@@ -48,3 +48,26 @@ Short backlogs, long ones and snapshots now have a line each, with equal shares 
 The first fix for Refresh passed its test and did nothing on a real link, whose backlog is not zero until it is flushed. The same reviewer found that.
 
 Still open: room that a silent host holds is freed after 1 s, delivered or not, so 8 MiB a second leave whatever the link can take.
+
+## Later: the margin was gone
+
+On the EPYC it took over 4 s. In a profile of the 3.2 s on the Xeon, 79 processor seconds went: 24 to spreading snapshots over tables, 15 to handshakes, 7 to
+receiving and decoding, and most of the rest to waking processes. `perch bench --aged --experiment cold-start --duration 6s`, 4,000 hosts, EPYC, ms:
+
+| | Every timeline current | `current_ms` | Wrong |
+|---|---|---|---|
+| Before | 3,466, 4,018, 4,129 | 4,034, 4,264, 4,329 | 3, 16, 100 |
+| A table stays packed (`976fa0d`) | 2,808, 2,750, 2,731 | 3,112, 3,084, 3,010 | 0, 0, 0 |
+| And standbys wait (`c1ca4e0`) | 1,859, 1,806, 1,931 | 2,364, 2,169, 3,192 | 0, 0, 1 |
+| And handshakes take turns (`60a4350`) | 2,005 | 3,482 | 0 |
+| And slowly, if the reflector is 100 ms behind (`2f48cbc`) | 3,187, 2,473 | 3,428, 2,876 | 0, 0 |
+
+The last two rows are the price of damping [a storm](reconnect-storm.md). `current_ms` adds a sweep of probes, 32 at a time, which runs while the standbys are dialled.
+
+- **Packed.** A snapshot now comes sorted, and a host searches it where it lies. It is spread over the slots in the next 16 s, or sooner where routes change.
+  `go test ./internal/fib -bench Load` gives 2.1 ms. The host holds the frame, 660 KB, for that long.
+- **Standbys.** An empty host that has reached one reflector dials the others again only after 2 to 4 s, or as soon as that one fails it. So for those seconds it has no standby.
+- **The one wrong answer** was a probe that saw "no such VM here" before the host's timeline had a stop. By our reading a standby's greeting overtook the feed, and
+  a whole list does not say when a VM went. It would also drop a VM that had moved before the new host had it. A greeting now brings the last few changes
+  (`3a0440d`). We did not reproduce it.
+- **The probe that saw "not ready"** is, by our reading of the bench, the same miss as the others: probes are judged from 3 s after the heal, and no timeline explains a host that is not ready by then.

@@ -1,0 +1,37 @@
+package session
+
+import (
+	"context"
+	"net"
+	"syscall"
+	"testing"
+
+	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+func TestOnlyABusyMemberBindsAHostToItsBackoff(t *testing.T) {
+	e := must(Listen("127.0.0.1:0", must(authority.Issue(pki.Identity{Role: pki.Reflector, Name: "reflector-1", ID: 1}))))
+	defer e.Close()
+	e.Listener(wire.HostProtocol, pki.Host)
+	for range cap(e.doorway.turns) {
+		e.doorway.turns <- struct{}{}
+	}
+	member := roster.Member{Name: "reflector-1", Addr: e.Addr().String()}
+	_, busy := dialer(authority, pki.Host).Dial(t.Context(), member, pki.Reflector, wire.HostProtocol)
+
+	var b backoff
+	for range 6 {
+		b.after(busy, 0)
+	}
+	if extra, binding := b.after(busy, 0); !binding || extra < longestIfBusy/2 {
+		t.Errorf("after %v: %v, binding: %v", busy, extra, binding)
+	}
+	if extra, binding := b.after(context.DeadlineExceeded, 0); binding || extra == 0 || extra > longestBackoff {
+		t.Errorf("after a handshake that timed out: %v, binding: %v", extra, binding)
+	}
+	if extra, _ := b.after(&net.OpError{Op: "dial", Err: syscall.ETIMEDOUT}, 0); extra != 0 {
+		t.Errorf("behind a cut: %v", extra)
+	}
+}
