@@ -17,12 +17,14 @@ const (
 	// hostLimit bounds the frames that wait for a host: room for a
 	// table of some three million routes.
 	hostLimit = 32 << 20
-	// smallFrame is the most that a session may leave in a queue and read on.
-	// So the queues' length bounds their memory.
+	// smallFrame is the most that a session may always leave in a queue and read on.
+	// Larger ones share mostBulk, so that the queues' memory is bounded. Beyond that a
+	// session waits for the loop, and since one poller reads all hosts, so do they.
 	smallFrame = 1 << 10
+	mostBulk   = 8 << 20
 	queueSize  = 1 << 14
 
-	// hostBatch is how many of the hosts' messages the intent and the timer may wait behind.
+	// hostBatch is how many of the hosts' messages the intent may wait behind.
 	hostBatch = 128
 	// The loop writes to a few sessions itself, and leaves more to other goroutines.
 	flushInline, flushBatch = 4, 96
@@ -40,6 +42,9 @@ type loop struct {
 	poller *session.Poller
 	queued atomic.Int64 // how long the hosts' last event waited, in nanoseconds; zero once none does
 
+	bulk    atomic.Int64 // bytes of the large frames that are queued
+	arrears arrears
+
 	allowances allowances
 
 	relay  *relay.Relay
@@ -52,6 +57,7 @@ type event struct {
 	message wire.Message
 	do      func()
 	posted  time.Duration
+	bulk    int64 // its part of loop.bulk
 }
 
 func newLoop(ctx context.Context, config relay.Config, poller *session.Poller) *loop {
@@ -85,9 +91,10 @@ func (l *loop) run() {
 			l.handle(<-l.urgent)
 		}
 		l.handleHosts()
-		if now := l.now(); now >= l.relay.Due() {
+		if now := l.now(); now >= l.relay.Due() && !l.arrears.holdUp(len(l.hosts), now) {
 			l.relay.SetLag(l.lag())
 			l.relay.Tick(now)
+			l.arrears.note(len(l.hosts), now, l.now())
 		}
 		l.flush()
 		if due := l.relay.Due(); due != armed {
@@ -102,6 +109,7 @@ func (l *loop) handleHosts() {
 	for range min(len(l.hosts), hostBatch) {
 		e = <-l.hosts
 		l.handle(e)
+		l.arrears.left--
 	}
 	if len(l.hosts) == 0 {
 		l.queued.Store(0)
@@ -118,6 +126,7 @@ func (l *loop) handle(e event) {
 		e.do()
 	} else {
 		l.relay.Receive(*e.from, e.message, l.now())
+		l.bulk.Add(-e.bulk)
 	}
 }
 
@@ -177,7 +186,14 @@ func (l *loop) begin(conn *session.Conn, queue chan<- event, add func(wire.Link)
 	return func(m wire.Message) {
 		if m == nil {
 			l.post(queue, event{do: func() { l.relay.Disconnect(*s) }})
-		} else if l.post(queue, event{from: s, message: wire.Keep(m)}); conn.LastSize() > smallFrame {
+			return
+		}
+		e := event{from: s, message: wire.Keep(m)}
+		if size := conn.LastSize(); size > smallFrame {
+			e.bulk = int64(size)
+		}
+		full := e.bulk > 0 && l.bulk.Add(e.bulk) > mostBulk
+		if l.post(queue, e); full {
 			l.call(queue, func() {})
 		}
 	}
