@@ -29,7 +29,10 @@ var hostScenarios = []Scenario{
 		script: shrinkingIsland, unmixed: true},
 	{Name: "host-stops-reading", About: "one host stops reading its sockets, one hears nothing, one is not heard", Exercises: also(judge.CaughtUp), script: stopsReading},
 	{Name: "fleet-returns", About: "all hosts lose all reflectors, one dies, and the rest return at once", Exercises: also(judge.Static, judge.CaughtUp, judge.Withdrawn), script: fleetReturns},
-	{Name: "third-parted", About: "a third of the hosts, a control server and a reflector are parted from the rest", Exercises: also(judge.Static, judge.CaughtUp), script: thirdParted},
+	{Name: "third-parted", About: "a third of the hosts, a control server and a reflector are parted from the rest", Exercises: also(judge.Static, judge.CaughtUp),
+		script: thirdLost(func(s *stage, third names) { s.cut(third, s.everyoneBut(third)) })},
+	{Name: "third-isolated", About: "the same, and they do not reach each other either", Exercises: also(judge.Static, judge.CaughtUp),
+		script: thirdLost(func(s *stage, third names) { s.isolate(third...) })},
 }
 
 func crash(howMany func(hosts int) int) func(*stage) {
@@ -257,17 +260,19 @@ func fleetReturns(s *stage) {
 	s.wait(4)
 }
 
-// thirdParted leaves a third of the fleet with a reflector that is not sound.
-// The others have just dialled one of theirs anew when it all comes together.
-func thirdParted(s *stage) {
-	s.wait(2)
-	reflector, others := s.reflectors()
-	s.isolate(append(s.hosts(s.fleet.Hosts/3), s.controls()[1], reflector)...)
-	s.wait(2.5)
-	s.pause(others[0])
-	s.wait(2.3)
-	s.resume(others[0])
-	s.wait(1.7)
-	s.heal()
-	s.wait(8)
+// thirdLost takes a third of the fleet away, with a control server and a reflector.
+// The rest have just dialled one of theirs anew when it all comes together.
+func thirdLost(cut func(s *stage, third names)) func(*stage) {
+	return func(s *stage) {
+		s.wait(2)
+		reflector, others := s.reflectors()
+		cut(s, append(s.hosts(s.fleet.Hosts/3), s.controls()[1], reflector))
+		s.wait(2.5)
+		s.pause(others[0])
+		s.wait(2.3)
+		s.resume(others[0])
+		s.wait(1.7)
+		s.heal()
+		s.wait(8)
+	}
 }

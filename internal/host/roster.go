@@ -29,6 +29,12 @@ func (a *agent) dial(ctx context.Context, dialer session.Dialer) {
 // Reached implements session.Gate.
 func (a *agent) Reached() { a.step(a.speaker.Reached) }
 
+// Fed implements session.Gate.
+func (a *agent) Fed() (fed bool) {
+	a.step(func(now time.Duration) { fed = a.speaker.Fed(now) })
+	return fed
+}
+
 // HoldOff implements session.Gate.
 func (a *agent) HoldOff(backoff time.Duration) (wait time.Duration) {
 	a.step(func(now time.Duration) { wait = a.speaker.HoldOff(backoff, now) })

@@ -23,6 +23,8 @@ const (
 type Gate interface {
 	// Reached is told of each connection, before its handshake.
 	Reached()
+	// Fed reports whether the node is well served by the sessions that it has.
+	Fed() bool
 	// HoldOff returns how long to wait before dialling again, and to ask again
 	// then. Its argument is what is left of the back-off, which it may ignore.
 	HoldOff(backoff time.Duration) time.Duration
@@ -32,6 +34,7 @@ type Gate interface {
 type backoff struct {
 	gate   Gate
 	length time.Duration
+	fed    bool // as the gate last said
 }
 
 // wait follows an attempt that ended in err, and reports whether there is to be another.
@@ -40,9 +43,13 @@ func (b *backoff) wait(ctx context.Context, err error, stood time.Duration) bool
 	if b.gate == nil {
 		return sleep(ctx, pause)
 	}
+	// What a node was refused as a standby must not keep it out once it has nothing else.
+	if fed := b.gate.Fed(); fed != b.fed {
+		b.fed, b.length = fed, 0
+	}
 	extra, binding := b.after(err, stood)
 	until := time.Now().Add(pause + extra)
-	if binding {
+	if binding && !b.fed {
 		pause += extra
 	}
 	for ; pause > 0; pause = b.gate.HoldOff(time.Until(until)) {

@@ -40,15 +40,17 @@ func (d Dialer) Dial(ctx context.Context, to roster.Member, role pki.Role, proto
 	if err != nil {
 		return nil, err
 	}
-	if d.Gate != nil {
-		d.Gate.Reached()
-	}
 	config := tlsConfig(d.Credentials, []string{protocol, versionsProtocol}, func(peer pki.Identity, _ string) error {
 		if peer.Role != role || peer.Name != to.Name || to.ID != 0 && peer.ID != to.ID {
 			return fmt.Errorf("%s %s answered, with id %d", peer.Role, peer.Name, peer.ID)
 		}
 		return nil
 	})
+	if d.Gate != nil {
+		if d.Gate.Reached(); d.Gate.Fed() {
+			config.ServerName = standbyName
+		}
+	}
 	conn := tls.Client(newSocket(tcp), config)
 	if err = handshake(ctx, conn); err == nil && conn.ConnectionState().NegotiatedProtocol != protocol {
 		err = d.askVersion(conn, protocol)

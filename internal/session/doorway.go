@@ -27,9 +27,14 @@ const (
 	turnLimit = handshakeTimeout / 4
 	// A node that is more than mostLag behind with the sessions that it has makes
 	// each turn last slowTurn. A trickle still gets in, whatever the cause of the lag.
-	mostLag  = 100 * time.Millisecond
+	mostLag  = 500 * time.Millisecond
 	slowTurn = 100 * time.Millisecond
+	// Standbys yield far sooner, for a host that has no feed has 3 s to catch up.
+	mostLagForStandbys = 50 * time.Millisecond
 )
+
+// standbyName is the server name in the hello of a host that is fed already.
+const standbyName = "standby"
 
 var (
 	errLongHandshake = errors.New("the handshake is too long")
@@ -45,7 +50,9 @@ type doorway struct {
 	// turns bounds the hosts' handshakes that compute at once. Thousands of them
 	// would keep the standing sessions waiting, until those ended and dialled too.
 	turns chan struct{}
-	lag   atomic.Pointer[func() time.Duration]
+	// standbyTurn is needed as well by one that is not urgent.
+	standbyTurn chan struct{}
+	lag         atomic.Pointer[func() time.Duration]
 
 	mu       sync.Mutex
 	bySource map[netip.Addr]int
@@ -53,7 +60,7 @@ type doorway struct {
 
 func newDoorway() *doorway {
 	turns := min(max(runtime.GOMAXPROCS(0)/2, 2), 8)
-	return &doorway{room: make(chan struct{}, mostHandshakes), turns: make(chan struct{}, turns), bySource: map[netip.Addr]int{}}
+	return &doorway{room: make(chan struct{}, mostHandshakes), turns: make(chan struct{}, turns), standbyTurn: make(chan struct{}, 1), bySource: map[netip.Addr]int{}}
 }
 
 // enter waits for room, and returns what gives it back: nil if the source has too much.
@@ -72,16 +79,30 @@ func (d *doorway) enter(tcp net.Conn) (leave func()) {
 
 // takeTurn lets a handshake answer its hello. The turn ends when the socket is next
 // used, so it never waits for the caller, and one that stalls holds nobody up.
-func (d *doorway) takeTurn(s *socket) error {
+func (d *doorway) takeTurn(s *socket, standby bool) error {
+	limit := time.After(turnLimit)
+	if standby { // only one at a time stands in line with the others
+		select {
+		case d.standbyTurn <- struct{}{}:
+			defer func() { <-d.standbyTurn }()
+		case <-limit:
+			return errBusy
+		}
+		d.slowIfBehind(mostLagForStandbys)
+	}
 	select {
 	case d.turns <- struct{}{}:
 		s.turn = d.turns
-		if lag := d.lag.Load(); lag != nil && (*lag)() > mostLag {
-			time.Sleep(slowTurn)
-		}
+		d.slowIfBehind(mostLag)
 		return nil
-	case <-time.After(turnLimit):
+	case <-limit:
 		return errBusy
+	}
+}
+
+func (d *doorway) slowIfBehind(by time.Duration) {
+	if lag := d.lag.Load(); lag != nil && (*lag)() > by {
+		time.Sleep(slowTurn)
 	}
 }
 

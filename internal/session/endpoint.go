@@ -116,7 +116,7 @@ func (e *Endpoint) admit(tcp net.Conn) {
 			offered = hello.SupportedProtos[0]
 		}
 		if offered == wire.HostProtocol {
-			return nil, e.doorway.takeTurn(socket)
+			return nil, e.doorway.takeTurn(socket, hello.ServerName == standbyName)
 		}
 		return nil, nil
 	}

@@ -23,7 +23,15 @@ func (s *Speaker) Reached(now time.Duration) {
 	if s.reachedAt == 0 && !s.ready {
 		s.reachedAt = now
 	}
+	// One that is back from a cut also tries one at a time. It does so only now and
+	// then, as a frozen reflector answers every dial.
+	if s.ready && !s.Fed(now) && now >= s.othersAt+liveness.Hold {
+		s.othersAt = now + firstWords
+	}
 }
+
+// Fed reports whether the host can do without another session for now.
+func (s *Speaker) Fed(now time.Duration) bool { return s.feedTrusted(now) > 0 }
 
 // HoldOff returns how long to wait before dialling a reflector again, and to ask
 // again then. Only a host that is well fed keeps to a back-off.
@@ -36,10 +44,10 @@ func (s *Speaker) HoldOff(backoff, now time.Duration) time.Duration {
 	}
 	trusted := s.feedTrusted(now)
 	if trusted <= 0 {
-		return left(firstWords)
+		return max(left(firstWords), s.othersAt-now)
 	}
 	spread := standbySpread * time.Duration(s.self%64) / 64
-	return min(max(left(headStart+spread), backoff), trusted, liveness.Keepalive)
+	return min(max(left(headStart+spread), s.othersAt-now, backoff), trusted, liveness.Keepalive)
 }
 
 // feedTrusted returns for how much longer the host can do with its feed alone, if

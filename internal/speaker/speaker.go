@@ -40,6 +40,7 @@ type Speaker struct {
 	kernel *kernel // nil if the table itself forwards
 
 	reachedAt time.Duration // the first reflector, while not ready: see holdoff.go
+	othersAt  time.Duration // when a host that is ready, and has reached one, may dial the others
 
 	expires uint64 // what every session has been told of the certificate
 }
