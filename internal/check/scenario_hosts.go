@@ -31,7 +31,7 @@ var hostScenarios = []Scenario{
 	{Name: "fleet-returns", About: "all hosts lose all reflectors, one dies, and the rest return at once", Exercises: also(judge.Static, judge.CaughtUp, judge.Withdrawn), script: fleetReturns},
 	{Name: "third-parted", About: "a third of the hosts, a control server and a reflector are parted from the rest", Exercises: also(judge.Static, judge.CaughtUp),
 		script: thirdLost(func(s *stage, third names) { s.cut(third, s.everyoneBut(third)) })},
-	{Name: "third-isolated", About: "the same, and they do not reach each other either", Exercises: also(judge.Static, judge.CaughtUp),
+	{Name: "third-isolated", About: "a third of the hosts, a control server and a reflector are each cut from everything", Exercises: also(judge.Static, judge.CaughtUp),
 		script: thirdLost(func(s *stage, third names) { s.isolate(third...) })},
 }
 

@@ -25,13 +25,13 @@ func TestStandbysWaitOnlyWhileTheFeedServes(t *testing.T) {
 		backoff, want time.Duration
 	}{
 		{"all is well", false, true, time.Hour, time.Hour, 0, headStart},
-		{"the host has a table", true, true, time.Hour, time.Hour, 0, 0},
+		{"the host has a table", true, true, time.Hour, time.Hour, 0, firstWords},
 		{"it is frozen", false, false, 0, time.Hour, 0, firstWords},
 		{"it has no leader", false, false, time.Hour, time.Hour, 0, firstWords},
 		{"it falls silent", false, true, 2 * step, time.Hour, 0, time.Second + step},
 		{"its session ends", false, true, time.Second, time.Second, 0, time.Second},
 		{"a back-off, while all is well", true, true, time.Hour, time.Hour, 4 * time.Second, 4 * time.Second},
-		{"a back-off, with no leader", true, false, time.Hour, time.Hour, 4 * time.Second, 0},
+		{"a back-off, with no leader", true, false, time.Hour, time.Hour, 4 * time.Second, firstWords},
 		{"a back-off, and it falls silent", true, true, 2 * step, time.Hour, 4 * time.Second, time.Second + step},
 	} {
 		s := New(64, fib.New(64, 0), roster.Roster{Reflectors: roster.Members{{ID: 1}, {ID: 2}}})
@@ -63,5 +63,15 @@ func TestStandbysWaitOnlyWhileTheFeedServes(t *testing.T) {
 		if since != c.want {
 			t.Errorf("%s: the standby is dialled after %v; want %v", c.name, since, c.want)
 		}
+	}
+}
+
+func TestAFrozenReflectorDoesNotKeepAHostFromTheOthers(t *testing.T) {
+	s := New(1, fib.New(1, 0), roster.Roster{Reflectors: roster.Members{{ID: 1}, {ID: 2}}})
+	s.ready = true
+	s.Reached(time.Minute)
+	again := time.Minute + 2*time.Second // its handshake has timed out
+	if s.Reached(again); s.HoldOff(0, again) != 0 {
+		t.Error("the host holds off for it a second time")
 	}
 }
