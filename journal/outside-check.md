@@ -1,7 +1,7 @@
 # What a check from outside found
 
 Someone who had written none of Perch recorded requests and probes under random faults at `a2307b3`, with a recorder of their own, and judged them against
-[the promises](../docs/promises.md). Our 49 scenarios and 300,000 seeds had passed. This entry has four of the findings. Each got a test first, which was seen to fail.
+[the promises](../docs/promises.md). Our 49 scenarios and 300,000 seeds had passed. This entry has six of the findings. Each got a test, which was seen to fail.
 
 ## A stopped VM got packets after 3 s
 
@@ -46,12 +46,45 @@ that attempt no more, and commits an empty entry. If the follower gets to that w
 A server that had just restarted passed a write on before it had read its own log. It knew of no host, so every host had the change. It now waits until it has the write itself.
 `TestARestartedServerWaitsForEveryHostsReport` has the disk, the verdicts and the reports come in five orders.
 
+## A third of the fleet took 4.7 s to catch up
+
+It has 3 s. We guessed at the rules: backlogs in line, owed routes, being heard only with a current cursor. The hosts' logs said otherwise: 2 s after the heal, two reflectors ended some 2,800
+*standing* sessions as silent. A build that logged the reflector's loop five times a second showed why. The handshakes of those who returned left its thread short of processor time, so a tick took
+200 to 1,000 ms. A late tick has every host to write to, and was followed by only 128 of their messages, with 16,384 queued. The poller also stood still for a whole turn at each frame above 1 KB.
+
+Each step is one run of `perch check --hosts 4000 --scenario third-isolated`, on a machine that others were using, most of all during the first:
+
+| Build | `converged` broken | All hosts up, after the heal |
+|---|--:|--:|
+| Handshakes take turns, and hosts back off | 54,856 | not within 5 s |
+| And they slow down while the reflector lags; it reads what is queued before its next tick (**arrears**); large frames share 8 MiB | 41 | over 3.5 s |
+| And a host that is fed says so in its hello, and yields; one that is not tries one reflector at a time | 0 | 1.4 s |
+
+The second step ended the false silence, but it slowed all handshakes alike, and most of those were for standbys that nobody needed yet.
+
+## Hosts dropped routes as a cut healed
+
+All hosts had been cut from all reflectors, and had kept their routes. The first to return waited 1.5 s for the others, and then believed them down: 361 probes.
+
+| Option | Against |
+|---|---|
+| A longer patience | A host counts from its own return, which may be 1.2 s after the heal, and must lose a dead host within 3 s of that |
+| No verdicts while hosts stream back | Delays the news of a death for those who never left, and hosts that flap could delay it for good |
+| **The reflector tells those who were lost together how long to wait** | One flag in the keepalive |
+
+Of 32 hosts or more, the first is back just as the cut heals. So the reflector knows the time that no host does, and the whole **crowd** waits until 2.5 s after it. That is still a race, but no rule can
+do without one: a host that died behind the cut looks like one that is slow. In `fleet-returns` all 4,000 were up after 1.9 s.
+
+**What failed.** At first the flag could only lengthen a host's patience. The new case failed at seed 7: a latecomer's own 1.5 s ran past the 3 s. The flag now ends it too.
+
 ## Why we missed them
 
 | Finding | Our checks | Now |
 |---|---|---|
 | Stopped VM, thawed host | The simulator judged deadlines only after the faults had stood still for seconds. A scenario has one story, and `random` overlaps them only by chance. So a fault seldom fell *inside* the deadline of another | `TestDeadlinesHoldWhileFaultsKeepComing`; `stop-and-reflectors-lost`, `thaw-and-majority-lost` |
 | 504s | The store's test of one cut link retried until a write got through. `leader-cut` cuts the leader from all its followers, which ends its term | `TestWritesInFlightSurviveTheCutOfOneLink`; `follower-cut` |
+| Slow heal | The simulator has no processor to run short of, and `mass-heal` had no reflector that returned with the hosts | `third-parted` and `third-isolated`, at 4,000 hosts. `TestAThirdOfTheFleetCatchesUpTogetherWithItsReflector` tries only the rules, which were not at fault |
+| Routes dropped | Six simulated hosts, or 200 real ones, are all back within 1.5 s | `TestTheFirstHostsBackFromACutKeepTheirRoutesToTheLast`; `fleet-returns` |
 | Early answer | The simulator's control server was given the hosts at its start, with a comment that the real one waits for them. It did not | The test above |
 
 The new simulator test keeps a stopwatch on each condition of the two promises, and judges about ten times a second. Its first version drew faults evenly, and passed 1,000 seeds **on the broken code**:
