@@ -62,6 +62,9 @@ Each step is one run of `perch check --hosts 4000 --scenario third-isolated`, on
 
 The second step ended the false silence, but it slowed all handshakes alike, and most of those were for standbys that nobody needed yet.
 
+**What failed.** With that, the outside check's run passed but for one probe: a host that thawed just before the heal sent to a dead one 3.08 s later. Only one reflector had listened for long enough to say who
+was down. We take it that the host was fed by another, and so yielded its turn at that one. A host that has had no such word for 5 s no longer counts as fed.
+
 ## Hosts dropped routes as a cut healed
 
 All hosts had been cut from all reflectors, and had kept their routes. The first to return waited 1.5 s for the others, and then believed them down: 361 probes.

@@ -18,6 +18,10 @@ const (
 	standbySpread = 2 * time.Second
 )
 
+// longestUnjudged is how long a host makes do with a feed that does not say who is
+// down. Another reflector may know, and a dead host has 10 s to go, less a hold time.
+const longestUnjudged = 5 * time.Second
+
 // Reached notes that a reflector has answered a dial.
 func (s *Speaker) Reached(now time.Duration) {
 	if s.reachedAt == 0 && !s.ready {
@@ -55,6 +59,8 @@ func (s *Speaker) HoldOff(backoff, now time.Duration) time.Duration {
 func (s *Speaker) feedTrusted(now time.Duration) time.Duration {
 	i := s.feed.from
 	if i == none || s.floor == route.MaxSeq || s.verdicts[i] == nil || !s.verdicts[i].Informed {
+		return 0
+	} else if s.judgedAt != 0 && now-s.judgedAt >= longestUnjudged {
 		return 0
 	}
 	return s.sessions[i].heard + 2*liveness.Keepalive - now

@@ -75,3 +75,20 @@ func TestAFrozenReflectorDoesNotKeepAHostFromTheOthers(t *testing.T) {
 		t.Error("the host holds off for it a second time")
 	}
 }
+
+func TestAHostThatWasAwayNeedsAReflectorThatKnowsWhoDied(t *testing.T) {
+	for away, want := range map[time.Duration]bool{time.Second: true, 10 * time.Second: false} {
+		s := New(1, fib.New(1, 0), roster.Roster{Reflectors: roster.Members{{ID: 1}, {ID: 2}}})
+		left, back := time.Minute, time.Minute+away
+		s.Connect(1, deafLink{}, left)
+		s.Receive(1, &wire.Confirmed{Seq: 9}, left)
+		s.Receive(1, &wire.Verdicts{Sound: true, Informed: true, Complete: true}, left)
+		s.Disconnect(1, left)
+		s.Connect(2, deafLink{}, back)
+		s.Receive(2, &wire.Assign{Greeting: true, Whole: true}, back)
+		s.Receive(2, &wire.Verdicts{Sound: true, Informed: true}, back)
+		if s.Receive(2, &wire.Keepalive{}, back); s.Fed(back) != want {
+			t.Errorf("after %v away, with a feed that still listens: fed is %v", away, !want)
+		}
+	}
+}

@@ -31,6 +31,7 @@ type Speaker struct {
 	belief       liveness.Belief
 	verdicts     []*wire.Verdicts // likewise; they expire with its session
 	patientUntil time.Duration
+	judgedAt     time.Duration // when it last heard a reflector that says who is down
 
 	// A host keeps no routes on disk, so after a start it must not forward until
 	// it is past all that it can have known before. That seq is the floor.
@@ -231,6 +232,9 @@ func (s *Speaker) waitForCrowd(asked, asks bool, now time.Duration) {
 // Otherwise a host that is being cut off could be left believing whichever dead
 // session happened to last longest.
 func (s *Speaker) believe(heard int, now time.Duration) {
+	if v := s.verdicts[heard]; v != nil && v.Complete {
+		s.judgedAt = now
+	}
 	if liveness.Counts(s.verdicts[heard], s.verdicts) && s.belief.Revise(s.verdicts, now < s.patientUntil) {
 		s.table.SetUp(s.belief.Up())
 	}
