@@ -62,8 +62,9 @@ Each step is one run of `perch check --hosts 4000 --scenario third-isolated`, on
 
 The second step ended the false silence, but it slowed all handshakes alike, and most of those were for standbys that nobody needed yet.
 
-**What failed.** With that, the outside check's run passed but for one probe: a host that thawed just before the heal sent to a dead one 3.08 s later. Only one reflector had listened for long enough to say who
-was down. We take it that the host was fed by another, and so yielded its turn at that one. A host that has had no such word for 5 s no longer counts as fed.
+**What failed.** With that, the outside check's run passed but for one probe: a host that thawed just before the heal sent to a dead one 3.08 s later. The logs fit two faults of our own making, and we mended both.
+Only one reflector had listened for long enough to say who was down, and the host may have yielded its turn there. So one that has had no such word for 5 s no longer counts as fed.
+And the reflector that had thawed took all who found it for a crowd (see below), and the stragglers for a second one.
 
 ## Hosts dropped routes as a cut healed
 

@@ -21,26 +21,33 @@ const (
 // than Patience to return, and those that are first must not condemn the rest.
 type Crowd struct {
 	lostAt, backAt time.Duration // of its first member
+	grownAt        time.Duration
 	members        route.HostSet
 }
 
 // Return notes that a host has a session again, and returns whom it comes back with.
-// That is nil if the reflector has not missed it.
+// That is nil if the reflector has not missed it, or has not heard it since it began to listen.
 func (j *Judge) Return(h route.HostID, now time.Duration) *Crowd {
-	var lostAt time.Duration
-	if int(h) < len(j.upUntil) {
-		lostAt = max(j.upUntil[h]-Hold, 0)
+	if int(h) >= len(j.upUntil) || j.upUntil[h] == 0 {
+		return nil
 	}
+	lostAt := j.upUntil[h] - Hold
 	if now-lostAt < Recent {
 		return nil
 	}
-	j.crowds = slices.DeleteFunc(j.crowds, func(c *Crowd) bool { return now >= c.backAt+crowdPatience })
+	j.crowds = slices.DeleteFunc(j.crowds, func(c *Crowd) bool { return c.over(now) })
 	i := slices.IndexFunc(j.crowds, func(c *Crowd) bool { return (c.lostAt - lostAt).Abs() < Recent })
 	if i < 0 {
 		i, j.crowds = len(j.crowds), append(j.crowds, &Crowd{lostAt: lostAt, backAt: now})
 	}
 	j.crowds[i].members.Add(h)
+	j.crowds[i].grownAt = now
 	return j.crowds[i]
+}
+
+// over is false for as long as stragglers come, or they would begin the wait anew.
+func (c *Crowd) over(now time.Duration) bool {
+	return now >= c.backAt+crowdPatience && (c.members.Len() < leastCrowd || now >= c.grownAt+Silence)
 }
 
 // AwaitedUntil returns the time up to which its members should wait for each other.

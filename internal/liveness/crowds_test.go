@@ -31,3 +31,20 @@ func TestACrowdIsThoseThatWereLostTogether(t *testing.T) {
 		t.Error("a host that was not lost with the crowd waits for it")
 	}
 }
+
+func TestStragglersAndStrangersMakeNoCrowd(t *testing.T) {
+	const lost, healed, hosts = time.Second, time.Minute, 10 * leastCrowd
+	var j, restarted Judge
+	for h := route.HostID(1); h <= hosts; h++ {
+		j.Hear(h, lost)
+	}
+	for h := route.HostID(1); h <= hosts; h++ {
+		now := healed + 2*crowdPatience*time.Duration(h-1)/hosts
+		if until := j.Return(h, now).AwaitedUntil(); until > healed+crowdPatience {
+			t.Fatalf("host %d is to wait until %v after the heal", h, until-healed)
+		}
+		if restarted.Return(h, now) != nil {
+			t.Fatal("a reflector that has just started takes those who find it for a crowd")
+		}
+	}
+}
