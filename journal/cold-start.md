@@ -61,8 +61,10 @@ receiving and decoding, and most of the rest to waking processes. `perch bench -
 | And standbys wait (`c1ca4e0`) | 1,859, 1,806, 1,931 | 2,364, 2,169, 3,192 | 0, 0, 1 |
 | And handshakes take turns (`60a4350`) | 2,005 | 3,482 | 0 |
 | And slowly, if the reflector is 100 ms behind (`2f48cbc`) | 3,187, 2,473 | 3,428, 2,876 | 0, 0 |
+| And only standbys yield that soon, and the loop reads before it speaks | 2,114, 1,954 | 2,903, 2,498 | 0, 0 |
 
-The last two rows are the price of damping [a storm](reconnect-storm.md). `current_ms` adds a sweep of probes, 32 at a time, which runs while the standbys are dialled.
+The two rows before the last are the price of damping [a storm](reconnect-storm.md). Three more runs of the old code (`78da30a`), on a machine that waited for its
+processors, gave 5,735, 5,934 and one that was ended after 100 s. `current_ms` adds a sweep of probes, 32 at a time, which runs while the standbys are dialled.
 
 - **Packed.** A snapshot now comes sorted, and a host searches it where it lies. It is spread over the slots in the next 16 s, or sooner where routes change.
   `go test ./internal/fib -bench Load` gives 2.1 ms. The host holds the frame, 660 KB, for that long.
