@@ -1,9 +1,11 @@
 package control
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/admission"
@@ -51,7 +53,48 @@ func TestABatchThatFailsHalfWayIsUnknown(t *testing.T) {
 }
 
 func TestAWriteWithNoSeatGets429(t *testing.T) {
-	if problem := writeFailure(admission.ErrNoSeat); problem.Status != 429 {
-		t.Errorf("got %v", problem)
+	t.Parallel()
+	r := newRig(t, 0)
+	for i := range 4 { // enough to outlast the test as it fades
+		r.admission.Applied(by(fmt.Sprint("t", i), 50_000), time.Now())
 	}
+	free := takeEverySeat(t, r.admission, "t1")
+
+	must(r.client.Start(t.Context(), "blue", "web", "host-1"))
+	seq := r.machine.seq()
+	w := r.curl("PUT /v1/tenants/t0", `{"cidr":"10.0.0.0/16"}`)
+	if w.Code != 429 || w.Header().Get("Retry-After") == "" || r.machine.seq() != seq {
+		t.Errorf("a heavy tenant got %d %s", w.Code, w.Body)
+	}
+	free <- struct{}{}
+	if _, err := r.client.Do(t.Context(), api.Op{Verb: api.PutTenant, Tenant: "t0", CIDR: "10.0.0.0/16"}); err != nil {
+		t.Errorf("with a seat free: %v", err)
+	}
+}
+
+// takeEverySeat has a heavy tenant's writes hang in the log. Each value sent ends one.
+func takeEverySeat(t *testing.T, g *admission.Gate, tenant string) chan<- struct{} {
+	free, outcomes := make(chan struct{}), make(chan error)
+	t.Cleanup(func() { close(free) })
+	hang := func(context.Context, []intent.Op) (intent.Reply, error) {
+		outcomes <- nil
+		<-free
+		return intent.Reply{}, nil
+	}
+	for range 10_000 {
+		ops := by(tenant, 1)
+		if err := g.Admit(t.Context(), ops); err != nil {
+			t.Fatal(err)
+		}
+		go func() {
+			if _, err := g.Commit(t.Context(), ops, hang); err != nil {
+				outcomes <- err
+			}
+		}()
+		if <-outcomes == admission.ErrNoSeat {
+			return free
+		}
+	}
+	t.Fatal("the seats never ran out")
+	return nil
 }

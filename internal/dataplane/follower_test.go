@@ -25,13 +25,14 @@ import (
 // A fakeKernel can be slow, or refuse.
 type fakeKernel struct {
 	sync.Mutex
-	state   *mirror.State
-	events  chan kernel.Event
-	delay   time.Duration
-	refusal error
-	changes int
-	reads   int
-	setUp   bool
+	state     *mirror.State
+	events    chan kernel.Event
+	delay     time.Duration
+	refusal   error
+	changes   int
+	reads     int
+	setUp     bool
+	unsettled bool // a setting is wrong
 }
 
 func (k *fakeKernel) with(do func()) {
@@ -43,9 +44,9 @@ func (k *fakeKernel) with(do func()) {
 func (k *fakeKernel) Events() <-chan kernel.Event { return k.events }
 func (k *fakeKernel) Close() error                { return nil }
 
-func (k *fakeKernel) Setup() (bool, error) {
-	k.with(func() { k.setUp = true })
-	return false, nil
+func (k *fakeKernel) Setup() (changed bool, _ error) {
+	k.with(func() { changed, k.unsettled, k.setUp = k.unsettled, false, true })
+	return changed, nil
 }
 
 func (k *fakeKernel) Read() (*mirror.State, error) {
@@ -207,7 +208,7 @@ func TestDriftIsRepairedWithOrWithoutWord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := running(t)
 		right, _ := r.fake.Read()
-		for _, wait := range []time.Duration{rest, auditEvery} {
+		for _, wait := range []time.Duration{rest, 24 * time.Hour} { // as docs/linux.md says
 			if r.fake.with(func() { clear(r.fake.state.Routes) }); wait == rest {
 				r.fake.events <- kernel.Event{Drift: true}
 			}
@@ -216,6 +217,22 @@ func TestDriftIsRepairedWithOrWithoutWord(t *testing.T) {
 			if got, _ := r.fake.Read(); len(got.Routes) == 0 || !maps.Equal(got.Routes, right.Routes) {
 				t.Errorf("after %v the routes are %v", wait, slices.Collect(maps.Keys(got.Routes)))
 			}
+		}
+	})
+}
+
+func TestASettingThatHasDriftedIsNoticedInFiveMinutes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := running(t)
+		for range 3 {
+			r.fake.with(func() { r.fake.reads, r.fake.unsettled = 0, true })
+			time.Sleep(5 * time.Minute)
+			synctest.Wait()
+			r.fake.with(func() {
+				if r.fake.unsettled || r.fake.reads == 0 {
+					t.Errorf("still wrong: %v; the kernel was read %d times", r.fake.unsettled, r.fake.reads)
+				}
+			})
 		}
 	})
 }

@@ -100,14 +100,26 @@ func TestABriefAbsenceLosesNothingAndRewritesNothing(t *testing.T) {
 		ended := time.Now()
 		w.must(syscall.Kill(pid, signal))
 		time.Sleep(briefly - time.Since(ended))
+		if !gone(pid) {
+			t.Fatalf("the agent outlived %v", signal)
+		}
 		pid = next.Start()
 		t.Logf("%v at %s, and started %v later", signal, ended.Format(time.StampMilli), time.Since(ended))
 		time.Sleep(2 * convergence)
+		if _, err := w.try(stranger, curl+" --fail %s/readyz", w.lab.Node("host-2").Monitor); err != nil || gone(pid) {
+			t.Fatalf("after it was %v, the next agent is not ready: %v", signal, err)
+		}
 		if changes := m.changes(); len(changes) > 0 {
 			t.Errorf("after it was %v, the agent changed:\n%s", signal, strings.Join(changes, ""))
 		}
 	}
 	w.lostNothing(pingers...)
+}
+
+// gone reports whether a process has ended, though nobody may have reaped it.
+func gone(pid int) bool {
+	_, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", pid))
+	return err != nil
 }
 
 func TestTrafficResumesAfterALongAbsence(t *testing.T) {
