@@ -15,6 +15,8 @@ import (
 // So it does not matter which sessions there are, or how stale some of them are.
 type holes struct {
 	checked route.Seq         // a hole up to here that is not open never will be; never goes down
+	after   route.Seq         // the highest After of any list
+	dropped route.Seq         // likewise
 	open    []route.Placement // by seq
 	hosts   map[route.Key]route.HostID
 }
@@ -31,6 +33,7 @@ func (t *Table) TakeHoles(list wire.Holes, checked route.Seq, up route.HostSet) 
 			s.open = slices.Insert(s.open, i, p)
 		}
 	}
+	s.after, s.dropped = max(s.after, list.After), max(s.dropped, list.Dropped)
 	if list.After <= s.checked {
 		s.checked = max(s.checked, checked)
 	}
@@ -51,5 +54,15 @@ func (t *Table) TakeHoles(list wire.Holes, checked route.Seq, up route.HostSet) 
 		}
 	}
 }
+
+// Horizon returns the seq up to which some reflector cannot name every hole.
+func (t *Table) Horizon() route.Seq { return max(t.holes.after, t.holes.dropped) }
+
+// Blind reports whether the table has missed changes that are older than some
+// reflector's history, and so may lack holes that nobody can name.
+func (t *Table) Blind() bool { return t.holes.checked < t.holes.after }
+
+// Unblind notes that no host which is up has such a hole.
+func (t *Table) Unblind() { t.holes.checked = max(t.holes.checked, t.holes.after) }
 
 func bySeq(a, b route.Placement) int { return cmp.Compare(a.Seq, b.Seq) }

@@ -135,6 +135,28 @@ func (j *Judge) PeerCloses(hole route.Placement) bool {
 	return false
 }
 
+// Unsure returns those of some hosts that have not carried out their assignments
+// up to a seq, as far as this reflector or any peer can tell.
+func (j *Judge) Unsure(hosts route.HostSet, seq route.Seq) (unsure route.HostSet) {
+	for h := range hosts.All() {
+		if j.Answered(h) < seq {
+			unsure.Add(h)
+		}
+	}
+	for _, peer := range j.peers {
+		if peer.Checked < seq {
+			continue
+		}
+		doubted := peer.Holes.Doubts(seq)
+		for h := range unsure.All() {
+			if peer.Hosts.Has(h) && !doubted.Has(h) {
+				unsure.Remove(h)
+			}
+		}
+	}
+	return unsure
+}
+
 // Heard returns the hosts that this reflector hears itself.
 func (j *Judge) Heard(now time.Duration) (heard route.HostSet) {
 	for h := len(j.upUntil) - 1; h > 0; h-- {
@@ -164,7 +186,7 @@ func (j *Judge) Verdicts(reach Reach, now time.Duration) *wire.Verdicts {
 		// A peer that lacks a change cannot tell whether its host has carried it out.
 		heard := slices.Clone(peer.Hosts)
 		for h, owed := range j.Overdue(now) {
-			if peer.Cursor < owed {
+			if peer.Cursor < owed || peer.Holes.Unsure.Has(h) {
 				heard.Remove(h)
 			}
 		}

@@ -24,6 +24,8 @@ const (
 // start too. So a hole asks for no verdict, and for no peer's consent.
 type holes struct {
 	seen    route.Seq // every vacancy up to here is waiting, open, or done with
+	after   route.Seq // it never saw the vacancies up to here
+	dropped route.Seq // the newest hole that it had no room for
 	waiting []waitingVacancy
 	open    []rib.Vacancy // oldest first, and older than all that wait
 
@@ -43,6 +45,9 @@ func (r *Relay) beatHoles() {
 		return
 	}
 	s := &r.holes
+	if oldest := r.rib.Oldest(); oldest > s.seen {
+		s.after = oldest
+	}
 	for v := range r.rib.Vacancies(s.seen) {
 		s.waiting = append(s.waiting, waitingVacancy{v, r.now + holeAfter})
 	}
@@ -60,14 +65,15 @@ func (r *Relay) beatHoles() {
 		s.open = append(s.open, v.Vacancy)
 	}
 	s.open = slices.DeleteFunc(s.open, closed)
-	s.open = slices.Delete(s.open, 0, max(0, len(s.open)-maxHoles))
-
-	after := r.rib.Oldest()
-	if r.verdicts.Complete { // a host that owes anything older is down by now
-		after = 0
+	if excess := len(s.open) - maxHoles; excess > 0 {
+		s.dropped = s.open[excess-1].Seq
+		s.open = slices.Delete(s.open, 0, excess)
 	}
-	if after != s.list.After || !slices.EqualFunc(s.open, s.list.Addresses, func(v rib.Vacancy, p route.Placement) bool { return v.Placement == p }) {
-		s.list, s.version = &wire.Holes{After: after}, s.version+1
+
+	unsure := r.judge.Unsure(r.verdicts.Up, s.after)
+	if s.after != s.list.After || s.dropped != s.list.Dropped || !unsure.Equal(s.list.Unsure) ||
+		!slices.EqualFunc(s.open, s.list.Addresses, func(v rib.Vacancy, p route.Placement) bool { return v.Placement == p }) {
+		s.list, s.version = &wire.Holes{After: s.after, Unsure: unsure, Dropped: s.dropped}, s.version+1
 		for _, v := range s.open {
 			s.list.Addresses = append(s.list.Addresses, v.Placement)
 		}

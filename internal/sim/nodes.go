@@ -97,7 +97,7 @@ func (c *control) send(s *stream) {
 		return
 	}
 	changes, _ := c.state.Since(s.sent, route.HistoryLimit)
-	if len(changes) > 10 && c.IntN(2) == 0 {
+	if c.noHistory && len(changes) > 1 || len(changes) > 10 && c.IntN(2) == 0 {
 		c.sendImage(s) // as if the history were short
 	} else if len(changes) > 0 {
 		s.Queue(wire.Encode(&wire.Changes{Changes: changes}))
@@ -107,7 +107,9 @@ func (c *control) send(s *stream) {
 
 func (c *control) sendImage(s *stream) {
 	image := c.state.Snapshot().Image()
-	if !c.wholeHistory {
+	if c.noHistory {
+		image.History = nil
+	} else if !c.wholeHistory {
 		image.History = image.History[c.IntN(len(image.History)+1):]
 	}
 	s.Queue(wire.Encode(image))
@@ -151,8 +153,6 @@ type reflector struct {
 	id    uint32
 	relay *relay.Relay
 	due   time.Duration // of the one timer that counts
-
-	historyAfter route.Seq // where that of its last image began
 }
 
 func (r *reflector) boot() {
@@ -191,9 +191,6 @@ func (r *reflector) serve(s relay.Session) handler {
 	return handler{
 		ended: func() { r.relay.Disconnect(s) },
 		receive: func(m wire.Message, _ []byte) {
-			if image, ok := m.(*wire.Image); ok && image.Seq > r.relay.Status().Intent {
-				r.historyAfter = image.Seq - route.Seq(len(image.History))
-			}
 			if r.relay.Receive(s, m, r.now); r.relay.Due() < r.due {
 				r.arm()
 			}

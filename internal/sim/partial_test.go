@@ -119,20 +119,12 @@ func (w *world) checkConnected() {
 			want := a.history[len(a.history)-1]
 			path, d := w.follow(h, a)
 			delivered := d.Result == probe.Delivered
-			if want.host == 0 && delivered && !w.forgotten(h, want, w.hosts[path[len(path)-1]-1]) || want.host != 0 && w.joined(h, w.hosts[want.host-1]) &&
+			if want.host == 0 && delivered || want.host != 0 && w.joined(h, w.hosts[want.host-1]) &&
 				(!h.speaker.Ready() || !delivered || d.Seq != want.seq || len(path) > 2) {
 				w.failf("%s is connected, but a packet for %v goes %v, and ends in %+v", h.name, a, path, d)
 			}
 		}
 	}
-}
-
-// forgotten reports whether a delivery after a stop is the known breach of converged:
-// the VM's host is cut off, and the sender's informed reflectors neither judge yet nor
-// have a history that reaches the stop. Only the tests with ports pass over it.
-func (w *world) forgotten(from *host, stop version, at *host) bool {
-	return w.arrivals != nil && stop.byBlock && at.id == stop.home && len(w.informants(at)) == 0 &&
-		!slices.ContainsFunc(w.informants(from), func(r *reflector) bool { return r.relay.Status().Judging || stop.seq > r.historyAfter })
 }
 
 // checkDeadAreGone looks at the hosts that reach a sound reflector.

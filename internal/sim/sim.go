@@ -37,6 +37,7 @@ type world struct {
 	slowest time.Duration     // of a message, for now
 
 	wholeHistory bool // no image leaves any out, as if the run were far shorter than route.HistoryLimit
+	noHistory    bool // whoever is behind gets an image with none, as if every cut were far longer
 
 	// If hosts have kernels:
 	arrivals      map[route.Key]*arrival // of the running VMs; nil if they have none

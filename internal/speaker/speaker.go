@@ -55,6 +55,7 @@ type session struct {
 	reached route.Seq // the reflector has shown that it can feed this far
 	excuses excuses
 	holes   wire.Holes
+	imageAt time.Duration // when the session began, or told of a new image
 	held
 }
 
@@ -84,7 +85,7 @@ func (s *Speaker) Connect(id uint32, link wire.Link, now time.Duration) {
 	if s.ready && !slices.ContainsFunc(s.verdicts, func(v *wire.Verdicts) bool { return v != nil && v.Sound }) {
 		s.patientUntil = now + liveness.Patience
 	}
-	s.sessions[reflector] = &session{link: link, heard: now}
+	s.sessions[reflector] = &session{link: link, heard: now, imageAt: now}
 	send(link, &wire.Open{Cursor: s.table.Assigned(), Fleet: uint32(s.table.FleetSize())})
 	if s.kernel != nil {
 		s.sessions[reflector].applied = s.kernel.applied
@@ -150,7 +151,7 @@ func (s *Speaker) Receive(id uint32, m wire.Message, now time.Duration) error {
 	case *wire.Keepalive:
 		s.waitForCrowd(from.latest.Wait, m.Wait, now)
 		from.latest, from.reached = *m, max(from.reached, m.Cursor)
-		s.takeHoles(reflector, m)
+		s.takeHoles(reflector, m, now)
 		s.floorFromAll()
 		s.chooseFeed(now)
 		s.believe(reflector, now)
@@ -208,9 +209,12 @@ func (s *Speaker) answer(m *wire.Assign) *wire.Announce {
 	return answer
 }
 
-func (s *Speaker) takeHoles(reflector int, m *wire.Keepalive) {
+func (s *Speaker) takeHoles(reflector int, m *wire.Keepalive, now time.Duration) {
 	from := s.sessions[reflector]
 	if m.Holes != nil {
+		if m.Holes.After != from.holes.After {
+			from.imageAt = now
+		}
 		from.holes = *m.Holes
 	}
 	if v := s.verdicts[reflector]; v != nil {
@@ -225,18 +229,6 @@ func (s *Speaker) waitForCrowd(asked, asks bool, now time.Duration) {
 		s.patientUntil = now + liveness.Patience
 	} else if asked && !asks {
 		s.patientUntil = 0
-	}
-}
-
-// believe runs only when a reflector whose word counts has just been heard.
-// Otherwise a host that is being cut off could be left believing whichever dead
-// session happened to last longest.
-func (s *Speaker) believe(heard int, now time.Duration) {
-	if v := s.verdicts[heard]; v != nil && v.Complete {
-		s.judgedAt = now
-	}
-	if liveness.Counts(s.verdicts[heard], s.verdicts) && s.belief.Revise(s.verdicts, now < s.patientUntil) {
-		s.table.SetUp(s.belief.Up())
 	}
 }
 

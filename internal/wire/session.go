@@ -41,9 +41,13 @@ type Keepalive struct {
 // Holes lists, by seq, the addresses whose VMs have stopped although their blocks'
 // hosts have not confirmed it, and so may still deliver to them.
 type Holes struct {
-	// After is where the history of a reflector that has just started begins. Of
-	// older holes it knows only that the hosts it calls up have none.
-	After     route.Seq
+	// After is where the reflector's history began when it took its image. Of older
+	// holes it knows only that the hosts it calls up have none, but for those in
+	// Unsure: they were up when the image came, and have yet to answer it.
+	After  route.Seq
+	Unsure route.HostSet
+	// Dropped is the newest hole that the list had no room for.
+	Dropped   route.Seq
 	Addresses []route.Placement
 }
 
@@ -51,11 +55,24 @@ type Holes struct {
 // this list, has checked that far, and calls those hosts up.
 func (h *Holes) Closes(p route.Placement, checked route.Seq, up route.HostSet) bool {
 	_, listed := slices.BinarySearchFunc(h.Addresses, p.Seq, func(p route.Placement, seq route.Seq) int { return cmp.Compare(p.Seq, seq) })
-	return !listed && p.Seq <= checked && (p.Seq > h.After || up.Has(p.Host))
+	return !listed && p.Seq <= checked && (p.Seq > h.After || up.Has(p.Host) && !h.Unsure.Has(p.Host))
+}
+
+// Doubts returns the hosts that may have a hole up to a seq, though the reflector calls them up.
+func (h *Holes) Doubts(upTo route.Seq) route.HostSet {
+	doubted := slices.Clone(h.Unsure)
+	for _, p := range h.Addresses {
+		if p.Seq <= upTo {
+			doubted.Add(p.Host)
+		}
+	}
+	return doubted
 }
 
 func (c *coder) holes(h *Holes) {
 	c.seq(&h.After)
+	c.hostSet(&h.Unsure)
+	c.seq(&h.Dropped)
 	list(c, &h.Addresses, (*coder).placement)
 }
 
