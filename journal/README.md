@@ -60,7 +60,7 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [routing-review.md](routing-review.md) | Six bugs that a fresh reading found |
 | [operations-review.md](operations-review.md) | Seven more, in overrides, restores, disks and answers; and what is still in doubt |
 | [linux-review.md](linux-review.md) | One IPv6 address that took every host down, and three ways into another tenant |
-| [stopped-vms.md](stopped-vms.md) | Three ways to reach a stopped VM, and how they were closed |
+| [stopped-vms.md](stopped-vms.md) | Five ways to reach a stopped VM, and how they were closed |
 | [outside-check.md](outside-check.md) | Four bugs that a check from outside found, why ours had not, and the holes and fences that mend them |
 | [bench-measuring.md](bench-measuring.md) | Timing every change on every host |
 | [lab-processes.md](lab-processes.md), [lab-cuts-and-addresses.md](lab-cuts-and-addresses.md) | Thousands of processes, and cuts between them |

@@ -171,8 +171,8 @@ Someone who wrote neither read two later changes.
 
 `TestPortsAppearWhileFaultsLast` was new, and failed at seed 10899: a VM that had stopped at home, on a host that heard only reflectors with an old intent, got packets 3 s after
 the one informed reflector had restarted. That reflector's image had come with a history that began after the stop, so it could not name it. The simulator shortens
-histories at random, where a real one has 131,072 changes. The tests with ports now pass over an address that leads to its block and has no VM, while a reflector that does not judge yet
-has no history of its last change. The older tests are as they were. [promises.md](../docs/promises.md) lists the limit. [The fourth reading](#a-fourth-reading) judges that.
+histories at random, where a real one has 131,072 changes. The tests with ports then passed over an address that leads to its block and has no VM, while a reflector that does not judge yet
+has no history of its last change. The older tests are as they were. [The fourth reading](#a-fourth-reading) judges that. The exemption is gone.
 
 ## A refusal after a doubt
 
@@ -188,7 +188,7 @@ Of all that changed in tests and checks from `a2307b3` to `80164d9`, and of the 
 
 | Change | As strict? | Done |
 |---|---|---|
-| A stop before the history (`119e5f6`) | **No. It hides a wrong answer** | Narrowed. **The fault is still open**: see below |
+| A stop before the history (`119e5f6`) | **No. It hides a wrong answer** | Narrowed, and removed once [Perch was fixed](stopped-vms.md#a-stop-that-nobody-can-name) |
 | Servers that have all restarted need a reflector (`d0f4f41`) | As the promise, nearly: that never owes a write with no reflector. But the judge wanted one that *every* server reaches, where a majority will do | Tightened, with a case that the judge before `d0f4f41` also passes |
 | The store's random tests (`e62360c`) | Yes. Each seed runs as before, with old disks that leave no trace, and once more with copies | |
 | The store's `settle` waits until a restarted witness is refilled | Yes. It asks more, and the store's tests also pass with the old wait | |
@@ -204,10 +204,8 @@ Of all that changed in tests and checks from `a2307b3` to `80164d9`, and of the 
 of peak (calculated). It still runs a stopped VM, and a reflector with an old intent calls it up. The informed reflector restarts, and until that one judges again, connected
 hosts deliver to the VM. Seed 10899 passes with whole histories, so a "realistic" simulator would hide this too.
 
-The exemption covered every host and every outcome, even after a heal, so long as any reflector was not judging. `forgotten` now passes over only a delivery at home, to a
-host that is cut off, from one whose informed reflectors all lack the stop and do not judge yet. It should go once Perch is fixed. One way was tried: a host remembers whom only an
-uninformed reflector has brought back, and drops them when an informed one speaks. With that and no exemption, seed 10899 and `go test ./internal/sim -seeds 150` pass.
-It does not help a host that never held the other down.
+The exemption covered every host and every outcome, even after a heal, so long as any reflector was not judging. It was narrowed to a delivery at home, to a
+host that is cut off, from one whose informed reflectors all lacked the stop and did not judge yet. Now no test has it.
 
 **The tests with real packets can fail.** Besides the planted bugs, these were tried on `internal/traffic`:
 
@@ -229,3 +227,19 @@ the 2 s that are promised. The test had been replaced meanwhile by one whose new
 `address-reused` once ended, at 24 hosts, with "the scenario did not go as planned": its start got 409 `address_taken`, and no promise was broken. The script stops a VM
 and starts another at that address, in the tenant that the canaries use too, and a start takes the lowest free address of its host's block. So by reading, a canary can get there
 in between, and the 409 is right. The frozen races now have a tenant of their own, with the same CIDR. Their steps, timing and expectations are as they were.
+
+## A fifth reading
+
+By someone who wrote none of these changes.
+
+| Change | As strict? | Done |
+|---|---|---|
+| [A brief absence](real-packets.md#tests-that-were-wrong) | **In its timing**: 2.0 s is the promise, and the old test's 2.6 s was not. But the lab's restart had also ended the old agent and waited for `/readyz`. Without that, an agent that ignored SIGTERM would pass | The old agent must be gone, and the next one ready |
+| Placing a VM waits for its own `wait=converged` | Yes. It must answer 200, and the port must be wired by then, where there were 3 s more. The lost ping is still unexplained, and the test would fail on another | |
+| The target of stale routes listens | Yes. Every count is still exact | |
+| An honest packet comes from another VM | Yes. It only shows that a capture hears; the forged packets are the same | |
+| The seats test moved into `admission` (`13b7169`) | **No.** Nothing sent a request any more, so `Retry-After` and "nothing was saved" went unchecked | `TestAWriteWithNoSeatGets429` fills the seats of a real server again |
+| The kernel is read [once a day](linux-review.md), not every five minutes | **No.** No test had failed, and the design is sound: Linux tells of every route, and lost news counts as drift. But `TestDriftIsRepairedWithOrWithoutWord` waited for the code's own constant, so it went from 5 minutes to 24 hours unseen, and settings had an hour | It waits the documented day, and `TestASettingThatHasDriftedIsNoticedInFiveMinutes` is new |
+| [The outside check](outside-check.md) plants faults in a record to test its own judge. "No route after `wait=converged`" was missed, and was replaced by "the place before" | **No.** The miss was real: that judge skips this check for a host that says "no route" with no seq. The replacement is caught, by another branch | Not mended, as that judge is not in this repository. Its passes do not show that a new VM is reachable between such an answer and 3 s after the write |
+
+The simulator's exemption for a stop before the history was deleted, which only adds a way to fail.

@@ -97,4 +97,4 @@ On the broken code, 10 seeds up to 678 fail, 9 for a stopped VM and 1 for a dead
 The scenarios fail there too, at 24 hosts: `follower-cut` with 326 violations, `thaw-and-majority-lost` with 505, and `stop-and-reflectors-lost` with 2.
 
 With the fixes, 10,000 seeds of each of the simulator's six random tests passed (`go test ./internal/sim -seeds 10000`), and so did the three scenarios at 24 hosts. None of that was at 4,000 hosts.
-A stop that is [older than a restarted reflector's history](checker-corrections.md#a-fourth-reading) gets no new hole, and that fault is still open.
+A stop that is [older than a restarted reflector's history](checker-corrections.md#a-fourth-reading) gets no new hole. That fault was [mended later](stopped-vms.md#a-stop-that-nobody-can-name).

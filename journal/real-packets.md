@@ -30,7 +30,7 @@ for a host's address ever entered the tunnel. Now the test sends such packets fr
 
 ## Tests that were wrong
 
-Each failed, and was changed. **Nobody but their author has read these changes yet.**
+Each failed, and was changed. [A second reader](checker-corrections.md#a-fifth-reading) tightened the first.
 
 | Test | What was wrong | Now |
 |---|---|---|

@@ -1,4 +1,4 @@
-# Three ways to reach a stopped VM
+# Five ways to reach a stopped VM
 
 The first two were found by reading, and no run had shown either. Each now has a case in `internal/sim/cases_test.go`, written first and seen
 to fail (`go test ./internal/sim -run 'JustRestarted|StandIn'`).
@@ -46,6 +46,26 @@ begins its 4 s of listening anew. And it no longer counts as informed before it 
 
 The price: for 4 s after the control servers return from an outage, no host is newly declared down, and `/readyz` of a reflector says "not yet".
 
-## A fourth, and the end of the patches
+## A fourth, and holes
 
 A check from outside found one more, and that this price broke `withdrawn`. [Holes](outside-check.md) replaced the first fix and most of the third.
+
+## A stop that nobody can name
+
+Seed 10899 of `TestPortsAppearWhileFaultsLast` found it, and for a while [the simulator passed over it](checker-corrections.md#a-fourth-reading). A host is cut off for longer than the history, so a
+reflector that restarts has no hole for its stopped VM. Only "that host is down" keeps packets away, and for 4 s that reflector does not say so. Written out as cases (`internal/sim/horizon_test.go`), it was five faults, and each failed:
+a stale reflector brings the host back when the informed one restarts, or dies, or when it is healed itself; and a sender that was cut off too never held the host down, with or without a stale reflector.
+
+| Option | For | Against |
+|---|---|---|
+| A host drops whom a stale reflector revived, once an informed one speaks | Passes seed 10899 | Delivers until then, and does nothing for a sender that never held the host down |
+| A new reflector condemns whoever has not answered it after a short wait | One rule | Breaks `steady` for hosts that take 2 to 3 s to redial. It cannot tell them from those that are cut off |
+| **The sender decides, since it knows what it has missed** | A host that missed nothing drops nobody early | Two more fields in the list of holes |
+
+The first was tried, the second reasoned, and the third built (`speaker/belief.go`). A host remembers its *horizon*: how far some reflector cannot name holes. A reflector that has not come that far may keep a
+host up, but not bring one back. And a host that has itself missed changes from before a reflector's history is *blind*: after 1.5 s it keeps only the hosts that have answered a reflector that knows.
+
+**What failed.** The first version passed every old test, but not the case of the healed reflector. That one takes an image while it is judging, and gives each host 2.5 s to answer, in which it called the host up.
+It now names those hosts as unsure. The first version also let more than 256 holes make a host blind. By reading, that drops slow hosts after an ordinary restart under load, so an overflow now only moves the horizon. A case holds it to that.
+
+**The price.** After a restore every host is blind, and one that takes over 1.5 s to answer is out of reach until it has, where it had 2.5 s. And a reflector with no intent at all brings back no host, once there is a horizon.
