@@ -22,6 +22,9 @@ const (
 	// announced what is in it, or have stopped doing so.
 	firstAnnouncement = 750 * time.Millisecond
 	nextAnnouncement  = 250 * time.Millisecond
+	// It does not wait for one route in stragglers. A large fleet always has a
+	// host that is late, and whoever is owed its routes can ask for them.
+	stragglers = 8
 )
 
 // feed is the state of the fan-out.
@@ -29,6 +32,7 @@ type feed struct {
 	warm      bool // implies that there is a RIB
 	warmAt    time.Duration
 	owed      int           // while not warm: how many were, when last counted
+	fewOwed   int           // so few no longer put warmAt off
 	publishAt time.Duration // when a change stops waiting; zero if none does
 
 	watched route.Seq // someone waits for every host to reach this
@@ -74,7 +78,7 @@ func (r *Relay) offered() route.Seq {
 }
 
 func (r *Relay) restartFeed() {
-	r.feed = feed{warmAt: r.now + firstAnnouncement, owed: r.rib.Owed(), watched: r.feed.watched, updates: map[updateKey]encoded{}}
+	r.feed = feed{warmAt: r.now + firstAnnouncement, owed: r.rib.Owed(), fewOwed: r.rib.Owed() / stragglers, watched: r.feed.watched, updates: map[updateKey]encoded{}}
 	for h := range r.eachHost {
 		h.position = r.rib.Resume(h.position.Cursor)
 	}
@@ -89,7 +93,7 @@ func (r *Relay) publish() {
 	f.publishAt = r.rib.Publish(r.knownDown, max(leastPatience, r.round.pace(len(r.hosts))), r.now)
 	r.logExcuses(r.rib.ExcusesChanged())
 	if owed := r.rib.Owed(); !f.warm {
-		if owed < f.owed {
+		if owed < f.owed && f.owed > f.fewOwed {
 			f.warmAt = max(f.warmAt, r.now+nextAnnouncement)
 		}
 		f.owed, f.warm = owed, owed == 0 || r.now >= f.warmAt
