@@ -1,7 +1,7 @@
 # What a check from outside found
 
 Someone who had written none of Perch recorded requests and probes under random faults at `a2307b3`, with a recorder of their own, and judged them against
-[the promises](../docs/promises.md). Our 49 scenarios and 300,000 seeds had passed. This entry has six of the findings. Each got a test, which was seen to fail.
+[the promises](../docs/promises.md). Our 49 scenarios and 300,000 seeds had passed. This entry has seven of the findings. Each got a test, which was seen to fail.
 
 ## A stopped VM got packets after 3 s
 
@@ -80,6 +80,12 @@ Of 32 hosts or more, the first is back just as the cut heals. So the reflector k
 do without one: a host that died behind the cut looks like one that is slow. In `fleet-returns` all 4,000 were up after 1.9 s.
 
 **What failed.** At first the flag could only lengthen a host's patience. The new case failed at seed 7: a latecomer's own 1.5 s ran past the 3 s. The flag now ends it too.
+
+## A restarted reflector fed nobody for 3.5 s
+
+With the storm gone, another seed showed what it had hidden. All reflectors had been dead, and the first to return had nearly every host within 1.8 s, but routes stayed stale for up to 4.5 s: 2,114 probes.
+A reflector that starts waits to feed until announcements have stopped for 250 ms, and among 4,000 hosts under load there is always one more. That is how we read the record; the reflector did not log it.
+It now stops putting that off once seven routes in eight are announced. In one instrumented run of the same faults it fed after 1.4 s. The test is `TestATrickleOfAnnouncementsDoesNotKeepTheFeedCold`.
 
 ## Why we missed them
 
