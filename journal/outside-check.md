@@ -87,6 +87,16 @@ With the storm gone, another seed showed what it had hidden. All reflectors had 
 A reflector that starts waits to feed until announcements have stopped for 250 ms, and among 4,000 hosts under load there is always one more. That is how we read the record; the reflector did not log it.
 It now stops putting that off once seven routes in eight are announced. In one instrumented run of the same faults it fed after 1.4 s. The test is `TestATrickleOfAnnouncementsDoesNotKeepTheFeedCold`.
 
+## The outside check, run again
+
+At 4,000 hosts for 180 s, with the two seeds that these three findings came from or hid in. The machine was quieter for the later runs.
+
+| Build | Seed 7006 | Seed 7003 |
+|---|---|---|
+| Crowds, arrears, standbys yield | **Failed**: `withdrawn`, 1 probe | **Failed**: the cold feed |
+| And the two mends for that probe | No violation | Not run |
+| And no wait for stragglers | Not run | No violation |
+
 ## Why we missed them
 
 | Finding | Our checks | Now |
