@@ -238,6 +238,7 @@ By someone who wrote none of these changes.
 | Placing a VM waits for its own `wait=converged` | Yes. It must answer 200, and the port must be wired by then, where there were 3 s more. The lost ping is still unexplained, and the test would fail on another | |
 | The target of stale routes listens | Yes. Every count is still exact | |
 | An honest packet comes from another VM | Yes. It only shows that a capture hears; the forged packets are the same | |
+| [A refusal after a doubt](#a-refusal-after-a-doubt) (`02d865d`) | Yes. Only an unknown outcome that ended in a 4xx other than 429 is sent again, once, with its key; a second doubt fails | |
 | The seats test moved into `admission` (`13b7169`) | **No.** Nothing sent a request any more, so `Retry-After` and "nothing was saved" went unchecked | `TestAWriteWithNoSeatGets429` fills the seats of a real server again |
 | The kernel is read [once a day](linux-review.md), not every five minutes | **No.** No test had failed, and the design is sound: Linux tells of every route, and lost news counts as drift. But `TestDriftIsRepairedWithOrWithoutWord` waited for the code's own constant, so it went from 5 minutes to 24 hours unseen, and settings had an hour | It waits the documented day, and `TestASettingThatHasDriftedIsNoticedInFiveMinutes` is new |
 | [The outside check](outside-check.md) plants faults in a record to test its own judge. "No route after `wait=converged`" was missed, and was replaced by "the place before" | **No.** The miss was real: that judge skips this check for a host that says "no route" with no seq. The replacement is caught, by another branch | Not mended, as that judge is not in this repository. Its passes do not show that a new VM is reachable between such an answer and 3 s after the write |

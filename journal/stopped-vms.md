@@ -68,4 +68,7 @@ host up, but not bring one back. And a host that has itself missed changes from 
 **What failed.** The first version passed every old test, but not the case of the healed reflector. That one takes an image while it is judging, and gives each host 2.5 s to answer, in which it called the host up.
 It now names those hosts as unsure. The first version also let more than 256 holes make a host blind. By reading, that drops slow hosts after an ordinary restart under load, so an overflow now only moves the horizon. A case holds it to that.
 
-**The price.** After a restore every host is blind, and one that takes over 1.5 s to answer is out of reach until it has, where it had 2.5 s. And a reflector with no intent at all brings back no host, once there is a horizon.
+The second version was landed after 1,500 seeds of each test, and seed 2517 of `TestSeeds` then broke `steady`. A host that had been in touch half a second before was blind, by a history that the simulator had cut short, and dropped
+a slow one. A restore does the same. So only a host that was out of touch for 3 s stops waiting after 1.5 s. With that alone seed 10899 failed again, so a blind host also drops at once whom only an uninformed reflector has brought back: the first option.
+
+**The price.** A host that was, and is blind, cannot reach one that takes longer than that to answer, until it has. That holds even if it was the reflectors that were away, for a whole history. And a reflector with no intent at all brings back no host, once there is a horizon.

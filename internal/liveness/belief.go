@@ -80,6 +80,17 @@ func (b *Belief) keepUnlessMissed(up *route.HostSet) {
 	}
 }
 
+// Retain takes down every host but those, and reports whether there was any.
+func (b *Belief) Retain(hosts route.HostSet) (changed bool) {
+	for h := range b.up.All() {
+		if !hosts.Has(h) {
+			b.up.Remove(h)
+			changed = true
+		}
+	}
+	return changed
+}
+
 // Up returns the hosts that are up. It is valid until the next Revise.
 func (b *Belief) Up() route.HostSet { return b.up }
 

@@ -16,6 +16,7 @@ import (
 // A stop behind the table's horizon may have no hole, and then its VM is out of
 // reach only while its host is down. So a host comes up only if a reflector vouches
 // for it. And a table that is blind to such stops keeps, once, only those hosts.
+// Until then it does without any that were down, and came up on an uninformed word.
 func (s *Speaker) believe(heard int, now time.Duration) {
 	if v := s.verdicts[heard]; v != nil && v.Complete {
 		s.judgedAt = now
@@ -26,8 +27,11 @@ func (s *Speaker) believe(heard int, now time.Duration) {
 	patient, horizon := now < s.patientUntil, s.table.Horizon()
 	verdicts := slices.Clone(s.verdicts)
 
+	said := verdicts[heard]
+	dropped := said.Informed && s.table.Blind() && s.informedUp != nil && s.belief.Retain(s.informedUp)
+
 	var kept route.HostSet
-	if s.table.Blind() && !patient && s.sessions[heard].canUnblind(verdicts[heard], horizon, now) {
+	if s.table.Blind() && !patient && s.canUnblind(heard, horizon, now) {
 		last := *verdicts[heard]
 		last.Complete, verdicts[heard] = true, &last
 		s.table.Unblind()
@@ -39,16 +43,24 @@ func (s *Speaker) believe(heard int, now time.Duration) {
 			verdicts[i] = s.sessions[i].vouched(v, horizon, kept)
 		}
 	}
-	if s.belief.Revise(verdicts, patient) {
+	if s.belief.Revise(verdicts, patient) || dropped {
 		s.table.SetUp(s.belief.Up())
+	}
+	if said.Informed && said.Complete {
+		s.informedUp = append(s.informedUp[:0], s.belief.Up()...)
+	} else if said.Informed && s.informedUp != nil {
+		s.informedUp.AddAll(said.Up)
 	}
 }
 
 // canUnblind reports whether the hosts have had time to show a reflector that they
-// are past the horizon. To wait for complete verdicts would take more than 3 s.
-func (s *session) canUnblind(v *wire.Verdicts, horizon route.Seq, now time.Duration) bool {
-	knows := v.Complete && s.holes.Unsure.Len() == 0
-	return v.Informed && s.latest.Checked >= horizon && (knows || now-s.imageAt >= liveness.Patience)
+// are past the horizon. A host that was out of touch cannot wait for complete verdicts,
+// which take more than 3 s. Any other does, so as to keep those that are merely slow.
+func (s *Speaker) canUnblind(reflector int, horizon route.Seq, now time.Duration) bool {
+	from, v := s.sessions[reflector], s.verdicts[reflector]
+	knows := v.Complete && from.holes.Unsure.Len() == 0
+	wasAway := s.sawAt == 0 || from.imageAt-s.sawAt >= liveness.Hold
+	return v.Informed && from.latest.Checked >= horizon && (knows || wasAway && now-from.imageAt >= liveness.Patience)
 }
 
 // vouched returns a reflector's verdicts without the hosts that may, for all it

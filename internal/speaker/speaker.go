@@ -31,6 +31,8 @@ type Speaker struct {
 	belief       liveness.Belief
 	verdicts     []*wire.Verdicts // likewise; they expire with its session
 	patientUntil time.Duration
+	informedUp   route.HostSet // up by the word of informed reflectors; nil until one has said who is down
+	sawAt        time.Duration // when an informed reflector's holes last left it not blind
 	judgedAt     time.Duration // when it last heard a reflector that says who is down
 
 	// A host keeps no routes on disk, so after a start it must not forward until
@@ -219,6 +221,9 @@ func (s *Speaker) takeHoles(reflector int, m *wire.Keepalive, now time.Duration)
 	}
 	if v := s.verdicts[reflector]; v != nil {
 		s.table.TakeHoles(from.holes, m.Checked, v.Up)
+		if v.Informed && m.Checked != 0 && !s.table.Blind() {
+			s.sawAt = now
+		}
 	}
 }
 
