@@ -131,16 +131,16 @@ func TestAnOlderLocationIsNeverUncovered(t *testing.T) {
 
 func TestAKernelHasOnlyTheTenantsOfItsVMs(t *testing.T) {
 	w := newWorld(t, 3)
-	w.tenant("green", "10.77.0.0/16")
+	w.tenant("green", "10.99.0.0/16")
 	w.start("blue/web", "host-1")
-	w.startAt("green/web", "host-2", "10.77.200.1")
-	has := func(host string) bool { return strings.Contains(w.run(host, "ip route show table all"), "10.77.") }
+	w.startAt("green/web", "host-2", "10.99.200.1")
+	has := func(host string) bool { return strings.Contains(w.run(host, "ip route show table all"), "10.99.") }
 	if has("host-1") || !has("host-2") || has("host-3") {
 		t.Fatalf("only host-2 should have green's routes; host-1: %v, host-2: %v, host-3: %v", has("host-1"), has("host-2"), has("host-3"))
 	}
 	before := w.kernel("host-1")
 	visitor := w.start("green/visitor", "host-1")
-	w.run(Name(visitor), "ping -n -c 1 -W 3 10.77.200.1")
+	w.run(Name(visitor), "ping -n -c 1 -W 3 10.99.200.1")
 	w.move(visitor, "host-2")
 	w.within(patience, "host-1 was as before green came", func() bool { return w.kernel("host-1") == before })
 }
