@@ -25,12 +25,16 @@ const (
 	// It does not wait for one route in stragglers. A large fleet always has a
 	// host that is late, and whoever is owed its routes can ask for them.
 	stragglers = 8
+	// Nor does it wait longer than this, which is half of the time that hosts have
+	// to catch up. Many may be cut off, and under load what they owe keeps shrinking.
+	lastAnnouncement = 1500 * time.Millisecond
 )
 
 // feed is the state of the fan-out.
 type feed struct {
 	warm      bool // implies that there is a RIB
 	warmAt    time.Duration
+	warmBy    time.Duration // the latest that warmAt may become
 	owed      int           // while not warm: how many were, when last counted
 	fewOwed   int           // so few no longer put warmAt off
 	publishAt time.Duration // when a change stops waiting; zero if none does
@@ -78,7 +82,11 @@ func (r *Relay) offered() route.Seq {
 }
 
 func (r *Relay) restartFeed() {
-	r.feed = feed{warmAt: r.now + firstAnnouncement, owed: r.rib.Owed(), fewOwed: r.rib.Owed() / stragglers, watched: r.feed.watched, updates: map[updateKey]encoded{}}
+	r.feed = feed{
+		warmAt: r.now + firstAnnouncement, warmBy: r.now + lastAnnouncement,
+		owed: r.rib.Owed(), fewOwed: r.rib.Owed() / stragglers,
+		watched: r.feed.watched, updates: map[updateKey]encoded{},
+	}
 	for h := range r.eachHost {
 		h.position = r.rib.Resume(h.position.Cursor)
 	}
@@ -94,7 +102,7 @@ func (r *Relay) publish() {
 	r.logExcuses(r.rib.ExcusesChanged())
 	if owed := r.rib.Owed(); !f.warm {
 		if owed < f.owed && f.owed > f.fewOwed {
-			f.warmAt = max(f.warmAt, r.now+nextAnnouncement)
+			f.warmAt = min(max(f.warmAt, r.now+nextAnnouncement), f.warmBy)
 		}
 		f.owed, f.warm = owed, owed == 0 || r.now >= f.warmAt
 		if f.warm {
