@@ -59,6 +59,8 @@ type Judge struct {
 	peers   map[uint32]testimony
 	sound   bool
 	since   time.Duration // when it last began to listen
+	judged  bool          // it has said who is down
+	awaited route.HostSet // those that were up then, or have been since
 }
 
 type testimony struct {
@@ -105,6 +107,7 @@ func (j *Judge) Drop(h route.HostID) {
 	if int(h) < len(j.upUntil) {
 		j.upUntil[h] = 0
 	}
+	j.awaited.Remove(h)
 	j.recent = slices.DeleteFunc(j.recent, func(d debt) bool { return d.host == h })
 	delete(j.answered, h)
 	delete(j.overdue, h)
@@ -178,7 +181,7 @@ func (j *Judge) Verdicts(reach Reach, now time.Duration) *wire.Verdicts {
 	if j.sound = reach.Sound(); !j.sound {
 		return &wire.Verdicts{}
 	}
-	v := &wire.Verdicts{Sound: true, Complete: now-j.since >= listening, Informed: reach.informed(), Up: j.Heard(now)}
+	v := &wire.Verdicts{Sound: true, Informed: reach.informed(), Up: j.Heard(now)}
 	for _, peer := range j.peers {
 		if now-peer.at >= hearsay {
 			continue
@@ -192,7 +195,24 @@ func (j *Judge) Verdicts(reach Reach, now time.Duration) *wire.Verdicts {
 		}
 		v.Up.AddAll(heard)
 	}
+	v.Complete = j.hasListened(v.Up, now)
 	return v
+}
+
+// hasListened reports whether the hosts that are not up may be called down.
+//
+// A reflector that is sound again need not listen in full, if it misses only hosts
+// that it had called down before. A host that returns just then has 3 s to learn of them.
+func (j *Judge) hasListened(up route.HostSet, now time.Duration) bool {
+	if j.judged && now-j.since >= Patience && up.HasAll(j.awaited) {
+		j.since = min(j.since, now-listening)
+	}
+	listened := now-j.since >= listening
+	if listened {
+		j.judged, j.awaited = true, j.awaited[:0]
+	}
+	j.awaited.AddAll(up)
+	return listened
 }
 
 // Forget drops all that was heard, and begins to listen anew. Debts stand.

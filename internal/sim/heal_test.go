@@ -73,3 +73,29 @@ func TestAThirdOfTheFleetCatchesUpTogetherWithItsReflector(t *testing.T) {
 		}
 	}
 }
+
+// The reflectors have had their 10 s, and are not sound when the cut heals. The hosts get 3 s.
+func TestHostsBackFromACutLearnOfADeathFromReflectorsThatWereNotSound(t *testing.T) {
+	for seed := range uint64(8) {
+		w := newCrowdedWorld(seed)
+		dead := w.hosts[0]
+		w.truth.steady, dead.touched = true, true
+		for _, r := range w.reflectors {
+			for _, h := range w.hosts {
+				w.cut(h.node, r.node)
+			}
+		}
+		dead.kill()
+		w.run(withdrawWithin)
+		for _, c := range w.controls[1:] {
+			c.kill()
+		}
+		w.run(w.upTo(5 * time.Second))
+		clear(w.cuts)
+		w.run(convergeWithin)
+		w.checkWithdrawn(dead)
+		if err := w.verdict(seed); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
