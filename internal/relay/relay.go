@@ -70,6 +70,7 @@ type Relay struct {
 	laggards   laggards
 	excuses    excuses
 	holes      holes
+	poll       poll
 	freight    freight
 	reflection reflection
 	upward     upward
@@ -151,6 +152,7 @@ func (r *Relay) Tick(now time.Duration) {
 		r.dropSilent()
 		r.passVerdicts()
 		r.beatHoles()
+		r.beatPoll()
 		r.beatHosts()
 		r.beatLobby()
 		r.beatExcuses()

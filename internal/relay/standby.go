@@ -80,6 +80,7 @@ func (h *hostSession) keepalive(r *Relay) {
 		Holes:   h.newHoles(r),
 		Checked: r.holes.checked,
 		Wait:    r.now < awaited,
+		Polled:  r.poll.over,
 	})
 }
 

@@ -31,7 +31,7 @@ func (s *Speaker) believe(heard int, now time.Duration) {
 	dropped := said.Informed && s.table.Blind() && s.informedUp != nil && s.belief.Retain(s.informedUp)
 
 	var kept route.HostSet
-	if s.table.Blind() && !patient && s.canUnblind(heard, horizon, now) {
+	if s.table.Blind() && !patient && s.canUnblind(heard, horizon) {
 		last := *verdicts[heard]
 		last.Complete, verdicts[heard] = true, &last
 		s.table.Unblind()
@@ -54,13 +54,12 @@ func (s *Speaker) believe(heard int, now time.Duration) {
 }
 
 // canUnblind reports whether the hosts have had time to show a reflector that they
-// are past the horizon. A host that was out of touch cannot wait for complete verdicts,
-// which take more than 3 s. Any other does, so as to keep those that are merely slow.
-func (s *Speaker) canUnblind(reflector int, horizon route.Seq, now time.Duration) bool {
+// are past the horizon. Only that reflector can tell: by this host's clock it may
+// have been frozen, or have had its image for no time at all.
+func (s *Speaker) canUnblind(reflector int, horizon route.Seq) bool {
 	from, v := s.sessions[reflector], s.verdicts[reflector]
 	knows := v.Complete && from.holes.Unsure.Len() == 0
-	wasAway := s.sawAt == 0 || from.imageAt-s.sawAt >= liveness.Hold
-	return v.Informed && from.latest.Checked >= horizon && (knows || wasAway && now-from.imageAt >= liveness.Patience)
+	return v.Informed && from.latest.Checked >= horizon && (knows || from.latest.Polled)
 }
 
 // vouched returns a reflector's verdicts without the hosts that may, for all it

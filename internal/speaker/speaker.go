@@ -32,7 +32,6 @@ type Speaker struct {
 	verdicts     []*wire.Verdicts // likewise; they expire with its session
 	patientUntil time.Duration
 	informedUp   route.HostSet // up by the word of informed reflectors; nil until one has said who is down
-	sawAt        time.Duration // when an informed reflector's holes last left it not blind
 	judgedAt     time.Duration // when it last heard a reflector that says who is down
 
 	// A host keeps no routes on disk, so after a start it must not forward until
@@ -57,7 +56,6 @@ type session struct {
 	reached route.Seq // the reflector has shown that it can feed this far
 	excuses excuses
 	holes   wire.Holes
-	imageAt time.Duration // when the session began, or told of a new image
 	held
 }
 
@@ -87,7 +85,7 @@ func (s *Speaker) Connect(id uint32, link wire.Link, now time.Duration) {
 	if s.ready && !slices.ContainsFunc(s.verdicts, func(v *wire.Verdicts) bool { return v != nil && v.Sound }) {
 		s.patientUntil = now + liveness.Patience
 	}
-	s.sessions[reflector] = &session{link: link, heard: now, imageAt: now}
+	s.sessions[reflector] = &session{link: link, heard: now}
 	send(link, &wire.Open{Cursor: s.table.Assigned(), Fleet: uint32(s.table.FleetSize())})
 	if s.kernel != nil {
 		s.sessions[reflector].applied = s.kernel.applied
@@ -153,7 +151,7 @@ func (s *Speaker) Receive(id uint32, m wire.Message, now time.Duration) error {
 	case *wire.Keepalive:
 		s.waitForCrowd(from.latest.Wait, m.Wait, now)
 		from.latest, from.reached = *m, max(from.reached, m.Cursor)
-		s.takeHoles(reflector, m, now)
+		s.takeHoles(reflector, m)
 		s.floorFromAll()
 		s.chooseFeed(now)
 		s.believe(reflector, now)
@@ -211,19 +209,13 @@ func (s *Speaker) answer(m *wire.Assign) *wire.Announce {
 	return answer
 }
 
-func (s *Speaker) takeHoles(reflector int, m *wire.Keepalive, now time.Duration) {
+func (s *Speaker) takeHoles(reflector int, m *wire.Keepalive) {
 	from := s.sessions[reflector]
 	if m.Holes != nil {
-		if m.Holes.After != from.holes.After {
-			from.imageAt = now
-		}
 		from.holes = *m.Holes
 	}
 	if v := s.verdicts[reflector]; v != nil {
 		s.table.TakeHoles(from.holes, m.Checked, v.Up)
-		if v.Informed && m.Checked != 0 && !s.table.Blind() {
-			s.sawAt = now
-		}
 	}
 }
 

@@ -36,6 +36,8 @@ type Keepalive struct {
 	Checked route.Seq // they lack none up to this seq, and have none beyond it
 	// Wait says that many hosts were cut off with this one, and may still be on their way back.
 	Wait bool
+	// Polled says that every host has had time to answer the reflector's image.
+	Polled bool
 }
 
 // Holes lists, by seq, the addresses whose VMs have stopped although their blocks'
@@ -124,6 +126,7 @@ func (m *Keepalive) fields(c *coder) {
 	optional(c, &m.Holes, (*coder).holes)
 	c.seq(&m.Checked)
 	c.bool(&m.Wait)
+	c.bool(&m.Polled)
 }
 
 func (*Notification) kind() kind        { return kindNotification }

@@ -30,7 +30,7 @@ func samples() []Message {
 		&Open{1, 2},
 		&Update{From: 1, To: 2, Snapshot: true, Confirm: true, Tenants: []route.Tenant{tenant, {ID: 1}}, Hosts: []route.Host{host, {ID: 1}}, Routes: routes, Excuses: excuses},
 		&Notification{"why"},
-		&Keepalive{Cursor: 1, Due: 3, Intent: 2, Current: true, Holes: &Holes{4, route.HostSet{2}, 6, []route.Placement{{Key: route.KeyOf(1, 9), Seq: 8, Host: 7}}}, Checked: 9, Wait: true},
+		&Keepalive{Cursor: 1, Due: 3, Intent: 2, Current: true, Holes: &Holes{4, route.HostSet{2}, 6, []route.Placement{{Key: route.KeyOf(1, 9), Seq: 8, Host: 7}}}, Checked: 9, Wait: true, Polled: true},
 		&Progress{Cursor: 1, Settled: 2, Routes: 3, Digest: 1 << 63, Ready: true, Excuses: 4},
 		&Assign{Through: 1, Greeting: true, Whole: true, Block: 2, VMs: []Assignment{{Key: key, Seq: 3, Action: Stop, Port: 2}}},
 		&Announce{Path: Path{1, 2}, Through: 3, Greeting: true, Block: 4, Routes: placed, Withdrawn: placed},
