@@ -71,4 +71,12 @@ It now names those hosts as unsure. The first version also let more than 256 hol
 The second version was landed after 1,500 seeds of each test, and seed 2517 of `TestSeeds` then broke `steady`. A host that had been in touch half a second before was blind, by a history that the simulator had cut short, and dropped
 a slow one. A restore does the same. So only a host that was out of touch for 3 s stops waiting after 1.5 s. With that alone seed 10899 failed again, so a blind host also drops at once whom only an uninformed reflector has brought back: the first option.
 
-**The price.** A host that was, and is blind, cannot reach one that takes longer than that to answer, until it has. That holds even if it was the reflectors that were away, for a whole history. And a reflector with no intent at all brings back no host, once there is a horizon.
+The third version met more seeds, and 8 were found to fail at `300d12a`. Seven broke `steady`, and all for one reason: the 1.5 s ran on the *host's* clock. The reflector had been frozen for most of them
+(`TestSeeds` 26682, 33952; `TestSeedsWithPorts` 16334), or had only just taken a second image (83038; `TestSeedsWithTurnover` 36532), or had yet to call up hosts that were dialling it or waiting for its feed (58624, 77781).
+In the eighth (`TestPortsAppearWhileFaultsLast` 27217) a host that had been in touch waited 4 s for complete verdicts, and reached a stopped VM meanwhile.
+
+So the reflector now says when hosts have had their time (`relay/poll.go`), and all blind hosts go by that, in touch or not. A change in the messages changes what a seed plays, so the four ways are cases in
+`internal/sim/poll_test.go`, and each fails at `300d12a`. The first try had one limit, 2 s from the image. The case of the freeze failed at seed 21, with a host that was slow to redial, and by calculation 2 s is too *long*
+for a reflector that needs 1.2 s to redial the control servers. So there are two: 2.5 s to dial, and 1.5 s to answer.
+
+**The price.** A host that is blind cannot reach one that takes longer than that, until it has answered. After a restore that limit was 4 s. A feed that stays cold for long still delays the drop. That holds even if it was the reflectors that were away, for a whole history. And a reflector with no intent at all brings back no host, once there is a horizon.

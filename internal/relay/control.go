@@ -147,7 +147,7 @@ func (r *Relay) load(image *wire.Image) {
 	r.Logger.Info("loaded the intent", "seq", image.Seq, "hosts", len(image.Hosts), "routes", len(image.Away))
 	r.judge.ExpectAll(image.Hosts, image.Seq, r.now)
 	r.restartFeed()
-	r.restartPoll()
+	r.poll.extend(timeToAnswer, r.now)
 	r.reviewHosts()
 	for _, seq := range slices.Sorted(maps.Keys(r.reflection.held)) {
 		r.takeHeld(seq)

@@ -1,17 +1,29 @@
 package relay
 
-import "time"
+import (
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/liveness"
+)
+
+// The first leaves a keepalive of the 3 s in which delivery must end. The second
+// leaves the time that a relay needs to redial the control servers after a cut.
+const (
+	timeToDial   = liveness.Hold - liveness.Keepalive
+	timeToAnswer = liveness.Patience
+)
 
 // A poll is the time that hosts have to answer an image. A host that lacks stops
 // from before the image's history drops whoever has not answered when it is over.
 // It cannot wait for complete verdicts, which take longer than a stop may.
 type poll struct {
-	began  time.Duration // with the image, or when the relay was last not informed
+	until  time.Duration // at the least
 	coldAt time.Duration // when the feed was last cold
 	over   bool
 }
 
-func (r *Relay) restartPoll() { r.poll = poll{began: r.now, coldAt: r.now} }
+// extend gives the hosts so much time from now on.
+func (p *poll) extend(length, now time.Duration) { p.until, p.over = max(p.until, now+length), false }
 
 func (r *Relay) beatPoll() {
 	p := &r.poll
@@ -19,9 +31,9 @@ func (r *Relay) beatPoll() {
 		p.coldAt = r.now
 	}
 	if !r.verdicts.Informed {
-		r.restartPoll()
+		p.extend(timeToAnswer, r.now)
 	}
-	if p.over || r.now-p.began < answerLimit || r.now-p.coldAt < window && r.answersWaitForFeed() {
+	if p.over || r.now < max(p.until, timeToDial) || r.now-p.coldAt < window && r.answersWaitForFeed() {
 		return
 	}
 	p.over = true

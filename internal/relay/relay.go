@@ -178,6 +178,7 @@ func (r *Relay) advance(wall time.Duration) {
 		r.Logger.Warn("woke from a freeze", "after", step)
 		r.eachSession(func(s Session) { r.abort(s, errWoke) })
 		r.judge.Forget()
+		r.poll.extend(timeToDial, r.now)
 		r.verdicts.set(&wire.Verdicts{})
 	}
 }
