@@ -71,8 +71,8 @@ It now names those hosts as unsure. The first version also let more than 256 hol
 The second version was landed after 1,500 seeds of each test, and seed 2517 of `TestSeeds` then broke `steady`. A host that had been in touch half a second before was blind, by a history that the simulator had cut short, and dropped
 a slow one. A restore does the same. So only a host that was out of touch for 3 s stops waiting after 1.5 s. With that alone seed 10899 failed again, so a blind host also drops at once whom only an uninformed reflector has brought back: the first option.
 
-The third version met more seeds, and 8 were found to fail at `300d12a`. Seven broke `steady`, and all for one reason: the 1.5 s ran on the *host's* clock. The reflector had been frozen for most of them
-(`TestSeeds` 26682, 33952; `TestSeedsWithPorts` 16334), or had only just taken a second image (83038; `TestSeedsWithTurnover` 36532), or had yet to call up hosts that were dialling it or waiting for its feed (58624, 77781).
+The third version met more seeds, and 8 were found to fail at `300d12a`. Seven broke `steady`, and all for one reason: the 1.5 s ran on the *host's* clock. The reflector had been frozen for half of them or more
+(`TestSeeds` 26682, 33952; `TestSeedsWithPorts` 16334; `TestSeedsWithTurnover` 77781), or had only just taken a second image (`TestSeeds` 83038; `TestSeedsWithTurnover` 36532), or had a cold feed and so called nobody up (`TestSeeds` 58624).
 In the eighth (`TestPortsAppearWhileFaultsLast` 27217) a host that had been in touch waited 4 s for complete verdicts, and reached a stopped VM meanwhile.
 
 So the reflector now says when hosts have had their time (`relay/poll.go`), and all blind hosts go by that, in touch or not. A change in the messages changes what a seed plays, so the four ways are cases in
