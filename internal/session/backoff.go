@@ -17,6 +17,8 @@ const (
 	firstBackoff   = 500 * time.Millisecond
 	longestBackoff = 4 * time.Second
 	longestIfBusy  = 8 * time.Second
+	// One that never answers may be frozen, and must hear its hosts within 3 s of waking.
+	longestIfSilent = 1500 * time.Millisecond
 )
 
 // A Gate knows whether a node can do without one of its sessions for now.
@@ -71,6 +73,8 @@ func (b *backoff) after(err error, stood time.Duration) (extra time.Duration, bi
 	longest := longestBackoff
 	if binding = op != nil && op.Op == "remote error" && op.Err.Error() == busyAlert.Error(); binding {
 		longest = longestIfBusy
+	} else if errors.Is(err, context.DeadlineExceeded) {
+		longest = longestIfSilent
 	}
 	b.length = min(max(2*b.length, firstBackoff), longest)
 	return b.length/2 + rand.N(b.length/2), binding

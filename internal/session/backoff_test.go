@@ -2,9 +2,11 @@ package session
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/roster"
@@ -33,5 +35,15 @@ func TestOnlyABusyMemberBindsAHostToItsBackoff(t *testing.T) {
 	}
 	if extra, _ := b.after(&net.OpError{Op: "dial", Err: syscall.ETIMEDOUT}, 0); extra != 0 {
 		t.Errorf("behind a cut: %v", extra)
+	}
+}
+
+func TestAReflectorThatThawsHearsItsHostsInTime(t *testing.T) {
+	var b backoff
+	for range 20 {
+		extra, _ := b.after(fmt.Errorf("with reflector-1: %w", context.DeadlineExceeded), handshakeTimeout)
+		if wait := extra + 2*redialPause; wait > 2500*time.Millisecond {
+			t.Fatalf("the next dial may be %v away", wait)
+		}
 	}
 }

@@ -34,6 +34,15 @@ func (s *Speaker) Reached(now time.Duration) {
 	}
 }
 
+// heldOff returns how long a session that begins now was put off for a reflector that
+// did not serve. The other hosts have had that time to return, and the host has no more than 3 s.
+func (s *Speaker) heldOff(now time.Duration) time.Duration {
+	if s.othersAt != 0 && now >= s.othersAt && now < s.othersAt+liveness.Keepalive {
+		return firstWords
+	}
+	return 0
+}
+
 // Fed reports whether the host can do without another session for now.
 func (s *Speaker) Fed(now time.Duration) bool { return s.feedTrusted(now) > 0 }
 

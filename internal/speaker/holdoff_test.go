@@ -92,3 +92,16 @@ func TestAHostThatWasAwayNeedsAReflectorThatKnowsWhoDied(t *testing.T) {
 		}
 	}
 }
+
+func TestTheWaitForAFrozenReflectorComesOutOfTheHostsPatience(t *testing.T) {
+	s := New(1, fib.New(1, 0), roster.Roster{Reflectors: roster.Members{{ID: 1}, {ID: 2}}})
+	const healed = time.Minute
+	const reached = healed + 1200*time.Millisecond // a dial that had just gone out, and the longest pause
+	s.ready = true
+	s.Reached(reached)
+	dialled := reached + s.HoldOff(0, reached)
+	s.Reached(dialled)
+	if s.Connect(2, deafLink{}, dialled); s.patientUntil-healed >= 3*time.Second {
+		t.Errorf("the host condemns nobody until %v after the heal", s.patientUntil-healed)
+	}
+}

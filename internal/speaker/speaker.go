@@ -83,7 +83,7 @@ func (s *Speaker) Connect(id uint32, link wire.Link, now time.Duration) {
 		return
 	}
 	if s.ready && !slices.ContainsFunc(s.verdicts, func(v *wire.Verdicts) bool { return v != nil && v.Sound }) {
-		s.patientUntil = now + liveness.Patience
+		s.patientUntil = now + liveness.Patience - s.heldOff(now)
 	}
 	s.sessions[reflector] = &session{link: link, heard: now}
 	send(link, &wire.Open{Cursor: s.table.Assigned(), Fleet: uint32(s.table.FleetSize())})
