@@ -29,6 +29,8 @@ var hostScenarios = []Scenario{
 		script: shrinkingIsland, unmixed: true},
 	{Name: "host-stops-reading", About: "one host stops reading its sockets, one hears nothing, one is not heard", Exercises: also(judge.CaughtUp), script: stopsReading},
 	{Name: "fleet-returns", About: "all hosts lose all reflectors, one dies, and the rest return at once", Exercises: also(judge.Static, judge.CaughtUp, judge.Withdrawn), script: fleetReturns},
+	{Name: "fleet-returns-leaderless", About: "the same, but the control majority is lost shortly before they return", Exercises: also(judge.Static, judge.Withdrawn), script: fleetReturnsLeaderless},
+	{Name: "third-absent", About: "all reflectors die, and one starts again while a third of the hosts are cut off", Exercises: also(judge.CaughtUp), script: thirdAbsent},
 	{Name: "third-parted", About: "a third of the hosts, a control server and a reflector are parted from the rest", Exercises: also(judge.Static, judge.CaughtUp),
 		script: thirdLost(func(s *stage, third names) { s.cut(third, s.everyoneBut(third)) })},
 	{Name: "third-isolated", About: "a third of the hosts, a control server and a reflector are each cut from everything", Exercises: also(judge.Static, judge.CaughtUp),
@@ -258,6 +260,34 @@ func fleetReturns(s *stage) {
 	s.wait(6)
 	s.restart(dead...)
 	s.wait(4)
+}
+
+// fleetReturnsLeaderless leaves the reflectors unsound until the hosts are back.
+func fleetReturnsLeaderless(s *stage) {
+	s.wait(2)
+	dead, lost := s.hosts(1), s.controls()[:s.majority()]
+	s.cut(allHosts, allReflectors)
+	s.kill(dead...)
+	s.wait(10)
+	s.kill(lost...)
+	s.wait(2)
+	s.heal()
+	s.wait(6)
+	s.restart(append(dead, lost...)...)
+	s.wait(6)
+}
+
+func thirdAbsent(s *stage) {
+	s.wait(2)
+	first, others := s.reflectors()
+	s.kill(allReflectors...)
+	s.wait(4)
+	s.isolate(s.hosts(s.fleet.Hosts / 3)...)
+	s.restart(first)
+	s.wait(7)
+	s.heal()
+	s.restart(others...)
+	s.wait(6)
 }
 
 // thirdLost takes a third of the fleet away, with a control server and a reflector.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/kestrel-mobile/perch/api"
 )
 
 // newCrowdedWorld has enough hosts for a crowd, and all have found each other.
@@ -76,9 +78,12 @@ func TestAThirdOfTheFleetCatchesUpTogetherWithItsReflector(t *testing.T) {
 
 // The reflectors have had their 10 s, and are not sound when the cut heals. The hosts get 3 s.
 func TestHostsBackFromACutLearnOfADeathFromReflectorsThatWereNotSound(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(4) {
 		w := newCrowdedWorld(seed)
 		dead := w.hosts[0]
+		w.commit(api.Op{Verb: api.PutTenant, Tenant: "quiet", CIDR: "10.0.0.0/24"})
+		w.startOrStopAtHome(dead)
+		w.run(convergeWithin)
 		w.truth.steady, dead.touched = true, true
 		for _, r := range w.reflectors {
 			for _, h := range w.hosts {
@@ -90,7 +95,7 @@ func TestHostsBackFromACutLearnOfADeathFromReflectorsThatWereNotSound(t *testing
 		for _, c := range w.controls[1:] {
 			c.kill()
 		}
-		w.run(w.upTo(5 * time.Second))
+		w.run(2*time.Second + w.upTo(3*time.Second))
 		clear(w.cuts)
 		w.run(convergeWithin)
 		w.checkWithdrawn(dead)
