@@ -244,3 +244,11 @@ By someone who wrote none of these changes.
 | [The outside check](outside-check.md) plants faults in a record to test its own judge. "No route after `wait=converged`" was missed, and was replaced by "the place before" | **No.** The miss was real: that judge skips this check for a host that says "no route" with no seq. The replacement is caught, by another branch | Not mended, as that judge is not in this repository. Its passes do not show that a new VM is reachable between such an answer and 3 s after the write |
 
 The simulator's exemption for a stop before the history was deleted, which only adds a way to fail.
+
+## A host with a table waits 750 ms
+
+`a4d3e95` changed two cases of `TestStandbysWaitOnlyWhileTheFeedServes`, "the host has a table" and "a back-off, with no leader", from no wait to 750 ms. Read by someone who wrote neither.
+
+**The change is right, and was not enough.** It follows a rule that was changed on purpose (`4490e72`), the comparison is still exact, and a back-off of 4 s is still ignored when there is no leader.
+But the old zero had also kept this wait out of the 3 s after a heal, and nothing took over that job. With a host's patience it came to [3.45 s](waits-that-add-up.md#two-sums-found-by-reading).
+The system is mended, and `TestTheWaitForAFrozenReflectorComesOutOfTheHostsPatience` checks the sum against 3 s and not against the code's constants.
