@@ -16,24 +16,23 @@ import (
 type holes struct {
 	checked route.Seq         // a hole up to here that is not open never will be; never goes down
 	after   route.Seq         // the highest After of any list
-	dropped route.Seq         // likewise
 	open    []route.Placement // by seq
 	hosts   map[route.Key]route.HostID
 }
 
-// TakeHoles takes a reflector's list, which lacks none up to checked, and the
-// hosts that it calls up.
-func (t *Table) TakeHoles(list wire.Holes, checked route.Seq, up route.HostSet) {
+// TakeHoles takes a reflector's list, which lacks none up to checked, the hosts
+// that it calls up, and any holes that it names beside the list.
+func (t *Table) TakeHoles(list wire.Holes, checked route.Seq, up route.HostSet, spilled ...route.Placement) {
 	s := &t.holes
 	before := len(s.open)
 	s.open = slices.DeleteFunc(s.open, func(p route.Placement) bool { return list.Closes(p, checked, up) })
 	kept := len(s.open)
-	for _, p := range list.Addresses {
+	for _, p := range slices.Concat(spilled, list.Addresses) {
 		if i, known := slices.BinarySearchFunc(s.open, p, bySeq); !known && p.Seq > s.checked {
 			s.open = slices.Insert(s.open, i, p)
 		}
 	}
-	s.after, s.dropped = max(s.after, list.After), max(s.dropped, list.Dropped)
+	s.after = max(s.after, list.After)
 	if list.After <= s.checked {
 		s.checked = max(s.checked, checked)
 	}
@@ -56,7 +55,10 @@ func (t *Table) TakeHoles(list wire.Holes, checked route.Seq, up route.HostSet) 
 }
 
 // Horizon returns the seq up to which some reflector cannot name every hole.
-func (t *Table) Horizon() route.Seq { return max(t.holes.after, t.holes.dropped) }
+func (t *Table) Horizon() route.Seq { return t.holes.after }
+
+// Checked returns the seq up to which the table needs to be told of no hole.
+func (t *Table) Checked() route.Seq { return t.holes.checked }
 
 // Blind reports whether the table has missed changes that are older than some
 // reflector's history, and so may lack holes that nobody can name.

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/rib"
@@ -13,9 +14,9 @@ const (
 	// holeAfter is how long a host has to confirm a stop at home. With a keepalive
 	// to carry the news, that leaves half of the 3 s in which delivery must end.
 	holeAfter = time.Second
-	// maxHoles bounds what every host is sent. Older holes are left to the rule
-	// that a host which does not let go of a VM is down.
-	maxHoles = 256
+	// maxListed bounds the list, which goes to every host whenever it changes, and
+	// to every peer at each beat. Older holes spill, and a host is told each once.
+	maxListed = 256
 )
 
 // holes ends delivery to VMs that stopped at home on hosts that have not said so.
@@ -25,7 +26,6 @@ const (
 type holes struct {
 	seen    route.Seq // every vacancy up to here is waiting, open, or done with
 	after   route.Seq // it never saw the vacancies up to here
-	dropped route.Seq // the newest hole that it had no room for
 	waiting []waitingVacancy
 	open    []rib.Vacancy // oldest first, and older than all that wait
 
@@ -65,19 +65,47 @@ func (r *Relay) beatHoles() {
 		s.open = append(s.open, v.Vacancy)
 	}
 	s.open = slices.DeleteFunc(s.open, closed)
-	if excess := len(s.open) - maxHoles; excess > 0 {
-		s.dropped = s.open[excess-1].Seq
-		s.open = slices.Delete(s.open, 0, excess)
-	}
 
+	spilled, listed := s.split()
+	spill := sumUp(spilled)
 	unsure := r.judge.Unsure(r.verdicts.Up, s.after)
-	if s.after != s.list.After || s.dropped != s.list.Dropped || !unsure.Equal(s.list.Unsure) ||
-		!slices.EqualFunc(s.open, s.list.Addresses, func(v rib.Vacancy, p route.Placement) bool { return v.Placement == p }) {
-		s.list, s.version = &wire.Holes{After: s.after, Unsure: unsure, Dropped: s.dropped}, s.version+1
-		for _, v := range s.open {
-			s.list.Addresses = append(s.list.Addresses, v.Placement)
-		}
+	if s.after != s.list.After || !spill.Equal(s.list.Spill) || !unsure.Equal(s.list.Unsure) ||
+		!slices.EqualFunc(listed, s.list.Addresses, func(v rib.Vacancy, p route.Placement) bool { return v.Placement == p }) {
+		s.list, s.version = &wire.Holes{After: s.after, Unsure: unsure, Spill: spill}, s.version+1
+		s.list.Addresses = placements(listed)
 	}
+}
+
+// split parts the open holes into those that the list has no room for, and the rest.
+func (s *holes) split() (spilled, listed []rib.Vacancy) {
+	excess := max(0, len(s.open)-maxListed)
+	return s.open[:excess], s.open[excess:]
+}
+
+func sumUp(spilled []rib.Vacancy) (spill wire.Spill) {
+	if len(spilled) > 0 {
+		spill.First, spill.Last = spilled[0].Seq, spilled[len(spilled)-1].Seq
+	}
+	for _, v := range spilled {
+		spill.Hosts.Add(v.Host)
+	}
+	return spill
+}
+
+func placements(vacancies []rib.Vacancy) (all []route.Placement) {
+	for _, v := range vacancies {
+		all = append(all, v.Placement)
+	}
+	return all
+}
+
+// newSpilled returns the holes that are not in the list, and that the host has yet
+// to be told of. Holes open in the order of their seqs, so one number tells which.
+func (h *hostSession) newSpilled(r *Relay) []route.Placement {
+	spilled, _ := r.holes.split()
+	known := sort.Search(len(spilled), func(i int) bool { return spilled[i].Seq > h.checked })
+	h.checked = max(h.checked, r.holes.checked)
+	return placements(spilled[known:])
 }
 
 // newHoles returns the list, or nil if the host has been sent it.

@@ -40,6 +40,7 @@ type hostSession struct {
 	barrier     uint64          // the first of the relay's barriers that would answer the host's; zero if it asked for none
 	verdicts    uint64          // the count of those that it was last sent
 	holes       uint64          // likewise, the version of the holes
+	checked     route.Seq       // the host has, or has been sent, every hole up to here
 	inLine      bool            // for room to send it a large update
 
 	unsent     []wire.Assignment
@@ -108,7 +109,7 @@ func (h *hostSession) receive(r *Relay, m wire.Message) error {
 	}
 	switch m := m.(type) {
 	case *wire.Open:
-		h.open, h.assigned, h.fleet = true, m.Cursor, int(m.Fleet)
+		h.open, h.assigned, h.fleet, h.checked = true, m.Cursor, int(m.Fleet), m.Checked
 		r.place(h)
 	case *wire.Expiry:
 		h.expires = m.At

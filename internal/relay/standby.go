@@ -79,6 +79,7 @@ func (h *hostSession) keepalive(r *Relay) {
 		Current: r.current(),
 		Holes:   h.newHoles(r),
 		Checked: r.holes.checked,
+		Spilled: h.newSpilled(r),
 		Wait:    r.now < awaited,
 		Polled:  r.poll.over,
 	})

@@ -86,7 +86,7 @@ func (s *Speaker) Connect(id uint32, link wire.Link, now time.Duration) {
 		s.patientUntil = now + liveness.Patience - s.heldOff(now)
 	}
 	s.sessions[reflector] = &session{link: link, heard: now}
-	send(link, &wire.Open{Cursor: s.table.Assigned(), Fleet: uint32(s.table.FleetSize())})
+	send(link, &wire.Open{Cursor: s.table.Assigned(), Fleet: uint32(s.table.FleetSize()), Checked: s.table.Checked()})
 	if s.kernel != nil {
 		s.sessions[reflector].applied = s.kernel.applied
 		send(link, s.kernel.ports())
@@ -215,7 +215,7 @@ func (s *Speaker) takeHoles(reflector int, m *wire.Keepalive) {
 		from.holes = *m.Holes
 	}
 	if v := s.verdicts[reflector]; v != nil {
-		s.table.TakeHoles(from.holes, m.Checked, v.Up)
+		s.table.TakeHoles(from.holes, m.Checked, v.Up, m.Spilled...)
 	}
 }
 

@@ -19,6 +19,8 @@ type Open struct {
 	// Fleet is how many hosts a host knows of. From it, a reflector that reaches
 	// no control server can still tell whether it hears most of them.
 	Fleet uint32
+	// Checked is how far a host knows of every hole.
+	Checked route.Seq
 }
 
 // Keepalive goes from a reflector to a host, and both ways between a reflector
@@ -34,6 +36,8 @@ type Keepalive struct {
 	// To a host:
 	Holes   *Holes    // nil if they are as before; a session begins with none
 	Checked route.Seq // they lack none up to this seq, and have none beyond it
+	// Spilled names, once, the holes of the Spill that the host may not know of.
+	Spilled []route.Placement
 	// Wait says that many hosts were cut off with this one, and may still be on their way back.
 	Wait bool
 	// Polled says that every host has had time to answer the reflector's image.
@@ -46,16 +50,29 @@ type Holes struct {
 	// After is where the reflector's history began when it took its image. Of older
 	// holes it knows only that the hosts it calls up have none, but for those in
 	// Unsure: they were up when the image came, and have yet to answer it.
-	After  route.Seq
-	Unsure route.HostSet
-	// Dropped is the newest hole that the list had no room for.
-	Dropped   route.Seq
+	After     route.Seq
+	Unsure    route.HostSet
+	Spill     Spill
 	Addresses []route.Placement
+}
+
+// Spill sums up the oldest holes, which a list has no room for.
+type Spill struct {
+	First, Last route.Seq
+	Hosts       route.HostSet
+}
+
+// Equal reports whether the two say the same.
+func (s Spill) Equal(other Spill) bool {
+	return s.First == other.First && s.Last == other.Last && s.Hosts.Equal(other.Hosts)
 }
 
 // Closes reports whether a hole is done with, by the word of a reflector that has
 // this list, has checked that far, and calls those hosts up.
 func (h *Holes) Closes(p route.Placement, checked route.Seq, up route.HostSet) bool {
+	if h.Spill.First <= p.Seq && p.Seq <= h.Spill.Last && h.Spill.Hosts.Has(p.Host) {
+		return false
+	}
 	_, listed := slices.BinarySearchFunc(h.Addresses, p.Seq, func(p route.Placement, seq route.Seq) int { return cmp.Compare(p.Seq, seq) })
 	return !listed && p.Seq <= checked && (p.Seq > h.After || up.Has(p.Host) && !h.Unsure.Has(p.Host))
 }
@@ -63,6 +80,9 @@ func (h *Holes) Closes(p route.Placement, checked route.Seq, up route.HostSet) b
 // Doubts returns the hosts that may have a hole up to a seq, though the reflector calls them up.
 func (h *Holes) Doubts(upTo route.Seq) route.HostSet {
 	doubted := slices.Clone(h.Unsure)
+	if h.Spill.First <= upTo {
+		doubted.AddAll(h.Spill.Hosts)
+	}
 	for _, p := range h.Addresses {
 		if p.Seq <= upTo {
 			doubted.Add(p.Host)
@@ -74,7 +94,9 @@ func (h *Holes) Doubts(upTo route.Seq) route.HostSet {
 func (c *coder) holes(h *Holes) {
 	c.seq(&h.After)
 	c.hostSet(&h.Unsure)
-	c.seq(&h.Dropped)
+	c.seq(&h.Spill.First)
+	c.seq(&h.Spill.Last)
+	c.hostSet(&h.Spill.Hosts)
 	list(c, &h.Addresses, (*coder).placement)
 }
 
@@ -115,6 +137,7 @@ func (*Open) kind() kind { return kindOpen }
 func (m *Open) fields(c *coder) {
 	c.seq(&m.Cursor)
 	c.uint32(&m.Fleet)
+	c.seq(&m.Checked)
 }
 
 func (*Keepalive) kind() kind { return kindKeepalive }
@@ -125,6 +148,7 @@ func (m *Keepalive) fields(c *coder) {
 	c.bool(&m.Current)
 	optional(c, &m.Holes, (*coder).holes)
 	c.seq(&m.Checked)
+	list(c, &m.Spilled, (*coder).placement)
 	c.bool(&m.Wait)
 	c.bool(&m.Polled)
 }

@@ -27,10 +27,10 @@ func samples() []Message {
 	routes.Add(route.Route{Key: key, Seq: route.MaxSeq, Host: route.MaxHost, State: route.Owed})
 	routes.Add(route.Route{Key: route.MaxKey, Seq: 1, State: route.Removed})
 	return []Message{
-		&Open{1, 2},
+		&Open{1, 2, 3},
 		&Update{From: 1, To: 2, Snapshot: true, Confirm: true, Tenants: []route.Tenant{tenant, {ID: 1}}, Hosts: []route.Host{host, {ID: 1}}, Routes: routes, Excuses: excuses},
 		&Notification{"why"},
-		&Keepalive{Cursor: 1, Due: 3, Intent: 2, Current: true, Holes: &Holes{4, route.HostSet{2}, 6, []route.Placement{{Key: route.KeyOf(1, 9), Seq: 8, Host: 7}}}, Checked: 9, Wait: true, Polled: true},
+		&Keepalive{Cursor: 1, Due: 3, Intent: 2, Current: true, Holes: &Holes{4, route.HostSet{2}, Spill{5, 6, route.HostSet{4}}, []route.Placement{{Key: route.KeyOf(1, 9), Seq: 8, Host: 7}}}, Checked: 9, Spilled: []route.Placement{{Key: route.KeyOf(1, 3), Seq: 6, Host: 2}}, Wait: true, Polled: true},
 		&Progress{Cursor: 1, Settled: 2, Routes: 3, Digest: 1 << 63, Ready: true, Excuses: 4},
 		&Assign{Through: 1, Greeting: true, Whole: true, Block: 2, VMs: []Assignment{{Key: key, Seq: 3, Action: Stop, Port: 2}}},
 		&Announce{Path: Path{1, 2}, Through: 3, Greeting: true, Block: 4, Routes: placed, Withdrawn: placed},
@@ -39,7 +39,7 @@ func samples() []Message {
 		&Verdicts{true, true, true, route.HostSet{6}},
 		&Barrier{1},
 		&Confirmed{1, 2},
-		&Heard{Path{1}, 2, 3, 4, route.HostSet{6}, route.HostSet{2}, Holes{5, route.HostSet{2}, 6, []route.Placement{{Key: route.KeyOf(1, 9), Seq: 8, Host: 7}}}, 9},
+		&Heard{Path{1}, 2, 3, 4, route.HostSet{6}, route.HostSet{2}, Holes{5, route.HostSet{2}, Spill{5, 6, route.HostSet{4}}, []route.Placement{{Key: route.KeyOf(1, 9), Seq: 8, Host: 7}}}, 9},
 		&Summary{Path{1}, 2, []route.Seq{3, 4}, []route.Seq{4}},
 		&Image{Seq: 6, Tenants: []route.Tenant{tenant}, Hosts: []route.Host{host}, Home: vms, Away: vms, History: changes},
 		&Changes{changes},
