@@ -27,7 +27,7 @@ At first a hole also closed when its host was given the address again. We took t
 a start takes the address that a stop has just freed, and the *old* VM got the packets. The simulator had looked only at addresses with no VM; once it asked which VM got a packet, 10 of 82 seeds failed.
 Now only a confirmation closes a hole, and peers pass those on. Seeds 8 and 299 then failed, with a marker released seconds after its stop, so a marker that the block's host has not taken is a hole too.
 
-**What stays.** The 2.5 s rule, for a host that is stuck behind a lagging reflector, and for more than 256 holes.
+**What stays.** The 2.5 s rule, for a host that is stuck behind a lagging reflector, and for more than 256 holes (until [those spilled](spilled-holes.md)).
 
 ## A thawed host sent to dead ones for 4.6 s
 
