@@ -22,3 +22,6 @@ a host gets only the stops that it missed. No verdict is involved, so no host is
 
 **The price.** Nothing bounds the holes of a host that stays away, but the stops on it. A host that has just started has checked nothing, so each reflector names every open hole to it.
 That is most when the reflectors have just started too, with a full history, and many hosts have yet to answer. None of this was run at 4,000 hosts.
+
+With the fix, 1,500 seeds of each of the simulator's six random tests passed, and the command above found no violation in one run. That run had 3 cores, and its checker stalled for up to 1.5 s,
+where the failure had a window of half a second. So the simulator's cases are the better proof.
