@@ -23,7 +23,7 @@ a host that reconnects has 3. We had listed that as a limit, but the promise has
 | A host that was away takes any verdict as complete | It cannot tell a cut from the loss of every reflector |
 | **Stop listening after 1.5 s, if all that are missing had been called down before** | Does nothing for a reflector that has just started or thawed |
 
-The last condemns only those that the reflector would have gone on condemning, had it stayed sound. What it leaves is still [a limit](../docs/promises.md).
+The last condemns only those that the reflector would have gone on condemning, had it stayed sound. Most of what it left was [mended later](down-before.md).
 
 ## Two sums, found by reading
 

@@ -44,7 +44,11 @@ func (f *fleet) register(hosts []route.HostID) { f.update(func() { f.tally.Regis
 
 func (f *fleet) join(r reflector) {
 	var watched route.Seq
-	f.update(func() { f.tally.Join(r); watched = f.watched })
+	var memory *wire.Verdicts
+	f.update(func() { f.tally.Join(r); watched, memory = f.watched, f.tally.Memory() })
+	if memory != nil {
+		r.send(memory)
+	}
 	if watched != 0 {
 		r.send(&wire.Watch{Seq: watched})
 	}

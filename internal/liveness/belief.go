@@ -19,6 +19,7 @@ import (
 type Belief struct {
 	up      route.HostSet
 	scratch route.HostSet
+	accused route.HostSet // called down while it was patient, and up by nobody since
 	judged  bool
 	missed  []uint8 // by host: calls of Count since a reflector last said that it is up
 }
@@ -43,13 +44,48 @@ func (b *Belief) Revise(verdicts []*wire.Verdicts, patient bool) (changed bool) 
 			complete = complete || v.Complete
 		}
 	}
+	b.accuse(verdicts, up)
 	if complete && !patient {
 		b.judged, b.missed = true, nil
 	} else {
 		b.keepUnlessMissed(&up)
 	}
+	if !patient && slices.ContainsFunc(verdicts, func(v *wire.Verdicts) bool { return Counts(v, verdicts) }) {
+		for h := range b.accused.All() {
+			up.Remove(h)
+		}
+		b.accused = nil
+	}
 	b.up, b.scratch = up, b.up
 	return !b.up.Equal(b.scratch)
+}
+
+// accuse notes the hosts that some verdict calls down and none up. One that is heard
+// during patience must outlast it, though its reflector may have to listen anew by then.
+func (b *Belief) accuse(verdicts []*wire.Verdicts, up route.HostSet) {
+	for _, v := range verdicts {
+		if !Counts(v, verdicts) || !v.Complete && v.Awaited.Len() == 0 || up.HasAll(b.up) {
+			continue
+		}
+		for h := range b.up.All() {
+			if !up.Has(h) && !v.Awaited.Has(h) {
+				b.accused.Add(h)
+			}
+		}
+	}
+	for h := range b.accused.All() {
+		if up.Has(h) {
+			b.accused.Remove(h)
+		}
+	}
+}
+
+// Memory returns the belief for a reflector to Recall, or nil if none has said who is down.
+func (b *Belief) Memory() *wire.Verdicts {
+	if !b.judged {
+		return nil
+	}
+	return &wire.Verdicts{Complete: true, Up: slices.Clone(b.up)}
 }
 
 // Count is to be called every Keepalive. It adds up the time for which a host

@@ -26,12 +26,14 @@ type Crowd struct {
 }
 
 // Return notes that a host has a session again, and returns whom it comes back with.
-// That is nil if the reflector has not missed it, or has not heard it since it began to listen.
+// That is nil if the reflector has not missed it, and knows of nobody who has.
 func (j *Judge) Return(h route.HostID, now time.Duration) *Crowd {
-	if int(h) >= len(j.upUntil) || j.upUntil[h] == 0 {
+	lostAt := -Hold // before it began to listen
+	if int(h) < len(j.upUntil) && j.upUntil[h] != 0 {
+		lostAt = j.upUntil[h] - Hold
+	} else if !j.recalled || j.awaited.Has(h) {
 		return nil
 	}
-	lostAt := j.upUntil[h] - Hold
 	if now-lostAt < Recent {
 		return nil
 	}

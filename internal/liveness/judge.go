@@ -53,14 +53,16 @@ func (r Reach) informed() bool { return 2*r.Controls > r.OfControls }
 type Judge struct {
 	Debts
 
-	upUntil []time.Duration // by host
-	spared  route.HostSet   // those that Spare has given more time since they were last heard
-	crowds  []*Crowd        // that are on their way back
-	peers   map[uint32]testimony
-	sound   bool
-	since   time.Duration // when it last began to listen
-	judged  bool          // it has said who is down
-	awaited route.HostSet // those that were up then, or have been since
+	upUntil  []time.Duration // by host
+	spared   route.HostSet   // those that Spare has given more time since they were last heard
+	crowds   []*Crowd        // that are on their way back
+	peers    map[uint32]testimony
+	sound    bool
+	began    time.Duration // when the reflector started, or thawed
+	since    time.Duration // when it last began to listen
+	judged   bool          // it has said who is down
+	recalled bool          // a control server has told it who was
+	awaited  route.HostSet // those that were up then, or have been since
 }
 
 type testimony struct {
@@ -195,25 +197,41 @@ func (j *Judge) Verdicts(reach Reach, now time.Duration) *wire.Verdicts {
 		}
 		v.Up.AddAll(heard)
 	}
-	v.Complete = j.hasListened(v.Up, now)
+	j.condemn(v, now)
 	return v
 }
 
-// hasListened reports whether the hosts that are not up may be called down.
+// condemn adds to verdicts which of the hosts that are not up are down.
 //
-// A reflector that is sound again need not listen in full, if it misses only hosts
-// that it had called down before. A host that returns just then has 3 s to learn of them.
-func (j *Judge) hasListened(up route.HostSet, now time.Duration) bool {
-	if j.judged && now-j.since >= Patience && up.HasAll(j.awaited) {
-		j.since = min(j.since, now-listening)
+// A reflector need not listen in full for hosts that were down before it began
+// to. A host that returns just then has 3 s to learn of them.
+func (j *Judge) condemn(v *wire.Verdicts, now time.Duration) {
+	// One that has just begun saw no crowd leave, so it waits for as long as one would.
+	if j.judged && now-j.since >= Patience || j.recalled && now >= max(j.began, j.since-Keepalive)+crowdPatience {
+		if v.Up.HasAll(j.awaited) {
+			j.since = min(j.since, now-listening)
+		} else if now-j.since < listening {
+			for h := range j.awaited.All() {
+				if !v.Up.Has(h) {
+					v.Awaited.Add(h)
+				}
+			}
+		}
 	}
-	listened := now-j.since >= listening
-	if listened {
+	if v.Complete = now-j.since >= listening; v.Complete {
 		j.judged, j.awaited = true, j.awaited[:0]
 	}
-	j.awaited.AddAll(up)
-	return listened
+	j.awaited.AddAll(v.Up)
+}
+
+// Recall tells a reflector that has started or thawed whom a control server last
+// knew to be up. That makes no host up, and any one server's word has it awaited.
+func (j *Judge) Recall(up route.HostSet) {
+	if !j.judged {
+		j.recalled = true
+		j.awaited.AddAll(up)
+	}
 }
 
 // Forget drops all that was heard, and begins to listen anew. Debts stand.
-func (j *Judge) Forget() { *j = Judge{Debts: j.Debts} }
+func (j *Judge) Forget(now time.Duration) { *j = Judge{Debts: j.Debts, began: now} }

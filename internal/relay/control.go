@@ -56,6 +56,8 @@ func (c *controlSession) receive(r *Relay, m wire.Message) error {
 		r.query(c, m)
 	case *wire.Roster:
 		r.takeRoster(m.Roster)
+	case *wire.Verdicts:
+		r.judge.Recall(m.Up)
 	case *wire.Keepalive:
 	default:
 		return fmt.Errorf("a control server may not send %T", m)

@@ -129,7 +129,7 @@ func (r *Relay) subscribe(h *hostSession, m *wire.Subscribe) {
 
 func (r *Relay) refresh(h *hostSession, m *wire.Refresh) {
 	large := len(m.Keys) > parcel
-	if !h.greeted || !r.feed.warm || h.link.Backlog() > backlogLimit {
+	if !h.greeted || h.withheld(r) || !r.feed.warm || h.link.Backlog() > backlogLimit {
 		return
 	}
 	if m.Excused {
@@ -216,7 +216,7 @@ func (r *Relay) update(h *hostSession, evenCursor bool) {
 	if h.subscribed && !h.inLine {
 		h.sendVerdicts(r)
 	}
-	if !h.subscribed || !f.warm || h.position.Cursor > f.end.Cursor {
+	if !h.subscribed || h.withheld(r) || !f.warm || h.position.Cursor > f.end.Cursor {
 		return
 	}
 	watched := h.progress.Settled < f.watched

@@ -27,6 +27,8 @@ type hostSession struct {
 	id          route.HostID
 	open        bool
 	greeted     bool // and so is given routes
+	greetingDue bool // one was withheld, or assignments were
+	ready       bool // by its own word; until that comes, it has been given assignments before
 	admitted    bool
 	enteredAt   time.Duration // the lobby
 	fleet       int           // as the host counts it
@@ -41,6 +43,7 @@ type hostSession struct {
 	verdicts    uint64          // the count of those that it was last sent
 	holes       uint64          // likewise, the version of the holes
 	checked     route.Seq       // the host has, or has been sent, every hole up to here
+	lastChecked route.Seq       // of its last keepalive
 	inLine      bool            // for room to send it a large update
 
 	unsent     []wire.Assignment
@@ -110,6 +113,7 @@ func (h *hostSession) receive(r *Relay, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Open:
 		h.open, h.assigned, h.fleet, h.checked = true, m.Cursor, int(m.Fleet), m.Checked
+		h.ready = m.Cursor != 0
 		r.place(h)
 	case *wire.Expiry:
 		h.expires = m.At
@@ -119,7 +123,7 @@ func (h *hostSession) receive(r *Relay, m wire.Message) error {
 		if h.admitted {
 			return h.serve(r, m)
 		} else if p, ok := m.(*wire.Progress); ok { // the rest a host repeats, once it is greeted
-			h.progress = *p
+			h.progress, h.ready = *p, p.Ready
 		}
 	}
 	return nil
@@ -145,7 +149,18 @@ func (h *hostSession) serve(r *Relay, m wire.Message) error {
 	return nil
 }
 
+// adrift reports whether the host must be told no routes, assignments or holes,
+// however true: without a sound reflector it is to forward as it last did. One that
+// is not ready forwards nothing, and may need this reflector to get ready.
+func (h *hostSession) adrift(r *Relay) bool { return h.ready && !r.verdicts.Sound }
+
+// withheld is the same, and lasts until a greeting has made up for what the host missed.
+func (h *hostSession) withheld(r *Relay) bool { return h.adrift(r) || h.greetingDue }
+
 func (h *hostSession) greet(r *Relay) {
+	if h.greetingDue = h.adrift(r); h.greetingDue {
+		return
+	}
 	m := r.rib.Greeting(h.id, h.assigned)
 	h.block, h.announced, h.catchUp, h.unsent = m.Block, false, r.offered(), nil
 	h.greeted, h.marked = true, r.rib.LastMarker(h.id)
@@ -158,7 +173,9 @@ func (h *hostSession) greet(r *Relay) {
 
 // sendAssignments must come before any route or cursor that the session is sent.
 func (h *hostSession) sendAssignments(r *Relay) {
-	if len(h.unsent) > 0 {
+	if len(h.unsent) > 0 && h.withheld(r) {
+		h.unsent, h.greetingDue = nil, true
+	} else if len(h.unsent) > 0 {
 		h.assign(r, &wire.Assign{Through: r.rib.Intent(), VMs: h.unsent})
 		h.unsent = nil
 	}
@@ -220,7 +237,7 @@ func (r *Relay) accept(p route.Placement) rib.Outcome {
 		return outcome
 	}
 	c, _ := r.rib.Change(p.Seq)
-	if old := r.host(c.From); old != nil && old.subscribed && c.From != c.To {
+	if old := r.host(c.From); old != nil && old.subscribed && !old.withheld(r) && c.From != c.To {
 		var u wire.Update
 		rt, _ := c.Route()
 		u.Routes.Add(rt)
@@ -231,6 +248,7 @@ func (r *Relay) accept(p route.Placement) rib.Outcome {
 }
 
 func (h *hostSession) progressed(r *Relay, p wire.Progress) {
+	h.ready = p.Ready
 	if old := h.progress; p != old {
 		if h.progress = p; p.Excuses >= r.excuses.forgotten {
 			h.excuses.lacks = 0

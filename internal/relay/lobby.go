@@ -127,7 +127,9 @@ func (r *Relay) reviewHosts() {
 
 func (r *Relay) beatLobby() {
 	for h := range r.eachHost {
-		r.place(h)
+		if r.place(h); h.greetingDue && r.registered(h.id) {
+			h.greet(r)
+		}
 	}
 	for h := range r.eachWaiting {
 		switch r.place(h); {

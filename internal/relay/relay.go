@@ -177,7 +177,7 @@ func (r *Relay) advance(wall time.Duration) {
 	if step >= liveness.Silence {
 		r.Logger.Warn("woke from a freeze", "after", step)
 		r.eachSession(func(s Session) { r.abort(s, errWoke) })
-		r.judge.Forget()
+		r.judge.Forget(r.now)
 		r.poll.extend(timeToDial, r.now)
 		r.verdicts.set(&wire.Verdicts{})
 	}

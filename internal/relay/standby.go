@@ -72,17 +72,19 @@ func (h *hostSession) keepalive(r *Relay) {
 	h.sendAssignments(r)
 	h.sendExcuses(r)
 	r.update(h, true)
-	h.send(&wire.Keepalive{
+	m := &wire.Keepalive{
 		Cursor:  r.offered(),
 		Due:     min(r.standby.due, r.offered()),
 		Intent:  r.intent(),
 		Current: r.current(),
-		Holes:   h.newHoles(r),
-		Checked: r.holes.checked,
-		Spilled: h.newSpilled(r),
 		Wait:    r.now < awaited,
 		Polled:  r.poll.over,
-	})
+	}
+	if !h.adrift(r) {
+		m.Holes, m.Spilled, h.lastChecked = h.newHoles(r), h.newSpilled(r), r.holes.checked
+	}
+	m.Checked = h.lastChecked
+	h.send(m)
 }
 
 // reckonDue works out how far any healthy feed must have come by now.

@@ -30,6 +30,7 @@ func (r *Relay) passVerdicts() {
 	}
 	if v.Sound != r.verdicts.Sound {
 		r.Logger.Info("reach changed", "sound", v.Sound, "reach", r.reach())
+		r.startRound() // for the routes that it has withheld
 	}
 	r.verdicts.set(v)
 	for _, c := range r.controls {

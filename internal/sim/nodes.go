@@ -118,9 +118,14 @@ func (c *control) sendImage(s *stream) {
 
 func (c *control) accept(e *end) handler {
 	c.tally.Join(e)
+	if memory := c.tally.Memory(); memory != nil {
+		e.Queue(wire.Encode(memory))
+	}
 	return handler{ended: func() { c.tally.Leave(e); c.checkWaits() }, receive: func(m wire.Message, _ []byte) {
 		if c.arrivals != nil {
 			c.count(e, m)
+		} else if v, ok := m.(*wire.Verdicts); ok {
+			c.tally.Judge(e, v)
 		}
 		switch m := m.(type) {
 		case *wire.Open:

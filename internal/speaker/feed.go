@@ -61,6 +61,9 @@ func (s *Speaker) chooseFeed(now time.Duration) {
 		case candidate == nil || !candidate.greeted:
 			continue
 		case s.feed.from == none:
+		case s.withholds(i):
+			continue
+		case s.withholds(s.feed.from):
 		case candidate.latest.Due > s.feedReached() && now-s.feed.since >= s.trial():
 			if now >= s.feed.stayUntil {
 				s.feed.trial = 0
@@ -74,6 +77,12 @@ func (s *Speaker) chooseFeed(now time.Duration) {
 		s.switchFeed(i, now)
 		return
 	}
+}
+
+// withholds reports whether a reflector would feed this host nothing, for not being sound.
+func (s *Speaker) withholds(reflector int) bool {
+	v := s.verdicts[reflector]
+	return s.ready && v != nil && !v.Sound
 }
 
 func (s *Speaker) switchFeed(to int, now time.Duration) {

@@ -156,6 +156,9 @@ func (t *Tally[R]) Registered() []route.HostID { return t.registered }
 // Up returns the hosts that were last said to be up. It is valid until the next change.
 func (t *Tally[R]) Up() route.HostSet { return t.belief.Up() }
 
+// Memory returns what to tell a reflector whose session begins, or nil.
+func (t *Tally[R]) Memory() *wire.Verdicts { return t.belief.Memory() }
+
 // Informed reports whether a sound reflector stands by Up now.
 func (t *Tally[R]) Informed() bool { return t.informed }
 

@@ -14,7 +14,8 @@ import (
 // cursor sends none until it has passed it; one whose own state jumps, or whose
 // session falls behind its history, sends another Image. It answers a Barrier
 // after the Changes that the answer covers. The reflector sends its Verdicts at
-// once and whenever they change, and Reports.
+// once and whenever they change, and Reports. A server that knows who is down
+// begins with Verdicts of its own, for a reflector that has lost that knowledge.
 
 // Both ends of a control session send a Keepalive at least this often, and
 // close it after this much silence.

@@ -106,20 +106,27 @@ func (h *Holes) String() string { return fmt.Sprint(*h) }
 type Notification struct{ Reason string }
 
 // Verdicts is a reflector's word on who is alive, for hosts and control
-// servers. It stands until the next one, or the end of the session.
+// servers. It stands until the next one, or the end of the session. A control server
+// begins a session by handing back what it believes.
 type Verdicts struct {
 	Sound    bool // false: the reflector may be the one that is cut off, and says nothing
 	Complete bool // a host that is not in Up is down, and not just unknown
 	Informed bool // it reaches a control majority, and so knows what hosts should be doing
 	Up       route.HostSet
+	// Awaited, if not empty, is those that it still listens for. A host that is in
+	// neither set was down before, and has not been heard since.
+	Awaited route.HostSet
 }
 
 // Equal reports whether both say the same.
-func (m *Verdicts) Equal(o *Verdicts) bool { return m.OnlyAddsTo(o) && m.Up.Equal(o.Up) }
+func (m *Verdicts) Equal(o *Verdicts) bool {
+	return m.OnlyAddsTo(o) && m.Up.Equal(o.Up) && m.Awaited.Equal(o.Awaited)
+}
 
 // OnlyAddsTo reports whether m says the same as o, but that more hosts may be up.
 func (m *Verdicts) OnlyAddsTo(o *Verdicts) bool {
-	return m.Sound == o.Sound && m.Complete == o.Complete && m.Informed == o.Informed && m.Up.HasAll(o.Up)
+	return m.Sound == o.Sound && m.Complete == o.Complete && m.Informed == o.Informed && m.Up.HasAll(o.Up) &&
+		(m.Awaited.Len() == 0) == (o.Awaited.Len() == 0)
 }
 
 // Barrier asks for a seq that the leader confirms after this message was sent.
@@ -162,6 +169,7 @@ func (m *Verdicts) fields(c *coder) {
 	c.bool(&m.Complete)
 	c.bool(&m.Informed)
 	c.hostSet(&m.Up)
+	c.hostSet(&m.Awaited)
 }
 
 func (*Barrier) kind() kind        { return kindBarrier }

@@ -36,7 +36,7 @@ func samples() []Message {
 		&Announce{Path: Path{1, 2}, Through: 3, Greeting: true, Block: 4, Routes: placed, Withdrawn: placed},
 		&Subscribe{true, 1},
 		&Refresh{true, true, []route.Key{key}},
-		&Verdicts{true, true, true, route.HostSet{6}},
+		&Verdicts{true, true, true, route.HostSet{6}, route.HostSet{8}},
 		&Barrier{1},
 		&Confirmed{1, 2},
 		&Heard{Path{1}, 2, 3, 4, route.HostSet{6}, route.HostSet{2}, Holes{5, route.HostSet{2}, Spill{5, 6, route.HostSet{4}}, []route.Placement{{Key: route.KeyOf(1, 9), Seq: 8, Host: 7}}}, 9},
