@@ -31,3 +31,8 @@ loaded that server's intent, and fed them a move from just before the cut. The n
 
 Now a reflector that is not sound gives a ready host no routes, assignments or holes, and greets it once it is sound. A host that is not ready forwards nothing, so it is served as before, and no start waits for this.
 A ready host also leaves such a feed for a sound one at once: the cursor that it offers says nothing of what it has sent.
+
+## Tests
+
+`go test ./internal/sim -seeds 1500` passed, and so did `perch check --hosts 24 --scenario no-reflector-left`. Before that, four scenarios run at once on three cores, beside the simulator, had all broken `available`,
+with the checker stalled for up to 1.3 s; in one a repeated write got a 408, which counts against `saved`. Seed 330 was not run again, and nothing was run at 4,000 hosts.
