@@ -1,6 +1,6 @@
 # Being watched, without paying for it
 
-All runs were on one 32-core machine that others were loading too, so compare figures only within a run.
+Except in the last section, all runs were on one 32-core machine that others were loading too, so compare figures only within a run.
 
 ## Time to last host, in production
 
@@ -40,7 +40,7 @@ So a twentieth of the changes take about 1 ms longer. That slice also has the wo
 and is close to the next. `--time-every` makes timing rarer, or ends it.
 
 **And in processor time?** With all of operations in, control servers used about 0.2 cores more at 4,000 hosts, and reflectors 0.3
-([every run](../docs/results.md#what-operating-costs)). We suspected the timing, but whole runs differ by more than that. So a build timed
+([every run](#what-operating-costs)). We suspected the timing, but whole runs differ by more than that. So a build timed
 changes only in every other 4 s, under `perch bench --lab DIR --steady --rate 360 --duration 132s`, while the processes' clocks were read. Cores, over 15 pairs:
 
 | | Timing | Not | Difference | Its standard error |
@@ -92,3 +92,38 @@ next before the hosts had found the first.
 Reading a variable as its flag's default would have printed secrets in `--help`, and would not satisfy a required
 flag. So variables fill what is still open after parsing, unless a flag that excludes them was given. The lab
 passes none on to its nodes: `PERCH_RELEASE_AFTER` would have changed the servers behind the checker's back.
+
+## What operating costs
+
+Before and after tokens, history, changes of the roster, limits on hosts and metrics. `perch bench --hosts 4000 --aged --experiment NAMES`,
+the two commits in turn, on an idle EPYC. Runs 1 to 3 are `peak,tenfold,reflector-kill,leader-kill` with `f895413`; runs 4 to 6 are
+`peak,cold-start` with `c18ad4d`, on another such machine. In runs 1 and 4 of `3e14ccb` the machine waited longest for its processors.
+
+| | Before (`3e14ccb`) | After |
+|---|--:|--:|
+| **Peak:** to last host, p50, ms | 34.8, 33.9, 34.0; 34.1, 33.8, 34.5 | 34.6, 34.2, 34.2; 34.3, 34.4, 34.5 |
+| p99 | 44.0, 41.9, 44.4; 41.9, 41.3, 43.2 | 43.6, 42.5, 42.7; 42.7, 42.8, 42.7 |
+| max | 58, 74, 83; 66, 53, 80 | 88, 58, 65; 63, 69, 58 |
+| Saved, p99 | 9.8, 8.4, 9.5; 9.0, 8.3, 8.9 | 9.7, 8.9, 9.0; 9.0, 9.0, 9.1 |
+| A host's memory, MiB | 5.67, 5.59, 5.60; 5.76, 5.53, 5.69 | 5.84, 5.55, 5.60; 5.73, 5.78, 5.59 |
+| Hosts' cores | 11.1, 10.1, 9.9; 10.0, 10.0, 10.7 | 10.9, 10.1, 10.4; 10.2, 10.5, 10.4 |
+| Reflectors' cores | 6.09, 5.28, 5.23; 5.39, 5.22, 5.71 | 6.02, 5.51, 5.65; 5.64, 5.79, 5.77 |
+| Control servers' cores | 1.61, 1.40, 1.39; 1.41, 1.40, 1.55 | 1.68, 1.57, 1.60; 1.61, 1.66, 1.64 |
+| Control servers' memory, MiB | 420, 425, 426; 398, 427, 428 | 479, 475, 481; 478, 479, 481 |
+| **Tenfold:** to last host, p50 | 42.8, 37.0, 37.1 | 39.6, 38.3, 40.4 |
+| p99 | 244, 176, 157 | 176, 171, 216 |
+| max | 496, 255, 293 | 294, 292, 394 |
+| Saved, p99 | 111, 65, 90 | 76, 85, 118 |
+| **Reflector killed:** worst change, ms | 316, 295, 277 | 270, 255, 280 |
+| **Leader killed:** worst change | 277, 382, 427 | 269, 383, 463 |
+| **Cold start:** all current after, s | 3.53, 3.60, 3.30 | 3.76, 3.95, 3.58 |
+| Counted as wrong | 6, 8, 0 | 41, 31, 7 |
+
+The time to last host and a host's memory did not move beyond the noise. The agent's binary grew from 8.1 to 8.6 MB. These are worse, and were left so:
+
+- **Control servers** take about 18 MiB more each. Most of that is the history, whose entries now have a time and names ([history.md](history.md)).
+- **Control servers use about 0.2 cores more, and reflectors about 0.3,** though the ranges overlap. Timing one change a second is 0.08 of each
+  ([above](#time-to-last-host-in-production)). We did not find the rest.
+- **A cold start** was about 0.3 s slower in each pair. It passes the 3 s after which the bench counts "host is down" as wrong ([cold-start.md](cold-start.md)),
+  so more was counted. We read only the first three of each run. One of those, in run 5 of `3e14ccb`, was of another kind: a probe saw
+  "not ready", against its host's timeline. That is not explained. No other round had anything wrong, and none a late change.
