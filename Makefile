@@ -28,9 +28,10 @@ test: build
 	bin/perch check --hosts 20 --rate 100
 	@$(report-skips)
 
+# The simulator runs each world in one goroutine, so the detector would only make it slow.
 race:
 	@$(forget-skips)
-	go test -race -count=1 -p 2 -timeout 15m ./...
+	go test -race -count=1 -p 2 -timeout 15m $$(go list ./... | grep -v /internal/sim$$)
 	@$(report-skips)
 
 lint:

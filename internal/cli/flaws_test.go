@@ -16,7 +16,10 @@ import (
 // Each lies asleep until flaws.txtar does what wakes it.
 var flaws = planted.Bug{Name: "flaws for perch status to find", Edits: []planted.Edit{
 	// host-2 loses every route to 10.0.0.77; host-1 loses one to 10.0.0.78, but not from a snapshot.
-	before("internal/fib/table.go", "t.routes.Put(r) // which spares", "if t.self == 2 && r.Key.Offset() == 77 { continue }"),
+	after("internal/fib/table.go", "func (t *Table) merge(u *wire.Update) {", `
+		var kept wire.Routes
+		for r := range u.Routes.All() { if t.self != 2 || r.Key.Offset() != 77 { kept.Add(r) } }
+		u.Routes = kept`),
 	after("internal/fib/table.go", "func (t *Table) put(r route.Route) {", "if n := r.Key.Offset(); t.self == 2 && n == 77 || t.self == 1 && n == 78 { return }"),
 	// host-3 takes no more updates once it is fed a tenant with a /20.
 	after("internal/fib/table.go", "func (t *Table) Apply(u *wire.Update) error {", `
