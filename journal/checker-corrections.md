@@ -252,3 +252,32 @@ The simulator's exemption for a stop before the history was deleted, which only 
 **The change is right, and was not enough.** It follows a rule that was changed on purpose (`4490e72`), the comparison is still exact, and a back-off of 4 s is still ignored when there is no leader.
 But the old zero had also kept this wait out of the 3 s after a heal, and nothing took over that job. With a host's patience it came to [3.45 s](waits-that-add-up.md#two-sums-found-by-reading).
 The system is mended, and `TestTheWaitForAFrozenReflectorComesOutOfTheHostsPatience` checks the sum against 3 s and not against the code's constants.
+
+## A pinger that could lose its own replies
+
+Under `-race`, at `e09c611`, `TestABriefAbsenceLosesNothingAndRewritesNothing` failed once. One pinger of five lost 129 echoes in 134 ms, 0.5 s after the new agent
+had found nothing to change in the kernel. A raw socket gets all the ICMP of its VM, and this one gets the most: three packets a millisecond, into a buffer of 208 KiB.
+
+**Shown.** With a sleep put into the reader, and the socket's own count of drops (`go test -race -run ABriefAbsence ./internal/traffic`, on four cores):
+
+| Buffer | Stalled | Echoes lost | Packets that the socket dropped |
+|---|---|---|---|
+| Default | That reader, for 220 ms | 141 in 151 ms, by that pinger alone | 405 |
+| Default | Every reader, for 220 ms | 20 to 136, by all five | 20 to 413 |
+| Default | None; 12 runs, four at a time | None | Not read |
+| 4 MiB | Every reader, for 2 s | None | Not read |
+
+So the test was wrong: it could blame Perch for replies that Perch had delivered.
+
+**Inferred, and not shown:** that this is what happened. It takes one reader stalled for about 0.2 s while its sender runs. The failed run did not read the count,
+no such stall came by itself, and what would have caused one is unknown. A loss in the data plane is not ruled out.
+
+The pinger now asks for 4 MiB, which `net.core.rmem_max` may cap. Pace and timing are as they were, and one lost echo still fails, overflow or not.
+The failure now says how many packets the socket dropped: if that is 0, look in Perch.
+
+## A second reading of `50372b8`
+
+| Change | As strict? |
+|---|---|
+| `make race` leaves out `internal/sim` | **For today's code, yes**, by reading. A world starts no goroutine, nor do the rules that it drives. Worlds do run side by side, so the detector could have seen a package variable that they share and write. There are only errors and fixed values now; a later one would go unseen here. `make test` still plays the seeds |
+| The flaw in snapshots is planted in `merge` | **Yes.** The same host loses the same route from every snapshot, and `flaws.txtar` is unchanged and passes. With this edit made harmless, it fails at "the table of host-2 differs" |

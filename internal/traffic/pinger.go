@@ -13,6 +13,9 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/lab"
@@ -24,6 +27,9 @@ const (
 	tagPrefix              = "tag-"
 	// lastReply is how long Stop waits for the replies that are on their way.
 	lastReply = 500 * time.Millisecond
+	// readBuffer holds seconds of packets, if net.core.rmem_max allows it. The socket gets
+	// all of its VM's ICMP, and the default overflows if the reader is late by 0.1 s.
+	readBuffer = 4 << 20
 )
 
 // Name returns what a lab calls a VM.
@@ -41,7 +47,7 @@ type Echo struct {
 // A Pinger sends ICMP echoes from a VM at a steady pace. ping(8) cannot stand
 // in for it, since that sets its own pace when replies are missing.
 type Pinger struct {
-	conn     net.PacketConn
+	conn     *net.IPConn
 	tag      string
 	stop     context.CancelFunc
 	sending  sync.WaitGroup
@@ -55,8 +61,11 @@ type Pinger struct {
 func Ping(ctx context.Context, l *lab.Lab, from api.VM, to netip.Addr, interval time.Duration) (*Pinger, error) {
 	p := &Pinger{tag: newTag()}
 	err := l.Inside(ctx, Name(from), func() (err error) {
-		p.conn, err = net.ListenPacket("ip4:icmp", "0.0.0.0")
-		return err
+		p.conn, err = net.ListenIP("ip4:icmp", nil)
+		if err != nil {
+			return err
+		}
+		return p.conn.SetReadBuffer(readBuffer)
 	})
 	if err != nil {
 		return nil, err
@@ -116,6 +125,18 @@ func (p *Pinger) AnsweredSince(moment time.Time) (first time.Time, ok bool) {
 		}
 	}
 	return first, ok
+}
+
+// Overflowed returns how many packets reached the VM and found the socket full. It is 0 after Stop.
+func (p *Pinger) Overflowed() uint32 {
+	var info [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(info))
+	if raw, err := p.conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // it only explains a failure, and excuses none
+			_, _, _ = unix.Syscall6(unix.SYS_GETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+		})
+	}
+	return info[unix.SK_MEMINFO_DROPS]
 }
 
 // Stop ends the Pinger, and returns all its requests.

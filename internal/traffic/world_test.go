@@ -260,10 +260,10 @@ func (w *world) answered(p *Pinger, since time.Time) {
 func (w *world) lostNothing(pingers ...*Pinger) {
 	w.Helper()
 	for i, p := range pingers {
-		echoes := p.Stop()
+		overflowed, echoes := p.Overflowed(), p.Stop()
 		if lost := Lost(echoes); len(lost) > 0 {
-			w.Errorf("pinger %d lost %d of %d, sent from %s to %s", i, len(lost), len(echoes),
-				lost[0].Sent.Format(time.StampMilli), lost[len(lost)-1].Sent.Format(time.StampMilli))
+			w.Errorf("pinger %d lost %d of %d, sent from %s to %s; its own socket had no room for %d packets", i, len(lost), len(echoes),
+				lost[0].Sent.Format(time.StampMilli), lost[len(lost)-1].Sent.Format(time.StampMilli), overflowed)
 		}
 	}
 }
