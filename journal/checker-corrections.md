@@ -281,3 +281,5 @@ The failure now says how many packets the socket dropped: if that is 0, look in 
 |---|---|
 | `make race` leaves out `internal/sim` | **For today's code, yes**, by reading. A world starts no goroutine, nor do the rules that it drives. Worlds do run side by side, so the detector could have seen a package variable that they share and write. There are only errors and fixed values now; a later one would go unseen here. `make test` still plays the seeds |
 | The flaw in snapshots is planted in `merge` | **Yes.** The same host loses the same route from every snapshot, and `flaws.txtar` is unchanged and passes. With this edit made harmless, it fails at "the table of host-2 differs" |
+
+The pinger's change (`e8ff477`) has had a second reading, and is as strict: it changes only a buffer and a message, and no count of drops excuses a loss.
