@@ -2,6 +2,7 @@ package fib
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/kestrel-mobile/perch/internal/route"
@@ -14,9 +15,10 @@ import (
 // One reflector's word opens a hole, and one reflector's word closes it for good.
 // So it does not matter which sessions there are, or how stale some of them are.
 type holes struct {
-	checked route.Seq         // a hole up to here that is not open never will be; never goes down
-	after   route.Seq         // the highest After of any list
-	open    []route.Placement // by seq
+	checked route.Seq          // a hole up to here that is not open never will be; never goes down
+	after   route.Seq          // the highest After of any list
+	open    []route.Placement  // by seq
+	closed  map[route.Seq]bool // those beyond checked, which stands still while the table is blind
 	hosts   map[route.Key]route.HostID
 }
 
@@ -25,16 +27,23 @@ type holes struct {
 func (t *Table) TakeHoles(list wire.Holes, checked route.Seq, up route.HostSet, spilled ...route.Placement) {
 	s := &t.holes
 	before := len(s.open)
-	s.open = slices.DeleteFunc(s.open, func(p route.Placement) bool { return list.Closes(p, checked, up) })
+	s.open = slices.DeleteFunc(s.open, func(p route.Placement) bool {
+		closes := list.Closes(p, checked, up)
+		if closes && p.Seq > s.checked {
+			s.rememberClosed(p.Seq)
+		}
+		return closes
+	})
 	kept := len(s.open)
 	for _, p := range slices.Concat(spilled, list.Addresses) {
-		if i, known := slices.BinarySearchFunc(s.open, p, bySeq); !known && p.Seq > s.checked {
+		if i, known := slices.BinarySearchFunc(s.open, p, bySeq); !known && p.Seq > s.checked && !s.closed[p.Seq] {
 			s.open = slices.Insert(s.open, i, p)
 		}
 	}
 	s.after = max(s.after, list.After)
 	if list.After <= s.checked {
 		s.checked = max(s.checked, checked)
+		maps.DeleteFunc(s.closed, func(seq route.Seq, _ bool) bool { return seq <= s.checked })
 	}
 	if before == kept && kept == len(s.open) {
 		return
@@ -52,6 +61,13 @@ func (t *Table) TakeHoles(list wire.Holes, checked route.Seq, up route.HostSet, 
 			t.changes.key(k)
 		}
 	}
+}
+
+func (s *holes) rememberClosed(seq route.Seq) {
+	if s.closed == nil {
+		s.closed = map[route.Seq]bool{}
+	}
+	s.closed[seq] = true
 }
 
 // Horizon returns the seq up to which some reflector cannot name every hole.

@@ -43,3 +43,18 @@ func TestAReflectorClosesAHoleFromBeforeItsHistoryOnlyIfItHearsTheHost(t *testin
 		t.Fatal("the hole outlasts its host's return")
 	}
 }
+
+// A blind table's checked stands still, and so cannot tell it that a list is stale.
+func TestAStaleListOpensNoHoleAgainInABlindTable(t *testing.T) {
+	table := New(1, 0)
+	stale := wire.Holes{After: 3, Addresses: []route.Placement{{Key: route.KeyOf(1, 1), Seq: 5, Host: 2}}}
+	table.TakeHoles(stale, 9, nil)
+	table.TakeHoles(wire.Holes{After: 3}, 9, nil)
+	if table.TakeHoles(stale, 9, nil); !table.Blind() || len(table.holes.open) != 0 {
+		t.Fatalf("the holes are %+v", table.holes)
+	}
+	table.Unblind()
+	if table.TakeHoles(stale, 9, nil); len(table.holes.open)+len(table.holes.closed) != 0 {
+		t.Fatalf("once it sees, the holes are %+v", table.holes)
+	}
+}

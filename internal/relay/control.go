@@ -150,6 +150,7 @@ func (r *Relay) load(image *wire.Image) {
 	r.judge.ExpectAll(image.Hosts, image.Seq, r.now)
 	r.restartFeed()
 	r.poll.extend(timeToAnswer, r.now)
+	r.hurryHoles()
 	r.reviewHosts()
 	for _, seq := range slices.Sorted(maps.Keys(r.reflection.held)) {
 		r.takeHeld(seq)

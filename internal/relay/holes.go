@@ -14,6 +14,11 @@ const (
 	// holeAfter is how long a host has to confirm a stop at home. With a keepalive
 	// to carry the news, that leaves half of the 3 s in which delivery must end.
 	holeAfter = time.Second
+	// imageHolesBy is when, from its start, a reflector opens the holes in an image at the
+	// latest. Their stops may be old, and hosts may have counted as connected all that time.
+	imageHolesBy = 2 * time.Second
+	// manyStarting hosts, each of which is told every open hole, make that too dear.
+	manyStarting = 32
 	// maxListed bounds the list, which goes to every host whenever it changes, and
 	// to every peer at each beat. Older holes spill, and a host is told each once.
 	maxListed = 256
@@ -74,6 +79,24 @@ func (r *Relay) beatHoles() {
 		s.list, s.version = &wire.Holes{After: s.after, Unsure: unsure, Spill: spill}, s.version+1
 		s.list.Addresses = placements(listed)
 	}
+}
+
+// hurryHoles is for an image that came too late to give the hosts all of holeAfter.
+func (r *Relay) hurryHoles() {
+	starting := 0
+	for h := range r.eachHost {
+		if !h.ready {
+			starting++
+		}
+	}
+	if r.now+holeAfter <= imageHolesBy || starting >= manyStarting {
+		return
+	}
+	r.beatHoles() // finds the image's vacancies
+	for i := range r.holes.waiting {
+		r.holes.waiting[i].until = imageHolesBy
+	}
+	r.beatHoles() // opens them, if it is time, for the greetings to carry
 }
 
 // split parts the open holes into those that the list has no room for, and the rest.

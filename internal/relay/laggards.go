@@ -49,8 +49,25 @@ func (r *Relay) beatLaggards() {
 		}
 	}
 	copy(l.marks[:], l.marks[1:])
-	l.marks[lagLimit-1] = mark{r.offered(), min(median(settled), r.offered())}
 	l.owing = r.rib.OwedUpTo(l.marks[0].offered)
+	l.marks[lagLimit-1] = mark{r.offered(), min(median(settled), r.couldSettle())}
+}
+
+// couldSettle returns how far a host can have settled that has no other reflector.
+// It waits for the routes of all who are up, also those that this one does not hear.
+func (r *Relay) couldSettle() route.Seq {
+	seq := r.offered()
+	for id, owing := range r.laggards.owing {
+		if r.host(id) != nil || !r.verdicts.Up.Has(id) {
+			continue
+		}
+		for _, rt := range owing {
+			if r.rib.Owes(rt) {
+				seq = min(seq, rt.Seq-1)
+			}
+		}
+	}
+	return seq
 }
 
 // lags reports whether a host holds up what was done lagLimit ago.

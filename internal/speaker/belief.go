@@ -31,7 +31,7 @@ func (s *Speaker) believe(heard int, now time.Duration) {
 	dropped := said.Informed && s.table.Blind() && s.informedUp != nil && s.belief.Retain(s.informedUp)
 
 	var kept route.HostSet
-	if s.table.Blind() && !patient && s.canUnblind(heard, horizon) {
+	if s.table.Blind() && !patient && now >= s.sessions[heard].unblindAt && s.canUnblind(heard, horizon) {
 		last := *verdicts[heard]
 		last.Complete, verdicts[heard] = true, &last
 		s.table.Unblind()

@@ -56,6 +56,8 @@ type session struct {
 	reached route.Seq // the reflector has shown that it can feed this far
 	excuses excuses
 	holes   wire.Holes
+	// unblindAt leaves the others time to dial, if this may be the first informed reflector for them too.
+	unblindAt time.Duration
 	held
 }
 
@@ -82,10 +84,15 @@ func (s *Speaker) Connect(id uint32, link wire.Link, now time.Duration) {
 		link.Abort(errUnlisted)
 		return
 	}
-	if s.ready && !slices.ContainsFunc(s.verdicts, func(v *wire.Verdicts) bool { return v != nil && v.Sound }) {
+	fresh := &session{link: link, heard: now}
+	switch {
+	case !s.ready:
+	case !slices.ContainsFunc(s.verdicts, func(v *wire.Verdicts) bool { return v != nil && v.Sound }):
 		s.patientUntil = now + liveness.Patience - s.heldOff(now)
+	case !slices.ContainsFunc(s.verdicts, func(v *wire.Verdicts) bool { return v != nil && v.Informed }):
+		fresh.unblindAt = now + liveness.Patience - s.heldOff(now)
 	}
-	s.sessions[reflector] = &session{link: link, heard: now}
+	s.sessions[reflector] = fresh
 	send(link, &wire.Open{Cursor: s.table.Assigned(), Fleet: uint32(s.table.FleetSize()), Checked: s.table.Checked()})
 	if s.kernel != nil {
 		s.sessions[reflector].applied = s.kernel.applied

@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+)
+
+// The reflector's dials wait in vain for frozen servers that then restart, so its image comes late.
+func TestALateImageOpensItsHolesInTime(t *testing.T) {
+	playCase(t, 1, func(w *world) {
+		w.wholeHistory = true
+		r := w.reflectors[0]
+		r.kill()
+		w.cut(w.hosts[0].node, r.node)
+		w.commit(api.Op{Verb: api.Stop, Tenant: "quiet", VM: "at-home"})
+		for _, c := range w.controls {
+			c.frozenUntil = w.now + withdrawWithin
+			w.after(100*time.Millisecond, c.start)
+		}
+		r.start()
+		w.run(100*time.Millisecond + convergeWithin)
+		a := w.truth.addresses[len(w.truth.addresses)-1]
+		if path, _ := w.follow(w.hosts[1], a); len(path) > 1 {
+			w.failf("a packet for %v goes %v", a, path)
+		}
+	})
+}
+
+// The second reflector calls host-2 up on the word of the third, which has no intent to give it.
+// So it lacks host-2's route, and so does host-3, which reaches no other.
+func TestAHostIsNoLaggardForLackingWhatItsReflectorLacks(t *testing.T) {
+	playCase(t, 3, func(w *world) {
+		knows, lacks, stale := w.reflectors[0].node, w.reflectors[1].node, w.reflectors[2].node
+		owner, honest := w.hosts[1], w.hosts[2]
+		for _, c := range w.controls {
+			w.cut(stale, c.node)
+		}
+		w.cut(knows, lacks)
+		w.cut(knows, stale)
+		w.cut(lacks, owner.node)
+		w.cut(knows, honest.node)
+		w.cut(stale, honest.node)
+		w.run(withdrawWithin)
+		w.commit(api.Op{Verb: api.Move, Tenant: "quiet", VM: "at-home", Host: owner.name})
+		w.run(2 * withdrawWithin)
+		if !w.hosts[5].table.Describe(false).Up.Has(honest.id) {
+			w.failf("%s is down", honest.name)
+		}
+	})
+}
+
+// The hosts miss more than a history holds, while their reflector still calls them
+// all up. Then they find an informed one, each in its own time.
+func TestBlindHostsWaitForEachOtherAtTheirFirstInformedReflector(t *testing.T) {
+	playCase(t, 2, func(w *world) {
+		stale, informed := w.reflectors[0], w.reflectors[1]
+		w.noHistory, w.truth.steady = true, true
+		informed.kill()
+		w.cut(stale.node, informed.node)
+		for _, c := range w.controls {
+			w.cut(stale.node, c.node)
+		}
+		for _, h := range w.hosts {
+			w.cut(h.node, informed.node)
+		}
+		w.load(time.Second)
+		informed.start()
+		w.run(2500 * time.Millisecond) // its poll is over, and it still listens
+		for _, h := range w.hosts {
+			delete(w.cuts, [2]*node{h.node, informed.node})
+		}
+		w.run(convergeWithin)
+		w.checkConverged()
+	})
+}

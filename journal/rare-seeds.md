@@ -1,0 +1,42 @@
+# Five failures in 600,000 runs
+
+They showed at `f2e8e94`. Each replays there with `go test ./internal/sim -run 'NAME$' -seed N -v`. We suspected [the last](down-before.md) [two changes](spilled-holes.md),
+but the traces lead to older rules, so nothing was taken back. Four are mended, with cases in `internal/sim/rare_test.go` and `internal/fib/holes_test.go`. **The last still fails.**
+
+## A late image (`KeepComing`, 97096)
+
+A reflector dialled control servers that were frozen, and that restarted 2 ms later. The dial waited out its 2 s, so the image came 2.1 s after the hosts counted as connected.
+It had a stop at home that was 5 s old, and the reflector gave that host the usual 1 s to confirm. Delivery went on past the 3 s.
+
+Now an image's stops wait only until the reflector has run for 2 s. After that the greetings carry their holes. An image that comes in the first second is treated as before.
+
+**The price.** A late image opens a hole for every stop in its history until the hosts answer. A ready host takes only those that it missed, but one that has just started is told them all.
+So with 32 or more of those in session the old wait stays, and with it this failure.
+
+## An honest laggard (`PromisesHoldWhileFaultsLast`, 79992)
+
+A reflector called a host up on the word of a peer that had no intent, and so never got that host's route. Of its own two hosts, one had the route from elsewhere. That was the median,
+so after 10 s the other was a laggard, and went down while connected. Now nobody is blamed for a route that the reflector itself is owed, by a host that is up and has no session with it.
+
+## A hole that kept opening (`PromisesHoldWhileFaultsLast`, 52021)
+
+A closed hole stayed closed only because it lay at or below the host's *checked*. But that stands still while a host is blind. So one reflector's keepalive closed the hole, and the stale list of
+another opened it again, twice a second. The host was cut off with it open, and its last reflector then closed it. Now a table remembers the holes that it has closed beyond *checked*.
+To ignore the lists of reflectors that are not sound would have mended this seed, but a sound one can be stale too.
+
+## Blind hosts that found a new reflector (`WithTurnover`, 23878)
+
+The hosts had only a reflector with no control majority, and missed more than the simulator's short history. Then they learnt of an informed one, whose poll was long over. A host dropped
+all who had yet to answer there. It had not been patient, since it had had a sound reflector all along. Now it waits 1.5 s from the start of such a session before it does that.
+
+## Not mended: a dial that outlasts the poll (`WithTurnover`, 75148)
+
+The only reflector froze, and restarted. One host's dial waited 2 s on the frozen one, and it was back 2.7 s after the start. The poll ends at 2.5 s. The others had missed more than the history,
+so they dropped it until it was heard. That is [the limit for blind hosts](../docs/promises.md#known-limits), and a real history has 131,072 changes.
+
+A poll of 2.8 s should cover it, but leaves 0.2 s to tell thousands of hosts before delivery must end. A shorter wait in a dial costs handshakes when a fleet returns. Neither was tried.
+The simulator is also harsher than a killed process, whose kernel would end the dial at once; a loss of power would not.
+
+## Tests
+
+None of this was run on real processes, or at 4,000 hosts.
