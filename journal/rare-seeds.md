@@ -39,4 +39,4 @@ The simulator is also harsher than a killed process, whose kernel would end the 
 
 ## Tests
 
-None of this was run on real processes, or at 4,000 hosts.
+Afterwards, at `3f33bcd`, 75148 was the only failure in 100,000 seeds of each test. [Every scenario passed, and one run from outside at 4,000 hosts](../docs/results.md#faults).
