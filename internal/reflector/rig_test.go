@@ -5,11 +5,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
+	"net"
 	"net/netip"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,7 +39,7 @@ var probeKey = []byte("key")
 type rig struct {
 	*testing.T
 	authority *pki.Authority
-	net       [2]byte
+	subnet    byte          // the N of 127.255.N.0/24
 	roster    roster.Roster // the first
 	client    *api.Client
 	nodes     map[string]*daemon
@@ -71,7 +72,7 @@ func (l *logbook) logger() *slog.Logger { return slog.New(slog.NewTextHandler(l,
 
 func (r *rig) ip(role pki.Role, id uint32) netip.Addr {
 	first := map[pki.Role]byte{pki.Control: 10, pki.Reflector: 20, pki.Host: 100}[role]
-	return netip.AddrFrom4([4]byte{127, r.net[0], r.net[1], first + byte(id)})
+	return netip.AddrFrom4([4]byte{127, 255, r.subnet, first + byte(id)})
 }
 
 func (r *rig) member(role pki.Role, id uint32) roster.Member {
@@ -82,8 +83,26 @@ func (r *rig) credentials(role pki.Role, id uint32) *pki.Credentials {
 	return must(r.authority.Issue(pki.Identity{Role: role, Name: fmt.Sprint(role, "-", id), ID: id}, r.ip(role, id).String()))
 }
 
+var subnetsTried atomic.Uint32
+
+// claimSubnet finds addresses that no other rig has, in this process or another, and
+// keeps them until the test's daemons have stopped. No lab takes any in 127.255.
+func claimSubnet(t *testing.T) byte {
+	const subnets = 255 // the 256th has the broadcast address
+	for range subnets {
+		n := byte(subnetsTried.Add(1) % subnets)
+		// An abstract socket is a lock that cannot be left behind.
+		if lock, err := net.Listen("unix", fmt.Sprint("@perch-reflector-rig-", n)); err == nil {
+			t.Cleanup(func() { lock.Close() })
+			return n
+		}
+	}
+	t.Fatal("every subnet of 127.255 is taken by another test")
+	return 0
+}
+
 func newRig(t *testing.T) *rig {
-	r := &rig{T: t, authority: must(pki.NewAuthority()), net: [2]byte{byte(200 + rand.N(50)), byte(rand.N(256))}, nodes: map[string]*daemon{}}
+	r := &rig{T: t, authority: must(pki.NewAuthority()), subnet: claimSubnet(t), nodes: map[string]*daemon{}}
 	server := r.member(pki.Control, 1)
 	server.API = netip.AddrPortFrom(r.ip(pki.Control, 1), 7400).String()
 	r.roster = roster.Roster{Version: 1, Controls: roster.Members{server}, Reflectors: roster.Members{r.member(pki.Reflector, 1)}}
