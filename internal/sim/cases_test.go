@@ -102,7 +102,7 @@ func TestAReleasedAddressDoesNotLeadBackToAStoppedVM(t *testing.T) {
 		}
 		w.commit(api.Op{Verb: api.Stop, Tenant: "quiet", VM: "at-home"})
 		w.run(withdrawWithin)
-		w.agree(intent.Command{Release: 100, ReleaseBefore: epoch.Add(w.now)})
+		w.agree(intent.Command{Release: 100, ReleaseBefore: startOfTime.Add(w.now)})
 		w.run(convergeWithin)
 		w.checkConnected()
 	})
@@ -159,7 +159,7 @@ func TestAGreetingDoesNotStandInForAMarker(t *testing.T) {
 		w.cut(home.node, informed.node)
 
 		w.run(withdrawWithin)
-		w.agree(intent.Command{Release: 100, ReleaseBefore: epoch.Add(w.now)})
+		w.agree(intent.Command{Release: 100, ReleaseBefore: startOfTime.Add(w.now)})
 		w.run(convergeWithin)
 		w.checkConnected()
 	})

@@ -140,7 +140,8 @@ func (w *world) replaceHost(old *host) *host {
 	w.removeHost(old)
 	h := w.addHost()
 	h.touched = true
-	if h.join(); w.IntN(2) == 0 {
+	h.join()
+	if w.IntN(2) == 0 {
 		w.run(w.upTo(time.Second))
 	}
 	w.register(h)

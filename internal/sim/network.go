@@ -71,6 +71,7 @@ type end struct {
 	handler
 }
 
+// A handler is what a node does with one of its connections.
 type handler struct {
 	receive func(m wire.Message, frame []byte)
 	ended   func()
@@ -80,7 +81,8 @@ func (e *end) Backlog() int { return 0 }
 
 func (e *end) Queue(frame []byte) {
 	if to := e.other; !e.closed && !to.closed {
-		if to.inbox = append(to.inbox, frame); len(to.inbox) == 1 {
+		to.inbox = append(to.inbox, frame)
+		if len(to.inbox) == 1 {
 			to.owner.later(to.owner.delay(), to.deliver)
 		}
 	}
@@ -137,7 +139,7 @@ func (n *node) maintain(server *node, dialled, accepted func(*end) handler) {
 	}
 }
 
-// dial has session.Maintain's timing.
+// dial has session.Maintain's pauses and timeouts, but not its back-off: no seed asks Speaker.HoldOff.
 func (n *node) dial(server *node, dialled, accepted func(*end) handler) {
 	if _, listed := n.listed().Find(server.name); !listed {
 		return

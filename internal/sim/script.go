@@ -26,7 +26,8 @@ func (w *world) play() {
 	w.slowest = []time.Duration{time.Millisecond, 30 * time.Millisecond, 300 * time.Millisecond}[w.IntN(3)]
 	w.truth.steady = true
 	for range 4 + w.IntN(12) {
-		if w.fault(); w.turnover {
+		w.fault()
+		if w.turnover {
 			w.changeMembers()
 		}
 		for end := w.now + w.upTo(2*time.Second); w.now < end && w.err == nil; {
@@ -53,7 +54,8 @@ func (w *world) heal() {
 	clear(w.cuts)
 	var thaw time.Duration
 	for _, n := range w.nodes() {
-		if thaw = max(thaw, n.frozenUntil-w.now); !n.running {
+		thaw = max(thaw, n.frozenUntil-w.now)
+		if !n.running {
 			n.start()
 		}
 	}
@@ -91,10 +93,11 @@ func (w *world) write() {
 	case !w.hasMajority():
 		return
 	case w.IntN(12) == 0:
-		w.agree(intent.Command{Release: 2, ReleaseBefore: epoch.Add(w.now)})
+		w.agree(intent.Command{Release: 2, ReleaseBefore: startOfTime.Add(w.now)})
 		return
 	case missing != nil:
-		if op.Verb = api.Start; w.IntN(3) == 0 {
+		op.Verb = api.Start
+		if w.IntN(3) == 0 {
 			op.Address = fmt.Sprint("10.0.0.", 1+w.IntN(6))
 		}
 	case w.IntN(4) == 0:
@@ -105,20 +108,23 @@ func (w *world) write() {
 	w.commit(op)
 }
 
-var epoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+// startOfTime is the date at which a world's clock reads zero.
+var startOfTime = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 
 func (w *world) commit(op api.Op) { w.agree(intent.Command{Ops: []intent.Op{{Op: op}}}) }
 
+// agree stands in for consensus: the command is in the log at once, and each server hears of it later.
 func (w *world) agree(cmd intent.Command) {
-	cmd.At, cmd.ShareBits = epoch.Add(w.now), 4
+	cmd.At, cmd.ShareBits = startOfTime.Add(w.now), 4
 	for _, c := range w.truth.commit(cmd) {
-		if w.logf("committed %v", c); w.arrivals != nil {
+		w.logf("committed %v", c)
+		if w.arrivals != nil {
 			w.hypervise(c)
 		}
 	}
 	for _, c := range w.controls {
 		if c.running {
-			c.later(w.delay(), c.follow)
+			c.later(w.delay(), c.catchUp)
 		}
 	}
 }
@@ -136,6 +142,7 @@ func (w *world) nodes() (all []*node) {
 	return all
 }
 
+// fault does one thing, drawn by the seed, to nodes other than the untouched hosts.
 func (w *world) fault() {
 	targets := w.nodes()[:len(w.controls)+len(w.reflectors)+hosts-untouched]
 	for _, h := range w.hosts[:hosts-untouched] {
@@ -166,7 +173,8 @@ func (w *world) fault() {
 	case 7:
 		w.logf("every reflector dies, and some restart")
 		for _, r := range w.reflectors {
-			if r.kill(); w.IntN(2) == 0 {
+			r.kill()
+			if w.IntN(2) == 0 {
 				r.start()
 			}
 		}

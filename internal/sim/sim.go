@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/route"
 )
 
+// hosts is how many a world begins with.
 const hosts = 6
 
 // A world is one run.
@@ -22,7 +23,7 @@ type world struct {
 	trace io.Writer // nil if nobody looks
 	now   time.Duration
 	queue events
-	count int // of events scheduled, which orders those due together
+	added int // to the queue, ever, which orders the events that are due together
 	err   error
 
 	controls   []*control
@@ -86,8 +87,8 @@ func (w *world) logf(format string, args ...any) {
 func (w *world) upTo(limit time.Duration) time.Duration { return time.Duration(w.Int64N(int64(limit))) }
 
 func (w *world) after(delay time.Duration, do func()) {
-	w.count++
-	heap.Push(&w.queue, event{w.now + max(delay, 0), w.count, do})
+	w.added++
+	heap.Push(&w.queue, event{w.now + max(delay, 0), w.added, do})
 }
 
 // run lets time pass.
@@ -121,4 +122,18 @@ func (q *events) Pop() any {
 	last := (*q)[len(*q)-1]
 	*q = (*q)[:len(*q)-1]
 	return last
+}
+
+func (w *world) build(controls, reflectors int) {
+	w.truth = newTruth()
+	for range controls {
+		w.addControl()
+	}
+	for range reflectors {
+		w.addReflector()
+	}
+	for range hosts {
+		w.addHost()
+	}
+	w.relist()
 }

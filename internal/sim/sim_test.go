@@ -33,7 +33,7 @@ func playSeeds(t *testing.T, play func(seed uint64, trace io.Writer) error) {
 			for n := played.Add(1); n <= *seeds && failed.Load() < 10; n = played.Add(1) {
 				if err := play(*first+n-1, nil); err != nil {
 					failed.Add(1)
-					t.Errorf("%v\n\treplay: go test ./internal/sim -run %s -seed %d", err, t.Name(), *first+n-1)
+					t.Errorf("%v\n\treplay: go test ./internal/sim -run '%s$' -seed %d", err, t.Name(), *first+n-1)
 				}
 			}
 		})

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"net/netip"
+
+	"github.com/kestrel-mobile/perch/internal/fib"
+	"github.com/kestrel-mobile/perch/internal/liveness"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/speaker"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// A host drives a speaker and a table, as package host does.
+type host struct {
+	*node
+	id      route.HostID
+	table   *fib.Table
+	speaker *speaker.Speaker
+	kernel  *kernel // nil for a stand-in
+
+	removed bool
+	touched bool              // by a fault, ever
+	reached map[route.Key]int // the furthest it has been in each address's history, in any life
+}
+
+func (h *host) boot() {
+	h.table = fib.New(h.id, h.Uint64())
+	h.speaker = speaker.New(h.id, h.table, h.listed())
+	if h.kernel != nil {
+		h.kernel.busy = false
+		h.speaker.Defer()
+	}
+	h.every(liveness.Keepalive, func() { h.speaker.Tick(h.now); h.program() })
+	h.followRoster()
+}
+
+func (h *host) address() netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(h.id)}), 4790)
+}
+
+func (h *host) followRoster() {
+	for _, m := range h.listed().Reflectors {
+		r := h.everyReflector[m.ID-1]
+		h.maintain(r.node,
+			func(e *end) handler { return h.serve(r.id, e) },
+			func(e *end) handler { return r.serve(r.relay.AddHost(h.id, e, r.now)) })
+	}
+}
+
+func (h *host) serve(reflector uint32, e *end) handler {
+	h.speaker.Connect(reflector, announcer{e, h}, h.now)
+	var seen [][]byte // what may come a second time, out of order
+	take := func(m wire.Message) {
+		if err := h.speaker.Receive(reflector, m, h.now); err != nil && !e.closed {
+			h.failf("%s: %v", h.name, err)
+		}
+		h.checkHost(h, m)
+		h.program()
+		if members := h.speaker.Roster(); members.Version > h.listed().Version {
+			h.rosters = append(h.rosters, members)
+			h.later(h.delay(), h.followRoster)
+		}
+	}
+	return handler{
+		ended: func() { h.speaker.Disconnect(reflector, h.now) },
+		receive: func(m wire.Message, frame []byte) {
+			take(m)
+			switch m.(type) {
+			case *wire.Update, *wire.Assign:
+				seen = append(seen, frame)
+				if h.IntN(8) == 0 {
+					again, _ := new(wire.Decoder).Decode(seen[h.IntN(len(seen))])
+					take(again)
+				}
+			}
+		},
+	}
+}
+
+// An announcer lets the checks see what a host announces.
+type announcer struct {
+	*end
+	host *host
+}
+
+func (a announcer) Queue(frame []byte) {
+	m, _ := new(wire.Decoder).Decode(frame)
+	switch m := m.(type) {
+	case *wire.Announce:
+		for _, p := range m.Routes {
+			a.host.truth.announced[p] = true
+			a.host.checkAnnounced(p)
+		}
+	case *wire.Refresh:
+		a.host.refreshes++
+	}
+	a.end.Queue(frame)
+}
