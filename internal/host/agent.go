@@ -67,17 +67,19 @@ func Run(ctx context.Context, config Config) error {
 	a.plane = plane
 	defer plane.Close()
 
-	var sessions sync.WaitGroup
-	defer sessions.Wait()
-	sessions.Go(func() { monitor.Serve(ctx, config.Metrics, a, a.Logger) })
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { monitor.Serve(ctx, config.Metrics, a, a.Logger) })
 	dialer := session.Dialer{Credentials: config.Node.Credentials, From: config.Listen.Addr()}
-	sessions.Go(func() { renew.Keep(ctx, config.Node, renew.Upstream(config.Node, dialer), a.Logger) })
-	sessions.Go(func() { a.dial(ctx, dialer) })
-	for ticks, n := time.Tick(liveness.Keepalive), id.ID; ; n++ {
+	tasks.Go(func() { renew.Keep(ctx, config.Node, renew.Upstream(config.Node, dialer), a.Logger) })
+	tasks.Go(func() { a.dial(ctx, dialer) })
+	ticks := time.Tick(liveness.Keepalive)
+	for n := id.ID; ; n++ { // from the id, so that the agents of a lab do not all tidy at once
 		select {
 		case <-ticks:
 			a.step(a.tick)
-			if a.plane.Follow(); n%tidyEvery == 0 && a.loaded() {
+			a.plane.Follow()
+			if n%tidyEvery == 0 && a.loaded() {
 				tidy()
 			}
 		case <-ctx.Done():
@@ -92,42 +94,9 @@ func (a *agent) tick(now time.Duration) {
 	a.checkLost(now)
 }
 
-// serve runs one session with a reflector.
-func (a *agent) serve(conn *session.Conn) error {
-	reflector := conn.Peer.ID
-	conn.SmallRecords = true
-	a.step(func(now time.Duration) { a.speaker.Connect(reflector, a.outbox.Link(conn), now) })
-	defer a.step(func(now time.Duration) { a.speaker.Disconnect(reflector, now) })
-	for {
-		m, err := conn.Receive()
-		if err != nil {
-			return err
-		}
-		if q, ok := m.(*wire.Query); ok {
-			conn.Send(a.answer(q))
-			continue
-		}
-		a.step(func(now time.Duration) {
-			wasReady, had := a.speaker.Ready(), a.speaker.Roster().Version
-			a.heardAt, a.lost = now, false
-			if err = a.speaker.Receive(reflector, m, now); !wasReady && a.speaker.Ready() {
-				a.Logger.Info("ready", "cursor", a.table.Cursor(), "after", now)
-			}
-			if members := a.speaker.Roster(); members.Version != had {
-				a.saveRoster(members)
-			}
-		})
-		if err != nil {
-			conn.Abort(err)
-			return err
-		}
-		a.plane.Follow()
-	}
-}
-
 // step runs the protocol under the lock, and then sends what it queued.
 func (a *agent) step(do func(now time.Duration)) {
-	var few [5]*session.Conn
+	var few [5]*session.Conn // one for each reflector, so that a step allocates nothing
 	a.mu.Lock()
 	do(time.Since(a.started))
 	conns := a.outbox.Take(few[:0])
@@ -137,12 +106,14 @@ func (a *agent) step(do func(now time.Duration)) {
 	}
 }
 
+// loaded reports whether the agent is ready, and its table has let go of the snapshot that it came in.
 func (a *agent) loaded() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.speaker.Ready() && !a.table.Packed()
 }
 
+// answer replies to a control server's question, which a reflector has passed on.
 func (a *agent) answer(q *wire.Query) *wire.Answer {
 	a.mu.Lock()
 	defer a.mu.Unlock()

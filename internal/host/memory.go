@@ -13,8 +13,8 @@ const (
 	// LoadingGCPercent is for the start, when the heap grows and little of it is garbage.
 	LoadingGCPercent = 200
 
-	tidyEvery = 16 // keepalives
-	spare     = 384 << 10
+	tidyEvery = 16        // keepalives
+	spare     = 384 << 10 // free bytes of heap that are not worth giving back
 )
 
 // tidy gives back the memory that a snapshot, or the table's growth, has left
@@ -22,7 +22,8 @@ const (
 func tidy() {
 	first := debug.SetGCPercent(gcPercent) != gcPercent
 	free := []metrics.Sample{{Name: "/memory/classes/heap/free:bytes"}}
-	if metrics.Read(free); first || free[0].Value.Uint64() > spare {
+	metrics.Read(free)
+	if first || free[0].Value.Uint64() > spare {
 		debug.FreeOSMemory()
 	}
 }

@@ -42,3 +42,13 @@ func isDNSName(name string) bool {
 	const digits, letters = "0123456789.", "abcdefghijklmnopqrstuvwxyz-"
 	return len(name) <= 253 && strings.Trim(name, digits) != "" && strings.Trim(name, digits+letters) == ""
 }
+
+// Listen returns where to listen in order to be reached at host:port. A name may
+// stand for any of the machine's addresses, so that is on all of them.
+func Listen(address string) string {
+	host, port, _ := net.SplitHostPort(address)
+	if _, err := netip.ParseAddr(host); err != nil {
+		return net.JoinHostPort("0.0.0.0", port)
+	}
+	return address
+}

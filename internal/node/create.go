@@ -2,14 +2,11 @@ package node
 
 import (
 	"encoding/hex"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"net"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/roster"
@@ -35,51 +32,6 @@ func Vacant(path string) error {
 		return fmt.Errorf("%s holds %s already, and is left as it is: name another --node-dir, or delete this one if that node has left its cluster", path, who)
 	}
 	return Writable(path, "--node-dir")
-}
-
-// Writable makes a directory, and fails unless files can be made in it. The
-// flag is the one that names it.
-func Writable(path, flag string) error {
-	_, err := os.Stat(path)
-	if err != nil {
-		if err = os.MkdirAll(path, 0o700); err == nil {
-			err = inherit(path)
-		}
-	}
-	if err == nil {
-		var trial *os.File
-		if trial, err = os.CreateTemp(path, ".new-*"); err == nil {
-			return errors.Join(trial.Close(), os.Remove(trial.Name()))
-		}
-	}
-	if cause, ok := errors.AsType[*fs.PathError](err); ok {
-		err = cause.Err
-	}
-	return fmt.Errorf("cannot write in %s (%w): run this as a user who may, or name another %s", path, err, flag)
-}
-
-// inherit gives what root has made to the owner of the directory that it is in. So
-// 'sudo perch join' leaves nothing that a node, which is not root, cannot read.
-func inherit(path string) error {
-	var parent syscall.Stat_t
-	if os.Geteuid() != 0 || syscall.Stat(filepath.Dir(filepath.Clean(path)), &parent) != nil || parent.Uid == 0 {
-		return nil
-	}
-	// In a user namespace the owner may be one that cannot be named.
-	if err := os.Lchown(path, int(parent.Uid), int(parent.Gid)); !errors.Is(err, syscall.EINVAL) {
-		return err
-	}
-	return nil
-}
-
-// InheritAll does the same for all that root has made in a directory.
-func InheritAll(dir string) error {
-	return filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || path == dir {
-			return err
-		}
-		return inherit(path)
-	})
 }
 
 // Create writes a new node's directory. It never overwrites a node.

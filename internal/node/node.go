@@ -4,11 +4,8 @@ package node
 
 import (
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -70,8 +67,9 @@ func Open(path string, role pki.Role) (d *Dir, err error) {
 	} else if err := d.Expired(); err != nil { // a control server can sign its own
 		return nil, err
 	}
-	err = d.read(RosterFile, func(text string) error {
-		return errors.Join(json.Unmarshal([]byte(text), &d.roster), d.roster.Check())
+	err = d.read(RosterFile, func(text string) (err error) {
+		d.roster, err = decodeRoster([]byte(text))
+		return err
 	})
 	if self, ok := d.roster.Find(d.Name); ok && role != pki.Host {
 		d.Address = self.Addr
@@ -91,6 +89,7 @@ func Open(path string, role pki.Role) (d *Dir, err error) {
 	return d, err
 }
 
+// read gives a file to parse, and says what to do if either step fails.
 func (d *Dir) read(name string, parse func(text string) error) error {
 	path := filepath.Join(d.Path, name)
 	text, err := os.ReadFile(path)
@@ -101,82 +100,4 @@ func (d *Dir) read(name string, parse func(text string) error) error {
 		return fmt.Errorf("cannot use %s (%w): put it back, or join this machine afresh", path, err)
 	}
 	return nil
-}
-
-// Roster returns the newest roster that the node has heard of, and a channel
-// that is closed when there is a newer one.
-func (d *Dir) Roster() (roster.Roster, <-chan struct{}) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.changed == nil {
-		d.changed = make(chan struct{})
-	}
-	return d.roster, d.changed
-}
-
-// Offer takes a roster, if it is newer than the node's. It counts from then on
-// even if it could not be saved.
-func (d *Dir) Offer(r roster.Roster) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if r.Version <= d.roster.Version {
-		return nil
-	}
-	if err := r.Check(); err != nil {
-		return err
-	}
-	if d.changed != nil {
-		close(d.changed)
-	}
-	d.roster, d.changed = r, nil
-	return WriteFile(filepath.Join(d.Path, RosterFile), EncodeRoster(r))
-}
-
-// ReadRoster reads some node's RosterFile.
-func ReadRoster(path string) (r roster.Roster, err error) {
-	text, err := os.ReadFile(path)
-	if err == nil {
-		err = errors.Join(json.Unmarshal(text, &r), r.Check())
-	}
-	if err != nil {
-		return r, fmt.Errorf("cannot use %s (%w): name the %s in a node's directory", path, err, RosterFile)
-	}
-	return r, nil
-}
-
-// EncodeRoster returns the contents of a RosterFile.
-func EncodeRoster(r roster.Roster) []byte {
-	text, _ := json.MarshalIndent(r, "", "  ") // it has only strings and numbers
-	return append(text, '\n')
-}
-
-// Listen returns where to listen in order to be reached at host:port. A name may
-// stand for any of the machine's addresses, so that is on all of them.
-func Listen(address string) string {
-	host, port, _ := net.SplitHostPort(address)
-	if _, err := netip.ParseAddr(host); err != nil {
-		return net.JoinHostPort("0.0.0.0", port)
-	}
-	return address
-}
-
-// WriteFile replaces a file whole or not at all, for its owner's eyes only.
-func WriteFile(path string, content []byte) error {
-	file, err := os.CreateTemp(filepath.Dir(path), ".new-*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(content)
-	if err := errors.Join(err, inherit(file.Name()), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

@@ -62,11 +62,11 @@ func (a *allowance) spend(bytes int) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now := time.Now()
-	debt := max(a.repaidAt.Sub(now), 0) + time.Duration(bytes)*time.Second/allowanceRate
-	if debt > most {
+	repaidIn := max(a.repaidAt.Sub(now), 0) + time.Duration(bytes)*time.Second/allowanceRate
+	if repaidIn > most {
 		return errOverdrawn
 	}
-	a.repaidAt = now.Add(debt)
+	a.repaidAt = now.Add(repaidIn)
 	return nil
 }
 

@@ -6,9 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/relay"
-	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/session"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
@@ -40,7 +38,7 @@ type loop struct {
 	hosts   chan event
 
 	poller *session.Poller
-	queued atomic.Int64 // how long the hosts' last event waited, in nanoseconds; zero once none does
+	waited atomic.Int64 // how long the hosts' last event waited, in nanoseconds; zero once none does
 
 	bulk    atomic.Int64 // bytes of the large frames that are queued
 	arrears arrears
@@ -75,7 +73,7 @@ func (l *loop) now() time.Duration { return time.Since(l.started) }
 
 // run returns when the context ends.
 func (l *loop) run() {
-	timer, armed := time.NewTimer(0), time.Duration(0)
+	timer, armed := time.NewTimer(0), time.Duration(0) // what it is set for; -1 once it has fired
 	for {
 		select {
 		case e := <-l.urgent:
@@ -104,6 +102,7 @@ func (l *loop) run() {
 	}
 }
 
+// handleHosts takes one batch.
 func (l *loop) handleHosts() {
 	var e event
 	for range min(len(l.hosts), hostBatch) {
@@ -112,14 +111,14 @@ func (l *loop) handleHosts() {
 		l.arrears.left--
 	}
 	if len(l.hosts) == 0 {
-		l.queued.Store(0)
+		l.waited.Store(0)
 	} else if e.posted != 0 {
-		l.queued.Store(int64(l.now() - e.posted))
+		l.waited.Store(int64(l.now() - e.posted))
 	}
 }
 
 // lag returns how far behind the reflector is with what its hosts have said.
-func (l *loop) lag() time.Duration { return l.poller.Lag() + time.Duration(l.queued.Load()) }
+func (l *loop) lag() time.Duration { return l.poller.Lag() + time.Duration(l.waited.Load()) }
 
 func (l *loop) handle(e event) {
 	if e.do != nil {
@@ -130,6 +129,7 @@ func (l *loop) handle(e event) {
 	}
 }
 
+// flush writes what the relay has queued.
 func (l *loop) flush() {
 	flush := func(conns []*session.Conn) {
 		for _, conn := range conns {
@@ -146,59 +146,7 @@ func (l *loop) flush() {
 	}
 }
 
-// serve runs a session with a control server or a peer.
-func (l *loop) serve(conn *session.Conn) error {
-	take := l.begin(conn, l.urgent, func(link wire.Link) relay.Session {
-		if conn.Peer.Role == pki.Control {
-			return l.relay.AddControl(conn.Peer.ID, link, l.now())
-		}
-		return l.relay.AddPeer(conn.Peer.ID, link, l.now())
-	})
-	for {
-		m, err := conn.Receive()
-		if take(m); err != nil {
-			return err
-		}
-	}
-}
-
-// serveHost leaves a host's session to the poller.
-func (l *loop) serveHost(conn *session.Conn) {
-	meter := &meter{allowance: l.allowances.of(conn.Peer.ID)}
-	if err := meter.spend(tableCost); err != nil {
-		conn.Abort(err)
-		return
-	}
-	conn.Limit, conn.Screen, conn.Weigh = hostLimit, meter.screen, meter.weigh
-	l.poller.Add(conn, func() func(wire.Message) {
-		return l.begin(conn, l.hosts, func(link wire.Link) relay.Session {
-			meter.Link = link
-			return l.relay.AddHost(route.HostID(conn.Peer.ID), meter, l.now())
-		})
-	})
-}
-
-// begin has the loop add a session. It returns what takes each of its messages,
-// and nil at its end.
-func (l *loop) begin(conn *session.Conn, queue chan<- event, add func(wire.Link) relay.Session) func(wire.Message) {
-	s := new(relay.Session)
-	l.post(queue, event{do: func() { *s = add(l.outbox.Link(conn)) }})
-	return func(m wire.Message) {
-		if m == nil {
-			l.post(queue, event{do: func() { l.relay.Disconnect(*s) }})
-			return
-		}
-		e := event{from: s, message: wire.Keep(m)}
-		if size := conn.LastSize(); size > smallFrame {
-			e.bulk = int64(size)
-		}
-		full := e.bulk > 0 && l.bulk.Add(e.bulk) > mostBulk
-		if l.post(queue, e); full {
-			l.call(queue, func() {})
-		}
-	}
-}
-
+// post waits while the queue is full, unless the loop has ended.
 func (l *loop) post(queue chan<- event, e event) {
 	e.posted = l.now()
 	select {

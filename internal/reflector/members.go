@@ -29,15 +29,6 @@ func (l *loop) followRoster(config Config) error {
 	}
 }
 
-// saveRoster does not make the loop wait for the disk.
-func (config Config) saveRoster(members roster.Roster) {
-	go func() {
-		if err := config.Node.Offer(members); err != nil {
-			config.Logger.Error("cannot save the roster, and so will start with an old one: see to the node directory", "error", err)
-		}
-	}()
-}
-
 // dial keeps a session with each control server, or with the peers whose names
 // sort after this reflector's: of each pair, one dials.
 func (l *loop) dial(config Config, dialer session.Dialer, role pki.Role, protocol string) {

@@ -6,8 +6,8 @@ import (
 	"github.com/kestrel-mobile/perch/internal/relay"
 )
 
-// meters shows a reflector to its monitors.
-type meters struct {
+// monitored is a reflector as package monitor sees it.
+type monitored struct {
 	*loop
 	self *node.Dir
 }
@@ -19,7 +19,7 @@ type reading struct {
 	sent  uint64
 }
 
-func (m meters) read() reading {
+func (m monitored) read() reading {
 	taken := make(chan reading, 1)
 	if !m.call(m.urgent, func() { taken <- reading{m.relay.Status(), m.relay.Counters, m.outbox.Bytes} }) {
 		return reading{}
@@ -28,7 +28,7 @@ func (m meters) read() reading {
 }
 
 // Unready implements monitor.Source.
-func (m meters) Unready() string { return m.read().unready() }
+func (m monitored) Unready() string { return m.read().unready() }
 
 // unready is strict enough that another reflector may be stopped once it is "".
 func (r reading) unready() string {
@@ -46,7 +46,7 @@ func (r reading) unready() string {
 }
 
 // Metrics implements monitor.Source.
-func (m meters) Metrics() *monitor.Page {
+func (m monitored) Metrics() *monitor.Page {
 	r := m.read()
 	p := monitor.NewPage(m.self, r.unready() == "")
 	p.Family("perch_reflector_routes_total", "counter", "Routes taken and sent, once for each receiver.")

@@ -6,7 +6,6 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"sync"
 
 	"github.com/kestrel-mobile/perch/internal/monitor"
@@ -14,6 +13,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/relay"
 	"github.com/kestrel-mobile/perch/internal/renew"
+	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/session"
 	"github.com/kestrel-mobile/perch/internal/wire"
 	"github.com/kestrel-mobile/perch/internal/witness"
@@ -33,7 +33,6 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.Node.Claim(config.DataDir); err != nil {
 		return err
 	}
-	self := config.Node.Identity
 	members, _ := config.Node.Roster()
 	endpoint, err := session.Listen(config.Listen, config.Node.Credentials)
 	if err != nil {
@@ -50,11 +49,18 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	l := newLoop(running, relay.Config{ID: self.ID, Roster: members, SaveRoster: config.saveRoster, Seed: rand.Uint64(), Logger: config.Logger, Expires: config.Node.Expires}, poller)
+	l := newLoop(running, relay.Config{
+		ID:         config.Node.ID,
+		Roster:     members,
+		SaveRoster: func(r roster.Roster) { config.Node.OfferSoon(r, config.Logger) },
+		Seed:       rand.Uint64(),
+		Logger:     config.Logger,
+		Expires:    config.Node.Expires,
+	}, poller)
 	endpoint.PaceBy(l.lag)
 
 	tasks.Go(func() { stop(witness.Serve(running, config.DataDir, endpoint, config.Node, config.Logger)) })
-	tasks.Go(func() { monitor.Serve(running, config.Metrics, meters{l, config.Node}, config.Logger) })
+	tasks.Go(func() { monitor.Serve(running, config.Metrics, monitored{l, config.Node}, config.Logger) })
 	tasks.Go(func() { poller.Run(running) })
 	go accept(endpoint.Listener(wire.HostProtocol, pki.Host), l.serveHost)
 	upstream := renew.Upstream(config.Node, endpoint.Dialer)
@@ -65,18 +71,9 @@ func Run(ctx context.Context, config Config) error {
 	tasks.Go(func() { l.dial(config, endpoint.Dialer, pki.Control, wire.ControlProtocol) })
 	tasks.Go(func() { l.dial(config, endpoint.Dialer, pki.Reflector, wire.PeerProtocol) })
 
-	if l.run(); ctx.Err() != nil {
+	l.run()
+	if ctx.Err() != nil {
 		return nil
 	}
 	return context.Cause(running)
-}
-
-func accept(listener net.Listener, serve func(*session.Conn)) {
-	for {
-		tls, err := listener.Accept()
-		if err != nil {
-			return
-		}
-		go serve(session.NewConn(tls))
-	}
 }

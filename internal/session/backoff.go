@@ -21,8 +21,8 @@ const (
 	longestIfSilent = 1500 * time.Millisecond
 )
 
-// A Gate knows whether a node can do without one of its sessions for now.
-type Gate interface {
+// An Adviser knows whether a node can do without one of its sessions for now.
+type Adviser interface {
 	// Reached is told of each connection, before its handshake.
 	Reached()
 	// Fed reports whether the node is well served by the sessions that it has.
@@ -32,21 +32,21 @@ type Gate interface {
 	HoldOff(backoff time.Duration) time.Duration
 }
 
-// A backoff spaces the attempts on one member. Without a Gate it never grows.
+// A backoff spaces the attempts on one member. Without an Adviser it never grows.
 type backoff struct {
-	gate   Gate
-	length time.Duration
-	fed    bool // as the gate last said
+	adviser Adviser
+	length  time.Duration
+	fed     bool // as the adviser last said
 }
 
 // wait follows an attempt that ended in err, and reports whether there is to be another.
 func (b *backoff) wait(ctx context.Context, err error, stood time.Duration) bool {
 	pause := redialPause/4 + rand.N(redialPause*3/2)
-	if b.gate == nil {
+	if b.adviser == nil {
 		return sleep(ctx, pause)
 	}
 	// What a node was refused as a standby must not keep it out once it has nothing else.
-	if fed := b.gate.Fed(); fed != b.fed {
+	if fed := b.adviser.Fed(); fed != b.fed {
 		b.fed, b.length = fed, 0
 	}
 	extra, binding := b.after(err, stood)
@@ -54,7 +54,7 @@ func (b *backoff) wait(ctx context.Context, err error, stood time.Duration) bool
 	if binding && !b.fed {
 		pause += extra
 	}
-	for ; pause > 0; pause = b.gate.HoldOff(time.Until(until)) {
+	for ; pause > 0; pause = b.adviser.HoldOff(time.Until(until)) {
 		if !sleep(ctx, pause) {
 			return false
 		}

@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"errors"
-	"fmt"
-	"io"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,10 +14,10 @@ import (
 )
 
 const (
-	chunkSize   = 32 << 10 // encrypted at a time, so a stalled session holds no more than this
-	bufferSize  = 1 << 10  // what a session reads into, between large frames
-	smallRecord = 512
-	lastWords   = 100 * time.Millisecond
+	chunkSize   = 32 << 10               // encrypted at a time, so a stalled session holds no more than this
+	bufferSize  = 1 << 10                // what a session reads into, between large frames
+	smallRecord = 512                    // the most in one TLS record, with Conn.SmallRecords
+	lastWords   = 100 * time.Millisecond // how long Abort gives its reason to get out
 )
 
 // ErrBacklog ends a session whose peer has stopped reading.
@@ -44,10 +41,11 @@ type Conn struct {
 	tls    *tls.Conn
 	socket *socket
 
+	// For the one goroutine that receives:
 	decoder  wire.Decoder
 	in       []byte // in[:used] was the last frame; the rest has been read ahead
 	used     int
-	screened bool // the frame that is being read
+	screened bool // Screen has seen the frame that is being read
 	lent     bool // the last frame was a snapshot, which a table goes on reading
 	keep     int  // the largest in that is worth keeping for the next frame
 
@@ -67,177 +65,6 @@ func NewConn(conn net.Conn) *Conn {
 	return c
 }
 
-// Send queues a message and flushes. A failure ends the session, and so comes
-// out of Receive.
-func (c *Conn) Send(m wire.Message) {
-	c.Queue(wire.Encode(m))
-	c.Flush()
-}
-
-// Queue puts a frame in line. It does no I/O, so a caller may fix the order of
-// frames under its own lock, and Flush outside it.
-func (c *Conn) Queue(frame []byte) {
-	if c.backlog.Add(int64(len(frame))) > int64(c.Limit) {
-		c.fail(ErrBacklog)
-		return
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.queue = append(c.queue, frame)
-}
-
-// Backlog returns how many queued bytes have yet to be written.
-func (c *Conn) Backlog() int { return int(c.backlog.Load()) }
-
-// Flush writes what is queued. It leaves to another goroutine what is large,
-// and what the kernel has no room for.
-func (c *Conn) Flush() {
-	c.mu.Lock()
-	busy := c.flushing
-	c.flushing = true
-	c.mu.Unlock()
-	if !busy {
-		c.write(false)
-	}
-}
-
-func (c *Conn) write(mayWait bool) {
-	for {
-		if mayWait {
-			if err := c.socket.drain(); err != nil {
-				c.fail(err)
-				return
-			}
-		} else if c.Backlog() > chunkSize || len(c.socket.spilled()) > 0 {
-			go c.write(true)
-			return
-		}
-		chunk := c.nextChunk()
-		if chunk == nil {
-			return
-		}
-		if err := c.encrypt(chunk); err != nil {
-			c.fail(err)
-			return
-		}
-		c.backlog.Add(-int64(len(chunk)))
-	}
-}
-
-// encrypt gives a chunk to the socket, which never waits.
-func (c *Conn) encrypt(chunk []byte) error {
-	if !c.SmallRecords || len(chunk) <= smallRecord {
-		_, err := c.tls.Write(chunk)
-		return err
-	}
-	c.socket.gather(true)
-	defer c.socket.gather(false)
-	for record := range slices.Chunk(chunk, smallRecord) {
-		if _, err := c.tls.Write(record); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// nextChunk takes the next bytes to write, joining small frames so that they
-// wake the peer once. When there are none it ends the flush.
-func (c *Conn) nextChunk() []byte {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if len(c.queue) == 0 {
-		if c.flushing = false; cap(c.joined) > bufferSize {
-			c.joined = nil
-		}
-		if c.cause != nil {
-			c.socket.Close()
-		}
-		return nil
-	}
-	chunk, taken := c.queue[0], 1
-	if len(chunk) > chunkSize {
-		c.queue[0] = chunk[chunkSize:]
-		return chunk[:chunkSize]
-	}
-	for ; taken < len(c.queue) && len(chunk)+len(c.queue[taken]) <= chunkSize; taken++ {
-		if taken == 1 {
-			chunk = append(c.joined[:0], chunk...)
-		}
-		chunk = append(chunk, c.queue[taken]...)
-		c.joined = chunk
-	}
-	c.queue = slices.Delete(c.queue, 0, taken)
-	return chunk
-}
-
-// Receive waits for the next message; wire.Decoder says how long that is valid.
-// After an error the session is closed.
-func (c *Conn) Receive() (wire.Message, error) {
-	frame, err := c.nextFrame()
-	if err == errNoData {
-		return nil, err // which only a Poller sees
-	} else if err != nil {
-		return nil, c.fail(err)
-	}
-	m, err := c.decoder.Decode(frame)
-	if err != nil {
-		return nil, c.fail(err)
-	}
-	if n, ok := m.(*wire.Notification); ok {
-		return nil, c.fail(fmt.Errorf("closed by %s: %w", c.Peer.Name, Refusal(n.Reason)))
-	}
-	u, isUpdate := m.(*wire.Update)
-	c.lent = isUpdate && u.Snapshot
-	if c.Weigh != nil {
-		if err := c.Weigh(m); err != nil {
-			return nil, c.refuse(err)
-		}
-	}
-	return m, nil
-}
-
-// LastSize returns the length of the frame that Receive last read.
-func (c *Conn) LastSize() int { return c.used }
-
-func (c *Conn) nextFrame() ([]byte, error) {
-	if ahead := c.in[c.used:]; c.used > 0 {
-		if c.decoder.Release(); c.lent || cap(c.in) > c.keep && len(ahead) <= bufferSize {
-			c.in = nil
-		}
-		c.in, c.used = append(c.in[:0], ahead...), 0
-	}
-	if err := c.fill(wire.HeaderSize); err != nil {
-		return nil, err
-	}
-	size := wire.FrameSize(c.in)
-	if size > c.Limit {
-		return nil, fmt.Errorf("%w: a frame of %d bytes", wire.ErrMalformed, size)
-	}
-	if c.Screen != nil && !c.screened {
-		if err := c.Screen(c.in[:wire.HeaderSize]); err != nil {
-			return nil, c.refuse(err)
-		}
-	}
-	c.screened = true
-	if err := c.fill(size); err != nil {
-		return nil, err
-	}
-	c.used, c.screened = size, false
-	return c.in[:size], nil
-}
-
-// fill reads until the buffer holds size bytes or more.
-func (c *Conn) fill(size int) error {
-	have := len(c.in)
-	if have >= size {
-		return nil
-	}
-	c.in = slices.Grow(c.in, max(size, bufferSize)-have)
-	n, err := io.ReadAtLeast(c.tls, c.in[have:cap(c.in)], size-have)
-	c.in = c.in[:have+n]
-	return err
-}
-
 // Close ends the session at once, without a word.
 func (c *Conn) Close() { c.fail(net.ErrClosed) }
 
@@ -245,6 +72,7 @@ func (c *Conn) Close() { c.fail(net.ErrClosed) }
 // goroutine is writing, that one closes the socket, or else a timer soon does.
 func (c *Conn) Abort(cause error) { c.refuse(cause) }
 
+// refuse is Abort, and returns the first cause that there was.
 func (c *Conn) refuse(cause error) error {
 	c.Queue(wire.Encode(&wire.Notification{Reason: cause.Error()}))
 	c.mu.Lock()

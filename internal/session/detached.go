@@ -12,10 +12,10 @@ import (
 var errNoData net.Error = syscall.EAGAIN
 
 // A detached socket is one that Go's runtime no longer watches, and so is not
-// woken by. It stands in for both the net.Conn and its syscall.RawConn.
+// woken by. It stands in for the net.Conn, and rawDetached for its syscall.RawConn.
 type detached struct {
 	net.Conn      // closed, and kept for its addresses
-	mayRead  bool // for the Poller alone
+	mayRead  bool // the Poller allows one read at a time, and alone uses this
 
 	mu       sync.RWMutex // keeps fd from being closed while in use
 	fd       int
@@ -70,6 +70,7 @@ func (d *detached) Close() error {
 	return d.use(func(fd uintptr) { syscall.Shutdown(int(fd), syscall.SHUT_RDWR) })
 }
 
+// release closes the descriptor, which only the Poller may do, lest the number be reused while it watches that.
 func (d *detached) release() {
 	d.mu.Lock()
 	defer d.mu.Unlock()

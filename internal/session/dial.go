@@ -25,7 +25,7 @@ const (
 type Dialer struct {
 	Credentials *pki.Credentials
 	From        netip.Addr // the source address; the system picks if this is zero or unspecified
-	Gate        Gate       // may be nil
+	Adviser     Adviser    // may be nil
 
 	mismatches *mismatches // an Endpoint's
 }
@@ -46,8 +46,9 @@ func (d Dialer) Dial(ctx context.Context, to roster.Member, role pki.Role, proto
 		}
 		return nil
 	})
-	if d.Gate != nil {
-		if d.Gate.Reached(); d.Gate.Fed() {
+	if d.Adviser != nil {
+		d.Adviser.Reached()
+		if d.Adviser.Fed() {
 			config.ServerName = standbyName
 		}
 	}

@@ -106,18 +106,13 @@ func (d *doorway) slowIfBehind(by time.Duration) {
 	}
 }
 
-func (s *socket) endTurn() {
-	if s.turn != nil {
-		<-s.turn
-		s.turn = nil
-	}
-}
-
+// count adds to the handshakes of a source, and returns how many it then has.
 func (d *doorway) count(source netip.Addr, more int) int {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	n := d.bySource[source] + more
-	if d.bySource[source] = n; n == 0 {
+	d.bySource[source] = n
+	if n == 0 {
 		delete(d.bySource, source)
 	}
 	return n

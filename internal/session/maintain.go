@@ -28,12 +28,12 @@ func (d Dialer) Maintain(ctx context.Context, to roster.Member, role pki.Role, p
 	// An outage is logged once, not at each attempt, and so is each new reason that is given for it.
 	var outage atomic.Bool
 	var told Refusal
-	redial := backoff{gate: d.Gate}
+	redial := backoff{adviser: d.Adviser}
 	for {
 		began := time.Now()
-		tls, err := d.Dial(ctx, to, role, protocol)
+		secure, err := d.Dial(ctx, to, role, protocol)
 		if err == nil {
-			conn := NewConn(tls)
+			conn := NewConn(secure)
 			stop := context.AfterFunc(ctx, conn.Close)
 			back := time.AfterFunc(lasting, func() {
 				if outage.Swap(false) {
@@ -68,7 +68,8 @@ func Follow(ctx context.Context, list func() (roster.Members, <-chan struct{}), 
 		members = slices.Clone(members)
 		for i, m := range members {
 			m = roster.Member{Name: m.Name, ID: m.ID, Addr: m.Addr} // the rest is no reason to dial again
-			if members[i] = m; kept[m] == nil {
+			members[i] = m
+			if kept[m] == nil {
 				listed, cancel := context.WithCancel(ctx)
 				kept[m] = cancel
 				tasks.Go(func() { keep(listed, m) })

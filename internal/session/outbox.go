@@ -31,7 +31,8 @@ func (o *Outbox) Take(conns []*Conn) []*Conn {
 
 func (l *link) Queue(frame []byte) {
 	l.outbox.Bytes += uint64(len(frame))
-	if l.Conn.Queue(frame); !l.pending {
+	l.Conn.Queue(frame)
+	if !l.pending {
 		l.outbox.pending, l.pending = append(l.outbox.pending, l), true
 	}
 }

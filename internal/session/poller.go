@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// With more than crowd sessions, a Poller rests between looks.
-	crowd = 500
-	rest  = time.Millisecond
+	// With more than manySessions sessions, a Poller rests between looks.
+	manySessions = 500
+	rest         = time.Millisecond
 	// readsPerTurn is some 32 KB, when the records are small.
 	readsPerTurn = 16
 	// longestLook is how soon a Poller notices that it should end.
@@ -91,7 +91,8 @@ func (p *Poller) Run(ctx context.Context) {
 			}
 		}
 		if n < len(events) {
-			if p.busySince.Store(nil); sessions > crowd {
+			p.busySince.Store(nil)
+			if sessions > manySessions {
 				time.Sleep(rest)
 			}
 		}

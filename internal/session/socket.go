@@ -17,11 +17,11 @@ const mostSpilled = 8 * chunkSize
 // take back half a record, so the socket keeps what the kernel has no room for.
 type socket struct {
 	net.Conn
-	raw     syscall.RawConn // a *detached, once a Poller reads the socket
-	eager   bool
-	shaking bool          // the handshake is under way
-	shaken  int           // the bytes read for it
-	turn    chan struct{} // the doorway's, while the handshake has one
+	raw     syscall.RawConn // a rawDetached, once a Poller reads the socket
+	eager   bool            // set by NewConn; until then, and for other protocols, it is an ordinary socket
+	shaking bool            // the handshake is under way
+	shaken  int             // the bytes read for it
+	turn    chan struct{}   // the doorway's, while the handshake has one
 	read    call
 	more    bool // the last read filled its buffer
 
@@ -44,7 +44,8 @@ type call struct {
 func (c *call) make(trap, fd uintptr) (done bool) {
 	for {
 		n, _, errno := syscall.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(c.data))), uintptr(len(c.data)), syscall.MSG_NOSIGNAL, 0, 0)
-		switch c.n, c.err = 0, nil; errno {
+		c.n, c.err = 0, nil
+		switch errno {
 		case syscall.EINTR:
 			continue
 		case syscall.EAGAIN:
@@ -68,7 +69,8 @@ func newSocket(tcp net.Conn) *socket {
 
 func (s *socket) Read(p []byte) (int, error) {
 	if s.shaking {
-		if s.endTurn(); s.shaken >= handshakeBytes {
+		s.endTurn()
+		if s.shaken >= handshakeBytes {
 			return 0, errLongHandshake
 		}
 		n, err := s.Conn.Read(p[:min(len(p), handshakeBytes-s.shaken)])
@@ -80,7 +82,8 @@ func (s *socket) Read(p []byte) (int, error) {
 	}
 	s.read.data = p
 	err := s.raw.Read(s.read.try)
-	switch s.read.data = nil; {
+	s.read.data = nil
+	switch {
 	case err != nil:
 		return 0, err
 	case s.read.n == 0 && s.read.err == nil:
@@ -104,7 +107,8 @@ func (s *socket) Write(p []byte) (int, error) {
 	if len(s.spill) == 0 && !s.gathering {
 		s.write.data = p
 		err := s.raw.Write(s.write.try)
-		if s.write.data = nil; err != nil || s.write.err != nil {
+		s.write.data = nil
+		if err != nil || s.write.err != nil {
 			return 0, cmp.Or(err, s.write.err)
 		}
 		written = s.write.n
@@ -140,4 +144,12 @@ func (s *socket) drain() error {
 		s.mu.Unlock()
 	}
 	return nil
+}
+
+// endTurn gives back what doorway.takeTurn took, if anything.
+func (s *socket) endTurn() {
+	if s.turn != nil {
+		<-s.turn
+		s.turn = nil
+	}
 }

@@ -17,7 +17,7 @@ const lostAfter = 5 * time.Second
 
 // dial keeps a session with every reflector of the roster, until ctx ends.
 func (a *agent) dial(ctx context.Context, dialer session.Dialer) {
-	dialer.Gate = a
+	dialer.Adviser = a
 	session.Follow(ctx, func() (roster.Members, <-chan struct{}) {
 		members, changed := a.Node.Roster()
 		return members.Reflectors, changed
@@ -26,16 +26,50 @@ func (a *agent) dial(ctx context.Context, dialer session.Dialer) {
 	})
 }
 
-// Reached implements session.Gate.
+// serve runs one session with a reflector.
+func (a *agent) serve(conn *session.Conn) error {
+	reflector := conn.Peer.ID
+	conn.SmallRecords = true
+	a.step(func(now time.Duration) { a.speaker.Connect(reflector, a.outbox.Link(conn), now) })
+	defer a.step(func(now time.Duration) { a.speaker.Disconnect(reflector, now) })
+	for {
+		m, err := conn.Receive()
+		if err != nil {
+			return err
+		}
+		if q, ok := m.(*wire.Query); ok {
+			conn.Send(a.answer(q))
+			continue
+		}
+		a.step(func(now time.Duration) {
+			wasReady, had := a.speaker.Ready(), a.speaker.Roster().Version
+			a.heardAt, a.lost = now, false
+			err = a.speaker.Receive(reflector, m, now)
+			if !wasReady && a.speaker.Ready() {
+				a.Logger.Info("ready", "cursor", a.table.Cursor(), "after", now)
+			}
+			if members := a.speaker.Roster(); members.Version != had {
+				a.saveRoster(members)
+			}
+		})
+		if err != nil {
+			conn.Abort(err)
+			return err
+		}
+		a.plane.Follow()
+	}
+}
+
+// Reached implements session.Adviser.
 func (a *agent) Reached() { a.step(a.speaker.Reached) }
 
-// Fed implements session.Gate.
+// Fed implements session.Adviser.
 func (a *agent) Fed() (fed bool) {
 	a.step(func(now time.Duration) { fed = a.speaker.Fed(now) })
 	return fed
 }
 
-// HoldOff implements session.Gate.
+// HoldOff implements session.Adviser.
 func (a *agent) HoldOff(backoff time.Duration) (wait time.Duration) {
 	a.step(func(now time.Duration) { wait = a.speaker.HoldOff(backoff, now) })
 	return wait
@@ -45,11 +79,7 @@ func (a *agent) HoldOff(backoff time.Duration) (wait time.Duration) {
 // from where dial has it. The feed does not wait for the disk.
 func (a *agent) saveRoster(members roster.Roster) {
 	a.Logger.Info("the roster has changed", "version", members.Version, "reflectors", members.Reflectors.String())
-	go func() {
-		if err := a.Node.Offer(members); err != nil {
-			a.Logger.Error("cannot save the roster, and so will start with an old one: see to the node directory", "error", err)
-		}
-	}()
+	a.Node.OfferSoon(members, a.Logger)
 }
 
 // checkLost says, once for each outage, that no reflector answers.

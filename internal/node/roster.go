@@ -1,0 +1,73 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/kestrel-mobile/perch/internal/roster"
+)
+
+// Roster returns the newest roster that the node has heard of, and a channel
+// that is closed when there is a newer one.
+func (d *Dir) Roster() (roster.Roster, <-chan struct{}) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.changed == nil {
+		d.changed = make(chan struct{})
+	}
+	return d.roster, d.changed
+}
+
+// Offer takes a roster, if it is newer than the node's. It counts from then on
+// even if it could not be saved.
+func (d *Dir) Offer(r roster.Roster) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if r.Version <= d.roster.Version {
+		return nil
+	}
+	if err := r.Check(); err != nil {
+		return err
+	}
+	if d.changed != nil {
+		close(d.changed)
+	}
+	d.roster, d.changed = r, nil
+	return WriteFile(filepath.Join(d.Path, RosterFile), EncodeRoster(r))
+}
+
+// OfferSoon is Offer for a caller that must not wait for the disk.
+func (d *Dir) OfferSoon(r roster.Roster, log *slog.Logger) {
+	go func() {
+		if err := d.Offer(r); err != nil {
+			log.Error("cannot save the roster, and so will start with an old one: see to the node directory", "error", err)
+		}
+	}()
+}
+
+// ReadRoster reads some node's RosterFile.
+func ReadRoster(path string) (r roster.Roster, err error) {
+	text, err := os.ReadFile(path)
+	if err == nil {
+		r, err = decodeRoster(text)
+	}
+	if err != nil {
+		return r, fmt.Errorf("cannot use %s (%w): name the %s in a node's directory", path, err, RosterFile)
+	}
+	return r, nil
+}
+
+// EncodeRoster returns the contents of a RosterFile.
+func EncodeRoster(r roster.Roster) []byte {
+	text, _ := json.MarshalIndent(r, "", "  ") // it has only strings and numbers
+	return append(text, '\n')
+}
+
+func decodeRoster(text []byte) (r roster.Roster, err error) {
+	err = json.Unmarshal(text, &r)
+	return r, errors.Join(err, r.Check())
+}

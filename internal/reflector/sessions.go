@@ -1,0 +1,76 @@
+package reflector
+
+import (
+	"net"
+
+	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/relay"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/session"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// serve runs a session with a control server or a peer.
+func (l *loop) serve(conn *session.Conn) error {
+	take := l.begin(conn, l.urgent, func(link wire.Link) relay.Session {
+		if conn.Peer.Role == pki.Control {
+			return l.relay.AddControl(conn.Peer.ID, link, l.now())
+		}
+		return l.relay.AddPeer(conn.Peer.ID, link, l.now())
+	})
+	for {
+		m, err := conn.Receive()
+		take(m)
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// serveHost leaves a host's session to the poller.
+func (l *loop) serveHost(conn *session.Conn) {
+	meter := &meter{allowance: l.allowances.of(conn.Peer.ID)}
+	if err := meter.spend(tableCost); err != nil {
+		conn.Abort(err)
+		return
+	}
+	conn.Limit, conn.Screen, conn.Weigh = hostLimit, meter.screen, meter.weigh
+	l.poller.Add(conn, func() func(wire.Message) {
+		return l.begin(conn, l.hosts, func(link wire.Link) relay.Session {
+			meter.Link = link
+			return l.relay.AddHost(route.HostID(conn.Peer.ID), meter, l.now())
+		})
+	})
+}
+
+// begin has the loop add a session. It returns what takes each of its messages,
+// and nil at its end.
+func (l *loop) begin(conn *session.Conn, queue chan<- event, add func(wire.Link) relay.Session) func(wire.Message) {
+	s := new(relay.Session)
+	l.post(queue, event{do: func() { *s = add(l.outbox.Link(conn)) }})
+	return func(m wire.Message) {
+		if m == nil {
+			l.post(queue, event{do: func() { l.relay.Disconnect(*s) }})
+			return
+		}
+		e := event{from: s, message: wire.Keep(m)}
+		if size := conn.LastSize(); size > smallFrame {
+			e.bulk = int64(size)
+		}
+		full := e.bulk > 0 && l.bulk.Add(e.bulk) > mostBulk
+		l.post(queue, e)
+		if full {
+			l.call(queue, func() {}) // waits until the loop has taken the frame
+		}
+	}
+}
+
+func accept(listener net.Listener, serve func(*session.Conn)) {
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go serve(session.NewConn(conn))
+	}
+}
