@@ -131,13 +131,14 @@ func (l *Link) use(ctx context.Context, p *path, conn net.Conn, took time.Durati
 	for lastWanted := time.Now(); time.Since(lastWanted) < linger; time.Sleep(pingEvery) {
 		began := time.Now()
 		conn.SetDeadline(began.Add(pingEvery + deadAfter + 2*took))
-		var reply Greeting
-		if client.Call(pingerName+".Ping", greet(l.rosters, theirs), &reply) != nil {
+		var reply Ping
+		if client.Call(pingerName+".Ping", newPing(l.rosters, theirs), &reply) != nil {
 			return
 		}
 		took = time.Since(began)
 		reply.offer(l.rosters)
-		if theirs = reply.Version; !reply.Refused {
+		theirs = reply.Version
+		if !reply.Refused {
 			p.Store(client)
 		}
 		if wanted() {

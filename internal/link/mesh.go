@@ -68,7 +68,8 @@ func (m *Mesh) To(role pki.Role, member roster.Member) *Link {
 	}
 	l := &Link{Member: member, role: role, rosters: m.rosters}
 	l.paths.Store(new([]*path))
-	if l.ctx, l.close = context.WithCancel(m.ctx); m.removed(member.Name) {
+	l.ctx, l.close = context.WithCancel(m.ctx)
+	if m.removed(member.Name) {
 		l.close()
 	}
 	l.addPath(l.ctx, redialDirect, func(ctx context.Context) (net.Conn, error) { return m.dial(ctx, l) })
@@ -87,18 +88,4 @@ func (m *Mesh) removed(name string) bool {
 
 func (m *Mesh) dial(ctx context.Context, l *Link) (net.Conn, error) {
 	return m.ep.Dial(ctx, l.Member, l.role, m.protocols[l.role])
-}
-
-func (m *Mesh) addDetour(l, relay *Link) {
-	if relay.role != pki.Control || l.Closed() || relay.Closed() {
-		return
-	}
-	both, cancel := context.WithCancel(l.ctx)
-	context.AfterFunc(relay.ctx, cancel)
-	l.addPath(both, redialDetour, func(ctx context.Context) (net.Conn, error) {
-		if !relay.Direct().Up() { // or servers that are all slow would drown each other in handshakes
-			return nil, ErrDown
-		}
-		return dialDetour(ctx, m.ep, relay.Member, l.Name)
-	})
 }

@@ -1,0 +1,67 @@
+package link
+
+import (
+	"context"
+	"net"
+	"net/rpc"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/session"
+)
+
+// Ping is both the question and the answer. It is exported for net/rpc's sake.
+type Ping struct {
+	Version uint64         // of the sender's roster
+	Roster  *roster.Roster // only if the other end's is older
+	Refused bool           // calls will not be answered
+}
+
+func newPing(rosters roster.Holder, theirs uint64) Ping {
+	r, _ := rosters.Roster()
+	if r.Version > theirs {
+		return Ping{Version: r.Version, Roster: &r}
+	}
+	return Ping{Version: r.Version}
+}
+
+func (p Ping) offer(rosters roster.Holder) {
+	if p.Roster != nil {
+		_ = rosters.Offer(*p.Roster) // if it is not saved, it is brought again after a restart
+	}
+}
+
+// A pinger answers the pings on one connection.
+type pinger struct {
+	conn    net.Conn
+	peer    string
+	member  bool
+	rosters roster.Holder
+}
+
+func (p pinger) Ping(got Ping, reply *Ping) error {
+	if r, _ := p.rosters.Roster(); !r.Removed(p.peer) {
+		got.offer(p.rosters)
+	}
+	*reply = newPing(p.rosters, got.Version)
+	reply.Refused = !p.member
+	return p.conn.SetDeadline(time.Now().Add(abandonAfter))
+}
+
+// AskRoster returns a member's roster, which it gives even to a control server
+// that is not in it.
+func AskRoster(ctx context.Context, from session.Dialer, to roster.Member, role pki.Role, protocol string) (r roster.Roster, err error) {
+	conn, err := from.Dial(ctx, to, role, protocol)
+	if err != nil {
+		return r, err
+	}
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(abandonAfter))
+	var reply Ping
+	err = rpc.NewClient(conn).Call(pingerName+".Ping", Ping{}, &reply)
+	if reply.Roster != nil {
+		r = *reply.Roster
+	}
+	return r, err
+}
