@@ -5,11 +5,9 @@
 package disk
 
 import (
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"os"
 	"path/filepath"
@@ -18,8 +16,6 @@ import (
 
 // A disk writes a sector whole or not at all.
 const sectorSize = 512
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Cell keeps one small value. It is overwritten in place, so it goes on working
 // when the disk is full. It is not safe for concurrent use.
@@ -102,51 +98,3 @@ func cellWrites(frame []byte) []cellWrite {
 
 // Close lets another process open the cell.
 func (c *Cell) Close() error { return c.file.Close() }
-
-// A frame is the length and the CRC-32C of its body, then the body.
-const frameHeader = 8
-
-func appendFrame(buf []byte, parts ...[]byte) []byte {
-	start := len(buf)
-	buf = append(buf, make([]byte, frameHeader)...)
-	for _, part := range parts {
-		buf = append(buf, part...)
-	}
-	body := buf[start+frameHeader:]
-	binary.BigEndian.PutUint32(buf[start:], uint32(len(body)))
-	binary.BigEndian.PutUint32(buf[start+4:], crc32.Checksum(body, castagnoli))
-	return buf
-}
-
-// unframe returns a nil body unless buf begins with a sound frame.
-func unframe(buf []byte) (body, rest []byte) {
-	if len(buf) < frameHeader {
-		return nil, buf
-	}
-	size, sum := uint64(binary.BigEndian.Uint32(buf)), binary.BigEndian.Uint32(buf[4:])
-	rest = buf[frameHeader:]
-	if size == 0 || size > uint64(len(rest)) || crc32.Checksum(rest[:size], castagnoli) != sum {
-		return nil, buf
-	}
-	return rest[:size:size], rest[size:]
-}
-
-func syncData(file *os.File) error {
-	return os.NewSyscallError("fdatasync", syscall.Fdatasync(int(file.Fd())))
-}
-
-func makeDir(dir string) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	return syncDir(filepath.Dir(dir))
-}
-
-func syncDir(dir string) error {
-	file, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return file.Sync()
-}

@@ -28,10 +28,12 @@ type Council struct {
 	Witnesses []Seat
 }
 
+// count returns how many seats something is true of, and how many the view has.
 func count(seats []Seat, view Seat, is func(int) bool) (are, of int) {
 	for i, seat := range seats {
 		if seat >= view {
-			if of++; is(i) {
+			of++
+			if is(i) {
 				are++
 			}
 		}
@@ -43,7 +45,8 @@ func all(int) bool { return true }
 
 // servers counts the owner among those that agree.
 func (c Council) servers(view Seat, agrees func(int) bool) (are, of int) {
-	if are, of = count(c.Servers, view, agrees); c.Own >= view {
+	are, of = count(c.Servers, view, agrees)
+	if c.Own >= view {
 		return are + 1, of + 1
 	}
 	return are, of

@@ -5,10 +5,10 @@ type Answer uint8
 
 // The answers.
 const (
-	Silent Answer = iota
-	Partial
-	Doubted // see [Memory], for this and the next
-	Whole
+	Silent  Answer = iota // none has come
+	Partial               // its memory is neither of the next two
+	Doubted               // see [Memory.Doubted]
+	Whole                 // see [Memory.Whole]
 )
 
 // Answer returns what a memory is worth to a survey.

@@ -38,9 +38,9 @@ type Node struct {
 	RunsVMs bool // it has a namespace of its own; the others share one
 }
 
-// busiest is how many ports change at once. The kernel does most of that work
+// mostChanging is how many ports change at once. The kernel does most of that work
 // under one lock, so more would only be threads that wait.
-const busiest = 32
+const mostChanging = 32
 
 type hypervisor struct {
 	Config
@@ -59,7 +59,7 @@ type hypervisor struct {
 // Run builds the network, and runs the VMs until ctx ends. Then it kills
 // whatever still runs in its namespaces, and removes everything.
 func Run(ctx context.Context, config Config) (err error) {
-	h := &hypervisor{Config: config, turns: make(chan struct{}, busiest), vms: make(map[string]*vm), held: make(map[string]bool)}
+	h := &hypervisor{Config: config, turns: make(chan struct{}, mostChanging), vms: make(map[string]*vm), held: make(map[string]bool)}
 	if h.journal, err = createJournal(config.Dir); err != nil {
 		return err
 	}

@@ -72,6 +72,7 @@ func (v *vm) nudge() {
 	}
 }
 
+// tend takes a step each time that the VM is nudged.
 func (h *hypervisor) tend(ctx context.Context, v *vm) {
 	p := &port{network: h.network, journal: h.journal}
 	for stopped := false; !stopped; {
@@ -116,7 +117,8 @@ func (h *hypervisor) step(ctx context.Context, v *vm, p *port) (last bool) {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if v.guest = p.guest; p.host == want.Host {
+	v.guest = p.guest
+	if p.host == want.Host {
 		v.settled = want.Seq
 	}
 	return false
