@@ -65,7 +65,8 @@ func (f *fleet) fill(ctx context.Context) error {
 		return err
 	}
 	change, err := f.api.Converged().Start(ctx, workload.TenantName(1), "anchor", subject)
-	if f.anchor = change.VM; err != nil {
+	f.anchor = change.VM
+	if err != nil {
 		return err
 	}
 	_, err = f.awaitRoute(ctx, f.anchor, f.anchor, "")
