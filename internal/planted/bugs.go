@@ -79,7 +79,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "wait-for-the-port-alone", Simulated: true,
-		Edits: []Edit{{"internal/tally/ports.go", "if s.excused[placed] {", "if false {"}},
+		Edits: []Edit{{"internal/tally/ports.go", "s.excused[placed] ||", ""}},
 	},
 	{
 		Name: "end-an-excuse-unconfirmed", Simulated: true,

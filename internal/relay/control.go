@@ -26,7 +26,7 @@ func (r *Relay) AddControl(id uint32, link wire.Link, now time.Duration) Session
 	r.controls = append(r.controls, c)
 	c.send(&wire.Open{Cursor: r.intent()})
 	c.link.Queue(r.verdicts.frame)
-	all := wire.Report{Excuses: r.excuses.whole()}
+	all := wire.Report{Excuses: r.excuses.whole(), Holed: r.holed.whole()}
 	for h := range r.eachHost {
 		if all.Hosts = append(all.Hosts, r.hostReport(h.id)); h.ports != nil {
 			all.Ports = append(all.Ports, r.hostPorts(h.id))
@@ -98,6 +98,7 @@ func (r *Relay) follow(changes []route.Change) error {
 		}
 		r.rib.Extend(c, r.now)
 		r.Counters.Intent++
+		r.noteHoled(c)
 		if c.From != 0 {
 			r.judge.Expect(c.From, c.Seq, r.now)
 		}

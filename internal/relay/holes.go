@@ -17,8 +17,6 @@ const (
 	// imageHolesBy is when, from its start, a reflector opens the holes in an image at the
 	// latest. Their stops may be old, and hosts may have counted as connected all that time.
 	imageHolesBy = 2 * time.Second
-	// manyStarting hosts, each of which is told every open hole, make that too dear.
-	manyStarting = 32
 	// maxListed bounds the list, which goes to every host whenever it changes, and
 	// to every peer at each beat. Older holes spill, and a host is told each once.
 	maxListed = 256
@@ -31,16 +29,19 @@ const (
 type holes struct {
 	seen    route.Seq // every vacancy up to here is waiting, open, or done with
 	after   route.Seq // it never saw the vacancies up to here
-	waiting []waitingVacancy
+	waiting []timedVacancy
 	open    []rib.Vacancy // oldest first, and older than all that wait
 
 	// What hosts are told:
 	list    *wire.Holes
 	version uint64    // of list
 	checked route.Seq // list lacks no hole up to here
+	// A host that has just started would be told every hole that an image opens at
+	// once. It forwards nothing yet, so it is told none until this time, or it is ready.
+	hushedUntil time.Duration
 }
 
-type waitingVacancy struct {
+type timedVacancy struct {
 	rib.Vacancy
 	until time.Duration
 }
@@ -54,22 +55,30 @@ func (r *Relay) beatHoles() {
 		s.after = oldest
 	}
 	for v := range r.rib.Vacancies(s.seen) {
-		s.waiting = append(s.waiting, waitingVacancy{v, r.now + holeAfter})
+		s.waiting = append(s.waiting, timedVacancy{v, r.now + holeAfter})
 	}
 	s.seen, s.checked = r.rib.Intent(), r.rib.Intent()
 
 	closed := func(v rib.Vacancy) bool {
 		return r.judge.Answered(v.Host) >= v.Owes || !r.rib.Registered(v.Host) || r.judge.PeerCloses(v.Placement)
 	}
+	s.open = slices.DeleteFunc(s.open, func(v rib.Vacancy) bool {
+		closes := closed(v)
+		if closes {
+			r.holed.closing = append(r.holed.closing, timedVacancy{v, r.now + closingTime})
+		}
+		return closes
+	})
 	for ; len(s.waiting) > 0; s.waiting = s.waiting[1:] {
 		v := s.waiting[0]
-		if r.now < v.until && !closed(v.Vacancy) {
+		if closed(v.Vacancy) {
+			continue
+		} else if r.now < v.until {
 			s.checked = v.Seq - 1
 			break
 		}
 		s.open = append(s.open, v.Vacancy)
 	}
-	s.open = slices.DeleteFunc(s.open, closed)
 
 	spilled, listed := s.split()
 	spill := sumUp(spilled)
@@ -83,15 +92,10 @@ func (r *Relay) beatHoles() {
 
 // hurryHoles is for an image that came too late to give the hosts all of holeAfter.
 func (r *Relay) hurryHoles() {
-	starting := 0
-	for h := range r.eachHost {
-		if !h.ready {
-			starting++
-		}
-	}
-	if r.now+holeAfter <= imageHolesBy || starting >= manyStarting {
+	if r.now+holeAfter <= imageHolesBy {
 		return
 	}
+	r.holes.hushedUntil = r.now + holeAfter
 	r.beatHoles() // finds the image's vacancies
 	for i := range r.holes.waiting {
 		r.holes.waiting[i].until = imageHolesBy

@@ -248,6 +248,9 @@ func (r *Relay) accept(p route.Placement) rib.Outcome {
 }
 
 func (h *hostSession) progressed(r *Relay, p wire.Progress) {
+	if p.Ready && !h.ready && r.now < r.holes.hushedUntil {
+		h.keepaliveAt = r.now
+	}
 	h.ready = p.Ready
 	if old := h.progress; p != old {
 		if h.progress = p; p.Excuses >= r.excuses.forgotten {

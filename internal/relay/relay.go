@@ -70,6 +70,7 @@ type Relay struct {
 	laggards   laggards
 	excuses    excuses
 	holes      holes
+	holed      holed
 	poll       poll
 	freight    freight
 	reflection reflection
@@ -152,6 +153,7 @@ func (r *Relay) Tick(now time.Duration) {
 		r.dropSilent()
 		r.passVerdicts()
 		r.beatHoles()
+		r.beatHoled()
 		r.beatPoll()
 		r.beatHosts()
 		r.beatLobby()

@@ -80,7 +80,7 @@ func (h *hostSession) keepalive(r *Relay) {
 		Wait:    r.now < awaited,
 		Polled:  r.poll.over,
 	}
-	if !h.adrift(r) {
+	if !h.adrift(r) && (h.ready || r.now >= r.holes.hushedUntil) {
 		m.Holes, m.Spilled, h.lastChecked = h.newHoles(r), h.newSpilled(r), r.holes.checked
 	}
 	m.Checked = h.lastChecked

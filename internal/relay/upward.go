@@ -108,7 +108,7 @@ func (r *Relay) report() {
 	if r.now < u.reportAt {
 		return
 	}
-	m := wire.Report{Excuses: r.excuses.report()}
+	m := wire.Report{Excuses: r.excuses.report(), Holed: r.holed.report()}
 	for id := range u.unreported.All() {
 		m.Hosts = append(m.Hosts, r.hostReport(id))
 	}

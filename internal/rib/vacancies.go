@@ -36,3 +36,9 @@ func (r *RIB) Vacancies(after route.Seq) iter.Seq[Vacancy] {
 		}
 	}
 }
+
+// Filled returns the seq that has put another VM at a vacancy's address, on the same host.
+func (r *RIB) Filled(v Vacancy) (seq route.Seq, filled bool) {
+	seq = r.list(v.Host).vms[v.Key].seq
+	return seq, seq > v.Seq
+}

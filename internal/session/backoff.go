@@ -42,6 +42,9 @@ type backoff struct {
 // wait follows an attempt that ended in err, and reports whether there is to be another.
 func (b *backoff) wait(ctx context.Context, err error, stood time.Duration) bool {
 	pause := redialPause/4 + rand.N(redialPause*3/2)
+	if errors.Is(err, context.DeadlineExceeded) && stood >= handshakeTimeout {
+		pause /= 2 // the member may have restarted meanwhile, and waits only 2.5 s for its hosts
+	}
 	if b.adviser == nil {
 		return sleep(ctx, pause)
 	}

@@ -101,11 +101,7 @@ func (c *control) accept(e *end) handler {
 		e.Queue(wire.Encode(memory))
 	}
 	return handler{ended: func() { c.tally.Leave(e); c.checkWaits() }, receive: func(m wire.Message, _ []byte) {
-		if c.arrivals != nil {
-			c.count(e, m)
-		} else if v, ok := m.(*wire.Verdicts); ok {
-			c.tally.Judge(e, v)
-		}
+		c.count(e, m)
 		switch m := m.(type) {
 		case *wire.Open:
 			s := &stream{end: e, sent: m.Cursor}

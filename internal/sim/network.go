@@ -144,8 +144,13 @@ func (n *node) dial(server *node, dialled, accepted func(*end) handler) {
 	if _, listed := n.listed().Find(server.name); !listed {
 		return
 	}
+	const handshakeTimeout = 2 * time.Second
 	again := func(wasted time.Duration) {
-		n.later(wasted+100*time.Millisecond+n.upTo(600*time.Millisecond), func() { n.dial(server, dialled, accepted) })
+		pause := 100*time.Millisecond + n.upTo(600*time.Millisecond)
+		if wasted >= handshakeTimeout {
+			pause /= 2
+		}
+		n.later(wasted+pause, func() { n.dial(server, dialled, accepted) })
 	}
 	switch {
 	case n.severed(n, server):
@@ -153,7 +158,7 @@ func (n *node) dial(server *node, dialled, accepted func(*end) handler) {
 	case !server.running:
 		again(0)
 	case n.now < server.frozenUntil:
-		again(min(2*time.Second, server.frozenUntil-n.now))
+		again(min(handshakeTimeout, server.frozenUntil-n.now))
 	default:
 		near, far := &end{owner: n}, &end{owner: server}
 		near.other, far.other = far, near

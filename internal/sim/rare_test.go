@@ -8,23 +8,79 @@ import (
 )
 
 // The reflector's dials wait in vain for frozen servers that then restart, so its image comes late.
-func TestALateImageOpensItsHolesInTime(t *testing.T) {
+func TestALateImageOpensItsHolesInTime(t *testing.T) { playCase(t, 1, lateImage) }
+
+func TestALateImageOpensItsHolesInTimeThoughManyHostsAreStarting(t *testing.T) {
 	playCase(t, 1, func(w *world) {
-		w.wholeHistory = true
-		r := w.reflectors[0]
-		r.kill()
-		w.cut(w.hosts[0].node, r.node)
-		w.commit(api.Op{Verb: api.Stop, Tenant: "quiet", VM: "at-home"})
-		for _, c := range w.controls {
-			c.frozenUntil = w.now + withdrawWithin
-			w.after(100*time.Millisecond, c.start)
+		const many = 40
+		for range many {
+			w.addHost()
+			w.register(w.hosts[len(w.hosts)-1])
 		}
+		w.after(time.Millisecond, func() {
+			for _, h := range w.hosts[hosts:] {
+				h.join()
+			}
+		})
+		lateImage(w)
+	})
+}
+
+func lateImage(w *world) {
+	w.wholeHistory = true
+	r := w.reflectors[0]
+	r.kill()
+	w.cut(w.hosts[0].node, r.node)
+	w.commit(api.Op{Verb: api.Stop, Tenant: "quiet", VM: "at-home"})
+	for _, c := range w.controls {
+		c.frozenUntil = w.now + withdrawWithin
+		w.after(100*time.Millisecond, c.start)
+	}
+	r.start()
+	w.run(100*time.Millisecond + convergeWithin)
+	a := w.truth.addresses[len(w.truth.addresses)-1]
+	if path, _ := w.follow(w.hosts[1], a); len(path) > 1 {
+		w.failf("a packet for %v goes %v", a, path)
+	}
+}
+
+// The host is silent for long enough to get a hole, and is given the same address again.
+func TestAStartIntoAHoleHasConvergedOnlyOnceTheHoleIsClosedEverywhere(t *testing.T) {
+	for _, silence := range []time.Duration{1500 * time.Millisecond, withdrawWithin} {
+		playCase(t, 3, func(w *world) {
+			home, a, tally := w.hosts[0], w.truth.addresses[len(w.truth.addresses)-1], w.controls[0].tally
+			home.frozenUntil = w.now + silence
+			w.commit(api.Op{Verb: api.Stop, Tenant: "quiet", VM: "at-home"})
+			w.run(silence - 200*time.Millisecond)
+			for tally.Down(home.id) && w.err == nil {
+				w.run(time.Millisecond)
+			}
+			w.commit(api.Op{Verb: api.Start, Tenant: "quiet", VM: "again", Host: home.name, Address: a.ip.String()})
+			for end := w.now + convergeWithin; !tally.Arrived(home.id, w.truth.state.Seq()) && w.err == nil; w.run(time.Millisecond) {
+				if w.now > end {
+					w.failf("the start does not converge")
+				}
+			}
+			w.checkConverged()
+		})
+	}
+}
+
+// A dial to the frozen reflector has only just begun when that restarts.
+func TestABlindHostKeepsOneWhoseDialWasWaitingOnAFrozenReflector(t *testing.T) {
+	playCase(t, 1, func(w *world) {
+		r, slow := w.reflectors[0], w.hosts[0]
+		w.loseReflector()
 		r.start()
-		w.run(100*time.Millisecond + convergeWithin)
-		a := w.truth.addresses[len(w.truth.addresses)-1]
-		if path, _ := w.follow(w.hosts[1], a); len(path) > 1 {
-			w.failf("a packet for %v goes %v", a, path)
+		r.frozenUntil = w.now + withdrawWithin
+		w.run(700 * time.Millisecond)
+		for _, h := range w.hosts[1:] {
+			h.frozenUntil = w.now + 3*time.Second
 		}
+		slow.frozenUntil = w.now + 3*time.Second - 10*time.Millisecond
+		w.run(3*time.Second - 5*time.Millisecond)
+		r.start()
+		w.run(withdrawWithin)
 	})
 }
 

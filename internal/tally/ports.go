@@ -22,6 +22,9 @@ func (t *Tally[R]) takePorts(s *source, report *wire.Report) {
 	if report.Excuses != nil {
 		s.excused.Apply(report.Excuses)
 	}
+	if report.Holed != nil {
+		s.holed.Apply(report.Holed)
+	}
 	for _, p := range report.Ports {
 		t.wiring.Add(p.Host)
 		if s.unwired[p.Host] = p.Unwired; len(p.Unwired) == 0 {
@@ -55,7 +58,7 @@ func (t *Tally[R]) Arrived(h route.HostID, placed route.Seq) bool {
 		return false
 	}
 	for _, s := range t.sources {
-		if s.excused[placed] {
+		if s.excused[placed] || s.holed[placed] {
 			return false
 		}
 		if r, ok := s.hosts.get(h); ok && r.Settled >= placed {

@@ -34,6 +34,7 @@ type source struct {
 	verdicts *wire.Verdicts
 	hosts    reports
 	excused  wire.SeqSet                  // what its hosts may have left out of Settled
+	holed    wire.SeqSet                  // what they may not reach yet, for a hole at its address
 	unwired  map[route.HostID][]route.Seq // by the hosts' own word
 }
 

@@ -49,6 +49,7 @@ type Report struct {
 	Hosts   []HostReport
 	Ports   []HostPorts // those that changed
 	Excuses *Excuses    // the routes that some host may be leaving out of its Settled; nil if they are as before
+	Holed   *Excuses    // the starts and moves whose addresses some host may still take for holes; likewise
 }
 
 // HostReport is what a reflector last heard from a host; see Progress.
@@ -115,4 +116,5 @@ func (m *Report) fields(c *coder) {
 		p.fields(c)
 	})
 	optional(c, &m.Excuses, (*coder).excuses)
+	optional(c, &m.Holed, (*coder).excuses)
 }

@@ -13,9 +13,9 @@ import (
 // The protocols, as TLS negotiates them. A change that an older node could not
 // read gets a new number, so that a mismatch fails in the handshake.
 const (
-	HostProtocol    = "perch-host/4"    // a host dials a reflector
-	PeerProtocol    = "perch-peer/4"    // a reflector dials another
-	ControlProtocol = "perch-control/4" // a reflector dials a control server
+	HostProtocol    = "perch-host/5"    // a host dials a reflector
+	PeerProtocol    = "perch-peer/5"    // a reflector dials another
+	ControlProtocol = "perch-control/5" // a reflector dials a control server
 )
 
 // HeaderSize is the length of a frame's kind and length.

@@ -3,6 +3,8 @@ package wire
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"net/netip"
 	"reflect"
 	"slices"
@@ -44,7 +46,7 @@ func samples() []Message {
 		&Image{Seq: 6, Tenants: []route.Tenant{tenant}, Hosts: []route.Host{host}, Home: vms, Away: vms, History: changes},
 		&Changes{changes},
 		&Watch{1},
-		&Report{[]HostReport{{Host: 1, Gone: true, Cursor: 2, Settled: 3, Routes: 4}}, []HostPorts{{1, Ports{[]route.Seq{2}}}}, excuses},
+		&Report{[]HostReport{{Host: 1, Gone: true, Cursor: 2, Settled: 3, Routes: 4}}, []HostPorts{{1, Ports{[]route.Seq{2}}}}, excuses, excuses},
 		&Query{ID: 1, Host: 2, About: AboutTimeline, After: 3, Key: key, Due: 4, Soon: 5},
 		&Answer{ID: 1, Reached: true, Clock: 2, Ready: true, Feed: "reflector-1", Cursor: 3, Blocks: 4, Exceptions: 5, Markers: 6, Owed: 7,
 			Digest: 8, Malformed: 1, Foreign: 2, Up: route.HostSet{6}, VMs: placed, Tenants: []route.Tenant{tenant}, Hosts: []route.Host{host}, Routes: routes,
@@ -68,6 +70,18 @@ func TestEveryKindSurvivesTheWire(t *testing.T) {
 	}
 	if m := d.blank(kind(len(samples()) + 1)); m != nil {
 		t.Errorf("%T has no sample", m)
+	}
+}
+
+// Nodes that would misread each other must fail in the handshake.
+func TestTheVersionsNameTheseBytes(t *testing.T) {
+	sum := crc32.NewIEEE()
+	for _, m := range samples() {
+		sum.Write(Encode(m))
+	}
+	const want = "perch-host/5 perch-peer/5 perch-control/5 cbd3a054"
+	if got := fmt.Sprintf("%s %s %s %08x", HostProtocol, PeerProtocol, ControlProtocol, sum.Sum32()); got != want {
+		t.Errorf("got %q, want %q: if a message has changed, give each protocol that carries it a new number", got, want)
 	}
 }
 
