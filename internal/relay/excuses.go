@@ -74,13 +74,13 @@ func (r *Relay) logExcuses(changed []route.Seq) {
 }
 
 // excusesSince returns what brings a copy up to date, or nil if it is.
-func (r *Relay) excusesSince(version uint64) *wire.Excuses {
+func (r *Relay) excusesSince(version uint64) *wire.SeqChanges {
 	e := &r.excuses
 	switch {
 	case version == e.version():
 		return nil
 	case version < e.forgotten:
-		return &wire.Excuses{Version: e.version(), Whole: true, Add: r.rib.AllExcused()}
+		return &wire.SeqChanges{Version: e.version(), Whole: true, Add: r.rib.AllExcused()}
 	}
 	var changed []route.Seq
 	for _, c := range e.log[version-e.forgotten:] {
@@ -91,8 +91,8 @@ func (r *Relay) excusesSince(version uint64) *wire.Excuses {
 	return m
 }
 
-func sortOut(changed []route.Seq, inSet func(route.Seq) bool) *wire.Excuses {
-	var m wire.Excuses
+func sortOut(changed []route.Seq, inSet func(route.Seq) bool) *wire.SeqChanges {
+	var m wire.SeqChanges
 	slices.Sort(changed)
 	for _, seq := range slices.Compact(changed) {
 		if inSet(seq) {
@@ -172,7 +172,7 @@ func (r *Relay) beatExcuses() {
 }
 
 // report returns the changes to the list since the last one, or nil.
-func (e *excuses) report() *wire.Excuses {
+func (e *excuses) report() *wire.SeqChanges {
 	if len(e.unreported) == 0 {
 		return nil
 	}
@@ -181,9 +181,9 @@ func (e *excuses) report() *wire.Excuses {
 }
 
 // whole returns the list, or nil if it is empty.
-func (e *excuses) whole() *wire.Excuses {
+func (e *excuses) whole() *wire.SeqChanges {
 	if len(e.listed) == 0 {
 		return nil
 	}
-	return &wire.Excuses{Whole: true, Add: slices.Sorted(maps.Keys(e.listed))}
+	return &wire.SeqChanges{Whole: true, Add: slices.Sorted(maps.Keys(e.listed))}
 }

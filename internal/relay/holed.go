@@ -67,7 +67,7 @@ func (r *Relay) beatHoled() {
 }
 
 // report returns the list if it has changed since the last one, or nil.
-func (s *holed) report() *wire.Excuses {
+func (s *holed) report() *wire.SeqChanges {
 	if !s.unreported {
 		return nil
 	}
@@ -75,4 +75,4 @@ func (s *holed) report() *wire.Excuses {
 	return s.whole()
 }
 
-func (s *holed) whole() *wire.Excuses { return &wire.Excuses{Whole: true, Add: s.seqs} }
+func (s *holed) whole() *wire.SeqChanges { return &wire.SeqChanges{Whole: true, Add: s.seqs} }

@@ -26,7 +26,7 @@ type excuses struct {
 	seqs    wire.SeqSet
 }
 
-func (e *excuses) take(m *wire.Excuses) {
+func (e *excuses) take(m *wire.SeqChanges) {
 	if m != nil && m.Version > e.version {
 		e.version = m.Version
 		e.seqs.Apply(m)

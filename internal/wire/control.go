@@ -48,8 +48,8 @@ type Watch struct{ Seq route.Seq }
 type Report struct {
 	Hosts   []HostReport
 	Ports   []HostPorts // those that changed
-	Excuses *Excuses    // the routes that some host may be leaving out of its Settled; nil if they are as before
-	Holed   *Excuses    // the starts and moves whose addresses some host may still take for holes; likewise
+	Excuses *SeqChanges // the routes that some host may be leaving out of its Settled; nil if they are as before
+	Holed   *SeqChanges // the starts and moves whose addresses some host may still take for holes; likewise
 }
 
 // HostReport is what a reflector last heard from a host; see Progress.
@@ -115,6 +115,6 @@ func (m *Report) fields(c *coder) {
 		c.hostID(&p.Host)
 		p.fields(c)
 	})
-	optional(c, &m.Excuses, (*coder).excuses)
-	optional(c, &m.Holed, (*coder).excuses)
+	optional(c, &m.Excuses, (*coder).seqChanges)
+	optional(c, &m.Holed, (*coder).seqChanges)
 }

@@ -57,7 +57,7 @@ type Update struct {
 	Tenants  []route.Tenant
 	Hosts    []route.Host
 	Routes   Routes
-	Excuses  *Excuses // nil if they are as before
+	Excuses  *SeqChanges // nil if they are as before
 }
 
 // Progress is a host's keepalive.
@@ -118,7 +118,7 @@ func (m *Update) fields(c *coder) {
 	list(c, &m.Tenants, (*coder).tenant)
 	list(c, &m.Hosts, (*coder).host)
 	c.routes(&m.Routes)
-	optional(c, &m.Excuses, (*coder).excuses)
+	optional(c, &m.Excuses, (*coder).seqChanges)
 	c.require(m.From <= m.To)
 }
 

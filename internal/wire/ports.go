@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/kestrel-mobile/perch/internal/route"
+import (
+	"fmt"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+)
 
 // This file has what is said about VMs whose ports have not appeared. Such a VM
 // is named by the seq of its placement. A cluster of stand-ins sends none of it.
@@ -19,19 +23,21 @@ type HostPorts struct {
 	Ports
 }
 
-// Excuses changes the receiver's copy of a set that the sender keeps for the
-// session: the routes that are owed only for want of a port.
-type Excuses struct {
+// SeqChanges changes the receiver's copy of a set that the sender keeps for the
+// session, such as the routes that are excused: owed only for want of a port.
+type SeqChanges struct {
 	Version   uint64 // to a host: rises with each change, and comes back in Progress.Excuses
 	Whole     bool   // the set is just Add
 	Add, Drop []route.Seq
 }
 
+func (m *SeqChanges) String() string { return fmt.Sprint(*m) }
+
 // SeqSet is the receiver's copy. It is nil while it is empty.
 type SeqSet map[route.Seq]bool
 
 // Apply takes the next change.
-func (s *SeqSet) Apply(m *Excuses) {
+func (s *SeqSet) Apply(m *SeqChanges) {
 	if m.Whole || *s == nil {
 		*s = make(SeqSet, len(m.Add))
 	}
@@ -49,7 +55,7 @@ func (s *SeqSet) Apply(m *Excuses) {
 func (*Ports) kind() kind        { return kindPorts }
 func (m *Ports) fields(c *coder) { c.rising(&m.Unwired, MostUnwired) }
 
-func (c *coder) excuses(m *Excuses) {
+func (c *coder) seqChanges(m *SeqChanges) {
 	c.uint64(&m.Version)
 	c.bool(&m.Whole)
 	c.rising(&m.Add, anyNumber)

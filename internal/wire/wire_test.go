@@ -24,7 +24,7 @@ func samples() []Message {
 	placed := []route.Placement{{Key: key, Seq: 6, Host: 4000}}
 	vms := []route.VM{{Placement: placed[0], Port: 3}}
 	changes := []route.Change{{Seq: 4, Tenant: &tenant}, {Seq: 5, Host: &host}, {Seq: 6, Key: key, From: 1, To: 2, Port: 3, Effect: route.Remove}}
-	excuses := &Excuses{1, true, []route.Seq{2, route.MaxSeq}, []route.Seq{3}}
+	excuses := &SeqChanges{1, true, []route.Seq{2, route.MaxSeq}, []route.Seq{3}}
 	var routes Routes
 	routes.Add(route.Route{Key: key, Seq: route.MaxSeq, Host: route.MaxHost, State: route.Owed})
 	routes.Add(route.Route{Key: route.MaxKey, Seq: 1, State: route.Removed})
