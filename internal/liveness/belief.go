@@ -2,7 +2,6 @@ package liveness
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
@@ -21,11 +20,8 @@ type Belief struct {
 	scratch route.HostSet
 	accused route.HostSet // called down while it was patient, and up by nobody since
 	judged  bool
-	missed  []uint8 // by host: calls of Count since a reflector last said that it is up
+	missed  misses
 }
-
-// missedLimit is longer than listening, so it matters only if no reflector lasts that long.
-const missedLimit = uint8((listening + time.Second) / Keepalive)
 
 // Counts reports whether one reflector's verdicts, if any, carry weight among all.
 func Counts(v *wire.Verdicts, all []*wire.Verdicts) bool {
@@ -37,20 +33,20 @@ func Counts(v *wire.Verdicts, all []*wire.Verdicts) bool {
 // the belief changed. While patient, it lets hosts come up but none go down
 // on one verdict.
 func (b *Belief) Revise(verdicts []*wire.Verdicts, patient bool) (changed bool) {
-	up, complete := b.scratch[:0], false
+	up, counted, complete := b.scratch[:0], false, false
 	for _, v := range verdicts {
 		if Counts(v, verdicts) {
 			up.AddAll(v.Up)
-			complete = complete || v.Complete
+			counted, complete = true, complete || v.Complete
 		}
 	}
 	b.accuse(verdicts, up)
 	if complete && !patient {
 		b.judged, b.missed = true, nil
 	} else {
-		b.keepUnlessMissed(&up)
+		b.missed.keepOthers(&up, b.up)
 	}
-	if !patient && slices.ContainsFunc(verdicts, func(v *wire.Verdicts) bool { return Counts(v, verdicts) }) {
+	if counted && !patient {
 		for h := range b.accused.All() {
 			up.Remove(h)
 		}
@@ -86,34 +82,6 @@ func (b *Belief) Memory() *wire.Verdicts {
 		return nil
 	}
 	return &wire.Verdicts{Complete: true, Up: slices.Clone(b.up)}
-}
-
-// Count is to be called every Keepalive. It adds up the time for which a host
-// has been missed by reflectors that hear most others, so that one restart after
-// another cannot keep a dead host up for ever.
-func (b *Belief) Count(verdicts []*wire.Verdicts) {
-	if slices.ContainsFunc(verdicts, func(v *wire.Verdicts) bool { return v != nil && v.Complete }) ||
-		!slices.ContainsFunc(verdicts, func(v *wire.Verdicts) bool { return v != nil && v.Sound && 2*v.Up.Len() >= b.up.Len() }) {
-		return
-	}
-	b.missed = append(b.missed, make([]uint8, max(0, 8*len(b.up)-len(b.missed)))...)
-	for h := range b.up.All() {
-		b.missed[h] = min(b.missed[h]+1, missedLimit)
-	}
-}
-
-// keepUnlessMissed adds to those that are said to be up those that were so before.
-func (b *Belief) keepUnlessMissed(up *route.HostSet) {
-	for h := range up.All() {
-		if int(h) < len(b.missed) {
-			b.missed[h] = 0
-		}
-	}
-	for h := range b.up.All() {
-		if int(h) >= len(b.missed) || b.missed[h] < missedLimit {
-			up.Add(h)
-		}
-	}
 }
 
 // Retain takes down every host but those, and reports whether there was any.

@@ -29,8 +29,8 @@ type Crowd struct {
 // That is nil if the reflector has not missed it, and knows of nobody who has.
 func (j *Judge) Return(h route.HostID, now time.Duration) *Crowd {
 	lostAt := -Hold // before it began to listen
-	if int(h) < len(j.upUntil) && j.upUntil[h] != 0 {
-		lostAt = j.upUntil[h] - Hold
+	if until := j.heardUntil(h); until != 0 {
+		lostAt = until - Hold
 	} else if !j.recalled || j.awaited.Has(h) {
 		return nil
 	}

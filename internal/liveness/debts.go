@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/route"
@@ -28,6 +29,19 @@ type debt struct {
 // or from an address of its block.
 func (d *Debts) Expect(h route.HostID, seq route.Seq, now time.Duration) {
 	d.recent = append(d.recent, debt{h, seq, now + letGo})
+}
+
+// callIn makes every debt due at once.
+func (d *Debts) callIn(now time.Duration) {
+	for i := range d.recent {
+		d.recent[i].due = now
+	}
+}
+
+func (d *Debts) forgive(h route.HostID) {
+	d.recent = slices.DeleteFunc(d.recent, func(owed debt) bool { return owed.host == h })
+	delete(d.answered, h)
+	delete(d.overdue, h)
 }
 
 // Answer notes that a host has carried out its assignments up to a seq.

@@ -51,7 +51,7 @@ var Bugs = []Bug{
 	{
 		// While writes go on, a dead host is soon given up for not letting go of a VM.
 		Name: "never-declare-down", Simulated: true, Scenario: "crash-without-majority", Promise: judge.Withdrawn,
-		Edits: []Edit{{"internal/liveness/judge.go", "now + Hold", "now + time.Hour"}},
+		Edits: []Edit{{"internal/liveness/hearing.go", "now + Hold", "now + time.Hour"}},
 	},
 	{
 		Name: "forward-before-catching-up", Simulated: true, Scenario: "restart-behind", Promise: judge.NoRevert,
@@ -67,7 +67,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "condemn-on-restart", Simulated: true, Scenario: "reflector-handover", Promise: judge.Steady,
-		Edits: []Edit{{"internal/liveness/judge.go", "now-j.since >= listening", "true"}},
+		Edits: []Edit{{"internal/liveness/vigil.go", "v.Complete = w.hasListened(now)", "v.Complete = true"}},
 	},
 	{
 		Name: "trust-any-summary", Simulated: true,

@@ -5,79 +5,46 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/liveness"
-	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
 // believe runs only when a reflector whose word counts has just been heard.
 // Otherwise a host that is being cut off could be left believing whichever dead
 // session happened to last longest.
-//
-// A stop behind the table's horizon may have no hole, and then its VM is out of
-// reach only while its host is down. So a host comes up only if a reflector vouches
-// for it. And a table that is blind to such stops keeps, once, only those hosts.
-// Until then it does without any that were down, and came up on an uninformed word.
 func (s *Speaker) believe(heard int, now time.Duration) {
-	if v := s.verdicts[heard]; v != nil && v.Complete {
+	said := s.verdicts[heard]
+	if said != nil && said.Complete {
 		s.judgedAt = now
 	}
-	if !liveness.Counts(s.verdicts[heard], s.verdicts) {
+	if !liveness.Counts(said, s.verdicts) {
 		return
 	}
-	patient, horizon := now < s.patientUntil, s.table.Horizon()
-	verdicts := slices.Clone(s.verdicts)
-
-	said := verdicts[heard]
-	dropped := said.Informed && s.table.Blind() && s.informedUp != nil && s.belief.Retain(s.informedUp)
-
-	var kept route.HostSet
-	if s.table.Blind() && !patient && now >= s.sessions[heard].unblindAt && s.canUnblind(heard, horizon) {
-		last := *verdicts[heard]
-		last.Complete, verdicts[heard] = true, &last
-		s.table.Unblind()
-	} else {
-		kept = s.belief.Up()
-	}
-	for i, v := range verdicts {
-		if v != nil {
-			verdicts[i] = s.sessions[i].vouched(v, horizon, kept)
-		}
-	}
-	if s.belief.Revise(verdicts, patient) || dropped {
+	dropped := s.dropUninformed(said)
+	if s.belief.Revise(s.vouchedVerdicts(heard, now), now < s.patientUntil) || dropped {
 		s.table.SetUp(s.belief.Up())
 	}
-	if said.Informed && said.Complete {
-		s.informedUp = append(s.informedUp[:0], s.belief.Up()...)
-	} else if said.Informed && s.informedUp != nil {
-		s.informedUp.AddAll(said.Up)
+	s.noteInformed(said)
+}
+
+// beginPatience is for a session that may be the first after a cut. The cut may
+// have hit other hosts too, and they need time to dial the same reflector.
+func (s *Speaker) beginPatience(fresh *session, now time.Duration) {
+	until := now + liveness.Patience - s.heldOff(now)
+	switch {
+	case !s.ready:
+	case !slices.ContainsFunc(s.verdicts, func(v *wire.Verdicts) bool { return v != nil && v.Sound }):
+		s.patientUntil = until
+	case !slices.ContainsFunc(s.verdicts, func(v *wire.Verdicts) bool { return v != nil && v.Informed }):
+		fresh.unblindAt = until
 	}
 }
 
-// canUnblind reports whether the hosts have had time to show a reflector that they
-// are past the horizon. Only that reflector can tell: by this host's clock it may
-// have been frozen, or have had its image for no time at all.
-func (s *Speaker) canUnblind(reflector int, horizon route.Seq) bool {
-	from, v := s.sessions[reflector], s.verdicts[reflector]
-	knows := v.Complete && from.holes.Unsure.Len() == 0
-	return v.Informed && from.latest.Checked >= horizon && (knows || from.latest.Polled)
-}
-
-// vouched returns a reflector's verdicts without the hosts that may, for all it
-// knows, still run a VM that stopped behind the horizon. Those in kept stay.
-func (s *session) vouched(v *wire.Verdicts, horizon route.Seq, kept route.HostSet) *wire.Verdicts {
-	doubted := v.Up
-	if s.latest.Checked >= horizon {
-		doubted = s.holes.Doubts(horizon)
+// waitForCrowd has a host that is back from a cut stay patient for just as long as
+// a reflector asks. That saw the first of the crowd return, so it knows when the cut healed.
+func (s *Speaker) waitForCrowd(asked, asks bool, now time.Duration) {
+	if asks && now < s.patientUntil {
+		s.patientUntil = now + liveness.Patience
+	} else if asked && !asks {
+		s.patientUntil = 0
 	}
-	if kept.HasAll(doubted) {
-		return v
-	}
-	less := *v
-	less.Up = slices.Clone(v.Up)
-	for h := range doubted.All() {
-		if !kept.Has(h) {
-			less.Up.Remove(h)
-		}
-	}
-	return &less
 }

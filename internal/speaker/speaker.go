@@ -6,7 +6,6 @@ package speaker
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/fib"
@@ -28,11 +27,12 @@ type Speaker struct {
 	feed     feed
 	tickedAt route.Seq // the cursor at the last Tick
 
+	// Who is alive: see belief.go.
 	belief       liveness.Belief
-	verdicts     []*wire.Verdicts // likewise; they expire with its session
-	patientUntil time.Duration
-	informedUp   route.HostSet // up by the word of informed reflectors; nil until one has said who is down
-	judgedAt     time.Duration // when it last heard a reflector that says who is down
+	verdicts     []*wire.Verdicts // in the order of the sessions, and they expire with them
+	patientUntil time.Duration    // it condemns nobody before this
+	judgedAt     time.Duration    // when it last heard a reflector that says who is down
+	informedUp   route.HostSet    // up by the word of informed reflectors; nil until one has said who is down
 
 	// A host keeps no routes on disk, so after a start it must not forward until
 	// it is past all that it can have known before. That seq is the floor.
@@ -85,13 +85,7 @@ func (s *Speaker) Connect(id uint32, link wire.Link, now time.Duration) {
 		return
 	}
 	fresh := &session{link: link, heard: now}
-	switch {
-	case !s.ready:
-	case !slices.ContainsFunc(s.verdicts, func(v *wire.Verdicts) bool { return v != nil && v.Sound }):
-		s.patientUntil = now + liveness.Patience - s.heldOff(now)
-	case !slices.ContainsFunc(s.verdicts, func(v *wire.Verdicts) bool { return v != nil && v.Informed }):
-		fresh.unblindAt = now + liveness.Patience - s.heldOff(now)
-	}
+	s.beginPatience(fresh, now)
 	s.sessions[reflector] = fresh
 	send(link, &wire.Open{Cursor: s.table.Assigned(), Fleet: uint32(s.table.FleetSize()), Checked: s.table.Checked()})
 	if s.kernel != nil {
@@ -214,26 +208,6 @@ func (s *Speaker) answer(m *wire.Assign) *wire.Announce {
 		}
 	}
 	return answer
-}
-
-func (s *Speaker) takeHoles(reflector int, m *wire.Keepalive) {
-	from := s.sessions[reflector]
-	if m.Holes != nil {
-		from.holes = *m.Holes
-	}
-	if v := s.verdicts[reflector]; v != nil {
-		s.table.TakeHoles(from.holes, m.Checked, v.Up, m.Spilled...)
-	}
-}
-
-// waitForCrowd has a host that is back from a cut stay patient for just as long as
-// a reflector asks. That saw the first of the crowd return, so it knows when the cut healed.
-func (s *Speaker) waitForCrowd(asked, asks bool, now time.Duration) {
-	if asks && now < s.patientUntil {
-		s.patientUntil = now + liveness.Patience
-	} else if asked && !asks {
-		s.patientUntil = 0
-	}
 }
 
 func (s *Speaker) reportToAll() {
