@@ -42,6 +42,23 @@ that had been cut off. The price: a cluster whose data directories are *all* cop
 | the same | all that noted it are old | is lost if its other holders are down: the two runs above |
 | went back without a trace, a majority | any | is lost unless a server or reflector that has it answers |
 
+## An emptied reflector
+
+Three outside checks at 4,000 hosts had [some 2,600 writes refused](../docs/results.md#from-outside) in the same way. All control servers were killed, one reflector was emptied, and two servers came back with
+their own disks. By the words of `available`, those two should take writes. They wait for the third, and we have left it so. Again take two runs, with C and the other reflectors cut off:
+
+1. A and B confirm a write with R's note. A dies, B goes back to a snapshot of its file system, and R is emptied.
+2. A and B lose power before that write, and R is emptied.
+
+Once the cuts heal, no running node can tell them apart. To take writes in the second is to lose one in the first.
+
+| Option, none of them built | Why not |
+|---|---|
+| Servers whose stamps are good need only an answer from each reflector | One line in `guard/survey.go`, and it meets `available`. But it loses the write of the first run, and a reflector could no longer be emptied without risk |
+| The same, as a setting | The checks would then pass with one setting, and the data be safe with the other |
+| A reflector that saw every server's connection close knows that they died | Helps after `kill`, as in a test, and not after a loss of power |
+| **Wait, and say for whom** | Chosen. A wait ends with the third server or an override, and a lost write never does |
+
 ## What the model found
 
 It has a second mode, in which any number of servers lose disks and notice, and witnesses go back (`go test ./internal/guard -deep -v -run 'NoState/copies=true'`).

@@ -1,7 +1,7 @@
 # Five failures in 600,000 runs
 
 They showed at `f2e8e94`. Each replays there with `go test ./internal/sim -run 'NAME$' -seed N -v`. We suspected [the last](down-before.md) [two changes](spilled-holes.md),
-but the traces lead to older rules, so nothing was taken back. Four are mended, with cases in `internal/sim/rare_test.go` and `internal/fib/holes_test.go`. **The last still fails.**
+but the traces lead to older rules, so nothing was taken back. All are mended, with cases in `internal/sim/rare_test.go` and `internal/fib/holes_test.go`.
 
 ## A late image (`KeepComing`, 97096)
 
@@ -11,7 +11,8 @@ It had a stop at home that was 5 s old, and the reflector gave that host the usu
 Now an image's stops wait only until the reflector has run for 2 s. After that the greetings carry their holes. An image that comes in the first second is treated as before.
 
 **The price.** A late image opens a hole for every stop in its history until the hosts answer. A ready host takes only those that it missed, but one that has just started is told them all.
-So with 32 or more of those in session the old wait stays, and with it this failure.
+So at first the old wait stayed if 32 or more of those were in session, and with it the failure. That asked the wrong question: only a host that is ready needs holes. Now they
+open in any case, and a host that is not ready is told them when it is, or after the old second.
 
 ## An honest laggard (`PromisesHoldWhileFaultsLast`, 79992)
 
@@ -29,14 +30,29 @@ To ignore the lists of reflectors that are not sound would have mended this seed
 The hosts had only a reflector with no control majority, and missed more than the simulator's short history. Then they learnt of an informed one, whose poll was long over. A host dropped
 all who had yet to answer there. It had not been patient, since it had had a sound reflector all along. Now it waits 1.5 s from the start of such a session before it does that.
 
-## Not mended: a dial that outlasts the poll (`WithTurnover`, 75148)
+## A dial that outlasts the poll (`WithTurnover`, 75148)
 
 The only reflector froze, and restarted. One host's dial waited 2 s on the frozen one, and it was back 2.7 s after the start. The poll ends at 2.5 s. The others had missed more than the history,
 so they dropped it until it was heard. That is [the limit for blind hosts](../docs/promises.md#known-limits), and a real history has 131,072 changes.
 
 A poll of 2.8 s should cover it, but leaves 0.2 s to tell thousands of hosts before delivery must end. A shorter wait in a dial costs handshakes when a fleet returns. Neither was tried.
-The simulator is also harsher than a killed process, whose kernel would end the dial at once; a loss of power would not.
+The 2.7 s were 2 s of waiting and then a pause of up to 0.7 s, which is there to space attempts that fail at once. After a handshake that timed out it is now half as long, so the next dial
+comes within 2.35 s. By calculation that makes 9% more handshakes when all of them time out. The simulator's dial has the same change.
+
+## A start into a hole
+
+This one was found by reading. A host is silent for 1 s while one of its VMs stops, and a new VM gets that address there. No route comes with a start at home, so every host had settled it,
+and `wait=converged` said so. But they dropped its packets until a keepalive closed the hole, up to 0.6 s later. The case failed at its second seed.
+
+| Option | Against |
+|---|---|
+| Send the list of holes with the update that passes the start | The others can pass it before the hole closes |
+| Hold back what the hole's host has settled | Holds up every other change too |
+| Name the hosts that have holes, and wait for those | A reflector that is cut off from a host would hold up every start on it |
+| **Name the starts, in the Report** | One more set. The wait lasts up to 1 s longer than the hole |
+
+Only the last was built. Its first version looked through the holes for each Report, which under `wait=converged` is every 2 ms, and after a late image there can be tens of thousands. It now looks once a beat.
 
 ## Tests
 
-Afterwards, at `3f33bcd`, 75148 was the only failure in 100,000 seeds of each test. [Every scenario passed, and one run from outside at 4,000 hosts](../docs/results.md#faults).
+The sweeps after each fix are in [the results](../docs/results.md#faults).
