@@ -48,3 +48,23 @@ Left doubled, on purpose:
 - The coders of `wire` and `intent`, since bytes on disks must outlive a protocol.
 - The models of faults in `bench` and `check/judge`, which would otherwise share their mistakes.
 - `control`'s `signal` and `doubts` resemble `store`'s `monitor` and `shared`. They differ in who holds the lock and in the rest between runs, and are too short for a package.
+
+## The rest of the code, and the recipes
+
+A second reading took in `sim`, `session`, `wire`'s coder, `guard`, `disk`, `pki`, `link`, `reflector`, `host`, `node`, the lab's hypervisor and `bench/`.
+It found no bug in them, and no dead function. The traces of seeds 1 to 40, with and without turnover, had the same hash after these changes as before.
+
+- **Files with several ideas were split.** The simulator had its three kinds of node in one, and its truth among its checks. `session.Conn` now has a file to send and one to receive.
+- **More words had two meanings.** `session.Gate`, the third gate, is `Adviser`. `link.Greeting` is `Ping`, and a detour goes `via` a server, not a relay.
+  In the simulator `follow` meant a log, a roster and a packet, and now only the last.
+- **37 statements hid in the head of an `if` or a `switch`,** as in `if r.kill(); w.IntN(2) == 0`, where a reader takes them for part of the question. They have their own lines. Other packages still have such heads.
+- **Two things were written twice:** saving a roster without waiting, and decoding one. Both are in `node`.
+
+**The reflector's tests once failed with "address already in use".** Each of 13 rigs drew its loopback /24 at random from 12,800, so two could draw the same. Labs
+use those ranges too. With the draw forced to be equal, two tests failed with that message; which of the two clashes it had been is not known. A rig now locks a /24 of 127.255, where no lab goes.
+A network namespace would also have done, but these tests would then need a right that they do without.
+
+**The recipes in [CONTRIBUTING.md](../CONTRIBUTING.md) were followed to the letter.** The commands ran, and so did a new scenario. A new message did not compile, for want of a `kind` method, and nothing said where
+a control server takes one. A new fault in the simulator was never drawn, and the tests passed. The recipes now say all three.
+
+Left as it is: the simulator dials with the daemons' pauses but not their back-off, so no seed tries `Speaker.HoldOff`.
