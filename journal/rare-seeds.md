@@ -53,6 +53,9 @@ and `wait=converged` said so. But they dropped its packets until a keepalive clo
 
 Only the last was built. Its first version looked through the holes for each Report, which under `wait=converged` is every 2 ms, and after a late image there can be tens of thousands. It now looks once a beat.
 
+In a lab of 20 hosts we froze a host for 1.6 s around `perch vm stop`, and then ran `perch vm start --address A --wait` and `perch ping --from hosts`. At `f2e8e94` the wait took 7 to 9 ms, and
+the ping failed 8 times of 8. Now the wait takes 1.0 to 1.1 s, and it failed in none. We had taken this for a rare race.
+
 ## Tests
 
 The sweeps after each fix are in [the results](../docs/results.md#faults).
