@@ -247,6 +247,10 @@ func (r *Relay) update(h *hostSession, evenCursor bool) {
 	if bytes += r.sendRest(h, watched || large); large {
 		r.freight.ship(h, sentAt{f.end.Cursor, r.now}, bytes)
 	}
+	if h.hushed { // this may make it ready
+		h.hushed = false
+		h.keepalive(r)
+	}
 }
 
 // sendRest takes a host to the end of the feed, and returns the bytes that took.

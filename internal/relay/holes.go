@@ -37,7 +37,7 @@ type holes struct {
 	version uint64    // of list
 	checked route.Seq // list lacks no hole up to here
 	// A host that has just started would be told every hole that an image opens at
-	// once. It forwards nothing yet, so it is told none until this time, or it is ready.
+	// once. It forwards nothing yet, so it is told none until this time, or it is fed.
 	hushedUntil time.Duration
 }
 

@@ -44,6 +44,7 @@ type hostSession struct {
 	holes       uint64          // likewise, the version of the holes
 	checked     route.Seq       // the host has, or has been sent, every hole up to here
 	lastChecked route.Seq       // of its last keepalive
+	hushed      bool            // that left out the holes, which must then come with its feed
 	inLine      bool            // for room to send it a large update
 
 	unsent     []wire.Assignment
@@ -248,9 +249,6 @@ func (r *Relay) accept(p route.Placement) rib.Outcome {
 }
 
 func (h *hostSession) progressed(r *Relay, p wire.Progress) {
-	if p.Ready && !h.ready && r.now < r.holes.hushedUntil {
-		h.keepaliveAt = r.now
-	}
 	h.ready = p.Ready
 	if old := h.progress; p != old {
 		if h.progress = p; p.Excuses >= r.excuses.forgotten {

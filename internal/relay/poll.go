@@ -42,11 +42,11 @@ func (r *Relay) beatPoll() {
 	}
 }
 
-// answersWaitForFeed reports whether some host has answered, and is not called up
+// answersWaitForFeed reports whether some host has answered, and is not vouched for
 // only because it has yet to be fed a marker. That delay is the relay's own.
 func (r *Relay) answersWaitForFeed() bool {
 	for h := range r.eachHost {
-		if h.announced && !r.verdicts.Up.Has(h.id) {
+		if h.announced && (!r.verdicts.Up.Has(h.id) || r.holes.list.Unsure.Has(h.id)) {
 			return true
 		}
 	}

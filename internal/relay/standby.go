@@ -80,7 +80,8 @@ func (h *hostSession) keepalive(r *Relay) {
 		Wait:    r.now < awaited,
 		Polled:  r.poll.over,
 	}
-	if !h.adrift(r) && (h.ready || r.now >= r.holes.hushedUntil) {
+	fed := h.subscribed && !h.resuming
+	if h.hushed = !h.ready && !fed && r.now < r.holes.hushedUntil; !h.hushed && !h.adrift(r) {
 		m.Holes, m.Spilled, h.lastChecked = h.newHoles(r), h.newSpilled(r), r.holes.checked
 	}
 	m.Checked = h.lastChecked

@@ -6,6 +6,7 @@ import (
 	"net"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/pki"
@@ -46,4 +47,24 @@ func TestAReflectorThatThawsHearsItsHostsInTime(t *testing.T) {
 			t.Fatalf("the next dial may be %v away", wait)
 		}
 	}
+}
+
+// The member may have been frozen, and have restarted just as the handshake began.
+// Blind hosts give this one 2.5 s from then. The simulator's dial counts on that.
+func TestAHandshakeThatTimedOutIsSoonTriedAgain(t *testing.T) {
+	frozen := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer frozen.Close()
+	began := time.Now()
+	_, err := dialer(authority, pki.Host).Dial(t.Context(), roster.Member{Name: "reflector-1", Addr: frozen.Addr().String()}, pki.Reflector, wire.HostProtocol)
+	stood := time.Since(began)
+
+	synctest.Test(t, func(t *testing.T) {
+		var b backoff
+		for range 100 {
+			began := time.Now()
+			if b.wait(t.Context(), err, stood); handshakeTimeout+time.Since(began) > 2350*time.Millisecond {
+				t.Fatalf("after %v the pause was %v", err, time.Since(began))
+			}
+		}
+	})
 }

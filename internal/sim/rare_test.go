@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/probe"
 )
 
 // The reflector's dials wait in vain for frozen servers that then restart, so its image comes late.
@@ -26,22 +27,52 @@ func TestALateImageOpensItsHolesInTimeThoughManyHostsAreStarting(t *testing.T) {
 	})
 }
 
+func (w *world) startWithLateImage(r *reflector) {
+	for _, c := range w.controls {
+		c.frozenUntil = w.now + withdrawWithin
+		w.after(100*time.Millisecond, c.start)
+	}
+	r.start()
+}
+
 func lateImage(w *world) {
 	w.wholeHistory = true
 	r := w.reflectors[0]
 	r.kill()
 	w.cut(w.hosts[0].node, r.node)
 	w.commit(api.Op{Verb: api.Stop, Tenant: "quiet", VM: "at-home"})
-	for _, c := range w.controls {
-		c.frozenUntil = w.now + withdrawWithin
-		w.after(100*time.Millisecond, c.start)
-	}
-	r.start()
+	w.startWithLateImage(r)
 	w.run(100*time.Millisecond + convergeWithin)
 	a := w.truth.addresses[len(w.truth.addresses)-1]
 	if path, _ := w.follow(w.hosts[1], a); len(path) > 1 {
 		w.failf("a packet for %v goes %v", a, path)
 	}
+}
+
+// The sender has run for long, but had no reflector. It hears that host-1 is up before
+// the image comes, and gets ready late, as the feed waits for a route of host-1's.
+func TestAHostHasTheHolesOfALateImageAsSoonAsItIsReady(t *testing.T) {
+	playCase(t, 1, func(w *world) {
+		w.wholeHistory = true
+		r, sender, stopped := w.reflectors[0], w.hosts[1], w.truth.addresses[len(w.truth.addresses)-1]
+		r.kill()
+		sender.start()
+		w.commit(api.Op{Verb: api.Stop, Tenant: "quiet", VM: "at-home"})
+		w.commit(api.Op{Verb: api.Start, Tenant: "quiet", VM: "unannounced", Host: "host-3"})
+		w.commit(api.Op{Verb: api.Move, Tenant: "quiet", VM: "unannounced", Host: "host-1"})
+		w.run(withdrawWithin)
+		w.startWithLateImage(r)
+		w.after(1900*time.Millisecond, func() { w.cut(w.hosts[0].node, r.node) })
+		w.run(2100 * time.Millisecond)
+		w.load(900 * time.Millisecond)
+		w.run(100 * time.Millisecond)
+		for range 200 {
+			if path, d := w.follow(sender, stopped); sender.speaker.Ready() && d.Result == probe.Delivered {
+				w.failf("a packet for %v goes %v, and is delivered", stopped, path)
+			}
+			w.run(10 * time.Millisecond)
+		}
+	})
 }
 
 // The host is silent for long enough to get a hole, and is given the same address again.
