@@ -283,3 +283,13 @@ The failure now says how many packets the socket dropped: if that is 0, look in 
 | The flaw in snapshots is planted in `merge` | **Yes.** The same host loses the same route from every snapshot, and `flaws.txtar` is unchanged and passes. With this edit made harmless, it fails at "the table of host-2 differs" |
 
 The pinger's change (`e8ff477`) has had a second reading, and is as strict: it changes only a buffer and a message, and no count of drops excuses a loss.
+
+## A second reading of `00e3ba7`
+
+| Change to the simulator | As strict? |
+|---|---|
+| Its dial pauses half as long after a handshake that timed out | **Yes: it follows the system.** Seed 75148 of `TestSeedsWithTurnover` passes with it and fails without, and no draw is added. But the simulator does not run `session`, so the real change had no test. `TestAHandshakeThatTimedOutIsSoonTriedAgain` now times the pause after a real handshake, and fails without it |
+| The tally gets Reports also where hosts have no kernels | **Yes.** It draws nothing, and nothing that a server sends depends on Reports |
+
+The dial is still kinder than a real host's in one way, as it was before: a real one may wait 750 ms more while it tries another reflector, and backs off while it is fed.
+A simulated control server never ends a silent session, and so keeps a cut-off reflector's last verdicts. A case that looks at its tally must allow for that.

@@ -12,7 +12,7 @@ Now an image's stops wait only until the reflector has run for 2 s. After that t
 
 **The price.** A late image opens a hole for every stop in its history until the hosts answer. A ready host takes only those that it missed, but one that has just started is told them all.
 So at first the old wait stayed if 32 or more of those were in session, and with it the failure. That asked the wrong question: only a host that is ready needs holes. Now they
-open in any case, and a host that is not ready is told them when it is, or after the old second.
+open in any case, and a host that is not ready is told them [with its feed](which-rules-are-needed.md#two-bugs-that-the-cases-found), or after the old second.
 
 ## An honest laggard (`PromisesHoldWhileFaultsLast`, 79992)
 

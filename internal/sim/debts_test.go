@@ -8,8 +8,8 @@ import (
 )
 
 // In these cases host-1 keeps talking, but does not let go of a VM. A hole keeps
-// packets from that VM. Only the host's going down ends a wait for the stop, which
-// it would never confirm, and keeps traffic from a table that is out of date.
+// packets from that VM. But only the host's going down ends a wait for the stop, and
+// lets the others do without the routes that it will not announce.
 
 // stopAndWait stops host-1's VM, with wait=converged.
 func (w *world) stopAndWait(tenant string) {
