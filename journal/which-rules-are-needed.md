@@ -8,7 +8,7 @@ Each rule was switched off alone, by one edit through `go test -overlay`. With e
 its six random tests, at `fd6af17`. Ten of those had passed every case, and 150 seeds. With nothing off, no seed failed.
 
 A rule that is needed can fail once in those 96,000 runs, so none in 96,000 says little. For each of the ten we therefore tried to write the schedule that needs it.
-Each case below passes with 400 seeds, and fails with its rule off.
+Each case below passes with 400 seeds (10 for the one with kernels), and fails with its rule off.
 
 | Rule | Seeds that failed | Without it | Case in `internal/sim` |
 |---|--:|---|---|
