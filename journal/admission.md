@@ -105,3 +105,51 @@ took 3.1 s (2.6 s before), and the other tenants got 104 refusals where they had
 **Still failing.** All three runs on 2 cores that a 4,000-host lab was using too (load average 100 to 470) failed, with 765, 2,613 and 5,554 violations. In the first, requests
 to one server stalled for 5 s, and we did not find where. In the second the log saved under 1,000 writes a second. Seats do not apply then, since a server
 cannot tell that from the peak load on a slow disk, which it must not refuse. The third was not examined.
+
+## Two cores again
+
+**Nothing was changed,** since nothing that we tried made the scenario pass. `taskset -c 16,17 perch check --scenario overload` ran at `71f4478`, beside
+`sh -c 'while :; do :; done'` on the same cores. The first run of each "as it is" row ran at the same time as the other three, each on 2 cores of its own.
+
+| Admission | Busy loops | Violations of `available` | Slowest answer from the call, s |
+|---|--:|---|---|
+| As it is | 0 | 0, 0, 16 | 5.2, 7.1, 9.0 |
+| | 1 | 0, 39, 2 | 5.9, 10.5, 10.0 |
+| | 2 | 0, 0, 22,646, 803 | 11.0, 10.4, 21.1, 9.5 |
+| | 4 | 1,385, 30,564, 25,697 | 10.2, 26.4, 20.3 |
+| 32 seats, not 256 | 4 | 539, 1,031 | 10.7, 10.1 |
+| Seats apply for 3 s after a refusal, whatever the rate | 4 | 37, 992 | 14.0, 11.1 |
+| Both | 2 | 43, 459 | 9.8, 9.8 |
+| | 4 | 2,298, 1 | 13.6, 11.4 |
+| Every write of the flood refused at the door, by its tenant's name | 2 | 22, 1 | 9.3, 10.0 |
+| | 4 | 0, 2 | 10.2, 9.5 |
+
+The last is a cheat, built to see how well any rule could do, shedding by measured delay included. It failed three runs of four. On 8 cores, as it is, one run passed with 1.6 s.
+
+**Causes,** from the records, and from two runs that logged each server's queues twice a second and took profiles.
+
+1. *Most of the queue is in the client.* Beside four loops the checker got a quarter of a core. While answers took over 5 s, a server often had fewer than 100 writes
+   under way, and the log saved 400 to 2,000 a second. That looks like the peak load on a slow machine, which must not be refused. With no 429 the flood grows
+   to 32,768 writers, and those are the runs with over 20,000 violations. The 408s are bodies that came over 2 s after their headers.
+2. *The leader is lost.* The client sends in waves. One left the leader with 5,646 goroutines, and up to 1,494 waiting to run. A 10 ms sleep took up to 284 ms, and a leader
+   may go unheard for 200. The run whose 504s we traced had elections just then.
+
+We had guessed that applying the log waited behind the handlers' locks. It does not: 0.1 to 0.25 s in 10 s, by the block profile.
+
+**Why not fewer seats.** They refuse sooner, so the flood stays at 8,192 writers. But no run passed, and beside two loops they did no better than the old code. They would
+also bring 429s nearer for the backlog after an election. The 3 s rule cannot act before the first refusal, so by our reading its two good runs were luck.
+
+**With a client that keeps up, it is worse.** We moved the checker to one core, and all 206 nodes to the other. The servers then logged the loss of a leader 55 times, and
+the flood got 503 and 504. With two loops on that core as well, hardly a write was saved until 90 s after the flood, at about the time that the loops ended.
+One run each. A longer `silence` while a server finds itself starved might help; it was not tried.
+
+### A false alarm about `saved`
+
+That last run also broke `saved` 5,561 times. We replayed the three servers' logs with a throwaway program. They gave the same changes, and those agreed with all 14,877
+successful answers, with all 287,459 reports that forwarded or delivered by a seq, and with the order in which writes were sent and shown. The stories that we read
+come from two guesses in `history.add`, in `internal/check/judge`, which matter only once the load has given a write up:
+
+- A seq that only an `If-Match` shows is put down to the *last* unanswered write. Here an earlier one had made it. Allowing for that took away 29 violations.
+- A start that got 504 is left out of its address's history once a later write without `If-Match` is acknowledged. Hosts that acted on the start then seem to have made it up.
+
+The judge is unchanged: a correction makes it more lenient, and needs a second reader.
