@@ -129,7 +129,7 @@ func (f *follower) run() {
 
 // prepare reads the kernel while the table catches up. One that knows no other host
 // has no filter, as after a boot or "nft flush ruleset", and is set up at once: until
-// then nothing keeps a VM from the host, nor from the tunnel and so from other tenants.
+// then nothing keeps a VM from the host.
 func (f *follower) prepare() error {
 	if f.known {
 		return nil

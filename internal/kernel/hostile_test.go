@@ -16,6 +16,9 @@ import (
 // trackConnections is what a host's own firewall does.
 const trackConnections = "nft 'add table fw; add chain fw c { type filter hook input priority 0; }; add rule fw c ct state new counter'"
 
+// unfiltered takes away the filter, and the fence that would then let nothing out of the tunnel.
+const unfiltered = "nft flush ruleset; ip rule del priority 101 iif perch0"
+
 var broadcastMAC = net.HardwareAddr{255, 255, 255, 255, 255, 255}
 
 // ambush is a hostile VM on host a, a victim on host b, and an ear wherever a packet must not arrive.
@@ -129,7 +132,7 @@ func TestPortsAreClosedBeforeTheAgentHasATable(t *testing.T) {
 func TestOneDefenceIsEnough(t *testing.T) {
 	t.Parallel()
 	for name, damage := range map[string]string{
-		"no filter":             "nft flush ruleset",
+		"no filter":             unfiltered,
 		"a foreign rule before": "ip rule add priority 5 to 192.0.2.0/24 lookup main",
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -85,7 +85,7 @@ var (
 	intoTunnel = is(outputName, name(Tunnel))
 
 	isUDP       = is(meta(expr.MetaKeyL4PROTO), []byte{unix.IPPROTO_UDP})
-	unmarked    = is(mark, make([]byte, 4))
+	unmarked    = hasMark(0)
 	hasOptions  = masked(headerLength, []byte{0x0f}, expr.CmpOpNeq, []byte{5})
 	isFragment  = masked(fragment, []byte{0x3f, 0xff}, expr.CmpOpNeq, []byte{0, 0})
 	notFragment = masked(fragment, []byte{0x3f, 0xff}, expr.CmpOpEq, []byte{0, 0})
@@ -95,7 +95,7 @@ var (
 	drop      = phrase{&expr.Counter{}, &expr.Verdict{Kind: expr.VerdictDrop}}
 	notrack   = phrase{&expr.Notrack{}}
 	setMark   = &expr.Meta{Key: expr.MetaKeyMARK, SourceRegister: true, Register: 1}
-	clearMark = phrase{&expr.Immediate{Register: 1, Data: make([]byte, 4)}, setMark}
+	clearMark = markAs(0)
 )
 
 func destinationType(register uint32) expr.Any {
@@ -136,6 +136,12 @@ func lookUp(set *nftables.Set, a, b field, invert bool) phrase {
 		next = unix.NFT_REG_2 // is NFT_REG32_04, but the kernel lists it by this name
 	}
 	return phrase{a(1), b(next), &expr.Lookup{SourceRegister: 1, SetName: set.Name, Invert: invert}}
+}
+
+func hasMark(n uint32) phrase { return is(mark, native.AppendUint32(nil, n)) }
+
+func markAs(n uint32) phrase {
+	return phrase{&expr.Immediate{Register: 1, Data: native.AppendUint32(nil, n)}, setMark}
 }
 
 // markBy sets the mark to what a map has for a field, and fails if it has nothing.

@@ -63,7 +63,11 @@ func (k *Kernel) sweep(r *reading) error {
 			return err
 		}
 	}
-	return k.routing.do(append(r.leftovers(), gatewayRule.add(), tunnelDeadEnd.add())...) // these may go with a scrap
+	requests := r.leftovers()
+	for _, fixed := range fixedRules { // these may go with a scrap
+		requests = append(requests, fixed.add())
+	}
+	return k.routing.do(requests...)
 }
 
 // leftovers removes the scraps, and the rules and routes that no wiring claimed.
@@ -133,7 +137,7 @@ func (k *Kernel) readRules(r *reading) error {
 		case !l.ours && (toTenant || forPort || l.iif == Tunnel):
 			r.findings[finding{"a rule that is not Perch's names a table or a device of Perch's, and may misdirect packets: delete it", l.String()}] = true
 		case !l.ours:
-		case l.plain && (l.rule == gatewayRule || l.rule == tunnelDeadEnd):
+		case l.plain && slices.Contains(fixedRules, l.rule):
 		case l.plain && toTenant && l.rule == tenantRule(tenant):
 			r.Tenants[tenant] = true
 		case l.plain && toTenant && forPort && w.Addr.IsValid() && l.rule == portRule(w):

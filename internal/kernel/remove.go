@@ -33,7 +33,10 @@ func (k *Kernel) remove() error {
 			return err
 		}
 	}
-	rest := append(r.leftovers(), gatewayRule.remove(), tunnelDeadEnd.remove())
+	rest := r.leftovers()
+	for _, fixed := range fixedRules {
+		rest = append(rest, fixed.remove())
+	}
 	for tenant := range r.Tenants {
 		rest = append(rest, tenantRule(tenant).remove())
 	}

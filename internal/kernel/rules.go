@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"fmt"
+	"math"
 	"net/netip"
 	"slices"
 
@@ -15,7 +16,7 @@ import (
 // dead end, so what a tenant's table has no route for never sees the main table.
 const (
 	gatewayPriority = 100 + iota
-	portPriority
+	senderPriority
 	tenantPriority
 	deadEndPriority
 )
@@ -26,17 +27,23 @@ type rule struct {
 	iif      string
 	from, to netip.Addr
 	vni      uint64
+	unmarked bool   // only for packets that have no mark
 	table    uint32 // zero drops
 }
 
 var (
 	// gatewayRule lets ports answer ARP even if the operator has moved the rule for local addresses behind ours.
-	gatewayRule   = rule{priority: gatewayPriority, to: Gateway, table: unix.RT_TABLE_LOCAL}
-	tunnelDeadEnd = deadEnd(Tunnel)
+	gatewayRule = rule{priority: gatewayPriority, to: Gateway, table: unix.RT_TABLE_LOCAL}
+	// fence drops what comes from the tunnel unless the filter has marked it as a host's.
+	// "nft flush ruleset" leaves rules alone, so it closes the tunnel instead of opening it to all.
+	fence = rule{priority: senderPriority, iif: Tunnel, unmarked: true}
+
+	// fixedRules belong to no tenant.
+	fixedRules = []rule{gatewayRule, fence, deadEnd(Tunnel)}
 )
 
 func portRule(w mirror.Wiring) rule {
-	return rule{priority: portPriority, iif: w.Port.Name(), from: w.Addr, table: tableOf(w.Tenant)}
+	return rule{priority: senderPriority, iif: w.Port.Name(), from: w.Addr, table: tableOf(w.Tenant)}
 }
 
 func tenantRule(tenant route.TenantID) rule {
@@ -45,10 +52,9 @@ func tenantRule(tenant route.TenantID) rule {
 
 func deadEnd(device string) rule { return rule{priority: deadEndPriority, iif: device} }
 
-// ensureRules adds the two rules that belong to no tenant.
 func (k *Kernel) ensureRules() (changed bool, err error) {
 	rules, err := k.routing.rules()
-	for _, want := range []rule{gatewayRule, tunnelDeadEnd} {
+	for _, want := range fixedRules {
 		if err == nil && !slices.ContainsFunc(rules, func(l listedRule) bool { return l.ours && l.plain && l.rule == want }) {
 			changed, err = true, k.routing.do(want.add())
 		}
@@ -85,6 +91,9 @@ func (r rule) body() []byte {
 	if r.vni != 0 {
 		attrs = append(attrs, tunnelIDAttr(unix.FRA_TUN_ID, r.vni))
 	}
+	if r.unmarked {
+		attrs = append(attrs, numberAttr(unix.FRA_FWMASK, math.MaxUint32)) // the mark to compare with is zero unless given
+	}
 	return body(header, attrs...)
 }
 
@@ -105,12 +114,15 @@ func parseRule(b []byte) listedRule {
 	r := listedRule{raw: slices.Clone(b), ours: slices.Equal(attrs.bytes(unix.FRA_PROTOCOL), []byte{ours}), rule: rule{
 		priority: attrs.number(unix.FRA_PRIORITY), iif: attrs.text(unix.FRA_IIFNAME), vni: attrs.tunnelID(unix.FRA_TUN_ID),
 		from: attrs.addr(unix.FRA_SRC), to: attrs.addr(unix.FRA_DST), table: attrs.number(unix.FRA_TABLE),
+		unmarked: attrs.number(unix.FRA_FWMASK) == math.MaxUint32,
 	}}
 	want := r.body()
 	r.plain = slices.Equal(b[:4], want[:4]) && b[7] == want[7] && native.Uint32(b[8:])&unix.FIB_RULE_INVERT == 0
 	for _, a := range attrs {
 		switch a.Type {
 		case unix.FRA_PRIORITY, unix.FRA_PROTOCOL, unix.FRA_TABLE, unix.FRA_IIFNAME, unix.FRA_DST, unix.FRA_SRC, unix.FRA_TUN_ID, unix.FRA_PAD:
+		case unix.FRA_FWMASK:
+			r.plain = r.plain && r.unmarked
 		case unix.FRA_SUPPRESS_PREFIXLEN:
 			r.plain = r.plain && int32(attrs.number(a.Type)) == -1
 		default:

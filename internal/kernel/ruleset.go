@@ -31,11 +31,15 @@ const (
 	last  = 450  // after whatever else may set a mark
 )
 
+// relayed is the mark of a packet that has been relayed once. It is no host's id.
+const relayed = 1 << 31
+
 // ruleset is the whole filter. It knows ports by the start of their names, so
 // one is closed from the moment that it appears, with or without an agent.
 //
-// A packet's mark says whether it may be relayed. It is the id of the host that
-// sent it, or zero if it has been relayed once, or began here.
+// A packet's mark says where it came from. One that began here has none. One from
+// the tunnel needs a mark to pass the fence (rules.go): relayed, or else the id of
+// the host that sent it.
 func ruleset(self netip.AddrPort) []table {
 	toTunnel := all(isUDP, is(destinationPort, port(self.Port())))
 	return []table{{ipTable, []*nftables.Set{wired, peers, origins}, []chain{
@@ -60,7 +64,7 @@ func ruleset(self netip.AddrPort) []table {
 			line("", toTunnel, goTo("from-peer"))),
 		plain("from-peer",
 			line("", isUDP, isNot(sourcePort, port(relayPort)), markBy(peers, source), accept),
-			line("relayed once already", markBy(peers, source), clearMark, accept),
+			line("relayed once already", markBy(peers, source), markAs(relayed), accept),
 			line("not from a host of the fleet", drop)),
 
 		hooked("forward", unix.NF_INET_FORWARD, first,
@@ -73,7 +77,7 @@ func ruleset(self netip.AddrPort) []table {
 			line("not wired, or not to the VM's address", toPort, lacks(wired, outputName, destination), drop),
 			line("", fromPort, accept),
 			line("the underlay must not reach a VM", isNot(inputName, name(Tunnel)), drop),
-			line("a packet is relayed at most once", intoTunnel, unmarked, drop)),
+			line("a packet is relayed at most once", intoTunnel, hasMark(relayed), drop)),
 
 		hooked("output", unix.NF_INET_LOCAL_OUT, first,
 			line("the host must not reach a VM", toPort, drop),

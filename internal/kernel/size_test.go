@@ -93,7 +93,7 @@ func BenchmarkStream(b *testing.B) {
 			client, server = s.hosts[0].start(tenant+1, "10.0.0.1"), s.hosts[1].start(tenant+1, "10.0.0.2")
 		}
 		for _, h := range s.hosts[:2*i] {
-			h.sh("nft flush ruleset")
+			h.sh(unfiltered)
 		}
 		streams[i] = stream(b, client, server)
 	}

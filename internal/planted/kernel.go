@@ -51,7 +51,11 @@ var kernelBugs = []Bug{
 	},
 	{
 		Name: "trust-strangers", Traffic: "TestNoWayToTheHostOrTheUnderlay",
-		Edits: []Edit{{ruleset, `"not from a host of the fleet", drop`, `"", accept`}},
+		Edits: []Edit{{ruleset, `"not from a host of the fleet", drop`, `"", markAs(relayed), accept`}},
+	},
+	{
+		Name: "no-fence", Traffic: "TestAnAgentThatCannotCatchUpStillPutsTheFilterBack",
+		Edits: []Edit{{"internal/kernel/rules.go", "gatewayRule, fence, ", "gatewayRule, "}},
 	},
 	{
 		Name: "claim-before-the-kernel-has-it", Traffic: "TestConvergedMeansThatTheKernelsHaveIt",

@@ -22,7 +22,8 @@ func TestAHostWithAnIPv6AddressHarmsNoOther(t *testing.T) {
 	w.pinger(client, w.move(server, "host-2"))
 }
 
-// Without the filter a VM reaches its host's end of the tunnel, and so every tenant.
+// Without the filter a VM reaches its host's end of the tunnel, where only the fence keeps it from
+// other tenants. A foreign rule leads round that, so that the test can see when the filter is back.
 func TestAnAgentThatCannotCatchUpStillPutsTheFilterBack(t *testing.T) {
 	w := newWorld(t, 2)
 	attacker, victim := w.sender(w.start("blue/attacker", "host-1")), w.start("red/victim", "host-1")
@@ -38,6 +39,10 @@ func TestAnAgentThatCannotCatchUpStillPutsTheFilterBack(t *testing.T) {
 
 	w.fault(lab.Kill, "host-1")
 	w.run("host-1", "nft flush ruleset")
+	if breaksIn() {
+		t.Error("with no filter and no agent, a packet crossed tenants")
+	}
+	w.run("host-1", "ip rule add priority 5 iif perch0 tun_id %d lookup %s", red.ID, w.table(victim))
 	w.within(patience, "the way was open", breaksIn)
 	w.cutFromReflectors("host-1")
 	w.fault(lab.Restart, "host-1")
