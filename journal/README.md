@@ -13,6 +13,7 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [standbys.md](standbys.md) | Cursors with alerts, or a slow copy of the feed |
 | [mirror.md](mirror.md) | The kernel gets a difference, in one order; what a restart must not forget |
 | [kernel-filter.md](kernel-filter.md) | Keeping tenants apart in Linux: no ICMP, one relay, and what root is needed for |
+| [fence.md](fence.md) | A flushed filter closes the tunnel; why it does not close the host |
 
 | Speed | |
 |---|---|

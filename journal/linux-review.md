@@ -23,6 +23,7 @@ These are under [the limits](../docs/linux.md#limits).
 
 - **No filter and no agent.** Rules cannot be the second defence here: the `local` rule comes before any of ours, and the tunnel listens on every address.
   Strict `rp_filter` on ports would also drop honest packets. A table that only its owner may flush would help only while the agent runs.
+  Later, [a rule did close the tunnel](fence.md), though not the host.
 - **A program on a host** can send into any tenant, and QEMU's user networking is such a program.
 - **A host with no agent** sends for a VM that was stopped, while its port is there. If others refused packets from hosts that are down, a mistaken verdict would cut both ways.
 - **A foreign route in a tenant's table** wins, is logged, and does not hold up a wait. To count it as a refusal would take the whole host down for one route.
