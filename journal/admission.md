@@ -146,10 +146,20 @@ One run each. A longer `silence` while a server finds itself starved might help;
 ### A false alarm about `saved`
 
 That last run also broke `saved` 5,561 times. We replayed the three servers' logs with a throwaway program. They gave the same changes, and those agreed with all 14,877
-successful answers, with all 287,459 reports that forwarded or delivered by a seq, and with the order in which writes were sent and shown. The stories that we read
-come from two guesses in `history.add`, in `internal/check/judge`, which matter only once the load has given a write up:
+successful answers, with all 287,459 reports that forwarded or delivered by a seq, and with the order in which writes were sent and shown. All 5,561
+came from two guesses in `history.add`, in `internal/check/judge`, which matter only once the load has given a write up:
 
-- A seq that only an `If-Match` shows is put down to the *last* unanswered write. Here an earlier one had made it. Allowing for that took away 29 violations.
-- A start that got 504 is left out of its address's history once a later write without `If-Match` is acknowledged. Hosts that acted on the start then seem to have made it up.
+| The guess | Violations | Now |
+|---|---|---|
+| A seq that only an `If-Match` shows was made by the *last* unanswered write | 29 of order, and 4,887 probes about 64 seqs | Any write may have made it that leaves the VM's answers linearizable |
+| An unanswered start is no part of its address's history, once a later write without `If-Match` is acknowledged | 645 probes about 128 seqs | It is entered between the stop that freed the address and that write |
 
-The judge is unchanged: a correction makes it more lenient, and needs a second reader.
+Allowing every candidate for ever would have let one seq be on two hosts, or one start have two seqs. So the first report that names the seq settles it, all others must agree,
+and the order of seqs is checked after the probes (`unanswered.go`). `perch check --judge` on the same record now finds no violation of `saved`, and the same 169,777 of `available`.
+The 5,532 probes are not excused but judged: `converged` makes 223,246 checks where it made 217,714, and all hold.
+
+Reading the code showed two more false alarms, which that record does not have. Both are mended: an unanswered write whose `If-Match` names the seq of another, and a VM whose
+start and stop both went unanswered. Of the 24 new cases in `unanswered_test.go`, the old judge condemns 6 that are right. Both judges condemn all 17 that are wrong.
+
+Two are left, found with records made by hand. If a stopped VM's name is started again and no answer ever shows it, hosts that act on it break `saved`.
+And unanswered moves of one VM are taken in the order of their answers, so two without `If-Match` that are saved the other way round break `no-revert`.

@@ -26,7 +26,7 @@ func (j *judge) explains(l *life, i int, r record.Report, t record.Time) bool {
 func (j *judge) numbers(l *life, i int, seq uint64) bool {
 	c := l.changes[i]
 	if c.doubtful {
-		return seq > c.seq && j.history.bySeq[seq] == nil
+		return seq > c.seq && (!c.prelude() || seq < c.below) && j.history.bySeq[seq] == nil
 	}
 	return seq == c.seq
 }
@@ -35,9 +35,9 @@ func (j *judge) numbers(l *life, i int, seq uint64) bool {
 func (l *life) fits(i int, r record.Report) bool {
 	switch r.Action {
 	case record.Forwarded:
-		return l.changes[i].host == r.Next
+		return l.changes[i].mayBeOn(r.Next)
 	case record.Delivered:
-		return l.changes[i].host == r.Host
+		return l.changes[i].mayBeOn(r.Host)
 	}
 	return true
 }
@@ -46,7 +46,7 @@ func (l *life) fits(i int, r record.Report) bool {
 // The judge does not know whose block an address is in, and need not: it is
 // enough that the VM is there, or was last there, or that the address is free.
 func (l *life) leadsTo(i int, host uint32, releaseAfter time.Duration, t record.Time) bool {
-	if i == unused || l.changes[i].host == host {
+	if i == unused || l.changes[i].mayBeOn(host) {
 		return true
 	}
 	if !l.changes[i].stop() {

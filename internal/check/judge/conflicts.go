@@ -46,7 +46,8 @@ func (h *history) mayAllBeTaken(a *record.Attempt, first netip.Addr, within func
 }
 
 // mayHaveVM reports whether the address can have had a VM at some time from a to b.
+// It leaves out the preludes, whose starts are counted as unknown already.
 func (l *life) mayHaveVM(a, b record.Time) bool {
 	first := l.lastThat(func(c change) bool { return c.known < a })
-	return slices.ContainsFunc(l.changes[max(first, 0):], func(c change) bool { return !c.stop() && c.earliest <= b })
+	return slices.ContainsFunc(l.changes[max(first, 0):], func(c change) bool { return !c.stop() && !c.prelude() && c.earliest <= b })
 }

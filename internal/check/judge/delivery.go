@@ -61,8 +61,10 @@ func (j *judge) inFlux(o *observation) {
 		return
 	}
 	for _, c := range o.changes[o.due : o.possible+1] {
-		if !c.stop() && !j.schedule.owed(o.From, c.host, o.Sent, o.ended) {
-			return
+		for _, host := range c.hosts() {
+			if !c.stop() && !j.schedule.owed(o.From, host, o.Sent, o.ended) {
+				return
+			}
 		}
 	}
 	_, recent := j.firstToExplain(o, r, o.due)

@@ -19,6 +19,9 @@ type history struct {
 	// unplaced holds, by tenant, when the first start was sent that may have
 	// happened at an address that no answer ever gave.
 	unplaced map[uint32]record.Time
+	// fleeting holds, by tenant, the starts and moves of the VMs that may have come
+	// and gone without any answer showing them.
+	fleeting map[uint32][]*write
 	// openStarts holds, by tenant, every start that was neither acknowledged nor refused.
 	openStarts map[string][]*write
 }
@@ -44,16 +47,23 @@ type change struct {
 	// the change, it may not have happened, and seq is that of the one before.
 	seq      uint64
 	doubtful bool
+	// below is set for a prelude: a doubtful change whose place is just before
+	// the VM's change with this seq, which nothing that was shown leads up to.
+	below uint64
+	// causes holds the writes that can have made a change that only an If-Match
+	// showed. Then host and earliest are those of the first.
+	causes []*write
 
 	earliest record.Time // it had not happened before this
 	known    record.Time // when an answer first showed that it had; never if none did
 }
 
-func (c change) stop() bool { return c.host == 0 }
+func (c change) stop() bool    { return c.host == 0 }
+func (c change) prelude() bool { return c.below != 0 }
 
 func newHistory(tenants map[string]uint32) *history {
 	return &history{tenants: tenants, lives: map[address]*life{}, bySeq: map[uint64]*life{},
-		users: map[netip.Addr]int{}, unplaced: map[uint32]record.Time{}, openStarts: map[string][]*write{}}
+		users: map[netip.Addr]int{}, unplaced: map[uint32]record.Time{}, fleeting: map[uint32][]*write{}, openStarts: map[string][]*write{}}
 }
 
 // add enters the changes of one VM. Its attempts are in the order of their answers.
@@ -69,7 +79,7 @@ func (h *history) add(name vmName, attempts []*record.Attempt, writes []*write) 
 		}
 	}
 
-	shown := map[uint64]record.Placement{}
+	shown := map[uint64]landmark{}
 	var last *record.Attempt // the last answer to show the VM as it stood
 	for _, a := range attempts {
 		if a.Verb == record.Read && (a.Succeeded() || a.Status == http.StatusNotFound) {
@@ -78,17 +88,20 @@ func (h *history) add(name vmName, attempts []*record.Attempt, writes []*write) 
 		if _, again := shown[a.Got.Seq]; again || !a.Succeeded() {
 			continue
 		}
-		shown[a.Got.Seq] = a.Got
 		c := change{vm: name.vm, host: a.Got.Host, seq: a.Got.Seq, earliest: a.Sent, known: a.Answered}
+		sequel := false
 		if w := acked[c.seq]; w != nil {
+			sequel = w.Verb != record.Start
 			if c.earliest = w.sent; w.Verb == record.Stop {
 				c.host = 0
 			}
 		} else { // only a read showed it, so it is one of the open writes
 			for _, w := range open {
 				c.earliest = min(c.earliest, w.sent)
+				sequel = sequel || w.Verb == record.Move && w.Host == c.host && w.sent <= c.known
 			}
 		}
+		shown[c.seq] = landmark{c, a.Got.Address, sequel}
 		h.enter(name.tenant, a.Got.Address, c)
 	}
 
@@ -97,21 +110,26 @@ func (h *history) add(name vmName, attempts []*record.Attempt, writes []*write) 
 		if _, seen := shown[w.IfMatch]; seen || w.IfMatch == 0 || w.ack == nil {
 			continue
 		}
-		for _, cause := range slices.Backward(open) {
-			if cause.Verb != record.Stop && cause.sent < w.sent && (w.Verb != record.Stop || cause.Host == w.ack.Got.Host) {
-				shown[w.IfMatch] = record.Placement{Address: w.ack.Got.Address, Host: cause.Host, Seq: w.IfMatch}
-				h.enter(name.tenant, w.ack.Got.Address, change{vm: name.vm, host: cause.Host, seq: w.IfMatch, earliest: cause.sent, known: w.ack.Answered})
-				break
-			}
+		if causes := causes(w, open, attempts, writes); len(causes) > 0 {
+			c := change{vm: name.vm, seq: w.IfMatch, known: w.ack.Answered}.madeByOneOf(causes)
+			shown[c.seq] = landmark{c, w.ack.Got.Address, slices.ContainsFunc(causes, func(w *write) bool { return w.Verb == record.Move })}
+			h.enter(name.tenant, w.ack.Got.Address, c)
 		}
 	}
+	h.addPreludes(name, shown, open, attempts, writes)
 
+	asked := func(verb record.Verb) bool {
+		return slices.ContainsFunc(open, func(w *write) bool { return w.Verb == verb })
+	}
+	id, fleeting := h.tenants[name.tenant], len(shown) == 0 && asked(record.Start) && asked(record.Stop)
 	for _, w := range open {
+		if fleeting && w.Verb != record.Stop {
+			h.fleeting[id] = append(h.fleeting[id], w)
+		}
 		readAfter := last != nil && last.Sent > w.sent
 		if w.Verb == record.Start {
 			h.openStarts[name.tenant] = append(h.openStarts[name.tenant], w)
 			if len(shown) == 0 && !readAfter {
-				id := h.tenants[name.tenant]
 				h.unplaced[id] = min(w.sent, cmp.Or(h.unplaced[id], never))
 			}
 			continue
@@ -119,21 +137,20 @@ func (h *history) add(name vmName, attempts []*record.Attempt, writes []*write) 
 		for _, before := range shown {
 			// It cannot have followed a state that something else is known to have
 			// followed, nor one that was still there when all was over.
-			stopped := acked[before.Seq] != nil && acked[before.Seq].Verb == record.Stop
-			if stopped || replaced[before.Seq] || w.IfMatch != 0 && w.IfMatch != before.Seq ||
-				readAfter && last.Got.Seq == before.Seq && last == attempts[len(attempts)-1] && last.Sent.Sub(w.sent) > 2*answerWithin {
+			if before.stop() || replaced[before.seq] || !w.mayFollow(before.seq, shown, open) ||
+				readAfter && last.Got.Seq == before.seq && last == attempts[len(attempts)-1] && last.Sent.Sub(w.sent) > 2*answerWithin {
 				continue
 			}
-			c := change{vm: name.vm, host: w.Host, seq: before.Seq, doubtful: true, earliest: w.sent, known: never}
-			if w.Verb == record.Stop && readAfter && !last.Succeeded() && before.Seq == highest(shown) {
+			c := change{vm: name.vm, host: w.Host, seq: before.seq, doubtful: true, earliest: w.sent, known: never}
+			if w.Verb == record.Stop && readAfter && !last.Succeeded() && before.seq == highest(shown) {
 				c.known = last.Answered
 			}
-			h.enter(name.tenant, before.Address, c)
+			h.enter(name.tenant, before.ip, c)
 		}
 	}
 }
 
-func highest(shown map[uint64]record.Placement) (seq uint64) {
+func highest(shown map[uint64]landmark) (seq uint64) {
 	for s := range shown {
 		seq = max(seq, s)
 	}
@@ -158,6 +175,8 @@ func (h *history) enter(tenant string, ip netip.Addr, c change) {
 func (h *history) finish() {
 	rank := func(c change) int {
 		switch {
+		case c.prelude():
+			return -1
 		case !c.doubtful:
 			return 0
 		case !c.stop():
@@ -167,8 +186,9 @@ func (h *history) finish() {
 	}
 	for _, l := range h.addresses {
 		slices.SortStableFunc(l.changes, func(a, b change) int {
-			return cmp.Or(cmp.Compare(a.seq, b.seq), cmp.Compare(rank(a), rank(b)))
+			return cmp.Or(cmp.Compare(max(a.seq, a.below), max(b.seq, b.below)), cmp.Compare(rank(a), rank(b)))
 		})
+		l.boundPreludes()
 	}
 }
 

@@ -138,6 +138,7 @@ func Judge(r *record.Record) (*Verdict, error) {
 		j.verdict.Probes++
 		j.probe(p)
 	}
+	j.oneOrder() // only now, for the probes have settled some changes
 	j.conclude()
 	return j.verdict, nil
 }

@@ -3,6 +3,7 @@ package judge
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"sort"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 
 // searchLimit bounds the search for an order of one VM's requests.
 const searchLimit = 30 * time.Second
+
+// happened is the status of a supposed answer, which says only that a write was saved.
+const happened = -1
 
 // A vm is one name of one tenant, as a cluster that did one thing at a time
 // would hold it.
@@ -35,6 +39,8 @@ var vmModel = porcupine.Model{
 		switch {
 		case a == nil:
 			return true, v.attempt(r)
+		case a.Status == happened:
+			return v.accepts(r), v.attempt(r)
 		case !a.Succeeded():
 			return v.refuses(r, a), v
 		case r.Verb == record.Read:
@@ -95,8 +101,8 @@ func tellsState(a *record.Attempt) bool {
 	return a.Status == http.StatusNotFound || a.Status == http.StatusPreconditionFailed || a.Code == api.CodeExists
 }
 
-// linearize checks that some order of a VM's requests explains all their answers.
-func (j *judge) linearize(name vmName, attempts []*record.Attempt, writes []*write) {
+// operations returns what a VM's requests have to say to vmModel.
+func operations(attempts []*record.Attempt, writes []*write) []porcupine.Operation {
 	var ops []porcupine.Operation
 	for _, a := range attempts {
 		if tellsState(a) || a.Verb == record.Read && a.Succeeded() {
@@ -112,6 +118,20 @@ func (j *judge) linearize(name vmName, attempts []*record.Attempt, writes []*wri
 			ops = append(ops, op)
 		}
 	}
+	return ops
+}
+
+// mayHaveBeen reports whether some order would still explain a VM's answers, had
+// an open write ended as supposed.
+func mayHaveBeen(open *write, supposed write, attempts []*record.Attempt, writes []*write) bool {
+	writes = slices.Clone(writes)
+	writes[slices.Index(writes, open)] = &supposed
+	return porcupine.CheckOperationsTimeout(vmModel, operations(attempts, writes), searchLimit) != porcupine.Illegal
+}
+
+// linearize checks that some order of a VM's requests explains all their answers.
+func (j *judge) linearize(name vmName, attempts []*record.Attempt, writes []*write) {
+	ops := operations(attempts, writes)
 	if len(ops) == 0 {
 		return
 	}

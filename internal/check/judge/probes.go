@@ -19,6 +19,9 @@ type observation struct {
 
 func (j *judge) probe(p *record.Probe) {
 	o := &observation{Probe: p, life: j.history.of(p.Tenant, p.Address), ended: p.Ended()}
+	for _, r := range p.Reports {
+		j.learn(o.life, r)
+	}
 	o.due, o.possible = o.life.due(p.Sent), o.life.possible(o.ended)
 
 	j.loopFree(o)
@@ -117,7 +120,7 @@ func (j *judge) real(o *observation) bool {
 		if _, ok := j.firstToExplain(o, r, unused); ok {
 			continue
 		}
-		if sent, ok := j.history.unplaced[o.Probe.Tenant]; ok && sent <= o.ended && j.history.bySeq[r.Seq] == nil {
+		if j.history.mayBeUnplaced(o.Probe.Tenant, r, o.ended) {
 			return false // it may be that start's doing
 		}
 		promise := Saved

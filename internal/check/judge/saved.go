@@ -46,7 +46,6 @@ func (j *judge) saved(vms map[vmName][]*record.Attempt) {
 	}
 	j.history.finish()
 	j.oneHistory(acked)
-	j.oneOrder()
 	j.oneVMAnAddress()
 	for _, name := range names {
 		for _, a := range vms[name] {
@@ -113,8 +112,8 @@ func (j *judge) oneHistory(acked []write) {
 	}
 }
 
-// oneOrder does for the changes that only a read or an If-Match showed what
-// oneHistory does for the acknowledged.
+// oneOrder does for the changes that only a read, an If-Match or a host showed
+// what oneHistory does for the acknowledged.
 func (j *judge) oneOrder() {
 	type event struct {
 		change

@@ -1,0 +1,87 @@
+package judge
+
+import (
+	"testing"
+
+	"github.com/kestrel-mobile/perch/internal/check/record"
+)
+
+func TestASeqThatOnlyAnIfMatchShows(t *testing.T) {
+	// Either of two moves, to host-2 at 1 s or to host-3 at 3 s, made seq 20.
+	either := func(s *sketch) (first *record.Attempt) {
+		first = doubt(s)
+		second := s.ask(3, record.Move, 3, 504, 0)
+		first.IfMatch, second.IfMatch = 10, 10
+		s.move(9, 4, 40).IfMatch = 20
+		return first
+	}
+	other := func(s *sketch, t float64) { s.start(t, 1, 30).Tenant = "blue" }
+	try(t, []trial{
+		{"the first write made it", "", func(s *sketch) { either(s); s.probe(5, 5, forward(2, 20), deliver(20)) }},
+		{"the second did", "", func(s *sketch) { either(s); s.probe(5, 5, forward(3, 20), deliver(20)) }},
+		{"neither did", "saved", func(s *sketch) { either(s); s.probe(5, 5, forward(6, 20), deliver(20)) }},
+		{"both did", "saved", func(s *sketch) { either(s); s.probe(5, 5, forward(2, 20)); s.probe(6, 6, forward(3, 20)) }},
+		{"the second did, before it was sent", "saved", func(s *sketch) { either(s); s.probe(2, 5, forward(3, 20)) }},
+		{"the first did, against its own If-Match", "saved", func(s *sketch) { either(s).IfMatch = 9; s.probe(5, 5, forward(2, 20)) }},
+		{"a higher seq came between the two", "", func(s *sketch) { either(s); other(s, 2) }},
+		{"and yet the second made it", "saved", func(s *sketch) { either(s); other(s, 2); s.probe(5, 5, forward(3, 20)) }},
+		{"a higher seq came before both", "saved", func(s *sketch) { either(s); other(s, 0.5) }},
+	})
+}
+
+func TestAStartThatOnlyALaterWriteShows(t *testing.T) {
+	// The address is freed as seq 15. db is started on host-2 at 1 s with no answer, and moved as seq 40.
+	started := func(s *sketch) (start *record.Attempt) {
+		s.stop(0.5, 1, 15)
+		start = doubt(s)
+		start.Verb, start.VM = record.Start, "db"
+		s.move(9, 4, 40).VM = "db"
+		return start
+	}
+	seen := func(t float64, host uint32, seq uint64) func(*sketch) {
+		return func(s *sketch) { started(s); s.probe(t, 5, forward(host, seq), deliver(seq)) }
+	}
+	try(t, []trial{
+		{"hosts act on it", "", seen(5, 2, 20)},
+		{"on another host", "saved", seen(5, 3, 20)},
+		{"before it was sent", "saved", seen(0.8, 2, 20)},
+		{"with a seq below the stop's", "saved", seen(5, 2, 12)},
+		{"with a seq above the move's", "saved", seen(5, 2, 41)},
+		{"with two seqs", "saved", func(s *sketch) { seen(5, 2, 20)(s); s.probe(6, 6, forward(2, 21)) }},
+		{"with a seq from before it was sent", "saved", func(s *sketch) { seen(5, 2, 20)(s); s.start(0.7, 1, 30).Tenant = "blue" }},
+		{"long after the move", "converged steady", func(s *sketch) { started(s); s.probe(13, 5, forward(2, 20), deliver(20)) }},
+		{"and on an unknown move after it", "", func(s *sketch) {
+			seen(2, 2, 20)(s)
+			s.ask(3, record.Move, 3, 504, 0).VM = "db"
+			s.probe(5, 5, forward(3, 30), deliver(30))
+		}},
+		{"on a second start of the running VM", "saved", func(s *sketch) {
+			doubt(s).Verb = record.Start
+			s.move(9, 4, 40)
+			s.probe(5, 5, forward(2, 20))
+		}},
+	})
+}
+
+func TestUnansweredWritesInARow(t *testing.T) {
+	second := func(s *sketch) {
+		s.ask(3, record.Move, 3, 504, 0).IfMatch = 20
+		s.probe(5, 5, forward(3, 30), deliver(30))
+	}
+	// db is started on host-2 with no answer, and is not there in the end.
+	gone := func(s *sketch, host uint32) {
+		s.stop(0.5, 1, 15)
+		start := doubt(s)
+		start.Verb, start.VM = record.Start, "db"
+		s.probe(2, 5, forward(host, 20), deliver(20))
+		s.ask(20, record.Read, 0, 404, 0).VM = "db"
+	}
+	stop := func(s *sketch) { s.ask(3, record.Stop, 0, 504, 0).VM = "db" }
+	try(t, []trial{
+		{"one's If-Match names the other's seq", "", func(s *sketch) { doubt(s).IfMatch = 10; second(s) }},
+		{"but the other was refused", "saved", func(s *sketch) { doubt(s).Status = 503; second(s) }},
+		{"a VM comes and goes", "", func(s *sketch) { gone(s, 2); stop(s) }},
+		{"but on another host", "saved", func(s *sketch) { gone(s, 3); stop(s) }},
+		{"but nobody stopped it", "saved", func(s *sketch) { gone(s, 2) }},
+	})
+}
