@@ -50,6 +50,7 @@ func TestAnAgentThatCannotCatchUpStillPutsTheFilterBack(t *testing.T) {
 	w.run("host-1", "nft flush ruleset")
 	w.within(convergence, "the agent closed it again", closed)
 
+	w.run("host-1", "ip rule del priority 5")
 	w.fault(lab.Heal)
 	w.pinger(w.start("red/friend", "host-2"), victim)
 }
