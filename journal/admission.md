@@ -158,8 +158,8 @@ Allowing every candidate for ever would have let one seq be on two hosts, or one
 and the order of seqs is checked after the probes (`unanswered.go`). `perch check --judge` on the same record now finds no violation of `saved`, and the same 169,777 of `available`.
 The 5,532 probes are not excused but judged: `converged` makes 223,246 checks where it made 217,714, and all hold.
 
-Reading the code showed two more false alarms, which that record does not have. Both are mended: an unanswered write whose `If-Match` names the seq of another, and a VM whose
-start and stop both went unanswered. Of the 24 new cases in `unanswered_test.go`, the old judge condemns 6 that are right. Both judges condemn all 17 that are wrong.
+A [second reading](checker-corrections.md#the-fence-and-writes-that-were-given-up) tightened it: what the reports settle must also leave the VM's answers linearizable.
 
-Two are left, found with records made by hand. If a stopped VM's name is started again and no answer ever shows it, hosts that act on it break `saved`.
+Four false alarms are left, which that record does not have. They were found with records made by hand. Hosts break `saved` if they act on an unanswered write whose `If-Match`
+names the seq of another, on a VM whose start and stop both went unanswered, or on a stopped VM's name that is started again and that no answer shows.
 And unanswered moves of one VM are taken in the order of their answers, so two without `If-Match` that are saved the other way round break `no-revert`.

@@ -131,7 +131,7 @@ The requests of 54 kept records, 10,760,196 in all, were judged by the old judge
 their probes). The new one found no further violation, so these holes hid nothing there. `perch check --hosts 20 --rate 50`
 passes, and so does a trace that fills a /29 and gets both kinds of 409.
 
-Left as it is: if several unanswered writes could explain an If-Match, the judge takes the last. That can raise a false alarm.
+Left as it is: if several unanswered writes could explain an If-Match, the judge takes the last. That can raise a false alarm ([since mended](admission.md#a-false-alarm-about-saved)).
 
 **`TestHostsBackFromALongCutShareOneUpdate` had become weaker** when spans replaced its constants (`ce41db8`). Its hosts return in the order
 of their cursors, so the first one's span fits the others even if it starts exactly at that cursor. They now return in both orders.
@@ -293,3 +293,23 @@ The pinger's change (`e8ff477`) has had a second reading, and is as strict: it c
 
 The dial is still kinder than a real host's in one way, as it was before: a real one may wait 750 ms more while it tries another reflector, and backs off while it is fed.
 A simulated control server never ends a silent session, and so keeps a cut-off reflector's last verdicts. A case that looks at its tally must allow for that.
+
+## The fence, and writes that were given up
+
+Read by someone who wrote neither.
+
+**[The fence](fence.md) (`af20f7b`) is right, and its tests are as strict, but for one line.** `TestOneDefenceIsEnough` fails without the tunnel's dead end, and without the source in a port's rule.
+`TestAnAgentThatCannotCatchUpStillPutsTheFilterBack` fails if the agent waits for its table. But its last ping went by the test's own foreign rule, past the agent's; that rule is now deleted first.
+The tests of drift still do each old damage. By reading, the fence drops no honest fragment or relayed packet, nor any at a restart, an upgrade or a new host. Tried: `src_valid_mark`, `fwmark_reflect`
+and restoring a connection's mark do no harm. A firewall that *clears* the mark now stops all that comes from the tunnel, as [linux.md](../docs/linux.md) now says.
+
+**[The judge's correction](admission.md#a-false-alarm-about-saved) was too lax as first written.** It passed all eight wrong histories that were tried, and the old judge condemned all eight.
+
+| It passed | Done |
+|---|---|
+| Two starts with no stop between, on one host or two; a move with a lower seq than its start; a move against its `If-Match` | A write that a report settles counts as answered, and the VM's history must still be linearizable |
+| A VM that came and went unanswered, reached 40 s after its 404, or at a running VM's address | That excuse is taken out. No real record needed it |
+| An unanswered move after another, with a seq below its own `If-Match`, or against it | The same |
+
+All eight fail again, and `unanswered_test.go` has each kind. The record of the false alarm still has no violation of `saved`, with the same 223,246 checks of `converged`.
+Left, by reading: two unanswered moves after an unanswered start stay in the order of their answers, so a host that went back from one to the other could pass `no-revert`.

@@ -49,7 +49,7 @@ With no filter and no agent. The first two were tried with real packets; all are
 
 ## Checks that changed
 
-Three relied on a tunnel that works with no filter. Their assertions are as they were. None of these changes has had a second reading.
+Three relied on a tunnel that works with no filter. Their assertions are as they were. They have had [a second reading](checker-corrections.md#the-fence-and-writes-that-were-given-up).
 
 | | |
 |---|---|

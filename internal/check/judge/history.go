@@ -19,9 +19,6 @@ type history struct {
 	// unplaced holds, by tenant, when the first start was sent that may have
 	// happened at an address that no answer ever gave.
 	unplaced map[uint32]record.Time
-	// fleeting holds, by tenant, the starts and moves of the VMs that may have come
-	// and gone without any answer showing them.
-	fleeting map[uint32][]*write
 	// openStarts holds, by tenant, every start that was neither acknowledged nor refused.
 	openStarts map[string][]*write
 }
@@ -50,8 +47,8 @@ type change struct {
 	// below is set for a prelude: a doubtful change whose place is just before
 	// the VM's change with this seq, which nothing that was shown leads up to.
 	below uint64
-	// causes holds the writes that can have made a change that only an If-Match
-	// showed. Then host and earliest are those of the first.
+	// causes holds the writes that can have made a prelude, or a change that only
+	// an If-Match showed. Then host and earliest follow from the first.
 	causes []*write
 
 	earliest record.Time // it had not happened before this
@@ -63,7 +60,7 @@ func (c change) prelude() bool { return c.below != 0 }
 
 func newHistory(tenants map[string]uint32) *history {
 	return &history{tenants: tenants, lives: map[address]*life{}, bySeq: map[uint64]*life{},
-		users: map[netip.Addr]int{}, unplaced: map[uint32]record.Time{}, fleeting: map[uint32][]*write{}, openStarts: map[string][]*write{}}
+		users: map[netip.Addr]int{}, unplaced: map[uint32]record.Time{}, openStarts: map[string][]*write{}}
 }
 
 // add enters the changes of one VM. Its attempts are in the order of their answers.
@@ -75,6 +72,7 @@ func (h *history) add(name vmName, attempts []*record.Attempt, writes []*write) 
 		if w.ack != nil {
 			acked[w.ack.Got.Seq], replaced[w.IfMatch] = w, w.IfMatch != 0
 		} else if w.sent != never {
+			w.attempts, w.writes = attempts, writes
 			open = append(open, w)
 		}
 	}
@@ -110,26 +108,20 @@ func (h *history) add(name vmName, attempts []*record.Attempt, writes []*write) 
 		if _, seen := shown[w.IfMatch]; seen || w.IfMatch == 0 || w.ack == nil {
 			continue
 		}
-		if causes := causes(w, open, attempts, writes); len(causes) > 0 {
+		if causes := causes(w, open); len(causes) > 0 {
 			c := change{vm: name.vm, seq: w.IfMatch, known: w.ack.Answered}.madeByOneOf(causes)
 			shown[c.seq] = landmark{c, w.ack.Got.Address, slices.ContainsFunc(causes, func(w *write) bool { return w.Verb == record.Move })}
 			h.enter(name.tenant, w.ack.Got.Address, c)
 		}
 	}
-	h.addPreludes(name, shown, open, attempts, writes)
+	h.addPreludes(name, shown, open)
 
-	asked := func(verb record.Verb) bool {
-		return slices.ContainsFunc(open, func(w *write) bool { return w.Verb == verb })
-	}
-	id, fleeting := h.tenants[name.tenant], len(shown) == 0 && asked(record.Start) && asked(record.Stop)
 	for _, w := range open {
-		if fleeting && w.Verb != record.Stop {
-			h.fleeting[id] = append(h.fleeting[id], w)
-		}
 		readAfter := last != nil && last.Sent > w.sent
 		if w.Verb == record.Start {
 			h.openStarts[name.tenant] = append(h.openStarts[name.tenant], w)
 			if len(shown) == 0 && !readAfter {
+				id := h.tenants[name.tenant]
 				h.unplaced[id] = min(w.sent, cmp.Or(h.unplaced[id], never))
 			}
 			continue
@@ -137,7 +129,7 @@ func (h *history) add(name vmName, attempts []*record.Attempt, writes []*write) 
 		for _, before := range shown {
 			// It cannot have followed a state that something else is known to have
 			// followed, nor one that was still there when all was over.
-			if before.stop() || replaced[before.seq] || !w.mayFollow(before.seq, shown, open) ||
+			if before.stop() || replaced[before.seq] || w.IfMatch != 0 && w.IfMatch != before.seq ||
 				readAfter && last.Got.Seq == before.seq && last == attempts[len(attempts)-1] && last.Sent.Sub(w.sent) > 2*answerWithin {
 				continue
 			}

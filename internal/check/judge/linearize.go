@@ -123,10 +123,10 @@ func operations(attempts []*record.Attempt, writes []*write) []porcupine.Operati
 
 // mayHaveBeen reports whether some order would still explain a VM's answers, had
 // an open write ended as supposed.
-func mayHaveBeen(open *write, supposed write, attempts []*record.Attempt, writes []*write) bool {
-	writes = slices.Clone(writes)
+func mayHaveBeen(open *write, supposed write) bool {
+	writes := slices.Clone(open.writes)
 	writes[slices.Index(writes, open)] = &supposed
-	return porcupine.CheckOperationsTimeout(vmModel, operations(attempts, writes), searchLimit) != porcupine.Illegal
+	return porcupine.CheckOperationsTimeout(vmModel, operations(open.attempts, writes), searchLimit) != porcupine.Illegal
 }
 
 // linearize checks that some order of a VM's requests explains all their answers.

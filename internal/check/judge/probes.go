@@ -120,7 +120,7 @@ func (j *judge) real(o *observation) bool {
 		if _, ok := j.firstToExplain(o, r, unused); ok {
 			continue
 		}
-		if j.history.mayBeUnplaced(o.Probe.Tenant, r, o.ended) {
+		if sent, ok := j.history.unplaced[o.Probe.Tenant]; ok && sent <= o.ended && j.history.bySeq[r.Seq] == nil {
 			return false // it may be that start's doing
 		}
 		promise := Saved

@@ -20,7 +20,10 @@ type write struct {
 	// sent is the first attempt that was not refused: none before it can have
 	// saved the write. It is never if all were refused.
 	sent record.Time
-	ack  *record.Attempt // the first 2xx, if any
+	ack  *record.Attempt // the first 2xx, if any, or what the hosts showed in its place
+	// A write without an answer keeps all the requests for its VM, to be tried against.
+	attempts []*record.Attempt
+	writes   []*write
 }
 
 // saved judges the API's history, and derives each address's history from it.

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"net/http"
 	"net/netip"
@@ -15,13 +16,17 @@ import (
 // that may be the one, and lets the hosts' reports choose, once and for all.
 
 // causes returns the open writes that can have made the seq that w's If-Match found.
-func causes(w *write, open []*write, attempts []*record.Attempt, writes []*write) []*write {
+func causes(w *write, open []*write) []*write {
 	return slices.DeleteFunc(slices.Clone(open), func(cause *write) bool {
-		supposed := *cause
-		supposed.ack = &record.Attempt{Status: http.StatusOK, Answered: w.ack.Answered,
-			Got: record.Placement{Address: w.ack.Got.Address, Host: cause.Host, Seq: w.IfMatch}}
-		return cause.Verb == record.Stop || cause.sent >= w.sent || !mayHaveBeen(cause, supposed, attempts, writes)
+		return cause.Verb == record.Stop || cause.sent >= w.sent ||
+			!mayHaveBeen(cause, cause.savedAs(w.ack.Got.Address, w.IfMatch, w.ack.Answered))
 	})
+}
+
+// savedAs returns an open write as it would be with an answer.
+func (w write) savedAs(ip netip.Addr, seq uint64, by record.Time) write {
+	w.ack = &record.Attempt{Status: http.StatusOK, Answered: by, Got: record.Placement{Address: ip, Host: w.Host, Seq: seq}}
+	return w
 }
 
 // madeByOneOf returns the change, as one of these writes made it.
@@ -54,7 +59,7 @@ type landmark struct {
 
 // addPreludes enters the open starts that can have begun a VM's run before any
 // answer showed it, and the open moves that can have followed them.
-func (h *history) addPreludes(name vmName, shown map[uint64]landmark, open []*write, attempts []*record.Attempt, writes []*write) {
+func (h *history) addPreludes(name vmName, shown map[uint64]landmark, open []*write) {
 	var before landmark
 	for _, seq := range slices.Sorted(maps.Keys(shown)) {
 		next, begun := shown[seq], never
@@ -67,14 +72,14 @@ func (h *history) addPreludes(name vmName, shown map[uint64]landmark, open []*wr
 					}
 					supposed := *w
 					supposed.Address, supposed.ack = next.ip, &record.Attempt{Status: happened, Answered: next.known}
-					if !mayHaveBeen(w, supposed, attempts, writes) {
+					if !mayHaveBeen(w, supposed) {
 						continue
 					}
 					if verb == record.Start {
 						begun = min(begun, w.sent)
 					}
 					h.enter(name.tenant, next.ip, change{vm: name.vm, host: w.Host, seq: before.seq, below: seq,
-						doubtful: true, earliest: max(w.sent, begun), known: never})
+						doubtful: true, causes: []*write{w}, earliest: max(w.sent, begun), known: never})
 				}
 			}
 		}
@@ -108,48 +113,50 @@ func (j *judge) learn(l *life, r record.Report) {
 	if r.Seq == 0 || r.Action != record.Forwarded && r.Action != record.Delivered {
 		return
 	}
-	only := unused
+	var preludes []*change
 	for i := range l.changes {
-		if j.numbers(l, i, r.Seq) && l.fits(i, r) {
-			if only != unused {
-				return
+		switch c := &l.changes[i]; {
+		case !j.numbers(l, i, r.Seq) || !l.fits(i, r):
+		case c.prelude():
+			preludes = append(preludes, c)
+		case len(c.causes) > 1:
+			*c = c.madeByOneOf(slices.DeleteFunc(c.causes, func(w *write) bool { return w.Host != destination(r) }))
+			if len(c.causes) == 1 && !c.causes[0].settle(l.ip, c.seq, c.known) {
+				j.impossible(l, c, r)
 			}
-			only = i
+			return
+		default:
+			return
 		}
 	}
-	if only == unused {
-		return
+	slices.SortStableFunc(preludes, func(a, b *change) int { return cmp.Compare(a.earliest, b.earliest) })
+	for _, c := range preludes {
+		if c.causes[0].settle(l.ip, r.Seq, never) {
+			c.seq, c.below, c.doubtful, j.history.bySeq[r.Seq] = r.Seq, 0, false, l
+			return
+		}
 	}
-	switch c := &l.changes[only]; {
-	case c.prelude():
-		c.seq, c.below, c.doubtful, j.history.bySeq[r.Seq] = r.Seq, 0, false, l
-	case len(c.causes) > 1:
-		*c = c.madeByOneOf(slices.DeleteFunc(c.causes, func(w *write) bool { return w.Host != destination(r) }))
+	if len(preludes) > 0 {
+		j.impossible(l, preludes[0], r)
 	}
 }
 
-// mayFollow reports whether an open write's If-Match lets it come after a change
-// that was shown: at once, or after another open write whose seq it names.
-func (w *write) mayFollow(seq uint64, shown map[uint64]landmark, open []*write) bool {
-	if w.IfMatch == 0 || w.IfMatch == seq {
-		return true
+// settle takes an open write to have made a seq, unless the VM's answers and
+// what is settled already rule that out.
+func (w *write) settle(ip netip.Addr, seq uint64, by record.Time) bool {
+	saved := w.savedAs(ip, seq, by)
+	if w.ack != nil || !mayHaveBeen(w, saved) {
+		return false
 	}
-	for s := range shown {
-		if seq < s && s <= w.IfMatch {
-			return false
-		}
-	}
-	return w.IfMatch > seq && slices.ContainsFunc(open, func(cause *write) bool {
-		return cause.Verb == record.Move && cause.sent < w.sent && (cause.IfMatch == 0 || seq <= cause.IfMatch && cause.IfMatch < w.IfMatch)
+	*w = saved
+	return true
+}
+
+func (j *judge) impossible(l *life, c *change, r record.Report) {
+	j.check(Saved, c.earliest, false, func() string {
+		return fmt.Sprintf("host-%d acted on seq %d, and no order of the writes of %s explains that and all else that was shown.", r.Host, r.Seq, c.vm) +
+			j.lifeLines(l, c.earliest)
 	})
-}
-
-// mayBeUnplaced reports whether, by t, a host can have given r for a VM whose
-// address no answer ever gave.
-func (h *history) mayBeUnplaced(tenant uint32, r record.Report, t record.Time) bool {
-	sent, ok := h.unplaced[tenant]
-	return h.bySeq[r.Seq] == nil && (ok && sent <= t ||
-		slices.ContainsFunc(h.fleeting[tenant], func(w *write) bool { return w.Host == destination(r) && w.sent <= t }))
 }
 
 // destination returns where a report that forwards or delivers takes the VM to be.

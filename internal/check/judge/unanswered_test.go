@@ -41,6 +41,15 @@ func TestAStartThatOnlyALaterWriteShows(t *testing.T) {
 	seen := func(t float64, host uint32, seq uint64) func(*sketch) {
 		return func(s *sketch) { started(s); s.probe(t, 5, forward(host, seq), deliver(seq)) }
 	}
+	// Hosts act on that start as seq 20, and then on another write without an answer.
+	then := func(verb record.Verb, host uint32, ifMatch, seq uint64) func(*sketch) {
+		return func(s *sketch) {
+			seen(2, 2, 20)(s)
+			next := s.ask(3, verb, host, 504, 0)
+			next.VM, next.IfMatch = "db", ifMatch
+			s.probe(5, 5, forward(host, seq), deliver(seq))
+		}
+	}
 	try(t, []trial{
 		{"hosts act on it", "", seen(5, 2, 20)},
 		{"on another host", "saved", seen(5, 3, 20)},
@@ -50,11 +59,12 @@ func TestAStartThatOnlyALaterWriteShows(t *testing.T) {
 		{"with two seqs", "saved", func(s *sketch) { seen(5, 2, 20)(s); s.probe(6, 6, forward(2, 21)) }},
 		{"with a seq from before it was sent", "saved", func(s *sketch) { seen(5, 2, 20)(s); s.start(0.7, 1, 30).Tenant = "blue" }},
 		{"long after the move", "converged steady", func(s *sketch) { started(s); s.probe(13, 5, forward(2, 20), deliver(20)) }},
-		{"and on an unknown move after it", "", func(s *sketch) {
-			seen(2, 2, 20)(s)
-			s.ask(3, record.Move, 3, 504, 0).VM = "db"
-			s.probe(5, 5, forward(3, 30), deliver(30))
-		}},
+		{"and on an unknown move after it", "", then(record.Move, 3, 0, 30)},
+		{"on two starts with no stop between", "saved", then(record.Start, 3, 0, 30)},
+		{"on two such starts on one host", "saved", then(record.Start, 2, 0, 30)},
+		{"on an unknown move with a lower seq", "saved", then(record.Move, 3, 0, 18)},
+		{"on an unknown move whose If-Match held", "", then(record.Move, 3, 20, 30)},
+		{"on one whose If-Match did not", "saved", then(record.Move, 3, 21, 30)},
 		{"on a second start of the running VM", "saved", func(s *sketch) {
 			doubt(s).Verb = record.Start
 			s.move(9, 4, 40)
@@ -63,25 +73,30 @@ func TestAStartThatOnlyALaterWriteShows(t *testing.T) {
 	})
 }
 
-func TestUnansweredWritesInARow(t *testing.T) {
-	second := func(s *sketch) {
+func TestUnansweredWritesDoNotExcuseEverything(t *testing.T) {
+	twoMoves := func(s *sketch) {
+		doubt(s).IfMatch = 10
 		s.ask(3, record.Move, 3, 504, 0).IfMatch = 20
-		s.probe(5, 5, forward(3, 30), deliver(30))
 	}
-	// db is started on host-2 with no answer, and is not there in the end.
-	gone := func(s *sketch, host uint32) {
-		s.stop(0.5, 1, 15)
+	// db is started on host-2 and stopped, both with no answer, and is not there in the end.
+	gone := func(s *sketch) {
 		start := doubt(s)
 		start.Verb, start.VM = record.Start, "db"
-		s.probe(2, 5, forward(host, 20), deliver(20))
+		s.ask(3, record.Stop, 0, 504, 0).VM = "db"
 		s.ask(20, record.Read, 0, 404, 0).VM = "db"
 	}
-	stop := func(s *sketch) { s.ask(3, record.Stop, 0, 504, 0).VM = "db" }
 	try(t, []trial{
-		{"one's If-Match names the other's seq", "", func(s *sketch) { doubt(s).IfMatch = 10; second(s) }},
-		{"but the other was refused", "saved", func(s *sketch) { doubt(s).Status = 503; second(s) }},
-		{"a VM comes and goes", "", func(s *sketch) { gone(s, 2); stop(s) }},
-		{"but on another host", "saved", func(s *sketch) { gone(s, 3); stop(s) }},
-		{"but nobody stopped it", "saved", func(s *sketch) { gone(s, 2) }},
+		{"a seq below its own If-Match", "saved", func(s *sketch) { twoMoves(s); s.probe(5, 5, forward(3, 15)) }},
+		{"an If-Match that did not hold", "saved", func(s *sketch) {
+			twoMoves(s)
+			s.probe(2, 5, forward(2, 25))
+			s.probe(5, 5, forward(3, 30))
+		}},
+		{"a VM is reached long after it went", "saved", func(s *sketch) {
+			s.stop(0.5, 1, 15)
+			gone(s)
+			s.probe(60, 5, forward(2, 20), deliver(20))
+		}},
+		{"it is reached at another's address", "saved", func(s *sketch) { gone(s); s.probe(2, 5, forward(2, 20), deliver(20)) }},
 	})
 }
