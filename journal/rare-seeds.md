@@ -56,6 +56,15 @@ Only the last was built. Its first version looked through the holes for each Rep
 In a lab of 20 hosts we froze a host for 1.6 s around `perch vm stop`, and then ran `perch vm start --address A --wait` and `perch ping --from hosts`. At `f2e8e94` the wait took 7 to 9 ms, and
 the ping failed 8 times of 8. Now the wait takes 1.0 to 1.1 s, and it failed in none. We had taken this for a rare race.
 
+## A greeting stood in for a move home (`KeepComing`, 58695)
+
+This showed at `f616600`, as the one failure in the next 600,000 runs. The rule is old; the shorter pause had changed what the seed plays. A VM moved home and stopped there while no reflector could pass that on.
+Its block's host answered a greeting, which lists only running VMs, and so the hole closed. But its feed was cold, and it froze with the old exception in its table.
+It relayed packets to the VM's last host, which was cut off and still delivered them.
+
+We had mended [the same thing for markers](stopped-vms.md#a-greeting-stood-in-for-a-marker), and not seen that a move home ends an exception too. Both halves of that fix now cover it: answers count only
+once the host's cursor has passed the move, and a host takes a VM's route however far its list has come.
+
 ## Tests
 
 The sweeps after each fix are in [the results](../docs/results.md#faults).

@@ -28,9 +28,14 @@ func (t *Table) Assigned() route.Seq { return t.assigned }
 // Assign takes a host's own VMs from any reflector. Each session's assignments
 // have no gap, so the list is always as the furthest of them says.
 func (t *Table) Assign(m *wire.Assign) {
+	// These keep an address from falling back to where it was, should its VM be gone
+	// before the feed has caught up. They count however far the list is: a greeting may
+	// have passed them, and lacks them.
 	for _, a := range m.VMs {
-		if a.Action == wire.Mark { // however far the list is: a greeting may have passed it
+		if a.Action == wire.Mark {
 			t.runAhead(route.Route{Key: a.Key, Seq: a.Seq, State: route.Marker})
+		} else if a.Action == wire.Run {
+			t.runAhead(route.Route{Key: a.Key, Seq: a.Seq, Host: t.self})
 		}
 	}
 	if m.Through <= t.assigned {
@@ -54,9 +59,6 @@ func (t *Table) assign(a wire.Assignment) {
 	switch {
 	case a.Action == wire.Run:
 		t.vms[a.Key] = resident{a.Seq, a.Port}
-		// Should the VM go again before the feed has caught up, this keeps the
-		// address from falling back to where it was before it came.
-		t.runAhead(route.Route{Key: a.Key, Seq: a.Seq, Host: t.self})
 	case a.Action == wire.Leave && running && a.Seq > max(t.cursor, t.ahead[a.Key].Seq):
 		t.leavers[a.Key] = leaver{vm, a.Seq}
 	}

@@ -52,7 +52,7 @@ type hostSession struct {
 	block      route.Share
 	announced  bool      // it has answered the last greeting with its block
 	catchUp    route.Seq // where the feed was at that greeting
-	marked     route.Seq // a greeting has no markers, so its answers count only once its cursor is here
+	marked     route.Seq // a greeting has no markers, nor VMs that came home and stopped, so its answers count only once its cursor is here
 	answered   route.Seq // zero once the judge knows
 	unanswered []sentAt  // oldest first
 
@@ -164,7 +164,7 @@ func (h *hostSession) greet(r *Relay) {
 	}
 	m := r.rib.Greeting(h.id, h.assigned)
 	h.block, h.announced, h.catchUp, h.unsent = m.Block, false, r.offered(), nil
-	h.greeted, h.marked = true, r.rib.LastMarker(h.id)
+	h.greeted, h.marked = true, r.rib.Marked(h.id)
 	if h.ports != nil {
 		r.rib.SetUnwired(h.id, h.ports.Unwired)
 	}

@@ -13,7 +13,7 @@ type list struct {
 	block   route.Share
 	vms     map[route.Key]placed
 	changed route.Seq   // vms has been the same since this seq
-	marked  route.Seq   // no marker has been set in its block since this seq
+	marked  route.Seq   // since this seq no marker has been set in its block, and no address has come home
 	unwired []route.Seq // the VMs that have no port, in order, as the host last said
 
 	// recent has every change to vms after the seq recentAfter, if it has any.
@@ -94,11 +94,13 @@ func (r *RIB) Greeting(h route.HostID, has route.Seq) *wire.Assign {
 	return m
 }
 
-func (r *RIB) noteMarker(c route.Change) {
-	if c.Effect == route.SetMarker {
+// noteMark is for the changes that end an exception, and leave the address to its
+// block's host. Should that one miss them, it relays packets to where the VM was.
+func (r *RIB) noteMark(c route.Change) {
+	if c.Effect == route.SetMarker || c.Effect == route.Remove && c.To != 0 {
 		r.list(r.Home(c.Key)).marked = c.Seq
 	}
 }
 
-// LastMarker returns a seq since which no marker has been set in a host's block.
-func (r *RIB) LastMarker(h route.HostID) route.Seq { return r.list(h).marked }
+// Marked returns a seq since which no exception has ended in a host's block.
+func (r *RIB) Marked(h route.HostID) route.Seq { return r.list(h).marked }

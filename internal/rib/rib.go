@@ -106,7 +106,7 @@ func New(image *wire.Image, seed uint64) *RIB {
 	for i, c := range image.History {
 		r.history[i].Change = c
 		r.list(c.From).changed, r.list(c.To).changed = c.Seq, c.Seq
-		r.noteMarker(c)
+		r.noteMark(c)
 	}
 	return r
 }
@@ -143,7 +143,7 @@ func (r *RIB) Extend(c route.Change, now time.Duration) {
 		to.vms[c.Key] = placed{c.Seq, c.Port}
 		to.note(c, wire.Run)
 	}
-	r.noteMarker(c)
+	r.noteMark(c)
 	if c.Host != nil {
 		r.register(*c.Host)
 	}

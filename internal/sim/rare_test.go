@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -160,5 +161,35 @@ func TestBlindHostsWaitForEachOtherAtTheirFirstInformedReflector(t *testing.T) {
 		}
 		w.run(convergeWithin)
 		w.checkConverged()
+	})
+}
+
+// The VM comes home and stops there while no reflector runs, so its block's host is told of neither.
+// That host answers a greeting, and is cut off before a cold feed has ended its old route.
+func TestAGreetingDoesNotStandInForAMoveHome(t *testing.T) {
+	playCase(t, 1, func(w *world) {
+		r, home, last := w.reflectors[0], w.hosts[0], w.hosts[1]
+		stopped := w.truth.addresses[len(w.truth.addresses)-1]
+		w.wholeHistory = true
+		w.commit(api.Op{Verb: api.Move, Tenant: "quiet", VM: "at-home", Host: last.name})
+		w.run(convergeWithin)
+
+		r.kill()
+		w.cut(last.node, r.node)
+		w.commit(api.Op{Verb: api.Start, Tenant: "quiet", VM: "unannounced", Host: last.name, Address: "10.0.0.200"})
+		w.commit(api.Op{Verb: api.Move, Tenant: "quiet", VM: "at-home", Host: home.name})
+		w.commit(api.Op{Verb: api.Stop, Tenant: "quiet", VM: "at-home"})
+		for i := range 3 { // more than a greeting lists as changes
+			w.commit(api.Op{Verb: api.Start, Tenant: "quiet", VM: fmt.Sprint("more-", i), Host: home.name, Address: fmt.Sprint("10.0.0.", 201+i)})
+		}
+		r.start()
+		began := w.now
+		for had := home.table.Assigned(); home.table.Assigned() == had && w.err == nil; {
+			w.run(time.Millisecond)
+		}
+		w.run(5 * time.Millisecond)
+		w.cut(home.node, r.node)
+		w.run(began + convergeWithin - w.now)
+		w.neverDelivers(stopped, w.hosts[2:])
 	})
 }
