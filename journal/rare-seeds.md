@@ -65,6 +65,18 @@ It relayed packets to the VM's last host, which was cut off and still delivered 
 We had mended [the same thing for markers](stopped-vms.md#a-greeting-stood-in-for-a-marker), and not seen that a move home ends an exception too. Both halves of that fix now cover it: answers count only
 once the host's cursor has passed the move, and a host takes a VM's route however far its list has come.
 
+## Three in the next 1,200,000
+
+These showed at `3ca72d2`.
+
+**`TestSeeds` 86330 and 181214.** A blind host did not wait for the poll if a reflector's verdicts were complete, and it was unsure of nobody. But that reflector can have just opened holes
+for old stops, which their hosts have had no time to close, while the horizon comes from another with a shorter history. The blind host dropped those hosts. The shortcut could have asked about holes too.
+[No seed had needed it](which-rules-are-needed.md), so it is removed instead. Both seeds then pass. Our tries at a short case did not tell the old code from the new, so there is none.
+
+**`PortsAppearWhileFaultsLast` 169984** is the honest laggard again. The reflector that judged it was cut from its peers, and called the owner of a route down. Its other hosts did not wait for that route.
+This one also reached a reflector that called the owner up and lacked the route. Now a reflector that misses a peer blames nobody for a route that it is owed by any host that it does not hear.
+The price is that a hostile host can then hold up `wait=converged` until it is removed.
+
 ## Tests
 
 The sweeps after each fix are in [the results](../docs/results.md#faults).

@@ -22,10 +22,10 @@ Each case below passes with 400 seeds (10 for the one with kernels), and fails w
 | It begins anew after a freeze | 0 | `steady` breaks | `…TimeToDialAReflectorThatThaws` |
 | It waits for answers that a cold feed holds up | 0 | `steady` breaks | `…WhoWaitForAFeedThatOutlastsThePoll` |
 | A blind host drops at once whom only an uninformed word brought back | 0 | After a late image, `converged` breaks | `…DoesNotWaitForThePollToDropOneThatWasDown` |
-| Complete verdicts with nobody unsure end blindness before the poll does | 0 | No failure is known | **None. Kept in doubt** |
+| Complete verdicts with nobody unsure end blindness before the poll does | 0 | Two seeds *pass* | **Removed**: see below |
 
-**Nothing was removed.** The last was taken out, and `go test ./internal/sim -seeds 1000` passed. But by reading it gains up to 1.5 s when two reflectors that are cut from
-each other take images together, and only one is unsure of a host. It costs half a line, so it stays as a second line of defence.
+**The last was kept at first, and that was a mistake.** No seed needed it, but by reading it gained up to 1.5 s when two reflectors that are cut from each other take images together.
+So it stayed as a second line of defence. The next sweep found [two seeds in which it broke `steady`](rare-seeds.md#three-in-the-next-1200000), and it is gone.
 
 **A wrong guess.** We took the rules for debts to be needless for the promises, since a hole keeps packets from the stopped VM. It does. But a seed of each of the three that the sweep found breaks `converged` the other way:
 a live host is called down about 10 s after the last writes. By the timing, it is taken for a laggard, while it waits for a route from the host that should have been down.

@@ -53,12 +53,13 @@ func (r *Relay) beatLaggards() {
 	l.marks[lagLimit-1] = mark{r.offered(), min(median(settled), r.couldSettle())}
 }
 
-// couldSettle returns how far a host can have settled that has no other reflector.
+// couldSettle returns how far a host can have settled on this reflector's routes.
 // It waits for the routes of all who are up, also those that this one does not hear.
+// While a peer is out of reach, a host that is down here may be up there.
 func (r *Relay) couldSettle() route.Seq {
-	seq := r.offered()
+	seq, parted := r.offered(), len(r.peers) < len(r.Roster.Reflectors.Counted())-1
 	for id, owing := range r.laggards.owing {
-		if r.host(id) != nil || !r.verdicts.Up.Has(id) {
+		if r.host(id) != nil || !r.verdicts.Up.Has(id) && !parted {
 			continue
 		}
 		for _, rt := range owing {

@@ -139,6 +139,32 @@ func TestAHostIsNoLaggardForLackingWhatItsReflectorLacks(t *testing.T) {
 	})
 }
 
+// Likewise, but the one that judges host-3 is cut from its peers, and calls host-2 down.
+// Its other hosts therefore wait for no route from there.
+func TestAHostIsNoLaggardForHearingOfMoreHostsThanItsReflectorDoes(t *testing.T) {
+	playCase(t, 3, func(w *world) {
+		apart, lacks, stale := w.reflectors[0].node, w.reflectors[1].node, w.reflectors[2].node
+		owner, honest := w.hosts[1], w.hosts[2]
+		for _, c := range w.controls {
+			w.cut(stale, c.node)
+		}
+		for _, n := range []*node{lacks, stale, owner.node} {
+			w.cut(apart, n)
+		}
+		for _, h := range w.hosts {
+			if h != honest {
+				w.cut(lacks, h.node)
+			}
+		}
+		w.run(withdrawWithin)
+		w.commit(api.Op{Verb: api.Move, Tenant: "quiet", VM: "at-home", Host: owner.name})
+		w.run(2 * withdrawWithin)
+		if !w.hosts[5].table.Describe(false).Up.Has(honest.id) {
+			w.failf("%s is down", honest.name)
+		}
+	})
+}
+
 // The hosts miss more than a history holds, while their reflector still calls them
 // all up. Then they find an informed one, each in its own time.
 func TestBlindHostsWaitForEachOtherAtTheirFirstInformedReflector(t *testing.T) {

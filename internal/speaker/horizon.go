@@ -43,11 +43,9 @@ func (s *Speaker) vouchedVerdicts(heard int, now time.Duration) []*wire.Verdicts
 // are past the horizon. Only that reflector can tell: by this host's clock it may
 // have been frozen, or have had its image for no time at all.
 func (s *Speaker) canUnblind(reflector int, now time.Duration) bool {
-	from, v := s.sessions[reflector], s.verdicts[reflector]
-	if now < max(s.patientUntil, from.unblindAt) || !v.Informed || from.latest.Checked < s.table.Horizon() {
-		return false
-	}
-	return from.latest.Polled || v.Complete && from.holes.Unsure.Len() == 0
+	from := s.sessions[reflector]
+	return now >= max(s.patientUntil, from.unblindAt) &&
+		s.verdicts[reflector].Informed && from.latest.Polled && from.latest.Checked >= s.table.Horizon()
 }
 
 // vouched returns a reflector's verdicts without the hosts that may, for all it
