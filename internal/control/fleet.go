@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -25,6 +26,8 @@ type fleet struct {
 	advanced signal    // raised when a wait may be over
 	watched  route.Seq // the highest seq that reflectors have been asked to watch
 	overtime int       // how many wait for a port, after their seq has converged
+
+	wasUp *wire.Verdicts // before this server started, if it knows: see whowasup.go
 }
 
 func newFleet() *fleet { return &fleet{tally: tally.New[reflector]()} }
@@ -45,7 +48,7 @@ func (f *fleet) register(hosts []route.HostID) { f.update(func() { f.tally.Regis
 func (f *fleet) join(r reflector) {
 	var watched route.Seq
 	var memory *wire.Verdicts
-	f.update(func() { f.tally.Join(r); watched, memory = f.watched, f.tally.Memory() })
+	f.update(func() { f.tally.Join(r); watched, memory = f.watched, cmp.Or(f.tally.Memory(), f.wasUp) })
 	if memory != nil {
 		r.send(memory)
 	}
@@ -57,6 +60,15 @@ func (f *fleet) join(r reflector) {
 func (f *fleet) leave(r reflector)                   { f.update(func() { f.tally.Leave(r) }) }
 func (f *fleet) judge(r reflector, m *wire.Verdicts) { f.update(func() { f.tally.Judge(r, m) }) }
 func (f *fleet) report(r reflector, m *wire.Report)  { f.update(func() { f.tally.Report(r, m) }) }
+
+func (f *fleet) hasReflector() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for range f.tally.Reflectors() {
+		return true
+	}
+	return false
+}
 
 func (f *fleet) down(h route.HostID) bool {
 	f.mu.Lock()

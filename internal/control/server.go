@@ -100,6 +100,7 @@ func newServer(cfg Config) *server {
 	s.machine = newMachine(s.fleet, s.admission, s.series, cfg.Logger)
 	s.meters = newMeters(s)
 	s.recalled = recallTokens(cfg)
+	s.fleet.wasUp = recallWhoWasUp(cfg.DataDir, time.Now())
 	return s
 }
 
@@ -159,6 +160,7 @@ func (s *server) serve(ctx context.Context, clients, reflectors net.Listener) er
 	tasks.Go(func() { every(ctx, ageTick, func() { s.ages.note(s.machine.seq(), time.Now()) }) })
 	tasks.Go(func() { s.series.TimeChanges(ctx, s.fleet.await) })
 	tasks.Go(func() { s.tendTokens(ctx) })
+	tasks.Go(func() { every(ctx, rememberEvery, s.rememberWhoIsUp) })
 	tasks.Go(func() { every(ctx, releaseTick, func() { s.release(ctx) }) })
 
 	web := &http.Server{
@@ -193,6 +195,9 @@ func (s *server) informAdmission(ctx context.Context) {
 	var gauge admission.Gauge
 	every(ctx, admission.TickEvery, func() {
 		seq := s.machine.seq()
+		if !s.fleet.hasReflector() {
+			gauge.NoReflector(seq)
+		}
 		if hurry := s.admission.Tick(seq, gauge.Read(seq, s.fleet.cursors())); hurry {
 			s.fleet.watch(seq)
 		}

@@ -48,6 +48,32 @@ func TestTheFirstHostsBackFromACutKeepTheirRoutesToTheLast(t *testing.T) {
 	}
 }
 
+// The hosts lose their last reflector, and find another before they have noticed.
+// That one has heard none of them for long, and soon no longer has its peer's word.
+func TestHostsThatFindOneReflectorAsTheyLoseAnotherKeepEachOther(t *testing.T) {
+	for seed := range uint64(16) {
+		w := newCrowdedWorld(seed)
+		found, lost := w.reflectors[0], w.reflectors[1]
+		w.truth.steady = true
+		w.reflectors[2].kill()
+		for _, h := range w.hosts {
+			w.cut(h.node, found.node)
+		}
+		w.run(5*time.Second + w.upTo(time.Second))
+		for _, n := range w.nodes() {
+			w.cut(lost.node, n)
+		}
+		w.run(time.Second + w.upTo(time.Second))
+		for _, h := range w.hosts {
+			delete(w.cuts, [2]*node{h.node, found.node})
+		}
+		w.run(withdrawWithin)
+		if err := w.verdict(seed); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestAThirdOfTheFleetCatchesUpTogetherWithItsReflector(t *testing.T) {
 	for seed := range uint64(5) {
 		w := newCrowdedWorld(seed)

@@ -30,12 +30,33 @@ func (s *Speaker) believe(heard int, now time.Duration) {
 // have hit other hosts too, and they need time to dial the same reflector.
 func (s *Speaker) beginPatience(fresh *session, now time.Duration) {
 	until := now + liveness.Patience - s.heldOff(now)
+	if s.ready {
+		fresh.patientUntil = until
+	}
 	switch {
 	case !s.ready:
 	case !slices.ContainsFunc(s.verdicts, func(v *wire.Verdicts) bool { return v != nil && v.Sound }):
 		s.patientUntil = until
 	case !slices.ContainsFunc(s.verdicts, func(v *wire.Verdicts) bool { return v != nil && v.Informed }):
 		fresh.unblindAt = until
+	}
+}
+
+// resumePatience is for a session that has ended. Its reflector may have been out of
+// reach already when the others began, and then those were the first after a cut.
+func (s *Speaker) resumePatience(now time.Duration) {
+	var first *session
+	for i, session := range s.sessions {
+		if v := s.verdicts[i]; session != nil && (v == nil || v.Sound) && (first == nil || session.patientUntil < first.patientUntil) {
+			first = session
+		}
+	}
+	switch {
+	case first == nil || first.patientUntil == 0:
+	case first.latest.Wait: // for its crowd
+		s.patientUntil = now + liveness.Patience
+	case now < first.patientUntil:
+		s.patientUntil = max(s.patientUntil, first.patientUntil)
 	}
 }
 

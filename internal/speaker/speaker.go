@@ -56,6 +56,8 @@ type session struct {
 	reached route.Seq // the reflector has shown that it can feed this far
 	excuses excuses
 	holes   wire.Holes
+	// patientUntil is what the Speaker's would be, had this been the first session after a cut.
+	patientUntil time.Duration
 	// unblindAt leaves the others time to dial, if this may be the first informed reflector for them too.
 	unblindAt time.Duration
 	held
@@ -118,6 +120,7 @@ func (s *Speaker) Disconnect(id uint32, now time.Duration) {
 		return
 	}
 	s.sessions[reflector], s.verdicts[reflector] = nil, nil
+	s.resumePatience(now)
 	s.chooseFeed(now)
 }
 

@@ -9,7 +9,8 @@ import (
 // A Gauge turns the hosts' cursors into the one seq that the fleet has confirmed.
 type Gauge struct {
 	confirmed route.Seq
-	usual     float64 // how many hosts have been heard lately
+	usual     float64   // how many hosts have been heard lately
+	unsent    route.Seq // the last seq at which there was no reflector
 }
 
 // usualFade, applied at each tick, halves Gauge.usual in about 35 s.
@@ -31,5 +32,9 @@ func (g *Gauge) Read(seq route.Seq, cursors []route.Seq) route.Seq {
 		slices.Sort(cursors)
 		g.confirmed = cursors[min((n+9)/10, n/2)]
 	}
-	return g.confirmed
+	return max(g.confirmed, min(g.unsent, g.confirmed+maxWindow))
 }
+
+// NoReflector says that nobody could send the changes up to a seq. They are no sign
+// of a slow fleet, and hosts will get them in one piece, so they fill no window.
+func (g *Gauge) NoReflector(seq route.Seq) { g.unsent = seq }
