@@ -42,9 +42,12 @@ func (s *Speaker) beginPatience(fresh *session, now time.Duration) {
 	}
 }
 
-// resumePatience is for a session that has ended. Its reflector may have been out of
-// reach already when the others began, and then those were the first after a cut.
-func (s *Speaker) resumePatience(now time.Duration) {
+// resumePatience is for a session that has ended. If its reflector had been silent, it may
+// have been out of reach when the others began, and then those were the first after a cut.
+func (s *Speaker) resumePatience(ended *session, now time.Duration) {
+	if ended == nil || now-ended.heard < 2*liveness.Keepalive {
+		return
+	}
 	var first *session
 	for i, session := range s.sessions {
 		if v := s.verdicts[i]; session != nil && (v == nil || v.Sound) && (first == nil || session.patientUntil < first.patientUntil) {

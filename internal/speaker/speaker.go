@@ -119,8 +119,9 @@ func (s *Speaker) Disconnect(id uint32, now time.Duration) {
 	if reflector == none {
 		return
 	}
+	ended := s.sessions[reflector]
 	s.sessions[reflector], s.verdicts[reflector] = nil, nil
-	s.resumePatience(now)
+	s.resumePatience(ended, now)
 	s.chooseFeed(now)
 }
 

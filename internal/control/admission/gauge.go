@@ -13,6 +13,10 @@ type Gauge struct {
 	unsent    route.Seq // the last seq at which there was no reflector
 }
 
+// mostUnsent covers half a minute of peak. It is no more, since other servers may
+// well have reflectors, and the hosts would then get a flood unpaced.
+const mostUnsent = 2 * minWindow
+
 // usualFade, applied at each tick, halves Gauge.usual in about 35 s.
 const usualFade = 0.999
 
@@ -32,7 +36,7 @@ func (g *Gauge) Read(seq route.Seq, cursors []route.Seq) route.Seq {
 		slices.Sort(cursors)
 		g.confirmed = cursors[min((n+9)/10, n/2)]
 	}
-	return max(g.confirmed, min(g.unsent, g.confirmed+maxWindow))
+	return max(g.confirmed, min(g.unsent, g.confirmed+mostUnsent))
 }
 
 // NoReflector says that nobody could send the changes up to a seq. They are no sign

@@ -15,7 +15,7 @@ func TestWhatNoReflectorCouldSendFillsNoWindow(t *testing.T) {
 	}{
 		{false, 9000, 9000},
 		{true, 9500, 9000}, // it is back, and has yet to hear the hosts
-		{false, 200_000, 100 + maxWindow},
+		{false, 200_000, 100 + mostUnsent},
 	} {
 		if !step.reflector {
 			g.NoReflector(step.seq)
