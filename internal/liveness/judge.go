@@ -23,7 +23,8 @@ type Judge struct {
 	Debts
 	vigil
 	peers  map[uint32]testimony
-	crowds []*Crowd // that are on their way back
+	former []testimony // of peers that have restarted since. It stands for as long as if they had stayed dead
+	crowds []*Crowd    // that are on their way back
 }
 
 // Verdicts returns the reflector's word on who is alive.

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -19,12 +20,18 @@ type testimony struct {
 	at time.Duration
 }
 
+func (t testimony) stands(now time.Duration) bool { return now-t.at < hearsay }
+
 // HearPeer notes whom another reflector hears, and reports whether that is news
 // and not a copy that came by a second path.
 func (j *Judge) HearPeer(m *wire.Heard, now time.Duration) bool {
 	origin := m.Path[0]
-	if last, ok := j.peers[origin]; ok && last.Boot == m.Boot && last.Count >= m.Count {
+	last, known := j.peers[origin]
+	if known && last.Boot == m.Boot && last.Count >= m.Count {
 		return false
+	}
+	if known && last.Boot != m.Boot {
+		j.former = append(slices.DeleteFunc(j.former, func(t testimony) bool { return !t.stands(now) }), last)
 	}
 	if j.peers == nil {
 		j.peers = map[uint32]testimony{}
@@ -35,8 +42,8 @@ func (j *Judge) HearPeer(m *wire.Heard, now time.Duration) bool {
 
 // addHearsay adds the hosts that peers hear.
 func (j *Judge) addHearsay(up *route.HostSet, now time.Duration) {
-	for _, peer := range j.peers {
-		if now-peer.at >= hearsay {
+	for _, peer := range slices.AppendSeq(slices.Clone(j.former), maps.Values(j.peers)) {
+		if !peer.stands(now) {
 			continue
 		}
 		// A peer that lacks a change cannot tell whether its host has carried it out.

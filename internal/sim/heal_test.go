@@ -74,6 +74,21 @@ func TestHostsThatFindOneReflectorAsTheyLoseAnotherKeepEachOther(t *testing.T) {
 	}
 }
 
+// Hosts that have just started keep to one reflector for a while. That one's quick
+// restart must cost them no more than its death would.
+func TestAHostStaysUpWhileItsOnlyReflectorRestarts(t *testing.T) {
+	playCase(t, 2, func(w *world) {
+		only, other, lone := w.reflectors[0], w.reflectors[1], w.hosts[0]
+		w.cut(lone.node, other.node)
+		w.run(5 * time.Second)
+		w.truth.steady = true
+		only.start()
+		lone.frozenUntil = w.now + time.Second
+		clear(w.cuts)
+		w.run(withdrawWithin)
+	})
+}
+
 func TestAThirdOfTheFleetCatchesUpTogetherWithItsReflector(t *testing.T) {
 	for seed := range uint64(5) {
 		w := newCrowdedWorld(seed)
