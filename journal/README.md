@@ -67,6 +67,7 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [spilled-holes.md](spilled-holes.md) | A cap of 256 that broke `converged`, and how to name any number of stops without a storm |
 | [down-before.md](down-before.md) | Deaths that a returning host heard of too late, and true news from a reflector that was not sound |
 | [rare-seeds.md](rare-seeds.md) | Five failures in 600,000 runs, and a `wait=converged` that answered too soon |
+| [last-checks.md](last-checks.md) | Four more faults from outside, what a review of their fixes found, and three checks that still fail |
 | [which-rules-are-needed.md](which-rules-are-needed.md) | Rules of liveness switched off one at a time: one did harm, and the cases for the others found two bugs |
 | [bench-measuring.md](bench-measuring.md) | Timing every change on every host |
 | [lab-processes.md](lab-processes.md), [lab-cuts-and-addresses.md](lab-cuts-and-addresses.md) | Thousands of processes, and cuts between them |
