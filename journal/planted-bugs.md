@@ -43,3 +43,9 @@ Lost writes show as `isolated` too, because their seqs are issued again, to othe
 address before and after. The hunt therefore expects `converged`.
 
 **Unmodified Perch** passes each of these scenarios with the same options, on the same cores.
+
+## Run again at `4afdd2e`
+
+`make planted` failed for two bugs, and caught the rest. *Flush on disconnect* no longer compiled. *Resume by cursor alone* passed `announcement-missed`, since a host had
+gained a second way to ask for owed routes, when it changes its feed. The bug now takes out both, and breaks `converged` 1,228 times. The old edit stays, as `ask-only-a-new-feed`.
+Those three were then run again, and caught. A second reader found the change as strict but for one loss: only the simulator now catches the old edit. No bug takes out the second way alone.

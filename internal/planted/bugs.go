@@ -46,7 +46,7 @@ var Bugs = []Bug{
 	{
 		Name: "flush-on-disconnect", Simulated: true, Scenario: "fleet-cut", Promise: judge.Static,
 		Edits: []Edit{{"internal/speaker/speaker.go", "s.sessions[reflector], s.verdicts[reflector] = nil, nil",
-			"s.sessions[reflector], s.verdicts[reflector] = nil, nil\n\tif !s.connected() {\n\t\ts.belief = liveness.Belief{}\n\t\ts.table.SetUp(nil)\n\t}"}},
+			"s.sessions[reflector], s.verdicts[reflector] = nil, nil\n\tif s.Sessions() == 0 {\n\t\ts.belief = liveness.Belief{}\n\t\ts.table.SetUp(nil)\n\t}"}},
 	},
 	{
 		// While writes go on, a dead host is soon given up for not letting go of a VM.
@@ -62,8 +62,15 @@ var Bugs = []Bug{
 		Edits: []Edit{{"internal/rib/rib.go", "rt.State == route.Announced && !e.announced", "false"}},
 	},
 	{
-		Name: "resume-by-cursor-alone", Simulated: true, Scenario: "announcement-missed", Promise: judge.Converged,
+		Name: "ask-only-a-new-feed", Simulated: true,
 		Edits: []Edit{{"internal/speaker/speaker.go", "\ts.askForOwed(", "\t_ = s.askForOwed //"}},
+	},
+	{
+		Name: "resume-by-cursor-alone", Simulated: true, Scenario: "announcement-missed", Promise: judge.Converged,
+		Edits: []Edit{
+			{"internal/speaker/speaker.go", "\ts.askForOwed(", "\t_ = s.askForOwed //"},
+			{"internal/speaker/feed.go", "\ts.askNewFeed(", "\t_ = s.askNewFeed //"},
+		},
 	},
 	{
 		Name: "condemn-on-restart", Simulated: true, Scenario: "reflector-handover", Promise: judge.Steady,
