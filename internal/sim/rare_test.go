@@ -116,6 +116,16 @@ func TestABlindHostKeepsOneWhoseDialWasWaitingOnAFrozenReflector(t *testing.T) {
 	})
 }
 
+// staysUpAfterAMoveTo gives a host that lacks the new route the time to be taken for a laggard.
+func (w *world) staysUpAfterAMoveTo(owner, honest *host) {
+	w.run(withdrawWithin)
+	w.commit(api.Op{Verb: api.Move, Tenant: "quiet", VM: "at-home", Host: owner.name})
+	w.run(2 * withdrawWithin)
+	if !w.hosts[5].table.Describe(false).Up.Has(honest.id) {
+		w.failf("%s is down", honest.name)
+	}
+}
+
 // The second reflector calls host-2 up on the word of the third, which has no intent to give it.
 // So it lacks host-2's route, and so does host-3, which reaches no other.
 func TestAHostIsNoLaggardForLackingWhatItsReflectorLacks(t *testing.T) {
@@ -130,12 +140,7 @@ func TestAHostIsNoLaggardForLackingWhatItsReflectorLacks(t *testing.T) {
 		w.cut(lacks, owner.node)
 		w.cut(knows, honest.node)
 		w.cut(stale, honest.node)
-		w.run(withdrawWithin)
-		w.commit(api.Op{Verb: api.Move, Tenant: "quiet", VM: "at-home", Host: owner.name})
-		w.run(2 * withdrawWithin)
-		if !w.hosts[5].table.Describe(false).Up.Has(honest.id) {
-			w.failf("%s is down", honest.name)
-		}
+		w.staysUpAfterAMoveTo(owner, honest)
 	})
 }
 
@@ -156,12 +161,7 @@ func TestAHostIsNoLaggardForHearingOfMoreHostsThanItsReflectorDoes(t *testing.T)
 				w.cut(lacks, h.node)
 			}
 		}
-		w.run(withdrawWithin)
-		w.commit(api.Op{Verb: api.Move, Tenant: "quiet", VM: "at-home", Host: owner.name})
-		w.run(2 * withdrawWithin)
-		if !w.hosts[5].table.Describe(false).Up.Has(honest.id) {
-			w.failf("%s is down", honest.name)
-		}
+		w.staysUpAfterAMoveTo(owner, honest)
 	})
 }
 
