@@ -71,7 +71,8 @@ These showed at `3ca72d2`.
 
 **`TestSeeds` 86330 and 181214.** A blind host did not wait for the poll if a reflector's verdicts were complete, and it was unsure of nobody. But that reflector can have just opened holes
 for old stops, which their hosts have had no time to close, while the horizon comes from another with a shorter history. The blind host dropped those hosts. The shortcut could have asked about holes too.
-[No seed had needed it](which-rules-are-needed.md), so it is removed instead. Both seeds then pass. Our tries at a short case did not tell the old code from the new, so there is none.
+[No seed had needed it](which-rules-are-needed.md), so it is removed instead. Both seeds then pass. There is no short case. Our first draft failed on the old code and the new: it cut a host from a reflector until that one's poll had ended, which we read as the limit for blind hosts.
+Two more passed on both. All three were dropped, and nobody else read them.
 
 **`PortsAppearWhileFaultsLast` 169984** is the honest laggard again. The reflector that judged it was cut from its peers, and called the owner of a route down. Its other hosts did not wait for that route.
 This one also reached a reflector that called the owner up and lacked the route. Now a reflector that misses a peer blames nobody for a route that it is owed by any host that it does not hear.
