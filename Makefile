@@ -1,4 +1,4 @@
-.PHONY: build demo test race lint fuzz planted bench clean
+.PHONY: build demo test race lint fuzz planted slack slack-16 slack-8 bench clean
 
 # Static binaries: they run on any Linux machine, and start faster.
 build:
@@ -18,20 +18,29 @@ report-skips = if [ -s "$$SKIPPED_TESTS" ]; then \
 		echo 'To run the tests as root: sudo env "PATH=$$PATH" make $@. Or run .ci/run, which installs all that they need, and skips nothing.'; \
 	else echo "All tests have passed, and none was skipped."; fi
 
-# Several packages run real clusters with production timers. Two at a time
-# leave each enough of a small machine. Their results are never cached, since
-# go test cannot see that they depend on the programs that they build.
-# Then a small fleet gets one fault of each kind, and is held to every promise.
+# The simulator and the searches have no real timers, and use every core. So they run before
+# the other tests, and not beside them. The code that they try starts no goroutine, so the
+# race detector would only make them slow.
+searches = ./internal/sim ./internal/explore ./internal/guard
+
+# Many of the other packages run real clusters with production timers. One runs for every 8 cores,
+# from two to four at a time, the slowest first. Their results are never cached, since go test
+# cannot see that they depend on the programs that they build.
+slowest = ./deploy ./internal/traffic ./internal/store ./internal/control ./internal/reflector
+others = $(slowest) $(filter-out $(searches) $(slowest),$(patsubst $(shell go list -m)/%,./%,$(shell go list ./...)))
+at-once = $(shell n=$$(($$(nproc) / 8)); echo $$((n < 2 ? 2 : n > 4 ? 4 : n)))
+
+# At the end a small fleet gets one fault of each kind, and is held to every promise.
 test: build
 	@$(forget-skips)
-	go test -count=1 -p 2 -timeout 15m ./...
+	go test -count=1 -timeout 30m $(searches)
+	go test -count=1 -p $(at-once) -timeout 15m $(others)
 	bin/perch check --hosts 20 --rate 100
 	@$(report-skips)
 
-# The simulator runs each world in one goroutine, so the detector would only make it slow.
 race:
 	@$(forget-skips)
-	go test -race -count=1 -p 2 -timeout 15m $$(go list ./... | grep -v /internal/sim$$)
+	go test -race -count=1 -p $(at-once) -timeout 15m $(others)
 	@$(report-skips)
 
 lint:
@@ -49,6 +58,15 @@ fuzz:
 # Shows that the checks can fail: plants one bug at a time, and expects each to be found.
 planted:
 	go test ./internal/planted -count=1 -v -parallel 2 -timeout 30m -hunt
+
+# 4,000 hosts on too few cores. With 16, every promise must hold. With 8, deadlines may be missed,
+# but a restart of all reflectors must settle, and no live host may be called down.
+slack: slack-16 slack-8
+SLACK_SCENARIOS = reflector-killed,reflector-frozen,reflector-handover,no-reflector-left,mass-heal,fleet-returns,power-loss
+slack-16: build
+	taskset -c 0-15 bin/perch check --hosts 4000 --parallel 1 --scenario $(SLACK_SCENARIOS)
+slack-8: build
+	taskset -c 0-7 bin/perch bench --hosts 4000 --aged --experiment reflectors-restart
 
 # Every published figure, which takes hours. bench/run.sh says how to take only some.
 bench: build

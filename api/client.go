@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/kestrel-mobile/perch/internal/retransmit"
 )
 
 // Config says how to reach a cluster.
@@ -26,7 +28,8 @@ type Config struct {
 	Patience time.Duration
 	// Hedge is how long a server may be silent before the next one is asked
 	// as well. The default is 200 ms. Calls that are slow by nature (batches,
-	// lists, waits for convergence) get five times as long.
+	// lists, waits for convergence) get five times as long. A server that has
+	// answered no other call meanwhile gets half as long.
 	Hedge time.Duration
 }
 
@@ -67,7 +70,7 @@ func New(cfg Config) (*Client, error) {
 	// With HTTP/2 one warm connection carries a burst, and giving up on an
 	// attempt does not cost the connection. Pings find one that has died.
 	transport := &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		DialContext:         (&net.Dialer{Timeout: 2 * time.Second, Control: retransmit.Sooner}).DialContext,
 		TLSClientConfig:     &tls.Config{RootCAs: roots},
 		TLSHandshakeTimeout: 2 * time.Second,
 		ForceAttemptHTTP2:   true,
@@ -144,8 +147,9 @@ type server struct {
 	url      string // never changes
 	name     string // empty until it has answered
 	failedAt time.Time
-	learnt   bool // from a directory, so perhaps out of this client's reach
-	gone     bool // removed from the cluster
+	heardAt  time.Time // when it last answered any call
+	learnt   bool      // from a directory, so perhaps out of this client's reach
+	gone     bool      // removed from the cluster
 }
 
 // shun is how long a server that failed is not preferred, even if another
@@ -166,6 +170,19 @@ func (s *servers) failed(i int) {
 	if s.preferred == i {
 		s.preferred = (i + 1) % len(s.list)
 	}
+}
+
+// answered notes that server i has answered a call, with any status.
+func (s *servers) answered(i int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.list[i].heardAt = time.Now()
+}
+
+func (s *servers) answeredSince(i int, t time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.list[i].heardAt.After(t)
 }
 
 // served notes that server i did what it was asked, and whom it follows.

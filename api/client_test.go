@@ -154,3 +154,35 @@ func TestAWriteThatWasNeverSentIsNotInDoubt(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestOnlyAServerThatAnswersNothingIsPassedOverEarly(t *testing.T) {
+	t.Parallel()
+	const hedge = 2 * time.Second
+	for _, busy := range []bool{false, true} {
+		arrived := make(chan struct{})
+		first := func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodGet {
+				saves(w, r)
+				return
+			}
+			close(arrived)
+			frozen(w, r)
+		}
+		c := cluster(t, first, saves)
+		c.cfg.Hedge = hedge
+		c.cfg.Patience = 10 * hedge
+		if busy {
+			go func() {
+				<-arrived
+				c.On(0).Status(t.Context())
+			}()
+		}
+		began := time.Now()
+		if _, err := c.Stop(t.Context(), "blue", "web"); err != nil {
+			t.Fatal(err)
+		}
+		if took := time.Since(began); (took >= hedge) != busy {
+			t.Errorf("the first server answers other calls: %v; the write took %v", busy, took)
+		}
+	}
+}

@@ -30,6 +30,8 @@ const (
 	CodeExists        = "exists"           // 409: the name, id or host address is in use
 	CodeAddressTaken  = "address_taken"    // 409
 	CodeFull          = "full"             // 409: no address, or no tenant id, is left
+	CodeHostFull      = "host_full"        // 409: the host has as many VMs as a host may have
+	CodeOverQuota     = "over_quota"       // 409: the tenant runs as many VMs as its quota allows
 	CodeHostDown      = "host_down"        // 409
 	CodeNotEmpty      = "not_empty"        // 409: the tenant or host still has VMs
 	CodeGone          = "gone"             // 410: the history does not have that seq
@@ -37,7 +39,9 @@ const (
 	CodeAddressUnfit  = "address_unusable" // 422: outside the CIDR, or its first or last
 	CodeKeyReused     = "key_reused"       // 422: the key saved a different request
 	CodeOverloaded    = "overloaded"       // 429
+	CodeBadAnswer     = "bad_answer"       // 502: a host answered what cannot be true
 	CodeNoMajority    = "no_majority"      // 503
+	CodeRolledBack    = "rolled_back"      // 503: the servers have lost saved changes, and wait for an operator
 	CodeHostUnreached = "host_unreached"   // 503: a look into a host got no answer
 	CodeUnknown       = "unknown"          // 504
 )

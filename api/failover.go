@@ -100,8 +100,16 @@ func (c *Client) failover(ctx context.Context, r request) outcome {
 	launch(c.servers.first())
 	timer := time.NewTimer(hedge)
 	defer timer.Stop()
+	halfway := time.After(hedge / 2)
 	for {
 		select {
+		case <-halfway:
+			// A busy server still answers other calls, and a second attempt would only add
+			// to the load. One that has answered nothing has probably frozen.
+			if failures == 0 && !c.servers.answeredSince(latest, began) {
+				timer.Reset(0)
+			}
+
 		case <-timer.C:
 			if busy[latest] {
 				c.servers.failed(latest)
@@ -197,6 +205,7 @@ func (c *Client) attempt(ctx context.Context, server int, r request) outcome {
 		return outcome{server: server, err: err, unknown: true}
 	}
 
+	c.servers.answered(server)
 	c.servers.learn(resp.Header.Get(ServersHeader))
 	o := outcome{server: server, status: resp.StatusCode, body: body}
 	if o.status < 300 {

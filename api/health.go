@@ -21,6 +21,7 @@ type Health struct {
 	Controls   []ControlHealth   `json:"controls"`
 	Reflectors []ReflectorHealth `json:"reflectors"`
 	Hosts      FleetCounts       `json:"hosts"`
+	StandIns   int               `json:"stand_ins" doc:"Hosts that are heard, and forward only probes and no VM's packets."`
 	Status     Status            `json:"status" doc:"As GET /v1/status gives it: who answered, the leader, seqs and counts."`
 }
 
@@ -32,7 +33,7 @@ type Finding struct {
 	Nodes  []string `json:"nodes" doc:"Every node that it concerns, even if the text names only a few."`
 }
 
-// The states of a node, besides Down.
+// The states of a node, besides Headless and Down.
 const (
 	Current = "current"
 	Behind  = "behind"  // it lacks a change that is more than 3 s old
@@ -72,11 +73,12 @@ type ReflectorHealth struct {
 
 // FleetCounts counts the registered hosts by state.
 type FleetCounts struct {
-	Current int `json:"current"`
-	Behind  int `json:"behind"`
-	Differs int `json:"differs"`
-	Down    int `json:"down"`
-	Unknown int `json:"unknown"`
+	Current  int `json:"current"`
+	Behind   int `json:"behind"`
+	Differs  int `json:"differs"`
+	Down     int `json:"down"`
+	Headless int `json:"headless"`
+	Unknown  int `json:"unknown"`
 }
 
 // A Fleet is every host's state, in order of id. The lists are of equal length.
@@ -85,7 +87,7 @@ type Fleet struct {
 	Counts FleetCounts `json:"counts"`
 	Names  []string    `json:"names"`
 	IDs    []uint32    `json:"ids"`
-	States []string    `json:"states" doc:"Each is current, behind, differs, down or unknown."`
+	States []string    `json:"states" doc:"Each is current, behind, differs, headless, down or unknown."`
 }
 
 // Health has a server look at every part of the cluster.

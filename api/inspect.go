@@ -11,7 +11,7 @@ type Summary struct {
 	Cursor     uint64    `json:"cursor"`
 	Ready      bool      `json:"ready"`
 	Blocks     int       `json:"blocks"`
-	HostsUp    int       `json:"hosts_up" doc:"How many hosts it believes to be up, and so forwards to."`
+	HostsUp    int       `json:"hosts_up" doc:"How many hosts it believes to be up. It forwards to those, and to the headless ones."`
 	Feed       string    `json:"feed" doc:"The reflector that feeds it."`
 	Exceptions int       `json:"exceptions" doc:"Owed ones included."`
 	Markers    int       `json:"markers"`
@@ -47,12 +47,14 @@ type Block struct {
 	HostID uint32 `json:"host_id"`
 	Host   string `json:"host,omitempty"`
 	Up     bool   `json:"up" doc:"Whether the table's own host believes this one to be up."`
+
+	Headless bool `json:"headless,omitempty" doc:"It does not, but still sends packets there."`
 }
 
 // The kinds of Route.
 const (
 	Exception = "exception" // forwards to Host
-	Owed      = "owed"      // drops, until Host announces it
+	Owed      = "owed"      // not used until Host announces it
 	Marker    = "marker"    // drops: the VM has stopped
 )
 
@@ -73,6 +75,7 @@ type Timeline struct {
 	Host   string  `json:"host"`
 	Events []Event `json:"events"`
 	Next   uint64  `json:"next" doc:"Pass this as ?after= to get only newer events."`
+	More   bool    `json:"more" doc:"The answer is as long as one may be: ask again from next for the rest."`
 	Lost   uint64  `json:"lost" doc:"Events that were asked for and are already overwritten."`
 }
 

@@ -12,6 +12,10 @@ const (
 	Start        Verb = "start"         // Tenant, VM, Host; Address to choose one
 	Move         Verb = "move"          // Tenant, VM, Host; IfMatch
 	Stop         Verb = "stop"          // Tenant, VM; IfMatch
+
+	SetHostLimit Verb = "set_host_limit" // MaxVMs
+	SetQuota     Verb = "set_quota"      // Tenant, MaxVMs
+	DeleteQuota  Verb = "delete_quota"   // Tenant
 )
 
 // MaxBatch is the most ops that one batch holds.
@@ -19,13 +23,14 @@ const MaxBatch = 1000
 
 // An Op is one write, sent alone or in a batch.
 type Op struct {
-	Verb    Verb   `json:"op" doc:"put_tenant, delete_tenant, put_host, delete_host, start, move or stop."`
+	Verb    Verb   `json:"op" doc:"put_tenant, delete_tenant, put_host, delete_host, start, move, stop, set_host_limit, set_quota or delete_quota."`
 	Tenant  string `json:"tenant,omitempty"`
 	CIDR    string `json:"cidr,omitempty"`
 	VM      string `json:"vm,omitempty"`
 	Host    string `json:"host,omitempty"`
 	ID      uint32 `json:"id,omitempty"`
 	Address string `json:"address,omitempty"`
+	MaxVMs  uint32 `json:"max_vms,omitempty"`
 
 	// Key makes the op safe to send again. The client invents one if it is empty.
 	Key     string `json:"key,omitempty" doc:"As the Idempotency-Key header."`
@@ -38,6 +43,7 @@ type Result struct {
 	VM      *Change       `json:"vm,omitempty"`
 	Tenant  *Tenant       `json:"tenant,omitempty"`
 	Host    *Registration `json:"host,omitempty"`
+	Limit   *Limit        `json:"limit,omitempty"`
 	Problem *Problem      `json:"problem,omitempty"`
 }
 

@@ -2,11 +2,13 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"net/netip"
 	"net/url"
 )
 
-// The verdicts of a Trace, besides Unknown: the probe got no report at all.
+// The verdicts of a Trace, besides Degraded, when only small packets are delivered,
+// and Unknown, when a host's reports do not arrive.
 const (
 	Reachable   = "reachable" // the probe was delivered where the intent says
 	Unreachable = "unreachable"
@@ -20,7 +22,7 @@ type Trace struct {
 	VM      string     `json:"vm,omitempty" doc:"Absent if no VM has the address."`
 	From    string     `json:"from"`
 
-	Verdict  string    `json:"verdict" enum:"reachable,unreachable,unknown"`
+	Verdict  string    `json:"verdict" enum:"reachable,degraded,unreachable,unknown"`
 	Problems []Finding `json:"problems" doc:"Where the parts disagree or the packet was lost, nearest to the cause first."`
 	Notes    []Finding `json:"notes" doc:"What limits the trace, such as a part that did not answer."`
 
@@ -44,14 +46,16 @@ const (
 
 // An Entry is what one node holds for one address.
 type Entry struct {
-	Node     string `json:"node"`
-	Kind     string `json:"kind" enum:"block,exception,owed,marker,local,none,silent"`
-	Host     string `json:"host,omitempty" doc:"Where it leads."`
-	HostDown bool   `json:"host_down,omitempty" doc:"This node believes that host to be down."`
-	Seq      uint64 `json:"seq" doc:"Of the change that made the entry; 0 for a block."`
-	Cursor   uint64 `json:"cursor" doc:"The node has every change up to this seq."`
-	Feed     string `json:"feed,omitempty" doc:"Of a host: the reflector that feeds it."`
-	Agrees   bool   `json:"agrees" doc:"Whether it is what the intent calls for."`
+	Node         string `json:"node"`
+	Kind         string `json:"kind" enum:"block,exception,owed,marker,local,none,silent"`
+	Host         string `json:"host,omitempty" doc:"Where it leads."`
+	HostDown     bool   `json:"host_down,omitempty" doc:"This node believes that host to be down."`
+	HostHeadless bool   `json:"host_headless,omitempty" doc:"This node believes that host to be headless."`
+	Seq          uint64 `json:"seq" doc:"Of the change that made the entry; 0 for a block."`
+	Cursor       uint64 `json:"cursor" doc:"The node has every change up to this seq."`
+	Feed         string `json:"feed,omitempty" doc:"Of a host: the reflector that feeds it."`
+	StandIn      bool   `json:"stand_in,omitempty" doc:"Of a host: it forwards only probes, and no VM's packets."`
+	Agrees       bool   `json:"agrees" doc:"Whether it is what the intent calls for."`
 }
 
 // Lost is the result of a probe whose last report is missing.
@@ -62,6 +66,23 @@ type Probe struct {
 	Hops   []Hop   `json:"hops"`
 	Result string  `json:"result" doc:"That of the last hop, or lost."`
 	MS     float64 `json:"ms" doc:"Until the last report came back."`
+
+	WrongMTU *WrongMTU `json:"wrong_mtu,omitempty" doc:"Present if the probe was delivered, but one as large as the VM's port takes did not arrive in one piece."`
+}
+
+// A WrongMTU gives sizes of the tenant's IP packets, without the tunnel's headers.
+type WrongMTU struct {
+	Port      int  `json:"port" doc:"The MTU of the VM's port."`
+	Largest   int  `json:"largest" doc:"The largest packet that arrived in one piece."`
+	Fragments bool `json:"fragments" doc:"Larger ones arrive in fragments. If not, they are lost."`
+}
+
+func (m WrongMTU) String() string {
+	fate := "are lost"
+	if m.Fragments {
+		fate = "travel in fragments"
+	}
+	return fmt.Sprintf("wrong MTU: the VM's port has %d, but packets over %d bytes %s", m.Port, m.Largest, fate)
 }
 
 // A Hop is one host's report of a probe.

@@ -34,12 +34,15 @@ type VM struct {
 type Change struct {
 	VM
 	Fed bool `json:"fed" doc:"Whether other hosts must learn a route. False if the host's block says it all."`
+
+	PortMissing bool `json:"port_missing,omitempty" doc:"Only with 202: the wait ran out while the VM's host had no usable port for it."`
 }
 
 // The states of a host.
 const (
-	Up   = "up"
-	Down = "down"
+	Up       = "up"
+	Headless = "headless" // other hosts reach it, but it takes no changes from a reflector
+	Down     = "down"
 )
 
 // A Registration is what is fixed about a host when it joins.
@@ -53,7 +56,7 @@ type Registration struct {
 // A Host is a server that runs VMs, as the reflectors last saw it.
 type Host struct {
 	Registration
-	State  string `json:"state" enum:"up,down" doc:"Up once the host is heard and ready."`
+	State  string `json:"state" enum:"up,headless,down" doc:"Up once the host is heard and ready. Headless if it is not, but other hosts reach it: its VMs keep their traffic, and it gets no new ones."`
 	Cursor uint64 `json:"cursor" doc:"Its table holds every change up to this seq."`
 	Routes int    `json:"routes" doc:"Blocks, exceptions and markers in its table."`
 }
@@ -71,12 +74,25 @@ type Status struct {
 	VMs          int        `json:"vms"`
 	Markers      int        `json:"markers" doc:"Addresses whose VM stopped away from home, not yet released."`
 	ShareBits    int        `json:"share_bits" doc:"Every CIDR is cut into 2^share_bits shares. 0 until the first tenant or host."`
+
+	RestartWaitsFor []string `json:"restart_waits_for,omitempty" doc:"Reflectors that are down, and that writes would wait for if one more control server restarted. Start or suspend them."`
+
+	Rollback *Rollback `json:"rollback,omitempty" doc:"Present while the cluster is halted, because the servers have lost saved changes."`
+}
+
+// Rollback says that a host or a reflector holds a saved change that the control
+// servers lack. They take no write and answer no read of a VM until an operator
+// overrides or restores.
+type Rollback struct {
+	Seq     uint64 `json:"seq" doc:"Where the servers' history ends."`
+	LostSeq uint64 `json:"lost_seq" doc:"The highest seq that another node is known to hold of the history that was lost."`
 }
 
 // HostCounts counts the registered hosts by state.
 type HostCounts struct {
-	Up   int `json:"up"`
-	Down int `json:"down"`
+	Up       int `json:"up"`
+	Headless int `json:"headless"`
+	Down     int `json:"down"`
 }
 
 // MaxPage is the most items that one page of a list holds.

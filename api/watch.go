@@ -44,8 +44,9 @@ func (c *Client) Watch(ctx context.Context, w Watch) error {
 		server = c.servers.first()
 	}
 	var answered error // the last in which a server said why it could not serve
-	for ; ; server = c.servers.inTurn(server + 1)[0] {
+	for tried := 1; ; tried, server = tried+1, c.servers.inTurn(server + 1)[0] {
 		err := s.follow(ctx, c, server)
+		triedAll := tried >= len(c.servers.inTurn(0))
 		if StatusOf(err) != 0 {
 			answered = err
 		}
@@ -54,7 +55,7 @@ func (c *Client) Watch(ctx context.Context, w Watch) error {
 			return ctx.Err()
 		case s.refusal != nil:
 			return s.refusal
-		case final, c.only != anyServer, !s.everOpen && time.Since(began) > c.cfg.Patience:
+		case final, c.only != anyServer, !s.everOpen && triedAll && time.Since(began) > c.cfg.Patience:
 			return cmp.Or(answered, err)
 		case s.open && w.Lost != nil:
 			w.Lost(err)

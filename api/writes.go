@@ -42,6 +42,14 @@ func (c *Client) Do(ctx context.Context, op Op) (Result, error) {
 		body = fields{"host": op.Host}
 	case Stop:
 		r.method, r.path, out = http.MethodDelete, vmPath(op.Tenant, op.VM), &result.VM
+	case SetHostLimit:
+		r.method, r.path, out = http.MethodPut, limitsPath+"/host", &result.Limit
+		body = fields{"max_vms": op.MaxVMs}
+	case SetQuota:
+		r.method, r.path, out = http.MethodPut, quotaPath(op.Tenant), &result.Limit
+		body = fields{"max_vms": op.MaxVMs}
+	case DeleteQuota:
+		r.method, r.path, out = http.MethodDelete, quotaPath(op.Tenant), &result.Limit
 	default:
 		return result, fmt.Errorf("there is no op %q", op.Verb)
 	}

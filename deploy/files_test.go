@@ -29,20 +29,10 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 		if complaints := run(t, "", analyze, "verify", unit); strings.Contains(complaints, name) {
 			t.Errorf("%s", complaints) // a mistyped setting is only a warning
 		}
-		run(t, "", analyze, "security", "--offline=true", "--threshold=20", unit) // of 100, for a service with no limits
-	}
-}
-
-func TestSystemdAcceptsTheKernelDropIn(t *testing.T) {
-	analyze, unit := labtest.Need(t, "systemd-analyze", "systemd"), filepath.Join(t.TempDir(), "perch-host.service")
-	write(t, unit, strings.ReplaceAll(read(t, "systemd/perch-host.service"), "/usr/local/bin", labtest.Bin(t)))
-	must(t, os.Mkdir(unit+".d", 0o700))
-	write(t, unit+".d/linux.conf", read(t, "systemd/perch-host-linux.conf"))
-	if complaints := run(t, "", analyze, "verify", unit); strings.Contains(complaints, "perch-host.service") {
-		t.Errorf("%s", complaints)
-	}
-	if report := run(t, "", analyze, "security", "--offline=true", "--threshold=20", unit); !strings.Contains(report, "Service has network configuration privileges") {
-		t.Errorf("the drop-in does not give CAP_NET_ADMIN:\n%s", report)
+		report := run(t, "", analyze, "security", "--offline=true", "--threshold=20", unit) // of 100, for a service with no limits
+		if strings.Contains(report, "Service has network configuration privileges") != (role == "host") {
+			t.Errorf("a host needs CAP_NET_ADMIN, and no other role does; %s has:\n%s", name, report)
+		}
 	}
 }
 

@@ -21,6 +21,7 @@ type site struct {
 	dir, bin string
 	shell    []string             // the variables that the guide has set
 	units    map[string]*exec.Cmd // by machine
+	lan      *lan                 // if nil, the machines share one network namespace, and hosts are stand-ins
 }
 
 // desk is where the operator sits.
@@ -28,7 +29,11 @@ const desk = "desk"
 
 func (s *site) address(machine string) string {
 	role, n, _ := strings.Cut(machine, "-")
-	return fmt.Sprintf("127.0.%d.%s", map[string]int{"control": 10, "reflector": 11, "host": 12}[role], n)
+	network := "127.0"
+	if s.lan != nil {
+		network = "10.0"
+	}
+	return fmt.Sprintf("%s.%d.%s", network, map[string]int{"control": 10, "reflector": 11, "host": 12}[role], n)
 }
 
 func (s *site) path(machine string, names ...string) string {
@@ -43,6 +48,11 @@ func (s *site) command(machine, line string) *exec.Cmd {
 		"PATH=" + s.bin + ":" + os.Getenv("PATH"), "HOME=" + cmd.Dir, "NAME=" + machine, "IP=" + s.address(machine),
 		"PERCH_NODE_DIR=" + s.path(machine, "node"), "PERCH_DATA_DIR=" + s.path(machine, "data"),
 	}, s.shell...)
+	if s.lan == nil {
+		cmd.Env = append(cmd.Env, "PERCH_DATAPLANE=udp")
+	} else if machine != desk {
+		s.lan.moveInto(cmd, machine, s.address(machine))
+	}
 	return cmd
 }
 
@@ -54,6 +64,9 @@ func (s *site) run(machine, line string) {
 	s.Logf("%s$ %s", machine, line)
 	if words := strings.Fields(line); words[0] == "systemctl" {
 		s.systemctl(machine, words[1], words[len(words)-1])
+		return
+	}
+	if strings.HasPrefix(line, "ip ") && s.lan == nil { // stand-ins need no ports
 		return
 	}
 	set := assignment.FindStringSubmatch(line)

@@ -6,14 +6,21 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | Routing | |
 |---|---|
 | [table-rule.md](table-rule.md) | A cursor with a layer on top; make before break; how owed routes avoid a storm |
+| [tombstones.md](tombstones.md) | Every stop is a tombstone, which hosts are sent only if its host is late; a pending move keeps the earlier route |
+| [nine-rules.md](nine-rules.md) | What is left of liveness, and reflectors that keep freezing |
+| [headless.md](headless.md) | Hosts that have lost only their reflectors: who pings, whose word counts, and what it costs |
 | [liveness.md](liveness.md) | Reflectors pass on only whom they hear themselves |
+| [detours.md](detours.md) | Reflectors that cannot talk do so through a control server, and only then |
+| [publisher.md](publisher.md) | A control server's side of the protocol is written once, for the daemon and the simulator |
 | [blocks.md](blocks.md), [shares.md](shares.md) | Blocks against one route a VM, and how many shares |
 | [overtaking.md](overtaking.md) | Feed in order, or let routes pass a slow host |
 | [late-ports.md](late-ports.md) | A port that is slow or never comes holds up no other change, and its own wait is exact |
 | [standbys.md](standbys.md) | Cursors with alerts, or a slow copy of the feed |
+| [backup-feed.md](backup-feed.md) | A stalled reflector is found in 40 ms, and its peers feed its hosts without moving them |
 | [mirror.md](mirror.md) | The kernel gets a difference, in one order; what a restart must not forget |
 | [kernel-filter.md](kernel-filter.md) | Keeping tenants apart in Linux: no ICMP, one relay, and what root is needed for |
 | [fence.md](fence.md) | A flushed filter closes the tunnel; why it does not close the host |
+| [shared-addresses.md](shared-addresses.md) | A VM may have the address of a host: tenants' packets skip one of Linux's rules |
 
 | Speed | |
 |---|---|
@@ -23,11 +30,16 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [cold-start.md](cold-start.md) | 4,000 empty hosts, from 7 s to under 3; three lines for freight |
 | [reflector-memory.md](reflector-memory.md) | A buffer in TLS that never shrinks, and what else grows |
 | [many-machines.md](many-machines.md) | What only separate machines showed |
+| [narrow-links.md](narrow-links.md) | On 207 machines the first seconds of the load overran the reflectors' links: what helped, and what is left |
 | [reconnect-storm.md](reconnect-storm.md) | Handshakes that starve a reflector's loop, and what damps them |
+| [session-storm.md](session-storm.md) | The cure for that: hosts wait in line, and nothing is thrown away |
 | [tenfold.md](tenfold.md) | The tail at ten times the rate is a full machine; why a killed reflector costs what it does |
 | [tail.md](tail.md) | Three causes of late changes on separate machines, and a pace that failed |
+| [packet-loss.md](packet-loss.md) | A lost packet costs 8 ms and not 200, by one socket option |
 | [monitoring.md](monitoring.md) | Time to last host in production, metrics from a small agent, and a leader that hands over |
 | [admission.md](admission.md) | Writes are paced by what hosts confirm |
+| [overload-window.md](overload-window.md) | Why the first window let changes be late, and the one that does not |
+| [late-change-in-heal.md](late-change-in-heal.md) | The change that took 6 s had been superseded, and the benchmark was wrong |
 | [kernel-routes.md](kernel-routes.md) | 140,000 routes in Linux: a hash that ignores the tunnel; nexthop objects; batches |
 
 | Storage | |
@@ -35,9 +47,15 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [store-guard.md](store-guard.md) | Surviving an old or empty disk |
 | [epochs.md](epochs.md) | Restores and overrides go forward; damage, or only an old disk? |
 | [copied-disks.md](copied-disks.md) | Old disks on reflectors and servers at once; what can be told apart, and what cannot |
+| [commit-record.md](commit-record.md) | Why a write is answered only after the servers have recorded its commit, and what that costs; a backlog that got 429; an election loop |
+| [intact-server.md](intact-server.md) | A copied witness, the last server that has a confirmed write, and what a waiting majority can give hosts |
 | [handshake-collapse.md](handshake-collapse.md) | Why starved servers never found each other again |
+| [stolen-reflector.md](stolen-reflector.md) | Rosters and witnessed marks are signed; what else a reflector's key could do to the control servers |
+| [unreadable-commands.md](unreadable-commands.md) | A command that cannot be read stops the server, and is found before it can be elected |
 | [store-members.md](store-members.md) | Changing the members, when disks and rosters may go back |
 | [store-failover.md](store-failover.md) | Losing the leader |
+| [early-election.md](early-election.md) | A shorter gap in writes when the leader is killed or freezes |
+| [suspending-a-witness.md](suspending-a-witness.md) | Why a leader cannot retire a dead witness by itself, and the warning and command instead |
 | [store-log.md](store-log.md) | Why the log on disk is our own |
 | [intent-state.md](intent-state.md) | A state machine that never makes a write wait |
 | [tokens.md](tokens.md) | Tokens on servers that may be behind |
@@ -46,9 +64,14 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | Operating | |
 |---|---|
 | [status.md](status.md) | What "behind" means; finding faults without waking hosts; nodes that run and are wrong |
+| [probes-in-the-tunnel.md](probes-in-the-tunnel.md) | A trace that sees a blocked tunnel, a host's firewall and a wrong MTU |
+| [stand-ins.md](stand-ins.md) | The kernel forwards by default; when a stand-in is a problem; a wait that names a missing port |
 | [enrolment.md](enrolment.md) | Renewal that keeps the key; repeats of a join; why a freed block needs no quarantine |
 | [roster-and-floor.md](roster-and-floor.md) | Why an old roster cannot take a host back; the lobby; three ways to a block's last owner |
+| [hostile-answers.md](hostile-answers.md) | One answer that cost 4 GB, and escape codes in names |
 | [hostile-hosts.md](hostile-hosts.md) | Seven attacks that worked, and the allowance |
+| [hostile-callers.md](hostile-callers.md) | Twenty-one attacks on the API, and a share of the server for each caller |
+| [vm-limits.md](vm-limits.md) | Why a host may have at most 4,096 VMs, and where quotas are checked |
 | [console.md](console.md) | A page for the wall that never looks fine when it knows nothing; search without an index |
 
 | Checking | |
@@ -56,10 +79,20 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [checker-design.md](checker-design.md) | A checker that knows only the outside |
 | [newcomer.md](newcomer.md) | What newcomers stumbled on: in the guide a stranded host and advice that misled, in the code its names and its largest package |
 | [checker-corrections.md](checker-corrections.md) | Every change to a check that had failed, and its review |
+| [judge-static.md](judge-static.md) | A cut-off host is compared with what it last did; canaries that hid a fault |
+| [judge-new-words.md](judge-new-words.md) | How the judge reads the promises' new words, and what the kept traces show |
+| [judge-no-fork.md](judge-no-fork.md) | Snapshots without a file system that has them, and a record with two histories |
+| [every-state.md](every-state.md) | A search of every state of a small cluster, with the real routing code; the five faults that it found |
 | [planted-bugs.md](planted-bugs.md) | The checks can fail |
+| [direct-tests.md](direct-tests.md) | Tests for each core package, how many mutations they kill, and four faults that they found |
 | [real-packets.md](real-packets.md) | The Linux data plane from outside: three findings, and four tests that were wrong |
 | [routing-review.md](routing-review.md) | Six bugs that a fresh reading found |
 | [operations-review.md](operations-review.md) | Seven more, in overrides, restores, disks and answers; and what is still in doubt |
+| [restarts-in-a-halt.md](restarts-in-a-halt.md) | Why restarted hosts became ready during a halt, and who vouches for a restarted majority when no reflector runs |
+| [hidden-rollbacks.md](hidden-rollbacks.md) | Why a checkpoint names its Raft term, and when a server that kept running waits for the hosts |
+| [skipped-terms.md](skipped-terms.md) | A rollback test that lost nothing, three real faults in the start-up check, and why it needs 2.5 s and a reflector |
+| [whose-check.md](whose-check.md) | Three more ways past the check for a rollback, and whose check a write needs |
+| [rollback.md](rollback.md) | How hosts prove that every server's disk went back, and which ids a state that may have gone back can issue |
 | [linux-review.md](linux-review.md) | One IPv6 address that took every host down, and three ways into another tenant |
 | [stopped-vms.md](stopped-vms.md) | Five ways to reach a stopped VM, and how they were closed |
 | [outside-check.md](outside-check.md) | Four bugs that a check from outside found, why ours had not, and the holes and fences that mend them |
@@ -67,7 +100,9 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [spilled-holes.md](spilled-holes.md) | A cap of 256 that broke `converged`, and how to name any number of stops without a storm |
 | [down-before.md](down-before.md) | Deaths that a returning host heard of too late, and true news from a reflector that was not sound |
 | [rare-seeds.md](rare-seeds.md) | Five failures in 600,000 runs, and a `wait=converged` that answered too soon |
+| [checks-of-the-new-core.md](checks-of-the-new-core.md) | Every check after the tombstones, and two seeds that failed |
 | [last-checks.md](last-checks.md) | Four more faults from outside, what a review of their fixes found, and three checks that still fail |
+| [failures-in-ci.md](failures-in-ci.md) | A large frame that was taken for silence, a heap that was counted twice, and a shorter CI |
 | [which-rules-are-needed.md](which-rules-are-needed.md) | Rules of liveness switched off one at a time: one did harm, and the cases for the others found two bugs |
 | [bench-measuring.md](bench-measuring.md) | Timing every change on every host |
 | [lab-processes.md](lab-processes.md), [lab-cuts-and-addresses.md](lab-cuts-and-addresses.md) | Thousands of processes, and cuts between them |

@@ -1,5 +1,7 @@
 # Admission: pace by what hosts confirm
 
+The window described here was [later replaced](overload-window.md).
+
 **Problem.** The log takes writes faster than a fleet can, and an acknowledged write must converge in 3 s. And one tenant's
 flood must not double the others' p99.
 

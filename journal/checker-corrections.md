@@ -313,3 +313,107 @@ and restoring a connection's mark do no harm. A firewall that *clears* the mark 
 
 All eight fail again, and `unanswered_test.go` has each kind. The record of the false alarm still has no violation of `saved`, with the same 223,246 checks of `converged`.
 Left, by reading: two unanswered moves after an unanswered start stay in the order of their answers, so a host that went back from one to the other could pass `no-revert`.
+
+## A second reading of the changes since `8e48481`
+
+By someone who wrote none of them.
+
+### The judge
+
+It passed eleven small histories that break a promise. Each is now a case in its tests, beside lawful ones that are close to it.
+
+| Promise | It passed | Now |
+|---|---|---|
+| `static` | Any first choice in an outage, unless the address had been settled: a start, move or stop made long after the cut, or "not ready" from a host that had been connected | The first choice must fit what could be news |
+| `static` | Dropping a new VM's packets: the time before an address's first VM counted as a stop. So did a stop that the host had already acted on | Only a later stop is news |
+| `static` | Sending again to a host that had died up to 10 s before the outage, and never came back | It must have returned, or announced a VM |
+| `no-revert` | An early release that reached the stopped VM. A pending tombstone reports seq 0, and the judge ignored such a drop | If delivery was owed, the drop shows that the host has gone past that placement |
+| `no-fork` | A rollback that lost only starts or stops | The VM's own host holds those |
+| `available` | Waiting for an emptied reflector that had been in touch with two of the three servers that owed writes | A majority of them is enough |
+
+Three readings differ from the bare words, and stay. The judge is laxer about ["just restarted"](judge-new-words.md#readings), where the words would trust a disk that nobody has checked.
+It owes nothing after a rollback, even one that lost nothing. It is stricter in `static`: outside the 3 s, a new seq alone is a change, although packets go where they went.
+
+The older scenarios have the same faults and load, and more probes. Beside a trace that moves VMs, the canaries no longer change hosts. That is less load, and it is what lets `island-drops-a-mover` fail.
+
+Eighteen scenarios ran once with the tighter judge (`--hosts 24 --rate 60`), and none broke `static`, `no-revert` or `no-fork`. Sixteen passed. `shrinking-island` and `host-stops-reading` failed `available`, `converged` and `steady`.
+They ran side by side, and the stories that we read begin in the same second, as the checker itself stalled for 12 and 22 s on a machine with a load average of 900. They were not run again.
+
+Twelve more ran later, with no stall over 0.1 s. Two failed, and neither because of these changes to the judge:
+
+- `crash-and-reflector-restart` broke `withdrawn` 292 times. It passed with `dbf836e`, which mends that fault.
+- `random --duration 5m --seed 1` broke `available` 1,571 times. In the stories that we read, two control servers had restarted while every reflector was dead, and the third had kept running.
+  Writes are owed once all three have been in touch for 3 s, but the [start-up check](rollback.md) waits for a reflector. A trace of just those faults passes at `8e48481`, and had 214 violations at `1e0f9f3`.
+
+### The late change in `heal`
+
+**The [new count](late-change-in-heal.md) is right, and stays.** It cannot hide a breach of `converged`: the first move is charged until the second has reached that host and its new host is out.
+If that takes 3 s the change is late, and if not, nothing was owed for it.
+
+An update now has the earlier steps of a pending address, so we built the old count too, with hosts noting those steps in their timelines. It is in the history, just before "keep the new count".
+But a step is sent only if its host has announced it, and a reflector waits 100 ms for that. A trace on 40 hosts moves 300 VMs twice within 11 ms, the second time to a host that is cut off for 8 s:
+
+| Slowest change, by `perch bench --trace` | No other fault | One connected host is stopped for 0.3 s in every 0.4 s |
+|---|--:|--:|
+| `8e48481` | 197 ms | 7,999 ms |
+| The old count, with the steps noted | 215 to 265 ms | 7,894 and 8,004 ms |
+| The new count | 80 ms | 341 and 438 ms |
+
+So the old count turns a delay of 0.3 s into the length of an unrelated cut.
+
+### Tests
+
+| Change | As strict? | Done |
+|---|---|---|
+| `TestAdmission`, for hosts that confirm after 500 ms however they are hurried | **No.** Three lower limits were dropped, and the new window misses them: 1,198 a second for 9,500, 252 for 1,000, and 139 for 200. No promise asks for those rates. A horizon of 1.2 s gives 7,678, and makes changes late when a flooded fleet slows down | The floods must get their shares of the assured rate. That is still less than before |
+| `TestWhatNoReflectorCouldSendFillsNoWindow` was deleted | For the peak, yes: the test of a backlog covers 10 minutes with no confirmation. Above the assured rate, 429 now comes sooner | |
+| `TestTheWaitForAFrozenReflectorComesOutOfTheHostsPatience` | **No.** It no longer saw whether the host tells its reflector of the wait | It reads the `Open` |
+| "Strangers make no crowd" was deleted | The rule was reversed, and had no test | Such a crowd must wait less than 3 s |
+| The relay's test of 20,000 holes was deleted | **No.** Nothing asked the same of tombstones | `TestAHostIsToldEachUnconfirmedStopOnceAndOnlyIfItLacksIt`. A host that lacks 1,000 is told 1,031, since updates are shared |
+| The other tests of holes, and of who was up | Yes. They tested code that is gone. The simulator's cases for both rules are unchanged | |
+| The simulator's `release` | Yes. Its two cases should release nothing of the stopped VM, and both fail if `DueMarkers` ignores the host. But they would also pass if nothing were ever released | They now heal, and every marker must go |
+| `owed`, `own-vm`, `passed-by`, `silent-new-host` and `flaws.txtar` | Yes. `static` now requires the previous route while a move is pending, and the scripts still show the drop once the new host is down | |
+| The mirror's restart, `TestMarkersAreReleased`, the twin in `intent` | Yes. Each follows what the system now does, and the twin works out for itself what a release must do | |
+| `TestAHostWhoseKernelHangsHoldsUpNoStop` | Yes. Work under way used to end the hang, so the fault is now surer | |
+| `TestFloods` | Yes. The same 10,000 routes and attacks | |
+| A VM with a host's address, `status.txtar`, the restore's tokens, the systemd units | Yes. They ask for the mended behaviour, and the old report of a hidden VM has a test of its own | |
+| Five planted bugs whose edits changed | Yes. The simulator finds each (`go test ./internal/planted -hunt`) | |
+| The guard's model of a witness with a copied disk, the frozen server in a restore, and the streams of tenants | Yes. Each keeps its old cases and adds to them | |
+
+## A second reading of the last changes, at `1c9d57f`
+
+By someone who wrote none of them. No test was changed, nor was the judge. A verdict is by reading unless it gives a measured number.
+
+| Change | As strict? |
+|---|---|
+| `TestAHostThatWasAwayNeedsAReflectorThatKnowsWhoDied` was replaced (`72f78f9`) | **No.** The new test sets `Dialled` by hand after 1 s, so it cannot miss a deadline. We gave a real `Speaker` the reports of a real `Judge` that started 0.9 s after a heal. The host counted as fed throughout, and dropped a long dead host 3.4 s after the heal. Another reflector may tell it sooner, but a busy one turns a fed host away. The removed rule had mended [such a miss](outside-check.md). `TestAHostDoesWithItsFeedAloneOnlyWhileThatServesIt` still asks for that rule, and fails at this commit |
+| `cut-off.txt` (`a69b972`) | Yes. It pins the new rule at 1,999 and 2,000 ms, and a silent reflector already cost that long |
+| The judge accepts `host_full` | Yes. The host must possibly have had 1,000 VMs during that request |
+| `bench` accepts `host_full` | **No.** It counts a round's arrivals and no departures, so after 1,000 arrivals at a host it excuses any such refusal there |
+| The attack test allows 6,000 goroutines, once their number is level | Yes. The limit follows from the pools. We counted 5,894 and 5,906, and 12,201 with the share of streams taken out |
+| The restore's test of tokens | Yes. It tries the leaked token both ways, and a new test issues real host ids |
+| Admission's tests since `20253a1` | Yes. One was added, and no limit moved |
+| `bench` times a write from its last attempt, after the first 429 | Right for `converged`, which runs from the acknowledgement. But above 3,000 a second, `ack_ms` and `last_host_ms` leave out the wait, and `refused` leaves out writes that were never saved. Read them with `saved_per_s` |
+| `no-revert` sees a tombstone with no seq (`bf221c1`) | It fails no lawful run, but **can name the wrong promise**. The drop counts only while delivery was owed. If the host had merely been called down, that breaks `converged`, and nothing went back |
+| A node recovers in touch with any majority that owes writes (`bf221c1`) | It may ask too much of a node that is cut from the leader alone, since only a leader refills one. Not tried |
+| The tests of `9ad95b6` | Yes. They run on simulated time |
+| The relay's stage confirms a barrier (`555314e`) | Yes. Without that, the rule for laggards would be off in these tests. A new case covers a reflector that is not confirmed |
+
+### Three readings of the promises
+
+**["Just restarted"](judge-new-words.md#readings): sound, with two more premises.** In the losing run, B must be cut off while A and C confirm the write. And safety must not rest on clocks,
+or C's uptime and B's last contact with A would tell the runs apart, except within a heartbeat. The replacement could be stricter: 3 s in touch with any one server that owes writes would do.
+`docs/promises.md` still has the bare words.
+
+**[All servers have restarted, and no reflector runs](restarts-in-a-halt.md): a choice, and no counter-example.** A design could take those writes. `no-fork` binds only once a host has reached a reflector,
+and servers that a restore replaced [still confirm writes](copied-disks.md#the-founder-and-the-old-servers-after-a-restore) if they never stopped. Waiting is safer, and falls short of `available` as it is worded.
+
+**[`converged` while a majority waits](intact-server.md#what-no-design-can-give): only the first case is a counter-example.** The second has a remedy, a second `fdatasync`, and so is a matter of cost.
+It needs no loss of power if B was a follower, and A died before it told B of the commit. The replacement is too weak: it depends on what Perch has recorded, so a design that recorded nothing would keep it.
+The strictest is that `converged` holds for a change unless every server that stored it is away or has lost its disk. Perch falls short of that. The judge makes no exception here.
+
+## Three tests that failed in the last run of the suite
+
+- `TestOutlivesTheControlServers` used the lab's token after a restore, which now revokes it. It passes `--keep-tokens`, and a second reader found it as strict.
+- `TestAWriteWithNoSeatGets429` gave four tenants their load one after the other. Under the race detector the first had faded by then, and was no longer heavy. They now get it in one call.
+- `TestARollbackOfEveryServerHaltsTheCluster` overrode three waiting servers in turn. Two are a majority, and the third had followed them, so its override rightly changed nothing. The test now allows that for the third alone and, as a second reader asked, then requires all three to be current.

@@ -24,7 +24,7 @@ The first four were reasoned about and not built.
 | No reflector vouches after its restart | Breaks `available` after a loss of power with one server gone |
 | Two notes for each write | One reflector must be enough, so the runs above stand. It only narrows them |
 | A second record in the node's directory | It is usually on the same disk, and state belongs in the data directory |
-| The reflector notices that its file is a copy | Then servers with intact disks wait for it, which `available` forbids |
+| The reflector notices that its file is a copy | Then servers with intact disks wait for it, which `available` forbade at the time. It has [since been added](intact-server.md) |
 | **The server notices, and then believes no reflector that has restarted** | Chosen. Nothing is owed to a server without an intact disk, so it may be as strict as it likes |
 
 No program can set a file's time of change. A server makes an empty file and writes that time into its vote. `cp`, `tar` and a write in place
@@ -39,7 +39,7 @@ that had been cut off. The price: a cluster whose data directories are *all* cop
 | none | any | is safe |
 | empty or copied, any number | any | is safe, unless a single server confirmed it with no note |
 | went back without a trace, a minority | intact or empty | is safe |
-| the same | all that noted it are old | is lost if its other holders are down: the two runs above |
+| the same | all that noted it are old (now: only if they too went back without a trace) | is lost if its other holders are down: the two runs above |
 | went back without a trace, a majority | any | is lost unless a server or reflector that has it answers |
 
 ## An emptied reflector
@@ -105,4 +105,4 @@ Can that break `converged`? By its words, yes: a reflector "reaches a control ma
 everyone else is cut off. A and R die, and B returns with an empty disk. Another reflector now reaches B and C, its hosts are connected, and no running node has the change.
 
 Whenever the majority can work, the change is in its log and is sent. Waiting for a reflector's receipt would only narrow the other case, and would add a round trip to
-every answer. So nothing was changed, and [the promises](../docs/promises.md#known-limits) say it.
+every answer. So nothing was changed at the time. [A waiting server now sends what it knows to be committed](intact-server.md#changes-that-no-reflector-has-heard).

@@ -13,6 +13,8 @@ own timer has fired, so the gap is set by the *slower* follower. We let a follow
 An earlier run of the second, of 40, had a worst of 554 ms. So 500 ms is usual and not certain. Shorter timers were not tried: with 4,000 hosts and
 a load average of 450 to 530, these already gave one needless election in a one-minute `perch bench`, and two in a two-minute `perch check`.
 
+The gap has [since been shortened](early-election.md).
+
 **Writes in flight.** The plan was to answer "unknown" once a new leader was known. But an entry can be made void outside the term
 that it was meant for, and then a server's own log settles every case. `TestWritesRideOutTheLossOfTheLeader` allows no error at all.
 

@@ -40,12 +40,18 @@ func (c *Client) Close() error { return c.conn.Close() }
 // Probes can be lost, so ctx should have a deadline: if that comes before the
 // whole path is known, Trace returns the reports so far with ctx's error.
 func (c *Client) Trace(ctx context.Context, host netip.AddrPort, tenant uint32, address netip.Addr) ([]Report, error) {
+	return c.Send(ctx, host, Request{Tenant: tenant, Address: address})
+}
+
+// Send is Trace for any request. It chooses the request's ID.
+func (c *Client) Send(ctx context.Context, host netip.AddrPort, r Request) ([]Report, error) {
 	reports := make(chan Report, 8)
 	c.mu.Lock()
 	c.lastID++
 	id := c.lastID
 	c.waiting[id] = reports
-	request := Request{id, tenant, address}.Append(nil, c.signer)
+	r.ID = id
+	request := r.Append(nil, c.signer)
 	c.mu.Unlock()
 	defer func() {
 		c.mu.Lock()

@@ -20,10 +20,19 @@ const (
 	RequestSize = 48
 	ReportSize  = 36
 	TagSize     = 16 // the signature that ends a request
+
+	sizedRequestSize = RequestSize + 4
+)
+
+// The limits of Request.Size.
+const (
+	MinSize = 100
+	MaxSize = 32000
 )
 
 const (
 	requestMagic = "PRQ1"
+	sizedMagic   = "PRS1"
 	reportMagic  = "PRP1"
 )
 
@@ -61,31 +70,58 @@ type Request struct {
 	ID      uint64
 	Tenant  uint32
 	Address netip.Addr
+
+	// A request with a Size asks for an IP packet of that many bytes, and for Report.MTU.
+	// With DontFragment, the packet is lost if the underlay cannot carry it in one piece.
+	// A stand-in host ignores both.
+	Size         uint16
+	DontFragment bool
 }
 
 // Append adds the signed request to b.
 func (r Request) Append(b []byte, s *Signer) []byte {
 	start, address := len(b), r.Address.As16()
-	b = append(b, requestMagic...)
+	if r.Size == 0 {
+		b = append(b, requestMagic...)
+	} else {
+		b = append(b, sizedMagic...)
+	}
 	b = binary.BigEndian.AppendUint64(b, r.ID)
 	b = binary.BigEndian.AppendUint32(b, r.Tenant)
 	b = append(b, address[:]...)
+	if r.Size != 0 {
+		var flags byte
+		if r.DontFragment {
+			flags = 1
+		}
+		b = append(binary.BigEndian.AppendUint16(b, r.Size), flags, 0)
+	}
 	return append(b, s.Tag(b[start:])...)
 }
 
 // ParseRequest reads a request and checks its signature.
 func ParseRequest(b []byte, s *Signer) (Request, error) {
-	if len(b) != RequestSize || string(b[:4]) != requestMagic {
+	plain := len(b) == RequestSize && string(b[:4]) == requestMagic
+	sized := len(b) == sizedRequestSize && string(b[:4]) == sizedMagic
+	if !plain && !sized {
 		return Request{}, ErrMalformed
 	}
 	if !s.Signed(b) {
 		return Request{}, ErrUnsigned
 	}
-	return Request{
+	r := Request{
 		ID:      binary.BigEndian.Uint64(b[4:]),
 		Tenant:  binary.BigEndian.Uint32(b[12:]),
 		Address: netip.AddrFrom16([16]byte(b[16:])).Unmap(),
-	}, nil
+	}
+	if sized {
+		r.Size = binary.BigEndian.Uint16(b[32:])
+		r.DontFragment = b[34] == 1
+		if r.Size < MinSize || r.Size > MaxSize || b[34] > 1 || b[35] != 0 {
+			return Request{}, ErrMalformed
+		}
+	}
+	return r, nil
 }
 
 // Result is what a host did with the packet.
@@ -94,7 +130,7 @@ type Result uint8
 const (
 	Forwarded Result = iota + 1 // sent on to Report.Next
 	Delivered                   // handed to a VM on this host
-	NoRoute                     // dropped for want of a route, or by a marker, an owed route or a next hop that is down
+	NoRoute                     // dropped for want of a route, or by a marker, an owed route or a next hop that is down, or by the kernel
 	NoSuchVM                    // dropped: it belongs here or can go no further, and no VM here has the address
 	NotReady                    // dropped: the host has started and not yet caught up
 )
@@ -115,13 +151,15 @@ type Report struct {
 	Next   uint32 // if forwarded
 	Tenant uint32 // if delivered, from the VM's own record
 	Seq    uint64 // of the route used, 0 for a block; if delivered, of the VM's placement
+	MTU    uint16 // of the VM's port, if a sized request was delivered by a host that is no stand-in
 }
 
 // Append adds the report to b.
 func (r Report) Append(b []byte) []byte {
 	b = append(b, reportMagic...)
 	b = binary.BigEndian.AppendUint64(b, r.ID)
-	b = append(b, r.Hop, byte(r.Result), 0, 0)
+	b = append(b, r.Hop, byte(r.Result))
+	b = binary.BigEndian.AppendUint16(b, r.MTU)
 	b = binary.BigEndian.AppendUint32(b, r.Host)
 	b = binary.BigEndian.AppendUint32(b, r.Next)
 	b = binary.BigEndian.AppendUint32(b, r.Tenant)
@@ -137,6 +175,7 @@ func ParseReport(b []byte) (Report, error) {
 		ID:     binary.BigEndian.Uint64(b[4:]),
 		Hop:    b[12],
 		Result: Result(b[13]),
+		MTU:    binary.BigEndian.Uint16(b[14:]),
 		Host:   binary.BigEndian.Uint32(b[16:]),
 		Next:   binary.BigEndian.Uint32(b[20:]),
 		Tenant: binary.BigEndian.Uint32(b[24:]),

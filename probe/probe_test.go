@@ -18,7 +18,7 @@ func TestRequestBytes(t *testing.T) {
 	mac.Write(want)
 	want = mac.Sum(want)[:48]
 
-	request := Request{0x0102030405060708, 300, netip.MustParseAddr("10.0.0.7")}
+	request := Request{ID: 0x0102030405060708, Tenant: 300, Address: netip.MustParseAddr("10.0.0.7")}
 	if got := request.Append(nil, NewSigner(key)); !bytes.Equal(got, want) {
 		t.Errorf("got  %x\nwant %x", got, want)
 	}
@@ -42,7 +42,8 @@ func TestReportBytes(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	f.Add(Request{1, 2, netip.IPv6Loopback()}.Append(nil, NewSigner(key)))
+	f.Add(Request{ID: 1, Tenant: 2, Address: netip.IPv6Loopback()}.Append(nil, NewSigner(key)))
+	f.Add(Request{ID: 1, Tenant: 2, Address: netip.IPv6Loopback(), Size: 1464, DontFragment: true}.Append(nil, NewSigner(key)))
 	f.Add(Report{ID: 1}.Append(nil))
 	f.Fuzz(func(t *testing.T, datagram []byte) {
 		if r, err := ParseRequest(datagram, NewSigner(key)); err == nil && !bytes.Equal(r.Append(nil, NewSigner(key)), datagram) {

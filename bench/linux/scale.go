@@ -35,10 +35,6 @@ func measureScale(ctx context.Context) error {
 		return err
 	}
 	defer s.Down()
-	// Some generated tenants use the underlay's addresses; see the limits in docs/linux.md.
-	if _, err := s.run(ctx, subject, "ip rule add priority 1000 lookup local && ip rule del priority 0"); err != nil {
-		return err
-	}
 	f := &fleet{site: s}
 	for _, stage := range []func(context.Context) error{f.fill, f.describe, f.steady, f.arrivals, f.restarts, f.describe, f.audit} {
 		if err := stage(ctx); err != nil {

@@ -36,7 +36,7 @@ func run(args []string) error {
 	var log settings.Log
 	flags := flag.NewFlagSet("perch-host", flag.ContinueOnError)
 	dir := flags.String("node-dir", node.DefaultDir, "the `directory` that 'perch join' wrote")
-	flags.StringVar((*string)(&config.Dataplane), "dataplane", string(dataplane.KindUDP), "the `kind` of forwarding: linux for VMs' packets, in the kernel; udp for probes alone, as in a large lab")
+	flags.StringVar((*string)(&config.Dataplane), "dataplane", string(dataplane.KindLinux), "the `kind` of forwarding: linux for VMs' packets, in the kernel; udp for a stand-in that forwards only probes, as in a large lab")
 	flags.TextVar(&config.Listen, "listen", netip.AddrPort{}, "the `address` for packets from other hosts; by default the one that the host joined with")
 	flags.TextVar(&config.Probe, "probe", netip.AddrPort{}, "the `address` for probe requests; by default the port after --listen")
 	flags.IntVar(&config.Timeline, "timeline", 0, "remember when this many `events` took effect, for perch bench")

@@ -2,12 +2,16 @@ package main
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/backup"
@@ -21,14 +25,24 @@ func backupCommand() *cobra.Command {
 		Use:   "backup FILE",
 		Short: "Save all that the control servers hold in a new file",
 		Long: `Save all that the control servers hold in a new file: tenants, hosts, VMs, tokens,
-and the CA with its key. Keep it as secret as the servers. Writes go on meanwhile.`,
-		Example: "  perch backup perch-2027-01-04.backup",
+and the CA with its key. Keep it as secret as the servers. Writes go on meanwhile.
+
+If FILE is -, the backup goes to standard output, which must not be a terminal.`,
+		Example: "  perch backup perch-2027-01-04.backup\n  perch backup - | gpg --encrypt --recipient ops > perch.backup.gpg",
 		Args:    exactly(1),
 	}
 	return clientCommand(cmd, func(ctx context.Context, c *cli.Cluster, args []string) (api.BackupInfo, error) {
+		toStdout := args[0] == "-"
+		if toStdout && term.IsTerminal(int(os.Stdout.Fd())) {
+			return api.BackupInfo{}, errors.New("a backup holds the CA's key, so it is not written to a terminal: name a file, or pipe it to a program")
+		}
 		b, err := c.Backup(ctx)
 		if err != nil {
 			return api.BackupInfo{}, err
+		}
+		if toStdout {
+			cmd.SetOut(os.Stderr) // the summary must not become part of the backup
+			return b.BackupInfo, json.NewEncoder(os.Stdout).Encode(b)
 		}
 		return b.BackupInfo, backup.Save(args[0], b)
 	}, func(w io.Writer, info api.BackupInfo) {
@@ -42,7 +56,8 @@ func restoreCommand() *cobra.Command {
 		Short: "Make this machine the one control server of a cluster that has lost its own",
 		Long: `Make this machine the one control server of a cluster that has lost its own, with
 the state in a backup. All that was saved since is given up. Reflectors and hosts
-keep running, and go back to that state once the new server starts.
+keep running, and go back to that state once the new server starts. The backup's
+tokens are revoked, unless --keep-tokens is given.
 
 It refuses while an old control server runs, starts nothing, and overwrites no node.`,
 		Example: "  perch restore perch-2027-01-04.backup --name control-5 --address 10.0.0.5\n  perch restore perch-2027-01-04.backup --check",
@@ -52,8 +67,8 @@ It refuses while an old control server runs, starts nothing, and overwrites no n
 	self, out, flags := nodeFlags(cmd), outputFlag(cmd), cmd.Flags()
 	flags.StringVar(&o.DataDir, "data-dir", node.DefaultDataDir, "the empty `DIR` to put the state in")
 	flags.StringSliceVar(&o.Forget, "forget", nil, "remove the reflector with this `NAME`, which is gone for good")
-	flags.BoolVar(&o.RevokeTokens, "revoke-tokens", false, "revoke all the backup's tokens; without this, one that was revoked since is good again")
-	flags.Uint32Var(&o.HostsSince, "hosts-since", 0, "at most `N` hosts have joined since the backup; needed above 1024, so that no id is used twice")
+	flags.BoolVar(&o.KeepTokens, "keep-tokens", false, "leave the backup's tokens good, even those that were revoked since; without this, all are revoked")
+	flags.Uint32Var(&o.HostsSince, "hosts-since", 0, "at most `N` hosts have joined since the backup; needed only above 1024, and if every reflector has lost its disk and every host has restarted")
 	rosterFile := flags.String("roster", "", "a host's or reflector's roster.json `FILE`, if the backup's reflectors have been replaced")
 	settings := flags.String("config", "", "write the client settings to this `FILE`, not ~/.config/perch/client.json ($PERCH_CONFIG)")
 	check := flags.Bool("check", false, "only read the backup, and say what it holds")
@@ -82,13 +97,14 @@ It refuses while an old control server runs, starts nothing, and overwrites no n
 
 func describeRestored(w io.Writer, r enrol.Restored) {
 	fmt.Fprintf(w, "Restored %s.\n%s is the one control server of epoch %d.\n\n", describeBackup(r.Backup), r.Name, r.Epoch)
-	fmt.Fprintln(w, "Empty its two directories instead of starting it, and restore again:")
-	if len(r.Tokens) > 0 {
-		fmt.Fprintf(w, "  - with --revoke-tokens, if any of these was revoked since, for they are all good again: %s;\n", strings.Join(r.Tokens, ", "))
+	if len(r.RevokedTokens) > 0 {
+		fmt.Fprintf(w, "The backup cannot tell which tokens were revoked since, so all are revoked: %s.\n"+
+			"Create afresh those that you need. Or empty the two directories, and restore again with --keep-tokens.\n\n", strings.Join(r.RevokedTokens, ", "))
 	}
-	fmt.Fprintf(w, `  - with --hosts-since, if more than %d hosts have joined since, or two would share an id.
-
-Start it:
+	if len(r.KeptTokens) > 0 {
+		fmt.Fprintf(w, "These tokens are good again, even if they were revoked since: %s.\nRevoke those again as soon as the server runs.\n\n", strings.Join(r.KeptTokens, ", "))
+	}
+	fmt.Fprintf(w, `Start it:
 %s
 Then:
   - invite more control servers;
@@ -97,7 +113,7 @@ Then:
   - join the hosts that came since afresh, with a new invitation.
 
 %s now leads to the new server, with a new admin's token.
-`, r.HostsSkipped, r.HowToStart(), r.Client)
+`, r.HowToStart(), r.Client)
 }
 
 func describeBackup(b api.BackupInfo) string {

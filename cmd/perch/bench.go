@@ -50,6 +50,8 @@ Experiments, of which several can share one lab:
 	writeTrace := flags.String("write-trace", "", "write the generated trace to `FILE`, and run nothing")
 	flags.StringVar(&job.Dir, "dir", "", "keep the lab, with its logs, in `DIR` (default a temporary one, kept on failure)")
 	flags.IntVar(&job.ShareBits, "share-bits", 0, "cut each CIDR into 2^`N` shares (default the control servers')")
+	beginAt := flags.Int64("begin-at", 0, "begin the round at this Unix `TIME`, and leave its faults to you (for a lab on other machines)")
+	flags.StringVar(&job.Timetable.Victim, "victim", "", "with --begin-at, the `NODE` that you will kill or freeze")
 	cmd.MarkFlagsMutuallyExclusive("trace", "write-trace", "experiment")
 	for _, own := range []string{"hosts", "controls", "reflectors", "dir", "share-bits", "write-trace"} {
 		cmd.MarkFlagsMutuallyExclusive("lab", own)
@@ -64,6 +66,9 @@ Experiments, of which several can share one lab:
 		}
 		if *writeTrace != "" {
 			return job.WriteTrace(*writeTrace)
+		}
+		if *beginAt != 0 {
+			job.Timetable.Begin = time.Unix(*beginAt, 0)
 		}
 		job.Lab, job.Progress = *labDir, cmd.ErrOrStderr()
 		results, err := job.Run(cmd.Context())

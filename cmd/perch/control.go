@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -58,20 +59,27 @@ func overrideCommand() *cobra.Command {
 	var accepted bool
 	cmd := &cobra.Command{
 		Use:   "override",
-		Short: "Make a waiting control server carry on, at the risk of losing confirmed writes",
+		Short: "Make a waiting or halted control server carry on, at the risk of losing confirmed writes",
 		Long: `A control server that has restarted waits until it can be sure that the cluster
 has forgotten nothing, and logs whom it waits for. Bring those back if you can.
 
 If they are gone for good, run this beside each server that waits, while it runs.
 Once a majority answers it, it carries on with the newest log among them. Writes
-that only the absent servers held are lost. Read docs/store.md first.`,
+that only the absent servers held are lost. Read docs/store.md first.
+
+If 'perch status' says that the cluster has halted after a rollback, run this beside
+one server. The changes that the servers lack are lost. Read docs/rollback.md first.`,
 		Example: "  perch control override --accept-data-loss",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if !accepted {
 				return errors.New("this can lose confirmed writes: add --accept-data-loss if that is better than waiting")
 			}
-			return store.Override(cmd.Context(), dir)
+			if err := store.Override(cmd.Context(), dir); err != nil {
+				return err
+			}
+			fmt.Fprintln(cmd.OutOrStdout(), "The server goes on in a new epoch. Repeat the changes that were lost. A token whose revocation was lost is good again: see 'perch token list'.")
+			return nil
 		},
 	}
 	cmd.Flags().StringVar(&dir, "data-dir", node.DefaultDataDir, "the waiting server's data `DIR`")

@@ -22,8 +22,8 @@ func hostListCommand() *cobra.Command {
 		Example: "  perch host list\n  perch host list --state down",
 		Args:    exactly(0),
 	}
-	state := cmd.Flags().String("state", "", "list only the hosts in this `STATE`: up or down")
-	offer(cmd, "state", "up", "down")
+	state := cmd.Flags().String("state", "", "list only the hosts in this `STATE`: up, headless or down")
+	offer(cmd, "state", "up", "headless", "down")
 	return clientCommand(cmd, func(ctx context.Context, c *cli.Cluster, _ []string) ([]api.Host, error) {
 		return c.ListHosts(ctx, *state)
 	}, cli.PrintHosts)

@@ -34,9 +34,19 @@ func labFaultCommands() []*cobra.Command {
 	cutCommand.Flags().StringSliceVar(&cut.From, "from", nil, "the `NODES` on the other side (default: every other node)")
 	cutCommand.Flags().BoolVar(&cut.OneWay, "one-way", false, "drop only what the named nodes send")
 
+	loss := &lab.Fault{Op: lab.Loss}
+	lossCommand := faultCommand(loss, "packets are being lost", &cobra.Command{
+		Use:     "loss",
+		Short:   "Drop TCP packets at random on every path, a client's too (needs root)",
+		Example: "  sudo perch lab loss --percent 1 --dir lab",
+		Args:    exactly(0),
+	})
+	lossCommand.Flags().Float64Var(&loss.Percent, "percent", 0.1, "the share of packets to drop, in `PERCENT`")
+
 	return []*cobra.Command{
 		restartCommand,
 		cutCommand,
+		lossCommand,
 		faultCommand(&lab.Fault{Op: lab.Kill}, "killed", &cobra.Command{
 			Use:     "kill NODE...",
 			Short:   "Crash nodes, with SIGKILL",
@@ -59,7 +69,7 @@ func labFaultCommands() []*cobra.Command {
 		}),
 		faultCommand(&lab.Fault{Op: lab.Heal}, "healed every cut", &cobra.Command{
 			Use:     "heal",
-			Short:   "Undo every cut (needs root)",
+			Short:   "Undo every cut, and end packet loss (needs root)",
 			Example: "  sudo perch lab heal --dir lab",
 			Args:    exactly(0),
 		}),

@@ -12,17 +12,17 @@ const module = "github.com/kestrel-mobile/perch/"
 // layers orders the packages from the bottom up. A package may import from its
 // own layer and those below. One that is not listed takes its parent's layer.
 var layers = [][]string{
-	{"api", "probe"},
-	{"internal/route", "internal/roster", "internal/wire"},
+	{"api", "probe", "internal/retransmit"},
+	{"internal/printable", "internal/route", "internal/roster", "internal/wire"},
 	pure,
 	{"internal/pki", "internal/node", "internal/listen", "internal/settings", "internal/monitor", "internal/session", "internal/renew", "internal/disk", "internal/link", "internal/store", "internal/witness", "internal/kernel", "internal/dataplane"},
-	{"internal/backup", "internal/control", "internal/console", "internal/reflector", "internal/host", "internal/sim"},
+	{"internal/backup", "internal/control", "internal/console", "internal/reflector", "internal/host", "internal/sim", "internal/explore"},
 	outside,
-	{"cmd", "internal/enrol", "bench", "deploy", "docs", "internal/planted"},
+	{"cmd", "internal/enrol", "bench", "deploy", "docs", "internal/planted", "internal/scripttest"},
 }
 
 // pure packages are rules that the daemons and the simulator drive alike.
-var pure = []string{"internal/guard", "internal/intent", "internal/rib", "internal/fib", "internal/mirror", "internal/liveness", "internal/speaker", "internal/diagnosis", "internal/tally", "internal/relay"}
+var pure = []string{"internal/guard", "internal/lineage", "internal/intent", "internal/rib", "internal/fib", "internal/mirror", "internal/liveness", "internal/speaker", "internal/diagnosis", "internal/tally", "internal/publisher", "internal/relay"}
 
 // outside packages see a cluster as its users do, so what they find is worth believing.
 var outside = []string{"internal/lab", "internal/workload", "internal/bench", "internal/check", "internal/cli", "internal/traffic"}

@@ -13,6 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/kestrel-mobile/perch/internal/printable"
 )
 
 // The exit statuses of every command.
@@ -52,6 +54,7 @@ Exit status: 0 fine, 1 could not run, 2 ran and found a problem.`,
 		restoreCommand,
 		tenantCommand,
 		vmCommand,
+		limitCommand,
 		hostCommand,
 		memberCommand,
 		routeCommand,
@@ -90,7 +93,7 @@ func run() int {
 	if !cmd.HasParent() && cmd.CalledAs() == "" { // cobra found no such command
 		err = fmt.Errorf("%s\nSee 'perch --help' for the commands, or 'perch --version'", strings.TrimSpace(err.Error()))
 	}
-	fmt.Fprintln(os.Stderr, "perch:", err)
+	fmt.Fprintln(os.Stderr, "perch:", printable.Lines(err.Error())) // it may quote whatever answered at a server's address
 	if errors.As(err, new(problem)) {
 		return exitProblem
 	}

@@ -5,6 +5,8 @@ import (
 	"io"
 
 	"github.com/spf13/cobra"
+
+	"github.com/kestrel-mobile/perch/internal/printable"
 )
 
 // An output prints a command's result on stdout: as text, or with --json as
@@ -24,7 +26,7 @@ func outputFlag(cmd *cobra.Command) *output {
 // print writes result as JSON if that was asked for, and calls text if not.
 func (o *output) print(result any, text func(io.Writer)) error {
 	if !o.json {
-		text(o.cmd.OutOrStdout())
+		text(printable.Writer{To: o.cmd.OutOrStdout()})
 		return nil
 	}
 	encoder := json.NewEncoder(o.cmd.OutOrStdout())

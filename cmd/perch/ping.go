@@ -14,7 +14,8 @@ func pingCommand() *cobra.Command {
 		Use:   "ping TENANT/VM | TENANT/ADDRESS",
 		Short: "Send a probe packet to a VM, and show the way it takes",
 		Long: `Have a host make a packet for a VM and forward it as it would any other, and
-show the way it takes. The exit status is 2 if a packet was not delivered.`,
+show the way it takes. Unless the hosts are stand-ins, a second packet as large as
+the VM's port takes checks the MTU. The exit status is 2 if a packet was not delivered.`,
 		Example: `  perch ping blue/web
   perch ping blue/10.0.0.1 --from host-7,host-9
   perch ping blue/web --from hosts --lab lab

@@ -15,6 +15,15 @@ groups:
             others wait for. Bring those back. If they are gone for good, read docs/store.md first.
             If it says that all is well, Prometheus cannot scrape them: check its token.
 
+      - alert: PerchRolledBack
+        expr: max(perch_rolled_back) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The servers' disks went back behind what hosts hold, so the cluster has halted.
+          advice: >-
+            Packets still flow, so do not restart hosts. Run 'perch status', and read
+            docs/rollback.md: put the newer disks back, restore a backup, or override.
+
       - alert: PerchNoReflector
         expr: max(perch_reflectors_heard) == 0
         for: 30s
@@ -24,6 +33,15 @@ groups:
           advice: >-
             Hosts forward by the routes that they last had. Start any one reflector, or mend the
             network between it and port 7401 of the control servers.
+
+      - alert: PerchRestartWouldWait
+        expr: max(perch_restart_would_wait and on (instance) perch_is_leader == 1) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: If one more control server restarts, writes will wait for a reflector that is down.
+          advice: >-
+            Restart no control server yet. 'perch status' names the reflector. Start it or the control
+            server that is down, or run 'perch member suspend' with its name.
 
       - alert: PerchChangesSlow
         # The crash of a host holds up a few timed changes until it is noticed, so it takes over ten.
@@ -78,7 +96,7 @@ groups:
             that is gone for good out with 'perch host remove'.
 
       - alert: PerchManyHostsDown
-        expr: min(perch_hosts_down / (perch_hosts_up + perch_hosts_down) and on (instance) perch_reflectors_heard > 0) > 0.05
+        expr: min(perch_hosts_down / (perch_hosts_up + perch_hosts_headless + perch_hosts_down) and on (instance) perch_reflectors_heard > 0) > 0.05
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -86,6 +104,16 @@ groups:
           advice: >-
             'perch status' names them. If they share a rack or a switch, look there first.
             They need to reach port 7410 of any one reflector.
+
+      - alert: PerchHostsHeadless
+        expr: min(perch_hosts_headless and on (instance) perch_reflectors_heard > 0) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Hosts are headless ({{ $value }}). Their VMs still get packets, but no change reaches them.
+          advice: >-
+            'perch status' names them. Check their path to port 7410 of the reflectors.
+            Do not start their VMs elsewhere: they still run.
 
   - name: perch-nodes
     rules:

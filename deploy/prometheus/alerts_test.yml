@@ -31,6 +31,17 @@ tests:
         eval_time: 20m
         exp_samples: []
 
+  - name: the servers were rolled back
+    interval: 15s
+    input_series:
+      - {series: 'perch_is_leader{instance="a"}', values: 1x4}
+      - {series: 'perch_rolled_back{instance="a"}', values: 0 1x3}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30s
+        exp_samples:
+          - {labels: '{alertname="PerchRolledBack"}', value: 1}
+
   - name: the majority is lost, and so are the reflectors
     interval: 15s
     input_series:
@@ -50,6 +61,20 @@ tests:
           - {labels: '{alertname="PerchServerDown"}', value: 1}
           - {labels: '{alertname="PerchWritesFailing"}', value: 1}
 
+  - name: a control server and a reflector are down, and then the reflector is suspended
+    interval: 15s
+    input_series:
+      - {series: 'perch_is_leader{instance="a"}', values: 1x20}
+      - {series: 'perch_restart_would_wait{instance="a"}', values: 0 1x4 0x15}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15s
+        exp_samples:
+          - {labels: '{alertname="PerchRestartWouldWait"}', value: 1}
+      - expr: *firing
+        eval_time: 2m
+        exp_samples: []
+
   - name: overload, with a rack down
     interval: 15s
     input_series:
@@ -63,6 +88,7 @@ tests:
       - {series: 'perch_reflectors_heard{instance="a"}', values: 3x60}
       - {series: 'perch_hosts_down{instance="a"}', values: 400x60}
       - {series: 'perch_hosts_up{instance="a"}', values: 3600x60}
+      - {series: 'perch_hosts_headless{instance="a"}', values: 0x60}
     promql_expr_test:
       - expr: *firing
         eval_time: 15m
@@ -72,6 +98,20 @@ tests:
           - {labels: '{alertname="PerchHostsDown"}', value: 1}
           - {labels: '{alertname="PerchManyHostsDown"}', value: 1}
           - {labels: '{alertname="PerchWritesThrottled"}', value: 1}
+
+  - name: a rack is headless, and not down
+    interval: 15s
+    input_series:
+      - {series: 'perch_is_leader{instance="a"}', values: 1x60}
+      - {series: 'perch_reflectors_heard{instance="a"}', values: 3x60}
+      - {series: 'perch_hosts_up{instance="a"}', values: 3600x60}
+      - {series: 'perch_hosts_headless{instance="a"}', values: 400x60}
+      - {series: 'perch_hosts_down{instance="a"}', values: 0x60}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="PerchHostsHeadless"}', value: 1}
 
   - name: a reflector with every trouble that leaves it running
     interval: 15s

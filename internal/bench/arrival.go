@@ -11,6 +11,8 @@ import (
 type arrival struct {
 	heard  moment // the first sign of it: the host cannot have acted on it before
 	usable moment // the host forwarded by it, or by a newer change of its place, from then on
+	// superseded is when a newer change that can have no usable route came: see supersedeStranded.
+	superseded moment
 
 	passed  moment // the cursor did
 	owed    bool   // it came without its announcement
@@ -21,7 +23,7 @@ type arrival struct {
 // changes are in order of seq, and into has an element for each.
 func arrivals(into []arrival, changes []change, host uint32, events iter.Seq[api.Event], c clock) {
 	for i := range into {
-		into[i] = arrival{heard: never, usable: never, passed: never}
+		into[i] = arrival{heard: never, usable: never, superseded: never, passed: never}
 	}
 	passed := 0
 	for e := range events {

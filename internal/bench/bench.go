@@ -33,6 +33,9 @@ const TimelineEvents = 16384
 // deadline is what Perch promises for a change, and for a host that reconnects.
 const deadline = 3 * time.Second
 
+// offerAbove is ten times the peak. A plain load that is faster may get 429.
+const offerAbove = 3000
+
 // A Bench measures one lab.
 type Bench struct {
 	lab    *lab.Lab
@@ -41,8 +44,9 @@ type Bench struct {
 	client *api.Client
 	prober *probe.Client
 
-	progress io.Writer
-	opened   time.Time
+	progress  io.Writer
+	opened    time.Time
+	timetable Timetable
 
 	ledger    *ledger
 	replayer  *workload.Replayer
@@ -137,7 +141,7 @@ func (b *Bench) Replay(ctx context.Context, trace *workload.Trace, batch int) (*
 // Load measures a generated load. The first after a Fill is the timed part of
 // the trace that workload.Generate makes.
 func (b *Bench) Load(ctx context.Context, load workload.Load, batch int) (*Result, error) {
-	return b.runLoad(ctx, plan{name: "load", batch: batch}, load)
+	return b.runLoad(ctx, plan{name: "load", batch: batch, offer: load.Rate > offerAbove}, load)
 }
 
 // runLoad runs a plan with a generated load added to its steps.

@@ -32,6 +32,7 @@ var Experiments = []Experiment{
 	{Name: "peak", About: "time to last host, bursts included", length: 30 * time.Second, run: plain},
 	{Name: "tenfold", About: "the same at ten times the rate", length: 20 * time.Second, run: tenfold},
 	{Name: "moves", About: "probes lost, of one every millisecond to a VM that moves", length: 10 * time.Second, run: moves},
+	{Name: "loss", About: "p99 with 0.1% of packets lost on every path", cuts: true, length: 20 * time.Second, run: packetLoss},
 	{Name: "host-crash", About: "until no host forwards to one that was killed", length: 10 * time.Second, run: hostCrash},
 	{Name: "follower-kill", About: "worst change", length: faultRound, run: hit(workload.Kill, aFollower)},
 	{Name: "leader-kill", About: "gap in writes", length: faultRound, run: hit(workload.Kill, theLeader)},
@@ -39,12 +40,17 @@ var Experiments = []Experiment{
 	{Name: "reflector-kill", About: "worst change", length: faultRound, run: hit(workload.Kill, busiestReflector)},
 	{Name: "reflector-freeze", About: "worst change", length: faultRound, run: hit(workload.Pause, busiestReflector)},
 	{Name: "reflector-restart", About: "routes sent because of it, under load and at rest", length: 12 * time.Second, run: reflectorRestart},
-	{Name: "reflectors-down", About: "all down for 5 s: from one's return until every host is current", length: 14 * time.Second, run: reflectorsDown},
+	{Name: "crash-unseen", About: "a host dies with all reflectors: from one's return until no host forwards to it", length: 14 * time.Second, run: crashUnseen},
+	{Name: "headless-third", About: "a third of the hosts lose only the reflectors: what the pings cost", cuts: true, length: 24 * time.Second, run: headlessThird},
+	{Name: "reflectors-down", About: "all down for 5 s: from one's return until every host is current", length: 14 * time.Second, run: reflectorsDown(5 * time.Second)},
+	{Name: "reflectors-down-long", About: "the same after 20 s", length: 29 * time.Second, run: reflectorsDown(20 * time.Second)},
+	{Name: "reflectors-restart", About: "all restart at once: until every session is back for good", length: time.Minute, run: reflectorsRestart},
 	{Name: "heal", About: "a quarter of the hosts cut off for 60 s: until all are current", cuts: true, length: 68 * time.Second, run: heal},
 	{Name: "cold-start", About: "every agent running with an empty table: until all are ready", cuts: true, length: 10 * time.Second, run: coldStart},
 	{Name: "flood", About: "the others' p99 while a tenant floods with single writes", length: 10 * time.Second, run: flood(256, 1)},
 	{Name: "flood-batch", About: "the same, flooding with batches", length: 10 * time.Second, run: flood(8, 500)},
 	{Name: "highest-rate", About: "the highest rate held with nothing later than 3 s, in batches", fast: true, length: 30 * time.Second, run: highestRate},
+	{Name: "overload", About: "100 and 200 times the rate offered, in batches: what is saved must be in time", fast: true, length: 20 * time.Second, run: overload},
 	{Name: "soak", About: "memory and disk of every role over a long run", length: 30 * time.Minute, run: soak},
 }
 
@@ -68,7 +74,7 @@ func Choose(names []string) (chosen []Experiment, err error) {
 func ListExperiments() string {
 	var lines []string
 	for _, e := range Experiments {
-		lines = append(lines, fmt.Sprintf("  %-18s %s", e.Name, e.About))
+		lines = append(lines, fmt.Sprintf("  %-20s %s", e.Name, e.About))
 	}
 	return strings.Join(lines, "\n")
 }
@@ -130,6 +136,34 @@ func highestRate(ctx context.Context, b *Bench, p plan, load workload.Load) (*Re
 		break
 	}
 	return best, nil
+}
+
+// overload offers 100 and then 200 times the rate, and returns the second round.
+// The cluster may answer 429, but a change that it saves and delivers late is wrong.
+func overload(ctx context.Context, b *Bench, p plan, load workload.Load) (result *Result, err error) {
+	p.batch = cmp.Or(p.batch, api.MaxBatch)
+	p.offer = true
+	figures := Figures{}
+	for _, factor := range []int{100, 200} {
+		offered := workload.Load{Rate: load.Rate * factor, Duration: load.Duration, Steady: true}
+		result, err = b.runLoad(ctx, p, offered)
+		if err != nil {
+			return nil, err
+		}
+		result.figure("max_ms", result.LastHost.Max)
+		for name, value := range result.Figures {
+			figures[fmt.Sprintf("x%d_%s", factor, name)] = value
+		}
+		result.Figures = figures
+		if result.Late > 0 {
+			result.Wrong += result.Late
+			result.Problems = append(result.Problems, fmt.Sprintf("with %d a second offered, %d saved changes took more than 3 s", offered.Rate, result.Late))
+		}
+		if result.Wrong > 0 {
+			break
+		}
+	}
+	return result, nil
 }
 
 // soak compares the peaks of the run's last third with those of its middle one.

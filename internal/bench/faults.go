@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -59,7 +60,7 @@ func hit(op workload.Op, pick victim) runner {
 		if err != nil {
 			return nil, err
 		}
-		p.steps = []workload.Step{fault(faultAt, op, node)}
+		p.steps = []workload.Step{fault(faultAt, op, cmp.Or(b.timetable.Victim, node))}
 		result, err := b.runLoad(ctx, p, load)
 		if err == nil && len(result.Faults) > 0 {
 			result.figure("worst_change_ms", result.Faults[0].WorstChange)
@@ -144,9 +145,12 @@ func recovery(ctx context.Context, b *Bench, p plan, load workload.Load, op work
 }
 
 // reflectorsDown brings back only one reflector, which has to serve the whole fleet.
-func reflectorsDown(ctx context.Context, b *Bench, p plan, load workload.Load) (*Result, error) {
-	p.steps = []workload.Step{fault(faultAt, workload.Kill, "reflectors"), fault(faultAt+5*time.Second, workload.Restart, "reflector-1")}
-	return recovery(ctx, b, p, load, workload.Restart, b.hosts)
+func reflectorsDown(outage time.Duration) runner {
+	return func(ctx context.Context, b *Bench, p plan, load workload.Load) (*Result, error) {
+		p.steps = []workload.Step{fault(faultAt, workload.Kill, "reflectors"), fault(faultAt+outage, workload.Restart, "reflector-1")}
+		load.Duration = max(load.Duration, outage+faultRound)
+		return recovery(ctx, b, p, load, workload.Restart, b.hosts)
+	}
 }
 
 // heal cuts a quarter of the hosts off, and heals the cut shortly before the load ends.
@@ -171,13 +175,18 @@ func coldStart(ctx context.Context, b *Bench, p plan, load workload.Load) (*Resu
 }
 
 func hostCrash(ctx context.Context, b *Bench, p plan, load workload.Load) (*Result, error) {
+	p.steps = []workload.Step{fault(faultAt, workload.Kill, b.hosts[0].Name)}
+	return withdrawal(ctx, b, p, load, workload.Kill)
+}
+
+// withdrawal runs a plan that kills the first host, and times from an op until no other host forwards to it.
+func withdrawal(ctx context.Context, b *Bench, p plan, load workload.Load, op workload.Op) (*Result, error) {
 	vms, err := b.plant(ctx, watchedTenant, b.hosts[:1])
 	if err != nil {
 		return nil, err
 	}
-	p.steps = []workload.Step{fault(faultAt, workload.Kill, b.hosts[0].Name)}
 	p.beside = func(ctx context.Context, r *round) (Figures, error) {
-		f, err := r.awaitFault(ctx, workload.Kill)
+		f, err := r.awaitFault(ctx, op)
 		if err != nil {
 			return nil, err
 		}
@@ -189,6 +198,24 @@ func hostCrash(ctx context.Context, b *Bench, p plan, load workload.Load) (*Resu
 		return nil, err
 	}
 	return result, b.uproot(ctx, watchedTenant, vms)
+}
+
+// crashUnseen kills a host with every reflector, and brings back one reflector 5 s later.
+func crashUnseen(ctx context.Context, b *Bench, p plan, load workload.Load) (*Result, error) {
+	p.steps = []workload.Step{fault(faultAt, workload.Kill, "reflectors", b.hosts[0].Name), fault(faultAt+5*time.Second, workload.Restart, "reflector-1")}
+	return withdrawal(ctx, b, p, load, workload.Restart)
+}
+
+// headlessThird cuts a third of the hosts from the reflectors, and heals the cut shortly before the load ends.
+func headlessThird(ctx context.Context, b *Bench, p plan, load workload.Load) (*Result, error) {
+	if load.Duration < faultRound {
+		return nil, fmt.Errorf("it needs a --duration of at least %v", faultRound)
+	}
+	third := b.hosts[:(len(b.hosts)+2)/3]
+	cut := fault(faultAt, workload.Cut, workload.HostRange(1, len(third)))
+	cut.From = []string{"reflectors"}
+	p.steps = []workload.Step{cut, fault(load.Duration-faultWindow, workload.Heal)}
+	return recovery(ctx, b, p, load, workload.Heal, third)
 }
 
 // moves moves one VM four times a second, under a steady stream of probes.

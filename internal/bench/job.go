@@ -31,6 +31,8 @@ type Job struct {
 	Dir       string
 	ShareBits int
 
+	Timetable Timetable // for a Lab on other machines
+
 	Progress io.Writer
 }
 
@@ -73,13 +75,16 @@ func (j Job) Run(ctx context.Context) (results []*Result, err error) {
 		}
 		fleet = workload.FleetOf(l)
 	}
+	if j.Timetable != (Timetable{}) && (l == nil || !l.Spread) {
+		return nil, errors.New("--begin-at and --victim are for a --lab on other machines; on this one the bench applies the faults itself")
+	}
 	cuts := slices.ContainsFunc(j.Experiments, func(e Experiment) bool { return e.cuts })
 	var trace *workload.Trace
 	if j.Trace != "" {
 		if trace, err = workload.ReadFile(j.Trace, fleet); err != nil {
 			return nil, err
 		}
-		fleet, cuts = trace.Fleet, trace.Has(workload.Cut)
+		fleet, cuts = trace.Fleet, trace.Has(workload.Cut) || trace.Has(workload.Loss)
 	}
 	if l == nil {
 		if l, err = j.startLab(ctx, fleet, cuts); err != nil {
@@ -99,6 +104,7 @@ func (j Job) Run(ctx context.Context) (results []*Result, err error) {
 		return nil, err
 	}
 	defer b.Close()
+	b.timetable = j.Timetable
 
 	keep := func(result *Result, err error) error {
 		if result != nil {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 
@@ -40,6 +41,7 @@ func TestOnlyAnInvalidWriteMayGoUnsaved(t *testing.T) {
 		{"a", api.CodeUnknown, scheduleOf(), never},
 		{"a", api.CodeSeqMismatch, scheduleOf(), never},
 		{"a", api.CodeFull, scheduleOf(), never},
+		{"a", api.CodeHostFull, scheduleOf(), never},
 		{"a", api.CodeNoVM, scheduleOf(), never},
 		{"b", api.CodeNoVM, scheduleOf(), ""},
 		{"a", api.CodeHostDown, scheduleOf(faultAtMs(0, workload.Kill, "host-2")), never},
@@ -51,5 +53,41 @@ func TestOnlyAnInvalidWriteMayGoUnsaved(t *testing.T) {
 			t.Errorf("%d refused", refused)
 		}
 		wantProblem(t, l.problems, c.want)
+	}
+}
+
+func TestAHostOrTenantIsFullOnlyWhileItsVMsAreThere(t *testing.T) {
+	const never = "never saved"
+	for _, c := range []struct {
+		name, code string
+		leave      workload.Op
+		leftAt     int // when the answer to that came, in ms; the refused write is sent at 500
+		want       string
+	}{
+		{"a VM moves away meanwhile", api.CodeHostFull, workload.Move, 501, ""},
+		{"a VM has moved away", api.CodeHostFull, workload.Move, 499, never},
+		{"a VM has stopped", api.CodeHostFull, workload.Stop, 499, never},
+		{"a VM stops meanwhile", api.CodeFull, workload.Stop, 501, ""},
+		{"a VM has only moved", api.CodeFull, workload.Move, 499, ""},
+		{"a VM has stopped", api.CodeFull, workload.Stop, 499, never},
+	} {
+		t.Run(c.code+", "+c.name, func(t *testing.T) {
+			l := testLedger()
+			room := api.DefaultVMsPerHost
+			if c.code == api.CodeFull {
+				room = 1<<(32-testTenant.CIDR.Bits()) - 2
+			}
+			for i := range room - 1 {
+				l.vms[vmName{"t", fmt.Sprint("vm-", i)}] = api.VM{Host: "host-1"}
+			}
+			last := saved(workload.Start, 1, 1, false)
+			leaves := saved(c.leave, 2, 2, true)
+			leaves.Answered = ms(c.leftAt)
+			refused := saved(workload.Start, 1, 5, false)
+			refused.VM = "b"
+			refused.Err = &api.Problem{Code: c.code}
+			l.judgeRefusals([]*workload.Write{last, leaves, refused}, scheduleOf())
+			wantProblem(t, l.problems, c.want)
+		})
 	}
 }

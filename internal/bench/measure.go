@@ -49,6 +49,7 @@ func (e *evidence) measure() *measurement {
 			for i := p; i < len(e.records); i += len(parts) {
 				host := uint32(i + 1)
 				arrivals(seen, e.changes, host, e.records[i].events(), e.clocks[i])
+				supersedeStranded(seen, e.changes, stranded)
 				parts[p].addHost(e, host, seen, stranded)
 				for _, s := range e.probes[host] {
 					e.judge(s, seen, &parts[p].probes)
@@ -75,10 +76,28 @@ func (e *evidence) measure() *measurement {
 	return m
 }
 
+// supersedeStranded ends the wait for changes that one host never saw, because their VM
+// moved on at once to a host that is not connected. No usable route can come for
+// that move. So the earlier change counts when the move has come and its host is out.
+func supersedeStranded(seen []arrival, changes []change, stranded []*outage) {
+	for i, out := range stranded {
+		if out == nil {
+			continue
+		}
+		superseded := max(seen[i].passed, out.from)
+		for earlier := changes[i].prev; earlier >= 0; earlier = changes[earlier].prev {
+			if stranded[earlier] == nil {
+				seen[earlier].superseded = min(seen[earlier].superseded, superseded)
+			}
+		}
+	}
+}
+
 func (m *measurement) addHost(e *evidence, host uint32, seen []arrival, stranded []*outage) {
 	outages, gaps := e.faults.outages[host], e.records[host-1].gaps
 	for i := range e.changes {
-		c, when := &e.changes[i], seen[i].usable
+		c := &e.changes[i]
+		when := min(seen[i].usable, seen[i].superseded)
 		if !c.fed && c.host != host {
 			continue
 		}

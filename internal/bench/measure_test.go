@@ -60,6 +60,15 @@ func TestTimeToLastHost(t *testing.T) {
 			e: evidenceOf(cutAt(250, "host-3"), host1[:22]+", cursor 3 8100", host2[:22]+", cursor 3 8200", "cursor 2 230, vm 3 8050"),
 
 			want: []int{110, 230, 0}, caughtUp: 8200},
+		"a change superseded by a move to a host that is cut off counts when that move has come": {
+			e:    evidenceOf(cutAt(250, "host-3"), "vm 1 110, owed 3 420, cursor 3 420, route 3 8100", host2[:22]+", cursor 3 8200", "cursor 2 230, vm 3 8050"),
+			want: []int{110, 420, 0}, caughtUp: 8200},
+		"and is late if that move is": {
+			e:    evidenceOf(cutAt(250, "host-3"), "vm 1 110, owed 3 5000, cursor 3 5000, route 3 8100", host2[:22]+", cursor 3 8200", "cursor 2 230, vm 3 8050"),
+			want: []int{110, 5000, 0}, caughtUp: 8200},
+		"or if its host could have announced it long before the cut": {
+			e:    evidenceOf(cutAt(3280, "host-3"), "vm 1 110, owed 3 420, cursor 3 420, route 3 8100", host2[:22]+", cursor 3 8200", "cursor 2 230, vm 3 8050"),
+			want: []int{110, 3280, 0}, caughtUp: 8200},
 	} {
 		m := c.e.measure()
 		inMillis := func(when moment) int { return int(max(0, when.since(at(epoch)).Milliseconds())) }

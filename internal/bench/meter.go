@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -166,10 +167,25 @@ func (m *meter) read(nodes []*lab.Node) counts {
 	return total
 }
 
-var counterLine = regexp.MustCompile(`(?m)^perch_reflector_(?:(sent_bytes)_total|routes_total\{kind="(\w+)"\}) (\S+)$`)
+var counterName = regexp.MustCompile(`^perch_reflector_(?:(sent_bytes)_total|routes_total\{kind="(\w+)"\})$`)
 
 // scrape returns a reflector's counters, or nil if it does not answer.
 func scrape(reflector *lab.Node) counts {
+	metrics := readMetrics(reflector)
+	if metrics == nil {
+		return nil
+	}
+	counters := counts{}
+	for name, value := range metrics {
+		if match := counterName.FindStringSubmatch(name); match != nil {
+			counters[match[1]+match[2]] = value
+		}
+	}
+	return counters
+}
+
+// readMetrics returns a reflector's samples by name and labels, or nil if it does not answer.
+func readMetrics(reflector *lab.Node) map[string]float64 {
 	client := http.Client{Timeout: 500 * time.Millisecond}
 	answer, err := client.Get("http://" + flagOf(reflector, "--metrics") + "/metrics")
 	if err != nil {
@@ -177,11 +193,13 @@ func scrape(reflector *lab.Node) counts {
 	}
 	defer answer.Body.Close()
 	text, _ := io.ReadAll(answer.Body)
-	counters := counts{}
-	for _, match := range counterLine.FindAllStringSubmatch(string(text), -1) {
-		counters[match[1]+match[2]], _ = strconv.ParseFloat(match[3], 64)
+	metrics := map[string]float64{}
+	for line := range strings.Lines(string(text)) {
+		if fields := strings.Fields(line); len(fields) == 2 {
+			metrics[fields[0]], _ = strconv.ParseFloat(fields[1], 64)
+		}
 	}
-	return counters
+	return metrics
 }
 
 // diskMiB is the space that the nodes' data directories take.

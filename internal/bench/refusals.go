@@ -17,16 +17,10 @@ var dnsLabel = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$`)
 // tenants but none of their VMs yet.
 func (l *ledger) judgeRefusals(writes []*workload.Write, faults *schedule) {
 	running := make(map[vmName]bool, len(l.vms))
-	most := map[string]int{} // each tenant never had more VMs than this
 	for name := range l.vms {
 		running[name] = true
-		most[name.tenant]++
 	}
-	for _, w := range writes {
-		if w.Err == nil && w.Op == workload.Start {
-			most[w.Tenant]++
-		}
-	}
+	ofHost, ofTenant := l.occupancies(writes)
 	for _, w := range writes {
 		name := vmName{w.Tenant, w.VM}
 		if w.Err == nil {
@@ -50,8 +44,10 @@ func (l *ledger) judgeRefusals(writes []*workload.Write, faults *schedule) {
 			deserved = faults.outage(l.hostIDs[w.Host], at(w.Sent), at(w.Answered)) != nil
 		case code == api.CodeAddressTaken || code == api.CodeAddressUnfit:
 			deserved = w.Address != "" || w.AddressOf != ""
+		case code == api.CodeHostFull:
+			deserved = ofHost.mostDuring(w.Host, w) >= api.DefaultVMsPerHost
 		case code == api.CodeFull:
-			deserved = most[w.Tenant] >= 1<<(32-tenant.CIDR.Bits())-2
+			deserved = ofTenant.mostDuring(w.Tenant, w) >= 1<<(32-tenant.CIDR.Bits())-2
 		}
 		if !deserved {
 			l.problems.add("%v is valid, but was never saved: %v", w.Step, w.Err)

@@ -26,11 +26,15 @@ type Result struct {
 	Late    int `json:"late"`     // those that took more than 3 s to the last host
 	Refused int `json:"refused"`  // writes that were not saved, of the set-up too
 	Wrong   int `json:"wrong"`    // wrong answers, and valid writes never saved
+	// Throttled counts the attempts that got 429, in a round that offers more than the cluster need take.
+	Throttled int `json:"throttled"`
 
 	LastHost    Percentiles `json:"last_host_ms"`
 	FedLastHost Percentiles `json:"fed_last_host_ms"`
 	Ack         Percentiles `json:"ack_ms"`
 	ClockError  float64     `json:"clock_error_ms"` // zero on one machine
+
+	Slowest []SlowChange `json:"slowest,omitempty"`
 
 	TableBefore   Table `json:"table_before"`
 	RoutesPerHost int   `json:"routes_per_host"` // at the end
@@ -129,6 +133,7 @@ func (r *Result) summarize(e *evidence, m *measurement, round *round) {
 		}
 	}
 	r.LastHost, r.FedLastHost, r.Ack, r.Probes = percentiles(all), percentiles(fed), percentiles(acks), m.probes
+	r.Slowest = slowestChanges(e.changes, m, round.began)
 	if p := m.probes; p.Lost > p.Before+p.After {
 		e.problems.add("%d probes were lost, and only %d confirm the timelines", p.Lost, p.Before+p.After)
 	}
@@ -137,6 +142,12 @@ func (r *Result) summarize(e *evidence, m *measurement, round *round) {
 	}
 
 	slices.Sort(acked)
+	if round.offer && len(acked) > 0 {
+		// These go by the clock, since a bench that is short of processors offers less than it should.
+		seconds := max(acked[len(acked)-1].since(at(round.began)), round.length).Seconds()
+		r.figure("offered_per_s", math.Round(float64(r.Changes+r.Refused+r.Throttled)/seconds))
+		r.figure("saved_per_s", math.Round(float64(r.Changes)/seconds))
+	}
 	for i, f := range e.faults.faults[:round.planned] {
 		began := at(f.Began)
 		figures := FaultFigures{

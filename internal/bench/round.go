@@ -23,6 +23,8 @@ type plan struct {
 	steps  []workload.Step
 	length time.Duration // at least until the last step
 	batch  int
+	// offer has the steps sent at their rate even if they get 429: see workload.Options.Offer.
+	offer bool
 	// beside, if set, runs beside the steps, and returns figures of its own.
 	beside func(context.Context, *round) (Figures, error)
 }
@@ -65,9 +67,11 @@ func (b *Bench) run(ctx context.Context, p plan) (*Result, error) {
 
 	b.say("%s: %d steps in %v", p.name, len(p.steps), p.length.Round(time.Second))
 	r := &round{Bench: b, plan: p, faults: newSchedule(b.fleet)}
+	throttled := b.replayer.Throttled()
 	if err := r.play(ctx); err != nil {
 		return nil, err
 	}
+	result.Throttled = b.replayer.Throttled() - throttled
 	result.Figures, result.Usage = r.figures, r.meter.usage
 	e := &evidence{faults: r.faults, records: b.timelines.records, probes: r.follow.sightings, problems: &b.problems}
 	e.changes, result.Refused = b.ledger.take(b.journal.drain(), r.faults)
@@ -106,9 +110,18 @@ func (r *round) play(ctx context.Context) error {
 	r.replayer.Batch, r.replayer.Patience, r.replayer.Apply = r.batch, r.length+time.Minute, r.apply
 	r.replayer.OnWrite = func(w workload.Write) { r.journal.add(w); r.follow.follow(w) }
 	r.replayer.OnFault = r.note
+	r.replayer.Offer = r.offer
+	r.replayer.Servers = r.fleet.Controls
 
+	err := r.timetable.await(ctx, r.steps, r.say)
+	if err != nil {
+		return err
+	}
 	r.meter = startMeter(r.lab)
 	r.began = time.Now()
+	if r.lab.Spread {
+		r.say("the timed part begins, at %s", unixTime(r.began))
+	}
 	var busy sync.WaitGroup
 	work := func(f func() error) {
 		busy.Add(1)
@@ -159,7 +172,7 @@ func (r *round) apply(ctx context.Context, s workload.Step) (done workload.Step,
 		hosts = r.hostsOf(s)
 	}
 	r.timelines.restart(hosts, func() {
-		r.meter.around(s, func() { done, err = workload.OnLab(r.lab)(ctx, s) })
+		r.meter.around(s, func() { done, err = r.timetable.applier(r.lab)(ctx, s) })
 	})
 	return done, err
 }
@@ -198,6 +211,10 @@ func (r *round) repair(ctx context.Context) error {
 		f.Done = time.Now()
 		r.note(f)
 	}
+	// A host that returns is up before its announcements have spread, and the tables must not be read in between.
+	if slices.ContainsFunc(steps, func(s workload.Step) bool { return len(r.hostsOf(s)) > 0 }) {
+		workload.SleepUntil(ctx, time.Now().Add(deadline))
+	}
 	return nil
 }
 
@@ -207,7 +224,7 @@ func (r *round) reachable(host *lab.Node) bool {
 	return r.faults.outage(uint32(host.ID), now(), now()) == nil
 }
 
-// watchVerdicts notes any time that the API has more hosts down than the faults explain.
+// watchVerdicts notes any time that the API has more hosts down or headless than the faults explain.
 func (r *round) watchVerdicts(ctx context.Context) {
 	type verdict struct {
 		api.Status
@@ -216,7 +233,7 @@ func (r *round) watchVerdicts(ctx context.Context) {
 	var doubtful []verdict
 	for workload.SleepUntil(ctx, time.Now().Add(250*time.Millisecond)) {
 		asked := now()
-		if status, err := r.client.Status(ctx); err == nil && status.Hosts.Down > 0 {
+		if status, err := r.client.Status(ctx); err == nil && status.Hosts.Down+status.Hosts.Headless > 0 {
 			doubtful = append(doubtful, verdict{status, asked, now()})
 		}
 	}
@@ -224,9 +241,9 @@ func (r *round) watchVerdicts(ctx context.Context) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, v := range doubtful {
-		if out := r.faults.out(v.asked, v.answered); v.Hosts.Down > out && !r.faults.hit[v.Server] {
-			r.problems.add("%v into the run, %s had %d hosts down, and the faults explain %d",
-				v.asked.since(at(r.began)).Round(time.Millisecond), v.Server, v.Hosts.Down, out)
+		if out := r.faults.out(v.asked, v.answered); v.Hosts.Down+v.Hosts.Headless > out && !r.faults.hit[v.Server] {
+			r.problems.add("%v into the run, %s had %d hosts down and %d headless, and the faults explain %d",
+				v.asked.since(at(r.began)).Round(time.Millisecond), v.Server, v.Hosts.Down, v.Hosts.Headless, out)
 		}
 	}
 }

@@ -26,6 +26,7 @@ type schedule struct {
 
 	dead, paused map[string]bool
 	cuts         []cut
+	lossy        bool // packets are lost at random, which disconnects nobody
 
 	outages   map[uint32][]outage // by host id, in order
 	restarted map[uint32]moment   // when each host last started
@@ -65,8 +66,11 @@ func (s *schedule) add(f workload.Fault) {
 	switch f.Op {
 	case workload.Cut:
 		s.cuts = append(s.cuts, cut{setOf(f.Nodes), setOf(f.From)})
+	case workload.Loss:
+		s.lossy = true
 	case workload.Heal:
 		s.cuts = nil
+		s.lossy = false
 	}
 	s.revise(f)
 }
@@ -155,7 +159,7 @@ func (s *schedule) out(from, to moment) (n int) {
 
 // repairs returns the steps that undo every fault in force.
 func (s *schedule) repairs() (steps []workload.Step) {
-	if len(s.cuts) > 0 {
+	if len(s.cuts) > 0 || s.lossy {
 		steps = append(steps, workload.Step{Op: workload.Heal})
 	}
 	undo := func(op workload.Op, nodes map[string]bool) {

@@ -21,6 +21,9 @@ func (r *Result) Print(w io.Writer) {
 	times("time to last host", r.LastHost)
 	times(fmt.Sprintf("  of the %d fed", r.Fed), r.FedLastHost)
 	times("time until saved", r.Ack)
+	for _, c := range r.Slowest {
+		row("among the slowest", "%s, at %.1f s: saved in %.0f ms, on %s in %.0f ms", c.What, c.At/1000, c.Ack, c.Last, c.LastHost)
+	}
 	if r.ClockError > 0 {
 		row("clock error", "at most %.1f ms", r.ClockError)
 	}
@@ -46,6 +49,9 @@ func (r *Result) Print(w io.Writer) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Figures)) {
 		row(name, "%.10g", r.Figures[name])
+	}
+	if r.Throttled > 0 {
+		row("turned away with 429", "%d", r.Throttled)
 	}
 	row("probes", "%d agree that a change had not come, %d that it had; %d lost", r.Probes.Before, r.Probes.After, r.Probes.Lost)
 	row("checks", "%d wrong, %d later than 3 s, %d refused, %d left out", r.Wrong, r.Late, r.Refused, r.LeftOut)

@@ -96,18 +96,26 @@ func (t *timelines) fetch(ctx context.Context, host *lab.Node) error {
 	r := &t.records[host.ID-1]
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	asked := now()
-	timeline, err := t.client.Timeline(ctx, host.Name, r.next)
-	if err != nil {
-		return fmt.Errorf("reading the timeline of %s: %w", host.Name, err)
+	for {
+		asked := now()
+		timeline, err := t.client.Timeline(ctx, host.Name, r.next)
+		if err != nil {
+			return fmt.Errorf("reading the timeline of %s: %w", host.Name, err)
+		}
+		for _, e := range timeline.Events {
+			r.add(e)
+		}
+		r.next = timeline.Next
+		if !timeline.More {
+			r.read = asked
+		}
+		if timeline.Lost > 0 {
+			return fmt.Errorf("%s: %d %w", host.Name, timeline.Lost, errOverwritten)
+		}
+		if !timeline.More {
+			return nil
+		}
 	}
-	for _, e := range timeline.Events {
-		r.add(e)
-	}
-	if r.next, r.read = timeline.Next, asked; timeline.Lost > 0 {
-		return fmt.Errorf("%s: %d %w", host.Name, timeline.Lost, errOverwritten)
-	}
-	return nil
 }
 
 // fetchAll completes every host's record.

@@ -12,16 +12,18 @@ import (
 
 // Of all the hosts and addresses, few pairs can be probed. These set the rates.
 const (
-	patrolTick    = 5 * time.Millisecond
-	randomProbes  = 2   // a tick: any host, any address
-	suspectProbes = 4   // a tick: from and to the hosts that faults hit last
-	hotProbes     = 12  // a tick, in place of those, just after a repair
-	mostFollowed  = 5   // changes a tick, on average; a flood has more
-	sweepPace     = 20  // probes a millisecond
-	hostsPerSweep = 800 // a sweep from every host comes once a second for each so many
-	suspectsKept  = 24
-	finalTargets  = 16     // from every host
-	mostFinal     = 50_000 // addresses probed once each at the end
+	patrolTick      = 5 * time.Millisecond
+	randomProbes    = 2   // a tick: any host, any address
+	suspectProbes   = 4   // a tick: from and to the hosts that faults hit last
+	hotProbes       = 12  // a tick, in place of those, just after a repair
+	mostFollowed    = 5   // changes a tick, on average; a flood has more
+	sweepPace       = 20  // probes a millisecond
+	hostsPerSweep   = 800 // a sweep from every host comes once a second for each so many
+	suspectsKept    = 24
+	followUpHosts   = 12     // are asked after a fault,
+	followUpChanges = 16     // each about so many of the latest changes
+	finalTargets    = 16     // from every host
+	mostFinal       = 50_000 // addresses probed once each at the end
 )
 
 // An aim chooses the probes. It puts them where a mistake would show: around

@@ -24,6 +24,9 @@ func (r *run) audit() {
 				break
 			}
 		}
+		if err != nil && r.rolledBack.Load() {
+			return
+		}
 		if err != nil {
 			r.problem("no server could list the VMs of %s at the end: %v", tenant, err)
 			return

@@ -110,12 +110,16 @@ func (c *caller) exchange(ctx context.Context, server string, a *record.Attempt)
 	a.Status, a.RetryAfter = response.StatusCode, response.Header.Get("Retry-After") != ""
 	var answer struct {
 		api.VM
-		Code string `json:"code"`
+		Code   string `json:"code"`
+		Detail string `json:"detail"`
 	}
 	if err := json.Unmarshal(body, &answer); err != nil {
 		return fmt.Errorf("a %d that is not JSON: %w", a.Status, err)
 	}
 	a.Code, a.Got = answer.Code, placementOf(answer.VM)
+	if a.Status == http.StatusServiceUnavailable {
+		a.Detail = answer.Detail
+	}
 	return nil
 }
 

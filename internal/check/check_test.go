@@ -61,3 +61,15 @@ func TestATraceMayEndWithEveryServerDown(t *testing.T) {
 		t.Error(&text)
 	}
 }
+
+func TestEveryKeptTraceIsAScenario(t *testing.T) {
+	files, err := traces.ReadDir("traces")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, file := range files {
+		if _, err := Find(strings.TrimSuffix(file.Name(), ".jsonl")); err != nil {
+			t.Error(err)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package check
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -21,6 +22,9 @@ const (
 	theirCIDR = "10.0.0.0/12"
 )
 
+// firstAddress is the first that a VM can have in theirCIDR.
+var firstAddress = netip.MustParsePrefix(theirCIDR).Addr().Next()
+
 // fill sets the cluster up. It returns the generator of the load that follows,
 // or nil if the scenario's trace has its own.
 func (r *run) fill() (generator *workload.Generator) {
@@ -31,7 +35,8 @@ func (r *run) fill() (generator *workload.Generator) {
 	}
 	if trace := r.scenario.trace; trace != nil {
 		steps = append(steps, trace.Setup...)
-	} else {
+	}
+	if r.scenario.hasPeakLoad() {
 		generator = workload.NewGenerator(workload.Population{Fleet: r.fleet, Seed: r.Seed, VMsPerHost: r.VMsPerHost})
 		vms, err := generator.Fill()
 		if err != nil {
@@ -73,7 +78,7 @@ func (r *run) churn(playing context.Context, generator *workload.Generator) {
 
 // play sends writes at their times after began, without waiting for them.
 func (r *run) play(began time.Time, writes []workload.Step) {
-	r.loading.Go(func() { _ = r.replayer.Play(r.ctx, began, writes) }) // fails only with r.ctx
+	r.loading.Go(func() { _ = r.replayer.Play(r.replaying, began, writes) }) // fails only with that context
 }
 
 // replayed records an attempt of the replayer's.
@@ -96,7 +101,11 @@ func (r *run) replayed(w workload.Attempt) {
 	if w.Err == nil {
 		a.Status, a.Got = w.Result.Status, placementOf(w.Result.VM.VM)
 	} else if a.Status == 0 {
-		a.Error, a.Unsent, a.Abandoned = w.Err.Error(), api.Refused(w.Err), r.ctx.Err() != nil
+		a.Error, a.Unsent, a.Abandoned = w.Err.Error(), api.Refused(w.Err), r.replaying.Err() != nil
+	}
+	problem, answered := errors.AsType[*api.Problem](w.Err)
+	if answered && a.Status == http.StatusServiceUnavailable {
+		a.Detail = problem.Detail
 	}
 	a.RetryAfter = a.Status == http.StatusTooManyRequests // the Go client does not say; the flood itself checks it
 	r.attempted(a)
@@ -141,11 +150,18 @@ func (r *run) canaries(playing context.Context) {
 }
 
 func (r *run) canary(server int, name string) {
+	// A trace that moves VMs has arranged which routes are on their way when its
+	// faults come. Other moves would upset that, so these stay on their host.
+	nextHost := r.aim.anyHost
+	if !r.scenario.hasPeakLoad() && r.scenario.trace.Has(workload.Move) {
+		home := r.aim.anyHost()
+		nextHost = func() uint32 { return home }
+	}
 	anywhere := func(q record.Request) *record.Attempt { return r.caller.try(r.ctx, rand.N(r.fleet.Controls), q) }
 	request := func(verb record.Verb, key string, ifMatch uint64) record.Request {
 		q := record.Request{Verb: verb, Tenant: r.prefix + red, VM: name, Key: r.prefix + name + key, IfMatch: ifMatch}
 		if verb != record.Stop {
-			q.Host = r.aim.anyHost()
+			q.Host = nextHost()
 		}
 		return q
 	}

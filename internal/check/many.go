@@ -38,11 +38,15 @@ func RunMany(ctx context.Context, scenarios []Scenario, o Options, parallel int)
 		return nil, err
 	}
 	reports := make([]*Report, len(scenarios))
-	machine := semaphore.NewWeighted(int64(parallel))
+	const oneLab = 2 // a trace without the peak load counts as half
+	whole := int64(oneLab * parallel)
+	machine := semaphore.NewWeighted(whole)
 	for i, sc := range scenarios {
-		share := int64(1)
+		share := int64(oneLab)
 		if sc.greedy {
-			share = int64(parallel)
+			share = whole
+		} else if !sc.hasPeakLoad() && parallel > 1 {
+			share = oneLab / 2
 		}
 		if machine.Acquire(ctx, share) != nil {
 			break
@@ -55,7 +59,7 @@ func RunMany(ctx context.Context, scenarios []Scenario, o Options, parallel int)
 			}
 		}()
 	}
-	_ = machine.Acquire(context.WithoutCancel(ctx), int64(parallel)) // waits for all, and cannot fail
+	_ = machine.Acquire(context.WithoutCancel(ctx), whole) // waits for all, and cannot fail
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}

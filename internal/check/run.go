@@ -30,6 +30,12 @@ type run struct {
 	ctx  context.Context
 	fail context.CancelCauseFunc // ends the run: it could not be carried out
 
+	// After a rollback the servers may refuse everything for good. So the load's
+	// writes are then given up when the script ends, and not retried for a minute.
+	rolledBack    atomic.Bool
+	replaying     context.Context
+	stopReplaying context.CancelFunc
+
 	record   *record.Writer
 	client   *api.Client
 	caller   *caller
@@ -66,6 +72,7 @@ func newRun(ctx context.Context, l *lab.Lab, sc Scenario, o Options) (*run, erro
 	r.caller, errs[2] = newCaller(l, r.attempted)
 	r.prober, errs[3] = newProber(l, r.record)
 	r.ctx, r.fail = context.WithCancelCause(ctx)
+	r.replaying, r.stopReplaying = context.WithCancel(r.ctx)
 	r.aim = newAim(r.prober, r.fleet.Hosts)
 	r.replayer = workload.NewReplayer(workload.Options{Client: r.client, Servers: r.fleet.Controls, OnAttempt: r.replayed, OnWrite: r.wrote})
 	return r, errors.Join(errs[:]...)
@@ -98,6 +105,9 @@ func (r *run) perform() error {
 	r.loading.Go(func() { r.canaries(playing) })
 	r.scenario.script(&stage{run: r, rng: rand.New(rand.NewPCG(r.Seed, 1)), alone: true})
 	stopPlaying()
+	if r.rolledBack.Load() {
+		r.stopReplaying()
+	}
 	r.loading.Wait()
 
 	r.sleep(deadline)
@@ -126,7 +136,7 @@ func (r *run) apply(f lab.Fault) {
 		r.fail(fmt.Errorf("%s %v: %w", f.Op, f.Nodes, err))
 		return
 	}
-	r.applied(record.Fault{Begin: begin, Op: workload.Op(f.Op), Nodes: f.Nodes, From: f.From, OneWay: f.OneWay, Disk: f.Disk})
+	r.applied(record.Fault{Begin: begin, Op: workload.Op(f.Op), Nodes: f.Nodes, From: f.From, OneWay: f.OneWay, Disk: f.Disk, Percent: f.Percent})
 }
 
 // applied notes a fault that has just come into force.

@@ -28,6 +28,7 @@ type Scenario struct {
 	trace        *workload.Trace // replaces the usual fill and load
 	unmixed      bool            // it is left out of the random mix
 	greedy       bool            // it needs the machine to itself
+	loaded       bool            // the usual fill and load run beside its trace all the same
 	faultless    bool            // any fleet will do
 }
 
@@ -38,11 +39,14 @@ func also(promises ...string) []string { return slices.Concat(basics, promises) 
 
 // Scenarios returns every scenario.
 func Scenarios() []Scenario {
-	return slices.Concat(moveScenarios, controlScenarios, reflectorScenarios, hostScenarios, []Scenario{
+	return slices.Concat(traceScenarios(), moveScenarios, controlScenarios, reflectorScenarios, hostScenarios, headlessScenarios, rollbackScenarios, []Scenario{
+		{Name: "reflectors-freeze-repeatedly", About: "all reflectors freeze for 2.2 s, nine times, and VMs move during the last thaw", Exercises: also(judge.Static),
+			script: reflectorsFreezeRepeatedly, fleet: workload.Fleet{Reflectors: 4}},
 		{Name: "rolling-restart", About: "every node in turn gets SIGTERM and starts again: no write may fail", Exercises: basics, script: rollingRestart},
 		{Name: "overload", About: "more writes than can be taken", Exercises: basics, script: overload, greedy: true},
 		{Name: "calm", About: "load alone, for --duration; with --lab, while others apply faults", Exercises: basics, script: calm, faultless: true},
-		{Name: "tour", About: "one fault of each kind, to try all eleven promises in a minute", Exercises: judge.Promises, script: tour},
+		{Name: "tour", About: "one fault of each kind, to try every promise but headless and no-fork in a minute",
+			Exercises: also(judge.Majority, judge.Withdrawn, judge.Static, judge.CaughtUp), script: tour},
 		{Name: "random", About: "the others at random, three at a time, for --duration", Exercises: basics, script: randomMix},
 	})
 }
@@ -63,6 +67,9 @@ func Find(wanted ...string) (found []Scenario, err error) {
 	return found, nil
 }
 
+// hasPeakLoad reports whether the usual fill and load run beside the script.
+func (sc Scenario) hasPeakLoad() bool { return sc.trace == nil || sc.loaded }
+
 func (sc Scenario) fits(f workload.Fleet) error {
 	if f.Hosts < 3 && sc.trace == nil || !sc.faultless && (f.Hosts < 12 || f.Controls < 3 || f.Reflectors < 3) {
 		return fmt.Errorf("%s needs at least 12 hosts, 3 control servers and 3 reflectors: ask for more, or write a trace", sc.Name)
@@ -77,18 +84,22 @@ func FromTrace(path string, defaults workload.Fleet) (Scenario, error) {
 	if err != nil {
 		return Scenario{}, err
 	}
+	return replaying(filepath.Base(path), trace), nil
+}
+
+func replaying(name string, trace *workload.Trace) Scenario {
 	script := func(s *stage) {
 		began := time.Now()
 		s.play(began, s.renamed(slices.DeleteFunc(slices.Clone(trace.Timed), func(step workload.Step) bool { return !step.Op.IsWrite() })))
 		for _, step := range trace.Timed {
 			if !step.Op.IsWrite() && workload.SleepUntil(s.ctx, began.Add(step.At)) {
-				s.apply(lab.Fault{Op: string(step.Op), Nodes: step.Nodes, From: step.From, OneWay: step.OneWay, Disk: step.Disk})
+				s.apply(lab.Fault{Op: string(step.Op), Nodes: step.Nodes, From: step.From, OneWay: step.OneWay, Disk: step.Disk, Percent: step.Percent})
 			}
 		}
 		workload.SleepUntil(s.ctx, began.Add(trace.Length()+time.Second))
 		s.reviveServers(trace)
 	}
-	return Scenario{Name: filepath.Base(path), script: script, fleet: trace.Fleet, trace: trace, faultless: true}, nil
+	return Scenario{Name: name, script: script, fleet: trace.Fleet, trace: trace, faultless: true}
 }
 
 // reviveServers undoes what a trace did to the control servers and reflectors,
@@ -102,7 +113,7 @@ func (s *stage) reviveServers(trace *workload.Trace) {
 	}
 	<-outage.Done()
 
-	if trace.Has(workload.Cut) {
+	if trace.Has(workload.Cut) || trace.Has(workload.Loss) {
 		s.heal()
 	}
 	servers, _ := s.fleet.Expand(slices.Concat(allControls, allReflectors)) // roles are always known

@@ -3,11 +3,13 @@ package check
 import (
 	"github.com/kestrel-mobile/perch/internal/check/judge"
 	"github.com/kestrel-mobile/perch/internal/lab"
+	"github.com/kestrel-mobile/perch/internal/workload"
 )
 
 var reflectorScenarios = []Scenario{
 	{Name: "reflector-killed", About: "each reflector in turn is killed and restarted", Exercises: basics, script: reflectorKilled},
 	{Name: "reflector-frozen", About: "a reflector is frozen for 15 s, and woken", Exercises: basics, script: reflectorFrozen},
+	{Name: "packet-loss", About: "1% of packets are lost on every path, while a reflector freezes, another is killed, and then the leader", Exercises: basics, script: packetLoss, unmixed: true},
 	{Name: "reflector-cut-control", About: "a reflector is cut from the control servers only", Exercises: basics, script: reflectorCutFrom(allControls)},
 	{Name: "reflector-cut-peers", About: "a reflector is cut from its peers only", Exercises: basics, script: reflectorCutFrom(allReflectors)},
 	{Name: "reflector-cut-hosts", About: "a reflector is cut from its hosts only", Exercises: basics, script: reflectorCutFrom(allHosts)},
@@ -35,6 +37,29 @@ func reflectorFrozen(s *stage) {
 	s.wait(15)
 	s.resume(reflector)
 	s.wait(7)
+}
+
+// packetLoss drops ten times the share that the benchmark does. No promise is relaxed for it.
+func packetLoss(s *stage) {
+	s.apply(lab.Fault{Op: lab.Loss, Percent: 1})
+	s.wait(4)
+	frozen, others := s.reflectors()
+	s.pause(frozen)
+	s.wait(3)
+	s.resume(frozen)
+	s.wait(1)
+	s.kill(others[0])
+	s.wait(2)
+	s.restart(others[0])
+	s.wait(4)
+	leader := s.controls()[0]
+	s.kill(leader)
+	s.wait(4)
+	s.restart(leader)
+	s.wait(4)
+	lost, err := s.lab.PacketsLost()
+	s.expect(err == nil && lost > 0, "no packet was lost (%v)", err)
+	s.heal()
 }
 
 func reflectorCutFrom(others names) func(*stage) {
@@ -110,4 +135,33 @@ func noServerLeft(s *stage) {
 	s.wait(5)
 	s.restart("controls")
 	s.wait(7)
+}
+
+// reflectorsFreezeRepeatedly thaws the reflectors for 0.6 s at a time. In a large
+// fleet that is too short for them to hear every host again.
+func reflectorsFreezeRepeatedly(s *stage) {
+	const moves = 60
+	var vms []*vm
+	for i := range moves {
+		vms = append(vms, s.start(red, workload.HostName(1+i%s.fleet.Hosts)))
+	}
+	s.wait(deadline.Seconds() + 1)
+	for range 8 {
+		s.pause(allReflectors...)
+		s.wait(2.2)
+		s.resume(allReflectors...)
+		s.wait(0.6)
+	}
+	s.pause(allReflectors...)
+	for i, v := range vms { // from 1 s before the last thaw
+		s.loading.Go(func() {
+			s.wait(1.2 + 0.025*float64(i))
+			// Nothing but the promises says whether the move must succeed.
+			v.stage = &stage{run: s.run}
+			v.move(workload.HostName(s.fleet.Hosts - i%s.fleet.Hosts))
+		})
+	}
+	s.wait(2.2)
+	s.resume(allReflectors...)
+	s.wait(5)
 }

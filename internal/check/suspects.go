@@ -27,6 +27,9 @@ func (a *aim) faulted(f record.Fault) {
 	a.suspects = append(a.suspects, sample...)
 	a.suspects = a.suspects[max(0, len(a.suspects)-suspectsKept):]
 
+	if f.Op == workload.Cut || f.Op == workload.Kill || f.Op == workload.Pause {
+		a.followUp(f)
+	}
 	switch f.Op {
 	case workload.Kill:
 		for _, h := range hit {
@@ -53,6 +56,32 @@ func (a *aim) faulted(f record.Fault) {
 		a.cutOff = nil
 	case workload.Resume:
 		a.repaired(deadline, hit)
+	}
+}
+
+// followUp asks some hosts about the latest changes the moment that a fault is in
+// force, and again later. If it took their last reflector, the first answers are
+// what they last did, and they must keep to that. The caller holds a.mu.
+func (a *aim) followUp(f record.Fault) {
+	var hosts []uint32
+	for _, name := range f.Nodes {
+		if f.Op == workload.Cut && strings.HasPrefix(name, "host-") {
+			hosts = append(hosts, record.ID(name))
+		}
+	}
+	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	for len(hosts) < followUpHosts {
+		hosts = append(hosts, a.anyHost())
+	}
+	var shots []shot
+	for age := range min(followUpChanges, len(a.recent.targets)) {
+		change := a.recent.targets[(a.recent.added-1-age)%len(a.recent.targets)]
+		for _, h := range hosts[:followUpHosts] {
+			shots = append(shots, shot{h, change})
+		}
+	}
+	for _, wait := range []time.Duration{0, time.Second, deadline + time.Second} {
+		time.AfterFunc(wait, func() { a.fire(shots) })
 	}
 }
 

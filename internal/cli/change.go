@@ -20,8 +20,9 @@ type Change struct {
 	SavedMS     float64 `json:"saved_ms"`
 	ConvergedMS float64 `json:"converged_ms,omitempty"` // only if that was waited for, and came
 
-	verb   api.Verb
-	waited bool
+	verb       api.Verb
+	waited     bool
+	waitFailed error // why no server said whether the change has converged
 }
 
 // SplitVM parses TENANT/VM.
@@ -49,7 +50,13 @@ func (c *Cluster) Change(ctx context.Context, op api.Op, wait bool) (Change, err
 	if wait {
 		// One request has one answer, and we want two times. A repeat under the same
 		// key changes nothing, but it does wait. Its failure cannot unsave the change.
-		if again, err := c.Converged().Do(ctx, op); err == nil && again.Status != http.StatusAccepted {
+		again, err := c.Converged().Do(ctx, op)
+		switch {
+		case err != nil:
+			change.waitFailed = err
+		case again.Status == http.StatusAccepted:
+			change.PortMissing = again.VM.PortMissing
+		default:
 			change.ConvergedMS = msSince(began)
 		}
 	}
@@ -58,10 +65,16 @@ func (c *Cluster) Change(ctx context.Context, op api.Op, wait bool) (Change, err
 
 // Problem says if the wait was in vain.
 func (c Change) Problem() string {
-	if c.waited && c.ConvergedMS == 0 {
-		return "the change is saved, but not every host has confirmed it; see 'perch host list' for those that lag"
+	switch {
+	case !c.waited || c.ConvergedMS != 0:
+		return ""
+	case c.waitFailed != nil:
+		return fmt.Sprintf("the change is saved, but the wait for it failed (%v); see 'perch status'", c.waitFailed)
+	case c.PortMissing:
+		return fmt.Sprintf("the change is saved, but port %s has not appeared on %s, so the VM cannot be reached yet. "+
+			"Whatever runs the VM must create it and set it up. If 'ip link show %[1]s' has it there, see the log of perch-host", c.Port, c.Host)
 	}
-	return ""
+	return "the change is saved, but not every host has confirmed it; see 'perch host list' for those that lag"
 }
 
 // PrintChange words a change.

@@ -154,6 +154,8 @@ var adviceByCode = map[string]string{
 	api.CodeNoVM:          "See 'perch vm list'.",
 	api.CodeNoHost:        "See 'perch host list'.",
 	api.CodeHostDown:      "See 'perch host list --state up'.",
+	api.CodeHostFull:      "See 'perch vm list --host HOST', or 'perch limit host --help'.",
+	api.CodeOverQuota:     "See 'perch vm list TENANT', or 'perch limit tenant --help'.",
 	api.CodeHostUnreached: "See 'perch host list --state down'.",
 	api.CodeNotEmpty:      "See 'perch vm list TENANT', or 'perch vm list --host HOST'.",
 	api.CodeNoMajority:    "See 'perch status'.",

@@ -43,8 +43,8 @@ func (c *Cluster) ListVMs(ctx context.Context, tenants []string, host string) ([
 
 // ListHosts returns the hosts by id: all, or only those in a state.
 func (c *Cluster) ListHosts(ctx context.Context, state string) ([]api.Host, error) {
-	if state != "" && state != api.Up && state != api.Down {
-		return nil, fmt.Errorf("a host's state is up or down, not %q", state)
+	if state != "" && state != api.Up && state != api.Headless && state != api.Down {
+		return nil, fmt.Errorf("a host's state is up, headless or down, not %q", state)
 	}
 	hosts, err := c.Hosts(ctx)
 	slices.SortFunc(hosts, func(a, b api.Host) int { return cmp.Compare(a.ID, b.ID) })
@@ -80,6 +80,20 @@ func PrintTenants(w io.Writer, tenants []api.Tenant) {
 	}
 }
 
+// PrintLimits shows the limit on each host, and lists the quotas.
+func PrintLimits(w io.Writer, limits api.Limits) {
+	fmt.Fprintf(w, "each host may have %s\n", Count(int(limits.VMsPerHost), "VM"))
+	if len(limits.Quotas) == 0 {
+		fmt.Fprintln(w, "no tenant has a quota")
+		return
+	}
+	t := newColumns(w, "TENANT", "VMS", "QUOTA")
+	defer t.Flush()
+	for _, q := range limits.Quotas {
+		t.row(q.Tenant, q.VMs, *q.MaxVMs)
+	}
+}
+
 // PrintVMs lists VMs.
 func PrintVMs(w io.Writer, vms []api.VM) {
 	t := newColumns(w, "VM", "ADDRESS", "HOST", "SEQ", "PORT", "MAC")
@@ -111,7 +125,9 @@ func PrintTable(w io.Writer, table api.Table, blocks bool) {
 	if blocks {
 		for _, b := range table.Blocks {
 			nextHop := b.Host
-			if !b.Up {
+			if b.Headless {
+				nextHop += " (headless)"
+			} else if !b.Up {
 				nextHop += " (down)"
 			}
 			t.row("block", "*", fmt.Sprint("share ", b.Share), nextHop, "-")

@@ -89,10 +89,12 @@ func (c *Cluster) Ping(ctx context.Context, target string, from []string, keyFil
 			limited, cancel := context.WithTimeout(ctx, probeLimit)
 			defer cancel()
 			began := time.Now()
-			reports, err := prober.Trace(limited, sender.probe, tenantID, ping.Address)
+			request := probe.Request{Tenant: tenantID, Address: ping.Address, Size: probe.MinSize}
+			reports, err := prober.Send(limited, sender.probe, request)
 			ping.Paths[i] = Path{sender.name, api.Probe{Hops: hopsOf(reports, names), Result: api.Lost, MS: msSince(began)}}
 			if err == nil {
 				ping.Paths[i].Result = reports[len(reports)-1].Result.String()
+				ping.Paths[i].WrongMTU = (*api.WrongMTU)(prober.CheckMTU(ctx, sender.probe, request, reports))
 			} else if !errors.Is(err, context.DeadlineExceeded) {
 				return err
 			}
@@ -206,11 +208,16 @@ func (c *Cluster) probeKey(file string) ([]byte, error) {
 	return key, nil
 }
 
-// Problem says if a packet was not delivered.
+// Problem says if a packet was not delivered, or a large one would not be.
 func (p Ping) Problem() string {
 	if p.Delivered < len(p.Paths) {
 		return fmt.Sprintf("%d of %s not delivered; 'perch trace' finds out why",
 			len(p.Paths)-p.Delivered, Count(len(p.Paths), "packet"))
+	}
+	for _, path := range p.Paths {
+		if path.WrongMTU != nil {
+			return fmt.Sprintf("from %s, %s; 'perch trace' says what to do", path.From, path.WrongMTU)
+		}
 	}
 	return ""
 }
@@ -259,6 +266,12 @@ func (p Path) way() string {
 		default:
 			way += fmt.Sprintf(" -(exception, seq %d)-> %s", hop.Seq, hop.Next)
 		}
+	}
+	switch {
+	case p.Result == api.Lost && p.Hops[len(p.Hops)-1].Next != "":
+		return way + ": lost in the tunnel (usually UDP 4790), or no report came back"
+	case p.WrongMTU != nil && !p.WrongMTU.Fragments:
+		return way + ": delivered if small"
 	}
 	return way + ": " + p.Result
 }

@@ -32,6 +32,7 @@ type Status struct {
 	Unheard  []string `json:"unheard_reflectors"`
 
 	HostStates      api.FleetCounts       `json:"host_states"`
+	StandIns        int                   `json:"stand_ins"` // hosts that forward only probes
 	ControlStates   []api.ControlHealth   `json:"control_states"`
 	ReflectorStates []api.ReflectorHealth `json:"reflector_states"`
 }
@@ -60,6 +61,7 @@ func (c *Cluster) Survey(ctx context.Context) (Status, error) {
 
 	s.Verdict, s.Problems, s.Notes, s.Status = best.Verdict, best.Problems, best.Notes, best.Status
 	s.HostStates, s.ControlStates, s.ReflectorStates = best.Hosts, best.Controls, best.Reflectors
+	s.StandIns = best.StandIns
 	for _, r := range best.Reflectors {
 		if !slices.Contains(s.Reflectors, r.Name) {
 			s.Unheard = append(s.Unheard, r.Name)
@@ -130,7 +132,11 @@ func (s Status) Problem() string { return summary(s.Problems) }
 func PrintStatus(w io.Writer, s Status) {
 	switch s.Verdict {
 	case api.Healthy:
-		fmt.Fprint(w, "HEALTHY: every host is up and current\n\n")
+		fmt.Fprint(w, "HEALTHY: every host is up and current")
+		if s.StandIns > 0 {
+			fmt.Fprintf(w, ", but with %s that can carry no VM's packets", Count(s.StandIns, "stand-in"))
+		}
+		fmt.Fprint(w, "\n\n")
 	case api.Degraded:
 		fmt.Fprintf(w, "DEGRADED: %s, but changes are saved and reach most hosts\n\n", Count(len(s.Problems), "problem"))
 	default:
@@ -148,7 +154,8 @@ func PrintStatus(w io.Writer, s Status) {
 	t := newColumns(w, "leader", cmp.Or(s.Leader, "none"))
 	t.row("control servers", tally(controls))
 	t.row("reflectors", tally(reflectors))
-	t.row("hosts", tally(map[string]int{api.Current: h.Current, api.Behind: h.Behind, api.Differs: h.Differs, api.Down: h.Down, api.Unknown: h.Unknown}))
+	t.row("hosts", tally(map[string]int{api.Current: h.Current, api.Behind: h.Behind, api.Differs: h.Differs,
+		api.Headless: h.Headless, api.Down: h.Down, api.Unknown: h.Unknown}))
 	t.row("VMs", fmt.Sprintf("%d, of %s", s.VMs, Count(s.Tenants, "tenant")))
 	t.row("seq", fmt.Sprintf("%d saved, %d confirmed by every host that is up", s.Seq, s.ConvergedSeq))
 	t.Flush()
@@ -158,7 +165,7 @@ func PrintStatus(w io.Writer, s Status) {
 // tally writes "3998 of 4000 current, 2 down".
 func tally(states map[string]int) string {
 	all, others := states[api.Current], ""
-	for _, state := range []string{api.Behind, api.Differs, api.Adrift, api.Waiting, api.Unsound, api.Down, api.Unknown} {
+	for _, state := range []string{api.Behind, api.Differs, api.Adrift, api.Waiting, api.Unsound, api.Headless, api.Down, api.Unknown} {
 		if n := states[state]; n > 0 {
 			all, others = all+n, fmt.Sprintf("%s, %d %s", others, n, state)
 		}

@@ -45,6 +45,8 @@ func PrintTrace(w io.Writer, t Trace) {
 		to, seq, agrees := cmp.Or(e.Host, "-"), "-", "yes"
 		if e.HostDown {
 			to += " (down)"
+		} else if e.HostHeadless {
+			to += " (headless)"
 		}
 		if e.Seq != 0 {
 			seq = fmt.Sprint(e.Seq)

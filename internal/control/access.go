@@ -44,6 +44,7 @@ var audiences = map[string]audience{
 
 	"GET /v1/tenants":                                 tenants,
 	"GET /v1/tenants/{tenant}":                        tenants,
+	"GET /v1/tenants/{tenant}/quota":                  tenants,
 	"GET /v1/tenants/{tenant}/vms":                    tenants,
 	"GET /v1/tenants/{tenant}/vms/{vm}":               tenants,
 	"POST /v1/tenants/{tenant}/vms":                   tenants,
@@ -56,6 +57,7 @@ var audiences = map[string]audience{
 	"GET /metrics":                  readers,
 	"GET /v1/series":                readers,
 	"GET /v1/status":                readers,
+	"GET /v1/limits":                readers,
 	"GET /v1/members":               readers,
 	"GET /v1/search":                readers,
 	"GET /v1/health":                readers,
@@ -67,17 +69,21 @@ var audiences = map[string]audience{
 	"GET /v1/hosts/{host}/summary":  readers,
 	"GET /v1/hosts/{host}/timeline": readers,
 
-	"PUT /v1/tenants/{tenant}":    admins,
-	"DELETE /v1/tenants/{tenant}": admins,
-	"PUT /v1/hosts/{host}":        admins,
-	"DELETE /v1/hosts/{host}":     admins,
-	"DELETE /v1/members/{name}":   admins,
-	"GET /v1/backup":              admins,
-	"GET /v1/tokens":              admins,
-	"PUT /v1/tokens/{name}":       admins,
-	"DELETE /v1/tokens/{name}":    admins,
-	"GET /debug/pprof/":           admins,
-	"GET /debug/pprof/profile":    admins,
+	"PUT /v1/tenants/{tenant}":          admins,
+	"DELETE /v1/tenants/{tenant}":       admins,
+	"PUT /v1/hosts/{host}":              admins,
+	"DELETE /v1/hosts/{host}":           admins,
+	"POST /v1/members/{name}/suspend":   admins,
+	"DELETE /v1/members/{name}":         admins,
+	"PUT /v1/limits/host":               admins,
+	"PUT /v1/tenants/{tenant}/quota":    admins,
+	"DELETE /v1/tenants/{tenant}/quota": admins,
+	"GET /v1/backup":                    admins,
+	"GET /v1/tokens":                    admins,
+	"PUT /v1/tokens/{name}":             admins,
+	"DELETE /v1/tokens/{name}":          admins,
+	"GET /debug/pprof/":                 admins,
+	"GET /debug/pprof/profile":          admins,
 }
 
 // includes looks at no state, so a foreign tenant and an absent one get the same answer.
@@ -143,7 +149,10 @@ func (s *server) token(hash intent.Hash) *intent.Token {
 // current returns once the machine holds all that was committed before the
 // call, provided that the caller's token is still good in it.
 func (s *server) current(ctx context.Context) error {
-	if err := s.barrier(ctx); err != nil {
+	err := s.barrier(ctx)
+	if problem := haltProblem(err); problem != nil {
+		return failure(problem)
+	} else if err != nil {
 		return unconfirmedRead()
 	}
 	return failure(s.token(callerOf(ctx).Hash).Check(time.Now()))

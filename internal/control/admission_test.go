@@ -55,9 +55,11 @@ func TestABatchThatFailsHalfWayIsUnknown(t *testing.T) {
 func TestAWriteWithNoSeatGets429(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 0)
+	var earlier []intent.Op
 	for i := range 4 { // enough to outlast the test as it fades
-		r.admission.Applied(by(fmt.Sprint("t", i), 50_000), time.Now())
+		earlier = append(earlier, by(fmt.Sprint("t", i), 50_000)...)
 	}
+	r.admission.Applied(earlier, time.Now()) // in one call, so that all four have faded equally
 	free := takeEverySeat(t, r.admission, "t1")
 
 	must(r.client.Start(t.Context(), "blue", "web", "host-1"))

@@ -27,6 +27,7 @@ type census struct {
 	due        route.Seq
 	reflectors map[string]*wire.Answer // of those that answered; each has a Condition
 	hosts      []diagnosis.Host        // in order of id
+	inKernel   bool                    // some host forwards VMs' packets
 }
 
 func (s *server) takeCensus() census {
@@ -36,7 +37,7 @@ func (s *server) takeCensus() census {
 	c.due, c.soon = s.ages.due(c.now), c.now.Add(min(renewalMargin, self.Expires().Sub(self.RenewAt())/2))
 	c.reflectors = s.fleet.askReflectors(ctx, wire.Query{Due: c.due, Soon: uint64(c.soon.Unix())})
 
-	var differing, repaired, owing route.HostSet
+	var differing, repaired, owing, standIns route.HostSet
 	expires := map[route.HostID]time.Time{}
 	for name, a := range c.reflectors {
 		if a.Condition == nil {
@@ -46,6 +47,8 @@ func (s *server) takeCensus() census {
 		differing.AddAll(a.Condition.Differing)
 		repaired.AddAll(a.Condition.Repaired)
 		owing.AddAll(a.Condition.Owing)
+		standIns.AddAll(a.Condition.StandIns)
+		c.inKernel = c.inKernel || a.Condition.KernelHosts > 0
 		for _, e := range a.Condition.Expiring {
 			expires[e.Host] = time.Unix(int64(e.At), 0)
 		}
@@ -56,8 +59,8 @@ func (s *server) takeCensus() census {
 	for i, r := range registered {
 		id := route.HostID(r.ID)
 		state, report := s.fleet.standing(id, c.due)
-		h := diagnosis.Host{Name: r.Name, ID: r.ID, State: state, Owing: owing.Has(id), Repaired: repaired.Has(id), Expires: expires[id]}
-		if differing.Has(id) && state != api.Down {
+		h := diagnosis.Host{Name: r.Name, ID: r.ID, State: state, Owing: owing.Has(id), Repaired: repaired.Has(id), Expires: expires[id], StandIn: standIns.Has(id)}
+		if differing.Has(id) && state != api.Down && state != api.Headless {
 			h.State = api.Differs
 		} else if state == api.Behind {
 			h.Lag, h.Owed = s.ages.lag(report.Settled, c.now), report.Cursor >= c.due
@@ -79,6 +82,8 @@ func (f *fleet) standing(h route.HostID, due route.Seq) (string, wire.HostReport
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	switch report, heard := f.tally.Best(h); {
+	case f.tally.Down(h) && f.tally.Headless(h):
+		return api.Headless, report
 	case f.tally.Down(h):
 		return api.Down, report
 	case !f.tally.Informed() || !heard || !f.tally.Up().Has(h):

@@ -87,14 +87,17 @@ func (s *server) watchChanges(ctx context.Context, in *watchChanges) (*huma.Stre
 	if problem != nil {
 		return nil, failure(problem)
 	}
-	if !s.streams.open(st.caller.Tenant) {
+	if !s.streams.open(st.caller) {
 		return nil, failure(intent.Refusal(http.StatusTooManyRequests, api.CodeOverloaded, "too many streams are open: close one, or try another control server"))
 	}
 	return &huma.StreamResponse{Body: func(response huma.Context) {
-		defer s.streams.close(st.caller.Tenant)
+		defer s.streams.close(st.caller)
 		response.SetHeader("Content-Type", "text/event-stream")
 		response.SetHeader("Cache-Control", "no-store")
 		response.SetStatus(http.StatusOK)
+		if response.Method() == http.MethodHead {
+			return
+		}
 		_, st.w = humago.Unwrap(response)
 		st.run(visitOf(ctx).lifetime)
 	}}, nil

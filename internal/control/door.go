@@ -6,10 +6,10 @@ import (
 	"net/http"
 	"path"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/callers"
 	"github.com/kestrel-mobile/perch/internal/intent"
 )
 
@@ -17,11 +17,8 @@ import (
 // endpoint is registered with it, so none can be reached around it.
 type door struct {
 	*server
-	mux        *http.ServeMux
-	patterns   []string
-	requests   atomic.Int64
-	strangers  atomic.Int64 // requests that need no token, and so must not use up the others' budget
-	batchBytes atomic.Int64
+	mux      *http.ServeMux
+	patterns []string
 }
 
 // Handle adds an endpoint, for whom audiences says.
@@ -31,24 +28,47 @@ func (d *door) Handle(pattern string, handler http.Handler) { d.HandleFunc(patte
 func (d *door) HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request)) {
 	d.patterns = append(d.patterns, pattern)
 	who := audiences[pattern]
+	if strings.HasPrefix(pattern, "GET /openapi") {
+		handler = oneAtATime(handler)
+	}
+	handler = d.withBodyChecked(handler)
+	charger := charger{d.budget, d.meters}
 	d.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		if who == anyone {
-			d.withinBudget(&d.strangers, handler, w, r)
+			charger.serve(callers.Source(r.RemoteAddr), handler, w, r)
 			return
 		}
 		arrived := time.Now()
 		token, problem := d.identify(r)
-		if problem == nil && !who.includes(token, r) {
-			problem = token.Forbidden()
-		}
 		if problem != nil {
-			d.meters.answered("unauthorized", problem.Status)
-			writeProblem(w, problem)
+			d.deny(w, problem)
+			return
+		}
+		counted := d.countConnection(r, token)
+		if !counted {
+			w.Header().Set("Connection", "close") // which net/http turns into GOAWAY for HTTP/2
+			charger.refuse(w, "connections open")
+			return
+		}
+		if !who.includes(token, r) {
+			d.deny(w, token.Forbidden())
 			return
 		}
 		w.Header().Set(api.ServersHeader, d.directory().String())
-		d.withinBudget(&d.requests, handler, w, r.WithContext(context.WithValue(r.Context(), visitKey{}, &visit{token, arrived, r.Context()})))
+		charger.serve(callerFor(token), handler, w, r.WithContext(context.WithValue(r.Context(), visitKey{}, &visit{token, arrived, r.Context()})))
 	})
+}
+
+func (d *door) deny(w http.ResponseWriter, problem *api.Problem) {
+	d.meters.answered("unauthorized", problem.Status)
+	writeProblem(w, problem)
+}
+
+// countConnection charges a request's connection to its token, or reports false if that has too many.
+func (d *door) countConnection(r *http.Request, token *intent.Token) bool {
+	conn := callers.ConnOf(r.Context())
+	stillGood := func() bool { return d.token(token.Hash).Check(time.Now()) == nil }
+	return conn == nil || conn.Identify(callerFor(token), stillGood)
 }
 
 func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -61,27 +81,16 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	d.mux.ServeHTTP(w, r)
 }
 
-func (d *door) withinBudget(budget *atomic.Int64, handler http.HandlerFunc, w http.ResponseWriter, r *http.Request) {
-	cost, limit := int64(1), int64(maxRequests)
-	if r.URL.Path == batchPath {
-		budget, cost, limit = &d.batchBytes, max(r.ContentLength, maxBody), maxBatchBytes
-		if r.ContentLength < 0 || cost > maxBatchBody {
-			cost = maxBatchBody
+func (d *door) withBodyChecked(handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength > maxBatchBody {
+			d.meters.answered("unread", http.StatusRequestEntityTooLarge)
+			refuseHuge(w, r)
+			return
 		}
+		r.Header.Set("Content-Type", "application/json") // there is no other kind, whatever curl -d says
+		handler(w, r)
 	}
-	defer budget.Add(-cost)
-	if budget.Add(cost) > limit {
-		d.meters.answered("unread", http.StatusTooManyRequests)
-		writeProblem(w, overloaded("this server has too many requests under way"))
-		return
-	}
-	if r.ContentLength > maxBatchBody {
-		d.meters.answered("unread", http.StatusRequestEntityTooLarge)
-		refuseHuge(w, r)
-		return
-	}
-	r.Header.Set("Content-Type", "application/json") // there is no other kind, whatever curl -d says
-	handler(w, r)
 }
 
 // refuseHuge first lets the body pass, for as long as any may take: many clients

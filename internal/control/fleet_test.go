@@ -1,23 +1,53 @@
 package control
 
 import (
-	"context"
 	"testing"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/control/admission"
+	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/publisher"
+	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
-type mute struct{ _ int } // with a size, so that no two are equal
+// mute is a reflector with no socket, which a test speaks for. It keeps the verdicts that it is sent.
+type mute struct {
+	session  *publisher.Session
+	verdicts *wire.Verdicts
+}
 
-func (*mute) name() string                                 { return "mute" }
-func (*mute) send(wire.Message)                            {}
-func (*mute) ask(context.Context, wire.Query) *wire.Answer { return nil }
+func (*mute) Backlog() int { return 0 }
+func (*mute) Abort(error)  {}
+func (r *mute) Queue(frame []byte) {
+	if wire.Holds[*wire.Verdicts](frame) {
+		r.verdicts = must(new(wire.Decoder).Decode(frame)).(*wire.Verdicts)
+	}
+}
+
+// neverSilent is a time of arrival that keeps a mute's session from timing out.
+const neverSilent = time.Hour
+
+func (f *fleet) join(r *mute) {
+	members := roster.Roster{Version: 1, Reflectors: roster.Members{{Name: "reflector-1", ID: 1}}}
+	f.update(func(p *publisher.Publisher) {
+		p.Publish(intent.New().History(), members)
+		r.session = p.Add("reflector-1", 1, r, neverSilent)
+		p.Receive(r.session, &wire.Open{Cursor: route.MaxSeq}, neverSilent)
+	})
+}
+
+func (f *fleet) receive(r *mute, m wire.Message) {
+	f.update(func(p *publisher.Publisher) { p.Receive(r.session, m, neverSilent) })
+}
+
+func (f *fleet) leave(r *mute)                   { f.update(func(p *publisher.Publisher) { p.Remove(r.session) }) }
+func (f *fleet) judge(r *mute, m *wire.Verdicts) { f.receive(r, m) }
+func (f *fleet) report(r *mute, m *wire.Report)  { f.receive(r, m) }
 
 func TestConvergedSeq(t *testing.T) {
-	f, a, b := newFleet(), new(mute), new(mute)
+	f, a, b := newFleet(nil), new(mute), new(mute)
 	f.register([]route.HostID{1, 2})
 	for _, step := range []struct {
 		what      string
@@ -44,7 +74,7 @@ func TestConvergedSeq(t *testing.T) {
 }
 
 func TestWhoSetsThePace(t *testing.T) {
-	f, r := newFleet(), new(mute)
+	f, r := newFleet(nil), new(mute)
 	var hosts []route.HostID
 	for h := range route.HostID(100) {
 		hosts = append(hosts, h+1)

@@ -54,13 +54,16 @@ func (s *server) examine() api.Health {
 	go func() { roll <- s.callRoll(members.Controls.Counted()) }()
 	c := s.census.get(s.takeCensus)
 
-	facts := diagnosis.Cluster{Controls: <-roll, Reflectors: []api.ReflectorHealth{}, Hosts: s.withVMs(c.hosts), Now: c.now, Soon: c.soon}
+	facts := diagnosis.Cluster{Controls: <-roll, Reflectors: []api.ReflectorHealth{}, Hosts: s.withVMs(c), Now: c.now, Soon: c.soon}
 	for _, member := range members.Reflectors.Counted() {
 		facts.Reflectors = append(facts.Reflectors, c.reflector(member, facts.Controls, s.name))
 	}
 	for _, member := range slices.Concat(members.Controls, members.Reflectors) {
 		if member.State == roster.Joining {
 			facts.Joining = append(facts.Joining, member.Name)
+		}
+		if member.State == roster.Suspended {
+			facts.Suspended = append(facts.Suspended, member.Name)
 		}
 	}
 	facts.Status, facts.MissingPorts = s.status(), s.missingPorts(c.due)
@@ -92,23 +95,23 @@ func (c census) reflector(member roster.Member, controls []api.ControlHealth, se
 	return r
 }
 
-// withVMs counts the VMs of the hosts that are down. That is a pass over all
-// VMs, so writes do not wait for it.
-func (s *server) withVMs(hosts []diagnosis.Host) []diagnosis.Host {
-	hosts = slices.Clone(hosts)
-	down := map[route.HostID]*diagnosis.Host{}
+// withVMs counts the VMs of the hosts that are down or headless, or are stand-ins among hosts that
+// forward in the kernel. That is a pass over all VMs, so writes do not wait for it.
+func (s *server) withVMs(c census) []diagnosis.Host {
+	hosts := slices.Clone(c.hosts)
+	counted := map[route.HostID]*diagnosis.Host{}
 	for i, h := range hosts {
-		if h.State == api.Down {
-			down[route.HostID(h.ID)] = &hosts[i]
+		if h.State == api.Down || h.State == api.Headless || h.StandIn && c.inKernel {
+			counted[route.HostID(h.ID)] = &hosts[i]
 		}
 	}
-	if len(down) == 0 {
+	if len(counted) == 0 {
 		return hosts
 	}
 	var placements iter.Seq2[string, route.VM]
 	s.machine.read(func(state *intent.State) { placements = state.Placements() })
 	for _, p := range placements {
-		if h := down[p.Host]; h != nil {
+		if h := counted[p.Host]; h != nil {
 			h.VMs++
 		}
 	}

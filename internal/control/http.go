@@ -2,15 +2,16 @@ package control
 
 import (
 	"context"
+	"log/slog"
 	"net/http"
 	"net/http/pprof"
-	"runtime"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"github.com/kestrel-mobile/perch/internal/console"
+	"github.com/kestrel-mobile/perch/internal/control/callers"
 )
 
 const (
@@ -18,21 +19,35 @@ const (
 	requestLimit = 4 * time.Second
 	bodyLimit    = 2 * time.Second
 
-	// These bound the memory that requests hold, before admission has seen them.
-	// Batches have a budget of their own, so a flood of them shuts out no single write.
-	maxBody       = 4 << 10
-	maxBatchBody  = 1 << 20
-	maxBatchBytes = 16 << 20
+	maxBody      = 4 << 10
+	maxBatchBody = 1 << 20
 
 	batchPath   = "/v1/batch"
 	openAPIPath = "/openapi.json"
 )
 
-// maxRequests bounds the single requests under way. It goes by the processors, for
-// a server that takes more than it can finish in time owes 429 and gives 504.
-// Even the least holds all that a burst of the peak load sends while a server
-// waits for a leader.
-var maxRequests = min(max(1000*runtime.GOMAXPROCS(0), 2000), 10_000)
+// webServer returns a server for the connections of a callers.Budget, which do the TLS.
+func webServer(handler http.Handler, logger *slog.Logger) *http.Server {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return &http.Server{
+		Handler:     handler,
+		Protocols:   &protocols,
+		ConnContext: callers.WithConn,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          1000, // bounds what can queue unseen on one connection
+			MaxReadFrameSize:              16 << 10,
+			MaxReceiveBufferPerConnection: 128 << 10,
+			WriteByteTimeout:              streamStall,
+		},
+		ReadTimeout:    5 * time.Second, // for the handshake, and for each request with its body
+		WriteTimeout:   unreadLimit,
+		IdleTimeout:    5 * time.Minute,
+		MaxHeaderBytes: 16 << 10,
+		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}
+}
 
 func (s *server) handler() http.Handler {
 	config := huma.DefaultConfig("Perch", "1")
@@ -40,12 +55,16 @@ func (s *server) handler() http.Handler {
 	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
 	config.Security = []map[string][]string{{"token": {}}}
+	config.OnAddOperation = append(config.OnAddOperation, describeAccepted)
+	json := huma.Format{Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: decodeBody}
+	config.Formats = map[string]huma.Format{"application/json": json, "json": json}
 
 	mux := &door{server: s, mux: http.NewServeMux()}
 	v1 := humago.New(mux, config)
 	v1.UseMiddleware(s.measure, withinLimit)
 	s.addWrites(v1)
 	s.addTokens(v1)
+	limitEndpoints{s}.addTo(v1)
 	s.addJoin(v1, mux)
 	s.addChanges(v1)
 	s.addReads(v1)

@@ -93,6 +93,9 @@ func (s *server) getRoutes(ctx context.Context, in *HostPath) (*found[api.Table]
 	if err != nil {
 		return nil, err
 	}
+	if problem := checkTableSize(in.Host, a, s.machine.counts()); problem != nil {
+		return nil, failure(problem)
+	}
 	known := s.namesFor(a)
 	table := api.Table{
 		Host: in.Host, Cursor: uint64(a.Cursor), Ready: a.Ready, VMs: known.localVMs(a.VMs),
@@ -100,7 +103,7 @@ func (s *server) getRoutes(ctx context.Context, in *HostPath) (*found[api.Table]
 	}
 	for _, h := range a.Hosts {
 		if h.Block != route.NoShare {
-			table.Blocks = append(table.Blocks, api.Block{Share: int(h.Block), HostID: uint32(h.ID), Host: known.hosts[h.ID], Up: a.Up.Has(h.ID)})
+			table.Blocks = append(table.Blocks, api.Block{Share: int(h.Block), HostID: uint32(h.ID), Host: known.hosts[h.ID], Up: a.Up.Has(h.ID), Headless: a.Headless.Has(h.ID)})
 		}
 	}
 	slices.SortFunc(table.Blocks, func(a, b api.Block) int { return cmp.Compare(a.Share, b.Share) })
@@ -115,6 +118,20 @@ func (s *server) getRoutes(ctx context.Context, in *HostPath) (*found[api.Table]
 	return &found[api.Table]{table}, nil
 }
 
+// checkTableSize refuses a table that is larger than a host can have. A route is 4
+// bytes in an answer and about 500 by the time it is JSON, so the host must not
+// choose their number. A host that is behind may still hold what has since gone,
+// and is allowed one entry for each change in the history.
+func checkTableSize(host string, a *wire.Answer, cluster intent.Counts) *api.Problem {
+	claimed := a.Routes.Len() + len(a.Hosts) + len(a.Tenants)
+	possible := cluster.VMs + cluster.Markers + cluster.Hosts + cluster.Tenants
+	if claimed <= possible+route.HistoryLimit {
+		return nil
+	}
+	return intent.Refusal(http.StatusBadGateway, api.CodeBadAnswer,
+		"host %s claims a table of %d entries, and the cluster has %d at most: restart its agent, and if that does not help, remove the host", host, claimed, possible)
+}
+
 func (s *server) getTimeline(ctx context.Context, in *getTimeline) (*found[api.Timeline], error) {
 	a, err := s.inspect(ctx, in.Host, wire.Query{About: wire.AboutTimeline, After: in.After})
 	if err != nil {
@@ -124,6 +141,7 @@ func (s *server) getTimeline(ctx context.Context, in *getTimeline) (*found[api.T
 		Host:   in.Host,
 		Events: make([]api.Event, len(a.Events)),
 		Next:   a.First + uint64(len(a.Events)),
+		More:   len(a.Events) == wire.MostEvents,
 		Lost:   a.First - min(a.First, in.After),
 	}
 	for i, e := range a.Events {

@@ -31,6 +31,7 @@ type try struct{ line, body string }
 var tries = map[string][]try{
 	"GET /v1/tenants":                                 {{"GET /v1/tenants", ""}, {"GET /v1/tenants?limit=1", ""}, {"GET /v1/tenants?after=blue", ""}},
 	"GET /v1/tenants/{tenant}":                        {{"GET /v1/tenants/T", ""}},
+	"GET /v1/tenants/{tenant}/quota":                  {{"GET /v1/tenants/T/quota", ""}},
 	"GET /v1/tenants/{tenant}/vms":                    {{"GET /v1/tenants/T/vms", ""}},
 	"GET /v1/tenants/{tenant}/vms/{vm}":               {{"GET /v1/tenants/T/vms/web", ""}},
 	"POST /v1/tenants/{tenant}/vms":                   {{"POST /v1/tenants/T/vms", `{"name":"db","host":"host-1"}`}},
@@ -42,10 +43,12 @@ var tries = map[string][]try{
 		{"op":"delete_tenant","tenant":"T"}, {"op":"put_tenant","tenant":"T","cidr":"10.1.0.0/16"}, {"op":"delete_host","host":"host-2"},
 		{"op":"put_host","tenant":"blue","host":"host-3","id":3,"address":"192.0.2.3:1"}]}`}},
 
-	"PUT /v1/tenants/{tenant}": {{"PUT /v1/tenants/green", `{"cidr":"10.0.0.0/16"}`}},
-	"PUT /v1/hosts/{host}":     {{"PUT /v1/hosts/host-3", `{"id":3,"address":"192.0.2.3:1"}`}},
-	"POST /v1/join":            {{"POST /v1/join", joinBody()}},
-	"PUT /v1/tokens/{name}":    {{"PUT /v1/tokens/new", `{"role":"admin","sha256":"` + api.HashSecret("new") + `"}`}},
+	"PUT /v1/tenants/{tenant}":       {{"PUT /v1/tenants/green", `{"cidr":"10.0.0.0/16"}`}},
+	"PUT /v1/hosts/{host}":           {{"PUT /v1/hosts/host-3", `{"id":3,"address":"192.0.2.3:1"}`}},
+	"PUT /v1/limits/host":            {{"PUT /v1/limits/host", `{"max_vms":5}`}},
+	"PUT /v1/tenants/{tenant}/quota": {{"PUT /v1/tenants/T/quota", `{"max_vms":5}`}},
+	"POST /v1/join":                  {{"POST /v1/join", joinBody()}},
+	"PUT /v1/tokens/{name}":          {{"PUT /v1/tokens/new", `{"role":"admin","sha256":"` + api.HashSecret("new") + `"}`}},
 }
 
 func joinBody() string {

@@ -2,13 +2,13 @@ package control
 
 import (
 	"context"
-	"errors"
 	"io"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/admission"
 	"github.com/kestrel-mobile/perch/internal/control/series"
 	"github.com/kestrel-mobile/perch/internal/intent"
@@ -23,6 +23,7 @@ type machine struct {
 	log       *slog.Logger
 
 	keyring atomic.Pointer[intent.Keyring] // the state's, to be read without mu
+	halt    atomic.Pointer[api.Problem]    // likewise: see noteHalt
 
 	mu      sync.Mutex
 	state   *intent.State
@@ -36,19 +37,23 @@ func newMachine(f *fleet, a *admission.Gate, s *series.Recorder, log *slog.Logge
 	return m
 }
 
+// Check implements store.Machine.
+func (*machine) Check(data []byte) error {
+	_, err := intent.DecodeCommand(data)
+	return err
+}
+
 // Apply implements store.Machine.
-func (m *machine) Apply(data []byte) []byte {
+func (m *machine) Apply(term uint64, data []byte) []byte {
 	cmd, err := intent.DecodeCommand(data)
-	if errors.Is(err, intent.ErrVersion) {
-		panic(err) // to go on would be to serve a state that the others do not have
-	} else if err != nil {
-		m.log.Error("skipping a command, as every server will", "err", err)
-		return nil
+	if err != nil {
+		panic(err) // it passed Check; and to skip it would lose a saved write
 	}
+	cmd.Term = term
 	m.mu.Lock()
 	before := m.state.Seq()
 	reply := m.state.Apply(cmd)
-	if reply.Seq > before || m.state.Keyring() != m.keyring.Load() {
+	if reply.Seq > before || cmd.Claim != nil || m.state.Keyring() != m.keyring.Load() {
 		m.publish()
 	}
 	m.mu.Unlock()
@@ -56,7 +61,7 @@ func (m *machine) Apply(data []byte) []byte {
 	if time.Since(cmd.At) < requestLimit { // and so not a replay of the log
 		m.admission.Applied(cmd.Ops, time.Now())
 		if reply.Seq > before { // a new epoch skips seqs, and is one change
-			m.series.Applied(min(int(reply.Seq-before), max(1, len(cmd.Ops)+int(cmd.Release))), reply.Seq, time.Now())
+			m.series.Applied(min(int(reply.Seq-before), max(1, len(cmd.Ops)+len(cmd.Release))), reply.Seq, time.Now())
 		}
 	}
 	return reply.Encode()
@@ -89,6 +94,7 @@ func (m *machine) BeginEpoch(epoch uint64) {
 
 func (m *machine) publish() {
 	m.keyring.Store(m.state.Keyring())
+	m.noteHalt()
 	m.changed.raise()
 	if changed := m.state.HostsChanged(); changed != m.hosts {
 		m.hosts = changed

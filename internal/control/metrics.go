@@ -9,6 +9,7 @@ import (
 	"github.com/VictoriaMetrics/metrics"
 	"github.com/danielgtaylor/huma/v2"
 
+	"github.com/kestrel-mobile/perch/internal/control/callers"
 	"github.com/kestrel-mobile/perch/internal/monitor"
 )
 
@@ -18,8 +19,7 @@ type meters struct {
 	commit *metrics.PrometheusHistogram
 
 	// The library writes no help, so each metric that it writes has a set of its own.
-	requests, commits       *metrics.Set
-	changesSent, imagesSent metrics.Counter
+	requests, commits *metrics.Set
 }
 
 func newMeters(s *server) *meters {
@@ -50,6 +50,9 @@ func (m *meters) serve(w http.ResponseWriter, r *http.Request) {
 func (m *meters) Unready() string {
 	s := m.server
 	s.machine.seq() // which does not return if the machine has hung
+	if problem := s.machine.halt.Load(); problem != nil {
+		return problem.Detail
+	}
 	if why := s.store.Waiting(); why != "" {
 		return why
 	} else if s.store.Leader() == "" {
@@ -71,9 +74,12 @@ func (m *meters) Metrics() *monitor.Page {
 	unconfirmed, window := s.admission.Backlog()
 
 	p.Flag("perch_is_leader", "Whether this server believes that it leads.", s.store.IsLeader())
+	p.Flag("perch_rolled_back", "Whether the cluster has halted, because the servers have lost saved changes.", s.machine.halted() != nil)
+	p.Flag("perch_restart_would_wait", "Whether writes would wait for a reflector that is down if one more control server restarted.", len(s.store.RestartWaitsFor()) > 0)
 	p.Gauge("perch_seq", "The last change that this server has.", float64(status.Seq))
 	p.Gauge("perch_converged_seq", "The last change that every host that is up has.", float64(status.ConvergedSeq))
 	p.Gauge("perch_hosts_up", "Hosts that a reflector hears.", float64(status.Hosts.Up))
+	p.Gauge("perch_hosts_headless", "Hosts that are not up, but that other hosts reach. Their VMs keep their traffic.", float64(status.Hosts.Headless))
 	p.Gauge("perch_hosts_down", "The other hosts.", float64(status.Hosts.Down))
 	p.Gauge("perch_reflectors_heard", "Reflectors that have a session with this server.", float64(len(status.Reflectors)))
 	p.Gauge("perch_tenants", "Tenants.", float64(counts.Tenants))
@@ -83,8 +89,14 @@ func (m *meters) Metrics() *monitor.Page {
 	p.Gauge("perch_idempotency_keys", "Writes whose answers are kept for a repeat.", float64(counts.Keys))
 	p.Gauge("perch_unconfirmed_changes", "Changes that the fleet has yet to confirm.", float64(unconfirmed))
 	p.Gauge("perch_admission_window", "How many may be unconfirmed before writes get 429.", float64(window))
-	p.Counter("perch_intent_changes_sent_total", "Changes sent to reflectors.", float64(m.changesSent.Get()))
-	p.Counter("perch_intent_images_sent_total", "Whole intents sent to reflectors.", float64(m.imagesSent.Get()))
+	sent := s.fleet.counters()
+	p.Counter("perch_intent_changes_sent_total", "Changes sent to reflectors.", float64(sent.Changes))
+	p.Counter("perch_intent_images_sent_total", "Whole intents sent to reflectors.", float64(sent.Images))
+	p.Family("perch_api_connections", "gauge", "Open connections to the API, by the kind of caller.")
+	for class, name := range []string{callers.Anonymous: "anonymous", callers.Restricted: "restricted", callers.Admin: "admin"} {
+		held := s.budget.Held(callers.Class(class))
+		p.Sample(fmt.Sprintf("perch_api_connections{callers=%q}", name), float64(held[callers.Connections]))
+	}
 	p.Family("perch_api_requests_total", "counter", "Requests answered.")
 	m.requests.WritePrometheus(p)
 	p.Family("perch_commit_seconds", "histogram", "From a proposal to its result.")

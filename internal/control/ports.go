@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/diagnosis"
 	"github.com/kestrel-mobile/perch/internal/intent"
 	"github.com/kestrel-mobile/perch/internal/route"
@@ -35,6 +36,15 @@ func (s *server) missingPorts(due route.Seq) (missing []diagnosis.MissingPort) {
 		}
 	})
 	return missing
+}
+
+// markMissingPorts marks the starts and moves whose hosts say that they have no port for the VM.
+func markMissingPorts(results []api.Result, state *intent.State, unwired map[route.HostID][]route.Seq) {
+	for _, r := range results {
+		if r.VM != nil {
+			_, r.VM.PortMissing = slices.BinarySearch(unwired[state.HostID(r.VM.Host)], route.Seq(r.VM.Seq))
+		}
+	}
 }
 
 // countUnwired is how many of those there are, by the hosts' word alone.

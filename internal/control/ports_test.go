@@ -68,7 +68,7 @@ func TestARestartedServerWaitsForEveryHostsReport(t *testing.T) {
 	seq := r.machine.seq()
 
 	for _, order := range [][]int{{0, 1, 2, 3}, {1, 0, 2, 3}, {1, 2, 3, 0}, {2, 1, 0, 3}, {0, 2, 1, 3}} {
-		fleet := newFleet()
+		fleet := newFleet(nil)
 		restarted := &server{fleet: fleet, machine: newMachine(fleet, r.machine.admission, r.machine.series, r.machine.log)}
 		fleet.join(from)
 		fleet.report(from, settled(seq-1, 2))

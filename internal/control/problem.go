@@ -53,6 +53,9 @@ func init() { huma.NewError = malformed }
 
 // malformed puts huma's findings into the detail, where a person looks first.
 func malformed(status int, message string, errs ...error) huma.StatusError {
+	if message == "cannot read request body" {
+		status = http.StatusBadRequest // huma says 500, by which any caller that hangs up could set off the alert on failed writes
+	}
 	const maxFindings = 5
 	var findings []string
 	for _, err := range errs[:min(len(errs), maxFindings)] {
@@ -71,10 +74,14 @@ func malformed(status int, message string, errs ...error) huma.StatusError {
 // writeFailure explains why the store gave no answer to a write.
 func writeFailure(err error) *api.Problem {
 	switch {
+	case haltProblem(err) != nil:
+		return haltProblem(err)
 	case errors.Is(err, store.ErrOverloaded), errors.Is(err, admission.ErrNoSeat):
 		return overloaded("the log has too many writes waiting")
 	case errors.Is(err, store.ErrNoMajority):
 		return intent.Refusal(http.StatusServiceUnavailable, api.CodeNoMajority, "%v: try another control server, or again shortly", err)
+	case errors.Is(err, store.ErrRejected):
+		return intent.Refusal(http.StatusServiceUnavailable, api.CodeNoMajority, "%v: run the same version of Perch on every control server", err)
 	default:
 		return intent.Refusal(http.StatusGatewayTimeout, api.CodeUnknown, "%v: send it again with the same Idempotency-Key", err)
 	}

@@ -2,54 +2,64 @@ package control
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/publisher"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
 // queryHedge is how long a reflector may be silent before the next is asked too.
 const queryHedge = time.Second
 
-// queries matches a session's answers with those who wait for them.
+// queries matches reflectors' answers with those who wait for them.
 type queries struct {
 	mu      sync.Mutex
 	lastID  uint64
-	waiting map[uint64]chan *wire.Answer
+	waiting map[queryKey]chan *wire.Answer
 }
 
-func (qs *queries) open() (id uint64, answer chan *wire.Answer) {
+// A queryKey includes the session, so that a reflector can answer only what it was asked.
+type queryKey struct {
+	via *publisher.Session
+	id  uint64
+}
+
+func (qs *queries) open(via *publisher.Session) (id uint64, answer chan *wire.Answer) {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
 	if qs.waiting == nil {
-		qs.waiting = map[uint64]chan *wire.Answer{}
+		qs.waiting = map[queryKey]chan *wire.Answer{}
 	}
 	qs.lastID++
 	answer = make(chan *wire.Answer, 1)
-	qs.waiting[qs.lastID] = answer
+	qs.waiting[queryKey{via, qs.lastID}] = answer
 	return qs.lastID, answer
 }
 
 // take ends a query, and returns its channel unless it had ended before.
-func (qs *queries) take(id uint64) chan *wire.Answer {
+func (qs *queries) take(key queryKey) chan *wire.Answer {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
-	defer delete(qs.waiting, id)
-	return qs.waiting[id]
+	defer delete(qs.waiting, key)
+	return qs.waiting[key]
 }
 
-func (qs *queries) answer(a *wire.Answer) {
-	if waiter := qs.take(a.ID); waiter != nil {
+func (qs *queries) answer(from *publisher.Session, a *wire.Answer) {
+	waiter := qs.take(queryKey{from, a.ID})
+	if waiter != nil {
+		a.Feed = fmt.Sprintf("%.63s", a.Feed) // a reflector's name, by the host's word
 		waiter <- a
 	}
 }
 
-// ask puts a query to a host through this session. It returns nil if the host was not reached.
-func (r *reflectorSession) ask(ctx context.Context, q wire.Query) *wire.Answer {
+// askVia puts a query to a host through one reflector. It returns nil if the host was not reached.
+func (f *fleet) askVia(ctx context.Context, via *publisher.Session, q wire.Query) *wire.Answer {
 	var answer chan *wire.Answer
-	q.ID, answer = r.queries.open()
-	defer r.queries.take(q.ID)
-	r.send(&q)
+	q.ID, answer = f.queries.open(via)
+	defer f.queries.take(queryKey{via, q.ID})
+	f.update(func(*publisher.Publisher) { via.Send(&q) })
 	select {
 	case a := <-answer:
 		if a.Reached {
@@ -71,7 +81,7 @@ func (f *fleet) ask(ctx context.Context, q wire.Query) *wire.Answer {
 		if len(untried) > 0 {
 			r := untried[0]
 			untried, pending = untried[1:], pending+1
-			go func() { answers <- r.ask(ctx, q) }()
+			go func() { answers <- f.askVia(ctx, r, q) }()
 		}
 		select {
 		case a := <-answers:
@@ -91,10 +101,10 @@ func (f *fleet) askReflectors(ctx context.Context, q wire.Query) map[string]*wir
 	answers := map[string]*wire.Answer{}
 	for _, r := range f.reflectorsFor(0) {
 		asking.Go(func() {
-			if a := r.ask(ctx, q); a != nil {
+			if a := f.askVia(ctx, r, q); a != nil {
 				mu.Lock()
 				defer mu.Unlock()
-				answers[r.name()] = a
+				answers[r.Name] = a
 			}
 		})
 	}

@@ -95,9 +95,11 @@ func (s *server) listVMs(ctx context.Context, in *listVMs) (*found[api.Page[api.
 	if problem := intent.CheckName("tenant", in.Tenant); problem != nil {
 		return nil, failure(problem)
 	}
-	return latest(ctx, s, func(state *intent.State) (api.Page[api.VM], *api.Problem) {
-		return state.VMs(in.Tenant, in.After, in.Limit)
-	})
+	list, err := latest(ctx, s, func(state *intent.State) (intent.VMList, *api.Problem) { return state.VMs(in.Tenant) })
+	if err != nil {
+		return nil, err
+	}
+	return &found[api.Page[api.VM]]{list.Body.Page(in.After, in.Limit)}, nil
 }
 
 // The reads below are what an operator needs most when the majority is lost, so
@@ -111,6 +113,8 @@ func (s *server) status() api.Status {
 	status, counts := s.fleet.status(s.machine.seq()), s.machine.counts()
 	status.Server, status.Leader, status.Waiting = s.name, s.store.Leader(), s.store.Waiting()
 	status.Tenants, status.VMs, status.Markers, status.ShareBits = counts.Tenants, counts.VMs, counts.Markers, counts.ShareBits
+	status.RestartWaitsFor = s.store.RestartWaitsFor()
+	status.Rollback = s.machine.rollback()
 	return status
 }
 

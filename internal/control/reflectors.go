@@ -2,211 +2,148 @@ package control
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"net"
 	"sync"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/intent"
-	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/publisher"
 	"github.com/kestrel-mobile/perch/internal/session"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
-const (
-	changesPerFrame = 4096
-	// maxBacklog is how many unsent bytes make the stream wait. The changes stay
-	// in the history meanwhile, so a slow reflector costs no memory.
-	maxBacklog = 4 << 20
-	// barrierLimit is short, as the reflector asks again anyway.
-	barrierLimit = time.Second
-)
+// barrierLimit is short, as the reflector asks again anyway.
+const barrierLimit = time.Second
 
-var errUnlisted = errors.New("it is not in the roster")
-
-// A reflectorSession streams the intent to one reflector. Its messages and their
-// order are described in wire/control.go.
-type reflectorSession struct {
+// reflectorService gives the fleet's publisher its sockets, its clock, and the
+// results of the store. The protocol itself is in package publisher.
+type reflectorService struct {
 	*server
-	conn     *session.Conn
-	barriers chan uint64 // ids that wait for an answer
-
-	// streaming is held while changes are queued, so that they stay in order.
-	streaming sync.Mutex
-	sent      route.Seq // the reflector has, or has been sent, every change up to this one
-	imageDue  bool
-	roster    uint64 // the version that it has been sent
-
-	queries queries
+	started time.Time
+	// publishing is held from reading the intent to publishing it, so that an older
+	// reading never follows a newer one.
+	publishing sync.Mutex
 }
 
-func (s *server) acceptReflectors(ctx context.Context, listener net.Listener) {
-	var sessions sync.WaitGroup
-	defer sessions.Wait()
+// serveReflectors returns when ctx and every session have ended.
+func serveReflectors(ctx context.Context, s *server, listener net.Listener) {
+	r := &reflectorService{server: s, started: time.Now()}
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	tasks.Go(func() { r.followIntent(ctx) })
+	tasks.Go(func() { whenWoken(ctx, r.fleet.imageWanted, r.makeImage) })
+	tasks.Go(func() { whenWoken(ctx, r.fleet.barrierWanted, func() { r.runBarrier(ctx) }) })
 	for {
 		conn, err := listener.Accept()
 		if err != nil {
 			return
 		}
-		r := &reflectorSession{server: s, conn: session.NewConn(conn), barriers: make(chan uint64, 1024)}
-		sessions.Go(func() {
-			err := r.run(ctx)
-			r.conn.Abort(err)
-			if ctx.Err() == nil {
-				s.cfg.Logger.Info("lost a reflector", "reflector", r.conn.Peer.Name, "err", err)
-			}
-		})
+		tasks.Go(func() { r.serveSession(ctx, session.NewConn(conn)) })
 	}
 }
 
-// run serves the session, and returns why it ended.
-func (r *reflectorSession) run(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	defer cancel()
-	defer context.AfterFunc(ctx, r.conn.Close)()
-	silence := time.AfterFunc(wire.ControlSilence, func() { r.conn.Abort(errors.New("it fell silent")) })
-	defer silence.Stop()
+func (r *reflectorService) now() time.Duration { return time.Since(r.started) }
 
-	first, err := r.conn.Receive()
-	if err != nil {
-		return err
-	}
-	open, ok := first.(*wire.Open)
-	if !ok {
-		return fmt.Errorf("a session must begin with Open, not %T", first)
-	}
-	if !r.sendRoster() {
-		return errUnlisted
-	}
-	r.cfg.Logger.Info("a reflector connected", "reflector", r.conn.Peer.Name, "cursor", open.Cursor)
-	r.sent, r.imageDue = open.Cursor, open.Cursor == 0
-	r.fleet.join(r)
-	defer r.fleet.leave(r)
-	tasks.Go(func() { r.stream(ctx) })
-	tasks.Go(func() { r.confirm(ctx) })
+func (r *reflectorService) serveSession(ctx context.Context, conn *session.Conn) {
+	defer context.AfterFunc(ctx, conn.Close)()
+	defer r.fleet.outlet.open()()
+	r.cfg.Logger.Info("a reflector connected", "reflector", conn.Peer.Name)
+	r.publish() // the reflector may have joined the roster a moment ago
 
+	var s *publisher.Session
+	r.fleet.update(func(p *publisher.Publisher) {
+		s = p.Add(conn.Peer.Name, conn.Peer.ID, r.fleet.outbox.Link(conn), r.now())
+	})
+	defer r.fleet.update(func(p *publisher.Publisher) { p.Remove(s) })
+	limitReflector(conn, func(mib int) {
+		r.fleet.update(func(*publisher.Publisher) { s.Expect(mib, r.now()) })
+	})
 	for {
-		m, err := r.conn.Receive()
+		m, err := conn.Receive()
 		if err != nil {
-			return err
-		}
-		silence.Reset(wire.ControlSilence)
-		switch m := m.(type) {
-		case *wire.Keepalive:
-		case *wire.Verdicts:
-			r.fleet.judge(r, m)
-		case *wire.Report:
-			r.fleet.report(r, m)
-		case *wire.Answer:
-			r.queries.answer(m)
-		case *wire.Barrier:
-			select {
-			case r.barriers <- m.ID:
-			default: // it will be repeated
+			conn.Abort(err)
+			if ctx.Err() == nil {
+				r.cfg.Logger.Info("lost a reflector", "reflector", conn.Peer.Name, "err", err)
 			}
-		default:
-			return fmt.Errorf("a reflector may not send %T", m)
+			return
 		}
+		r.fleet.update(func(p *publisher.Publisher) { p.Receive(s, m, r.now()) })
 	}
 }
 
-// stream sends each change as soon as it is applied, and keepalives.
-func (r *reflectorSession) stream(ctx context.Context) {
-	keepalive := time.NewTicker(wire.ControlKeepalive)
-	defer keepalive.Stop()
-	defer r.outlet.open()()
+// followIntent publishes each change as soon as it is applied, and runs the publisher's timer.
+func (r *reflectorService) followIntent(ctx context.Context) {
+	ticker := time.NewTicker(wire.ControlKeepalive)
+	defer ticker.Stop()
 	for {
 		changed := r.machine.nextChange()
-		sent := r.catchUp()
-		r.outlet.reach(sent)
+		r.publish()
 		select {
 		case <-changed:
-		case <-keepalive.C:
-			seq := r.machine.seq()
-			r.conn.Send(&wire.Keepalive{Cursor: min(sent, seq), Intent: seq})
+		case <-ticker.C:
+			r.fleet.update(func(p *publisher.Publisher) { p.Tick(r.now()) })
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-// catchUp sends what the reflector lacks, unless it is slow to read, and
-// returns how far it has been sent.
-func (r *reflectorSession) catchUp() route.Seq {
-	r.streaming.Lock()
-	defer r.streaming.Unlock()
-	for r.sendRoster() && r.conn.Backlog() < maxBacklog {
-		var changes []route.Change
-		var kept bool
-		r.machine.read(func(s *intent.State) { changes, kept = s.Since(r.sent, changesPerFrame) })
-		var image *wire.Image
-		if r.imageDue || !kept {
-			image = r.machine.snapshot().Image()
-		}
-		if !r.sendRoster() {
-			return 0
-		}
-		if image != nil {
-			r.sent, r.imageDue = image.Seq, false
-			r.conn.Send(image)
-			r.meters.imagesSent.Inc()
-			continue
-		}
-		if len(changes) == 0 {
-			break
-		}
-		r.sent = changes[len(changes)-1].Seq
-		r.conn.Send(&wire.Changes{Changes: changes})
-		r.meters.changesSent.Add(len(changes))
-	}
-	return r.sent
-}
-
-// sendRoster brings the reflector's roster up to date, and reports whether the
-// reflector is in it. It comes between reading changes and sending them, so that
-// one that is removed gets nothing from after that: a host's floor rests on it.
-func (r *reflectorSession) sendRoster() bool {
+func (r *reflectorService) publish() {
+	r.publishing.Lock()
+	defer r.publishing.Unlock()
+	var history intent.History
+	r.machine.read(func(state *intent.State) { history = state.History() })
 	members, _ := r.cfg.Node.Roster()
-	if members.Version != r.roster {
-		r.roster = members.Version
-		r.conn.Send(&wire.Roster{Roster: members})
-	}
-	listed := members.Reflectors.Has(r.conn.Peer.Name, r.conn.Peer.ID)
-	if !listed {
-		r.conn.Abort(members.Lacks(r.conn.Peer.Name))
-	}
-	return listed
+	r.fleet.update(func(p *publisher.Publisher) { p.Publish(history, members) })
 }
 
-// confirm answers barriers: all that wait, by one round through the store.
-func (r *reflectorSession) confirm(ctx context.Context) {
+func (r *reflectorService) makeImage() {
+	var wanted bool
+	r.fleet.update(func(p *publisher.Publisher) { wanted = p.WantsImage() })
+	if !wanted { // the last image has served them
+		return
+	}
+	image := publisher.EncodeImage(r.machine.snapshot().Image())
+	r.publish()
+	r.fleet.update(func(p *publisher.Publisher) { p.SendImage(image) })
+}
+
+func (r *reflectorService) runBarrier(ctx context.Context) {
+	var taken publisher.Barriers
+	r.fleet.update(func(p *publisher.Publisher) { taken = p.TakeBarriers() })
+	if len(taken) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, barrierLimit)
+	defer cancel()
+	err := r.barrier(ctx)
+	if err != nil {
+		return
+	}
+	r.publish()
+	r.fleet.update(func(p *publisher.Publisher) { p.Confirm(taken) })
+}
+
+// A wakeup wakes one goroutine. Calls that come while it is busy count as one.
+type wakeup chan struct{}
+
+func newWakeup() wakeup { return make(wakeup, 1) }
+
+func (w wakeup) wake() {
+	select {
+	case w <- struct{}{}:
+	default:
+	}
+}
+
+func whenWoken(ctx context.Context, w wakeup, do func()) {
 	for {
-		var ids []uint64
 		select {
-		case id := <-r.barriers:
-			ids = append(ids, id)
+		case <-w:
+			do()
 		case <-ctx.Done():
 			return
 		}
-		for range len(r.barriers) {
-			ids = append(ids, <-r.barriers)
-		}
-		attempt, cancel := context.WithTimeout(ctx, barrierLimit)
-		err := r.barrier(attempt)
-		cancel()
-		// The answer must follow the changes that it covers.
-		if seq := r.machine.seq(); err == nil && r.catchUp() >= seq {
-			for _, id := range ids {
-				r.conn.Queue(wire.Encode(&wire.Confirmed{ID: id, Seq: seq}))
-			}
-			r.conn.Flush()
-		}
 	}
 }
-
-func (r *reflectorSession) name() string        { return r.conn.Peer.Name }
-func (r *reflectorSession) send(m wire.Message) { r.conn.Send(m) }

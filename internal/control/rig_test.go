@@ -7,9 +7,11 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,8 +33,17 @@ type memoryLog struct {
 	err     error
 	grace   int // proposals that succeed before err applies
 
+	leaderless atomic.Bool
+
 	unheard  [][]byte // committed through other servers, and not yet applied on this one
 	barriers int
+	bytes    int // of all that was proposed
+}
+
+func (l *memoryLog) proposed() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.bytes
 }
 
 func (l *memoryLog) Propose(_ context.Context, cmd []byte) ([]byte, error) {
@@ -42,12 +53,17 @@ func (l *memoryLog) Propose(_ context.Context, cmd []byte) ([]byte, error) {
 		return nil, l.err
 	}
 	l.catchUp()
-	return l.machine.Apply(cmd), nil
+	l.bytes += len(cmd)
+	return l.machine.Apply(1, cmd), nil
+}
+
+func (l *memoryLog) ProposeForCheck(ctx context.Context, cmd []byte) ([]byte, error) {
+	return l.Propose(ctx, cmd)
 }
 
 func (l *memoryLog) catchUp() {
 	for _, cmd := range l.unheard {
-		l.machine.Apply(cmd)
+		l.machine.Apply(1, cmd)
 	}
 	l.unheard = nil
 }
@@ -76,7 +92,20 @@ func (*memoryLog) RemoveMember(_ context.Context, name string) (roster.Roster, e
 	return roster.Roster{}, store.Refusal(name + " is needed")
 }
 
-func (*memoryLog) Leader() string  { return "control-1" }
+func (*memoryLog) SuspendWitness(_ context.Context, name string) (roster.Roster, error) {
+	return roster.Roster{}, store.Refusal(name + " is needed")
+}
+
+func (*memoryLog) RestartWaitsFor() []string { return nil }
+
+func (*memoryLog) Checked() bool { return true }
+func (l *memoryLog) Leader() string {
+	if l.leaderless.Load() {
+		return ""
+	}
+	return "control-1"
+}
+
 func (*memoryLog) IsLeader() bool  { return true }
 func (*memoryLog) HandOver()       {}
 func (*memoryLog) Waiting() string { return "" }
@@ -88,6 +117,7 @@ type rig struct {
 	*server
 	log       *memoryLog
 	client    *api.Client
+	addr      netip.AddrPort // of the API
 	web       http.Handler
 	authority *pki.Authority
 	endpoint  *session.Endpoint
@@ -113,6 +143,7 @@ func newRig(t testing.TB, releaseAfter time.Duration) *rig {
 	s.store, r.web = r.log, s.handler()
 
 	clients, reflectors := must(net.Listen("tcp", "127.0.0.1:0")), r.endpoint.Listener(wire.ControlProtocol, pki.Reflector)
+	r.addr = clients.Addr().(*net.TCPAddr).AddrPort()
 	done := make(chan error)
 	go func() { done <- s.serve(t.Context(), clients, reflectors) }()
 	r.client = must(api.New(api.Config{Servers: []string{"https://" + clients.Addr().String()}, CAFile: filepath.Join(dir, pki.AuthorityFile), Token: "secret"})).On(0)

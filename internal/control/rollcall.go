@@ -23,6 +23,10 @@ const rollCallProtocol = "perch-rollcall/1"
 type presence struct {
 	api.ControlHealth
 	Due route.Seq `json:"due"`
+	// Checked says that it has passed its start-up check for a rollback.
+	Checked bool `json:"checked"`
+	// Uptime is how long its process has run.
+	Uptime time.Duration `json:"uptime"`
 }
 
 func (s *server) presence() presence {
@@ -30,7 +34,7 @@ func (s *server) presence() presence {
 	return presence{api.ControlHealth{
 		Leader: s.store.Leader(), Waiting: s.store.Waiting(), Seq: uint64(seq),
 		Reflectors: s.fleet.status(seq).Reflectors, Expires: s.cfg.Node.Expires(),
-	}, s.ages.due(time.Now())}
+	}, s.ages.due(time.Now()), s.store.Checked(), time.Since(s.started)}
 }
 
 // answerRollCalls returns when the listener is closed.

@@ -24,5 +24,8 @@ func (s *server) search(ctx context.Context, in *searchQuery) (*found[api.Found]
 	if ctx.Err() != nil {
 		return nil, failure(overloaded("this server has too many searches under way"))
 	}
+	if err := s.refuseOlderHistory(); err != nil {
+		return nil, err
+	}
 	return &found[api.Found]{s.machine.snapshot().Search(in.Q)}, nil
 }

@@ -2,9 +2,10 @@
 // the replicated store, streams its changes to the reflectors, and learns from
 // them how far the hosts have come.
 //
-// A write travels through door.go, writes.go, commit.go, package admission, the
-// store, machine.go and reflectors.go. What comes back is kept in fleet.go. The
-// other files are endpoints, which http.go lists, and what those need.
+// A write travels through door.go, budget.go, writes.go, commit.go, package admission, the
+// store, machine.go, reflectors.go and package publisher. What comes back is read
+// through fleet.go. The other files are endpoints, which http.go lists, and what
+// those need.
 package control
 
 import (
@@ -14,12 +15,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/control/admission"
+	"github.com/kestrel-mobile/perch/internal/control/callers"
 	"github.com/kestrel-mobile/perch/internal/control/series"
 	"github.com/kestrel-mobile/perch/internal/intent"
 	"github.com/kestrel-mobile/perch/internal/listen"
@@ -66,26 +67,36 @@ func (cfg Config) check() error {
 // A replicatedLog is what the server needs of the store.
 type replicatedLog interface {
 	Propose(ctx context.Context, cmd []byte) ([]byte, error)
+	ProposeForCheck(ctx context.Context, cmd []byte) ([]byte, error)
 	Barrier(ctx context.Context) error
 	AddMember(context.Context, pki.Role, roster.Member) (roster.Member, roster.Roster, error)
 	RemoveMember(ctx context.Context, name string) (roster.Roster, error)
+	SuspendWitness(ctx context.Context, name string) (roster.Roster, error)
+	RestartWaitsFor() []string
 	Leader() string
 	IsLeader() bool
 	Waiting() string
 	HandOver()
 }
 
+// A requestLog is a replicatedLog behind a check for a rollback: see checkedLog.
+type requestLog interface {
+	replicatedLog
+	Checked() bool
+}
+
 type server struct {
 	cfg       Config
 	name      string
-	store     replicatedLog
+	started   time.Time
+	store     requestLog
 	machine   *machine
 	fleet     *fleet
 	admission *admission.Gate
 	series    *series.Recorder
 	meters    *meters
+	budget    *callers.Budget
 	streams   streams
-	outlet    outlet
 	recalled  *intent.Keyring // see recallTokens
 	doubts    doubts
 	checkup
@@ -96,11 +107,11 @@ type server struct {
 }
 
 func newServer(cfg Config) *server {
-	s := &server{cfg: cfg, name: cfg.Node.Name, fleet: newFleet(), admission: admission.New(), series: series.New(cfg.TimeEvery)}
+	s := &server{cfg: cfg, name: cfg.Node.Name, started: time.Now(), fleet: newFleet(cfg.Node.Authority.Secret("checkpoint")), admission: admission.New(), series: series.New(cfg.TimeEvery)}
 	s.machine = newMachine(s.fleet, s.admission, s.series, cfg.Logger)
 	s.meters = newMeters(s)
+	s.budget = callers.NewBudget(pools)
 	s.recalled = recallTokens(cfg)
-	s.fleet.wasUp = recallWhoWasUp(cfg.DataDir, time.Now())
 	return s
 }
 
@@ -126,11 +137,22 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := s.freshen(ctx); err != nil {
 		return err
 	}
-	log, err := store.Open(store.Config{Dir: cfg.DataDir, Endpoint: endpoint, Rosters: cfg.Node, Logger: cfg.Logger}, s.machine)
+	var check atomic.Pointer[checkedLog] // other servers can call the store before it is set
+	hasPassed := func() bool {
+		l := check.Load()
+		return l != nil && l.Checked()
+	}
+	log, err := store.Open(store.Config{
+		Dir: cfg.DataDir, Endpoint: endpoint, Rosters: cfg.Node, Authority: cfg.Node.Authority,
+		Lost: s.machine.lostEpoch, Checked: hasPassed, Logger: cfg.Logger,
+	}, s.machine)
 	if err != nil {
 		return err
 	}
-	s.store, s.dialer = log, endpoint.Dialer
+	checked := newCheckedLog(s, log, log.TermSkips)
+	check.Store(checked)
+	s.store = checked
+	s.dialer = endpoint.Dialer
 	go s.answerRollCalls(endpoint.Listener(rollCallProtocol, pki.Control))
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -140,6 +162,7 @@ func Run(ctx context.Context, cfg Config) error {
 		stop()
 	}()
 	cfg.Logger.Info("control server started", "name", s.name, "api", clients.Addr(), "listen", endpoint.Addr())
+	go checked.run(ctx)
 	go renew.Keep(ctx, cfg.Node, s.renewOwn, cfg.Logger)
 	go renew.Serve(ctx, endpoint, pki.Reflector, s.renew)
 	err = s.serve(ctx, clients, endpoint.Listener(wire.ControlProtocol, pki.Reflector))
@@ -154,27 +177,19 @@ func (s *server) serve(ctx context.Context, clients, reflectors net.Listener) er
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()
-	tasks.Go(func() { s.acceptReflectors(ctx, reflectors) })
+	tasks.Go(func() { serveReflectors(ctx, s, reflectors) })
 	tasks.Go(func() { s.informAdmission(ctx) })
 	tasks.Go(func() { every(ctx, time.Second, func() { s.catchUpOnce(ctx) }) })
 	tasks.Go(func() { every(ctx, ageTick, func() { s.ages.note(s.machine.seq(), time.Now()) }) })
 	tasks.Go(func() { s.series.TimeChanges(ctx, s.fleet.await) })
 	tasks.Go(func() { s.tendTokens(ctx) })
-	tasks.Go(func() { every(ctx, rememberEvery, s.rememberWhoIsUp) })
 	tasks.Go(func() { every(ctx, releaseTick, func() { s.release(ctx) }) })
+	tasks.Go(func() { every(ctx, time.Second, s.budget.Review) })
 
-	web := &http.Server{
-		Handler:           s.handler(),
-		TLSConfig:         &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: s.certificate},
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1000}, // bounds what can queue unseen on one connection
-		ReadHeaderTimeout: 5 * time.Second,
-		WriteTimeout:      time.Minute,
-		IdleTimeout:       5 * time.Minute,
-		MaxHeaderBytes:    16 << 10,
-		ErrorLog:          slog.NewLogLogger(s.cfg.Logger.Handler(), slog.LevelWarn),
-	}
+	web := webServer(s.handler(), s.cfg.Logger)
+	clients = s.budget.Listen(clients, &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: s.certificate, NextProtos: []string{"h2", "http/1.1"}})
 	failed := make(chan error, 1)
-	tasks.Go(func() { failed <- web.ServeTLS(clients, "", "") })
+	tasks.Go(func() { failed <- web.Serve(clients) })
 	defer web.Close()
 	select {
 	case err := <-failed:
@@ -195,9 +210,6 @@ func (s *server) informAdmission(ctx context.Context) {
 	var gauge admission.Gauge
 	every(ctx, admission.TickEvery, func() {
 		seq := s.machine.seq()
-		if !s.fleet.hasReflector() {
-			gauge.NoReflector(seq)
-		}
 		if hurry := s.admission.Tick(seq, gauge.Read(seq, s.fleet.cursors())); hurry {
 			s.fleet.watch(seq)
 		}

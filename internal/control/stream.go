@@ -23,7 +23,7 @@ const (
 	streamRest  = 20 * time.Millisecond
 	streamStall = 30 * time.Second
 
-	maxStreams       = 256 // of admins and readers, and as many again of tenants
+	maxStreams       = 256 // for each role: admins, readers and tenants
 	maxTenantStreams = 8
 )
 
@@ -117,33 +117,34 @@ func (st *stream) flush() error {
 	return cmp.Or(err, control.Flush())
 }
 
-// streams counts those that are open, so that tenants shut out neither an operator nor, unless they are many, each other.
+// streams counts those that are open, so that no role shuts out another, nor tenants each other unless they are many.
 type streams struct {
 	mu       sync.Mutex
-	all      int
-	byTenant map[string]int // admins and readers are ""
+	byRole   map[api.Role]int
+	byTenant map[string]int
 }
 
-func (s *streams) open(tenant string) bool {
+func (s *streams) open(caller *intent.Token) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if operators := s.byTenant[""]; tenant == "" && operators >= maxStreams ||
-		tenant != "" && (s.byTenant[tenant] >= maxTenantStreams || s.all-operators >= maxStreams) {
+	if s.byRole[caller.Role] >= maxStreams || caller.Role == api.OneTenant && s.byTenant[caller.Tenant] >= maxTenantStreams {
 		return false
 	}
-	if s.byTenant == nil {
+	if s.byRole == nil {
+		s.byRole = map[api.Role]int{}
 		s.byTenant = map[string]int{}
 	}
-	s.all++
-	s.byTenant[tenant]++
+	s.byRole[caller.Role]++
+	s.byTenant[caller.Tenant]++
 	return true
 }
 
-func (s *streams) close(tenant string) {
+func (s *streams) close(caller *intent.Token) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.all--
-	if s.byTenant[tenant]--; s.byTenant[tenant] == 0 {
-		delete(s.byTenant, tenant)
+	s.byRole[caller.Role]--
+	s.byTenant[caller.Tenant]--
+	if s.byTenant[caller.Tenant] == 0 {
+		delete(s.byTenant, caller.Tenant)
 	}
 }

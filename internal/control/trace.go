@@ -19,7 +19,7 @@ import (
 )
 
 // A trace confirms the intent, asks the nodes, and probes. With every part
-// silent, the three together stay within requestLimit.
+// silent, the three together stay within requestLimit. Only a path that delivers has its MTU checked.
 const (
 	confirmLimit = 500 * time.Millisecond
 	entryLimit   = queryHedge + 500*time.Millisecond
@@ -50,6 +50,9 @@ func (s *server) getTrace(ctx context.Context, in *getTrace) (*found[api.Trace],
 	if refusal, ok := errors.AsType[*httpError](err); ok && refusal.Code != api.CodeNoMajority {
 		return nil, err
 	}
+	if err := s.refuseOlderHistory(); err != nil {
+		return nil, err
+	}
 
 	at, seq, problem := s.locate(in.Tenant, in.Address)
 	t := tracer{s, at, s.registrations()}
@@ -64,30 +67,41 @@ func (s *server) getTrace(ctx context.Context, in *getTrace) (*found[api.Trace],
 	}
 
 	path := diagnosis.Path{Due: uint64(s.ages.due(time.Now())), SourceDown: s.fleet.down(route.HostID(from.ID))}
+	path.SourceHeadless = s.fleet.headless(route.HostID(from.ID))
 	path.Trace = api.Trace{Tenant: in.Tenant, Address: at.Address, VM: at.VM, From: from.Name, Confirmed: confirmed}
-	path.Intent = t.entry(s.name, &wire.Answer{Cursor: seq, Entry: &wire.Entry{Route: at.Route, Down: at.VM != "" && s.fleet.down(at.Route.Host)}})
+	path.Intent = t.entry(s.name, &wire.Answer{Cursor: seq, Entry: &wire.Entry{Route: at.Route,
+		Down: at.VM != "" && s.fleet.down(at.Route.Host), Headless: at.VM != "" && s.fleet.headless(at.Route.Host)}})
 	path.Intent.Seq, path.Intent.Agrees = max(path.Intent.Seq, uint64(at.Placed)), true
 
 	if _, unwired := slices.BinarySearch(s.fleet.unwired()[at.Route.Host], at.Placed); unwired && at.VM != "" {
 		path.MissingPort = at.Port.Name()
 	}
 
-	var noSocket error
+	prober, err := probe.NewClient(netip.Addr{}, s.cfg.Node.ProbeKey)
+	if err != nil {
+		return nil, failure(intent.Refusal(http.StatusServiceUnavailable, api.CodeHostUnreached, "%s cannot open a socket for probes (%v): try another control server", s.name, err))
+	}
+	defer prober.Close()
+
+	var destination netip.AddrPort // where the VM's host takes probes
 	var asking sync.WaitGroup
 	asking.Go(func() { path.Reflectors = t.askReflectors(ctx) })
 	asking.Go(func() {
 		var probes netip.AddrPort
 		path.Source, probes = t.askHost(ctx, from)
-		path.Probe, noSocket = t.probe(ctx, probes)
+		path.Probe = t.probe(ctx, prober, probes)
 	})
 	if to := t.host(at.Route.Host); at.VM != "" && to != from {
 		asking.Go(func() {
-			entry, _ := t.askHost(ctx, to)
+			var entry api.Entry
+			entry, destination = t.askHost(ctx, to)
 			path.Destination = &entry
 		})
 	}
-	if asking.Wait(); noSocket != nil {
-		return nil, failure(intent.Refusal(http.StatusServiceUnavailable, api.CodeHostUnreached, "%s cannot open a socket for probes (%v): try another control server", s.name, noSocket))
+	asking.Wait()
+	path.TunnelPort = from.Address.Port()
+	if path.LostBeforeDestination() && !path.Source.StandIn {
+		path.DestinationSilent = !t.answersProbes(ctx, prober, destination)
 	}
 	history, _ := s.historyOf(ctx, in.Tenant, at.Address, traceHistory) // none, if the tenant has just gone
 	path.History = append([]api.Record{}, history.Records...)
@@ -158,7 +172,9 @@ func (t tracer) entry(node string, a *wire.Answer) api.Entry {
 		return api.Entry{Node: node, Kind: api.Silent}
 	}
 	rt := a.Entry.Route
-	e := api.Entry{Node: node, Host: t.host(rt.Host).Name, HostDown: a.Entry.Down, Seq: uint64(rt.Seq), Cursor: uint64(a.Cursor), Feed: a.Feed}
+	e := api.Entry{Node: node, Host: t.host(rt.Host).Name, Seq: uint64(rt.Seq), Cursor: uint64(a.Cursor), Feed: a.Feed, StandIn: a.Entry.StandIn}
+	e.HostHeadless = a.Entry.Headless
+	e.HostDown = a.Entry.Down && !a.Entry.Headless
 	switch {
 	case a.Entry.Local != 0:
 		e.Kind, e.Host, e.HostDown, e.Seq = api.Local, node, false, uint64(a.Entry.Local)
@@ -172,18 +188,27 @@ func (t tracer) entry(node string, a *wire.Answer) api.Entry {
 	return e
 }
 
-func (t tracer) probe(ctx context.Context, from netip.AddrPort) (api.Probe, error) {
-	result := api.Probe{Hops: []api.Hop{}, Result: api.Lost}
-	prober, err := probe.NewClient(netip.Addr{}, t.cfg.Node.ProbeKey)
-	if err != nil {
-		return result, err
+// answersProbes reports whether a host's reports reach this server at all.
+func (t tracer) answersProbes(ctx context.Context, prober *probe.Client, host netip.AddrPort) bool {
+	for range probeTries {
+		attempt, cancel := context.WithTimeout(ctx, probeLimit/probeTries)
+		reports, _ := prober.Trace(attempt, host, 0, t.at.Address) // no tenant has id 0, so the answer comes at once
+		cancel()
+		if len(reports) > 0 {
+			return true
+		}
 	}
-	defer prober.Close()
+	return false
+}
+
+func (t tracer) probe(ctx context.Context, prober *probe.Client, from netip.AddrPort) api.Probe {
+	result := api.Probe{Hops: []api.Hop{}, Result: api.Lost}
+	request := probe.Request{Tenant: uint32(t.at.Key.Tenant()), Address: t.at.Address, Size: probe.MinSize}
 	var furthest []probe.Report
 	for try := 0; try < probeTries && result.Result == api.Lost; try++ {
 		attempt, cancel := context.WithTimeout(ctx, probeLimit)
 		began := time.Now()
-		reports, err := prober.Trace(attempt, from, uint32(t.at.Key.Tenant()), t.at.Address)
+		reports, err := prober.Send(attempt, from, request)
 		if cancel(); err == nil {
 			result.Result, result.MS = reports[len(reports)-1].Result.String(), float64(time.Since(began).Microseconds())/1000
 		}
@@ -194,5 +219,6 @@ func (t tracer) probe(ctx context.Context, from netip.AddrPort) (api.Probe, erro
 	for _, r := range furthest {
 		result.Hops = append(result.Hops, api.Hop{Host: t.host(route.HostID(r.Host)).Name, Result: r.Result.String(), Next: t.host(route.HostID(r.Next)).Name, Seq: r.Seq})
 	}
-	return result, nil
+	result.WrongMTU = (*api.WrongMTU)(prober.CheckMTU(ctx, from, request, furthest))
+	return result
 }

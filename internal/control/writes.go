@@ -135,6 +135,9 @@ func (s *server) batch(ctx context.Context, in *batch) (*saved[api.BatchResults]
 	if in.IfMatch != "" {
 		return nil, failure(intent.Refusal(http.StatusUnprocessableEntity, api.CodeInvalid, "a batch has no seq to match: give each op its own if_match"))
 	}
+	if problem := intent.CheckKey(in.Key); problem != nil {
+		return nil, failure(problem)
+	}
 	for i := range in.Body.Ops {
 		if op := &in.Body.Ops[i]; op.Key == "" && in.Key != "" {
 			op.Key = in.Key + "#" + strconv.Itoa(i)
@@ -153,9 +156,6 @@ func (s *server) writeOne(ctx context.Context, options WriteOptions, op api.Op) 
 		} else if op.IfMatch == 0 {
 			return api.Result{}, failure(intent.Refusal(http.StatusPreconditionFailed, api.CodeSeqMismatch, "no VM is at seq 0: give the seq of its last change"))
 		}
-	}
-	if problem := intent.Validate(op); problem != nil {
-		return api.Result{}, failure(problem)
 	}
 	results, status, problem := s.write(ctx, []api.Op{op}, options.Wait != "")
 	if problem != nil {

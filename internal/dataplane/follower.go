@@ -2,6 +2,7 @@ package dataplane
 
 import (
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -60,6 +61,8 @@ type status struct {
 	trouble                  string // why the kernel is behind the table, if it is
 	tenants, routes, unwired int
 	steps, repairs, errors   int
+
+	open []route.TenantID // the tenants whose packets the kernel forwards; never changed in place
 }
 
 func follow(k forwarder, agent Agent, log *slog.Logger, caughtUp *atomic.Bool) *follower {
@@ -82,6 +85,8 @@ func (f *follower) Follow() {
 }
 
 func (f *follower) Unready() string { return f.status().trouble }
+
+func (f *follower) hasTenant(id route.TenantID) bool { return slices.Contains(f.status().open, id) }
 
 func (f *follower) Close() error {
 	close(f.stop)
@@ -225,6 +230,7 @@ func (f *follower) apply() error {
 	f.record(func(s *status) {
 		s.trouble, s.steps = "", s.steps+len(steps)
 		s.tenants, s.routes, s.unwired = f.mirror.Size()
+		s.open = f.mirror.OpenTenants()
 	})
 	return nil
 }

@@ -2,37 +2,27 @@ package dataplane
 
 import (
 	"errors"
-	"net/netip"
-	"sync/atomic"
-	"time"
+	"fmt"
 
-	"github.com/kestrel-mobile/perch/internal/fib"
 	"github.com/kestrel-mobile/perch/internal/kernel"
 	"github.com/kestrel-mobile/perch/internal/monitor"
-	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/speaker"
 	"github.com/kestrel-mobile/perch/probe"
 )
 
-// probeOffset is how far above the tunnel's port agents pass probes among themselves.
-const probeOffset = 3
-
-// linux is the plane in which the kernel forwards. Probes cannot go that way,
-// as each host on their path reports, so they go by the table that it mirrors.
+// linux is the plane in which the kernel forwards.
 type linux struct {
 	*follower
-	probes *UDP
+	probes *tunnelProbes
 }
 
 func openLinux(config Config, agent Agent) (Plane, error) {
 	settings := kernel.Config{Listen: config.Listen, Logger: config.Logger}
 	if err := kernel.Check(settings); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w\nFor a stand-in that carries no VM's packets and needs none of this, give --dataplane udp", err)
 	}
-	// The probes' ports come first: a second agent must fail before it touches the kernel.
-	router := &probeRouter{Agent: agent}
-	config.Listen = shift(config.Listen, probeOffset)
-	probes, err := ListenUDP(config, router)
+	// The probes' port comes first: a second agent must fail before it touches the kernel.
+	probes, err := openTunnelProbes(config, agent)
 	if err != nil {
 		return nil, err
 	}
@@ -41,13 +31,24 @@ func openLinux(config Config, agent Agent) (Plane, error) {
 		probes.Close()
 		return nil, err
 	}
-	return &linux{follow(k, agent, config.Logger, &router.ready), probes}, nil
+	f := follow(k, agent, config.Logger, &probes.ready)
+	probes.start(f.hasTenant)
+	return &linux{f, probes}, nil
 }
 
 // Close leaves the kernel forwarding by the routes that it has.
 func (l *linux) Close() error { return errors.Join(l.probes.Close(), l.follower.Close()) }
 
-func (l *linux) Dropped() (malformed, foreign uint64) { return l.probes.Dropped() }
+func (l *linux) Ping(pings []speaker.AddressedPing) {
+	signer := probe.NewSigner(l.probes.ProbeKey)
+	for _, ping := range pings {
+		_ = l.probes.tunnel.Send(ping.Addr.Addr(), pingPacket(&ping.Ping, signer), false) // then no pong comes
+	}
+}
+
+func (l *linux) Dropped() (malformed, foreign uint64) {
+	return l.probes.malformed.Load(), l.probes.foreign.Load()
+}
 
 func (l *linux) Metrics(p *monitor.Page) {
 	s := l.status()
@@ -57,38 +58,4 @@ func (l *linux) Metrics(p *monitor.Page) {
 	p.Counter("perch_host_kernel_steps_total", "Changes made to the kernel.", float64(s.steps))
 	p.Counter("perch_host_kernel_repairs_total", "Times that something else touched the rules, or what is ours in the kernel.", float64(s.repairs))
 	p.Counter("perch_host_kernel_errors_total", "Times that the kernel refused.", float64(s.errors))
-}
-
-// A probeRouter routes probes between ports that are probeOffset above those in the table.
-type probeRouter struct {
-	Agent
-	ready atomic.Bool // the kernel has caught up with the table since the agent started
-}
-
-func (r *probeRouter) Forward(tenant route.TenantID, dst netip.Addr) fib.Decision {
-	return r.amend(r.Agent.Forward(tenant, dst))
-}
-
-func (r *probeRouter) Receive(tenant route.TenantID, dst netip.Addr, from netip.AddrPort, relayed bool) (fib.Decision, bool) {
-	d, member := r.Agent.Receive(tenant, dst, shift(from, -probeOffset), relayed)
-	return r.amend(d), member
-}
-
-func (r *probeRouter) amend(d fib.Decision) fib.Decision {
-	if !r.ready.Load() {
-		return fib.Decision{Result: probe.NotReady}
-	}
-	if d.Result == probe.Delivered {
-		r.Locked(func(_ *fib.Table, s *speaker.Speaker, _ time.Duration) {
-			if s.Unwired(d.Seq) {
-				d.Result = probe.NoSuchVM
-			}
-		})
-	}
-	d.Addr = shift(d.Addr, probeOffset)
-	return d
-}
-
-func shift(addr netip.AddrPort, by int) netip.AddrPort {
-	return netip.AddrPortFrom(addr.Addr(), uint16(int(addr.Port())+by))
 }

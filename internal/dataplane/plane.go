@@ -15,12 +15,15 @@ import (
 	"github.com/kestrel-mobile/perch/internal/monitor"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/speaker"
+	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
 // Plane is a running data plane. It is safe for concurrent use.
 type Plane interface {
 	// Follow says that the table may have changed. It never waits.
 	Follow()
+	// Ping sends pings to other hosts. Their pongs go to Router.TakePing.
+	Ping([]speaker.AddressedPing)
 	// Unready says why packets do not go by the table, if they do not.
 	Unready() string
 	// Dropped counts the datagrams that the agent itself has turned away.
@@ -35,6 +38,8 @@ type Router interface {
 	Forward(tenant route.TenantID, dst netip.Addr) fib.Decision
 	// Receive also reports whether the sender may be a host of the fleet.
 	Receive(tenant route.TenantID, dst netip.Addr, from netip.AddrPort, relayed bool) (fib.Decision, bool)
+	// TakePing takes a ping or a pong from another host, and returns the answer, if any.
+	TakePing(wire.Message) *wire.Pong
 }
 
 // Agent is what a plane has of the agent that runs it.
@@ -67,7 +72,7 @@ func Open(kind Kind, config Config, agent Agent) (Plane, error) {
 	case KindUDP:
 		plane, err := ListenUDP(config, agent)
 		if errors.Is(err, syscall.EADDRINUSE) {
-			err = fmt.Errorf("%w. If it last ran with --dataplane linux, the kernel has the port: give that flag again, or run 'perch-host --remove'", err)
+			err = fmt.Errorf("%w. If it last ran with --dataplane linux, the kernel has the port: leave --dataplane udp out, or run 'perch-host --remove'", err)
 		}
 		return plane, err
 	case KindLinux:

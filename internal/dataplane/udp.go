@@ -1,7 +1,6 @@
 package dataplane
 
 import (
-	"encoding/binary"
 	"errors"
 	"net"
 	"net/netip"
@@ -11,17 +10,13 @@ import (
 	"github.com/kestrel-mobile/perch/internal/listen"
 	"github.com/kestrel-mobile/perch/internal/monitor"
 	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/speaker"
 	"github.com/kestrel-mobile/perch/probe"
 )
 
-const (
-	maxPacket = 2048
-	// A probe's payload is its id, the address to report to, and a signature
-	// of both, so that no stranger can aim reports at a victim.
-	payloadSize = 8 + 16 + 2 + probe.TagSize
-)
+const maxPacket = 2048
 
-// UDP is the plane that looks each packet up in the table itself. Its paths allocate nothing.
+// UDP is the plane that looks each packet up in the table itself. The paths of probes allocate nothing.
 type UDP struct {
 	Config
 	Malformed, Foreign atomic.Uint64 // datagrams dropped
@@ -49,6 +44,14 @@ func ListenUDP(config Config, router Router) (*UDP, error) {
 
 // Follow has nothing to do, as there is no copy of the table to fall behind.
 func (u *UDP) Follow() {}
+
+// Ping implements Plane.
+func (u *UDP) Ping(pings []speaker.AddressedPing) {
+	signer := probe.NewSigner(u.ProbeKey)
+	for _, ping := range pings {
+		u.packets.WriteToUDPAddrPort(pingPacket(&ping.Ping, signer), ping.Addr)
+	}
+}
 
 // Unready implements Plane.
 func (u *UDP) Unready() string { return "" }
@@ -93,10 +96,7 @@ func (w *worker) originate(datagram []byte, asker netip.AddrPort) {
 	tenant := route.TenantID(request.Tenant)
 	d := w.router.Forward(tenant, request.Address)
 	if d.Result == probe.Forwarded {
-		ip := asker.Addr().As16()
-		payload := append(binary.BigEndian.AppendUint64(w.payload[:0], request.ID), ip[:]...)
-		payload = binary.BigEndian.AppendUint16(payload, asker.Port())
-		payload = append(payload, w.signer.Tag(payload)...)
+		payload := appendPayload(w.payload[:0], request.ID, asker, w.signer)
 		w.packets.WriteToUDPAddrPort(appendPacket(w.out[:0], tenant, request.Address, payload), d.Addr)
 	}
 	w.report(asker, request.ID, 0, tenant, d)
@@ -109,6 +109,10 @@ func (w *worker) receive(datagram []byte, from netip.AddrPort) {
 		w.Malformed.Add(1)
 		return
 	}
+	if p.tenant() == pingTenant {
+		w.receivePing(p, from)
+		return
+	}
 	hop := p.hop()
 	d, member := w.router.Receive(p.tenant(), p.dst(), from, hop > 1)
 	if !member {
@@ -119,16 +123,20 @@ func (w *worker) receive(datagram []byte, from netip.AddrPort) {
 		p.setTTL(p.ttl() - 1)
 		w.packets.WriteToUDPAddrPort(p, d.Addr)
 	}
-	if payload := p.probe(); len(payload) == payloadSize && w.signer.Signed(payload) {
-		asker := netip.AddrPortFrom(netip.AddrFrom16([16]byte(payload[8:])).Unmap(), binary.BigEndian.Uint16(payload[24:]))
-		w.report(asker, binary.BigEndian.Uint64(payload), hop, p.tenant(), d)
+	if id, asker, signed := parsePayload(p.probe(), w.signer); signed {
+		w.report(asker, id, hop, p.tenant(), d)
+	}
+}
+
+func (w *worker) receivePing(p packet, from netip.AddrPort) {
+	reply, ok := takePing(p, w.router, w.signer)
+	if !ok {
+		w.Malformed.Add(1)
+	} else if reply != nil {
+		w.packets.WriteToUDPAddrPort(reply, from)
 	}
 }
 
 func (w *worker) report(to netip.AddrPort, id uint64, hop uint8, tenant route.TenantID, d fib.Decision) {
-	if d.Result == probe.Delivered {
-		tenant = d.Tenant
-	}
-	r := probe.Report{ID: id, Hop: hop, Result: d.Result, Host: uint32(w.Self), Next: uint32(d.Next), Tenant: uint32(tenant), Seq: uint64(d.Seq)}
-	w.probes.WriteToUDPAddrPort(r.Append(w.out[:0]), to)
+	w.probes.WriteToUDPAddrPort(reportOf(w.Self, id, hop, tenant, d).Append(w.out[:0]), to)
 }

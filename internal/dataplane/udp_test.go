@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/fib"
 	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
 	"github.com/kestrel-mobile/perch/probe"
 )
 
@@ -29,6 +30,8 @@ func (f fixed) Forward(route.TenantID, netip.Addr) fib.Decision { return f.Decis
 func (f fixed) Receive(route.TenantID, netip.Addr, netip.AddrPort, bool) (fib.Decision, bool) {
 	return f.Decision, f.trusting
 }
+
+func (fixed) TakePing(wire.Message) *wire.Pong { return nil }
 
 func start(t *testing.T, self route.HostID, router Router) *UDP {
 	loopback := netip.MustParseAddrPort("127.0.0.1:0")

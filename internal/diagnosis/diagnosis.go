@@ -21,6 +21,7 @@ type Cluster struct {
 	Controls   []api.ControlHealth
 	Reflectors []api.ReflectorHealth
 	Joining    []string // members that do not count yet, and are in neither list
+	Suspended  []string // reflectors that are no witnesses until they return
 	Hosts      []Host   // in order of id
 
 	MissingPorts []MissingPort // of VMs placed longer ago than Promise
@@ -35,11 +36,12 @@ type Host struct {
 	ID    uint32
 	State string
 	Lag   time.Duration // if it is behind: the age of the oldest change that it lacks
-	VMs   int           // if it is down
+	VMs   int           // if it is down, or a stand-in among hosts that forward in the kernel
 
 	Owed     bool      // it is behind only for want of announcements
 	Owing    bool      // it has not announced a VM that it was given
 	Repaired bool      // its table differed not long ago
+	StandIn  bool      // it forwards only probes
 	Expires  time.Time // zero unless that is before Soon
 }
 
@@ -47,14 +49,22 @@ type Host struct {
 func Health(c Cluster) api.Health {
 	r := newReport()
 	// Causes come before what they cause.
+	r.rollback(c)
 	r.majority(c)
 	r.feed(c)
-	r.fleet(c)
+	judgeHosts := c.Status.Rollback == nil // or they are measured against the wrong history
+	if judgeHosts {
+		r.fleet(c)
+	}
 	r.controls(c)
 	r.reflectors(c)
+	r.witnesses(c)
 	r.joining(c)
 	r.links(c)
-	r.hosts(c)
+	if judgeHosts {
+		r.hosts(c)
+	}
+	r.standIns(c)
 	r.missingPorts(c.MissingPorts)
 	r.certificates(c)
 	r.redundancy(c)
@@ -62,6 +72,7 @@ func Health(c Cluster) api.Health {
 	h := api.Health{
 		Verdict: api.Healthy, Problems: r.problems, Notes: r.notes,
 		Controls: c.Controls, Reflectors: c.Reflectors, Hosts: Count(c.Hosts), Status: c.Status,
+		StandIns: len(c.standIns()),
 	}
 	if r.failing {
 		h.Verdict = api.Failing
@@ -73,7 +84,8 @@ func Health(c Cluster) api.Health {
 
 // Count counts hosts by state.
 func Count(hosts []Host) (n api.FleetCounts) {
-	counters := map[string]*int{api.Current: &n.Current, api.Behind: &n.Behind, api.Differs: &n.Differs, api.Down: &n.Down, api.Unknown: &n.Unknown}
+	counters := map[string]*int{api.Current: &n.Current, api.Behind: &n.Behind, api.Differs: &n.Differs,
+		api.Headless: &n.Headless, api.Down: &n.Down, api.Unknown: &n.Unknown}
 	for _, h := range hosts {
 		*counters[h.State]++
 	}

@@ -22,6 +22,7 @@ func (r *report) fleet(c Cluster) {
 // hosts makes one finding of each kind, however many hosts it concerns.
 func (r *report) hosts(c Cluster) {
 	r.absentHosts(c)
+	r.headlessHosts(c)
 	r.owedRoutes(c)
 
 	var lag time.Duration
@@ -47,7 +48,9 @@ func (r *report) absentHosts(c Cluster) {
 	if down := c.hostsWith(func(h Host) bool { return h.State == api.Down }); len(down) > 0 {
 		vms := 0
 		for _, h := range c.Hosts {
-			vms += h.VMs
+			if h.State == api.Down {
+				vms += h.VMs
+			}
 		}
 		what := fmt.Sprintf("%s down, with %s that cannot be reached", hostsAre(down), count(vms, "VM"))
 		then := fmt.Sprintf("Or move the VMs: 'perch vm list --host %s', then 'perch vm move'.", down[0])
@@ -58,6 +61,9 @@ func (r *report) absentHosts(c Cluster) {
 		if len(down) > 2 {
 			first = "Look for what they share: a switch, power, a rollout of perch-host. "
 		}
+		if len(down) == len(c.Hosts) && len(down) > 2 {
+			first = "No host is heard, so none can be asked to ping the others: if only the reflectors' network has failed, VMs still reach each other. " + first
+		}
 		r.problem("host_down", what, first+then, down...)
 	}
 	unknown := c.hostsWith(func(h Host) bool { return h.State == api.Unknown })
@@ -67,14 +73,29 @@ func (r *report) absentHosts(c Cluster) {
 	}
 }
 
-// owedRoutes speaks only of hosts that are not down. What those owe is among their VMs.
+func (r *report) headlessHosts(c Cluster) {
+	headless := c.hostsWith(func(h Host) bool { return h.State == api.Headless })
+	if len(headless) == 0 {
+		return
+	}
+	vms := 0
+	for _, h := range c.Hosts {
+		if h.State == api.Headless {
+			vms += h.VMs
+		}
+	}
+	r.problem("host_headless", fmt.Sprintf("%s headless, with %s: other hosts still send packets there, but no change arrives", hostsAre(headless), count(vms, "VM")),
+		fmt.Sprintf("Check the path from %s to the reflectors, and the log of perch-host there. Do not start its VMs elsewhere: they still run.", headless[0]), headless...)
+}
+
+// owedRoutes speaks only of hosts that are neither down nor headless. What those owe is among their VMs.
 func (r *report) owedRoutes(c Cluster) {
 	owed := c.hostsWith(func(h Host) bool { return h.Owed })
 	if len(owed) == 0 {
 		return
 	}
-	what := fmt.Sprintf("%s owed routes, so packets for those VMs are dropped", hostsAre(owed))
-	owing := c.hostsWith(func(h Host) bool { return h.Owing && h.State != api.Down })
+	what := fmt.Sprintf("%s owed routes, so those VMs cannot be reached where they now run", hostsAre(owed))
+	owing := c.hostsWith(func(h Host) bool { return h.Owing && h.State != api.Down && h.State != api.Headless })
 	if len(owing) == 0 {
 		r.problem("routes_owed", what, fmt.Sprintf("'perch route list %s' shows which. Check its links to the reflectors.", owed[0]), owed...)
 		return

@@ -3,6 +3,7 @@ package diagnosis
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
@@ -99,6 +100,21 @@ func (r *report) reflectors(c Cluster) {
 			r.problem("reflector_behind", fmt.Sprintf("%s is behind, at seq %d of %d%s", s.Name, s.Cursor, c.Status.Seq, margin),
 				"Its hosts turn to another by themselves. Check its load and its links to the control servers; a restart is safe.", s.Name)
 		}
+	}
+}
+
+// witnesses warns when the cluster is one restart from waiting.
+func (r *report) witnesses(c Cluster) {
+	if down := c.Status.RestartWaitsFor; len(down) > 0 {
+		advice := "Start what is down before you restart a control server."
+		if len(down)+len(c.Suspended) < len(c.Reflectors) { // the last witness cannot be suspended
+			advice = fmt.Sprintf("Start what is down, or run 'perch member suspend %s'. A suspended reflector counts again when it returns.", strings.Join(down, " "))
+		}
+		r.problem("restart_would_wait", "if a control server that is running restarts now, writes will wait for "+list(down), advice, down...)
+	}
+	for _, name := range c.Suspended {
+		r.note("reflector_suspended", name+" is suspended: no restart waits for it, and it cannot stand in for a control server that is down",
+			"Start it. It counts again by itself, if another reflector or every control server is running.", name)
 	}
 }
 

@@ -11,10 +11,29 @@ import (
 // Path is the facts about one address. Its Trace lacks only the judgement.
 type Path struct {
 	api.Trace
-	Due         uint64 // a change up to this seq is older than Promise
-	Changed     bool   // the intent changed while the facts were gathered
-	SourceDown  bool
-	MissingPort string // its name, if the VM's host says that it has none
+	Due            uint64 // a change up to this seq is older than Promise
+	Changed        bool   // the intent changed while the facts were gathered
+	SourceDown     bool   // or headless
+	SourceHeadless bool
+	MissingPort    string // its name, if the VM's host says that it has none
+
+	TunnelPort        uint16
+	DestinationSilent bool // the VM's host does not answer a probe that is sent straight to it
+}
+
+// LostBeforeDestination reports whether the probe was last seen on its way to the VM's host.
+func (p Path) LostBeforeDestination() bool {
+	hops := p.Probe.Hops
+	return p.Probe.Result == api.Lost && len(hops) > 0 && p.Destination != nil && hops[len(hops)-1].Next == p.Destination.Node
+}
+
+// kernelDropped reports whether a probe found no route on a host whose table has a good one.
+func (p Path) kernelDropped(last api.Hop) bool {
+	e := &p.Source
+	if last.Host != p.From {
+		e = p.Destination
+	}
+	return last.Result == probe.NoRoute.String() && e != nil && e.Node == last.Host && e.Agrees && !e.HostDown && !e.StandIn
 }
 
 // Trace judges a path.
@@ -33,7 +52,11 @@ func Trace(p Path) api.Trace {
 		r.problem("believed_down", fmt.Sprintf("%s believes that %s is down, and drops its packets", p.From, p.Source.Host),
 			"No reflector that it hears can hear that host: check the links of both to the reflectors.", p.From, p.Source.Host)
 	}
+	mixed := r.standInsOnPath(p)
 	p.Verdict = r.probe(p)
+	if mixed {
+		p.Verdict = api.Unreachable
+	}
 	if p.Changed { // so the disagreements mean nothing
 		r.problems, p.Verdict = nil, api.Unknown
 		r.problem("changing", "the address changed during the trace", "Trace it again.")
@@ -55,25 +78,39 @@ func (r *report) intent(p Path) {
 	case p.Intent.HostDown:
 		r.problem("host_down", fmt.Sprintf("%s, where the VM should run, is down", host),
 			fmt.Sprintf("Check that perch-host runs there and reaches the reflectors, or move the VM: 'perch vm move %s/%s HOST'.", p.Tenant, p.VM), host)
+	case p.Intent.HostHeadless:
+		r.problem("host_headless", fmt.Sprintf("%s, where the VM should run, is headless: it is sent packets, but hears of no changes", host),
+			"Check its links to the reflectors, and the log of perch-host there.", host)
 	case p.MissingPort != "":
 		r.missingPorts([]MissingPort{{p.Tenant, p.VM, p.MissingPort, host}})
 	}
-	if p.SourceDown && (p.From != p.Intent.Host || p.VM == "") {
+	switch said := p.From == p.Intent.Host && p.VM != ""; {
+	case said:
+	case p.SourceHeadless:
+		r.problem("host_headless", p.From+" is headless: it hears of no changes, and sends by the routes that it last had",
+			"Check its links to the reflectors, and the log of perch-host there.", p.From)
+	case p.SourceDown:
 		r.problem("host_down", p.From+" is down: it hears of no changes, and no host sends it replies",
 			"Check that perch-host runs there, and reaches the reflectors.", p.From)
 	}
+}
+
+// waitsForHost reports whether a node has the address's last change, and lacks only its host's confirmation.
+func (p Path) waitsForHost(e *api.Entry) bool {
+	coversBlock := e.Kind == api.Marker && e.Host != "" && p.Intent.Kind == api.InBlock
+	return e.Kind == api.Owed && e.Seq == p.Intent.Seq || coversBlock && e.Host == p.Intent.Host
 }
 
 // owed makes one finding of all the nodes that wait for the same announcement.
 func (r *report) owed(p Path) {
 	var waiting []string
 	for _, e := range append(slices.Clone(p.Reflectors), p.Source) {
-		if e.Kind == api.Owed && e.Seq == p.Intent.Seq {
+		if p.waitsForHost(&e) {
 			waiting = append(waiting, e.Node)
 		}
 	}
-	if host := p.Intent.Host; len(waiting) > 0 && !p.Intent.HostDown && p.MissingPort == "" {
-		r.problem("routes_owed", fmt.Sprintf("%s has not announced the VM to %s, so its route drops packets", host, list(waiting)),
+	if host := p.Intent.Host; len(waiting) > 0 && p.VM != "" && !p.Intent.HostDown && p.MissingPort == "" {
+		r.problem("routes_owed", fmt.Sprintf("%s has not announced the VM to %s, so no packet is sent there", host, list(waiting)),
 			fmt.Sprintf("If this lasts 3 s, check the log of %s and its links to the reflectors.", host), append(waiting, host)...)
 	}
 }
@@ -93,10 +130,10 @@ func (r *report) entry(p Path, e *api.Entry, program string) {
 	switch {
 	case e.Agrees:
 	case e.Kind == api.Silent:
-		if explained := e.Node == want.Host && want.HostDown || e.Node == p.From && p.SourceDown; !explained {
+		if explained := e.Node == want.Host && (want.HostDown || want.HostHeadless) || e.Node == p.From && p.SourceDown; !explained {
 			r.note("silent", e.Node+" did not answer", "See 'perch status'.", e.Node)
 		}
-	case e.Kind == api.Owed && e.Seq == want.Seq: // see owed
+	case p.waitsForHost(e): // see owed
 	case e.Seq > want.Cursor:
 		r.note("unconfirmed", fmt.Sprintf("%s has a newer change than %s", e.Node, want.Node), "Ask another control server.", e.Node)
 	case e.Cursor < needs && needs > p.Due:
@@ -121,17 +158,45 @@ func (r *report) probe(p Path) (verdict string) {
 	}
 	switch last := p.Probe.Hops[len(p.Probe.Hops)-1]; {
 	case p.Probe.Result == probe.Delivered.String() && p.VM != "" && p.MissingPort == "" && last.Host == p.Intent.Host:
-		return api.Reachable
+		return r.mtu(p)
 	case p.Probe.Result == probe.NotReady.String():
 		r.problem("not_ready", last.Host+" has started, and drops packets until it has caught up",
 			"That takes seconds. It needs a reflector, and either a leader or every reflector: see 'perch status'.", last.Host)
-	case len(r.problems) > 0:
+	case slices.ContainsFunc(r.problems, explainsLoss):
+	case p.DestinationSilent:
+		r.problem("probe_unanswered", last.Next+" answers no probe, so it is not known whether the packet arrived",
+			fmt.Sprintf("Check that perch-host runs there, and that UDP passes both ways between %s and its probe port.", p.Intent.Node), last.Next)
+		return api.Unknown
 	case p.Probe.Result == api.Lost && last.Next != "":
-		r.problem("packet_lost", fmt.Sprintf("%s sent the packet to %s, which did not report it", last.Host, last.Next),
-			fmt.Sprintf("No table is at fault. Check that perch-host runs on %s, and that the underlay and its firewalls pass UDP from %s to it.", last.Next, last.Host), last.Host, last.Next)
+		r.problem("packet_lost", fmt.Sprintf("%s sent the packet to %s, which did not report it: the tunnel from %[1]s to %[2]s (UDP %d) seems blocked", last.Host, last.Next, p.TunnelPort),
+			fmt.Sprintf("No table is at fault. Check that the underlay and both hosts' firewalls pass UDP %d from %s to %s, and that perch-host runs on %[3]s.", p.TunnelPort, last.Host, last.Next), last.Host, last.Next)
+	case p.kernelDropped(last):
+		r.problem("kernel_drops", fmt.Sprintf("the kernel of %s does not forward the packet as the table of perch-host says", last.Host),
+			"Check that its firewall lets packets be forwarded between perch* devices, which Docker's and firewalld's defaults do not. "+
+				"The log of perch-host there names any foreign route or rule that is in the way.", last.Host)
 	default:
 		r.problem("not_delivered", fmt.Sprintf("the packet ended on %s: %s", last.Host, p.Probe.Result),
 			fmt.Sprintf("Trace it again, and if it ends the same, see 'perch route list %s'.", last.Host), last.Host)
 	}
 	return api.Unreachable
 }
+
+// mtu returns the verdict on a path that delivers small packets.
+func (r *report) mtu(p Path) (verdict string) {
+	m := p.Probe.WrongMTU
+	if m == nil {
+		return api.Reachable
+	}
+	const tunnelHeaders = 36
+	r.problem("wrong_mtu", fmt.Sprintf("%s between %s and %s", m, p.From, p.Intent.Host),
+		fmt.Sprintf("Give every link of the underlay between them an MTU of at least %d, or give the guests and their ports an MTU of %d.", m.Port+tunnelHeaders, m.Largest),
+		p.From, p.Intent.Host)
+	if m.Fragments {
+		return api.Reachable
+	}
+	return api.Degraded
+}
+
+// explainsLoss reports whether a finding can be why a probe was not delivered.
+// A headless host still takes packets, so that finding is no reason to look no further.
+func explainsLoss(f api.Finding) bool { return f.Code != "host_headless" }

@@ -67,6 +67,17 @@ func (c *Cell) read(value any) error {
 
 // Store returns once the value is durable.
 func (c *Cell) Store(value any) error {
+	if err := c.Write(value); err != nil {
+		return err
+	}
+	return c.Sync()
+}
+
+// Sync makes what has been written durable. It may be called during a Write.
+func (c *Cell) Sync() error { return syncData(c.file) }
+
+// Write stores a value that outlasts the process, but not yet a loss of power.
+func (c *Cell) Write(value any) error {
 	body, err := json.Marshal(value)
 	if err != nil {
 		return err
@@ -80,7 +91,7 @@ func (c *Cell) Store(value any) error {
 			return err
 		}
 	}
-	return syncData(c.file)
+	return nil
 }
 
 type cellWrite struct {

@@ -26,13 +26,14 @@ type site struct {
 	bin, dir string
 	net      string // the first three numbers of its addresses, which stand in commands as "IP"
 	daemons  map[string]*exec.Cmd
+	advice   map[string]string // by which each was last started
 }
 
 var sites atomic.Int32
 
 func newSite(t *testing.T) *site {
 	t.Parallel()
-	s := &site{T: t, bin: labtest.RaceBin(t), dir: t.TempDir(), net: fmt.Sprintf("127.77.%d", sites.Add(1)), daemons: map[string]*exec.Cmd{}}
+	s := &site{T: t, bin: labtest.RaceBin(t), dir: t.TempDir(), net: fmt.Sprintf("127.77.%d", sites.Add(1)), daemons: map[string]*exec.Cmd{}, advice: map[string]string{}}
 	t.Cleanup(func() {
 		for name := range s.daemons {
 			s.stop(name)
@@ -57,7 +58,7 @@ func must[T any](v T, err error) T {
 func (s *site) command(line string) *exec.Cmd {
 	words := strings.Fields(strings.ReplaceAll(line, " IP.", " "+s.net+"."))
 	cmd := exec.Command(filepath.Join(s.bin, words[0]), words[1:]...)
-	cmd.Dir, cmd.Env = s.dir, []string{"HOME=" + s.dir, "GORACE=atexit_sleep_ms=0"}
+	cmd.Dir, cmd.Env = s.dir, []string{"HOME=" + s.dir, "GORACE=atexit_sleep_ms=0", "PERCH_DATAPLANE=udp"}
 	return cmd
 }
 
@@ -112,6 +113,7 @@ func (s *site) start(name, advice, flags string) {
 		s.Fatal(err)
 	}
 	s.daemons[name] = cmd
+	s.advice[name] = advice
 }
 
 func (s *site) stop(name string) {

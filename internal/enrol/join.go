@@ -138,7 +138,10 @@ func unpack(joined api.Joined, ca *x509.Certificate, key *ecdsa.PrivateKey) (c n
 		c.Authority, err = pki.ParseAuthority(pki.CertificatePEM(ca), []byte(joined.AuthorityKey))
 	}
 	c.ProbeKey = joined.ProbeKey
-	return c, errors.Join(err, json.Unmarshal(joined.Roster, &c.Roster))
+	if err := errors.Join(err, json.Unmarshal(joined.Roster, &c.Roster)); err != nil {
+		return c, err
+	}
+	return c, node.VerifyRoster(c.Credentials, c.Roster)
 }
 
 // explain words a failed join for the operator of the new machine.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/backup"
-	"github.com/kestrel-mobile/perch/internal/intent"
 	"github.com/kestrel-mobile/perch/internal/link"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
@@ -31,11 +30,12 @@ type Restoration struct {
 	Roster   roster.Roster // another node's, which may be newer than the backup's
 	Forget   []string      // reflectors that are gone for good
 
-	// HostsSince is at least how many hosts have joined since the backup, if that
-	// is more than intent.LostHosts. Their ids are not given out again.
+	// HostsSince is at least how many hosts have joined since the backup. Their ids
+	// are not given out again. Any reflector that kept its disk knows this, and so
+	// does any host that kept running, so it is needed only if there is neither.
 	HostsSince uint32
-	// RevokeTokens ends all the backup's tokens, as any may have been revoked since.
-	RevokeTokens bool
+	// KeepTokens leaves the backup's tokens good, even those that were revoked since.
+	KeepTokens bool
 }
 
 // Restored is the server that a backup has become.
@@ -43,10 +43,9 @@ type Restored struct {
 	Node
 	Epoch  route.Epoch    `json:"epoch"`
 	Backup api.BackupInfo `json:"backup"`
-	// Tokens names those of the backup that are good, even if they were revoked since.
-	Tokens []string `json:"tokens,omitempty"`
-	// HostsSkipped is how many hosts may have joined since without an id being used twice.
-	HostsSkipped uint32 `json:"hosts_skipped"`
+	// The backup's tokens are in one of these: all are kept, or all are revoked.
+	KeptTokens    []string `json:"kept_tokens,omitempty"`
+	RevokedTokens []string `json:"revoked_tokens,omitempty"`
 }
 
 // Restore writes the directories of one control server, which takes the place
@@ -76,7 +75,13 @@ func Restore(ctx context.Context, c *backup.Contents, o Restoration) (Restored, 
 
 	c.State.BeginEpoch(route.Epoch(epoch))
 	c.State.SkipHosts(o.HostsSince)
-	made := Restored{Epoch: route.Epoch(epoch), Backup: c.BackupInfo, Tokens: c.State.EndTokens(o.RevokeTokens, time.Now()), HostsSkipped: intent.LostHosts + o.HostsSince}
+	made := Restored{Epoch: route.Epoch(epoch), Backup: c.BackupInfo}
+	tokens := c.State.EndTokens(o.KeepTokens, time.Now())
+	if o.KeepTokens {
+		made.KeptTokens = tokens
+	} else {
+		made.RevokedTokens = tokens
+	}
 	if err = cmp.Or(store.Seed(o.DataDir, members, c.State.Snapshot()), node.InheritAll(o.DataDir)); err == nil {
 		made.Node, err = found(o.Dir, o.Settings, c.Authority, members, c.ProbeKey)
 	}
@@ -103,6 +108,9 @@ func lastRoster(ctx context.Context, c *backup.Contents, o Restoration) (roster.
 	if err != nil {
 		return roster.Roster{}, err
 	}
+	if o.Roster.Version > c.Roster.Version && node.VerifyRoster(credentials, o.Roster) != nil {
+		return roster.Roster{}, errors.New("the file given with --roster is not signed by this cluster's control servers. Nothing was changed: take it from another node")
+	}
 	dialer, newest := session.Dialer{Credentials: credentials}, newer(c.Roster, o.Roster)
 	for {
 		asked := newest
@@ -116,7 +124,7 @@ func lastRoster(ctx context.Context, c *backup.Contents, o Restoration) (roster.
 			continue
 		}
 		if silent = slices.DeleteFunc(silent, func(m roster.Member) bool { return slices.Contains(o.Forget, m.Name) }); len(silent) > 0 {
-			return newest, fmt.Errorf("some reflectors do not answer (%s), and may know of a later epoch. Nothing was changed: start them, "+
+			return newest, fmt.Errorf("some reflectors do not answer, or give a roster that is not signed (%s), and may know of a later epoch. Nothing was changed: start them, "+
 				"or name those that are gone for good with --forget. If they were replaced since the backup, give any host's roster.json with --roster", silent)
 		}
 		return newest, nil

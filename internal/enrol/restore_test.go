@@ -1,13 +1,16 @@
 package enrol_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/cli"
@@ -113,7 +116,7 @@ func TestWhatARestoreWritesBelongsToTheNodesUser(t *testing.T) {
 	}))
 }
 
-func TestARestoreSaysWhatComesBackAndCanEndIt(t *testing.T) {
+func TestATokenRevokedAfterTheBackupWorksOnlyIfTheOperatorAsks(t *testing.T) {
 	s := newSite(t)
 	s.inhabit("")
 	_, secret, err := s.client().CreateToken(t.Context(), "leaked", api.Grant{Role: api.Reader})
@@ -121,23 +124,111 @@ func TestARestoreSaysWhatComesBackAndCanEndIt(t *testing.T) {
 	s.run("perch backup backup")
 	s.run("perch token revoke leaked")
 	s.stop("control-1")
+	useLeaked := func() error {
+		settings := must(cli.LoadSettings(filepath.Join(s.dir, ".config/perch/client.json")))
+		thief := must(api.New(api.Config{Servers: settings.Servers, CA: []byte(settings.CA), Token: secret}))
+		defer thief.Close()
+		_, err := thief.Status(t.Context())
+		return err
+	}
 
-	const restore = "perch restore backup --node-dir control-2 --data-dir control-2-data --name control-2 --address IP.2"
-	if advice := s.run(restore); !strings.Contains(advice, "good again: admin, leaked;") || !strings.Contains(advice, "more than 1024 hosts") {
+	s.restore(2, "")
+	s.awaitHosts(3)
+	if err := useLeaked(); api.CodeOf(err) != api.CodeUnauthorized {
+		t.Fatalf("the revoked token got %v", err)
+	}
+	s.stop("control-2")
+
+	const restore = "perch restore backup --node-dir control-3 --data-dir control-3-data --name control-3 --address IP.3"
+	if advice := s.run(restore); !strings.Contains(advice, "all are revoked: admin, leaked.") {
 		t.Errorf("it says: %s", advice)
 	}
-	must(0, errors.Join(os.RemoveAll(filepath.Join(s.dir, "control-2")), os.RemoveAll(filepath.Join(s.dir, "control-2-data"))))
-	s.start("control-2", s.run(restore+" --revoke-tokens --hosts-since 5000"), "")
-	s.awaitHosts(3)
-
-	settings := must(cli.LoadSettings(filepath.Join(s.dir, ".config/perch/client.json")))
-	thief := must(api.New(api.Config{Servers: settings.Servers, CA: []byte(settings.CA), Token: secret}))
-	defer thief.Close()
-	if _, err := thief.Status(t.Context()); api.CodeOf(err) != api.CodeUnauthorized {
-		t.Errorf("the revoked token got %v", err)
+	must(0, errors.Join(os.RemoveAll(filepath.Join(s.dir, "control-3")), os.RemoveAll(filepath.Join(s.dir, "control-3-data"))))
+	advice := s.run(restore + " --keep-tokens --hosts-since 5000")
+	if !strings.Contains(advice, "even if they were revoked since: admin, leaked.") {
+		t.Errorf("it says: %s", advice)
 	}
+	s.start("control-3", advice, "")
+	s.awaitHosts(3)
+	must(0, useLeaked())
 	s.join("host-4", 14, "")
 	if id := must(s.client().Host(t.Context(), "host-4")).ID; id <= 3+5000 {
 		t.Errorf("a new host got the id %d", id)
+	}
+}
+
+// More hosts join after the backup than a restore skips by itself. Then the whole site loses power.
+func TestARestoreIssuesNoHostIDTwice(t *testing.T) {
+	s := newSite(t)
+	client, _ := s.inhabit("")
+	s.run("perch backup backup")
+	const lastLost = 3000
+	var joins []api.Op
+	for id := uint32(4); id <= lastLost; id++ {
+		joins = append(joins, api.Op{Verb: api.PutHost, Host: fmt.Sprint("lost-", id), ID: id, Address: fmt.Sprintf("127.78.%d.%d:4790", id/250, 1+id%250)})
+	}
+	for ops := range slices.Chunk(joins, 500) {
+		for _, result := range must(client.Batch(t.Context(), ops)) {
+			must(0, result.Err())
+		}
+	}
+	time.Sleep(time.Second)
+	for name := range s.daemons {
+		s.stop(name)
+	}
+	for _, name := range []string{"reflector-1", "reflector-2"} {
+		s.start(name, s.advice[name], "")
+	}
+
+	s.eventually("the reflectors answer the restore", func() bool {
+		advice, err := s.try("perch restore backup --node-dir control-2 --data-dir control-2-data --name control-2 --address IP.2")
+		if err == nil {
+			s.start("control-2", advice, "")
+		}
+		return err == nil
+	})
+	s.eventually("the new server works", func() bool {
+		_, err := s.try("perch tenant list")
+		return err == nil
+	})
+	s.join("host-4", 14, "")
+	if id := must(s.client().Host(t.Context(), "host-4")).ID; id <= lastLost {
+		t.Errorf("a new host got the id %d, which a lost one has", id)
+	}
+}
+
+// The old server is only frozen while the restore is made, and wakes with its majority of one.
+func TestAServerFromBeforeARestoreStopsOnceItReachesANodeThatKnows(t *testing.T) {
+	t.Parallel()
+	for reaches, gone := range map[string][]string{
+		"a reflector":    {"control-2", "reflector-2"},
+		"the new server": {"reflector-1", "reflector-2"},
+	} {
+		t.Run(reaches, func(t *testing.T) {
+			s := newSite(t)
+			s.inhabit("")
+			old := s.client()
+			defer old.Close()
+			s.run("perch backup backup")
+			frozen := s.daemons["control-1"].Process
+			frozen.Signal(syscall.SIGSTOP)
+			must(syscall.Wait4(frozen.Pid, nil, syscall.WUNTRACED, nil)) // until every thread has stopped
+			s.restore(2, "epoch 1")
+			s.awaitHosts(3)
+			for _, name := range gone {
+				s.stop(name)
+			}
+
+			frozen.Signal(syscall.SIGCONT)
+			time.Sleep(3 * time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			if _, err := old.PutTenant(ctx, "red", "10.0.0.0/16"); err == nil {
+				t.Error("the old server acknowledged a write")
+			}
+			if !strings.Contains(s.read("control-1.log"), "control-1 was removed") {
+				t.Error("the old server does not say why it stopped")
+			}
+		})
 	}
 }

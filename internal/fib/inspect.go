@@ -29,7 +29,7 @@ func (t *Table) Progress() wire.Progress {
 	return p
 }
 
-// Owed yields the routes that are owed, in no order.
+// Owed yields the routes that are pending, in no order.
 func (t *Table) Owed() iter.Seq[route.Route] { return maps.Values(t.owed) }
 
 // Awaited yields those of them whose hosts are up, and so could announce them.
@@ -43,9 +43,20 @@ func (t *Table) Awaited() iter.Seq[route.Route] {
 	}
 }
 
+// OwedByHeadless yields the pending routes whose hosts are headless, in no order.
+func (t *Table) OwedByHeadless() iter.Seq[route.Route] {
+	return func(yield func(route.Route) bool) {
+		for _, r := range t.owed {
+			if t.headless.Has(r.Host) && !yield(r) {
+				return
+			}
+		}
+	}
+}
+
 // Describe says what the table really holds, counting and summing it afresh.
 func (t *Table) Describe(withRoutes bool) *wire.Answer {
-	a := &wire.Answer{Cursor: t.cursor, Blocks: uint32(t.fleet.blocks), Up: slices.Clone(t.up), VMs: t.VMs()}
+	a := &wire.Answer{Cursor: t.cursor, Blocks: uint32(t.fleet.blocks), Up: slices.Clone(t.up), Headless: slices.Clone(t.headless), VMs: t.VMs()}
 	for _, tenant := range t.tenants {
 		a.Digest += tenant.Digest()
 	}
@@ -74,14 +85,18 @@ func (t *Table) Describe(withRoutes bool) *wire.Answer {
 	return a
 }
 
-// Entry says what the table holds for one address, as Forward would find it.
+// Entry says what the table holds for one address: its newest route, even if that is pending.
 func (t *Table) Entry(k route.Key) *wire.Entry {
 	tenant, known := t.tenants[k.Tenant()]
 	if !known {
 		return &wire.Entry{}
 	}
 	e := &wire.Entry{Route: t.lookup(tenant, k)}
+	if pending, ok := t.owed[k]; ok && t.ahead[k].Seq == 0 {
+		e.Route = pending
+	}
 	e.Down = e.Route.Host != 0 && !t.up.Has(e.Route.Host)
+	e.Headless = t.headless.Has(e.Route.Host)
 	e.Local, _ = t.local(k)
 	return e
 }

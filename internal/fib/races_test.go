@@ -3,14 +3,13 @@ package fib
 import (
 	"fmt"
 	"net/netip"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/scripttest"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
@@ -45,31 +44,19 @@ func newTable() *Table {
 //	update FROM TO [STATE SEQ HOST]    snapshot TO [STATE SEQ HOST]
 //	run SEQ    leave SEQ    stop SEQ   up HOST...
 //	from HOST    relayed-by HOST       other-tenant
+//	join SEQ HOST BLOCK                remove-host SEQ HOST
 func TestRaces(t *testing.T) {
-	files, _ := filepath.Glob("testdata/*.txt")
-	for _, file := range files {
-		t.Run(filepath.Base(file), func(t *testing.T) {
-			text, err := os.ReadFile(file)
-			if err != nil {
-				t.Fatal(err)
+	scripttest.Run(t, func(t *testing.T) func(string) string {
+		table, copied := newTable(), &mirror{}
+		return func(step string) string {
+			d := play(t, table, strings.Fields(step))
+			copied.check(t, table, step)
+			if d.Next != 0 {
+				return fmt.Sprintf("to %d @%d", d.Next, d.Seq)
 			}
-			table := newTable()
-			for i, line := range strings.Split(string(text), "\n") {
-				step, want, ok := strings.Cut(line, "->")
-				if !ok || strings.HasPrefix(line, "#") {
-					continue
-				}
-				d := play(t, table, strings.Fields(step))
-				got := fmt.Sprintf("%v @%d", d.Result, d.Seq)
-				if d.Next != 0 {
-					got = fmt.Sprintf("to %d @%d", d.Next, d.Seq)
-				}
-				if got != strings.TrimSpace(want) {
-					t.Fatalf("%s:%d: %s-> %s", file, i+1, step, got)
-				}
-			}
-		})
-	}
+			return fmt.Sprintf("%v @%d", d.Result, d.Seq)
+		}
+	})
 }
 
 func play(t *testing.T, table *Table, words []string) Decision {
@@ -100,6 +87,13 @@ func play(t *testing.T, table *Table, words []string) Decision {
 	case "run", "leave", "stop":
 		action := wire.Action(slices.Index([]string{"run", "leave", "stop"}, words[0]))
 		table.Assign(&wire.Assign{Through: n[0], VMs: []wire.Assignment{{Key: theKey, Seq: n[0], Action: action}}})
+	case "join", "remove-host":
+		h := route.Host{ID: route.HostID(n[1]), Seq: n[0]}
+		if words[0] == "join" {
+			h.Addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(h.ID)}), 4790)
+			h.Block = route.Share(n[2])
+		}
+		apply(&wire.Update{From: h.Seq - 1, To: h.Seq, Hosts: []route.Host{h}}, nil)
 	case "up":
 		var up route.HostSet
 		for _, h := range n {

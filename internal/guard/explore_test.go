@@ -134,6 +134,7 @@ func TestNoStateOfTheModelIsWrong(t *testing.T) {
 			model{plan: threeToFour, terms: 2, entries: 2, restarts: 1, losses: 1},
 			model{plan: fourToThree, terms: 2, entries: 2, restarts: 1, losses: 1},
 			model{plan: oneToThree, terms: 2, entries: 4, restarts: 1, losses: 1},
+			model{plan: witnessReturns, terms: 1, entries: 4, restarts: 1, losses: 1},
 			model{plan: witnessReplaced, terms: 2, entries: 4, restarts: 1, losses: 1},
 			model{plan: secondWitness, terms: 2, entries: 2, restarts: 1, losses: 1, wipes: 1},
 			model{plan: witnessLeaves, terms: 2, entries: 2, restarts: 1, losses: 1, wipes: 1},

@@ -9,28 +9,38 @@ import (
 type flaw string
 
 const (
-	believeDisk        flaw = "believe the disk, as plain Raft does"
-	ignoreFloorTerm    flaw = "ignore the floor's term"
-	ignoreFloorEntry   flaw = "ignore the floor's entry"
-	oneWitnessVouches  flaw = "ask one witness, not all"
-	blankWitnessCounts flaw = "let an empty witness vouch"
-	behindServerCounts flaw = "count a server that has not caught up"
-	noNoteOfEntries    flaw = "commit without a note"
-	noNoteOfVotes      flaw = "win an election without a note"
-	noRollForEntries   flaw = "commit without a roll call"
-	noRollForVotes     flaw = "win an election without a roll call"
-	noFullRoll         flaw = "win by every vote without a roll call"
-	noteTooSoon        flaw = "note what no majority has"
-	refillWhenDeposed  flaw = "let a deposed leader refill"
-	refillBeforeCommit flaw = "refill before the term's first commit"
-	keepOwnRoster      flaw = "survey under the roster on the disk"
-	noHalfWitness      flaw = "let a new witness count at once"
-	changeTooSoon      flaw = "change the roster before the last change is final"
-	pairNeedsNoWitness flaw = "go from one server to two without a note"
-	oldWitnessVouches  flaw = "let a witness that has restarted vouch for a bad disk"
-	badServersCount    flaw = "take no notice of the other servers' bad disks"
-	floorEndsDoubt     flaw = "take a bad disk for good once it has reached its floor"
+	believeDisk         flaw = "believe the disk, as plain Raft does"
+	ignoreFloorTerm     flaw = "ignore the floor's term"
+	ignoreFloorEntry    flaw = "ignore the floor's entry"
+	oneWitnessVouches   flaw = "ask one witness, not all"
+	blankWitnessCounts  flaw = "let an empty witness vouch"
+	behindServerCounts  flaw = "count a server that has not caught up"
+	noNoteOfEntries     flaw = "commit without a note"
+	noNoteOfVotes       flaw = "win an election without a note"
+	noRollForEntries    flaw = "commit without a roll call"
+	noRollForVotes      flaw = "win an election without a roll call"
+	noFullRoll          flaw = "win by every vote without a roll call"
+	noteTooSoon         flaw = "note what no majority has"
+	refillWhenDeposed   flaw = "let a deposed leader refill"
+	refillBeforeCommit  flaw = "refill before the term's first commit"
+	keepOwnRoster       flaw = "survey under the roster on the disk"
+	noHalfWitness       flaw = "let a new witness count at once"
+	changeTooSoon       flaw = "change the roster before the last change is final"
+	pairNeedsNoWitness  flaw = "go from one server to two without a note"
+	oldWitnessVouches   flaw = "let a witness that has restarted vouch for a bad disk"
+	copiedWitnessCounts flaw = "let a witness whose disk is a copy vouch"
+	badServersCount     flaw = "take no notice of the other servers' bad disks"
+	floorEndsDoubt      flaw = "take a bad disk for good once it has reached its floor"
+
+	// These two are tried in retire_test.go.
+	retiredWitnessNotes   flaw = "let a retired witness note a write"
+	returningWitnessNotes flaw = "let a retired witness alone note the roster that counts it again"
 )
+
+// takesNoteFrom reports whether the flaw makes do with a note by a witness in that seat.
+func (f flaw) takesNoteFrom(seat Seat) bool {
+	return f == retiredWitnessNotes && seat == Out || f == returningWitnessNotes && seat == Half
+}
 
 func (f flaw) skipsNote(voting bool) bool {
 	return f == noNoteOfVotes && voting || f == noNoteOfEntries && !voting
@@ -85,7 +95,7 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 		believeDisk: basic, ignoreFloorTerm: basic, ignoreFloorEntry: basic, noteTooSoon: basic,
 		noNoteOfEntries: basic, noNoteOfVotes: basic, noRollForEntries: basic, noRollForVotes: basic,
 		oneWitnessVouches: pair, noFullRoll: twice,
-		blankWitnessCounts: wiped, refillWhenDeposed: wiped,
+		blankWitnessCounts: wiped, copiedWitnessCounts: wiped, refillWhenDeposed: wiped,
 		refillBeforeCommit: longer,
 		oldWitnessVouches:  {servers: 3, witnesses: 1, terms: 2, entries: 1, restarts: 1, losses: 1, wipes: 1, copies: true},
 		badServersCount:    {servers: 3, witnesses: 1, terms: 2, entries: 1, restarts: 2, losses: 2, copies: true},

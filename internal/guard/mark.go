@@ -64,8 +64,12 @@ type Memory struct {
 	Doubted bool `json:"-"`
 }
 
-// Restarted returns a witness's memory as it is read from the disk.
-func (m Memory) Restarted() Memory { return Memory{m.Mark, m.Whole, m.Whole} }
+// Restarted returns a witness's memory as it is read from the disk. A disk that is
+// known to be a copy keeps its mark, which was true once, but is not whole.
+func (m Memory) Restarted(copied bool) Memory {
+	whole := m.Whole && !copied
+	return Memory{Mark: m.Mark, Whole: whole, Doubted: whole}
+}
 
 // Note returns a witness's memory after it has been told of a mark. A refill
 // must come from a leader that has committed an entry of its term, and that a

@@ -86,7 +86,8 @@ func (m model) finalize(s *state, i int, index uint8, emit emit) {
 		mark.Last, mark.Roster = Position{uint64(v.term), uint64(index)}, uint64(v.log.roster())
 	}
 	for w := range m.witnesses {
-		if !m.council(s, i).Witnessed(func(noted int) bool { return noted == w }) {
+		enough := m.council(s, i).Witnessed(func(noted int) bool { return noted == w })
+		if !enough && !m.flaw.takesNoteFrom(m.council(s, i).Witnesses[w]) {
 			continue
 		}
 		n := n

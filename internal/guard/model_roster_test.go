@@ -25,6 +25,7 @@ const (
 
 	oneToThree      = "F..|F Fh.|F FF.|F FFh|F FFF|F"
 	witnessReplaced = "FF|F. FF|Fh FF|FF FF|hF FF|.F"
+	witnessReturns  = "FFF|FF FFF|Fh FFF|F. FFF|Fh FFF|FF" // it is suspended, and then counts again
 )
 
 // convene works out the councils, once.

@@ -20,7 +20,7 @@ type model struct {
 	restarts, losses   uint8 // of servers; a loss is a restart with an old or empty disk
 	wipes              uint8 // of witnesses
 	// copies are losses that the server notices, which may strike any number of
-	// servers at once. With them a witness may also go back to an old disk.
+	// servers at once. With them a witness goes back to an old disk without noticing.
 	copies bool
 	// plan has the rosters that leaders may go through, if there is more than one:
 	// see model_roster_test.go. It stands in for servers and witnesses.
@@ -174,8 +174,10 @@ func (m model) next(s *state, emit emit) {
 			n.wipes, n.witnesses[w] = s.wipes+1, witness{}
 			emit(step{"witness %[1]d loses its disk", w, 0}, n)
 		}
-		if n := *s; s.wipes < m.wipes && m.copies {
-			old := Memory{Mark: Mark{Term: 1}, Whole: true}.Restarted()
+		// A witness notices a copy. It cannot notice a snapshot, which is safe only if the servers notice their own losses.
+		if n := *s; s.wipes < m.wipes {
+			noticed := !m.copies && m.flaw != copiedWitnessCounts
+			old := Memory{Mark: Mark{Term: 1}, Whole: true}.Restarted(noticed)
 			n.wipes, n.witnesses[w] = s.wipes+1, witness{small(old.Mark), old.Whole, old.Doubted, mark{}}
 			emit(step{"witness %[1]d restarts with its first disk", w, 0}, n)
 		}

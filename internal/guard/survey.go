@@ -1,5 +1,7 @@
 package guard
 
+import "slices"
+
 // Answer is what a survey has had from one server or witness.
 type Answer uint8
 
@@ -42,6 +44,37 @@ type Survey struct {
 
 // Sure reports whether the floor covers all that the server may have forgotten.
 func (s Survey) Sure() bool { return s.sureIn(Half) && s.sureIn(Full) }
+
+// RestsOnRestartedWitness reports whether a sure survey would not be sure without the
+// word of a witness that has restarted. That word is wrong if the witness and a server
+// have both gone back to snapshots, which neither can tell from a loss of power.
+func (s Survey) RestsOnRestartedWitness() bool {
+	s.FromWitnesses = slices.Clone(s.FromWitnesses)
+	for w, answer := range s.FromWitnesses {
+		if answer == Doubted {
+			s.FromWitnesses[w] = Partial
+		}
+	}
+	return !s.Sure()
+}
+
+// MayMissRollback reports whether a sure survey would be wrong if all who have restarted
+// had gone back to snapshots. It would not if servers at work are part of every
+// majority, or if every witness has kept running.
+func (s Survey) MayMissRollback() bool { return s.mayMissRollbackIn(Half) || s.mayMissRollbackIn(Full) }
+
+func (s Survey) mayMissRollbackIn(view Seat) bool {
+	_, servers := s.servers(view, s.answered)
+	whole, others := count(s.Servers, view, func(i int) bool { return s.FromServers[i] == Whole })
+	running, witnesses := count(s.Witnesses, view, func(w int) bool { return s.FromWitnesses[w] == Whole })
+	switch {
+	case others == 0: // a single server has nobody to warn
+		return false
+	case whole > servers-majority(servers):
+		return false
+	}
+	return witnesses == 0 || running < witnesses
+}
 
 func (s Survey) sureIn(view Seat) bool {
 	heard, servers := s.servers(view, s.answered)
@@ -88,3 +121,18 @@ func (s Survey) doubted(view Seat) int {
 func (s Survey) HasMajority() bool { return s.Majority(s.answered) }
 
 func (s Survey) answered(server int) bool { return s.FromServers[server] != Silent }
+
+// SurvivesRestart reports whether the owner, if it restarted with its own disk, would
+// be sure of its floor with only these members' answers. It takes them to be whole.
+func (c Council) SurvivesRestart(serverUp, witnessUp func(int) bool) bool {
+	answers := func(members int, up func(int) bool) []Answer {
+		from := make([]Answer, members)
+		for i := range from {
+			if up(i) {
+				from[i] = Whole
+			}
+		}
+		return from
+	}
+	return Survey{Council: c, FromServers: answers(len(c.Servers), serverUp), FromWitnesses: answers(len(c.Witnesses), witnessUp)}.Sure()
+}

@@ -39,13 +39,15 @@ type agent struct {
 	started time.Time
 	plane   dataplane.Plane
 
-	mu       sync.Mutex
-	table    *fib.Table
-	speaker  *speaker.Speaker
-	timeline timeline
-	outbox   session.Outbox
-	heardAt  time.Duration // the last message from any reflector
-	lost     bool          // the log has said that there has been none for long
+	mu        sync.Mutex
+	table     *fib.Table
+	speaker   *speaker.Speaker
+	pinger    *speaker.Pinger
+	timeline  timeline
+	outbox    session.Outbox
+	feedWatch feedWatch
+	heardAt   time.Duration // the last message from any reflector
+	lost      bool          // the log has said that there has been none for long
 }
 
 // Run forwards packets until ctx ends.
@@ -55,6 +57,7 @@ func Run(ctx context.Context, config Config) error {
 	self := route.HostID(id.ID)
 	a := &agent{Config: config, started: time.Now(), table: fib.New(self, rand.Uint64())}
 	a.speaker = speaker.New(self, a.table, members)
+	a.pinger = speaker.NewPinger(a.table, rand.Uint64) // which is ChaCha8, and cannot be predicted
 	if config.Timeline > 0 {
 		a.timeline.ring = make([]event, config.Timeline)
 		a.table.Timeline = a.timeline.record
@@ -98,7 +101,9 @@ func (a *agent) tick(now time.Duration) {
 func (a *agent) step(do func(now time.Duration)) {
 	var few [5]*session.Conn // one for each reflector, so that a step allocates nothing
 	a.mu.Lock()
-	do(time.Since(a.started))
+	now := time.Since(a.started)
+	do(now)
+	a.feedWatch.update(a.speaker.Fed(now), a.speaker.HasFeed())
 	conns := a.outbox.Take(few[:0])
 	a.mu.Unlock()
 	for _, conn := range conns {
@@ -121,6 +126,7 @@ func (a *agent) answer(q *wire.Query) *wire.Answer {
 	if q.About == wire.AboutAddress { // which must not cost a pass over the table
 		answer = &wire.Answer{Cursor: a.table.Cursor(), Entry: a.table.Entry(q.Key)}
 		answer.Entry.Probe = a.Probe
+		answer.Entry.StandIn = a.Dataplane == dataplane.KindUDP
 	} else {
 		answer = a.table.Describe(q.About == wire.AboutRoutes)
 	}

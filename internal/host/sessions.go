@@ -37,13 +37,21 @@ func (a *agent) serve(conn *session.Conn) error {
 		if err != nil {
 			return err
 		}
-		if q, ok := m.(*wire.Query); ok {
-			conn.Send(a.answer(q))
+		switch m := m.(type) {
+		case *wire.Query:
+			conn.Send(a.answer(m))
+			continue
+		case *wire.PingRequest:
+			a.ping(conn, m)
 			continue
 		}
 		a.step(func(now time.Duration) {
 			wasReady, had := a.speaker.Ready(), a.speaker.Roster().Version
 			a.heardAt, a.lost = now, false
+			err = a.verifyRoster(m)
+			if err != nil {
+				return
+			}
 			err = a.speaker.Receive(reflector, m, now)
 			if !wasReady && a.speaker.Ready() {
 				a.Logger.Info("ready", "cursor", a.table.Cursor(), "after", now)
@@ -73,6 +81,52 @@ func (a *agent) Fed() (fed bool) {
 func (a *agent) HoldOff(backoff time.Duration) (wait time.Duration) {
 	a.step(func(now time.Duration) { wait = a.speaker.HoldOff(backoff, now) })
 	return wait
+}
+
+// HasFeed implements session.Adviser.
+func (a *agent) HasFeed() (has bool) {
+	a.step(func(time.Duration) { has = a.speaker.HasFeed() })
+	return has
+}
+
+// Changed implements session.Adviser.
+func (a *agent) Changed() (changed <-chan struct{}) {
+	a.step(func(time.Duration) { changed = a.feedWatch.channel() })
+	return changed
+}
+
+// feedWatch wakes the dials that are waiting, when the host gains or loses its feed.
+type feedWatch struct {
+	fed, hasFeed bool
+	waiters      chan struct{} // nil while nobody waits
+}
+
+func (w *feedWatch) channel() <-chan struct{} {
+	if w.waiters == nil {
+		w.waiters = make(chan struct{})
+	}
+	return w.waiters
+}
+
+func (w *feedWatch) update(fed, hasFeed bool) {
+	if w.waiters != nil && (fed != w.fed || hasFeed != w.hasFeed) {
+		close(w.waiters)
+		w.waiters = nil
+	}
+	w.fed = fed
+	w.hasFeed = hasFeed
+}
+
+// verifyRoster refuses a message that has a newer roster without a good signature.
+func (a *agent) verifyRoster(m wire.Message) error {
+	offer, ok := m.(*wire.Roster)
+	if !ok || offer.Version <= a.speaker.Roster().Version {
+		return nil
+	}
+	if err := a.Node.VerifyRoster(offer.Roster); err != nil {
+		return session.Refusal(err.Error()) // which is logged even during an outage
+	}
+	return nil
 }
 
 // saveRoster puts a roster that the speaker has taken in the node's directory,

@@ -8,11 +8,6 @@ import (
 	"github.com/kestrel-mobile/perch/internal/route"
 )
 
-// LostHosts is how many host ids each epoch skips, for hosts that joined in the
-// lost history and still have good certificates. It cannot skip all that there
-// might be, as every host indexes arrays by these ids.
-const LostHosts = 1024
-
 // Epoch returns the epoch that the state is in.
 func (s *State) Epoch() route.Epoch { return s.Seq().Epoch() }
 
@@ -24,13 +19,25 @@ func (s *State) BeginEpoch(epoch route.Epoch) {
 	if epoch <= s.Epoch() {
 		return
 	}
-	var seq route.Seq
-	seq, s.lastTenant = epoch.Start()
-	s.lastHost = min(s.lastHost+LostHosts*route.HostID(epoch-s.Epoch()), route.MaxHost)
+	seq, _ := epoch.Start()
+	s.tenantIDs.used = nil
+	s.SkipHosts(route.LostHosts * uint32(epoch-s.Epoch()))
+	s.branches = route.Branches{{ID: s.branchOfEpoch(epoch), After: seq - 1}}
+	s.lost = route.Checkpoint{}
 	for _, v := range slices.Collect(all(s.vms)) {
 		seq++
 		v.Seq = seq
 		s.vms.ReplaceOrInsert(v)
+		if s.unconfirmed.Has(v.Placement) {
+			s.unconfirmed.ReplaceOrInsert(v.Placement)
+		}
+	}
+	for _, p := range slices.Collect(all(s.unconfirmed)) {
+		if p.Seq.Epoch() < epoch { // a stop
+			seq++
+			p.Seq = seq
+			s.unconfirmed.ReplaceOrInsert(p)
+		}
 	}
 	markers := slices.Collect(all(s.markerQueue))
 	s.markerQueue.Clear(false)
@@ -45,20 +52,21 @@ func (s *State) BeginEpoch(epoch route.Epoch) {
 
 // SkipHosts passes over more host ids than an epoch does by itself.
 func (s *State) SkipHosts(n uint32) {
-	s.lastHost = route.HostID(min(uint64(s.lastHost)+uint64(n), uint64(route.MaxHost)))
+	s.hostIDs.skipTo(uint64(s.hostIDs.last) + uint64(n))
 }
 
-// EndTokens revokes a backup's invitations, which may have been used since, and
-// with all set its other tokens too. It returns the names of those still good.
-func (s *State) EndTokens(all bool, now time.Time) (good []string) {
-	s.author = author{theServer, instantOf(now).time()}
-	s.revoke("", func(t *Token) bool { return all || t.Role == api.Invited })
+// EndTokens revokes a backup's tokens, since any may have been revoked after it was
+// taken. With keep set it revokes only the invitations, which may have been used.
+// It returns the names of the tokens that were good in the backup.
+func (s *State) EndTokens(keep bool, now time.Time) (names []string) {
 	for _, t := range s.keyring.tokens {
-		if t.Good(now) {
-			good = append(good, t.Name)
+		if t.Good(now) && t.Role != api.Invited {
+			names = append(names, t.Name)
 		}
 	}
-	return good
+	s.author = author{theServer, instantOf(now).time()}
+	s.revoke("", func(t *Token) bool { return !keep || t.Role == api.Invited })
+	return names
 }
 
 // WithoutPast returns the snapshot less what a new epoch would drop, which can be most of it.

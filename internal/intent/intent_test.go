@@ -59,6 +59,7 @@ func TestFillsToTheLastAddress(t *testing.T) {
 		for _, hosts := range []int{1, 100, 5000} {
 			cidr := netip.PrefixFrom(netip.MustParseAddr("10.0.0.0"), bits)
 			s, left := cluster(hosts, cidr.String()), map[netip.Addr]bool{}
+			s.vmsPerHost = 1 << 16 // so that only the addresses can run out
 			for _, addr := range usable(cidr) {
 				left[addr] = true
 			}
@@ -95,7 +96,7 @@ func TestTenantIDsAreNotReused(t *testing.T) {
 	if again := do(s, api.Op{Verb: api.PutTenant, Tenant: "blue", CIDR: "10.0.0.0/8"}).Tenant; again.ID == old.ID {
 		t.Errorf("id %d was used twice", old.ID)
 	}
-	s.lastTenant = route.MaxTenant
+	s.tenantIDs.used = []idRange{{1, s.Epoch().LastTenant()}}
 	if err := do(s, api.Op{Verb: api.PutTenant, Tenant: "red", CIDR: "10.0.0.0/8"}).Err(); api.CodeOf(err) != api.CodeFull {
 		t.Errorf("with no id left, got %v", err)
 	}
@@ -173,7 +174,8 @@ func TestPages(t *testing.T) {
 		want = append(want, do(s, start(vm, 1)).VM.Name)
 	}
 	for after := ""; len(got) == 0 || after != ""; {
-		page, _ := s.VMs("blue", after, 4)
+		list, _ := s.VMs("blue")
+		page := list.Page(after, 4)
 		for _, vm := range page.Items {
 			got = append(got, vm.Name)
 		}

@@ -76,10 +76,10 @@ func (s *State) joinHost(j Join, shareBits uint8) (receipt, *api.Problem) {
 	id := s.HostID(j.Name)
 	if j.ID != 0 && j.ID != uint32(id) {
 		return receipt{}, NodeRemoved(j.Name)
-	} else if id == 0 && s.lastHost >= route.MaxHost {
+	} else if id == 0 && s.hostIDs.next() > route.MaxHost {
 		return receipt{}, conflict(api.CodeFull, "host id %d has been used, and there is none higher: start another cluster", route.MaxHost)
 	}
-	id = cmp.Or(id, s.lastHost+1)
+	id = cmp.Or(id, s.hostIDs.next())
 	if problem := checkHost(uint32(id), j.Address); problem != nil {
 		return receipt{}, problem
 	}

@@ -53,8 +53,8 @@ func (t *Token) Permits(op api.Op) *api.Problem {
 	switch {
 	case t.Role == api.Admin:
 		return nil
-	case t.Role == api.OneTenant && op.Tenant == t.Tenant && op.Verb != api.PutTenant && op.Verb != api.DeleteTenant:
-		return nil // any other op that names a tenant is about a VM, or is invalid
+	case t.Role == api.OneTenant && op.Tenant == t.Tenant && slices.Contains([]api.Verb{api.Start, api.Move, api.Stop}, op.Verb):
+		return nil
 	}
 	return t.Forbidden()
 }

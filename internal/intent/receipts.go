@@ -48,6 +48,8 @@ func (s *State) result(op api.Op, r receipt) api.Result {
 		result.Tenant = &api.Tenant{Name: op.Tenant, ID: uint32(r.tenant), CIDR: netip.PrefixFrom(addr, int(r.bits))}
 	case api.PutHost, api.DeleteHost:
 		result.Host = new(s.hostWithID(r.host).document())
+	case api.SetHostLimit, api.SetQuota, api.DeleteQuota:
+		result.Limit = limitSetBy(op)
 	default:
 		v := api.VM{Tenant: op.Tenant, Name: op.VM, Address: addr, Host: s.hostWithID(r.host).name, Seq: uint64(r.seq)}
 		v.Port, v.MAC = r.port.Name(), r.port.MAC().String()

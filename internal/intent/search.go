@@ -21,7 +21,7 @@ func (snap *Snapshot) Search(query string) api.Found {
 	var tenants shortlist[api.Tenant]
 	tenantByID := make(map[route.TenantID]namedTenant, len(snap.tenants))
 	for _, t := range snap.tenants {
-		tenantByID[t.ID] = t
+		tenantByID[t.ID] = t.namedTenant
 		tenants.offer(words.fit(t.name, t.CIDR.Addr()), func() api.Tenant {
 			return api.Tenant{Name: t.name, ID: uint32(t.ID), CIDR: t.CIDR}
 		})

@@ -75,7 +75,7 @@ func (s *State) applyTokenOp(op TokenOp) (*Token, *api.Problem) {
 
 // Validate returns what is wrong with the op whatever the state, or nil.
 func (op TokenOp) Validate() *api.Problem {
-	if problem := cmp.Or(CheckName("token", op.Name), checkKey(op.Key)); problem != nil || op.Grant == nil {
+	if problem := cmp.Or(CheckName("token", op.Name), CheckKey(op.Key)); problem != nil || op.Grant == nil {
 		return problem
 	}
 	g := op.Grant

@@ -13,10 +13,13 @@ import (
 // maxKeyLen bounds an idempotency key.
 const maxKeyLen = 255
 
+// maxAddressLen bounds a host's ip:port, which would parse with any number of zeros before the port.
+const maxAddressLen = 64
+
 // Validate returns what is wrong with an op whatever the state, or nil. An op
 // that fails here need never enter the log.
 func Validate(op api.Op) *api.Problem {
-	if problem := checkKey(op.Key); problem != nil {
+	if problem := CheckKey(op.Key); problem != nil {
 		return problem
 	}
 	// used is the op without the fields that its verb does not read.
@@ -26,7 +29,7 @@ func Validate(op api.Op) *api.Problem {
 	case api.PutTenant:
 		used.Tenant, used.CIDR = op.Tenant, op.CIDR
 		problem = cmp.Or(CheckName("tenant", op.Tenant), checkCIDR(op.CIDR))
-	case api.DeleteTenant:
+	case api.DeleteTenant, api.DeleteQuota:
 		used.Tenant = op.Tenant
 		problem = CheckName("tenant", op.Tenant)
 	case api.PutHost:
@@ -44,8 +47,15 @@ func Validate(op api.Op) *api.Problem {
 	case api.Stop:
 		used.Tenant, used.VM, used.IfMatch = op.Tenant, op.VM, op.IfMatch
 		problem = cmp.Or(CheckName("tenant", op.Tenant), CheckName("VM", op.VM))
+	case api.SetHostLimit:
+		used.MaxVMs = op.MaxVMs
+		problem = checkHostLimit(op.MaxVMs)
+	case api.SetQuota:
+		used.Tenant = op.Tenant
+		used.MaxVMs = op.MaxVMs
+		problem = CheckName("tenant", op.Tenant)
 	default:
-		return invalid("there is no op %.80q: use put_tenant, delete_tenant, put_host, delete_host, start, move or stop", op.Verb)
+		return invalid("there is no op %.80q: use put_tenant, delete_tenant, put_host, delete_host, start, move, stop, set_host_limit, set_quota or delete_quota", op.Verb)
 	}
 	switch {
 	case problem != nil:
@@ -73,7 +83,8 @@ func CheckName(what, name string) *api.Problem {
 	return nil
 }
 
-func checkKey(key string) *api.Problem {
+// CheckKey returns a problem unless key can be an idempotency key.
+func CheckKey(key string) *api.Problem {
 	if len(key) > maxKeyLen {
 		return invalid("the idempotency key has %d bytes: use at most %d", len(key), maxKeyLen)
 	}
@@ -90,15 +101,39 @@ func checkCIDR(text string) *api.Problem {
 	case cidr != cidr.Masked():
 		return invalid("%s has bits set after its prefix: write %s", cidr, cidr.Masked())
 	}
+	for _, r := range unusableRanges {
+		if r.prefix.Overlaps(cidr) {
+			return invalid("%s overlaps %s, which %s: use a CIDR outside that range, like 10.0.0.0/16", cidr, r.prefix, r.reason)
+		}
+	}
 	return nil
+}
+
+// unusableRanges are the blocks of RFC 6890 whose addresses a router may not forward between machines.
+var unusableRanges = []struct {
+	prefix netip.Prefix
+	reason string
+}{
+	{netip.MustParsePrefix("0.0.0.0/8"), "means 'this network', and is only for a machine that has no address yet"},
+	{netip.MustParsePrefix("127.0.0.0/8"), "is loopback, so its packets never leave a VM"},
+	{netip.MustParsePrefix("169.254.0.0/16"), "is link-local, so it is not routed, and holds every VM's gateway"},
+	{netip.MustParsePrefix("224.0.0.0/4"), "is multicast, so no VM can send from it"},
+	{netip.MustParsePrefix("240.0.0.0/4"), "is reserved, so many guests and routers drop its packets"},
 }
 
 func checkAddress(text string) *api.Problem {
 	if text == "" {
 		return nil
 	}
-	if addr, err := netip.ParseAddr(text); err != nil || !addr.Is4() {
+	addr, err := netip.ParseAddr(text)
+	if err != nil || !addr.Is4() {
 		return invalid("%.80q is not an IPv4 address: write one like 10.0.0.7, or leave it out", text)
+	}
+	for _, r := range unusableRanges {
+		if r.prefix.Contains(addr) {
+			return Refusal(http.StatusUnprocessableEntity, api.CodeAddressUnfit,
+				"%s is in %s, which %s: choose an address in the tenant's CIDR, or leave it out", addr, r.prefix, r.reason)
+		}
 	}
 	return nil
 }
@@ -108,7 +143,7 @@ func checkHost(id uint32, address string) *api.Problem {
 		return invalid("a host cannot have id %d: give the id in its certificate, from 1 to %d", id, route.MaxHost)
 	}
 	addr, err := netip.ParseAddrPort(address)
-	if ip := addr.Addr(); err != nil || addr.Port() == 0 || ip.IsUnspecified() || ip.IsMulticast() || ip.Is4In6() || ip.Zone() != "" {
+	if ip := addr.Addr(); err != nil || len(address) > maxAddressLen || addr.Port() == 0 || ip.IsUnspecified() || ip.IsMulticast() || ip.Is4In6() || ip.Zone() != "" {
 		return invalid("%.80q is not where a host can take packets: write an IP address and a port, like 192.0.2.7:4790", address)
 	}
 	return nil

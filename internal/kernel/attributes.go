@@ -79,6 +79,14 @@ func (attrs attributes) number(kind uint16) uint32 {
 	return 0
 }
 
+// networkNumber is number for netfilter, which has numbers in network order.
+func (attrs attributes) networkNumber(kind uint16) uint32 {
+	if b := attrs.bytes(kind); len(b) == 4 {
+		return binary.BigEndian.Uint32(b)
+	}
+	return 0
+}
+
 func (attrs attributes) tunnelID(kind uint16) uint64 {
 	if b := attrs.bytes(kind); len(b) == 8 {
 		return binary.BigEndian.Uint64(b)

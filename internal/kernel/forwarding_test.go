@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -124,9 +125,38 @@ func TestAnAddressThatTheHostAlsoHas(t *testing.T) {
 	s := newSite(t, 2)
 	a, b := s.hosts[0], s.hosts[1]
 	client := a.start(blue, "10.0.0.1")
+	twins := []*vm{b.start(blue, a.addr.String()), b.start(blue, b.addr.String()), a.start(blue, "192.0.2.255")}
+	for _, damage := range []string{"true", "ip rule del priority 0 iif perch0", "ip rule del priority 0 fwmark 0x70000000"} {
+		for _, h := range s.hosts {
+			h.sh("%s", damage)
+			h.setup()
+			if rules := h.sh("ip rule"); strings.Count(rules, "from all lookup local") != 1 {
+				t.Errorf("after %q, want Linux's own rule once:\n%s", damage, rules)
+			}
+		}
+		for _, twin := range twins {
+			if !client.reaches(twin) || !twin.reaches(client) {
+				t.Errorf("after %q, the VM at %v is cut off", damage, twin.Addr)
+			}
+		}
+	}
+	if a.read(); a.log.Len() > 0 {
+		t.Errorf("nothing is wrong, but: %s", &a.log)
+	}
+}
+
+func TestAnOperatorsRuleForLocalAddressesIsReportedIfItHidesAVM(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 2)
+	a, b := s.hosts[0], s.hosts[1]
+	for _, h := range s.hosts {
+		h.sh("ip rule add priority 50 lookup local && ip rule del priority 0 lookup local")
+		h.setup()
+	}
+	client := a.start(blue, "10.0.0.1")
 	b.start(blue, a.addr.String())
 	a.read()
-	mustContain(t, a.log.String(), "192.0.2.1 of tenant 1", "ip rule del priority 0")
+	mustContain(t, a.log.String(), "192.0.2.1 of tenant 1", "one above 103")
 
 	twin := b.plug(red, b.addr.String())
 	wire := mirror.Step{Op: mirror.Wire, Wiring: twin.Wiring}
@@ -135,7 +165,7 @@ func TestAnAddressThatTheHostAlsoHas(t *testing.T) {
 		t.Fatalf("want a refusal, got %v, %v", refused, err)
 	}
 
-	b.sh("ip rule add priority 1000 lookup local && ip rule del priority 0")
+	b.sh("ip rule add priority 1000 lookup local && ip rule del priority 50")
 	client = a.start(red, client.Addr.String())
 	a.point(red, twin.Addr, b)
 	b.apply(wire)

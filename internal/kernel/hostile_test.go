@@ -227,7 +227,7 @@ func TestTheHostKeepsNoStateForATenantsPackets(t *testing.T) {
 	for _, h := range m.hosts {
 		h.sh(trackConnections)
 	}
-	for _, to := range []netip.Addr{m.victim.Addr, m.a.addr, ip("224.0.0.1")} {
+	for _, to := range []netip.Addr{m.victim.Addr, m.a.addr, ip("224.0.0.1"), Gateway, ip("192.0.2.255"), ip("255.255.255.255"), ip("0.0.0.0")} {
 		m.hostile.send(packet{from: m.hostile.Addr, to: to, fragment: moreFragments, payload: padded(24)})
 	}
 	m.taps["the victim"].expect(1, "a fragment must pass by itself, and the victim")

@@ -78,29 +78,29 @@ var (
 	arpTarget       = header(expr.PayloadBaseNetworkHeader, 24, 4)
 	sourcePort      = header(expr.PayloadBaseTransportHeader, 0, 2)
 	destinationPort = header(expr.PayloadBaseTransportHeader, 2, 2)
+	// innerSource lies behind the headers of UDP and VXLAN-GPE, in a tunnelled packet.
+	innerSource = header(expr.PayloadBaseTransportHeader, 8+8+12, 4)
 
 	fromPort   = is(inputName, []byte(route.PortPrefix))
 	toPort     = is(outputName, []byte(route.PortPrefix))
 	fromTunnel = is(inputName, name(Tunnel))
 	intoTunnel = is(outputName, name(Tunnel))
 
-	isUDP       = is(meta(expr.MetaKeyL4PROTO), []byte{unix.IPPROTO_UDP})
-	unmarked    = hasMark(0)
-	hasOptions  = masked(headerLength, []byte{0x0f}, expr.CmpOpNeq, []byte{5})
-	isFragment  = masked(fragment, []byte{0x3f, 0xff}, expr.CmpOpNeq, []byte{0, 0})
-	notFragment = masked(fragment, []byte{0x3f, 0xff}, expr.CmpOpEq, []byte{0, 0})
-	notUnicast  = isNot(destinationType, native.AppendUint32(nil, unix.RTN_UNICAST))
+	isProbe      = is(source, Gateway.AsSlice())
+	carriesProbe = is(innerSource, Gateway.AsSlice())
+	isUDP        = is(meta(expr.MetaKeyL4PROTO), []byte{unix.IPPROTO_UDP})
+	unmarked     = hasMark(0)
+	hasOptions   = masked(headerLength, []byte{0x0f}, expr.CmpOpNeq, []byte{5})
+	isFragment   = masked(fragment, []byte{0x3f, 0xff}, expr.CmpOpNeq, []byte{0, 0})
+	notFragment  = masked(fragment, []byte{0x3f, 0xff}, expr.CmpOpEq, []byte{0, 0})
 
 	accept    = phrase{&expr.Verdict{Kind: expr.VerdictAccept}}
 	drop      = phrase{&expr.Counter{}, &expr.Verdict{Kind: expr.VerdictDrop}}
 	notrack   = phrase{&expr.Notrack{}}
+	toAgent   = phrase{&expr.Log{Key: 1 << unix.NFTA_LOG_GROUP, Group: probeGroup}}
 	setMark   = &expr.Meta{Key: expr.MetaKeyMARK, SourceRegister: true, Register: 1}
 	clearMark = markAs(0)
 )
-
-func destinationType(register uint32) expr.Any {
-	return &expr.Fib{Register: register, FlagDADDR: true, ResultADDRTYPE: true}
-}
 
 func name(device string) []byte {
 	return append([]byte(device), make([]byte, unix.IFNAMSIZ-len(device))...)

@@ -127,11 +127,10 @@ func parseNeighbour(b []byte) (n neighbour, permanent bool) {
 	return n, native.Uint16(b[8:]) == unix.NUD_PERMANENT
 }
 
-const moveLocalRule = "use another address, or move the rule for the host's addresses behind Perch's: " +
-	"ip rule add priority 1000 lookup local && ip rule del priority 0"
+const moveLocalRule = "'ip rule' has a 'lookup local' with a priority from 1 to 103, before Perch's rules. Give it priority 0, or one above 103"
 
 // keptByHost reports whether Linux would take a tenant's packet to addr as the
-// host's own. The rule that does so comes before ours, and is not ours to move.
+// host's own. Such packets skip Linux's rule for local addresses, but not one that an operator has added.
 func (k *Kernel) keptByHost(addr netip.Addr) bool {
 	header := [unix.SizeofRtMsg]byte{0: unix.AF_INET, 1: 32, 2: 32}
 	answer, err := k.routing.get(unix.RTM_GETROUTE,

@@ -67,7 +67,11 @@ func (k *Kernel) sweep(r *reading) error {
 	for _, fixed := range fixedRules { // these may go with a scrap
 		requests = append(requests, fixed.add())
 	}
-	return k.routing.do(requests...)
+	if err := k.routing.do(requests...); err != nil {
+		return err
+	}
+	_, err := k.putLocalRuleLast()
+	return err
 }
 
 // leftovers removes the scraps, and the rules and routes that no wiring claimed.

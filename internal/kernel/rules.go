@@ -21,6 +21,9 @@ const (
 	deadEndPriority
 )
 
+// afterLocalPriority is the first priority after that of Linux's rule for local addresses.
+const afterLocalPriority = 1
+
 // rule is an "ip rule" of ours.
 type rule struct {
 	priority uint32
@@ -28,7 +31,10 @@ type rule struct {
 	from, to netip.Addr
 	vni      uint64
 	unmarked bool   // only for packets that have no mark
-	table    uint32 // zero drops
+	mark     uint32 // if not zero, only for packets that have this mark
+	table    uint32 // zero drops, unless one of the next two is set
+	goTo     uint32 // the priority at which to go on
+	nop      bool   // the rule does nothing, and is there to be gone to
 }
 
 var (
@@ -38,8 +44,14 @@ var (
 	// "nft flush ruleset" leaves rules alone, so it closes the tunnel instead of opening it to all.
 	fence = rule{priority: senderPriority, iif: Tunnel, unmarked: true}
 
+	// Linux starts with localRule, which takes any packet for one of the host's addresses
+	// as the host's own. A tenant may use the same address, so its packets skip that rule.
+	localRule  = rule{table: unix.RT_TABLE_LOCAL}
+	afterLocal = rule{priority: afterLocalPriority, nop: true}
+	skipLocal  = []rule{{iif: Tunnel, goTo: afterLocalPriority}, {mark: beganHere, goTo: afterLocalPriority}}
+
 	// fixedRules belong to no tenant.
-	fixedRules = []rule{gatewayRule, fence, deadEnd(Tunnel)}
+	fixedRules = append([]rule{gatewayRule, fence, deadEnd(Tunnel), afterLocal}, skipLocal...)
 )
 
 func portRule(w mirror.Wiring) rule {
@@ -59,7 +71,36 @@ func (k *Kernel) ensureRules() (changed bool, err error) {
 			changed, err = true, k.routing.do(want.add())
 		}
 	}
-	return changed, err
+	if err != nil {
+		return changed, err
+	}
+	moved, err := k.putLocalRuleLast()
+	return changed || moved, err
+}
+
+// putLocalRuleLast moves localRule behind skipLocal. They all have priority 0, where
+// Linux keeps rules in the order in which they were added. So it adds a copy of
+// localRule and then deletes the first, and the host is never without one.
+// The copy is still Linux's own rule: network managers leave it alone, and Remove has nothing to undo.
+func (k *Kernel) putLocalRuleLast() (moved bool, err error) {
+	isLocal := func(l listedRule) bool { return l.plain && l.rule == localRule }
+	skips := func(l listedRule) bool { return l.ours && slices.Contains(skipLocal, l.rule) }
+	for {
+		rules, err := k.routing.rules()
+		first := slices.IndexFunc(rules, isLocal)
+		if err != nil || first < 0 || !slices.ContainsFunc(rules[first:], skips) {
+			return moved, err
+		}
+		if !slices.ContainsFunc(rules[first+1:], isLocal) {
+			if err := k.routing.do(rules[first].addCopy()); err != nil {
+				return moved, err
+			}
+		}
+		if err := k.routing.do(rules[first].remove()); err != nil {
+			return true, err
+		}
+		moved = true
+	}
 }
 
 func (r rule) String() string {
@@ -76,8 +117,15 @@ func (r rule) body() []byte {
 	header := ipv4Header(unix.SizeofRtMsg)
 	attrs := attributes{numberAttr(unix.FRA_PRIORITY, r.priority), bytesAttr(unix.FRA_PROTOCOL, []byte{ours})}
 	header[7] = unix.FR_ACT_BLACKHOLE // which sends no ICMP error, as "unreachable" would
-	if r.table != 0 {
-		header[7], attrs = unix.FR_ACT_TO_TBL, append(attrs, numberAttr(unix.FRA_TABLE, r.table))
+	switch {
+	case r.table != 0:
+		header[7] = unix.FR_ACT_TO_TBL
+		attrs = append(attrs, numberAttr(unix.FRA_TABLE, r.table))
+	case r.goTo != 0:
+		header[7] = unix.FR_ACT_GOTO
+		attrs = append(attrs, numberAttr(unix.FRA_GOTO, r.goTo))
+	case r.nop:
+		header[7] = unix.FR_ACT_NOP
 	}
 	if r.iif != "" {
 		attrs = append(attrs, textAttr(unix.FRA_IIFNAME, r.iif))
@@ -94,6 +142,9 @@ func (r rule) body() []byte {
 	if r.unmarked {
 		attrs = append(attrs, numberAttr(unix.FRA_FWMASK, math.MaxUint32)) // the mark to compare with is zero unless given
 	}
+	if r.mark != 0 {
+		attrs = append(attrs, numberAttr(unix.FRA_FWMARK, r.mark), numberAttr(unix.FRA_FWMASK, math.MaxUint32))
+	}
 	return body(header, attrs...)
 }
 
@@ -109,20 +160,28 @@ func (r listedRule) remove() request {
 	return request{kind: unix.RTM_DELRULE, body: r.raw, moot: []unix.Errno{unix.ENOENT}, about: r.rule}
 }
 
+// addCopy adds the same rule again, as the last of its priority.
+func (r listedRule) addCopy() request {
+	b := body(slices.Clone(r.raw), numberAttr(unix.FRA_PRIORITY, r.priority)) // Linux lists no priority if it is 0
+	return request{kind: unix.RTM_NEWRULE, flags: unix.NLM_F_CREATE, body: b, about: r.rule}
+}
+
 func parseRule(b []byte) listedRule {
 	attrs := parse(b[unix.SizeofRtMsg:])
 	r := listedRule{raw: slices.Clone(b), ours: slices.Equal(attrs.bytes(unix.FRA_PROTOCOL), []byte{ours}), rule: rule{
 		priority: attrs.number(unix.FRA_PRIORITY), iif: attrs.text(unix.FRA_IIFNAME), vni: attrs.tunnelID(unix.FRA_TUN_ID),
 		from: attrs.addr(unix.FRA_SRC), to: attrs.addr(unix.FRA_DST), table: attrs.number(unix.FRA_TABLE),
-		unmarked: attrs.number(unix.FRA_FWMASK) == math.MaxUint32,
+		mark: attrs.number(unix.FRA_FWMARK), goTo: attrs.number(unix.FRA_GOTO), nop: b[7] == unix.FR_ACT_NOP,
 	}}
+	wholeMark := attrs.number(unix.FRA_FWMASK) == math.MaxUint32
+	r.unmarked = wholeMark && r.mark == 0
 	want := r.body()
 	r.plain = slices.Equal(b[:4], want[:4]) && b[7] == want[7] && native.Uint32(b[8:])&unix.FIB_RULE_INVERT == 0
 	for _, a := range attrs {
 		switch a.Type {
-		case unix.FRA_PRIORITY, unix.FRA_PROTOCOL, unix.FRA_TABLE, unix.FRA_IIFNAME, unix.FRA_DST, unix.FRA_SRC, unix.FRA_TUN_ID, unix.FRA_PAD:
-		case unix.FRA_FWMASK:
-			r.plain = r.plain && r.unmarked
+		case unix.FRA_PRIORITY, unix.FRA_PROTOCOL, unix.FRA_TABLE, unix.FRA_IIFNAME, unix.FRA_DST, unix.FRA_SRC, unix.FRA_TUN_ID, unix.FRA_GOTO, unix.FRA_PAD:
+		case unix.FRA_FWMARK, unix.FRA_FWMASK:
+			r.plain = r.plain && wholeMark
 		case unix.FRA_SUPPRESS_PREFIXLEN:
 			r.plain = r.plain && int32(attrs.number(a.Type)) == -1
 		default:

@@ -31,16 +31,21 @@ const (
 	last  = 450  // after whatever else may set a mark
 )
 
-// relayed is the mark of a packet that has been relayed once. It is no host's id.
-const relayed = 1 << 31
+// These marks are no host's id.
+const (
+	relayed   = 1 << 31    // the packet has been relayed once
+	beganHere = 0x70000000 // it is from a VM of this host, or from its agent (probes.go)
+)
 
 // ruleset is the whole filter. It knows ports by the start of their names, so
 // one is closed from the moment that it appears, with or without an agent.
 //
-// A packet's mark says where it came from. One that began here has none. One from
+// A packet's mark says where it came from. One from a port has beganHere until it
+// has been routed, to skip the rule for local addresses (rules.go), and then none. One from
 // the tunnel needs a mark to pass the fence (rules.go): relayed, or else the id of
 // the host that sent it.
 func ruleset(self netip.AddrPort) []table {
+	const reassembles = "the host would put fragments together before it dropped them"
 	toTunnel := all(isUDP, is(destinationPort, port(self.Port())))
 	return []table{{ipTable, []*nftables.Set{wired, peers, origins}, []chain{
 		hooked("prerouting", unix.NF_INET_PRE_ROUTING, first,
@@ -51,21 +56,28 @@ func ruleset(self netip.AddrPort) []table {
 			line("not wired, or not from the VM's address", lacks(wired, inputName, source), drop),
 			line("to itself, which would cause an ICMP redirect", holds(wired, inputName, destination), drop),
 			line("too big for any route, or of unstated length: either could cause an ICMP error", outside(length, port(1), port(routeMTU)), drop),
-			line("", clearMark, goTo("tenant"))),
+			line("", markAs(beganHere), goTo("tenant"))),
 		plain("tenant",
 			line("would expire here, and cause an ICMP error", below(ttl, []byte{2}), drop),
 			line("IP options would show the host's addresses", hasOptions, drop),
-			line("the host would put fragments together before it dropped them", isFragment, notUnicast, drop),
-			line("tenants with the same addresses must not share connections or fragments", notrack)),
+			line("tenants with the same addresses must not share connections or fragments", notrack),
+			line("", isFragment, goTo("fragment"))),
+		plain("fragment",
+			line(reassembles, is(destination, Gateway.AsSlice()), drop),
+			line(reassembles, outside(destination, []byte{1, 0, 0, 0}, []byte{223, 255, 255, 255}), drop)),
 
 		hooked("input", unix.NF_INET_LOCAL_IN, last,
 			line("a VM must not reach the host", fromPort, drop),
 			line("a VM must not reach the host", fromTunnel, drop),
 			line("", toTunnel, goTo("from-peer"))),
 		plain("from-peer",
+			line("", carriesProbe, goTo("probe")),
 			line("", isUDP, isNot(sourcePort, port(relayPort)), markBy(peers, source), accept),
 			line("relayed once already", markBy(peers, source), markAs(relayed), accept),
 			line("not from a host of the fleet", drop)),
+		plain("probe",
+			line("the agent's dry run, which is forwarded until it would leave", is(inputName, name("lo")), toAgent, markAs(beganHere), accept),
+			line("a probe, which the agent passes on", toAgent, drop)),
 
 		hooked("forward", unix.NF_INET_FORWARD, first,
 			line("", toPort, goTo("inside")),
@@ -75,9 +87,11 @@ func ruleset(self netip.AddrPort) []table {
 			line("what is masqueraded would pass for this host", toTunnel, markBy(peers, destination), drop)),
 		plain("inside",
 			line("not wired, or not to the VM's address", toPort, lacks(wired, outputName, destination), drop),
-			line("", fromPort, accept),
+			line("", fromPort, clearMark, accept),
 			line("the underlay must not reach a VM", isNot(inputName, name(Tunnel)), drop),
 			line("a packet is relayed at most once", intoTunnel, hasMark(relayed), drop)),
+		hooked("forwarded", unix.NF_INET_FORWARD, last,
+			line("the end of a dry run", isProbe, toPort, toAgent, drop)),
 
 		hooked("output", unix.NF_INET_LOCAL_OUT, first,
 			line("the host must not reach a VM", toPort, drop),
@@ -85,6 +99,7 @@ func ruleset(self netip.AddrPort) []table {
 			line("", toTunnel, is(source, self.Addr().AsSlice()), notrack, goTo("to-peer"))),
 		plain("to-peer",
 			line("", unmarked, accept),
+			line("the end of a dry run", carriesProbe, toAgent, drop),
 			line("a packet is never relayed to where it began", holds(origins, destination, mark), drop),
 			line("tells the next host not to relay", isUDP, setSourcePort(relayPort), clearMark)),
 	}}, {ip6Table, nil, []chain{

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -147,11 +148,17 @@ func withFirewall(use func(*nftables.Conn) error) error {
 	return use(conn)
 }
 
+// setIDs guards the counter from which package nftables numbers sets. All labs of a process share it.
+var setIDs sync.Mutex
+
 // addSet makes a set that no rule uses yet. It fills it in pieces, because one
 // netlink attribute holds at most 64 KiB.
 func addSet(conn *nftables.Conn, table *nftables.Table, keyType nftables.SetDatatype, keys [][]byte) (*nftables.Set, error) {
 	set := &nftables.Set{Table: table, Name: "cut-" + rand.Text()[:8], KeyType: keyType}
-	if err := conn.AddSet(set, nil); err != nil {
+	setIDs.Lock()
+	err := conn.AddSet(set, nil)
+	setIDs.Unlock()
+	if err != nil {
 		return nil, err
 	}
 	for piece := range slices.Chunk(keys, 1024) {

@@ -18,7 +18,8 @@ const (
 	Restart  = "restart"   // start again, after a kill if the node still runs
 	CopyDisk = "copy_disk" // keep a copy for a later restart with DiskOld
 	Cut      = "cut"       // drop packets silently; cuts add up
-	Heal     = "heal"      // undo every cut
+	Loss     = "loss"      // drop a share of all TCP packets, at random
+	Heal     = "heal"      // undo every cut, and the loss
 )
 
 // What a restarted node finds on its disk.
@@ -42,6 +43,8 @@ type Fault struct {
 	From   []string `json:"from,omitempty"`
 	OneWay bool     `json:"one_way,omitempty"` // drop only what Nodes send to From
 	Disk   string   `json:"disk,omitempty"`    // for Restart; DiskKept if empty
+	// Percent is the share of packets that a Loss drops.
+	Percent float64 `json:"percent,omitempty"`
 	// Graceful has a Restart end the nodes with SIGTERM, and fail if they do not obey.
 	Graceful bool `json:"graceful,omitempty"`
 }
@@ -82,10 +85,12 @@ func (l *Lab) Apply(ctx context.Context, fault Fault) (Fault, error) {
 		err = inParallel(nodes, l.copyDisk)
 	case Cut:
 		err = l.betweenNodes(ctx, func() error { return l.cut(nodes, from, fault.OneWay) })
+	case Loss:
+		err = l.setLoss(fault.Percent)
 	case Heal:
 		err = l.betweenNodes(ctx, l.heal)
 	default:
-		err = fmt.Errorf("%q is not a fault; use kill, pause, resume, restart, copy_disk, cut or heal", fault.Op)
+		err = fmt.Errorf("%q is not a fault; use kill, pause, resume, restart, copy_disk, cut, loss or heal", fault.Op)
 	}
 	return fault, err
 }

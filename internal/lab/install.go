@@ -124,7 +124,11 @@ func (l *Lab) install(p *Plan, placements []*Placement, bin string) error {
 	if err != nil {
 		return err
 	}
-	members := string(node.EncodeRoster(p.roster()))
+	authority, err := pki.ParseAuthority([]byte(p.Authority), []byte(p.AuthorityKey))
+	if err != nil {
+		return fmt.Errorf("the plan's authority is damaged (%w); write a new plan with 'perch lab plan'", err)
+	}
+	members := string(node.EncodeRoster(node.SignRoster(authority, p.roster())))
 	sharing := make(map[string]int)
 	for _, placed := range placements {
 		sharing[placed.Machine]++
@@ -157,9 +161,11 @@ func (l *Lab) install(p *Plan, placements []*Placement, bin string) error {
 				node.Argv = append(node.Argv, "--timeline", strconv.Itoa(p.Timeline))
 			}
 			if placed.linux {
-				node.Dataplane, node.Argv = Linux, append(node.Argv, "--dataplane", Linux)
-			} else { // thousands of hosts with a thread for each core would use up the pids
-				node.Env["GOMAXPROCS"] = "1"
+				node.Dataplane = Linux
+				node.Argv = append(node.Argv, "--dataplane", Linux)
+			} else {
+				node.Argv = append(node.Argv, "--dataplane", UDP)
+				node.Env["GOMAXPROCS"] = "1" // thousands of hosts with a thread for each core would use up the pids
 			}
 		}
 		l.Nodes = append(l.Nodes, node)

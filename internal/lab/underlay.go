@@ -19,8 +19,7 @@ func claimUnderlay(dir string) (underlay netip.Prefix, release func(), err error
 	if err != nil {
 		return underlay, nil, fmt.Errorf("reading this machine's routes: %w", err)
 	}
-	// A host cannot serve a VM that has the host's own address, and tenants are
-	// most often in 10.0.0.0/8, so that comes last.
+	// Tenants are most often in 10.0.0.0/8. That comes last, so that a capture shows at a glance whose an address is.
 	for _, pool := range []struct{ first, second, count byte }{{172, 16, 16}, {10, 128, 128}} {
 		for i := range uint32(pool.count) {
 			second := pool.second + byte((hashOf(dir)+i)%uint32(pool.count))

@@ -10,9 +10,11 @@ package link
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"net/rpc"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,6 +44,8 @@ type Link struct {
 	roster.Member
 	role    pki.Role
 	rosters roster.Holder
+	logger  *slog.Logger
+	warned  sync.Once // about a bad roster, which would come again with every ping
 	ctx     context.Context
 	close   context.CancelFunc
 	// paths has the direct path, then the detours. It is replaced, never changed.
@@ -120,7 +124,9 @@ func (l *Link) addPath(ctx context.Context, redial time.Duration, dial func(cont
 func (l *Link) use(ctx context.Context, p *path, conn net.Conn, took time.Duration, wanted func() bool) {
 	// The client itself is never closed, only its connection. That way
 	// rpc.ErrShutdown is returned for no call that was sent.
-	client := rpc.NewClient(conn)
+	ctx, broken := context.WithCancel(ctx)
+	defer broken()
+	client := newClient(watchedConn{conn, broken}, l.role)
 	hangUp := func() {
 		p.CompareAndSwap(client, nil)
 		go conn.Close() // saying goodbye can block
@@ -136,7 +142,9 @@ func (l *Link) use(ctx context.Context, p *path, conn net.Conn, took time.Durati
 			return
 		}
 		took = time.Since(began)
-		reply.offer(l.rosters)
+		if err := reply.offer(l.rosters); err != nil {
+			l.warned.Do(func() { l.logger.Error("cannot use the roster that a member sent", "member", l.Name, "err", err) })
+		}
 		theirs = reply.Version
 		if !reply.Refused {
 			p.Store(client)
@@ -145,4 +153,19 @@ func (l *Link) use(ctx context.Context, p *path, conn net.Conn, took time.Durati
 			lastWanted = time.Now()
 		}
 	}
+}
+
+// watchedConn reports a failed read. The client is always reading, so a link
+// goes down as soon as the far end closes or resets it, and not at the next ping.
+type watchedConn struct {
+	net.Conn
+	failed func()
+}
+
+func (c watchedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if err != nil {
+		c.failed()
+	}
+	return n, err
 }

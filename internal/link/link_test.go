@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,22 +41,25 @@ type peer struct {
 	member roster.Member
 }
 
+// commit gives the peer a roster as its own store would.
+func (p peer) commit(r roster.Roster) { must(0, p.Offer(node.SignRoster(p.Authority, r))) }
+
 func listen(t *testing.T, names ...string) (peers []peer, all roster.Members) {
 	authority := must(pki.NewAuthority())
 	for _, name := range names {
 		ep := must(session.Listen("127.0.0.1:0", must(authority.Issue(pki.Identity{Role: pki.Control, Name: name, ID: 1}))))
 		t.Cleanup(func() { ep.Close() })
 		all = append(all, roster.Member{Name: name, ID: 1, Addr: ep.Addr().String()})
-		peers = append(peers, peer{&node.Dir{Path: t.TempDir()}, ep, all[len(all)-1]})
+		peers = append(peers, peer{&node.Dir{Path: t.TempDir(), Credentials: ep.Credentials, Authority: authority}, ep, all[len(all)-1]})
 	}
 	for _, p := range peers {
-		must(0, p.Offer(roster.Roster{Version: 1, Controls: all}))
+		p.commit(roster.Roster{Version: 1, Controls: all})
 	}
 	return peers, all
 }
 
 func (p peer) mesh(t *testing.T) *Mesh {
-	return NewMesh(t.Context(), p.ep, p, map[pki.Role]string{pki.Control: "echo"})
+	return NewMesh(t.Context(), p.ep, p, map[pki.Role]string{pki.Control: "echo"}, slog.New(slog.DiscardHandler))
 }
 
 func (p peer) version() uint64 { r, _ := p.Roster(); return r.Version }
@@ -103,8 +108,8 @@ func TestADetourPassesASilentPath(t *testing.T) {
 	defer silent.Close()
 	all = slices.Clone(all)
 	all[2].Addr = silent.Addr().String()
-	caller.Dir = &node.Dir{Path: t.TempDir()}
-	must(0, caller.Offer(roster.Roster{Version: 1, Controls: all}))
+	caller.Dir = &node.Dir{Path: t.TempDir(), Credentials: caller.Credentials, Authority: caller.Authority}
+	caller.commit(roster.Roster{Version: 1, Controls: all})
 	l := caller.mesh(t).To(pki.Control, all[2])
 	until(t, "a call gets through", func() bool { return echoes(t, l) })
 	if _, err := Call[string](t.Context(), l.Direct(), "Echo", "hello"); !errors.Is(err, ErrDown) {
@@ -137,28 +142,48 @@ func TestALinkToASlowMachineComesUp(t *testing.T) {
 	}()
 	all = slices.Clone(all)
 	all[1].Addr = proxy.Addr().String()
-	caller.Dir = &node.Dir{Path: t.TempDir()}
-	must(0, caller.Offer(roster.Roster{Version: 1, Controls: all}))
+	caller.Dir = &node.Dir{Path: t.TempDir(), Credentials: caller.Credentials, Authority: caller.Authority}
+	caller.commit(roster.Roster{Version: 1, Controls: all})
 	until(t, "the link is up", caller.mesh(t).To(pki.Control, all[1]).Up)
 }
 
 func TestANewServerBringsTheRosterAndARemovedOneIsTold(t *testing.T) {
 	peers, all := listen(t, "old", "new", "callee")
 	old, young, callee := peers[0], peers[1], peers[2]
-	must(0, callee.Offer(roster.Roster{Version: 2, Controls: roster.Members{all[0], all[2]}}))
+	callee.commit(roster.Roster{Version: 2, Controls: roster.Members{all[0], all[2]}})
 	go Serve(t.Context(), callee.ep, callee, "echo", echo{})
 	fromOld := old.mesh(t).To(pki.Control, callee.member)
 	until(t, "a member's call gets through", func() bool { return echoes(t, fromOld) })
 
-	must(0, young.Offer(roster.Roster{Version: 3, Controls: all[1:], RemovedControls: all[:1]}))
+	young.commit(roster.Roster{Version: 3, Controls: all[1:], RemovedControls: all[:1]})
 	fromYoung := young.mesh(t).To(pki.Control, callee.member)
 	until(t, "the new one's call gets through", func() bool { return echoes(t, fromYoung) })
 	until(t, "the removed one knows", func() bool { return old.version() == 3 })
 
-	must(0, old.Offer(roster.Roster{Version: 4, Controls: all}))
+	old.commit(roster.Roster{Version: 4, Controls: all})
 	for range 5 {
 		if time.Sleep(pingEvery); echoes(t, fromOld) || callee.version() != 3 {
 			t.Fatal("the removed one was heeded")
 		}
+	}
+}
+
+func TestAWitnessCannotSendAHugeReply(t *testing.T) {
+	peers, _ := listen(t, "caller")
+	caller := peers[0]
+	ep := must(session.Listen("127.0.0.1:0", must(caller.Authority.Issue(pki.Identity{Role: pki.Reflector, Name: "witness", ID: 1}))))
+	defer ep.Close()
+	go Serve(t.Context(), ep, caller, "echo", echo{})
+	mesh := NewMesh(t.Context(), caller.ep, caller, map[pki.Role]string{pki.Reflector: "echo"}, slog.New(slog.DiscardHandler))
+	l := mesh.To(pki.Reflector, roster.Member{Name: "witness", ID: 1, Addr: ep.Addr().String()})
+	until(t, "the link is up", l.Up)
+
+	for range 1000 { // the limit is not on their sum
+		if _, err := Call[string](t.Context(), l, "Echo", strings.Repeat("x", usualWitnessReply/2)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := Call[string](t.Context(), l, "Echo", strings.Repeat("x", maxWitnessReply)); err == nil {
+		t.Error("the reply was read")
 	}
 }

@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"sync"
 	"time"
@@ -20,14 +21,15 @@ type Mesh struct {
 	ep        *session.Endpoint
 	rosters   roster.Holder
 	protocols map[pki.Role]string
+	logger    *slog.Logger
 
 	mu    sync.Mutex
 	links map[string]*Link // by name; those of removed members stay, closed
 }
 
 // NewMesh follows the roster until ctx ends, speaking one protocol to each role.
-func NewMesh(ctx context.Context, ep *session.Endpoint, rosters roster.Holder, protocols map[pki.Role]string) *Mesh {
-	m := &Mesh{ctx: ctx, ep: ep, rosters: rosters, protocols: protocols, links: map[string]*Link{}}
+func NewMesh(ctx context.Context, ep *session.Endpoint, rosters roster.Holder, protocols map[pki.Role]string, logger *slog.Logger) *Mesh {
+	m := &Mesh{ctx: ctx, ep: ep, rosters: rosters, protocols: protocols, logger: logger, links: map[string]*Link{}}
 	go roster.Await(ctx, rosters, func(r roster.Roster) bool { m.follow(r); return false })
 	return m
 }
@@ -66,7 +68,7 @@ func (m *Mesh) To(role pki.Role, member roster.Member) *Link {
 	} else if l != nil { // it was to join at another address, and that came to nothing
 		l.close()
 	}
-	l := &Link{Member: member, role: role, rosters: m.rosters}
+	l := &Link{Member: member, role: role, rosters: m.rosters, logger: m.logger}
 	l.paths.Store(new([]*path))
 	l.ctx, l.close = context.WithCancel(m.ctx)
 	if m.removed(member.Name) {

@@ -3,9 +3,9 @@ package link
 import (
 	"context"
 	"net"
-	"net/rpc"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/session"
@@ -26,10 +26,11 @@ func newPing(rosters roster.Holder, theirs uint64) Ping {
 	return Ping{Version: r.Version}
 }
 
-func (p Ping) offer(rosters roster.Holder) {
-	if p.Roster != nil {
-		_ = rosters.Offer(*p.Roster) // if it is not saved, it is brought again after a restart
+func (p Ping) offer(rosters roster.Holder) error {
+	if p.Roster == nil {
+		return nil
 	}
+	return rosters.Offer(*p.Roster)
 }
 
 // A pinger answers the pings on one connection.
@@ -42,7 +43,7 @@ type pinger struct {
 
 func (p pinger) Ping(got Ping, reply *Ping) error {
 	if r, _ := p.rosters.Roster(); !r.Removed(p.peer) {
-		got.offer(p.rosters)
+		_ = got.offer(p.rosters) // if it is not saved, it is brought again after a restart
 	}
 	*reply = newPing(p.rosters, got.Version)
 	reply.Refused = !p.member
@@ -50,7 +51,7 @@ func (p pinger) Ping(got Ping, reply *Ping) error {
 }
 
 // AskRoster returns a member's roster, which it gives even to a control server
-// that is not in it.
+// that is not in it. From a reflector, one that is not signed is an error.
 func AskRoster(ctx context.Context, from session.Dialer, to roster.Member, role pki.Role, protocol string) (r roster.Roster, err error) {
 	conn, err := from.Dial(ctx, to, role, protocol)
 	if err != nil {
@@ -59,9 +60,12 @@ func AskRoster(ctx context.Context, from session.Dialer, to roster.Member, role 
 	defer conn.Close()
 	conn.SetDeadline(time.Now().Add(abandonAfter))
 	var reply Ping
-	err = rpc.NewClient(conn).Call(pingerName+".Ping", Ping{}, &reply)
-	if reply.Roster != nil {
-		r = *reply.Roster
+	err = newClient(conn, role).Call(pingerName+".Ping", Ping{}, &reply)
+	if err != nil || reply.Roster == nil {
+		return r, err
 	}
-	return r, err
+	if role != pki.Control && node.VerifyRoster(from.Credentials, *reply.Roster) != nil {
+		return r, node.ErrUnsigned
+	}
+	return *reply.Roster, nil
 }

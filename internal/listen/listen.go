@@ -4,12 +4,15 @@
 package listen
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"syscall"
 	"time"
+
+	"github.com/kestrel-mobile/perch/internal/retransmit"
 )
 
 const (
@@ -19,7 +22,9 @@ const (
 
 // TCP listens for connections.
 func TCP(addr string) (net.Listener, error) {
-	return open(func() (net.Listener, error) { return net.Listen("tcp", addr) })
+	config := net.ListenConfig{Control: retransmit.Sooner}
+	config.SetMultipathTCP(false) // a multipath socket, Go's default, does not take that option
+	return open(func() (net.Listener, error) { return config.Listen(context.Background(), "tcp", addr) })
 }
 
 // UDP listens for datagrams.

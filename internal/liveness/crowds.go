@@ -7,14 +7,9 @@ import (
 	"github.com/kestrel-mobile/perch/internal/route"
 )
 
-const (
-	// crowdPatience is how long a crowd has to return, from its first member on. That leaves a
-	// keepalive of the 3 s in which a host that is back must learn who has died.
-	crowdPatience = Hold - Keepalive
-	// leastCrowd is so many that the first of them is back just as the cut heals.
-	// Fewer cannot say when that was, and are all back within Patience.
-	leastCrowd = 32
-)
+// leastCrowd is so many hosts that the first of them is back just as a cut heals.
+// Fewer cannot say when that was, and are all back within Patience.
+const leastCrowd = 32
 
 // A Crowd is the hosts that a reflector lost at about the same time, as they come
 // back. Each has kept its routes to the others through the cut. Thousands take longer
@@ -26,13 +21,11 @@ type Crowd struct {
 }
 
 // Return notes that a host has a session again, and returns whom it comes back with.
-// That is nil if the reflector has not missed it, and knows of nobody who has.
+// That is nil if the reflector has not missed it.
 func (j *Judge) Return(h route.HostID, now time.Duration) *Crowd {
 	lostAt := -Hold // before it began to listen
-	if until := j.heardUntil(h); until != 0 {
+	if until := j.direct.get(h); until != 0 {
 		lostAt = until - Hold
-	} else if !j.recalled || j.awaited.Has(h) {
-		return nil
 	}
 	if now-lostAt < Recent {
 		return nil
@@ -49,14 +42,32 @@ func (j *Judge) Return(h route.HostID, now time.Duration) *Crowd {
 
 // over is false for as long as stragglers come, or they would begin the wait anew.
 func (c *Crowd) over(now time.Duration) bool {
-	return now >= c.backAt+crowdPatience && (c.members.Len() < leastCrowd || now >= c.grownAt+Silence)
+	return now >= c.backAt+timeToDial && (c.members.Len() < leastCrowd || now >= c.grownAt+Silence)
 }
 
-// AwaitedUntil returns the time up to which its members should wait for each other.
-// It is zero if there is no crowd to speak of.
-func (c *Crowd) AwaitedUntil() time.Duration {
-	if c == nil || c.members.Len() < leastCrowd {
-		return 0
+// PatientUntil returns the time before which a new session is told of no host that
+// is down (rule 6), since other hosts may be on their way to the same reflector. The
+// session's host came back with c, which may be nil, and had put it off for waited.
+func (c *Crowd) PatientUntil(began, waited time.Duration) time.Duration {
+	if c != nil && c.members.Len() >= leastCrowd && began < c.backAt+timeToDial {
+		return c.backAt + timeToDial
 	}
-	return c.backAt + crowdPatience
+	return began + Patience - waited
+}
+
+// Arrivals notices when hosts come up in numbers, from successive counts of those that are up.
+type Arrivals struct {
+	Last    time.Duration // when the count last grew by a crowd; zero if it never has
+	counted int           // the count then, or the lowest since
+}
+
+// Count takes how many hosts are up now.
+func (a *Arrivals) Count(up int, now time.Duration) {
+	switch {
+	case a.counted == 0 || up < a.counted:
+		a.counted = up
+	case up >= a.counted+leastCrowd:
+		a.counted = up
+		a.Last = now
+	}
 }

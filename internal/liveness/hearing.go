@@ -6,46 +6,90 @@ import (
 	"github.com/kestrel-mobile/perch/internal/route"
 )
 
-// catchingUp is how long an agent that has just started may take to get ready.
-const catchingUp = 4 * Keepalive
+const (
+	// hearsay is how long a peer's report keeps a host up. A reflector reports only
+	// hosts that have that much of their hold time left, so it adds nothing to it.
+	hearsay = Silence
+	// restartGrace is how long an agent that has just started may take to get ready.
+	restartGrace = 4 * Keepalive
+)
 
-// hearing is whom a reflector has heard itself.
-type hearing struct {
-	upUntil []time.Duration // by host; zero if it has never been heard
-	spared  route.HostSet   // those that Spare has given more time since they were last heard
+// deadlines has a time for each host, by id. It is zero for a host that has none.
+type deadlines []time.Duration
+
+func (d deadlines) get(h route.HostID) time.Duration {
+	if int(h) >= len(d) {
+		return 0
+	}
+	return d[h]
 }
 
-// Hear notes that a host is alive and doing its job.
-func (e *hearing) Hear(h route.HostID, now time.Duration) {
-	if missing := int(h) + 1 - len(e.upUntil); missing > 0 {
-		e.upUntil = append(e.upUntil, make([]time.Duration, missing)...)
+func (d *deadlines) set(h route.HostID, until time.Duration) {
+	if missing := int(h) + 1 - len(*d); missing > 0 {
+		*d = append(*d, make(deadlines, missing)...)
 	}
-	e.upUntil[h] = now + Hold
+	(*d)[h] = until
+}
+
+// addAfter adds the hosts whose deadlines are after a time.
+func (d deadlines) addAfter(hosts *route.HostSet, at time.Duration) {
+	for h := len(d) - 1; h > 0; h-- { // from the top, so that the set grows once
+		if d[h] > at {
+			hosts.Add(route.HostID(h))
+		}
+	}
+}
+
+// hearing is until when each host is up.
+type hearing struct {
+	direct   deadlines     // by what this reflector has heard itself
+	reported deadlines     // by what its peers have; never passed on, so no rumour can go round
+	spared   route.HostSet // those that have had restartGrace since they were last heard
+}
+
+// Hear notes that a host is alive and doing its job (rule 1).
+func (e *hearing) Hear(h route.HostID, now time.Duration) {
+	e.direct.set(h, now+Hold)
 	e.spared.Remove(h)
 }
 
-// Spare notes that a host's agent has started again, and is catching up. Its
-// kernel forwards meanwhile, so a host that is still up is given time for that.
-// It is given it once: an agent that never gets ready goes down all the same.
+// Expect notes that a host has an answer to give by some time (rule 2). It must
+// follow each Hear for as long as the answer is missing.
+func (e *hearing) Expect(h route.HostID, by time.Duration) {
+	if e.direct.get(h) > by {
+		e.direct.set(h, by)
+	}
+}
+
+// Spare notes that a host's agent has started again, and is catching up (rule 3). Its
+// kernel forwards meanwhile. An agent that never gets ready goes down all the same.
 func (e *hearing) Spare(h route.HostID, now time.Duration) {
-	if now < e.heardUntil(h) && !e.spared.Has(h) {
-		e.upUntil[h] = max(e.upUntil[h], now+catchingUp)
+	if until := e.direct.get(h); now < until && !e.spared.Has(h) {
+		e.direct.set(h, max(until, now+restartGrace))
 		e.spared.Add(h)
 	}
 }
 
-func (e *hearing) heardUntil(h route.HostID) time.Duration {
-	if int(h) >= len(e.upUntil) {
-		return 0
-	}
-	return e.upUntil[h]
+// Heard returns the hosts to report to peers.
+func (e *hearing) Heard(now time.Duration) (hosts route.HostSet) {
+	e.direct.addAfter(&hosts, now+hearsay)
+	return hosts
 }
 
-func (e *hearing) heard(now time.Duration) (hosts route.HostSet) {
-	for h := len(e.upUntil) - 1; h > 0; h-- { // from the top, so that the set grows once
-		if now < e.upUntil[h] {
-			hosts.Add(route.HostID(h))
+// expiring returns the hosts of a fleet that will not be up at some time, unless they are heard again.
+func (e *hearing) expiring(fleet route.HostSet, at time.Duration) (hosts route.HostSet) {
+	for h := range fleet.All() {
+		if max(e.direct.get(h), e.reported.get(h)) <= at {
+			hosts.Add(h)
 		}
 	}
 	return hosts
+}
+
+// Drop forgets a host that has left the fleet.
+func (e *hearing) Drop(h route.HostID) {
+	e.Expect(h, 0)
+	if e.reported.get(h) != 0 {
+		e.reported.set(h, 0)
+	}
 }

@@ -147,6 +147,17 @@ func (m *Mirror) Wired() map[route.Port]bool {
 	return wired
 }
 
+// OpenTenants returns the tenants whose packets the kernel forwards, in no order.
+func (m *Mirror) OpenTenants() []route.TenantID {
+	open := make([]route.TenantID, 0, len(m.tenants))
+	for id, t := range m.tenants {
+		if t.open {
+			open = append(open, id)
+		}
+	}
+	return open
+}
+
 // HasPeers reports whether the kernel takes packets from any other host.
 func (m *Mirror) HasPeers() bool { return len(m.peers) > 0 }
 

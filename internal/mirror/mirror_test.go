@@ -41,6 +41,7 @@ func (w *twin) expect(t *testing.T, want ...string) {
 }
 
 func (w *twin) restart() {
+	w.table.DropPrevious(func(route.Route) bool { return true }) // as a new agent does
 	w.mirror = New(w.table)
 	w.mirror.Adopt(w.kernel.read(), w.now)
 }

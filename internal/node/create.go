@@ -80,5 +80,5 @@ func CreateControl(path string, authority *pki.Authority, members roster.Roster,
 	if err != nil {
 		return err
 	}
-	return Create(path, Contents{Credentials: credentials, Roster: members, ProbeKey: probeKey, Authority: authority, Other: other})
+	return Create(path, Contents{Credentials: credentials, Roster: SignRoster(authority, members), ProbeKey: probeKey, Authority: authority, Other: other})
 }

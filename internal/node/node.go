@@ -27,6 +27,7 @@ const (
 	ProbeKeyFile   = "probe.key"          // in hex; not on reflectors
 	FirstTokenFile = "first-token.sha256" // on control servers, if at all: the hash of an admin's token
 	TokensFile     = "tokens.cache"       // a control server writes it, and can do without
+	StartedFile    = "started"            // empty; a control server writes it once it has been part of a cluster
 	AddressFile    = "address"            // where a host takes packets
 )
 

@@ -22,13 +22,16 @@ func (d *Dir) Roster() (roster.Roster, <-chan struct{}) {
 	return d.roster, d.changed
 }
 
-// Offer takes a roster, if it is newer than the node's. It counts from then on
-// even if it could not be saved.
+// Offer takes a roster, if it is newer than the node's and the control servers
+// have signed it. It counts from then on even if it could not be saved.
 func (d *Dir) Offer(r roster.Roster) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if r.Version <= d.roster.Version {
 		return nil
+	}
+	if err := d.VerifyRoster(r); err != nil {
+		return err
 	}
 	if err := r.Check(); err != nil {
 		return err
@@ -39,6 +42,9 @@ func (d *Dir) Offer(r roster.Roster) error {
 	d.roster, d.changed = r, nil
 	return WriteFile(filepath.Join(d.Path, RosterFile), EncodeRoster(r))
 }
+
+// VerifyRoster returns ErrUnsigned unless this node's cluster signed the roster.
+func (d *Dir) VerifyRoster(r roster.Roster) error { return VerifyRoster(d.Credentials, r) }
 
 // OfferSoon is Offer for a caller that must not wait for the disk.
 func (d *Dir) OfferSoon(r roster.Roster, log *slog.Logger) {

@@ -2,8 +2,11 @@ package pki
 
 import (
 	"crypto/ecdsa"
+	"crypto/hkdf"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -29,6 +32,8 @@ type Credentials struct {
 	current   atomic.Pointer[tls.Certificate] // always for Identity and key
 	authority *x509.Certificate
 	roots     *x509.CertPool
+
+	ticketSecret [32]byte
 }
 
 // NewCredentials puts a key and its certificate together.
@@ -42,7 +47,13 @@ func NewCredentials(authority, cert *x509.Certificate, key *ecdsa.PrivateKey) (*
 	}
 	c := &Credentials{Identity: id, key: key, authority: authority, roots: poolOf(authority)}
 	c.use(cert)
-	return c, nil
+	private, err := key.Bytes()
+	if err != nil {
+		return nil, err
+	}
+	secret, err := hkdf.Key(sha256.New, private, authority.Raw, "perch session tickets", len(c.ticketSecret))
+	copy(c.ticketSecret[:], secret)
+	return c, err
 }
 
 // Load reads the credentials from a directory that has their Files.
@@ -84,6 +95,12 @@ func (c *Credentials) Certificate() *tls.Certificate { return c.current.Load() }
 
 func (c *Credentials) use(cert *x509.Certificate) {
 	c.current.Store(&tls.Certificate{Certificate: [][]byte{cert.Raw}, PrivateKey: c.key, Leaf: cert})
+}
+
+// TicketKey returns the key that seals this node's TLS session tickets in a numbered period.
+// It depends on the authority too, so no ticket outlasts the trust in a certificate.
+func (c *Credentials) TicketKey(period uint64) (key [32]byte) {
+	return sha256.Sum256(binary.BigEndian.AppendUint64(c.ticketSecret[:], period))
 }
 
 // Expires returns when the newest certificate ends.

@@ -39,6 +39,14 @@ var Bugs = []Bug{
 			}`}},
 	},
 	{
+		// Servers that were rolled back go on in the branch that they had, and no term tells the two apart.
+		Name: "reuse-the-branch", Scenario: "rollback-unseen", Promise: judge.NoFork,
+		Edits: []Edit{
+			{"internal/control/rollback.go", "ID: rand.Uint64() | 1", "ID: rand.Uint64()&0 | 1"},
+			{"internal/control/machine.go", "cmd.Term = term", "cmd.Term = 0"},
+		},
+	},
+	{
 		// A restarted server finds out what it may have forgotten, and votes all the same.
 		Name: "no-vote-guard", Scenario: "old-disk", Promise: judge.Saved,
 		Edits: []Edit{{"internal/store/send.go", "floor.Admits(guard.Position{Term: term, Index: index})", "true"}},
@@ -51,7 +59,7 @@ var Bugs = []Bug{
 	{
 		// While writes go on, a dead host is soon given up for not letting go of a VM.
 		Name: "never-declare-down", Simulated: true, Scenario: "crash-without-majority", Promise: judge.Withdrawn,
-		Edits: []Edit{{"internal/liveness/hearing.go", "now + Hold", "now + time.Hour"}},
+		Edits: []Edit{{"internal/liveness/hearing.go", "now+Hold", "now+time.Hour"}},
 	},
 	{
 		Name: "forward-before-catching-up", Simulated: true, Scenario: "restart-behind", Promise: judge.NoRevert,
@@ -59,7 +67,21 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "use-routes-that-nobody-announced", Simulated: true,
-		Edits: []Edit{{"internal/rib/rib.go", "rt.State == route.Announced && !e.announced", "false"}},
+		Edits: []Edit{{"internal/rib/rib.go", "case needsHost && !e.announced:", "case needsHost && !e.announced && pending.State != route.Owed:"}},
+	},
+	{
+		// A stop at home or a return home uncovers the block, although its host has not confirmed it.
+		Name: "uncover-without-confirmation", Simulated: true,
+		Edits: []Edit{{"internal/rib/rib.go", "case needsHost && !e.announced:", "case needsHost && !e.announced && pending.State != route.Marker:"}},
+	},
+	{
+		// The tombstone of a stop away from home is released by its age alone.
+		Name: "release-without-confirmation", Simulated: true,
+		Edits: []Edit{{"internal/intent/release.go", "settled(home) >= m.seq", "true"}},
+	},
+	{
+		Name: "drop-while-a-move-is-pending", Simulated: true,
+		Edits: []Edit{{"internal/fib/table.go", "t.previous[r.Key] = used", ""}},
 	},
 	{
 		Name: "ask-only-a-new-feed", Simulated: true,
@@ -74,11 +96,17 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "condemn-on-restart", Simulated: true, Scenario: "reflector-handover", Promise: judge.Steady,
-		Edits: []Edit{{"internal/liveness/vigil.go", "v.Complete = w.hasListened(now)", "v.Complete = true"}},
+		Edits: []Edit{{"internal/liveness/judge.go", "v.Complete = j.proven >= max(j.completeAt, j.dialledAt+Patience)", "v.Complete = true"},
+			{"internal/relay/verdicts.go", " && h.patient(r)}", " && false}"},
+			{"internal/liveness/reachability.go", "v.Pinging = true", ""}},
+	},
+	{
+		Name: "drop-headless-hosts", Simulated: true, Scenario: "headless-host", Promise: judge.Headless,
+		Edits: []Edit{{"internal/fib/table.go", " || t.headless.Has(h)", ""}},
 	},
 	{
 		Name: "trust-any-summary", Simulated: true,
-		Edits: []Edit{{"internal/rib/announce.go", " && r.list(p.Host).vms[p.Key].seq == p.Seq", ""}},
+		Edits: []Edit{{"internal/rib/announce.go", " && r.inForce(p)", ""}},
 	},
 	{
 		Name: "announce-before-the-port", Simulated: true,
@@ -86,7 +114,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "wait-for-the-port-alone", Simulated: true,
-		Edits: []Edit{{"internal/tally/ports.go", "s.excused[placed] ||", ""}},
+		Edits: []Edit{{"internal/tally/ports.go", "if s.excused[placed] {", "if false {"}},
 	},
 	{
 		Name: "end-an-excuse-unconfirmed", Simulated: true,

@@ -58,6 +58,14 @@ var kernelBugs = []Bug{
 		Edits: []Edit{{"internal/kernel/rules.go", "gatewayRule, fence, ", "gatewayRule, "}},
 	},
 	{
+		Name: "probe-by-the-table-alone", Traffic: "TestAHostThatForwardsNothingIsNamed",
+		Edits: []Edit{{"internal/dataplane/tunnelprobes.go", "if run.entered {", "if false {"}},
+	},
+	{
+		Name: "let-a-probe-reach-a-vm", Traffic: "TestPlainProbesGetOneReportFromEachHostAndReachNoVM",
+		Edits: []Edit{{ruleset, "isProbe, toPort, toAgent, drop", "isProbe, toPort, toAgent"}},
+	},
+	{
 		Name: "claim-before-the-kernel-has-it", Traffic: "TestConvergedMeansThatTheKernelsHaveIt",
 		Edits: []Edit{{follower, "s.Checkpoint(), now\n", "s.Checkpoint(), now\n\t\twired := f.mirror.Wired()\n" +
 			"\t\ts.Applied(checkpoint, func(port route.Port) bool { return wired[port] })\n"}},

@@ -47,7 +47,7 @@ func TestBugs(t *testing.T) {
 }
 
 func simulate(t *testing.T, root, overlay string) {
-	out, _ := exec.Command("go", "-C", root, "test", overlay, "./internal/sim", "-run", "Seeds", "-seeds", "3000").CombinedOutput()
+	out, _ := exec.Command("go", "-C", root, "test", overlay, "./internal/sim", "-run", "Seeds", "-seeds", "3000", "-failfast", "-failures", "1").CombinedOutput()
 	found := regexp.MustCompile(`seed \d+, at .{0,120}`).Find(out)
 	if found == nil {
 		t.Fatalf("the simulator did not find it:\n%s", out)

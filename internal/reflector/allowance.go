@@ -25,8 +25,9 @@ const (
 
 // The largest frames that a host may send.
 const (
-	largestAnswer   = hostLimit
-	largestAnnounce = 8 << 20 // half a million VMs
+	largestAnswer   = hostLimit // to a query for its whole table
+	largestSummary  = 4 << 20   // an answer to any other query
+	largestAnnounce = 8 << 20   // half a million VMs
 	largestOther    = 64 << 10
 )
 
@@ -75,12 +76,18 @@ func (a *allowance) spend(bytes int) error {
 type meter struct {
 	wire.Link
 	*allowance
-	asked atomic.Int64 // queries that have no answer yet
+	// These count the queries that have no answer yet: those for a whole table, and the others.
+	tablesAsked, summariesAsked atomic.Int64
 }
 
 func (m *meter) Queue(frame []byte) {
 	if wire.Holds[*wire.Query](frame) {
-		m.asked.Add(1)
+		query, _ := new(wire.Decoder).Decode(frame) // which this reflector has just encoded
+		if query.(*wire.Query).About == wire.AboutRoutes {
+			m.tablesAsked.Add(1)
+		} else {
+			m.summariesAsked.Add(1)
+		}
 	}
 	m.Link.Queue(frame)
 }
@@ -89,11 +96,16 @@ func (m *meter) Queue(frame []byte) {
 func (m *meter) screen(header []byte) error {
 	size, limit := wire.FrameSize(header), largestOther
 	cost := messageCost + size
-	if wire.Holds[*wire.Announce](header) {
+	isAnswer := wire.Holds[*wire.Answer](header)
+	switch {
+	case wire.Holds[*wire.Announce](header):
 		limit = largestAnnounce
-	} else if wire.Holds[*wire.Answer](header) && m.asked.Load() > 0 {
-		m.asked.Add(-1)
-		limit, cost = largestAnswer, 0
+	case isAnswer && size <= largestSummary && m.summariesAsked.Load() > 0:
+		m.summariesAsked.Add(-1)
+		return nil
+	case isAnswer && size <= largestAnswer && m.tablesAsked.Load() > 0:
+		m.tablesAsked.Add(-1)
+		return nil
 	}
 	if size > limit {
 		return fmt.Errorf("%w: a frame of kind %d with %d bytes, from a host", wire.ErrMalformed, header[0], size)

@@ -52,35 +52,42 @@ func unfinished(m wire.Message, size int) []byte {
 func TestFloods(t *testing.T) {
 	r := newRig(t)
 	const routes = 10_000
+	homes := []string{"host-1", "host-2", "host-99"} // no host may have so many VMs
+	must(r.client.SetHostLimit(t.Context(), api.MaxVMsPerHost))
+	r.register(99)
+	r.startHost(r.create(pki.Host, 99, r.roster))
+	r.eventually("host-99 reaches web", func() bool { return r.probe(99) == 1 })
+	r.eventually("host-99 is up", func() bool { return must(r.client.Host(t.Context(), "host-99")).State == api.Up })
 	for batch := range routes / api.MaxBatch {
 		var ops []api.Op
 		for i := range api.MaxBatch {
-			ops = append(ops, api.Op{Verb: api.Start, Tenant: "blue", VM: fmt.Sprint("vm", batch, "-", i), Host: "host-2", Address: fmt.Sprintf("10.8.%d.%d", 4*batch+i/250, 1+i%250)})
+			ops = append(ops, api.Op{Verb: api.Start, Tenant: "blue", VM: fmt.Sprint("vm", batch, "-", i), Host: homes[i%len(homes)], Address: fmt.Sprintf("10.8.%d.%d", 4*batch+i/250, 1+i%250)})
 		}
 		must(r.client.Batch(t.Context(), ops))
 	}
 
-	open, keys := frames(1, &wire.Open{}), slices.Repeat([]route.Key{route.KeyOf(1, 8<<16+1)}, 4096)
-	empty := slices.Repeat([]route.Host{{ID: 1}}, 4<<20) // four bytes each, and 56 once decoded
+	open, keys := frames(1, &wire.Open{}), slices.Repeat([]route.Placement{{Key: route.KeyOf(1, 8<<16+1)}}, 4096)
+	// These are made only to be encoded, and are garbage before the heap is weighed: see liveHeap.
+	empty := func() []route.Host { return slices.Repeat([]route.Host{{ID: 1}}, 4<<20) } // four bytes each, and 56 once decoded
 	attacks := map[string]func() attack{
 		"silent sessions":   func() attack { return attack{sessions: 200} },
 		"unfinished frames": func() attack { return attack{sessions: 32, first: unfinished(&wire.Announce{}, largestAnnounce)} },
 		"huge frames":       func() attack { return attack{sessions: 32, first: unfinished(&wire.Answer{}, largestAnswer)} },
 		"frames that swell": func() attack {
-			return attack{sessions: 4, first: open, again: always(frames(1, &wire.Answer{Hosts: empty}))}
+			return attack{sessions: 4, first: open, again: always(frames(1, &wire.Answer{Hosts: empty()}))}
 		},
 		"an image": func() attack {
-			return attack{sessions: 4, first: open, again: always(frames(1, &wire.Image{Hosts: empty}))}
+			return attack{sessions: 4, first: open, again: always(frames(1, &wire.Image{Hosts: empty()}))}
 		},
 		"announcements": func() attack {
-			early := slices.Repeat([]route.Placement{{Key: keys[0], Seq: 1 << 20}}, 900_000)
+			early := slices.Repeat([]route.Placement{{Key: keys[0].Key, Seq: 1 << 20}}, 900_000)
 			return attack{sessions: 1, first: open, again: always(frames(1, &wire.Announce{Routes: early}))}
 		},
 		"small messages": func() attack {
 			return attack{sessions: 1, first: open, again: always(frames(1000, &wire.Barrier{}, &wire.Answer{}, &wire.Progress{}, &wire.Progress{Cursor: route.MaxSeq}))}
 		},
 		"refreshes": func() attack {
-			return attack{sessions: 1, first: open, again: always(frames(10, &wire.Refresh{Keys: keys[:512]}, &wire.Refresh{Keys: keys, Snapshot: true}))}
+			return attack{sessions: 1, first: open, again: always(frames(10, &wire.Refresh{Pending: keys[:512]}, &wire.Refresh{Pending: keys, Snapshot: true}))}
 		},
 		"snapshots, never read": func() attack {
 			return attack{sessions: 1, deaf: true, first: open, again: always(frames(1, &wire.Subscribe{On: true}, &wire.Progress{Cursor: route.MaxSeq}, &wire.Progress{}))}
@@ -139,6 +146,8 @@ func (a attack) session(ctx context.Context, conn net.Conn) {
 	}
 }
 
+// liveHeap returns the bytes that the collector has marked. An object that two of its
+// threads reach at the same moment is counted twice, so the test must hold no huge ones.
 func liveHeap() uint64 {
 	runtime.GC()
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}

@@ -88,7 +88,7 @@ func TestAHostCannotSpeakAsAnotherRole(t *testing.T) {
 	r := newRig(t)
 	for role, protocols := range map[pki.Role][]string{
 		pki.Reflector: {wire.PeerProtocol, witness.Protocol},
-		pki.Control:   {wire.ControlProtocol, "perch-store/1", "perch-detour/1", "perch-renew/1"},
+		pki.Control:   {wire.ControlProtocol, "perch-store/2", "perch-detour/1", "perch-renew/1"},
 	} {
 		for _, protocol := range protocols {
 			conn, err := r.dialer(3).Dial(t.Context(), r.member(role, 1), role, protocol)
@@ -152,7 +152,7 @@ func TestAHostThatIsNotRegisteredLearnsNothing(t *testing.T) {
 		conn := r.connect(id)
 		conn.Send(&wire.Progress{Cursor: route.MaxSeq, Ready: true})
 		conn.Send(&wire.Subscribe{On: true})
-		conn.Send(&wire.Refresh{Keys: []route.Key{route.KeyOf(1, 1)}})
+		conn.Send(&wire.Refresh{Pending: []route.Placement{{Key: route.KeyOf(1, 1)}}})
 		r.checkFeed()
 		why := refusal(conn, func(m wire.Message) {
 			if _, ok := m.(*wire.Roster); !ok {

@@ -38,7 +38,9 @@ type loop struct {
 	hosts   chan event
 
 	poller *session.Poller
-	waited atomic.Int64 // how long the hosts' last event waited, in nanoseconds; zero once none does
+	// handledUntil is the loop's time, in nanoseconds, up to which all input from
+	// hosts has been given to the relay. Only the loop writes it.
+	handledUntil atomic.Int64
 
 	bulk    atomic.Int64 // bytes of the large frames that are queued
 	arrears arrears
@@ -54,8 +56,10 @@ type event struct {
 	from    *relay.Session
 	message wire.Message
 	do      func()
-	posted  time.Duration
 	bulk    int64 // its part of loop.bulk
+	// readUntil is a time such that all input from hosts that had arrived by
+	// then was queued before this event.
+	readUntil time.Duration
 }
 
 func newLoop(ctx context.Context, config relay.Config, poller *session.Poller) *loop {
@@ -90,7 +94,7 @@ func (l *loop) run() {
 		}
 		l.handleHosts()
 		if now := l.now(); now >= l.relay.Due() && !l.arrears.holdUp(len(l.hosts), now) {
-			l.relay.SetLag(l.lag())
+			l.relay.SetLag(now - time.Duration(l.handledUntil.Load()))
 			l.relay.Tick(now)
 			l.arrears.note(len(l.hosts), now, l.now())
 		}
@@ -102,23 +106,31 @@ func (l *loop) run() {
 	}
 }
 
-// handleHosts takes one batch.
+// handleHosts takes one batch, and notes how far that has brought the loop.
 func (l *loop) handleHosts() {
-	var e event
+	var last event
 	for range min(len(l.hosts), hostBatch) {
-		e = <-l.hosts
-		l.handle(e)
+		last = <-l.hosts
+		l.handle(last)
 		l.arrears.left--
 	}
-	if len(l.hosts) == 0 {
-		l.waited.Store(0)
-	} else if e.posted != 0 {
-		l.waited.Store(int64(l.now() - e.posted))
+	handled := l.readUntil() // read before the queue is seen to be empty, or it could cover later input
+	if len(l.hosts) > 0 {
+		handled = last.readUntil
 	}
+	l.handledUntil.Store(max(l.handledUntil.Load(), int64(handled)))
 }
 
+func (l *loop) readUntil() time.Duration { return l.poller.ReadUntil().Sub(l.started) }
+
 // lag returns how far behind the reflector is with what its hosts have said.
-func (l *loop) lag() time.Duration { return l.poller.Lag() + time.Duration(l.waited.Load()) }
+// Any goroutine may call it.
+func (l *loop) lag() time.Duration {
+	if len(l.hosts) == 0 { // the loop may be asleep, and then notes nothing
+		return l.now() - l.readUntil()
+	}
+	return l.now() - time.Duration(l.handledUntil.Load())
+}
 
 func (l *loop) handle(e event) {
 	if e.do != nil {
@@ -148,7 +160,7 @@ func (l *loop) flush() {
 
 // post waits while the queue is full, unless the loop has ended.
 func (l *loop) post(queue chan<- event, e event) {
-	e.posted = l.now()
+	e.readUntil = l.readUntil()
 	select {
 	case queue <- e: // nearly always; it spares thousands of sessions the context's lock
 	default:

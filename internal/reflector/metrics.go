@@ -60,7 +60,11 @@ func (m monitored) Metrics() *monitor.Page {
 	routes("snapshot", r.count.Snapshot)
 	p.Counter("perch_reflector_sent_bytes_total", "Bytes sent, before TLS.", float64(r.sent))
 	p.Counter("perch_reflector_updates_total", "Messages that carried the feed.", float64(r.count.Updates))
+	p.Counter("perch_reflector_backup_updates_total", "Messages that carried the feed to the hosts of a peer that had stalled.", float64(r.count.BackupUpdates))
+	p.Counter("perch_reflector_detoured_messages_total", "Messages taken from peers through a control server, because those peers were not heard directly.", float64(r.count.Detoured))
+	p.Counter("perch_reflector_pings_total", "Pings that hosts were asked to send, to hosts that this reflector does not hear.", float64(r.count.Pings))
 	p.Counter("perch_reflector_forged_announcements_total", "Announcements that the intent contradicts.", float64(r.count.Forged))
+	p.Counter("perch_reflector_host_sessions_total", "Sessions that hosts have opened. It stands still in a healthy cluster.", float64(r.count.Sessions))
 	p.Counter("perch_reflector_refused_hosts_total", "Sessions refused because the intent lacks their hosts.", float64(r.count.Strangers))
 	p.Counter("perch_reflector_table_repairs_total", "Hosts' tables that differed, and were sent a snapshot.", float64(r.count.Repairs))
 

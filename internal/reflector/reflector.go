@@ -1,5 +1,6 @@
 // Package reflector is the daemon that relays routes: the sockets and timers
-// around a relay. All that it keeps on disk is the control servers' witness.
+// around a relay. All that it keeps on disk is the control servers' witness,
+// and one checkpoint.
 package reflector
 
 import (
@@ -49,13 +50,19 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	checkpoint := newCheckpointFile(config.DataDir, config.Logger)
+	tasks.Go(func() { checkpoint.run(running) })
 	l := newLoop(running, relay.Config{
-		ID:         config.Node.ID,
-		Roster:     members,
-		SaveRoster: func(r roster.Roster) { config.Node.OfferSoon(r, config.Logger) },
-		Seed:       rand.Uint64(),
-		Logger:     config.Logger,
-		Expires:    config.Node.Expires,
+		ID:           config.Node.ID,
+		Roster:       members,
+		SaveRoster:   func(r roster.Roster) { config.Node.OfferSoon(r, config.Logger) },
+		VerifyRoster: config.Node.VerifyRoster,
+		Seed:         rand.Uint64(),
+		Logger:       config.Logger,
+		Expires:      config.Node.Expires,
+
+		Checkpoint:     checkpoint.load(),
+		SaveCheckpoint: checkpoint.save,
 	}, poller)
 	endpoint.PaceBy(l.lag)
 

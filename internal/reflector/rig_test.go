@@ -43,6 +43,8 @@ type rig struct {
 	roster    roster.Roster // the first
 	client    *api.Client
 	nodes     map[string]*daemon
+
+	runControl func(context.Context, *node.Dir, *slog.Logger) error // on the same data directory each time
 }
 
 type daemon struct {
@@ -108,10 +110,11 @@ func newRig(t *testing.T) *rig {
 	r.roster = roster.Roster{Version: 1, Controls: roster.Members{server}, Reflectors: roster.Members{r.member(pki.Reflector, 1)}}
 
 	data := t.TempDir()
-	r.start(r.create(pki.Control, 1, r.roster), func(ctx context.Context, dir *node.Dir, log *slog.Logger) error {
+	r.runControl = func(ctx context.Context, dir *node.Dir, log *slog.Logger) error {
 		return control.Run(ctx, control.Config{Node: dir, DataDir: data, Listen: server.Addr, API: server.API,
 			FirstToken: intent.HashOf("secret"), ShareBits: 8, CertificateLife: time.Hour, Logger: log})
-	})
+	}
+	r.start(r.create(pki.Control, 1, r.roster), r.runControl)
 	r.client = r.newClient("secret")
 	r.startReflector(1, r.roster)
 	r.eventually("the control server takes writes", func() bool {

@@ -38,6 +38,9 @@ func (l *loop) serveHost(conn *session.Conn) {
 	l.poller.Add(conn, func() func(wire.Message) {
 		return l.begin(conn, l.hosts, func(link wire.Link) relay.Session {
 			meter.Link = link
+			if conn.Delayed() {
+				l.relay.NoteQueue(l.now())
+			}
 			return l.relay.AddHost(route.HostID(conn.Peer.ID), meter, l.now())
 		})
 	})

@@ -17,7 +17,7 @@ func (r *Relay) examine(q *wire.Query) *wire.Answer {
 		a.Condition = r.condition(q)
 	} else if r.rib != nil {
 		rt := r.rib.Lookup(q.Key)
-		a.Cursor, a.Entry = r.rib.Cursor(), &wire.Entry{Route: rt, Down: rt.Host != 0 && r.knownDown(rt.Host)}
+		a.Cursor, a.Entry = r.rib.Cursor(), &wire.Entry{Route: rt, Down: rt.Host != 0 && r.knownDown(rt.Host), Headless: r.verdicts.Headless.Has(rt.Host)}
 	}
 	return a
 }
@@ -36,6 +36,11 @@ func (r *Relay) condition(q *wire.Query) *wire.Condition {
 		}
 		if r.rib != nil && r.rib.Contradicts(h.progress.Cursor, h.progress.Digest) {
 			c.Differing.Add(h.id)
+		}
+		if h.ports != nil {
+			c.KernelHosts++
+		} else if h.progress.Ready { // a host whose VMs need ports lists them before it reports progress
+			c.StandIns.Add(h.id)
 		}
 		if h.expires != 0 && h.expires < q.Soon {
 			c.Expiring = append(c.Expiring, wire.HostExpiry{Host: h.id, At: h.expires})

@@ -20,7 +20,7 @@ func TestOnlyItsOwnHostCanExcuseARoute(t *testing.T) {
 	s.owe()
 	s.hosts[2].say(&wire.Ports{Unwired: []route.Seq{11}})
 	s.pass(5 * time.Second)
-	s.hosts[2].say(&wire.Refresh{Excused: true, Keys: []route.Key{key}})
+	s.hosts[2].say(&wire.Refresh{Excused: true, Pending: []route.Placement{{Key: key, Seq: 11, Host: 2}}})
 	if s.relay.rib.Excused(11) {
 		t.Fatal("host 3 has excused a route of host 2")
 	}

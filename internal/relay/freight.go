@@ -80,7 +80,7 @@ func (r *Relay) waitForRoom(h *hostSession, snapshot bool) {
 
 // postpone puts a host in line for the answer to its latest Refresh.
 func (f *freight) postpone(h *hostSession, m *wire.Refresh) {
-	if f.join(shortLine, h); h.inLine && len(m.Keys) <= shortBacklog {
+	if f.join(shortLine, h); h.inLine && len(m.Pending) <= shortBacklog {
 		if f.refreshes == nil {
 			f.refreshes = map[*hostSession]*wire.Refresh{}
 		}

@@ -31,10 +31,11 @@ type mark struct {
 	settled route.Seq // by most hosts, so that a fleet that is slow as a whole loses none
 }
 
-// beatLaggards begins afresh whenever the reflector is not informed: hosts may then know better.
+// beatLaggards begins afresh whenever the reflector may lack changes that hosts have.
+// They would rightly not announce the VMs that it expects of them.
 func (r *Relay) beatLaggards() {
 	l := &r.laggards
-	if !r.feed.warm || !r.verdicts.Informed {
+	if !r.feed.warm || !r.verdicts.Informed || !r.current() || r.history.halted() {
 		*l = laggards{}
 		return
 	} else if r.now < l.nextAt {

@@ -86,14 +86,14 @@ func TestARefreshIsAnsweredWhileOthersWaitInLine(t *testing.T) {
 		s.control.say(&wire.Changes{Changes: []route.Change{{Seq: 11, Key: rare, To: 2, Effect: route.SetException}}})
 		s.hosts[1].say(&wire.Announce{Through: 11, Routes: []route.Placement{{Key: rare, Seq: 11, Host: 2}}})
 	})
-	keys := []route.Key{rare}
+	pending := []route.Placement{{Key: rare}}
 	for i := range uint32(parcel) {
-		keys = append(keys, route.KeyOf(3, i))
+		pending = append(pending, route.Placement{Key: route.KeyOf(3, i)})
 	}
 	h, began := q.hosts[0], q.now
 	h.routes()
 	for !slices.ContainsFunc(h.routes(), func(r route.Route) bool { return r.Key == rare }) && q.now-began < time.Minute {
-		h.say(&wire.Refresh{Keys: keys})
+		h.say(&wire.Refresh{Pending: pending})
 		q.pass(500 * time.Millisecond)
 	}
 	if took := q.now - began; took > time.Second {
@@ -130,15 +130,15 @@ func TestAPostponedRefreshIsAnsweredWhileTheCursorMoves(t *testing.T) {
 		s.control.say(&wire.Changes{Changes: []route.Change{{Seq: 11, Key: rare, To: 2, Effect: route.SetException}}})
 		s.hosts[1].say(&wire.Announce{Through: 11, Routes: []route.Placement{{Key: rare, Seq: 11, Host: 2}}})
 	})
-	keys := []route.Key{rare}
+	pending := []route.Placement{{Key: rare}}
 	for i := range uint32(parcel) {
-		keys = append(keys, route.KeyOf(3, i))
+		pending = append(pending, route.Placement{Key: route.KeyOf(3, i)})
 	}
 	h, began := q.hosts[0], q.now
 	q.relay.hosts[1].link = unflushed{h}
 	h.routes()
 	for !slices.ContainsFunc(h.routes(), func(r route.Route) bool { return r.Key == rare }) && q.now-began < time.Minute {
-		h.say(&wire.Refresh{Keys: keys})
+		h.say(&wire.Refresh{Pending: pending})
 		for range 50 {
 			q.mark(q.relay.intent() + 1)
 			q.pass(10 * time.Millisecond)

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/liveness"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
@@ -15,9 +14,9 @@ import (
 // A certificate is not enough for a host to be served: the intent must have it
 // too, and that is what locks a removed host out. So a session is in one of three places:
 //
-//   - Greeted, if the intent has the host. Only then does it get routes.
-//   - Admitted but not greeted, while the relay has no intent, or an older one than
-//     the host. It is taken at its word that it is alive, and told who else is: a
+//   - Greeted, if the intent has the host and the host holds no other history. Only then does it get routes.
+//   - Admitted but not greeted, while the relay has no intent, an older one than
+//     the host, or one that was rolled back. It is taken at its word that it is alive, and told who else is: a
 //     dead host must go, and a live one stay, even while no control server runs.
 //   - In the lobby, where it counts for nothing. It may only be a moment ahead of
 //     its registration, so it may wait a little.
@@ -47,9 +46,11 @@ func (r *Relay) eachWaiting(yield func(*hostSession) bool) {
 
 func (r *Relay) registered(id route.HostID) bool { return r.rib != nil && r.rib.Registered(id) }
 
+func (r *Relay) mayGreet(h *hostSession) bool { return r.registered(h.id) && r.history.canGreet(h) }
+
 func (r *Relay) mayAdmit(h *hostSession) bool {
-	ahead := max(h.assigned, h.progress.Cursor) > r.intent()
-	return r.rib == nil || r.registered(h.id) || ahead && !(r.current() && r.verdicts.Informed)
+	ahead := max(h.assigned, h.progress.Cursor) > r.intent() || !r.history.canGreet(h)
+	return r.rib == nil || r.mayGreet(h) || r.history.halted() || ahead && !(r.current() && r.verdicts.Informed)
 }
 
 // place moves a session that has not been greeted to where it now belongs.
@@ -63,7 +64,7 @@ func (r *Relay) place(h *hostSession) {
 	case !may && h.admitted:
 		r.evict(h)
 	}
-	if r.registered(h.id) {
+	if r.mayGreet(h) {
 		h.greet(r)
 	}
 }
@@ -76,7 +77,9 @@ func (r *Relay) admit(h *hostSession) {
 		r.hosts = append(r.hosts, make([]*hostSession, missing)...)
 	}
 	delete(r.lobby, h.id)
-	r.hosts[h.id], h.admitted, h.nudgeAt = h, true, r.now+liveness.Patience+beat
+	r.hosts[h.id] = h
+	h.admitted = true
+	h.admittedAt = r.now
 	h.crowd = r.judge.Return(h.id, r.now)
 	if h.progress != (wire.Progress{}) {
 		r.noteProgress(h.id, false)
@@ -114,7 +117,7 @@ func (r *Relay) reviewHost(id route.HostID) {
 // reviewHosts acts on a new image.
 func (r *Relay) reviewHosts() {
 	for h := range r.eachHost {
-		if r.registered(h.id) {
+		if r.mayGreet(h) || h.greeted && r.registered(h.id) {
 			h.greet(r)
 		} else if h.greeted {
 			r.reviewHost(h.id)
@@ -127,7 +130,7 @@ func (r *Relay) reviewHosts() {
 
 func (r *Relay) beatLobby() {
 	for h := range r.eachHost {
-		if r.place(h); h.greetingDue && r.registered(h.id) {
+		if r.place(h); h.greetingDue && (r.mayGreet(h) || h.greeted) {
 			h.greet(r)
 		}
 	}
@@ -140,7 +143,7 @@ func (r *Relay) beatLobby() {
 				"or joined after the backup that was restored: join the machine afresh with 'perch invite host'", h.id))
 		case h.open && r.now >= h.keepaliveAt:
 			h.keepaliveAt = nextKeepalive(h.id, r.now)
-			h.send(&wire.Keepalive{Intent: r.intent(), Current: r.current()})
+			h.send(&wire.Keepalive{Intent: r.intent(), Current: r.givesFloor()})
 		}
 	}
 }

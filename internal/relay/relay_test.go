@@ -76,6 +76,7 @@ func newStage() *stage {
 		image.Hosts = append(image.Hosts, route.Host{ID: id + 1, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.1:1"), Block: route.Share(id + 1)})
 	}
 	s.control.say(image)
+	s.control.say(&wire.Confirmed{ID: 1, Seq: image.Seq})
 	for id := range route.HostID(3) {
 		s.hosts = append(s.hosts, s.connect(id+1))
 		s.hosts[id].say(&wire.Announce{Through: 10, Greeting: true, Block: route.Share(id + 1)})

@@ -16,6 +16,18 @@ func (r *Relay) SetRoster(members roster.Roster, now time.Duration) {
 	r.takeRoster(members)
 }
 
+// receiveRoster takes a roster from a session. A reflector can forge one, so a
+// newer one must carry the control servers' signature.
+func (r *Relay) receiveRoster(members roster.Roster) error {
+	if members.Version > r.Roster.Version && r.VerifyRoster != nil {
+		if err := r.VerifyRoster(members); err != nil {
+			return err
+		}
+	}
+	r.takeRoster(members)
+	return nil
+}
+
 // takeRoster passes a new roster on, and ends the sessions of those that it lacks.
 // Two of its rules keep a restarted host from going back; see speaker.floorFromAll.
 func (r *Relay) takeRoster(members roster.Roster) {

@@ -94,7 +94,9 @@ func (r *round) wantsSample(now time.Duration) bool {
 func (r *round) confirmed(took time.Duration) { r.samples = append(r.samples, took) }
 
 // adjust slows the round while the typical update queues somewhere for more
-// than a quarter of one, and otherwise speeds it up again.
+// than a quarter of one, and otherwise speeds it up again. A long queue slows it by
+// more: on a link far too narrow for the pace, small steps would let the queue grow
+// to seconds, and keepalives wait in it too.
 func (r *round) adjust(hosts int, now time.Duration) {
 	pace, queued := r.pace(hosts), time.Duration(0)
 	if len(r.samples) == 0 && r.left > 0 {
@@ -108,7 +110,7 @@ func (r *round) adjust(hosts int, now time.Duration) {
 		r.samples = r.samples[:0]
 	}
 	if queued > max(pace/4, stride) {
-		r.slowdown = min(r.slowdown+max(pace/4, stride), slowestPace)
+		r.slowdown = min(r.slowdown+max(pace/4, stride, queued-pace/2), slowestPace)
 	} else {
 		r.slowdown = max(r.slowdown-max(pace/16, stride/4), 0)
 	}

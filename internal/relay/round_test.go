@@ -19,3 +19,40 @@ func TestARoundIsDueOnlyWhenItCanVisit(t *testing.T) {
 		}
 	}
 }
+
+// A reflector feeds a third of the hosts through a link that carries a third of the updates of the quickest pace.
+// Keepalives wait in the link's queue too, so that must stay short.
+func TestANarrowLinkSlowsTheRoundBeforeItsQueueIsLong(t *testing.T) {
+	const (
+		hosts     = 4000
+		perPacket = time.Second / 15_000
+		roundTrip = 3 * time.Millisecond
+	)
+	type sample struct{ sent, confirmed time.Duration }
+	r := round{quickest: roundTrip, quickestUntil: quickestLife}
+	var samples []sample
+	var linkFreeAt, longest time.Duration
+	for now := time.Duration(0); now < 5*time.Second; now += time.Millisecond {
+		r.left = hosts
+		for id := range r.visits(hosts, now) {
+			if id%3 != 0 {
+				continue
+			}
+			linkFreeAt = max(linkFreeAt, now) + perPacket
+			if r.wantsSample(now) {
+				samples = append(samples, sample{now, linkFreeAt + roundTrip})
+			}
+		}
+		for len(samples) > 0 && samples[0].confirmed <= now {
+			r.confirmed(now - samples[0].sent)
+			samples = samples[1:]
+		}
+		if now%beat == 0 {
+			r.adjust(hosts, now)
+		}
+		longest = max(longest, linkFreeAt-now)
+	}
+	if longest > 250*time.Millisecond {
+		t.Errorf("the queue grew to %v", longest)
+	}
+}

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -32,7 +33,8 @@ func TestAStandbyHurriesOnlyWithBadNews(t *testing.T) {
 		t.Fatal("a host was not told at once that another is down")
 	}
 
-	for standby.got = nil; len(standby.got) == 0; { // until its next keepalive is far off
+	isKeepalive := func(m wire.Message) bool { _, ok := m.(*wire.Keepalive); return ok }
+	for standby.got = nil; !slices.ContainsFunc(standby.got, isKeepalive); { // until its next keepalive is far off
 		s.pass(time.Millisecond)
 	}
 	back := s.connect(3)

@@ -19,34 +19,62 @@ const (
 	Forged                  // the change with that seq says otherwise
 )
 
-// Announce checks a host's claim against the intent.
+// Announce checks a host's confirmation against the intent: that it runs the VM which
+// a change put there, or has carried out a stop at home.
 func (r *RIB) Announce(p route.Placement, now time.Duration) Outcome {
 	if p.Seq > r.Intent() {
 		return Early
 	}
 	if p.Seq > r.oldest {
 		e := r.entry(p.Seq)
-		if e.Key != p.Key || e.To != p.Host {
+		pending, needsHost := e.Pending()
+		if e.Key != p.Key || p.Host != cmp.Or(pending.Host, e.To) {
 			return Forged
 		}
-		if p.Seq > r.cursor && e.Effect != route.NoEffect && !e.announced {
-			if e.announced = true; e.waitUntil != 0 && now > e.waitUntil-Wait/2 && !r.unwired(e) {
-				r.slowAt = now
+		news := needsHost && !e.announced
+		e.announced = true
+		if news && p.Seq > r.cursor {
+			if e.waitUntil != 0 && now > e.waitUntil-Wait/2 && !r.unwired(e) {
+				r.slow.note(p.Host, now)
 			}
+			r.forgetStop(p)
 			return Accepted
 		}
 	}
 	rt, owed := r.owed[p.Key]
-	if !owed || rt.Seq != p.Seq || rt.Host != p.Host {
+	if !owed || rt.Placement() != p {
 		return Known
 	}
+	r.confirm(rt)
+	return Accepted
+}
+
+// Unannounced returns the VMs that a host was given up to a seq, and whose routes are
+// pending for no known reason. They are in order of seq.
+func (r *RIB) Unannounced(h route.HostID, through route.Seq) (vms []route.Placement) {
+	if len(r.owed) == 0 {
+		return nil
+	}
+	for k, vm := range r.list(h).vms {
+		rt, owed := r.owed[k]
+		if owed && rt.Seq == vm.seq && rt.Seq <= through && !r.excused[rt.Seq] {
+			vms = append(vms, rt.Placement())
+		}
+	}
+	slices.SortFunc(vms, func(a, b route.Placement) int { return cmp.Compare(a.Seq, b.Seq) })
+	return vms
+}
+
+// confirm replaces a pending route of the table with what it was waiting to become.
+func (r *RIB) confirm(pending route.Route) {
+	rt := pending.Confirmed()
 	// What came with the image, most hosts have had for long. To feed it again
-	// would be the resync storm; the few that are owed it ask.
-	if rt.State = route.Announced; rt.Seq > r.loaded || r.excused[rt.Seq] {
+	// would be the resync storm; the few that have it as pending from another reflector ask.
+	if rt.Seq > r.loaded || r.fedPending[rt.Key] || r.excused[rt.Seq] {
 		r.strays = append(r.strays, stray{Route: rt})
 	}
 	r.put(rt)
-	return Accepted
+	r.forgetStop(pending.Placement())
 }
 
 // Withdraw notes that a host has let go of an address, because of the change
@@ -98,23 +126,23 @@ func (r *RIB) Summary() *wire.Summary {
 
 // Vouched returns the announcements that a peer's summary has and this RIB
 // lacks. The summary is silent on a VM that had moved on by its cursor, so it
-// can be read only with an intent that goes as far, and only for VMs that are
-// still in place.
+// can be read only with an intent that goes as far, and only for changes that are
+// still in force.
 func (r *RIB) Vouched(s *wire.Summary) (vouched []route.Placement, ok bool) {
 	if s.Cursor > r.Intent() {
 		return nil, false
 	}
 	consider := func(p route.Placement) {
-		if _, owed := slices.BinarySearch(s.Owed, p.Seq); !owed && p.Seq <= s.Cursor && r.list(p.Host).vms[p.Key].seq == p.Seq {
+		if !has(s.Owed, p.Seq) && p.Seq <= s.Cursor && r.inForce(p) {
 			vouched = append(vouched, p)
 		}
 	}
 	for _, rt := range r.owed {
-		consider(route.Placement{Key: rt.Key, Seq: rt.Seq, Host: rt.Host})
+		consider(rt.Placement())
 	}
 	for _, e := range r.waiting() {
-		if e.Effect == route.SetException && !e.announced {
-			consider(route.Placement{Key: e.Key, Seq: e.Seq, Host: e.To})
+		if rt, needsHost := e.Pending(); needsHost && !e.announced {
+			consider(rt.Placement())
 		}
 	}
 	slices.SortFunc(vouched, func(a, b route.Placement) int { return cmp.Compare(a.Seq, b.Seq) })

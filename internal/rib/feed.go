@@ -42,7 +42,7 @@ func (r *RIB) Reaches(p Position) bool {
 }
 
 // Since returns what takes a session from p, which is no further than End, to
-// End. However long the backlog, it holds each address once.
+// End. However long the backlog, it holds each address once, unless its route is pending.
 func (r *RIB) Since(p Position) *wire.Update {
 	u := &wire.Update{From: p.Cursor, To: r.cursor}
 	for _, s := range r.strays[max(0, p.strays-r.straysGone):] {
@@ -58,16 +58,51 @@ func (r *RIB) Since(p Position) *wire.Update {
 		if e.Host != nil {
 			u.Hosts = append(u.Hosts, *e.Host)
 		}
-		if rt, ok := e.Route(); ok {
-			switch now, held := r.table.Get(e.Key); {
-			case held && now.Seq == seq:
-				u.Routes.Add(now)
-			case !held && rt.State == route.Removed:
-				u.Routes.Add(route.Route{Key: rt.Key, Seq: seq, State: route.Removed})
-			}
+		if e.Key != 0 {
+			r.addRoutes(&u.Routes, e)
 		}
 	}
 	return u
+}
+
+// addRoutes adds what a host needs of one change, given where its address is at the cursor.
+func (r *RIB) addRoutes(routes *wire.Routes, e *entry) {
+	now, held := r.table.Get(e.Key)
+	if now.Pending() {
+		// A host goes on using its last route while the next is pending. So it must
+		// know the steps in between, and above all whether the VM has stopped.
+		if step, ok := e.step(); ok {
+			routes.Add(step)
+		}
+	}
+	switch {
+	case held && now.Seq == e.Seq:
+		routes.Add(now)
+		r.noteFed(now)
+	case !held && (e.Effect == route.Remove || e.stopsAfterMove()):
+		routes.Add(route.Route{Key: e.Key, Seq: e.Seq, State: route.Removed})
+	}
+}
+
+// stopsAfterMove reports whether the change is a stop at home of a VM that may have
+// moved. A host may still have the move home as pending, and so send to the VM's old
+// host: its cursor must not pass the stop without a route that ends that.
+func (e *entry) stopsAfterMove() bool {
+	startedAt := route.Seq(e.Port)
+	return e.Effect == route.StopAtHome && e.replaces != startedAt
+}
+
+// step returns a route that is safe to use from this change on, unless that has to be confirmed first.
+func (e *entry) step() (route.Route, bool) {
+	switch _, needsHost := e.Pending(); {
+	case e.Effect == route.StopAtHome:
+		return route.Route{Key: e.Key, Seq: e.Seq, State: route.Marker}, true
+	case e.Effect == route.NoEffect:
+		return route.Route{Key: e.Key, Seq: e.Seq, State: route.Removed}, true
+	case needsHost && !e.announced:
+		return route.Route{}, false
+	}
+	return e.Route()
 }
 
 // stillStray reports whether a route needs feeding out of order to a session at a cursor.
@@ -75,8 +110,8 @@ func (r *RIB) stillStray(s stray, cursor route.Seq) bool {
 	if s.early || s.Seq > cursor {
 		return s.Seq > r.cursor
 	}
-	now, _ := r.table.Get(s.Key)
-	return now == s.Route
+	now, held := r.table.Get(s.Key)
+	return now == s.Route || !held && s.State == route.Removed
 }
 
 // Snapshot returns what takes any session that is no further than End to End.
@@ -89,16 +124,28 @@ func (r *RIB) Snapshot() *wire.Update {
 	}
 	for rt := range r.table.Sorted() {
 		u.Routes.Add(rt)
+		r.noteFed(rt)
 	}
 	return u
 }
 
-// Announced returns the routes for those keys that are announced exceptions.
-func (r *RIB) Announced(keys []route.Key) *wire.Update {
+// noteFed sees to it that a route which is sent as pending is sent again when it is confirmed.
+func (r *RIB) noteFed(rt route.Route) {
+	if rt.Pending() && rt.Seq <= r.loaded {
+		r.fedPending[rt.Key] = true
+	}
+}
+
+// Confirmed returns what has become of those of a host's pending routes that are pending no longer.
+func (r *RIB) Confirmed(pending []route.Placement) *wire.Update {
 	u := &wire.Update{}
-	for _, k := range keys {
-		if rt, ok := r.table.Get(k); ok && rt.State == route.Announced {
+	for _, p := range pending {
+		switch rt, held := r.table.Get(p.Key); {
+		case held && rt.State == route.Announced:
 			u.Routes.Add(rt)
+		case !held && p.Seq <= r.cursor && r.Home(p.Key) == p.Host:
+			// While a host has its block, only its own confirmation uncovers an address there.
+			u.Routes.Add(route.Route{Key: p.Key, Seq: p.Seq, State: route.Removed})
 		}
 	}
 	return u

@@ -41,9 +41,9 @@ func (r *RIB) TakeExcuses(s *wire.Summary) {
 // ExcuseDown believes any host that some routes are excused elsewhere, but only
 // those to hosts that are down here, for which nobody else waits. That host hears
 // more reflectors than this one does, and would look like a laggard for it.
-func (r *RIB) ExcuseDown(keys []route.Key, down func(route.HostID) bool) {
-	for _, k := range keys {
-		if rt, owed := r.owed[k]; owed && down(rt.Host) {
+func (r *RIB) ExcuseDown(pending []route.Placement, down func(route.HostID) bool) {
+	for _, p := range pending {
+		if rt, owed := r.owed[p.Key]; owed && down(rt.Host) {
 			r.excuse(rt.Seq)
 		}
 	}

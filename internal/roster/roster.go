@@ -3,6 +3,7 @@ package roster
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net"
 	"slices"
@@ -20,13 +21,27 @@ type Roster struct {
 	// are not used again.
 	RemovedControls   Members `json:"removed_controls,omitempty"`
 	RemovedReflectors Members `json:"removed_reflectors,omitempty"`
+
+	// Signature proves that the control servers committed this roster. It is made
+	// with the authority's key, over Statement. A roster in the log has none.
+	Signature []byte `json:"signature,omitempty"`
+}
+
+// Statement returns the bytes that are signed: every field but the signature.
+func (r Roster) Statement() []byte {
+	r.Signature = nil
+	// An empty list can come back from its travels as nil, or the other way round.
+	r.Controls = append(Members{}, r.Controls...)
+	r.Reflectors = append(Members{}, r.Reflectors...)
+	text, _ := json.Marshal(r) // it has only strings and numbers
+	return text
 }
 
 // A Holder keeps the newest roster that a node has heard of.
 type Holder interface {
 	// Roster also returns a channel that is closed when there is a newer one.
 	Roster() (Roster, <-chan struct{})
-	// Offer takes a roster if it is newer, even if it fails to save it.
+	// Offer takes a roster if it is newer and signed, even if it fails to save it.
 	Offer(Roster) error
 }
 
@@ -49,13 +64,20 @@ func Await(ctx context.Context, h Holder, done func(Roster) bool) bool {
 // reflector as a witness. A member goes through them in this order.
 type State string
 
-// The states. At most one member of a roster is entering or leaving, and then
-// nothing is decided that does not hold both with it and without it.
+// The states. At most one member of a roster is entering, leaving or suspending,
+// and then nothing is decided that does not hold both with it and without it.
 const (
 	Joining  State = "joining" // not at all, for it has yet to run and catch up
 	Entering State = "entering"
 	Full     State = ""
 	Leaving  State = "leaving"
+)
+
+// A full reflector that is down can be suspended by an operator. It stays a member, but
+// is no witness until it answers again. Then it is entering, and then full.
+const (
+	Suspending State = "suspending"
+	Suspended  State = "suspended"
 )
 
 // Member is a control server or a reflector.
@@ -131,4 +153,16 @@ func (r Roster) Check() error {
 		}
 	}
 	return nil
+}
+
+// Preference returns the index in Reflectors of a host's first choice of feed (rank 0),
+// its second (rank 1), and so on. Each reflector is the first choice of an equal
+// part of the fleet, and if it fails that part is spread evenly over the others.
+func (r Roster) Preference(host uint32, rank int) int {
+	n := len(r.Reflectors)
+	id := int(host)
+	if rank == 0 {
+		return id % n
+	}
+	return (id + 1 + (id/n+rank)%(n-1)) % n
 }

@@ -11,8 +11,8 @@ const HistoryLimit = 1 << 17
 type Effect uint8
 
 const (
-	// NoEffect is a start or a stop at home, which the block covers, or a change
-	// that is not about an address.
+	// NoEffect is a start at home, which the block covers, or a change that is not
+	// about an address.
 	NoEffect Effect = iota
 	// SetException is a start on, or a move to, a host whose block does not hold the address.
 	SetException
@@ -21,6 +21,9 @@ const (
 	// Remove is a start or a move that brings an address home from under an
 	// exception or a marker, or the release of a marker.
 	Remove
+	// StopAtHome is a stop on the host whose block holds the address. Tables get a
+	// marker for it only if that host is slow to confirm it, and only until it has.
+	StopAtHome
 )
 
 // Change is one step of the cluster's history. It is about a tenant, a host,
@@ -58,8 +61,25 @@ func (c Change) Route() (Route, bool) {
 	return r, true
 }
 
-// Fed reports whether every host must hear of the change.
-func (c Change) Fed() bool { return c.Effect != NoEffect || c.Tenant != nil || c.Host != nil }
+// Pending returns the route that stands in for the change until a host has
+// confirmed it, if the change needs that. The route names that host.
+func (c Change) Pending() (Route, bool) {
+	switch {
+	case c.Effect == SetException:
+		return Route{Key: c.Key, Seq: c.Seq, Host: c.To, State: Owed}, true
+	case c.Effect == Remove && c.To != 0:
+		return Route{Key: c.Key, Seq: c.Seq, Host: c.To, State: Marker}, true
+	case c.Effect == StopAtHome:
+		return Route{Key: c.Key, Seq: c.Seq, Host: c.From, State: Marker}, true
+	}
+	return Route{}, false
+}
+
+// Fed reports whether every host must hear of the change, even if it is confirmed at once.
+func (c Change) Fed() bool {
+	_, setsRoute := c.Route()
+	return setsRoute || c.Tenant != nil || c.Host != nil
+}
 
 func (c Change) String() string {
 	switch {

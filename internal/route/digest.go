@@ -5,9 +5,14 @@ import "encoding/binary"
 // A table's digest is the sum of the digests of what it holds, so it can be
 // kept up to date change by change. It finds accidents, not attacks.
 
-// Digest is blind to whether the route is still owed, in which tables at the
-// same seq may rightly differ.
-func (r Route) Digest() uint64 { return mix(mix(uint64(r.Key)) ^ pack(r).value>>2) }
+// Digest is the same for a pending route as for what that becomes, because tables
+// at the same seq may rightly differ in which confirmations they have.
+func (r Route) Digest() uint64 {
+	if r.State == Marker && r.Host != 0 {
+		return 0
+	}
+	return mix(mix(uint64(r.Key)) ^ pack(r).value>>2)
+}
 
 // Digest covers the tenant's id, and how its addresses are divided.
 func (t Tenant) Digest() uint64 {

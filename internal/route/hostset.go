@@ -35,6 +35,13 @@ func (s HostSet) Remove(h HostID) {
 	}
 }
 
+// RemoveAll takes every host of other out of the set.
+func (s HostSet) RemoveAll(other HostSet) {
+	for i := range min(len(s), len(other)) {
+		s[i] &^= other[i]
+	}
+}
+
 // AddAll puts every host of other in the set.
 func (s *HostSet) AddAll(other HostSet) {
 	s.grow(len(other))

@@ -46,7 +46,7 @@ func (t *Table) Sorted() iter.Seq[Route] {
 	}
 }
 
-// Load returns a table of these routes, and those of them that are owed. It keeps
+// Load returns a table of these routes, and those of them that are pending. It keeps
 // the rows until all is unpacked. Any order is right, but only Sorted's is quick.
 func Load(rows Rows, seed uint64) (t *Table, owed []Route) {
 	t = newTable(rows.Len(), seed, packedSlots)
@@ -54,7 +54,7 @@ func Load(rows Rows, seed uint64) (t *Table, owed []Route) {
 	few := make([]Route, 64)
 	for from := 0; from < rows.Len(); from += len(few) {
 		for i, r := range rows.Read(from, few) {
-			if r.State == Owed {
+			if r.Pending() {
 				owed = append(owed, r)
 			}
 			n := partOf(r.Key)
@@ -81,7 +81,8 @@ func loadUnsorted(rows Rows, seed uint64) (t *Table, owed []Route) {
 	t = NewTable(rows.Len(), seed)
 	for i := range rows.Len() {
 		r := rows.At(i)
-		if t.Put(r); r.State == Owed {
+		t.Put(r)
+		if r.Pending() {
 			owed = append(owed, r)
 		}
 	}

@@ -110,10 +110,11 @@ type State uint8
 const (
 	// Announced is an exception that its host has announced: packets go there.
 	Announced State = iota
-	// Owed is an exception that its host has yet to announce: packets are dropped.
+	// Owed is an exception that its host has yet to announce: no packet goes there.
 	Owed
-	// Marker stands for a VM that stopped away from home. It drops packets, so
-	// that the block, an older location, stays covered.
+	// Marker is a tombstone: it covers the block, and drops packets. With no host it
+	// stands for a VM that stopped away from home, until a later change releases it.
+	// With a host it lasts until that host, the block's, has confirmed the change.
 	Marker
 	// Removed hands the address back to its block. Tables do not store it.
 	Removed
@@ -125,9 +126,25 @@ func (s State) String() string { return [...]string{"announced", "owed", "marker
 type Route struct {
 	Key   Key
 	Seq   Seq
-	Host  HostID // zero for a marker, and for a removal that no VM comes with
+	Host  HostID // zero for a removal that no VM comes with, and see Marker
 	State State
 }
+
+// Pending reports whether the route waits for its host to confirm it.
+func (r Route) Pending() bool { return r.State == Owed || r.State == Marker && r.Host != 0 }
+
+// Confirmed returns what a pending route becomes once its host has confirmed it.
+func (r Route) Confirmed() Route {
+	if r.State == Owed {
+		r.State = Announced
+	} else {
+		r.State = Removed
+	}
+	return r
+}
+
+// Placement returns what the route's host says to confirm it.
+func (r Route) Placement() Placement { return Placement{Key: r.Key, Seq: r.Seq, Host: r.Host} }
 
 // Placement says that a VM with this address runs on this host since this seq.
 type Placement struct {

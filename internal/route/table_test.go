@@ -24,7 +24,7 @@ func TestTableAgreesWithAMap(t *testing.T) {
 		if len(rows) > 1 && table.Packed() != sorted {
 			t.Fatalf("rows in order: %v, but packed: %v", sorted, table.Packed())
 		}
-		if want := slices.DeleteFunc(slices.Clone(rows), func(r Route) bool { return r.State != Owed }); !slices.Equal(owed, want) {
+		if want := slices.DeleteFunc(slices.Clone(rows), func(r Route) bool { return !r.Pending() }); !slices.Equal(owed, want) {
 			t.Fatalf("%d routes are said to be owed; want %d", len(owed), len(want))
 		}
 		for range rapid.IntRange(0, 40).Draw(t, "ticks") {

@@ -30,6 +30,8 @@ type Conn struct {
 	// Limit bounds a frame received, and the frames waiting to be sent. Lower
 	// it before use for a peer that is not trusted with wire.MaxFrame.
 	Limit int
+	// MaxItems is wire.Decoder's, for a peer that is not trusted with memory.
+	MaxItems uint64
 	// Screen, if not nil, sees the header of each frame before the rest is read,
 	// and Weigh each message. An error from either ends the session.
 	Screen func(header []byte) error
@@ -64,6 +66,9 @@ func NewConn(conn net.Conn) *Conn {
 	c.socket.eager = true
 	return c
 }
+
+// Delayed reports whether the peer is a host with no feed, whose handshake waited long behind others.
+func (c *Conn) Delayed() bool { return c.socket.delayed }
 
 // Close ends the session at once, without a word.
 func (c *Conn) Close() { c.fail(net.ErrClosed) }

@@ -10,8 +10,12 @@ import (
 	"net/netip"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/retransmit"
 	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
 const (
@@ -28,11 +32,15 @@ type Dialer struct {
 	Adviser     Adviser    // may be nil
 
 	mismatches *mismatches // an Endpoint's
+	tickets    *ticketSlot // nil unless it keeps dialling one member
 }
 
 // Dial connects to a member, which must prove its role, its name, and its id if that is known.
 func (d Dialer) Dial(ctx context.Context, to roster.Member, role pki.Role, protocol string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: connectTimeout}
+	dialer := net.Dialer{Timeout: connectTimeout, Control: retransmit.Sooner}
+	if protocol == wire.HostProtocol {
+		dialer.KeepAliveConfig = quickKeepalive
+	}
 	if d.From.IsValid() && !d.From.IsUnspecified() {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(d.From, 0))
 	}
@@ -46,14 +54,30 @@ func (d Dialer) Dial(ctx context.Context, to roster.Member, role pki.Role, proto
 		}
 		return nil
 	})
+	limit := handshakeTimeout
+	if protocol == wire.HostProtocol {
+		limit += turnLimit
+		limitUnacknowledged(tcp)
+	}
+	if d.tickets != nil {
+		config.SessionTicketsDisabled = false
+		config.ClientSessionCache = d.tickets
+	}
 	if d.Adviser != nil {
 		d.Adviser.Reached()
-		if d.Adviser.Fed() {
+		standby := d.Adviser.HasFeed()
+		if standby {
 			config.ServerName = standbyName
 		}
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(ctx)
+		defer cancel()
+		watcher := time.AfterFunc(longInLine, func() { d.leaveWrongLine(ctx, standby, cancel) })
+		defer watcher.Stop()
 	}
 	conn := tls.Client(newSocket(tcp), config)
-	if err = handshake(ctx, conn); err == nil && conn.ConnectionState().NegotiatedProtocol != protocol {
+	err = handshake(ctx, conn, limit)
+	if err == nil && conn.ConnectionState().NegotiatedProtocol != protocol {
 		err = d.askVersion(conn, protocol)
 	}
 	if err != nil {
@@ -81,7 +105,7 @@ func tlsConfig(creds *pki.Credentials, protocols []string, admit func(peer pki.I
 		InsecureSkipVerify: true,
 		ClientAuth:         tls.RequireAnyClientCert,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			peer, err := creds.Verify(state.PeerCertificates)
+			peer, err := identify(creds, state)
 			if err != nil {
 				return err
 			}
@@ -90,16 +114,53 @@ func tlsConfig(creds *pki.Credentials, protocols []string, admit func(peer pki.I
 	}
 }
 
-func handshake(ctx context.Context, conn *tls.Conn) error {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
+// identify returns who is at the other end of a handshake.
+func identify(creds *pki.Credentials, state tls.ConnectionState) (pki.Identity, error) {
+	if state.DidResume && len(state.PeerCertificates) > 0 {
+		// The certificate was verified when the ticket was made, and TLS has checked that it has not expired.
+		return pki.IdentityOf(state.PeerCertificates[0])
+	}
+	return creds.Verify(state.PeerCertificates)
+}
+
+func handshake(ctx context.Context, conn *tls.Conn, limit time.Duration) error {
 	socket := conn.NetConn().(*socket)
+	socket.SetDeadline(time.Now().Add(limit))
 	socket.shaking = true
 	err := conn.HandshakeContext(ctx)
 	socket.endTurn()
 	socket.shaking = false
+	socket.SetDeadline(time.Time{})
 	if err != nil {
 		conn.NetConn().Close()
 	}
 	return err
+}
+
+// A host waits in a reflector's line for as long as the reflector's kernel answers. To give
+// up on one that is slow or frozen would only add work. These settings notice a cut in 2 s.
+var quickKeepalive = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 1}
+
+func limitUnacknowledged(tcp net.Conn) {
+	raw, _ := tcp.(*net.TCPConn).SyscallConn() // fails only for a nil connection
+	_ = raw.Control(func(fd uintptr) {         // without the option, the handshake still has its deadline
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(handshakeTimeout.Milliseconds()))
+	})
+}
+
+// leaveWrongLine cancels a handshake once its hello no longer says truly whether it is for a standby.
+// A host that has found a feed meanwhile makes way for others, and one that has lost it goes first.
+func (d Dialer) leaveWrongLine(ctx context.Context, standby bool, cancel context.CancelFunc) {
+	for {
+		changed := d.Adviser.Changed()
+		if d.Adviser.HasFeed() != standby {
+			cancel()
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
 }

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"crypto/tls"
 	"errors"
 	"net"
 	"net/netip"
@@ -12,25 +11,30 @@ import (
 )
 
 // Until a handshake is done the other end is anyone at all, so what it can make a
-// node hold is bounded: in time by handshakeTimeout, and in bytes and number here.
+// node hold is bounded: in time by handshakeTimeout and turnLimit, and in bytes and number here.
 const (
 	handshakeBytes = 32 << 10 // a real one takes under 2 KB
 	// A fleet that returns all at once fits. Any more wait in the kernel's queue.
-	mostHandshakes = 4096
+	mostHandshakes = 8192
 	// More than these from one IP are turned away, so that it cannot keep others out.
 	handshakesPerSource = 256
 )
 
 const (
-	// turnLimit is how long a host's handshake may wait for its turn. After that
-	// it is turned away, since by the time it was done the host might have given up.
-	turnLimit = handshakeTimeout / 4
-	// A node that is more than mostLag behind with the sessions that it has makes
-	// each turn last slowTurn. A trickle still gets in, whatever the cause of the lag.
-	mostLag  = 500 * time.Millisecond
-	slowTurn = 100 * time.Millisecond
-	// Standbys yield far sooner, for a host that has no feed has 3 s to catch up.
+	// turnLimit is how long a host's handshake may wait for its turn. It is long, because
+	// a host that waits costs nothing, and one that is turned away dials again.
+	turnLimit = 15 * time.Second
+	// A handshake that has waited for longInLine shows that the node has more than it can take at once.
+	longInLine = 250 * time.Millisecond
+	// A node that is behind with the sessions that it has makes each turn last longer,
+	// by this part of its lag. So a trickle still gets in, whatever the cause of the lag.
+	lagPerTurn = 32
+	// It does so for a host that has no feed only beyond mostLag, since that host has
+	// 3 s to catch up. Standbys yield far sooner.
+	mostLag            = 500 * time.Millisecond
 	mostLagForStandbys = 50 * time.Millisecond
+	// A long turn measures the lag again this often. After a freeze the lag is as long as the freeze, but soon over.
+	lagRecheck = 50 * time.Millisecond
 )
 
 // standbyName is the server name in the hello of a host that is fed already.
@@ -40,9 +44,6 @@ var (
 	errLongHandshake = errors.New("the handshake is too long")
 	errBusy          = errors.New("too many handshakes are waiting")
 )
-
-// busyAlert, TLS's internal_error, is how errBusy reaches the caller.
-const busyAlert tls.AlertError = 80
 
 // A doorway counts the handshakes that are under way.
 type doorway struct {
@@ -80,6 +81,7 @@ func (d *doorway) enter(tcp net.Conn) (leave func()) {
 // takeTurn lets a handshake answer its hello. The turn ends when the socket is next
 // used, so it never waits for the caller, and one that stalls holds nobody up.
 func (d *doorway) takeTurn(s *socket, standby bool) error {
+	arrived := time.Now()
 	limit := time.After(turnLimit)
 	if standby { // only one at a time stands in line with the others
 		select {
@@ -93,6 +95,7 @@ func (d *doorway) takeTurn(s *socket, standby bool) error {
 	select {
 	case d.turns <- struct{}{}:
 		s.turn = d.turns
+		s.delayed = !standby && time.Since(arrived) > longInLine
 		d.slowIfBehind(mostLag)
 		return nil
 	case <-limit:
@@ -101,8 +104,20 @@ func (d *doorway) takeTurn(s *socket, standby bool) error {
 }
 
 func (d *doorway) slowIfBehind(by time.Duration) {
-	if lag := d.lag.Load(); lag != nil && (*lag)() > by {
-		time.Sleep(slowTurn)
+	measure := d.lag.Load()
+	if measure == nil {
+		return
+	}
+	for waited := time.Duration(0); ; waited += lagRecheck {
+		lag := (*measure)()
+		if lag <= by {
+			return
+		}
+		left := lag/lagPerTurn - waited
+		time.Sleep(min(left, lagRecheck))
+		if left <= lagRecheck {
+			return
+		}
 	}
 }
 

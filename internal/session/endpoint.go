@@ -110,18 +110,27 @@ func (e *Endpoint) admit(tcp net.Conn) {
 		}
 		return nil
 	})
+	if listeners[wire.HostProtocol] != nil {
+		issueTickets(config, e.Credentials)
+		refuseResumedServers(config, e.Credentials)
+	}
 	socket := newSocket(tcp)
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if len(hello.SupportedProtos) > 0 {
 			offered = hello.SupportedProtos[0]
 		}
-		if offered == wire.HostProtocol {
-			return nil, e.doorway.takeTurn(socket, hello.ServerName == standbyName)
+		if offered != wire.HostProtocol {
+			return nil, nil
 		}
-		return nil, nil
+		err := e.doorway.takeTurn(socket, hello.ServerName == standbyName)
+		if err == nil && socket.abandoned() { // as thousands are, in the queue of a node that was frozen
+			err = net.ErrClosed
+		}
+		tcp.SetDeadline(time.Now().Add(handshakeTimeout)) // the time in line was not the caller's
+		return nil, err
 	}
 	conn := tls.Server(socket, config)
-	if handshake(context.Background(), conn) != nil {
+	if handshake(context.Background(), conn, handshakeTimeout) != nil {
 		return
 	} else if chosen == nil {
 		e.tellVersion(conn, offered, served)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
 // lasting is how long a session must have stood to end an outage. One that
@@ -29,6 +30,9 @@ func (d Dialer) Maintain(ctx context.Context, to roster.Member, role pki.Role, p
 	var outage atomic.Bool
 	var told Refusal
 	redial := backoff{adviser: d.Adviser}
+	if protocol == wire.HostProtocol {
+		d.tickets = new(ticketSlot)
+	}
 	for {
 		began := time.Now()
 		secure, err := d.Dial(ctx, to, role, protocol)

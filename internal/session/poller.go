@@ -17,17 +17,18 @@ const (
 	rest         = time.Millisecond
 	// readsPerTurn is some 32 KB, when the records are small.
 	readsPerTurn = 16
-	// longestLook is how soon a Poller notices that it should end.
-	longestLook = 200 * time.Millisecond
+	// longestLook is how long a Poller waits for input. On a quiet node
+	// ReadUntil trails the present by up to twice this.
+	longestLook = 20 * time.Millisecond
 )
 
 // Poller reads thousands of sessions from one goroutine. To wake a thread costs
 // both the sender and the receiver several times what a small message does, so
 // a busy Poller lets messages gather for a moment and is woken by none of them.
 type Poller struct {
-	epoll int
-	// busySince is when it began to read without a rest, or nil.
-	busySince atomic.Pointer[time.Time]
+	epoll     int
+	started   time.Time
+	readUntil atomic.Int64 // nanoseconds after started
 
 	mu       sync.Mutex
 	sessions map[int32]polled // by descriptor; nil once the Poller has ended
@@ -45,7 +46,7 @@ func NewPoller() (*Poller, error) {
 	if err != nil {
 		return nil, fmt.Errorf("epoll: %w", err)
 	}
-	return &Poller{epoll: epoll, sessions: map[int32]polled{}}, nil
+	return &Poller{epoll: epoll, started: time.Now(), sessions: map[int32]polled{}}, nil
 }
 
 // Add takes over a session that has not been used yet. Once it may be, Add calls
@@ -76,12 +77,15 @@ func (p *Poller) watch(s polled) bool {
 
 // Run reads until ctx ends, and then ends every session.
 func (p *Poller) Run(ctx context.Context) {
-	events := make([]syscall.EpollEvent, 512)
+	events := make([]syscall.EpollEvent, 64)
 	for ctx.Err() == nil {
-		n, _ := syscall.EpollWait(p.epoll, events, int(longestLook.Milliseconds())) // it fails only if interrupted
-		p.busySince.CompareAndSwap(nil, new(time.Now()))
+		began := time.Since(p.started)
+		ready, err := syscall.EpollWait(p.epoll, events, int(longestLook.Milliseconds()))
+		if err != nil { // it was interrupted
+			continue
+		}
 		sessions := 0
-		for _, e := range events[:max(n, 0)] {
+		for _, e := range events[:ready] {
 			p.mu.Lock()
 			s := p.sessions[e.Fd]
 			sessions = len(p.sessions)
@@ -90,11 +94,13 @@ func (p *Poller) Run(ctx context.Context) {
 				p.forget(s)
 			}
 		}
-		if n < len(events) {
-			p.busySince.Store(nil)
-			if sessions > manySessions {
-				time.Sleep(rest)
-			}
+		if ready == len(events) { // more may have been ready, so look again with room for all
+			events = make([]syscall.EpollEvent, 2*max(sessions, ready))
+			continue
+		}
+		p.readUntil.Store(int64(began))
+		if sessions > manySessions {
+			time.Sleep(rest)
 		}
 	}
 
@@ -108,13 +114,10 @@ func (p *Poller) Run(ctx context.Context) {
 	syscall.Close(p.epoll)
 }
 
-// Lag returns about the longest that a message can have been waiting to be read.
-func (p *Poller) Lag() time.Duration {
-	if since := p.busySince.Load(); since != nil {
-		return time.Since(*since)
-	}
-	return 0
-}
+// ReadUntil returns a time such that all messages that had arrived by then have
+// been passed on. The exception is a session that sends more than a turn's worth:
+// some of its messages have, so it is not silent, and it cannot hold this time back.
+func (p *Poller) ReadUntil() time.Time { return p.started.Add(time.Duration(p.readUntil.Load())) }
 
 func (p *Poller) forget(s polled) {
 	p.mu.Lock()

@@ -17,12 +17,13 @@ func (c *Conn) Receive() (wire.Message, error) {
 	} else if err != nil {
 		return nil, c.fail(err)
 	}
+	c.decoder.MaxItems = c.MaxItems
 	m, err := c.decoder.Decode(frame)
 	if err != nil {
 		return nil, c.fail(err)
 	}
 	if n, ok := m.(*wire.Notification); ok {
-		return nil, c.fail(fmt.Errorf("closed by %s: %w", c.Peer.Name, Refusal(n.Reason)))
+		return nil, c.fail(fmt.Errorf("closed by %s: %w", c.Peer.Name, Refusal(fmt.Sprintf("%.2000s", n.Reason))))
 	}
 	u, isUpdate := m.(*wire.Update)
 	c.lent = isUpdate && u.Snapshot

@@ -22,6 +22,7 @@ type socket struct {
 	shaking bool            // the handshake is under way
 	shaken  int             // the bytes read for it
 	turn    chan struct{}   // the doorway's, while the handshake has one
+	delayed bool            // it had to wait long for that, although it was urgent
 	read    call
 	more    bool // the last read filled its buffer
 
@@ -152,4 +153,14 @@ func (s *socket) endTurn() {
 		<-s.turn
 		s.turn = nil
 	}
+}
+
+// abandoned reports whether the other end has closed the connection, with nothing left to read.
+func (s *socket) abandoned() (closed bool) {
+	_ = s.raw.Control(func(fd uintptr) { // it fails only if this end is closed, which the handshake will find
+		var next [1]byte
+		n, _, err := syscall.Recvfrom(int(fd), next[:], syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+		closed = n == 0 && err == nil || err == syscall.ECONNRESET
+	})
+	return closed
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/intent"
 	"github.com/kestrel-mobile/perch/probe"
 )
 
@@ -28,6 +27,7 @@ func playCase(t *testing.T, reflectors int, play func(w *world)) {
 }
 
 func TestAStopAtHomeEndsDeliveryThoughItsHostIsCutOff(t *testing.T) {
+	t.Parallel()
 	for _, keeps := range []int{0, 1} {
 		t.Run(fmt.Sprint("it keeps ", keeps, " reflector with no intent"), func(t *testing.T) {
 			playCase(t, 3, func(w *world) {
@@ -46,6 +46,7 @@ func TestAStopAtHomeEndsDeliveryThoughItsHostIsCutOff(t *testing.T) {
 }
 
 func TestADeadHostGoesThoughReflectorsKeepRestarting(t *testing.T) {
+	t.Parallel()
 	for _, reflectors := range []int{1, 3} {
 		playCase(t, reflectors, func(w *world) {
 			dead := w.hosts[0]
@@ -65,6 +66,7 @@ func TestADeadHostGoesThoughReflectorsKeepRestarting(t *testing.T) {
 }
 
 func TestNoLiveHostGoesThoughReflectorsKeepRestarting(t *testing.T) {
+	t.Parallel()
 	playCase(t, 1, func(w *world) {
 		w.truth.steady = true
 		for range 60 {
@@ -75,6 +77,7 @@ func TestNoLiveHostGoesThoughReflectorsKeepRestarting(t *testing.T) {
 }
 
 func TestAHostBackFromACutLearnsOfADeathInTime(t *testing.T) {
+	t.Parallel()
 	playCase(t, 1, func(w *world) {
 		dead := w.hosts[0]
 		for _, h := range w.hosts[1:] {
@@ -88,7 +91,25 @@ func TestAHostBackFromACutLearnsOfADeathInTime(t *testing.T) {
 	})
 }
 
+// checkRelease releases what may be while the cuts last, which should spare the marker of
+// a host that is behind. Once they have healed every marker must go, and reach no VM.
+func (w *world) checkRelease() {
+	w.release(100)
+	w.run(convergeWithin)
+	w.checkConnected()
+
+	clear(w.cuts)
+	w.run(convergeWithin)
+	w.release(100)
+	w.run(convergeWithin)
+	if left := w.truth.state.Counts().Markers; left > 0 {
+		w.failf("%d markers were not released after the heal", left)
+	}
+	w.checkConverged()
+}
+
 func TestAReleasedAddressDoesNotLeadBackToAStoppedVM(t *testing.T) {
+	t.Parallel()
 	playCase(t, 3, func(w *world) {
 		w.commit(api.Op{Verb: api.Move, Tenant: "quiet", VM: "at-home", Host: "host-2"})
 		w.run(convergeWithin)
@@ -102,13 +123,12 @@ func TestAReleasedAddressDoesNotLeadBackToAStoppedVM(t *testing.T) {
 		}
 		w.commit(api.Op{Verb: api.Stop, Tenant: "quiet", VM: "at-home"})
 		w.run(withdrawWithin)
-		w.agree(intent.Command{Release: 100, ReleaseBefore: startOfTime.Add(w.now)})
-		w.run(convergeWithin)
-		w.checkConnected()
+		w.checkRelease()
 	})
 }
 
 func TestAStopAtHomeEndsDeliveryThoughEveryReflectorHasJustRestarted(t *testing.T) {
+	t.Parallel()
 	for _, stopAfter := range []time.Duration{0, 500 * time.Millisecond} {
 		playCase(t, 3, func(w *world) {
 			w.truth.steady, w.hosts[0].touched = true, true
@@ -137,6 +157,7 @@ func TestAStopAtHomeEndsDeliveryThoughEveryReflectorHasJustRestarted(t *testing.
 }
 
 func TestAGreetingDoesNotStandInForAMarker(t *testing.T) {
+	t.Parallel()
 	playCase(t, 2, func(w *world) {
 		home, last, lagging, informed := w.hosts[0], w.hosts[1], w.reflectors[0], w.reflectors[1]
 		w.commit(api.Op{Verb: api.Move, Tenant: "quiet", VM: "at-home", Host: last.name})
@@ -159,15 +180,14 @@ func TestAGreetingDoesNotStandInForAMarker(t *testing.T) {
 		w.cut(home.node, informed.node)
 
 		w.run(withdrawWithin)
-		w.agree(intent.Command{Release: 100, ReleaseBefore: startOfTime.Add(w.now)})
-		w.run(convergeWithin)
-		w.checkConnected()
+		w.checkRelease()
 	})
 }
 
 // The host is down for not having stopped its VM. No reflector may bring it back
 // while that one learns of the stop, on a peer's word or on its own.
 func TestAReflectorThatCatchesUpDoesNotReviveAStoppedVM(t *testing.T) {
+	t.Parallel()
 	for name, catchUp := range map[string]func(w *world, lagging, other *reflector){
 		"another restarts": func(w *world, _, other *reflector) {
 			w.uncut(other)

@@ -30,7 +30,11 @@ func (w *world) checkGivenUp(late *host) {
 }
 
 func TestAHostWhoseKernelHangsHoldsUpNoStop(t *testing.T) {
+	t.Parallel()
 	playPortCase(t, func(w *world) {
+		for w.hosts[0].kernel.busy && w.err == nil { // work that is under way would end the hang when it finishes
+			w.run(100 * time.Microsecond)
+		}
 		w.hosts[0].kernel.busy, w.hosts[0].touched = true, true
 		w.stopAndWait("late")
 	})
@@ -40,7 +44,7 @@ func TestAHostWhoseKernelHangsHoldsUpNoStop(t *testing.T) {
 func (w *world) hideBehind(stale *reflector) {
 	for _, c := range w.controls {
 		w.cut(stale.node, c.node)
-		c.start() // a simulated server would not end the silent session by itself
+		c.start() // which ends the session at once
 	}
 	for _, r := range w.reflectors {
 		if r != stale {
@@ -51,6 +55,7 @@ func (w *world) hideBehind(stale *reflector) {
 }
 
 func TestAHostBehindAStaleReflectorHoldsUpNoStop(t *testing.T) {
+	t.Parallel()
 	playCase(t, 3, func(w *world) {
 		w.hideBehind(w.reflectors[0])
 		w.stopAndWait("quiet")
@@ -59,6 +64,7 @@ func TestAHostBehindAStaleReflectorHoldsUpNoStop(t *testing.T) {
 
 // To a reflector that has just loaded an image, the stop is news.
 func TestAnImageGivesAnOverdueHostNoMoreTime(t *testing.T) {
+	t.Parallel()
 	t.Run("an informed reflector restarts", func(t *testing.T) {
 		playCase(t, 3, func(w *world) {
 			w.wholeHistory = true

@@ -21,6 +21,7 @@ func newCrowdedWorld(seed uint64) *world {
 
 // Thousands that dial at once are not all through in Patience. Here a few are simply kept out.
 func TestTheFirstHostsBackFromACutKeepTheirRoutesToTheLast(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		w := newCrowdedWorld(seed)
 		dead, last := w.hosts[0], w.hosts[1:4]
@@ -51,6 +52,7 @@ func TestTheFirstHostsBackFromACutKeepTheirRoutesToTheLast(t *testing.T) {
 // The hosts lose their last reflector, and find another before they have noticed.
 // That one has heard none of them for long, and soon no longer has its peer's word.
 func TestHostsThatFindOneReflectorAsTheyLoseAnotherKeepEachOther(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(16) {
 		w := newCrowdedWorld(seed)
 		found, lost := w.reflectors[0], w.reflectors[1]
@@ -77,6 +79,7 @@ func TestHostsThatFindOneReflectorAsTheyLoseAnotherKeepEachOther(t *testing.T) {
 // Hosts that have just started keep to one reflector for a while. That one's quick
 // restart must cost them no more than its death would.
 func TestAHostStaysUpWhileItsOnlyReflectorRestarts(t *testing.T) {
+	t.Parallel()
 	playCase(t, 2, func(w *world) {
 		only, other, lone := w.reflectors[0], w.reflectors[1], w.hosts[0]
 		w.cut(lone.node, other.node)
@@ -90,6 +93,7 @@ func TestAHostStaysUpWhileItsOnlyReflectorRestarts(t *testing.T) {
 }
 
 func TestAThirdOfTheFleetCatchesUpTogetherWithItsReflector(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		w := newCrowdedWorld(seed)
 		apart := []*node{w.controls[0].node, w.reflectors[0].node}
@@ -119,6 +123,7 @@ func TestAThirdOfTheFleetCatchesUpTogetherWithItsReflector(t *testing.T) {
 
 // The reflectors have had their 10 s, and are not sound when the cut heals. The hosts get 3 s.
 func TestHostsBackFromACutLearnOfADeathFromReflectorsThatWereNotSound(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		w := newCrowdedWorld(seed)
 		dead := w.hosts[0]

@@ -40,6 +40,7 @@ func (w *world) neverDelivers(a *address, from []*host) {
 }
 
 func TestAStopBeforeTheHistoryStaysInForce(t *testing.T) {
+	t.Parallel()
 	for name, then := range map[string]func(w *world, stale, informed *reflector){
 		"the informed reflector restarts": func(_ *world, _, informed *reflector) { informed.start() },
 		"it dies":                         func(_ *world, _, informed *reflector) { informed.kill() },
@@ -62,6 +63,7 @@ func TestAStopBeforeTheHistoryStaysInForce(t *testing.T) {
 }
 
 func TestAHostThatMissedItAllDoesNotReachAStoppedVM(t *testing.T) {
+	t.Parallel()
 	for _, keeps := range []int{0, 1} {
 		t.Run(fmt.Sprint("it keeps ", keeps, " reflector with no intent"), func(t *testing.T) {
 			playCase(t, 2, func(w *world) {
@@ -83,6 +85,7 @@ func TestAHostThatMissedItAllDoesNotReachAStoppedVM(t *testing.T) {
 
 // Their stops overflow the list of holes, which must not be held against them.
 func TestHostsThatAreSlowToRedialStayUpThoughTheyOweManyStops(t *testing.T) {
+	t.Parallel()
 	playCase(t, 1, func(w *world) {
 		w.wholeHistory = true
 		slow, r := w.hosts[0], w.reflectors[0]

@@ -16,16 +16,21 @@ type host struct {
 	id      route.HostID
 	table   *fib.Table
 	speaker *speaker.Speaker
+	pinger  *speaker.Pinger
+	liar    bool    // it says that it has reached every host that it is asked to ping
 	kernel  *kernel // nil for a stand-in
 
 	removed bool
 	touched bool              // by a fault, ever
 	reached map[route.Key]int // the furthest it has been in each address's history, in any life
+	// carriedOut is the seq up to which it has had every change to its VMs, in any life.
+	carriedOut route.Seq
 }
 
 func (h *host) boot() {
 	h.table = fib.New(h.id, h.Uint64())
 	h.speaker = speaker.New(h.id, h.table, h.listed())
+	h.pinger = speaker.NewPinger(h.table, h.pingRandom.Uint64)
 	if h.kernel != nil {
 		h.kernel.busy = false
 		h.speaker.Defer()
@@ -51,9 +56,12 @@ func (h *host) serve(reflector uint32, e *end) handler {
 	h.speaker.Connect(reflector, announcer{e, h}, h.now)
 	var seen [][]byte // what may come a second time, out of order
 	take := func(m wire.Message) {
+		forwarded := h.forwardedAddresses(m)
 		if err := h.speaker.Receive(reflector, m, h.now); err != nil && !e.closed {
 			h.failf("%s: %v", h.name, err)
 		}
+		h.carriedOut = max(h.carriedOut, h.table.Assigned(), h.table.Cursor())
+		h.checkStillForwarded(forwarded)
 		h.checkHost(h, m)
 		h.program()
 		if members := h.speaker.Roster(); members.Version > h.listed().Version {
@@ -64,6 +72,10 @@ func (h *host) serve(reflector uint32, e *end) handler {
 	return handler{
 		ended: func() { h.speaker.Disconnect(reflector, h.now) },
 		receive: func(m wire.Message, frame []byte) {
+			if request, ok := m.(*wire.PingRequest); ok {
+				h.ping(e, request)
+				return
+			}
 			take(m)
 			switch m.(type) {
 			case *wire.Update, *wire.Assign:

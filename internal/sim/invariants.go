@@ -20,6 +20,7 @@ func (w *world) checkHost(h *host, m wire.Message) {
 	for _, a := range w.truth.addresses {
 		d := h.table.Forward(a.key.Tenant(), a.ip)
 		w.checkNoRevert(h, a, d)
+		w.checkCovered(h, a, d)
 		if d.Result == probe.Forwarded && d.Seq != 0 && !w.truth.announced[route.Placement{Key: a.key, Seq: d.Seq, Host: d.Next}] {
 			w.failf("%s sends %v to host-%d, which never announced it", h.name, a, d.Next)
 		}
@@ -58,6 +59,9 @@ func (w *world) follow(from *host, a *address) (path []route.HostID, d fib.Decis
 		next := w.hosts[d.Next-1]
 		if slices.Contains(path, next.id) {
 			w.failf("a packet for %v loops: %v, then %d", a, path, next.id)
+		}
+		if len(path) > 2 {
+			w.failf("a packet for %v is relayed twice: %v, then %d", a, path, next.id)
 		}
 		if w.err != nil || !next.running || !next.speaker.Ready() {
 			break

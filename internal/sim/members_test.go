@@ -10,6 +10,7 @@ import (
 func TestSeedsWithTurnover(t *testing.T) { playSeeds(t, RunWithTurnover) }
 
 func TestEveryReflectorIsReplacedWithNoBreakInTheFeed(t *testing.T) {
+	t.Parallel()
 	playCase(t, 3, func(w *world) {
 		w.truth.steady = true
 		for range 3 {
@@ -31,6 +32,7 @@ func TestEveryReflectorIsReplacedWithNoBreakInTheFeed(t *testing.T) {
 }
 
 func TestAHostThatWasOffFindsTheRestThroughOneReflector(t *testing.T) {
+	t.Parallel()
 	playCase(t, 3, func(w *world) {
 		h := w.hosts[1]
 		h.kill()
@@ -51,6 +53,7 @@ func TestAHostThatWasOffFindsTheRestThroughOneReflector(t *testing.T) {
 // In both cases a host restarts with no leader, when the only reflector that told
 // it of a move is not in its roster. The check of each message would see it go back.
 func TestNoRosterTakesARestartedHostBack(t *testing.T) {
+	t.Parallel()
 	moveSeenThrough := func(w *world, informed *reflector) {
 		for _, r := range w.reflectors {
 			for _, n := range w.nodes()[:len(w.controls)+len(w.reflectors)] {
@@ -94,6 +97,7 @@ func TestNoRosterTakesARestartedHostBack(t *testing.T) {
 }
 
 func TestAHostStartsWithNoLeaderOnceTheRosterHasSettled(t *testing.T) {
+	t.Parallel()
 	playCase(t, 3, func(w *world) {
 		w.joinReflector()
 		w.removeReflector(0)
@@ -110,6 +114,7 @@ func TestAHostStartsWithNoLeaderOnceTheRosterHasSettled(t *testing.T) {
 }
 
 func TestABlockPassesToANewHost(t *testing.T) {
+	t.Parallel()
 	playCase(t, 3, func(w *world) {
 		w.commit(api.Op{Verb: api.Move, Tenant: "quiet", VM: "at-home", Host: "host-2"})
 		heir := w.replaceHost(w.hosts[0])
@@ -124,6 +129,7 @@ func TestABlockPassesToANewHost(t *testing.T) {
 }
 
 func TestAMoveHomeDoesNotLeadToTheBlocksLastOwner(t *testing.T) {
+	t.Parallel()
 	playCase(t, 1, func(w *world) {
 		w.commit(api.Op{Verb: api.Move, Tenant: "quiet", VM: "at-home", Host: "host-2"})
 		w.run(convergeWithin)
@@ -144,6 +150,7 @@ func TestAMoveHomeDoesNotLeadToTheBlocksLastOwner(t *testing.T) {
 
 // A control server that has just started may have replayed none of its log yet.
 func TestAnOldIntentLocksNoHostOut(t *testing.T) {
+	t.Parallel()
 	playCase(t, 3, func(w *world) {
 		w.truth.steady = true
 		for _, c := range w.controls {

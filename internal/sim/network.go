@@ -55,7 +55,12 @@ func (n *node) every(interval time.Duration, do func()) {
 	})
 }
 
-func (w *world) severed(a, b *node) bool { return w.cuts[[2]*node{a, b}] || w.cuts[[2]*node{b, a}] }
+// blocked reports whether frames from one node to another are held up.
+func (w *world) blocked(from, to *node) bool {
+	return w.cuts[[2]*node{from, to}] || w.cuts[[2]*node{to, from}] || w.oneWayCuts[[2]*node{from, to}]
+}
+
+func (w *world) severed(a, b *node) bool { return w.blocked(a, b) || w.blocked(b, a) }
 
 func (w *world) linked(a, b *node) bool { return a.running && b.running && !w.severed(a, b) }
 
@@ -107,7 +112,7 @@ func (w *world) delay() time.Duration {
 }
 
 func (e *end) deliver() {
-	if e.owner.severed(e.owner, e.other.owner) && !e.closed {
+	if e.owner.blocked(e.other.owner, e.owner) && !e.closed {
 		e.backOff = max(200*time.Millisecond, 2*e.backOff)
 		e.owner.later(e.backOff, e.deliver)
 		return
@@ -139,7 +144,7 @@ func (n *node) maintain(server *node, dialled, accepted func(*end) handler) {
 	}
 }
 
-// dial has session.Maintain's pauses and timeouts, but not its back-off: no seed asks Speaker.HoldOff.
+// dial is a little slower than session.Maintain at its slowest, but has no back-off: no seed asks Speaker.HoldOff.
 func (n *node) dial(server *node, dialled, accepted func(*end) handler) {
 	if _, listed := n.listed().Find(server.name); !listed {
 		return

@@ -11,6 +11,7 @@ import (
 // These cases have a second fault fall inside the deadline of a first.
 
 func TestAStopAtHomeEndsDeliveryThoughReflectorsAreLostMeanwhile(t *testing.T) {
+	t.Parallel()
 	for name, lose := range map[string]func(w *world, r *reflector){
 		"killed": func(_ *world, r *reflector) { r.kill() },
 		"frozen": func(w *world, r *reflector) { r.frozenUntil = w.now + time.Minute },
@@ -34,6 +35,7 @@ func TestAStopAtHomeEndsDeliveryThoughReflectorsAreLostMeanwhile(t *testing.T) {
 
 // One reflector never hears the host confirm, nor that the address is in use again.
 func TestAHoleThatOneReflectorKeepsDoesNotHideANewVM(t *testing.T) {
+	t.Parallel()
 	playCase(t, 3, func(w *world) {
 		stale, address := w.reflectors[0], w.truth.addresses[len(w.truth.addresses)-1]
 		for _, r := range w.reflectors {
@@ -62,6 +64,7 @@ func TestAHoleThatOneReflectorKeepsDoesNotHideANewVM(t *testing.T) {
 }
 
 func TestAHostThatThawsLearnsOfADeathThoughTheControlServersWereAway(t *testing.T) {
+	t.Parallel()
 	playCase(t, 3, func(w *world) {
 		dead, frozen := w.hosts[0], w.hosts[1]
 		frozen.frozenUntil = w.now + withdrawWithin

@@ -94,12 +94,18 @@ func (w *world) informants(h *host) (informants []*reflector) {
 	return informants
 }
 
-// joined reports whether two hosts are connected, and their reflectors to each other.
+// canTalk reports whether two reflectors can exchange packets, directly or through one control server.
+func (w *world) canTalk(a, b *reflector) bool {
+	between := func(c *control) bool { return w.linked(a.node, c.node) && w.linked(c.node, b.node) }
+	return w.linked(a.node, b.node) || slices.ContainsFunc(w.controls, between)
+}
+
+// joined reports whether two hosts are connected, and their reflectors can talk, if need be through peers.
 func (w *world) joined(a, b *host) bool {
 	found := w.informants(a)
 	for i := 0; i < len(found); i++ {
 		for _, r := range w.reflectors {
-			if w.linked(found[i].node, r.node) && !slices.Contains(found, r) {
+			if w.canTalk(found[i], r) && !slices.Contains(found, r) {
 				found = append(found, r)
 			}
 		}

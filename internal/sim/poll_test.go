@@ -26,6 +26,7 @@ func (w *world) loseReflector() *reflector {
 }
 
 func TestABlindHostDoesNotCountAReflectorsFreezeAgainstOthers(t *testing.T) {
+	t.Parallel()
 	playCase(t, 1, func(w *world) {
 		r := w.loseReflector()
 		w.cut(w.hosts[0].node, r.node)
@@ -39,6 +40,7 @@ func TestABlindHostDoesNotCountAReflectorsFreezeAgainstOthers(t *testing.T) {
 }
 
 func TestABlindHostGivesOthersTimeToAnswerASecondImage(t *testing.T) {
+	t.Parallel()
 	playCase(t, 1, func(w *world) {
 		r := w.loseReflector()
 		r.start()
@@ -66,6 +68,7 @@ func (w *world) chillFeed(r *reflector) {
 
 // An answer counts only once its host has been fed the markers in its block.
 func TestABlindHostKeepsThoseWhoWaitForAColdFeed(t *testing.T) {
+	t.Parallel()
 	playCase(t, 1, func(w *world) {
 		r := w.loseReflector()
 		w.chillFeed(r)
@@ -76,6 +79,7 @@ func TestABlindHostKeepsThoseWhoWaitForAColdFeed(t *testing.T) {
 }
 
 func TestABlindHostThatWasInTouchEndsDeliveryInTime(t *testing.T) {
+	t.Parallel()
 	playCase(t, 1, func(w *world) {
 		r, stopped := w.reflectors[0], w.truth.addresses[len(w.truth.addresses)-1]
 		w.truth.steady, w.hosts[0].touched = true, true
@@ -91,6 +95,7 @@ func TestABlindHostThatWasInTouchEndsDeliveryInTime(t *testing.T) {
 // The feed is still cold when the time to answer is over. Meanwhile a reflector that
 // still listens does not call host-1 up, and one that has listened is unsure of it.
 func TestABlindHostKeepsThoseWhoWaitForAFeedThatOutlastsThePoll(t *testing.T) {
+	t.Parallel()
 	for _, ranFor := range []time.Duration{time.Second, withdrawWithin} {
 		playCase(t, 1, func(w *world) {
 			r, stragglers := w.reflectors[0], w.hosts[2:]
@@ -120,6 +125,7 @@ func TestABlindHostKeepsThoseWhoWaitForAFeedThatOutlastsThePoll(t *testing.T) {
 }
 
 func TestABlindHostGivesOthersTimeToDialAReflectorThatThaws(t *testing.T) {
+	t.Parallel()
 	playCase(t, 1, func(w *world) {
 		r, slow := w.reflectors[0], w.hosts[0]
 		w.truth.steady = true
@@ -138,6 +144,7 @@ func TestABlindHostGivesOthersTimeToDialAReflectorThatThaws(t *testing.T) {
 
 // A reflector that is not sound greets no ready host, so none can answer its image.
 func TestABlindHostGivesOthersTimeToAnswerOnceTheReflectorIsInformed(t *testing.T) {
+	t.Parallel()
 	playCase(t, 1, func(w *world) {
 		r := w.loseReflector()
 		for _, c := range w.controls[1:] {
@@ -156,6 +163,7 @@ func TestABlindHostGivesOthersTimeToAnswerOnceTheReflectorIsInformed(t *testing.
 
 // The image comes so late that the poll outlasts the 3 s.
 func TestABlindHostDoesNotWaitForThePollToDropOneThatWasDown(t *testing.T) {
+	t.Parallel()
 	playCase(t, 2, func(w *world) {
 		stale, informed, home := w.reflectors[0], w.reflectors[1], w.hosts[0]
 		stopped := w.truth.addresses[len(w.truth.addresses)-1]

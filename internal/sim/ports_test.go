@@ -107,6 +107,7 @@ func playPortCase(t *testing.T, play func(w *world)) {
 }
 
 func TestAHostStaysUpHoweverLongAPortTakes(t *testing.T) {
+	t.Parallel()
 	playPortCase(t, func(w *world) {
 		w.run(3 * withdrawWithin)
 		w.checkPorts()
@@ -120,6 +121,7 @@ func TestAHostStaysUpHoweverLongAPortTakes(t *testing.T) {
 }
 
 func TestChangesConvergeThoughEveryPortIsLate(t *testing.T) {
+	t.Parallel()
 	playPortCase(t, func(w *world) {
 		w.portDelay = func() (time.Duration, bool) { return 2 * time.Second, true }
 		w.slowestKernel = 2 * time.Millisecond
@@ -140,6 +142,7 @@ func TestChangesConvergeThoughEveryPortIsLate(t *testing.T) {
 
 // The reflector goes on excusing the route, so its hosts must get it elsewhere.
 func TestAPortAppearsBehindTheBackOfAReflector(t *testing.T) {
+	t.Parallel()
 	playPortCase(t, func(w *world) {
 		w.cut(w.reflectors[0].node, w.hosts[0].node)
 		for _, r := range w.reflectors[1:] {
@@ -156,6 +159,7 @@ func TestAPortAppearsBehindTheBackOfAReflector(t *testing.T) {
 // Most hosts hear only a reflector that knows nothing of host-1, and so wait for
 // none of its routes. The one that hears both must not be taken for a laggard.
 func TestAHostMayBelieveAnotherReflectorsExcuse(t *testing.T) {
+	t.Parallel()
 	playPortCase(t, func(w *world) {
 		apart, both := w.reflectors[0], w.hosts[1]
 		w.truth.steady = false
@@ -175,6 +179,7 @@ func TestAHostMayBelieveAnotherReflectorsExcuse(t *testing.T) {
 }
 
 func TestThousandsOfAbsentPortsCauseNoStorm(t *testing.T) {
+	t.Parallel()
 	w := newWorld(1, 3, 3, nil).withKernels()
 	w.portDelay, w.slowestKernel = func() (time.Duration, bool) { return 0, false }, 2*time.Millisecond
 	w.setUp()

@@ -13,6 +13,7 @@ import (
 func TestALateImageOpensItsHolesInTime(t *testing.T) { playCase(t, 1, lateImage) }
 
 func TestALateImageOpensItsHolesInTimeThoughManyHostsAreStarting(t *testing.T) {
+	t.Parallel()
 	playCase(t, 1, func(w *world) {
 		const many = 40
 		for range many {
@@ -53,6 +54,7 @@ func lateImage(w *world) {
 // The sender has run for long, but had no reflector. It hears that host-1 is up before
 // the image comes, and gets ready late, as the feed waits for a route of host-1's.
 func TestAHostHasTheHolesOfALateImageAsSoonAsItIsReady(t *testing.T) {
+	t.Parallel()
 	playCase(t, 1, func(w *world) {
 		w.wholeHistory = true
 		r, sender, stopped := w.reflectors[0], w.hosts[1], w.truth.addresses[len(w.truth.addresses)-1]
@@ -78,6 +80,7 @@ func TestAHostHasTheHolesOfALateImageAsSoonAsItIsReady(t *testing.T) {
 
 // The host is silent for long enough to get a hole, and is given the same address again.
 func TestAStartIntoAHoleHasConvergedOnlyOnceTheHoleIsClosedEverywhere(t *testing.T) {
+	t.Parallel()
 	for _, silence := range []time.Duration{1500 * time.Millisecond, withdrawWithin} {
 		playCase(t, 3, func(w *world) {
 			home, a, tally := w.hosts[0], w.truth.addresses[len(w.truth.addresses)-1], w.controls[0].tally
@@ -100,6 +103,7 @@ func TestAStartIntoAHoleHasConvergedOnlyOnceTheHoleIsClosedEverywhere(t *testing
 
 // A dial to the frozen reflector has only just begun when that restarts.
 func TestABlindHostKeepsOneWhoseDialWasWaitingOnAFrozenReflector(t *testing.T) {
+	t.Parallel()
 	playCase(t, 1, func(w *world) {
 		r, slow := w.reflectors[0], w.hosts[0]
 		w.loseReflector()
@@ -129,6 +133,7 @@ func (w *world) staysUpAfterAMoveTo(owner, honest *host) {
 // The second reflector calls host-2 up on the word of the third, which has no intent to give it.
 // So it lacks host-2's route, and so does host-3, which reaches no other.
 func TestAHostIsNoLaggardForLackingWhatItsReflectorLacks(t *testing.T) {
+	t.Parallel()
 	playCase(t, 3, func(w *world) {
 		knows, lacks, stale := w.reflectors[0].node, w.reflectors[1].node, w.reflectors[2].node
 		owner, honest := w.hosts[1], w.hosts[2]
@@ -147,6 +152,7 @@ func TestAHostIsNoLaggardForLackingWhatItsReflectorLacks(t *testing.T) {
 // Likewise, but the one that judges host-3 is cut from its peers, and calls host-2 down.
 // Its other hosts therefore wait for no route from there.
 func TestAHostIsNoLaggardForHearingOfMoreHostsThanItsReflectorDoes(t *testing.T) {
+	t.Parallel()
 	playCase(t, 3, func(w *world) {
 		apart, lacks, stale := w.reflectors[0].node, w.reflectors[1].node, w.reflectors[2].node
 		owner, honest := w.hosts[1], w.hosts[2]
@@ -168,6 +174,7 @@ func TestAHostIsNoLaggardForHearingOfMoreHostsThanItsReflectorDoes(t *testing.T)
 // The hosts miss more than a history holds, while their reflector still calls them
 // all up. Then they find an informed one, each in its own time.
 func TestBlindHostsWaitForEachOtherAtTheirFirstInformedReflector(t *testing.T) {
+	t.Parallel()
 	playCase(t, 2, func(w *world) {
 		stale, informed := w.reflectors[0], w.reflectors[1]
 		w.noHistory, w.truth.steady = true, true
@@ -193,6 +200,7 @@ func TestBlindHostsWaitForEachOtherAtTheirFirstInformedReflector(t *testing.T) {
 // The VM comes home and stops there while no reflector runs, so its block's host is told of neither.
 // That host answers a greeting, and is cut off before a cold feed has ended its old route.
 func TestAGreetingDoesNotStandInForAMoveHome(t *testing.T) {
+	t.Parallel()
 	playCase(t, 1, func(w *world) {
 		r, home, last := w.reflectors[0], w.hosts[0], w.hosts[1]
 		stopped := w.truth.addresses[len(w.truth.addresses)-1]

@@ -38,7 +38,9 @@ func (r *reflector) followRoster() {
 	}
 	for _, m := range members.Controls {
 		c := r.everyControl[m.ID-1]
-		r.maintain(c.node, func(e *end) handler { return r.serve(r.relay.AddControl(c.id, e, r.now)) }, c.accept)
+		r.maintain(c.node,
+			func(e *end) handler { return r.serve(r.relay.AddControl(c.id, e, r.now)) },
+			func(e *end) handler { return c.accept(r, e) })
 	}
 	for _, m := range members.Reflectors {
 		if peer := r.everyReflector[m.ID-1]; peer.id > r.id {

@@ -20,11 +20,12 @@ const hosts = 6
 // A world is one run.
 type world struct {
 	*rand.Rand
-	trace io.Writer // nil if nobody looks
-	now   time.Duration
-	queue events
-	added int // to the queue, ever, which orders the events that are due together
-	err   error
+	pingRandom *rand.Rand // for tokens, which are too many to draw from the seed itself
+	trace      io.Writer  // nil if nobody looks
+	now        time.Duration
+	queue      events
+	added      int // to the queue, ever, which orders the events that are due together
+	err        error
 
 	controls   []*control
 	reflectors []*reflector
@@ -34,8 +35,12 @@ type world struct {
 	everyControl   []*control // that there has been, by id
 	everyReflector []*reflector
 
-	cuts    map[[2]*node]bool // from, to
-	slowest time.Duration     // of a message, for now
+	cuts          map[[2]*node]bool // from, to
+	slowest       time.Duration     // of a message, for now
+	datagramDelay time.Duration     // that each packet between hosts takes besides
+	// oneWayCuts stop only what goes from the first node to the second, and new
+	// connections. Real TCP soon stalls the other way too, as it does with cuts.
+	oneWayCuts map[[2]*node]bool
 
 	wholeHistory bool // no image leaves any out, as if the run were far shorter than route.HistoryLimit
 	noHistory    bool // whoever is behind gets an image with none, as if every cut were far longer
@@ -67,6 +72,7 @@ func (w *world) verdict(seed uint64) error {
 
 func newWorld(seed uint64, controls, reflectors int, trace io.Writer) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, cuts: map[[2]*node]bool{}, slowest: time.Millisecond}
+	w.pingRandom = rand.New(rand.NewPCG(seed, 1))
 	w.build(controls, reflectors)
 	return w
 }

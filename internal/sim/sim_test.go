@@ -12,9 +12,10 @@ import (
 )
 
 var (
-	seeds = flag.Uint64("seeds", 300, "how many seeds to play")
-	first = flag.Uint64("first", 1, "the first of them")
-	seed  = flag.Uint64("seed", 0, "play only this seed, and print all that happens")
+	seeds    = flag.Uint64("seeds", 300, "how many seeds to play")
+	first    = flag.Uint64("first", 1, "the first of them")
+	failures = flag.Uint64("failures", 10, "stop once so many have failed")
+	seed     = flag.Uint64("seed", 0, "play only this seed, and print all that happens")
 )
 
 func TestSeeds(t *testing.T) { playSeeds(t, Run) }
@@ -30,7 +31,7 @@ func playSeeds(t *testing.T, play func(seed uint64, trace io.Writer) error) {
 	var players sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		players.Go(func() {
-			for n := played.Add(1); n <= *seeds && failed.Load() < 10; n = played.Add(1) {
+			for n := played.Add(1); n <= *seeds && failed.Load() < *failures; n = played.Add(1) {
 				if err := play(*first+n-1, nil); err != nil {
 					failed.Add(1)
 					t.Errorf("%v\n\treplay: go test ./internal/sim -run '%s$' -seed %d", err, t.Name(), *first+n-1)
@@ -45,6 +46,7 @@ func playSeeds(t *testing.T, play func(seed uint64, trace io.Writer) error) {
 }
 
 func TestASeedReplays(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		var once, again bytes.Buffer
 		Run(seed, &once)

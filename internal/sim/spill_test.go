@@ -28,6 +28,7 @@ func (w *world) stopAndBury() (stopped *address) {
 }
 
 func TestAStopBehindHundredsOfOthersEndsDeliveryAfterAReflectorsRestart(t *testing.T) {
+	t.Parallel()
 	playCase(t, 1, func(w *world) {
 		r := w.reflectors[0]
 		r.kill()
@@ -41,6 +42,7 @@ func TestAStopBehindHundredsOfOthersEndsDeliveryAfterAReflectorsRestart(t *testi
 
 // Nobody is called down meanwhile, and each reflector in turn reads the other's list.
 func TestAStopBehindHundredsOfOthersStaysInForceWhileReflectorsRestart(t *testing.T) {
+	t.Parallel()
 	playCase(t, 2, func(w *world) {
 		stopped := w.stopAndBury()
 		for i := range 6 {
@@ -52,6 +54,7 @@ func TestAStopBehindHundredsOfOthersStaysInForceWhileReflectorsRestart(t *testin
 }
 
 func TestAHoleThatTheListHadNoRoomForClosesWhenItsHostConfirms(t *testing.T) {
+	t.Parallel()
 	playCase(t, 2, func(w *world) {
 		stopped := w.stopAndBury()
 		w.commit(api.Op{Verb: api.Start, Tenant: "quiet", VM: "again", Host: "host-1", Address: stopped.ip.String()})

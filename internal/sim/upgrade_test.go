@@ -10,6 +10,7 @@ import (
 // An agent that is away for 2 s, and then needs 0.3 s to get ready, is not called
 // down, whatever it was given to do just as it died.
 func TestAnUpgradeTakesNoHostDown(t *testing.T) {
+	t.Parallel()
 	for name, op := range map[string]api.Op{
 		"nothing":     {Verb: api.PutTenant, Tenant: "other", CIDR: "10.0.0.0/24"},
 		"a stop":      {Verb: api.Stop, Tenant: "late", VM: "at-home"},

@@ -12,6 +12,7 @@ import (
 // A host has missed a death. As it returns the reflectors begin to listen anew,
 // and another host is lost, so that they must listen in full.
 func TestAHostThatReturnsLearnsOfADeathThoughReflectorsListenAnew(t *testing.T) {
+	t.Parallel()
 	for name, upset := range map[string]func(w *world){
 		"they restart": func(w *world) {
 			for _, r := range w.reflectors {
@@ -59,6 +60,7 @@ func TestAHostThatReturnsLearnsOfADeathThoughReflectorsListenAnew(t *testing.T) 
 
 // Only a host that was down before is called down early.
 func TestARestartedReflectorStillWaitsForAHostThatWasUp(t *testing.T) {
+	t.Parallel()
 	playCase(t, 1, func(w *world) {
 		dead, slow := w.hosts[0], w.hosts[1]
 		dead.kill()
@@ -74,6 +76,7 @@ func TestARestartedReflectorStillWaitsForAHostThatWasUp(t *testing.T) {
 
 // The island's control server has changes that its hosts lack, and then its reflector starts.
 func TestAReflectorThatIsNotSoundTellsReadyHostsNothing(t *testing.T) {
+	t.Parallel()
 	playCase(t, 2, func(w *world) {
 		stays, restarts := w.hosts[0], w.hosts[1]
 		island := []*node{w.controls[0].node, w.reflectors[0].node, stays.node, restarts.node}
@@ -109,5 +112,21 @@ func TestAReflectorThatIsNotSoundTellsReadyHostsNothing(t *testing.T) {
 		clear(w.cuts)
 		w.run(convergeWithin)
 		w.checkConverged()
+	})
+}
+
+// No reflector runs for long enough to say that all hosts have had time to dial it.
+func TestADeadHostGoesThoughEachReflectorRestartsEveryTwoSeconds(t *testing.T) {
+	t.Parallel()
+	playCase(t, 3, func(w *world) {
+		dead := w.hosts[0]
+		w.truth.steady = true
+		dead.touched = true
+		dead.kill()
+		for i := range 16 {
+			w.after(time.Duration(i)*700*time.Millisecond, w.reflectors[i%3].start)
+		}
+		w.run(withdrawWithin)
+		w.checkWithdrawn(dead)
 	})
 }

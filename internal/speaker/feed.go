@@ -25,6 +25,7 @@ const (
 type feed struct {
 	from      int // a reflector that has a session, or none
 	since     time.Duration
+	began     route.Seq // the cursor that the host subscribed with
 	trial     time.Duration
 	stayUntil time.Duration // before which it is not left merely for a preferred one
 }
@@ -44,6 +45,12 @@ func (s *Speaker) feedReached() route.Seq {
 	return max(s.table.Cursor(), s.sessions[s.feed.from].reached)
 }
 
+// feedIsBehind reports whether the feed itself has failed to come as far as due.
+// The table may have, with a standby's backup feed, but that does not last.
+func (s *Speaker) feedIsBehind(due route.Seq) bool {
+	return due > max(s.feed.began, s.sessions[s.feed.from].reached)
+}
+
 // chooseFeed leaves a feed that has ended or fallen behind, and otherwise
 // drifts back to the reflector that this host prefers, which spreads the load.
 func (s *Speaker) chooseFeed(now time.Duration) {
@@ -52,7 +59,7 @@ func (s *Speaker) chooseFeed(now time.Duration) {
 	}
 	better := s.feed.from != none // the candidate is preferred to the feed
 	for rank := range s.sessions {
-		i := s.preference(rank)
+		i := s.roster.Preference(uint32(s.self), rank)
 		candidate := s.sessions[i]
 		switch {
 		case i == s.feed.from:
@@ -64,7 +71,7 @@ func (s *Speaker) chooseFeed(now time.Duration) {
 		case s.withholds(i):
 			continue
 		case s.withholds(s.feed.from):
-		case candidate.latest.Due > s.feedReached() && now-s.feed.since >= s.trial():
+		case s.feedIsBehind(candidate.latest.Due) && now-s.feed.since >= s.trial():
 			if now >= s.feed.stayUntil {
 				s.feed.trial = 0
 			}
@@ -90,6 +97,8 @@ func (s *Speaker) switchFeed(to int, now time.Duration) {
 		send(s.sessions[s.feed.from].link, &wire.Subscribe{})
 	}
 	s.feed.from, s.feed.since = to, now
+	s.feed.began = s.table.Cursor()
+	s.headlessOwed.restart()
 	s.askNewFeed(s.sessions[to])
 	send(s.sessions[to].link, &wire.Subscribe{On: true, Cursor: s.table.Cursor()})
 }
@@ -101,14 +110,4 @@ func (s *Speaker) trial() time.Duration {
 		return liveness.Silence
 	}
 	return max(s.feed.trial, trial)
-}
-
-// preference orders the reflectors for this host, so that each is the first
-// choice of an equal part of the fleet, and that part scatters if it fails.
-func (s *Speaker) preference(rank int) int {
-	n, id := len(s.sessions), int(s.self)
-	if rank == 0 {
-		return id % n
-	}
-	return (id + 1 + (id/n+rank)%(n-1)) % n
 }

@@ -46,8 +46,11 @@ func (s *Speaker) heldOff(now time.Duration) time.Duration {
 // Fed reports whether the host can do without another session for now.
 func (s *Speaker) Fed(now time.Duration) bool { return s.feedTrusted(now) > 0 }
 
-// HoldOff returns how long to wait before dialling a reflector again, and to ask
-// again then. Only a host that is well fed keeps to a back-off.
+// HasFeed reports whether a reflector feeds the host, however well.
+func (s *Speaker) HasFeed() bool { return s.feed.from != none && !s.withholds(s.feed.from) }
+
+// HoldOff returns how long to wait before dialling a reflector again. Ask again
+// then, or as soon as Fed turns false. Only a host that is well fed keeps to a back-off.
 func (s *Speaker) HoldOff(backoff, now time.Duration) time.Duration {
 	left := func(length time.Duration) time.Duration {
 		if s.reachedAt == 0 {
@@ -60,7 +63,16 @@ func (s *Speaker) HoldOff(backoff, now time.Duration) time.Duration {
 		return max(left(firstWords), s.othersAt-now)
 	}
 	spread := standbySpread * time.Duration(s.self%64) / 64
-	return min(max(left(headStart+spread), s.othersAt-now, backoff), trusted, liveness.Keepalive)
+	return min(max(left(headStart+spread), s.othersAt-now, s.rushEnds(spread)-now, backoff), trusted)
+}
+
+// rushEnds returns when the host may dial its standbys, if no more hosts arrive. While the feed
+// reports more and more as up, those are opening their first sessions, and standbys would slow them down.
+func (s *Speaker) rushEnds(spread time.Duration) time.Duration {
+	if s.arrivals.Last == 0 {
+		return 0
+	}
+	return s.arrivals.Last + liveness.Keepalive + spread
 }
 
 // feedTrusted returns for how much longer the host can do with its feed alone, if

@@ -1,11 +1,14 @@
 package speaker
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/fib"
+	"github.com/kestrel-mobile/perch/internal/liveness"
 	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
@@ -101,7 +104,47 @@ func TestTheWaitForAFrozenReflectorComesOutOfTheHostsPatience(t *testing.T) {
 	s.Reached(reached)
 	dialled := reached + s.HoldOff(0, reached)
 	s.Reached(dialled)
-	if s.Connect(2, deafLink{}, dialled); s.patientUntil-healed >= 3*time.Second {
-		t.Errorf("the host condemns nobody until %v after the heal", s.patientUntil-healed)
+	link := new(openingLink)
+	s.Connect(2, link, dialled)
+	var alone *liveness.Crowd
+	if until := alone.PatientUntil(dialled, link.open.Waited); until-healed >= 3*time.Second {
+		t.Errorf("the host is told of no death until %v after the heal", until-healed)
+	}
+}
+
+// An openingLink keeps the Open that is sent on it.
+type openingLink struct {
+	deafLink
+	open *wire.Open
+}
+
+func (l *openingLink) Queue(frame []byte) {
+	m, _ := new(wire.Decoder).Decode(frame)
+	if open, ok := m.(*wire.Open); ok {
+		l.open = open
+	}
+}
+
+func TestStandbysWaitWhileHostsArriveInNumbers(t *testing.T) {
+	s := New(64, fib.New(64, 0), roster.Roster{Reflectors: roster.Members{{ID: 1}, {ID: 2}}})
+	s.ready = true
+	now := time.Minute
+	s.Connect(1, deafLink{}, now)
+	s.Receive(1, &wire.Assign{Greeting: true, Whole: true}, now)
+	s.Receive(1, &wire.Confirmed{Seq: 9}, now)
+	s.Receive(1, &wire.Keepalive{}, now)
+	var up route.HostSet
+	for _, step := range []struct {
+		arrive int
+		waits  bool
+	}{{100, false}, {100, true}, {100, true}, {1, false}} {
+		for range step.arrive {
+			up.Add(route.HostID(up.Len() + 1))
+		}
+		now += liveness.Keepalive
+		s.Receive(1, &wire.Verdicts{Sound: true, Informed: true, Up: slices.Clone(up)}, now)
+		if waits := s.HoldOff(0, now) > 0; waits != step.waits {
+			t.Errorf("with %d hosts up, a standby waits: %v", up.Len(), waits)
+		}
 	}
 }

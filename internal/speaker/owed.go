@@ -1,8 +1,10 @@
 package speaker
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/kestrel-mobile/perch/internal/fib"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
@@ -10,7 +12,7 @@ import (
 const (
 	// maxRefresh is the most owed routes worth listing; beyond it a snapshot,
 	// which is encoded once for all, costs the reflector less.
-	maxRefresh = 4096
+	maxRefresh = 3072
 	// fewOwed routes fit in the packet of a keepalive, so asking costs nothing.
 	fewOwed = 64
 	// owedAtSwitch is as many routes as a reflector sends without waiting for room.
@@ -75,16 +77,18 @@ func (s *Speaker) askForOwed() {
 }
 
 func (s *Speaker) ask(of *session, owed []route.Route, excused, snapshot bool) {
-	keys, oldest := make([]route.Key, len(owed)), route.MaxSeq
+	pending := make([]route.Placement, len(owed))
+	oldest := route.MaxSeq
 	for i, r := range owed {
-		keys[i], oldest = r.Key, min(oldest, r.Seq)
+		pending[i] = r.Placement()
+		oldest = min(oldest, r.Seq)
 	}
 	cold := of.latest.Cursor == 0 // it would not answer
-	if len(keys) == 0 || len(keys) > fewOwed && (cold || s.feedMayBring(oldest)) {
+	if len(pending) == 0 || len(pending) > fewOwed && (cold || s.feedMayBring(oldest)) {
 		return
 	}
-	slices.Sort(keys)
-	send(of.link, &wire.Refresh{Snapshot: snapshot, Excused: excused, Keys: keys[:min(len(keys), maxRefresh)]})
+	slices.SortFunc(pending, byKey)
+	send(of.link, &wire.Refresh{Snapshot: snapshot, Excused: excused, Pending: pending[:min(len(pending), maxRefresh)]})
 }
 
 // feedMayBring reports whether the owed routes are new, or the feed has more
@@ -97,16 +101,47 @@ func (s *Speaker) feedMayBring(oldest route.Seq) bool {
 // askNewFeed asks for what is owed, whether or not its host is up: the old feed
 // may have had announcements yet to bring, which the new one takes to be known.
 func (s *Speaker) askNewFeed(to *session) {
-	var keys []route.Key
+	var pending []route.Placement
 	for r := range s.table.Owed() {
-		if to.excuses.seqs[r.Seq] {
-			continue
+		if !to.excuses.seqs[r.Seq] {
+			pending = append(pending, r.Placement())
 		}
-		if keys = append(keys, r.Key); len(keys) > owedAtSwitch {
+		if len(pending) > owedAtSwitch {
 			return
 		}
 	}
-	if slices.Sort(keys); len(keys) > 0 {
-		send(to.link, &wire.Refresh{Keys: keys})
+	slices.SortFunc(pending, byKey)
+	if len(pending) > 0 {
+		send(to.link, &wire.Refresh{Pending: pending})
 	}
 }
+
+// headlessOwed asks a new feed for the pending routes of headless hosts, whose confirmations
+// this host may have missed. Most stay pending until their hosts return, and every host
+// has them, so it asks only a few times, at growing intervals.
+type headlessOwed struct {
+	ticks  int // since the feed began
+	nextAt int
+}
+
+func (o *headlessOwed) restart() { *o = headlessOwed{nextAt: 2} }
+
+func (o *headlessOwed) tick(table *fib.Table, feed wire.Link) {
+	o.ticks++
+	if o.ticks < o.nextAt {
+		return
+	}
+	o.nextAt *= 2
+	var pending []route.Placement
+	for r := range table.OwedByHeadless() {
+		pending = append(pending, r.Placement())
+	}
+	if len(pending) == 0 {
+		return
+	}
+	// The oldest are those from before their hosts were cut off.
+	slices.SortFunc(pending, func(a, b route.Placement) int { return cmp.Compare(a.Seq, b.Seq) })
+	send(feed, &wire.Refresh{Snapshot: len(pending) > maxRefresh, Pending: pending[:min(len(pending), maxRefresh)]})
+}
+
+func byKey(a, b route.Placement) int { return cmp.Compare(a.Key, b.Key) }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/gob"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,9 +38,23 @@ type history struct {
 	mu       sync.Mutex
 	commands []string
 	restores int
+	// unreadable begins the commands that this machine cannot read, alone or in a snapshot.
+	unreadable string
+	slowdown   atomic.Int64 // how many nanoseconds each command takes to apply
 }
 
-func (h *history) Apply(cmd []byte) []byte {
+var errOtherVersion = errors.New("it is of another version")
+
+// Check refuses the commands that begin with the history's unreadable prefix.
+func (h *history) Check(cmd []byte) error {
+	if h.unreadable != "" && bytes.HasPrefix(cmd, []byte(h.unreadable)) {
+		return errOtherVersion
+	}
+	return nil
+}
+
+func (h *history) Apply(_ uint64, cmd []byte) []byte {
+	time.Sleep(time.Duration(h.slowdown.Load()))
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	name, _, _ := bytes.Cut(cmd, []byte(" "))
@@ -51,14 +67,23 @@ func (h *history) Snapshot() (io.WriterTo, error) {
 	return &buf, gob.NewEncoder(&buf).Encode(h.list())
 }
 
-func (h *history) BeginEpoch(epoch uint64) { h.Apply(fmt.Append(nil, "epoch-", epoch)) }
+func (h *history) BeginEpoch(epoch uint64) { h.Apply(0, fmt.Append(nil, "epoch-", epoch)) }
 
 func (h *history) Restore(r io.Reader) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.commands = nil
+	var commands []string
+	if err := gob.NewDecoder(r).Decode(&commands); err != nil {
+		return err
+	}
+	for _, cmd := range commands {
+		if err := h.Check([]byte(cmd)); err != nil {
+			return err
+		}
+	}
+	h.commands = commands
 	h.restores++
-	return gob.NewDecoder(r).Decode(&h.commands)
+	return nil
 }
 
 func (h *history) list() []string {
@@ -74,9 +99,12 @@ type cluster struct {
 	testing.TB
 	dir                  string
 	authority            *pki.Authority
-	controls, reflectors []string // the members; only the test's own goroutine changes them
-	direct               bool     // no proxies: for benchmarks
-	traceless            bool     // a server's old disk comes back as from a snapshot of the file system
+	controls, reflectors []string          // the members; only the test's own goroutine changes them
+	direct               bool              // no proxies: for benchmarks
+	traceless            bool              // a server's old disk comes back as from a snapshot of the file system
+	halted               atomic.Bool       // the machines say that a host has shown a rollback
+	unchecked            sync.Map          // the names of the servers that have not passed their check for a rollback
+	unreadable           map[string]string // by server, from its next start: see history
 
 	mu      sync.Mutex
 	nodes   map[string]*testNode // those that run
@@ -177,18 +205,22 @@ func (c *cluster) start(names ...string) {
 		c.mu.Unlock()
 	}
 	for name, ep := range endpoints {
-		n, logger := &testNode{history: &history{}, dir: &nodedir.Dir{Path: c.dir}}, slog.New(slog.DiscardHandler)
+		n, logger := &testNode{history: &history{unreadable: c.unreadable[name]}, dir: &nodedir.Dir{Path: c.dir, Credentials: ep.Credentials}}, slog.New(slog.DiscardHandler)
 		if _, isTest := c.TB.(*testing.T); isTest {
 			logger = slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name)
 		}
-		must(0, n.dir.Offer(c.rosterOf(name)))
+		must(0, n.dir.Offer(nodedir.SignRoster(c.authority, c.rosterOf(name))))
 		if name[0] == 'r' {
 			ctx, cancel := context.WithCancel(context.Background())
 			var serving sync.WaitGroup
 			serving.Go(func() { must(0, witness.Serve(ctx, c.path(name), ep, n.dir, logger)) })
 			n.stop = func() { ep.Close(); cancel(); serving.Wait() }
 		} else {
-			n.Store = must(Open(Config{c.path(name), ep, n.dir, logger}, n.history))
+			checked := func() bool {
+				_, unchecked := c.unchecked.Load(name)
+				return !unchecked
+			}
+			n.Store = must(Open(Config{Dir: c.path(name), Endpoint: ep, Rosters: n.dir, Authority: c.authority, Lost: c.lost, Checked: checked, Logger: logger}, n.history))
 			n.stop = func() { ep.Close(); n.Close() }
 		}
 		c.mu.Lock()
@@ -196,6 +228,8 @@ func (c *cluster) start(names ...string) {
 		c.mu.Unlock()
 	}
 }
+
+func (c *cluster) lost() (epoch uint64, lost bool) { return 0, c.halted.Load() }
 
 // kill is as abrupt as a crash: a store that is closed writes and sends nothing.
 func (c *cluster) kill(names ...string) {

@@ -191,3 +191,21 @@ func TestAFlawInACopyIsSetAside(t *testing.T) {
 		t.Error("the log was not kept as it was")
 	}
 }
+
+// The server cannot tell that it went back, so the reflector must notice its own copy.
+func TestACopiedWitnessDoesNotVouchForATracelessDisk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	c.copyDisk("r1")
+	dead, holder, lagging := c.leaveBehind()
+	c.restart("r1", "old")
+	c.traceless = true
+	c.restart(holder, "old")
+	c.refuses(holder)
+	c.restart("r1", "kept") // which must not make it whole
+	c.restart(holder, "kept")
+	c.refuses(holder)
+	c.awaitReason(lagging, "reflectors that have no record: [r1]")
+	c.start(dead)
+	c.expect("precious", c.controls...)
+}

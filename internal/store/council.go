@@ -20,6 +20,7 @@ type council struct {
 
 var seatOf = map[roster.State]guard.Seat{
 	roster.Joining: guard.Out, roster.Entering: guard.Half, roster.Full: guard.Full, roster.Leaving: guard.Half,
+	roster.Suspending: guard.Half, roster.Suspended: guard.Out,
 }
 
 func (s *Store) convene(r roster.Roster) *council {

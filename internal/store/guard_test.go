@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 // leaveBehind has the leader and one follower save "precious" while the other lags.
@@ -148,4 +149,24 @@ func TestASingleServerNoticesTheLossOfItsVeryLastWrite(t *testing.T) {
 	c.write("c1", "lost")
 	c.restart("c1", "old")
 	c.refuses("c1")
+}
+
+// A server that has applied writes which were given up must be started again. It need not
+// come to that just because the first answers to its survey are slow.
+func TestAServerAppliesNothingBeforeItCanHearOfAnOverride(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	dead, holder, lagging := c.leaveBehind()
+	c.restart(holder, "empty")
+	c.until("it waits", func() bool { return strings.Contains(c.node(holder).Waiting(), "catching up") })
+	must(0, Override(c.Context(), c.path(holder)))
+	c.write(lagging, "after")
+
+	c.cut(dead)
+	started := time.Now()
+	c.start(dead)
+	c.awaitReason(dead, "silent")
+	if applied := c.node(dead).history.list(); len(applied) > 0 && time.Since(started) < lonelyWait {
+		t.Errorf("it has applied %v before anybody could answer", applied)
+	}
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -73,6 +74,25 @@ func (s *Store) findLeader() {
 	}
 }
 
+// watchWaitingPeers asks the other servers what they wait for, while there is no
+// leader. A server that never restarted has no reason of its own to give a client.
+func (s *Store) watchWaitingPeers() {
+	for sleep(s.ctx, watchEvery) {
+		var why *string
+		if s.Leader() == "" && *s.waiting.Load() == "" {
+			peers := s.convene(s.Roster()).servers
+			poll(s.ctx, peers, func(peer int, status Status) bool {
+				if status.Waiting == "" {
+					return false
+				}
+				why = new(fmt.Sprintf("there is no leader, and %s is waiting: %s", peers[peer].Name, status.Waiting))
+				return status.Run == 0 // a server that is still surveying names those that it needs
+			})
+		}
+		s.peerWaiting.Store(why)
+	}
+}
+
 // append is the leader's side of an attempt.
 func (s *Store) append(entry []byte) Outcome {
 	if n := s.running(); n != nil {
@@ -87,6 +107,9 @@ func (n *node) append(entry []byte) Outcome {
 		return Outcome{Fate: refused}
 	}
 	if len(cmd) > 0 { // barriers are few, and reads should survive a flood of writes
+		if err := checkCommand(n.store.machine.machine, entry); err != nil {
+			return Outcome{Fate: rejected, Result: []byte(err.Error())}
+		}
 		if n.gates.stuck() {
 			return Outcome{Fate: refused}
 		}

@@ -4,7 +4,9 @@ import (
 	"bufio"
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 
 	"github.com/hashicorp/raft"
@@ -16,8 +18,12 @@ import (
 // Machine is the state that commands change. Its methods are called one at a
 // time. It sees only commands that are final, each once, and never goes back.
 type Machine interface {
-	// Apply must be deterministic, and must not change cmd.
-	Apply(cmd []byte) []byte
+	// Check returns an error if Apply could not read cmd. Unlike the other methods,
+	// it may be called at any time, so it must not look at the state.
+	Check(cmd []byte) error
+	// Apply is given only commands that passed Check. It must be deterministic,
+	// and must not change cmd. The term is that of the leader which appended it.
+	Apply(term uint64, cmd []byte) []byte
 	// Snapshot must be quick. What it returns is written out later, while
 	// commands go on being applied.
 	Snapshot() (io.WriterTo, error)
@@ -57,7 +63,8 @@ func unseal(entry []byte) (env envelope, cmd []byte, ok bool) {
 type replica struct {
 	machine Machine
 	publish func(roster.Roster)
-	origin  uint64 // names this process in envelopes
+	stop    func(error) // stops the server for good
+	origin  uint64      // names this process in envelopes
 
 	mu       monitor
 	applied  guard.Position // only grows; changed by Raft's one applying goroutine
@@ -70,8 +77,8 @@ type expectation struct {
 	outcome chan Outcome
 }
 
-func newReplica(machine Machine, publish func(roster.Roster)) *replica {
-	return &replica{machine: machine, publish: publish, origin: rand.Uint64(), expected: map[uint64]expectation{}}
+func newReplica(machine Machine, publish func(roster.Roster), stop func(error)) *replica {
+	return &replica{machine: machine, publish: publish, stop: stop, origin: rand.Uint64(), expected: map[uint64]expectation{}}
 }
 
 // expect names an attempt in a term. The channel tells its fate, if the log does.
@@ -81,7 +88,7 @@ func (r *replica) expect(term uint64) (id uint64, outcome <-chan Outcome) {
 	e := expectation{term, make(chan Outcome, 1)}
 	r.lastID++
 	if term < r.applied.Term {
-		e.outcome <- Outcome{Fate: refused}
+		e.outcome <- Outcome{Fate: superseded}
 	} else {
 		r.expected[r.lastID] = e
 	}
@@ -122,18 +129,18 @@ func (r *replica) Apply(entry *raft.Log) any {
 		r.machine.BeginEpoch(epoch)
 	}
 	out := Outcome{Fate: refused}
-	env, cmd, ok := unseal(entry.Data)
-	if ok && env.term == entry.Term {
+	env, cmd, _ := unseal(entry.Data) // it passed checkEntry
+	if env.term == entry.Term {
 		out = Outcome{Fate: saved, At: guard.Position{Term: entry.Term, Index: entry.Index}}
 		if len(cmd) > 0 {
-			out.Result = r.machine.Apply(cmd)
+			out.Result = r.machine.Apply(entry.Term, cmd)
 		}
 	}
 	r.mu.update(func() {
 		if entry.Term > r.applied.Term {
 			for id, e := range r.expected {
 				if e.term < entry.Term {
-					r.settle(id, Outcome{Fate: refused})
+					r.settle(id, Outcome{Fate: superseded})
 				}
 			}
 		}
@@ -162,8 +169,19 @@ func (r *replica) Snapshot() (raft.FSMSnapshot, error) {
 	return snapshot{r.position(), state}, err
 }
 
-// Restore takes a snapshot that is ahead of the machine.
+// Restore stops the server at a snapshot that it cannot read. Raft would hide the
+// reason, and leave the server running on its old state.
 func (r *replica) Restore(from io.ReadCloser) error {
+	err := r.restore(from)
+	_, diskFailed := errors.AsType[*fs.PathError](err) // that may pass, so it is tried again
+	if err != nil && !diskFailed {
+		r.stop(unreadable("a snapshot", err))
+	}
+	return err
+}
+
+// restore takes a snapshot that is ahead of the machine.
+func (r *replica) restore(from io.Reader) error {
 	var at guard.Position
 	if err := binary.Read(from, binary.BigEndian, &at); err != nil || at.Index <= r.position().Index {
 		return err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/guard"
 	"github.com/kestrel-mobile/perch/internal/link"
+	nodedir "github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/roster"
 )
@@ -46,11 +47,12 @@ func (s *Store) RemoveMember(ctx context.Context, name string) (roster.Roster, e
 	return s.request(ctx, Change{Member: roster.Member{Name: name}, Remove: true})
 }
 
-// Change asks the leader to add or remove a member.
+// Change asks the leader to add, remove or suspend a member.
 type Change struct {
-	Member roster.Member
-	Role   pki.Role // only to add
-	Remove bool
+	Member  roster.Member
+	Role    pki.Role // only to add
+	Remove  bool
+	Suspend bool
 }
 
 // Changed is the leader's answer. The zero value means to ask again.
@@ -79,7 +81,7 @@ func (s *Store) request(ctx context.Context, c Change) (roster.Roster, error) {
 		switch r := s.Roster(); {
 		case answer.Roster != nil:
 			s.publish(*answer.Roster)
-			return *answer.Roster, nil
+			return nodedir.SignRoster(s.authority, *answer.Roster), nil
 		case c.Remove && r.Removed(c.Member.Name): // perhaps this server, to which no answer gets through
 			return r, nil
 		case answer.Refusal != "":
@@ -106,6 +108,9 @@ func (s *Store) change(ctx context.Context, c Change) (answer Changed) {
 	r, err := n.reseat(ctx, func(r roster.Roster) (*seat, error) {
 		if c.Remove {
 			return n.planRemoval(ctx, r, c.Member.Name)
+		}
+		if c.Suspend {
+			return n.planSuspension(ctx, r, c.Member.Name)
 		}
 		return planAddition(r, c.Role, c.Member)
 	})
@@ -163,7 +168,7 @@ func (n *node) planRemoval(ctx context.Context, r roster.Roster, name string) (*
 	switch {
 	case seats[i].Removed:
 		return nil, nil
-	case seats[i].State == roster.Joining:
+	case seatOf[seats[i].State] == guard.Out:
 		return &gone, nil
 	case len(after.Controls.Counted()) == 0:
 		return nil, refusef("%s is the only control server: first add another with 'perch invite control', and start it", name)
@@ -177,9 +182,9 @@ func (n *node) planRemoval(ctx context.Context, r roster.Roster, name string) (*
 			absent = append(absent, m)
 		}
 	}
-	working := func(m roster.Member) bool { return absent.Index(m.Name) < 0 }
+	working := func(m roster.Member) bool { return isWitness(m) && absent.Index(m.Name) < 0 }
 	switch {
-	case gone.Role == pki.Reflector && !slices.ContainsFunc(after.Reflectors.Counted(), working):
+	case gone.Role == pki.Reflector && !slices.ContainsFunc(after.Reflectors, working):
 		return nil, refusef("without %s no reflector would be running: first start another, or add one with 'perch invite reflector'", name)
 	case !n.store.convene(with(r, leaving)).works(present):
 		return nil, refusef("without %s too few members would be at work to save writes: first start or remove %s", name, absent)
@@ -187,9 +192,9 @@ func (n *node) planRemoval(ctx context.Context, r roster.Roster, name string) (*
 	return &leaving, nil
 }
 
-// publish hands a committed roster to this node, whose links spread it.
+// publish signs a committed roster, and hands it to this node, whose links spread it.
 func (s *Store) publish(r roster.Roster) {
-	if err := s.rosters.Offer(r); err != nil {
+	if err := s.rosters.Offer(nodedir.SignRoster(s.authority, r)); err != nil {
 		s.logger.Warn("cannot save the roster, so after a restart this server will have to be told again", "err", err)
 	}
 }

@@ -254,8 +254,14 @@ func TestTheLeaderIsRemovedWithNoWriteFailing(t *testing.T) {
 	for range 2 {
 		leader, followers := c.roles()
 		stored, removed := c.node(leader).running().disk, make(chan error)
-		go func() { _, err := c.node(leader).RemoveMember(t.Context(), leader); removed <- err }()
-		for i := 0; !c.rosterOf(followers[0]).Removed(leader); i++ {
+		go func() {
+			_, err := c.node(leader).RemoveMember(t.Context(), leader)
+			if err != nil {
+				t.Errorf("removing %s: %v", leader, err)
+			}
+			removed <- err
+		}()
+		for i := 0; !c.rosterOf(followers[0]).Removed(leader) && !t.Failed(); i++ {
 			must(c.propose(followers[0], fmt.Sprint(leader, "-", i)))
 		}
 		must(0, <-removed)
@@ -302,4 +308,16 @@ func TestNobodyWaitsForAnEntryThatOnlyAJoinerHas(t *testing.T) {
 	c.start("c3")
 	c.write("c1", "after")
 	c.expect("after", "c4")
+}
+
+// A joiner that has skipped terms never stands for election, so only its answers can spread its term.
+func TestAJoinerWithALaterTermCostsOneElection(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0)
+	c.invite("c4")
+	joiner := must(openStorage(c.path("c4"), quiet, func(error) {}))
+	must(0, joiner.abstainThrough(skipTerms(c.node("c1").machine.position().Term)))
+	joiner.close()
+	c.start("c4")
+	c.expect("first", "c4")
 }

@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// silence is how long a leader may go unheard. A follower looks every one to
-	// two of these, and the leader sends a heartbeat five to ten times in each.
+	// silence is Raft's own timeout for a leader. A follower looks every one to two
+	// of these, and the leader sends a heartbeat five to ten times in each.
+	// A failed leader is usually replaced sooner: see failover.
 	silence = 200 * time.Millisecond
 	// never is the silence that a server below its floor puts up with.
 	never = 100 * 365 * 24 * time.Hour
@@ -33,11 +34,15 @@ var errStopped = errors.New("this server takes no part in Raft at present")
 // node is one run of Raft on this server's disk. It ends when the store closes
 // or the disk fails, and from that instant says nothing more to anyone.
 type node struct {
-	store *Store
-	id    guard.Run
-	disk  *storage
-	ctx   context.Context
-	stop  context.CancelCauseFunc
+	store   *Store
+	id      guard.Run
+	disk    *storage
+	commits *commitRecord
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+
+	// filesOpen is read-locked by [node.useFiles], and locked while the files are closed.
+	filesOpen sync.RWMutex
 
 	// floor is nil once the log has reached it. It and raft are set before started.
 	floor   atomic.Pointer[guard.Mark]
@@ -50,6 +55,9 @@ type node struct {
 
 	gates       gates
 	fences      fences
+	forks       forkGuard
+	skip        termSkip // set before started
+	failover    failover
 	notary      *notary
 	uncommitted budget
 	changing    chan struct{} // held by whoever changes the roster
@@ -60,7 +68,19 @@ func openNode(s *Store) (n *node, err error) {
 	n.ctx, n.stop = context.WithCancelCause(s.ctx)
 	n.heard.Store(new(time.Time))
 	n.notary = newNotary(n)
+	n.forks.node = n
+	n.failover.node = n
 	if n.disk, err = openStorage(s.dir, s.logger, n.stop); err != nil {
+		n.stop(err)
+		return nil, err
+	}
+	n.disk.onNewTerm = n.countSkip
+	err = checkStored(s.machine.machine, n.disk)
+	if err == nil {
+		n.commits, err = openCommitRecord(n.disk, s.machine)
+	}
+	if err != nil {
+		n.disk.close()
 		n.stop(err)
 		return nil, err
 	}
@@ -78,7 +98,7 @@ func (s *Store) running() *node {
 
 // run returns why the node ended.
 func (n *node) run() error {
-	defer n.disk.close()
+	defer n.closeFiles()
 	floor, members, err := n.findFloor()
 	if err == nil {
 		err = n.startRaft(floor, members)
@@ -93,11 +113,33 @@ func (n *node) run() error {
 		n.endDoubt()
 		n.compact()
 	})
+	chores.Go(func() { n.commits.follow(n.ctx, n.disk) })
 	chores.Go(n.steward)
+	chores.Go(n.failover.run)
+	chores.Go(n.awaitOverride)
 	n.watch()
 	n.raft.Shutdown().Error()
 	chores.Wait()
 	return context.Cause(n.ctx)
+}
+
+// useFiles runs use, unless the node has ended. Calls from other servers
+// can outlast the node, so they must come through here to touch the data directory.
+func (n *node) useFiles(use func() error) error {
+	n.filesOpen.RLock()
+	defer n.filesOpen.RUnlock()
+	if n.ctx.Err() != nil {
+		return errStopped
+	}
+	return use()
+}
+
+// closeFiles waits for those who use the files. The node must have ended.
+func (n *node) closeFiles() {
+	n.filesOpen.Lock()
+	defer n.filesOpen.Unlock()
+	n.commits.cell.Close()
+	n.disk.close()
 }
 
 func (n *node) startRaft(floor guard.Mark, members roster.Roster) (err error) {

@@ -66,7 +66,7 @@ func (no *notary) tell(ctx context.Context, l *link.Link) {
 	var told, push uint64
 	var mark guard.Mark
 	for !l.Closed() && no.mu.await(ctx, func() bool { push, mark = no.pushes, no.wanted; return push > told }) {
-		reply, err := witness.Call(ctx, l, witness.Request{Mark: mark})
+		reply, err := witness.Call(ctx, l, witness.Request{Mark: mark, Proof: witness.Prove(no.node.store.authority, mark)})
 		if err != nil {
 			if !sleep(ctx, retryEvery) {
 				return
@@ -95,7 +95,7 @@ func (no *notary) refill(ctx context.Context, l *link.Link, run guard.Run) {
 	g := no.node.entryGate(mark.Term)
 	followed := g.council.majority(ctx, g.council.servers, func(status Status) bool { return status.Run != 0 && status.Term == mark.Term })
 	if followed && no.node.leads(mark.Term) {
-		if reply, err := witness.Call(ctx, l, witness.Request{Mark: mark, Refill: run}); err == nil && reply.Answer() == guard.Whole {
+		if reply, err := witness.Call(ctx, l, witness.Request{Mark: mark, Proof: witness.Prove(s.authority, mark), Refill: run}); err == nil && reply.Answer() == guard.Whole {
 			s.logger.Info("refilled a witness", "reflector", l.Name)
 		}
 	}

@@ -51,7 +51,9 @@ func (n *node) overridden(result finding) (floor guard.Mark, ok bool) {
 	}
 	heard, floor := result.floor, result.ofServers
 	// The roster remembers an epoch even if every data directory has forgotten it.
-	epoch, request := EpochOf(max(heard.Term, result.members.Version))+1, filepath.Join(n.store.dir, overrideFile)
+	lost, _ := n.store.lostEpoch()
+	epoch := max(EpochOf(heard.Term), EpochOf(result.members.Version), lost) + 1
+	request := filepath.Join(n.store.dir, overrideFile)
 	if epoch > uint64(route.MaxEpoch) {
 		reason := fmt.Appendf(nil, "this cluster has had all of its %d epochs: bring back what the server waits for, or make a new one with 'perch init'", route.MaxEpoch)
 		_ = os.WriteFile(request, reason, 0o600) // or else the request lapses

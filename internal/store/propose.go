@@ -25,6 +25,8 @@ const (
 	saved           // and applied, with a result
 	refused         // never to be applied, so it may be tried again
 	overloaded      // the same, but it had better not be
+	rejected        // never to be applied, as the leader cannot read it; the result says why
+	superseded      // the log has begun a later term without it, so it may be tried again
 )
 
 // Outcome is the answer to an attempt.
@@ -34,22 +36,38 @@ type Outcome struct {
 	Result []byte
 }
 
+// A proposal is a command on its way to the log. The zero value is the empty entry of a read.
+type proposal struct {
+	cmd        []byte
+	needsCheck bool // see checked.go
+}
+
 // Propose saves a command, which must not be empty, and returns what the machine
 // made of it. It works on any server, and rides out an election. The command is
-// applied at most once, though perhaps not yet on this server.
+// applied at most once, though perhaps not yet on this server. After a success,
+// every majority of the servers has one that applies it even without a leader.
 func (s *Store) Propose(ctx context.Context, cmd []byte) ([]byte, error) {
-	if !s.proposals.take(len(cmd)) {
+	return s.propose(ctx, proposal{cmd: cmd, needsCheck: true})
+}
+
+func (s *Store) propose(ctx context.Context, p proposal) ([]byte, error) {
+	if !s.proposals.take(len(p.cmd)) {
 		return nil, ErrOverloaded
 	}
-	defer s.proposals.give(len(cmd))
-	switch out := s.submit(ctx, cmd); out.Fate {
+	defer s.proposals.give(len(p.cmd))
+	switch out := s.submit(ctx, p); out.Fate {
 	case saved:
 		s.noteIfAlone(ctx, out.At)
+		if !s.acknowledger.await(ctx, out.At) {
+			return nil, ErrUnknown
+		}
 		return out.Result, nil
 	case refused:
 		return nil, s.noMajority()
 	case overloaded:
 		return nil, ErrOverloaded
+	case rejected:
+		return nil, fmt.Errorf("%w (%s)", ErrRejected, out.Result)
 	default:
 		return nil, ErrUnknown
 	}
@@ -62,7 +80,7 @@ func (s *Store) Barrier(ctx context.Context) error {
 	at := s.barriers.do(ctx, func() guard.Position {
 		ctx, cancel := context.WithTimeout(s.ctx, patience)
 		defer cancel()
-		return s.submit(ctx, nil).At
+		return s.submit(ctx, proposal{}).At
 	})
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -79,39 +97,67 @@ func (s *Store) noMajority() error {
 	return ErrNoMajority
 }
 
-// submit tries one leader after another, while it is certain that none saved cmd.
-func (s *Store) submit(ctx context.Context, cmd []byte) Outcome {
+// submit returns the outcome that a client may be told.
+//
+// An attempt that was superseded is not in this log. But if this log was rolled
+// back, the earlier leader may have saved it, and hosts may have it. So after such
+// an attempt the command is never said to have failed, not even by a halted machine.
+func (s *Store) submit(ctx context.Context, p proposal) Outcome {
+	out, retried := s.tryLeaders(ctx, p)
+	if !retried || len(p.cmd) == 0 {
+		return out
+	}
+	if out.Fate != saved {
+		return Outcome{}
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	applied := s.machine.awaitApplied(ctx, out.At)
+	if _, lost := s.lostEpoch(); lost || !applied {
+		return Outcome{}
+	}
+	return out
+}
+
+// tryLeaders tries one leader after another, while the log shows that none saved the command.
+// It also reports whether any attempt was superseded.
+func (s *Store) tryLeaders(ctx context.Context, p proposal) (_ Outcome, retried bool) {
 	var giveUp time.Time
 	for {
 		leader, ok := s.leader.await(ctx)
 		if !ok || ctx.Err() != nil {
-			return Outcome{Fate: refused}
+			return Outcome{Fate: refused}, retried
 		}
 		if s.reachesMajority(ctx) {
-			if out := s.attempt(ctx, leader, cmd); out.Fate != refused {
-				return out
+			switch out := s.attempt(ctx, leader, p); out.Fate {
+			case refused:
+			case superseded:
+				retried = true
+			default:
+				return out, retried
 			}
 		}
 		if giveUp.IsZero() {
 			giveUp = time.Now().Add(patience)
 		} else if time.Now().After(giveUp) || !sleep(ctx, retryEvery) {
-			return Outcome{Fate: refused}
+			return Outcome{Fate: refused}, retried
 		}
 	}
 }
 
-// attempt hands cmd to one leader, in an entry that counts only in that leader's
+// attempt hands a command to one leader, in an entry that counts only in that leader's
 // term. If the leader dies, this server's own log tells what became of it: either
 // the entry turns up, or one of a later term does, after which it never can. If
 // only the call is lost, a fence does the same.
-func (s *Store) attempt(ctx context.Context, leader leadership, cmd []byte) Outcome {
+func (s *Store) attempt(ctx context.Context, leader leadership, p proposal) Outcome {
 	id, fromLog := s.machine.expect(leader.term)
 	defer s.machine.forget(id)
 	env := envelope{leader.term, s.machine.origin, id}
-	entry := seal(env, cmd)
+	entry := seal(env, p.cmd)
+	needsLeadersCheck := p.needsCheck && !s.checkedIn(leader.term)
 
 	fromLeader := make(chan Outcome, 1)
-	go func() { fromLeader <- s.deliver(ctx, leader.name, entry) }()
+	go func() { fromLeader <- s.deliver(ctx, leader.name, entry, needsLeadersCheck) }()
 	var giveUp <-chan struct{}
 	for {
 		select {
@@ -135,11 +181,17 @@ func (s *Store) attempt(ctx context.Context, leader leadership, cmd []byte) Outc
 	}
 }
 
-func (s *Store) deliver(ctx context.Context, leader string, entry []byte) Outcome {
-	if leader == s.name {
-		return s.append(entry)
+func (s *Store) deliver(ctx context.Context, leader string, entry []byte, needsLeadersCheck bool) Outcome {
+	method := "Propose"
+	local := s.append
+	if needsLeadersCheck {
+		method = "ProposeIfChecked"
+		local = s.appendIfChecked
 	}
-	out, err := link.Call[Outcome](ctx, s.mesh.Named(leader), "Propose", entry)
+	if leader == s.name {
+		return local(entry)
+	}
+	out, err := link.Call[Outcome](ctx, s.mesh.Named(leader), method, entry)
 	switch {
 	case errors.Is(err, link.ErrDown):
 		return Outcome{Fate: refused}

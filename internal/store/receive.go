@@ -21,9 +21,13 @@ type service struct{ store *Store }
 // Status answers surveys, roll calls and the search for a leader.
 type Status struct {
 	guard.Memory
-	Run     guard.Run // zero until the server has a floor
-	Leading bool
-	Members roster.Roster // the one that the mark names; only for surveys
+	Run       guard.Run // zero until the server has a floor
+	Leading   bool
+	HasLeader bool          // it takes part in Raft, and knows of a leader
+	Waiting   string        // why it is not a full member yet, if it is not
+	Members   roster.Roster // the one that the mark names; only for surveys
+	// SuspectsLeader is true if it would help to replace the leader of its term: see failover.
+	SuspectsLeader bool
 }
 
 // Reply is Raft's response, and the run that gave it.
@@ -50,7 +54,10 @@ func (v service) Status(survey bool, status *Status) error {
 	}
 	if n.started.Load() {
 		status.Run, status.Whole, status.Leading = n.id, n.floor.Load() == nil, n.raft.State() == raft.Leader
+		status.HasLeader = v.store.Leader() != ""
+		status.SuspectsLeader = n.failover.suspectsLeader()
 	}
+	status.Waiting = *v.store.waiting.Load()
 	status.Doubted = n.disk.doubted.Load()
 	mark, seating := n.disk.seated() // read last: it must be at least as new as Whole and Doubted
 	if survey {
@@ -72,8 +79,14 @@ func (v service) Propose(entry []byte, out *Outcome) error {
 
 func (v service) Append(req *raft.AppendEntriesRequest, reply *Reply[raft.AppendEntriesResponse]) error {
 	n := v.store.running()
-	if n == nil || n.stopIfWentBack() || n.stopIfGivenUp(req.Term, guard.Position{Term: req.PrevLogTerm, Index: req.PrevLogEntry}, req.Entries) {
+	if n == nil || n.stopIfWentBack() {
 		return errStopped
+	}
+	if err := n.forks.check(req.Term, guard.Position{Term: req.PrevLogTerm, Index: req.PrevLogEntry}, req.Entries); err != nil {
+		return err
+	}
+	if err := n.skip.repeatFor(n, req); err != nil {
+		return err
 	}
 	term := n.raft.CurrentTerm()
 	if req.Term >= term {
@@ -89,13 +102,27 @@ func (v service) Append(req *raft.AppendEntriesRequest, reply *Reply[raft.Append
 		reply.Response, reply.Run = raft.AppendEntriesResponse{Term: term, Success: true}, n.id
 		return nil
 	}
+	n.failover.storing.Add(1)
+	defer n.failover.storing.Add(-1)
 	// Raft would commit up to the end of this log, even past what the request
 	// has shown to match the leader's.
 	req.LeaderCommitIndex = min(req.LeaderCommitIndex, req.PrevLogEntry+uint64(len(req.Entries)))
 	n.incoming.mu.RLock()
 	defer n.incoming.mu.RUnlock()
 	n.skipCompacted(req)
-	return pass(n, req, nil, reply)
+	if req.Term >= term { // or else Raft stores none of them
+		if err := v.store.checkReceived(req.Entries); err != nil {
+			return err
+		}
+		if err := n.forks.beforeAppend(req.Term, req.Entries); err != nil {
+			return err
+		}
+	}
+	err := pass(n, req, nil, reply)
+	if err == nil && reply.Response.Success {
+		n.commits.noteCommitted(n.disk, req.LeaderCommitIndex)
+	}
+	return err
 }
 
 // skipCompacted trims a request that starts inside the snapshot, as a repeated
@@ -166,8 +193,8 @@ func (v service) Install(piece *Piece, reply *Reply[raft.InstallSnapshotResponse
 	}
 	req, in := &piece.Request, &n.incoming
 	of := guard.Mark{Term: req.Term, Last: guard.Position{Term: req.LastLogTerm, Index: req.LastLogIndex}}
-	if n.stopIfGivenUp(req.Term, of.Last, nil) {
-		return errStopped
+	if err := n.forks.check(req.Term, of.Last, nil); err != nil {
+		return err
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -191,7 +218,15 @@ func (n *node) install(req *raft.InstallSnapshotRequest, last guard.Position, da
 		reply.Response = raft.InstallSnapshotResponse{Term: n.raft.CurrentTerm(), Success: true}
 		return nil
 	}
-	n.store.publish(rosterOf(raft.DecodeConfiguration(req.Configuration)))
+	configuration := raft.DecodeConfiguration(req.Configuration)
+	if err := checkConfiguration(configuration); err != nil {
+		n.store.close(unreadable("the leader's snapshot", err))
+		return err
+	}
+	if err := n.forks.beforeCut(req.Term); err != nil {
+		return err
+	}
+	n.store.publish(rosterOf(configuration))
 	_, end := n.disk.Bounds()
 	if err := pass(n, req, data, reply); err != nil || !reply.Response.Success {
 		return err

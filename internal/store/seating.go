@@ -31,14 +31,13 @@ func configurationOf(r roster.Roster) raft.Configuration {
 }
 
 func rosterAddress(r roster.Roster) raft.ServerAddress {
-	text, _ := json.Marshal(r) // it has only strings and numbers
-	return raft.ServerAddress(text)
+	return raft.ServerAddress(r.Statement()) // no signature: the founders' first entries must be equal
 }
 
 // rosterOf reads the roster in a configuration. An entry changes only one of
 // Raft's servers, so one that gives or takes a vote is a step of the roster too.
 func rosterOf(c raft.Configuration) (r roster.Roster) {
-	_ = json.Unmarshal([]byte(c.Servers[0].Address), &r) // from rosterAddress, and behind a checksum since
+	_ = json.Unmarshal([]byte(c.Servers[0].Address), &r) // it passed checkConfiguration
 	for _, m := range r.Controls {
 		i := indexOf(c, m.Name)
 		switch votes := i >= 0 && c.Servers[i].Suffrage == raft.Voter; {

@@ -50,6 +50,7 @@ func (t transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, req *ra
 		reply, err := link.Call[Reply[raft.AppendEntriesResponse]](g.ctx, g.council.servers[peer], "Append", req)
 		if err == nil {
 			g.sawRun(peer, reply.Run)
+			t.adoptLaterTerm(req, reply.Response.Term)
 			if !reply.Response.Success || t.commit(g, peer, reply.Run, req) {
 				*resp = reply.Response
 				return nil
@@ -59,6 +60,21 @@ func (t transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, req *ra
 			return cmp.Or(err, errNotFinal)
 		}
 	}
+}
+
+// adoptLaterTerm moves this server to a follower's term, if that is later than its
+// request's (Raft, section 5.1). The library only steps down, and stands again in its
+// own next term. A follower without a vote is asked in no election, so after
+// skipping terms it would depose one leader for each term that it skipped.
+//
+// A later epoch is left alone: it may have given up entries of this log.
+func (t transport) adoptLaterTerm(req *raft.AppendEntriesRequest, term uint64) {
+	if term <= req.Term || EpochOf(term) != EpochOf(req.Term) {
+		return
+	}
+	// A heartbeat that names no leader changes the term, and nothing else.
+	heartbeat := &raft.AppendEntriesRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: req.ProtocolVersion}, Term: term}
+	_ = pass(t.node, heartbeat, nil, new(Reply[raft.AppendEntriesResponse])) // it fails only if the node has ended
 }
 
 // follower returns a server's place in the council. Raft would also send its log

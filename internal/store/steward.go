@@ -43,11 +43,11 @@ func (n *node) steward() {
 	}
 }
 
-// readyToEnter returns the next seat of a joining member that has come as far as
-// a position, unless the cluster could not commit once that member counts.
+// readyToEnter returns the next seat of a joining or suspended member that has come as
+// far as a position, unless the cluster could not commit once that member counts.
 func (n *node) readyToEnter(r roster.Roster, at guard.Position) *seat {
 	for _, s := range seatsOf(r) {
-		if l := n.store.mesh.Named(s.Name); s.State != roster.Joining || l == nil || !l.Up() {
+		if l := n.store.mesh.Named(s.Name); seatOf[s.State] != guard.Out || l == nil || !l.Up() {
 			continue
 		}
 		s.State = roster.Entering
@@ -59,15 +59,23 @@ func (n *node) readyToEnter(r roster.Roster, at guard.Position) *seat {
 	return nil
 }
 
-// halfway returns the last step of the member that is entering or leaving, if any.
+// halfway returns the last step of the member that is entering, leaving or suspending, if any.
 func halfway(r roster.Roster) *seat {
 	seats := seatsOf(r)
 	i := slices.IndexFunc(seats, func(s seat) bool { return seatOf[s.State] == guard.Half })
 	if i < 0 {
 		return nil
 	}
-	seats[i].State, seats[i].Removed = roster.Full, seats[i].State == roster.Leaving
-	return &seats[i]
+	next := seats[i]
+	switch next.State {
+	case roster.Entering:
+		next.State = roster.Full
+	case roster.Suspending:
+		next.State = roster.Suspended
+	case roster.Leaving:
+		next.Removed = true
+	}
+	return &next
 }
 
 // reseat changes one seat after another until plan asks for no more, and returns

@@ -19,12 +19,13 @@ import (
 
 // What a data directory holds.
 const (
-	voteFile     = "vote"
-	logDir       = "log"
-	snapshotsDir = "snapshots" // Raft's choice
-	asideDir     = "set-aside"
-	overrideFile = "override"
-	stampFile    = "stamp"
+	voteFile      = "vote"
+	logDir        = "log"
+	snapshotsDir  = "snapshots" // Raft's choice
+	asideDir      = "set-aside"
+	overrideFile  = "override"
+	stampFile     = "stamp"
+	committedFile = "committed"
 )
 
 // storage is a node's disk: Raft's log store and stable store. Raft panics at
@@ -37,6 +38,9 @@ type storage struct {
 	failed    atomic.Bool
 	dir       string
 	doubted   atomic.Bool // see [guard.Memory]
+
+	// onNewTerm, if not nil, is called before Raft acts in a later term of the same epoch.
+	onNewTerm func(term uint64)
 
 	// unsnapped is about how many bytes of log the next snapshot would replace.
 	unsnapped atomic.Int64
@@ -168,6 +172,16 @@ func (s *storage) holds(p guard.Position) bool {
 	return s.GetLog(p.Index, &entry) == nil && entry.Term == p.Term
 }
 
+// inSnapshot reports whether the snapshot ends at an entry, or later in the same epoch.
+func (s *storage) inSnapshot(p guard.Position) bool {
+	list, err := s.snapshots.List()
+	if err != nil || len(list) == 0 {
+		return false
+	}
+	end := list[0]
+	return end.Term >= p.Term && end.Index >= p.Index && EpochOf(end.Term) == EpochOf(p.Term)
+}
+
 // weight is roughly what an entry costs to keep and to replay.
 func weight(entry *raft.Log) int64 { return int64(len(entry.Data)) + 128 }
 
@@ -234,8 +248,7 @@ func (s *storage) DeleteRange(from, to uint64) error {
 }
 
 func lastOf(entries []*raft.Log) guard.Position {
-	last := entries[len(entries)-1]
-	return guard.Position{Term: last.Term, Index: last.Index}
+	return positionOf(entries[len(entries)-1])
 }
 
 func (s *storage) closeLog() {

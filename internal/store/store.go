@@ -3,8 +3,8 @@
 // that enforces the rules of package guard, so that a server which returns with
 // an old or empty disk costs time and never a confirmed write.
 //
-// A command travels through propose.go, send.go, receive.go, gate.go and
-// machine.go. A server starts through storage.go, survey.go and node.go.
+// A command travels through propose.go, send.go, receive.go, gate.go, machine.go
+// and acknowledge.go. A server starts through storage.go, survey.go and node.go.
 // The roster changes through members.go, steward.go and seating.go.
 // docs/store.md has the whole picture.
 package store
@@ -34,13 +34,15 @@ var (
 	ErrNoMajority = errors.New("not saved: no majority of the control servers can be reached")
 	// ErrOverloaded means the same, because too many commands are waiting.
 	ErrOverloaded = errors.New("not saved: too many writes are waiting")
+	// ErrRejected means the same, because the leader cannot read the command.
+	ErrRejected = errors.New("not saved: the leader cannot read the command")
 	// ErrUnknown means that the command may be saved, now or later.
 	ErrUnknown = errors.New("the write may or may not have been saved")
 )
 
 const (
 	// Protocol is what control servers speak to each other.
-	Protocol = "perch-store/1"
+	Protocol = "perch-store/2"
 	// retryEvery paces whatever has failed and is tried again.
 	retryEvery = 20 * time.Millisecond
 	// reopenEvery paces the attempts to use a disk that has failed.
@@ -55,6 +57,15 @@ type Config struct {
 	// each one that is. It may begin with an old one. The servers that found a
 	// cluster must all begin with the same.
 	Rosters roster.Holder
+	// Authority signs the rosters that are committed, and the marks for the witnesses.
+	Authority *pki.Authority
+	// Lost, if not nil, reports whether the machine has learnt that confirmed commands
+	// are missing from the log, and the latest epoch that had any. An [Override] is then
+	// taken although the server does not wait, and begins an epoch after that one.
+	Lost func() (epoch uint64, lost bool)
+	// Checked, if not nil, reports whether this server has checked for a rollback since its
+	// start, and since the last of its [Store.TermSkips]. See checked.go.
+	Checked func() bool
 	Logger  *slog.Logger
 }
 
@@ -64,16 +75,26 @@ type Store struct {
 	dir     string
 	logger  *slog.Logger
 	rosters roster.Holder
+	lost    func() (epoch uint64, lost bool)
+	checked func() bool
 	mesh    *link.Mesh
+
+	authority   *pki.Authority
+	credentials *pki.Credentials
 
 	machine *replica
 	node    atomic.Pointer[node] // nil while the disk cannot be opened
 	leader  leaderView
 	waiting atomic.Pointer[string]
+	// peerWaiting is why another server is waiting, while there is no leader.
+	peerWaiting atomic.Pointer[string]
 
-	proposals budget
-	barriers  shared[guard.Position]
-	reaches   shared[bool]
+	termSkips atomic.Uint64
+
+	proposals    budget
+	barriers     shared[guard.Position]
+	reaches      shared[bool]
+	acknowledger acknowledger
 
 	ctx     context.Context
 	close   context.CancelCauseFunc
@@ -84,19 +105,24 @@ type Store struct {
 // directory is right both for a new cluster and for a server that lost its disk.
 func Open(cfg Config, machine Machine) (*Store, error) {
 	s := &Store{
-		name:    cfg.Endpoint.Credentials.Name,
-		dir:     cfg.Dir,
-		rosters: cfg.Rosters,
-		logger:  cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
+		name:        cfg.Endpoint.Credentials.Name,
+		dir:         cfg.Dir,
+		rosters:     cfg.Rosters,
+		lost:        cfg.Lost,
+		checked:     cfg.Checked,
+		authority:   cfg.Authority,
+		credentials: cfg.Endpoint.Credentials,
+		logger:      cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
 	}
-	s.machine = newReplica(machine, s.publish)
 	if r := s.Roster(); r.Controls.Index(s.name) < 0 {
 		return nil, s.errRemoved(r)
 	}
 	s.ctx, s.close = context.WithCancelCause(context.Background())
+	s.machine = newReplica(machine, s.publish, s.close)
+	s.acknowledger.store = s
 	s.leader.set(leadership{})
 	s.setWaiting("starting")
-	s.mesh = link.NewMesh(s.ctx, cfg.Endpoint, cfg.Rosters, map[pki.Role]string{pki.Control: Protocol, pki.Reflector: witness.Protocol})
+	s.mesh = link.NewMesh(s.ctx, cfg.Endpoint, cfg.Rosters, map[pki.Role]string{pki.Control: Protocol, pki.Reflector: witness.Protocol}, s.logger)
 
 	first, err := openNode(s)
 	if err != nil {
@@ -106,8 +132,12 @@ func Open(cfg Config, machine Machine) (*Store, error) {
 	s.workers.Go(func() { link.Serve(s.ctx, cfg.Endpoint, cfg.Rosters, Protocol, service{s}) })
 	s.workers.Go(s.mesh.ServeDetours)
 	s.workers.Go(s.stopOnceRemoved)
+	if EpochOf(s.Roster().Version) > 0 {
+		s.workers.Go(s.mesh.NotifyReplaced)
+	}
 	s.workers.Go(func() { s.run(first) })
 	s.workers.Go(s.findLeader)
+	s.workers.Go(s.watchWaitingPeers)
 	return s, nil
 }
 
@@ -119,6 +149,9 @@ func (s *Store) run(n *node) {
 			s.node.Store(n)
 			err = n.run()
 			s.node.Store(nil)
+		}
+		if errors.Is(err, ErrUnreadable) {
+			s.close(err)
 		}
 		if errors.Is(err, errWentBack) || errors.Is(err, errGivenUp) {
 			// A machine cannot go back, so the process must end if it has applied anything.
@@ -146,8 +179,20 @@ func (s *Store) Leader() string { return s.leader.get().name }
 // deposed a moment ago: only [Store.Barrier] proves that a read is current.
 func (s *Store) IsLeader() bool { return s.Leader() == s.name }
 
-// Waiting says why this server is not a full member yet, or "" if it is.
-func (s *Store) Waiting() string { return *s.waiting.Load() }
+// Waiting says why this server is not a full member yet. If it is one but has no
+// leader, it says what another server is waiting for. Otherwise it returns "".
+func (s *Store) Waiting() string {
+	if n := s.running(); n != nil && n.forks.waiting() != "" {
+		return n.forks.waiting()
+	}
+	if why := *s.waiting.Load(); why != "" {
+		return why
+	}
+	if why := s.peerWaiting.Load(); why != nil && s.Leader() == "" {
+		return *why
+	}
+	return ""
+}
 
 func (s *Store) setWaiting(why string) {
 	switch old := s.waiting.Swap(&why); {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -55,10 +54,15 @@ type finding struct {
 	// named says that members is the roster that the floor names. If not, it is
 	// the newest that is committed, and somebody who has a later log is missing.
 	named                    bool
+	hasLeader                bool     // some server that answered knows of a leader
 	silent, blank, restarted []string // those who cannot help yet
 }
 
 func (f finding) sure() bool { return f.named && f.Sure() }
+
+func (f finding) anyAnswer() bool {
+	return slices.ContainsFunc(slices.Concat(f.FromServers, f.FromWitnesses), func(a guard.Answer) bool { return a != guard.Silent })
+}
 
 // explain says why a survey is not sure.
 func (f finding) explain() string {
@@ -79,6 +83,7 @@ func (sv *survey) result() (f finding) {
 	f.ofServers = sv.own.Mark
 	for _, status := range sv.servers {
 		if status != nil {
+			f.hasLeader = f.hasLeader || status.HasLeader
 			if f.ofServers = f.ofServers.Join(status.Mark); furthest.Last.Before(status.Last) {
 				furthest = *status
 			}
@@ -102,8 +107,7 @@ func (sv *survey) result() (f finding) {
 		return link.Call[Status](sv.ctx, l, "Status", true)
 	})
 	f.FromWitnesses = sv.gather(&f, c.witnesses, sv.witnesses, func(l *link.Link) (Status, error) {
-		reply, err := witness.Call(sv.ctx, l, witness.Request{})
-		return Status{Memory: reply.Memory}, err
+		return sv.askWitness(l)
 	})
 	for w, answer := range f.FromWitnesses {
 		switch answer {
@@ -114,6 +118,19 @@ func (sv *survey) result() (f finding) {
 		}
 	}
 	return f
+}
+
+// askWitness takes a witness that cannot prove its mark for one with an empty disk.
+func (sv *survey) askWitness(l *link.Link) (Status, error) {
+	reply, err := witness.Call(sv.ctx, l, witness.Request{})
+	if err != nil {
+		return Status{}, err
+	}
+	if err := reply.Proof.Verify(sv.store.credentials, reply.Mark); err != nil {
+		sv.store.logger.Error("a witness claims what no control server told it, and is ignored: its key may be stolen", "reflector", l.Name, "err", err)
+		return Status{}, nil
+	}
+	return Status{Memory: reply.Memory}, nil
 }
 
 // gather returns the answers of some members, and sees to it that each is asked.
@@ -137,7 +154,7 @@ func (sv *survey) gather(f *finding, links []*link.Link, latest map[*link.Link]*
 		}
 		if status != nil {
 			answers[i] = status.Answer()
-		} else if m, _ := f.members.Find(l.Name); m.State != roster.Joining {
+		} else if m, _ := f.members.Find(l.Name); seatOf[m.State] != guard.Out {
 			f.silent = append(f.silent, l.Name)
 		}
 	}
@@ -161,21 +178,44 @@ func (n *node) findFloor() (guard.Mark, roster.Roster, error) {
 		if forced, ok := n.overridden(f); ok {
 			return forced, f.members, nil
 		}
+		// Even after a sure survey there may be no leader for a long time. But any
+		// answer could tell of an override, so the first is given a moment to come.
+		if (f.anyAnswer() || waited >= lonelyWait) && n.logIsTheClusters(sv.own, f) {
+			if err := n.applyCommitted(); err != nil {
+				return guard.Mark{}, roster.Roster{}, err
+			}
+		}
 		switch {
-		case len(f.silent) == 0 && f.Alone() && (!f.named || !f.floor.Admits(sv.own.Last)):
+		case len(f.silent) == 0 && (!f.named || f.Alone() && !f.floor.Admits(sv.own.Last)):
 			n.store.setWaiting(fmt.Sprintf("its disk is old: it ends at %v with version %d of the roster, and the cluster has seen %v and version %d; "+
 				"put the newer disk back, or see `perch control override`", sv.own.Last, sv.own.Members.Version, f.floor.Last, f.members.Version))
 		case !f.sure():
 			n.store.setWaiting(f.explain())
+		case f.hasLeader && f.RestsOnRestartedWitness():
+			// To skip terms would depose that leader. It will refill the witness, or else lose the lead.
+			n.store.setWaiting(f.explain())
 		default:
 			if f.Founding { // there has been nothing to forget
 				return f.floor, f.members, n.disk.stamp()
+			}
+			if f.RestsOnRestartedWitness() || f.MayMissRollback() {
+				f.floor.Term = skipTerms(f.floor.Term)
+				n.skip.term = f.floor.Term
+				n.skip.silent = f.silent
 			}
 			return f.floor, f.members, nil
 		}
 		sleep(n.ctx, retryEvery)
 	}
 	return guard.Mark{}, roster.Roster{}, context.Cause(n.ctx)
+}
+
+// logIsTheClusters reports whether nothing suggests that the log's committed entries
+// will have to be given up. Once they are applied, that takes a restart of the process.
+func (n *node) logIsTheClusters(own Status, f finding) bool {
+	laterEpoch := EpochOf(f.floor.Term) > EpochOf(n.commits.atStart.Term)
+	mayHaveStrayed := n.aloneIn(own.Members) && !n.aloneIn(f.members) // see foundedAlone
+	return !own.Doubted && !laterEpoch && !mayHaveStrayed
 }
 
 // foundedAlone reports whether the log ends where this server was alone, and
@@ -206,7 +246,7 @@ func (n *node) catchUp() {
 			n.floor.Store(&f.floor)
 		}
 		if f.HasMajority() && overrideRequested(n.store.dir) {
-			n.stop(errors.New("the operator has asked for an override"))
+			n.stop(errOverrideRequested)
 			return
 		}
 	}

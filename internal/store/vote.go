@@ -27,8 +27,13 @@ func (s *storage) changeVote(change func(*vote)) error {
 	defer s.voting.Unlock()
 	change(&s.vote)
 	s.mu.Lock()
-	s.mark.Term = max(s.mark.Term, s.vote.Numbers[keyTerm])
+	before := s.mark.Term
+	term := max(before, s.vote.Numbers[keyTerm])
+	s.mark.Term = term
 	s.mu.Unlock()
+	if s.onNewTerm != nil && term > before && EpochOf(term) == EpochOf(before) {
+		s.onNewTerm(term)
+	}
 	return s.write(func() error { return s.cell.Store(s.vote) })
 }
 

@@ -71,7 +71,7 @@ func NewAudit(ctx context.Context, l *lab.Lab, client *api.Client, host string) 
 func remoteFates(l *lab.Lab, table api.Table, tenant api.Tenant, vms []api.VM, shareBits int) map[netip.Addr]string {
 	owners, up := map[int]string{}, map[string]bool{}
 	for _, block := range table.Blocks {
-		owners[block.Share], up[block.Host] = block.Host, block.Up
+		owners[block.Share], up[block.Host] = block.Host, block.Up || block.Headless
 	}
 	towards := func(host string) string {
 		if !up[host] || host == table.Host {
@@ -129,6 +129,9 @@ func (a *Audit) Disagreements(ctx context.Context, l *lab.Lab) (lines []string, 
 	return lines, nil
 }
 
+// portMark is what the filter marks a VM's packet with before it is routed; see docs/linux.md.
+const portMark = 0x70000000
+
 var (
 	tunnelAnswer = regexp.MustCompile(`^(\S+) from .*encap ip id (\d+) .*?dst (\S+) .*dev perch0 `)
 	portAnswer   = regexp.MustCompile(`^(\S+) from .*dev (perch-\S+) `)
@@ -139,7 +142,7 @@ func routeGet(ctx context.Context, l *lab.Lab, from api.VM, addrs []netip.Addr) 
 	var questions strings.Builder
 	fates := map[netip.Addr]string{}
 	for _, addr := range addrs {
-		fmt.Fprintf(&questions, "route get %s from %s iif %s\n", addr, from.Address, from.Port)
+		fmt.Fprintf(&questions, "route get %s from %s iif %s mark %#x\n", addr, from.Address, from.Port, portMark)
 		fates[addr] = Drop // which ip reports as an error
 	}
 	cmd := l.Command(ctx, from.Host, "ip", "-oneline", "-force", "-batch", "-")

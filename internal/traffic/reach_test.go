@@ -159,26 +159,40 @@ func TestWithoutRightsNothingChanges(t *testing.T) {
 	}
 }
 
-// Linux takes a packet for a host's address as the host's own, by a rule that is
-// not Perch's. docs/linux.md tells the operator how to move it.
+// A tenant may use any address, also one that a host has in the underlay.
 func TestAVMWithTheAddressOfAHost(t *testing.T) {
 	w := newWorld(t, 2)
-	address := w.ip("host-1")
-	w.tenant("over", netip.PrefixFrom(address, 16).Masked().String())
-	client, namesake := w.start("over/client", "host-1"), w.startAt("over/namesake", "host-2", address.String())
-	if w.pings(client, address) {
-		t.Fatal("it is reached with the rule in its usual place, so docs/linux.md has a limit too many")
+	early := w.ip("host-1")
+	late := netip.MustParseAddr("192.0.2.7") // host-1 gets it once the VM runs
+	w.tenant("early", netip.PrefixFrom(early, 16).Masked().String())
+	w.tenant("late", "192.0.2.0/24")
+	pairs := [][2]api.VM{
+		{w.start("early/client", "host-1"), w.startAt("early/namesake", "host-2", early.String())},
+		{w.start("late/client", "host-1"), w.startAt("late/namesake", "host-2", late.String())},
 	}
-	w.run("host-1", "ip rule add priority 1000 lookup local")
-	w.run("host-1", "ip rule del priority 0")
+	w.run("host-1", "ip address add %s/32 dev eth0", late)
 
-	host, vm, s := w.inbox("host-1"), w.capture(Name(namesake), "eth0"), w.sender(client)
-	for _, to := range []string{"host-2", "host-1"} {
-		w.move(namesake, to)
-		w.run(Name(client), "ping -n -c 1 -W 3 %s", address)
-		tag := s.send(packet{to: address})
-		if vm.sees("its packet, on "+to, tag); host(tag) {
-			t.Errorf("host-1 got the packet of the VM on %s", to)
+	host := w.inbox("host-1")
+	for _, pair := range pairs {
+		client, namesake := pair[0], pair[1]
+		vm, s := w.capture(Name(namesake), "eth0"), w.sender(client)
+		for _, to := range []string{"host-2", "host-1"} {
+			for _, from := range []string{"host-1", "host-2"} {
+				w.move(namesake, to)
+				w.move(client, from)
+				w.run(Name(client), "ping -n -c 1 -W 3 %s", namesake.Address)
+				w.run(Name(client), "ping -n -c 1 -W 3 -s 4000 %s", namesake.Address) // in fragments
+				w.says(0, "trace "+Name(namesake)+" --from "+from, `\AREACHABLE`)
+				tag := s.send(packet{to: namesake.Address})
+				vm.sees("its packet, on "+to, tag)
+				if host(tag) {
+					t.Errorf("host-1 got the packet of the VM on %s", to)
+				}
+			}
 		}
 	}
+
+	tag := newTag()
+	w.datagram("host-2", netip.AddrPortFrom(early, testPort), []byte(tag))
+	w.within(convergence, "host-1 got its own packet from the underlay", func() bool { return host(tag) })
 }

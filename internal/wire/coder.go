@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/kestrel-mobile/perch/internal/printable"
 	"github.com/kestrel-mobile/perch/internal/route"
 )
 
@@ -16,6 +17,8 @@ type coder struct {
 	buf     []byte
 	reading bool
 	failed  bool
+
+	items, maxItems uint64 // in all the lists read so far; a limit of zero is none
 }
 
 // require fails a read whose fields make no sense together.
@@ -26,7 +29,7 @@ func (c *coder) require(ok bool) {
 }
 
 // number codes a varint of at most limit.
-func number[T ~uint8 | ~uint32 | ~uint64](c *coder, v *T, limit T) {
+func number[T ~uint8 | ~uint32 | ~uint64 | ~int64](c *coder, v *T, limit T) {
 	if !c.reading {
 		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
 		return
@@ -57,6 +60,8 @@ func shortList[T any](c *coder, items *[]T, most uint32, item func(*coder, *T)) 
 		}
 		return
 	}
+	c.items += uint64(count)
+	c.require(c.maxItems == 0 || c.items <= c.maxItems)
 	*items = slices.Grow([]T(nil), min(int(count), len(c.buf), 1<<12))
 	for ; count > 0 && !c.failed; count-- {
 		var zero T
@@ -114,10 +119,13 @@ func (c *coder) borrowed(v *[]byte) {
 	}
 }
 
+// string codes one line of text for people. The sender may be hostile, so what is
+// read has only characters that print.
 func (c *coder) string(v *string) {
 	b := []byte(*v)
-	if c.borrowed(&b); c.reading {
-		*v = string(b)
+	c.borrowed(&b)
+	if c.reading {
+		*v = printable.Line(string(b))
 	}
 }
 
@@ -141,7 +149,15 @@ func address[T netip.Prefix | netip.AddrPort, P interface {
 	}
 	if c.borrowed(&b); c.reading && len(b) > 0 {
 		c.require(v.UnmarshalBinary(b) == nil)
+		c.require(hasPrintableZone(*v))
 	}
+}
+
+// hasPrintableZone looks at an IPv6 address's zone, which may be any text.
+func hasPrintableZone(address any) bool {
+	withPort, _ := address.(netip.AddrPort)
+	zone := withPort.Addr().Zone()
+	return len(zone) <= 64 && zone == printable.Line(zone)
 }
 
 func (c *coder) tenant(t *route.Tenant) {

@@ -19,6 +19,9 @@ type Entry struct {
 	Down  bool           // the route's host is not believed to be up
 	Local route.Seq      // of the placement, if the VM runs on the host that answers
 	Probe netip.AddrPort // where that host takes probes
+
+	Headless bool // the route's host is not up, but is still sent packets
+	StandIn  bool // that host forwards only probes, and no VM's packets
 }
 
 // Condition is a reflector's word on itself and its hosts.
@@ -32,6 +35,9 @@ type Condition struct {
 	Differing route.HostSet // their latest digests are wrong
 	Repaired  route.HostSet // they were sent a snapshot for that in the last hour
 	Expiring  []HostExpiry  // before Query.Soon
+
+	StandIns    route.HostSet // hosts that forward only probes
+	KernelHosts uint32        // how many hosts forward VMs' packets
 }
 
 // HostExpiry is one host's Expiry.
@@ -49,17 +55,19 @@ func (c *coder) entry(e *Entry) {
 	c.hostID(&e.Route.Host)
 	number(c, &e.Route.State, route.Removed)
 	c.bool(&e.Down)
+	c.bool(&e.Headless)
 	c.seq(&e.Local)
 	address(c, &e.Probe)
+	c.bool(&e.StandIn)
 }
 
 func (c *coder) condition(m *Condition) {
 	c.bool(&m.Sound)
-	for _, count := range []*uint32{&m.Hosts, &m.Fed, &m.Peers, &m.Owed} {
+	for _, count := range []*uint32{&m.Hosts, &m.Fed, &m.Peers, &m.Owed, &m.KernelHosts} {
 		c.uint32(count)
 	}
 	c.uint64(&m.Expires)
-	for _, set := range []*route.HostSet{&m.Owing, &m.Differing, &m.Repaired} {
+	for _, set := range []*route.HostSet{&m.Owing, &m.Differing, &m.Repaired, &m.StandIns} {
 		c.hostSet(set)
 	}
 	shortList(c, &m.Expiring, uint32(route.MaxHost), func(c *coder, e *HostExpiry) {

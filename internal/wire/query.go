@@ -43,7 +43,7 @@ type Answer struct {
 	Blocks, Exceptions, Markers, Owed uint32 // Exceptions includes Owed
 	Digest                            uint64 // of tenants, hosts, exceptions and markers, computed afresh
 	Malformed, Foreign                uint64 // datagrams dropped
-	Up                                route.HostSet
+	Up, Headless                      route.HostSet
 	VMs                               []route.Placement
 
 	// For AboutRoutes: the table at Cursor.
@@ -59,11 +59,14 @@ type Answer struct {
 	Condition *Condition // a reflector's summary
 }
 
-// mostListed bounds the memory that an Answer can decode to.
-const mostListed = 1 << 20
+// These bound the memory that an Answer can decode to. Its routes stay packed.
+const (
+	mostVMs     = 1 << 16 // far above any limit of VMs on a host
+	mostTenants = 1 << 18
+)
 
 // MostEvents is as many as an Answer may have. The asker gets the rest with its next.
-const MostEvents = mostListed
+const MostEvents = 1 << 16
 
 // Event is an entry in a host's record of when it applied what.
 type Event struct {
@@ -110,10 +113,12 @@ func (m *Answer) fields(c *coder) {
 	c.uint64(&m.Malformed)
 	c.uint64(&m.Foreign)
 	c.hostSet(&m.Up)
-	shortList(c, &m.VMs, mostListed, (*coder).placement)
-	shortList(c, &m.Tenants, mostListed/4, (*coder).tenant)
+	c.hostSet(&m.Headless)
+	shortList(c, &m.VMs, mostVMs, (*coder).placement)
+	shortList(c, &m.Tenants, mostTenants, (*coder).tenant)
 	shortList(c, &m.Hosts, uint32(route.MaxHost), (*coder).host)
-	if c.routes(&m.Routes); c.reading {
+	c.uncheckedRoutes(&m.Routes)
+	if c.reading {
 		m.Routes.data = bytes.Clone(m.Routes.data)
 	}
 	c.uint64(&m.First)

@@ -5,6 +5,7 @@ import "github.com/kestrel-mobile/perch/internal/roster"
 // Roster says who the control servers and reflectors are. It goes from a control
 // server to a reflector, and from a reflector to its peers and hosts: at the start
 // of each session, and ahead of whatever the sender learnt after it.
+// The receiver must check its signature before it takes a newer one.
 type Roster struct{ roster.Roster }
 
 func (*Roster) kind() kind { return kindRoster }
@@ -12,6 +13,10 @@ func (m *Roster) fields(c *coder) {
 	c.uint64(&m.Version)
 	for _, members := range []*roster.Members{&m.Controls, &m.Reflectors, &m.RemovedControls, &m.RemovedReflectors} {
 		list(c, (*[]roster.Member)(members), (*coder).member)
+	}
+	c.borrowed(&m.Signature)
+	if c.reading {
+		m.Signature = append([]byte(nil), m.Signature...) // it outlives the frame
 	}
 	c.require(!c.reading || m.Check() == nil)
 }

@@ -17,7 +17,7 @@ import (
 // Varints would be no shorter, and every host would guess wrong at their lengths.
 // Columns have no branches, and no value in them can be too large.
 type Routes struct {
-	data   []byte // count rows, lowest bit first; no row has tenant zero
+	data   []byte // count rows, lowest bit first; except in an Answer, no row has tenant zero
 	count  int
 	first  route.Seq // the first route's; rows hold only the bits that differ from it
 	widths widths
@@ -131,8 +131,26 @@ func (rs *Routes) All() iter.Seq[route.Route] {
 // String lists the routes. It is for traces.
 func (rs Routes) String() string { return fmt.Sprint(slices.Collect(rs.All())) }
 
-// routes checks the whole list as it reads, so that no table takes half of one.
+// routes codes a list that goes into a table. It checks every row as it reads,
+// so that no table takes half of a list.
 func (c *coder) routes(rs *Routes) {
+	c.uncheckedRoutes(rs)
+	if !c.reading || c.failed {
+		return
+	}
+	row := rs.widths.row()
+	tenantMask := mask(rs.widths.tenant)
+	lowest := tenantMask
+	for i := range rs.count {
+		lowest = min(lowest, bitsFrom(rs.data, uint(i*row))&tenantMask)
+	}
+	c.require(rs.count == 0 || lowest != 0)
+}
+
+// uncheckedRoutes codes a list that is only shown, and looks at none of its rows.
+// A host chooses how many it answers with, and while a node decodes a frame it
+// reads nothing else from that session, which may then be ended as silent.
+func (c *coder) uncheckedRoutes(rs *Routes) {
 	if c.borrowed(&rs.data); len(rs.data) == 0 {
 		if c.reading {
 			*rs = Routes{}
@@ -151,10 +169,4 @@ func (c *coder) routes(rs *Routes) {
 	row := w.row()
 	rs.count = len(rs.data) * 8 / row
 	c.require(len(rs.data) == (rs.count*row+7)/8)
-	tenantMask := mask(w.tenant)
-	lowest := tenantMask
-	for i := range rs.count {
-		lowest = min(lowest, bitsFrom(rs.data, uint(i*row))&tenantMask)
-	}
-	c.require(lowest != 0)
 }

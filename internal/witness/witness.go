@@ -19,11 +19,12 @@ import (
 )
 
 // Protocol is what control servers speak to a witness.
-const Protocol = "perch-witness/1"
+const Protocol = "perch-witness/2"
 
 // Request tells a witness of a mark. The zero Request only asks.
 type Request struct {
-	Mark guard.Mark
+	Mark  guard.Mark
+	Proof Proof
 	// Refill makes the witness whole, if it is the run that is answering.
 	// See [guard.Memory.Note] for who may send it.
 	Refill guard.Run
@@ -32,7 +33,8 @@ type Request struct {
 // Reply is what a witness remembers, durably, after a request.
 type Reply struct {
 	guard.Memory
-	Run guard.Run
+	Proof Proof // of the memory's mark
+	Run   guard.Run
 }
 
 // Call sends a request to the witness at the far end of a link.
@@ -42,17 +44,47 @@ func Call(ctx context.Context, l *link.Link, req Request) (Reply, error) {
 
 // Serve runs a witness until ctx ends. It fails only if it cannot open its file.
 // The control servers also keep its roster up to date.
-func Serve(ctx context.Context, dataDir string, ep *session.Endpoint, rosters roster.Holder, logger *slog.Logger) (err error) {
-	w := &witness{run: guard.Run(rand.Uint64() | 1), logger: logger}
-	if w.cell, err = disk.OpenCell(filepath.Join(dataDir, "witness"), &w.memory); err != nil {
+func Serve(ctx context.Context, dataDir string, ep *session.Endpoint, rosters roster.Holder, logger *slog.Logger) error {
+	w, err := open(dataDir, logger)
+	if err != nil {
 		return err
 	}
 	defer w.cell.Close()
-	if w.memory = w.memory.Restarted(); !w.memory.Whole {
+	if !w.record.Whole {
 		logger.Info("the witness has no record, and cannot vouch for a control server until a leader has refilled it")
 	}
 	link.Serve(ctx, ep, rosters, Protocol, w)
 	return nil
+}
+
+// open reads a witness's record. A record that was put back from a copy may lack
+// later notes, so it is no more whole than an empty one.
+func open(dataDir string, logger *slog.Logger) (w *witness, err error) {
+	w = &witness{run: guard.Run(rand.Uint64() | 1), logger: logger}
+	path := filepath.Join(dataDir, "witness")
+	w.cell, err = disk.OpenCell(path, &w.record)
+	if err != nil {
+		return nil, err
+	}
+	stamp := disk.Stamp(filepath.Join(dataDir, "stamp"))
+	copied := stamp.WasPutBack(w.record.Stamp, path) || w.record.Whole && w.record.Stamp == 0
+	if copied {
+		logger.Warn("the data directory was copied or changed, so the witness's record may be old")
+	}
+	w.record.Memory = w.record.Restarted(copied)
+	// The new stamp reaches the record with the next note, together with the loss of
+	// Whole. Until then, or if this fails, the next start takes the disk for a copy too.
+	if (copied || w.record.Stamp == 0) && stamp.Renew() == nil {
+		w.record.Stamp = stamp.Time()
+	}
+	return w, nil
+}
+
+// record is what a witness keeps on disk.
+type record struct {
+	guard.Memory
+	Proof Proof
+	Stamp int64 // the time of its [disk.Stamp]
 }
 
 type witness struct {
@@ -61,15 +93,16 @@ type witness struct {
 
 	mu      sync.Mutex
 	cell    *disk.Cell
-	memory  guard.Memory // never ahead of the disk
-	failing bool         // the last write failed, and that has been logged
+	record  record // never ahead of the disk
+	failing bool   // the last write failed, and that has been logged
 }
 
 // Note answers a [Call].
 func (w *witness) Note(req Request, reply *Reply) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if next := w.memory.Note(req.Mark, req.Refill == w.run); next != w.memory {
+	next := record{w.record.Note(req.Mark, req.Refill == w.run), w.record.Proof.after(w.record.Mark, req), w.record.Stamp}
+	if next.Memory != w.record.Memory {
 		err := w.cell.Store(next)
 		if err != nil && !w.failing {
 			w.logger.Error("the witness cannot write, so it notes nothing until it can", "err", err)
@@ -77,8 +110,8 @@ func (w *witness) Note(req Request, reply *Reply) error {
 		if w.failing = err != nil; w.failing {
 			return err
 		}
-		w.memory = next
+		w.record = next
 	}
-	*reply = Reply{w.memory, w.run}
+	*reply = Reply{w.record.Memory, w.record.Proof, w.run}
 	return nil
 }

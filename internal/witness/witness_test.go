@@ -2,11 +2,13 @@ package witness
 
 import (
 	"log/slog"
+	"math"
 	"path/filepath"
 	"testing"
 
 	"github.com/kestrel-mobile/perch/internal/disk"
 	"github.com/kestrel-mobile/perch/internal/guard"
+	"github.com/kestrel-mobile/perch/internal/pki"
 )
 
 func TestAWitnessOnlyGoesForwardAndKeepsItsWord(t *testing.T) {
@@ -14,7 +16,7 @@ func TestAWitnessOnlyGoesForwardAndKeepsItsWord(t *testing.T) {
 	start := func(run guard.Run) (w *witness) {
 		var err error
 		w = &witness{run: run, logger: slog.New(slog.DiscardHandler)}
-		if w.cell, err = disk.OpenCell(path, &w.memory); err != nil {
+		if w.cell, err = disk.OpenCell(path, &w.record); err != nil {
 			t.Fatal(err)
 		}
 		return w
@@ -41,4 +43,44 @@ func TestAWitnessOnlyGoesForwardAndKeepsItsWord(t *testing.T) {
 	w = start(9)
 	defer w.cell.Close()
 	expect(w, Request{}, guard.Memory{Mark: late, Whole: true})
+}
+
+func TestAWitnessCanProveWhatItWasToldAndNothingElse(t *testing.T) {
+	authority, _ := pki.NewAuthority()
+	server, _ := authority.Issue(pki.Identity{Role: pki.Control, Name: "control-1", ID: 1})
+	path := filepath.Join(t.TempDir(), "witness")
+	const most = math.MaxUint64 // the longest record must fit in the cell
+	entry := guard.Mark{Term: most - 2, Last: guard.Position{Term: most - 2, Index: most - 1}, Roster: most}
+	election := guard.Mark{Term: most - 1}
+	stale := guard.Mark{Term: 2, Last: guard.Position{Term: 2, Index: 9}}
+
+	var reply Reply
+	for _, mark := range []guard.Mark{{}, stale, entry, election, stale} {
+		w := &witness{run: 1, logger: slog.New(slog.DiscardHandler)} // each note goes to a new run
+		w.record.Stamp = math.MaxInt64
+		var err error
+		if w.cell, err = disk.OpenCell(path, &w.record); err != nil {
+			t.Fatal(err)
+		}
+		if err := w.Note(Request{Mark: mark, Proof: Prove(authority, mark)}, &reply); err != nil {
+			t.Fatal(err)
+		}
+		w.cell.Close()
+		if err := reply.Proof.Verify(server, reply.Mark); err != nil {
+			t.Errorf("after %+v: %v", mark, err)
+		}
+	}
+
+	for name, lie := range map[string]func(*guard.Mark){
+		"term":   func(m *guard.Mark) { m.Term++ },
+		"index":  func(m *guard.Mark) { m.Last.Index++ },
+		"entry":  func(m *guard.Mark) { m.Last.Term++ },
+		"roster": func(m *guard.Mark) { m.Roster-- },
+	} {
+		mark := reply.Mark
+		lie(&mark)
+		if reply.Proof.Verify(server, mark) == nil {
+			t.Errorf("another %s passed", name)
+		}
+	}
 }

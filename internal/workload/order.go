@@ -128,10 +128,15 @@ func (p *pass) dispatch(j *job) {
 
 // finish reports a write that has ended, and launches those that waited for it.
 func (p *pass) finish(j *job) {
-	defer p.open.Done()
 	if p.OnWrite != nil {
 		p.OnWrite(j.Write)
 	}
+	p.release(j)
+}
+
+// release launches the writes that waited for one.
+func (p *pass) release(j *job) {
+	defer p.open.Done()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch code := api.CodeOf(j.Err); {

@@ -24,6 +24,11 @@ type Options struct {
 	// Batch, if above 1, sends the timed writes in batches of at most this many.
 	Batch int
 
+	// Offer, if set, has Play make attempts at the trace's rate and no faster, even
+	// if they get 429. The writes that are left at the end are never sent, and
+	// OnWrite does not see them. It takes the Servers control servers in turn.
+	Offer bool
+
 	// Patience is how long a write is retried. The default is a minute.
 	Patience time.Duration
 
@@ -50,7 +55,7 @@ type Attempt struct {
 type Write struct {
 	Step
 	Setup          bool
-	Due            time.Time // for the set-up, when that began
+	Due            time.Time // for the set-up, when that began; with Options.Offer, Sent once any write has had a 429
 	Sent, Answered time.Time // the first attempt left, the last one ended
 	Result         api.Result
 	Err            error // nil if saved; api.Refused only if no attempt can have been
@@ -74,6 +79,8 @@ type Replayer struct {
 	keys      atomic.Uint64 // how many it has made
 	turn      atomic.Uint64 // picks the server for a first attempt
 
+	throttledOps atomic.Int64
+
 	mu    sync.Mutex
 	lanes map[vmKey]*lane
 	stops map[string]map[*job]bool // the unanswered stops of each tenant
@@ -84,6 +91,10 @@ func NewReplayer(o Options) *Replayer {
 	o.Patience, o.Servers = cmp.Or(o.Patience, time.Minute), cmp.Or(o.Servers, 1)
 	return &Replayer{Options: o, keyPrefix: rand.Text()[:10], lanes: map[vmKey]*lane{}, stops: map[string]map[*job]bool{}}
 }
+
+// Throttled returns how many ops have been answered with 429, each time counted.
+// It misses those that the client retried by itself, unless Offer or OnAttempt is set.
+func (r *Replayer) Throttled() int { return int(r.throttledOps.Load()) }
 
 // Adopt tells the replayer of a VM that someone else started or changed.
 func (r *Replayer) Adopt(vm api.VM) {
@@ -112,8 +123,8 @@ func (r *Replayer) Play(ctx context.Context, began time.Time, steps []Step) erro
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	p := &pass{Replayer: r, ctx: ctx}
-	if r.Batch > 1 {
-		p.batches = newBatcher(min(r.Batch, api.MaxBatch), batchesInFlight, p.send)
+	if r.Batch > 1 || r.Offer {
+		p.batches = newBatcher(min(max(r.Batch, 1), api.MaxBatch), batchesInFlight, p.send)
 	}
 	var faults []Step
 	for _, s := range steps {
@@ -127,6 +138,11 @@ func (r *Replayer) Play(ctx context.Context, began time.Time, steps []Step) erro
 			cancel(err)
 		}
 	})
+	if r.Offer {
+		o := &offering{pass: p}
+		o.run(began, steps)
+		return context.Cause(ctx)
+	}
 	p.run(func() {
 		for _, s := range steps {
 			if due := began.Add(s.At); s.Op.IsWrite() && SleepUntil(ctx, due) {

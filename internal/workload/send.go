@@ -51,11 +51,11 @@ func retryable(err error) bool {
 // attempt makes one call for the jobs, and leaves each one's answer in it.
 func (p *pass) attempt(jobs []*job, server int) {
 	client := p.Client
-	if p.OnAttempt != nil {
+	if p.OnAttempt != nil || p.Offer {
 		client = client.On(server)
 	}
 	sent := time.Now()
-	if p.batches == nil {
+	if p.batches == nil || p.batches.size == 1 {
 		jobs[0].Result, jobs[0].Err = client.Do(p.ctx, jobs[0].op)
 	} else {
 		p.attemptBatch(client, jobs)
@@ -63,6 +63,9 @@ func (p *pass) attempt(jobs []*job, server int) {
 	answered := time.Now()
 	for _, j := range jobs {
 		j.Answered, j.doubt = answered, j.doubt || errors.Is(j.Err, api.ErrUnknown)
+		if j.Result.Status == http.StatusTooManyRequests {
+			p.throttledOps.Add(1)
+		}
 		if p.OnAttempt != nil {
 			p.OnAttempt(Attempt{Op: j.op, Server: server, Sent: sent, Answered: answered, Result: j.Result, Err: j.Err})
 		}
@@ -104,8 +107,9 @@ type batcher struct {
 	turns chan struct{} // holds one token for each batch in flight
 	send  func([]*job)
 
-	mu    sync.Mutex
-	ready []*job
+	mu       sync.Mutex
+	returned []*job // they go before those that are ready
+	ready    []*job
 }
 
 func newBatcher(size, inFlight int, send func([]*job)) *batcher {
@@ -118,19 +122,28 @@ func (b *batcher) add(j *job) {
 	b.ready = append(b.ready, j)
 }
 
-func (b *batcher) take() []*job {
+func (b *batcher) putBack(jobs []*job) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	n := min(len(b.ready), b.size)
-	jobs := b.ready[:n:n]
-	b.ready = b.ready[n:]
+	b.returned = append(b.returned, jobs...)
+}
+
+// take returns one batch, of at most so many jobs.
+func (b *batcher) take(most int) (jobs []*job) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, queue := range []*[]*job{&b.returned, &b.ready} {
+		n := min(len(*queue), min(most, b.size)-len(jobs))
+		jobs = append(jobs, (*queue)[:n]...)
+		*queue = (*queue)[n:]
+	}
 	return jobs
 }
 
 func (b *batcher) run(stop <-chan struct{}) {
 	for {
 		b.turns <- struct{}{}
-		jobs := b.take()
+		jobs := b.take(b.size)
 		go func() {
 			if len(jobs) > 0 {
 				b.send(jobs)

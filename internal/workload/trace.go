@@ -33,6 +33,7 @@ const (
 	Restart  Op = "restart"
 	CopyDisk Op = "copy_disk"
 	Cut      Op = "cut"
+	Loss     Op = "loss"
 	Heal     Op = "heal"
 )
 
@@ -80,6 +81,8 @@ type Step struct {
 	Disk   string   `json:"disk,omitempty"`
 	From   []string `json:"from,omitempty"`    // the other side of a cut; empty means everyone
 	OneWay bool     `json:"one_way,omitempty"` // drop only what Nodes send to From
+
+	Percent float64 `json:"percent,omitempty"` // of the packets on every path, that a Loss drops
 }
 
 // Add merges steps into the timed part. Steps that are due together keep their
@@ -113,6 +116,8 @@ func (s Step) String() string {
 		return fmt.Sprintf("move %s/%s to %s", s.Tenant, s.VM, s.Host)
 	case Stop:
 		return fmt.Sprintf("stop %s/%s", s.Tenant, s.VM)
+	case Loss:
+		return fmt.Sprintf("loss %v%%", s.Percent)
 	}
 	return strings.TrimSpace(string(s.Op) + " " + strings.Join(s.Nodes, ","))
 }

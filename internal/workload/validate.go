@@ -52,6 +52,9 @@ func (v *validator) step(s Step) error {
 	if s.At < 0 {
 		return errors.New(`"at" must not be negative`)
 	}
+	if s.Percent != 0 && s.Op != Loss {
+		return errors.New(`only a loss takes "percent"`)
+	}
 	switch s.Op {
 	case Tenant:
 		if _, err := netip.ParsePrefix(s.CIDR); err != nil || s.Tenant == "" {
@@ -63,13 +66,18 @@ func (v *validator) step(s Step) error {
 		return v.write(s)
 	case Kill, Pause, Resume, Restart, CopyDisk, Cut:
 		return v.fault(s)
+	case Loss:
+		if s.Percent <= 0 || s.Percent >= 100 || len(s.Nodes)+len(s.From) > 0 {
+			return errors.New(`loss needs a "percent" above 0 and below 100. It is on every path, so it takes no nodes`)
+		}
+		return nil
 	case Heal:
 		if len(s.Nodes)+len(s.From) > 0 {
 			return errors.New("heal ends every cut, so it takes no nodes")
 		}
 		return nil
 	}
-	return fmt.Errorf("unknown op %q: use tenant, start, move, stop, kill, pause, resume, restart, copy_disk, cut or heal", s.Op)
+	return fmt.Errorf("unknown op %q: use tenant, start, move, stop, kill, pause, resume, restart, copy_disk, cut, loss or heal", s.Op)
 }
 
 func (v *validator) write(s Step) error {

@@ -2,6 +2,9 @@ package judge
 
 import (
 	"net/http"
+	"regexp"
+	"slices"
+	"strings"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/check/record"
@@ -47,10 +50,14 @@ func (j *judge) answer(a *record.Attempt) {
 	}
 
 	flooded := !s.surely(a.Sent.Add(-settle), a.Answered, calm)
+	duty := s.quorum.during(a.Sent, a.Answered)
 	switch {
 	case a.Status == http.StatusTooManyRequests && flooded:
 		j.check(Available, a.Sent, a.RetryAfter, story("A 429 did not say when to try again."))
-	case !j.quorum.owed(a.Server, a.Sent, a.Answered):
+	case !duty.serving.has(c) && !duty.waiting.has(c):
+	case !duty.serving.has(c) && a.Status == http.StatusServiceUnavailable:
+		j.check(Available, a.Sent, duty.awaitedIn(a.Detail),
+			story("A majority that may wait, for a control server or an emptied reflector, named neither in its 503."))
 	case a.Code == api.CodeAddressUnfit && j.unusable(a.Request): // only valid writes are owed
 	case a.Code == api.CodeHostDown:
 		if s.connected(a.Host, a.Sent, a.Answered) {
@@ -61,6 +68,19 @@ func (j *judge) answer(a *record.Attempt) {
 		served := a.Succeeded() || a.Status == http.StatusNotFound || a.Status == http.StatusConflict || a.Status == http.StatusPreconditionFailed
 		j.check(Available, a.Sent, served, story("A write failed although a majority had been in touch for 3 s."))
 	}
+}
+
+var serverName = regexp.MustCompile(`\b(control|reflector)-[1-9][0-9]?\b`)
+
+// awaitedIn reports whether a text names a node that the waiting servers await.
+func (d duty) awaitedIn(text string) bool {
+	return slices.ContainsFunc(serverName.FindAllString(text, -1), func(name string) bool {
+		i := int(record.ID(name)) - 1
+		if strings.HasPrefix(name, "control") {
+			return d.away.has(i)
+		}
+		return d.emptied.has(i)
+	})
 }
 
 // unusable reports whether a request chose an address that its tenant is known

@@ -101,6 +101,15 @@ func TestConflicts(t *testing.T) {
 			}
 		}
 	}
+	// crowd starts n more VMs on host 2, in a tenant that is taken to be large enough.
+	crowd := func(s *sketch, n int) {
+		for i := range n {
+			a := s.start(0.5, 2, uint64(100+i))
+			a.Got.Address = netip.AddrFrom4([4]byte{10, 0, byte(1 + i/256), byte(i)})
+			a.VM = a.Got.Address.String()
+		}
+	}
+	hostFull := func(s *sketch) { refuse(s, 3, api.CodeHostFull, "") }
 	unknownStart := func(s *sketch) {
 		doubt(s).Request = record.Request{Verb: record.Start, Tenant: "red", VM: "www", Host: 2}
 	}
@@ -112,6 +121,11 @@ func TestConflicts(t *testing.T) {
 		{"while its VM stops", "", func(s *sketch) { s.stop(1, 1, 20); refuse(s, 1.005, api.CodeAddressTaken, "10.0.0.5") }},
 		{"perhaps by an unknown start", "", func(s *sketch) { unknownStart(s); refuse(s, 2, api.CodeAddressTaken, "10.0.0.6") }},
 		{"but that came later", "saved", func(s *sketch) { unknownStart(s); refuse(s, 0.5, api.CodeAddressTaken, "10.0.0.6") }},
+		{"a host is full", "", func(s *sketch) { crowd(s, 1000); hostFull(s) }},
+		{"but for one VM", "saved", func(s *sketch) { crowd(s, 999); hostFull(s) }},
+		{"which has moved there", "", func(s *sketch) { crowd(s, 999); s.move(1, 2, 2000); hostFull(s) }},
+		{"and away again", "saved", func(s *sketch) { crowd(s, 999); s.move(1, 2, 2000); s.move(2, 1, 2001); hostFull(s) }},
+		{"a tenant is over a quota that nobody set", "saved", func(s *sketch) { refuse(s, 2, api.CodeOverQuota, "") }},
 		{"a tenant is full", "", func(s *sketch) { fill(s, 254); refuse(s, 2, api.CodeFull, "") }},
 		{"but for one address", "saved", func(s *sketch) { fill(s, 253); refuse(s, 2, api.CodeFull, "") }},
 		{"which an unknown start may have", "", func(s *sketch) { fill(s, 253); unknownStart(s); refuse(s, 2, api.CodeFull, "") }},
@@ -137,6 +151,15 @@ func TestAvailable(t *testing.T) {
 			s.ask(t, record.Move, 2, 503, 0)
 		}
 	}
+	awaits := func(t float64, status int, detail string) func(*sketch) {
+		return func(s *sketch) {
+			s.fault(1, "kill control-2 control-3")
+			s.fault(2, "restart reflector-1 empty")
+			s.fault(3, "restart control-2")
+			s.fault(40, "restart control-3")
+			s.ask(t, record.Move, 2, status, 20).Detail = detail
+		}
+	}
 	calledUnusable := func(tenant, address string) func(*sketch) {
 		return func(s *sketch) {
 			a := s.ask(1, record.Start, 2, 422, 0)
@@ -158,8 +181,22 @@ func TestAvailable(t *testing.T) {
 		{"one of two is back", "available", refused(5.2, faults{1: "kill control-2 control-3", 2: "restart control-2"})},
 		{"but a reflector is away", "", refused(30, faults{1: "kill control-2 control-3 reflector-1", 2: "restart control-2"})},
 		{"but with an old disk", "", refused(30, faults{1: "kill control-2 control-3", 2: "restart control-2 old"})},
-		{"but a reflector was emptied with no leader", "", refused(30, faults{1: "kill control-2 control-3", 2: "restart reflector-1 empty", 3: "restart control-2"})},
+		{"a reflector was emptied with no leader, and is named", "", awaits(30, 503, "waiting for reflector-1")},
+		{"or the server that is away is", "", awaits(30, 503, "control-1: silent: [control-3]")},
+		{"or only others are", "available", awaits(30, 503, "control-1, control-2 and reflector-2")},
+		{"or nothing is", "available", awaits(30, 503, "no majority")},
+		{"which the first 3 s excuse", "", awaits(5.9, 503, "no majority")},
+		{"or the outcome is unknown", "available", awaits(30, 504, "")},
+		{"or the write is taken", "", awaits(30, 200, "")},
+		{"the third server has been back for less than 3 s", "", awaits(42.9, 503, "waiting for reflector-1")},
+		{"and for 3 s", "available", awaits(43.2, 503, "waiting for reflector-1")},
+		{"a server that has owed writes has not just restarted", "available", refused(9, faults{1: "kill control-2 control-3", 2: "restart control-2", 5.2: "kill reflector-1"})},
+		{"until then it has", "", refused(9, faults{1: "kill control-2 control-3", 2: "restart control-2", 4.9: "kill reflector-1"})},
 		{"a leader had 3 s to refill it", "available", refused(9, faults{1: "restart reflector-1 empty", 4.2: "kill control-2 control-3", 5: "restart control-2"})},
+		{"a majority had, without the third server", "available", func(s *sketch) {
+			refused(12, faults{1: "cut reflector-1 from control-3", 2: "restart reflector-1 empty", 7: "kill control-2 control-3", 8: "restart control-2"})(s)
+			s.attempts[1].Detail = "waiting for reflector-1"
+		}},
 		{"an empty disk has been refilled", "available", refused(30, faults{1: "restart control-2 empty", 20: "kill control-3"})},
 		{"no answer in 5 s", "available", func(s *sketch) { s.read(1, 1, 10).Answered = at(6.5) }},
 		{"nor is a wait in the client an excuse", "available", func(s *sketch) { a := s.read(1, 1, 10); a.Answered, a.Queued = at(6.5), time.Second }},
@@ -191,4 +228,23 @@ func TestAvailable(t *testing.T) {
 		{"429 in a flood", "", func(s *sketch) { s.fault(1, "flood"); s.ask(2, record.Move, 2, 429, 0).RetryAfter = true }},
 		{"429 without Retry-After", "available", func(s *sketch) { s.fault(1, "flood"); s.ask(2, record.Move, 2, 429, 0) }},
 	})
+}
+
+func TestASingleServerAwaitsNoOther(t *testing.T) {
+	for sent, want := range map[float64]string{4.9: "", 5.2: "available"} {
+		s := new(sketch)
+		s.fault(1, "kill control-1")
+		s.fault(1.5, "restart reflector-1 empty")
+		s.fault(2, "restart control-1")
+		s.ask(sent, record.Start, 2, 503, 0).Detail = "waiting for reflector-1"
+		r := s.record()
+		r.Fleet.Controls = 1
+		v, err := Judge(r)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := broken(v); got != want {
+			t.Errorf("a 503 at %v s broke %q, want %q", sent, got, want)
+		}
+	}
 }

@@ -90,7 +90,7 @@ type floor struct {
 // address's history without going back. Each takes the earliest place that it
 // can, which leaves the most room for the next.
 func (j *judge) noRevert(o *observation, r record.Report) {
-	if o.index < 0 || r.Action == record.NotReady || r.Action == record.NoRoute && r.Seq == 0 {
+	if o.index < 0 || r.Action == record.NotReady {
 		return
 	}
 	key := vantage{o.From, int32(o.index)}
@@ -102,7 +102,20 @@ func (j *judge) noRevert(o *observation, r record.Report) {
 	if o.Sent < f.seen {
 		least = f.before
 	}
+	if r.Action == record.NoRoute && r.Seq == 0 {
+		if j.droppedForALaterChange(o) && int32(o.due) >= f.change {
+			j.floors[key] = floor{seen: o.Sent.Add(r.After), change: int32(o.due + 1), before: least}
+		}
+		return
+	}
 	i, ok := j.firstToExplain(o, r, int(least))
+	if ok && j.releasedTooSoon(o, r, i) {
+		j.check(NoRevert, o.Sent, false, func() string {
+			return j.probeStory(o, fmt.Sprintf("host-%d went back to the block after %s, and the packet reached a VM that had stopped.",
+				o.From, o.changeName(i)))
+		})
+		return
+	}
 	if again {
 		j.check(NoRevert, o.Sent, ok, func() string {
 			return j.probeStory(o, fmt.Sprintf("host-%d went back: by %s it had already acted on %s.",
@@ -114,51 +127,29 @@ func (j *judge) noRevert(o *observation, r record.Report) {
 	}
 }
 
-// A sighting is what a host chose while it was adrift.
-type sighting struct {
-	since  record.Time // when it had gone adrift
-	at     record.Time
-	report record.Report
+// droppedForALaterChange reports whether a drop that names no route shows that the
+// host has gone past the change that was due. It had to deliver to that placement
+// otherwise. The tombstone of a stop at home has no seq, and shows only in this way.
+func (j *judge) droppedForALaterChange(o *observation) bool {
+	return o.due < o.possible && !o.empty(o.due) && j.schedule.owed(o.From, o.changes[o.due].host, o.Sent, o.ended)
 }
 
-// static checks that a host without a sound reflector forwards as it last did.
-func (j *judge) static(o *observation, r record.Report) {
-	lost, since, adrift := j.schedule.adrift(o.From, o.Sent, o.Sent.Add(r.After))
-	if !adrift || o.index < 0 {
-		return
+// releasedTooSoon reports whether a host that had acted on the i-th change, a
+// stop, used the block again while a VM from before that stop still got packets.
+// Only when the stop is 10 minutes old may it do that.
+func (j *judge) releasedTooSoon(o *observation, r record.Report, i int) bool {
+	if i == unused || !o.changes[i].stop() || r.Action != record.Forwarded {
+		return false
 	}
-	// If the address was settled when the host went adrift, we know what it last did.
-	lost--
-	if i := o.life.due(lost); !o.empty(i) && i == o.life.possible(since) {
-		story := func(what string) func() string {
-			return func() string {
-				return j.probeStory(o, fmt.Sprintf("host-%d reached no sound reflector since %s, and %s.", o.From, j.clock(since), what))
-			}
-		}
-		switch host := o.changes[i].host; {
-		case j.schedule.owed(o.From, host, lost, lost):
-			j.check(Static, o.Sent, o.sendsStraight(i, r), story("no longer acted on "+o.changeName(i)))
-			return
-		case j.schedule.withdrawn(o.From, host, lost, lost) && r.Action == record.Forwarded && r.Next == host:
-			j.check(Static, o.Sent, false, story("took back a route that had been withdrawn"))
-			return
-		}
+	if o.changes[i].earliest.Add(j.run.ReleaseAfter) <= o.ended {
+		return false
 	}
-	// Otherwise, once what was on its way has arrived, it must keep to what it does.
-	if o.Sent < since.Add(settle) || r.Action == record.NotReady {
-		return
+	last, delivered := o.delivery()
+	if !delivered {
+		return false
 	}
-	key := vantage{o.From, int32(o.index)}
-	r.After = 0
-	first, again := j.frozen[key]
-	if !again || first.since != since {
-		j.frozen[key] = sighting{since, o.Sent, r}
-		return
-	}
-	j.check(Static, o.Sent, r == first.report, func() string {
-		return j.probeStory(o, fmt.Sprintf("host-%d reached no sound reflector since %s, and changed its mind. At %s: %s.",
-			o.From, j.clock(since), j.clock(first.at), reportLine(first.report)))
-	})
+	_, newer := j.firstToExplain(o, last, i)
+	return !newer
 }
 
 // sendsStraight reports whether r sends the packet to where the i-th change put the VM.

@@ -17,6 +17,11 @@ func (j *judge) conflict(a *record.Attempt) {
 	}
 	explained := false
 	switch cidr, known := j.run.CIDRs[a.Tenant]; {
+	case a.Code == api.CodeHostFull && a.Verb != record.Stop:
+		if j.history.stays == nil {
+			j.history.stays = j.history.staysByHost()
+		}
+		explained = j.history.stays[a.Host].mostVMs(a.Sent, a.Answered) >= api.DefaultVMsPerHost
 	case a.Verb != record.Start:
 	case a.Code == api.CodeAddressTaken && a.Address.IsValid():
 		explained = j.history.mayAllBeTaken(a, a.Address, func(ip netip.Addr) bool { return ip == a.Address })

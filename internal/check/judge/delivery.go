@@ -6,7 +6,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/check/record"
 )
 
-// delivery judges where a packet went: the promises converged, caught-up and steady.
+// delivery judges where a packet went: the promises converged, caught-up, steady and headless.
 func (j *judge) delivery(o *observation) {
 	switch {
 	case o.SilentSince != 0:
@@ -49,6 +49,11 @@ func (j *judge) settled(o *observation) {
 	if (!reachable || o.Complete()) && j.schedule.steady(o.From, c.host, c.known, o.Sent, o.ended) {
 		j.check(Steady, o.Sent, reachable, func() string {
 			return j.probeStory(o, "An address that had not changed became unreachable between hosts that no fault touched.")
+		})
+	}
+	if (!reachable || o.Complete()) && j.schedule.headless(o.From, c.host, c.known, o.Sent, o.ended) {
+		j.check(Headless, o.Sent, reachable, func() string {
+			return j.probeStory(o, "A connected host did not deliver to a VM whose host had lost only its reflectors.")
 		})
 	}
 }
@@ -103,6 +108,9 @@ func (j *judge) silence(o *observation) {
 		if s.steady(o.From, c.host, c.known, from, until) {
 			j.check(Steady, o.Sent, false, func() string { return j.probeStory(o, what) })
 		}
+		if s.headless(o.From, c.host, c.known, from, until) {
+			j.check(Headless, o.Sent, false, func() string { return j.probeStory(o, what) })
+		}
 		if s.owed(o.From, c.host, from, until) {
 			j.converged(o, c.host, false, what)
 			return
@@ -111,9 +119,11 @@ func (j *judge) silence(o *observation) {
 	if !o.Mute {
 		return
 	}
+	h := s.host(o.From)
+	cutOff := func(st *state) bool { return st.runs(h) && !st.reachesSound(h) }
 	if s.connected(o.From, from, until) {
 		j.converged(o, o.From, false, what)
-	} else if _, _, adrift := s.adrift(o.From, from.Add(-startup), until); adrift {
+	} else if s.surely(from.Add(-startup), until, cutOff) {
 		j.check(Static, o.Sent, false, func() string { return j.probeStory(o, what) })
 	}
 }

@@ -21,6 +21,7 @@ type history struct {
 	unplaced map[uint32]record.Time
 	// openStarts holds, by tenant, every start that was neither acknowledged nor refused.
 	openStarts map[string][]*write
+	stays      map[uint32]stays // by host; nil until a write is refused because its host is full
 }
 
 type address struct {

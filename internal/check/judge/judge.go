@@ -28,16 +28,19 @@ const (
 	Withdrawn = "withdrawn"
 	Static    = "static"
 	CaughtUp  = "caught-up"
+	NoFork    = "no-fork"
+	Headless  = "headless"
 )
 
 // Promises names them all, in the order of the documents.
-var Promises = []string{Saved, Majority, Available, Converged, Steady, NoRevert, Isolated, LoopFree, Withdrawn, Static, CaughtUp}
+var Promises = []string{Saved, Majority, Available, Converged, Steady, NoRevert, Isolated, LoopFree, Withdrawn, Static, CaughtUp, Headless, NoFork}
 
 // The promises' deadlines.
 const (
 	settle       = 3 * time.Second  // to converge, to catch up, to find or miss a majority
 	startup      = 10 * time.Second // for a host's new process to count as connected
 	withdrawal   = 10 * time.Second // for a dead host's routes to go
+	newsWithin   = 3 * time.Second  // for a host without a sound reflector to take what was on its way
 	answerWithin = 5 * time.Second
 	keyLifetime  = 10 * time.Minute
 )
@@ -85,29 +88,35 @@ type Promise struct {
 type judge struct {
 	run      record.Run
 	schedule *schedule
-	quorum   quorum
 	history  *history
+	rollback *rollback // nil unless the servers went back to snapshots
 	verdict  *Verdict
 	promises map[string]*Promise // into verdict.Promises
 
-	floors map[vantage]floor
-	frozen map[vantage]sighting
+	floors    map[vantage]floor
+	outages   outages
+	sightings map[vantage]sighting
 }
 
 // Judge holds a record against every promise. It allows the faults' times to be
 // off by the record's clock error, since another machine may have taken them.
 func Judge(r *record.Record) (*Verdict, error) {
-	schedule, err := newSchedule(r.Fleet, r.Faults, r.ClockError)
+	schedule, err := newSchedule(r.Run, r.Faults)
+	if err != nil {
+		return nil, err
+	}
+	rollback, err := findRollback(schedule, r.ClockError)
 	if err != nil {
 		return nil, err
 	}
 	j := &judge{
-		run:      r.Run,
-		schedule: schedule,
-		quorum:   newQuorum(schedule, r.Began, r.Ended),
-		promises: map[string]*Promise{},
-		floors:   map[vantage]floor{},
-		frozen:   map[vantage]sighting{},
+		rollback:  rollback,
+		run:       r.Run,
+		schedule:  schedule,
+		promises:  map[string]*Promise{},
+		floors:    map[vantage]floor{},
+		outages:   newOutages(schedule),
+		sightings: map[vantage]sighting{},
 		verdict: &Verdict{
 			Scenario: r.Scenario, Hosts: r.Fleet.Hosts, Seed: r.Seed, Seconds: r.Ended.Sub(r.Began).Seconds(),
 			Promises: make([]Promise, len(Promises)), Problems: slices.Clone(r.Problems), Faults: len(r.Faults),
@@ -126,10 +135,16 @@ func Judge(r *record.Record) (*Verdict, error) {
 		}
 		j.verdict.Attempts++
 		j.answer(a)
+		if rollback != nil && rollback.take(a, r.Tenants[a.Tenant]) {
+			continue
+		}
 		name := vmName{a.Tenant, a.VM}
 		vms[name] = append(vms[name], a)
 	}
 	j.saved(vms)
+	if rollback != nil {
+		j.noForkInAPI()
+	}
 
 	for p, err := range r.Probes {
 		if err != nil {

@@ -19,10 +19,17 @@ type observation struct {
 
 func (j *judge) probe(p *record.Probe) {
 	o := &observation{Probe: p, life: j.history.of(p.Tenant, p.Address), ended: p.Ended()}
-	for _, r := range p.Reports {
-		j.learn(o.life, r)
+	rolledBack := j.rollback != nil && o.ended >= j.rollback.at
+	if !rolledBack {
+		for _, r := range p.Reports {
+			j.learn(o.life, r)
+		}
 	}
 	o.due, o.possible = o.life.due(p.Sent), o.life.possible(o.ended)
+	if rolledBack {
+		j.probeAfterRollback(o)
+		return
+	}
 
 	j.loopFree(o)
 	j.isolated(o)

@@ -1,6 +1,9 @@
 package judge
 
-import "testing"
+import (
+	"maps"
+	"testing"
+)
 
 func TestConverged(t *testing.T) {
 	try(t, []trial{
@@ -8,10 +11,16 @@ func TestConverged(t *testing.T) {
 		{"relayed within 3 s", "", func(s *sketch) { s.move(5, 2, 20); s.probe(7.9, 5, forward(1, 0), forward(2, 20), deliver(20)) }},
 		{"relayed after 3 s", "converged", func(s *sketch) { s.move(5, 2, 20); s.probe(8.1, 5, forward(1, 0), forward(2, 20), deliver(20)) }},
 		{"the new host is cut off", "", func(s *sketch) { s.fault(4, "cut host-2"); s.move(5, 2, 20); s.probe(9, 5, forward(1, 0), deliver(10)) }},
-		{"the two hosts' reflectors are apart", "", func(s *sketch) {
+		{"the two hosts' reflectors meet only through a control server", "converged", func(s *sketch) {
 			s.fault(1, "cut reflector-1 from reflectors host-5")
 			s.fault(1, "cut host-2 from reflector-2 reflector-3")
 			s.move(5, 2, 20)
+			s.probe(9, 5, drop(20))
+		}},
+		{"one of those reflectors reaches no majority", "", func(s *sketch) {
+			s.fault(1, "cut reflector-1 from reflectors host-5 control-1 control-2")
+			s.fault(1, "cut host-2 from reflector-2 reflector-3")
+			s.move(5, 2, 20).Server = 2
 			s.probe(9, 5, drop(20))
 		}},
 		{"a later change excuses no older one", "converged", func(s *sketch) { s.move(1, 2, 20); s.move(5, 3, 30); s.probe(6, 5, forward(1, 0)) }},
@@ -30,6 +39,41 @@ func TestConverged(t *testing.T) {
 			s.fault(5, "restart host-5")
 			s.probe(16, 5, notReady)
 		}},
+	})
+}
+
+// host-5 restarts at 10 s, and is not ready at some later time.
+func TestANewProcessCountsAsConnected(t *testing.T) {
+	type faults = map[float64]string
+	notReadyAt := func(t float64, faults faults) func(*sketch) {
+		return func(s *sketch) {
+			s.stop(0.5, 1, 20)
+			s.fault(10, "restart host-5")
+			for when, words := range faults {
+				s.fault(when, words)
+			}
+			s.probe(t, 5, notReady)
+		}
+	}
+	// A restarted server waits for the reflector that is away, until 30 s.
+	waits := faults{1: "kill control-3 reflector-3", 2: "restart control-2", 30: "restart reflector-3"}
+	// Here it waits for good: the third server has the only good copy of the log.
+	stuck := faults{1: "kill control-3", 2: "restart control-2 empty"}
+	with := func(base faults, when float64, words string) faults {
+		all := maps.Clone(base)
+		all[when] = words
+		return all
+	}
+	try(t, []trial{
+		{"not while the majority may wait", "", notReadyAt(29, waits)},
+		{"nor until it has owed writes for 3 s", "", notReadyAt(35.9, waits)},
+		{"but then", "converged", notReadyAt(36.2, waits)},
+		{"or if it reaches every reflector", "converged", notReadyAt(20.1, stuck)},
+		{"but for one", "", notReadyAt(40, with(stuck, 3, "cut host-5 from reflector-2"))},
+		{"of which one has restarted since writes were owed", "", notReadyAt(40, with(stuck, 3, "restart reflector-2"))},
+		{"or before", "converged", notReadyAt(40, with(stuck, 0.6, "restart reflector-2"))},
+		{"once it has counted, it needs neither", "converged", notReadyAt(40, faults{20.1: "kill control-3 reflector-3", 21: "restart control-2"})},
+		{"but it must have", "", notReadyAt(40, faults{19: "kill control-3 reflector-3", 19.5: "restart control-2"})},
 	})
 }
 
@@ -127,20 +171,60 @@ func TestWithdrawn(t *testing.T) {
 	})
 }
 
-func TestStatic(t *testing.T) {
+func TestRelease(t *testing.T) {
+	// host-5 has acted on the stop of a VM that was at home.
+	stopped := func(then func(*sketch)) func(*sketch) {
+		return func(s *sketch) {
+			s.stop(1, 1, 20)
+			s.probe(1.1, 5, drop(20))
+			then(s)
+		}
+	}
 	try(t, []trial{
-		{"keeps its routes", "", func(s *sketch) { s.fault(5, "cut host-5"); s.move(6, 2, 20); s.probe(600, 5, forward(1, 0)) }},
-		{"flushes them", "static", func(s *sketch) { s.fault(5, "cut host-5"); s.probe(9, 5, drop(0)) }},
-		{"believes an island's reflector", "static", func(s *sketch) {
-			s.fault(5, "cut host-5 reflector-1 from controls reflector-2 reflector-3 host-1..host-4 host-6..host-10")
-			s.probe(12, 5, drop(0))
+		{"at once, to where the VM stopped", "", stopped(func(s *sketch) { s.probe(1.2, 5, forward(1, 0), noSuchVM) })},
+		{"which still has the tombstone", "", stopped(func(s *sketch) { s.probe(1.2, 5, forward(1, 0), drop(20)) })},
+		{"which still delivers", "no-revert", stopped(func(s *sketch) { s.probe(1.2, 5, forward(1, 0), deliver(10)) })},
+		{"after a tombstone that has no seq", "no-revert", func(s *sketch) {
+			s.stop(5, 1, 20)
+			s.probe(5.1, 5, drop(0))
+			s.probe(5.2, 5, forward(1, 0), deliver(10))
 		}},
-		{"forgets a death", "static", func(s *sketch) { s.fault(5, "kill host-1"); s.fault(16, "cut host-5"); s.probe(20, 5, forward(1, 0)) }},
-		{"changes its mind", "static", func(s *sketch) {
-			s.move(4.9, 2, 20)
-			s.fault(5, "cut host-5")
-			s.probe(9, 5, forward(2, 20))
-			s.probe(12, 5, drop(20))
+		{"after which nothing is delivered", "", func(s *sketch) {
+			s.stop(5, 1, 20)
+			s.probe(5.1, 5, drop(0))
+			s.probe(5.2, 5, forward(1, 0), noSuchVM)
+		}},
+		{"or which may have been a next hop that was down", "", func(s *sketch) {
+			s.fault(1, "cut host-1")
+			s.fault(4, "heal")
+			s.stop(5, 1, 20)
+			s.probe(5.1, 5, drop(0))
+			s.probe(5.2, 5, forward(1, 0), deliver(10))
+		}},
+		{"which delivers to the next VM", "", stopped(func(s *sketch) {
+			s.start(1.15, 1, 30).VM = "db"
+			s.probe(1.2, 5, forward(1, 0), deliver(30))
+		})},
+		{"to another host", "no-revert", stopped(func(s *sketch) { s.probe(600.9, 5, forward(2, 0), noSuchVM) })},
+		{"to another host after 10 minutes", "", stopped(func(s *sketch) { s.probe(601.1, 5, forward(2, 0), noSuchVM) })},
+		{"a host that has yet to hear of the stop", "", stopped(func(s *sketch) { s.probe(1.2, 6, forward(1, 0), deliver(10)) })},
+		{"on the VM's own host", "", func(s *sketch) {
+			s.stop(1, 1, 20)
+			s.probe(1.1, 1, drop(20))
+			s.probe(1.2, 1, noSuchVM)
+		}},
+		{"which relays to an older place that delivers", "no-revert", func(s *sketch) {
+			s.move(1, 2, 20)
+			s.move(1.1, 1, 30)
+			s.stop(1.2, 1, 40)
+			s.probe(1.3, 5, drop(40))
+			s.probe(1.4, 5, forward(1, 0), forward(2, 20), deliver(20))
+		}},
+		{"a VM that comes home is an exception for a while", "", func(s *sketch) {
+			s.move(1, 2, 20)
+			s.move(1.1, 1, 30)
+			s.probe(1.2, 5, forward(1, 30), deliver(30))
+			s.probe(1.3, 5, forward(1, 0), deliver(30))
 		}},
 	})
 }

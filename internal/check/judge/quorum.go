@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/check/record"
@@ -12,14 +11,24 @@ import (
 // run. That is no function of one state, because a restarted server counts in
 // full only after it has been part of a working cluster again.
 type quorum struct {
-	began   record.Time
-	serving []group
+	began record.Time
+	ticks []duty
+}
+
+// A duty is what the control servers owed during one tick.
+type duty struct {
+	serving group // they had to take writes
+	// waiting had to take writes too, or else say that they awaited one of the
+	// servers that were away, or one of the reflectors that had lost their disks.
+	waiting, away, emptied group
+	// reflectorRestarted is set if one has since writes were last owed.
+	reflectorRestarted bool
 }
 
 const tick = 50 * time.Millisecond
 
 // How long a restarted server must have been in touch with servers that take
-// writes before it counts as any other.
+// writes before it counts as any other, unless it owes writes itself before that.
 const (
 	rejoin = settle
 	refill = 10 * time.Second // for a control server that lost data, and may need a snapshot
@@ -35,6 +44,7 @@ func newQuorum(s *schedule, began, ended record.Time) quorum {
 	q := quorum{began: began}
 	servers := make([]recovery, s.Controls+s.Reflectors) // by node
 	faults := s.faults
+	reflectorRestarted := false
 	for t := began; t <= ended; t = t.Add(tick) {
 		for ; len(faults) > 0 && faults[0].Begin <= t.Add(tick); faults = faults[1:] {
 			if f := faults[0]; f.Op == workload.Restart {
@@ -42,16 +52,23 @@ func newQuorum(s *schedule, began, ended record.Time) quorum {
 				for c := range servers {
 					if named[c] {
 						servers[c].restart(f.Disk == workload.DiskEmpty || f.Disk == workload.DiskOld, c < s.Controls)
+						reflectorRestarted = reflectorRestarted || c >= s.Controls
 					}
 				}
 			}
 		}
-		serving := s.serving(t, servers)
-		q.serving = append(q.serving, serving)
+		d := s.duty(t, servers)
+		serving := d.serving
+		reflectorRestarted = reflectorRestarted && serving == 0
+		d.reflectorRestarted = reflectorRestarted
+		q.ticks = append(q.ticks, d)
 
 		for c := range servers {
-			inTouch := serving != 0 && s.surely(t, t.Add(tick), func(st *state) bool { return st.linkedToAll(node(c), serving) })
-			if r := &servers[c]; inTouch {
+			inTouch := serving != 0 && s.surely(t, t.Add(tick), func(st *state) bool { return st.isMajority(st.controlsOf(node(c)) & serving) })
+			r := &servers[c]
+			if serving.has(c) {
+				r.left = 0
+			} else if inTouch {
 				r.left = max(0, r.left-tick)
 				r.lostData = r.lostData && r.left > 0
 			}
@@ -67,46 +84,60 @@ func (r *recovery) restart(lostData, hasLog bool) {
 	}
 }
 
-// serving returns the servers that belong to a majority which must take writes
-// in the tick that begins at t.
-func (s *schedule) serving(t record.Time, servers []recovery) (serving group) {
+// duty works out what the control servers owed in the tick that begins at t.
+func (s *schedule) duty(t record.Time, servers []recovery) (d duty) {
 	from, until := t.Add(-settle), t.Add(tick)
 	lostData := groupOf(s.Controls, func(c int) bool { return servers[c].lostData })
 	restarted := groupOf(s.Controls, func(c int) bool { return servers[c].left > 0 })
 	// A reflector that lost its disk cannot vouch for a restarted server.
-	vouching := groupOf(s.Reflectors, func(r int) bool { return !servers[s.reflector(r)].lostData })
+	d.emptied = groupOf(s.Reflectors, func(r int) bool { return servers[s.reflector(r)].lostData })
 	all := group(1<<s.Controls - 1)
+	allReflectors := group(1<<s.Reflectors - 1)
 	for m := group(1); m <= all; m++ {
 		if 2*(m&^lostData).size() <= s.Controls {
 			continue
 		}
-		witnesses := group(1<<s.Reflectors - 1) // in touch with all of m, all the time
-		inReach := witnesses                    // likewise, with most of the servers
+		witnesses := allReflectors // in touch with all of m, all the time
+		inReach := allReflectors   // likewise, with most of the servers
+		away := all &^ m           // in touch with none of m, all the time
 		together := s.surely(from, until, func(st *state) bool {
 			witnesses &= groupOf(s.Reflectors, func(r int) bool { return st.linkedToAll(s.reflector(r), m) })
-			inReach &= groupOf(s.Reflectors, func(r int) bool {
-				return 2*groupOf(s.Controls, func(c int) bool { return st.linked(s.reflector(r), node(c)) }).size() > s.Controls
-			})
-			return m&st.diskFull == 0 && m == m&groupOf(s.Controls, func(c int) bool { return st.linkedToAll(node(c), m) })
+			inReach &= groupOf(s.Reflectors, func(r int) bool { return st.isMajority(st.controlsOf(s.reflector(r))) })
+			away &= groupOf(s.Controls, func(c int) bool { return st.controlsOf(node(c))&m == 0 })
+			return !st.rolledBack && m&st.diskFull == 0 && m == m&groupOf(s.Controls, func(c int) bool { return st.linkedToAll(node(c), m) })
 		})
+		switch {
+		case !together:
 		// All the servers together need no witness, unless all have restarted: a
 		// restore may have replaced them. A single one has nobody to compare its disk with.
-		if together && (m == all && s.Controls > 1 && (inReach != 0 || restarted != all) || (witnesses&vouching).size() == s.Reflectors || witnesses != 0 && m&restarted == 0) {
-			serving |= m &^ lostData
+		case m == all && s.Controls > 1 && (inReach != 0 || restarted != all),
+			witnesses == allReflectors && (m == all || d.emptied == 0),
+			witnesses != 0 && m&restarted == 0:
+			d.serving |= m &^ lostData
+		case witnesses == allReflectors && m|away == all:
+			d.waiting |= m &^ lostData
+			d.away |= away
 		}
 	}
-	return serving
+	return d
 }
 
-func (s *state) linkedToAll(n node, controls group) bool {
-	return controls == controls&groupOf(s.Controls, func(c int) bool { return s.linked(n, node(c)) })
-}
+func (s *state) linkedToAll(n node, controls group) bool { return controls == controls&s.controlsOf(n) }
 
-// owed reports whether a server had to take writes all the time from a to b.
-func (q quorum) owed(server int, a, b record.Time) bool {
-	first, last := int(a.Sub(q.began)/tick), int(b.Sub(q.began)/tick)
-	if a < q.began || last >= len(q.serving) {
-		return false
+// index returns the number of the tick that t is in.
+func (q quorum) index(t record.Time) int { return int(t.Sub(q.began) / tick) }
+
+// during returns what was owed all the time from a to b, and all that was awaited at some time.
+func (q quorum) during(a, b record.Time) duty {
+	if a < q.began || q.index(b) >= len(q.ticks) {
+		return duty{}
 	}
-	return !slices.ContainsFunc(q.serving[first:last+1], func(g group) bool { return !g.has(server - 1) })
+	all := duty{serving: ^group(0), waiting: ^group(0)}
+	for _, d := range q.ticks[q.index(a) : q.index(b)+1] {
+		all.serving &= d.serving
+		all.waiting &= d.waiting
+		all.away |= d.away
+		all.emptied |= d.emptied
+	}
+	return all
 }

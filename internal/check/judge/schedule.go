@@ -17,6 +17,8 @@ type schedule struct {
 	fleet
 	faults  []record.Fault // by Begin
 	periods []period       // from and until both rise; the first is from always, the last until never
+	quorum  quorum
+	joined  map[process]record.Time // what firstConnected has worked out
 }
 
 // A period is a state, and all the time in which it may have been in force.
@@ -25,14 +27,15 @@ type period struct {
 	from, until record.Time
 }
 
-func newSchedule(f workload.Fleet, faults []record.Fault, clockError time.Duration) (*schedule, error) {
-	s := &schedule{fleet: fleet{f}, faults: slices.Clone(faults)}
+func newSchedule(run record.Run, faults []record.Fault) (*schedule, error) {
+	s := &schedule{fleet: fleet{run.Fleet}, faults: slices.Clone(faults), joined: map[process]record.Time{}}
 	slices.SortStableFunc(s.faults, func(a, b record.Fault) int { return cmp.Compare(a.Begin, b.Begin) })
 	s.periods = []period{{firstState(s.fleet), always, never}}
 
 	applied := always
 	for _, fault := range s.faults {
-		fault.Begin, fault.End = fault.Begin.Add(-clockError), fault.End.Add(clockError)
+		fault.Begin = fault.Begin.Add(-run.ClockError)
+		fault.End = fault.End.Add(run.ClockError)
 		applied = max(applied, fault.End)
 		steps := []record.Fault{fault}
 		if fault.Op == workload.Restart { // which first kills a node that is still there
@@ -48,6 +51,7 @@ func newSchedule(f workload.Fleet, faults []record.Fault, clockError time.Durati
 			s.periods = append(s.periods, period{next, fault.Begin, never})
 		}
 	}
+	s.quorum = newQuorum(s, run.Began, run.Ended)
 	return s, nil
 }
 
@@ -85,6 +89,18 @@ func (s *schedule) lapse(t record.Time, holds func(*state) bool) (index int, unt
 // connected reports whether a host counted as connected all the time from a to b.
 func (s *schedule) connected(id uint32, a, b record.Time) bool { return s.owed(id, id, a, b) }
 
+// connectedIn reports whether a host counted as connected at t, if the i-th period
+// was in force then. Unlike connected, it leaves out a fault that was being applied.
+func (s *schedule) connectedIn(id uint32, i int, t record.Time) bool {
+	h := s.host(id)
+	for _, p := range s.periods[s.first(t.Add(-settle)) : i+1] {
+		if !p.deliverable(h, h) || s.firstConnected(p.process(h)) > t {
+			return false
+		}
+	}
+	return true
+}
+
 // owed reports whether delivery from one host to another was owed all the time
 // from a to b.
 func (s *schedule) owed(fromID, toID uint32, a, b record.Time) bool {
@@ -93,7 +109,7 @@ func (s *schedule) owed(fromID, toID uint32, a, b record.Time) bool {
 	}
 	from, to := s.host(fromID), s.host(toID)
 	return s.surely(a.Add(-settle), b, func(st *state) bool {
-		return st.deliverable(from, to) && max(st.started[from], st.started[to]).Add(startup) <= a
+		return st.deliverable(from, to) && s.firstConnected(st.process(from)) <= a && s.firstConnected(st.process(to)) <= a
 	})
 }
 
@@ -134,7 +150,7 @@ func (s *schedule) withdrawn(fromID, deadID uint32, a, b record.Time) bool {
 	from, gone := s.host(fromID), s.host(deadID)
 	isDead := func(st *state) bool { return st.status[gone] == dead }
 	if !s.surely(a.Add(-withdrawal), b, isDead) ||
-		!s.surely(a.Add(-settle), b, func(st *state) bool { return st.sessions[from]&st.sound != 0 }) {
+		!s.surely(a.Add(-settle), b, func(st *state) bool { return st.reachesSound(from) }) {
 		return false
 	}
 	// Only time with a sound reflector running counts.
@@ -147,16 +163,4 @@ func (s *schedule) withdrawn(fromID, deadID uint32, a, b record.Time) bool {
 		}
 	}
 	return counted+max(0, a.Sub(t)) >= withdrawal
-}
-
-// adrift reports whether a host reached no sound reflector all the time from a
-// to b. If so, it lost the last one at some time between lost and since.
-func (s *schedule) adrift(id uint32, a, b record.Time) (lost, since record.Time, ok bool) {
-	h := s.host(id)
-	isAdrift := func(st *state) bool { return st.adrift(h) }
-	if !s.surely(a, b, isAdrift) {
-		return 0, 0, false
-	}
-	i, since := s.lapse(a, isAdrift)
-	return s.periods[i+1].from, since, true
 }

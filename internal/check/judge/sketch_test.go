@@ -37,7 +37,7 @@ func (s *sketch) fault(t float64, words string) *record.Fault {
 			side = &f.From
 		case "one-way":
 			f.OneWay = true
-		case "empty", "old":
+		case "empty", "old", "snapshot":
 			f.Disk = word
 		default:
 			*side = append(*side, word)
@@ -108,7 +108,7 @@ var (
 func (s *sketch) record() *record.Record {
 	return &record.Record{
 		Run: record.Run{Fleet: workload.Fleet{Hosts: 10, Controls: 3, Reflectors: 3}, Began: at(0), Ended: at(700),
-			Tenants: map[string]uint32{"red": 1, "blue": 2}, ReleaseAfter: 10 * time.Minute,
+			Tenants: map[string]uint32{"red": 1, "blue": 2, "red-again": 1}, ReleaseAfter: 10 * time.Minute,
 			CIDRs: map[string]netip.Prefix{"red": netip.MustParsePrefix("10.0.0.0/24")}},
 		Faults: s.faults, Attempts: each(s.attempts), Probes: each(s.probes),
 	}

@@ -24,6 +24,7 @@ type fleet struct{ workload.Fleet }
 func (f fleet) size() int            { return f.Controls + f.Reflectors + f.Hosts }
 func (f fleet) reflector(i int) node { return node(f.Controls + i) }
 func (f fleet) host(id uint32) node  { return node(f.Controls + f.Reflectors + int(id) - 1) }
+func (f fleet) hostID(h node) uint32 { return uint32(h-f.host(1)) + 1 }
 func (f fleet) has(id uint32) bool   { return id >= 1 && int(id) <= f.Hosts }
 
 // set returns, for each node, whether the words of a fault name it.
@@ -83,6 +84,9 @@ type state struct {
 	cuts     []cut
 	diskFull group
 	flooded  bool
+	// rolledBack is set once the servers have started from snapshots. From then
+	// on no write is owed, and no host counts as connected.
+	rolledBack bool
 
 	// The rest follows from the above.
 	faulty   bool
@@ -90,7 +94,6 @@ type state struct {
 	isolated group   // control servers that reach no majority, even through others
 	informed group   // reflectors that reach a control majority
 	sound    group   // reflectors that are informed, or hear most hosts
-	peers    []group // by reflector: those it reaches, directly or through peers
 	sessions []group // by node, for hosts: the reflectors it exchanges packets with
 }
 
@@ -107,7 +110,7 @@ func (s *state) after(f record.Fault) (*state, error) {
 		return nil, err
 	}
 	next := &state{fleet: s.fleet, status: slices.Clone(s.status), started: slices.Clone(s.started),
-		cuts: s.cuts, diskFull: s.diskFull, flooded: s.flooded}
+		cuts: s.cuts, diskFull: s.diskFull, flooded: s.flooded, rolledBack: s.rolledBack || isRollback(f)}
 	controls := groupOf(s.Controls, func(i int) bool { return nodes[i] })
 	change := func(to status, from ...status) {
 		for n, named := range nodes {
@@ -147,7 +150,8 @@ func (s *state) after(f record.Fault) (*state, error) {
 		next.diskFull &^= controls
 	case record.Flood, record.Calm:
 		next.flooded = f.Op == record.Flood
-	case workload.CopyDisk:
+	case workload.Loss: // it excuses nothing
+	case workload.CopyDisk, record.Snapshot:
 	default:
 		return nil, fmt.Errorf("there is no fault %q: see docs/checking.md", f.Op)
 	}
@@ -156,14 +160,11 @@ func (s *state) after(f record.Fault) (*state, error) {
 }
 
 func (s *state) derive() {
-	s.faulty = len(s.cuts) > 0 || s.diskFull != 0 || s.flooded || slices.Max(s.status) != running
+	s.faulty = len(s.cuts) > 0 || s.diskFull != 0 || s.flooded || s.rolledBack || slices.Max(s.status) != running
 
-	controlsOf := func(n node) group {
-		return groupOf(s.Controls, func(c int) bool { return s.linked(n, node(c)) })
-	}
-	s.quorate = groupOf(s.Controls, func(c int) bool { return s.isMajority(controlsOf(node(c))) })
-	s.isolated = groupOf(s.Controls, func(c int) bool { return !s.isMajority(s.component(0, s.Controls, c)) })
-	s.informed = groupOf(s.Reflectors, func(r int) bool { return s.isMajority(controlsOf(s.reflector(r)) & s.quorate) })
+	s.quorate = groupOf(s.Controls, func(c int) bool { return s.isMajority(s.controlsOf(node(c))) })
+	s.isolated = groupOf(s.Controls, func(c int) bool { return !s.isMajority(s.component(node(c))) })
+	s.informed = groupOf(s.Reflectors, func(r int) bool { return s.isMajority(s.controlsOf(s.reflector(r)) & s.quorate) })
 
 	heard := make([]int, s.Reflectors)
 	s.sessions = make([]group, s.size())
@@ -176,21 +177,24 @@ func (s *state) derive() {
 		}
 	}
 	for r := range s.Reflectors {
-		s.peers = append(s.peers, s.component(s.reflector(0), s.Reflectors, r))
-		if s.isMajority(controlsOf(s.reflector(r))) || 2*heard[r] > s.Hosts {
+		if s.isMajority(s.controlsOf(s.reflector(r))) || 2*heard[r] > s.Hosts {
 			s.sound |= 1 << r
 		}
 	}
 }
 
-// component returns which of the n nodes from first on the i-th of them
-// reaches, directly or through the others.
-func (s *state) component(first node, n, i int) group {
-	reached := groupOf(n, func(k int) bool { return s.linked(first+node(i), first+node(k)) })
-	for range n {
-		for via := range n {
+// controlsOf returns the control servers that a node exchanges packets with.
+func (s *state) controlsOf(n node) group {
+	return groupOf(s.Controls, func(c int) bool { return s.linked(n, node(c)) })
+}
+
+// component returns the control servers that one of them reaches, directly or through the others.
+func (s *state) component(c node) group {
+	reached := s.controlsOf(c)
+	for range s.Controls {
+		for via := range s.Controls {
 			if reached.has(via) {
-				reached |= groupOf(n, func(k int) bool { return s.linked(first+node(via), first+node(k)) })
+				reached |= s.controlsOf(node(via))
 			}
 		}
 	}
@@ -217,25 +221,26 @@ func (s *state) linked(a, b node) bool {
 }
 
 // deliverable reports whether two hosts reach informed reflectors and can exchange
-// packets, and their reflectors can too.
+// packets. Their reflectors then can too, through a control server if in no other
+// way, since any two majorities have a server in common.
 func (s *state) deliverable(from, to node) bool {
-	for r := range s.Reflectors {
-		if (s.sessions[from] & s.informed).has(r) && s.peers[r]&s.sessions[to]&s.informed != 0 {
-			return s.linked(from, to)
-		}
-	}
-	return false
+	return !s.rolledBack && s.reachesInformed(from) && s.reachesInformed(to) && s.linked(from, to)
 }
 
-// adrift reports whether a host runs and nothing from a sound reflector can
-// reach it. Behind a one-way cut it may still hear, and learn, for a while.
-func (s *state) adrift(h node) bool {
-	for r := range s.Reflectors {
-		if s.sound.has(r) && !s.drops(s.reflector(r), h) {
-			return false
-		}
-	}
-	return s.runs(h)
+// reachesInformed reports whether a host exchanges packets with an informed reflector.
+func (s *state) reachesInformed(h node) bool { return s.sessions[h]&s.informed != 0 }
+
+// reachesSound reports whether a host exchanges packets with a sound reflector.
+func (s *state) reachesSound(h node) bool { return s.sessions[h]&s.sound != 0 }
+
+// heardBy returns the reflectors whose packets to a host no cut loses.
+func (s *state) heardBy(h node) group {
+	return groupOf(s.Reflectors, func(r int) bool { return !s.drops(s.reflector(r), h) })
+}
+
+// cutFrom returns the reflectors that a cut parts from a host, in either direction.
+func (s *state) cutFrom(h node) group {
+	return groupOf(s.Reflectors, func(r int) bool { return s.drops(s.reflector(r), h) || s.drops(h, s.reflector(r)) })
 }
 
 // untouched reports whether no fault in force is about this host. Cutting

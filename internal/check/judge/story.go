@@ -94,7 +94,7 @@ func (j *judge) attemptLine(a *record.Attempt) string {
 	case a.Succeeded():
 		return fmt.Sprintf("%s: %d, %s on host-%d, seq %d", line, a.Status, a.Got.Address, a.Got.Host, a.Got.Seq)
 	case a.Status != 0:
-		return fmt.Sprintf("%s: %d %s", line, a.Status, a.Code)
+		return strings.TrimSpace(fmt.Sprintf("%s: %d %s %s", line, a.Status, a.Code, a.Detail))
 	}
 	return fmt.Sprintf("%s: no answer (%s)", line, a.Error)
 }

@@ -106,6 +106,7 @@ type Attempt struct {
 
 	Status     int       `json:"status,omitempty"` // 0 without an answer
 	Code       string    `json:"code,omitempty"`   // of the problem document
+	Detail     string    `json:"detail,omitempty"` // likewise, but only of a 503
 	Got        Placement `json:"got,omitzero"`
 	RetryAfter bool      `json:"retry_after,omitempty"` // the answer had that header
 
@@ -190,22 +191,31 @@ const (
 	FreeDisk workload.Op = "free_disk"
 	Flood    workload.Op = "flood" // more writes are sent than can be taken, until Calm
 	Calm     workload.Op = "calm"
+	Snapshot workload.Op = "snapshot" // the node's disk is kept as it is, with its files' times
 )
+
+// DiskSnapshot is the disk of a restart that puts every control server and
+// reflector back to its Snapshot.
+const DiskSnapshot = "snapshot"
 
 // A Fault is a trace's fault as it was applied. It took effect at some time
 // from Begin to End.
 type Fault struct {
-	Begin  Time        `json:"begin"`
-	End    Time        `json:"end,omitempty"` // if left out, Begin
-	Op     workload.Op `json:"op"`
-	Nodes  []string    `json:"nodes,omitempty"` // as in a trace, but never "leader"
-	From   []string    `json:"from,omitempty"`
-	OneWay bool        `json:"one_way,omitempty"`
-	Disk   string      `json:"disk,omitempty"`
+	Begin   Time        `json:"begin"`
+	End     Time        `json:"end,omitempty"` // if left out, Begin
+	Op      workload.Op `json:"op"`
+	Nodes   []string    `json:"nodes,omitempty"` // as in a trace, but never "leader"
+	From    []string    `json:"from,omitempty"`
+	OneWay  bool        `json:"one_way,omitempty"`
+	Disk    string      `json:"disk,omitempty"`
+	Percent float64     `json:"percent,omitempty"` // of a loss
 }
 
 // String gives the fault in a few words.
 func (f Fault) String() string {
+	if f.Op == workload.Loss {
+		return fmt.Sprintf("loss %v%%", f.Percent)
+	}
 	words := string(f.Op) + " " + few(f.Nodes)
 	if len(f.From) > 0 {
 		words += " from " + few(f.From)

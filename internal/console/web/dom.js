@@ -33,6 +33,7 @@ export const TONES = {
   current: 'good', healthy: 'good', reachable: 'good',
   behind: 'warn', degraded: 'warn', waiting: 'warn', adrift: 'warn', unsound: 'warn',
   differs: 'odd',
+  headless: 'apart',
   down: 'bad', failing: 'bad', unreachable: 'bad',
   unknown: 'none',
 };

@@ -50,13 +50,13 @@ export function hostDetails({ select, find, traceFrom }) {
   };
 }
 
-/** A host that is down is not asked; the others speak for themselves. */
+/** A host that is headless or down is not asked; the others speak for themselves. */
 async function factsOf({ name, state }) {
   const facts = [];
   try {
     const host = await get(`/v1/hosts/${name}`);
     facts.push(['Address', host.address], ['Block', host.share || 'none']);
-    if (state === 'down' || state === 'unknown') return facts;
+    if (['headless', 'down', 'unknown'].includes(state)) return facts;
     const own = await get(`/v1/hosts/${name}/summary`);
     facts.push(['Feed', own.feed], ['Cursor', number(own.cursor)], ['VMs', number(own.vms.length)], ['Exceptions', number(own.exceptions)]);
   } catch (error) {

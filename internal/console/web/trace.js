@@ -48,9 +48,9 @@ const change = ({ at, op, host, by }) => [clock(Date.parse(at)), op, host && `${
 
 const KINDS = { block: 'by its block', local: 'runs here', marker: 'marker', none: 'no entry', exception: 'exception', owed: 'not announced' };
 
-function entry(title, { kind, host, host_down: down, seq, cursor, agrees }, judgement = agrees ? ['good', 'agrees'] : ['bad', 'disagrees']) {
+function entry(title, { kind, host, host_down: down, host_headless: headless, seq, cursor, agrees }, judgement = agrees ? ['good', 'agrees'] : ['bad', 'disagrees']) {
   if (kind === 'silent') return view(title, 'no answer', [], ['none', 'unknown']);
-  return view(title, (host ?? 'nowhere') + (down ? ' (down)' : ''),
+  return view(title, (host ?? 'nowhere') + (down ? ' (down)' : '') + (headless ? ' (headless)' : ''),
     [KINDS[kind], seq ? `seq ${number(seq)}` : 'no seq of its own', `cursor ${number(cursor)}`], judgement);
 }
 

@@ -2,7 +2,7 @@
 // Acknowledging a write promises that it converges, so writes are paced by what
 // hosts confirm, and not by what the log could take. A write passes three checks:
 //
-//   - the window, which bounds what the fleet has yet to confirm (gate.go, gauge.go);
+//   - the window, which bounds what the fleet has yet to confirm (window.go, gauge.go);
 //   - its tenant's pace, which cuts a surge into slices (slices.go);
 //   - if it is a single op, a seat, which bounds those in the log at once (seats.go).
 package admission
@@ -24,13 +24,6 @@ const (
 	// often comes sooner than the second that a 429 costs its client, and one who
 	// ignores Retry-After can no longer have this server parse as fast as it sends.
 	holdTicks = 3
-
-	// The window is what the fleet confirmed in the last horizon. If no more than
-	// that is unconfirmed, a change admitted now reaches the hosts in about that
-	// time: half of the 3 s that are promised.
-	horizon   = 1500 * time.Millisecond
-	minWindow = 6000                   // what an idle fleet is trusted with, before it has shown its speed
-	maxWindow = route.HistoryLimit / 2 // keeps hosts within reach of the history
 
 	// assuredRate, in writes a second, is admitted whatever the fleet confirms. It
 	// is over three times the peak, so that trouble with hosts never stops the API.
@@ -54,11 +47,9 @@ type Gate struct {
 	total   load
 	busiest *load // of the tenants, as of the last write
 
-	unconfirmed int // changes that the fleet lacked at the last tick, and ops applied since
-	window      int
-	confirmed   [horizon / TickEvery]route.Seq // at each of the last ticks
-	ticks       int
-	ticked      chan struct{} // closed and replaced at each tick
+	window window
+	outage outageTimer
+	ticked chan struct{} // closed and replaced at each tick
 
 	seats chan struct{} // holds a token for each that is taken: see seats.go
 }
@@ -75,7 +66,7 @@ func (l load) rate() float64 { return float64(l.pending) + l.recent }
 
 // New returns a gate that has seen no write.
 func New() *Gate {
-	return &Gate{tenants: map[string]*load{}, busiest: new(load), window: minWindow, ticked: make(chan struct{}), seats: make(chan struct{}, seats)}
+	return &Gate{tenants: map[string]*load{}, busiest: new(load), window: window{credit: maxCredit}, ticked: make(chan struct{}), seats: make(chan struct{}, seats)}
 }
 
 // Admit takes all of a request's ops, or says why it takes none. Those that it
@@ -103,23 +94,53 @@ func (g *Gate) try(ops []intent.Op) (why string, ticked <-chan struct{}) {
 	if tenant := g.outrunsPace(ops); tenant != "" {
 		return "tenant " + tenant + " has too many batches waiting", g.ticked
 	}
-	if total := g.total.rate(); total >= assuredRate {
-		backlog := g.unconfirmed + g.total.pending
-		for _, op := range ops {
-			own, others := g.standing(op.Tenant)
-			dwarfs := op.Tenant != "" && own > 2*others && others >= quietRate
-			switch {
-			case dwarfs && own > floodRate:
-				return "tenant " + op.Tenant + " is writing more than its share", g.ticked
-			case g.tenants[op.Tenant] != g.busiest && total-g.busiest.rate() < assuredRate:
-				// One tenant has filled the window, and must not use up the others' assured rate.
-			case backlog >= g.window, backlog >= g.window*4/5 && g.heavy(op.Tenant): // the last fifth is for the light
-				return "the hosts have yet to confirm the changes before these", g.ticked
-			}
+	if g.total.rate() >= assuredRate {
+		if tenant := g.dwarfsOthers(ops); tenant != "" {
+			return "tenant " + tenant + " is writing more than its share", g.ticked
+		}
+		if !g.window.hasRoom(g.total.pending) && !g.withinFairShare(ops) {
+			return "the hosts have yet to confirm the changes before these", g.ticked
 		}
 	}
 	g.add(ops, load{pending: 1})
 	return "", nil
+}
+
+// dwarfsOthers returns a tenant of the ops that is held to floodRate and has reached it, if there is one.
+func (g *Gate) dwarfsOthers(ops []intent.Op) (tenant string) {
+	for _, op := range ops {
+		own, others := g.standing(op.Tenant)
+		if op.Tenant != "" && own > floodRate && own > 2*others && others >= quietRate {
+			return op.Tenant
+		}
+	}
+	return ""
+}
+
+// withinFairShare reports whether all tenants of the ops write less than their max-min
+// fair share of the assured rate. Tenants that fill the window thus shut out only
+// themselves. The busiest tenant has no share, and takes nothing from the others'.
+func (g *Gate) withinFairShare(ops []intent.Op) bool {
+	var highest float64
+	for _, op := range ops {
+		l := g.tenants[op.Tenant]
+		if l == g.busiest {
+			return false
+		}
+		if l != nil {
+			highest = max(highest, l.rate())
+		}
+	}
+	var shared float64
+	for _, l := range g.tenants {
+		if l != g.busiest {
+			shared += min(l.rate(), highest+1)
+		}
+		if shared >= assuredRate {
+			return false
+		}
+	}
+	return true
 }
 
 // standing returns a tenant's rate, and that of all the others.
@@ -142,6 +163,12 @@ func (g *Gate) done(ops []intent.Op) {
 	g.add(ops, load{pending: -1})
 }
 
+func (g *Gate) noteSaved(seq route.Seq) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.window.saved = max(g.window.saved, seq)
+}
+
 // Applied takes note of ops that came through the log, from any server.
 func (g *Gate) Applied(ops []intent.Op, now time.Time) {
 	g.count(ops)
@@ -152,7 +179,7 @@ func (g *Gate) count(ops []intent.Op) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.add(ops, load{recent: 1})
-	g.unconfirmed += len(ops)
+	g.window.applied += len(ops)
 }
 
 func (g *Gate) add(ops []intent.Op, each load) {
@@ -177,11 +204,7 @@ func (g *Gate) add(ops []intent.Op, each load) {
 func (g *Gate) Tick(seq, confirmed route.Seq) (hurry bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	oldest := &g.confirmed[g.ticks%len(g.confirmed)]
-	g.window = min(max(int(confirmed)-int(*oldest), minWindow), maxWindow)
-	g.unconfirmed = max(int(seq)-int(confirmed), 0)
-	*oldest = confirmed
-	g.ticks++
+	g.window.tick(seq, confirmed)
 	close(g.ticked)
 	g.ticked = make(chan struct{})
 
@@ -193,14 +216,14 @@ func (g *Gate) Tick(seq, confirmed route.Seq) (hurry bool) {
 			delete(g.tenants, name)
 		}
 	}
-	return g.unconfirmed > g.window/2
+	return g.window.wantsHaste()
 }
 
 // Backlog returns how many changes the fleet has yet to confirm, and how many it may.
 func (g *Gate) Backlog() (unconfirmed, window int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.unconfirmed, g.window
+	return g.window.unconfirmed, g.window.size + max(g.window.credit, 0)
 }
 
 // Counts reports whether any recent write is held against a tenant.

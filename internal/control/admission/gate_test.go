@@ -28,12 +28,20 @@ func crowd(offered map[string]int, n, rate int) map[string]int {
 // haste if it is hurried. simulate returns the rates admitted, and the longest
 // that a change waited for the fleet.
 func simulate(offered map[string]int, capacity int, haste time.Duration) (admitted map[string]int, worst time.Duration) {
+	return simulateChange(offered, capacity, capacity, haste)
+}
+
+// simulateChange is simulate for a fleet whose capacity changes half way.
+func simulateChange(offered map[string]int, capacity, later int, haste time.Duration) (admitted map[string]int, worst time.Duration) {
 	const seconds, ticksPerSecond = 30, int(time.Second / TickEvery)
 	g, admitted := New(), map[string]int{}
 	var seq, confirmed int
 	var hurried bool
 	taken := make([]int, ticksPerSecond/2) // at each tick
-	for range seconds * ticksPerSecond {
+	for tick := range seconds * ticksPerSecond {
+		if tick == seconds*ticksPerSecond/2 {
+			capacity = later
+		}
 		for tenant, rate := range offered {
 			ops := []intent.Op{{Op: api.Op{Tenant: tenant}}}
 			for range rate / ticksPerSecond {
@@ -89,6 +97,11 @@ func TestAdmission(t *testing.T) {
 					t.Errorf("a change waited %v for the fleet", worst)
 				}
 				for tenant, least := range tc.least {
+					if haste == unhurried && tc.offered[tenant] >= assuredRate {
+						// A fleet that needs over half of the horizon for any change is too slow
+						// to be flooded. The floods still get their shares of the assured rate.
+						least = assuredRate / len(tc.offered)
+					}
 					if admitted[tenant] < least {
 						t.Errorf("%s got %d a second, want at least %d", tenant, admitted[tenant], least)
 					}
@@ -105,7 +118,7 @@ func TestAdmission(t *testing.T) {
 
 func TestATenantThatFillsTheWindowShutsOutOnlyItself(t *testing.T) {
 	g := New()
-	g.count(by("flood", 2*minWindow)) // through other servers, while everyone else was quiet
+	g.count(by("flood", 2*maxCredit)) // through other servers, while everyone else was quiet
 	if why, _ := g.try(by("flood", 1)); why == "" {
 		t.Error("the flood goes on")
 	}
@@ -115,5 +128,81 @@ func TestATenantThatFillsTheWindowShutsOutOnlyItself(t *testing.T) {
 	}
 	if admitted < assuredRate || admitted > assuredRate+1 {
 		t.Errorf("the others got %d writes in, and are assured of %d", admitted, assuredRate)
+	}
+}
+
+// A fleet's capacity is not steady: hosts stop to grow their tables, or share their processors.
+func TestChangesAreInTimeWhenAFloodedFleetSlowsDown(t *testing.T) {
+	for _, perTenant := range []int{3000, 6000} {
+		for _, haste := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond} {
+			_, worst := simulateChange(crowd(map[string]int{}, 10, perTenant), 25_000, 5000, haste)
+			if worst > 3*time.Second {
+				t.Errorf("%d a second offered, hurried to %v: a change waited %v for the fleet", 10*perTenant, haste, worst)
+			}
+		}
+	}
+}
+
+func TestABacklogOfThePeakPassesHoweverLongNoHostHasConfirmed(t *testing.T) {
+	const perTick = 360 / int(time.Second/TickEvery)
+	g := New()
+	var seq route.Seq
+	for range 10 * time.Minute / TickEvery {
+		g.count(by("blue", perTick))
+		seq += route.Seq(perTick)
+		g.Tick(seq, 0)
+	}
+	for i := range 3600 { // the writes of 10 s without a leader
+		if why, _ := g.try(by(fmt.Sprint("t", i%10), 1)); why != "" {
+			t.Fatalf("write %d was refused: %s", i, why)
+		}
+	}
+}
+
+func TestAServerThatAppliesTheLogLateStillSeesTheBacklog(t *testing.T) {
+	const perTick, behind = 1000, 50_000
+	g := New()
+	var applied route.Seq
+	for range 100 { // the hosts are no further than this server
+		g.count(by("flood", perTick))
+		applied += perTick
+		g.noteSaved(applied + behind)
+		g.Tick(applied, applied)
+	}
+	if why, _ := g.try(by("flood", 1)); why == "" {
+		t.Errorf("a write was admitted, with %d changes unconfirmed", behind)
+	}
+}
+
+// At ten times the peak hosts confirm with their keepalives, and that delay is no sign of overload.
+func TestASteadyLoadWellAboveThePeakSpendsNoCredit(t *testing.T) {
+	const perTick, delay = 3000 / int(time.Second/TickEvery), int(600 * time.Millisecond / TickEvery)
+	g := New()
+	for tick := 1; tick <= 200; tick++ {
+		g.count(by("blue", perTick))
+		if g.Tick(route.Seq(tick*perTick), route.Seq(max(tick-delay, 0)*perTick)) {
+			t.Fatalf("after %d ticks, hosts are hurried", tick)
+		}
+	}
+	if g.window.credit != maxCredit {
+		t.Errorf("a burst would find %d of %d", g.window.credit, maxCredit)
+	}
+}
+
+func TestAFloodIsForgivenOnceTheFleetHasConfirmedIt(t *testing.T) {
+	const flood = 3 * maxCredit
+	g := New()
+	g.count(by("blue", flood))
+	g.Tick(flood, 0)
+	for range time.Second / TickEvery {
+		g.Tick(flood, flood)
+	}
+	if g.Tick(flood, flood) {
+		t.Error("the hosts are still hurried")
+	}
+	for i := range 900 { // a burst of the peak
+		if why, _ := g.try(by("blue", 1)); why != "" {
+			t.Fatalf("write %d was refused: %s", i, why)
+		}
 	}
 }

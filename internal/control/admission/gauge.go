@@ -9,13 +9,8 @@ import (
 // A Gauge turns the hosts' cursors into the one seq that the fleet has confirmed.
 type Gauge struct {
 	confirmed route.Seq
-	usual     float64   // how many hosts have been heard lately
-	unsent    route.Seq // the last seq at which there was no reflector
+	usual     float64 // how many hosts have been heard lately
 }
-
-// mostUnsent covers half a minute of peak. It is no more, since other servers may
-// well have reflectors, and the hosts would then get a flood unpaced.
-const mostUnsent = 2 * minWindow
 
 // usualFade, applied at each tick, halves Gauge.usual in about 35 s.
 const usualFade = 0.999
@@ -36,9 +31,5 @@ func (g *Gauge) Read(seq route.Seq, cursors []route.Seq) route.Seq {
 		slices.Sort(cursors)
 		g.confirmed = cursors[min((n+9)/10, n/2)]
 	}
-	return max(g.confirmed, min(g.unsent, g.confirmed+mostUnsent))
+	return g.confirmed
 }
-
-// NoReflector says that nobody could send the changes up to a seq. They are no sign
-// of a slow fleet, and hosts will get them in one piece, so they fill no window.
-func (g *Gauge) NoReflector(seq route.Seq) { g.unsent = seq }

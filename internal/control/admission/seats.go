@@ -23,11 +23,12 @@ var ErrNoSeat = errors.New("no seat came free in time")
 
 // needsSeat spares the tenants that write less than most, and everyone while
 // the log saves less than the assured rate: a queue then means an election or a
-// slow disk, and not a flood.
+// slow disk, and not a flood. The same goes for an outage of this server, which
+// can end later than that of the others.
 func (g *Gate) needsSeat(tenant string) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.total.recent >= assuredRate && g.heavy(tenant)
+	return g.total.recent >= assuredRate && g.heavy(tenant) && g.outage.length(time.Now()) == 0
 }
 
 // seated has a single op wait for a seat if it needs one, first come, first served.
@@ -37,7 +38,7 @@ func (g *Gate) seated(propose Propose) Propose {
 			select {
 			case g.seats <- struct{}{}:
 				defer func() { <-g.seats }()
-			case <-time.After(seatWait):
+			case <-time.After(g.longestSeatWait()):
 				return intent.Reply{}, ErrNoSeat
 			}
 		}

@@ -99,6 +99,7 @@ type Propose func(context.Context, []intent.Op) (intent.Reply, error)
 
 // Commit proposes admitted ops at the pace of their tenants, and joins the replies.
 func (g *Gate) Commit(ctx context.Context, ops []intent.Op, propose Propose) (whole intent.Reply, _ error) {
+	propose = g.timed(propose)
 	if len(ops) == 1 {
 		propose = g.seated(propose)
 	}
@@ -111,6 +112,7 @@ func (g *Gate) Commit(ctx context.Context, ops []intent.Op, propose Propose) (wh
 			continue
 		}
 		reply, err := propose(ctx, ops[:n])
+		g.noteSaved(reply.Seq)
 		g.done(ops[:n])
 		if ops = ops[n:]; err != nil {
 			g.done(ops)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/route"
 )
 
 // surge has nine clients send a request over and over for two seconds, to three
@@ -14,6 +15,7 @@ import (
 // returns how many of the clients' ops entered the log in each tenth of a second.
 func surge(request []intent.Op, others int) (tenths [20]int) {
 	servers := []*Gate{New(), New(), New()}
+	var seq route.Seq
 	var clients [9][]intent.Op // the ops that each has admitted and waiting
 	for at := time.Duration(0); at < 2*time.Second; at += slicePause {
 		now := time.Unix(0, int64(at))
@@ -33,11 +35,12 @@ func surge(request []intent.Op, others int) (tenths [20]int) {
 		for i := range others / int(time.Second/slicePause) {
 			log = append(log, by(fmt.Sprint("other-", i), 1)...)
 		}
+		seq += route.Seq(len(log))
 		for _, g := range servers {
 			g.count(log)
 			g.charge(log, now)
 			if at%TickEvery == 0 {
-				g.Tick(0, 0) // the fleet keeps up
+				g.Tick(seq, seq) // the fleet keeps up
 			}
 		}
 	}

@@ -186,7 +186,7 @@ func TestOutlivesTheControlServers(t *testing.T) {
 
 	fault(lab.Kill, "controls")
 	dirs := []string{"--node-dir", "node", "--data-dir", "data"}
-	r.must(perch(append([]string{"restore", "then.backup", "--name", "control-9", "--address", r.lab.Node("control-2").IP, "--config", "client.json"}, dirs...)...).Run())
+	r.must(perch(append([]string{"restore", "then.backup", "--keep-tokens", "--name", "control-9", "--address", r.lab.Node("control-2").IP, "--config", "client.json"}, dirs...)...).Run())
 	restored := perch(append([]string{"control", "--log-level", "error"}, dirs...)...)
 	r.must(restored.Start())
 	t.Cleanup(func() { _ = restored.Wait() })

@@ -2,10 +2,14 @@
 package labtest
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"sync"
 	"testing"
 )
 
@@ -25,13 +29,42 @@ func RaceBin(t testing.TB) string {
 	return Bin(t)
 }
 
+// builds has the directories that tests were given, by build flag. Tests that run
+// side by side share one build: dozens of linkers at once would starve the clusters
+// that are already running. Each directory goes when its test ends.
+var builds = struct {
+	sync.Mutex
+	dirs map[string][]string
+}{dirs: map[string][]string{}}
+
 func build(t testing.TB, env, flag string) string {
 	t.Helper()
 	dir := t.TempDir()
+	builds.Lock()
+	defer builds.Unlock()
+	earlier := builds.dirs[flag]
+	builds.dirs[flag] = append(earlier, dir)
+	for _, from := range earlier {
+		err := linkPrograms(from, dir)
+		if err == nil {
+			return dir
+		}
+	}
 	cmd := exec.Command("go", "build", flag, "-buildvcs=false", "-o", dir, "github.com/kestrel-mobile/perch/cmd/...")
 	cmd.Env = append(os.Environ(), env)
 	if output, err := cmd.CombinedOutput(); err != nil {
 		t.Fatalf("building the programs: %v\n%s", err, output)
 	}
 	return dir
+}
+
+// linkPrograms makes hard links, which outlive the directory that they came from.
+func linkPrograms(from, to string) error {
+	for _, program := range []string{"perch", "perch-host"} {
+		err := os.Link(filepath.Join(from, program), filepath.Join(to, program))
+		if err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	return nil
 }

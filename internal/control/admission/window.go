@@ -1,0 +1,85 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+const (
+	// horizon is how recent a change must be for its confirmation to open the window.
+	// Under overload a change then takes half of this to reach nine hosts in ten.
+	// The rest of the promised 3 s is slack, for the last tenth and for a fleet that slows down.
+	horizon = 850 * time.Millisecond
+	// maxWindow keeps hosts within reach of the history.
+	maxWindow = route.HistoryLimit / 2
+
+	// While few changes are unconfirmed, hosts confirm only with their keepalives, which
+	// takes most of the horizon. So up to smallWindow each change counts smallGain times.
+	smallWindow = maxCredit / 2
+	smallGain   = 4
+
+	// maxCredit is the burst that may go beyond the window: 20 s of the peak.
+	maxCredit = 6000
+)
+
+// A window bounds the changes that the fleet has yet to confirm. Its size is the
+// number that were both made and confirmed within the horizon. So it grows while
+// changes take less than half of the horizon, shrinks while they take more, and
+// is zero once they take all of it, whatever the size and speed of the fleet.
+//
+// Writes beyond the window spend credit, a token bucket that fills at the assured
+// rate. That starts an idle fleet off, and lets a backlog of the peak through in any fault.
+type window struct {
+	size   int
+	credit int // negative while a batch that overdrew it is paid off
+
+	unconfirmed int // changes that the fleet lacked at the last tick
+	applied     int // ops that have come through the log since
+	// saved is the last seq in the answer to a write. It is ahead of the ticks'
+	// seq while this server is slow to apply the log, and must not hide that backlog.
+	saved route.Seq
+
+	seqs  [horizon / TickEvery]route.Seq // the last seq at each recent tick
+	last  route.Seq                      // the newest of those
+	ticks int
+
+	// While backlogTicks is above zero, credit may be overdrawn by backlogCredit: see ExpectBacklog.
+	backlogTicks, backlogCredit int
+}
+
+// hasRoom reports whether more ops may follow those that are on their way into the log.
+func (w *window) hasRoom(pending int) bool {
+	return w.applied+pending < w.free()+max(w.credit+w.backlogCredit, 0)
+}
+
+// free returns the room that the window had at the last tick.
+func (w *window) free() int { return max(w.size-w.unconfirmed, 0) }
+
+// wantsHaste reports whether hosts should confirm each update at once. That costs
+// them a message each, so they are asked only once half of the credit is at stake.
+func (w *window) wantsHaste() bool { return w.credit < maxCredit/2 || w.unconfirmed > smallWindow }
+
+// tick takes the last seq, and the one that the fleet has confirmed.
+func (w *window) tick(seq, confirmed route.Seq) {
+	seq = max(seq, w.saved)
+	changes := min(w.applied, int(seq)-int(w.last)) // an op that was refused is no change
+	beyond := max(changes-w.free(), 0)
+	refill := assuredRate / int(time.Second/TickEvery)
+	w.credit = min(max(w.credit-beyond+refill, -maxCredit), maxCredit)
+	if w.applied == 0 && confirmed >= seq {
+		w.credit = maxCredit // the fleet is idle again, so an earlier flood no longer counts
+	}
+
+	oldest := &w.seqs[w.ticks%len(w.seqs)]
+	inTime := min(max(int(confirmed)-int(*oldest), 0), maxWindow)
+	inTime = max(inTime, min(inTime*smallGain, smallWindow))
+	w.size = max(inTime, (w.size+inTime)/2) // it falls by halves, as confirmations come in lumps
+	*oldest = seq
+	w.last = seq
+	w.ticks++
+	w.tickBacklog()
+
+	w.unconfirmed = max(int(seq)-int(confirmed), 0)
+	w.applied = 0
+}

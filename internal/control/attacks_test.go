@@ -1,0 +1,176 @@
+package control
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/callers"
+	"github.com/kestrel-mobile/perch/internal/lab/hostile"
+)
+
+// newClient returns a client that has yet to connect, and makes one attempt for each call.
+func (r *rig) newClient(secret string) *api.Client {
+	client := must(api.New(api.Config{Servers: []string{"https://" + r.addr.String()}, CA: r.client.CA(), Token: secret}))
+	r.Cleanup(client.Close)
+	return client.On(0)
+}
+
+// settledGoroutines returns the number of goroutines once that has stayed level for half
+// a second. Peaks do not count: each stream that times out runs one more for a moment.
+func settledGoroutines() int {
+	level := 0
+	for calm := 0; calm < 5; calm++ {
+		time.Sleep(100 * time.Millisecond)
+		if n := runtime.NumGoroutine(); n > level+10 || n < level-10 {
+			level = n
+			calm = 0
+		}
+	}
+	return level
+}
+
+func memoryInUse() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc + stats.StackInuse)
+}
+
+// This test is not parallel, because it measures the whole process.
+// bench/hostile has more attacks, and makes them on real processes.
+func TestAnAttackShutsNobodyOutAndTakesLittle(t *testing.T) {
+	for name, mostGoroutines := range map[string]int{
+		"zero-window-lists":       6000, // two thirds of the 8,000 streams for tokens and of the 512 for strangers, and the connections
+		"zero-window-changes":     6000,
+		"zero-window-no-token":    1500,
+		"zero-window-openapi":     1500,
+		"zero-window-bad-headers": 1500,
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 0)
+			var ops []api.Op
+			for n := range api.MaxBatch {
+				ops = append(ops, api.Op{Verb: api.Start, Tenant: "blue", VM: fmt.Sprint("vm-", n), Host: "host-1"})
+			}
+			must(r.client.Batch(t.Context(), ops))
+			must(r.client.PutTenant(t.Context(), "red", "10.0.0.0/16"))
+			stolen := r.grant("stolen", api.Grant{Role: api.OneTenant, Tenant: "blue"})
+			red := r.grant("red-ci", api.Grant{Role: api.OneTenant, Tenant: "red"})
+			before := memoryInUse()
+
+			attack := hostile.Attacks[slices.IndexFunc(hostile.Attacks, func(a hostile.Attack) bool { return a.Name == name })]
+			ctx, stop := context.WithCancel(t.Context())
+			var attacker sync.WaitGroup
+			defer attacker.Wait()
+			defer stop()
+			attacker.Go(func() {
+				attack.Run(ctx, hostile.Target{Addr: r.addr, Tenant: "blue", Token: stolen, SharedSource: true})
+			})
+			for runtime.NumGoroutine() < 500 { // the attack has begun to bite
+				time.Sleep(10 * time.Millisecond)
+			}
+
+			if n := settledGoroutines(); n > mostGoroutines {
+				t.Errorf("the process has %d goroutines", n)
+			}
+			if grew := (memoryInUse() - before) >> 20; grew > 250 {
+				t.Errorf("the process grew by %d MiB", grew)
+			}
+			if _, err := r.newClient(red).VMs(t.Context(), "red"); err != nil {
+				t.Errorf("another tenant got: %v", err)
+			}
+			if _, err := r.newClient("secret").RevokeToken(t.Context(), "stolen"); err != nil {
+				t.Errorf("the admin got: %v", err)
+			}
+		})
+	}
+}
+
+func TestAStalledRequestOrAnswerIsDropped(t *testing.T) {
+	t.Parallel()
+	for name, sent := range map[string]string{
+		"nothing":        "",
+		"half of a head": "GET /v1/status HTTP/1.1\r\n",
+		"half of a body": "POST /v1/batch HTTP/1.1\r\nHost: perch\r\nContent-Length: 100\r\n\r\n{",
+		"half of HTTP/2": "PRI * HTTP/2.0\r\n",
+		"unread answers": strings.Repeat("GET /openapi.json HTTP/1.1\r\nHost: perch\r\n\r\n", 1000),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 0)
+			conn := must(tls.Dial("tcp", r.addr.String(), &tls.Config{InsecureSkipVerify: true}))
+			defer conn.NetConn().Close()
+			must(io.WriteString(conn, sent))
+			// An unread answer has its limit, and TLS then takes up to 5 s to give up its last message.
+			for deadline := time.Now().Add(unreadLimit + 15*time.Second); r.anonymousConnections() > 0; time.Sleep(50 * time.Millisecond) {
+				if time.Now().After(deadline) {
+					t.Fatal("the server still has the connection")
+				}
+			}
+		})
+	}
+}
+
+func (r *rig) anonymousConnections() int {
+	return r.budget.Held(callers.Anonymous)[callers.Connections]
+}
+
+func TestABurstOnANewConnectionIsServed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	client := r.newClient(r.grant("blue-ci", api.Grant{Role: api.OneTenant, Tenant: "blue"}))
+	must(client.Tenant(t.Context(), "blue"))
+	var burst sync.WaitGroup
+	for range 600 {
+		burst.Go(func() {
+			if _, err := client.Tenant(t.Context(), "blue"); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	burst.Wait()
+	client.Close()
+	for deadline := time.Now().Add(10 * time.Second); r.budget.Held(callers.Restricted) != (callers.Amounts{}); time.Sleep(10 * time.Millisecond) {
+		client.Close()
+		if time.Now().After(deadline) {
+			t.Fatalf("the tenant has gone, and still holds %v", r.budget.Held(callers.Restricted))
+		}
+	}
+}
+
+func TestALongAnswerMustFitItsCallersShare(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	reader := callers.Caller{Class: callers.Restricted, Name: "reader"}
+	c := charger{callers.NewBudget(callers.Pools{callers.Restricted: {callers.Requests: 10, callers.Memory: 8 << 20}}), r.meters}
+	c.budget.Charge(reader, callers.Memory, 1<<20)
+	for size, want := range map[int]int{2 << 20: 200, 7 << 20: 429} {
+		w := httptest.NewRecorder()
+		c.serve(reader, func(w http.ResponseWriter, _ *http.Request) { w.Write(make([]byte, size)) }, w, httptest.NewRequest("GET", "/", nil))
+		if held := c.budget.Held(callers.Restricted); w.Code != want || held != (callers.Amounts{callers.Memory: 1 << 20}) {
+			t.Errorf("%d bytes got %d, and left %v held", size, w.Code, held)
+		}
+	}
+}
+
+func TestPlainHTTPIsToldToUseTLS(t *testing.T) {
+	t.Parallel()
+	conn := must(net.Dial("tcp", newRig(t, 0).addr.String()))
+	defer conn.Close()
+	must(io.WriteString(conn, "GET / HTTP/1.0\r\n\r\n"))
+	if answer, _ := io.ReadAll(conn); strings.Count(string(answer), "https://") != 1 {
+		t.Errorf("got %q", answer)
+	}
+}

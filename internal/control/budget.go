@@ -1,0 +1,150 @@
+package control
+
+import (
+	"bytes"
+	"cmp"
+	"net/http"
+	"runtime"
+	"strconv"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/callers"
+	"github.com/kestrel-mobile/perch/internal/intent"
+)
+
+// This file says how much the API's callers may hold, and charges each request to
+// its caller. Package callers does the counting. docs/api.md lists these numbers.
+
+// maxRequests bounds one admin's requests under way. It goes by the processors, for
+// a server that takes more than it can finish in time owes 429 and gives 504.
+// Even the least holds all that a burst of the peak load sends while a server
+// waits for a leader.
+var maxRequests = min(max(1000*runtime.GOMAXPROCS(0), 2000), 10_000)
+
+// pools has twice what any one caller can get. A token may have more streams than
+// requests, so that the requests over its share are read, and answered with 429.
+var pools = callers.Pools{
+	callers.Anonymous:  {callers.Connections: 2048, callers.Streams: 512, callers.Requests: 512, callers.Memory: 64 << 20},
+	callers.Restricted: {callers.Connections: 4096, callers.Streams: 8000, callers.Requests: 4000, callers.Memory: 128 << 20},
+	callers.Admin:      {callers.Connections: 8192, callers.Streams: 4 * maxRequests, callers.Requests: 2 * maxRequests, callers.Memory: 512 << 20},
+}
+
+const (
+	// unreadLimit is how long after a request its answer may remain unread.
+	// A large answer gets another second for each slowestReader bytes.
+	unreadLimit   = 10 * time.Second
+	slowestReader = 100 << 10
+
+	bytesPerItem     = 400 // of a list, as a document and as JSON
+	bytesPerBodyByte = 16  // of a batch, while it is decoded and validated
+	largeAnswer      = 1 << 20
+)
+
+// callerFor returns whom a token's requests are charged to.
+func callerFor(token *intent.Token) callers.Caller {
+	if token.Role == api.Admin {
+		return callers.Caller{Class: callers.Admin, Name: token.Name}
+	}
+	return callers.Caller{Class: callers.Restricted, Name: token.Name}
+}
+
+// memoryFor estimates what a request will hold until its answer is ready. It is zero
+// if request and answer are a few KiB, or if the answer is sent as it is made; the
+// limit on streams bounds those. An endpoint that is not named here counts as large.
+func memoryFor(r *http.Request) int {
+	switch r.Pattern {
+	case "POST " + batchPath:
+		if r.ContentLength < 0 {
+			return bytesPerBodyByte * maxBatchBody
+		}
+		return bytesPerBodyByte * int(min(max(r.ContentLength, maxBody), maxBatchBody))
+	case "GET /v1/tenants/{tenant}/vms", "GET /v1/tenants", "GET /v1/hosts", "GET /v1/tokens":
+		limit, _ := strconv.Atoi(r.URL.Query().Get("limit")) // the handler refuses a bad one
+		return bytesPerItem * min(max(limit, 1000), api.MaxPage)
+	case "GET /v1/tenants/{tenant}", "GET /v1/tenants/{tenant}/vms/{vm}", "GET /v1/tenants/{tenant}/quota", "GET /v1/hosts/{host}",
+		"GET /v1/status", "GET /v1/ca", "GET /healthz", "GET /readyz", "GET /v1/changes", "GET /debug/pprof/profile", "/":
+		return 0
+	case "GET /{$}", "GET /console/{file}":
+		return 64 << 10 // a browser asks for all of these at once
+	}
+	if r.Method == http.MethodGet || r.Method == http.MethodHead {
+		return largeAnswer
+	}
+	return 0
+}
+
+// A charger runs handlers within their callers' shares.
+type charger struct {
+	budget *callers.Budget
+	meters *meters
+}
+
+func (c charger) serve(caller callers.Caller, handler http.HandlerFunc, w http.ResponseWriter, r *http.Request) {
+	if !c.budget.Take(caller, callers.Requests, 1) {
+		c.refuse(w, "requests under way")
+		return
+	}
+	defer c.budget.Release(caller, callers.Requests, 1)
+	if estimate := memoryFor(r); estimate > 0 {
+		c.serveLarge(caller, estimate, handler, w, r)
+	} else {
+		handler(w, r)
+	}
+}
+
+// serveLarge makes the whole answer before it sends any. A caller that is slow to
+// read it then holds only those bytes, and none of the handler's data or locks.
+func (c charger) serveLarge(caller callers.Caller, estimate int, handler http.HandlerFunc, w http.ResponseWriter, r *http.Request) {
+	const what = "batches and long answers under way or unread"
+	if !c.budget.Take(caller, callers.Memory, estimate) {
+		c.refuse(w, what)
+		return
+	}
+	held := estimate
+	defer func() { c.budget.Release(caller, callers.Memory, held) }()
+	answer := &bufferedAnswer{ResponseWriter: w}
+	handler(answer, r)
+
+	size := answer.body.Cap()
+	if size <= estimate || r.Method == http.MethodPost { // a batch has been saved, so its answer is owed
+		c.budget.Charge(caller, callers.Memory, size-estimate)
+	} else {
+		c.budget.Release(caller, callers.Memory, estimate)
+		held = 0
+		if !c.budget.Take(caller, callers.Memory, size) {
+			w.Header().Del("Content-Length")
+			c.refuse(w, what)
+			return
+		}
+	}
+	held = size
+	answer.send()
+}
+
+func (c charger) refuse(w http.ResponseWriter, what string) {
+	c.meters.answered("unread", http.StatusTooManyRequests)
+	writeProblem(w, overloaded("this caller has too many "+what+" on this server"))
+}
+
+// A bufferedAnswer keeps what a handler writes until send is called.
+type bufferedAnswer struct {
+	http.ResponseWriter
+	status int
+	body   bytes.Buffer
+}
+
+func (a *bufferedAnswer) WriteHeader(status int)      { a.status = cmp.Or(a.status, status) }
+func (a *bufferedAnswer) Write(p []byte) (int, error) { return a.body.Write(p) }
+
+// Unwrap lets the handler set a deadline for the request's body.
+func (a *bufferedAnswer) Unwrap() http.ResponseWriter { return a.ResponseWriter }
+
+func (a *bufferedAnswer) send() {
+	w := a.ResponseWriter
+	if extra := time.Duration(a.body.Len()/slowestReader) * time.Second; extra > 0 {
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(unreadLimit + extra)) // or the shorter one stays
+	}
+	w.WriteHeader(cmp.Or(a.status, http.StatusOK))
+	_, _ = w.Write(a.body.Bytes()) // if the caller has gone, there is nobody to tell
+}

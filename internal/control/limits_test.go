@@ -1,0 +1,68 @@
+package control
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-mobile/perch/api"
+)
+
+func TestANewClusterAllows1000VMsOnAHost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	var ops []api.Op
+	for n := range 1100 {
+		ops = append(ops, api.Op{Verb: api.Start, Tenant: "blue", VM: fmt.Sprint("vm-", n), Host: "host-1"})
+	}
+	must(r.client.Batch(t.Context(), ops[:550]))
+	last := must(r.client.Batch(t.Context(), ops[550:]))[549]
+	if vms := r.machine.counts().VMs; vms != 1000 || last.Status != 409 || last.Problem.Code != "host_full" {
+		t.Errorf("the host has %d VMs, and the last start got %d %v", vms, last.Status, last.Err())
+	}
+}
+
+func TestSettingLimits(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	tenant := "Authorization: Bearer " + r.grant("blue-ci", api.Grant{Role: api.OneTenant, Tenant: "blue"})
+	const admin, quota = "Authorization: Bearer secret", "/v1/tenants/blue/quota"
+	for _, step := range []struct {
+		request, body, header string
+		status                int
+		want                  string
+	}{
+		{"GET " + quota, ``, tenant, 200, `{"tenant":"blue","max_vms":null,"vms":0}`},
+		{"PUT /v1/limits/host", `{"max_vms":4097}`, admin, 422, "from 1 to 4096"},
+		{"PUT /v1/limits/host", `{"max_vms":0}`, admin, 422, "from 1 to 4096"},
+		{"POST /v1/batch", `{"ops":[{"op":"set_host_limit","max_vms":9000}]}`, admin, 200, `"status":422`},
+		{"PUT /v1/limits/host", `{"max_vms":4096}`, admin, 200, `{"max_vms":4096}`},
+		{"PUT /v1/tenants/red/quota", `{"max_vms":1}`, admin, 404, "no tenant"},
+		{"PUT " + quota, `{"max_vms":9}`, "Idempotency-Key: first", 200, `{"tenant":"blue","max_vms":9}`},
+		{"PUT " + quota, `{"max_vms":0}`, admin, 200, `{"tenant":"blue","max_vms":0}`},
+		{"PUT " + quota, `{"max_vms":9}`, "Idempotency-Key: first", 200, `{"tenant":"blue","max_vms":9}`}, // a repeat, which sets nothing
+
+		// A tenant has no way to raise its own quota.
+		{"PUT " + quota, `{"max_vms":9}`, tenant, 403, "forbidden"},
+		{"DELETE " + quota, ``, tenant, 403, "forbidden"},
+		{"POST /v1/batch", `{"ops":[{"op":"set_quota","tenant":"blue","max_vms":9}]}`, tenant, 200, `"status":403`},
+		{"POST /v1/batch", `{"ops":[{"op":"delete_quota","tenant":"blue"}]}`, tenant, 200, `"status":403`},
+
+		{"POST /v1/tenants/blue/vms", `{"name":"web","host":"host-1"}`, tenant, 409, `"over_quota"`},
+		{"GET /v1/limits", ``, admin, 200, `{"vms_per_host":4096,"quotas":[{"tenant":"blue","max_vms":0,"vms":0}]}`},
+		{"DELETE " + quota, ``, admin, 200, `{"tenant":"blue","max_vms":null}`},
+		{"POST /v1/tenants/blue/vms", `{"name":"web","host":"host-1"}`, tenant, 200, `"name":"web"`},
+	} {
+		if w := r.curl(step.request, step.body, step.header); w.Code != step.status || !strings.Contains(w.Body.String(), step.want) {
+			t.Errorf("%s %s got %d %s\nwant %d %s", step.request, step.body, w.Code, w.Body, step.status, step.want)
+		}
+	}
+}
+
+func TestAQuotaCanBeSetForATenantThatFloods(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	r.admission.Admit(t.Context(), by("green", 300))
+	r.admission.Admit(t.Context(), by("blue", 2000))
+	must(r.client.SetQuota(t.Context(), "blue", 0))
+}

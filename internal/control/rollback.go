@@ -1,0 +1,357 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/lineage"
+	"github.com/kestrel-mobile/perch/internal/node"
+	"github.com/kestrel-mobile/perch/internal/publisher"
+	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/store"
+)
+
+const (
+	// checkEvery paces the look at new claims, and at whether the start-up check is over.
+	checkEvery = 25 * time.Millisecond
+	// A request waits for the start-up check for up to longestHold. With no leader it does
+	// so only until holdUntil after the start, as the check is then waiting for some node.
+	longestHold = 2 * time.Second
+	holdUntil   = lineage.ListenTime + 1500*time.Millisecond
+
+	awaitingHosts = "it or another server has just started, and it cannot yet rule out that disks were rolled back. " +
+		"That needs the other control servers to be at work, or a reflector that has listened to the hosts for 2.5 s"
+)
+
+// errUnchecked is a store.ErrNoMajority: the request was not saved and never will be.
+var errUnchecked = fmt.Errorf("%w that has passed its start-up check (%s)", store.ErrNoMajority, awaitingHosts)
+
+// A checkedLog is the store as requests see it. It lets nothing through until the
+// server has checked that it was not rolled back together with the other servers,
+// and nothing once a host or a reflector has proved that it was.
+// docs/rollback.md explains the check, and package lineage has its rules.
+type checkedLog struct {
+	replicatedLog
+	machine *machine
+	fleet   *fleet
+	rosters roster.Holder
+	// ask returns what a control server says of itself, or nil if it does not answer.
+	ask        func(context.Context, roster.Member) *presence
+	firstStart bool // see noteStart
+
+	termSkips func() uint64 // see store.Store.TermSkips
+	started   time.Time     // when the server did
+
+	mu     sync.Mutex
+	latest *checkRun
+}
+
+// A checkRun is one run of the start-up check. A server that may have been rolled back
+// skips Raft terms as it starts. So a run rules out only the rollbacks before the skips
+// that had been seen when it began, and each further skip replaces it with a new run.
+type checkRun struct {
+	termSkips  uint64 // how many had been seen when the run began
+	started    time.Time
+	wasServing bool // an earlier run of this process passed
+
+	passed atomic.Bool
+	ended  context.Context // done once the run has passed, or has been replaced
+	end    context.CancelFunc
+}
+
+func newCheckRun(termSkips uint64, wasServing bool) *checkRun {
+	run := &checkRun{termSkips: termSkips, started: time.Now(), wasServing: wasServing}
+	run.ended, run.end = context.WithCancel(context.Background())
+	return run
+}
+
+// currentRun returns the run that covers every skip of terms that has been seen.
+func (l *checkedLog) currentRun() *checkRun {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	skips := l.termSkips()
+	if old := l.latest; old.termSkips != skips {
+		old.end()
+		l.latest = newCheckRun(skips, old.wasServing || old.passed.Load())
+	}
+	return l.latest
+}
+
+func newCheckedLog(s *server, log replicatedLog, termSkips func() uint64) *checkedLog {
+	return &checkedLog{
+		replicatedLog: log, machine: s.machine, fleet: s.fleet, rosters: s.cfg.Node,
+		ask:        s.call,
+		firstStart: noteStart(s.cfg),
+		termSkips:  termSkips,
+		started:    s.started,
+		latest:     newCheckRun(0, false),
+	}
+}
+
+// noteStart reports whether the server has never started before. The record of that is
+// in the node directory, so it outlasts an emptied data directory.
+func noteStart(cfg Config) (first bool) {
+	path := filepath.Join(cfg.Node.Path, node.StartedFile)
+	_, err := os.Stat(path)
+	if !errors.Is(err, os.ErrNotExist) {
+		return false
+	}
+	if err := node.WriteFile(path, nil); err != nil {
+		cfg.Logger.Error("cannot write to the node directory, so servers that are all emptied could pass for a new cluster", "err", err)
+	}
+	return true
+}
+
+// Propose implements replicatedLog.
+func (l *checkedLog) Propose(ctx context.Context, cmd []byte) ([]byte, error) {
+	run, err := l.admit(ctx)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := l.replicatedLog.Propose(ctx, cmd)
+	if err != nil || l.currentRun() == run {
+		return reply, err
+	}
+	// The command may have been saved in a history that was rolled back meanwhile.
+	if _, err := l.admit(ctx); err != nil {
+		return nil, store.ErrUnknown
+	}
+	return reply, nil
+}
+
+// admit returns the run of the check that lets a request through, or else why none does.
+func (l *checkedLog) admit(ctx context.Context) (*checkRun, error) {
+	run := l.await(ctx)
+	if !run.passed.Load() {
+		return nil, l.whyUnchecked()
+	}
+	return run, l.machine.halted()
+}
+
+// Barrier implements replicatedLog.
+func (l *checkedLog) Barrier(ctx context.Context) error {
+	if _, err := l.admit(ctx); err != nil {
+		return err
+	}
+	if err := l.replicatedLog.Barrier(ctx); err != nil {
+		return err
+	}
+	_, err := l.admit(ctx)
+	return err
+}
+
+// Waiting implements replicatedLog.
+func (l *checkedLog) Waiting() string {
+	why := l.replicatedLog.Waiting()
+	if why == "" && !l.Checked() {
+		return awaitingHosts
+	}
+	return why
+}
+
+// Checked reports whether the start-up check is over.
+func (l *checkedLog) Checked() bool { return l.currentRun().passed.Load() }
+
+// await returns the current run once it has passed, or when a request may wait no longer.
+func (l *checkedLog) await(ctx context.Context) *checkRun {
+	run := l.currentRun()
+	if run.passed.Load() {
+		return run
+	}
+	hold := longestHold
+	if l.Leader() == "" {
+		hold = min(hold, time.Until(run.started.Add(holdUntil)))
+	}
+	ctx, cancel := context.WithTimeout(ctx, hold)
+	defer cancel()
+	for !run.passed.Load() && ctx.Err() == nil {
+		select {
+		case <-run.ended.Done():
+		case <-ctx.Done():
+		}
+		run = l.currentRun()
+	}
+	return run
+}
+
+func (l *checkedLog) whyUnchecked() error {
+	if why := l.replicatedLog.Waiting(); why != "" {
+		return fmt.Errorf("%w (%s)", store.ErrNoMajority, why)
+	}
+	if l.Leader() == "" {
+		return store.ErrNoMajority
+	}
+	return errUnchecked
+}
+
+// run does the start-up check whenever one is due, and otherwise deals with claims
+// until ctx ends. A host that was cut off may bring one at any time.
+func (l *checkedLog) run(ctx context.Context) {
+	every(ctx, checkEvery, func() {
+		run := l.currentRun()
+		if run.passed.Load() {
+			_ = l.settleClaims(ctx) // it is tried again
+		} else {
+			l.carryOut(ctx, run)
+		}
+	})
+}
+
+// carryOut returns when a run of the check has passed or been replaced, or ctx has ended.
+func (l *checkedLog) carryOut(ctx context.Context, run *checkRun) {
+	ctx, stop := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer stop()
+	defer context.AfterFunc(run.ended, stop)()
+
+	// A server at its first start has no past that could have been rolled back, unless it has seen terms skipped.
+	isNew := l.firstStart && run.termSkips == 0
+	poll := &peerPoll{ask: l.ask, oneVouches: isNew, afterSkip: run.termSkips > 0}
+	tasks.Go(func() {
+		every(ctx, checkEvery, func() {
+			members, _ := l.rosters.Roster()
+			poll.askAll(ctx, members.Controls.Counted(), l.Leader())
+		})
+	})
+	every(ctx, checkEvery, func() {
+		if l.currentRun() != run || run.passed.Load() || !l.check(ctx, run, poll, isNew) {
+			return
+		}
+		l.machine.admission.ExpectBacklog(min(time.Since(l.started), lineage.ListenTime))
+		run.passed.Store(true)
+		run.end()
+	})
+}
+
+// check reports whether the server may begin to take requests.
+func (l *checkedLog) check(ctx context.Context, run *checkRun, poll *peerPoll, isNew bool) bool {
+	peers := poll.latest.Load()
+	outcome := lineage.Listening
+	if peers != nil {
+		outcome = l.hearingOutcome(run, peers)
+	}
+	// The claims are read after the outcome, so they include all that it rests on.
+	if l.settleClaims(ctx) != nil {
+		return false
+	}
+	switch {
+	case poll.vouched.Load():
+		return true
+	case isNew && l.isNewCluster(ctx):
+		return l.beginBranch(ctx, false)
+	case outcome == lineage.Listening:
+		return false
+	}
+	return l.beginBranch(ctx, outcome == lineage.TimeUp)
+}
+
+// hearingOutcome says whether the hosts have had their chance to show a rollback.
+func (l *checkedLog) hearingOutcome(run *checkRun, peers *peerAnswers) (outcome lineage.Outcome) {
+	// A server goes back only by restarting. So the hosts' time counts from the last start
+	// of a server, or else from when this one saw that server skip terms, which is later.
+	listened := time.Since(run.started)
+	if peers.majorityFollows {
+		listened = max(listened, time.Since(peers.lastStart))
+	}
+	members, _ := l.rosters.Roster()
+	l.fleet.update(func(p *publisher.Publisher) {
+		outcome = p.Hearing.Outcome(members.Reflectors.Counted(), listened)
+	})
+	// If some server has kept running, not every disk went back, and no reflector is needed.
+	oneKeptRunning := run.wasServing || peers.allAnswered && peers.anyPassed
+	switch {
+	case outcome == lineage.Complete && run.termSkips == 0: // after a skip, the reflectors' word may be out of date
+		return lineage.Complete
+	case listened >= lineage.ListenTime && (outcome != lineage.Listening || oneKeptRunning):
+		return lineage.TimeUp
+	}
+	return lineage.Listening
+}
+
+func (l *checkedLog) isNewCluster(ctx context.Context) bool {
+	return l.machine.seq() == 0 && l.replicatedLog.Barrier(ctx) == nil && l.machine.seq() == 0
+}
+
+func (l *checkedLog) beginBranch(ctx context.Context, skipIDs bool) bool {
+	return l.commit(ctx, intent.Command{Branch: &intent.NewBranch{ID: rand.Uint64() | 1, SkipIDs: skipIDs}}) == nil
+}
+
+// settleClaims puts the proven claims to the log, which halts if it lacks any of them.
+func (l *checkedLog) settleClaims(ctx context.Context) error {
+	var claims []route.Checkpoint
+	l.fleet.update(func(p *publisher.Publisher) { claims = p.Hearing.Proven() })
+	for _, claim := range claims {
+		if err := l.commit(ctx, intent.Command{Claim: &claim}); err != nil {
+			return err
+		}
+		l.fleet.update(func(p *publisher.Publisher) { p.Hearing.Settle(claim) })
+	}
+	return nil
+}
+
+func (l *checkedLog) commit(ctx context.Context, cmd intent.Command) error {
+	ctx, cancel := context.WithTimeout(ctx, requestLimit)
+	defer cancel()
+	cmd.At = time.Now()
+	_, err := l.ProposeForCheck(ctx, cmd.Encode())
+	return err
+}
+
+// halted returns an *api.Problem while a rollback has halted the cluster.
+func (m *machine) halted() error {
+	if problem := m.halt.Load(); problem != nil {
+		return problem
+	}
+	return nil
+}
+
+// noteHalt must be called with mu held, after anything that may have halted the state or begun an epoch.
+func (m *machine) noteHalt() {
+	problem := m.state.Halted()
+	before := m.halt.Swap(problem)
+	if problem != nil && before == nil {
+		m.log.Error(problem.Detail, "own_seq", m.state.Seq())
+	}
+}
+
+func (m *machine) rollback() (rollback *api.Rollback) {
+	m.read(func(s *intent.State) { rollback = s.Rollback() })
+	return rollback
+}
+
+// lostEpoch is what store.Config.Lost needs.
+func (m *machine) lostEpoch() (epoch uint64, lost bool) {
+	if m.halted() == nil {
+		return 0, false
+	}
+	rollback := m.rollback()
+	if rollback == nil {
+		return 0, false
+	}
+	return uint64(route.Seq(rollback.LostSeq).Epoch()), true
+}
+
+// refuseOlderHistory is for reads of VMs that otherwise do without a majority.
+func (s *server) refuseOlderHistory() error {
+	if !s.store.Checked() {
+		return unconfirmedRead()
+	}
+	return failure(s.machine.halt.Load())
+}
+
+// haltProblem returns the problem in an error of a checkedLog, if it is due to a rollback.
+func haltProblem(err error) *api.Problem {
+	problem, _ := errors.AsType[*api.Problem](err)
+	return problem
+}

@@ -1,0 +1,92 @@
+// Package lineage keeps two histories apart after the disks of all servers have
+// been rolled back together, and lets the hosts prove that this has happened.
+//
+// Every change travels behind a checkpoint, which says which history it belongs to:
+//
+//   - A control server authenticates each checkpoint with a [Prover], and a [Sender]
+//     puts it on a session.
+//   - A reflector or a host keeps the latest in a [Follower], which refuses those of
+//     any other history.
+//   - A reflector collects in [Claims] the checkpoints that hosts hold and that its
+//     own history lacks, and passes them to the control servers.
+//   - A control server checks their proofs in a [Hearing]. One that the log lacks
+//     shows that committed changes are gone, and the cluster halts.
+//
+// It has no sockets or clocks. docs/rollback.md explains the whole.
+package lineage
+
+import (
+	"errors"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// ErrOtherHistory ends a session whose changes must not be mixed with the node's own.
+var ErrOtherHistory = errors.New("the two nodes hold different histories, as after a rollback of the servers' disks: see 'perch status'")
+
+// A Follower is the history that a host or a reflector holds. Within an epoch it
+// is only ever extended.
+type Follower struct{ route.Lineage }
+
+// Accept takes a session's next checkpoint. The caller keeps branches for that
+// session. After an error it must take nothing more from the session.
+func (f *Follower) Accept(m *wire.Checkpoint, branches *route.Branches) error {
+	if len(m.Branches) > 0 {
+		*branches = m.Branches
+	}
+	offered := route.Lineage{Checkpoint: m.Checkpoint, Branches: *branches}
+	switch {
+	case offered.Contains(f.Checkpoint), offered.Replaces(f.Checkpoint):
+		f.Lineage = offered
+	case f.Contains(offered.Checkpoint): // the sender is only behind
+	default:
+		return ErrOtherHistory
+	}
+	return nil
+}
+
+// CanFeed reports whether a node that holds a checkpoint may be given changes of
+// this history. One that is further on in the same branch may: it ignores them.
+func (f *Follower) CanFeed(c route.Checkpoint) bool {
+	return f.Contains(c) || f.Replaces(c) || c.Branch == f.Branch && c.Seq > f.Seq && c.Term >= f.Term
+}
+
+// An Announcement is a lineage as it is sent, encoded once for all sessions.
+type Announcement struct {
+	route.Checkpoint
+	short []byte // for a session that has the branches
+	full  []byte
+}
+
+// Announce encodes a lineage.
+func Announce(l route.Lineage) *Announcement {
+	return &Announcement{
+		Checkpoint: l.Checkpoint,
+		short:      wire.Encode(&wire.Checkpoint{Checkpoint: l.Checkpoint}),
+		full:       wire.Encode(&wire.Checkpoint{Checkpoint: l.Checkpoint, Branches: l.Branches}),
+	}
+}
+
+// A Sender remembers which checkpoint one session was last sent.
+type Sender struct {
+	seq    route.Seq
+	branch uint64
+	term   uint64
+}
+
+// Send queues a checkpoint, unless the session has it. Call it before queueing
+// anything that depends on the changes up to there. A nil one is the beginning.
+func (s *Sender) Send(link wire.Link, a *Announcement) {
+	switch {
+	case a == nil || a.Seq == s.seq:
+		return
+	case a.Branch == s.branch && a.Term == s.term:
+		link.Queue(a.short)
+	default:
+		link.Queue(a.full)
+	}
+	s.seq = a.Seq
+	s.branch = a.Branch
+	s.term = a.Term
+}

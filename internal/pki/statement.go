@@ -1,0 +1,56 @@
+package pki
+
+import (
+	"crypto/ecdsa"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+)
+
+// A Purpose names a kind of signed statement, such as "roster". It is part of
+// what is signed, so a signature for one kind is worthless for another.
+type Purpose string
+
+// SignStatement signs some bytes with the authority's key. Only control servers
+// have that key and every node has its certificate, so the statement can pass
+// through reflectors and hosts without their being trusted.
+func (a *Authority) SignStatement(purpose Purpose, statement []byte) []byte {
+	signature, err := ecdsa.SignASN1(rand.Reader, a.key, statementDigest(purpose, statement))
+	if err != nil {
+		panic(err) // the key was checked when it was read, and rand.Reader never fails
+	}
+	return signature
+}
+
+// VerifyStatement returns an error unless the signature is from SignStatement of
+// this node's authority, for the same purpose and bytes. It takes about 0.1 ms.
+func (c *Credentials) VerifyStatement(purpose Purpose, statement, signature []byte) error {
+	key, ok := c.authority.PublicKey.(*ecdsa.PublicKey)
+	if !ok || !ecdsa.VerifyASN1(key, statementDigest(purpose, statement), signature) {
+		return fmt.Errorf("the %s is not signed by a control server of this cluster", purpose)
+	}
+	return nil
+}
+
+// statementDigest hashes bytes that begin with a letter. The same key signs
+// certificates, whose bytes begin with 0x30, so neither can pass for the other.
+func statementDigest(purpose Purpose, statement []byte) []byte {
+	hash := sha256.New()
+	fmt.Fprintf(hash, "perch statement %q\n", purpose)
+	hash.Write(statement)
+	return hash.Sum(nil)
+}
+
+// Secret derives a key that all control servers share, and no other node has.
+// It outlasts a restore, as the authority does.
+func (a *Authority) Secret(purpose Purpose) []byte {
+	key, err := a.key.Bytes()
+	if err == nil {
+		key, err = hkdf.Key(sha256.New, key, nil, string(purpose), sha256.Size)
+	}
+	if err != nil {
+		panic(err) // the key was checked when it was read, and the length is a valid one
+	}
+	return key
+}

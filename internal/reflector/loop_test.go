@@ -1,0 +1,31 @@
+package reflector
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/relay"
+	"github.com/kestrel-mobile/perch/internal/session"
+)
+
+func TestInputThatIsReadButQueuedCountsAsLag(t *testing.T) {
+	poller := must(session.NewPoller())
+	go poller.Run(t.Context())
+	l := newLoop(t.Context(), relay.Config{}, poller)
+	for range 2 * hostBatch {
+		l.post(l.hosts, event{do: func() {}})
+	}
+	queued := l.now()
+	for l.readUntil() < queued+100*time.Millisecond {
+		time.Sleep(time.Millisecond)
+	}
+
+	l.handleHosts()
+	if handled := time.Duration(l.handledUntil.Load()); handled > queued {
+		t.Errorf("input counts as handled until %v, while some from before %v is queued", handled, queued)
+	}
+	l.handleHosts()
+	if handled := time.Duration(l.handledUntil.Load()); handled <= queued {
+		t.Errorf("the queue is empty, and input counts as handled only until %v", handled)
+	}
+}

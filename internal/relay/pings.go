@@ -1,0 +1,83 @@
+package relay
+
+import (
+	"iter"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/liveness"
+	"github.com/kestrel-mobile/perch/internal/rib"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// helperSilence is the silence after which a host is no longer asked to ping others.
+const helperSilence = 2 * liveness.Keepalive
+
+// pings connects the host sessions to rule 10 of package liveness: it has the hosts
+// that the reflector hears ping those that it does not.
+type pings struct {
+	scheduler *liveness.PingScheduler
+	helpers   []route.HostID // in order
+	fleet     route.HostSet  // all the hosts that there may be
+}
+
+// survey finds the helpers and the fleet. The RIB may be nil.
+func (p *pings) survey(hosts iter.Seq[*hostSession], intent *rib.RIB, readUntil time.Duration) {
+	p.helpers = p.helpers[:0]
+	var lastHosts []int
+	for h := range hosts {
+		if h.progress.Ready && readUntil-h.heard < helperSilence {
+			p.helpers = append(p.helpers, h.id)
+		}
+		if intent == nil {
+			lastHosts = append(lastHosts, int(h.holds.LastHost))
+		}
+	}
+	if intent != nil {
+		p.fleet = intent.Hosts()
+		return
+	}
+	// Without the intent, the hosts must say how far the ids go, and one of them may lie.
+	p.fleet = nil
+	for id := median(lastHosts); id > 0; id-- {
+		p.fleet.Add(route.HostID(id))
+	}
+}
+
+// send sends the requests that are due, and returns how many pings they ask for.
+func (p *pings) send(evidence *liveness.Reachability, sessions []*hostSession, now time.Duration) (count uint64) {
+	for _, order := range p.scheduler.Due(evidence, p.helpers, now) {
+		sessions[order.Helper].send(&order.PingRequest)
+		count += uint64(len(order.Hosts))
+	}
+	return count
+}
+
+// takePingResult takes a helper's result. A headless host cannot repeat its announcements
+// to a reflector that has restarted or was away, so the cursor in its pongs stands for them.
+func (h *hostSession) takePingResult(r *Relay, m *wire.PingResult) {
+	for i := range m.Reached {
+		screenPong(&m.Reached[i], r.history.Lineage)
+	}
+	for _, reached := range r.pings.scheduler.Take(&r.judge.Reachability, h.id, m, r.now) {
+		if r.rib == nil || r.host(reached.Host) != nil {
+			continue
+		}
+		for _, vm := range r.rib.Unannounced(reached.Host, reached.Cursor) {
+			r.accept(vm)
+		}
+	}
+	r.publish()
+}
+
+// screenPong takes from a pong what does not hold in the reflector's history.
+// A host that has another history would deliver to VMs that this one lacks.
+func screenPong(pong *wire.Reached, history route.Lineage) {
+	if history.Contains(pong.Holds) {
+		pong.Cursor = min(pong.Cursor, pong.Holds.Seq)
+		return
+	}
+	pong.Cursor = 0
+	mayBeAhead := pong.Holds.Seq > history.Seq
+	pong.Ready = pong.Ready && mayBeAhead
+}

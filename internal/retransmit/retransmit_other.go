@@ -1,0 +1,6 @@
+//go:build !linux
+
+package retransmit
+
+// setMinTimeout does nothing. Only the API client runs on other systems.
+func setMinTimeout(uintptr) {}

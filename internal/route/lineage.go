@@ -1,0 +1,115 @@
+package route
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A seq alone does not identify a change. If every server's disk is rolled back
+// to a snapshot, the servers issue the same seqs again, for other changes. The
+// types in this file tell two such histories apart, as PostgreSQL's timelines do.
+
+// A Branch is a stretch of the history in which the servers cannot have been
+// rolled back. A new one, with a random id, begins whenever they might have been.
+//
+// A branch is listed again, with the same id, for each Raft term in which it got a
+// change. A leader that is cut off and its successor give the same seqs to different
+// changes, and a rollback can make either one's log the survivor.
+type Branch struct {
+	ID    uint64
+	Term  uint64 // of its changes; the latest, if several terms were merged
+	Span  uint64 // how far before Term the first of those was; zero unless terms were merged
+	After Seq    // the branch has the seqs above this, up to where the next one begins
+}
+
+// Branches lists the branches of one epoch, oldest first. It is never changed in place.
+type Branches []Branch
+
+// Through returns the branches that have a seq up to the given one.
+func (bs Branches) Through(seq Seq) Branches {
+	n, _ := slices.BinarySearchFunc(bs, seq, func(b Branch, seq Seq) int { return cmp.Compare(b.After, seq) })
+	return bs[:n:n]
+}
+
+// Of returns the id of the branch that has a seq, or zero if none has.
+func (bs Branches) Of(seq Seq) uint64 { return bs.Through(seq).Last().ID }
+
+// keptTerms is how many elections a list of branches keeps apart. Older ones are
+// merged, so that elections cannot make the list grow without end.
+const keptTerms = 16
+
+// Begin returns the list with one more branch. A branch that has no change
+// yet is in no checkpoint, so the new one replaces it.
+func (bs Branches) Begin(b Branch) Branches {
+	next := append(slices.Clone(bs.Through(b.After)), b)
+	elections := 0
+	for i := len(next) - 1; i > 0; i-- {
+		if next[i].ID != next[i-1].ID {
+			continue
+		}
+		elections++
+		if elections > keptTerms {
+			next[i-1].Span += next[i].Term - next[i-1].Term
+			next[i-1].Term = next[i].Term
+			next = slices.Delete(next, i, i+1)
+		}
+	}
+	return next
+}
+
+// Last returns the latest branch, or the zero Branch if there is none.
+func (bs Branches) Last() Branch {
+	if len(bs) == 0 {
+		return Branch{}
+	}
+	return bs[len(bs)-1]
+}
+
+// has reports whether a checkpoint's seq has the same branch and term in this list.
+//
+// Where terms were merged, any from the first to the last passes. That hides no lost change:
+// a leader has every change that was committed before its term, so a log that lacks one
+// has no later term either, until the servers restart and begin another branch.
+func (bs Branches) has(c Checkpoint) bool {
+	b := bs.Through(c.Seq).Last()
+	return c.Branch == b.ID && b.Term-b.Span <= c.Term && c.Term <= b.Term
+}
+
+// A Checkpoint names one committed change of one history. Its zero value names
+// the beginning, which all histories share.
+type Checkpoint struct {
+	Seq      Seq
+	Branch   uint64 // the id of the branch that has Seq
+	Term     uint64 // the Raft term in which Seq was written
+	LastHost HostID // no higher host id had been issued
+	// Proof authenticates the other fields. Only control servers can make or check it.
+	Proof uint64
+}
+
+// A Lineage identifies a whole history: its last change, and the branches that led there.
+type Lineage struct {
+	Checkpoint
+	Branches Branches
+}
+
+// Contains reports whether a checkpoint is part of this history. That is false
+// for one from another history, from another epoch, or from further on.
+func (l Lineage) Contains(c Checkpoint) bool {
+	return c.Seq <= l.Seq && l.Branches.has(c)
+}
+
+// Replaces reports whether a checkpoint is from an earlier epoch, whose history
+// an operator has given up.
+func (l Lineage) Replaces(c Checkpoint) bool { return c.Seq.Epoch() < l.Seq.Epoch() }
+
+// Covers reports whether a checkpoint has nothing to add to this history: neither
+// changes that it lacks, nor host ids that it might issue again.
+func (l Lineage) Covers(c Checkpoint) bool {
+	return l.Contains(c) || l.Replaces(c) && c.LastHost+LostHosts <= l.LastHost
+}
+
+// LostHosts is how many host ids are skipped beyond the highest that a lost history
+// is known to have issued. They are for hosts that joined at its very end, or on
+// servers that reached no reflector. Hosts index arrays by these ids, so they
+// cannot jump as far as seqs and tenant ids do.
+const LostHosts = 1024

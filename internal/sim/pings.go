@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/liveness"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/speaker"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// ping serves a reflector's request, as package host does.
+func (h *host) ping(reflector *end, request *wire.PingRequest) {
+	round := h.pinger.Begin(request)
+	for _, ping := range round.Pings {
+		target := h.hosts[ping.To-1]
+		if h.liar {
+			h.pinger.Take(&wire.Pong{Token: ping.Token, Reached: wire.Reached{Host: ping.To, Ready: true}})
+			continue
+		}
+		h.datagram(target, func() {
+			pong := target.speaker.Pong(&ping.Ping)
+			if pong.Ready {
+				target.noteAnnouncedUpTo(pong.Cursor)
+			}
+			target.datagram(h, func() { h.pinger.Take(pong) })
+		})
+	}
+	h.reportPongsAfter(liveness.PingWait, reflector, round)
+}
+
+// noteAnnouncedUpTo lets the checks see what the cursor in a pong announces.
+func (h *host) noteAnnouncedUpTo(cursor route.Seq) {
+	for _, p := range h.table.VMs() {
+		if p.Seq <= cursor && !h.truth.announced[p] {
+			h.truth.announced[p] = true
+			h.checkAnnounced(p)
+		}
+	}
+}
+
+func (h *host) reportPongsAfter(wait time.Duration, reflector *end, round *speaker.PingRound) {
+	h.later(wait, func() {
+		result, again := h.pinger.Result(round)
+		if result != nil {
+			reflector.Queue(wire.Encode(result))
+		}
+		if again > 0 {
+			h.reportPongsAfter(again, reflector, round)
+		}
+	})
+}
+
+// datagram has another host do something when a packet arrives, unless that is lost.
+func (h *host) datagram(to *host, arrived func()) {
+	if to.running && !h.blocked(h.node, to.node) {
+		to.later(h.delay()+h.datagramDelay, arrived)
+	}
+}

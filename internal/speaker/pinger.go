@@ -1,0 +1,117 @@
+package speaker
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/fib"
+	"github.com/kestrel-mobile/perch/internal/liveness"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// Pinger pings other hosts for a reflector that does not hear them (liveness, rule 10).
+// It is not safe for concurrent use.
+type Pinger struct {
+	table   *fib.Table
+	token   func() uint64
+	waiting map[uint64]awaitedPong // by token; nil while there are none
+}
+
+type awaitedPong struct {
+	round *PingRound
+	host  route.HostID
+}
+
+// A PingRound is the work on one request.
+type PingRound struct {
+	Pings []AddressedPing // for the caller to send
+
+	id      uint64
+	reached []wire.Reached // since the last result
+	waited  time.Duration  // at the last result
+}
+
+// An AddressedPing is a ping, and the tunnel of the host that it is for.
+type AddressedPing struct {
+	wire.Ping
+	Addr netip.AddrPort
+}
+
+// NewPinger returns a pinger. No other host must be able to predict what token returns.
+func NewPinger(table *fib.Table, token func() uint64) *Pinger {
+	return &Pinger{table: table, token: token}
+}
+
+// Begin starts a round. The caller sends its pings, and calls Result liveness.PingWait later.
+func (p *Pinger) Begin(m *wire.PingRequest) *PingRound {
+	if p.waiting == nil {
+		p.waiting = map[uint64]awaitedPong{}
+	}
+	round := &PingRound{id: m.ID}
+	for _, h := range m.Hosts {
+		addr, known := p.table.AddrOf(h)
+		if known {
+			ping := wire.Ping{Token: p.token(), To: h}
+			p.waiting[ping.Token] = awaitedPong{round, h}
+			round.Pings = append(round.Pings, AddressedPing{ping, addr})
+		}
+	}
+	return round
+}
+
+// Take notes a pong, if it answers a ping that is still awaited.
+func (p *Pinger) Take(m *wire.Pong) {
+	awaited, ok := p.waiting[m.Token]
+	if ok && awaited.host == m.Host {
+		delete(p.waiting, m.Token)
+		awaited.round.reached = append(awaited.round.reached, m.Reached)
+	}
+}
+
+// Result returns what to tell the reflector now, which may be nil, and how long to
+// wait before the next call. That is zero once the round is over.
+func (p *Pinger) Result(round *PingRound) (result *wire.PingResult, again time.Duration) {
+	first := round.waited == 0
+	round.waited += nextWait(round.waited)
+	if first || len(round.reached) > 0 {
+		result = &wire.PingResult{ID: round.id, Waited: round.waited, Reached: round.reached}
+		round.reached = nil
+	}
+	for _, ping := range round.Pings {
+		_, awaited := p.waiting[ping.Token]
+		if awaited && round.waited < liveness.PongLimit {
+			return result, nextWait(round.waited)
+		}
+		delete(p.waiting, ping.Token)
+	}
+	if len(p.waiting) == 0 {
+		p.waiting = nil // a map never shrinks
+	}
+	return result, 0
+}
+
+// nextWait is short for as long as a late pong can still keep its host from being found unreachable.
+func nextWait(waited time.Duration) time.Duration {
+	if waited < 4*liveness.PingWait {
+		return liveness.PingWait
+	}
+	return waited
+}
+
+// Pong returns the answer to another host's ping. It is nil if the
+// ping is for a host that had this address before.
+func (s *Speaker) Pong(m *wire.Ping) *wire.Pong {
+	if m.To != s.self {
+		return nil
+	}
+	self := wire.Reached{Host: s.self, Ready: s.ready, Cursor: s.table.Cursor(), Holds: s.history.Checkpoint}
+	if s.kernel != nil {
+		self.Ready = s.kernel.applied.Ready
+		self.Cursor = s.kernel.applied.Cursor
+		if len(s.kernel.unwired) > 0 { // the cursor stands for announcements
+			self.Cursor = min(self.Cursor, s.kernel.unwired[0]-1)
+		}
+	}
+	return &wire.Pong{Token: m.Token, Reached: self}
+}

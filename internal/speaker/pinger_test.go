@@ -1,0 +1,59 @@
+package speaker
+
+import (
+	"net/netip"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/fib"
+	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+func TestAPingerReportsOnlyPongsThatHaveItsTokens(t *testing.T) {
+	table := fib.New(1, 0)
+	addr := func(h byte) netip.AddrPort { return netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, h}), 4790) }
+	table.Apply(&wire.Update{To: 3, Hosts: []route.Host{{ID: 2, Seq: 1, Addr: addr(2)}, {ID: 3, Seq: 2, Addr: addr(3)}, {ID: 4, Seq: 3, Addr: addr(4)}}})
+	var token uint64
+	p := NewPinger(table, func() uint64 { token++; return token })
+	pong := func(token uint64, h route.HostID) { p.Take(&wire.Pong{Token: token, Reached: wire.Reached{Host: h}}) }
+
+	round := p.Begin(&wire.PingRequest{ID: 7, Hosts: []route.HostID{2, 3, 4, 9}})
+	if len(round.Pings) != 3 || round.Pings[1] != (AddressedPing{wire.Ping{Token: 2, To: 3}, addr(3)}) {
+		t.Fatalf("it pings %+v", round.Pings)
+	}
+	expect := func(want *wire.PingResult, wantAgain time.Duration) {
+		t.Helper()
+		got, again := p.Result(round)
+		if !reflect.DeepEqual(got, want) || again != wantAgain {
+			t.Errorf("the result is %+v, and the next is due in %v", got, again)
+		}
+	}
+	const ms = time.Millisecond
+	pong(1, 2)
+	pong(1, 2)  // a copy
+	pong(2, 4)  // with another host's token
+	pong(99, 4) // with a guess
+	expect(&wire.PingResult{ID: 7, Waited: 200 * ms, Reached: []wire.Reached{{Host: 2}}}, 200*ms)
+	expect(nil, 200*ms)
+	expect(nil, 200*ms)
+	pong(2, 3)
+	expect(&wire.PingResult{ID: 7, Waited: 800 * ms, Reached: []wire.Reached{{Host: 3}}}, 800*ms)
+	expect(nil, 1600*ms)
+	expect(nil, 0)
+	if p.waiting != nil {
+		t.Errorf("it still waits for %v", p.waiting)
+	}
+}
+
+func TestAHostAnswersOnlyPingsForItself(t *testing.T) {
+	s := New(1, fib.New(1, 0), roster.Roster{})
+	if pong := s.Pong(&wire.Ping{Token: 5, To: 2}); pong != nil {
+		t.Errorf("it answers for another host: %+v", pong)
+	}
+	if pong := s.Pong(&wire.Ping{Token: 5, To: 1}); *pong != (wire.Pong{Token: 5, Reached: wire.Reached{Host: 1}}) {
+		t.Errorf("a host that is not ready answers %+v", pong)
+	}
+}

@@ -1,0 +1,81 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+// This file has the messages by which a reflector finds out whether a host that it
+// does not hear can still be reached by other hosts. They are the indirect probe
+// of SWIM (Das, Gupta and Motivala, 2002, section 3.1).
+
+// MostPings is as many hosts as one PingRequest may name. Their pongs arrive
+// together, and must fit in a socket's buffer of the default size.
+const MostPings = 200
+
+// PingRequest asks a host to ping some other hosts.
+type PingRequest struct {
+	ID    uint64
+	Hosts []route.HostID
+}
+
+// PingResult answers the PingRequest with that ID. The first result is always sent.
+// Further ones follow only if pongs came too late for it.
+type PingResult struct {
+	ID      uint64
+	Waited  time.Duration // since the pings were sent
+	Reached []Reached
+}
+
+// Reached is what a host said of itself in a Pong.
+type Reached struct {
+	Host   route.HostID
+	Ready  bool             // its agent has caught up since it started
+	Cursor route.Seq        // it runs every VM that it was given up to this seq
+	Holds  route.Checkpoint // the history that Cursor belongs to
+}
+
+// Ping is a datagram from one host to another, on the path of the VMs' packets.
+type Ping struct {
+	Token uint64 // random, so that only the host that got the ping can answer it
+	To    route.HostID
+}
+
+// Pong answers the Ping with that token, on the same path.
+type Pong struct {
+	Token uint64
+	Reached
+}
+
+func (*PingRequest) kind() kind { return kindPingRequest }
+func (m *PingRequest) fields(c *coder) {
+	c.uint64(&m.ID)
+	shortList(c, &m.Hosts, MostPings, (*coder).hostID)
+}
+
+func (*PingResult) kind() kind { return kindPingResult }
+func (m *PingResult) fields(c *coder) {
+	c.uint64(&m.ID)
+	number(c, &m.Waited, time.Minute)
+	shortList(c, &m.Reached, MostPings, (*coder).reached)
+}
+
+func (*Ping) kind() kind { return kindPing }
+func (m *Ping) fields(c *coder) {
+	c.uint64(&m.Token)
+	c.hostID(&m.To)
+}
+
+func (*Pong) kind() kind { return kindPong }
+func (m *Pong) fields(c *coder) {
+	c.uint64(&m.Token)
+	c.reached(&m.Reached)
+}
+
+func (c *coder) reached(r *Reached) {
+	c.hostID(&r.Host)
+	c.bool(&r.Ready)
+	c.seq(&r.Cursor)
+	c.checkpoint(&r.Holds)
+}
