@@ -12,7 +12,11 @@ export PATH := $(PATH):/usr/sbin:/sbin
 
 # go test hides what it skips. So a test that this machine cannot run says why in this file, which is printed last.
 test race: export SKIPPED_TESTS := $(CURDIR)/bin/skipped-tests
-forget-skips = mkdir -p bin && rm -f "$$SKIPPED_TESTS"
+# A test of a bug that is still open is expected to fail, and says how it did in this one.
+test race: export KNOWN_BUGS := $(CURDIR)/bin/known-bugs
+forget-skips = mkdir -p bin && rm -f "$$SKIPPED_TESTS" "$$KNOWN_BUGS"
+report-known-bugs = if [ -s "$$KNOWN_BUGS" ]; then \
+		echo; echo "These tests are EXPECTED TO FAIL. See Known issues in README.md:"; sort -V "$$KNOWN_BUGS"; fi
 report-skips = if [ -s "$$SKIPPED_TESTS" ]; then \
 		echo; echo "What ran has passed, but $$(wc -l <"$$SKIPPED_TESTS") tests were SKIPPED:"; sort "$$SKIPPED_TESTS" | uniq -c; \
 		echo 'To run the tests as root: sudo env "PATH=$$PATH" make $@. Or run .ci/run, which installs all that they need, and skips nothing.'; \
@@ -36,11 +40,13 @@ test: build
 	go test -count=1 -timeout 30m $(searches)
 	go test -count=1 -p $(at-once) -timeout 15m $(others)
 	bin/perch check --hosts 20 --rate 100
+	@$(report-known-bugs)
 	@$(report-skips)
 
 race:
 	@$(forget-skips)
 	go test -race -count=1 -p $(at-once) -timeout 15m $(others)
+	@$(report-known-bugs)
 	@$(report-skips)
 
 lint:

@@ -18,7 +18,7 @@ var layers = [][]string{
 	{"internal/pki", "internal/node", "internal/listen", "internal/settings", "internal/monitor", "internal/session", "internal/renew", "internal/disk", "internal/link", "internal/store", "internal/witness", "internal/kernel", "internal/dataplane"},
 	{"internal/backup", "internal/control", "internal/console", "internal/reflector", "internal/host", "internal/sim", "internal/explore"},
 	outside,
-	{"cmd", "internal/enrol", "bench", "deploy", "docs", "internal/planted", "internal/scripttest"},
+	{"cmd", "internal/enrol", "bench", "deploy", "docs", "internal/planted", "internal/scripttest", "internal/knownbug"},
 }
 
 // pure packages are rules that the daemons and the simulator drive alike.

@@ -1,0 +1,3 @@
+# Bugs
+
+Every known bug, worst first, with its state.
