@@ -3,7 +3,9 @@ package control
 import (
 	"cmp"
 	"context"
+	"net"
 	"net/http"
+	"net/netip"
 	"strings"
 	"time"
 
@@ -107,6 +109,7 @@ type visit struct {
 	token    *intent.Token
 	arrived  time.Time
 	lifetime context.Context // the request's own, without the limit that all but a stream keep to
+	nearby   bool            // it came from this server's own machine
 }
 
 type visitKey struct{}
@@ -156,6 +159,45 @@ func (s *server) current(ctx context.Context) error {
 		return unconfirmedRead()
 	}
 	return failure(s.token(callerOf(ctx).Hash).Check(time.Now()))
+}
+
+// readAsCaller reads the state, provided that the caller's token is good in that very state.
+// Since any earlier check its tenant may have been deleted, and the name given to another.
+func (s *server) readAsCaller(ctx context.Context, read func(*intent.State) *api.Problem) (problem *api.Problem) {
+	s.machine.read(func(state *intent.State) {
+		if problem = s.token(callerOf(ctx).Hash).Check(time.Now()); problem == nil {
+			problem = read(state)
+		}
+	})
+	return problem
+}
+
+// maySeeVMs is for the endpoints that show VMs, and would otherwise need no majority. A server
+// that is cut off never hears that a token was revoked, so it shows them only to an admin on its
+// own machine: a cluster that has lost its majority can still be looked into from there.
+func (s *server) maySeeVMs(ctx context.Context, limit time.Duration) (confirmed bool, err error) {
+	trusted := visitOf(ctx).nearby && callerOf(ctx).Role == api.Admin
+	if trusted {
+		limit = min(limit, confirmLimit)
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	switch err := s.barrier(ctx); {
+	case err == nil:
+		return true, failure(s.token(callerOf(ctx).Hash).Check(time.Now()))
+	case trusted:
+		return false, nil
+	case haltProblem(err) != nil:
+		return false, failure(haltProblem(err))
+	}
+	return false, failure(intent.Refusal(http.StatusServiceUnavailable, api.CodeNoMajority,
+		"no majority confirmed that this token is still good, so no VMs are shown: try another control server, or ask as an admin on this server's own machine"))
+}
+
+func fromThisMachine(r *http.Request) bool {
+	from, err := netip.ParseAddrPort(r.RemoteAddr)
+	to, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	return err == nil && (from.Addr().IsLoopback() || to != nil && to.AddrPort().Addr().Unmap() == from.Addr().Unmap())
 }
 
 // command returns an empty command in the caller's name.

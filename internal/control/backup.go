@@ -23,10 +23,14 @@ func (s *server) getBackup(ctx context.Context, _ *struct{}) (*found[api.Backup]
 	}
 	var snap *intent.Snapshot
 	var info api.BackupInfo
-	s.machine.read(func(state *intent.State) {
+	problem := s.readAsCaller(ctx, func(state *intent.State) *api.Problem {
 		counts := state.Counts()
 		snap, info = state.Snapshot(), api.BackupInfo{Seq: uint64(state.Seq()), Tenants: counts.Tenants, Hosts: counts.Hosts, VMs: counts.VMs}
+		return nil
 	})
+	if problem != nil {
+		return nil, failure(problem)
+	}
 	s.cfg.Logger.Info("a backup was taken", "by", callerOf(ctx).Name, "seq", info.Seq)
 	return &found[api.Backup]{backup.Of(s.cfg.Node, snap, info)}, nil
 }

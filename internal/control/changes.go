@@ -55,8 +55,11 @@ func (s *server) getHistory(ctx context.Context, in *getHistory) (*found[api.His
 // historyOf returns an address's latest changes, as far as this server has come.
 func (s *server) historyOf(ctx context.Context, tenant string, addr netip.Addr, limit int) (api.History, *api.Problem) {
 	var past intent.Past
-	var problem *api.Problem
-	if s.machine.read(func(state *intent.State) { past, problem = state.Past(tenant) }); problem != nil {
+	problem := s.readAsCaller(ctx, func(state *intent.State) (problem *api.Problem) {
+		past, problem = state.Past(tenant)
+		return problem
+	})
+	if problem != nil {
 		return api.History{}, problem
 	}
 	return past.Of(callerOf(ctx), addr, limit)
@@ -76,13 +79,13 @@ func (s *server) watchChanges(ctx context.Context, in *watchChanges) (*huma.Stre
 	if err := s.current(ctx); err != nil {
 		return nil, err
 	}
-	var problem *api.Problem
-	s.machine.read(func(state *intent.State) {
+	problem := s.readAsCaller(ctx, func(state *intent.State) (problem *api.Problem) {
 		if st.cursor = route.Seq(seq); after != "" {
 			_, _, problem = state.Records(st.caller, "", st.cursor, 0)
 		} else if st.cursor = state.Seq(); in.Tenant != "" { // one that resumes may have missed the tenant's deletion
 			_, problem = state.Tenant(in.Tenant)
 		}
+		return problem
 	})
 	if problem != nil {
 		return nil, failure(problem)

@@ -23,7 +23,13 @@ type checkup struct {
 	dialer session.Dialer
 	ages   ages
 	census rationed[census]
-	health rationed[api.Health]
+	health rationed[findings]
+}
+
+// findings is the cluster's health as two kinds of caller may see it.
+type findings struct {
+	whole    api.Health
+	nameless api.Health // names no tenant or VM
 }
 
 func (s *server) addHealth(v1 huma.API) {
@@ -44,11 +50,25 @@ func (s *server) getFleet(context.Context, *struct{}) (*found[api.Fleet], error)
 	return &found[api.Fleet]{fleet}, nil
 }
 
-func (s *server) getHealth(context.Context, *struct{}) (*found[api.Health], error) {
-	return &found[api.Health]{s.health.get(s.examine)}, nil
+// getHealth needs no majority, except to name the VMs that have no port.
+func (s *server) getHealth(ctx context.Context, _ *struct{}) (*found[api.Health], error) {
+	named := make(chan bool, 1)
+	if s.fleet.countUnwired(s.ages.due(time.Now().Add(answerLimit))) == 0 {
+		named <- false
+	} else {
+		go func() {
+			_, err := s.maySeeVMs(ctx, answerLimit)
+			named <- err == nil
+		}()
+	}
+	health := s.health.get(s.examine)
+	if <-named {
+		return &found[api.Health]{health.whole}, nil
+	}
+	return &found[api.Health]{health.nameless}, nil
 }
 
-func (s *server) examine() api.Health {
+func (s *server) examine() findings {
 	members, _ := s.cfg.Node.Roster()
 	roll := make(chan []api.ControlHealth)
 	go func() { roll <- s.callRoll(members.Controls.Counted()) }()
@@ -67,7 +87,14 @@ func (s *server) examine() api.Health {
 		}
 	}
 	facts.Status, facts.MissingPorts = s.status(), s.missingPorts(c.due)
-	return diagnosis.Health(facts)
+	whole := diagnosis.Health(facts)
+	if len(facts.MissingPorts) == 0 {
+		return findings{whole, whole}
+	}
+	for i := range facts.MissingPorts {
+		facts.MissingPorts[i].Tenant, facts.MissingPorts[i].VM = "", ""
+	}
+	return findings{whole, diagnosis.Health(facts)}
 }
 
 func (c census) reflector(member roster.Member, controls []api.ControlHealth, self string) api.ReflectorHealth {

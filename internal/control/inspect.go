@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -65,8 +66,20 @@ func (s *server) inspect(ctx context.Context, name string, q wire.Query) (*wire.
 		"host %s did not answer through any reflector that this server hears: check that it runs and is connected", name))
 }
 
+// inspectVMs is inspect, for an answer that shows VMs.
+func (s *server) inspectVMs(ctx context.Context, name string, q wire.Query) (*wire.Answer, error) {
+	if _, err := s.maySeeVMs(ctx, requestLimit); err != nil {
+		return nil, err
+	}
+	a, err := s.inspect(ctx, name, q)
+	if err != nil {
+		return nil, err
+	}
+	return a, failure(s.token(callerOf(ctx).Hash).Check(time.Now())) // the host may have taken seconds
+}
+
 func (s *server) getSummary(ctx context.Context, in *HostPath) (*found[api.Summary], error) {
-	a, err := s.inspect(ctx, in.Host, wire.Query{About: wire.AboutSummary})
+	a, err := s.inspectVMs(ctx, in.Host, wire.Query{About: wire.AboutSummary})
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +102,7 @@ func (s *server) getSummary(ctx context.Context, in *HostPath) (*found[api.Summa
 }
 
 func (s *server) getRoutes(ctx context.Context, in *HostPath) (*found[api.Table], error) {
-	a, err := s.inspect(ctx, in.Host, wire.Query{About: wire.AboutRoutes})
+	a, err := s.inspectVMs(ctx, in.Host, wire.Query{About: wire.AboutRoutes})
 	if err != nil {
 		return nil, err
 	}

@@ -43,6 +43,8 @@ var tries = map[string][]try{
 		{"op":"delete_tenant","tenant":"T"}, {"op":"put_tenant","tenant":"T","cidr":"10.1.0.0/16"}, {"op":"delete_host","host":"host-2"},
 		{"op":"put_host","tenant":"blue","host":"host-3","id":3,"address":"192.0.2.3:1"}]}`}},
 
+	"GET /v1/search":                 {{"GET /v1/search?q=web", ""}},
+	"GET /v1/trace":                  {{"GET /v1/trace?tenant=T&address=web", ""}},
 	"PUT /v1/tenants/{tenant}":       {{"PUT /v1/tenants/green", `{"cidr":"10.0.0.0/16"}`}},
 	"PUT /v1/hosts/{host}":           {{"PUT /v1/hosts/host-3", `{"id":3,"address":"192.0.2.3:1"}`}},
 	"PUT /v1/limits/host":            {{"PUT /v1/limits/host", `{"max_vms":5}`}},
@@ -60,8 +62,8 @@ func joinBody() string {
 // they must work when there is no majority to ask. They change nothing.
 var withoutMajority = []string{
 	"/", "GET /metrics", "GET /debug/pprof/", "GET /debug/pprof/profile", "GET /v1/status", "GET /v1/series",
-	"GET /v1/hosts", "GET /v1/hosts/{host}", "GET /v1/hosts/{host}/routes", "GET /v1/hosts/{host}/summary", "GET /v1/hosts/{host}/timeline",
-	"GET /v1/health", "GET /v1/fleet", "GET /v1/trace", "GET /v1/search", "GET /v1/members",
+	"GET /v1/hosts", "GET /v1/hosts/{host}", "GET /v1/hosts/{host}/timeline",
+	"GET /v1/health", "GET /v1/fleet", "GET /v1/members",
 }
 
 func triesFor(pattern string) []try {

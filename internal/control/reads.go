@@ -48,7 +48,12 @@ func latest[T any](ctx context.Context, s *server, read func(*intent.State) (T, 
 	if err := s.current(ctx); err != nil {
 		return nil, err
 	}
-	return local(s, read)
+	var answer found[T]
+	problem := s.readAsCaller(ctx, func(state *intent.State) (problem *api.Problem) {
+		answer.Body, problem = read(state)
+		return problem
+	})
+	return &answer, failure(problem)
 }
 
 // local reads this server's state, however far that has come.

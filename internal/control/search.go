@@ -7,6 +7,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/intent"
 )
 
 type searchQuery struct {
@@ -15,17 +16,33 @@ type searchQuery struct {
 
 func (s *server) addSearch(v1 huma.API) {
 	search := operation(http.MethodGet, "/v1/search", "search", "Find tenants, hosts and VMs by name or address")
-	search.Middlewares = huma.Middlewares{takingTurns(1)} // so that searches never take more than one processor
-	huma.Register(v1, search, s.search)
+	turn := make(chan struct{}, 1) // so that searches never take more than one processor
+	huma.Register(v1, search, func(ctx context.Context, in *searchQuery) (*found[api.Found], error) {
+		if _, err := s.maySeeVMs(ctx, requestLimit); err != nil {
+			return nil, err
+		}
+		select {
+		case turn <- struct{}{}:
+			defer func() { <-turn }()
+			return s.search(ctx, in)
+		case <-ctx.Done():
+			return nil, failure(overloaded("this server has too many searches under way"))
+		}
+	})
 }
 
 // search reads a snapshot, so writes go on meanwhile.
 func (s *server) search(ctx context.Context, in *searchQuery) (*found[api.Found], error) {
-	if ctx.Err() != nil {
-		return nil, failure(overloaded("this server has too many searches under way"))
-	}
 	if err := s.refuseOlderHistory(); err != nil {
 		return nil, err
 	}
-	return &found[api.Found]{s.machine.snapshot().Search(in.Q)}, nil
+	var snap *intent.Snapshot
+	problem := s.readAsCaller(ctx, func(state *intent.State) *api.Problem {
+		snap = state.Snapshot()
+		return nil
+	})
+	if problem != nil {
+		return nil, failure(problem)
+	}
+	return &found[api.Found]{snap.Search(in.Q)}, nil
 }

@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -43,11 +42,8 @@ type tracer struct {
 }
 
 func (s *server) getTrace(ctx context.Context, in *getTrace) (*found[api.Trace], error) {
-	confirming, cancel := context.WithTimeout(ctx, confirmLimit)
-	defer cancel()
-	err := s.current(confirming)
-	confirmed := err == nil
-	if refusal, ok := errors.AsType[*httpError](err); ok && refusal.Code != api.CodeNoMajority {
+	confirmed, err := s.maySeeVMs(ctx, confirmLimit)
+	if err != nil {
 		return nil, err
 	}
 	if err := s.refuseOlderHistory(); err != nil {
@@ -107,6 +103,9 @@ func (s *server) getTrace(ctx context.Context, in *getTrace) (*found[api.Trace],
 	path.History = append([]api.Record{}, history.Records...)
 	after, _, _ := s.locate(in.Tenant, at.Address.String())
 	path.Changed = after != at
+	if problem := s.token(callerOf(ctx).Hash).Check(time.Now()); problem != nil { // the nodes may have taken seconds
+		return nil, failure(problem)
+	}
 	return &found[api.Trace]{diagnosis.Trace(path)}, nil
 }
 

@@ -6,7 +6,15 @@ import (
 )
 
 // A MissingPort is a VM whose host has taken it, and has no port to wire.
+// Tenant and VM are empty if the caller may not be told them.
 type MissingPort struct{ Tenant, VM, Port, Host string }
+
+func (p MissingPort) vm() string {
+	if p.VM == "" {
+		return "a VM"
+	}
+	return p.Tenant + "/" + p.VM
+}
 
 func (p MissingPort) advice() string {
 	return fmt.Sprintf("Whatever runs the VM must create it and set it up: see 'ip link show %s' on %s. If it is there, the log of perch-host says why it is not wired.", p.Port, p.Host)
@@ -18,10 +26,10 @@ func (r *report) missingPorts(missing []MissingPort) {
 		return
 	}
 	first := missing[0]
-	what := fmt.Sprintf("port %s has not appeared on %s, so %s/%s cannot be reached", first.Port, first.Host, first.Tenant, first.VM)
+	what := fmt.Sprintf("port %s has not appeared on %s, so %s cannot be reached", first.Port, first.Host, first.vm())
 	var each, hosts []string
 	for _, p := range missing {
-		each, hosts = append(each, fmt.Sprintf("%s/%s (%s on %s)", p.Tenant, p.VM, p.Port, p.Host)), append(hosts, p.Host)
+		each, hosts = append(each, fmt.Sprintf("%s (%s on %s)", p.vm(), p.Port, p.Host)), append(hosts, p.Host)
 	}
 	if len(missing) > 1 {
 		what = fmt.Sprintf("the ports of %d VMs have not appeared, so they cannot be reached: %s", len(missing), list(each))

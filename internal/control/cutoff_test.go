@@ -1,0 +1,122 @@
+package control
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"runtime/pprof"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/knownbug"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/store"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// from makes a GET as if it came from an address.
+func (r *rig) from(ip, target, secret string) *httptest.ResponseRecorder {
+	req := httptest.NewRequest(http.MethodGet, target, nil)
+	req.RemoteAddr = ip + ":1234"
+	req.Header.Set("Authorization", "Bearer "+secret)
+	w := httptest.NewRecorder()
+	r.web.ServeHTTP(w, req)
+	return w
+}
+
+func TestAServerThatIsCutOffShowsNoVMs(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	vm := must(r.client.Start(t.Context(), "blue", "hidden", "host-1"))
+	reader, admin := r.grant("spy", api.Grant{Role: api.Reader}), r.grant("ops", api.Grant{Role: api.Admin})
+
+	report, reflector := settled(route.Seq(vm.Seq), 1, 2), new(mute)
+	report.Ports = []wire.HostPorts{{Host: 1, Ports: wire.Ports{Unwired: []route.Seq{route.Seq(vm.Seq)}}}}
+	r.fleet.join(reflector)
+	r.fleet.judge(reflector, verdicts(1, 2))
+	r.fleet.report(reflector, report)
+	for r.ages.due(time.Now()) < route.Seq(vm.Seq) { // until then the port is not late
+		time.Sleep(ageTick)
+	}
+	r.fleet.report(reflector, report)
+	if w := r.from("192.0.2.9", "/v1/health", reader); !strings.Contains(w.Body.String(), "blue/hidden") {
+		t.Errorf("with a majority, health does not name the VM: %s", w.Body)
+	}
+
+	r.log.failAfter(0, store.ErrNoMajority)
+	for _, caller := range []struct{ name, ip, secret string }{
+		{"a reader", "192.0.2.9", reader}, {"a reader on this machine", "127.0.0.1", reader}, {"an admin", "192.0.2.9", admin},
+	} {
+		for _, target := range []string{"/v1/search?q=hid", "/v1/trace?tenant=blue&address=hidden", "/v1/hosts/host-1/routes", "/v1/hosts/host-1/summary"} {
+			if w := r.from(caller.ip, target, caller.secret); w.Code != 503 || !strings.Contains(w.Body.String(), api.CodeNoMajority) {
+				t.Errorf("%s asked for %s, and got %d %.100s", caller.name, target, w.Code, w.Body)
+			}
+		}
+		if body := r.from(caller.ip, "/v1/health", caller.secret).Body.String(); !strings.Contains(body, "port_missing") || strings.Contains(body, "hidden") {
+			t.Errorf("%s should see that a port is missing, and not whose: %s", caller.name, body)
+		}
+	}
+	if w := r.from("127.0.0.1", "/v1/search?q=hid", "secret"); !strings.Contains(w.Body.String(), "hidden") {
+		t.Errorf("an admin on this machine got %d %s", w.Code, w.Body)
+	}
+}
+
+// This promise was given up for the one above: a server that is cut off cannot tell a good token from a revoked one.
+func TestATraceFromAnotherMachineNeedsNoMajority(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	must(r.client.Start(t.Context(), "blue", "web", "host-1"))
+	r.log.failAfter(0, store.ErrNoMajority)
+	const trace = "/v1/trace?tenant=blue&address=web"
+	if w := r.from("127.0.0.1", trace, "secret"); w.Code != http.StatusOK {
+		t.Fatalf("on the server's own machine: %d %s", w.Code, w.Body)
+	}
+	knownbug.Expect(t, knownbug.Bug{ID: "30", Failure: "no majority confirmed that this token is still good"}, func() error {
+		if w := r.from("192.0.2.9", trace, "secret"); w.Code != http.StatusOK {
+			return fmt.Errorf("a trace got %d %s", w.Code, w.Body)
+		}
+		return nil
+	})
+}
+
+// A write can be applied between any two steps of a read. Here the read waits for the state's
+// lock, having passed its barrier, while its tenant is deleted and the name is given to another.
+func TestADeletedTenantsTokenDoesNotReadTheNextOfThatName(t *testing.T) {
+	t.Parallel()
+	for _, target := range []string{"/v1/tenants", "/v1/tenants/blue", "/v1/tenants/blue/quota", "/v1/tenants/blue/vms", "/v1/tenants/blue/vms/stranger", "/v1/tenants/blue/addresses/10.0.0.1/history"} {
+		r := newRig(t, 0)
+		secret := r.grant("blue-ci", api.Grant{Role: api.OneTenant, Tenant: "blue"})
+		must(r.client.Tenants(t.Context())) // from here on, only a request takes a barrier
+		answered := make(chan *httptest.ResponseRecorder)
+		r.machine.read(func(state *intent.State) {
+			go func() { answered <- r.from("192.0.2.9", target, secret) }()
+			awaitBlockedIn("(*machine).read", "(*rig).from", t.Name())
+			state.Apply(intent.Command{At: time.Now(), By: r.cfg.FirstToken, Ops: []intent.Op{
+				{Op: api.Op{Verb: api.DeleteTenant, Tenant: "blue"}},
+				{Op: api.Op{Verb: api.PutTenant, Tenant: "blue", CIDR: "10.0.0.0/16"}},
+				{Op: api.Op{Verb: api.Start, Tenant: "blue", VM: "stranger", Host: "host-1"}},
+			}})
+			r.machine.publish()
+		})
+		if w := <-answered; w.Code != http.StatusUnauthorized {
+			t.Errorf("%s got %d %.100s", target, w.Code, w.Body)
+		}
+	}
+}
+
+// awaitBlockedIn returns once the stack of some goroutine has all of the words.
+func awaitBlockedIn(words ...string) {
+	for ; ; time.Sleep(5 * time.Millisecond) {
+		var stacks strings.Builder
+		pprof.Lookup("goroutine").WriteTo(&stacks, 1)
+		for stack := range strings.SplitSeq(stacks.String(), "\n\n") {
+			if !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(stack, word) }) {
+				return
+			}
+		}
+	}
+}
