@@ -134,8 +134,24 @@ func (f *filter) elements(set *nftables.Set) ([]nftables.SetElement, error) {
 	if listed, err := f.nft.GetSetByName(set.Table, set.Name); err != nil || listed.KeyType.Name != set.KeyType.Name || listed.DataType.Name != set.DataType.Name {
 		return nil, nil
 	}
-	elements, err := f.nft.GetSetElements(set)
+	elements, err := wholeListing(func() ([]nftables.SetElement, error) { return f.nft.GetSetElements(set) })
 	return elements, about(set.Name, err)
+}
+
+// wholeListing lists a set until no element comes twice. Linux resizes a set in the background, and does not
+// say if that fell within a listing. It resumes a listing by position, so one that has skipped some elements has others twice.
+func wholeListing(list func() ([]nftables.SetElement, error)) ([]nftables.SetElement, error) {
+	for range 10 {
+		elements, err := list()
+		keys := make(map[string]bool, len(elements))
+		for _, e := range elements {
+			keys[string(e.Key)] = true
+		}
+		if err != nil || len(keys) == len(elements) {
+			return elements, err
+		}
+	}
+	return nil, errChanging
 }
 
 func about(what string, err error) error {

@@ -111,8 +111,9 @@ func TestReadReturnsWhatStepsDid(t *testing.T) {
 			t.Fatalf("left over: %+v", got)
 		}
 	}
-	// Linux does not say who turned a port's forwarding off, so unwiring tells of that port once more.
-	if got, came := h.news(), (Event{Port: v.Port, Present: true}); !slices.Equal(got, []Event{came, came}) {
+	// Linux 7.3 tells that a port's forwarding was turned off, but not by whom, so there unwiring
+	// tells of that port once more. Linux 6.18 says nothing of a setting that is changed over netlink.
+	if got, came := h.news(), (Event{Port: v.Port, Present: true}); !slices.Equal(got, []Event{came}) && !slices.Equal(got, []Event{came, came}) {
 		t.Errorf("our own changes came back as news: %v", got)
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/lab"
+	"github.com/kestrel-mobile/perch/internal/mirror"
 )
 
 var seeds = flag.Uint64("seeds", 2, "how many random histories to try")
@@ -160,6 +161,7 @@ func (s *storm) auditNotices() {
 	s.restart(s.dead)
 	s.within(convergence, s.dead+" was up", func() bool { return s.state(s.dead) == api.Up })
 	vm := s.start("blue/last", s.dead)
+	time.Sleep(mirror.Trust + time.Second) // until then a new agent rightly keeps an owed route that its kernel has
 	audit, err := NewAudit(s.Context(), s.lab, s.client, vm.Host)
 	s.must(err)
 	s.fault(lab.Kill, vm.Host)

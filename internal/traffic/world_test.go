@@ -42,7 +42,7 @@ func TestMain(m *testing.M) {
 		log.Fatal(err)
 	}
 	defer os.RemoveAll(bin)
-	build := exec.Command("go", "build", "-buildvcs=false", "-o", bin, "github.com/kestrel-mobile/perch/cmd/...")
+	build := exec.Command("go", append([]string{"build", "-buildvcs=false", "-o", bin}, labtest.Programs...)...)
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := build.CombinedOutput(); err != nil {
 		log.Panicf("building the programs: %v\n%s", err, output)

@@ -13,6 +13,10 @@ import (
 	"testing"
 )
 
+// Programs are named one by one. For a pattern, go needs the go.mod of every module,
+// and a test in a network of its own can fetch none.
+var Programs = []string{"github.com/kestrel-mobile/perch/cmd/perch", "github.com/kestrel-mobile/perch/cmd/perch-host"}
+
 // Bin builds perch and perch-host, and returns the directory that holds them.
 func Bin(t testing.TB) string {
 	t.Helper()
@@ -50,7 +54,7 @@ func build(t testing.TB, env, flag string) string {
 			return dir
 		}
 	}
-	cmd := exec.Command("go", "build", flag, "-buildvcs=false", "-o", dir, "github.com/kestrel-mobile/perch/cmd/...")
+	cmd := exec.Command("go", append([]string{"build", flag, "-buildvcs=false", "-o", dir}, Programs...)...)
 	cmd.Env = append(os.Environ(), env)
 	if output, err := cmd.CombinedOutput(); err != nil {
 		t.Fatalf("building the programs: %v\n%s", err, output)

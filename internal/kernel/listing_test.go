@@ -1,0 +1,48 @@
+package kernel
+
+import (
+	"maps"
+	"net/netip"
+	"reflect"
+	"testing"
+
+	"github.com/google/nftables"
+
+	"github.com/kestrel-mobile/perch/internal/mirror"
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+// Linux resizes a set in the background after a large change, and a listing that meets that is wrong.
+func TestPeersAreReadWholeJustAfterTheyChange(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 1).hosts[0]
+	var add, remove []mirror.Step
+	want := map[mirror.Peer]bool{}
+	for i := range 3100 { // just over the three quarters of 4,096 at which a set grows
+		p := mirror.Peer{Addr: netip.AddrFrom4([4]byte{172, 16, byte(i >> 8), byte(i)}), ID: route.HostID(i + 1)}
+		want[p] = true
+		add, remove = append(add, mirror.Step{Op: mirror.AddPeer, Peer: p}), append(remove, mirror.Step{Op: mirror.RemovePeer, Peer: p})
+	}
+	for round := range 20 {
+		h.apply(add...)
+		got, err := h.kernel.filter.peers()
+		if must(t, err); !maps.Equal(got, want) {
+			maps.DeleteFunc(got, func(_ mirror.Peer, whole bool) bool { return !whole })
+			t.Fatalf("round %d: only %d of %d peers were read whole", round, len(got), len(want))
+		}
+		h.apply(remove...)
+	}
+}
+
+// The test above meets a resize only by chance.
+func TestAListingWithAnElementTwiceIsNotBelieved(t *testing.T) {
+	one, two := nftables.SetElement{Key: []byte{1}}, nftables.SetElement{Key: []byte{2}}
+	listings := [][]nftables.SetElement{{one, one}, {one, two}}
+	got, err := wholeListing(func() (next []nftables.SetElement, _ error) {
+		next, listings = listings[0], listings[1:]
+		return next, nil
+	})
+	if err != nil || !reflect.DeepEqual(got, []nftables.SetElement{one, two}) {
+		t.Errorf("got %v, %v", got, err)
+	}
+}
