@@ -38,6 +38,7 @@ func run(args []string) error {
 	dir := flags.String("node-dir", node.DefaultDir, "the `directory` that 'perch join' wrote")
 	flags.StringVar((*string)(&config.Dataplane), "dataplane", string(dataplane.KindLinux), "the `kind` of forwarding: linux for VMs' packets, in the kernel; udp for a stand-in that forwards only probes, as in a large lab")
 	flags.TextVar(&config.Listen, "listen", netip.AddrPort{}, "the `address` for packets from other hosts; by default the one that the host joined with")
+	nat := flags.Bool("nat", false, "the address that the host joined with is forwarded to --listen")
 	flags.TextVar(&config.Probe, "probe", netip.AddrPort{}, "the `address` for probe requests; by default the port after --listen")
 	flags.IntVar(&config.Timeline, "timeline", 0, "remember when this many `events` took effect, for perch bench")
 	flags.StringVar(&config.Metrics, "metrics", "", "the `address` for /metrics, /healthz and /readyz, or off; by default two ports after --listen")
@@ -59,6 +60,9 @@ func run(args []string) error {
 			return fmt.Errorf("the host joined with the address %q, which it cannot listen on: give --listen", config.Node.Address)
 		}
 	}
+	if err := checkListen(config.Dataplane, config.Listen, config.Node.Address, *nat); err != nil {
+		return err
+	}
 	if !config.Probe.IsValid() {
 		config.Probe = netip.AddrPortFrom(config.Listen.Addr(), config.Listen.Port()+1)
 	}
@@ -67,6 +71,25 @@ func run(args []string) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	return host.Run(ctx, config)
+}
+
+// checkListen refuses to run a host that would look healthy and get no packets.
+// Other hosts send to the address that it joined with, and a kernel's tunnel has one port for them all.
+func checkListen(kind dataplane.Kind, listen netip.AddrPort, joinedWith string, nat bool) error {
+	const tunnelPort = 4790
+	joined, err := netip.ParseAddrPort(joinedWith)
+	switch {
+	case err != nil: // a lab's plan may give a machine's name
+		return nil
+	case kind == dataplane.KindLinux && (!joined.Addr().Is4() || joined.Port() != tunnelPort):
+		return fmt.Errorf("the host joined with the address %v, and other hosts' kernels send only over IPv4 to port %d: remove it, and join again with such an address", joined, tunnelPort)
+	case kind == dataplane.KindLinux && listen.Port() != tunnelPort:
+		return fmt.Errorf("the tunnel cannot use %v: give --listen with port %d", listen, tunnelPort)
+	case nat || listen == joined || listen.Addr().IsUnspecified() && listen.Port() == joined.Port():
+		return nil
+	}
+	return fmt.Errorf("other hosts send to %v, which this host joined with, and it would listen at %v: leave --listen out, add --nat if the first is forwarded to the second, "+
+		"or remove the host and join again", joined, listen)
 }
 
 // parse fills the flags from the arguments, and the rest from the environment.

@@ -68,7 +68,7 @@ func (d *dryRuns) take(seen kernel.SeenProbe) {
 
 // leaves sends the packet, and reports whether it was seen to leave by the right way within a time.
 func (r *dryRun) leaves(isRight func(kernel.SeenProbe) bool, limit time.Duration) bool {
-	_ = r.runs.tunnel.Send(r.runs.self, r.packet, false) // if that fails, it has not entered
+	_ = r.runs.tunnel.Send(r.runs.self, r.packet) // if that fails, it has not entered
 	timeout := time.After(limit)
 	for {
 		select {

@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -51,6 +52,8 @@ type follower struct {
 	started bool                  // the table has caught up, so the kernel may be changed
 	known   bool                  // the mirror is what the kernel has; if not, nothing is planned or claimed
 	readAt  time.Time             // when the last reading or repair ended
+	exposed bool                  // the last reading said so; see mirror.State
+	setting error                 // the setting of the host's that the last repair found in the way
 	refused map[route.Port]string // what the log has said of ports that are still there
 
 	mu    sync.Mutex
@@ -133,14 +136,14 @@ func (f *follower) run() {
 }
 
 // prepare reads the kernel while the table catches up. One that knows no other host
-// has no filter, as after a boot or "nft flush ruleset", and is set up at once: until
-// then nothing keeps a VM from the host.
+// has no filter, as after a boot or "nft flush ruleset", and is set up at once, and so is
+// one whose filter or tables have been tampered with.
 func (f *follower) prepare() error {
 	if f.known {
 		return nil
 	}
 	err := f.read()
-	if f.readAt = time.Now(); err != nil || f.mirror.HasPeers() {
+	if f.readAt = time.Now(); err != nil || f.mirror.HasPeers() && !f.exposed {
 		return err
 	}
 	return f.repair()
@@ -179,6 +182,10 @@ func (f *follower) round() error {
 func (f *follower) repair() error {
 	defer func() { f.readAt = time.Now() }()
 	changed, err := f.kernel.Setup()
+	if f.setting = nil; errors.Is(err, kernel.ErrSetting) { // some packets may still pass, so the kernel must keep up
+		f.setting, err = err, nil
+	}
+	f.agent.Locked(func(_ *fib.Table, s *speaker.Speaker, _ time.Duration) { s.SetUnfit(f.setting != nil) })
 	if err != nil || f.known && !changed {
 		return err
 	}
@@ -200,7 +207,7 @@ func (f *follower) read() error {
 		now = at
 	})
 	f.mirror.Adopt(state, now)
-	f.known = true
+	f.known, f.exposed = true, state.Exposed
 	return nil
 }
 
@@ -219,6 +226,9 @@ func (f *follower) apply() error {
 		}
 		f.log.Debug("changed the kernel", "steps", len(steps), "last", steps[len(steps)-1], "took", time.Since(began))
 		f.noteRefused(refused, planned+time.Since(began))
+	}
+	if f.setting != nil {
+		return f.setting
 	}
 	if !f.caughtUp.Swap(true) {
 		f.log.Info("the kernel has the table", "steps", len(steps), "took", time.Since(began))

@@ -32,7 +32,8 @@ type fakeKernel struct {
 	changes   int
 	reads     int
 	setUp     bool
-	unsettled bool // a setting is wrong
+	unsettled bool  // a setting is wrong
+	setting   error // what Setup returns
 }
 
 func (k *fakeKernel) with(do func()) {
@@ -44,9 +45,9 @@ func (k *fakeKernel) with(do func()) {
 func (k *fakeKernel) Events() <-chan kernel.Event { return k.events }
 func (k *fakeKernel) Close() error                { return nil }
 
-func (k *fakeKernel) Setup() (changed bool, _ error) {
-	k.with(func() { changed, k.unsettled, k.setUp = k.unsettled, false, true })
-	return changed, nil
+func (k *fakeKernel) Setup() (changed bool, err error) {
+	k.with(func() { changed, err, k.unsettled, k.setUp = k.unsettled, k.setting, false, true })
+	return changed, err
 }
 
 func (k *fakeKernel) Read() (*mirror.State, error) {
@@ -54,7 +55,7 @@ func (k *fakeKernel) Read() (*mirror.State, error) {
 	defer k.Unlock()
 	s := k.state
 	k.reads++
-	return &mirror.State{Routes: maps.Clone(s.Routes), Tenants: maps.Clone(s.Tenants), Wirings: maps.Clone(s.Wirings), Peers: maps.Clone(s.Peers), Ports: maps.Clone(s.Ports)}, nil
+	return &mirror.State{Routes: maps.Clone(s.Routes), Tenants: maps.Clone(s.Tenants), Wirings: maps.Clone(s.Wirings), Peers: maps.Clone(s.Peers), Ports: maps.Clone(s.Ports), Exposed: s.Exposed}, nil
 }
 
 func (k *fakeKernel) Apply(steps []mirror.Step) (map[route.Port]error, error) {
@@ -270,5 +271,36 @@ func TestAKernelThatNobodyTouchesIsSeldomRead(t *testing.T) {
 				t.Errorf("in an hour it was read %d times; its settings were looked at: %v", r.fake.reads, r.fake.setUp)
 			}
 		})
+	})
+}
+
+func TestAKernelThatWasTamperedWithIsClosedBeforeTheTableHasCaughtUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := newKernel()
+		k.state, _ = running(t).fake.Read()
+		k.state.Exposed = true
+		if r := catchingUp(t, k); !r.fake.setUp || r.fake.changes > 0 {
+			t.Errorf("set up: %v, with %d changes", r.fake.setUp, r.fake.changes)
+		}
+	})
+}
+
+func TestAHostIsNotReadyWhileASettingIsInTheWayAndItsKernelKeepsUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := running(t)
+		r.fake.with(func() { r.fake.setting, r.fake.changes = kernel.ErrSetting, 0 })
+		r.fake.events <- kernel.Event{Drift: true}
+		r.move(3)
+		if time.Sleep(2 * rest); r.keepalive().Ready || r.Unready() == "" {
+			t.Errorf("the host claims %+v, with %+v", r.claimed, r.status())
+		}
+		r.fake.with(func() {
+			if r.fake.setting = nil; r.fake.changes == 0 {
+				t.Error("the kernel did not get the move")
+			}
+		})
+		if time.Sleep(rest); !r.keepalive().Ready || r.Unready() != "" {
+			t.Errorf("afterwards the host claims %+v, with %+v", r.claimed, r.status())
+		}
 	})
 }

@@ -42,7 +42,7 @@ func (l *linux) Close() error { return errors.Join(l.probes.Close(), l.follower.
 func (l *linux) Ping(pings []speaker.AddressedPing) {
 	signer := probe.NewSigner(l.probes.ProbeKey)
 	for _, ping := range pings {
-		_ = l.probes.tunnel.Send(ping.Addr.Addr(), pingPacket(&ping.Ping, signer), false) // then no pong comes
+		_ = l.probes.tunnel.Send(ping.Addr.Addr(), pingPacket(&ping.Ping, signer)) // then no pong comes
 	}
 }
 

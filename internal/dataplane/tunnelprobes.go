@@ -24,9 +24,6 @@ const probesAtOnce = 1024
 // takes a change a little later than the table does. In all they stay well below a prober's patience.
 var dryRunWaits = []time.Duration{2 * time.Millisecond, 8 * time.Millisecond, 20 * time.Millisecond, 50 * time.Millisecond, 120 * time.Millisecond}
 
-// dontFragment is a bit of the byte that follows the payload of a sized probe.
-const dontFragment = 1
-
 // tunnelProbes handles probes on a host whose kernel forwards. Between hosts a probe travels
 // in the tunnel, as a VM's packet does. On each host the agent looks it up in the table, which
 // has the seqs that a report needs, and reports "forwarded" or "delivered" only if a dry run shows
@@ -103,16 +100,12 @@ func (t *tunnelProbes) serveRequests() {
 	}
 }
 
-// pad brings the packet of a sized request to its size. The first byte that it adds has the flags.
+// pad brings the packet of a sized request to its size.
 func pad(payload []byte, request probe.Request) []byte {
 	if request.Size == 0 {
 		return payload
 	}
-	padding := make([]byte, int(request.Size)-ipSize-udpSize-len(payload))
-	if request.DontFragment {
-		padding[0] = dontFragment
-	}
-	return append(payload, padding...)
+	return append(payload, make([]byte, int(request.Size)-ipSize-udpSize-len(payload))...)
 }
 
 func (t *tunnelProbes) serveTunnel() {
@@ -147,7 +140,7 @@ func (t *tunnelProbes) receivePing(p packet, from netip.Addr, signer *probe.Sign
 	if !ok {
 		t.malformed.Add(1)
 	} else if reply != nil {
-		_ = t.tunnel.Send(from, reply, false) // a pong may be lost
+		_ = t.tunnel.Send(from, reply) // a pong may be lost
 	}
 }
 
@@ -159,14 +152,13 @@ func (t *tunnelProbes) handle(v visit, tenant route.TenantID) {
 			t.foreign.Add(1)
 			return nil
 		}
-		padding := v.packet.probe()[payloadSize:]
-		sized := len(padding) > 0
+		sized := len(v.packet.probe()) > payloadSize
 		if !sized || d.Result != probe.Delivered {
 			mtu = 0
 		}
 		if d.Result == probe.Forwarded {
 			// If it cannot be sent, neither can a VM's packet, and the next host's silence says so.
-			_ = t.tunnel.Send(d.Addr.Addr(), v.packet, sized && padding[0]&dontFragment != 0)
+			_ = t.tunnel.Send(d.Addr.Addr(), v.packet)
 		}
 		t.report(v, tenant, d, mtu)
 		return nil

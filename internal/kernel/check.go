@@ -88,7 +88,7 @@ var errUserNamespace = errors.New("this kernel does not let nftables rewrite pac
 // checkFilter makes the filter under another name, and deletes it in the same transaction.
 // A table that is there already has shown that it can be, so a restart writes nothing.
 func (k *Kernel) checkFilter() (err error) {
-	for _, t := range ruleset(k.Listen) {
+	for _, t := range k.ruleset() {
 		if chains, err := k.filter.chains(t); err == nil && k.filter.intact(t, chains) {
 			continue
 		}

@@ -18,6 +18,8 @@ import (
 type filter struct {
 	*socket
 	nft *nftables.Conn
+	// seesRoutes says that the kernel has nftables' "fib" expression.
+	seesRoutes bool
 }
 
 func dialFilter() (*filter, error) {
@@ -27,7 +29,18 @@ func dialFilter() (*filter, error) {
 		f.socket, err = adopt(conn)
 		return err
 	}))
+	if err == nil {
+		f.seesRoutes = f.knows(noWayBackByDevice)
+	}
 	return f, err
+}
+
+// knows tries a phrase in a transaction that must fail, as it makes one table twice.
+func (f *filter) knows(p phrase) bool {
+	t := table{Table: &nftables.Table{Name: tableName + "-check", Family: ipTable.Family}, chains: []chain{plain("check", line("", p))}}
+	err := f.fill(t)
+	f.nft.CreateTable(t.Table)
+	return !errors.Is(cmp.Or(err, f.commit()), syscall.ENOENT)
 }
 
 // commit does all that was asked of f.nft, or none of it. When the kernel refuses
@@ -35,11 +48,14 @@ func dialFilter() (*filter, error) {
 // ever, or take one that is left over for the answer to the next request.
 func (f *filter) commit() error {
 	err := cmp.Or(f.SetReadDeadline(time.Now().Add(5*time.Second)), f.nft.Flush(), f.SetReadDeadline(time.Time{}))
-	return cmp.Or(err, f.call(func(fd int) error { return f.drain(fd, func(syscall.NetlinkMessage) {}) }))
+	return cmp.Or(err, f.discard())
 }
 
 func (k *Kernel) ensureFilter() (changed bool, err error) {
-	for _, t := range ruleset(k.Listen) {
+	if err := k.filter.discard(); err != nil {
+		return false, about("rules", err)
+	}
+	for _, t := range k.ruleset() {
 		chains, err := k.filter.chains(t)
 		if err == nil && !k.filter.intact(t, chains) {
 			changed, err = true, k.filter.rewrite(t, chains)
@@ -49,6 +65,13 @@ func (k *Kernel) ensureFilter() (changed bool, err error) {
 		}
 	}
 	return changed, nil
+}
+
+func (k *Kernel) filterIntact() bool {
+	return !slices.ContainsFunc(k.ruleset(), func(t table) bool {
+		chains, err := k.filter.chains(t)
+		return err != nil || !k.filter.intact(t, chains)
+	})
 }
 
 // rewrite replaces a table's chains in one transaction and keeps its sets, so new

@@ -1,11 +1,13 @@
 package kernel
 
 import (
+	"fmt"
 	"net/netip"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/internal/mirror"
 )
 
@@ -87,6 +89,7 @@ func TestAPacketIsRelayedOnceAndNeverBack(t *testing.T) {
 	probe(1, 0, 1, 1, 0)
 }
 
+// This is the price of TestNoTunnelledPacketIsAFragment.
 func TestAPacketTooBigForTheUnderlayStillArrives(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3)
@@ -100,11 +103,18 @@ func TestAPacketTooBigForTheUnderlayStillArrives(t *testing.T) {
 	client.sh("ip link set eth0 mtu 9000")
 	server.sh("ip link set eth0 mtu 9000")
 	atServer, atRouter := server.tap("eth0"), s.underlay.tap("switch")
-	for range 2 { // the first could teach the host a path MTU
-		client.send(packet{from: client.Addr, to: server.Addr, fragment: dontFragment, payload: padded(4000)})
-		atServer.expect(1, "the VM")
-	}
+	knownbug.Expect(t, knownbug.Bug{ID: "20", Failure: "got 0 of 2"}, func() error {
+		for range 2 { // the first could teach the host a path MTU
+			client.send(packet{from: client.Addr, to: server.Addr, fragment: dontFragment, payload: padded(4000)})
+		}
+		if got := len(atServer.secrets()); got != 2 {
+			return fmt.Errorf("the VM got %d of 2 packets that are too big for the underlay", got)
+		}
+		return nil
+	})
 	atRouter.expect(0, "the router")
+	client.send(packet{from: client.Addr, to: server.Addr, payload: padded(1464 - 28)})
+	atServer.expect(1, "the largest packet that fits must pass, and the VM")
 }
 
 func TestAVMThatAskedTooEarlyDoesNotWaitToAskAgain(t *testing.T) {

@@ -21,7 +21,7 @@ import (
 )
 
 // ours is the protocol number of our routes and rules, and the group of our
-// device. What does not bear it is never changed, wherever it is.
+// device. What does not bear it is never changed, unless it is in a tenant's table or leads to one.
 const ours = 112
 
 // Config says where a host takes and sends its tunnelled packets.
@@ -44,9 +44,6 @@ type Kernel struct {
 	inCharge bool
 	// littered says that the last Read found scraps, and left them.
 	littered bool
-	// taken holds the places where the last Read found a foreign route. Linux
-	// would let us replace one, so we must remember not to.
-	taken map[place]bool
 	// reported holds what the last Read warned of, so that the next does not repeat it.
 	reported map[finding]bool
 }
@@ -56,6 +53,9 @@ func Open(cfg Config) (*Kernel, error) {
 	k, err := connect(cfg)
 	if err != nil {
 		return nil, err
+	}
+	if !k.filter.seesRoutes {
+		k.Logger.Warn("this kernel lacks CONFIG_NFT_FIB_IPV4, so a guest's second interface can pass for another host: set rp_filter=1 on its bridge")
 	}
 	if k.watch, err = startWatch(k.routing.id, k.filter.id); err != nil {
 		return nil, errors.Join(fmt.Errorf("watching the kernel: %w", err), k.Close())
@@ -103,8 +103,14 @@ func (k *Kernel) Setup() (changed bool, err error) {
 			return changed, err
 		}
 	}
+	if err := errors.Join(checkSysctls()...); err != nil {
+		return changed, fmt.Errorf("%w: %w", ErrSetting, err)
+	}
 	return changed, nil
 }
+
+// ErrSetting says that Setup has done all its work, and that a global setting is in the way.
+var ErrSetting = errors.New("a setting of the host must be put back")
 
 // Apply does steps in order, and returns once the kernel has them. A port that
 // cannot be wired is named in refused, and holds up nothing. After any other
@@ -146,9 +152,6 @@ func (k *Kernel) applyAlike(steps []mirror.Step, refused map[route.Port]error) e
 	}
 	return k.routing.doAll(func(yield func(request) bool) {
 		for _, s := range steps {
-			if s.Op == mirror.SetRoute && k.taken[placeOf(s.Route)] {
-				continue
-			}
 			if !yield(k.requestFor(s)) {
 				return
 			}

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"runtime"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/internal/mirror"
 )
 
@@ -70,10 +72,10 @@ func TestWhatIsNotOursIsReportedAndKeptAndAllElseIsRemoved(t *testing.T) {
 	t.Parallel()
 	h := newSite(t, 0).newHost(1)
 	v := h.plug(blue, "10.0.0.1")
-	squatted := mirror.Route{Tenant: blue, Layer: mirror.Block, Prefix: netip.MustParsePrefix("10.0.1.0/28"), Via: router}
-	h.sh(`ip route add 10.0.1.0/28 table 100000001 metric %d dev eth0; ip route add 10.9.0.0/16 proto 112 dev eth0
-		ip rule add priority 101 from 10.7.0.0/16 lookup 100000001; ip link set %v address %v; `+trackConnections,
-		placeOf(squatted).metric, v.Port, GatewayMAC)
+	twin := mirror.Route{Tenant: blue, Layer: mirror.Block, Prefix: netip.MustParsePrefix("10.0.1.0/28"), Via: router}
+	h.sh(`ip route add 10.0.1.0/28 table 100000000 metric %d dev eth0; ip route add 10.9.0.0/16 proto 112 dev eth0
+		ip rule add priority 101 iif eth0 lookup 100000001; ip link set %v address %v; `+trackConnections,
+		placeOf(twin).metric, v.Port, GatewayMAC)
 	before := h.everything()
 
 	h.open()
@@ -81,11 +83,11 @@ func TestWhatIsNotOursIsReportedAndKeptAndAllElseIsRemoved(t *testing.T) {
 	h.read()
 	h.point(blue, v.Addr, nil)
 	h.point(red, v.Addr, h)
-	h.apply(mirror.Step{Op: mirror.SetRoute, Route: squatted}, mirror.Step{Op: mirror.DeleteRoute, Route: squatted}, mirror.Step{Op: mirror.Wire, Wiring: v.Wiring})
+	h.apply(mirror.Step{Op: mirror.SetRoute, Route: twin}, mirror.Step{Op: mirror.DeleteRoute, Route: twin}, mirror.Step{Op: mirror.Wire, Wiring: v.Wiring})
 	h.read()
-	mustContain(t, h.log.String(), "route 10.0.1.0/28 table 100000001", "rule 101")
-	if n := strings.Count(h.log.String(), "\n"); n != 2 {
-		t.Errorf("want each reported once:\n%s", &h.log)
+	mustContain(t, h.log.String(), "rule 101")
+	if n := strings.Count(h.log.String(), "rule 101"); n != 1 {
+		t.Errorf("want it reported once:\n%s", &h.log)
 	}
 
 	for range 2 {
@@ -94,4 +96,17 @@ func TestWhatIsNotOursIsReportedAndKeptAndAllElseIsRemoved(t *testing.T) {
 			t.Errorf("before:\n%s\nafter:\n%s", before, after)
 		}
 	}
+}
+
+// This is the price of TestWhatLeadsToAnotherTenantIsDeleted.
+func TestAnOperatorsRouteInATenantsTableIsKept(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 1).hosts[0]
+	h.sh("ip route add blackhole 10.0.99.1 proto static table 100000001")
+	knownbug.Expect(t, knownbug.Bug{ID: "22", Failure: "was deleted"}, func() error {
+		if h.read(); !strings.Contains(h.everything(), "10.0.99.1") {
+			return errors.New("an operator's route in a tenant's table was deleted")
+		}
+		return nil
+	})
 }

@@ -92,7 +92,14 @@ var (
 	unmarked     = hasMark(0)
 	hasOptions   = masked(headerLength, []byte{0x0f}, expr.CmpOpNeq, []byte{5})
 	isFragment   = masked(fragment, []byte{0x3f, 0xff}, expr.CmpOpNeq, []byte{0, 0})
-	notFragment  = masked(fragment, []byte{0x3f, 0xff}, expr.CmpOpEq, []byte{0, 0})
+
+	// These two ask the host's routes about the device that a packet came by.
+	deviceHasDestination = is(func(register uint32) expr.Any {
+		return &expr.Fib{Register: register, FlagDADDR: true, FlagIIF: true, ResultADDRTYPE: true}
+	}, native.AppendUint32(nil, unix.RTN_LOCAL))
+	noWayBackByDevice = is(func(register uint32) expr.Any {
+		return &expr.Fib{Register: register, FlagSADDR: true, FlagIIF: true, ResultOIF: true}
+	}, make([]byte, 4))
 
 	accept    = phrase{&expr.Verdict{Kind: expr.VerdictAccept}}
 	drop      = phrase{&expr.Counter{}, &expr.Verdict{Kind: expr.VerdictDrop}}

@@ -31,8 +31,6 @@ func (k *Kernel) wire(w mirror.Wiring) error {
 	switch {
 	case !d.usable():
 		return fmt.Errorf("%v is missing, down, or in a bridge", d)
-	case k.taken[toVM.place]:
-		return fmt.Errorf("%v is there, and is not Perch's: delete it", toVM)
 	case k.keptByHost(w.Addr):
 		return fmt.Errorf("%v is also an address of this host, or a broadcast, so the VM would get no packets: %s", w.Addr, moveLocalRule)
 	}

@@ -113,19 +113,17 @@ func (p *Probes) Close() error {
 }
 
 // Send sends a VXLAN-GPE packet to the tunnel of a host, which may be this one.
-// The kernel lets VMs' packets be fragmented on the way, and so does Send, unless dontFragment is set.
-func (p *Probes) Send(host netip.Addr, packet []byte, dontFragment bool) error {
-	mode := unix.IP_PMTUDISC_DONT
-	if dontFragment {
-		mode = unix.IP_PMTUDISC_PROBE
-	}
+// One that is too big for the underlay is lost, as a VM's is.
+func (p *Probes) Send(host netip.Addr, packet []byte) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	raw, err := p.conn.SyscallConn()
 	if err != nil {
 		return err
 	}
-	closed := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, mode) })
+	closed := raw.Control(func(fd uintptr) {
+		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
+	})
 	if err := cmp.Or(closed, err); err != nil {
 		return err
 	}

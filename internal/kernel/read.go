@@ -26,7 +26,10 @@ type reading struct {
 	portEntries map[entry]bool
 
 	// scraps remove what is ours but has no name in State, so that no step could.
-	scraps   []request
+	scraps []request
+	// evictions remove others' routes and rules that could lead a tenant's packet astray.
+	evictions []request
+
 	findings map[finding]bool
 }
 
@@ -34,11 +37,13 @@ type reading struct {
 type finding struct{ problem, detail string }
 
 // Read returns all that is ours in the kernel, and logs what is in its way. After
-// Setup it also removes scraps, such as the half of a wiring whose rule was deleted.
+// Setup it also removes scraps, such as the half of a wiring whose rule was deleted,
+// and whatever else is in a tenant's table or leads to one.
 func (k *Kernel) Read() (*mirror.State, error) {
 	k.watch.drifted.Store(false)
 	r, err := k.read()
-	if err == nil && k.inCharge && r.littered() {
+	for sweeps := 0; err == nil && k.inCharge && r.littered() && sweeps < 3; sweeps++ { // Linux may delete a lookalike first
+		k.report(r)
 		if err = k.sweep(r); err == nil {
 			r, err = k.read()
 		}
@@ -46,16 +51,24 @@ func (k *Kernel) Read() (*mirror.State, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the kernel: %w", err)
 	}
+	k.report(r)
+	k.littered = r.littered()
+	r.Exposed = len(r.evictions) > 0 || !k.inCharge && !k.filterIntact()
+	return r.State, nil
+}
+
+func (k *Kernel) report(r *reading) {
 	for f := range r.findings {
 		if !k.reported[f] {
 			k.Logger.Warn(f.problem, "detail", f.detail)
 		}
 	}
-	k.reported, k.littered = r.findings, r.littered()
-	return r.State, nil
+	k.reported = r.findings
 }
 
-func (r *reading) littered() bool { return len(r.senders) > 0 || len(r.leftovers()) > 0 }
+func (r *reading) littered() bool {
+	return len(r.senders) > 0 || len(r.evictions) > 0 || len(r.leftovers()) > 0
+}
 
 func (k *Kernel) sweep(r *reading) error {
 	for s := range r.senders {
@@ -63,7 +76,7 @@ func (k *Kernel) sweep(r *reading) error {
 			return err
 		}
 	}
-	requests := r.leftovers()
+	requests := slices.Concat(r.evictions, r.leftovers())
 	for _, fixed := range fixedRules { // these may go with a scrap
 		requests = append(requests, fixed.add())
 	}
@@ -92,7 +105,7 @@ func (k *Kernel) read() (r *reading, err error) {
 		addresses: map[netip.Addr][]int32{}, neighbours: map[neighbour]bool{},
 		deadEnds: map[rule]bool{}, portEntries: map[entry]bool{}, findings: map[finding]bool{},
 	}
-	if err := k.readDevices(r); err != nil {
+	if err := cmp.Or(k.filter.discard(), k.readDevices(r)); err != nil {
 		return nil, err
 	}
 	if r.senders, err = k.filter.senders(); err != nil {
@@ -137,7 +150,12 @@ func (k *Kernel) readRules(r *reading) error {
 		tenant, toTenant := tenantOf(l.table)
 		p, forPort := route.PortNamed(l.iif)
 		w := mirror.Wiring{Port: p, Tenant: tenant, Addr: l.from}
+		// Linux deletes the first rule that has all that this one has, which may be an earlier one.
+		remove := func() []request { return slices.Repeat([]request{l.remove()}, i+1) }
 		switch {
+		case !l.ours && toTenant && l.priority <= deadEndPriority && (l.iif == "" || forPort || l.iif == Tunnel || l.inverted):
+			r.evictions = append(r.evictions, remove()...)
+			r.findings[finding{"a rule that is not Perch's could lead packets into another tenant's table, and is being deleted", l.String()}] = true
 		case !l.ours && (toTenant || forPort || l.iif == Tunnel):
 			r.findings[finding{"a rule that is not Perch's names a table or a device of Perch's, and may misdirect packets: delete it", l.String()}] = true
 		case !l.ours:
@@ -149,8 +167,7 @@ func (k *Kernel) readRules(r *reading) error {
 		case l.plain && forPort && l.rule == deadEnd(l.iif):
 			r.deadEnds[l.rule] = true
 		default:
-			// Linux deletes the first rule that has all that this one has, which may be an earlier one.
-			r.scraps = append(r.scraps, slices.Repeat([]request{l.remove()}, i+1)...)
+			r.scraps = append(r.scraps, remove()...)
 		}
 	}
 	return err
@@ -163,12 +180,12 @@ func (k *Kernel) readRoutes(r *reading) error {
 			kept = append(kept, addr)
 		}
 	}
-	k.taken = make(map[place]bool)
-	return k.routing.entries(func(e entry) {
+	var foreign []entry
+	err := k.routing.entries(func(e entry) {
 		switch named, ok := e.named(); {
 		case e.protocol != ours:
-			k.taken[e.place] = true
-			r.findings[finding{"a route that is not Perch's is in a tenant's table, and may misdirect packets: delete it", e.String()}] = true
+			foreign = append(foreign, e)
+			r.findings[finding{"a route that is not Perch's is in a tenant's table, and is being deleted", e.String()}] = true
 		case e.metric == portMetric:
 			r.portEntries[e] = true
 		case !ok:
@@ -181,6 +198,26 @@ func (k *Kernel) readRoutes(r *reading) error {
 			}
 		}
 	})
+	for _, e := range foreign {
+		r.evictions = append(r.evictions, k.eviction(r, e))
+	}
+	return err
+}
+
+// eviction deletes another's route. But one that has replaced an exception of ours gives
+// way to one that drops, as the block beneath it is an older location.
+func (k *Kernel) eviction(r *reading, e entry) request {
+	named, ok := e.named()
+	if !ok || named.Layer != mirror.Exception {
+		return e.evict()
+	}
+	for other := range r.Routes {
+		if other.Via = named.Via; other == named {
+			return e.evict()
+		}
+	}
+	named.Via = netip.Addr{}
+	return k.entryOf(named).set()
 }
 
 // claimParts finds out which wirings are whole. A wiring is known by its rule.

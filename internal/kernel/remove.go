@@ -46,7 +46,7 @@ func (k *Kernel) remove() error {
 	if err := k.routing.do(rest...); err != nil {
 		return err
 	}
-	for _, t := range ruleset(k.Listen) {
+	for _, t := range k.ruleset() {
 		k.filter.erase(t.Table)
 	}
 	return k.filter.commit()

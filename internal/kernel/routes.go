@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -30,7 +31,8 @@ const (
 
 // routeMTU is the largest that a route can have. With it locked, the kernel finds
 // no packet too big, and so never sends the underlay an ICMP error that quotes a
-// tenant's packet. One that is too big for the underlay travels in fragments.
+// tenant's packet. One that is too big for the underlay is lost: only its first
+// fragment would have the tenant's id, so it could end in another tenant's bytes.
 const routeMTU = 65520
 
 // The attributes of "encap ip", from linux/lwtunnel.h.
@@ -38,7 +40,11 @@ const (
 	encapID = 1 + iota
 	encapDst
 	encapSrc
+	encapFlags = 6
 )
+
+// encapDontFragment is TUNNEL_DONT_FRAGMENT, in network order. The filter cannot set that bit: Linux 7.3 does not let it.
+var encapDontFragment = []byte{0x01, 0}
 
 // place is what Linux knows a route by: a new route in the same place replaces the old.
 type place struct {
@@ -73,13 +79,14 @@ type entry struct {
 	mtu      uint32     // if it is locked
 	vni      uint64
 	from, to netip.Addr // the ends of the tunnel
+	whole    bool       // the tunnel's packet has "don't fragment"
 }
 
 func (k *Kernel) entryOf(r mirror.Route) entry {
 	e := entry{place: placeOf(r), kind: unix.RTN_BLACKHOLE, protocol: ours}
 	if r.Via.IsValid() {
 		e.kind, e.device, e.mtu = unix.RTN_UNICAST, k.tunnel, routeMTU
-		e.vni, e.from, e.to = uint64(r.Tenant), k.Listen.Addr(), r.Via
+		e.vni, e.from, e.to, e.whole = uint64(r.Tenant), k.Listen.Addr(), r.Via, true
 	}
 	return e
 }
@@ -110,7 +117,8 @@ func (e entry) set() request {
 		b = body(b, nestedAttr(unix.RTA_METRICS, numberAttr(unix.RTAX_LOCK, 1<<unix.RTAX_MTU), numberAttr(unix.RTAX_MTU, e.mtu)))
 	}
 	if e.to.IsValid() {
-		b = body(b, ipEncap, nestedAttr(unix.RTA_ENCAP, tunnelIDAttr(encapID, e.vni), addrAttr(encapDst, e.to), addrAttr(encapSrc, e.from)))
+		b = body(b, ipEncap, nestedAttr(unix.RTA_ENCAP, tunnelIDAttr(encapID, e.vni), addrAttr(encapDst, e.to), addrAttr(encapSrc, e.from),
+			bytesAttr(encapFlags, encapDontFragment)))
 	}
 	return request{kind: unix.RTM_NEWROUTE, flags: unix.NLM_F_CREATE | unix.NLM_F_REPLACE, body: b, about: e}
 }
@@ -120,6 +128,14 @@ var ipEncap = bytesAttr(unix.RTA_ENCAP_TYPE, native.AppendUint16(nil, unix.LWTUN
 // remove deletes the route in e's place, if it is ours and has e's device and kind, or e has none.
 func (e entry) remove() request {
 	return request{kind: unix.RTM_DELROUTE, body: e.body(unix.RT_SCOPE_NOWHERE), moot: []unix.Errno{unix.ESRCH}, about: e}
+}
+
+// evict deletes another's route. It names no device, as the route may have several.
+func (e entry) evict() request {
+	e.device = 0
+	r := e.remove()
+	r.body[5] = e.protocol
+	return r
 }
 
 func (e entry) body(scope uint8) []byte {
@@ -143,6 +159,7 @@ func parseEntry(b []byte) (entry, bool) {
 		tos:   b[3], protocol: b[5], kind: b[7],
 		device: int32(attrs.number(unix.RTA_OIF)), gateway: attrs.addr(unix.RTA_GATEWAY),
 		vni: encap.tunnelID(encapID), from: encap.addr(encapSrc), to: encap.addr(encapDst),
+		whole: slices.Equal(encap.bytes(encapFlags), encapDontFragment),
 	}
 	if metrics.number(unix.RTAX_LOCK)&(1<<unix.RTAX_MTU) != 0 {
 		e.mtu = metrics.number(unix.RTAX_MTU)

@@ -153,7 +153,9 @@ type listedRule struct {
 	rule
 	ours  bool
 	plain bool // rule says all that there is to it
-	raw   []byte
+	// inverted says that it is for the packets that rule does not describe.
+	inverted bool
+	raw      []byte
 }
 
 func (r listedRule) remove() request {
@@ -176,7 +178,8 @@ func parseRule(b []byte) listedRule {
 	wholeMark := attrs.number(unix.FRA_FWMASK) == math.MaxUint32
 	r.unmarked = wholeMark && r.mark == 0
 	want := r.body()
-	r.plain = slices.Equal(b[:4], want[:4]) && b[7] == want[7] && native.Uint32(b[8:])&unix.FIB_RULE_INVERT == 0
+	r.inverted = native.Uint32(b[8:])&unix.FIB_RULE_INVERT != 0
+	r.plain = slices.Equal(b[:4], want[:4]) && b[7] == want[7] && !r.inverted
 	for _, a := range attrs {
 		switch a.Type {
 		case unix.FRA_PRIORITY, unix.FRA_PROTOCOL, unix.FRA_TABLE, unix.FRA_IIFNAME, unix.FRA_DST, unix.FRA_SRC, unix.FRA_TUN_ID, unix.FRA_GOTO, unix.FRA_PAD:

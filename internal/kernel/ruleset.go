@@ -1,8 +1,6 @@
 package kernel
 
 import (
-	"net/netip"
-
 	"github.com/google/nftables"
 	"golang.org/x/sys/unix"
 )
@@ -44,14 +42,28 @@ const (
 // has been routed, to skip the rule for local addresses (rules.go), and then none. One from
 // the tunnel needs a mark to pass the fence (rules.go): relayed, or else the id of
 // the host that sent it.
-func ruleset(self netip.AddrPort) []table {
+//
+// No tunnelled packet is a fragment. Only the first would have the tenant's id, so
+// one that was put together could end in another tenant's bytes.
+func (k *Kernel) ruleset() []table {
+	self := k.Listen
 	const reassembles = "the host would put fragments together before it dropped them"
 	toTunnel := all(isUDP, is(destinationPort, port(self.Port())))
+	toSelf := is(destination, self.Addr().AsSlice())
+	arriving := plain("to-tunnel",
+		line("put together, it could end in another tenant's bytes: lower the guests' MTU", isFragment, drop),
+		line("tenants' flows would fill the host's table of connections", notrack))
+	if k.filter.seesRoutes {
+		arriving.lines = append(arriving.lines,
+			line("", deviceHasDestination, accept),
+			line("from a guest's second interface, say, with a host's address", isNot(inputName, name("lo")), noWayBackByDevice, drop))
+	}
 	return []table{{ipTable, []*nftables.Set{wired, peers, origins}, []chain{
 		hooked("prerouting", unix.NF_INET_PRE_ROUTING, first,
 			line("", fromPort, goTo("from-port")),
 			line("", fromTunnel, goTo("tenant")),
-			line("tenants' flows would fill the host's table of connections", toTunnel, is(destination, self.Addr().AsSlice()), notFragment, notrack)),
+			line("", toTunnel, toSelf, goTo("to-tunnel"))),
+		arriving,
 		plain("from-port",
 			line("not wired, or not from the VM's address", lacks(wired, inputName, source), drop),
 			line("to itself, which would cause an ICMP redirect", holds(wired, inputName, destination), drop),
@@ -71,6 +83,7 @@ func ruleset(self netip.AddrPort) []table {
 			line("a VM must not reach the host", fromTunnel, drop),
 			line("", toTunnel, goTo("from-peer"))),
 		plain("from-peer",
+			line("the tunnel also listens on the host's other addresses", isNot(destination, self.Addr().AsSlice()), drop),
 			line("", carriesProbe, goTo("probe")),
 			line("", isUDP, isNot(sourcePort, port(relayPort)), markBy(peers, source), accept),
 			line("relayed once already", markBy(peers, source), markAs(relayed), accept),
@@ -84,7 +97,7 @@ func ruleset(self netip.AddrPort) []table {
 			line("", intoTunnel, goTo("inside")),
 			line("a VM must not reach the underlay", fromPort, drop),
 			line("a VM must not reach the underlay", fromTunnel, drop),
-			line("what is masqueraded would pass for this host", toTunnel, markBy(peers, destination), drop)),
+			line("what is masqueraded would pass for this host", toTunnel, drop)),
 		plain("inside",
 			line("not wired, or not to the VM's address", toPort, lacks(wired, outputName, destination), drop),
 			line("", fromPort, clearMark, accept),

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -131,7 +132,11 @@ func (f *filter) remove(set *nftables.Set, elements ...nftables.SetElement) erro
 
 // elements returns none for a set that is missing or of another type, which Setup will make anew.
 func (f *filter) elements(set *nftables.Set) ([]nftables.SetElement, error) {
-	if listed, err := f.nft.GetSetByName(set.Table, set.Name); err != nil || listed.KeyType.Name != set.KeyType.Name || listed.DataType.Name != set.DataType.Name {
+	listed, err := f.nft.GetSetByName(set.Table, set.Name)
+	if errno, failed := errors.AsType[unix.Errno](err); failed && errno != unix.ENOENT {
+		return nil, about(set.Name, err)
+	}
+	if err != nil || listed.KeyType.Name != set.KeyType.Name || listed.DataType.Name != set.DataType.Name {
 		return nil, nil
 	}
 	elements, err := wholeListing(func() ([]nftables.SetElement, error) { return f.nft.GetSetElements(set) })

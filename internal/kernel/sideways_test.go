@@ -1,32 +1,218 @@
 package kernel
 
 import (
+	"errors"
+	"net"
 	"net/netip"
+	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/mdlayher/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/internal/mirror"
+	"github.com/kestrel-mobile/perch/internal/route"
 )
 
-// A VM's second interface, or a container, commonly leaves with its host's address.
-func TestWhatAHostMasqueradesCannotEnterTheTunnel(t *testing.T) {
-	m := newAmbush(t)
-	guest := newMachine(t)
+// secondInterface returns a guest of host a that leaves with the host's address, as a VM's second interface or a container commonly does.
+func (m *ambush) secondInterface() machine {
+	guest := newMachine(m.a.t)
 	m.a.cable("virbr0", guest, "02:00:00:00:01:02")
-	m.a.sh(`ip addr add 192.168.122.1/24 dev virbr0
-		nft 'add table nat; add chain nat out { type nat hook postrouting priority srcnat; }; add rule nat out iifname virbr0 masquerade'`)
+	m.a.sh("ip addr add 192.168.122.1/24 dev virbr0; echo 0 >/proc/sys/net/ipv4/conf/virbr0/rp_filter; " + masquerade)
 	guest.sh("ip addr add 192.168.122.2/24 dev eth0; ip route add default via 192.168.122.1")
-	conn, elsewhere := guest.listen(0), m.underlay.listen(4790)
-
-	_, err := conn.WriteToUDPAddrPort(secret, netip.AddrPortFrom(router, 4790))
-	if must(t, err); !receives(elsewhere, 5*time.Second) {
-		t.Fatal("the guest has no way out")
+	elsewhere := m.underlay.listen(53)
+	if guest.post(netip.AddrPortFrom(router, 53), []byte("hello")); !receives(elsewhere, 5*time.Second) {
+		m.a.t.Fatal("the guest has no way out")
 	}
-	m.taps["the router"].expect(1, "the router")
-	_, err = conn.WriteToUDPAddrPort(packet{from: m.hostile.Addr, to: m.victim.Addr}.tunnelled(blue), m.b.config().Listen)
-	must(t, err)
+	return guest
+}
+
+const masquerade = "nft 'add table nat; add chain nat out { type nat hook postrouting priority srcnat; }; add rule nat out iifname virbr0 masquerade'"
+
+func TestWhatAHostMasqueradesCannotEnterTheTunnel(t *testing.T) {
+	t.Parallel()
+	inner := packet{from: ip("10.0.0.1"), to: ip("10.0.0.2")}.tunnelled(blue)
+	for name, attack := range map[string]func(m *ambush, guest machine){
+		"of another host": func(m *ambush, guest machine) { guest.post(m.b.config().Listen, inner) },
+		"by another host's second address": func(m *ambush, guest machine) {
+			m.b.sh("ip addr add 192.0.2.102/24 dev eth0")
+			guest.post(netip.MustParseAddrPort("192.0.2.102:4790"), inner)
+			m.a.post(netip.MustParseAddrPort("192.0.2.102:4790"), inner)
+		},
+		"before the agent has a table": func(m *ambush, guest machine) {
+			peer := mirror.Peer{Addr: m.b.addr, ID: 2}
+			m.a.apply(mirror.Step{Op: mirror.RemovePeer, Peer: peer})
+			guest.post(m.b.config().Listen, inner)
+			m.taps["the victim"].expect(0, "the victim")
+			m.a.apply(mirror.Step{Op: mirror.AddPeer, Peer: peer})
+		},
+		"of its own host, with another's address": func(m *ambush, guest machine) {
+			if !m.a.kernel.filter.seesRoutes {
+				mustContain(m.a.t, m.a.log.String(), "rp_filter=1")
+				m.a.sh("echo 1 >/proc/sys/net/ipv4/conf/virbr0/rp_filter")
+			}
+			inner := packet{from: ip("10.0.0.8"), to: ip("10.0.0.9")}.tunnelled(red)
+			guest.tap("eth0").send(broadcastMAC, unix.ETH_P_IP, packet{from: m.b.addr, to: m.a.addr, toPort: 4790, payload: inner}.bytes())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newAmbush(t)
+			attack(m, m.secondInterface())
+			m.nothingArrives()
+		})
+	}
+}
+
+// This and the next are the price of the test above.
+func TestASecondInterfaceReachesTheTunnelsPortOnAMachineThatIsNoHost(t *testing.T) {
+	m := newAmbush(t)
+	guest, elsewhere := m.secondInterface(), m.underlay.listen(4790)
+	knownbug.Expect(t, knownbug.Bug{ID: "21", Failure: "was dropped"}, func() error {
+		if guest.post(netip.AddrPortFrom(router, 4790), secret); !receives(elsewhere, 200*time.Millisecond) {
+			return errors.New("a guest's datagram to UDP port 4790 was dropped")
+		}
+		return nil
+	})
+}
+
+func TestAHostsPacketsMayComeByAnyDevice(t *testing.T) {
+	m := newAmbush(t)
+	m.b.sh("ip addr del %v/24 dev eth0; ip addr add %[1]v/32 dev lo; ip route add 192.0.2.0/24 dev eth0", m.b.addr)
+	m.nothingArrives() // the way back is enough
+	m.b.sh("ip link add uplink up type veth peer name far; ip link set far up; ip route add %v dev uplink; echo 0 >/proc/sys/net/ipv4/conf/eth0/rp_filter", m.a.addr)
+	knownbug.Expect(t, knownbug.Bug{ID: "21", Failure: "was dropped", Sometimes: !m.b.kernel.filter.seesRoutes}, func() error {
+		if m.hostile.send(packet{from: m.hostile.Addr, to: m.victim.Addr}); len(m.taps["the victim"].secrets()) == 0 {
+			return errors.New("a packet that came by a device with neither the host's address nor the way back was dropped")
+		}
+		return nil
+	})
+}
+
+func TestAPartThatTheKernelLacksIsNoticed(t *testing.T) {
+	t.Parallel()
+	f := newSite(t, 1).hosts[0].kernel.filter
+	if !f.knows(isUDP) || f.knows(goTo("nowhere")) {
+		t.Error("the kernel is asked in vain")
+	}
+}
+
+func TestNoTunnelledPacketIsAFragment(t *testing.T) {
+	m := newAmbush(t)
+	m.b.sh(trackConnections)
+	m.a.sh("ip link set eth0 mtu 1464")
+	atB := m.b.tap("eth0")
+	m.hostile.send(packet{from: m.hostile.Addr, to: m.victim.Addr, payload: padded(1464 - 28)})
+	if sent := atB.heard(unix.ETH_P_IP); len(sent) > 0 {
+		t.Errorf("a host sent %d fragments", len(sent))
+	}
+
+	// A router may clear "don't fragment". Then a head of blue's could meet a tail of red's that has the same id.
+	whole := packet{from: m.a.addr, to: m.b.addr, fromPort: firstSourcePort, toPort: 4790,
+		payload: packet{from: m.hostile.Addr, to: m.victim.Addr, payload: padded(100)}.tunnelled(blue)}.bytes()
+	const cut = 96
+	for flags, part := range map[uint16][]byte{moreFragments: whole[20 : 20+cut], cut / 8: whole[20+cut:]} {
+		b := slices.Concat(whole[:20], part)
+		network.PutUint16(b[2:], uint16(len(b)))
+		network.PutUint32(b[6:], uint32(flags)<<16|64<<8|unix.IPPROTO_UDP)
+		network.PutUint16(b[10:], 0)
+		network.PutUint16(b[10:], checksum(b[:20]))
+		m.underlay.tap("switch").send(net.HardwareAddr{0x0a, 0, 0, 0, 0, 2}, unix.ETH_P_IP, b)
+	}
 	m.nothingArrives()
+	if n := strings.TrimSpace(m.b.sh("cat /proc/sys/net/netfilter/nf_conntrack_count")); n != "0" {
+		t.Errorf("the host tracks %s connections", n)
+	}
+}
+
+func TestWhatLeadsToAnotherTenantIsDeleted(t *testing.T) {
+	t.Parallel()
+	for _, damage := range []string{
+		"ip route add 10.0.0.9 dev $RED table 100000001 metric 1",
+		"ip route add default dev $RED table 100000001",
+		"ip route add 10.0.0.8 encap ip id 2 src 192.0.2.1 dst 192.0.2.2 dev perch0 table 100000001 proto static",
+		"ip route add 10.0.0.9 table 100000001 nexthop dev $RED nexthop dev eth0",
+		"ip route replace 10.0.0.2 table 100000001 $METRIC dev $RED",
+		"ip route prepend 10.0.0.2 table 100000001 $METRIC dev $RED",
+		"ip route append 10.0.0.2 table 100000001 $METRIC dev $RED proto 0",
+		"ip rule add lookup 100000002",
+		"ip rule add priority 101 lookup 100000002",
+		"ip rule add priority 50 not iif eth0 lookup 100000002",
+	} {
+		t.Run(damage, func(t *testing.T) {
+			m := newAmbush(t)
+			m.taps["another tenant, on the next host"] = m.b.start(red, "10.0.0.8").tap("eth0")
+			const look = "ip -4 route show table all; ip -4 rule"
+			state, before := m.a.read(), m.a.sh(look)
+			m.a.sh("RED=%v; METRIC=$(ip route show 10.0.0.2 table 100000001 | grep -o 'metric [0-9]*'); %s", route.Port(3), damage)
+			m.a.open()
+			if !m.a.read().Exposed {
+				t.Error("an agent that has no table yet would leave it")
+			}
+			m.a.restore(state)
+			if after := m.a.sh(look); sorted(after) != sorted(before) {
+				t.Errorf("before:\n%s\nafter:\n%s", before, after)
+			}
+			mustContain(t, m.a.log.String(), "is being deleted")
+			m.hostile.send(packet{from: m.hostile.Addr, to: ip("10.0.0.8")})
+			m.hostile.send(packet{from: m.hostile.Addr, to: ip("10.0.0.9")})
+			m.nothingArrives()
+		})
+	}
+}
+
+func TestDeletingAForeignRouteUncoversNoBlock(t *testing.T) {
+	m := newAmbush(t)
+	block := mirror.Route{Tenant: blue, Layer: mirror.Block, Prefix: netip.MustParsePrefix("10.0.0.0/28"), Via: router}
+	m.a.apply(mirror.Step{Op: mirror.SetRoute, Route: block})
+	m.a.sh("ip route replace 10.0.0.2 table 100000001 $(ip route show 10.0.0.2 table 100000001 | grep -o 'metric [0-9]*') dev eth0")
+	m.a.read()
+	mustContain(t, m.a.sh("ip route show 10.0.0.2 table 100000001"), "blackhole")
+}
+
+func TestAnAnswerThatWasNotReadHoldsNothingUp(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 2).hosts[0]
+	want := h.read()
+	leaveUnread := func() {
+		const listTables = unix.NFNL_SUBSYS_NFTABLES<<8 | unix.NFT_MSG_GETTABLE
+		_, err := h.kernel.filter.Send(netlink.Message{Header: netlink.Header{Type: listTables, Flags: netlink.Request | netlink.Dump}, Data: make([]byte, 4)})
+		must(t, err)
+	}
+	if leaveUnread(); h.setup() {
+		t.Error("the filter was written again")
+	}
+	if leaveUnread(); !reflect.DeepEqual(h.read(), want) {
+		t.Error("the kernel was misread")
+	}
+}
+
+func TestASettingThatOverridesOursIsNoticedWhileRunning(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 1).hosts[0]
+	h.news()
+	h.setup()
+	h.sh("echo 2 >/proc/sys/net/ipv4/conf/all/rp_filter")
+	if !slices.Contains(h.news(), Event{Drift: true}) {
+		t.Error("the watch did not see it")
+	}
+	if err := h.Do(func() error { _, err := h.kernel.Setup(); return err }); !errors.Is(err, ErrSetting) {
+		t.Errorf("Setup says %v", err)
+	}
+}
+
+func TestAFilterThatLostItsRulesAndKeptItsSetsIsNoticed(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 2).hosts[0]
+	if h.open(); h.read().Exposed {
+		t.Error("a sound kernel counts as exposed")
+	}
+	if h.sh("nft flush table ip perch"); !h.read().Exposed {
+		t.Error("an agent that has no table yet would leave the filter empty")
+	}
 }
 
 // Linux keeps the routes of a device that is renamed while it is up.

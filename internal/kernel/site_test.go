@@ -131,8 +131,7 @@ func (h *host) open() {
 
 func (h *host) setup() (changed bool) {
 	h.t.Helper()
-	changed, err := h.kernel.Setup()
-	must(h.t, err)
+	must(h.t, h.Do(func() (err error) { changed, err = h.kernel.Setup(); return err })) // it reads the namespace's settings
 	return changed
 }
 

@@ -34,6 +34,8 @@ type socket struct {
 	raw syscall.RawConn
 	id  uint32 // the kernel puts this in the notices of changes that we made
 	in  []byte
+	// unread says that the last exchange may have left answers, which are not those of the next.
+	unread bool
 }
 
 func dial(family int) (*socket, error) {
@@ -132,6 +134,11 @@ func (s *socket) dump(kind uint16, header []byte, each func(body []byte)) error 
 
 // exchange sends requests, numbered by their index, and passes on every answer.
 func (s *socket) exchange(requests []request, each func(syscall.NetlinkMessage)) error {
+	if s.unread {
+		if err := s.discard(); err != nil {
+			return err
+		}
+	}
 	var out []byte
 	for i, r := range requests {
 		out = native.AppendUint32(out, uint32(unix.SizeofNlMsghdr+len(r.body)))
@@ -144,7 +151,14 @@ func (s *socket) exchange(requests []request, each func(syscall.NetlinkMessage))
 	if err := s.call(func(fd int) error { return unix.Sendto(fd, out, 0, &unix.SockaddrNetlink{}) }); err != nil {
 		return err
 	}
-	return s.call(func(fd int) error { return s.drain(fd, each) })
+	err := s.call(func(fd int) error { return s.drain(fd, each) })
+	s.unread = err != nil
+	return err
+}
+
+// discard drops answers that were left unread, and would be taken for those to the next request.
+func (s *socket) discard() error {
+	return s.call(func(fd int) error { return s.drain(fd, func(syscall.NetlinkMessage) {}) })
 }
 
 // drain passes on all that waits in the socket. If some was lost for want of

@@ -70,7 +70,9 @@ func TestReadReturnsWhatStepsDid(t *testing.T) {
 	s := newSite(t, 0)
 	h := s.newHost(1)
 	h.open()
-	if got := h.read(); !reflect.DeepEqual(got, mirror.NewState()) {
+	fresh := mirror.NewState()
+	fresh.Exposed = true
+	if got := h.read(); !reflect.DeepEqual(got, fresh) {
 		t.Fatalf("a fresh kernel has %+v", got)
 	}
 	h.setup()
@@ -212,6 +214,7 @@ func TestDriftIsSeenAndRepaired(t *testing.T) {
 		"ip rule del priority 103 iif perch0", "ip rule del priority 103 iif $PORT",
 		"ip rule add priority 103 protocol 112 blackhole",
 		"ip rule add priority 101 iif $PORT from 10.0.0.1 fwmark 7 protocol 112 lookup 100000002",
+		"ip addr add 198.51.100.1/32 dev perch0; ip addr flush dev perch0",
 		"ip link del perch0", "ip link set perch0 down", "ip link set perch0 down; ip link set perch0 name gone; ip link set gone up",
 		"echo 2 >/proc/sys/net/ipv4/conf/perch0/rp_filter", "echo 2 >/proc/sys/net/ipv4/conf/$PORT/rp_filter",
 		"cd /proc/sys/net/ipv4; echo 1 >ip_forward; echo 0 >ip_forward",

@@ -132,7 +132,8 @@ func (w *watch) routingNotice(m syscall.NetlinkMessage) {
 	case unix.RTM_NEWRULE, unix.RTM_DELRULE:
 		w.drift() // rare, and the place of another's rule can matter
 	case unix.RTM_DELADDR:
-		if addr, index := parseAddress(m.Data); addr == Gateway && byHand {
+		// With a device's last address Linux deletes its routes, and tells nothing of those.
+		if addr, index := parseAddress(m.Data); addr == Gateway && byHand || w.devices[index].name == Tunnel {
 			w.meddled(index)
 		}
 	case unix.RTM_NEWNEIGH:
@@ -154,7 +155,12 @@ func (w *watch) settingNotice(attrs attributes) {
 		return
 	}
 	if s, ok := noticed[attrs[1].Type]; ok && attrs.number(attrs[1].Type) != settings[s] {
-		w.meddled(int32(attrs.number(ifindex)))
+		const allDevices = -1
+		if index := int32(attrs.number(ifindex)); index != allDevices {
+			w.meddled(index)
+		} else if s == rpFilter {
+			w.drift()
+		}
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 type model struct{ *State }
 
 func (k model) read() *State {
-	return &State{maps.Clone(k.Routes), maps.Clone(k.Tenants), maps.Clone(k.Wirings), maps.Clone(k.Peers), maps.Clone(k.Ports)}
+	return &State{Routes: maps.Clone(k.Routes), Tenants: maps.Clone(k.Tenants), Wirings: maps.Clone(k.Wirings), Peers: maps.Clone(k.Peers), Ports: maps.Clone(k.Ports)}
 }
 
 func (k model) do(s Step) {

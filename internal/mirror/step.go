@@ -102,11 +102,14 @@ type State struct {
 	Wirings map[Wiring]bool         // false, too, if the port is gone
 	Peers   map[Peer]bool
 	Ports   map[route.Port]bool // the devices that have a port's name; true if they can be wired
+
+	// Exposed says that what keeps tenants apart has been tampered with. That cannot wait for a table.
+	Exposed bool
 }
 
 // NewState returns the state of a kernel that has nothing of ours.
 func NewState() *State {
-	return &State{map[Route]bool{}, map[route.TenantID]bool{}, map[Wiring]bool{}, map[Peer]bool{}, map[route.Port]bool{}}
+	return &State{Routes: map[Route]bool{}, Tenants: map[route.TenantID]bool{}, Wirings: map[Wiring]bool{}, Peers: map[Peer]bool{}, Ports: map[route.Port]bool{}}
 }
 
 // Up returns the hosts that the kernel sends packets to, which whoever set its

@@ -14,6 +14,7 @@ import (
 type kernel struct {
 	applied wire.Progress // with no excuses; zero until the first checkpoint is applied
 	unwired []route.Seq   // the host's VMs that had no port then, in order
+	unfit   bool          // it has the routes, and may drop packets all the same
 }
 
 // held is what a session has yet to be told.
@@ -100,6 +101,10 @@ func (s *Speaker) Applied(c Checkpoint, wired func(route.Port) bool) {
 		}
 	}
 }
+
+// SetUnfit says whether something that the agent cannot mend drops packets. The host
+// then reports that it is not ready, so that it is called down though nothing changes.
+func (s *Speaker) SetUnfit(unfit bool) { s.kernel.unfit = unfit }
 
 // Unwired reports whether the VM placed by that change had no port at the last checkpoint.
 func (s *Speaker) Unwired(placed route.Seq) bool { return has(s.kernel.unwired, placed) }

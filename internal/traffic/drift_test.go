@@ -2,12 +2,14 @@ package traffic
 
 import (
 	"fmt"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/lab"
 )
 
@@ -50,6 +52,8 @@ func TestDriftIsRepaired(t *testing.T) {
 		fmt.Sprintf("ip route del %s table %s dev %s", home.Address, table, home.Port),
 		fmt.Sprintf("ip route replace %s table %s %s encap ip id 1 dst %s dev perch0", away.Address, table, mark, w.ip("host-1")),
 		fmt.Sprintf("ip route add blackhole 10.0.99.99 table %s %s", table, mark),
+		fmt.Sprintf("ip route replace %s table %s %s dev %s", away.Address, table, ours[1], pairs[4][1].Port), // to another tenant
+		"ip route add blackhole 10.0.99.1 proto static table " + table,
 		"ip route flush table " + table,
 		"ip rule del iif " + home.Port,
 		"ip rule del iif perch0 priority 101",
@@ -90,8 +94,8 @@ func TestWhatIsForeignIsLeftAlone(t *testing.T) {
 		"ip address add 198.51.100.1/24 dev other0",
 		"ip route add 192.0.2.0/25 dev other0",
 		"ip route add 192.0.2.128/25 dev perch0 table 77",
-		"ip route add blackhole 10.0.99.1 proto static table " + blue,
-		"ip route add blackhole 10.0.99.2 proto static table " + red,
+		"ip route add blackhole 10.0.99.1 proto static table 100000000", // the tenants' tables begin just after
+		"ip route add blackhole 10.0.99.2 proto 112 table 77",
 		"ip rule add from 198.51.100.0/24 table 77 priority " + priority,
 		"ip rule add iif other0 table " + red,
 		"nft add table inet theirs { chain input { type filter hook input priority 0 ; tcp dport 23 drop ; } ; }",
@@ -105,7 +109,7 @@ func TestWhatIsForeignIsLeftAlone(t *testing.T) {
 	w.within(patience, "the drift was repaired", func() bool { return w.pings(client, server.Address) })
 	w.restart("host-2")
 	w.stop(visitor)
-	w.within(patience, "red's own routes were gone", func() bool { return strings.Count(w.run("host-2", "ip route show table %s", red), "\n") <= 1 })
+	w.within(patience, "red's own routes were gone", func() bool { return !strings.Contains(w.run("host-2", "ip route show table all"), "table "+red) })
 	w.restart("host-2")
 	w.move(w.move(client, "host-2"), "host-3")
 	w.run(Name(client), "ping -n -c 1 -W 3 %s", server.Address)
@@ -119,4 +123,21 @@ func TestWhatIsForeignIsLeftAlone(t *testing.T) {
 	if n := strings.Count(foreign, "\n"); n < 11 {
 		t.Errorf("the test sees only %d lines of what it added:\n%s", n, foreign)
 	}
+}
+
+func TestASettingThatCutsVMsOffShowsInStatus(t *testing.T) {
+	w := newWorld(t, 3)
+	client, web := w.twoVMs()
+	const setting = "/proc/sys/net/ipv4/conf/all/rp_filter"
+	set := func(value string) {
+		w.must(w.lab.Inside(t.Context(), web.Host, func() error { return os.WriteFile(setting, []byte(value), 0) }))
+	}
+	set("2")
+	w.within(withdrawal, "the host was no longer called up", func() bool { return w.state(web.Host) != api.Up })
+	if why := w.run(stranger, curl+" %s/readyz", w.lab.Node(web.Host).Monitor); !strings.Contains(why, "all.rp_filter is 2") {
+		t.Errorf("/readyz says %q", why)
+	}
+	set("0")
+	w.within(startUp, "the host was up", func() bool { return w.state(web.Host) == api.Up })
+	w.pinger(client, web).Stop()
 }

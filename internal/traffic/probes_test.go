@@ -2,7 +2,6 @@ package traffic
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -83,16 +82,15 @@ func TestAHostThatForwardsNothingIsNamed(t *testing.T) {
 	}
 }
 
-func TestAnMTUThatMakesFragmentsIsNamed(t *testing.T) {
+func TestAnMTUThatWouldMakeFragmentsIsNamed(t *testing.T) {
 	w := newWorld(t, 2)
 	client, web := w.twoVMs()
-	inbox := w.capture(Name(web), "eth0")
 	check := func() {
-		tag := newTag()
-		w.datagram(Name(client), netip.AddrPortFrom(web.Address, testPort), fmt.Appendf(nil, "%-*s", 1464-28, tag))
-		inbox.sees("a large packet, in fragments", tag)
-		w.says(2, trace, `\AREACHABLE`, `^problem +wrong MTU: .*1464.* over 1364 bytes travel in fragments`)
-		w.says(2, ping, `wrong MTU: .* over 1364 bytes travel in fragments`)
+		if !w.pingsAtSize(client, web, 1364) || w.pingsAtSize(client, web, 1365) {
+			t.Fatal("the largest real packet that passes is not 1364 bytes")
+		}
+		w.says(2, trace, `\ADEGRADED`, `^problem +wrong MTU: .*1464.* over 1364 bytes are lost`)
+		w.says(2, ping, `wrong MTU: .* over 1364 bytes are lost`)
 	}
 	w.run("host-1", "ip link set eth0 mtu 1400")
 	check()
