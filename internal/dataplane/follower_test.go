@@ -55,7 +55,8 @@ func (k *fakeKernel) Read() (*mirror.State, error) {
 	defer k.Unlock()
 	s := k.state
 	k.reads++
-	return &mirror.State{Routes: maps.Clone(s.Routes), Tenants: maps.Clone(s.Tenants), Wirings: maps.Clone(s.Wirings), Peers: maps.Clone(s.Peers), Ports: maps.Clone(s.Ports), Exposed: s.Exposed}, nil
+	return &mirror.State{Routes: maps.Clone(s.Routes), Tenants: maps.Clone(s.Tenants), Wirings: maps.Clone(s.Wirings), Peers: maps.Clone(s.Peers),
+		Sources: maps.Clone(s.Sources), Ports: maps.Clone(s.Ports), Exposed: s.Exposed}, nil
 }
 
 func (k *fakeKernel) Apply(steps []mirror.Step) (map[route.Port]error, error) {

@@ -149,6 +149,8 @@ func (k *Kernel) applyAlike(steps []mirror.Step, refused map[route.Port]error) e
 		return err
 	case mirror.AddPeer, mirror.RemovePeer:
 		return k.filter.changePeers(steps)
+	case mirror.AddSource, mirror.RemoveSource:
+		return k.filter.changeSources(steps)
 	}
 	return k.routing.doAll(func(yield func(request) bool) {
 		for _, s := range steps {

@@ -114,6 +114,9 @@ func (k *Kernel) read() (r *reading, err error) {
 	if r.Peers, err = k.filter.peers(); err != nil {
 		return nil, err
 	}
+	if r.Sources, err = k.filter.sources(); err != nil {
+		return nil, err
+	}
 	if err := cmp.Or(k.readRules(r), k.readRoutes(r)); err != nil {
 		return nil, err
 	}

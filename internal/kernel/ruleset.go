@@ -58,12 +58,14 @@ func (k *Kernel) ruleset() []table {
 			line("", deviceHasDestination, accept),
 			line("from a guest's second interface, say, with a host's address", isNot(inputName, name("lo")), noWayBackByDevice, drop))
 	}
-	return []table{{ipTable, []*nftables.Set{wired, peers, origins}, []chain{
+	return []table{{ipTable, []*nftables.Set{wired, peers, origins, cutOff, runs, left}, []chain{
 		hooked("prerouting", unix.NF_INET_PRE_ROUTING, first,
 			line("", fromPort, goTo("from-port")),
-			line("", fromTunnel, goTo("tenant")),
+			line("", fromTunnel, fromCutOff, goTo("from-cut-off")),
+			line("", fromTunnel, clearPriority, goTo("tenant")),
 			line("", toTunnel, toSelf, goTo("to-tunnel"))),
 		arriving,
+		sourcesChain(),
 		plain("from-port",
 			line("not wired, or not from the VM's address", lacks(wired, inputName, source), drop),
 			line("to itself, which would cause an ICMP redirect", holds(wired, inputName, destination), drop),
@@ -85,7 +87,7 @@ func (k *Kernel) ruleset() []table {
 		plain("from-peer",
 			line("the tunnel also listens on the host's other addresses", isNot(destination, self.Addr().AsSlice()), drop),
 			line("", carriesProbe, goTo("probe")),
-			line("", isUDP, isNot(sourcePort, port(relayPort)), markBy(peers, source), accept),
+			line("", isUDP, isNot(sourcePort, port(relayPort)), markBy(peers, source), noteTenant, accept),
 			line("relayed once already", markBy(peers, source), markAs(relayed), accept),
 			line("not from a host of the fleet", drop)),
 		plain("probe",

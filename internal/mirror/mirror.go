@@ -34,6 +34,9 @@ type Mirror struct {
 	peers   map[Peer]bool                // likewise
 	ports   map[route.Port]time.Duration // those that are there, and when each may be wired
 
+	sources   map[Source]bool
+	sourcesAt map[route.Key][]Source // those that are about one address
+
 	// What the table said at the last plan.
 	neighbours []fib.Neighbour
 	blocks     []netip.Addr // where each share goes
@@ -74,7 +77,7 @@ var garbled = netip.IPv4Unspecified()
 
 // New returns the mirror of a table, for a kernel that has nothing of ours.
 func New(table *fib.Table) *Mirror {
-	m := &Mirror{table: table, inherited: map[route.Key]route.Seq{}}
+	m := &Mirror{table: table, inherited: map[route.Key]route.Seq{}, sourcesAt: map[route.Key][]Source{}}
 	m.Adopt(NewState(), 0)
 	return m
 }
@@ -84,7 +87,7 @@ func New(table *fib.Table) *Mirror {
 // at it. The next plan compares everything. Adopt keeps the state's maps.
 func (m *Mirror) Adopt(s *State, now time.Duration) {
 	old := m.tenants
-	m.adopted, m.wirings, m.peers = true, s.Wirings, s.Peers
+	m.adopted, m.wirings, m.peers, m.sources = true, s.Wirings, s.Peers, s.Sources
 	m.tenants, m.ports = map[route.TenantID]*tenant{}, map[route.Port]time.Duration{}
 	for r, whole := range s.Routes {
 		if !whole {

@@ -12,7 +12,8 @@ import (
 type model struct{ *State }
 
 func (k model) read() *State {
-	return &State{Routes: maps.Clone(k.Routes), Tenants: maps.Clone(k.Tenants), Wirings: maps.Clone(k.Wirings), Peers: maps.Clone(k.Peers), Ports: maps.Clone(k.Ports)}
+	return &State{Routes: maps.Clone(k.Routes), Tenants: maps.Clone(k.Tenants), Wirings: maps.Clone(k.Wirings), Peers: maps.Clone(k.Peers),
+		Sources: maps.Clone(k.Sources), Ports: maps.Clone(k.Ports)}
 }
 
 func (k model) do(s Step) {
@@ -30,6 +31,10 @@ func (k model) do(s Step) {
 		k.Wirings[s.Wiring] = k.Ports[s.Wiring.Port]
 	case Unwire:
 		delete(k.Wirings, s.Wiring)
+	case AddSource:
+		k.Sources[s.Source] = true
+	case RemoveSource:
+		delete(k.Sources, s.Source)
 	case AddPeer, RemovePeer:
 		maps.DeleteFunc(k.Peers, func(p Peer, _ bool) bool { return p.Addr == s.Peer.Addr })
 		if s.Op == AddPeer {
@@ -84,4 +89,17 @@ func (k model) beneath(tenant route.TenantID, addr netip.Addr) answer {
 		}
 	}
 	return answer{via: best.Via}
+}
+
+// takes reports whether a host's packet from an address is taken.
+func (k model) takes(host route.HostID, tenant route.TenantID, addr netip.Addr) bool {
+	if !k.Sources[Source{Kind: CutOff, Host: host}] {
+		return true
+	}
+	for bits := 32; bits >= 28 && !k.Sources[Source{Left, host, tenant, netip.PrefixFrom(addr, 32)}]; bits-- {
+		if k.Sources[Source{Runs, host, tenant, netip.PrefixFrom(addr, bits).Masked()}] {
+			return true
+		}
+	}
+	return false
 }

@@ -16,6 +16,12 @@ import (
 const (
 	removePeers = iota
 	addPeers
+	removeCutOffs // a host is checked only while all that it runs is listed
+	addRuns
+	addLeft
+	addCutOffs
+	removeLeft
+	removeRuns
 	setExceptions
 	setBlocks
 	deleteBlocks
@@ -31,6 +37,9 @@ const (
 var (
 	setStage    = [...]int{Block: setBlocks, Exception: setExceptions}
 	deleteStage = [...]int{Block: deleteBlocks, Exception: deleteExceptions}
+
+	addSourceStage    = [...]int{CutOff: addCutOffs, Runs: addRuns, Left: addLeft}
+	removeSourceStage = [...]int{CutOff: removeCutOffs, Runs: removeRuns, Left: removeLeft}
 )
 
 // A plan is the making of one list of steps.
@@ -41,6 +50,7 @@ type plan struct {
 
 	changed route.HostSet           // the neighbours that differ from the last plan's
 	whole   map[route.TenantID]bool // the tenants of which every route is compared
+	closed  bool                    // some tenant has left the kernel
 }
 
 func (p *plan) add(stage int, s Step) {
@@ -92,6 +102,7 @@ func (m *Mirror) Plan(now time.Duration) []Step {
 			p.compareException(k)
 		}
 	}
+	p.compareSources(all, changes.Keys)
 	p.compareWirings()
 	m.adopted, m.planned = false, true
 	return slices.Concat(slices.Concat(p.steps[:]...)...)
@@ -130,6 +141,7 @@ func (p *plan) close(t *tenant) {
 		}
 	}
 	delete(p.tenants, t.ID)
+	p.closed = true
 }
 
 // followNeighbours sees to the peers, and to the blocks of hosts that have changed.

@@ -43,6 +43,25 @@ type Peer struct {
 	ID   route.HostID
 }
 
+// A Source says which packets are taken from a host that is cut off; see sources.go.
+type Source struct {
+	Kind   SourceKind
+	Host   route.HostID
+	Tenant route.TenantID // this and Prefix are zero for CutOff
+	Prefix netip.Prefix
+}
+
+// SourceKind is what a Source says.
+type SourceKind uint8
+
+const (
+	CutOff SourceKind = iota // Host's packets are taken only from what it Runs, less what has Left
+	Runs                     // Prefix is Host's block, or an address from another's that is there
+	Left                     // Prefix is an address from Host's block that is elsewhere, or stopped
+)
+
+func (k SourceKind) String() string { return [...]string{"is cut off", "runs", "has lost"}[k] }
+
 // Op is what a step does. To do any of them twice is the same as to do it once,
 // and to remove what is not there is no error.
 type Op uint8
@@ -56,10 +75,12 @@ const (
 	Unwire                // removes what is left of a Wiring, though its port may be gone
 	AddPeer               // adds Peer, or replaces the one of its name
 	RemovePeer
+	AddSource
+	RemoveSource
 )
 
 func (op Op) String() string {
-	return [...]string{"set", "delete", "open", "close", "wire", "unwire", "add", "remove"}[op]
+	return [...]string{"set", "delete", "open", "close", "wire", "unwire", "add", "remove", "note", "forget"}[op]
 }
 
 // Step is one change to a kernel. Of the fields after Op, one is set.
@@ -69,13 +90,14 @@ type Step struct {
 	Tenant route.TenantID
 	Wiring Wiring
 	Peer   Peer
+	Source Source
 }
 
 // Alongside reports whether a step need not wait for the one before it. Those
 // that need not may go to the kernel in one batch, and any of them may fail
 // without harm to the others.
 func (s Step) Alongside(before Step) bool {
-	return s.Op == before.Op && s.Route.Layer == before.Route.Layer
+	return s.Op == before.Op && s.Route.Layer == before.Route.Layer && s.Source.Kind == before.Source.Kind
 }
 
 func (s Step) String() string {
@@ -90,6 +112,12 @@ func (s Step) String() string {
 		return fmt.Sprintf("%v tenant %d", s.Op, s.Tenant)
 	case s.Op == Wire || s.Op == Unwire:
 		return fmt.Sprintf("%v %s as %v of tenant %d", s.Op, w.Port.Name(), w.Addr, w.Tenant)
+	case s.Op == AddSource || s.Op == RemoveSource:
+		text := fmt.Sprintf("%v that host %d %v", s.Op, s.Source.Host, s.Source.Kind)
+		if s.Source.Kind != CutOff {
+			text += fmt.Sprintf(" %v of tenant %d", s.Source.Prefix, s.Source.Tenant)
+		}
+		return text
 	}
 	return fmt.Sprintf("%v peer %d at %v", s.Op, s.Peer.ID, s.Peer.Addr)
 }
@@ -101,6 +129,7 @@ type State struct {
 	Tenants map[route.TenantID]bool // the open ones
 	Wirings map[Wiring]bool         // false, too, if the port is gone
 	Peers   map[Peer]bool
+	Sources map[Source]bool
 	Ports   map[route.Port]bool // the devices that have a port's name; true if they can be wired
 
 	// Exposed says that what keeps tenants apart has been tampered with. That cannot wait for a table.
@@ -109,7 +138,8 @@ type State struct {
 
 // NewState returns the state of a kernel that has nothing of ours.
 func NewState() *State {
-	return &State{Routes: map[Route]bool{}, Tenants: map[route.TenantID]bool{}, Wirings: map[Wiring]bool{}, Peers: map[Peer]bool{}, Ports: map[route.Port]bool{}}
+	return &State{Routes: map[Route]bool{}, Tenants: map[route.TenantID]bool{}, Wirings: map[Wiring]bool{}, Peers: map[Peer]bool{},
+		Sources: map[Source]bool{}, Ports: map[route.Port]bool{}}
 }
 
 // Up returns the hosts that the kernel sends packets to, which whoever set its

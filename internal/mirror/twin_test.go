@@ -88,6 +88,7 @@ func (w *twin) follow(t *rapid.T, most int) (finished bool) {
 		}
 	}
 	w.checkTheRest(t)
+	w.checkSources(t)
 	return true
 }
 
@@ -125,6 +126,24 @@ func (w *twin) checkTheRest(t *rapid.T) {
 	}
 }
 
+// checkSources requires that a host which is not up is heard for just the addresses that the table has there.
+func (w *twin) checkSources(t *rapid.T) {
+	table := w.table.Describe(true)
+	for k, addr := range addresses {
+		if !w.kernel.Tenants[k.Tenant()] {
+			continue
+		}
+		tenant, _ := w.table.Tenant(k.Tenant())
+		_, at, next := w.table.Senders(tenant, k)
+		for _, h := range table.Hosts {
+			want := table.Up.Has(h.ID) || h.ID == at || h.ID == next
+			if h.ID != self && w.kernel.takes(h.ID, tenant.ID, addr) != want {
+				t.Fatalf("%v from host %d is taken: %v, with %v", k, h.ID, !want, w.kernel.Sources)
+			}
+		}
+	}
+}
+
 // tamper changes the kernel behind the mirror's back.
 func (w *twin) tamper(t *rapid.T) {
 	k := anyKey.Draw(t, "key")
@@ -145,6 +164,7 @@ func (w *twin) tamper(t *rapid.T) {
 		delete(w.kernel.Tenants, r.Tenant)
 	case 5:
 		clear(w.kernel.Peers)
+		clear(w.kernel.Sources)
 	}
 }
 

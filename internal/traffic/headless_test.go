@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"flag"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -33,4 +34,30 @@ func TestAStreamToAHeadlessHostLastsThroughTheCut(t *testing.T) {
 	w.within(patience, "the host is up", func() bool { return w.state(server.Host) == api.Up })
 	s.flows("after the cut")
 	w.lostNothing(steady)
+}
+
+func TestAVMThatWasStoppedOnAHeadlessHostIsNotHeard(t *testing.T) {
+	w := newWorld(t, 4)
+	listener, staying := w.start("blue/listener", "host-1"), w.start("blue/staying", "host-2")
+	atHome, guest := w.start("blue/at-home", "host-2"), w.move(w.start("blue/guest", "host-3"), "host-2")
+	inbox := w.capture(Name(listener), "eth0")
+	w.cutFromReflectors("host-2")
+	w.within(withdrawal, "the host was headless", func() bool { return w.state("host-2") == api.Headless })
+
+	// The lab ends a VM that is stopped, where a real host would not have heard of it. So the host sends for it.
+	blue := w.tenant("blue", "10.0.0.0/16").ID
+	sendAs := func(vm api.VM) (tag string) {
+		tag = newTag()
+		w.datagram("host-2", netip.AddrPortFrom(w.ip("host-1"), tunnelPort), tunnelled(blue, packet{from: vm.Address, to: listener.Address, payload: []byte(tag)}))
+		return tag
+	}
+	for _, vm := range []api.VM{atHome, guest} {
+		inbox.sees("a packet of a VM that runs", sendAs(vm))
+		w.stop(vm)
+		w.reachNone(tags{"a packet of a VM that was stopped": sendAs(vm)}, inbox)
+		next := w.startAt(Name(vm)+"-2", "host-3", vm.Address.String())
+		w.reachNone(tags{"a packet from an address that is now another's": sendAs(vm)}, inbox)
+		inbox.sees("a packet of the new VM", w.sender(next).send(packet{to: listener.Address}))
+	}
+	inbox.sees("a packet of the VM that stays", w.sender(staying).send(packet{to: listener.Address}))
 }

@@ -1,0 +1,98 @@
+package mirror
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+// A host that is headless or down hears of no stop or move, and goes on sending for a VM whose
+// address may be another's by now. So the kernel takes from such a host only the addresses
+// that the table has there. Hosts that are up are not checked: a VM that has just moved may
+// send before this table has heard of it.
+
+// compareSources sees to these keys, or to everything if more than routes have changed.
+func (p *plan) compareSources(all bool, keys []route.Key) {
+	if !all && !p.closed && len(p.changed) == 0 && len(p.whole) == 0 {
+		for _, k := range keys {
+			was := p.sourcesAt[k]
+			is := p.noteSources(k)
+			for _, s := range is {
+				p.addSource(s)
+			}
+			for _, s := range was {
+				if !slices.Contains(is, s) {
+					p.removeSource(s)
+				}
+			}
+		}
+		return
+	}
+
+	wanted := map[Source]bool{}
+	for id, n := range p.neighbours {
+		if !n.CutOff {
+			continue
+		}
+		wanted[Source{Kind: CutOff, Host: route.HostID(id)}] = true
+		for _, t := range p.tenants {
+			if block, ok := t.block(n.Block); ok {
+				wanted[Source{Runs, route.HostID(id), t.ID, block.route(t.ID, netip.Addr{}).Prefix}] = true
+			}
+		}
+	}
+	if clear(p.sourcesAt); len(wanted) > 0 {
+		for k := range p.table.Mentions() {
+			for _, s := range p.noteSources(k) {
+				wanted[s] = true
+			}
+		}
+	}
+	for s := range wanted {
+		p.addSource(s)
+	}
+	for s := range p.sources {
+		if !wanted[s] {
+			p.removeSource(s)
+		}
+	}
+}
+
+// noteSources returns how one address differs from what the blocks of the hosts that are cut off say.
+func (p *plan) noteSources(k route.Key) (sources []Source) {
+	delete(p.sourcesAt, k)
+	t := p.tenants[k.Tenant()]
+	if t == nil {
+		return nil
+	}
+	note := func(kind SourceKind, h route.HostID) {
+		if neighbour(p.neighbours, h).CutOff {
+			sources = append(sources, Source{kind, h, t.ID, netip.PrefixFrom(t.Addr(k), 32)})
+			p.sourcesAt[k] = sources
+		}
+	}
+	owner, at, next := p.table.Senders(t.Tenant, k)
+	if owner != at && owner != next {
+		note(Left, owner)
+	}
+	if at != owner {
+		note(Runs, at)
+	}
+	if next != owner && next != at {
+		note(Runs, next)
+	}
+	return sources
+}
+
+func (p *plan) addSource(s Source) {
+	if !p.sources[s] {
+		p.sources[s] = true
+		p.add(addSourceStage[s.Kind], Step{Op: AddSource, Source: s})
+	}
+}
+
+func (p *plan) removeSource(s Source) {
+	delete(p.sources, s)
+	p.add(removeSourceStage[s.Kind], Step{Op: RemoveSource, Source: s})
+}

@@ -1,0 +1,47 @@
+package mirror
+
+import (
+	"testing"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+func TestAHeadlessHostIsHeardOnlyForTheVMsThatAreStillItsOwn(t *testing.T) {
+	w := newTwin()
+	const headless = 2
+	atHome, guest := route.KeyOf(1, 2), route.KeyOf(1, 4) // of the blocks of hosts 2 and 3
+	heard := func(want bool, k route.Key, when string) {
+		t.Helper()
+		for _, s := range w.mirror.Plan(0) {
+			w.kernel.do(s)
+		}
+		if w.kernel.takes(headless, 1, tenants[0].Addr(k)) != want {
+			t.Errorf("%s, heard is %v", when, !want)
+		}
+	}
+	w.assign(route.KeyOf(1, 1), wire.Run, 1)
+	w.set(guest, route.Announced, headless)
+	w.table.SetUp(route.HostSet{0xff &^ (1 << headless)})
+	w.table.SetHeadless(route.HostSet{1 << headless})
+	heard(true, atHome, "at home")
+	heard(true, guest, "away from home")
+
+	w.set(atHome, route.Owed, 4)
+	heard(true, atHome, "moved, and not yet arrived")
+	w.set(atHome, route.Announced, 4)
+	heard(false, atHome, "moved")
+	w.set(atHome, route.Marker, headless)
+	heard(false, atHome, "stopped at home")
+	w.set(guest, route.Marker, headless)
+	heard(false, guest, "stopped away from home")
+	w.set(guest, route.Removed, 0)
+	heard(false, guest, "with the address back in its own block")
+	w.set(guest, route.Owed, headless)
+	heard(true, guest, "started there just before the cut")
+
+	w.table.SetUp(route.HostSet{0xff})
+	if heard(true, atHome, "with the host up again"); len(w.kernel.Sources) > 0 {
+		t.Errorf("left over: %v", w.kernel.Sources)
+	}
+}
