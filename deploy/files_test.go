@@ -22,7 +22,7 @@ func TestTheRulesPassTheirOwnTests(t *testing.T) {
 
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	analyze, bin := labtest.Need(t, "systemd-analyze", "systemd"), labtest.Bin(t)
-	for _, role := range []string{"control", "reflector", "host"} {
+	for _, role := range []string{"control", "reflector", "host", "filter"} {
 		name := "perch-" + role + ".service"
 		unit := filepath.Join(t.TempDir(), name)
 		write(t, unit, strings.ReplaceAll(read(t, "systemd/"+name), "/usr/local/bin", bin))
@@ -30,7 +30,7 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 			t.Errorf("%s", complaints) // a mistyped setting is only a warning
 		}
 		report := run(t, "", analyze, "security", "--offline=true", "--threshold=20", unit) // of 100, for a service with no limits
-		if strings.Contains(report, "Service has network configuration privileges") != (role == "host") {
+		if strings.Contains(report, "Service has network configuration privileges") != (role == "host" || role == "filter") {
 			t.Errorf("a host needs CAP_NET_ADMIN, and no other role does; %s has:\n%s", name, report)
 		}
 	}

@@ -44,6 +44,7 @@ func run(args []string) error {
 	flags.StringVar(&config.Metrics, "metrics", "", "the `address` for /metrics, /healthz and /readyz, or off; by default two ports after --listen")
 	log.AddFlags(flags)
 	remove := flags.Bool("remove", false, "take all that --dataplane linux has put in the kernel out of it, and exit; stop the agent first")
+	closePorts := flags.Bool("close", false, "make the filter that keeps VMs' ports closed until they are wired, and exit; for a boot, before VMs can start")
 	if err := parse(flags, args); err != nil {
 		return err
 	}
@@ -59,6 +60,12 @@ func run(args []string) error {
 		if config.Listen, err = netip.ParseAddrPort(node.Listen(config.Node.Address)); err != nil {
 			return fmt.Errorf("the host joined with the address %q, which it cannot listen on: give --listen", config.Node.Address)
 		}
+	}
+	if *closePorts {
+		if config.Dataplane != dataplane.KindLinux { // a stand-in has no ports
+			return nil
+		}
+		return kernel.CloseAllPorts(kernel.Config{Listen: config.Listen})
 	}
 	if err := checkListen(config.Dataplane, config.Listen, config.Node.Address, *nat); err != nil {
 		return err
@@ -76,7 +83,7 @@ func run(args []string) error {
 // checkListen refuses to run a host that would look healthy and get no packets.
 // Other hosts send to the address that it joined with, and a kernel's tunnel has one port for them all.
 func checkListen(kind dataplane.Kind, listen netip.AddrPort, joinedWith string, nat bool) error {
-	const tunnelPort = 4790
+	const tunnelPort = kernel.Port
 	joined, err := netip.ParseAddrPort(joinedWith)
 	switch {
 	case err != nil: // a lab's plan may give a machine's name
@@ -114,7 +121,7 @@ func parse(flags *flag.FlagSet, args []string) error {
 	}
 
 	var err error
-	closed := map[string]bool{"version": true, "remove": true}
+	closed := map[string]bool{"version": true, "remove": true, "close": true}
 	flags.Visit(func(f *flag.Flag) { closed[f.Name] = true })
 	flags.VisitAll(func(f *flag.Flag) {
 		if !closed[f.Name] {

@@ -31,6 +31,7 @@ type forwarder interface {
 	Setup() (changed bool, err error)
 	Read() (*mirror.State, error)
 	Apply([]mirror.Step) (refused map[route.Port]error, err error)
+	Shut(route.Port) error
 	Events() <-chan kernel.Event
 	Close() error
 }
@@ -153,6 +154,11 @@ func (f *follower) note(e kernel.Event) {
 	if !e.Drift {
 		f.mirror.SetPort(e.Port, e.Present)
 		delete(f.refused, e.Port)
+		if e.Present {
+			if err := f.kernel.Shut(e.Port); err != nil { // which holds up no other port
+				f.log.Warn(kernel.Ungated, "port", e.Port.Name(), "error", err)
+			}
+		}
 		return
 	}
 	f.known = false

@@ -30,6 +30,7 @@ type fakeKernel struct {
 	delay     time.Duration
 	refusal   error
 	changes   int
+	shut      []route.Port
 	reads     int
 	setUp     bool
 	unsettled bool  // a setting is wrong
@@ -44,6 +45,11 @@ func (k *fakeKernel) with(do func()) {
 
 func (k *fakeKernel) Events() <-chan kernel.Event { return k.events }
 func (k *fakeKernel) Close() error                { return nil }
+
+func (k *fakeKernel) Shut(p route.Port) error {
+	k.with(func() { k.shut = append(k.shut, p) })
+	return nil
+}
 
 func (k *fakeKernel) Setup() (changed bool, err error) {
 	k.with(func() { changed, err, k.unsettled, k.setUp = k.unsettled, k.setting, false, true })
@@ -302,6 +308,16 @@ func TestAHostIsNotReadyWhileASettingIsInTheWayAndItsKernelKeepsUp(t *testing.T)
 		})
 		if time.Sleep(rest); !r.keepalive().Ready || r.Unready() != "" {
 			t.Errorf("afterwards the host claims %+v, with %+v", r.claimed, r.status())
+		}
+	})
+}
+
+func TestAPortThatNoVMHasIsShutAsItAppears(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := running(t)
+		r.fake.events <- kernel.Event{Port: 77, Present: true}
+		if synctest.Wait(); !slices.Equal(r.fake.shut, []route.Port{77}) {
+			t.Errorf("shut: %v", r.fake.shut)
 		}
 	})
 }

@@ -16,8 +16,9 @@ import (
 // trackConnections is what a host's own firewall does.
 const trackConnections = "nft 'add table fw; add chain fw c { type filter hook input priority 0; }; add rule fw c ct state new counter'"
 
-// unfiltered takes away the filter, and the fence that would then let nothing out of the tunnel.
-const unfiltered = "nft flush ruleset; ip rule del priority 101 iif perch0"
+// unfiltered takes away the filter, and gets round the rules that would then let nothing out of the tunnel or a port.
+const unfiltered = `nft flush ruleset; ip rule del priority 101 iif perch0
+	nft 'add table t; add chain t c { type filter hook prerouting priority 0; }; add rule t c iifname "perch-*" meta mark set 0x70000000'`
 
 var broadcastMAC = net.HardwareAddr{255, 255, 255, 255, 255, 255}
 

@@ -44,6 +44,8 @@ type Kernel struct {
 	inCharge bool
 	// littered says that the last Read found scraps, and left them.
 	littered bool
+	// gated says that the kernel has taken a gate, and gateless that it lacks what one needs.
+	gated, gateless bool
 	// reported holds what the last Read warned of, so that the next does not repeat it.
 	reported map[finding]bool
 }
@@ -76,6 +78,27 @@ func connect(cfg Config) (*Kernel, error) {
 		return nil, errors.Join(fmt.Errorf("cannot reach nftables (%w): use a kernel with CONFIG_NF_TABLES", err), routing.Close())
 	}
 	return &Kernel{Config: cfg, routing: routing, filter: filter}, nil
+}
+
+// CloseAllPorts makes the filter and the rules, and nothing else. It is for a boot, before
+// VMs can start: it needs no network, and from then on a port passes nothing until it is wired.
+func CloseAllPorts(cfg Config) error {
+	if !cfg.Listen.Addr().Is4() {
+		return fmt.Errorf("the Linux data plane cannot listen on %v: give this host's IPv4 address in the underlay", cfg.Listen.Addr())
+	}
+	k, err := connect(cfg)
+	if err != nil {
+		return err
+	}
+	defer k.Close()
+	if err := k.filter.permitted(); err != nil {
+		return err
+	}
+	if _, err := k.ensureFilter(); err != nil {
+		return err
+	}
+	_, err = k.ensureRules()
+	return err
 }
 
 // Close leaves the kernel as it is, and forwarding.

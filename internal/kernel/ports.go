@@ -34,7 +34,13 @@ func (k *Kernel) wire(w mirror.Wiring) error {
 	case k.keptByHost(w.Addr):
 		return fmt.Errorf("%v is also an address of this host, or a broadcast, so the VM would get no packets: %s", w.Addr, moveLocalRule)
 	}
-	if err := k.routing.do(deadEnd(d.name).add(), portRule(w).add(), d.gateway(unix.RTM_NEWADDR, unix.NLM_F_CREATE|unix.NLM_F_EXCL, unix.EEXIST)); err != nil {
+	if err := k.routing.do(deadEnd(d.name).add(), portSkip(d.name).add(), portRule(w).add(), d.gateway(unix.RTM_NEWADDR, unix.NLM_F_CREATE|unix.NLM_F_EXCL, unix.EEXIST)); err != nil {
+		return err
+	}
+	if _, err := k.putLocalRuleLast(); err != nil {
+		return err
+	}
+	if err := k.setGate(d, gateFor(w.Addr), unix.NLM_F_REPLACE); err != nil {
 		return err
 	}
 	if err := k.filter.admit(senderOf(w)); err != nil {
@@ -51,6 +57,13 @@ func (k *Kernel) wire(w mirror.Wiring) error {
 
 // unwire closes a port, and takes our address from it. The device is not ours, and stays.
 func (k *Kernel) unwire(w mirror.Wiring) error {
+	d, err := k.routing.device(w.Port.Name())
+	if err == nil && d.index != 0 {
+		err = k.setGate(d, shutGate, unix.NLM_F_REPLACE)
+	}
+	if err != nil { // which holds up no other port
+		k.Logger.Warn(Ungated, "port", w.Port.Name(), "error", err)
+	}
 	if err := k.filter.bar(senderOf(w)); err != nil {
 		return err
 	}
@@ -69,7 +82,7 @@ func (k *Kernel) disconnect(w mirror.Wiring) error {
 			return err
 		}
 	}
-	return k.routing.do(portRule(w).remove(), deadEnd(d.name).remove())
+	return k.routing.do(portRule(w).remove(), portSkip(d.name).remove(), deadEnd(d.name).remove())
 }
 
 // dressed reports whether d has the MAC and the settings of a wired port.

@@ -22,7 +22,8 @@ type reading struct {
 
 	// These hold parts of wirings. Each wiring takes its own out, and the rest are scraps.
 	senders     map[sender]bool
-	deadEnds    map[rule]bool
+	portRules   map[rule]bool  // each port's dead end and portSkip
+	gates       map[int32]gate // those that are not shut, by device; empty for a port that has none
 	portEntries map[entry]bool
 
 	// scraps remove what is ours but has no name in State, so that no step could.
@@ -67,10 +68,16 @@ func (k *Kernel) report(r *reading) {
 }
 
 func (r *reading) littered() bool {
-	return len(r.senders) > 0 || len(r.evictions) > 0 || len(r.leftovers()) > 0
+	return len(r.senders) > 0 || len(r.gates) > 0 || len(r.evictions) > 0 || len(r.leftovers()) > 0
 }
 
 func (k *Kernel) sweep(r *reading) error {
+	for index := range r.gates {
+		if err := k.setGate(r.devices[index], shutGate, unix.NLM_F_REPLACE); err != nil {
+			r.findings[finding{Ungated, err.Error()}] = true
+			k.report(r)
+		}
+	}
 	for s := range r.senders {
 		if err := k.filter.bar(s); err != nil {
 			return err
@@ -93,7 +100,7 @@ func (r *reading) leftovers() []request {
 	for e := range r.portEntries {
 		requests = append(requests, e.remove())
 	}
-	for end := range r.deadEnds {
+	for end := range r.portRules {
 		requests = append(requests, end.remove())
 	}
 	return requests
@@ -103,7 +110,7 @@ func (k *Kernel) read() (r *reading, err error) {
 	r = &reading{
 		State:     mirror.NewState(),
 		addresses: map[netip.Addr][]int32{}, neighbours: map[neighbour]bool{},
-		deadEnds: map[rule]bool{}, portEntries: map[entry]bool{}, findings: map[finding]bool{},
+		portRules: map[rule]bool{}, gates: map[int32]gate{}, portEntries: map[entry]bool{}, findings: map[finding]bool{},
 	}
 	if err := cmp.Or(k.filter.discard(), k.readDevices(r)); err != nil {
 		return nil, err
@@ -120,7 +127,7 @@ func (k *Kernel) read() (r *reading, err error) {
 	if err := cmp.Or(k.readRules(r), k.readRoutes(r)); err != nil {
 		return nil, err
 	}
-	r.claimParts()
+	r.claimParts(k.gateless)
 	return r, nil
 }
 
@@ -131,6 +138,11 @@ func (k *Kernel) readDevices(r *reading) (err error) {
 	for _, d := range r.devices {
 		if p, ok := d.port(); ok {
 			r.Ports[p] = d.usable()
+			if g, _, err := k.gateOf(d); err != nil {
+				return err
+			} else if g != shutGate && !k.gateless {
+				r.gates[d.index] = g
+			}
 		} else if d.name == Tunnel && d.isTunnel() {
 			k.tunnel = d.index
 		}
@@ -167,8 +179,8 @@ func (k *Kernel) readRules(r *reading) error {
 			r.Tenants[tenant] = true
 		case l.plain && toTenant && forPort && w.Addr.IsValid() && l.rule == portRule(w):
 			r.Wirings[w] = false
-		case l.plain && forPort && l.rule == deadEnd(l.iif):
-			r.deadEnds[l.rule] = true
+		case l.plain && forPort && (l.rule == deadEnd(l.iif) || l.rule == portSkip(l.iif)):
+			r.portRules[l.rule] = true
 		default:
 			r.scraps = append(r.scraps, remove()...)
 		}
@@ -224,19 +236,22 @@ func (k *Kernel) eviction(r *reading, e entry) request {
 }
 
 // claimParts finds out which wirings are whole. A wiring is known by its rule.
-func (r *reading) claimParts() {
+func (r *reading) claimParts(gateless bool) {
 	named := make(map[string]device)
 	for _, d := range r.devices {
 		named[d.name] = d
 	}
 	for w := range r.Wirings {
 		d := named[w.Port.Name()]
-		end, toVM := deadEnd(w.Port.Name()), portEntry(w, d.index)
+		end, skip, toVM := deadEnd(w.Port.Name()), portSkip(w.Port.Name()), portEntry(w, d.index)
 		r.Wirings[w] = d.usable() && d.dressed() && slices.Contains(r.addresses[Gateway], d.index) &&
 			r.neighbours[neighbour{d.index, w.Addr, string(w.Port.MAC())}] &&
-			r.senders[senderOf(w)] && r.deadEnds[end] && r.portEntries[toVM]
+			r.senders[senderOf(w)] && r.portRules[end] && r.portRules[skip] && r.portEntries[toVM] &&
+			(gateless || r.gates[d.index] == gateFor(w.Addr))
 		delete(r.senders, senderOf(w))
-		delete(r.deadEnds, end)
+		delete(r.portRules, end)
+		delete(r.portRules, skip)
+		delete(r.gates, d.index)
 		delete(r.portEntries, toVM)
 	}
 }

@@ -33,6 +33,13 @@ func (k *Kernel) remove() error {
 			return err
 		}
 	}
+	for _, d := range r.devices {
+		if _, isPort := d.port(); isPort {
+			if err := k.removeGate(d); err != nil {
+				return err
+			}
+		}
+	}
 	rest := r.leftovers()
 	for _, fixed := range fixedRules {
 		rest = append(rest, fixed.remove())

@@ -19,6 +19,9 @@ const (
 	senderPriority
 	tenantPriority
 	deadEndPriority
+	ownTunnelPriority
+	forwardedPriority
+	lastPriority
 )
 
 // afterLocalPriority is the first priority after that of Linux's rule for local addresses.
@@ -30,6 +33,7 @@ type rule struct {
 	iif      string
 	from, to netip.Addr
 	vni      uint64
+	toTunnel bool   // only for UDP to the tunnel's port
 	unmarked bool   // only for packets that have no mark
 	mark     uint32 // if not zero, only for packets that have this mark
 	table    uint32 // zero drops, unless one of the next two is set
@@ -50,13 +54,25 @@ var (
 	afterLocal = rule{priority: afterLocalPriority, nop: true}
 	skipLocal  = []rule{{iif: Tunnel, goTo: afterLocalPriority}, {mark: beganHere, goTo: afterLocalPriority}}
 
+	// notForwarded drops what the host would forward to a tunnel, as the filter does, and
+	// outlasts a flush. The first two let the host's own tunnel receive and send.
+	notForwarded = []rule{
+		{priority: ownTunnelPriority, toTunnel: true, table: unix.RT_TABLE_LOCAL},
+		{priority: ownTunnelPriority, toTunnel: true, iif: "lo", goTo: lastPriority},
+		{priority: forwardedPriority, toTunnel: true},
+	}
+
 	// fixedRules belong to no tenant.
-	fixedRules = append([]rule{gatewayRule, fence, deadEnd(Tunnel), afterLocal}, skipLocal...)
+	fixedRules = slices.Concat([]rule{gatewayRule, fence, deadEnd(Tunnel), afterLocal, {priority: lastPriority, nop: true}}, skipLocal, notForwarded)
 )
 
+// portRule takes only what the filter has marked. Without the filter, a VM's packet meets its port's dead end.
 func portRule(w mirror.Wiring) rule {
-	return rule{priority: senderPriority, iif: w.Port.Name(), from: w.Addr, table: tableOf(w.Tenant)}
+	return rule{priority: senderPriority, iif: w.Port.Name(), from: w.Addr, mark: beganHere, table: tableOf(w.Tenant)}
 }
+
+// portSkip keeps a port from the host's own addresses even when no filter marks its packets.
+func portSkip(device string) rule { return rule{iif: device, goTo: afterLocalPriority} }
 
 func tenantRule(tenant route.TenantID) rule {
 	return rule{priority: tenantPriority, iif: Tunnel, vni: uint64(tenant), table: tableOf(tenant)}
@@ -78,13 +94,13 @@ func (k *Kernel) ensureRules() (changed bool, err error) {
 	return changed || moved, err
 }
 
-// putLocalRuleLast moves localRule behind skipLocal. They all have priority 0, where
+// putLocalRuleLast moves localRule behind skipLocal and every portSkip. They all have priority 0, where
 // Linux keeps rules in the order in which they were added. So it adds a copy of
 // localRule and then deletes the first, and the host is never without one.
 // The copy is still Linux's own rule: network managers leave it alone, and Remove has nothing to undo.
 func (k *Kernel) putLocalRuleLast() (moved bool, err error) {
 	isLocal := func(l listedRule) bool { return l.plain && l.rule == localRule }
-	skips := func(l listedRule) bool { return l.ours && slices.Contains(skipLocal, l.rule) }
+	skips := func(l listedRule) bool { return l.ours && l.priority == 0 && l.goTo == afterLocalPriority }
 	for {
 		rules, err := k.routing.rules()
 		first := slices.IndexFunc(rules, isLocal)
@@ -139,6 +155,9 @@ func (r rule) body() []byte {
 	if r.vni != 0 {
 		attrs = append(attrs, tunnelIDAttr(unix.FRA_TUN_ID, r.vni))
 	}
+	if r.toTunnel {
+		attrs = append(attrs, bytesAttr(unix.FRA_IP_PROTO, []byte{unix.IPPROTO_UDP}), bytesAttr(unix.FRA_DPORT_RANGE, tunnelPorts))
+	}
 	if r.unmarked {
 		attrs = append(attrs, numberAttr(unix.FRA_FWMASK, math.MaxUint32)) // the mark to compare with is zero unless given
 	}
@@ -147,6 +166,11 @@ func (r rule) body() []byte {
 	}
 	return body(header, attrs...)
 }
+
+var tunnelPorts = native.AppendUint16(native.AppendUint16(nil, Port), Port)
+
+// destinationPortMask is FRA_DPORT_MASK, which Linux lists from 6.15 on.
+const destinationPortMask = 29
 
 // listedRule is any rule, as the kernel lists it.
 type listedRule struct {
@@ -177,6 +201,7 @@ func parseRule(b []byte) listedRule {
 	}}
 	wholeMark := attrs.number(unix.FRA_FWMASK) == math.MaxUint32
 	r.unmarked = wholeMark && r.mark == 0
+	r.toTunnel = slices.Equal(attrs.bytes(unix.FRA_IP_PROTO), []byte{unix.IPPROTO_UDP}) && slices.Equal(attrs.bytes(unix.FRA_DPORT_RANGE), tunnelPorts)
 	want := r.body()
 	r.inverted = native.Uint32(b[8:])&unix.FIB_RULE_INVERT != 0
 	r.plain = slices.Equal(b[:4], want[:4]) && b[7] == want[7] && !r.inverted
@@ -185,6 +210,10 @@ func parseRule(b []byte) listedRule {
 		case unix.FRA_PRIORITY, unix.FRA_PROTOCOL, unix.FRA_TABLE, unix.FRA_IIFNAME, unix.FRA_DST, unix.FRA_SRC, unix.FRA_TUN_ID, unix.FRA_GOTO, unix.FRA_PAD:
 		case unix.FRA_FWMARK, unix.FRA_FWMASK:
 			r.plain = r.plain && wholeMark
+		case unix.FRA_IP_PROTO, unix.FRA_DPORT_RANGE:
+			r.plain = r.plain && r.toTunnel
+		case destinationPortMask:
+			r.plain = r.plain && slices.Equal(a.Data, []byte{0xff, 0xff})
 		case unix.FRA_SUPPRESS_PREFIXLEN:
 			r.plain = r.plain && int32(attrs.number(a.Type)) == -1
 		default:

@@ -10,6 +10,9 @@ import (
 // Tunnel is the name of the one device through which all tenants reach other hosts.
 const Tunnel = "perch0"
 
+// Port is the UDP port of every host's tunnel.
+const Port = 4790
+
 // The tunnel picks the outer source port of each flow from this range, so that
 // the underlay can spread flows over its paths.
 const (

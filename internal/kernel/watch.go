@@ -45,7 +45,7 @@ func startWatch(routingID, filterID uint32) (*watch, error) {
 	w := &watch{events: make(chan Event, 256), done: make(chan struct{})}
 	var errs [4]error
 	w.routing, errs[0] = subscribe(unix.NETLINK_ROUTE, routingID, unix.RTNLGRP_LINK, unix.RTNLGRP_IPV4_ROUTE,
-		unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_NEIGH, unix.RTNLGRP_IPV4_NETCONF)
+		unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_NEIGH, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_TC)
 	w.filter, errs[1] = subscribe(unix.NETLINK_NETFILTER, filterID, unix.NFNLGRP_NFTABLES)
 	if w.lister, errs[2] = dial(unix.NETLINK_ROUTE); errs[2] == nil {
 		w.devices, errs[3] = w.lister.devices()
@@ -139,6 +139,11 @@ func (w *watch) routingNotice(m syscall.NetlinkMessage) {
 	case unix.RTM_NEWNEIGH:
 		if n, _ := parseNeighbour(m.Data); byHand {
 			w.meddled(n.device)
+		}
+	case unix.RTM_NEWTFILTER, unix.RTM_DELTFILTER, unix.RTM_DELQDISC:
+		ofIngress := native.Uint32(m.Data[12:])&ingressHandle == ingressHandle
+		if _, isPort := w.devices[int32(native.Uint32(m.Data[4:]))].port(); isPort && ofIngress && byHand {
+			w.drift()
 		}
 	case unix.RTM_NEWNETCONF:
 		w.settingNotice(parse(m.Data[4:]))

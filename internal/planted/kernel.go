@@ -5,6 +5,9 @@ const (
 	follower = "internal/dataplane/follower.go"
 )
 
+// openGate has a wired port's tc filter pass everything, so that a fault in the nftables filter shows.
+var openGate = Edit{"internal/kernel/gate.go", "bpf.RetConstant{Val: shoot},", "bpf.RetConstant{Val: goOn},"}
+
 // kernelBugs are those of the Linux data plane.
 var kernelBugs = []Bug{
 	{
@@ -24,7 +27,7 @@ var kernelBugs = []Bug{
 	},
 	{
 		Name: "believe-any-arp", Traffic: "TestSpoofedPacketsGoNowhere",
-		Edits: []Edit{{ruleset, "holds(wiredARP, inputName, arpSender), ", ""}},
+		Edits: []Edit{{ruleset, "holds(wiredARP, inputName, arpSender), ", ""}, openGate},
 	},
 	{
 		Name: "open-until-wired", Traffic: "TestAPortThatIsNotWiredReachesNothing",
@@ -35,7 +38,7 @@ var kernelBugs = []Bug{
 	},
 	{
 		Name: "let-a-vm-reach-its-host", Traffic: "TestNoWayToTheHostOrTheUnderlay",
-		Edits: []Edit{{ruleset, `reach the host", fromPort, drop`, `reach the host", fromPort`}},
+		Edits: []Edit{{ruleset, `reach the host", fromPort, drop`, `reach the host", fromPort`}, openGate},
 	},
 	{
 		Name: "let-the-tunnel-reach-the-host", Traffic: "TestNoWayToTheHostOrTheUnderlay",
@@ -43,7 +46,7 @@ var kernelBugs = []Bug{
 	},
 	{
 		Name: "let-ipv6-in", Traffic: "TestNoWayToTheHostOrTheUnderlay",
-		Edits: []Edit{{ruleset, `no IPv6", fromPort, drop`, `no IPv6", fromPort`}},
+		Edits: []Edit{{ruleset, `no IPv6", fromPort, drop`, `no IPv6", fromPort`}, openGate},
 	},
 	{
 		Name: "tell-the-underlay-of-expiry", Traffic: "TestNoWayToTheHostOrTheUnderlay",

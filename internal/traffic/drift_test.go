@@ -55,7 +55,7 @@ func TestDriftIsRepaired(t *testing.T) {
 		fmt.Sprintf("ip route replace %s table %s %s dev %s", away.Address, table, ours[1], pairs[4][1].Port), // to another tenant
 		"ip route add blackhole 10.0.99.1 proto static table " + table,
 		"ip route flush table " + table,
-		"ip rule del iif " + home.Port,
+		"ip rule del priority 101 iif " + home.Port,
 		"ip rule del iif perch0 priority 101",
 		"ip rule del iif perch0 priority 102",
 		"ip link set perch0 down",
@@ -84,7 +84,7 @@ func TestWhatIsForeignIsLeftAlone(t *testing.T) {
 	client, server := w.start("blue/client", "host-1"), w.start("blue/server", "host-2")
 	visitor := w.start("red/visitor", "host-2")
 	blue, red := w.table(server), w.table(visitor)
-	priority, _, _ := strings.Cut(w.run("host-2", "ip rule show iif %s", server.Port), ":")
+	priority, _, _ := strings.Cut(w.run("host-2", "ip rule show iif %s table %s", server.Port, blue), ":")
 
 	before := w.kernel("host-2")
 	for _, line := range []string{

@@ -22,8 +22,8 @@ func TestAHostWithAnIPv6AddressHarmsNoOther(t *testing.T) {
 	w.pinger(client, w.move(server, "host-2"))
 }
 
-// Without the filter a VM reaches its host's end of the tunnel, where only the fence keeps it from
-// other tenants. A foreign rule leads round that, so that the test can see when the filter is back.
+// Without the filter a stranger reaches a host's end of the tunnel, where only the fence keeps it from
+// the tenants. A foreign rule leads round that, so that the test can see when the filter is back.
 func TestAnAgentThatCannotCatchUpStillPutsTheFilterBack(t *testing.T) {
 	w := newWorld(t, 2)
 	attacker, victim := w.sender(w.start("blue/attacker", "host-1")), w.start("red/victim", "host-1")
@@ -32,6 +32,7 @@ func TestAnAgentThatCannotCatchUpStillPutsTheFilterBack(t *testing.T) {
 		tag := newTag()
 		inner := packet{from: netip.MustParseAddr("10.0.9.9"), to: victim.Address, payload: []byte(tag)}
 		attacker.frame(unix.ETH_P_IP, packet{from: attacker.vm.Address, to: gateway, port: tunnelPort, payload: tunnelled(red.ID, inner)}.bytes())
+		w.datagram(stranger, netip.AddrPortFrom(w.ip("host-1"), tunnelPort), tunnelled(red.ID, inner))
 		time.Sleep(stragglers)
 		return inbox(tag)
 	}
@@ -42,7 +43,7 @@ func TestAnAgentThatCannotCatchUpStillPutsTheFilterBack(t *testing.T) {
 	if breaksIn() {
 		t.Error("with no filter and no agent, a packet crossed tenants")
 	}
-	w.run("host-1", "ip rule add priority 5 iif perch0 tun_id %d lookup %s", red.ID, w.table(victim))
+	w.run("host-1", "ip rule add priority 5 iif perch0 goto 102")
 	w.within(patience, "the way was open", breaksIn)
 	w.cutFromReflectors("host-1")
 	w.fault(lab.Restart, "host-1")
