@@ -46,6 +46,7 @@ func routeGet(port int, from, to netip.Addr) ([]byte, error) {
 	request.AddData(nl.NewRtAttr(unix.RTA_DST, to.AsSlice()))
 	request.AddData(nl.NewRtAttr(unix.RTA_SRC, from.AsSlice()))
 	request.AddData(nl.NewRtAttr(unix.RTA_IIF, nl.Uint32Attr(uint32(port))))
+	request.AddData(nl.NewRtAttr(unix.RTA_MARK, nl.Uint32Attr(0x70000000))) // as the filter marks a packet from a port
 	answers, err := request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWROUTE)
 	return bytes.Join(answers, nil), err
 }

@@ -164,6 +164,30 @@ func TestWhatLeadsToAnotherTenantIsDeleted(t *testing.T) {
 	}
 }
 
+func TestNoRuleOrRouteOfAnothersLeadsAcrossTenants(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]string{
+		"a rule to another table": "ip route add 10.0.0.9 dev %v table 77; ip rule add priority 50 lookup 77",
+		"a route, with no agent":  "ip route add 10.0.0.9 dev %v table 100000001",
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newAmbush(t)
+			if m.a.sh(damage, route.Port(3)); !strings.Contains(name, "no agent") {
+				m.a.read()
+			}
+			knownbug.Expect(t, knownbug.Bug{ID: "101", Failure: "crossed tenants"}, func() error {
+				m.hostile.send(packet{from: m.hostile.Addr, to: ip("10.0.0.9")})
+				for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); {
+					if len(m.taps["another tenant"].secrets()) > 0 {
+						return errors.New("a packet crossed tenants")
+					}
+				}
+				return nil
+			})
+		})
+	}
+}
+
 func TestDeletingAForeignRouteUncoversNoBlock(t *testing.T) {
 	m := newAmbush(t)
 	block := mirror.Route{Tenant: blue, Layer: mirror.Block, Prefix: netip.MustParsePrefix("10.0.0.0/28"), Via: router}

@@ -3,6 +3,7 @@ package traffic
 import (
 	"fmt"
 	"net/netip"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -15,7 +16,7 @@ import (
 // table returns the routing table that a VM's packets are looked up in.
 func (w *world) table(vm api.VM) string {
 	w.Helper()
-	words := strings.Fields(w.run(vm.Host, "ip route get %s from %[1]s iif %s", vm.Address, vm.Port))
+	words := strings.Fields(w.run(vm.Host, "ip route get %s from %[1]s iif %s mark %#x", vm.Address, vm.Port, portMark))
 	return words[slices.Index(words, "table")+1]
 }
 
@@ -261,5 +262,35 @@ func TestASlowPort(t *testing.T) {
 	if got := kinds(); !slices.Equal(got, []string{api.Exception, api.Exception}) {
 		t.Errorf("after the ports have come, their two routes are %v", got)
 	}
+	w.lostNothing(steady)
+}
+
+func TestAPortThatCannotBeWiredHoldsUpOnlyItsOwnVM(t *testing.T) {
+	w := newWorld(t, 3)
+	client, neighbour := w.twoVMs()
+	steady := w.pinger(client, neighbour)
+	// With this rule the host keeps the packets for its own address, so a VM that has it too is refused.
+	w.run("host-2", "ip rule add priority 50 lookup local")
+	w.tenant("over", netip.PrefixFrom(w.ip("host-2"), 12).Masked().String())
+	friend := w.start("over/friend", "host-1")
+	refused := w.save(api.Op{Verb: api.Start, Tenant: "over", VM: "refused", Host: "host-2", Address: w.ip("host-2").String()})
+	w.within(patience, "the agent had refused the port", func() bool {
+		text, _ := os.ReadFile(w.lab.LogFile(w.lab.Node("host-2")))
+		return strings.Contains(string(text), "cannot wire a port")
+	})
+
+	other := w.start("blue/other", "host-3")
+	for i, end := 0, time.Now().Add(2*convergence); time.Now().Before(end); i++ {
+		began := time.Now()
+		if other = w.move(other, []string{"host-2", "host-3"}[i%2]); time.Since(began) > convergence {
+			t.Errorf("another VM's move took %v to converge", time.Since(began))
+		}
+		if state := w.state("host-2"); state != api.Up {
+			t.Fatalf("host-2 is %s", state)
+		}
+		time.Sleep(250 * time.Millisecond)
+	}
+	w.run("host-2", "ip rule del priority 50")
+	w.pinger(friend, refused).Stop()
 	w.lostNothing(steady)
 }

@@ -1,0 +1,21 @@
+# Bug 21: a guest's masqueraded second interface sends into any tenant
+
+State: fixed
+
+## How it showed
+`checks/run masquerade`: blue's VM got "from red", by another host's second address, and also while the guest's own host had no table yet.
+A third way was known and left to the operator: to the guest's own host, with another host's address as the source.
+
+## Cause
+The sender dropped only what was bound for an address in its set of peers, which is empty after a boot. The tunnel listens on every address of a host, and the receiver looked only at the source.
+
+## Fix
+A host forwards nothing to UDP port 4790. It takes tunnelled packets only at its own address, and only by the device that has that address or by one that leads back to the sender.
+The last needs `CONFIG_NFT_FIB_IPV4`. Without that the agent runs, and logs that the guests' bridge needs `rp_filter=1`.
+
+## Test
+`TestWhatAHostMasqueradesCannotEnterTheTunnel`. Without the fix, three of its four cases failed, as in "the victim got 1 packets, not 0". Both checks passed, once each.
+
+## Cost
+A second interface cannot reach port 4790 of any machine. A host whose address is on `lo` drops tunnelled packets from an uplink that has no route back; equal-cost routes over all uplinks should pass, but were not tried.
+Each has a test that is expected to fail: `TestASecondInterfaceReachesTheTunnelsPortOnAMachineThatIsNoHost` and `TestAHostsPacketsMayComeByAnyDevice`.

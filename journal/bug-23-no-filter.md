@@ -1,0 +1,29 @@
+# Bug 23: with no filter and no agent, or just after a boot, a VM reaches its host and other tenants
+
+State: partly fixed. A port that is made while both the agent and the filter are gone is still open
+
+## How it showed
+The threat model listed it. After `nft flush ruleset` with the agent stopped, a VM reached its host, and what the host forwarded entered other hosts' tunnels.
+At a boot, libvirt waited only until the agent's process existed. And an agent that had not caught up left the filter empty after `nft flush table ip perch`, as it went by the sets, which stay.
+
+## Cause
+Only nftables kept a VM from the host, and the host from forwarding to a tunnel.
+
+## Fix
+- A port's rule needs the filter's mark, and another rule keeps the port from the host's own addresses.
+- Each port gets a tc filter, the gate, as it appears. It drops everything until the port is wired, and then what Linux would take without asking a rule: broadcasts, multicast, IPv6, packets for the gateway, other ARP.
+- Rules keep the host from forwarding to UDP port 4790.
+- `perch-filter.service` makes the filter at a boot, and libvirt requires it.
+- An agent that has not caught up compares the filter rule for rule.
+
+Rules and tc filters name one device each, and only nftables knows `perch-*`. So with no agent and no filter, nothing can close a port that is new.
+
+## Test
+Each failed with its part of the fix taken out: `TestWithoutTheFilterAPortPassesNothing` ("a program on a host got the packet"), `TestWithoutTheFilterNothingIsForwardedToATunnel`,
+`TestPortsAreClosedAfterABootBeforeAnyAgentRuns` and `TestAFilterThatLostItsRulesAndKeptItsSetsIsNoticed`. `TestAGateThatIsTakenAwayComesBack` covers drift.
+`TestAPortThatComesWithNoAgentAndNoFilterIsClosed` is expected to fail. The unit was checked by `systemd-analyze`, and not run under systemd.
+
+## Cost
+With no filter, a host's VMs no longer reach even their own tenant. A firewall that changes the mark of a VM's packets cuts it off. If the filter cannot be made, libvirt does not start.
+One more rule and one tc filter for each port, whose cost for a packet was not measured. The first start of this version wires each port again, which may lose a few packets.
+On a kernel without `CONFIG_NET_SCH_INGRESS` or `CONFIG_NET_CLS_BPF` there is no gate, and the agent logs that.

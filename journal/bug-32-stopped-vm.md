@@ -1,0 +1,24 @@
+# Bug 32: a VM that was stopped on a cut-off host goes on sending, from an address that may be another's
+
+State: fixed. At every host that has heard of the stop
+
+## How it showed
+`checks/run stopped-vm`: 39 packets of the stopped VM were delivered more than 10 s after its stop, while a new VM had its address.
+
+## Cause
+Only the sender's host checked a packet's source, and that host had not heard of the stop.
+
+## Fix
+From a host that is headless or down, the others take only the addresses that their tables have there: its block, less what has been stopped or moved, and its guests.
+That goes by the table alone, so it also holds once the address is another VM's, and on a host that starts later. The VMs that are still there are heard as before. Hosts that are up are not checked, so a move loses no packet.
+
+A host that is itself cut off cannot know better, so the VM is still heard by its neighbours on that host, and through a relay by another such host.
+A VM that was moved off its home host during the cut and then stopped is heard again once its address is released, for as long as no VM has that address.
+
+## Test
+`TestAHostThatIsCutOffSendsOnlyForItsOwnVMs` in the kernel ("from 10.0.0.18, 10.0.1.1 got 1 packets, not 0" without the fix), `TestAHeadlessHostIsHeardOnlyForTheVMsThatAreStillItsOwn`
+in the mirror ("stopped at home, heard is true"), and `TestAVMThatWasStoppedOnAHeadlessHostIsNotHeard` in a lab. The check passed once, and so did `checks/run headless-hosts`.
+
+## Cost
+One more lookup for each packet from the tunnel, and up to 26 for one from a host that is cut off. One element of a set for each such host in each tenant of this host.
+If a VM is moved off a cut-off host in Perch and in truth goes on running there, it is no longer heard.
