@@ -1,4 +1,4 @@
-.PHONY: build demo test race lint fuzz planted slack slack-16 slack-8 bench clean
+.PHONY: build demo test race lint fuzz planted slack slack-16 slack-8 outside bench clean
 
 # Static binaries: they run on any Linux machine, and start faster.
 build:
@@ -73,6 +73,11 @@ slack-16: build
 	taskset -c 0-15 bin/perch check --hosts 4000 --parallel 1 --scenario $(SLACK_SCENARIOS)
 slack-8: build
 	taskset -c 0-7 bin/perch bench --hosts 4000 --aged --experiment reflectors-restart
+
+# The check of every promise from outside, as root: see checks/README.md. The scripts run even if the audit fails.
+# AUDIT has more arguments for the audit, such as --full or --seed 7.
+outside: build
+	checks/audit/run.sh bin/perch bin/outside $(AUDIT); audit=$$?; checks/run && exit $$audit
 
 # Every published figure, which takes hours. bench/run.sh says how to take only some.
 bench: build

@@ -1,0 +1,190 @@
+# Every run of the check from outside
+
+[checks/](../checks/README.md) holds Perch to [a numbered list of promises](../checks/PROMISES.md). This entry records each run, the bad ones too.
+To add one, give it a row here, and a section at the end with its commands, its counts and every violation. Bugs are numbered as in [bugs.md](bugs.md); a P marks a case that no design can mend.
+
+| Run | Commit | Check | Seed | Result |
+|--:|---|---|--:|---|
+| | `8e48481` | The quick audit, on 10 cores, before it had all of its workloads | 1105 | 27 of 55 workloads clean. Writes were lost, and hosts went back, after rollbacks |
+| | `8e48481` | The full audit, 4,000 hosts | 89141 | 1 of 8 clean |
+| | `8e48481` | The scripts | | 17 of 97 passed |
+| [1](#run-1-the-quick-audit-at-08ac22b) | `08ac22b` | The quick audit | 17096 | 40 of 59 clean. Broken: B3, B10, B11, D3, D4, D10. One new bug |
+| [2](#run-2-the-scripts-at-08ac22b) | `08ac22b` | The scripts | | 32 of 97 passed |
+
+The runs at `8e48481` are the ones that the list of bugs was made from.
+
+## Run 1: the quick audit at 08ac22b
+
+    checks/audit/run.sh bin/perch OUT        # it drew seed 17096
+
+12 minutes on 32 cores, with Linux 7.3, and nothing beside it but compilers and small unit tests. 59 workloads of 8 to 400 hosts, and 10,297,115 probes. All could run.
+No write was lost, no host went back, no packet crossed tenants or looped, and no node crashed.
+
+- **Broken,** with violations of checks made: B3 14,519 of 8,387,649; B10 497 of 2,472,494; B11 1,350 of 2,415,871; D3 39,850 of 294,913; D4 2,050 of 7,870,542; D10 411 of 568,991.
+- **Held,** with checks made: B1 819,839; B2 27,782; B4 3,755,189; B5 10,295,897; B6 8,052,469; B7 45,996; B8 473,286; B9 253,766; B12 295; D1 836,236; D2 27,782; D5 3,133,168; D6 3,755,189; D7 10,295,897; D8 8,487,669; D9 40,250; D11 253,584; D12 417,941; D13 319,009; D14 14,893,344; D15 4,067,124; D16 6,408,625.
+- **Not checked:** B13, which needs `--full`.
+
+**New: a VM is delivered at a host that it has left, after the 3 s (B3).** A VM moves to a host that has just been killed, frozen or cut from the reflectors, and the API acknowledges the move.
+Connected hosts go on sending to its previous host, which delivers, for up to about 4 s after the acknowledgement. That was 457 probes in 7 workloads. The smallest is
+`checks/traces/moved-away-and-back-unheard.jsonl`. Here is `small-tangle-17099`, where host-5 was killed at 13.96 s:
+
+    18.410 probe blue/10.0.0.143 from host-14: [host-14 to host-3 #1208] [host-3 delivers #1208] {#1208 move host-3, acked 14.010} {#1234 move host-5, acked 14.526}
+
+Three of the seven (that trace, `small-tangle-17099` and `unheard-stops`) were then run on `8e48481` with the same seed, and none delivered at a host that the VM had left.
+P6 does not excuse it: the hosts that send and deliver are connected. In `tangle-17098` the previous host was frozen too, so there only the sender's choice was late.
+
+Every violation follows. B10 and B11 count some of B3's probes again. Stall is the longest that the recorder itself was kept waiting. Bugs were assigned by symptom.
+
+| Workload | Hosts | Stall, ms | Violations | What was seen | Bug |
+|---|--:|--:|---|---|---|
+| `cut-in-two-steps` | 48 | 47 | B3 102 | not delivered to a VM that was put on a host already cut off | P6 |
+| `cuts` | 400 | 69 | B3 3,031 | not delivered to a VM that was put on a host already cut off | P6 |
+| `cuts` | 400 | 69 | B3 17 | delivered on the right host, by an older placement | P6 |
+| `cuts` | 400 | 69 | B3 62 | delivered at a host that the VM had left | **new** |
+| `cuts` | 400 | 69 | D10 70 | took news through a one-way cut | P5 |
+| `cuts` | 400 | 69 | D10 84 | changed its choice after a cut | P5 |
+| `emptied-reflector` | 48 | 31 | D3 3,460 | a valid write got 503 | 49 |
+| `floods` | 400 | 21 | B3 2,067 | not delivered to a VM that was put on a host already cut off | P6 |
+| `hosts-lose-reflectors` | 48 | 43 | B3 446 | not delivered to a VM that was put on a host already cut off | P6 |
+| `island-amid-moves` | 48 | 19 | B3 317 | not delivered to a VM that was put on a host already cut off | P6 |
+| `late-news` | 48 | 22 | D10 124 | changed its choice after a cut | P5 |
+| `late-news` | 48 | 22 | D10 132 | took news through a one-way cut | P5 |
+| `reflectors` | 400 | 100 | D4 83 | sent by way of the VM's previous host | 34 |
+| `restart-while-waiting` | 48 | 28 | B3 2,477; B10 295; B11 243; D4 993 | a restarted host is "not ready", or others have no route to it | 50 |
+| `restart-while-waiting` | 48 | 28 | D3 1,932 | a valid write got 503 | 49 |
+| `restart-while-waiting` | 48 | 28 | D3 14 | a valid write got 409: the host was not ready | 50 |
+| `restart-without-majority` | 48 | 12 | B3 1,723; B10 117; B11 841 | a restarted host is "not ready", or others have no route to it | 50 |
+| `small-tangle-17097` | 24 | 62 | B3 7 | delivered at a host that the VM had left | **new** |
+| `small-tangle-17099` | 24 | 38 | B3 67 | delivered at a host that the VM had left | **new** |
+| `tangle-17098` | 48 | 28 | B3 9 | delivered at a host that the VM had left | **new** |
+| `tangle-17100` | 48 | 92 | B3 38 | delivered at a host that the VM had left | **new** |
+| `tangle-17100` | 48 | 92 | B3 173 | not delivered to a VM that was put on a host already cut off | P6 |
+| `trace-moved-away-and-back-unheard` | 24 | 7 | B3 261 | delivered at a host that the VM had left | **new** |
+| `trace-moved-away-and-back-unheard` | 24 | 7 | B3 1,039 | not delivered to a VM that was put on a host already cut off | P6 |
+| `trace-restart-with-one-away` | 24 | 13 | B3 1,283; B10 26; B11 98; D4 563 | a restarted host is "not ready", or others have no route to it | 50 |
+| `trace-restart-with-one-away` | 24 | 13 | D3 211 | a valid write got 503 | 49 |
+| `trace-saved-move-while-servers-wait` | 8 | 22 | D3 66 | a valid write got 503, with one server and two reflectors away | P1 |
+| `unheard-stops` | 48 | 22 | B3 193 | not delivered to a VM that was put on a host already cut off | P6 |
+| `unheard-stops` | 48 | 22 | B3 13 | delivered at a host that the VM had left | **new** |
+| `waits` | 400 | 84 | B3 1,194; B10 59; B11 168; D4 411 | a restarted host is "not ready", or others have no route to it | 50 |
+| `waits` | 400 | 84 | D10 1 | changed its choice after a pause | P5 |
+| `waits` | 400 | 84 | D3 34,147 | a valid write got 503 | 49 |
+| `waits` | 400 | 84 | D3 20 | a valid write got 409: the host was not ready | 50 |
+
+Clean: `back-as-all-restart`, `death-in-the-dark`, `empty-tables`, `five-servers`, `hosts-lost`, `leader-lost`, `old-copies`, `old-copy`, `one-at-a-time`, `quarter-cut`, `reflector-found-again`, `reflectors-crash-often`, `reflectors-restart`, `reflectors-stutter`, `returns`, `rollback-all`, `rollback-all-but-one`, `rollback-all-but-one-cut`, `rollback-minority`, `rollback-minority-and-reflectors`, `rollback-single-server`, `small-tangle-17096`, `small-tangle-17098`, `small-tangle-17100`, `small-tangle-17101`, `tangle-17096`, `tangle-17097`, `tangle-17099`, `tangle-17101`, `trace-crash-while-reflectors-down`, `trace-cut-in-two-steps`, `trace-host-loses-only-reflectors`, `trace-island-drops-a-mover`, `trace-one-server-and-two-reflectors-away`, `trace-reflector-found-again`, `trace-two-halves`, `two-halves`, `two-reflectors`, `unheard-writes`, `unheard-writes-outlive-majority`.
+
+## Run 2: the scripts at 08ac22b
+
+    checks/run
+
+5 minutes on the same machine, 8 at a time. 32 passed and 65 failed; none ended as `ERROR` or `HUNG`. The script of `--long` was not run.
+
+| Bug | Script | What it printed |
+|---|---|---|
+| 1 | `known/minority-rollback-loses-nothing` | not within 20 s: reads, with every server back |
+| 3 | `api/repeated-batch-does-nothing-more` | [stop, start] got [404, 200] and left web on host-2, its repeat got [200, 200] and left it on nowhere; [start, stop] got [409, 200] and left db on nowhere, its repeat ... |
+| 3 | `documents/repeated-batch-undoes-nothing` | the repeat answered [200, 200, 200, 200], and removed the VM and the tenant that both answers confirm |
+| 4 | `api/keys-and-markers-outlast-a-fast-clock` | a repeat 0.0 s later was applied again (seq 10, then 13), and took the VM from host-3 back to host-2; 4 s after a VM stopped on host-2, host-3 sends to its older place, ... |
+| 4 | `documents/key-outlives-a-fast-clock` | on a server 1200 s ahead, the repeat of a saved start got 409, and that of a move took the VM from host-3 back to host-2 |
+| 4 | `store/fast-clock-doubles-no-write` | the repeat of a move saved at seq 6 was carried out again: the VM went back from host-3 to host-2, at seq 9 |
+| 5 | `store/survivor-keeps-its-history` | later term, control-2 ran on: control-2 confirmed a tenant's old CIDR; 3 s after it was back, control-3 read the VM at seq 7, and 21 was confirmed ; same term, control-3 ... |
+| 7 | `known/single-server-keeps-its-word` | a confirmed write is gone (404), and the server answers as if nothing had happened |
+| 8 | `known/unnoted-write-survives-rollback` | not within 20 s: reads, with every server back |
+| 9 | `known/founder-with-old-disk-confirms-nothing` | one server of three confirmed a new admin's token and the old one's revocation; the old one still works |
+| 12 | `store/failed-sync-is-not-trusted` | 6 pages whose sync had failed were never written again, and 101 writes were confirmed on top of them: the server never starts again |
+| 13 | `store/read-error-sets-nothing-aside` | after one start with a read error the server has moved its log and snapshot away, and waits for ever: its disk is old: it ends at entry 0 of term 0 with version 0 of the ... |
+| 14 | `store/copy-of-changed-files-is-noticed` | the copy went unnoticed, and 506 answers came from the older history: control-3 confirmed a start in a tenant whose deletion had been confirmed |
+| 15 | `store/wiped-log-file-erases-nothing` | the server reported no damage and deleted 2 of its 3 log files, with the only copy of sound, confirmed entries |
+| 16 | `store/wrong-bit-in-last-write-is-reported` | the server took one wrong bit for a torn write, and erased the entry: its disk is old: it ends at entry 10 of term 2 with version |
+| 17 | `store/override-on-a-swapped-disk-keeps-its-word` | not within 10 s: the server is back |
+| 20 | `security/tunnel-fragments-are-not-tracked` | 5,000 datagrams of 1436 bytes from one VM left 4331 entries in another host's table of connections |
+| 20 | `security/tunnel-fragments-stay-in-their-tenant` | packets crossed tenants: at attempt 1, red's VM got a packet that ends in b'rrrrrrrrrrrrrrrrrrrr-SECRET BLUE-SECRET BLUE-SECRET BLUE-SEC' |
+| 21 | `security/masquerade-cannot-enter-tunnel` | a packet crossed tenants, by host-2's second address: blue's VM got (b'from red', ('10.0.0.1', 1)) |
+| 21 | `security/masquerade-is-closed-before-the-table` | a packet crossed tenants, 3 s after host-1's agent made its filter: blue's VM got (b'from red', ('10.0.0.1', 1)) |
+| 22 | `routing/foreign-route-crosses-no-tenants` | packets crossed tenants: red reached blue's VMs ['near', 'far'], and status says: HEALTHY: every host is up and current |
+| 24 | `security/empty-batch-is-answered` | 15 of 162 empty batches got no answer in 6 s |
+| 26 | `store/tenant-cannot-make-a-full-disk-final` | with room again, 1 of 3 servers call their log damaged for good, and writes are saved |
+| 30 | `known/revoked-token-reads-no-vms` | the revoked token still reads ['/v1/search?q=secret', '/v1/hosts/host-3/routes'] |
+| 31 | `security/deleted-tenants-token-reads-nothing` | in round 6 the old tenant's token read the new tenant's VM: ... |
+| 32 | `known/stopped-vm-cannot-send` | 40 packets from the stopped VM were delivered more than 10 s after its stop |
+| 33 | `api/token-put-again-with-a-ttl` | the PUT with ttl_seconds 1 got 200, and 2.5 s later the token is still good |
+| 33 | `documents/token-put-with-another-life` | a PUT with ttl_seconds 1 got 200, and the token never expires |
+| 41 | `known/host-finds-a-new-reflector` | 15 s after the heal host-1 still sends to host 2, and the VM is on host 3 |
+| 43 | `security/global-rp-filter-is-noticed` | 10 s later no packet passes, /readyz says ready, and status says: HEALTHY: every host is up and current |
+| 43 | `security/tunnel-routes-come-back` | 3 s later no packet passes; host-1 has 0 routes into the tunnel, and status says: HEALTHY: every host is up and current |
+| 45 | `routing/agent-at-another-address-is-noticed` | no packet reaches host-2, yet a move to it with wait=converged got 200, and status says: HEALTHY: every host is up and current, but with 3 stand-ins that can carry no ... |
+| 47 | `known/release-is-no-step-back` | host-3 went from host-1 to host-2 to no route, and back to host-1 |
+| 48 | `ci/slow-disks-elect-a-leader` | no write was saved in 10 s after the leader died, with 120 ms a sync: 73 answers, all of {503} |
+| 48 | `store/slow-disk-still-elects` | a majority with intact disks and every reflector elect no leader in 25 s, if a sync takes 150 ms on one control server, or 450 ms on the reflectors |
+| 49 | `known/emptied-reflector-stops-no-writes` | 503 after 10 s with a majority and every reflector up: b'{"title":"Service Unavailable","status":503,"detail":"not saved: no majority of the contro' |
+| 49 | `known/restart-in-maintenance-stops-no-writes` | 10 s after the restart a write gets 503, and the host's VM is not reached |
+| 50 | `known/restarted-agent-needs-no-leader` | 12 s after its restart host-1 answers [5] (5 is not ready), and its VM is not reached |
+| 51 | `known/slow-link-catches-up` | after 40 s, in which the link could carry 640 KB, the host had not got a table of 12,000 routes |
+| 51 | `routing/host-gets-ready-behind-slow-link` | behind 256 kbit/s the host was sent 1452 KB in 45 s and never got ready |
+| 51 | `routing/reflector-starts-behind-slow-link` | behind 8 Mbit/s the reflector was sent 40 MB in 40 s and never got the intent: no host has the acknowledged move |
+| 52 | `store/override-keeps-the-fleet` | with 1 server a move got 200 and reached no host: the members are ['control-1', 'reflector-1'], and reflector-2 has stopped itself ; with 3 servers the overrides ... |
+| 53 | `store/override-outlives-the-reflectors` | the overrides ended with [0, 0], and two intact servers of three still read nothing; these fail too: backup, invite, member remove |
+| 57 | `security/agent-recovers-from-netlink-error` | 16 s after read 2 failed, host-1 is headless; its log ends: n" error="rules in the nftables table perch: netlink validate: mismatched sequence in netlink reply" |
+| 58 | `store/leaders-bad-snapshot-blocks-nobody` | after 30 s control-1 has still not been refilled, and the leader has not reported its damaged snapshot |
+| 58 | `store/room-again-means-writes-again` | with room again it took 5.3 s to catch up, and 12 unfinished snapshots had piled up on the full disk |
+| 59 | `api/removing-hosts-holds-up-no-write` | while three batches removed 3,000 empty hosts, a move took 4.0 s; failures: [504] |
+| 60 | `api/highest-host-id-ends-no-joining` | after ids [262143, 262142, 262141] were registered and removed, no host can join: perch: host id 262143 has been used, and there is none higher: start another cluster |
+| 61 | `documents/server-starts-with-a-slow-clock` | not within 10 s: control-3, whose clock is 20 minutes slow, starts and takes a write |
+| 61 | `documents/unsaved-certificate-is-reported` | status was healthy throughout, and then host-1 could not start: perch-host: the certificate of host-1 expired at 2027-01-05T16:56:41Z: if this machine's clock is right, ... |
+| 62 | `api/converged-move-to-a-restarted-host` | 200 came after 0.0 s, and half a second later the VM's host is up and still drops its packets as not ready |
+| 62 | `api/converged-start-on-a-returned-host` | after 22 of 30 answers of 200, up to 7 of 10 untouched hosts still said no route |
+| 62 | `known/wait-is-true-for-a-frozen-host` | wait=converged answered 200, and no host can reach the VM |
+| 63 | `api/config-flag-wins-over-the-environment` | the VM of the cluster that --config does not name was stopped, with exit status 0 |
+| 64 | `documents/seq-zero-is-no-match` | a VM whose seq is not 0 was stopped by "if_match": 0 and by --if-seq 0 |
+| 65 | `api/status-sees-a-cut-between-followers` | status says healthy, with no problem, while control-1 and control-3 are cut apart; once the leader is lost, writes get [503, 503] |
+| 65 | `documents/status-sees-a-cut-between-followers` | control-1 and control-3 have not heard each other for 6 s, so the loss of control-2 would stop all writes, yet status says healthy |
+| 66 | `documents/ping-fails-at-the-wrong-host` | blue/web runs on host-2, and a packet from host-4 ends on host-1, yet perch ping exits with 0 in a lab and in an installed cluster |
+| 66 | `documents/trace-is-right-beside-a-cut-off-server` | every host reaches the VM, yet perch trace says unreachable, with ['differs'] for reflector-1, reflector-2, reflector-3, host-2, host-4 |
+| 68 | `api/deleting-a-tenant-ends-no-watch` | the watch ended: perch: the changes after seq 270004 are no longer all kept, only those after 273933: watch from now on, and then read the state afresh (410 Gone) |
+| 69 | `api/batch-takes-a-key-of-255-bytes` | the op got {'title': 'Unprocessable Entity', 'status': 422, 'detail': 'the idempotency key has 257 bytes: use at most 255', 'code': 'invalid'} |
+| 69 | `documents/batch-takes-any-valid-key` | with a key of 253 bytes, twelve valid starts got [200, 200, 200, 200, 200, 200, 200, 200, 200, 200, 422, 422] |
+| 69 | `documents/joining-server-is-not-ready` | control-2 is joining and has no vote, yet its /readyz is 200 |
+| 69 | `documents/lost-secret-is-a-failure` | with stdout on a full disk, these exit with 0: token create, invite host, token recover |
+| none: see below | `documents/restore-goes-back-to-the-backup` | a token of the backup is not good |
+
+`documents/restore-goes-back-to-the-backup` fails only because the interface changed: `perch restore` now revokes the backup's tokens unless it is given `--keep-tokens`, and `--revoke-tokens`,
+which D48 names, is gone. A copy of the script with `--keep-tokens` on its first restore and no flag on its second passed. The script itself was not changed.
+
+Passed: `api/empty-batch-is-answered`, `documents/certificates-renew`, `documents/cli-does-it-once`, `documents/full-disk-loses-nothing`, `documents/hosts-and-tenants-come-and-go`, `documents/keys-and-stream-survive-faults`, `documents/marker-outlives-a-fast-clock`, `documents/members-change-through-crashes`, `documents/members-change-under-load`, `documents/override-loses-only-what-it-says`, `documents/readme-works-as-written`, `documents/status-and-trace-tell-the-truth`, `documents/tokens-end-when-they-should`, `documents/writes-and-lists-follow-the-api`, `earlier/headless-hosts-keep-traffic`, `earlier/hosts-keep-each-other`, `earlier/rollback-of-all-is-noticed`, `earlier/stalled-callers-keep-nobody-out`, `earlier/trace-agrees-with-real-packets`, `known/booted-host-ignores-removed-reflectors`, `known/saved-move-reaches-hosts`, `routing/deleted-tenant-does-not-go-back`, `routing/seven-reflectors-and-a-dead-rack`, `routing/stale-intent-drops-no-host`, `routing/stale-intent-drops-no-new-host`, `security/removed-reflector-costs-no-memory`, `security/request-with-no-body-is-ended`, `store/dead-reflectors-can-be-replaced`, `store/hosts-outweigh-one-rolled-back-holder`, `store/resumed-machine-snapshot-loses-nothing`, `store/rollback-beside-a-running-server`, `store/unwitnessed-writes-outlast-their-holders`.
+`known/booted-host` passes only because its host never finds the new reflector, which is bug 41.
+
+### What runs 1 and 2 say of each bug
+
+Each check ran once, so a bug that shows only now and then can have been missed.
+
+| Since `8e48481` | Bugs | Evidence |
+|---|---|---|
+| No longer shows | 25 | `earlier/stalled-callers`, `security/request-with-no-body` |
+| | 36 | `earlier/hosts-keep`, `reflector-found-again`, its trace, `two-reflectors` |
+| | 37, 38 | No violation of B8 or D5; `two-halves`, its trace and `reflectors-stutter` are clean |
+| | 39 | `earlier/headless`, `trace-host-loses-only-reflectors`. Only P6 is left. Whether status says "down" for "headless" was not checked |
+| | 67 | `earlier/trace-agrees`, which tries only the blocked tunnel and unusable CIDRs |
+| | 29, 35, 42, 46, 56 | `security/removed-reflector`, both `routing/stale-intent`, `death-in-the-dark` and its trace, `routing/deleted-tenant`, `routing/seven` |
+| Shows less | 2 | `store/resumed-machine` passes, but hosts hold its writes. A write that no host holds was not tried |
+| | 5 | `store/rollback-beside` and `rollback-all-but-one-cut` pass. **`store/survivor` fails** |
+| | 6 | `earlier/rollback-of-all`, `store/hosts-outweigh` and `rollback-all` pass. No check loses only a change of tokens or members |
+| | 7 | `rollback-single-server` is clean. **`known/single-server` fails** |
+| | 4, 24 | `documents/marker-outlives` and `api/empty-batch` pass. **The other scripts of both bugs fail** |
+| | 34 | `known/saved-move` and `unheard-writes` pass. In `reflectors`, a move was acknowledged 2 ms before all servers were killed and rolled back, and hosts relayed by the previous host for 8 s |
+| Shows in another way | 1, 8 | The server that has the write now keeps its log and answers 503. **The other two still answer 404 for it** |
+| | 17 | A plain restart after the override now halts the cluster with `rolled_back` |
+| Still shows | 49, and the others in the tables | |
+| Not tried | 10, 11, 18, 19, 23, 27, 28, 40, 44, 54, 55, 70 to 74 | They have no check here, or need `--long` or `--full`. No stopped VM was reached in `floods` (40) |
+
+### Smaller runs, to explain those two
+
+All on 4 cores of a busy machine.
+
+| Commit | What ran | Result |
+|---|---|---|
+| `8e48481` | Seed 17096: `trace-moved-away-and-back-unheard`, `unheard-stops`, `small-tangle-17099` | The first: B3 1,938, of which B11 and D4 570. The second: B3 313. All were bug 39, P6, or an older placement on the right host. The third: D10 1 (P5) |
+| `8e48481` | `documents/restore-goes` | Passed |
+| `8e48481` | `known/minority-rollback`, `known/unnoted`, `store/override-on`, `store/resumed`, both `routing/stale-intent`, `routing/seven`, `routing/deleted-tenant`, `documents/marker-outlives`, `api/empty-batch`, `security/removed-reflector`, `security/masquerade-is-closed` | All 12 failed |
+| `08ac22b` | Copies of `known/minority-rollback`, `known/unnoted` and `store/override-on` that print the servers' answers | They failed, as told above for bugs 1, 8 and 17 |
+| `dc52c68` | Seed 17096: `trace-moved-away-and-back-unheard` | B3 1,259: 228 of the new bug, and 1,031 of P6 |
+| `dc52c68` | `documents/seq-zero`, `documents/readme` | The first failed (bug 64), and the second passed |
