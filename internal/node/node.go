@@ -41,6 +41,8 @@ type Dir struct {
 	// Authority is nil but on control servers.
 	Authority *pki.Authority
 
+	saving sync.Mutex // held across I/O, so that nobody who reads the roster waits for the disk
+
 	mu      sync.Mutex
 	roster  roster.Roster
 	changed chan struct{} // closed when roster is replaced; nil until it is asked for

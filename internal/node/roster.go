@@ -25,9 +25,7 @@ func (d *Dir) Roster() (roster.Roster, <-chan struct{}) {
 // Offer takes a roster, if it is newer than the node's and the control servers
 // have signed it. It counts from then on even if it could not be saved.
 func (d *Dir) Offer(r roster.Roster) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if r.Version <= d.roster.Version {
+	if !d.isNews(r) {
 		return nil
 	}
 	if err := d.VerifyRoster(r); err != nil {
@@ -36,11 +34,28 @@ func (d *Dir) Offer(r roster.Roster) error {
 	if err := r.Check(); err != nil {
 		return err
 	}
+	d.saving.Lock()
+	defer d.saving.Unlock()
+	if !d.isNews(r) {
+		return nil
+	}
+	err := saveRoster(filepath.Join(d.Path, RosterFile), EncodeRoster(r))
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	if d.changed != nil {
 		close(d.changed)
 	}
 	d.roster, d.changed = r, nil
-	return WriteFile(filepath.Join(d.Path, RosterFile), EncodeRoster(r))
+	return err
+}
+
+// saveRoster is replaced by a test.
+var saveRoster = WriteFile
+
+func (d *Dir) isNews(r roster.Roster) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return r.Version > d.roster.Version
 }
 
 // VerifyRoster returns ErrUnsigned unless this node's cluster signed the roster.

@@ -48,10 +48,25 @@ func (a *acknowledger) round() bool {
 	a.mu.Unlock()
 	ctx, cancel := context.WithTimeout(s.ctx, recordWait)
 	defer cancel()
+	for ctx.Err() == nil {
+		if a.roundUnderOneRoster(ctx, at) {
+			return true
+		}
+	}
+	return false
+}
+
+// roundUnderOneRoster gives up when the roster changes. A server that has been
+// removed stops, and may never answer; and it is the new members that must know.
+func (a *acknowledger) roundUnderOneRoster(ctx context.Context, at guard.Position) bool {
+	s := a.store
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	current, changed := s.rosters.Roster()
 
 	// A council always counts its owner. But this server's disk may have failed, so it
 	// takes the last place among the others, and counts only once it has answered.
-	c := s.convene(s.Roster())
+	c := s.convene(current)
 	members := guard.Council{Servers: append(slices.Clone(c.Servers), c.Own), Witnesses: c.Witnesses}
 	servers := newReplies(len(members.Servers))
 	for place, peer := range c.servers {
@@ -80,6 +95,8 @@ func (a *acknowledger) round() bool {
 					return err
 				})
 			}
+		case <-changed:
+			return false
 		case <-ctx.Done():
 			return false
 		}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/disk"
 	"github.com/kestrel-mobile/perch/internal/guard"
 	nodedir "github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
@@ -105,6 +107,7 @@ type cluster struct {
 	halted               atomic.Bool       // the machines say that a host has shown a rollback
 	unchecked            sync.Map          // the names of the servers that have not passed their check for a rollback
 	unreadable           map[string]string // by server, from its next start: see history
+	log                  *logbook
 
 	mu      sync.Mutex
 	nodes   map[string]*testNode // those that run
@@ -132,7 +135,10 @@ func newCluster(t testing.TB, controls, reflectors int) *cluster {
 func planCluster(t testing.TB, controls, reflectors int) *cluster {
 	c := &cluster{TB: t, dir: t.TempDir(), nodes: map[string]*testNode{}, addrs: map[string]string{},
 		proxies: map[string]string{}, rosters: map[string]roster.Roster{}, cuts: map[[2]string]bool{}}
-	c.authority = must(pki.NewAuthority())
+	c.authority, c.log = must(pki.NewAuthority()), openLogbook(t)
+	if *slowSyncs > 0 {
+		c.Cleanup(disk.BeforeSync(c.dir, func() error { time.Sleep(rand.N(*slowSyncs)); return nil }))
+	}
 	for i := range controls {
 		c.controls = append(c.controls, fmt.Sprint("c", i+1))
 	}
@@ -207,7 +213,7 @@ func (c *cluster) start(names ...string) {
 	for name, ep := range endpoints {
 		n, logger := &testNode{history: &history{unreadable: c.unreadable[name]}, dir: &nodedir.Dir{Path: c.dir, Credentials: ep.Credentials}}, slog.New(slog.DiscardHandler)
 		if _, isTest := c.TB.(*testing.T); isTest {
-			logger = slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name)
+			logger = slog.New(slog.NewTextHandler(c.log, nil)).With("node", name)
 		}
 		must(0, n.dir.Offer(nodedir.SignRoster(c.authority, c.rosterOf(name))))
 		if name[0] == 'r' {

@@ -115,6 +115,7 @@ func TestNoOverrideGoesPastTheLastEpoch(t *testing.T) {
 	c.write("c1", "first")
 	c.copyDisk("c1")
 	c.write("c1", "lost")
+	c.settle() // only a witness that is whole can tell it so
 	c.restart("c1", "old")
 	c.awaitReason("c1", "its disk is old")
 	if err := Override(c.Context(), c.path("c1")); err == nil {

@@ -10,7 +10,7 @@ import (
 
 // HandOver has a leader that is about to stop give the lead to another server,
 // which spares the writes the silence that an election needs. It takes half a
-// second at most. If it fails, there is that election.
+// second at most, unless the disk is slow. If it fails, there is that election.
 //
 // It only makes a server stand early. Its votes pass the same gate as any.
 func (s *Store) HandOver() {

@@ -65,6 +65,7 @@ type Changed struct {
 func (s *Store) request(ctx context.Context, c Change) (roster.Roster, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*patience)
 	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)() // a server that has removed itself hears of no leader again
 	failure := s.noMajority()
 	for {
 		leader, ok := s.leader.await(ctx)

@@ -262,14 +262,33 @@ func TestTheLeaderIsRemovedWithNoWriteFailing(t *testing.T) {
 			removed <- err
 		}()
 		for i := 0; !c.rosterOf(followers[0]).Removed(leader) && !t.Failed(); i++ {
-			must(c.propose(followers[0], fmt.Sprint(leader, "-", i)))
+			if _, err := c.propose(followers[0], fmt.Sprint(leader, "-", i)); err != nil {
+				t.Errorf("a write through %s failed while %s was being removed: %v", followers[0], leader, err)
+			}
 		}
-		must(0, <-removed)
+		if <-removed; t.Failed() {
+			return
+		}
 		c.remove(leader)
 		c.expectStop(leader, "was removed")
 		if _, latest := stored.seated(); latest.Removed(leader) {
 			t.Errorf("%s has stored its own removal, and so could have blocked an election", leader)
 		}
+	}
+}
+
+// The write is committed while both count, and the one that goes never records that.
+func TestAWriteDoesNotWaitForAServerThatHasBeenRemoved(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2, 1)
+	leader, followers := c.roles()
+	c.stallSyncs(filepath.Join(followers[0], committedFile))
+	n, answer := c.node(leader), make(chan error, 1)
+	go func() { _, err := n.Propose(t.Context(), []byte("meanwhile")); answer <- err }()
+	c.until("the write is committed", func() bool { return slices.Contains(n.history.list(), "meanwhile") })
+	c.remove(followers[0])
+	if err := <-answer; err != nil {
+		t.Errorf("the only server has the write, and answers: %v", err)
 	}
 }
 

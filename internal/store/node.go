@@ -61,6 +61,7 @@ type node struct {
 	notary      *notary
 	uncommitted budget
 	changing    chan struct{} // held by whoever changes the roster
+	tuning      sync.Mutex    // held by whoever changes Raft's settings
 }
 
 func openNode(s *Store) (n *node, err error) {
@@ -184,6 +185,7 @@ func (n *node) watch() {
 	tick := time.NewTicker(watchEvery)
 	defer tick.Stop()
 	defer n.store.leader.set(leadership{})
+	var pace electionPace
 	for {
 		select {
 		case <-events:
@@ -201,6 +203,7 @@ func (n *node) watch() {
 		if n.floor.Load() != nil && n.leaderIsSilent() { // Raft would never notice
 			now = leadership{}
 		}
+		n.paceElections(pace.round(now.name != "", term, time.Duration(n.disk.took.Load())))
 		leading := now.name == n.store.name
 		if n.store.leader.set(now) {
 			n.store.logger.Info("the leader has changed", "leader", now.name, "term", term)
@@ -232,9 +235,9 @@ func (n *node) compact() {
 		}
 		// A tail is left for followers that are a moment behind.
 		first, _ := n.disk.Bounds()
-		config := n.raft.ReloadableConfig()
-		config.TrailingLogs = max(1, (applied-min(applied, max(first, snapped)))/4)
-		err := errors.Join(n.raft.ReloadConfig(config), n.raft.Snapshot().Error())
+		tail := max(1, (applied-min(applied, max(first, snapped)))/4)
+		n.tune(func(c *raft.ReloadableConfig) { c.TrailingLogs = tail })
+		err := n.raft.Snapshot().Error()
 		if list, _ := n.disk.snapshots.List(); err == nil && len(list) > 0 {
 			n.disk.unsnapped.Add(-weight)
 			snapped, due = list[0].Index, max(leastSnapshot, list[0].Size/2)

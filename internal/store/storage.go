@@ -47,6 +47,8 @@ type storage struct {
 
 	// appending is since when the log has been waiting for the disk, or nil.
 	appending atomic.Pointer[time.Time]
+	// took is how long the latest write took, in nanoseconds.
+	took atomic.Int64
 
 	voting sync.Mutex // held across I/O
 	cell   *disk.Cell
@@ -206,7 +208,9 @@ func (s *storage) write(change func() error) error {
 	if s.failed.Load() {
 		return errStopped
 	}
+	began := time.Now()
 	err := change()
+	s.took.Store(int64(time.Since(began)))
 	if err != nil {
 		s.fail(err)
 		s.failed.Store(true)

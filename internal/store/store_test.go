@@ -106,8 +106,8 @@ func TestAServerCutFromTheLeaderAloneWorksOn(t *testing.T) {
 }
 
 // The leader keeps its term, so no election says what became of the writes on the link.
+// It is not parallel: no write may fail, and that is promised only to servers that get to run.
 func TestWritesInFlightSurviveTheCutOfOneLink(t *testing.T) {
-	t.Parallel()
 	c := newCluster(t, 3, 1)
 	leader, followers := c.roles()
 	c.cut(leader, followers[0])
@@ -150,8 +150,8 @@ func TestAnAttemptThatArrivesAfterItsFenceIsRefused(t *testing.T) {
 	}
 }
 
+// It is not parallel, as the writes must all be made within the server's first 2 s.
 func TestTooManyWaitingWritesAreRefused(t *testing.T) {
-	t.Parallel()
 	c := planCluster(t, 3, 0)
 	c.start("c1") // alone, so writes wait for a leader
 	cmd := big("waits")

@@ -252,12 +252,7 @@ func (n *node) catchUp() {
 	}
 	// From here on Raft's own comparison of logs is as strict as the floor.
 	n.floor.Store(nil)
-	if config := n.raft.ReloadableConfig(); config.HeartbeatTimeout == never {
-		config.HeartbeatTimeout, config.ElectionTimeout = silence, silence
-		if err := n.raft.ReloadConfig(config); err != nil {
-			n.stop(err)
-		}
-	}
+	n.endNever()
 }
 
 // endDoubt stamps the disk, as soon as [guard.Memory] allows.

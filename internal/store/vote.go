@@ -39,13 +39,25 @@ func (s *storage) changeVote(change func(*vote)) error {
 
 // SetUint64 hides a failure, at which Raft would panic. The node has stopped by
 // then, so nobody hears of what was not saved.
+//
+// Only the term waits for the disk. A vote need not: Raft saves its term first,
+// and every start abstains through that term, whatever vote it finds.
 func (s *storage) SetUint64(key []byte, value uint64) error {
-	_ = s.changeVote(func(v *vote) { v.Numbers[string(key)] = value })
+	if string(key) == keyTerm {
+		_ = s.changeVote(func(v *vote) { v.Numbers[keyTerm] = value })
+		return nil
+	}
+	s.voting.Lock()
+	defer s.voting.Unlock()
+	s.vote.Numbers[string(key)] = value
 	return nil
 }
 
 func (s *storage) Set(key, value []byte) error {
-	return s.changeVote(func(v *vote) { v.Names[string(key)] = string(value) })
+	s.voting.Lock()
+	defer s.voting.Unlock()
+	s.vote.Names[string(key)] = string(value)
+	return nil
 }
 
 func (s *storage) GetUint64(key []byte) (uint64, error) {
