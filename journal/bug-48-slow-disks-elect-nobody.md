@@ -1,0 +1,30 @@
+# Bug 48: with 100 ms for a sync, no leader is ever elected
+
+State: fixed
+
+## How it showed
+
+A cluster on slow disks worked until its leader was lost. Then every write got 503, for as long as the disks were slow.
+One slow voter, or slow reflectors, were enough (`checks/run slow-disk`).
+
+## Cause
+
+A round of an election had 200 to 400 ms, after which Raft forgets its votes. It needed up to seven syncs in a row:
+the term, the vote's term and the vote's name, on the candidate and again on the voter, and then the witness's note.
+
+## Fix
+
+- Only the term is synced. A stored vote is never read, as every start abstains through the stored term.
+- A round gets four times what the server's last write took, up to 2 s. After two rounds that fail, each gets twice as long as the last, up to 0.8 s,
+  for the slow disk may be another machine's. A server that may have voted waits as long for the result (`internal/store/pace.go`).
+- A node no longer holds the lock on its roster while it saves a new one. Every ping and every write needs that lock.
+
+## Test
+
+`TestSlowDisksElectALeader`. Without the fix all three cases printed "gave up waiting until c3 saves a write" (or c2), after 20 s.
+`TestNobodyWaitsWhileARosterIsSaved` printed "the roster cannot be read until the disk has answered".
+
+## Cost
+
+None known with syncs under 50 ms. After several failed rounds, a split vote costs up to 1.6 s in place of 0.4 s.
+Another machine's syncs of over about 1.5 s still elect nobody, unless the candidate's own disk is slow too.
