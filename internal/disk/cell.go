@@ -5,24 +5,35 @@
 package disk
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
+	"time"
 )
 
 // A disk writes a sector whole or not at all.
 const sectorSize = 512
 
+const timeFrame = frameHeader + 8
+
 // Cell keeps one small value. It is overwritten in place, so it goes on working
 // when the disk is full. It is not safe for concurrent use.
+//
+// Its sector has two frames: the value, and the time that the file system gave
+// to the write. By that a [Stamp] can tell that the bytes were put there later.
 type Cell struct{ file *os.File }
 
 // OpenCell opens or creates a cell, and reads it into value unless it is empty.
 // Only one process at a time can have it open.
+//
+// What it reads need not be durable, and to sync it is no help: after a sync has failed, Linux
+// shows the new bytes, and never writes them. So [Cell.Store] it again before relying on that.
 func OpenCell(path string, value any) (*Cell, error) {
 	if err := makeDir(filepath.Dir(path)); err != nil {
 		return nil, err
@@ -32,7 +43,7 @@ func OpenCell(path string, value any) (*Cell, error) {
 		return nil, err
 	}
 	c := &Cell{file}
-	if err := errors.Join(c.lock(), syncDir(filepath.Dir(path)), c.read(value)); err != nil {
+	if err := errors.Join(c.lock(), SyncDir(filepath.Dir(path)), c.read(value)); err != nil {
 		file.Close()
 		return nil, err
 	}
@@ -61,8 +72,7 @@ func (c *Cell) read(value any) error {
 	if body == nil {
 		return Damaged(c.file.Name(), "it fails its checksum")
 	}
-	// An earlier run may have died between its write and its sync.
-	return errors.Join(json.Unmarshal(body, value), syncData(c.file))
+	return json.Unmarshal(body, value)
 }
 
 // Store returns once the value is durable.
@@ -83,15 +93,57 @@ func (c *Cell) Write(value any) error {
 		return err
 	}
 	frame := appendFrame(nil, body)
-	if len(frame) > sectorSize {
+	if len(frame)+timeFrame > sectorSize {
 		return fmt.Errorf("%d bytes do not fit in %s", len(body), c.file.Name())
 	}
-	for _, w := range cellWrites(frame) {
+	for tries := 3; ; tries-- {
+		// The first write only draws a time from the file system, whose clock may not be this process's.
+		if err := c.write(cellWrites(frame)[:1]); err != nil {
+			return err
+		}
+		began, err := c.changed()
+		if err != nil {
+			return err
+		}
+		if err := c.write(cellWrites(appendFrame(slices.Clip(frame), binary.BigEndian.AppendUint64(nil, uint64(began))))[1:]); err != nil {
+			return err
+		}
+		// If this process stood still in between, its own write would look like a later one.
+		if ended, err := c.changed(); err != nil || time.Duration(ended-began) <= stampSlack || tries == 0 {
+			return err
+		}
+	}
+}
+
+func (c *Cell) write(writes []cellWrite) error {
+	for _, w := range writes {
 		if _, err := c.file.WriteAt(w.sector, w.offset); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (c *Cell) changed() (int64, error) {
+	info, err := c.file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Sys().(*syscall.Stat_t).Ctim.Nano(), nil
+}
+
+// timeOfWriting returns the time that a cell holds. It is zero if the file is no cell, or cannot be read.
+func timeOfWriting(path string) int64 {
+	var sector [sectorSize]byte
+	if file, err := os.Open(path); err == nil {
+		_, _ = file.ReadAt(sector[:], 0)
+		file.Close()
+	}
+	_, rest := unframe(sector[:])
+	if body, _ := unframe(rest); len(body) == timeFrame-frameHeader {
+		return int64(binary.BigEndian.Uint64(body))
+	}
+	return 0
 }
 
 type cellWrite struct {

@@ -2,9 +2,9 @@ package disk
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 )
@@ -19,10 +19,22 @@ func Damaged(path, how string) error {
 }
 
 // cacheLine is the grain at which a reader can overtake a write, and be overtaken.
+// A sector is a whole number of them.
 const cacheLine = 64
 
-// longestEntry is far beyond any that the store appends.
-const longestEntry = 64 << 20
+// LogFiles returns the paths of the log's files in dir, in order.
+func LogFiles(dir string) (paths []string, err error) {
+	files, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, file := range files {
+		if filepath.Ext(file.Name()) == segmentExt {
+			paths = append(paths, filepath.Join(dir, file.Name()))
+		}
+	}
+	return paths, err
+}
 
 // CheckLog finds damage in the log in dir, and changes nothing. A loss of power
 // can tear only the last batch.
@@ -33,66 +45,86 @@ func CheckLog(dir string) error { return checkLog(dir, false) }
 func CheckCopiedLog(dir string) error { return checkLog(dir, true) }
 
 func checkLog(dir string, copied bool) error {
-	paths, _ := filepath.Glob(filepath.Join(dir, "*"+segmentExt))
+	paths, err := LogFiles(dir)
+	if err != nil {
+		return err
+	}
 	for i, path := range paths {
 		data, err := os.ReadFile(path)
 		if err != nil {
 			return err
 		}
-		rest := data
-		for body := data; body != nil; {
-			body, rest = unframe(rest)
+		at := 0
+		for length := -1; length != 0; at += length {
+			_, length = readEntry(data[at:])
 		}
-		switch at := len(data) - len(rest); {
+		rest := data[at:]
+		wiped := len(rest) > 0 && bytes.IndexByte(rest[1:], opensBatch) >= 0
+		if i < len(paths)-1 { // so it was full, and durable. One that has been cut short is merely old
+			wiped = !zero(rest) || at < segmentSize && len(data) >= segmentSize
+		}
+		switch {
 		case !torn(data, at):
 			return Damaged(path, fmt.Sprintf("the entry at byte %d fails its checksum", at))
-		case !copied && !zero(rest) && (i < len(paths)-1 || hasFrame(rest, opensBatch)):
+		case wiped && !copied:
 			return Damaged(path, fmt.Sprintf("the entry at byte %d has been wiped, for later ones were written after it was saved", at))
 		}
 	}
 	return nil
 }
 
-// torn reports whether the unsound frame at an offset is what a loss of power
-// leaves, or a copy taken during a write: a part of it is missing, or still zero.
+// torn reports whether what follows the last sound entry is what a loss of power or a
+// full disk leaves, or a copy taken during a write: the start of an entry, if anything,
+// and then zeros up to the end of the file or of some block.
 func torn(data []byte, at int) bool {
-	if len(data)-at < frameHeader {
+	written, _, _ := bytes.Cut(data[at:], []byte{0})
+	if !unfinished(written) {
+		return false
+	}
+	from := at + len(written)
+	to := len(data) - len(bytes.TrimLeft(data[from:], "\x00"))
+	return to == len(data) || to%cacheLine == 0 && (from == at || from%cacheLine == 0)
+}
+
+// unfinished reports whether an entry could begin with these bytes, and have more.
+func unfinished(written []byte) bool {
+	if len(written) == 0 {
 		return true
 	}
-	size := int(binary.BigEndian.Uint32(data[at:]))
-	end := at + frameHeader + size
-	switch {
-	case size > longestEntry:
+	opener := written[0]
+	if _, rest := unescape(written[1:]); opener != opensBatch && opener != opensEntry || len(rest) > 1 || len(rest) == 1 && rest[0] != escape {
 		return false
-	case end > len(data):
-		return !hasFrame(data[at+1:], 0)
 	}
-	// A few zeros at the edge of a line are too common in sound frames to be a sign.
-	return hasHole(data, at, end, sectorSize, 1) || hasHole(data, at, end, cacheLine, frameHeader)
+	// If all but the last byte is a whole entry, that byte is a closing mark that has gone wrong.
+	body, rest := unescape(written[1:max(1, len(written)-1)])
+	return len(rest) > 0 || !sound(opener, body)
 }
 
-// hasHole reports whether a frame is zero up to the end of some block, for at
-// least so many bytes: from the block's start or its own, or from its last byte.
-func hasHole(data []byte, at, end, block, least int) bool {
-	hole := func(b []byte) bool { return len(b) >= least && zero(b) }
-	for from := at; from < end; {
-		to := min(from-from%block+block, len(data))
-		if hole(data[from:to]) || to >= end && hole(data[end-1:to]) {
-			return true
-		}
-		from = to
+// HasStrays reports whether [OpenLog] would drop a sound entry, as one before it is missing.
+func HasStrays(dir string) (bool, error) {
+	paths, err := LogFiles(dir)
+	if err != nil {
+		return false, err
 	}
-	return false
-}
-
-// hasFrame looks for a sound entry that has some flags.
-func hasFrame(data []byte, flags byte) bool {
-	for at := range data {
-		if body, _ := unframe(data[at:]); len(body) >= entryHeader && body[entryHeader-1]&flags == flags {
-			return true
+	var last *record
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return false, err
+		}
+		for skipped := false; len(data) > 0; {
+			r, length := readEntry(data)
+			switch {
+			case length == 0:
+				skipped, data = true, bytes.TrimLeft(data[1+plain(data[1:]):], "\x00")
+			case skipped || last != nil && !r.follows(&last.Log):
+				return true, nil
+			default:
+				last, data = &r, data[length:]
+			}
 		}
 	}
-	return false
+	return false, nil
 }
 
 func zero(b []byte) bool { return len(bytes.TrimLeft(b, "\x00")) == 0 }

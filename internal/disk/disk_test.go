@@ -91,9 +91,7 @@ func TestADamagedLogIsAShorterOne(t *testing.T) {
 		flipped[at] ^= 0x40
 		for _, damaged := range [][]byte{flipped, sound[:at]} {
 			must(0, os.WriteFile(path, damaged, 0o600))
-			// A wrong length in the last entry looks like a file that was cut short.
-			inLastLength := int64(at) >= ends[3] && int64(at) < ends[3]+4
-			if err := CheckLog(dir); errors.Is(err, ErrDamaged) != (len(damaged) == len(sound)) && !inLastLength {
+			if err := CheckLog(dir); errors.Is(err, ErrDamaged) != (len(damaged) == len(sound)) {
 				t.Fatalf("a file of %d bytes, changed at byte %d: %v", len(damaged), at, err)
 			}
 			log := must(OpenLog(dir))
@@ -186,13 +184,14 @@ func TestCell(t *testing.T) {
 }
 
 func FuzzOpenLog(f *testing.F) {
-	f.Add(appendFrame(nil, make([]byte, entryHeader+1)))
+	f.Add(appendEntry(nil, opensBatch, 0, &raft.Log{Index: 1, Data: []byte{0}}))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		// Few inputs have a right checksum by luck, so each is also tried as a body.
-		for _, segment := range [][]byte{file, appendFrame(nil, file)} {
+		for _, segment := range [][]byte{file, appendEntry(nil, opensBatch, 0, &raft.Log{Index: 1, Data: file})} {
 			dir := t.TempDir()
 			must(0, os.WriteFile(filepath.Join(dir, "1"+segmentExt), segment, 0o600))
 			CheckLog(dir)
+			must(HasStrays(dir))
 			must(OpenLog(dir)).Close()
 		}
 	})

@@ -5,7 +5,7 @@ import (
 	"hash/crc32"
 )
 
-// A frame is the length and the CRC-32C of its body, then the body.
+// A frame holds a value in a [Cell]. It is the length and the CRC-32C of its body, then the body.
 const frameHeader = 8
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

@@ -1,9 +1,8 @@
 package disk
 
 import (
+	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 
@@ -28,34 +27,46 @@ var _ raft.MonotonicLogStore = (*Log)(nil)
 
 // OpenLog opens or creates the log in dir. It keeps the entries up to the first
 // that is unsound or does not follow from the one before, and drops the rest.
-// [CheckLog] tells beforehand whether that would hide damage.
+// [CheckLog] and [HasStrays] tell beforehand what that would hide.
 func OpenLog(dir string) (*Log, error) {
 	if err := makeDir(dir); err != nil {
 		return nil, err
 	}
-	files, err := os.ReadDir(dir)
+	paths, err := LogFiles(dir)
 	if err != nil {
 		return nil, err
 	}
+	// All is read before anything is changed.
 	l := &Log{dir: dir}
-	for _, file := range files {
-		if filepath.Ext(file.Name()) != segmentExt {
-			continue
-		}
-		s := &segment{path: filepath.Join(dir, file.Name())}
-		if l.entries, err = s.read(l.entries); err != nil {
+	var empty []*segment
+	var lastBatch []byte
+	for _, path := range paths {
+		s := &segment{path: path}
+		var batch []byte
+		if l.entries, batch, err = s.read(l.entries); err != nil {
 			return nil, err
 		}
 		if len(s.ends) > 0 {
-			l.segments = append(l.segments, s)
-		} else if err := s.remove(); err != nil {
+			l.segments, lastBatch = append(l.segments, s), batch
+		} else {
+			empty = append(empty, s)
+		}
+	}
+	for _, s := range empty {
+		if err := s.remove(); err != nil {
 			return nil, err
 		}
 	}
 	if tail := l.tail(); tail != nil {
-		err = tail.truncate(len(tail.ends))
+		if err = tail.truncate(len(tail.ends)); err == nil {
+			err = tail.rewrite(lastBatch)
+		}
 	}
-	return l, err
+	if err = errors.Join(err, SyncDir(dir)); err != nil {
+		l.Close()
+		return nil, err
+	}
+	return l, nil
 }
 
 func (l *Log) tail() *segment {

@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -16,13 +15,6 @@ const (
 	// A file grows by this many zeros at a time, so that most syncs overwrite
 	// blocks that exist and need not wait for the file system's journal.
 	growth = 256 << 10
-	// An entry is a frame: index, term, the term of the entry before, type, data.
-	// The earlier term chains the entries, so that files copied at different
-	// times cannot add up to a log that never was.
-	entryHeader = 8 + 8 + 8 + 1
-	// opensBatch is set in the type of an entry that was written when all before
-	// it were durable.
-	opensBatch = 0x80
 )
 
 // segment is one file of a log, named after its first index.
@@ -40,7 +32,7 @@ func createSegment(dir string, first uint64) (s *segment, err error) {
 	if s.file, err = os.OpenFile(s.path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err != nil {
 		return nil, err
 	}
-	if err := syncDir(dir); err != nil {
+	if err := SyncDir(dir); err != nil {
 		s.close()
 		return nil, err
 	}
@@ -56,47 +48,47 @@ func (s *segment) size() int64 {
 	return s.ends[len(s.ends)-1]
 }
 
-// read appends to log as many of the file's entries as continue it.
-func (s *segment) read(log []raft.Log) ([]raft.Log, error) {
+// read appends to log as many of the file's entries as continue it. It also
+// returns the bytes of the last batch among them.
+func (s *segment) read(log []raft.Log) (_ []raft.Log, lastBatch []byte, err error) {
 	data, err := os.ReadFile(s.path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	for body, rest := unframe(data); len(body) >= entryHeader; body, rest = unframe(rest) {
-		entry := raft.Log{
-			Index: binary.BigEndian.Uint64(body),
-			Term:  binary.BigEndian.Uint64(body[8:]),
-			Type:  raft.LogType(body[entryHeader-1] &^ opensBatch),
-			Data:  body[entryHeader:],
+	for batch := int64(0); ; {
+		at := s.size()
+		r, length := readEntry(data[at:])
+		if length == 0 || len(log) > 0 && !r.follows(&log[len(log)-1]) {
+			return log, data[batch:at], nil
 		}
-		earlierTerm := binary.BigEndian.Uint64(body[16:])
-		if n := len(log); n > 0 && (log[n-1].Index+1 != entry.Index || log[n-1].Term != earlierTerm) {
-			break
+		if at == 0 {
+			s.first = r.Index
 		}
-		if len(s.ends) == 0 {
-			s.first = entry.Index
+		if data[at] == opensBatch {
+			batch = at
 		}
-		s.ends = append(s.ends, int64(len(data)-len(rest)))
-		log = append(log, entry)
+		s.ends = append(s.ends, at+int64(length))
+		log = append(log, r.Log)
 	}
-	return log, nil
+}
+
+// rewrite makes durable the last batch, as it was read. If its sync failed, Linux still
+// shows its pages, but takes them for clean: another sync succeeds, and writes nothing.
+func (s *segment) rewrite(lastBatch []byte) error {
+	if _, err := s.file.WriteAt(lastBatch, s.size()-int64(len(lastBatch))); err != nil {
+		return err
+	}
+	return syncData(s.file)
 }
 
 func (s *segment) append(earlierTerm uint64, entries []*raft.Log) error {
 	start := s.size()
 	var buf []byte
+	opener := byte(opensBatch)
 	for _, entry := range entries {
-		header := make([]byte, 0, entryHeader)
-		header = binary.BigEndian.AppendUint64(header, entry.Index)
-		header = binary.BigEndian.AppendUint64(header, entry.Term)
-		header = binary.BigEndian.AppendUint64(header, earlierTerm)
-		kind := byte(entry.Type)
-		if len(buf) == 0 {
-			kind |= opensBatch
-		}
-		buf = appendFrame(buf, append(header, kind), entry.Data)
+		buf = appendEntry(buf, opener, earlierTerm, entry)
 		s.ends = append(s.ends, start+int64(len(buf)))
-		earlierTerm = entry.Term
+		opener, earlierTerm = opensEntry, entry.Term
 	}
 	if s.size() > s.zeroed {
 		buf = append(buf, make([]byte, growth)...)
@@ -121,7 +113,7 @@ func (s *segment) truncate(n int) (err error) {
 
 func (s *segment) remove() error {
 	s.close()
-	return errors.Join(os.Remove(s.path), syncDir(filepath.Dir(s.path)))
+	return errors.Join(os.Remove(s.path), SyncDir(filepath.Dir(s.path)))
 }
 
 func (s *segment) close() {

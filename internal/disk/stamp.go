@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -31,16 +32,18 @@ func (s Stamp) Renew() error {
 		return err
 	}
 	defer file.Close()
-	return errors.Join(file.Sync(), syncDir(filepath.Dir(string(s))))
+	return errors.Join(file.Sync(), SyncDir(filepath.Dir(string(s))))
 }
 
 // WasPutBack reports whether the directory is a copy, given the stamp's time as the
 // owner recorded it. It also checks the files given, before the owner writes to them:
-// a tool may replace only those that differ, and give them their old times of writing.
+// a tool may replace only those that differ. If it keeps their times of writing, those are
+// too early for their times of change. If not, the time that a [Cell] holds is.
 func (s Stamp) WasPutBack(recorded int64, files ...string) bool {
 	stamp := s.Time()
 	for _, path := range files {
 		changed, written := times(path)
+		written = cmp.Or(timeOfWriting(path), written)
 		if changed > stamp && time.Duration(changed-written) > stampSlack {
 			return true
 		}

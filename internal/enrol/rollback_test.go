@@ -3,6 +3,7 @@ package enrol_test
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/disk"
 	"github.com/kestrel-mobile/perch/internal/lab"
 	"github.com/kestrel-mobile/perch/internal/lab/labtest"
 	"github.com/kestrel-mobile/perch/probe"
@@ -73,6 +75,13 @@ func snapshotOf(t *testing.T, dir string) (putBack func()) {
 			}
 		}
 		must(0, os.CopyFS(dir, os.DirFS(saved)))
+		for _, name := range []string{"committed", "witness"} { // these hold their own time of writing
+			if _, err := os.Stat(filepath.Join(dir, name)); err == nil {
+				var value json.RawMessage
+				cell := must(disk.OpenCell(filepath.Join(dir, name), &value))
+				must(0, errors.Join(cell.Store(value), cell.Close()))
+			}
+		}
 	}
 }
 

@@ -41,10 +41,14 @@ func openCommitRecord(s *storage, machine *replica) (r *commitRecord, err error)
 		r.atStart = found
 		r.told = found
 		r.durable = found
-		return r, nil
+	} else if s.current().Last.Before(found) { // the log has lost entries that it had
+		err = s.doubt()
 	}
-	// The log has been replaced. It must not grow into a record that was made for another.
-	if err := r.cell.Store(guard.Position{}); err != nil {
+	// What was read may not be durable. And a log that has been replaced must not grow into a record that was made for another.
+	if err == nil {
+		err = r.cell.Store(r.atStart)
+	}
+	if err != nil {
 		r.cell.Close()
 		return nil, err
 	}

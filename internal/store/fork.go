@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"github.com/kestrel-mobile/perch/internal/disk"
 	"github.com/kestrel-mobile/perch/internal/guard"
 )
 
@@ -146,16 +144,6 @@ func (g *forkGuard) beforeCut(term uint64) error {
 	g.copiedIn = term
 	s.logger.Warn("the leader replaces entries of the log, and a rollback cannot be ruled out, so the log has been copied", "kept", filepath.Join(s.dir, asideDir))
 	return nil
-}
-
-// copyAside is setAside, but leaves the log in its place.
-func copyAside(dir string) error {
-	aside := filepath.Join(dir, asideDir)
-	err := os.RemoveAll(aside)
-	for _, name := range []string{logDir, snapshotsDir} {
-		err = errors.Join(err, disk.CopyDir(filepath.Join(aside, name), filepath.Join(dir, name)))
-	}
-	return err
 }
 
 func positionOf(entry *raft.Log) guard.Position {

@@ -53,11 +53,11 @@ func (v *leaderView) await(ctx context.Context) (l leadership, ok bool) {
 	return l, ok
 }
 
-// findLeader asks around while this server is outside Raft and hears no leader
+// findLeader asks around while this server is outside Raft, or its disk hangs, and hears no leader
 // by itself, so that it can still forward writes.
 func (s *Store) findLeader() {
 	for sleep(s.ctx, watchEvery) {
-		if s.running() != nil {
+		if s.following() {
 			continue
 		}
 		var found leadership
@@ -68,7 +68,7 @@ func (s *Store) findLeader() {
 			}
 			return status.Leading
 		})
-		if s.running() == nil {
+		if !s.following() {
 			s.leader.set(found)
 		}
 	}

@@ -97,6 +97,12 @@ func (s *Store) running() *node {
 	return nil
 }
 
+// following reports whether Raft's idea of the leader can be relied on to change with the leader.
+func (s *Store) following() bool {
+	n := s.running()
+	return n != nil && !n.disk.hangs()
+}
+
 // run returns why the node ended.
 func (n *node) run() error {
 	defer n.closeFiles()
@@ -195,6 +201,9 @@ func (n *node) watch() {
 		}
 		n.gates.closeUnless(n.leads)
 		n.stopIfWentBack()
+		if n.disk.hangs() { // Raft hears of no other leader then: see findLeader
+			continue
+		}
 		var now leadership
 		term := n.raft.CurrentTerm()
 		if _, name := n.raft.LeaderWithID(); name != "" && term == n.raft.CurrentTerm() {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 	"time"
@@ -53,7 +54,7 @@ func (v service) Status(survey bool, status *Status) error {
 		return errStopped
 	}
 	if n.started.Load() {
-		status.Run, status.Whole, status.Leading = n.id, n.floor.Load() == nil, n.raft.State() == raft.Leader
+		status.Run, status.Whole, status.Leading = n.id, n.floor.Load() == nil, n.raft.State() == raft.Leader && !n.disk.hangs()
 		status.HasLeader = v.store.Leader() != ""
 		status.SuspectsLeader = n.failover.suspectsLeader()
 	}
@@ -228,8 +229,11 @@ func (n *node) install(req *raft.InstallSnapshotRequest, last guard.Position, da
 	}
 	n.store.publish(rosterOf(configuration))
 	_, end := n.disk.Bounds()
-	if err := pass(n, req, data, reply); err != nil || !reply.Response.Success {
+	if err := pass(n, req, data, reply); err != nil {
+		n.stop(fmt.Errorf("cannot store the leader's snapshot: %w", err)) // as after any write that fails
 		return err
+	} else if !reply.Response.Success {
+		return nil
 	}
 	n.disk.installed(req)
 	if end > last.Index {

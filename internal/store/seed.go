@@ -16,7 +16,7 @@ import (
 // Seed writes the data directory of a server that begins an epoch alone, with a
 // machine's snapshot. The roster's version must be FirstOf that epoch.
 func Seed(dir string, members roster.Roster, state io.WriterTo) error {
-	snapshots, err := openSnapshots(dir, hclog.NewNullLogger())
+	snapshots, err := openSnapshots(dir, hclog.NewNullLogger(), func(error) {})
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/hashicorp/raft"
@@ -181,12 +182,22 @@ func (t transport) InstallSnapshot(id raft.ServerID, _ raft.ServerAddress, req *
 	if err := awaitRunning(ctx, to); err != nil {
 		return err
 	}
-	buf := make([]byte, messageSize)
-	for offset := int64(0); offset < req.Size; {
-		piece := Piece{Request: *req, Offset: offset, Data: buf[:min(messageSize, req.Size-offset)]}
-		if _, err := io.ReadFull(data, piece.Data); err != nil {
-			return err
+	state := make([]byte, req.Size)
+	if _, err := io.ReadFull(data, state); err != nil {
+		t.stop(fmt.Errorf("cannot read the snapshot: %w", err))
+		return err
+	}
+	for sendPieces(ctx, to, req, resp, state) != nil { // tried again here, as entries are
+		if !sleep(ctx, silence) || awaitRunning(ctx, to) != nil {
+			return ctx.Err()
 		}
+	}
+	return nil
+}
+
+func sendPieces(ctx context.Context, to *link.Link, req *raft.InstallSnapshotRequest, resp *raft.InstallSnapshotResponse, state []byte) error {
+	for offset := int64(0); offset < req.Size; {
+		piece := Piece{Request: *req, Offset: offset, Data: state[offset:min(offset+messageSize, req.Size)]}
 		reply, err := link.Call[Reply[raft.InstallSnapshotResponse]](ctx, to, "Install", &piece)
 		if err != nil {
 			return err

@@ -19,9 +19,9 @@ func (s *storage) stampFile() disk.Stamp { return disk.Stamp(filepath.Join(s.dir
 
 // wasPutBack must look before the log is opened, which writes to it. A directory
 // that has never had a stamp, such as a restore's, passes.
-func (s *storage) wasPutBack() bool {
-	segments, _ := filepath.Glob(filepath.Join(s.dir, logDir, "*"))
-	return s.stampFile().WasPutBack(s.vote.Stamp, segments...)
+func (s *storage) wasPutBack() (bool, error) {
+	files, err := disk.LogFiles(filepath.Join(s.dir, logDir))
+	return s.stampFile().WasPutBack(s.vote.Stamp, append(files, filepath.Join(s.dir, committedFile))...), err
 }
 
 func (s *storage) doubt() error {

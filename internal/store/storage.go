@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -33,7 +32,7 @@ const (
 // stops the node instead, before anything that depends on it is answered.
 type storage struct {
 	*disk.Log
-	snapshots snapshots
+	snapshots *snapshots
 	fail      func(error)
 	failed    atomic.Bool
 	dir       string
@@ -45,8 +44,8 @@ type storage struct {
 	// unsnapped is about how many bytes of log the next snapshot would replace.
 	unsnapped atomic.Int64
 
-	// appending is since when the log has been waiting for the disk, or nil.
-	appending atomic.Pointer[time.Time]
+	// Since when the log, and the vote, have been waiting for the disk, or nil.
+	appending, savingVote atomic.Pointer[time.Time]
 	// took is how long the latest write took, in nanoseconds.
 	took atomic.Int64
 
@@ -92,7 +91,9 @@ func (s *storage) inspect(logger *slog.Logger) error {
 		return err
 	}
 	log := filepath.Join(s.dir, logDir)
-	if !s.wasPutBack() {
+	if putBack, err := s.wasPutBack(); err != nil {
+		return err
+	} else if !putBack {
 		return disk.CheckLog(log)
 	}
 	logger.Warn("the data directory was empty, copied or changed, and has not caught up since: it may be old")
@@ -111,15 +112,16 @@ var errIncomplete = errors.New("the snapshot and the log do not add up")
 
 // load opens the snapshot and the log, and checks that the one leads to the other.
 func (s *storage) load(dir string, logger *slog.Logger) (err error) {
-	abandoned, _ := filepath.Glob(filepath.Join(dir, snapshotsDir, "*.tmp"))
-	for _, path := range abandoned {
-		os.RemoveAll(path)
-	}
-	if s.snapshots, err = openSnapshots(dir, raftLogger(logger)); err != nil {
+	// What fails here is only returned: the node may yet start, without this snapshot.
+	if s.snapshots, err = openSnapshots(dir, raftLogger(logger), func(error) {}); err != nil {
 		return err
 	}
 	last, err := s.snapshotEnd()
 	if err != nil {
+		return err
+	}
+	s.snapshots.fail = s.fail
+	if err := s.keepStrays(logger); err != nil {
 		return err
 	}
 	if s.Log, err = disk.OpenLog(filepath.Join(dir, logDir)); err != nil {
@@ -142,6 +144,19 @@ func (s *storage) load(dir string, logger *slog.Logger) (err error) {
 	return err
 }
 
+// keepStrays copies a log that has a gap, before the entries behind that are dropped.
+func (s *storage) keepStrays(logger *slog.Logger) error {
+	strays, err := disk.HasStrays(filepath.Join(s.dir, logDir))
+	if err != nil || !strays {
+		return err
+	}
+	if err := copyAside(s.dir); err != nil {
+		return err
+	}
+	logger.Warn("the log has a gap, and will be cut there, so it has been copied", "kept", filepath.Join(s.dir, asideDir))
+	return nil
+}
+
 // snapshotEnd returns where the snapshot ends, if there is one.
 func (s *storage) snapshotEnd() (guard.Position, error) {
 	list, err := s.snapshots.List()
@@ -154,19 +169,7 @@ func (s *storage) snapshotEnd() (guard.Position, error) {
 	} else if err != nil {
 		return guard.Position{}, err
 	}
-	s.snapshots.seal(meta.ID)
 	return guard.Position{Term: meta.Term, Index: meta.Index}, state.Close()
-}
-
-func setAside(dir string) error {
-	aside := filepath.Join(dir, asideDir)
-	err := errors.Join(os.RemoveAll(aside), os.Mkdir(aside, 0o700))
-	for _, name := range []string{logDir, snapshotsDir} {
-		if e := os.Rename(filepath.Join(dir, name), filepath.Join(aside, name)); !errors.Is(e, fs.ErrNotExist) {
-			err = errors.Join(err, e)
-		}
-	}
-	return err
 }
 
 func (s *storage) holds(p guard.Position) bool {
@@ -220,10 +223,10 @@ func (s *storage) write(change func() error) error {
 
 func (s *storage) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log{entry}) }
 
-// hangs reports whether an append has taken so long that others should lead.
+// hangs reports whether Raft has waited so long for the disk that others should lead.
 func (s *storage) hangs() bool {
-	since := s.appending.Load()
-	return since != nil && time.Since(*since) > patience
+	long := func(since *time.Time) bool { return since != nil && time.Since(*since) > patience }
+	return long(s.appending.Load()) || long(s.savingVote.Load())
 }
 
 func (s *storage) StoreLogs(entries []*raft.Log) error {

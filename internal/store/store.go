@@ -185,6 +185,9 @@ func (s *Store) Waiting() string {
 	if n := s.running(); n != nil && n.forks.waiting() != "" {
 		return n.forks.waiting()
 	}
+	if n := s.running(); n != nil && n.disk.hangs() {
+		return fmt.Sprintf("its disk hangs: a write in %s has taken over %v", s.dir, patience)
+	}
 	if why := *s.waiting.Load(); why != "" {
 		return why
 	}

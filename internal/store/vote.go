@@ -1,5 +1,7 @@
 package store
 
+import "time"
+
 // The keys under which Raft keeps its term and its vote.
 const (
 	keyTerm     = "CurrentTerm"
@@ -34,6 +36,8 @@ func (s *storage) changeVote(change func(*vote)) error {
 	if s.onNewTerm != nil && term > before && EpochOf(term) == EpochOf(before) {
 		s.onNewTerm(term)
 	}
+	s.savingVote.Store(new(time.Now()))
+	defer s.savingVote.Store(nil)
 	return s.write(func() error { return s.cell.Store(s.vote) })
 }
 

@@ -60,7 +60,7 @@ func Serve(ctx context.Context, dataDir string, ep *session.Endpoint, rosters ro
 // open reads a witness's record. A record that was put back from a copy may lack
 // later notes, so it is no more whole than an empty one.
 func open(dataDir string, logger *slog.Logger) (w *witness, err error) {
-	w = &witness{run: guard.Run(rand.Uint64() | 1), logger: logger}
+	w = &witness{run: guard.Run(rand.Uint64() | 1), logger: logger, unsure: true}
 	path := filepath.Join(dataDir, "witness")
 	w.cell, err = disk.OpenCell(path, &w.record)
 	if err != nil {
@@ -95,6 +95,7 @@ type witness struct {
 	cell    *disk.Cell
 	record  record // never ahead of the disk
 	failing bool   // the last write failed, and that has been logged
+	unsure  bool   // the record has only been read, and so may not be durable: see [disk.OpenCell]
 }
 
 // Note answers a [Call].
@@ -102,7 +103,7 @@ func (w *witness) Note(req Request, reply *Reply) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	next := record{w.record.Note(req.Mark, req.Refill == w.run), w.record.Proof.after(w.record.Mark, req), w.record.Stamp}
-	if next.Memory != w.record.Memory {
+	if next.Memory != w.record.Memory || w.unsure && req.Mark != (guard.Mark{}) {
 		err := w.cell.Store(next)
 		if err != nil && !w.failing {
 			w.logger.Error("the witness cannot write, so it notes nothing until it can", "err", err)
@@ -110,7 +111,7 @@ func (w *witness) Note(req Request, reply *Reply) error {
 		if w.failing = err != nil; w.failing {
 			return err
 		}
-		w.record = next
+		w.record, w.unsure = next, false
 	}
 	*reply = Reply{w.record.Memory, w.record.Proof, w.run}
 	return nil

@@ -1,8 +1,10 @@
 package witness
 
 import (
+	"errors"
 	"log/slog"
 	"math"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -81,6 +83,24 @@ func TestAWitnessCanProveWhatItWasToldAndNothingElse(t *testing.T) {
 		lie(&mark)
 		if reply.Proof.Verify(server, mark) == nil {
 			t.Errorf("another %s passed", name)
+		}
+	}
+}
+
+// After a sync has failed, Linux shows bytes that it will never write.
+func TestAWitnessWritesAgainWhatItHasOnlyRead(t *testing.T) {
+	dir, note := t.TempDir(), Request{Mark: guard.Mark{Term: 2}}
+	path := filepath.Join(dir, "witness")
+	for run := range 3 {
+		w, err := open(dir, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if run == 2 && w.record.Term != note.Mark.Term {
+			t.Error("it confirmed a note that was not on its disk")
+		}
+		if err := errors.Join(os.Truncate(path, 0), w.Note(note, new(Reply)), w.cell.Close()); err != nil {
+			t.Fatal(err)
 		}
 	}
 }
