@@ -143,7 +143,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return l != nil && l.Checked()
 	}
 	log, err := store.Open(store.Config{
-		Dir: cfg.DataDir, Endpoint: endpoint, Rosters: cfg.Node, Authority: cfg.Node.Authority,
+		Dir: cfg.DataDir, Claim: cfg.Node.Claim, Endpoint: endpoint, Rosters: cfg.Node, Authority: cfg.Node.Authority,
 		Lost: s.machine.lostEpoch, Checked: hasPassed, Logger: cfg.Logger,
 	}, s.machine)
 	if err != nil {

@@ -108,6 +108,7 @@ type cluster struct {
 	unchecked            sync.Map          // the names of the servers that have not passed their check for a rollback
 	unreadable           map[string]string // by server, from its next start: see history
 	log                  *logbook
+	claim                func(dir string) error
 
 	mu      sync.Mutex
 	nodes   map[string]*testNode // those that run
@@ -226,7 +227,7 @@ func (c *cluster) start(names ...string) {
 				_, unchecked := c.unchecked.Load(name)
 				return !unchecked
 			}
-			n.Store = must(Open(Config{Dir: c.path(name), Endpoint: ep, Rosters: n.dir, Authority: c.authority, Lost: c.lost, Checked: checked, Logger: logger}, n.history))
+			n.Store = must(Open(Config{Dir: c.path(name), Claim: c.claim, Endpoint: ep, Rosters: n.dir, Authority: c.authority, Lost: c.lost, Checked: checked, Logger: logger}, n.history))
 			n.stop = func() { ep.Close(); n.Close() }
 		}
 		c.mu.Lock()

@@ -65,6 +65,11 @@ type node struct {
 }
 
 func openNode(s *Store) (n *node, err error) {
+	if s.claim != nil {
+		if err := s.claim(s.dir); err != nil {
+			return nil, err
+		}
+	}
 	n = &node{store: s, id: guard.Run(rand.Uint64() | 1), inbox: make(chan raft.RPC, 1), changing: make(chan struct{}, 1)}
 	n.ctx, n.stop = context.WithCancelCause(s.ctx)
 	n.heard.Store(new(time.Time))

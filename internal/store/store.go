@@ -51,7 +51,10 @@ const (
 
 // Config says where a server keeps its data, and who else there is.
 type Config struct {
-	Dir      string
+	Dir string
+	// Claim, if not nil, says why a directory is not this server's, or not in its format. It
+	// is asked whenever Dir is opened, for a disk that fails can be replaced while the server runs.
+	Claim    func(dir string) error
 	Endpoint *session.Endpoint // its certificate names this server
 	// Rosters has the newest roster that is known to be committed, and is given
 	// each one that is. It may begin with an old one. The servers that found a
@@ -73,6 +76,7 @@ type Config struct {
 type Store struct {
 	name    string
 	dir     string
+	claim   func(dir string) error
 	logger  *slog.Logger
 	rosters roster.Holder
 	lost    func() (epoch uint64, lost bool)
@@ -107,6 +111,7 @@ func Open(cfg Config, machine Machine) (*Store, error) {
 	s := &Store{
 		name:        cfg.Endpoint.Credentials.Name,
 		dir:         cfg.Dir,
+		claim:       cfg.Claim,
 		rosters:     cfg.Rosters,
 		lost:        cfg.Lost,
 		checked:     cfg.Checked,

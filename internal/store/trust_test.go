@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/kestrel-mobile/perch/internal/disk"
+	nodedir "github.com/kestrel-mobile/perch/internal/node"
 )
 
 // snapshotAt has a server take a snapshot and keep none of its log, and returns the snapshot's directory.
@@ -192,4 +194,25 @@ func TestAServerWhoseDiskHangsForwardsWrites(t *testing.T) {
 	c.write(followers[0], "through another")
 	c.write(leader, "through itself")
 	c.awaitReason(leader, "its disk hangs")
+}
+
+func TestAnotherNodesDiskIsRefusedUnderARunningServerToo(t *testing.T) {
+	t.Parallel()
+	c := planCluster(t, 1, 1)
+	named := func(name string) *nodedir.Dir {
+		return &nodedir.Dir{Credentials: must(c.authority.Issue(identityOf(name)))}
+	}
+	c.claim = named("c1").Claim
+	c.start(c.everyone()...)
+	c.write("c1", "first")
+	c.settle()
+	must(0, named("c2").Claim(c.path("other")))
+	must(0, os.Rename(c.path("c1"), c.path("failed")))
+	must(0, os.Rename(c.path("other"), c.path("c1")))
+	before := contents(c.path("c1"))
+	c.node("c1").running().stop(syscall.EIO)
+	c.awaitReason("c1", "holds the data of c2")
+	if !maps.Equal(before, contents(c.path("c1"))) {
+		t.Error("the other node's directory was changed")
+	}
 }

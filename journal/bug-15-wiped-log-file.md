@@ -1,0 +1,25 @@
+# Bug 15: a log file of zeros makes the server delete the files behind it
+
+State: fixed
+
+## How it showed
+
+`checks/run store/wiped-log`: the server reported no damage, and deleted two of its three log files, with the only copy of confirmed entries.
+
+## Cause
+
+Any file could end in zeros, and opening the log removed whatever did not follow on. A file that was missing or cut short had the same effect.
+
+## Fix
+
+A file that is not the last was full, so zeros in place of its entries are damage. If a file is short or missing, the disk is old, but the whole log is copied to `set-aside/` before any sound entry is dropped.
+All files are read before one is changed.
+
+## Test
+
+`TestAWipedFileIsDamageAndAShortOneLeavesStrays` printed "a file of zeros, with another behind it: <nil>".
+`TestTheFilesBehindAGapInTheLogAreKept` printed "0 bytes of its last file were kept".
+
+## Cost
+
+The log is read once more at each start. A loss of power that leaves a hole inside the last batch also makes such a copy.
