@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -19,9 +20,17 @@ func (c *cluster) snapshotWitness(name string) (rollBack func()) {
 	record := must(os.ReadFile(path))
 	return func() {
 		c.kill(name)
-		must(0, os.WriteFile(path, record, 0o600))
+		putBackCell(path, record)
 		c.start(name)
 	}
+}
+
+// putBackCell leaves no trace, as the cell gets a new time of writing too.
+func putBackCell(path string, record []byte) {
+	must(0, os.WriteFile(path, record, 0o600))
+	var value json.RawMessage
+	cell := must(disk.OpenCell(path, &value))
+	must(0, errors.Join(cell.Store(value), cell.Close()))
 }
 
 // A fork is a cluster of three in which one server alone has the write "precious".
@@ -244,7 +253,7 @@ func TestAnyMajorityThatWaitsHasAConfirmedWrite(t *testing.T) {
 	}
 	c.kill(c.everyone()...)
 	for path, record := range records {
-		must(0, os.WriteFile(path, record, 0o600))
+		putBackCell(path, record)
 	}
 	c.start("r1", followers[0], followers[1])
 	c.until("one of them has the write", func() bool {
@@ -276,9 +285,7 @@ func TestAWaitingServerAppliesASnapshotThatEndsItsLog(t *testing.T) {
 	c := newCluster(t, 3, 2)
 	leader, followers := c.roles()
 	n := c.node(followers[0]).running()
-	config := n.raft.ReloadableConfig()
-	config.TrailingLogs = 0
-	must(0, n.raft.ReloadConfig(config))
+	n.keepNoLog()
 	c.write(leader, "last")
 	hasWrite := func() bool { return slices.Contains(c.node(followers[0]).history.list(), "last") }
 	c.until("it has the write", hasWrite)
@@ -306,7 +313,7 @@ func TestAWaitingServerAppliesASnapshotOfALaterTermThanItsRecord(t *testing.T) {
 	c.expect("later", c.controls...)
 	c.dropLogs()
 	c.kill(c.everyone()...)
-	must(0, os.WriteFile(path, record, 0o600))
+	putBackCell(path, record)
 	c.start("c1")
 	c.until("it has the write again", func() bool { return slices.Contains(c.node("c1").history.list(), "recorded") })
 }

@@ -3,6 +3,8 @@ package store
 import (
 	"testing"
 	"time"
+
+	"github.com/hashicorp/raft"
 )
 
 // A follower's view of its leader, one letter for each sample:
@@ -62,11 +64,7 @@ func TestFollowersReplaceALeaderWithoutRaftsTimer(t *testing.T) {
 			leader, followers := c.roles()
 			term := c.node(leader).running().raft.CurrentTerm()
 			for _, name := range followers {
-				r := c.node(name).running().raft
-				config := r.ReloadableConfig()
-				config.HeartbeatTimeout = time.Hour
-				config.ElectionTimeout = time.Hour
-				must(0, r.ReloadConfig(config))
+				c.node(name).running().tune(func(config *raft.ReloadableConfig) { config.HeartbeatTimeout, config.ElectionTimeout = never, never })
 			}
 			fail(c, leader)
 			c.until("a follower stands", func() bool { return c.node(followers[0]).running().raft.CurrentTerm() > term })

@@ -69,15 +69,14 @@ func TestAServerStopsAtWhatItCannotRead(t *testing.T) {
 	}
 }
 
+func (n *node) keepNoLog() { n.tune(func(config *raft.ReloadableConfig) { config.TrailingLogs = 0 }) }
+
 // dropLogs has every running server take a snapshot, and delete the log before it.
 func (c *cluster) dropLogs() {
 	for _, name := range c.controls {
 		if n := c.node(name); n != nil {
-			r := n.running().raft
-			config := r.ReloadableConfig()
-			config.TrailingLogs = 0
-			must(0, r.ReloadConfig(config))
-			must(0, r.Snapshot().Error())
+			n.running().keepNoLog()
+			must(0, n.running().raft.Snapshot().Error())
 		}
 	}
 }

@@ -25,7 +25,7 @@ func (c *cluster) snapshotAt(name string) string {
 	c.Helper()
 	c.read(name)
 	n := c.node(name).running()
-	n.tune(func(config *raft.ReloadableConfig) { config.TrailingLogs = 0 })
+	n.keepNoLog()
 	must(0, n.raft.Snapshot().Error())
 	return must(snapshotDirs(c.path(name)))[0]
 }
