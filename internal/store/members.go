@@ -79,6 +79,7 @@ func (s *Store) request(ctx context.Context, c Change) (roster.Roster, error) {
 		if !errors.Is(err, link.ErrDown) {
 			failure = ErrUnknown
 		}
+		again := answer.Roster == nil && answer.Refusal == "" && ok && sleep(ctx, retryEvery)
 		switch r := s.Roster(); {
 		case answer.Roster != nil:
 			s.publish(*answer.Roster)
@@ -87,7 +88,7 @@ func (s *Store) request(ctx context.Context, c Change) (roster.Roster, error) {
 			return r, nil
 		case answer.Refusal != "":
 			return roster.Roster{}, answer.Refusal
-		case !ok || !sleep(ctx, retryEvery):
+		case !again:
 			return roster.Roster{}, failure
 		}
 	}
