@@ -30,6 +30,7 @@ func (a *agent) dial(ctx context.Context, dialer session.Dialer) {
 func (a *agent) serve(conn *session.Conn) error {
 	reflector := conn.Peer.ID
 	conn.SmallRecords = true
+	conn.Arriving = func() { a.step(func(now time.Duration) { a.speaker.Arriving(reflector, now) }) }
 	a.step(func(now time.Duration) { a.speaker.Connect(reflector, a.outbox.Link(conn), now) })
 	defer a.step(func(now time.Duration) { a.speaker.Disconnect(reflector, now) })
 	for {

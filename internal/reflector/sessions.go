@@ -18,6 +18,9 @@ func (l *loop) serve(conn *session.Conn) error {
 		}
 		return l.relay.AddPeer(conn.Peer.ID, link, l.now())
 	})
+	if conn.Peer.Role == pki.Control { // whose image can take seconds, and hold up its keepalives
+		conn.Arriving = func() { take(&wire.Keepalive{}) }
+	}
 	for {
 		m, err := conn.Receive()
 		take(m)

@@ -25,7 +25,7 @@ type laggards struct {
 	owing map[route.HostID][]route.Route
 }
 
-// A mark is how far things had come, while the reflector was informed.
+// A mark is how far things had come, while the reflector was assured.
 type mark struct {
 	offered route.Seq
 	settled route.Seq // by most hosts, so that a fleet that is slow as a whole loses none
@@ -35,7 +35,7 @@ type mark struct {
 // They would rightly not announce the VMs that it expects of them.
 func (r *Relay) beatLaggards() {
 	l := &r.laggards
-	if !r.feed.warm || !r.verdicts.Informed || !r.current() || r.history.halted() {
+	if !r.feed.warm || !r.assured() || r.history.halted() {
 		*l = laggards{}
 		return
 	} else if r.now < l.nextAt {

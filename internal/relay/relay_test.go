@@ -65,6 +65,8 @@ type stage struct {
 	now     time.Duration
 	control *puppet
 	hosts   []*puppet
+
+	leaderless bool // the control server answers no barrier
 }
 
 func newStage() *stage {
@@ -97,6 +99,9 @@ func (s *stage) connect(id route.HostID) *puppet {
 func (s *stage) pass(length time.Duration) {
 	for end := s.now + length; s.now < end; s.now += time.Millisecond {
 		s.control.say(&wire.Keepalive{})
+		if !s.leaderless {
+			s.control.say(&wire.Confirmed{ID: s.relay.upward.barriers, Seq: s.relay.intent()})
+		}
 		for _, h := range s.hosts {
 			h.say(&wire.Progress{Cursor: h.cursor, Settled: h.cursor, Ready: true, Digest: s.digestAt(h.cursor)})
 		}

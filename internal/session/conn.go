@@ -18,6 +18,7 @@ const (
 	bufferSize  = 1 << 10                // what a session reads into, between large frames
 	smallRecord = 512                    // the most in one TLS record, with Conn.SmallRecords
 	lastWords   = 100 * time.Millisecond // how long Abort gives its reason to get out
+	arrivalGap  = 200 * time.Millisecond // the least time between two calls of Conn.Arriving for one frame
 )
 
 // ErrBacklog ends a session whose peer has stopped reading.
@@ -36,6 +37,9 @@ type Conn struct {
 	// and Weigh each message. An error from either ends the session.
 	Screen func(header []byte) error
 	Weigh  func(wire.Message) error
+	// Arriving, if not nil, is called now and then while the bytes of a frame keep
+	// coming. A frame can take longer than the silence that ends a session.
+	Arriving func()
 	// SmallRecords is for a peer that has thousands of sessions. Its TLS keeps,
 	// for each and for good, a buffer of up to four times the largest record.
 	SmallRecords bool

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
@@ -74,7 +75,15 @@ func (c *Conn) fill(size int) error {
 		return nil
 	}
 	c.in = slices.Grow(c.in, max(size, bufferSize)-have)
-	n, err := io.ReadAtLeast(c.tls, c.in[have:cap(c.in)], size-have)
-	c.in = c.in[:have+n]
-	return err
+	var told time.Time
+	for {
+		n, err := io.ReadAtLeast(c.tls, c.in[len(c.in):cap(c.in)], 1)
+		if c.in = c.in[:len(c.in)+n]; err != nil || len(c.in) >= size {
+			return err
+		}
+		if c.Arriving != nil && time.Since(told) >= arrivalGap {
+			told = time.Now()
+			c.Arriving()
+		}
+	}
 }

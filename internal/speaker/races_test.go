@@ -32,7 +32,7 @@ type script struct {
 // step's answer and all that the host sends for it. R is a reflector, and each VM a seq.
 //
 //	Sessions:
-//	  connect R    disconnect R    roster R VERSION R...    history R SEQ BRANCH...
+//	  connect R    disconnect R    arriving R    roster R VERSION R...    history R SEQ BRANCH...
 //	  keepalive R CURSOR DUE INTENT [current]    confirmed R SEQ
 //	  report R HOST... [unsound] [partial] [uninformed]
 //	VMs and routes:
@@ -99,6 +99,8 @@ func (s *script) play(words []string) {
 		s.Connect(uint32(n[0]), link{s, n[0]}, s.now)
 	case "disconnect":
 		s.Disconnect(uint32(n[0]), s.now)
+	case "arriving":
+		s.Arriving(uint32(n[0]), s.now)
 	case "wait":
 		s.now += time.Duration(n[0]) * time.Millisecond
 	case "idle":
