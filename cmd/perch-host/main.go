@@ -42,6 +42,7 @@ func run(args []string) error {
 	flags.TextVar(&config.Probe, "probe", netip.AddrPort{}, "the `address` for probe requests; by default the port after --listen")
 	flags.IntVar(&config.Timeline, "timeline", 0, "remember when this many `events` took effect, for perch bench")
 	flags.StringVar(&config.Metrics, "metrics", "", "the `address` for /metrics, /healthz and /readyz, or off; by default two ports after --listen")
+	flags.StringVar(&config.RunDir, "run-dir", "", "a `directory` in memory that a boot clears, with which a restarted agent needs no leader; by default one in /dev/shm")
 	log.AddFlags(flags)
 	remove := flags.Bool("remove", false, "take all that --dataplane linux has put in the kernel out of it, and exit; stop the agent first")
 	closePorts := flags.Bool("close", false, "make the filter that keeps VMs' ports closed until they are wired, and exit; for a boot, before VMs can start")
@@ -74,6 +75,7 @@ func run(args []string) error {
 		config.Probe = netip.AddrPortFrom(config.Listen.Addr(), config.Listen.Port()+1)
 	}
 	config.Metrics, config.Logger = cmp.Or(config.Metrics, monitor.Beside(config.Listen.String(), 2)), log.Logger()
+	config.RunDir = cmp.Or(config.RunDir, host.DefaultRunDir(config.Node))
 	debug.SetGCPercent(host.LoadingGCPercent)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

@@ -164,6 +164,7 @@ func Run(ctx context.Context, cfg Config) error {
 	cfg.Logger.Info("control server started", "name", s.name, "api", clients.Addr(), "listen", endpoint.Addr())
 	go checked.run(ctx)
 	go renew.Keep(ctx, cfg.Node, s.renewOwn, cfg.Logger)
+	go renew.ServeRoster(ctx, endpoint, cfg.Node)
 	go renew.Serve(ctx, endpoint, pki.Reflector, s.renew)
 	err = s.serve(ctx, clients, endpoint.Listener(wire.ControlProtocol, pki.Reflector))
 	stop()

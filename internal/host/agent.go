@@ -30,6 +30,7 @@ type Config struct {
 	Listen    netip.AddrPort // for packets; sessions are dialled from its IP
 	Probe     netip.AddrPort
 	Metrics   string // where to serve package monitor; nowhere if empty
+	RunDir    string // in memory, where it outlasts the agent and not a boot; none if empty
 	Timeline  int    // how many events to remember
 	Logger    *slog.Logger
 }
@@ -38,15 +39,18 @@ type agent struct {
 	Config
 	started time.Time
 	plane   dataplane.Plane
+	adrift  chan int // wakes seekRoster, with the size of the fleet
 
 	mu        sync.Mutex
 	table     *fib.Table
 	speaker   *speaker.Speaker
 	pinger    *speaker.Pinger
+	floor     floorFile
 	timeline  timeline
 	outbox    session.Outbox
 	feedWatch feedWatch
 	heardAt   time.Duration // the last message from any reflector
+	reachedAt time.Duration // the last dial that any reflector answered
 	lost      bool          // the log has said that there has been none for long
 }
 
@@ -55,8 +59,13 @@ func Run(ctx context.Context, config Config) error {
 	id := config.Node.Identity
 	members, _ := config.Node.Roster()
 	self := route.HostID(id.ID)
-	a := &agent{Config: config, started: time.Now(), table: fib.New(self, rand.Uint64())}
+	a := &agent{Config: config, started: time.Now(), adrift: make(chan int), table: fib.New(self, rand.Uint64())}
 	a.speaker = speaker.New(self, a.table, members)
+	var err error
+	if a.floor, err = openFloor(config.RunDir, ownerOf(config.Node)); err != nil {
+		a.Logger.Warn("cannot note how far this host has come, so after a restart it will need a leader to get ready: see to --run-dir", "error", err)
+	}
+	a.speaker.Recall(a.floor.seq(), 0)
 	a.pinger = speaker.NewPinger(a.table, rand.Uint64) // which is ChaCha8, and cannot be predicted
 	if config.Timeline > 0 {
 		a.timeline.ring = make([]event, config.Timeline)
@@ -76,6 +85,7 @@ func Run(ctx context.Context, config Config) error {
 	dialer := session.Dialer{Credentials: config.Node.Credentials, From: config.Listen.Addr()}
 	tasks.Go(func() { renew.Keep(ctx, config.Node, renew.Upstream(config.Node, dialer), a.Logger) })
 	tasks.Go(func() { a.dial(ctx, dialer) })
+	tasks.Go(func() { a.seekRoster(ctx, dialer) })
 	ticks := time.Tick(liveness.Keepalive)
 	for n := id.ID; ; n++ { // from the id, so that the agents of a lab do not all tidy at once
 		select {
@@ -95,6 +105,12 @@ func (a *agent) tick(now time.Duration) {
 	a.speaker.SetExpiry(a.Node.Expires())
 	a.speaker.Tick(now)
 	a.checkLost(now)
+	if a.speaker.Adrift() {
+		select {
+		case a.adrift <- a.table.FleetSize():
+		default: // it is still trying
+		}
+	}
 }
 
 // step runs the protocol under the lock, and then sends what it queued.
@@ -103,6 +119,9 @@ func (a *agent) step(do func(now time.Duration)) {
 	a.mu.Lock()
 	now := time.Since(a.started)
 	do(now)
+	if a.speaker.Ready() { // before any packet can go by what it has learnt
+		a.floor.raise(a.table.Highest())
+	}
 	a.feedWatch.update(a.speaker.Fed(now), a.speaker.HasFeed())
 	conns := a.outbox.Take(few[:0])
 	a.mu.Unlock()

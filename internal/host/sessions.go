@@ -70,7 +70,12 @@ func (a *agent) serve(conn *session.Conn) error {
 }
 
 // Reached implements session.Adviser.
-func (a *agent) Reached() { a.step(a.speaker.Reached) }
+func (a *agent) Reached() {
+	a.step(func(now time.Duration) {
+		a.reachedAt = now
+		a.speaker.Reached(now)
+	})
+}
 
 // Fed implements session.Adviser.
 func (a *agent) Fed() (fed bool) {
@@ -142,7 +147,7 @@ func (a *agent) checkLost(now time.Duration) {
 	if !a.lost && now-a.heardAt >= lostAfter {
 		a.lost = true
 		a.Logger.Error("no reflector answers, so this host's table stands still. Check the network, and 'perch status'. "+
-			"If all of these reflectors have been replaced, copy "+node.RosterFile+" from a control server's node directory, and restart this host",
+			"If all of these reflectors have been replaced, and this host reaches none of the control servers that it knows, copy "+node.RosterFile+" from a control server's node directory, and restart this host",
 			"reflectors", a.speaker.Roster().Reflectors.String(), "roster", filepath.Join(a.Node.Path, node.RosterFile))
 	}
 }

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -152,6 +153,7 @@ func (l *Lab) install(p *Plan, placements []*Placement, bin string) error {
 			node.Argv = append(node.Argv, "--data-dir", node.DataDir, "--metrics", placed.listen(metricsPort))
 		case Host:
 			node.Argv = append([]string{perchHost}, common...)
+			node.Argv = append(node.Argv, "--run-dir", filepath.Join(l.runDir(), node.Name))
 			if sharing[placed.Machine] == 1 {
 				node.Monitor = "http://" + hostAndPort(placed.Machine, placed.Port+2)
 			} else { // that port is the next host's
@@ -200,6 +202,11 @@ func (l *Lab) install(p *Plan, placements []*Placement, bin string) error {
 }
 
 func (l *Lab) nodeDir(name string) string { return filepath.Join(l.dir, "nodes", name) }
+
+// runDir is the memory of the hosts' machines. It outlasts every fault, so no host of a lab boots.
+func (l *Lab) runDir() string {
+	return fmt.Sprintf("/dev/shm/perch-lab-%.8x", sha256.Sum256([]byte(l.dir)))
+}
 
 func writeFiles(dir string, files map[string]string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {

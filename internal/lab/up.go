@@ -166,6 +166,7 @@ func (l *Lab) Down() error {
 	if len(l.Nodes) > 0 {
 		err = errors.Join(err, l.healIfCut())
 	}
+	err = errors.Join(err, os.RemoveAll(l.runDir()))
 	if l.temporary {
 		err = errors.Join(err, os.RemoveAll(l.dir))
 	} else if _, gone := os.Stat(l.dir); gone == nil {

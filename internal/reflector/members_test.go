@@ -62,7 +62,13 @@ func TestHostsFollowTheRoster(t *testing.T) {
 		}
 	}
 
+	// A host that knows only the old reflector asks the control server.
 	late := r.startHost(r.create(pki.Host, 3, r.roster))
+	r.eventually("host-3 reaches web", func() bool { return r.probe(3) == 1 })
+
+	late.stop()
+	r.nodes["control-1"].stop()
+	late = r.startHost(r.create(pki.Host, 3, r.roster))
 	r.awaitLog(late.log, "no reflector answers", "copy roster.json")
 }
 

@@ -35,8 +35,16 @@ type Dialer struct {
 	tickets    *ticketSlot // nil unless it keeps dialling one member
 }
 
-// Dial connects to a member, which must prove its role, its name, and its id if that is known.
-func (d Dialer) Dial(ctx context.Context, to roster.Member, role pki.Role, protocol string) (net.Conn, error) {
+// Knock reports whether a member's port takes connections. It costs the member no handshake.
+func (d Dialer) Knock(ctx context.Context, to roster.Member) bool {
+	tcp, err := d.connect(ctx, to, "")
+	if err == nil {
+		tcp.Close()
+	}
+	return err == nil
+}
+
+func (d Dialer) connect(ctx context.Context, to roster.Member, protocol string) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: connectTimeout, Control: retransmit.Sooner}
 	if protocol == wire.HostProtocol {
 		dialer.KeepAliveConfig = quickKeepalive
@@ -44,7 +52,12 @@ func (d Dialer) Dial(ctx context.Context, to roster.Member, role pki.Role, proto
 	if d.From.IsValid() && !d.From.IsUnspecified() {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(d.From, 0))
 	}
-	tcp, err := dialer.DialContext(ctx, "tcp", to.Addr)
+	return dialer.DialContext(ctx, "tcp", to.Addr)
+}
+
+// Dial connects to a member, which must prove its role, its name, and its id if that is known.
+func (d Dialer) Dial(ctx context.Context, to roster.Member, role pki.Role, protocol string) (net.Conn, error) {
+	tcp, err := d.connect(ctx, to, protocol)
 	if err != nil {
 		return nil, err
 	}

@@ -20,6 +20,9 @@ type host struct {
 	liar    bool    // it says that it has reached every host that it is asked to ping
 	kernel  *kernel // nil for a stand-in
 
+	memory route.Seq // the highest that it has acted on since its machine booted
+	asked  int       // control servers, for the roster
+
 	removed bool
 	touched bool              // by a fault, ever
 	reached map[route.Key]int // the furthest it has been in each address's history, in any life
@@ -30,13 +33,45 @@ type host struct {
 func (h *host) boot() {
 	h.table = fib.New(h.id, h.Uint64())
 	h.speaker = speaker.New(h.id, h.table, h.listed())
+	h.speaker.Recall(h.memory, h.now)
 	h.pinger = speaker.NewPinger(h.table, h.pingRandom.Uint64)
 	if h.kernel != nil {
 		h.kernel.busy = false
 		h.speaker.Defer()
 	}
-	h.every(liveness.Keepalive, func() { h.speaker.Tick(h.now); h.program() })
+	h.every(liveness.Keepalive, func() { h.speaker.Tick(h.now); h.program(); h.seekRoster() })
 	h.followRoster()
+}
+
+// seekRoster tries one control server at each tick, as a host of a small fleet does.
+func (h *host) seekRoster() {
+	if !h.speaker.Adrift() {
+		return
+	}
+	known := h.listed().Controls
+	c := h.everyControl[known[h.asked%len(known)].ID-1]
+	if h.asked++; h.linked(h.node, c.node) && h.now >= c.frozenUntil {
+		h.speaker.SetRoster(c.listed(), h.now)
+		h.saveRoster()
+	}
+}
+
+func (h *host) saveRoster() {
+	if members := h.speaker.Roster(); members.Version > h.listed().Version {
+		h.logf("%s has roster %d", h.name, members.Version)
+		h.rosters = append(h.rosters, members)
+		h.later(h.delay(), h.followRoster)
+	}
+}
+
+// reboot is start, and a host also loses its memory.
+func (n *node) reboot() {
+	for _, h := range n.hosts {
+		if h.node == n {
+			h.memory = 0
+		}
+	}
+	n.start()
 }
 
 func (h *host) address() netip.AddrPort {
@@ -61,13 +96,13 @@ func (h *host) serve(reflector uint32, e *end) handler {
 			h.failf("%s: %v", h.name, err)
 		}
 		h.carriedOut = max(h.carriedOut, h.table.Assigned(), h.table.Cursor())
+		if h.speaker.Ready() {
+			h.memory = max(h.memory, h.table.Highest())
+		}
 		h.checkStillForwarded(forwarded)
 		h.checkHost(h, m)
 		h.program()
-		if members := h.speaker.Roster(); members.Version > h.listed().Version {
-			h.rosters = append(h.rosters, members)
-			h.later(h.delay(), h.followRoster)
-		}
+		h.saveRoster()
 	}
 	return handler{
 		ended: func() { h.speaker.Disconnect(reflector, h.now) },

@@ -100,8 +100,8 @@ func (w *world) changeMembers() {
 	case 5:
 		n := w.nodes()[len(w.controls)+w.IntN(len(w.reflectors)+hosts-untouched)]
 		n.rosters = n.rosters[:1+w.IntN(len(n.rosters))]
-		w.logf("%s restarts with roster %d", n.name, n.listed().Version)
-		n.start()
+		w.logf("%s boots with roster %d", n.name, n.listed().Version)
+		n.reboot()
 	}
 }
 
@@ -158,9 +158,10 @@ func (w *world) stranded(h *host) bool {
 	return slices.ContainsFunc(w.reflectors, func(r *reflector) bool { return !known(r) }) && !slices.ContainsFunc(w.reflectors, canTell)
 }
 
-// rescue does what the log of a host asks for, once all its reflectors are gone.
+// rescue does what the log of a host asks for, once all the reflectors and control servers that it knows are gone.
 func (w *world) rescue(h *host) {
-	if !slices.ContainsFunc(w.reflectors, func(r *reflector) bool { return h.listed().Reflectors.HasID(r.id) }) {
+	knowsAServer := slices.ContainsFunc(w.controls, func(c *control) bool { return h.listed().Controls.HasID(c.id) })
+	if !knowsAServer && !slices.ContainsFunc(w.reflectors, func(r *reflector) bool { return h.listed().Reflectors.HasID(r.id) }) {
 		w.logf("%s is given the roster by hand", h.name)
 		h.rosters, h.touched = append(h.rosters, w.roster()), true
 		h.start()

@@ -79,7 +79,7 @@ func (s *Speaker) rushEnds(spread time.Duration) time.Duration {
 // it hears no more. That ends well before others would miss the host.
 func (s *Speaker) feedTrusted(now time.Duration) time.Duration {
 	i := s.feed.from
-	if i == none || s.floor == route.MaxSeq || s.verdicts[i] == nil || !s.verdicts[i].Informed {
+	if i == none || s.floor == route.MaxSeq && !s.ready || s.verdicts[i] == nil || !s.verdicts[i].Informed {
 		return 0
 	} else if s.judgedAt != 0 && now-s.judgedAt >= longestUnjudged {
 		return 0

@@ -41,7 +41,7 @@ type script struct {
 //	  excuse R VERSION VM...
 //	The host:
 //	  boot (to ready, with both sessions)    wait MS    idle MS (with keepalives)    tick    expires SECONDS
-//	  kernel    checkpoint    applied VM... (those with no port)    assume HOST...
+//	  recall SEQ    kernel    checkpoint    applied VM... (those with no port)    assume HOST...
 //	Questions:
 //	  ready    feed    packet VM
 func TestRaces(t *testing.T) {
@@ -101,6 +101,8 @@ func (s *script) play(words []string) {
 		s.Disconnect(uint32(n[0]), s.now)
 	case "arriving":
 		s.Arriving(uint32(n[0]), s.now)
+	case "recall":
+		s.Recall(n[0], s.now)
 	case "wait":
 		s.now += time.Duration(n[0]) * time.Millisecond
 	case "idle":

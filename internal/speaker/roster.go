@@ -6,14 +6,34 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/roster"
-	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
+
+// adriftAfter is in ticks. It leaves time to dial a reflector again.
+const adriftAfter = 3
 
 var errUnlisted = errors.New("the reflector is no longer in the host's roster")
 
 // Roster returns the newest roster that the host has heard of.
 func (s *Speaker) Roster() roster.Roster { return s.roster }
+
+// SetRoster takes a roster from a control server, if it is newer.
+func (s *Speaker) SetRoster(members roster.Roster, now time.Duration) {
+	if members.Version > s.roster.Version {
+		s.follow(members, now)
+	}
+}
+
+// Adrift reports whether, for a few ticks, none of the host's reflectors has reached a control
+// majority. The host would then not hear of a new one, and should ask the control servers.
+func (s *Speaker) Adrift() bool { return s.uninformedTicks >= adriftAfter }
+
+func (s *Speaker) countUninformed() {
+	s.uninformedTicks++
+	if slices.ContainsFunc(s.verdicts, func(v *wire.Verdicts) bool { return v != nil && v.Informed }) {
+		s.uninformedTicks = 0
+	}
+}
 
 // index returns a reflector's place in the roster, or none.
 func (s *Speaker) index(id uint32) int {
@@ -36,24 +56,4 @@ func (s *Speaker) follow(next roster.Roster, now time.Duration) {
 		}
 	}
 	s.chooseFeed(now)
-}
-
-// floorFromAll finds a floor without a leader: whatever this host knew before
-// it started, some reflector told it. The roster on its disk may be old, and the
-// reflector that told it may be gone, but neither can pass unseen:
-//
-//   - A host learns of a roster only from a reflector that is in it, and in the one
-//     before. So if it has ever been past this roster, a member of this one knows,
-//     and has said so before it says that it is current.
-//   - A reflector is current only once a leader has confirmed its intent since it
-//     took its roster. A removed one was sent nothing from after its removal.
-func (s *Speaker) floorFromAll() {
-	var highest route.Seq
-	for _, session := range s.sessions {
-		if session == nil || !session.latest.Current || session.roster != s.roster.Version {
-			return
-		}
-		highest = max(highest, session.latest.Intent)
-	}
-	s.floor = min(s.floor, highest)
 }

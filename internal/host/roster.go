@@ -1,0 +1,78 @@
+package host
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/renew"
+	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/session"
+)
+
+const (
+	// asksPerSecond is the most that a whole fleet asks of the control servers. Each
+	// question costs a handshake, of servers that may be trying to recover.
+	asksPerSecond = 400
+	// reflectorsFirst is how long the known reflectors have to answer a dial, when a cut has healed.
+	reflectorsFirst = 500 * time.Millisecond
+)
+
+// seekRoster asks the control servers who the reflectors are, at the ticks at which
+// none that the host knows reaches them.
+func (a *agent) seekRoster(ctx context.Context, dialer session.Dialer) {
+	var tickedAt, askAt time.Time
+	healing := false // the last control server that was tried could not be reached
+	for turn := rand.Uint32(); ; turn++ {
+		var fleet int
+		select {
+		case fleet = <-a.adrift:
+		case <-ctx.Done():
+			return
+		}
+		// A host that has no table yet guesses the fleet's size from its id.
+		pause := time.Duration(max(fleet, min(int(a.Node.ID), 10*asksPerSecond))) * time.Second / asksPerSecond
+		pause = pause/2 + rand.N(pause)
+		if time.Since(tickedAt) > 2*time.Second { // a new outage, and perhaps every host's
+			askAt, healing = time.Now().Add(pause), false
+		}
+		known, _ := a.Node.Roster()
+		if tickedAt = time.Now(); tickedAt.Before(askAt) || len(known.Controls) == 0 {
+			continue
+		}
+		server := known.Controls[turn%uint32(len(known.Controls))]
+		// To try a server that is out of reach costs it nothing, so that is done at every tick.
+		if !dialer.Knock(ctx, server) {
+			healing = true
+			continue
+		}
+		if !healing || !a.reflectorAnswers(ctx) {
+			a.askRoster(ctx, dialer, server)
+		}
+		tickedAt, askAt, healing = time.Now(), time.Now().Add(pause), false
+	}
+}
+
+// reflectorAnswers keeps a fleet that returns from a cut from asking all at once.
+func (a *agent) reflectorAnswers(ctx context.Context) (answers bool) {
+	select {
+	case <-time.After(reflectorsFirst):
+	case <-ctx.Done():
+	}
+	a.step(func(now time.Duration) { answers = now-a.reachedAt < 3*reflectorsFirst })
+	return answers
+}
+
+func (a *agent) askRoster(ctx context.Context, dialer session.Dialer, server roster.Member) {
+	members, err := renew.AskRoster(ctx, dialer, server)
+	if err != nil {
+		a.Logger.Debug("could not ask for the roster", "error", err)
+		return
+	}
+	a.step(func(now time.Duration) {
+		if members.Version > a.speaker.Roster().Version {
+			a.speaker.SetRoster(members, now)
+			a.saveRoster(members)
+		}
+	})
+}
