@@ -63,7 +63,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "forward-before-catching-up", Simulated: true, Scenario: "restart-behind", Promise: judge.NoRevert,
-		Edits: []Edit{{"internal/speaker/speaker.go", "s.table.Cursor() >= s.floor", "s.table.Cursor() > 0"}},
+		Edits: []Edit{{"internal/speaker/floor.go", "s.table.Cursor() >= s.floor", "s.table.Cursor() > 0"}},
 	},
 	{
 		Name: "use-routes-that-nobody-announced", Simulated: true,

@@ -29,7 +29,7 @@ func (r *Relay) receiveRoster(members roster.Roster) error {
 }
 
 // takeRoster passes a new roster on, and ends the sessions of those that it lacks.
-// Two of its rules keep a restarted host from going back; see speaker.floorFromAll.
+// Two of its rules keep a restarted host from being ready too soon; see speaker.floorFromAll.
 func (r *Relay) takeRoster(members roster.Roster) {
 	if members.Version <= r.Roster.Version {
 		return
