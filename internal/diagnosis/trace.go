@@ -161,7 +161,7 @@ func (r *report) probe(p Path) (verdict string) {
 		return r.mtu(p)
 	case p.Probe.Result == probe.NotReady.String():
 		r.problem("not_ready", last.Host+" has started, and drops packets until it has caught up",
-			"That takes seconds. It needs a reflector, and either a leader or every reflector: see 'perch status'.", last.Host)
+			"That takes seconds. It needs a reflector and, after a boot, a leader: see 'perch status'.", last.Host)
 	case slices.ContainsFunc(r.problems, explainsLoss):
 	case p.DestinationSilent:
 		r.problem("probe_unanswered", last.Next+" answers no probe, so it is not known whether the packet arrived",
