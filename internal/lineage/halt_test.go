@@ -89,6 +89,7 @@ func (p *pair) becomesReady() (ready bool) {
 // control server has replayed its log that far.
 func TestAHostThatRestartsInAHaltStaysNotReadyWhenTheReflectorRestartsToo(t *testing.T) {
 	p := newPair(t)
+	p.host.Recall(grown.Seq+1, 0)
 	p.fromControl(&wire.Confirmed{ID: 1, Seq: grown.Seq})
 	p.fromControl(&wire.Halt{Seq: grown.Seq})
 	p.connect()
@@ -107,6 +108,7 @@ func TestAHostThatRestartsInAHaltStaysNotReadyWhenTheReflectorRestartsToo(t *tes
 func TestAHaltStopsTheFeedToAHostThatIsNotYetReady(t *testing.T) {
 	for _, halt := range []bool{false, true} {
 		p := newPair(t)
+		p.host.Recall(1, 0) // or it would wait for a leader, whatever the reflector said
 		p.fromControl(&wire.Confirmed{ID: 1, Seq: grown.Seq})
 		p.connect()
 		if halt {
