@@ -231,3 +231,25 @@ func (w *world) uncut(r *reflector) {
 		delete(w.cuts, [2]*node{r.node, c.node})
 	}
 }
+
+// Reflectors that have just started take 4 s to call a host down, and the move has 3 s.
+func TestAMoveToASilentHostEndsDeliveryAtTheOldOne(t *testing.T) {
+	t.Parallel()
+	playCase(t, 3, func(w *world) {
+		silent := w.hosts[3]
+		silent.touched = true
+		silent.kill()
+		for _, r := range w.reflectors {
+			r.start()
+		}
+		w.run(w.upTo(500 * time.Millisecond))
+		w.commit(api.Op{Verb: api.Move, Tenant: "quiet", VM: "at-home", Host: silent.name})
+		w.run(convergeWithin)
+		a := w.truth.addresses[len(w.truth.addresses)-1]
+		for _, h := range w.hosts {
+			if path, d := w.follow(h, a); h != silent && d.Result == probe.Delivered {
+				w.failf("3 s after the move, a packet goes %v and is delivered where the VM was", path)
+			}
+		}
+	})
+}

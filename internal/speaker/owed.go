@@ -116,6 +116,27 @@ func (s *Speaker) askNewFeed(to *session) {
 	}
 }
 
+// overdue has the cursor at the last three ticks, oldest first.
+type overdue [3]route.Seq
+
+// upTo returns the seq up to which a route that is still pending has been so for a second or more.
+func (o *overdue) upTo() route.Seq { return o[0] }
+
+// askIfOverdue sees to it that a move to a silent host does not leave packets going to the old one. That host
+// may not be called down within the move's 3 s. But a host that is being cut off must keep the route that it
+// has, so it gives that up only when the answer to a barrier shows that it is still connected.
+func (s *Speaker) askIfOverdue() {
+	s.overdue = overdue{s.overdue[1], s.overdue[2], s.table.Cursor()}
+	if !s.table.UsesPrevious(s.overdue.upTo()) {
+		return
+	}
+	for _, session := range s.sessions {
+		if session != nil {
+			send(session.link, &wire.Barrier{})
+		}
+	}
+}
+
 // headlessOwed asks a new feed for the pending routes of headless hosts, whose confirmations
 // this host may have missed. Most stay pending until their hosts return, and every host
 // has them, so it asks only a few times, at growing intervals.
