@@ -20,9 +20,9 @@ So a host trusts its reflectors alone only as far as [its memory](bug-50-restart
 
 ## Test
 
-`TestAHostThatMissedTheReplacementOfItsReflectorsFindsTheNewOnes` in the simulator, and the end of `TestHostsFollowTheRoster` with real daemons. WITHOUT41
+`TestAHostThatMissedTheReplacementOfItsReflectorsFindsTheNewOnes` in the simulator, and the end of `TestHostsFollowTheRoster` with real daemons. Without the fix the first printed "host-3 has not converged".
 
-`TestAHostThatBootsWithAnOldRosterDoesNotGoBackToARemovedReflector` has the way back. WITHOUTBOOT
+`TestAHostThatBootsWithAnOldRosterDoesNotGoBackToARemovedReflector` has the way back. With the roster asked for, and the old trust in reflectors, it printed "host-3 had reached version 2 of address 4+1 ... and now decides {Result:forwarded ... Next:1".
 
 `checks/run known/host-finds known/booted-host` passed both, in one run.
 

@@ -20,7 +20,7 @@ The systemd unit gives `/run/perch-host`. Without the flag it is a directory in 
 
 ## Test
 
-`TestARestartedAgentNeedsNoLeaderAndOnlyOneReflector`. WITHOUT50
+`TestARestartedAgentNeedsNoLeaderAndOnlyOneReflector`. Without the fix it printed "host-1 is not ready".
 `TestARestartedAgentWaitsForWhatItRecalls` and `TestAFloorOutlastsItsAgentAndIsNoOtherHosts` hold the other side. In the simulator's seeds half of the restarts are now boots, which lose the memory.
 
 `checks/run known/restarted-agent` passed, in one run.
