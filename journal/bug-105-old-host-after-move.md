@@ -21,7 +21,7 @@ The reflector's own word that it reaches a majority would not do: that lasts for
 
 `TestAMoveToASilentHostEndsDeliveryAtTheOldOne`. Without the fix it printed "3 s after the move, a packet goes [1] and is delivered where the VM was". `TestStaticHoldsOnAnIsland` holds the other side.
 
-RERUN105
+That trace, run once more, has no delivery at an old location. It still shows that a VM placed on a host which has lost the control plane is not reached, which is another matter.
 
 ## Cost
 
