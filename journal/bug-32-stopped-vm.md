@@ -21,4 +21,5 @@ in the mirror ("stopped at home, heard is true"), and `TestAVMThatWasStoppedOnAH
 
 ## Cost
 One more lookup for each packet from the tunnel, and up to 26 for one from a host that is cut off. One element of a set for each such host in each tenant of this host.
+With 4,000 such hosts and 30 tenants, `BenchmarkAllOtherHostsAreCutOff` took 0.3 to 0.4 s to add those, 0.5 s to remove them, and 2.0 to 3.1 s to read the kernel, in two runs.
 If a VM is moved off a cut-off host in Perch and in truth goes on running there, it is no longer heard.

@@ -81,6 +81,10 @@ var (
 	// innerSource lies behind the headers of UDP and VXLAN-GPE, in a tunnelled packet.
 	innerSource = header(expr.PayloadBaseTransportHeader, 8+8+12, 4)
 
+	// These lie in the header that an ICMP error quotes.
+	quotedProtocol    = header(expr.PayloadBaseTransportHeader, 8+9, 1)
+	quotedDestination = header(expr.PayloadBaseTransportHeader, 8+16, 4)
+
 	fromPort   = is(inputName, []byte(route.PortPrefix))
 	toPort     = is(outputName, []byte(route.PortPrefix))
 	fromTunnel = is(inputName, name(Tunnel))
@@ -89,6 +93,7 @@ var (
 	isProbe      = is(source, Gateway.AsSlice())
 	carriesProbe = is(innerSource, Gateway.AsSlice())
 	isUDP        = is(meta(expr.MetaKeyL4PROTO), []byte{unix.IPPROTO_UDP})
+	saysTooBig   = all(is(meta(expr.MetaKeyL4PROTO), []byte{unix.IPPROTO_ICMP}), is(header(expr.PayloadBaseTransportHeader, 0, 2), []byte{3, 4}))
 	unmarked     = hasMark(0)
 	hasOptions   = masked(headerLength, []byte{0x0f}, expr.CmpOpNeq, []byte{5})
 	isFragment   = masked(fragment, []byte{0x3f, 0xff}, expr.CmpOpNeq, []byte{0, 0})
@@ -108,6 +113,10 @@ var (
 	setMark   = &expr.Meta{Key: expr.MetaKeyMARK, SourceRegister: true, Register: 1}
 	clearMark = markAs(0)
 )
+
+// quotesPeer goes by way of the packet's priority. If it looked the bytes up
+// as they are, nft could not load the ruleset again from its own listing.
+var quotesPeer = phrase{quotedDestination(1), setPriority, meta(expr.MetaKeyPRIORITY)(1), &expr.Lookup{SourceRegister: 1, SetName: quotable.Name}}
 
 func name(device string) []byte {
 	return append([]byte(device), make([]byte, unix.IFNAMSIZ-len(device))...)

@@ -22,6 +22,8 @@ var (
 	// peers maps the address of every other host to its id, and origins holds the same pairs as keys.
 	peers   = &nftables.Set{ID: 3, Table: ipTable, Name: "peers", KeyType: nftables.TypeIPAddr, IsMap: true, DataType: nftables.TypeMark}
 	origins = &nftables.Set{ID: 4, Table: ipTable, Name: "origins", KeyType: addrAndMark}
+	// quotable has those addresses again, for quotesPeer.
+	quotable = &nftables.Set{ID: 8, Table: ipTable, Name: "quotable", KeyType: nftables.TypeClassID}
 )
 
 const (
@@ -58,7 +60,7 @@ func (k *Kernel) ruleset() []table {
 			line("", deviceHasDestination, accept),
 			line("from a guest's second interface, say, with a host's address", isNot(inputName, name("lo")), noWayBackByDevice, drop))
 	}
-	return []table{{ipTable, []*nftables.Set{wired, peers, origins, cutOff, runs, left}, []chain{
+	return []table{{ipTable, []*nftables.Set{wired, peers, origins, quotable, cutOff, runs, left}, []chain{
 		hooked("prerouting", unix.NF_INET_PRE_ROUTING, first,
 			line("", fromPort, goTo("from-port")),
 			line("", fromTunnel, fromCutOff, goTo("from-cut-off")),
@@ -83,6 +85,8 @@ func (k *Kernel) ruleset() []table {
 		hooked("input", unix.NF_INET_LOCAL_IN, last,
 			line("a VM must not reach the host", fromPort, drop),
 			line("a VM must not reach the host", fromTunnel, drop),
+			line("forged, it would lose every tenant's large packets to that host; Linux checks only those about TCP",
+				saysTooBig, isNot(quotedProtocol, []byte{unix.IPPROTO_TCP}), quotesPeer, drop),
 			line("", toTunnel, goTo("from-peer"))),
 		plain("from-peer",
 			line("the tunnel also listens on the host's other addresses", isNot(destination, self.Addr().AsSlice()), drop),

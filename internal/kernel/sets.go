@@ -53,7 +53,7 @@ func (f *filter) senders() (map[sender]bool, error) {
 	return senders, nil
 }
 
-// peers returns who is in the map of peers or the set of origins, and whether in both.
+// peers returns who is in the map of peers or the set of origins, and whether in both and quotable.
 func (f *filter) peers() (map[mirror.Peer]bool, error) {
 	found := make(map[mirror.Peer]bool)
 	for _, set := range []*nftables.Set{peers, origins} {
@@ -67,7 +67,11 @@ func (f *filter) peers() (map[mirror.Peer]bool, error) {
 			_, found[p] = found[p]
 		}
 	}
-	return found, nil
+	quotableAt, err := f.byAddress(quotable)
+	for p, whole := range found {
+		found[p] = whole && len(quotableAt[p.Addr]) > 0
+	}
+	return found, err
 }
 
 // changePeers does steps that add or remove peers. An element of a map cannot be
@@ -82,14 +86,18 @@ func (f *filter) changePeers(steps []mirror.Step) error {
 		return err
 	}
 	for steps := range slices.Chunk(steps, peersAtOnce) {
-		var oldPeers, oldOrigins, newPeers, newOrigins []nftables.SetElement
+		var oldPeers, oldOrigins, newPeers, newOrigins, oldQuotable, newQuotable []nftables.SetElement
 		for _, s := range steps {
 			oldPeers, oldOrigins = append(oldPeers, peersAt[s.Peer.Addr]...), append(oldOrigins, originsAt[s.Peer.Addr]...)
 			if s.Op == mirror.AddPeer {
 				newPeers, newOrigins = append(newPeers, peerElement(s.Peer)), append(newOrigins, originElement(s.Peer))
+				newQuotable = append(newQuotable, nftables.SetElement{Key: s.Peer.Addr.AsSlice()})
+			} else {
+				oldQuotable = append(oldQuotable, nftables.SetElement{Key: s.Peer.Addr.AsSlice()})
 			}
 		}
-		err := cmp.Or(f.remove(peers, oldPeers...), f.remove(origins, oldOrigins...), f.add(peers, newPeers...), f.add(origins, newOrigins...), f.commit())
+		err := cmp.Or(f.remove(peers, oldPeers...), f.remove(origins, oldOrigins...), f.add(peers, newPeers...), f.add(origins, newOrigins...),
+			f.remove(quotable, oldQuotable...), f.add(quotable, newQuotable...), f.commit())
 		if err != nil {
 			return about("peers", err)
 		}

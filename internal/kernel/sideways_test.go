@@ -128,6 +128,31 @@ func TestNoTunnelledPacketIsAFragment(t *testing.T) {
 	}
 }
 
+// As no tunnelled packet may be a fragment, a smaller path MTU would lose every tenant's large packets.
+func TestAForgedICMPErrorLosesNoTenantsPackets(t *testing.T) {
+	m := newAmbush(t)
+	tap := m.secondInterface().tap("eth0")
+	ofTunnel := packet{from: m.a.addr, to: m.b.addr, fromPort: firstSourcePort, toPort: 4790}.bytes()[:28]
+	ofPing := slices.Concat(ofTunnel[:9], []byte{unix.IPPROTO_ICMP}, ofTunnel[10:20], make([]byte, 8))
+	for _, quoted := range [][]byte{ofTunnel, ofPing} {
+		icmp := slices.Concat([]byte{3, 4, 0, 0, 0, 0}, port(600), quoted) // "fragmentation needed"
+		network.PutUint16(icmp[2:], checksum(icmp))
+		b := slices.Concat(packet{from: ip("192.168.122.2"), to: m.a.addr, payload: quoted}.bytes()[:20], icmp)
+		b[9], b[10], b[11] = unix.IPPROTO_ICMP, 0, 0
+		network.PutUint16(b[10:], checksum(b[:20]))
+		tap.send(m.a.mac("virbr0"), unix.ETH_P_IP, b)
+		m.taps["the victim"].expect(0, "the victim")
+		m.hostile.send(packet{from: m.hostile.Addr, to: m.victim.Addr, payload: padded(1464 - 28)})
+		m.taps["the victim"].expect(1, "of large packets, the victim")
+	}
+}
+
+func (h *host) mac(device string) net.HardwareAddr {
+	d, err := h.kernel.routing.device(device)
+	must(h.t, err)
+	return d.mac
+}
+
 func TestWhatLeadsToAnotherTenantIsDeleted(t *testing.T) {
 	t.Parallel()
 	for _, damage := range []string{

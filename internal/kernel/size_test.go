@@ -82,6 +82,23 @@ func BenchmarkFullSize(b *testing.B) {
 	}
 }
 
+// BenchmarkAllOtherHostsAreCutOff is the most that the filter can be told of such hosts. Run it with -benchtime 1x.
+func BenchmarkAllOtherHostsAreCutOff(b *testing.B) {
+	var add, remove []mirror.Step
+	for i, s := range fullTable() {
+		if s.Route.Layer == mirror.Block {
+			source := mirror.Source{Kind: mirror.Runs, Host: route.HostID(i%fleet + 1), Tenant: s.Route.Tenant, Prefix: s.Route.Prefix}
+			add, remove = append(add, mirror.Step{Op: mirror.AddSource, Source: source}), append(remove, mirror.Step{Op: mirror.RemoveSource, Source: source})
+		}
+	}
+	for b.Loop() {
+		h := newSite(b, 1).hosts[0]
+		timed(b, "ms/add", 1, func(int) { h.apply(add...) })
+		timed(b, "ms/read", 1, func(int) { h.read() })
+		timed(b, "ms/remove", 1, func(int) { h.apply(remove...) })
+	}
+}
+
 // BenchmarkStream times one TCP stream between two hosts with 30 VMs each, whose
 // rules come last. It does so by turns with the filter and without it.
 func BenchmarkStream(b *testing.B) {

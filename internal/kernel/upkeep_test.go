@@ -223,7 +223,7 @@ func TestDriftIsSeenAndRepaired(t *testing.T) {
 		"ip link set $PORT down; ip link set $PORT up",
 		"nft flush ruleset", "nft flush chain perch input", "nft insert rule perch prerouting accept",
 		"nft 'add chain perch forward { policy drop; }'", "nft 'add table perch { flags dormant; }'",
-		"nft flush map perch peers", "nft flush set perch origins", "nft flush set arp perch wired",
+		"nft flush map perch peers", "nft flush set perch origins", "nft flush set perch quotable", "nft flush set arp perch wired",
 		`nft "add element perch wired { $PORT . 10.0.0.66 }"`,
 		"nft 'delete table perch; add table perch; add set perch wired { type inet_service; elements = { 1 }; }'",
 	} {
