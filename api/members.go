@@ -14,7 +14,7 @@ type Member struct {
 	ID      uint32 `json:"id"`
 	Address string `json:"address" doc:"Where other nodes reach it."`
 	API     string `json:"api,omitempty" doc:"Where clients reach a control server."`
-	State   string `json:"state" enum:"joining,entering,full,leaving,removed,suspending,suspended" doc:"One that is joining has yet to run and catch up, and counts for nothing. A suspended reflector is no witness until it answers again."`
+	State   string `json:"state" enum:"joining,entering,full,leaving,removed" doc:"One that is joining has yet to run and catch up, and counts for nothing."`
 }
 
 // Members is the roster, as the server that answers has it.
@@ -32,12 +32,5 @@ func (c *Client) Members(ctx context.Context) (Members, error) {
 // good, whether or not it runs. A repeat is harmless.
 func (c *Client) RemoveMember(ctx context.Context, name string) (member Member, err error) {
 	_, err = c.call(ctx, request{method: http.MethodDelete, path: "/v1/members/" + url.PathEscape(name), key: rand.Text()}, &member)
-	return member, err
-}
-
-// SuspendMember lets control servers restart without waiting for a reflector that
-// is down. It counts again by itself when it returns. A repeat is harmless.
-func (c *Client) SuspendMember(ctx context.Context, name string) (member Member, err error) {
-	_, err = c.call(ctx, request{method: http.MethodPost, path: "/v1/members/" + url.PathEscape(name) + "/suspend", key: rand.Text(), slow: true}, &member)
 	return member, err
 }

@@ -75,7 +75,7 @@ type Status struct {
 	Markers      int        `json:"markers" doc:"Addresses whose VM stopped away from home, not yet released."`
 	ShareBits    int        `json:"share_bits" doc:"Every CIDR is cut into 2^share_bits shares. 0 until the first tenant or host."`
 
-	RestartWaitsFor []string `json:"restart_waits_for,omitempty" doc:"Reflectors that are down, and that writes would wait for if one more control server restarted. Start or suspend them."`
+	RestartWaitsFor []string `json:"restart_waits_for,omitempty" doc:"Reflectors that are down, and that writes would wait for if one more control server restarted. Start them."`
 
 	Rollback *Rollback `json:"rollback,omitempty" doc:"Present while the cluster is halted, because the servers have lost saved changes."`
 }

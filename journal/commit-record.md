@@ -4,6 +4,8 @@ Hosts could lack an acknowledged change for as long as the control servers had n
 Now a write is acknowledged only once every server has recorded its commit on disk, or a majority has and a reflector answers.
 That costs a calm write about 0.4 ms in the store (1.30 ms before, 1.66 ms after); the change goes to the hosts without waiting for it.
 
+Since [bug 8](bug-08-unnoted-write.md), a reflector must also have noted the write, and none is taken while no reflector runs.
+
 ## How it showed
 
 [Earlier](intact-server.md#changes-that-no-reflector-has-heard), each server recorded the last entry that it had applied, in the background. An answer waited for a majority's record only if
@@ -12,7 +14,7 @@ the links to all reflectors were known to be down, and for 200 ms at most. That 
 | Hole | Test that failed |
 |---|---|
 | The leader answers, and all servers die before the followers have recorded the commit. The followers return, and must wait | `TestAnyMajorityThatWaitsHasAConfirmedWrite` |
-| No reflector runs. Two servers have recorded the commit, and the third only holds the entry. One of the two dies, and the other is emptied | `TestWithNoReflectorEveryServerKnowsAConfirmedWrite` |
+| No reflector runs. Two servers have recorded the commit, and the third only holds the entry. One of the two dies, and the other is emptied | `TestWithOneReflectorOfThreeEveryServerKnowsAConfirmedWrite` (it had no reflector then) |
 | The record named an entry that was in the snapshot and no longer in the log, so it was thrown away at the next start | `TestAWaitingServerAppliesASnapshotThatEndsItsLog` |
 
 The second is seed 52014 of `random`. Its record shows a move that was acknowledged at 55.826 s, 0.12 s after the leader was killed and 0.06 s before a follower was emptied.

@@ -38,26 +38,5 @@ until 'perch member list' shows it as full, and then remove the old one.`,
 		fmt.Fprintf(w, "removed %s; delete its node and data directories\n", m.Name)
 	})
 
-	suspend := clientCommand(&cobra.Command{
-		Use:   "suspend MEMBER...",
-		Short: "Stop waiting for reflectors that are down, until they return",
-		Long: `While one control server is down, another that restarts must hear from every
-reflector before it votes, and writes wait meanwhile. 'perch status' warns of
-that. Suspend the reflectors that are down, and a restart does not wait for them.
-
-A suspended reflector stays a member, and counts again by itself when it returns.
-That takes another reflector, or every control server. Until then it cannot stand
-in for a control server that is down.`,
-		Example: "  perch member suspend reflector-3",
-		Args:    withUsage(cobra.MinimumNArgs(1)),
-	}, func(ctx context.Context, c *cli.Cluster, args []string) (api.Members, error) {
-		for _, name := range args {
-			if _, err := c.SuspendMember(ctx, name); err != nil {
-				return api.Members{}, err
-			}
-		}
-		return c.Members(ctx)
-	}, cli.PrintMembers)
-
-	return noun("member", "List, suspend and remove control servers and reflectors", list, suspend, remove)
+	return noun("member", "List and remove control servers and reflectors", list, remove)
 }

@@ -31,8 +31,8 @@ groups:
         annotations:
           summary: No control server reaches a reflector, so no change reaches a host.
           advice: >-
-            Hosts forward by the routes that they last had. Start any one reflector, or mend the
-            network between it and port 7401 of the control servers.
+            Writes are refused, and hosts forward by the routes that they last had. Start any one reflector, or
+            mend the network between it and port 7401 of the control servers.
 
       - alert: PerchRestartWouldWait
         expr: max(perch_restart_would_wait and on (instance) perch_is_leader == 1) == 1
@@ -40,8 +40,8 @@ groups:
         annotations:
           summary: If one more control server restarts, writes will wait for a reflector that is down.
           advice: >-
-            Restart no control server yet. 'perch status' names the reflector. Start it or the control
-            server that is down, or run 'perch member suspend' with its name.
+            Restart no control server yet. 'perch status' names the reflector. Start it, or the control
+            server that is down.
 
       - alert: PerchChangesSlow
         # The crash of a host holds up a few timed changes until it is noticed, so it takes over ten.

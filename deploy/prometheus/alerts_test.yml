@@ -61,7 +61,7 @@ tests:
           - {labels: '{alertname="PerchServerDown"}', value: 1}
           - {labels: '{alertname="PerchWritesFailing"}', value: 1}
 
-  - name: a control server and a reflector are down, and then the reflector is suspended
+  - name: a control server and a reflector are down, and then the reflector returns
     interval: 15s
     input_series:
       - {series: 'perch_is_leader{instance="a"}', values: 1x20}

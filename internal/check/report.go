@@ -32,6 +32,7 @@ func sum(dir string, reports []*Report) *Report {
 		total.Unknown += r.Unknown
 		total.Probes += r.Probes
 		total.ProbesLost += r.ProbesLost
+		total.AwaitedRecords += r.AwaitedRecords
 		for i, p := range r.Promises {
 			total.Promises[i].Checked += p.Checked
 			total.Promises[i].UnderFault += p.UnderFault
@@ -58,6 +59,9 @@ func (r *Report) Print(w io.Writer) {
 		r.Hosts, r.Seed, r.Seconds, r.Faults, r.Changes, r.Attempts, r.Unknown)
 	fmt.Fprintf(w, "%d probes, of which %d were lost and sent again. The checker's longest stall was %.0f ms.\n",
 		r.Probes, r.ProbesLost, r.LongestStallMS)
+	if r.AwaitedRecords > 0 {
+		fmt.Fprintf(w, "KNOWN ISSUE (bug 49): %d writes were refused while a control server was away, and most reflectors had lost their disks.\n", r.AwaitedRecords)
+	}
 	if r.ClockErrorMS > 0 {
 		fmt.Fprintf(w, "Faults were allowed a clock error of %.1f ms. All else was timed by one clock.\n", r.ClockErrorMS)
 	}

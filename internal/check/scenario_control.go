@@ -18,7 +18,7 @@ var controlScenarios = []Scenario{
 	{Name: "empty-disk", About: "the same with an empty disk", Exercises: also(judge.Majority), script: badDisk(lab.DiskEmpty)},
 	{Name: "one-back-of-two", About: "two of three are killed and one restarts intact: writes resume in 3 s", Exercises: also(judge.Majority), script: oneBack},
 	{Name: "one-back-after-refill", About: "the same, 3 s after a reflector lost its disk", Exercises: also(judge.Majority), script: oneBackAfterRefill},
-	{Name: "restart-in-maintenance", About: "a server restarts while another is down and a dead reflector is suspended: writes go on",
+	{Name: "restart-in-maintenance", About: "a server restarts while another and a reflector are down: writes go on",
 		Exercises: basics, script: restartInMaintenance, fleet: workload.Fleet{Controls: 3}, unmixed: true},
 	{Name: "power-loss", About: "every node dies at once, and one control server never returns", Exercises: basics, script: powerLoss, unmixed: true},
 	{Name: "full-disk", About: "the leader's disk fills up, and then a majority's", Exercises: basics, script: fullDisk},

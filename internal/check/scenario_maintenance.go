@@ -2,29 +2,17 @@ package check
 
 import (
 	"context"
-	"slices"
 	"time"
 
-	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/workload"
 )
 
-// restartInMaintenance has the faults of the trace restart-with-one-away, and an operator
-// who does as the status says. `available` owes no write after the restart, so the
-// script itself demands that writes resume, and that the reflector counts again.
+// restartInMaintenance has the faults of the trace restart-with-one-away, under load.
 func restartInMaintenance(s *stage) {
 	const away, reflector, restarted = "control-3", "reflector-3", "control-2"
 	s.wait(1)
 	s.kill(away, reflector)
-	s.until("the status warns of a restart", func(ctx context.Context) bool {
-		status, err := s.client.Status(ctx)
-		return err == nil && slices.Equal(status.RestartWaitsFor, names{reflector})
-	})
-	s.until("the reflector is suspended", func(ctx context.Context) bool {
-		member, err := s.client.SuspendMember(ctx, reflector)
-		return err == nil && member.State == "suspended"
-	})
-
+	s.wait(2)
 	s.kill(restarted, workload.HostName(1))
 	s.wait(0.5)
 	s.restart(restarted, workload.HostName(1))
@@ -32,12 +20,8 @@ func restartInMaintenance(s *stage) {
 		_, err := s.client.PutTenant(ctx, "maintenance", "10.0.0.0/24")
 		return err == nil
 	})
-
+	s.wait(4) // so that `available` owes writes too
 	s.restart(away, reflector)
-	s.until("the reflector counts again", func(ctx context.Context) bool {
-		members, err := s.client.Members(ctx)
-		return err == nil && !slices.ContainsFunc(members.Items, func(m api.Member) bool { return m.State != "full" })
-	})
 	s.wait(4)
 }
 

@@ -30,8 +30,8 @@ func traceScenarios() []Scenario {
 		keptTrace("crash-while-reflectors-down", "a host dies with every reflector, and they return before it does", judge.Static, judge.Converged),
 		keptTrace("host-loses-only-reflectors", "a host is cut from the reflectors, and from no other host", judge.Static, judge.CaughtUp, judge.Headless),
 		keptTrace("restart-with-one-away", "a control server and a host restart while another server and a reflector are dead", judge.Converged),
-		keptTrace("reflector-emptied-with-no-leader", "a majority returns to an emptied reflector: its 503s must say whom it awaits", judge.Available),
-		keptTrace("saved-while-no-reflector-hears", "a majority that has to wait gives hosts the changes that no reflector had heard", judge.Converged),
+		keptTrace("reflector-emptied-with-no-leader", "a majority returns to an emptied reflector: writes go on", judge.Available),
+		keptTrace("saved-while-no-reflector-hears", "a majority that has to wait gives hosts the changes that only a reflector that is dead had heard", judge.Converged),
 		keptTrace("two-restart-with-no-reflector", "two control servers restart while every reflector is dead, and the third has kept running", judge.Available),
 	}
 }

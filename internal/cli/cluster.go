@@ -118,12 +118,21 @@ func (t Target) token() (string, error) {
 func (c *Cluster) Explain(err error) error {
 	if errors.Is(err, api.ErrUnknown) && api.CodeOf(err) == api.CodeNoMajority {
 		// The server's "not saved" speaks for one attempt alone, and would mislead.
-		err = fmt.Errorf("%w: no majority of the control servers can be reached; see 'perch status'", api.ErrUnknown)
+		err = fmt.Errorf("%w: %s; see 'perch status'", api.ErrUnknown, reasonOfRefusal(err))
 	}
 	if advice := c.advice(err); advice != "" {
 		return fmt.Errorf("%w\n%s", err, advice)
 	}
 	return err
+}
+
+// reasonOfRefusal returns what a 503 says that the servers wait for.
+func reasonOfRefusal(err error) string {
+	problem, _ := errors.AsType[*api.Problem](err)
+	if reason, ok := strings.CutPrefix(problem.Detail, "not saved: "); ok {
+		return strings.TrimSuffix(reason, ": try another control server, or again shortly")
+	}
+	return "no majority of the control servers can be reached"
 }
 
 func (c *Cluster) advice(err error) string {

@@ -16,9 +16,6 @@ func PrintMembers(w io.Writer, members api.Members) {
 		if m.State == "joining" {
 			m.State += fmt.Sprintf(" (counts once 'perch %s' runs there, and has caught up)", m.Role)
 		}
-		if m.State == "suspended" {
-			m.State += " (counts again when it returns)"
-		}
 		table.row(m.Name, m.Role, m.Address, cmp.Or(m.API, "-"), m.State)
 	}
 }

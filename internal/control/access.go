@@ -75,7 +75,6 @@ var audiences = map[string]audience{
 	"DELETE /v1/tenants/{tenant}":       admins,
 	"PUT /v1/hosts/{host}":              admins,
 	"DELETE /v1/hosts/{host}":           admins,
-	"POST /v1/members/{name}/suspend":   admins,
 	"DELETE /v1/members/{name}":         admins,
 	"PUT /v1/limits/host":               admins,
 	"PUT /v1/tenants/{tenant}/quota":    admins,

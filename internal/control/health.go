@@ -82,9 +82,6 @@ func (s *server) examine() findings {
 		if member.State == roster.Joining {
 			facts.Joining = append(facts.Joining, member.Name)
 		}
-		if member.State == roster.Suspended {
-			facts.Suspended = append(facts.Suspended, member.Name)
-		}
 	}
 	facts.Status, facts.MissingPorts = s.status(), s.missingPorts(c.due)
 	whole := diagnosis.Health(facts)

@@ -90,7 +90,7 @@ func saveAToken(t *testing.T, cfg Config) {
 	client := must(api.New(api.Config{Servers: []string{"https://" + cfg.API}, CA: cfg.Node.Authority.PEM(), Token: "secret"}))
 	defer client.Close()
 	for {
-		_, _, err := client.CreateToken(ctx, "precious", api.Grant{Role: api.Reader})
+		_, _, err := client.CreateToken(ctx, "precious", api.Grant{Role: api.Invited, Joins: "host", TTLSeconds: 60}) // all that a founder gives
 		if err == nil {
 			return
 		}

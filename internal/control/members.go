@@ -23,7 +23,6 @@ type memberPath struct {
 func (s *server) addMembers(v1 huma.API) {
 	huma.Register(v1, operation(http.MethodGet, "/v1/members", "list-members", "List the control servers and reflectors"), s.listMembers)
 	huma.Register(v1, operation(http.MethodDelete, "/v1/members/{name}", "remove-member", "Remove a control server or a reflector for good"), s.removeMember)
-	huma.Register(v1, operation(http.MethodPost, "/v1/members/{name}/suspend", "suspend-member", "Stop waiting for a reflector that is down, until it returns"), s.suspendMember)
 }
 
 // listMembers makes sure of the latest roster if it can, but is needed most when
@@ -56,24 +55,6 @@ func (s *server) removeMember(ctx context.Context, in *memberPath) (*found[api.M
 	s.cfg.Logger.Info("removed a member", "member", in.Name, "by", callerOf(ctx).Name)
 	all[i].State = "removed"
 	return &found[api.Member]{all[i]}, nil
-}
-
-func (s *server) suspendMember(ctx context.Context, in *memberPath) (*found[api.Member], error) {
-	if err := s.current(ctx); err != nil {
-		return nil, err
-	}
-	r, _ := s.cfg.Node.Roster()
-	if r.Reflectors.Index(in.Name) < 0 {
-		return nil, failure(intent.Refusal(http.StatusNotFound, api.CodeNoMember,
-			"no reflector is named %.80q, and only a reflector can be suspended: see 'perch member list'", in.Name))
-	}
-	r, err := s.store.SuspendWitness(ctx, in.Name)
-	if err != nil {
-		return nil, rosterFailure(err)
-	}
-	s.cfg.Logger.Info("suspended a witness", "reflector", in.Name, "by", callerOf(ctx).Name)
-	reflector, _ := r.Find(in.Name)
-	return &found[api.Member]{describeMembers(nil, roster.Members{reflector})[0]}, nil
 }
 
 // rosterFailure is the answer to a change of the roster that was not made, or may not have been.

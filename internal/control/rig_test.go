@@ -92,9 +92,11 @@ func (*memoryLog) RemoveMember(_ context.Context, name string) (roster.Roster, e
 	return roster.Roster{}, store.Refusal(name + " is needed")
 }
 
-func (*memoryLog) SuspendWitness(_ context.Context, name string) (roster.Roster, error) {
-	return roster.Roster{}, store.Refusal(name + " is needed")
+func (l *memoryLog) ProposeToBringReflector(ctx context.Context, cmd []byte) ([]byte, error) {
+	return l.Propose(ctx, cmd)
 }
+
+func (*memoryLog) WhyRefused() error { return store.ErrNoMajority }
 
 func (*memoryLog) RestartWaitsFor() []string { return nil }
 

@@ -114,11 +114,20 @@ func noteStart(cfg Config) (first bool) {
 
 // Propose implements replicatedLog.
 func (l *checkedLog) Propose(ctx context.Context, cmd []byte) ([]byte, error) {
+	return l.proposeBy(ctx, cmd, l.replicatedLog.Propose)
+}
+
+// ProposeToBringReflector implements replicatedLog.
+func (l *checkedLog) ProposeToBringReflector(ctx context.Context, cmd []byte) ([]byte, error) {
+	return l.proposeBy(ctx, cmd, l.replicatedLog.ProposeToBringReflector)
+}
+
+func (l *checkedLog) proposeBy(ctx context.Context, cmd []byte, propose func(context.Context, []byte) ([]byte, error)) ([]byte, error) {
 	run, err := l.admit(ctx)
 	if err != nil {
 		return nil, err
 	}
-	reply, err := l.replicatedLog.Propose(ctx, cmd)
+	reply, err := propose(ctx, cmd)
 	if err != nil || l.currentRun() == run {
 		return reply, err
 	}
@@ -185,11 +194,8 @@ func (l *checkedLog) await(ctx context.Context) *checkRun {
 }
 
 func (l *checkedLog) whyUnchecked() error {
-	if why := l.replicatedLog.Waiting(); why != "" {
-		return fmt.Errorf("%w (%s)", store.ErrNoMajority, why)
-	}
-	if l.Leader() == "" {
-		return store.ErrNoMajority
+	if l.replicatedLog.Waiting() != "" || l.Leader() == "" {
+		return l.WhyRefused()
 	}
 	return errUnchecked
 }

@@ -67,15 +67,16 @@ func (cfg Config) check() error {
 // A replicatedLog is what the server needs of the store.
 type replicatedLog interface {
 	Propose(ctx context.Context, cmd []byte) ([]byte, error)
+	ProposeToBringReflector(ctx context.Context, cmd []byte) ([]byte, error)
 	ProposeForCheck(ctx context.Context, cmd []byte) ([]byte, error)
 	Barrier(ctx context.Context) error
 	AddMember(context.Context, pki.Role, roster.Member) (roster.Member, roster.Roster, error)
 	RemoveMember(ctx context.Context, name string) (roster.Roster, error)
-	SuspendWitness(ctx context.Context, name string) (roster.Roster, error)
 	RestartWaitsFor() []string
 	Leader() string
 	IsLeader() bool
 	Waiting() string
+	WhyRefused() error
 	HandOver()
 }
 

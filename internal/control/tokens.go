@@ -48,6 +48,11 @@ func (s *server) writeToken(ctx context.Context, op intent.TokenOp) (*saved[api.
 	if problem := op.Validate(); problem != nil {
 		return nil, failure(problem)
 	}
+	if invites := op.Grant != nil && op.Grant.Role == api.Invited; !invites {
+		if problem := s.needsReflector("creates and revokes no token, except to give invitations,"); problem != nil {
+			return nil, failure(problem)
+		}
+	}
 	cmd := s.command(ctx)
 	cmd.Token = &op
 	reply, err := s.propose(ctx, cmd)

@@ -21,7 +21,6 @@ type Cluster struct {
 	Controls   []api.ControlHealth
 	Reflectors []api.ReflectorHealth
 	Joining    []string // members that do not count yet, and are in neither list
-	Suspended  []string // reflectors that are no witnesses until they return
 	Hosts      []Host   // in order of id
 
 	MissingPorts []MissingPort // of VMs placed longer ago than Promise

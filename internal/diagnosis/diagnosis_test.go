@@ -33,10 +33,12 @@ func TestHealth(t *testing.T) {
 		"only this one is adrift":  {func(c *Cluster) { adrift(c, 1) }, api.Degraded, "control_adrift", ""},
 		"a join never started":     {func(c *Cluster) { c.Joining = []string{"c4"} }, api.Degraded, "member_joining", ""},
 		"one restart from waiting": {func(c *Cluster) { c.Status.RestartWaitsFor = []string{"r3"} }, api.Degraded, "restart_would_wait", ""},
-		"a suspended reflector":    {func(c *Cluster) { c.Suspended = []string{"r3"} }, api.Healthy, "", "reflector_suspended"},
 		"reflectors apart":         {func(c *Cluster) { c.Reflectors[0].Peers = 0 }, api.Degraded, "link_down", ""},
 		"a host just left":         {func(c *Cluster) { c.Hosts[0].State = api.Unknown }, api.Degraded, "host_unheard", ""},
 		"a host is headless":       {func(c *Cluster) { c.Hosts[0].State = api.Headless }, api.Degraded, "host_headless", ""},
+		"a server and two reflectors": {func(c *Cluster) {
+			c.Controls[2].State, c.Reflectors[1].State, c.Reflectors[2].State = api.Down, api.Down, api.Down
+		}, api.Failing, "too_few_reflectors control_down reflector_down reflector_down", ""},
 		"most hosts": {func(c *Cluster) { c.Hosts[0].State, c.Hosts[1].State = api.Down, api.Behind },
 			api.Failing, "fleet_failing host_down host_behind", ""},
 		"just after init": {func(c *Cluster) { c.Controls, c.Reflectors, c.Hosts = c.Controls[:1], nil, nil },

@@ -3,7 +3,6 @@ package diagnosis
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
@@ -48,6 +47,7 @@ func (r *report) majority(c Cluster) {
 
 func (r *report) feed(c Cluster) {
 	const add = "Add one: 'perch invite reflector' says how."
+	away, down := c.controlsIn(api.Down), c.reflectorsIn(api.Down)
 	switch {
 	case len(c.Reflectors) == 0 && len(c.Hosts) == 0:
 		r.note("no_reflector", "the cluster has no reflector yet, and hosts will need one", add)
@@ -56,6 +56,9 @@ func (r *report) feed(c Cluster) {
 	case !c.hasSoundReflector():
 		r.failure("no_reflector", "no reflector is both running and sound, so changes reach no host, and nobody knows which hosts are up",
 			"Bring any one of them back. "+stillForwarding, c.reflectorsIn(api.Down, api.Unsound)...)
+	case len(away) > 0 && len(c.Controls)-len(away) >= c.majority() && 2*len(down) >= len(c.Reflectors):
+		r.failure("too_few_reflectors", "writes are refused: while a control server is down, most reflectors must note each write",
+			fmt.Sprintf("Bring back %s, or else enough of %s. %s", list(away), list(down), stillForwarding), append(away, down...)...)
 	}
 }
 
@@ -106,15 +109,8 @@ func (r *report) reflectors(c Cluster) {
 // witnesses warns when the cluster is one restart from waiting.
 func (r *report) witnesses(c Cluster) {
 	if down := c.Status.RestartWaitsFor; len(down) > 0 {
-		advice := "Start what is down before you restart a control server."
-		if len(down)+len(c.Suspended) < len(c.Reflectors) { // the last witness cannot be suspended
-			advice = fmt.Sprintf("Start what is down, or run 'perch member suspend %s'. A suspended reflector counts again when it returns.", strings.Join(down, " "))
-		}
-		r.problem("restart_would_wait", "if a control server that is running restarts now, writes will wait for "+list(down), advice, down...)
-	}
-	for _, name := range c.Suspended {
-		r.note("reflector_suspended", name+" is suspended: no restart waits for it, and it cannot stand in for a control server that is down",
-			"Start it. It counts again by itself, if another reflector or every control server is running.", name)
+		r.problem("restart_would_wait", "if a control server that is running restarts now, writes will wait for "+list(down),
+			"Start what is down before you restart a control server.", down...)
 	}
 }
 

@@ -80,11 +80,25 @@ func (c Council) Unanimous(agrees func(server int) bool) bool {
 	return are == of && !(of == 2 && full == 1 && witnesses > 0)
 }
 
-// Witnessed reports whether enough witnesses have noted something: one. Where
-// there are none, none is needed, for no survey can rest on them.
-func (c Council) Witnessed(noted func(witness int) bool) bool {
+// notes returns how many of so many witnesses stand in for a server: more than half, so that
+// any two sets of notes meet. Where there are none, none is needed, for no survey can rest on them.
+func notes(witnesses int) int { return min(majority(witnesses), witnesses) }
+
+// Witnessed reports whether so many witnesses have noted something that it is final
+// with a majority of the servers. One of three would not do: if it and one server
+// went back to snapshots, the rest could not tell that from a loss of power.
+func (c Council) Witnessed(noted func(witness int) bool) bool { return c.notedBy(noted, notes) }
+
+// Attested reports whether something that is final may be confirmed to a client: one
+// witness has noted it, if there is any. What every server has is final without a
+// note. But if most of them went back, nothing would make them wait for the rest.
+func (c Council) Attested(noted func(witness int) bool) bool {
+	return c.notedBy(noted, func(witnesses int) int { return min(witnesses, 1) })
+}
+
+func (c Council) notedBy(noted func(witness int) bool, needed func(witnesses int) int) bool {
 	for _, view := range views {
-		if are, of := count(c.Witnesses, view, noted); are == 0 && of > 0 {
+		if are, of := count(c.Witnesses, view, noted); are < needed(of) {
 			return false
 		}
 	}
@@ -94,4 +108,9 @@ func (c Council) Witnessed(noted func(witness int) bool) bool {
 // Works reports whether the owner could commit with only these members' help.
 func (c Council) Works(serverUp, witnessUp func(int) bool) bool {
 	return c.Unanimous(serverUp) || c.Majority(serverUp) && c.Witnessed(witnessUp)
+}
+
+// Confirms reports whether it could also confirm a write to a client.
+func (c Council) Confirms(serverUp, witnessUp func(int) bool) bool {
+	return c.Works(serverUp, witnessUp) && c.Attested(witnessUp)
 }

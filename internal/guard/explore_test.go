@@ -83,6 +83,7 @@ func (m model) renumbered(s *state) state {
 		}
 		return moved
 	}
+	n.answer.recorded = move(s.answer.recorded)
 	for to, from := range order {
 		v, old := &n.servers[to], &s.servers[from]
 		*v = *old
@@ -95,8 +96,9 @@ func (m model) renumbered(s *state) state {
 }
 
 func (m model) String() string {
-	return fmt.Sprintf("%s terms=%d entries=%d restarts=%d losses=%d wipes=%d copies=%v",
-		cmp.Or(m.plan, fmt.Sprintf("servers=%d witnesses=%d", m.servers, m.witnesses)), m.terms, m.entries, m.restarts, m.losses, m.wipes, m.copies)
+	return fmt.Sprintf("%s terms=%d entries=%d restarts=%d losses=%d wipes=%d copies=%v oldWitness=%v mostGoBack=%v",
+		cmp.Or(m.plan, fmt.Sprintf("servers=%d witnesses=%d", m.servers, m.witnesses)),
+		m.terms, m.entries, m.restarts, m.losses, m.wipes, m.copies, m.oldWitness, m.mostGoBack)
 }
 
 func TestNoStateOfTheModelIsWrong(t *testing.T) {
@@ -108,6 +110,12 @@ func TestNoStateOfTheModelIsWrong(t *testing.T) {
 		{servers: 3, witnesses: 1, terms: 2, entries: 1, restarts: 1, losses: 1, wipes: 1, copies: true},
 		{servers: 3, witnesses: 1, terms: 2, entries: 1, restarts: 2, losses: 2, wipes: 1, copies: true},
 		{servers: 3, witnesses: 1, terms: 1, entries: 1, restarts: 3, losses: 3, wipes: 1, copies: true},
+		{servers: 3, witnesses: 2, terms: 1, entries: 1, restarts: 1, losses: 1, wipes: 1, oldWitness: true},
+		{servers: 3, witnesses: 3, terms: 1, entries: 1, restarts: 1, losses: 1, wipes: 1, oldWitness: true},
+		{servers: 3, witnesses: 1, terms: 1, entries: 1, restarts: 2, losses: 2, mostGoBack: true},
+		{servers: 3, witnesses: 2, terms: 1, entries: 1, restarts: 2, losses: 2, mostGoBack: true},
+		{servers: 1, witnesses: 3, terms: 2, entries: 2, restarts: 2, losses: 2, mostGoBack: true},
+		{servers: 3, witnesses: 4, terms: 1, entries: 1, restarts: 1, losses: 1, wipes: 1, oldWitness: true},
 		{plan: oneToTwo, terms: 3, entries: 3, restarts: 2, losses: 2},
 		{plan: twoToOne, terms: 3, entries: 2, restarts: 2, losses: 2, wipes: 1},
 		{plan: twoToThree, terms: 2, entries: 2, restarts: 1, losses: 1},
@@ -134,7 +142,15 @@ func TestNoStateOfTheModelIsWrong(t *testing.T) {
 			model{plan: threeToFour, terms: 2, entries: 2, restarts: 1, losses: 1},
 			model{plan: fourToThree, terms: 2, entries: 2, restarts: 1, losses: 1},
 			model{plan: oneToThree, terms: 2, entries: 4, restarts: 1, losses: 1},
-			model{plan: witnessReturns, terms: 1, entries: 4, restarts: 1, losses: 1},
+			model{servers: 3, witnesses: 3, terms: 2, entries: 1, restarts: 1, losses: 1, wipes: 1, oldWitness: true},
+			model{servers: 3, witnesses: 3, terms: 1, entries: 1, restarts: 2, losses: 2, wipes: 1, copies: true},
+			model{servers: 3, witnesses: 1, terms: 2, entries: 1, restarts: 2, losses: 2, mostGoBack: true},
+			model{servers: 3, witnesses: 3, terms: 1, entries: 1, restarts: 2, losses: 2, mostGoBack: true},
+			model{servers: 3, witnesses: 1, terms: 1, entries: 1, restarts: 3, losses: 3, mostGoBack: true},
+			model{plan: thirdWitness, terms: 1, entries: 2, restarts: 1, losses: 1, wipes: 1},
+			model{plan: thirdLeaves, terms: 1, entries: 2, restarts: 1, losses: 1, wipes: 1},
+			model{plan: fourthWitness, terms: 1, entries: 2, restarts: 1, losses: 1},
+			model{plan: fourthLeaves, terms: 1, entries: 2, restarts: 1, losses: 1},
 			model{plan: witnessReplaced, terms: 2, entries: 4, restarts: 1, losses: 1},
 			model{plan: secondWitness, terms: 2, entries: 2, restarts: 1, losses: 1, wipes: 1},
 			model{plan: witnessLeaves, terms: 2, entries: 2, restarts: 1, losses: 1, wipes: 1},

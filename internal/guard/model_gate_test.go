@@ -74,7 +74,7 @@ func (m model) finalize(s *state, i int, index uint8, emit emit) {
 	}
 
 	g := &n.servers[i].gate
-	g.noted, g.present, g.full = index, 0, false
+	g.noted, g.present, g.full, g.noting, g.notes = index, 0, false, 0, 0
 	runs := tally.Roll(uint64(index)).Runs
 	for j := range m.servers {
 		if j != i {
@@ -86,8 +86,17 @@ func (m model) finalize(s *state, i int, index uint8, emit emit) {
 		mark.Last, mark.Roster = Position{uint64(v.term), uint64(index)}, uint64(v.log.roster())
 	}
 	for w := range m.witnesses {
-		enough := m.council(s, i).Witnessed(func(noted int) bool { return noted == w })
-		if !enough && !m.flaw.takesNoteFrom(m.council(s, i).Witnesses[w]) {
+		notes := uint8(1) << w
+		if v.gate.noting == index {
+			notes |= v.gate.notes
+		}
+		if !m.witnessed(m.council(s, i), notes) {
+			if n := *s; m.council(s, i).Witnesses[w] != Out { // to save states
+				n.servers[i].gate.noting, n.servers[i].gate.notes = index, notes
+				n.witnesses[w].note(mark, false)
+				m.checkWitness(&n, w)
+				emit(step{"server %d has witness %d take a note", i, w}, n)
+			}
 			continue
 		}
 		n := n
@@ -139,7 +148,7 @@ func (m model) rely(s *state, i int, index uint8) step {
 	v := &s.servers[i]
 	if v.role == candidate {
 		switch {
-		case s.elected&(1<<v.term) != 0:
+		case s.elected&(1<<v.term) != 0 && !m.mostGoBack:
 			s.wrong = twoLeaders
 		case v.term > s.committedIn && !v.log.has(s.committed):
 			s.wrong = lostWrite
@@ -149,10 +158,20 @@ func (m model) rely(s *state, i int, index uint8) step {
 		return step{"server %d leads term %d", i, int(v.term)}
 	}
 	v.gate, v.doubted = gate{tally: v.gate.tally, final: index}, false
-	switch entries := v.log.upTo(index); {
+	if entries := v.log.upTo(index); !m.mostGoBack {
+		m.keep(s, entries)
+	} else if !s.committed.has(entries) && !entries.has(s.committed) {
+		s.wrong = lostWrite
+	}
+	return step{"server %d commits entry %d", i, int(index)}
+}
+
+// keep adds to what must never be lost.
+func (m model) keep(s *state, entries log) {
+	switch {
 	case s.committed.has(entries):
 	case entries.has(s.committed):
-		s.committed, s.committedIn = entries, v.term
+		s.committed, s.committedIn = entries, uint8(entries.last().Term)
 	default:
 		s.wrong = lostWrite
 	}
@@ -161,7 +180,54 @@ func (m model) rely(s *state, i int, index uint8) step {
 			s.wrong = lostWrite
 		}
 	}
-	return step{"server %d commits entry %d", i, int(index)}
+}
+
+func isSet(bits uint8) func(int) bool { return func(i int) bool { return bits>>i&1 != 0 } }
+
+// attest has one more witness note what a leader has committed. The roll call then begins afresh.
+func (m model) attest(s *state, i int, emit emit) {
+	v := &s.servers[i]
+	if !m.mostGoBack || v.gate.final == 0 {
+		return
+	}
+	for w := range m.witnesses {
+		n := *s
+		if entries := v.log.upTo(v.gate.final); n.answer.log != entries {
+			n.answer = answer{log: entries}
+		}
+		if m.flaw != rollBeforeAttesting {
+			n.answer.recorded = 0
+		}
+		if m.flaw == rollBeforeAttesting && s.answer.log != n.answer.log {
+			emit(step{"server %[1]d begins to answer a write", i, 0}, n)
+		}
+		if m.flaw != confirmUnnoted {
+			n.witnesses[w].note(Mark{uint64(v.term), n.answer.log.last(), uint64(v.log.roster())}, false)
+		}
+		n.answer.notes |= 1 << w
+		m.conclude(&n)
+		emit(step{"server %d has witness %d note a write for its client", i, w}, n)
+	}
+}
+
+// confirm has server i say that it has recorded the write that is being answered.
+func (m model) confirm(s *state, i int, emit emit) {
+	if n, v := *s, &s.servers[i]; s.answer.log.len() > 0 && v.role != surveying && v.log.has(s.answer.log) {
+		n.answer.recorded |= 1 << i
+		m.conclude(&n)
+		emit(step{"server %[1]d has recorded the write", i, 0}, n)
+	}
+}
+
+// conclude confirms the write, if enough members have it. The one who answers counts as any other.
+func (m model) conclude(s *state) {
+	own := m.councils[0][0]
+	c := Council{Servers: append([]Seat{own.Own}, own.Servers...), Witnesses: own.Witnesses}
+	recorded, noted := isSet(s.answer.recorded), isSet(s.answer.notes)
+	if c.Confirms(recorded, noted) {
+		m.keep(s, s.answer.log)
+		s.answer = answer{}
+	}
 }
 
 // verdict adds to what the steps have found: no majority may be willing to elect
@@ -208,7 +274,7 @@ func (m model) refill(s *state, i int, emit emit) {
 	for w := range m.witnesses {
 		if n := *s; s.witnesses[w].memory().Answer() != Whole {
 			n.witnesses[w].refill = mark{term: v.term}
-			if index := max(v.gate.final, v.gate.noted); index > 0 {
+			if index := max(v.gate.final, v.gate.noted, v.gate.noting); index > 0 {
 				n.witnesses[w].refill = mark{v.term, v.term, index, v.log.roster()}
 			}
 			emit(step{"server %d sends witness %d a refill", i, w}, n)

@@ -22,10 +22,13 @@ const (
 	firstWitness  = "FFF|. FFF|h FFF|F"
 	secondWitness = "FFF|F. FFF|Fh FFF|FF"
 	witnessLeaves = "FFF|FF FFF|Fh FFF|F."
+	thirdWitness  = "FFF|FF. FFF|FFh FFF|FFF"
+	thirdLeaves   = "FFF|FFF FFF|FFh FFF|FF."
+	fourthWitness = "FFF|FFF. FFF|FFFh FFF|FFFF"
+	fourthLeaves  = "FFF|FFFF FFF|FFFh FFF|FFF."
 
 	oneToThree      = "F..|F Fh.|F FF.|F FFh|F FFF|F"
 	witnessReplaced = "FF|F. FF|Fh FF|FF FF|hF FF|.F"
-	witnessReturns  = "FFF|FF FFF|Fh FFF|F. FFF|Fh FFF|FF" // it is suspended, and then counts again
 )
 
 // convene works out the councils, once.

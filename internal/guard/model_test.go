@@ -9,7 +9,7 @@ package guard
 
 const (
 	mostServers   = 5
-	mostWitnesses = 2
+	mostWitnesses = 4
 	mostEntries   = 4
 )
 
@@ -22,6 +22,11 @@ type model struct {
 	// copies are losses that the server notices, which may strike any number of
 	// servers at once. With them a witness goes back to an old disk without noticing.
 	copies bool
+	// oldWitness lets a witness go back unnoticed although the servers' losses are unnoticed too.
+	oldWitness bool
+	// mostGoBack lets any number of servers go back unnoticed. Then what was committed
+	// may be lost, but not what was confirmed to a client.
+	mostGoBack bool
 	// plan has the rosters that leaders may go through, if there is more than one:
 	// see model_roster_test.go. It stands in for servers and witnesses.
 	plan     string
@@ -95,7 +100,9 @@ type server struct {
 // gate is what a candidate or a leader knows in its term.
 type gate struct {
 	tally [mostServers]struct{ run, index uint8 }
-	noted uint8 // the index that a witness has noted
+	noted uint8 // the index that enough witnesses have noted
+	// noting is an index that too few have, and notes has a bit for each of those.
+	noting, notes uint8
 	// roll has the runs that a roll call for that index asks for, and present a bit
 	// for each that has answered.
 	roll    [mostServers]uint8
@@ -111,14 +118,22 @@ type witness struct {
 	refill mark
 }
 
+// answer is a committed write on its way to being confirmed. Any server may give
+// it, so it outlasts the leader.
+type answer struct {
+	log             log   // up to the write
+	notes, recorded uint8 // a bit for each witness, and each server
+}
+
 type state struct {
 	servers                 [mostServers]server
 	witnesses               [mostWitnesses]witness
 	restarts, losses, wipes uint8
+	answer                  answer
 
 	// The rest is for the invariants alone.
 	elected     uint8 // a bit for each term that has had a leader
-	committed   log
+	committed   log   // or confirmed, if most servers may go back
 	committedIn uint8 // the lowest term in which all of that was committed
 	wrong       verdict
 }
@@ -150,6 +165,7 @@ func (m model) start() (s state) {
 func (m model) next(s *state, emit emit) {
 	for i := range m.servers {
 		m.restart(s, i, emit)
+		m.confirm(s, i, emit)
 		switch s.servers[i].role {
 		case surveying:
 			m.survey(s, i, emit)
@@ -162,6 +178,7 @@ func (m model) next(s *state, emit emit) {
 		case leader:
 			m.replicate(s, i, emit)
 			m.refill(s, i, emit)
+			m.attest(s, i, emit)
 			for index := s.servers[i].gate.final + 1; index <= s.servers[i].log.len(); index++ {
 				if s.servers[i].log[index-1].term() == s.servers[i].term {
 					m.finalize(s, i, index, emit)
@@ -174,9 +191,10 @@ func (m model) next(s *state, emit emit) {
 			n.wipes, n.witnesses[w] = s.wipes+1, witness{}
 			emit(step{"witness %[1]d loses its disk", w, 0}, n)
 		}
-		// A witness notices a copy. It cannot notice a snapshot, which is safe only if the servers notice their own losses.
+		// A witness notices a copy. It cannot notice a snapshot, which is safe only if
+		// the servers notice their own losses, or other witnesses have the same notes.
 		if n := *s; s.wipes < m.wipes {
-			noticed := !m.copies && m.flaw != copiedWitnessCounts
+			noticed := !m.copies && !m.oldWitness && m.flaw != copiedWitnessCounts
 			old := Memory{Mark: Mark{Term: 1}, Whole: true}.Restarted(noticed)
 			n.wipes, n.witnesses[w] = s.wipes+1, witness{small(old.Mark), old.Whole, old.Doubted, mark{}}
 			emit(step{"witness %[1]d restarts with its first disk", w, 0}, n)
@@ -207,7 +225,7 @@ func (m model) restart(s *state, i int, emit emit) {
 	n.servers[i] = server{term: old.term, log: old.log, role: surveying, run: old.run + 1, lost: old.lost, doubted: old.doubted}
 	emit(step{"server %[1]d restarts", i, 0}, n)
 
-	if s.losses == m.losses || !m.copies && !m.mayLose(s, i) {
+	if s.losses == m.losses || !m.copies && !m.mostGoBack && !m.mayLose(s, i) {
 		return
 	}
 	n.losses++

@@ -60,7 +60,7 @@ func (s Survey) RestsOnRestartedWitness() bool {
 
 // MayMissRollback reports whether a sure survey would be wrong if all who have restarted
 // had gone back to snapshots. It would not if servers at work are part of every
-// majority, or if every witness has kept running.
+// majority, or if the witnesses that have kept running are sure to have every note.
 func (s Survey) MayMissRollback() bool { return s.mayMissRollbackIn(Half) || s.mayMissRollbackIn(Full) }
 
 func (s Survey) mayMissRollbackIn(view Seat) bool {
@@ -71,6 +71,8 @@ func (s Survey) mayMissRollbackIn(view Seat) bool {
 	case others == 0: // a single server has nobody to warn
 		return false
 	case whole > servers-majority(servers):
+		return false
+	case whole > 0 && running > witnesses-notes(witnesses):
 		return false
 	}
 	return witnesses == 0 || running < witnesses
@@ -83,8 +85,9 @@ func (s Survey) sureIn(view Seat) bool {
 	witnessesHeard, witnesses := count(s.Witnesses, view, func(w int) bool { return s.FromWitnesses[w] != Silent })
 	// A witness that has restarted may have an old disk. A server that sees nothing
 	// wrong with its own believes it even so, or no cluster would survive a loss of power.
+	// But then all must have answered, so that one old disk among them hides no note.
 	vouching, _ := count(s.Witnesses, view, func(w int) bool {
-		return s.FromWitnesses[w] == Whole || s.FromWitnesses[w] == Doubted && !s.Doubted
+		return s.FromWitnesses[w] == Whole || s.FromWitnesses[w] == Doubted && !s.Doubted && witnessesHeard == witnesses
 	})
 	switch {
 	case others == 0 && doubted == 0:
@@ -98,10 +101,15 @@ func (s Survey) sureIn(view Seat) bool {
 	case whole > servers-majority(servers):
 		// Every majority includes one of these.
 		return true
+	case servers == 1:
+		// It has only the witnesses, and any one of them may be all that noted a write.
+		return witnesses > 0 && vouching == witnesses
 	default:
-		// What was relied on is at one witness, so all must answer; or else
-		// on every server, so on any good disk. A single server has only the witnesses.
-		return witnesses > 0 && vouching == witnesses && heard >= majority(servers) && (heard > doubted || servers == 1)
+		// What was relied on is at so many witnesses that one of these has it; or else on
+		// every server, so on any good disk. In case no disk is good, what was confirmed
+		// is at one witness too. So all must answer, unless a server is at work.
+		return vouching > witnesses-notes(witnesses) && heard >= majority(servers) && heard > doubted &&
+			(whole > 0 || witnessesHeard == witnesses)
 	}
 }
 

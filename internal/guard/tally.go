@@ -18,11 +18,11 @@ type Promise struct {
 //
 //   - It is [Tally.Everywhere]. Votes need a [Tally.FullRoll] as well, because a
 //     server that forgot its vote can catch up with the old leader and seem sound.
-//   - These three happened, in this order: it was at a [Tally.Majority]; one
-//     witness noted it; and a [Roll] begun after that found a majority of the
+//   - These three happened, in this order: it was at a [Tally.Majority]; it
+//     was [Council.Witnessed]; and a [Roll] begun after that found a majority of the
 //     promises with the runs that gave them.
 //
-// In the second case there was an instant at which a witness and a majority all
+// In the second case there was an instant at which those witnesses and a majority all
 // knew it. A server that forgets does so later, so its survey will find it.
 type Tally struct {
 	Council  Council

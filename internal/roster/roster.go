@@ -64,20 +64,13 @@ func Await(ctx context.Context, h Holder, done func(Roster) bool) bool {
 // reflector as a witness. A member goes through them in this order.
 type State string
 
-// The states. At most one member of a roster is entering, leaving or suspending,
-// and then nothing is decided that does not hold both with it and without it.
+// The states. At most one member of a roster is entering or leaving, and then
+// nothing is decided that does not hold both with it and without it.
 const (
 	Joining  State = "joining" // not at all, for it has yet to run and catch up
 	Entering State = "entering"
 	Full     State = ""
 	Leaving  State = "leaving"
-)
-
-// A full reflector that is down can be suspended by an operator. It stays a member, but
-// is no witness until it answers again. Then it is entering, and then full.
-const (
-	Suspending State = "suspending"
-	Suspended  State = "suspended"
 )
 
 // Member is a control server or a reflector.

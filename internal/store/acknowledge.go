@@ -2,29 +2,32 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/guard"
 	"github.com/kestrel-mobile/perch/internal/link"
-	"github.com/kestrel-mobile/perch/internal/witness"
 )
 
 // recordWait is how long the servers get to record a commit. If the leader dies first,
 // they learn of it only after an election, and to give up makes a saved write a 504.
 const recordWait = 2 * patience
 
-// An acknowledger holds back the answer to a committed write until enough servers
-// have its commit record on disk. The answer promises that hosts get the change, even
-// from servers that have no leader, and those give out only what they know to be committed.
+var errOtherHistory = errors.New("this server's log lacks that entry")
+
+// An acknowledger holds back the answer to a committed write until one witness has noted it
+// and every server has its commit record on disk, or most witnesses and a majority have.
+// The answer promises that hosts get the change, even from servers that have no leader,
+// and those give out only what they know to be committed.
 //
-// Enough is what a commit takes: every server, or a majority and a reflector that
-// answers. So every majority has a server that knows. While no reflector can
-// pass the change on, every single server knows.
+// The servers are asked after the note, which makes their answers a roll call. Any
+// of them that goes back does so later, and so its survey will find the note.
 type acknowledger struct {
-	store  *Store
-	rounds shared[bool]
+	store     *Store
+	needsNote bool
+	rounds    shared[bool]
 
 	mu     sync.Mutex
 	latest guard.Position // of the writes that have waited here
@@ -40,7 +43,7 @@ func (a *acknowledger) await(ctx context.Context, at guard.Position) bool {
 	return a.rounds.do(ctx, a.round)
 }
 
-// round asks every server for its record of the latest write, and reports whether enough answer in time.
+// round has the latest write noted and recorded, and reports whether that was done in time.
 func (a *acknowledger) round() bool {
 	s := a.store
 	a.mu.Lock()
@@ -48,17 +51,24 @@ func (a *acknowledger) round() bool {
 	a.mu.Unlock()
 	ctx, cancel := context.WithTimeout(s.ctx, recordWait)
 	defer cancel()
+	noting := witnessed
+	if a.needsNote {
+		noting = s.awaitNote(ctx, NoteRequest{at, attested})
+	}
 	for ctx.Err() == nil {
-		if a.roundUnderOneRoster(ctx, at) {
+		if a.callRoll(ctx, at, &noting) {
 			return true
 		}
 	}
 	return false
 }
 
-// roundUnderOneRoster gives up when the roster changes. A server that has been
-// removed stops, and may never answer; and it is the new members that must know.
-func (a *acknowledger) roundUnderOneRoster(ctx context.Context, at guard.Position) bool {
+// callRoll reports whether enough servers have recorded an entry, given how far it is noted.
+// If a majority has, and that is too few, it has more notes taken, and must then be called again.
+//
+// It also gives up when the roster changes. A server that has been removed
+// stops, and may never answer; and it is the new members that must know.
+func (a *acknowledger) callRoll(ctx context.Context, at guard.Position, noting *Noting) bool {
 	s := a.store
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -67,7 +77,7 @@ func (a *acknowledger) roundUnderOneRoster(ctx context.Context, at guard.Positio
 	// A council always counts its owner. But this server's disk may have failed, so it
 	// takes the last place among the others, and counts only once it has answered.
 	c := s.convene(current)
-	members := guard.Council{Servers: append(slices.Clone(c.Servers), c.Own), Witnesses: c.Witnesses}
+	members := guard.Council{Servers: append(slices.Clone(c.Servers), c.Own)}
 	servers := newReplies(len(members.Servers))
 	for place, peer := range c.servers {
 		go servers.ask(ctx, place, func() error {
@@ -77,24 +87,22 @@ func (a *acknowledger) roundUnderOneRoster(ctx context.Context, at guard.Positio
 	}
 	go servers.ask(ctx, len(c.servers), func() error { return s.awaitRecord(ctx, at) })
 
-	witnesses := newReplies(len(c.witnesses))
-	var askWitnesses <-chan time.Time
-	for !members.Works(servers.has, witnesses.has) {
-		if askWitnesses == nil && members.Majority(servers.has) {
-			askWitnesses = time.After(graceFor(c.servers))
+	var graceOver <-chan time.Time
+	moreNotes := make(chan Noting, 1)
+	for !members.Unanimous(servers.has) {
+		if graceOver == nil && members.Majority(servers.has) {
+			graceOver = time.After(graceFor(c.servers))
 		}
 		select {
 		case place := <-servers.arrived:
 			servers.answered[place] = true
-		case place := <-witnesses.arrived:
-			witnesses.answered[place] = true
-		case <-askWitnesses:
-			for place, reflector := range c.witnesses {
-				go witnesses.ask(ctx, place, func() error {
-					_, err := witness.Call(ctx, reflector, witness.Request{})
-					return err
-				})
+		case <-graceOver:
+			if *noting == witnessed {
+				return true
 			}
+			go func() { moreNotes <- s.awaitNote(ctx, NoteRequest{at, witnessed}) }()
+		case *noting = <-moreNotes:
+			return false
 		case <-changed:
 			return false
 		case <-ctx.Done():
@@ -104,7 +112,7 @@ func (a *acknowledger) roundUnderOneRoster(ctx context.Context, at guard.Positio
 	return true
 }
 
-// graceFor returns how long to wait for the last servers before asking the reflectors.
+// graceFor returns how long to wait for the last servers once a majority has answered.
 func graceFor(servers []*link.Link) time.Duration {
 	if slices.ContainsFunc(servers, func(l *link.Link) bool { return !l.Up() }) {
 		return 0
@@ -149,6 +157,10 @@ func (s *Store) awaitRecord(ctx context.Context, at guard.Position) error {
 	defer cancel()
 	if !n.commits.await(ctx, at) {
 		return ctx.Err()
+	}
+	// The record of a history that has lost the entry passes its position too, in a later term.
+	if n.commits.known().Index < at.Index || n.forks.conflicts(at) {
+		return errOtherHistory
 	}
 	return nil
 }

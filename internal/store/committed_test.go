@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/disk"
-	"github.com/kestrel-mobile/perch/internal/link"
 )
 
 // snapshotWitness returns what restarts a witness as from a snapshot of its file system.
@@ -128,14 +127,14 @@ func TestAWaitingServerAppliesWhatItKnowsToBeCommitted(t *testing.T) {
 	c.write(leader, "in the snapshot")
 	c.settle()
 	must(0, c.node(followers[0]).running().raft.Snapshot().Error())
-	c.kill(c.reflectors...)
-	c.until("the leader has missed the reflectors", func() bool {
-		return !slices.ContainsFunc(c.node(leader).convene(c.rosterOf(leader)).witnesses, (*link.Link).Up)
-	})
+	c.kill("r2")
 	c.write(leader, "unsent")
 	want := c.node(leader).history.list()
+	for _, name := range followers { // the answer waited only for a majority
+		c.node(name).running().commits.await(t.Context(), c.node(leader).machine.position())
+	}
 	c.kill(c.controls...)
-	c.start("r1", followers[0], followers[1])
+	c.start(followers[0], followers[1])
 	for _, name := range followers {
 		c.until(name+" has the write", func() bool { return slices.Equal(c.node(name).history.list(), want) })
 	}
@@ -261,12 +260,12 @@ func TestAnyMajorityThatWaitsHasAConfirmedWrite(t *testing.T) {
 	})
 }
 
-// With no reflector, the one server that is left of three may have to give hosts the write.
-func TestWithNoReflectorEveryServerKnowsAConfirmedWrite(t *testing.T) {
+// With so few reflectors, the one server that is left of three may have to give hosts the write.
+func TestWithOneReflectorOfThreeEveryServerKnowsAConfirmedWrite(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, 1)
+	c := newCluster(t, 3, 3)
 	leader, followers := c.roles()
-	c.kill("r1")
+	c.kill("r1", "r2")
 	stuck := c.node(followers[0]).running().commits
 	stuck.mu.Lock()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)

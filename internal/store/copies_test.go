@@ -68,14 +68,17 @@ func TestEveryServerAnsweringIsNotEnoughIfMostHaveBadDisks(t *testing.T) {
 	c.refuses(holder)
 }
 
-// What every server stores is confirmed without a note.
+// What every server stores is final without a note, and a reflector's invitation is confirmed so.
 func TestBadDisksAloneDoNotGoByWitnessesThatWereCutOff(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1)
 	c.cut("r1")
 	c.copyDisk("c2")
 	c.copyDisk("c3")
-	c.write("c1", "precious")
+	c.until("c1 saves a write", func() bool {
+		_, err := c.node("c1").ProposeToBringReflector(c.Context(), []byte("precious"))
+		return err == nil
+	})
 	c.kill(c.controls...)
 	c.heal()
 	c.restart("c2", "old")

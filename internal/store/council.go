@@ -20,7 +20,6 @@ type council struct {
 
 var seatOf = map[roster.State]guard.Seat{
 	roster.Joining: guard.Out, roster.Entering: guard.Half, roster.Full: guard.Full, roster.Leaving: guard.Half,
-	roster.Suspending: guard.Half, roster.Suspended: guard.Out,
 }
 
 func (s *Store) convene(r roster.Roster) *council {
@@ -91,4 +90,30 @@ func (c *council) works(present attendance) bool {
 	return c.Works(
 		func(i int) bool { _, ok := present[c.servers[i].Name]; return ok },
 		func(w int) bool { _, ok := present[c.witnesses[w].Name]; return ok })
+}
+
+// isWitness reports whether the guard counts a reflector.
+func isWitness(m roster.Member) bool { return seatOf[m.State] != guard.Out }
+
+func (c *council) serverUp(i int) bool  { return c.servers[i].Up() }
+func (c *council) witnessUp(w int) bool { return c.witnesses[w].Up() }
+
+// outOfReach names the members that count, and to which there is no connection.
+func outOfReach(seats []guard.Seat, links []*link.Link) (names []string) {
+	for i, l := range links {
+		if seats[i] != guard.Out && !l.Up() {
+			names = append(names, l.Name)
+		}
+	}
+	return names
+}
+
+// RestartWaitsFor returns the witnesses that are down, if writes work now but would
+// wait for those after a restart of one more control server. It sends nothing.
+func (s *Store) RestartWaitsFor() (reflectors []string) {
+	c := s.convene(s.Roster())
+	if s.Leader() == "" || c.Own == guard.Out || !c.Confirms(c.serverUp, c.witnessUp) || c.SurvivesRestart(c.serverUp, c.witnessUp) {
+		return nil
+	}
+	return outOfReach(c.Witnesses, c.witnesses)
 }

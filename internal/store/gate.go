@@ -9,8 +9,8 @@ import (
 	"github.com/kestrel-mobile/perch/internal/link"
 )
 
-// grace is how long the last server gets to answer before a witness is asked to
-// stand in for it. While all keep up, a write waits for no reflector.
+// grace is how long the last server gets to answer before the witnesses are asked to
+// stand in for it. While all keep up, a commit waits for no reflector.
 const grace = 2 * time.Millisecond
 
 // aVote is the index that a vote promises.

@@ -57,14 +57,15 @@ func TestAnEmptyDiskHelpsAServerThatHasEverything(t *testing.T) {
 
 func TestAnEmptyWitnessDoesNotVouch(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, 2)
-	c.kill("r2") // so that only r1 hears of the write
+	c := newCluster(t, 3, 3)
+	c.kill("r3") // so that only r1 and r2 hear of the write
 	dead, holder, _ := c.leaveBehind()
-	c.start("r2")
+	c.start("r3")
 	c.restart("r1", "empty")
+	c.restart("r2", "empty")
 	c.restart(holder, "old")
 	c.refuses(holder)
-	if why := c.node(holder).Waiting(); !strings.Contains(why, "silent: ["+dead+"]") || !strings.Contains(why, "no record: [r1]") {
+	if why := c.node(holder).Waiting(); !strings.Contains(why, "silent: ["+dead+"]") || !strings.Contains(why, "no record: [r1 r2]") {
 		t.Errorf("it waits because %q", why)
 	}
 	c.start(dead)
@@ -72,35 +73,13 @@ func TestAnEmptyWitnessDoesNotVouch(t *testing.T) {
 	c.settle() // which needs r1 to be refilled
 }
 
-func TestWritesNeedEveryServerOrOneWitness(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3, 3)
-	c.kill(c.reflectors...)
-	c.write("c1", "by-every-server")
-
-	leader, followers := c.roles()
-	c.kill(followers[0])
-	go c.propose(leader, "waits")
-	c.until("the leader has given up", func() bool {
-		n := c.node(leader).running()
-		return !c.node(leader).IsLeader() || n.gates.stuck()
-	})
-	c.refuses(leader)
-
-	c.restart("r2", "empty")
-	c.write(followers[1], "by-one-witness")
-	c.start(followers[0])
-	c.settle()
-	leader, followers = c.roles()
-	c.kill(leader) // one is enough for an election too
-	c.expect("by-one-witness", followers...)
-}
-
 func TestOneOfFiveRejoinsWithoutTheWitnesses(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5, 2)
-	c.kill("c5", "r2")
+	c.kill("c5", "r1", "r2")
 	c.restart("c4", "empty")
+	c.until("c4 has ended its survey", func() bool { return c.node("c4").running() != nil })
+	c.start("r1", "r2")
 	c.settle()
 	c.kill("c3")
 	c.write("c4", "after")

@@ -47,12 +47,11 @@ func (s *Store) RemoveMember(ctx context.Context, name string) (roster.Roster, e
 	return s.request(ctx, Change{Member: roster.Member{Name: name}, Remove: true})
 }
 
-// Change asks the leader to add, remove or suspend a member.
+// Change asks the leader to add or remove a member.
 type Change struct {
-	Member  roster.Member
-	Role    pki.Role // only to add
-	Remove  bool
-	Suspend bool
+	Member roster.Member
+	Role   pki.Role // only to add
+	Remove bool
 }
 
 // Changed is the leader's answer. The zero value means to ask again.
@@ -66,7 +65,7 @@ func (s *Store) request(ctx context.Context, c Change) (roster.Roster, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*patience)
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)() // a server that has removed itself hears of no leader again
-	failure := s.noMajority()
+	failure := s.WhyRefused()
 	for {
 		leader, ok := s.leader.await(ctx)
 		var answer Changed
@@ -111,12 +110,10 @@ func (s *Store) change(ctx context.Context, c Change) (answer Changed) {
 		if c.Remove {
 			return n.planRemoval(ctx, r, c.Member.Name)
 		}
-		if c.Suspend {
-			return n.planSuspension(ctx, r, c.Member.Name)
-		}
 		return planAddition(r, c.Role, c.Member)
 	})
-	if err == nil {
+	// As for a write. But dead reflectors must be replaceable, so with none in reach no note is needed.
+	if err == nil && (!s.reachesAnyWitness() || s.note(ctx, NoteRequest{s.machine.position(), attested}) != unnoted) {
 		answer.Roster = &r
 	}
 	answer.Refusal, _ = errors.AsType[Refusal](err)

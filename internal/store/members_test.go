@@ -132,10 +132,12 @@ func TestChangesThatWouldDoHarmAreRefused(t *testing.T) {
 		m, _, err := c.node("c1").AddMember(t.Context(), identityOf(name).Role, m)
 		return m, err
 	}
-	c.kill("c3", "r2")
+	c.kill("r2")
+	c.expectRefusal(remove("r1"), "no reflector would be running")
+	c.remove("r2")
+	c.kill("c3")
 	c.write("c1", "with-two")
 	c.expectRefusal(remove("c2"), "first start or remove c3")
-	c.expectRefusal(remove("r1"), "no reflector would be running")
 	c.expectRefusal(remove("c9"), "is named c9")
 	c.remove("c3", "c3", "r2", "c2")
 	c.expectRefusal(remove("c1"), "the only control server")
@@ -228,18 +230,18 @@ func TestAServerWhoseRosterHasNobodyElseThatIsLeftCatchesUp(t *testing.T) {
 	c.expect("precious", "c1", "c4")
 }
 
-func TestANoteOutlivesTheOnlyWitnessThatHadIt(t *testing.T) {
+func TestANoteOutlivesTheWitnessesThatHadIt(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, 2)
+	c := newCluster(t, 3, 3)
 	leader, followers := c.roles()
 	holder, lagging := followers[0], followers[1]
 	c.copyDisk(holder)
-	c.kill("r2", lagging)
+	c.kill("r3", lagging)
 	c.write(leader, "precious")
 	c.kill("r1")
-	c.start("r2")
-	c.remove("r1")
-	c.kill(leader)
+	c.start("r3")
+	c.remove("r1", "r2")
+	c.kill(leader, "r2")
 	c.start(lagging)
 	c.restart(holder, "old")
 	c.refuses(holder)

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"slices"
 
 	"github.com/kestrel-mobile/perch/internal/guard"
 	"github.com/kestrel-mobile/perch/internal/link"
@@ -38,28 +37,15 @@ func (no *notary) trail(c *council, mark guard.Mark) {
 
 // note reports whether the mark was witnessed before ctx ended.
 func (no *notary) note(ctx context.Context, c *council, mark guard.Mark) bool {
-	no.trail(c, mark)
-	return no.mu.await(ctx, func() bool {
-		return c.Witnessed(func(w int) bool { return no.noted[c.witnesses[w]].Covers(mark) })
-	})
+	return no.await(ctx, c, mark, c.Witnessed)
 }
 
-// noteIfAlone has a witness hear of a write before its client does. A server that
-// is alone has nothing else to tell it later that its disk is old. But it passes
-// no gate, and goes on without witnesses as a full cluster does.
-func (s *Store) noteIfAlone(ctx context.Context, at guard.Position) {
-	n := s.running()
-	if n == nil {
-		return
-	}
-	if _, latest := n.disk.seated(); !n.aloneIn(latest.Roster) {
-		return
-	}
-	if g := n.entryGate(at.Term); g.ctx.Err() == nil && slices.ContainsFunc(g.council.witnesses, (*link.Link).Up) {
-		ctx, cancel := context.WithTimeout(ctx, silence)
-		defer cancel()
-		n.notary.note(ctx, g.council, g.mark(at.Index))
-	}
+// await is note, with the rule for how many witnesses are enough.
+func (no *notary) await(ctx context.Context, c *council, mark guard.Mark, enough func(noted func(int) bool) bool) bool {
+	no.trail(c, mark)
+	return no.mu.await(ctx, func() bool {
+		return enough(func(w int) bool { return no.noted[c.witnesses[w]].Covers(mark) })
+	})
 }
 
 func (no *notary) tell(ctx context.Context, l *link.Link) {

@@ -40,14 +40,15 @@ type Outcome struct {
 type proposal struct {
 	cmd        []byte
 	needsCheck bool // see checked.go
+	needsNote  bool // see noted.go
 }
 
 // Propose saves a command, which must not be empty, and returns what the machine
 // made of it. It works on any server, and rides out an election. The command is
-// applied at most once, though perhaps not yet on this server. After a success,
-// every majority of the servers has one that applies it even without a leader.
+// applied at most once, though perhaps not yet on this server. After a success, a witness has
+// noted it, and every majority of the servers has one that applies it even without a leader.
 func (s *Store) Propose(ctx context.Context, cmd []byte) ([]byte, error) {
-	return s.propose(ctx, proposal{cmd: cmd, needsCheck: true})
+	return s.propose(ctx, proposal{cmd: cmd, needsCheck: true, needsNote: true})
 }
 
 func (s *Store) propose(ctx context.Context, p proposal) ([]byte, error) {
@@ -55,15 +56,20 @@ func (s *Store) propose(ctx context.Context, p proposal) ([]byte, error) {
 		return nil, ErrOverloaded
 	}
 	defer s.proposals.give(len(p.cmd))
+	acknowledger := &s.acknowledger
+	if !p.needsNote {
+		acknowledger = &s.withoutNote
+	} else if !s.awaitWitnesses(ctx) {
+		return nil, s.WhyRefused()
+	}
 	switch out := s.submit(ctx, p); out.Fate {
 	case saved:
-		s.noteIfAlone(ctx, out.At)
-		if !s.acknowledger.await(ctx, out.At) {
+		if !acknowledger.await(ctx, out.At) {
 			return nil, ErrUnknown
 		}
 		return out.Result, nil
 	case refused:
-		return nil, s.noMajority()
+		return nil, s.WhyRefused()
 	case overloaded:
 		return nil, ErrOverloaded
 	case rejected:
@@ -85,16 +91,9 @@ func (s *Store) Barrier(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if at.Index == 0 || !s.machine.awaitApplied(ctx, at) {
-		return s.noMajority()
+		return s.WhyRefused()
 	}
 	return nil
-}
-
-func (s *Store) noMajority() error {
-	if why := s.Waiting(); why != "" {
-		return fmt.Errorf("%w (%s: %s)", ErrNoMajority, s.name, why)
-	}
-	return ErrNoMajority
 }
 
 // submit returns the outcome that a client may be told.

@@ -43,7 +43,7 @@ func (n *node) steward() {
 	}
 }
 
-// readyToEnter returns the next seat of a joining or suspended member that has come as
+// readyToEnter returns the next seat of a joining member that has come as
 // far as a position, unless the cluster could not commit once that member counts.
 func (n *node) readyToEnter(r roster.Roster, at guard.Position) *seat {
 	for _, s := range seatsOf(r) {
@@ -59,7 +59,7 @@ func (n *node) readyToEnter(r roster.Roster, at guard.Position) *seat {
 	return nil
 }
 
-// halfway returns the last step of the member that is entering, leaving or suspending, if any.
+// halfway returns the last step of the member that is entering or leaving, if any.
 func halfway(r roster.Roster) *seat {
 	seats := seatsOf(r)
 	i := slices.IndexFunc(seats, func(s seat) bool { return seatOf[s.State] == guard.Half })
@@ -70,8 +70,6 @@ func halfway(r roster.Roster) *seat {
 	switch next.State {
 	case roster.Entering:
 		next.State = roster.Full
-	case roster.Suspending:
-		next.State = roster.Suspended
 	case roster.Leaving:
 		next.Removed = true
 	}

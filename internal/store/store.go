@@ -3,8 +3,8 @@
 // that enforces the rules of package guard, so that a server which returns with
 // an old or empty disk costs time and never a confirmed write.
 //
-// A command travels through propose.go, send.go, receive.go, gate.go, machine.go
-// and acknowledge.go. A server starts through storage.go, survey.go and node.go.
+// A command travels through propose.go, send.go, receive.go, gate.go, machine.go,
+// noted.go and acknowledge.go. A server starts through storage.go, survey.go and node.go.
 // The roster changes through members.go, steward.go and seating.go.
 // docs/store.md has the whole picture.
 package store
@@ -30,7 +30,8 @@ import (
 
 // Every error of Propose and Barrier is one of these.
 var (
-	// ErrNoMajority means that the command was not saved and never will be.
+	// ErrNoMajority means that the command was not saved and never will be. It is also
+	// what the error of a majority that has to wait is, in other words: see [Store.WhyRefused].
 	ErrNoMajority = errors.New("not saved: no majority of the control servers can be reached")
 	// ErrOverloaded means the same, because too many commands are waiting.
 	ErrOverloaded = errors.New("not saved: too many writes are waiting")
@@ -99,6 +100,9 @@ type Store struct {
 	barriers     shared[guard.Position]
 	reaches      shared[bool]
 	acknowledger acknowledger
+	withoutNote  acknowledger // for commands that need no note, and must not queue behind those that wait for one
+
+	hadWitnesses atomic.Pointer[time.Time] // when this server last reached enough of them
 
 	ctx     context.Context
 	close   context.CancelCauseFunc
@@ -124,7 +128,8 @@ func Open(cfg Config, machine Machine) (*Store, error) {
 	}
 	s.ctx, s.close = context.WithCancelCause(context.Background())
 	s.machine = newReplica(machine, s.publish, s.close)
-	s.acknowledger.store = s
+	s.acknowledger.store, s.acknowledger.needsNote, s.withoutNote.store = s, true, s
+	s.hadWitnesses.Store(new(time.Now()))
 	s.leader.set(leadership{})
 	s.setWaiting("starting")
 	s.mesh = link.NewMesh(s.ctx, cfg.Endpoint, cfg.Rosters, map[pki.Role]string{pki.Control: Protocol, pki.Reflector: witness.Protocol}, s.logger)
@@ -143,6 +148,7 @@ func Open(cfg Config, machine Machine) (*Store, error) {
 	s.workers.Go(func() { s.run(first) })
 	s.workers.Go(s.findLeader)
 	s.workers.Go(s.watchWaitingPeers)
+	s.workers.Go(s.watchWitnesses)
 	return s, nil
 }
 

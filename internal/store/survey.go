@@ -66,8 +66,9 @@ func (f finding) anyAnswer() bool {
 
 // explain says why a survey is not sure.
 func (f finding) explain() string {
-	why := fmt.Sprintf("it cannot tell whether its disk is current until every control server and one reflector, "+
-		"or every reflector, has answered; silent: [%s], reflectors that have no record: [%s]", strings.Join(f.silent, " "), strings.Join(f.blank, " "))
+	why := fmt.Sprintf("it cannot tell whether its disk is current until every control server and one reflector have answered, "+
+		"or half of the reflectors with their record (and every other reflector too, unless those and another control server have kept running); "+
+		"silent: [%s], reflectors that have no record: [%s]", strings.Join(f.silent, " "), strings.Join(f.blank, " "))
 	if f.Doubted || slices.Contains(f.FromServers, guard.Doubted) {
 		why += fmt.Sprintf("; a control server's disk is empty or a copy, so catching up needs one that kept its own, and reflectors "+
 			"that restarted cannot vouch for it: [%s]. If all are back, see `perch control override`", strings.Join(f.restarted, " "))

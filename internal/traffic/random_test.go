@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -18,6 +19,10 @@ import (
 )
 
 var seeds = flag.Uint64("seeds", 2, "how many random histories to try")
+
+// darkPatience is how long a write is given while no reflector runs. It is several
+// times what a write takes, and keeps the outage about as short as the other faults.
+const darkPatience = 25 * time.Millisecond
 
 func TestKernelsAgreeWithTablesAfterRandomChangesAndFaults(t *testing.T) {
 	t.Parallel()
@@ -42,6 +47,8 @@ type storm struct {
 	running, held map[string]bool // VMs, and those whose ports do not come
 	dead          string          // the host that the last rage left so
 	writes        int             // so far
+	dark          bool            // every reflector is dead
+	unsaved       []api.Op        // the writes that were made in the dark, in order
 }
 
 func pick[T any](s *storm, among []T) T { return among[s.IntN(len(among))] }
@@ -85,18 +92,46 @@ func (s *storm) change() {
 		s.must(s.lab.ReleasePort(s.Context(), released))
 	}
 	// A host may be down, and an address taken or outside its CIDR.
+	s.writes++
+	write.Key = fmt.Sprint("storm-", s.writes)
+	if s.dark {
+		s.sendInTheDark(write)
+	} else {
+		s.save(write)
+	}
+}
+
+func (s *storm) save(write api.Op) {
 	if err := s.send(write); err == nil {
-		s.running[name] = write.Verb != api.Stop
+		s.running[write.Tenant+"/"+write.VM] = write.Verb != api.Stop
 	} else if !api.Refused(err) {
 		s.Fatal(err)
 	}
 }
 
+// sendInTheDark makes a write that must not be confirmed, since no reflector can note it.
+func (s *storm) sendInTheDark(write api.Op) {
+	ctx, cancel := context.WithTimeout(s.Context(), darkPatience)
+	defer cancel()
+	if _, err := s.client.Do(ctx, write); err == nil {
+		s.Fatalf("%+v was confirmed while no reflector ran", write)
+	}
+	s.unsaved = append(s.unsaved, write)
+}
+
+// endDark brings the reflectors back, and settles each write of the dark by its key.
+// So the hosts meet those changes while they are still finding the reflectors.
+func (s *storm) endDark() {
+	s.fault(lab.Restart, "reflectors")
+	for _, write := range s.unsaved {
+		s.save(write)
+	}
+	s.dark, s.unsaved = false, nil
+}
+
 // send makes a write. A refusal speaks for its own attempt alone, so if an earlier one went to a
 // server that died or was slow, the outcome is unknown. Then it asks once more, with the same key.
 func (s *storm) send(write api.Op) error {
-	s.writes++
-	write.Key = fmt.Sprint("storm-", s.writes)
 	_, err := s.client.Do(s.Context(), write)
 	if status := api.StatusOf(err); errors.Is(err, api.ErrUnknown) && status/100 == 4 && status != http.StatusTooManyRequests {
 		s.Logf("asking again after: %v", err)
@@ -123,7 +158,8 @@ func (s *storm) strike() (undo func()) {
 		return func() { s.fault(lab.Heal) }
 	case 4:
 		s.fault(lab.Kill, "reflectors")
-		return func() { s.fault(lab.Restart, "reflectors") }
+		s.dark = true
+		return s.endDark
 	case 5:
 		s.fault(lab.Kill, "leader")
 		return func() { s.fault(lab.Restart, "leader") }

@@ -56,6 +56,7 @@ func (j *judge) answer(a *record.Attempt) {
 		j.check(Available, a.Sent, a.RetryAfter, story("A 429 did not say when to try again."))
 	case !duty.serving.has(c) && !duty.waiting.has(c):
 	case !duty.serving.has(c) && a.Status == http.StatusServiceUnavailable:
+		j.verdict.AwaitedRecords++
 		j.check(Available, a.Sent, duty.awaitedIn(a.Detail),
 			story("A majority that may wait, for a control server or an emptied reflector, named neither in its 503."))
 	case a.Code == api.CodeAddressUnfit && j.unusable(a.Request): // only valid writes are owed

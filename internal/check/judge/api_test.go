@@ -154,7 +154,7 @@ func TestAvailable(t *testing.T) {
 	awaits := func(t float64, status int, detail string) func(*sketch) {
 		return func(s *sketch) {
 			s.fault(1, "kill control-2 control-3")
-			s.fault(2, "restart reflector-1 empty")
+			s.fault(2, "restart reflector-1 reflector-3 empty")
 			s.fault(3, "restart control-2")
 			s.fault(40, "restart control-3")
 			s.ask(t, record.Move, 2, status, 20).Detail = detail
@@ -174,14 +174,22 @@ func TestAvailable(t *testing.T) {
 		{"refused by a server that has just come back", "", refused(3, faults{1: "restart control-1"})},
 		{"one reflector is enough", "available", refused(2, faults{1: "kill reflector-1 reflector-2"})},
 		{"none is not", "", refused(9, faults{1: "kill reflectors control-3"})},
-		{"unless every server is there", "available", refused(9, faults{1: "kill reflectors", 2: "restart control-1 control-2"})},
+		{"even if every server is there", "", refused(9, faults{1: "kill reflectors", 2: "restart control-1 control-2"})},
+		{"nor is one of three, with a server away", "", refused(9, faults{1: "kill reflector-1 reflector-2 control-3"})},
+		{"but two are", "available", refused(9, faults{1: "kill reflector-1 control-3"})},
 		{"if all have restarted they need one", "", refused(9, faults{1: "kill reflectors", 2: "restart controls"})},
 		{"and no more, even an empty one", "available", refused(9, faults{1: "kill reflectors", 2: "restart controls", 3: "restart reflector-1 empty"})},
 		{"which only a majority need reach", "available", refused(9, faults{1: "kill controls", 1.5: "cut control-3 from reflectors", 2: "restart reflector-1 empty", 3: "restart controls"})},
 		{"one of two is back", "available", refused(5.2, faults{1: "kill control-2 control-3", 2: "restart control-2"})},
-		{"but a reflector is away", "", refused(30, faults{1: "kill control-2 control-3 reflector-1", 2: "restart control-2"})},
+		{"also with a reflector away", "available", refused(5.2, faults{1: "kill control-2 control-3 reflector-1", 2: "restart control-2"})},
+		{"unless another reflector has restarted", "", refused(30, faults{1: "kill control-2 control-3 reflector-1", 2: "restart control-2 reflector-2"})},
+		{"or both servers have", "", refused(30, faults{1: "kill controls reflector-1", 2: "restart control-1 control-2"})},
+		{"one reflector was emptied with no leader", "available", func(s *sketch) {
+			refused(6.2, faults{1: "kill controls", 2: "restart reflector-1 empty", 3: "restart control-1 control-2"})(s)
+			s.attempts[1].Detail = "waiting for reflector-1"
+		}},
 		{"but with an old disk", "", refused(30, faults{1: "kill control-2 control-3", 2: "restart control-2 old"})},
-		{"a reflector was emptied with no leader, and is named", "", awaits(30, 503, "waiting for reflector-1")},
+		{"two were, and one is named", "", awaits(30, 503, "waiting for reflector-1")},
 		{"or the server that is away is", "", awaits(30, 503, "control-1: silent: [control-3]")},
 		{"or only others are", "available", awaits(30, 503, "control-1, control-2 and reflector-2")},
 		{"or nothing is", "available", awaits(30, 503, "no majority")},
@@ -190,11 +198,11 @@ func TestAvailable(t *testing.T) {
 		{"or the write is taken", "", awaits(30, 200, "")},
 		{"the third server has been back for less than 3 s", "", awaits(42.9, 503, "waiting for reflector-1")},
 		{"and for 3 s", "available", awaits(43.2, 503, "waiting for reflector-1")},
-		{"a server that has owed writes has not just restarted", "available", refused(9, faults{1: "kill control-2 control-3", 2: "restart control-2", 5.2: "kill reflector-1"})},
-		{"until then it has", "", refused(9, faults{1: "kill control-2 control-3", 2: "restart control-2", 4.9: "kill reflector-1"})},
-		{"a leader had 3 s to refill it", "available", refused(9, faults{1: "restart reflector-1 empty", 4.2: "kill control-2 control-3", 5: "restart control-2"})},
+		{"a server that has owed writes has not just restarted", "available", refused(9, faults{1: "kill controls", 2: "restart control-1 control-2", 5.2: "kill reflector-1"})},
+		{"until then it has", "", refused(9, faults{1: "kill controls", 2: "restart control-1 control-2", 4.9: "kill reflector-1"})},
+		{"a leader had 3 s to refill it", "available", refused(9, faults{1: "restart reflector-1 reflector-2 empty", 4.2: "kill control-2 control-3", 5: "restart control-2"})},
 		{"a majority had, without the third server", "available", func(s *sketch) {
-			refused(12, faults{1: "cut reflector-1 from control-3", 2: "restart reflector-1 empty", 7: "kill control-2 control-3", 8: "restart control-2"})(s)
+			refused(12, faults{1: "cut reflector-1 from control-3", 2: "restart reflector-1 reflector-2 empty", 7: "kill control-2 control-3", 8: "restart control-2"})(s)
 			s.attempts[1].Detail = "waiting for reflector-1"
 		}},
 		{"an empty disk has been refilled", "available", refused(30, faults{1: "restart control-2 empty", 20: "kill control-3"})},
@@ -230,11 +238,37 @@ func TestAvailable(t *testing.T) {
 	})
 }
 
+func TestAnEvenNumberOfReflectorsOwesWritesWithMost(t *testing.T) {
+	for _, test := range []struct {
+		reflectors  int
+		fault, want string
+	}{
+		{2, "kill control-3", "available"},
+		{2, "kill reflector-2", "available"},
+		{2, "kill control-3 reflector-2", ""},
+		{4, "kill control-3 reflector-2", "available"},
+		{4, "kill control-3 reflector-2 reflector-3", ""},
+	} {
+		s := new(sketch)
+		s.fault(1, test.fault)
+		s.ask(9, record.Start, 2, 503, 0)
+		r := s.record()
+		r.Fleet.Reflectors = test.reflectors
+		v, err := Judge(r)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := broken(v); got != test.want {
+			t.Errorf("of %d reflectors, after %q a 503 broke %q, want %q", test.reflectors, test.fault, got, test.want)
+		}
+	}
+}
+
 func TestASingleServerAwaitsNoOther(t *testing.T) {
 	for sent, want := range map[float64]string{4.9: "", 5.2: "available"} {
 		s := new(sketch)
 		s.fault(1, "kill control-1")
-		s.fault(1.5, "restart reflector-1 empty")
+		s.fault(1.5, "restart reflectors empty")
 		s.fault(2, "restart control-1")
 		s.ask(sent, record.Start, 2, 503, 0).Detail = "waiting for reflector-1"
 		r := s.record()

@@ -68,6 +68,8 @@ type Verdict struct {
 	Probes   int `json:"probes"`
 	// ProbesLost lacked a report although delivery was owed, and were sent again.
 	ProbesLost int `json:"probes_lost"`
+	// AwaitedRecords counts the 503s that are excused as what is left of bug 49: see [duty].
+	AwaitedRecords int `json:"awaited_records,omitempty"`
 
 	// ClockErrorMS is how far the faults' times were allowed to be off. Attempts
 	// and probes are all timed by the one clock of the checker.

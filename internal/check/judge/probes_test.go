@@ -55,8 +55,8 @@ func TestANewProcessCountsAsConnected(t *testing.T) {
 			s.probe(t, 5, notReady)
 		}
 	}
-	// A restarted server waits for the reflector that is away, until 30 s.
-	waits := faults{1: "kill control-3 reflector-3", 2: "restart control-2", 30: "restart reflector-3"}
+	// Two restarted servers wait for the reflector that is away, until 30 s.
+	waits := faults{1: "kill control-3 reflector-3", 2: "restart control-1 control-2", 30: "restart reflector-3"}
 	// Here it waits for good: the third server has the only good copy of the log.
 	stuck := faults{1: "kill control-3", 2: "restart control-2 empty"}
 	with := func(base faults, when float64, words string) faults {
@@ -72,8 +72,8 @@ func TestANewProcessCountsAsConnected(t *testing.T) {
 		{"but for one", "", notReadyAt(40, with(stuck, 3, "cut host-5 from reflector-2"))},
 		{"of which one has restarted since writes were owed", "", notReadyAt(40, with(stuck, 3, "restart reflector-2"))},
 		{"or before", "converged", notReadyAt(40, with(stuck, 0.6, "restart reflector-2"))},
-		{"once it has counted, it needs neither", "converged", notReadyAt(40, faults{20.1: "kill control-3 reflector-3", 21: "restart control-2"})},
-		{"but it must have", "", notReadyAt(40, faults{19: "kill control-3 reflector-3", 19.5: "restart control-2"})},
+		{"once it has counted, it needs neither", "converged", notReadyAt(40, faults{20.1: "kill control-3 reflector-3", 21: "restart control-1 control-2"})},
+		{"but it must have", "", notReadyAt(40, faults{19: "kill control-3 reflector-3", 19.5: "restart control-1 control-2"})},
 	})
 }
 

@@ -20,6 +20,7 @@ type duty struct {
 	serving group // they had to take writes
 	// waiting had to take writes too, or else say that they awaited one of the
 	// servers that were away, or one of the reflectors that had lost their disks.
+	// That is what is left of bug 49, when most reflectors have.
 	waiting, away, emptied group
 	// reflectorRestarted is set if one has since writes were last owed.
 	reflectorRestarted bool
@@ -91,8 +92,11 @@ func (s *schedule) duty(t record.Time, servers []recovery) (d duty) {
 	restarted := groupOf(s.Controls, func(c int) bool { return servers[c].left > 0 })
 	// A reflector that lost its disk cannot vouch for a restarted server.
 	d.emptied = groupOf(s.Reflectors, func(r int) bool { return servers[s.reflector(r)].lostData })
+	unrefilled := groupOf(s.Reflectors, func(r int) bool { return servers[s.reflector(r)].left > 0 })
 	all := group(1<<s.Controls - 1)
 	allReflectors := group(1<<s.Reflectors - 1)
+	most := func(reflectors group) bool { return 2*reflectors.size() > s.Reflectors }
+	half := func(reflectors group) bool { return 2*reflectors.size() >= s.Reflectors }
 	for m := group(1); m <= all; m++ {
 		if 2*(m&^lostData).size() <= s.Controls {
 			continue
@@ -108,11 +112,13 @@ func (s *schedule) duty(t record.Time, servers []recovery) (d duty) {
 		})
 		switch {
 		case !together:
-		// All the servers together need no witness, unless all have restarted: a
-		// restore may have replaced them. A single one has nobody to compare its disk with.
-		case m == all && s.Controls > 1 && (inReach != 0 || restarted != all),
-			witnesses == allReflectors && (m == all || d.emptied == 0),
-			witnesses != 0 && m&restarted == 0:
+		// All the servers together need one witness. A single one has nobody to compare its disk with.
+		case m == all && s.Controls > 1 && inReach != 0,
+			m == all && witnesses != 0 && (restarted == 0 || witnesses == allReflectors),
+			// Fewer need most of them, and one that has restarted needs the word of half.
+			m&restarted == 0 && most(witnesses),
+			m&^restarted != 0 && most(witnesses) && half(witnesses&^unrefilled),
+			witnesses == allReflectors && half(witnesses&^d.emptied):
 			d.serving |= m &^ lostData
 		case witnesses == allReflectors && m|away == all:
 			d.waiting |= m &^ lostData

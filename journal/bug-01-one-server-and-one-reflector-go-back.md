@@ -1,0 +1,34 @@
+# Bug 01: one control server and one reflector go back to snapshots, and a confirmed write is lost
+
+State: partly fixed. Fixed with two reflectors or more; with one it cannot be
+
+## How it showed
+
+`checks/run known/minority-rollback`. Two servers and one reflector, cut off from the rest, confirm a write. One of the servers dies. The other and the reflector
+return from snapshots, and elect a leader with the third server. The write gets 404.
+
+## Cause
+
+While a server was away, the note of any *one* reflector made a write final. If that reflector went back too, every reflector told the restarted server that nothing was missing.
+
+## Fix
+
+While a server is away, most reflectors must note a write or an election (`Council.Witnessed`). A restarted server believes a reflector that has also restarted only once every reflector has answered.
+So one that has the note is always among them.
+
+`perch member suspend` is gone. It let an operator stop counting dead reflectors, down to one, whose note was then enough again: this bug, in a cluster of three reflectors.
+The wait that it was for is [bug 49](bug-49-restart-stops-writes.md).
+
+What stays: if *every* reflector that noted the write goes back, as the only one may, the running nodes are bit for bit what they would be after a loss of power before the write.
+The same holds if one of them goes back and the other is emptied. Hosts that hold the write then [halt the cluster](../docs/rollback.md).
+
+## Test
+
+`TestOneOldServerAndOneOldWitnessLoseNothing`. Without the fix: `c1 answered a write with <nil>, and a read with <nil>`, from the log that lacked the write.
+The guard's model lets a witness go back unnoticed (`oldWitness`). It loses a write if one note is enough (`TestEveryRuleIsNeeded`), and none under the rule, with two, three or four witnesses.
+`TestOneOldServerAndTheOnlyWitnessLoseNothing` is expected to fail.
+
+## Cost
+
+Writes wait while a control server and half of the reflectors or more are away: see [P1](bug-P1-one-reflector-is-enough.md). `perch status` calls that `too_few_reflectors`.
+The API has no `POST /v1/members/{name}/suspend`, and the roster no `suspending` or `suspended`.

@@ -1,0 +1,26 @@
+# Bug 09: the founder returns with its first disk, and confirms a revocation that is then lost
+
+State: partly fixed. Fixed for tokens; for invitations and joins it cannot be
+
+## How it showed
+
+`checks/run known/founder`. One server of three returns with the disk of its first day, and is cut off. It confirms a new admin's token and the old one's revocation. The old one goes on working.
+
+## Cause
+
+On that disk it is the only server, and has no reflector, so it has nobody to ask. It already refused tenants, hosts and VMs in that state, but not tokens.
+
+## Fix
+
+It now refuses to create or revoke a token too (409 `needed`), until a reflector or a second server counts.
+
+It still gives invitations, lets nodes join, and removes members. It has the same disk and gets the same packets as a cluster on its first day, which must be able to bring in a reflector.
+We tried to refuse a host's join as well, and undid that: hosts that join just after their first reflector, as in `internal/enrol`, then failed.
+
+## Test
+
+`TestAFounderWithNoReflectorChangesNoToken`. Without the fix: `a new admin's token got <nil>`, and the revocation got 200. `TestAFounderWithNoReflectorConfirmsNothing` is expected to fail.
+
+## Cost
+
+In a new cluster, no token can be created, and no invitation revoked, until the first reflector runs.
