@@ -57,14 +57,15 @@ func (f *fleet) countUnwired(due route.Seq) (n int) {
 }
 
 // awaitPorts is for starts and moves whose seqs have converged. It reports whether
-// their ports were wired too, and their routes everywhere, before ctx ended.
+// their ports were wired too, their routes everywhere, and their hosts known to
+// all as up, before ctx ended.
 func (f *fleet) awaitPorts(ctx context.Context, placed []route.Placement) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.overtime++
 	defer func() { f.overtime-- }()
 	for {
-		for len(placed) > 0 && f.tally.Arrived(placed[0].Host, placed[0].Seq) {
+		for len(placed) > 0 && f.tally.Arrived(placed[0].Host, placed[0].Seq) && f.tally.KnownUp(placed[0].Host) {
 			placed = placed[1:]
 		}
 		if len(placed) == 0 || ctx.Err() != nil {

@@ -88,3 +88,32 @@ func TestARestartedServerWaitsForEveryHostsReport(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaitRestsOnWhatHostsKnowOfTheVMsHost(t *testing.T) {
+	t.Parallel()
+	r, from := newRig(t, 0), new(mute)
+	start := api.Op{Verb: api.Start, Host: "host-1"}
+	must(r.client.Start(t.Context(), "blue", "web", "host-1")) // seq 4
+	r.fleet.join(from)
+	say := func(number, believed uint64, up ...route.HostID) {
+		v, report := verdicts(up...), settled(4, up...)
+		v.Number = number
+		for i := range report.Hosts {
+			report.Hosts[i].Believed = believed
+		}
+		r.fleet.judge(from, v)
+		r.fleet.report(from, report)
+	}
+	if say(1, 1, 2); r.converges(start, 4) {
+		t.Error("it has converged, although the VM's host is down")
+	}
+	if !r.converges(api.Op{Verb: api.Stop, Host: "host-1"}, 4) {
+		t.Error("a stop waits for a host that is down")
+	}
+	if say(2, 1, 1, 2); r.converges(start, 4) {
+		t.Error("it has converged, although host-2 has not heard that the VM's host is back")
+	}
+	if say(2, 2, 1, 2); !r.converges(start, 4) {
+		t.Error("every host has confirmed it, and it has not converged")
+	}
+}

@@ -202,6 +202,11 @@ func TestAHostCannotKeepChangesFromConverging(t *testing.T) {
 				p.Settled = 1
 			}
 		},
+		"it stops being ready": func(m wire.Message) {
+			if p, ok := m.(*wire.Progress); ok && p.Cursor > 5 {
+				p.Ready = false
+			}
+		},
 		"it answers, but announces nothing": func(m wire.Message) {
 			if a, ok := m.(*wire.Announce); ok {
 				a.Routes = nil

@@ -15,8 +15,8 @@ const (
 )
 
 // laggards finds the hosts that speak, and answer their assignments, and yet keep
-// changes from converging: by never settling, or by never announcing a route,
-// for which all others then wait. Such a host is not heard, so that it goes down.
+// changes from converging: by never settling, by never taking in who is up, or by
+// never announcing a route, for which all others then wait. Such a host is not heard, so that it goes down.
 // Nobody waits for a route that is excused, so a host may owe that for ever.
 type laggards struct {
 	nextAt time.Duration
@@ -29,6 +29,8 @@ type laggards struct {
 type mark struct {
 	offered route.Seq
 	settled route.Seq // by most hosts, so that a fleet that is slow as a whole loses none
+
+	believed uint64 // the verdicts that most hosts went by
 }
 
 // beatLaggards begins afresh whenever the reflector may lack changes that hosts have.
@@ -44,14 +46,15 @@ func (r *Relay) beatLaggards() {
 	l.nextAt = r.now + lagInterval
 
 	var settled []route.Seq
+	var believed []uint64
 	for h := range r.eachHost {
 		if h.greeted {
-			settled = append(settled, h.settled())
+			settled, believed = append(settled, h.settled()), append(believed, h.progress.Believed)
 		}
 	}
 	copy(l.marks[:], l.marks[1:])
 	l.owing = r.rib.OwedUpTo(l.marks[0].offered)
-	l.marks[lagLimit-1] = mark{r.offered(), min(median(settled), r.couldSettle())}
+	l.marks[lagLimit-1] = mark{r.offered(), min(median(settled), r.couldSettle()), min(median(believed), r.verdicts.count)}
 }
 
 // couldSettle returns how far a host can have settled on this reflector's routes.
@@ -81,12 +84,15 @@ func (r *Relay) lags(h *hostSession) bool {
 		}
 		l.owing[h.id] = owing[1:]
 	}
+	if h.progress.Believed < min(l.marks[0].believed, l.marks[lagLimit-1].believed) {
+		return true // it may not know that a VM's host is up
+	}
 	// When the median has fallen back, a route is owed to all, and none is to blame.
 	return h.settled() < min(l.marks[0].settled, l.marks[lagLimit-1].settled)
 }
 
 // median sorts values. Of two in the middle it returns the higher, and of none zero.
-func median[T route.Seq | int](values []T) T {
+func median[T route.Seq | int | uint64](values []T) T {
 	if len(values) == 0 {
 		return 0
 	}

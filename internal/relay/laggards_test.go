@@ -1,9 +1,11 @@
 package relay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
@@ -42,6 +44,34 @@ func TestAHostThatIsAheadIsTakenForAStrangerOnlyWhileThereIsALeader(t *testing.T
 		s.pass(2 * lobbyLimit)
 		if up := s.relay.verdicts.Up.Has(newcomer); up != leaderless || (p.aborted == nil) != leaderless {
 			t.Errorf("with no leader: %v; the host is up: %v, and its session ended with: %v", leaderless, up, p.aborted)
+		}
+	}
+}
+
+func TestAHostThatNeverConfirmsWhoIsUpGoesDown(t *testing.T) {
+	s := newStage()
+	for end := s.now + 15*time.Second; s.now < end; s.now += 10 * time.Millisecond {
+		s.control.say(&wire.Keepalive{})
+		for i, h := range s.hosts {
+			p := &wire.Progress{Cursor: h.cursor, Settled: h.cursor, Ready: true}
+			if i != 1 {
+				p.Believed = s.relay.verdicts.Number
+			}
+			h.say(p)
+		}
+		s.relay.Tick(s.now)
+	}
+	if up := slices.Collect(s.relay.verdicts.Up.All()); !slices.Equal(up, []route.HostID{1, 3}) {
+		t.Errorf("hosts %v are up, and every wait for a start or a move waits for host 2", up)
+	}
+}
+
+func TestAHostThatIsNotReadyHasSettledNothing(t *testing.T) {
+	s := newStage()
+	for ready, want := range map[bool]route.Seq{false: 0, true: 10} {
+		s.hosts[0].say(&wire.Progress{Cursor: 10, Settled: 10, Ready: ready})
+		if got := s.relay.hostReport(1); got.Settled != want || got.Cursor != 10 {
+			t.Errorf("with ready %v, the control servers are told %+v", ready, got)
 		}
 	}
 }

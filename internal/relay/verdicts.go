@@ -28,13 +28,14 @@ type sentReport struct {
 }
 
 func (v *verdicts) set(m *wire.Verdicts) {
+	v.count++
+	m.Number = v.count
 	v.Verdicts = m
 	v.frame = wire.Encode(m)
-	patient := wire.Verdicts{Sound: m.Sound, Informed: m.Informed, Up: m.Up, Headless: m.Headless, Pinging: m.Pinging}
+	patient := wire.Verdicts{Sound: m.Sound, Informed: m.Informed, Up: m.Up, Headless: m.Headless, Pinging: m.Pinging, Number: m.Number}
 	v.patientFrame = wire.Encode(&patient)
 	patient.Unreachable = m.Unreachable
 	v.pingedFrame = wire.Encode(&patient)
-	v.count++
 }
 
 // passVerdicts tells hosts and control servers of any change in who is alive.

@@ -42,7 +42,7 @@ func (s *Speaker) excusedByAny(seq route.Seq) bool {
 // progress is how far the table has come, as one reflector is to be told.
 func (s *Speaker) progress(to *session) wire.Progress {
 	p := s.table.Progress()
-	p.Ready, p.Excuses = s.ready, to.excuses.version
+	p.Ready, p.Excuses, p.Believed = s.ready, to.excuses.version, to.believed
 	if to.excuses.seqs[p.Settled+1] {
 		p.Settled = p.Cursor
 		for r := range s.table.Awaited() {
