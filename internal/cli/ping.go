@@ -32,7 +32,19 @@ type Ping struct {
 	Tenant    string     `json:"tenant"`
 	Address   netip.Addr `json:"address"`
 	Delivered int        `json:"delivered"`
+	Astray    int        `json:"astray,omitempty"` // of those, on a host that does not run the VM
 	Paths     []Path     `json:"paths"`
+}
+
+// count notes how a packet ended, given the hosts that ran the address's VM while it was sent.
+func (p *Ping) count(path api.Probe, hosts ...string) {
+	if path.Result != probe.Delivered.String() {
+		return
+	}
+	p.Delivered++
+	if last := path.Hops[len(path.Hops)-1].Host; last == "" || !slices.Contains(hosts, last) {
+		p.Astray++
+	}
 }
 
 // A Path is the way that one packet took.
@@ -64,6 +76,10 @@ func (c *Cluster) Ping(ctx context.Context, target string, from []string, keyFil
 		return Ping{}, err
 	}
 	tenantID, ping, err := c.lookUp(ctx, target)
+	if err != nil {
+		return Ping{}, err
+	}
+	before, err := c.hostOf(ctx, ping)
 	if err != nil {
 		return Ping{}, err
 	}
@@ -101,13 +117,23 @@ func (c *Cluster) Ping(ctx context.Context, target string, from []string, keyFil
 			return nil
 		})
 	}
-	err = probing.Wait()
-	for _, path := range ping.Paths {
-		if path.Result == probe.Delivered.String() {
-			ping.Delivered++
-		}
+	if err := probing.Wait(); err != nil {
+		return ping, err
 	}
-	return ping, err
+	after, _ := c.hostOf(ctx, ping) // it may have moved meanwhile; if that cannot be told, it is taken not to have
+	for _, path := range ping.Paths {
+		ping.count(path.Probe, before, after)
+	}
+	return ping, nil
+}
+
+// hostOf returns the host of the VM that has a ping's address, or "" if none has.
+func (c *Cluster) hostOf(ctx context.Context, ping Ping) (string, error) {
+	vms, err := c.VMs(ctx, ping.Tenant)
+	if i := slices.IndexFunc(vms, func(vm api.VM) bool { return vm.Address == ping.Address }); i >= 0 {
+		return vms[i].Host, err
+	}
+	return "", err
 }
 
 func isAddress(from string) bool { return strings.Contains(from, ":") }
@@ -126,14 +152,19 @@ func (c *Cluster) pingByServer(ctx context.Context, target string, from []string
 		from = []string{""} // the server picks one
 	}
 	for _, host := range from {
-		trace, err := c.Trace(ctx, tenant, address, host)
+		trace, err := c.bestTrace(ctx, tenant, address, host)
 		if err != nil {
 			return Ping{}, err
 		}
 		ping.Tenant, ping.Address, ping.Paths = trace.Tenant, trace.Address, append(ping.Paths, Path{trace.From, trace.Probe})
-		if trace.Probe.Result == probe.Delivered.String() {
-			ping.Delivered++
+		var hosts []string
+		if trace.VM != "" {
+			hosts = append(hosts, trace.Intent.Host)
 		}
+		if slices.ContainsFunc(trace.Problems, func(f api.Finding) bool { return f.Code == "changing" }) && len(trace.History) > 0 {
+			hosts = append(hosts, trace.History[len(trace.History)-1].Host)
+		}
+		ping.count(trace.Probe, hosts...)
 	}
 	return ping, nil
 }
@@ -208,11 +239,14 @@ func (c *Cluster) probeKey(file string) ([]byte, error) {
 	return key, nil
 }
 
-// Problem says if a packet was not delivered, or a large one would not be.
+// Problem says if a packet was not delivered to the VM, or a large one would not be.
 func (p Ping) Problem() string {
 	if p.Delivered < len(p.Paths) {
 		return fmt.Sprintf("%d of %s not delivered; 'perch trace' finds out why",
 			len(p.Paths)-p.Delivered, Count(len(p.Paths), "packet"))
+	}
+	if p.Astray > 0 {
+		return fmt.Sprintf("%d of %s delivered on a host where the API does not have the VM; 'perch trace' finds out why", p.Astray, Count(len(p.Paths), "packet"))
 	}
 	for _, path := range p.Paths {
 		if path.WrongMTU != nil {

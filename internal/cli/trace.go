@@ -21,8 +21,32 @@ func (c *Cluster) TraceAddress(ctx context.Context, args []string, from string) 
 	if !ok {
 		return t, fmt.Errorf("say what to trace: 'perch trace %s ADDRESS', or a VM's name in place of its address", tenant)
 	}
-	t.Trace, err = c.Trace(ctx, tenant, address, from)
+	t.Trace, err = c.bestTrace(ctx, tenant, address, from)
 	return t, err
+}
+
+// bestTrace prefers a trace whose intent a majority has confirmed, since the
+// first server that answers may be on the small side of a cut.
+func (c *Cluster) bestTrace(ctx context.Context, tenant, address, from string) (api.Trace, error) {
+	first, err := c.Trace(ctx, tenant, address, from)
+	if err != nil || first.Confirmed || len(c.servers) == 1 {
+		return first, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, surveyLimit)
+	defer cancel()
+	answers := make(chan api.Trace, len(c.servers))
+	for i := range c.servers {
+		go func() {
+			other, _ := c.On(i).Trace(ctx, tenant, address, from) // a failure is not confirmed
+			answers <- other
+		}()
+	}
+	for range c.servers {
+		if other := <-answers; other.Confirmed {
+			return other, nil
+		}
+	}
+	return first, nil
 }
 
 // Problem says why the address cannot be reached, or what else is wrong on its way.

@@ -109,6 +109,7 @@ type visit struct {
 	arrived  time.Time
 	lifetime context.Context // the request's own, without the limit that all but a stream keep to
 	nearby   bool            // it came from this server's own machine
+	endTurn  func()          // set by takeTurn
 }
 
 type visitKey struct{}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
@@ -52,26 +53,33 @@ func TestABatchThatFailsHalfWayIsUnknown(t *testing.T) {
 	}
 }
 
+// Loads fade, and a second with no write saved is an outage. So this runs on a clock
+// that stands still while anything computes.
 func TestAWriteWithNoSeatGets429(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 0)
-	var earlier []intent.Op
-	for i := range 4 { // enough to outlast the test as it fades
-		earlier = append(earlier, by(fmt.Sprint("t", i), 50_000)...)
-	}
-	r.admission.Applied(earlier, time.Now()) // in one call, so that all four have faded equally
-	free := takeEverySeat(t, r.admission, "t1")
+	synctest.Test(t, func(t *testing.T) {
+		r := newRigWithNoSockets(t, 0)
+		go r.informAdmission(t.Context())
+		r.curl("PUT /v1/hosts/host-1", `{"id":1,"address":"192.0.2.1:4790"}`)
+		r.curl("PUT /v1/tenants/blue", `{"cidr":"10.0.0.0/16"}`)
+		for i := range 4 {
+			r.admission.Applied(by(fmt.Sprint("t", i), 50_000), time.Now())
+		}
+		free := takeEverySeat(t, r.admission, "t1")
 
-	must(r.client.Start(t.Context(), "blue", "web", "host-1"))
-	seq := r.machine.seq()
-	w := r.curl("PUT /v1/tenants/t0", `{"cidr":"10.0.0.0/16"}`)
-	if w.Code != 429 || w.Header().Get("Retry-After") == "" || r.machine.seq() != seq {
-		t.Errorf("a heavy tenant got %d %s", w.Code, w.Body)
-	}
-	free <- struct{}{}
-	if _, err := r.client.Do(t.Context(), api.Op{Verb: api.PutTenant, Tenant: "t0", CIDR: "10.0.0.0/16"}); err != nil {
-		t.Errorf("with a seat free: %v", err)
-	}
+		if w := r.curl("POST /v1/tenants/blue/vms", `{"name":"web","host":"host-1"}`); w.Code != 200 {
+			t.Errorf("a light tenant got %d %s", w.Code, w.Body)
+		}
+		seq := r.machine.seq()
+		w := r.curl("PUT /v1/tenants/t0", `{"cidr":"10.0.0.0/16"}`)
+		if w.Code != 429 || w.Header().Get("Retry-After") == "" || r.machine.seq() != seq {
+			t.Errorf("a heavy tenant got %d %s", w.Code, w.Body)
+		}
+		free <- struct{}{}
+		if w := r.curl("PUT /v1/tenants/t0", `{"cidr":"10.0.0.0/16"}`); w.Code != 200 {
+			t.Errorf("with a seat free it got %d %s", w.Code, w.Body)
+		}
+	})
 }
 
 // takeEverySeat has a heavy tenant's writes hang in the log. Each value sent ends one.

@@ -1,18 +1,19 @@
 package control
 
 import (
-	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
@@ -51,6 +52,7 @@ func memoryInUse() int {
 // This test is not parallel, because it measures the whole process.
 // bench/hostile has more attacks, and makes them on real processes.
 func TestAnAttackShutsNobodyOutAndTakesLittle(t *testing.T) {
+	const attackersGoroutines, attackersMiB = 61, 6 // the limits below allow for these, which are in another process
 	for name, mostGoroutines := range map[string]int{
 		"zero-window-lists":       6000, // two thirds of the 8,000 streams for tokens and of the 512 for strangers, and the connections
 		"zero-window-changes":     6000,
@@ -70,22 +72,15 @@ func TestAnAttackShutsNobodyOutAndTakesLittle(t *testing.T) {
 			red := r.grant("red-ci", api.Grant{Role: api.OneTenant, Tenant: "red"})
 			before := memoryInUse()
 
-			attack := hostile.Attacks[slices.IndexFunc(hostile.Attacks, func(a hostile.Attack) bool { return a.Name == name })]
-			ctx, stop := context.WithCancel(t.Context())
-			var attacker sync.WaitGroup
-			defer attacker.Wait()
-			defer stop()
-			attacker.Go(func() {
-				attack.Run(ctx, hostile.Target{Addr: r.addr, Tenant: "blue", Token: stolen, SharedSource: true})
-			})
+			attack(t, order{Attack: name, Target: hostile.Target{Addr: r.addr, Tenant: "blue", Token: stolen, SharedSource: true}})
 			for runtime.NumGoroutine() < 500 { // the attack has begun to bite
 				time.Sleep(10 * time.Millisecond)
 			}
 
-			if n := settledGoroutines(); n > mostGoroutines {
+			if n := settledGoroutines() + attackersGoroutines; n > mostGoroutines {
 				t.Errorf("the process has %d goroutines", n)
 			}
-			if grew := (memoryInUse() - before) >> 20; grew > 250 {
+			if grew := (memoryInUse()-before)>>20 + attackersMiB; grew > 250 {
 				t.Errorf("the process grew by %d MiB", grew)
 			}
 			if _, err := r.newClient(red).VMs(t.Context(), "red"); err != nil {
@@ -173,4 +168,63 @@ func TestPlainHTTPIsToldToUseTLS(t *testing.T) {
 	if answer, _ := io.ReadAll(conn); strings.Count(string(answer), "https://") != 1 {
 		t.Errorf("got %q", answer)
 	}
+}
+
+// This test is not parallel, because it lowers a limit of the whole process.
+func TestIdleConnectionsLeaveFilesForTheStore(t *testing.T) {
+	var usual syscall.Rlimit
+	must(0, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual))
+	const files, spare = 400, 40
+	must(0, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: files, Max: usual.Max}))
+	t.Cleanup(func() { must(0, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual)) })
+
+	r := newRig(t, 0)
+	stolen := r.grant("stolen", api.Grant{Role: api.OneTenant, Tenant: "blue"})
+	nodePort := r.endpoint.Addr().(*net.TCPAddr).AddrPort()
+	attack(t,
+		order{Attack: "idle", Connections: files, Target: hostile.Target{Addr: r.addr, Tenant: "blue", Token: stolen}},
+		order{Attack: "no-handshake", Connections: files, Target: hostile.Target{Addr: r.addr}},
+		order{Attack: "no-handshake", Connections: files, Sources: files, Target: hostile.Target{Addr: nodePort}})
+	for r.anonymousConnections() == 0 { // the attack has begun
+		time.Sleep(10 * time.Millisecond)
+	}
+	for range 20 {
+		time.Sleep(100 * time.Millisecond)
+		var open []*os.File
+		for len(open) < spare {
+			file, err := os.Open(os.DevNull)
+			if err != nil {
+				t.Errorf("the store could open only %d files: %v", len(open), err)
+				break
+			}
+			open = append(open, file)
+		}
+		for _, file := range open {
+			file.Close()
+		}
+		if t.Failed() {
+			return
+		}
+	}
+}
+
+func TestATokenComputesFewListsAtOnce(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r := newRigWithNoSockets(t, 0)
+		r.curl("PUT /v1/tenants/blue", `{"cidr":"10.0.0.0/16"}`)
+		for _, name := range []string{"busy", "other"} {
+			r.curl("PUT /v1/tokens/"+name, `{"role":"tenant","tenant":"blue","sha256":"`+api.HashSecret(name)+`"}`)
+		}
+		const list = "GET /v1/tenants/blue/vms"
+		busy := callers.Caller{Class: callers.Restricted, Name: "busy"}
+		r.budget.Take(busy, callers.Requests, 2)
+		r.budget.TakeTurn(t.Context(), busy)
+		done, _ := r.budget.TakeTurn(t.Context(), busy)
+		r.expect(429, list, "busy")
+		r.expect(200, list, "other")
+		time.AfterFunc(time.Second, done)
+		r.expect(200, list, "busy")
+		r.expect(200, list, "busy") // so the last gave its turn back
+	})
 }

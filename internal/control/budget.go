@@ -3,6 +3,7 @@ package control
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"net/http"
 	"runtime"
 	"strconv"
@@ -28,6 +29,19 @@ var pools = callers.Pools{
 	callers.Anonymous:  {callers.Connections: 2048, callers.Streams: 512, callers.Requests: 512, callers.Memory: 64 << 20},
 	callers.Restricted: {callers.Connections: 4096, callers.Streams: 8000, callers.Requests: 4000, callers.Memory: 128 << 20},
 	callers.Admin:      {callers.Connections: 8192, callers.Streams: 4 * maxRequests, callers.Requests: 2 * maxRequests, callers.Memory: 512 << 20},
+}
+
+// poolsWithin returns the pools of a server that may have so many files open. Callers get half
+// of those at most. A quarter is for handshakes on the other port, and the rest for the store.
+func poolsWithin(files int) callers.Pools {
+	fitted, wanted := pools, 0
+	for _, pool := range pools {
+		wanted += pool[callers.Connections]
+	}
+	for class, pool := range pools {
+		fitted[class][callers.Connections] = max(pool[callers.Connections]*min(files/2, wanted)/wanted, 1)
+	}
+	return fitted
 }
 
 const (
@@ -72,6 +86,20 @@ func memoryFor(r *http.Request) int {
 		return largeAnswer
 	}
 	return 0
+}
+
+// takeTurn is for a handler that has nothing left to wait for, and much to compute. The turn lasts
+// until the answer has been encoded, which is before any of a long one is sent. Admins need none.
+func (s *server) takeTurn(ctx context.Context) error {
+	v := visitOf(ctx)
+	if v.token.Role == api.Admin {
+		return nil
+	}
+	var ok bool
+	if v.endTurn, ok = s.budget.TakeTurn(ctx, callerFor(v.token)); !ok {
+		return failure(overloaded("this caller has too many long answers under way on this server"))
+	}
+	return nil
 }
 
 // A charger runs handlers within their callers' shares.

@@ -34,7 +34,7 @@ func (s *server) takeCensus() census {
 	ctx, cancel := context.WithTimeout(context.Background(), answerLimit)
 	defer cancel()
 	c, self := census{now: time.Now()}, s.cfg.Node
-	c.due, c.soon = s.ages.due(c.now), c.now.Add(min(renewalMargin, self.Expires().Sub(self.RenewAt())/2))
+	c.due, c.soon = s.ages.due(c.now), c.now.Add(min(renewalMargin, self.Credentials.Expires().Sub(self.RenewAt())/2))
 	c.reflectors = s.fleet.askReflectors(ctx, wire.Query{Due: c.due, Soon: uint64(c.soon.Unix())})
 
 	var differing, repaired, owing, standIns route.HostSet

@@ -55,7 +55,7 @@ func (d *door) HandleFunc(pattern string, handler func(http.ResponseWriter, *htt
 			return
 		}
 		w.Header().Set(api.ServersHeader, d.directory().String())
-		charger.serve(callerFor(token), handler, w, r.WithContext(context.WithValue(r.Context(), visitKey{}, &visit{token, arrived, r.Context(), fromThisMachine(r)})))
+		charger.serve(callerFor(token), handler, w, r.WithContext(context.WithValue(r.Context(), visitKey{}, &visit{token: token, arrived: arrived, lifetime: r.Context(), nearby: fromThisMachine(r)})))
 	})
 }
 

@@ -24,6 +24,9 @@ type checkup struct {
 	ages   ages
 	census rationed[census]
 	health rationed[findings]
+
+	unreached gaps // the control servers that this one has no direct link to
+	hostless  gaps // the reflectors that no host reaches
 }
 
 // findings is the cluster's health as two kinds of caller may see it.
@@ -84,6 +87,7 @@ func (s *server) examine() findings {
 		}
 	}
 	facts.Status, facts.MissingPorts = s.status(), s.missingPorts(c.due)
+	facts.Hostless = s.hostless.lasting(hostsDialWithin, time.Now())
 	whole := diagnosis.Health(facts)
 	if len(facts.MissingPorts) == 0 {
 		return findings{whole, whole}

@@ -60,3 +60,14 @@ func BenchmarkFleet(b *testing.B) {
 		}
 	}
 }
+
+func TestOnlyAGapThatLastsIsReported(t *testing.T) {
+	var g gaps
+	at := func(seconds int) time.Time { return time.Unix(int64(seconds), 0) }
+	g.note([]string{"a", "b"}, at(0))
+	g.note([]string{"a"}, at(1))
+	g.note([]string{"c", "b", "a"}, at(2))
+	if got := fmt.Sprint(g.lasting(2*time.Second, at(3))); got != "[a]" {
+		t.Errorf("got %s", got)
+	}
+}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"encoding/binary"
 	"net/http"
 	"runtime"
 	"slices"
@@ -117,6 +118,11 @@ func excuses(from, count int) []byte {
 	return wire.Encode(&wire.Report{Excuses: &wire.SeqChanges{Add: seqs}})
 }
 
+// headOf returns only the header of a frame that has so many bytes.
+func headOf(m wire.Message, size uint32) []byte {
+	return binary.BigEndian.AppendUint32(wire.Encode(m)[:1], size)
+}
+
 func TestAStolenReflectorCostsBoundedMemory(t *testing.T) {
 	open := wire.Encode(&wire.Open{Cursor: 3})
 	growing := [][]byte{open}
@@ -129,6 +135,7 @@ func TestAStolenReflectorCostsBoundedMemory(t *testing.T) {
 		mostMiB         uint64
 	}{
 		{"one that was removed", "reflector-9", [][]byte{excuses(1, 16<<20)}, 64},
+		{"one that was removed, after a good first frame", "reflector-9", [][]byte{append(slices.Clone(open), headOf(&wire.Answer{}, 39<<20)...)}, 16},
 		{"one long list", "reflector-1", [][]byte{open, excuses(1, 16<<20)}, 128},
 		{"a set that only grows", "reflector-1", growing, 400},
 	} {

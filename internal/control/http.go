@@ -101,6 +101,11 @@ func withinLimit(ctx huma.Context, next func(huma.Context)) {
 	arrived := time.Now()
 	if v, ok := ctx.Context().Value(visitKey{}).(*visit); ok {
 		arrived = v.arrived // checking the token may have taken a while
+		defer func() {
+			if v.endTurn != nil {
+				v.endTurn()
+			}
+		}()
 	}
 	limited, cancel := context.WithDeadline(ctx.Context(), arrived.Add(requestLimit))
 	defer cancel()

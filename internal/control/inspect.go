@@ -37,11 +37,12 @@ func (s *server) addInspection(v1 huma.API) {
 	huma.Register(v1, operation(http.MethodGet, "/v1/hosts/{host}/timeline", "get-timeline", "Ask a host when it applied what"), s.getTimeline)
 }
 
-// takingTurns lets n requests run at a time. One whose time runs out first goes
-// on without a turn, only to fail at once.
+// takingTurns lets n requests of admins run at a time, and n of all others. One whose
+// time runs out first goes on without a turn, only to fail at once.
 func takingTurns(n int) func(huma.Context, func(huma.Context)) {
-	turns := make(chan struct{}, n)
+	ofAdmins := map[bool]chan struct{}{true: make(chan struct{}, n), false: make(chan struct{}, n)}
 	return func(ctx huma.Context, next func(huma.Context)) {
+		turns := ofAdmins[callerOf(ctx.Context()).Role == api.Admin]
 		select {
 		case turns <- struct{}{}:
 			defer func() { <-turns }()
@@ -108,6 +109,9 @@ func (s *server) getRoutes(ctx context.Context, in *HostPath) (*found[api.Table]
 	}
 	if problem := checkTableSize(in.Host, a, s.machine.counts()); problem != nil {
 		return nil, failure(problem)
+	}
+	if err := s.takeTurn(ctx); err != nil {
+		return nil, err
 	}
 	known := s.namesFor(a)
 	table := api.Table{

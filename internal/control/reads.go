@@ -104,6 +104,9 @@ func (s *server) listVMs(ctx context.Context, in *listVMs) (*found[api.Page[api.
 	if err != nil {
 		return nil, err
 	}
+	if err := s.takeTurn(ctx); err != nil {
+		return nil, err
+	}
 	return &found[api.Page[api.VM]]{list.Body.Page(in.After, in.Limit)}, nil
 }
 
@@ -152,6 +155,9 @@ func (s *server) listHosts(ctx context.Context, in *Paging) (*found[api.Page[api
 		if err := s.current(ctx); err != nil {
 			return nil, err
 		}
+	}
+	if err := s.takeTurn(ctx); err != nil {
+		return nil, err
 	}
 	var registered api.Page[api.Registration]
 	s.machine.read(func(state *intent.State) { registered = state.Hosts(in.After, in.Limit) })

@@ -56,7 +56,8 @@ func (r *reflectorService) serveSession(ctx context.Context, conn *session.Conn)
 		s = p.Add(conn.Peer.Name, conn.Peer.ID, r.fleet.outbox.Link(conn), r.now())
 	})
 	defer r.fleet.update(func(p *publisher.Publisher) { p.Remove(s) })
-	limitReflector(conn, func(mib int) {
+	members, _ := r.cfg.Node.Roster()
+	limitReflector(conn, members.Reflectors.Has(conn.Peer.Name, conn.Peer.ID), func(mib int) {
 		r.fleet.update(func(*publisher.Publisher) { s.Expect(mib, r.now()) })
 	})
 	for {

@@ -49,10 +49,13 @@ func (s *server) renewOwn(_ context.Context, old *x509.Certificate) (*x509.Certi
 // is due or if it would outlast those that the server now signs.
 func (s *server) freshen(ctx context.Context) error {
 	self := s.cfg.Node
-	if time.Now().Before(self.RenewAt()) && time.Until(self.Certificate().Leaf.NotAfter) <= self.Authority.Life {
+	due := !time.Now().Before(self.RenewAt())
+	if !due && time.Until(self.Certificate().Leaf.NotAfter) <= self.Authority.Life {
 		return nil
 	}
-	if err := renew.Now(ctx, self, s.renewOwn, s.cfg.Logger); err != nil {
+	if err := renew.Now(ctx, self, s.renewOwn, s.cfg.Logger); err != nil && !due { // it is good, and only seems too long to a clock behind its signer's
+		s.cfg.Logger.Warn("keeping a certificate that outlasts those that this server signs: check the machine's clock", "err", err)
+	} else if err != nil {
 		return fmt.Errorf("cannot renew this server's certificate (%w): check the machine's clock", err)
 	}
 	return nil

@@ -100,6 +100,8 @@ func (*memoryLog) WhyRefused() error { return store.ErrNoMajority }
 
 func (*memoryLog) RestartWaitsFor() []string { return nil }
 
+func (*memoryLog) Unreached() []string { return nil }
+
 func (*memoryLog) Checked() bool { return true }
 func (l *memoryLog) Leader() string {
 	if l.leaderless.Load() {
@@ -132,7 +134,8 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func newRig(t testing.TB, releaseAfter time.Duration) *rig {
+// newRigWithNoSockets returns an empty server that is reached only by curl, and runs nothing by itself.
+func newRigWithNoSockets(t testing.TB, releaseAfter time.Duration) *rig {
 	authority := must(pki.NewAuthority())
 	creds := must(authority.Issue(pki.Identity{Role: pki.Control, Name: "control-1", ID: 1}, "127.0.0.1"))
 	dir := t.TempDir()
@@ -141,9 +144,15 @@ func newRig(t testing.TB, releaseAfter time.Duration) *rig {
 		t.Fatal(err)
 	}
 	s := newServer(Config{Node: must(node.Open(dir, pki.Control)), FirstToken: intent.HashOf("secret"), ShareBits: 12, ReleaseAfter: releaseAfter, Logger: slog.New(slog.DiscardHandler)})
-	r := &rig{TB: t, server: s, log: &memoryLog{machine: s.machine}, authority: authority, endpoint: must(session.Listen("127.0.0.1:0", creds))}
+	r := &rig{TB: t, server: s, log: &memoryLog{machine: s.machine}, authority: authority}
 	s.store, r.web = r.log, s.handler()
+	return r
+}
 
+func newRig(t testing.TB, releaseAfter time.Duration) *rig {
+	r := newRigWithNoSockets(t, releaseAfter)
+	s, dir := r.server, r.cfg.Node.Path
+	r.endpoint = must(session.Listen("127.0.0.1:0", r.cfg.Node.Credentials))
 	clients, reflectors := must(net.Listen("tcp", "127.0.0.1:0")), r.endpoint.Listener(wire.ControlProtocol, pki.Reflector)
 	r.addr = clients.Addr().(*net.TCPAddr).AddrPort()
 	done := make(chan error)

@@ -33,7 +33,7 @@ func (s *server) presence() presence {
 	seq := s.machine.seq()
 	return presence{api.ControlHealth{
 		Leader: s.store.Leader(), Waiting: s.store.Waiting(), Seq: uint64(seq),
-		Reflectors: s.fleet.status(seq).Reflectors, Expires: s.cfg.Node.Expires(),
+		Reflectors: s.fleet.status(seq).Reflectors, Unreached: s.unreached.lasting(controlsDialWithin, time.Now()), Expires: s.cfg.Node.Expires(),
 	}, s.ages.due(time.Now()), s.store.Checked(), time.Since(s.started)}
 }
 

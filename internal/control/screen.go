@@ -16,8 +16,9 @@ const (
 )
 
 // limitReflector has a session refuse what no honest reflector sends, before it takes memory.
+// One that the roster does not list gets no further than small frames.
 // It calls expect when a frame of a MiB or more begins to arrive.
-func limitReflector(conn *session.Conn, expect func(mib int)) {
+func limitReflector(conn *session.Conn, listed bool, expect func(mib int)) {
 	conn.MaxItems = wire.MaxReportItems
 	limit := largestFirstFrame
 	conn.Screen = func(header []byte) error {
@@ -25,7 +26,9 @@ func limitReflector(conn *session.Conn, expect func(mib int)) {
 		if size > limit {
 			return fmt.Errorf("%w: a frame of %d bytes, from a reflector", wire.ErrMalformed, size)
 		}
-		limit = largestReflectorFrame
+		if listed { // or else its session is about to be ended, but what it has sent is still read
+			limit = largestReflectorFrame
+		}
 		if mib := size >> 20; mib > 0 {
 			expect(mib)
 		}

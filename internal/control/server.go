@@ -77,6 +77,7 @@ type replicatedLog interface {
 	IsLeader() bool
 	Waiting() string
 	WhyRefused() error
+	Unreached() []string
 	HandOver()
 }
 
@@ -111,7 +112,7 @@ func newServer(cfg Config) *server {
 	s := &server{cfg: cfg, name: cfg.Node.Name, started: time.Now(), fleet: newFleet(cfg.Node.Authority.Secret("checkpoint")), admission: admission.New(), series: series.New(cfg.TimeEvery)}
 	s.machine = newMachine(s.fleet, s.admission, s.series, cfg.Logger)
 	s.meters = newMeters(s)
-	s.budget = callers.NewBudget(pools)
+	s.budget = callers.NewBudget(poolsWithin(listen.OpenFiles()))
 	s.recalled = recallTokens(cfg)
 	return s
 }
@@ -185,6 +186,7 @@ func (s *server) serve(ctx context.Context, clients, reflectors net.Listener) er
 	tasks.Go(func() { every(ctx, ageTick, func() { s.ages.note(s.machine.seq(), time.Now()) }) })
 	tasks.Go(func() { s.series.TimeChanges(ctx, s.fleet.await) })
 	tasks.Go(func() { s.tendTokens(ctx) })
+	tasks.Go(func() { every(ctx, ageTick, s.noteGaps) })
 	tasks.Go(func() { every(ctx, releaseTick, func() { s.release(ctx) }) })
 	tasks.Go(func() { every(ctx, time.Second, s.budget.Review) })
 

@@ -99,6 +99,11 @@ func (s *server) getTrace(ctx context.Context, in *getTrace) (*found[api.Trace],
 	if path.LostBeforeDestination() && !path.Source.StandIn {
 		path.DestinationSilent = !t.answersProbes(ctx, prober, destination)
 	}
+	if confirmed { // a host may have had a change that came meanwhile sooner than this server
+		catchingUp, cancel := context.WithTimeout(ctx, confirmLimit/2)
+		s.machine.await(catchingUp, route.Seq(path.Furthest()))
+		cancel()
+	}
 	history, _ := s.historyOf(ctx, in.Tenant, at.Address, traceHistory) // none, if the tenant has just gone
 	path.History = append([]api.Record{}, history.Records...)
 	after, _, _ := s.locate(in.Tenant, at.Address.String())

@@ -39,6 +39,11 @@ func TestHealth(t *testing.T) {
 		"a server and two reflectors": {func(c *Cluster) {
 			c.Controls[2].State, c.Reflectors[1].State, c.Reflectors[2].State = api.Down, api.Down, api.Down
 		}, api.Failing, "too_few_reflectors control_down reflector_down reflector_down", ""},
+		"two followers apart": {func(c *Cluster) { c.Controls[0].Unreached, c.Controls[2].Unreached = []string{"c3"}, []string{"c1"} },
+			api.Degraded, "link_down link_down", ""},
+		"a server that is down": {func(c *Cluster) { c.Controls[0].Unreached, c.Controls[2].State = []string{"c3"}, api.Down },
+			api.Degraded, "control_down", ""},
+		"no host reaches a reflector": {func(c *Cluster) { c.Hostless = []string{"r3"} }, api.Degraded, "link_down", ""},
 		"most hosts": {func(c *Cluster) { c.Hosts[0].State, c.Hosts[1].State = api.Down, api.Behind },
 			api.Failing, "fleet_failing host_down host_behind", ""},
 		"just after init": {func(c *Cluster) { c.Controls, c.Reflectors, c.Hosts = c.Controls[:1], nil, nil },
@@ -66,16 +71,24 @@ func TestTrace(t *testing.T) {
 		change                   func(*Path)
 		verdict, problems, notes string
 	}{
-		"all agree":          {func(*Path) {}, api.Reachable, "", ""},
-		"a fresh change":     {func(p *Path) { p.Source, p.Due = old, 8 }, api.Reachable, "", "on_its_way"},
-		"an old change":      {func(p *Path) { p.Source = old }, api.Reachable, "behind", ""},
-		"a move meanwhile":   {func(p *Path) { p.Source, p.Changed = old, true }, api.Unknown, "changing", ""},
-		"a stale server":     {func(p *Path) { p.Source.Seq, p.Source.Cursor = 11, 11 }, api.Reachable, "", "unconfirmed"},
-		"no port":            {func(p *Path) { p.MissingPort, p.Source.Kind, p.Probe = "perch-1", api.Owed, endsOn("no route") }, api.Unreachable, "port_missing", ""},
-		"a host is starting": {func(p *Path) { p.Probe = endsOn("not ready") }, api.Unreachable, "not_ready", ""},
-		"a wrong belief":     {func(p *Path) { p.Source.HostDown, p.Probe = true, endsOn("no route") }, api.Unreachable, "believed_down", ""},
-		"the wrong host":     {func(p *Path) { p.Probe = endsOn("delivered") }, api.Unreachable, "not_delivered", ""},
-		"no report":          {func(p *Path) { p.Probe = api.Probe{Result: api.Lost} }, api.Unknown, "probe_unanswered", ""},
+		"all agree":        {func(*Path) {}, api.Reachable, "", ""},
+		"a fresh change":   {func(p *Path) { p.Source, p.Due = old, 8 }, api.Reachable, "", "on_its_way"},
+		"an old change":    {func(p *Path) { p.Source = old }, api.Reachable, "behind", ""},
+		"a move meanwhile": {func(p *Path) { p.Source, p.Changed = old, true }, api.Unknown, "changing", ""},
+		"a stale server":   {func(p *Path) { p.Source.Seq, p.Source.Cursor = 11, 11 }, api.Reachable, "", "unconfirmed"},
+		"a move home that a cut-off server missed": {func(p *Path) {
+			p.Confirmed, p.Source, p.Probe = false, api.Entry{Node: "h1", Kind: api.InBlock, Host: "h3", Cursor: 11}, endsOn("delivered")
+			p.Reflectors = []api.Entry{{Node: "r1", Kind: api.InBlock, Host: "h3", Cursor: 11}}
+		}, api.Unknown, "unconfirmed", "unconfirmed unconfirmed unconfirmed"},
+		"a stop that a cut-off server missed": {func(p *Path) {
+			p.Confirmed, p.Source, p.Probe = false, api.Entry{Node: "h1", Kind: api.Marker, Seq: 11, Cursor: 11}, endsOn("no route")
+		}, api.Unknown, "unconfirmed", "unconfirmed unconfirmed"},
+		"a fault with no majority": {func(p *Path) { p.Confirmed, p.Probe = false, endsOn("not ready") }, api.Unreachable, "not_ready", "unconfirmed"},
+		"no port":                  {func(p *Path) { p.MissingPort, p.Source.Kind, p.Probe = "perch-1", api.Owed, endsOn("no route") }, api.Unreachable, "port_missing", ""},
+		"a host is starting":       {func(p *Path) { p.Probe = endsOn("not ready") }, api.Unreachable, "not_ready", ""},
+		"a wrong belief":           {func(p *Path) { p.Source.HostDown, p.Probe = true, endsOn("no route") }, api.Unreachable, "believed_down", ""},
+		"the wrong host":           {func(p *Path) { p.Probe = endsOn("delivered") }, api.Unreachable, "not_delivered", ""},
+		"no report":                {func(p *Path) { p.Probe = api.Probe{Result: api.Lost} }, api.Unknown, "probe_unanswered", ""},
 	} {
 		entry := api.Entry{Node: "h1", Kind: api.Exception, Host: "h2", Seq: 9, Cursor: 10}
 		p := Path{Due: 10, Trace: api.Trace{VM: "web", From: "h1", Confirmed: true, Intent: entry, Source: entry}}

@@ -128,6 +128,11 @@ func (r *report) links(c Cluster) {
 	running := c.reflectorsIn(api.Current, api.Behind, api.Unsound, api.Unknown)
 	for _, s := range c.Controls {
 		unheard := slices.DeleteFunc(slices.Clone(running), func(name string) bool { return slices.Contains(s.Reflectors, name) })
+		for _, name := range s.Unreached {
+			if !slices.Contains(c.controlsIn(api.Down), name) {
+				unheard = append(unheard, name)
+			}
+		}
 		if s.State != api.Down && len(unheard) > 0 {
 			r.problem("link_down", fmt.Sprintf("%s does not hear %s", s.Name, list(unheard)), advice, append(unheard, s.Name)...)
 		}
@@ -140,6 +145,12 @@ func (r *report) links(c Cluster) {
 	}
 	if len(lonely) > 0 {
 		r.problem("link_down", "not every other reflector is heard by "+list(lonely), advice, lonely...)
+	}
+	for _, s := range c.Reflectors {
+		if s.State == api.Current && s.Hosts == 0 && slices.Contains(c.Hostless, s.Name) {
+			r.problem("link_down", "no host reaches "+s.Name,
+				fmt.Sprintf("Check that the hosts' firewalls pass TCP to %s, before another reflector is stopped or removed.", s.Address), s.Name)
+		}
 	}
 }
 

@@ -36,6 +36,21 @@ func (p Path) kernelDropped(last api.Hop) bool {
 	return last.Result == probe.NoRoute.String() && e != nil && e.Node == last.Host && e.Agrees && !e.HostDown && !e.StandIn
 }
 
+// Furthest returns the highest cursor of the nodes that were asked.
+func (p Path) Furthest() uint64 {
+	furthest := p.Source.Cursor
+	if p.Destination != nil {
+		furthest = max(furthest, p.Destination.Cursor)
+	}
+	for _, e := range p.Reflectors {
+		furthest = max(furthest, e.Cursor)
+	}
+	return furthest
+}
+
+// overtaken reports whether the sender disagrees with the intent, and has changes that the intent lacks.
+func (p Path) overtaken() bool { return !p.Source.Agrees && p.Source.Cursor > p.Intent.Cursor }
+
 // Trace judges a path.
 func Trace(p Path) api.Trace {
 	r := newReport()
@@ -60,6 +75,11 @@ func Trace(p Path) api.Trace {
 	if p.Changed { // so the disagreements mean nothing
 		r.problems, p.Verdict = nil, api.Unknown
 		r.problem("changing", "the address changed during the trace", "Trace it again.")
+	}
+	if !p.Confirmed && p.Verdict == api.Unreachable && (p.Probe.Result == probe.Delivered.String() || p.overtaken()) {
+		r.problems, p.Verdict = nil, api.Unknown // the VM may have moved or stopped, and the hosts be right
+		r.problem("unconfirmed", fmt.Sprintf("the packet did not end where %s has the VM, but that server may have missed a change", p.Intent.Node),
+			"Ask another control server, and see 'perch status'.", p.Intent.Node)
 	}
 	p.Problems, p.Notes = r.problems, r.notes
 	return p.Trace
@@ -134,7 +154,7 @@ func (r *report) entry(p Path, e *api.Entry, program string) {
 			r.note("silent", e.Node+" did not answer", "See 'perch status'.", e.Node)
 		}
 	case p.waitsForHost(e): // see owed
-	case e.Seq > want.Cursor:
+	case e.Seq > want.Cursor, !p.Confirmed && e.Cursor > want.Cursor:
 		r.note("unconfirmed", fmt.Sprintf("%s has a newer change than %s", e.Node, want.Node), "Ask another control server.", e.Node)
 	case e.Cursor < needs && needs > p.Due:
 		r.note("on_its_way", fmt.Sprintf("change %d is less than 3 s old, and has yet to reach %s", needs, e.Node), "Trace it again.", e.Node)

@@ -42,3 +42,13 @@ func open[T any](bind func() (T, error)) (T, error) {
 		}
 	}
 }
+
+// OpenFiles returns how many files and sockets this process may have open. Whatever
+// strangers can make it open must stay well below that, or its disk would fail too.
+func OpenFiles() int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return 1024 // the usual least
+	}
+	return int(min(limit.Cur, 1<<30))
+}

@@ -27,7 +27,7 @@ func NewPage(self *node.Dir, ready bool) *Page {
 	p.Family("perch_node_info", "gauge", "Who this node is, and what it runs.")
 	p.Sample(fmt.Sprintf("perch_node_info{name=%q,role=%q,version=%q}", self.Name, self.Role, settings.Version()), 1)
 	p.Flag("perch_ready", "Whether /readyz answers 200.", ready)
-	p.Gauge("perch_certificate_expiry_timestamp_seconds", "When this node's certificate expires.", float64(self.Certificate().Leaf.NotAfter.Unix()))
+	p.Gauge("perch_certificate_expiry_timestamp_seconds", "When this node's certificate expires.", float64(self.Expires().Unix()))
 	p.Gauge("perch_certificate_renewal_timestamp_seconds", "When this node begins to ask for a new one.", float64(self.RenewAt().Unix()))
 	members, _ := self.Roster()
 	p.Family("perch_members", "gauge", "How many have finished joining, as far as this node knows.")

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/roster"
@@ -43,9 +45,31 @@ type Dir struct {
 
 	saving sync.Mutex // held across I/O, so that nobody who reads the roster waits for the disk
 
+	onDisk atomic.Pointer[time.Time] // when the saved certificate ends; nil if that is the one in use
+
 	mu      sync.Mutex
 	roster  roster.Roster
 	changed chan struct{} // closed when roster is replaced; nil until it is asked for
+}
+
+// Expires returns when the certificate that a restart would find ends.
+func (d *Dir) Expires() time.Time {
+	if ends := d.onDisk.Load(); ends != nil {
+		return *ends
+	}
+	return d.Credentials.Expires()
+}
+
+// Unsaved reports whether a restart would lose the certificate that is in use.
+func (d *Dir) Unsaved() bool { return d.onDisk.Load() != nil }
+
+// SaveCertificate writes the certificate that is in use over one that ends at a given time.
+func (d *Dir) SaveCertificate(oldEnds time.Time) error {
+	err := WriteFile(filepath.Join(d.Path, pki.CertificateFile), pki.CertificatePEM(d.Certificate().Leaf))
+	if d.onDisk.Store(&oldEnds); err == nil {
+		d.onDisk.Store(nil)
+	}
+	return err
 }
 
 // Open reads the directory of a node, which must have that role.

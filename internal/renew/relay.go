@@ -26,6 +26,9 @@ const Protocol = "perch-renew/1"
 const (
 	exchangeLimit = 5 * time.Second
 	maxField      = 4 << 10
+	// mostForAReflector bounds the connections that its key can hold, even after its removal.
+	// The hosts that it asks for spread their renewals over minutes, and ask again.
+	mostForAReflector = 32
 )
 
 // Upstream returns a signer that asks those whom the node speaks to: reflectors
@@ -74,11 +77,23 @@ func ask(ctx context.Context, dialer session.Dialer, whom roster.Member, role pk
 // Serve answers the nodes of a role until ctx ends. A host gets one
 // answer at a time, which bounds the work that it can pass on to control servers.
 func Serve(ctx context.Context, endpoint *session.Endpoint, role pki.Role, sign Signer) {
-	listener := endpoint.Listener(Protocol, role)
+	serve(ctx, endpoint.Listener(Protocol, role), sign)
+}
+
+func serve(ctx context.Context, listener net.Listener, sign Signer) {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	var answers sync.WaitGroup
 	defer answers.Wait()
-	var asking sync.Map
+	var mu sync.Mutex
+	asking := map[uint32]int{}
+	count := func(peer uint32, more int) int {
+		mu.Lock()
+		defer mu.Unlock()
+		if asking[peer] += more; asking[peer] == 0 {
+			delete(asking, peer)
+		}
+		return asking[peer]
+	}
 	for {
 		conn, err := listener.Accept()
 		if err != nil {
@@ -86,13 +101,14 @@ func Serve(ctx context.Context, endpoint *session.Endpoint, role pki.Role, sign 
 		}
 		answers.Go(func() {
 			defer conn.Close()
-			if peer := session.Peer(conn); peer.Role == pki.Host {
-				if _, busy := asking.LoadOrStore(peer.ID, true); busy {
-					return
-				}
-				defer asking.Delete(peer.ID)
+			peer, most := session.Peer(conn), 1
+			if peer.Role == pki.Reflector {
+				most = mostForAReflector
 			}
-			answer(ctx, conn, sign)
+			defer count(peer.ID, -1)
+			if count(peer.ID, 1) <= most {
+				answer(ctx, conn, sign)
+			}
 		})
 	}
 }

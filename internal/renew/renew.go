@@ -11,11 +11,9 @@ import (
 	"crypto/x509"
 	"log/slog"
 	"math/rand/v2"
-	"path/filepath"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/node"
-	"github.com/kestrel-mobile/perch/internal/pki"
 )
 
 // A Signer returns a certificate like the given one, but newer.
@@ -29,6 +27,9 @@ func Keep(ctx context.Context, dir *node.Dir, sign Signer, log *slog.Logger) {
 		case <-ctx.Done():
 			return
 		case <-time.After(pause(cert.NotAfter.Sub(dir.RenewAt()))):
+		}
+		if dir.Unsaved() {
+			_ = dir.SaveCertificate(dir.Expires()) // the first failure was logged, and status shows the rest
 		}
 		if time.Now().Before(dir.RenewAt()) {
 			continue
@@ -56,11 +57,12 @@ func Now(ctx context.Context, dir *node.Dir, sign Signer, log *slog.Logger) erro
 	if err != nil {
 		return err
 	}
+	oldEnds := dir.Expires()
 	if err := dir.Replace(cert); err != nil {
 		return err
 	}
 	log.Info("renewed the certificate", "expires", cert.NotAfter)
-	if err := node.WriteFile(filepath.Join(dir.Path, pki.CertificateFile), pki.CertificatePEM(cert)); err != nil {
+	if err := dir.SaveCertificate(oldEnds); err != nil {
 		log.Error("the new certificate is in use, but a restart would lose it: let this process write in its node directory", "err", err)
 	}
 	return nil

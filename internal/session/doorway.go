@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/kestrel-mobile/perch/internal/listen"
 )
 
 // Until a handshake is done the other end is anyone at all, so what it can make a
@@ -47,7 +49,8 @@ var (
 
 // A doorway counts the handshakes that are under way.
 type doorway struct {
-	room chan struct{}
+	room      chan struct{}
+	perSource int
 	// turns bounds the hosts' handshakes that compute at once. Thousands of them
 	// would keep the standing sessions waiting, until those ended and dialled too.
 	turns chan struct{}
@@ -61,13 +64,14 @@ type doorway struct {
 
 func newDoorway() *doorway {
 	turns := min(max(runtime.GOMAXPROCS(0)/2, 2), 8)
-	return &doorway{room: make(chan struct{}, mostHandshakes), turns: make(chan struct{}, turns), standbyTurn: make(chan struct{}, 1), bySource: map[netip.Addr]int{}}
+	room := max(min(mostHandshakes, listen.OpenFiles()/4), 4) // the disk needs files too
+	return &doorway{room: make(chan struct{}, room), perSource: min(handshakesPerSource, room/4), turns: make(chan struct{}, turns), standbyTurn: make(chan struct{}, 1), bySource: map[netip.Addr]int{}}
 }
 
 // enter waits for room, and returns what gives it back: nil if the source has too much.
 func (d *doorway) enter(tcp net.Conn) (leave func()) {
 	source := tcp.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
-	if d.count(source, 1) > handshakesPerSource {
+	if d.count(source, 1) > d.perSource {
 		d.count(source, -1)
 		return nil
 	}

@@ -190,6 +190,16 @@ func (s *Store) Leader() string { return s.leader.get().name }
 // deposed a moment ago: only [Store.Barrier] proves that a read is current.
 func (s *Store) IsLeader() bool { return s.Leader() == s.name }
 
+// Unreached names the control servers to which this one has no direct link now.
+func (s *Store) Unreached() (names []string) {
+	for _, m := range s.Roster().Controls.Counted() {
+		if l := s.mesh.Named(m.Name); l != nil && !l.Direct().Up() {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
 // Waiting says why this server is not a full member yet. If it is one but has no
 // leader, it says what another server is waiting for. Otherwise it returns "".
 func (s *Store) Waiting() string {

@@ -10,6 +10,7 @@ package callers
 
 import (
 	"container/list"
+	"context"
 	"sync"
 )
 
@@ -59,6 +60,8 @@ type Budget struct {
 type account struct {
 	held  Amounts
 	conns list.List // of *Conn, oldest first
+
+	turns chan struct{} // holds a token for each that is taken; nil until one is asked for
 }
 
 // NewBudget returns a budget of which nothing is held.
@@ -90,6 +93,29 @@ func (b *Budget) Charge(c Caller, r Resource, n int) {
 
 // Release undoes a Take or a Charge.
 func (b *Budget) Release(c Caller, r Resource, n int) { b.Charge(c, r, -n) }
+
+// turnsAtOnce leaves processors for others on all but the smallest machine, and a short queue on any.
+const turnsAtOnce = 2
+
+// TakeTurn waits until a caller may compute a long answer, and reports false if ctx ends first.
+// Goroutines run in the order in which they became ready, so without this the hundreds that
+// one caller's memory allows would all be ahead of every step of an admin's handshake.
+// The caller must hold a request until it has called done.
+func (b *Budget) TakeTurn(ctx context.Context, c Caller) (done func(), ok bool) {
+	b.mu.Lock()
+	a := b.accounts[c.Class][c.Name]
+	if a.turns == nil {
+		a.turns = make(chan struct{}, turnsAtOnce)
+	}
+	turns := a.turns
+	b.mu.Unlock()
+	select {
+	case turns <- struct{}{}:
+		return func() { <-turns }, true
+	case <-ctx.Done():
+		return nil, false
+	}
+}
 
 // Held returns what all the callers of a class hold together.
 func (b *Budget) Held(class Class) Amounts {
