@@ -22,7 +22,8 @@ type Change struct {
 
 	verb       api.Verb
 	waited     bool
-	waitFailed error // why no server said whether the change has converged
+	waitFailed error  // why no server said whether the change has converged
+	hostState  string // of the VM's host, if the wait ran out and that is not up
 }
 
 // SplitVM parses TENANT/VM.
@@ -56,6 +57,9 @@ func (c *Cluster) Change(ctx context.Context, op api.Op, wait bool) (Change, err
 			change.waitFailed = err
 		case again.Status == http.StatusAccepted:
 			change.PortMissing = again.VM.PortMissing
+			if host, err := c.Host(ctx, change.Host); err == nil && host.State != api.Up && op.Verb != api.Stop {
+				change.hostState = host.State
+			}
 		default:
 			change.ConvergedMS = msSince(began)
 		}
@@ -70,6 +74,8 @@ func (c Change) Problem() string {
 		return ""
 	case c.waitFailed != nil:
 		return fmt.Sprintf("the change is saved, but the wait for it failed (%v); see 'perch status'", c.waitFailed)
+	case c.hostState != "":
+		return fmt.Sprintf("the change is saved, but %s is %s, so the VM may not be reached. Check that perch-host runs there and reaches the reflectors, or move the VM", c.Host, c.hostState)
 	case c.PortMissing:
 		return fmt.Sprintf("the change is saved, but port %s has not appeared on %s, so the VM cannot be reached yet. "+
 			"Whatever runs the VM must create it and set it up. If 'ip link show %[1]s' has it there, see the log of perch-host", c.Port, c.Host)
