@@ -52,6 +52,7 @@ func TestAHostThatNeverConfirmsWhoIsUpGoesDown(t *testing.T) {
 	s := newStage()
 	for end := s.now + 15*time.Second; s.now < end; s.now += 10 * time.Millisecond {
 		s.control.say(&wire.Keepalive{})
+		s.control.say(&wire.Confirmed{ID: s.relay.upward.barriers, Seq: s.relay.intent()})
 		for i, h := range s.hosts {
 			p := &wire.Progress{Cursor: h.cursor, Settled: h.cursor, Ready: true}
 			if i != 1 {
