@@ -89,6 +89,28 @@ func TestARefusalIsToldRatherThanADeadServer(t *testing.T) {
 	}
 }
 
+func TestAWatchAsksEveryServerBeforeItGivesUp(t *testing.T) {
+	t.Parallel()
+	c := cluster(t, nil, nil, nil, nil, nil, nil, nil, answers(503)) // the pauses between them outlast its patience
+	if err := c.Watch(t.Context(), Watch{}); StatusOf(err) != 503 {
+		t.Errorf("a watch got %v, want the 503 of the last server", err)
+	}
+}
+
+func TestABatchOfOneIsNotCalledRefusedWhileAnAttemptIsInDoubt(t *testing.T) {
+	t.Parallel()
+	refuses := func(w http.ResponseWriter, _ *http.Request) {
+		json.NewEncoder(w).Encode(BatchResults{Results: []Result{{Status: 409, Problem: &Problem{Status: 409}}}})
+	}
+	ops := []Op{{Verb: Move, Tenant: "blue", VM: "web", Host: "host-2"}}
+	if results, err := cluster(t, answers(504), refuses).Batch(t.Context(), ops); !errors.Is(err, ErrUnknown) {
+		t.Errorf("after a 504 and a refusal, got %+v and %v", results, err)
+	}
+	if results, err := cluster(t, answers(503), refuses).Batch(t.Context(), ops); err != nil || !Refused(results[0].Err()) {
+		t.Errorf("after a 503 and a refusal, got %+v and %v", results, err)
+	}
+}
+
 func TestAttemptsShareOneKey(t *testing.T) {
 	var keys sync.Map
 	noting := func(h http.HandlerFunc) http.HandlerFunc {

@@ -32,6 +32,8 @@ type request struct {
 	key          string
 	ifMatch      uint64
 	slow         bool // takes long even on a healthy server
+	// refusal, if it is set, returns the refusal in an answer of 200 that was decoded, or nil.
+	refusal func() error
 }
 
 // An outcome is how one attempt ended.
@@ -59,7 +61,11 @@ func (c *Client) call(ctx context.Context, r request, out any) (int, error) {
 	}
 	if o.err == nil {
 		o.err = json.Unmarshal(o.body, out)
-		o.unknown = o.err != nil
+		if o.err != nil {
+			o.unknown = true
+		} else if o.unknown && r.refusal != nil {
+			o.err = r.refusal()
+		}
 	}
 	if o.err != nil && o.unknown && r.method != http.MethodGet {
 		o.err = fmt.Errorf("%w: %w", ErrUnknown, o.err)

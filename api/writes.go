@@ -63,7 +63,7 @@ func (c *Client) Do(ctx context.Context, op Op) (Result, error) {
 }
 
 // Batch sends up to MaxBatch writes in one request. With a nil error there is
-// a Result for each, which says whether the attempt that was answered saved it.
+// a Result for each, which says whether it was saved.
 func (c *Client) Batch(ctx context.Context, ops []Op) ([]Result, error) {
 	ops = slices.Clone(ops)
 	for i := range ops {
@@ -71,7 +71,16 @@ func (c *Client) Batch(ctx context.Context, ops []Op) ([]Result, error) {
 	}
 	body, _ := json.Marshal(Batch{Ops: ops}) // strings and numbers always encode
 	var answer BatchResults
-	_, err := c.write(ctx, request{method: http.MethodPost, path: "/v1/batch", body: body, slow: true}, &answer)
+	r := request{method: http.MethodPost, path: "/v1/batch", body: body, slow: true}
+	// Servers remember the refusals of a longer batch, so all its attempts agree.
+	// A lone op that this attempt refused may yet be saved by another.
+	r.refusal = func() error {
+		if len(answer.Results) != 1 {
+			return nil
+		}
+		return answer.Results[0].Err()
+	}
+	_, err := c.write(ctx, r, &answer)
 	return answer.Results, err
 }
 

@@ -26,10 +26,24 @@ func outputFlag(cmd *cobra.Command) *output {
 // print writes result as JSON if that was asked for, and calls text if not.
 func (o *output) print(result any, text func(io.Writer)) error {
 	if !o.json {
-		text(printable.Writer{To: o.cmd.OutOrStdout()})
-		return nil
+		stdout := &checkedWriter{to: o.cmd.OutOrStdout()}
+		text(printable.Writer{To: stdout})
+		return stdout.err
 	}
 	encoder := json.NewEncoder(o.cmd.OutOrStdout())
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(result)
+}
+
+// A checkedWriter keeps its first error. What could not be written may be the only copy of a secret.
+type checkedWriter struct {
+	to  io.Writer
+	err error
+}
+
+func (w *checkedWriter) Write(text []byte) (n int, _ error) {
+	if w.err == nil {
+		n, w.err = w.to.Write(text)
+	}
+	return n, w.err
 }

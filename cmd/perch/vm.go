@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -46,6 +47,9 @@ func changeCommand(verb api.Verb, cmd *cobra.Command) *cobra.Command {
 	return clientCommand(cmd, func(ctx context.Context, c *cli.Cluster, args []string) (change cli.Change, err error) {
 		if op.Tenant, op.VM, err = cli.SplitVM(args[0]); err != nil {
 			return change, err
+		}
+		if cmd.Flags().Changed("if-seq") && op.IfMatch == 0 {
+			return change, errors.New("no VM is at seq 0: give --if-seq the seq of its last change")
 		}
 		if len(args) > 1 {
 			op.Host = args[1]

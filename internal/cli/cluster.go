@@ -27,6 +27,7 @@ const InvitationPrefix = "perchjoin1_"
 
 // A Target is the flags that say which cluster to use. What they leave open is
 // taken from a lab that they name, then from the environment, and last from the settings.
+// But if they name the settings, the environment can give only a token.
 type Target struct {
 	Lab       string
 	Settings  string // the file
@@ -47,11 +48,15 @@ type Cluster struct {
 
 // Connect returns the cluster that a target names. It sends nothing yet.
 func Connect(t Target) (*Cluster, error) {
-	if t.Lab == "" && len(t.Servers) == 0 {
+	if t.Lab == "" && len(t.Servers) == 0 && t.Settings == "" {
 		t.Lab = os.Getenv("PERCH_LAB")
 	}
 	fallback := Target{CAFile: os.Getenv("PERCH_CA"), Token: os.Getenv("PERCH_TOKEN"), TokenFile: os.Getenv("PERCH_TOKEN_FILE")}
 	fallback.Servers = strings.FieldsFunc(os.Getenv("PERCH_SERVER"), func(r rune) bool { return r == ',' || r == ' ' })
+	if t.Settings != "" { // a flag wins, or a change could go to another cluster than the one named
+		fallback.Servers = nil
+		fallback.CAFile = ""
+	}
 
 	c := new(Cluster)
 	var err error

@@ -126,6 +126,9 @@ func (c charger) serve(caller callers.Caller, handler http.HandlerFunc, w http.R
 func (c charger) serveLarge(caller callers.Caller, estimate int, handler http.HandlerFunc, w http.ResponseWriter, r *http.Request) {
 	const what = "batches and long answers under way or unread"
 	if !c.budget.Take(caller, callers.Memory, estimate) {
+		if r.ProtoMajor == 1 { // HTTP/2 can end one request and keep the connection
+			discardBody(w, r)
+		}
 		c.refuse(w, what)
 		return
 	}

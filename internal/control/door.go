@@ -93,12 +93,16 @@ func (d *door) withBodyChecked(handler http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
-// refuseHuge first lets the body pass, for as long as any may take: many clients
-// read nothing until they have sent it all, and would see only a reset.
-func refuseHuge(w http.ResponseWriter, r *http.Request) {
+// discardBody lets the body of a refused request pass, for as long as any may take: many
+// clients read nothing until they have sent it all, and would see only a reset.
+func discardBody(w http.ResponseWriter, r *http.Request) {
 	// If either fails, the answer is the same.
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyLimit))
 	_, _ = io.Copy(io.Discard, r.Body)
+}
+
+func refuseHuge(w http.ResponseWriter, r *http.Request) {
+	discardBody(w, r)
 	writeProblem(w, intent.Refusal(http.StatusRequestEntityTooLarge, api.CodeInvalid,
 		"the request body is too large: send at most %d bytes, or %d in a batch", maxBody, maxBatchBody))
 }

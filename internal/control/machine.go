@@ -21,6 +21,7 @@ type machine struct {
 	admission *admission.Gate
 	series    *series.Recorder
 	log       *slog.Logger
+	lags      lags // only Apply uses it
 
 	keyring atomic.Pointer[intent.Keyring] // the state's, to be read without mu
 	halt    atomic.Pointer[api.Problem]    // likewise: see noteHalt
@@ -58,7 +59,7 @@ func (m *machine) Apply(term uint64, data []byte) []byte {
 	}
 	m.mu.Unlock()
 
-	if time.Since(cmd.At) < requestLimit { // and so not a replay of the log
+	if m.lags.isNew(cmd.At, time.Now()) {
 		m.admission.Applied(cmd.Ops, time.Now())
 		if reply.Seq > before { // a new epoch skips seqs, and is one change
 			m.series.Applied(min(int(reply.Seq-before), max(1, len(cmd.Ops)+len(cmd.Release))), reply.Seq, time.Now())

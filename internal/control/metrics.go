@@ -58,6 +58,9 @@ func (m *meters) Unready() string {
 	} else if s.store.Leader() == "" {
 		return "it knows of no leader: see 'perch status'"
 	}
+	if members, _ := s.cfg.Node.Roster(); members.Controls.Counted().Index(s.name) < 0 {
+		return "it is joining, and has no vote yet: see 'perch member list'"
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), barrierLimit)
 	defer cancel()
 	if !s.caughtUp.Load() && s.barrier(ctx) != nil {

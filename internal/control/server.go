@@ -101,6 +101,7 @@ type server struct {
 	streams   streams
 	recalled  *intent.Keyring // see recallTokens
 	doubts    doubts
+	uptime    uptime
 	checkup
 
 	// caughtUp says that a barrier has passed since the process started. Until
@@ -191,6 +192,7 @@ func (s *server) serve(ctx context.Context, clients, reflectors net.Listener) er
 	tasks.Go(func() { every(ctx, time.Second, s.budget.Review) })
 
 	web := webServer(s.handler(), s.cfg.Logger)
+	s.uptime.refuseStaleWrites(web)
 	clients = s.budget.Listen(clients, &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: s.certificate, NextProtos: []string{"h2", "http/1.1"}})
 	failed := make(chan error, 1)
 	tasks.Go(func() { failed <- web.Serve(clients) })

@@ -82,9 +82,20 @@ type (
 	}
 	batch struct {
 		WriteOptions
-		Body api.Batch
+		Body Batch
 	}
 )
+
+// Batch is api.Batch as the server reads it.
+type Batch struct {
+	Ops []Op `json:"ops" nullable:"false" minItems:"1" maxItems:"1000"`
+}
+
+// Op is api.Op as the server reads it, which tells an if_match of 0 from none.
+type Op struct {
+	api.Op
+	IfMatch *uint64 `json:"if_match,omitempty" doc:"As the If-Match header: refuse unless this is the VM's seq."`
+}
 
 // saved answers a write.
 type saved[T any] struct {
@@ -138,13 +149,36 @@ func (s *server) batch(ctx context.Context, in *batch) (*saved[api.BatchResults]
 	if problem := intent.CheckKey(in.Key); problem != nil {
 		return nil, failure(problem)
 	}
-	for i := range in.Body.Ops {
-		if op := &in.Body.Ops[i]; op.Key == "" && in.Key != "" {
-			op.Key = in.Key + "#" + strconv.Itoa(i)
+	// The schema has these bounds too, but only for the field "ops". The decoder also takes "Ops", and the last one wins.
+	if n := len(in.Body.Ops); n == 0 || n > api.MaxBatch {
+		return nil, failure(intent.Refusal(http.StatusUnprocessableEntity, api.CodeInvalid, "a batch cannot have %d ops: send from 1 to %d", n, api.MaxBatch))
+	}
+	key := in.Key
+	if len(key)+len("#999") > intent.MaxKeyLen { // there is no room for an op's number
+		key = api.HashSecret(key)
+	}
+	ops := make([]api.Op, len(in.Body.Ops))
+	refusals := make([]*api.Problem, len(ops))
+	for i, op := range in.Body.Ops {
+		ops[i] = op.Op
+		if op.Key == "" && key != "" {
+			ops[i].Key = key + "#" + strconv.Itoa(i)
+		}
+		if op.IfMatch != nil {
+			ops[i].IfMatch = *op.IfMatch
+			refusals[i] = checkSeqToMatch(*op.IfMatch)
 		}
 	}
-	results, status, problem := s.write(ctx, in.Body.Ops, in.Wait != "")
+	results, status, problem := s.write(ctx, ops, refusals, in.Wait != "")
 	return &saved[api.BatchResults]{status, &api.BatchResults{Results: results}}, failure(problem)
+}
+
+// checkSeqToMatch refuses a seq of 0, which further on would mean that there is none to match.
+func checkSeqToMatch(seq uint64) *api.Problem {
+	if seq == 0 {
+		return intent.Refusal(http.StatusPreconditionFailed, api.CodeSeqMismatch, "no VM is at seq 0: give the seq of its last change")
+	}
+	return nil
 }
 
 func (s *server) writeOne(ctx context.Context, options WriteOptions, op api.Op) (api.Result, error) {
@@ -153,11 +187,11 @@ func (s *server) writeOne(ctx context.Context, options WriteOptions, op api.Op) 
 		var err error
 		if op.IfMatch, err = strconv.ParseUint(strings.Trim(match, `"`), 10, 64); err != nil {
 			return api.Result{}, failure(intent.Refusal(http.StatusBadRequest, api.CodeInvalid, `If-Match is %.80s: give the VM's seq in quotes, like "42"`, match))
-		} else if op.IfMatch == 0 {
-			return api.Result{}, failure(intent.Refusal(http.StatusPreconditionFailed, api.CodeSeqMismatch, "no VM is at seq 0: give the seq of its last change"))
+		} else if problem := checkSeqToMatch(op.IfMatch); problem != nil {
+			return api.Result{}, failure(problem)
 		}
 	}
-	results, status, problem := s.write(ctx, []api.Op{op}, options.Wait != "")
+	results, status, problem := s.write(ctx, []api.Op{op}, []*api.Problem{nil}, options.Wait != "")
 	if problem != nil {
 		return api.Result{}, failure(problem)
 	}

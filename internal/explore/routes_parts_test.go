@@ -87,7 +87,7 @@ func applyCommand(s *intent.State, c command) *intent.State {
 		return s
 	case confirm:
 		settled := func(route.HostID) route.Seq { return c.settled }
-		cmd.Release = append(s.Confirmations(settled, mostAddresses), s.DueMarkers(startOfTime.Add(time.Hour), settled, mostAddresses)...)
+		cmd.Release = append(s.Confirmations(settled, mostAddresses), s.DueMarkers(route.MaxSeq, settled, mostAddresses)...)
 		cmd.Release = slices.DeleteFunc(cmd.Release, func(p route.Placement) bool { return p.Key != keys[c.address] })
 		s.Apply(cmd)
 		return s

@@ -47,7 +47,9 @@ func (s *State) BeginEpoch(epoch route.Epoch) {
 		s.addMarker(s.tenantByID[m.key.Tenant()], m)
 	}
 	s.history = queue[entry]{first: uint64(seq) + 1, next: uint64(seq) + 1}
-	s.receipts = New().receipts
+	s.bulkReleases = 0
+	s.receipts = newReceipts()
+	s.lastKey = max(s.lastKey, uint64(epoch)<<48) // above any number that the lost history gave a key
 }
 
 // SkipHosts passes over more host ids than an epoch does by itself.
@@ -71,7 +73,7 @@ func (s *State) EndTokens(keep bool, now time.Time) (names []string) {
 
 // WithoutPast returns the snapshot less what a new epoch would drop, which can be most of it.
 func (snap Snapshot) WithoutPast() *Snapshot {
-	snap.receipts = queue[receipt]{}
+	snap.receipts = nil
 	snap.history = queue[entry]{first: snap.history.next, next: snap.history.next}
 	return &snap
 }

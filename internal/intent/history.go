@@ -21,23 +21,48 @@ type entry struct {
 	vm       string
 	of       *tenant // nil for a host's change; only what never changes is read
 	byTenant bool    // by is one of the tenant's own tokens
+	bulk     bool    // see emitBulkRelease
 }
 
 // emit gives a change the next seq, and adds it to the history.
 func (s *State) emit(c route.Change) { s.emitVM(c, "") }
 
-func (s *State) emitVM(c route.Change, vm string) {
-	s.remember(entry{
+func (s *State) emitVM(c route.Change, vm string) { s.remember(s.entryFor(c, vm)) }
+
+// emitBulkRelease emits one of the releases that follow the removal of a tenant or a host.
+// One command can have more of those than the history is long, so they do not count
+// towards its limit: they would end every stream of changes, even one that is up to date.
+// Memory stays bounded, as each takes the place of a marker or an unconfirmed change.
+func (s *State) emitBulkRelease(key route.Key) {
+	e := s.entryFor(route.Change{Key: key, Effect: route.Remove}, "")
+	e.bulk = true
+	s.remember(e)
+}
+
+func (s *State) entryFor(c route.Change, vm string) entry {
+	return entry{
 		Change: c, vm: vm, of: s.tenantByID[tenantOf(c)],
 		at: instantOf(s.author.at), by: s.author.Name, byTenant: s.author.Role == api.OneTenant,
-	})
+	}
 }
 
 func (s *State) remember(e entry) {
 	e.Seq = s.nextSeq()
-	if s.history.push(e); s.history.len() > route.HistoryLimit {
+	s.history.push(e)
+	if e.bulk {
+		s.bulkReleases++
+	}
+	for s.history.len()-s.bulkReleases > route.HistoryLimit {
+		if s.history.at(s.history.first).bulk {
+			s.bulkReleases--
+		}
 		s.history.pop()
 	}
+}
+
+// firstForReflectors returns the oldest seq that a reflector is sent. Its own history has no room for more.
+func firstForReflectors(history *queue[entry]) uint64 {
+	return history.next - uint64(min(history.len(), route.HistoryLimit))
 }
 
 // tenantOf returns the tenant that a change is about, or zero.
@@ -166,6 +191,7 @@ func (c *historyCoder) entry(e *entry) {
 	text(c.coder, &e.by)
 	text(c.coder, &e.vm)
 	c.bool(&e.byTenant)
+	c.bool(&e.bulk)
 
 	id := tenantOf(e.Change)
 	if id != 0 && c.seen[id] == nil {

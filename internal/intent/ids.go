@@ -79,6 +79,10 @@ func (ids *hostIDs) next() route.HostID {
 	return ids.last + 1
 }
 
+// highestToChoose returns the highest id that an admin may give a host. The upper half is
+// reached only by counting up, so that one wrong number cannot use up the ids for good.
+func (ids *hostIDs) highestToChoose() route.HostID { return max(route.MaxHost/2, ids.next()) }
+
 // issued notes that a host has an id, which an admin may also have chosen.
 func (ids *hostIDs) issued(id route.HostID) {
 	if id >= ids.next() {

@@ -113,28 +113,30 @@ func TestDeletionComesBeforeItsReleases(t *testing.T) {
 	}
 }
 
-func TestKeysLastTenMinutes(t *testing.T) {
+func TestKeysLastUntilTheLeaderEndsThem(t *testing.T) {
 	s, op := cluster(1, "10.0.0.0/16"), start(1, 1)
 	op.Key = "once"
 	first := do(s, op)
-	if again := doAt(s, epoch.Add(10*time.Minute), op); again.VM == nil || *again.VM != *first.VM {
-		t.Errorf("after ten minutes the repeat got %+v", again)
+	s.Apply(Command{ForgetKeys: s.LastKey() - 1})
+	if again := doAt(s, epoch.Add(time.Hour), op); again.VM == nil || *again.VM != *first.VM {
+		t.Errorf("through a server whose clock is an hour ahead, the repeat got %+v", again)
 	}
-	if err := doAt(s, epoch.Add(11*time.Minute), op).Err(); api.CodeOf(err) != api.CodeExists || s.Counts().Keys != 0 {
-		t.Errorf("after eleven minutes the repeat got %v, and %d keys are kept", err, s.Counts().Keys)
+	viaLog(s, Command{ForgetKeys: s.LastKey()})
+	if err := do(s, op).Err(); api.CodeOf(err) != api.CodeExists || s.Counts().Keys != 0 {
+		t.Errorf("after the key's end the repeat got %v, and %d keys are kept", err, s.Counts().Keys)
 	}
 }
 
 func TestKeysLastAMillionWrites(t *testing.T) {
-	rs := New().receipts
+	rs := newReceipts()
 	for key := range uint64(1 + maxKeys) {
-		rs.add(receipt{key: key})
+		rs.add(0, receipt{key: key})
 	}
-	if _, ok := rs.find(0); !ok {
+	if _, ok := rs.find(0, 0); !ok {
 		t.Error("a key was forgotten too soon")
 	}
-	rs.add(receipt{key: 1 + maxKeys})
-	if _, ok := rs.find(0); ok || len(rs.byKey) != rs.len() {
+	rs.add(0, receipt{key: 1 + maxKeys})
+	if _, ok := rs.find(0, 0); ok || len(rs.scopes[0].byKey) != rs.len() {
 		t.Error("a key was kept too long")
 	}
 }

@@ -2,7 +2,7 @@ package intent
 
 import "slices"
 
-const chunkLen = 4096
+const chunkLen = 256 // small, as each tenant has a queue of receipts
 
 // A queue is first in, first out, and numbers its items. It is kept in chunks
 // and never changes an item, so that neither growing it nor taking a view of it

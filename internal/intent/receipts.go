@@ -3,27 +3,38 @@ package intent
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"net/http"
 	"net/netip"
-	"time"
+	"slices"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/route"
 )
 
-// An idempotency key is remembered for ten minutes, or until a million later
-// writes have saved theirs. The extra seconds cover the time from a write's
-// proposal to its answer, and clocks that differ.
+// An idempotency key is remembered until the leader has seen it grow old (see
+// Command.ForgetKeys), or until its own scope has saved a million later keys.
+// Nothing that another scope writes can end it.
+const maxKeys = 1_000_000
+
+// The tenants' scopes share a pool of memory, counted in receipts. A tenant may take
+// more while it holds less than is still free, so one alone can keep its million.
+// It may always hold assuredKeys, which is six times the mean tenant's at the peak.
 const (
-	keyLifetime = 10*time.Minute + 30*time.Second
-	maxKeys     = 1_000_000
+	tenantKeyPool = 2_500_000
+	assuredKeys   = 4_000
 )
 
-// A receipt is all of a saved write's answer that its request does not say. A
-// million are kept, so it is small and has no pointers.
+// mostForgotten bounds the keys that one command forgets, so that no write waits long for it.
+const mostForgotten = 1 << 14
+
+// A receipt is all of a write's answer that its request does not say. Millions
+// are kept, so it is small.
 type receipt struct {
 	key, request uint64 // see digests
-	at           instant
+	number       uint64 // its place among all receipts: see State.LastKey
+
+	refusal *api.Problem // if the write was an op of a batch, and was refused
 
 	seq    route.Seq
 	port   route.Port
@@ -32,6 +43,14 @@ type receipt struct {
 	host   route.HostID
 	bits   uint8
 	fed    bool
+}
+
+// weight is the memory that a receipt takes, in units of one that has no refusal.
+func (r *receipt) weight() int {
+	if r.refusal == nil {
+		return 1
+	}
+	return 3 + len(r.refusal.Detail)/64
 }
 
 func tenantReceipt(t route.Tenant) receipt {
@@ -78,38 +97,145 @@ func digests(scope route.TenantID, op api.Op) (key, request uint64) {
 	return binary.BigEndian.Uint64(keySum[:]), binary.BigEndian.Uint64(requestSum[:])
 }
 
-// receipts remembers the writes that were saved under a key.
-type receipts struct {
-	queue[receipt]                   // oldest first
-	byKey          map[uint64]uint64 // the number of each receipt in the queue
+// MarkBatch sets InBatch in the ops of one request. It must be called before they are cut into slices.
+func MarkBatch(ops []Op) {
+	if len(ops) < 2 {
+		return // a lone op has no later one that its repeat could overtake
+	}
+	c := coder{buf: make([]byte, 0, 80*len(ops))}
+	for i := range ops {
+		c.op(&ops[i].Op)
+	}
+	sum := sha256.Sum256(c.buf)
+	batch := binary.BigEndian.Uint64(sum[:]) >> 1
+	for i := range ops {
+		if ops[i].Key != "" {
+			ops[i].InBatch = batch + uint64(i) + 1
+		}
+	}
 }
 
-func (rs *receipts) find(key uint64) (receipt, bool) {
-	if i, ok := rs.byKey[key]; ok {
-		return *rs.at(i), true
+// LastKey returns the number of the latest idempotency key. The numbers only rise, also across epochs.
+func (s *State) LastKey() uint64 { return s.lastKey }
+
+// HasKeysThrough reports whether any key up to that number is still remembered.
+func (s *State) HasKeysThrough(number uint64) bool {
+	for _, scope := range s.receipts.scopes {
+		if scope.oldest().number <= number {
+			return true
+		}
+	}
+	return false
+}
+
+// HasRoomForKeys reports whether a token's writes may add idempotency keys. The
+// server that takes a request asks this, so that a refusal is for the whole request.
+func (s *State) HasRoomForKeys(token *Token) bool {
+	t := s.tenants[token.Tenant]
+	if t == nil || s.receipts.scopes[t.ID] == nil {
+		return true
+	}
+	held := s.receipts.scopes[t.ID].weight
+	return held < assuredKeys || held < tenantKeyPool-s.receipts.tenantsWeight
+}
+
+// keep remembers an answer under a key of the author's scope.
+func (s *State) keep(key, request uint64, r receipt) {
+	s.lastKey++
+	r.key = key
+	r.request = request
+	r.number = s.lastKey
+	s.receipts.add(s.keyScope(), r)
+}
+
+// receipts remembers the answers that were given under a key.
+type receipts struct {
+	scopes        map[route.TenantID]*scopeReceipts // none is empty
+	tenantsWeight int                               // of all scopes but the admins'
+}
+
+type scopeReceipts struct {
+	queue[receipt]                   // oldest first
+	byKey          map[uint64]uint64 // the number of each receipt in the queue
+	weight         int
+	mostKeys       int // that byKey has held
+}
+
+func (scope *scopeReceipts) oldest() *receipt { return scope.at(scope.first) }
+
+func newReceipts() receipts { return receipts{scopes: map[route.TenantID]*scopeReceipts{}} }
+
+func (rs *receipts) len() (n int) {
+	for _, scope := range rs.scopes {
+		n += scope.len()
+	}
+	return n
+}
+
+func (rs *receipts) find(id route.TenantID, key uint64) (receipt, bool) {
+	if scope := rs.scopes[id]; scope != nil {
+		if i, ok := scope.byKey[key]; ok {
+			return *scope.at(i), true
+		}
 	}
 	return receipt{}, false
 }
 
-func (rs *receipts) add(r receipt) {
-	rs.byKey[r.key] = rs.next
-	if rs.push(r); rs.len() > maxKeys+1 {
-		rs.forgetOldest()
+func (rs *receipts) add(id route.TenantID, r receipt) {
+	scope := rs.scopes[id]
+	if scope == nil {
+		scope = &scopeReceipts{byKey: map[uint64]uint64{}}
+		rs.scopes[id] = scope
+	}
+	scope.byKey[r.key] = scope.next
+	scope.push(r)
+	scope.mostKeys = max(scope.mostKeys, scope.len())
+	rs.weigh(id, r.weight())
+	if scope.len() > maxKeys+1 {
+		rs.forgetOldest(id)
 	}
 }
 
-// expire forgets old keys, but no more at a time than a few batches add: after
-// a quiet spell, one write must not pay for a million.
-func (rs *receipts) expire(now instant) {
-	for range 2 * api.MaxBatch {
-		if rs.len() == 0 || now-rs.at(rs.first).at <= instant(keyLifetime.Milliseconds()) {
-			return
+func (rs *receipts) weigh(id route.TenantID, change int) {
+	rs.scopes[id].weight += change
+	if id != 0 {
+		rs.tenantsWeight += change
+	}
+}
+
+// forgetThrough forgets the keys up to a number, or as many of them as one command may.
+func (rs *receipts) forgetThrough(number uint64) {
+	if number == 0 {
+		return
+	}
+	left := mostForgotten
+	for _, id := range slices.Sorted(maps.Keys(rs.scopes)) {
+		scope := rs.scopes[id]
+		for ; left > 0 && scope.len() > 0 && scope.oldest().number <= number; left-- {
+			rs.forgetOldest(id)
 		}
-		rs.forgetOldest()
 	}
 }
 
-func (rs *receipts) forgetOldest() {
-	delete(rs.byKey, rs.at(rs.first).key)
-	rs.pop()
+func (rs *receipts) forgetOldest(id route.TenantID) {
+	scope := rs.scopes[id]
+	rs.weigh(id, -scope.oldest().weight())
+	delete(scope.byKey, scope.oldest().key)
+	scope.pop()
+	if scope.len() == 0 {
+		delete(rs.scopes, id)
+	} else if scope.mostKeys > assuredKeys && scope.len() < scope.mostKeys/8 {
+		// A map never shrinks, so each tenant would keep the memory of its largest flood.
+		scope.byKey = maps.Collect(maps.All(scope.byKey))
+		scope.mostKeys = scope.len()
+	}
+}
+
+// view returns each scope's receipts as they are now, for reading while the state goes on.
+func (rs *receipts) view() map[route.TenantID]queue[receipt] {
+	views := make(map[route.TenantID]queue[receipt], len(rs.scopes))
+	for id, scope := range rs.scopes {
+		views[id] = scope.view()
+	}
+	return views
 }

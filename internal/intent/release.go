@@ -1,10 +1,6 @@
 package intent
 
-import (
-	"time"
-
-	"github.com/kestrel-mobile/perch/internal/route"
-)
+import "github.com/kestrel-mobile/perch/internal/route"
 
 // This file ends what covers a block. It keeps one invariant: a block is uncovered
 // for an address only after the block's host has confirmed the change that covers it.
@@ -27,11 +23,11 @@ func (s *State) Confirmations(settled Settled, limit int) (confirmed []route.Pla
 	return confirmed
 }
 
-// DueMarkers returns up to limit of the oldest markers that were made before a time,
+// DueMarkers returns up to limit of the oldest markers that were made up to a seq,
 // and that their blocks' hosts have settled, for Command.Release.
-func (s *State) DueMarkers(before time.Time, settled Settled, limit int) (due []route.Placement) {
+func (s *State) DueMarkers(through route.Seq, settled Settled, limit int) (due []route.Placement) {
 	for m := range all(s.markerQueue) {
-		if len(due) == limit || m.at >= instantOf(before) {
+		if len(due) == limit || m.seq > through {
 			break
 		}
 		home := s.home(m.key)
@@ -70,7 +66,7 @@ func (s *State) releaseUnconfirmed(orphaned func(route.Placement) bool) {
 	}
 	for _, p := range orphans {
 		s.unconfirmed.Delete(p)
-		s.emit(route.Change{Key: p.Key, Effect: route.Remove})
+		s.emitBulkRelease(p.Key)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/route"
@@ -44,7 +43,7 @@ var allSettled = settledAt(0, 0)
 
 // releasable returns all that a leader would release, an hour later.
 func releasable(s *State, settled Settled) []route.Placement {
-	return append(s.Confirmations(settled, 9), s.DueMarkers(epoch.Add(time.Hour), settled, 9)...)
+	return append(s.Confirmations(settled, 9), s.DueMarkers(route.MaxSeq, settled, 9)...)
 }
 
 func wantReleasable(t *testing.T, s *State, settled Settled, want ...route.Placement) {
@@ -94,12 +93,12 @@ func TestAConfirmationFromAnEarlierEpochReleasesNothing(t *testing.T) {
 func TestTombstonesAreDueByAgeAndOldestFirst(t *testing.T) {
 	s := cluster(2, "10.0.0.0/16")
 	first := last(t, s, 1, start(1, 1), start(2, 1), move(1, 2), move(2, 2), stop(2))
-	doAt(s, epoch.Add(time.Second), stop(1))
+	do(s, stop(1))
 	for _, c := range []struct {
-		before      time.Duration
+		through     route.Seq
 		limit, want int
-	}{{0, 9, 0}, {time.Second, 9, 1}, {time.Second + time.Millisecond, 9, 2}, {time.Hour, 1, 1}} {
-		due := s.DueMarkers(epoch.Add(c.before), allSettled, c.limit)
+	}{{first.Seq - 1, 9, 0}, {first.Seq, 9, 1}, {first.Seq + 1, 9, 2}, {route.MaxSeq, 1, 1}} {
+		due := s.DueMarkers(c.through, allSettled, c.limit)
 		if len(due) != c.want || c.want > 0 && due[0] != first {
 			t.Errorf("%+v: got %v", c, due)
 		}

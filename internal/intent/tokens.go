@@ -109,7 +109,11 @@ func (s *State) createToken(name string, g api.Grant) (*Token, *api.Problem) {
 	hash, _ := ParseHash(g.SHA256)
 	now := s.author.at
 	if t := s.keyring.Find(hash); t != nil {
-		if t.Name == name && t.Role == g.Role && t.Tenant == g.Tenant && t.Joins == g.Joins && t.Node == g.Node && t.Revoked.IsZero() {
+		sameGrant := t.Name == name && t.Role == g.Role && t.Tenant == g.Tenant && t.Joins == g.Joins && t.Node == g.Node
+		if sameGrant && t.Revoked.IsZero() {
+			if max(t.Expires.Sub(t.Created), 0) != lifetime(g) {
+				return nil, conflict(api.CodeExists, "the token %s exists with another ttl_seconds, which cannot change: revoke it, and create it again with a new secret", name)
+			}
 			return t, nil // a repeat
 		}
 		return nil, conflict(api.CodeExists, "that secret has been used for the token %s: make a new one", t.Name)
@@ -143,7 +147,10 @@ func (s *State) addToken(t *Token) {
 
 func (s *State) revokeToken(name, key string) (*Token, *api.Problem) {
 	now := s.author.at
-	if t := s.keyring.last(func(t *Token) bool { return t.Name == name && key != "" && t.revokeKey == key }); t != nil {
+	// The receipt says that the key still counts, and the token that bears the key is the answer.
+	_, request := digests(s.keyScope(), api.Op{Verb: "revoke_token", VM: name, Key: key})
+	_, repeat := s.receipts.find(s.keyScope(), request)
+	if t := s.keyring.last(func(t *Token) bool { return repeat && t.Name == name && t.revokeKey == key }); t != nil {
 		return t, nil
 	}
 	t := s.keyring.last(func(t *Token) bool { return t.Name == name })
@@ -154,6 +161,9 @@ func (s *State) revokeToken(name, key string) (*Token, *api.Problem) {
 		return nil, conflict(api.CodeLastAdmin, "%s is the last admin's token: create another before you revoke it", name)
 	}
 	s.revoke(key, func(other *Token) bool { return other == t })
+	if key != "" && !repeat {
+		s.keep(request, 0, receipt{})
+	}
 	return s.keyring.Find(t.Hash), nil
 }
 

@@ -10,8 +10,8 @@ import (
 	"github.com/kestrel-mobile/perch/internal/route"
 )
 
-// maxKeyLen bounds an idempotency key.
-const maxKeyLen = 255
+// MaxKeyLen bounds an idempotency key.
+const MaxKeyLen = 255
 
 // maxAddressLen bounds a host's ip:port, which would parse with any number of zeros before the port.
 const maxAddressLen = 64
@@ -85,8 +85,8 @@ func CheckName(what, name string) *api.Problem {
 
 // CheckKey returns a problem unless key can be an idempotency key.
 func CheckKey(key string) *api.Problem {
-	if len(key) > maxKeyLen {
-		return invalid("the idempotency key has %d bytes: use at most %d", len(key), maxKeyLen)
+	if len(key) > MaxKeyLen {
+		return invalid("the idempotency key has %d bytes: use at most %d", len(key), MaxKeyLen)
 	}
 	return nil
 }

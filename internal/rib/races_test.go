@@ -73,7 +73,7 @@ func (s *script) play(t *testing.T, words []string) string {
 		return s.change(api.Op{Verb: api.DeleteTenant, Tenant: "blue"})
 	case "release": // all that the leader would, if every host had settled everything
 		settled := func(route.HostID) route.Seq { return route.MaxSeq }
-		s.apply(intent.Command{Release: append(s.intent.Confirmations(settled, 9), s.intent.DueMarkers(time.Unix(1, 0), settled, 9)...)})
+		s.apply(intent.Command{Release: append(s.intent.Confirmations(settled, 9), s.intent.DueMarkers(route.MaxSeq, settled, 9)...)})
 		s.follow(r, 9)
 		return fmt.Sprint(r.Intent())
 

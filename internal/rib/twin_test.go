@@ -165,7 +165,7 @@ func (w *world) step(t *rapid.T) {
 		}
 	case kind < 30:
 		settled := func(h route.HostID) route.Seq { return w.hosts[h].Assigned() }
-		w.apply(intent.Command{Release: append(w.intent.Confirmations(settled, 9), w.intent.DueMarkers(time.Unix(1, 0), settled, 9)...)})
+		w.apply(intent.Command{Release: append(w.intent.Confirmations(settled, 9), w.intent.DueMarkers(route.MaxSeq, settled, 9)...)})
 		t.Log("release, to", w.intent.Seq())
 	case kind < 31:
 		w.ribs[i] = New(w.intent.Snapshot().Image(), 0)

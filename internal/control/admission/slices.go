@@ -99,6 +99,9 @@ type Propose func(context.Context, []intent.Op) (intent.Reply, error)
 
 // Commit proposes admitted ops at the pace of their tenants, and joins the replies.
 func (g *Gate) Commit(ctx context.Context, ops []intent.Op, propose Propose) (whole intent.Reply, _ error) {
+	if len(ops) == 0 {
+		return whole, nil
+	}
 	propose = g.timed(propose)
 	if len(ops) == 1 {
 		propose = g.seated(propose)

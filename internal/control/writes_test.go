@@ -1,0 +1,253 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/callers"
+	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/knownbug"
+	"github.com/kestrel-mobile/perch/internal/node"
+	"github.com/kestrel-mobile/perch/internal/roster"
+)
+
+func statusesOf(w *httptest.ResponseRecorder) (statuses []int) {
+	var answer api.BatchResults
+	json.Unmarshal(w.Body.Bytes(), &answer)
+	for _, result := range answer.Results {
+		statuses = append(statuses, result.Status)
+	}
+	return statuses
+}
+
+func TestARepeatedBatchGetsItsFirstAnswer(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	const restart = `{"ops": [{"op": "stop", "tenant": "blue", "vm": "web"}, {"op": "start", "tenant": "blue", "vm": "web", "host": "host-1"}]}`
+	first := r.curl("POST /v1/batch", restart, "Idempotency-Key: k")
+	again := r.curl("POST /v1/batch", restart, "Idempotency-Key: k")
+	if !slices.Equal(statusesOf(first), []int{404, 200}) || again.Body.String() != first.Body.String() {
+		t.Errorf("the batch got %v, and its repeat %v", statusesOf(first), statusesOf(again))
+	}
+	if w := r.curl("GET /v1/tenants/blue/vms/web", ""); w.Code != http.StatusOK {
+		t.Errorf("a read of the VM that both answers confirm got %d", w.Code)
+	}
+	if w := r.curl("DELETE /v1/tenants/blue/vms/web", "", "Idempotency-Key: k#0"); w.Code != http.StatusOK {
+		t.Errorf("outside that batch, the refused op's key got %d", w.Code)
+	}
+}
+
+func TestABatchsOpsAreCountedAsDecoded(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	for name, ops := range map[string]string{"none": "[]", "null": "null", "too many": "[" + strings.Repeat("{},", api.MaxBatch) + "{}]"} {
+		if w := r.curl("POST /v1/batch", `{"ops": [{"op": "stop"}], "Ops": `+ops+`}`); w.Code != http.StatusUnprocessableEntity {
+			t.Errorf("%s got %d", name, w.Code)
+		}
+	}
+}
+
+// A connection that is closed with bytes unread is reset, and its client may never see the answer.
+func TestABatchBeyondItsCallersShareIsReadBeforeItIsRefused(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	caller := callerFor(r.token(intent.HashOf("secret")))
+	r.budget.Charge(caller, callers.Memory, pools[callers.Admin][callers.Memory])
+	body := strings.NewReader(strings.Repeat(" ", maxBatchBody))
+	req, w := httptest.NewRequest(http.MethodPost, batchPath, body), httptest.NewRecorder()
+	req.Header.Set("Authorization", "Bearer secret")
+	r.web.ServeHTTP(w, req)
+	if w.Code != http.StatusTooManyRequests || body.Len() != 0 {
+		t.Errorf("got %d, with %d bytes unread", w.Code, body.Len())
+	}
+}
+
+func TestSeqZeroMatchesNoVMInABatch(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	vm := must(r.client.Start(t.Context(), "blue", "web", "host-1"))
+	const stop = `{"op": "stop", "tenant": "blue", "vm": "web", %q: %d}`
+	body := fmt.Sprintf(`{"ops": [`+stop+","+stop+","+stop+`]}`, "if_match", 0, "If_Match", 0, "if_match", vm.Seq)
+	if w := r.curl("POST /v1/batch", body); !slices.Equal(statusesOf(w), []int{412, 412, 200}) {
+		t.Errorf("got %d, %v", w.Code, statusesOf(w))
+	}
+}
+
+func TestABatchTakesAnyValidKey(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	must(r.client.Start(t.Context(), "blue", "web", "host-1"))
+	moves := string(must(json.Marshal(api.Batch{Ops: slices.Repeat([]api.Op{{Verb: api.Move, Tenant: "blue", VM: "web", Host: "host-2"}}, 101)})))
+	for _, size := range []int{251, 252, 255} {
+		key, before := "Idempotency-Key: "+strings.Repeat("k", size), r.machine.seq()
+		r.curl("POST /v1/batch", moves, key)
+		r.curl("POST /v1/batch", moves, key)
+		if saved := r.machine.seq() - before; saved != 101 {
+			t.Errorf("with a key of %d bytes, a batch of 101 moves and its repeat saved %d", size, saved)
+		}
+	}
+}
+
+func TestAJoiningServerIsNotReady(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	members, _ := r.cfg.Node.Roster()
+	members.Version++
+	members.Controls = roster.Members{{Name: "control-1", ID: 1, Addr: "127.0.0.1:1", State: roster.Joining}, {Name: "control-2", ID: 2, Addr: "127.0.0.1:3"}}
+	if err := r.cfg.Node.Offer(node.SignRoster(r.authority, members)); err != nil {
+		t.Fatal(err)
+	}
+	if w := r.curl("GET /readyz", ""); w.Code == http.StatusOK || !strings.Contains(w.Body.String(), "joining") {
+		t.Errorf("/readyz got %d, %s", w.Code, w.Body)
+	}
+}
+
+func TestAWrongClockEndsNoKeyAndNoMarker(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 10*time.Minute)
+	// through commits ops as a server would whose clock is off. No host has the block of their address.
+	through := func(skew time.Duration, ops ...api.Op) {
+		for _, op := range ops {
+			must(r.log.Propose(t.Context(), intent.Command{At: time.Now().Add(skew), Ops: []intent.Op{{Op: op}}}.Encode()))
+		}
+	}
+	move := api.Op{Verb: api.Move, Tenant: "blue", VM: "web", Host: "host-2", Key: "k"}
+	r.log.mu.Lock()
+	r.machine.read(func(state *intent.State) { *state = *intent.New() }) // whose time the rig's own writes have not set
+	r.log.mu.Unlock()
+	through(-time.Hour,
+		api.Op{Verb: api.PutHost, Host: "host-2", ID: 2, Address: "192.0.2.2:4790"},
+		api.Op{Verb: api.PutTenant, Tenant: "blue", CIDR: "10.0.0.0/16"},
+		api.Op{Verb: api.Start, Tenant: "blue", VM: "web", Host: "host-2"}, move,
+		api.Op{Verb: api.Start, Tenant: "blue", VM: "db", Host: "host-2", Address: "10.0.200.1"},
+		api.Op{Verb: api.Stop, Tenant: "blue", VM: "db"})
+	r.release(t.Context())
+	if r.machine.counts().Markers != 1 {
+		t.Error("a marker that a slow server had just made was released")
+	}
+	before := r.machine.seq()
+	through(time.Hour, move)
+	if r.machine.seq() != before {
+		t.Error("a repeat through a fast server was applied again")
+	}
+}
+
+// age makes all that a server has seen so far older.
+func (r *rig) age(by time.Duration) {
+	r.release(r.Context())
+	r.uptime.mu.Lock()
+	for i := range r.uptime.samples {
+		r.uptime.samples[i].at = r.uptime.samples[i].at.Add(-by)
+	}
+	r.uptime.mu.Unlock()
+	r.release(r.Context())
+}
+
+func TestKeysLastTenMinutes(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	start := func() int {
+		return r.curl("POST /v1/tenants/blue/vms", `{"name": "web", "host": "host-1"}`, "Idempotency-Key: k").Code
+	}
+	start()
+	r.age(10 * time.Minute)
+	if status := start(); status != http.StatusOK {
+		t.Errorf("after ten minutes the repeat got %d", status)
+	}
+	r.age(2 * time.Minute)
+	if status := start(); status != http.StatusConflict || r.machine.counts().Keys != 0 {
+		t.Errorf("after twelve minutes the repeat got %d, and %d keys are kept", status, r.machine.counts().Keys)
+	}
+}
+
+func TestAThawedServerSavesNoWriteThatWaitedInIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	move := func(ctx context.Context) error {
+		_, err := r.client.Do(ctx, api.Op{Verb: api.Move, Tenant: "blue", VM: "web", Host: "host-2", Key: "k"})
+		return err
+	}
+	vm := must(r.client.Start(t.Context(), "blue", "web", "host-1")) // which leaves a connection open
+	r.release(t.Context())
+	r.uptime.mu.Lock()
+	r.uptime.ran = time.Now().Add(-11 * time.Minute)
+	r.uptime.mu.Unlock()
+
+	if err := move(t.Context()); api.StatusOf(err) != http.StatusServiceUnavailable || uint64(r.machine.seq()) != vm.Seq {
+		t.Errorf("a write on a connection from before the freeze got %v", err)
+	}
+	if err := move(t.Context()); err != nil {
+		t.Errorf("sent again, it got %v", err)
+	}
+}
+
+// If every server was frozen, a repeat can wait in the leader's own queue.
+func TestALongFreezeAgesNoKey(t *testing.T) {
+	var u uptime
+	began := time.Now()
+	u.note(progress{seq: 7, key: 3}, began, time.Hour)
+	u.note(progress{seq: 7, key: 3}, began.Add(20*time.Minute), time.Hour)
+	if old := u.reachedBy(began.Add(time.Minute)); old != (progress{}) {
+		t.Errorf("just after the thaw, %+v counts as old", old)
+	}
+}
+
+// A hypervisor can pause a machine together with its clocks. The server's own uptime then shows no gap.
+func TestAServerWhoseClocksStoodStillSavesNoWriteThatWaitedInIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	must(r.client.Start(t.Context(), "blue", "web", "host-1")) // which leaves a connection open
+	move := api.Op{Verb: api.Move, Tenant: "blue", VM: "web", Host: "host-2", Key: "k"}
+	later := api.Op{Verb: api.Move, Tenant: "blue", VM: "web", Host: "host-1"}
+	r.log.mu.Lock()
+	r.log.unheard = [][]byte{ // what the others did meanwhile
+		intent.Command{At: time.Now(), Ops: []intent.Op{{Op: move}, {Op: later}}}.Encode(),
+		intent.Command{At: time.Now().Add(keyLifetime), ForgetKeys: 1}.Encode(),
+	}
+	r.log.mu.Unlock()
+	knownbug.Expect(t, knownbug.Bug{ID: "18", Failure: "saved a second time"}, func() error {
+		if _, err := r.client.Do(t.Context(), move); err == nil && must(r.client.VM(t.Context(), "blue", "web")).Host != "host-1" {
+			return errors.New("the move was saved a second time")
+		}
+		return nil
+	})
+}
+
+func TestALoneWriteIsTakenAfterItsTenantsFlood(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	must(r.client.PutTenant(t.Context(), "red", "10.0.0.0/16"))
+	start := func(tenant, secret, vm, key string) int {
+		body := fmt.Sprintf(`{"name": %q, "host": "host-1"}`, vm)
+		return r.curl("POST /v1/tenants/"+tenant+"/vms", body, "Authorization: Bearer "+secret, "Idempotency-Key: "+key).Code
+	}
+	red, blue := r.grant("red", api.Grant{Role: api.OneTenant, Tenant: "red"}), r.grant("blue", api.Grant{Role: api.OneTenant, Tenant: "blue"})
+	// The quickest way to fill the room: refusals that quote a long key. They go past admission, as if slowly.
+	key := strings.Repeat("\x01", intent.MaxKeyLen)
+	start("red", red, "web", key)
+	r.machine.read(func(state *intent.State) {
+		cmd := intent.Command{At: time.Now(), By: intent.HashOf(red), Ops: []intent.Op{{Op: api.Op{Verb: api.Stop, Tenant: "red", VM: "web", Key: key}}}}
+		for token := state.Keyring().Find(cmd.By); state.HasRoomForKeys(token) && cmd.Ops[0].InBatch < 200_000; {
+			cmd.Ops[0].InBatch++
+			state.Apply(cmd)
+		}
+	})
+	if others, admin := start("blue", blue, "web", "k"), start("red", "secret", "by-admin", "k"); others != http.StatusOK || admin != http.StatusOK {
+		t.Errorf("another tenant got %d, and an admin %d", others, admin)
+	}
+	knownbug.Expect(t, knownbug.Bug{ID: "19", Failure: "got 429"}, func() error {
+		if status := start("red", red, "db", "k"); status != http.StatusOK {
+			return fmt.Errorf("the only write of its second got %d", status)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,176 @@
+package intent
+
+import (
+	"bytes"
+	"fmt"
+	"reflect"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/route"
+)
+
+func restored(s *State) *State { return must(Restore(bytes.NewReader(written(s.Snapshot())))) }
+
+// Two attempts of one batch reach the log in slices, in any order, among other writes.
+func TestAttemptsOfABatchGetOneAnswerAndDoItOnce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		draw := func(keys ...string) Op {
+			vm, host := rapid.IntRange(1, 2).Draw(t, "vm"), rapid.IntRange(1, 3).Draw(t, "host")
+			op := rapid.SampledFrom([]api.Op{
+				start(vm, host), stop(vm), move(vm, host), putHost(host), {Verb: api.DeleteHost, Host: fmt.Sprint("host-", host)},
+				{Verb: api.DeleteTenant, Tenant: "blue"}, {Verb: api.PutTenant, Tenant: "blue", CIDR: "10.0.0.0/16"},
+			}).Draw(t, "op")
+			op.Key = rapid.SampledFrom(keys).Draw(t, "key")
+			return Op{Op: op}
+		}
+		s := cluster(2, "10.0.0.0/16")
+		batch := make([]Op, rapid.IntRange(2, 8).Draw(t, "ops"))
+		for i := range batch {
+			batch[i] = draw(fmt.Sprint("k", i), fmt.Sprint("k", i), "shared")
+		}
+		MarkBatch(batch)
+
+		var answers [2][]api.Result
+		for len(answers[0])+len(answers[1]) < 2*len(batch) {
+			attempt := rapid.IntRange(0, 1).Draw(t, "attempt")
+			done := len(answers[attempt])
+			if done == len(batch) {
+				s.Apply(Command{Ops: []Op{draw("", "shared")}})
+				attempt = 1 - attempt
+				done = len(answers[attempt])
+			}
+			op, before := batch[done], s.Seq()
+			op.HostDown = rapid.Bool().Draw(t, "down")
+			answers[attempt] = append(answers[attempt], viaLog(s, Command{Ops: []Op{op}}).Results...)
+			if done < len(answers[1-attempt]) && s.Seq() != before {
+				t.Fatalf("the repeat of op %d made a change: %+v", done, op)
+			}
+			if rapid.Bool().Draw(t, "restore") {
+				s = restored(s)
+			}
+		}
+		if !reflect.DeepEqual(answers[0], answers[1]) {
+			t.Fatalf("the attempts got %+v and %+v", answers[0], answers[1])
+		}
+	})
+}
+
+// withTenants returns a state in which each name is a tenant, and the secret of its token.
+func withTenants(names ...string) *State {
+	s := cluster(1, "10.0.0.0/16")
+	for _, name := range names {
+		do(s, api.Op{Verb: api.PutTenant, Tenant: name, CIDR: "10.0.0.0/16"})
+		s.Apply(Command{At: epoch, Token: new(creation(name, name, api.Grant{Role: api.OneTenant, Tenant: name}))})
+	}
+	return s
+}
+
+// flood saves keys for a tenant's token for as long as a server would let it, and returns how many.
+func flood(s *State, name string, most int, r receipt) (saved int) {
+	s.author.Token = s.keyring.Find(HashOf(name))
+	for ; saved < most && s.HasRoomForKeys(s.author.Token); saved++ {
+		s.keep(uint64(saved), 0, r)
+	}
+	return saved
+}
+
+func TestAFloodEndsNoKeysOfOthers(t *testing.T) {
+	s := withTenants("blue", "red")
+	var commands []Command
+	var replies []Reply
+	for i, by := range []Hash{HashOf("blue"), {}} { // a tenant and an admin
+		op := start(i, 1)
+		op.Key = "once"
+		commands = append(commands, Command{At: epoch, By: by, Ops: []Op{{Op: op}}})
+		replies = append(replies, s.Apply(commands[i]))
+	}
+	if saved := flood(s, "red", maxKeys+10, receipt{}); saved != maxKeys+10 {
+		t.Errorf("a tenant that floods alone was refused after %d writes", saved)
+	}
+	for i, cmd := range commands {
+		if again := s.Apply(cmd).Results; !reflect.DeepEqual(again, replies[i].Results) {
+			t.Errorf("after another tenant's million writes, repeat %d got %v", i, again[0].Err())
+		}
+	}
+}
+
+func TestTenantsKeysTakeBoundedMemory(t *testing.T) {
+	var names []string
+	for i := range 20 {
+		names = append(names, fmt.Sprint("t", i))
+	}
+	s, refused := withTenants(names...), receipt{refusal: invalid("%01000d", 0)}
+	for _, name := range names {
+		if saved := flood(s, name, maxKeys, refused); saved*refused.weight() < assuredKeys {
+			t.Errorf("%s had room for only %d keys", name, saved)
+		}
+	}
+	if held := s.Counts().Keys * refused.weight(); held > tenantKeyPool+len(names)*assuredKeys {
+		t.Errorf("the tenants hold as much as %d keys", held)
+	}
+	for s.HasKeysThrough(s.LastKey()) {
+		s.Apply(Command{ForgetKeys: s.LastKey()})
+	}
+	if s.Counts().Keys != 0 || s.receipts.tenantsWeight != 0 {
+		t.Errorf("%d keys are left, which weigh %d", s.Counts().Keys, s.receipts.tenantsWeight)
+	}
+}
+
+func TestALostHistorysEndOfKeysEndsNoneOfTheNextEpoch(t *testing.T) {
+	s, op := cluster(1, "10.0.0.0/16"), start(1, 1)
+	lost := s.LastKey() + maxKeys
+	s.BeginEpoch(1)
+	op.Key = "once"
+	do(s, op)
+	s.Apply(Command{ForgetKeys: lost})
+	if err := do(s, op).Err(); err != nil {
+		t.Errorf("the repeat got %v", err)
+	}
+}
+
+func TestATokenPutAgainWithAnotherLifeIsNoRepeat(t *testing.T) {
+	for _, first := range []uint32{0, 60, 1<<32 - 1} {
+		for _, second := range []uint32{0, 60, 61, 1<<32 - 1} {
+			s := New()
+			put := func(at time.Time, ttl uint32) *api.Problem {
+				return viaLog(s, Command{At: at, Token: new(creation("ci", "ci", api.Grant{Role: api.Reader, TTLSeconds: ttl}))}).Problem
+			}
+			put(epoch, first)
+			s = restored(s)
+			if problem := put(epoch.Add(time.Second), second); (problem == nil) != (first == second) {
+				t.Errorf("ttl_seconds %d and then %d got %v", first, second, problem)
+			}
+		}
+	}
+}
+
+func TestARevocationsKeyEndsLikeAnyOther(t *testing.T) {
+	s := New()
+	for _, secret := range []string{"monday", "tuesday"} {
+		viaLog(s, Command{At: epoch, Token: new(creation("ci", secret, api.Grant{Role: api.Reader}))})
+		reply := viaLog(s, Command{At: epoch, Token: &TokenOp{Name: "ci", Key: "nightly"}})
+		if reply.Problem == nil && s.keyring.Find(HashOf(secret)).Good(epoch) {
+			t.Errorf("the revocation of %s's token succeeded, and the token is good", secret)
+		}
+		viaLog(s, Command{ForgetKeys: s.LastKey()})
+	}
+}
+
+func TestAHostsChosenIDLeavesIDsForJoining(t *testing.T) {
+	s := cluster(2, "10.0.0.0/16")
+	for id := uint32(route.MaxHost); id > 2; id = id * 9 / 10 {
+		do(s, api.Op{Verb: api.PutHost, Host: "typo", ID: id, Address: "192.0.2.9:1"})
+		do(s, api.Op{Verb: api.DeleteHost, Host: "typo"})
+	}
+	if left := int(route.MaxHost) + 1 - int(s.hostIDs.next()); left < 100_000 {
+		t.Fatalf("only %d ids are left for hosts that join", left)
+	}
+	s.SkipHosts(100_000)
+	if err := do(s, api.Op{Verb: api.PutHost, Host: "next", ID: uint32(s.hostIDs.next()), Address: "192.0.2.9:1"}).Err(); err != nil {
+		t.Errorf("counting up into the upper half got %v", err)
+	}
+}

@@ -1,0 +1,28 @@
+# Bug 19: one tenant's million writes end the others' idempotency keys early
+
+State: fixed. A tenant that floods can get 429 afterwards
+
+## How it showed
+
+By reading: all keys were in one queue of a million. At 30,000 writes a second, one tenant emptied it in 33 s, and a repeat of any other write was then done again.
+
+## Cause
+
+Each tenant had keys of its own, but not room of its own.
+
+## Fix
+
+Each tenant's tokens have their own queue of up to a million, and the admins have another (`internal/intent/receipts.go`). Only age, or a million writes to the same queue, ends a key.
+Memory is bounded by refusing, and not by forgetting. Tenants share room for 2,500,000 keys. One that holds more than is still free, and over 4,000, gets 429 for writes with a key.
+The server that takes the request decides that, so the 429 is for a whole batch, and the log replays the same whatever the limit is.
+
+## Test
+
+`TestAFloodEndsNoKeysOfOthers`. Without the fix: `after another tenant's million writes, repeat 0 got tenant blue already runs a VM named vm-0`.
+`TestTenantsKeysTakeBoundedMemory` has twenty tenants flood in turn.
+
+## Cost
+
+"Below 1,000 writes a second no single write is refused" does not hold for a tenant that has just filled its share: `TestALoneWriteIsTakenAfterItsTenantsFlood` is expected to fail.
+One tenant alone cannot fill it with saved writes; it takes two, or refusals in batches. Under floods, servers and snapshots can hold 3.5 million keys and 4,000 more for each tenant, where they held one million.
+A server that is far behind the log, and forwards writes, judges the share by what it has. The format of commands and snapshots is now version 7. A server does not start on an older log or backup, and says so.

@@ -1,0 +1,23 @@
+# Bug 63: with PERCH_LAB set, --config is ignored, and a change goes to the other cluster
+
+State: fixed
+
+## How it showed
+
+`checks/run api/config-flag`: `perch vm stop blue/web --config FILE` stopped the VM in the lab that `PERCH_LAB` named, and exited with 0.
+
+## Cause
+
+`Connect` read the settings last, even if a flag named them.
+
+## Fix
+
+With `--config`, the lab, the servers and the CA in the environment are not read. A token there still counts.
+
+## Test
+
+`TestTheConfigFlagWinsOverTheEnvironment`. Without the fix it failed for each variable, as in `the servers are [https://192.0.2.2:7400]`. The check passed in its one run.
+
+## Cost
+
+None known.
