@@ -13,13 +13,16 @@ Each tenant had keys of its own, but not room of its own.
 ## Fix
 
 Each tenant's tokens have their own queue of up to a million, and the admins have another (`internal/intent/receipts.go`). Only age, or a million writes to the same queue, ends a key.
-Memory is bounded by refusing, and not by forgetting. Tenants share room for 2,500,000 keys. One that holds more than is still free, and over 4,000, gets 429 for writes with a key.
+Memory is bounded by refusing, and not by forgetting. Tenants share room for 2,500,000 keys. One that holds more than is still free, and over 4,000, gets 429 for writes with a new key. A repeat still gets its answer.
 The server that takes the request decides that, so the 429 is for a whole batch, and the log replays the same whatever the limit is.
 
 ## Test
 
 `TestAFloodEndsNoKeysOfOthers`. Without the fix: `after another tenant's million writes, repeat 0 got tenant blue already runs a VM named vm-0`.
 `TestTenantsKeysTakeBoundedMemory` has twenty tenants flood in turn.
+
+In a lab of 10 hosts, one tenant sent batches of 1,000 from 12 connections, in six rounds of 8 s: moves, starts and stops, forbidden ops and refused ones. It filled its share, and got 429.
+All 172 moves of another tenant got 200, the slowest in 0.53 s.
 
 ## Cost
 

@@ -244,6 +244,9 @@ func TestALoneWriteIsTakenAfterItsTenantsFlood(t *testing.T) {
 	if others, admin := start("blue", blue, "web", "k"), start("red", "secret", "by-admin", "k"); others != http.StatusOK || admin != http.StatusOK {
 		t.Errorf("another tenant got %d, and an admin %d", others, admin)
 	}
+	if status := start("red", red, "web", key); status != http.StatusOK {
+		t.Errorf("a repeat, which needs no room, got %d", status)
+	}
 	knownbug.Expect(t, knownbug.Bug{ID: "19", Failure: "got 429"}, func() error {
 		if status := start("red", red, "db", "k"); status != http.StatusOK {
 			return fmt.Errorf("the only write of its second got %d", status)

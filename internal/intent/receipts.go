@@ -79,8 +79,10 @@ func (s *State) result(op api.Op, r receipt) api.Result {
 
 // keyScope gives the tokens of each tenant idempotency keys of their own, so that
 // they can neither find nor use up another's. Admins share the scope zero.
-func (s *State) keyScope() route.TenantID {
-	if t := s.tenants[s.author.Tenant]; t != nil {
+func (s *State) keyScope() route.TenantID { return s.keyScopeOf(s.author.Token) }
+
+func (s *State) keyScopeOf(token *Token) route.TenantID {
+	if t := s.tenants[token.Tenant]; t != nil {
 		return t.ID
 	}
 	return 0
@@ -137,6 +139,18 @@ func (s *State) HasRoomForKeys(token *Token) bool {
 	}
 	held := s.receipts.scopes[t.ID].weight
 	return held < assuredKeys || held < tenantKeyPool-s.receipts.tenantsWeight
+}
+
+// AddsKeys reports whether any of a token's ops has a key that has no answer yet.
+// If none has, the request is a repeat, and needs no room.
+func (s *State) AddsKeys(token *Token, ops []Op) bool {
+	scope := s.keyScopeOf(token)
+	return slices.ContainsFunc(ops, func(op Op) bool {
+		key, request := digests(scope, op.Op)
+		_, refused := s.receipts.find(scope, op.InBatch)
+		r, seen := s.receipts.find(scope, key)
+		return op.Key != "" && !refused && !(seen && r.request == request)
+	})
 }
 
 // keep remembers an answer under a key of the author's scope.
