@@ -100,3 +100,17 @@ func TestAProbeIsNotDeliveredToAVMWithNoPort(t *testing.T) {
 	w.must(w.lab.ReleasePort(w.Context(), "blue/late"))
 	w.within(convergence, "the probe was delivered", func() bool { return ping() == nil })
 }
+
+// perch-filter.service does this at a boot.
+func TestTheFilterIsMadeWithNoAgentAndNoNetwork(t *testing.T) {
+	w := newWorld(t, 2)
+	client, web := w.twoVMs()
+	argv := w.lab.Node(web.Host).Argv
+	w.fault(lab.Kill, web.Host)
+	w.run(web.Host, "%s --remove", argv[0])
+	w.run(web.Host, "%s --close", strings.Join(argv, " "))
+	w.run(web.Host, "nft list chain ip perch from-port")
+	w.run(web.Host, "unshare --net %s --close", strings.Join(argv, " "))
+	w.restart(web.Host)
+	w.pinger(client, web).Stop()
+}
