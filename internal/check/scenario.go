@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/check/judge"
 	"github.com/kestrel-mobile/perch/internal/lab"
 	"github.com/kestrel-mobile/perch/internal/workload"
@@ -103,12 +105,13 @@ func replaying(name string, trace *workload.Trace) Scenario {
 }
 
 // reviveServers undoes what a trace did to the control servers and reflectors,
-// if it ends with none able to answer. Otherwise its last writes could never be
+// if it ends with none able to take a write. Otherwise its last writes could never be
 // settled, nor its VMs read back. The outage is first probed past its deadlines.
 func (s *stage) reviveServers(trace *workload.Trace) {
 	outage, cancel := context.WithTimeout(s.ctx, deadline+2*time.Second)
 	defer cancel()
-	if _, err := s.client.Tenants(outage); err == nil {
+	// This changes nothing, but is answered only by servers that can confirm a write.
+	if _, err := s.client.DeleteTenant(outage, "check-no-such-tenant"); api.StatusOf(err) == http.StatusNotFound {
 		return
 	}
 	<-outage.Done()

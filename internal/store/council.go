@@ -16,6 +16,7 @@ import (
 type council struct {
 	guard.Council
 	servers, witnesses []*link.Link
+	stalled            []string // see [Store.watchNotes]
 }
 
 var seatOf = map[roster.State]guard.Seat{
@@ -23,7 +24,7 @@ var seatOf = map[roster.State]guard.Seat{
 }
 
 func (s *Store) convene(r roster.Roster) *council {
-	c := new(council)
+	c := &council{stalled: *s.stalled.Load()}
 	for _, m := range r.Controls {
 		if m.Name == s.name {
 			c.Own = seatOf[m.State]
@@ -95,8 +96,12 @@ func (c *council) works(present attendance) bool {
 // isWitness reports whether the guard counts a reflector.
 func isWitness(m roster.Member) bool { return seatOf[m.State] != guard.Out }
 
-func (c *council) serverUp(i int) bool  { return c.servers[i].Up() }
-func (c *council) witnessUp(w int) bool { return c.witnesses[w].Up() }
+func (c *council) serverUp(i int) bool { return c.servers[i].Up() }
+
+// witnessUp reports whether a witness is in reach, and takes notes.
+func (c *council) witnessUp(w int) bool {
+	return c.witnesses[w].Up() && !slices.Contains(c.stalled, c.witnesses[w].Name)
+}
 
 // outOfReach names the members that count, and to which there is no connection.
 func outOfReach(seats []guard.Seat, links []*link.Link) (names []string) {

@@ -48,6 +48,13 @@ func (no *notary) await(ctx context.Context, c *council, mark guard.Mark, enough
 	})
 }
 
+// progress returns what the witnesses are being told, and what one of them has noted.
+func (no *notary) progress(l *link.Link) (wanted, noted guard.Mark) {
+	no.mu.Lock()
+	defer no.mu.Unlock()
+	return no.wanted, no.noted[l]
+}
+
 func (no *notary) tell(ctx context.Context, l *link.Link) {
 	var told, push uint64
 	var mark guard.Mark

@@ -44,6 +44,47 @@ func (s *Store) watchWitnesses() {
 	}
 }
 
+// watchNotes keeps stalled up to date: the witnesses that are in reach, but have owed the
+// leader a note for long. Their disks are full, or hang, and they count as away.
+func (s *Store) watchNotes() {
+	type debt struct {
+		mark  guard.Mark
+		since time.Time
+	}
+	debts := map[*link.Link]debt{}
+	for sleep(s.ctx, silence) {
+		var stalled []string
+		n := s.running()
+		if n == nil || !s.IsLeader() {
+			clear(debts)
+			ctx, cancel := context.WithTimeout(s.ctx, silence)
+			if told, err := link.Call[[]string](ctx, s.mesh.Named(s.Leader()), "Stalled", true); err == nil {
+				stalled = told
+			}
+			cancel()
+			s.stalled.Store(&stalled)
+			continue
+		}
+		for _, l := range s.convene(s.Roster()).witnesses {
+			wanted, noted := n.notary.progress(l)
+			if owed := debts[l]; !l.Up() || noted.Covers(owed.mark) {
+				debts[l] = debt{wanted, time.Now()}
+			} else if time.Since(owed.since) > patience {
+				stalled = append(stalled, l.Name)
+			}
+		}
+		s.stalled.Store(&stalled)
+	}
+}
+
+// Stalled gives the other servers the leader's finding: see watchNotes.
+func (v service) Stalled(_ bool, names *[]string) error {
+	if v.store.IsLeader() {
+		*names = *v.store.stalled.Load()
+	}
+	return nil
+}
+
 // awaitWitnesses reports whether a write may enter the log. One that could
 // never be confirmed must not, for its client could then only be told "unknown".
 func (s *Store) awaitWitnesses(ctx context.Context) bool {
@@ -75,6 +116,9 @@ func (s *Store) WhyRefused() error {
 	reflectors := strings.Join(outOfReach(c.Witnesses, c.witnesses), " ")
 	servers := strings.Join(outOfReach(c.Servers, c.servers), " ")
 	switch {
+	case !c.Witnessed(c.witnessUp) && len(c.stalled) > 0:
+		return awaiting(fmt.Sprintf("reflectors must note each write, and [%s] take no notes: look at their disks; out of %s's reach: [%s]%s",
+			strings.Join(c.stalled, " "), s.name, strings.TrimSpace(servers+" "+reflectors), waiting))
 	case !c.Attested(c.witnessUp):
 		return awaiting(fmt.Sprintf("a reflector must note each write, and %s reaches none of [%s]%s", s.name, reflectors, waiting))
 	case !c.Witnessed(c.witnessUp) && servers != "":

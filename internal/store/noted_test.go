@@ -4,8 +4,10 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
+	"github.com/kestrel-mobile/perch/internal/disk"
 	"github.com/kestrel-mobile/perch/internal/knownbug"
 )
 
@@ -237,6 +239,23 @@ func TestASingleServerKnowsWhatARestartWouldWaitFor(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	c.kill("r2")
 	c.until("c1 knows", func() bool { return slices.Equal(c.node("c1").RestartWaitsFor(), []string{"r2"}) })
+}
+
+// Bug 81.
+func TestAWitnessThatCannotWriteCountsAsAway(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	mend := disk.BeforeSync(c.path("r1")+"/", func() error { return syscall.ENOSPC })
+	defer mend()
+	c.read("c1") // which gives it something to note
+	for _, name := range c.controls {
+		c.until(name+" refuses writes", func() bool {
+			_, err := c.propose(name, "unnoted")
+			return errors.Is(err, ErrNoMajority) && strings.Contains(err.Error(), "[r1] take no notes")
+		})
+	}
+	mend()
+	c.write("c2", "after")
 }
 
 // Bug 80.

@@ -103,6 +103,7 @@ type Store struct {
 	withoutNote  acknowledger // for commands that need no note, and must not queue behind those that wait for one
 
 	hadWitnesses atomic.Pointer[time.Time] // when this server last reached enough of them
+	stalled      atomic.Pointer[[]string]  // see watchNotes
 
 	ctx     context.Context
 	close   context.CancelCauseFunc
@@ -130,6 +131,7 @@ func Open(cfg Config, machine Machine) (*Store, error) {
 	s.machine = newReplica(machine, s.publish, s.close)
 	s.acknowledger.store, s.acknowledger.needsNote, s.withoutNote.store = s, true, s
 	s.hadWitnesses.Store(new(time.Now()))
+	s.stalled.Store(new([]string))
 	s.leader.set(leadership{})
 	s.setWaiting("starting")
 	s.mesh = link.NewMesh(s.ctx, cfg.Endpoint, cfg.Rosters, map[pki.Role]string{pki.Control: Protocol, pki.Reflector: witness.Protocol}, s.logger)
@@ -149,6 +151,7 @@ func Open(cfg Config, machine Machine) (*Store, error) {
 	s.workers.Go(s.findLeader)
 	s.workers.Go(s.watchWaitingPeers)
 	s.workers.Go(s.watchWitnesses)
+	s.workers.Go(s.watchNotes)
 	return s, nil
 }
 
