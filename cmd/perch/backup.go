@@ -68,6 +68,8 @@ It refuses while an old control server runs, starts nothing, and overwrites no n
 	flags.StringVar(&o.DataDir, "data-dir", node.DefaultDataDir, "the empty `DIR` to put the state in")
 	flags.StringSliceVar(&o.Forget, "forget", nil, "remove the reflector with this `NAME`, which is gone for good")
 	flags.BoolVar(&o.KeepTokens, "keep-tokens", false, "leave the backup's tokens good, even those that were revoked since; without this, all are revoked")
+	flags.Bool("revoke-tokens", false, "revoke the backup's tokens, as is done anyway without --keep-tokens")
+	cmd.MarkFlagsMutuallyExclusive("keep-tokens", "revoke-tokens")
 	flags.Uint32Var(&o.HostsSince, "hosts-since", 0, "at most `N` hosts have joined since the backup; needed only above 1024, and if every reflector has lost its disk and every host has restarted")
 	rosterFile := flags.String("roster", "", "a host's or reflector's roster.json `FILE`, if the backup's reflectors have been replaced")
 	settings := flags.String("config", "", "write the client settings to this `FILE`, not ~/.config/perch/client.json ($PERCH_CONFIG)")

@@ -23,8 +23,9 @@ type machine struct {
 	log       *slog.Logger
 	lags      lags // only Apply uses it
 
-	keyring atomic.Pointer[intent.Keyring] // the state's, to be read without mu
-	halt    atomic.Pointer[api.Problem]    // likewise: see noteHalt
+	keyring atomic.Pointer[intent.Keyring]   // the state's, to be read without mu
+	halt    atomic.Pointer[api.Problem]      // likewise: see noteHalt
+	latest  atomic.Pointer[route.Checkpoint] // likewise: see Checkpoint
 
 	mu      sync.Mutex
 	state   *intent.State
@@ -35,6 +36,7 @@ type machine struct {
 func newMachine(f *fleet, a *admission.Gate, s *series.Recorder, log *slog.Logger) *machine {
 	m := &machine{fleet: f, admission: a, series: s, log: log, state: intent.New()}
 	m.keyring.Store(m.state.Keyring())
+	m.latest.Store(new(route.Checkpoint))
 	return m
 }
 
@@ -52,9 +54,9 @@ func (m *machine) Apply(term uint64, data []byte) []byte {
 	}
 	cmd.Term = term
 	m.mu.Lock()
-	before := m.state.Seq()
+	before, step := m.state.Seq(), m.state.Lineage().Step()
 	reply := m.state.Apply(cmd)
-	if reply.Seq > before || cmd.Claim != nil || m.state.Keyring() != m.keyring.Load() {
+	if m.state.Lineage().Step() > step || cmd.Claim != nil || m.state.Keyring() != m.keyring.Load() {
 		m.publish()
 	}
 	m.mu.Unlock()
@@ -95,6 +97,7 @@ func (m *machine) BeginEpoch(epoch uint64) {
 
 func (m *machine) publish() {
 	m.keyring.Store(m.state.Keyring())
+	m.latest.Store(new(m.state.Lineage().Checkpoint))
 	m.noteHalt()
 	m.changed.raise()
 	if changed := m.state.HostsChanged(); changed != m.hosts {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -48,13 +49,29 @@ func (s *server) removeMember(ctx context.Context, in *memberPath) (*found[api.M
 		return nil, failure(intent.Refusal(http.StatusNotFound, api.CodeNoMember,
 			"no control server or reflector is named %.80q: see 'perch member list', or for a host use 'perch host remove'", in.Name))
 	}
+	if in.Name == s.name { // it will have stopped afterwards
+		s.showRemovalToHosts(ctx)
+	}
 	_, err := s.store.RemoveMember(ctx, in.Name)
 	if err != nil {
 		return nil, rosterFailure(err)
 	}
+	if in.Name != s.name {
+		s.showRemovalToHosts(ctx)
+	}
 	s.cfg.Logger.Info("removed a member", "member", in.Name, "by", callerOf(ctx).Name)
 	all[i].State = "removed"
 	return &found[api.Member]{all[i]}, nil
+}
+
+// showRemovalToHosts gives them a checkpoint that a history without the removal lacks.
+// A member's joining does that by spending its invitation.
+func (s *server) showRemovalToHosts(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, barrierLimit)
+	defer cancel()
+	if _, err := s.store.Propose(ctx, intent.Command{At: time.Now(), Members: true}.Encode()); err != nil {
+		s.cfg.Logger.Warn("until the next change, hosts cannot show a rollback to before this removal", "err", err)
+	}
 }
 
 // rosterFailure is the answer to a change of the roster that was not made, or may not have been.

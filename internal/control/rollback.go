@@ -51,6 +51,8 @@ type checkedLog struct {
 
 	termSkips func() uint64 // see store.Store.TermSkips
 	started   time.Time     // when the server did
+	// overridden, if not nil, is store.Store.DoesWithoutReflectors.
+	overridden func() bool
 
 	mu     sync.Mutex
 	latest *checkRun
@@ -276,10 +278,12 @@ func (l *checkedLog) hearingOutcome(run *checkRun, peers *peerAnswers) (outcome 
 	})
 	// If some server has kept running, not every disk went back, and no reflector is needed.
 	oneKeptRunning := run.wasServing || peers.allAnswered && peers.anyPassed
+	// Nor is one needed if an override has given up whatever the hosts hold, and they have got nothing since.
+	givenUp := l.overridden != nil && l.overridden()
 	switch {
 	case outcome == lineage.Complete && run.termSkips == 0: // after a skip, the reflectors' word may be out of date
 		return lineage.Complete
-	case listened >= lineage.ListenTime && (outcome != lineage.Listening || oneKeptRunning):
+	case listened >= lineage.ListenTime && (outcome != lineage.Listening || oneKeptRunning || givenUp):
 		return lineage.TimeUp
 	}
 	return lineage.Listening
@@ -346,6 +350,25 @@ func (m *machine) lostEpoch() (epoch uint64, lost bool) {
 		return 0, false
 	}
 	return uint64(route.Seq(rollback.LostSeq).Epoch()), true
+}
+
+// Checkpoint implements store.Lineage.
+func (m *machine) Checkpoint() route.Checkpoint { return *m.latest.Load() }
+
+// Lacks implements store.Lineage.
+func (m *machine) Lacks(c route.Checkpoint) (lacks bool) {
+	m.read(func(s *intent.State) { lacks = !s.Lineage().Contains(c) && !s.Lineage().Replaces(c) })
+	return lacks
+}
+
+// Halt implements store.Lineage. The store has its own proof, so the claim names a branch that no history has.
+func (m *machine) Halt(c route.Checkpoint) []byte {
+	if own := m.Checkpoint(); c.Step() == 0 || c.Seq.Epoch() < own.Seq.Epoch() { // it is not known how far that history went
+		c = own
+		c.Edits++
+	}
+	c.Branch = rand.Uint64() | 1
+	return intent.Command{At: time.Now(), Claim: &c}.Encode()
 }
 
 // refuseOlderHistory is for reads of VMs that otherwise do without a majority.

@@ -147,12 +147,13 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	log, err := store.Open(store.Config{
 		Dir: cfg.DataDir, Claim: cfg.Node.Claim, Endpoint: endpoint, Rosters: cfg.Node, Authority: cfg.Node.Authority,
-		Lost: s.machine.lostEpoch, Checked: hasPassed, Logger: cfg.Logger,
+		Lost: s.machine.lostEpoch, Checked: hasPassed, Lineage: s.machine, Logger: cfg.Logger,
 	}, s.machine)
 	if err != nil {
 		return err
 	}
 	checked := newCheckedLog(s, log, log.TermSkips)
+	checked.overridden = log.DoesWithoutReflectors
 	check.Store(checked)
 	s.store = checked
 	s.dialer = endpoint.Dialer

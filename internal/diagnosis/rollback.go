@@ -11,6 +11,6 @@ func (r *report) rollback(c Cluster) {
 		"Otherwise give the missing changes up: run 'perch control override --accept-data-loss' on one control server, " +
 		"or see 'perch restore --help' if a backup is newer. Then repeat the missing changes, and revoke again any token that was revoked since. "
 	r.failure("rolled_back",
-		fmt.Sprintf("the cluster has halted: the servers' disks were rolled back, and a host or a reflector holds saved changes that they lack (up to seq %d; the servers' own history ends at %d)", back.LostSeq, back.Seq),
+		fmt.Sprintf("the cluster has halted: the servers' disks were rolled back, and some node holds saved changes that they lack (up to seq %d; the servers' own history ends at %d)", back.LostSeq, back.Seq),
 		goOn+stillForwarding)
 }

@@ -25,19 +25,35 @@ func (p Position) Before(q Position) bool {
 
 func (p Position) String() string { return fmt.Sprintf("entry %d of term %d", p.Index, p.Term) }
 
+// An Entry tells one entry of the log from any other. Its position alone does not:
+// a leader that goes back with its memory makes a second entry in the same place.
+type Entry struct {
+	Position
+	Sum uint64 // a checksum of the entry, or zero if it is not known
+}
+
+// Is reports whether two entries are the same, as far as can be told.
+func (e Entry) Is(o Entry) bool {
+	return e.Position == o.Position && (e.Sum == o.Sum || e.Sum == 0 || o.Sum == 0)
+}
+
 // Mark says how far the cluster is known to have come.
 type Mark struct {
 	Term uint64   // the latest election; never below Last.Term
 	Last Position // the latest entry
 	// Roster is a fingerprint of the roster in force in the log that had Last.
 	Roster uint64
+	Sum    uint64 // of Last, in what a witness is told: see [Entry]
 }
+
+// Entry returns the mark's latest entry.
+func (m Mark) Entry() Entry { return Entry{m.Last, m.Sum} }
 
 // Join returns the least mark that covers both.
 func (m Mark) Join(o Mark) Mark {
 	m.Term = max(m.Term, o.Term)
 	if m.Last.Before(o.Last) {
-		m.Last, m.Roster = o.Last, o.Roster
+		m.Last, m.Roster, m.Sum = o.Last, o.Roster, o.Sum
 	}
 	return m
 }

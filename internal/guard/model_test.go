@@ -37,7 +37,7 @@ type model struct {
 type mark struct{ term, lastTerm, lastIndex, roster uint8 } // a Mark, in four bytes
 
 func (m mark) real() Mark {
-	return Mark{uint64(m.term), Position{uint64(m.lastTerm), uint64(m.lastIndex)}, uint64(m.roster)}
+	return Mark{uint64(m.term), Position{uint64(m.lastTerm), uint64(m.lastIndex)}, uint64(m.roster), 0}
 }
 
 func small(m Mark) mark {
@@ -238,7 +238,7 @@ func (m model) restart(s *state, i int, emit emit) {
 }
 
 func (v *server) memory() Memory {
-	return Memory{Mark{uint64(v.term), v.log.last(), uint64(v.log.roster())}, v.role != surveying && v.floor == mark{}, v.doubted}
+	return Memory{Mark{uint64(v.term), v.log.last(), uint64(v.log.roster()), 0}, v.role != surveying && v.floor == mark{}, v.doubted}
 }
 
 // survey brings a server one more answer, and its floor if that is enough.

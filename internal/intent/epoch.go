@@ -23,7 +23,7 @@ func (s *State) BeginEpoch(epoch route.Epoch) {
 	s.tenantIDs.used = nil
 	s.SkipHosts(route.LostHosts * uint32(epoch-s.Epoch()))
 	s.branches = route.Branches{{ID: s.branchOfEpoch(epoch), After: seq - 1}}
-	s.lost = route.Checkpoint{}
+	s.lost, s.edits = route.Checkpoint{}, 0
 	for _, v := range slices.Collect(all(s.vms)) {
 		seq++
 		v.Seq = seq

@@ -24,18 +24,19 @@ type NewBranch struct {
 
 // Lineage returns what identifies this history. Its checkpoint has no proof.
 func (s *State) Lineage() route.Lineage {
-	seq := s.Seq()
-	branches := s.branches.Through(seq)
+	branches := s.branches.Through(s.step())
 	last := branches.Last()
 	return route.Lineage{
-		Checkpoint: route.Checkpoint{Seq: seq, Branch: last.ID, Term: last.Term, LastHost: s.hostIDs.last},
+		Checkpoint: route.Checkpoint{Seq: s.Seq(), Edits: s.edits, Branch: last.ID, Term: last.Term, LastHost: s.hostIDs.last},
 		Branches:   branches,
 	}
 }
 
+func (s *State) step() route.Seq { return s.Seq() + s.edits }
+
 // Rollback returns the rollback that has halted the cluster, or nil.
 func (s *State) Rollback() *api.Rollback {
-	if s.lost.Seq == 0 {
+	if s.lost.Step() == 0 {
 		return nil
 	}
 	return &api.Rollback{Seq: uint64(s.Seq()), LostSeq: uint64(s.lost.Seq)}
@@ -43,22 +44,22 @@ func (s *State) Rollback() *api.Rollback {
 
 // Halted returns the answer to every write and read while a rollback has halted the cluster, or nil.
 func (s *State) Halted() *api.Problem {
-	if s.lost.Seq == 0 {
+	if s.lost.Step() == 0 {
 		return nil
 	}
 	return Refusal(http.StatusServiceUnavailable, api.CodeRolledBack,
-		"the cluster has halted, because a host or a reflector holds a saved change (seq %d) that the control servers lack: 'perch status' says how to go on", s.lost.Seq)
+		"the cluster has halted, because some node holds a saved change (seq %d) that the control servers lack: 'perch status' says how to go on", s.lost.Seq)
 }
 
 func (s *State) applyLineage(cmd Command) {
 	if last := s.branches.Last(); cmd.Term > last.Term {
-		s.branches = s.branches.Begin(route.Branch{ID: last.ID, Term: cmd.Term, After: s.Seq()})
+		s.branches = s.branches.Begin(route.Branch{ID: last.ID, Term: cmd.Term, After: s.step()})
 	}
 	if cmd.Claim != nil {
 		s.applyClaim(*cmd.Claim)
 	}
 	if cmd.Branch != nil {
-		s.branches = s.branches.Begin(route.Branch{ID: cmd.Branch.ID, Term: cmd.Term, After: s.Seq()})
+		s.branches = s.branches.Begin(route.Branch{ID: cmd.Branch.ID, Term: cmd.Term, After: s.step()})
 		if cmd.Branch.SkipIDs {
 			s.tenantIDs.mustJump = true
 			s.hostIDs.mustSkip = true
@@ -74,7 +75,7 @@ func (s *State) applyClaim(c route.Checkpoint) {
 		return
 	}
 	s.hostIDs.skipTo(uint64(c.LastHost) + route.LostHosts)
-	if !own.Replaces(c) && c.Seq > s.lost.Seq {
+	if !own.Replaces(c) && c.Step() > s.lost.Step() {
 		s.lost = c
 	}
 }
@@ -83,7 +84,7 @@ func (s *State) applyClaim(c route.Checkpoint) {
 // this state. Every server must find the same, so it cannot be random. If the same
 // epoch is ever begun from another state, it gets another id.
 func (s *State) branchOfEpoch(epoch route.Epoch) uint64 {
-	sum := sha256.Sum256(fmt.Append(nil, epoch, s.Seq(), s.branches.Through(s.Seq()).Last()))
+	sum := sha256.Sum256(fmt.Append(nil, epoch, s.Seq(), s.branches.Through(s.step()).Last()))
 	return binary.BigEndian.Uint64(sum[:])
 }
 
@@ -101,6 +102,7 @@ func (c *coder) branch(b *route.Branch) {
 
 func (c *coder) checkpoint(p *route.Checkpoint) {
 	number(c, &p.Seq)
+	number(c, &p.Edits)
 	number(c, &p.Branch)
 	number(c, &p.Term)
 	number(c, &p.LastHost)

@@ -40,7 +40,7 @@ func NewHearing(prover Prover) *Hearing {
 // Claim keeps a checkpoint if the server's own history does not cover it, and a
 // control server really made it. It reports whether it did.
 func (h *Hearing) Claim(c route.Checkpoint, own route.Lineage) bool {
-	if own.Covers(c) || c.Seq <= h.proven[branchTermOf(c)].Seq {
+	if own.Covers(c) || c.Step() <= h.proven[branchTermOf(c)].Step() {
 		return false
 	}
 	h.ProofsChecked++
@@ -54,7 +54,7 @@ func (h *Hearing) Claim(c route.Checkpoint, own route.Lineage) bool {
 // Proven returns the claims that must be put to the log. This server may only be
 // behind, so it is the log that decides whether they show a rollback.
 func (h *Hearing) Proven() []route.Checkpoint {
-	return slices.SortedFunc(maps.Values(h.proven), func(a, b route.Checkpoint) int { return cmp.Compare(b.Seq, a.Seq) })
+	return slices.SortedFunc(maps.Values(h.proven), func(a, b route.Checkpoint) int { return cmp.Compare(b.Step(), a.Step()) })
 }
 
 // Settle forgets a claim that the log has dealt with.

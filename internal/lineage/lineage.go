@@ -49,7 +49,7 @@ func (f *Follower) Accept(m *wire.Checkpoint, branches *route.Branches) error {
 // CanFeed reports whether a node that holds a checkpoint may be given changes of
 // this history. One that is further on in the same branch may: it ignores them.
 func (f *Follower) CanFeed(c route.Checkpoint) bool {
-	return f.Contains(c) || f.Replaces(c) || c.Branch == f.Branch && c.Seq > f.Seq && c.Term >= f.Term
+	return f.Contains(c) || f.Replaces(c) || c.Branch == f.Branch && c.Step() > f.Step() && c.Term >= f.Term
 }
 
 // An Announcement is a lineage as it is sent, encoded once for all sessions.
@@ -70,7 +70,7 @@ func Announce(l route.Lineage) *Announcement {
 
 // A Sender remembers which checkpoint one session was last sent.
 type Sender struct {
-	seq    route.Seq
+	step   route.Seq
 	branch uint64
 	term   uint64
 }
@@ -79,14 +79,14 @@ type Sender struct {
 // anything that depends on the changes up to there. A nil one is the beginning.
 func (s *Sender) Send(link wire.Link, a *Announcement) {
 	switch {
-	case a == nil || a.Seq == s.seq:
+	case a == nil || a.Step() == s.step:
 		return
 	case a.Branch == s.branch && a.Term == s.term:
 		link.Queue(a.short)
 	default:
 		link.Queue(a.full)
 	}
-	s.seq = a.Seq
+	s.step = a.Step()
 	s.branch = a.Branch
 	s.term = a.Term
 }

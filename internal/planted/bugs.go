@@ -29,10 +29,10 @@ var Bugs = []Bug{
 	{
 		// A leader that will not wait for slow followers counts what it sent as stored.
 		Name: "acknowledge-before-commit", Scenario: "leader-cut", Promise: judge.Saved,
-		Edits: []Edit{{"internal/store/send.go", `reply, err := link.Call[Reply[raft.AppendEntriesResponse]](g.ctx, g.council.servers[peer], "Append", req)`, `
+		Edits: []Edit{{"internal/store/send.go", `reply, err := g.send(g.ctx, peer, req)`, `
 			brief, cancel := context.WithTimeout(g.ctx, silence/4)
 			defer cancel()
-			reply, err := link.Call[Reply[raft.AppendEntriesResponse]](brief, g.council.servers[peer], "Append", req)
+			reply, err := g.send(brief, peer, req)
 			if err != nil && !heartbeat && brief.Err() == context.DeadlineExceeded {
 				*resp = raft.AppendEntriesResponse{Term: req.Term, Success: true}
 				return nil

@@ -62,6 +62,7 @@ func (p *Publisher) catchUp(s *Session) {
 		p.Counters.Changes += uint64(len(changes))
 	}
 	p.sent = max(p.sent, s.sent)
+	p.sendEdits(s)
 	s.sendConfirmed()
 }
 

@@ -8,9 +8,16 @@ import (
 // announce makes the checkpoint that goes ahead of the history's changes.
 func (p *Publisher) announce() {
 	latest := p.history.Lineage()
-	if p.announcement == nil || p.announcement.Seq != latest.Seq {
+	if p.announcement == nil || p.announcement.Step() != latest.Step() {
 		latest.Proof = p.prover.Proof(latest.Checkpoint)
 		p.announcement = lineage.Announce(latest)
+	}
+}
+
+// sendEdits tells a reflector that has every seq of the changes that take none.
+func (p *Publisher) sendEdits(s *Session) {
+	if a := p.announcement; a != nil && a.Edits > 0 && !s.needsImage && s.sent == a.Seq {
+		s.checkpoints.Send(s.link, a)
 	}
 }
 

@@ -34,7 +34,13 @@ func newHistory(config Config) history {
 func (hi *history) screen(m wire.Message, from *controlSession) error {
 	switch m := m.(type) {
 	case *wire.Checkpoint:
-		from.checkpoint = *m
+		if from.checkpoint = *m; len(m.Branches) > 0 {
+			from.branches = m.Branches
+		}
+		// Nothing follows the checkpoint of a change that takes no seq.
+		if offered := (route.Lineage{Checkpoint: m.Checkpoint, Branches: from.branches}); m.Seq == hi.Seq && offered.Contains(hi.Checkpoint) {
+			return hi.accept(from)
+		}
 	case *wire.Changes, *wire.Image:
 		return hi.accept(from)
 	case *wire.Halt:
@@ -75,7 +81,7 @@ func (hi *history) canGreet(h *hostSession) bool { return !hi.halted() && hi.Can
 
 // beginControl tells a control server that has just connected all that it may lack.
 func (hi *history) beginControl(c *controlSession) {
-	if hi.Seq != 0 {
+	if hi.Step() != 0 {
 		c.send(&wire.Claim{Checkpoint: hi.Checkpoint})
 	}
 	for _, claim := range hi.claims.All() {

@@ -78,6 +78,6 @@ func screenPong(pong *wire.Reached, history route.Lineage) {
 		return
 	}
 	pong.Cursor = 0
-	mayBeAhead := pong.Holds.Seq > history.Seq
+	mayBeAhead := pong.Holds.Step() > history.Step()
 	pong.Ready = pong.Ready && mayBeAhead
 }

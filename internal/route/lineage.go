@@ -19,7 +19,7 @@ type Branch struct {
 	ID    uint64
 	Term  uint64 // of its changes; the latest, if several terms were merged
 	Span  uint64 // how far before Term the first of those was; zero unless terms were merged
-	After Seq    // the branch has the seqs above this, up to where the next one begins
+	After Seq    // the branch has the steps above this, up to where the next one begins: see [Checkpoint.Step]
 }
 
 // Branches lists the branches of one epoch, oldest first. It is never changed in place.
@@ -71,20 +71,26 @@ func (bs Branches) Last() Branch {
 // a leader has every change that was committed before its term, so a log that lacks one
 // has no later term either, until the servers restart and begin another branch.
 func (bs Branches) has(c Checkpoint) bool {
-	b := bs.Through(c.Seq).Last()
+	b := bs.Through(c.Step()).Last()
 	return c.Branch == b.ID && b.Term-b.Span <= c.Term && c.Term <= b.Term
 }
 
 // A Checkpoint names one committed change of one history. Its zero value names
 // the beginning, which all histories share.
 type Checkpoint struct {
-	Seq      Seq
-	Branch   uint64 // the id of the branch that has Seq
-	Term     uint64 // the Raft term in which Seq was written
+	Seq Seq
+	// Edits counts this epoch's changes that take no seq, because routing
+	// does not care for them: those of tokens, members and limits.
+	Edits    Seq
+	Branch   uint64 // the id of the branch that has the change
+	Term     uint64 // the Raft term in which it was written
 	LastHost HostID // no higher host id had been issued
 	// Proof authenticates the other fields. Only control servers can make or check it.
 	Proof uint64
 }
+
+// Step numbers the changes of one history, whether or not they take a seq.
+func (c Checkpoint) Step() Seq { return c.Seq + c.Edits }
 
 // A Lineage identifies a whole history: its last change, and the branches that led there.
 type Lineage struct {
@@ -95,7 +101,7 @@ type Lineage struct {
 // Contains reports whether a checkpoint is part of this history. That is false
 // for one from another history, from another epoch, or from further on.
 func (l Lineage) Contains(c Checkpoint) bool {
-	return c.Seq <= l.Seq && l.Branches.has(c)
+	return c.Seq <= l.Seq && c.Edits <= l.Edits && l.Branches.has(c)
 }
 
 // Replaces reports whether a checkpoint is from an earlier epoch, whose history

@@ -30,7 +30,7 @@ func (s *Store) appendIfChecked(entry []byte) Outcome {
 	return s.append(entry)
 }
 
-func (v service) ProposeIfChecked(entry []byte, out *Outcome) error {
-	*out = v.store.appendIfChecked(entry)
+func (v service) ProposeIfChecked(f Forwarded, out *Outcome) error {
+	*out = v.store.takeForwarded(f, v.store.appendIfChecked)
 	return nil
 }

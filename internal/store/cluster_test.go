@@ -227,7 +227,8 @@ func (c *cluster) start(names ...string) {
 				_, unchecked := c.unchecked.Load(name)
 				return !unchecked
 			}
-			n.Store = must(Open(Config{Dir: c.path(name), Claim: c.claim, Endpoint: ep, Rosters: n.dir, Authority: c.authority, Lost: c.lost, Checked: checked, Logger: logger}, n.history))
+			lost := func() (epoch uint64, lost bool) { return 0, c.halted.Load() || n.history.halted() }
+			n.Store = must(Open(Config{Dir: c.path(name), Claim: c.claim, Endpoint: ep, Rosters: n.dir, Authority: c.authority, Lost: lost, Lineage: n.history, Checked: checked, Logger: logger}, n.history))
 			n.stop = func() { ep.Close(); n.Close() }
 		}
 		c.mu.Lock()
@@ -235,8 +236,6 @@ func (c *cluster) start(names ...string) {
 		c.mu.Unlock()
 	}
 }
-
-func (c *cluster) lost() (epoch uint64, lost bool) { return 0, c.halted.Load() }
 
 // kill is as abrupt as a crash: a store that is closed writes and sends nothing.
 func (c *cluster) kill(names ...string) {

@@ -33,7 +33,8 @@ func (s *Store) convene(r roster.Roster) *council {
 		}
 	}
 	for _, m := range r.Reflectors {
-		c.Witnesses, c.witnesses = append(c.Witnesses, seatOf[m.State]), append(c.witnesses, s.mesh.To(pki.Reflector, m))
+		l := s.mesh.To(pki.Reflector, m)
+		c.Witnesses, c.witnesses = append(c.Witnesses, s.waivers.seat(m, l)), append(c.witnesses, l)
 	}
 	return c
 }

@@ -49,7 +49,7 @@ func (v service) Fence(sealed []byte, out *Outcome) error {
 		return errStopped
 	}
 	n.fences.raise(env)
-	*out = n.append(seal(envelope{term: env.term}, nil))
+	*out = n.append(blank(env.term))
 	return nil
 }
 

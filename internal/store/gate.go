@@ -27,6 +27,7 @@ type gate struct {
 	close, replace context.CancelFunc
 	seating        *seating
 	council        *council
+	waiversEnded   uint64 // when the council was convened
 
 	mu      monitor
 	tally   guard.Tally
@@ -98,7 +99,8 @@ func (g *gate) mark(index uint64) guard.Mark {
 	if g.votes {
 		return guard.Mark{Term: g.term}
 	}
-	return guard.Mark{Term: g.term, Last: guard.Position{Term: g.term, Index: index}, Roster: g.seating.fingerprint}
+	last := g.node.forks.entryAt(guard.Position{Term: g.term, Index: index})
+	return guard.Mark{Term: g.term, Last: last.Position, Roster: g.seating.fingerprint, Sum: last.Sum}
 }
 
 func (g *gate) callRoll(ctx context.Context, begin func(guard.Tally, uint64) guard.Roll, index uint64) bool {
@@ -113,7 +115,9 @@ func (g *gate) callRoll(ctx context.Context, begin func(guard.Tally, uint64) gua
 	}
 	return poll(ctx, called, func(peer int, status Status) bool {
 		g.sawRun(peer, status.Run)
-		return roll.Answer(peer, status.Run)
+		// One that was resumed from a snapshot of its memory has the same run, and not the promise.
+		remembers := status.Term == g.term && (g.votes || !status.Last.Before(guard.Position{Term: g.term, Index: index}))
+		return remembers && roll.Answer(peer, status.Run)
 	})
 }
 
@@ -150,10 +154,11 @@ func (n *node) gate(latest **gate, term uint64) *gate {
 	old := *latest
 	mark, seating := n.disk.seated()
 	over := mark.Term != term // and so the log may be another leader's by now
-	if old != nil && old.term == term && old.seating == seating && !over {
+	waiversEnded := n.store.waivers.ended.Load()
+	if old != nil && old.term == term && old.seating == seating && old.waiversEnded == waiversEnded && !over {
 		return old
 	}
-	g := &gate{node: n, term: term, votes: latest == &n.gates.votes, seating: seating, council: n.store.convene(seating.Roster)}
+	g := &gate{node: n, term: term, votes: latest == &n.gates.votes, seating: seating, waiversEnded: waiversEnded, council: n.store.convene(seating.Roster)}
 	g.tally = guard.NewTally(g.council.Council)
 	if old != nil && old.term == term && !over {
 		old.replace()

@@ -95,7 +95,7 @@ func (s *Store) watchWaitingPeers() {
 
 // append is the leader's side of an attempt.
 func (s *Store) append(entry []byte) Outcome {
-	if n := s.running(); n != nil {
+	if n := s.running(); n != nil && !n.forks.mustHalt() {
 		return n.append(entry)
 	}
 	return Outcome{Fate: refused}

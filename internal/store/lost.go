@@ -17,7 +17,7 @@ func (s *Store) lostEpoch() (epoch uint64, lost bool) {
 func (n *node) awaitOverride() {
 	for sleep(n.ctx, watchEvery) {
 		_, lost := n.store.lostEpoch()
-		if lost && overrideRequested(n.store.dir) {
+		if (lost || n.forks.lacksWrites()) && overrideRequested(n.store.dir) {
 			n.stop(errOverrideRequested)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"time"
 
 	"github.com/hashicorp/raft"
 
@@ -42,6 +43,9 @@ type envelope struct {
 
 const envelopeSize = 24
 
+// blank returns an entry with no command, and with a checksum like no other's.
+func blank(term uint64) []byte { return seal(envelope{term: term, id: rand.Uint64()}, nil) }
+
 func seal(env envelope, cmd []byte) []byte {
 	entry := make([]byte, 0, envelopeSize+len(cmd))
 	for _, word := range [...]uint64{env.term, env.origin, env.id} {
@@ -68,6 +72,7 @@ type replica struct {
 
 	mu       monitor
 	applied  guard.Position // only grows; changed by Raft's one applying goroutine
+	sum      uint64         // of that entry, unless it came in a snapshot
 	lastID   uint64
 	expected map[uint64]expectation // by id; every term is at least applied.Term
 }
@@ -86,7 +91,9 @@ func (r *replica) expect(term uint64) (id uint64, outcome <-chan Outcome) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	e := expectation{term, make(chan Outcome, 1)}
-	r.lastID++
+	// A process that is resumed from a snapshot of its memory would count through the same
+	// ids again, and take entries that it made in its lost life for those of new attempts.
+	r.lastID = max(r.lastID+1, uint64(time.Now().UnixNano()))
 	if term < r.applied.Term {
 		e.outcome <- Outcome{Fate: superseded}
 	} else {
@@ -115,6 +122,12 @@ func (r *replica) position() guard.Position {
 	return r.applied
 }
 
+func (r *replica) lastApplied() guard.Entry {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return guard.Entry{Position: r.applied, Sum: r.sum}
+}
+
 // awaitApplied goes by the term too, as a history that was given up has the same indexes.
 func (r *replica) awaitApplied(ctx context.Context, at guard.Position) bool {
 	return r.mu.await(ctx, func() bool { return !r.applied.Before(at) })
@@ -136,6 +149,7 @@ func (r *replica) Apply(entry *raft.Log) any {
 			out.Result = r.machine.Apply(entry.Term, cmd)
 		}
 	}
+	last := identify(entry)
 	r.mu.update(func() {
 		if entry.Term > r.applied.Term {
 			for id, e := range r.expected {
@@ -147,7 +161,7 @@ func (r *replica) Apply(entry *raft.Log) any {
 		if env.origin == r.origin {
 			r.settle(env.id, out)
 		}
-		r.applied = guard.Position{Term: entry.Term, Index: entry.Index}
+		r.applied, r.sum = last.Position, last.Sum
 	})
 	return out
 }
@@ -190,7 +204,7 @@ func (r *replica) restore(from io.Reader) error {
 		return err
 	}
 	r.mu.update(func() {
-		r.applied = at
+		r.applied, r.sum = at, 0
 		clear(r.expected) // their entries may be among those skipped: only the leader can tell
 	})
 	return nil

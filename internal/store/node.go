@@ -132,6 +132,7 @@ func (n *node) run() error {
 	n.watch()
 	n.raft.Shutdown().Error()
 	chores.Wait()
+	n.forks.dropUnconfirmed()
 	return context.Cause(n.ctx)
 }
 
@@ -222,8 +223,11 @@ func (n *node) watch() {
 		if n.store.leader.set(now) {
 			n.store.logger.Info("the leader has changed", "leader", now.name, "term", term)
 			if leading { // Raft hides its own first entry, and attempts of earlier terms wait to see one
-				go n.store.append(seal(envelope{term: term}, nil))
+				go n.store.append(blank(term))
 			}
+		}
+		if leading {
+			n.forks.haltIfLacking(term)
 		}
 		if applied := n.store.machine.position(); leading && applied.Term == term {
 			if g := n.entryGate(term); g.ctx.Err() == nil {

@@ -59,7 +59,7 @@ func (no *notary) tell(ctx context.Context, l *link.Link) {
 	var told, push uint64
 	var mark guard.Mark
 	for !l.Closed() && no.mu.await(ctx, func() bool { push, mark = no.pushes, no.wanted; return push > told }) {
-		reply, err := witness.Call(ctx, l, witness.Request{Mark: mark, Proof: witness.Prove(no.node.store.authority, mark)})
+		reply, err := no.node.forks.note(ctx, l, witness.Request{Mark: mark, Proof: witness.Prove(no.node.store.authority, mark)})
 		if err != nil {
 			if !sleep(ctx, retryEvery) {
 				return
@@ -67,6 +67,9 @@ func (no *notary) tell(ctx context.Context, l *link.Link) {
 			continue
 		}
 		told = push
+		if reply.Declined {
+			continue
+		}
 		no.mu.update(func() { no.noted[l] = mark })
 		if reply.Answer() != guard.Whole {
 			no.refill(ctx, l, reply.Run)
@@ -88,7 +91,7 @@ func (no *notary) refill(ctx context.Context, l *link.Link, run guard.Run) {
 	g := no.node.entryGate(mark.Term)
 	followed := g.council.majority(ctx, g.council.servers, func(status Status) bool { return status.Run != 0 && status.Term == mark.Term })
 	if followed && no.node.leads(mark.Term) {
-		if reply, err := witness.Call(ctx, l, witness.Request{Mark: mark, Proof: witness.Prove(s.authority, mark), Refill: run}); err == nil && reply.Answer() == guard.Whole {
+		if reply, err := no.node.forks.note(ctx, l, witness.Request{Mark: mark, Proof: witness.Prove(s.authority, mark), Refill: run}); err == nil && reply.Answer() == guard.Whole {
 			s.logger.Info("refilled a witness", "reflector", l.Name)
 		}
 	}

@@ -7,9 +7,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/guard"
+	"github.com/kestrel-mobile/perch/internal/link"
+	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/route"
 )
 
@@ -54,15 +59,114 @@ func (n *node) overridden(result finding) (floor guard.Mark, ok bool) {
 	lost, _ := n.store.lostEpoch()
 	epoch := max(EpochOf(heard.Term), EpochOf(result.members.Version), lost) + 1
 	request := filepath.Join(n.store.dir, overrideFile)
-	if epoch > uint64(route.MaxEpoch) {
-		reason := fmt.Appendf(nil, "this cluster has had all of its %d epochs: bring back what the server waits for, or make a new one with 'perch init'", route.MaxEpoch)
-		_ = os.WriteFile(request, reason, 0o600) // or else the request lapses
+	var reason string
+	switch {
+	case epoch > uint64(route.MaxEpoch):
+		reason = fmt.Sprintf("this cluster has had all of its %d epochs: bring back what the server waits for, or make a new one with 'perch init'", route.MaxEpoch)
+	case floor.Last.Before(n.store.machine.position()): // a machine cannot go back, and would skip the entries that take their place
+		reason = "this server still has in memory writes that its disk lacks, and that would be given up: put the newer disk back, or restart it and run this again"
+	case !result.canElect(n.store.name):
+		reason = fmt.Sprintf("the newest log is from when the control servers were %s, and most of those do not answer: "+
+			"bring back a newer disk, or see 'perch restore --help'", result.ofLog.Controls.Counted())
+	}
+	if reason != "" {
+		_ = os.WriteFile(request, []byte(reason), 0o600) // or else the request lapses
 		return floor, false
 	}
 	if os.Remove(request) != nil {
 		return floor, false
 	}
 	floor.Term = FirstOf(epoch)
+	n.store.waivers.grant(result)
 	n.store.logger.Error("the operator has overridden the guard: confirmed writes may be lost", "keeping", floor.Last, "witnessed", heard.Last)
 	return floor, true
+}
+
+// canElect reports whether those who answered are a majority by the kept log's roster, which Raft goes by.
+func (f finding) canElect(self string) bool {
+	voters := f.ofLog.Controls.Counted()
+	present := slices.DeleteFunc(slices.Clone(voters), func(m roster.Member) bool {
+		return m.Name != self && (f.members.Controls.Index(m.Name) < 0 || slices.Contains(f.silent, m.Name))
+	})
+	return len(voters) == 0 || 2*len(present) > len(voters)
+}
+
+// waivers has the reflectors that an override does without, for as long as they stay away.
+// Without that nothing could be committed, not even their replacement.
+type waivers struct {
+	names sync.Map
+	ended atomic.Uint64 // counts those that have returned: a gate that was made without one must not outlast that
+}
+
+func (w *waivers) grant(f finding) {
+	for _, m := range f.members.RemovedReflectors { // the log that is kept may still name them
+		w.names.Store(m.Name, true)
+	}
+	if answered := func(i int) bool { return f.FromWitnesses[i] != guard.Silent }; !f.Witnessed(answered) {
+		for i, m := range f.members.Reflectors {
+			if !answered(i) {
+				w.names.Store(m.Name, true)
+			}
+		}
+	}
+}
+
+// DoesWithoutReflectors reports whether this server was overridden, and no reflector has answered since.
+func (s *Store) DoesWithoutReflectors() bool {
+	reflectors := s.Roster().Reflectors.Counted()
+	return len(reflectors) > 0 && !slices.ContainsFunc(reflectors, func(m roster.Member) bool {
+		_, waived := s.waivers.names.Load(m.Name)
+		return !waived
+	})
+}
+
+// seat returns how far a reflector counts.
+func (w *waivers) seat(m roster.Member, l *link.Link) guard.Seat {
+	if _, waived := w.names.Load(m.Name); waived && !l.Up() {
+		return guard.Out
+	}
+	w.end(m.Name)
+	return seatOf[m.State]
+}
+
+func (w *waivers) end(name string) {
+	if _, waived := w.names.LoadAndDelete(name); waived {
+		w.ended.Add(1)
+	}
+}
+
+// afterOverride returns the first roster of an override's epoch. The log may be older than the
+// newest roster, and that one has the reflectors that the hosts know and the servers that run.
+//
+// The voters stay as they are in the log, for Raft changes them only one at a time. So a server
+// that has joined since joins again, and one that was removed since is returned, to be removed again.
+func afterOverride(inLog, newest roster.Roster, epoch uint64) (next roster.Roster, gone []string) {
+	next = inLog
+	next.Version = FirstOf(epoch)
+	if newest.Version <= inLog.Version {
+		return next, nil
+	}
+	next.Reflectors, next.RemovedReflectors = nil, newest.RemovedReflectors
+	for _, m := range newest.Reflectors {
+		if m.State != roster.Joining { // as a restore does, so that two are never halfway at once
+			m.State = roster.Full
+		}
+		if m.State == roster.Full || inLog.Reflectors.Index(m.Name) >= 0 { // one that never counted is given up
+			next.Reflectors = append(next.Reflectors, m)
+		}
+	}
+	next.Controls, next.RemovedControls = slices.Clone(inLog.Controls), slices.Clone(inLog.RemovedControls)
+	for _, m := range newest.Controls.Counted() {
+		if m.State = roster.Joining; inLog.Controls.Index(m.Name) < 0 && !inLog.Removed(m.Name) {
+			next.Controls = append(next.Controls, m)
+		}
+	}
+	for _, m := range newest.RemovedControls {
+		if inLog.Controls.Index(m.Name) >= 0 {
+			gone = append(gone, m.Name)
+		} else if !inLog.Removed(m.Name) {
+			next.RemovedControls = append(next.RemovedControls, m)
+		}
+	}
+	return next, gone
 }

@@ -190,7 +190,7 @@ func (s *Store) deliver(ctx context.Context, leader string, entry []byte, needsL
 	if leader == s.name {
 		return local(entry)
 	}
-	out, err := link.Call[Outcome](ctx, s.mesh.Named(leader), method, entry)
+	out, err := link.Call[Outcome](ctx, s.mesh.Named(leader), method, Forwarded{entry, s.holding()})
 	switch {
 	case errors.Is(err, link.ErrDown):
 		return Outcome{Fate: refused}

@@ -29,12 +29,43 @@ type Status struct {
 	Members   roster.Roster // the one that the mark names; only for surveys
 	// SuspectsLeader is true if it would help to replace the leader of its term: see failover.
 	SuspectsLeader bool
+	Holds          Holding
 }
 
 // Reply is Raft's response, and the run that gave it.
 type Reply[T any] struct {
 	Response T
 	Run      guard.Run
+}
+
+// Appending is Raft's request, with what the follower needs to notice a fork.
+type Appending struct {
+	Request *raft.AppendEntriesRequest
+	After   guard.Entry    // the leader's last command before the request's entries
+	Lacks   guard.Position // a committed entry that the leader has found missing, if any
+}
+
+// shown returns all that the request shows of the leader's log.
+func (a Appending) shown() []guard.Entry {
+	shown := make([]guard.Entry, 0, 2+len(a.Request.Entries))
+	shown = append(shown, a.After, guard.Entry{Position: guard.Position{Term: a.Request.PrevLogTerm, Index: a.Request.PrevLogEntry}})
+	for _, entry := range a.Request.Entries {
+		shown = append(shown, identify(entry))
+	}
+	return shown
+}
+
+// Appended answers an [Appending].
+type Appended struct {
+	Reply[raft.AppendEntriesResponse]
+	Failure string // why there is no reply, if there is none
+	Holds   Holding
+}
+
+// Forwarded is an entry for the leader to append.
+type Forwarded struct {
+	Entry []byte
+	Holds Holding
 }
 
 // Piece is part of a snapshot.
@@ -69,21 +100,39 @@ func (v service) Status(survey bool, status *Status) error {
 		}
 		status.Members = seating.Roster
 	}
-	status.Mark = mark
+	status.Mark, status.Holds = mark, v.store.holding()
 	return n.ctx.Err()
 }
 
-func (v service) Propose(entry []byte, out *Outcome) error {
-	*out = v.store.append(entry)
+func (v service) Propose(f Forwarded, out *Outcome) error {
+	*out = v.store.takeForwarded(f, v.store.append)
 	return nil
 }
 
-func (v service) Append(req *raft.AppendEntriesRequest, reply *Reply[raft.AppendEntriesResponse]) error {
-	n := v.store.running()
+// takeForwarded appends another server's entry, if this log has all that its sender holds.
+func (s *Store) takeForwarded(f Forwarded, append func([]byte) Outcome) Outcome {
+	env, _, _ := unseal(f.Entry)
+	if n := s.running(); n == nil || !n.forks.continues(env.term, f.Holds) {
+		return Outcome{Fate: refused}
+	}
+	return append(f.Entry)
+}
+
+// Append fails in its reply, because the leader must see what this server holds even then.
+func (v service) Append(a Appending, reply *Appended) error {
+	if err := v.follow(a, &reply.Reply); err != nil {
+		reply.Failure = err.Error()
+	}
+	reply.Holds = v.store.holding()
+	return nil
+}
+
+func (v service) follow(a Appending, reply *Reply[raft.AppendEntriesResponse]) error {
+	n, req := v.store.running(), a.Request
 	if n == nil || n.stopIfWentBack() {
 		return errStopped
 	}
-	if err := n.forks.check(req.Term, guard.Position{Term: req.PrevLogTerm, Index: req.PrevLogEntry}, req.Entries); err != nil {
+	if err := n.forks.check(req.Term, a.shown(), a.Lacks); err != nil {
 		return err
 	}
 	if err := n.skip.repeatFor(n, req); err != nil {
@@ -194,7 +243,7 @@ func (v service) Install(piece *Piece, reply *Reply[raft.InstallSnapshotResponse
 	}
 	req, in := &piece.Request, &n.incoming
 	of := guard.Mark{Term: req.Term, Last: guard.Position{Term: req.LastLogTerm, Index: req.LastLogIndex}}
-	if err := n.forks.check(req.Term, of.Last, nil); err != nil {
+	if err := n.forks.check(req.Term, []guard.Entry{{Position: of.Last}}, guard.Position{}); err != nil {
 		return err
 	}
 	in.mu.Lock()

@@ -48,7 +48,7 @@ func (t transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, req *ra
 		if !heartbeat {
 			req.LeaderCommitIndex = max(req.LeaderCommitIndex, g.finalIndex())
 		}
-		reply, err := link.Call[Reply[raft.AppendEntriesResponse]](g.ctx, g.council.servers[peer], "Append", req)
+		reply, err := g.send(g.ctx, peer, req)
 		if err == nil {
 			g.sawRun(peer, reply.Run)
 			t.adoptLaterTerm(req, reply.Response.Term)
@@ -130,7 +130,22 @@ func (t transport) announce(g *gate, peer int, header raft.RPCHeader, last guard
 	req := raft.AppendEntriesRequest{
 		RPCHeader: header, Term: g.term, PrevLogTerm: last.Term, PrevLogEntry: last.Index, LeaderCommitIndex: last.Index,
 	}
-	link.Call[Reply[raft.AppendEntriesResponse]](g.ctx, g.council.servers[peer], "Append", &req)
+	g.send(g.ctx, peer, &req)
+}
+
+// send passes a request to a follower, and takes the answer only if this log has all that the follower holds.
+func (g *gate) send(ctx context.Context, peer int, req *raft.AppendEntriesRequest) (Reply[raft.AppendEntriesResponse], error) {
+	forks := &g.node.forks
+	a := Appending{Request: req, After: forks.commandAtOrBefore(req.PrevLogEntry, req.Term), Lacks: forks.lacking()}
+	reply, err := link.Call[Appended](ctx, g.council.servers[peer], "Append", a)
+	switch {
+	case err != nil:
+	case forks.forbids(req.Term, reply.Holds):
+		err = errLeaderLacks
+	case reply.Failure != "":
+		err = errors.New(reply.Failure)
+	}
+	return reply.Reply, err
 }
 
 // RequestPreVote asks whether an election could be won. That promises nothing.
@@ -179,7 +194,7 @@ func (t transport) InstallSnapshot(id raft.ServerID, _ raft.ServerAddress, req *
 		return err
 	}
 	ctx, to := g.ctx, g.council.servers[peer]
-	if err := awaitRunning(ctx, to); err != nil {
+	if err := t.awaitFollower(ctx, to, req.Term); err != nil {
 		return err
 	}
 	state := make([]byte, req.Size)
@@ -188,8 +203,9 @@ func (t transport) InstallSnapshot(id raft.ServerID, _ raft.ServerAddress, req *
 		return err
 	}
 	for sendPieces(ctx, to, req, resp, state) != nil { // tried again here, as entries are
-		if !sleep(ctx, silence) || awaitRunning(ctx, to) != nil {
-			return ctx.Err()
+		sleep(ctx, silence)
+		if err := t.awaitFollower(ctx, to, req.Term); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -208,10 +224,11 @@ func sendPieces(ctx context.Context, to *link.Link, req *raft.InstallSnapshotReq
 	return nil
 }
 
-// awaitRunning keeps a server's absence from counting as failures, as in AppendEntries.
-func awaitRunning(ctx context.Context, server *link.Link) error {
+// awaitFollower keeps a server's absence from counting as failures, as in AppendEntries.
+// It waits as well while that server has a committed entry that the snapshot would erase.
+func (t transport) awaitFollower(ctx context.Context, server *link.Link, term uint64) error {
 	for {
-		if status, err := askStatus(ctx, server); err == nil && status.Run != 0 {
+		if status, err := askStatus(ctx, server); err == nil && !t.forks.forbids(term, status.Holds) && status.Run != 0 {
 			return nil
 		}
 		if !sleep(ctx, retryEvery) {

@@ -29,6 +29,9 @@ func (n *node) steward() {
 		}
 		mark, latest := n.disk.seated()
 		ready := n.readyToEnter(latest.Roster, earlier)
+		if ready == nil {
+			ready = n.readyToLeaveAgain(latest.Roster)
+		}
 		undone := halfway(latest.Roster) != nil || latest.stray() != "" || overriddenSince(mark, latest)
 		if ready == nil && !undone && latest.Version >= n.store.Roster().Version {
 			continue
@@ -54,6 +57,18 @@ func (n *node) readyToEnter(r roster.Roster, at guard.Position) *seat {
 		c := n.store.convene(with(r, s))
 		if present := c.attendance(n.ctx); present[s.Name].Whole && !present[s.Name].Last.Before(at) && c.works(present) {
 			return &s
+		}
+	}
+	return nil
+}
+
+// readyToLeaveAgain returns the next seat of a server whose removal an override has undone, if it can be done without.
+func (n *node) readyToLeaveAgain(r roster.Roster) *seat {
+	for _, m := range r.Controls {
+		if _, gone := n.store.gone.Load(m.Name); gone {
+			if next, err := n.planRemoval(n.ctx, r, m.Name); err == nil {
+				return next
+			}
 		}
 	}
 	return nil
@@ -91,7 +106,7 @@ func (n *node) reseat(ctx context.Context, plan func(roster.Roster) (*seat, erro
 		// Raft's word that a roster is committed will not do: a single server gives
 		// it before the second has been asked. An entry behind it passes the gate.
 		err := n.await(ctx, func() error {
-			if n.store.append(seal(envelope{term: mark.Term}, nil)).Fate != saved {
+			if n.store.append(blank(mark.Term)).Fate != saved {
 				return errNotLeading
 			}
 			return nil
@@ -103,8 +118,10 @@ func (n *node) reseat(ctx context.Context, plan func(roster.Roster) (*seat, erro
 		var step func() raft.IndexFuture
 		switch next, stray := halfway(latest.Roster), latest.stray(); {
 		case overriddenSince(mark, latest): // rosters may have been given up, and must yield to this one
-			again := latest.Roster
-			again.Version = FirstOf(EpochOf(mark.Term))
+			again, gone := afterOverride(latest.Roster, known, EpochOf(mark.Term))
+			for _, name := range gone {
+				n.store.gone.Store(name, true)
+			}
 			step = func() raft.IndexFuture { return n.raft.AddNonvoter(rosterID, rosterAddress(again), latest.index, 0) }
 		case known.Version > latest.Version:
 			n.stopIfWentBack() // whose reason, being the first, would stand
@@ -205,6 +222,7 @@ func (n *node) stopIfWentBack() (stopped bool) {
 	case n.aloneIn(known) || known.Controls.Index(n.store.name) < 0: // nobody would refill it, so its log stays
 		n.stop(errRosterLost)
 	default:
+		n.store.forks.strayed.Store(true)
 		n.stop(errWentBack)
 	}
 	return true

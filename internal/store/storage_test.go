@@ -154,11 +154,11 @@ func TestRepeatsFromInsideTheSnapshotAreHarmless(t *testing.T) {
 	header := raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(leader), Addr: []byte(leader)}
 	term := n.raft.CurrentTerm()
 
-	var appended Reply[raft.AppendEntriesResponse]
-	must(0, service{n.store}.Append(&raft.AppendEntriesRequest{
+	var appended Appended
+	must(0, service{n.store}.Append(Appending{Request: &raft.AppendEntriesRequest{
 		RPCHeader: header, Term: term, PrevLogEntry: 2, PrevLogTerm: term, Entries: []*raft.Log{{Index: 3, Term: term}},
-	}, &appended))
-	if !appended.Response.Success && appended.Response.Term == term {
+	}}, &appended))
+	if appended.Failure != "" || !appended.Response.Success && appended.Response.Term == term {
 		t.Error("the request was refused")
 	}
 	must(0, service{n.store}.Install(&Piece{Data: []byte("x"), Request: raft.InstallSnapshotRequest{

@@ -43,7 +43,7 @@ var (
 
 const (
 	// Protocol is what control servers speak to each other.
-	Protocol = "perch-store/2"
+	Protocol = "perch-store/3"
 	// retryEvery paces whatever has failed and is tried again.
 	retryEvery = 20 * time.Millisecond
 	// reopenEvery paces the attempts to use a disk that has failed.
@@ -70,6 +70,8 @@ type Config struct {
 	// Checked, if not nil, reports whether this server has checked for a rollback since its
 	// start, and since the last of its [Store.TermSkips]. See checked.go.
 	Checked func() bool
+	// Lineage, if not nil, is the machine's part in noticing a fork. See fork.go.
+	Lineage Lineage
 	Logger  *slog.Logger
 }
 
@@ -82,6 +84,7 @@ type Store struct {
 	rosters roster.Holder
 	lost    func() (epoch uint64, lost bool)
 	checked func() bool
+	lineage Lineage
 	mesh    *link.Mesh
 
 	authority   *pki.Authority
@@ -95,6 +98,10 @@ type Store struct {
 	peerWaiting atomic.Pointer[string]
 
 	termSkips atomic.Uint64
+	forks     forkMemory
+	waivers   waivers
+	// gone has the control servers that an override has brought back from their removal: see afterOverride.
+	gone sync.Map
 
 	proposals    budget
 	barriers     shared[guard.Position]
@@ -120,6 +127,7 @@ func Open(cfg Config, machine Machine) (*Store, error) {
 		rosters:     cfg.Rosters,
 		lost:        cfg.Lost,
 		checked:     cfg.Checked,
+		lineage:     cfg.Lineage,
 		authority:   cfg.Authority,
 		credentials: cfg.Endpoint.Credentials,
 		logger:      cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
@@ -162,6 +170,7 @@ func (s *Store) run(n *node) {
 		if err == nil {
 			s.node.Store(n)
 			err = n.run()
+			s.forks.lastTerm.Store(max(s.forks.lastTerm.Load(), n.disk.current().Term))
 			s.node.Store(nil)
 		}
 		if errors.Is(err, ErrUnreadable) {
@@ -173,6 +182,7 @@ func (s *Store) run(n *node) {
 				s.close(errors.Join(err, failed))
 			} else if s.ctx.Err() == nil {
 				s.logger.Warn("the log is not the cluster's, and has been set aside", "kept", filepath.Join(s.dir, asideDir))
+				s.forks.strayed.Store(false)
 				continue
 			}
 		}
@@ -206,8 +216,10 @@ func (s *Store) Unreached() (names []string) {
 // Waiting says why this server is not a full member yet. If it is one but has no
 // leader, it says what another server is waiting for. Otherwise it returns "".
 func (s *Store) Waiting() string {
-	if n := s.running(); n != nil && n.forks.waiting() != "" {
-		return n.forks.waiting()
+	if n := s.running(); n != nil {
+		if why := n.forks.waiting(); why != "" {
+			return why
+		}
 	}
 	if n := s.running(); n != nil && n.disk.hangs() {
 		return fmt.Sprintf("its disk hangs: a write in %s has taken over %v", s.dir, patience)

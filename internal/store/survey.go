@@ -2,10 +2,12 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/guard"
@@ -23,6 +25,9 @@ const (
 	lonelyWait = time.Second
 )
 
+var errRivalRestore = errors.New("it follows another server, which was restored at the same time as this one: " +
+	"if that one works, delete this one; otherwise stop both, and restore once more under a new name")
+
 // survey asks everyone what they remember, over and over, until it is closed.
 type survey struct {
 	store *Store
@@ -30,6 +35,7 @@ type survey struct {
 	began time.Time
 	ctx   context.Context
 	close context.CancelFunc
+	rival atomic.Pointer[string] // a witness that has answered with errRivalRestore
 
 	mu sync.Mutex
 	// The latest answer of each that is being asked; nil until it gives one.
@@ -51,6 +57,7 @@ type finding struct {
 	floor     guard.Mark
 	ofServers guard.Mark // the floor, if the witnesses were left out
 	members   roster.Roster
+	ofLog     roster.Roster // the one in force in the longest log
 	// named says that members is the roster that the floor names. If not, it is
 	// the newest that is committed, and somebody who has a later log is missing.
 	named                    bool
@@ -97,6 +104,12 @@ func (sv *survey) result() (f finding) {
 		}
 	}
 
+	// The machine outlives a disk that fails, and what it has applied is committed.
+	if applied := sv.store.machine.position(); !sv.store.forks.strayed.Load() {
+		f.floor = f.floor.Join(guard.Mark{Term: applied.Term, Last: applied})
+	}
+
+	f.ofLog = furthest.Members
 	if f.members = sv.store.Roster(); furthest.Members.Version >= f.members.Version && furthest.Roster == f.floor.Roster {
 		f.members = furthest.Members
 	}
@@ -126,6 +139,11 @@ func (sv *survey) askWitness(l *link.Link) (Status, error) {
 	reply, err := witness.Call(sv.ctx, l, witness.Request{})
 	if err != nil {
 		return Status{}, err
+	}
+	// A restored server starts only once every witness has answered, so of two at most one does.
+	if own := witness.RestoredAs(sv.store.Roster()); own.Version == FirstOf(EpochOf(own.Version)) && reply.Restored.Version == own.Version && reply.Restored != own {
+		sv.rival.Store(&l.Name)
+		return Status{}, errRivalRestore
 	}
 	if err := reply.Proof.Verify(sv.store.credentials, reply.Mark); err != nil {
 		sv.store.logger.Error("a witness claims what no control server told it, and is ignored: its key may be stolen", "reflector", l.Name, "err", err)
@@ -171,6 +189,7 @@ func (n *node) findFloor() (guard.Mark, roster.Roster, error) {
 		f, waited := sv.result(), time.Since(sv.began)
 		lonely := f.Alone() && !slices.Contains(f.FromWitnesses, guard.Whole) && len(f.restarted) == 0
 		if n.foundedAlone(sv.own.Members, f) {
+			n.store.forks.strayed.Store(true)
 			return guard.Mark{}, roster.Roster{}, errWentBack
 		}
 		if len(f.silent) > 0 && waited < surveyWait || lonely && waited < lonelyWait {
@@ -190,6 +209,8 @@ func (n *node) findFloor() (guard.Mark, roster.Roster, error) {
 		case len(f.silent) == 0 && (!f.named || f.Alone() && !f.floor.Admits(sv.own.Last)):
 			n.store.setWaiting(fmt.Sprintf("its disk is old: it ends at %v with version %d of the roster, and the cluster has seen %v and version %d; "+
 				"put the newer disk back, or see `perch control override`", sv.own.Last, sv.own.Members.Version, f.floor.Last, f.members.Version))
+		case !f.sure() && sv.rival.Load() != nil:
+			n.store.setWaiting(fmt.Sprintf("%s does not answer for it: %v", *sv.rival.Load(), errRivalRestore))
 		case !f.sure():
 			n.store.setWaiting(f.explain())
 		case f.hasLeader && f.RestsOnRestartedWitness():

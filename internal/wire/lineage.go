@@ -32,6 +32,7 @@ type Halt struct{ Seq route.Seq }
 
 func (c *coder) checkpoint(p *route.Checkpoint) {
 	c.seq(&p.Seq)
+	c.seq(&p.Edits)
 	c.uint64(&p.Branch)
 	c.uint64(&p.Term)
 	c.hostID(&p.LastHost)

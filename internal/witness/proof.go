@@ -19,7 +19,7 @@ const (
 // the highest term and the latest entry, which may come from different marks.
 type Proof struct {
 	OfTerm  []byte `json:",omitempty"`
-	OfEntry []byte `json:",omitempty"` // of the mark's Last and Roster
+	OfEntry []byte `json:",omitempty"` // of the mark's Last, Roster and Sum
 }
 
 // Prove signs a mark for a witness to keep.
@@ -61,5 +61,5 @@ func (p Proof) after(held guard.Mark, req Request) Proof {
 func termStatement(mark guard.Mark) []byte { return fmt.Append(nil, mark.Term) }
 
 func entryStatement(mark guard.Mark) []byte {
-	return fmt.Append(nil, mark.Last.Term, mark.Last.Index, mark.Roster)
+	return fmt.Append(nil, mark.Last.Term, mark.Last.Index, mark.Roster, mark.Sum)
 }

@@ -6,6 +6,7 @@ package witness
 
 import (
 	"context"
+	"crypto/sha256"
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
@@ -19,7 +20,7 @@ import (
 )
 
 // Protocol is what control servers speak to a witness.
-const Protocol = "perch-witness/2"
+const Protocol = "perch-witness/3"
 
 // Request tells a witness of a mark. The zero Request only asks.
 type Request struct {
@@ -28,6 +29,10 @@ type Request struct {
 	// Refill makes the witness whole, if it is the run that is answering.
 	// See [guard.Memory.Note] for who may send it.
 	Refill guard.Run
+	// After, if not nil, is the entry that the caller takes the witness to hold, and has
+	// found in its own log. The request is declined if the witness holds another, or knows
+	// of a later term. So no note replaces the record of a write that the caller has lost.
+	After *guard.Entry
 }
 
 // Reply is what a witness remembers, durably, after a request.
@@ -35,6 +40,22 @@ type Reply struct {
 	guard.Memory
 	Proof Proof // of the memory's mark
 	Run   guard.Run
+	// Declined says that nothing was noted: see [Request.After].
+	Declined bool
+	// Restored, in the answer to a question, is what [RestoredAs] makes of the witness's roster.
+	Restored Restoration
+}
+
+// A Restoration tells apart the rosters of two restores that began the same epoch.
+// A witness keeps the first that it is offered, as it takes only higher versions.
+type Restoration struct {
+	Version uint64
+	Sum     [sha256.Size]byte
+}
+
+// RestoredAs returns a roster's Restoration.
+func RestoredAs(r roster.Roster) Restoration {
+	return Restoration{r.Version, sha256.Sum256(r.Statement())}
 }
 
 // Call sends a request to the witness at the far end of a link.
@@ -50,6 +71,7 @@ func Serve(ctx context.Context, dataDir string, ep *session.Endpoint, rosters ro
 		return err
 	}
 	defer w.cell.Close()
+	w.rosters = rosters
 	if !w.record.Whole {
 		logger.Info("the witness has no record, and cannot vouch for a control server until a leader has refilled it")
 	}
@@ -88,8 +110,9 @@ type record struct {
 }
 
 type witness struct {
-	run    guard.Run
-	logger *slog.Logger
+	run     guard.Run
+	logger  *slog.Logger
+	rosters roster.Holder
 
 	mu      sync.Mutex
 	cell    *disk.Cell
@@ -102,6 +125,10 @@ type witness struct {
 func (w *witness) Note(req Request, reply *Reply) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if req.After != nil && (*req.After != w.record.Entry() || req.Mark.Term < w.record.Term) {
+		*reply = Reply{Memory: w.record.Memory, Proof: w.record.Proof, Run: w.run, Declined: true}
+		return nil
+	}
 	next := record{w.record.Note(req.Mark, req.Refill == w.run), w.record.Proof.after(w.record.Mark, req), w.record.Stamp}
 	if next.Memory != w.record.Memory || w.unsure && req.Mark != (guard.Mark{}) {
 		err := w.cell.Store(next)
@@ -113,6 +140,10 @@ func (w *witness) Note(req Request, reply *Reply) error {
 		}
 		w.record, w.unsure = next, false
 	}
-	*reply = Reply{w.record.Memory, w.record.Proof, w.run}
+	*reply = Reply{Memory: w.record.Memory, Proof: w.record.Proof, Run: w.run}
+	if req.Mark == (guard.Mark{}) && w.rosters != nil {
+		r, _ := w.rosters.Roster()
+		reply.Restored = RestoredAs(r)
+	}
 	return nil
 }

@@ -1,0 +1,256 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"hash/crc32"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/kestrel-mobile/perch/internal/disk"
+	"github.com/kestrel-mobile/perch/internal/guard"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/witness"
+)
+
+// A test cannot snapshot a process. So it lets the process stand for the snapshot, and itself
+// plays the life that is lost: it gives a confirmed write to all who would still have it.
+type lostLife struct {
+	*cluster
+	entry *raft.Log
+	mark  guard.Mark
+}
+
+// loseLife makes the entry that follows a quiet leader's log.
+func (c *cluster) loseLife(leader, cmd string) lostLife {
+	end := c.node(leader).running().disk.current()
+	entry := &raft.Log{Index: end.Last.Index + 1, Term: end.Term, Type: raft.LogCommand, Data: seal(envelope{term: end.Term}, []byte(cmd))}
+	end.Last, end.Sum = positionOf(entry), identify(entry).Sum
+	return lostLife{c, entry, end}
+}
+
+// note has every witness note the write, over the links of a server.
+func (l lostLife) note(via string) {
+	n := l.node(via)
+	for _, w := range n.convene(n.Roster()).witnesses {
+		l.until(w.Name+" has noted the write", func() bool {
+			_, err := witness.Call(l.Context(), w, witness.Request{Mark: l.mark, Proof: witness.Prove(l.authority, l.mark)})
+			return err == nil
+		})
+	}
+}
+
+// store gives the write to a server that is down.
+func (l lostLife) store(name string) {
+	s := must(openStorage(l.path(name), quiet, func(error) {}))
+	defer s.close()
+	must(0, s.StoreLog(l.entry))
+	record := must(disk.OpenCell(filepath.Join(l.path(name), committedFile), new(guard.Position)))
+	defer record.Close()
+	must(0, record.Store(l.mark.Last))
+}
+
+func (c *cluster) expectOneHistory(cmds ...string) {
+	c.Helper()
+	want := c.read(c.controls[0])
+	for _, name := range c.controls {
+		if got := c.read(name); !slices.Equal(got, want) || slices.ContainsFunc(cmds, func(cmd string) bool { return !slices.Contains(got, cmd) }) {
+			c.Fatalf("%s has %q, and %s has %q; both should have %q", name, got, c.controls[0], want, cmds)
+		}
+	}
+}
+
+// awaitLack tries writes until one of the servers says that it lacks a confirmed one.
+func (c *cluster) awaitLack(names ...string) {
+	c.Helper()
+	c.until("a server says what it lacks", func() bool {
+		if _, err := c.propose(names[0], "older"); err == nil {
+			c.Fatal("a write was confirmed on the older history")
+		}
+		return slices.ContainsFunc(names, func(name string) bool {
+			why := c.node(name).Waiting()
+			return strings.Contains(why, "confirmed writes that this server lacks") || strings.Contains(why, "catching up")
+		})
+	})
+}
+
+// The leader and one follower confirmed a write. The leader has died, and the follower is resumed.
+func TestAServerThatIsResumedWithItsMemoryLosesNoWrite(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 3)
+	leader, followers := c.roles()
+	c.cut(followers[0], followers[1]) // so that they elect nobody just yet
+	c.kill(leader)
+	s := must(openStorage(c.path(leader), quiet, func(error) {}))
+	end := s.current()
+	s.close()
+	life := c.loseLife(followers[0], "precious")
+	if life.entry.Index != end.Last.Index+1 {
+		t.Fatalf("the leader's log ends at %v, and the follower's before %v", end.Last, life.mark.Last)
+	}
+	life.store(leader)
+	life.note(followers[0])
+
+	c.heal()
+	c.awaitLack(followers...)
+	c.start(leader)
+	c.expectOneHistory("precious")
+}
+
+// The leader goes on in the term in which it confirmed the write, and puts another in its place.
+func TestAResumedLeaderGivesWayToItsFollowers(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	leader, followers := c.roles()
+	life := c.loseLife(leader, "precious")
+	for _, name := range followers {
+		var reply Appended
+		must(0, service{c.node(name).Store}.Append(Appending{Request: &raft.AppendEntriesRequest{
+			RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(leader), Addr: []byte(leader)}, Term: life.entry.Term,
+			PrevLogTerm: life.entry.Term, PrevLogEntry: life.entry.Index - 1, Entries: []*raft.Log{life.entry}, LeaderCommitIndex: life.entry.Index,
+		}}, &reply))
+		if !reply.Response.Success {
+			t.Fatalf("%s did not take the write: %+v", name, reply)
+		}
+	}
+	c.write(leader, "after")
+	c.expectOneHistory("precious", "after")
+}
+
+// No witness answers until the resumed leader has passed the noted entry, and a lagging follower has reached it.
+func TestAResumedLeaderThatOutgrowsTheNotedEntryLosesNoWrite(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	leader, followers := c.roles()
+	holder, lagging := followers[0], followers[1]
+	c.cut(leader, holder, "r1")
+	c.cut(lagging, holder, "r1")
+	life := c.loseLife(leader, "precious")
+	life.note(holder)
+	c.kill(holder)
+	life.store(holder)
+	for range 3 {
+		go c.node(leader).append(blank(life.entry.Term))
+	}
+	c.until("both logs have come as far", func() bool {
+		return life.mark.Last.Before(c.node(leader).running().disk.current().Last) && !c.node(lagging).running().disk.current().Last.Before(life.mark.Last)
+	})
+
+	c.heal()
+	c.awaitLack(leader, lagging)
+	c.start(holder)
+	c.expectOneHistory("precious")
+}
+
+// A resumed process applies the entries of its lost life, which bear its own name.
+func TestAnAttemptIsNotSettledByOneFromALostLife(t *testing.T) {
+	lost, resumed := newReplica(new(history), nil, nil), newReplica(new(history), nil, nil)
+	resumed.origin = lost.origin
+	id, _ := lost.expect(1)
+	time.Sleep(time.Millisecond)
+	_, outcome := resumed.expect(1)
+	resumed.Apply(&raft.Log{Index: 2, Term: 1, Data: seal(envelope{1, lost.origin, id}, []byte("another write"))})
+	select {
+	case out := <-outcome:
+		t.Errorf("the attempt was answered with %+v", out)
+	default:
+	}
+}
+
+func TestTheServersThatWentBackStopOnceOneThatKnowsReturns(t *testing.T) {
+	for _, how := range []string{"following", "with a failed disk", "far behind"} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3, 1)
+			f := c.fork(false)
+			c.write(f.lagging, "older") // the store alone cannot prevent that
+			others := []string{f.lagging, f.rolledBack}
+			c.expect("older", others...)
+			switch how {
+			case "with a failed disk":
+				c.node(f.intact).running().disk.fail(errStopped)
+			case "far behind":
+				for i := range 10 {
+					c.write(f.lagging, fmt.Sprint("more-", i))
+				}
+				c.expect("more-9", others...)
+				for _, name := range others {
+					n := c.node(name).running()
+					config := n.raft.ReloadableConfig()
+					config.TrailingLogs = 1
+					must(0, n.raft.ReloadConfig(config))
+					must(0, n.raft.Snapshot().Error())
+				}
+			}
+
+			c.heal()
+			c.until("both have halted", func() bool {
+				ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+				defer cancel()
+				if _, err := c.node(f.intact).propose(ctx, "passed on"); err == nil {
+					t.Fatal("the server that knows better has confirmed a write on the older history")
+				}
+				return c.node(others[0]).history.halted() && c.node(others[1]).history.halted()
+			})
+			c.awaitReason(f.intact, "the leader lacks confirmed writes")
+			if got := c.node(f.intact).history.list(); !slices.Contains(got, "precious") {
+				t.Errorf("the server that had the write has %q", got)
+			}
+		})
+	}
+}
+
+// What it applied alone is no proof against the others, who would halt until an override.
+func TestAFounderThatStrayedStopsNobodyElse(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0)
+	c.add("c2", "c3")
+	c.cut("c1")
+	c.restart("c1", "empty")
+	c.read("c1")
+	c.write("c2", "precious")
+	c.heal()
+	c.until("the founder has stopped", func() bool { return c.node("c1").ctx.Err() != nil })
+
+	// It answers for some milliseconds more, and one such answer reaches the leader.
+	var last Appended
+	must(0, service{c.node("c1").Store}.Append(Appending{}, &last))
+	for _, name := range []string{"c2", "c3"} {
+		n := c.node(name).running()
+		n.forks.continues(n.raft.CurrentTerm(), last.Holds)
+	}
+	c.write("c2", "after")
+	if c.node("c2").history.halted() {
+		t.Error("the cluster has halted")
+	}
+}
+
+const haltCommand = "halt"
+
+func (h *history) halted() bool { return slices.Contains(h.list(), haltCommand) }
+
+func checkpointOf(commands []string) route.Checkpoint {
+	return route.Checkpoint{Seq: route.Seq(len(commands)), Branch: uint64(crc32.ChecksumIEEE([]byte(strings.Join(commands, "\n"))))}
+}
+
+// Checkpoint implements Lineage.
+func (h *history) Checkpoint() route.Checkpoint {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return checkpointOf(h.commands[:min(len(h.commands), 100)]) // the first few are enough, and quick
+}
+
+// Lacks implements Lineage.
+func (h *history) Lacks(c route.Checkpoint) bool {
+	own := h.list()
+	isEpoch := func(cmd string) bool { return strings.HasPrefix(cmd, "epoch-") }
+	return int(c.Seq) <= len(own) && checkpointOf(own[:c.Seq]) != c && !slices.ContainsFunc(own, isEpoch)
+}
+
+// Halt implements Lineage.
+func (*history) Halt(route.Checkpoint) []byte { return []byte(haltCommand) }

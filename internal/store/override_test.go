@@ -1,0 +1,159 @@
+package store
+
+import (
+	"context"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-mobile/perch/internal/roster"
+)
+
+// override runs it on servers that have been started and wait. One that has
+// come to follow the others before its turn needs none.
+func (c *cluster) override(why string, names ...string) {
+	c.Helper()
+	for _, name := range names {
+		c.awaitReason(name, why)
+	}
+	for _, name := range names {
+		ctx, cancel := context.WithTimeout(c.Context(), eventually)
+		defer cancel()
+		if err := Override(ctx, c.path(name)); err != nil {
+			c.Fatalf("%s: %v", name, err)
+		}
+	}
+}
+
+// The disk fails, and the server opens an older copy in its place without having restarted.
+func TestNoOverrideGoesBelowWhatTheServerHasApplied(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.copyDisk("c1")
+	c.write("c1", "lost")
+	n := c.node("c1")
+	n.running().disk.fail(errStopped)
+	c.until("the node has ended", func() bool { return n.node.Load() == nil })
+	must(0, os.RemoveAll(c.path("c1")))
+	must(0, os.Rename(c.path("c1.old"), c.path("c1")))
+	c.awaitReason("c1", "its disk is old")
+	if err := Override(c.Context(), c.path("c1")); err == nil || !strings.Contains(err.Error(), "restart it") {
+		t.Fatalf("the override answered %v, with %q in memory", err, n.history.list())
+	}
+
+	c.restart("c1", "kept")
+	c.override("its disk is old", "c1")
+	c.write("c1", "after")
+	want := c.read("c1")
+	c.restart("c1", "kept")
+	if got := c.read("c1"); !slices.Equal(got, want) {
+		t.Errorf("a restart has changed %q into %q", want, got)
+	}
+}
+
+// putBack restarts servers from their copies, with the rosters that they have now.
+func (c *cluster) putBack(names ...string) {
+	c.kill(names...)
+	for _, name := range names {
+		c.setRoster(name+".old", c.rosterOf(name))
+		c.restart(name, "old")
+	}
+}
+
+func TestAnOverrideKeepsTheReflectorsThatTheHostsKnow(t *testing.T) {
+	for _, left := range [][]string{{"c1"}, {"c1", "c2"}} {
+		t.Run(strings.Join(left, " and "), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 2*len(left)-1, 1)
+			for _, name := range left {
+				c.copyDisk(name)
+			}
+			c.add("r2")
+			c.remove("r1")
+			c.settle()
+			c.kill(append(c.controls, "r1")...)
+			c.putBack(left...)
+			c.override("", left...)
+			c.until("r2 hears of the epoch", func() bool { return EpochOf(c.rosterOf("r2").Version) > 0 })
+			if r := c.rosterOf("r2"); r.Reflectors.Index("r2") < 0 || !r.Removed("r1") {
+				t.Fatalf("the reflectors are %s", r.Reflectors)
+			}
+			c.write("c1", "after")
+		})
+	}
+}
+
+func TestAnOverrideKeepsTheControlServersThatRun(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	c.copyDisk("c1")
+	c.copyDisk("c2")
+	c.add("c4")
+	c.remove("c3")
+	c.settle()
+	c.kill("c3", "c4")
+	c.putBack("c1", "c2")
+	c.override("", "c1", "c2")
+	c.until("c3 is removed again", func() bool { r := c.rosterOf("c1"); return EpochOf(r.Version) > 0 && r.Removed("c3") })
+	if r := c.rosterOf("c1"); r.Controls.Index("c4") < 0 {
+		t.Errorf("the control servers are %s", r.Controls)
+	}
+}
+
+// Raft would go by the log's roster, and elect nobody.
+func TestNoOverrideKeepsALogWhoseServersAreGone(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	c.copyDisk("c1")
+	c.remove("c2", "c3")
+	c.settle()
+	c.kill("c2", "c3")
+	c.putBack("c1")
+	c.awaitReason("c1", "its disk is old")
+	if err := Override(c.Context(), c.path("c1")); err == nil || !strings.Contains(err.Error(), "do not answer") {
+		t.Errorf("the override answered %v", err)
+	}
+}
+
+func TestAnOverrideDoesWithoutReflectorsUntilTheyReturn(t *testing.T) {
+	for name, left := range map[string][]string{"all are gone": nil, "most are gone": {"r1"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3, 1+2*len(left))
+			c.kill(c.everyone()...)
+			c.start(append(left, "c1", "c2")...)
+			c.override("cannot tell", "c1", "c2")
+			c.write("c1", "after")
+			c.expect("first", "c1", "c2")
+
+			// From their return they vouch, so they must be told of all that a server lacks.
+			c.start(c.reflectors[len(left):]...)
+			c.settle()
+			c.kill(c.reflectors...)
+			if c.node("c1").Barrier(c.Context()) == nil {
+				t.Error("two servers of three committed an entry with no witness")
+			}
+		})
+	}
+}
+
+// Each was told that no control server runs, so both begin the same epoch under the same name.
+func TestOfTwoRestoresAtOnceOnlyOneStarts(t *testing.T) {
+	t.Parallel()
+	c := planCluster(t, 1, 2)
+	own := roster.Roster{Version: FirstOf(1), Controls: c.members("c1"), Reflectors: c.members("r1", "r2")}
+	rival := own
+	rival.Controls = c.members("c1")
+	rival.Controls[0].Addr = "127.0.0.1:1"
+	c.setRoster("founders", own)
+	c.setRoster("r2", rival) // the other has reached this reflector first
+	must(0, Seed(c.path("c1"), own, must(new(history).Snapshot())))
+	c.start(c.everyone()...)
+	c.until("c1 says why it waits", func() bool {
+		if _, err := c.propose("c1", "one of two"); err == nil {
+			t.Fatal("c1 confirmed a write, and the other server can confirm one too")
+		}
+		return strings.Contains(c.node("c1").Waiting(), "restored at the same time")
+	})
+}

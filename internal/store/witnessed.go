@@ -1,0 +1,114 @@
+package store
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/kestrel-mobile/perch/internal/guard"
+	"github.com/kestrel-mobile/perch/internal/link"
+	"github.com/kestrel-mobile/perch/internal/witness"
+)
+
+// A server that is resumed from a snapshot of its memory makes no survey. So every note is
+// a question too: it counts only if the entry that the witness held is in this server's log.
+// An election that lacks a server takes notes, and some are from witnesses of each confirmed write.
+
+// witnessViews has what a node has found at each witness. The zero value has nothing.
+type witnessViews struct {
+	mu     sync.Mutex
+	byLink map[*link.Link]witnessView
+}
+
+type witnessView struct {
+	agreed guard.Entry // its latest entry that need not be looked at again
+	// knewMore is when it last showed an entry that the log lacks, or zero if it has agreed since.
+	knewMore time.Time
+}
+
+func (v *witnessViews) get(l *link.Link) witnessView {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.byLink[l]
+}
+
+func (v *witnessViews) set(l *link.Link, view witnessView) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.byLink == nil {
+		v.byLink = map[*link.Link]witnessView{}
+	}
+	v.byLink[l] = view
+}
+
+func (view witnessView) knowsMore() bool { return time.Since(view.knewMore) < 2*patience }
+
+func (v *witnessViews) anyKnowsMore() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, view := range v.byLink {
+		if view.knowsMore() {
+			return true
+		}
+	}
+	return false
+}
+
+// note has a witness take a request. The reply says that it was declined if the
+// witness knows of a later term, or of an entry that this log should have and lacks.
+func (g *forkGuard) note(ctx context.Context, l *link.Link, req witness.Request) (witness.Reply, error) {
+	req.After = new(g.witnesses.get(l).agreed)
+	for {
+		reply, err := witness.Call(ctx, l, req)
+		if err != nil {
+			return reply, err
+		}
+		g.node.store.waivers.end(l.Name) // before a refill lets it vouch
+		switch {
+		case !reply.Declined:
+			g.witnesses.set(l, witnessView{agreed: reply.Entry()})
+			return reply, nil
+		case *req.After == reply.Entry() && reply.Term <= req.Mark.Term: // it has no reason
+			return reply, nil
+		case !g.mayReplace(l, req.Mark.Term, reply):
+			return reply, nil
+		}
+		req.After = new(reply.Entry())
+	}
+}
+
+// mayReplace reports whether a leader or a candidate may put its own mark in the place of a witness's.
+func (g *forkGuard) mayReplace(l *link.Link, term uint64, held witness.Reply) bool {
+	n, h := g.node, Holding{Entry: held.Entry(), Term: held.Term}
+	if held.Term <= term && (!owes(term, h) || g.has(h)) {
+		return true
+	}
+	if held.Proof.Verify(n.store.credentials, held.Mark) != nil { // it is made up, so it proves nothing
+		return false
+	}
+	if held.Term > term {
+		if n.raft.CurrentTerm() == term { // in case those who voted in that term have all forgotten it
+			transport{n}.adoptLaterTerm(&raft.AppendEntriesRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}, Term: term}, held.Term)
+		}
+		return false
+	}
+
+	// A witness can hold an entry that was never committed, if a server forgot it just before
+	// the note. That is known to be so once enough others have noted an entry of a later term.
+	_, seating := n.disk.seated()
+	c := n.store.convene(seating.Roster)
+	view := func(w int) witnessView { return g.witnesses.get(c.witnesses[w]) }
+	if c.Witnessed(func(w int) bool { return view(w).agreed.Term > h.Entry.Term }) {
+		return true
+	}
+	g.witnesses.set(l, witnessView{knewMore: time.Now()})
+	outvoted := !c.Witnessed(func(w int) bool { return !view(w).knowsMore() })
+	if n.leads(term) && (outvoted || h.Entry.Term == term) {
+		g.wentBack(term, h)
+	} else if outvoted && n.commits.known().Index < h.Entry.Index && !n.disk.current().Last.Before(h.Entry.Position) {
+		n.stop(errUnconfirmed) // with this log it would win the election against a server that has the entry
+	}
+	return false
+}
