@@ -202,7 +202,7 @@ func (m model) attest(s *state, i int, emit emit) {
 			emit(step{"server %[1]d begins to answer a write", i, 0}, n)
 		}
 		if m.flaw != confirmUnnoted {
-			n.witnesses[w].note(Mark{uint64(v.term), n.answer.log.last(), uint64(v.log.roster())}, false)
+			n.witnesses[w].note(Mark{uint64(v.term), n.answer.log.last(), uint64(v.log.roster()), 0}, false)
 		}
 		n.answer.notes |= 1 << w
 		m.conclude(&n)

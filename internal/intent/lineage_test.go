@@ -140,3 +140,34 @@ func TestTwoLeadersChangesWithOneSeqAreToldApart(t *testing.T) {
 		t.Error("the lost change is no longer missed")
 	}
 }
+
+func TestChangesThatTakeNoSeqAreInTheCheckpoint(t *testing.T) {
+	for name, cmd := range map[string]Command{
+		"a token":  {Token: new(creation("new", "secret", api.Grant{Role: api.Reader}))},
+		"a member": {Members: true},
+		"a limit":  {Ops: []Op{{Op: api.Op{Verb: api.SetHostLimit, MaxVMs: 5}}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := cluster(1, "10.0.0.0/16")
+			snapshot := copyOf(s)
+			viaLog(s, cmd)
+			held := s.Lineage().Checkpoint
+			if s.Seq() != snapshot.Seq() {
+				t.Error("it took a seq")
+			}
+			for _, grown := range []bool{false, true} {
+				back := afterOutage(snapshot, time.Now())
+				if grown { // as far as the lost history, in every count
+					viaLog(back, cmd)
+				}
+				if viaLog(back, Command{Claim: &held}); back.Halted() == nil {
+					t.Errorf("a history without it has not halted (grown since: %v)", grown)
+				}
+			}
+			s = afterOutage(s, time.Now())
+			if viaLog(s, Command{Claim: &held}); s.Halted() != nil {
+				t.Error("the history that has it has halted")
+			}
+		})
+	}
+}

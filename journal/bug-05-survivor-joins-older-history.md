@@ -1,0 +1,31 @@
+# Bug 05: two servers and all reflectors go back, and the third passes on their answers
+
+State: fixed
+
+## How it showed
+
+`checks/run store/survivor` at `08ac22b`: the third server confirmed a write on the older history, and 3 s after its return the other two still answered reads from it.
+It did keep its log by then, which it had not at `8e48481`.
+
+## Cause
+
+Only the follower looked for a fork, and only by term and index. It refused the leader's entries, but the leader took its forwarded requests, and never learnt why it was refused.
+
+## Fix
+
+Every answer to a leader, and every forwarded request, carries the last entry that its sender knows to be committed, with a checksum. The leader takes neither
+until it has found that entry. If it has compacted the entry it looks for the sender's checkpoint in its state, and it sends no snapshot before that. A server whose disk has failed still shows its entry.
+
+A leader that lacks the entry refuses every request at once, and commits the same claim with which a host halts the cluster. So there is one kind of halt:
+it reaches the other servers and the reflectors, outlasts restarts and the server that knew, and ends by the same override.
+
+Two things must not halt a sound cluster. A founder that has strayed shows nothing. And an entry counts only if its holder has seen no later term than the leader's, for a later leader may have committed it.
+
+## Test
+
+`TestTheServersThatWentBackStopOnceOneThatKnowsReturns` (following, with a failed disk, and far behind), and with real processes `TestAServerThatRanOnHaltsTheTwoThatWentBack`. With the leader's check taken out, the first printed "the server that knows better has confirmed a write on the older history" in two cases, and "gave up waiting until both have halted" in the other.
+`TestAFounderThatStrayedStopsNobodyElse` guards against the false alarm. `checks/run store/survivor store/rollback-beside` passes.
+
+## Cost
+
+`perch-store/3`, with some 60 more bytes in each message. Two servers that went back used to go on beside a third that stood aside. Now all three wait for an operator, even if only reads' empty entries were lost.

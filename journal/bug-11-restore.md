@@ -1,0 +1,36 @@
+# Bug 11: after a restore old servers confirm writes, revoked tokens work, host ids repeat, and two restores both pass
+
+State: fixed
+
+## How it showed
+
+The first three were seen at `8e48481`. The last was found by reading: two restores under one name, each made before the other's server had started.
+
+## Cause
+
+Old servers needed no reflector to confirm a write. A backup cannot know of later revocations or hosts. And a witness answered any server whose *name* was on its roster,
+so both restored servers passed their surveys, in the same epoch.
+
+## Fix
+
+[The first three](rollback.md#restore) were mended in `08ac22b`. Old servers that are cut off now confirm nothing either, as every write needs a reflector's note.
+
+A witness keeps the first roster of an epoch that it is offered, and now says which that is. A restored server needs every witness's answer, and takes none from one that has another roster of the same version.
+So at most one of two starts, and the other says why it waits. If each has reached some reflector first, neither starts, and a third restore begins the next epoch.
+
+A restore revokes the backup's tokens unless `--keep-tokens` is given. `--revoke-tokens` had gone with that change, and is accepted again.
+
+A death inside `perch restore` loses nothing. The node's certificate is written last, and no server starts without it. It was killed with `strace` at each `fsync`, `renameat`, `mkdirat` and `write` in turn, 32 times.
+Each time it had either finished, or could be run again, at most after the data directory was emptied as its message advises.
+
+## Test
+
+`TestOfTwoRestoresAtOnceOnlyOneStarts`. Without the fix it printed "c1 confirmed a write, and the other server can confirm one too".
+For the rest: `TestAServerFromBeforeARestoreStopsOnceItReachesANodeThatKnows`, `TestATokenRevokedAfterTheBackupWorksOnlyIfTheOperatorAsks` and
+`TestARestoreIssuesNoHostIDTwice`, which were not run again without their fixes.
+
+`checks/run documents/restore` failed with "a token of the backup is not good", because it took tokens to be kept unless a flag is given. Its first restore now gives `--keep-tokens`, and it passes.
+
+## Cost
+
+After a restore every token must be made again, unless the operator accepts that revoked ones work.

@@ -1,0 +1,26 @@
+# Bug 53: with one server and all reflectors gone, two intact servers can never be used again
+
+State: fixed
+
+## How it showed
+
+`checks/run store/override-outlives`: both overrides succeeded, and reads, backups, invitations and removals all still failed.
+
+## Cause
+
+An override lifted the survey. But an election and each commit still needed witnesses, and the start-up check still needed a reflector that had listened to the hosts.
+
+## Fix
+
+An override that hears too few reflectors does without the silent ones. Each counts again from the moment that it answers, before it is refilled and can vouch.
+While none has answered, the start-up check needs none: the override has given up whatever the hosts hold. The operator can then add a reflector and remove the dead.
+The exception is in memory only, so a server that restarts before that waits again, and needs another override.
+
+## Test
+
+`TestAnOverrideDoesWithoutReflectorsUntilTheyReturn`, and with real processes `TestAnOverrideOutlivesEveryReflector`. Without the fix the first printed "gave up waiting until c1 saves a write".
+With the store's half alone the script still failed, at the start-up check. It passes now.
+
+## Cost
+
+Until a reflector runs again, writes are confirmed with no note. Each override uses one of the 63 epochs.
