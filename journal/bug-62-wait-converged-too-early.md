@@ -21,7 +21,7 @@ The wait looked only at how far each host that is up had come.
 ## Fix
 
 Each reflector numbers its verdicts, and each host says in its progress which of them it forwards by. With the Linux data plane it says so once the kernel has them.
-A control server notes from which number each reflector has listed each host. A start or a move has converged only when every host that is not down goes by verdicts that list the VM's host
+A control server notes from which number each reflector has listed each host. A start or a move has converged only when every host that is not down has settled it while going by verdicts that list the VM's host
 (`KnownUp` in `internal/tally`). No timer is involved, and a host that is down or headless is listed by nobody. A reflector reports nothing as settled for a host that is not ready.
 
 A host that never confirmed would hold up every wait. So one that is 10 s behind most hosts in this is not heard, like one that never settles. `perch vm move --wait` names the VM's host if that is not up.
@@ -34,7 +34,8 @@ A host that never confirmed would hold up every wait. So one that is 10 s behind
 | `TestAHostThatIsNotReadyHasSettledNothing` | `with ready false, the control servers are told {... Settled:10 ...}` |
 | `TestAHostThatNeverConfirmsWhoIsUpGoesDown` | `hosts [1 2 3] are up, and every wait for a start or a move waits for host 2` |
 
-`TestAHostIsKnownUpOnlyOnceEveryHostHasSaidSo` has the rule's cases. The three checks passed, once each; the first with `after each of 30 answers of 200, every host had a route`.
+`TestAHostIsKnownUpOnlyOnceEveryHostHasSaidSo` has the rule's cases. One is a hole in the first form of this fix, found by reading: a host's old report to one reflector
+(settled, as it took the VM's host for down) was put together with its new one to another (it is up, and its route is owed). The three checks passed, once each; the first with `after each of 30 answers of 200, every host had a route`.
 
 ## Cost
 

@@ -65,7 +65,7 @@ func (f *fleet) awaitPorts(ctx context.Context, placed []route.Placement) bool {
 	f.overtime++
 	defer func() { f.overtime-- }()
 	for {
-		for len(placed) > 0 && f.tally.Arrived(placed[0].Host, placed[0].Seq) && f.tally.KnownUp(placed[0].Host) {
+		for len(placed) > 0 && f.tally.Arrived(placed[0].Host, placed[0].Seq) && f.tally.KnownUp(placed[0].Host, placed[0].Seq) {
 			placed = placed[1:]
 		}
 		if len(placed) == 0 || ctx.Err() != nil {

@@ -1,6 +1,9 @@
 package tally
 
 import (
+	"math"
+	"slices"
+
 	"github.com/kestrel-mobile/perch/internal/liveness"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
@@ -13,10 +16,7 @@ import (
 // A listing says since when one reflector's verdicts have had each host as up.
 type listing struct {
 	since []uint64 // by host id: the number of the first of those verdicts, with no gap since
-
-	// least is the oldest of its verdicts that a host that is not down goes by. It is zero if there is one that it does not hear.
-	least      uint64
-	leastKnown bool
+	least uint64   // the oldest verdicts that a host goes by, of those that it hears and are not down: see sumUp
 }
 
 // list is to be called before the source's verdicts are replaced.
@@ -31,48 +31,56 @@ func (s *source) list(verdicts *wire.Verdicts) {
 	}
 }
 
-func (s *source) believedBy(h route.HostID) uint64 {
-	r, _ := s.hosts.get(h) // all zero if it is gone
-	return r.Believed
-}
-
-// KnownUp reports whether a host is up, and every other that is not down has confirmed that it knows.
-func (t *Tally[R]) KnownUp(h route.HostID) bool {
+// KnownUp reports whether a host is up, and every host that is not down has confirmed a seq
+// while it knew that. One that takes the host for down confirms without waiting for its route.
+// The seq must have converged.
+func (t *Tally[R]) KnownUp(h route.HostID, seq route.Seq) bool {
 	var all []*wire.Verdicts
 	for _, s := range t.sources {
 		all = append(all, s.verdicts)
 	}
+	t.sumUp()
 	var listing []*source
+	oldNews := t.allHeard // every report that there is was made in that knowledge
 	for _, s := range t.sources {
-		if !liveness.Counts(s.verdicts, all) || !s.verdicts.Up.Has(h) {
-			continue
+		lists := liveness.Counts(s.verdicts, all) && s.verdicts.Up.Has(h)
+		if lists {
+			listing = append(listing, s)
 		}
-		if t.leastBelieved(s) >= s.since[h] {
-			return true
-		}
-		listing = append(listing, s)
+		oldNews = oldNews && (s.least == hearsNobody || lists && s.least >= s.since[h])
 	}
-	// No one reflector has told them all, but together they may have.
+	if oldNews || len(listing) == 0 {
+		return len(listing) > 0
+	}
 	for _, other := range t.registered {
-		told := t.belief.Down(other)
+		confirmed := t.belief.Down(other)
 		for _, s := range listing {
-			told = told || s.believedBy(other) >= s.since[h]
+			r, heard := s.hosts.get(other)
+			confirmed = confirmed || heard && r.Believed >= s.since[h] && r.Settled >= seq
 		}
-		if !told {
+		if !confirmed {
 			return false
 		}
 	}
-	return len(listing) > 0
+	return true
 }
 
-func (t *Tally[R]) leastBelieved(s *source) uint64 {
-	if !s.leastKnown {
-		s.least, s.leastKnown = s.verdicts.Number, true
+const hearsNobody = math.MaxUint64
+
+// sumUp goes over the hosts once for all the VMs of a batch.
+func (t *Tally[R]) sumUp() {
+	if t.summed {
+		return
+	}
+	var heard route.HostSet
+	for _, s := range t.sources {
+		s.least = hearsNobody
 		for _, h := range t.registered {
-			if !t.belief.Down(h) {
-				s.least = min(s.least, s.believedBy(h))
+			if r, ok := s.hosts.get(h); ok && !t.belief.Down(h) {
+				s.least = min(s.least, r.Believed, hearsNobody-1)
+				heard.Add(h)
 			}
 		}
 	}
-	return s.least
+	t.summed, t.allHeard = true, !slices.ContainsFunc(t.registered, func(h route.HostID) bool { return !heard.Has(h) && !t.belief.Down(h) })
 }

@@ -180,7 +180,7 @@ func TestAHostIsKnownUpOnlyOnceEveryHostHasSaidSo(t *testing.T) {
 	}
 	believes := func(r string, number uint64, hosts ...route.HostID) {
 		for _, h := range hosts {
-			f.host(r, wire.HostReport{Host: h, Believed: number})
+			f.host(r, wire.HostReport{Host: h, Settled: 5, Believed: number})
 		}
 	}
 	for _, step := range []struct {
@@ -192,7 +192,10 @@ func TestAHostIsKnownUpOnlyOnceEveryHostHasSaidSo(t *testing.T) {
 		{"it is down", func() { judge("a", 7, 2, 3); believes("a", 7, 2, 3) }, false},
 		{"one reflector has it back", func() { judge("a", 8, 1, 2, 3); believes("a", 8, 1, 2) }, false},
 		{"the last host has an older word of another", func() { judge("b", 20, 2, 3); believes("b", 20, 3); judge("b", 21, 1, 2, 3) }, false},
-		{"it has the newer", func() { believes("b", 21, 3) }, true},
+		{"it has the newer, and now waits for the route, though it told the first that it did not", func() {
+			f.host("b", wire.HostReport{Host: 3, Settled: 4, Believed: 21})
+		}, false},
+		{"it has the route", func() { believes("b", 21, 3) }, true},
 		{"the reflectors say the same again", func() { judge("a", 9, 1, 2, 3); judge("b", 22, 1, 2, 3) }, true},
 		{"that host's session ends", func() { f.host("b", wire.HostReport{Host: 3, Gone: true}) }, false},
 		{"that host is down", func() { judge("a", 10, 1, 2); judge("b", 23, 1, 2) }, true},
@@ -200,7 +203,7 @@ func TestAHostIsKnownUpOnlyOnceEveryHostHasSaidSo(t *testing.T) {
 		{"both have heard", func() { believes("a", 12, 1, 2) }, true},
 		{"no reflector is sound", func() { f.Judge("a", &wire.Verdicts{Number: 13}); f.Leave("b") }, false},
 	} {
-		if step.do(); f.KnownUp(1) != step.want {
+		if step.do(); f.KnownUp(1, 5) != step.want {
 			t.Fatalf("%s: known up is %v", step.what, !step.want)
 		}
 	}
