@@ -84,6 +84,7 @@ The search of every state passes with `-deep` (124 million states), and so do 2,
   because it takes them only from hosts in its table, and its table is older. Neither the checker nor the simulator's packets meet this case.
   To take packets from any address would let in strangers and removed hosts. To send through an older host would break `no-revert`.
   It needs a host's registration to be signed by the control servers, and passed from host to host. That is not built.
+  (Later, a host's word was found to be enough in most cases: [bug 76](bug-76-headless-host-and-a-new-sender.md).)
 
 ## A second reading
 

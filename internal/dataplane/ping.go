@@ -17,24 +17,23 @@ func pingPacket(m wire.Message, signer *probe.Signer) packet {
 	return appendPacket(nil, pingTenant, netip.AddrFrom4(probeSource), append(frame, signer.Tag(frame)...))
 }
 
-// takePing hands a ping or a pong to the router. It returns the packet
-// to send back, which may be nil, and whether the packet was well formed.
-func takePing(p packet, router Router, signer *probe.Signer) (reply packet, ok bool) {
+// takePing hands a ping, a pong or an introduction to the router. It returns
+// the packets to send back, and whether the packet was well formed.
+func takePing(p packet, from netip.AddrPort, router Router, signer *probe.Signer) (replies []packet, ok bool) {
 	payload := p.probe()
 	if len(payload) < wire.HeaderSize+probe.TagSize || !signer.Signed(payload) {
 		return nil, false
 	}
 	frame := payload[:len(payload)-probe.TagSize]
-	if !wire.Holds[*wire.Ping](frame) && !wire.Holds[*wire.Pong](frame) {
+	if !wire.Holds[*wire.Ping](frame) && !wire.Holds[*wire.Pong](frame) && !wire.Holds[*wire.Introduction](frame) {
 		return nil, false
 	}
 	m, err := new(wire.Decoder).Decode(frame)
 	if err != nil {
 		return nil, false
 	}
-	pong := router.TakePing(m)
-	if pong == nil {
-		return nil, true
+	for _, reply := range router.TakePing(m, from) {
+		replies = append(replies, pingPacket(reply, signer))
 	}
-	return pingPacket(pong, signer), true
+	return replies, true
 }

@@ -16,9 +16,9 @@ type ponger struct {
 	pongs chan *wire.Pong
 }
 
-func (p ponger) TakePing(m wire.Message) *wire.Pong {
+func (p ponger) TakePing(m wire.Message, _ netip.AddrPort) []wire.Message {
 	if ping, ok := m.(*wire.Ping); ok {
-		return &wire.Pong{Token: ping.Token}
+		return []wire.Message{&wire.Pong{Token: ping.Token}}
 	}
 	p.pongs <- m.(*wire.Pong)
 	return nil
@@ -45,7 +45,7 @@ func TestOnlySignedPingsAreAnswered(t *testing.T) {
 		"another message": pingPacket(&wire.Halt{}, signer),
 		"no frame":        appendPacket(nil, pingTenant, netip.AddrFrom4(probeSource), signer.Tag(nil)),
 	} {
-		if reply, ok := takePing(p, ponger{}, signer); ok || reply != nil {
+		if reply, ok := takePing(p, netip.AddrPort{}, ponger{}, signer); ok || reply != nil {
 			t.Errorf("%s: it is taken", name)
 		}
 	}

@@ -38,8 +38,8 @@ type Router interface {
 	Forward(tenant route.TenantID, dst netip.Addr) fib.Decision
 	// Receive also reports whether the sender may be a host of the fleet.
 	Receive(tenant route.TenantID, dst netip.Addr, from netip.AddrPort, relayed bool) (fib.Decision, bool)
-	// TakePing takes a ping or a pong from another host, and returns the answer, if any.
-	TakePing(wire.Message) *wire.Pong
+	// TakePing takes a ping, a pong or an introduction from another host, and returns the answers, if any.
+	TakePing(m wire.Message, from netip.AddrPort) []wire.Message
 }
 
 // Agent is what a plane has of the agent that runs it.

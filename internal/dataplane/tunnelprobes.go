@@ -136,10 +136,11 @@ func (t *tunnelProbes) serveTunnel() {
 }
 
 func (t *tunnelProbes) receivePing(p packet, from netip.Addr, signer *probe.Signer) {
-	reply, ok := takePing(p, t.agent, signer)
+	replies, ok := takePing(p, netip.AddrPortFrom(from, t.Listen.Port()), t.agent, signer)
 	if !ok {
 		t.malformed.Add(1)
-	} else if reply != nil {
+	}
+	for _, reply := range replies {
 		_ = t.tunnel.Send(from, reply) // a pong may be lost
 	}
 }

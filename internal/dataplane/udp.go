@@ -129,10 +129,11 @@ func (w *worker) receive(datagram []byte, from netip.AddrPort) {
 }
 
 func (w *worker) receivePing(p packet, from netip.AddrPort) {
-	reply, ok := takePing(p, w.router, w.signer)
+	replies, ok := takePing(p, from, w.router, w.signer)
 	if !ok {
 		w.Malformed.Add(1)
-	} else if reply != nil {
+	}
+	for _, reply := range replies {
 		w.packets.WriteToUDPAddrPort(reply, from)
 	}
 }

@@ -31,7 +31,7 @@ func (f fixed) Receive(route.TenantID, netip.Addr, netip.AddrPort, bool) (fib.De
 	return f.Decision, f.trusting
 }
 
-func (fixed) TakePing(wire.Message) *wire.Pong { return nil }
+func (fixed) TakePing(wire.Message, netip.AddrPort) []wire.Message { return nil }
 
 func start(t *testing.T, self route.HostID, router Router) *UDP {
 	loopback := netip.MustParseAddrPort("127.0.0.1:0")

@@ -15,6 +15,9 @@ type fleet struct {
 	byAddr []route.HostID // sorted by address when first needed; nil after a change
 	size   int
 	blocks int
+
+	joined     []route.Seq // by id
+	lastJoined route.Seq
 }
 
 type member struct {
@@ -30,7 +33,7 @@ func (m member) addr() netip.AddrPort {
 
 // newFleet returns an empty fleet with room for about so many hosts.
 func newFleet(size int) fleet {
-	return fleet{hosts: make([]member, 0, size+1), owners: make([]route.HostID, 0, size+1)}
+	return fleet{hosts: make([]member, 0, size+1), owners: make([]route.HostID, 0, size+1), joined: make([]route.Seq, 0, size+1)}
 }
 
 func (f *fleet) put(h route.Host) {
@@ -43,6 +46,8 @@ func (f *fleet) put(h route.Host) {
 	if h.Addr.IsValid() {
 		f.size++
 		f.own(h.Block, h.ID)
+		f.joined = reach(f.joined, int(h.ID))
+		f.joined[h.ID], f.lastJoined = h.Seq, max(f.lastJoined, h.Seq)
 	}
 }
 

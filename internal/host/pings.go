@@ -1,6 +1,7 @@
 package host
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/liveness"
@@ -33,14 +34,18 @@ func (a *agent) reportPongsAfter(wait time.Duration, reflector *session.Conn, ro
 }
 
 // TakePing implements dataplane.Router.
-func (a *agent) TakePing(m wire.Message) *wire.Pong {
+func (a *agent) TakePing(m wire.Message, from netip.AddrPort) []wire.Message {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	switch m := m.(type) {
 	case *wire.Ping:
-		return a.speaker.Pong(m)
+		if pong := a.speaker.Pong(m); pong != nil {
+			return []wire.Message{pong}
+		}
 	case *wire.Pong:
-		a.pinger.Take(m)
+		return a.pinger.Take(m)
+	case *wire.Introduction:
+		a.speaker.Meet(m, from, time.Since(a.started))
 	}
 	return nil
 }

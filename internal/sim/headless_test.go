@@ -31,10 +31,18 @@ func (w *world) quietVMsOn(h *host) []*address {
 func (w *world) checkDelivers(from *host, vms []*address) {
 	for _, a := range vms {
 		path, d := w.follow(from, a)
+		if last := w.hosts[path[len(path)-1]-1]; len(path) > 1 && !last.takesPacketsOf(w.hosts[path[len(path)-2]-1]) {
+			w.failf("%s does not deliver to %v: a packet goes %v, and %s drops it as a stranger's", from.name, a, path, last.name)
+		}
 		if d.Result != probe.Delivered {
 			w.failf("%s does not deliver to %v, whose host is headless: a packet goes %v, and ends in %+v", from.name, a, path, d)
 		}
 	}
+}
+
+func (h *host) takesPacketsOf(sender *host) bool {
+	id, known := h.table.HostAt(sender.address())
+	return known && id == sender.id
 }
 
 // runDelivering lets time pass, in which some hosts must deliver to some VMs with no gap.

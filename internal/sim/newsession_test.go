@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/kestrel-mobile/perch/api"
 )
 
 // One reflector is cut from the control servers, and the other from everything else. The first
@@ -39,5 +41,25 @@ func TestHostsKeepEachOtherWhenTheirReflectorDiesAsTheyFindAnother(t *testing.T)
 		clear(w.cuts)
 		w.after(w.upTo(time.Second), lost.kill)
 		w.run(withdrawWithin)
+	})
+}
+
+// A control server that called these hosts down would refuse them VMs, and end a wait without them.
+func TestControlServersKeepHostsWhoseReflectorDiesAsTheyFindAnother(t *testing.T) {
+	playFewSeeds(t, 2, func(w *world) {
+		dies, found := w.reflectors[0], w.reflectors[1]
+		w.cut(found.node, dies.node)
+		for _, h := range w.hosts {
+			w.cut(found.node, h.node)
+		}
+		w.run(5500 * time.Millisecond)
+		clear(w.cuts)
+		w.cut(found.node, dies.node)
+		w.after(150*time.Millisecond, dies.kill)
+		for end := w.now + withdrawWithin; w.now < end && w.err == nil; w.run(10 * time.Millisecond) {
+			for _, h := range w.hosts {
+				w.checkState(h, api.Up)
+			}
+		}
 	})
 }

@@ -23,7 +23,11 @@ func (h *host) ping(reflector *end, request *wire.PingRequest) {
 			if pong.Ready {
 				target.noteAnnouncedUpTo(pong.Cursor)
 			}
-			target.datagram(h, func() { h.pinger.Take(pong) })
+			target.datagram(h, func() {
+				for _, m := range h.pinger.Take(pong) {
+					h.datagram(target, func() { target.speaker.Meet(m.(*wire.Introduction), h.address(), h.now) })
+				}
+			})
 		})
 	}
 	h.reportPongsAfter(liveness.PingWait, reflector, round)

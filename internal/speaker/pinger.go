@@ -2,6 +2,7 @@ package speaker
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/fib"
@@ -60,13 +61,21 @@ func (p *Pinger) Begin(m *wire.PingRequest) *PingRound {
 	return round
 }
 
-// Take notes a pong, if it answers a ping that is still awaited.
-func (p *Pinger) Take(m *wire.Pong) {
+// Take notes a pong, if it answers a ping that is still awaited. It returns what to send
+// back, if hosts have joined that the sender has not heard of.
+func (p *Pinger) Take(m *wire.Pong) (replies []wire.Message) {
 	awaited, ok := p.waiting[m.Token]
-	if ok && awaited.host == m.Host {
-		delete(p.waiting, m.Token)
-		awaited.round.reached = append(awaited.round.reached, m.Reached)
+	if !ok || awaited.host != m.Host {
+		return nil
 	}
+	delete(p.waiting, m.Token)
+	awaited.round.reached = append(awaited.round.reached, m.Reached)
+	if m.Ready {
+		for hosts := range slices.Chunk(p.table.JoinedAfter(m.Cursor), wire.MostIntroduced) {
+			replies = append(replies, &wire.Introduction{Hosts: hosts})
+		}
+	}
+	return replies
 }
 
 // Result returns what to tell the reflector now, which may be nil, and how long to
@@ -114,4 +123,15 @@ func (s *Speaker) Pong(m *wire.Ping) *wire.Pong {
 		}
 	}
 	return &wire.Pong{Token: m.Token, Reached: self}
+}
+
+// Meet takes an introduction, if it comes from a host whose packets are taken, and no reflector keeps the table current.
+func (s *Speaker) Meet(m *wire.Introduction, from netip.AddrPort, now time.Duration) {
+	if _, known := s.table.HostAt(from); known && s.ready && !s.knowsEveryHost(now) {
+		s.table.Welcome(m.Hosts)
+	}
+}
+
+func (s *Speaker) knowsEveryHost(now time.Duration) bool {
+	return s.Fed(now) && s.table.Cursor() >= s.feedReached()
 }

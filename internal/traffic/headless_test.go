@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"flag"
+	"net"
 	"net/netip"
 	"testing"
 	"time"
@@ -60,4 +61,35 @@ func TestAVMThatWasStoppedOnAHeadlessHostIsNotHeard(t *testing.T) {
 		inbox.sees("a packet of the new VM", w.sender(next).send(packet{to: listener.Address}))
 	}
 	inbox.sees("a packet of the VM that stays", w.sender(staying).send(packet{to: listener.Address}))
+}
+
+// A lab cannot grow, so a control server's machine is registered as the new host, and sends for it.
+func TestAHeadlessHostsKernelTakesPacketsFromAHostThatJoinedLater(t *testing.T) {
+	w := newWorld(t, 4)
+	listener := w.start("blue/listener", "host-2")
+	inbox := w.capture(Name(listener), "eth0")
+	w.cutFromReflectors("host-2")
+	w.within(withdrawal, "the host was headless", func() bool { return w.state("host-2") == api.Headless })
+
+	blue := w.tenant("blue", "10.0.0.0/16").ID
+	sendFrom := func(node, tag string) string {
+		inner := packet{from: netip.MustParseAddr("10.0.200.1"), to: listener.Address, payload: []byte(tag)}
+		w.must(w.lab.Inside(t.Context(), node, func() error {
+			conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: w.ip(node).AsSlice()}) // the servers share a namespace
+			if err != nil {
+				return err
+			}
+			defer conn.Close()
+			_, err = conn.WriteToUDPAddrPort(tunnelled(blue, inner), netip.AddrPortFrom(w.ip("host-2"), tunnelPort))
+			return err
+		}))
+		return tag
+	}
+	w.reachNone(tags{"a packet of a machine that has not joined": sendFrom("control-1", newTag())}, inbox)
+
+	_, err := w.client.Do(t.Context(), api.Op{Verb: api.PutHost, Host: "late", ID: 50, Address: netip.AddrPortFrom(w.ip("control-1"), tunnelPort).String()})
+	w.must(err)
+	tag := newTag()
+	w.within(patience, "the new host's packet came", func() bool { return inbox.count(sendFrom("control-1", tag)) > 0 })
+	w.reachNone(tags{"a stranger's packet": sendFrom("control-2", newTag())}, inbox)
 }

@@ -48,6 +48,15 @@ type Pong struct {
 	Reached
 }
 
+// MostIntroduced hosts fit in one datagram, whatever their addresses.
+const MostIntroduced = 32
+
+// Introduction answers a Pong whose cursor is from before some hosts joined, on
+// the same path. Without it a headless host would drop their packets.
+type Introduction struct {
+	Hosts []route.Host
+}
+
 func (*PingRequest) kind() kind { return kindPingRequest }
 func (m *PingRequest) fields(c *coder) {
 	c.uint64(&m.ID)
@@ -71,6 +80,11 @@ func (*Pong) kind() kind { return kindPong }
 func (m *Pong) fields(c *coder) {
 	c.uint64(&m.Token)
 	c.reached(&m.Reached)
+}
+
+func (*Introduction) kind() kind { return kindIntroduction }
+func (m *Introduction) fields(c *coder) {
+	shortList(c, &m.Hosts, MostIntroduced, (*coder).host)
 }
 
 func (c *coder) reached(r *Reached) {

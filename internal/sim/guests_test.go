@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+func (w *world) joinHost() *host {
+	h := w.addHost()
+	h.touched = true
+	w.register(h)
+	h.join()
+	return h
+}
+
+func TestAHeadlessHostTakesPacketsFromAHostThatJoinedLater(t *testing.T) {
+	playFewSeeds(t, 3, func(w *world) {
+		headless := w.hosts[0]
+		vms := w.quietVMsOn(headless)
+		w.run(convergeWithin)
+		w.behead(headless)
+		w.run(w.upTo(5 * time.Second))
+		stays, goes := w.joinHost(), w.joinHost()
+		w.run(withdrawWithin) // from when a new host counts as connected
+		w.runDelivering(withdrawWithin, []*host{stays, goes}, vms)
+
+		w.removeHost(goes)
+		clear(w.cuts)
+		w.runDelivering(convergeWithin, []*host{stays}, vms)
+		if headless.takesPacketsOf(goes) {
+			w.failf("%s has caught up, and still takes the packets of a host that was removed", headless.name)
+		}
+	})
+}
+
+func TestAnIntroductionCountsOnlyFromAKnownHostAndOnlyWhileHeadless(t *testing.T) {
+	playFewSeeds(t, 3, func(w *world) {
+		h, known := w.hosts[0], w.hosts[1]
+		stranger := &host{id: 99}
+		introduce := func(from *host, id route.HostID, at *host) {
+			h.speaker.Meet(&wire.Introduction{Hosts: []route.Host{{ID: id, Seq: route.MaxSeq, Addr: at.address()}}}, from.address(), w.now)
+		}
+		expect := func(want bool, when string) {
+			if _, got := h.table.HostAt(stranger.address()); got != want || !h.takesPacketsOf(known) {
+				w.failf("%s: the stranger's packets are taken: %v; and a known host's: %v", when, got, h.takesPacketsOf(known))
+			}
+		}
+		introduce(known, stranger.id, stranger)
+		expect(false, "while connected")
+		w.behead(h)
+		w.run(convergeWithin)
+		introduce(stranger, stranger.id, stranger)
+		expect(false, "by its own word")
+		introduce(known, known.id, stranger)
+		expect(false, "under another's id")
+		introduce(known, stranger.id, known)
+		expect(false, "at another's address")
+		introduce(known, stranger.id, stranger)
+		expect(true, "by a known host's word")
+		clear(w.cuts)
+		w.run(convergeWithin)
+		expect(false, "after the heal")
+	})
+}
+
+// The reflectors hear only hosts that joined after the cut, so nobody is left whom the headless ones believe.
+func TestHeadlessHostsTakePacketsWhenOnlyNewHostsAreConnected(t *testing.T) {
+	expectBug(t, "76", "drops it as a stranger's", func(w *world) {
+		vms := w.quietVMsOn(w.hosts[0])
+		w.run(convergeWithin)
+		for _, h := range w.hosts {
+			w.behead(h)
+		}
+		late := w.joinHost()
+		w.run(withdrawWithin)
+		w.checkDelivers(late, vms)
+	})
+}
