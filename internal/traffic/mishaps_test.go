@@ -107,7 +107,7 @@ func TestTheFilterIsMadeWithNoAgentAndNoNetwork(t *testing.T) {
 	client, web := w.twoVMs()
 	argv := w.lab.Node(web.Host).Argv
 	w.fault(lab.Kill, web.Host)
-	w.run(web.Host, "%s --remove", argv[0])
+	w.run(web.Host, "%s --remove", filepath.Join(bin, "perch-host"))
 	w.run(web.Host, "%s --close", strings.Join(argv, " "))
 	w.run(web.Host, "nft list chain ip perch from-port")
 	w.run(web.Host, "unshare --net %s --close", strings.Join(argv, " "))
