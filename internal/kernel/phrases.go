@@ -94,6 +94,7 @@ var (
 	carriesProbe = is(innerSource, Gateway.AsSlice())
 	isUDP        = is(meta(expr.MetaKeyL4PROTO), []byte{unix.IPPROTO_UDP})
 	saysTooBig   = all(is(meta(expr.MetaKeyL4PROTO), []byte{unix.IPPROTO_ICMP}), is(header(expr.PayloadBaseTransportHeader, 0, 2), []byte{3, 4}))
+	fromAUser    = isNot(meta(expr.MetaKeySKUID), make([]byte, 4)) // a socket that is not root's
 	unmarked     = hasMark(0)
 	hasOptions   = masked(headerLength, []byte{0x0f}, expr.CmpOpNeq, []byte{5})
 	isFragment   = masked(fragment, []byte{0x3f, 0xff}, expr.CmpOpNeq, []byte{0, 0})

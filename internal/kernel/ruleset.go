@@ -115,6 +115,7 @@ func (k *Kernel) ruleset() []table {
 		hooked("output", unix.NF_INET_LOCAL_OUT, first,
 			line("the host must not reach a VM", toPort, drop),
 			line("the host must not reach a VM", intoTunnel, drop),
+			line("a program may be relaying for a guest, as QEMU's user networking does", toTunnel, fromAUser, isNot(innerSource, Gateway.AsSlice()), drop),
 			line("", toTunnel, is(source, self.Addr().AsSlice()), notrack, goTo("to-peer"))),
 		plain("to-peer",
 			line("", unmarked, accept),

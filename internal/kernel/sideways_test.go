@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-mobile/perch/internal/knownbug"
+	"github.com/kestrel-mobile/perch/internal/lab/labtest"
 	"github.com/kestrel-mobile/perch/internal/mirror"
 	"github.com/kestrel-mobile/perch/internal/route"
 )
@@ -67,7 +68,42 @@ func TestWhatAHostMasqueradesCannotEnterTheTunnel(t *testing.T) {
 	}
 }
 
-// This and the next are the price of the test above.
+// QEMU's user networking and passt send a guest's packets from sockets of their own.
+func TestAProgramThatIsNotRootsCannotEnterTheTunnel(t *testing.T) {
+	m := newAmbush(t)
+	const nobody = 65534
+	var conn *net.UDPConn
+	var owner int
+	must(t, m.a.Do(func() (err error) {
+		_ = unix.Setfsuid(nobody) // of this thread alone; it reports no failure
+		conn, err = net.ListenUDP("udp4", nil)
+		owner, _ = unix.SetfsuidRetUid(0)
+		return err
+	}))
+	defer conn.Close()
+	if owner != nobody {
+		labtest.CannotRun(t, errors.New("there is no other user to be: run as the machine's own root"))
+	}
+	for _, from := range []netip.Addr{m.hostile.Addr, Gateway} { // the second passes for a probe
+		for _, h := range m.hosts {
+			conn.WriteToUDPAddrPort(packet{from: from, to: m.victim.Addr}.tunnelled(blue), h.config().Listen)
+		}
+	}
+	m.nothingArrives()
+}
+
+func TestAProgramOfRootsCannotEnterTheTunnel(t *testing.T) {
+	m := newAmbush(t)
+	victim := m.victim.listen(9)
+	knownbug.Expect(t, knownbug.Bug{ID: "103", Failure: "reached a VM"}, func() error {
+		if m.a.post(m.b.config().Listen, packet{from: m.hostile.Addr, to: m.victim.Addr}.tunnelled(blue)); receives(victim, 5*time.Second) {
+			return errors.New("a datagram from root's socket reached a VM")
+		}
+		return nil
+	})
+}
+
+// This and the next are the price of TestWhatAHostMasqueradesCannotEnterTheTunnel.
 func TestASecondInterfaceReachesTheTunnelsPortOnAMachineThatIsNoHost(t *testing.T) {
 	m := newAmbush(t)
 	guest, elsewhere := m.secondInterface(), m.underlay.listen(4790)
