@@ -86,7 +86,9 @@ func TestAProgramThatIsNotRootsCannotEnterTheTunnel(t *testing.T) {
 	}
 	for _, from := range []netip.Addr{m.hostile.Addr, Gateway} { // the second passes for a probe
 		for _, h := range m.hosts {
-			conn.WriteToUDPAddrPort(packet{from: from, to: m.victim.Addr}.tunnelled(blue), h.config().Listen)
+			if _, err := conn.WriteToUDPAddrPort(packet{from: from, to: m.victim.Addr}.tunnelled(blue), h.config().Listen); err != nil && from == Gateway {
+				t.Errorf("an agent that is not root could send no probe: %v", err)
+			}
 		}
 	}
 	m.nothingArrives()
