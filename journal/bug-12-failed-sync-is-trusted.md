@@ -21,6 +21,7 @@ A sync that fails now names its file.
 
 `TestABatchWhoseSyncFailedIsWrittenAgain` printed "the entry at byte 732 has been wiped, for later ones were written after it was saved".
 `TestAWitnessWritesAgainWhatItHasOnlyRead` printed "it confirmed a note that was not on its disk".
+The check passes now.
 
 ## Cost
 

@@ -20,6 +20,7 @@ What is in `set-aside/` moves on to `set-aside.1/` and so on, and is never delet
 
 `TestAFileThatCannotBeReadJustNowIsNotMissing` printed "meta.json must be named, and all be left as it is: <nil>".
 `TestNothingThatWasSetAsideIsEverDeleted` printed `it has kept ["" "" "" "log 3"]`.
+The check passes now.
 
 ## Cost
 

@@ -22,6 +22,7 @@ To change stamps each second was the other way. It misses what was confirmed in 
 `TestACopyOfOnlyTheFilesThatDifferIsNoticed` printed "the server's copy went unnoticed" in both cases, and `TestACellThatIsPutBackAloneIsNoticed` "the copy went unnoticed".
 
 The rollback tests of `internal/enrol` used this very hole to stand in for a snapshot of the file system. They now write those two files afresh as well.
+The check passes now.
 
 ## Cost
 

@@ -19,6 +19,7 @@ All files are read before one is changed.
 
 `TestAWipedFileIsDamageAndAShortOneLeavesStrays` printed "a file of zeros, with another behind it: <nil>".
 `TestTheFilesBehindAGapInTheLogAreKept` printed "0 bytes of its last file were kept".
+The check passes now.
 
 ## Cost
 

@@ -18,6 +18,7 @@ An entry on disk has no zero and no length now: see [bug 26](bug-26-data-passes-
 
 `TestEveryWrongBitInTheLastEntryIsDamage` flips each bit in turn. It printed "bit 0 of byte 0 of the last entry passes for a torn write".
 `TestADamagedLogIsAShorterOne` no longer excuses a wrong length.
+The check passes now.
 
 ## Cost
 

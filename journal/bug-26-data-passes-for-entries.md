@@ -18,6 +18,7 @@ A secret salt in the checksums would have kept out forged entries, but not forge
 ## Test
 
 `TestDataThatLooksLikeEntriesDoesNotTurnATornWriteIntoDamage` printed "the file ends at byte 106: ... is damaged: the entry at byte 36 fails its checksum".
+The check passes now.
 
 ## Cost
 

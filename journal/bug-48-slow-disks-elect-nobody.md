@@ -23,6 +23,7 @@ the term, the vote's term and the vote's name, on the candidate and again on the
 
 `TestSlowDisksElectALeader`. Without the fix all three cases printed "gave up waiting until c3 saves a write" (or c2), after 20 s.
 `TestNobodyWaitsWhileARosterIsSaved` printed "the roster cannot be read until the disk has answered".
+Both outside checks pass now: with 120 ms a sync, a write was saved 1.3 s after the leader died.
 
 ## Cost
 

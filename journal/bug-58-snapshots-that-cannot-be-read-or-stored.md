@@ -21,6 +21,7 @@ The leader sends a snapshot again as soon as the follower is back. A snapshot th
 `TestALeaderWithADamagedSnapshotStandsAside` printed "gave up waiting until c1 can read".
 `TestASnapshotThatCannotBeStoredIsAFailedWrite` printed "gave up waiting until c1 says: it has stopped, and starts again".
 `TestASnapshotThatFailsLeavesNoPieces` printed "it has left [d 1-1-1799168123256.tmp/]".
+Both checks pass now: with room again, the server caught up in 0.6 s.
 
 ## Cost
 

@@ -22,6 +22,7 @@ The wait begins again whenever the roster changes, within the same 4 s (`acknowl
 
 `TestAWriteDoesNotWaitForAServerThatHasBeenRemoved` holds up the leaving server's record. Without the fix it printed
 "the only server has the write, and answers: the write may or may not have been saved".
+The test that first showed it then passed 30 runs of 30, and 24 of 24 with `-race`. [Bug 71](bug-71-tests-that-depend-on-speed.md) has the runs that failed.
 
 ## Cost
 
