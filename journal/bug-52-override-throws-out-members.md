@@ -14,13 +14,14 @@ The roster in the log that was kept became the first of the new epoch, however o
 ## Fix
 
 The new epoch's roster has the reflectors of the newest one, and the overridden server does without those that were removed. A control server that has joined since is `joining` again.
-One that was removed since is removed again by the leader, once it can be done without. If that leader restarts first, `perch member list` still shows it, and it must be removed by hand.
+One that was removed since is removed again by the leader, once it can be done without. If the servers restart first, `perch member list` still shows it, and it must be removed by hand.
 
 An override is now refused if most of the voters in the kept log do not answer. It used to report success, and no leader could be elected.
 
 ## Test
 
 `TestAnOverrideKeepsTheReflectorsThatTheHostsKnow`, `TestAnOverrideKeepsTheControlServersThatRun` and `TestNoOverrideKeepsALogWhoseServersAreGone`. Without the fix they printed "the reflectors are r1", "gave up waiting until c3 is removed again" and "the override answered <nil>". The script passes.
+At first only the leader that wrote the new roster remembered whom to remove, and the second test failed once under load, after an election. Now every server does.
 
 ## Cost
 

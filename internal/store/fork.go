@@ -301,7 +301,7 @@ func (g *forkGuard) lacksWrites() bool {
 // waiting explains a refusal, for as long as the leader keeps calling, or why this server may not lead.
 func (g *forkGuard) waiting() string {
 	if last := g.refusal.Load(); last != nil && time.Since(last.at) <= patience {
-		return fmt.Sprintf("the leader lacks confirmed writes that this server has, up to %v, so other servers' disks were rolled back. "+
+		return fmt.Sprintf("the leader lacks confirmed writes that this server has, up to %v, so other servers' disks were rolled back, and the cluster has halted. "+
 			"Keep this server's data directory, and see \"One server kept its disk\" in docs/rollback.md", g.node.commits.known())
 	}
 	if g.lacksWrites() {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"hash/crc32"
@@ -26,12 +27,26 @@ type lostLife struct {
 	mark  guard.Mark
 }
 
-// loseLife makes the entry that follows a quiet leader's log.
-func (c *cluster) loseLife(leader, cmd string) lostLife {
-	end := c.node(leader).running().disk.current()
-	entry := &raft.Log{Index: end.Last.Index + 1, Term: end.Term, Type: raft.LogCommand, Data: seal(envelope{term: end.Term}, []byte(cmd))}
+// loseLife makes the entry that follows the end of a log, in the same term.
+func (c *cluster) loseLife(end guard.Mark, cmd string) lostLife {
+	term := end.Last.Term
+	entry := &raft.Log{Index: end.Last.Index + 1, Term: term, Type: raft.LogCommand, Data: seal(envelope{term: term}, []byte(cmd))}
 	end.Last, end.Sum = positionOf(entry), identify(entry).Sum
 	return lostLife{c, entry, end}
+}
+
+// part cuts the servers from each other, and returns them once none leads, the longest log first.
+func (c *cluster) part() []string {
+	for _, name := range c.controls {
+		c.cut(name, c.controls...)
+	}
+	c.until("no server leads", func() bool {
+		return !slices.ContainsFunc(c.controls, func(name string) bool { return c.node(name).running().raft.State() == raft.Leader })
+	})
+	return slices.SortedFunc(slices.Values(c.controls), func(a, b string) int {
+		p, q := c.node(a).running().disk.current().Last, c.node(b).running().disk.current().Last
+		return cmp.Or(cmp.Compare(q.Term, p.Term), cmp.Compare(q.Index, p.Index))
+	})
 }
 
 // note has every witness note the write, over the links of a server.
@@ -73,8 +88,7 @@ func (c *cluster) awaitLack(names ...string) {
 			c.Fatal("a write was confirmed on the older history")
 		}
 		return slices.ContainsFunc(names, func(name string) bool {
-			why := c.node(name).Waiting()
-			return strings.Contains(why, "confirmed writes that this server lacks") || strings.Contains(why, "catching up")
+			return strings.Contains(c.node(name).Waiting(), "confirmed writes that this server lacks")
 		})
 	})
 }
@@ -83,22 +97,16 @@ func (c *cluster) awaitLack(names ...string) {
 func TestAServerThatIsResumedWithItsMemoryLosesNoWrite(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 3)
-	leader, followers := c.roles()
-	c.cut(followers[0], followers[1]) // so that they elect nobody just yet
-	c.kill(leader)
-	s := must(openStorage(c.path(leader), quiet, func(error) {}))
-	end := s.current()
-	s.close()
-	life := c.loseLife(followers[0], "precious")
-	if life.entry.Index != end.Last.Index+1 {
-		t.Fatalf("the leader's log ends at %v, and the follower's before %v", end.Last, life.mark.Last)
-	}
-	life.store(leader)
-	life.note(followers[0])
+	servers := c.part()
+	holder, left := servers[0], servers[1:]
+	life := c.loseLife(c.node(holder).running().disk.current(), "precious")
+	c.kill(holder)
+	life.store(holder)
+	life.note(left[0])
 
 	c.heal()
-	c.awaitLack(followers...)
-	c.start(leader)
+	c.awaitLack(left...)
+	c.start(holder)
 	c.expectOneHistory("precious")
 }
 
@@ -107,42 +115,65 @@ func TestAResumedLeaderGivesWayToItsFollowers(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1)
 	leader, followers := c.roles()
-	life := c.loseLife(leader, "precious")
-	for _, name := range followers {
+	c.kill(followers[1])
+	c.until("the follower has the write", func() bool { // it is turned down if an election has come between
+		leader, followers = c.roles()
+		c.read(followers[0])
+		life := c.loseLife(c.node(leader).running().disk.current(), "precious")
 		var reply Appended
-		must(0, service{c.node(name).Store}.Append(Appending{Request: &raft.AppendEntriesRequest{
+		must(0, service{c.node(followers[0]).Store}.Append(Appending{Request: &raft.AppendEntriesRequest{
 			RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(leader), Addr: []byte(leader)}, Term: life.entry.Term,
 			PrevLogTerm: life.entry.Term, PrevLogEntry: life.entry.Index - 1, Entries: []*raft.Log{life.entry}, LeaderCommitIndex: life.entry.Index,
 		}}, &reply))
-		if !reply.Response.Success {
-			t.Fatalf("%s did not take the write: %+v", name, reply)
-		}
-	}
+		return reply.Response.Success
+	})
 	c.write(leader, "after")
+	c.controls = []string{leader, followers[0]}
 	c.expectOneHistory("precious", "after")
 }
 
-// No witness answers until the resumed leader has passed the noted entry, and a lagging follower has reached it.
+// No witness answered until the resumed leader and a lagging follower had passed the noted entry.
+// Neither a survey nor an election can tell their logs from newer ones by where they end.
 func TestAResumedLeaderThatOutgrowsTheNotedEntryLosesNoWrite(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1)
-	leader, followers := c.roles()
-	holder, lagging := followers[0], followers[1]
-	c.cut(leader, holder, "r1")
-	c.cut(lagging, holder, "r1")
-	life := c.loseLife(leader, "precious")
+	servers := c.part()
+	holder, left := servers[0], servers[1:]
+	life := c.loseLife(c.node(holder).running().disk.current(), "precious")
 	life.note(holder)
-	c.kill(holder)
-	life.store(holder)
-	for range 3 {
-		go c.node(leader).append(blank(life.entry.Term))
+	c.kill(servers...)
+
+	var log []*raft.Log
+	s := must(openStorage(c.path(holder), quiet, func(error) {}))
+	for entry := new(raft.Log); s.GetLog(uint64(len(log)+1), entry) == nil; entry = new(raft.Log) {
+		log = append(log, entry)
 	}
-	c.until("both logs have come as far", func() bool {
-		return life.mark.Last.Before(c.node(leader).running().disk.current().Last) && !c.node(lagging).running().disk.current().Last.Before(life.mark.Last)
-	})
+	s.close()
+	for range 3 {
+		log = append(log, &raft.Log{Index: uint64(len(log) + 1), Term: life.entry.Term, Type: raft.LogCommand, Data: blank(life.entry.Term)})
+	}
+	for _, name := range left {
+		s := must(openStorage(c.path(name), quiet, func(error) {}))
+		from := slices.IndexFunc(log, func(entry *raft.Log) bool { return !s.holds(positionOf(entry)) })
+		if _, end := s.Bounds(); end >= log[from].Index {
+			must(0, s.DeleteRange(log[from].Index, end))
+		}
+		must(0, s.StoreLogs(log[from:]))
+		s.close()
+	}
+	life.store(holder)
 
 	c.heal()
-	c.awaitLack(leader, lagging)
+	c.start(left...)
+	c.until("both have dropped those entries", func() bool {
+		if _, err := c.propose(left[0], "older"); err == nil {
+			t.Fatal("a write was confirmed on the older history")
+		}
+		return !slices.ContainsFunc(left, func(name string) bool {
+			n := c.node(name).node.Load()
+			return n == nil || !n.disk.current().Last.Before(life.mark.Last)
+		})
+	})
 	c.start(holder)
 	c.expectOneHistory("precious")
 }

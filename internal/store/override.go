@@ -78,6 +78,7 @@ func (n *node) overridden(result finding) (floor guard.Mark, ok bool) {
 	}
 	floor.Term = FirstOf(epoch)
 	n.store.waivers.grant(result)
+	n.store.rememberRemoved(result.members)
 	n.store.logger.Error("the operator has overridden the guard: confirmed writes may be lost", "keeping", floor.Last, "witnessed", heard.Last)
 	return floor, true
 }
@@ -139,12 +140,12 @@ func (w *waivers) end(name string) {
 // newest roster, and that one has the reflectors that the hosts know and the servers that run.
 //
 // The voters stay as they are in the log, for Raft changes them only one at a time. So a server
-// that has joined since joins again, and one that was removed since is returned, to be removed again.
-func afterOverride(inLog, newest roster.Roster, epoch uint64) (next roster.Roster, gone []string) {
-	next = inLog
+// that has joined since joins again, and one that was removed since is removed again: see readyToLeaveAgain.
+func afterOverride(inLog, newest roster.Roster, epoch uint64) roster.Roster {
+	next := inLog
 	next.Version = FirstOf(epoch)
 	if newest.Version <= inLog.Version {
-		return next, nil
+		return next
 	}
 	next.Reflectors, next.RemovedReflectors = nil, newest.RemovedReflectors
 	for _, m := range newest.Reflectors {
@@ -162,11 +163,16 @@ func afterOverride(inLog, newest roster.Roster, epoch uint64) (next roster.Roste
 		}
 	}
 	for _, m := range newest.RemovedControls {
-		if inLog.Controls.Index(m.Name) >= 0 {
-			gone = append(gone, m.Name)
-		} else if !inLog.Removed(m.Name) {
+		if inLog.Controls.Index(m.Name) < 0 && !inLog.Removed(m.Name) {
 			next.RemovedControls = append(next.RemovedControls, m)
 		}
 	}
-	return next, gone
+	return next
+}
+
+// rememberRemoved must be called on every server that may come to lead, before an override's roster replaces r.
+func (s *Store) rememberRemoved(r roster.Roster) {
+	for _, m := range r.RemovedControls {
+		s.gone.Store(m.Name, true)
+	}
 }

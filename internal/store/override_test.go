@@ -10,8 +10,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/roster"
 )
 
-// override runs it on servers that have been started and wait. One that has
-// come to follow the others before its turn needs none.
+// override runs it on servers that have been started, once they all wait for a reason.
 func (c *cluster) override(why string, names ...string) {
 	c.Helper()
 	for _, name := range names {
@@ -33,10 +32,9 @@ func TestNoOverrideGoesBelowWhatTheServerHasApplied(t *testing.T) {
 	c.copyDisk("c1")
 	c.write("c1", "lost")
 	n := c.node("c1")
-	n.running().disk.fail(errStopped)
-	c.until("the node has ended", func() bool { return n.node.Load() == nil })
-	must(0, os.RemoveAll(c.path("c1")))
+	must(0, os.Rename(c.path("c1"), c.path("c1.failed")))
 	must(0, os.Rename(c.path("c1.old"), c.path("c1")))
+	n.running().disk.fail(errStopped)
 	c.awaitReason("c1", "its disk is old")
 	if err := Override(c.Context(), c.path("c1")); err == nil || !strings.Contains(err.Error(), "restart it") {
 		t.Fatalf("the override answered %v, with %q in memory", err, n.history.list())

@@ -24,6 +24,7 @@ var (
 func (n *node) steward() {
 	var earlier guard.Position // applied one round ago
 	for ; sleep(n.ctx, watchEvery); earlier = n.store.machine.position() {
+		n.store.rememberRemoved(n.store.Roster())
 		if n.raft.State() != raft.Leader {
 			continue
 		}
@@ -118,10 +119,7 @@ func (n *node) reseat(ctx context.Context, plan func(roster.Roster) (*seat, erro
 		var step func() raft.IndexFuture
 		switch next, stray := halfway(latest.Roster), latest.stray(); {
 		case overriddenSince(mark, latest): // rosters may have been given up, and must yield to this one
-			again, gone := afterOverride(latest.Roster, known, EpochOf(mark.Term))
-			for _, name := range gone {
-				n.store.gone.Store(name, true)
-			}
+			again := afterOverride(latest.Roster, known, EpochOf(mark.Term))
 			step = func() raft.IndexFuture { return n.raft.AddNonvoter(rosterID, rosterAddress(again), latest.index, 0) }
 		case known.Version > latest.Version:
 			n.stopIfWentBack() // whose reason, being the first, would stand

@@ -100,7 +100,7 @@ type Store struct {
 	termSkips atomic.Uint64
 	forks     forkMemory
 	waivers   waivers
-	// gone has the control servers that an override has brought back from their removal: see afterOverride.
+	// gone has the control servers that this process has known as removed. An override can bring them back.
 	gone sync.Map
 
 	proposals    budget
