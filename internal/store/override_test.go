@@ -3,10 +3,12 @@ package store
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/kestrel-mobile/perch/internal/disk"
 	"github.com/kestrel-mobile/perch/internal/roster"
 )
 
@@ -154,4 +156,35 @@ func TestOfTwoRestoresAtOnceOnlyOneStarts(t *testing.T) {
 		}
 		return strings.Contains(c.node("c1").Waiting(), "restored at the same time")
 	})
+}
+
+// Its first stamp takes two writes: the file, and then its time in the vote.
+func TestARestoredServerThatDiesAsItStampsItsDiskStillTrustsIt(t *testing.T) {
+	dir := t.TempDir()
+	members := roster.Roster{Version: FirstOf(1), Controls: roster.Members{{Name: "c1", ID: 1, Addr: "127.0.0.1:1"}}}
+	must(0, Seed(dir, members, must(new(history).Snapshot())))
+	s := must(openStorage(dir, quiet, func(error) {}))
+	must(0, s.abstainThrough(members.Version))
+	path := filepath.Join(dir, voteFile)
+	atDeath := must(os.ReadFile(path))
+	defer disk.BeforeSync(path, func() error {
+		if s.stampFile().Time() == 0 {
+			atDeath = must(os.ReadFile(path))
+		}
+		return nil
+	})()
+	must(0, s.stamp())
+	s.close()
+	must(0, os.WriteFile(path, atDeath, 0o600))
+
+	s = must(openStorage(dir, quiet, func(error) {}))
+	defer s.close()
+	if s.doubted.Load() {
+		t.Fatal("it takes its own disk for a copy")
+	}
+	must(0, s.stamp())
+	must(0, os.Remove(string(s.stampFile())))
+	if !must(s.wasPutBack()) {
+		t.Error("it would never notice a copy")
+	}
 }

@@ -15,13 +15,16 @@ import (
 // unstamped matches no file, so a doubt outlasts a restart.
 const unstamped = -1
 
+// stamping matches any file. It stands in the vote of a trusted disk while that gets its first stamp.
+const stamping = -2
+
 func (s *storage) stampFile() disk.Stamp { return disk.Stamp(filepath.Join(s.dir, stampFile)) }
 
 // wasPutBack must look before the log is opened, which writes to it. A directory
 // that has never had a stamp, such as a restore's, passes.
 func (s *storage) wasPutBack() (bool, error) {
 	files, err := disk.LogFiles(filepath.Join(s.dir, logDir))
-	return s.stampFile().WasPutBack(s.vote.Stamp, append(files, filepath.Join(s.dir, committedFile))...), err
+	return s.vote.Stamp != stamping && s.stampFile().WasPutBack(s.vote.Stamp, append(files, filepath.Join(s.dir, committedFile))...), err
 }
 
 func (s *storage) doubt() error {
@@ -32,8 +35,16 @@ func (s *storage) doubt() error {
 // stamp says that the disk lacks nothing that anybody relies on, or ever will.
 func (s *storage) stamp() error {
 	file := s.stampFile()
-	if file.Time() != 0 && !s.doubted.Load() {
-		return nil
+	if !s.doubted.Load() {
+		s.voting.Lock()
+		recorded := s.vote.Stamp
+		s.voting.Unlock()
+		if file.Time() != 0 && recorded != stamping {
+			return nil
+		}
+		if err := s.changeVote(func(v *vote) { v.Stamp = stamping }); err != nil {
+			return err
+		}
 	}
 	if err := s.write(file.Renew); err != nil {
 		return err
