@@ -17,6 +17,9 @@ The nodes that are left have the same disks and get the same packets in both run
 or a dead host. So they go on in the first. More notes, more syncs and longer waits only add nodes that knew, and the runs take those back too. Only a counter
 that cannot go back, outside the machines that are snapshotted, could tell the runs apart. That would be one more node that knows.
 
+The same holds for a moment if every control server and reflector is resumed *with its memory*. They are then as they were at T, when they confirmed writes without asking any host. So they do again, until a host has dialled them.
+If by then the new history has passed that host's last change, in the same Raft term, its checkpoint looks true, and the loss is not noticed. That last part is by reasoning, and a hash of the whole history in each checkpoint could close it.
+
 ## Fix
 
 None is possible. Perch makes the set of nodes that know as large as it can: one control server, one reflector or one host that still runs with the write is enough to halt the cluster
