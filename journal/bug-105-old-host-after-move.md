@@ -23,6 +23,8 @@ The reflector's own word that it reaches a majority would not do: that lasts for
 
 That trace, run once more, has no delivery at an old location. It still shows that a VM placed on a host which has lost the control plane is not reached, which is another matter.
 
+`flaws.txtar` in `internal/cli` expected the earlier route of a move that is never announced, and now expects no route.
+
 ## Cost
 
 If a new host takes more than 1 to 1.5 s to announce a VM, its packets are dropped meanwhile. With no leader, the earlier route still lasts until the new host is called down.

@@ -21,7 +21,8 @@ The systemd unit gives `/run/perch-host`. Without the flag it is a directory in 
 ## Test
 
 `TestARestartedAgentNeedsNoLeaderAndOnlyOneReflector`. Without the fix it printed "host-1 is not ready".
-`TestARestartedAgentWaitsForWhatItRecalls` and `TestAFloorOutlastsItsAgentAndIsNoOtherHosts` hold the other side. In the simulator's seeds half of the restarts are now boots, which lose the memory.
+`TestARestartedAgentWaitsForWhatItRecalls` and `TestAFloorOutlastsItsAgentAndIsNoOtherHosts` hold the other side, and `TestAnAgentRestartsWithNoControlServer` has real daemons.
+In the simulator's seeds half of the restarts are now boots, which lose the memory.
 
 `checks/run known/restarted-agent` passed, in one run.
 

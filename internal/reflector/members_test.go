@@ -72,6 +72,15 @@ func TestHostsFollowTheRoster(t *testing.T) {
 	r.awaitLog(late.log, "no reflector answers", "copy roster.json")
 }
 
+func TestAnAgentRestartsWithNoControlServer(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.nodes["control-1"].stop()
+	r.nodes["host-1"].stop()
+	r.startHost(r.nodes["host-1"].dir)
+	r.eventually("host-2 reaches web again", func() bool { return r.probe(2) == 1 })
+}
+
 func TestARemovedHostIsLockedOutAndToldWhy(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)

@@ -182,7 +182,7 @@ func (r *rig) startReflector(id uint32, members roster.Roster) *daemon {
 func (r *rig) startHost(dir *node.Dir) *daemon {
 	return r.start(dir, func(ctx context.Context, dir *node.Dir, log *slog.Logger) error {
 		ip := r.ip(pki.Host, dir.ID)
-		return host.Run(ctx, host.Config{Node: dir, Dataplane: "udp", Listen: netip.AddrPortFrom(ip, 4790), Probe: netip.AddrPortFrom(ip, 4791), Logger: log})
+		return host.Run(ctx, host.Config{Node: dir, RunDir: filepath.Join(dir.Path, "run"), Dataplane: "udp", Listen: netip.AddrPortFrom(ip, 4790), Probe: netip.AddrPortFrom(ip, 4791), Logger: log})
 	})
 }
 

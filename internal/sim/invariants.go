@@ -27,7 +27,6 @@ func (w *world) checkHost(h *host, m wire.Message) {
 		w.follow(h, a)
 	}
 	for _, other := range w.hosts {
-		other.touched = other.touched || w.stranded(other)
 		if w.truth.steady && !h.touched && !other.touched && !h.table.Describe(false).Up.Has(other.id) {
 			w.failf("%s has lost %s, though no fault touched either", h.name, other.name)
 		}

@@ -148,16 +148,6 @@ func (w *world) replaceHost(old *host) *host {
 	return h
 }
 
-// stranded reports whether a host is as good as cut off: there is a reflector that
-// it has yet to hear of, and none of those that it knows can tell it.
-func (w *world) stranded(h *host) bool {
-	known := func(r *reflector) bool { return h.listed().Reflectors.HasID(r.id) }
-	canTell := func(r *reflector) bool {
-		return known(r) && w.now >= r.frozenUntil && slices.ContainsFunc(w.controls, func(c *control) bool { return w.linked(r.node, c.node) })
-	}
-	return slices.ContainsFunc(w.reflectors, func(r *reflector) bool { return !known(r) }) && !slices.ContainsFunc(w.reflectors, canTell)
-}
-
 // rescue does what the log of a host asks for, once all the reflectors and control servers that it knows are gone.
 func (w *world) rescue(h *host) {
 	knowsAServer := slices.ContainsFunc(w.controls, func(c *control) bool { return h.listed().Controls.HasID(c.id) })
