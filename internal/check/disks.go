@@ -23,12 +23,14 @@ const roomy = "size=8g"
 // mount namespace, so that it can fill them.
 type disks struct{ mounted []string }
 
-// useSmallDisks moves each control server in turn to a tmpfs.
+// useSmallDisks moves each control server in turn to a tmpfs. A server doubts a disk that was
+// copied until a leader has vouched for it, so no other fault may be in force, and each waits for the last.
 func (s *stage) useSmallDisks() {
 	if s.Lab != "" {
 		s.fail(errors.New("only a lab of the check's own can be given a full disk: leave out --lab"))
 	}
 	for _, node := range s.lab.Controls()[len(s.disks.mounted):] {
+		s.awaitControls()
 		if s.kill(node.Name); s.ctx.Err() != nil {
 			return
 		}
@@ -43,6 +45,15 @@ func (s *stage) useSmallDisks() {
 		}
 		s.restart(node.Name)
 		s.wait(2)
+		s.awaitControls()
+	}
+}
+
+func (s *stage) awaitControls() {
+	ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
+	defer cancel()
+	if err := s.lab.AwaitReady(ctx, s.lab.Controls()...); err != nil {
+		s.fail(fmt.Errorf("giving the control servers small disks: %w", err))
 	}
 }
 

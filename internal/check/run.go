@@ -108,7 +108,7 @@ func (r *run) perform() error {
 	if r.rolledBack.Load() {
 		r.stopReplaying()
 	}
-	r.loading.Wait()
+	r.awaitLoad(lastWritesWithin)
 
 	r.sleep(deadline)
 	r.say("reading every VM back, and probing from every host")
@@ -121,6 +121,19 @@ func (r *run) perform() error {
 
 	r.summary.Ended = record.Now()
 	return errors.Join(context.Cause(r.ctx), r.record.Close(r.summary))
+}
+
+// lastWritesWithin is twice as long as one write is retried.
+const lastWritesWithin = 2 * time.Minute
+
+// awaitLoad waits for the writes that are under way. If the cluster takes none, each of
+// a VM's would be retried in turn, for hours. So they are given up, and the run fails.
+func (r *run) awaitLoad(limit time.Duration) {
+	defer time.AfterFunc(limit, func() {
+		r.problem("writes were still being retried %v after the last fault", limit)
+		r.stopReplaying()
+	}).Stop()
+	r.loading.Wait()
 }
 
 // apply puts a fault in force, records it, and turns the probes on it.

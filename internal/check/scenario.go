@@ -28,7 +28,8 @@ type Scenario struct {
 	fleet        workload.Fleet // what it must have, whatever the options say
 	releaseAfter time.Duration
 	trace        *workload.Trace // replaces the usual fill and load
-	unmixed      bool            // it is left out of the random mix
+	unmixed      bool            // in the random mix, it runs only after the others
+	prepare      func(*stage)    // a part of its script beside which no other may run
 	greedy       bool            // it needs the machine to itself
 	loaded       bool            // the usual fill and load run beside its trace all the same
 	faultless    bool            // any fleet will do
@@ -160,17 +161,18 @@ func tour(s *stage) {
 
 // randomMix runs three scripts at a time: one on the control servers, one on the
 // reflectors and one on the hosts. A heal by one ends the others' cuts too,
-// which only adds to the variety: the judge goes by what was applied.
+// which only adds to the variety: the judge goes by what was applied. The unmixed
+// scripts follow, one at a time, for a quarter as long.
 func randomMix(s *stage) {
 	end := time.Now().Add(s.Duration)
 	var tracks sync.WaitGroup
+	var turns sync.RWMutex
 	for i, scenarios := range [][]Scenario{controlScenarios, reflectorScenarios, slices.Concat(moveScenarios, hostScenarios)} {
 		track := &stage{run: s.run, rng: rand.New(rand.NewPCG(s.Seed, uint64(10+i)))}
 		tracks.Go(func() {
 			for track.wait(10 * track.rng.Float64()); time.Now().Before(end) && s.ctx.Err() == nil; {
 				if sc := scenarios[track.rng.IntN(len(scenarios))]; !sc.unmixed {
-					s.say("-- %s", sc.Name)
-					sc.script(track)
+					track.mix(sc, &turns)
 					track.wait(10 * track.rng.Float64())
 				}
 			}
@@ -181,4 +183,46 @@ func randomMix(s *stage) {
 		overload(&stage{run: s.run, rng: s.rng})
 	}
 	tracks.Wait()
+	(&stage{run: s.run, rng: rand.New(rand.NewPCG(s.Seed, 13))}).playUnmixed(time.Now().Add(s.Duration / 4))
+}
+
+// suits reports whether a run's cluster is as the scenario would have made it.
+func (sc Scenario) suits(r *run) bool {
+	return sc.fleet.Or(r.fleet) == r.fleet && (sc.releaseAfter == 0 || sc.releaseAfter == r.summary.ReleaseAfter)
+}
+
+// mix plays one script beside others, but prepares for it while none runs.
+func (s *stage) mix(sc Scenario, turns *sync.RWMutex) {
+	if sc.prepare != nil {
+		turns.Lock()
+		sc.prepare(s)
+		turns.Unlock()
+	}
+	turns.RLock()
+	defer turns.RUnlock()
+	s.say("-- %s", sc.Name)
+	sc.script(s)
+}
+
+// playUnmixed plays the scripts that the tracks leave out, in a random order: at least one, and more while time lasts.
+func (s *stage) playUnmixed(end time.Time) {
+	all := slices.Concat(controlScenarios, reflectorScenarios, moveScenarios, hostScenarios)
+	all = slices.DeleteFunc(all, func(sc Scenario) bool { return !sc.unmixed || !sc.suits(s.run) })
+	for _, i := range s.rng.Perm(len(all)) {
+		s.say("-- %s", all[i].Name)
+		all[i].script(s)
+		if s.restartKilled(); !time.Now().Before(end) || s.ctx.Err() != nil {
+			return
+		}
+	}
+}
+
+// restartKilled restarts what a script has left dead.
+func (s *stage) restartKilled() {
+	s.mu.Lock()
+	dead := slices.DeleteFunc(s.fleet.Nodes(), func(name string) bool { return !s.killed[name] })
+	s.mu.Unlock()
+	if len(dead) > 0 {
+		s.restart(dead...)
+	}
 }

@@ -21,7 +21,7 @@ var controlScenarios = []Scenario{
 	{Name: "restart-in-maintenance", About: "a server restarts while another and a reflector are down: writes go on",
 		Exercises: basics, script: restartInMaintenance, fleet: workload.Fleet{Controls: 3}, unmixed: true},
 	{Name: "power-loss", About: "every node dies at once, and one control server never returns", Exercises: basics, script: powerLoss, unmixed: true},
-	{Name: "full-disk", About: "the leader's disk fills up, and then a majority's", Exercises: basics, script: fullDisk},
+	{Name: "full-disk", About: "the leader's disk fills up, and then a majority's", Exercises: basics, script: fullDisk, prepare: (*stage).useSmallDisks},
 }
 
 func leaderKilled(s *stage) {

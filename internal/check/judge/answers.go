@@ -26,6 +26,9 @@ func (j *judge) answer(a *record.Attempt) {
 	calm := func(st *state) bool { return !st.flooded }
 	due := a.Sent.Add(answerWithin)
 	if !s.surely(a.Sent, due, calm) { // a flood swamps the checker's own client too
+		if a.Answered > due && a.Answered <= due.Add(a.Queued) && upUntil(due) {
+			j.verdict.SlowInFlood++
+		}
 		due = due.Add(a.Queued)
 	}
 	if a.Answered > due && upUntil(due) {

@@ -282,3 +282,15 @@ func TestASingleServerAwaitsNoOther(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerThatOnlyAFloodExcusesIsCounted(t *testing.T) {
+	var s sketch
+	s.fault(0.5, "flood")
+	for _, answered := range []float64{5.5, 6.5} {
+		a := s.read(1, 1, 10)
+		a.Answered, a.Queued = at(answered), time.Second
+	}
+	if v, err := Judge(s.record()); err != nil || v.SlowInFlood != 1 {
+		t.Errorf("the verdict is %+v, %v", v, err)
+	}
+}

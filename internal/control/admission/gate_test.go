@@ -2,12 +2,14 @@ package admission
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/internal/route"
 )
 
@@ -37,14 +39,16 @@ func simulateChange(offered map[string]int, capacity, later int, haste time.Dura
 	g, admitted := New(), map[string]int{}
 	var seq, confirmed int
 	var hurried bool
+	tenants := slices.Sorted(maps.Keys(offered))
 	taken := make([]int, ticksPerSecond/2) // at each tick
 	for tick := range seconds * ticksPerSecond {
 		if tick == seconds*ticksPerSecond/2 {
 			capacity = later
 		}
-		for tenant, rate := range offered {
+		for i := range tenants { // each is first in turn; a map's order would make the shares a lottery
+			tenant := tenants[(tick+i)%len(tenants)]
 			ops := []intent.Op{{Op: api.Op{Tenant: tenant}}}
-			for range rate / ticksPerSecond {
+			for range offered[tenant] / ticksPerSecond {
 				if why, _ := g.try(ops); why == "" {
 					g.count(ops)
 					g.done(ops)
@@ -70,7 +74,7 @@ func simulateChange(offered map[string]int, capacity, later int, haste time.Dura
 }
 
 func TestAdmission(t *testing.T) {
-	const keepsUp = "a fleet that keeps up is not held back"
+	const keepsUp, alone = "a fleet that keeps up is not held back", "a tenant alone may use it all"
 	const unhurried = 500 * time.Millisecond
 	type rates = map[string]int
 	for _, tc := range []struct {
@@ -80,31 +84,36 @@ func TestAdmission(t *testing.T) {
 		least, most rates // admitted
 	}{
 		{keepsUp, crowd(rates{"big": 5000}, 25, 1000), 40_000, rates{"big": 4900, "t0": 980}, nil},
-		{"a tenant alone may use it all", rates{"big": 30_000}, 10_000, rates{"big": 9500}, rates{"big": 11_000}},
+		{alone, rates{"big": 30_000}, 10_000, rates{"big": 9500}, rates{"big": 11_000}},
 		{"a flood is held to a share", crowd(rates{"big": 30_000}, 15, 20), 40_000, rates{"t0": 20}, rates{"big": 2000}},
 		{"many floods leave room for the rest", crowd(rates{"small": 100}, 5, 6000), 10_000, rates{"small": 100, "t0": 1000}, nil},
 		{"a slow fleet", crowd(rates{}, 10, 2000), 3000, rates{"t0": 200}, nil},
 		{"the peak passes even if no host confirms", crowd(rates{}, 15, 60), 0, rates{"t0": 60}, nil},
 	} {
 		for _, haste := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, unhurried} {
-			if haste == unhurried && tc.name == keepsUp {
-				continue // nothing then tells it from a slow one, until it has shown its speed
-			}
 			t.Run(fmt.Sprintf("%s, hurried to %v", tc.name, haste), func(t *testing.T) {
 				t.Parallel()
 				admitted, worst := simulate(tc.offered, tc.capacity, haste)
 				if tc.capacity > 0 && worst > 2*time.Second {
 					t.Errorf("a change waited %v for the fleet", worst)
 				}
-				for tenant, least := range tc.least {
-					if haste == unhurried && tc.offered[tenant] >= assuredRate {
-						// A fleet that needs over half of the horizon for any change is too slow
-						// to be flooded. The floods still get their shares of the assured rate.
-						least = assuredRate / len(tc.offered)
+				reaches := func(limit func(least int) int) error {
+					for _, tenant := range slices.Sorted(maps.Keys(tc.least)) {
+						if least := limit(tc.least[tenant]); admitted[tenant] < least {
+							return fmt.Errorf("%s got %d a second, want at least %d", tenant, admitted[tenant], least)
+						}
 					}
-					if admitted[tenant] < least {
-						t.Errorf("%s got %d a second, want at least %d", tenant, admitted[tenant], least)
-					}
+					return nil
+				}
+				err := reaches(func(least int) int { return least })
+				if haste == unhurried && (tc.name == keepsUp || tc.name == alone) {
+					// A fleet that needs over half of the horizon for any change is taken to be
+					// too slow for a flood. The floods still get their shares of the assured rate.
+					knownbug.Expect(t, knownbug.Bug{ID: "78", Failure: "want at least"}, func() error { return err })
+					err = reaches(func(int) int { return assuredRate / len(tc.offered) })
+				}
+				if err != nil {
+					t.Error(err)
 				}
 				for tenant, most := range tc.most {
 					if admitted[tenant] > most {
