@@ -23,7 +23,7 @@ func hostListCommand() *cobra.Command {
 		Args:    exactly(0),
 	}
 	state := cmd.Flags().String("state", "", "list only the hosts in this `STATE`: up, headless or down")
-	offer(cmd, "state", "up", "headless", "down")
+	offer(cmd, "state", "up", "headless", "down", "unknown")
 	return clientCommand(cmd, func(ctx context.Context, c *cli.Cluster, _ []string) ([]api.Host, error) {
 		return c.ListHosts(ctx, *state)
 	}, cli.PrintHosts)

@@ -233,7 +233,7 @@ func (r *round) watchVerdicts(ctx context.Context) {
 	var doubtful []verdict
 	for workload.SleepUntil(ctx, time.Now().Add(250*time.Millisecond)) {
 		asked := now()
-		if status, err := r.client.Status(ctx); err == nil && status.Hosts.Down+status.Hosts.Headless > 0 {
+		if status, err := r.client.Status(ctx); err == nil && status.Hosts.Down+status.Hosts.Headless+status.Hosts.Unknown > 0 {
 			doubtful = append(doubtful, verdict{status, asked, now()})
 		}
 	}
@@ -241,9 +241,9 @@ func (r *round) watchVerdicts(ctx context.Context) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, v := range doubtful {
-		if out := r.faults.out(v.asked, v.answered); v.Hosts.Down+v.Hosts.Headless > out && !r.faults.hit[v.Server] {
+		if out := r.faults.out(v.asked, v.answered); v.Hosts.Down+v.Hosts.Headless+v.Hosts.Unknown > out && !r.faults.hit[v.Server] {
 			r.problems.add("%v into the run, %s had %d hosts down and %d headless, and the faults explain %d",
-				v.asked.since(at(r.began)).Round(time.Millisecond), v.Server, v.Hosts.Down, v.Hosts.Headless, out)
+				v.asked.since(at(r.began)).Round(time.Millisecond), v.Server, v.Hosts.Down+v.Hosts.Unknown, v.Hosts.Headless, out)
 		}
 	}
 }

@@ -43,8 +43,8 @@ func (c *Cluster) ListVMs(ctx context.Context, tenants []string, host string) ([
 
 // ListHosts returns the hosts by id: all, or only those in a state.
 func (c *Cluster) ListHosts(ctx context.Context, state string) ([]api.Host, error) {
-	if state != "" && state != api.Up && state != api.Headless && state != api.Down {
-		return nil, fmt.Errorf("a host's state is up, headless or down, not %q", state)
+	if state != "" && state != api.Up && state != api.Headless && state != api.Down && state != api.Unknown {
+		return nil, fmt.Errorf("a host's state is up, headless, down or unknown, not %q", state)
 	}
 	hosts, err := c.Hosts(ctx)
 	slices.SortFunc(hosts, func(a, b api.Host) int { return cmp.Compare(a.ID, b.ID) })

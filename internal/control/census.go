@@ -84,7 +84,7 @@ func (f *fleet) standing(h route.HostID, due route.Seq) (string, wire.HostReport
 	switch report, heard := f.tally.Best(h); {
 	case f.tally.Down(h) && f.tally.Headless(h):
 		return api.Headless, report
-	case f.tally.Down(h):
+	case f.tally.Down(h) && !f.tally.Blind():
 		return api.Down, report
 	case !f.tally.Informed() || !heard || !f.tally.Up().Has(h):
 		return api.Unknown, report

@@ -83,7 +83,7 @@ func (m *meters) Metrics() *monitor.Page {
 	p.Gauge("perch_converged_seq", "The last change that every host that is up has.", float64(status.ConvergedSeq))
 	p.Gauge("perch_hosts_up", "Hosts that a reflector hears.", float64(status.Hosts.Up))
 	p.Gauge("perch_hosts_headless", "Hosts that are not up, but that other hosts reach. Their VMs keep their traffic.", float64(status.Hosts.Headless))
-	p.Gauge("perch_hosts_down", "The other hosts.", float64(status.Hosts.Down))
+	p.Gauge("perch_hosts_down", "The other hosts.", float64(status.Hosts.Down+status.Hosts.Unknown))
 	p.Gauge("perch_reflectors_heard", "Reflectors that have a session with this server.", float64(len(status.Reflectors)))
 	p.Gauge("perch_tenants", "Tenants.", float64(counts.Tenants))
 	p.Gauge("perch_vms", "VMs that run.", float64(counts.VMs))

@@ -61,15 +61,16 @@ func (r *report) absentHosts(c Cluster) {
 		if len(down) > 2 {
 			first = "Look for what they share: a switch, power, a rollout of perch-host. "
 		}
-		if len(down) == len(c.Hosts) && len(down) > 2 {
-			first = "No host is heard, so none can be asked to ping the others: if only the reflectors' network has failed, VMs still reach each other. " + first
-		}
 		r.problem("host_down", what, first+then, down...)
 	}
 	unknown := c.hostsWith(func(h Host) bool { return h.State == api.Unknown })
 	if len(unknown) > 0 && c.hasSoundReflector() { // or else that has been said
-		r.problem("host_unheard", fmt.Sprintf("%s not heard by %s, and not known to be down", hostsAre(unknown), c.Status.Server),
-			"Look again in 5 s: this passes when a host or a reflector has just started or stopped. If not, check the links to the reflectors.", unknown...)
+		advice := "Look again in 5 s: this passes when a host or a reflector has just started or stopped. If not, check the links to the reflectors."
+		if len(unknown) == len(c.Hosts) {
+			advice = "No host is heard, so none can be asked to ping the others: if only the reflectors' network has failed, VMs still reach each other. " +
+				"Check that perch-host runs, and reaches the reflectors. Do not start VMs elsewhere until you know."
+		}
+		r.problem("host_unheard", fmt.Sprintf("%s not heard by %s, and not known to be down", hostsAre(unknown), c.Status.Server), advice, unknown...)
 	}
 }
 

@@ -83,7 +83,7 @@ func (l *Lab) awaitReady(ctx context.Context, say progress) error {
 				return 0, fmt.Errorf("%s hears only the reflectors %v", status.Server, status.Reflectors)
 			}
 			seq = max(seq, status.Seq)
-			return status.Hosts.Up, fmt.Errorf("%s sees %d down", status.Server, status.Hosts.Down+status.Hosts.Headless)
+			return status.Hosts.Up, fmt.Errorf("%s sees %d down", status.Server, status.Hosts.Down+status.Hosts.Headless+status.Hosts.Unknown)
 		})
 		if err != nil {
 			return err

@@ -285,3 +285,24 @@ func TestADeadHostGoesThoughNoReflectorFinishesItsPings(t *testing.T) {
 		w.checkDropped(dead, w.hosts[1:])
 	})
 }
+
+func TestControlServersSoonKnowThatAHostIsSilent(t *testing.T) {
+	playFewSeeds(t, 3, func(w *world) {
+		cut, restarts := w.hosts[0], w.hosts[1]
+		w.behead(cut)
+		restarts.kill()
+		w.run(1700 * time.Millisecond)
+		for end := w.now + convergeWithin; w.now < end && w.err == nil; w.run(10 * time.Millisecond) {
+			for _, c := range w.controls {
+				if !c.tally.Silent(cut.id) && !c.tally.Down(cut.id) || c.tally.Silent(restarts.id) {
+					w.failf("%s takes the host that was cut off to be silent: %v; and the one that hung up: %v", c.name, c.tally.Silent(cut.id), c.tally.Silent(restarts.id))
+				}
+			}
+		}
+		clear(w.cuts)
+		w.run(convergeWithin)
+		if w.checkState(cut, api.Up); w.controls[0].tally.Silent(cut.id) {
+			w.failf("%s is silent after the heal", cut.name)
+		}
+	})
+}

@@ -92,12 +92,24 @@ func TestAHostThatIsCutOffStopsDeliveringToAVMThatHasMoved(t *testing.T) {
 
 func TestAVMThatIsPlacedOnAHostJustAsThatIsCutOffIsReached(t *testing.T) {
 	expectBug(t, "P6", "host-2 does not deliver", func(w *world) {
-		w.behead(w.hosts[0])
-		w.commit(api.Op{Verb: api.PutTenant, Tenant: "late", CIDR: "10.0.0.0/24"})
-		w.commit(api.Op{Verb: api.Start, Tenant: "late", VM: "vm", Host: "host-1"})
-		w.run(convergeWithin)
-		w.checkDelivers(w.hosts[1], w.truth.addresses[len(w.truth.addresses)-1:])
+		w.cutOffWholly(w.hosts[0])
+		w.checkNewVMIsReached()
 	})
+}
+
+func TestAVMThatIsPlacedOnAHostJustAsThatLosesItsReflectorsIsReached(t *testing.T) {
+	expectBug(t, "39", "host-2 does not deliver", func(w *world) {
+		w.behead(w.hosts[0])
+		w.checkNewVMIsReached()
+	})
+}
+
+// checkNewVMIsReached starts one on the first host.
+func (w *world) checkNewVMIsReached() {
+	w.commit(api.Op{Verb: api.PutTenant, Tenant: "late", CIDR: "10.0.0.0/24"})
+	w.commit(api.Op{Verb: api.Start, Tenant: "late", VM: "vm", Host: "host-1"})
+	w.run(convergeWithin)
+	w.checkDelivers(w.hosts[1], w.truth.addresses[len(w.truth.addresses)-1:])
 }
 
 func TestADeadHostGoesThoughNoReflectorRuns(t *testing.T) {
