@@ -25,6 +25,10 @@ Two things must not halt a sound cluster. A founder that has strayed shows nothi
 
 `TestTheServersThatWentBackStopOnceOneThatKnowsReturns` (following, with a failed disk, and far behind), and with real processes `TestAServerThatRanOnHaltsTheTwoThatWentBack`. With the leader's check taken out, the first printed "the server that knows better has confirmed a write on the older history" in two cases, and "gave up waiting until both have halted" in the other.
 `TestAFounderThatStrayedStopsNobodyElse` guards against the false alarm. `checks/run store/survivor store/rollback-beside` passes.
+The audit's six `rollback-*` workloads, `old-copy` and `old-copies` were clean in one run (seed 72533).
+
+`TestAServerThatNeverRestartedWaitsWhenBothOthersWentBack` had failed in CI. That was not reproduced: it passed 20 runs of 20 after the fix, with the race detector, on four busy cores.
+By reading, it could fail if the third server knew of a commit that the snapshots lack. That server then passed writes on, or never said that the cluster had halted. It now refuses them, and says so.
 
 ## Cost
 

@@ -16,7 +16,8 @@ A survey's floor covers the last entry that the server has applied. An override 
 
 ## Test
 
-`TestNoOverrideGoesBelowWhatTheServerHasApplied`. Without the refusal it printed `the override answered <nil>, with ["first" "lost"] in memory`. The script passes.
+`TestNoOverrideGoesBelowWhatTheServerHasApplied`. Without the refusal it printed `the override answered <nil>, with ["first" "lost"] in memory`. The script passed 5 runs of 6.
+In the other it could not set its case up: "Directory not empty", as it deleted the directory that the server opens again each second.
 
 ## Cost
 
