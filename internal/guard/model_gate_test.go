@@ -160,7 +160,8 @@ func (m model) rely(s *state, i int, index uint8) step {
 	v.gate, v.doubted = gate{tally: v.gate.tally, final: index}, false
 	if entries := v.log.upTo(index); !m.mostGoBack {
 		m.keep(s, entries)
-	} else if !s.committed.has(entries) && !entries.has(s.committed) {
+	} else if v.term >= s.committedIn && !s.committed.has(entries) && !entries.has(s.committed) {
+		// A leader of an earlier term may still commit, on promises that were forgotten. keep sees to it that it confirms nothing.
 		s.wrong = lostWrite
 	}
 	return step{"server %d commits entry %d", i, int(index)}

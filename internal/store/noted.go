@@ -129,6 +129,8 @@ func (s *Store) WhyRefused() error {
 	case !c.Witnessed(c.witnessUp):
 		return awaiting(fmt.Sprintf("unless every control server is at work, most reflectors must note each write, "+
 			"and %s cannot reach [%s]", s.name, reflectors))
+	case s.Leader() == "":
+		return awaiting(fmt.Sprintf("%s reaches most control servers, but knows of no leader", s.name))
 	}
 	return ErrNoMajority
 }
