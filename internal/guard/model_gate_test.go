@@ -215,6 +215,7 @@ func (m model) attest(s *state, i int, emit emit) {
 func (m model) confirm(s *state, i int, emit emit) {
 	if n, v := *s, &s.servers[i]; s.answer.log.len() > 0 && v.role != surveying && v.log.has(s.answer.log) {
 		n.answer.recorded |= 1 << i
+		n.servers[i].known = max(v.known, s.answer.log.len())
 		m.conclude(&n)
 		emit(step{"server %[1]d has recorded the write", i, 0}, n)
 	}

@@ -85,6 +85,7 @@ const (
 type server struct {
 	term  uint8 // on disk
 	log   log   // on disk
+	known uint8 // on disk: how many entries it has recorded as committed
 	voted bool  // in its term; after a restart it always acts as if it had
 
 	role                 role
@@ -222,7 +223,7 @@ func (m model) restart(s *state, i int, emit emit) {
 	}
 	old, n := s.servers[i], *s
 	n.restarts++
-	n.servers[i] = server{term: old.term, log: old.log, role: surveying, run: old.run + 1, lost: old.lost, doubted: old.doubted}
+	n.servers[i] = server{term: old.term, log: old.log, known: old.known, role: surveying, run: old.run + 1, lost: old.lost, doubted: old.doubted}
 	emit(step{"server %[1]d restarts", i, 0}, n)
 
 	if s.losses == m.losses || !m.copies && !m.mostGoBack && !m.mayLose(s, i) {
@@ -232,7 +233,7 @@ func (m model) restart(s *state, i int, emit emit) {
 	for keep := range old.log.len() + 1 {
 		kept := old.log.upTo(keep)
 		n.servers[i].term, n.servers[i].log, n.servers[i].lost = uint8(kept.last().Term), kept, !m.copies
-		n.servers[i].doubted = m.copies
+		n.servers[i].doubted, n.servers[i].known = m.copies, 0
 		emit(step{"server %d restarts with a bad disk that has %d entries", i, int(keep)}, n)
 	}
 }
@@ -267,7 +268,7 @@ func (m model) survey(s *state, i int, emit emit) {
 			v.doubts |= 1 << source
 		}
 		if floor, sure := m.floor(i, v); sure {
-			*v = server{term: uint8(floor.Term), voted: true, log: v.log, run: v.run, lost: v.lost, doubted: v.doubted, floor: small(Mark{Last: floor.Last})}
+			*v = server{term: uint8(floor.Term), voted: true, log: v.log, known: v.known, run: v.run, lost: v.lost, doubted: v.doubted, floor: small(Mark{Last: floor.Last})}
 			v.liftFloor()
 			v.doubted = v.doubted && (m.flaw != floorEndsDoubt || v.floor != mark{})
 		}
@@ -339,7 +340,8 @@ func (m model) replicate(s *state, i int, emit emit) {
 		for index := uint8(1); index <= s.servers[i].log.len(); index++ {
 			n := *s
 			l, v := &n.servers[i], &n.servers[j]
-			if j == i || !v.reach(l.term) {
+			// As in store/fork.go, no server follows a leader that lacks what it knows to be committed.
+			if j == i || !l.log.has(v.log.upTo(v.known)) || !v.reach(l.term) {
 				break
 			}
 			if v.role, v.gate = follower, (gate{}); !v.log.has(l.log.upTo(index)) {
