@@ -28,6 +28,10 @@ The same holds if one of them goes back and the other is emptied. Hosts that hol
 The guard's model lets a witness go back unnoticed (`oldWitness`). It loses a write if one note is enough (`TestEveryRuleIsNeeded`), and none under the rule, with two, three or four witnesses.
 `TestOneOldServerAndTheOnlyWitnessLoseNothing` is expected to fail.
 
+`known/minority-rollback` passed, in its one run: one reflector's note no longer confirms the write.
+
+`go test ./internal/guard -deep` ran once, for 19 minutes. Of its 48 models 47 found nothing wrong, the largest in 37 million states. The other is told of under [bug 8](bug-08-unnoted-write.md).
+
 ## Cost
 
 Writes wait while a control server and half of the reflectors or more are away: see [P1](bug-P1-one-reflector-is-enough.md). `perch status` calls that `too_few_reflectors`.

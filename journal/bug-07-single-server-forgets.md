@@ -20,6 +20,8 @@ That of [bug 8](bug-08-unnoted-write.md): no answer without a note. Since any on
 `TestASingleServerConfirmsNothingThatOnlyItsDiskHas`. Without the fix: `the write was confirmed, and a copy of the disk from before it would pass for current`.
 `TestASingleServersCopyWaitsForTheOneWitnessThatKnows` guards the second half.
 
+`known/single-server` passed, and the audit's `rollback-single-server` was clean, in one run each.
+
 ## Cost
 
 A single server takes no write while it reaches no reflector.

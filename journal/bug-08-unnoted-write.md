@@ -27,7 +27,26 @@ If all that noted the write are silent then, nobody who knows of it is left to a
 `TestTwoOldServersWaitForTheOneWitnessThatKnows`. Without the fix: `c2 would vote for a log that lacks the write`. `TestEveryServerAndOneWitnessConfirmAWrite` has the 503,
 and `TestAReflectorIsBroughtInWhenAllAreDead` the exception. The guard's model now has the note and the records (`mostGoBack`), and `TestEveryRuleIsNeeded` leaves each out.
 
+`known/unnoted-write`, `store/unwitnessed-writes` and `store/dead-reflectors` passed, in one run each.
+
+With two servers going back *and* an election, the model failed twice, and was changed both times:
+
+- A leader that had been replaced committed an entry, on promises that were forgotten. It confirmed nothing, so the model no longer calls that a loss.
+- A term was used twice, since an election by every server takes no note. The first leader then replaced a confirmed entry. A real server refuses a leader that contradicts its commit record (`store/fork.go`).
+  The model lacked that rule, and now has it. It then found nothing in 4.8 million states.
+
+Writes that are refused pile up in their clients, and come at once when a reflector returns. Admission's [allowance for a backlog](commit-record.md#the-backlog-that-got-429) covers that:
+`no-server-left` and `no-reflector-left` passed, with 200 hosts on 4 cores, and with 30 hosts at a third of the rate. As two labs on 2 cores both missed `available`, with answers that took over 5 s.
+`seed-383` missed it beside two other labs on 4 cores, where a server took 3.5 s to start, and passed alone.
+
 ## Cost
 
 No write is taken while no reflector runs, not even a token's revocation: see [P1](bug-P1-one-reflector-is-enough.md). Reads go on. Control servers have a new call, `Note`.
 
+
+A calm write through a follower takes about 0.4 ms longer (`go test ./internal/store -run xxx -bench 'Write/servers=3/dead=0' -benchtime 600x`, three runs in turn, on a busy machine):
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| Before | 1.82, 1.68, 1.59 | 4.15, 3.16, 3.03 |
+| After | 2.29, 2.15, 1.96 | 4.30, 3.70, 3.59 |

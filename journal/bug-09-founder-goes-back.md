@@ -21,6 +21,8 @@ We tried to refuse a host's join as well, and undid that: hosts that join just a
 
 `TestAFounderWithNoReflectorChangesNoToken`. Without the fix: `a new admin's token got <nil>`, and the revocation got 200. `TestAFounderWithNoReflectorConfirmsNothing` is expected to fail.
 
+`known/founder` passed, in its one run.
+
 ## Cost
 
 In a new cluster, no token can be created, and no invitation revoked, until the first reflector runs.

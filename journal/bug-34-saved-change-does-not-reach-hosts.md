@@ -21,6 +21,9 @@ which is cut from the hosts and its peers, and dies with them.
 
 `TestAWaitingServerAppliesWhatItKnowsToBeCommitted` and `TestAnyMajorityThatWaitsHasAConfirmedWrite`.
 
+With `applyCommitted` emptied, each `gave up waiting until` a server had the write.
+`known/saved-move` and the scenario passed, and the audit's `unheard-writes` was clean.
+
 ## Cost
 
 A second `fdatasync` before each answer: [the figures](commit-record.md#options).

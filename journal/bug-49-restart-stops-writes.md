@@ -25,6 +25,8 @@ A server that reaches a majority says in its 503 what it waits for.
 `TestARestartWithAServerAndAWitnessAwayStopsNoWrites` and `TestOneEmptiedWitnessStopsNoWrites`. Without the fix both `gave up waiting until` a write was saved, after 20 s.
 `TestTwoEmptiedWitnessesStopNoWrites` is expected to fail.
 
+`known/restart-in` and `known/emptied` passed, and the audit's `restart-while-waiting` and `emptied-reflector` were clean, in one run each.
+
 ## Cost
 
 That of bug 1.

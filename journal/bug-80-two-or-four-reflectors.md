@@ -21,6 +21,9 @@ To let exactly half count if they include the first reflector would cost less. B
 
 `TestAnyTwoSetsOfNotesMeet` and `TestOneWitnessOfTwoDoesNotStandInForAServer`. With one note of two, the model loses a write (`TestEveryRuleIsNeeded`).
 
+With half in place of most, they printed `of 2 witnesses, those in 1 are enough, and so are the others` and `c1 answered a write with <nil>`.
+The audit's `two-reflectors` was clean, in its one run.
+
 ## Cost
 
 While a control server is away, writes need both of two reflectors, and three of four. The judge owes exactly that. In return, a restarted server needs the word of only one of two, or two of four.

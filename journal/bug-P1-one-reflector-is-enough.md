@@ -33,7 +33,7 @@ The answer is a 503 that names the members that are out of reach.
 
 ## Test
 
-`TestOneReflectorIsEnoughForAMajority` and `TestAllServersAreEnoughWithNoReflector` are expected to fail.
+`TestOneReflectorIsEnoughForAMajority` and `TestAllServersAreEnoughWithNoReflector` are expected to fail. The audit's `trace-one-server-and-two-reflectors-away` breaks D3 for the same reason: 207 writes of 395 got 503.
 
 ## Cost
 
