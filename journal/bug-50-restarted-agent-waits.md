@@ -24,7 +24,8 @@ The systemd unit gives `/run/perch-host`. Without the flag it is a directory in 
 `TestARestartedAgentWaitsForWhatItRecalls` and `TestAFloorOutlastsItsAgentAndIsNoOtherHosts` hold the other side, and `TestAnAgentRestartsWithNoControlServer` has real daemons.
 In the simulator's seeds half of the restarts are now boots, which lose the memory.
 
-`checks/run known/restarted-agent` passed, in one run.
+`checks/run known/restarted-agent` passed, in one run, and so did the audit's `restart-without-majority`.
+Scenario `seed-383` ran twice on 4 cores. Beside three other labs, with stalls of 3.9 s, it broke `available` and nothing else. Alone it passed.
 
 ## Cost
 
