@@ -19,6 +19,9 @@ const (
 
 	messageCost = 256
 	refreshCost = 64 << 10
+	// Each byte of an Announce counts as so many. Its rows are decoded and looked up one by
+	// one, while other hosts' messages wait.
+	announceWeight = 8
 	// A session, and whatever may be answered with a whole table: eight a second.
 	tableCost = 1 << 20
 )
@@ -27,7 +30,7 @@ const (
 const (
 	largestAnswer   = hostLimit // to a query for its whole table
 	largestSummary  = 4 << 20   // an answer to any other query
-	largestAnnounce = 8 << 20   // half a million VMs
+	largestAnnounce = 2 << 20   // a row for every change in the history
 	largestOther    = 64 << 10
 )
 
@@ -99,7 +102,7 @@ func (m *meter) screen(header []byte) error {
 	isAnswer := wire.Holds[*wire.Answer](header)
 	switch {
 	case wire.Holds[*wire.Announce](header):
-		limit = largestAnnounce
+		limit, cost = largestAnnounce, messageCost+announceWeight*size
 	case isAnswer && size <= largestSummary && m.summariesAsked.Load() > 0:
 		m.summariesAsked.Add(-1)
 		return nil

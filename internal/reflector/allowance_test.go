@@ -2,8 +2,11 @@ package reflector
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
+	"testing/synctest"
 
+	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
@@ -26,5 +29,23 @@ func TestOnlyAQueryForATableAllowsALargeAnswer(t *testing.T) {
 	}
 	if m.screen(large) == nil {
 		t.Error("one query let two tables in")
+	}
+}
+
+func TestAHostsAnnouncementsComeInSmallAmounts(t *testing.T) {
+	largest := wire.Encode(&wire.Announce{})[:wire.HeaderSize]
+	binary.BigEndian.PutUint32(largest[1:], largestAnnounce-wire.HeaderSize)
+	synctest.Test(t, func(t *testing.T) {
+		m, taken := &meter{Link: discardingLink{}, allowance: new(allowance)}, 0
+		for m.screen(largest) == nil {
+			taken++
+		}
+		if taken == 0 || taken*largestAnnounce > 6<<20 {
+			t.Errorf("%d frames of %d MiB were let in at once, want one or more, and 6 MiB at most", taken, largestAnnounce>>20)
+		}
+	})
+	row := route.Placement{Key: route.KeyOf(300, 1<<24-1), Seq: 1 << 40, Host: route.MaxHost}
+	if honest := wire.Encode(&wire.Announce{Withdrawn: slices.Repeat([]route.Placement{row}, route.HistoryLimit)}); len(honest) > largestAnnounce {
+		t.Errorf("a host that the whole history is about needs %d bytes", len(honest))
 	}
 }

@@ -109,6 +109,12 @@ func attacks() map[string]func() attack {
 			early := slices.Repeat([]route.Placement{{Key: keys[0].Key, Seq: 1 << 20}}, 900_000)
 			return attack{sessions: 1, first: open, again: always(frames(1, &wire.Announce{Routes: early}))}
 		},
+		"announcements that fit": func() attack {
+			row := route.Placement{Key: keys[0].Key, Seq: 1 << 20}
+			each := len(frames(1, &wire.Announce{Routes: []route.Placement{row}})) - len(frames(1, &wire.Announce{}))
+			early := slices.Repeat([]route.Placement{row}, (largestAnnounce-64)/each)
+			return attack{sessions: 1, first: open, again: always(frames(1, &wire.Announce{Routes: early}))}
+		},
 		"small messages": func() attack {
 			return attack{sessions: 1, first: open, again: always(frames(1000, &wire.Barrier{}, &wire.Answer{}, &wire.Progress{}, &wire.Progress{Cursor: route.MaxSeq}))}
 		},
