@@ -12,6 +12,9 @@ In the store, two causes were bugs in the system: [48](bug-48-slow-disks-elect-n
 Besides, as many clusters ran in one process as the machine has cores, and shared its scheduler and its collector.
 A write that failed was a panic, which ended every other test, and came after the nodes' logs.
 
+In `internal/control` and `internal/reflector`, two were bugs in the system too: [110](bug-110-lists-starve-a-handshake.md) and [112](bug-112-announcements-hold-up-other-hosts.md).
+`TestAWriteWithNoSeatGets429` raced with two clocks: its tenants' loads fade, and a second with no write saved counts as an outage, in which nobody needs a seat.
+
 ## Fix
 
 In the store:
@@ -22,6 +25,14 @@ In the store:
 - `go test ./internal/store -slow-syncs 120ms` adds a random delay to every sync.
 
 No limit, seed or amount of work was changed.
+
+In `internal/control` and `internal/reflector`:
+
+- At most 8 tests of `control` run at once.
+- `TestAWriteWithNoSeatGets429` runs on a clock that stands still while anything computes. Its last write must now succeed at the first attempt.
+- The attackers of `TestAnAttackShutsNobodyOutAndTakesLittle` and `TestFloods` run in a process of their own. What they used to take of the limits on memory and goroutines is taken off those limits.
+  With the bounds on streams taken out the first still fails (60,202 goroutines), and so does the second with no screening of frames (255 MiB).
+- `TestAHostsAnswerCostsBoundedMemory` is as it was. Its [earlier cause](failures-in-ci.md) was mended, and it could not be made to fail again.
 
 ## Test
 
@@ -37,6 +48,15 @@ Runs of the whole of `internal/store`, on 4 cores:
 
 In the last, goroutines waited 200 to 550 ms to run, so leaders lost their lease of 200 ms again and again. Each failure was a wait that ran out, and none a wrong answer.
 No deadline holds without processors.
+
+Those of `control` and `reflector`, with `-race`:
+
+| How | Before | After |
+|---|---|---|
+| `TestAnAttackShutsNobodyOutAndTakesLittle`, by lists, on one core beside eight busy loops | 1 of 2 passed | 4 of 4 |
+| `TestFloods`, likewise | 0 of 1; 0 of 2 with only the attackers moved | 3 of 3 |
+| `TestAHostsAnswerCostsBoundedMemory`, its two large tables, likewise | 2 of 2 | |
+| Each of the four, two processes on two cores; of the last only the case of 32 MB | | 20 of 20 |
 
 ## Cost
 
