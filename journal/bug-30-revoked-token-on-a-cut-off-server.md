@@ -20,7 +20,7 @@ Health still needs no majority, and without one says "a VM" in place of the name
 ## Test
 
 `TestAServerThatIsCutOffShowsNoVMs`. Without the fix: `a reader asked for /v1/search?q=hid, and got 200`, and so on for the trace and for health.
-`TestARevocationThatThisServerHasNotHeardCounts` no longer excuses the four endpoints.
+`TestARevocationThatThisServerHasNotHeardCounts` no longer excuses the four endpoints. The check passed: `the revoked token was shown no VM`.
 
 ## Cost
 

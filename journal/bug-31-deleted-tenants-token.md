@@ -17,7 +17,7 @@ A read checked its token after the barrier, and only then waited for the state's
 ## Test
 
 `TestADeletedTenantsTokenDoesNotReadTheNextOfThatName` applies the batch while the read waits for the lock. Without the fix all six of its reads got 200, such as
-`/v1/tenants/blue/vms got 200 {"items":[{"tenant":"blue","name":"stranger"...`.
+`/v1/tenants/blue/vms got 200 {"items":[{"tenant":"blue","name":"stranger"...`. The check passed: `in 219 rounds the old tenant's token read nothing of the new one`.
 
 ## Cost
 

@@ -35,7 +35,7 @@ A host that never confirmed would hold up every wait. So one that is 10 s behind
 | `TestAHostThatNeverConfirmsWhoIsUpGoesDown` | `hosts [1 2 3] are up, and every wait for a start or a move waits for host 2` |
 
 `TestAHostIsKnownUpOnlyOnceEveryHostHasSaidSo` has the rule's cases. One is a hole in the first form of this fix, found by reading: a host's old report to one reflector
-(settled, as it took the VM's host for down) was put together with its new one to another (it is up, and its route is owed). The three checks passed, once each; the first with `after each of 30 answers of 200, every host had a route`.
+(settled, as it took the VM's host for down) was put together with its new one to another (it is up, and its route is owed). The three checks passed, twice each; the first with `after each of 30 answers of 200, every host had a route`.
 
 ## Cost
 
