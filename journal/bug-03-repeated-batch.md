@@ -29,3 +29,8 @@ A batch of one op is like a single write: its refusal is not remembered. So the 
 
 The very same batch, with the same keys, is refused again for as long as its keys last. Refusals take memory, and count among the keys. Each op of a batch is up to 9 bytes longer in the log.
 The format of commands and snapshots is now version 7. A server does not start on an older log or backup, and says so.
+
+## Second reading
+
+Found bug 116. The interleaving test fails with the fix taken out. Read the snapshot's coding of refusals, and found no way for servers to differ.
+A batch's remembered refusal is an exception to "a refusal is not remembered", even if none of its ops was saved. It was kept: without it, two attempts that overlap could give two answers.

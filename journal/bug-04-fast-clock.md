@@ -29,3 +29,8 @@ The tests of markers, and the simulator, give `DueMarkers` a seq where they gave
 
 A leader that started less than 10 minutes ago releases nothing until it has run that long, so markers and keys can last longer. Keys last 11¼ minutes, not 10½ (see bug 18).
 While keys are ending, the leader adds up to four commands a second to the log. The format of commands and snapshots is now version 7. A server does not start on an older log or backup, and says so.
+
+## Second reading
+
+Found bug 115. `TestKeysLastTenMinutes` had come to allow 12 minutes. It now asks that the key be gone at 11¼, which is its life to the millisecond.
+The tests of markers by seq are as strict as by date: they try the seq before, at and after a marker's, and the twin draws any. The simulator now also releases a marker made in the same instant.

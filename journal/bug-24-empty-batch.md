@@ -25,3 +25,7 @@ The check then showed one more fault. A batch over its caller's share of memory 
 ## Cost
 
 None known.
+
+## Second reading
+
+Read the change, and found no way round it. With the fix taken out, its first test above fails as it says.

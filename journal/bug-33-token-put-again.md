@@ -21,3 +21,7 @@ Another life gets 409, which says to revoke the token and create it again.
 ## Cost
 
 It changes what a command does. The format of commands and snapshots is now version 7. A server does not start on an older log or backup, and says so.
+
+## Second reading
+
+Read the change, and found no way round it. With the fix taken out, its first test above fails as it says.

@@ -22,3 +22,7 @@ The check passed in its one run: the slowest move took 0.23 s.
 ## Cost
 
 None known.
+
+## Second reading
+
+Read the change, and found no way round it. With the fix taken out, its first test above fails as it says.

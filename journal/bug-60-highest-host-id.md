@@ -21,3 +21,7 @@ An admin may choose an id up to 131,071. Above that, only the next in turn is ta
 ## Cost
 
 A large id below the limit still makes a round of the feed longer, as that is paced by the highest id. The format of commands and snapshots is now version 7. A server does not start on an older log or backup, and says so.
+
+## Second reading
+
+Read the change, and found no way round it. With the fix taken out, its first test above fails as it says.

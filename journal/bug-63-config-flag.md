@@ -21,3 +21,7 @@ With `--config`, the lab, the servers and the CA in the environment are not read
 ## Cost
 
 None known.
+
+## Second reading
+
+Its test fails with the fix taken out. With `PERCH_LAB` naming a running lab, `--config` with an empty or a missing file was refused, and did not reach the lab.

@@ -21,3 +21,7 @@ The server reads a batch so that 0 differs from none, however the field is spelt
 ## Cost
 
 None known.
+
+## Second reading
+
+Read the change, and found no way round it. With the fix taken out, its first test above fails as it says.

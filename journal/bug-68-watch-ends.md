@@ -25,3 +25,7 @@ The releases that follow the removal of a tenant or a host no longer count towar
 ## Cost
 
 The history is longer by those releases, until 131,072 later changes have come. The format of commands and snapshots is now version 7. A server does not start on an older log or backup, and says so.
+
+## Second reading
+
+Read the change, and found no way round it. With the fix taken out, its first test above fails as it says.

@@ -23,3 +23,8 @@ Without the fixes: `TestOutputThatCannotBeWrittenIsAFailure` printed `got <nil>`
 ## Cost
 
 None known.
+
+## Second reading
+
+Ran `token create`, `invite`, `status`, `vm list` and `token list` with stdout on `/dev/full`, some with `--json`: each exited with 1.
+A join that the roster refuses, as of an eighth reflector, does spend its invitation. But it is spent on that machine's key: once a reflector was removed, the same command succeeded.

@@ -21,3 +21,7 @@ The key has a receipt like any other, and counts only while that lasts.
 ## Cost
 
 The format of commands and snapshots is now version 7. A server does not start on an older log or backup, and says so.
+
+## Second reading
+
+Read the change, and found no way round it. With the fix taken out, its first test above fails as it says.

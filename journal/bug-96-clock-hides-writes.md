@@ -22,3 +22,7 @@ A command that seems late or early also counts once others have kept arriving wi
 ## Cost
 
 With clocks 4 s or more apart, the first 2 s of another server's writes are not counted, nor are any that come under once a second. That is too few for admission, but `perch_changes_total` misses them.
+
+## Second reading
+
+Read the change, and found no way round it. With the fix taken out, its first test above fails as it says.

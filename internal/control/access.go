@@ -203,5 +203,6 @@ func fromThisMachine(r *http.Request) bool {
 // command returns an empty command in the caller's name.
 func (s *server) command(ctx context.Context) intent.Command {
 	by := callerOf(ctx).Hash
-	return intent.Command{At: time.Now(), ShareBits: s.cfg.ShareBits, By: by, Seed: by == s.cfg.FirstToken}
+	lastBeat, _ := ctx.Value(lastBeatKey{}).(uint64)
+	return intent.Command{At: time.Now(), ShareBits: s.cfg.ShareBits, By: by, Seed: by == s.cfg.FirstToken, LastBeat: lastBeat}
 }

@@ -78,7 +78,7 @@ func writeFailure(err error) *api.Problem {
 		return haltProblem(err)
 	case errors.Is(err, store.ErrOverloaded), errors.Is(err, admission.ErrNoSeat):
 		return overloaded("the log has too many writes waiting")
-	case errors.Is(err, store.ErrNoMajority):
+	case errors.Is(err, store.ErrNoMajority), errors.Is(err, errTooLate):
 		return intent.Refusal(http.StatusServiceUnavailable, api.CodeNoMajority, "%v: try another control server, or again shortly", err)
 	case errors.Is(err, store.ErrRejected):
 		return intent.Refusal(http.StatusServiceUnavailable, api.CodeNoMajority, "%v: run the same version of Perch on every control server", err)

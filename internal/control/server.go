@@ -229,16 +229,21 @@ func (s *server) certificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 
 // barrier returns once the machine holds all that was committed before the call.
 func (s *server) barrier(ctx context.Context) error {
+	asked := time.Now()
 	err := s.store.Barrier(ctx)
 	if err == nil {
+		var beats uint64
+		s.machine.read(func(state *intent.State) { beats = state.Beats() })
+		s.uptime.noteBeats(beats, asked, time.Now())
 		s.caughtUp.Store(true)
 	}
 	return err
 }
 
 // catchUpOnce does not leave the first barrier to a read, which may come when there is no majority.
+// Later it passes one only to read the log's beats.
 func (s *server) catchUpOnce(ctx context.Context) {
-	if !s.caughtUp.Load() {
+	if !s.caughtUp.Load() || s.uptime.sinceBarrier(time.Now()) > readBeatsEvery {
 		ctx, cancel := context.WithTimeout(ctx, barrierLimit)
 		defer cancel()
 		_ = s.barrier(ctx) // it is tried again

@@ -10,7 +10,6 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/intent"
-	"github.com/kestrel-mobile/perch/internal/route"
 )
 
 const (
@@ -18,36 +17,36 @@ const (
 	longFreeze = time.Minute
 	// keyLifetime is the promised 10 minutes, and the time that a repeat sent at their end can take to be applied.
 	keyLifetime = 10*time.Minute + longFreeze + 15*time.Second
+	// readBeatsEvery is how often a server asks how many beats the log has had, if no other barrier tells it.
+	readBeatsEvery = 10 * time.Second
 )
-
-// progress is how far the intent has come: its last change, and its last idempotency key.
-type progress struct {
-	seq route.Seq
-	key uint64
-}
 
 // uptime remembers what the intent had reached at each moment since this server last
 // started or thawed. That tells the age of markers and idempotency keys by this server's
 // monotonic clock alone, so it does not matter how wrong any server's date is.
 // After a start or a long freeze, everything counts as new: ages are never overstated.
+// The log's beats tell ages from before that, more coarsely.
 type uptime struct {
 	mu      sync.Mutex
 	samples []sample  // oldest first
 	ran     time.Time // when the server was last seen to run
 	thawed  time.Time // when its last long freeze ended
+
+	beats     uint64    // the log had no more than these
+	beatsRead time.Time // at this time, or zero if that is not known
 }
 
 type sample struct {
-	progress
+	intent.Progress
 	at time.Time // no earlier than that was reached
 }
 
 // note records what has been reached by now, and drops what is not needed for ages up to keep.
-func (u *uptime) note(reached progress, now time.Time, keep time.Duration) {
+func (u *uptime) note(reached intent.Progress, now time.Time, keep time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.noticeFreeze(now)
-	if n := len(u.samples); n == 0 || reached.seq > u.samples[n-1].seq || reached.key > u.samples[n-1].key {
+	if n := len(u.samples); n == 0 || reached.Seq > u.samples[n-1].Seq || reached.Key > u.samples[n-1].Key {
 		u.samples = append(u.samples, sample{reached, now})
 	}
 	for len(u.samples) > 1 && now.Sub(u.samples[1].at) > keep {
@@ -56,22 +55,58 @@ func (u *uptime) note(reached progress, now time.Time, keep time.Duration) {
 }
 
 // reachedBy returns what the intent is known to have reached by a time.
-func (u *uptime) reachedBy(t time.Time) progress {
+func (u *uptime) reachedBy(t time.Time) intent.Progress {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	later := sort.Search(len(u.samples), func(i int) bool { return u.samples[i].at.After(t) })
 	if later == 0 {
-		return progress{}
+		return intent.Progress{}
 	}
-	return u.samples[later-1].progress
+	return u.samples[later-1].Progress
 }
 
-// lastThaw returns when the last long freeze ended, which may be now.
-func (u *uptime) lastThaw(now time.Time) time.Time {
+// lastThaw returns when the last long freeze ended, which may be now, and
+// the intent.Command.LastBeat of a request that is read now.
+func (u *uptime) lastThaw(now time.Time) (thawed time.Time, lastBeat uint64) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.noticeFreeze(now)
-	return u.thawed
+	return u.thawed, u.mostBeats(now.Add(2 * requestLimit))
+}
+
+// mostBeats returns the most beats that the log can have had by a time, or zero if that is not known.
+func (u *uptime) mostBeats(by time.Time) uint64 {
+	if u.beatsRead.IsZero() {
+		return 0
+	}
+	return u.beats + uint64(max(0, by.Sub(u.beatsRead))/intent.BeatEvery) + 1
+}
+
+// noteBeats takes the log's beats after a barrier that was asked for at a time. If there are
+// more than this server's clocks leave time for, it was frozen together with them.
+func (u *uptime) noteBeats(beats uint64, asked, now time.Time) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if most := u.mostBeats(now); most != 0 && beats > most {
+		u.thaw(now)
+	}
+	if asked.After(u.beatsRead) {
+		u.beats = beats
+		u.beatsRead = asked
+	}
+}
+
+// sinceBarrier returns how long ago the server was last known to be up to date. If it never was, that is very long.
+func (u *uptime) sinceBarrier(now time.Time) time.Duration {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return now.Sub(u.beatsRead)
+}
+
+func (u *uptime) thaw(now time.Time) {
+	u.thawed = now
+	u.samples = nil
+	u.beatsRead = time.Time{}
 }
 
 func (u *uptime) noticeFreeze(now time.Time) {
@@ -81,17 +116,20 @@ func (u *uptime) noticeFreeze(now time.Time) {
 	// The monotonic clock stands still while a machine is suspended, and only the date shows the gap.
 	gap := max(now.Sub(u.ran), now.Round(0).Sub(u.ran.Round(0)))
 	if !u.ran.IsZero() && gap > longFreeze {
-		u.thawed = now
-		u.samples = nil
+		u.thaw(now)
 	}
 	u.ran = now
 }
 
-type acceptedKey struct{}
+type (
+	acceptedKey struct{}
+	lastBeatKey struct{}
+)
 
 // refuseStaleWrites has a server refuse writes on a connection from before a long freeze,
 // and end that connection. Such a write may have waited in its socket while its client
 // repeated it on another server, and the key that would show this may be forgotten by now.
+// A freeze that the server has yet to notice is noticed by the log, from the write's last beat.
 func (u *uptime) refuseStaleWrites(web *http.Server) {
 	connContext := web.ConnContext
 	web.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
@@ -102,8 +140,8 @@ func (u *uptime) refuseStaleWrites(web *http.Server) {
 	next := web.Handler
 	web.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		accepted, _ := r.Context().Value(acceptedKey{}).(time.Time)
-		if !accepted.Before(u.lastThaw(time.Now())) {
-			next.ServeHTTP(w, r)
+		if thawed, lastBeat := u.lastThaw(time.Now()); !accepted.Before(thawed) {
+			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), lastBeatKey{}, lastBeat)))
 			return
 		}
 		w.Header().Set("Connection", "close")

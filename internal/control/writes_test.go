@@ -1,10 +1,13 @@
 package control
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -163,9 +166,9 @@ func TestKeysLastTenMinutes(t *testing.T) {
 	if status := start(); status != http.StatusOK {
 		t.Errorf("after ten minutes the repeat got %d", status)
 	}
-	r.age(2 * time.Minute)
+	r.age(75*time.Second + time.Millisecond)
 	if status := start(); status != http.StatusConflict || r.machine.counts().Keys != 0 {
-		t.Errorf("after twelve minutes the repeat got %d, and %d keys are kept", status, r.machine.counts().Keys)
+		t.Errorf("after 11¼ minutes the repeat got %d, and %d keys are kept", status, r.machine.counts().Keys)
 	}
 }
 
@@ -194,43 +197,154 @@ func TestAThawedServerSavesNoWriteThatWaitedInIt(t *testing.T) {
 func TestALongFreezeAgesNoKey(t *testing.T) {
 	var u uptime
 	began := time.Now()
-	u.note(progress{seq: 7, key: 3}, began, time.Hour)
-	u.note(progress{seq: 7, key: 3}, began.Add(20*time.Minute), time.Hour)
-	if old := u.reachedBy(began.Add(time.Minute)); old != (progress{}) {
+	u.note(intent.Progress{Seq: 7, Key: 3}, began, time.Hour)
+	u.note(intent.Progress{Seq: 7, Key: 3}, began.Add(20*time.Minute), time.Hour)
+	if old := u.reachedBy(began.Add(time.Minute)); old != (intent.Progress{}) {
 		t.Errorf("just after the thaw, %+v counts as old", old)
 	}
+}
+
+// missARepeatAndTheEndOfItsKey has the other servers save a move to host-2, move the VM back, and go on for 11 minutes.
+func (r *rig) missARepeatAndTheEndOfItsKey() api.Op {
+	move := api.Op{Verb: api.Move, Tenant: "blue", VM: "web", Host: "host-2", Key: "k"}
+	later := api.Op{Verb: api.Move, Tenant: "blue", VM: "web", Host: "host-1"}
+	others := [][]byte{intent.Command{At: time.Now(), Ops: []intent.Op{{Op: move}, {Op: later}}}.Encode()}
+	for range keyLifetime / intent.BeatEvery {
+		others = append(others, intent.Command{Beat: math.MaxUint64}.Encode())
+	}
+	r.log.mu.Lock()
+	r.log.unheard = append(others, intent.Command{At: time.Now().Add(keyLifetime), ForgetKeys: math.MaxUint64}.Encode())
+	r.log.mu.Unlock()
+	return move
+}
+
+// newStillRig returns a server with the hosts and the tenant of newRig, which passes no barrier by itself.
+func newStillRig(t *testing.T, more ...api.Op) *rig {
+	r := newRigWithNoSockets(t, 0)
+	for _, op := range append([]api.Op{
+		{Verb: api.PutHost, Host: "host-1", ID: 1, Address: "192.0.2.1:4790"},
+		{Verb: api.PutHost, Host: "host-2", ID: 2, Address: "192.0.2.2:4790"},
+		{Verb: api.PutTenant, Tenant: "blue", CIDR: "10.0.0.0/16"},
+	}, more...) {
+		must(r.log.Propose(t.Context(), intent.Command{At: time.Now(), ShareBits: r.cfg.ShareBits, Ops: []intent.Op{{Op: op}}}.Encode()))
+	}
+	return r
 }
 
 // A hypervisor can pause a machine together with its clocks. The server's own uptime then shows no gap.
 func TestAServerWhoseClocksStoodStillSavesNoWriteThatWaitedInIt(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 0)
-	must(r.client.Start(t.Context(), "blue", "web", "host-1")) // which leaves a connection open
-	move := api.Op{Verb: api.Move, Tenant: "blue", VM: "web", Host: "host-2", Key: "k"}
-	later := api.Op{Verb: api.Move, Tenant: "blue", VM: "web", Host: "host-1"}
-	r.log.mu.Lock()
-	r.log.unheard = [][]byte{ // what the others did meanwhile
-		intent.Command{At: time.Now(), Ops: []intent.Op{{Op: move}, {Op: later}}}.Encode(),
-		intent.Command{At: time.Now().Add(keyLifetime), ForgetKeys: 1}.Encode(),
+	for _, caughtUpFirst := range []bool{false, true} {
+		r := newRig(t, 0)
+		must(r.client.Start(t.Context(), "blue", "web", "host-1")) // which leaves a connection open
+		must(r.client.VM(t.Context(), "blue", "web"))              // which passes a barrier, as a server does every few seconds
+		move := r.missARepeatAndTheEndOfItsKey()
+		if caughtUpFirst {
+			must(r.client.VM(t.Context(), "blue", "web"))
+		}
+		_, err := r.client.Do(t.Context(), move)
+		if host := must(r.client.VM(t.Context(), "blue", "web")).Host; host != "host-1" || api.StatusOf(err) != http.StatusServiceUnavailable {
+			t.Errorf("caught up first: %v. The move that had waited got %v, and the VM is on %s", caughtUpFirst, err, host)
+		}
+		must(r.client.VM(t.Context(), "blue", "web")) // after which the old connection is closed
+		if _, err := r.client.Move(t.Context(), "blue", "web", "host-2"); err != nil {
+			t.Errorf("a write on a new connection got %v", err)
+		}
 	}
-	r.log.mu.Unlock()
+}
+
+// Such a server has no count of the log's beats to go by.
+func TestAPausedServerThatWasNeverUpToDateSavesNoWriteThatWaitedInIt(t *testing.T) {
+	t.Parallel()
+	r := newStillRig(t, api.Op{Verb: api.Start, Tenant: "blue", VM: "web", Host: "host-1"})
+	web := &http.Server{Handler: r.web, ConnContext: func(ctx context.Context, _ net.Conn) context.Context { return ctx }}
+	r.uptime.refuseStaleWrites(web)
+	connection := web.ConnContext(t.Context(), nil)
+	body := must(json.Marshal(api.Batch{Ops: []api.Op{r.missARepeatAndTheEndOfItsKey()}}))
+	req, w := httptest.NewRequestWithContext(connection, http.MethodPost, batchPath, bytes.NewReader(body)), httptest.NewRecorder()
+	req.Header.Set("Authorization", "Bearer secret")
 	knownbug.Expect(t, knownbug.Bug{ID: "18", Failure: "saved a second time"}, func() error {
-		if _, err := r.client.Do(t.Context(), move); err == nil && must(r.client.VM(t.Context(), "blue", "web")).Host != "host-1" {
+		if web.Handler.ServeHTTP(w, req); slices.Equal(statusesOf(w), []int{http.StatusOK}) {
 			return errors.New("the move was saved a second time")
 		}
 		return nil
 	})
 }
 
-func TestALoneWriteIsTakenAfterItsTenantsFlood(t *testing.T) {
+// A server that is cut off, or has a full disk, hears of no beat. Its own clock leaves time for them.
+func TestAServerThatHearsNoBeatsStillForwardsWrites(t *testing.T) {
+	var u uptime
+	began := time.Now()
+	u.noteBeats(7, began, began)
+	for beats := range uint64(100) { // the first may come at once
+		now := began.Add(time.Duration(beats) * intent.BeatEvery)
+		if thawed, lastBeat := u.lastThaw(now); !thawed.IsZero() || lastBeat != 7+beats+1 {
+			t.Fatalf("after %v, the last beat is %d, and the thaw was at %v", now.Sub(began), lastBeat, thawed)
+		}
+	}
+}
+
+func TestKeysAndMarkersEndThoughEveryLeaderRestarts(t *testing.T) {
+	t.Parallel()
+	r := newRigWithNoSockets(t, 10*time.Minute)
+	for _, op := range []api.Op{
+		{Verb: api.PutHost, Host: "host-2", ID: 2, Address: "192.0.2.2:4790"},
+		{Verb: api.PutTenant, Tenant: "blue", CIDR: "10.0.0.0/16"},
+		{Verb: api.Start, Tenant: "blue", VM: "db", Host: "host-2", Address: "10.0.200.1"}, // no host has that block
+		{Verb: api.Stop, Tenant: "blue", VM: "db", Key: "k"},
+	} {
+		must(r.log.Propose(t.Context(), intent.Command{At: time.Now(), Ops: []intent.Op{{Op: op}}}.Encode()))
+	}
+	for age := intent.BeatEvery; age <= 12*time.Minute; age += intent.BeatEvery {
+		var snapshot bytes.Buffer
+		must(r.machine.snapshot().WriteTo(&snapshot))
+		if err := r.machine.Restore(&snapshot); err != nil {
+			t.Fatal(err)
+		}
+		r.uptime.samples = nil
+		r.age(intent.BeatEvery)
+		if counts := r.machine.counts(); counts.Keys == 0 && age < keyLifetime || counts.Markers == 0 && age <= 10*time.Minute {
+			t.Fatalf("after only %v, %d keys and %d markers are kept", age, counts.Keys, counts.Markers)
+		}
+	}
+	r.release(t.Context())
+	if counts := r.machine.counts(); counts.Keys != 0 || counts.Markers != 0 {
+		t.Errorf("after twelve minutes, %d keys and %d markers are kept", counts.Keys, counts.Markers)
+	}
+	before := r.log.proposed()
+	if r.age(time.Hour); r.log.proposed() != before {
+		t.Error("the log's clock beats with nothing to age")
+	}
+}
+
+func TestABatchWithOneValidOpGetsItsFirstAnswer(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 0)
-	must(r.client.PutTenant(t.Context(), "red", "10.0.0.0/16"))
+	const batch = `{"ops": [{"op": "stop", "tenant": "blue", "vm": "web"}, {"op": "stop", "tenant": "blue", "vm": "no name"}]}`
+	first := statusesOf(r.curl("POST /v1/batch", batch, "Idempotency-Key: k"))
+	must(r.client.Start(t.Context(), "blue", "web", "host-1"))
+	if again := statusesOf(r.curl("POST /v1/batch", batch, "Idempotency-Key: k")); !slices.Equal(first, []int{404, 422}) || !slices.Equal(again, first) {
+		t.Errorf("the batch got %v, and its repeat %v", first, again)
+	}
+}
+
+func TestALoneWriteIsTakenAfterItsTenantsFlood(t *testing.T) {
+	t.Parallel()
+	r := newStillRig(t, api.Op{Verb: api.PutTenant, Tenant: "red", CIDR: "10.0.0.0/16"})
 	start := func(tenant, secret, vm, key string) int {
 		body := fmt.Sprintf(`{"name": %q, "host": "host-1"}`, vm)
 		return r.curl("POST /v1/tenants/"+tenant+"/vms", body, "Authorization: Bearer "+secret, "Idempotency-Key: "+key).Code
 	}
-	red, blue := r.grant("red", api.Grant{Role: api.OneTenant, Tenant: "red"}), r.grant("blue", api.Grant{Role: api.OneTenant, Tenant: "blue"})
+	const red, blue = "red", "blue" // each is a tenant, and the secret of its token
+	for _, name := range []string{red, blue} {
+		grant := &api.Grant{Role: api.OneTenant, Tenant: name, SHA256: api.HashSecret(name)}
+		must(r.log.Propose(t.Context(), intent.Command{At: time.Now(), Token: &intent.TokenOp{Name: name, Grant: grant}}.Encode()))
+	}
+	catchUp := func() {
+		if err := r.barrier(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
 	// The quickest way to fill the room: refusals that quote a long key. They go past admission, as if slowly.
 	key := strings.Repeat("\x01", intent.MaxKeyLen)
 	start("red", red, "web", key)
@@ -241,16 +355,33 @@ func TestALoneWriteIsTakenAfterItsTenantsFlood(t *testing.T) {
 			state.Apply(cmd)
 		}
 	})
+	catchUp()
 	if others, admin := start("blue", blue, "web", "k"), start("red", "secret", "by-admin", "k"); others != http.StatusOK || admin != http.StatusOK {
 		t.Errorf("another tenant got %d, and an admin %d", others, admin)
 	}
 	if status := start("red", red, "web", key); status != http.StatusOK {
 		t.Errorf("a repeat, which needs no room, got %d", status)
 	}
-	knownbug.Expect(t, knownbug.Bug{ID: "19", Failure: "got 429"}, func() error {
-		if status := start("red", red, "db", "k"); status != http.StatusOK {
-			return fmt.Errorf("the only write of its second got %d", status)
-		}
-		return nil
-	})
+	if status := start("red", red, "db", "k"); status != http.StatusOK {
+		t.Errorf("the only write of its second got %d", status)
+	}
+
+	batch := func(key string) int {
+		const ops = `{"ops": [{"op": "stop", "tenant": "red", "vm": "a"}, {"op": "stop", "tenant": "red", "vm": "b"}]}`
+		return r.curl("POST /v1/batch", ops, "Authorization: Bearer "+red, "Idempotency-Key: "+key).Code
+	}
+	r.uptime.beatsRead = time.Now().Add(-time.Minute) // as with a full disk
+	if status := batch("behind"); status != http.StatusOK {
+		t.Errorf("a batch through a server that is far behind got %d", status)
+	}
+	catchUp()
+	if status := batch("current"); status != http.StatusTooManyRequests {
+		t.Errorf("a batch, whose keys no rate bounds, got %d", status)
+	}
+	if err := r.admission.Admit(t.Context(), make([]intent.Op, 1000)); err != nil { // they stay on their way
+		t.Fatal(err)
+	}
+	if repeat, fresh := start("red", red, "db", "k"), start("red", red, "mail", "new"); repeat != http.StatusOK || fresh != http.StatusTooManyRequests {
+		t.Errorf("at 1,000 writes a second, a repeat got %d and a new write %d", repeat, fresh)
+	}
 }

@@ -99,11 +99,8 @@ func digests(scope route.TenantID, op api.Op) (key, request uint64) {
 	return binary.BigEndian.Uint64(keySum[:]), binary.BigEndian.Uint64(requestSum[:])
 }
 
-// MarkBatch sets InBatch in the ops of one request. It must be called before they are cut into slices.
+// MarkBatch sets InBatch in the ops of a request that had two or more. It must be called before they are cut into slices.
 func MarkBatch(ops []Op) {
-	if len(ops) < 2 {
-		return // a lone op has no later one that its repeat could overtake
-	}
 	c := coder{buf: make([]byte, 0, 80*len(ops))}
 	for i := range ops {
 		c.op(&ops[i].Op)
@@ -130,7 +127,7 @@ func (s *State) HasKeysThrough(number uint64) bool {
 	return false
 }
 
-// HasRoomForKeys reports whether a token's writes may add idempotency keys. The
+// HasRoomForKeys reports whether a token's writes may add idempotency keys at any rate. The
 // server that takes a request asks this, so that a refusal is for the whole request.
 func (s *State) HasRoomForKeys(token *Token) bool {
 	t := s.tenants[token.Tenant]

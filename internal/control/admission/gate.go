@@ -219,6 +219,13 @@ func (g *Gate) Tick(seq, confirmed route.Seq) (hurry bool) {
 	return g.window.wantsHaste()
 }
 
+// Busy reports whether the cluster takes more writes than the rate that is always admitted.
+func (g *Gate) Busy() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.total.rate() >= assuredRate
+}
+
 // Backlog returns how many changes the fleet has yet to confirm, and how many it may.
 func (g *Gate) Backlog() (unconfirmed, window int) {
 	g.mu.Lock()

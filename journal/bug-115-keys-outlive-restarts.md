@@ -1,0 +1,31 @@
+# Bug 115: while control servers keep restarting, no idempotency key or marker ever ends
+
+State: fixed
+
+## How it showed
+
+By reading the fix of bug 4, and then in a lab whose three control servers were restarted in turn, one every 30 s. With `--release-after 120s`, a marker and a key were both still there after 757 s.
+At 300 writes a second the tenants' room for keys would be full in under three hours, and every tenant's writes would get 429.
+
+## Cause
+
+Only the leader's own uptime told an age, and no leader ran for long enough.
+
+## Fix
+
+The log has a clock of its own (`internal/intent/beats.go`). A leader that has seen the last beat for 30 s adds the next, so the count is never fast, and outlives every restart.
+The state keeps how far it had come at each of the last 256 beats. A key or a marker is as old as the beats or the leader's uptime say, whichever is more.
+
+## Test
+
+`TestKeysAndMarkersEndThoughEveryLeaderRestarts`. Without the fix: `after twelve minutes, 1 keys and 1 markers are kept`.
+In the same lab, at about 150 writes a second, the marker was released between 155 and 186 s, and the key ended between 726 and 758 s. All 112,136 writes that were answered got 200.
+
+Ten scenarios were then run five at a time, beside two labs, on four cores. Seven failed, with writes that timed out and a checker that stalled for up to 2 s.
+In `full-disk` no write was confirmed for three minutes, and the judge also called `saved` and `no-revert` broken, for seqs that no answer had named. Those may be from the writes that got 504; that was not proved.
+Four of the seven were run again, each alone, and passed: `full-disk`, `rolling-restart`, `leader-frozen` and `old-disk`.
+
+## Cost
+
+One more command in the log every 30 s, while there is any key or marker. The format is still version 7, which has not been released.
+Nothing ages while no leader has run for 30 s. A `--release-after` of over two hours still needs a leader that has run that long.

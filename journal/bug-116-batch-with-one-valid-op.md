@@ -1,0 +1,24 @@
+# Bug 116: a batch with only one valid op does not get its first answer again
+
+State: fixed
+
+## How it showed
+
+By reading the fix of bug 3. `[stop web, a malformed op]` got 404 and 422. After `web` had been started, its repeat stopped it.
+The Go client takes a refusal in a batch of two for final, so it could report as refused what another attempt saved.
+
+## Cause
+
+Ops were counted after the malformed and forbidden ones had been taken out, and a lone op's refusal is not remembered.
+
+## Fix
+
+The ops of the request are counted.
+
+## Test
+
+`TestABatchWithOneValidOpGetsItsFirstAnswer`. Without the fix: `the batch got [404 422], and its repeat [200 422]`.
+
+## Cost
+
+None known.
