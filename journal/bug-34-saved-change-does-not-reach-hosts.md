@@ -22,7 +22,7 @@ which is cut from the hosts and its peers, and dies with them.
 `TestAWaitingServerAppliesWhatItKnowsToBeCommitted` and `TestAnyMajorityThatWaitsHasAConfirmedWrite`.
 
 With `applyCommitted` emptied, each `gave up waiting until` a server had the write.
-`known/saved-move` and the scenario passed, and the audit's `unheard-writes` was clean.
+`known/saved-move` and the scenario passed, and the audit's `unheard-writes` was clean. Seed 52014 of `random` passed once, with 30 hosts at a third of the rate.
 
 ## Cost
 
