@@ -3,6 +3,7 @@ package mirror
 import (
 	"math/rand/v2"
 	"net/netip"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -124,14 +125,15 @@ func TestAKernelShowsWhoWasUp(t *testing.T) {
 	}
 }
 
-// BenchmarkPlan is the time under the agent's lock, on a host that has 30 VMs
-// of 30 tenants, in an aged fleet of 4,000.
-func BenchmarkPlan(b *testing.B) {
-	const hosts, routes, tenants, here = 4000, 85_000, 300, 30
-	anyKey := func() route.Key { return route.KeyOf(1+rand.N[route.TenantID](tenants), rand.Uint32N(1<<16)) }
-	w := &world{table: fib.New(self, 0), seq: 1}
+func anyKeyOfFleet() route.Key {
+	return route.KeyOf(1+rand.N[route.TenantID](300), rand.Uint32N(1<<16))
+}
+
+// largeFleet is as a host sees it that has 30 VMs of 30 tenants. All 4,000 hosts are up.
+func largeFleet(routes int) (w *world, up route.HostSet) {
+	const hosts, tenants, here = 4000, 300, 30
+	w = &world{table: fib.New(self, 0), seq: 1}
 	u := &wire.Update{To: 1, Snapshot: true}
-	var up route.HostSet
 	for id := range route.HostID(hosts) {
 		u.Hosts = append(u.Hosts, route.Host{ID: id + 1, Seq: 1, Addr: underlay(int(id + 1)), Block: route.Share(id + 1)})
 		up.Add(id + 1)
@@ -140,7 +142,7 @@ func BenchmarkPlan(b *testing.B) {
 		u.Tenants = append(u.Tenants, route.Tenant{ID: id + 1, Seq: 1, CIDR: netip.MustParsePrefix("10.0.0.0/16"), ShareBits: 12})
 	}
 	for range routes {
-		u.Routes.Add(route.Route{Key: anyKey(), Seq: 1, Host: 1 + rand.N[route.HostID](hosts)})
+		u.Routes.Add(route.Route{Key: anyKeyOfFleet(), Seq: 1, Host: 1 + rand.N[route.HostID](hosts)})
 	}
 	w.table.Apply(u)
 	w.table.SetUp(up)
@@ -148,12 +150,46 @@ func BenchmarkPlan(b *testing.B) {
 		w.assign(route.KeyOf(id+1, 1), wire.Run, route.Port(id+1))
 	}
 
+	return w, up
+}
+
+// A plan is made under the agent's lock, and verdicts come thick and fast when a fleet returns.
+// The memory that a plan takes stands in for its time, which a busy machine would change.
+func TestAVerdictOnOneHostDoesNotGoOverAllThatAreCutOff(t *testing.T) {
+	w, _ := largeFleet(0)
+	w.table.SetUp(route.HostSet{0b0110})
+	m := New(w.table)
+	m.Plan(0)
+	w.table.SetUp(route.HostSet{0b1110})
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	steps := m.Plan(0)
+	runtime.ReadMemStats(&after)
+	if took := after.TotalAlloc - before.TotalAlloc; took > 2<<20 || len(steps) != 61 {
+		t.Errorf("the plan took %d KiB, and has %d steps", took>>10, len(steps))
+	}
+}
+
+// BenchmarkPlan is the time under the agent's lock, in an aged fleet.
+func BenchmarkPlan(b *testing.B) {
+	w, up := largeFleet(85_000)
+	benchmarkPlan(b, w, up)
+}
+
+func BenchmarkPlanWithMostHostsCutOff(b *testing.B) {
+	w, up := largeFleet(85_000)
+	clear(up[2:])
+	w.table.SetUp(up)
+	benchmarkPlan(b, w, up)
+}
+
+func benchmarkPlan(b *testing.B, w *world, up route.HostSet) {
 	m := New(w.table)
 	for i, change := range []func(){
 		func() { m = New(w.table) },
 		func() { m.adopted = true },
 		func() { up[1] ^= 1; w.table.SetUp(up) },
-		func() { w.set(anyKey(), route.Announced, 1+rand.N[route.HostID](hosts)) },
+		func() { w.set(anyKeyOfFleet(), route.Announced, 1+rand.N[route.HostID](4000)) },
 	} {
 		b.Run([]string{"load", "compare", "verdict", "move"}[i], func(b *testing.B) {
 			steps := 0

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -12,7 +13,7 @@ import (
 // that the table has there. Hosts that are up are not checked: a VM that has just moved may
 // send before this table has heard of it.
 
-// compareSources sees to these keys, or to everything if more than routes have changed.
+// compareSources sees to these keys, and to all addresses if more than routes have changed.
 func (p *plan) compareSources(all bool, keys []route.Key) {
 	if !all && !p.closed && len(p.changed) == 0 && len(p.whole) == 0 {
 		for _, k := range keys {
@@ -30,30 +31,43 @@ func (p *plan) compareSources(all bool, keys []route.Key) {
 		return
 	}
 
-	wanted := map[Source]bool{}
-	for id, n := range p.neighbours {
-		if !n.CutOff {
+	// With most of a fleet cut off there are 100,000 blocks, so only those that may have changed are compared.
+	hostChanged := func(h route.HostID) bool { return all || p.changed.Has(h) }
+	wanted, anyCutOff := map[Source]bool{}, false
+	for i, n := range p.neighbours {
+		id := route.HostID(i)
+		if anyCutOff = anyCutOff || n.CutOff; !n.CutOff || !hostChanged(id) && len(p.whole) == 0 {
 			continue
 		}
-		wanted[Source{Kind: CutOff, Host: route.HostID(id)}] = true
+		wanted[Source{Kind: CutOff, Host: id}] = true
 		for _, t := range p.tenants {
+			if !hostChanged(id) && !p.whole[t.ID] {
+				continue
+			}
 			if block, ok := t.block(n.Block); ok {
-				wanted[Source{Runs, route.HostID(id), t.ID, block.route(t.ID, netip.Addr{}).Prefix}] = true
+				wanted[Source{Runs, id, t.ID, block.route(t.ID, netip.Addr{}).Prefix}] = true
 			}
 		}
 	}
-	if clear(p.sourcesAt); len(wanted) > 0 {
+	doubtful := slices.Concat(slices.Collect(maps.Values(p.sourcesAt))...)
+	if clear(p.sourcesAt); anyCutOff {
 		for k := range p.table.Mentions() {
 			for _, s := range p.noteSources(k) {
 				wanted[s] = true
 			}
 		}
 	}
+	tenantsChanged := p.closed || len(p.whole) > 0
+	for s := range p.sources {
+		if hostChanged(s.Host) || tenantsChanged && s.Kind != CutOff && (p.whole[s.Tenant] || p.tenants[s.Tenant] == nil) {
+			doubtful = append(doubtful, s)
+		}
+	}
 	for s := range wanted {
 		p.addSource(s)
 	}
-	for s := range p.sources {
-		if !wanted[s] {
+	for _, s := range doubtful {
+		if p.sources[s] && !wanted[s] {
 			p.removeSource(s)
 		}
 	}

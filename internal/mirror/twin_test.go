@@ -129,6 +129,11 @@ func (w *twin) checkTheRest(t *rapid.T) {
 // checkSources requires that a host which is not up is heard for just the addresses that the table has there.
 func (w *twin) checkSources(t *rapid.T) {
 	table := w.table.Describe(true)
+	for s := range w.kernel.Sources {
+		if table.Up.Has(s.Host) || s.Kind != CutOff && !w.kernel.Tenants[s.Tenant] {
+			t.Fatalf("left over: %v", s)
+		}
+	}
 	for k, addr := range addresses {
 		if !w.kernel.Tenants[k.Tenant()] {
 			continue
