@@ -11,6 +11,7 @@ import (
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
 	"github.com/mdlayher/netlink"
+	"golang.org/x/sys/unix"
 )
 
 // filter is our connection to nftables. It lasts, as closing one after a change
@@ -20,6 +21,8 @@ type filter struct {
 	nft *nftables.Conn
 	// seesRoutes says that the kernel has nftables' "fib" expression.
 	seesRoutes bool
+	// seesRealms says that its routes can have a realm.
+	seesRealms bool
 }
 
 func dialFilter() (*filter, error) {
@@ -30,9 +33,17 @@ func dialFilter() (*filter, error) {
 		return err
 	}))
 	if err == nil {
-		f.seesRoutes = f.knows(noWayBackByDevice)
+		f.seesRoutes, f.seesRealms = f.knows(noWayBackByDevice), f.knows(byAnothersRoute)
+		f.askForLargeListings()
 	}
 	return f, err
+}
+
+// askForLargeListings reads one answer into a large buffer. Linux makes each part of a listing as large as the
+// largest buffer that the socket has offered, and the library offers a page. For each part it walks
+// a set from the start, so with most of a fleet cut off a reading took longer than a host may be behind.
+func (f *filter) askForLargeListings() {
+	_, _ = f.get(unix.NFNL_SUBSYS_NFTABLES<<8|unix.NFT_MSG_GETGEN, make([]byte, 4)) // a refusal is an answer too
 }
 
 // knows tries a phrase in a transaction that must fail, as it makes one table twice.
@@ -40,7 +51,8 @@ func (f *filter) knows(p phrase) bool {
 	t := table{Table: &nftables.Table{Name: tableName + "-check", Family: ipTable.Family}, chains: []chain{plain("check", line("", p))}}
 	err := f.fill(t)
 	f.nft.CreateTable(t.Table)
-	return !errors.Is(cmp.Or(err, f.commit()), syscall.ENOENT)
+	err = cmp.Or(err, f.commit())
+	return !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.EOPNOTSUPP)
 }
 
 // commit does all that was asked of f.nft, or none of it. When the kernel refuses

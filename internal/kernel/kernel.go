@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"os"
 
 	"golang.org/x/sys/unix"
 
@@ -38,6 +39,8 @@ type Kernel struct {
 	filter  *filter
 	watch   *watch
 
+	// user is the agent's, and so the one whose sockets may send probes.
+	user uint32
 	// tunnel is the index of our device, or zero if none has been seen.
 	tunnel int32
 	// inCharge is set by Setup. Until then nothing is changed.
@@ -59,6 +62,9 @@ func Open(cfg Config) (*Kernel, error) {
 	if !k.filter.seesRoutes {
 		k.Logger.Warn("this kernel lacks CONFIG_NFT_FIB_IPV4, so a guest's second interface can pass for another host: set rp_filter=1 on its bridge")
 	}
+	if !k.filter.seesRealms {
+		k.Logger.Warn("this kernel lacks CONFIG_IP_ROUTE_CLASSID, so the filter cannot tell Perch's routes from others: add no route to a VM's port or to " + Tunnel)
+	}
 	if k.watch, err = startWatch(k.routing.id, k.filter.id); err != nil {
 		return nil, errors.Join(fmt.Errorf("watching the kernel: %w", err), k.Close())
 	}
@@ -77,7 +83,7 @@ func connect(cfg Config) (*Kernel, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot reach nftables (%w): use a kernel with CONFIG_NF_TABLES", err), routing.Close())
 	}
-	return &Kernel{Config: cfg, routing: routing, filter: filter}, nil
+	return &Kernel{Config: cfg, routing: routing, filter: filter, user: uint32(os.Geteuid())}, nil
 }
 
 // CloseAllPorts makes the filter and the rules, and nothing else. It is for a boot, before

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/google/nftables"
+	"github.com/mdlayher/netlink"
+	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-mobile/perch/internal/mirror"
 	"github.com/kestrel-mobile/perch/internal/route"
@@ -44,5 +46,21 @@ func TestAListingWithAnElementTwiceIsNotBelieved(t *testing.T) {
 	})
 	if err != nil || !reflect.DeepEqual(got, []nftables.SetElement{one, two}) {
 		t.Errorf("got %v, %v", got, err)
+	}
+}
+
+// Linux walks a set from its start for each part of a listing. In parts of one page, the
+// sets of 4,000 hosts that are cut off take 3 s to read: see BenchmarkAllOtherHostsAreCutOff.
+func TestListingsComeInLargeParts(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 1).hosts[0]
+	h.open()
+	const listRules = unix.NFNL_SUBSYS_NFTABLES<<8 | unix.NFT_MSG_GETRULE
+	_, err := h.kernel.filter.Send(netlink.Message{Header: netlink.Header{Type: listRules, Flags: netlink.Request | netlink.Dump}, Data: make([]byte, 4)})
+	must(t, err)
+	var size int
+	must(t, h.kernel.filter.call(func(fd int) (err error) { size, err = unix.Read(fd, h.kernel.filter.in); return err }))
+	if size <= 8<<10 {
+		t.Errorf("the first part has %d bytes", size)
 	}
 }

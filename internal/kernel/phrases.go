@@ -94,7 +94,7 @@ var (
 	carriesProbe = is(innerSource, Gateway.AsSlice())
 	isUDP        = is(meta(expr.MetaKeyL4PROTO), []byte{unix.IPPROTO_UDP})
 	saysTooBig   = all(is(meta(expr.MetaKeyL4PROTO), []byte{unix.IPPROTO_ICMP}), is(header(expr.PayloadBaseTransportHeader, 0, 2), []byte{3, 4}))
-	fromAUser    = isNot(meta(expr.MetaKeySKUID), make([]byte, 4)) // a socket that is not root's
+	fromAUser    = notFromUser(0) // a socket that is not root's
 	unmarked     = hasMark(0)
 	hasOptions   = masked(headerLength, []byte{0x0f}, expr.CmpOpNeq, []byte{5})
 	isFragment   = masked(fragment, []byte{0x3f, 0xff}, expr.CmpOpNeq, []byte{0, 0})
@@ -106,6 +106,9 @@ var (
 	noWayBackByDevice = is(func(register uint32) expr.Any {
 		return &expr.Fib{Register: register, FlagSADDR: true, FlagIIF: true, ResultOIF: true}
 	}, make([]byte, 4))
+
+	// byAnothersRoute leaves out the upper half, where Linux may put the realm of the way back.
+	byAnothersRoute = masked(meta(expr.MetaKeyRTCLASSID), native.AppendUint32(nil, 0xffff), expr.CmpOpNeq, native.AppendUint32(nil, ourRealm))
 
 	accept    = phrase{&expr.Verdict{Kind: expr.VerdictAccept}}
 	drop      = phrase{&expr.Counter{}, &expr.Verdict{Kind: expr.VerdictDrop}}
@@ -153,6 +156,10 @@ func lookUp(set *nftables.Set, a, b field, invert bool) phrase {
 		next = unix.NFT_REG_2 // is NFT_REG32_04, but the kernel lists it by this name
 	}
 	return phrase{a(1), b(next), &expr.Lookup{SourceRegister: 1, SetName: set.Name, Invert: invert}}
+}
+
+func notFromUser(id uint32) phrase {
+	return isNot(meta(expr.MetaKeySKUID), native.AppendUint32(nil, id))
 }
 
 func hasMark(n uint32) phrase { return is(mark, native.AppendUint32(nil, n)) }

@@ -197,6 +197,9 @@ func (k *Kernel) readRoutes(r *reading) error {
 	}
 	var foreign []entry
 	err := k.routing.entries(func(e entry) {
+		if !k.filter.seesRealms && e.kind == unix.RTN_UNICAST { // such a kernel takes a realm, and forgets it
+			e.realm = ourRealm
+		}
 		switch named, ok := e.named(); {
 		case e.protocol != ours:
 			foreign = append(foreign, e)

@@ -35,6 +35,10 @@ const (
 // fragment would have the tenant's id, so it could end in another tenant's bytes.
 const routeMTU = 65520
 
+// ourRealm is on each of our routes that leads anywhere. It is all that the filter can see of
+// the route that a packet took, and a tenant's packet that took another's is dropped.
+const ourRealm = ours
+
 // The attributes of "encap ip", from linux/lwtunnel.h.
 const (
 	encapID = 1 + iota
@@ -80,12 +84,13 @@ type entry struct {
 	vni      uint64
 	from, to netip.Addr // the ends of the tunnel
 	whole    bool       // the tunnel's packet has "don't fragment"
+	realm    uint32
 }
 
 func (k *Kernel) entryOf(r mirror.Route) entry {
 	e := entry{place: placeOf(r), kind: unix.RTN_BLACKHOLE, protocol: ours}
 	if r.Via.IsValid() {
-		e.kind, e.device, e.mtu = unix.RTN_UNICAST, k.tunnel, routeMTU
+		e.kind, e.device, e.mtu, e.realm = unix.RTN_UNICAST, k.tunnel, routeMTU, ourRealm
 		e.vni, e.from, e.to, e.whole = uint64(r.Tenant), k.Listen.Addr(), r.Via, true
 	}
 	return e
@@ -94,7 +99,7 @@ func (k *Kernel) entryOf(r mirror.Route) entry {
 // portEntry leads to a VM on this host. Linux deletes it when the device goes.
 func portEntry(w mirror.Wiring, device int32) entry {
 	p := place{tableOf(w.Tenant), netip.PrefixFrom(w.Addr, 32), portMetric}
-	return entry{place: p, kind: unix.RTN_UNICAST, protocol: ours, device: device, mtu: routeMTU}
+	return entry{place: p, kind: unix.RTN_UNICAST, protocol: ours, device: device, mtu: routeMTU, realm: ourRealm}
 }
 
 // named returns the route that steps would know e by, if there is one.
@@ -115,6 +120,9 @@ func (e entry) set() request {
 	b := e.body(unix.RT_SCOPE_UNIVERSE)
 	if e.mtu != 0 {
 		b = body(b, nestedAttr(unix.RTA_METRICS, numberAttr(unix.RTAX_LOCK, 1<<unix.RTAX_MTU), numberAttr(unix.RTAX_MTU, e.mtu)))
+	}
+	if e.realm != 0 {
+		b = body(b, numberAttr(unix.RTA_FLOW, e.realm))
 	}
 	if e.to.IsValid() {
 		b = body(b, ipEncap, nestedAttr(unix.RTA_ENCAP, tunnelIDAttr(encapID, e.vni), addrAttr(encapDst, e.to), addrAttr(encapSrc, e.from),
@@ -159,7 +167,7 @@ func parseEntry(b []byte) (entry, bool) {
 		tos:   b[3], protocol: b[5], kind: b[7],
 		device: int32(attrs.number(unix.RTA_OIF)), gateway: attrs.addr(unix.RTA_GATEWAY),
 		vni: encap.tunnelID(encapID), from: encap.addr(encapSrc), to: encap.addr(encapDst),
-		whole: slices.Equal(encap.bytes(encapFlags), encapDontFragment),
+		whole: slices.Equal(encap.bytes(encapFlags), encapDontFragment), realm: attrs.number(unix.RTA_FLOW),
 	}
 	if metrics.number(unix.RTAX_LOCK)&(1<<unix.RTAX_MTU) != 0 {
 		e.mtu = metrics.number(unix.RTAX_MTU)

@@ -54,6 +54,10 @@ var (
 	afterLocal = rule{priority: afterLocalPriority, nop: true}
 	skipLocal  = []rule{{iif: Tunnel, goTo: afterLocalPriority}, {mark: beganHere, goTo: afterLocalPriority}}
 
+	// Since our routes have a realm, Linux looks for the way back to a VM that asks for its gateway, and does
+	// not answer if the VM's address is a broadcast to the host. With noWayBack it finds none, and answers.
+	noWayBack = rule{iif: "lo", from: Gateway}
+
 	// notForwarded drops what the host would forward to a tunnel, as the filter does, and
 	// outlasts a flush. The first two let the host's own tunnel receive and send.
 	notForwarded = []rule{
@@ -63,7 +67,7 @@ var (
 	}
 
 	// fixedRules belong to no tenant.
-	fixedRules = slices.Concat([]rule{gatewayRule, fence, deadEnd(Tunnel), afterLocal, {priority: lastPriority, nop: true}}, skipLocal, notForwarded)
+	fixedRules = slices.Concat([]rule{gatewayRule, fence, deadEnd(Tunnel), afterLocal, noWayBack, {priority: lastPriority, nop: true}}, skipLocal, notForwarded)
 )
 
 // portRule takes only what the filter has marked. Without the filter, a VM's packet meets its port's dead end.
@@ -94,13 +98,15 @@ func (k *Kernel) ensureRules() (changed bool, err error) {
 	return changed || moved, err
 }
 
-// putLocalRuleLast moves localRule behind skipLocal and every portSkip. They all have priority 0, where
+// putLocalRuleLast moves localRule behind skipLocal, noWayBack and every portSkip. They all have priority 0, where
 // Linux keeps rules in the order in which they were added. So it adds a copy of
 // localRule and then deletes the first, and the host is never without one.
 // The copy is still Linux's own rule: network managers leave it alone, and Remove has nothing to undo.
 func (k *Kernel) putLocalRuleLast() (moved bool, err error) {
 	isLocal := func(l listedRule) bool { return l.plain && l.rule == localRule }
-	skips := func(l listedRule) bool { return l.ours && l.priority == 0 && l.goTo == afterLocalPriority }
+	skips := func(l listedRule) bool {
+		return l.ours && l.priority == 0 && (l.goTo == afterLocalPriority || l.rule == noWayBack)
+	}
 	for {
 		rules, err := k.routing.rules()
 		first := slices.IndexFunc(rules, isLocal)

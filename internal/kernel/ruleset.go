@@ -1,6 +1,8 @@
 package kernel
 
 import (
+	"slices"
+
 	"github.com/google/nftables"
 	"golang.org/x/sys/unix"
 )
@@ -60,6 +62,14 @@ func (k *Kernel) ruleset() []table {
 			line("", deviceHasDestination, accept),
 			line("from a guest's second interface, say, with a host's address", isNot(inputName, name("lo")), noWayBackByDevice, drop))
 	}
+	inside := plain("inside",
+		line("not wired, or not to the VM's address", toPort, lacks(wired, outputName, destination), drop),
+		line("", fromPort, clearMark, accept),
+		line("the underlay must not reach a VM", isNot(inputName, name(Tunnel)), drop),
+		line("a packet is relayed at most once", intoTunnel, hasMark(relayed), drop))
+	if k.filter.seesRealms {
+		inside.lines = slices.Insert(inside.lines, 0, line("by a route that is not Perch's, which could lead to another tenant", byAnothersRoute, drop))
+	}
 	return []table{{ipTable, []*nftables.Set{wired, peers, origins, quotable, cutOff, runs, left}, []chain{
 		hooked("prerouting", unix.NF_INET_PRE_ROUTING, first,
 			line("", fromPort, goTo("from-port")),
@@ -104,11 +114,7 @@ func (k *Kernel) ruleset() []table {
 			line("a VM must not reach the underlay", fromPort, drop),
 			line("a VM must not reach the underlay", fromTunnel, drop),
 			line("what is masqueraded would pass for this host", toTunnel, drop)),
-		plain("inside",
-			line("not wired, or not to the VM's address", toPort, lacks(wired, outputName, destination), drop),
-			line("", fromPort, clearMark, accept),
-			line("the underlay must not reach a VM", isNot(inputName, name(Tunnel)), drop),
-			line("a packet is relayed at most once", intoTunnel, hasMark(relayed), drop)),
+		inside,
 		hooked("forwarded", unix.NF_INET_FORWARD, last,
 			line("the end of a dry run", isProbe, toPort, toAgent, drop)),
 
@@ -116,6 +122,7 @@ func (k *Kernel) ruleset() []table {
 			line("the host must not reach a VM", toPort, drop),
 			line("the host must not reach a VM", intoTunnel, drop),
 			line("a program may be relaying for a guest, as QEMU's user networking does", toTunnel, fromAUser, isNot(innerSource, Gateway.AsSlice()), drop),
+			line("only the agent sends probes: Linux may cut one datagram into a probe and any other", toTunnel, fromAUser, notFromUser(k.user), drop),
 			line("", toTunnel, is(source, self.Addr().AsSlice()), notrack, goTo("to-peer"))),
 		plain("to-peer",
 			line("", unmarked, accept),

@@ -71,19 +71,9 @@ func TestWhatAHostMasqueradesCannotEnterTheTunnel(t *testing.T) {
 // QEMU's user networking and passt send a guest's packets from sockets of their own.
 func TestAProgramThatIsNotRootsCannotEnterTheTunnel(t *testing.T) {
 	m := newAmbush(t)
-	const nobody = 65534
-	var conn *net.UDPConn
-	var owner int
-	must(t, m.a.Do(func() (err error) {
-		_ = unix.Setfsuid(nobody) // of this thread alone; it reports no failure
-		conn, err = net.ListenUDP("udp4", nil)
-		owner, _ = unix.SetfsuidRetUid(0)
-		return err
-	}))
-	defer conn.Close()
-	if owner != nobody {
-		labtest.CannotRun(t, errors.New("there is no other user to be: run as the machine's own root"))
-	}
+	m.a.kernel.user = nobody // even if it is the agent's own user
+	m.a.setup()
+	conn := m.nobodysSocket()
 	for _, from := range []netip.Addr{m.hostile.Addr, Gateway} { // the second passes for a probe
 		for _, h := range m.hosts {
 			if _, err := conn.WriteToUDPAddrPort(packet{from: from, to: m.victim.Addr}.tunnelled(blue), h.config().Listen); err != nil && from == Gateway {
@@ -92,6 +82,39 @@ func TestAProgramThatIsNotRootsCannotEnterTheTunnel(t *testing.T) {
 		}
 	}
 	m.nothingArrives()
+}
+
+// The filter sees one long datagram, which Linux or the network card then cuts into several.
+func TestAProgramCannotHideAPacketBehindAProbe(t *testing.T) {
+	m := newAmbush(t)
+	m.a.sh("ip link set eth0 gso_max_segs 1") // or the cable would carry it whole
+	conn := m.nobodysSocket()
+	probe, hidden := packet{from: Gateway, to: m.victim.Addr}.tunnelled(blue), packet{from: m.hostile.Addr, to: m.victim.Addr}.tunnelled(blue)
+	raw, err := conn.SyscallConn()
+	must(t, err)
+	must(t, raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.IPPROTO_UDP, unix.UDP_SEGMENT, len(probe)) }))
+	must(t, err)
+	_, _ = conn.WriteToUDPAddrPort(slices.Concat(probe, hidden), m.b.config().Listen) // it fails if the filter drops it
+	m.nothingArrives()
+}
+
+const nobody = 65534
+
+// nobodysSocket is on host a.
+func (m *ambush) nobodysSocket() (conn *net.UDPConn) {
+	t := m.a.t
+	var owner int
+	must(t, m.a.Do(func() (err error) {
+		_ = unix.Setfsuid(nobody) // of this thread alone; it reports no failure
+		conn, err = net.ListenUDP("udp4", nil)
+		owner, _ = unix.SetfsuidRetUid(0)
+		return err
+	}))
+	t.Cleanup(func() { conn.Close() })
+	if owner != nobody {
+		labtest.CannotRun(t, errors.New("there is no other user to be: run as the machine's own root"))
+	}
+	return conn
 }
 
 func TestAProgramOfRootsCannotEnterTheTunnel(t *testing.T) {
@@ -133,7 +156,7 @@ func TestAHostsPacketsMayComeByAnyDevice(t *testing.T) {
 func TestAPartThatTheKernelLacksIsNoticed(t *testing.T) {
 	t.Parallel()
 	f := newSite(t, 1).hosts[0].kernel.filter
-	if !f.knows(isUDP) || f.knows(goTo("nowhere")) {
+	if !f.knows(isUDP) || f.knows(goTo("nowhere")) || f.knows(is(meta(200), make([]byte, 4))) {
 		t.Error("the kernel is asked in vain")
 	}
 }
@@ -227,28 +250,54 @@ func TestWhatLeadsToAnotherTenantIsDeleted(t *testing.T) {
 	}
 }
 
-func TestNoRuleOrRouteOfAnothersLeadsAcrossTenants(t *testing.T) {
+// No agent runs in this test, so what is added stays.
+func TestNoRouteOfAnothersLeadsAcrossTenants(t *testing.T) {
 	t.Parallel()
-	for name, damage := range map[string]string{
-		"a rule to another table": "ip route add 10.0.0.9 dev %v table 77; ip rule add priority 50 lookup 77",
-		"a route, with no agent":  "ip route add 10.0.0.9 dev %v table 100000001",
+	const toRed = "encap ip id 2 src 192.0.2.1 dst 192.0.2.2 dev perch0"
+	for name, way := range map[string]struct {
+		fromTunnel bool
+		to, route  string
+	}{
+		"from a port to a port":         {false, "10.0.0.9", "dev " + route.Port(3).Name()},
+		"from a port to the tunnel":     {false, "10.0.0.8", toRed},
+		"from the tunnel to a port":     {true, "10.0.0.9", "dev " + route.Port(3).Name()},
+		"from the tunnel to the tunnel": {true, "10.0.0.8", toRed},
 	} {
-		t.Run(name, func(t *testing.T) {
-			m := newAmbush(t)
-			if m.a.sh(damage, route.Port(3)); !strings.Contains(name, "no agent") {
-				m.a.read()
-			}
-			knownbug.Expect(t, knownbug.Bug{ID: "101", Failure: "crossed tenants"}, func() error {
-				m.hostile.send(packet{from: m.hostile.Addr, to: ip("10.0.0.9")})
-				for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); {
-					if len(m.taps["another tenant"].secrets()) > 0 {
-						return errors.New("a packet crossed tenants")
-					}
+		for _, where := range []string{"table 77; ip rule add priority 50 lookup 77", "table 100000001"} {
+			t.Run(name+", in "+where, func(t *testing.T) {
+				m := newAmbush(t)
+				m.taps["another tenant, on the next host"] = m.b.start(red, "10.0.0.8").tap("eth0")
+				m.a.apply(mirror.Step{Op: mirror.AddPeer, Peer: mirror.Peer{Addr: router, ID: 3}})
+				if !m.a.kernel.filter.seesRealms {
+					mustContain(t, m.a.log.String(), "CONFIG_IP_ROUTE_CLASSID")
+					return
 				}
-				return nil
+				m.a.sh("ip route add %s %s %s", way.to, way.route, where)
+				if way.fromTunnel {
+					delete(m.taps, "the router")
+					m.underlay.post(m.a.config().Listen, packet{from: ip("10.0.0.7"), to: ip(way.to)}.tunnelled(blue))
+				} else {
+					m.hostile.send(packet{from: m.hostile.Addr, to: ip(way.to)})
+				}
+				m.nothingArrives()
 			})
-		})
+		}
 	}
+}
+
+// An agent that runs deletes such a rule: see TestWhatLeadsToAnotherTenantIsDeleted.
+func TestWithNoAgentNoRuleOfAnothersLeadsAcrossTenants(t *testing.T) {
+	m := newAmbush(t)
+	m.a.sh("ip rule add priority 50 lookup %d", tableOf(red))
+	knownbug.Expect(t, knownbug.Bug{ID: "101", Failure: "crossed tenants"}, func() error {
+		m.hostile.send(packet{from: m.hostile.Addr, to: ip("10.0.0.9")})
+		for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); {
+			if len(m.taps["another tenant"].secrets()) > 0 {
+				return errors.New("a packet crossed tenants")
+			}
+		}
+		return nil
+	})
 }
 
 func TestDeletingAForeignRouteUncoversNoBlock(t *testing.T) {

@@ -1,13 +1,16 @@
 package traffic
 
 import (
+	"errors"
 	"flag"
 	"net"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/internal/lab"
 )
 
@@ -61,6 +64,34 @@ func TestAVMThatWasStoppedOnAHeadlessHostIsNotHeard(t *testing.T) {
 		inbox.sees("a packet of the new VM", w.sender(next).send(packet{to: listener.Address}))
 	}
 	inbox.sees("a packet of the VM that stays", w.sender(staying).send(packet{to: listener.Address}))
+}
+
+// This is the price of TestAVMThatWasStoppedOnAHeadlessHostIsNotHeard.
+func TestAHeadlessHostHearsAVMThatMovedToAHostThatHasComeBack(t *testing.T) {
+	w := newWorld(t, 4)
+	listener, native, mover := w.start("blue/listener", "host-1"), w.start("blue/native", "host-2"), w.start("blue/mover", "host-3")
+	inbox := w.capture(Name(listener), "eth0")
+	w.fault(lab.Kill, "host-2")
+	w.within(patience, "host-1 knew that host-2 was down", func() bool {
+		return strings.Contains(w.run("host-1", "nft list set ip perch cut-off"), "elements")
+	})
+	w.cutFromReflectors("host-1")
+	w.restart("host-2")
+	w.within(patience, "host-2 was up, and host-1 headless", func() bool { return w.state("host-2") == api.Up && w.state("host-1") == api.Headless })
+	sendFrom := func(vm api.VM) (tag string) { return w.sender(vm).send(packet{to: listener.Address}) }
+	mover = w.move(mover, "host-2")
+	knownbug.Expect(t, knownbug.Bug{ID: "120", Failure: "was dropped"}, func() error {
+		tag := sendFrom(mover)
+		w.within(patience, "a packet of a VM that had stayed came", func() bool {
+			stayed := sendFrom(native)
+			time.Sleep(stragglers)
+			return inbox.count(stayed) > 0
+		})
+		if inbox.count(tag) == 0 {
+			return errors.New("a packet from a connected host was dropped by a headless one")
+		}
+		return nil
+	})
 }
 
 // A lab cannot grow, so a control server's machine is registered as the new host, and sends for it.

@@ -21,6 +21,7 @@ func (w *world) table(vm api.VM) string {
 }
 
 // The protocol makes such tables all but impossible, so they are made by hand, with the agents dead.
+// They have Perch's realm, or the filter would drop the packet at its first host.
 func TestStaleRoutesMakeNoLoop(t *testing.T) {
 	w := newWorld(t, 4)
 	blue := w.tenant("blue", "10.0.0.0/16")
@@ -46,7 +47,7 @@ func TestStaleRoutesMakeNoLoop(t *testing.T) {
 		{"three in a ring", []int{2, 3, 1}, []int{0, 1, 1, 0}, 0},
 	} {
 		for i, next := range c.next {
-			w.run(vms[i].Host, "ip route replace %s/32 table %s metric 0 encap ip id %d dst %s dev perch0",
+			w.run(vms[i].Host, "ip route replace %s/32 table %s metric 0 realm 112 encap ip id %d dst %s dev perch0",
 				target.Address, w.table(vms[i]), blue.ID, w.ip(vms[next-1].Host))
 		}
 		var sent []string

@@ -1,0 +1,19 @@
+# Bug 121: any user's program on a host sends into any tenant, behind a probe
+
+State: fixed
+
+## How it showed
+In trying to break the fix of bug 103, which let every user send probes. With the socket option `UDP_SEGMENT`, one datagram is a probe and then a tenant's packet. The second reached the VM.
+
+## Cause
+The filter sees the datagram whole, and only its start. Linux or the network card cuts it up afterwards.
+
+## Fix
+Only root and the agent's own user can send to UDP port 4790. So run nothing else as that user.
+
+## Test
+`TestAProgramCannotHideAPacketBehindAProbe`. Without the fix the victim answered the hidden packet: "the sender got 1 packets, not 0".
+`TestAProgramThatIsNotRootsCannotEnterTheTunnel` now runs with its user as the agent's, and requires what it did.
+
+## Cost
+An agent that starts as another user than the one who made the filter writes the filter again, which loses no packet.
