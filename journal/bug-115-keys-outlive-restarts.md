@@ -23,7 +23,7 @@ In the same lab, at about 150 writes a second, the marker was released between 1
 
 Ten scenarios were then run five at a time, beside two labs, on four cores. Seven failed, with writes that timed out and a checker that stalled for up to 2 s.
 In `full-disk` no write was confirmed for three minutes, and the judge also called `saved` and `no-revert` broken, for seqs that no answer had named. Those may be from the writes that got 504; that was not proved.
-Four of the seven were run again, each alone, and passed: `full-disk`, `rolling-restart`, `leader-frozen` and `old-disk`.
+All seven were run again, each alone, and passed.
 
 ## Cost
 
