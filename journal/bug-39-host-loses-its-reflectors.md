@@ -33,6 +33,9 @@ Ten scenarios were first run at 200 hosts, three at a time, on 4 cores that a un
 In `host-stops-reading` a move was also delayed until its frozen host was known, and got 409; that scenario now has 1 to 1.5 s for its moves, where it had 2.5 to 3.
 With the cores less crowded, `random` passed at 200 hosts, and the other four at 24.
 
+In the audit (seed 17096, one run each), probes that missed a VM on a host that was cut off went from 446 to 299 in `hosts-lose-reflectors`, and from 317 to 261 in `island-amid-moves`.
+Where all reflectors restart, they rose: from 193 to 306 in `unheard-stops`, and from 1,039 to 1,863 in `trace-moved-away-and-back-unheard`. Those two no longer deliver at the host that the VM had left.
+
 ## Cost
 
 That of [the pings](headless.md#the-numbers). A write for a silent host can take 2 s longer, and so can the rest of its batch. A host's report has one more field, and its state in the API one more value.
