@@ -26,3 +26,7 @@ The check passes now.
 ## Cost
 
 A few more syncs at each start.
+
+## Second reading
+
+With the last batch not written again, and with a witness that trusts what it read, each test failed. `checks/run store/failed-sync` passes. Nothing broke.

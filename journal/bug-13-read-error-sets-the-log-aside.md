@@ -25,3 +25,7 @@ The check passes now.
 ## Cost
 
 Logs that were set aside take room until an operator deletes them.
+
+## Second reading
+
+With `set-aside/` emptied again, `TestNothingThatWasSetAsideIsEverDeleted` failed. `checks/run store/read-error` passes. Nothing broke.

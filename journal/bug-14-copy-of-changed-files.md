@@ -1,6 +1,6 @@
 # Bug 14: a copy of only the files that differ goes unnoticed
 
-State: fixed
+State: partly fixed. A copy that is put back within 100 ms of its write goes unnoticed
 
 ## How it showed
 
@@ -26,5 +26,11 @@ The check passes now.
 
 ## Cost
 
-Data format 5, and two `fstat` calls for each write of these files. A node that dies inside the few microseconds of such a write, or loses power before its sync ends, after a pause of 100 ms, can take its own disk for a copy.
-That loses nothing, but it may then wait as for a copy. A copy that is put back within 100 ms of the write that it holds is not noticed.
+Data format 5, and two `fstat` calls for each write of these files.
+A copy that is put back within 100 ms of the write that it holds is not noticed (`TestACellThatIsPutBackAtOnceIsNoticed`, expected to fail).
+
+## Second reading
+
+Without the time inside the cell, `TestACellThatIsPutBackAloneIsNoticed` failed. Kills aimed at a write broke the fix: see [bug 125](bug-125-death-in-mid-write-passes-for-a-copy.md).
+The first 100 ms had no test, and now have an expected failure.
+`snapshotWitness`, the two tests in `committed_test.go` and `snapshotOf` put back the same values as before, and assert the same. They are as strict.

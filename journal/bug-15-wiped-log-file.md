@@ -24,3 +24,7 @@ The check passes now.
 ## Cost
 
 The log is read once more at each start. A loss of power that leaves a hole inside the last batch also makes such a copy.
+
+## Second reading
+
+With either half of the fix taken out, its test failed. Killing every server and reflector at once, 49 times under load, raised no false alarm. `checks/run store/wiped-log` passes.

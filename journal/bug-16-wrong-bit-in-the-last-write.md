@@ -23,3 +23,8 @@ The check passes now.
 ## Cost
 
 That of bug 26.
+
+## Second reading
+
+With a wrong closing mark excused, the test failed. `TestNoLossOfPowerLooksLikeDamage` is new: it loses any sectors of the last batch, and the file's new length, and found no false alarm in a log of 1,500 entries.
+`TestADamagedLogIsAShorterOne` lost an excuse, so it is stricter.

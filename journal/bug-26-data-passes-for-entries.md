@@ -23,3 +23,7 @@ The check passes now.
 ## Cost
 
 Data format 5: a directory of an earlier format is refused, and left as it is. Each zero takes two bytes on disk, so at worst a log is twice as large.
+
+## Second reading
+
+`TestNoLossOfPowerLooksLikeDamage` tears entries that are full of marks and zeros, and none passed for damage. The fix is the format itself, and was not taken out.

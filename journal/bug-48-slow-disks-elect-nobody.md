@@ -1,6 +1,6 @@
 # Bug 48: with 100 ms for a sync, no leader is ever elected
 
-State: fixed
+State: partly fixed. Syncs of over about 1.5 s on another machine still elect nobody
 
 ## How it showed
 
@@ -28,4 +28,9 @@ Both outside checks pass now: with 120 ms a sync, a write was saved 1.3 s after 
 ## Cost
 
 None known with syncs under 50 ms. After several failed rounds, a split vote costs up to 1.6 s in place of 0.4 s.
-Another machine's syncs of over about 1.5 s still elect nobody, unless the candidate's own disk is slow too.
+Another machine's syncs of over about 1.5 s still elect nobody, unless the candidate's own disk is slow too (`TestAVerySlowReflectorLetsALeaderBeElected`, expected to fail).
+
+## Second reading
+
+With a fixed round, two of the three cases of `TestSlowDisksElectALeader` failed. Both outside checks pass. A reflector with syncs of 1.8 s let nobody be elected in 8 s, in 3 runs of 3: that is now an expected failure.
+`TestFollowersReplaceALeaderWithoutRaftsTimer` is as strict: the pace leaves `never` alone, and would have overwritten an hour. `keepNoLog` sets what was set before, through `tune`.

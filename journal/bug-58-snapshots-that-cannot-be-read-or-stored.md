@@ -26,3 +26,7 @@ Both checks pass now: with room again, the server caught up in 0.6 s.
 ## Cost
 
 The leader keeps a snapshot in memory while it sends it.
+
+## Second reading
+
+With the node left running after a failed read, `TestALeaderWithADamagedSnapshotStandsAside` failed. The rest was only read, for what a death in the middle of a snapshot leaves. Nothing broke.

@@ -61,3 +61,8 @@ Those of `control` and `reflector`, with `-race`:
 ## Cost
 
 The store's tests take longer on a large machine.
+
+## Second reading
+
+The store's part: running 8 tests at once, and two alone, changes no limit, load or assertion. The wait in `TestNoOverrideGoesPastTheLastEpoch` only completes its set-up. All are as strict.
+The whole of `internal/store` passed once on 4 cores, beside a lab.

@@ -27,3 +27,7 @@ The test that first showed it then passed 30 runs of 30, and 24 of 24 with `-rac
 ## Cost
 
 None known.
+
+## Second reading
+
+With the change of the roster ignored, the test failed. `TestTheLeaderIsRemovedWithNoWriteFailing` is as strict: each error that was a panic still fails it.

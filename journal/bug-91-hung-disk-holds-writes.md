@@ -21,3 +21,7 @@ Once a write of the log or the term has taken 2 s, the server no longer claims t
 ## Cost
 
 None known. Reads through that server still get 503.
+
+## Second reading
+
+With no disk ever taken to hang, the test failed. Nothing broke in reading.

@@ -21,3 +21,7 @@ It is checked each time that the directory is opened. The server says whose it i
 ## Cost
 
 None known.
+
+## Second reading
+
+With the label not checked again, the test failed. Nothing broke in reading.

@@ -77,10 +77,17 @@ func (c *Cell) read(value any) error {
 
 // Store returns once the value is durable.
 func (c *Cell) Store(value any) error {
+	sealed := c.seal()
 	if err := c.Write(value); err != nil {
 		return err
 	}
-	return c.Sync()
+	if err := c.Sync(); err != nil {
+		return err
+	}
+	if sealed { // for the old value, which from now on would be a copy
+		c.seal()
+	}
+	return nil
 }
 
 // Sync makes what has been written durable. It may be called during a Write.

@@ -38,13 +38,13 @@ func (s Stamp) Renew() error {
 // WasPutBack reports whether the directory is a copy, given the stamp's time as the
 // owner recorded it. It also checks the files given, before the owner writes to them:
 // a tool may replace only those that differ. If it keeps their times of writing, those are
-// too early for their times of change. If not, the time that a [Cell] holds is.
+// too early for their times of change. If not, the time that a [Cell] holds is, and it has no seal.
 func (s Stamp) WasPutBack(recorded int64, files ...string) bool {
 	stamp := s.Time()
 	for _, path := range files {
 		changed, written := times(path)
 		written = cmp.Or(timeOfWriting(path), written)
-		if changed > stamp && time.Duration(changed-written) > stampSlack {
+		if changed > stamp && time.Duration(changed-written) > stampSlack && !isSealed(path) {
 			return true
 		}
 	}

@@ -3,6 +3,7 @@ package disk
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -138,5 +139,43 @@ func TestACellThatIsPutBackAloneIsNoticed(t *testing.T) {
 	must(0, os.WriteFile(path, old, 0o600))
 	if !stamp.WasPutBack(stamp.Time(), path) {
 		t.Error("the copy went unnoticed")
+	}
+}
+
+// Any of the last batch's sectors may be lost, and so may the file's new length.
+func TestNoLossOfPowerLooksLikeDamage(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	dir, after := t.TempDir(), t.TempDir()
+	log := must(OpenLog(dir))
+	defer log.Close()
+	var durable int
+	for next := uint64(1); next < 40; {
+		var batch []*raft.Log
+		for range 1 + random.IntN(4) {
+			data := make([]byte, random.IntN(sectorSize))
+			for i := range data {
+				data[i] = []byte{0, 'x', escape, opensBatch, opensEntry, closesEntry}[random.IntN(6)]
+			}
+			batch, next = append(batch, &raft.Log{Index: next, Term: 1, Data: data}), next+1
+		}
+		must(0, log.StoreLogs(batch))
+		end := int(log.tail().size())
+		sound := must(os.ReadFile(log.tail().path))[:end+sectorSize]
+		for range 20 {
+			left := slices.Clone(sound)
+			for at := durable / sectorSize * sectorSize; at < end; at += sectorSize {
+				if random.IntN(2) == 0 {
+					clear(left[max(at, durable) : at+sectorSize])
+				}
+			}
+			if random.IntN(3) == 0 {
+				left = left[:durable+random.IntN(end-durable)]
+			}
+			must(0, os.WriteFile(filepath.Join(after, "1"+segmentExt), left, 0o600))
+			if err := CheckLog(after); err != nil {
+				t.Fatal(err)
+			}
+		}
+		durable = end
 	}
 }

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/disk"
+	"github.com/kestrel-mobile/perch/internal/knownbug"
 )
 
 // slowSyncsOf makes each sync of some nodes take longer, until the test ends.
@@ -35,6 +37,24 @@ func TestSlowDisksElectALeader(t *testing.T) {
 			c.write(followers[1], "after")
 		})
 	}
+}
+
+// Another machine's disk gets at most twice longestGuess.
+func TestAVerySlowReflectorLetsALeaderBeElected(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	leader, followers := c.roles()
+	c.slowSyncsOf(1800*time.Millisecond, "r1")
+	c.kill(leader)
+	// A server whose own disk is slow just then gives a round longer.
+	knownbug.Expect(t, knownbug.Bug{ID: "48", Failure: "no leader", Sometimes: true}, func() error {
+		for began := time.Now(); time.Since(began) < 8*time.Second; time.Sleep(watchEvery) {
+			if now := c.node(followers[0]).leader.get().name; now != "" && now != leader {
+				return nil
+			}
+		}
+		return errors.New("no leader after 8 s")
+	})
 }
 
 func TestARoundGetsLongerOnlyForSlowDisksOrAfterFailures(t *testing.T) {

@@ -1,0 +1,74 @@
+package disk
+
+import (
+	"hash/crc32"
+	"io"
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A cell's bytes and its time of change do not reach the disk together. A death in the middle
+// of a write can leave the old bytes with the new time, which is just what a copy looks like.
+//
+// So the owner first seals the cell: it says that these bytes are its own at this time. The
+// seal is the file's time of access, which is kept with the time of change, and saved with it.
+// Its milliseconds are the time, and the rest is a checksum of the bytes. A copy brings no
+// seal, or an old one, or finds one that was made for other bytes.
+
+// sealLead puts a seal in the future, where reading the file does not replace it.
+const sealLead = 5 * 365 * 24 * time.Hour
+
+// seal reports whether the file system has kept the seal. If it keeps none, a cell still
+// works, but a death in the middle of a write can make it look like a copy.
+func (c *Cell) seal() bool {
+	for range 3 { // this process may stand still after it has read the clock
+		sum, err := sealSum(c.file)
+		if err != nil {
+			return false
+		}
+		access := time.Now().Add(sealLead).Truncate(time.Millisecond).Add(sum)
+		times := [2]unix.Timespec{unix.NsecToTimespec(access.UnixNano()), {Nsec: unix.UTIME_NOW}}
+		// This is futimens: by now the path may lead to another disk.
+		if _, _, errno := unix.Syscall6(unix.SYS_UTIMENSAT, c.file.Fd(), 0, uintptr(unsafe.Pointer(&times)), 0, 0, 0); errno != 0 {
+			return false
+		}
+		if hasSeal(c.file) {
+			return true
+		}
+	}
+	return false
+}
+
+// isSealed reports whether a file is a cell whose last change was its owner's.
+func isSealed(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return hasSeal(file)
+}
+
+// hasSeal reads the file first, so that it finds no seal where every read replaces it.
+func hasSeal(file *os.File) bool {
+	sum, err := sealSum(file)
+	var stat syscall.Stat_t
+	if err != nil || syscall.Fstat(int(file.Fd()), &stat) != nil {
+		return false
+	}
+	age := time.Duration(stat.Ctim.Nano()-stat.Atim.Nano()) + sealLead
+	return time.Duration(stat.Atim.Nano())%time.Millisecond == sum && age.Abs() <= stampSlack
+}
+
+func sealSum(file *os.File) (time.Duration, error) {
+	var sector [sectorSize]byte
+	if _, err := file.ReadAt(sector[:], 0); err != nil && err != io.EOF {
+		return 0, err
+	}
+	// Not the frames' own polynomial, with which their checksums could cancel out.
+	return time.Duration(crc32.ChecksumIEEE(sector[:])) % time.Millisecond, nil
+}

@@ -1,0 +1,30 @@
+# Bug 125: a node that dies in the middle of a write takes its own disk for a copy
+
+State: partly fixed. It stays on a file system that keeps no exact time of access, as with `strictatime`
+
+## How it showed
+
+The fix of [bug 14](bug-14-copy-of-changed-files.md) caused it. A process wrote a cell after a pause of 130 ms, and got SIGKILL within 150 µs of beginning.
+In 152 of 960 runs the file then passed for a copy. A loss of power has the whole sync in which to do the same, and hits all servers in the same write.
+Nothing is lost. But if most servers doubt their disks, or a single server does, and the reflectors have restarted too, writes wait for an override.
+
+## Cause
+
+A copy is known by bytes that are older than the file's time of change. That time changes with the write of the spare sector, before the bytes do,
+and the file system may save it before it saves them.
+
+## Fix
+
+Before a write, and after its sync, the owner seals the file (`internal/disk/seal.go`). It sets the time of access to a value that names the present time and the present bytes.
+That is saved together with the time of change. Old bytes are excused only if the seal names them, and was made within 100 ms of the last change.
+
+## Test
+
+`TestADeathInTheMiddleOfAWriteIsNoCopy` printed "its own disk is taken for a copy", for the kill and for the loss of power, which is emulated. `TestASealExcusesNoCopy` holds the other side.
+The same 960 kills then gave no false alarm. In a lab, all three servers and all reflectors were killed at once 49 times, under load and while starting:
+no node spoke of a copy or of damage, none of 728 confirmed writes was lost, and writes resumed within 2.8 s.
+
+## Cost
+
+Eight more system calls for each write of `vote`, `committed` or `witness`, and no more syncs. Those files show a time of access five years ahead.
+A process that stands still for 100 ms inside a write, and then dies within the same write, can still raise the false alarm.
