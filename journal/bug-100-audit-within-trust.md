@@ -16,3 +16,7 @@ The same test. The failure rests on chance, and was not made again.
 
 ## Cost
 The test takes 6 s longer.
+
+## Second reading
+The wait is outside the random histories, and the part still requires exactly one difference.
+The same test now requires that a write is not confirmed within 25 ms while no reflector runs, and saves it by its key afterwards. A slow machine can only make that pass. Every audit of the kernels is as it was.

@@ -16,3 +16,6 @@ The filter drops such an error if it is about another host of the fleet, and not
 
 ## Cost
 Other programs that send UDP from host to host learn no smaller path MTU from routers.
+
+## Second reading
+The test failed with the drop taken out. No way round it was found by reading.

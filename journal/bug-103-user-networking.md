@@ -17,3 +17,6 @@ Root can take the filter away, and stays trusted, as in [bug 101](bug-101-foreig
 
 ## Cost
 No other user's program can reach UDP port 4790 of any machine.
+
+## Second reading
+The test failed with the drop taken out. But the exception for probes let any user send into any tenant: bug 121, fixed.

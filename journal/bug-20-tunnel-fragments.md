@@ -19,3 +19,7 @@ Setting the bit in the filter was tried first. Linux 7.3 ends that rule without 
 ## Cost
 A guest whose MTU is above the underlay's less 36 bytes loses its big packets, and is not told. `perch trace` says DEGRADED and gives the size.
 `TestAPacketTooBigForTheUnderlayStillArrives` is now expected to fail. Fragmenting the inner packet would keep both, but the agent would have to follow the underlay's MTU.
+
+## Second reading
+Each half was taken out again. Without the receiver's drop alone the test still passed: its host tracked connections, and so kept the head and the tail in different queues. It now also runs with no firewall, and fails there ("the victim got 1 packets, not 0").
+The two tests of large packets now require the loss that the fix costs, and the exact size that still passes. That is as strict as the fix allows.

@@ -19,3 +19,6 @@ The last needs `CONFIG_NFT_FIB_IPV4`. Without that the agent runs, and logs that
 ## Cost
 A second interface cannot reach port 4790 of any machine. A host whose address is on `lo` drops tunnelled packets from an uplink that has no route back; equal-cost routes over all uplinks should pass, but were not tried.
 Each has a test that is expected to fail: `TestASecondInterfaceReachesTheTunnelsPortOnAMachineThatIsNoHost` and `TestAHostsPacketsMayComeByAnyDevice`.
+
+## Second reading
+The test failed with the check of the device taken out. Its "way out" still shows that the guest's packets leave the host. No other way in was found by reading, but for bug 121.

@@ -18,3 +18,7 @@ Two tests required that such routes stay. They now put theirs in other tables, a
 
 ## Cost
 An operator can keep no route in a tenant's table: `TestAnOperatorsRouteInATenantsTableIsKept` is expected to fail.
+
+## Second reading
+The tests failed with the deletion taken out. A foreign route crossed tenants while no agent ran; now the filter drops its packets (bug 101).
+`TestWhatIsNotOursIsReportedAndKeptAndAllElseIsRemoved` had stopped requiring that nothing else is logged, and requires it again. `TestWhatIsForeignIsLeftAlone` gave up only the routes that must now go.

@@ -27,3 +27,7 @@ Each failed with its part of the fix taken out: `TestWithoutTheFilterAPortPasses
 With no filter, a host's VMs no longer reach even their own tenant. A firewall that changes the mark of a VM's packets cuts it off. If the filter cannot be made, libvirt does not start.
 One more rule and one tc filter for each port, whose cost for a packet was not measured. The first start of this version wires each port again, which may lose a few packets.
 On a kernel without `CONFIG_NET_SCH_INGRESS` or `CONFIG_NET_CLS_BPF` there is no gate, and the agent logs that.
+
+## Second reading
+The tests failed with the gate open, with rule 105 taken out, and with the fence taken out. The last shows that `TestWithoutTheFilterNothingCrossesTenants` can still fail.
+The three planted bugs that now also open the gate were still found. `unfiltered`, `world.table` and `TestAnAgentThatCannotCatchUpStillPutsTheFilterBack` only get round the new rules, and require what they did. No new attack was tried.

@@ -23,3 +23,8 @@ in the mirror ("stopped at home, heard is true"), and `TestAVMThatWasStoppedOnAH
 One more lookup for each packet from the tunnel, and up to 26 for one from a host that is cut off. One element of a set for each such host in each tenant of this host.
 With 4,000 such hosts and 30 tenants, `BenchmarkAllOtherHostsAreCutOff` took 0.3 to 0.4 s to add those, 0.5 s to remove them, and 2.0 to 3.1 s to read the kernel, in two runs.
 If a VM is moved off a cut-off host in Perch and in truth goes on running there, it is no longer heard.
+
+## Second reading
+The kernel's test failed with the check taken out. Two things broke. With most of a fleet cut off the agent stalled: bug 122, fixed. And a headless host goes on checking a host that has come back: bug 120, open.
+By reading only: an agent that restarts and gets no verdict at once takes headless hosts for up, and checks none of them until the verdict comes.
+`TestAKernelShowsWhoWasUp` still names every step. The mirror's random test now also requires that no element is left over.

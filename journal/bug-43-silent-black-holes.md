@@ -19,3 +19,6 @@ A case of `TestDriftIsSeenAndRepaired` and `TestASettingThatOverridesOursIsNotic
 
 ## Cost
 Such a host takes no new VM, and reads its kernel up to four times a second until the setting is put back.
+
+## Second reading
+`TestDriftIsSeenAndRepaired` failed with the watch's part taken out. Both checks passed again. Nothing else was tried.

@@ -17,3 +17,6 @@ Linux resizes a set in the background, and resumes a long listing by position. A
 
 ## Cost
 None known.
+
+## Second reading
+`TestAListingWithAnElementTwiceIsNotBelieved` failed with the fix taken out. Nothing else was tried.

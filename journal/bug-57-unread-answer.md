@@ -17,3 +17,6 @@ The check passed once: "host-1 followed a move after each of 42 failed reads".
 
 ## Cost
 None known.
+
+## Second reading
+The test failed with the emptying of the socket taken out of `Setup`. The check passed again.

@@ -19,3 +19,6 @@ For the rest: `TestStandInsAmongRealHostsAreAProblem`, `TestAVMWithTheAddressOfA
 
 ## Cost
 The agent needs the nflog group 112.
+
+## Second reading
+`checks/run trace-agrees` passed again. Nothing else was tried.

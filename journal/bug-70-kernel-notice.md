@@ -16,3 +16,6 @@ The same test. With this change it failed in 0 runs of 72 on 6.18, when the caus
 
 ## Cost
 None known.
+
+## Second reading
+The test still fails on any event but that one. It was read, and run on Linux 7.3 only.

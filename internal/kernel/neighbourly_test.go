@@ -86,8 +86,8 @@ func TestWhatIsNotOursIsReportedAndKeptAndAllElseIsRemoved(t *testing.T) {
 	h.apply(mirror.Step{Op: mirror.SetRoute, Route: twin}, mirror.Step{Op: mirror.DeleteRoute, Route: twin}, mirror.Step{Op: mirror.Wire, Wiring: v.Wiring})
 	h.read()
 	mustContain(t, h.log.String(), "rule 101")
-	if n := strings.Count(h.log.String(), "rule 101"); n != 1 {
-		t.Errorf("want it reported once:\n%s", &h.log)
+	if n := strings.Count(h.log.String(), "\n") - strings.Count(h.log.String(), "this kernel lacks"); n != 1 {
+		t.Errorf("want it reported once, and nothing else:\n%s", &h.log)
 	}
 
 	for range 2 {

@@ -161,9 +161,16 @@ func TestAPartThatTheKernelLacksIsNoticed(t *testing.T) {
 	}
 }
 
+// A host that tracks connections keeps a head and a tail in different queues, so only one that does not could join them.
 func TestNoTunnelledPacketIsAFragment(t *testing.T) {
+	t.Parallel()
+	t.Run("with no firewall", func(t *testing.T) { sendFragments(t, "true") })
+	t.Run("with one that tracks connections", func(t *testing.T) { sendFragments(t, trackConnections) })
+}
+
+func sendFragments(t *testing.T, firewall string) {
 	m := newAmbush(t)
-	m.b.sh(trackConnections)
+	m.b.sh("%s", firewall)
 	m.a.sh("ip link set eth0 mtu 1464")
 	atB := m.b.tap("eth0")
 	m.hostile.send(packet{from: m.hostile.Addr, to: m.victim.Addr, payload: padded(1464 - 28)})
@@ -184,6 +191,9 @@ func TestNoTunnelledPacketIsAFragment(t *testing.T) {
 		m.underlay.tap("switch").send(net.HardwareAddr{0x0a, 0, 0, 0, 0, 2}, unix.ETH_P_IP, b)
 	}
 	m.nothingArrives()
+	if firewall != trackConnections {
+		return
+	}
 	if n := strings.TrimSpace(m.b.sh("cat /proc/sys/net/netfilter/nf_conntrack_count")); n != "0" {
 		t.Errorf("the host tracks %s connections", n)
 	}
