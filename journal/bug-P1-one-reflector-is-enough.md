@@ -35,6 +35,9 @@ The answer is a 503 that names the members that are out of reach.
 
 `TestOneReflectorIsEnoughForAMajority` and `TestAllServersAreEnoughWithNoReflector` are expected to fail. The audit's `trace-one-server-and-two-reflectors-away` breaks D3 for the same reason: 207 writes of 395 got 503.
 
+The scenario `two-restart-with-no-reflector` had to put `available` to the test while no reflector ran, and failed once no write was owed then. It still plays the same faults, and is judged by every promise.
+`two-restart-and-one-reflector-returns` adds one step, and must put `available` to the test: the two restarted servers take writes within 3 s of the first reflector's return.
+
 ## Cost
 
 Writes wait while no reflector runs, and while a control server and half of the reflectors or more are away. The judge owes no write in those two cases.

@@ -1,3 +1,118 @@
 # Bugs
 
-Every known bug, worst first, with its state.
+Every known bug has a file here: how it showed, its cause, the fix, the test, and what the fix cost.
+Bugs 1 to 74 were known at `8e48481`, and are numbered worst first. Higher numbers were found while those were mended, and are in no order; some numbers are unused.
+A number with P is a limit that no design avoids, and its file has the argument.
+
+What is not wholly fixed is in the README's [known issues](../README.md#known-issues), with a test that is expected to fail.
+[outside-checks.md](outside-checks.md) records the runs of the outside checks, and [whole-runs.md](whole-runs.md) those of CI.
+`go test ./docs -update` writes this table from the files.
+
+| Bug | What happened | State |
+|--:|---|---|
+| [01](bug-01-one-server-and-one-reflector-go-back.md) | one control server and one reflector go back to snapshots, and a confirmed write is lost | partly fixed |
+| [02](bug-02-resumed-machine.md) | one server of three is resumed from a snapshot of its running machine, and a confirmed write is lost | fixed |
+| [03](bug-03-repeated-batch.md) | a batch that is sent again undoes what it saved | fixed |
+| [04](bug-04-fast-clock.md) | one server's wrong clock ends idempotency keys and markers early | fixed |
+| [05](bug-05-survivor-joins-older-history.md) | two servers and all reflectors go back, and the third passes on their answers | fixed |
+| [06](bug-06-only-hosts-know.md) | every server goes back, only the hosts know, and they cannot show a lost change of tokens or members | fixed |
+| [07](bug-07-single-server-forgets.md) | a single control server confirms a write that only its disk has, and returns with a copy of that disk | fixed |
+| [08](bug-08-unnoted-write.md) | no reflector has noted a write, two control servers go back, and the write is lost | fixed |
+| [09](bug-09-founder-goes-back.md) | the founder returns with its first disk, and confirms a revocation that is then lost | partly fixed |
+| [10](bug-10-older-command-skipped.md) | a committed command of an older version is skipped | fixed |
+| [11](bug-11-restore.md) | after a restore old servers confirm writes, revoked tokens work, host ids repeat, and two restores both pass | fixed |
+| [12](bug-12-failed-sync-is-trusted.md) | a sync that failed is later trusted | fixed |
+| [13](bug-13-read-error-sets-the-log-aside.md) | one failed read sets the whole log aside, and the next such move deletes it | fixed |
+| [14](bug-14-copy-of-changed-files.md) | a copy of only the files that differ goes unnoticed | partly fixed |
+| [15](bug-15-wiped-log-file.md) | a log file of zeros makes the server delete the files behind it | fixed |
+| [16](bug-16-wrong-bit-in-the-last-write.md) | one wrong bit in the last write erases it | fixed |
+| [17](bug-17-override-on-a-swapped-disk.md) | after an override on a disk that was swapped under a running server, a restart changes what was confirmed | fixed |
+| [18](bug-18-thawed-server.md) | a server that was frozen for 11 minutes saves a waiting request again | partly fixed |
+| [19](bug-19-flood-ends-keys.md) | one tenant's million writes end the others' idempotency keys early | fixed |
+| [20](bug-20-tunnel-fragments.md) | a VM reads bytes of another tenant's packets, by fragments of the tunnel | fixed |
+| [21](bug-21-second-interface.md) | a guest's masqueraded second interface sends into any tenant | fixed |
+| [22](bug-22-foreign-route.md) | a foreign route in a tenant's table leads to another tenant | fixed |
+| [23](bug-23-no-filter.md) | with no filter and no agent, or just after a boot, a VM reaches its host and other tenants | partly fixed |
+| [24](bug-24-empty-batch.md) | empty batches with a tenant's token end all batches on a server | fixed |
+| [25](bug-25-callers-who-hold-on.md) | callers who never read, or never send, lock the admins out, and idle connections use up the store's files | fixed |
+| [26](bug-26-data-passes-for-entries.md) | a tenant's idempotency keys turn a full disk into a log that is damaged for good | fixed |
+| [27](bug-27-forged-roster.md) | a reflector's key or invitation forges a roster, and stops every control server | fixed |
+| [28](bug-28-unbounded-input.md) | VMs without ports take a host down; huge ops and answers; escape codes from nodes | fixed |
+| [29](bug-29-removed-reflectors-key.md) | a removed reflector's key takes a control server's memory | fixed |
+| [30](bug-30-revoked-token-on-a-cut-off-server.md) | a revoked token reads every tenant's VMs on a control server that is cut off | fixed |
+| [31](bug-31-deleted-tenants-token.md) | a deleted tenant's token reads the next tenant of that name | fixed |
+| [32](bug-32-stopped-vm.md) | a VM that was stopped on a cut-off host goes on sending, from an address that may be another's | fixed |
+| [33](bug-33-token-put-again.md) | a token that is put again with a life gets 200, and never expires | fixed |
+| [34](bug-34-saved-change-does-not-reach-hosts.md) | a confirmed move or stop does not reach the hosts while restarted servers wait | fixed |
+| [35](bug-35-stale-intent.md) | with no leader, a reflector with an old intent took healthy hosts off the air | fixed |
+| [36](bug-36-hosts-that-find-a-reflector.md) | hosts that found a reflector again dropped each other, and the API called them down | fixed |
+| [37](bug-37-island-loses-routes.md) | an island lost routes that worked | fixed |
+| [38](bug-38-two-halves.md) | two halves of the fleet dropped each other, and so did healthy hosts when reflectors kept freezing | fixed |
+| [39](bug-39-host-loses-its-reflectors.md) | a host that lost only its reflectors got no packets | partly fixed |
+| [40](bug-40-stop-past-the-history.md) | past the history, a stopped VM was reached after 3 s, and `wait=converged` was early | fixed |
+| [41](bug-41-replaced-reflectors.md) | a host that missed the replacement of its reflectors sent to old places for good | fixed |
+| [42](bug-42-death-with-no-reflector.md) | a host that dies while no reflector runs keeps its routes beyond 10 s | partly fixed |
+| [43](bug-43-silent-black-holes.md) | the tunnel's routes vanish, or `all.rp_filter` cuts off all VMs, and status says HEALTHY | fixed |
+| [44](bug-44-set-listing.md) | a listing of an nftables set can miss hundreds of peers | fixed |
+| [45](bug-45-another-address.md) | an agent at another address than its registered one, or on IPv6, is a black hole that looks healthy | fixed |
+| [46](bug-46-deleted-tenant.md) | deleting a tenant sent its packets to an older host for 100 ms | fixed |
+| [47](bug-47-release-goes-back.md) | after a release, hosts send to the VM's first host again, which drops the packets | open |
+| [48](bug-48-slow-disks-elect-nobody.md) | with 100 ms for a sync, no leader is ever elected | partly fixed |
+| [49](bug-49-restart-stops-writes.md) | with a majority up, writes wait without end after a restart | partly fixed |
+| [50](bug-50-restarted-agent-waits.md) | a restarted agent stayed "not ready" while there was no leader | fixed |
+| [51](bug-51-slow-link.md) | behind a slow link, a reflector or a host began its download again for ever | fixed |
+| [52](bug-52-override-throws-out-members.md) | an override throws out the reflectors that the hosts use | fixed |
+| [53](bug-53-override-needs-a-reflector.md) | with one server and all reflectors gone, two intact servers can never be used again | fixed |
+| [56](bug-56-summaries-on-every-path.md) | five of seven reflectors hung, as summaries went along every path | fixed |
+| [57](bug-57-unread-answer.md) | one failed read from nftables takes a host down until its agent restarts | fixed |
+| [58](bug-58-snapshots-that-cannot-be-read-or-stored.md) | a leader with a damaged snapshot refills nobody, and a full disk piles up pieces of snapshots | fixed |
+| [59](bug-59-removing-hosts.md) | removing hosts in a batch stops every control server for seconds | fixed |
+| [60](bug-60-highest-host-id.md) | one host with the highest id ends all joining for good | fixed |
+| [61](bug-61-unsaved-certificate.md) | a certificate that cannot be saved is never reported; a control server with a slow clock does not start | fixed |
+| [62](bug-62-wait-converged-too-early.md) | `wait=converged` says 200 while the VM's host has just returned, is not ready, or is frozen | fixed |
+| [63](bug-63-config-flag.md) | with PERCH_LAB set, --config is ignored, and a change goes to the other cluster | fixed |
+| [64](bug-64-seq-zero.md) | an if_match of 0 stops a VM whatever its seq | fixed |
+| [65](bug-65-cut-between-control-servers.md) | status says HEALTHY while two control servers are cut apart | fixed |
+| [66](bug-66-trace-and-ping.md) | `perch trace` blames healthy nodes beside a cut-off server, and `perch ping` passes at a host that the VM has left | fixed |
+| [67](bug-67-false-reports.md) | `trace` says REACHABLE with the tunnel blocked, and other false reports | fixed |
+| [68](bug-68-watch-ends.md) | a watch ends when another tenant is deleted, or before it has asked every server | fixed |
+| [69](bug-69-false-success.md) | a lost secret exits with 0, a joining server is ready, and a batch refuses a long key | fixed |
+| [70](bug-70-kernel-notice.md) | a test fails every time on Linux 6.18 | fixed |
+| [71](bug-71-tests-that-depend-on-speed.md) | tests starve each other, or depend on their speed | fixed |
+| [72](bug-72-offline-build.md) | tests in a network of their own cannot build the programs from an empty module cache | fixed |
+| [73](bug-73-the-checker-excused-too-much.md) | the checker missed a bug, excused three, and left cases out | partly fixed |
+| [74](bug-74-random-wedges-its-lab.md) | `random` could wedge its own lab, and then never ended | fixed |
+| [75](bug-75-moves-prolong-the-old-route.md) | further moves kept a VM's packets going to the host that it had left | fixed |
+| [76](bug-76-headless-host-and-a-new-sender.md) | a headless host dropped the packets of a host that joined after the cut | partly fixed |
+| [77](bug-77-old-host-with-no-leader.md) | if the leader is lost just after a move to a silent host, packets are delivered at the old one beyond 3 s | open |
+| [78](bug-78-slow-confirmations.md) | a fleet that takes half a second to confirm is given fewer writes than it could take | open |
+| [80](bug-80-two-or-four-reflectors.md) | with two or four reflectors, two sets of notes can miss each other | fixed |
+| [81](bug-81-reflector-cannot-write.md) | while the reflectors' disks are full, every write gets 504 after 4 s | fixed |
+| [85](bug-85-answer-from-a-lost-life.md) | a resumed server can answer a write with the result of another | fixed |
+| [86](bug-86-death-at-the-first-stamp.md) | a restored server that dies at its first start takes its own disk for a copy | fixed |
+| [90](bug-90-write-waits-for-a-removed-server.md) | a write that is saved while a control server is removed gets 504 | fixed |
+| [91](bug-91-hung-disk-holds-writes.md) | every write through a server whose disk hangs fails, although the others have a leader | fixed |
+| [92](bug-92-foreign-disk-under-a-running-server.md) | a running server takes another node's data directory, or one of another format | fixed |
+| [95](bug-95-revocations-key.md) | a revocation with an old key gets 200, and the token stays good | fixed |
+| [96](bug-96-clock-hides-writes.md) | a server whose clock is 4 s ahead does not count the others' writes | fixed |
+| [100](bug-100-audit-within-trust.md) | a test audits a restarted host while that rightly keeps an owed route | fixed |
+| [101](bug-101-foreign-rule.md) | root on a host can still route one tenant's packets to another | partly fixed |
+| [102](bug-102-forged-path-mtu.md) | one forged ICMP error loses every tenant's large packets between two hosts | fixed |
+| [103](bug-103-user-networking.md) | a guest with QEMU's user networking sends into any tenant | partly fixed |
+| [105](bug-105-old-host-after-move.md) | after a move to a silent host, packets were delivered at the old one beyond 3 s | fixed |
+| [110](bug-110-lists-starve-a-handshake.md) | one token's lists keep an admin's handshake from a processor | fixed |
+| [111](bug-111-reflector-that-no-host-reaches.md) | status says HEALTHY while no host can reach one of the reflectors | fixed |
+| [112](bug-112-announcements-hold-up-other-hosts.md) | one host's huge announcements hold up the messages of others | fixed |
+| [115](bug-115-keys-outlive-restarts.md) | while control servers keep restarting, no idempotency key or marker ever ends | fixed |
+| [116](bug-116-batch-with-one-valid-op.md) | a batch with only one valid op does not get its first answer again | fixed |
+| [117](bug-117-stale-share-of-keys.md) | a server that is far behind refuses a tenant whose keys have long ended | fixed |
+| [120](bug-120-headless-host-keeps-its-doubts.md) | a headless host does not hear a VM that moved to a host which has come back | open |
+| [121](bug-121-a-packet-behind-a-probe.md) | any user's program on a host sends into any tenant, behind a probe | fixed |
+| [122](bug-122-many-hosts-cut-off.md) | with most of a fleet cut off, an agent stalls on each verdict and for seconds on a reading | fixed |
+| [125](bug-125-death-in-mid-write-passes-for-a-copy.md) | a node that dies in the middle of a write takes its own disk for a copy | partly fixed |
+| [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
+| [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
+| [P4](bug-P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |
+| [P5](bug-P5-news-on-its-way.md) | a host takes news that was on its way as it was cut off | cannot be fixed |
+| [P6](bug-P6-cut-off-host-and-its-vms.md) | a host that is cut off does not know that a VM has left it, or that it was given one | cannot be fixed |
+| [P7](bug-P7-booted-host-waits.md) | after a boot, a host forwards nothing until there is a leader | cannot be fixed |

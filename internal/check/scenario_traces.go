@@ -32,7 +32,8 @@ func traceScenarios() []Scenario {
 		keptTrace("restart-with-one-away", "a control server and a host restart while another server and a reflector are dead", judge.Converged),
 		keptTrace("reflector-emptied-with-no-leader", "a majority returns to an emptied reflector: writes go on", judge.Available),
 		keptTrace("saved-while-no-reflector-hears", "a majority that has to wait gives hosts the changes that only a reflector that is dead had heard", judge.Converged),
-		keptTrace("two-restart-with-no-reflector", "two control servers restart while every reflector is dead, and the third has kept running", judge.Available),
+		keptTrace("two-restart-with-no-reflector", "two control servers restart while every reflector is dead, and the third has kept running", judge.Majority, judge.Static),
+		keptTrace("two-restart-and-one-reflector-returns", "likewise, and then one reflector returns: that is enough for writes", judge.Available),
 	}
 }
 
