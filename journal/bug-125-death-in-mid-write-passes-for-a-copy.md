@@ -28,3 +28,18 @@ no node spoke of a copy or of damage, none of 728 confirmed writes was lost, and
 
 Eight more system calls for each write of `vote`, `committed` or `witness`, and no more syncs. Those files show a time of access five years ahead.
 A process that stands still for 100 ms inside a write, and then dies within the same write, can still raise the false alarm.
+
+## Second reading
+
+By reading and with unit tests, on ext4 with `relatime`. Two things broke.
+
+- The owner sealed any bytes that it found, even a copy: [bug 150](bug-150-a-copy-is-sealed.md), fixed.
+- After a sync of over 100 ms, the second seal moved the time of change so far that only the seal excused the file, from then on and with no death at all.
+  One read through a second mount with `strictatime` then made it a copy. That seal is now left out once the first has run out. `TestACellDoesNotChangeAfterASlowSync` printed
+  "it changed 195.413243ms after its write" without that, and the read through such a mount no longer raises the alarm. It still can after a last sync of 100 to 110 ms, or a death in mid-write.
+
+A seal outlasted `cat`, `cp -a`, `tar` and `tar --atime-preserve=system`. Plain `tar --atime-preserve` sets the times again, and so makes a copy of any data directory, with or without seals.
+A server records its doubt, and a reflector renews its stamp, before either seals a copy that it has found at its start.
+
+By reading only: `noatime` and `lazytime` do no harm. No seal is kept, and the bug stays, where the file system's clock is over 100 ms from the node's, as it can be on NFS;
+on ZFS with `atime=on` and no `relatime`; and from 2033 on a file system whose dates end in 2038. None of those can hide a copy.

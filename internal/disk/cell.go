@@ -27,7 +27,10 @@ const timeFrame = frameHeader + 8
 //
 // Its sector has two frames: the value, and the time that the file system gave
 // to the write. By that a [Stamp] can tell that the bytes were put there later.
-type Cell struct{ file *os.File }
+type Cell struct {
+	file *os.File
+	own  time.Duration // the sum of the sector that it last read or wrote: see seal.go
+}
 
 // OpenCell opens or creates a cell, and reads it into value unless it is empty.
 // Only one process at a time can have it open.
@@ -42,7 +45,7 @@ func OpenCell(path string, value any) (*Cell, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cell{file}
+	c := &Cell{file: file}
 	if err := errors.Join(c.lock(), SyncDir(filepath.Dir(path)), c.read(value)); err != nil {
 		file.Close()
 		return nil, err
@@ -62,6 +65,7 @@ func (c *Cell) read(value any) error {
 	if _, err := c.file.ReadAt(sectors[:], 0); err != nil && err != io.EOF {
 		return err
 	}
+	c.own = sumOf(sectors[:sectorSize])
 	if zero(sectors[:sectorSize]) {
 		return nil
 	}
@@ -78,13 +82,16 @@ func (c *Cell) read(value any) error {
 // Store returns once the value is durable.
 func (c *Cell) Store(value any) error {
 	sealed := c.seal()
+	began := time.Now()
 	if err := c.Write(value); err != nil {
 		return err
 	}
 	if err := c.Sync(); err != nil {
 		return err
 	}
-	if sealed { // for the old value, which from now on would be a copy
+	// That seal is for the old value, which from now on would be a copy. One that has run out is left:
+	// a new one would move the time of change so far that the file passed only as long as it kept its seal.
+	if sealed && time.Since(began) <= stampSlack+coarsestTick {
 		c.seal()
 	}
 	return nil
@@ -126,6 +133,9 @@ func (c *Cell) write(writes []cellWrite) error {
 	for _, w := range writes {
 		if _, err := c.file.WriteAt(w.sector, w.offset); err != nil {
 			return err
+		}
+		if w.offset == 0 {
+			c.own = sumOf(w.sector)
 		}
 	}
 	return nil

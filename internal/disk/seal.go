@@ -22,12 +22,15 @@ import (
 // sealLead puts a seal in the future, where reading the file does not replace it.
 const sealLead = 5 * 365 * 24 * time.Hour
 
+// coarsestTick is how far a file's time of change can lag behind the clock.
+const coarsestTick = 10 * time.Millisecond
+
 // seal reports whether the file system has kept the seal. If it keeps none, a cell still
 // works, but a death in the middle of a write can make it look like a copy.
 func (c *Cell) seal() bool {
 	for range 3 { // this process may stand still after it has read the clock
 		sum, err := sealSum(c.file)
-		if err != nil {
+		if err != nil || sum != c.own { // a copy may have been put back under this process
 			return false
 		}
 		access := time.Now().Add(sealLead).Truncate(time.Millisecond).Add(sum)
@@ -69,6 +72,10 @@ func sealSum(file *os.File) (time.Duration, error) {
 	if _, err := file.ReadAt(sector[:], 0); err != nil && err != io.EOF {
 		return 0, err
 	}
+	return sumOf(sector[:]), nil
+}
+
+func sumOf(sector []byte) time.Duration {
 	// Not the frames' own polynomial, with which their checksums could cancel out.
-	return time.Duration(crc32.ChecksumIEEE(sector[:])) % time.Millisecond, nil
+	return time.Duration(crc32.ChecksumIEEE(sector)) % time.Millisecond
 }

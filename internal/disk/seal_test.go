@@ -124,3 +124,31 @@ func TestACellThatIsPutBackAtOnceIsNoticed(t *testing.T) {
 		return nil
 	})
 }
+
+// The owner must not vouch for bytes that it has neither read nor written.
+func TestACopyUnderARunningOwnerIsNotSealed(t *testing.T) {
+	stamp, cell, path, old := stampedCell(t)
+	time.Sleep(2 * stampSlack)
+	must(0, cell.Store("new"))
+	must(0, os.WriteFile(path, old, 0o600))
+	_ = cell.Store(dying(func() {}))
+	if !stamp.WasPutBack(stamp.Time(), path) {
+		t.Error("the copy went unnoticed")
+	}
+}
+
+// A reader can replace the time of access, by a second mount with strictatime. So a cell
+// at rest must pass without its seal: it must not have changed since it was written.
+func TestACellDoesNotChangeAfterASlowSync(t *testing.T) {
+	_, cell, path, _ := stampedCell(t)
+	var written int64
+	defer BeforeSync(path, func() error {
+		written = must(cell.changed())
+		time.Sleep(2 * stampSlack)
+		return nil
+	})()
+	must(0, cell.Store("new"))
+	if changed := must(cell.changed()); changed != written {
+		t.Errorf("it changed %v after its write, so only its seal keeps it from passing for a copy", time.Duration(changed-written))
+	}
+}
