@@ -23,3 +23,4 @@ A guest whose MTU is above the underlay's less 36 bytes loses its big packets, a
 ## Second reading
 Each half was taken out again. Without the receiver's drop alone the test still passed: its host tracked connections, and so kept the head and the tail in different queues. It now also runs with no firewall, and fails there ("the victim got 1 packets, not 0").
 The two tests of large packets now require the loss that the fix costs, and the exact size that still passes. That is as strict as the fix allows.
+Another reader checked that change of the test: the case with a firewall requires all that it did, and the one without is new.

@@ -15,7 +15,7 @@ The proof covers only what was sent before the fault, or by a reflector that cou
 
 ## Fix
 
-None. Such news is true and newer, so no host goes back. [The promise](../docs/promises.md#news-that-was-on-its-way) says which news a host may take, and for how long.
+None. Such news is true and newer, so no host goes back. [The page of promises](../docs/promises.md#news-that-was-on-its-way) says which news a host may take, and for how long.
 
 ## Test
 
