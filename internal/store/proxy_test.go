@@ -62,6 +62,7 @@ func (c *cluster) proxy(listener net.Listener, name string) {
 				<-c.Context().Done()
 				return
 			}
+			c.carried.Add(int64(n))
 			if _, werr := to.Write(buf[:n]); err != nil || werr != nil {
 				return
 			}

@@ -171,8 +171,24 @@ func (v service) follow(a Appending, reply *Reply[raft.AppendEntriesResponse]) e
 	err := pass(n, req, nil, reply)
 	if err == nil && reply.Response.Success {
 		n.commits.noteCommitted(n.disk, req.LeaderCommitIndex)
+	} else if err == nil && n.forks.conflicts(guard.Position{Term: req.PrevLogTerm, Index: req.PrevLogEntry}) {
+		reply.Response.LastLog = min(reply.Response.LastLog, n.beforeTermOf(req.PrevLogEntry))
 	}
 	return err
+}
+
+// beforeTermOf returns where a leader should try next, if its entry with that index is of another
+// term than this log's: before all of this log's term, but not before what is committed (Raft, section 5.3).
+//
+// The library goes back by one entry for each refusal, or to the end that the follower names. But an end
+// that was never committed can have thousands of entries, and each new leader would begin again.
+// To go back too far costs only some entries that are sent in vain.
+func (n *node) beforeTermOf(index uint64) uint64 {
+	own, _ := n.forks.at(index)
+	for committed := n.commits.known().Index; index > committed && n.disk.holds(guard.Position{Term: own.Term, Index: index}); {
+		index--
+	}
+	return index
 }
 
 // skipCompacted trims a request that starts inside the snapshot, as a repeated
