@@ -75,7 +75,7 @@ func (n *node) reboot() {
 }
 
 func (h *host) address() netip.AddrPort {
-	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(h.id)}), 4790)
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2 + byte(h.id>>8), byte(h.id)}), 4790)
 }
 
 func (h *host) followRoster() {

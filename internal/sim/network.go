@@ -18,6 +18,21 @@ type node struct {
 	ends        []*end
 	dialling    map[*node]bool
 	rosters     []roster.Roster // that it has saved; the last is on its disk
+
+	// A node is as fast as can be, unless these are given a cost.
+	handshakes line // that it accepts
+	packets    line // that it sends
+}
+
+// A line does one thing at a time.
+type line struct {
+	cost, freeAt time.Duration
+}
+
+// wait joins the line, and returns how long from now the thing is done.
+func (l *line) wait(now time.Duration) time.Duration {
+	l.freeAt = max(l.freeAt, now) + l.cost
+	return l.freeAt - now
 }
 
 func (n *node) start() {
@@ -72,6 +87,7 @@ type end struct {
 	closed  bool
 	inbox   [][]byte // a nil frame is the other side's hanging up
 	backOff time.Duration
+	sentAt  time.Duration // of its last packet, if its owner's have a cost
 	decoder wire.Decoder
 	handler
 }
@@ -85,10 +101,25 @@ type handler struct {
 func (e *end) Backlog() int { return 0 }
 
 func (e *end) Queue(frame []byte) {
-	if to := e.other; !e.closed && !to.closed {
-		to.inbox = append(to.inbox, frame)
-		if len(to.inbox) == 1 {
-			to.owner.later(to.owner.delay(), to.deliver)
+	n := e.owner
+	switch {
+	case e.closed:
+	case n.packets.cost == 0:
+		e.other.arrive(frame)
+	default:
+		if e.sentAt != n.now { // frames of one instant share a packet
+			e.sentAt = n.now
+			n.packets.wait(n.now)
+		}
+		n.after(n.packets.freeAt-n.now, func() { e.other.arrive(frame) })
+	}
+}
+
+func (e *end) arrive(frame []byte) {
+	if !e.closed {
+		e.inbox = append(e.inbox, frame)
+		if len(e.inbox) == 1 {
+			e.owner.later(e.owner.delay(), e.deliver)
 		}
 	}
 }
@@ -157,6 +188,14 @@ func (n *node) dial(server *node, dialled, accepted func(*end) handler) {
 		}
 		n.later(wasted+pause, func() { n.dial(server, dialled, accepted) })
 	}
+	connect := func() {
+		near, far := &end{owner: n}, &end{owner: server}
+		near.other, far.other = far, near
+		n.ends, server.ends = append(n.ends, near), append(server.ends, far)
+		far.handler = accepted(far)
+		h := dialled(near)
+		near.handler = handler{h.receive, func() { h.ended(); again(0) }}
+	}
 	switch {
 	case n.severed(n, server):
 		again(500 * time.Millisecond)
@@ -164,12 +203,16 @@ func (n *node) dial(server *node, dialled, accepted func(*end) handler) {
 		again(0)
 	case n.now < server.frozenUntil:
 		again(min(handshakeTimeout, server.frozenUntil-n.now))
+	case server.handshakes.cost == 0:
+		connect()
 	default:
-		near, far := &end{owner: n}, &end{owner: server}
-		near.other, far.other = far, near
-		n.ends, server.ends = append(n.ends, near), append(server.ends, far)
-		far.handler = accepted(far)
-		h := dialled(near)
-		near.handler = handler{h.receive, func() { h.ended(); again(0) }}
+		life := server.life
+		n.later(server.handshakes.wait(n.now), func() {
+			if server.life != life || n.severed(n, server) {
+				again(0)
+			} else {
+				connect()
+			}
+		})
 	}
 }

@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/knownbug"
+)
+
+// standsFor is how many of 4,000 hosts each one of a large world stands for. So what
+// a reflector does for one of them costs that many times as much.
+const standsFor = 10
+
+const largeSeed = 1
+
+func newLargeWorld() *world {
+	w := newWorld(largeSeed, 3, 3, nil)
+	w.unwatched = true
+	for len(w.hosts) < 4000/standsFor {
+		w.addHost()
+	}
+	w.setUp()
+	w.run(withdrawWithin)
+	return w
+}
+
+// expectWhenSlow plays a case twice. It must pass with ample means, and is expected to fail with scarce ones.
+func expectWhenSlow(t *testing.T, id, failure string, ample, scarce time.Duration, play func(w *world, cost time.Duration)) {
+	t.Helper()
+	t.Parallel()
+	outcome := func(cost time.Duration) error {
+		w := newLargeWorld()
+		play(w, cost)
+		return w.verdict(largeSeed)
+	}
+	if err := outcome(ample); err != nil {
+		t.Fatalf("at a cost of only %v: %v", ample, err)
+	}
+	knownbug.Expect(t, knownbug.Bug{ID: id, Failure: failure}, func() error { return outcome(scarce) })
+}
+
+// cutFleet cuts every host from every reflector, and says what each handshake will cost one.
+func (w *world) cutFleet(handshake time.Duration) {
+	for _, r := range w.reflectors {
+		r.handshakes.cost = handshake * standsFor
+		for _, h := range w.hosts {
+			w.cut(h.node, r.node)
+		}
+	}
+}
+
+// resumedHandshake is what BenchmarkResumption in package session measured.
+const resumedHandshake = 450 * time.Microsecond
+
+// This is the scenario fleet-returns. Hosts that are all catching up are slow to answer pings.
+func TestABusyFleetThatReturnsAtOnceWithdrawsADeadHostInTime(t *testing.T) {
+	expectWhenSlow(t, "55", "still forwards", 0, 300*time.Millisecond, func(w *world, datagramDelay time.Duration) {
+		dead := w.hosts[1]
+		w.quietVMsOn(dead)
+		w.run(convergeWithin)
+		w.cutFleet(resumedHandshake)
+		dead.kill()
+		w.run(withdrawWithin + time.Second)
+		clear(w.cuts)
+		w.datagramDelay = datagramDelay
+		w.run(convergeWithin)
+		w.checkWithdrawn(dead)
+	})
+}
+
+// With a tenth of a processor, a reflector's handshakes alone take longer than the deadline.
+func TestAFleetCatchesUpInTimeThoughItsReflectorsLackProcessors(t *testing.T) {
+	expectWhenSlow(t, "P8", "has not converged", resumedHandshake, 10*resumedHandshake, func(w *world, handshake time.Duration) {
+		w.quietVMsOn(w.hosts[1])
+		w.run(convergeWithin)
+		w.cutFleet(handshake)
+		w.run(withdrawWithin)
+		w.commit(api.Op{Verb: api.Move, Tenant: "still", VM: "home-host-2", Host: "host-4"})
+		clear(w.cuts)
+		w.run(convergeWithin)
+		w.checkConverged()
+	})
+}
+
+// The load is 5 s of the peak, and begins after a quiet time.
+func TestThePeakConvergesOverLinksThatCarryFewPackets(t *testing.T) {
+	expectWhenSlow(t, "146", "has not converged", time.Second/70_000, time.Second/35_000, func(w *world, packet time.Duration) {
+		const peak, vms = 300, 3000
+		w.commit(api.Op{Verb: api.PutTenant, Tenant: "busy", CIDR: "10.0.0.0/16"})
+		for i := range vms {
+			w.commit(api.Op{Verb: api.Start, Tenant: "busy", VM: fmt.Sprint("vm", i), Host: w.hosts[i%len(w.hosts)].name})
+		}
+		w.run(withdrawWithin)
+		for _, r := range w.reflectors {
+			r.packets.cost = packet * standsFor
+		}
+		for i := range 5 * peak {
+			w.commit(api.Op{Verb: api.Move, Tenant: "busy", VM: fmt.Sprint("vm", i), Host: w.hosts[w.IntN(len(w.hosts))].name})
+			w.run(time.Second / peak)
+		}
+		w.run(convergeWithin)
+		w.checkConverged()
+	})
+}
