@@ -166,7 +166,11 @@ func TestKeysLastTenMinutes(t *testing.T) {
 	if status := start(); status != http.StatusOK {
 		t.Errorf("after ten minutes the repeat got %d", status)
 	}
-	r.age(75*time.Second + time.Millisecond)
+	r.age(longFreeze)
+	if status := start(); status != http.StatusOK {
+		t.Errorf("a repeat that had then waited through a short freeze got %d", status)
+	}
+	r.age(15*time.Second + time.Millisecond)
 	if status := start(); status != http.StatusConflict || r.machine.counts().Keys != 0 {
 		t.Errorf("after 11¼ minutes the repeat got %d, and %d keys are kept", status, r.machine.counts().Keys)
 	}
@@ -281,6 +285,19 @@ func TestAServerThatHearsNoBeatsStillForwardsWrites(t *testing.T) {
 		if thawed, lastBeat := u.lastThaw(now); !thawed.IsZero() || lastBeat != 7+beats+1 {
 			t.Fatalf("after %v, the last beat is %d, and the thaw was at %v", now.Sub(began), lastBeat, thawed)
 		}
+	}
+}
+
+func TestALeaderWaitsOutEachBeat(t *testing.T) {
+	t.Parallel()
+	r := newStillRig(t, api.Op{Verb: api.Start, Tenant: "blue", VM: "web", Host: "host-1", Key: "k"})
+	for halves := range uint64(6) {
+		var beats uint64
+		r.machine.read(func(state *intent.State) { beats = state.Beats() })
+		if beats != halves/2 {
+			t.Fatalf("after %v there are %d beats", time.Duration(halves)*intent.BeatEvery/2, beats)
+		}
+		r.age(intent.BeatEvery / 2)
 	}
 }
 
