@@ -29,3 +29,14 @@ All seven were run again, each alone, and passed.
 
 One more command in the log every 30 s, while there is any key or marker. The format is still version 7, which has not been released.
 Nothing ages while no leader has run for 30 s. A `--release-after` of over two hours still needs a leader that has run that long.
+
+## Second reading
+
+We tried, by reading, to make the log's clock run fast: a beat that two leaders both propose, a freeze of the leader, a restore, a halt. None ends a key or a marker early.
+A new epoch's first beat can come less than 30 s after the last one. At worst a server takes that for a thaw, which costs a 503 on each older connection.
+
+The tests did not show that the clock is never fast. They all passed with a beat every 10 s, with a repeated beat counted twice, and with ages rounded down.
+`TestALeaderWaitsOutEachBeat` and `TestTheLogsClockIsNeverFast` now fail for each of those.
+
+`TestKeysLastTenMinutes` was made stricter by this fix: a key must be gone after 11¼ minutes, and not 12. But it passed with keys that lasted 10 minutes and a second, which would undo the fix of bug 18.
+It now also requires the key after 11 minutes. The former expected failures of bugs 18 and 19 assert all that they did, and more.

@@ -22,3 +22,7 @@ The ops of the request are counted.
 ## Cost
 
 None known.
+
+## Second reading
+
+Read, and not broken. A repeat has the same ops and the same caller, so the same ones are taken out, and the rest get the same marks. A batch of one is still a lone write, whose refusal is not remembered.

@@ -21,3 +21,8 @@ Only a server that has passed a barrier in the last 30 s refuses a write for wan
 ## Cost
 
 Through such a server, a tenant's keys are bounded only by its million. That was so before for any tenant that had room when the server fell behind.
+
+## Second reading
+
+Read, and not broken. A server that gets no reads passes a barrier every 10 s, so a healthy one is never taken to be behind. After a thaw it asks again within a second.
+Single writes that need no room are bounded by 1,000 a second for all tenants together, which is 675,000 keys. With that bound taken out, the test fails: `at 1,000 writes a second, a repeat got 200 and a new write 200`.

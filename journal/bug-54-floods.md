@@ -1,0 +1,52 @@
+# Bug 54: in a flood, changes are late, and control servers that lack processors stop taking writes
+
+State: partly fixed
+
+## How it showed
+
+1. With 30,000 changes a second offered to 4,000 hosts, confirmed changes reached hosts up to 7.7 s later, and live hosts were called down.
+2. With `overload` on 2 cores, answers took 5 to 26 s, and writes got 408, 503 or 504 where 429 is owed.
+3. Retries could keep all writes stopped after the flood had ended.
+4. With 4,000 hosts and their servers on 8 cores, a flood of 145 s left 3,188 hosts headless and 32 down, 30 s after it had ended (one run).
+
+## Cause
+
+1. The admission window kept a standing queue of half the deadline ([overload-window.md](overload-window.md)).
+2. A leader that has not heard from a majority for 200 ms gives up its lead, even if it was itself kept from running. Requests also queue where no server can answer them, which is [bug P8](bug-P8-no-deadline-without-processors.md).
+3. One cause is [bug 145](bug-145-long-unconfirmed-ends.md). We do not know that it is the only one.
+4. Not looked for.
+
+## Fix
+
+The first was mended by a window that counts only what was confirmed within 0.85 s. In three runs on 32 cores, the worst change then took 1.4 s at 30,000 a second, and 1.8 s at 60,000.
+The third was mended as bug 145. The second and the fourth are open. Give control servers cores of their own.
+
+Two ways are left to try: refuse a request before reading it while the server's own timers run late, and give a leader longer after an election that a late server caused.
+The Raft library fixes the leader's 200 ms when it starts, and allows no more than the followers' own timeout. So the second way means a slower failover, or a change to the library.
+
+### Scenarios that share too few cores
+
+We read the verdicts of 20 runs that broke `available` while several labs shared four cores. Six had been run again alone, and passed; their records were gone.
+
+| What was seen | What it was |
+|---|---|
+| Minutes, or about 10 s, in which nearly every write got 504, with many terms | Bug 145, as far as the records show |
+| An answer after 5.0 to 5.3 s, or a 408, in the backlog after an outage | The server's 4 s, and the wait for a processor at both ends |
+| `seed-383`, twice: 503 while a restarted server was "starting" | Its start took 4 s, and 0.7 s when the scenario ran alone |
+| 429 for large tenants, 3.5 s after a restart | A backlog that drained too slowly to be over by then |
+| `rollback`, once: `converged`, `steady` and `static` too | Each story is of a tenant whose id the checker never learnt, so it probed tenant 0 |
+| A leader lost with no fault | The second cause above |
+| `two-of-five`, once: 56 writes failed as two servers were killed. The three that the verdict quotes got 504 from one server after 4 s | TWOOFFIVE |
+
+`TestChangesThatWouldDoHarmAreRefused` once failed 6 runs of 20, with the race detector and 24 tests at once on four cores. The logs show the second cause: goroutines waited for 200 to 900 ms, and the leader
+was lost. The answer was "unknown", where the test wants a refusal. With 24 copies of it at once on four cores it passed 144 runs, and 72 with the race detector. It is unchanged.
+
+## Test
+
+`TestChangesAreInTimeWhenAFloodedFleetSlowsDown` and the scenario `overload` show the first fix.
+`TestAFloodOnServersThatLackProcessorsIsSavedOrGets429` is expected to fail. It lets three real servers run for 50 ms of every 500, under 300 writers. FLOOD
+No test shows the fourth, which takes 4,000 hosts and over three minutes: `make slack-8` does.
+
+## Cost
+
+A fleet that needs over 0.4 s to confirm a change gets little more than the assured 1,000 writes a second ([bug 78](bug-78-slow-confirmations.md)).

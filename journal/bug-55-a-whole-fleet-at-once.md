@@ -1,0 +1,43 @@
+# Bug 55: deadlines are missed when thousands of hosts come back at once
+
+State: partly fixed
+
+## How it showed
+
+All of this took 4,000 hosts on one machine.
+
+1. On 8 cores, a restart of all reflectors began a storm of sessions that never ended, and 2,265 live hosts were called down.
+2. After the reflectors had frozen again and again, hosts delivered to old places for about 8 s.
+3. When all hosts return from a cut, they send to one that died meanwhile for about 5 s. They are allowed 3.
+4. Agents that had all restarted behind a cut needed 2.7 to 6.3 s after it healed. On 16 and 32 cores, `power-loss` misses `available`.
+
+## Cause
+
+1. Handshakes that waited were thrown away and begun again ([session-storm.md](session-storm.md)).
+2. Not established. It was seen once, at `8e48481`, with the processors 73 to 94% busy.
+3. A host goes only once pings of it have failed, or a headless one would go too. While pongs take over 400 ms, as among hosts that are all catching up, the pings must fail for 3 s and not for 1.
+4. Thousands of handshakes, snapshots and starts share the machine's processors with the servers.
+
+## Fix
+
+The first was mended: hosts wait in line for a handshake, and a reflector calls nobody down while that line is long. On 8 cores a third of the sessions are still missing after 37 s, which is [bug P8](bug-P8-no-deadline-without-processors.md).
+For the second, CI runs `reflectors-freeze-repeatedly` at 4,000 hosts. The run that showed it had other faults too, and was not repeated for this entry.
+
+The third and the fourth are open. Pinging all 4,000 at once was tried, and was worse. Sharing the suspects out among the reflectors has not been tried.
+
+## Test
+
+`TestABusyFleetThatReturnsAtOnceWithdrawsADeadHostInTime` is expected to fail, and shows the third. It plays `fleet-returns` in the simulator, with 400 hosts whose handshakes each cost as much as ten.
+
+| Delay of a packet between hosts | The dead host is gone after |
+|--:|--:|
+| None, which the test requires to pass | 1.9 s |
+| 150 ms | 1.9 s |
+| 300 ms | 4.0 s |
+
+It prints `host-1 still forwards`. The delay is put in by hand: the simulator does not work it out from the hosts' load.
+No test shows the fourth. `perch bench --hosts 4000 --aged --experiment cold-start` does ([the runs](../docs/results.md#while-things-fail)).
+
+## Cost
+
+A restarted reflector holds its feed while hosts wait in line, for 20 s at most.
