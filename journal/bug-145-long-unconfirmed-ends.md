@@ -28,8 +28,6 @@ A follower that has an entry of another term than the leader's tells it to go ba
 `TestLogsWithLongUnconfirmedEndsAreMatchedAtOnce` leaves two former leaders with 16,384 such entries each, which is the most that one takes, and makes them the majority.
 Without the fix it took 19.6 s on two idle cores, and with it 1.3 s. It now counts bytes and not time. Without the fix: `the leader has sent twenty times what the follower lacked`.
 
-RERUN
-
 ## Cost
 
 A follower may be sent entries that it has, or a snapshot where the leader has compacted those. No format or protocol has changed.

@@ -36,7 +36,7 @@ We read the verdicts of 20 runs that broke `available` while several labs shared
 | 429 for large tenants, 3.5 s after a restart | A backlog that drained too slowly to be over by then |
 | `rollback`, once: `converged`, `steady` and `static` too | Each story is of a tenant whose id the checker never learnt, so it probed tenant 0 |
 | A leader lost with no fault | The second cause above |
-| `two-of-five`, once: 56 writes failed as two servers were killed. The three that the verdict quotes got 504 from one server after 4 s | TWOOFFIVE |
+| `two-of-five`, once: 56 writes failed as two servers were killed. The three that the verdict quotes got 504 from one server after 4 s | Not explained |
 
 `TestChangesThatWouldDoHarmAreRefused` once failed 6 runs of 20, with the race detector and 24 tests at once on four cores. The logs show the second cause: goroutines waited for 200 to 900 ms, and the leader
 was lost. The answer was "unknown", where the test wants a refusal. With 24 copies of it at once on four cores it passed 144 runs, and 72 with the race detector. It is unchanged.
@@ -44,7 +44,8 @@ was lost. The answer was "unknown", where the test wants a refusal. With 24 copi
 ## Test
 
 `TestChangesAreInTimeWhenAFloodedFleetSlowsDown` and the scenario `overload` show the first fix.
-`TestAFloodOnServersThatLackProcessorsIsSavedOrGets429` is expected to fail. It lets three real servers run for 50 ms of every 500, under 300 writers. FLOOD
+`TestAFloodOnServersThatLackProcessorsIsSavedOrGets429` is expected to fail. It has three real servers run in turns of 150 ms, under 300 writers. In three runs, 6,199 to 6,997 writes got 503 or 504, and none 429.
+Stopping all three at once for nine tenths of the time or more showed it in only two runs of six.
 No test shows the fourth, which takes 4,000 hosts and over three minutes: `make slack-8` does.
 
 ## Cost

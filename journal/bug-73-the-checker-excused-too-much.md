@@ -27,7 +27,7 @@ The tenants now come first in turn, and every run gives the same figures.
 
 ## Test
 
-`TestAnAnswerThatOnlyAFloodExcusesIsCounted`, and `TestAdmission`.
+`TestAnAnswerThatOnlyAFloodExcusesIsCounted`, and `TestAdmission`. `TestAnAnswerThatIsLateInAFloodBreaksAvailable` is expected to fail.
 
 `random` passed with seed 1 at 200 hosts, and ended with `follower-cut`. Seed 90210 passed at 12 hosts, and ended with that and `thaw-and-majority-lost`. The other scripts have not yet been drawn.
 

@@ -14,20 +14,21 @@ import (
 	"github.com/kestrel-mobile/perch/internal/lab/labtest"
 )
 
-// ration lets the control servers run for only a tenth of the time, as a quota of processor time
-// would. Unlike a busy loop beside them, that takes nothing from the tests of other packages.
+// ration has the control servers take turns, as on one crowded processor, until ctx ends. Unlike
+// a busy loop beside them, that takes nothing from the tests of other packages.
 func ration(ctx context.Context, l *lab.Lab) error {
-	for ctx.Err() == nil {
+	for turn := 0; ctx.Err() == nil; turn++ {
+		running := []string{l.Controls()[turn%len(l.Controls())].Name}
 		if _, err := l.Apply(context.WithoutCancel(ctx), lab.Fault{Op: lab.Pause, Nodes: allControls}); err != nil {
 			return err
 		}
-		sleep(ctx, 450*time.Millisecond)
-		if _, err := l.Apply(context.WithoutCancel(ctx), lab.Fault{Op: lab.Resume, Nodes: allControls}); err != nil {
+		if _, err := l.Apply(context.WithoutCancel(ctx), lab.Fault{Op: lab.Resume, Nodes: running}); err != nil {
 			return err
 		}
-		sleep(ctx, 50*time.Millisecond)
+		sleep(ctx, 150*time.Millisecond)
 	}
-	return nil
+	_, err := l.Apply(context.WithoutCancel(ctx), lab.Fault{Op: lab.Resume, Nodes: allControls})
+	return err
 }
 
 // Writes beyond what can be taken are owed a 429. But a leader that is kept waiting for 200 ms gives up its lead.

@@ -1,12 +1,14 @@
 package judge
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/check/record"
+	"github.com/kestrel-mobile/perch/internal/knownbug"
 )
 
 // doubt adds a move to host-2 that got a 504 from a server that had just come back.
@@ -281,6 +283,31 @@ func TestASingleServerAwaitsNoOther(t *testing.T) {
 			t.Errorf("a 503 at %v s broke %q, want %q", sent, got, want)
 		}
 	}
+}
+
+// The promise is 5 s from the call, whatever the load.
+func TestAnAnswerThatIsLateInAFloodBreaksAvailable(t *testing.T) {
+	verdictAfter := func(fault string) string {
+		var s sketch
+		s.start(-5, 1, 10)
+		s.fault(0.5, fault)
+		a := s.read(1, 1, 10)
+		a.Answered, a.Queued = at(6.5), time.Second
+		v, err := Judge(s.record())
+		if err != nil {
+			t.Fatal(err)
+		}
+		return broken(v)
+	}
+	if got := verdictAfter("kill host-9"); got != Available {
+		t.Fatalf("with no flood, such an answer breaks %q", got)
+	}
+	knownbug.Expect(t, knownbug.Bug{ID: "73", Failure: "is excused"}, func() error {
+		if verdictAfter("flood") != Available {
+			return errors.New("an answer after 5.5 s, of which one was in the client, is excused")
+		}
+		return nil
+	})
 }
 
 func TestAnAnswerThatOnlyAFloodExcusesIsCounted(t *testing.T) {
