@@ -18,7 +18,7 @@ so both restored servers passed their surveys, in the same epoch.
 A witness keeps the first roster of an epoch that it is offered, and now says which that is. A restored server needs every witness's answer, and takes none from one that has another roster of the same version.
 So at most one of two starts, and the other says why it waits. If each has reached some reflector first, neither starts, and a third restore begins the next epoch.
 
-A restore revokes the backup's tokens unless `--keep-tokens` is given. `--revoke-tokens` had gone with that change, and is accepted again.
+At first a restore revoked all the backup's tokens, which was [bug 87](bug-87-restore-revokes-every-token.md). Now the reflectors tell it which were revoked since, and it revokes all only if they cannot.
 
 A death inside `perch restore` loses nothing. The node's certificate is written last, and no server starts without it. It was killed with `strace` at each `fsync`, `renameat`, `mkdirat` and `write` in turn, 32 times.
 Each time it had either finished, or could be run again, at most after the data directory was emptied as its message advises.
@@ -29,8 +29,8 @@ Each time it had either finished, or could be run again, at most after the data 
 For the rest: `TestAServerFromBeforeARestoreStopsOnceItReachesANodeThatKnows`, `TestATokenRevokedAfterTheBackupWorksOnlyIfTheOperatorAsks` and
 `TestARestoreIssuesNoHostIDTwice`, which were not run again without their fixes.
 
-`checks/run documents/restore` failed with "a token of the backup is not good", because it took tokens to be kept unless a flag is given. Its first restore now gives `--keep-tokens`, and it passes.
+`checks/run documents/restore` failed with "a token of the backup is not good" until bug 87 was fixed. It now passes unchanged.
 
 ## Cost
 
-After a restore every token must be made again, unless the operator accepts that revoked ones work.
+If the reflectors cannot vouch for the tokens, every one must be made again, unless the operator accepts that revoked ones work.

@@ -57,7 +57,8 @@ func restoreCommand() *cobra.Command {
 		Long: `Make this machine the one control server of a cluster that has lost its own, with
 the state in a backup. All that was saved since is given up. Reflectors and hosts
 keep running, and go back to that state once the new server starts. The backup's
-tokens are revoked, unless --keep-tokens is given.
+tokens stay good, except those that were revoked since. If the reflectors cannot
+tell which those are, all are revoked.
 
 It refuses while an old control server runs, starts nothing, and overwrites no node.`,
 		Example: "  perch restore perch-2027-01-04.backup --name control-5 --address 10.0.0.5\n  perch restore perch-2027-01-04.backup --check",
@@ -67,8 +68,8 @@ It refuses while an old control server runs, starts nothing, and overwrites no n
 	self, out, flags := nodeFlags(cmd), outputFlag(cmd), cmd.Flags()
 	flags.StringVar(&o.DataDir, "data-dir", node.DefaultDataDir, "the empty `DIR` to put the state in")
 	flags.StringSliceVar(&o.Forget, "forget", nil, "remove the reflector with this `NAME`, which is gone for good")
-	flags.BoolVar(&o.KeepTokens, "keep-tokens", false, "leave the backup's tokens good, even those that were revoked since; without this, all are revoked")
-	flags.Bool("revoke-tokens", false, "revoke the backup's tokens, as is done anyway without --keep-tokens")
+	flags.BoolVar(&o.KeepTokens, "keep-tokens", false, "leave the backup's tokens good, even those that were revoked since")
+	flags.BoolVar(&o.RevokeTokens, "revoke-tokens", false, "revoke all the backup's tokens")
 	cmd.MarkFlagsMutuallyExclusive("keep-tokens", "revoke-tokens")
 	flags.Uint32Var(&o.HostsSince, "hosts-since", 0, "at most `N` hosts have joined since the backup; needed only above 1024, and if every reflector has lost its disk and every host has restarted")
 	rosterFile := flags.String("roster", "", "a host's or reflector's roster.json `FILE`, if the backup's reflectors have been replaced")
@@ -92,19 +93,30 @@ It refuses while an old control server runs, starts nothing, and overwrites no n
 		if err != nil {
 			return err
 		}
-		return out.print(made, func(w io.Writer) { describeRestored(w, made) })
+		return out.print(made, func(w io.Writer) { describeRestored(w, o, made) })
 	}
 	return cmd
 }
 
-func describeRestored(w io.Writer, r enrol.Restored) {
+func describeRestored(w io.Writer, o enrol.Restoration, r enrol.Restored) {
 	fmt.Fprintf(w, "Restored %s.\n%s is the one control server of epoch %d.\n\n", describeBackup(r.Backup), r.Name, r.Epoch)
-	if len(r.RevokedTokens) > 0 {
-		fmt.Fprintf(w, "The backup cannot tell which tokens were revoked since, so all are revoked: %s.\n"+
-			"Create afresh those that you need. Or empty the two directories, and restore again with --keep-tokens.\n\n", strings.Join(r.RevokedTokens, ", "))
+	kept, revoked := strings.Join(r.KeptTokens, ", "), strings.Join(r.RevokedTokens, ", ")
+	switch {
+	case revoked == "":
+	case o.RevokeTokens:
+		fmt.Fprintf(w, "These tokens are revoked: %s.\n\n", revoked)
+	case r.Unvouched != "":
+		fmt.Fprintf(w, "Nobody can tell which tokens were revoked since the backup, because %s.\nSo all are revoked: %s.\n"+
+			"Create afresh those that you need. Or empty the two directories, and restore again with --keep-tokens.\n\n", r.Unvouched, revoked)
+	default:
+		fmt.Fprintf(w, "These tokens have ended since the backup, and stay revoked: %s.\n\n", revoked)
 	}
-	if len(r.KeptTokens) > 0 {
-		fmt.Fprintf(w, "These tokens are good again, even if they were revoked since: %s.\nRevoke those again as soon as the server runs.\n\n", strings.Join(r.KeptTokens, ", "))
+	switch {
+	case kept == "":
+	case o.KeepTokens:
+		fmt.Fprintf(w, "These tokens are good again, even if they were revoked since: %s.\nRevoke those again as soon as the server runs.\n\n", kept)
+	default:
+		fmt.Fprintf(w, "These tokens are still good: %s.\n\n", kept)
 	}
 	fmt.Fprintf(w, `Start it:
 %s

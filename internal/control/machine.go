@@ -26,6 +26,7 @@ type machine struct {
 	keyring atomic.Pointer[intent.Keyring]   // the state's, to be read without mu
 	halt    atomic.Pointer[api.Problem]      // likewise: see noteHalt
 	latest  atomic.Pointer[route.Checkpoint] // likewise: see Checkpoint
+	revised atomic.Pointer[intent.Revision]  // likewise: see tokens
 
 	mu      sync.Mutex
 	state   *intent.State
@@ -37,6 +38,7 @@ func newMachine(f *fleet, a *admission.Gate, s *series.Recorder, log *slog.Logge
 	m := &machine{fleet: f, admission: a, series: s, log: log, state: intent.New()}
 	m.keyring.Store(m.state.Keyring())
 	m.latest.Store(new(route.Checkpoint))
+	m.revised.Store(new(m.state.Revision()))
 	return m
 }
 
@@ -98,12 +100,19 @@ func (m *machine) BeginEpoch(epoch uint64) {
 func (m *machine) publish() {
 	m.keyring.Store(m.state.Keyring())
 	m.latest.Store(new(m.state.Lineage().Checkpoint))
+	m.revised.Store(new(m.state.Revision()))
 	m.noteHalt()
 	m.changed.raise()
 	if changed := m.state.HostsChanged(); changed != m.hosts {
 		m.hosts = changed
 		m.fleet.register(m.state.HostIDs())
 	}
+}
+
+// tokens is a store.Tokens.
+func (m *machine) tokens() (uint64, func() ([]string, bool)) {
+	r := m.revised.Load()
+	return r.Number, r.Unrevoked
 }
 
 // read runs f on the state. Writes wait meanwhile.

@@ -34,8 +34,9 @@ type Restoration struct {
 	// are not given out again. Any reflector that kept its disk knows this, and so
 	// does any host that kept running, so it is needed only if there is neither.
 	HostsSince uint32
-	// KeepTokens leaves the backup's tokens good, even those that were revoked since.
-	KeepTokens bool
+	// KeepTokens leaves the backup's tokens good, even those that were revoked since. RevokeTokens
+	// revokes them all. With neither, those stay good for which the reflectors vouch.
+	KeepTokens, RevokeTokens bool
 }
 
 // Restored is the server that a backup has become.
@@ -43,9 +44,11 @@ type Restored struct {
 	Node
 	Epoch  route.Epoch    `json:"epoch"`
 	Backup api.BackupInfo `json:"backup"`
-	// The backup's tokens are in one of these: all are kept, or all are revoked.
+	// Each token that was good in the backup is in one of these.
 	KeptTokens    []string `json:"kept_tokens,omitempty"`
 	RevokedTokens []string `json:"revoked_tokens,omitempty"`
+	// Unvouched says why the reflectors cannot tell which were revoked since, if all are revoked for that reason.
+	Unvouched string `json:"unvouched,omitempty"`
 }
 
 // Restore writes the directories of one control server, which takes the place
@@ -58,7 +61,12 @@ func Restore(ctx context.Context, c *backup.Contents, o Restoration) (Restored, 
 	if err != nil {
 		return Restored{}, err
 	}
-	last, err := lastRoster(ctx, c, o)
+	credentials, err := c.Authority.Issue(pki.Identity{Role: pki.Control, Name: o.Name, ID: 1})
+	if err != nil {
+		return Restored{}, err
+	}
+	dialer := session.Dialer{Credentials: credentials}
+	last, err := lastRoster(ctx, dialer, c, o)
 	if err != nil {
 		return Restored{}, err
 	}
@@ -72,15 +80,17 @@ func Restore(ctx context.Context, c *backup.Contents, o Restoration) (Restored, 
 	if err != nil {
 		return Restored{}, err
 	}
+	keep, doubt, err := tokensToKeep(ctx, dialer, c, last, o)
+	if err != nil {
+		return Restored{}, err
+	}
 
 	c.State.BeginEpoch(route.Epoch(epoch))
 	c.State.SkipHosts(o.HostsSince)
 	made := Restored{Epoch: route.Epoch(epoch), Backup: c.BackupInfo}
-	tokens := c.State.EndTokens(o.KeepTokens, time.Now())
-	if o.KeepTokens {
-		made.KeptTokens = tokens
-	} else {
-		made.RevokedTokens = tokens
+	made.KeptTokens, made.RevokedTokens = c.State.EndTokens(keep, time.Now())
+	if doubt != nil {
+		made.Unvouched = doubt.Error()
 	}
 	if err = cmp.Or(store.Seed(o.DataDir, members, c.State.Snapshot()), node.InheritAll(o.DataDir)); err == nil {
 		made.Node, err = found(o.Dir, o.Settings, c.Authority, members, c.ProbeKey)
@@ -103,15 +113,11 @@ func vacantData(dir string) error {
 
 // lastRoster asks the reflectors who the members were at the end, and makes sure
 // that no control server is left: a restore would take the fleet away from it.
-func lastRoster(ctx context.Context, c *backup.Contents, o Restoration) (roster.Roster, error) {
-	credentials, err := c.Authority.Issue(pki.Identity{Role: pki.Control, Name: o.Name, ID: 1})
-	if err != nil {
-		return roster.Roster{}, err
-	}
-	if o.Roster.Version > c.Roster.Version && node.VerifyRoster(credentials, o.Roster) != nil {
+func lastRoster(ctx context.Context, dialer session.Dialer, c *backup.Contents, o Restoration) (roster.Roster, error) {
+	if o.Roster.Version > c.Roster.Version && node.VerifyRoster(dialer.Credentials, o.Roster) != nil {
 		return roster.Roster{}, errors.New("the file given with --roster is not signed by this cluster's control servers. Nothing was changed: take it from another node")
 	}
-	dialer, newest := session.Dialer{Credentials: credentials}, newer(c.Roster, o.Roster)
+	newest := newer(c.Roster, o.Roster)
 	for {
 		asked := newest
 		running, _, heard := askAll(ctx, dialer, asked.Controls, pki.Control, store.Protocol)

@@ -116,6 +116,74 @@ func TestWhatARestoreWritesBelongsToTheNodesUser(t *testing.T) {
 	}))
 }
 
+// use asks for a tenant with a token.
+func (s *site) use(secret string) error {
+	settings := must(cli.LoadSettings(filepath.Join(s.dir, ".config/perch/client.json")))
+	client := must(api.New(api.Config{Servers: settings.Servers, CA: []byte(settings.CA), Token: secret}))
+	defer client.Close()
+	_, err := client.Tenant(s.Context(), "blue")
+	return err
+}
+
+// awaitReflectors waits until every reflector counts.
+func (s *site) awaitReflectors(server string) {
+	s.Helper()
+	s.eventually("the reflectors count", func() bool { return !strings.Contains(s.read(server+"/roster.json"), `"state"`) })
+}
+
+// The server dies as soon as it has confirmed a revocation. The same backup is restored twice.
+func TestARestoreKeepsTheTokensThatWereNotRevokedSince(t *testing.T) {
+	s := newSite(t)
+	client, _ := s.inhabit("")
+	s.awaitReflectors("control-1")
+	must(client.PutTenant(t.Context(), "red", "10.0.0.0/16"))
+	secrets := map[string]string{}
+	for name, grant := range map[string]api.Grant{
+		"kept": {Role: api.OneTenant, Tenant: "blue"}, "of-red": {Role: api.OneTenant, Tenant: "red"}, "first": {Role: api.Reader}, "second": {Role: api.Reader},
+	} {
+		_, secret, err := client.CreateToken(t.Context(), name, grant)
+		secrets[name] = must(secret, err)
+	}
+	expect := func(good ...string) {
+		t.Helper()
+		s.awaitHosts(3)
+		for name, secret := range secrets {
+			if err := s.use(secret); slices.Contains(good, name) && err != nil || !slices.Contains(good, name) && api.CodeOf(err) != api.CodeUnauthorized {
+				t.Errorf("the token %s got %v, and the good ones are %v", name, err, good)
+			}
+		}
+	}
+	s.run("perch backup backup")
+
+	must(client.DeleteTenant(t.Context(), "red"))
+	must(client.RevokeToken(t.Context(), "first"))
+	s.stop("control-1")
+	s.restore(2, "epoch 1")
+	expect("kept", "second")
+
+	s.stop("reflector-2") // it misses the revocation
+	s.run("perch token revoke second")
+	for _, name := range []string{"control-2", "reflector-1"} {
+		s.stop(name)
+	}
+	restore := func(flags string) (advice string) {
+		s.eventually("the reflectors answer the restore", func() bool {
+			must(0, errors.Join(os.RemoveAll(filepath.Join(s.dir, "control-3")), os.RemoveAll(filepath.Join(s.dir, "control-3-data"))))
+			var err error
+			advice, err = s.try("perch restore backup --node-dir control-3 --data-dir control-3-data --name control-3 --address IP.3 " + flags)
+			return err == nil
+		})
+		return advice
+	}
+	s.start("reflector-2", s.advice["reflector-2"], "")
+	if advice := restore("--forget reflector-1"); !strings.Contains(advice, "forgotten") || strings.Contains(advice, "still good") {
+		t.Errorf("without the reflector that knows, it says: %s", advice)
+	}
+	s.start("reflector-1", s.advice["reflector-1"], "")
+	s.start("control-3", restore(""), "")
+	expect("kept")
+}
+
 func TestATokenRevokedAfterTheBackupWorksOnlyIfTheOperatorAsks(t *testing.T) {
 	s := newSite(t)
 	s.inhabit("")
@@ -124,13 +192,7 @@ func TestATokenRevokedAfterTheBackupWorksOnlyIfTheOperatorAsks(t *testing.T) {
 	s.run("perch backup backup")
 	s.run("perch token revoke leaked")
 	s.stop("control-1")
-	useLeaked := func() error {
-		settings := must(cli.LoadSettings(filepath.Join(s.dir, ".config/perch/client.json")))
-		thief := must(api.New(api.Config{Servers: settings.Servers, CA: []byte(settings.CA), Token: secret}))
-		defer thief.Close()
-		_, err := thief.Status(t.Context())
-		return err
-	}
+	useLeaked := func() error { return s.use(secret) }
 
 	s.restore(2, "")
 	s.awaitHosts(3)
@@ -140,7 +202,7 @@ func TestATokenRevokedAfterTheBackupWorksOnlyIfTheOperatorAsks(t *testing.T) {
 	s.stop("control-2")
 
 	const restore = "perch restore backup --node-dir control-3 --data-dir control-3-data --name control-3 --address IP.3"
-	if advice := s.run(restore); !strings.Contains(advice, "all are revoked: admin, leaked.") {
+	if advice := s.run(restore + " --revoke-tokens"); !strings.Contains(advice, "are revoked: admin, leaked.") {
 		t.Errorf("it says: %s", advice)
 	}
 	must(0, errors.Join(os.RemoveAll(filepath.Join(s.dir, "control-3")), os.RemoveAll(filepath.Join(s.dir, "control-3-data"))))

@@ -2,9 +2,7 @@ package intent
 
 import (
 	"slices"
-	"time"
 
-	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/route"
 )
 
@@ -50,26 +48,13 @@ func (s *State) BeginEpoch(epoch route.Epoch) {
 	s.bulkReleases = 0
 	s.receipts = newReceipts()
 	s.beats = nil
+	s.revision = uint64(epoch) << revisionBits
 	s.lastKey = max(s.lastKey, uint64(epoch)<<48) // above any number that the lost history gave a key
 }
 
 // SkipHosts passes over more host ids than an epoch does by itself.
 func (s *State) SkipHosts(n uint32) {
 	s.hostIDs.skipTo(uint64(s.hostIDs.last) + uint64(n))
-}
-
-// EndTokens revokes a backup's tokens, since any may have been revoked after it was
-// taken. With keep set it revokes only the invitations, which may have been used.
-// It returns the names of the tokens that were good in the backup.
-func (s *State) EndTokens(keep bool, now time.Time) (names []string) {
-	for _, t := range s.keyring.tokens {
-		if t.Good(now) && t.Role != api.Invited {
-			names = append(names, t.Name)
-		}
-	}
-	s.author = author{theServer, instantOf(now).time()}
-	s.revoke("", func(t *Token) bool { return !keep || t.Role == api.Invited })
-	return names
 }
 
 // WithoutPast returns the snapshot less what a new epoch would drop, which can be most of it.

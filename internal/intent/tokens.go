@@ -175,6 +175,9 @@ func (s *State) revoke(key string, matches func(*Token) bool) {
 			ended := *t
 			ended.Revoked, ended.RevokedBy, ended.revokeKey = s.author.at, s.author.Name, key
 			tokens[i] = &ended
+			if t.Role != api.Invited {
+				s.revision++
+			}
 		}
 	}
 	if !slices.Equal(tokens, s.keyring.tokens) {

@@ -25,10 +25,14 @@ const (
 //
 // Any other control server may only ping. That is how one that was removed
 // learns of it, and how one that is new to this node brings the roster with it.
+// If the service has a method ForStrangers, any may also call what that returns: see [AskAsStranger].
 func Serve(ctx context.Context, ep *session.Endpoint, rosters roster.Holder, protocol string, service any) {
 	accept(ctx, ep, rosters, protocol, func(conn net.Conn, member bool) {
 		server := rpc.NewServer()
 		err := server.RegisterName(pingerName, pinger{conn, session.Peer(conn).Name, member, rosters})
+		if s, ok := service.(interface{ ForStrangers() any }); ok {
+			err = errors.Join(err, server.RegisterName(strangersName, s.ForStrangers()))
+		}
 		if member {
 			err = errors.Join(err, server.RegisterName(serviceName, service))
 		}

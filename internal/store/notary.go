@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"sync"
 
 	"github.com/kestrel-mobile/perch/internal/guard"
 	"github.com/kestrel-mobile/perch/internal/link"
@@ -13,13 +14,19 @@ import (
 type notary struct {
 	node *node
 
-	mu     monitor
-	wanted guard.Mark                // a majority has promised it; covers all that was ever sent
-	pushes uint64                    // counts the requests to send it, changed or not
-	noted  map[*link.Link]guard.Mark // what each witness has had on disk
+	mu      monitor
+	wanted  guard.Mark                // a majority has promised it; covers all that was ever sent
+	pushes  uint64                    // counts the requests to send it, changed or not
+	noted   map[*link.Link]guard.Mark // what each witness has had on disk
+	revised map[*link.Link]uint64     // and the revision of the tokens that came with it
+
+	listing sync.Mutex
+	latest  tokenRevision
 }
 
-func newNotary(n *node) *notary { return &notary{node: n, noted: map[*link.Link]guard.Mark{}} }
+func newNotary(n *node) *notary {
+	return &notary{node: n, noted: map[*link.Link]guard.Mark{}, revised: map[*link.Link]uint64{}}
+}
 
 // trail has every witness told of a mark, and does not wait.
 func (no *notary) trail(c *council, mark guard.Mark) {
@@ -37,14 +44,16 @@ func (no *notary) trail(c *council, mark guard.Mark) {
 
 // note reports whether the mark was witnessed before ctx ended.
 func (no *notary) note(ctx context.Context, c *council, mark guard.Mark) bool {
-	return no.await(ctx, c, mark, c.Witnessed)
+	return no.await(ctx, c, mark, 0, c.Witnessed)
 }
 
-// await is note, with the rule for how many witnesses are enough.
-func (no *notary) await(ctx context.Context, c *council, mark guard.Mark, enough func(noted func(int) bool) bool) bool {
+// await is note, with the least revision of the tokens, and the rule for how many witnesses are enough.
+func (no *notary) await(ctx context.Context, c *council, mark guard.Mark, revision uint64, enough func(noted func(int) bool) bool) bool {
 	no.trail(c, mark)
 	return no.mu.await(ctx, func() bool {
-		return enough(func(w int) bool { return no.noted[c.witnesses[w]].Covers(mark) })
+		return enough(func(w int) bool {
+			return no.noted[c.witnesses[w]].Covers(mark) && no.revised[c.witnesses[w]] >= revision
+		})
 	})
 }
 
@@ -56,10 +65,15 @@ func (no *notary) progress(l *link.Link) (wanted, noted guard.Mark) {
 }
 
 func (no *notary) tell(ctx context.Context, l *link.Link) {
-	var told, push uint64
+	var told, push, revised uint64
 	var mark guard.Mark
 	for !l.Closed() && no.mu.await(ctx, func() bool { push, mark = no.pushes, no.wanted; return push > told }) {
-		reply, err := no.node.forks.note(ctx, l, witness.Request{Mark: mark, Proof: witness.Prove(no.node.store.authority, mark)})
+		tokens := no.revision()
+		req := witness.Request{Mark: mark, Proof: witness.Prove(no.node.store.authority, mark), Revision: tokens.number}
+		if tokens.number > revised {
+			req.List = tokens.list
+		}
+		reply, err := no.node.forks.note(ctx, l, req)
 		if err != nil {
 			if !sleep(ctx, retryEvery) {
 				return
@@ -70,7 +84,8 @@ func (no *notary) tell(ctx context.Context, l *link.Link) {
 		if reply.Declined {
 			continue
 		}
-		no.mu.update(func() { no.noted[l] = mark })
+		revised = tokens.number
+		no.mu.update(func() { no.noted[l], no.revised[l] = mark, revised })
 		if reply.Answer() != guard.Whole {
 			no.refill(ctx, l, reply.Run)
 		}
@@ -91,7 +106,9 @@ func (no *notary) refill(ctx context.Context, l *link.Link, run guard.Run) {
 	g := no.node.entryGate(mark.Term)
 	followed := g.council.majority(ctx, g.council.servers, func(status Status) bool { return status.Run != 0 && status.Term == mark.Term })
 	if followed && no.node.leads(mark.Term) {
-		if reply, err := no.node.forks.note(ctx, l, witness.Request{Mark: mark, Proof: witness.Prove(s.authority, mark), Refill: run}); err == nil && reply.Answer() == guard.Whole {
+		tokens := no.revision()
+		req := witness.Request{Mark: mark, Proof: witness.Prove(s.authority, mark), Refill: run, Revision: tokens.number, List: tokens.list}
+		if reply, err := no.node.forks.note(ctx, l, req); err == nil && reply.Answer() == guard.Whole {
 			s.logger.Info("refilled a witness", "reflector", l.Name)
 		}
 	}

@@ -213,9 +213,13 @@ func (s *Store) note(ctx context.Context, req NoteRequest) Noting {
 	if applied.Term != term || g.open.Err() != nil {
 		return unnoted
 	}
+	tokens := n.notary.revision()
 	n.notary.trail(g.council, g.mark(applied.Index))
+	if !n.notary.awaitSecondWitness(ctx, g.council, tokens) {
+		return unnoted
+	}
 	noting := unnoted
-	n.notary.await(ctx, g.council, g.mark(at.Index), func(noted func(int) bool) bool {
+	n.notary.await(ctx, g.council, g.mark(at.Index), tokens.number, func(noted func(int) bool) bool {
 		if g.council.Witnessed(noted) {
 			noting = witnessed
 		} else if g.council.Attested(noted) {

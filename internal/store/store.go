@@ -72,7 +72,9 @@ type Config struct {
 	Checked func() bool
 	// Lineage, if not nil, is the machine's part in noticing a fork. See fork.go.
 	Lineage Lineage
-	Logger  *slog.Logger
+	// Tokens, if not nil, is what the witnesses keep for a restore. See tokens.go.
+	Tokens Tokens
+	Logger *slog.Logger
 }
 
 // Store is one server's part of the cluster.
@@ -85,6 +87,7 @@ type Store struct {
 	lost    func() (epoch uint64, lost bool)
 	checked func() bool
 	lineage Lineage
+	tokens  Tokens
 	mesh    *link.Mesh
 
 	authority   *pki.Authority
@@ -128,6 +131,7 @@ func Open(cfg Config, machine Machine) (*Store, error) {
 		lost:        cfg.Lost,
 		checked:     cfg.Checked,
 		lineage:     cfg.Lineage,
+		tokens:      cfg.Tokens,
 		authority:   cfg.Authority,
 		credentials: cfg.Endpoint.Credentials,
 		logger:      cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),

@@ -1,7 +1,7 @@
 // Package witness is a reflector's part in guarding the store. It remembers how
 // far the control servers have come, so that one of them that has lost its disk
 // can find out what it must not vote against. It sees no intent, only a
-// [guard.Mark], and that is all that a reflector keeps on disk.
+// [guard.Mark] and a [TokenList].
 package witness
 
 import (
@@ -33,6 +33,9 @@ type Request struct {
 	// found in its own log. The request is declined if the witness holds another, or knows
 	// of a later term. So no note replaces the record of a write that the caller has lost.
 	After *guard.Entry
+	// Revision is that of the tokens. List goes with it, if the witness may lack it.
+	Revision uint64
+	List     *TokenList
 }
 
 // Reply is what a witness remembers, durably, after a request.
@@ -88,6 +91,8 @@ func open(dataDir string, logger *slog.Logger) (w *witness, err error) {
 	if err != nil {
 		return nil, err
 	}
+	w.listPath = filepath.Join(dataDir, listFile)
+	w.readList()
 	stamp := disk.Stamp(filepath.Join(dataDir, "stamp"))
 	copied := stamp.WasPutBack(w.record.Stamp, path) || w.record.Whole && w.record.Stamp == 0
 	if copied {
@@ -107,6 +112,8 @@ type record struct {
 	guard.Memory
 	Proof Proof
 	Stamp int64 // the time of its [disk.Stamp]
+	// Revision is the highest of the tokens.
+	Revision uint64 `json:",omitempty"`
 }
 
 type witness struct {
@@ -119,6 +126,9 @@ type witness struct {
 	record  record // never ahead of the disk
 	failing bool   // the last write failed, and that has been logged
 	unsure  bool   // the record has only been read, and so may not be durable: see [disk.OpenCell]
+
+	listPath string
+	list     TokenList
 }
 
 // Note answers a [Call].
@@ -129,8 +139,9 @@ func (w *witness) Note(req Request, reply *Reply) error {
 		*reply = Reply{Memory: w.record.Memory, Proof: w.record.Proof, Run: w.run, Declined: true}
 		return nil
 	}
-	next := record{w.record.Note(req.Mark, req.Refill == w.run), w.record.Proof.after(w.record.Mark, req), w.record.Stamp}
-	if next.Memory != w.record.Memory || w.unsure && req.Mark != (guard.Mark{}) {
+	w.keepList(req.List)
+	next := record{w.record.Note(req.Mark, req.Refill == w.run), w.record.Proof.after(w.record.Mark, req), w.record.Stamp, max(w.record.Revision, req.Revision)}
+	if next.Memory != w.record.Memory || next.Revision != w.record.Revision || w.unsure && req.Mark != (guard.Mark{}) {
 		err := w.cell.Store(next)
 		if err != nil && !w.failing {
 			w.logger.Error("the witness cannot write, so it notes nothing until it can", "err", err)

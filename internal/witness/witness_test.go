@@ -52,14 +52,14 @@ func TestAWitnessCanProveWhatItWasToldAndNothingElse(t *testing.T) {
 	server, _ := authority.Issue(pki.Identity{Role: pki.Control, Name: "control-1", ID: 1})
 	path := filepath.Join(t.TempDir(), "witness")
 	const most = math.MaxUint64 // the longest record must fit in the cell
-	entry := guard.Mark{Term: most - 2, Last: guard.Position{Term: most - 2, Index: most - 1}, Roster: most}
+	entry := guard.Mark{Term: most - 2, Last: guard.Position{Term: most - 2, Index: most - 1}, Roster: most, Sum: most}
 	election := guard.Mark{Term: most - 1}
 	stale := guard.Mark{Term: 2, Last: guard.Position{Term: 2, Index: 9}}
 
 	var reply Reply
 	for _, mark := range []guard.Mark{{}, stale, entry, election, stale} {
 		w := &witness{run: 1, logger: slog.New(slog.DiscardHandler)} // each note goes to a new run
-		w.record.Stamp = math.MaxInt64
+		w.record.Stamp, w.record.Revision = math.MaxInt64, most
 		var err error
 		if w.cell, err = disk.OpenCell(path, &w.record); err != nil {
 			t.Fatal(err)

@@ -1,0 +1,113 @@
+package enrol_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-mobile/perch/internal/knownbug"
+	"github.com/kestrel-mobile/perch/internal/link"
+	"github.com/kestrel-mobile/perch/internal/node"
+	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/session"
+	"github.com/kestrel-mobile/perch/internal/witness"
+)
+
+// testimony asks a reflector what it would tell a restore.
+func (s *site) testimony(name string) witness.Testimony {
+	server := must(node.Open(filepath.Join(s.dir, "control-1"), pki.Control))
+	members, _ := server.Roster()
+	return must(witness.AskTestimony(s.Context(), session.Dialer{Credentials: server.Credentials}, members.Reflectors[members.Reflectors.Index(name)]))
+}
+
+// A perjurer is a witness that tells a restore what it likes.
+type perjurer struct {
+	forger
+	says witness.Testimony
+}
+
+func (p perjurer) ForStrangers() any { return p }
+
+func (p perjurer) Testify(_ bool, t *witness.Testimony) error {
+	*t = p.says
+	return nil
+}
+
+// tryRestore returns what a restore says, and undoes it. A reflector that has been stopped says what is given.
+func (s *site) tryRestore(reflector string, says witness.Testimony) (advice string) {
+	stolen := must(node.Open(filepath.Join(s.dir, reflector), pki.Reflector))
+	endpoint := must(session.Listen(stolen.Address, stolen.Credentials))
+	defer endpoint.Close()
+	go link.Serve(s.Context(), endpoint, stolen, witness.Protocol, perjurer{says: says})
+	s.eventually("the reflectors answer the restore", func() bool {
+		var err error
+		advice, err = s.try("perch restore backup --node-dir new/node --data-dir new/data --name control-2 --address IP.2")
+		return err == nil
+	})
+	must(0, os.RemoveAll(filepath.Join(s.dir, "new")))
+	return advice
+}
+
+// withTokens makes a cluster with two reflectors, and a backup with the tokens admin and leaked.
+func withTokens(t *testing.T) *site {
+	s := newSite(t)
+	s.found("")
+	s.join("reflector-1", 5, "")
+	s.join("reflector-2", 6, "")
+	s.awaitReflectors("control-1")
+	s.run("perch token create early --role reader")
+	s.run("perch token create leaked --role reader")
+	s.run("perch backup backup")
+	s.run("perch token revoke early")
+	s.eventually("both reflectors have a list", func() bool {
+		return s.testimony("reflector-1").Revision == 1 && s.testimony("reflector-2").Revision == 1
+	})
+	return s
+}
+
+func TestNoTestimonyOfOneReflectorRevivesAToken(t *testing.T) {
+	s := withTokens(t)
+	before := s.testimony("reflector-1")
+	s.run("perch token revoke leaked")
+	s.eventually("both reflectors know", func() bool {
+		return s.testimony("reflector-1").Revision == 2 && s.testimony("reflector-2").Revision == 2
+	})
+	after := s.testimony("reflector-1")
+	s.stop("control-1")
+	s.stop("reflector-1")
+
+	const exact, all = "stay revoked: early, leaked.", "all are revoked: admin, early, leaked."
+	forged, later, emptied := after, after, after
+	forged.List.Digests, forged.List.Revision = before.List.Digests, 3
+	later.Revision++
+	emptied.Whole = false
+	for name, c := range map[string]struct {
+		says witness.Testimony
+		want string
+	}{
+		"the truth": {after, exact}, "what was true before": {before, exact}, "a forged list": {forged, exact},
+		"a revision that has no list": {later, all}, "an emptied disk": {emptied, all},
+	} {
+		if advice := s.tryRestore("reflector-1", c.says); !strings.Contains(advice, c.want) {
+			t.Errorf("told %s, it says: %s", name, advice)
+		}
+	}
+}
+
+func TestTheOnlyReflectorThatNotedARevocationCannotHideIt(t *testing.T) {
+	s := withTokens(t)
+	before := s.testimony("reflector-1")
+	s.stop("reflector-2")
+	s.run("perch token revoke leaked")
+	s.stop("control-1")
+	s.stop("reflector-1")
+	s.start("reflector-2", s.advice["reflector-2"], "")
+	knownbug.Expect(t, knownbug.Bug{ID: "88", Failure: "the revoked token is good again"}, func() error {
+		if strings.Contains(s.tryRestore("reflector-1", before), "still good: admin, leaked.") {
+			return errors.New("the revoked token is good again")
+		}
+		return nil
+	})
+}
