@@ -148,7 +148,7 @@ Clean: `back-as-all-restart`, `death-in-the-dark`, `empty-tables`, `five-servers
 | none: see below | `documents/restore-goes-back-to-the-backup` | a token of the backup is not good |
 
 `documents/restore-goes-back-to-the-backup` fails only because the interface changed: `perch restore` now revokes the backup's tokens unless it is given `--keep-tokens`, and `--revoke-tokens`,
-which D48 names, is gone. A copy of the script with `--keep-tokens` on its first restore and no flag on its second passed. The script itself was not changed.
+which D48 names, is gone. A copy of the script with `--keep-tokens` on its first restore and no flag on its second passed. The script itself was not changed. That is [bug 87](bug-87-restore-revokes-every-token.md).
 
 Passed: `api/empty-batch-is-answered`, `documents/certificates-renew`, `documents/cli-does-it-once`, `documents/full-disk-loses-nothing`, `documents/hosts-and-tenants-come-and-go`, `documents/keys-and-stream-survive-faults`, `documents/marker-outlives-a-fast-clock`, `documents/members-change-through-crashes`, `documents/members-change-under-load`, `documents/override-loses-only-what-it-says`, `documents/readme-works-as-written`, `documents/status-and-trace-tell-the-truth`, `documents/tokens-end-when-they-should`, `documents/writes-and-lists-follow-the-api`, `earlier/headless-hosts-keep-traffic`, `earlier/hosts-keep-each-other`, `earlier/rollback-of-all-is-noticed`, `earlier/stalled-callers-keep-nobody-out`, `earlier/trace-agrees-with-real-packets`, `known/booted-host-ignores-removed-reflectors`, `known/saved-move-reaches-hosts`, `routing/deleted-tenant-does-not-go-back`, `routing/seven-reflectors-and-a-dead-rack`, `routing/stale-intent-drops-no-host`, `routing/stale-intent-drops-no-new-host`, `security/removed-reflector-costs-no-memory`, `security/request-with-no-body-is-ended`, `store/dead-reflectors-can-be-replaced`, `store/hosts-outweigh-one-rolled-back-holder`, `store/resumed-machine-snapshot-loses-nothing`, `store/rollback-beside-a-running-server`, `store/unwitnessed-writes-outlast-their-holders`.
 `known/booted-host` passes only because its host never finds the new reflector, which is bug 41.

@@ -18,7 +18,7 @@ func TestTheRevisionRisesWithAllThatCouldEndAToken(t *testing.T) {
 		if g != nil {
 			g.SHA256 = fmt.Sprintf("%x", HashOf(name))
 		}
-		if reply := s.Apply(Command{At: now, Token: &TokenOp{Name: name, Grant: g}}); reply.Problem != nil {
+		if reply := s.Apply(Command{At: now, By: HashOf("admin"), Seed: true, Token: &TokenOp{Name: name, Grant: g}}); reply.Problem != nil {
 			t.Fatal(reply.Problem)
 		}
 	}
@@ -42,8 +42,8 @@ func TestTheRevisionRisesWithAllThatCouldEndAToken(t *testing.T) {
 	now = now.Add(2 * tokenAfterlife)
 	token("other", &api.Grant{Role: api.Reader}) // which forgets the first
 	token("reader", &api.Grant{Role: api.Reader})
-	if left, _ := s.Revision().Unrevoked(); len(left) != 2 || slices.Contains(left, first[0]) {
-		t.Errorf("a later token with the same secret passes for %q: %q", first, left)
+	if left, _ := s.Revision().Unrevoked(); len(left) != 3 || slices.Contains(left, first[1]) {
+		t.Errorf("a later token with the same secret passes for %q: %q", first[1], left)
 	}
 
 	var saved bytes.Buffer

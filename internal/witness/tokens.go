@@ -112,8 +112,12 @@ func (w *witness) readList() {
 	}
 }
 
-func (w *witness) keepList(list *TokenList) {
-	if list == nil || list.Revision < w.record.Revision || list.Revision == w.list.Revision && slices.Equal(list.Digests, w.list.Digests) {
+// keepList takes a second list of one revision only with a refill, in case the first was damaged.
+func (w *witness) keepList(list *TokenList, refill bool) {
+	if list == nil || list.Revision < w.record.Revision {
+		return
+	}
+	if list.Revision == w.list.Revision && (!refill || slices.Equal(list.Digests, w.list.Digests)) {
 		return
 	}
 	w.list = *list

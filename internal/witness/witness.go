@@ -139,7 +139,7 @@ func (w *witness) Note(req Request, reply *Reply) error {
 		*reply = Reply{Memory: w.record.Memory, Proof: w.record.Proof, Run: w.run, Declined: true}
 		return nil
 	}
-	w.keepList(req.List)
+	w.keepList(req.List, req.Refill == w.run)
 	next := record{w.record.Note(req.Mark, req.Refill == w.run), w.record.Proof.after(w.record.Mark, req), w.record.Stamp, max(w.record.Revision, req.Revision)}
 	if next.Memory != w.record.Memory || next.Revision != w.record.Revision || w.unsure && req.Mark != (guard.Mark{}) {
 		err := w.cell.Store(next)
