@@ -25,7 +25,7 @@ A list of the revoked tokens would have to grow for ever, as a backup can be of 
 
 ## Test
 
-`TestARestoreKeepsTheTokensThatWereNotRevokedSince`. WITHOUT
+`TestARestoreKeepsTheTokensThatWereNotRevokedSince`. Without the fix: `the token kept got the token kept was revoked at ... (401 Unauthorized)`.
 Also `TestNoTestimonyOfOneReflectorRevivesAToken`, `TestAWitnessKeepsTheNewestListOrShowsThatItLacksIt` and `TestTheRevisionRisesWithAllThatCouldEndAToken`.
 
 `checks/run documents/restore` is as it was first written, and passes.
