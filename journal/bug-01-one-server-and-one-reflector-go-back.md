@@ -36,3 +36,9 @@ The guard's model lets a witness go back unnoticed (`oldWitness`). It loses a wr
 
 Writes wait while a control server and half of the reflectors or more are away: see [P1](bug-P1-one-reflector-is-enough.md). `perch status` calls that `too_few_reflectors`.
 The API has no `POST /v1/members/{name}/suspend`, and the roster no `suspending` or `suspended`.
+
+## Second reading
+
+With one note made enough, `TestOneOldServerAndOneOldWitnessLoseNothing` failed. Disks that go back did not break the fix. A server and a reflector that are resumed with their memory did: [bug 130](bug-130-witness-is-outvoted.md).
+
+The changed tests of the store differ only by the reflectors that the rule now needs, and those of `member suspend` went with it. The guard's model is as strict as before wherever only a minority goes back. It has no server that is resumed with its memory.

@@ -1,6 +1,6 @@
 # Bug 02: one server of three is resumed from a snapshot of its running machine, and a confirmed write is lost
 
-State: fixed
+State: fixed. If more is resumed than one server, see bugs 130 to 132
 
 ## How it showed
 
@@ -20,7 +20,7 @@ Raft also takes two entries with the same term and index to be the same.
 - A server whose unconfirmed entries stand in a confirmed one's place copies its log aside, drops them, and surveys. So the cluster goes on by itself once the other holder is back.
 - A roll call counts a server only if it still has the term and the entry, and not merely the same run.
 
-What is left: if *every* server is resumed, a single one for instance, reads can be old until the first reflector answers. The cluster then halts or waits. No write is confirmed before that.
+What is left: if *every* server is resumed, reads can be old until the first reflector answers ([bug 132](bug-132-resumed-single-server.md)). The cluster then halts or waits. No write is confirmed before that.
 
 ## Test
 
@@ -31,3 +31,8 @@ A test cannot snapshot a process, so these play the lost life themselves. With t
 ## Cost
 
 `perch-witness/3`, and a checksum in the witness's file. A new leader's first note takes one more round trip. A checksum is taken of each entry, a few times over; that was not measured.
+
+## Second reading
+
+With the witness's refusal taken out, `TestAServerThatIsResumedWithItsMemoryLosesNoWrite` failed. The fix broke once a reflector was resumed or emptied too: [bug 130](bug-130-witness-is-outvoted.md).
+The store's guide had promised more for such a server than can be kept, and now says what is.

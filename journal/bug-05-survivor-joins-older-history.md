@@ -33,3 +33,12 @@ By reading, it could fail if the third server knew of a commit that the snapshot
 ## Cost
 
 `perch-store/3`, with some 60 more bytes in each message. Two servers that went back used to go on beside a third that stood aside. Now all three wait for an operator, even if only reads' empty entries were lost.
+
+## Second reading
+
+With the leader's check taken out, all three cases of the store's test failed.
+
+The store's two random tests could not see a false halt, as their machine goes on after one. They now fail at a halt. There was none in 36 longer runs, with one to three witnesses, bad disks, snapshots and changes of members.
+
+One false halt was found by reading. A founder that had strayed still showed its entries in its status for up to 50 ms after it learnt of the newer roster, and a leader reads that before it sends a snapshot.
+That is mended. `TestAFounderThatStrayedShowsNothingInItsStatus` printed "it shows entry 4 of term 2" before.

@@ -14,7 +14,7 @@ Those changes take no seq, so no host heard of them.
 ## Fix
 
 A checkpoint also counts the changes that take no seq, under its MAC, and branches are laid out by the sum of the two. A control server sends such a checkpoint by itself, and a reflector passes it on with its next keepalive.
-A member's joining spends an invitation, which counts. After a removal the server commits a command that does nothing else. If that fails, the removal stands, and the next change covers it.
+A member's joining spends an invitation, which counts. After a removal the server commits a command that does nothing else. The answer waits for that ([bug 133](bug-133-removal-that-hosts-cannot-show.md)).
 
 To give those changes a seq would have been simpler. But the stream of changes would then have gaps, or would tell readers of tokens.
 
@@ -28,3 +28,7 @@ If no host knows either, [nobody can notice](bug-P3-nobody-knows.md).
 ## Cost
 
 One more number in a checkpoint, in the sessions' protocols and in the intent's format. A removal takes one more write.
+
+## Second reading
+
+Read, and not run without the fix. A removal was confirmed even if the checkpoint did not count it, and no test made one: [bug 133](bug-133-removal-that-hosts-cannot-show.md).

@@ -25,3 +25,7 @@ That of [bug 8](bug-08-unnoted-write.md): no answer without a note. Since any on
 ## Cost
 
 A single server takes no write while it reaches no reflector.
+
+## Second reading
+
+With the wait for a note taken out, `TestASingleServerConfirmsNothingThatOnlyItsDiskHas` failed. Reads had no such wait: [bug 132](bug-132-resumed-single-server.md).

@@ -50,3 +50,9 @@ A calm write through a follower takes about 0.4 ms longer (`go test ./internal/s
 |---|---|---|
 | Before | 1.82, 1.68, 1.59 | 4.15, 3.16, 3.03 |
 | After | 2.29, 2.15, 1.96 | 4.30, 3.70, 3.59 |
+
+## Second reading
+
+By reading, a repeat and a write that changes nothing go through the log, and so wait for a note as well.
+
+`checks/routing/reflector-starts` is as strict as before: its 40 s still count from the restart. `checks/documents/status-and-trace` would have passed a move that got 503 and yet happened, and now does not.

@@ -26,3 +26,7 @@ We tried to refuse a host's join as well, and undid that: hosts that join just a
 ## Cost
 
 In a new cluster, no token can be created, and no invitation revoked, until the first reflector runs.
+
+## Second reading
+
+Read only. Nothing was found beyond the false halt that is told of under [bug 5](bug-05-survivor-joins-older-history.md).

@@ -22,3 +22,7 @@ In the other it could not set its case up: "Directory not empty", as it deleted 
 ## Cost
 
 Such an override needs a restart first.
+
+## Second reading
+
+With the refusal taken out, the test failed. Reading found no way around it.

@@ -27,3 +27,7 @@ With `applyCommitted` emptied, each `gave up waiting until` a server had the wri
 ## Cost
 
 A second `fdatasync` before each answer: [the figures](commit-record.md#options).
+
+## Second reading
+
+With `applyCommitted` emptied, three tests failed. The changed scenario still leaves no running reflector that has heard of the writes.

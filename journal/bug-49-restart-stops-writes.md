@@ -30,3 +30,8 @@ A server that reaches a majority says in its 503 what it waits for.
 ## Cost
 
 That of bug 1.
+
+## Second reading
+
+The judge owed less than the recorded cost in one case: all servers at work, and one reflector that only a minority of them reaches. It owes those writes again, and a lab took them, also through restarts of the servers.
+Its other changes owe more, or less only by [P1](bug-P1-one-reflector-is-enough.md).

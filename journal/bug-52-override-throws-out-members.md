@@ -26,3 +26,7 @@ At first only the leader that wrote the new roster remembered whom to remove, an
 ## Cost
 
 None known.
+
+## Second reading
+
+With the newest roster left out, both tests of the members failed. Reading found nothing more.

@@ -24,3 +24,7 @@ With the store's half alone the script still failed, at the start-up check. It p
 ## Cost
 
 Until a reflector runs again, writes are confirmed with no note. Each override uses one of the 63 epochs.
+
+## Second reading
+
+With the exception taken out, the store's test failed. That a restart ends it is now [bug 134](bug-134-override-ends-at-a-restart.md).

@@ -27,3 +27,7 @@ The audit's `two-reflectors` was clean, in its one run.
 ## Cost
 
 While a control server is away, writes need both of two reflectors, and three of four. The judge owes exactly that. In return, a restarted server needs the word of only one of two, or two of four.
+
+## Second reading
+
+With one note made enough, `TestOneWitnessOfTwoDoesNotStandInForAServer` failed.

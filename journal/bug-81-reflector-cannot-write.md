@@ -21,3 +21,7 @@ A reflector that is in reach, and has owed the leader a note for 2 s, counts as 
 ## Cost
 
 Each follower asks the leader five times a second.
+
+## Second reading
+
+With such a reflector counted as in reach, the test failed.

@@ -22,3 +22,7 @@ The counter never stays behind the clock's nanoseconds.
 ## Cost
 
 None known.
+
+## Second reading
+
+With the clock taken out of the counter, the test failed.

@@ -41,3 +41,7 @@ The scenario `two-restart-with-no-reflector` had to put `available` to the test 
 ## Cost
 
 Writes wait while no reflector runs, and while a control server and half of the reflectors or more are away. The judge owes no write in those two cases.
+
+## Second reading
+
+Both proofs hold, given that no host hears of the write, which the cuts can see to. The second takes two servers back, so it rests on the promise that the witnesses make the cluster wait even then.

@@ -18,12 +18,12 @@ or a dead host. So they go on in the first. More notes, more syncs and longer wa
 that cannot go back, outside the machines that are snapshotted, could tell the runs apart. That would be one more node that knows.
 
 The same holds for a moment if every control server and reflector is resumed *with its memory*. They are then as they were at T, when they confirmed writes without asking any host. So they do again, until a host has dialled them.
-If by then the new history has passed that host's last change, in the same Raft term, its checkpoint looks true, and the loss is not noticed. That last part is by reasoning, and a hash of the whole history in each checkpoint could close it.
+If by then the new history has passed that host's last change, in the same Raft term, its checkpoint looks true, and the loss is not noticed. That last part could be fixed, and is [bug 131](bug-131-all-resumed.md).
 
 ## Fix
 
 None is possible. Perch makes the set of nodes that know as large as it can: one control server, one reflector or one host that still runs with the write is enough to halt the cluster
-([bug 5](bug-05-survivor-joins-older-history.md), [bug 6](bug-06-only-hosts-know.md)). If such a node is only silent, the cluster halts when it returns.
+([bug 5](bug-05-survivor-joins-older-history.md), [bug 6](bug-06-only-hosts-know.md)). If such a node is only silent, the cluster halts when it returns. The exceptions are bug 131, and a reflector that has restarted ([bug 130](bug-130-witness-is-outvoted.md)).
 
 ## Test
 
@@ -32,3 +32,7 @@ None is possible. Perch makes the set of nodes that know as large as it can: one
 ## Cost
 
 None known.
+
+## Second reading
+
+The proof holds. But two cases had been put under it, or missed, in which a node that knows is running: [bug 130](bug-130-witness-is-outvoted.md) and [bug 131](bug-131-all-resumed.md).

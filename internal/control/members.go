@@ -50,14 +50,16 @@ func (s *server) removeMember(ctx context.Context, in *memberPath) (*found[api.M
 			"no control server or reflector is named %.80q: see 'perch member list', or for a host use 'perch host remove'", in.Name))
 	}
 	if in.Name == s.name { // it will have stopped afterwards
-		s.showRemovalToHosts(ctx)
+		if err := s.showRemovalToHosts(ctx); err != nil {
+			return nil, failure(writeFailure(err))
+		}
 	}
 	_, err := s.store.RemoveMember(ctx, in.Name)
 	if err != nil {
 		return nil, rosterFailure(err)
 	}
-	if in.Name != s.name {
-		s.showRemovalToHosts(ctx)
+	if in.Name != s.name && s.showRemovalToHosts(ctx) != nil { // a repeat finishes the job
+		return nil, failure(writeFailure(store.ErrUnknown))
 	}
 	s.cfg.Logger.Info("removed a member", "member", in.Name, "by", callerOf(ctx).Name)
 	all[i].State = "removed"
@@ -66,12 +68,10 @@ func (s *server) removeMember(ctx context.Context, in *memberPath) (*found[api.M
 
 // showRemovalToHosts gives them a checkpoint that a history without the removal lacks.
 // A member's joining does that by spending its invitation.
-func (s *server) showRemovalToHosts(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, barrierLimit)
-	defer cancel()
-	if _, err := s.store.Propose(ctx, intent.Command{At: time.Now(), Members: true}.Encode()); err != nil {
-		s.cfg.Logger.Warn("until the next change, hosts cannot show a rollback to before this removal", "err", err)
-	}
+// Like the removal itself, it does without a note while no reflector is in reach.
+func (s *server) showRemovalToHosts(ctx context.Context) error {
+	_, err := s.store.ProposeToBringReflector(ctx, intent.Command{At: time.Now(), Members: true}.Encode())
+	return err
 }
 
 // rosterFailure is the answer to a change of the roster that was not made, or may not have been.

@@ -34,6 +34,7 @@ type memoryLog struct {
 	grace   int // proposals that succeed before err applies
 
 	leaderless atomic.Bool
+	removes    bool // any member can be done without
 
 	unheard  [][]byte // committed through other servers, and not yet applied on this one
 	barriers int
@@ -88,7 +89,10 @@ func (*memoryLog) AddMember(_ context.Context, _ pki.Role, m roster.Member) (ros
 	return m, roster.Roster{}, nil
 }
 
-func (*memoryLog) RemoveMember(_ context.Context, name string) (roster.Roster, error) {
+func (l *memoryLog) RemoveMember(_ context.Context, name string) (roster.Roster, error) {
+	if l.removes {
+		return roster.Roster{}, nil
+	}
 	return roster.Roster{}, store.Refusal(name + " is needed")
 }
 

@@ -2,10 +2,12 @@ package intent
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/internal/route"
 )
 
@@ -170,4 +172,19 @@ func TestChangesThatTakeNoSeqAreInTheCheckpoint(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Bug 131. Servers that are resumed with their memory begin no branch, and may keep their term.
+func TestAHostShowsALostChangeThoughTheSameLeaderHasPassedIt(t *testing.T) {
+	lost := afterOutage(cluster(1, "10.0.0.0/16"), time.Now())
+	resumed := copyOf(lost)
+	do(lost, api.Op{Verb: api.PutTenant, Tenant: "precious", CIDR: "10.0.0.0/24"})
+	do(resumed, api.Op{Verb: api.PutTenant, Tenant: "another", CIDR: "10.0.0.0/24"})
+	held := lost.Lineage().Checkpoint
+	knownbug.Expect(t, knownbug.Bug{ID: "131", Failure: "has not halted"}, func() error {
+		if viaLog(resumed, Command{Claim: &held}); resumed.Halted() == nil {
+			return errors.New("a history without the host's last change has not halted")
+		}
+		return nil
+	})
 }

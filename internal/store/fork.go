@@ -295,7 +295,7 @@ func (g *forkGuard) haltIfLacking(term uint64) {
 // lacksWrites reports whether this server cannot go on until one with a newer log is back.
 func (g *forkGuard) lacksWrites() bool {
 	n := g.node
-	return g.mustHalt() || g.witnesses.anyKnowsMore() && (n.store.Leader() == "" || n.gates.stuck())
+	return g.mustHalt() || (g.witnesses.anyKnowsMore() || g.vetoed()) && (n.store.Leader() == "" || n.gates.stuck())
 }
 
 // waiting explains a refusal, for as long as the leader keeps calling, or why this server may not lead.

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/disk"
 	"github.com/kestrel-mobile/perch/internal/guard"
+	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/witness"
 )
@@ -49,10 +51,13 @@ func (c *cluster) part() []string {
 	})
 }
 
-// note has every witness note the write, over the links of a server.
-func (l lostLife) note(via string) {
+// note has the witnesses note the write, but for those that miss it, over the links of a server.
+func (l lostLife) note(via string, miss ...string) {
 	n := l.node(via)
 	for _, w := range n.convene(n.Roster()).witnesses {
+		if slices.Contains(miss, w.Name) {
+			continue
+		}
 		l.until(w.Name+" has noted the write", func() bool {
 			_, err := witness.Call(l.Context(), w, witness.Request{Mark: l.mark, Proof: witness.Prove(l.authority, l.mark)})
 			return err == nil
@@ -108,6 +113,99 @@ func TestAServerThatIsResumedWithItsMemoryLosesNoWrite(t *testing.T) {
 	c.awaitLack(left...)
 	c.start(holder)
 	c.expectOneHistory("precious")
+}
+
+// resumeWithAWitness has a write confirmed by two servers, r1 and r2. One of those servers has
+// died. The other is resumed, and so is r2, as when they share a machine. The servers are still apart.
+func (c *cluster) resumeWithAWitness() (holder string, left []string) {
+	servers := c.part()
+	holder, left = servers[0], servers[1:]
+	life := c.loseLife(c.node(holder).running().disk.current(), "precious")
+	c.kill(holder)
+	life.store(holder)
+	life.note(left[0], "r2", "r3")
+	return holder, left
+}
+
+// Bug 130.
+func TestOneWitnessThatKnowsOfAWriteStopsAnElection(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 3)
+	holder, left := c.resumeWithAWitness()
+	for _, name := range left { // an election waits only a moment for r1, and a busy machine may take longer
+		n := c.node(name).running()
+		c.until(name+" has heard r1", func() bool {
+			mark := guard.Mark{Term: n.raft.CurrentTerm()}
+			_, err := n.forks.note(t.Context(), n.store.mesh.Named("r1"), witness.Request{Mark: mark, Proof: witness.Prove(c.authority, mark)})
+			return err == nil
+		})
+	}
+
+	c.heal()
+	began := c.node(left[0]).running().raft.CurrentTerm()
+	c.until("some elections have failed", func() bool {
+		if _, err := c.propose(left[0], "older"); err == nil {
+			t.Fatal("a write was confirmed on the older history")
+		}
+		return c.node(left[0]).running().raft.CurrentTerm() > began+2
+	})
+	c.awaitLack(left...)
+	c.start(holder)
+	c.expectOneHistory("precious")
+}
+
+// What is left of bug 130. The others see just what they would if no write had been made.
+func TestAResumedServerAndWitnessLoseNothingWhileTheOtherWitnessIsDown(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 3)
+	_, left := c.resumeWithAWitness()
+	c.kill("r1")
+	c.heal()
+	knownbug.Expect(t, knownbug.Bug{ID: "130", Failure: "lacks the confirmed write"}, func() error {
+		return checkReadHas("precious", c.read(left[0]))
+	})
+}
+
+func checkReadHas(cmd string, read []string) error {
+	if !slices.Contains(read, cmd) {
+		return fmt.Errorf("a read gave %q, which lacks the confirmed write", read)
+	}
+	return nil
+}
+
+// Bug 132.
+func TestAResumedSingleServerAsksAWitnessBeforeItAnswersARead(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	n := c.node("c1")
+	c.loseLife(n.running().disk.current(), "precious").note("c1")
+	began := time.Now()
+	// After that long it may have given the witness up, as a busy machine can make it.
+	if n.Barrier(t.Context()) == nil && time.Since(began) < silence {
+		t.Error(checkReadHas("precious", n.history.list()))
+	}
+}
+
+// What is left of bug 132. It sees just what it would if the reflector had died, and no write had been made.
+func TestAResumedSingleServerThatReachesNoWitnessAnswersNoOldRead(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.kill("r1")
+	life := c.loseLife(c.node("c1").running().disk.current(), "precious")
+	var record struct {
+		guard.Memory
+		Proof witness.Proof
+		Stamp int64
+	}
+	cell := must(disk.OpenCell(filepath.Join(c.path("r1"), "witness"), &record))
+	record.Mark, record.Proof = life.mark, witness.Prove(c.authority, life.mark)
+	must(0, errors.Join(cell.Store(record), cell.Close()))
+
+	knownbug.Expect(t, knownbug.Bug{ID: "132", Failure: "lacks the confirmed write"}, func() error {
+		return checkReadHas("precious", c.read("c1"))
+	})
+	c.start("r1")
+	c.until("c1 has halted", c.node("c1").history.halted)
 }
 
 // The leader goes on in the term in which it confirmed the write, and puts another in its place.
@@ -258,6 +356,22 @@ func TestAFounderThatStrayedStopsNobodyElse(t *testing.T) {
 	c.write("c2", "after")
 	if c.node("c2").history.halted() {
 		t.Error("the cluster has halted")
+	}
+}
+
+// A leader that is about to send it a snapshot asks for its status, and that brings the newer roster.
+func TestAFounderThatStrayedShowsNothingInItsStatus(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0)
+	c.add("c2", "c3")
+	c.cut("c1")
+	c.restart("c1", "empty")
+	c.write("c1", "stray")
+	founder := c.node("c1")
+	founder.publish(c.rosterOf("c2"))
+	var status Status
+	if (service{founder.Store}).Status(false, &status) == nil && status.Holds != (Holding{}) {
+		t.Errorf("it shows %v, and a leader that lacks that would halt the cluster", status.Holds.Entry.Position)
 	}
 }
 

@@ -13,6 +13,9 @@ import (
 // stand in for it. While all keep up, a commit waits for no reflector.
 const grace = 2 * time.Millisecond
 
+// vetoWait is how long the last witnesses get to speak against an election: see [forkGuard.vetoed].
+const vetoWait = silence / 4
+
 // aVote is the index that a vote promises.
 const aVote = 1
 
@@ -83,8 +86,15 @@ func (g *gate) witness(ctx context.Context, index uint64) {
 		}
 		return ok
 	})
+	asked := time.Now()
 	if !atMajority || !g.node.notary.note(ctx, g.council, g.mark(index)) {
 		return
+	}
+	if g.votes {
+		g.node.notary.hearOut(ctx, g.council, g.term, asked.Add(vetoWait))
+		if g.node.forks.vetoed() {
+			return
+		}
 	}
 	for !g.callRoll(ctx, guard.Tally.Roll, index) {
 		if !sleep(ctx, retryEvery) {

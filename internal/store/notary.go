@@ -2,7 +2,9 @@ package store
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/kestrel-mobile/perch/internal/guard"
 	"github.com/kestrel-mobile/perch/internal/link"
@@ -19,13 +21,14 @@ type notary struct {
 	pushes  uint64                    // counts the requests to send it, changed or not
 	noted   map[*link.Link]guard.Mark // what each witness has had on disk
 	revised map[*link.Link]uint64     // and the revision of the tokens that came with it
+	heard   map[*link.Link]uint64     // the latest term in which each has answered, if only to decline
 
 	listing sync.Mutex
 	latest  tokenRevision
 }
 
 func newNotary(n *node) *notary {
-	return &notary{node: n, noted: map[*link.Link]guard.Mark{}, revised: map[*link.Link]uint64{}}
+	return &notary{node: n, noted: map[*link.Link]guard.Mark{}, revised: map[*link.Link]uint64{}, heard: map[*link.Link]uint64{}}
 }
 
 // trail has every witness told of a mark, and does not wait.
@@ -57,6 +60,15 @@ func (no *notary) await(ctx context.Context, c *council, mark guard.Mark, revisi
 	})
 }
 
+// hearOut returns once every witness in reach has answered in a term, or at a deadline.
+func (no *notary) hearOut(ctx context.Context, c *council, term uint64, deadline time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	no.mu.await(ctx, func() bool {
+		return !slices.ContainsFunc(c.witnesses, func(l *link.Link) bool { return no.heard[l] < term && l.Up() })
+	})
+}
+
 // progress returns what the witnesses are being told, and what one of them has noted.
 func (no *notary) progress(l *link.Link) (wanted, noted guard.Mark) {
 	no.mu.Lock()
@@ -81,6 +93,7 @@ func (no *notary) tell(ctx context.Context, l *link.Link) {
 			continue
 		}
 		told = push
+		no.mu.update(func() { no.heard[l] = mark.Term })
 		if reply.Declined {
 			continue
 		}

@@ -17,7 +17,7 @@ import (
 // at once. Until then they are held, as a link may be about to take a detour.
 const redial = patience / 2
 
-// ProposeToBringReflector is [Store.Propose] for a reflector's invitation and joining. If no
+// ProposeToBringReflector is [Store.Propose] for a reflector's invitation and joining, and a member's removal. If no
 // witness is in reach it does without a note, or dead reflectors could never be replaced.
 func (s *Store) ProposeToBringReflector(ctx context.Context, cmd []byte) ([]byte, error) {
 	return s.propose(ctx, proposal{cmd: cmd, needsCheck: true, needsNote: s.reachesAnyWitness()})

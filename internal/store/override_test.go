@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-mobile/perch/internal/disk"
+	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/internal/roster"
 )
 
@@ -136,6 +137,27 @@ func TestAnOverrideDoesWithoutReflectorsUntilTheyReturn(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Bug 134. A server that starts cannot tell whether its disk is current, and no reflector can say.
+func TestAnOverrideDoesWithoutReflectorsAfterARestartToo(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	c.kill(c.everyone()...)
+	c.start("c1", "c2")
+	c.override("cannot tell", "c1", "c2")
+	c.write("c1", "before")
+	c.kill("c1", "c2")
+	c.start("c1", "c2")
+	c.awaitReason("c1", "cannot tell")
+	knownbug.Expect(t, knownbug.Bug{ID: "134", Failure: "cannot tell whether its disk is current"}, func() error {
+		_, err := c.propose("c1", "refused")
+		return err
+	})
+
+	c.override("cannot tell", "c1", "c2")
+	c.write("c1", "after")
+	c.expect("before", "c1", "c2")
 }
 
 // Each was told that no control server runs, so both begin the same epoch under the same name.

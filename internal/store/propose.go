@@ -86,7 +86,10 @@ func (s *Store) Barrier(ctx context.Context) error {
 	at := s.barriers.do(ctx, func() guard.Position {
 		ctx, cancel := context.WithTimeout(s.ctx, patience)
 		defer cancel()
-		return s.submit(ctx, proposal{}).At
+		if at := s.submit(ctx, proposal{}).At; at.Index > 0 && s.vouchedFor(ctx, at) {
+			return at
+		}
+		return guard.Position{}
 	})
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()

@@ -162,6 +162,9 @@ func (c *cluster) judge(rec *record) {
 	first := c.controls[0]
 	c.write(first, "last") // after which no write of unknown fate is still on its way
 	final := c.read(first)
+	if slices.Contains(final, haltCommand) { // this machine goes on, but a real one would wait for an override
+		c.Error("the cluster has halted, though only a minority of the servers went back")
+	}
 	places := map[string]int{}
 	for place, name := range final {
 		if _, twice := places[name]; twice && name != "first" && name != "last" {

@@ -85,6 +85,7 @@ func (v service) Status(survey bool, status *Status) error {
 		return errStopped
 	}
 	if n.started.Load() {
+		n.stopIfWentBack() // before it shows what it holds
 		status.Run, status.Whole, status.Leading = n.id, n.floor.Load() == nil, n.raft.State() == raft.Leader && !n.disk.hangs()
 		status.HasLeader = v.store.Leader() != ""
 		status.SuspectsLeader = n.failover.suspectsLeader()

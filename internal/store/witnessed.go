@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,6 +28,7 @@ type witnessView struct {
 	agreed guard.Entry // its latest entry that need not be looked at again
 	// knewMore is when it last showed an entry that the log lacks, or zero if it has agreed since.
 	knewMore time.Time
+	lacked   guard.Entry // that entry
 }
 
 func (v *witnessViews) get(l *link.Link) witnessView {
@@ -54,6 +57,34 @@ func (v *witnessViews) anyKnowsMore() bool {
 		}
 	}
 	return false
+}
+
+// vetoed reports whether a witness has shown an entry that this log lacks, and that no later leader has passed over.
+// The notes of the others do not outweigh that in an election: one of them may have gone back, or been emptied.
+func (g *forkGuard) vetoed() bool {
+	own := g.node.disk.current()
+	g.witnesses.mu.Lock()
+	views := slices.Collect(maps.Values(g.witnesses.byLink))
+	g.witnesses.mu.Unlock()
+	return slices.ContainsFunc(views, func(view witnessView) bool {
+		h := Holding{Entry: view.lacked}
+		return h.Entry.Index > 0 && h.Entry.Term >= own.Last.Term && owes(own.Term, h) && !g.has(h)
+	})
+}
+
+// vouchedFor reports whether a read may be answered from a committed entry. A single server commits
+// with nobody's help, so if it has been resumed only a witness can stop it. Reads go on if none answers.
+func (s *Store) vouchedFor(ctx context.Context, at guard.Position) bool {
+	servers := s.Roster().Controls.Counted()
+	single := len(servers) == 1 && servers[0].Name == s.name
+	if !single || !s.reachesAnyWitness() && time.Since(*s.hadWitnesses.Load()) > redial {
+		return true
+	}
+	n := s.running()
+	if s.note(ctx, NoteRequest{at, attested}) != unnoted {
+		return true
+	}
+	return n != nil && n.ctx.Err() == nil && !n.forks.witnesses.anyKnowsMore()
 }
 
 // note has a witness take a request. The reply says that it was declined if the
@@ -103,7 +134,7 @@ func (g *forkGuard) mayReplace(l *link.Link, term uint64, held witness.Reply) bo
 	if c.Witnessed(func(w int) bool { return view(w).agreed.Term > h.Entry.Term }) {
 		return true
 	}
-	g.witnesses.set(l, witnessView{knewMore: time.Now()})
+	g.witnesses.set(l, witnessView{knewMore: time.Now(), lacked: h.Entry})
 	outvoted := !c.Witnessed(func(w int) bool { return !view(w).knowsMore() })
 	if n.leads(term) && (outvoted || h.Entry.Term == term) {
 		g.wentBack(term, h)

@@ -103,17 +103,19 @@ func (s *schedule) duty(t record.Time, servers []recovery) (d duty) {
 		}
 		witnesses := allReflectors // in touch with all of m, all the time
 		inReach := allReflectors   // likewise, with most of the servers
+		byDetour := allReflectors  // likewise, with any of them
 		away := all &^ m           // in touch with none of m, all the time
 		together := s.surely(from, until, func(st *state) bool {
 			witnesses &= groupOf(s.Reflectors, func(r int) bool { return st.linkedToAll(s.reflector(r), m) })
 			inReach &= groupOf(s.Reflectors, func(r int) bool { return st.isMajority(st.controlsOf(s.reflector(r))) })
+			byDetour &= groupOf(s.Reflectors, func(r int) bool { return st.controlsOf(s.reflector(r)) != 0 })
 			away &= groupOf(s.Controls, func(c int) bool { return st.controlsOf(node(c))&m == 0 })
 			return !st.rolledBack && m&st.diskFull == 0 && m == m&groupOf(s.Controls, func(c int) bool { return st.linkedToAll(node(c), m) })
 		})
 		switch {
 		case !together:
 		// All the servers together need one witness. A single one has nobody to compare its disk with.
-		case m == all && s.Controls > 1 && inReach != 0,
+		case m == all && s.Controls > 1 && (inReach != 0 || byDetour != 0 && restarted != all),
 			m == all && witnesses != 0 && (restarted == 0 || witnesses == allReflectors),
 			// Fewer need most of them, and one that has restarted needs the word of half.
 			m&restarted == 0 && most(witnesses),
