@@ -28,6 +28,11 @@ A follower that has an entry of another term than the leader's tells it to go ba
 `TestLogsWithLongUnconfirmedEndsAreMatchedAtOnce` leaves two former leaders with 16,384 such entries each, which is the most that one takes, and makes them the majority.
 Without the fix it took 19.6 s on two idle cores, and with it 1.3 s. It now counts bytes and not time. Without the fix: `the leader has sent twenty times what the follower lacked`.
 
+It then passed 20 runs with the race detector. `full-disk`, `leader-cut`, `old-disk` and `rollback` passed, two at a time on three cores.
+
+We then crowded it again: two runs of `full-disk` and one of `two-of-five` at once, on two cores. Without the fix, both runs of `full-disk` ended in their set-up, as a restarted server was still "catching up" after a minute.
+With it, both ran to the end in 66 s, and broke only `available` (1,965 and 520 times). `two-of-five` broke that about 6,550 times either way. What is left is [bug 54](bug-54-floods.md).
+
 ## Cost
 
 A follower may be sent entries that it has, or a snapshot where the leader has compacted those. No format or protocol has changed.

@@ -36,7 +36,7 @@ We read the verdicts of 20 runs that broke `available` while several labs shared
 | 429 for large tenants, 3.5 s after a restart | A backlog that drained too slowly to be over by then |
 | `rollback`, once: `converged`, `steady` and `static` too | Each story is of a tenant whose id the checker never learnt, so it probed tenant 0 |
 | A leader lost with no fault | The second cause above |
-| `two-of-five`, once: 56 writes failed as two servers were killed. The three that the verdict quotes got 504 from one server after 4 s | Not explained |
+| `two-of-five`, once: 56 writes failed as two servers were killed. The three that the verdict quotes got 504 from one server after 4 s | Not explained. In a later crowded run the three that were left kept losing their leader, which is the second cause |
 
 `TestChangesThatWouldDoHarmAreRefused` once failed 6 runs of 20, with the race detector and 24 tests at once on four cores. The logs show the second cause: goroutines waited for 200 to 900 ms, and the leader
 was lost. The answer was "unknown", where the test wants a refusal. With 24 copies of it at once on four cores it passed 144 runs, and 72 with the race detector. It is unchanged.
