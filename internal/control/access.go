@@ -194,7 +194,13 @@ func (s *server) maySeeVMs(ctx context.Context, limit time.Duration) (confirmed 
 		"no majority confirmed that this token is still good, so no VMs are shown: try another control server, or ask as an admin on this server's own machine"))
 }
 
+// fromThisMachine is false for what a proxy here has passed on, if the proxy says so.
 func fromThisMachine(r *http.Request) bool {
+	for _, header := range []string{"Forwarded", "Via", "X-Forwarded-For", "X-Real-Ip"} {
+		if r.Header[header] != nil {
+			return false
+		}
+	}
 	from, err := netip.ParseAddrPort(r.RemoteAddr)
 	to, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
 	return err == nil && (from.Addr().IsLoopback() || to != nil && to.AddrPort().Addr().Unmap() == from.Addr().Unmap())

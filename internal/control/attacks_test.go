@@ -80,11 +80,19 @@ func TestAnAttackShutsNobodyOutAndTakesLittle(t *testing.T) {
 			if n := settledGoroutines() + attackersGoroutines; n > mostGoroutines {
 				t.Errorf("the process has %d goroutines", n)
 			}
-			if grew := (memoryInUse()-before)>>20 + attackersMiB; grew > 250 {
-				t.Errorf("the process grew by %d MiB", grew)
-			}
+			most := memoryInUse()
 			if _, err := r.newClient(red).VMs(t.Context(), "red"); err != nil {
 				t.Errorf("another tenant got: %v", err)
+			}
+			if _, err := r.newClient("secret").Tokens(t.Context()); err != nil {
+				t.Errorf("the admin got: %v", err)
+			}
+			// Lists are built two at a time. Each that waits now is built or refused within its limit.
+			for end := time.Now().Add(requestLimit); blockedIn("(*Budget).TakeTurn") && time.Now().Before(end); {
+				time.Sleep(50 * time.Millisecond)
+			}
+			if grew := (max(most, memoryInUse())-before)>>20 + attackersMiB; grew > 250 {
+				t.Errorf("the process grew by %d MiB", grew)
 			}
 			if _, err := r.newClient("secret").RevokeToken(t.Context(), "stolen"); err != nil {
 				t.Errorf("the admin got: %v", err)

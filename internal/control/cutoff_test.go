@@ -83,6 +83,37 @@ func TestATraceFromAnotherMachineNeedsNoMajority(t *testing.T) {
 	})
 }
 
+func TestAProxyOnTheServersMachineMakesNoCallerLocal(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	must(r.client.Start(t.Context(), "blue", "hidden", "host-1"))
+	r.log.failAfter(0, store.ErrNoMajority)
+	for _, header := range []string{"Forwarded", "Via", "X-Forwarded-For", "X-Real-IP"} {
+		req, w := httptest.NewRequest(http.MethodGet, "/v1/search?q=hid", nil), httptest.NewRecorder()
+		req.RemoteAddr = "127.0.0.1:1234"
+		req.Header.Set("Authorization", "Bearer secret")
+		req.Header.Set(header, "192.0.2.9")
+		if r.web.ServeHTTP(w, req); w.Code != http.StatusServiceUnavailable {
+			t.Errorf("with %s it got %d %.60s", header, w.Code, w.Body)
+		}
+	}
+}
+
+// For this server, a token that the majority has revoked since the cut is the same as any other.
+func TestAnUnconfirmedAdminReadsNoVMsOnTheServersOwnMachine(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	must(r.client.Start(t.Context(), "blue", "hidden", "host-1"))
+	stolen := r.grant("ops", api.Grant{Role: api.Admin})
+	r.log.failAfter(0, store.ErrNoMajority)
+	knownbug.Expect(t, knownbug.Bug{ID: "140", Failure: "was shown a VM"}, func() error {
+		if w := r.from("127.0.0.1", "/v1/search?q=hid", stolen); strings.Contains(w.Body.String(), "hidden") {
+			return fmt.Errorf("a token that may have been revoked got %d, and was shown a VM", w.Code)
+		}
+		return nil
+	})
+}
+
 // A write can be applied between any two steps of a read. Here the read waits for the state's
 // lock, having passed its barrier, while its tenant is deleted and the name is given to another.
 func TestADeletedTenantsTokenDoesNotReadTheNextOfThatName(t *testing.T) {
@@ -110,13 +141,18 @@ func TestADeletedTenantsTokenDoesNotReadTheNextOfThatName(t *testing.T) {
 
 // awaitBlockedIn returns once the stack of some goroutine has all of the words.
 func awaitBlockedIn(words ...string) {
-	for ; ; time.Sleep(5 * time.Millisecond) {
-		var stacks strings.Builder
-		pprof.Lookup("goroutine").WriteTo(&stacks, 1)
-		for stack := range strings.SplitSeq(stacks.String(), "\n\n") {
-			if !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(stack, word) }) {
-				return
-			}
+	for !blockedIn(words...) {
+		time.Sleep(5 * time.Millisecond)
+	}
+}
+
+func blockedIn(words ...string) bool {
+	var stacks strings.Builder
+	pprof.Lookup("goroutine").WriteTo(&stacks, 1)
+	for stack := range strings.SplitSeq(stacks.String(), "\n\n") {
+		if !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(stack, word) }) {
+			return true
 		}
 	}
+	return false
 }

@@ -12,8 +12,11 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/listen"
@@ -24,7 +27,8 @@ const off = "off"
 
 // Anyone may connect, so these bound what that costs.
 const (
-	mostClients  = 8
+	mostClients  = 32
+	mostAnswers  = 8 // that wait for the daemon
 	mostRequest  = 8 << 10
 	requestLimit = 2 * time.Second
 	acceptPause  = 100 * time.Millisecond
@@ -78,7 +82,7 @@ func Serve(ctx context.Context, address string, source Source, logger *slog.Logg
 
 func serve(ctx context.Context, listener net.Listener, source Source) {
 	context.AfterFunc(ctx, func() { listener.Close() })
-	clients := make(chan struct{}, mostClients)
+	open, turns := new(clients), make(chan struct{}, mostAnswers)
 	for ctx.Err() == nil {
 		conn, err := listener.Accept()
 		if err != nil { // as when the process is out of files for a moment
@@ -88,19 +92,60 @@ func serve(ctx context.Context, listener net.Listener, source Source) {
 			}
 			continue
 		}
-		select {
-		case clients <- struct{}{}:
-			go func() { exchange(conn, source); conn.Close(); <-clients }()
-		case <-ctx.Done():
-			conn.Close()
-		}
+		c := open.admit(ctx, conn)
+		go func() { defer open.drop(c); exchange(c, source, turns) }()
 	}
+}
+
+// A client is a connection that has yet to be answered.
+type client struct {
+	net.Conn
+	from    netip.Addr
+	wanted  context.Context // ends when it is dropped
+	dismiss context.CancelFunc
+}
+
+type clients struct {
+	mu  sync.Mutex
+	all []*client // oldest first
+}
+
+// admit never waits for room, since the next connection in the kernel's queue may be a
+// health check. It closes the oldest of the address that has the most.
+func (cs *clients) admit(ctx context.Context, conn net.Conn) *client {
+	c := &client{Conn: conn, from: listen.Source(conn.RemoteAddr().String())}
+	c.wanted, c.dismiss = context.WithCancel(ctx)
+	if surplus := cs.add(c); surplus != nil {
+		cs.drop(surplus)
+	}
+	return c
+}
+
+func (cs *clients) add(c *client) (surplus *client) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if cs.all = append(cs.all, c); len(cs.all) <= mostClients {
+		return nil
+	}
+	count := map[netip.Addr]int{}
+	for _, c := range cs.all {
+		count[c.from]++
+	}
+	return slices.MaxFunc(cs.all, func(a, b *client) int { return count[a.from] - count[b.from] }) // the first of equals
+}
+
+func (cs *clients) drop(c *client) {
+	c.dismiss()
+	c.Close()
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	cs.all = slices.DeleteFunc(cs.all, func(other *client) bool { return other == c })
 }
 
 var reasons = map[int]string{200: "OK", 404: "Not Found", 405: "Method Not Allowed", 503: "Service Unavailable"}
 
 // exchange answers one request, unless the client is too slow or talks nonsense.
-func exchange(conn net.Conn, source Source) {
+func exchange(conn *client, source Source, turns chan struct{}) {
 	conn.SetDeadline(time.Now().Add(requestLimit))
 	method, path, ok := readRequest(conn)
 	if !ok {
@@ -108,14 +153,20 @@ func exchange(conn net.Conn, source Source) {
 	}
 	status, body := 405, []byte("use GET\n")
 	if method == "GET" || method == "HEAD" {
+		select {
+		case turns <- struct{}{}:
+		case <-conn.wanted.Done():
+			return
+		}
 		status, body = Answer(source, path)
+		<-turns
 	}
 	head := fmt.Appendf(nil, "HTTP/1.1 %d %s\r\nContent-Type: %s\r\nContent-Length: %d\r\nAllow: GET, HEAD\r\nConnection: close\r\n\r\n",
 		status, reasons[status], ContentType, len(body))
 	if method == "HEAD" {
 		body = nil
 	}
-	_, _ = (&net.Buffers{head, body}).WriteTo(conn) // the client has gone
+	_, _ = (&net.Buffers{head, body}).WriteTo(conn.Conn) // the client has gone
 }
 
 // readRequest reads the headers too, for to close with them unread would reset

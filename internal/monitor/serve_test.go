@@ -81,3 +81,28 @@ func TestBadClientsOnlyDelayOthers(t *testing.T) {
 		t.Errorf("got %d", status)
 	}
 }
+
+// The flood is ahead of the watcher in the kernel's queue, and goes on while the watcher is slow to ask.
+func TestIdleConnectionsKeepNoWatcherOut(t *testing.T) {
+	address := start(t, stub(""))
+	dial := func(from string) net.Conn {
+		conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(from)}}).Dial("tcp", address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { conn.Close() })
+		return conn
+	}
+	for range 100 {
+		dial("127.0.0.2")
+	}
+	watcher := dial("127.0.0.3")
+	watcher.SetDeadline(time.Now().Add(10 * time.Second)) // as long as Prometheus waits
+	for range 100 {
+		dial("127.0.0.2")
+	}
+	io.WriteString(watcher, "GET /readyz HTTP/1.0\r\n\r\n")
+	if answer, err := io.ReadAll(watcher); !strings.HasSuffix(string(answer), "ready\n") {
+		t.Errorf("got %q: %v", answer, err)
+	}
+}

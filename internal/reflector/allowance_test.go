@@ -6,6 +6,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
@@ -47,5 +48,11 @@ func TestAHostsAnnouncementsComeInSmallAmounts(t *testing.T) {
 	row := route.Placement{Key: route.KeyOf(300, 1<<24-1), Seq: 1 << 40, Host: route.MaxHost}
 	if honest := wire.Encode(&wire.Announce{Withdrawn: slices.Repeat([]route.Placement{row}, route.HistoryLimit)}); len(honest) > largestAnnounce {
 		t.Errorf("a host that the whole history is about needs %d bytes", len(honest))
+	}
+	// After a restore the numbers are longer. But a VM must come before it can leave, so only every other change is withdrawn.
+	row = route.Placement{Key: route.MaxKey, Seq: route.MaxSeq, Host: route.MaxHost}
+	full := &wire.Announce{Routes: slices.Repeat([]route.Placement{row}, api.MaxVMsPerHost), Withdrawn: slices.Repeat([]route.Placement{row}, route.HistoryLimit/2+api.MaxVMsPerHost)}
+	if honest := wire.Encode(full); len(honest) > largestAnnounce {
+		t.Errorf("a full host of the last epoch needs %d bytes", len(honest))
 	}
 }

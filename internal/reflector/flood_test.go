@@ -98,6 +98,7 @@ func attacks() map[string]func() attack {
 	return map[string]func() attack{
 		"silent sessions":   func() attack { return attack{sessions: 200} },
 		"unfinished frames": func() attack { return attack{sessions: 32, first: unfinished(&wire.Announce{}, largestAnnounce)} },
+		"frames of 8 MB":    func() attack { return attack{sessions: 32, first: unfinished(&wire.Announce{}, 8<<20)} },
 		"huge frames":       func() attack { return attack{sessions: 32, first: unfinished(&wire.Answer{}, largestAnswer)} },
 		"frames that swell": func() attack {
 			return attack{sessions: 4, first: open, again: always(frames(1, &wire.Answer{Hosts: empty()}))}

@@ -1,10 +1,12 @@
 package relay
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
@@ -65,6 +67,29 @@ func TestAHostThatNeverConfirmsWhoIsUpGoesDown(t *testing.T) {
 	if up := slices.Collect(s.relay.verdicts.Up.All()); !slices.Equal(up, []route.HostID{1, 3}) {
 		t.Errorf("hosts %v are up, and every wait for a start or a move waits for host 2", up)
 	}
+}
+
+// The host says that it has everything, which keeps it up, and takes that back before the next report.
+func TestAHostThatTakesBackEachConfirmationGoesDown(t *testing.T) {
+	s := newStage()
+	for end := s.now + 30*time.Second; s.now < end; s.now += 10 * time.Millisecond {
+		s.control.say(&wire.Keepalive{})
+		s.control.say(&wire.Confirmed{ID: s.relay.upward.barriers, Seq: s.relay.intent()})
+		for _, h := range s.hosts {
+			h.say(&wire.Progress{Cursor: h.cursor, Settled: h.cursor, Ready: true, Believed: s.relay.verdicts.Number})
+		}
+		s.hosts[1].say(&wire.Progress{Cursor: s.hosts[1].cursor, Ready: true})
+		s.relay.Tick(s.now)
+	}
+	if up := s.relay.verdicts.Up; !up.Has(1) || !up.Has(3) || s.relay.hostReport(1).Settled == 0 {
+		t.Fatal("an honest host is down, or has settled nothing")
+	}
+	knownbug.Expect(t, knownbug.Bug{ID: "142", Failure: "the host is still up"}, func() error {
+		if settled := s.relay.hostReport(2).Settled; s.relay.verdicts.Up.Has(2) && settled < s.relay.intent() {
+			return fmt.Errorf("after 30 s the host is still up, and is reported to have settled seq %d of %d", settled, s.relay.intent())
+		}
+		return nil
+	})
 }
 
 func TestAHostThatIsNotReadyHasSettledNothing(t *testing.T) {

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"context"
 	"errors"
 	"net"
 	"net/netip"
@@ -57,6 +58,7 @@ type doorway struct {
 	// standbyTurn is needed as well by one that is not urgent.
 	standbyTurn chan struct{}
 	lag         atomic.Pointer[func() time.Duration]
+	others      listen.Turns // for the handshakes of every other protocol
 
 	mu       sync.Mutex
 	bySource map[netip.Addr]int
@@ -98,13 +100,21 @@ func (d *doorway) takeTurn(s *socket, standby bool) error {
 	}
 	select {
 	case d.turns <- struct{}{}:
-		s.turn = d.turns
+		s.turn = func() { <-d.turns }
 		s.delayed = !standby && time.Since(arrived) > longInLine
 		d.slowIfBehind(mostLag)
 		return nil
 	case <-limit:
 		return errBusy
 	}
+}
+
+// takeOtherTurn is takeTurn for any protocol but the hosts'. It waits only behind its own address.
+func (d *doorway) takeOtherTurn(s *socket) (err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
+	defer cancel()
+	s.turn, err = d.others.Take(ctx, listen.Source(s.RemoteAddr().String()))
+	return err
 }
 
 func (d *doorway) slowIfBehind(by time.Duration) {

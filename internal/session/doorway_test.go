@@ -1,11 +1,15 @@
 package session
 
 import (
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/roster"
 )
 
 func TestAHostWithNoFeedGoesBeforeStandbys(t *testing.T) { synctest.Test(t, testOrderOfTurns) }
@@ -77,4 +81,37 @@ func TestNoHandshakeWaitsInLineForEver(t *testing.T) {
 		}
 		hellos.Wait()
 	})
+}
+
+// The test holds the turn of one address, as a handshake does while it computes.
+func TestOneAddressHasOneHandshakeComputedAtATime(t *testing.T) {
+	e := must(Listen("127.0.0.1:0", must(authority.Issue(pki.Identity{Role: pki.Control, Name: "control-1", ID: 1}))))
+	defer e.Close()
+	e.Listener("roster", pki.Host)
+	dial := func(from string) <-chan error {
+		d, result := dialer(authority, pki.Host), make(chan error, 1)
+		d.From = netip.MustParseAddr(from)
+		go func() {
+			conn, err := d.Dial(t.Context(), roster.Member{Name: "control-1", Addr: e.Addr().String()}, pki.Control, "roster")
+			if result <- err; err == nil {
+				conn.Close()
+			}
+		}()
+		return result
+	}
+	done := must(e.doorway.others.Take(t.Context(), netip.MustParseAddr("127.0.0.2")))
+	defer done()
+	second := dial("127.0.0.2")
+	for range 2 { // so the first gave its turn back
+		if err := <-dial("127.0.0.3"); err != nil {
+			t.Errorf("another address got: %v", err)
+		}
+	}
+	select {
+	case err := <-second:
+		if err == nil {
+			t.Error("a second handshake from the same address was answered")
+		}
+	case <-time.After(100 * time.Millisecond):
+	}
 }

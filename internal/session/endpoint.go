@@ -120,7 +120,7 @@ func (e *Endpoint) admit(tcp net.Conn) {
 			offered = hello.SupportedProtos[0]
 		}
 		if offered != wire.HostProtocol {
-			return nil, nil
+			return nil, e.doorway.takeOtherTurn(socket)
 		}
 		err := e.doorway.takeTurn(socket, hello.ServerName == standbyName)
 		if err == nil && socket.abandoned() { // as thousands are, in the queue of a node that was frozen

@@ -21,7 +21,7 @@ type socket struct {
 	eager   bool            // set by NewConn; until then, and for other protocols, it is an ordinary socket
 	shaking bool            // the handshake is under way
 	shaken  int             // the bytes read for it
-	turn    chan struct{}   // the doorway's, while the handshake has one
+	turn    func()          // gives back the doorway's, while the handshake has one
 	delayed bool            // it had to wait long for that, although it was urgent
 	read    call
 	more    bool // the last read filled its buffer
@@ -150,7 +150,7 @@ func (s *socket) drain() error {
 // endTurn gives back what doorway.takeTurn took, if anything.
 func (s *socket) endTurn() {
 	if s.turn != nil {
-		<-s.turn
+		s.turn()
 		s.turn = nil
 	}
 }

@@ -7,10 +7,11 @@ import (
 	"errors"
 	"io"
 	"net"
-	"net/netip"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/kestrel-mobile/perch/internal/listen"
 )
 
 const (
@@ -49,6 +50,7 @@ type listener struct {
 	net.Listener
 	budget *Budget
 	config *tls.Config
+	turns  listen.Turns
 }
 
 // Listen returns a listener whose connections are counted, and speak TLS. They
@@ -56,7 +58,9 @@ type listener struct {
 // they are decrypted. So the server must allow unencrypted HTTP/2, and must have
 // WithConn as its ConnContext.
 func (b *Budget) Listen(inner net.Listener, config *tls.Config) net.Listener {
-	return &listener{Listener: inner, budget: b, config: config}
+	l := &listener{Listener: inner, budget: b}
+	l.config = inTurns(config, &l.turns)
+	return l
 }
 
 // Accept never waits for room, since the next connection in the kernel's queue may be an admin's.
@@ -84,6 +88,7 @@ func (l *listener) wrap(socket net.Conn) *Conn {
 		_ = tcp.SetReadBuffer(socketBuffer)
 		_ = tcp.SetWriteBuffer(socketBuffer)
 	}
+	socket = newPacedSocket(socket)
 	return &Conn{
 		Conn:      tls.Server(socket, l.config),
 		socket:    socket,
@@ -98,15 +103,7 @@ func (l *listener) wrap(socket net.Conn) *Conn {
 
 // Source returns the caller for an ip:port that has shown no token. An IPv6
 // machine has a whole /64 to choose from, so that counts as one address.
-func Source(addrPort string) Caller {
-	parsed, _ := netip.ParseAddrPort(addrPort) // all that are not IP share the zero address
-	ip := parsed.Addr().Unmap()
-	if ip.Is6() {
-		prefix, _ := ip.Prefix(64)
-		ip = prefix.Addr()
-	}
-	return Caller{Anonymous, ip.String()}
-}
+func Source(addrPort string) Caller { return Caller{Anonymous, listen.Source(addrPort).String()} }
 
 // admit counts a new connection, and returns those that must be closed to make room
 // for it. It refuses only a source that is flooding the pool. If that source's new
