@@ -21,3 +21,7 @@ A reflector that has had no host for 10 s, while another has some, is a `link_do
 ## Cost
 
 None known. A reflector that only some hosts cannot reach is still not reported.
+
+## Second reading
+
+The change was read, and nothing was found. No new case was tried.

@@ -24,3 +24,10 @@ An Announce from a host has 2 MB at most, which holds a row for every change in 
 ## Cost
 
 A host may announce 1 MB a second for long, which is some 70,000 changes to its own VMs.
+
+## Second reading
+
+With a weight of 1 its test failed. After a restore a row is longer, so 2 MB no longer holds one for every change in the history. But only every other change can be withdrawn:
+the test now also has a host with 4,096 VMs, those withdrawals, and the longest numbers, and that fits.
+
+The lower limit had shrunk the attack "unfinished frames" from 8 MB to 2. `TestFloods` now makes it at both sizes.

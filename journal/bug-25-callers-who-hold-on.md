@@ -28,3 +28,8 @@ handshakes a quarter. Admins also have turns of their own for reading a host's t
 
 With a limit under 28,672 files a server takes fewer connections than before. Under 32,768 a control server or a reflector has fewer handshakes under way at once, and the rest wait in the kernel's queue.
 A token that holds no connection is always given one, so more tokens than the spare quarter of the limit could still use that up.
+
+## Second reading
+
+Two ways round the shares were found: floods of handshakes (bug 143), and idle connections on the metrics ports (bug 141).
+With a low limit on files, four addresses fill the room for handshakes, and not 32; the threat model now says so. The test was not run with the fix taken out again.

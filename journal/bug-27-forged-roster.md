@@ -21,3 +21,7 @@ Since commit 08ac22b the control servers sign each roster with the CA's key once
 ## Cost
 
 A roster carries a signature, on disk and on the wire.
+
+## Second reading
+
+Read only. A roster that a host asks of a control server has its signature checked too. A removed host can still ask for it; the threat model now says so.

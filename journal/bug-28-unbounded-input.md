@@ -29,3 +29,7 @@ Each was run with its fix taken out:
 ## Cost
 
 A host takes 1,000 VMs unless an admin raises that, to 4,096 at most.
+
+## Second reading
+
+Read only: the bounds on a host's answers. Its four tests passed twice with `-race`.

@@ -24,3 +24,7 @@ A reflector that the roster does not list never gets past 64 KB. Each reflector'
 ## Cost
 
 A host whose renewal is the 33rd at once through one reflector asks another, or again later.
+
+## Second reading
+
+With the bound on renewals taken out, its test failed. The rest was only read, and nothing was found.

@@ -27,3 +27,8 @@ Health still needs no majority, and without one says "a VM" in place of the name
 A cut-off server cannot tell whether the others have revoked a token or have died, so one promise had to give way. With no majority, `perch trace`, `perch route list` and search work only
 for an admin on a control server's own machine. `TestATraceFromAnotherMachineNeedsNoMajority` is expected to fail. An admin's token that was revoked during the cut still reads from that one machine.
 Each of these requests costs a barrier, and a trace from elsewhere gets 503 if that takes over 0.5 s.
+
+## Second reading
+
+With the fix taken out, its test failed. The timeline, which needs no majority, names no VM. The exception for the server's own machine is wider than it seems: see bug 140.
+`isolation_test.go` is stricter than before, as it excuses four endpoints fewer.

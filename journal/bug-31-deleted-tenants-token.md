@@ -22,3 +22,7 @@ A read checked its token after the barrier, and only then waited for the state's
 ## Cost
 
 None known.
+
+## Second reading
+
+With the check taken out of `readAsCaller`, its test failed. Nothing else was found by reading.

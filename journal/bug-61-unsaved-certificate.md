@@ -26,3 +26,7 @@ A server that cannot shorten a certificate that is still good keeps it, and warn
 ## Cost
 
 None known.
+
+## Second reading
+
+The change was read, and nothing was found. No new case was tried.

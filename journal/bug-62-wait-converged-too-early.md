@@ -42,3 +42,13 @@ A host that never confirmed would hold up every wait. So one that is 10 s behind
 Verdicts, Progress and Report each have one more number, so the protocols are `perch-host/7` and `perch-control/7`.
 A wait for a VM on a host that has just returned lasts until the others have reported, which they do twice a second. One for a VM on a host that is down takes its whole 4 s and gets 202,
 even if a later change has taken the VM away. While a host that is up restarts, `converged_seq` is 0 until it is ready.
+
+## Second reading
+
+Each of the three tests in the table failed with its part of the fix taken out.
+
+Can the rule of 10 s call a healthy host down? Followed by reading: a standby gets verdicts with each keepalive, the Linux data plane confirms after each message and tick, and a reflector's
+numbers outlast a freeze. One case is left, and was not run. A reflector that reaches the leader but no majority, and is the only one that most hosts have, stops hearing the hosts that have a better one.
+Its peers' reports or pings keep those reachable.
+
+A hostile host can escape this rule and the older one: see bug 142.

@@ -21,3 +21,7 @@ In the roll call each server names those to which it has had no direct link for 
 ## Cost
 
 None known. Health has a new field, `unreached`.
+
+## Second reading
+
+The change was read, and nothing was found. No new case was tried.

@@ -27,3 +27,7 @@ Ping compares the last hop with the host where the API has that address, before 
 ## Cost
 
 In a lab, ping lists the tenant's VMs twice. A trace takes up to 0.25 s longer if a node is ahead of the server.
+
+## Second reading
+
+The change was read, and nothing was found. No new case was tried.

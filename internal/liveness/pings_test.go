@@ -1,10 +1,12 @@
 package liveness
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
@@ -296,4 +298,24 @@ func TestPingsWaitWhileHostsArriveInNumbers(t *testing.T) {
 		p.Due(&r, helpers, t0)
 		turns(t, "the missing hosts are pinged", t0+wait, func(now time.Duration) bool { return len(p.Due(&r, helpers, now)) > 0 })
 	}
+}
+
+// Host 1 is dead. Host 2 lies about that, and is the only one that the reflector hears for a while.
+func TestALiarThatWasAloneKeepsNoDeadHostUpOnceOthersCome(t *testing.T) {
+	b := newPingBench(1, 5, func(helper, _ route.HostID) bool { return helper == 2 })
+	all := b.helpers
+	for b.helpers = all[:1]; b.now < 10*time.Second; {
+		b.step()
+	}
+	b.helpers = all
+	knownbug.Expect(t, knownbug.Bug{ID: "144", Failure: "the dead host is headless"}, func() error {
+		if b.step(); b.state() == "headless" {
+			return fmt.Errorf("%d honest hosts are told that the dead host is headless", len(all)-1)
+		}
+		return nil
+	})
+	for b.now < 13*time.Second {
+		b.step()
+	}
+	b.stays(t, "unreachable", 30*time.Second)
 }
