@@ -21,3 +21,9 @@ Any token but an admin's has two lists or tables computed at a time. The turn is
 ## Cost
 
 A reader or a tenant that asks for many lists at once gets them from two processors.
+
+## Second reading
+
+With the turns taken out, its test failed. The fix had made `TestAnAttackShutsNobodyOutAndTakesLittle` looser: it weighed memory while lists still waited to be built.
+With the tenants' bound on memory taken out it passed one run of two, and saw 260 MiB in the other. It now waits for those lists, and failed both runs, with 366 and 323 MiB.
+With the bound in place it passed 20 runs of 20 with `-race`. Handshakes could starve a server in the same way: see bug 143.

@@ -66,3 +66,6 @@ The store's tests take longer on a large machine.
 
 The store's part: running 8 tests at once, and two alone, changes no limit, load or assertion. The wait in `TestNoOverrideGoesPastTheLastEpoch` only completes its set-up. All are as strict.
 The whole of `internal/store` passed once on 4 cores, beside a lab.
+
+In `control` and `reflector`: both packages passed twice with `-race`, and `TestAWriteWithNoSeatGets429` 20 times. That test, the limit of 8 tests at once, and the attackers' own process
+loosen nothing. Two attacks had become weaker by the fixes of bugs 110 and 112, and are as strict again: see those.
