@@ -8,7 +8,7 @@ To add one, give it a row here, and a section at the end with its commands, its 
 | | `8e48481` | The quick audit, on 10 cores, before it had all of its workloads | 1105 | 27 of 55 workloads clean. Writes were lost, and hosts went back, after rollbacks |
 | | `8e48481` | The full audit, 4,000 hosts | 89141 | 1 of 8 clean |
 | | `8e48481` | The scripts | | 17 of 97 passed |
-| [1](#run-1-the-quick-audit-at-08ac22b) | `08ac22b` | The quick audit | 17096 | 40 of 59 clean. Broken: B3, B10, B11, D3, D4, D10. One new bug |
+| [1](#run-1-the-quick-audit-at-08ac22b) | `08ac22b` | The quick audit | 17096 | 40 of 59 clean. Broken: B3, B10, B11, D3, D4, D10. One new bug, 105 |
 | [2](#run-2-the-scripts-at-08ac22b) | `08ac22b` | The scripts | | 32 of 97 passed |
 
 The runs at `8e48481` are the ones that the list of bugs was made from.
@@ -24,7 +24,7 @@ No write was lost, no host went back, no packet crossed tenants or looped, and n
 - **Held,** with checks made: B1 819,839; B2 27,782; B4 3,755,189; B5 10,295,897; B6 8,052,469; B7 45,996; B8 473,286; B9 253,766; B12 295; D1 836,236; D2 27,782; D5 3,133,168; D6 3,755,189; D7 10,295,897; D8 8,487,669; D9 40,250; D11 253,584; D12 417,941; D13 319,009; D14 14,893,344; D15 4,067,124; D16 6,408,625.
 - **Not checked:** B13, which needs `--full`.
 
-**New: a VM is delivered at a host that it has left, after the 3 s (B3).** A VM moves to a host that has just been killed, frozen or cut from the reflectors, and the API acknowledges the move.
+**Bug 105, new in this run: a VM is delivered at a host that it has left, after the 3 s (B3).** A VM moves to a host that has just been killed, frozen or cut from the reflectors, and the API acknowledges the move.
 Connected hosts go on sending to its previous host, which delivers, for up to about 4 s after the acknowledgement. That was 457 probes in 7 workloads. The smallest is
 `checks/traces/moved-away-and-back-unheard.jsonl`. Here is `small-tangle-17099`, where host-5 was killed at 13.96 s:
 
@@ -40,7 +40,7 @@ Every violation follows. B10 and B11 count some of B3's probes again. Stall is t
 | `cut-in-two-steps` | 48 | 47 | B3 102 | not delivered to a VM that was put on a host already cut off | P6 |
 | `cuts` | 400 | 69 | B3 3,031 | not delivered to a VM that was put on a host already cut off | P6 |
 | `cuts` | 400 | 69 | B3 17 | delivered on the right host, by an older placement | P6 |
-| `cuts` | 400 | 69 | B3 62 | delivered at a host that the VM had left | **new** |
+| `cuts` | 400 | 69 | B3 62 | delivered at a host that the VM had left | 105 |
 | `cuts` | 400 | 69 | D10 70 | took news through a one-way cut | P5 |
 | `cuts` | 400 | 69 | D10 84 | changed its choice after a cut | P5 |
 | `emptied-reflector` | 48 | 31 | D3 3,460 | a valid write got 503 | 49 |
@@ -54,18 +54,18 @@ Every violation follows. B10 and B11 count some of B3's probes again. Stall is t
 | `restart-while-waiting` | 48 | 28 | D3 1,932 | a valid write got 503 | 49 |
 | `restart-while-waiting` | 48 | 28 | D3 14 | a valid write got 409: the host was not ready | 50 |
 | `restart-without-majority` | 48 | 12 | B3 1,723; B10 117; B11 841 | a restarted host is "not ready", or others have no route to it | 50 |
-| `small-tangle-17097` | 24 | 62 | B3 7 | delivered at a host that the VM had left | **new** |
-| `small-tangle-17099` | 24 | 38 | B3 67 | delivered at a host that the VM had left | **new** |
-| `tangle-17098` | 48 | 28 | B3 9 | delivered at a host that the VM had left | **new** |
-| `tangle-17100` | 48 | 92 | B3 38 | delivered at a host that the VM had left | **new** |
+| `small-tangle-17097` | 24 | 62 | B3 7 | delivered at a host that the VM had left | 105 |
+| `small-tangle-17099` | 24 | 38 | B3 67 | delivered at a host that the VM had left | 105 |
+| `tangle-17098` | 48 | 28 | B3 9 | delivered at a host that the VM had left | 105 |
+| `tangle-17100` | 48 | 92 | B3 38 | delivered at a host that the VM had left | 105 |
 | `tangle-17100` | 48 | 92 | B3 173 | not delivered to a VM that was put on a host already cut off | P6 |
-| `trace-moved-away-and-back-unheard` | 24 | 7 | B3 261 | delivered at a host that the VM had left | **new** |
+| `trace-moved-away-and-back-unheard` | 24 | 7 | B3 261 | delivered at a host that the VM had left | 105 |
 | `trace-moved-away-and-back-unheard` | 24 | 7 | B3 1,039 | not delivered to a VM that was put on a host already cut off | P6 |
 | `trace-restart-with-one-away` | 24 | 13 | B3 1,283; B10 26; B11 98; D4 563 | a restarted host is "not ready", or others have no route to it | 50 |
 | `trace-restart-with-one-away` | 24 | 13 | D3 211 | a valid write got 503 | 49 |
 | `trace-saved-move-while-servers-wait` | 8 | 22 | D3 66 | a valid write got 503, with one server and two reflectors away | P1 |
 | `unheard-stops` | 48 | 22 | B3 193 | not delivered to a VM that was put on a host already cut off | P6 |
-| `unheard-stops` | 48 | 22 | B3 13 | delivered at a host that the VM had left | **new** |
+| `unheard-stops` | 48 | 22 | B3 13 | delivered at a host that the VM had left | 105 |
 | `waits` | 400 | 84 | B3 1,194; B10 59; B11 168; D4 411 | a restarted host is "not ready", or others have no route to it | 50 |
 | `waits` | 400 | 84 | D10 1 | changed its choice after a pause | P5 |
 | `waits` | 400 | 84 | D3 34,147 | a valid write got 503 | 49 |
@@ -186,5 +186,5 @@ All on 4 cores of a busy machine.
 | `8e48481` | `documents/restore-goes` | Passed |
 | `8e48481` | `known/minority-rollback`, `known/unnoted`, `store/override-on`, `store/resumed`, both `routing/stale-intent`, `routing/seven`, `routing/deleted-tenant`, `documents/marker-outlives`, `api/empty-batch`, `security/removed-reflector`, `security/masquerade-is-closed` | All 12 failed |
 | `08ac22b` | Copies of `known/minority-rollback`, `known/unnoted` and `store/override-on` that print the servers' answers | They failed, as told above for bugs 1, 8 and 17 |
-| `dc52c68` | Seed 17096: `trace-moved-away-and-back-unheard` | B3 1,259: 228 of the new bug, and 1,031 of P6 |
+| `dc52c68` | Seed 17096: `trace-moved-away-and-back-unheard` | B3 1,259: 228 of bug 105, and 1,031 of P6 |
 | `dc52c68` | `documents/seq-zero`, `documents/readme` | The first failed (bug 64), and the second passed |
