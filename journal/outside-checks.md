@@ -10,6 +10,7 @@ To add one, give it a row here, and a section at the end with its commands, its 
 | | `8e48481` | The scripts | | 17 of 97 passed |
 | [1](#run-1-the-quick-audit-at-08ac22b) | `08ac22b` | The quick audit | 17096 | 40 of 59 clean. Broken: B3, B10, B11, D3, D4, D10. One new bug, 105 |
 | [2](#run-2-the-scripts-at-08ac22b) | `08ac22b` | The scripts | | 32 of 97 passed |
+| [3](#run-3-the-scripts-at-a67f0b1) | `a67f0b1` | The scripts | | 94 of 97 passed. Failed: bugs 47, 87 and P1. No new bug |
 
 The runs at `8e48481` are the ones that the list of bugs was made from.
 
@@ -188,3 +189,32 @@ All on 4 cores of a busy machine.
 | `08ac22b` | Copies of `known/minority-rollback`, `known/unnoted` and `store/override-on` that print the servers' answers | They failed, as told above for bugs 1, 8 and 17 |
 | `dc52c68` | Seed 17096: `trace-moved-away-and-back-unheard` | B3 1,259: 228 of bug 105, and 1,031 of P6 |
 | `dc52c68` | `documents/seq-zero`, `documents/readme` | The first failed (bug 64), and the second passed |
+
+## Run 3: the scripts at a67f0b1
+
+    taskset -c 8-11,16-19 checks/run -j 5
+
+7 minutes on 8 cores, by someone who wrote none of the code. The machine was shared: other tests ran beside it, and the load average of its 32 cores reached 203.
+94 passed and 3 failed; none ended as `ERROR` or `HUNG`. The script of `--long` was not run, nor was the audit. Each script ran once.
+The scripts were a copy from outside the repository. Comments aside, it differed from that commit's `checks/` in one line: `documents/restore-goes` gave no `--keep-tokens`.
+
+| Bug | Script | What it printed |
+|---|---|---|
+| 47 | `known/release-is-no-step-back` | host-3 went from host-1 to host-2 to no route, and back to host-1 |
+| 87 | `documents/restore-goes-back-to-the-backup` | a token of the backup is not good |
+| P1 | `documents/joining-server-is-not-ready` | perch join ... exited with 1: ... not saved: a reflector must note each write, and control-1 reaches none of [reflector-1] ... |
+
+Bug 47 is open. Bug 87 was open at that commit, and has been fixed since.
+
+`documents/joining-server-is-not-ready` fails while it sets up. It joins a control server with the only reflector dead, and no such write is taken any more, which is the cost recorded as P1.
+So it never asks for `/readyz`, and no longer checks bug 69. The script itself was not changed.
+
+### Smaller runs, to explain run 3
+
+Each ran once, on the same cores.
+
+| Commit | What ran | Result |
+|---|---|---|
+| `a67f0b1` | A copy of `documents/joining-server` that joins first, then kills the reflector, and then starts the new server | Passed: the server was `joining` and `/readyz` was 503, and it was 200 once the reflector was back |
+| `a67f0b1` | `documents/restore-goes`, with `--keep-tokens` on its first restore | Passed |
+| `6f577f7` | `documents/restore-goes`, as in run 3, after the fix of bug 87 | Passed |
