@@ -31,7 +31,7 @@ func (r *Relay) enter(h *hostSession) {
 	if old := r.lobby[h.id]; old != nil {
 		r.abort(old, errReplaced)
 	}
-	h.admitted, h.enteredAt, h.barrier = false, r.now, 0
+	h.admitted, h.enteredAt, h.barrier, h.vouchFrom = false, r.now, 0, 0
 	r.lobby[h.id] = h
 }
 

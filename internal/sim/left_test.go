@@ -42,7 +42,7 @@ func TestFurtherMovesDoNotProlongDeliveryAtTheHostThatAVMLeft(t *testing.T) {
 }
 
 func TestAMoveToASilentHostEndsDeliveryAtTheOldOneThoughTheLeaderIsLost(t *testing.T) {
-	expectBug(t, "77", "is delivered where it was", func(w *world) {
+	playFewSeeds(t, 3, func(w *world) {
 		a := w.quietVMsOn(w.hosts[0])[0]
 		w.run(convergeWithin)
 		w.silence(w.hosts[3])
