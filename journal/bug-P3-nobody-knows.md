@@ -4,13 +4,13 @@ State: cannot be fixed
 
 ## How it showed
 
-By reasoning, and then in a lab: every server goes back to a snapshot while every host restarts. The cluster goes on, and a confirmed tenant is gone.
+By reasoning, and then in a lab: every server goes back to a snapshot while every host boots. The cluster goes on, and a confirmed tenant is gone.
 
 ## Cause
 
 Take snapshots of all disks at time T, and compare two runs.
 
-1. A write is confirmed after T. Every node that heard of it then goes back to its snapshot, restarts with empty memory, or stays out of reach for good.
+1. A write is confirmed after T. Every node that heard of it then goes back to its snapshot, boots, or stays out of reach for good.
 2. The same nodes lose power at T, or go out of reach at T, and no write is made.
 
 The nodes that are left have the same disks and get the same packets in both runs, so they act alike. In the second run they must go on, or no cluster would survive a loss of power
@@ -22,7 +22,7 @@ If by then the new history has passed that host's last change, in the same Raft 
 
 ## Fix
 
-None is possible. Perch makes the set of nodes that know as large as it can: one control server, one reflector or one host that still runs with the write is enough to halt the cluster
+None is possible. Perch makes the set of nodes that know as large as it can: one control server, one reflector or one host that has [not booted](bug-135-restarted-agent-hides-a-rollback.md) since the write is enough to halt the cluster
 ([bug 5](bug-05-survivor-joins-older-history.md), [bug 6](bug-06-only-hosts-know.md)). If such a node is only silent, the cluster halts when it returns. The exceptions are bug 131, and a reflector that has restarted ([bug 130](bug-130-witness-is-outvoted.md)).
 
 ## Test

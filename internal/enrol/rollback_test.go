@@ -60,6 +60,14 @@ func (c *cloud) do(op string, nodes ...string) {
 	must(c.lab.Apply(c.Context(), lab.Fault{Op: op, Nodes: nodes}))
 }
 
+// boot starts hosts that were killed, as if their machines had lost power.
+func (c *cloud) boot(hosts ...string) {
+	for _, node := range must(c.lab.Select(hosts...)) {
+		must(0, os.RemoveAll(node.Argv[slices.Index(node.Argv, "--run-dir")+1]))
+	}
+	c.do(lab.Restart, hosts...)
+}
+
 func (c *cloud) servers() []*lab.Node { return slices.Concat(c.lab.Controls(), c.lab.Reflectors()) }
 
 // snapshotOf copies a data directory, and returns what puts it back. Like a snapshot of
@@ -242,7 +250,8 @@ func TestOnlyAnOperatorEndsAHalt(t *testing.T) {
 	c.staysHalted(3*time.Second, func() {})
 
 	c.do(lab.Kill, "hosts", "controls", "reflectors")
-	c.do(lab.Restart, "hosts", "controls", "reflectors")
+	c.do(lab.Restart, "controls", "reflectors")
+	c.boot("hosts")
 	c.staysHalted(4*time.Second, func() {
 		if first, _ := c.send("host-4", c.blue, c.web.Address); first.Result == probe.Forwarded {
 			t.Error("a host that restarted has taken the older history")
@@ -262,7 +271,7 @@ func TestServersThatAreAllEmptiedAreNoNewCluster(t *testing.T) {
 	})
 }
 
-// The hosts that hold the lost changes are cut off, and the others have restarted,
+// The hosts that hold the lost changes are cut off, and the others have booted,
 // so the servers cannot know. They find out when the cut heals.
 func TestAHostThatReturnsLateMixesNoHistories(t *testing.T) {
 	c := newCloud(t, 3)
@@ -273,7 +282,7 @@ func TestAHostThatReturnsLateMixesNoHistories(t *testing.T) {
 	must(c.lab.Apply(ctx, lab.Fault{Op: lab.Cut, Nodes: []string{"host-3", "host-4"}, From: []string{"reflectors"}}))
 	c.do(lab.Kill, "host-1", "host-2")
 	rollBack()
-	c.do(lab.Restart, "host-1", "host-2")
+	c.boot("host-1", "host-2")
 
 	red := c.putTenant("red")
 	if red.ID == lost.ID {

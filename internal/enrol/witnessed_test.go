@@ -85,6 +85,23 @@ func TestAnOverrideOutlivesEveryReflector(t *testing.T) {
 	})
 }
 
+// The hosts' machines have not booted, so their new agents know what the last ones held.
+func TestAgentsThatRestartStillShowARollback(t *testing.T) {
+	c := newCloud(t, 1)
+	rollBack := c.snapshot()
+	must(c.client.Converged().Move(t.Context(), "blue", "web", "host-2"))
+	c.do(lab.Kill, "hosts")
+	rollBack()
+	c.do(lab.Restart, "hosts")
+	c.staysHalted(4500*time.Millisecond, func() {
+		if c.delivers("host-3", c.blue, c.web.Address, 1) {
+			t.Fatal("host-3 has gone back, and delivers at the host that web had left")
+		}
+	})
+	c.override()
+	c.eventually("the hosts are back at the snapshot", func() bool { return c.delivers("host-3", c.blue, c.web.Address, 1) })
+}
+
 // Every node that knew of the write has gone back or forgotten it. What is left is, bit for bit,
 // the cluster before the write after a loss of power, which must go on: see journal/bug-P3-nobody-knows.md.
 func TestAWriteSurvivesTheRollbackOfEveryNode(t *testing.T) {
@@ -93,7 +110,7 @@ func TestAWriteSurvivesTheRollbackOfEveryNode(t *testing.T) {
 	c.putTenant("green")
 	c.do(lab.Kill, "hosts")
 	rollBack()
-	c.do(lab.Restart, "hosts")
+	c.boot("hosts")
 	knownbug.Expect(t, knownbug.Bug{ID: "P3", Failure: "the confirmed tenant is gone"}, func() (lost error) {
 		c.eventually("the server answers, or halts", func() bool {
 			_, err := c.client.Tenant(t.Context(), "green")

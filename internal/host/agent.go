@@ -62,10 +62,14 @@ func Run(ctx context.Context, config Config) error {
 	a := &agent{Config: config, started: time.Now(), adrift: make(chan int), table: fib.New(self, rand.Uint64())}
 	a.speaker = speaker.New(self, a.table, members)
 	var err error
-	if a.floor, err = openFloor(config.RunDir, ownerOf(config.Node)); err != nil {
+	if a.floor, err = openFloor(config.RunDir, ownerOf(config.Node, bootID())); err != nil {
 		a.Logger.Warn("cannot note how far this host has come, so after a restart it will need a leader to get ready: see to --run-dir", "error", err)
 	}
 	a.speaker.Recall(a.floor.seq(), 0)
+	a.speaker.RecallHistory(a.floor.history())
+	if held := a.speaker.History(); held.Step() != 0 {
+		a.Logger.Info("an earlier agent has run since the boot, and this one takes nothing older than what that held", "seq", held.Seq, "run-dir", config.RunDir)
+	}
 	a.pinger = speaker.NewPinger(a.table, rand.Uint64) // which is ChaCha8, and cannot be predicted
 	if config.Timeline > 0 {
 		a.timeline.ring = make([]event, config.Timeline)
@@ -118,8 +122,13 @@ func (a *agent) step(do func(now time.Duration)) {
 	var few [5]*session.Conn // one for each reflector, so that a step allocates nothing
 	a.mu.Lock()
 	now := time.Since(a.started)
+	held := a.speaker.History().Checkpoint
 	do(now)
-	if a.speaker.Ready() { // before any packet can go by what it has learnt
+	// Both are noted before any packet can go by what it has learnt.
+	if history := a.speaker.History(); history.Checkpoint != held {
+		a.floor.setHistory(history)
+	}
+	if a.speaker.Ready() {
 		a.floor.raise(a.table.Highest())
 	}
 	a.feedWatch.update(a.speaker.Fed(now), a.speaker.HasFeed())

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -17,19 +15,36 @@ import (
 )
 
 // A floorFile has the highest seq that this host's agents have acted on since the machine
-// started, and then whose it is. It lies in memory, where no old copy can come back, and a boot
-// clears it. It is mapped, so that to raise it costs no system call.
+// started, and the history that they held. It lies in memory, where no old copy can come back,
+// and a boot clears it. It is mapped, so that to write it costs no system call.
+//
+// It has the seq, whose it is, which of two slots is in use, and those slots. A history
+// goes into the other slot, so an agent that is killed meanwhile leaves a whole one.
 type floorFile []byte
 
-const floorSize = 16
+const (
+	ownerAt, inUseAt, slotsAt = 8, 16, 24
+	// keptBranches are the latest. Without the others, a host only hangs up on a reflector that is so far behind.
+	keptBranches = 60
+	slotSize     = 8 * (7 + 4*keptBranches)
+	floorSize    = slotsAt + 2*slotSize
+)
 
 // DefaultRunDir returns a directory in memory that is this host's alone.
-func DefaultRunDir(dir *node.Dir) string { return fmt.Sprintf("/dev/shm/perch-host-%x", ownerOf(dir)) }
+func DefaultRunDir(dir *node.Dir) string {
+	return fmt.Sprintf("/dev/shm/perch-host-%x", ownerOf(dir, ""))
+}
 
-// ownerOf tells a host from any other, of its own cluster or not.
-func ownerOf(dir *node.Dir) []byte {
-	sum := sha256.Sum256(fmt.Append(dir.Credentials.Files()[pki.AuthorityFile], dir.ID))
-	return sum[:floorSize-8]
+// ownerOf tells a host from any other, of its own cluster or not, and one boot of its machine from the next.
+func ownerOf(dir *node.Dir, boot string) []byte {
+	sum := sha256.Sum256(fmt.Append(dir.Credentials.Files()[pki.AuthorityFile], dir.ID, boot))
+	return sum[:inUseAt-ownerAt]
+}
+
+// bootID keeps a run directory that is on a disk after all from being believed after a boot.
+func bootID() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // if it is hidden, the directory must be as the flag says
+	return string(id)
 }
 
 // openFloor returns a floor that can be used even if it fails. That one is lost with the agent.
@@ -46,8 +61,23 @@ func openFloor(dir string, owner []byte) (floorFile, error) {
 	return floor, nil
 }
 
+// makeOwnDir refuses a directory in which another user could swap the file for an older one. Anybody can make one in /dev/shm.
+func makeOwnDir(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	info, err := os.Lstat(dir)
+	if err != nil {
+		return err
+	}
+	if uid := int(info.Sys().(*syscall.Stat_t).Uid); uid != os.Geteuid() && uid != 0 || !info.IsDir() || info.Mode()&0o002 != 0 {
+		return fmt.Errorf("%s is a link, or another user's, or anybody may write there", dir)
+	}
+	return nil
+}
+
 func mapFloor(path string, owner []byte) (floorFile, error) {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := makeOwnDir(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
@@ -62,17 +92,19 @@ func mapFloor(path string, owner []byte) (floorFile, error) {
 	if stat := info.Sys().(*syscall.Stat_t); int(stat.Uid) != os.Geteuid() || stat.Nlink != 1 {
 		return nil, fmt.Errorf("%s is another user's, or has another name", path)
 	}
-	var known [floorSize]byte
-	if _, err := file.ReadAt(known[:], 0); err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	if !bytes.Equal(known[8:], owner) {
-		clear(known[:8])
-		copy(known[8:], owner)
-	}
-	// A write takes the page now. With a hole, a full file system would end the agent with SIGBUS.
-	if _, err := file.WriteAt(known[:], 0); err != nil {
-		return nil, err
+	known := make([]byte, floorSize)
+	if _, err := file.ReadAt(known, 0); err != nil || !bytes.Equal(known[ownerAt:inUseAt], owner) {
+		if info.Size() > 0 { // its owner may still be writing to it, so this one gets a new file
+			if err := os.Remove(path); err != nil {
+				return nil, err
+			}
+			return mapFloor(path, owner)
+		}
+		copy(known[ownerAt:], owner)
+		// A write takes the page now. With a hole, a full file system would end the agent with SIGBUS.
+		if _, err := file.WriteAt(known, 0); err != nil {
+			return nil, err
+		}
 	}
 	return syscall.Mmap(int(file.Fd()), 0, floorSize, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
 }
@@ -83,4 +115,34 @@ func (f floorFile) raise(to route.Seq) {
 	if to > f.seq() {
 		binary.NativeEndian.PutUint64(f, uint64(to))
 	}
+}
+
+func (f floorFile) slot(n byte) []byte { return f[slotsAt+int(n&1)*slotSize:][:slotSize] }
+
+func (f floorFile) history() (l route.Lineage) {
+	slot := f.slot(f[inUseAt])
+	next := func() (word uint64) {
+		word, slot = binary.NativeEndian.Uint64(slot), slot[8:]
+		return word
+	}
+	l.Checkpoint = route.Checkpoint{Seq: route.Seq(next()), Edits: route.Seq(next()), Branch: next(), Term: next(), LastHost: route.HostID(next()), Proof: next()}
+	for range min(next(), keptBranches) {
+		l.Branches = append(l.Branches, route.Branch{ID: next(), Term: next(), Span: next(), After: route.Seq(next())})
+	}
+	return l
+}
+
+func (f floorFile) setHistory(l route.Lineage) {
+	slot := f.slot(f[inUseAt] ^ 1)[:0]
+	put := func(words ...uint64) {
+		for _, word := range words {
+			slot = binary.NativeEndian.AppendUint64(slot, word)
+		}
+	}
+	branches := l.Branches[max(0, len(l.Branches)-keptBranches):]
+	put(uint64(l.Seq), uint64(l.Edits), l.Branch, l.Term, uint64(l.LastHost), l.Proof, uint64(len(branches)))
+	for _, b := range branches {
+		put(b.ID, b.Term, b.Span, uint64(b.After))
+	}
+	f[inUseAt] ^= 1
 }

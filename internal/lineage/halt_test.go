@@ -105,6 +105,20 @@ func TestAHostThatRestartsInAHaltStaysNotReadyWhenTheReflectorRestartsToo(t *tes
 	}
 }
 
+// The older history has grown past the seq that the agent recalls, and has not yet been halted.
+func TestARestartedAgentTakesNoOtherHistoryHoweverLong(t *testing.T) {
+	for _, held := range []wire.Checkpoint{lost, grown} {
+		p := newPair(t)
+		p.host.Recall(held.Seq, 0)
+		p.host.RecallHistory(route.Lineage{Checkpoint: held.Checkpoint, Branches: held.Branches})
+		p.fromControl(&wire.Confirmed{ID: 1, Seq: grown.Seq})
+		p.connect()
+		if ready := p.becomesReady(); ready != (held.Branch == grown.Branch) {
+			t.Errorf("the host recalls branch %d and is offered %d; it is ready: %v", held.Branch, grown.Branch, ready)
+		}
+	}
+}
+
 func TestAHaltStopsTheFeedToAHostThatIsNotYetReady(t *testing.T) {
 	for _, halt := range []bool{false, true} {
 		p := newPair(t)

@@ -20,8 +20,9 @@ type host struct {
 	liar    bool    // it says that it has reached every host that it is asked to ping
 	kernel  *kernel // nil for a stand-in
 
-	memory route.Seq // the highest that it has acted on since its machine booted
-	asked  int       // control servers, for the roster
+	memory route.Seq     // the highest that it has acted on since its machine booted
+	held   route.Lineage // and the history
+	asked  int           // control servers, for the roster
 
 	removed bool
 	touched bool              // by a fault, ever
@@ -34,6 +35,7 @@ func (h *host) boot() {
 	h.table = fib.New(h.id, h.Uint64())
 	h.speaker = speaker.New(h.id, h.table, h.listed())
 	h.speaker.Recall(h.memory, h.now)
+	h.speaker.RecallHistory(h.held)
 	h.pinger = speaker.NewPinger(h.table, h.pingRandom.Uint64)
 	if h.kernel != nil {
 		h.kernel.busy = false
@@ -68,7 +70,7 @@ func (h *host) saveRoster() {
 func (n *node) reboot() {
 	for _, h := range n.hosts {
 		if h.node == n {
-			h.memory = 0
+			h.memory, h.held = 0, route.Lineage{}
 		}
 	}
 	n.start()
@@ -96,7 +98,7 @@ func (h *host) serve(reflector uint32, e *end) handler {
 			h.failf("%s: %v", h.name, err)
 		}
 		h.carriedOut = max(h.carriedOut, h.table.Assigned(), h.table.Cursor())
-		if h.speaker.Ready() {
+		if h.held = h.speaker.History(); h.speaker.Ready() {
 			h.memory = max(h.memory, h.table.Highest())
 		}
 		h.checkStillForwarded(forwarded)

@@ -15,6 +15,13 @@ func (s *Speaker) Recall(seq route.Seq, now time.Duration) {
 	s.recalled, s.recallAt = seq, now+recallAfter
 }
 
+// History returns the history that the host holds, for RecallHistory.
+func (s *Speaker) History() route.Lineage { return s.history.Lineage }
+
+// RecallHistory has a new agent hold what the last one did. A seq alone would not tell it
+// from a history that has gone back and grown again, and is no proof to show the servers.
+func (s *Speaker) RecallHistory(held route.Lineage) { s.history.Lineage = held }
+
 // caughtUp reports whether the table is past all that the host can have known before it started.
 // To be past what it recalls shows that, but not that the table is current. So the host first tries for a
 // floor, and then takes only the routes of a sound reflector, as it would have if it had kept running.
