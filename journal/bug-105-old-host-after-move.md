@@ -27,4 +27,9 @@ That trace, run once more, has no delivery at an old location. It still shows th
 
 ## Cost
 
-If a new host takes more than 1 to 1.5 s to announce a VM, its packets are dropped meanwhile. With no leader, the earlier route still lasts until the new host is called down.
+If a new host takes more than 1 to 1.5 s to announce a VM, its packets are dropped meanwhile.
+
+## Second reading
+
+The test fails with the fix taken out. What was left with no leader was [bug 77](bug-77-old-host-with-no-leader.md), which is now fixed.
+The line in `flaws.txtar` is as strict, and comes only after status has called the route late.

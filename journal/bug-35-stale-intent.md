@@ -27,3 +27,8 @@ To ask only after a loss of the majority would not do: a reflector can keep a ma
 ## Cost
 
 One barrier a second from each reflector to each control server. While there is no leader, a hostile host that lags, or a removed one that claims to be ahead, counts as up. The removed one still gets no routes.
+
+## Second reading
+
+The test fails with the fix taken out. Reading found no way to have an old intent held against a host: an answer counts from when it was asked for, on a clock that runs in a freeze.
+The stage of `internal/relay` now answers barriers, as a leader would, and the cases that need none turn that off. That is as strict.

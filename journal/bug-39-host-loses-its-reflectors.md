@@ -39,3 +39,8 @@ Where all reflectors restart, they rose: from 193 to 306 in `unheard-stops`, and
 ## Cost
 
 That of [the pings](headless.md#the-numbers). A write for a silent host can take 2 s longer, and so can the rest of its batch. A host's report has one more field, and its state in the API one more value.
+
+## Second reading
+
+`TestControlServersSoonKnowThatAHostIsSilent` fails with the reflector's part taken out, and the two tests of the wait passed 20 times with `-race`. The wait counts against the request's own limit, so no answer comes later for it.
+`perch bench` still counts a host that is unknown as down.

@@ -1,6 +1,6 @@
 # Bug 41: a host that missed the replacement of its reflectors sent to old places for good
 
-State: fixed
+State: fixed. In a large fleet it can still take 15 s, which is bug 137
 
 ## How it showed
 
@@ -29,6 +29,15 @@ So a host trusts its reflectors alone only as far as [its memory](bug-50-restart
 ## Cost
 
 - Hosts need to reach TCP 7401 of the control servers, and speak a new protocol there, `perch-roster/1`. With that port closed to them they are stranded as before.
-- While no reflector reaches a majority, a fleet of 4,000 costs the servers about 400 handshakes a second. So if all its reflectors are lost and replaced, a host that was never cut from the servers can need 15 s to hear of it.
-- After a boot, a host waits for a leader even if it reaches every reflector.
+- While no reflector reaches a majority, a fleet of 4,000 costs the servers about 400 handshakes a second. So if all its reflectors are lost and replaced, a host that was never cut from the servers can need 15 s to hear of it: [bug 137](bug-137-new-reflectors-are-found-late.md).
+- After a boot, or at its first start, a host waits for a leader even if it reaches every reflector. It used to be promised that it would not.
+  [The two cannot both be kept](bug-P7-booted-host-waits.md), so that case of `TestABootedHostGetsReadyWithNoLeader` is expected to fail.
 - A host that also missed the replacement of every control server knows no live address, and still needs `roster.json` by hand.
+
+## Second reading
+
+Both tests fail with their parts of the fix taken out, and `checks/run known/booted-host` passed again.
+The wait after a boot narrowed a promise, and no way was found to keep it: a reflector can join with no note from the old ones, or dead ones could never be replaced, so the old ones need not know. It is now a known issue.
+The 15 s are real, and also apply after a short cut, or to a host that was off: bug 137.
+
+`TestHostsFollowTheRoster` asks more than it did, and so does the simulator, which excuses no stranded host and rescues fewer. No host of a lab ever boots, so only the simulator and that script try a boot with no leader.

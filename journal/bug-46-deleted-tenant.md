@@ -23,3 +23,7 @@ A release does not overtake a change of a tenant (`overtake` in `internal/rib/ri
 ## Cost
 
 None known.
+
+## Second reading
+
+The test fails with the condition taken out. Nothing else was tried.

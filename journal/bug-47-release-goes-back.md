@@ -40,3 +40,8 @@ Left to try: one bit for each tenant and block, which closes the block while no 
 ## Cost
 
 None known.
+
+## Second reading
+
+The attempt was read, and not repeated: its code is not in the repository. Its reasoning holds, since a table that never goes back must keep something for each such stop.
+The closed block that is left to try would not cover a block in which another VM is at home, so it would only make the bug rarer.

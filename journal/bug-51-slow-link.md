@@ -25,3 +25,7 @@ After 2 s of one message a host sets that reflector's report aside until the mes
 ## Cost
 
 None known. Bytes are seen a TLS record at a time, which is up to 16 KB, so a link below about 100 kbit/s still cannot carry a large message.
+
+## Second reading
+
+`slow-link.txt` fails with the host's part of the fix taken out. The test with real daemons passed 20 times with `-race`. Reading found nothing.

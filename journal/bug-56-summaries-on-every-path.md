@@ -23,3 +23,7 @@ A Summary that comes through another reflector is dropped if one from the same o
 ## Cost
 
 A reflector that hears a peer only through others can miss one of its summaries, and then waits 500 ms for the next.
+
+## Second reading
+
+The test fails with the fix taken out. Reading found no reflector that a summary could miss for good: whoever takes one passes it to every peer that is not on its path.

@@ -34,3 +34,7 @@ The tenants now come first in turn, and every run gives the same figures.
 ## Cost
 
 `random` runs for a quarter longer, and by at least one script.
+
+## Second reading
+
+The judge only counts more, and `TestAdmission` asks more than it did. `random` passed with seeds 2, 3, 4, 7 and 8, at 24 hosts and `--duration 20s`; seed 9 was stopped by hand while it read the VMs back.

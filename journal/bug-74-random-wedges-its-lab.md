@@ -24,3 +24,7 @@ Seed 90210 then passed in 290 s, in one run without `-race`, and drew `full-disk
 ## Cost
 
 None known.
+
+## Second reading
+
+The first test fails with the fix taken out, and both passed 20 times with `-race`.

@@ -29,3 +29,7 @@ That needs a registration that the control servers have signed, which is not bui
 
 A new datagram between hosts: one for each 32 newcomers, after each pong of a host that lacks them. An agent keeps 8 more bytes for each host.
 A hostile host can fill a headless one's 4,096 places for guests, and so keep newcomers out until it has caught up.
+
+## Second reading
+
+The first test fails with the fix taken out. Reading found no way in for a host that no known one introduces. A hostile host can cost a headless or lagging one processor time with introductions; that was not measured.

@@ -22,6 +22,9 @@ To give the route up on a timer alone would bring back [bug 37](bug-37-island-lo
 `TestAMoveToASilentHostEndsDeliveryAtTheOldOneThoughTheLeaderIsLost`. Without the fix it printed "3 s after the VM left, a packet goes [1] and is delivered where it was".
 `TestWithNoLeaderABarrierIsAnsweredOnlyByAReflectorThatHasBeenSoundSince` and `TestStaticHoldsOnAnIsland` hold the other side.
 
+The audit's `small-tangle-17099` then broke neither B3 nor D10, in one run; it broke D3, with the 503s of [P1](bug-P1-one-reflector-is-enough.md).
+Of 16 scenarios, four at a time on 4 busy cores, 15 passed. `seed-383` broke `available` and nothing else, and `calm` in `internal/cli` failed beside them, and passed later.
+
 ## Cost
 
 With no leader too, a VM's packets are dropped if its new host takes over a second or two to announce it. A Confirmed has one more meaning.

@@ -24,3 +24,7 @@ None. It withdraws D when the cut heals. Its packets for D are lost either way.
 ## Cost
 
 None.
+
+## Second reading
+
+The proof holds.

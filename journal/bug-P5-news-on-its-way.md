@@ -24,3 +24,7 @@ None. Such news is true and newer, so no host goes back. [The page of promises](
 ## Cost
 
 None.
+
+## Second reading
+
+The proof holds. It also covers the answer on which a host [gives up an earlier route](bug-105-old-host-after-move.md), although the promise's list of news does not allow for that.

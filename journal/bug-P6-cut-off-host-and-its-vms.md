@@ -28,3 +28,7 @@ None. Connected hosts send nothing to the copy that stayed, and [drop what it se
 ## Cost
 
 None.
+
+## Second reading
+
+Both proofs hold, for a host that is cut from all who know.

@@ -16,6 +16,9 @@ In the second run the same happens, but there was no move. The host has the same
 **With every reflector there.** In the first run all three are cut from the servers, which add R4. The host finds R4, as [bug 41](bug-41-replaced-reflectors.md) demands, and learns of a move from it.
 It boots with its old roster, and R4 and the servers die. In the second run there was no R4 and no move. Again the host cannot tell them apart.
 
+**With most servers there, but waiting.** Take the last two runs, but have two servers come back with copies of their disks from before R4, and the cuts heal.
+They know no more than R1 to R3 do, in either run. Servers with intact disks that reach every reflector elect a leader, so the host then has nothing to wait for.
+
 Asking the other hosts does not help, since this one may be the only one that had heard. So a design must either wait in the second run, or go back in the first.
 
 ## Fix
@@ -29,3 +32,7 @@ None. Perch waits, because that costs time and not a right answer. It is ready w
 ## Cost
 
 The VMs of a host that boots while there is no leader are out of reach until there is one.
+
+## Second reading
+
+The proof holds under the rule that reflectors must note writes: R4 joins without a note, and then notes the move itself. It lacked the case in which most servers run but wait, which was added.

@@ -4,10 +4,13 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/roster"
@@ -70,6 +73,29 @@ func TestHostsFollowTheRoster(t *testing.T) {
 	r.nodes["control-1"].stop()
 	late = r.startHost(r.create(pki.Host, 3, r.roster))
 	r.awaitLog(late.log, "no reflector answers", "copy roster.json")
+}
+
+// Its id tells the host that the fleet is large, so it waits at least 5 s for its turn to ask.
+func TestAHostOfALargeFleetFindsNewReflectorsInTime(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	const id = 4000
+	r.register(id)
+	r.startReflector(2, r.enrol())
+	r.nodes["reflector-1"].stop()
+	late := r.startHost(r.create(pki.Host, id, r.roster))
+	found := func() bool {
+		members, _ := late.dir.Roster()
+		return members.Reflectors.HasID(2)
+	}
+	began := time.Now()
+	r.eventually("the host has found the new reflector", found)
+	knownbug.Expect(t, knownbug.Bug{ID: "137", Failure: "to find the new reflector"}, func() error {
+		if took := time.Since(began); took > 3*time.Second {
+			return fmt.Errorf("the host took %v to find the new reflector", took.Round(time.Second))
+		}
+		return nil
+	})
 }
 
 func TestAnAgentRestartsWithNoControlServer(t *testing.T) {

@@ -97,14 +97,17 @@ func TestARestartedAgentWaitsForWhatItRecalls(t *testing.T) {
 // It cannot tell this from a cluster in which it had been past these reflectors: see journal/bug-P7-booted-host-waits.md.
 func TestABootedHostGetsReadyWithNoLeader(t *testing.T) {
 	t.Parallel()
-	for name, deadReflectors := range map[string]int{"a reflector is away": 1, "every reflector runs": 0} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, knownbug.Bug{ID: "P7", Failure: "is not ready"}, func() error {
+	for _, c := range []struct {
+		name, bug      string
+		deadReflectors int
+	}{{"a reflector is away", "P7", 1}, {"every reflector runs", "41", 0}} {
+		t.Run(c.name, func(t *testing.T) {
+			knownbug.Expect(t, knownbug.Bug{ID: c.bug, Failure: "is not ready"}, func() error {
 				w := newWorld(1, 3, 3, nil)
 				w.setUp()
 				w.run(withdrawWithin)
 				h := w.hosts[0]
-				w.restartWithNoLeader(deadReflectors, h.reboot)
+				w.restartWithNoLeader(c.deadReflectors, h.reboot)
 				waited := !h.speaker.Ready()
 
 				w.controls[0].start()
