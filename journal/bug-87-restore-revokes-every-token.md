@@ -36,3 +36,15 @@ Each revocation and each epoch has every reflector write one more file, and writ
 The intent's snapshot and the witness's record each have one more number. The formats are still those that have not been released.
 
 A token that a restore has dropped is gone for later restores too: after restoring an older backup, a newer one does not bring back the tokens made between them, unless `--keep-tokens` is given.
+
+## Second reading
+
+**The wait broke (bug 89).** The half second starts again with each revocation, and every write waits for the latest. With two reflectors, one of which took 0.7 s for each note,
+and 40 overlapping revocations at five a second, four other writes took 8.2, 6.2, 4.2 and 2.1 s: none was answered until the revocations stopped. Before and after, a write took under 10 ms.
+That breaks `available`, and is more than "Cost" says. A new leader also waits, once, as it sees the revision for the first time.
+
+`perch check --hosts 20 --rate 100` passed `one-reflector-left` and `leader-killed`, which revoke nothing. An earlier start ran nothing, as `perch-host` had not been built.
+Reading found no way for a restore to bring back a revoked token, beyond bug 88. The fix was not taken out to see its test fail.
+
+Both changed tests pass. `TestAWitnessCanProveWhatItWasToldAndNothingElse` is stricter: its longest record is longer.
+`TestATokenRevokedAfterTheBackupWorksOnlyIfTheOperatorAsks` still demands a 401 after a plain restore. Only its demand that all be revoked, which was this bug, now needs `--revoke-tokens`.

@@ -45,3 +45,6 @@ Writes wait while no reflector runs, and while a control server and half of the 
 ## Second reading
 
 Both proofs hold, given that no host hears of the write, which the cuts can see to. The second takes two servers back, so it rests on the promise that the witnesses make the cluster wait even then.
+
+The two scenarios are as strict as the old one, less the recorded cost. The first has the same trace, and only need no longer put `available` to the test. The second must, with one reflector for 9 s.
+What is lost is the demand for writes while no reflector runs, which `TestAllServersAreEnoughWithNoReflector` keeps as an expected failure. Both passed, in one run.
