@@ -55,6 +55,9 @@ func (l *life) leadsTo(i int, host uint32, releaseAfter time.Duration, t record.
 	if l.changes[i].earliest.Add(releaseAfter) <= t {
 		return true
 	}
+	if last := l.changes[i].lastOn; last != 0 {
+		return last == host
+	}
 	for i--; i > unused; i-- {
 		if c := l.changes[i]; c.host == host || !c.doubtful {
 			return c.host == host

@@ -21,7 +21,8 @@ type history struct {
 	unplaced map[uint32]record.Time
 	// openStarts holds, by tenant, every start that was neither acknowledged nor refused.
 	openStarts map[string][]*write
-	stays      map[uint32]stays // by host; nil until a write is refused because its host is full
+	hidden     map[uint32][]hiddenRun // by tenant: those that have not been placed
+	stays      map[uint32]stays       // by host; nil until a write is refused because its host is full
 }
 
 type address struct {
@@ -51,6 +52,8 @@ type change struct {
 	// causes holds the writes that can have made a prelude, or a change that only
 	// an If-Match showed. Then host and earliest follow from the first.
 	causes []*write
+	// lastOn is set for the stop of a hidden run whose start no report showed: it is the host of that start.
+	lastOn uint32
 
 	earliest record.Time // it had not happened before this
 	known    record.Time // when an answer first showed that it had; never if none did
@@ -61,7 +64,7 @@ func (c change) prelude() bool { return c.below != 0 }
 
 func newHistory(tenants map[string]uint32) *history {
 	return &history{tenants: tenants, lives: map[address]*life{}, bySeq: map[uint64]*life{},
-		users: map[netip.Addr]int{}, unplaced: map[uint32]record.Time{}, openStarts: map[string][]*write{}}
+		users: map[netip.Addr]int{}, unplaced: map[uint32]record.Time{}, openStarts: map[string][]*write{}, hidden: map[uint32][]hiddenRun{}}
 }
 
 // add enters the changes of one VM. Its attempts are in the order of their answers.
@@ -116,6 +119,9 @@ func (h *history) add(name vmName, attempts []*record.Attempt, writes []*write) 
 		}
 	}
 	h.addPreludes(name, shown, open)
+	if len(shown) == 0 && last != nil {
+		h.addHidden(name, open, last)
+	}
 
 	for _, w := range open {
 		readAfter := last != nil && last.Sent > w.sent
@@ -166,6 +172,13 @@ func (h *history) enter(tenant string, ip netip.Addr, c change) {
 
 // finish puts each address's changes in order.
 func (h *history) finish() {
+	for _, l := range h.addresses {
+		l.sort()
+		l.boundPreludes()
+	}
+}
+
+func (l *life) sort() {
 	rank := func(c change) int {
 		switch {
 		case c.prelude():
@@ -177,12 +190,9 @@ func (h *history) finish() {
 		}
 		return 2
 	}
-	for _, l := range h.addresses {
-		slices.SortStableFunc(l.changes, func(a, b change) int {
-			return cmp.Or(cmp.Compare(max(a.seq, a.below), max(b.seq, b.below)), cmp.Compare(rank(a), rank(b)))
-		})
-		l.boundPreludes()
-	}
+	slices.SortStableFunc(l.changes, func(a, b change) int {
+		return cmp.Or(cmp.Compare(max(a.seq, a.below), max(b.seq, b.below)), cmp.Compare(rank(a), rank(b)))
+	})
 }
 
 // of returns an address's life, which is empty if it never had a VM.

@@ -145,7 +145,7 @@ func Judge(r *record.Record) (*Verdict, error) {
 		name := vmName{a.Tenant, a.VM}
 		vms[name] = append(vms[name], a)
 	}
-	j.saved(vms)
+	j.saved(vms, r.Probes)
 	if rollback != nil {
 		j.noForkInAPI()
 	}

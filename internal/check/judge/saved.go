@@ -3,6 +3,7 @@ package judge
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"maps"
 	"net/http"
 	"slices"
@@ -27,7 +28,7 @@ type write struct {
 }
 
 // saved judges the API's history, and derives each address's history from it.
-func (j *judge) saved(vms map[vmName][]*record.Attempt) {
+func (j *judge) saved(vms map[vmName][]*record.Attempt, probes iter.Seq2[*record.Probe, error]) {
 	names := slices.SortedFunc(maps.Keys(vms), func(a, b vmName) int {
 		return cmp.Or(strings.Compare(a.tenant, b.tenant), strings.Compare(a.vm, b.vm))
 	})
@@ -48,6 +49,7 @@ func (j *judge) saved(vms map[vmName][]*record.Attempt) {
 		}
 	}
 	j.history.finish()
+	j.placeHidden(probes)
 	j.oneHistory(acked)
 	j.oneVMAnAddress()
 	for _, name := range names {

@@ -100,3 +100,34 @@ func TestUnansweredWritesDoNotExcuseEverything(t *testing.T) {
 		{"it is reached at another's address", "saved", func(s *sketch) { gone(s); s.probe(2, 5, forward(2, 20), deliver(20)) }},
 	})
 }
+
+func TestAVMWhoseStartAndStopWentUnanswered(t *testing.T) {
+	// The address is freed on host-1 as seq 15. db is started on host-2 at 1 s and stopped at 3 s, and is not there at 20 s.
+	hidden := func(then func(s *sketch)) func(*sketch) {
+		return func(s *sketch) {
+			s.stop(0.5, 1, 15)
+			start := doubt(s)
+			start.Verb, start.VM = record.Start, "db"
+			s.ask(3, record.Stop, 0, 504, 0).VM = "db"
+			s.ask(20, record.Read, 0, 404, 0).VM = "db"
+			s.probe(0.8, 5, drop(15))
+			then(s)
+		}
+	}
+	seen := func(s *sketch) { s.probe(2, 5, forward(2, 20), deliver(20)) }
+	try(t, []trial{
+		{"hosts act on it", "", hidden(seen)},
+		{"and on its stop", "", hidden(func(s *sketch) { seen(s); s.probe(5, 5, drop(30)) })},
+		{"only on its stop", "", hidden(func(s *sketch) { s.probe(5, 5, drop(30)) })},
+		{"only on its stop at home", "", hidden(func(s *sketch) { s.probe(5, 5, forward(2, 0), noSuchVM) })},
+		{"on another host", "saved", hidden(func(s *sketch) { s.probe(2, 5, forward(3, 20), deliver(20)) })},
+		{"on another host's block", "no-revert", hidden(func(s *sketch) { s.probe(5, 5, forward(3, 0), noSuchVM) })},
+		{"before it was sent", "saved", hidden(func(s *sketch) { s.probe(0.9, 5, forward(2, 20), deliver(20)) })},
+		{"on its stop before that was sent", "no-revert", hidden(func(s *sketch) { s.probe(2, 5, drop(30)) })},
+		{"with two seqs", "saved", hidden(func(s *sketch) { seen(s); s.probe(2.5, 6, forward(2, 21)) })},
+		{"at two addresses", "saved", hidden(func(s *sketch) { seen(s); s.probe(2.5, 6, forward(2, 21)).Address = theAddress.Next() })},
+		{"with a seq from before it was sent", "saved", hidden(func(s *sketch) { seen(s); s.start(0.7, 1, 30).Tenant = "blue" })},
+		{"on its stop, and on its start again", "no-revert", hidden(func(s *sketch) { s.probe(5, 5, drop(30)); s.probe(6, 5, forward(2, 20)) })},
+		{"also long after it went", "converged", hidden(func(s *sketch) { seen(s); s.probe(60, 5, forward(2, 20), deliver(20)) })},
+	})
+}
