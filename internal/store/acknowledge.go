@@ -53,7 +53,7 @@ func (a *acknowledger) round() bool {
 	defer cancel()
 	noting := witnessed
 	if a.needsNote {
-		noting = s.awaitNote(ctx, NoteRequest{at, attested})
+		noting = s.awaitNote(ctx, NoteRequest{At: at, Least: attested})
 	}
 	for ctx.Err() == nil {
 		if a.callRoll(ctx, at, &noting) {
@@ -100,7 +100,7 @@ func (a *acknowledger) callRoll(ctx context.Context, at guard.Position, noting *
 			if *noting == witnessed {
 				return true
 			}
-			go func() { moreNotes <- s.awaitNote(ctx, NoteRequest{at, witnessed}) }()
+			go func() { moreNotes <- s.awaitNote(ctx, NoteRequest{At: at, Least: witnessed}) }()
 		case *noting = <-moreNotes:
 			return false
 		case <-changed:

@@ -113,7 +113,7 @@ func (s *Store) change(ctx context.Context, c Change) (answer Changed) {
 		return planAddition(r, c.Role, c.Member)
 	})
 	// As for a write. But dead reflectors must be replaceable, so with none in reach no note is needed.
-	if err == nil && (!s.reachesAnyWitness() || s.note(ctx, NoteRequest{s.machine.position(), attested}) != unnoted) {
+	if err == nil && (!s.reachesAnyWitness() || s.note(ctx, NoteRequest{At: s.machine.position(), Least: attested}) != unnoted) {
 		answer.Roster = &r
 	}
 	answer.Refusal, _ = errors.AsType[Refusal](err)

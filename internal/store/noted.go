@@ -148,12 +148,17 @@ const (
 type NoteRequest struct {
 	At    guard.Position
 	Least Noting
+	// HasWaited is set once the caller has given a second witness its time: see awaitSecondWitness.
+	// Otherwise each later revocation would begin that wait afresh.
+	HasWaited bool
 }
 
 // awaitNote returns how far an entry was noted: less than was asked only if ctx ended.
 // Only the leader can make a mark, which names a roster. So this rides out an election.
 func (s *Store) awaitNote(ctx context.Context, req NoteRequest) Noting {
+	began := time.Now()
 	for {
+		req.HasWaited = time.Since(began) > 2*secondWait // which leaves room for an election
 		if noting := s.askForNote(ctx, req); noting >= req.Least || !sleep(ctx, retryEvery) {
 			return noting
 		}
@@ -215,7 +220,7 @@ func (s *Store) note(ctx context.Context, req NoteRequest) Noting {
 	}
 	tokens := n.notary.revision()
 	n.notary.trail(g.council, g.mark(applied.Index))
-	if !n.notary.awaitSecondWitness(ctx, g.council, tokens) {
+	if !req.HasWaited && !n.notary.awaitSecondWitness(ctx, g.council, tokens) {
 		return unnoted
 	}
 	noting := unnoted

@@ -81,7 +81,7 @@ func (s *Store) vouchedFor(ctx context.Context, at guard.Position) bool {
 		return true
 	}
 	n := s.running()
-	if s.note(ctx, NoteRequest{at, attested}) != unnoted {
+	if s.note(ctx, NoteRequest{At: at, Least: attested}) != unnoted {
 		return true
 	}
 	return n != nil && n.ctx.Err() == nil && !n.forks.witnesses.anyKnowsMore()
