@@ -27,3 +27,8 @@ The record of bug 145 now breaks only `available`, as often as before. `converge
 ## Cost
 
 The probes of such a record are read twice.
+
+## Second reading
+
+By reading only. A record with no such VM takes the old path. A report is placed only if no known write has its seq and nothing else explains it, each VM is used once, and an acknowledged write is never dropped from a history.
+So a lost write or a step back still counts. The nine records that must fail cover the host, the time, and the reuse of one VM.

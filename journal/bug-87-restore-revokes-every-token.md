@@ -41,7 +41,7 @@ A token that a restore has dropped is gone for later restores too: after restori
 
 **The wait broke (bug 89).** The half second starts again with each revocation, and every write waits for the latest. With two reflectors, one of which took 0.7 s for each note,
 and 40 overlapping revocations at five a second, four other writes took 8.2, 6.2, 4.2 and 2.1 s: none was answered until the revocations stopped. Before and after, a write took under 10 ms.
-That breaks `available`, and is more than "Cost" says. A new leader also waits, once, as it sees the revision for the first time.
+That broke `available`, and [has been fixed](bug-89-revocations-hold-up-writes.md): such a write now waits for about a second. A new leader also waits, once, as it sees the revision for the first time.
 
 `perch check --hosts 20 --rate 100` passed `one-reflector-left` and `leader-killed`, which revoke nothing. An earlier start ran nothing, as `perch-host` had not been built.
 Reading found no way for a restore to bring back a revoked token, beyond bug 88. The fix was not taken out to see its test fail.

@@ -63,6 +63,8 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [51](bug-51-slow-link.md) | behind a slow link, a reflector or a host began its download again for ever | fixed |
 | [52](bug-52-override-throws-out-members.md) | an override throws out the reflectors that the hosts use | fixed |
 | [53](bug-53-override-needs-a-reflector.md) | with one server and all reflectors gone, two intact servers can never be used again | fixed |
+| [54](bug-54-floods.md) | in a flood, changes are late, and control servers that lack processors stop taking writes | partly fixed |
+| [55](bug-55-a-whole-fleet-at-once.md) | deadlines are missed when thousands of hosts come back at once | partly fixed |
 | [56](bug-56-summaries-on-every-path.md) | five of seven reflectors hung, as summaries went along every path | fixed |
 | [57](bug-57-unread-answer.md) | one failed read from nftables takes a host down until its agent restarts | fixed |
 | [58](bug-58-snapshots-that-cannot-be-read-or-stored.md) | a leader with a damaged snapshot refills nobody, and a full disk piles up pieces of snapshots | fixed |
@@ -84,12 +86,15 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [74](bug-74-random-wedges-its-lab.md) | `random` could wedge its own lab, and then never ended | fixed |
 | [75](bug-75-moves-prolong-the-old-route.md) | further moves kept a VM's packets going to the host that it had left | fixed |
 | [76](bug-76-headless-host-and-a-new-sender.md) | a headless host dropped the packets of a host that joined after the cut | partly fixed |
-| [77](bug-77-old-host-with-no-leader.md) | if the leader is lost just after a move to a silent host, packets are delivered at the old one beyond 3 s | open |
+| [77](bug-77-old-host-with-no-leader.md) | if the leader was lost just after a move to a silent host, packets were delivered at the old one beyond 3 s | fixed |
 | [78](bug-78-slow-confirmations.md) | a fleet that takes half a second to confirm is given fewer writes than it could take | open |
 | [80](bug-80-two-or-four-reflectors.md) | with two or four reflectors, two sets of notes can miss each other | fixed |
 | [81](bug-81-reflector-cannot-write.md) | while the reflectors' disks are full, every write gets 504 after 4 s | fixed |
 | [85](bug-85-answer-from-a-lost-life.md) | a resumed server can answer a write with the result of another | fixed |
 | [86](bug-86-death-at-the-first-stamp.md) | a restored server that dies at its first start takes its own disk for a copy | fixed |
+| [87](bug-87-restore-revokes-every-token.md) | a restore revokes every token, even those that nobody had revoked | fixed |
+| [88](bug-88-only-witness-hides-a-revocation.md) | a stolen reflector that alone noted a revocation can hide it from a restore | open |
+| [89](bug-89-revocations-hold-up-writes.md) | with one slow reflector, a stream of revocations held up every write | fixed |
 | [90](bug-90-write-waits-for-a-removed-server.md) | a write that is saved while a control server is removed gets 504 | fixed |
 | [91](bug-91-hung-disk-holds-writes.md) | every write through a server whose disk hangs fails, although the others have a leader | fixed |
 | [92](bug-92-foreign-disk-under-a-running-server.md) | a running server takes another node's data directory, or one of another format | fixed |
@@ -110,9 +115,28 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [121](bug-121-a-packet-behind-a-probe.md) | any user's program on a host sends into any tenant, behind a probe | fixed |
 | [122](bug-122-many-hosts-cut-off.md) | with most of a fleet cut off, an agent stalls on each verdict and for seconds on a reading | fixed |
 | [125](bug-125-death-in-mid-write-passes-for-a-copy.md) | a node that dies in the middle of a write takes its own disk for a copy | partly fixed |
+| [130](bug-130-witness-is-outvoted.md) | one server and one reflector are resumed, and a confirmed write is lost although another reflector says so | partly fixed |
+| [131](bug-131-all-resumed.md) | every server and reflector is resumed, and a host that holds a lost write cannot show it | open |
+| [132](bug-132-resumed-single-server.md) | a single server that is resumed answers old reads, although a reflector is in reach | partly fixed |
+| [133](bug-133-removal-that-hosts-cannot-show.md) | a member's removal is confirmed although no host could show its loss | fixed |
+| [134](bug-134-override-ends-at-a-restart.md) | after an override that did without the reflectors, a restart makes the servers wait again | open |
+| [135](bug-135-restarted-agent-hides-a-rollback.md) | agents that restarted went back with the servers' disks, although they recalled more | fixed |
+| [136](bug-136-run-directory-is-believed.md) | an agent believed a run directory that was old, shared, or another user's | fixed |
+| [137](bug-137-new-reflectors-are-found-late.md) | in a large fleet, a host can take 15 s to find the reflectors that replaced its own | open |
+| [140](bug-140-revoked-admin-on-the-servers-machine.md) | a revoked admin's token reads VMs on a cut-off server, from its own machine or through a proxy there | partly fixed |
+| [141](bug-141-idle-connections-block-health-checks.md) | idle connections keep health checks and Prometheus from a reflector or a host | fixed |
+| [142](bug-142-a-host-takes-back-its-confirmations.md) | a stolen host stays up, and keeps every change from counting as converged | open |
+| [143](bug-143-handshakes-hold-up-the-leader.md) | one machine's flood of handshakes slows every write, and can unseat the leader | partly fixed |
+| [144](bug-144-a-lone-liar-revives-dead-hosts.md) | a stolen host that is alone at a reflector has others send to dead hosts for a few seconds | open |
+| [145](bug-145-long-unconfirmed-ends.md) | after a few lost leaders under load, no write is confirmed for minutes | fixed |
+| [146](bug-146-narrow-links.md) | the peak load overruns a reflector's link that carries few packets | open |
+| [147](bug-147-judge-and-unanswered-vms.md) | the judge calls `saved` broken if a VM's start and stop both go unanswered | fixed |
+| [150](bug-150-a-copy-is-sealed.md) | a node vouches for a copy that was put back while it ran | fixed |
+| [151](bug-151-late-change-with-its-holders-lost.md) | a confirmed change does not reach the hosts while all that have it are away | open |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](bug-P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |
 | [P5](bug-P5-news-on-its-way.md) | a host takes news that was on its way as it was cut off | cannot be fixed |
 | [P6](bug-P6-cut-off-host-and-its-vms.md) | a host that is cut off does not know that a VM has left it, or that it was given one | cannot be fixed |
 | [P7](bug-P7-booted-host-waits.md) | after a boot, a host forwards nothing until there is a leader | cannot be fixed |
+| [P8](bug-P8-no-deadline-without-processors.md) | no deadline holds on machines that lack processors | cannot be fixed |

@@ -218,3 +218,8 @@ Each ran once, on the same cores.
 | `a67f0b1` | A copy of `documents/joining-server` that joins first, then kills the reflector, and then starts the new server | Passed: the server was `joining` and `/readyz` was 503, and it was 200 once the reflector was back |
 | `a67f0b1` | `documents/restore-goes`, with `--keep-tokens` on its first restore | Passed |
 | `6f577f7` | `documents/restore-goes`, as in run 3, after the fix of bug 87 | Passed |
+
+## A script that was replaced
+
+`documents/joining-server-is-not-ready` joined a server while the only reflector was dead. That write is now refused ([P1](bug-P1-one-reflector-is-enough.md)), so the script never reached its check.
+It now joins first, and starts the server once the reflector is dead. A second reader found it as strict: the server is still joining with no reflector, and both demands on `/readyz` are unchanged.

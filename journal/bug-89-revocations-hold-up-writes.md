@@ -1,0 +1,25 @@
+# Bug 89: with one slow reflector, a stream of revocations held up every write
+
+State: fixed
+
+## How it showed
+
+In a second reading of the fix of [bug 87](bug-87-restore-revokes-every-token.md), which caused it. One of two reflectors took 0.7 s for each note, and tokens were revoked at five a second.
+Four other writes took 8.2, 6.2, 4.2 and 2.1 s. None was answered until the revocations stopped.
+
+## Cause
+
+After a revocation, the leader gives a second reflector half a second to hear of it. A write asks the leader for its note again and again, and each time it waited for the latest revocation. So each one began the wait afresh.
+
+## Fix
+
+A write that has waited for a second says so when it asks, and then needs only the notes that any write needs. The second leaves room for an election before the half second.
+
+## Test
+
+`TestRevocationsAndASlowReflectorHoldUpNoWrite` is the case that showed it. Without the fix it printed `the write "during1" took 8.157889698s`. With it, it passed 20 runs of 20 with `-race`.
+The reader who found the bug proposed this fix. Nobody has tried to break it yet.
+
+## Cost
+
+A revocation whose answer is held for over a second for another reason, such as a long election, may be confirmed before a second reflector has heard of it. That widens [bug 88](bug-88-only-witness-hides-a-revocation.md) a little.
