@@ -24,6 +24,7 @@ To give the route up on a timer alone would bring back [bug 37](bug-37-island-lo
 
 The audit's `small-tangle-17099` then broke neither B3 nor D10, in one run; it broke D3, with the 503s of [P1](bug-P1-one-reflector-is-enough.md).
 Of 16 scenarios, four at a time on 4 busy cores, 15 passed. `seed-383` broke `available` and nothing else, and `calm` in `internal/cli` failed beside them, and passed later.
+Two more runs of `seed-383` were cut short before their verdicts. Alone, and to its end, it passed.
 
 ## Cost
 
