@@ -5,6 +5,7 @@ State: cannot be fixed
 ## How it showed
 
 `static` had a host with no sound reflector forward as it last did. In the audit's `late-news`, hosts changed a route just after the cut.
+The change itself can be later than the cut, as a reflector goes on sending until it notices: [0.9 s later](outside-checks.md#run-4-the-quick-audit-at-013a742), in one run.
 
 ## Cause
 

@@ -11,6 +11,9 @@ To add one, give it a row here, and a section at the end with its commands, its 
 | [1](#run-1-the-quick-audit-at-08ac22b) | `08ac22b` | The quick audit | 17096 | 40 of 59 clean. Broken: B3, B10, B11, D3, D4, D10. One new bug, 105 |
 | [2](#run-2-the-scripts-at-08ac22b) | `08ac22b` | The scripts | | 32 of 97 passed |
 | [3](#run-3-the-scripts-at-a67f0b1) | `a67f0b1` | The scripts | | 94 of 97 passed. Failed: bugs 47, 87 and P1. No new bug |
+| [4](#run-4-the-quick-audit-at-013a742) | `013a742` | The quick audit | 28103 | 44 of 59 clean. Broken: B1, B3, B4, B10, B11, D1, D3, D4, D6, D10, D14, D16. One new bug, 152 |
+| [5](#runs-5-and-6-the-scripts-at-013a742-and-78ca911) | `013a742` | The scripts | | 94 of 97 passed, and one was stopped unfinished. Failed: bugs 47 and P1 |
+| [6](#runs-5-and-6-the-scripts-at-013a742-and-78ca911) | `78ca911` | The scripts | | 95 of 97 passed. Failed: bugs 47 and P1. No new bug |
 
 The runs at `8e48481` are the ones that the list of bugs was made from.
 
@@ -223,3 +226,59 @@ Each ran once, on the same cores.
 
 `documents/joining-server-is-not-ready` joined a server while the only reflector was dead. That write is now refused ([P1](bug-P1-one-reflector-is-enough.md)), so the script never reached its check.
 It now joins first, and starts the server once the reflector is dead. A second reader found it as strict: the server is still joining with no reflector, and both demands on `/readyz` are unchanged.
+
+## Run 4: the quick audit at 013a742
+
+    checks/audit/run.sh bin/perch OUT        # it drew seed 28103
+
+14 minutes on 32 cores, by someone who wrote none of the code. 59 workloads of 8 to 400 hosts, and 10,822,388 probes. All could run. No packet crossed tenants or looped.
+
+- **Broken,** with violations of checks made: B1 28,626 of 820,679; B3 5,522 of 8,868,381; B4 9,790 of 3,970,528; B10 7,373 of 2,586,025; B11 9 of 2,597,708; D1 28,626 of 837,946; D3 54,127 of 306,150;
+  D4 9,879 of 8,307,004; D6 9,790 of 3,970,528; D10 333 of 535,228; D14 38,416 of 15,636,324; D16 38,416 of 6,788,152.
+- **Held,** with checks made: B2 41,530; B5 10,821,790; B6 8,513,203; B7 33,744; B8 504,230; B9 259,622; B12 295; D2 41,530; D5 3,259,518; D7 10,821,790; D8 8,933,952; D9 23,250; D11 268,077; D12 430,447; D13 307,267; D15 4,662,408.
+- **Not checked:** B13, which needs `--full`.
+
+**Bug 152, new in this run: the cluster stayed halted after the newer disks were put back.** In `returns`, one control server was cut off, and the other two and all reflectors went back to snapshots.
+The cluster halted, as it should. With the newer disks back it halted again, for the remaining 315 s, so 17,825 VMs could not be read at the end. Hosts also followed placements that the judge found no saved write for.
+
+| Workload | Hosts | Stall, ms | Violations | What was seen | Bug |
+|---|--:|--:|---|---|---|
+| `cut-in-two-steps` | 48 | 12 | B3 244 | not delivered to a VM that was put on a host already cut off | 39 |
+| `cuts` | 400 | 17 | B3 1,630 | the same | 39 |
+| `cuts` | 400 | 24 | D10 75 | changed its choice after a cut | P5 |
+| `cuts` | 400 | 5 | D10 29 | took news through a one-way cut | P5 |
+| `floods` | 400 | 17 | B3 1,464 | not delivered to a VM that was put on a host already cut off | 39 |
+| `island-amid-moves` | 48 | 3 | B3 173 | the same | 39 |
+| `late-news` | 48 | 7 | D10 141 | changed its choice after a cut | P5 |
+| `late-news` | 48 | 6 | D10 78 | took news through a one-way cut | P5 |
+| `returns` | 400 | 44 | B1, D1 28,626; D3 52,500 | VMs could not be read at the end, packets met placements that were never saved, and valid writes got 503 | 152 |
+| `returns` | 400 | 44 | B4, D6 9,790; B3 208; B10 7,373; B11 9; D4 9,879; D14, D16 38,416 | hosts went back to an older location, or sent to the wrong host | 152 |
+| `small-tangle-28103` | 24 | 5 | D3 716 | a valid write got 503, with one server and two reflectors away | P1 |
+| `small-tangle-28106` | 24 | 4 | B3 16 | not delivered to a VM that was put on a host already cut off | 39 |
+| `small-tangle-28107` | 24 | 2 | B3 9 | the same | 39 |
+| `tangle-28103` | 48 | 3 | D10 10 | took news through a one-way cut | P5 |
+| `tangle-28106` | 48 | 3 | D3 624 | a valid write got 503, with one server and two reflectors away | P1 |
+| `trace-moved-away-and-back-unheard` | 24 | 7 | B3 1,418 | not delivered to a VM that was put on a host already cut off | 39 |
+| `trace-one-server-and-two-reflectors-away` | 8 | 36 | D3 212 | a valid write got 503, with one server and two reflectors away | P1 |
+| `trace-saved-move-while-servers-wait` | 8 | 7 | D3 75 | the same | P1 |
+| `unheard-stops` | 48 | 40 | B3 360 | not delivered to a VM that was put on a host already cut off | 39 |
+
+The other 44 workloads were clean. Two known issues were worse than the README then said:
+
+- **Bug 39** was said to last 1.5 s. In `cuts`, a placement was acknowledged 1.53 s after its host was cut off. Where all reflectors restarted just then, the latest was 2.5 s after.
+- **Bug P5** was said to be news that was already on its way at the cut. In `late-news` and `cuts`, hosts took changes that were made up to 0.9 s after it, until the reflectors froze.
+  The cut then healed, and the frozen reflectors' machines sent what had waited in their sockets. Through a one-way cut, hosts took changes that were made up to 0.2 s after it.
+
+## Runs 5 and 6: the scripts at 013a742 and 78ca911
+
+    checks/run
+
+The two commits differ only in documents. Each script ran once in each run, on 32 cores, from the same copy as in run 3. The script of `--long` was not run.
+Run 5 was stopped for lack of time, with `store/unwitnessed-writes-outlast-their-holders` unfinished. In run 6, which took 5 minutes, that passed in 80 s. The same two failed in both:
+
+| Bug | Script | What it printed |
+|---|---|---|
+| 47 | `known/release-is-no-step-back` | host-3 went from host-1 to host-2 to no route, and back to host-1 |
+| P1 | `documents/joining-server-is-not-ready` | perch join ... exited with 1: ... not saved: a reflector must note each write, and control-1 reaches none of [reflector-1] ... |
+
+The second is the old script, which fails while it sets up, and not [its replacement](#a-script-that-was-replaced).

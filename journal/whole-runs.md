@@ -6,6 +6,7 @@ Each is all of `.ci/run` in a fresh clone, on 32 cores with Linux 7.3. A commit 
 |---|---|---|
 | The work that became `08ac22b`, twice | Failed in `make race` | The second time it was [bug 90](bug-90-write-waits-for-a-removed-server.md). For the first, see bugs [48](bug-48-slow-disks-elect-nobody.md) and [71](bug-71-tests-that-depend-on-speed.md); that is not proved |
 | `b41224f` | Failed after 1,475 s, in 1 scenario of 79 | `two-restart-with-no-reflector` had to see writes taken with no reflector, which [are now refused](bug-P1-one-reflector-is-enough.md). The two checks at 4,000 hosts were then run by hand, and passed |
+| `013a742`, twice | Passed, in 1,663 s and 1,673 s | |
 
 ## What could still fail a run
 
