@@ -1,6 +1,6 @@
 # Bug 42: a host that dies while no reflector runs keeps its routes beyond 10 s
 
-State: partly fixed. They go within 2.5 s of a reflector's return, and not before
+State: partly fixed. They go 2.5 s after a reflector's return, or about 4 s with 4,000 hosts, and not before
 
 ## How it showed
 
@@ -20,6 +20,7 @@ so one of the two promises must go. We keep `static`: packets to a dead host are
 ## Test
 
 `TestAHostThatDiedWithTheReflectorsGoesSoonAfterTheyReturn`, without the pings' verdict, printed "host-2 still forwards address ... to host-1". The audit's `death-in-the-dark` was clean at `08ac22b`, in one run.
+With 4,000 hosts [it was not](outside-checks.md#run-7-the-full-audit-at-78ca911): the routes lasted until 4.1 s after the reflectors' return.
 `TestADeadHostGoesThoughNoReflectorRuns` is expected to fail.
 
 ## Cost

@@ -14,6 +14,7 @@ To add one, give it a row here, and a section at the end with its commands, its 
 | [4](#run-4-the-quick-audit-at-013a742) | `013a742` | The quick audit | 28103 | 44 of 59 clean. Broken: B1, B3, B4, B10, B11, D1, D3, D4, D6, D10, D14, D16. One new bug, 152 |
 | [5](#runs-5-and-6-the-scripts-at-013a742-and-78ca911) | `013a742` | The scripts | | 94 of 97 passed, and one was stopped unfinished. Failed: bugs 47 and P1 |
 | [6](#runs-5-and-6-the-scripts-at-013a742-and-78ca911) | `78ca911` | The scripts | | 95 of 97 passed. Failed: bugs 47 and P1. No new bug |
+| [7](#run-7-the-full-audit-at-78ca911) | `78ca911` | The full audit, 4,000 hosts | 5678 | 2 of 8 clean. Broken: B3, B7, B8, B10, B11, B13, D4, D5, D10. One new bug, 186, in the audit itself |
 
 The runs at `8e48481` are the ones that the list of bugs was made from.
 
@@ -282,3 +283,38 @@ Run 5 was stopped for lack of time, with `store/unwitnessed-writes-outlast-their
 | P1 | `documents/joining-server-is-not-ready` | perch join ... exited with 1: ... not saved: a reflector must note each write, and control-1 reaches none of [reflector-1] ... |
 
 The second is the old script, which fails while it sets up, and not [its replacement](#a-script-that-was-replaced).
+
+## Run 7: the full audit at 78ca911
+
+    checks/audit/run.sh bin/perch OUT --full        # it drew seed 5678
+
+26 minutes on 32 cores, with Linux 7.3, by someone who wrote none of the code. Beside it, only compilers, small unit tests and readers of its own records were allowed. The processors were 64 to 89% busy.
+8 workloads of 4,000 hosts, each run once, and 14,319,061 probes. All could run. No write was lost, no host went back, no packet crossed tenants or looped, and no node crashed.
+
+- **Broken,** with violations of checks made: B3 8,797 of 12,324,532; B7 1,488 of 33,561; B8 33 of 787,802; B10 115 of 3,990,699; B11 546 of 2,921,224; B13 10,318 of 47,586,303; D4 1,847 of 11,683,947; D5 685 of 4,125,224; D10 482 of 687,764.
+- **Held,** with checks made: B1 2,077,012; B2 31,164; B4 5,322,982; B5 14,289,735; B6 12,719,475; B9 341,947; B12 40; D1 2,095,543; D2 31,164; D3 193,552; D6 5,322,982; D7 14,289,735; D8 13,991,377; D9 22,509; D11 341,900; D12 164,194; D13 593,162; D14 21,744,671; D15 5,735,461; D16 12,657,829.
+
+B10, B11 and B13 count some of the others' probes again, and are left out of this table.
+
+| Workload | Schedule | Stall, ms | Violations | What was seen | Bug |
+|---|---|--:|---|---|---|
+| `reflectors` | `death-in-the-dark` | 352 | B7 1,488 | forwarded to a dead host until 11 s after its death, and 4.1 s after the reflectors' return | 42, 55 |
+| `reflectors` | `back-as-all-restart`, `rollback-all` | 250 | B3 699; B8 31; D4 697; D5 683 | the packet went the right way, but took over 1 s, and up to 2.7 s | 186, and perhaps 55 |
+| `five-servers` | `rollback-minority-and-reflectors` | 514 | B8 2; D5 2 | the same, up to 1.07 s | 186 or 55 |
+| `cuts` | `cut-in-two-steps`, `island-amid-moves`, `hosts-lose-reflectors`, `unheard-stops` | 126 | B3 7,097 | not delivered to a VM that was put on a host already cut off | 39 |
+| `floods` | `past-the-history` | 31 | B3 1,001 | the same | 39 |
+| `cuts` | `late-news` | 70 | D10 345 | took changes that were made up to 0.8 s after a cut, or 0.15 s after a one-way cut | P5 |
+| `cuts` | `cut-in-two-steps`, `island-amid-moves` | 38 | D10 137 | took changes that were made just before the cut was complete | P5 |
+| `returns` | `rollback-all-but-one-cut` | 45 | D4 152 | sent to a VM's previous host, and dropped, until the newer disks were back | 151 |
+| `waits` | `old-copy` | 98 | D4 998 | sent by way of a VM's previous host, until a server that had the move was back | 151 |
+
+Clean: `one-at-a-time` and `trace-reflectors-freeze-repeatedly`.
+
+- **Bug 42 was worse than the README said,** which was 2.5 s after a reflector's return.
+- **So was bug 39.** Placements were acknowledged up to 1.61 s after the cut, and 2.2 s after it where all reflectors restarted.
+- **Bug 151 showed from outside for the first time.** Four moves were late, each acknowledged at most about 30 ms before the servers and reflectors that had it were killed. The hosts were wrong until 7 to 8.5 s after the answer.
+  In `returns`, the VM's next move had reached its host too, so the packets would have needed a second relay.
+- **The slow packets waited mostly in the recorder** (bug 186). Of 2,869 in `reflectors`, owed or not, 1,811 were overtaken by a later probe to the same host, and one of the recorder's eight sockets had 20 times as many as another.
+  That does not clear the hosts. In `five-servers`, just after all reflectors had restarted, the kernel counted a wait of 1.09 s for a processor for one agent's thread, with up to 4,682 threads ready to run.
+- **Not seen:** bug 152, although `returns` has its faults; and bug 54, as `overload` was clean, with no probe wrong later than 1.05 s after its answer.
+- **Little room:** hosts were right only 2.4 s after the heal in `empty-tables`, and 2.8 s after it in `past-the-history`. They are allowed 3 (bug 55).
