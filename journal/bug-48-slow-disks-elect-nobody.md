@@ -1,6 +1,6 @@
 # Bug 48: with 100 ms for a sync, no leader is ever elected
 
-State: partly fixed. Syncs of over about 1.5 s on another machine still elect nobody
+State: fixed
 
 ## How it showed
 
@@ -17,6 +17,9 @@ the term, the vote's term and the vote's name, on the candidate and again on the
 - Only the term is synced. A stored vote is never read, as every start abstains through the stored term.
 - A round gets four times what the server's last write took, up to 2 s. After two rounds that fail, each gets twice as long as the last, up to 0.8 s,
   for the slow disk may be another machine's. A server that may have voted waits as long for the result (`internal/store/pace.go`).
+- That still elected nobody if another machine's syncs took over 1.6 s. So a voter now says what its disk takes, and the candidate times the witnesses' notes.
+  After two rounds that fail, a round gets at least that long, counting up to 2 s for each sync. A slower disk counts as hung.
+- Going by one write was itself [bug 185](bug-185-one-slow-sync-stops-writes.md).
 - A node no longer holds the lock on its roster while it saves a new one. Every ping and every write needs that lock.
 
 ## Test
@@ -25,12 +28,15 @@ the term, the vote's term and the vote's name, on the candidate and again on the
 `TestNobodyWaitsWhileARosterIsSaved` printed "the roster cannot be read until the disk has answered".
 Both outside checks pass now: with 120 ms a sync, a write was saved 1.3 s after the leader died.
 
+`TestAVerySlowDiskElsewhereLetsALeaderBeElected` has a voter, and a reflector, with 1.8 s for each sync. Before the last part of the fix, none of 16 such clusters had a leader after 40 s. With it, all 16 had one after 7.2 to 14.5 s.
+It replaces an expected failure that waited only 8 s, too short for the rounds that it takes to learn of the disk.
+
 ## Cost
 
 None known with syncs under 50 ms. After several failed rounds, a split vote costs up to 1.6 s in place of 0.4 s.
-Another machine's syncs of over about 1.5 s still elect nobody, unless the candidate's own disk is slow too (`TestAVerySlowReflectorLetsALeaderBeElected`, expected to fail).
+Beside a disk that is slow again and again, it costs a round that is long enough for that disk. Replies between servers have one more field.
 
 ## Second reading
 
-With a fixed round, two of the three cases of `TestSlowDisksElectALeader` failed. Both outside checks pass. A reflector with syncs of 1.8 s let nobody be elected in 8 s, in 3 runs of 3: that is now an expected failure.
+With a fixed round, two of the three cases of `TestSlowDisksElectALeader` failed. Both outside checks pass. A reflector with syncs of 1.8 s let nobody be elected in 8 s, in 3 runs of 3: that has been mended since.
 `TestFollowersReplaceALeaderWithoutRaftsTimer` is as strict: the pace leaves `never` alone, and would have overwritten an hour. `keepNoLog` sets what was set before, through `tune`.

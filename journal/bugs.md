@@ -57,7 +57,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [45](bug-45-another-address.md) | an agent at another address than its registered one, or on IPv6, is a black hole that looks healthy | fixed |
 | [46](bug-46-deleted-tenant.md) | deleting a tenant sent its packets to an older host for 100 ms | fixed |
 | [47](bug-47-release-goes-back.md) | after a release, hosts send to the VM's first host again, which drops the packets | open |
-| [48](bug-48-slow-disks-elect-nobody.md) | with 100 ms for a sync, no leader is ever elected | partly fixed |
+| [48](bug-48-slow-disks-elect-nobody.md) | with 100 ms for a sync, no leader is ever elected | fixed |
 | [49](bug-49-restart-stops-writes.md) | with a majority up, writes wait without end after a restart | partly fixed |
 | [50](bug-50-restarted-agent-waits.md) | a restarted agent stayed "not ready" while there was no leader | fixed |
 | [51](bug-51-slow-link.md) | behind a slow link, a reflector or a host began its download again for ever | fixed |
@@ -133,6 +133,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [147](bug-147-judge-and-unanswered-vms.md) | the judge calls `saved` broken if a VM's start and stop both go unanswered | fixed |
 | [150](bug-150-a-copy-is-sealed.md) | a node vouches for a copy that was put back while it ran | fixed |
 | [151](bug-151-late-change-with-its-holders-lost.md) | a confirmed change does not reach the hosts while all that have it are away | open |
+| [185](bug-185-one-slow-sync-stops-writes.md) | one slow sync and a moment's stall leave the servers without a leader for seconds | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](bug-P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

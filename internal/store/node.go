@@ -59,6 +59,7 @@ type node struct {
 	skip        termSkip // set before started
 	failover    failover
 	notary      *notary
+	otherDisks  otherDisks
 	uncommitted budget
 	changing    chan struct{} // held by whoever changes the roster
 	tuning      sync.Mutex    // held by whoever changes Raft's settings
@@ -218,7 +219,7 @@ func (n *node) watch() {
 		if n.floor.Load() != nil && n.leaderIsSilent() { // Raft would never notice
 			now = leadership{}
 		}
-		n.paceElections(pace.round(now.name != "", term, time.Duration(n.disk.took.Load())))
+		n.paceElections(&pace, now.name != "", term)
 		leading := now.name == n.store.name
 		if n.store.leader.set(now) {
 			n.store.logger.Info("the leader has changed", "leader", now.name, "term", term)

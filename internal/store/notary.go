@@ -79,12 +79,14 @@ func (no *notary) progress(l *link.Link) (wanted, noted guard.Mark) {
 func (no *notary) tell(ctx context.Context, l *link.Link) {
 	var told, push, revised uint64
 	var mark guard.Mark
+	var took diskTimes
 	for !l.Closed() && no.mu.await(ctx, func() bool { push, mark = no.pushes, no.wanted; return push > told }) {
 		tokens := no.revision()
 		req := witness.Request{Mark: mark, Proof: witness.Prove(no.node.store.authority, mark), Revision: tokens.number}
 		if tokens.number > revised {
 			req.List = tokens.list
 		}
+		began := time.Now()
 		reply, err := no.node.forks.note(ctx, l, req)
 		if err != nil {
 			if !sleep(ctx, retryEvery) {
@@ -93,6 +95,8 @@ func (no *notary) tell(ctx context.Context, l *link.Link) {
 			continue
 		}
 		told = push
+		took.add(time.Since(began))
+		no.node.otherDisks.saw(0, took.usual())
 		no.mu.update(func() { no.heard[l] = mark.Term })
 		if reply.Declined {
 			continue

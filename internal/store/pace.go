@@ -1,6 +1,7 @@
 package store
 
 import (
+	"sync"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -20,9 +21,9 @@ type electionPace struct {
 	rounds int // how many terms have begun since there was a leader
 }
 
-// round goes by this server's own disk, which took so long for its last write. Of the
-// others' it knows only that rounds fail, and after two it doubles the time with each.
-func (p *electionPace) round(hasLeader bool, term uint64, took time.Duration) time.Duration {
+// round goes by what this server's own disk takes for a write. Once two rounds have failed it doubles
+// the time with each, and allows at least for what the others' disks were seen to take.
+func (p *electionPace) round(hasLeader bool, term uint64, own, others time.Duration) time.Duration {
 	if hasLeader {
 		p.rounds = 0
 	} else if term != p.term {
@@ -33,15 +34,69 @@ func (p *electionPace) round(hasLeader bool, term uint64, took time.Duration) ti
 	for i := 2; i < p.rounds && guess < longestGuess; i++ {
 		guess *= 2
 	}
-	return max(guess, min(4*took, patience))
+	if p.rounds > 2 {
+		guess = max(guess, min(own, patience)+others)
+	}
+	return max(guess, min(4*own, patience))
 }
 
-// paceElections gives a candidate that long for a round, and has a server that may have
-// voted wait as long for the result. A leader's silence is noticed as soon as ever.
-func (n *node) paceElections(round time.Duration) {
+// wait returns how long a follower without a leader waits before it stands. One that may have voted waits
+// a round for the result. If no term has begun, as when the leader has only lost its lease, none is coming.
+func (p *electionPace) wait(round time.Duration) time.Duration {
+	if p.rounds == 0 {
+		return silence
+	}
+	return round
+}
+
+// diskTimes has what the last two writes to a disk took.
+type diskTimes struct {
+	mu   sync.Mutex
+	last [2]time.Duration
+}
+
+func (d *diskTimes) add(took time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.last = [2]time.Duration{took, d.last[0]}
+}
+
+// usual leaves out a single slow write, which any disk has now and then.
+func (d *diskTimes) usual() time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return min(d.last[0], d.last[1])
+}
+
+// otherDisks has the slowest voter's and the slowest witness's disk, as seen since there was a leader.
+type otherDisks struct {
+	mu             sync.Mutex
+	voter, witness time.Duration
+}
+
+func (o *otherDisks) saw(voter, witness time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.voter, o.witness = max(o.voter, voter), max(o.witness, witness)
+}
+
+// inARow returns what the two add to a round, whose note may have to wait for the last round's.
+// A disk that takes longer than patience counts as hung.
+func (o *otherDisks) inARow(hasLeader bool) time.Duration {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if hasLeader {
+		o.voter, o.witness = 0, 0
+	}
+	return min(o.voter, patience) + 2*min(o.witness, patience)
+}
+
+// paceElections tells Raft how long a round may take. A leader's silence is noticed as soon as ever.
+func (n *node) paceElections(pace *electionPace, hasLeader bool, term uint64) {
+	round := pace.round(hasLeader, term, n.disk.took.usual(), n.otherDisks.inARow(hasLeader))
 	wait := silence
 	if _, leader := n.raft.LeaderWithID(); leader == "" && n.raft.State() == raft.Follower {
-		wait = round
+		wait = pace.wait(round)
 	}
 	n.tune(func(c *raft.ReloadableConfig) {
 		if c.HeartbeatTimeout != never {

@@ -36,6 +36,7 @@ type Status struct {
 type Reply[T any] struct {
 	Response T
 	Run      guard.Run
+	Disk     time.Duration // what a write takes there: see [otherDisks]
 }
 
 // Appending is Raft's request, with what the follower needs to notice a fork.
@@ -323,7 +324,7 @@ func pass[T any](n *node, req any, data io.Reader, reply *Reply[T]) error {
 		if r.Error != nil {
 			return r.Error
 		}
-		reply.Response, reply.Run = *r.Response.(*T), n.id
+		reply.Response, reply.Run, reply.Disk = *r.Response.(*T), n.id, n.disk.took.usual()
 	case <-n.ctx.Done():
 	}
 	return n.ctx.Err() // the disk may have failed while Raft was at it

@@ -154,6 +154,7 @@ func (t transport) RequestPreVote(id raft.ServerID, _ raft.ServerAddress, req *r
 		return errBelowFloor
 	}
 	reply, err := link.Call[Reply[raft.RequestPreVoteResponse]](t.ctx, t.store.mesh.Named(string(id)), "PreVote", req)
+	t.otherDisks.saw(reply.Disk, 0)
 	*resp = reply.Response
 	return err
 }

@@ -1,12 +1,11 @@
 package store
 
 import (
-	"errors"
+	"context"
 	"testing"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/disk"
-	"github.com/kestrel-mobile/perch/internal/knownbug"
 )
 
 // slowSyncsOf makes each sync of some nodes take longer, until the test ends.
@@ -39,22 +38,31 @@ func TestSlowDisksElectALeader(t *testing.T) {
 	}
 }
 
-// Another machine's disk gets at most twice longestGuess.
-func TestAVerySlowReflectorLetsALeaderBeElected(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3, 1)
-	leader, followers := c.roles()
-	c.slowSyncsOf(1800*time.Millisecond, "r1")
-	c.kill(leader)
-	// A server whose own disk is slow just then gives a round longer.
-	knownbug.Expect(t, knownbug.Bug{ID: "48", Failure: "no leader", Sometimes: true}, func() error {
-		for began := time.Now(); time.Since(began) < 8*time.Second; time.Sleep(watchEvery) {
-			if now := c.node(followers[0]).leader.get().name; now != "" && now != leader {
-				return nil
+// Any disk that does not count as hung. The slow voter's log is the shorter, so it cannot stand itself.
+func TestAVerySlowDiskElsewhereLetsALeaderBeElected(t *testing.T) {
+	for _, slow := range []string{"reflector", "voter"} {
+		t.Run(slow, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3, 1)
+			leader, followers := c.roles()
+			name := "r1"
+			if slow == "voter" {
+				name = followers[1]
+				c.cut(name)
+				c.write(leader, "without the voter")
 			}
-		}
-		return errors.New("no leader after 8 s")
-	})
+			c.slowSyncsOf(1800*time.Millisecond, name)
+			c.kill(leader)
+			c.heal()
+			// It takes some rounds of several seconds, which is too near to the limit of c.until.
+			ctx, cancel := context.WithTimeout(t.Context(), 3*eventually)
+			defer cancel()
+			view := &c.node(followers[0]).leader
+			if !view.mu.await(ctx, func() bool { return view.current.name != "" && view.current.name != leader }) {
+				t.Error("nobody was elected")
+			}
+		})
+	}
 }
 
 func TestARoundGetsLongerOnlyForSlowDisksOrAfterFailures(t *testing.T) {
@@ -69,8 +77,47 @@ func TestARoundGetsLongerOnlyForSlowDisksOrAfterFailures(t *testing.T) {
 		{false, 3, ms, silence}, {false, 4, ms, silence}, {false, 4, ms, silence},
 		{false, 5, ms, 2 * silence}, {false, 6, ms, longestGuess}, {false, 7, ms, longestGuess}, {true, 7, ms, silence},
 	} {
-		if got := pace.round(step.hasLeader, step.term, step.took); got != step.want {
+		if got := pace.round(step.hasLeader, step.term, step.took, 0); got != step.want {
 			t.Errorf("step %d: a round gets %v, want %v", i, got, step.want)
+		}
+	}
+}
+
+// It would make a round last 2 s, which outlasts a write's patience.
+func TestOneSlowSyncIsNotASlowDisk(t *testing.T) {
+	t.Parallel()
+	s := must(openStorage(t.TempDir(), quiet, func(error) {}))
+	defer s.close()
+	for i, step := range []struct {
+		takes time.Duration
+		slow  bool
+	}{{0, false}, {patience / 4, false}, {patience / 4, true}, {0, false}} {
+		must(0, s.write(func() error { time.Sleep(step.takes); return nil }))
+		if usual := s.took.usual(); usual >= patience/4 != step.slow {
+			t.Errorf("after write %d, the disk is taken to need %v", i, usual)
+		}
+	}
+}
+
+// It has voted for nobody, so there is no result to wait for. And its log may be the only one that can win.
+func TestALeaderThatLostItsLeaseStandsAgainSoonHoweverSlowItsDisk(t *testing.T) {
+	var pace electionPace
+	pace.round(true, 2, time.Second, 0)
+	if wait := pace.wait(pace.round(false, 2, time.Second, 0)); wait != silence {
+		t.Errorf("it waits %v for an election that nobody has begun", wait)
+	}
+	if wait := pace.wait(pace.round(false, 3, time.Second, 0)); wait != patience {
+		t.Errorf("it waits only %v for an election in which it may have voted", wait)
+	}
+}
+
+func TestRoundsThatFailAllowForWhatOtherDisksWereSeenToTake(t *testing.T) {
+	const others = 1800 * time.Millisecond
+	var pace electionPace
+	pace.round(true, 2, 0, others)
+	for i, want := range []time.Duration{silence, silence, others, others} {
+		if got := pace.round(false, uint64(3+i), 0, others); got != want {
+			t.Errorf("round %d gets %v, want %v", i+1, got, want)
 		}
 	}
 }

@@ -46,8 +46,7 @@ type storage struct {
 
 	// Since when the log, and the vote, have been waiting for the disk, or nil.
 	appending, savingVote atomic.Pointer[time.Time]
-	// took is how long the latest write took, in nanoseconds.
-	took atomic.Int64
+	took                  diskTimes
 
 	voting sync.Mutex // held across I/O
 	cell   *disk.Cell
@@ -213,7 +212,7 @@ func (s *storage) write(change func() error) error {
 	}
 	began := time.Now()
 	err := change()
-	s.took.Store(int64(time.Since(began)))
+	s.took.add(time.Since(began))
 	if err != nil {
 		s.fail(err)
 		s.failed.Store(true)
