@@ -31,6 +31,7 @@ Other hosts could bring a headless one its assignments, if the control servers s
 
 Ten scenarios were first run at 200 hosts, three at a time, on 4 cores that a unit test was using too. The checker stalled for 2.9 s, and five failed: four for `available`, and `full-disk` for a server that was slow to catch up.
 In `host-stops-reading` a move was also delayed until its frozen host was known, and got 409; that scenario now has 1 to 1.5 s for its moves, where it had 2.5 to 3.
+It spent that time on three faults and six writes in a row, so one slow sync could fail it. It now starts its VMs first, and each move follows its own host's fault at once.
 With the cores less crowded, `random` passed at 200 hosts, and the other four at 24.
 
 In the audit (seed 17096, one run each), probes that missed a VM on a host that was cut off went from 446 to 299 in `hosts-lose-reflectors`, and from 317 to 261 in `island-amid-moves`.

@@ -236,12 +236,14 @@ func shrinkingIsland(s *stage) {
 func stopsReading(s *stage) {
 	s.wait(2)
 	h := s.hosts(4)
+	vms := []*vm{s.start(red, h[3]), s.start(red, h[3]), s.start(red, h[3])}
+	// Each move must arrive before anyone knows, which is 1 to 1.5 s after its host's fault. So nothing comes between the two.
 	s.pause(h[0])
+	vms[0].move(h[0]).watch(24, h[3])
 	s.mute(allReflectors, h[1:2])
+	vms[1].move(h[1]).watch(24, h[3])
 	s.mute(h[2:3], allReflectors)
-	for _, host := range h[:3] { // before anyone knows
-		s.start(red, h[3]).move(host).watch(24, h[3])
-	}
+	vms[2].move(h[2]).watch(24, h[3])
 	s.wait(20)
 	s.resume(h[0])
 	s.heal()
