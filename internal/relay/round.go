@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -14,6 +15,11 @@ const (
 	pacePerHost = 7 * time.Microsecond
 	// slowestPace leaves most of the 3 s that are promised for everything else.
 	slowestPace = 400 * time.Millisecond
+	// startingPace is how many shortest rounds one takes after a quiet time, which has shown nothing of what
+	// the links carry. The quickest pace could overrun one before any confirmation came back.
+	startingPace = 4
+	// quietBeats is how long a quiet time takes to bring the pace back to that.
+	quietBeats = 20
 	// stride is the least part of a round that is worth waking up for.
 	stride = 2 * time.Millisecond
 
@@ -36,6 +42,7 @@ type round struct {
 	left  int           // visits until every host has had the latest news
 	spent time.Duration // the visits made so far are paid for at this time
 
+	perHost  time.Duration // replaces pacePerHost, if set
 	slowdown time.Duration // added to the shortest round
 	rate     int           // changes a second; it rises at once, and fades
 	intent   route.Seq     // at the last beat
@@ -45,8 +52,12 @@ type round struct {
 	quickest, quickestUntil time.Duration
 }
 
+func (r *round) shortest(hosts int) time.Duration {
+	return time.Duration(hosts) * cmp.Or(r.perHost, pacePerHost)
+}
+
 func (r *round) pace(hosts int) time.Duration {
-	least := time.Duration(hosts) * pacePerHost
+	least := r.shortest(hosts)
 	return least + least*time.Duration(max(r.rate-busyRate, 0))/(busiestRate-busyRate) + r.slowdown
 }
 
@@ -101,6 +112,9 @@ func (r *round) adjust(hosts int, now time.Duration) {
 	pace, queued := r.pace(hosts), time.Duration(0)
 	if len(r.samples) == 0 && r.left > 0 {
 		return // the round is busy, and no news is not good news
+	} else if start := min((startingPace-1)*r.shortest(hosts), slowestPace); len(r.samples) == 0 && r.slowdown <= start {
+		r.slowdown = min(r.slowdown+start/quietBeats, start)
+		return
 	} else if len(r.samples) > 0 {
 		slices.Sort(r.samples)
 		if r.samples[0] <= r.quickest || now >= r.quickestUntil {

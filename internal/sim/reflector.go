@@ -15,10 +15,12 @@ type reflector struct {
 	id    uint32
 	relay *relay.Relay
 	due   time.Duration // of the one timer that counts
+
+	pacePerHost time.Duration // from its next start; zero for the usual
 }
 
 func (r *reflector) boot() {
-	config := relay.Config{ID: r.id, Roster: r.listed(), SaveRoster: r.save, Seed: r.Uint64(), ShortGap: 4, Logger: slog.New(slog.DiscardHandler)}
+	config := relay.Config{ID: r.id, Roster: r.listed(), SaveRoster: r.save, Seed: r.Uint64(), ShortGap: 4, PacePerHost: r.pacePerHost, Logger: slog.New(slog.DiscardHandler)}
 	r.relay = relay.New(config, r.now)
 	r.tick()
 	r.followRoster()

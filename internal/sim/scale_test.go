@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/knownbug"
+	"github.com/kestrel-mobile/perch/internal/liveness"
 )
 
 // standsFor is how many of 4,000 hosts each one of a large world stands for. So what
@@ -84,23 +85,43 @@ func TestAFleetCatchesUpInTimeThoughItsReflectorsLackProcessors(t *testing.T) {
 	})
 }
 
-// The load is 5 s of the peak, and begins after a quiet time.
+// The load is 5 s of the peak, and begins after a quiet time. A round is as long as that of 4,000 hosts.
 func TestThePeakConvergesOverLinksThatCarryFewPackets(t *testing.T) {
-	expectWhenSlow(t, "146", "has not converged", time.Second/70_000, time.Second/35_000, func(w *world, packet time.Duration) {
-		const peak, vms = 300, 3000
-		w.commit(api.Op{Verb: api.PutTenant, Tenant: "busy", CIDR: "10.0.0.0/16"})
-		for i := range vms {
-			w.commit(api.Op{Verb: api.Start, Tenant: "busy", VM: fmt.Sprint("vm", i), Host: w.hosts[i%len(w.hosts)].name})
-		}
-		w.run(withdrawWithin)
-		for _, r := range w.reflectors {
-			r.packets.cost = packet * standsFor
-		}
-		for i := range 5 * peak {
-			w.commit(api.Op{Verb: api.Move, Tenant: "busy", VM: fmt.Sprint("vm", i), Host: w.hosts[w.IntN(len(w.hosts))].name})
-			w.run(time.Second / peak)
-		}
-		w.run(convergeWithin)
-		w.checkConverged()
-	})
+	for _, packetsASecond := range []time.Duration{35_000, 28_000} {
+		t.Run(fmt.Sprint(int(packetsASecond)), func(t *testing.T) {
+			t.Parallel()
+			const peak, vms = 300, 3000
+			w := newLargeWorld()
+			for _, r := range w.reflectors {
+				r.kill()
+				r.pacePerHost = 7 * time.Microsecond * standsFor
+				r.start()
+			}
+			w.run(withdrawWithin)
+			w.commit(api.Op{Verb: api.PutTenant, Tenant: "busy", CIDR: "10.0.0.0/16"})
+			for i := range vms {
+				w.commit(api.Op{Verb: api.Start, Tenant: "busy", VM: fmt.Sprint("vm", i), Host: w.hosts[i%len(w.hosts)].name})
+			}
+			w.run(withdrawWithin)
+			for _, r := range w.reflectors {
+				r.packets.cost = time.Second / packetsASecond * standsFor
+			}
+			var longest time.Duration
+			for i := range 5 * peak {
+				w.commit(api.Op{Verb: api.Move, Tenant: "busy", VM: fmt.Sprint("vm", i), Host: w.hosts[w.IntN(len(w.hosts))].name})
+				w.run(time.Second / peak)
+				for _, r := range w.reflectors {
+					longest = max(longest, r.packets.freeAt-w.now)
+				}
+			}
+			w.run(convergeWithin)
+			w.checkConverged()
+			if err := w.verdict(largeSeed); err != nil {
+				t.Error(err)
+			}
+			if t.Logf("the longest queue was %v", longest); longest > liveness.Keepalive/2 {
+				t.Error("keepalives wait in that queue too")
+			}
+		})
+	}
 }
