@@ -17,3 +17,6 @@ With the pattern: "github.com/BurntSushi/toml...: module lookup disabled by GOPR
 
 ## Cost
 None known.
+
+## Second reading
+With the pattern put back, the test failed with that message. One other test builds by a pattern, `./cmd/...`, which is the one that `make build` itself loads. Nothing broke.
