@@ -1,6 +1,6 @@
 # Bug 146: the peak load overruns a reflector's link that carries few packets
 
-State: open
+State: partly fixed. The first second no longer overruns such a link in a model; the 207 machines were not tried again
 
 ## How it showed
 
@@ -13,7 +13,8 @@ Reflectors then take each other for stalled, and add backup feeds. [narrow-links
 
 ## Fix
 
-None that cures it. A reflector slows its round by the length of the queue that it sees, which about halved the p99 in single trials. A slow start, and a budget of packets for the backup feed, have not been tried.
+A reflector slows its round by the length of the queue that it sees, which about halved the p99 in single trials.
+And after a quiet time a round takes four times as long, 112 ms for 4,000 hosts, and speeds up only as hosts confirm in time. A budget of packets for the backup feed has not been tried.
 Give each reflector of 4,000 hosts a link that carries well over 65,000 packets a second.
 
 ## Test
@@ -22,7 +23,21 @@ Give each reflector of 4,000 hosts a link that carries well over 65,000 packets 
 At 70,000 packets a second the longest queue was 68 ms, and the test requires that to pass. At 35,000 it was 6.3 s.
 
 The model is rough. It has no TCP, so no acknowledgements and no repeats. And the packets for each change count tenfold too, though they do not grow with the fleet.
+Its rounds are also a tenth as long as those of 4,000 hosts, so it sends far more than they would. The slow start does not make it pass.
+
+`TestAPeakAfterAQuietTimeOverrunsNoNarrowLink` has rounds of the real length. Without the slow start, the longest queue was 977 ms at 35,000 packets a second, and 3.0 s at 28,000, where hosts did not converge. With it, they were 54 and 68 ms.
+
+We also ran 200 real hosts at 60 changes a second, built with rounds as long as those of 4,000, and with a twentieth of the packets on each reflector's link (`tc`, `htb`). There was one run of each, two at a time on four cores.
+
+| The link stands for | Slow start | Worst change | Later than 3 s |
+|--:|---|--:|--:|
+| 35,000 packets a second | no | 746 ms | 0 |
+| 35,000 | yes | 435 ms | 0 |
+| 26,000 | no | 4,014 ms | 15 |
+| 26,000 | yes | 4,087 ms | 43 |
+
+So that lab did not show the 15 s, and a link that is too narrow for the slowest pace gains nothing.
 
 ## Cost
 
-None.
+In the first second of a load after a quiet time, a change can reach a host of 4,000 up to 84 ms later, and a stalled reflector is stood in for that much later. A single change goes out at once, as before.

@@ -129,11 +129,12 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [143](bug-143-handshakes-hold-up-the-leader.md) | one machine's flood of handshakes slows every write, and can unseat the leader | partly fixed |
 | [144](bug-144-a-lone-liar-revives-dead-hosts.md) | a stolen host that is alone at a reflector has others send to dead hosts for a few seconds | open |
 | [145](bug-145-long-unconfirmed-ends.md) | after a few lost leaders under load, no write is confirmed for minutes | fixed |
-| [146](bug-146-narrow-links.md) | the peak load overruns a reflector's link that carries few packets | open |
+| [146](bug-146-narrow-links.md) | the peak load overruns a reflector's link that carries few packets | partly fixed |
 | [147](bug-147-judge-and-unanswered-vms.md) | the judge calls `saved` broken if a VM's start and stop both go unanswered | fixed |
 | [150](bug-150-a-copy-is-sealed.md) | a node vouches for a copy that was put back while it ran | fixed |
 | [151](bug-151-late-change-with-its-holders-lost.md) | a confirmed change does not reach the hosts while all that have it are away | open |
 | [185](bug-185-one-slow-sync-stops-writes.md) | one slow sync and a moment's stall leave the servers without a leader for seconds | fixed |
+| [186](bug-186-probes-queue-in-the-recorder.md) | the audit's probes wait in its own recorder, and the wait is counted against the hosts | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](bug-P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

@@ -85,8 +85,29 @@ func TestAFleetCatchesUpInTimeThoughItsReflectorsLackProcessors(t *testing.T) {
 	})
 }
 
-// The load is 5 s of the peak, and begins after a quiet time. A round is as long as that of 4,000 hosts.
+// The load is 5 s of the peak, and begins after a quiet time.
 func TestThePeakConvergesOverLinksThatCarryFewPackets(t *testing.T) {
+	expectWhenSlow(t, "146", "has not converged", time.Second/70_000, time.Second/35_000, func(w *world, packet time.Duration) {
+		const peak, vms = 300, 3000
+		w.commit(api.Op{Verb: api.PutTenant, Tenant: "busy", CIDR: "10.0.0.0/16"})
+		for i := range vms {
+			w.commit(api.Op{Verb: api.Start, Tenant: "busy", VM: fmt.Sprint("vm", i), Host: w.hosts[i%len(w.hosts)].name})
+		}
+		w.run(withdrawWithin)
+		for _, r := range w.reflectors {
+			r.packets.cost = packet * standsFor
+		}
+		for i := range 5 * peak {
+			w.commit(api.Op{Verb: api.Move, Tenant: "busy", VM: fmt.Sprint("vm", i), Host: w.hosts[w.IntN(len(w.hosts))].name})
+			w.run(time.Second / peak)
+		}
+		w.run(convergeWithin)
+		w.checkConverged()
+	})
+}
+
+// The same, with rounds that are as long as those of 4,000 hosts, and not a tenth of that.
+func TestAPeakAfterAQuietTimeOverrunsNoNarrowLink(t *testing.T) {
 	for _, packetsASecond := range []time.Duration{35_000, 28_000} {
 		t.Run(fmt.Sprint(int(packetsASecond)), func(t *testing.T) {
 			t.Parallel()
