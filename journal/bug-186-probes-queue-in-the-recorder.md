@@ -20,7 +20,7 @@ A probe is sent with a plain system call, which waits for nobody. No rule or lim
 
 ## Test
 
-None in Go: it takes 4,000 hosts on a busy machine. RERUN
+None in Go: it takes 4,000 hosts on a busy machine.
 
 ## Cost
 
