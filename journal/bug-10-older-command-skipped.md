@@ -21,3 +21,7 @@ It was mended in `08ac22b`. A server does not start on a log with an entry that 
 ## Cost
 
 A server of another version stops, so there is no upgrade across a change of format.
+
+## Second reading
+
+With the check of commands taken out, `TestTheLeaderRefusesACommandThatItCannotRead` failed. By reading, a command with bytes left over is refused too, and a snapshot that cannot be read stops the server. Nothing broke.

@@ -24,3 +24,7 @@ No host has heard of anything later then, so that is [P3](bug-P3-nobody-knows.md
 ## Cost
 
 A removal can get 504 where it got 200.
+
+## Second reading
+
+With the wait for that command taken out, the test failed. Nothing else was run, and reading found no way round it.

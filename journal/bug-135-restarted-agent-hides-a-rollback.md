@@ -29,3 +29,10 @@ Three tests need hosts that have forgotten, and restarted their agents for that.
 ## Cost
 
 A restart no longer clears what a [stolen reflector](../docs/threat-model.md) told a host. Its run directory must be emptied too; the agent's log names it.
+
+## Second reading
+
+With the recall of the history taken out, `TestARestartedAgentTakesNoOtherHistoryHoweverLong` failed. A checkpoint that outlasts its agent also outlasts a rescue, so a host must never get one of a history that will be dropped: [bug 152](bug-152-newer-disks-halt-too.md).
+
+The three changed tests are as strict. `TestOnlyAnOperatorEndsAHalt` shows that the halt outlasts all who knew of it, which it would not if a host could claim again. The other two need hosts that know nothing.
+What they did with restarted agents now has the opposite outcome, and `TestAgentsThatRestartStillShowARollback` demands that.

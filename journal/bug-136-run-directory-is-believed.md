@@ -26,3 +26,8 @@ and `TestAFloorThatAnotherUserCouldSwapIsNotBelieved` "a link gives 9". No real 
 ## Cost
 
 With such a directory, a restarted agent needs a leader.
+
+## Second reading
+
+With the boot id taken out, `TestAFloorOnADiskIsNotBelievedAfterABoot` failed. By reading, the agent still believes a directory in which its group may write, and does not look at the directories above.
+It makes neither by itself: that takes an operator's own `--run-dir`.

@@ -1,6 +1,6 @@
 # Bug 151: a confirmed change does not reach the hosts while all that have it are away
 
-State: open. It is what is left of [bug 34](bug-34-saved-change-does-not-reach-hosts.md), and most of it cannot be fixed
+State: cannot be fixed. It could only be made rarer, and is what is left of [bug 34](bug-34-saved-change-does-not-reach-hosts.md)
 
 ## How it showed
 
@@ -14,7 +14,12 @@ No running server or reflector has the change. A witness's note names the entry,
 
 ## Fix
 
-None. If no running node has the change, [none is possible](commit-record.md#what-no-design-can-give). If some host has it, others could take it from there. That was not tried.
+None is possible. `available` has A and B confirm the move although C and every host are cut off. After that, A's death, B's empty disk and the reflectors' restart can all come before any host is back.
+Reflectors could keep every change on disk, but those disks can be emptied too. Then no running node has the move, and [a server that has the entry but never heard of its commit does not help](commit-record.md#what-no-design-can-give).
+
+The bug could be made rarer, by intent on the reflectors' disks, or by hosts that pass a change on where one happens to have it. Neither was built. A host has only its own tenants' routes, and other hosts
+must not believe it, so each change would need a signature of its own. Both matter only once most control servers are lost at the same time.
+They would have helped where the audit met this bug at 4,000 hosts: a move's two hosts had it, and the old one relayed the packets until A returned.
 
 ## Test
 

@@ -17,3 +17,8 @@ The host is then down, and starts on it get 409.
 
 ## Cost
 A host behind NAT needs `--nat` beside `--listen`, and is then taken at its word. A fleet can no longer put all its tunnels on another port.
+
+## Second reading
+
+With the comparison taken out, the test failed. It calls the check by itself, so only `checks/run agent-at-another` shows that the agent does. By reading, a host cannot change its registered address by joining again,
+and the kernel's data plane refuses `0.0.0.0`. The stand-in, which carries no VM's packets, takes `0.0.0.0` even on a machine that lacks its registered address.

@@ -35,3 +35,5 @@ That of bug 1.
 
 The judge owed less than the recorded cost in one case: all servers at work, and one reflector that only a minority of them reaches. It owes those writes again, and a lab took them, also through restarts of the servers.
 Its other changes owe more, or less only by [P1](bug-P1-one-reflector-is-enough.md).
+
+A third reader checked the two runs of what is left, and they hold. R3 could vouch alone only if every reflector had to note such a write, and then one server and one reflector that are away would stop all writes.

@@ -31,3 +31,7 @@ While a control server is away, writes need both of two reflectors, and three of
 ## Second reading
 
 With one note made enough, `TestOneWitnessOfTwoDoesNotStandInForAServer` failed.
+
+It was feared that a note of an entry that was never committed could halt a cluster with two reflectors, as the other alone cannot outvote it. It does not while some server still has the entry.
+The reflector stops every election that lacks that server, and that server votes for no log without the entry. So writes wait until it is back, and the entry is then committed: `TestANoteOfAnEntryThatWasNeverCommittedHaltsNobody`.
+If every server that stored it has forgotten it, most have gone back, and the note cannot be told from that of a confirmed write.

@@ -119,7 +119,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [131](bug-131-all-resumed.md) | every server and reflector is resumed, and a host that holds a lost write cannot show it | open |
 | [132](bug-132-resumed-single-server.md) | a single server that is resumed answers old reads, although a reflector is in reach | partly fixed |
 | [133](bug-133-removal-that-hosts-cannot-show.md) | a member's removal is confirmed although no host could show its loss | fixed |
-| [134](bug-134-override-ends-at-a-restart.md) | after an override that did without the reflectors, a restart makes the servers wait again | open |
+| [134](bug-134-override-ends-at-a-restart.md) | after an override that did without the reflectors, a restart makes the servers wait again | cannot be fixed |
 | [135](bug-135-restarted-agent-hides-a-rollback.md) | agents that restarted went back with the servers' disks, although they recalled more | fixed |
 | [136](bug-136-run-directory-is-believed.md) | an agent believed a run directory that was old, shared, or another user's | fixed |
 | [137](bug-137-new-reflectors-are-found-late.md) | in a large fleet, a host can take 15 s to find the reflectors that replaced its own | open |
@@ -132,7 +132,9 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [146](bug-146-narrow-links.md) | the peak load overruns a reflector's link that carries few packets | partly fixed |
 | [147](bug-147-judge-and-unanswered-vms.md) | the judge calls `saved` broken if a VM's start and stop both go unanswered | fixed |
 | [150](bug-150-a-copy-is-sealed.md) | a node vouches for a copy that was put back while it ran | fixed |
-| [151](bug-151-late-change-with-its-holders-lost.md) | a confirmed change does not reach the hosts while all that have it are away | open |
+| [151](bug-151-late-change-with-its-holders-lost.md) | a confirmed change does not reach the hosts while all that have it are away | cannot be fixed |
+| [152](bug-152-newer-disks-halt-too.md) | after a rollback, the cluster halted again for good when the newer disks were put back | fixed |
+| [160](bug-160-kept-reflector-stops-the-rescue.md) | a reflector that had not gone back made the servers wait for good, once their newer disks were back | fixed |
 | [185](bug-185-one-slow-sync-stops-writes.md) | one slow sync and a moment's stall leave the servers without a leader for seconds | fixed |
 | [186](bug-186-probes-queue-in-the-recorder.md) | the audit's probes wait in its own recorder, and the wait is counted against the hosts | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |

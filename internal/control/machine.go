@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/control/series"
 	"github.com/kestrel-mobile/perch/internal/intent"
 	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/store"
 )
 
 // machine is the intent as the store drives it and other goroutines read it.
@@ -32,6 +33,9 @@ type machine struct {
 	state   *intent.State
 	hosts   route.Seq // the fleet has been told of the hosts as they were at this seq
 	changed signal    // raised when the state's seq rises, or its tokens change
+
+	withheld    *withheld // nil while the reflectors are shown the state itself
+	checkedTerm uint64    // see noteChecked
 }
 
 func newMachine(f *fleet, a *admission.Gate, s *series.Recorder, log *slog.Logger) *machine {
@@ -58,6 +62,9 @@ func (m *machine) Apply(term uint64, data []byte) []byte {
 	m.mu.Lock()
 	before, step := m.state.Seq(), m.state.Lineage().Step()
 	reply := m.state.Apply(cmd)
+	if cmd.Claim == nil && cmd.Branch == nil { // all but the check's own commands wait for a check: see store/checked.go
+		m.noteChecked(term)
+	}
 	if m.state.Lineage().Step() > step || cmd.Claim != nil || m.state.Keyring() != m.keyring.Load() {
 		m.publish()
 	}
@@ -84,6 +91,7 @@ func (m *machine) Restore(r io.Reader) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.state = state
+	m.noteChecked(store.FirstOf(uint64(state.Epoch())))
 	m.publish()
 	return nil
 }
@@ -93,6 +101,7 @@ func (m *machine) BeginEpoch(epoch uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.state.BeginEpoch(route.Epoch(epoch))
+	m.noteChecked(store.FirstOf(epoch)) // the other histories have been given up
 	m.log.Warn("a new epoch has begun, and every host takes a snapshot", "epoch", epoch, "seq", m.state.Seq())
 	m.publish()
 }

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/intent"
 	"github.com/kestrel-mobile/perch/internal/publisher"
 	"github.com/kestrel-mobile/perch/internal/session"
 	"github.com/kestrel-mobile/perch/internal/wire"
@@ -93,8 +92,7 @@ func (r *reflectorService) followIntent(ctx context.Context) {
 func (r *reflectorService) publish() {
 	r.publishing.Lock()
 	defer r.publishing.Unlock()
-	var history intent.History
-	r.machine.read(func(state *intent.State) { history = state.History() })
+	history := r.machine.shownHistory()
 	members, _ := r.cfg.Node.Roster()
 	r.fleet.update(func(p *publisher.Publisher) { p.Publish(history, members) })
 }
@@ -105,7 +103,7 @@ func (r *reflectorService) makeImage() {
 	if !wanted { // the last image has served them
 		return
 	}
-	image := publisher.EncodeImage(r.machine.snapshot().Image())
+	image := publisher.EncodeImage(r.machine.shownSnapshot().Image())
 	r.publish()
 	r.fleet.update(func(p *publisher.Publisher) { p.SendImage(image) })
 }

@@ -53,6 +53,8 @@ type checkedLog struct {
 	started   time.Time     // when the server did
 	// overridden, if not nil, is store.Store.DoesWithoutReflectors.
 	overridden func() bool
+	// noRollback, if not nil, is store.Store.EndWithholding.
+	noRollback func(termSkips uint64) (term uint64)
 
 	mu     sync.Mutex
 	latest *checkRun
@@ -237,6 +239,7 @@ func (l *checkedLog) carryOut(ctx context.Context, run *checkRun) {
 			return
 		}
 		l.machine.admission.ExpectBacklog(min(time.Since(l.started), lineage.ListenTime))
+		l.endWithholding(run)
 		run.passed.Store(true)
 		run.end()
 	})

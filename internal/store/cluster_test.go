@@ -124,6 +124,7 @@ type testNode struct {
 	history *history
 	dir     *nodedir.Dir
 	stop    func()
+	shown   atomic.Pointer[[]string] // the history, when the store first had it withheld
 }
 
 func newCluster(t testing.TB, controls, reflectors int) *cluster {
@@ -229,7 +230,8 @@ func (c *cluster) start(names ...string) {
 				return !unchecked
 			}
 			lost := func() (epoch uint64, lost bool) { return 0, c.halted.Load() || n.history.halted() }
-			n.Store = must(Open(Config{Dir: c.path(name), Claim: c.claim, Endpoint: ep, Rosters: n.dir, Authority: c.authority, Lost: lost, Lineage: n.history, Checked: checked, Logger: logger}, n.history))
+			withhold := func(uint64) { n.shown.CompareAndSwap(nil, new(n.history.list())) }
+			n.Store = must(Open(Config{Dir: c.path(name), Claim: c.claim, Endpoint: ep, Rosters: n.dir, Authority: c.authority, Lost: lost, Lineage: n.history, Checked: checked, Withhold: withhold, Logger: logger}, n.history))
 			n.stop = func() { ep.Close(); n.Close() }
 		}
 		c.mu.Lock()

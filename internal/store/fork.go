@@ -41,9 +41,8 @@ func (s *Store) TermSkips() uint64 { return s.termSkips.Load() }
 // countSkip measures a new term from the last commit, and not from the term before it.
 // A server may hold a high term in which it has committed nothing, and that must hide no later skip.
 func (n *node) countSkip(term uint64) {
-	committed := max(n.commits.known().Term, FirstOf(EpochOf(term)))
-	if term >= committed+termGap {
-		n.store.termSkips.Add(1)
+	if known := n.commits.known(); term >= max(known.Term, FirstOf(EpochOf(term)))+termGap {
+		n.store.noteSkip(term, known.Index)
 	}
 }
 

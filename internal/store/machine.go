@@ -70,6 +70,8 @@ type replica struct {
 	stop    func(error) // stops the server for good
 	origin  uint64      // names this process in envelopes
 
+	withholding withholding
+
 	mu       monitor
 	applied  guard.Position // only grows; changed by Raft's one applying goroutine
 	sum      uint64         // of that entry, unless it came in a snapshot
@@ -138,6 +140,7 @@ func (r *replica) Apply(entry *raft.Log) any {
 	if entry.Index <= r.position().Index {
 		return Outcome{} // a new node is replaying what an earlier one applied
 	}
+	r.withholding.before(entry.Index)
 	if epoch := EpochOf(entry.Term); epoch > EpochOf(r.position().Term) {
 		r.machine.BeginEpoch(epoch)
 	}
@@ -200,6 +203,7 @@ func (r *replica) restore(from io.Reader) error {
 	if err := binary.Read(from, binary.BigEndian, &at); err != nil || at.Index <= r.position().Index {
 		return err
 	}
+	r.withholding.before(at.Index)
 	if err := r.machine.Restore(bufio.NewReader(from)); err != nil {
 		return err
 	}

@@ -91,6 +91,7 @@ func openNode(s *Store) (n *node, err error) {
 		n.stop(err)
 		return nil, err
 	}
+	n.disk.unchecked = s.machine.withholding.current
 	s.publish(n.disk.loadSeatings())
 	return n, nil
 }

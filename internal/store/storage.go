@@ -40,6 +40,8 @@ type storage struct {
 
 	// onNewTerm, if not nil, is called before Raft acts in a later term of the same epoch.
 	onNewTerm func(term uint64)
+	// unchecked, if not nil, returns what is to be saved with the vote.
+	unchecked func() uncheckedSkip
 
 	// unsnapped is about how many bytes of log the next snapshot would replace.
 	unsnapped atomic.Int64

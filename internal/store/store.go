@@ -70,6 +70,9 @@ type Config struct {
 	// Checked, if not nil, reports whether this server has checked for a rollback since its
 	// start, and since the last of its [Store.TermSkips]. See checked.go.
 	Checked func() bool
+	// Withhold, if not nil, is called before the machine gets entries that it must show to no reflector,
+	// until a check in that term or a later one has ruled out a rollback. See withhold.go.
+	Withhold func(term uint64)
 	// Lineage, if not nil, is the machine's part in noticing a fork. See fork.go.
 	Lineage Lineage
 	// Tokens, if not nil, is what the witnesses keep for a restore. See tokens.go.
@@ -153,6 +156,7 @@ func Open(cfg Config, machine Machine) (*Store, error) {
 		s.close(err)
 		return nil, err
 	}
+	s.machine.withholding.withhold, s.machine.withholding.skip = cfg.Withhold, first.disk.vote.Unchecked
 	s.workers.Go(func() { link.Serve(s.ctx, cfg.Endpoint, cfg.Rosters, Protocol, service{s}) })
 	s.workers.Go(s.mesh.ServeDetours)
 	s.workers.Go(s.stopOnceRemoved)

@@ -14,6 +14,8 @@ type vote struct {
 	Numbers map[string]uint64
 	Names   map[string]string
 	Stamp   int64 // not Raft's: see stamp.go
+	// Unchecked is not Raft's either: see withhold.go.
+	Unchecked uncheckedSkip `json:",omitzero"`
 }
 
 // abstainThrough makes Raft believe that it has voted in term, for no server.
@@ -35,6 +37,9 @@ func (s *storage) changeVote(change func(*vote)) error {
 	s.mu.Unlock()
 	if s.onNewTerm != nil && term > before && EpochOf(term) == EpochOf(before) {
 		s.onNewTerm(term)
+	}
+	if s.unchecked != nil {
+		s.vote.Unchecked = s.unchecked()
 	}
 	s.savingVote.Store(new(time.Now()))
 	defer s.savingVote.Store(nil)

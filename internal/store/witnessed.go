@@ -132,7 +132,10 @@ func (g *forkGuard) mayReplace(l *link.Link, term uint64, held witness.Reply) bo
 	c := n.store.convene(seating.Roster)
 	view := func(w int) witnessView { return g.witnesses.get(c.witnesses[w]) }
 	if c.Witnessed(func(w int) bool { return view(w).agreed.Term > h.Entry.Term }) {
-		return true
+		// Or else all of those went back. While that may be so, the note is kept: a mark of this
+		// history would make the servers wait for good, once they have their newer disks again.
+		_, lost := n.store.lostEpoch()
+		return !lost && (n.store.checked == nil || n.store.checked() || n.gates.stuck())
 	}
 	g.witnesses.set(l, witnessView{knewMore: time.Now(), lacked: h.Entry})
 	outvoted := !c.Witnessed(func(w int) bool { return !view(w).knowsMore() })

@@ -1,0 +1,61 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/lineage"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// Bug 152. The leader of term 2000 commits a write of term 2.
+func TestWhatEndsTheWithholdingOfChanges(t *testing.T) {
+	const skipped = 2000
+	tenant := func(name string) []byte {
+		return intent.Command{At: time.Now(), Ops: []intent.Op{{Op: api.Op{Verb: api.PutTenant, Tenant: name, CIDR: "10.0.0.0/16"}}}}.Encode()
+	}
+	halt := func(r *checkRig) {
+		r.machine.Apply(skipped, intent.Command{Claim: &route.Checkpoint{Seq: 9, Branch: 9, Term: 3}}.Encode())
+	}
+	check := func(r *checkRig) {
+		r.restartPeer("control-2")
+		r.reflectorSays(wire.ClaimsSent{Listened: true})
+		r.passesAfter(lineage.ListenTime)
+	}
+	for _, test := range []struct {
+		name  string
+		then  func(*checkRig)
+		shown bool
+	}{
+		{"the check", check, true},
+		{"a write that another server has checked", func(r *checkRig) { r.machine.Apply(skipped, tenant("red")) }, true},
+		{"an override", func(r *checkRig) { halt(r); r.machine.BeginEpoch(1) }, true},
+		{"another old write", func(r *checkRig) { r.machine.Apply(2, tenant("red")) }, false},
+		{"the check, in a halt", func(r *checkRig) { halt(r); check(r) }, false},
+		{"the check, before another skip", func(r *checkRig) { r.machine.withhold(2 * skipped); check(r) }, false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			withCheckRig(t, func(r *checkRig) {
+				r.noRollback = func(uint64) uint64 { return skipped }
+				m := r.machine
+				m.Apply(2, tenant("blue"))
+				before := m.seq()
+				m.withhold(skipped)
+				m.Apply(2, tenant("green"))
+				test.then(r)
+
+				want := before
+				if test.shown {
+					want = m.seq()
+				}
+				history, image := m.shownHistory(), m.shownSnapshot().Image()
+				if history.Seq() != want || image.Seq != want || history.Halted() != (m.halted() != nil) {
+					r.Errorf("reflectors get changes up to %d, or an image at %d, and should up to %d; they hear of a halt: %v", history.Seq(), image.Seq, want, history.Halted())
+				}
+			})
+		})
+	}
+}
