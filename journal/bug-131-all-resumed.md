@@ -1,6 +1,6 @@
 # Bug 131: every server and reflector is resumed, and a host that holds a lost write cannot show it
 
-State: open
+State: partly fixed. Open if every such host stays away for 131,072 changes
 
 ## How it showed
 
@@ -8,18 +8,25 @@ By reasoning, as part of [P3](bug-P3-nobody-knows.md), and then in a test of the
 
 ## Cause
 
-A checkpoint names a change by its number, its branch and its Raft term. Servers that are resumed with their memory begin no branch, and their leader may keep its term.
-If they make as many changes as were lost before a host that has those dials a reflector, its checkpoint looks like one of theirs. The host keeps the lost routes, and misses their replacements.
+A checkpoint named a change by its number, its branch and its Raft term. Servers that are resumed with their memory begin no branch, and their leader may keep its term.
+If they made as many changes as were lost before a host that had those dialled a reflector, its checkpoint looked like one of theirs. The host kept the lost routes, and missed their replacements.
 
 ## Fix
 
-None was tried, for want of time. Each checkpoint would need a hash of the history up to it, and servers would have to keep that hash for every recent change. Reflectors would have to ask them about each host that connects.
-That changes the sessions' protocols and the intent's format, and needs a run at 4,000 hosts.
+A checkpoint also has a running checksum of every command that made a change, and its MAC covers that. Servers and reflectors keep the sum of each of the last 131,072 changes (`route.Sums`).
+A reflector gives no routes to a host whose sum differs, and passes the claim on. The log then halts, as for any lost change.
+A host cannot make a sum up, and the sums of one history follow from its log alone. So neither a hostile host nor a healthy one halts the cluster.
+
+**What is left.** A checkpoint that is older than the kept sums is judged by its branch and term, as before. Resumed reflectors have lost every session, so hosts that are not cut off dial within seconds.
+No fixed amount of memory can check every old checkpoint, since each change could have been another. Servers could keep the sums from around the moment at which each absent host left. That was not built.
 
 ## Test
 
-`TestAHostShowsALostChangeThoughTheSameLeaderHasPassedIt` is expected to fail.
+`TestAHostShowsALostChangeThoughTheSameLeaderHasPassedIt` and `TestAResumedReflectorGivesAHostOfTheLostLifeNothingAndTheClusterHalts`, which joins the state, a publisher and a reflector.
+Without the comparison they printed `has not halted` and `the host got routes: true, halted: false`. `TestAHigherCheckpointHidesNoneOfALostLife` failed without either of its two rules.
+`TestNoCheckpointOfTheOnlyLifeHaltsIt` holds the other side. No real machine was resumed. `TestAHostShowsALostChangeHoweverFarTheSameLeaderHasPassedIt` is expected to fail.
 
 ## Cost
 
-None known.
+The intent's format is 8, and the protocols are `perch-host/8` and `perch-control/8`. A checkpoint is up to 6 bytes longer. Each command that makes a change is encoded once more.
+The sums add up to 640 kB to a snapshot, and to the start of each session between a reflector and a control server.

@@ -18,7 +18,7 @@ or a dead host. So they go on in the first. More notes, more syncs and longer wa
 that cannot go back, outside the machines that are snapshotted, could tell the runs apart. That would be one more node that knows.
 
 The same holds for a moment if every control server and reflector is resumed *with its memory*. They are then as they were at T, when they confirmed writes without asking any host. So they do again, until a host has dialled them.
-If by then the new history has passed that host's last change, in the same Raft term, its checkpoint looks true, and the loss is not noticed. That last part could be fixed, and is [bug 131](bug-131-all-resumed.md).
+Its checkpoint then halts them, unless the new history has passed it by 131,072 changes. That last part is [bug 131](bug-131-all-resumed.md).
 
 ## Fix
 

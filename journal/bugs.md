@@ -116,7 +116,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [122](bug-122-many-hosts-cut-off.md) | with most of a fleet cut off, an agent stalls on each verdict and for seconds on a reading | fixed |
 | [125](bug-125-death-in-mid-write-passes-for-a-copy.md) | a node that dies in the middle of a write takes its own disk for a copy | partly fixed |
 | [130](bug-130-witness-is-outvoted.md) | one server and one reflector are resumed, and a confirmed write is lost although another reflector says so | partly fixed |
-| [131](bug-131-all-resumed.md) | every server and reflector is resumed, and a host that holds a lost write cannot show it | open |
+| [131](bug-131-all-resumed.md) | every server and reflector is resumed, and a host that holds a lost write cannot show it | partly fixed |
 | [132](bug-132-resumed-single-server.md) | a single server that is resumed answers old reads, although a reflector is in reach | partly fixed |
 | [133](bug-133-removal-that-hosts-cannot-show.md) | a member's removal is confirmed although no host could show its loss | fixed |
 | [134](bug-134-override-ends-at-a-restart.md) | after an override that did without the reflectors, a restart makes the servers wait again | cannot be fixed |

@@ -26,7 +26,7 @@ const (
 	ownerAt, inUseAt, slotsAt = 8, 16, 24
 	// keptBranches are the latest. Without the others, a host only hangs up on a reflector that is so far behind.
 	keptBranches = 60
-	slotSize     = 8 * (7 + 4*keptBranches)
+	slotSize     = 8 * (8 + 4*keptBranches)
 	floorSize    = slotsAt + 2*slotSize
 )
 
@@ -125,7 +125,7 @@ func (f floorFile) history() (l route.Lineage) {
 		word, slot = binary.NativeEndian.Uint64(slot), slot[8:]
 		return word
 	}
-	l.Checkpoint = route.Checkpoint{Seq: route.Seq(next()), Edits: route.Seq(next()), Branch: next(), Term: next(), LastHost: route.HostID(next()), Proof: next()}
+	l.Checkpoint = route.Checkpoint{Seq: route.Seq(next()), Edits: route.Seq(next()), Branch: next(), Term: next(), LastHost: route.HostID(next()), Sum: uint32(next()), Proof: next()}
 	for range min(next(), keptBranches) {
 		l.Branches = append(l.Branches, route.Branch{ID: next(), Term: next(), Span: next(), After: route.Seq(next())})
 	}
@@ -140,7 +140,7 @@ func (f floorFile) setHistory(l route.Lineage) {
 		}
 	}
 	branches := l.Branches[max(0, len(l.Branches)-keptBranches):]
-	put(uint64(l.Seq), uint64(l.Edits), l.Branch, l.Term, uint64(l.LastHost), l.Proof, uint64(len(branches)))
+	put(uint64(l.Seq), uint64(l.Edits), l.Branch, l.Term, uint64(l.LastHost), uint64(l.Sum), l.Proof, uint64(len(branches)))
 	for _, b := range branches {
 		put(b.ID, b.Term, b.Span, uint64(b.After))
 	}

@@ -21,6 +21,7 @@ func (s *State) BeginEpoch(epoch route.Epoch) {
 	s.tenantIDs.used = nil
 	s.SkipHosts(route.LostHosts * uint32(epoch-s.Epoch()))
 	s.branches = route.Branches{{ID: s.branchOfEpoch(epoch), After: seq - 1}}
+	s.sums = nil
 	s.lost, s.edits = route.Checkpoint{}, 0
 	for _, v := range slices.Collect(all(s.vms)) {
 		seq++
@@ -60,6 +61,7 @@ func (s *State) SkipHosts(n uint32) {
 // WithoutPast returns the snapshot less what a new epoch would drop, which can be most of it.
 func (snap Snapshot) WithoutPast() *Snapshot {
 	snap.receipts = nil
+	snap.sums = nil
 	snap.history = queue[entry]{first: snap.history.next, next: snap.history.next}
 	return &snap
 }

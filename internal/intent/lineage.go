@@ -27,12 +27,26 @@ func (s *State) Lineage() route.Lineage {
 	branches := s.branches.Through(s.step())
 	last := branches.Last()
 	return route.Lineage{
-		Checkpoint: route.Checkpoint{Seq: s.Seq(), Edits: s.edits, Branch: last.ID, Term: last.Term, LastHost: s.hostIDs.last},
+		Checkpoint: route.Checkpoint{Seq: s.Seq(), Edits: s.edits, Branch: last.ID, Term: last.Term, LastHost: s.hostIDs.last, Sum: s.sums.Last()},
 		Branches:   branches,
+		Sums:       s.sums,
 	}
 }
 
 func (s *State) step() route.Seq { return s.Seq() + s.edits }
+
+// addSums gives a sum to each step that a command has made. Two histories
+// that differ in one such command, if only in its time, differ in every later sum.
+func (s *State) addSums(cmd Command, steps route.Seq) {
+	if steps == 0 {
+		return
+	}
+	digest := sha256.Sum256(cmd.Encode())
+	sum := 31*s.sums.Last() + binary.BigEndian.Uint32(digest[:]) // an odd factor keeps two sums apart
+	for range steps {
+		s.sums = s.sums.Append(sum)
+	}
+}
 
 // Rollback returns the rollback that has halted the cluster, or nil.
 func (s *State) Rollback() *api.Rollback {
@@ -106,5 +120,6 @@ func (c *coder) checkpoint(p *route.Checkpoint) {
 	number(c, &p.Branch)
 	number(c, &p.Term)
 	number(c, &p.LastHost)
+	number(c, &p.Sum)
 	number(c, &p.Proof)
 }

@@ -181,6 +181,25 @@ func TestAHostShowsALostChangeThoughTheSameLeaderHasPassedIt(t *testing.T) {
 	do(lost, api.Op{Verb: api.PutTenant, Tenant: "precious", CIDR: "10.0.0.0/24"})
 	do(resumed, api.Op{Verb: api.PutTenant, Tenant: "another", CIDR: "10.0.0.0/24"})
 	held := lost.Lineage().Checkpoint
+	if viaLog(resumed, Command{Claim: &held}); resumed.Halted() == nil {
+		t.Error("a history without the host's last change has not halted")
+	}
+}
+
+// What is left of bug 131: the sums are not kept for ever.
+func TestAHostShowsALostChangeHoweverFarTheSameLeaderHasPassedIt(t *testing.T) {
+	lost := afterOutage(cluster(1, "10.0.0.0/16"), time.Now())
+	resumed := copyOf(lost)
+	do(lost, api.Op{Verb: api.PutTenant, Tenant: "precious", CIDR: "10.0.0.0/24"})
+	held := lost.Lineage().Checkpoint
+	do(resumed, api.Op{Verb: api.PutTenant, Tenant: "another", CIDR: "10.0.0.0/24"})
+	for range route.KeptSums - 1 {
+		resumed.Apply(Command{Members: true})
+	}
+	if copyOf(resumed).Lineage().Contains(held) {
+		t.Error("the oldest sum is not kept")
+	}
+	resumed.Apply(Command{Members: true})
 	knownbug.Expect(t, knownbug.Bug{ID: "131", Failure: "has not halted"}, func() error {
 		if viaLog(resumed, Command{Claim: &held}); resumed.Halted() == nil {
 			return errors.New("a history without the host's last change has not halted")

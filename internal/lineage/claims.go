@@ -13,6 +13,7 @@ import (
 type Claims struct {
 	byHost map[route.HostID]route.Checkpoint
 	unsent route.HostSet
+	step   route.Seq // of the reflector's history, at the last TakeNew
 }
 
 // Add notes the checkpoint that a host holds. Host zero stands for the reflector's own past.
@@ -28,8 +29,15 @@ func (cs *Claims) Add(host route.HostID, c route.Checkpoint, own route.Lineage) 
 }
 
 // TakeNew returns the claims since the last call, and forgets all that the history now covers.
+// It repeats one that the history has now passed: a server that was behind may have let a higher one stand for it.
 func (cs *Claims) TakeNew(own route.Lineage) []route.Checkpoint {
 	maps.DeleteFunc(cs.byHost, func(_ route.HostID, c route.Checkpoint) bool { return own.Covers(c) })
+	for host, c := range cs.byHost {
+		if cs.step < c.Step() && c.Step() <= own.Step() {
+			cs.unsent.Add(host)
+		}
+	}
+	cs.step = own.Step()
 	fresh := cs.distinct(slices.Collect(cs.unsent.All()))
 	cs.unsent = nil
 	return fresh

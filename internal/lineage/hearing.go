@@ -27,10 +27,12 @@ type Hearing struct {
 	ProofsChecked uint64
 }
 
-// A branchTerm is one leader's part of a branch. Only within one does a checkpoint stand for all lower ones.
-type branchTerm struct{ branch, term uint64 }
-
-func branchTermOf(c route.Checkpoint) branchTerm { return branchTerm{c.Branch, c.Term} }
+// A branchTerm is one leader's part of a branch. Only within one does a checkpoint stand for lower ones.
+// One that the server has yet to reach does not stand for one that it has passed, whose sum must differ.
+type branchTerm struct {
+	branch, term uint64
+	passed       bool
+}
 
 // NewHearing returns the hearing of a server that has just started.
 func NewHearing(prover Prover) *Hearing {
@@ -40,14 +42,15 @@ func NewHearing(prover Prover) *Hearing {
 // Claim keeps a checkpoint if the server's own history does not cover it, and a
 // control server really made it. It reports whether it did.
 func (h *Hearing) Claim(c route.Checkpoint, own route.Lineage) bool {
-	if own.Covers(c) || c.Step() <= h.proven[branchTermOf(c)].Step() {
+	part := branchTerm{c.Branch, c.Term, c.Step() <= own.Step()}
+	if own.Covers(c) || c.Step() <= h.proven[part].Step() {
 		return false
 	}
 	h.ProofsChecked++
 	if h.prover.Proof(c) != c.Proof {
 		return false
 	}
-	h.proven[branchTermOf(c)] = c
+	h.proven[part] = c
 	return true
 }
 
@@ -59,9 +62,7 @@ func (h *Hearing) Proven() []route.Checkpoint {
 
 // Settle forgets a claim that the log has dealt with.
 func (h *Hearing) Settle(c route.Checkpoint) {
-	if h.proven[branchTermOf(c)] == c {
-		delete(h.proven, branchTermOf(c))
-	}
+	maps.DeleteFunc(h.proven, func(_ branchTerm, proven route.Checkpoint) bool { return proven == c })
 }
 
 // ClaimsSent takes a reflector's word on how complete its claims are.

@@ -35,7 +35,11 @@ func (f *Follower) Accept(m *wire.Checkpoint, branches *route.Branches) error {
 	if len(m.Branches) > 0 {
 		*branches = m.Branches
 	}
-	offered := route.Lineage{Checkpoint: m.Checkpoint, Branches: *branches}
+	return f.Follow(route.Lineage{Checkpoint: m.Checkpoint, Branches: *branches})
+}
+
+// Follow is Accept for a reflector, which keeps each session's whole lineage: see [Receive].
+func (f *Follower) Follow(offered route.Lineage) error {
 	switch {
 	case offered.Contains(f.Checkpoint), offered.Replaces(f.Checkpoint):
 		f.Lineage = offered
@@ -46,6 +50,17 @@ func (f *Follower) Accept(m *wire.Checkpoint, branches *route.Branches) error {
 	return nil
 }
 
+// Receive returns a control server's lineage, from what it was and the session's next checkpoint.
+func Receive(was route.Lineage, m *wire.Checkpoint) route.Lineage {
+	if len(m.Branches) > 0 {
+		was.Branches = m.Branches
+	}
+	if was.Step()+route.Seq(len(m.Sums)) != m.Step() {
+		was.Sums = nil
+	}
+	return route.Lineage{Checkpoint: m.Checkpoint, Branches: was.Branches, Sums: was.Sums.Append(m.Sums...)}
+}
+
 // CanFeed reports whether a node that holds a checkpoint may be given changes of
 // this history. One that is further on in the same branch may: it ignores them.
 func (f *Follower) CanFeed(c route.Checkpoint) bool {
@@ -54,7 +69,7 @@ func (f *Follower) CanFeed(c route.Checkpoint) bool {
 
 // An Announcement is a lineage as it is sent, encoded once for all sessions.
 type Announcement struct {
-	route.Checkpoint
+	route.Lineage
 	short []byte // for a session that has the branches
 	full  []byte
 }
@@ -62,9 +77,9 @@ type Announcement struct {
 // Announce encodes a lineage.
 func Announce(l route.Lineage) *Announcement {
 	return &Announcement{
-		Checkpoint: l.Checkpoint,
-		short:      wire.Encode(&wire.Checkpoint{Checkpoint: l.Checkpoint}),
-		full:       wire.Encode(&wire.Checkpoint{Checkpoint: l.Checkpoint, Branches: l.Branches}),
+		Lineage: l,
+		short:   wire.Encode(&wire.Checkpoint{Checkpoint: l.Checkpoint}),
+		full:    wire.Encode(&wire.Checkpoint{Checkpoint: l.Checkpoint, Branches: l.Branches}),
 	}
 }
 
@@ -86,6 +101,23 @@ func (s *Sender) Send(link wire.Link, a *Announcement) {
 	default:
 		link.Queue(a.full)
 	}
+	s.sent(a)
+}
+
+// SendWithSums is Send to a reflector, which checks the hosts' checkpoints against the sums.
+func (s *Sender) SendWithSums(link wire.Link, a *Announcement) {
+	if a == nil || a.Step() == s.step {
+		return
+	}
+	m := wire.Checkpoint{Checkpoint: a.Checkpoint, Sums: a.Sums.Latest(a.Step() - s.step)}
+	if a.Branch != s.branch || a.Term != s.term {
+		m.Branches = a.Branches
+	}
+	link.Queue(wire.Encode(&m))
+	s.sent(a)
+}
+
+func (s *Sender) sent(a *Announcement) {
 	s.step = a.Step()
 	s.branch = a.Branch
 	s.term = a.Term

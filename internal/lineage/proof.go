@@ -15,12 +15,13 @@ type Prover []byte
 // Proof returns what belongs in a checkpoint's Proof. Its 64 bits are enough,
 // because a guess can only be tried by sending it to a control server.
 func (p Prover) Proof(c route.Checkpoint) uint64 {
-	var fields [40]byte
+	var fields [44]byte
 	binary.BigEndian.PutUint64(fields[0:], uint64(c.Seq))
 	binary.BigEndian.PutUint64(fields[8:], c.Branch)
 	binary.BigEndian.PutUint64(fields[16:], uint64(c.LastHost))
 	binary.BigEndian.PutUint64(fields[24:], c.Term)
 	binary.BigEndian.PutUint64(fields[32:], uint64(c.Edits))
+	binary.BigEndian.PutUint32(fields[40:], c.Sum)
 	mac := hmac.New(sha256.New, p)
 	mac.Write(fields[:])
 	return binary.BigEndian.Uint64(mac.Sum(nil))

@@ -57,7 +57,7 @@ func (p *Publisher) catchUp(s *Session) {
 			break
 		}
 		s.sent = changes[len(changes)-1].Seq
-		s.checkpoints.Send(s.link, p.announcement)
+		s.checkpoints.SendWithSums(s.link, p.announcement)
 		s.Send(&wire.Changes{Changes: changes})
 		p.Counters.Changes += uint64(len(changes))
 	}
@@ -109,7 +109,7 @@ func (p *Publisher) SendImage(image Image) {
 		if s.waitsForImage() && image.seq >= s.sent {
 			s.sent = image.seq
 			s.needsImage = false
-			s.checkpoints.Send(s.link, p.announcement)
+			s.checkpoints.SendWithSums(s.link, p.announcement)
 			s.link.Queue(image.frame)
 			p.Counters.Images++
 			p.catchUp(s)

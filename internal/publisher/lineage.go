@@ -17,7 +17,7 @@ func (p *Publisher) announce() {
 // sendEdits tells a reflector that has every seq of the changes that take none.
 func (p *Publisher) sendEdits(s *Session) {
 	if a := p.announcement; a != nil && a.Edits > 0 && !s.needsImage && s.sent == a.Seq {
-		s.checkpoints.Send(s.link, a)
+		s.checkpoints.SendWithSums(s.link, a)
 	}
 }
 

@@ -34,11 +34,9 @@ func newHistory(config Config) history {
 func (hi *history) screen(m wire.Message, from *controlSession) error {
 	switch m := m.(type) {
 	case *wire.Checkpoint:
-		if from.checkpoint = *m; len(m.Branches) > 0 {
-			from.branches = m.Branches
-		}
+		from.offered = lineage.Receive(from.offered, m)
 		// Nothing follows the checkpoint of a change that takes no seq.
-		if offered := (route.Lineage{Checkpoint: m.Checkpoint, Branches: from.branches}); m.Seq == hi.Seq && offered.Contains(hi.Checkpoint) {
+		if m.Seq == hi.Seq && from.offered.Contains(hi.Checkpoint) {
 			return hi.accept(from)
 		}
 	case *wire.Changes, *wire.Image:
@@ -53,7 +51,7 @@ func (hi *history) screen(m wire.Message, from *controlSession) error {
 
 func (hi *history) accept(from *controlSession) error {
 	before := hi.Checkpoint
-	err := hi.Accept(&from.checkpoint, &from.branches)
+	err := hi.Follow(from.offered)
 	if err != nil || hi.Checkpoint == before {
 		return err
 	}

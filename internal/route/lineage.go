@@ -85,6 +85,7 @@ type Checkpoint struct {
 	Branch   uint64 // the id of the branch that has the change
 	Term     uint64 // the Raft term in which it was written
 	LastHost HostID // no higher host id had been issued
+	Sum      uint32 // of every command that led here: see [Sums]
 	// Proof authenticates the other fields. Only control servers can make or check it.
 	Proof uint64
 }
@@ -92,16 +93,50 @@ type Checkpoint struct {
 // Step numbers the changes of one history, whether or not they take a seq.
 func (c Checkpoint) Step() Seq { return c.Seq + c.Edits }
 
+// Sums has a running checksum of the history for each of its latest steps, oldest first.
+// Servers that are resumed with their memory begin no branch, and may keep their term.
+// Only these tell what they do then from what they had done before.
+//
+// It is only appended to, so a copy stays as it is while the one owner goes on.
+type Sums []uint32
+
+// KeptSums is for how many steps a history keeps its sums.
+const KeptSums = HistoryLimit
+
+// Append returns the list with more steps, less those that are now too old.
+func (ss Sums) Append(more ...uint32) Sums { return append(ss, more...).Latest(KeptSums) }
+
+// Latest returns the sums of the last steps, or all if there are fewer.
+func (ss Sums) Latest(steps Seq) Sums { return ss[len(ss)-int(min(steps, Seq(len(ss)))):] }
+
+// Last returns the latest sum, or zero if there is none.
+func (ss Sums) Last() uint32 {
+	if len(ss) == 0 {
+		return 0
+	}
+	return ss[len(ss)-1]
+}
+
 // A Lineage identifies a whole history: its last change, and the branches that led there.
 type Lineage struct {
 	Checkpoint
 	Branches Branches
+	Sums     Sums // they end with the checkpoint's; a host keeps none
 }
 
 // Contains reports whether a checkpoint is part of this history. That is false
 // for one from another history, from another epoch, or from further on.
 func (l Lineage) Contains(c Checkpoint) bool {
-	return c.Seq <= l.Seq && c.Edits <= l.Edits && l.Branches.has(c)
+	return c.Seq <= l.Seq && c.Edits <= l.Edits && l.Branches.has(c) && l.sumAgrees(c)
+}
+
+// sumAgrees reports whether a checkpoint that is no further on has this history's sum, as far as that is kept.
+func (l Lineage) sumAgrees(c Checkpoint) bool {
+	back := l.Step() - c.Step()
+	if back == 0 {
+		return c.Sum == l.Sum
+	}
+	return back >= Seq(len(l.Sums)) || c.Sum == l.Sums[len(l.Sums)-1-int(back)]
 }
 
 // Replaces reports whether a checkpoint is from an earlier epoch, whose history

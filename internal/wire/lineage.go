@@ -11,6 +11,8 @@ import "github.com/kestrel-mobile/perch/internal/route"
 type Checkpoint struct {
 	route.Checkpoint
 	Branches route.Branches // empty if they are as in the session's last Checkpoint
+	// Sums are those of the steps since the session's last Checkpoint, or else all that are kept. Only a reflector gets them.
+	Sums route.Sums
 }
 
 // Claim gives a control server a checkpoint that its history may lack: the
@@ -36,6 +38,7 @@ func (c *coder) checkpoint(p *route.Checkpoint) {
 	c.uint64(&p.Branch)
 	c.uint64(&p.Term)
 	c.hostID(&p.LastHost)
+	c.uint32(&p.Sum)
 	c.uint64(&p.Proof)
 }
 
@@ -48,6 +51,7 @@ func (m *Checkpoint) fields(c *coder) {
 		c.uint64(&b.Span)
 		c.seq(&b.After)
 	})
+	shortList(c, (*[]uint32)(&m.Sums), route.KeptSums, (*coder).uint32)
 }
 
 func (*Claim) kind() kind        { return kindClaim }
