@@ -1,6 +1,6 @@
 # Bug 18: a server that was frozen for 11 minutes saves a waiting request again
 
-State: partly fixed. Open for a server that is out of step with the log, and whose clocks are paused with it
+State: fixed. A server that was out of touch for over a minute now refuses writes on its older connections
 
 ## How it showed
 
@@ -17,25 +17,31 @@ A server notices that it has not run for over a minute, by its monotonic clock o
 It then answers 503 to writes on older connections, and closes them. A new connection needs a TLS handshake, so no request on it is older than the thaw.
 Keys last 75 s beyond their 10 minutes, which covers a shorter freeze. A long freeze ages no key, in case all servers were frozen at once.
 
-A hypervisor can pause a machine with both its clocks. That shows on the log's own clock, which beats at most every 30 s (bug 115). A server reads the count of beats at each barrier, and at least every 10 s.
-Each write carries the most beats that the server's own clock leaves time for, and the log refuses it if there have been more. A server that finds more at a barrier takes that for a thaw.
-One that is cut off or has a full disk is not refused, as its clock runs on.
+A hypervisor can pause a machine with both its clocks. So the log decides, by its own clock, which beats at most every 30 s (bug 115).
+A server knows the count of beats from its disk, from its barriers, and from the answers to what it forwards. A connection keeps up with that count only while the server misses no beat (`internal/control/beats.go`).
+Each write carries its connection's count, and the log refuses it if keys have ended more than two beats later. Keys end by the beats alone, at the 24th.
+A repeat that is sent within 10 minutes has a count at most 21 beats after its key's, so it either finds the key or is refused. The server's own clocks play no part in that.
 
-**What is left.** A server that has passed no barrier since it started has no count to go by. One that has passed none for long, while the log's clock stood still, allows too many beats.
-One way is left to try: refuse writes on every connection that is older than the server's first count. That would cost a 503 on each such connection after every restart, and a server that
-starts with a full disk would need another way to get a count. It was not built.
+An earlier fix let the server's clock allow for beats that it had not heard of. That missed a server which had passed no barrier, or none for long, and keys that a new leader ended by its uptime.
 
 ## Test
 
 `TestAThawedServerSavesNoWriteThatWaitedInIt`. With the fix taken out: `a write on a connection from before the freeze got <nil>`. `TestALongFreezeAgesNoKey` failed too. The check passed in its one run.
 `TestAServerWhoseClocksStoodStillSavesNoWriteThatWaitedInIt`. With either the log's refusal or the thaw at a barrier taken out: `The move that had waited got <nil>, and the VM is on host-2`.
-No real machine was paused with its clocks. `TestAPausedServerThatWasNeverUpToDateSavesNoWriteThatWaitedInIt` is expected to fail.
+`TestAPausedServerThatWasNeverUpToDateSavesNoWriteThatWaitedInIt` printed `the move was saved a second time` with the earlier fix.
+`TestNoPauseLetsALateRepeatOutliveItsKey` printed `the repeat was saved again` with keys that end by uptime. No real machine was paused with its clocks.
 
 ## Cost
 
 After a freeze of over a minute, or a step of the date by that much, writes on each older connection get 503 until it has closed. The Go client sends them again.
-That server also counts the ages of keys and markers afresh. A server that gets no reads passes a barrier every 10 s.
+That server also counts the ages of markers afresh. A server that gets no reads passes a barrier every 10 s; one that cannot forwards an empty command every 20 s.
+
+The same 503 meets a server that was down or cut off for three beats, if keys ended meanwhile (`TestAServerThatWasCutOffForMinutesTakesAWriteOnAnOldConnection`, expected to fail).
+That cannot be avoided. In one run a server is cut off for 12 minutes while the log beats, and then gets a new request. In another the log is idle for those 12 minutes,
+and then beats for 12 more while the server is paused with a request in its socket. The server sees the same in both.
+Keys last up to 12 minutes and not 11¼, and longer while there is no leader. The intent's format is 8.
 
 ## Second reading
 
 Built the fix that was left, for paused clocks, and turned its expected failure into a test. The test now also has the server catch up before it reads the request.
+That was the earlier fix. Nobody but its author has tried to break the present one.

@@ -27,7 +27,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [15](bug-15-wiped-log-file.md) | a log file of zeros makes the server delete the files behind it | fixed |
 | [16](bug-16-wrong-bit-in-the-last-write.md) | one wrong bit in the last write erases it | fixed |
 | [17](bug-17-override-on-a-swapped-disk.md) | after an override on a disk that was swapped under a running server, a restart changes what was confirmed | fixed |
-| [18](bug-18-thawed-server.md) | a server that was frozen for 11 minutes saves a waiting request again | partly fixed |
+| [18](bug-18-thawed-server.md) | a server that was frozen for 11 minutes saves a waiting request again | fixed |
 | [19](bug-19-flood-ends-keys.md) | one tenant's million writes end the others' idempotency keys early | fixed |
 | [20](bug-20-tunnel-fragments.md) | a VM reads bytes of another tenant's packets, by fragments of the tunnel | fixed |
 | [21](bug-21-second-interface.md) | a guest's masqueraded second interface sends into any tenant | fixed |

@@ -102,6 +102,7 @@ type server struct {
 	recalled  *intent.Keyring // see recallTokens
 	doubts    doubts
 	uptime    uptime
+	beats     beatWatch
 	checkup
 
 	// caughtUp says that a barrier has passed since the process started. Until
@@ -186,6 +187,7 @@ func (s *server) serve(ctx context.Context, clients, reflectors net.Listener) er
 	tasks.Go(func() { serveReflectors(ctx, s, reflectors) })
 	tasks.Go(func() { s.informAdmission(ctx) })
 	tasks.Go(func() { every(ctx, time.Second, func() { s.catchUpOnce(ctx) }) })
+	tasks.Go(func() { every(ctx, readBeatsEvery, func() { s.askForBeats(ctx) }) })
 	tasks.Go(func() { every(ctx, ageTick, func() { s.ages.note(s.machine.seq(), time.Now()) }) })
 	tasks.Go(func() { s.series.TimeChanges(ctx, s.fleet.await) })
 	tasks.Go(func() { s.tendTokens(ctx) })
@@ -194,7 +196,7 @@ func (s *server) serve(ctx context.Context, clients, reflectors net.Listener) er
 	tasks.Go(func() { every(ctx, time.Second, s.budget.Review) })
 
 	web := webServer(s.handler(), s.cfg.Logger)
-	s.uptime.refuseStaleWrites(web)
+	s.refuseStaleWrites(web)
 	clients = s.budget.Listen(clients, &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: s.certificate, NextProtos: []string{"h2", "http/1.1"}})
 	failed := make(chan error, 1)
 	tasks.Go(func() { failed <- web.Serve(clients) })
@@ -233,9 +235,8 @@ func (s *server) barrier(ctx context.Context) error {
 	asked := time.Now()
 	err := s.store.Barrier(ctx)
 	if err == nil {
-		var beats uint64
-		s.machine.read(func(state *intent.State) { beats = state.Beats() })
-		s.uptime.noteBeats(beats, asked, time.Now())
+		s.uptime.noteBarrier(asked)
+		s.beats.note(s.machine.beats(), asked, time.Now())
 		s.caughtUp.Store(true)
 	}
 	return err

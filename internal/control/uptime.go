@@ -22,18 +22,16 @@ const (
 )
 
 // uptime remembers what the intent had reached at each moment since this server last
-// started or thawed. That tells the age of markers and idempotency keys by this server's
+// started or thawed. That tells the age of markers and beats by this server's
 // monotonic clock alone, so it does not matter how wrong any server's date is.
 // After a start or a long freeze, everything counts as new: ages are never overstated.
 // The log's beats tell ages from before that, more coarsely.
 type uptime struct {
-	mu      sync.Mutex
-	samples []sample  // oldest first
-	ran     time.Time // when the server was last seen to run
-	thawed  time.Time // when its last long freeze ended
-
-	beats     uint64    // the log had no more than these
-	beatsRead time.Time // at this time, or zero if that is not known
+	mu       sync.Mutex
+	samples  []sample  // oldest first
+	ran      time.Time // when the server was last seen to run
+	thawed   time.Time // when its last long freeze ended
+	upToDate time.Time // when its last barrier was asked for, or zero
 }
 
 type sample struct {
@@ -65,34 +63,20 @@ func (u *uptime) reachedBy(t time.Time) intent.Progress {
 	return u.samples[later-1].Progress
 }
 
-// lastThaw returns when the last long freeze ended, which may be now, and
-// the intent.Command.LastBeat of a request that is read now.
-func (u *uptime) lastThaw(now time.Time) (thawed time.Time, lastBeat uint64) {
+// lastThaw returns when the last long freeze ended, which may be now.
+func (u *uptime) lastThaw(now time.Time) time.Time {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.noticeFreeze(now)
-	return u.thawed, u.mostBeats(now.Add(2 * requestLimit))
+	return u.thawed
 }
 
-// mostBeats returns the most beats that the log can have had by a time, or zero if that is not known.
-func (u *uptime) mostBeats(by time.Time) uint64 {
-	if u.beatsRead.IsZero() {
-		return 0
-	}
-	return u.beats + uint64(max(0, by.Sub(u.beatsRead))/intent.BeatEvery) + 1
-}
-
-// noteBeats takes the log's beats after a barrier that was asked for at a time. If there are
-// more than this server's clocks leave time for, it was frozen together with them.
-func (u *uptime) noteBeats(beats uint64, asked, now time.Time) {
+// noteBarrier takes the time at which a barrier that has passed was asked for.
+func (u *uptime) noteBarrier(asked time.Time) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if most := u.mostBeats(now); most != 0 && beats > most {
-		u.thaw(now)
-	}
-	if asked.After(u.beatsRead) {
-		u.beats = beats
-		u.beatsRead = asked
+	if asked.After(u.upToDate) {
+		u.upToDate = asked
 	}
 }
 
@@ -100,13 +84,13 @@ func (u *uptime) noteBeats(beats uint64, asked, now time.Time) {
 func (u *uptime) sinceBarrier(now time.Time) time.Duration {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return now.Sub(u.beatsRead)
+	return now.Sub(u.upToDate)
 }
 
 func (u *uptime) thaw(now time.Time) {
 	u.thawed = now
 	u.samples = nil
-	u.beatsRead = time.Time{}
+	u.upToDate = time.Time{}
 }
 
 func (u *uptime) noticeFreeze(now time.Time) {
@@ -123,24 +107,30 @@ func (u *uptime) noticeFreeze(now time.Time) {
 
 type (
 	acceptedKey struct{}
+	stretchKey  struct{}
 	lastBeatKey struct{}
 )
 
 // refuseStaleWrites has a server refuse writes on a connection from before a long freeze,
 // and end that connection. Such a write may have waited in its socket while its client
 // repeated it on another server, and the key that would show this may be forgotten by now.
-// A freeze that the server has yet to notice is noticed by the log, from the write's last beat.
-func (u *uptime) refuseStaleWrites(web *http.Server) {
+// A freeze that the server's clocks do not show is noticed by the log: see beatWatch.
+func (s *server) refuseStaleWrites(web *http.Server) {
 	connContext := web.ConnContext
 	web.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		now := time.Now()
-		u.lastThaw(now) // so that a freeze that has just ended is not held against this connection
-		return context.WithValue(connContext(ctx, conn), acceptedKey{}, now)
+		s.uptime.lastThaw(now) // so that a freeze that has just ended is not held against this connection
+		ctx = context.WithValue(connContext(ctx, conn), acceptedKey{}, now)
+		return context.WithValue(ctx, stretchKey{}, s.beats.join(s.machine.beats(), now))
 	}
 	next := web.Handler
 	web.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		accepted, _ := r.Context().Value(acceptedKey{}).(time.Time)
-		if thawed, lastBeat := u.lastThaw(time.Now()); !accepted.Before(thawed) {
+		if !accepted.Before(s.uptime.lastThaw(time.Now())) {
+			lastBeat, over := s.beats.lastBeat(r.Context().Value(stretchKey{}).(*stretch))
+			if over {
+				w.Header().Set("Connection", "close")
+			}
 			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), lastBeatKey{}, lastBeat)))
 			return
 		}

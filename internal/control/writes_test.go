@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -161,18 +160,24 @@ func TestKeysLastTenMinutes(t *testing.T) {
 	start := func() int {
 		return r.curl("POST /v1/tenants/blue/vms", `{"name": "web", "host": "host-1"}`, "Idempotency-Key: k").Code
 	}
+	wait := func(d time.Duration) {
+		for range d / intent.BeatEvery {
+			r.age(intent.BeatEvery)
+		}
+	}
 	start()
-	r.age(10 * time.Minute)
+	wait(10 * time.Minute)
 	if status := start(); status != http.StatusOK {
 		t.Errorf("after ten minutes the repeat got %d", status)
 	}
-	r.age(longFreeze)
+	wait(longFreeze)
 	if status := start(); status != http.StatusOK {
 		t.Errorf("a repeat that had then waited through a short freeze got %d", status)
 	}
-	r.age(15*time.Second + time.Millisecond)
+	wait(time.Minute)
+	r.release(t.Context())
 	if status := start(); status != http.StatusConflict || r.machine.counts().Keys != 0 {
-		t.Errorf("after 11¼ minutes the repeat got %d, and %d keys are kept", status, r.machine.counts().Keys)
+		t.Errorf("after twelve minutes the repeat got %d, and %d keys are kept", status, r.machine.counts().Keys)
 	}
 }
 
@@ -257,35 +262,120 @@ func TestAServerWhoseClocksStoodStillSavesNoWriteThatWaitedInIt(t *testing.T) {
 	}
 }
 
-// Such a server has no count of the log's beats to go by.
+// connect returns a way to send writes on one connection, which is made now.
+func (r *rig) connect() func(api.Op) *httptest.ResponseRecorder {
+	web := &http.Server{Handler: r.web, ConnContext: func(ctx context.Context, _ net.Conn) context.Context { return ctx }}
+	r.refuseStaleWrites(web)
+	connection := web.ConnContext(r.Context(), nil)
+	return func(op api.Op) *httptest.ResponseRecorder {
+		body := must(json.Marshal(api.Batch{Ops: []api.Op{op}}))
+		req, w := httptest.NewRequestWithContext(connection, http.MethodPost, batchPath, bytes.NewReader(body)), httptest.NewRecorder()
+		req.Header.Set("Authorization", "Bearer secret")
+		web.Handler.ServeHTTP(w, req)
+		return w
+	}
+}
+
+var startWeb = api.Op{Verb: api.Start, Tenant: "blue", VM: "web", Host: "host-1"}
+
+// Such a server has passed no barrier, so only its own disk tells it of the log's beats.
 func TestAPausedServerThatWasNeverUpToDateSavesNoWriteThatWaitedInIt(t *testing.T) {
 	t.Parallel()
-	r := newStillRig(t, api.Op{Verb: api.Start, Tenant: "blue", VM: "web", Host: "host-1"})
-	web := &http.Server{Handler: r.web, ConnContext: func(ctx context.Context, _ net.Conn) context.Context { return ctx }}
-	r.uptime.refuseStaleWrites(web)
-	connection := web.ConnContext(t.Context(), nil)
-	body := must(json.Marshal(api.Batch{Ops: []api.Op{r.missARepeatAndTheEndOfItsKey()}}))
-	req, w := httptest.NewRequestWithContext(connection, http.MethodPost, batchPath, bytes.NewReader(body)), httptest.NewRecorder()
-	req.Header.Set("Authorization", "Bearer secret")
-	knownbug.Expect(t, knownbug.Bug{ID: "18", Failure: "saved a second time"}, func() error {
-		if web.Handler.ServeHTTP(w, req); slices.Equal(statusesOf(w), []int{http.StatusOK}) {
-			return errors.New("the move was saved a second time")
+	for _, catchesUpFirst := range []bool{false, true} {
+		r := newStillRig(t, startWeb)
+		send := r.connect()
+		move := r.missARepeatAndTheEndOfItsKey()
+		if catchesUpFirst { // beat by beat, while other clients connect
+			for _, cmd := range r.log.unheard {
+				r.machine.Apply(1, cmd)
+				r.connect()
+			}
+			r.log.unheard = nil
+		}
+		if w := send(move); w.Code != http.StatusServiceUnavailable {
+			t.Errorf("caught up first: %v. The move that had waited got %d %s", catchesUpFirst, w.Code, w.Body)
+		}
+		if w := r.connect()(move); !slices.Equal(statusesOf(w), []int{http.StatusOK}) {
+			t.Errorf("a write on a new connection got %d %s", w.Code, w.Body)
+		}
+	}
+}
+
+// The repeat is sent as late as it may be, and the server is paused only until the key has ended.
+// The log had no leader for some of that time, so the next one has run for longer than the beats show.
+func TestNoPauseLetsALateRepeatOutliveItsKey(t *testing.T) {
+	t.Parallel()
+	for _, leaderless := range []time.Duration{0, 9 * time.Minute} {
+		r := newStillRig(t, startWeb)
+		move := api.Op{Verb: api.Move, Tenant: "blue", VM: "web", Host: "host-2", Key: "k"}
+		r.connect()(move)
+		r.connect()(api.Op{Verb: api.Move, Tenant: "blue", VM: "web", Host: "host-1"})
+		seq := r.machine.seq()
+		r.release(t.Context())
+		for range (10*time.Minute - leaderless) / intent.BeatEvery {
+			r.age(intent.BeatEvery)
+		}
+		send := r.connect()
+		r.age(leaderless + intent.BeatEvery)
+		if err := r.barrier(t.Context()); err != nil { // the request has yet to be read
+			t.Fatal(err)
+		}
+		for r.machine.counts().Keys > 0 {
+			r.age(intent.BeatEvery)
+		}
+		if w := send(move); r.machine.seq() != seq {
+			t.Errorf("with no leader for %v, the repeat was saved again: %d %s", leaderless, w.Code, w.Body)
+		}
+	}
+}
+
+// othersGoOn has the other servers save a write, beat the log's clock, and end their keys.
+func (r *rig) othersGoOn(beats int) {
+	r.log.mu.Lock()
+	defer r.log.mu.Unlock()
+	for range beats {
+		op := intent.Op{Op: api.Op{Verb: api.PutTenant, Tenant: "blue", CIDR: "10.0.0.0/16", Key: "k"}}
+		for _, cmd := range []intent.Command{{Ops: []intent.Op{op}}, {Beat: math.MaxUint64}, {ForgetKeys: math.MaxUint64}} {
+			r.log.unheard = append(r.log.unheard, cmd.Encode())
+		}
+	}
+}
+
+// A server with a full disk passes no barrier. The answers to what it forwards tell it of the beats.
+func TestAServerThatHearsNoBeatsStillForwardsWrites(t *testing.T) {
+	t.Parallel()
+	r := newStillRig(t, startWeb)
+	send := r.connect()
+	for n := range 100 {
+		r.othersGoOn(1)
+		if n%10 != 9 { // it has no client meanwhile
+			r.beats.heard = r.beats.heard.Add(-intent.BeatEvery)
+			r.askForBeats(t.Context())
+		} else if w := send(api.Op{Verb: api.Move, Tenant: "blue", VM: "web", Host: "host-2"}); w.Code != http.StatusOK || w.Header().Get("Connection") != "" {
+			t.Fatalf("after %d beats a write got %d %s, %v", n+1, w.Code, w.Body, w.Header())
+		}
+	}
+}
+
+// The price of bug 18's fix: a server cannot tell a cut from a pause.
+func TestAServerThatWasCutOffForMinutesTakesAWriteOnAnOldConnection(t *testing.T) {
+	t.Parallel()
+	r := newStillRig(t)
+	send := r.connect()
+	r.othersGoOn(spareBeats + 1)
+	if err := r.barrier(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	w := send(startWeb)
+	if w.Header().Get("Connection") != "close" {
+		t.Error("the connection stays open")
+	}
+	knownbug.Expect(t, knownbug.Bug{ID: "18", Failure: "got 503"}, func() error {
+		if w.Code != http.StatusOK {
+			return fmt.Errorf("a new write got %d", w.Code)
 		}
 		return nil
 	})
-}
-
-// A server that is cut off, or has a full disk, hears of no beat. Its own clock leaves time for them.
-func TestAServerThatHearsNoBeatsStillForwardsWrites(t *testing.T) {
-	var u uptime
-	began := time.Now()
-	u.noteBeats(7, began, began)
-	for beats := range uint64(100) { // the first may come at once
-		now := began.Add(time.Duration(beats) * intent.BeatEvery)
-		if thawed, lastBeat := u.lastThaw(now); !thawed.IsZero() || lastBeat != 7+beats+1 {
-			t.Fatalf("after %v, the last beat is %d, and the thaw was at %v", now.Sub(began), lastBeat, thawed)
-		}
-	}
 }
 
 func TestALeaderWaitsOutEachBeat(t *testing.T) {
@@ -387,7 +477,7 @@ func TestALoneWriteIsTakenAfterItsTenantsFlood(t *testing.T) {
 		const ops = `{"ops": [{"op": "stop", "tenant": "red", "vm": "a"}, {"op": "stop", "tenant": "red", "vm": "b"}]}`
 		return r.curl("POST /v1/batch", ops, "Authorization: Bearer "+red, "Idempotency-Key: "+key).Code
 	}
-	r.uptime.beatsRead = time.Now().Add(-time.Minute) // as with a full disk
+	r.uptime.upToDate = time.Now().Add(-time.Minute) // as with a full disk
 	if status := batch("behind"); status != http.StatusOK {
 		t.Errorf("a batch through a server that is far behind got %d", status)
 	}

@@ -57,11 +57,19 @@ func (s *State) ReachedAgo(age time.Duration) Progress {
 	return s.beats[len(s.beats)-1-later]
 }
 
-// tooLate refuses a command that reaches the log after its Command.LastBeat.
+// forget ends the idempotency keys up to a number.
+func (s *State) forget(through uint64) {
+	if through != 0 {
+		s.receipts.forgetThrough(through)
+		s.forgotAt = s.beatCount
+	}
+}
+
+// tooLate refuses a command if keys have ended after its Command.LastBeat. One of them may have been its own.
 func (s *State) tooLate(cmd Command) *api.Problem {
-	if cmd.LastBeat == 0 || s.beatCount <= cmd.LastBeat {
+	if cmd.LastBeat == 0 || s.forgotAt <= cmd.LastBeat {
 		return nil
 	}
 	return Refusal(http.StatusServiceUnavailable, api.CodeNoMajority,
-		"the request waited too long in this server, which may have been paused: send it again")
+		"the server has been out of touch, and cannot tell how old the request is: send it again")
 }

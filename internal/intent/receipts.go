@@ -216,9 +216,6 @@ func (rs *receipts) weigh(id route.TenantID, change int) {
 
 // forgetThrough forgets the keys up to a number, or as many of them as one command may.
 func (rs *receipts) forgetThrough(number uint64) {
-	if number == 0 {
-		return
-	}
 	left := mostForgotten
 	for _, id := range slices.Sorted(maps.Keys(rs.scopes)) {
 		scope := rs.scopes[id]

@@ -1,0 +1,82 @@
+package control
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/intent"
+)
+
+// spareBeats is how many beats a server may miss before its writes are refused. A repeat is owed its
+// answer for 10 minutes, which is up to 20 beats. A stretch may count one more than there were when it
+// was sent. With these that makes 23, and a key lasts until the 24th beat after it.
+const spareBeats = 2
+
+// A beatWatch knows, for each connection, a count of the log's beats that is no later than any request
+// which may still come on it. It does not rely on this server's clocks, which a hypervisor can pause.
+// The log refuses a write if keys have ended long after that count: see intent.Command.LastBeat.
+type beatWatch struct {
+	mu      sync.Mutex
+	current *stretch
+	heard   time.Time // when the log last told its count
+}
+
+// A stretch is a time in which the server has missed no beat. A connection stays in the one in which
+// it began: after a gap, a request on it may have waited there for as long as the gap lasted.
+type stretch struct {
+	beats uint64
+	since time.Time // when they were counted
+}
+
+// join returns the stretch of a new connection, given the beats that this server has applied.
+// Those do not extend a stretch, for a server that catches up applies old beats one by one.
+func (b *beatWatch) join(applied uint64, now time.Time) *stretch {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.current == nil || applied > b.current.beats+1 {
+		b.current = &stretch{applied, now}
+	}
+	return b.current
+}
+
+// note takes a count that the log had at some moment since it was asked.
+func (b *beatWatch) note(beats uint64, asked, now time.Time) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.heard = now
+	switch c := b.current; {
+	case c != nil && (beats == c.beats || asked.Before(c.since)): // or answers from before a pause could add up
+	case c != nil && beats == c.beats+1:
+		*c = stretch{beats, now}
+	default:
+		b.current = &stretch{beats, now}
+	}
+}
+
+// lastBeat returns the intent.Command.LastBeat of a request, and whether its connection's stretch is over.
+func (b *beatWatch) lastBeat(of *stretch) (beat uint64, over bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return of.beats + spareBeats, of != b.current
+}
+
+func (b *beatWatch) silence(now time.Time) time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return now.Sub(b.heard)
+}
+
+// askForBeats keeps up the count of a server that forwards writes and passes no barrier, as with a full disk.
+func (s *server) askForBeats(ctx context.Context) {
+	if s.beats.silence(time.Now()) > readBeatsEvery*3/2 && s.store.Leader() != "" {
+		ctx, cancel := context.WithTimeout(ctx, requestLimit)
+		defer cancel()
+		_, _ = s.propose(ctx, intent.Command{At: time.Now()}) // it is tried again
+	}
+}
+
+func (m *machine) beats() (beats uint64) {
+	m.read(func(s *intent.State) { beats = s.Beats() })
+	return beats
+}
