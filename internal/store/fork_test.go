@@ -186,6 +186,40 @@ func TestAResumedSingleServerAsksAWitnessBeforeItAnswersARead(t *testing.T) {
 	}
 }
 
+// Bug 165. In the life that is lost, the server had restarted, and so led in a later term.
+func TestAResumedSingleServerAnswersNoReadOnceAWitnessShowsALaterTerm(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	n := c.node("c1")
+	end := n.running().disk.current()
+	end.Term += 5
+	end.Last.Term = end.Term
+	c.loseLife(end, "precious").note("c1")
+	began := time.Now()
+	if n.Barrier(t.Context()) == nil && time.Since(began) < silence { // as above
+		t.Error(checkReadHas("precious", n.history.list()))
+	}
+}
+
+// Bug 165. In the life that is lost, an override had begun a later epoch, whose terms no server adopts.
+func TestAResumedSingleServerAnswersNoReadOnceAWitnessShowsALaterEpoch(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	n := c.node("c1").running()
+	end := n.disk.current()
+	own := guard.Mark{Term: end.Term}
+	end.Term = FirstOf(EpochOf(end.Term) + 1)
+	end.Last.Term = end.Term
+	c.loseLife(end, "precious").note("c1")
+	c.until("c1 has heard r1", func() bool {
+		_, err := n.forks.note(t.Context(), n.store.mesh.Named("r1"), witness.Request{Mark: own, Proof: witness.Prove(c.authority, own)})
+		return err == nil
+	})
+	if n.store.Barrier(t.Context()) == nil {
+		t.Error(checkReadHas("precious", c.node("c1").history.list()))
+	}
+}
+
 // What is left of bug 132. It sees just what it would if the reflector had died, and no write had been made.
 func TestAResumedSingleServerThatReachesNoWitnessAnswersNoOldRead(t *testing.T) {
 	t.Parallel()

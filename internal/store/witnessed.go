@@ -22,6 +22,8 @@ import (
 type witnessViews struct {
 	mu     sync.Mutex
 	byLink map[*link.Link]witnessView
+	// laterTerm is the highest that a witness has shown, with proof, in declining an earlier one.
+	laterTerm uint64
 }
 
 type witnessView struct {
@@ -44,6 +46,18 @@ func (v *witnessViews) set(l *link.Link, view witnessView) {
 		v.byLink = map[*link.Link]witnessView{}
 	}
 	v.byLink[l] = view
+}
+
+func (v *witnessViews) showTerm(term uint64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.laterTerm = max(v.laterTerm, term)
+}
+
+func (v *witnessViews) anyIsPast(term uint64) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.laterTerm > term
 }
 
 func (view witnessView) knowsMore() bool { return time.Since(view.knewMore) < 2*patience }
@@ -77,14 +91,16 @@ func (g *forkGuard) vetoed() bool {
 func (s *Store) vouchedFor(ctx context.Context, at guard.Position) bool {
 	servers := s.Roster().Controls.Counted()
 	single := len(servers) == 1 && servers[0].Name == s.name
-	if !single || !s.reachesAnyWitness() && time.Since(*s.hadWitnesses.Load()) > redial {
+	if !single {
 		return true
 	}
 	n := s.running()
-	if s.note(ctx, NoteRequest{At: at, Least: attested}) != unnoted {
-		return true
+	mayAnswer := s.reachesAnyWitness() || time.Since(*s.hadWitnesses.Load()) <= redial
+	noted := mayAnswer && s.note(ctx, NoteRequest{At: at, Least: attested}) != unnoted
+	if n == nil || n.forks.witnesses.anyIsPast(at.Term) {
+		return false
 	}
-	return n != nil && n.ctx.Err() == nil && !n.forks.witnesses.anyKnowsMore()
+	return noted || n.ctx.Err() == nil && !n.forks.witnesses.anyKnowsMore()
 }
 
 // note has a witness take a request. The reply says that it was declined if the
@@ -120,6 +136,7 @@ func (g *forkGuard) mayReplace(l *link.Link, term uint64, held witness.Reply) bo
 		return false
 	}
 	if held.Term > term {
+		g.witnesses.showTerm(held.Term)
 		if n.raft.CurrentTerm() == term { // in case those who voted in that term have all forgotten it
 			transport{n}.adoptLaterTerm(&raft.AppendEntriesRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}, Term: term}, held.Term)
 		}

@@ -1,0 +1,25 @@
+# Bug 165: a single server that is resumed answers old reads, although a reflector shows it a later term
+
+State: fixed
+
+## How it showed
+
+In a second reading of [bug 132](bug-132-resumed-single-server.md). In the life that was lost, the server had restarted, or an override had begun a new epoch.
+It answered the first read from its old state. After a new epoch it answered every read so.
+
+## Cause
+
+A read was refused only if a reflector showed an entry that the log lacked. One that declined because it knew a later term counted as silent.
+
+## Fix
+
+The server remembers the highest term that a reflector has proved to it, and answers no read from an entry of an earlier one (`Store.vouchedFor`).
+
+## Test
+
+`TestAResumedSingleServerAnswersNoReadOnceAWitnessShowsALaterTerm` and `TestAResumedSingleServerAnswersNoReadOnceAWitnessShowsALaterEpoch`.
+Without the fix they printed `a read gave ["first"], which lacks the confirmed write`, in 3 runs of 3 and in 2 of 2. No real machine was resumed.
+
+## Cost
+
+None known.
