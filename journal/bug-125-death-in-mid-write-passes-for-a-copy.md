@@ -1,6 +1,6 @@
 # Bug 125: a node that dies in the middle of a write takes its own disk for a copy
 
-State: partly fixed. It stays on a file system that keeps no exact time of access, as with `strictatime`
+State: partly fixed. What is left, a death that leaves no fresh seal, cannot be
 
 ## How it showed
 
@@ -17,17 +17,23 @@ and the file system may save it before it saves them.
 
 Before a write, and after its sync, the owner seals the file (`internal/disk/seal.go`). It sets the time of access to a value that names the present time and the present bytes.
 That is saved together with the time of change. Old bytes are excused only if the seal names them, and was made within 100 ms of the last change.
+Where that time is not kept, as with `strictatime`, the seal goes into the extended attribute `user.perch.seal`, with the file system's own time.
+
+**What is left cannot be fixed.** The process may stand still for over 100 ms between the seal and the write, or the file system may keep neither kind of seal. A death then leaves the old bytes,
+an old seal or none, and a new time of change. So does a run in which later writes were confirmed, and the old file was then put back with `cp -a`. The node must doubt that disk, so it doubts both.
 
 ## Test
 
 `TestADeathInTheMiddleOfAWriteIsNoCopy` printed "its own disk is taken for a copy", for the kill and for the loss of power, which is emulated. `TestASealExcusesNoCopy` holds the other side.
+Without the attribute, the first failed on a tmpfs with `strictatime`, and so did `TestSealsWorkWhereEveryReadReplacesTheTimeOfAccess` on ext4. With it both pass on both.
+`TestADeathAfterStandingStillInAWriteIsNoCopy` is expected to fail.
 The same 960 kills then gave no false alarm. In a lab, all three servers and all reflectors were killed at once 49 times, under load and while starting:
 no node spoke of a copy or of damage, none of 728 confirmed writes was lost, and writes resumed within 2.8 s.
 
 ## Cost
 
 Eight more system calls for each write of `vote`, `committed` or `witness`, and no more syncs. Those files show a time of access five years ahead.
-A process that stands still for 100 ms inside a write, and then dies within the same write, can still raise the false alarm.
+Where the attribute is needed there are some thirty more calls, and a sync may also wait for the file system's journal; that was not measured.
 
 ## Second reading
 
@@ -41,5 +47,5 @@ By reading and with unit tests, on ext4 with `relatime`. Two things broke.
 A seal outlasted `cat`, `cp -a`, `tar` and `tar --atime-preserve=system`. Plain `tar --atime-preserve` sets the times again, and so makes a copy of any data directory, with or without seals.
 A server records its doubt, and a reflector renews its stamp, before either seals a copy that it has found at its start.
 
-By reading only: `noatime` and `lazytime` do no harm. No seal is kept, and the bug stays, where the file system's clock is over 100 ms from the node's, as it can be on NFS;
-on ZFS with `atime=on` and no `relatime`; and from 2033 on a file system whose dates end in 2038. None of those can hide a copy.
+By reading only: `noatime` and `lazytime` do no harm. The time of access holds no seal where the file system's clock is over 100 ms from the node's, as it can be on NFS;
+on ZFS with `atime=on` and no `relatime`; and from 2033 on a file system whose dates end in 2038. None of those can hide a copy. The attribute, which came after this reading, is meant for them, but was tried on none.

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"encoding/binary"
 	"hash/crc32"
 	"io"
 	"os"
@@ -19,8 +20,12 @@ import (
 // Its milliseconds are the time, and the rest is a checksum of the bytes. A copy brings no
 // seal, or an old one, or finds one that was made for other bytes.
 
+// sealAttribute holds the seal where the time of access is not kept. It too is saved with the
+// time of change. It is the second choice, as a file system may make each sync wait for it.
+const sealAttribute = "user.perch.seal"
+
 // sealLead puts a seal in the future, where reading the file does not replace it.
-const sealLead = 5 * 365 * 24 * time.Hour
+var sealLead = 5 * 365 * 24 * time.Hour
 
 // coarsestTick is how far a file's time of change can lag behind the clock.
 const coarsestTick = 10 * time.Millisecond
@@ -43,7 +48,13 @@ func (c *Cell) seal() bool {
 			return true
 		}
 	}
-	return false
+	changed, err := c.changed() // by the file system's own clock, however coarse or wrong that is
+	if err != nil {
+		return false
+	}
+	seal := binary.BigEndian.AppendUint64(nil, uint64(changed))
+	seal = binary.BigEndian.AppendUint64(seal, uint64(c.own))
+	return unix.Fsetxattr(int(c.file.Fd()), sealAttribute, seal, 0) == nil && hasSeal(c.file)
 }
 
 // isSealed reports whether a file is a cell whose last change was its owner's.
@@ -63,8 +74,15 @@ func hasSeal(file *os.File) bool {
 	if err != nil || syscall.Fstat(int(file.Fd()), &stat) != nil {
 		return false
 	}
-	age := time.Duration(stat.Ctim.Nano()-stat.Atim.Nano()) + sealLead
-	return time.Duration(stat.Atim.Nano())%time.Millisecond == sum && age.Abs() <= stampSlack
+	fits := func(made int64, of time.Duration) bool {
+		return of == sum && time.Duration(stat.Ctim.Nano()-made).Abs() <= stampSlack
+	}
+	if access := stat.Atim.Nano(); fits(access-int64(sealLead), time.Duration(access)%time.Millisecond) {
+		return true
+	}
+	var seal [16]byte
+	n, _ := unix.Fgetxattr(int(file.Fd()), sealAttribute, seal[:])
+	return n == len(seal) && fits(int64(binary.BigEndian.Uint64(seal[:])), time.Duration(binary.BigEndian.Uint64(seal[8:])))
 }
 
 func sealSum(file *os.File) (time.Duration, error) {

@@ -39,6 +39,19 @@ func keepsTimesOfAccess(t *testing.T) bool {
 	return must(os.Stat(path)).Sys().(*syscall.Stat_t).Atim.Nano() == ahead.UnixNano()
 }
 
+func keepsAttributes(t *testing.T) bool {
+	return syscall.Setxattr(t.TempDir(), "user.test", []byte("x"), 0) == nil
+}
+
+// A time of access in the past is replaced by the next read, as any is with strictatime.
+func TestSealsWorkWhereEveryReadReplacesTheTimeOfAccess(t *testing.T) {
+	defer func(lead time.Duration) { sealLead = lead }(sealLead)
+	sealLead = -time.Hour
+	t.Run("a death", TestADeathInTheMiddleOfAWriteIsNoCopy)
+	t.Run("a copy", TestASealExcusesNoCopy)
+	t.Run("a copy under its owner", TestACopyUnderARunningOwnerIsNotSealed)
+}
+
 func TestADeathInTheMiddleOfAWriteIsNoCopy(t *testing.T) {
 	for name, die := range map[string]func(c *Cell, path string, old []byte){
 		"killed after the spare sector": func(c *Cell, _ string, _ []byte) {
@@ -77,7 +90,7 @@ func TestADeathInTheMiddleOfAWriteIsNoCopy(t *testing.T) {
 					}
 					return nil
 				}
-				if !keepsTimesOfAccess(t) {
+				if !keepsTimesOfAccess(t) && !keepsAttributes(t) {
 					knownbug.Expect(t, knownbug.Bug{ID: "125", Failure: "taken for a copy", Sometimes: true}, restart)
 				} else if err := restart(); err != nil {
 					t.Error(err)
@@ -86,6 +99,21 @@ func TestADeathInTheMiddleOfAWriteIsNoCopy(t *testing.T) {
 			}
 		})
 	}
+}
+
+// What is left of bug 125. The file is as it would be had these bytes been put back later, with their seal.
+func TestADeathAfterStandingStillInAWriteIsNoCopy(t *testing.T) {
+	stamp, cell, path, _ := stampedCell(t)
+	_ = cell.Store(dying(func() {
+		time.Sleep(2 * stampSlack)
+		must(0, cell.write(cellWrites(appendFrame(nil, []byte(`"new"`)))[:1]))
+	}))
+	knownbug.Expect(t, knownbug.Bug{ID: "125", Failure: "taken for a copy"}, func() error {
+		if stamp.WasPutBack(stamp.Time(), path) {
+			return errors.New("its own disk is taken for a copy")
+		}
+		return nil
+	})
 }
 
 func TestASealExcusesNoCopy(t *testing.T) {
