@@ -19,7 +19,13 @@ So one that has the note is always among them.
 `perch member suspend` is gone. It let an operator stop counting dead reflectors, down to one, whose note was then enough again: this bug, in a cluster of three reflectors.
 The wait that it was for is [bug 49](bug-49-restart-stops-writes.md).
 
-What stays: if *every* reflector that noted the write goes back, as the only one may, the running nodes are bit for bit what they would be after a loss of power before the write.
+**What is left cannot be fixed:** *every* reflector that noted the write goes back, as the only one may. Take snapshots of server B and of those reflectors at time T, while server C is cut off.
+
+1. A and B confirm a write. A dies. B and the reflectors return from the snapshots, and C's cut heals.
+2. A dies at T, and B and the reflectors lose power at T. They start again, and C's cut heals.
+
+The running nodes have the same disks and get the same packets in both runs. In the second, a majority with intact disks must take writes, so it does in the first.
+To wait for A would break `available`. To confirm nothing without C would stop writes whenever one server is down.
 The same holds if one of them goes back and the other is emptied. Hosts that hold the write then [halt the cluster](../docs/rollback.md).
 
 ## Test

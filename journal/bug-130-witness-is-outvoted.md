@@ -16,7 +16,8 @@ A server that restarts would have believed R1.
 
 One witness's signed entry that the candidate lacks now stops the election, unless the candidate has an entry of a later term (`forkGuard.vetoed`). An election waits up to 50 ms for the witnesses that are in reach.
 
-What stays: if R1 is down, or later than that, the others see just what they would had A and R1 died before the write ([P3](bug-P3-nobody-knows.md)). They must go on then.
+**What is left cannot be fixed.** In one run R1 is down, or later than that. In another, A and R1 die at the moment of the snapshot, no write is made, and B and R2 are only paused.
+B, C, R2 and R3 have the same memory and get the same packets in both. In the second they are a majority of each kind, and must go on ([P3](bug-P3-nobody-knows.md)). A longer wait only moves the line.
 A, a host, or R1 if it has not restarted, halts the cluster when it returns. R1's record on disk alone does not, as a record can also name an entry that was never committed.
 
 ## Test
@@ -28,3 +29,9 @@ With the fix both did as they should in 20 runs with the race detector. `checks/
 ## Cost
 
 An election takes up to 50 ms longer while a reflector hangs or has just been cut off. If a server has lost its disk, one reflector's note of an entry that was never confirmed can make the rest wait for the server that has it.
+
+## Second reading
+
+Without the veto, `TestOneWitnessThatKnowsOfAWriteStopsAnElection` failed in its one run.
+By reading: a resumed B that still leads needs no election, so nothing waits 50 ms for R1. If R2 and R3 note a write before R1 has declined, that write is confirmed on the older history, and B then stops.
+The proof covers that, as R1 is late; the README now says so. To wait for every reflector in reach would close it up to 50 ms, and hold each write for the slowest of them. That was not tried.

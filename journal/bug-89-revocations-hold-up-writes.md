@@ -18,8 +18,13 @@ A write that has waited for a second says so when it asks, and then needs only t
 ## Test
 
 `TestRevocationsAndASlowReflectorHoldUpNoWrite` is the case that showed it. Without the fix it printed `the write "during1" took 8.157889698s`. With it, it passed 20 runs of 20 with `-race`.
-The reader who found the bug proposed this fix. Nobody has tried to break it yet.
+The reader who found the bug proposed this fix.
 
 ## Cost
 
 A revocation whose answer is held for over a second for another reason, such as a long election, may be confirmed before a second reflector has heard of it. That widens [bug 88](bug-88-only-witness-hides-a-revocation.md) a little.
+
+## Second reading
+
+By reading only; nothing broke. The second counts from each call of `awaitNote`, and writes share rounds. So under such a stream a write can wait out the round before its own, some 2 s in all.
+While a server is away a round asks twice, but it then needs the second reflector's note in any case.
