@@ -204,12 +204,12 @@ func (f *follower) read() error {
 		return err
 	}
 	var now time.Duration
-	var up route.HostSet
+	var up, headless route.HostSet
 	if !f.caughtUp.Load() {
-		up = state.Up() // or a restart that gets no verdict at once would drop every route
+		up, headless = state.Believed() // or a restart that gets no verdict at once would drop every route
 	}
 	f.agent.Locked(func(_ *fib.Table, s *speaker.Speaker, at time.Duration) {
-		s.Assume(up)
+		s.Assume(up, headless)
 		now = at
 	})
 	f.mirror.Adopt(state, now)

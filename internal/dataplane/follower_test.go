@@ -84,6 +84,8 @@ func (k *fakeKernel) Apply(steps []mirror.Step) (map[route.Port]error, error) {
 			k.state.Wirings[s.Wiring] = true
 		case mirror.AddPeer:
 			k.state.Peers[s.Peer] = true
+		case mirror.AddSource:
+			k.state.Sources[s.Source] = true
 		}
 	}
 	return nil, nil
@@ -255,6 +257,27 @@ func TestARestartChangesNothingEvenWithNoVerdict(t *testing.T) {
 		}
 		if r.receive(&wire.Confirmed{Seq: 2}); !r.keepalive().Ready || k.changes > 0 {
 			t.Errorf("the host claims %+v after %d changes", r.claimed, k.changes)
+		}
+	})
+}
+
+func TestARestartWithNoVerdictGoesOnCheckingAHeadlessHost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		before := catchingUp(t, newKernel())
+		before.receive(&wire.Verdicts{Sound: true, Complete: true, Informed: true, Up: route.HostSet{0b010}, Headless: route.HostSet{0b100}}, &wire.Confirmed{Seq: 2})
+		k := newKernel()
+		if k.state, _ = before.fake.Read(); !k.state.Sources[mirror.Source{Kind: mirror.CutOff, Host: 2}] {
+			t.Fatal("the first agent does not check the headless host")
+		}
+		r := catchingUp(t, k)
+		r.receive(&wire.Confirmed{Seq: 2})
+		r.receive(&wire.Verdicts{Sound: true, Informed: true, Up: route.HostSet{0b010}}) // of a reflector that has just started
+		if !r.keepalive().Ready || k.changes > 0 {
+			t.Errorf("the host claims %+v after %d changes", r.claimed, k.changes)
+		}
+		r.receive(&wire.Verdicts{Sound: true, Informed: true, Up: route.HostSet{0b110}})
+		if r.keepalive(); k.changes == 0 {
+			t.Error("the host is still checked when it is up")
 		}
 	})
 }

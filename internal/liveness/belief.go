@@ -158,9 +158,10 @@ func (b *Belief) Down(h route.HostID) bool { return b.judged && !b.up.hosts.Has(
 
 // Assume takes over what was believed before a restart, unless a reflector has
 // already said who is down. It holds as any belief does: until one says so.
-func (b *Belief) Assume(up route.HostSet) {
+func (b *Belief) Assume(up, headless route.HostSet) {
 	if !b.judged {
 		b.up.hosts.AddAll(up)
 		b.reachable.hosts.AddAll(up)
+		b.reachable.hosts.AddAll(headless)
 	}
 }

@@ -319,12 +319,12 @@ func TestRule7UpIfAnyListsItDownIfOneIsComplete(t *testing.T) {
 
 	var b Belief
 	b.Revise(reports{dialled(1)}, t0)
-	b.Assume(set(2))
+	b.Assume(set(2), nil)
 	if b.Down(3) || !b.Up().Equal(set(1, 2)) {
 		t.Error("before a complete report nobody is down, and what was believed before a restart holds")
 	}
 	b.Revise(reports{complete(1)}, t0)
-	b.Assume(set(2))
+	b.Assume(set(2), nil)
 	if !b.Down(2) || !b.Down(3) {
 		t.Error("a complete report did not settle who is down")
 	}

@@ -120,8 +120,9 @@ func TestAKernelShowsWhoWasUp(t *testing.T) {
 	w := running()
 	w.table.SetUp(route.HostSet{0b110110})
 	w.expect(t, "note that host 3 runs 10.0.0.4/31 of tenant 1", "note that host 3 is cut off", "delete block 10.0.0.4/31 of tenant 1")
-	if up := slices.Collect(w.kernel.Up().All()); !slices.Equal(up, []route.HostID{2, 4, 5}) {
-		t.Errorf("up are %v", up)
+	believed, headless := w.kernel.Believed()
+	if up := slices.Collect(believed.All()); !slices.Equal(up, []route.HostID{2, 4, 5}) || headless.Len() > 0 {
+		t.Errorf("up are %v, and %d are headless", up, headless.Len())
 	}
 }
 

@@ -142,17 +142,21 @@ func NewState() *State {
 		Sources: map[Source]bool{}, Ports: map[route.Port]bool{}}
 }
 
-// Up returns the hosts that the kernel sends packets to, which whoever set its
-// routes must have believed to be up.
-func (s *State) Up() (up route.HostSet) {
+// Believed returns the hosts that the kernel sends packets to. Whoever set its routes
+// must have believed them to be up or, if their sources are checked, headless.
+func (s *State) Believed() (up, headless route.HostSet) {
 	used := map[netip.Addr]bool{}
 	for r := range s.Routes {
 		used[r.Via] = true
 	}
 	for p := range s.Peers {
-		if used[p.Addr] && p.ID <= route.MaxHost {
+		switch {
+		case !used[p.Addr] || p.ID > route.MaxHost:
+		case s.Sources[Source{Kind: CutOff, Host: p.ID}]:
+			headless.Add(p.ID)
+		default:
 			up.Add(p.ID)
 		}
 	}
-	return up
+	return up, headless
 }

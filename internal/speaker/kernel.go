@@ -153,8 +153,9 @@ func has(sorted []route.Seq, seq route.Seq) bool {
 	return found
 }
 
-// Assume tells a host that has just started which others it took to be up before.
-func (s *Speaker) Assume(up route.HostSet) {
-	s.belief.Assume(up)
+// Assume tells a host that has just started which others it took to be up before, and which headless.
+func (s *Speaker) Assume(up, headless route.HostSet) {
+	s.belief.Assume(up, headless)
 	s.table.SetUp(s.belief.Up())
+	s.table.SetHeadless(s.belief.Headless())
 }

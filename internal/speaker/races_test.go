@@ -125,7 +125,7 @@ func (s *script) play(words []string) {
 	case "applied":
 		s.Applied(s.checkpoint, func(p route.Port) bool { return !slices.Contains(n, route.Seq(p)) })
 	case "assume":
-		s.Assume(hostsOf(n))
+		s.Assume(hostsOf(n), nil)
 	case "ready":
 		s.say("%v", s.Ready())
 	case "feed":
