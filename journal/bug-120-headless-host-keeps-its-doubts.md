@@ -1,6 +1,6 @@
 # Bug 120: a headless host does not hear a VM that moved to a host which has come back
 
-State: open. It is the price of bug 32's fix
+State: fixed
 
 ## How it showed
 In trying to break the fix of [bug 32](bug-32-stopped-vm.md). Host 2 is down, host 1 loses its reflectors, host 2 comes back, and a VM moves to it. Host 1 drops that VM's packets until it reaches a reflector.
@@ -10,11 +10,12 @@ The VMs that host 1 knows to be on host 2 are heard.
 Host 1 goes on taking from host 2 only the addresses that its table has there. It hears neither that host 2 is up, nor of the move.
 
 ## Fix
-None. A host that gave up the check as it lost its reflectors would hear the stopped VMs of bug 32 again, and isolation comes first.
-Another host's ping could tell it who is up again. That needs a change of the ping's format, and was not tried.
+A pong now has a digest of who its sender takes to be up. A helper whose own differs answers with the set. The headless host then stops checking those hosts: one that is up has carried out the stops that it missed.
+The latest word counts, so a host that is cut off again is checked again. No route changes, so `static` holds. The word counts only from a host whose packets are taken, and is forgotten at the next report of a reflector.
 
 ## Test
-`TestAHeadlessHostHearsAVMThatMovedToAHostThatHasComeBack` is expected to fail: "a packet from a connected host was dropped by a headless one".
+`TestAHeadlessHostHearsAVMThatMovedToAHostThatHasComeBack`, with real kernels, was the expected failure, and now requires the packet within 3 s of the move.
+`TestAHeadlessHostChecksAnotherOnlyWhileThatIsCutOff` in the simulator printed "when it is back, host-1 checks the host that was away: true" without the fix.
 
 ## Cost
-None known.
+Pongs are up to 5 bytes longer, and there is a new datagram of 500 bytes for 4,000 hosts, sent only when the digests differ. The protocol is `perch-host/8`.

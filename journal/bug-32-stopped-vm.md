@@ -25,6 +25,6 @@ With 4,000 such hosts and 30 tenants, `BenchmarkAllOtherHostsAreCutOff` took 0.3
 If a VM is moved off a cut-off host in Perch and in truth goes on running there, it is no longer heard.
 
 ## Second reading
-The kernel's test failed with the check taken out. Two things broke. With most of a fleet cut off the agent stalled: bug 122, fixed. And a headless host goes on checking a host that has come back: bug 120, open.
-By reading only: an agent that restarts and gets no verdict at once takes headless hosts for up, and checks none of them until the verdict comes.
+The kernel's test failed with the check taken out. Two things broke. With most of a fleet cut off the agent stalled: bug 122, fixed. And a headless host goes on checking a host that has come back: bug 120, fixed later.
+By reading only: an agent that restarts and gets no verdict at once takes headless hosts for up, and checks none of them until the verdict comes. That was so: bug 175, fixed.
 `TestAKernelShowsWhoWasUp` still names every step. The mirror's random test now also requires that no element is left over.

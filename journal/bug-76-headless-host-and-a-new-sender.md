@@ -1,6 +1,6 @@
 # Bug 76: a headless host dropped the packets of a host that joined after the cut
 
-State: partly fixed. It still does while only such hosts ping it
+State: partly fixed. It still does while it is pinged only by new hosts whose ids an admin chose below the highest
 
 ## How it showed
 
@@ -16,18 +16,26 @@ Other hosts ping a headless one every second, and its pong has its cursor. A hel
 The headless host takes packets from these guests, in its kernel too, and routes nothing to them. It forgets them when it has caught up.
 
 It believes only a host whose packets it takes already. That gives a hostile host nothing new, as it could pass a stranger's packets on as its own.
-To believe anybody who has the probe key would let in a host that was removed. So a newcomer cannot introduce itself, and if all the helpers are newcomers, nobody does.
-That needs a registration that the control servers have signed, which is not built.
+To believe anybody who has the probe key would let in a host that was removed.
+
+A helper that is itself new first sends a Credential: its certificate, and its address signed with its key. A removed host has a good certificate too, but ids count up and are never used twice.
+So the headless host takes a stranger only if its id is above the highest in the last checkpoint that it got. That host cannot have been removed before the cut.
+
+What is left is a new host whose id is not above that: an admin chose it, or the cut fell between the checkpoint and the update behind it. Another helper can still introduce it.
+For it to prove itself, hosts would have to hold the ids of all removed hosts, or the control servers to sign each registration. Neither was built.
 
 ## Test
 
 `TestAHeadlessHostTakesPacketsFromAHostThatJoinedLater`. Without the fix it printed "a packet goes [7 1], and host-1 drops it as a stranger's".
 `TestAHeadlessHostsKernelTakesPacketsFromAHostThatJoinedLater` does it with real packets. Its first two runs failed, as it sent from the wrong one of a namespace's addresses.
-`TestAnIntroductionCountsOnlyFromAKnownHostAndOnlyWhileHeadless` holds the other side. `TestHeadlessHostsTakePacketsWhenOnlyNewHostsAreConnected` is expected to fail.
+`TestAnIntroductionCountsOnlyFromAKnownHostAndOnlyWhileHeadless` holds the other side.
+`TestHeadlessHostsTakePacketsWhenOnlyNewHostsAreConnected` printed "host-1 drops it as a stranger's" without the Credential. `TestANewHostProvesItselfToAHeadlessOne` has real certificates, and failed too.
+`TestARemovedHostsCredentialCountsForNothing` holds the other side. `TestHeadlessHostsTakePacketsWhenOnlyANewHostWithALowIDIsConnected` is expected to fail.
 
 ## Cost
 
 A new datagram between hosts: one for each 32 newcomers, after each pong of a host that lacks them. An agent keeps 8 more bytes for each host.
+A new helper sends one more, with its certificate, and a stranger's costs the receiver two checks of a signature. A host that has a certificate with a high id, but was never registered, is taken too.
 A hostile host can fill a headless one's 4,096 places for guests, and so keep newcomers out until it has caught up.
 
 ## Second reading

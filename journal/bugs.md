@@ -111,7 +111,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [115](bug-115-keys-outlive-restarts.md) | while control servers keep restarting, no idempotency key or marker ever ends | fixed |
 | [116](bug-116-batch-with-one-valid-op.md) | a batch with only one valid op does not get its first answer again | fixed |
 | [117](bug-117-stale-share-of-keys.md) | a server that is far behind refuses a tenant whose keys have long ended | fixed |
-| [120](bug-120-headless-host-keeps-its-doubts.md) | a headless host does not hear a VM that moved to a host which has come back | open |
+| [120](bug-120-headless-host-keeps-its-doubts.md) | a headless host does not hear a VM that moved to a host which has come back | fixed |
 | [121](bug-121-a-packet-behind-a-probe.md) | any user's program on a host sends into any tenant, behind a probe | fixed |
 | [122](bug-122-many-hosts-cut-off.md) | with most of a fleet cut off, an agent stalls on each verdict and for seconds on a reading | fixed |
 | [125](bug-125-death-in-mid-write-passes-for-a-copy.md) | a node that dies in the middle of a write takes its own disk for a copy | partly fixed |

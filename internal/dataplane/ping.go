@@ -17,7 +17,7 @@ func pingPacket(m wire.Message, signer *probe.Signer) packet {
 	return appendPacket(nil, pingTenant, netip.AddrFrom4(probeSource), append(frame, signer.Tag(frame)...))
 }
 
-// takePing hands a ping, a pong or an introduction to the router. It returns
+// takePing hands a ping, a pong or an answer to a pong to the router. It returns
 // the packets to send back, and whether the packet was well formed.
 func takePing(p packet, from netip.AddrPort, router Router, signer *probe.Signer) (replies []packet, ok bool) {
 	payload := p.probe()
@@ -25,7 +25,7 @@ func takePing(p packet, from netip.AddrPort, router Router, signer *probe.Signer
 		return nil, false
 	}
 	frame := payload[:len(payload)-probe.TagSize]
-	if !wire.Holds[*wire.Ping](frame) && !wire.Holds[*wire.Pong](frame) && !wire.Holds[*wire.Introduction](frame) {
+	if !betweenHosts(frame) {
 		return nil, false
 	}
 	m, err := new(wire.Decoder).Decode(frame)
@@ -36,4 +36,9 @@ func takePing(p packet, from netip.AddrPort, router Router, signer *probe.Signer
 		replies = append(replies, pingPacket(reply, signer))
 	}
 	return replies, true
+}
+
+func betweenHosts(frame []byte) bool {
+	return wire.Holds[*wire.Ping](frame) || wire.Holds[*wire.Pong](frame) ||
+		wire.Holds[*wire.Introduction](frame) || wire.Holds[*wire.Credential](frame) || wire.Holds[*wire.HostsUp](frame)
 }

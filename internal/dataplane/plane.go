@@ -38,7 +38,7 @@ type Router interface {
 	Forward(tenant route.TenantID, dst netip.Addr) fib.Decision
 	// Receive also reports whether the sender may be a host of the fleet.
 	Receive(tenant route.TenantID, dst netip.Addr, from netip.AddrPort, relayed bool) (fib.Decision, bool)
-	// TakePing takes a ping, a pong or an introduction from another host, and returns the answers, if any.
+	// TakePing takes a ping, a pong or an answer to a pong from another host, and returns the answers, if any.
 	TakePing(m wire.Message, from netip.AddrPort) []wire.Message
 }
 

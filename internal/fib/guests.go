@@ -28,6 +28,11 @@ func (t *Table) JoinedAfter(cursor route.Seq) (hosts []route.Host) {
 	return hosts
 }
 
+// NewTo reports whether a table at some cursor lacks this table's own host.
+func (t *Table) NewTo(cursor route.Seq) bool {
+	return int(t.self) < len(t.fleet.joined) && t.fleet.joined[t.self] > cursor
+}
+
 // Welcome takes hosts as guests. None can take the id or the address of a host in the table.
 func (t *Table) Welcome(hosts []route.Host) {
 	for _, h := range hosts {

@@ -45,6 +45,7 @@ type agent struct {
 	table     *fib.Table
 	speaker   *speaker.Speaker
 	pinger    *speaker.Pinger
+	signed    []byte // this host's address, once a credential has needed it
 	floor     floorFile
 	timeline  timeline
 	outbox    session.Outbox
@@ -70,7 +71,7 @@ func Run(ctx context.Context, config Config) error {
 	if held := a.speaker.History(); held.Step() != 0 {
 		a.Logger.Info("an earlier agent has run since the boot, and this one takes nothing older than what that held", "seq", held.Seq, "run-dir", config.RunDir)
 	}
-	a.pinger = speaker.NewPinger(a.table, rand.Uint64) // which is ChaCha8, and cannot be predicted
+	a.pinger = speaker.NewPinger(a.table, rand.Uint64, a.credential) // which is ChaCha8, and cannot be predicted
 	if config.Timeline > 0 {
 		a.timeline.ring = make([]event, config.Timeline)
 		a.table.Timeline = a.timeline.record

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/liveness"
+	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/session"
 	"github.com/kestrel-mobile/perch/internal/speaker"
 	"github.com/kestrel-mobile/perch/internal/wire"
@@ -35,6 +37,10 @@ func (a *agent) reportPongsAfter(wait time.Duration, reflector *session.Conn, ro
 
 // TakePing implements dataplane.Router.
 func (a *agent) TakePing(m wire.Message, from netip.AddrPort) []wire.Message {
+	if m, ok := m.(*wire.Credential); ok {
+		a.takeCredential(m, from)
+		return nil
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	switch m := m.(type) {
@@ -46,6 +52,32 @@ func (a *agent) TakePing(m wire.Message, from netip.AddrPort) []wire.Message {
 		return a.pinger.Take(m)
 	case *wire.Introduction:
 		a.speaker.Meet(m, from, time.Since(a.started))
+	case *wire.HostsUp:
+		a.speaker.HearUp(m, from)
 	}
 	return nil
+}
+
+// A host signs its address, so that a copy of its credential is of no use from any other.
+const addressPurpose pki.Purpose = "host's address"
+
+// credential is called under the lock, and only once the table has this host.
+func (a *agent) credential() *wire.Credential {
+	if a.signed == nil {
+		addr, _ := a.table.AddrOf(route.HostID(a.Node.ID))
+		a.signed = a.Node.SignOwn(addressPurpose, []byte(addr.String()))
+	}
+	return &wire.Credential{Certificate: a.Node.Certificate().Leaf.Raw, Signature: a.signed}
+}
+
+// takeCredential checks the signatures without the lock, and only those of a stranger.
+func (a *agent) takeCredential(m *wire.Credential, from netip.AddrPort) {
+	var needed bool
+	if a.step(func(now time.Duration) { needed = a.speaker.NeedsCredential(from, now) }); !needed {
+		return
+	}
+	who, err := a.Node.Signer(m.Certificate, addressPurpose, []byte(from.String()), m.Signature)
+	if err == nil && who.Role == pki.Host && who.ID <= uint32(route.MaxHost) {
+		a.step(func(now time.Duration) { a.speaker.MeetStranger(route.HostID(who.ID), from, now) })
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/x509"
 	"fmt"
 )
 
@@ -31,6 +32,29 @@ func (c *Credentials) VerifyStatement(purpose Purpose, statement, signature []by
 		return fmt.Errorf("the %s is not signed by a control server of this cluster", purpose)
 	}
 	return nil
+}
+
+// SignOwn signs some bytes with the node's own key.
+func (c *Credentials) SignOwn(purpose Purpose, statement []byte) []byte {
+	signature, err := ecdsa.SignASN1(rand.Reader, c.key, statementDigest(purpose, statement))
+	if err != nil {
+		panic(err) // as in SignStatement
+	}
+	return signature
+}
+
+// Signer returns the node of this cluster that has a certificate, given in DER,
+// if the signature is from its SignOwn, for the same purpose and bytes.
+func (c *Credentials) Signer(certificate []byte, purpose Purpose, statement, signature []byte) (Identity, error) {
+	cert, err := x509.ParseCertificate(certificate)
+	if err != nil {
+		return Identity{}, err
+	}
+	key, ok := cert.PublicKey.(*ecdsa.PublicKey)
+	if !ok || key.Curve != c.key.Curve || !ecdsa.VerifyASN1(key, statementDigest(purpose, statement), signature) {
+		return Identity{}, fmt.Errorf("the %s is not signed with the certificate's key", purpose)
+	}
+	return verify(cert, c.roots)
 }
 
 // statementDigest hashes bytes that begin with a letter. The same key signs

@@ -66,9 +66,9 @@ func TestAnIntroductionCountsOnlyFromAKnownHostAndOnlyWhileHeadless(t *testing.T
 	})
 }
 
-// The reflectors hear only hosts that joined after the cut, so nobody is left whom the headless ones believe.
+// The reflectors hear only hosts that joined after the cut, so the headless ones know nobody who pings them.
 func TestHeadlessHostsTakePacketsWhenOnlyNewHostsAreConnected(t *testing.T) {
-	expectBug(t, "76", "drops it as a stranger's", func(w *world) {
+	playFewSeeds(t, 3, func(w *world) {
 		vms := w.quietVMsOn(w.hosts[0])
 		w.run(convergeWithin)
 		for _, h := range w.hosts {
@@ -77,5 +77,81 @@ func TestHeadlessHostsTakePacketsWhenOnlyNewHostsAreConnected(t *testing.T) {
 		late := w.joinHost()
 		w.run(withdrawWithin)
 		w.checkDelivers(late, vms)
+	})
+}
+
+// Its id is below one that the headless hosts know of, as a removed host's would be.
+func TestHeadlessHostsTakePacketsWhenOnlyANewHostWithALowIDIsConnected(t *testing.T) {
+	expectBug(t, "76", "drops it as a stranger's", func(w *world) {
+		vms := w.quietVMsOn(w.hosts[0])
+		low := w.addHost()
+		low.touched = true
+		w.joinHost()
+		w.run(withdrawWithin)
+		for _, h := range w.hosts {
+			if h != low {
+				w.behead(h)
+			}
+		}
+		w.register(low)
+		low.join()
+		w.run(withdrawWithin)
+		w.checkDelivers(low, vms)
+	})
+}
+
+func TestARemovedHostsCredentialCountsForNothing(t *testing.T) {
+	playFewSeeds(t, 3, func(w *world) {
+		h, gone := w.hosts[0], w.joinHost()
+		w.run(convergeWithin)
+		w.removeHost(gone)
+		w.run(convergeWithin)
+		w.behead(h)
+		w.run(convergeWithin)
+		if h.hear(new(wire.Credential), gone); h.takesPacketsOf(gone) {
+			w.failf("%s takes the packets of a host whose removal it has heard of", h.name)
+		}
+	})
+}
+
+// checks reports whether a kernel would take from another host only the addresses that the table has there.
+func (h *host) checks(other *host) bool { return h.table.Neighbours()[other.id].CutOff }
+
+func TestAHeadlessHostChecksAnotherOnlyWhileThatIsCutOff(t *testing.T) {
+	playFewSeeds(t, 3, func(w *world) {
+		h, back, stays := w.hosts[0], w.hosts[1], w.hosts[2]
+		vms := w.quietVMsOn(back)
+		expect := func(want bool, when string) {
+			if h.checks(back) != want || h.checks(stays) {
+				w.failf("%s, %s checks the host that was away: %v; and one that never was: %v", when, h.name, h.checks(back), h.checks(stays))
+			}
+		}
+		everybody := &wire.HostsUp{Part: route.HostSet{0xff}}
+		back.touched = true
+		back.kill()
+		w.run(withdrawWithin)
+		h.hear(everybody, stays)
+		expect(true, "while a reflector says that it is down")
+
+		w.behead(h)
+		w.run(withdrawWithin)
+		h.hear(everybody, &host{id: 99})
+		expect(true, "on a stranger's word")
+
+		back.start()
+		w.run(convergeWithin)
+		expect(false, "when it is back")
+		if d := h.table.Forward(vms[0].key.Tenant(), vms[0].ip); d.Next != 0 {
+			w.failf("%s has changed a route with no reflector", h.name)
+		}
+
+		back.kill()
+		w.run(withdrawWithin)
+		expect(true, "when it is down again")
+
+		h.hear(everybody, stays)
+		clear(w.cuts)
+		w.run(convergeWithin)
+		expect(true, "after a false word and the heal")
 	})
 }

@@ -36,7 +36,7 @@ func (h *host) boot() {
 	h.speaker = speaker.New(h.id, h.table, h.listed())
 	h.speaker.Recall(h.memory, h.now)
 	h.speaker.RecallHistory(h.held)
-	h.pinger = speaker.NewPinger(h.table, h.pingRandom.Uint64)
+	h.pinger = speaker.NewPinger(h.table, h.pingRandom.Uint64, func() *wire.Credential { return new(wire.Credential) })
 	if h.kernel != nil {
 		h.kernel.busy = false
 		h.speaker.Defer()

@@ -25,12 +25,24 @@ func (h *host) ping(reflector *end, request *wire.PingRequest) {
 			}
 			target.datagram(h, func() {
 				for _, m := range h.pinger.Take(pong) {
-					h.datagram(target, func() { target.speaker.Meet(m.(*wire.Introduction), h.address(), h.now) })
+					h.datagram(target, func() { target.hear(m, h) })
 				}
 			})
 		})
 	}
 	h.reportPongsAfter(liveness.PingWait, reflector, round)
+}
+
+// hear takes a helper's answer to a pong. Certificates are only pretended.
+func (h *host) hear(m wire.Message, from *host) {
+	switch m := m.(type) {
+	case *wire.Introduction:
+		h.speaker.Meet(m, from.address(), h.now)
+	case *wire.Credential:
+		h.speaker.MeetStranger(from.id, from.address(), h.now)
+	case *wire.HostsUp:
+		h.speaker.HearUp(m, from.address())
+	}
 }
 
 // noteAnnouncedUpTo lets the checks see what the cursor in a pong announces.

@@ -14,9 +14,10 @@ import (
 // Pinger pings other hosts for a reflector that does not hear them (liveness, rule 10).
 // It is not safe for concurrent use.
 type Pinger struct {
-	table   *fib.Table
-	token   func() uint64
-	waiting map[uint64]awaitedPong // by token; nil while there are none
+	table      *fib.Table
+	token      func() uint64
+	credential func() *wire.Credential
+	waiting    map[uint64]awaitedPong // by token; nil while there are none
 }
 
 type awaitedPong struct {
@@ -40,8 +41,9 @@ type AddressedPing struct {
 }
 
 // NewPinger returns a pinger. No other host must be able to predict what token returns.
-func NewPinger(table *fib.Table, token func() uint64) *Pinger {
-	return &Pinger{table: table, token: token}
+// The credential is this host's own.
+func NewPinger(table *fib.Table, token func() uint64, credential func() *wire.Credential) *Pinger {
+	return &Pinger{table: table, token: token, credential: credential}
 }
 
 // Begin starts a round. The caller sends its pings, and calls Result liveness.PingWait later.
@@ -62,7 +64,7 @@ func (p *Pinger) Begin(m *wire.PingRequest) *PingRound {
 }
 
 // Take notes a pong, if it answers a ping that is still awaited. It returns what to send
-// back, if hosts have joined that the sender has not heard of.
+// back, if hosts have joined, gone or returned, and the sender has not heard of it.
 func (p *Pinger) Take(m *wire.Pong) (replies []wire.Message) {
 	awaited, ok := p.waiting[m.Token]
 	if !ok || awaited.host != m.Host {
@@ -70,12 +72,16 @@ func (p *Pinger) Take(m *wire.Pong) (replies []wire.Message) {
 	}
 	delete(p.waiting, m.Token)
 	awaited.round.reached = append(awaited.round.reached, m.Reached)
-	if m.Ready {
-		for hosts := range slices.Chunk(p.table.JoinedAfter(m.Cursor), wire.MostIntroduced) {
-			replies = append(replies, &wire.Introduction{Hosts: hosts})
-		}
+	if !m.Ready {
+		return nil
 	}
-	return replies
+	if p.table.NewTo(m.Cursor) {
+		replies = append(replies, p.credential())
+	}
+	for hosts := range slices.Chunk(p.table.JoinedAfter(m.Cursor), wire.MostIntroduced) {
+		replies = append(replies, &wire.Introduction{Hosts: hosts})
+	}
+	return append(replies, p.table.TellUp(m.Up)...)
 }
 
 // Result returns what to tell the reflector now, which may be nil, and how long to
@@ -122,13 +128,35 @@ func (s *Speaker) Pong(m *wire.Ping) *wire.Pong {
 			self.Cursor = min(self.Cursor, s.kernel.unwired[0]-1)
 		}
 	}
-	return &wire.Pong{Token: m.Token, Reached: self}
+	return &wire.Pong{Token: m.Token, Reached: self, Up: s.table.UpDigest()}
 }
 
 // Meet takes an introduction, if it comes from a host whose packets are taken, and no reflector keeps the table current.
 func (s *Speaker) Meet(m *wire.Introduction, from netip.AddrPort, now time.Duration) {
 	if _, known := s.table.HostAt(from); known && s.ready && !s.knowsEveryHost(now) {
 		s.table.Welcome(m.Hosts)
+	}
+}
+
+// NeedsCredential reports whether it is worth the time to check one that comes from an address.
+func (s *Speaker) NeedsCredential(from netip.AddrPort, now time.Duration) bool {
+	_, known := s.table.HostAt(from)
+	return !known && s.ready && !s.knowsEveryHost(now)
+}
+
+// MeetStranger takes a host that has proved its id and its address. One that was removed has a good certificate
+// too. But no id is used twice, so one above all that this host has heard of was issued since.
+func (s *Speaker) MeetStranger(id route.HostID, from netip.AddrPort, now time.Duration) {
+	if last := s.history.LastHost; last != 0 && id > last && s.NeedsCredential(from, now) {
+		s.table.Welcome([]route.Host{{ID: id, Seq: route.MaxSeq, Addr: from}})
+	}
+}
+
+// HearUp takes the word of a host whose packets are taken, unless a reflector says who is up.
+func (s *Speaker) HearUp(m *wire.HostsUp, from netip.AddrPort) {
+	informs := func(v *wire.Verdicts) bool { return v != nil && v.Sound }
+	if _, known := s.table.HostAt(from); known && s.ready && !slices.ContainsFunc(s.verdicts, informs) {
+		s.table.HearUp(m)
 	}
 }
 

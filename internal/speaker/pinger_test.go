@@ -17,7 +17,7 @@ func TestAPingerReportsOnlyPongsThatHaveItsTokens(t *testing.T) {
 	addr := func(h byte) netip.AddrPort { return netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, h}), 4790) }
 	table.Apply(&wire.Update{To: 3, Hosts: []route.Host{{ID: 2, Seq: 1, Addr: addr(2)}, {ID: 3, Seq: 2, Addr: addr(3)}, {ID: 4, Seq: 3, Addr: addr(4)}}})
 	var token uint64
-	p := NewPinger(table, func() uint64 { token++; return token })
+	p := NewPinger(table, func() uint64 { token++; return token }, nil)
 	pong := func(token uint64, h route.HostID) { p.Take(&wire.Pong{Token: token, Reached: wire.Reached{Host: h}}) }
 
 	round := p.Begin(&wire.PingRequest{ID: 7, Hosts: []route.HostID{2, 3, 4, 9}})

@@ -1,7 +1,6 @@
 package traffic
 
 import (
-	"errors"
 	"flag"
 	"net"
 	"net/netip"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/internal/lab"
 )
 
@@ -66,7 +64,6 @@ func TestAVMThatWasStoppedOnAHeadlessHostIsNotHeard(t *testing.T) {
 	inbox.sees("a packet of the VM that stays", w.sender(staying).send(packet{to: listener.Address}))
 }
 
-// This is the price of TestAVMThatWasStoppedOnAHeadlessHostIsNotHeard.
 func TestAHeadlessHostHearsAVMThatMovedToAHostThatHasComeBack(t *testing.T) {
 	w := newWorld(t, 4)
 	listener, native, mover := w.start("blue/listener", "host-1"), w.start("blue/native", "host-2"), w.start("blue/mover", "host-3")
@@ -80,18 +77,12 @@ func TestAHeadlessHostHearsAVMThatMovedToAHostThatHasComeBack(t *testing.T) {
 	w.within(patience, "host-2 was up, and host-1 headless", func() bool { return w.state("host-2") == api.Up && w.state("host-1") == api.Headless })
 	sendFrom := func(vm api.VM) (tag string) { return w.sender(vm).send(packet{to: listener.Address}) }
 	mover = w.move(mover, "host-2")
-	knownbug.Expect(t, knownbug.Bug{ID: "120", Failure: "was dropped"}, func() error {
+	w.within(convergence, "a packet of the VM that had moved came", func() bool {
 		tag := sendFrom(mover)
-		w.within(patience, "a packet of a VM that had stayed came", func() bool {
-			stayed := sendFrom(native)
-			time.Sleep(stragglers)
-			return inbox.count(stayed) > 0
-		})
-		if inbox.count(tag) == 0 {
-			return errors.New("a packet from a connected host was dropped by a headless one")
-		}
-		return nil
+		time.Sleep(stragglers)
+		return inbox.count(tag) > 0
 	})
+	inbox.sees("a packet of a VM that had stayed", sendFrom(native))
 }
 
 // A lab cannot grow, so a control server's machine is registered as the new host, and sends for it.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/route"
@@ -46,6 +47,7 @@ type Ping struct {
 type Pong struct {
 	Token uint64
 	Reached
+	Up uint32 // a digest of the hosts that the sender takes to be up
 }
 
 // MostIntroduced hosts fit in one datagram, whatever their addresses.
@@ -55,6 +57,23 @@ const MostIntroduced = 32
 // the same path. Without it a headless host would drop their packets.
 type Introduction struct {
 	Hosts []route.Host
+}
+
+// Credential goes ahead of an Introduction whose sender is itself among the new hosts.
+// A headless host that only such hosts ping would otherwise have nobody to believe.
+type Credential struct {
+	Certificate []byte // the sender's, in DER
+	Signature   []byte // with its key, of the address that it sends from
+}
+
+// MostUpBytes is the part of a set of hosts that one datagram has.
+const MostUpBytes = 1024
+
+// HostsUp answers a Pong whose sender has another view of who is up, on the same path. Without it
+// a headless host would go on checking a host that has come back, by a table that lacks its new VMs.
+type HostsUp struct {
+	Offset uint32        // of Part in the whole set, in bytes
+	Part   route.HostSet // at most MostUpBytes
 }
 
 func (*PingRequest) kind() kind { return kindPingRequest }
@@ -80,11 +99,28 @@ func (*Pong) kind() kind { return kindPong }
 func (m *Pong) fields(c *coder) {
 	c.uint64(&m.Token)
 	c.reached(&m.Reached)
+	c.uint32(&m.Up)
 }
 
 func (*Introduction) kind() kind { return kindIntroduction }
 func (m *Introduction) fields(c *coder) {
 	shortList(c, &m.Hosts, MostIntroduced, (*coder).host)
+}
+
+func (*Credential) kind() kind { return kindCredential }
+func (m *Credential) fields(c *coder) {
+	c.borrowed(&m.Certificate)
+	c.borrowed(&m.Signature)
+	if c.reading { // they outlive the frame
+		m.Certificate, m.Signature = bytes.Clone(m.Certificate), bytes.Clone(m.Signature)
+	}
+}
+
+func (*HostsUp) kind() kind { return kindHostsUp }
+func (m *HostsUp) fields(c *coder) {
+	number(c, &m.Offset, uint32(route.MaxHost/8))
+	c.hostSet(&m.Part)
+	c.require(len(m.Part) <= MostUpBytes)
 }
 
 func (c *coder) reached(r *Reached) {

@@ -1,0 +1,52 @@
+package fib
+
+import (
+	"bytes"
+	"hash/crc32"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// A host that has lost its reflectors hears who is up from the hosts that ping it. That changes
+// no route. It only ends the check of the sources of a host that has come back, whose new VMs the
+// table lacks. The latest word counts, so the check begins again if that host is cut off once more.
+
+// UpDigest stands for the hosts that the table last heard to be up, from a reflector or from a host.
+func (t *Table) UpDigest() uint32 {
+	up := t.up
+	if t.saidUp != nil {
+		up = t.saidUp
+	}
+	return crc32.ChecksumIEEE(bytes.TrimRight(up, "\x00"))
+}
+
+// TellUp returns who is up, for a host whose UpDigest differs. A table never passes on hearsay.
+func (t *Table) TellUp(theirs uint32) (parts []wire.Message) {
+	if t.saidUp != nil || theirs == t.UpDigest() {
+		return nil
+	}
+	whole := make(route.HostSet, len(t.fleet.hosts)/8+1)
+	whole.AddAll(t.up)
+	for at := 0; at < len(whole); at += wire.MostUpBytes {
+		parts = append(parts, &wire.HostsUp{Offset: uint32(at), Part: whole[at:min(at+wire.MostUpBytes, len(whole))]})
+	}
+	return parts
+}
+
+// HearUp takes another host's word for who is up.
+func (t *Table) HearUp(m *wire.HostsUp) {
+	t.saidUp = reach(t.saidUp, int(m.Offset)+len(m.Part))
+	if part := t.saidUp[m.Offset:][:len(m.Part)]; !bytes.Equal(part, m.Part) {
+		copy(part, m.Part)
+		t.changes.hosts()
+	}
+}
+
+// ForgetHearsay is for a table that a reflector has told who is up.
+func (t *Table) ForgetHearsay() {
+	if t.saidUp != nil {
+		t.saidUp = nil
+		t.changes.hosts()
+	}
+}

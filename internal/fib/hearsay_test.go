@@ -1,0 +1,34 @@
+package fib
+
+import (
+	"net/netip"
+	"testing"
+
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+func TestWhoIsUpIsToldInPartsAndOnlyUntilItIsKnown(t *testing.T) {
+	const high = 20_000
+	helper, headless := New(1, 0), New(2, 0)
+	for _, table := range []*Table{helper, headless} {
+		table.Apply(&wire.Update{To: 1, Snapshot: true, Hosts: []route.Host{{ID: high, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.9:4790")}}})
+	}
+	for _, isUp := range []bool{true, false} {
+		up := route.HostSet{0b10}
+		if isUp {
+			up.Add(high)
+		}
+		helper.SetUp(up)
+		for _, part := range helper.TellUp(headless.UpDigest()) {
+			m, err := new(wire.Decoder).Decode(wire.Encode(part))
+			if err != nil {
+				t.Fatal(err)
+			}
+			headless.HearUp(m.(*wire.HostsUp))
+		}
+		if n := headless.Neighbours()[high]; n.CutOff == isUp || n.Up || helper.TellUp(headless.UpDigest()) != nil {
+			t.Errorf("told that the host is up: %v. It sees %+v, and is told %d more parts", isUp, n, len(helper.TellUp(headless.UpDigest())))
+		}
+	}
+}
