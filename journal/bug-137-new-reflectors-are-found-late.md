@@ -1,6 +1,6 @@
 # Bug 137: in a large fleet, a host can take 15 s to find the reflectors that replaced its own
 
-State: open
+State: fixed
 
 ## How it showed
 
@@ -13,14 +13,16 @@ A host cannot tell that its reflectors were replaced from their being dead, whic
 
 ## Fix
 
-None is in. To ask in time would be about 4,000 handshakes a second on the control servers whenever the reflectors are away, or most servers are, which is when those must recover.
-
-Left to try: a question that needs no handshake, such as a datagram that a server answers with its roster's version. It could not be tried at 4,000 hosts in the time that was left.
+Such a host also [polls](../docs/protocol.md#the-roster) every control server each second, with one datagram that has its roster's version. A server that has a newer roster answers with it.
+The roster is signed already, so neither the question nor the answer needs a handshake. The question over TLS stays, for a network that passes no polls.
 
 ## Test
 
-`TestAHostOfALargeFleetFindsNewReflectorsInTime`, with real daemons, is expected to fail. It requires that the host does find them.
+`TestAHostOfALargeFleetFindsNewReflectorsInTime`, with real daemons, was the expected failure ("the host took ... to find the new reflector"), and now requires the 3 s.
+`TestAPollBringsOnlyANewerSignedRosterAndOnlyToTheCluster` and `TestAHostWhosePollsAreLostStillFindsNewReflectors` hold the rest. No lab of 4,000 hosts had its reflectors replaced.
 
 ## Cost
 
-None.
+- Hosts need to reach UDP 7401 of the control servers. With that port closed to them, or a roster of over 8 KiB, they are as slow as before.
+- While no reflector reaches a majority, each control server reads one datagram a second for each host.
+- The roster crosses the underlay unencrypted, and whoever has the probe key can ask for it.

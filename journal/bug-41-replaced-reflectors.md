@@ -1,6 +1,6 @@
 # Bug 41: a host that missed the replacement of its reflectors sent to old places for good
 
-State: fixed. In a large fleet it can still take 15 s, which is bug 137
+State: fixed
 
 ## How it showed
 
@@ -29,7 +29,7 @@ So a host trusts its reflectors alone only as far as [its memory](bug-50-restart
 ## Cost
 
 - Hosts need to reach TCP 7401 of the control servers, and speak a new protocol there, `perch-roster/1`. With that port closed to them they are stranded as before.
-- While no reflector reaches a majority, a fleet of 4,000 costs the servers about 400 handshakes a second. So if all its reflectors are lost and replaced, a host that was never cut from the servers can need 15 s to hear of it: [bug 137](bug-137-new-reflectors-are-found-late.md).
+- While no reflector reaches a majority, a fleet of 4,000 costs the servers about 400 handshakes a second. So if all its reflectors are lost and replaced, a host that was never cut from the servers needed 15 s to hear of it, until polls were added: [bug 137](bug-137-new-reflectors-are-found-late.md).
 - After a boot, or at its first start, a host waits for a leader even if it reaches every reflector. It used to be promised that it would not.
   [The two cannot both be kept](bug-P7-booted-host-waits.md), so that case of `TestABootedHostGetsReadyWithNoLeader` is expected to fail.
 - A host that also missed the replacement of every control server knows no live address, and still needs `roster.json` by hand.

@@ -122,7 +122,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [134](bug-134-override-ends-at-a-restart.md) | after an override that did without the reflectors, a restart makes the servers wait again | cannot be fixed |
 | [135](bug-135-restarted-agent-hides-a-rollback.md) | agents that restarted went back with the servers' disks, although they recalled more | fixed |
 | [136](bug-136-run-directory-is-believed.md) | an agent believed a run directory that was old, shared, or another user's | fixed |
-| [137](bug-137-new-reflectors-are-found-late.md) | in a large fleet, a host can take 15 s to find the reflectors that replaced its own | open |
+| [137](bug-137-new-reflectors-are-found-late.md) | in a large fleet, a host can take 15 s to find the reflectors that replaced its own | fixed |
 | [140](bug-140-revoked-admin-on-the-servers-machine.md) | a revoked admin's token reads VMs on a cut-off server, from its own machine or through a proxy there | partly fixed |
 | [141](bug-141-idle-connections-block-health-checks.md) | idle connections keep health checks and Prometheus from a reflector or a host | fixed |
 | [142](bug-142-a-host-takes-back-its-confirmations.md) | a stolen host stays up, and keeps every change from counting as converged | open |

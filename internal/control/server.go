@@ -171,6 +171,12 @@ func Run(ctx context.Context, cfg Config) error {
 	go checked.run(ctx)
 	go renew.Keep(ctx, cfg.Node, s.renewOwn, cfg.Logger)
 	go renew.ServeRoster(ctx, endpoint, cfg.Node)
+	if polls, err := listen.UDP(endpoint.Addr().(*net.TCPAddr).AddrPort()); err != nil {
+		cfg.Logger.Warn("cannot take hosts' polls for the roster, so a large fleet would be slow to find new reflectors", "error", err)
+	} else {
+		defer polls.Close()
+		go renew.AnswerPolls(polls, cfg.Node)
+	}
 	go renew.Serve(ctx, endpoint, pki.Reflector, s.renew)
 	err = s.serve(ctx, clients, endpoint.Listener(wire.ControlProtocol, pki.Reflector))
 	stop()

@@ -39,7 +39,8 @@ type agent struct {
 	Config
 	started time.Time
 	plane   dataplane.Plane
-	adrift  chan int // wakes seekRoster, with the size of the fleet
+	adrift  chan int      // wakes seekRoster, with the size of the fleet
+	poll    chan struct{} // wakes pollRoster
 
 	mu        sync.Mutex
 	table     *fib.Table
@@ -60,7 +61,7 @@ func Run(ctx context.Context, config Config) error {
 	id := config.Node.Identity
 	members, _ := config.Node.Roster()
 	self := route.HostID(id.ID)
-	a := &agent{Config: config, started: time.Now(), adrift: make(chan int), table: fib.New(self, rand.Uint64())}
+	a := &agent{Config: config, started: time.Now(), adrift: make(chan int), poll: make(chan struct{}), table: fib.New(self, rand.Uint64())}
 	a.speaker = speaker.New(self, a.table, members)
 	var err error
 	if a.floor, err = openFloor(config.RunDir, ownerOf(config.Node, bootID())); err != nil {
@@ -91,6 +92,7 @@ func Run(ctx context.Context, config Config) error {
 	tasks.Go(func() { renew.Keep(ctx, config.Node, renew.Upstream(config.Node, dialer), a.Logger) })
 	tasks.Go(func() { a.dial(ctx, dialer) })
 	tasks.Go(func() { a.seekRoster(ctx, dialer) })
+	tasks.Go(func() { a.pollRoster(ctx) })
 	ticks := time.Tick(liveness.Keepalive)
 	for n := id.ID; ; n++ { // from the id, so that the agents of a lab do not all tidy at once
 		select {
@@ -114,6 +116,10 @@ func (a *agent) tick(now time.Duration) {
 		select {
 		case a.adrift <- a.table.FleetSize():
 		default: // it is still trying
+		}
+		select {
+		case a.poll <- struct{}{}:
+		default:
 		}
 	}
 }

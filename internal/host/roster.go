@@ -18,8 +18,22 @@ const (
 	reflectorsFirst = 500 * time.Millisecond
 )
 
-// seekRoster asks the control servers who the reflectors are, at the ticks at which
+// pollRoster asks the control servers who the reflectors are, at the ticks at which
 // none that the host knows reaches them.
+func (a *agent) pollRoster(ctx context.Context) {
+	for {
+		select {
+		case <-a.poll:
+		case <-ctx.Done():
+			return
+		}
+		if members, found := renew.Poll(ctx, a.Node, a.Listen.Addr()); found {
+			a.takeRoster(members)
+		}
+	}
+}
+
+// seekRoster does the same over TLS, and so more seldom. It is for a network that passes no polls.
 func (a *agent) seekRoster(ctx context.Context, dialer session.Dialer) {
 	var tickedAt, askAt time.Time
 	healing := false // the last control server that was tried could not be reached
@@ -69,6 +83,10 @@ func (a *agent) askRoster(ctx context.Context, dialer session.Dialer, server ros
 		a.Logger.Debug("could not ask for the roster", "error", err)
 		return
 	}
+	a.takeRoster(members)
+}
+
+func (a *agent) takeRoster(members roster.Roster) {
 	a.step(func(now time.Duration) {
 		if members.Version > a.speaker.Roster().Version {
 			a.speaker.SetRoster(members, now)

@@ -4,13 +4,11 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/json"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/roster"
@@ -75,7 +73,7 @@ func TestHostsFollowTheRoster(t *testing.T) {
 	r.awaitLog(late.log, "no reflector answers", "copy roster.json")
 }
 
-// Its id tells the host that the fleet is large, so it waits at least 5 s for its turn to ask.
+// Its id tells the host that the fleet is large, so it would wait at least 5 s for its turn to ask over TLS.
 func TestAHostOfALargeFleetFindsNewReflectorsInTime(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
@@ -90,12 +88,20 @@ func TestAHostOfALargeFleetFindsNewReflectorsInTime(t *testing.T) {
 	}
 	began := time.Now()
 	r.eventually("the host has found the new reflector", found)
-	knownbug.Expect(t, knownbug.Bug{ID: "137", Failure: "to find the new reflector"}, func() error {
-		if took := time.Since(began); took > 3*time.Second {
-			return fmt.Errorf("the host took %v to find the new reflector", took.Round(time.Second))
-		}
-		return nil
-	})
+	if took := time.Since(began); took > 3*time.Second {
+		t.Errorf("the host took %v to find the new reflector", took.Round(time.Second))
+	}
+}
+
+// With another probe key its polls get no answer, as behind a firewall that passes only TCP.
+func TestAHostWhosePollsAreLostStillFindsNewReflectors(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.startReflector(2, r.enrol())
+	r.nodes["reflector-1"].stop()
+	dir := r.create(pki.Host, 3, r.roster)
+	dir.ProbeKey = []byte("another")
+	r.awaitLog(r.startHost(dir).log, "the roster has changed")
 }
 
 func TestAnAgentRestartsWithNoControlServer(t *testing.T) {

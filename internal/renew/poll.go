@@ -1,0 +1,82 @@
+package renew
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/node"
+	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/wire"
+	"github.com/kestrel-mobile/perch/probe"
+)
+
+// A poll asks for the roster in one datagram, so that a whole fleet can ask every second: a handshake
+// for each would swamp the control servers. It has the version that the host holds, and is signed with
+// the probe key, so that no stranger is answered. A server answers only if it has a newer roster,
+// with a frame of package wire. That needs no session, as the roster has a signature of its own.
+const (
+	pollMagic = "PRV1"
+	pollSize  = len(pollMagic) + 8 + probe.TagSize
+	// pollWait is over one tick of a host and under two, so it polls at every other.
+	pollWait = 750 * time.Millisecond
+	// mostPolled is room for a roster of over 100 members, past and present. A longer one takes AskRoster.
+	mostPolled = 8 << 10
+)
+
+// AnswerPolls answers hosts until conn is closed.
+func AnswerPolls(conn *net.UDPConn, dir *node.Dir) {
+	signer := probe.NewSigner(dir.ProbeKey)
+	in := make([]byte, pollSize+1)
+	for {
+		n, from, err := conn.ReadFromUDPAddrPort(in)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil || n != pollSize || !bytes.HasPrefix(in, []byte(pollMagic)) {
+			continue
+		}
+		if members, _ := dir.Roster(); members.Version > binary.BigEndian.Uint64(in[len(pollMagic):]) && signer.Signed(in[:n]) {
+			_, _ = conn.WriteToUDPAddrPort(wire.Encode(&wire.Roster{Roster: members}), from) // the host polls again
+		}
+	}
+}
+
+// Poll asks every control server that a host knows for a newer roster, and returns the first whose
+// signature is good. The source address is from, unless that is zero.
+func Poll(ctx context.Context, dir *node.Dir, from netip.Addr) (newer roster.Roster, found bool) {
+	ctx, cancel := context.WithTimeout(ctx, pollWait)
+	defer cancel()
+	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: from.AsSlice(), Zone: from.Zone()})
+	if err != nil {
+		return newer, false
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+
+	known, _ := dir.Roster()
+	poll := binary.BigEndian.AppendUint64([]byte(pollMagic), known.Version)
+	poll = append(poll, probe.NewSigner(dir.ProbeKey).Tag(poll)...)
+	for _, server := range known.Controls {
+		go func() { // a name may be slow to resolve
+			if to, err := net.ResolveUDPAddr("udp", server.Addr); err == nil {
+				_, _ = conn.WriteToUDP(poll, to)
+			}
+		}()
+	}
+	for in := make([]byte, mostPolled); ; {
+		n, err := conn.Read(in)
+		if err != nil {
+			return newer, false
+		} else if !wire.Holds[*wire.Roster](in) {
+			continue
+		}
+		if m, err := new(wire.Decoder).Decode(in[:n]); err == nil {
+			if offer := m.(*wire.Roster).Roster; offer.Version > known.Version && dir.VerifyRoster(offer) == nil {
+				return offer, true
+			}
+		}
+	}
+}
