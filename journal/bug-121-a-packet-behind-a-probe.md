@@ -17,3 +17,7 @@ Only root and the agent's own user can send to UDP port 4790. So run nothing els
 
 ## Cost
 An agent that starts as another user than the one who made the filter writes the filter again, which loses no packet.
+
+## Second reading
+Its test fails with the rule taken out. Reading found no other way for a user's socket to reach the port: the rule sees every datagram whole, before it is cut or fragmented. No further attack was run.
+The changed test is as strict: it now has the harder case, in which the program's user is the agent's.

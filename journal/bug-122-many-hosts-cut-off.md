@@ -19,3 +19,6 @@ These are one host's kernel and table. No lab of that size ran with real kernels
 
 ## Cost
 None known.
+
+## Second reading
+Both tests fail with their parts of the fix taken out, and neither depends on time. `TestEveryStepIsSafe` compares what the shorter plans leave with the table after every change, and passes. Reading found no change that they miss.

@@ -21,3 +21,7 @@ The vote first says that a stamp is being made. A disk with that word passes, as
 ## Cost
 
 One more sync at the first start after a restore.
+
+## Second reading
+
+The test fails with the fix taken out. But a disk with that word passed more than one with no stamp did, since its other files were not looked at: [bug 176](bug-176-copy-of-a-disk-being-stamped.md), fixed.

@@ -137,6 +137,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [160](bug-160-kept-reflector-stops-the-rescue.md) | a reflector that had not gone back made the servers wait for good, once their newer disks were back | fixed |
 | [165](bug-165-later-term-vouches-for-a-read.md) | a single server that is resumed answers old reads, although a reflector shows it a later term | fixed |
 | [175](bug-175-restart-forgets-who-is-headless.md) | an agent that restarts takes headless hosts for up, and hears their stopped VMs again | fixed |
+| [176](bug-176-copy-of-a-disk-being-stamped.md) | a copy of a restored server's disk, made as it got its first stamp, is trusted | fixed |
 | [185](bug-185-one-slow-sync-stops-writes.md) | one slow sync and a moment's stall leave the servers without a leader for seconds | fixed |
 | [186](bug-186-probes-queue-in-the-recorder.md) | the audit's probes wait in its own recorder, and the wait is counted against the hosts | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-mobile/perch/internal/disk"
 	"github.com/kestrel-mobile/perch/internal/knownbug"
@@ -208,5 +209,24 @@ func TestARestoredServerThatDiesAsItStampsItsDiskStillTrustsIt(t *testing.T) {
 	must(0, os.Remove(string(s.stampFile())))
 	if !must(s.wasPutBack()) {
 		t.Error("it would never notice a copy")
+	}
+}
+
+func TestACopyOfADiskThatWasBeingStampedIsNotTrusted(t *testing.T) {
+	dir, copied := t.TempDir(), t.TempDir()
+	members := roster.Roster{Version: FirstOf(1), Controls: roster.Members{{Name: "c1", ID: 1, Addr: "127.0.0.1:1"}}}
+	must(0, Seed(dir, members, must(new(history).Snapshot())))
+	s := must(openStorage(dir, quiet, func(error) {}))
+	must(openCommitRecord(s, nil)).cell.Close()
+	must(0, s.changeVote(func(v *vote) { v.Stamp = stamping }))
+	must(0, s.stampFile().Renew())
+	s.close()
+	time.Sleep(300 * time.Millisecond) // a copy is known by files that were changed well after they were written
+	must(0, os.CopyFS(copied, os.DirFS(dir)))
+
+	s = must(openStorage(copied, quiet, func(error) {}))
+	defer s.close()
+	if !s.doubted.Load() {
+		t.Error("it takes a copy for its own disk")
 	}
 }

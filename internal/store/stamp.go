@@ -15,7 +15,7 @@ import (
 // unstamped matches no file, so a doubt outlasts a restart.
 const unstamped = -1
 
-// stamping matches any file. It stands in the vote of a trusted disk while that gets its first stamp.
+// stamping has the disk judged as one with no stamp. It stands in the vote of a trusted disk while that gets its first stamp.
 const stamping = -2
 
 func (s *storage) stampFile() disk.Stamp { return disk.Stamp(filepath.Join(s.dir, stampFile)) }
@@ -24,7 +24,11 @@ func (s *storage) stampFile() disk.Stamp { return disk.Stamp(filepath.Join(s.dir
 // that has never had a stamp, such as a restore's, passes.
 func (s *storage) wasPutBack() (bool, error) {
 	files, err := disk.LogFiles(filepath.Join(s.dir, logDir))
-	return s.vote.Stamp != stamping && s.stampFile().WasPutBack(s.vote.Stamp, append(files, filepath.Join(s.dir, committedFile))...), err
+	stamp, recorded := s.stampFile(), s.vote.Stamp
+	if recorded == stamping { // the other files can still show a copy
+		stamp, recorded = "", 0
+	}
+	return stamp.WasPutBack(recorded, append(files, filepath.Join(s.dir, committedFile))...), err
 }
 
 func (s *storage) doubt() error {
