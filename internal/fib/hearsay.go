@@ -2,7 +2,6 @@ package fib
 
 import (
 	"bytes"
-	"hash/crc32"
 
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
@@ -18,7 +17,12 @@ func (t *Table) UpDigest() uint32 {
 	if t.saidUp != nil {
 		up = t.saidUp
 	}
-	return crc32.ChecksumIEEE(bytes.TrimRight(up, "\x00"))
+	const basis, prime = 2166136261, 16777619 // of FNV-1a
+	digest := uint32(basis)
+	for _, b := range bytes.TrimRight(up, "\x00") {
+		digest = (digest ^ uint32(b)) * prime
+	}
+	return digest ^ basis // zero for no host
 }
 
 // TellUp returns who is up, for a host whose UpDigest differs. A table never passes on hearsay.
