@@ -9,15 +9,14 @@ In trying to break the fix of bug 103, which let every user send probes. With th
 The filter sees the datagram whole, and only its start. Linux or the network card cuts it up afterwards.
 
 ## Fix
-Only root and the agent's own user can send to UDP port 4790. So run nothing else as that user.
+Only the agent's own socket can send to UDP port 4790: see [bug 103](bug-103-user-networking.md).
 
 ## Test
 `TestAProgramCannotHideAPacketBehindAProbe`. Without the fix the victim answered the hidden packet: "the sender got 1 packets, not 0".
-`TestAProgramThatIsNotRootsCannotEnterTheTunnel` now runs with its user as the agent's, and requires what it did.
 
 ## Cost
-An agent that starts as another user than the one who made the filter writes the filter again, which loses no packet.
+None known.
 
 ## Second reading
 Its test fails with the rule taken out. Reading found no other way for a user's socket to reach the port: the rule sees every datagram whole, before it is cut or fragmented. No further attack was run.
-The changed test is as strict: it now has the harder case, in which the program's user is the agent's.
+That was of the fix by the socket's owner. Its changed test was as strict: it had the harder case, in which the program's user is the agent's.

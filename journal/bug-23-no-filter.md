@@ -1,6 +1,6 @@
 # Bug 23: with no filter and no agent, or just after a boot, a VM reaches its host and other tenants
 
-State: partly fixed. A port that is made while both the agent and the filter are gone is still open
+State: partly fixed. A port that is made while both the agent and the filter are gone is still open to its host
 
 ## How it showed
 The threat model listed it. After `nft flush ruleset` with the agent stopped, a VM reached its host, and what the host forwarded entered other hosts' tunnels.
@@ -14,17 +14,24 @@ Only nftables kept a VM from the host, and the host from forwarding to a tunnel.
 - Each port gets a tc filter, the gate, as it appears. It drops everything until the port is wired, and then what Linux would take without asking a rule: broadcasts, multicast, IPv6, packets for the gateway, other ARP.
 - Rules keep the host from forwarding to UDP port 4790.
 - `perch-filter.service` makes the filter at a boot, and libvirt requires it.
+- A host drops a tunnelled packet that has a UDP checksum. No tunnel sends one, and every ordinary socket does. So a program that relays for a guest leads into no tenant, even from a host with no filter.
 - An agent that has not caught up compares the filter rule for rule.
 
-Rules and tc filters name one device each, and only nftables knows `perch-*`. So with no agent and no filter, nothing can close a port that is new.
+Rules and tc filters name one device each, and only nftables knows `perch-*`. So with no agent and no filter, nothing of Perch's can close a port that is new.
+
+We tried a table that a flush leaves alone, on Linux 7.3. With the flag `owner` it outlasted `nft flush ruleset` while its process lived, and went with that process. With `persist` too it outlasted the process, and went with the next flush.
+So it takes a process that stays, which is a second agent that can be stopped like the first. The other way is to close every new device by the host's default settings, and those are not Perch's to change.
+The VM of such a port reaches its host. To reach a tenant it must then take over a program there.
 
 ## Test
 Each failed with its part of the fix taken out: `TestWithoutTheFilterAPortPassesNothing` ("a program on a host got the packet"), `TestWithoutTheFilterNothingIsForwardedToATunnel`,
 `TestPortsAreClosedAfterABootBeforeAnyAgentRuns` and `TestAFilterThatLostItsRulesAndKeptItsSetsIsNoticed`. `TestAGateThatIsTakenAwayComesBack` covers drift.
+`TestWithoutTheFilterNoProgramRelaysIntoATunnel` printed "the victim got 2 packets, not 0" without the line on checksums.
 `TestAPortThatComesWithNoAgentAndNoFilterIsClosed` is expected to fail. The unit was checked by `systemd-analyze`, and not run under systemd.
 
 ## Cost
 With no filter, a host's VMs no longer reach even their own tenant. A firewall that changes the mark of a VM's packets cuts it off. If the filter cannot be made, libvirt does not start.
+A network card or middlebox that adds a UDP checksum to the tunnel's packets would lose them all, and probes would not show it; the line's counter would. No real card was tried.
 One more rule and one tc filter for each port, whose cost for a packet was not measured. The first start of this version wires each port again, which may lose a few packets.
 On a kernel without `CONFIG_NET_SCH_INGRESS` or `CONFIG_NET_CLS_BPF` there is no gate, and the agent logs that.
 

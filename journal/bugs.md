@@ -103,7 +103,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [100](bug-100-audit-within-trust.md) | a test audits a restarted host while that rightly keeps an owed route | fixed |
 | [101](bug-101-foreign-rule.md) | root on a host can still route one tenant's packets to another | partly fixed |
 | [102](bug-102-forged-path-mtu.md) | one forged ICMP error loses every tenant's large packets between two hosts | fixed |
-| [103](bug-103-user-networking.md) | a guest with QEMU's user networking sends into any tenant | partly fixed |
+| [103](bug-103-user-networking.md) | a guest with QEMU's user networking sends into any tenant | fixed |
 | [105](bug-105-old-host-after-move.md) | after a move to a silent host, packets were delivered at the old one beyond 3 s | fixed |
 | [110](bug-110-lists-starve-a-handshake.md) | one token's lists keep an admin's handshake from a processor | fixed |
 | [111](bug-111-reflector-that-no-host-reaches.md) | status says HEALTHY while no host can reach one of the reflectors | fixed |

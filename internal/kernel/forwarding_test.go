@@ -160,7 +160,7 @@ func TestAnOperatorsRuleForLocalAddressesIsReportedIfItHidesAVM(t *testing.T) {
 	s := newSite(t, 2)
 	a, b := s.hosts[0], s.hosts[1]
 	for _, h := range s.hosts {
-		h.sh("ip rule add priority 50 lookup local && ip rule del priority 0 lookup local")
+		h.sh("ip rule add priority 100 protocol static lookup local && ip rule del priority 0 lookup local")
 		h.setup()
 	}
 	client := a.start(blue, "10.0.0.1")
@@ -175,7 +175,7 @@ func TestAnOperatorsRuleForLocalAddressesIsReportedIfItHidesAVM(t *testing.T) {
 		t.Fatalf("want a refusal, got %v, %v", refused, err)
 	}
 
-	b.sh("ip rule add priority 1000 lookup local && ip rule del priority 50")
+	b.sh("ip rule add priority 1000 lookup local && ip rule del priority 100 protocol static")
 	client = a.start(red, client.Addr.String())
 	a.point(red, twin.Addr, b)
 	b.apply(wire)

@@ -134,7 +134,7 @@ func TestOneDefenceIsEnough(t *testing.T) {
 	t.Parallel()
 	for name, damage := range map[string]string{
 		"no filter":             unfiltered,
-		"a foreign rule before": "ip rule add priority 5 to 192.0.2.0/24 lookup main",
+		"a foreign rule before": "ip rule add priority 100 to 192.0.2.0/24 lookup main",
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newAmbush(t)

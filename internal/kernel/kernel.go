@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
-	"os"
 
 	"golang.org/x/sys/unix"
 
@@ -39,8 +38,6 @@ type Kernel struct {
 	filter  *filter
 	watch   *watch
 
-	// user is the agent's, and so the one whose sockets may send probes.
-	user uint32
 	// tunnel is the index of our device, or zero if none has been seen.
 	tunnel int32
 	// inCharge is set by Setup. Until then nothing is changed.
@@ -83,7 +80,7 @@ func connect(cfg Config) (*Kernel, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot reach nftables (%w): use a kernel with CONFIG_NF_TABLES", err), routing.Close())
 	}
-	return &Kernel{Config: cfg, routing: routing, filter: filter, user: uint32(os.Geteuid())}, nil
+	return &Kernel{Config: cfg, routing: routing, filter: filter}, nil
 }
 
 // CloseAllPorts makes the filter and the rules, and nothing else. It is for a boot, before

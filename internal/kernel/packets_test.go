@@ -122,10 +122,26 @@ func (w wiretap) expect(want int, where string) [][]byte {
 }
 
 // listen opens a UDP port on all of a machine's addresses, of both families.
-func (m machine) listen(port int) (conn *net.UDPConn) {
+// What it sends passes for the agent's and the tunnel's, so that the filter's other lines have to stop it.
+func (m machine) listen(port int) *net.UDPConn {
+	conn := m.ordinarySocket(port)
+	must(m.t, cmp.Or(setOption(conn, unix.SOL_SOCKET, unix.SO_PRIORITY, agentsPriority), setOption(conn, unix.SOL_SOCKET, unix.SO_NO_CHECK, 1)))
+	return conn
+}
+
+func (m machine) ordinarySocket(port int) (conn *net.UDPConn) {
 	must(m.t, m.Do(func() (err error) { conn, err = net.ListenUDP("udp", &net.UDPAddr{Port: port}); return err }))
 	m.t.Cleanup(func() { conn.Close() })
 	return conn
+}
+
+func setOption(conn *net.UDPConn, level, option, value int) error {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), level, option, value) })
+	return cmp.Or(closed, err)
 }
 
 func receives(conn *net.UDPConn, within time.Duration) bool {

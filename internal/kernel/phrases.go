@@ -78,6 +78,7 @@ var (
 	arpTarget       = header(expr.PayloadBaseNetworkHeader, 24, 4)
 	sourcePort      = header(expr.PayloadBaseTransportHeader, 0, 2)
 	destinationPort = header(expr.PayloadBaseTransportHeader, 2, 2)
+	udpChecksum     = header(expr.PayloadBaseTransportHeader, 6, 2)
 	// innerSource lies behind the headers of UDP and VXLAN-GPE, in a tunnelled packet.
 	innerSource = header(expr.PayloadBaseTransportHeader, 8+8+12, 4)
 
@@ -94,10 +95,13 @@ var (
 	carriesProbe = is(innerSource, Gateway.AsSlice())
 	isUDP        = is(meta(expr.MetaKeyL4PROTO), []byte{unix.IPPROTO_UDP})
 	saysTooBig   = all(is(meta(expr.MetaKeyL4PROTO), []byte{unix.IPPROTO_ICMP}), is(header(expr.PayloadBaseTransportHeader, 0, 2), []byte{3, 4}))
-	fromAUser    = notFromUser(0) // a socket that is not root's
 	unmarked     = hasMark(0)
 	hasOptions   = masked(headerLength, []byte{0x0f}, expr.CmpOpNeq, []byte{5})
 	isFragment   = masked(fragment, []byte{0x3f, 0xff}, expr.CmpOpNeq, []byte{0, 0})
+
+	// fromASocket holds whoever owns it. The tunnel's packets have none.
+	fromASocket  = compare(meta(expr.MetaKeySKUID), expr.CmpOpGte, make([]byte, 4))
+	notFromAgent = isNot(meta(expr.MetaKeyPRIORITY), native.AppendUint32(nil, agentsPriority))
 
 	// These two ask the host's routes about the device that a packet came by.
 	deviceHasDestination = is(func(register uint32) expr.Any {
@@ -156,10 +160,6 @@ func lookUp(set *nftables.Set, a, b field, invert bool) phrase {
 		next = unix.NFT_REG_2 // is NFT_REG32_04, but the kernel lists it by this name
 	}
 	return phrase{a(1), b(next), &expr.Lookup{SourceRegister: 1, SetName: set.Name, Invert: invert}}
-}
-
-func notFromUser(id uint32) phrase {
-	return isNot(meta(expr.MetaKeySKUID), native.AppendUint32(nil, id))
 }
 
 func hasMark(n uint32) phrase { return is(mark, native.AppendUint32(nil, n)) }

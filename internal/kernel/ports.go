@@ -138,7 +138,7 @@ func parseNeighbour(b []byte) (n neighbour, permanent bool) {
 	return n, native.Uint16(b[8:]) == unix.NUD_PERMANENT
 }
 
-const moveLocalRule = "'ip rule' has a 'lookup local' with a priority from 1 to 103, before Perch's rules. Give it priority 0, or one above 103"
+const moveLocalRule = "'ip rule' has a 'lookup local' with a priority from 100 to 103, among Perch's rules. Give it one below 100, or one above 103"
 
 // keptByHost reports whether Linux would take a tenant's packet to addr as the
 // host's own. Such packets skip Linux's rule for local addresses, but not one that an operator has added.

@@ -19,6 +19,10 @@ import (
 // VM: it hands it to the agent instead, through this group of nfnetlink_log.
 const probeGroup = ours
 
+// agentsPriority is on the one socket that the filter lets send to a tunnel. To set it takes CAP_NET_ADMIN or CAP_NET_RAW.
+// The filter takes it off again.
+const agentsPriority = ours<<24 | ours
+
 // From linux/netfilter/nfnetlink_log.h.
 const (
 	logPacket = unix.NFNL_SUBSYS_ULOG << 8
@@ -122,7 +126,8 @@ func (p *Probes) Send(host netip.Addr, packet []byte) error {
 		return err
 	}
 	closed := raw.Control(func(fd uintptr) {
-		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
+		err = cmp.Or(unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE),
+			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_PRIORITY, agentsPriority))
 	})
 	if err := cmp.Or(closed, err); err != nil {
 		return err

@@ -53,6 +53,11 @@ var (
 	localRule  = rule{table: unix.RT_TABLE_LOCAL}
 	afterLocal = rule{priority: afterLocalPriority, nop: true}
 	skipLocal  = []rule{{iif: Tunnel, goTo: afterLocalPriority}, {mark: beganHere, goTo: afterLocalPriority}}
+	// skipOthers then takes them past the rules that others have put before ours, which could name another tenant's table.
+	skipOthers = []rule{
+		{priority: afterLocalPriority, iif: Tunnel, goTo: gatewayPriority},
+		{priority: afterLocalPriority, mark: beganHere, goTo: gatewayPriority},
+	}
 
 	// Since our routes have a realm, Linux looks for the way back to a VM that asks for its gateway, and does
 	// not answer if the VM's address is a broadcast to the host. With noWayBack it finds none, and answers.
@@ -67,7 +72,7 @@ var (
 	}
 
 	// fixedRules belong to no tenant.
-	fixedRules = slices.Concat([]rule{gatewayRule, fence, deadEnd(Tunnel), afterLocal, noWayBack, {priority: lastPriority, nop: true}}, skipLocal, notForwarded)
+	fixedRules = slices.Concat([]rule{gatewayRule, fence, deadEnd(Tunnel), afterLocal, noWayBack, {priority: lastPriority, nop: true}}, skipLocal, skipOthers, notForwarded)
 )
 
 // portRule takes only what the filter has marked. Without the filter, a VM's packet meets its port's dead end.

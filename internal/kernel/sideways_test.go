@@ -71,13 +71,20 @@ func TestWhatAHostMasqueradesCannotEnterTheTunnel(t *testing.T) {
 // QEMU's user networking and passt send a guest's packets from sockets of their own.
 func TestAProgramThatIsNotRootsCannotEnterTheTunnel(t *testing.T) {
 	m := newAmbush(t)
-	m.a.kernel.user = nobody // even if it is the agent's own user
-	m.a.setup()
-	conn := m.nobodysSocket()
-	for _, from := range []netip.Addr{m.hostile.Addr, Gateway} { // the second passes for a probe
+	m.cannotEnterTheTunnel(m.nobodysSocket())
+}
+
+func TestAProgramOfRootsCannotEnterTheTunnel(t *testing.T) {
+	m := newAmbush(t)
+	m.cannotEnterTheTunnel(m.a.ordinarySocket(0))
+}
+
+func (m *ambush) cannotEnterTheTunnel(conn *net.UDPConn) {
+	must(m.a.t, setOption(conn, unix.SOL_SOCKET, unix.SO_NO_CHECK, 1)) // as anyone may
+	for _, from := range []netip.Addr{m.hostile.Addr, Gateway} {       // the second passes for a probe
 		for _, h := range m.hosts {
-			if _, err := conn.WriteToUDPAddrPort(packet{from: from, to: m.victim.Addr}.tunnelled(blue), h.config().Listen); err != nil && from == Gateway {
-				t.Errorf("an agent that is not root could send no probe: %v", err)
+			if _, err := conn.WriteToUDPAddrPort(packet{from: from, to: m.victim.Addr}.tunnelled(blue), h.config().Listen); !errors.Is(err, unix.EPERM) {
+				m.a.t.Errorf("a datagram for the tunnel of %v was not refused: %v", h.addr, err)
 			}
 		}
 	}
@@ -90,11 +97,10 @@ func TestAProgramCannotHideAPacketBehindAProbe(t *testing.T) {
 	m.a.sh("ip link set eth0 gso_max_segs 1") // or the cable would carry it whole
 	conn := m.nobodysSocket()
 	probe, hidden := packet{from: Gateway, to: m.victim.Addr}.tunnelled(blue), packet{from: m.hostile.Addr, to: m.victim.Addr}.tunnelled(blue)
-	raw, err := conn.SyscallConn()
-	must(t, err)
-	must(t, raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.IPPROTO_UDP, unix.UDP_SEGMENT, len(probe)) }))
-	must(t, err)
-	_, _ = conn.WriteToUDPAddrPort(slices.Concat(probe, hidden), m.b.config().Listen) // it fails if the filter drops it
+	must(t, setOption(conn, unix.IPPROTO_UDP, unix.UDP_SEGMENT, len(probe)))
+	if _, err := conn.WriteToUDPAddrPort(slices.Concat(probe, hidden), m.b.config().Listen); !errors.Is(err, unix.EPERM) {
+		t.Errorf("it was not refused: %v", err)
+	}
 	m.nothingArrives()
 }
 
@@ -117,12 +123,13 @@ func (m *ambush) nobodysSocket() (conn *net.UDPConn) {
 	return conn
 }
 
-func TestAProgramOfRootsCannotEnterTheTunnel(t *testing.T) {
+// Root can do all that the agent does. TestWhatComesFromTheUnderlayGoesNowhere and others rest on this way being open.
+func TestRootCannotPassForTheAgent(t *testing.T) {
 	m := newAmbush(t)
 	victim := m.victim.listen(9)
-	knownbug.Expect(t, knownbug.Bug{ID: "103", Failure: "reached a VM"}, func() error {
+	knownbug.Expect(t, knownbug.Bug{ID: "101", Failure: "reached a VM"}, func() error {
 		if m.a.post(m.b.config().Listen, packet{from: m.hostile.Addr, to: m.victim.Addr}.tunnelled(blue)); receives(victim, 5*time.Second) {
-			return errors.New("a datagram from root's socket reached a VM")
+			return errors.New("a datagram from a socket that root set up as the agent's reached a VM")
 		}
 		return nil
 	})
@@ -236,7 +243,7 @@ func TestWhatLeadsToAnotherTenantIsDeleted(t *testing.T) {
 		"ip route append 10.0.0.2 table 100000001 $METRIC dev $RED proto 0",
 		"ip rule add lookup 100000002",
 		"ip rule add priority 101 lookup 100000002",
-		"ip rule add priority 50 not iif eth0 lookup 100000002",
+		"ip rule add priority 100 not iif eth0 lookup 100000002",
 	} {
 		t.Run(damage, func(t *testing.T) {
 			m := newAmbush(t)
@@ -273,7 +280,7 @@ func TestNoRouteOfAnothersLeadsAcrossTenants(t *testing.T) {
 		"from the tunnel to a port":     {true, "10.0.0.9", "dev " + route.Port(3).Name()},
 		"from the tunnel to the tunnel": {true, "10.0.0.8", toRed},
 	} {
-		for _, where := range []string{"table 77; ip rule add priority 50 lookup 77", "table 100000001"} {
+		for _, where := range []string{"table 77; ip rule add priority 100 lookup 77", "table 100000001"} {
 			t.Run(name+", in "+where, func(t *testing.T) {
 				m := newAmbush(t)
 				m.taps["another tenant, on the next host"] = m.b.start(red, "10.0.0.8").tap("eth0")
@@ -295,10 +302,24 @@ func TestNoRouteOfAnothersLeadsAcrossTenants(t *testing.T) {
 	}
 }
 
-// An agent that runs deletes such a rule: see TestWhatLeadsToAnotherTenantIsDeleted.
 func TestWithNoAgentNoRuleOfAnothersLeadsAcrossTenants(t *testing.T) {
+	t.Parallel()
+	for _, priority := range []string{"", "priority 0", "priority 1", "priority 50", "priority 99", "priority 104"} {
+		t.Run(priority, func(t *testing.T) {
+			m := newAmbush(t)
+			m.a.sh("ip rule add %s lookup %d", priority, tableOf(red))
+			m.hostile.send(packet{from: m.hostile.Addr, to: ip("10.0.0.9")})
+			m.b.point(blue, ip("10.0.0.9"), m.a)
+			m.victim.send(packet{from: m.victim.Addr, to: ip("10.0.0.9")})
+			m.nothingArrives()
+		})
+	}
+}
+
+// An agent that runs deletes such a rule: see TestWhatLeadsToAnotherTenantIsDeleted.
+func TestWithNoAgentNoRuleAmongPerchsOwnLeadsAcrossTenants(t *testing.T) {
 	m := newAmbush(t)
-	m.a.sh("ip rule add priority 50 lookup %d", tableOf(red))
+	m.a.sh("ip rule add priority 100 lookup %d", tableOf(red))
 	knownbug.Expect(t, knownbug.Bug{ID: "101", Failure: "crossed tenants"}, func() error {
 		m.hostile.send(packet{from: m.hostile.Addr, to: ip("10.0.0.9")})
 		for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); {

@@ -124,6 +124,20 @@ func TestWithoutTheFilterNothingIsForwardedToATunnel(t *testing.T) {
 	m.nothingArrives()
 }
 
+// QEMU's user networking sends what its guest likes, and passt also from the port that it likes.
+func TestWithoutTheFilterNoProgramRelaysIntoATunnel(t *testing.T) {
+	m := newAmbush(t)
+	state := m.a.read()
+	m.a.sh("nft flush ruleset")
+	for _, port := range []int{firstSourcePort, relayPort} {
+		_, err := m.a.ordinarySocket(port).WriteToUDPAddrPort(packet{from: m.hostile.Addr, to: m.victim.Addr}.tunnelled(blue), m.b.config().Listen)
+		must(t, err)
+	}
+	m.taps["the victim"].expect(0, "the victim")
+	m.a.restore(state)
+	m.nothingArrives()
+}
+
 // latePortReachesHost plugs a port in while no agent runs.
 func (h *host) latePortReachesHost() bool {
 	v, service := h.plug(blue, "10.0.0.1"), h.listen(0)

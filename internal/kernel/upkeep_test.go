@@ -211,6 +211,7 @@ func TestDriftIsSeenAndRepaired(t *testing.T) {
 		"ip rule add priority 101 iif perch0 protocol 112 blackhole", "ip rule add priority 101 iif perch0 fwmark 2 protocol 112 blackhole",
 		"ip rule del priority 101 iif perch0; ip rule add priority 101 iif perch0 fwmark 0/1 protocol 112 blackhole",
 		"ip rule del priority 0 iif perch0", "ip rule del priority 0 fwmark 0x70000000", "ip rule del priority 1",
+		"ip rule del priority 1 iif perch0", "ip rule del priority 1 fwmark 0x70000000",
 		"ip rule del priority 0 iif $PORT", "ip rule del priority 104", "ip rule del priority 105", "ip rule del priority 106",
 		"ip rule del priority 103 iif perch0", "ip rule del priority 103 iif $PORT",
 		"ip rule add priority 103 protocol 112 blackhole",

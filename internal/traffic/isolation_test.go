@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"net/netip"
@@ -129,6 +130,17 @@ func (w *world) datagram(where string, to netip.AddrPort, payload []byte) {
 			return err
 		}
 		defer conn.Close()
+		// It passes for the agent's and the tunnel's, so that the filter's other lines have to stop it.
+		raw, err := conn.SyscallConn()
+		if err != nil {
+			return err
+		}
+		closed := raw.Control(func(fd uintptr) {
+			err = cmp.Or(unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_PRIORITY, 112<<24|112), unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_NO_CHECK, 1))
+		})
+		if err := cmp.Or(closed, err); err != nil {
+			return err
+		}
 		_, err = conn.Write(payload)
 		return err
 	}))

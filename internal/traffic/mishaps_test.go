@@ -43,7 +43,7 @@ func TestAnAgentThatCannotCatchUpStillPutsTheFilterBack(t *testing.T) {
 	if breaksIn() {
 		t.Error("with no filter and no agent, a packet crossed tenants")
 	}
-	w.run("host-1", "ip rule add priority 5 iif perch0 goto 102")
+	w.run("host-1", "ip rule add priority 100 iif perch0 goto 102")
 	w.within(patience, "the way was open", breaksIn)
 	w.cutFromReflectors("host-1")
 	w.fault(lab.Restart, "host-1")
@@ -51,7 +51,7 @@ func TestAnAgentThatCannotCatchUpStillPutsTheFilterBack(t *testing.T) {
 	w.run("host-1", "nft flush ruleset")
 	w.within(convergence, "the agent closed it again", closed)
 
-	w.run("host-1", "ip rule del priority 5")
+	w.run("host-1", "ip rule del priority 100 iif perch0")
 	w.fault(lab.Heal)
 	w.pinger(w.start("red/friend", "host-2"), victim)
 }

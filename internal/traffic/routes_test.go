@@ -271,7 +271,7 @@ func TestAPortThatCannotBeWiredHoldsUpOnlyItsOwnVM(t *testing.T) {
 	client, neighbour := w.twoVMs()
 	steady := w.pinger(client, neighbour)
 	// With this rule the host keeps the packets for its own address, so a VM that has it too is refused.
-	w.run("host-2", "ip rule add priority 50 lookup local")
+	w.run("host-2", "ip rule add priority 100 protocol static lookup local")
 	w.tenant("over", netip.PrefixFrom(w.ip("host-2"), 12).Masked().String())
 	friend := w.start("over/friend", "host-1")
 	refused := w.save(api.Op{Verb: api.Start, Tenant: "over", VM: "refused", Host: "host-2", Address: w.ip("host-2").String()})
@@ -291,7 +291,7 @@ func TestAPortThatCannotBeWiredHoldsUpOnlyItsOwnVM(t *testing.T) {
 		}
 		time.Sleep(250 * time.Millisecond)
 	}
-	w.run("host-2", "ip rule del priority 50")
+	w.run("host-2", "ip rule del priority 100 protocol static")
 	w.pinger(friend, refused).Stop()
 	w.lostNothing(steady)
 }
