@@ -1,6 +1,6 @@
 # Bug 142: a stolen host stays up, and keeps every change from counting as converged
 
-State: open
+State: fixed
 
 ## How it showed
 
@@ -9,21 +9,23 @@ After 30 s it was still up, and still reported as having settled nothing. The th
 
 ## Cause
 
-Any one good report of progress keeps a host up for 3 s. The control servers are told only the last.
+Any one good report of progress keeps a host up for 3 s. The control servers were told only the last.
 
 ## Fix
 
-None. No route is wrong or late for it, and writes are not paced by one host. Two cures were thought through, and not built:
+When a host that was behind is heard again, the control servers are told that word for half a second, even if it takes it back or hangs up (`internal/relay/words.go`). That ends the waits.
+So a host either confirms every 3 s what most had 9 s before, or goes down. Nothing changes in who is heard, so no honest host goes down for it.
 
-- To keep a host to its best word would let `converged_seq` pass an honest agent that has restarted with an empty table.
-- To count a step back against a host would hit the whole fleet, which steps back whenever a host returns that owes an old route.
+Two other cures were dropped. To keep a host to its best word for good would let `converged_seq` pass an agent that has restarted with an empty table.
+To count a step back against a host would hit the whole fleet, which steps back whenever a host returns that owes an old route.
 
-Neither would save a single wait, which lasts 4 s: a host that stays 9 s behind breaks no rule.
+A host that stays 8 s behind breaks no rule, and each wait, which lasts 4 s, then gets 202. `perch status` names it. See also [bug 180](bug-180-a-laggard-outlasts-its-limit.md).
 
 ## Test
 
-`TestAHostThatTakesBackEachConfirmationGoesDown` is expected to fail: `after 30 s the host is still up, and is reported to have settled seq 0 of 10`.
+`TestAHostThatTakesBackEachConfirmationHoldsUpNoWait` tries four ways. Without the fix each printed `a change was held up for 59.99s`, which is the whole run.
+It replaces the expected failure, which looked at the host's last word and not at what the control servers are told. `TestAWordThatWasTakenBackStandsOnlyForAMoment` checks the other side.
 
 ## Cost
 
-None known.
+If an honest host steps back within half a second of catching up, the control servers hear of it up to that much later.

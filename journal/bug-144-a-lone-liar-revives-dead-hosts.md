@@ -1,6 +1,6 @@
 # Bug 144: a stolen host that is alone at a reflector has others send to dead hosts for a few seconds
 
-State: open
+State: fixed
 
 ## How it showed
 
@@ -8,18 +8,19 @@ By reading the threat model against the code. It said that such a host misleads 
 
 ## Cause
 
-A reflector that hears one host takes that host's word on pings. The word holds for 3 s, also for hosts that connect meanwhile.
-A thief cannot bring that about at will: it takes a restart of the reflector, or a cut, after which the stolen host is first by half a second.
+A reflector that hears one host takes that host's word on pings. The word held for 3 s, also for hosts that connected meanwhile.
 
 ## Fix
 
-None. To drop the lone word when a second host comes would save a second or two, since that host has been told by then.
-Never to take it would cost a headless host its traffic from the last connected one.
+A lone word goes only to the host that gave it, and to the control servers. All other hosts are told that those pings are under way, and so change nothing. Once a second host can ping, it is asked within half a second.
+
+The control servers may still call the dead host headless in place of down, as the threat model says. They treat the two alike, and have nobody else to ask.
 
 ## Test
 
-`TestALiarThatWasAloneKeepsNoDeadHostUpOnceOthersCome` is expected to fail: `4 honest hosts are told that the dead host is headless`. It also shows that the lie is over after 3 s.
+`TestALoneWordGoesToNoOtherHost`. Without the fix: `an honest host is told that the dead host is headless`. `TestALoneWordIsSoonBorneOut` has the honest case.
+`TestALiarThatWasAloneKeepsNoDeadHostUpOnceOthersCome` was the expected failure. It now looks at the report that the other hosts get.
 
 ## Cost
 
-None known.
+A second host learns of headless ones that it did not know up to 0.7 s after it is ready. One that never gets ready is not told of them.

@@ -128,6 +128,8 @@ func (p *PingScheduler) dueSuspects(r *Reachability, now time.Duration) (due []r
 // pingInterval returns how long after a suspect's last pings its next are due.
 func (r *Reachability) pingInterval(h route.HostID, last, now time.Duration) time.Duration {
 	switch e := r.evidence[h]; {
+	case e.lone != 0 && r.helpers > 1 && len(e.deniers) == 0: // the others wait for a second word
+		return mediumPingInterval
 	case e.reachedAt >= last:
 		return longPingInterval
 	case e.unreachable && r.complete: // until then, each new session waits for a ping that it can rely on

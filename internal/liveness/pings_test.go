@@ -1,12 +1,10 @@
 package liveness
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
@@ -308,14 +306,24 @@ func TestALiarThatWasAloneKeepsNoDeadHostUpOnceOthersCome(t *testing.T) {
 		b.step()
 	}
 	b.helpers = all
-	knownbug.Expect(t, knownbug.Bug{ID: "144", Failure: "the dead host is headless"}, func() error {
-		if b.step(); b.state() == "headless" {
-			return fmt.Errorf("%d honest hosts are told that the dead host is headless", len(all)-1)
-		}
-		return nil
-	})
+	if b.step(); b.judge.LoneWord().TakenFrom(*b.report).Headless.Has(1) || b.judge.LoneWord().Helper != 2 {
+		t.Errorf("%d honest hosts are told that the dead host is headless", len(all)-1)
+	}
 	for b.now < 13*time.Second {
 		b.step()
 	}
 	b.stays(t, "unreachable", 30*time.Second)
+}
+
+func TestALoneWordIsSoonBorneOut(t *testing.T) {
+	b := newPingBench(1, 5, reachesAll)
+	all := b.helpers
+	for b.helpers = all[:1]; b.now < 10800*ms; { // just after a pong
+		b.step()
+	}
+	b.helpers = all
+	b.stays(t, "headless", 11400*ms)
+	if lone := b.judge.LoneWord(); lone.Headless.Has(1) {
+		t.Error("the other hosts have still not been told")
+	}
 }

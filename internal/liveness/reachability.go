@@ -61,6 +61,7 @@ func (s sightings) since(n int) time.Duration {
 type evidence struct {
 	vouchers  sightings     // the helpers that reached it
 	reachedAt time.Duration // when enough of them last had
+	lone      route.HostID  // the helper whose word that was, if there was no other
 
 	// The rest is only about the pings that were asked for after reachedAt.
 	deniers       sightings     // the helpers that did not reach it
@@ -70,7 +71,7 @@ type evidence struct {
 }
 
 func (e *evidence) forgetFailures() {
-	*e = evidence{vouchers: e.vouchers, reachedAt: e.reachedAt, failingSince: Never, unreachableAt: Never}
+	*e = evidence{vouchers: e.vouchers, reachedAt: e.reachedAt, lone: e.lone, failingSince: Never, unreachableAt: Never}
 }
 
 // Reachability decides from the helpers' pings which suspects are headless, and which
@@ -87,6 +88,31 @@ type Reachability struct {
 	// failedSince is a time since which two helpers have failed to reach each host
 	// that the last report lists as unreachable.
 	failedSince time.Duration
+	loneWord    LoneWord // in the last report
+}
+
+// A LoneWord is the part of a report that rests on one helper, which may have lied.
+type LoneWord struct {
+	Headless route.HostSet
+	Helper   route.HostID // zero if several have each been alone
+}
+
+// Equal reports whether two are the same.
+func (w LoneWord) Equal(o LoneWord) bool { return w.Helper == o.Helper && w.Headless.Equal(o.Headless) }
+
+// TakenFrom returns a report as it is for every host but that helper: those pings are still under way.
+func (w LoneWord) TakenFrom(v wire.Verdicts) *wire.Verdicts {
+	v.Headless, v.Pinging = slices.Clone(v.Headless), v.Pinging || len(w.Headless) > 0
+	v.Headless.RemoveAll(w.Headless)
+	return &v
+}
+
+func (w *LoneWord) add(h, helper route.HostID) {
+	if len(w.Headless) > 0 && w.Helper != helper {
+		helper = 0
+	}
+	w.Helper = helper
+	w.Headless.Add(h)
 }
 
 // watch says who the suspects are now, and how many helpers there are.
@@ -116,12 +142,15 @@ func (r *Reachability) Reached(h, helper route.HostID, cursor route.Seq, askedAt
 		return 0
 	}
 	e.vouchers.add(sighting{helper, askedAt, cursor}, leastVouchers)
-	needed := max(1, min(leastVouchers, r.helpers)) // a lone helper has nobody to mislead
+	needed := max(1, min(leastVouchers, r.helpers)) // a lone helper misleads no other host: see LoneWord
 	reachedAt := e.vouchers.since(needed)
 	if reachedAt <= e.reachedAt {
 		return 0
 	}
-	e.reachedAt = reachedAt
+	e.reachedAt, e.lone = reachedAt, 0
+	if needed == 1 {
+		e.lone = e.vouchers[0].helper
+	}
 	e.forgetFailures()
 	return min(e.vouchers[0].cursor, e.vouchers[needed-1].cursor)
 }
@@ -174,12 +203,15 @@ func (r *Reachability) discountAfter(at time.Duration) {
 func (r *Reachability) fill(v *wire.Verdicts, proven time.Duration) {
 	r.complete = v.Complete
 	r.up = v.Up
-	r.failedSince = proven
+	r.failedSince, r.loneWord = proven, LoneWord{}
 	for h := range r.suspects.All() {
 		switch e := r.evidence[h]; {
 		case v.Up.Has(h):
 		case e.reachedAt+Hold > proven:
 			v.Headless.Add(h)
+			if e.lone != 0 {
+				r.loneWord.add(h, e.lone)
+			}
 		case e.unreachable && e.unreachableAt <= proven:
 			v.Unreachable.Add(h)
 			r.failedSince = min(r.failedSince, e.deniers.since(min(2, len(e.deniers))))
@@ -188,6 +220,9 @@ func (r *Reachability) fill(v *wire.Verdicts, proven time.Duration) {
 		}
 	}
 }
+
+// LoneWord returns that of the last report.
+func (r *Reachability) LoneWord() LoneWord { return r.loneWord }
 
 // FailedSince returns a time since which pings have failed to reach each host that the
 // last report lists as unreachable. A session that began before then may be told of them at

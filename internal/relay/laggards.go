@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	lagInterval = time.Second
+	// lagInterval is short of a second, as each ends at a beat, and a laggard must be down after 13 s.
+	lagInterval = 900 * time.Millisecond
 	// lagLimit is how many intervals a host may keep a change from converging.
 	// That is far beyond any that is honest, and has a feed.
 	lagLimit = 10
@@ -59,9 +60,11 @@ func (r *Relay) beatLaggards() {
 
 // couldSettle returns how far a host can have settled on this reflector's routes.
 // It waits for the routes of all who are up, also those that this one does not hear.
-// While a peer is out of reach, a host that is down here may be up there.
+// While a peer is out of reach, a host that is down here may be up there. But not for a reflector with a
+// control majority: a peer that has one too is heard by a detour, and no host asks a peer that has none (rule 9).
 func (r *Relay) couldSettle() route.Seq {
-	seq, parted := r.offered(), len(r.peers) < len(r.Roster.Reflectors.Counted())-1
+	seq := r.offered()
+	parted := len(r.peers) < len(r.Roster.Reflectors.Counted())-1 && !(r.verdicts.Informed && r.verdicts.Complete)
 	for id, owing := range r.laggards.owing {
 		if r.host(id) != nil || !r.verdicts.Up.Has(id) && !parted {
 			continue
@@ -84,11 +87,16 @@ func (r *Relay) lags(h *hostSession) bool {
 		}
 		l.owing[h.id] = owing[1:]
 	}
-	if h.progress.Believed < min(l.marks[0].believed, l.marks[lagLimit-1].believed) {
+	return l.behind(h.settled(), h.progress.Believed)
+}
+
+// behind reports whether a host's progress is short of where most hosts were lagLimit ago.
+func (l *laggards) behind(settled route.Seq, believed uint64) bool {
+	if believed < min(l.marks[0].believed, l.marks[lagLimit-1].believed) {
 		return true // it may not know that a VM's host is up
 	}
 	// When the median has fallen back, a route is owed to all, and none is to blame.
-	return h.settled() < min(l.marks[0].settled, l.marks[lagLimit-1].settled)
+	return settled < min(l.marks[0].settled, l.marks[lagLimit-1].settled)
 }
 
 // median sorts values. Of two in the middle it returns the higher, and of none zero.

@@ -1,12 +1,10 @@
 package relay
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
@@ -69,27 +67,118 @@ func TestAHostThatNeverConfirmsWhoIsUpGoesDown(t *testing.T) {
 	}
 }
 
-// The host says that it has everything, which keeps it up, and takes that back before the next report.
-func TestAHostThatTakesBackEachConfirmationGoesDown(t *testing.T) {
-	s := newStage()
-	for end := s.now + 30*time.Second; s.now < end; s.now += 10 * time.Millisecond {
+// A holdUp is a stage on which host 2 lies, a VM moves between the others each second, and a control server listens.
+type holdUp struct {
+	*stage
+	saved   []time.Duration // when each move was
+	waiting int             // the first whose wait has not ended
+	told    route.Seq       // of host 2
+	toldAt  time.Duration
+}
+
+func (s *holdUp) progress(cursor, settled route.Seq) *wire.Progress {
+	return &wire.Progress{Cursor: cursor, Settled: settled, Ready: true, Believed: s.relay.verdicts.Number, Digest: s.digestAt(cursor)}
+}
+
+// longest returns how long a move was held up at most. A wait sees what the server has been told for 100 ms.
+func (s *holdUp) longest(length time.Duration, lie func()) (longest time.Duration) {
+	for end := s.now + length; s.now < end; s.now += 10 * time.Millisecond {
 		s.control.say(&wire.Keepalive{})
 		s.control.say(&wire.Confirmed{ID: s.relay.upward.barriers, Seq: s.relay.intent()})
-		for _, h := range s.hosts {
-			h.say(&wire.Progress{Cursor: h.cursor, Settled: h.cursor, Ready: true, Believed: s.relay.verdicts.Number})
+		if s.now%time.Second == 0 {
+			seq := s.relay.intent() + 1
+			s.move(seq, 0, 1)
+			s.hosts[0].say(claim(seq, 1))
+			s.saved = append(s.saved, s.now)
 		}
-		s.hosts[1].say(&wire.Progress{Cursor: s.hosts[1].cursor, Ready: true})
+		for _, h := range []*puppet{s.hosts[0], s.hosts[2]} {
+			h.say(s.progress(h.cursor, h.cursor))
+		}
+		s.hosts[1].say(&wire.Expiry{}) // which keeps its session
+		lie()
 		s.relay.Tick(s.now)
-	}
-	if up := s.relay.verdicts.Up; !up.Has(1) || !up.Has(3) || s.relay.hostReport(1).Settled == 0 {
-		t.Fatal("an honest host is down, or has settled nothing")
-	}
-	knownbug.Expect(t, knownbug.Bug{ID: "142", Failure: "the host is still up"}, func() error {
-		if settled := s.relay.hostReport(2).Settled; s.relay.verdicts.Up.Has(2) && settled < s.relay.intent() {
-			return fmt.Errorf("after 30 s the host is still up, and is reported to have settled seq %d of %d", settled, s.relay.intent())
+		for _, m := range s.control.got {
+			if report, ok := m.(*wire.Report); ok {
+				for _, h := range report.Hosts {
+					if h.Host == 2 && !h.Gone && h.Settled != s.told {
+						s.told, s.toldAt = h.Settled, s.now
+					}
+				}
+			}
 		}
-		return nil
+		s.control.got = nil
+		for ; s.waiting < len(s.saved); s.waiting++ {
+			longest = max(longest, s.now-s.saved[s.waiting])
+			seen := s.told >= route.Seq(11+s.waiting) && s.now-s.toldAt >= 100*time.Millisecond
+			if !seen && s.relay.verdicts.Up.Has(2) {
+				break
+			}
+		}
+	}
+	return longest
+}
+
+// Each time, the host says that it has everything, which keeps it up, and takes that back before the next report.
+func TestAHostThatTakesBackEachConfirmationHoldsUpNoWait(t *testing.T) {
+	retract := func(s *holdUp) { s.hosts[1].say(s.progress(s.hosts[1].cursor, 0)) }
+	for name, c := range map[string]struct {
+		every    time.Duration
+		takeBack func(*holdUp)
+	}{
+		"all the time":     {10 * time.Millisecond, retract},
+		"now and then":     {2900 * time.Millisecond, retract},
+		"as if unready":    {2900 * time.Millisecond, func(s *holdUp) { s.hosts[1].say(&wire.Progress{Cursor: s.hosts[1].cursor}) }},
+		"by a new session": {2 * time.Second, func(s *holdUp) { s.hosts[1] = s.connect(2) }},
+	} {
+		s := &holdUp{stage: newStage()}
+		longest := s.longest(time.Minute, func() {
+			if liar := s.hosts[1]; s.now%c.every == 0 || s.now == time.Second {
+				liar.say(&wire.Announce{Through: s.relay.intent(), Greeting: true, Block: 2})
+				liar.say(s.progress(s.relay.offered(), s.relay.offered()))
+				c.takeBack(s)
+			}
+		})
+		if up := s.relay.verdicts.Up; !up.Has(1) || !up.Has(3) {
+			t.Errorf("%s: an honest host is down", name)
+		}
+		if longest > 13*time.Second {
+			t.Errorf("%s: a change was held up for %v", name, longest)
+		}
+	}
+}
+
+func TestAWordThatWasTakenBackStandsOnlyForAMoment(t *testing.T) {
+	s := &holdUp{stage: newStage()}
+	liar := s.hosts[1]
+	s.longest(15*time.Second, func() { liar.say(s.progress(liar.cursor, liar.cursor)); liar.say(s.progress(liar.cursor, 0)) })
+	if s.longest(wordStands+2*beat, func() {}); s.told != 0 {
+		t.Errorf("the control servers still take it to have settled seq %d", s.told)
+	}
+}
+
+func TestALaggardGainsNoTimeByARestart(t *testing.T) {
+	s := &holdUp{stage: newStage()}
+	var heardAt time.Duration
+	longest := s.longest(20*time.Second, func() {
+		if liar := s.hosts[1]; !s.relay.lags(s.relay.host(2)) {
+			liar.say(s.progress(liar.cursor, 10))
+			heardAt = s.now
+		} else if s.now-heardAt > 2900*time.Millisecond {
+			liar.say(&wire.Progress{Cursor: liar.cursor})
+		}
 	})
+	if longest > 13*time.Second {
+		t.Errorf("a change was held up for %v", longest)
+	}
+}
+
+// The reflectors r2 and r3 are away, and host 4 is down with a route that it never announced.
+func TestALaggardGoesDownThoughAReflectorIsAwayAndARouteIsOwed(t *testing.T) {
+	s := &holdUp{stage: newStage()}
+	s.control.say(&wire.Changes{Changes: []route.Change{{Seq: 11, Key: route.KeyOf(1, 8), To: 4, Effect: route.SetException}}})
+	if longest := s.longest(30*time.Second, func() { s.hosts[1].say(s.progress(s.hosts[1].cursor, 10)) }); longest > 13*time.Second {
+		t.Errorf("a change was held up for %v", longest)
+	}
 }
 
 func TestAHostThatIsNotReadyHasSettledNothing(t *testing.T) {

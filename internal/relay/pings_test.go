@@ -2,6 +2,7 @@ package relay
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
@@ -24,5 +25,39 @@ func TestAPongCountsOnlyAsFarAsItIsOfTheReflectorsHistory(t *testing.T) {
 		if pong.Ready != c.ready || pong.Cursor != c.cursor {
 			t.Errorf("%s: %+v", name, pong)
 		}
+	}
+}
+
+// Host 1 is the only one that the reflector hears, and says that it reaches host 9, which is dead.
+func TestALoneWordGoesToNoOtherHost(t *testing.T) {
+	const dead = 9
+	s := newStage()
+	liar := s.hosts[0]
+	s.hosts = s.hosts[:1]
+	// toldOf has the liar answer its pings, and reports whether a host has heard that the dead one is headless.
+	toldOf := func(p *puppet, length time.Duration) (told bool) {
+		for end := s.now + length; s.now < end; {
+			s.pass(50 * time.Millisecond)
+			for _, m := range p.got {
+				v, ok := m.(*wire.Verdicts)
+				told = told || ok && v.Headless.Has(dead)
+			}
+			asked := liar.got
+			liar.got = nil
+			for _, m := range asked {
+				if ping, ok := m.(*wire.PingRequest); ok {
+					liar.say(&wire.PingResult{ID: ping.ID, Reached: []wire.Reached{{Host: dead, Ready: true, Holds: s.relay.history.Checkpoint}}})
+				}
+			}
+		}
+		return told
+	}
+	if !toldOf(liar, 5*time.Second) || !s.relay.verdicts.Headless.Has(dead) {
+		t.Fatal("the only host is not believed")
+	}
+	honest := s.connect(2)
+	s.hosts = append(s.hosts, honest)
+	if toldOf(honest, 4*time.Second) {
+		t.Error("an honest host is told that the dead host is headless")
 	}
 }

@@ -12,12 +12,18 @@ import (
 // verdicts is the relay's latest word on who is alive.
 type verdicts struct {
 	*wire.Verdicts
+	frames      // for the control servers, and for the helper whose lone word is in them
+	forOthers   frames
+	lone        liveness.LoneWord
+	failedSince time.Duration // see liveness.Reachability.FailedSince
+	count       uint64        // of all that there have been
+	nextAt      time.Duration // bad news wakes every host, so it too keeps to the pace
+}
+
+type frames struct {
 	frame        []byte
-	patientFrame []byte        // the same for a new session: it says who is up, and not who is down
-	pingedFrame  []byte        // the same for a new session that began before failedSince: it says who is unreachable too
-	failedSince  time.Duration // see liveness.Reachability.FailedSince
-	count        uint64        // of all that there have been
-	nextAt       time.Duration // bad news wakes every host, so it too keeps to the pace
+	patientFrame []byte // the same for a new session: it says who is up, and not who is down
+	pingedFrame  []byte // the same for a new session that began before failedSince: it says who is unreachable too
 }
 
 // sentReport says which verdicts a host was last sent.
@@ -27,15 +33,23 @@ type sentReport struct {
 	pinged  bool // it was patient, but told who is unreachable
 }
 
-func (v *verdicts) set(m *wire.Verdicts) {
+func (v *verdicts) set(m *wire.Verdicts, lone liveness.LoneWord) {
 	v.count++
 	m.Number = v.count
-	v.Verdicts = m
-	v.frame = wire.Encode(m)
+	v.Verdicts, v.lone = m, lone
+	v.frames = framesOf(m)
+	if v.forOthers = v.frames; len(lone.Headless) > 0 {
+		v.forOthers = framesOf(lone.TakenFrom(*m))
+	}
+}
+
+func framesOf(m *wire.Verdicts) (f frames) {
+	f.frame = wire.Encode(m)
 	patient := wire.Verdicts{Sound: m.Sound, Informed: m.Informed, Up: m.Up, Headless: m.Headless, Pinging: m.Pinging, Number: m.Number}
-	v.patientFrame = wire.Encode(&patient)
+	f.patientFrame = wire.Encode(&patient)
 	patient.Unreachable = m.Unreachable
-	v.pingedFrame = wire.Encode(&patient)
+	f.pingedFrame = wire.Encode(&patient)
+	return f
 }
 
 // passVerdicts tells hosts and control servers of any change in who is alive.
@@ -45,7 +59,7 @@ func (v *verdicts) set(m *wire.Verdicts) {
 func (r *Relay) passVerdicts() {
 	v := r.judge.Verdicts(r.contact(), r.now)
 	goodNews := r.feed.warm && v.OnlyAddsTo(r.verdicts.Verdicts)
-	same := v.Equal(r.verdicts.Verdicts)
+	same := v.Equal(r.verdicts.Verdicts) && r.judge.LoneWord().Equal(r.verdicts.lone)
 	if !same && !goodNews && v.Sound == r.verdicts.Sound && r.now < r.verdicts.nextAt {
 		return
 	}
@@ -57,7 +71,7 @@ func (r *Relay) passVerdicts() {
 		r.Logger.Info("reach changed", "sound", v.Sound, "informed", v.Informed)
 		r.startRound() // for the routes that it has withheld
 	}
-	r.verdicts.set(v)
+	r.verdicts.set(v, r.judge.LoneWord())
 	for _, c := range r.controls {
 		c.link.Queue(r.verdicts.frame)
 	}
@@ -76,14 +90,18 @@ func (h *hostSession) sendVerdicts(r *Relay) {
 	anyUnreachable := len(r.verdicts.Unreachable) > 0
 	latest := sentReport{count: r.verdicts.count, patient: (r.verdicts.Dialled || anyUnreachable) && h.patient(r)}
 	latest.pinged = latest.patient && anyUnreachable && h.admittedAt <= r.verdicts.failedSince
+	f := &r.verdicts.forOthers
+	if h.id == r.verdicts.lone.Helper {
+		f = &r.verdicts.frames
+	}
 	switch {
 	case latest == h.report:
 	case latest.pinged:
-		h.link.Queue(r.verdicts.pingedFrame)
+		h.link.Queue(f.pingedFrame)
 	case latest.patient:
-		h.link.Queue(r.verdicts.patientFrame)
+		h.link.Queue(f.patientFrame)
 	default:
-		h.link.Queue(r.verdicts.frame)
+		h.link.Queue(f.frame)
 	}
 	h.report = latest
 }
