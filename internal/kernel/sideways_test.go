@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -89,6 +90,29 @@ func (m *ambush) cannotEnterTheTunnel(conn *net.UDPConn) {
 		}
 	}
 	m.nothingArrives()
+}
+
+// The agent's unit gives it CAP_NET_ADMIN and nothing else. A thread has rights of its own, and ends with a goroutine that does not let go of it.
+func TestAnAgentThatIsNotRootStillSendsProbes(t *testing.T) {
+	m := newAmbush(t)
+	var probes *Probes
+	must(t, m.a.Do(func() (err error) { probes, err = OpenProbes(m.a.config()); return err }))
+	defer probes.Close()
+	probes.conn.Close()
+	probes.conn = m.nobodysSocket()
+	for _, rights := range []uint32{0, 1 << unix.CAP_NET_ADMIN} {
+		result := make(chan error)
+		go func() {
+			runtime.LockOSThread()
+			if err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &(&[2]unix.CapUserData{{Effective: rights, Permitted: rights}})[0]); err != nil {
+				t.Error(err)
+			}
+			result <- probes.Send(m.b.addr, packet{from: Gateway, to: m.victim.Addr}.tunnelled(blue))
+		}()
+		if err := <-result; (err == nil) != (rights != 0) {
+			t.Errorf("with the capabilities %#x, sending a probe gave %v", rights, err)
+		}
+	}
 }
 
 // The filter sees one long datagram, which Linux or the network card then cuts into several.
