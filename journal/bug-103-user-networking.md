@@ -15,7 +15,7 @@ That one has a priority which takes `CAP_NET_ADMIN` or `CAP_NET_RAW` to set, and
 The first fix went by the socket's owner, and so left out a QEMU that runs as root. Its exception for probes let any user in ([bug 121](bug-121-a-packet-behind-a-probe.md)).
 
 ## Test
-`TestAProgramOfRootsCannotEnterTheTunnel` and `TestAProgramThatIsNotRootsCannotEnterTheTunnel`. Without the drop: "the victim got 1 packets, not 0". QEMU itself was not run.
+`TestAProgramOfRootsCannotEnterTheTunnel` and `TestAProgramThatIsNotRootsCannotEnterTheTunnel`. Without the drop: "the victim got 1 packets, not 0". QEMU itself was not run. `TestAnAgentThatIsNotRootStillSendsProbes` has the other side.
 The other tests' forged packets now have the agent's priority and no checksum, so that they still reach the lines that they are about. `TestRootCannotPassForTheAgent`, which is expected to fail, shows that they do.
 
 ## Cost

@@ -1,6 +1,6 @@
 # Bug 140: a revoked admin's token reads VMs on a cut-off server, from its own machine or through a proxy there
 
-State: partly fixed
+State: partly fixed. It is left for root and the server's own user, who can read its disk, and for a relay that runs as one of them
 
 ## How it showed
 
@@ -15,12 +15,20 @@ No header can forge that, and nobody elsewhere can finish a TCP handshake with i
 
 A request with `Forwarded`, `Via`, `X-Forwarded-For` or `X-Real-IP` is not from the server's own machine.
 
-The rest is open. The server cannot tell a revoked token from a good one, so it would have to refuse every trace with no majority, or ask for a second secret that only its operator has.
+With no majority, the server also looks up who owns the caller's socket, in `/proc/self/net/tcp`. That must be root or the server's own user. Either can read every VM from the server's disk, so the token gives them nothing.
+
+What is left is a relay that runs as one of those two and adds no header, and a lab, where all run as one user. The server hears the same bytes from the same socket whether root or someone behind root's relay sends them,
+and with no majority it cannot tell a revoked token from a good one. It could only refuse every trace, which D35 in [the list of promises](../checks/PROMISES.md) forbids, or ask for a second secret from its disk, which no client sends. That was not built.
 
 ## Test
 
-`TestAProxyOnTheServersMachineMakesNoCallerLocal`. Without the fix: `with X-Forwarded-For it got 200`. `TestAnUnconfirmedAdminReadsNoVMsOnTheServersOwnMachine` is expected to fail.
+`TestAProxyOnTheServersMachineMakesNoCallerLocal`. Without the fix: `with X-Forwarded-For it got 200`. `TestAnUnconfirmedAdminReadsNoVMsOnTheServersOwnMachine` printed `a user who cannot read the server's disk got 200` without the look at the owner.
+The tests' callers on the server's machine now have real sockets. `TestAnUnconfirmedAdminReadsNoVMsAsTheServersOwnUser` is expected to fail.
 
 ## Cost
 
-With no majority, an admin gets no trace through such a proxy.
+With no majority, a trace takes `sudo` on the server's machine, and no such proxy.
+
+## Second reading
+
+Of the first fix: it left every user of the machine, and every plain relay, trusted. The look at the owner came of that.

@@ -1,6 +1,6 @@
 # Bug 88: a stolen reflector that alone noted a revocation can hide it from a restore
 
-State: open
+State: cannot be fixed. Not while all servers and one reflector are enough for a write, and a restore keeps tokens
 
 ## How it showed
 
@@ -13,7 +13,13 @@ One reflector's note confirms a write that every control server has. The restore
 
 ## Fix
 
-None. The restore could revoke every token, which is bug 87. Or a revocation, and a tenant's deletion, could go unconfirmed while only one reflector runs, which breaks the promise that all servers and one reflector are enough.
+None. Take two runs, in which the other reflectors stop at the same moment. In the first, an admin then revokes a token, the last reflector notes that, and all servers are lost.
+In the second the servers and that reflector stop at that moment too, as in a loss of power, and nobody revokes anything. In the first, the thief gives the restore the reflector's record from before the revocation.
+
+The restore then gets the same backup, and the same bytes from every reflector, in both runs. Hosts could add nothing: in the first they heard only the thief, who can keep from them all that came after that moment. So the restore does the same in both.
+In the second it must keep the token, as a restore gives the backup's tokens; to revoke them all was bug 87. So it keeps it in the first.
+
+The only way out is for the first run not to happen: a revocation would go unconfirmed while one reflector runs. That breaks the promise that all servers and one reflector are enough, just when a stolen token must go.
 If a reflector may have been stolen, give `--revoke-tokens`.
 
 ## Test

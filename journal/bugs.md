@@ -93,7 +93,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [85](bug-85-answer-from-a-lost-life.md) | a resumed server can answer a write with the result of another | fixed |
 | [86](bug-86-death-at-the-first-stamp.md) | a restored server that dies at its first start takes its own disk for a copy | fixed |
 | [87](bug-87-restore-revokes-every-token.md) | a restore revokes every token, even those that nobody had revoked | fixed |
-| [88](bug-88-only-witness-hides-a-revocation.md) | a stolen reflector that alone noted a revocation can hide it from a restore | open |
+| [88](bug-88-only-witness-hides-a-revocation.md) | a stolen reflector that alone noted a revocation can hide it from a restore | cannot be fixed |
 | [89](bug-89-revocations-hold-up-writes.md) | with one slow reflector, a stream of revocations held up every write | fixed |
 | [90](bug-90-write-waits-for-a-removed-server.md) | a write that is saved while a control server is removed gets 504 | fixed |
 | [91](bug-91-hung-disk-holds-writes.md) | every write through a server whose disk hangs fails, although the others have a leader | fixed |

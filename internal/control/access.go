@@ -6,11 +6,13 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"os"
 	"strings"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/listen"
 )
 
 // An audience is who may call an endpoint.
@@ -108,7 +110,7 @@ type visit struct {
 	token    *intent.Token
 	arrived  time.Time
 	lifetime context.Context // the request's own, without the limit that all but a stream keep to
-	nearby   bool            // it came from this server's own machine
+	nearby   *connection     // nil unless it came from this server's own machine
 	endTurn  func()          // set by takeTurn
 }
 
@@ -173,11 +175,12 @@ func (s *server) readAsCaller(ctx context.Context, read func(*intent.State) *api
 }
 
 // maySeeVMs is for the endpoints that show VMs, and would otherwise need no majority. A server
-// that is cut off never hears that a token was revoked, so it shows them only to an admin on its
-// own machine: a cluster that has lost its majority can still be looked into from there.
+// that is cut off never hears that a token was revoked, so it shows them only to an admin who could
+// as well read its disk: a cluster that has lost its majority can still be looked into from there.
 func (s *server) maySeeVMs(ctx context.Context, limit time.Duration) (confirmed bool, err error) {
-	trusted := visitOf(ctx).nearby && callerOf(ctx).Role == api.Admin
-	if trusted {
+	nearby := visitOf(ctx).nearby
+	nearbyAdmin := nearby != nil && callerOf(ctx).Role == api.Admin
+	if nearbyAdmin {
 		limit = min(limit, confirmLimit)
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
@@ -185,25 +188,36 @@ func (s *server) maySeeVMs(ctx context.Context, limit time.Duration) (confirmed 
 	switch err := s.barrier(ctx); {
 	case err == nil:
 		return true, failure(s.token(callerOf(ctx).Hash).Check(time.Now()))
-	case trusted:
+	case nearbyAdmin && nearby.mayReadTheDisk():
 		return false, nil
 	case haltProblem(err) != nil:
 		return false, failure(haltProblem(err))
 	}
 	return false, failure(intent.Refusal(http.StatusServiceUnavailable, api.CodeNoMajority,
-		"no majority confirmed that this token is still good, so no VMs are shown: try another control server, or ask as an admin on this server's own machine"))
+		"no majority confirmed that this token is still good, so no VMs are shown: try another control server, or ask as an admin on this server's own machine, with sudo"))
 }
 
-// fromThisMachine is false for what a proxy here has passed on, if the proxy says so.
-func fromThisMachine(r *http.Request) bool {
+type connection struct{ from, to netip.AddrPort }
+
+// fromThisMachine is nil for what a proxy here has passed on, if the proxy says so.
+func fromThisMachine(r *http.Request) *connection {
 	for _, header := range []string{"Forwarded", "Via", "X-Forwarded-For", "X-Real-Ip"} {
 		if r.Header[header] != nil {
-			return false
+			return nil
 		}
 	}
 	from, err := netip.ParseAddrPort(r.RemoteAddr)
 	to, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
-	return err == nil && (from.Addr().IsLoopback() || to != nil && to.AddrPort().Addr().Unmap() == from.Addr().Unmap())
+	if err != nil || to == nil || !from.Addr().IsLoopback() && to.AddrPort().Addr().Unmap() != from.Addr().Unmap() {
+		return nil
+	}
+	return &connection{from, to.AddrPort()}
+}
+
+// mayReadTheDisk reports whether the caller is root, or the server's own user.
+func (c connection) mayReadTheDisk() bool {
+	user, found := listen.Owner(c.from, c.to)
+	return found && (user == 0 || user == os.Geteuid())
 }
 
 // command returns an empty command in the caller's name.

@@ -1,18 +1,26 @@
 package control
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"runtime"
 	"runtime/pprof"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/intent"
 	"github.com/kestrel-mobile/perch/internal/knownbug"
+	"github.com/kestrel-mobile/perch/internal/lab/labtest"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/store"
 	"github.com/kestrel-mobile/perch/internal/wire"
@@ -22,10 +30,34 @@ import (
 func (r *rig) from(ip, target, secret string) *httptest.ResponseRecorder {
 	req := httptest.NewRequest(http.MethodGet, target, nil)
 	req.RemoteAddr = ip + ":1234"
+	if ip == "127.0.0.1" {
+		req = r.overLoopback(req, os.Geteuid())
+	}
+	return r.with(secret, req)
+}
+
+func (r *rig) with(secret string, req *http.Request) *httptest.ResponseRecorder {
 	req.Header.Set("Authorization", "Bearer "+secret)
 	w := httptest.NewRecorder()
 	r.web.ServeHTTP(w, req)
 	return w
+}
+
+// overLoopback gives a request the addresses of a real connection, which a user has opened.
+func (r *rig) overLoopback(req *http.Request, user int) *http.Request {
+	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	r.Cleanup(func() { l.Close() })
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	_ = unix.Setfsuid(user) // of this thread alone; it reports no failure
+	conn, err := net.Dial("tcp", l.Addr().String())
+	if was, _ := unix.SetfsuidRetUid(os.Geteuid()); was != user {
+		labtest.CannotRun(r, errors.New("there is no other user to be: run as the machine's own root"))
+	}
+	conn = must(conn, err)
+	r.Cleanup(func() { conn.Close() })
+	req.RemoteAddr = conn.LocalAddr().String()
+	return req.WithContext(context.WithValue(req.Context(), http.LocalAddrContextKey, l.Addr()))
 }
 
 func TestAServerThatIsCutOffShowsNoVMs(t *testing.T) {
@@ -89,11 +121,9 @@ func TestAProxyOnTheServersMachineMakesNoCallerLocal(t *testing.T) {
 	must(r.client.Start(t.Context(), "blue", "hidden", "host-1"))
 	r.log.failAfter(0, store.ErrNoMajority)
 	for _, header := range []string{"Forwarded", "Via", "X-Forwarded-For", "X-Real-IP"} {
-		req, w := httptest.NewRequest(http.MethodGet, "/v1/search?q=hid", nil), httptest.NewRecorder()
-		req.RemoteAddr = "127.0.0.1:1234"
-		req.Header.Set("Authorization", "Bearer secret")
+		req := r.overLoopback(httptest.NewRequest(http.MethodGet, "/v1/search?q=hid", nil), os.Geteuid())
 		req.Header.Set(header, "192.0.2.9")
-		if r.web.ServeHTTP(w, req); w.Code != http.StatusServiceUnavailable {
+		if w := r.with("secret", req); w.Code != http.StatusServiceUnavailable {
 			t.Errorf("with %s it got %d %.60s", header, w.Code, w.Body)
 		}
 	}
@@ -101,6 +131,19 @@ func TestAProxyOnTheServersMachineMakesNoCallerLocal(t *testing.T) {
 
 // For this server, a token that the majority has revoked since the cut is the same as any other.
 func TestAnUnconfirmedAdminReadsNoVMsOnTheServersOwnMachine(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	must(r.client.Start(t.Context(), "blue", "hidden", "host-1"))
+	stolen := r.grant("ops", api.Grant{Role: api.Admin})
+	r.log.failAfter(0, store.ErrNoMajority)
+	const nobody = 65534
+	if w := r.with(stolen, r.overLoopback(httptest.NewRequest(http.MethodGet, "/v1/search?q=hid", nil), nobody)); w.Code != http.StatusServiceUnavailable {
+		t.Errorf("a user who cannot read the server's disk got %d %.100s", w.Code, w.Body)
+	}
+}
+
+// A relay that root runs looks the same as root.
+func TestAnUnconfirmedAdminReadsNoVMsAsTheServersOwnUser(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 0)
 	must(r.client.Start(t.Context(), "blue", "hidden", "host-1"))
