@@ -102,6 +102,9 @@ func TestAHeadlessHostsKernelTakesPacketsFromAHostThatJoinedLater(t *testing.T) 
 				return err
 			}
 			defer conn.Close()
+			if err := passForATunnel(conn); err != nil {
+				return err
+			}
 			_, err = conn.WriteToUDPAddrPort(tunnelled(blue, inner), netip.AddrPortFrom(w.ip("host-2"), tunnelPort))
 			return err
 		}))

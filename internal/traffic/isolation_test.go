@@ -130,20 +130,24 @@ func (w *world) datagram(where string, to netip.AddrPort, payload []byte) {
 			return err
 		}
 		defer conn.Close()
-		// It passes for the agent's and the tunnel's, so that the filter's other lines have to stop it.
-		raw, err := conn.SyscallConn()
-		if err != nil {
-			return err
-		}
-		closed := raw.Control(func(fd uintptr) {
-			err = cmp.Or(unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_PRIORITY, 112<<24|112), unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_NO_CHECK, 1))
-		})
-		if err := cmp.Or(closed, err); err != nil {
+		if err := passForATunnel(conn); err != nil {
 			return err
 		}
 		_, err = conn.Write(payload)
 		return err
 	}))
+}
+
+// passForATunnel gives a socket the agent's priority and no checksum, so that the filter's other lines decide.
+func passForATunnel(conn *net.UDPConn) error {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := raw.Control(func(fd uintptr) {
+		err = cmp.Or(unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_PRIORITY, 112<<24|112), unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_NO_CHECK, 1))
+	})
+	return cmp.Or(closed, err)
 }
 
 func TestNoWayToTheHostOrTheUnderlay(t *testing.T) {
