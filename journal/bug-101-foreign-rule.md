@@ -35,3 +35,8 @@ The first attempt cut off a VM whose address is a broadcast to its host, and `Te
 One more route lookup for each packet that the host forwards or takes by a route that is not cached; not measured. An operator's rule with a priority from 1 to 99 no longer sees tenants' packets. No program on the host can send from 169.254.0.1.
 At the first start of this version, a host's VMs pass nothing until its agent has caught up and has set every route again.
 On a kernel without `CONFIG_IP_ROUTE_CLASSID` the bug stays as it was, and the agent logs that. No such kernel was at hand.
+
+## Second reading
+
+Of the realm: all eight cases failed with its line taken out. The changes to `TestStaleRoutesMakeNoLoop` and `TestAPartThatTheKernelLacksIsNoticed` ask no less than before.
+Nor do those of bug 20's `TestNoTunnelledPacketIsAFragment`, whose new case fails without the filter's line, and of `TestWhatIsNotOursIsReportedAndKeptAndAllElseIsRemoved`.

@@ -22,3 +22,7 @@ Every connection is accepted at once. Beyond 32, the oldest of the address that 
 ## Cost
 
 Up to 32 files in place of 9. A watcher that shares the flood's address loses its connection if 32 more come before it is answered.
+
+## Second reading
+
+The test failed when the oldest connection of any address was closed. By reading: a flood from 32 addresses or more can still displace a watcher, which then has only the time of 32 more connections. That was not run.

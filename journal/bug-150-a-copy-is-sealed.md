@@ -22,3 +22,7 @@ A cell keeps the checksum of what it last read or wrote, and seals no other byte
 ## Cost
 
 One more checksum of 512 bytes for each write of a cell.
+
+## Second reading
+
+The test failed without the comparison. By reading, a copy gets a seal only if its checksum is the same, which is one in a million. No attack was run.

@@ -69,3 +69,5 @@ The whole of `internal/store` passed once on 4 cores, beside a lab.
 
 In `control` and `reflector`: both packages passed twice with `-race`, and `TestAWriteWithNoSeatGets429` 20 times. That test, the limit of 8 tests at once, and the attackers' own process
 loosen nothing. Two attacks had become weaker by the fixes of bugs 110 and 112, and are as strict again: see those.
+
+The later changes to `TestFloods` only add attacks. `TestAnAttackShutsNobodyOutAndTakesLittle` now weighs memory twice and takes the higher, against the same limit. Both are as strict as before.

@@ -125,9 +125,9 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [137](bug-137-new-reflectors-are-found-late.md) | in a large fleet, a host can take 15 s to find the reflectors that replaced its own | fixed |
 | [140](bug-140-revoked-admin-on-the-servers-machine.md) | a revoked admin's token reads VMs on a cut-off server, from its own machine or through a proxy there | partly fixed |
 | [141](bug-141-idle-connections-block-health-checks.md) | idle connections keep health checks and Prometheus from a reflector or a host | fixed |
-| [142](bug-142-a-host-takes-back-its-confirmations.md) | a stolen host stays up, and keeps every change from counting as converged | open |
-| [143](bug-143-handshakes-hold-up-the-leader.md) | one machine's flood of handshakes slows every write, and can unseat the leader | partly fixed |
-| [144](bug-144-a-lone-liar-revives-dead-hosts.md) | a stolen host that is alone at a reflector has others send to dead hosts for a few seconds | open |
+| [142](bug-142-a-host-takes-back-its-confirmations.md) | a stolen host stays up, and keeps every change from counting as converged | fixed |
+| [143](bug-143-handshakes-hold-up-the-leader.md) | one machine's flood of handshakes slows every write, and can unseat the leader | fixed |
+| [144](bug-144-a-lone-liar-revives-dead-hosts.md) | a stolen host that is alone at a reflector has others send to dead hosts for a few seconds | fixed |
 | [145](bug-145-long-unconfirmed-ends.md) | after a few lost leaders under load, no write is confirmed for minutes | fixed |
 | [146](bug-146-narrow-links.md) | the peak load overruns a reflector's link that carries few packets | partly fixed |
 | [147](bug-147-judge-and-unanswered-vms.md) | the judge calls `saved` broken if a VM's start and stop both go unanswered | fixed |
@@ -138,6 +138,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [165](bug-165-later-term-vouches-for-a-read.md) | a single server that is resumed answers old reads, although a reflector shows it a later term | fixed |
 | [175](bug-175-restart-forgets-who-is-headless.md) | an agent that restarts takes headless hosts for up, and hears their stopped VMs again | fixed |
 | [176](bug-176-copy-of-a-disk-being-stamped.md) | a copy of a restored server's disk, made as it got its first stamp, is trusted | fixed |
+| [180](bug-180-a-laggard-outlasts-its-limit.md) | a stolen host holds up `wait=converged` for more than 13 s, or for good while a reflector is away | fixed |
 | [185](bug-185-one-slow-sync-stops-writes.md) | one slow sync and a moment's stall leave the servers without a leader for seconds | fixed |
 | [186](bug-186-probes-queue-in-the-recorder.md) | the audit's probes wait in its own recorder, and the wait is counted against the hosts | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |

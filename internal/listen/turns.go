@@ -3,16 +3,29 @@ package listen
 import (
 	"context"
 	"net/netip"
+	"runtime"
 	"sync"
+	"time"
 )
 
 // Turns lets each source address have one handshake computed at a time. A hello costs its sender
 // nothing, and the answer a signature. Goroutines run in the order in which they became ready,
-// so hundreds of those at once would be ahead of every heartbeat. The zero value is ready for use.
+// so hundreds of those at once would be ahead of every heartbeat. So all addresses together get
+// half of the processors, but at least two, and take those in turn. The zero value is ready for use.
 type Turns struct {
-	mu    sync.Mutex
-	lines map[netip.Addr]*line
+	mu         sync.Mutex
+	lines      map[netip.Addr]*line
+	processors chan struct{}
+	taken      int // turns so far
+	restUntil  time.Time
 }
+
+// If that is all the processors, each handshake finds one free. So after every few there is
+// a rest, in which the others get in line, and what is behind them runs.
+const (
+	beforeRest = 16
+	rest       = 2 * time.Millisecond
+)
 
 type line struct {
 	turn   chan struct{}
@@ -35,18 +48,35 @@ func (t *Turns) Take(ctx context.Context, source netip.Addr) (done func(), err e
 	l := t.count(source, 1)
 	select {
 	case l.turn <- struct{}{}:
-		return sync.OnceFunc(func() { <-l.turn; t.count(source, -1) }), nil
 	case <-ctx.Done():
 		t.count(source, -1)
 		return nil, ctx.Err()
 	}
+	leave := func() { <-l.turn; t.count(source, -1) }
+	select {
+	case t.processors <- struct{}{}:
+		time.Sleep(t.restLeft())
+		return sync.OnceFunc(func() { <-t.processors; leave() }), nil
+	case <-ctx.Done():
+		leave()
+		return nil, ctx.Err()
+	}
+}
+
+func (t *Turns) restLeft() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.taken++; t.taken%beforeRest == 0 && runtime.GOMAXPROCS(0) <= cap(t.processors) {
+		t.restUntil = time.Now().Add(rest)
+	}
+	return time.Until(t.restUntil)
 }
 
 func (t *Turns) count(source netip.Addr, more int) *line {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.lines == nil {
-		t.lines = map[netip.Addr]*line{}
+		t.lines, t.processors = map[netip.Addr]*line{}, make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
 	}
 	l := t.lines[source]
 	if l == nil {

@@ -2,15 +2,13 @@ package listen
 
 import (
 	"context"
-	"fmt"
+	"net/netip"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/kestrel-mobile/perch/internal/knownbug"
 )
 
 func TestASourceWaitsOnlyBehindItself(t *testing.T) {
@@ -38,24 +36,56 @@ func TestASourceWaitsOnlyBehindItself(t *testing.T) {
 // This test is not parallel, because it sets how many processors the process has.
 func TestAHeartbeatOvertakesHandshakesOnOneProcessor(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	knownbug.Expect(t, knownbug.Bug{ID: "143", Failure: "a heartbeat waited", Sometimes: true}, func() error {
-		const hellos = 200
+	for _, addresses := range []int{1, 200} {
+		synctest.Test(t, func(t *testing.T) {
+			const hellos = 200
+			var turns Turns
+			var answered atomic.Int32
+			var all sync.WaitGroup
+			for i := range hellos {
+				all.Go(func() {
+					if done, err := turns.Take(t.Context(), address(i%addresses)); err == nil {
+						answered.Add(1)
+						done()
+					}
+				})
+			}
+			if synctest.Wait(); answered.Load() > beforeRest { // as late as a heartbeat can run
+				t.Errorf("from %d addresses, a heartbeat waited for %d handshakes of %d", addresses, answered.Load(), hellos)
+			}
+			if all.Wait(); answered.Load() != hellos {
+				t.Errorf("only %d were answered", answered.Load())
+			}
+		})
+	}
+}
+
+func address(i int) netip.Addr { return netip.AddrFrom4([4]byte{192, 0, 2, byte(i)}) }
+
+func TestManyAddressesGetHalfOfTheProcessorsAndTakeThemInTurn(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	synctest.Test(t, func(t *testing.T) {
+		const addresses, each, cost = 40, 10, time.Millisecond
 		var turns Turns
-		var answered, ahead atomic.Int32
+		var computing atomic.Int32
 		var all sync.WaitGroup
-		for range hellos {
+		defer all.Wait()
+		for i := range addresses * each {
 			all.Go(func() {
-				if done, err := turns.Take(t.Context(), Source("192.0.2.1:1")); err == nil {
-					answered.Add(1)
-					done()
-				}
+				done, _ := turns.Take(t.Context(), address(i%addresses))
+				computing.Add(1)
+				time.Sleep(cost)
+				computing.Add(-1)
+				done()
 			})
 		}
-		all.Go(func() { ahead.Store(answered.Load()) })
-		all.Go(func() {}) // the newest runs first
-		if all.Wait(); ahead.Load() > hellos/2 {
-			return fmt.Errorf("a heartbeat waited for %d handshakes of %d", ahead.Load(), hellos)
+		if synctest.Wait(); computing.Load() != 4 {
+			t.Errorf("%d handshakes are computed at once on 8 processors", computing.Load())
 		}
-		return nil
+		began := time.Now()
+		done, _ := turns.Take(t.Context(), address(addresses))
+		if done(); time.Since(began) > addresses/4*cost {
+			t.Errorf("an honest caller waited for %v, which is more than one handshake of each address", time.Since(began))
+		}
 	})
 }

@@ -109,7 +109,7 @@ func (d *doorway) takeTurn(s *socket, standby bool) error {
 	}
 }
 
-// takeOtherTurn is takeTurn for any protocol but the hosts'. It waits only behind its own address.
+// takeOtherTurn is takeTurn for any protocol but the hosts'. It waits behind its own address, and one handshake of each other.
 func (d *doorway) takeOtherTurn(s *socket) (err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	defer cancel()
