@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// Release is the one change that no client asks for: a marker's address goes back to its block.
+// Release is the one change that no client asks for: a marker leaves the tables, and its address is Vacant.
 const Release Verb = "release"
 
 // A Record is one change in the history of the cluster.

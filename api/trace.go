@@ -38,6 +38,7 @@ type Trace struct {
 
 // The kinds of Entry, besides those of a Route.
 const (
+	Vacant  = "vacant" // drops: the last VM stopped away from home, and its marker has been released
 	InBlock = "block"  // no route of its own: it goes to the host whose block holds it
 	Local   = "local"  // the VM runs on this very host
 	NoEntry = "none"   // not even a block covers it
@@ -47,7 +48,7 @@ const (
 // An Entry is what one node holds for one address.
 type Entry struct {
 	Node         string `json:"node"`
-	Kind         string `json:"kind" enum:"block,exception,owed,marker,local,none,silent"`
+	Kind         string `json:"kind" enum:"block,exception,owed,marker,vacant,local,none,silent"`
 	Host         string `json:"host,omitempty" doc:"Where it leads."`
 	HostDown     bool   `json:"host_down,omitempty" doc:"This node believes that host to be down."`
 	HostHeadless bool   `json:"host_headless,omitempty" doc:"This node believes that host to be headless."`

@@ -25,3 +25,7 @@ A new session is told of no host that is down for 1.5 s, and a host keeps a lost
 ## Cost
 
 A host that has just dialled learns of a death up to 1.5 s later. The detour is a new message between reflectors and control servers.
+
+## Second reading
+
+With the detour taken out, its test fails. In the simulator, the reflector was also found after cuts of 2 to 8 s, with a control server dying and the other reflector dying or freezing within a second. No host lost another, in 6 seeds.

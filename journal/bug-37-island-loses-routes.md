@@ -25,3 +25,7 @@ The audit's `cut-in-two-steps` and `island-amid-moves` showed no breach of B8 or
 ## Cost
 
 The earlier route outlived its 3 s: that was [bug 105](bug-105-old-host-after-move.md), [bug 75](bug-75-moves-prolong-the-old-route.md) and [bug 77](bug-77-old-host-with-no-leader.md).
+
+## Second reading
+
+`TestStaticHoldsOnAnIsland` fails without the earlier route. Nothing more was tried on the island; the other side of that rule was, under [bug 77](bug-77-old-host-with-no-leader.md#second-reading).

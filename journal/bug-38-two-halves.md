@@ -24,3 +24,7 @@ The audit's `two-halves` and `reflectors-stutter` were clean at `08ac22b`, and `
 ## Cost
 
 Control servers carry the reflectors' messages during such a cut. A calm fleet sends nothing more.
+
+## Second reading
+
+With the detour taken out, its test fails. The two faults were tried together in the simulator: two halves, whose reflectors freeze at random for up to 2.2 s. A half may then be called headless, rightly. Delivery had no gap, in 40 seeds.

@@ -1,6 +1,6 @@
 # Bug 39: a host that lost only its reflectors got no packets
 
-State: partly fixed. A VM that is placed there before its silence is noticed is not reached until the cut heals
+State: fixed
 
 ## How it showed
 
@@ -19,15 +19,27 @@ Only reflectors said who was alive, and a control server knew nothing until a ho
 - `wait=converged` says 202 for a VM whose host is not up: see bug 62.
 - While no host is up, the API calls the others `unknown`, and not `down`. It cannot call them headless, as they look the same if they have all died. They are still refused VMs.
 
-What is left is the first 1.5 s after the host was last heard, and up to 4 s if all reflectors restart meanwhile, as those know of no silence. Some such time [must stay](bug-P6-cut-off-host-and-its-vms.md).
-Other hosts could bring a headless one its assignments, if the control servers signed those. That was not attempted.
+That left the first 1.5 s after the host was last heard, and up to 4 s if all reflectors restart meanwhile, as those know of no silence. No wait can close that: to ask the host first [only moves the instant](bug-P6-cut-off-host-and-its-vms.md).
+So such a VM is now brought to the host. [The helpers that ping it carry the assignment](../docs/protocol.md#assignments-for-a-headless-host), signed by the reflector, and its pongs confirm it.
+
+- A reflector signs, and not a control server: a host takes its assignments on a reflector's word anyway, and the reflector is the one that knows what is lacking.
+- The host could instead ask a control server, in most of the audit's cases. In `island-amid-moves` it reaches none, and helpers serve for both.
+- The VMs lie beside the table, and take only packets from other hosts. So the host's own choices stay as they were (`static`), and none can go back. With Linux they cannot be kept apart: [bug 171](bug-171-kernel-shares-a-given-vm.md).
 
 ## Test
 
 `TestAHeadlessHostKeepsItsTrafficAndHoldsUpNothing`, and `checks/run earlier/headless`, which passed at `08ac22b`.
 `TestAStartOnAHostThatHasGoneSilentWaitsForTheVerdict`, without the wait, printed "the start was not refused: its error is <nil>".
 `TestNoHostIsCalledDownWhileNoneIsLeftToPingIt`, without its fix, printed "with hosts [] up, host 1 is down". `TestControlServersSoonKnowThatAHostIsSilent` and `TestHowLongAWriteWaitsForASilentHost` have the times.
-`TestAVMThatIsPlacedOnAHostJustAsThatLosesItsReflectorsIsReached` is expected to fail.
+`TestAVMThatIsPlacedOnAHostJustAsThatLosesItsReflectorsIsReached` printed "host-2 does not deliver" until helpers brought the VM. `TestEveryKindOfPlacementReachesAHeadlessHostThroughItsHelpers` has starts, moves and reused addresses,
+also with no control server and through a restart of all reflectors. `TestAHeadlessHostTakesVMsOnlyFromItsOwnReflectors` has the forgeries, and `TestAVMThatMovesToAHostJustAsThatLosesItsReflectorsGetsRealPackets` a kernel.
+
+The audit's `hosts-lose-reflectors`, `unheard-stops`, `trace-moved-away-and-back-unheard`, `cut-in-two-steps` and `island-amid-moves` were then all clean (seed 32050, one run each, at 24 or 48 hosts).
+With real packets, the VM answered 1.8 s after the move. It was not run with 4,000 hosts.
+
+The simulator's check that a block is uncovered only after its host has carried out the stop failed in five seeds. In each, that host had been brought the address's next VM, which takes all its packets. The check now allows just that.
+
+The runs below are from before helpers brought VMs.
 
 Ten scenarios were first run at 200 hosts, three at a time, on 4 cores that a unit test was using too. The checker stalled for 2.9 s, and five failed: four for `available`, and `full-disk` for a server that was slow to catch up.
 In `host-stops-reading` a move was also delayed until its frozen host was known, and got 409; that scenario now has 1 to 1.5 s for its moves, where it had 2.5 to 3.
@@ -40,6 +52,7 @@ Where all reflectors restart, they rose: from 193 to 306 in `unheard-stops`, and
 ## Cost
 
 That of [the pings](headless.md#the-numbers). A write for a silent host can take 2 s longer, and so can the rest of its batch. A host's report has one more field, and its state in the API one more value.
+A PingRequest and a Pong have more fields, and there is one more datagram. A helper sees the addresses of the VMs that it brings. A host takes about 250 VMs a second this way, so a larger batch that lands on one host in that moment is late.
 
 ## Second reading
 

@@ -23,3 +23,8 @@ The wait is `TestAStartIntoAHoleHasConvergedOnlyOnceTheHoleIsClosedEverywhere`, 
 ## Cost
 
 Little at the peak rate. At ten times that rate the p99 [nearly doubled](tombstones.md#the-numbers). The intent and the protocols changed.
+
+## Second reading
+
+With a table that ignores a pending tombstone, the test of the stop and the test of the wait both fail.
+With a host that calls a change settled while its tombstone is pending, the test of the wait still passes; `TestProgressAndDescriptionCountWhatTheTableHolds` and `TestHostsForwardByTheInvariants` catch that.

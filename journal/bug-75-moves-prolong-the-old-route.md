@@ -22,3 +22,7 @@ The table keeps, with the earlier route, the seq of the move that left it, and t
 ## Cost
 
 None known.
+
+## Second reading
+
+Its test fails when each move begins the second again. A stop and a new start on the silent host, during the pending move, ended delivery at the old host within 0.94 s, in 30 seeds.

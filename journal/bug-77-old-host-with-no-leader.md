@@ -29,3 +29,8 @@ Two more runs of `seed-383` were cut short before their verdicts. Alone, and to 
 ## Cost
 
 With no leader too, a VM's packets are dropped if its new host takes over a second or two to announce it. A Confirmed has one more meaning.
+
+## Second reading
+
+Its test fails without the reflector's answer. Five more schedules followed a move to a silent host, in 30 seeds each. The last delivery at the old host came after 1.6 s with one reflector frozen or all restarting in turn,
+2.0 s with every control server dead, 2.24 s with all reflectors restarting again, and 2.96 s with both that and the loss of the majority. The last has next to no margin, though hosts do not count as connected then.

@@ -15,7 +15,7 @@ The brief has it keep forwarding in the second, so it does in the first. A lease
 Take two more, in both of which the API saves a start on H. In the first, H is cut off in that instant, and in the second it is not. The servers have heard the same, and must acknowledge the second, so they do the first.
 To ask H before they answer only moves the instant. H never hears of the VM, and cannot deliver to it.
 
-The second proof needs H to be cut from all who know. One that still reaches other hosts could be told by them, which is not built: that part is [bug 39](bug-39-host-loses-its-reflectors.md).
+The second proof needs H to be cut from all who know. One that still reaches other hosts is told by them: that part was [bug 39](bug-39-host-loses-its-reflectors.md).
 
 ## Fix
 

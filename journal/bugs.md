@@ -48,7 +48,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [36](bug-36-hosts-that-find-a-reflector.md) | hosts that found a reflector again dropped each other, and the API called them down | fixed |
 | [37](bug-37-island-loses-routes.md) | an island lost routes that worked | fixed |
 | [38](bug-38-two-halves.md) | two halves of the fleet dropped each other, and so did healthy hosts when reflectors kept freezing | fixed |
-| [39](bug-39-host-loses-its-reflectors.md) | a host that lost only its reflectors got no packets | partly fixed |
+| [39](bug-39-host-loses-its-reflectors.md) | a host that lost only its reflectors got no packets | fixed |
 | [40](bug-40-stop-past-the-history.md) | past the history, a stopped VM was reached after 3 s, and `wait=converged` was early | fixed |
 | [41](bug-41-replaced-reflectors.md) | a host that missed the replacement of its reflectors sent to old places for good | fixed |
 | [42](bug-42-death-with-no-reflector.md) | a host that dies while no reflector runs keeps its routes beyond 10 s | partly fixed |
@@ -56,7 +56,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [44](bug-44-set-listing.md) | a listing of an nftables set can miss hundreds of peers | fixed |
 | [45](bug-45-another-address.md) | an agent at another address than its registered one, or on IPv6, is a black hole that looks healthy | fixed |
 | [46](bug-46-deleted-tenant.md) | deleting a tenant sent its packets to an older host for 100 ms | fixed |
-| [47](bug-47-release-goes-back.md) | after a release, hosts send to the VM's first host again, which drops the packets | open |
+| [47](bug-47-release-goes-back.md) | after a release, hosts sent to the VM's first host again, which dropped the packets | fixed |
 | [48](bug-48-slow-disks-elect-nobody.md) | with 100 ms for a sync, no leader is ever elected | fixed |
 | [49](bug-49-restart-stops-writes.md) | with a majority up, writes wait without end after a restart | partly fixed |
 | [50](bug-50-restarted-agent-waits.md) | a restarted agent stayed "not ready" while there was no leader | fixed |
@@ -136,6 +136,8 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [152](bug-152-newer-disks-halt-too.md) | after a rollback, the cluster halted again for good when the newer disks were put back | fixed |
 | [160](bug-160-kept-reflector-stops-the-rescue.md) | a reflector that had not gone back made the servers wait for good, once their newer disks were back | fixed |
 | [165](bug-165-later-term-vouches-for-a-read.md) | a single server that is resumed answers old reads, although a reflector shows it a later term | fixed |
+| [170](bug-170-port-of-a-deleted-tenant.md) | after a failed update of the kernel, deleting a tenant could send its packets to another host for a moment | fixed |
+| [171](bug-171-kernel-shares-a-given-vm.md) | with Linux, a headless host's own VMs start to reach a VM that its helpers bring it | open |
 | [175](bug-175-restart-forgets-who-is-headless.md) | an agent that restarts takes headless hosts for up, and hears their stopped VMs again | fixed |
 | [176](bug-176-copy-of-a-disk-being-stamped.md) | a copy of a restored server's disk, made as it got its first stamp, is trusted | fixed |
 | [180](bug-180-a-laggard-outlasts-its-limit.md) | a stolen host holds up `wait=converged` for more than 13 s, or for good while a reflector is away | fixed |

@@ -46,7 +46,7 @@ on where every VM runs, and tells the reflectors. Run 1, 3 or 5.`,
 	flags.StringVar(&cfg.DataDir, "data-dir", node.DefaultDataDir, "the `DIR` for the log and its snapshots")
 	flags.StringVar(&cfg.Listen, "listen", "", "the `ADDRESS` for control servers and reflectors; by default the one in the roster")
 	flags.StringVar(&cfg.API, "api", "", "the `ADDRESS` of the API; by default the one in the roster")
-	flags.DurationVar(&cfg.ReleaseAfter, "release-after", 10*time.Minute, "how long an address stays hidden after its VM stopped away from home; 0 is for ever")
+	flags.DurationVar(&cfg.ReleaseAfter, "release-after", 10*time.Minute, "how long tables keep a whole route, and not one bit, for a VM that stopped away from home; 0 is for ever")
 	flags.DurationVar(&cfg.TimeEvery, "time-every", time.Second, "how often a change is timed to the last host, for the metrics; 0 is never")
 	flags.DurationVar(&cfg.CertificateLife, "certificate-life", pki.DefaultLife, "how long the certificates that it signs last; nodes renew them after a third of that")
 	flags.Uint8Var(&cfg.ShareBits, "share-bits", 12, "cut every CIDR into 2^N shares, one for each host; fixed by the cluster's first write")

@@ -14,7 +14,7 @@ var moveScenarios = []Scenario{
 	{Name: "shared-addresses", About: "two tenants' VMs with one address trade hosts", Exercises: basics, script: sharedAddresses},
 	{Name: "stale-relays", About: "packets follow a chain of hosts with old tables", Exercises: also(judge.Static, judge.CaughtUp), script: staleRelays},
 	{Name: "announcement-missed", About: "hosts hear of a move, and are cut off when its new host announces it", Exercises: also(judge.CaughtUp), script: announcementMissed},
-	{Name: "marker-released", About: "a released address leads back to a host that still points away", Exercises: basics,
+	{Name: "marker-released", About: "a marker falls due while the home host still points away", Exercises: basics,
 		script: markerReleased, releaseAfter: 2 * time.Second, unmixed: true},
 	{Name: "new-host-crashes", About: "the new host of a moved VM crashes", Exercises: also(judge.Withdrawn), script: hostOfMovedVMCrashes(1)},
 	{Name: "first-host-crashes", About: "the first host of a moved VM crashes", Exercises: also(judge.Withdrawn), script: hostOfMovedVMCrashes(0)},
@@ -138,9 +138,9 @@ func announcementMissed(s *stage) {
 	s.wait(7)
 }
 
-// markerReleased builds two tables that point at each other. The home host
+// markerReleased tries to build two tables that point at each other. The home host
 // hears only a reflector that has fallen behind, so it stays up and still
-// points to where the VM went. That host has gone back to the block.
+// points to where the VM went. That host must not go back to the block.
 func markerReleased(s *stage) {
 	h := s.hosts(3)
 	behind, others := s.reflectors()

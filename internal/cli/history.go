@@ -54,7 +54,7 @@ func PrintRecord(w io.Writer, r api.Record) error {
 	case api.Stop:
 		what = fmt.Sprintf("%s stopped on %s", vm, r.From)
 	case api.Release:
-		what = fmt.Sprintf("%s of tenant %s released to its block", r.Address, r.Tenant)
+		what = fmt.Sprintf("%s of tenant %s is vacant: its marker was released", r.Address, r.Tenant)
 	case api.PutTenant:
 		what = fmt.Sprintf("tenant %s created with %s", r.Tenant, r.CIDR)
 	case api.DeleteTenant:

@@ -22,7 +22,7 @@ import (
 // maxTableReads bounds the reads of whole tables under way: each is megabytes of JSON.
 const maxTableReads = 8
 
-var routeKinds = map[route.State]string{route.Announced: api.Exception, route.Owed: api.Owed, route.Marker: api.Marker}
+var routeKinds = map[route.State]string{route.Announced: api.Exception, route.Owed: api.Owed, route.Marker: api.Marker, route.Vacant: api.Vacant}
 
 type getTimeline struct {
 	HostPath

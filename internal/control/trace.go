@@ -182,7 +182,7 @@ func (t tracer) entry(node string, a *wire.Answer) api.Entry {
 	switch {
 	case a.Entry.Local != 0:
 		e.Kind, e.Host, e.HostDown, e.Seq = api.Local, node, false, uint64(a.Entry.Local)
-	case rt.Seq != 0:
+	case rt.Seq != 0, rt.State == route.Vacant:
 		e.Kind = routeKinds[rt.State]
 	case rt.Host != 0:
 		e.Kind = api.InBlock

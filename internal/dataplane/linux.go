@@ -42,7 +42,9 @@ func (l *linux) Close() error { return errors.Join(l.probes.Close(), l.follower.
 func (l *linux) Ping(pings []speaker.AddressedPing) {
 	signer := probe.NewSigner(l.probes.ProbeKey)
 	for _, ping := range pings {
-		_ = l.probes.tunnel.Send(ping.Addr.Addr(), pingPacket(&ping.Ping, signer)) // then no pong comes
+		for _, m := range ping.Messages() {
+			_ = l.probes.tunnel.Send(ping.Addr.Addr(), pingPacket(m, signer)) // then no pong comes
+		}
 	}
 }
 

@@ -49,7 +49,9 @@ func (u *UDP) Follow() {}
 func (u *UDP) Ping(pings []speaker.AddressedPing) {
 	signer := probe.NewSigner(u.ProbeKey)
 	for _, ping := range pings {
-		u.packets.WriteToUDPAddrPort(pingPacket(&ping.Ping, signer), ping.Addr)
+		for _, m := range ping.Messages() {
+			u.packets.WriteToUDPAddrPort(pingPacket(m, signer), ping.Addr)
+		}
 	}
 }
 

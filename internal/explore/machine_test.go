@@ -104,10 +104,11 @@ func (c clock) fingerprint(v reflect.Value) (sum uint64) {
 			return 0
 		}
 		if v.Type() == tableType { // its routes count, and not how they are laid out
-			for r := range (*route.Table)(v.UnsafePointer()).All() {
+			table := (*route.Table)(v.UnsafePointer())
+			for r := range table.All() {
 				sum += maphash.Comparable(seed, r)
 			}
-			return sum
+			return sum + table.Vacancies().Digest()
 		}
 		return chain(1, c.fingerprint(v.Elem()))
 	case reflect.Struct:

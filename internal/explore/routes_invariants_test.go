@@ -90,6 +90,9 @@ func (v version) explains(h route.HostID, d fib.Decision) bool {
 	if d.Seq == 0 {
 		to = v.home
 	}
+	if v.vacant {
+		return d.Result == probe.NoRoute && (d.Seq == 0 || d.Seq == v.seq)
+	}
 	named := d.Seq == v.seq || d.Seq == 0 && v.byBlock
 	return named && (d.Result != probe.Forwarded || d.Next == to) && (d.Result != probe.Delivered || h == to)
 }
@@ -176,6 +179,8 @@ func wanted(history *intentView, h route.HostID, a int) fib.Decision {
 	switch v := history.last(a); {
 	case v.host == h:
 		return fib.Decision{Result: probe.Delivered, Seq: v.seq}
+	case v.vacant:
+		return fib.Decision{Result: probe.NoRoute}
 	case !v.byBlock:
 		return fib.Decision{Result: probe.Forwarded, Next: v.host, Seq: v.seq}
 	case history.home == 0 || history.deleted:

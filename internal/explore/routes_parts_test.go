@@ -131,6 +131,7 @@ type version struct {
 	home    route.HostID
 	byBlock bool // no exception or tombstone covers the block
 	stop    bool
+	vacant  bool // its tombstone was released
 	// cameHome is set if the VM came to the block's host from under an exception or a tombstone.
 	cameHome bool
 }
@@ -141,13 +142,9 @@ func (p *parts) viewIntent(s *intent.State) intentView {
 	for a := range keys {
 		v.versions[a] = []version{{home: firstHome, byBlock: true}}
 	}
-	var digests [mostAddresses]uint64
 	for _, c := range image.History {
 		v.add(c)
-		if a := slices.Index(keys[:], c.Key); a >= 0 {
-			digests[a] = v.last(a).digest(c.Key)
-		}
-		v.digests = append(v.digests, digests[0]+digests[1])
+		v.digests = append(v.digests, v.digest())
 		v.extensions = append(v.extensions, p.send(&wire.Changes{Changes: []route.Change{c}}))
 	}
 	for _, kept := range []int{len(image.History), 1, 0} {
@@ -172,7 +169,11 @@ func (v *intentView) add(c route.Change) {
 	}
 	next := version{seq: c.Seq, host: c.To, home: v.home, stop: c.From != 0 && c.To == 0}
 	at := cmp.Or(c.To, c.From) // zero for a release
-	next.byBlock = at == 0 || at == v.home
+	if at == 0 {
+		// A tombstone of a stop away from home ends only with its tenant. The others end with their block's host.
+		next.vacant = !v.last(a).byBlock && !v.deleted
+	}
+	next.byBlock = at == 0 && !next.vacant || at != 0 && at == v.home
 	next.cameHome = c.To != 0 && next.byBlock && !v.last(a).byBlock
 	v.versions[a] = append(v.versions[a], next)
 }
@@ -209,14 +210,20 @@ func (v *intentView) lastStop(address int, upTo route.Seq) (stop route.Seq) {
 	return stop
 }
 
-func (v version) digest(k route.Key) uint64 {
-	switch {
-	case v.byBlock:
-		return 0
-	case v.host == 0:
-		return route.Route{Key: k, Seq: v.seq, State: route.Marker}.Digest()
+func (v *intentView) digest() (sum uint64) {
+	var vacant route.Vacancies
+	for a, k := range keys {
+		switch last := v.last(a); {
+		case last.byBlock, last.vacant && v.deleted:
+		case last.vacant:
+			vacant.Add(k)
+		case last.host == 0:
+			sum += route.Route{Key: k, Seq: last.seq, State: route.Marker}.Digest()
+		default:
+			sum += route.Route{Key: k, Seq: last.seq, Host: last.host}.Digest()
+		}
 	}
-	return route.Route{Key: k, Seq: v.seq, Host: v.host}.Digest()
+	return sum + vacant.Digest()
 }
 
 // An input is what a RIB or a table is given.

@@ -63,6 +63,7 @@ func (t *Table) Describe(withRoutes bool) *wire.Answer {
 	for h := range t.fleet.all() {
 		a.Digest += h.Digest()
 	}
+	a.Digest += t.routes.Vacancies().Digest()
 	for r := range t.routes.All() {
 		a.Digest += r.Digest()
 		switch r.State {

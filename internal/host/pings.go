@@ -35,10 +35,27 @@ func (a *agent) reportPongsAfter(wait time.Duration, reflector *session.Conn, ro
 	})
 }
 
+// takeAssign checks the signatures without the lock, and only those of news.
+func (a *agent) takeAssign(m *wire.SignedAssign, from netip.AddrPort) {
+	var news bool
+	if a.step(func(time.Duration) { news = a.speaker.Lacks(m, from) }); !news {
+		return
+	}
+	who, err := a.Node.Signer(m.Certificate, pki.AssignPurpose, m.Statement(), m.Signature)
+	if err == nil && who.Role == pki.Reflector {
+		a.step(func(time.Duration) { a.speaker.Give(m, who.ID) })
+		a.plane.Follow()
+	}
+}
+
 // TakePing implements dataplane.Router.
 func (a *agent) TakePing(m wire.Message, from netip.AddrPort) []wire.Message {
 	if m, ok := m.(*wire.Credential); ok {
 		a.takeCredential(m, from)
+		return nil
+	}
+	if m, ok := m.(*wire.SignedAssign); ok {
+		a.takeAssign(m, from)
 		return nil
 	}
 	a.mu.Lock()

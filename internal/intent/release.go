@@ -24,7 +24,8 @@ func (s *State) Confirmations(settled Settled, limit int) (confirmed []route.Pla
 }
 
 // DueMarkers returns up to limit of the oldest markers that were made up to a seq,
-// and that their blocks' hosts have settled, for Command.Release.
+// and that their blocks' hosts have settled, for Command.Release. Until then that host
+// may still run the VM, and the marker has kernels drop what it sends from the address.
 func (s *State) DueMarkers(through route.Seq, settled Settled, limit int) (due []route.Placement) {
 	for m := range all(s.markerQueue) {
 		if len(due) == limit || m.seq > through {
@@ -50,9 +51,11 @@ func (s *State) release(p route.Placement) {
 	}
 }
 
+// releaseMarker frees the marker's place in every table. The address stays hidden, since its block is an older location.
 func (s *State) releaseMarker(key route.Key) {
 	s.removeMarker(s.tenantByID[key.Tenant()], key)
-	s.emit(route.Change{Key: key, Effect: route.Remove})
+	s.vacant.Add(key)
+	s.emit(route.Change{Key: key, Effect: route.SetVacant})
 }
 
 // releaseUnconfirmed follows the removal of a host or a tenant, after which no

@@ -55,6 +55,7 @@ type PingScheduler struct {
 	startAt  time.Duration
 	arrivals Arrivals
 	pingedAt deadlines
+	hastened route.HostSet // to be pinged at once
 	lastID   uint64
 	sent     map[uint64]*sentOrder // by id
 }
@@ -98,6 +99,7 @@ func (p *PingScheduler) Due(r *Reachability, helpers []route.HostID, now time.Du
 			if wanted > 0 && isHelper && helper != h && !repeat && len(list) < wire.MostPings {
 				lists[helper] = append(list, h)
 				p.pingedAt.set(h, now)
+				p.hastened.Remove(h)
 				wanted--
 			}
 		}
@@ -113,11 +115,14 @@ func (p *PingScheduler) Due(r *Reachability, helpers []route.HostID, now time.Du
 	return orders
 }
 
+// Hasten makes a suspect's next pings due.
+func (p *PingScheduler) Hasten(h route.HostID) { p.hastened.Add(h) }
+
 // dueSuspects returns the suspects to ping now, first those that have waited longest.
 func (p *PingScheduler) dueSuspects(r *Reachability, now time.Duration) (due []route.HostID) {
 	for h := range r.suspects.All() {
 		last := p.pingedAt.get(h)
-		if last == 0 || now-last >= r.pingInterval(h, last, now) {
+		if last == 0 || p.hastened.Has(h) || now-last >= r.pingInterval(h, last, now) {
 			due = append(due, h)
 		}
 	}

@@ -134,6 +134,9 @@ func (r *Reachability) watch(suspects route.HostSet, helpers int) {
 	r.helpers = helpers
 }
 
+// Suspects reports whether a host is to be pinged.
+func (r *Reachability) Suspects(h route.HostID) bool { return r.suspects.Has(h) }
+
 // Reached notes that a helper has had a pong from a suspect. It returns the cursor
 // that the suspect has by the word of enough helpers, or zero.
 func (r *Reachability) Reached(h, helper route.HostID, cursor route.Seq, askedAt time.Duration) route.Seq {

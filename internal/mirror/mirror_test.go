@@ -202,3 +202,28 @@ func benchmarkPlan(b *testing.B, w *world, up route.HostSet) {
 		})
 	}
 }
+
+func TestADeletedTenantsPortUncoversNothingAfterAPlanThatFailed(t *testing.T) {
+	w := running()
+	other := route.KeyOf(1, 5) // whose port keeps the tenant's table in use
+	w.assign(other, wire.Run, 8)
+	w.kernel.Ports[8] = true
+	w.mirror.SetPort(8, true)
+	for _, step := range w.mirror.Plan(w.now) {
+		w.kernel.do(step)
+	}
+	w.assign(here, wire.Leave, 0)
+	w.set(here, route.Announced, 3)
+	w.kernel.do(w.mirror.Plan(w.now)[0]) // and the port is still wired
+	w.mirror.Adopt(w.kernel.read(), w.now)
+
+	u := w.update()
+	u.Tenants = []route.Tenant{{ID: 1, Seq: u.To}}
+	w.table.Apply(u)
+	for _, step := range w.mirror.Plan(w.now) {
+		w.kernel.do(step)
+		if got := w.kernel.resolve(1, tenants[0].Addr(here)); got.via.IsValid() {
+			t.Fatalf("after %v, packets of the deleted tenant go to %v", step, got.via)
+		}
+	}
+}

@@ -86,6 +86,9 @@ func (m *Mirror) Plan(now time.Duration) []Step {
 	}
 	for id := range p.whole {
 		p.compareAll(m.tenants[id])
+		for k := range m.table.Vacant(id) {
+			p.compareException(k)
+		}
 	}
 	if len(p.whole) > 0 || len(p.changed) > 0 {
 		for k, h := range m.table.Mentions() {
@@ -130,6 +133,12 @@ func (p *plan) chooseTenants(all bool) {
 }
 
 func (p *plan) close(t *tenant) {
+	for w := range p.wirings {
+		// A plan that failed halfway can have left a route under the port, which to unwire would uncover.
+		if w.Tenant == t.ID && w.Addr.Is4() {
+			p.set(t, nameOf(Exception, w.Addr, 32), netip.Addr{})
+		}
+	}
 	if t.listed {
 		p.add(closeTenants, Step{Op: CloseTenant, Tenant: t.ID})
 	}

@@ -13,6 +13,9 @@ import (
 // what is signed, so a signature for one kind is worthless for another.
 type Purpose string
 
+// AssignPurpose is that of a reflector's assignment to a host that it does not reach.
+const AssignPurpose Purpose = "assignment"
+
 // SignStatement signs some bytes with the authority's key. Only control servers
 // have that key and every node has its certificate, so the statement can pass
 // through reflectors and hosts without their being trusted.

@@ -75,9 +75,9 @@ var Bugs = []Bug{
 		Edits: []Edit{{"internal/rib/rib.go", "case needsHost && !e.announced:", "case needsHost && !e.announced && pending.State != route.Marker:"}},
 	},
 	{
-		// The tombstone of a stop away from home is released by its age alone.
-		Name: "release-without-confirmation", Simulated: true,
-		Edits: []Edit{{"internal/intent/release.go", "settled(home) >= m.seq", "true"}},
+		// A host takes a released address to be its block's again.
+		Name: "release-uncovers-the-block", Simulated: true,
+		Edits: []Edit{{"internal/fib/forward.go", "!ok || r.State == route.Removed", "!ok || r.State == route.Vacant || r.State == route.Removed"}},
 	},
 	{
 		Name: "drop-while-a-move-is-pending", Simulated: true,

@@ -53,8 +53,8 @@ var routingRules = []Rule{
 		Edits: useUnannounced,
 	},
 	{
-		Name: "a release waits for the block's host", Breaks: sendsToUninformed,
-		Edits: edit("intent/release.go", "home == 0 || settled(home) >= m.seq", "true"),
+		Name: "a release leaves the block covered", Breaks: digestDiffers,
+		Edits: edit("route/change.go", "r.State = Vacant", "r.State = Removed"),
 	},
 	{
 		Name: "the leader records only what a host has settled", Breaks: uncoversEarly,

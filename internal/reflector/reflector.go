@@ -57,9 +57,12 @@ func Run(ctx context.Context, config Config) error {
 		Roster:       members,
 		SaveRoster:   func(r roster.Roster) { config.Node.OfferSoon(r, config.Logger) },
 		VerifyRoster: config.Node.VerifyRoster,
-		Seed:         rand.Uint64(),
-		Logger:       config.Logger,
-		Expires:      config.Node.Expires,
+		Sign: func(statement []byte) (certificate, signature []byte) {
+			return config.Node.Certificate().Leaf.Raw, config.Node.SignOwn(pki.AssignPurpose, statement)
+		},
+		Seed:    rand.Uint64(),
+		Logger:  config.Logger,
+		Expires: config.Node.Expires,
 
 		Checkpoint:     checkpoint.load(),
 		SaveCheckpoint: checkpoint.save,

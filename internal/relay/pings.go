@@ -2,6 +2,7 @@ package relay
 
 import (
 	"iter"
+	"maps"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/liveness"
@@ -17,8 +18,9 @@ const helperSilence = 2 * liveness.Keepalive
 // that the reflector hears ping those that it does not.
 type pings struct {
 	scheduler *liveness.PingScheduler
-	helpers   []route.HostID // in order
-	fleet     route.HostSet  // all the hosts that there may be
+	helpers   []route.HostID           // in order
+	fleet     route.HostSet            // all the hosts that there may be
+	lacking   map[route.HostID]lacking // only for hosts that are being pinged
 }
 
 // survey finds the helpers and the fleet. The RIB may be nil.
@@ -46,7 +48,11 @@ func (p *pings) survey(hosts iter.Seq[*hostSession], intent *rib.RIB, readUntil 
 
 // send sends the requests that are due, and returns how many pings they ask for.
 func (p *pings) send(evidence *liveness.Reachability, sessions []*hostSession, now time.Duration) (count uint64) {
+	maps.DeleteFunc(p.lacking, func(h route.HostID, _ lacking) bool { return !evidence.Suspects(h) })
 	for _, order := range p.scheduler.Due(evidence, p.helpers, now) {
+		for _, h := range order.Hosts {
+			order.Assigns = append(order.Assigns, p.lacking[h].assigns...)
+		}
 		sessions[order.Helper].send(&order.PingRequest)
 		count += uint64(len(order.Hosts))
 	}
@@ -57,11 +63,15 @@ func (p *pings) send(evidence *liveness.Reachability, sessions []*hostSession, n
 // to a reflector that has restarted or was away, so the cursor in its pongs stands for them.
 func (h *hostSession) takePingResult(r *Relay, m *wire.PingResult) {
 	for i := range m.Reached {
-		screenPong(&m.Reached[i], r.history.Lineage)
+		screenPong(&m.Reached[i], r.history.Lineage, r.intent())
 	}
 	for _, reached := range r.pings.scheduler.Take(&r.judge.Reachability, h.id, m, r.now) {
-		if r.rib == nil || r.host(reached.Host) != nil {
+		own := r.host(reached.Host)
+		if r.rib == nil || own != nil && r.readUntil-own.heard < helperSilence {
 			continue
+		}
+		if r.rib.Registered(reached.Host) && !r.history.halted() {
+			r.noteLacking(reached.Host, reached.Cursor)
 		}
 		for _, vm := range r.rib.Unannounced(reached.Host, reached.Cursor) {
 			r.accept(vm)
@@ -72,9 +82,13 @@ func (h *hostSession) takePingResult(r *Relay, m *wire.PingResult) {
 
 // screenPong takes from a pong what does not hold in the reflector's history.
 // A host that has another history would deliver to VMs that this one lacks.
-func screenPong(pong *wire.Reached, history route.Lineage) {
+// It leaves in Cursor how far the host runs its VMs, however it was given them.
+func screenPong(pong *wire.Reached, history route.Lineage, intent route.Seq) {
 	if history.Contains(pong.Holds) {
 		pong.Cursor = min(pong.Cursor, pong.Holds.Seq)
+		if pong.AsOf <= intent { // or else the host may lack a VM that is still there by this intent
+			pong.Cursor = max(pong.Cursor, min(pong.Given, pong.AsOf))
+		}
 		return
 	}
 	pong.Cursor = 0

@@ -21,7 +21,7 @@ func TestAPongCountsOnlyAsFarAsItIsOfTheReflectorsHistory(t *testing.T) {
 		"another history":           {route.Checkpoint{Seq: 18, Branch: 8, Term: 1}, false, 0},
 	} {
 		pong := wire.Reached{Ready: true, Cursor: 15, Holds: c.holds}
-		screenPong(&pong, history)
+		screenPong(&pong, history, 20)
 		if pong.Ready != c.ready || pong.Cursor != c.cursor {
 			t.Errorf("%s: %+v", name, pong)
 		}
@@ -59,5 +59,15 @@ func TestALoneWordGoesToNoOtherHost(t *testing.T) {
 	s.hosts = append(s.hosts, honest)
 	if toldOf(honest, 4*time.Second) {
 		t.Error("an honest host is told that the dead host is headless")
+	}
+}
+
+func TestWhatAHostWasGivenCountsOnlyOnceTheIntentHasComeAsFar(t *testing.T) {
+	history := route.Lineage{Checkpoint: route.Checkpoint{Seq: 20, Branch: 7, Term: 1}, Branches: route.Branches{{ID: 7, Term: 1}}}
+	for intent, want := range map[route.Seq]route.Seq{18: 15, 19: 17} {
+		pong := wire.Reached{Ready: true, Cursor: 15, Holds: route.Checkpoint{Seq: 15, Branch: 7, Term: 1}, Given: 17, AsOf: 19}
+		if screenPong(&pong, history, intent); pong.Cursor != want {
+			t.Errorf("with the intent at %d, the host runs its VMs up to %d, and not %d", intent, pong.Cursor, want)
+		}
 	}
 }

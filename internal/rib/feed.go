@@ -79,7 +79,9 @@ func (r *RIB) addRoutes(routes *wire.Routes, e *entry) {
 	case held && now.Seq == e.Seq:
 		routes.Add(now)
 		r.noteFed(now)
-	case !held && (e.Effect == route.Remove || e.stopsAfterMove()):
+	case now.State == route.Vacant && e.Effect == route.SetVacant:
+		routes.Add(route.Route{Key: e.Key, Seq: e.Seq, State: route.Vacant})
+	case !held && (e.Effect == route.Remove || e.Effect == route.SetVacant || e.stopsAfterMove()):
 		routes.Add(route.Route{Key: e.Key, Seq: e.Seq, State: route.Removed})
 	}
 }
@@ -119,6 +121,7 @@ func (r *RIB) Snapshot() *wire.Update {
 	u := &wire.Update{
 		To:       r.cursor,
 		Snapshot: true,
+		Vacant:   r.table.Vacancies().Pages(),
 		Tenants:  slices.SortedFunc(maps.Values(r.tenants), func(a, b route.Tenant) int { return cmp.Compare(a.ID, b.ID) }),
 		Hosts:    slices.SortedFunc(maps.Values(r.hosts), func(a, b route.Host) int { return cmp.Compare(a.ID, b.ID) }),
 	}

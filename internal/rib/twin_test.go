@@ -298,7 +298,7 @@ func (w *world) justifies(changes []route.Change, d fib.Decision) bool {
 	if d.Seq != 0 {
 		return d.Seq == c.Seq && d.Next == c.To && confirmed >= c.Seq
 	}
-	if c.Effect == route.SetException || c.Effect == route.SetMarker {
+	if c.Effect == route.SetException || c.Effect == route.SetMarker || c.Effect == route.SetVacant {
 		return false
 	}
 	return !slices.ContainsFunc(changes, func(c route.Change) bool {

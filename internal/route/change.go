@@ -19,11 +19,13 @@ const (
 	// SetMarker is a stop of a VM that had an exception.
 	SetMarker
 	// Remove is a start or a move that brings an address home from under an
-	// exception or a marker, or the release of a marker.
+	// exception, a marker or a vacancy. It also ends a marker that has no block left to cover.
 	Remove
 	// StopAtHome is a stop on the host whose block holds the address. Tables get a
 	// marker for it only if that host is slow to confirm it, and only until it has.
 	StopAtHome
+	// SetVacant is the release of a marker.
+	SetVacant
 )
 
 // Change is one step of the cluster's history. It is about a tenant, a host,
@@ -55,6 +57,8 @@ func (c Change) Route() (Route, bool) {
 		r.State = Marker
 	case Remove:
 		r.State = Removed
+	case SetVacant:
+		r.State = Vacant
 	default:
 		return Route{}, false
 	}

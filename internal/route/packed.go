@@ -59,7 +59,7 @@ func Load(rows Rows, seed uint64) (t *Table, owed []Route) {
 			}
 			n := partOf(r.Key)
 			rank := n<<(64-partBits) | uint64(r.Key)
-			if rank <= last || r.State == Removed {
+			if rank <= last || r.State == Removed || r.State == Vacant {
 				return loadUnsorted(rows, seed)
 			}
 			p := &t.parts[n]

@@ -118,9 +118,14 @@ const (
 	Marker
 	// Removed hands the address back to its block. Tables do not store it.
 	Removed
+	// Vacant is a marker that has been released. It drops packets as before, but a table
+	// keeps only a bit for it, and no seq: see Vacancies.
+	Vacant
 )
 
-func (s State) String() string { return [...]string{"announced", "owed", "marker", "removed"}[s] }
+func (s State) String() string {
+	return [...]string{"announced", "owed", "marker", "removed", "vacant"}[s]
+}
 
 // Route is what is known of one address beyond what its block says.
 type Route struct {

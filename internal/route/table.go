@@ -18,9 +18,11 @@ const (
 type Table struct {
 	used   int
 	seed   uint64 // keeps a tenant from choosing addresses that collide
-	digest uint64 // the sum of every route's Digest
+	digest uint64 // the sum of every route's Digest, and that of vacant
 	sink   uint64 // keeps the compiler from dropping Prefetch's reads
 	parts  [parts]part
+
+	vacant Vacancies // no key of it has a route
 
 	packed int  // how many parts are: see packed.go
 	rows   Rows // nil if none is
@@ -69,11 +71,29 @@ func (t *Table) Len() int { return t.used }
 // Digest sums up the routes, whatever the order that they came in.
 func (t *Table) Digest() uint64 { return t.digest }
 
-// Get returns the route for k.
+// Get returns the route for k, which has no seq if k is vacant.
 func (t *Table) Get(k Key) (Route, bool) {
 	p, i := t.find(k)
-	return t.get(p, i, k)
+	r, ok := t.get(p, i, k)
+	if !ok && t.vacant.Has(k) {
+		return Route{Key: k, State: Vacant}, true
+	}
+	return r, ok
 }
+
+// Vacancies returns the addresses that are vacant. Len, All and Sorted leave them out.
+// The caller must not change the set.
+func (t *Table) Vacancies() *Vacancies { return &t.vacant }
+
+// LoadVacancies completes a table that was made from a snapshot's routes.
+func (t *Table) LoadVacancies(pages []VacancyPage) {
+	t.digest -= t.vacant.Digest()
+	t.vacant = NewVacancies(pages)
+	t.digest += t.vacant.Digest()
+}
+
+// DropVacancies follows the deletion of a tenant.
+func (t *Table) DropVacancies(deleted TenantID) { t.digest += t.vacant.RemoveTenant(deleted) }
 
 // get is Get, after find.
 func (t *Table) get(p *part, i int, k Key) (Route, bool) {
@@ -98,6 +118,12 @@ func (t *Table) Prefetch(routes []Route) {
 
 // Put makes r the route for its key, or removes that route if r says so.
 func (t *Table) Put(r Route) {
+	if r.State == Vacant {
+		t.digest += t.vacant.Add(r.Key)
+		r.State = Removed
+	} else {
+		t.digest += t.vacant.Remove(r.Key)
+	}
 	p, i := t.find(r.Key)
 	if old, ok := t.get(p, i, r.Key); ok {
 		t.used, t.digest = t.used-1, t.digest-old.Digest()

@@ -98,3 +98,40 @@ func TestShares(t *testing.T) {
 		}
 	}
 }
+
+// Vacancies lie apart from the routes, so compare them with a map through every way in and out.
+func TestVacantAddressesCostNoRouteAndSurviveASnapshot(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		table, want := NewTable(0, 1), map[Key]State{}
+		offsets := rapid.SampledFrom([]uint32{0, 1, 15, 16, 1023, 1024, 1<<16 - 1, 1 << 16, MaxOffset})
+		tenants := rapid.SampledFrom([]TenantID{1, 2, MaxTenant})
+		for range rapid.IntRange(0, 60).Draw(t, "changes") {
+			k := KeyOf(tenants.Draw(t, "tenant"), offsets.Draw(t, "offset"))
+			want[k] = rapid.SampledFrom([]State{Vacant, Vacant, Marker, Removed}).Draw(t, "state")
+			table.Put(Route{Key: k, Seq: 1, State: want[k]})
+		}
+		deleted := tenants.Draw(t, "deleted")
+		table.DropVacancies(deleted)
+
+		copied, markers := NewTable(0, 2), 0
+		for r := range table.All() {
+			copied.Put(r)
+		}
+		copied.LoadVacancies(table.Vacancies().Pages())
+		for k, state := range want {
+			if state == Marker {
+				markers++
+			} else if k.Tenant() == deleted {
+				state = Removed
+			}
+			r, held := copied.Get(k)
+			listed := slices.Contains(slices.Collect(copied.Vacancies().Of(k.Tenant())), k)
+			if held != (state != Removed) || held && r.State != state || listed != (state == Vacant) {
+				t.Fatalf("%v has %+v, held %v and listed %v; want %v", k, r, held, listed, state)
+			}
+		}
+		if table.Len() != markers || table.Digest() != copied.Digest() {
+			t.Fatalf("%d routes for %d markers, and the digests are %x and %x", table.Len(), markers, table.Digest(), copied.Digest())
+		}
+	})
+}

@@ -29,6 +29,8 @@ type host struct {
 	reached map[route.Key]int // the furthest it has been in each address's history, in any life
 	// carriedOut is the seq up to which it has had every change to its VMs, in any life.
 	carriedOut route.Seq
+	// given has the last VM that helpers brought it for an address. That takes the packets of any earlier one.
+	given map[route.Key]route.Seq
 }
 
 func (h *host) boot() {
@@ -110,7 +112,7 @@ func (h *host) serve(reflector uint32, e *end) handler {
 		ended: func() { h.speaker.Disconnect(reflector, h.now) },
 		receive: func(m wire.Message, frame []byte) {
 			if request, ok := m.(*wire.PingRequest); ok {
-				h.ping(e, request)
+				h.ping(e, reflector, request)
 				return
 			}
 			take(m)

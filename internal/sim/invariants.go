@@ -42,6 +42,9 @@ func (w *world) checkNoRevert(h *host, a *address, d fib.Decision) {
 			to = v.home
 		}
 		named := d.Seq == v.seq || d.Seq == 0 && v.byBlock
+		if v.vacant {
+			named = d.Seq == 0 && d.Result == probe.NoRoute
+		}
 		if named && (d.Result != probe.Forwarded || d.Next == to) && (d.Result != probe.Delivered || h.id == to) {
 			h.reached[a.key] = i
 			return

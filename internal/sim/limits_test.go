@@ -98,7 +98,8 @@ func TestAVMThatIsPlacedOnAHostJustAsThatIsCutOffIsReached(t *testing.T) {
 }
 
 func TestAVMThatIsPlacedOnAHostJustAsThatLosesItsReflectorsIsReached(t *testing.T) {
-	expectBug(t, "39", "host-2 does not deliver", func(w *world) {
+	t.Parallel()
+	playCase(t, 3, func(w *world) {
 		w.behead(w.hosts[0])
 		w.checkNewVMIsReached()
 	})

@@ -29,7 +29,8 @@ func (w *world) checkCovered(h *host, a *address, d fib.Decision) {
 		return
 	}
 	stop, startedSince := a.lastStop(h.table.Cursor())
-	if !startedSince && stop.home == d.Next && w.hosts[d.Next-1].carriedOut < stop.seq {
+	home := w.hosts[d.Next-1]
+	if !startedSince && stop.home == d.Next && max(home.carriedOut, home.given[a.key]) < stop.seq {
 		w.failf("%s uncovers %v, and host-%d has not carried out stop %d", h.name, a, d.Next, stop.seq)
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // ping serves a reflector's request, as package host does.
-func (h *host) ping(reflector *end, request *wire.PingRequest) {
+func (h *host) ping(reflector *end, signer uint32, request *wire.PingRequest) {
 	round := h.pinger.Begin(request)
 	for _, ping := range round.Pings {
 		target := h.hosts[ping.To-1]
@@ -18,10 +18,20 @@ func (h *host) ping(reflector *end, request *wire.PingRequest) {
 			h.pinger.Take(&wire.Pong{Token: ping.Token, Reached: wire.Reached{Host: ping.To, Ready: true}})
 			continue
 		}
+		for _, m := range ping.Assigns {
+			h.datagram(target, func() {
+				if target.speaker.Lacks(&m, h.address()) { // signatures are only pretended
+					target.speaker.Give(&m, signer)
+					target.noteGiven()
+					target.checkHost(target, &m)
+					target.program()
+				}
+			})
+		}
 		h.datagram(target, func() {
 			pong := target.speaker.Pong(&ping.Ping)
 			if pong.Ready {
-				target.noteAnnouncedUpTo(pong.Cursor)
+				target.noteAnnouncedUpTo(max(pong.Cursor, pong.Given))
 			}
 			target.datagram(h, func() {
 				for _, m := range h.pinger.Take(pong) {
@@ -45,9 +55,23 @@ func (h *host) hear(m wire.Message, from *host) {
 	}
 }
 
+func (h *host) noteGiven() {
+	if h.given == nil {
+		h.given = map[route.Key]route.Seq{}
+	}
+	for _, vm := range h.table.GivenVMs() {
+		h.given[vm.Key] = vm.Seq
+	}
+	h.memory = max(h.memory, h.table.Highest())
+}
+
 // noteAnnouncedUpTo lets the checks see what the cursor in a pong announces.
 func (h *host) noteAnnouncedUpTo(cursor route.Seq) {
-	for _, p := range h.table.VMs() {
+	vms := h.table.VMs()
+	for _, vm := range h.table.GivenVMs() {
+		vms = append(vms, vm.Placement)
+	}
+	for _, p := range vms {
 		if p.Seq <= cursor && !h.truth.announced[p] {
 			h.truth.announced[p] = true
 			h.checkAnnounced(p)

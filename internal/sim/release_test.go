@@ -1,38 +1,47 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/probe"
 )
 
 func TestAReleaseSendsNoPacketToAHostThatTheVMHadLeft(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, knownbug.Bug{ID: "47", Failure: "which the VM had left"}, func() error {
-		w := newWorld(1, 3, 3, nil)
-		w.setUp()
-		w.commit(api.Op{Verb: api.PutTenant, Tenant: "quiet", CIDR: "10.0.0.0/24"})
-		w.commit(api.Op{Verb: api.Start, Tenant: "quiet", VM: "web", Host: "host-1"})
-		w.commit(api.Op{Verb: api.Move, Tenant: "quiet", VM: "web", Host: "host-2"})
-		w.commit(api.Op{Verb: api.Stop, Tenant: "quiet", VM: "web"})
+	playCase(t, 3, func(w *world) {
+		w.commit(api.Op{Verb: api.PutTenant, Tenant: "brief", CIDR: "10.0.0.0/24"})
+		w.commit(api.Op{Verb: api.Start, Tenant: "brief", VM: "web", Host: "host-1"})
+		w.commit(api.Op{Verb: api.Move, Tenant: "brief", VM: "web", Host: "host-2"})
+		w.commit(api.Op{Verb: api.Stop, Tenant: "brief", VM: "web"})
 		w.run(withdrawWithin)
 		a, sender := w.truth.addresses[len(w.truth.addresses)-1], w.hosts[2]
-		if _, d := w.follow(sender, a); d.Result != probe.NoRoute {
-			t.Fatalf("before the release a packet ends in %+v", d)
+		checkDropped := func(when string) {
+			w.checkConverged()
+			if path, d := w.follow(sender, a); len(path) > 1 || d.Result != probe.NoRoute {
+				w.failf("%s, packets go by %v to a host which the VM had left", when, path)
+			}
 		}
+		checkDropped("before the release")
 
 		w.release(100)
 		w.run(convergeWithin)
-		w.checkConverged() // so whatever else happens, no packet is delivered
-		if err := w.verdict(1); err != nil {
-			t.Fatal(err)
+		checkDropped("after the release")
+		if left := sender.table.Describe(false).Markers; left != 0 {
+			w.failf("the release left %d markers in the table", left)
 		}
-		if path, _ := w.follow(sender, a); len(path) > 1 {
-			return fmt.Errorf("after the release, packets go to host-%d, which the VM had left", path[1])
+
+		for _, r := range w.reflectors {
+			r.kill()
+			r.start()
 		}
-		return nil
+		sender.kill()
+		sender.start()
+		w.run(withdrawWithin)
+		checkDropped("after an image and a snapshot")
+
+		w.commit(api.Op{Verb: api.Start, Tenant: "brief", VM: "next", Host: "host-1"})
+		w.run(convergeWithin)
+		w.checkDelivers(sender, []*address{a})
 	})
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -41,6 +42,7 @@ type version struct {
 	host    route.HostID // zero while no VM has the address
 	byBlock bool         // no exception or marker hides the block
 	home    route.HostID // the host that has its block, or zero
+	vacant  bool         // its marker has been released
 }
 
 func newTruth() truth {
@@ -58,15 +60,23 @@ func (t *truth) commit(cmd intent.Command) []route.Change {
 		} else if ok {
 			t.table[c.Key] = r
 		}
-		var digest uint64
-		for _, r := range t.table {
-			digest += r.Digest()
+		if c.Tenant != nil && !c.Tenant.CIDR.IsValid() {
+			maps.DeleteFunc(t.table, func(k route.Key, r route.Route) bool { return k.Tenant() == c.Tenant.ID && r.State == route.Vacant })
 		}
-		t.digests = append(t.digests, digest)
+		var digest uint64
+		var vacant route.Vacancies
+		for _, r := range t.table {
+			if r.State == route.Vacant {
+				vacant.Add(r.Key)
+			} else {
+				digest += r.Digest()
+			}
+		}
+		t.digests = append(t.digests, digest+vacant.Digest())
 		if c.Key != 0 {
 			_, hidden := t.table[c.Key]
 			a := t.address(c.Key)
-			a.history = append(a.history, version{c.Seq, c.To, !hidden, a.history[len(a.history)-1].home})
+			a.history = append(a.history, version{c.Seq, c.To, !hidden, a.history[len(a.history)-1].home, c.Effect == route.SetVacant})
 		}
 		if h := c.Host; h != nil && h.Block != route.NoShare {
 			t.giveBlock(*h)

@@ -12,9 +12,10 @@ import (
 // keepalives, but keeps each answer and each step of progress back until the
 // data plane says that it has come that far.
 type kernel struct {
-	applied wire.Progress // with no excuses; zero until the first checkpoint is applied
-	unwired []route.Seq   // the host's VMs that had no port then, in order
-	unfit   bool          // it has the routes, and may drop packets all the same
+	applied     wire.Progress // with no excuses; zero until the first checkpoint is applied
+	unwired     []route.Seq   // the host's VMs that had no port then, in order
+	given, asOf route.Seq     // see wire.Reached
+	unfit       bool          // it has the routes, and may drop packets all the same
 }
 
 // held is what a session has yet to be told.
@@ -31,6 +32,9 @@ type Checkpoint struct {
 	progress wire.Progress
 	vms      []route.VM // oldest first
 	sessions []sessionPoint
+
+	givenVMs    []route.VM
+	given, asOf route.Seq
 }
 
 type sessionPoint struct {
@@ -42,13 +46,18 @@ type sessionPoint struct {
 // Defer is for a data plane that applies the table later. Call it before any
 // session begins. Once the speaker is Ready, follow each call to it with a
 // Checkpoint and its Applied; one pair may serve many calls.
-func (s *Speaker) Defer() { s.kernel = new(kernel) }
+func (s *Speaker) Defer() {
+	s.kernel = new(kernel)
+	s.table.ShareGiven()
+}
 
 // Checkpoint must be taken together with the data plane's view of the table.
 // One that is never applied does no harm, since the next includes it.
 func (s *Speaker) Checkpoint() Checkpoint {
 	c := Checkpoint{progress: s.table.Progress()}
 	c.progress.Ready = s.ready
+	c.givenVMs = s.table.GivenVMs()
+	c.given, c.asOf = s.table.Given()
 	for _, p := range s.table.VMs() {
 		port, _ := s.table.Port(p.Key)
 		c.vms = append(c.vms, route.VM{Placement: p, Port: port})
@@ -76,6 +85,12 @@ func (s *Speaker) Applied(c Checkpoint, wired func(route.Port) bool) {
 	becameReady, changed := c.progress.Ready && !s.kernel.applied.Ready, !slices.Equal(unwired, s.kernel.unwired)
 	s.kernel.unwired = unwired
 	s.kernel.applied = s.kernel.limit(c.progress)
+	s.kernel.given, s.kernel.asOf = c.given, c.asOf
+	for _, vm := range c.givenVMs {
+		if !wired(vm.Port) {
+			s.kernel.given = min(s.kernel.given, vm.Seq-1)
+		}
+	}
 
 	for _, session := range s.sessions {
 		if session == nil {

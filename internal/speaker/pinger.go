@@ -37,7 +37,16 @@ type PingRound struct {
 // An AddressedPing is a ping, and the tunnel of the host that it is for.
 type AddressedPing struct {
 	wire.Ping
-	Addr netip.AddrPort
+	Addr    netip.AddrPort
+	Assigns []wire.SignedAssign // to send first, each in a packet of its own
+}
+
+// Messages returns all that is to be sent, in order.
+func (p *AddressedPing) Messages() (all []wire.Message) {
+	for i := range p.Assigns {
+		all = append(all, &p.Assigns[i])
+	}
+	return append(all, &p.Ping)
 }
 
 // NewPinger returns a pinger. No other host must be able to predict what token returns.
@@ -52,12 +61,16 @@ func (p *Pinger) Begin(m *wire.PingRequest) *PingRound {
 		p.waiting = map[uint64]awaitedPong{}
 	}
 	round := &PingRound{id: m.ID}
+	assigns := map[route.HostID][]wire.SignedAssign{}
+	for _, a := range m.Assigns {
+		assigns[a.To] = append(assigns[a.To], a)
+	}
 	for _, h := range m.Hosts {
 		addr, known := p.table.AddrOf(h)
 		if known {
 			ping := wire.Ping{Token: p.token(), To: h}
 			p.waiting[ping.Token] = awaitedPong{round, h}
-			round.Pings = append(round.Pings, AddressedPing{ping, addr})
+			round.Pings = append(round.Pings, AddressedPing{ping, addr, assigns[h]})
 		}
 	}
 	return round
@@ -121,14 +134,30 @@ func (s *Speaker) Pong(m *wire.Ping) *wire.Pong {
 		return nil
 	}
 	self := wire.Reached{Host: s.self, Ready: s.ready, Cursor: s.table.Cursor(), Holds: s.history.Checkpoint}
+	self.Given, self.AsOf = s.table.Given()
 	if s.kernel != nil {
+		self.Given, self.AsOf = s.kernel.given, s.kernel.asOf
 		self.Ready = s.kernel.applied.Ready
 		self.Cursor = s.kernel.applied.Cursor
 		if len(s.kernel.unwired) > 0 { // the cursor stands for announcements
 			self.Cursor = min(self.Cursor, s.kernel.unwired[0]-1)
+			self.Given = min(self.Given, s.kernel.unwired[0]-1)
 		}
 	}
 	return &wire.Pong{Token: m.Token, Reached: self, Up: s.table.UpDigest()}
+}
+
+// Lacks reports whether an assignment that has come from an address is worth the time to check its signature.
+func (s *Speaker) Lacks(m *wire.SignedAssign, from netip.AddrPort) bool {
+	_, known := s.table.HostAt(from)
+	return known && s.ready && s.table.Lacks(m)
+}
+
+// Give takes such an assignment, once it is known which reflector signed it.
+func (s *Speaker) Give(m *wire.SignedAssign, reflector uint32) {
+	if s.index(reflector) != none {
+		s.table.Give(m)
+	}
 }
 
 // Meet takes an introduction, if it comes from a host whose packets are taken, and no reflector keeps the table current.

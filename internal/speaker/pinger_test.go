@@ -21,7 +21,7 @@ func TestAPingerReportsOnlyPongsThatHaveItsTokens(t *testing.T) {
 	pong := func(token uint64, h route.HostID) { p.Take(&wire.Pong{Token: token, Reached: wire.Reached{Host: h}}) }
 
 	round := p.Begin(&wire.PingRequest{ID: 7, Hosts: []route.HostID{2, 3, 4, 9}})
-	if len(round.Pings) != 3 || round.Pings[1] != (AddressedPing{wire.Ping{Token: 2, To: 3}, addr(3)}) {
+	if len(round.Pings) != 3 || round.Pings[1].Ping != (wire.Ping{Token: 2, To: 3}) || round.Pings[1].Addr != addr(3) {
 		t.Fatalf("it pings %+v", round.Pings)
 	}
 	expect := func(want *wire.PingResult, wantAgain time.Duration) {

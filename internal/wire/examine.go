@@ -53,7 +53,7 @@ func (c *coder) entry(e *Entry) {
 	number(c, &e.Route.Key, route.MaxKey)
 	c.seq(&e.Route.Seq)
 	c.hostID(&e.Route.Host)
-	number(c, &e.Route.State, route.Removed)
+	number(c, &e.Route.State, route.Vacant)
 	c.bool(&e.Down)
 	c.bool(&e.Headless)
 	c.seq(&e.Local)

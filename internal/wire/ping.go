@@ -17,8 +17,9 @@ const MostPings = 200
 
 // PingRequest asks a host to ping some other hosts.
 type PingRequest struct {
-	ID    uint64
-	Hosts []route.HostID
+	ID      uint64
+	Hosts   []route.HostID
+	Assigns []SignedAssign // to send to some of them, ahead of their pings
 }
 
 // PingResult answers the PingRequest with that ID. The first result is always sent.
@@ -35,6 +36,46 @@ type Reached struct {
 	Ready  bool             // its agent has caught up since it started
 	Cursor route.Seq        // it runs every VM that it was given up to this seq
 	Holds  route.Checkpoint // the history that Cursor belongs to
+
+	// Given goes on from Cursor, by SignedAssigns: the host runs every VM that it was given up to this
+	// seq, unless that had left it again by AsOf. Both are zero if there were none.
+	Given, AsOf route.Seq
+}
+
+// MostSignedVMs fit in one datagram, with their tenants and a certificate.
+const MostSignedVMs = 16
+
+// SignedAssign brings a host that has lost its reflectors the VMs that were placed on it after one seq
+// and up to another, and were still there at AsOf. A reflector signs it, and another host passes it on.
+type SignedAssign struct {
+	To                   route.HostID
+	After, Through, AsOf route.Seq
+	Tenants              []route.Tenant // of the VMs, as the host may lack those too
+	VMs                  []route.VM     // oldest first
+
+	Certificate []byte // the reflector's, in DER
+	Signature   []byte // of Statement, with its key
+}
+
+// Statement returns the bytes that are signed.
+func (m SignedAssign) Statement() []byte {
+	m.Certificate, m.Signature = nil, nil
+	return Encode(&m)
+}
+
+func (*SignedAssign) kind() kind { return kindSignedAssign }
+func (m *SignedAssign) fields(c *coder) {
+	c.hostID(&m.To)
+	c.seq(&m.After)
+	c.seq(&m.Through)
+	c.seq(&m.AsOf)
+	shortList(c, &m.Tenants, MostSignedVMs, (*coder).tenant)
+	shortList(c, &m.VMs, MostSignedVMs, (*coder).vm)
+	c.borrowed(&m.Certificate)
+	c.borrowed(&m.Signature)
+	if c.reading { // they outlive the frame
+		m.Certificate, m.Signature = bytes.Clone(m.Certificate), bytes.Clone(m.Signature)
+	}
 }
 
 // Ping is a datagram from one host to another, on the path of the VMs' packets.
@@ -80,6 +121,7 @@ func (*PingRequest) kind() kind { return kindPingRequest }
 func (m *PingRequest) fields(c *coder) {
 	c.uint64(&m.ID)
 	shortList(c, &m.Hosts, MostPings, (*coder).hostID)
+	list(c, &m.Assigns, func(c *coder, a *SignedAssign) { a.fields(c) })
 }
 
 func (*PingResult) kind() kind { return kindPingResult }
@@ -128,4 +170,6 @@ func (c *coder) reached(r *Reached) {
 	c.bool(&r.Ready)
 	c.seq(&r.Cursor)
 	c.checkpoint(&r.Holds)
+	c.seq(&r.Given)
+	c.seq(&r.AsOf)
 }

@@ -23,6 +23,9 @@ type Routes struct {
 	widths widths
 }
 
+// stateBits has room for more states than there are. The others are read as Vacant, which drops packets.
+const stateBits = 3
+
 // widths says how many bits each column has.
 type widths struct{ tenant, offset, seq, hostAndState uint8 }
 
@@ -34,7 +37,7 @@ var (
 
 func widthsOf(r route.Route, first route.Seq) widths {
 	width := func(x uint64) uint8 { return uint8(bits.Len64(x)) }
-	return widths{width(uint64(r.Key.Tenant())), width(uint64(r.Key.Offset())), width(uint64(r.Seq ^ first)), width(uint64(r.Host)) + 2}
+	return widths{width(uint64(r.Key.Tenant())), width(uint64(r.Key.Offset())), width(uint64(r.Seq ^ first)), width(uint64(r.Host)) + stateBits}
 }
 
 func (w widths) atLeast(v widths) widths {
@@ -73,7 +76,7 @@ func (rs *Routes) addRow(r route.Route) {
 	put(uint64(r.Key.Tenant()), w.tenant)
 	put(uint64(r.Key.Offset()), w.offset)
 	put(uint64(r.Seq^rs.first), w.seq)
-	put(uint64(r.Host)<<2|uint64(r.State), w.hostAndState)
+	put(uint64(r.Host)<<stateBits|uint64(r.State), w.hostAndState)
 	rs.count++
 }
 
@@ -89,7 +92,7 @@ func (rs *Routes) Read(from int, buf []route.Route) []route.Route {
 		key, seq, host := bitsFrom(data, at), bitsFrom(data, at+seqAt), bitsFrom(data, at+hostAt)&hostMask
 		r := &buf[i]
 		r.Key = route.KeyOf(route.TenantID(key&tenantMask), uint32(key>>(w.tenant%64)&offsetMask))
-		r.Seq, r.Host, r.State = route.Seq(seq&seqMask)^rs.first, route.HostID(host>>2), route.State(host&3)
+		r.Seq, r.Host, r.State = route.Seq(seq&seqMask)^rs.first, route.HostID(host>>stateBits), min(route.State(host%(1<<stateBits)), route.Vacant)
 	}
 	return buf
 }
@@ -145,6 +148,14 @@ func (c *coder) routes(rs *Routes) {
 		lowest = min(lowest, bitsFrom(rs.data, uint(i*row))&tenantMask)
 	}
 	c.require(rs.count == 0 || lowest != 0)
+}
+
+func (c *coder) vacancyPage(p *route.VacancyPage) {
+	number(c, &p.Number, route.MaxVacancyPage)
+	c.require(p.Tenant() != 0)
+	for i := range p.Bits {
+		c.uint64(&p.Bits[i])
+	}
 }
 
 // uncheckedRoutes codes a list that is only shown, and looks at none of its rows.

@@ -2,22 +2,21 @@ package judge
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/kestrel-mobile/perch/internal/check/record"
 )
 
 // explains reports whether a host that knew this address up to its i-th change
-// could have given report r at time t.
-func (j *judge) explains(l *life, i int, r record.Report, t record.Time) bool {
+// could have given report r.
+func (j *judge) explains(l *life, i int, r record.Report) bool {
 	if r.Seq != 0 {
 		return i != unused && j.numbers(l, i, r.Seq) && l.fits(i, r)
 	}
 	switch r.Action {
 	case record.Forwarded:
-		return l.leadsTo(i, r.Next, j.run.ReleaseAfter, t)
+		return l.leadsTo(i, r.Next)
 	case record.NoSuchVM:
-		return l.leadsTo(i, r.Host, j.run.ReleaseAfter, t)
+		return l.leadsTo(i, r.Host)
 	}
 	return r.Action != record.Delivered // a drop that names no route fits any time
 }
@@ -44,16 +43,13 @@ func (l *life) fits(i int, r record.Report) bool {
 
 // leadsTo reports whether a block may lead to this host after the i-th change.
 // The judge does not know whose block an address is in, and need not: it is
-// enough that the VM is there, or was last there, or that the address is free.
-func (l *life) leadsTo(i int, host uint32, releaseAfter time.Duration, t record.Time) bool {
+// enough that the VM is there, or was last there, or that the address was never used.
+func (l *life) leadsTo(i int, host uint32) bool {
 	if i == unused || l.changes[i].mayBeOn(host) {
 		return true
 	}
 	if !l.changes[i].stop() {
 		return false
-	}
-	if l.changes[i].earliest.Add(releaseAfter) <= t {
-		return true
 	}
 	if last := l.changes[i].lastOn; last != 0 {
 		return last == host
@@ -69,7 +65,7 @@ func (l *life) leadsTo(i int, host uint32, releaseAfter time.Duration, t record.
 // firstToExplain returns the first change, from the from-th on, that explains a report.
 func (j *judge) firstToExplain(o *observation, r record.Report, from int) (int, bool) {
 	for i := from; i <= o.possible; i++ {
-		if j.explains(o.life, i, r, o.ended) {
+		if j.explains(o.life, i, r) {
 			return i, true
 		}
 	}
@@ -139,12 +135,8 @@ func (j *judge) droppedForALaterChange(o *observation) bool {
 
 // releasedTooSoon reports whether a host that had acted on the i-th change, a
 // stop, used the block again while a VM from before that stop still got packets.
-// Only when the stop is 10 minutes old may it do that.
 func (j *judge) releasedTooSoon(o *observation, r record.Report, i int) bool {
 	if i == unused || !o.changes[i].stop() || r.Action != record.Forwarded {
-		return false
-	}
-	if o.changes[i].earliest.Add(j.run.ReleaseAfter) <= o.ended {
 		return false
 	}
 	last, delivered := o.delivery()

@@ -121,7 +121,8 @@ func TestNoRevert(t *testing.T) {
 		}},
 		{"a stop uncovers the block", "no-revert", func(s *sketch) { moved(s); s.stop(2, 2, 30); s.probe(6, 5, forward(1, 0), noSuchVM) }},
 		{"a marker", "", func(s *sketch) { moved(s); s.stop(2, 2, 30); s.probe(6, 5, drop(30)) }},
-		{"a release", "", func(s *sketch) { moved(s); s.stop(2, 2, 30); s.probe(603, 5, forward(1, 0), noSuchVM) }},
+		{"a release", "", func(s *sketch) { moved(s); s.stop(2, 2, 30); s.probe(603, 5, drop(0)) }},
+		{"a release uncovers the block", "no-revert", func(s *sketch) { moved(s); s.stop(2, 2, 30); s.probe(603, 5, forward(1, 0), noSuchVM) }},
 		{"the VM came home", "", func(s *sketch) {
 			moved(s)
 			s.move(2, 1, 30)
@@ -206,7 +207,7 @@ func TestRelease(t *testing.T) {
 			s.probe(1.2, 5, forward(1, 0), deliver(30))
 		})},
 		{"to another host", "no-revert", stopped(func(s *sketch) { s.probe(600.9, 5, forward(2, 0), noSuchVM) })},
-		{"to another host after 10 minutes", "", stopped(func(s *sketch) { s.probe(601.1, 5, forward(2, 0), noSuchVM) })},
+		{"to another host after 10 minutes", "no-revert", stopped(func(s *sketch) { s.probe(601.1, 5, forward(2, 0), noSuchVM) })},
 		{"a host that has yet to hear of the stop", "", stopped(func(s *sketch) { s.probe(1.2, 6, forward(1, 0), deliver(10)) })},
 		{"on the VM's own host", "", func(s *sketch) {
 			s.stop(1, 1, 20)

@@ -49,7 +49,7 @@ type Run struct {
 	Tenants map[string]uint32 `json:"tenants"`
 	// CIDRs gives the CIDR of each tenant that the run created, by name.
 	CIDRs map[string]netip.Prefix `json:"cidrs,omitempty"`
-	// ReleaseAfter is how long after a stop its address may fall back to its block.
+	// ReleaseAfter is how long after a stop its marker may be released.
 	ReleaseAfter time.Duration `json:"release_after"`
 
 	// ClockError is how far the nodes' clocks may be from the checker's.

@@ -46,7 +46,7 @@ function render(trace) {
 
 const change = ({ at, op, host, by }) => [clock(Date.parse(at)), op, host && `${op === 'move' ? 'to' : 'on'} ${host}`, by && `by ${by}`].filter(Boolean).join(' ');
 
-const KINDS = { block: 'by its block', local: 'runs here', marker: 'marker', none: 'no entry', exception: 'exception', owed: 'not announced' };
+const KINDS = { block: 'by its block', local: 'runs here', marker: 'marker', vacant: 'vacant', none: 'no entry', exception: 'exception', owed: 'not announced' };
 
 function entry(title, { kind, host, host_down: down, host_headless: headless, seq, cursor, agrees }, judgement = agrees ? ['good', 'agrees'] : ['bad', 'disagrees']) {
   if (kind === 'silent') return view(title, 'no answer', [], ['none', 'unknown']);
