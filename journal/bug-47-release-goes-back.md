@@ -41,7 +41,12 @@ The checker's `no-revert` no longer excuses a return to the block after ten minu
 
 `go test ./internal/intent -run - -bench Vacancies -benchtime 1x -v` plays 4,000 hosts, 120,000 VMs, 300 tenants with a /16 each, and 100 starts, moves and stops a second of each kind:
 
-TABLE
+| After | Routes on each host, with 4,000 blocks | Vacant addresses | Their bits |
+|---|--:|--:|--:|
+| 1 hour | 93,436 | 82,718 | 353 KiB |
+| 3 hours | 93,939 | 233,872 | 419 KiB |
+
+The routes are as many as before. The vacant addresses were still growing; longer runs, and the kernel's part, were not measured.
 
 - The bits are in every table and every snapshot. At most they are one for each address of a tenant's CIDR: 8 KiB for a /16.
 - The kernel has no such bits. It gets a route that drops for each vacant address of the tenants that have a VM on that host. A tenant with a very large CIDR, that keeps choosing new addresses, can make that many.

@@ -19,8 +19,8 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "no-tenant-in-the-key", Simulated: true, Scenario: "shared-addresses", Promise: judge.Isolated,
-		Edits: []Edit{{"internal/fib/forward.go", "\tif placed, ok := t.local(k); ok {",
-			"\tfor other := range t.vms {\n\t\tif _, ok := t.local(k); !ok && other.Offset() == k.Offset() {\n\t\t\tk = other\n\t\t}\n\t}\n\tif placed, ok := t.local(k); ok {"}},
+		Edits: []Edit{{"internal/fib/forward.go", "\tif vm, ok := t.resident(k, withGiven); ok {",
+			"\tfor other := range t.vms {\n\t\tif _, ok := t.local(k); !ok && other.Offset() == k.Offset() {\n\t\t\tk = other\n\t\t}\n\t}\n\tif vm, ok := t.resident(k, withGiven); ok {"}},
 	},
 	{
 		Name: "relay-without-limit", Simulated: true, Scenario: "stale-relays", Promise: judge.LoopFree,
