@@ -40,6 +40,8 @@ We read the verdicts of 20 runs that broke `available` while several labs shared
 
 `TestChangesThatWouldDoHarmAreRefused` once failed 6 runs of 20, with the race detector and 24 tests at once on four cores. The logs show the second cause: goroutines waited for 200 to 900 ms, and the leader
 was lost. The answer was "unknown", where the test wants a refusal. With 24 copies of it at once on four cores it passed 144 runs, and 72 with the race detector. It is unchanged.
+A lost lease alone fails no request, since requests are already held for 2 s while there is no leader. Together with one slow sync it did, which is [bug 185](bug-185-one-slow-sync-stops-writes.md).
+That gives the same answer, but the logs of those runs are gone, so it is not proved to have been their cause, nor that of the 504s in `two-of-five`. Since its fix the test has passed 20 runs with the race detector, beside two other tests on four cores.
 
 ## Test
 
@@ -51,3 +53,8 @@ No test shows the fourth, which takes 4,000 hosts and over three minutes: `make 
 ## Cost
 
 A fleet that needs over 0.4 s to confirm a change gets little more than the assured 1,000 writes a second ([bug 78](bug-78-slow-confirmations.md)).
+
+## Second reading
+
+The audit's `floods` ran at 4,000 hosts on 32 cores (`78ca911`, seed 5678). Of 600,500 changes offered in 20 s, 204,000 were saved, and the latest wrong probe came 1.05 s after its change. Its only violations were of bug 39.
+`overload` passed five runs of five at 200 hosts on 4 cores. The library reads the lease only at its start, and does not let the followers' timeout go below it, as said above.

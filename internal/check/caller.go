@@ -29,6 +29,8 @@ type caller struct {
 	lab  *lab.Lab
 	http *http.Client
 	seen func(*record.Attempt)
+
+	flooding bool
 }
 
 func newCaller(l *lab.Lab, seen func(*record.Attempt)) (*caller, error) {
@@ -41,12 +43,17 @@ func newCaller(l *lab.Lab, seen func(*record.Attempt)) (*caller, error) {
 		MaxConnsPerHost:   128,
 		HTTP2:             &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: attemptLimit},
 	}
-	return &caller{l, &http.Client{Transport: transport}, seen}, err
+	return &caller{lab: l, http: &http.Client{Transport: transport}, seen: seen}, err
+}
+
+// forFlood returns a caller with connections of its own, so that no other request waits behind the flood's in the client.
+func (c *caller) forFlood() *caller {
+	return &caller{lab: c.lab, http: &http.Client{Transport: c.http.Transport.(*http.Transport).Clone()}, seen: c.seen, flooding: true}
 }
 
 // try sends a request to one server, counted from 0, and records what came of it.
 func (c *caller) try(ctx context.Context, server int, r record.Request) *record.Attempt {
-	a := &record.Attempt{Request: r, Server: server + 1, Sent: record.Now()}
+	a := &record.Attempt{Request: r, Server: server + 1, Sent: record.Now(), Flooding: c.flooding}
 	var (
 		connected atomic.Bool
 		written   atomic.Int64 // a record.Time

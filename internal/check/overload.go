@@ -34,6 +34,8 @@ func overload(s *stage) {
 		tenants = append(tenants, workload.Step{Op: workload.Tenant, Tenant: fmt.Sprintf("%sflood-%d", s.prefix, i), CIDR: theirCIDR})
 	}
 	_ = s.replayer.Setup(s.ctx, tenants) // fails only with s.ctx
+	own := s.caller.forFlood()
+	defer own.http.CloseIdleConnections()
 	s.wait(2)
 	before := s.largestServer()
 	s.note(record.Flood)
@@ -50,7 +52,7 @@ func overload(s *stage) {
 		for goal := max(fewestWriters, 2*n); n < goal; n++ {
 			start := record.Request{Verb: record.Start, Tenant: tenants[n%floodTenants].Tenant, VM: fmt.Sprintf("vm-%d", n)}
 			server := n % s.fleet.Controls
-			writers.Go(func() { s.floodWith(flooding, start, server, &turnedAway) })
+			writers.Go(func() { s.floodWith(flooding, own, start, server, &turnedAway) })
 		}
 	}
 	s.sleep(floodHeld)
@@ -68,12 +70,12 @@ func overload(s *stage) {
 }
 
 // floodWith starts one VM and moves it as fast as a server lets it, with no regard for Retry-After.
-func (s *stage) floodWith(flooding context.Context, next record.Request, server int, turnedAway *atomic.Int64) {
+func (s *stage) floodWith(flooding context.Context, own *caller, next record.Request, server int, turnedAway *atomic.Int64) {
 	for flooding.Err() == nil {
 		if next.Key == "" {
 			next.Key, next.Host = rand.Text()[:12], s.aim.anyHost()
 		}
-		switch a := s.caller.try(s.ctx, server, next); {
+		switch a := own.try(s.ctx, server, next); {
 		case a.Succeeded():
 			next.Verb, next.IfMatch, next.Key = record.Move, a.Got.Seq, ""
 		case a.Status == http.StatusConflict:

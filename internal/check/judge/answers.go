@@ -25,7 +25,7 @@ func (j *judge) answer(a *record.Attempt) {
 	}
 	calm := func(st *state) bool { return !st.flooded }
 	due := a.Sent.Add(answerWithin)
-	if !s.surely(a.Sent, due, calm) { // a flood swamps the checker's own client too
+	if a.Flooding && !s.surely(a.Sent, due, calm) { // a flood swamps its own client too
 		if a.Answered > due && a.Answered <= due.Add(a.Queued) && upUntil(due) {
 			j.verdict.SlowInFlood++
 		}

@@ -211,16 +211,21 @@ func TestAvailable(t *testing.T) {
 		{"an empty disk has been refilled", "available", refused(30, faults{1: "restart control-2 empty", 20: "kill control-3"})},
 		{"no answer in 5 s", "available", func(s *sketch) { s.read(1, 1, 10).Answered = at(6.5) }},
 		{"nor is a wait in the client an excuse", "available", func(s *sketch) { a := s.read(1, 1, 10); a.Answered, a.Queued = at(6.5), time.Second }},
-		{"except in a flood", "", func(s *sketch) {
+		{"even beside a flood", "available", func(s *sketch) {
 			s.fault(0.5, "flood")
 			a := s.read(1, 1, 10)
 			a.Answered, a.Queued = at(6.5), time.Second
+		}},
+		{"except for the flood's own", "", func(s *sketch) {
+			s.fault(0.5, "flood")
+			a := s.read(1, 1, 10)
+			a.Answered, a.Queued, a.Flooding = at(6.5), time.Second, true
 		}},
 		{"but not after it", "available", func(s *sketch) {
 			s.fault(0.3, "flood")
 			s.fault(0.5, "calm")
 			a := s.read(1, 1, 10)
-			a.Answered, a.Queued = at(6.5), time.Second
+			a.Answered, a.Queued, a.Flooding = at(6.5), time.Second, true
 		}},
 		{"a running server hangs up on a read", "available", func(s *sketch) { s.ask(1, record.Read, 0, 0, 0) }},
 		{"and on a write that it cannot take", "available", func(s *sketch) { s.fault(1, "cut control-1"); s.ask(2, record.Move, 2, 0, 0) }},
@@ -293,7 +298,7 @@ func TestAnAnswerThatIsLateInAFloodBreaksAvailable(t *testing.T) {
 		s.start(-5, 1, 10)
 		s.fault(0.5, fault)
 		a := s.read(1, 1, 10)
-		a.Answered, a.Queued = at(6.5), time.Second
+		a.Answered, a.Queued, a.Flooding = at(6.5), time.Second, true
 		v, err := Judge(s.record())
 		if err != nil {
 			t.Fatal(err)
@@ -316,7 +321,7 @@ func TestAnAnswerThatOnlyAFloodExcusesIsCounted(t *testing.T) {
 	s.fault(0.5, "flood")
 	for _, answered := range []float64{5.5, 6.5} {
 		a := s.read(1, 1, 10)
-		a.Answered, a.Queued = at(answered), time.Second
+		a.Answered, a.Queued, a.Flooding = at(answered), time.Second, true
 	}
 	if v, err := Judge(s.record()); err != nil || v.SlowInFlood != 1 {
 		t.Errorf("the verdict is %+v, %v", v, err)

@@ -101,8 +101,9 @@ type Attempt struct {
 	Sent     Time `json:"sent"`
 	Answered Time `json:"answered"` // or given up on
 	// Queued is how long after Sent the request left the client, if that is known.
-	// It is an excuse only in a flood, for a server too can hold a request back.
-	Queued time.Duration `json:"queued,omitempty"`
+	// It is an excuse only for a flood's own requests, for a server too can hold a request back.
+	Queued   time.Duration `json:"queued,omitempty"`
+	Flooding bool          `json:"flooding,omitempty"` // it is one of those
 
 	Status     int       `json:"status,omitempty"` // 0 without an answer
 	Code       string    `json:"code,omitempty"`   // of the problem document
