@@ -33,6 +33,7 @@ func sum(dir string, reports []*Report) *Report {
 		total.Probes += r.Probes
 		total.ProbesLost += r.ProbesLost
 		total.AwaitedRecords += r.AwaitedRecords
+		total.TooFewReflectors += r.TooFewReflectors
 		total.SlowInFlood += r.SlowInFlood
 		for i, p := range r.Promises {
 			total.Promises[i].Checked += p.Checked
@@ -62,6 +63,9 @@ func (r *Report) Print(w io.Writer) {
 		r.Probes, r.ProbesLost, r.LongestStallMS)
 	if r.AwaitedRecords > 0 {
 		fmt.Fprintf(w, "KNOWN ISSUE (bug 49): %d writes were refused while a control server was away, and most reflectors had lost their disks.\n", r.AwaitedRecords)
+	}
+	if r.TooFewReflectors > 0 {
+		fmt.Fprintf(w, "KNOWN ISSUE (bug P1): %d writes failed while a control server was away, and too few reflectors could note them.\n", r.TooFewReflectors)
 	}
 	if r.SlowInFlood > 0 {
 		fmt.Fprintf(w, "KNOWN ISSUE (bug 54): in a flood, %d answers took over 5 s from the call, though not from when the request left the client.\n", r.SlowInFlood)

@@ -58,6 +58,9 @@ func (j *judge) answer(a *record.Attempt) {
 	case a.Status == http.StatusTooManyRequests && flooded:
 		j.check(Available, a.Sent, a.RetryAfter, story("A 429 did not say when to try again."))
 	case !duty.serving.has(c) && !duty.waiting.has(c):
+		if duty.promised.has(c) && (a.Status == 0 || a.Status >= http.StatusInternalServerError) {
+			j.verdict.TooFewReflectors++
+		}
 	case !duty.serving.has(c) && a.Status == http.StatusServiceUnavailable:
 		j.verdict.AwaitedRecords++
 		j.check(Available, a.Sent, duty.awaitedIn(a.Detail),

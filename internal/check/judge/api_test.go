@@ -327,3 +327,18 @@ func TestAnAnswerThatOnlyAFloodExcusesIsCounted(t *testing.T) {
 		t.Errorf("the verdict is %+v, %v", v, err)
 	}
 }
+
+func TestAWriteThatOnlyBugP1ExcusesIsCounted(t *testing.T) {
+	for fault, want := range map[string]int{
+		"kill control-3 reflector-2 reflector-3": 1,
+		"kill control-3 reflectors":              0, // the promise asks for nothing
+		"kill control-3 reflector-3":             0, // nothing is excused
+	} {
+		var s sketch
+		s.fault(0.5, fault)
+		s.ask(5, record.Start, 1, 503, 0)
+		if v, err := Judge(s.record()); err != nil || v.TooFewReflectors != want {
+			t.Errorf("after %q the verdict is %+v, %v", fault, v, err)
+		}
+	}
+}

@@ -70,6 +70,8 @@ type Verdict struct {
 	ProbesLost int `json:"probes_lost"`
 	// AwaitedRecords counts the 503s that are excused as what is left of bug 49: see [duty].
 	AwaitedRecords int `json:"awaited_records,omitempty"`
+	// TooFewReflectors counts the failed writes that are excused as bug P1: see [duty].
+	TooFewReflectors int `json:"too_few_reflectors,omitempty"`
 	// SlowInFlood counts the answers that were in time only if their wait in the checker's own client is left out.
 	SlowInFlood int `json:"slow_in_flood,omitempty"`
 

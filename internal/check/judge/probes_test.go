@@ -65,15 +65,12 @@ func TestANewProcessCountsAsConnected(t *testing.T) {
 		return all
 	}
 	try(t, []trial{
-		{"not while the majority may wait", "", notReadyAt(29, waits)},
-		{"nor until it has owed writes for 3 s", "", notReadyAt(35.9, waits)},
-		{"but then", "converged", notReadyAt(36.2, waits)},
-		{"or if it reaches every reflector", "converged", notReadyAt(20.1, stuck)},
-		{"but for one", "", notReadyAt(40, with(stuck, 3, "cut host-5 from reflector-2"))},
-		{"of which one has restarted since writes were owed", "", notReadyAt(40, with(stuck, 3, "restart reflector-2"))},
-		{"or before", "converged", notReadyAt(40, with(stuck, 0.6, "restart reflector-2"))},
-		{"once it has counted, it needs neither", "converged", notReadyAt(40, faults{20.1: "kill control-3 reflector-3", 21: "restart control-1 control-2"})},
-		{"but it must have", "", notReadyAt(40, faults{19: "kill control-3 reflector-3", 19.5: "restart control-1 control-2"})},
+		{"not in its first 10 s", "", notReadyAt(19.9, waits)},
+		{"but then, though the majority may wait", "converged", notReadyAt(20.1, waits)},
+		{"or waits for good", "converged", notReadyAt(20.1, stuck)},
+		{"and a reflector is out of reach", "converged", notReadyAt(20.1, with(stuck, 3, "cut host-5 from reflector-2"))},
+		{"or has restarted", "converged", notReadyAt(20.1, with(stuck, 3, "restart reflector-2"))},
+		{"not while no reflector reaches a majority", "", notReadyAt(40, faults{1: "kill control-2 control-3"})},
 	})
 }
 

@@ -22,8 +22,9 @@ type duty struct {
 	// servers that were away, or one of the reflectors that had lost their disks.
 	// That is what is left of bug 49, when most reflectors have.
 	waiting, away, emptied group
-	// reflectorRestarted is set if one has since writes were last owed.
-	reflectorRestarted bool
+	// promised had to take writes by the promise's words. Those that are neither
+	// serving nor waiting lack the reflectors that a write needs: that is bug P1.
+	promised group
 }
 
 const tick = 50 * time.Millisecond
@@ -45,7 +46,6 @@ func newQuorum(s *schedule, began, ended record.Time) quorum {
 	q := quorum{began: began}
 	servers := make([]recovery, s.Controls+s.Reflectors) // by node
 	faults := s.faults
-	reflectorRestarted := false
 	for t := began; t <= ended; t = t.Add(tick) {
 		for ; len(faults) > 0 && faults[0].Begin <= t.Add(tick); faults = faults[1:] {
 			if f := faults[0]; f.Op == workload.Restart {
@@ -53,15 +53,12 @@ func newQuorum(s *schedule, began, ended record.Time) quorum {
 				for c := range servers {
 					if named[c] {
 						servers[c].restart(f.Disk == workload.DiskEmpty || f.Disk == workload.DiskOld, c < s.Controls)
-						reflectorRestarted = reflectorRestarted || c >= s.Controls
 					}
 				}
 			}
 		}
 		d := s.duty(t, servers)
 		serving := d.serving
-		reflectorRestarted = reflectorRestarted && serving == 0
-		d.reflectorRestarted = reflectorRestarted
 		q.ticks = append(q.ticks, d)
 
 		for c := range servers {
@@ -112,6 +109,9 @@ func (s *schedule) duty(t record.Time, servers []recovery) (d duty) {
 			away &= groupOf(s.Controls, func(c int) bool { return st.controlsOf(node(c))&m == 0 })
 			return !st.rolledBack && m&st.diskFull == 0 && m == m&groupOf(s.Controls, func(c int) bool { return st.linkedToAll(node(c), m) })
 		})
+		if together && (witnesses == allReflectors || witnesses != 0 && m&restarted == 0) {
+			d.promised |= m &^ lostData
+		}
 		switch {
 		case !together:
 		// All the servers together need one witness. A single one has nobody to compare its disk with.
@@ -140,10 +140,11 @@ func (q quorum) during(a, b record.Time) duty {
 	if a < q.began || q.index(b) >= len(q.ticks) {
 		return duty{}
 	}
-	all := duty{serving: ^group(0), waiting: ^group(0)}
+	all := duty{serving: ^group(0), waiting: ^group(0), promised: ^group(0)}
 	for _, d := range q.ticks[q.index(a) : q.index(b)+1] {
 		all.serving &= d.serving
 		all.waiting &= d.waiting
+		all.promised &= d.promised
 		all.away |= d.away
 		all.emptied |= d.emptied
 	}

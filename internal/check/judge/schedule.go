@@ -18,7 +18,6 @@ type schedule struct {
 	faults  []record.Fault // by Begin
 	periods []period       // from and until both rise; the first is from always, the last until never
 	quorum  quorum
-	joined  map[process]record.Time // what firstConnected has worked out
 }
 
 // A period is a state, and all the time in which it may have been in force.
@@ -28,7 +27,7 @@ type period struct {
 }
 
 func newSchedule(run record.Run, faults []record.Fault) (*schedule, error) {
-	s := &schedule{fleet: fleet{run.Fleet}, faults: slices.Clone(faults), joined: map[process]record.Time{}}
+	s := &schedule{fleet: fleet{run.Fleet}, faults: slices.Clone(faults)}
 	slices.SortStableFunc(s.faults, func(a, b record.Fault) int { return cmp.Compare(a.Begin, b.Begin) })
 	s.periods = []period{{firstState(s.fleet), always, never}}
 
@@ -94,7 +93,7 @@ func (s *schedule) connected(id uint32, a, b record.Time) bool { return s.owed(i
 func (s *schedule) connectedIn(id uint32, i int, t record.Time) bool {
 	h := s.host(id)
 	for _, p := range s.periods[s.first(t.Add(-settle)) : i+1] {
-		if !p.deliverable(h, h) || s.firstConnected(p.process(h)) > t {
+		if !p.deliverable(h, h) || p.started[h].Add(startup) > t {
 			return false
 		}
 	}
@@ -109,7 +108,7 @@ func (s *schedule) owed(fromID, toID uint32, a, b record.Time) bool {
 	}
 	from, to := s.host(fromID), s.host(toID)
 	return s.surely(a.Add(-settle), b, func(st *state) bool {
-		return st.deliverable(from, to) && s.firstConnected(st.process(from)) <= a && s.firstConnected(st.process(to)) <= a
+		return st.deliverable(from, to) && max(st.started[from], st.started[to]).Add(startup) <= a
 	})
 }
 
