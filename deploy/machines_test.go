@@ -46,7 +46,7 @@ func (s *site) command(machine, line string) *exec.Cmd {
 	cmd.Dir = s.path(machine)
 	cmd.Env = append([]string{
 		"PATH=" + s.bin + ":" + os.Getenv("PATH"), "HOME=" + cmd.Dir, "NAME=" + machine, "IP=" + s.address(machine),
-		"PERCH_NODE_DIR=" + s.path(machine, "node"), "PERCH_DATA_DIR=" + s.path(machine, "data"),
+		"PERCH_NODE_DIR=" + s.path(machine, "node"), "PERCH_DATA_DIR=" + s.path(machine, "data"), "PERCH_RUN_DIR=" + s.path(machine, "run"),
 	}, s.shell...)
 	if s.lan == nil {
 		cmd.Env = append(cmd.Env, "PERCH_DATAPLANE=udp")

@@ -27,7 +27,7 @@ A batch of one op is like a single write: its refusal is not remembered. So the 
 
 ## Cost
 
-The very same batch, with the same keys, is refused again for as long as its keys last. Refusals take memory, and count among the keys. Each op of a batch is up to 9 bytes longer in the log.
+The very same batch, with the same keys, is refused again for as long as its keys last, which breaks D24: `TestABatchThatWasRefusedIsTriedAfresh` is expected to fail. Refusals take memory, and count among the keys. Each op of a batch is up to 9 bytes longer in the log.
 The format of commands and snapshots is now version 7. A server does not start on an older log or backup, and says so.
 
 ## Second reading

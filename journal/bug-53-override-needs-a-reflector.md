@@ -23,7 +23,7 @@ With the store's half alone the script still failed, at the start-up check. It p
 
 ## Cost
 
-Until a reflector runs again, writes are confirmed with no note. Each override uses one of the 63 epochs.
+Until a reflector runs again, writes are confirmed with no note: `TestAWriteAfterAnOverrideWithNoReflectorIsNoted` is expected to fail. Each override uses one of the 63 epochs.
 
 ## Second reading
 

@@ -417,3 +417,32 @@ The strictest is that `converged` holds for a change unless every server that st
 - `TestOutlivesTheControlServers` used the lab's token after a restore, which now revokes it. It passes `--keep-tokens`, and a second reader found it as strict.
 - `TestAWriteWithNoSeatGets429` gave four tenants their load one after the other. Under the race detector the first had faded by then, and was no longer heavy. They now get it in one call.
 - `TestARollbackOfEveryServerHaltsTheCluster` overrode three waiting servers in turn. Two are a majority, and the third had followed them, so its override rightly changed nothing. The test now allows that for the third alone and, as a second reader asked, then requires all three to be current.
+
+## The tests that are gone since `8e48481`, and the judge again
+
+By someone who wrote none of them. Fourteen names are gone, and each was read beside what stands in its place.
+
+| Gone | What covers it now | As strict? |
+|---|---|---|
+| TestOnlyABusyMemberBindsAHostToItsBackoff | `TestTheLongestPauseBetweenDials`, `TestAHostWithAFeedBacksOffFromHandshakesThatFail`, `TestABackoffEndsWithTheFeed` | Yes. A busy reflector now keeps a host in line, and does not refuse it |
+| TestAReflectorThatThawsHearsItsHostsInTime | `TestAHostWaitsForAReflectorThatIsBusy` | **Nearly.** Nothing timed the pause after a wait in line that ran out. That is now a case of `TestTheLongestPauseBetweenDials` |
+| TestAHandshakeThatTimedOutIsSoonTriedAgain | `TestAServerGivesUpAHandshakeThatIsNotAnswered` | **No.** No real error of a host's dial reached the back-off any more. `TestAHandshakeWithAReflectorThatRestartsIsSoonTriedAgain` does that again, and passes |
+| TestARestartedServerTellsReflectorsWhoWasUp | `TestARestartedReflectorStillWaitsForAHostThatWasUp`, `TestAHostThatDiedWithTheReflectorsGoesSoonAfterTheyReturn` | Yes. The file is gone, and these ask for what it was there for |
+| The three tests of holes in `fib` | `TestAStopBeforeTheHistoryStaysInForce`, `TestAStopBehindHundredsOfOthersStaysInForceWhileReflectorsRestart`, `TestAReflectorThatCatchesUpDoesNotReviveAStoppedVM` | Yes. Holes are gone, and these judge packets |
+| TestAHostIsToldEachSpilledHoleOnceAndOnlyIfItLacksIt | `TestAHostIsToldEachUnconfirmedStopOnceAndOnlyIfItLacksIt` | [Read before](#tests) |
+| TestWhatNoReflectorCouldSendFillsNoWindow | `TestABacklogOfThePeakPassesHoweverLongNoHostHasConfirmed` | For all that is promised |
+| TestStragglersAndStrangersMakeNoCrowd | `TestStragglersMakeNoCrowd`, `TestAReflectorThatHasJustStartedKeepsNoHostWaitingFor3s` | The first half is the same. The second rule was reversed, and is held to the promise's 3 s |
+| TestARestoreSaysWhatComesBackAndCanEndIt | `TestATokenRevokedAfterTheBackupWorksOnlyIfTheOperatorAsks`, `TestARestoreIssuesNoHostIDTwice` | Yes, and they ask more |
+| TestSystemdAcceptsTheKernelDropIn | `TestSystemdAcceptsTheUnits` | Yes. The unit has the capability itself, and no other role may |
+| TestANoteOutlivesTheOnlyWitnessThatHadIt | `TestANoteOutlivesTheWitnessesThatHadIt` | Yes: the same steps, with the two notes that a write now needs |
+| TestWritesNeedEveryServerOrOneWitness | `TestEveryServerAndOneWitnessConfirmAWrite`, `TestMostServersAndMostWitnessesConfirmAWrite` | Yes, but for the two cases of bug P1, which are expected failures |
+
+The judge was read against [the list](../checks/PROMISES.md).
+
+| It excused | Done |
+|---|---|
+| A restarted agent that was not ready for as long as the control servers waited, and a reflector was away or had restarted. That was called bug P7. But P7 takes a boot, and no host of a lab boots: so the judge would have passed [bug 50](bug-50-restarted-agent-waits.md) | **Taken out.** A process counts as connected after 10 s, as at `8e48481`. Four cases of `TestANewProcessCountsAsConnected` that passed now break `converged` |
+| Writes that fail for bug P1, without a word | They are counted and printed: `TestAWriteThatOnlyBugP1ExcusesIsCounted` |
+| All writes and convergence after a rollback | Left. The record is refused unless every server and reflector went back, where D16 lets the cluster wait |
+| News that was on its way, for `static` | Left. It is bug P5, and narrower than the 3 s in which the judge of `8e48481` passed any change |
+| A 409 `host_full`; a VM whose start and stop both went unanswered | Left. Each needs requests in the record that explain it |

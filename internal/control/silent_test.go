@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -72,6 +73,22 @@ func TestHowLongAWriteWaitsForASilentHost(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestATraceCallsNoHostDownWhileNoneIsHeard(t *testing.T) {
+	t.Parallel()
+	r, from := newRig(t, 0), new(mute)
+	must(r.client.PutHost(t.Context(), "host-3", 3, "127.0.0.1:8")) // its probes stay on this machine
+	vm := must(r.client.Start(t.Context(), "blue", "web", "host-1"))
+	r.fleet.join(from)
+	for want, up := range map[string][]route.HostID{"host_down": {2}, "host_unheard": nil} {
+		r.fleet.judge(from, verdicts(up...))
+		trace := must(r.client.Trace(t.Context(), "blue", vm.Address.String(), "host-3"))
+		down := slices.ContainsFunc(trace.Problems, func(f api.Finding) bool { return f.Code == "host_down" })
+		if len(trace.Problems) == 0 || trace.Problems[0].Code != want || down != (up != nil) || trace.Intent.HostDown != down {
+			t.Errorf("with hosts %v up, the trace has %+v, and finds %+v", up, trace.Intent, trace.Problems)
+		}
+	}
 }
 
 func TestNoHostIsCalledDownWhileNoneIsLeftToPingIt(t *testing.T) {

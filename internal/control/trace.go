@@ -64,9 +64,10 @@ func (s *server) getTrace(ctx context.Context, in *getTrace) (*found[api.Trace],
 
 	path := diagnosis.Path{Due: uint64(s.ages.due(time.Now())), SourceDown: s.fleet.down(route.HostID(from.ID))}
 	path.SourceHeadless = s.fleet.headless(route.HostID(from.ID))
+	path.NoHostHeard = s.fleet.blind() && !path.SourceHeadless
 	path.Trace = api.Trace{Tenant: in.Tenant, Address: at.Address, VM: at.VM, From: from.Name, Confirmed: confirmed}
 	path.Intent = t.entry(s.name, &wire.Answer{Cursor: seq, Entry: &wire.Entry{Route: at.Route,
-		Down: at.VM != "" && s.fleet.down(at.Route.Host), Headless: at.VM != "" && s.fleet.headless(at.Route.Host)}})
+		Down: at.VM != "" && !path.NoHostHeard && s.fleet.down(at.Route.Host), Headless: at.VM != "" && s.fleet.headless(at.Route.Host)}})
 	path.Intent.Seq, path.Intent.Agrees = max(path.Intent.Seq, uint64(at.Placed)), true
 
 	if _, unwired := slices.BinarySearch(s.fleet.unwired()[at.Route.Host], at.Placed); unwired && at.VM != "" {

@@ -48,6 +48,26 @@ func TestARepeatedBatchGetsItsFirstAnswer(t *testing.T) {
 	}
 }
 
+// The cost of the cure of bug 3: a refusal is not to be remembered.
+func TestABatchThatWasRefusedIsTriedAfresh(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	const starts = `{"ops": [{"op": "start", "tenant": "red", "vm": "a", "host": "host-1"}, {"op": "start", "tenant": "red", "vm": "b", "host": "host-1"}]}`
+	if got := statusesOf(r.curl("POST /v1/batch", starts, "Idempotency-Key: k")); !slices.Equal(got, []int{404, 404}) {
+		t.Fatalf("with no such tenant, the batch got %v", got)
+	}
+	must(r.client.PutTenant(t.Context(), "red", "10.0.0.0/16"))
+	knownbug.Expect(t, knownbug.Bug{ID: "03", Failure: "got [404 404]"}, func() error {
+		if got := statusesOf(r.curl("POST /v1/batch", starts, "Idempotency-Key: k")); !slices.Equal(got, []int{200, 200}) {
+			return fmt.Errorf("now that the tenant exists, the same batch got %v", got)
+		}
+		return nil
+	})
+	if got := statusesOf(r.curl("POST /v1/batch", starts, "Idempotency-Key: new")); !slices.Equal(got, []int{200, 200}) {
+		t.Errorf("with a new key, it got %v", got)
+	}
+}
+
 func TestABatchsOpsAreCountedAsDecoded(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 0)

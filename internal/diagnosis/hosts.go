@@ -7,6 +7,9 @@ import (
 	"github.com/kestrel-mobile/perch/api"
 )
 
+const noHostHeardAdvice = "No host is heard, so none can be asked to ping the others: if only the reflectors' network has failed, VMs still reach each other. " +
+	"Check that perch-host runs, and reaches the reflectors. Do not start VMs elsewhere until you know."
+
 const reportIt = "This is a bug or bad memory: keep the logs, and report it."
 
 // fleet says when so many hosts are in trouble that the cluster as a whole is.
@@ -67,8 +70,7 @@ func (r *report) absentHosts(c Cluster) {
 	if len(unknown) > 0 && c.hasSoundReflector() { // or else that has been said
 		advice := "Look again in 5 s: this passes when a host or a reflector has just started or stopped. If not, check the links to the reflectors."
 		if len(unknown) == len(c.Hosts) {
-			advice = "No host is heard, so none can be asked to ping the others: if only the reflectors' network has failed, VMs still reach each other. " +
-				"Check that perch-host runs, and reaches the reflectors. Do not start VMs elsewhere until you know."
+			advice = noHostHeardAdvice
 		}
 		r.problem("host_unheard", fmt.Sprintf("%s not heard by %s, and not known to be down", hostsAre(unknown), c.Status.Server), advice, unknown...)
 	}

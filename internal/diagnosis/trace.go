@@ -15,6 +15,7 @@ type Path struct {
 	Changed        bool   // the intent changed while the facts were gathered
 	SourceDown     bool   // or headless
 	SourceHeadless bool
+	NoHostHeard    bool   // so none is known to be down: all may have lost only the reflectors
 	MissingPort    string // its name, if the VM's host says that it has none
 
 	TunnelPort        uint16
@@ -105,6 +106,8 @@ func (r *report) intent(p Path) {
 		r.missingPorts([]MissingPort{{p.Tenant, p.VM, p.MissingPort, host}})
 	}
 	switch said := p.From == p.Intent.Host && p.VM != ""; {
+	case p.NoHostHeard:
+		r.problem("host_unheard", fmt.Sprintf("%s hears no host, so it is not known which of them run, and none is given any change", p.Intent.Node), noHostHeardAdvice, p.From)
 	case said:
 	case p.SourceHeadless:
 		r.problem("host_headless", p.From+" is headless: it hears of no changes, and sends by the routes that it last had",
@@ -150,7 +153,7 @@ func (r *report) entry(p Path, e *api.Entry, program string) {
 	switch {
 	case e.Agrees:
 	case e.Kind == api.Silent:
-		if explained := e.Node == want.Host && (want.HostDown || want.HostHeadless) || e.Node == p.From && p.SourceDown; !explained {
+		if explained := e.Node == want.Host && (want.HostDown || want.HostHeadless || p.NoHostHeard) || e.Node == p.From && p.SourceDown; !explained {
 			r.note("silent", e.Node+" did not answer", "See 'perch status'.", e.Node)
 		}
 	case p.waitsForHost(e): // see owed
@@ -218,5 +221,5 @@ func (r *report) mtu(p Path) (verdict string) {
 }
 
 // explainsLoss reports whether a finding can be why a probe was not delivered.
-// A headless host still takes packets, so that finding is no reason to look no further.
-func explainsLoss(f api.Finding) bool { return f.Code != "host_headless" }
+// A headless host still takes packets, and one that is not heard may, so those findings are no reason to look no further.
+func explainsLoss(f api.Finding) bool { return f.Code != "host_headless" && f.Code != "host_unheard" }

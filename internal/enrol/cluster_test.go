@@ -108,6 +108,7 @@ func (s *site) start(name, advice, flags string) {
 	log := must(os.OpenFile(filepath.Join(s.dir, name+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
 	defer log.Close()
 	cmd := s.command(line + " " + flags)
+	cmd.Env = append(cmd.Env, "PERCH_RUN_DIR="+filepath.Join(s.dir, name+"-run")) // or it would stay in /dev/shm
 	cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := cmd.Start(); err != nil {
 		s.Fatal(err)

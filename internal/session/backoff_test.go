@@ -79,6 +79,7 @@ func TestTheLongestPauseBetweenDials(t *testing.T) {
 		{"fed, and behind a cut", true, errCut, connectTimeout, 0, 500 * time.Millisecond},
 		// It may have restarted just as the handshake began, and gives its hosts 2.5 s from then.
 		{"fed, and its machine falls silent", true, errSilent, handshakeTimeout, 250 * time.Millisecond, 250 * time.Millisecond},
+		{"fed, and it is frozen, and may thaw at any time", true, context.DeadlineExceeded, handshakeTimeout + turnLimit, 250 * time.Millisecond, 250 * time.Millisecond},
 		{"fed, and it turns the host away", true, errRejected, time.Second, longestBackoff + 500*time.Millisecond, time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -128,6 +129,32 @@ func TestAServerGivesUpAHandshakeThatIsNotAnswered(t *testing.T) {
 	if !timedOut(err) || ctx.Err() != nil {
 		t.Errorf("the dial ended with %v", err)
 	}
+}
+
+// The reflector was frozen, and restarts just as the handshake has begun. It gives its hosts 2.5 s from then.
+func TestAHandshakeWithAReflectorThatRestartsIsSoonTriedAgain(t *testing.T) {
+	t.Parallel()
+	frozen := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer frozen.Close()
+	go func() {
+		if conn, err := frozen.Accept(); err == nil {
+			conn.Read(make([]byte, 1))
+			conn.Close()
+		}
+	}()
+	member := roster.Member{Name: "reflector-1", Addr: frozen.Addr().String()}
+	_, err := dialer(authority, pki.Host).Dial(t.Context(), member, pki.Reflector, wire.HostProtocol)
+	if err == nil || timedOut(err) {
+		t.Fatalf("the dial did not end with the reflector, but with %v", err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		for i := range 200 {
+			b, began := backoff{adviser: newAdviser(i%2 == 0)}, time.Now()
+			if b.wait(t.Context(), err, 0); time.Since(began) > time.Second {
+				t.Fatalf("after %v the pause was %v", err, time.Since(began))
+			}
+		}
+	})
 }
 
 func TestABackoffEndsWithTheFeed(t *testing.T) {

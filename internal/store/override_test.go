@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -138,6 +139,22 @@ func TestAnOverrideDoesWithoutReflectorsUntilTheyReturn(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The cost of the cure of bug 53. No reflector has noted the write, so none makes the servers wait for the one that has it.
+func TestAWriteAfterAnOverrideWithNoReflectorIsNoted(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	c.kill(c.everyone()...)
+	c.start("c1", "c2")
+	c.override("cannot tell", "c1", "c2")
+	c.write("c1", "the override has taken effect")
+	knownbug.Expect(t, knownbug.Bug{ID: "53", Failure: "confirmed, and no reflector runs"}, func() error {
+		if _, err := c.propose("c1", "unnoted"); err == nil {
+			return errors.New("a write was confirmed, and no reflector runs that could note it")
+		}
+		return nil
+	})
 }
 
 // Bug 134. A server that starts cannot tell whether its disk is current, and no reflector can say.
