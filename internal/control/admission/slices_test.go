@@ -2,11 +2,13 @@ package admission
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/internal/route"
 )
 
@@ -32,7 +34,8 @@ func surge(request []intent.Op, others int) (tenths [20]int) {
 			log, *ops = append(log, (*ops)[:n]...), (*ops)[n:]
 		}
 		tenths[at/(100*time.Millisecond)] += len(log)
-		for i := range others / int(time.Second/slicePause) {
+		dueBy := func(at time.Duration) int { return others * int(at) / int(time.Second) }
+		for i := range dueBy(at+slicePause) - dueBy(at) {
 			log = append(log, by(fmt.Sprint("other-", i), 1)...)
 		}
 		seq += route.Seq(len(log))
@@ -57,6 +60,16 @@ func TestAFloodThatBeginsWhileAllIsQuietMakesNoSurge(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Others that write under quietRate count as none, so their writes queue behind all that the flood puts in the log.
+func TestAFloodKeepsItsPaceBesideATenantThatWritesLittle(t *testing.T) {
+	knownbug.Expect(t, knownbug.Bug{ID: "191", Failure: "the log got"}, func() error {
+		if tenths := surge(by("flood", 10), 5); slices.Max(tenths[:]) > 200 {
+			return fmt.Errorf("beside 5 writes a second, the log got %v of the flood's in each 100 ms", tenths)
+		}
+		return nil
+	})
 }
 
 func TestATenantAloneSoonHasNoPace(t *testing.T) {
