@@ -144,6 +144,8 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [185](bug-185-one-slow-sync-stops-writes.md) | one slow sync and a moment's stall leave the servers without a leader for seconds | fixed |
 | [186](bug-186-probes-queue-in-the-recorder.md) | the audit's probes wait in its own recorder, and the wait is counted against the hosts | fixed |
 | [190](bug-190-trace-with-no-host-heard.md) | with the whole fleet cut from the reflectors, a trace said that running hosts were down | fixed |
+| [191](bug-191-quiet-tenants-queue.md) | tenants that write under 10 times a second in all queue behind another's flood | open |
+| [192](bug-192-restore-dies-at-its-end.md) | the guide's way to repeat a restore failed if that had died at its very end | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](bug-P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |
