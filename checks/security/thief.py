@@ -37,6 +37,10 @@ class Thief:
         self.lab, self.ip, self.keys = lab, lab.nodes[host]["ip"], os.path.join(lab.dir, "nodes", host)
         self.speaks, self.heard = protocol("host"), bytearray()
         lab.kill(host)
+        for self.fields in range(6, 16):  # of the checkpoint in an Open, which the thief leaves at zero
+            with contextlib.suppress(OSError):
+                return Session(self, "reflector-1").socket.close()
+        need(False, "could not run: no reflector greets the thief")
 
     def tls(self, side, *protocols):
         tls = ssl.SSLContext(side)
@@ -56,7 +60,7 @@ class Session:
 
     def __init__(self, thief, reflector):
         self.thief, self.socket, self.unread, self.frames = thief, thief.dial(reflector, thief.speaks), b"", []
-        self.send(frame(OPEN, 0, len(thief.lab.hosts), 0, *[0] * 6))
+        self.send(frame(OPEN, 0, len(thief.lab.hosts), 0, *[0] * thief.fields))
         end = time.monotonic() + 3
         while not self.got(ASSIGN):
             if not self.read() or time.monotonic() > end:
