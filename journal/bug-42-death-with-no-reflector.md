@@ -14,8 +14,19 @@ Only a reflector says that a host is down, and one that had just started listene
 
 A reflector that starts has other hosts [ping](headless.md) those that it does not hear, and does not wait out the 4 s for one that fails.
 
-The rest was not attempted. Hosts could ping each other while they have no reflector, and withdraw one that is silent. But `static` promises that such a host forwards as it last did, however long that lasts,
-so one of the two promises must go. We keep `static`: packets to a dead host are lost either way, and a wrong guess would drop those of a live one, with no reflector to put it right.
+**While no reflector runs, no design keeps both promises.** Let every reflector and host D die, and send a packet for a VM of D from host H, 10 s later. H forwarded such packets to D before.
+`static` requires that it still does, and the brief's 10 s that it does not. What H has learnt meanwhile makes no difference, as both speak only of what it does.
+
+Nor is it only `static` that would have to give way. Take a second run, in which D lives, and what it sends is lost on the way. H and every other host receive the same in both runs, so H drops D's routes in both.
+In the second those routes work, and the brief has a host that is cut off keep forwarding on them. So we keep the routes: packets to a dead host are lost either way.
+
+**It was built all the same, and undone.** A host with no sound reflector pinged the next three by id, and five others as a sample, twice a second. After 3 s of silence from one of the three, while most of the sample
+answered, it told every host. Each then pinged the suspect for 3 s itself, and dropped it on the same terms, until it answered.
+
+- It met the 10 s: `TestADeadHostGoesThoughNoReflectorRuns` stopped failing.
+- With 24 hosts, one of which died with the reflectors for 15 s, `perch check` counted 1,570 violations of `static`, and none of `steady`. Without it there were none.
+- On the same trace the outside audit counted 194 violations of `static`, and 151 of the brief's own promise to a cut-off host. Without it the audit was clean.
+- In the simulator it dropped a live host that was cut off, and one whose packets were lost only outwards.
 
 ## Test
 
@@ -26,3 +37,7 @@ With 4,000 hosts [it was not](outside-checks.md#run-7-the-full-audit-at-78ca911)
 ## Cost
 
 That of [the pings](headless.md#the-numbers).
+
+## Second reading
+
+The first test fails with the pings' verdict taken out. The proof and the attempt above are the second reader's, and nobody else has checked them.

@@ -31,6 +31,7 @@ For it to prove itself, hosts would have to hold the ids of all removed hosts, o
 `TestAnIntroductionCountsOnlyFromAKnownHostAndOnlyWhileHeadless` holds the other side.
 `TestHeadlessHostsTakePacketsWhenOnlyNewHostsAreConnected` printed "host-1 drops it as a stranger's" without the Credential. `TestANewHostProvesItselfToAHeadlessOne` has real certificates, and failed too.
 `TestARemovedHostsCredentialCountsForNothing` holds the other side. `TestHeadlessHostsTakePacketsWhenOnlyANewHostWithALowIDIsConnected` is expected to fail.
+With real processes, four hosts were cut off and a fifth joined. Its probe was delivered 0.7 s after its start, in the one run.
 
 ## Cost
 
