@@ -31,6 +31,9 @@ import (
 var (
 	bin    = flag.String("bin", "bin", "the directory of perch and perch-host")
 	length = flag.Duration("for", 8*time.Second, "how long each attack lasts")
+	// -shared is off by default. It tries the harder case, in which an address does not tell the attacker from the
+	// others: the slowest call then took 1.7 s. It is off as the limits are for each address, and the plain run tries
+	// those. Turn it on if callers share a proxy. See journal/hostile-callers.md.
 	shared = flag.Bool("shared", false, "attack from the address of the other callers")
 )
 

@@ -36,10 +36,20 @@ func run(args []string) error {
 	var log settings.Log
 	flags := flag.NewFlagSet("perch-host", flag.ContinueOnError)
 	dir := flags.String("node-dir", node.DefaultDir, "the `directory` that 'perch join' wrote")
+	// The stand-in is off by default. It needs no root and no namespace, so one machine can run 4,000 hosts; what else
+	// it saves was not measured. It is off as it carries no VM's packets: 0 of 3 pings were answered. Turn it on only
+	// for a lab. See journal/stand-ins.md.
 	flags.StringVar((*string)(&config.Dataplane), "dataplane", string(dataplane.KindLinux), "the `kind` of forwarding: linux for VMs' packets, in the kernel; udp for a stand-in that forwards only probes, as in a large lab")
 	flags.TextVar(&config.Listen, "listen", netip.AddrPort{}, "the `address` for packets from other hosts; by default the one that the host joined with")
+	// --nat is off by default. It lets a host listen at another address than the one that it joined with; no gain was
+	// measured. It is off as the agent cannot check the forwarding, and a wrong address is a black hole that looks
+	// healthy. Turn it on if NAT does forward that address. See journal/bug-45-another-address.md.
 	nat := flags.Bool("nat", false, "the address that the host joined with is forwarded to --listen")
 	flags.TextVar(&config.Probe, "probe", netip.AddrPort{}, "the `address` for probe requests; by default the port after --listen")
+	// --timeline is off by default. With it, perch bench can time every change on every host, which would otherwise
+	// take 1.2 million probes a second. It is off as it takes memory and a reading of the clock for each event (not
+	// measured), and a live cluster's metrics do without it. Turn it on to run perch bench. See
+	// journal/bench-measuring.md and journal/monitoring.md.
 	flags.IntVar(&config.Timeline, "timeline", 0, "remember when this many `events` took effect, for perch bench")
 	flags.StringVar(&config.Metrics, "metrics", "", "the `address` for /metrics, /healthz and /readyz, or off; by default two ports after --listen")
 	flags.StringVar(&config.RunDir, "run-dir", "", "a `directory` in memory that a boot clears, with which a restarted agent needs no leader; by default one in /dev/shm")

@@ -68,9 +68,19 @@ It refuses while an old control server runs, starts nothing, and overwrites no n
 	self, out, flags := nodeFlags(cmd), outputFlag(cmd), cmd.Flags()
 	flags.StringVar(&o.DataDir, "data-dir", node.DefaultDataDir, "the empty `DIR` to put the state in")
 	flags.StringSliceVar(&o.Forget, "forget", nil, "remove the reflector with this `NAME`, which is gone for good")
+	// --keep-tokens is off by default. It spares issuing every token again when the reflectors cannot tell which were
+	// revoked; that gain was not measured. It is off as it makes revoked tokens good again. Turn it on only if you
+	// know that none was revoked since the backup. See journal/bug-87-restore-revokes-every-token.md.
 	flags.BoolVar(&o.KeepTokens, "keep-tokens", false, "leave the backup's tokens good, even those that were revoked since")
+	// --revoke-tokens is off by default. With it, no stolen reflector can hide a revocation; there is no figure for
+	// that. It is off as it locks every caller out until it has a new token. Turn it on if a reflector may have been
+	// stolen. See journal/bug-88-only-witness-hides-a-revocation.md.
 	flags.BoolVar(&o.RevokeTokens, "revoke-tokens", false, "revoke all the backup's tokens")
 	cmd.MarkFlagsMutuallyExclusive("keep-tokens", "revoke-tokens")
+	// --hosts-since is off by default. It keeps the ids of N later hosts from being issued again; that gain was not
+	// measured. It is off as reflectors and hosts prove the highest id, and 1,024 more are skipped. Give it if more
+	// than that joined, every reflector has lost its disk, and every host has booted. See journal/copied-disks.md and
+	// journal/rollback.md.
 	flags.Uint32Var(&o.HostsSince, "hosts-since", 0, "at most `N` hosts have joined since the backup; needed only above 1024, and if every reflector has lost its disk and every host has restarted")
 	rosterFile := flags.String("roster", "", "a host's or reflector's roster.json `FILE`, if the backup's reflectors have been replaced")
 	settings := flags.String("config", "", "write the client settings to this `FILE`, not ~/.config/perch/client.json ($PERCH_CONFIG)")

@@ -39,11 +39,19 @@ Experiments, of which several can share one lab:
 	flags.IntVar(&job.Population.Fleet.Reflectors, "reflectors", 3, "reflectors, likewise")
 	flags.IntVar(&job.Population.VMsPerHost, "vms-per-host", 30, "VMs in the fill, for each host")
 	flags.IntVar(&job.Population.CIDRBits, "cidr-bits", 0, "give every tenant a CIDR of this prefix length (default mixed sizes)")
+	// --aged is off by default. It gives hosts tables like those of a cluster in use, which at 4,000 hosts have 88,630
+	// routes where a fresh one has 4,000. It is off as the fill takes longer: it must also move most VMs. Turn it on
+	// for any figure that is to stand for production. See journal/shares.md.
 	flags.BoolVar(&job.Population.Aged, "aged", false, "start from tables as after half an hour of peak")
 	flags.Uint64Var(&job.Population.Seed, "seed", 1, "seed of the fill and the load")
 	flags.IntVar(&job.Load.Rate, "rate", 300, "changes a second; one second in ten has three times as many")
 	flags.DurationVar(&job.Load.Duration, "duration", 0, "length of the load (default 20s, or each experiment's own)")
+	// --steady is off by default. It makes all seconds of a run alike, so that parts of one run can be compared; no
+	// gain was measured. It is off as the peak load has bursts. Turn it on to offer an exact rate. See
+	// journal/monitoring.md and journal/admission.md for such runs.
 	flags.BoolVar(&job.Load.Steady, "steady", false, "leave out the bursts")
+	// --batch is off by default. It offers a flood with few requests: 600,849 changes were saved in 20 s on 200 hosts.
+	// It is off as the peak load is of single writes. Turn it on to try a bulk load. See journal/admission.md.
 	flags.IntVar(&job.Batch, "batch", 0, "send up to `N` timed writes in one request")
 	flags.StringSliceVar(&experiments, "experiment", nil, "run the experiments with these `NAMES`, or all")
 	flags.StringVar(&job.Trace, "trace", "", "replay the trace in `FILE`")

@@ -43,6 +43,9 @@ See docs/promises.md and docs/checking.md.`,
 	flags.BoolVar(&f.list, "list", false, "list the scenarios")
 	flags.StringVar(&f.trace, "trace", "", "replay the load and faults in `FILE`")
 	flags.IntVar(&f.Fleet.Hosts, "hosts", 200, "hosts in the lab")
+	// --fit is off by default. It lets one command run on machines of any size; no gain was measured. It is off as a
+	// smaller fleet proves less than was asked for. Turn it on in a script that others run, as .ci/run does. It has no
+	// journal entry; journal/bug-P8-no-deadline-without-processors.md says why size matters.
 	flags.BoolVar(&f.fit, "fit", false, "use fewer hosts if this machine is too small, and say so")
 	flags.IntVar(&f.Fleet.Controls, "controls", 3, "control servers")
 	flags.IntVar(&f.Fleet.Reflectors, "reflectors", 3, "reflectors")

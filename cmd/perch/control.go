@@ -83,6 +83,9 @@ one server. The changes that the servers lack are lost. Read docs/rollback.md fi
 		},
 	}
 	cmd.Flags().StringVar(&dir, "data-dir", node.DefaultDataDir, "the waiting server's data `DIR`")
+	// --accept-data-loss is off by default. It lets servers that wait, or have halted, take writes again; the time
+	// that it saves was not measured. It is off as confirmed writes can be lost. Turn it on only once the servers or
+	// disks that have them are gone for good. See journal/store-guard.md and journal/rollback.md.
 	cmd.Flags().BoolVar(&accepted, "accept-data-loss", false, "confirm that writes may be lost")
 	return cmd
 }

@@ -21,6 +21,9 @@ func nodeFlags(cmd *cobra.Command) *enrol.Options {
 	flags.StringVar(&o.Dir, "node-dir", node.DefaultDir, "the `DIR` to keep the node's key and certificate in")
 	flags.StringVar(&o.Name, "name", "", "the node's `NAME`, for good")
 	flags.StringVar(&o.Address, "address", "", "the `IP` at which other nodes reach this machine; add :PORT for an unusual one")
+	// --nat is off by default. It lets a node register an address that its machine does not have; no gain was
+	// measured. It is off so that a mistyped address is refused, and not given to every other node. Turn it on if NAT
+	// forwards that address to this machine. See journal/bug-45-another-address.md.
 	flags.BoolVar(&o.NAT, "nat", false, "the address is not the machine's own, but is forwarded to it")
 	return &o
 }

@@ -26,6 +26,9 @@ func shapeFlags(cmd *cobra.Command, timeline int) *lab.Options {
 	flags.IntVar(&options.Hosts, "hosts", 20, "how many hosts")
 	flags.IntVar(&options.Controls, "controls", 3, "how many control servers: 1, 3 or 5")
 	flags.IntVar(&options.Reflectors, "reflectors", 3, "how many reflectors: 1 to 5")
+	// --timeline is off by default in 'perch lab up'. With it, 'perch bench --lab' can time every change on every
+	// host. It is off as it takes memory on each host (not measured), and nothing else needs it. Turn it on for a lab
+	// that you will measure. See journal/bench-measuring.md.
 	flags.IntVar(&options.Timeline, "timeline", timeline, "have each host remember when it applied its last `N` events, as 'perch bench --lab' needs")
 	flags.DurationVar(&options.ReleaseAfter, "release-after", 0, "as for 'perch control'")
 	flags.IntVar(&options.ShareBits, "share-bits", 0, "as for 'perch control'")
@@ -56,6 +59,9 @@ Without --detach, the lab runs until Ctrl-C or 'perch lab down'.`,
 	}
 	options, out := shapeFlags(cmd, 0), outputFlag(cmd)
 	requiredString(cmd, &options.Dir, "dir", "keep the lab in `DIR`")
+	// The Linux data plane is off by default in a lab. It carries real packets, and its tests found faults that probes
+	// had missed. That gain has no figure. It is off as it needs root, and a namespace for each host and each VM. Turn
+	// it on to try VMs' own packets. See journal/real-packets.md and journal/lab-namespaces.md.
 	cmd.Flags().StringVar(&options.Dataplane, "dataplane", lab.UDP, "what forwards packets: udp, a stand-in for large labs, or linux")
 	cmd.Flags().IntVar(&options.LinuxHosts, "linux-hosts", 0, "with --dataplane linux, leave all but the first `N` hosts as stand-ins")
 	cmd.Flags().BoolVar(&options.Detach, "detach", false, "return once every host is ready, and leave the lab running")

@@ -59,6 +59,9 @@ tenant's token may read that tenant, and start, move and stop its VMs.`,
 	cmd.Flags().StringVar(&role, "role", "", "the token's `ROLE`: admin, reader or tenant (required)")
 	offer(cmd, "role", "admin", "reader", "tenant")
 	cmd.Flags().StringVar(&tenant, "tenant", "", "the `TENANT` that a token with the role tenant is for")
+	// A token's life is off by default. With one, a token that has leaked ends by itself; no gain was measured. It is
+	// off as nothing renews a token, so its caller would be locked out one day. Give one to a token for a person, or
+	// for a single job. See journal/tokens.md and journal/bug-33-token-put-again.md.
 	cmd.Flags().DurationVar(&ttl, "ttl", 0, "how long the token lasts; for ever if not given")
 	return clientCommand(cmd, func(ctx context.Context, c *cli.Cluster, args []string) (cli.NewToken, error) {
 		return c.NewToken(ctx, args[0], api.Role(role), tenant, ttl)

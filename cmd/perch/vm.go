@@ -37,6 +37,10 @@ block, and then no other host needs a route for it.`,
 // changeCommand completes a command whose arguments are a VM, and perhaps a host.
 func changeCommand(verb api.Verb, cmd *cobra.Command) *cobra.Command {
 	op := api.Op{Verb: verb}
+	// --wait is off by default. With it, success means that every host that is up has the change, and not only that it
+	// is saved. It is off as the command then lasts as long as the slowest host, or the VM's port, takes; that was not
+	// measured for this command. Turn it on if the next step needs packets to arrive. See journal/late-ports.md and
+	// journal/bug-62-wait-converged-too-early.md.
 	wait := cmd.Flags().Bool("wait", false, "wait until every host that is up has the change, and say how long that took")
 	cmd.Flags().StringVar(&op.Key, "key", "", "an idempotency `KEY`: a repeat with the same key does nothing more")
 	if verb == api.Start {

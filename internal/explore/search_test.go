@@ -11,6 +11,9 @@ import (
 	"testing"
 )
 
+// -deep is off by default. It explores 131,937,295 states of routes in place of 3,875,146, and one rule of
+// liveness is tried only with it. It is off as it took 15 minutes on 2 busy cores. Turn it on after a change to
+// routing or liveness. See journal/every-state.md.
 var deep = flag.Bool("deep", false, "also explore the worlds that take minutes")
 
 // mostWorkers bounds the memory, of which a deep world takes some gigabytes.

@@ -33,6 +33,10 @@ func (s *State) checkRoom(h host) *api.Problem {
 }
 
 // checkQuota refuses one more VM of a tenant that has used up its quota.
+//
+// Quotas are off by default. One keeps a tenant from taking all the room on the hosts; that gain was not measured.
+// They are off as no one number suits 300 tenants of very different sizes. Set one for each tenant that has a token
+// of its own. See journal/vm-limits.md.
 func (t *tenant) checkQuota() *api.Problem {
 	if t.quota != nil && t.vms >= int(*t.quota) {
 		return conflict(api.CodeOverQuota, "tenant %s has used up its quota of VMs (it runs %d, and may run %d): stop a VM, or ask an admin to raise the quota", t.name, t.vms, *t.quota)

@@ -17,6 +17,9 @@ import (
 )
 
 var (
+	// -mutations is off by default. It finds gaps in a package's tests: they noticed 46 of 173 mutations at first, and
+	// 170 once the gaps were filled. It is off as it builds and tests a package for each mutation. Turn it on after
+	// rewriting a core package. See journal/direct-tests.md.
 	mutations = flag.Int("mutations", 0, "how many simple mutations to try in each of the core packages")
 	skip      = flag.Int("skip", 0, "how many to pass over first, for a draw that no test was written for")
 )

@@ -15,6 +15,9 @@ import (
 	"github.com/kestrel-mobile/perch/internal/check/judge"
 )
 
+// -hunt is off by default. It shows that the checks can fail. It is off as it builds the programs once for each
+// bug, which took 267 s on 4 cores. Turn it on, with 'make planted', after a change to the judge or the simulator.
+// See journal/planted-bugs.md.
 var hunt = flag.Bool("hunt", false, "build with each bug and look for it, which takes minutes")
 
 // TestBugs checks that each bug can still be planted and, with -hunt, that it is found.
