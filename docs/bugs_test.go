@@ -59,6 +59,14 @@ func TestTheIndexHasEveryBugsState(t *testing.T) {
 	}
 }
 
+func TestEveryBugSaysWhoFoundIt(t *testing.T) {
+	for _, b := range bugs(t) {
+		if !strings.Contains(read(t, "journal/"+b.file), "Found by ") {
+			t.Errorf("journal/%s must say who found the bug: Found by ...", b.file)
+		}
+	}
+}
+
 func TestEveryBugThatIsLeftIsAKnownIssueWithATest(t *testing.T) {
 	issues := map[string]string{}
 	for _, m := range knownIssue.FindAllStringSubmatch(read(t, "README.md"), -1) {

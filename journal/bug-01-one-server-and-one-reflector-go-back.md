@@ -2,6 +2,8 @@
 
 State: partly fixed. Fixed with two reflectors or more; with one it cannot be
 
+Found by the reviewer of the known faults, at `8e48481`.
+
 ## How it showed
 
 `checks/run known/minority-rollback`. Two servers and one reflector, cut off from the rest, confirm a write. One of the servers dies. The other and the reflector

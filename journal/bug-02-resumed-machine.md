@@ -2,6 +2,8 @@
 
 State: fixed. If more is resumed than one server, see bugs 130 to 132
 
+Found by the reviewer of the store, at `8e48481`.
+
 ## How it showed
 
 `checks/run store/resumed` at `8e48481`: 995 answers came from the older history. At `08ac22b` that script passed, but only because the hosts and reflectors

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the API, at `8e48481`.
+
 ## How it showed
 
 `checks/run repeated-batch`: `[stop web, start web]` got 404 and 200. Sent again with its key it got 200 and 200, and the VM was gone.

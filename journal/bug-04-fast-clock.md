@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the API, at `8e48481`.
+
 ## How it showed
 
 `checks/run fast-clock`: with one server 15 or 20 minutes ahead, a repeated move took the VM back to its earlier host.

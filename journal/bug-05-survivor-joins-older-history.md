@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the store, at `8e48481`.
+
 ## How it showed
 
 `checks/run store/survivor` at `08ac22b`: the third server confirmed a write on the older history, and 3 s after its return the other two still answered reads from it.

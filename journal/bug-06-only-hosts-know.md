@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the store, at `8e48481`.
+
 ## How it showed
 
 At `8e48481`, `checks/run earlier/rollback-of-all store/hosts-outweigh` failed. [Checkpoints](rollback.md) mended both. But a checkpoint named only a seq,

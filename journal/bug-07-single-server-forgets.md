@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the known faults, at `8e48481`.
+
 ## How it showed
 
 `checks/run known/single-server`. The server is cut from its reflector, and confirms a write. It restarts from an earlier copy of its disk, and answers 404.

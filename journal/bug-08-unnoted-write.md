@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the known faults, at `8e48481`.
+
 ## How it showed
 
 `checks/run known/unnoted-write`. All three servers confirm a write while they reach no reflector. One dies, and two return from snapshots. They answer 404.

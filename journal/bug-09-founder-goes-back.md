@@ -2,6 +2,8 @@
 
 State: partly fixed. Fixed for tokens; for invitations and joins it cannot be
 
+Found by the reviewer of the known faults, at `8e48481`.
+
 ## How it showed
 
 `checks/run known/founder`. One server of three returns with the disk of its first day, and is cut off. It confirms a new admin's token and the old one's revocation. The old one goes on working.

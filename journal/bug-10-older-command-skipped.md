@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by an earlier review, at `8e48481`.
+
 ## How it showed
 
 By reading `8e48481`: a command that could not be decoded was taken for malformed, and passed over. The first upgrade would have dropped saved writes.

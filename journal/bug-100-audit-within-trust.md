@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, when a test or a check failed.
+
 ## How it showed
 `TestKernelsAgreeWithTablesAfterRandomChangesAndFaults` failed in 2 runs of 10, in its last part: with one route deleted on purpose, the audit found more than one difference.
 

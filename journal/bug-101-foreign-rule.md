@@ -2,6 +2,8 @@
 
 State: partly fixed. What is left takes root, on purpose, and cannot be prevented
 
+Found by a developer, in the work on another bug.
+
 ## How it showed
 In mending bug 22. A rule before Perch's that leads to some other table, with a route to a VM's port there, delivered another tenant's packets to that VM.
 So did a route in a tenant's table until an agent deleted it: at once if one runs, but no sooner than 250 ms after it last read the kernel.

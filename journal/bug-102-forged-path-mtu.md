@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a second reader of the fix of bug 20.
+
 ## How it showed
 In trying to break the fix of [bug 20](bug-20-tunnel-fragments.md). A guest's second interface sent its host one "fragmentation needed" about another host. Large packets to that host were then lost.
 

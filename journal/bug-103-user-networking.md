@@ -2,6 +2,8 @@
 
 State: fixed. Root can still do it on purpose, which is bug 101
 
+Found by a developer.
+
 ## How it showed
 The guide warned of it. QEMU's `-netdev user` and passt send a guest's datagrams from sockets of their own, so one for another host's port 4790 came from a host, and was believed.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the outside checks.
+
 ## How it showed
 
 A VM moved to a host that had just been killed, frozen or cut off. Connected hosts still delivered at the host that it had left, up to 3.6 s after the acknowledgement.

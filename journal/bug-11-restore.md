@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by an earlier review, at `8e48481`.
+
 ## How it showed
 
 The first three were seen at `8e48481`. The last was found by reading: two restores under one name, each made before the other's server had started.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, when a test or a check failed.
+
 ## How it showed
 
 `TestAnAttackShutsNobodyOutAndTakesLittle` failed now and then under the race detector. On one core beside eight busy loops it printed `the admin got: ... TLS handshake timeout`, and the same for another tenant.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer.
+
 ## How it showed
 
 With a reflector cut from all hosts, status was healthy. So an operator who replaces reflectors had no warning that the new ones were behind a closed firewall, before removing the old.

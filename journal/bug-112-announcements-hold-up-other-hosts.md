@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, when a test or a check failed.
+
 ## How it showed
 
 `TestFloods` failed now and then under the race detector: `a move took 3.8 s`. With its attackers in a process of their own it still did so on one core beside eight busy loops,

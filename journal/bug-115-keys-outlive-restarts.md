@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, by reading or reasoning.
+
 ## How it showed
 
 By reading the fix of bug 4, and then in a lab whose three control servers were restarted in turn, one every 30 s. With `--release-after 120s`, a marker and a key were both still there after 757 s.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, by reading or reasoning.
+
 ## How it showed
 
 By reading the fix of bug 3. `[stop web, a malformed op]` got 404 and 422. After `web` had been started, its repeat stopped it.

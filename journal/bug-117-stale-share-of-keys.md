@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, by reading or reasoning.
+
 ## How it showed
 
 By reading the fix of bug 19. If a server's disk filled up while a tenant had no room for keys, it gave that tenant 429 for as long as the disk was full. It should forward writes.

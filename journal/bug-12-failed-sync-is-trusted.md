@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the store, at `8e48481`.
+
 ## How it showed
 
 `checks/run store/failed-sync` fails one sync of the log. The server confirmed 101 writes on top of pages that were never written, and after a loss of power never started again.

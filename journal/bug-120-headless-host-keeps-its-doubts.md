@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a second reader of the fix of bug 32.
+
 ## How it showed
 In trying to break the fix of [bug 32](bug-32-stopped-vm.md). Host 2 is down, host 1 loses its reflectors, host 2 comes back, and a VM moves to it. Host 1 drops that VM's packets until it reaches a reflector.
 The VMs that host 1 knows to be on host 2 are heard.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a second reader of the fix of bug 103.
+
 ## How it showed
 In trying to break the fix of bug 103, which let every user send probes. With the socket option `UDP_SEGMENT`, one datagram is a probe and then a tenant's packet. The second reached the VM.
 

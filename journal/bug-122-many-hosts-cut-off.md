@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a second reader of the fix of bug 32.
+
 ## How it showed
 In trying to break the fix of bug 32, with 4,000 hosts and 30 tenants on a host. Reading the kernel, as at a restart, took 3.0 s, and a host that leaves an assignment unanswered for 2 s is called headless.
 And each verdict on one host, or new tenant, held the agent's lock for 168 ms, and for 1.2 s on busy cores. With all hosts up it took 2.6 ms.

@@ -2,6 +2,8 @@
 
 State: partly fixed. What is left, a death that leaves no fresh seal, cannot be
 
+Found by a developer, in the work on another bug.
+
 ## How it showed
 
 The fix of [bug 14](bug-14-copy-of-changed-files.md) caused it. A process wrote a cell after a pause of 130 ms, and got SIGKILL within 150 µs of beginning.

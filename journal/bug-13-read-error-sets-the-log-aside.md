@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the store, at `8e48481`.
+
 ## How it showed
 
 `checks/run store/read-error` fails the reads of `meta.json` during one start. At the next, with a sound disk, the server said that its disk ended at entry 0, and pointed to the override.

@@ -2,6 +2,8 @@
 
 State: partly fixed. Fixed if that reflector answers in time; if it is silent it cannot be
 
+Found by a second reader of the fix of bug 2.
+
 ## How it showed
 
 In a second reading of [bug 2](bug-02-resumed-machine.md). A and B confirm a write with the notes of R1 and R2, while C and R3 are cut off. A dies. B and R2, which may share a machine,

@@ -2,6 +2,8 @@
 
 State: partly fixed. Open if every such host stays away for 131,072 changes
 
+Found by a developer, by reading or reasoning.
+
 ## How it showed
 
 By reasoning, as part of [P3](bug-P3-nobody-knows.md), and then in a test of the state alone. It is no part of what cannot be fixed, for a node that knows is running.

@@ -2,6 +2,8 @@
 
 State: partly fixed. It cannot be if no reflector answers. Open for several servers that are all resumed
 
+Found by a developer, in the work on another bug.
+
 ## How it showed
 
 It was left over from [bug 2](bug-02-resumed-machine.md). The test's read lacked a write that the reflector had noted.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, by reading or reasoning.
+
 ## How it showed
 
 By reading the fix of [bug 6](bug-06-only-hosts-know.md), and then in the test.

@@ -2,6 +2,8 @@
 
 State: cannot be fixed
 
+Found by a developer, in the work on another bug.
+
 ## How it showed
 
 It was left over from [bug 53](bug-53-override-needs-a-reflector.md). With one server and every reflector gone, the other two are overridden, take writes, and restart. Writes then get 503, which says what is awaited.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a second reader of the fix of bug 50.
+
 ## How it showed
 
 In an attempt to break the fix of [bug 50](bug-50-restarted-agent-waits.md). A VM moved, every agent was killed, and the servers went back to a snapshot from before the move.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, by reading or reasoning.
+
 ## How it showed
 
 By reading the fix of [bug 50](bug-50-restarted-agent-waits.md). With no leader, a seq that is too low lets a host go back. An agent could be given one in three ways:

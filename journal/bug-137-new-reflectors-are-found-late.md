@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, in the work on another bug.
+
 ## How it showed
 
 It is what is left of [bug 41](bug-41-replaced-reflectors.md). A host whose reflectors have all been replaced waits for its turn to ask a control server, 5 to 15 s in a fleet of 4,000.

@@ -2,6 +2,8 @@
 
 State: partly fixed. A copy that is put back within 100 ms of its write goes unnoticed
 
+Found by the reviewer of the store, at `8e48481`.
+
 ## How it showed
 
 `checks/run store/copy-of-changed` puts a server and the reflectors back as `rsync -rc` would. Hundreds of answers then came from the older history.

@@ -2,6 +2,8 @@
 
 State: partly fixed. It is left for root and the server's own user, who can read its disk, and for a relay that runs as one of them
 
+Found by a developer, by reading or reasoning.
+
 ## How it showed
 
 By reading the fix of [bug 30](bug-30-revoked-token-on-a-cut-off-server.md), and then in a test: with no majority, a search from 127.0.0.1 with `X-Forwarded-For: 192.0.2.9` got 200 and the VM.

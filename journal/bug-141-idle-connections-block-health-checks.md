@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer.
+
 ## How it showed
 
 With 100 idle connections to the metrics port, `/readyz` gave no answer in 10 s. The units have no watchdog. But the guide says to restart a node whose `/healthz` fails,

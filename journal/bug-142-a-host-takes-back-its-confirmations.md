@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, by reading or reasoning.
+
 ## How it showed
 
 By reading the fix of bug 62, though the hole is older. A host says that it has every change, and straight afterwards that it has none.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer.
+
 ## How it showed
 
 A host asked all three control servers for the roster, 250 times at once each and without pause. In a lab on two busy cores the leader changed.

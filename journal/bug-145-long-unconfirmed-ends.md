@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, when a test or a check failed.
+
 ## How it showed
 
 Five scenarios and two labs shared four cores, and `full-disk` failed. From 19 s to about 213 s no host acted on any seq above 8,006, although every disk had room again from 35 s.

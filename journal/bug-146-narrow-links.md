@@ -2,6 +2,8 @@
 
 State: partly fixed. The first second no longer overruns such a link in a model; the 207 machines were not tried again
 
+Found by a developer.
+
 ## How it showed
 
 On 207 machines, a reflector's tunnel carried about 35,000 packets a second. With no fault at all, changes took up to 15 s, and the check broke `converged` and `steady` ([the runs](../docs/many-machines.md)).

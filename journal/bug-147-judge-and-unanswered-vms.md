@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, when a test or a check failed.
+
 ## How it showed
 
 In the run of [bug 145](bug-145-long-unconfirmed-ends.md), the judge found 1,134 violations of `saved`, 2,002 of `no-revert` and 78 of `converged`. None was real.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the store, at `8e48481`.
+
 ## How it showed
 
 `checks/run store/wiped-log`: the server reported no damage, and deleted two of its three log files, with the only copy of confirmed entries.

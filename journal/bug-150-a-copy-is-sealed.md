@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a second reader of the fix of bug 125.
+
 ## How it showed
 
 In an attempt to break the fix of [bug 125](bug-125-death-in-mid-write-passes-for-a-copy.md), which caused it. Older bytes are put into `witness` or `committed` under a running node.

@@ -2,6 +2,8 @@
 
 State: cannot be fixed. It could only be made rarer, and is what is left of [bug 34](bug-34-saved-change-does-not-reach-hosts.md)
 
+Found by a developer, by reading or reasoning.
+
 ## How it showed
 
 By reading: `converged` had been given an exception for this, with no bug and no test.

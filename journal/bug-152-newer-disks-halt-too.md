@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the outside checks.
+
 ## How it showed
 
 In the audit's `returns`, seed 28103, at 400 hosts. control-1 was cut off, and the other servers and all reflectors went back. The cluster rightly halted at seq 32864.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the store, at `8e48481`.
+
 ## How it showed
 
 `checks/run store/wrong-bit`: a single server took the flaw for a torn write, erased the entry, and waited for an override.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, by reading or reasoning.
+
 ## How it showed
 
 By reading, in the work on [bug 152](bug-152-newer-disks-halt-too.md), and then in the test. Every control server and two reflectors go back while the third is away. The cluster halts, and the third returns.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a second reader of the fix of bug 132.
+
 ## How it showed
 
 In a second reading of [bug 132](bug-132-resumed-single-server.md). In the life that was lost, the server had restarted, or an override had begun a new epoch.

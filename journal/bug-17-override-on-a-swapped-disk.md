@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the store, at `8e48481`.
+
 ## How it showed
 
 `checks/run store/override-on-a-swapped`. At `8e48481` a restart changed a running VM's address. At `08ac22b` the cluster halted after the restart.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, when a test or a check failed.
+
 ## How it showed
 
 `TestEveryStepIsSafe`, which draws its histories at random, failed once with "2+3 goes from {port 67108870} to {port 0} by way of {via 192.0.0.3}". It could have failed any run of CI.

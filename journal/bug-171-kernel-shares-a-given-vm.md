@@ -2,6 +2,8 @@
 
 State: open. It is the price of the fix of bug 39
 
+Found by a developer, by reading or reasoning.
+
 ## How it showed
 
 By reasoning, as [bug 39](bug-39-host-loses-its-reflectors.md) was mended. A VM is placed on a host just as that loses its reflectors, and other hosts bring it the assignment.

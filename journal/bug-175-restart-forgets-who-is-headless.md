@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, by reading or reasoning.
+
 ## How it showed
 By reading the fix of [bug 32](bug-32-stopped-vm.md), and then in a test. It lasted until a reflector's report was complete, which takes 4 s or more after that reflector's start. If the host lost its reflectors before then, it lasted for the whole cut.
 

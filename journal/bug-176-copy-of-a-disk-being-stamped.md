@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a second reader of the fix of bug 86.
+
 ## How it showed
 
 In trying to break the fix of [bug 86](bug-86-death-at-the-first-stamp.md). A server dies as it stamps its disk, the directory is copied, and that copy is put back later. The server took it for its own disk.

@@ -2,6 +2,8 @@
 
 State: fixed. A server that was out of touch for over a minute now refuses writes on its older connections
 
+Found by the tester of the documents' promises, at `8e48481`.
+
 ## How it showed
 
 `checks/run --long documents/slow-thawed`: a move waited in the socket of a frozen server. Its client repeated it elsewhere, and moved the VM on.

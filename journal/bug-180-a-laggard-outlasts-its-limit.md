@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, in the work on another bug.
+
 ## How it showed
 
 In tests for [bug 142](bug-142-a-host-takes-back-its-confirmations.md), in three ways. The threat model listed the first.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, when a test or a check failed.
+
 ## How it showed
 
 In the search for why `TestChangesThatWouldDoHarmAreRefused` sometimes got "unknown" on a crowded machine ([bug 54](bug-54-floods.md)). A leader that loses its lease is usually replaced in half a second, and requests are held for 2 s, so that alone fails none.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the outside checks.
+
 ## How it showed
 
 In the audit's workload `reflectors`, at 4,000 hosts with seed 5678, 730 probes broke B3 or B8 as "the packet took over 1 s". All went the right way. Most were sent while reflectors restarted one after another.

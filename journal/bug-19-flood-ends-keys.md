@@ -2,6 +2,8 @@
 
 State: fixed. After a flood, a tenant's batches can get 429
 
+Found by the reviewer of the known faults, at `8e48481`.
+
 ## How it showed
 
 By reading: all keys were in one queue of a million. At 30,000 writes a second, one tenant emptied it in 33 s, and a repeat of any other write was then done again.

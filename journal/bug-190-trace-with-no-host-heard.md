@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, by reading or reasoning.
+
 ## How it showed
 
 By reading. With no host up, `perch status` calls them all `unknown`. But `perch trace` said "host-1, where the VM should run, is down", and advised moving the VM, which may well run.

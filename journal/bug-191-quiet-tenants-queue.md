@@ -2,6 +2,8 @@
 
 State: open. No fix was tried
 
+Found by the outside checks.
+
 ## How it showed
 
 `checks/run one-tenants-flood`. One tenant floods three servers with batches, and another has one client that moves a VM again and again. Its writes took as long as the flood's own:

@@ -2,6 +2,8 @@
 
 State: fixed. In the guide
 
+Found by the outside checks.
+
 ## How it showed
 
 `checks/run restore-that-dies` kills `perch restore` at each of its 32 syncs and renames. After the last, "empty the data directory and run it again" gave "holds the node control-65 already, and is left as it is".

@@ -2,6 +2,8 @@
 
 State: fixed. Packets that are too big for the underlay are now lost
 
+Found by the reviewer of security and the Linux data plane, at `8e48481`.
+
 ## How it showed
 `checks/run tunnel-fragments`: red's VM got a packet that ended in "BLUE-SECRET". The same fragments left thousands of entries in the receiving host's table of connections.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of security and the Linux data plane, at `8e48481`.
+
 ## How it showed
 `checks/run masquerade`: blue's VM got "from red", by another host's second address, and also while the guest's own host had no table yet.
 A third way was known and left to the operator: to the guest's own host, with another host's address as the source.

@@ -2,6 +2,8 @@
 
 State: fixed. What remains is bug 101
 
+Found by the reviewer of the known faults, at `8e48481`.
+
 ## How it showed
 `checks/run foreign-route`: after one `ip route add` in red's table, red reached blue's VMs for good, and status said HEALTHY.
 

@@ -2,6 +2,8 @@
 
 State: partly fixed. A port that is made while both the agent and the filter are gone is still open to its host
 
+Found by the reviewer of the known faults, at `8e48481`.
+
 ## How it showed
 The threat model listed it. After `nft flush ruleset` with the agent stopped, a VM reached its host, and what the host forwarded entered other hosts' tunnels.
 At a boot, libvirt waited only until the agent's process existed. And an agent that had not caught up left the filter empty after `nft flush table ip perch`, as it went by the sets, which stay.

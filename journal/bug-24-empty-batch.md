@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the API, at `8e48481`.
+
 ## How it showed
 
 `checks/run empty-batch`: `{"ops":[{"op":"stop"}],"Ops":[]}` was never answered, and kept its memory. Sixteen of them left none for anyone, even after the token was revoked.

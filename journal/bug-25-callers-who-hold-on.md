@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by an earlier review, at `8e48481`.
+
 ## How it showed
 
 `checks/run earlier/stalled-callers`: with a tenant's token, 60 HTTP/2 connections with a window of zero kept every caller from a server for a minute.

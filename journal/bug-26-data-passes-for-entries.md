@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the store, at `8e48481`.
+
 ## How it showed
 
 `checks/run store/tenant-cannot` fills keys with text that looks like log entries, and then fills the disks. With room again, two servers of three called their log damaged.

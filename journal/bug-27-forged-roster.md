@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by an earlier review, at `8e48481`.
+
 ## How it showed
 
 Whoever had a reflector's key offered a roster of a later version that left out all control servers. Each believed it, stopped, and told the operator to delete its data.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by an earlier review, at `8e48481`.
+
 ## How it showed
 
 One tenant took a host down for all others by starting 8,300 VMs that had no ports. Ops of a megabyte that could never be valid went through the log.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of security and the Linux data plane, at `8e48481`.
+
 ## How it showed
 
 `checks/run security/removed-reflector`: 6 connections with 5 bytes each took control-1 from 23 to 1,504 MiB. The certificate is good for up to a year.

@@ -2,6 +2,8 @@
 
 State: fixed. A trace from another machine now needs a majority
 
+Found by the reviewer of the known faults, at `8e48481`.
+
 ## How it showed
 
 `checks/run known/revoked-token`: control-3 is cut from the other two, and a reader's token is revoked. Ten seconds later that token still

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of security and the Linux data plane, at `8e48481`.
+
 ## How it showed
 
 `checks/run security/deleted-tenants`: a tenant's token lists its VMs over and over, while one batch deletes the tenant, creates another of that name, and starts a VM. In round 6 the old token read the new VM.

@@ -2,6 +2,8 @@
 
 State: fixed. At every host that has heard of the stop
 
+Found by the reviewer of the known faults, at `8e48481`.
+
 ## How it showed
 `checks/run stopped-vm`: 39 packets of the stopped VM were delivered more than 10 s after its stop, while a new VM had its address.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the known faults, at `8e48481`.
+
 ## How it showed
 
 `checks/run known/saved-move`. A move is confirmed, and every node that had it in memory dies. Two servers return with their disks, and must wait for the third. After 15 s hosts still deliver at the old place.

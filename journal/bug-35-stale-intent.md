@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of routing, at `8e48481`.
+
 ## How it showed
 
 A control server missed some moves, and then the other two were killed, with the reflectors. One server and two reflectors came back.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the outside audit, at `8e48481`.
+
 ## How it showed
 
 One of two reflectors was cut from the hosts and from its peer. The hosts found it again, and the other died 0.15 s later. Healthy hosts dropped each other for up to a second.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the known faults, at `8e48481`.
+
 ## How it showed
 
 A reflector lost most hosts, and 1.6 s later the control servers: the hosts that it still had dropped their routes to all others, for as long as the cut lasted.

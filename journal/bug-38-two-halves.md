@@ -2,6 +2,8 @@
 
 State: fixed. The late changes at 4,000 hosts are bug 55
 
+Found by the reviewer of the known faults, at `8e48481`.
+
 ## How it showed
 
 Half of the hosts had one reflector and half the other, and those two reached the control servers but not each other. Each half dropped the other's routes.

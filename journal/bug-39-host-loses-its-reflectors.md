@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the known faults, at `8e48481`.
+
 ## How it showed
 
 A host that was cut from the reflectors, and from no other host, lost its VMs' traffic after 2.7 s. Once that was mended, two things were left.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the known faults, at `8e48481`.
+
 ## How it showed
 
 A VM stopped at home on a host that was cut off. If the stop had left the reflectors' history before that host was called down, others reached the VM after 3 s.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the known faults, at `8e48481`.
+
 ## How it showed
 
 A host was cut off while its one reflector was replaced and a VM moved. 15 s after the cut healed it still sent to the VM's old host, although it could reach the new reflector and every control server.

@@ -2,6 +2,8 @@
 
 State: partly fixed. They go 2.5 s after a reflector's return, or about 4 s with 4,000 hosts, and not before
 
+Found by the reviewer of the known faults, at `8e48481`.
+
 ## How it showed
 
 A host died with every reflector. Others sent to it for as long as those were away, and for 4 s more. The brief's 10 s do not stop for the reflectors.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of security and the Linux data plane, at `8e48481`.
+
 ## How it showed
 `checks/run tunnel-routes global-rp`. Something gave `perch0` an address and took it away, or set `net.ipv4.conf.all.rp_filter` under a running agent. No packet passed, and nothing said so.
 

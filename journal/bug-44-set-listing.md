@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of CI, at `8e48481`.
+
 ## How it showed
 `TestReadReturnsWhatStepsDid` failed in 1 run of 60. The agent removes only the peers that it has listed, so a removed host could have stayed admitted.
 

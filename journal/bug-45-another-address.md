@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of routing, at `8e48481`.
+
 ## How it showed
 `checks/run agent-at-another`: with another `--listen` the host was up, status said HEALTHY, and a move to it with `wait=converged` got 200. No packet reached it.
 

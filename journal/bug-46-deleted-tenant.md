@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of routing, at `8e48481`.
+
 ## How it showed
 
 A VM moved from host-1 to host-2 and stopped, and its tenant was deleted just behind another tenant's slow change. 9 of 50 probes then went to host-1.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the known faults, at `8e48481`.
+
 ## How it showed
 
 A VM starts on host-1, moves to host-2, and stops. Ten minutes later its marker was released, and every host sent the address's packets to host-1 again. That host dropped them, so none was delivered.

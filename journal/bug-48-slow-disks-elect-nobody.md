@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of CI, at `8e48481`.
+
 ## How it showed
 
 A cluster on slow disks worked until its leader was lost. Then every write got 503, for as long as the disks were slow.

@@ -2,6 +2,8 @@
 
 State: partly fixed. What is left cannot be
 
+Found by the reviewer of the known faults, at `8e48481`.
+
 ## How it showed
 
 `checks/run known/restart-in`: a server and a reflector are down, and a second server restarts. `checks/run known/emptied`: two servers return with their disks, and one reflector is empty.

@@ -2,6 +2,8 @@
 
 State: fixed. After a boot it still waits, and must: see [P7](bug-P7-booted-host-waits.md)
 
+Found by the reviewer of the known faults, at `8e48481`.
+
 ## How it showed
 
 With two control servers and one reflector dead, an agent restarted. 12 s later it still answered "not ready", and its VM was out of reach.

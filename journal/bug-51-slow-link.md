@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of routing, at `8e48481`.
+
 ## How it showed
 
 Behind 8 Mbit/s a reflector was sent 39 MB in 40 s, and never got the intent. Behind 256 kbit/s a host was sent 1,445 KB in 45 s, and never got ready.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the store, at `8e48481`.
+
 ## How it showed
 
 `checks/run store/override-keeps`: with one server a move got 200 and reached no host, and the running reflector stopped itself. With three, no leader was elected.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the store, at `8e48481`.
+
 ## How it showed
 
 `checks/run store/override-outlives`: both overrides succeeded, and reads, backups, invitations and removals all still failed.

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by the reviewer of the known faults, at `8e48481`.
+
 ## How it showed
 
 1. With 30,000 changes a second offered to 4,000 hosts, confirmed changes reached hosts up to 7.7 s later, and live hosts were called down.

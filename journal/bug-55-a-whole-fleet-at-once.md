@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by the reviewer of the known faults, at `8e48481`.
+
 ## How it showed
 
 All of this took 4,000 hosts on one machine.

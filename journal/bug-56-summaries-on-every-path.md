@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of routing, at `8e48481`.
+
 ## How it showed
 
 With seven reflectors and a dead rack, five were not ready or did not answer in 5 s, long after their start.

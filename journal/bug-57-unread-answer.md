@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of security and the Linux data plane, at `8e48481`.
+
 ## How it showed
 `checks/run agent-recovers`, which makes one read fail. From then on: "mismatched sequence in netlink reply", four times a second.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the store, at `8e48481`.
+
 ## How it showed
 
 `checks/run store/leaders-bad`: after 30 s an empty server had not been refilled, and nobody had said why.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the API, at `8e48481`.
+
 ## How it showed
 
 `checks/run api/removing-hosts`: with 120,000 VMs, while three batches removed 3,000 empty hosts, a move took 4 s or got 504.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the API, at `8e48481`.
+
 ## How it showed
 
 `checks/run api/highest-host-id`: after `PUT /v1/hosts/x` with id 262143, no host could join, even once that one was removed.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the tester of the documents' promises, at `8e48481`.
+
 ## How it showed
 
 `checks/run documents/unsaved`: host-1 could not write in its node directory. Status was healthy throughout, and after a restart the agent refused to start, as the certificate on disk had ended.

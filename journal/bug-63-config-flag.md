@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the API, at `8e48481`.
+
 ## How it showed
 
 `checks/run api/config-flag`: `perch vm stop blue/web --config FILE` stopped the VM in the lab that `PERCH_LAB` named, and exited with 0.

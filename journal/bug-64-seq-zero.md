@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the tester of the documents' promises, at `8e48481`.
+
 ## How it showed
 
 `checks/run documents/seq-zero`: `"if_match": 0` in a batch, and `--if-seq 0`, stopped a VM. The header `If-Match: "0"` rightly got 412.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the API, at `8e48481`.
+
 ## How it showed
 
 `checks/run status-sees`: with the link between the two followers cut, status was healthy. Once the leader was lost, both survivors answered 503.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the tester of the documents' promises, at `8e48481`.
+
 ## How it showed
 
 `checks/run documents/trace-is`: control-1 was cut off and the VM moved home. Every host reached it, yet the trace said unreachable, and advised a restart of three reflectors and two hosts.

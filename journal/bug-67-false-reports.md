@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by an earlier review, at `8e48481`.
+
 ## How it showed
 With UDP 4790 blocked no packet passed, and `perch trace` and `perch ping` said that the VM was reached. Status called stand-in hosts healthy, a VM with a host's address got no packets, CIDRs that cannot work were accepted,
 `--wait` blamed lagging hosts for a missing port, `perch backup -` wrote a file named "-", `HEAD /v1/changes` hung, and the OpenAPI document lacked its 202s.

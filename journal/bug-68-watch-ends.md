@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of the API, at `8e48481`.
+
 ## How it showed
 
 `checks/run api/deleting-a-tenant`: the deletion of a tenant with 135,000 markers ended another tenant's watch with 410, though it was up to date.

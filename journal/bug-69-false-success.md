@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the tester of the documents' promises, at `8e48481`.
+
 ## How it showed
 
 `checks/run lost-secret joining-server batch-takes`. With stdout on a full disk, `perch token create`, `invite` and `token recover` exited with 0.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of CI, at `8e48481`.
+
 ## How it showed
 `TestReadReturnsWhatStepsDid`, in 60 runs of 60 on Linux 6.18: "our own changes came back as news". So CI depended on the machine that it got.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of CI, at `8e48481`.
+
 ## How it showed
 
 CI failed twice in `internal/store` with `-race`: once in 30 tests, and once in `TestTheLeaderIsRemovedWithNoWriteFailing` alone.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of CI, at `8e48481`.
+
 ## How it showed
 After `make build` on a new machine, `go test ./deploy` failed: go wanted to fetch a module, and the test has no network.
 

@@ -2,6 +2,8 @@
 
 State: partly fixed. What it still excuses of a flood's own requests is counted and printed
 
+Found by the reviewer of the known faults, at `8e48481`.
+
 ## How it showed
 
 By reading the history of the tests: several had been eased after a run that failed.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the reviewer of routing, at `8e48481`.
+
 ## How it showed
 
 `perch check --scenario random --hosts 12 --rate 30 --vms-per-host 10 --duration 3m --seed 90210`, once. It was still retrying writes 10 minutes after its last fault.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a second reader of the fix of bug 105.
+
 ## How it showed
 
 In an attempt to break the fix of [bug 105](bug-105-old-host-after-move.md), with six schedules in the simulator. In one, a VM moved back and forth between two hosts that had just died.

@@ -2,6 +2,8 @@
 
 State: partly fixed. It still does while it is pinged only by new hosts whose ids an admin chose below the highest
 
+Found by a developer, by reading or reasoning.
+
 ## How it showed
 
 It was a known fault of `headless`, found by reading. The simulator's packets did not ask whether a host knew their sender; now those of its headless cases do.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a second reader of the fix of bug 105.
+
 ## How it showed
 
 In an attempt to break the fix of [bug 105](bug-105-old-host-after-move.md). A host dies, all reflectors restart, a VM is moved to the dead host, and within a second the control majority is lost.

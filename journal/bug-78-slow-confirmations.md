@@ -2,6 +2,8 @@
 
 State: open
 
+Found by a developer, when a test or a check failed.
+
 ## How it showed
 
 When `TestAdmission` got [its old limits back](bug-73-the-checker-excused-too-much.md). In its model, with confirmations that take 500 ms however they are hurried, a tenant alone got 5,561 writes a second of the 9,500 that are wanted.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, by reading or reasoning.
+
 ## How it showed
 
 By reasoning, and in the guard's model. The first cure of [bug 1](bug-01-one-server-and-one-reflector-go-back.md) asked for the notes of half of the reflectors, rounded up.

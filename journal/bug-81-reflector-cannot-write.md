@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, by reading or reasoning.
+
 ## How it showed
 
 By reading the fix of [bug 8](bug-08-unnoted-write.md), which caused it. A reflector whose disk is full, or hangs, still answers pings.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, by reading or reasoning.
+
 ## How it showed
 
 By reading, for [bug 2](bug-02-resumed-machine.md). It was not seen on a running cluster.

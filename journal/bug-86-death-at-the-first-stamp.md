@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, by reading or reasoning.
+
 ## How it showed
 
 By reading. If a reflector had restarted too, such a server would wait for an override. Nothing was lost.

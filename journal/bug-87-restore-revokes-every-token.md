@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by the outside checks.
+
 ## How it showed
 
 `checks/run documents/restore` failed with "a token of the backup is not good". A restore is to give the backup's state, tokens included, unless `--revoke-tokens` is given.

@@ -2,6 +2,8 @@
 
 State: cannot be fixed. Not while all servers and one reflector are enough for a write, and a restore keeps tokens
 
+Found by a developer, by reading or reasoning.
+
 ## How it showed
 
 By reading the fix of [bug 87](bug-87-restore-revokes-every-token.md). A token is revoked while every reflector but one is away, and all control servers are lost before another is back.

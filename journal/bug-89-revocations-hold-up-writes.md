@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a second reader of the fix of bug 87.
+
 ## How it showed
 
 In a second reading of the fix of [bug 87](bug-87-restore-revokes-every-token.md), which caused it. One of two reflectors took 0.7 s for each note, and tokens were revoked at five a second.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by CI.
+
 ## How it showed
 
 CI failed in `TestTheLeaderIsRemovedWithNoWriteFailing`: "the write may or may not have been saved", 4 s after the second of two servers had been removed.

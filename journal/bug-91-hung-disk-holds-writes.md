@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, by reading or reasoning.
+
 ## How it showed
 
 Found by reading, as no outside check makes a disk hang. The others replaced such a leader after 2 s. But it went on believing that it led, said nothing of its disk, and answered each write with 504.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, by reading or reasoning.
+
 ## How it showed
 
 Found by reading. A server whose disk has failed opens it again each second. If the disk had been replaced meanwhile, it wrote to whatever it found.

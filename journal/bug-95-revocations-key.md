@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, by reading or reasoning.
+
 ## How it showed
 
 By reading. A script that revokes the token `ci` every night, always with one `Idempotency-Key`, got 200 on the second night, and that day's token stayed good.

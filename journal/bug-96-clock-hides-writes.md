@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by a developer, by reading or reasoning.
+
 ## How it showed
 
 By reading. Such a server left all writes through other servers out of admission's counts. So a tenant that flooded through it seemed to write alone, and had no pace,

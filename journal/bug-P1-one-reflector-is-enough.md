@@ -2,6 +2,8 @@
 
 State: cannot be fixed
 
+Found by a developer, in the work on another bug.
+
 ## How it showed
 
 `available` promised writes to any majority that had not just restarted, with one reflector, and to all the servers with none. The cures of [bug 1](bug-01-one-server-and-one-reflector-go-back.md)

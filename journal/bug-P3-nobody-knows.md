@@ -2,6 +2,8 @@
 
 State: cannot be fixed
 
+Found by a developer, by reading or reasoning.
+
 ## How it showed
 
 By reasoning, and then in a lab: every server goes back to a snapshot while every host boots. The cluster goes on, and a confirmed tenant is gone.

@@ -2,6 +2,8 @@
 
 State: cannot be fixed
 
+Found by a developer.
+
 ## How it showed
 
 The brief has a crashed host's routes disappear everywhere within 10 s. A host that is cut from every other node keeps them.

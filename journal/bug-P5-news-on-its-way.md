@@ -2,6 +2,8 @@
 
 State: cannot be fixed
 
+Found by the outside checks.
+
 ## How it showed
 
 `static` had a host with no sound reflector forward as it last did. In the audit's `late-news`, hosts changed a route just after the cut.

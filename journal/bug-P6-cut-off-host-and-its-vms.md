@@ -2,6 +2,8 @@
 
 State: cannot be fixed
 
+Found by a developer.
+
 ## How it showed
 
 A VM is moved away from a host that has lost the control plane, and that host still delivers its own VMs' packets to it. Or a VM is placed on such a host before anybody knows, and is not reached until the cut heals.

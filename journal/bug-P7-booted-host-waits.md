@@ -2,6 +2,8 @@
 
 State: cannot be fixed
 
+Found by a developer.
+
 ## How it showed
 
 A host boots while two control servers of three are dead. It reaches a reflector that has the whole table, and still answers "not ready". The brief asks both that a connected host delivers, and that no host ever goes back.

@@ -2,6 +2,8 @@
 
 State: cannot be fixed
 
+Found by a developer.
+
 ## How it showed
 
 With 4,000 hosts and their servers on 8 cores, changes took up to 27 s after a restart of all reflectors. With a flood on 2 cores, answers took up to 26 s.

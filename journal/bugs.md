@@ -1,6 +1,6 @@
 # Bugs
 
-Every known bug has a file here: how it showed, its cause, the fix, the test, and what the fix cost.
+Every known bug has a file here: who found it, how it showed, its cause, the fix, the test, and what the fix cost.
 Bugs 1 to 74 were known at `8e48481`, and are numbered worst first. Higher numbers were found while those were mended, and are in no order; some numbers are unused.
 A number with P is a limit that no design avoids, and its file has the argument.
 
