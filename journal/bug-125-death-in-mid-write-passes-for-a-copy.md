@@ -51,3 +51,5 @@ A server records its doubt, and a reflector renews its stamp, before either seal
 
 By reading only: `noatime` and `lazytime` do no harm. The time of access holds no seal where the file system's clock is over 100 ms from the node's, as it can be on NFS;
 on ZFS with `atime=on` and no `relatime`; and from 2033 on a file system whose dates end in 2038. None of those can hide a copy. The attribute, which came after this reading, is meant for them, but was tried on none.
+
+A later reader found that `TestASealExcusesNoCopy` put back no attribute with the old bytes, as `cp -a` does. So it passed even if the time in the attribute was ignored. Now it fails then ("the copy went unnoticed").

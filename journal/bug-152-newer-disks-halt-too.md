@@ -43,3 +43,7 @@ All came back to work with every confirmed write. Reading found [bug 160](bug-16
 ## Cost
 
 After a loss of power, a change that was committed but not yet confirmed reaches hosts up to 2.5 s later. So does a confirmed one, for a reflector that reaches only servers which had missed it. `vote` has one more field, and old files are read as they are.
+
+## Second reading
+
+A server that was still catching up when the others halted did not withhold the change: [bug 200](bug-200-catching-up-in-a-halt.md), fixed.

@@ -46,4 +46,4 @@ Keys last up to 12 minutes and not 11¼, and longer while there is no leader. Th
 ## Second reading
 
 Built the fix that was left, for paused clocks, and turned its expected failure into a test. The test now also has the server catch up before it reads the request.
-That was the earlier fix. Nobody but its author has tried to break the present one.
+That was the earlier fix. A second reader of the present one found that the first refusal left its connection open: [bug 201](bug-201-late-write-refused-twice.md), fixed.

@@ -28,7 +28,11 @@ func (e *httpError) GetHeaders() http.Header {
 	case http.StatusUnauthorized:
 		return http.Header{"Www-Authenticate": {"Bearer"}}
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		return http.Header{"Retry-After": {"1"}}
+		header := http.Header{"Retry-After": {"1"}}
+		if strings.HasPrefix(e.Detail, errTooLate.Error()) { // every later write on this connection would get the same
+			header.Set("Connection", "close")
+		}
+		return header
 	}
 	return nil
 }

@@ -153,14 +153,19 @@ func (l *checkedLog) admit(ctx context.Context) (*checkRun, error) {
 
 // Barrier implements replicatedLog.
 func (l *checkedLog) Barrier(ctx context.Context) error {
-	if _, err := l.admit(ctx); err != nil {
-		return err
+	for {
+		run, err := l.admit(ctx)
+		if err != nil {
+			return err
+		}
+		if err := l.replicatedLog.Barrier(ctx); err != nil {
+			return err
+		}
+		l.endWithholding(run)
+		if l.currentRun() == run {
+			return l.machine.halted()
+		}
 	}
-	if err := l.replicatedLog.Barrier(ctx); err != nil {
-		return err
-	}
-	_, err := l.admit(ctx)
-	return err
 }
 
 // Waiting implements replicatedLog.
@@ -213,6 +218,7 @@ func (l *checkedLog) run(ctx context.Context) {
 			_ = l.settleClaims(ctx) // it is tried again
 		} else {
 			l.carryOut(ctx, run)
+			go l.catchUpAfter(ctx, run)
 		}
 	})
 }
@@ -239,7 +245,6 @@ func (l *checkedLog) carryOut(ctx context.Context, run *checkRun) {
 			return
 		}
 		l.machine.admission.ExpectBacklog(min(time.Since(l.started), lineage.ListenTime))
-		l.endWithholding(run)
 		run.passed.Store(true)
 		run.end()
 	})

@@ -1,6 +1,9 @@
 package control
 
 import (
+	"context"
+	"time"
+
 	"github.com/kestrel-mobile/perch/internal/intent"
 )
 
@@ -66,11 +69,22 @@ func (m *machine) shownSnapshot() *intent.Snapshot {
 	return m.state.Snapshot()
 }
 
-// endWithholding must be called before a run of the check counts as passed, or
-// a reflector's barrier could be answered with a seq that is not the latest.
+// endWithholding needs a barrier that began after the run had passed. Servers that have halted
+// vouch too, so until then this one may be about to apply a halt.
 func (l *checkedLog) endWithholding(run *checkRun) {
-	if l.noRollback != nil && l.machine.halted() == nil {
-		term := l.noRollback(run.termSkips)
-		l.machine.read(func(*intent.State) { l.machine.noteChecked(term) })
+	l.machine.read(func(state *intent.State) {
+		if l.noRollback != nil && state.Halted() == nil {
+			l.machine.noteChecked(l.noRollback(run.termSkips))
+		}
+	})
+}
+
+// catchUpAfter passes such a barrier, so that the withholding does not last until the next request.
+func (l *checkedLog) catchUpAfter(ctx context.Context, run *checkRun) {
+	for ctx.Err() == nil && l.currentRun() == run && l.Barrier(ctx) != nil {
+		select {
+		case <-time.After(checkEvery):
+		case <-ctx.Done():
+		}
 	}
 }

@@ -2,12 +2,14 @@ package control
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/intent"
 	"github.com/kestrel-mobile/perch/internal/lineage"
 	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/store"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
@@ -24,6 +26,7 @@ func TestWhatEndsTheWithholdingOfChanges(t *testing.T) {
 		r.restartPeer("control-2")
 		r.reflectorSays(wire.ClaimsSent{Listened: true})
 		r.passesAfter(lineage.ListenTime)
+		synctest.Wait()
 	}
 	for _, test := range []struct {
 		name  string
@@ -56,6 +59,34 @@ func TestWhatEndsTheWithholdingOfChanges(t *testing.T) {
 					r.Errorf("reflectors get changes up to %d, or an image at %d, and should up to %d; they hear of a halt: %v", history.Seq(), image.Seq, want, history.Halted())
 				}
 			})
+		})
+	}
+}
+
+// Bug 200. Servers that have halted have passed their checks, and so vouch for one that has yet to apply the halt.
+func TestAServerThatCatchesUpInAHaltWithholdsChangesToo(t *testing.T) {
+	const skipped = 2000
+	for _, halted := range []bool{true, false} {
+		withCheckRig(t, func(r *checkRig) {
+			r.noRollback = func(uint64) uint64 { return skipped }
+			r.log.failAfter(0, store.ErrNoMajority) // it is still being sent the log
+			r.skips.Add(1)
+			r.setPeer("control-2", fakePeer{checked: true})
+			r.setPeer("control-3", fakePeer{checked: true})
+			r.passesAfter(0)
+			time.Sleep(time.Second)
+
+			m := r.machine
+			m.withhold(skipped)
+			m.Apply(2, intent.Command{Ops: []intent.Op{{Op: api.Op{Verb: api.PutTenant, Tenant: "green", CIDR: "10.0.0.0/16"}}}}.Encode())
+			if halted {
+				m.Apply(skipped, intent.Command{Claim: &route.Checkpoint{Seq: 9, Branch: 9, Term: 3}}.Encode())
+			}
+			r.log.failAfter(0, nil)
+			time.Sleep(2 * checkEvery)
+			if shown := m.shownHistory().Seq() == m.seq(); shown == halted {
+				r.Errorf("halted: %v, and the reflectors get the change that the rollback committed: %v", halted, shown)
+			}
 		})
 	}
 }

@@ -398,6 +398,17 @@ func TestAServerThatWasCutOffForMinutesTakesAWriteOnAnOldConnection(t *testing.T
 	})
 }
 
+// Bug 201. The refusal is the server's first news of the beats that it has missed.
+func TestTheFirstRefusalOfALateWriteEndsItsConnection(t *testing.T) {
+	t.Parallel()
+	r := newStillRig(t)
+	send := r.connect()
+	r.othersGoOn(spareBeats + 1)
+	if w := send(startWeb); w.Code != http.StatusServiceUnavailable || w.Header().Get("Connection") != "close" {
+		t.Errorf("the write got %d with %v, so its repeat would come on the same connection, and be refused too", w.Code, w.Header())
+	}
+}
+
 func TestALeaderWaitsOutEachBeat(t *testing.T) {
 	t.Parallel()
 	r := newStillRig(t, api.Op{Verb: api.Start, Tenant: "blue", VM: "web", Host: "host-1", Key: "k"})

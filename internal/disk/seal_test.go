@@ -130,9 +130,14 @@ func TestASealExcusesNoCopy(t *testing.T) {
 	t.Run("the bytes with their seal", func(t *testing.T) {
 		stamp, cell, path, old := stampedCell(t)
 		stat := must(os.Stat(path)).Sys().(*syscall.Stat_t)
+		var attribute [16]byte
+		_, absent := syscall.Getxattr(path, sealAttribute, attribute[:])
 		time.Sleep(2 * stampSlack)
 		must(0, cell.Store("new"))
 		must(0, os.WriteFile(path, old, 0o600))
+		if absent == nil { // cp -a brings that too
+			must(0, syscall.Setxattr(path, sealAttribute, attribute[:], 0))
+		}
 		must(0, os.Chtimes(path, time.Unix(stat.Atim.Unix()), time.Now()))
 		if !stamp.WasPutBack(stamp.Time(), path) {
 			t.Error("the copy went unnoticed")
