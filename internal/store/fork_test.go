@@ -186,6 +186,27 @@ func TestAResumedSingleServerAsksAWitnessBeforeItAnswersARead(t *testing.T) {
 	}
 }
 
+// Bug 132. All three servers are resumed. So is r3, or it missed the write.
+func TestResumedServersAskTheWitnessesBeforeTheyAnswerARead(t *testing.T) {
+	t.Parallel()
+	for _, reader := range []string{"the leader", "a follower"} {
+		t.Run(reader, func(t *testing.T) {
+			c := newCluster(t, 3, 3)
+			leader, followers := c.roles()
+			c.read(leader)
+			n := c.node(leader)
+			c.loseLife(n.running().disk.current(), "precious").note(leader, "r3")
+			if reader == "a follower" {
+				n = c.node(followers[0])
+			}
+			began := time.Now()
+			if n.Barrier(t.Context()) == nil && time.Since(began) < silence { // as above
+				t.Error(checkReadHas("precious", n.history.list()))
+			}
+		})
+	}
+}
+
 // Bug 165. In the life that is lost, the server had restarted, and so led in a later term.
 func TestAResumedSingleServerAnswersNoReadOnceAWitnessShowsALaterTerm(t *testing.T) {
 	t.Parallel()

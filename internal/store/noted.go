@@ -151,6 +151,8 @@ type NoteRequest struct {
 	// HasWaited is set once the caller has given a second witness its time: see awaitSecondWitness.
 	// Otherwise each later revocation would begin that wait afresh.
 	HasWaited bool
+	// ForRead asks only whether a read may be answered: see vouchedFor. Any answer but unnoted is a yes.
+	ForRead bool
 }
 
 // awaitNote returns how far an entry was noted: less than was asked only if ctx ended.
@@ -196,6 +198,12 @@ func (v service) Note(req NoteRequest, noting *Noting) error {
 // note is the leader's side of awaitNote. It gives up when the roster changes, and in any
 // case soon, so that calls do not pile up.
 func (s *Store) note(ctx context.Context, req NoteRequest) Noting {
+	if req.ForRead {
+		if s.vouch(ctx, req.At) {
+			return attested
+		}
+		return unnoted
+	}
 	n := s.running()
 	if n == nil {
 		return unnoted

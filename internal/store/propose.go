@@ -86,10 +86,14 @@ func (s *Store) Barrier(ctx context.Context) error {
 	at := s.barriers.do(ctx, func() guard.Position {
 		ctx, cancel := context.WithTimeout(s.ctx, patience)
 		defer cancel()
-		if at := s.submit(ctx, proposal{}).At; at.Index > 0 && s.vouchedFor(ctx, at) {
-			return at
+		for { // again if the leader is lost between the two steps
+			if at := s.submit(ctx, proposal{}).At; at.Index == 0 || s.vouchedFor(ctx, at) {
+				return at
+			}
+			if !sleep(ctx, retryEvery) {
+				return guard.Position{}
+			}
 		}
-		return guard.Position{}
 	})
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()

@@ -86,21 +86,33 @@ func (g *forkGuard) vetoed() bool {
 	})
 }
 
-// vouchedFor reports whether a read may be answered from a committed entry. A single server commits
-// with nobody's help, so if it has been resumed only a witness can stop it. Reads go on if none answers.
+// vouchedFor reports whether a read may be answered from a committed entry. Servers commit with no
+// reflector's help, so if all have been resumed only a witness can stop them. Reads go on if none answers.
 func (s *Store) vouchedFor(ctx context.Context, at guard.Position) bool {
-	servers := s.Roster().Controls.Counted()
-	single := len(servers) == 1 && servers[0].Name == s.name
-	if !single {
+	if _, halted := s.lostEpoch(); halted { // the machine refuses every read by itself
 		return true
 	}
+	return s.askForNote(ctx, NoteRequest{At: at, ForRead: true}) != unnoted
+}
+
+// vouch is the leader's side of vouchedFor. It waits for most witnesses, if they are in reach,
+// since the first to answer may have missed a lost write.
+func (s *Store) vouch(ctx context.Context, at guard.Position) bool {
 	n := s.running()
-	mayAnswer := s.reachesAnyWitness() || time.Since(*s.hadWitnesses.Load()) <= redial
-	noted := mayAnswer && s.note(ctx, NoteRequest{At: at, Least: attested}) != unnoted
-	if n == nil || n.forks.witnesses.anyIsPast(at.Term) {
+	if n == nil {
 		return false
 	}
-	return noted || n.ctx.Err() == nil && !n.forks.witnesses.anyKnowsMore()
+	term := n.raft.CurrentTerm()
+	req := NoteRequest{At: at, Least: attested, HasWaited: true}
+	if c := s.convene(s.Roster()); c.Witnessed(c.witnessUp) {
+		req.Least = witnessed
+	}
+	mayAnswer := s.reachesAnyWitness() || time.Since(*s.hadWitnesses.Load()) <= redial
+	noted := mayAnswer && s.note(ctx, req) != unnoted
+	if n.ctx.Err() != nil || !n.leads(term) || n.forks.witnesses.anyIsPast(at.Term) || n.forks.lacking().Index > 0 {
+		return false
+	}
+	return noted || !n.forks.witnesses.anyKnowsMore()
 }
 
 // note has a witness take a request. The reply says that it was declined if the
