@@ -446,3 +446,22 @@ The judge was read against [the list](../checks/PROMISES.md).
 | All writes and convergence after a rollback | Left. The record is refused unless every server and reflector went back, where D16 lets the cluster wait |
 | News that was on its way, for `static` | Left. It is bug P5, and narrower than the 3 s in which the judge of `8e48481` passed any change |
 | A 409 `host_full`; a VM whose start and stop both went unanswered | Left. Each needs requests in the record that explain it |
+
+## The changes to tests and judges from `013a742` to `6b15de6`
+
+By someone who wrote none of them. Each verdict is by reading. Three tests ask less than before, and the simulator allows one more case. Neither `perch check`'s judge nor the audit's excuses anything new.
+
+| Change | As strict? |
+|---|---|
+| `TestAVerySlowReflectorLetsALeaderBeElected` became `TestAVerySlowDiskElsewhereLetsALeaderBeElected` | **Not in time.** The old one could not fail CI, and the new one can, and has a slow voter too. But the limit went from 8 s to 60, and bug 48's entry measured 7.2 to 14.5 s. No test shows that this misses D3's 3 s |
+| `TestKeysLastTenMinutes` | For all that is promised: a key must still last 10 minutes and a short freeze. **It may now last 12, and not 11¼,** which bug 18 records as a cost |
+| `TestAHostThatTakesBackEachConfirmationGoesDown` became `TestAHostThatTakesBackEachConfirmationHoldsUpNoWait` | For all that is promised. **The liar need no longer go down,** but four kinds of lie are held to D58's 13 s, and the test can fail |
+| The simulator's `checkCovered` | **Laxer by one case:** a block may be uncovered once its host has been brought the address's next VM. That VM takes the packets, so none reaches the stopped one |
+| The judge | Stricter. A release no longer excuses a step back, a new process has 10 s and no more, and only a flood's own requests are excused their wait in the client. Bug P1's writes were excused before, and are now counted |
+| `host-stops-reading` | Yes. It has the same faults, moves, probes and waits, and each move still follows its host's fault. Only the three starts, on a sound host, now come before the faults |
+| `TestAServerThatHearsNoBeatsStillForwardsWrites` | Stricter. It sends real writes for 100 beats, where it read a counter. A server that is cut off, which its comment also named, now gets 503 on old connections: that has an expected failure of its own |
+| Foreign rules in `internal/kernel` and `internal/traffic` moved from priority 5 or 50 to 100 | Yes. Tenants' packets now skip the lower ones, so the attacks had to move to keep their force. A new test tries a tenant's table at 0, 1, 50, 99 and 104. None tries `lookup local` from 1 to 99 any more |
+| Those tests' sockets pass for the agent's | Yes. Otherwise the filter's new line would hide all the others. Ordinary sockets must get `EPERM` |
+| The expected failures of bugs 18, 39, 47, 76, 103, 120, 137, 143 and 144 | Yes. Each is now a test that must pass. 120's allows the 3 s of `converged`, and 144's asks what other hosts are told. What is left of 18, 76 and 103 has an expected failure, the last under 101 |
+| The planted bugs and the models of a release | Yes. They follow the new rule, that a release uncovers nothing |
+| `checks/` | Yes. The audit sends probes without a queue, and no rule or limit changed. But `security/no-filter-lets-nobody-into-the-tunnel` [cannot run](outside-checks.md#runs-8-and-10-the-scripts-at-6b15de6) |

@@ -15,6 +15,9 @@ To add one, give it a row here, and a section at the end with its commands, its 
 | [5](#runs-5-and-6-the-scripts-at-013a742-and-78ca911) | `013a742` | The scripts | | 94 of 97 passed, and one was stopped unfinished. Failed: bugs 47 and P1 |
 | [6](#runs-5-and-6-the-scripts-at-013a742-and-78ca911) | `78ca911` | The scripts | | 95 of 97 passed. Failed: bugs 47 and P1. No new bug |
 | [7](#run-7-the-full-audit-at-78ca911) | `78ca911` | The full audit, 4,000 hosts | 5678 | 2 of 8 clean. Broken: B3, B7, B8, B10, B11, B13, D4, D5, D10. One new bug, 186, in the audit itself |
+| [8](#runs-8-and-10-the-scripts-at-6b15de6) | `6b15de6` | The 97 older scripts | | 96 of 97 passed. Failed: bug P1 |
+| [9](#run-9-the-quick-audit-at-6b15de6) | `6b15de6` | The quick audit | 256199985 | 50 of 59 clean. Broken: D3, D10, by bugs P1 and P5. No new bug |
+| [10](#runs-8-and-10-the-scripts-at-6b15de6) | `6b15de6` | 14 newer or changed scripts | | 12 of 14 passed. Failed: bug 191, and a script that is itself wrong |
 
 The runs at `8e48481` are the ones that the list of bugs was made from.
 
@@ -318,3 +321,46 @@ Clean: `one-at-a-time` and `trace-reflectors-freeze-repeatedly`.
   That does not clear the hosts. In `five-servers`, just after all reflectors had restarted, the kernel counted a wait of 1.09 s for a processor for one agent's thread, with up to 4,682 threads ready to run.
 - **Not seen:** bug 152, although `returns` has its faults; and bug 54, as `overload` was clean, with no probe wrong later than 1.05 s after its answer.
 - **Little room:** hosts were right only 2.4 s after the heal in `empty-tables`, and 2.8 s after it in `past-the-history`. They are allowed 3 (bug 55).
+
+## Runs 8 and 10: the scripts at 6b15de6
+
+    checks/run
+
+Run 8 took 5 minutes on 32 cores, from the same copy as in run 3, without the script of `--long`. Only the old `documents/joining-server-is-not-ready` failed, as in run 6 (bug P1). Bug 47's script now passes.
+
+Run 10 had the twelve scripts that this copy lacks, the replacement of that one, and the stricter `documents/status-and-trace-tell-the-truth`. It ran on 4 cores of a busy machine, with a load average of about 250.
+Two failed, and each was run once more to see why:
+
+| Script | First | Again | Bug |
+|---|---|---|---|
+| `documents/one-tenants-flood-holds-up-no-other` | could not run: that was no flood, with 14948 ops saved (it asks for over 15,000) | with 1, the quiet tenant queues: its writes took 0.28 s, and up to 0.50 s, where the flood's took 0.36 s | 191, which breaks D34 |
+| `security/no-filter-lets-nobody-into-the-tunnel` | PermissionError | could not run: a host cannot send | The script's own |
+
+The second sends its one lawful packet from an ordinary socket of root's, which the filter refuses since bug 103 was fixed. A copy whose senders pass for an agent passed in its one run, so D55 held there.
+
+## Run 9: the quick audit at 6b15de6
+
+    checks/audit/run.sh bin/perch OUT --seed 256199985        # drawn at random
+
+12 minutes on 32 cores, by someone who wrote none of the code, with the recorder as it was before bug 186 was fixed. Beside it, only compilers, small unit tests and readers of its own records were allowed.
+59 workloads of 8 to 400 hosts, each run once. All could run. Every promise of the brief that it judges held.
+
+- **Broken,** with violations of checks made: D3 1,713 of 252,735; D10 393 of 513,249.
+- **Held,** with checks made: B1 821,085; B2 41,084; B3 8,517,863; B4 3,878,310; B5 10,418,124; B6 8,200,933; B7 56,464; B8 464,998; B9 269,183; B10 2,530,188; B11 2,556,385; B12 295; D1 839,777; D2 41,084; D4 7,916,225; D5 3,199,926; D6 3,878,310; D7 10,418,124; D8 8,648,889; D9 48,294; D11 286,938; D12 421,956; D13 324,040; D14 15,142,358; D15 4,465,172; D16 6,349,931.
+- **Not checked:** B13, which needs `--full`.
+
+| Workload | Hosts | Stall, ms | Violations | What was seen | Bug |
+|---|--:|--:|---|---|---|
+| `cuts` | 400 | 5 | D10 143 | an island's hosts took changes that were made just as its reflector was cut from the control servers | P5 |
+| `cuts` | 400 | 8 | D10 128 | took changes that were made after a cut, or a one-way cut | P5 |
+| `late-news` | 48 | 42 | D10 97 | the same, in one example 0.8 s after the cut | P5 |
+| `tangle-256199986` | 48 | 16 | D10 25 | took a change that was made 30 ms after a one-way cut | P5 |
+| `tangle-256199987` | 48 | 4 | D3 446 | a valid write got 503, with one server and two reflectors dead, frozen or out of reach | P1 |
+| `small-tangle-256199987` | 24 | 15 | D3 264 | the same | P1 |
+| `small-tangle-256199988` | 24 | 2 | D3 345 | the same | P1 |
+| `small-tangle-256199989` | 24 | 1 | D3 378 | the same | P1 |
+| `trace-one-server-and-two-reflectors-away` | 8 | 18 | D3 209 | the same | P1 |
+| `trace-saved-move-while-servers-wait` | 8 | 7 | D3 71 | the same | P1 |
+
+Each was assigned by reading its faults beside its examples. In the first row the reflector may have sent the news after the cut, which P5's proof covers, and the README's "already sent" does not quite.
+Bugs 39 and 152, which broke B1, B3 and B4 in run 4, were not seen.
