@@ -42,3 +42,5 @@ On a kernel without `CONFIG_IP_ROUTE_CLASSID` the bug stays as it was, and the a
 
 Of the realm: all eight cases failed with its line taken out. The changes to `TestStaleRoutesMakeNoLoop` and `TestAPartThatTheKernelLacksIsNoticed` ask no less than before.
 Nor do those of bug 20's `TestNoTunnelledPacketIsAFragment`, whose new case fails without the filter's line, and of `TestWhatIsNotOursIsReportedAndKeptAndAllElseIsRemoved`.
+
+A tester later ran the two rules in a lab with real kernels and a frozen agent. A rule that named another tenant's table, with no priority or with 1, 50 or 99, led no packet there.

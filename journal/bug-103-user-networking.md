@@ -25,3 +25,5 @@ No program on a host can reach UDP port 4790 of any machine.
 
 ## Second reading
 Of the first fix: the test failed with the drop taken out. But the exception for probes let any user send into any tenant: bug 121, fixed.
+
+A tester ran the second fix in a lab with real kernels. Root sent forged packets from five sockets: plain, with no checksum, with segmentation, corked, and with a type of service. None arrived. QEMU itself was not run.

@@ -24,3 +24,8 @@ Seven of those eight then passed with 24 hosts each; `long-cut` was run again la
 
 ## Cost
 Pongs are up to 5 bytes longer, and there is a new datagram of 500 bytes for 4,000 hosts, sent only when the digests differ. The protocol is `perch-host/8`.
+
+## Second reading
+
+A tester ran it with real packets: 10 of 10 arrived from a host that had restarted. None did, in three runs of three, if that host had been removed and had joined afresh at the same address.
+The headless host still knows that address by the old id, which nobody says is up.

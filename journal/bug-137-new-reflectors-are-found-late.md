@@ -28,3 +28,8 @@ The roster is signed already, so neither the question nor the answer needs a han
 - Hosts need to reach UDP 7401 of the control servers. With that port closed to them, or a roster of over 8 KiB, they are as slow as before.
 - While no reflector reaches a majority, each control server reads one datagram a second for each host.
 - The roster crosses the underlay unencrypted, and whoever has the probe key can ask for it.
+
+## Second reading
+
+A tester replaced the only reflector of a lab of four hosts while one was cut off, with TCP from that host to the control servers blocked for good, one server dead, and 2,000 malformed polls sent to another.
+The host caught up 0.74 s after the heal (one run). No large fleet was tried.

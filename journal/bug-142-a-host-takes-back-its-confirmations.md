@@ -31,3 +31,7 @@ It replaces the expected failure, which looked at the host's last word and not a
 ## Cost
 
 If an honest host steps back within half a second of catching up, the control servers hear of it up to that much later.
+
+## Second reading
+
+A tester read the fix, and ran only its honest side: no hostile host was built. Through six restarts of an agent, 109 moves with `wait=converged` got 200, and probes just after each found no host without the move.

@@ -26,3 +26,8 @@ The control servers may still call the dead host headless in place of down, as t
 ## Cost
 
 A second host learns of headless ones that it did not know up to 0.7 s after it is ready. One that never gets ready is not told of them.
+
+## Second reading
+
+A tester read the fix, and ran only its honest side: no hostile host was built. With one host connected and two headless, a second reached a headless one within 0.3 s of its restart, three times of three,
+and lost none of 150 rounds of probes after cuts of its own. The lone host withdrew one that died in 2.4 s.

@@ -23,3 +23,7 @@ When a tenant is closed, each of its wired addresses first gets a route that dro
 ## Cost
 
 None known.
+
+## Second reading
+
+Only read, and no fault was found. A tester made no update of a kernel fail. Deleting 20 tenants while their host was cut off left no route in its kernel after the heal.

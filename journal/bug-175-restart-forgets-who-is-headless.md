@@ -18,3 +18,7 @@ A host that the kernel routes to and also checks is taken for headless.
 
 ## Cost
 None known.
+
+## Second reading
+
+A tester restarted an agent together with all reflectors, with real kernels, while another host was headless. The kernel checked that host in all 243 looks over 8 s, still took its VM's packets, and stopped checking after the heal (one run).

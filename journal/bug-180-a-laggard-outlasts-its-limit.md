@@ -32,3 +32,7 @@ In tests for [bug 142](bug-142-a-host-takes-back-its-confirmations.md), in three
 ## Cost
 
 A host may be 8 to 9 s behind most others before it is no longer heard, where it was 9 to 10.
+
+## Second reading
+
+A tester read the fix, and ran only its honest side: no hostile host was built. With a reflector dead, and a dead host that owed a route, an agent was killed six times for 1.9 s. None of 109 probes found it withdrawn, and every running host ended up.

@@ -23,3 +23,8 @@ While no host is heard, a trace has the finding `host_unheard`, with the advice 
 ## Cost
 
 None known. A reflector's row still says "(down)" if that is what the reflector believes.
+
+## Second reading
+
+A tester traced without pause while a whole fleet was cut from the reflectors. From 2.8 s on the finding was `host_unheard`, also once the VM's host had died.
+Just before that, a trace still said `host_down`: hosts expire one by one, and the last are still up. Status showed the same in three cuts of four, for at most 0.1 s.

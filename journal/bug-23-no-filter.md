@@ -40,3 +40,6 @@ On a kernel without `CONFIG_NET_SCH_INGRESS` or `CONFIG_NET_CLS_BPF` there is no
 ## Second reading
 The tests failed with the gate open, with rule 105 taken out, and with the fence taken out. The last shows that `TestWithoutTheFilterNothingCrossesTenants` can still fail.
 The three planted bugs that now also open the gate were still found. `unfiltered`, `world.table` and `TestAnAgentThatCannotCatchUpStillPutsTheFilterBack` only get round the new rules, and require what they did. No new attack was tried.
+
+A tester later ran the line on checksums in a lab with real kernels. With the sender's filter flushed and its agent frozen, an ordinary socket's packet was dropped. One with the checksum turned off arrived, as the threat model says.
+50 MB of TCP passed whole, both straight and through a relay.

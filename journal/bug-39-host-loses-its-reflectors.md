@@ -60,3 +60,9 @@ A PingRequest and a Pong have more fields, and there is one more datagram. A hel
 
 `TestControlServersSoonKnowThatAHostIsSilent` fails with the reflector's part taken out, and the two tests of the wait passed 20 times with `-race`. The wait counts against the request's own limit, so no answer comes later for it.
 `perch bench` still counts a host that is unknown as down.
+
+A tester then attacked the bringing of VMs, with real processes. With stand-ins it held: 1,977 probes to VMs on hosts that were cut off all arrived, through one-way cuts and restarts of all reflectors. So it did in fleets of two and three hosts.
+With Linux, 20 VMs of 20 new tenants were all reached in 3 s. But two cases failed, each in three runs of three, and passed without the trigger:
+
+- Another VM leaves the headless host. Its port goes, and the host's pongs then confirm no later VM. After a restart of all reflectors, an agent that restarts also loses such a VM that had not changed.
+- The move is saved before the cut, and the port appears after it. The route is excused, and no pong confirms it.

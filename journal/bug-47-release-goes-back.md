@@ -54,3 +54,11 @@ The routes are as many as before. The vacant addresses were still growing; longe
 - The kernel has no such bits. It gets a route that drops for each vacant address of the tenants that have a VM on that host. A tenant with a very large CIDR, that keeps choosing new addresses, can make that many.
 - A start at a vacant address is fed to every host, where a start at home used to tell nobody.
 - A route has a third bit of state. The protocols of hosts and control servers, and the format of the intent, have new numbers.
+
+## Second reading
+
+A tester ran real processes with `--release-after 1s`: 8 hosts, 26 addresses, random starts, moves and stops, amid cuts and restarts of every kind of node. In three runs (2,439 writes, 722,796 probes) no host went back, and no table needed repair.
+One had real kernels, which held the route that drops in all 1,444 looks. Vacant addresses also outlasted a restore and the passing on of their block.
+
+**The kernel's part breaks the 3 s.** A tenant with a /8 started and stopped VMs at 600,000 addresses. When it then got one VM on a host, another tenant's move took 6.9 s there, and 4.6 s in a second run, and the host was called headless.
+With the same writes on 500 addresses it took 0.2 s.
