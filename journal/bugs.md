@@ -148,6 +148,8 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [192](bug-192-restore-dies-at-its-end.md) | the guide's way to repeat a restore failed if that had died at its very end | fixed |
 | [200](bug-200-catching-up-in-a-halt.md) | a server that caught up during a halt passed on a change that only the rollback had committed | fixed |
 | [201](bug-201-late-write-refused-twice.md) | a write that was refused as too late was refused again on the same connection | fixed |
+| [210](bug-210-joined-server-never-counts.md) | a control server that joined before another's removal, and started after it, never counts | fixed |
+| [211](bug-211-removal-counts-on-a-hung-disk.md) | a removal counts on a member whose disk hangs, and stops all writes | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](bug-P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

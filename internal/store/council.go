@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
@@ -58,7 +59,7 @@ func (c *council) majority(ctx context.Context, links []*link.Link, agrees func(
 // attendance has the memory of each member that is at work, by name.
 type attendance map[string]guard.Memory
 
-// attendance leaves out servers that have yet to catch up, but no witness.
+// attendance leaves out servers that have yet to catch up, and members that are known to be unable to write.
 func (c *council) attendance(ctx context.Context) attendance {
 	ctx, cancel := context.WithTimeout(ctx, patience/4)
 	defer cancel()
@@ -70,10 +71,10 @@ func (c *council) attendance(ctx context.Context) attendance {
 			var memory guard.Memory
 			if i >= len(c.servers) {
 				reply, err := witness.Call(ctx, l, witness.Request{})
-				if memory = reply.Memory; err != nil {
+				if memory = reply.Memory; err != nil || slices.Contains(c.stalled, l.Name) {
 					return
 				}
-			} else if status, err := askStatus(ctx, l); err == nil && status.Answer() == guard.Whole {
+			} else if status, err := askStatus(ctx, l); err == nil && status.Answer() == guard.Whole && !status.DiskHangs {
 				memory = status.Memory
 			} else {
 				return
@@ -84,6 +85,13 @@ func (c *council) attendance(ctx context.Context) attendance {
 		})
 	}
 	asking.Wait()
+	return present
+}
+
+// asFarAs returns those that have written down an entry.
+func (present attendance) asFarAs(at guard.Position) attendance {
+	present = maps.Clone(present)
+	maps.DeleteFunc(present, func(_ string, memory guard.Memory) bool { return memory.Last.Before(at) })
 	return present
 }
 

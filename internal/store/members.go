@@ -173,8 +173,34 @@ func (n *node) planRemoval(ctx context.Context, r roster.Roster, name string) (*
 		return nil, refusef("%s is the only control server: first add another with 'perch invite control', and start it", name)
 	}
 
-	present := n.store.convene(r).attendance(ctx)
-	present[n.store.name] = guard.Memory{}
+	// A member whose disk has just failed still answers, and is known for what it is only after a while.
+	// So those that must do without this one have to show that they can write.
+	ctx, cancel := context.WithTimeout(ctx, 2*patience)
+	defer cancel()
+	at, half := n.store.machine.position(), with(r, leaving)
+	for {
+		if n.store.reachesAnyWitness() {
+			n.store.note(ctx, NoteRequest{At: at, Least: attested, HasWaited: true})
+		}
+		present := n.store.convene(r).attendance(ctx)
+		present[n.store.name] = guard.Memory{Mark: guard.Mark{Last: at}}
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		if err := n.canDoWithout(gone, half, present); err != nil {
+			return nil, err
+		}
+		if n.canDoWithout(gone, half, present.asFarAs(at)) == nil {
+			return &leaving, nil
+		}
+		sleep(ctx, retryEvery)
+	}
+}
+
+// canDoWithout refuses a removal unless those that are present could save writes, from the
+// roster in which the member is leaving on.
+func (n *node) canDoWithout(gone seat, leaving roster.Roster, present attendance) error {
+	after, name := with(leaving, gone), gone.Name
 	var absent roster.Members
 	for _, m := range slices.Concat(after.Controls, after.Reflectors).Counted() {
 		if _, ok := present[m.Name]; !ok {
@@ -184,11 +210,11 @@ func (n *node) planRemoval(ctx context.Context, r roster.Roster, name string) (*
 	working := func(m roster.Member) bool { return isWitness(m) && absent.Index(m.Name) < 0 }
 	switch {
 	case gone.Role == pki.Reflector && !slices.ContainsFunc(after.Reflectors, working):
-		return nil, refusef("without %s no reflector would be running: first start another, or add one with 'perch invite reflector'", name)
-	case !n.store.convene(with(r, leaving)).works(present):
-		return nil, refusef("without %s too few members would be at work to save writes: first start or remove %s", name, absent)
+		return refusef("without %s no reflector would be running: first start another, or add one with 'perch invite reflector'", name)
+	case !n.store.convene(leaving).works(present):
+		return refusef("without %s too few members would be at work to save writes: first start or remove %s", name, absent)
 	}
-	return &leaving, nil
+	return nil
 }
 
 // publish signs a committed roster, and hands it to this node, whose links spread it.

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/hashicorp/raft"
@@ -121,6 +122,63 @@ func TestAJoinerThatNeverRunsCostsNothing(t *testing.T) {
 	c.start("c1")
 	c.awaitFull("c3")
 	c.expect("alone", "c3")
+}
+
+// Bug 210. Nothing writes the whole roster between the old server's last step and the new one's first.
+func TestAServerThatJoinedBeforeARemovalCountsAfterIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 3)
+	c.kill("c3")
+	c.invite("c4")
+	c.remove("c3")
+	c.enlist("c4")
+	c.awaitFull("c4")
+	c.remove("r3")
+	c.kill("c1")
+	c.write("c4", "with two of three")
+}
+
+// Bug 210.
+func TestEachEntryThatGivesOrTakesAVoteIsOneStepOfTheRoster(t *testing.T) {
+	t.Parallel()
+	stays, leaves, joins := roster.Member{Name: "c1"}, roster.Member{Name: "c2", State: roster.Leaving}, roster.Member{Name: "c3", State: roster.Joining}
+	for _, controls := range []roster.Members{{stays, leaves, joins}, {stays, joins, leaves}} {
+		c := configurationOf(roster.Roster{Version: 7, Controls: controls})
+		c.Servers = slices.Delete(c.Servers, indexOf(c, "c2"), indexOf(c, "c2")+1)
+		c.Servers[indexOf(c, "c3")].Suffrage = raft.Voter
+		r := rosterOf(c)
+		if m, _ := r.Find("c3"); r.Version != 9 || !r.Removed("c2") || m.State != roster.Entering {
+			t.Errorf("with c2 gone and c3 voting, the roster is %+v", r)
+		}
+	}
+}
+
+// Bug 211. The removal is asked for at once, before anybody knows that the disk has failed.
+func TestARemovalCountsOnNoMemberThatCannotWrite(t *testing.T) {
+	t.Parallel()
+	refused := func(c *cluster, leader, name string) {
+		c.until("the removal is refused", func() bool {
+			_, err := c.node(leader).RemoveMember(c.Context(), name)
+			if err == nil {
+				c.Fatalf("%s was removed", name)
+			}
+			_, refused := errors.AsType[Refusal](err)
+			return refused
+		})
+		c.write(leader, "after")
+	}
+	t.Run("a server", func(t *testing.T) {
+		c := newCluster(t, 3, 3)
+		leader, followers := c.roles()
+		c.stallSyncs(followers[0] + "/")
+		refused(c, leader, followers[1])
+	})
+	t.Run("a reflector", func(t *testing.T) {
+		c := newCluster(t, 3, 2)
+		leader, _ := c.roles()
+		defer disk.BeforeSync(c.path("r1")+"/", func() error { return syscall.ENOSPC })()
+		refused(c, leader, "r2")
+	})
 }
 
 func TestChangesThatWouldDoHarmAreRefused(t *testing.T) {

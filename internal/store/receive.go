@@ -30,6 +30,7 @@ type Status struct {
 	// SuspectsLeader is true if it would help to replace the leader of its term: see failover.
 	SuspectsLeader bool
 	Holds          Holding
+	DiskHangs      bool
 }
 
 // Reply is Raft's response, and the run that gave it.
@@ -92,7 +93,7 @@ func (v service) Status(survey bool, status *Status) error {
 		status.SuspectsLeader = n.failover.suspectsLeader()
 	}
 	status.Waiting = *v.store.waiting.Load()
-	status.Doubted = n.disk.doubted.Load()
+	status.Doubted, status.DiskHangs = n.disk.doubted.Load(), n.disk.hangs()
 	mark, seating := n.disk.seated() // read last: it must be at least as new as Whole and Doubted
 	if survey {
 		// A server without a vote shows only what is committed. It could never be

@@ -36,16 +36,24 @@ func rosterAddress(r roster.Roster) raft.ServerAddress {
 
 // rosterOf reads the roster in a configuration. An entry changes only one of
 // Raft's servers, so one that gives or takes a vote is a step of the roster too.
+// Two such steps can follow each other, but only in this order: after a server
+// has got its vote, the next entry writes the whole roster.
 func rosterOf(c raft.Configuration) (r roster.Roster) {
 	_ = json.Unmarshal([]byte(c.Servers[0].Address), &r) // it passed checkConfiguration
-	for _, m := range r.Controls {
+	votes := func(m roster.Member) bool {
 		i := indexOf(c, m.Name)
-		switch votes := i >= 0 && c.Servers[i].Suffrage == raft.Voter; {
-		case m.State == roster.Joining && votes:
+		return i >= 0 && c.Servers[i].Suffrage == raft.Voter
+	}
+	written := r.Controls
+	for _, m := range written {
+		if m.State == roster.Leaving && !votes(m) {
+			r = with(r, seat{Member: m, Role: pki.Control, Removed: true})
+		}
+	}
+	for _, m := range written {
+		if m.State == roster.Joining && votes(m) {
 			m.State = roster.Entering
-			return with(r, seat{Member: m, Role: pki.Control})
-		case m.State == roster.Leaving && !votes:
-			return with(r, seat{Member: m, Role: pki.Control, Removed: true})
+			r = with(r, seat{Member: m, Role: pki.Control})
 		}
 	}
 	return r
