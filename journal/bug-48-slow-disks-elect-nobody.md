@@ -1,6 +1,6 @@
 # Bug 48: with 100 ms for a sync, no leader is ever elected
 
-State: fixed
+State: partly fixed. With syncs of 1.8 s an election takes far over 3 s
 
 Found by the reviewer of CI, at `8e48481`.
 
@@ -32,6 +32,8 @@ Both outside checks pass now: with 120 ms a sync, a write was saved 1.3 s after 
 
 `TestAVerySlowDiskElsewhereLetsALeaderBeElected` has a voter, and a reflector, with 1.8 s for each sync. Before the last part of the fix, none of 16 such clusters had a leader after 40 s. With it, all 16 had one after 7.2 to 14.5 s.
 It replaces an expected failure that waited only 8 s, too short for the rounds that it takes to learn of the disk.
+The outside audit pointed out that this left the 3 s untested. So the same test now also holds the election to 3 s, and that part is expected to fail.
+An election that needs such a disk takes a sync for the vote or the note, and the first write another: 3.6 s at the least. The rest of the wait could be shortened, and that was not tried.
 
 ## Cost
 

@@ -57,7 +57,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [45](bug-45-another-address.md) | an agent at another address than its registered one, or on IPv6, is a black hole that looks healthy | fixed |
 | [46](bug-46-deleted-tenant.md) | deleting a tenant sent its packets to an older host for 100 ms | fixed |
 | [47](bug-47-release-goes-back.md) | after a release, hosts sent to the VM's first host again, which dropped the packets | fixed |
-| [48](bug-48-slow-disks-elect-nobody.md) | with 100 ms for a sync, no leader is ever elected | fixed |
+| [48](bug-48-slow-disks-elect-nobody.md) | with 100 ms for a sync, no leader is ever elected | partly fixed |
 | [49](bug-49-restart-stops-writes.md) | with a majority up, writes wait without end after a restart | partly fixed |
 | [50](bug-50-restarted-agent-waits.md) | a restarted agent stayed "not ready" while there was no leader | fixed |
 | [51](bug-51-slow-link.md) | behind a slow link, a reflector or a host began its download again for ever | fixed |
@@ -150,6 +150,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [201](bug-201-late-write-refused-twice.md) | a write that was refused as too late was refused again on the same connection | fixed |
 | [210](bug-210-joined-server-never-counts.md) | a control server that joined before another's removal, and started after it, never counts | fixed |
 | [211](bug-211-removal-counts-on-a-hung-disk.md) | a removal counts on a member whose disk hangs, and stops all writes | fixed |
+| [250](bug-250-hosts-never-find-a-restore.md) | if the reflectors are lost with the control servers, no host follows the restore | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](bug-P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

@@ -465,3 +465,8 @@ By someone who wrote none of them. Each verdict is by reading. Three tests ask l
 | The expected failures of bugs 18, 39, 47, 76, 103, 120, 137, 143 and 144 | Yes. Each is now a test that must pass. 120's allows the 3 s of `converged`, and 144's asks what other hosts are told. What is left of 18, 76 and 103 has an expected failure, the last under 101 |
 | The planted bugs and the models of a release | Yes. They follow the new rule, that a release uncovers nothing |
 | `checks/` | Yes. The audit sends probes without a queue, and no rule or limit changed. But `security/no-filter-lets-nobody-into-the-tunnel` [cannot run](outside-checks.md#runs-8-and-10-the-scripts-at-6b15de6) |
+
+## The script for a host with no filter
+
+Since the fix of bug 103, `security/no-filter-lets-nobody-into-the-tunnel` failed in its set-up: a host's filter refused the packet that shows its bytes to be good. The outside audit changed every sender to pass for an agent.
+A second reader found that stricter, as the forgers now do so too. It passed, in one run by each.

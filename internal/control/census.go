@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -93,4 +94,20 @@ func (f *fleet) standing(h route.HostID, due route.Seq) (string, wire.HostReport
 	default:
 		return api.Current, report
 	}
+}
+
+// strayHosts returns the addresses of the hosts that may know none of today's control servers.
+func (s *server) strayHosts() (hosts []netip.AddrPort) {
+	if members, _ := s.cfg.Node.Roster(); len(members.RemovedControls) == 0 {
+		return nil
+	}
+	registered := s.registrations()
+	s.fleet.mu.Lock()
+	defer s.fleet.mu.Unlock()
+	for _, r := range registered {
+		if _, heard := s.fleet.tally.Best(route.HostID(r.ID)); !heard {
+			hosts = append(hosts, r.Address)
+		}
+	}
+	return hosts
 }

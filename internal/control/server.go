@@ -176,6 +176,7 @@ func Run(ctx context.Context, cfg Config) error {
 	} else {
 		defer polls.Close()
 		go renew.AnswerPolls(polls, cfg.Node)
+		go every(ctx, renew.CallEvery, func() { renew.Call(polls, cfg.Node, s.strayHosts()) })
 	}
 	go renew.Serve(ctx, endpoint, pki.Reflector, s.renew)
 	err = s.serve(ctx, clients, endpoint.Listener(wire.ControlProtocol, pki.Reflector))

@@ -56,6 +56,12 @@ type Config struct {
 	Probe    netip.AddrPort // for probe requests
 	ProbeKey []byte
 	Logger   *slog.Logger
+	// NoProbe, unless nil, is offered each datagram for the Probe address that is no request. It reports whether it took it.
+	NoProbe func(datagram []byte, from netip.AddrPort) bool
+}
+
+func (c Config) takenElsewhere(datagram []byte, from netip.AddrPort) bool {
+	return c.NoProbe != nil && c.NoProbe(datagram, from)
 }
 
 // Kind names a data plane. All hosts of a cluster must have the same.

@@ -86,7 +86,9 @@ func (t *tunnelProbes) serveRequests() {
 		}
 		request, err := probe.ParseRequest(in[:n], signer)
 		if err != nil {
-			t.malformed.Add(1)
+			if !t.takenElsewhere(in[:n], asker) {
+				t.malformed.Add(1)
+			}
 			continue
 		}
 		asker = netip.AddrPortFrom(asker.Addr().Unmap(), asker.Port())

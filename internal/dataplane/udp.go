@@ -92,7 +92,9 @@ func (u *UDP) serve(conn *net.UDPConn, handle func(*worker, []byte, netip.AddrPo
 func (w *worker) originate(datagram []byte, asker netip.AddrPort) {
 	request, err := probe.ParseRequest(datagram, w.signer)
 	if err != nil {
-		w.Malformed.Add(1)
+		if !w.takenElsewhere(datagram, asker) {
+			w.Malformed.Add(1)
+		}
 		return
 	}
 	tenant := route.TenantID(request.Tenant)

@@ -96,6 +96,23 @@ func TestHostsFollowAnOverrideAndTwoRestoresOfOneBackup(t *testing.T) {
 	s.run("perch status --wait 30s")
 }
 
+// Bug 250. No node that a host knows is left.
+func TestHostsFollowARestoreThatForgetsEveryReflector(t *testing.T) {
+	s := newSite(t)
+	client, blue := s.inhabit("")
+	web := must(client.Start(t.Context(), "blue", "web", "host-1"))
+	s.run("perch backup backup")
+	for _, name := range []string{"control-1", "reflector-1", "reflector-2"} {
+		s.stop(name)
+	}
+	s.start("control-2", s.run("perch restore backup --node-dir control-2 --data-dir control-2-data --name control-2 --address IP.2 --forget reflector-1,reflector-2"), "")
+	s.eventually("control-2 invites a reflector", func() bool { _, err := s.try("perch invite reflector"); return err == nil })
+	s.join("reflector-3", 7, "")
+	s.awaitHosts(3)
+	s.run("perch vm move blue/web host-2")
+	s.goesTo(blue, web, 2, 1, 2, 3)
+}
+
 // An operator restores as root, and the server is not root. Without the right to
 // give a directory away, this checks only that all has one owner.
 func TestWhatARestoreWritesBelongsToTheNodesUser(t *testing.T) {

@@ -39,8 +39,9 @@ type agent struct {
 	Config
 	started time.Time
 	plane   dataplane.Plane
-	adrift  chan int      // wakes seekRoster, with the size of the fleet
-	poll    chan struct{} // wakes pollRoster
+	adrift  chan int            // wakes seekRoster, with the size of the fleet
+	poll    chan struct{}       // wakes pollRoster
+	called  chan netip.AddrPort // and has it ask that server too
 
 	mu        sync.Mutex
 	table     *fib.Table
@@ -61,7 +62,7 @@ func Run(ctx context.Context, config Config) error {
 	id := config.Node.Identity
 	members, _ := config.Node.Roster()
 	self := route.HostID(id.ID)
-	a := &agent{Config: config, started: time.Now(), adrift: make(chan int), poll: make(chan struct{}), table: fib.New(self, rand.Uint64())}
+	a := &agent{Config: config, started: time.Now(), adrift: make(chan int), poll: make(chan struct{}), called: make(chan netip.AddrPort, 1), table: fib.New(self, rand.Uint64())}
 	a.speaker = speaker.New(self, a.table, members)
 	var err error
 	if a.floor, err = openFloor(config.RunDir, ownerOf(config.Node, bootID())); err != nil {
@@ -78,7 +79,7 @@ func Run(ctx context.Context, config Config) error {
 		a.table.Timeline = a.timeline.record
 	}
 	plane, err := dataplane.Open(config.Dataplane,
-		dataplane.Config{Self: self, Listen: config.Listen, Probe: config.Probe, ProbeKey: config.Node.ProbeKey, Logger: config.Logger}, a)
+		dataplane.Config{Self: self, Listen: config.Listen, Probe: config.Probe, ProbeKey: config.Node.ProbeKey, Logger: config.Logger, NoProbe: a.takeCall}, a)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"math/rand/v2"
+	"net/netip"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/renew"
@@ -22,15 +23,30 @@ const (
 // none that the host knows reaches them.
 func (a *agent) pollRoster(ctx context.Context) {
 	for {
+		var caller []netip.AddrPort
 		select {
 		case <-a.poll:
+		case from := <-a.called:
+			caller = append(caller, from)
 		case <-ctx.Done():
 			return
 		}
-		if members, found := renew.Poll(ctx, a.Node, a.Listen.Addr()); found {
+		if members, found := renew.Poll(ctx, a.Node, a.Listen.Addr(), caller...); found {
 			a.takeRoster(members)
 		}
 	}
+}
+
+// takeCall has the sender of a call polled, if it has a newer roster.
+func (a *agent) takeCall(datagram []byte, from netip.AddrPort) bool {
+	version, ok := renew.ReadCall(datagram, a.Node)
+	if known, _ := a.Node.Roster(); ok && version > known.Version {
+		select {
+		case a.called <- netip.AddrPortFrom(from.Addr().Unmap(), from.Port()):
+		default: // it calls again
+		}
+	}
+	return ok
 }
 
 // seekRoster does the same over TLS, and so more seldom. It is for a network that passes no polls.

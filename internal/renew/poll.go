@@ -28,6 +28,35 @@ const (
 	mostPolled = 8 << 10
 )
 
+// A call tells a host to poll its sender. It is for one that knows none of today's control servers and reflectors,
+// as after a restore. It has the form of a poll, with the sender's version, and goes to the port for probe requests.
+const callMagic = "PRC1"
+
+// CallEvery is how often a control server calls a host that is not up.
+const CallEvery = 2 * time.Second
+
+func signedVersion(magic string, dir *node.Dir) []byte {
+	known, _ := dir.Roster()
+	text := binary.BigEndian.AppendUint64([]byte(magic), known.Version)
+	return append(text, probe.NewSigner(dir.ProbeKey).Tag(text)...)
+}
+
+// Call calls hosts, given by their registered addresses, from the socket on which polls are answered.
+func Call(conn *net.UDPConn, dir *node.Dir, hosts []netip.AddrPort) {
+	call := signedVersion(callMagic, dir)
+	for _, host := range hosts {
+		_, _ = conn.WriteToUDPAddrPort(call, netip.AddrPortFrom(host.Addr(), host.Port()+1)) // it is called again
+	}
+}
+
+// ReadCall returns the version of the roster that a caller says it has.
+func ReadCall(datagram []byte, dir *node.Dir) (version uint64, ok bool) {
+	if len(datagram) != pollSize || !bytes.HasPrefix(datagram, []byte(callMagic)) || !probe.NewSigner(dir.ProbeKey).Signed(datagram) {
+		return 0, false
+	}
+	return binary.BigEndian.Uint64(datagram[len(callMagic):]), true
+}
+
 // AnswerPolls answers hosts until conn is closed.
 func AnswerPolls(conn *net.UDPConn, dir *node.Dir) {
 	signer := probe.NewSigner(dir.ProbeKey)
@@ -45,9 +74,9 @@ func AnswerPolls(conn *net.UDPConn, dir *node.Dir) {
 	}
 }
 
-// Poll asks every control server that a host knows for a newer roster, and returns the first whose
-// signature is good. The source address is from, unless that is zero.
-func Poll(ctx context.Context, dir *node.Dir, from netip.Addr) (newer roster.Roster, found bool) {
+// Poll asks every control server that a host knows, and any callers, for a newer roster, and returns
+// the first whose signature is good. The source address is from, unless that is zero.
+func Poll(ctx context.Context, dir *node.Dir, from netip.Addr, callers ...netip.AddrPort) (newer roster.Roster, found bool) {
 	ctx, cancel := context.WithTimeout(ctx, pollWait)
 	defer cancel()
 	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: from.AsSlice(), Zone: from.Zone()})
@@ -57,8 +86,10 @@ func Poll(ctx context.Context, dir *node.Dir, from netip.Addr) (newer roster.Ros
 	context.AfterFunc(ctx, func() { conn.Close() })
 
 	known, _ := dir.Roster()
-	poll := binary.BigEndian.AppendUint64([]byte(pollMagic), known.Version)
-	poll = append(poll, probe.NewSigner(dir.ProbeKey).Tag(poll)...)
+	poll := signedVersion(pollMagic, dir)
+	for _, caller := range callers {
+		_, _ = conn.WriteToUDPAddrPort(poll, caller)
+	}
 	for _, server := range known.Controls {
 		go func() { // a name may be slow to resolve
 			if to, err := net.ResolveUDPAddr("udp", server.Addr); err == nil {

@@ -2,10 +2,12 @@ package store
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/disk"
+	"github.com/kestrel-mobile/perch/internal/knownbug"
 )
 
 // slowSyncsOf makes each sync of some nodes take longer, until the test ends.
@@ -54,13 +56,20 @@ func TestAVerySlowDiskElsewhereLetsALeaderBeElected(t *testing.T) {
 			c.slowSyncsOf(1800*time.Millisecond, name)
 			c.kill(leader)
 			c.heal()
+			began := time.Now()
 			// It takes some rounds of several seconds, which is too near to the limit of c.until.
 			ctx, cancel := context.WithTimeout(t.Context(), 3*eventually)
 			defer cancel()
 			view := &c.node(followers[0]).leader
 			if !view.mu.await(ctx, func() bool { return view.current.name != "" && view.current.name != leader }) {
-				t.Error("nobody was elected")
+				t.Fatal("nobody was elected")
 			}
+			knownbug.Expect(t, knownbug.Bug{ID: "48", Failure: "the election took", Sometimes: true}, func() error {
+				if took := time.Since(began); took > 3*time.Second {
+					return fmt.Errorf("the election took %v, and writes are owed after 3 s", took.Round(100*time.Millisecond))
+				}
+				return nil
+			})
 		})
 	}
 }
