@@ -150,6 +150,8 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [201](bug-201-late-write-refused-twice.md) | a write that was refused as too late was refused again on the same connection | fixed |
 | [210](bug-210-joined-server-never-counts.md) | a control server that joined before another's removal, and started after it, never counts | fixed |
 | [211](bug-211-removal-counts-on-a-hung-disk.md) | a removal counts on a member whose disk hangs, and stops all writes | fixed |
+| [212](bug-212-override-forgets-keys.md) | an override forgets every idempotency key, and repeats undo later writes | fixed |
+| [213](bug-213-repeated-revocation.md) | the repeat of a revocation revokes the next token of that name | fixed |
 | [250](bug-250-hosts-never-find-a-restore.md) | if the reflectors are lost with the control servers, no host follows the restore | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
