@@ -28,4 +28,4 @@ Pongs are up to 5 bytes longer, and there is a new datagram of 500 bytes for 4,0
 ## Second reading
 
 A tester ran it with real packets: 10 of 10 arrived from a host that had restarted. None did, in three runs of three, if that host had been removed and had joined afresh at the same address.
-The headless host still knows that address by the old id, which nobody says is up.
+The headless host still knows that address by the old id, which nobody says is up. That is [bug 232](bug-232-machine-that-joined-afresh.md), which is fixed.

@@ -66,3 +66,5 @@ With Linux, 20 VMs of 20 new tenants were all reached in 3 s. But two cases fail
 
 - Another VM leaves the headless host. Its port goes, and the host's pongs then confirm no later VM. After a restart of all reflectors, an agent that restarts also loses such a VM that had not changed.
 - The move is saved before the cut, and the port appears after it. The route is excused, and no pong confirms it.
+
+Both are fixed: [bug 230](bug-230-portless-vm-hides-later-ones.md) and [bug 231](bug-231-late-port-on-a-headless-host.md).

@@ -46,4 +46,4 @@ A hostile host can fill a headless one's 4,096 places for guests, and so keep ne
 The first test fails with the fix taken out. Reading found no way in for a host that no known one introduces. A hostile host can cost a headless or lagging one processor time with introductions; that was not measured.
 
 A tester ran the Credential with real processes: all three hosts were cut off, and two new ones joined. Each reached the old hosts' VMs within a second, also one that had moved just at the cut.
-With Linux, a new host at a removed one's address is not heard in full: see [bug 120](bug-120-headless-host-keeps-its-doubts.md#second-reading).
+With Linux, a new host at a removed one's address was not heard in full: [bug 232](bug-232-machine-that-joined-afresh.md), which is fixed.

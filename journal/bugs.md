@@ -152,6 +152,9 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [211](bug-211-removal-counts-on-a-hung-disk.md) | a removal counts on a member whose disk hangs, and stops all writes | fixed |
 | [212](bug-212-override-forgets-keys.md) | an override forgets every idempotency key, and repeats undo later writes | fixed |
 | [213](bug-213-repeated-revocation.md) | the repeat of a revocation revokes the next token of that name | fixed |
+| [230](bug-230-portless-vm-hides-later-ones.md) | a VM with no port hid every later VM of a headless host | fixed |
+| [231](bug-231-late-port-on-a-headless-host.md) | a VM whose port appeared on a headless host was never reached | fixed |
+| [232](bug-232-machine-that-joined-afresh.md) | a headless host dropped the packets of a machine that had joined afresh at its old address | fixed |
 | [250](bug-250-hosts-never-find-a-restore.md) | if the reflectors are lost with the control servers, no host follows the restore | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |

@@ -160,7 +160,7 @@ func (j *timedJudge) ping(pings [fleetSize]ping) (helpers int) {
 		if j.mayPing && outcome == missed {
 			j.Missed(subjectID, helper, j.now, j.now)
 		} else if j.mayPing && outcome == reached {
-			j.Reached(subjectID, helper, 0, j.now)
+			j.Reached(wire.Reached{Host: subjectID}, helper, j.now)
 		}
 	}
 	j.mayPing = helpers > 0

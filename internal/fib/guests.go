@@ -33,12 +33,12 @@ func (t *Table) NewTo(cursor route.Seq) bool {
 	return int(t.self) < len(t.fleet.joined) && t.fleet.joined[t.self] > cursor
 }
 
-// Welcome takes hosts as guests. None can take the id or the address of a host in the table.
+// Welcome takes hosts as guests. None can take the id of a host in the table. One that has the address
+// of such a host has joined afresh there. Its packets go on counting as the old one's: see heardUp.
 func (t *Table) Welcome(hosts []route.Host) {
 	for _, h := range hosts {
 		_, hasID := t.fleet.addr(h.ID)
-		_, hasAddr := t.fleet.at(h.Addr)
-		if hasID || hasAddr || !h.Addr.IsValid() || h.Seq <= t.cursor || t.guests[h.Addr] == h.ID || len(t.guests) >= mostGuests {
+		if hasID || !h.Addr.IsValid() || h.Seq <= t.cursor || t.guests[h.Addr] == h.ID || len(t.guests) >= mostGuests {
 			continue
 		}
 		if t.guests == nil {

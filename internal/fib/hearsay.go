@@ -47,6 +47,12 @@ func (t *Table) HearUp(m *wire.HostsUp) {
 	}
 }
 
+// heardUp reports whether other hosts say that a host is up, or the one that has its address now.
+func (t *Table) heardUp(h route.Host) bool {
+	successor, replaced := t.guests[h.Addr]
+	return t.saidUp.Has(h.ID) || replaced && t.saidUp.Has(successor)
+}
+
 // ForgetHearsay is for a table that a reflector has told who is up.
 func (t *Table) ForgetHearsay() {
 	if t.saidUp != nil {

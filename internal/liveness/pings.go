@@ -174,7 +174,7 @@ func (p *PingScheduler) draw(helpers []route.HostID) (drawn []route.HostID) {
 }
 
 // Take passes on a helper's result, as far as it is about pings that this helper was asked
-// for. It returns the hosts that enough helpers have now reached, each with its cursor.
+// for. It returns the hosts that enough helpers have now reached, each with its Cursor and Unwired.
 func (p *PingScheduler) Take(r *Reachability, helper route.HostID, m *wire.PingResult, now time.Duration) (confirmed []wire.Reached) {
 	order := p.sent[m.ID]
 	if order == nil || order.Helper != helper {
@@ -194,9 +194,9 @@ func (p *PingScheduler) Take(r *Reachability, helper route.HostID, m *wire.PingR
 		if m.Waited > slowPong {
 			r.noteSlowPong(helper, now)
 		}
-		cursor := r.Reached(h, helper, m.Reached[i].Cursor, order.at)
+		cursor, unwired := r.Reached(m.Reached[i], helper, order.at)
 		if cursor != 0 {
-			confirmed = append(confirmed, wire.Reached{Host: h, Cursor: cursor})
+			confirmed = append(confirmed, wire.Reached{Host: h, Cursor: cursor, Unwired: unwired})
 		}
 	}
 	order.answered = true

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -216,7 +217,7 @@ func TestRule10AResultCountsOnlyForWhatItsHelperWasAsked(t *testing.T) {
 	other := b.results[1]
 	other.Reached = []wire.Reached{{Host: 1, Ready: true, Cursor: 9}}
 	got := b.scheduler.Take(&b.judge.Reachability, other.helper, &other.PingResult, b.now)
-	if !slices.Equal(got, []wire.Reached{{Host: 1, Cursor: 7}}) {
+	if !reflect.DeepEqual(got, []wire.Reached{{Host: 1, Cursor: 7}}) {
 		t.Errorf("the two helpers confirmed %v, and not the lower cursor", got)
 	}
 }
@@ -325,5 +326,19 @@ func TestALoneWordIsSoonBorneOut(t *testing.T) {
 	b.stays(t, "headless", 11400*ms)
 	if lone := b.judge.LoneWord(); lone.Headless.Has(1) {
 		t.Error("the other hosts have still not been told")
+	}
+}
+
+func TestRule10AVMCountsAsWiredOnlyByTheWordOfBothHelpers(t *testing.T) {
+	b := newPingBench(1, 2, reachesNone)
+	b.stays(t, "undecided", 600*ms)
+	var got []wire.Reached
+	for i, unwired := range []wire.Spans{{3, 4}, {5, 6}} {
+		r := b.results[i]
+		r.Reached = []wire.Reached{{Host: 1, Ready: true, Cursor: 7, Unwired: unwired}}
+		got = b.scheduler.Take(&b.judge.Reachability, r.helper, &r.PingResult, b.now)
+	}
+	if !reflect.DeepEqual(got, []wire.Reached{{Host: 1, Cursor: 7, Unwired: wire.Spans{3, 4, 5, 6}}}) {
+		t.Errorf("the two helpers confirmed %v", got)
 	}
 }

@@ -31,7 +31,10 @@ const (
 type sighting struct {
 	helper route.HostID
 	at     time.Duration // when the helper was asked
-	cursor route.Seq     // from the pong, if there was one
+
+	// From the pong, if there was one.
+	cursor  route.Seq
+	unwired wire.Spans
 }
 
 // sightings has the latest sighting of each of a few helpers, newest first.
@@ -137,25 +140,26 @@ func (r *Reachability) watch(suspects route.HostSet, helpers int) {
 // Suspects reports whether a host is to be pinged.
 func (r *Reachability) Suspects(h route.HostID) bool { return r.suspects.Has(h) }
 
-// Reached notes that a helper has had a pong from a suspect. It returns the cursor
-// that the suspect has by the word of enough helpers, or zero.
-func (r *Reachability) Reached(h, helper route.HostID, cursor route.Seq, askedAt time.Duration) route.Seq {
-	e := r.evidence[h]
+// Reached notes that a helper has had a pong from a suspect. It returns the cursor that the
+// suspect has by the word of enough helpers, or zero, and what any of them says that it leaves out.
+func (r *Reachability) Reached(pong wire.Reached, helper route.HostID, askedAt time.Duration) (route.Seq, wire.Spans) {
+	e := r.evidence[pong.Host]
 	if e == nil {
-		return 0
+		return 0, nil
 	}
-	e.vouchers.add(sighting{helper, askedAt, cursor}, leastVouchers)
+	e.vouchers.add(sighting{helper, askedAt, pong.Cursor, pong.Unwired}, leastVouchers)
 	needed := max(1, min(leastVouchers, r.helpers)) // a lone helper misleads no other host: see LoneWord
 	reachedAt := e.vouchers.since(needed)
 	if reachedAt <= e.reachedAt {
-		return 0
+		return 0, nil
 	}
 	e.reachedAt, e.lone = reachedAt, 0
 	if needed == 1 {
 		e.lone = e.vouchers[0].helper
 	}
 	e.forgetFailures()
-	return min(e.vouchers[0].cursor, e.vouchers[needed-1].cursor)
+	first, second := e.vouchers[0], e.vouchers[needed-1]
+	return min(first.cursor, second.cursor), first.unwired.Union(second.unwired)
 }
 
 // Missed notes that a helper has had no pong from a suspect.

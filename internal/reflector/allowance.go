@@ -31,6 +31,7 @@ const (
 	largestAnswer   = hostLimit // to a query for its whole table
 	largestSummary  = 4 << 20   // an answer to any other query
 	largestAnnounce = 2 << 20   // a row for every change in the history
+	largestResult   = 320 << 10 // as many pongs as were asked for, each with all the spans that it has room for
 	largestOther    = 64 << 10
 )
 
@@ -103,6 +104,8 @@ func (m *meter) screen(header []byte) error {
 	switch {
 	case wire.Holds[*wire.Announce](header):
 		limit, cost = largestAnnounce, messageCost+announceWeight*size
+	case wire.Holds[*wire.PingResult](header):
+		limit = largestResult
 	case isAnswer && size <= largestSummary && m.summariesAsked.Load() > 0:
 		m.summariesAsked.Add(-1)
 		return nil

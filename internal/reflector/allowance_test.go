@@ -56,3 +56,15 @@ func TestAHostsAnnouncementsComeInSmallAmounts(t *testing.T) {
 		t.Errorf("a full host of the last epoch needs %d bytes", len(honest))
 	}
 }
+
+func TestAHelperMayReportTheLargestPongs(t *testing.T) {
+	const most, bounds = route.MaxSeq, 2*wire.MostSpans + 3
+	pong := wire.Reached{Host: route.MaxHost, Cursor: most, Given: most, AsOf: most, Holds: route.Checkpoint{Seq: most}}
+	for i := range route.Seq(bounds) {
+		pong.Unwired = append(pong.Unwired, (i+1)*(most/bounds))
+	}
+	m := meter{allowance: new(allowance)}
+	if err := m.screen(wire.Encode(&wire.PingResult{Reached: slices.Repeat([]wire.Reached{pong}, wire.MostPings)})); err != nil {
+		t.Error(err)
+	}
+}

@@ -18,9 +18,10 @@ const helperSilence = 2 * liveness.Keepalive
 // that the reflector hears ping those that it does not.
 type pings struct {
 	scheduler *liveness.PingScheduler
-	helpers   []route.HostID           // in order
-	fleet     route.HostSet            // all the hosts that there may be
-	lacking   map[route.HostID]lacking // only for hosts that are being pinged
+	helpers   []route.HostID             // in order
+	fleet     route.HostSet              // all the hosts that there may be
+	lacking   map[route.HostID]lacking   // only for hosts that are being pinged
+	pages     map[route.HostID]route.Seq // the same: the From of their next pings, unless zero
 }
 
 // survey finds the helpers and the fleet. The RIB may be nil.
@@ -49,9 +50,13 @@ func (p *pings) survey(hosts iter.Seq[*hostSession], intent *rib.RIB, readUntil 
 // send sends the requests that are due, and returns how many pings they ask for.
 func (p *pings) send(evidence *liveness.Reachability, sessions []*hostSession, now time.Duration) (count uint64) {
 	maps.DeleteFunc(p.lacking, func(h route.HostID, _ lacking) bool { return !evidence.Suspects(h) })
+	maps.DeleteFunc(p.pages, func(h route.HostID, _ route.Seq) bool { return !evidence.Suspects(h) })
 	for _, order := range p.scheduler.Due(evidence, p.helpers, now) {
 		for _, h := range order.Hosts {
 			order.Assigns = append(order.Assigns, p.lacking[h].assigns...)
+			if from := p.pages[h]; from != 0 {
+				order.Pages = append(order.Pages, wire.Page{Host: h, From: from})
+			}
 		}
 		sessions[order.Helper].send(&order.PingRequest)
 		count += uint64(len(order.Hosts))
@@ -73,11 +78,28 @@ func (h *hostSession) takePingResult(r *Relay, m *wire.PingResult) {
 		if r.rib.Registered(reached.Host) && !r.history.halted() {
 			r.noteLacking(reached.Host, reached.Cursor)
 		}
-		for _, vm := range r.rib.Unannounced(reached.Host, reached.Cursor) {
+		r.takeAsAnnounced(reached)
+	}
+	r.publish()
+}
+
+// takeAsAnnounced confirms the VMs that a host runs by its pongs. If those had
+// no room to tell of all that are owed, the next pings ask about the rest.
+func (r *Relay) takeAsAnnounced(pong wire.Reached) {
+	delete(r.pings.pages, pong.Host)
+	rest := pong.Unwired.Rest()
+	for _, vm := range r.rib.Unannounced(pong.Host, pong.Cursor) {
+		if rest != 0 && vm.Seq >= rest {
+			r.pings.pages[pong.Host] = vm.Seq
+			r.pings.scheduler.Hasten(pong.Host)
+			return
+		}
+		if pong.Unwired.Has(vm.Seq) {
+			r.rib.ExpectLate(vm)
+		} else {
 			r.accept(vm)
 		}
 	}
-	r.publish()
 }
 
 // screenPong takes from a pong what does not hold in the reflector's history.

@@ -50,20 +50,24 @@ func (r *RIB) Announce(p route.Placement, now time.Duration) Outcome {
 }
 
 // Unannounced returns the VMs that a host was given up to a seq, and whose routes are
-// pending for no known reason. They are in order of seq.
+// pending, excused or not. They are in order of seq.
 func (r *RIB) Unannounced(h route.HostID, through route.Seq) (vms []route.Placement) {
 	if len(r.owed) == 0 {
 		return nil
 	}
 	for k, vm := range r.list(h).vms {
 		rt, owed := r.owed[k]
-		if owed && rt.Seq == vm.seq && rt.Seq <= through && !r.excused[rt.Seq] {
+		if owed && rt.Seq == vm.seq && rt.Seq <= through {
 			vms = append(vms, rt.Placement())
 		}
 	}
 	slices.SortFunc(vms, func(a, b route.Placement) int { return cmp.Compare(a.Seq, b.Seq) })
 	return vms
 }
+
+// ExpectLate is for one of those that has no port. It will be fed when it is confirmed, even if it
+// came with the image: every host has it as pending, and by then none may be asking for it.
+func (r *RIB) ExpectLate(p route.Placement) { r.fedPending[p.Key] = true }
 
 // confirm replaces a pending route of the table with what it was waiting to become.
 func (r *RIB) confirm(pending route.Route) {

@@ -155,3 +155,31 @@ func TestAHeadlessHostChecksAnotherOnlyWhileThatIsCutOff(t *testing.T) {
 		expect(true, "after a false word and the heal")
 	})
 }
+
+// A kernel knows the machine by its address, and so by the id that was removed.
+func TestAHeadlessHostDoesNotCheckAMachineThatHasJoinedAfresh(t *testing.T) {
+	playFewSeeds(t, 3, func(w *world) {
+		h, old := w.hosts[0], w.joinHost()
+		w.run(withdrawWithin)
+		expect := func(want bool, when string) {
+			if w.run(withdrawWithin); h.checks(old) != want {
+				w.failf("%s, %s checks the packets from its address: %v", when, h.name, !want)
+			}
+		}
+		old.kill()
+		expect(true, "when the machine is dead")
+		w.behead(h)
+		for range 2 {
+			last := w.hosts[len(w.hosts)-1]
+			w.removeHost(last)
+			afresh := w.addHost()
+			afresh.touched, afresh.reinstalls = true, last
+			w.register(afresh)
+			expect(true, "before its agent has started")
+			afresh.join()
+			expect(false, "when it has joined afresh")
+			afresh.kill()
+			expect(true, "when it is dead again")
+		}
+	})
+}

@@ -31,6 +31,8 @@ type host struct {
 	carriedOut route.Seq
 	// given has the last VM that helpers brought it for an address. That takes the packets of any earlier one.
 	given map[route.Key]route.Seq
+
+	reinstalls *host // the removed host whose address it has, if any
 }
 
 func (h *host) boot() {
@@ -79,6 +81,9 @@ func (n *node) reboot() {
 }
 
 func (h *host) address() netip.AddrPort {
+	if h.reinstalls != nil {
+		return h.reinstalls.address()
+	}
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2 + byte(h.id>>8), byte(h.id)}), 4790)
 }
 

@@ -31,7 +31,7 @@ func (h *host) ping(reflector *end, signer uint32, request *wire.PingRequest) {
 		h.datagram(target, func() {
 			pong := target.speaker.Pong(&ping.Ping)
 			if pong.Ready {
-				target.noteAnnouncedUpTo(max(pong.Cursor, pong.Given))
+				target.noteAnnouncedUpTo(max(pong.Cursor, pong.Given), pong.Unwired)
 			}
 			target.datagram(h, func() {
 				for _, m := range h.pinger.Take(pong) {
@@ -66,13 +66,13 @@ func (h *host) noteGiven() {
 }
 
 // noteAnnouncedUpTo lets the checks see what the cursor in a pong announces.
-func (h *host) noteAnnouncedUpTo(cursor route.Seq) {
+func (h *host) noteAnnouncedUpTo(cursor route.Seq, unwired wire.Spans) {
 	vms := h.table.VMs()
 	for _, vm := range h.table.GivenVMs() {
 		vms = append(vms, vm.Placement)
 	}
 	for _, p := range vms {
-		if p.Seq <= cursor && !h.truth.announced[p] {
+		if p.Seq <= cursor && !unwired.Has(p.Seq) && !h.truth.announced[p] {
 			h.truth.announced[p] = true
 			h.checkAnnounced(p)
 		}

@@ -1,6 +1,7 @@
 package speaker
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kestrel-mobile/perch/internal/route"
@@ -15,6 +16,7 @@ type kernel struct {
 	applied     wire.Progress // with no excuses; zero until the first checkpoint is applied
 	unwired     []route.Seq   // the host's VMs that had no port then, in order
 	given, asOf route.Seq     // see wire.Reached
+	gaps        wire.Spans    // the whole of Reached.Unwired
 	unfit       bool          // it has the routes, and may drop packets all the same
 }
 
@@ -86,11 +88,7 @@ func (s *Speaker) Applied(c Checkpoint, wired func(route.Port) bool) {
 	s.kernel.unwired = unwired
 	s.kernel.applied = s.kernel.limit(c.progress)
 	s.kernel.given, s.kernel.asOf = c.given, c.asOf
-	for _, vm := range c.givenVMs {
-		if !wired(vm.Port) {
-			s.kernel.given = min(s.kernel.given, vm.Seq-1)
-		}
-	}
+	s.kernel.gaps = gapsIn(slices.Concat(c.vms, c.givenVMs), wired)
 
 	for _, session := range s.sessions {
 		if session == nil {
@@ -115,6 +113,23 @@ func (s *Speaker) Applied(c Checkpoint, wired func(route.Port) bool) {
 			s.report(at.session)
 		}
 	}
+}
+
+// gapsIn returns a span for each run of VMs that have no port, with none between them that has.
+func gapsIn(vms []route.VM, wired func(route.Port) bool) (gaps wire.Spans) {
+	slices.SortFunc(vms, func(a, b route.VM) int { return cmp.Compare(a.Seq, b.Seq) })
+	inGap := false
+	for _, vm := range vms {
+		switch {
+		case wired(vm.Port):
+			inGap = false
+		case inGap:
+			gaps[len(gaps)-1] = vm.Seq + 1
+		default:
+			gaps, inGap = append(gaps, vm.Seq, vm.Seq+1), true
+		}
+	}
+	return gaps
 }
 
 // SetUnfit says whether something that the agent cannot mend drops packets. The host

@@ -65,10 +65,14 @@ func (p *Pinger) Begin(m *wire.PingRequest) *PingRound {
 	for _, a := range m.Assigns {
 		assigns[a.To] = append(assigns[a.To], a)
 	}
+	from := map[route.HostID]route.Seq{}
+	for _, page := range m.Pages {
+		from[page.Host] = page.From
+	}
 	for _, h := range m.Hosts {
 		addr, known := p.table.AddrOf(h)
 		if known {
-			ping := wire.Ping{Token: p.token(), To: h}
+			ping := wire.Ping{Token: p.token(), To: h, From: from[h]}
 			p.waiting[ping.Token] = awaitedPong{round, h}
 			round.Pings = append(round.Pings, AddressedPing{ping, addr, assigns[h]})
 		}
@@ -139,10 +143,7 @@ func (s *Speaker) Pong(m *wire.Ping) *wire.Pong {
 		self.Given, self.AsOf = s.kernel.given, s.kernel.asOf
 		self.Ready = s.kernel.applied.Ready
 		self.Cursor = s.kernel.applied.Cursor
-		if len(s.kernel.unwired) > 0 { // the cursor stands for announcements
-			self.Cursor = min(self.Cursor, s.kernel.unwired[0]-1)
-			self.Given = min(self.Given, s.kernel.unwired[0]-1)
-		}
+		self.Unwired = s.kernel.gaps.Page(m.From) // the cursor stands for announcements
 	}
 	return &wire.Pong{Token: m.Token, Reached: self, Up: s.table.UpDigest()}
 }

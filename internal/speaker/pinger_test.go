@@ -53,7 +53,7 @@ func TestAHostAnswersOnlyPingsForItself(t *testing.T) {
 	if pong := s.Pong(&wire.Ping{Token: 5, To: 2}); pong != nil {
 		t.Errorf("it answers for another host: %+v", pong)
 	}
-	if pong := s.Pong(&wire.Ping{Token: 5, To: 1}); *pong != (wire.Pong{Token: 5, Reached: wire.Reached{Host: 1}}) {
+	if pong := s.Pong(&wire.Ping{Token: 5, To: 1}); !reflect.DeepEqual(*pong, wire.Pong{Token: 5, Reached: wire.Reached{Host: 1}}) {
 		t.Errorf("a host that is not ready answers %+v", pong)
 	}
 }

@@ -20,6 +20,13 @@ type PingRequest struct {
 	ID      uint64
 	Hosts   []route.HostID
 	Assigns []SignedAssign // to send to some of them, ahead of their pings
+	Pages   []Page         // for those whose pings are to have a From
+}
+
+// A Page is the Ping.From for one host.
+type Page struct {
+	Host route.HostID
+	From route.Seq
 }
 
 // PingResult answers the PingRequest with that ID. The first result is always sent.
@@ -40,6 +47,10 @@ type Reached struct {
 	// Given goes on from Cursor, by SignedAssigns: the host runs every VM that it was given up to this
 	// seq, unless that had left it again by AsOf. Both are zero if there were none.
 	Given, AsOf route.Seq
+
+	// Unwired is what Cursor and Given leave out. It has each VM that has no port, also one
+	// that has left the host unheard. It has no other VM, unless there was no room to be exact.
+	Unwired Spans
 }
 
 // MostSignedVMs fit in one datagram, with their tenants and a certificate.
@@ -82,6 +93,7 @@ func (m *SignedAssign) fields(c *coder) {
 type Ping struct {
 	Token uint64 // random, so that only the host that got the ping can answer it
 	To    route.HostID
+	From  route.Seq // where the pong's Unwired must begin to be exact
 }
 
 // Pong answers the Ping with that token, on the same path.
@@ -122,6 +134,10 @@ func (m *PingRequest) fields(c *coder) {
 	c.uint64(&m.ID)
 	shortList(c, &m.Hosts, MostPings, (*coder).hostID)
 	list(c, &m.Assigns, func(c *coder, a *SignedAssign) { a.fields(c) })
+	shortList(c, &m.Pages, MostPings, func(c *coder, p *Page) {
+		c.hostID(&p.Host)
+		c.seq(&p.From)
+	})
 }
 
 func (*PingResult) kind() kind { return kindPingResult }
@@ -135,6 +151,7 @@ func (*Ping) kind() kind { return kindPing }
 func (m *Ping) fields(c *coder) {
 	c.uint64(&m.Token)
 	c.hostID(&m.To)
+	c.seq(&m.From)
 }
 
 func (*Pong) kind() kind { return kindPong }
@@ -172,4 +189,5 @@ func (c *coder) reached(r *Reached) {
 	c.checkpoint(&r.Holds)
 	c.seq(&r.Given)
 	c.seq(&r.AsOf)
+	c.spans(&r.Unwired)
 }

@@ -1,0 +1,40 @@
+# Bug 230: a VM with no port hid every later VM of a headless host
+
+State: fixed
+
+Found by the tester of routing, and by the tester of the fixes of bugs 39, 76 and 120, each on their own.
+
+## How it showed
+
+With Linux, a headless host had one VM with no port: a guest that was powered off, or one that had moved away since the cut. Then, for as long as the cut lasted:
+
+- A VM that was placed on the host just at the cut was never reached, though it had its port.
+- After all reflectors and then another host's agent had restarted, that host no longer reached a VM that had not changed.
+
+That broke B3, D50, D51 and `headless`.
+
+## Cause
+
+A headless host's pongs stand for its announcements, and had one number for them: "I run every VM up to this seq". So the host cut that number short of its oldest VM with no port.
+A headless host never hears that a VM has left, so such a VM stayed in the way for good.
+
+## Fix
+
+A pong has the whole cursor, and [names what it leaves out](../docs/protocol.md#pings), as spans of seqs. VMs with no port that follow each other take one span. A VM counts as announced only if neither of two helpers' pongs names it.
+
+A datagram has room for 100 spans. If there are more, the pong confirms nothing beyond them, and the reflector at once asks for the next 100.
+
+## Test
+
+In the simulator, `TestAVMWithNoPortHidesNoVMThatIsBroughtToAHeadlessHost` and `TestAVMThatHasLeftAHeadlessHostHidesNoneThatStays` printed "does not send to address ..., which has its port on host-1" without the fix.
+`TestAHeadlessHostsVMsAreReachedHoweverManyAmongThemHaveNoPort` has 350 spans, and fails if the reflector does not ask for the rest. All three also require that a VM which never had a port gets no route.
+`TestRule10AVMCountsAsWiredOnlyByTheWordOfBothHelpers` holds a helper that lies, and `TestTheLargestPongFitsInADatagram` and `TestAHelperMayReportTheLargestPongs` the sizes.
+
+The testers' four scripts, with real packets, failed before the fix and passed with it, once each: `checks/run swaps-a-vm is-emptied missing-port`. The VM that moved at the cut was reached after 1.8 s.
+
+## Cost
+
+`perch-host/8` has changed before its release. A Ping, a Pong and a PingRequest are one byte longer while all VMs have ports. A pong can now have up to 1,350 bytes, and a reflector takes a PingResult of up to 320 KB.
+A helper that gets 200 pongs of that size at once may lose some from its socket's buffer, and those hosts are then pinged again. That was not measured.
+
+Each further 100 spans take one more round of pings, of 200 ms or a little more. By that arithmetic a host at the default limit of 1,000 VMs, with every other port missing, confirms its last VM 1 s later. At the highest limit, 4,096, it is over 4 s.
