@@ -15,7 +15,7 @@ so both restored servers passed their surveys, in the same epoch.
 
 ## Fix
 
-[The first three](rollback.md#restore) were mended in `08ac22b`. Old servers that are cut off now confirm nothing either, as every write needs a reflector's note.
+[The first three](rollback.md#restore) were mended in `08ac22b`. Old servers that are cut off now confirm nothing either, as every write needs a reflector's note, unless they reach one that the restore forgot ([bug P9](bug-P9-old-site-with-a-forgotten-reflector.md)).
 
 A witness keeps the first roster of an epoch that it is offered, and now says which that is. A restored server needs every witness's answer, and takes none from one that has another roster of the same version.
 So at most one of two starts, and the other says why it waits. If each has reached some reflector first, neither starts, and a third restore begins the next epoch.

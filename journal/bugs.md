@@ -156,6 +156,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [231](bug-231-late-port-on-a-headless-host.md) | a VM whose port appeared on a headless host was never reached | fixed |
 | [232](bug-232-machine-that-joined-afresh.md) | a headless host dropped the packets of a machine that had joined afresh at its old address | fixed |
 | [250](bug-250-hosts-never-find-a-restore.md) | if the reflectors are lost with the control servers, no host follows the restore | fixed |
+| [251](bug-251-restored-server-starts-late.md) | a restored server's first start erases what the old servers confirmed after the restore | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](bug-P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |
@@ -163,3 +164,4 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [P6](bug-P6-cut-off-host-and-its-vms.md) | a host that is cut off does not know that a VM has left it, or that it was given one | cannot be fixed |
 | [P7](bug-P7-booted-host-waits.md) | after a boot, a host forwards nothing until there is a leader | cannot be fixed |
 | [P8](bug-P8-no-deadline-without-processors.md) | no deadline holds on machines that lack processors | cannot be fixed |
+| [P9](bug-P9-old-site-with-a-forgotten-reflector.md) | old servers that return with a reflector that a restore forgot confirm writes, while they are cut off | cannot be fixed |

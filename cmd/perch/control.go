@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-mobile/perch/internal/control"
+	"github.com/kestrel-mobile/perch/internal/enrol"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/settings"
@@ -37,6 +38,10 @@ on where every VM runs, and tells the reflectors. Run 1, 3 or 5.`,
 				return err
 			}
 			cfg.Logger = log.Logger()
+			if err := enrol.CheckRestore(cmd.Context(), cfg.Node, cfg.DataDir, cfg.Logger); err != nil {
+				return err
+			}
+			cfg.Begun = func() error { return enrol.EndRestore(cfg.DataDir) }
 			return control.Run(cmd.Context(), cfg)
 		},
 	}

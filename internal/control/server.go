@@ -48,6 +48,8 @@ type Config struct {
 	ShareBits       uint8         // counts only until the cluster has a tenant or a host
 	CertificateLife time.Duration // of those that this server signs
 	Logger          *slog.Logger
+
+	Begun func() error // unless nil, it is called once the store is open, and before any request is taken
 }
 
 func (cfg Config) check() error {
@@ -152,6 +154,11 @@ func Run(ctx context.Context, cfg Config) error {
 	}, s.machine)
 	if err != nil {
 		return err
+	}
+	if cfg.Begun != nil {
+		if err := cfg.Begun(); err != nil {
+			return errors.Join(err, log.Close())
+		}
 	}
 	checked := newCheckedLog(s, log, log.TermSkips)
 	checked.overridden = log.DoesWithoutReflectors

@@ -80,6 +80,10 @@ func Restore(ctx context.Context, c *backup.Contents, o Restoration) (Restored, 
 	if err != nil {
 		return Restored{}, err
 	}
+	noted, silent := notedBy(ctx, dialer, members.Reflectors.Counted()) // before the tokens, so that no revocation falls between
+	if len(silent) > 0 {
+		return Restored{}, fmt.Errorf("some reflectors have stopped answering (%s). Nothing was changed: try again", silent)
+	}
 	keep, doubt, err := tokensToKeep(ctx, dialer, c, last, o)
 	if err != nil {
 		return Restored{}, err
@@ -92,11 +96,11 @@ func Restore(ctx context.Context, c *backup.Contents, o Restoration) (Restored, 
 	if doubt != nil {
 		made.Unvouched = doubt.Error()
 	}
-	if err = cmp.Or(store.Seed(o.DataDir, members, c.State.Snapshot()), node.InheritAll(o.DataDir)); err == nil {
+	if err = cmp.Or(store.Seed(o.DataDir, members, c.State.Snapshot()), pending{last, noted}.write(o.DataDir), node.InheritAll(o.DataDir)); err == nil {
 		made.Node, err = found(o.Dir, o.Settings, c.Authority, members, c.ProbeKey)
 	}
 	if err != nil {
-		return Restored{}, errors.Join(err, store.Unseed(o.DataDir))
+		return Restored{}, errors.Join(err, store.Unseed(o.DataDir), EndRestore(o.DataDir))
 	}
 	if made.Run = "perch control"; o.Dir != node.DefaultDir || o.DataDir != node.DefaultDataDir {
 		made.Run += " --node-dir " + o.Dir + " --data-dir " + o.DataDir

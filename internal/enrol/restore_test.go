@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/cli"
+	"github.com/kestrel-mobile/perch/internal/knownbug"
 )
 
 // goesTo waits until hosts, named by their numbers, deliver a VM's packets at another.
@@ -111,6 +112,62 @@ func TestHostsFollowARestoreThatForgetsEveryReflector(t *testing.T) {
 	s.awaitHosts(3)
 	s.run("perch vm move blue/web host-2")
 	s.goesTo(blue, web, 2, 1, 2, 3)
+}
+
+// Bug 251.
+func TestARestoredServerDoesNotStartOnceTheOldOnesHaveGoneOn(t *testing.T) {
+	t.Parallel()
+	for old, why := range map[string]string{"it runs": "have come back", "it has stopped again": "have been at work"} {
+		t.Run(old, func(t *testing.T) {
+			s := newSite(t)
+			client, _ := s.inhabit("")
+			s.run("perch backup backup")
+			s.stop("control-1")
+			advice := s.run("perch restore backup --node-dir control-2 --data-dir control-2-data --name control-2 --address IP.2 --config other.json")
+			s.start("control-1", s.advice["control-1"], "")
+			s.eventually("the old server saves a write", func() bool { _, err := client.PutTenant(t.Context(), "red", "10.0.0.0/16"); return err == nil })
+			if old != "it runs" {
+				s.stop("control-1")
+			}
+			s.start("control-2", advice, "")
+			s.eventually("the restored server refuses to start", func() bool { return strings.Contains(s.read("control-2.log"), why) })
+			if old != "it runs" {
+				s.start("control-1", s.advice["control-1"], "")
+			}
+			s.eventually("the write is there", func() bool { list, _ := s.try("perch tenant list"); return strings.Contains(list, "red") })
+		})
+	}
+}
+
+// Bug P9. They see just what they would if nobody had restored anything.
+func TestOldServersWithAForgottenReflectorConfirmNothing(t *testing.T) {
+	s := newSite(t)
+	old, _ := s.inhabit("")
+	s.run("perch backup backup")
+	oldSite := []*os.Process{s.daemons["control-1"].Process, s.daemons["reflector-1"].Process}
+	for _, p := range oldSite {
+		p.Signal(syscall.SIGSTOP)
+		must(syscall.Wait4(p.Pid, nil, syscall.WUNTRACED, nil))
+	}
+	s.start("control-2", s.run("perch restore backup --node-dir control-2 --data-dir control-2-data --name control-2 --address IP.2 --forget reflector-1"), "")
+	s.awaitHosts(3)
+	for _, name := range []string{"control-2", "reflector-2", "host-1", "host-2", "host-3"} { // as if they were cut off
+		s.stop(name)
+	}
+	for _, p := range oldSite {
+		p.Signal(syscall.SIGCONT)
+	}
+	knownbug.Expect(t, knownbug.Bug{ID: "P9", Failure: "confirmed a write", Sometimes: true}, func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		for ctx.Err() == nil {
+			if _, err := old.PutTenant(ctx, "red", "10.0.0.0/16"); err == nil {
+				return errors.New("a server from before the restore confirmed a write")
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		return nil
+	})
 }
 
 // An operator restores as root, and the server is not root. Without the right to

@@ -1,0 +1,32 @@
+# Bug 251: a restored server's first start erases what the old servers confirmed after the restore
+
+State: fixed
+
+Found by the tester of the operator's tools.
+
+## How it showed
+
+`checks/run old-servers-take-no-write`. The old control servers came back after `perch restore` had ended, and before the new server's first start. They confirmed a tenant, a start and a revocation.
+That start then stopped them and took the cluster back to the backup. The revoked token worked again, and status said HEALTHY.
+
+## Cause
+
+Only the command looked for old servers and for revocations. It tells no other node, and its server may start days later.
+
+## Fix
+
+The restore leaves `restored.json` in the data directory, with the last entry that each reflector had noted. Before its first start, the server asks the old servers and every reflector again.
+It does not start if an old server answers, or a reflector has noted more, or has a later roster. Every confirmed write has been noted by some reflector, so it sees all that were made since.
+
+To tell the reflectors of the restore at once was the other way. But then a restore that is never started would lock out the old servers, which have the newer data.
+
+A write that old servers confirm in the moment between that look and the new server's first word to the reflectors can still be lost, if they are cut off from its machine. The guide says to stop such servers.
+
+## Test
+
+`TestARestoredServerDoesNotStartOnceTheOldOnesHaveGoneOn` printed `it never came true that the restored server refuses to start` with the check taken out, in both its cases. The script passed, in its one run.
+
+## Cost
+
+The first start takes as long as a dial to the old servers may, and serves no API until every reflector has answered; its log says for which it waits.
+If the old servers ran at all since the restore, it must be made again, even if they saved nothing.
