@@ -53,3 +53,5 @@ By reading only: `noatime` and `lazytime` do no harm. The time of access holds n
 on ZFS with `atime=on` and no `relatime`; and from 2033 on a file system whose dates end in 2038. None of those can hide a copy. The attribute, which came after this reading, is meant for them, but was tried on none.
 
 A later reader found that `TestASealExcusesNoCopy` put back no attribute with the old bytes, as `cp -a` does. So it passed even if the time in the attribute was ignored. Now it fails then ("the copy went unnoticed").
+
+A later reader: on ext4 with `strictatime`, where the attribute was seen to be in use, servers and reflectors were killed under load in 22 rounds, three of them all at once. No node spoke of a copy.

@@ -34,3 +34,6 @@ With no majority, a trace takes `sudo` on the server's machine, and no such prox
 ## Second reading
 
 Of the first fix: it left every user of the machine, and every plain relay, trusted. The look at the owner came of that.
+
+A later reader: a revoked admin's token was used on a real server that was cut off. Another user got 503 for search, trace, routes and summary: over IPv4, over mapped IPv6, from the server's own address, and as root of a user namespace.
+Nine other endpoints showed it no VM's name. Root got the VMs, as is known.

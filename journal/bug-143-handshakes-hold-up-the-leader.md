@@ -56,3 +56,5 @@ With one or two processors, the rests cut the handshakes of a second by 18 to 44
 ## Second reading
 
 Of the first fix: it was tried with 250 addresses and on one core, as above, and broke both times. The shared limit and the rest came of that.
+
+A later reader: a flood on real processes got round the turns by making the server ask for a second hello: [bug 242](bug-242-second-hello-takes-no-turn.md).

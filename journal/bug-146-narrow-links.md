@@ -43,3 +43,7 @@ So that lab did not show the 15 s, and a link that is too narrow for the slowest
 ## Cost
 
 In the first second of a load after a quiet time, a change can reach a host of 4,000 up to 84 ms later, and a stalled reflector is stood in for that much later. A single change goes out at once, as before.
+
+## Second reading
+
+Only read. Nothing was found, and no narrow link was tried.

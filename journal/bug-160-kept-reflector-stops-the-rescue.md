@@ -27,3 +27,8 @@ A node that was away since before the snapshot holds nothing that the older hist
 ## Cost
 
 A reflector with a note of an entry that was never committed counts again only once the check has passed.
+
+## Second reading
+
+On real processes, with snapshots of file systems: all servers and two reflectors went back, and the third started 0.3 s or 1 s after them.
+In the halt each server and a reflector restarted, and then all servers at once. The newer disks brought the cluster back in both runs.

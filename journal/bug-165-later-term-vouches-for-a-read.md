@@ -25,3 +25,8 @@ Without the fix they printed `a read gave ["first"], which lacks the confirmed w
 ## Cost
 
 None known.
+
+## Second reading
+
+A real single server was resumed with its memory (CRIU), with three clients reading throughout. In the lost life it had restarted, or been overridden, or neither.
+Every read got 503 in those three runs, and the cluster halted. If the lost life had only answered reads, the server waited for the 7 s that it was watched, as for any disk that is older than a reflector's note.

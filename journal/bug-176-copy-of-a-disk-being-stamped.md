@@ -23,3 +23,7 @@ Such a disk is judged as one with no stamp, by the times of its log and its reco
 ## Cost
 
 None known.
+
+## Second reading
+
+On real processes, a copy that is made a little earlier, before the restored server's first start, was still trusted, and lost writes: [bug 240](bug-240-copy-of-a-restored-disk.md). No server was killed in the stamping itself.

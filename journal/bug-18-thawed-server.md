@@ -47,3 +47,6 @@ Keys last up to 12 minutes and not 11¼, and longer while there is no leader. Th
 
 Built the fix that was left, for paused clocks, and turned its expected failure into a test. The test now also has the server catch up before it reads the request.
 That was the earlier fix. A second reader of the present one found that the first refusal left its connection open: [bug 201](bug-201-late-write-refused-twice.md), fixed.
+
+A later reader: a real cluster ran for 17 minutes, with keyed writes, restarts, cuts and six kills of the leader. A key lasted 595 s on every server, and had ended after 728 s.
+Two false 503s showed once keys had begun to end. One met the first connection after a plain restart, 3 times of 3. The other met an idle connection 40 s after a cut of only 50 s, 2 times of 2; after a cut of 35 s it did not.

@@ -23,3 +23,7 @@ The script, which follows the guide, and passed in one run after it was given th
 ## Cost
 
 None known.
+
+## Second reading
+
+Only read. Nothing was found.

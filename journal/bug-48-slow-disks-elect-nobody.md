@@ -44,3 +44,5 @@ Beside a disk that is slow again and again, it costs a round that is long enough
 
 With a fixed round, two of the three cases of `TestSlowDisksElectALeader` failed. Both outside checks pass. A reflector with syncs of 1.8 s let nobody be elected in 8 s, in 3 runs of 3: that has been mended since.
 `TestFollowersReplaceALeaderWithoutRaftsTimer` is as strict: the pace leaves `never` alone, and would have overwritten an hour. `keepNoLog` sets what was set before, through `tune`.
+
+A later reader: on real processes the leader was killed with slow syncs on all other nodes, once each. A leader was elected after 2.4 s with 250 ms for a sync, 5.0 s with 700 ms, 18.3 s with 1.5 s, and 14.4 s with 900 ms for every other sync.

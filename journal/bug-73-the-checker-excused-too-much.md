@@ -43,3 +43,5 @@ The flood's own cannot be: in one of those runs 91 took longer, with up to 4.7 s
 ## Second reading
 
 The judge only counts more, and `TestAdmission` asks more than it did. `random` passed with seeds 2, 3, 4, 7 and 8, at 24 hosts and `--duration 20s`; seed 9 was stopped by hand while it read the VMs back.
+
+A later reader: the excuse for a flood's own requests was only read. Nothing was found.

@@ -150,11 +150,13 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [201](bug-201-late-write-refused-twice.md) | a write that was refused as too late was refused again on the same connection | fixed |
 | [210](bug-210-joined-server-never-counts.md) | a control server that joined before another's removal, and started after it, never counts | fixed |
 | [211](bug-211-removal-counts-on-a-hung-disk.md) | a removal counts on a member whose disk hangs, and stops all writes | fixed |
-| [212](bug-212-override-forgets-keys.md) | an override forgets every idempotency key, and repeats undo later writes | fixed |
-| [213](bug-213-repeated-revocation.md) | the repeat of a revocation revokes the next token of that name | fixed |
 | [230](bug-230-portless-vm-hides-later-ones.md) | a VM with no port hid every later VM of a headless host | fixed |
 | [231](bug-231-late-port-on-a-headless-host.md) | a VM whose port appeared on a headless host was never reached | fixed |
 | [232](bug-232-machine-that-joined-afresh.md) | a headless host dropped the packets of a machine that had joined afresh at its old address | fixed |
+| [240](bug-240-copy-of-a-restored-disk.md) | a copy of a restored disk, made before its first start, is trusted and loses writes | fixed |
+| [241](bug-241-status-and-reflectors-that-cannot-write.md) | status says HEALTHY while no reflector can write, and every write is refused | fixed |
+| [242](bug-242-second-hello-takes-no-turn.md) | a stranger's second TLS hellos take no turn, and stop writes | fixed |
+| [243](bug-243-override-gives-a-false-reason.md) | a refused override gives a false reason, if the server does not run as root | fixed |
 | [250](bug-250-hosts-never-find-a-restore.md) | if the reflectors are lost with the control servers, no host follows the restore | fixed |
 | [251](bug-251-restored-server-starts-late.md) | a restored server's first start erases what the old servers confirmed after the restore | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |

@@ -104,6 +104,8 @@ func (*memoryLog) WhyRefused() error { return store.ErrNoMajority }
 
 func (*memoryLog) RestartWaitsFor() []string { return nil }
 
+func (*memoryLog) TakeNoNotes() []string { return nil }
+
 func (*memoryLog) Unreached() []string { return nil }
 
 func (*memoryLog) Checked() bool { return true }

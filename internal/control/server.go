@@ -75,6 +75,7 @@ type replicatedLog interface {
 	AddMember(context.Context, pki.Role, roster.Member) (roster.Member, roster.Roster, error)
 	RemoveMember(ctx context.Context, name string) (roster.Roster, error)
 	RestartWaitsFor() []string
+	TakeNoNotes() []string
 	Leader() string
 	IsLeader() bool
 	Waiting() string

@@ -52,6 +52,7 @@ func Health(c Cluster) api.Health {
 	r.rollback(c)
 	r.majority(c)
 	r.feed(c)
+	r.stalledWitnesses(c)
 	judgeHosts := c.Status.Rollback == nil // or they are measured against the wrong history
 	if judgeHosts {
 		r.fleet(c)

@@ -39,6 +39,13 @@ func TestHealth(t *testing.T) {
 		"a server and two reflectors": {func(c *Cluster) {
 			c.Controls[2].State, c.Reflectors[1].State, c.Reflectors[2].State = api.Down, api.Down, api.Down
 		}, api.Failing, "too_few_reflectors control_down reflector_down reflector_down", ""},
+		"a server waits, and two reflectors are down": {func(c *Cluster) {
+			c.Controls[2].State, c.Reflectors[1].State, c.Reflectors[2].State = api.Waiting, api.Down, api.Down
+		}, api.Failing, "too_few_reflectors control_waiting reflector_down reflector_down", ""},
+		"a reflector cannot write": {func(c *Cluster) { c.Status.TakeNoNotes = []string{"r3"} }, api.Degraded, "reflector_takes_no_notes", ""},
+		"no reflector can write":   {func(c *Cluster) { c.Status.TakeNoNotes = []string{"r1", "r2", "r3"} }, api.Failing, "reflector_takes_no_notes", ""},
+		"a server is down, and two reflectors cannot write": {func(c *Cluster) { c.Controls[2].State, c.Status.TakeNoNotes = api.Down, []string{"r1", "r2"} },
+			api.Failing, "reflector_takes_no_notes control_down", ""},
 		"two followers apart": {func(c *Cluster) { c.Controls[0].Unreached, c.Controls[2].Unreached = []string{"c3"}, []string{"c1"} },
 			api.Degraded, "link_down link_down", ""},
 		"a server that is down": {func(c *Cluster) { c.Controls[0].Unreached, c.Controls[2].State = []string{"c3"}, api.Down },

@@ -47,7 +47,7 @@ func (r *report) majority(c Cluster) {
 
 func (r *report) feed(c Cluster) {
 	const add = "Add one: 'perch invite reflector' says how."
-	away, down := c.controlsIn(api.Down), c.reflectorsIn(api.Down)
+	away, down := c.controlsIn(api.Down, api.Waiting), c.reflectorsIn(api.Down)
 	switch {
 	case len(c.Reflectors) == 0 && len(c.Hosts) == 0:
 		r.note("no_reflector", "the cluster has no reflector yet, and hosts will need one", add)
@@ -57,8 +57,29 @@ func (r *report) feed(c Cluster) {
 		r.failure("no_reflector", "no reflector is both running and sound, so changes reach no host, and nobody knows which hosts are up",
 			"Bring any one of them back. "+stillForwarding, c.reflectorsIn(api.Down, api.Unsound)...)
 	case len(away) > 0 && len(c.Controls)-len(away) >= c.majority() && 2*len(down) >= len(c.Reflectors):
-		r.failure("too_few_reflectors", "writes are refused: while a control server is down, most reflectors must note each write",
+		r.failure("too_few_reflectors", "writes are refused: while a control server is down or waiting, most reflectors must note each write",
 			fmt.Sprintf("Bring back %s, or else enough of %s. %s", list(away), list(down), stillForwarding), append(away, down...)...)
+	}
+}
+
+// stalledWitnesses finds reflectors that feed their hosts, but cannot write to their disks. For writes they count as down.
+func (r *report) stalledWitnesses(c Cluster) {
+	away, down := c.controlsIn(api.Down, api.Waiting), c.reflectorsIn(api.Down)
+	var stalled []string
+	for _, s := range c.Reflectors {
+		if s.State != api.Down && slices.Contains(c.Status.TakeNoNotes, s.Name) {
+			stalled = append(stalled, s.Name)
+		}
+	}
+	if len(stalled) == 0 || c.Status.Rollback != nil { // in a halt, one that did not go back rightly keeps its note
+		return
+	}
+	what := "no write is being noted by " + list(stalled)
+	const advice = "Look at the disk and the log there: the disk may be full, failing or hung. A reflector counts again as soon as it can write."
+	if missing := len(down) + len(stalled); missing == len(c.Reflectors) || len(away) > 0 && 2*missing >= len(c.Reflectors) {
+		r.failure("reflector_takes_no_notes", "writes are refused: "+what, advice, stalled...)
+	} else {
+		r.problem("reflector_takes_no_notes", what+"; for writes, that is as if down", advice, stalled...)
 	}
 }
 

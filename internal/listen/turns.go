@@ -1,7 +1,9 @@
 package listen
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"net/netip"
 	"runtime"
 	"sync"
@@ -42,6 +44,15 @@ func Source(addrPort string) netip.Addr {
 	}
 	return ip
 }
+
+// AsksForAnotherHello reports whether what a TLS server writes is a HelloRetryRequest. The key
+// exchange and the signature are then still to come, and the caller chooses when (RFC 8446, 4.1.3).
+func AsksForAnotherHello(written []byte) bool {
+	const handshakeRecord, randomAt = 22, 11
+	return len(written) > randomAt && written[0] == handshakeRecord && bytes.HasPrefix(written[randomAt:], retryRandom[:])
+}
+
+var retryRandom = sha256.Sum256([]byte("HelloRetryRequest"))
 
 // Take waits for a source's turn, until ctx ends. Call done before anything that waits for the caller, and as often as is handy.
 func (t *Turns) Take(ctx context.Context, source netip.Addr) (done func(), err error) {

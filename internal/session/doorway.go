@@ -45,7 +45,9 @@ const standbyName = "standby"
 
 var (
 	errLongHandshake = errors.New("the handshake is too long")
-	errBusy          = errors.New("too many handshakes are waiting")
+	// A second hello would be computed with no turn. Every node sends its key in the first.
+	errNoKeyShare = errors.New("the hello has no X25519 key share")
+	errBusy       = errors.New("too many handshakes are waiting")
 )
 
 // A doorway counts the handshakes that are under way.

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"crypto/tls"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -113,5 +114,17 @@ func TestOneAddressHasOneHandshakeComputedAtATime(t *testing.T) {
 			t.Error("a second handshake from the same address was answered")
 		}
 	case <-time.After(100 * time.Millisecond):
+	}
+}
+
+// Bug 242. Go's client sends a key only for the hybrid group, and would have to be asked for another.
+func TestANodeAsksForNoSecondHello(t *testing.T) {
+	e := must(Listen("127.0.0.1:0", must(authority.Issue(pki.Identity{Role: pki.Control, Name: "control-1", ID: 1}))))
+	defer e.Close()
+	e.Listener("roster", pki.Host)
+	conn, err := tls.Dial("tcp", e.Addr().String(), &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.SecP256r1MLKEM768, tls.X25519}})
+	if err == nil {
+		conn.Close()
+		t.Error("a second hello was answered, which takes no turn")
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"syscall"
 	"unsafe"
+
+	"github.com/kestrel-mobile/perch/internal/listen"
 )
 
 // mostSpilled is well above a chunk. Only TLS itself would spill more, in answering
@@ -97,6 +99,9 @@ func (s *socket) Read(p []byte) (int, error) {
 func (s *socket) Write(p []byte) (int, error) {
 	if !s.eager {
 		s.endTurn()
+		if s.shaking && listen.AsksForAnotherHello(p) {
+			return 0, errNoKeyShare
+		}
 		return s.Conn.Write(p)
 	}
 	s.mu.Lock()

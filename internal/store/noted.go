@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -76,6 +77,9 @@ func (s *Store) watchNotes() {
 		s.stalled.Store(&stalled)
 	}
 }
+
+// TakeNoNotes names the reflectors that are in reach, but count as away: see watchNotes.
+func (s *Store) TakeNoNotes() []string { return slices.Clone(*s.stalled.Load()) }
 
 // Stalled gives the other servers the leader's finding: see watchNotes.
 func (v service) Stalled(_ bool, names *[]string) error {

@@ -253,9 +253,11 @@ func TestAWitnessThatCannotWriteCountsAsAway(t *testing.T) {
 			_, err := c.propose(name, "unnoted")
 			return errors.Is(err, ErrNoMajority) && strings.Contains(err.Error(), "[r1] take no notes")
 		})
+		c.until(name+" names the witness", func() bool { return slices.Equal(c.node(name).TakeNoNotes(), []string{"r1"}) })
 	}
 	mend()
 	c.write("c2", "after")
+	c.until("c2 names no witness", func() bool { return len(c.node("c2").TakeNoNotes()) == 0 })
 }
 
 // Bug 80.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/guard"
 	"github.com/kestrel-mobile/perch/internal/link"
+	nodedir "github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/route"
 )
@@ -26,8 +27,8 @@ const overrideLife = 5 * time.Second
 // the newest log among the servers that answer it, if they are a majority.
 // Confirmed writes that none of them holds are lost. See docs/store.md.
 //
-// The request is a file, which the server removes when it complies, and writes
-// its reason in when it refuses.
+// The request is a file, which the server removes when it complies, and replaces
+// with its reason when it refuses.
 func Override(ctx context.Context, dir string) error {
 	if _, err := os.Stat(filepath.Join(dir, voteFile)); err != nil {
 		return fmt.Errorf("%s is not a control server's data directory (%w): run this on the server's machine, with its --data-dir", dir, err)
@@ -70,7 +71,9 @@ func (n *node) overridden(result finding) (floor guard.Mark, ok bool) {
 			"bring back a newer disk, or see 'perch restore --help'", result.ofLog.Controls.Counted())
 	}
 	if reason != "" {
-		_ = os.WriteFile(request, []byte(reason), 0o600) // or else the request lapses
+		n.store.logger.Warn("an override was refused", "why", reason)
+		// The request is usually root's, so the server can replace it but not write in it.
+		_ = nodedir.WriteFile(request, []byte(reason)) // or else the request lapses
 		return floor, false
 	}
 	if os.Remove(request) != nil {

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -114,8 +115,16 @@ func TestNoOverrideKeepsALogWhoseServersAreGone(t *testing.T) {
 	c.kill("c2", "c3")
 	c.putBack("c1")
 	c.awaitReason("c1", "its disk is old")
+	// Bug 243. A second name shows whether the server writes in the request, which it may not if that is root's.
+	request := filepath.Join(t.TempDir(), "request")
+	must(0, os.WriteFile(request, nil, 0o600))
+	must(0, os.Chtimes(request, time.Time{}, time.Unix(1, 0)))
+	must(0, os.Link(request, filepath.Join(c.path("c1"), overrideFile)))
 	if err := Override(c.Context(), c.path("c1")); err == nil || !strings.Contains(err.Error(), "do not answer") {
 		t.Errorf("the override answered %v", err)
+	}
+	if len(must(os.ReadFile(request))) > 0 {
+		t.Error("the server wrote its reason in the operator's file")
 	}
 }
 
@@ -245,5 +254,45 @@ func TestACopyOfADiskThatWasBeingStampedIsNotTrusted(t *testing.T) {
 	defer s.close()
 	if !s.doubted.Load() {
 		t.Error("it takes a copy for its own disk")
+	}
+}
+
+// Bug 240. Such a directory has only a snapshot, whose times say nothing.
+func TestACopyOfARestoredDiskThatHadNeverRunIsNotTrusted(t *testing.T) {
+	dir, copied := t.TempDir(), t.TempDir()
+	members := roster.Roster{Version: FirstOf(1), Controls: roster.Members{{Name: "c1", ID: 1, Addr: "127.0.0.1:1"}}}
+	must(0, Seed(dir, members, must(new(history).Snapshot())))
+	time.Sleep(200 * time.Millisecond)
+	must(0, os.CopyFS(copied, os.DirFS(dir)))
+	files := map[string]bool{}
+	must(0, filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
+		files[path] = true
+		return os.Chown(path, os.Getuid(), os.Getgid()) // as systemd does at the first start
+	}))
+
+	s := must(openStorage(dir, quiet, func(error) {}))
+	if s.doubted.Load() {
+		t.Error("it takes its own disk for a copy")
+	}
+	must(0, s.stamp())
+	s.close()
+
+	// The copy is also put back in place, by a tool that leaves the files that are the same.
+	for _, entry := range must(os.ReadDir(dir)) {
+		if path := filepath.Join(dir, entry.Name()); !files[path] {
+			must(0, os.RemoveAll(path))
+		}
+	}
+	for _, entry := range must(os.ReadDir(copied)) {
+		if path := filepath.Join(dir, entry.Name()); !entry.IsDir() {
+			must(0, os.WriteFile(path, must(os.ReadFile(filepath.Join(copied, entry.Name()))), 0o600))
+		}
+	}
+	for how, path := range map[string]string{"whole": copied, "in place": dir} {
+		s = must(openStorage(path, quiet, func(error) {}))
+		if !s.doubted.Load() {
+			t.Errorf("it trusts a copy that was put back %s", how)
+		}
+		s.close()
 	}
 }

@@ -28,8 +28,13 @@ func Seed(dir string, members roster.Roster, state io.WriterTo) error {
 	if err := (snapshot{at, state}).Persist(sink); err != nil {
 		return errors.Join(err, sink.Cancel())
 	}
-	return sink.Close()
+	if err := sink.Close(); err != nil {
+		return err
+	}
+	return original(dir).Make()
 }
 
 // Unseed undoes Seed.
-func Unseed(dir string) error { return os.RemoveAll(filepath.Join(dir, snapshotsDir)) }
+func Unseed(dir string) error {
+	return errors.Join(os.RemoveAll(filepath.Join(dir, snapshotsDir)), original(dir).Remove())
+}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"os"
 	"path/filepath"
 
 	"github.com/kestrel-mobile/perch/internal/disk"
@@ -20,9 +21,16 @@ const stamping = -2
 
 func (s *storage) stampFile() disk.Stamp { return disk.Stamp(filepath.Join(s.dir, stampFile)) }
 
-// wasPutBack must look before the log is opened, which writes to it. A directory
-// that has never had a stamp, such as a restore's, passes.
+// original tells the directory that a restore has made from a copy of it, until it has its first stamp.
+func original(dir string) disk.Original { return disk.Original(filepath.Join(dir, restoredFile)) }
+
+// wasPutBack must look before the log is opened, which writes to it.
 func (s *storage) wasPutBack() (bool, error) {
+	if s.vote.Stamp == 0 || s.vote.Stamp == stamping {
+		if copied, err := original(s.dir).IsCopy(); copied || err != nil {
+			return copied, err
+		}
+	}
 	files, err := disk.LogFiles(filepath.Join(s.dir, logDir))
 	stamp, recorded := s.stampFile(), s.vote.Stamp
 	if recorded == stamping { // the other files can still show a copy
@@ -38,6 +46,16 @@ func (s *storage) doubt() error {
 
 // stamp says that the disk lacks nothing that anybody relies on, or ever will.
 func (s *storage) stamp() error {
+	if err := s.renewStamp(); err != nil {
+		return err
+	}
+	if _, err := os.Lstat(string(original(s.dir))); err != nil {
+		return nil // all but a restored server's first start
+	}
+	return s.write(original(s.dir).Remove)
+}
+
+func (s *storage) renewStamp() error {
 	file := s.stampFile()
 	if !s.doubted.Load() {
 		s.voting.Lock()

@@ -25,6 +25,7 @@ const (
 	overrideFile  = "override"
 	stampFile     = "stamp"
 	committedFile = "committed"
+	restoredFile  = "restored"
 )
 
 // storage is a node's disk: Raft's log store and stable store. Raft panics at

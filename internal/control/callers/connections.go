@@ -28,7 +28,7 @@ const (
 // source address until a request on it shows a good token.
 type Conn struct {
 	net.Conn // the TLS connection
-	socket   net.Conn
+	socket   *pacedSocket
 	budget   *Budget
 	source   Caller
 	accepted time.Time
@@ -58,9 +58,7 @@ type listener struct {
 // they are decrypted. So the server must allow unencrypted HTTP/2, and must have
 // WithConn as its ConnContext.
 func (b *Budget) Listen(inner net.Listener, config *tls.Config) net.Listener {
-	l := &listener{Listener: inner, budget: b}
-	l.config = inTurns(config, &l.turns)
-	return l
+	return &listener{Listener: inner, budget: b, config: inTurns(config)}
 }
 
 // Accept never waits for room, since the next connection in the kernel's queue may be an admin's.
@@ -88,10 +86,10 @@ func (l *listener) wrap(socket net.Conn) *Conn {
 		_ = tcp.SetReadBuffer(socketBuffer)
 		_ = tcp.SetWriteBuffer(socketBuffer)
 	}
-	socket = newPacedSocket(socket)
+	paced := newPacedSocket(socket, &l.turns)
 	return &Conn{
-		Conn:      tls.Server(socket, l.config),
-		socket:    socket,
+		Conn:      tls.Server(paced, l.config),
+		socket:    paced,
 		budget:    l.budget,
 		source:    Source(socket.RemoteAddr().String()),
 		accepted:  time.Now(),

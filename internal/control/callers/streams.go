@@ -1,6 +1,7 @@
 package callers
 
 import (
+	"crypto/tls"
 	"net"
 	"time"
 )
@@ -25,6 +26,10 @@ const (
 
 // Read implements net.Conn.
 func (c *Conn) Read(p []byte) (int, error) {
+	if err := c.handshake(); err != nil {
+		c.explainPlainHTTP(err)
+		return 0, err
+	}
 	n, err := c.in.read(c.Conn, p, c.awaitRoom)
 	if err != nil {
 		c.explainPlainHTTP(err)
@@ -34,12 +39,17 @@ func (c *Conn) Read(p []byte) (int, error) {
 
 // Write implements net.Conn. A stream counts until its last frame has been written.
 func (c *Conn) Write(p []byte) (int, error) {
+	if err := c.handshake(); err != nil {
+		return 0, err
+	}
 	n, err := c.Conn.Write(p)
 	if c.in.isHTTP2.Load() {
 		c.out.scan(p[:n], c.sent)
 	}
 	return n, err
 }
+
+func (c *Conn) handshake() error { return c.socket.handshake(c.Conn.(*tls.Conn)) }
 
 // awaitRoom returns once net/http may have a frame that the peer has sent.
 func (c *Conn) awaitRoom(f frameHeader) error {
