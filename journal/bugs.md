@@ -150,6 +150,8 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [201](bug-201-late-write-refused-twice.md) | a write that was refused as too late was refused again on the same connection | fixed |
 | [210](bug-210-joined-server-never-counts.md) | a control server that joined before another's removal, and started after it, never counts | fixed |
 | [211](bug-211-removal-counts-on-a-hung-disk.md) | a removal counts on a member whose disk hangs, and stops all writes | fixed |
+| [212](bug-212-override-forgets-keys.md) | an override forgets every idempotency key, and repeats undo later writes | fixed |
+| [213](bug-213-repeated-revocation.md) | the repeat of a revocation revokes the next token of that name | fixed |
 | [230](bug-230-portless-vm-hides-later-ones.md) | a VM with no port hid every later VM of a headless host | fixed |
 | [231](bug-231-late-port-on-a-headless-host.md) | a VM whose port appeared on a headless host was never reached | fixed |
 | [232](bug-232-machine-that-joined-afresh.md) | a headless host dropped the packets of a machine that had joined afresh at its old address | fixed |

@@ -42,9 +42,22 @@ func (s *server) missingPorts(due route.Seq) (missing []diagnosis.MissingPort) {
 func markMissingPorts(results []api.Result, state *intent.State, unwired map[route.HostID][]route.Seq) {
 	for _, r := range results {
 		if r.VM != nil {
-			_, r.VM.PortMissing = slices.BinarySearch(unwired[state.HostID(r.VM.Host)], route.Seq(r.VM.Seq))
+			placed := placementOf(r.VM.VM, state)
+			_, r.VM.PortMissing = slices.BinarySearch(unwired[placed.Host], placed.Seq)
 		}
 	}
+}
+
+// placementOf returns a start or a move as the hosts know it. The answer to a repeat
+// can have the seq of an earlier epoch, and the VM has had a new one since.
+func placementOf(answer api.VM, state *intent.State) route.Placement {
+	seq := route.Seq(answer.Seq)
+	if seq.Epoch() < state.Epoch() {
+		if now, problem := state.VM(answer.Tenant, answer.Name); problem == nil && now.Port == answer.Port && now.Host == answer.Host {
+			seq = route.Seq(now.Seq)
+		}
+	}
+	return route.Placement{Seq: seq, Host: state.HostID(answer.Host)}
 }
 
 // countUnwired is how many of those there are, by the hosts' word alone.

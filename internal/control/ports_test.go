@@ -117,3 +117,26 @@ func TestAWaitRestsOnWhatHostsKnowOfTheVMsHost(t *testing.T) {
 		t.Error("every host has confirmed it, and it has not converged")
 	}
 }
+
+// Bug 212: the repeat has its first seq, and the hosts know the VM by its new one.
+func TestARepeatAfterAnOverrideWaitsForThePort(t *testing.T) {
+	r, from := newRig(t, time.Hour), new(mute)
+	ops := []api.Op{{Verb: api.Start, Tenant: "blue", VM: "web", Host: "host-1", Key: "once"}}
+	results := must(r.client.Batch(t.Context(), ops))
+	r.machine.BeginEpoch(1)
+	report := settled(r.machine.seq(), 1, 2)
+	report.Ports = []wire.HostPorts{{Host: 1, Ports: wire.Ports{Unwired: []route.Seq{route.Seq(must(r.client.VM(t.Context(), "blue", "web")).Seq)}}}}
+	r.fleet.join(from)
+	r.fleet.judge(from, verdicts(1, 2))
+	r.fleet.report(from, report)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if r.converge(ctx, ops, intent.Reply{Seq: r.machine.seq(), Results: results}) {
+		t.Error("it has converged, although the VM has no port")
+	}
+	unwired := r.fleet.unwired()
+	if r.machine.read(func(state *intent.State) { markMissingPorts(results, state, unwired) }); !results[0].VM.PortMissing {
+		t.Error("the answer does not say that the port is missing")
+	}
+}

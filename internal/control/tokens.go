@@ -14,6 +14,7 @@ import (
 type (
 	putToken struct {
 		Name string `path:"name"`
+		Key  string `header:"Idempotency-Key" doc:"Gives a repeat its first answer, even if the token has been revoked since."`
 		Body api.Grant
 	}
 	revokeToken struct {
@@ -25,7 +26,7 @@ type (
 func (s *server) addTokens(v1 huma.API) {
 	huma.Register(v1, operation(http.MethodPut, "/v1/tokens/{name}", "put-token", "Create a token or an invitation"),
 		func(ctx context.Context, in *putToken) (*saved[api.Token], error) {
-			return s.writeToken(ctx, intent.TokenOp{Name: in.Name, Grant: &in.Body})
+			return s.writeToken(ctx, intent.TokenOp{Name: in.Name, Grant: &in.Body, Key: in.Key})
 		})
 	huma.Register(v1, operation(http.MethodDelete, "/v1/tokens/{name}", "revoke-token", "Revoke a token or an invitation"),
 		func(ctx context.Context, in *revokeToken) (*saved[api.Token], error) {

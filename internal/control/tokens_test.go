@@ -1,6 +1,7 @@
 package control
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
@@ -88,4 +89,19 @@ func TestAnEmptyServerWithoutAMajorityRecallsItsTokens(t *testing.T) {
 	again.expect(200, "GET /v1/status", secret)
 	again.expect(503, "DELETE /v1/tenants/blue", secret)
 	again.expect(401, "GET /v1/status", "secret") // although it is still the node directory's first token
+}
+
+// Bug 213.
+func TestATokensCreationTakesAKey(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	put := func(name string) int {
+		return r.curl("PUT /v1/tokens/"+name, `{"role": "reader", "sha256": "`+api.HashSecret(name)+`"}`, "Idempotency-Key: once").Code
+	}
+	first, other := put("ci"), put("other")
+	must(r.client.RevokeToken(t.Context(), "ci"))
+	if again := put("ci"); first != http.StatusOK || other != http.StatusUnprocessableEntity || again != first {
+		t.Errorf("a creation got %d, another with its key %d, and its repeat after a revocation %d", first, other, again)
+	}
+	r.expect(http.StatusUnauthorized, "GET /v1/tenants", "ci")
 }

@@ -47,8 +47,7 @@ func (s *State) BeginEpoch(epoch route.Epoch) {
 	}
 	s.history = queue[entry]{first: uint64(seq) + 1, next: uint64(seq) + 1}
 	s.bulkReleases = 0
-	s.receipts = newReceipts()
-	s.beats = nil
+	s.beats = nil // so the idempotency keys, which stay, age afresh
 	s.revision = uint64(epoch) << revisionBits
 	s.lastKey = max(s.lastKey, uint64(epoch)<<48) // above any number that the lost history gave a key
 }

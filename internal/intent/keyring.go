@@ -29,9 +29,8 @@ func ParseHash(text string) (Hash, bool) {
 // A Token is an API token or an invitation. Once in a Keyring, it never changes.
 type Token struct {
 	api.Token
-	Hash      Hash
-	revokeKey string // the idempotency key that revoked it
-	usedBy    Hash   // the key of the node that joined by it, if it is an invitation for one
+	Hash   Hash
+	usedBy Hash // the key of the node that joined by it, if it is an invitation for one
 }
 
 // Check returns a problem unless the token is good. A nil token is an unknown one.
@@ -148,7 +147,6 @@ func (c *coder) keyring(k **Keyring) {
 		}
 		c.token(&(*t).Token)
 		c.hash(&(*t).Hash)
-		text(c, &(*t).revokeKey)
 		c.hash(&(*t).usedBy)
 	})
 	if c.reading {

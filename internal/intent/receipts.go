@@ -35,6 +35,7 @@ type receipt struct {
 	number       uint64 // its place among all receipts: see State.LastKey
 
 	refusal *api.Problem // if the write was an op of a batch, and was refused
+	token   *api.Token   // if it created or revoked one; never changed
 
 	seq    route.Seq
 	port   route.Port
@@ -45,7 +46,8 @@ type receipt struct {
 	fed    bool
 }
 
-// weight is the memory that a receipt takes, in units of one that has no refusal.
+// weight is the memory that a receipt takes, in units of a plain one. Only the tenants' are weighed
+// against a limit, and none of theirs holds a token.
 func (r *receipt) weight() int {
 	if r.refusal == nil {
 		return 1
@@ -94,8 +96,21 @@ func (s *State) keyScopeOf(token *Token) route.TenantID {
 func digests(scope route.TenantID, op api.Op) (key, request uint64) {
 	c := coder{buf: make([]byte, 0, 128)}
 	c.op(&op)
-	requestSum := sha256.Sum256(c.buf)
-	keySum := sha256.Sum256(append(binary.AppendUvarint(c.buf[:0], uint64(scope)), op.Key...))
+	return digestsOf(scope, op.Key, c.buf)
+}
+
+// tokenDigests is digests for a TokenOp. It begins with an empty verb, as no valid op does.
+func tokenDigests(scope route.TenantID, op TokenOp) (key, request uint64) {
+	var c coder
+	text(&c, new(""))
+	c.tokenOp(&op)
+	return digestsOf(scope, op.Key, c.buf)
+}
+
+// digestsOf overwrites the encoded request.
+func digestsOf(scope route.TenantID, keyText string, encoded []byte) (key, request uint64) {
+	requestSum := sha256.Sum256(encoded)
+	keySum := sha256.Sum256(append(binary.AppendUvarint(encoded[:0], uint64(scope)), keyText...))
 	return binary.BigEndian.Uint64(keySum[:]), binary.BigEndian.Uint64(requestSum[:])
 }
 

@@ -174,3 +174,83 @@ func TestAHostsChosenIDLeavesIDsForJoining(t *testing.T) {
 		t.Errorf("counting up into the upper half got %v", err)
 	}
 }
+
+func TestAnOverrideKeepsTheKeysOfTheWritesThatItKeeps(t *testing.T) {
+	s := cluster(3, "10.0.0.0/16")
+	do(s, start(1, 1))
+	do(s, start(2, 1))
+	keyed := []Op{{Op: move(1, 2)}, {Op: stop(2)}, {Op: start(3, 1)}, {Op: stop(4)}} // the last is refused
+	for i := range keyed {
+		keyed[i].Key = fmt.Sprint("job-", i)
+	}
+	MarkBatch(keyed)
+	first := viaLog(s, Command{At: epoch, Ops: keyed}).Results
+	for _, later := range []api.Op{move(1, 3), start(2, 2), start(4, 2)} {
+		do(s, later)
+	}
+
+	s.BeginEpoch(1)
+	s = restored(s)
+	seq := s.Seq()
+	if again := viaLog(s, Command{At: epoch, Ops: keyed}).Results; !reflect.DeepEqual(again, first) || s.Seq() != seq {
+		t.Errorf("after an override, the repeats made %d changes, and got the first answers: %v", s.Seq()-seq, reflect.DeepEqual(again, first))
+	}
+	for range 30 {
+		s.Apply(Command{Beat: s.LastKey(), ForgetKeys: s.ReachedAgo(10 * time.Minute).Key})
+	}
+	if left := s.Counts().Keys; left != 0 {
+		t.Errorf("%d keys of the old epoch never end", left)
+	}
+}
+
+func TestARepeatedRevocationSparesTheNextToken(t *testing.T) {
+	revoked := func(s *State) { viaLog(s, Command{At: epoch, Token: &TokenOp{Name: "blue", Key: "earlier"}}) }
+	for name, c := range map[string]struct {
+		before func(*State)
+		after  time.Duration
+	}{
+		"good":                  {func(*State) {}, 0},
+		"revoked":               {revoked, 0},
+		"revoked and forgotten": {revoked, 2 * tokenAfterlife},
+		"its tenant deleted":    {func(s *State) { do(s, api.Op{Verb: api.DeleteTenant, Tenant: "blue"}) }, 0},
+	} {
+		s, at := withTenants("blue"), epoch.Add(c.after)
+		c.before(s)
+		revocation := Command{At: at, Token: &TokenOp{Name: "blue", Key: "rotate"}}
+		first := viaLog(s, revocation)
+		viaLog(s, Command{At: at, Token: new(creation("blue", "next", api.Grant{Role: api.Reader}))})
+		s = restored(s)
+		again := viaLog(s, revocation)
+		if good := s.keyring.Find(HashOf("next")).Good(at); !good || first.Token == nil || !reflect.DeepEqual(again.Token, first.Token) {
+			t.Errorf("%s: the next token is good: %v; the answers were %+v and %+v", name, good, first.Token, again.Token)
+		}
+	}
+}
+
+func TestATokensKeyIsLikeAnyOther(t *testing.T) {
+	create := func(name string) Command {
+		op := creation(name, name, api.Grant{Role: api.Reader})
+		op.Key = "once"
+		return Command{At: epoch, Token: &op}
+	}
+	revoke := func(name string) Command { return Command{At: epoch, Token: &TokenOp{Name: name, Key: "once"}} }
+	op := start(1, 1)
+	op.Key = "once"
+	writes := []Command{create("a"), create("b"), revoke("red"), revoke("green"), {At: epoch, Ops: []Op{{Op: op}}}}
+	for i, write := range writes {
+		s := withTenants("red", "green")
+		first := viaLog(s, write)
+		viaLog(s, Command{At: epoch, Token: &TokenOp{Name: "a"}})
+		for j, other := range writes {
+			reply := viaLog(s, other)
+			if len(reply.Results) > 0 {
+				reply.Problem = reply.Results[0].Problem
+			}
+			if i == j && !reflect.DeepEqual(reply, first) {
+				t.Errorf("the repeat of write %d got %+v, and not %+v", i, reply, first)
+			} else if i != j && (reply.Problem == nil || reply.Problem.Code != api.CodeKeyReused) {
+				t.Errorf("write %d, with the key of write %d, got %v", j, i, reply.Problem)
+			}
+		}
+	}
+}

@@ -59,6 +59,6 @@ func (s *State) EndTokens(keep func(identity string) bool, now time.Time) (kept,
 		}
 	}
 	s.author = author{theServer, instantOf(now).time()}
-	s.revoke("", func(t *Token) bool { return t.Role == api.Invited || !keep(t.identity()) })
+	s.revoke(func(t *Token) bool { return t.Role == api.Invited || !keep(t.identity()) })
 	return kept, revoked
 }

@@ -24,7 +24,7 @@ const (
 type TokenOp struct {
 	Name  string
 	Grant *api.Grant
-	Key   string // keeps a late repeat of a revocation from the next token of that name
+	Key   string // as an op's. It keeps a late repeat of a revocation from the next token of that name
 }
 
 // An author is who makes a command's changes, and when.
@@ -60,17 +60,34 @@ func (s *State) authenticate(cmd Command) *api.Problem {
 	return t.Check(s.author.at)
 }
 
-func (s *State) applyTokenOp(op TokenOp) (*Token, *api.Problem) {
+func (s *State) applyTokenOp(op TokenOp) (*api.Token, *api.Problem) {
 	if s.author.Role != api.Admin {
 		return nil, s.author.Forbidden()
 	}
 	if problem := op.Validate(); problem != nil {
 		return nil, problem
 	}
-	if op.Grant != nil {
-		return s.createToken(op.Name, *op.Grant)
+	if op.Key == "" {
+		r, problem := s.changeToken(op)
+		return r.token, problem
 	}
-	return s.revokeToken(op.Name, op.Key)
+	key, request := tokenDigests(s.keyScope(), op)
+	r, problem := s.applyUnderKey(op.Key, key, request, func() (receipt, *api.Problem) { return s.changeToken(op) })
+	return r.token, problem
+}
+
+// changeToken puts the whole answer in the receipt, since the keyring may forget the token before the key ends.
+func (s *State) changeToken(op TokenOp) (r receipt, problem *api.Problem) {
+	var t *Token
+	if op.Grant != nil {
+		t, problem = s.createToken(op.Name, *op.Grant)
+	} else {
+		t, problem = s.revokeToken(op.Name)
+	}
+	if problem == nil {
+		r.token = new(t.Token)
+	}
+	return r, problem
 }
 
 // Validate returns what is wrong with the op whatever the state, or nil.
@@ -145,14 +162,8 @@ func (s *State) addToken(t *Token) {
 	s.keyring = newKeyring(append(kept, t))
 }
 
-func (s *State) revokeToken(name, key string) (*Token, *api.Problem) {
+func (s *State) revokeToken(name string) (*Token, *api.Problem) {
 	now := s.author.at
-	// The receipt says that the key still counts, and the token that bears the key is the answer.
-	_, request := digests(s.keyScope(), api.Op{Verb: "revoke_token", VM: name, Key: key})
-	_, repeat := s.receipts.find(s.keyScope(), request)
-	if t := s.keyring.last(func(t *Token) bool { return repeat && t.Name == name && t.revokeKey == key }); t != nil {
-		return t, nil
-	}
 	t := s.keyring.last(func(t *Token) bool { return t.Name == name })
 	switch {
 	case t == nil:
@@ -160,20 +171,17 @@ func (s *State) revokeToken(name, key string) (*Token, *api.Problem) {
 	case t.Role == api.Admin && s.keyring.last(func(o *Token) bool { return o != t && o.Role == api.Admin && o.Good(now) }) == nil:
 		return nil, conflict(api.CodeLastAdmin, "%s is the last admin's token: create another before you revoke it", name)
 	}
-	s.revoke(key, func(other *Token) bool { return other == t })
-	if key != "" && !repeat {
-		s.keep(request, 0, receipt{})
-	}
+	s.revoke(func(other *Token) bool { return other == t })
 	return s.keyring.Find(t.Hash), nil
 }
 
 // revoke ends the tokens that match.
-func (s *State) revoke(key string, matches func(*Token) bool) {
+func (s *State) revoke(matches func(*Token) bool) {
 	tokens := slices.Clone(s.keyring.tokens)
 	for i, t := range tokens {
 		if matches(t) && t.Revoked.IsZero() {
 			ended := *t
-			ended.Revoked, ended.RevokedBy, ended.revokeKey = s.author.at, s.author.Name, key
+			ended.Revoked, ended.RevokedBy = s.author.at, s.author.Name
 			tokens[i] = &ended
 			if t.Role != api.Invited {
 				s.revision++
