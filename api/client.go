@@ -97,7 +97,8 @@ func (c *Client) On(server int) *Client {
 }
 
 // Converged returns a client whose writes answer only once every host that is
-// up has them. If a write is saved but the wait runs out, Result.Status is 202.
+// up has them. If a write is saved but the wait runs out, Result.Status is 202,
+// also for each such op of a batch, and Change.NotConverged is set.
 func (c *Client) Converged() *Client {
 	waiting := *c
 	waiting.converged = true

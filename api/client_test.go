@@ -208,3 +208,16 @@ func TestOnlyAServerThatAnswersNothingIsPassedOverEarly(t *testing.T) {
 		}
 	}
 }
+
+// Bug 215.
+func TestAChangeShowsThatItsWaitRanOut(t *testing.T) {
+	for _, status := range []int{http.StatusOK, http.StatusAccepted} {
+		c := cluster(t, func(w http.ResponseWriter, r *http.Request) {
+			w.WriteHeader(status)
+			saves(w, r)
+		})
+		if change, err := c.Converged().Move(t.Context(), "blue", "web", "host-2"); err != nil || change.NotConverged != (status == http.StatusAccepted) {
+			t.Errorf("%d became %+v and %v", status, change, err)
+		}
+	}
+}

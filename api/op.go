@@ -1,5 +1,7 @@
 package api
 
+import "encoding/json"
+
 // A Verb says what an Op does.
 type Verb string
 
@@ -59,6 +61,22 @@ func (r Result) Err() error {
 // is saved or refused by itself: a batch is not a transaction.
 type Batch struct {
 	Ops []Op `json:"ops" nullable:"false" minItems:"1" maxItems:"1000"`
+}
+
+// MarshalJSON writes out a quota of 0, since a server refuses a set_quota with no number.
+func (b Batch) MarshalJSON() ([]byte, error) {
+	type sentOp struct {
+		Op
+		MaxVMs *uint32 `json:"max_vms,omitempty"`
+	}
+	ops := make([]sentOp, len(b.Ops))
+	for i, op := range b.Ops {
+		ops[i].Op = op
+		if op.MaxVMs != 0 || op.Verb == SetQuota {
+			ops[i].MaxVMs = &b.Ops[i].MaxVMs
+		}
+	}
+	return json.Marshal(map[string]any{"ops": ops})
 }
 
 // BatchResults answers a Batch, op for op.

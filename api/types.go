@@ -36,6 +36,9 @@ type Change struct {
 	Fed bool `json:"fed" doc:"Whether other hosts must learn a route. False if the host's block says it all."`
 
 	PortMissing bool `json:"port_missing,omitempty" doc:"Only with 202: the wait ran out while the VM's host had no usable port for it."`
+
+	// NotConverged is set by the client, for 202: the change is saved, but the wait for it ran out.
+	NotConverged bool `json:"-"`
 }
 
 // The states of a host.

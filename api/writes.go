@@ -59,7 +59,15 @@ func (c *Client) Do(ctx context.Context, op Op) (Result, error) {
 	}
 	var err error
 	result.Status, err = c.write(ctx, r, out)
+	result.markWait()
 	return result, err
+}
+
+// markWait shows a 202 to the callers who see only the Change.
+func (r Result) markWait() {
+	if r.VM != nil {
+		r.VM.NotConverged = r.Status == http.StatusAccepted
+	}
 }
 
 // Batch sends up to MaxBatch writes in one request. With a nil error there is
@@ -81,6 +89,9 @@ func (c *Client) Batch(ctx context.Context, ops []Op) ([]Result, error) {
 		return answer.Results[0].Err()
 	}
 	_, err := c.write(ctx, r, &answer)
+	for _, result := range answer.Results {
+		result.markWait()
+	}
 	return answer.Results, err
 }
 

@@ -152,6 +152,11 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [211](bug-211-removal-counts-on-a-hung-disk.md) | a removal counts on a member whose disk hangs, and stops all writes | fixed |
 | [212](bug-212-override-forgets-keys.md) | an override forgets every idempotency key, and repeats undo later writes | fixed |
 | [213](bug-213-repeated-revocation.md) | the repeat of a revocation revokes the next token of that name | fixed |
+| [214](bug-214-saved-batch-called-refused.md) | the Go client calls the saved ops of a batch refused | fixed |
+| [215](bug-215-converged-batch.md) | the ops of a batch say 200 although the wait for them ran out | fixed |
+| [216](bug-216-founder-confirms-a-limit.md) | a founder on its first day's disk confirms a limit, which is then lost | fixed |
+| [217](bug-217-quota-with-no-number.md) | in a batch, a quota with no number shuts the tenant out | fixed |
+| [218](bug-218-ignored-write-options.md) | an empty If-Match is ignored, and the limits' endpoints take no wait | fixed |
 | [230](bug-230-portless-vm-hides-later-ones.md) | a VM with no port hid every later VM of a headless host | fixed |
 | [231](bug-231-late-port-on-a-headless-host.md) | a VM whose port appeared on a headless host was never reached | fixed |
 | [232](bug-232-machine-that-joined-afresh.md) | a headless host dropped the packets of a machine that had joined afresh at its old address | fixed |

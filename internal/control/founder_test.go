@@ -30,6 +30,17 @@ func TestAFounderWithNoReflectorChangesNoToken(t *testing.T) {
 	r.expect(http.StatusConflict, "DELETE /v1/tokens/earlier", "secret")
 }
 
+// Bug 216.
+func TestAFounderWithNoReflectorSetsNoLimit(t *testing.T) {
+	t.Parallel()
+	r := newFounder(t)
+	for _, op := range []api.Op{{Verb: api.SetHostLimit, MaxVMs: 5}, {Verb: api.SetQuota, Tenant: "blue", MaxVMs: 5}, {Verb: api.DeleteQuota, Tenant: "blue"}} {
+		if _, err := r.client.Do(t.Context(), op); api.CodeOf(err) != api.CodeNeeded {
+			t.Errorf("%s got %v", op.Verb, err)
+		}
+	}
+}
+
 // What is left of bug 9. Without that invitation no cluster could ever get a reflector.
 func TestAFounderWithNoReflectorConfirmsNothing(t *testing.T) {
 	t.Parallel()

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
@@ -12,21 +13,21 @@ import (
 
 type (
 	setHostLimit struct {
-		Key  string `header:"Idempotency-Key" doc:"Keeps a repeat from undoing a later setting."`
+		WriteOptions
 		Body struct {
 			MaxVMs uint32 `json:"max_vms" example:"1000" doc:"From 1 to 4096."`
 		}
 	}
 	setQuota struct {
 		TenantPath
-		Key  string `header:"Idempotency-Key" doc:"Keeps a repeat from undoing a later setting."`
+		WriteOptions
 		Body struct {
 			MaxVMs uint32 `json:"max_vms" example:"500" doc:"0 refuses every start."`
 		}
 	}
 	deleteQuota struct {
 		TenantPath
-		Key string `header:"Idempotency-Key" doc:"Keeps a repeat from undoing a later setting."`
+		WriteOptions
 	}
 )
 
@@ -41,16 +42,16 @@ func (e limitEndpoints) addTo(v1 huma.API) {
 		})
 	huma.Register(v1, operation(http.MethodPut, "/v1/limits/host", "set-host-limit", "Set how many VMs each host may have"),
 		func(ctx context.Context, in *setHostLimit) (*saved[api.Limit], error) {
-			return e.write(ctx, api.Op{Verb: api.SetHostLimit, MaxVMs: in.Body.MaxVMs, Key: in.Key})
+			return e.write(ctx, in.WriteOptions, api.Op{Verb: api.SetHostLimit, MaxVMs: in.Body.MaxVMs})
 		})
 	huma.Register(v1, operation(http.MethodGet, quotaPath, "get-quota", "Read a tenant's quota, and how much of it is used"), e.getQuota)
 	huma.Register(v1, operation(http.MethodPut, quotaPath, "set-quota", "Set how many VMs a tenant may run"),
 		func(ctx context.Context, in *setQuota) (*saved[api.Limit], error) {
-			return e.write(ctx, api.Op{Verb: api.SetQuota, Tenant: in.Tenant, MaxVMs: in.Body.MaxVMs, Key: in.Key})
+			return e.write(ctx, in.WriteOptions, api.Op{Verb: api.SetQuota, Tenant: in.Tenant, MaxVMs: in.Body.MaxVMs})
 		})
 	huma.Register(v1, operation(http.MethodDelete, quotaPath, "delete-quota", "Remove a tenant's quota"),
 		func(ctx context.Context, in *deleteQuota) (*saved[api.Limit], error) {
-			return e.write(ctx, api.Op{Verb: api.DeleteQuota, Tenant: in.Tenant, Key: in.Key})
+			return e.write(ctx, in.WriteOptions, api.Op{Verb: api.DeleteQuota, Tenant: in.Tenant})
 		})
 }
 
@@ -63,8 +64,9 @@ func (e limitEndpoints) getQuota(ctx context.Context, in *TenantPath) (*found[ap
 
 // write skips admission. A limit gives the hosts no work, and an admin must be
 // able to set a tenant's quota while that tenant's own writes get 429.
-func (e limitEndpoints) write(ctx context.Context, op api.Op) (*saved[api.Limit], error) {
-	if problem := intent.Validate(op); problem != nil {
+func (e limitEndpoints) write(ctx context.Context, options WriteOptions, op api.Op) (*saved[api.Limit], error) {
+	problem := options.addTo(&op)
+	if problem = cmp.Or(problem, intent.Validate(op), e.server.needsReflector("sets no limit")); problem != nil {
 		return nil, failure(problem)
 	}
 	reply, err := e.server.commit(ctx, []intent.Op{{Op: op}})
@@ -76,5 +78,8 @@ func (e limitEndpoints) write(ctx context.Context, op api.Op) (*saved[api.Limit]
 		return nil, failure(result.Problem)
 	}
 	e.server.cfg.Logger.Info("changed a limit", "op", op.Verb, "tenant", op.Tenant, "max_vms", op.MaxVMs, "by", callerOf(ctx).Name)
-	return &saved[api.Limit]{http.StatusOK, result.Limit}, nil
+	if options.Wait != "" {
+		result.Status = e.server.awaitResults(ctx, []api.Op{op}, reply)
+	}
+	return &saved[api.Limit]{result.Status, result.Limit}, nil
 }

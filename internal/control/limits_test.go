@@ -66,3 +66,45 @@ func TestAQuotaCanBeSetForATenantThatFloods(t *testing.T) {
 	r.admission.Admit(t.Context(), by("blue", 2000))
 	must(r.client.SetQuota(t.Context(), "blue", 0))
 }
+
+// Bug 217.
+func TestAQuotaWithNoNumberIsRefusedInABatch(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	for _, number := range []string{``, `, "max_vms": null`} {
+		w := r.curl("POST /v1/batch", `{"ops": [{"op": "set_quota", "tenant": "blue"`+number+`}]}`)
+		if quotas := must(r.client.Limits(t.Context())).Quotas; !strings.Contains(w.Body.String(), `"status":422`) || len(quotas) != 0 {
+			t.Errorf("with %q, the op got %s and there are %d quotas", number, w.Body, len(quotas))
+		}
+	}
+	must(r.client.Batch(t.Context(), []api.Op{{Verb: api.SetQuota, Tenant: "blue"}, {Verb: api.SetHostLimit, MaxVMs: 7}}))
+	if got := must(r.client.Limits(t.Context())); got.VMsPerHost != 7 || len(got.Quotas) != 1 || *got.Quotas[0].MaxVMs != 0 {
+		t.Errorf("the client's batch set %+v", got)
+	}
+}
+
+// Bug 218.
+func TestNoWriteIgnoresWhatItCarries(t *testing.T) {
+	t.Parallel()
+	r, from := newRig(t, 0), new(mute)
+	must(r.client.Start(t.Context(), "blue", "web", "host-1")) // seq 4
+	r.fleet.join(from)
+	r.fleet.judge(from, verdicts(1, 2))
+	r.fleet.report(from, settled(4, 1, 2))
+	for _, write := range [][2]string{
+		{"PUT /v1/limits/host", `{"max_vms": 5}`}, {"PUT /v1/tenants/blue/quota", `{"max_vms": 5}`}, {"DELETE /v1/tenants/blue/quota"},
+	} {
+		if waited, matched := r.curl(write[0]+"?wait=converged", write[1]), r.curl(write[0], write[1], `If-Match: "4"`); waited.Code != 200 || matched.Code != 412 {
+			t.Errorf("%s got %d with a wait, and %d with If-Match", write[0], waited.Code, matched.Code)
+		}
+	}
+	for _, write := range [][2]string{
+		{"POST /v1/tenants/blue/vms/web/move", `{"host": "host-2"}`},
+		{"POST /v1/batch", `{"ops": [{"op": "move", "tenant": "blue", "vm": "web", "host": "host-2"}]}`},
+		{"DELETE /v1/tenants/blue/vms/web"},
+	} {
+		if w := r.curl(write[0], write[1], "If-Match: "); w.Code/100 != 4 || r.machine.seq() != 4 {
+			t.Errorf("%s got %d with an empty If-Match", write[0], w.Code)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"iter"
+	"net/http"
 	"slices"
 
 	"github.com/kestrel-mobile/perch/api"
@@ -38,10 +39,10 @@ func (s *server) missingPorts(due route.Seq) (missing []diagnosis.MissingPort) {
 	return missing
 }
 
-// markMissingPorts marks the starts and moves whose hosts say that they have no port for the VM.
+// markMissingPorts marks the starts and moves that have not converged, and whose hosts say that they have no port for the VM.
 func markMissingPorts(results []api.Result, state *intent.State, unwired map[route.HostID][]route.Seq) {
 	for _, r := range results {
-		if r.VM != nil {
+		if r.VM != nil && r.Status != http.StatusOK {
 			placed := placementOf(r.VM.VM, state)
 			_, r.VM.PortMissing = slices.BinarySearch(unwired[placed.Host], placed.Seq)
 		}

@@ -3,6 +3,7 @@ package control
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -132,11 +133,31 @@ func TestARepeatAfterAnOverrideWaitsForThePort(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	if r.converge(ctx, ops, intent.Reply{Seq: r.machine.seq(), Results: results}) {
+	if r.awaitResults(ctx, ops, intent.Reply{Seq: r.machine.seq(), Results: results}) != http.StatusAccepted {
 		t.Error("it has converged, although the VM has no port")
 	}
-	unwired := r.fleet.unwired()
-	if r.machine.read(func(state *intent.State) { markMissingPorts(results, state, unwired) }); !results[0].VM.PortMissing {
+	if !results[0].VM.PortMissing {
 		t.Error("the answer does not say that the port is missing")
+	}
+}
+
+// Bug 215.
+func TestEachOpOfABatchSaysWhetherItHasConverged(t *testing.T) {
+	t.Parallel()
+	r, from := newRig(t, time.Hour), new(mute)
+	var ops []api.Op
+	for _, vm := range []string{"portless", "wired", "wired"} { // seqs 4 and 5, and a refusal
+		ops = append(ops, api.Op{Verb: api.Start, Tenant: "blue", VM: vm, Host: "host-1", Key: fmt.Sprint(len(ops))})
+	}
+	must(r.client.Batch(t.Context(), ops))
+	report := settled(5, 1, 2)
+	report.Ports = []wire.HostPorts{{Host: 1, Ports: wire.Ports{Unwired: []route.Seq{4}}}}
+	r.fleet.join(from)
+	r.fleet.judge(from, verdicts(1, 2))
+	r.fleet.report(from, report)
+
+	got := must(r.client.Converged().Batch(t.Context(), ops))
+	if got[0].Status != 202 || !got[0].VM.PortMissing || !got[0].VM.NotConverged || got[1].Status != 200 || got[1].VM.NotConverged || got[2].Status != 409 {
+		t.Errorf("the ops got %d %+v, %d %+v and %d", got[0].Status, got[0].VM, got[1].Status, got[1].VM, got[2].Status)
 	}
 }

@@ -105,3 +105,19 @@ func TestATokensCreationTakesAKey(t *testing.T) {
 	}
 	r.expect(http.StatusUnauthorized, "GET /v1/tenants", "ci")
 }
+
+// Bug 214. The server has not heard of the revocation, so it is the log that refuses the repeat.
+func TestARepeatedBatchWhoseTokenHasEndedCallsNoOpRefused(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	client := r.newClient(r.grant("blue-ci", api.Grant{Role: api.OneTenant, Tenant: "blue"}))
+	ops := []api.Op{
+		{Verb: api.Start, Tenant: "blue", VM: "web", Host: "host-1", Key: "a"},
+		{Verb: api.Start, Tenant: "blue", VM: "db", Host: "host-1", Key: "b"},
+	}
+	must(client.Batch(t.Context(), ops))
+	r.elsewhere("blue-ci", nil)
+	if results, err := client.Batch(t.Context(), ops); api.StatusOf(err) != http.StatusUnauthorized {
+		t.Errorf("the repeat of two saved ops got %v, with %d results; want 401 for the whole attempt", err, len(results))
+	}
+}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strconv"
@@ -18,6 +19,30 @@ type WriteOptions struct {
 	Key     string `header:"Idempotency-Key" doc:"For 10 minutes or 1,000,000 writes, a repeat of a saved write gets the same answer and does nothing more."`
 	IfMatch string `header:"If-Match" doc:"For a move or a stop: refuse unless this is the VM's seq, in quotes."`
 	Wait    string `query:"wait" enum:"converged" doc:"Answer once every host that is up has the change; 202 if it is saved but the wait ran out."`
+}
+
+// Resolve implements huma.Resolver. An If-Match that is empty, as from a variable
+// that was never set, must not pass for none.
+func (o *WriteOptions) Resolve(ctx huma.Context) []error {
+	ctx.EachHeader(func(name, _ string) {
+		if strings.EqualFold(name, "If-Match") {
+			o.IfMatch = cmp.Or(o.IfMatch, `""`)
+		}
+	})
+	return nil
+}
+
+// addTo gives an op its key, and its seq to match.
+func (o *WriteOptions) addTo(op *api.Op) *api.Problem {
+	op.Key = o.Key
+	if o.IfMatch == "" || o.IfMatch == "*" {
+		return nil
+	}
+	var err error
+	if op.IfMatch, err = strconv.ParseUint(strings.Trim(o.IfMatch, `"`), 10, 64); err != nil {
+		return intent.Refusal(http.StatusBadRequest, api.CodeInvalid, `If-Match is %.80s: give the VM's seq in quotes, like "42"`, o.IfMatch)
+	}
+	return checkSeqToMatch(op.IfMatch)
 }
 
 // TenantPath names a tenant.
@@ -91,9 +116,10 @@ type Batch struct {
 	Ops []Op `json:"ops" nullable:"false" minItems:"1" maxItems:"1000"`
 }
 
-// Op is api.Op as the server reads it, which tells an if_match of 0 from none.
+// Op is api.Op as the server reads it, which tells an if_match or a max_vms of 0 from none.
 type Op struct {
 	api.Op
+	MaxVMs  *uint32 `json:"max_vms,omitempty" doc:"Needed for set_host_limit and set_quota."`
 	IfMatch *uint64 `json:"if_match,omitempty" doc:"As the If-Match header: refuse unless this is the VM's seq."`
 }
 
@@ -168,6 +194,11 @@ func (s *server) batch(ctx context.Context, in *batch) (*saved[api.BatchResults]
 			ops[i].IfMatch = *op.IfMatch
 			refusals[i] = checkSeqToMatch(*op.IfMatch)
 		}
+		if op.MaxVMs != nil {
+			ops[i].MaxVMs = *op.MaxVMs
+		} else if op.Verb == api.SetQuota {
+			refusals[i] = intent.Refusal(http.StatusUnprocessableEntity, api.CodeInvalid, "the set_quota has no max_vms: give a number, or use delete_quota for no quota")
+		}
 	}
 	results, status, problem := s.write(ctx, ops, refusals, in.Wait != "")
 	return &saved[api.BatchResults]{status, &api.BatchResults{Results: results}}, failure(problem)
@@ -182,14 +213,8 @@ func checkSeqToMatch(seq uint64) *api.Problem {
 }
 
 func (s *server) writeOne(ctx context.Context, options WriteOptions, op api.Op) (api.Result, error) {
-	op.Key = options.Key
-	if match := options.IfMatch; match != "" && match != "*" {
-		var err error
-		if op.IfMatch, err = strconv.ParseUint(strings.Trim(match, `"`), 10, 64); err != nil {
-			return api.Result{}, failure(intent.Refusal(http.StatusBadRequest, api.CodeInvalid, `If-Match is %.80s: give the VM's seq in quotes, like "42"`, match))
-		} else if problem := checkSeqToMatch(op.IfMatch); problem != nil {
-			return api.Result{}, failure(problem)
-		}
+	if problem := options.addTo(&op); problem != nil {
+		return api.Result{}, failure(problem)
 	}
 	results, status, problem := s.write(ctx, []api.Op{op}, []*api.Problem{nil}, options.Wait != "")
 	if problem != nil {

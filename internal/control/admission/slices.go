@@ -115,6 +115,11 @@ func (g *Gate) Commit(ctx context.Context, ops []intent.Op, propose Propose) (wh
 			continue
 		}
 		reply, err := propose(ctx, ops[:n])
+		if err == nil && reply.Problem != nil {
+			// The log refused the slice before it looked at any key. As an op's result, that
+			// would pass for the answer to every attempt, and another may have saved the op.
+			err = reply.Problem
+		}
 		g.noteSaved(reply.Seq)
 		g.done(ops[:n])
 		if ops = ops[n:]; err != nil {

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -86,5 +87,23 @@ func TestABatchOfManyTenantsGoesWhole(t *testing.T) {
 	g := New()
 	if why, _ := g.try(batch); why != "" || g.slice(batch, time.Now()) != len(batch) {
 		t.Errorf("it was held back: %q", why)
+	}
+}
+
+// Bug 214.
+func TestARefusalOfALaterSliceLeavesTheBatchInDoubt(t *testing.T) {
+	g, ops, proposed := New(), by("blue", 1000), 0
+	if err := g.Admit(t.Context(), ops); err != nil {
+		t.Fatal(err)
+	}
+	_, err := g.Commit(t.Context(), ops, func(_ context.Context, slice []intent.Op) (intent.Reply, error) {
+		reply := intent.Reply{Results: make([]api.Result, len(slice))}
+		if proposed++; proposed > 1 {
+			reply.Problem = &api.Problem{Status: 401}
+		}
+		return reply, nil
+	})
+	if proposed != 2 || err == nil || api.StatusOf(err) != 0 {
+		t.Errorf("after %d slices, got %v; want an error at the second that is no refusal", proposed, err)
 	}
 }
