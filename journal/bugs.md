@@ -166,6 +166,11 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [243](bug-243-override-gives-a-false-reason.md) | a refused override gives a false reason, if the server does not run as root | fixed |
 | [250](bug-250-hosts-never-find-a-restore.md) | if the reflectors are lost with the control servers, no host follows the restore | fixed |
 | [251](bug-251-restored-server-starts-late.md) | a restored server's first start erases what the old servers confirmed after the restore | fixed |
+| [252](bug-252-second-host-at-one-ip.md) | a second host at a running host's IP makes every kernel drop the first one's packets | fixed |
+| [253](bug-253-hosts-since-uses-up-the-ids.md) | a generous `--hosts-since` ends all joining of hosts for good | fixed |
+| [254](bug-254-init-overwrites-a-key.md) | `perch init` overwrites the keys of a control server that has lost its certificate | fixed |
+| [255](bug-255-verdict-on-an-earlier-host.md) | a server whose disk has failed calls a replaced host down | fixed |
+| [256](bug-256-first-connection-after-a-restart.md) | after a plain restart, a write on a server's first connections gets 503 | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](bug-P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

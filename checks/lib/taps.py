@@ -92,12 +92,13 @@ class Tap:
             os.write(self.fd, GATEWAY_MAC + bytes.fromhex(self.vm["mac"].replace(":", "")) + b"\x08\x00" + ip + struct.pack(">4HQ", 9, 9, 16, 0, number))
 
     def received(self):
-        numbers = []
+        numbers, self.relays = [], set()
         with contextlib.suppress(OSError):
             while frame := os.read(self.fd, 2000):
                 if frame[12:14] == b"\x08\x00" and len(frame) == 50:
                     numbers.append(struct.unpack(">Q", frame[42:])[0])
                     self.relayed = frame[22] < 62  # by its TTL
+                    self.relays |= {numbers[-1]} if self.relayed else set()
         return numbers
 
     def reaches(self, other):
@@ -106,5 +107,5 @@ class Tap:
         while number not in other.received():
             if time.monotonic() > end:
                 return False
-            select.select([other.fd], [], [], 0.02)
+            time.sleep(0.002)
         return True

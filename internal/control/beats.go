@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -19,6 +20,7 @@ const spareBeats = 2
 type beatWatch struct {
 	mu      sync.Mutex
 	current *stretch
+	first   *stretch  // of the connections that came before the server had read its disk
 	heard   time.Time // when the log last told its count
 }
 
@@ -37,8 +39,22 @@ func (b *beatWatch) join(applied uint64, now time.Time) *stretch {
 	if b.current == nil || applied > b.current.beats+1 {
 		b.current = &stretch{applied, now}
 	}
+	b.first = cmp.Or(b.first, b.current)
 	return b.current
 }
+
+// recall takes a count that the log had before this process started, and so before any of its connections.
+func (b *beatWatch) recall(beats uint64, now time.Time) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.current == nil {
+		b.current = &stretch{beats, now}
+	}
+	b.first = cmp.Or(b.first, b.current)
+	b.first.beats = max(b.first.beats, beats)
+}
+
+func (s *server) recallBeats() { s.beats.recall(s.machine.beats(), time.Now()) }
 
 // note takes a count that the log had at some moment since it was asked.
 func (b *beatWatch) note(beats uint64, asked, now time.Time) {

@@ -523,3 +523,21 @@ func TestALoneWriteIsTakenAfterItsTenantsFlood(t *testing.T) {
 		t.Errorf("at 1,000 writes a second, a repeat got %d and a new write %d", repeat, fresh)
 	}
 }
+
+// Bug 256. The API takes connections before the server has read its disk.
+func TestARestartedServerTakesAWriteOnItsFirstConnection(t *testing.T) {
+	t.Parallel()
+	r := newStillRig(t)
+	send := r.connect()
+	r.othersGoOn(spareBeats + 1)
+	r.log.mu.Lock()
+	r.log.catchUp() // as from its own disk
+	r.log.mu.Unlock()
+	r.recallBeats()
+	if err := r.barrier(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if w := send(startWeb); w.Code != http.StatusOK {
+		t.Errorf("the write got %d", w.Code)
+	}
+}

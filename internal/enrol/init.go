@@ -59,7 +59,7 @@ func Init(o Options, settings string) (Node, error) {
 	if err != nil {
 		return Node{}, err
 	}
-	if err := node.Vacant(o.Dir); err != nil {
+	if err := node.Unused(o.Dir); err != nil {
 		return Node{}, err
 	}
 	authority, err := pki.NewAuthority()

@@ -56,10 +56,13 @@ type Restored struct {
 func Restore(ctx context.Context, c *backup.Contents, o Restoration) (Restored, error) {
 	self, err := o.member(pki.Control)
 	if err == nil {
-		err = cmp.Or(node.Vacant(o.Dir), vacantData(o.DataDir), vacantSettings(o.Settings, c.Authority))
+		err = cmp.Or(node.Unused(o.Dir), vacantData(o.DataDir), vacantSettings(o.Settings, c.Authority))
 	}
 	if err != nil {
 		return Restored{}, err
+	}
+	if most := c.State.MostHostsToSkip(); o.HostsSince > most {
+		return Restored{}, fmt.Errorf("--hosts-since %d would leave too few ids for hosts that join later, and none is ever used again. Nothing was changed: give %d or less", o.HostsSince, most)
 	}
 	credentials, err := c.Authority.Issue(pki.Identity{Role: pki.Control, Name: o.Name, ID: 1})
 	if err != nil {

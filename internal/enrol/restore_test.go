@@ -170,6 +170,25 @@ func TestOldServersWithAForgottenReflectorConfirmNothing(t *testing.T) {
 	})
 }
 
+// Bugs 253 and 254.
+func TestARestoreUsesUpNoIDsAndOverwritesNoKey(t *testing.T) {
+	s := newSite(t)
+	s.inhabit("")
+	s.run("perch backup backup")
+	s.stop("control-1")
+	const restore = "perch restore backup --data-dir control-2-data --name control-2 --address IP.2 "
+	s.fails(restore+"--node-dir control-2 --hosts-since 1000000", "too few ids")
+
+	key := s.read("control-1/key.pem")
+	must(0, os.Remove(filepath.Join(s.dir, "control-1", "cert.pem")))
+	s.fails("perch control --node-dir control-1 --data-dir control-1-data", "has lost its cert.pem")
+	s.fails("perch init --node-dir control-1 --name control-1 --address IP.1 --config other.json", "has lost its cert.pem")
+	s.fails(restore+"--node-dir control-1", "has lost its cert.pem")
+	if s.read("control-1/key.pem") != key {
+		t.Error("the key was overwritten")
+	}
+}
+
 // An operator restores as root, and the server is not root. Without the right to
 // give a directory away, this checks only that all has one owner.
 func TestWhatARestoreWritesBelongsToTheNodesUser(t *testing.T) {

@@ -32,3 +32,14 @@ func TestWhoIsUpIsToldInPartsAndOnlyUntilItIsKnown(t *testing.T) {
 		}
 	}
 }
+
+// Bug 252.
+func TestASecondHostAtAnIPDoesNotPassForTheFirst(t *testing.T) {
+	table := New(1, 1)
+	table.Apply(&wire.Update{To: 2, Snapshot: true, Hosts: []route.Host{
+		{ID: 2, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.2:4790")}, {ID: 3, Seq: 2, Addr: netip.MustParseAddrPort("192.0.2.2:4890")},
+	}})
+	if all := table.Neighbours(); !all[2].Addr.IsValid() || all[3].Addr.IsValid() {
+		t.Errorf("the kernel would know host 2 as %v, and host 3 as %v", all[2].Addr, all[3].Addr)
+	}
+}

@@ -57,6 +57,11 @@ func (s *State) SkipHosts(n uint32) {
 	s.hostIDs.skipTo(uint64(s.hostIDs.last) + uint64(n))
 }
 
+// MostHostsToSkip keeps SkipHosts out of the upper half of the ids, which is reached only by counting up.
+func (s *State) MostHostsToSkip() uint32 {
+	return uint32(route.MaxHost/2 - min(s.hostIDs.last, route.MaxHost/2))
+}
+
 // WithoutPast returns the snapshot less what a new epoch would drop, which can be most of it.
 func (snap Snapshot) WithoutPast() *Snapshot {
 	snap.receipts = nil

@@ -254,3 +254,17 @@ func TestATokensKeyIsLikeAnyOther(t *testing.T) {
 		}
 	}
 }
+
+// Bug 255. The proposer's state stands still, and has the name for a host that was removed.
+func TestAVerdictOnAnEarlierHostRefusesNothing(t *testing.T) {
+	s := cluster(2, "10.0.0.0/16")
+	do(s, api.Op{Verb: api.DeleteHost, Host: "host-2"})
+	again := putHost(2)
+	again.ID = 3
+	do(s, again)
+	for id, want := range map[route.HostID]int{2: 200, 3: 409} {
+		if got := viaLog(s, Command{Ops: []Op{{Op: start(int(id), 2), HostDown: true, DownID: id}}}).Results[0]; got.Status != want {
+			t.Errorf("with host %d down, a start on host 3 got %d", id, got.Status)
+		}
+	}
+}

@@ -34,9 +34,25 @@ func Vacant(path string) error {
 	return Writable(path, "--node-dir")
 }
 
+// Unused is Vacant, and fails too for a control server that has only lost its certificate. That may join again.
+func Unused(path string) error {
+	if err := Vacant(path); err != nil {
+		return err
+	}
+	return lostCertificate(path)
+}
+
+// lostCertificate tells such a server from a directory whose writing was cut short.
+func lostCertificate(path string) error {
+	if _, err := os.Stat(filepath.Join(path, StartedFile)); err != nil {
+		return nil
+	}
+	return fmt.Errorf("%s holds a control server that has lost its %s, and is left as it is: put that file back, or run 'perch invite control --name NAME' and 'perch join' under its old name", path, pki.CertificateFile)
+}
+
 // Create writes a new node's directory. It never overwrites a node.
 func Create(path string, c Contents) error {
-	if err := Vacant(path); err != nil {
+	if err := Unused(path); err != nil {
 		return err
 	}
 	return c.Write(path)

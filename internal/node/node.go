@@ -75,6 +75,9 @@ func (d *Dir) SaveCertificate(oldEnds time.Time) error {
 // Open reads the directory of a node, which must have that role.
 func Open(path string, role pki.Role) (d *Dir, err error) {
 	if _, err := os.Stat(filepath.Join(path, pki.CertificateFile)); errors.Is(err, os.ErrNotExist) {
+		if err := lostCertificate(path); err != nil {
+			return nil, err
+		}
 		return nil, fmt.Errorf("%s holds no node: run 'perch init' or 'perch join' first, or name another --node-dir", path)
 	} else if errors.Is(err, os.ErrPermission) {
 		return nil, fmt.Errorf("%s is another user's: run the node as that user, or give it the directory with 'chown -R'", path)

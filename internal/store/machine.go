@@ -71,6 +71,9 @@ type replica struct {
 	origin  uint64      // names this process in envelopes
 
 	withholding withholding
+	// replayed is Config.Replayed, for the entries up to replayEnd.
+	replayed  func()
+	replayEnd uint64
 
 	mu       monitor
 	applied  guard.Position // only grows; changed by Raft's one applying goroutine
@@ -166,7 +169,14 @@ func (r *replica) Apply(entry *raft.Log) any {
 		}
 		r.applied, r.sum = last.Position, last.Sum
 	})
+	r.noteReplay()
 	return out
+}
+
+func (r *replica) noteReplay() {
+	if r.replayed != nil && r.position().Index <= r.replayEnd {
+		r.replayed()
+	}
 }
 
 // StoreConfiguration publishes a roster before any later command is applied.
@@ -190,6 +200,9 @@ func (r *replica) Snapshot() (raft.FSMSnapshot, error) {
 // reason, and leave the server running on its old state.
 func (r *replica) Restore(from io.ReadCloser) error {
 	err := r.restore(from)
+	if err == nil {
+		r.noteReplay()
+	}
 	_, diskFailed := errors.AsType[*fs.PathError](err) // that may pass, so it is tried again
 	if err != nil && !diskFailed {
 		r.stop(unreadable("a snapshot", err))

@@ -73,6 +73,9 @@ type Config struct {
 	// Withhold, if not nil, is called before the machine gets entries that it must show to no reflector,
 	// until a check in that term or a later one has ruled out a rollback. See withhold.go.
 	Withhold func(term uint64)
+	// Replayed, if not nil, is called whenever the machine has taken a step, and still holds
+	// nothing but what was committed before this process started.
+	Replayed func()
 	// Lineage, if not nil, is the machine's part in noticing a fork. See fork.go.
 	Lineage Lineage
 	// Tokens, if not nil, is what the witnesses keep for a restore. See tokens.go.
@@ -157,6 +160,7 @@ func Open(cfg Config, machine Machine) (*Store, error) {
 		return nil, err
 	}
 	s.machine.withholding.withhold, s.machine.withholding.skip = cfg.Withhold, first.disk.vote.Unchecked
+	s.machine.replayed, s.machine.replayEnd = cfg.Replayed, first.commits.atStart.Index
 	s.workers.Go(func() { link.Serve(s.ctx, cfg.Endpoint, cfg.Rosters, Protocol, service{s}) })
 	s.workers.Go(s.mesh.ServeDetours)
 	s.workers.Go(s.stopOnceRemoved)
