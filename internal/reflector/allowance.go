@@ -31,7 +31,7 @@ const (
 	largestAnswer   = hostLimit // to a query for its whole table
 	largestSummary  = 4 << 20   // an answer to any other query
 	largestAnnounce = 2 << 20   // a row for every change in the history
-	largestResult   = 320 << 10 // as many pongs as were asked for, each with all the spans that it has room for
+	largestResult   = 3 << 19   // as many pongs as were asked for, each with all the spans that it has room for
 	largestOther    = 64 << 10
 )
 

@@ -58,7 +58,7 @@ func TestAHostsAnnouncementsComeInSmallAmounts(t *testing.T) {
 }
 
 func TestAHelperMayReportTheLargestPongs(t *testing.T) {
-	const most, bounds = route.MaxSeq, 2*wire.MostSpans + 3
+	const most, bounds = route.MaxSeq, wire.MostPages * (2*wire.MostSpans + 3)
 	pong := wire.Reached{Host: route.MaxHost, Cursor: most, Given: most, AsOf: most, Holds: route.Checkpoint{Seq: most}}
 	for i := range route.Seq(bounds) {
 		pong.Unwired = append(pong.Unwired, (i+1)*(most/bounds))

@@ -28,24 +28,28 @@ func (h *host) ping(reflector *end, signer uint32, request *wire.PingRequest) {
 				}
 			})
 		}
-		h.datagram(target, func() {
-			pong := target.speaker.Pong(&ping.Ping)
-			if pong.Ready {
-				target.noteAnnouncedUpTo(max(pong.Cursor, pong.Given), pong.Unwired)
-			}
-			target.datagram(h, func() {
-				for _, m := range h.pinger.Take(pong) {
-					h.datagram(target, func() { target.hear(m, h) })
-				}
-			})
-		})
+		h.datagram(target, func() { target.pong(&ping.Ping, h) })
 	}
 	h.reportPongsAfter(liveness.PingWait, reflector, round)
+}
+
+func (h *host) pong(ping *wire.Ping, helper *host) {
+	pong := h.speaker.Pong(ping)
+	if pong.Ready {
+		h.noteAnnouncedUpTo(max(pong.Cursor, pong.Given), pong.Unwired)
+	}
+	h.datagram(helper, func() {
+		for _, m := range helper.pinger.Take(pong) {
+			helper.datagram(h, func() { h.hear(m, helper) })
+		}
+	})
 }
 
 // hear takes a helper's answer to a pong. Certificates are only pretended.
 func (h *host) hear(m wire.Message, from *host) {
 	switch m := m.(type) {
+	case *wire.Ping:
+		h.pong(m, from)
 	case *wire.Introduction:
 		h.speaker.Meet(m, from.address(), h.now)
 	case *wire.Credential:

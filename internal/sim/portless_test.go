@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
 // startLate starts a VM of playPortCase's tenant on host-1, away from home, with or without its port.
@@ -69,16 +68,17 @@ func TestAVMThatHasLeftAHeadlessHostHidesNoneThatStays(t *testing.T) {
 	})
 }
 
-// Each run of VMs that have no port takes a span, and there are more than three pongs have room for.
+// Each run of VMs that have no port takes a span, and the host is as full as one can be.
 func TestAHeadlessHostsVMsAreReachedHoweverManyAmongThemHaveNoPort(t *testing.T) {
 	t.Parallel()
-	w := newWorld(1, 3, 3, nil).withKernels()
+	w := newWorld(1, 3, 1, nil).withKernels()
 	w.portDelay, w.slowestKernel = func() (time.Duration, bool) { return 0, true }, 2*time.Millisecond
 	w.setUp()
+	w.commit(api.Op{Verb: api.SetHostLimit, MaxVMs: api.MaxVMsPerHost})
 	w.commit(api.Op{Verb: api.PutTenant, Tenant: "late", CIDR: "10.0.0.0/16"})
 	w.run(convergeWithin)
 	w.unwatched, w.portDelay = true, func() (time.Duration, bool) { return 0, false }
-	for i := range 7 * wire.MostSpans {
+	for i := range 4000 {
 		w.commit(api.Op{Verb: api.Start, Tenant: "late", VM: fmt.Sprint("vm", i), Host: "host-1", Address: fmt.Sprint("10.0.", 200+i/250, ".", i%250)})
 	}
 	w.run(withdrawWithin)

@@ -23,6 +23,7 @@ type Pinger struct {
 type awaitedPong struct {
 	round *PingRound
 	host  route.HostID
+	page  int // how many pongs the host has sent before it, in this round
 }
 
 // A PingRound is the work on one request.
@@ -31,6 +32,7 @@ type PingRound struct {
 
 	id      uint64
 	reached []wire.Reached // since the last result
+	further []uint64       // the tokens of the pings that have asked for further pages
 	waited  time.Duration  // at the last result
 }
 
@@ -73,7 +75,7 @@ func (p *Pinger) Begin(m *wire.PingRequest) *PingRound {
 		addr, known := p.table.AddrOf(h)
 		if known {
 			ping := wire.Ping{Token: p.token(), To: h, From: from[h]}
-			p.waiting[ping.Token] = awaitedPong{round, h}
+			p.waiting[ping.Token] = awaitedPong{round: round, host: h}
 			round.Pings = append(round.Pings, AddressedPing{ping, addr, assigns[h]})
 		}
 	}
@@ -88,10 +90,14 @@ func (p *Pinger) Take(m *wire.Pong) (replies []wire.Message) {
 		return nil
 	}
 	delete(p.waiting, m.Token)
+	if awaited.page > 0 {
+		return p.takePage(awaited, m.Reached)
+	}
 	awaited.round.reached = append(awaited.round.reached, m.Reached)
 	if !m.Ready {
 		return nil
 	}
+	replies = p.askForRest(awaited, m.Unwired)
 	if p.table.NewTo(m.Cursor) {
 		replies = append(replies, p.credential())
 	}
@@ -99,6 +105,28 @@ func (p *Pinger) Take(m *wire.Pong) (replies []wire.Message) {
 		replies = append(replies, &wire.Introduction{Hosts: hosts})
 	}
 	return append(replies, p.table.TellUp(m.Up)...)
+}
+
+// askForRest returns another ping, if a pong had no room for all its host's VMs that have no port.
+func (p *Pinger) askForRest(last awaitedPong, unwired wire.Spans) []wire.Message {
+	if last.page++; unwired.Rest() == 0 || last.page == wire.MostPages {
+		return nil
+	}
+	ping := &wire.Ping{Token: p.token(), To: last.host, From: unwired.Rest()}
+	p.waiting[ping.Token], last.round.further = last, append(last.round.further, ping.Token)
+	return []wire.Message{ping}
+}
+
+// takePage joins the answer to such a ping to the first pong, if that is yet to be reported and is about the same VMs.
+func (p *Pinger) takePage(awaited awaitedPong, page wire.Reached) []wire.Message {
+	for i := range awaited.round.reached {
+		first := &awaited.round.reached[i]
+		if first.Host == page.Host && page.Ready && first.Cursor == page.Cursor && first.Given == page.Given && first.Holds == page.Holds {
+			first.Unwired = first.Unwired.Intersection(page.Unwired)
+			return p.askForRest(awaited, page.Unwired)
+		}
+	}
+	return nil
 }
 
 // Result returns what to tell the reflector now, which may be nil, and how long to
@@ -110,6 +138,10 @@ func (p *Pinger) Result(round *PingRound) (result *wire.PingResult, again time.D
 		result = &wire.PingResult{ID: round.id, Waited: round.waited, Reached: round.reached}
 		round.reached = nil
 	}
+	for _, token := range round.further { // the reflector asks for what has not come yet
+		delete(p.waiting, token)
+	}
+	round.further = nil
 	for _, ping := range round.Pings {
 		_, awaited := p.waiting[ping.Token]
 		if awaited && round.waited < liveness.PongLimit {

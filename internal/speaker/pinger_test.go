@@ -3,6 +3,7 @@ package speaker
 import (
 	"net/netip"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,5 +56,32 @@ func TestAHostAnswersOnlyPingsForItself(t *testing.T) {
 	}
 	if pong := s.Pong(&wire.Ping{Token: 5, To: 1}); !reflect.DeepEqual(*pong, wire.Pong{Token: 5, Reached: wire.Reached{Host: 1}}) {
 		t.Errorf("a host that is not ready answers %+v", pong)
+	}
+}
+
+func TestAHelperJoinsAFewPagesOfOneState(t *testing.T) {
+	var all wire.Spans
+	for seq := range route.Seq(2 * wire.MostSpans * (wire.MostPages + 1)) {
+		all = append(all, seq+1)
+	}
+	for changesAt, wantPages := range map[int]int{0: wire.MostPages, 3: 2} {
+		table := fib.New(1, 0)
+		table.Apply(&wire.Update{To: 1, Snapshot: true, Hosts: []route.Host{{ID: 2, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.2:4790")}}})
+		var token uint64
+		p := NewPinger(table, func() uint64 { token++; return token }, nil)
+		round := p.Begin(&wire.PingRequest{Hosts: []route.HostID{2}})
+		for n, ping := 1, &round.Pings[0].Ping; ping != nil; n++ {
+			pong := &wire.Pong{Token: ping.Token, Reached: wire.Reached{Host: 2, Ready: true, Cursor: 9000, Unwired: all.Page(ping.From)}}
+			if ping = nil; n == changesAt {
+				pong.Cursor--
+			}
+			for _, m := range p.Take(pong) {
+				ping = m.(*wire.Ping)
+			}
+		}
+		result, again := p.Result(round)
+		if got := result.Reached[0].Unwired; !slices.Equal(got, all[:2*wire.MostSpans*wantPages+1]) || again != 0 || p.waiting != nil {
+			t.Errorf("with another cursor in pong %d, it reports %d bounds, and awaits %d pongs", changesAt, len(got), len(p.waiting))
+		}
 	}
 }

@@ -144,7 +144,7 @@ func (*PingResult) kind() kind { return kindPingResult }
 func (m *PingResult) fields(c *coder) {
 	c.uint64(&m.ID)
 	number(c, &m.Waited, time.Minute)
-	shortList(c, &m.Reached, MostPings, (*coder).reached)
+	shortList(c, &m.Reached, MostPings, func(c *coder, r *Reached) { c.reached(r, resultBounds) })
 }
 
 func (*Ping) kind() kind { return kindPing }
@@ -157,7 +157,7 @@ func (m *Ping) fields(c *coder) {
 func (*Pong) kind() kind { return kindPong }
 func (m *Pong) fields(c *coder) {
 	c.uint64(&m.Token)
-	c.reached(&m.Reached)
+	c.reached(&m.Reached, pongBounds)
 	c.uint32(&m.Up)
 }
 
@@ -182,12 +182,12 @@ func (m *HostsUp) fields(c *coder) {
 	c.require(len(m.Part) <= MostUpBytes)
 }
 
-func (c *coder) reached(r *Reached) {
+func (c *coder) reached(r *Reached, mostBounds uint32) {
 	c.hostID(&r.Host)
 	c.bool(&r.Ready)
 	c.seq(&r.Cursor)
 	c.checkpoint(&r.Holds)
 	c.seq(&r.Given)
 	c.seq(&r.AsOf)
-	c.spans(&r.Unwired)
+	c.rising((*[]route.Seq)(&r.Unwired), mostBounds)
 }

@@ -10,6 +10,15 @@ import (
 // MostSpans are in one Pong, besides a first and a last for the rest. They fit in a datagram, whatever their seqs.
 const MostSpans = 100
 
+// MostPages is how many pongs of one host a helper joins into one Reached.
+const MostPages = 6
+
+// The most bounds in a Pong, and for one host in a PingResult.
+const (
+	pongBounds   = 2*MostSpans + 3
+	resultBounds = MostPages * pongBounds
+)
+
 // Spans is a set of seqs, as rising bounds: the first seq that is in it, the next that
 // is not, and so on. If their number is odd, the last span has no end.
 type Spans []route.Seq
@@ -23,9 +32,18 @@ func (s Spans) passed(seq route.Seq) int {
 }
 
 // Union returns the seqs that are in either set.
-func (s Spans) Union(o Spans) (both Spans) {
+func (s Spans) Union(o Spans) Spans {
+	return s.combine(o, func(seq route.Seq) bool { return s.Has(seq) || o.Has(seq) })
+}
+
+// Intersection returns the seqs that are in both sets.
+func (s Spans) Intersection(o Spans) Spans {
+	return s.combine(o, func(seq route.Seq) bool { return s.Has(seq) && o.Has(seq) })
+}
+
+func (s Spans) combine(o Spans, has func(route.Seq) bool) (both Spans) {
 	for _, bound := range slices.Sorted(slices.Values(slices.Concat(s, o))) {
-		if inside := len(both)%2 == 1; inside != (s.Has(bound) || o.Has(bound)) {
+		if inside := len(both)%2 == 1; inside != has(bound) {
 			both = append(both, bound)
 		}
 	}
@@ -48,5 +66,3 @@ func (s Spans) Rest() route.Seq {
 	}
 	return s[len(s)-1]
 }
-
-func (c *coder) spans(s *Spans) { c.rising((*[]route.Seq)(s), 2*MostSpans+3) }

@@ -22,11 +22,14 @@ func TestUnionsAndPagesOfSpansLeaveNothingOut(t *testing.T) {
 	for range 50 {
 		a, b, from := draw(), draw(), route.Seq(random.IntN(seqs))
 		page := a.Page(from)
-		both := page.Union(b)
+		both, common := page.Union(b), page.Intersection(b)
 		if _, err := new(Decoder).Decode(Encode(&Pong{Reached: Reached{Host: 1, Unwired: page}})); err != nil {
 			t.Fatal(err)
 		}
 		for seq := range route.Seq(seqs + 1) {
+			if common.Has(seq) != (page.Has(seq) && b.Has(seq)) {
+				t.Fatalf("seq %d is in an intersection: %v", seq, common.Has(seq))
+			}
 			exact := seq >= from && (page.Rest() == 0 || seq < page.Rest())
 			if a.Has(seq) && !page.Has(seq) || exact && page.Has(seq) != a.Has(seq) || both.Has(seq) != (page.Has(seq) || b.Has(seq)) {
 				t.Fatalf("seq %d is in the set: %v; in its page from %d: %v; in a union with that: %v", seq, a.Has(seq), from, page.Has(seq), both.Has(seq))
