@@ -171,6 +171,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [254](bug-254-init-overwrites-a-key.md) | `perch init` overwrites the keys of a control server that has lost its certificate | fixed |
 | [255](bug-255-verdict-on-an-earlier-host.md) | a server whose disk has failed calls a replaced host down | fixed |
 | [256](bug-256-first-connection-after-a-restart.md) | after a plain restart, a write on a server's first connections gets 503 | fixed |
+| [260](bug-260-many-ports-hold-up-a-host.md) | hundreds of VMs that came to one Linux host at once held up every other change there | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](bug-P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

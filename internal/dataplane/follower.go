@@ -233,6 +233,9 @@ func (f *follower) apply() error {
 		f.log.Debug("changed the kernel", "steps", len(steps), "last", steps[len(steps)-1], "took", time.Since(began))
 		f.noteRefused(refused, planned+time.Since(began))
 	}
+	if f.mirror.Unfinished() {
+		f.Follow()
+	}
 	if f.setting != nil {
 		return f.setting
 	}

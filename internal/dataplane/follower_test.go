@@ -344,3 +344,33 @@ func TestAPortThatNoVMHasIsShutAsItAppears(t *testing.T) {
 		}
 	})
 }
+
+// The fake kernel takes a second for each plan, so seconds count plans.
+func TestACrowdOfPortsHoldsUpNoOtherChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const crowd = 250
+		r := running(t)
+		arrivals := &wire.Assign{Through: 2 + crowd}
+		for i := range crowd {
+			port := route.Port(100 + i)
+			r.fake.events <- kernel.Event{Port: port, Present: true}
+			arrivals.VMs = append(arrivals.VMs, wire.Assignment{Key: route.KeyOf(1, uint32(2+i)), Seq: route.Seq(3 + i), Port: port})
+		}
+		synctest.Wait()
+		r.fake.with(func() { r.fake.delay = time.Second })
+		r.receive(arrivals)
+		u := &wire.Update{From: 2, To: 3 + crowd, Confirm: true}
+		u.Routes.Add(route.Route{Key: route.KeyOf(1, 0), Seq: u.To, Host: 2})
+		r.receive(u)
+
+		time.Sleep(2 * time.Second)
+		synctest.Wait()
+		moved := mirror.Route{Tenant: 1, Layer: mirror.Exception, Prefix: netip.MustParsePrefix("10.0.0.0/32"), Via: netip.MustParseAddr("192.0.2.2")}
+		if k, _ := r.fake.Read(); !k.Routes[moved] || len(k.Wirings) == crowd || r.status().unwired != 1+crowd-len(k.Wirings) {
+			t.Errorf("the kernel has the move: %v, after %d ports; %+v", k.Routes[moved], len(k.Wirings), r.status())
+		}
+		if time.Sleep(time.Minute); r.status().unwired != 1 { // the rig's own VM has no port
+			t.Errorf("with no further news, %d VMs stay unwired", r.status().unwired)
+		}
+	})
+}

@@ -161,11 +161,7 @@ func (k *Kernel) Apply(steps []mirror.Step) (refused map[route.Port]error, err e
 func (k *Kernel) applyAlike(steps []mirror.Step, refused map[route.Port]error) error {
 	switch steps[0].Op {
 	case mirror.Wire:
-		for _, s := range steps {
-			if err := k.wire(s.Wiring); err != nil {
-				refused[s.Wiring.Port] = err
-			}
-		}
+		k.wire(steps, refused)
 		return nil
 	case mirror.Unwire:
 		var err error

@@ -19,27 +19,44 @@ var (
 	GatewayMAC = net.HardwareAddr{0x06, 'p', 'e', 'r', 'c', 'h'}
 )
 
-// wire joins a port to its tenant's table. What is there already stays, so it
+// wire joins ports to their tenants' tables. What is there already stays, so it
 // costs no packet to wire a port again. The filter drops all that a port sends
-// until the rules are in place.
-func (k *Kernel) wire(w mirror.Wiring) error {
+// until the rules are in place. Linux's rule for local addresses is moved once
+// for all of them, as that takes two listings of every port's rules.
+func (k *Kernel) wire(steps []mirror.Step, refused map[route.Port]error) {
+	ruled := make(map[mirror.Wiring]device, len(steps))
+	for _, s := range steps {
+		if d, err := k.addRules(s.Wiring); err != nil {
+			refused[s.Wiring.Port] = err
+		} else {
+			ruled[s.Wiring] = d
+		}
+	}
+	_, unmoved := k.putLocalRuleLast()
+	for w, d := range ruled {
+		if unmoved != nil {
+			refused[w.Port] = unmoved
+		} else if err := k.openPort(w, d); err != nil {
+			refused[w.Port] = err
+		}
+	}
+}
+
+func (k *Kernel) addRules(w mirror.Wiring) (device, error) {
 	d, err := k.routing.device(w.Port.Name())
-	if err != nil {
-		return err
-	}
-	toVM := portEntry(w, d.index)
 	switch {
+	case err != nil:
+		return d, err
 	case !d.usable():
-		return fmt.Errorf("%v is missing, down, or in a bridge", d)
+		return d, fmt.Errorf("%v is missing, down, or in a bridge", d)
 	case k.keptByHost(w.Addr):
-		return fmt.Errorf("%v is also an address of this host, or a broadcast, so the VM would get no packets: %s", w.Addr, moveLocalRule)
+		return d, fmt.Errorf("%v is also an address of this host, or a broadcast, so the VM would get no packets: %s", w.Addr, moveLocalRule)
 	}
-	if err := k.routing.do(deadEnd(d.name).add(), portSkip(d.name).add(), portRule(w).add(), d.gateway(unix.RTM_NEWADDR, unix.NLM_F_CREATE|unix.NLM_F_EXCL, unix.EEXIST)); err != nil {
-		return err
-	}
-	if _, err := k.putLocalRuleLast(); err != nil {
-		return err
-	}
+	return d, k.routing.do(deadEnd(d.name).add(), portSkip(d.name).add(), portRule(w).add(), d.gateway(unix.RTM_NEWADDR, unix.NLM_F_CREATE|unix.NLM_F_EXCL, unix.EEXIST))
+}
+
+// openPort lets a port that has its rules send and receive.
+func (k *Kernel) openPort(w mirror.Wiring, d device) error {
 	if err := k.setGate(d, gateFor(w.Addr), unix.NLM_F_REPLACE); err != nil {
 		return err
 	}
@@ -52,7 +69,7 @@ func (k *Kernel) wire(w mirror.Wiring) error {
 		// gateway a moment too early would otherwise wait a second to ask again.
 		requests = append(requests, d.configure(settings), d.change(0, attributes{bytesAttr(unix.IFLA_ADDRESS, GatewayMAC)}))
 	}
-	return k.routing.do(append(requests, d.neighbour(unix.RTM_NEWNEIGH, unix.NLM_F_CREATE|unix.NLM_F_REPLACE, w), toVM.set())...)
+	return k.routing.do(append(requests, d.neighbour(unix.RTM_NEWNEIGH, unix.NLM_F_CREATE|unix.NLM_F_REPLACE, w), portEntry(w, d.index).set())...)
 }
 
 // unwire closes a port, and takes our address from it. The device is not ours, and stays.

@@ -20,6 +20,9 @@ const (
 	// Trust is how long a new agent keeps an owed route that its kernel has. By then
 	// that route's host has announced it again, is down, or has no port for the VM.
 	Trust = 5 * time.Second
+
+	// mostWirings bounds the ports that one plan wires, as every other change waits for the plan.
+	mostWirings = 64
 )
 
 // Mirror is what a kernel has, once it has done all the steps that were
@@ -28,6 +31,8 @@ type Mirror struct {
 	table   *fib.Table
 	adopted bool // the kernel has been read since the last plan
 	planned bool // ever
+
+	unfinished bool // the last plan left work to the next
 
 	tenants map[route.TenantID]*tenant
 	wirings map[Wiring]bool              // true if whole
@@ -138,6 +143,10 @@ func (m *Mirror) Refused(port route.Port, now time.Duration) {
 		m.ports[port] = now + Retry
 	}
 }
+
+// Unfinished reports whether the last plan left work to the next, which should follow at once.
+// The VMs that wait for that work are not Wired. For all others the kernel is as the table is.
+func (m *Mirror) Unfinished() bool { return m.unfinished }
 
 // Wired returns the ports that get their VMs' packets.
 func (m *Mirror) Wired() map[route.Port]bool {

@@ -227,3 +227,27 @@ func TestADeletedTenantsPortUncoversNothingAfterAPlanThatFailed(t *testing.T) {
 		}
 	}
 }
+
+func TestTenantsTakeTurnsToHavePortsWired(t *testing.T) {
+	const crowd, others = 900, 30
+	w, _ := largeFleet(0)
+	m := New(w.table)
+	for port := range route.Port(others + crowd) {
+		if m.SetPort(port+1, true); port >= others {
+			w.assign(route.KeyOf(1, uint32(port)), wire.Run, port+1)
+		}
+	}
+	wired := map[route.TenantID]int{}
+	for more := true; more; more = m.Unfinished() {
+		steps := slices.DeleteFunc(m.Plan(0), func(s Step) bool { return s.Op != Wire })
+		for _, s := range steps {
+			wired[s.Wiring.Tenant]++
+		}
+		if len(steps) == 0 || len(steps) > 64 || len(wired) != others {
+			t.Fatalf("a plan wires %d ports, and %d tenants have one", len(steps), len(wired))
+		}
+	}
+	if wired[1] != 1+crowd || len(m.Wired()) != others+crowd {
+		t.Errorf("%d ports are wired: %v", len(m.Wired()), wired)
+	}
+}

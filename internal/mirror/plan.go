@@ -69,11 +69,12 @@ func (p *plan) add(stage int, s Step) {
 // Plan returns the steps that bring the kernel up to the table, and takes them
 // to be done: if they fail, Adopt must follow. Its cost goes by what has changed
 // and by the host's own VMs; news of a host or a new tenant add one pass over the table.
+// Work that uncovers nothing by waiting is done a part at a time: see Unfinished.
 func (m *Mirror) Plan(now time.Duration) []Step {
 	changes := m.table.TakeChanges()
 	p := &plan{Mirror: m, now: now, whole: map[route.TenantID]bool{}}
 	all, wasLocal := changes.All || m.adopted, m.local
-	m.local = maps.Collect(m.table.Ports())
+	m.local, m.unfinished = maps.Collect(m.table.Ports()), false
 
 	p.chooseTenants(all)
 	if all || changes.Hosts {
@@ -223,7 +224,7 @@ func (p *plan) comparePeers() {
 }
 
 func (p *plan) compareWirings() {
-	wanted := make(map[Wiring]bool, len(p.local))
+	wanted, due := make(map[Wiring]bool, len(p.local)), map[route.TenantID][]Wiring{}
 	for k, port := range p.local {
 		t := p.tenants[k.Tenant()]
 		if t == nil { // a VM can come before its tenant does
@@ -232,14 +233,33 @@ func (p *plan) compareWirings() {
 		w := Wiring{port, t.ID, t.Addr(k)}
 		wanted[w] = true
 		if from, present := p.ports[port]; present && p.now >= from && !p.wirings[w] {
-			p.wirings[w] = true
-			p.add(wirePorts, Step{Op: Wire, Wiring: w})
+			due[t.ID] = append(due[t.ID], w)
 		}
 	}
+	p.wireInTurns(due)
 	for w := range p.wirings {
 		if !wanted[w] {
 			delete(p.wirings, w)
 			p.add(unwirePorts, Step{Op: Unwire, Wiring: w})
+		}
+	}
+}
+
+// wireInTurns wires up to mostWirings ports, and leaves the rest to the next plans.
+// Tenants take turns, so the VM of one does not wait for hundreds of another's.
+func (p *plan) wireInTurns(due map[route.TenantID][]Wiring) {
+	for room := mostWirings; len(due) > 0; {
+		for id, ports := range due {
+			if room == 0 {
+				p.unfinished = true
+				return
+			}
+			room--
+			p.wirings[ports[0]] = true
+			p.add(wirePorts, Step{Op: Wire, Wiring: ports[0]})
+			if due[id] = ports[1:]; len(ports) == 1 {
+				delete(due, id)
+			}
 		}
 	}
 }
