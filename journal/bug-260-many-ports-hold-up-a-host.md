@@ -25,7 +25,7 @@ Ports are still unwired all in one plan, since a host must not confirm a stop wh
 
 `TestTheLocalRuleIsMovedOnceForManyPorts` counts the moves in a real kernel. `TestACrowdOfPortsHoldsUpNoOtherChange` and `TestTenantsTakeTurnsToHavePortsWired` count plans and steps.
 
-`checks/run many-vms-at-once` now prints: "900 VMs were all reached 1.1 s after their move. Their host took up to 0.4 s to follow another tenant's move, and was up."
+On a busier machine `checks/run many-vms-at-once` took 15.3 s without the fix. With it, it prints: "900 VMs were all reached 1.1 s after their move. Their host took up to 0.4 s to follow another tenant's move, and was up."
 
 ## Cost
 

@@ -32,7 +32,10 @@ func TestTheLocalRuleIsMovedOnceForManyPorts(t *testing.T) {
 	const missing route.Port = 999
 	steps := append([]mirror.Step{{Op: mirror.Wire, Wiring: mirror.Wiring{Port: missing, Tenant: red, Addr: ip("10.0.0.1")}}}, h.crowd(10)...)
 	var notices *socket
-	must(t, h.Do(func() (err error) { notices, err = subscribe(unix.NETLINK_ROUTE, 0, unix.RTNLGRP_IPV4_RULE); return err }))
+	must(t, h.Do(func() (err error) {
+		notices, err = subscribe(unix.NETLINK_ROUTE, 0, unix.RTNLGRP_IPV4_RULE)
+		return err
+	}))
 	defer notices.Close()
 
 	if refused, err := h.kernel.Apply(steps); err != nil || len(refused) != 1 || refused[missing] == nil {
