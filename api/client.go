@@ -24,12 +24,13 @@ type Config struct {
 	CA      []byte   // its contents, in place of CAFile
 	Token   string
 
-	// Patience bounds a call with all its attempts. The default is 15 s.
+	// Patience bounds a call with all its attempts. The default is 15 s. After that, only
+	// a large answer that has begun to arrive is waited for, while it keeps coming.
 	Patience time.Duration
 	// Hedge is how long a server may be silent before the next one is asked
 	// as well. The default is 200 ms. Calls that are slow by nature (batches,
 	// lists, waits for convergence) get five times as long. A server that has
-	// answered no other call meanwhile gets half as long.
+	// answered no other call meanwhile gets half as long. A batch gets 0.8 ms more for each op.
 	Hedge time.Duration
 }
 

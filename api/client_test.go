@@ -1,9 +1,11 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -219,5 +221,60 @@ func TestAChangeShowsThatItsWaitRanOut(t *testing.T) {
 		if change, err := c.Converged().Move(t.Context(), "blue", "web", "host-2"); err != nil || change.NotConverged != (status == http.StatusAccepted) {
 			t.Errorf("%d became %+v and %v", status, change, err)
 		}
+	}
+}
+
+// Bug 220. The answer takes longer than both the call's patience and an attempt's limit.
+func TestALargeAnswerThatKeepsComingIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	var finished atomic.Int32
+	slowLink := func(w http.ResponseWriter, r *http.Request) {
+		for began := time.Now(); time.Since(began) < attemptLimit+time.Second/2; time.Sleep(100 * time.Millisecond) {
+			if w.Write(bytes.Repeat([]byte(" "), 32<<10)); r.Context().Err() != nil {
+				return
+			}
+		}
+		finished.Add(1)
+		saves(w, r)
+	}
+	c := cluster(t, slowLink, slowLink, slowLink)
+	c.cfg.Patience = 3 * time.Second
+	if vm, err := c.VM(t.Context(), "blue", "web"); err != nil || vm.Seq != 7 || finished.Load() != 1 {
+		t.Errorf("got %+v and %v; %d servers sent it all", vm, err, finished.Load())
+	}
+}
+
+func TestAnAnswerThatStopsComingIsGivenUp(t *testing.T) {
+	t.Parallel()
+	c := cluster(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Write(bytes.Repeat([]byte(" "), 64<<10))
+		for ; r.Context().Err() == nil; time.Sleep(100 * time.Millisecond) { // a trickle
+			w.Write([]byte(" "))
+			w.(http.Flusher).Flush()
+		}
+	})
+	if _, err := c.Stop(t.Context(), "blue", "web"); !errors.Is(err, ErrUnknown) || !errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// Bug 221. A slow machine can only make the second copy later.
+func TestABatchIsNotSentAgainWhileAServerMayBePacingIt(t *testing.T) {
+	t.Parallel()
+	second := make(chan time.Time, 1)
+	c := cluster(t, func(w http.ResponseWriter, r *http.Request) {
+		io.Copy(io.Discard, r.Body) // or the server would not notice the client leave
+		frozen(w, r)
+	}, func(w http.ResponseWriter, _ *http.Request) {
+		second <- time.Now()
+		json.NewEncoder(w).Encode(BatchResults{})
+	})
+	c.cfg.Patience = time.Minute
+	began := time.Now()
+	if _, err := c.Batch(t.Context(), make([]Op, MaxBatch)); err != nil {
+		t.Fatal(err)
+	}
+	if after := (<-second).Sub(began); after < time.Second {
+		t.Errorf("a batch that is paced for 0.8 s was sent again after %v", after)
 	}
 }

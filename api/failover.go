@@ -16,13 +16,15 @@ import (
 )
 
 const (
-	// attemptLimit is a little over the 5 s in which a server always answers.
+	// attemptLimit is a little over the 5 s in which a server always answers. See also transfer.
 	attemptLimit = 6 * time.Second
 	// retryPause separates rounds of attempts while no server can serve, as
 	// during an election.
 	retryPause = 25 * time.Millisecond
 	// mostPending bounds the attempts of one call that are under way.
 	mostPending = 8
+	// batchOpTime is what each op adds to a batch, at the slowest pace that a server keeps.
+	batchOpTime = time.Second / 1250
 )
 
 // A request is what every attempt of one call sends.
@@ -31,7 +33,8 @@ type request struct {
 	body         []byte
 	key          string
 	ifMatch      uint64
-	slow         bool // takes long even on a healthy server
+	slow         bool          // takes long even on a healthy server
+	paced        time.Duration // how long a healthy server may hold it back on purpose
 	// refusal, if it is set, returns the refusal in an answer of 200 that was decoded, or nil.
 	refusal func() error
 }
@@ -57,7 +60,7 @@ func (c *Client) call(ctx context.Context, r request, out any) (int, error) {
 	if c.only == anyServer {
 		o = c.failover(ctx, r)
 	} else {
-		o = c.attempt(ctx, c.only, r)
+		o = c.attempt(newTransfer(ctx), c.only, r)
 	}
 	if o.err == nil {
 		o.err = json.Unmarshal(o.body, out)
@@ -76,15 +79,17 @@ func (c *Client) call(ctx context.Context, r request, out any) (int, error) {
 // failover makes attempts, at most one at a time on each server, until one is
 // final. A silent server is not given up on: the next is asked as well.
 func (c *Client) failover(ctx context.Context, r request) outcome {
-	ctx, cancel := context.WithTimeout(ctx, c.cfg.Patience)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	patience, stop := context.WithTimeout(ctx, c.cfg.Patience)
+	defer stop()
 	hedge := c.cfg.Hedge
 	if r.slow {
 		hedge *= 5
 	}
 	var (
 		began    = time.Now()
-		busy     = map[int]bool{}
+		busy     = map[int]*transfer{}
 		outcomes = make(chan outcome, mostPending)
 		pending  int
 		failures int
@@ -95,18 +100,19 @@ func (c *Client) failover(ctx context.Context, r request) outcome {
 	)
 	launch := func(from int) {
 		for _, server := range c.servers.inTurn(from) {
-			if !busy[server] && pending < mostPending {
-				busy[server], latest = true, server
+			if busy[server] == nil && pending < mostPending {
+				t := newTransfer(ctx)
+				busy[server], latest = t, server
 				pending++
-				go func() { outcomes <- c.attempt(ctx, server, r) }()
+				go func() { outcomes <- c.attempt(t, server, r) }()
 				return
 			}
 		}
 	}
 	launch(c.servers.first())
-	timer := time.NewTimer(hedge)
+	timer := time.NewTimer(r.paced + hedge)
 	defer timer.Stop()
-	halfway := time.After(hedge / 2)
+	halfway := time.After(r.paced + hedge/2)
 	for {
 		select {
 		case <-halfway:
@@ -117,7 +123,7 @@ func (c *Client) failover(ctx context.Context, r request) outcome {
 			}
 
 		case <-timer.C:
-			if busy[latest] {
+			if busy[latest] != nil {
 				c.servers.failed(latest)
 			}
 			if last.status == http.StatusTooManyRequests {
@@ -125,10 +131,10 @@ func (c *Client) failover(ctx context.Context, r request) outcome {
 			} else {
 				launch(latest + 1)
 			}
-			timer.Reset(hedge)
+			timer.Reset(r.paced + hedge)
 
 		case last = <-outcomes:
-			busy[last.server] = false
+			delete(busy, last.server)
 			pending--
 			doubt = doubt || last.unknown
 			if last.status != 0 {
@@ -152,19 +158,26 @@ func (c *Client) failover(ctx context.Context, r request) outcome {
 				}
 			}
 
-		case <-ctx.Done():
+		case <-patience.Done():
 			if answered.status != 0 { // which says more than another server's silence
 				last = answered
 			}
-			for range pending { // they end with ctx, and know whether they were sent
+			spared := endAllButFurthest(busy)
+			for range pending { // they know whether they were sent
 				o := <-outcomes
-				doubt = doubt || o.unknown || o.err == nil
+				if o.server == spared {
+					last = o
+				}
+				doubt = doubt || o.unknown || o.server != spared && o.err == nil
 			}
 			last.unknown = doubt
+			if last.server == spared && last.final() {
+				return last
+			}
 			if last.err == nil {
 				last.err = errors.New("no control server answered")
 			}
-			last.err = fmt.Errorf("%w; %w", last.err, gaveUp{ctx.Err(), time.Since(began)})
+			last.err = fmt.Errorf("%w; %w", last.err, gaveUp{patience.Err(), time.Since(began)})
 			return last
 		}
 	}
@@ -180,11 +193,10 @@ func (g gaveUp) Error() string { return fmt.Sprintf("gave up after %.1f s", g.af
 func (g gaveUp) Unwrap() error { return g.cause }
 
 // attempt sends r to one server, once.
-func (c *Client) attempt(ctx context.Context, server int, r request) outcome {
-	ctx, cancel := context.WithTimeout(ctx, attemptLimit)
-	defer cancel()
+func (c *Client) attempt(t *transfer, server int, r request) outcome {
+	defer t.end()
 	var connected atomic.Bool // without a connection, nothing can have been sent
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+	ctx := httptrace.WithClientTrace(t.ctx, &httptrace.ClientTrace{
 		GotConn: func(httptrace.GotConnInfo) { connected.Store(true) },
 	})
 	req, err := http.NewRequestWithContext(ctx, r.method, c.servers.url(server)+r.path, bytes.NewReader(r.body))
@@ -203,12 +215,12 @@ func (c *Client) attempt(ctx context.Context, server int, r request) outcome {
 	}
 	resp, err := c.http.Do(req)
 	if err != nil {
-		return outcome{server: server, err: err, unknown: connected.Load()}
+		return outcome{server: server, err: t.explain(err), unknown: connected.Load()}
 	}
 	defer resp.Body.Close()
-	body, err := io.ReadAll(resp.Body)
+	body, err := io.ReadAll(io.TeeReader(resp.Body, t))
 	if err != nil {
-		return outcome{server: server, err: err, unknown: true}
+		return outcome{server: server, err: t.explain(err), unknown: true}
 	}
 
 	c.servers.answered(server)

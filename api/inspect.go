@@ -33,12 +33,13 @@ type LocalVM struct {
 
 // A Table is all that a host holds.
 type Table struct {
-	Host   string    `json:"host"`
-	Cursor uint64    `json:"cursor"`
-	Ready  bool      `json:"ready"`
-	Blocks []Block   `json:"blocks"`
-	Routes []Route   `json:"routes"`
-	VMs    []LocalVM `json:"vms" doc:"The VMs that the host runs."`
+	Host   string      `json:"host"`
+	Cursor uint64      `json:"cursor"`
+	Ready  bool        `json:"ready"`
+	Blocks []Block     `json:"blocks"`
+	Routes []Route     `json:"routes"`
+	Vacant []Vacancies `json:"vacant,omitempty" doc:"For each tenant that has any."`
+	VMs    []LocalVM   `json:"vms" doc:"The VMs that the host runs."`
 }
 
 // A Block routes one share of every tenant's CIDR to a host.
@@ -67,6 +68,17 @@ type Route struct {
 	HostID   uint32     `json:"host_id,omitempty"`
 	Host     string     `json:"host,omitempty"`
 	Seq      uint64     `json:"seq"`
+}
+
+// MostVacantListed bounds the vacant addresses that a Table lists, of all tenants together.
+const MostVacantListed = 1 << 18
+
+// Vacancies are a tenant's addresses that a host drops, whatever their blocks say: see Vacant.
+type Vacancies struct {
+	TenantID  uint32       `json:"tenant_id"`
+	Tenant    string       `json:"tenant,omitempty"`
+	Count     int          `json:"count"`
+	Addresses []netip.Addr `json:"addresses" doc:"Fewer than count only if the table has over 262,144. A trace shows any one."`
 }
 
 // A Timeline is a host's record of when it applied what. The host keeps only

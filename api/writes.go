@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"time"
 )
 
 // Do sends one write to its own endpoint. A nil error means that it is saved;
@@ -80,6 +81,7 @@ func (c *Client) Batch(ctx context.Context, ops []Op) ([]Result, error) {
 	body, _ := json.Marshal(Batch{Ops: ops}) // strings and numbers always encode
 	var answer BatchResults
 	r := request{method: http.MethodPost, path: "/v1/batch", body: body, slow: true}
+	r.paced = time.Duration(len(ops)) * batchOpTime // a second copy would count against the tenant too
 	// Servers remember the refusals of a longer batch, so all its attempts agree.
 	// A lone op that this attempt refused may yet be saved by another.
 	r.refusal = func() error {

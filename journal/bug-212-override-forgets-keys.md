@@ -20,6 +20,9 @@ The receipts stay. The log's clock starts afresh, so they end 10 minutes or more
 A repeat's answer is the first one, with a seq of the old epoch. The hosts know the VM by its new seq, so `wait=converged` looks that up.
 It would otherwise have answered 200 for a VM with no port.
 
+A restore still ends every key. The operator's guide says so, and has the orchestrator repeat its changes on that footing. Keeping the keys in a backup was tried, and undone:
+`checks/documents/restore-goes-back-to-the-backup` holds the guide to its word, and failed with 422 for an old key. It also made a backup 53 bytes larger for each key, and up to 190 MB in a flood.
+
 ## Test
 
 `TestAnOverrideKeepsTheKeysOfTheWritesThatItKeeps`. Without the fix: `after an override, the repeats made 3 changes`.

@@ -157,6 +157,10 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [216](bug-216-founder-confirms-a-limit.md) | a founder on its first day's disk confirms a limit, which is then lost | fixed |
 | [217](bug-217-quota-with-no-number.md) | in a batch, a quota with no number shuts the tenant out | fixed |
 | [218](bug-218-ignored-write-options.md) | an empty If-Match is ignored, and the limits' endpoints take no wait | fixed |
+| [220](bug-220-backup-over-a-slow-link.md) | a backup fails over a slow link, and says that no server answers | fixed |
+| [221](bug-221-batch-sent-twice.md) | the Go client sends a large batch twice, and the tenant's single writes get 429 | fixed |
+| [222](bug-222-vanished-readers.md) | a stream whose reader has vanished is kept for minutes | fixed |
+| [223](bug-223-route-list-hides-vacancies.md) | a host's list of routes leaves out its vacant addresses | fixed |
 | [230](bug-230-portless-vm-hides-later-ones.md) | a VM with no port hid every later VM of a headless host | fixed |
 | [231](bug-231-late-port-on-a-headless-host.md) | a VM whose port appeared on a headless host was never reached | fixed |
 | [232](bug-232-machine-that-joined-afresh.md) | a headless host dropped the packets of a machine that had joined afresh at its old address | fixed |

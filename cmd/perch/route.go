@@ -20,6 +20,7 @@ func routeCommand() *cobra.Command {
   exception  one address is somewhere other than its block says
   owed       the new host has not announced the address yet: packets are dropped
   marker     the VM has stopped: packets are dropped
+  vacant     its marker was released, and no VM has taken it since: packets are dropped
   local      the VM runs on this host`,
 		Example: "  perch route list host-7\n  perch route list host-7 --tenant blue --blocks",
 		Args:    exactly(1),

@@ -63,6 +63,7 @@ func (c *Cluster) ListRoutes(ctx context.Context, host, tenant string) (api.Tabl
 			return table, err
 		}
 		table.Routes = slices.DeleteFunc(table.Routes, func(r api.Route) bool { return r.TenantID != only.ID })
+		table.Vacant = slices.DeleteFunc(table.Vacant, func(v api.Vacancies) bool { return v.TenantID != only.ID })
 		table.VMs = slices.DeleteFunc(table.VMs, func(vm api.LocalVM) bool { return vm.TenantID != only.ID })
 	}
 	slices.SortFunc(table.Routes, func(a, b api.Route) int {
@@ -136,6 +137,14 @@ func PrintTable(w io.Writer, table api.Table, blocks bool) {
 	tenantName := func(name string, id uint32) string { return cmp.Or(name, fmt.Sprint("#", id)) }
 	for _, r := range table.Routes {
 		t.row(r.Kind, tenantName(r.Tenant, r.TenantID), r.Address, cmp.Or(r.Host, "-"), r.Seq)
+	}
+	for _, v := range table.Vacant {
+		for _, address := range v.Addresses {
+			t.row(api.Vacant, tenantName(v.Tenant, v.TenantID), address, "-", "-")
+		}
+		if more := v.Count - len(v.Addresses); more > 0 {
+			t.row(api.Vacant, tenantName(v.Tenant, v.TenantID), fmt.Sprint(more, " more"), "-", "-")
+		}
 	}
 	for _, vm := range table.VMs {
 		t.row("local", tenantName(vm.Tenant, vm.TenantID), vm.Address, "-", vm.Seq)

@@ -2,7 +2,9 @@ package control
 
 import (
 	"encoding/binary"
+	"fmt"
 	"net/http"
+	"net/netip"
 	"runtime"
 	"slices"
 	"strings"
@@ -59,6 +61,10 @@ func manyRoutes(count int) (routes wire.Routes) {
 func TestAHostsAnswerCostsBoundedMemory(t *testing.T) {
 	const mostMiB = 200
 	placement := route.Placement{Key: route.KeyOf(1, 1), Seq: 1, Host: 1}
+	allVacant := route.VacancyPage{Number: 1 << 12}
+	for i := range allVacant.Bits {
+		allVacant.Bits[i] = 1<<64 - 1
+	}
 	for _, c := range []struct {
 		name, path string
 		answer     wire.Answer
@@ -66,6 +72,7 @@ func TestAHostsAnswerCostsBoundedMemory(t *testing.T) {
 	}{
 		{"the routes of a host that is far behind", "routes", wire.Answer{Routes: manyRoutes(route.HistoryLimit)}, http.StatusOK},
 		{"32 MB of routes", "routes", wire.Answer{Routes: manyRoutes(8_000_000)}, http.StatusBadGateway},
+		{"134 million vacancies", "routes", wire.Answer{Vacant: slices.Repeat([]route.VacancyPage{allVacant}, 1<<15)}, http.StatusOK},
 		{"a million VMs", "summary", wire.Answer{VMs: slices.Repeat([]route.Placement{placement}, 1<<20)}, http.StatusServiceUnavailable},
 		{"a million events", "timeline", wire.Answer{Events: make([]wire.Event, 1<<20)}, http.StatusServiceUnavailable},
 	} {
@@ -79,6 +86,20 @@ func TestAHostsAnswerCostsBoundedMemory(t *testing.T) {
 				t.Errorf("want status %d, and %d MiB at most", c.status, mostMiB)
 			}
 		})
+	}
+}
+
+// Bug 223.
+func TestATableListsItsVacantAddresses(t *testing.T) {
+	r := newRig(t, 0)
+	blue := route.Tenant{ID: route.TenantID(must(r.client.Tenant(t.Context(), "blue")).ID), Seq: 3, CIDR: netip.MustParsePrefix("10.0.0.0/16"), ShareBits: 12}
+	var vacant route.Vacancies
+	vacant.Add(route.KeyOf(blue.ID, 17))
+	vacant.Add(route.KeyOf(blue.ID, 2))
+	r.answerWith(wire.Answer{Tenants: []route.Tenant{blue}, Vacant: vacant.Pages()})
+	got := must(r.client.Routes(t.Context(), "host-1")).Vacant
+	if len(got) != 1 || got[0].Tenant != "blue" || got[0].Count != 2 || fmt.Sprint(got[0].Addresses) != "[10.0.0.2 10.0.0.17]" {
+		t.Errorf("the vacant addresses are %+v", got)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -116,7 +117,7 @@ func (s *server) getRoutes(ctx context.Context, in *HostPath) (*found[api.Table]
 	known := s.namesFor(a)
 	table := api.Table{
 		Host: in.Host, Cursor: uint64(a.Cursor), Ready: a.Ready, VMs: known.localVMs(a.VMs),
-		Blocks: []api.Block{}, Routes: make([]api.Route, 0, a.Routes.Len()),
+		Vacant: known.vacancies(a.Vacant), Blocks: []api.Block{}, Routes: make([]api.Route, 0, a.Routes.Len()),
 	}
 	for _, h := range a.Hosts {
 		if h.Block != route.NoShare {
@@ -209,4 +210,30 @@ func (known names) localVMs(placements []route.Placement) []api.LocalVM {
 		vms[i].Seq = uint64(p.Seq)
 	}
 	return vms
+}
+
+// vacancies counts them all, but lists only so many: a host holds each as a bit, and can claim millions.
+func (known names) vacancies(pages []route.VacancyPage) []api.Vacancies {
+	slices.SortFunc(pages, func(a, b route.VacancyPage) int { return cmp.Compare(a.Number, b.Number) })
+	var all []api.Vacancies
+	room := api.MostVacantListed
+	for _, page := range pages {
+		id := page.Tenant()
+		if len(all) == 0 || all[len(all)-1].TenantID != uint32(id) {
+			all = append(all, api.Vacancies{TenantID: uint32(id), Tenant: known.tenantNames[id], Addresses: []netip.Addr{}})
+		}
+		v := &all[len(all)-1]
+		v.Count += page.Len()
+		for key := range page.Keys() {
+			if room == 0 {
+				break
+			}
+			v.Addresses = append(v.Addresses, known.locate(key).Address)
+			room--
+		}
+	}
+	for _, v := range all {
+		slices.SortFunc(v.Addresses, netip.Addr.Compare)
+	}
+	return all
 }

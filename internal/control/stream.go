@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/callers"
 	"github.com/kestrel-mobile/perch/internal/intent"
 	"github.com/kestrel-mobile/perch/internal/route"
 )
@@ -21,7 +22,7 @@ const (
 	// streamRest is the least time from one waking of a stream to the next, which
 	// keeps each write from waking every stream. A change after a lull does not wait.
 	streamRest  = 20 * time.Millisecond
-	streamStall = 30 * time.Second
+	streamStall = callers.MostSilence
 
 	maxStreams       = 256 // for each role: admins, readers and tenants
 	maxTenantStreams = 8

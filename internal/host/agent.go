@@ -165,6 +165,7 @@ func (a *agent) answer(q *wire.Query) *wire.Answer {
 		answer.Entry.StandIn = a.Dataplane == dataplane.KindUDP
 	} else {
 		answer = a.table.Describe(q.About == wire.AboutRoutes)
+		answer.Vacant = vacanciesOf(a.table, answer.Tenants)
 	}
 	answer.ID, answer.Reached, answer.Ready = q.ID, true, a.speaker.Ready()
 	answer.Malformed, answer.Foreign = a.plane.Dropped()
@@ -174,6 +175,16 @@ func (a *agent) answer(q *wire.Query) *wire.Answer {
 	}
 	answer.Clock = uint64(time.Now().UnixNano())
 	return answer
+}
+
+func vacanciesOf(table *fib.Table, tenants []route.Tenant) []route.VacancyPage {
+	var vacant route.Vacancies
+	for _, t := range tenants {
+		for key := range table.Vacant(t.ID) {
+			vacant.Add(key)
+		}
+	}
+	return vacant.Pages()
 }
 
 // Locked implements dataplane.Agent.

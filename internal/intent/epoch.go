@@ -62,7 +62,7 @@ func (s *State) MostHostsToSkip() uint32 {
 	return uint32(route.MaxHost/2 - min(s.hostIDs.last, route.MaxHost/2))
 }
 
-// WithoutPast returns the snapshot less what a new epoch would drop, which can be most of it.
+// WithoutPast returns the snapshot less what a restore does without, which can be most of it.
 func (snap Snapshot) WithoutPast() *Snapshot {
 	snap.receipts = nil
 	snap.sums = nil

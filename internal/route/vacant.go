@@ -96,15 +96,36 @@ func (v *Vacancies) Of(id TenantID) iter.Seq[Key] {
 			if tenantOfPage(number) != id {
 				continue
 			}
-			for i, word := range p {
-				for ; word != 0; word &= word - 1 {
-					if !yield(keyAt(number, i*64+bits.TrailingZeros64(word))) {
-						return
-					}
-				}
+			if !eachKey(number, p, yield) {
+				return
 			}
 		}
 	}
+}
+
+// Keys yields the vacant addresses of a page.
+func (p *VacancyPage) Keys() iter.Seq[Key] {
+	return func(yield func(Key) bool) { eachKey(p.Number, &p.Bits, yield) }
+}
+
+// Len returns how many addresses of a page are vacant.
+func (p *VacancyPage) Len() (n int) {
+	for _, word := range p.Bits {
+		n += bits.OnesCount64(word)
+	}
+	return n
+}
+
+// eachKey reports whether yield took them all.
+func eachKey(number uint64, p *[pageWords]uint64, yield func(Key) bool) bool {
+	for i, word := range p {
+		for ; word != 0; word &= word - 1 {
+			if !yield(keyAt(number, i*64+bits.TrailingZeros64(word))) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // Pages returns a copy of the set, in order.

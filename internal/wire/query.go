@@ -50,6 +50,7 @@ type Answer struct {
 	Tenants []route.Tenant
 	Hosts   []route.Host
 	Routes  Routes
+	Vacant  []route.VacancyPage
 
 	// For AboutTimeline. First is above Query.After if events were overwritten.
 	First  uint64 // how many events came before these
@@ -61,8 +62,9 @@ type Answer struct {
 
 // These bound the memory that an Answer can decode to. Its routes stay packed.
 const (
-	mostVMs     = 1 << 16 // far above any limit of VMs on a host
-	mostTenants = 1 << 18
+	mostVMs          = 1 << 16 // far above any limit of VMs on a host
+	mostTenants      = 1 << 18
+	mostVacancyPages = 1 << 16 // all the addresses of 4,096 tenants with a /16
 )
 
 // MostEvents is as many as an Answer may have. The asker gets the rest with its next.
@@ -121,6 +123,7 @@ func (m *Answer) fields(c *coder) {
 	if c.reading {
 		m.Routes.data = bytes.Clone(m.Routes.data)
 	}
+	shortList(c, &m.Vacant, mostVacancyPages, (*coder).vacancyPage)
 	c.uint64(&m.First)
 	shortList(c, &m.Events, MostEvents, func(c *coder, e *Event) {
 		number(c, &e.Kind, EventVM)

@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"github.com/kestrel-mobile/perch/internal/listen"
@@ -17,6 +18,9 @@ import (
 const (
 	// socketBuffer bounds the kernel's memory for a peer that reads nothing, or is not read.
 	socketBuffer = 128 << 10
+
+	// MostSilence is how long a peer may take nothing of what it is sent.
+	MostSilence = 30 * time.Second
 
 	// A source with no more than this many anonymous connections is not taken for the cause of a flood.
 	ordinaryConnections = 128
@@ -85,6 +89,7 @@ func (l *listener) wrap(socket net.Conn) *Conn {
 		// If either fails, the system's own limit holds.
 		_ = tcp.SetReadBuffer(socketBuffer)
 		_ = tcp.SetWriteBuffer(socketBuffer)
+		limitSilence(tcp)
 	}
 	paced := newPacedSocket(socket, &l.turns)
 	return &Conn{
@@ -96,6 +101,16 @@ func (l *listener) wrap(socket net.Conn) *Conn {
 		frameRate: rate.NewLimiter(anonymousFrameRate, anonymousFrameBurst),
 		wake:      make(chan struct{}, 1),
 		streams:   map[uint32]Caller{},
+	}
+}
+
+// limitSilence has the kernel end a connection whose peer has acknowledged nothing for MostSilence.
+// No write deadline would: a quiet stream takes hours to fill the socket's buffer.
+func limitSilence(tcp *net.TCPConn) {
+	if raw, err := tcp.SyscallConn(); err == nil { // or else it is closed already
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(MostSilence.Milliseconds()))
+		})
 	}
 }
 

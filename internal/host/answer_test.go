@@ -1,0 +1,45 @@
+package host
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-mobile/perch/internal/dataplane"
+	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
+)
+
+// Bug 223.
+func TestAHostsTableHasItsVacancies(t *testing.T) {
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		t.Fatal(err)
+	}
+	a := readyAgent(t, authority, pki.Host, 1)
+	a.plane = noDrops{}
+	var vacant route.Vacancies
+	vacant.Add(route.KeyOf(1, 2))
+	snapshot := &wire.Update{
+		To: 9, Snapshot: true, Vacant: vacant.Pages(),
+		Hosts:   []route.Host{{ID: 1, Seq: 1, Addr: tunnelOf(1)}},
+		Tenants: []route.Tenant{{ID: 1, Seq: 2, CIDR: netip.MustParsePrefix("10.0.0.0/16"), ShareBits: 12}},
+	}
+	a.speaker.Connect(1, nowhere{}, 0)
+	for _, m := range []wire.Message{&wire.Assign{Greeting: true, Whole: true}, snapshot} {
+		if err := a.speaker.Receive(1, m, 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := a.answer(&wire.Query{About: wire.AboutRoutes}).Vacant; !slices.Equal(got, vacant.Pages()) {
+		t.Errorf("the table has %d pages of vacancies, want 1", len(got))
+	}
+	if got := a.answer(&wire.Query{About: wire.AboutSummary}).Vacant; len(got) != 0 {
+		t.Error("a summary has the vacancies, and may grow too large for a reflector")
+	}
+}
+
+type noDrops struct{ dataplane.Plane }
+
+func (noDrops) Dropped() (malformed, foreign uint64) { return 0, 0 }
