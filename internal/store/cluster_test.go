@@ -101,13 +101,14 @@ type cluster struct {
 	testing.TB
 	dir                  string
 	authority            *pki.Authority
-	controls, reflectors []string          // the members; only the test's own goroutine changes them
-	direct               bool              // no proxies: for benchmarks
-	traceless            bool              // a server's old disk comes back as from a snapshot of the file system
-	halted               atomic.Bool       // the machines say that a host has shown a rollback
-	carried              atomic.Int64      // how many bytes the proxies have passed on
-	unchecked            sync.Map          // the names of the servers that have not passed their check for a rollback
-	unreadable           map[string]string // by server, from its next start: see history
+	controls, reflectors []string               // the members; only the test's own goroutine changes them
+	direct               bool                   // no proxies: for benchmarks
+	traceless            bool                   // a server's old disk comes back as from a snapshot of the file system
+	halted               atomic.Bool            // the machines say that a host has shown a rollback
+	carried              atomic.Int64           // how many bytes the proxies have passed on
+	slowLink             atomic.Pointer[string] // the server to which others send slowly
+	unchecked            sync.Map               // the names of the servers that have not passed their check for a rollback
+	unreadable           map[string]string      // by server, from its next start: see history
 	log                  *logbook
 	claim                func(dir string) error
 

@@ -60,6 +60,7 @@ type node struct {
 	failover    failover
 	notary      *notary
 	otherDisks  otherDisks
+	limits      sync.Map // a *messageLimit for each *link.Link
 	uncommitted budget
 	changing    chan struct{} // held by whoever changes the roster
 	tuning      sync.Mutex    // held by whoever changes Raft's settings

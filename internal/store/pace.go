@@ -42,6 +42,7 @@ func (p *electionPace) round(hasLeader bool, term uint64, own, others time.Durat
 
 // wait returns how long a follower without a leader waits before it stands. One that may have voted waits
 // a round for the result. If no term has begun, as when the leader has only lost its lease, none is coming.
+// A candidate waits as long: pre-votes need no disk, and Raft starts its timer afresh when a term makes the wait longer.
 func (p *electionPace) wait(round time.Duration) time.Duration {
 	if p.rounds == 0 {
 		return silence
@@ -100,7 +101,7 @@ func (n *node) paceElections(pace *electionPace, hasLeader bool, term uint64) {
 	}
 	n.tune(func(c *raft.ReloadableConfig) {
 		if c.HeartbeatTimeout != never {
-			c.HeartbeatTimeout, c.ElectionTimeout = wait, round
+			c.HeartbeatTimeout, c.ElectionTimeout = wait, pace.wait(round)
 		}
 	})
 }

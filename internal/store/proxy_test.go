@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/kestrel-mobile/perch/internal/roster"
 )
@@ -63,6 +64,9 @@ func (c *cluster) proxy(listener net.Listener, name string) {
 				return
 			}
 			c.carried.Add(int64(n))
+			if slow := c.slowLink.Load(); slow != nil && *slow == pair[1] && pair[0][0] == 'c' {
+				time.Sleep(time.Duration(n) * 8 * time.Microsecond) // 1 Mbit/s
+			}
 			if _, werr := to.Write(buf[:n]); err != nil || werr != nil {
 				return
 			}

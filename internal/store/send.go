@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
+	"time"
 
 	"github.com/hashicorp/raft"
 
@@ -16,6 +18,43 @@ import (
 // messageSize is about the most that one call carries, so that heartbeats on
 // the same link are never far behind.
 const messageSize = 256 << 10
+
+// A messageLimit makes the calls to one server smaller after one has failed. On a slow link the ping behind a
+// full one comes too late, which ends the connection. The limit grows back for as long as that adds little time.
+type messageLimit struct {
+	mu       sync.Mutex
+	halvings int
+	quickest time.Duration // of the full calls since the last failure
+}
+
+const mostHalvings = 5
+
+func (n *node) limitFor(to *link.Link) *messageLimit {
+	limit, known := n.limits.Load(to)
+	if !known {
+		limit, _ = n.limits.LoadOrStore(to, new(messageLimit))
+	}
+	return limit.(*messageLimit)
+}
+
+func (m *messageLimit) size() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return messageSize >> m.halvings
+}
+
+// sent takes the outcome of a call, which was full if there was more to send.
+func (m *messageLimit) sent(full bool, took time.Duration, err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err != nil {
+		m.halvings, m.quickest = mostHalvings, time.Hour
+	} else if full && m.halvings > 0 {
+		if m.quickest = min(m.quickest, took); took < m.quickest+silence/2 {
+			m.halvings--
+		}
+	}
+}
 
 var (
 	errBelowFloor = errors.New("the candidate may lack confirmed writes")
@@ -38,7 +77,7 @@ func (t transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, req *ra
 		return errDiskHangs // Raft would go on sending heartbeats, and so keep the lead
 	}
 	heartbeat := isHeartbeat(req)
-	req.Entries = firstMessage(req.Entries)
+	entries := req.Entries
 	for {
 		g := t.entryGate(req.Term)
 		peer, err := g.follower(id)
@@ -48,7 +87,12 @@ func (t transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, req *ra
 		if !heartbeat {
 			req.LeaderCommitIndex = max(req.LeaderCommitIndex, g.finalIndex())
 		}
+		limit, began := t.limitFor(g.council.servers[peer]), time.Now()
+		req.Entries = firstMessage(entries, limit.size())
 		reply, err := g.send(g.ctx, peer, req)
+		if len(entries) > 0 {
+			limit.sent(len(req.Entries) < len(entries), time.Since(began), err)
+		}
 		if err == nil {
 			g.sawRun(peer, reply.Run)
 			t.adoptLaterTerm(req, reply.Response.Term)
@@ -96,10 +140,10 @@ func isHeartbeat(req *raft.AppendEntriesRequest) bool {
 
 // firstMessage returns the entries that fit in one call. Raft goes by what is left
 // in its request, and sends the rest next.
-func firstMessage(entries []*raft.Log) []*raft.Log {
+func firstMessage(entries []*raft.Log, limit int) []*raft.Log {
 	size := 0
 	for i, entry := range entries {
-		if size += len(entry.Data); size >= messageSize {
+		if size += len(entry.Data); size >= limit {
 			return entries[:i+1]
 		}
 	}
@@ -203,7 +247,7 @@ func (t transport) InstallSnapshot(id raft.ServerID, _ raft.ServerAddress, req *
 		t.stop(fmt.Errorf("cannot read the snapshot: %w", err))
 		return err
 	}
-	for sendPieces(ctx, to, req, resp, state) != nil { // tried again here, as entries are
+	for sendPieces(ctx, to, t.limitFor(to), req, resp, state) != nil { // tried again here, as entries are
 		sleep(ctx, silence)
 		if err := t.awaitFollower(ctx, to, req.Term); err != nil {
 			return err
@@ -212,10 +256,12 @@ func (t transport) InstallSnapshot(id raft.ServerID, _ raft.ServerAddress, req *
 	return nil
 }
 
-func sendPieces(ctx context.Context, to *link.Link, req *raft.InstallSnapshotRequest, resp *raft.InstallSnapshotResponse, state []byte) error {
+func sendPieces(ctx context.Context, to *link.Link, limit *messageLimit, req *raft.InstallSnapshotRequest, resp *raft.InstallSnapshotResponse, state []byte) error {
 	for offset := int64(0); offset < req.Size; {
-		piece := Piece{Request: *req, Offset: offset, Data: state[offset:min(offset+messageSize, req.Size)]}
+		piece := Piece{Request: *req, Offset: offset, Data: state[offset:min(offset+int64(limit.size()), req.Size)]}
+		began := time.Now()
 		reply, err := link.Call[Reply[raft.InstallSnapshotResponse]](ctx, to, "Install", &piece)
+		limit.sent(offset+int64(len(piece.Data)) < req.Size, time.Since(began), err)
 		if err != nil {
 			return err
 		}

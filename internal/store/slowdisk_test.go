@@ -3,8 +3,11 @@ package store
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/hashicorp/raft"
 
 	"github.com/kestrel-mobile/perch/internal/disk"
 	"github.com/kestrel-mobile/perch/internal/knownbug"
@@ -128,5 +131,48 @@ func TestRoundsThatFailAllowForWhatOtherDisksWereSeenToTake(t *testing.T) {
 		if got := pace.round(false, uint64(3+i), 0, others); got != want {
 			t.Errorf("round %d gets %v, want %v", i+1, got, want)
 		}
+	}
+}
+
+// Bug 257. It takes a few seconds to send all that the server lacks, and two to send a full message.
+func TestAServerCatchesUpBehindASlowLink(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"by the log", "by a snapshot"} {
+		t.Run(way, func(t *testing.T) {
+			c := newCluster(t, 3, 3)
+			leader, followers := c.roles()
+			far := followers[0]
+			c.kill(far)
+			for i := range 20 {
+				c.write(leader, fmt.Sprint(i, " ", strings.Repeat("x", 16<<10)))
+			}
+			if way == "by a snapshot" {
+				for _, name := range []string{leader, followers[1]} {
+					n := c.node(name).running()
+					n.tune(func(c *raft.ReloadableConfig) { c.TrailingLogs = 0 })
+					must(0, n.raft.Snapshot().Error())
+				}
+			}
+			want := len(c.read(leader))
+			c.slowLink.Store(&far)
+			c.start(far)
+			c.until(far+" has caught up", func() bool { return len(c.node(far).history.list()) >= want })
+		})
+	}
+}
+
+// Bug 258.
+func TestACandidateThatHasBegunNoTermTriesAgainSoonHoweverSlowItsDisk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	leader, _ := c.roles()
+	n := c.node(leader).running()
+	c.cut(leader)
+	c.until(leader+" stands", func() bool { return n.raft.State() == raft.Candidate })
+	n.disk.took.add(time.Second) // it writes nothing while it is cut off
+	n.disk.took.add(time.Second)
+	time.Sleep(4 * watchEvery)
+	if limit := n.raft.ReloadableConfig().ElectionTimeout; limit != silence {
+		t.Errorf("after a pre-vote that failed it waits %v", limit)
 	}
 }

@@ -1,0 +1,27 @@
+# Bug 257: a control server behind a link of 1 Mbit/s never catches up
+
+State: fixed
+
+Found by the tester of the store.
+
+## How it showed
+
+`checks/run server-catches-up`. A server was sent 5.0 MB in 40 s for a snapshot of 0.9 MB, and never had it. The loss of another server then stopped all writes.
+
+## Cause
+
+A call carries up to 256 KiB, which takes 2 s there. The link's ping waited behind it for too long, the connection was dropped, and the snapshot began again. It is [bug 51](bug-51-slow-link.md), in the store.
+
+## Fix
+
+After a call to a server has failed, the next carry 8 KiB. That doubles again for as long as a call takes under 0.1 s more than the quickest. Entries and snapshots share the limit.
+One entry is never split, so a link that cannot carry the largest batch in 0.8 s can still lose its connection over it.
+
+## Test
+
+`TestAServerCatchesUpBehindASlowLink` has a case for the log, and one for a snapshot. Without the fix one of them printed `gave up waiting until c1 has caught up`.
+The script passed, in its one run: 1.0 MB were sent, in 8.3 s.
+
+## Cost
+
+Five more calls when a server returns with much to catch up on.
