@@ -151,7 +151,8 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	log, err := store.Open(store.Config{
 		Dir: cfg.DataDir, Claim: cfg.Node.Claim, Endpoint: endpoint, Rosters: cfg.Node, Authority: cfg.Node.Authority,
-		Lost: s.machine.lostEpoch, Checked: hasPassed, Withhold: s.machine.withhold, Replayed: s.recallBeats, Lineage: s.machine, Tokens: s.machine.tokens, Logger: cfg.Logger,
+		Lost: s.machine.lostEpoch, Checked: hasPassed, Withhold: s.machine.withhold, OnceShown: s.machine.onceShown,
+		Replayed: s.recallBeats, Lineage: s.machine, Tokens: s.machine.tokens, Logger: cfg.Logger,
 	}, s.machine)
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@ type withheld struct {
 	term     uint64 // it ends once a rollback has been ruled out in this term, or a later one
 	history  intent.History
 	snapshot *intent.Snapshot
+	atEnd    func() // see onceShown; may be nil
 }
 
 // withhold is what store.Config.Withhold needs.
@@ -28,6 +29,19 @@ func (m *machine) withhold(term uint64) {
 	m.withheld.term = max(m.withheld.term, term)
 }
 
+// onceShown is what store.Config.OnceShown needs.
+func (m *machine) onceShown(do func()) {
+	m.mu.Lock()
+	held := m.withheld
+	if held != nil {
+		held.atEnd = do
+	}
+	m.mu.Unlock()
+	if held == nil {
+		do()
+	}
+}
+
 // noteChecked says that some server has passed its check in a term. mu must be held.
 func (m *machine) noteChecked(term uint64) {
 	if m.state.Halted() != nil {
@@ -35,6 +49,9 @@ func (m *machine) noteChecked(term uint64) {
 	}
 	m.checkedTerm = max(m.checkedTerm, term)
 	if m.withheld != nil && m.withheld.term <= m.checkedTerm {
+		if m.withheld.atEnd != nil {
+			m.withheld.atEnd()
+		}
 		m.withheld = nil
 		m.changed.raise()
 	}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -48,7 +49,12 @@ func TestWhatEndsTheWithholdingOfChanges(t *testing.T) {
 				before := m.seq()
 				m.withhold(skipped)
 				m.Apply(2, tenant("green"))
+				var published atomic.Bool
+				m.onceShown(func() { published.Store(true) })
 				test.then(r)
+				if published.Load() != test.shown {
+					r.Errorf("a roster that was committed with it is published: %v", published.Load())
+				}
 
 				want := before
 				if test.shown {

@@ -2,6 +2,7 @@ package enrol_test
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/disk"
 	"github.com/kestrel-mobile/perch/internal/intent"
 	"github.com/kestrel-mobile/perch/internal/lab"
+	"github.com/kestrel-mobile/perch/internal/roster"
 )
 
 // lastEntry returns the end of a stopped control server's log.
@@ -22,6 +24,14 @@ func lastEntry(server *lab.Node) (last raft.Log) {
 	_, end := log.Bounds()
 	must(0, log.GetLog(end, &last))
 	return last
+}
+
+// byEndOfLog sorts stopped control servers, with the one that has come furthest first.
+func byEndOfLog(servers []*lab.Node) []*lab.Node {
+	return slices.SortedFunc(slices.Values(servers), func(a, b *lab.Node) int {
+		p, q := lastEntry(a), lastEntry(b)
+		return slices.Compare([]uint64{q.Term, q.Index}, []uint64{p.Term, p.Index})
+	})
 }
 
 // leaveInFlight adds a write to a stopped server's log, as if it had led, and died before it could pass that on.
@@ -37,14 +47,12 @@ func leaveInFlight(server *lab.Node, op api.Op) {
 
 // Bug 152. The snapshot has a move that the cluster went on without. The rollback commits it, and
 // host-4, which has been away since before the snapshot, could take it, and show it to the newer disks.
+// Bug 244. It also has the start of a removal, whose roster every node would save in its node directory.
 func TestTheNewerDisksEndAHaltThoughTheSnapshotHadAWriteInFlight(t *testing.T) {
 	c := newCloud(t, 3)
 	c.do(lab.Pause, "host-4")
 	c.do(lab.Kill, "controls", "reflectors")
-	controls := slices.SortedFunc(slices.Values(c.lab.Controls()), func(a, b *lab.Node) int {
-		p, q := lastEntry(a), lastEntry(b)
-		return slices.Compare([]uint64{q.Term, q.Index}, []uint64{p.Term, p.Index})
-	})
+	controls := byEndOfLog(c.lab.Controls())
 	goBack := []string{controls[0].Name, controls[1].Name, "reflectors"}
 	keepDisks := func() (putBack func()) {
 		var disks []func()
@@ -59,6 +67,7 @@ func TestTheNewerDisksEndAHaltThoughTheSnapshotHadAWriteInFlight(t *testing.T) {
 	}
 	withoutTheMove := keepDisks()
 	leaveInFlight(controls[0], api.Op{Verb: api.Move, Tenant: "blue", VM: "web", Host: "host-3"})
+	leaveRemovalInFlight(controls[0])
 	older := keepDisks()
 	withoutTheMove()
 	c.do(lab.Restart, "controls", "reflectors")
@@ -85,5 +94,35 @@ func TestTheNewerDisksEndAHaltThoughTheSnapshotHadAWriteInFlight(t *testing.T) {
 	newer()
 	c.do(lab.Restart, "controls", "reflectors")
 	c.eventually("host-4 has caught up", func() bool { return c.delivers("host-4", c.blue, c.web.Address, 2) })
+	c.putTenant("red")
+}
+
+// leaveRemovalInFlight is leaveInFlight, for the first step of the last reflector's removal.
+func leaveRemovalInFlight(server *lab.Node) {
+	last := lastEntry(server)
+	log := must(disk.OpenLog(filepath.Join(server.DataDir, "log")))
+	defer log.Close()
+	var first raft.Log // which has a lab's only roster
+	must(0, log.GetLog(1, &first))
+	configuration := raft.DecodeConfiguration(first.Data)
+	var members roster.Roster
+	must(0, json.Unmarshal([]byte(configuration.Servers[0].Address), &members))
+	members.Version++
+	members.Reflectors[len(members.Reflectors)-1].State = roster.Leaving
+	configuration.Servers[0].Address = raft.ServerAddress(members.Statement())
+	must(0, log.StoreLog(&raft.Log{Index: last.Index + 1, Term: last.Term, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(configuration)}))
+}
+
+// The other side of bug 244: with no rollback, the roster is only late.
+func TestARemovalThatWasInFlightAtALossOfPowerIsFinished(t *testing.T) {
+	c := newCloud(t, 3)
+	c.do(lab.Kill, "controls", "reflectors")
+	controls := byEndOfLog(c.lab.Controls())
+	leaveRemovalInFlight(controls[0])
+	c.do(lab.Restart, controls[0].Name, controls[1].Name, "reflectors")
+	c.eventually("the reflector is removed", func() bool {
+		members, err := c.client.Members(t.Context())
+		return err == nil && !slices.ContainsFunc(members.Items, func(m api.Member) bool { return m.Name == "reflector-3" })
+	})
 	c.putTenant("red")
 }

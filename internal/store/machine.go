@@ -179,8 +179,10 @@ func (r *replica) noteReplay() {
 	}
 }
 
-// StoreConfiguration publishes a roster before any later command is applied.
-func (r *replica) StoreConfiguration(_ uint64, c raft.Configuration) { r.publish(rosterOf(c)) }
+// StoreConfiguration publishes a roster before any later command is shown to a reflector.
+func (r *replica) StoreConfiguration(index uint64, c raft.Configuration) {
+	r.withholding.commitRoster(index, rosterOf(c), r.publish)
+}
 
 func (r *replica) settle(id uint64, out Outcome) {
 	if e, ok := r.expected[id]; ok {

@@ -25,7 +25,7 @@ func (n *node) steward() {
 	var earlier guard.Position // applied one round ago
 	for ; sleep(n.ctx, watchEvery); earlier = n.store.machine.position() {
 		n.store.rememberRemoved(n.store.Roster())
-		if n.raft.State() != raft.Leader {
+		if n.raft.State() != raft.Leader || n.store.withholdsRoster() {
 			continue
 		}
 		mark, latest := n.disk.seated()
@@ -112,7 +112,7 @@ func (n *node) reseat(ctx context.Context, plan func(roster.Roster) (*seat, erro
 			}
 			return nil
 		})
-		if _, now := n.disk.seated(); err != nil || now != latest {
+		if _, now := n.disk.seated(); err != nil || now != latest || n.store.withholdsRoster() {
 			return roster.Roster{}, errNotLeading
 		}
 

@@ -76,6 +76,9 @@ type Config struct {
 	// Replayed, if not nil, is called whenever the machine has taken a step, and still holds
 	// nothing but what was committed before this process started.
 	Replayed func()
+	// OnceShown, if not nil, calls do at once if the machine withholds nothing, and otherwise
+	// just before that ends. Only the latest do need be kept.
+	OnceShown func(do func())
 	// Lineage, if not nil, is the machine's part in noticing a fork. See fork.go.
 	Lineage Lineage
 	// Tokens, if not nil, is what the witnesses keep for a restore. See tokens.go.
@@ -161,6 +164,7 @@ func Open(cfg Config, machine Machine) (*Store, error) {
 	}
 	s.machine.withholding.withhold, s.machine.withholding.skip = cfg.Withhold, first.disk.vote.Unchecked
 	s.machine.replayed, s.machine.replayEnd = cfg.Replayed, first.commits.atStart.Index
+	s.machine.withholding.shown = cfg.OnceShown
 	s.workers.Go(func() { link.Serve(s.ctx, cfg.Endpoint, cfg.Rosters, Protocol, service{s}) })
 	s.workers.Go(s.mesh.ServeDetours)
 	s.workers.Go(s.stopOnceRemoved)

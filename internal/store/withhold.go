@@ -1,6 +1,10 @@
 package store
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/kestrel-mobile/perch/internal/roster"
+)
 
 // A disk that went back can end in entries that were never committed, and that the lost history
 // has replaced. The next leader commits them, before anybody can show the rollback. No client hears
@@ -8,6 +12,7 @@ import "sync"
 //
 // So from a skip of terms until the check for a rollback has passed, the machine shows the reflectors
 // only what this server knew to be committed before. Most servers know that of a confirmed write (acknowledge.go).
+// A roster is kept back for as long: every node would save it, and then take the newer disks for old ones.
 
 // An uncheckedSkip is a skip of terms that no check has yet followed. The zero value is none.
 // It is kept with the vote, for after a restart the commit record has those entries too.
@@ -19,9 +24,11 @@ type uncheckedSkip struct {
 // withholding outlasts a server's nodes, as its machine does.
 type withholding struct {
 	withhold func(term uint64) // see [Config]; may be nil
+	shown    func(do func())   // see [Config.OnceShown]; may be nil
 
-	mu   sync.Mutex
-	skip uncheckedSkip
+	mu     sync.Mutex
+	skip   uncheckedSkip
+	newest roster.Roster // of those that have been committed, whether or not it has been published
 }
 
 func (w *withholding) current() uncheckedSkip {
@@ -35,6 +42,32 @@ func (w *withholding) before(index uint64) {
 	if skip := w.current(); w.withhold != nil && skip.Term != 0 && index > skip.After {
 		w.withhold(skip.Term)
 	}
+}
+
+// commitRoster publishes the roster at an index as soon as the machine shows what follows it.
+func (w *withholding) commitRoster(index uint64, r roster.Roster, publish func(roster.Roster)) {
+	w.before(index)
+	if w.shown == nil {
+		publish(r)
+		return
+	}
+	w.mu.Lock()
+	if r.Version > w.newest.Version {
+		w.newest = r
+	}
+	w.mu.Unlock()
+	w.shown(func() { publish(w.newestRoster()) })
+}
+
+func (w *withholding) newestRoster() roster.Roster {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.newest
+}
+
+// withholdsRoster reports whether a committed roster has yet to be published.
+func (s *Store) withholdsRoster() bool {
+	return s.machine.withholding.newestRoster().Version > s.Roster().Version
 }
 
 // noteSkip counts a skip to a term, at a time when the log was known to be committed up to an index.
