@@ -169,6 +169,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [242](bug-242-second-hello-takes-no-turn.md) | a stranger's second TLS hellos take no turn, and stop writes | fixed |
 | [243](bug-243-override-gives-a-false-reason.md) | a refused override gives a false reason, if the server does not run as root | fixed |
 | [244](bug-244-rollback-commits-a-roster.md) | a rollback commits a change of members, and the newer disks then pass for old ones | fixed |
+| [245](bug-245-every-reflector-has-expired.md) | once every reflector's certificate has expired, restarted servers can invite none of them | fixed |
 | [250](bug-250-hosts-never-find-a-restore.md) | if the reflectors are lost with the control servers, no host follows the restore | fixed |
 | [251](bug-251-restored-server-starts-late.md) | a restored server's first start erases what the old servers confirmed after the restore | fixed |
 | [252](bug-252-second-host-at-one-ip.md) | a second host at a running host's IP makes every kernel drop the first one's packets | fixed |

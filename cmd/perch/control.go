@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -55,7 +56,7 @@ on where every VM runs, and tells the reflectors. Run 1, 3 or 5.`,
 	flags.DurationVar(&cfg.TimeEvery, "time-every", time.Second, "how often a change is timed to the last host, for the metrics; 0 is never")
 	flags.DurationVar(&cfg.CertificateLife, "certificate-life", pki.DefaultLife, "how long the certificates that it signs last; nodes renew them after a third of that")
 	flags.Uint8Var(&cfg.ShareBits, "share-bits", 12, "cut every CIDR into 2^N shares, one for each host; fixed by the cluster's first write")
-	cmd.AddCommand(overrideCommand())
+	cmd.AddCommand(overrideCommand(), renewCommand())
 	return cmd
 }
 
@@ -92,5 +93,32 @@ one server. The changes that the servers lack are lost. Read docs/rollback.md fi
 	// that it saves was not measured. It is off as confirmed writes can be lost. Turn it on only once the servers or
 	// disks that have them are gone for good. See journal/store-guard.md and journal/rollback.md.
 	cmd.Flags().BoolVar(&accepted, "accept-data-loss", false, "confirm that writes may be lost")
+	return cmd
+}
+
+func renewCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "renew",
+		Short: "Sign a reflector's certificate again, when all have expired",
+		Long: `Control servers that have all restarted wait for a reflector, and give no invitation
+until one answers. If every reflector's certificate has expired, run this on a control
+server's machine, with one of those certificates as its input. Put the output in its
+place, and start that reflector. It lasts a day, and the reflector renews it by itself.`,
+		Example: "  perch control renew > new.pem < old.pem",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			old, err := io.ReadAll(cmd.InOrStdin())
+			if err != nil {
+				return err
+			}
+			renewed, err := enrol.RenewReflector(dir, old)
+			if err == nil {
+				_, err = cmd.OutOrStdout().Write(renewed)
+			}
+			return err
+		},
+	}
+	cmd.Flags().StringVar(&dir, "node-dir", node.DefaultDir, "the control server's node `DIR`")
 	return cmd
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -164,4 +165,32 @@ func TestARemovedHostIsLockedOutAndItsBlockPassedOn(t *testing.T) {
 	if got := s.probe(11, blue, away.Address); got != 4 {
 		t.Errorf("host %d delivers for a VM that has come home", got)
 	}
+}
+
+// Bug 245. The server waits for the reflector, and the reflector cannot start without an invitation.
+func TestTheLastReflectorComesBackAfterItsCertificateHasExpired(t *testing.T) {
+	s := newSite(t)
+	s.found("--certificate-life 5s")
+	s.join("reflector-1", 5, "")
+	s.run("perch status --wait 30s")
+	s.stop("control-1")
+	s.stop("reflector-1")
+	time.Sleep(5 * time.Second)
+	s.start("control-1", s.advice["control-1"], "")
+	s.fails("perch reflector --node-dir reflector-1", "expired at .*'perch control renew --help'")
+
+	renew := func(name string) ([]byte, error) {
+		cmd := s.command("perch control renew --node-dir control-1")
+		cmd.Stdin = strings.NewReader(s.read(name + "/cert.pem"))
+		return cmd.Output()
+	}
+	if _, err := renew("control-1"); err == nil {
+		t.Error("it renewed a certificate that is no reflector's")
+	}
+	must(0, os.WriteFile(filepath.Join(s.dir, "reflector-1/cert.pem"), must(renew("reflector-1")), 0o600))
+	s.start("reflector-1", s.advice["reflector-1"], "")
+	s.eventually("a host can be invited", func() bool {
+		_, err := s.try("perch invite host")
+		return err == nil
+	})
 }

@@ -123,8 +123,12 @@ func (c *Credentials) Expired() error {
 	if !time.Now().After(end) {
 		return nil
 	}
+	otherwise := ""
+	if c.Role == Reflector {
+		otherwise = ". If no invitation can be had, because the control servers wait for a reflector, see 'perch control renew --help'"
+	}
 	return fmt.Errorf("the certificate of %s expired at %s: if this machine's clock is right, get a token from 'perch invite %s --name %[1]s', "+
-		"and run 'perch join TOKEN' here; the node keeps its id and all that it has", c.Name, end.Format(time.RFC3339), c.Role)
+		"and run 'perch join TOKEN' here; the node keeps its id and all that it has%[4]s", c.Name, end.Format(time.RFC3339), c.Role, otherwise)
 }
 
 // Replace takes a renewed certificate, from a messenger who need not be trusted.
