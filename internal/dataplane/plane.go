@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/netip"
 	"syscall"
 	"time"
@@ -57,11 +58,11 @@ type Config struct {
 	ProbeKey []byte
 	Logger   *slog.Logger
 	// NoProbe, unless nil, is offered each datagram for the Probe address that is no request. It reports whether it took it.
-	NoProbe func(datagram []byte, from netip.AddrPort) bool
+	NoProbe func(conn *net.UDPConn, datagram []byte, from netip.AddrPort) bool
 }
 
-func (c Config) takenElsewhere(datagram []byte, from netip.AddrPort) bool {
-	return c.NoProbe != nil && c.NoProbe(datagram, from)
+func (c Config) takenElsewhere(conn *net.UDPConn, datagram []byte, from netip.AddrPort) bool {
+	return c.NoProbe != nil && c.NoProbe(conn, datagram, from)
 }
 
 // Kind names a data plane. All hosts of a cluster must have the same.

@@ -86,7 +86,7 @@ func (t *tunnelProbes) serveRequests() {
 		}
 		request, err := probe.ParseRequest(in[:n], signer)
 		if err != nil {
-			if !t.takenElsewhere(in[:n], asker) {
+			if !t.takenElsewhere(t.requests, in[:n], asker) {
 				t.malformed.Add(1)
 			}
 			continue

@@ -92,7 +92,7 @@ func (u *UDP) serve(conn *net.UDPConn, handle func(*worker, []byte, netip.AddrPo
 func (w *worker) originate(datagram []byte, asker netip.AddrPort) {
 	request, err := probe.ParseRequest(datagram, w.signer)
 	if err != nil {
-		if !w.takenElsewhere(datagram, asker) {
+		if !w.takenElsewhere(w.probes, datagram, asker) {
 			w.Malformed.Add(1)
 		}
 		return

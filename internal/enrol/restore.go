@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/link"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/renew"
 	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/session"
@@ -132,7 +134,14 @@ func lastRoster(ctx context.Context, dialer session.Dialer, c *backup.Contents, 
 			return heard, fmt.Errorf("the cluster still has control servers that run (%s), and a restore would give up all that was saved since the backup. "+
 				"Nothing was changed: see 'perch status', or stop them first", running)
 		}
-		_, silent, heard := askAll(ctx, dialer, asked.Reflectors.Counted(), pki.Reflector, witness.Protocol)
+		answered, silent, heard := askAll(ctx, dialer, asked.Reflectors.Counted(), pki.Reflector, witness.Protocol)
+		if len(answered) == 0 { // then only hosts can know of a later epoch
+			var hosts []netip.AddrPort
+			for _, h := range c.State.Registrations() {
+				hosts = append(hosts, h.Address)
+			}
+			heard, _ = renew.PollHosts(ctx, hosts, asked.Version, c.ProbeKey, dialer.Credentials)
+		}
 		if newest = newer(asked, heard); newest.Version > asked.Version {
 			continue
 		}
@@ -175,7 +184,7 @@ func succeed(last roster.Roster, self roster.Member, forget []string, epoch uint
 		return last, fmt.Errorf("the cluster has had a member named %s, and a name is not used twice: give another --name", self.Name)
 	}
 	for _, name := range forget {
-		if last.Reflectors.Index(name) < 0 {
+		if last.Reflectors.Index(name) < 0 && last.RemovedReflectors.Index(name) < 0 {
 			return last, fmt.Errorf("there is no reflector named %s to forget: there are %s", name, last.Reflectors)
 		}
 	}

@@ -112,6 +112,15 @@ func TestHostsFollowARestoreThatForgetsEveryReflector(t *testing.T) {
 	s.awaitHosts(3)
 	s.run("perch vm move blue/web host-2")
 	s.goesTo(blue, web, 2, 1, 2, 3)
+
+	// Bug 259. It all happens again, and only the hosts know of the first restore.
+	s.stop("control-2")
+	s.stop("reflector-3")
+	const again = "perch restore backup --node-dir control-3 --data-dir control-3-data --name control-3 --address IP.3 --forget reflector-1,reflector-2"
+	s.fails(again, `do not answer.*\(reflector-3\)`)
+	if advice := s.run(again + ",reflector-3"); !strings.Contains(advice, "epoch 2") {
+		t.Errorf("the second restore did not begin epoch 2: %s", advice)
+	}
 }
 
 // Bug 251.

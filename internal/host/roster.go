@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"math/rand/v2"
+	"net"
 	"net/netip"
 	"time"
 
@@ -37,8 +38,11 @@ func (a *agent) pollRoster(ctx context.Context) {
 	}
 }
 
-// takeCall has the sender of a call polled, if it has a newer roster.
-func (a *agent) takeCall(datagram []byte, from netip.AddrPort) bool {
+// takeCall has the sender of a call polled, if it has a newer roster. It also answers the poll of a restore.
+func (a *agent) takeCall(conn *net.UDPConn, datagram []byte, from netip.AddrPort) bool {
+	if renew.AnswerPoll(conn, a.Node, datagram, from) {
+		return true
+	}
 	version, ok := renew.ReadCall(datagram, a.Node)
 	if known, _ := a.Node.Roster(); ok && version > known.Version {
 		select {

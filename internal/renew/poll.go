@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/node"
+	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/wire"
 	"github.com/kestrel-mobile/perch/probe"
@@ -35,48 +36,82 @@ const callMagic = "PRC1"
 // CallEvery is how often a control server calls a host that is not up.
 const CallEvery = 2 * time.Second
 
-func signedVersion(magic string, dir *node.Dir) []byte {
-	known, _ := dir.Roster()
-	text := binary.BigEndian.AppendUint64([]byte(magic), known.Version)
-	return append(text, probe.NewSigner(dir.ProbeKey).Tag(text)...)
+func signedVersion(magic string, version uint64, key []byte) []byte {
+	text := binary.BigEndian.AppendUint64([]byte(magic), version)
+	return append(text, probe.NewSigner(key).Tag(text)...)
+}
+
+func readVersion(magic string, datagram, key []byte) (version uint64, ok bool) {
+	if len(datagram) != pollSize || !bytes.HasPrefix(datagram, []byte(magic)) || !probe.NewSigner(key).Signed(datagram) {
+		return 0, false
+	}
+	return binary.BigEndian.Uint64(datagram[len(magic):]), true
+}
+
+func sendToHosts(conn *net.UDPConn, datagram []byte, hosts []netip.AddrPort) {
+	for _, host := range hosts {
+		_, _ = conn.WriteToUDPAddrPort(datagram, netip.AddrPortFrom(host.Addr(), host.Port()+1)) // as if it were lost
+	}
 }
 
 // Call calls hosts, given by their registered addresses, from the socket on which polls are answered.
 func Call(conn *net.UDPConn, dir *node.Dir, hosts []netip.AddrPort) {
-	call := signedVersion(callMagic, dir)
-	for _, host := range hosts {
-		_, _ = conn.WriteToUDPAddrPort(call, netip.AddrPortFrom(host.Addr(), host.Port()+1)) // it is called again
-	}
+	known, _ := dir.Roster()
+	sendToHosts(conn, signedVersion(callMagic, known.Version, dir.ProbeKey), hosts)
 }
 
 // ReadCall returns the version of the roster that a caller says it has.
 func ReadCall(datagram []byte, dir *node.Dir) (version uint64, ok bool) {
-	if len(datagram) != pollSize || !bytes.HasPrefix(datagram, []byte(callMagic)) || !probe.NewSigner(dir.ProbeKey).Signed(datagram) {
-		return 0, false
-	}
-	return binary.BigEndian.Uint64(datagram[len(callMagic):]), true
+	return readVersion(callMagic, datagram, dir.ProbeKey)
 }
 
 // AnswerPolls answers hosts until conn is closed.
 func AnswerPolls(conn *net.UDPConn, dir *node.Dir) {
-	signer := probe.NewSigner(dir.ProbeKey)
 	in := make([]byte, pollSize+1)
 	for {
 		n, from, err := conn.ReadFromUDPAddrPort(in)
 		if errors.Is(err, net.ErrClosed) {
 			return
-		} else if err != nil || n != pollSize || !bytes.HasPrefix(in, []byte(pollMagic)) {
-			continue
-		}
-		if members, _ := dir.Roster(); members.Version > binary.BigEndian.Uint64(in[len(pollMagic):]) && signer.Signed(in[:n]) {
-			_, _ = conn.WriteToUDPAddrPort(wire.Encode(&wire.Roster{Roster: members}), from) // the host polls again
+		} else if err == nil {
+			AnswerPoll(conn, dir, in[:n], from)
 		}
 	}
+}
+
+// AnswerPoll reports whether a datagram is a poll, and answers it if this node has a newer roster.
+func AnswerPoll(conn *net.UDPConn, dir *node.Dir, datagram []byte, from netip.AddrPort) bool {
+	version, ok := readVersion(pollMagic, datagram, dir.ProbeKey)
+	if members, _ := dir.Roster(); ok && members.Version > version {
+		_, _ = conn.WriteToUDPAddrPort(wire.Encode(&wire.Roster{Roster: members}), from) // it is asked again
+	}
+	return ok
+}
+
+// PollHosts is Poll for a restore, which has only hosts left to ask. They are given by their registered addresses.
+func PollHosts(ctx context.Context, hosts []netip.AddrPort, known uint64, key []byte, self *pki.Credentials) (newer roster.Roster, found bool) {
+	return poll(ctx, netip.Addr{}, known, self, func(conn *net.UDPConn) { sendToHosts(conn, signedVersion(pollMagic, known, key), hosts) })
 }
 
 // Poll asks every control server that a host knows, and any callers, for a newer roster, and returns
 // the first whose signature is good. The source address is from, unless that is zero.
 func Poll(ctx context.Context, dir *node.Dir, from netip.Addr, callers ...netip.AddrPort) (newer roster.Roster, found bool) {
+	known, _ := dir.Roster()
+	question := signedVersion(pollMagic, known.Version, dir.ProbeKey)
+	return poll(ctx, from, known.Version, dir.Credentials, func(conn *net.UDPConn) {
+		for _, caller := range callers {
+			_, _ = conn.WriteToUDPAddrPort(question, caller)
+		}
+		for _, server := range known.Controls {
+			go func() { // a name may be slow to resolve
+				if to, err := net.ResolveUDPAddr("udp", server.Addr); err == nil {
+					_, _ = conn.WriteToUDP(question, to)
+				}
+			}()
+		}
+	})
+}
+
+func poll(ctx context.Context, from netip.Addr, known uint64, self *pki.Credentials, ask func(*net.UDPConn)) (newer roster.Roster, found bool) {
 	ctx, cancel := context.WithTimeout(ctx, pollWait)
 	defer cancel()
 	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: from.AsSlice(), Zone: from.Zone()})
@@ -84,19 +119,7 @@ func Poll(ctx context.Context, dir *node.Dir, from netip.Addr, callers ...netip.
 		return newer, false
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
-
-	known, _ := dir.Roster()
-	poll := signedVersion(pollMagic, dir)
-	for _, caller := range callers {
-		_, _ = conn.WriteToUDPAddrPort(poll, caller)
-	}
-	for _, server := range known.Controls {
-		go func() { // a name may be slow to resolve
-			if to, err := net.ResolveUDPAddr("udp", server.Addr); err == nil {
-				_, _ = conn.WriteToUDP(poll, to)
-			}
-		}()
-	}
+	ask(conn)
 	for in := make([]byte, mostPolled); ; {
 		n, err := conn.Read(in)
 		if err != nil {
@@ -105,7 +128,7 @@ func Poll(ctx context.Context, dir *node.Dir, from netip.Addr, callers ...netip.
 			continue
 		}
 		if m, err := new(wire.Decoder).Decode(in[:n]); err == nil {
-			if offer := m.(*wire.Roster).Roster; offer.Version > known.Version && dir.VerifyRoster(offer) == nil {
+			if offer := m.(*wire.Roster).Roster; offer.Version > known && node.VerifyRoster(self, offer) == nil {
 				return offer, true
 			}
 		}
