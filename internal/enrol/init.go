@@ -88,11 +88,15 @@ func found(dir, settings string, authority *pki.Authority, members roster.Roster
 	// The settings come first: a cluster whose token was lost is worse than a token for none.
 	self := members.Controls[0]
 	admin := cli.Settings{Directory: api.Directory{Version: members.Version, Servers: []string{"https://" + self.API}}, CA: string(authority.PEM()), Token: api.NewSecret()}
+	earlier, _ := os.ReadFile(settings) // a restore replaces those of the same cluster
 	if err := admin.Save(settings); err != nil {
 		return Node{}, err
 	}
 	firstToken := map[string][]byte{node.FirstTokenFile: []byte(api.HashSecret(admin.Token) + "\n")}
 	if err := node.CreateControl(dir, authority, members, probeKey, firstToken); err != nil {
+		if earlier != nil {
+			return Node{}, errors.Join(err, node.WriteFile(settings, earlier))
+		}
 		return Node{}, errors.Join(err, os.Remove(settings))
 	}
 	made := describe(dir, pki.Identity{Role: pki.Control, Name: self.Name, ID: self.ID}, self.Addr)

@@ -198,6 +198,21 @@ func TestARestoreUsesUpNoIDsAndOverwritesNoKey(t *testing.T) {
 	}
 }
 
+// Bug 275. The old token is the way into the old servers, if they come back.
+func TestARestoreThatFailsLeavesTheOldSettings(t *testing.T) {
+	s := newSite(t)
+	s.inhabit("")
+	s.run("perch backup backup")
+	s.stop("control-1")
+	const settings = ".config/perch/client.json"
+	before := s.read(settings)
+	must(0, os.MkdirAll(filepath.Join(s.dir, "control-2", "key.pem", "in the way"), 0o700))
+	s.fails("perch restore backup --node-dir control-2 --data-dir control-2-data --name control-2 --address IP.2", "key.pem")
+	if after, _ := os.ReadFile(filepath.Join(s.dir, settings)); string(after) != before {
+		t.Error("the admin's old settings are gone")
+	}
+}
+
 // An operator restores as root, and the server is not root. Without the right to
 // give a directory away, this checks only that all has one owner.
 func TestWhatARestoreWritesBelongsToTheNodesUser(t *testing.T) {
