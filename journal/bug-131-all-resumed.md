@@ -38,3 +38,4 @@ The sums add up to 640 kB to a snapshot, and to the start of each session betwee
 Real processes were resumed with their memory (CRIU), all servers and reflectors together, while the only host with the lost changes was frozen. The servers then passed those changes, in the same term.
 The cluster halted within 0.5 s of that host's return in 7 runs of 7: with one server and with three, with an equal number of changes, with only a revocation lost, and after a restart of the reflectors, of the servers or of the agent.
 The programs of `013a742` did not halt, and nor did these when nothing was lost. Under load, 34 kills, cuts and emptied disks over 113,322 changes brought no false halt.
+Nor did 54 over 166,206 changes, with a host that was frozen throughout.

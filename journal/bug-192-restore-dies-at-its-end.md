@@ -26,4 +26,5 @@ None known.
 
 ## Second reading
 
-Only read. Nothing was found.
+The fix was only read, and nothing was found.
+The script was run again after [bug 240](bug-240-copy-of-a-restored-disk.md) gave the restore one more file: it passed, with 37 deaths.

@@ -73,3 +73,6 @@ In `control` and `reflector`: both packages passed twice with `-race`, and `Test
 loosen nothing. Two attacks had become weaker by the fixes of bugs 110 and 112, and are as strict again: see those.
 
 The later changes to `TestFloods` only add attacks. `TestAnAttackShutsNobodyOutAndTakesLittle` now weighs memory twice and takes the higher, against the same limit. Both are as strict as before.
+
+`TestAReflectorHasFewSessions` failed once on busy cores, with "the oldest of nine sessions is still open", and then passed 300 times alone.
+By reading, a dial returns before the server has the session, so the first that is dialled need not be the oldest. The test now waits until the server has it, and asks the same.

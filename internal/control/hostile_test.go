@@ -12,6 +12,7 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/pki"
 	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/route"
@@ -183,6 +184,8 @@ func TestAReflectorHasFewSessions(t *testing.T) {
 	first, ended := r.dialAs("reflector-1", 1)
 	first.Send(&wire.Open{})
 	go every(t.Context(), wire.ControlKeepalive, func() { first.Send(&wire.Keepalive{}) })
+	// A dial returns before the server has the session, so the next could otherwise be the older.
+	r.eventually("the server has the first session", func(s api.Status) bool { return len(s.Reflectors) == 1 })
 	for range 8 {
 		next[*wire.Image](t, r.reflector(0))
 	}
