@@ -50,8 +50,8 @@ func (d *Dir) Claim(dataDir string) error {
 	case found.Format > dataFormat:
 		return fmt.Errorf("%s is in format %d, and this Perch reads only %d. Nothing was changed: run the newer Perch that wrote it", dataDir, found.Format, dataFormat)
 	case found.Format < dataFormat:
-		return fmt.Errorf("%s is in format %d, and this Perch reads only %d. Nothing was changed: run the Perch that wrote it, "+
-			"or move it aside and let the other nodes refill an empty one", dataDir, found.Format, dataFormat)
+		return fmt.Errorf("%s is in format %d, and this Perch reads only %d. Nothing was changed: run the Perch that wrote it. "+
+			"Only if the other nodes already work with this one, move it aside and let them refill an empty one", dataDir, found.Format, dataFormat)
 	case found != want:
 		return fmt.Errorf("%s holds the data of %s with key %s, says its %s, and this is %s with key %s. Nothing was changed: move it aside, or name another --data-dir",
 			dataDir, found.Node, found.Key, labelFile, want.Node, want.Key)
