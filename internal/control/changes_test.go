@@ -27,16 +27,21 @@ func (r *rig) moves(n int) {
 }
 
 // listen opens a stream, and returns what waits for its end and gives its last line of data.
+// The server's time does not run between the two, while the test prepares what is to end the stream.
 func (r *rig) listen(secret string) (last func() string) {
+	const limit = 15 * time.Second
 	web := httptest.NewServer(r.web)
 	r.Cleanup(web.Close)
-	ctx, cancel := context.WithTimeout(r.Context(), 20*time.Second)
-	r.Cleanup(cancel)
+	ctx, cancel := context.WithCancel(r.Context())
+	giveUp := time.AfterFunc(limit, cancel)
+	defer giveUp.Stop()
 	req := must(http.NewRequestWithContext(ctx, "GET", web.URL+"/v1/changes", nil))
 	req.Header.Set("Authorization", "Bearer "+secret)
 	resp := must(web.Client().Do(req))
 	return func() (data string) {
 		defer resp.Body.Close()
+		giveUp.Reset(limit)
+		defer giveUp.Stop()
 		for lines := bufio.NewScanner(resp.Body); lines.Scan(); {
 			if text, ok := strings.CutPrefix(lines.Text(), "data: "); ok {
 				data = text
