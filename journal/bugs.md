@@ -148,6 +148,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [192](bug-192-restore-dies-at-its-end.md) | the guide's way to repeat a restore failed if that had died at its very end | fixed |
 | [200](bug-200-catching-up-in-a-halt.md) | a server that caught up during a halt passed on a change that only the rollback had committed | fixed |
 | [201](bug-201-late-write-refused-twice.md) | a write that was refused as too late was refused again on the same connection | fixed |
+| [202](bug-202-three-tests-fail-now-and-then.md) | three tests failed now and then, because of how they set themselves up | fixed |
 | [210](bug-210-joined-server-never-counts.md) | a control server that joined before another's removal, and started after it, never counts | fixed |
 | [211](bug-211-removal-counts-on-a-hung-disk.md) | a removal counts on a member whose disk hangs, and stops all writes | fixed |
 | [212](bug-212-override-forgets-keys.md) | an override forgets every idempotency key, and repeats undo later writes | fixed |

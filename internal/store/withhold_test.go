@@ -97,6 +97,9 @@ func TestWhatASkipOfTermsCommitsIsWithheldEvenAfterARestart(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	servers := c.part()
 	holder := c.node(servers[0]).running()
+	// A founder that starts late skips terms too. A real server's check would have settled that by now.
+	holder.store.EndWithholding(holder.store.TermSkips())
+	must(0, holder.disk.changeVote(func(*vote) {}))
 	c.until("its commits are recorded", func() bool { return holder.commits.await(t.Context(), holder.commits.known()) })
 	c.kill(c.everyone()...)
 	c.heal()
