@@ -16,7 +16,7 @@ The agent does one plan at a time, and a plan wired every port that was due. For
 ## Fix
 
 - That rule is moved once for all the ports of a plan: after they have their rules, and before any of them is opened.
-- A plan wires at most 64 ports, and the next follows at once with whatever has changed meanwhile. Tenants take turns, so one VM does not wait for another tenant's hundreds.
+- A plan wires at most 32 ports, and the next follows at once with whatever has changed meanwhile. Tenants take turns, so one VM does not wait for another tenant's hundreds.
   A VM that waits is as one whose port has not come: its address drops, and it is not announced.
 
 Ports are still unwired all in one plan, since a host must not confirm a stop while the VM can send. `BenchmarkCrowd` in `internal/kernel` unwired 1,000 in 1.1 s, on a busy machine.
@@ -25,7 +25,14 @@ Ports are still unwired all in one plan, since a host must not confirm a stop wh
 
 `TestTheLocalRuleIsMovedOnceForManyPorts` counts the moves in a real kernel. `TestACrowdOfPortsHoldsUpNoOtherChange` and `TestTenantsTakeTurnsToHavePortsWired` count plans and steps.
 
-On a busier machine `checks/run many-vms-at-once` took 15.3 s without the fix. With it, it prints: "900 VMs were all reached 1.1 s after their move. Their host took up to 0.4 s to follow another tenant's move, and was up."
+These are all the runs of `checks/run many-vms-at-once`, with 900 VMs. The machine's load average was 170 to 250, and its namespaces share one lock for routes and rules:
+
+| | Another tenant's move | All 900 reached | The host |
+|---|--:|--:|---|
+| Without the fix | 15.3 s | 20.4 s | headless |
+| 64 ports in a plan | 0.4 s | 1.1 s | up |
+| The same, while other labs loaded 600,000 routes | 4.9 s | 18.5 s | headless |
+| 32 ports in a plan | 0.5 s | 6.2 s | up |
 
 ## Cost
 

@@ -62,3 +62,4 @@ One had real kernels, which held the route that drops in all 1,444 looks. Vacant
 
 **The kernel's part breaks the 3 s.** A tenant with a /8 started and stopped VMs at 600,000 addresses. When it then got one VM on a host, another tenant's move took 6.9 s there, and 4.6 s in a second run, and the host was called headless.
 With the same writes on 500 addresses it took 0.2 s.
+That is [bug 261](bug-261-vacant-addresses-hold-up-a-host.md).

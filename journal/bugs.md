@@ -182,6 +182,8 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [258](bug-258-candidate-waits-out-a-round.md) | after a slow spell of its disk and a short cut, a former leader waits up to 4 s to stand again | fixed |
 | [259](bug-259-second-restore-repeats-the-epoch.md) | a second restore that forgets every reflector begins the same epoch again | fixed |
 | [260](bug-260-many-ports-hold-up-a-host.md) | hundreds of VMs that came to one Linux host at once held up every other change there | fixed |
+| [261](bug-261-vacant-addresses-hold-up-a-host.md) | one VM of a tenant with very many vacant addresses held up every other change on its Linux host | partly fixed |
+| [262](bug-262-trace-help-lacks-vacant.md) | the help of `perch trace` did not explain "vacant" | fixed |
 | [275](bug-275-failed-restore-deletes-the-settings.md) | a restore that fails deletes the admin's old `client.json` | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |

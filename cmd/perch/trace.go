@@ -20,6 +20,7 @@ while parts are down. The exit status is 2 if it finds a problem.
   exception  the VM is somewhere other than its block says
   owed       its host has not announced it yet: packets are dropped
   marker     the VM has stopped: packets are dropped
+  vacant     its marker was released, and no VM has taken it since: packets are dropped
   local      the VM runs on this host
 
 SEQ is the change that made the entry, and CURSOR how far that node has come.`,

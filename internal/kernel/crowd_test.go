@@ -3,6 +3,7 @@ package kernel
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -65,11 +66,59 @@ func BenchmarkCrowd(b *testing.B) {
 	for b.Loop() {
 		h := newSite(b, 1).hosts[0]
 		steps := h.crowd(1000)
-		timed(b, "ms/wire", 1, func(int) { h.apply(steps...) })
+		timed(b, "ms/wire", 1, func(int) {
+			for plan := range slices.Chunk(steps, 32) {
+				h.apply(plan...)
+			}
+		})
 		timed(b, "ms/read", 1, func(int) { h.read() })
 		for i := range steps {
 			steps[i].Op = mirror.Unwire
 		}
 		timed(b, "ms/unwire", 1, func(int) { h.apply(steps...) })
+	}
+}
+
+func TestAVacancyHidesItsBlockAndNoException(t *testing.T) {
+	s := newSite(t, 2)
+	h, other := s.hosts[0], s.hosts[1]
+	at := func(layer mirror.Layer, prefix string, via netip.Addr) mirror.Route {
+		return mirror.Route{Tenant: blue, Layer: layer, Prefix: netip.MustParsePrefix(prefix), Via: via}
+	}
+	client, server := h.start(blue, "10.0.0.1"), other.start(blue, "10.0.0.17")
+	exception := at(mirror.Exception, "10.0.0.17/32", other.addr)
+	run, one := at(mirror.Vacancy, "10.0.0.16/28", netip.Addr{}), at(mirror.Vacancy, "10.0.0.17/32", netip.Addr{})
+	for _, c := range []struct {
+		op     mirror.Op
+		route  mirror.Route
+		passes bool
+	}{
+		{mirror.SetRoute, at(mirror.Block, "10.0.0.16/28", other.addr), true},
+		{mirror.SetRoute, run, true},
+		{mirror.SetRoute, one, true},
+		{mirror.DeleteRoute, exception, false},
+		{mirror.DeleteRoute, one, false},
+		{mirror.DeleteRoute, run, true},
+	} {
+		step := mirror.Step{Op: c.op, Route: c.route}
+		h.apply(step)
+		got := h.sh("ip route get %v from %v iif %s mark %d 2>&1 || true", server.Addr, client.Addr, client.Port.Name(), beganHere)
+		if strings.Contains(got, Tunnel) != c.passes || h.read().Routes[c.route] != (c.op == mirror.SetRoute) {
+			t.Errorf("after %v: %s", step, got)
+		}
+	}
+}
+
+// BenchmarkScatteredVacancies is a tenant that has left every other one of 1,200,000 addresses vacant. Run it with -benchtime 1x.
+func BenchmarkScatteredVacancies(b *testing.B) {
+	var steps []mirror.Step
+	for i := 0; i < 1_200_000; i += 2 {
+		prefix := netip.PrefixFrom(netip.AddrFrom4([4]byte{10, byte(i >> 16), byte(i >> 8), byte(i)}), 32)
+		steps = append(steps, mirror.Step{Op: mirror.SetRoute, Route: mirror.Route{Tenant: blue, Layer: mirror.Vacancy, Prefix: prefix}})
+	}
+	for b.Loop() {
+		h := newSite(b, 1).hosts[0]
+		timed(b, "ms/load", 1, func(int) { h.apply(steps...) })
+		timed(b, "ms/read", 1, func(int) { h.read() })
 	}
 }

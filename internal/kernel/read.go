@@ -222,11 +222,11 @@ func (k *Kernel) readRoutes(r *reading) error {
 	return err
 }
 
-// eviction deletes another's route. But one that has replaced an exception of ours gives
+// eviction deletes another's route. But one that has replaced an exception or a vacancy of ours gives
 // way to one that drops, as the block beneath it is an older location.
 func (k *Kernel) eviction(r *reading, e entry) request {
 	named, ok := e.named()
-	if !ok || named.Layer != mirror.Exception {
+	if !ok || named.Layer == mirror.Block {
 		return e.evict()
 	}
 	for other := range r.Routes {

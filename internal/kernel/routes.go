@@ -26,6 +26,7 @@ const (
 	band            = 10_000_000
 	portMetric      = 1 * band
 	exceptionMetric = 2 * band
+	vacancyMetric   = blockMetric - 1 // the last of the exceptions' band
 	blockMetric     = 3 * band
 )
 
@@ -64,10 +65,13 @@ func placeOf(r mirror.Route) place {
 	const golden = 0x9e3779b97f4a7c15
 	name := uint64(r.Tenant)<<32 | uint64(binary.BigEndian.Uint32(r.Prefix.Addr().AsSlice()))
 	p := place{tableOf(r.Tenant), r.Prefix, uint32(name*golden>>32) % band}
-	if r.Layer == mirror.Block {
+	switch r.Layer {
+	case mirror.Block:
 		p.metric += blockMetric
-	} else {
-		p.metric += exceptionMetric
+	case mirror.Vacancy: // which has no next hop
+		p.metric = vacancyMetric
+	default:
+		p.metric = min(p.metric+exceptionMetric, vacancyMetric-1)
 	}
 	return p
 }
@@ -108,6 +112,8 @@ func (e entry) named() (mirror.Route, bool) {
 	r := mirror.Route{Tenant: tenant, Layer: mirror.Exception, Prefix: e.prefix, Via: e.to}
 	if e.metric >= blockMetric {
 		r.Layer = mirror.Block
+	} else if e.metric == vacancyMetric {
+		r.Layer = mirror.Vacancy
 	}
 	return r, ok && e.tos == 0 && placeOf(r) == e.place
 }

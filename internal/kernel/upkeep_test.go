@@ -81,7 +81,7 @@ func TestReadReturnsWhatStepsDid(t *testing.T) {
 	do := []mirror.Step{{Op: mirror.Wire, Wiring: v.Wiring}, {Op: mirror.OpenTenant, Tenant: v.Tenant}}
 	for i := range 4000 {
 		p := mirror.Peer{Addr: netip.AddrFrom4([4]byte{172, 16, byte(i >> 8), byte(i)}), ID: route.HostID(i + 1)}
-		r := mirror.Route{Tenant: v.Tenant, Layer: mirror.Layer(i / 2000), Prefix: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 1, byte(i % 2000 >> 8), byte(i % 2000)}), 32)}
+		r := mirror.Route{Tenant: v.Tenant, Layer: []mirror.Layer{mirror.Block, mirror.Exception}[i/2000], Prefix: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 1, byte(i % 2000 >> 8), byte(i % 2000)}), 32)}
 		if i%3 != 0 {
 			r.Via = p.Addr
 		}

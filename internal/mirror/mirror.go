@@ -22,7 +22,7 @@ const (
 	Trust = 5 * time.Second
 
 	// mostWirings bounds the ports that one plan wires, as every other change waits for the plan.
-	mostWirings = 64
+	mostWirings = 32
 )
 
 // Mirror is what a kernel has, once it has done all the steps that were
@@ -38,6 +38,8 @@ type Mirror struct {
 	wirings map[Wiring]bool              // true if whole
 	peers   map[Peer]bool                // likewise
 	ports   map[route.Port]time.Duration // those that are there, and when each may be wired
+
+	emptying map[route.TenantID]*tenant // what the kernel still has of closed tenants
 
 	sources   map[Source]bool
 	sourcesAt map[route.Key][]Source // those that are about one address
@@ -58,7 +60,13 @@ type tenant struct {
 	route.Tenant      // all but the ID are zero until it is filled
 	listed, open bool // it is open in part, and in whole
 	keepUntil    time.Duration
-	routes       map[name]netip.Addr
+	routes       map[name]netip.Addr // all but those in vacant
+	vacant       *vacancies
+
+	// What is still to be compared. Only a table that is filling leaves any to the next plan; see parts.go.
+	filling  bool
+	dueSpans []span
+	dueKeys  []route.Key
 }
 
 // A name tells one of a tenant's routes from the others, in a sixth of the
@@ -94,11 +102,14 @@ func (m *Mirror) Adopt(s *State, now time.Duration) {
 	old := m.tenants
 	m.adopted, m.wirings, m.peers, m.sources = true, s.Wirings, s.Peers, s.Sources
 	m.tenants, m.ports = map[route.TenantID]*tenant{}, map[route.Port]time.Duration{}
+	m.emptying = map[route.TenantID]*tenant{}
 	for r, whole := range s.Routes {
 		if !whole {
 			r.Via = garbled
 		}
-		m.tenant(r.Tenant).routes[nameOf(r.Layer, r.Prefix.Addr(), r.Prefix.Bits())] = r.Via
+		if t := m.tenant(r.Tenant); !t.vacant.adopt(r) {
+			t.routes[nameOf(r.Layer, r.Prefix.Addr(), r.Prefix.Bits())] = r.Via
+		}
 	}
 	for id, whole := range s.Tenants {
 		t := m.tenant(id)
@@ -117,8 +128,11 @@ func (m *Mirror) Adopt(s *State, now time.Duration) {
 }
 
 func (m *Mirror) tenant(id route.TenantID) *tenant {
-	if m.tenants[id] == nil {
-		m.tenants[id] = &tenant{Tenant: route.Tenant{ID: id}, routes: map[name]netip.Addr{}}
+	if closed := m.emptying[id]; closed != nil {
+		m.tenants[id] = closed
+		delete(m.emptying, id)
+	} else if m.tenants[id] == nil {
+		m.tenants[id] = &tenant{Tenant: route.Tenant{ID: id}, routes: map[name]netip.Addr{}, vacant: &vacancies{covers: map[span]cover{}}}
 	}
 	return m.tenants[id]
 }
@@ -176,7 +190,10 @@ func (m *Mirror) HasPeers() bool { return len(m.peers) > 0 }
 // Size counts what the kernel has, and the VMs of this host that it has no port for.
 func (m *Mirror) Size() (tenants, routes, unwired int) {
 	for _, t := range m.tenants {
-		routes += len(t.routes)
+		routes += len(t.routes) + t.vacant.routes
+	}
+	for _, t := range m.emptying {
+		routes += len(t.routes) + t.vacant.routes
 	}
 	unwired = len(m.local)
 	for _, whole := range m.wirings {

@@ -243,7 +243,7 @@ func TestTenantsTakeTurnsToHavePortsWired(t *testing.T) {
 		for _, s := range steps {
 			wired[s.Wiring.Tenant]++
 		}
-		if len(steps) == 0 || len(steps) > 64 || len(wired) != others {
+		if len(steps) == 0 || len(steps) > 32 || len(wired) != others {
 			t.Fatalf("a plan wires %d ports, and %d tenants have one", len(steps), len(wired))
 		}
 	}

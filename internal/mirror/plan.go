@@ -23,20 +23,22 @@ const (
 	removeLeft
 	removeRuns
 	setExceptions
+	setVacancies
 	setBlocks
 	deleteBlocks
+	deleteVacancies
 	deleteExceptions
 	unwirePorts // first, since the next VM can have the same address
 	openTenants
 	wirePorts
 	closeTenants
-	empty // the tables of closed tenants, which no packet reaches
+	emptyTables // the tables of closed tenants, which no packet reaches
 	stages
 )
 
 var (
-	setStage    = [...]int{Block: setBlocks, Exception: setExceptions}
-	deleteStage = [...]int{Block: deleteBlocks, Exception: deleteExceptions}
+	setStage    = [...]int{Block: setBlocks, Vacancy: setVacancies, Exception: setExceptions}
+	deleteStage = [...]int{Block: deleteBlocks, Vacancy: deleteVacancies, Exception: deleteExceptions}
 
 	addSourceStage    = [...]int{CutOff: addCutOffs, Runs: addRuns, Left: addLeft}
 	removeSourceStage = [...]int{CutOff: removeCutOffs, Runs: removeRuns, Left: removeLeft}
@@ -48,6 +50,8 @@ type plan struct {
 	now   time.Duration
 	steps [stages][][]Step // in pieces, since to copy a long list as it grows takes most of the time
 
+	count int // of steps
+
 	changed route.HostSet           // the neighbours that differ from the last plan's
 	whole   map[route.TenantID]bool // the tenants of which every route is compared
 	closed  bool                    // some tenant has left the kernel
@@ -55,6 +59,7 @@ type plan struct {
 
 func (p *plan) add(stage int, s Step) {
 	const piece = 256
+	p.count++
 	switch pieces := p.steps[stage]; {
 	case len(pieces) == 0:
 		p.steps[stage] = [][]Step{{s}} // most plans are short
@@ -85,21 +90,19 @@ func (m *Mirror) Plan(now time.Duration) []Step {
 	} else if now >= m.trustUntil {
 		p.disinherit()
 	}
+	p.compareVacancies(changes.Keys)
 	for id := range p.whole {
 		p.compareAll(m.tenants[id])
-		for k := range m.table.Vacant(id) {
-			p.compareException(k)
-		}
 	}
 	if len(p.whole) > 0 || len(p.changed) > 0 {
 		for k, h := range m.table.Mentions() {
 			if p.changed.Has(h) || p.whole[k.Tenant()] {
-				p.compareException(k)
+				p.compareSoon(k)
 			}
 		}
 	}
 	for _, k := range changes.Keys {
-		p.compareException(k)
+		p.compareSoon(k)
 	}
 	for _, local := range []map[route.Key]route.Port{wasLocal, m.local} {
 		for k := range local {
@@ -107,6 +110,12 @@ func (m *Mirror) Plan(now time.Duration) []Step {
 		}
 	}
 	p.compareSources(all, changes.Keys)
+	for _, t := range m.tenants {
+		p.fill(t)
+	}
+	for _, t := range m.emptying {
+		p.empty(t)
+	}
 	p.compareWirings()
 	m.adopted, m.planned = false, true
 	return slices.Concat(slices.Concat(p.steps[:]...)...)
@@ -125,10 +134,7 @@ func (p *plan) chooseTenants(all bool) {
 		}
 		if all || t.Tenant != latest {
 			t.Tenant, p.whole[id] = latest, true
-		}
-		if !t.open {
-			t.listed, t.open = true, true
-			p.add(openTenants, Step{Op: OpenTenant, Tenant: id})
+			t.filling, t.dueKeys = !p.reached(t), nil
 		}
 	}
 }
@@ -143,15 +149,14 @@ func (p *plan) close(t *tenant) {
 	if t.listed {
 		p.add(closeTenants, Step{Op: CloseTenant, Tenant: t.ID})
 	}
-	for _, layer := range []Layer{Block, Exception} {
-		for n := range t.routes {
-			if n.layer == layer {
-				p.add(empty, Step{Op: DeleteRoute, Route: n.route(t.ID, netip.Addr{})})
-			}
+	for n := range t.routes {
+		if n.layer == Block {
+			p.add(emptyTables, Step{Op: DeleteRoute, Route: n.route(t.ID, netip.Addr{})})
+			delete(t.routes, n)
 		}
 	}
 	delete(p.tenants, t.ID)
-	p.closed = true
+	p.emptying[t.ID], p.closed = &tenant{Tenant: route.Tenant{ID: t.ID}, routes: t.routes, vacant: t.vacant}, true
 }
 
 // followNeighbours sees to the peers, and to the blocks of hosts that have changed.
@@ -227,7 +232,7 @@ func (p *plan) compareWirings() {
 	wanted, due := make(map[Wiring]bool, len(p.local)), map[route.TenantID][]Wiring{}
 	for k, port := range p.local {
 		t := p.tenants[k.Tenant()]
-		if t == nil { // a VM can come before its tenant does
+		if t == nil || !t.open { // a VM can come before its tenant does, or its table is being filled
 			continue
 		}
 		w := Wiring{port, t.ID, t.Addr(k)}

@@ -12,8 +12,12 @@ func (p *plan) compareAll(t *tenant) {
 	for n := range t.routes {
 		k, inside := t.Key(netip.AddrFrom4(n.addr))
 		switch block, _ := t.block(t.Share(k)); {
+		case n.layer == Vacancy: // a garbled one, which must not be deleted if it is replaced
+			s, _ := spanOf(netip.AddrFrom4(n.addr))
+			p.compareSpan(t, s)
+			p.remove(t, n)
 		case inside && n == t.exception(k):
-			p.compareException(k)
+			p.compareSoon(k)
 		case !inside || n != block || int(t.Share(k)) >= len(p.blocks):
 			p.remove(t, n)
 		}
@@ -48,6 +52,8 @@ func (p *plan) compareException(k route.Key) {
 	switch {
 	case !hides:
 		p.remove(t, t.exception(k))
+	case r.State == route.Vacant && p.table.IsVacant(k): // the layer beneath has it
+		p.remove(t, t.exception(k))
 	case r.State == route.Announced:
 		p.set(t, t.exception(k), p.via(r.Host))
 	default:
@@ -67,7 +73,7 @@ func (p *plan) inherit() {
 		}
 		if r, _ := p.table.Exception(t.Tenant, k); r.State == route.Owed {
 			via, hidden := t.routes[t.exception(k)]
-			if block, ok := t.block(t.Share(k)); ok && !hidden {
+			if block, ok := t.block(t.Share(k)); ok && !hidden && !t.vacant.drops(t.Addr(k)) {
 				via = t.routes[block]
 			}
 			if via.IsValid() && via == p.via(r.Host) {

@@ -8,19 +8,21 @@ import (
 )
 
 // Layer says which of two routes for one address counts. From the top down, a
-// tenant's table has wired ports, exceptions and blocks, and drops the rest.
+// tenant's table has wired ports, exceptions, vacancies and blocks, and drops the rest.
 // A block can be a /32, so the length of a prefix is not enough to tell.
 type Layer uint8
 
 const (
 	// Block is a share of the tenant's CIDR, whose host is up and is another.
 	Block Layer = iota
+	// Vacancy drops a run of vacant addresses, within one block.
+	Vacancy
 	// Exception is one address. One that drops lies under every VM of this host,
 	// since the kernel deletes a port's route when the port goes.
 	Exception
 )
 
-func (l Layer) String() string { return [...]string{"block", "exception"}[l] }
+func (l Layer) String() string { return [...]string{"block", "vacancy", "exception"}[l] }
 
 // Route is a route in a tenant's table. Tenant, Layer and Prefix name it.
 type Route struct {

@@ -152,7 +152,7 @@ func (w *twin) checkSources(t *rapid.T) {
 // tamper changes the kernel behind the mirror's back.
 func (w *twin) tamper(t *rapid.T) {
 	k := anyKey.Draw(t, "key")
-	r := Route{k.Tenant(), Exception, netip.PrefixFrom(tenants[k.Tenant()-1].Addr(k), 32), underlay(9).Addr()}
+	r := Route{k.Tenant(), rapid.SampledFrom([]Layer{Exception, Vacancy}).Draw(t, "layer"), netip.PrefixFrom(tenants[k.Tenant()-1].Addr(k), 32), underlay(9).Addr()}
 	switch rapid.IntRange(0, 5).Draw(t, "harm") {
 	case 0:
 		w.kernel.do(Step{Op: SetRoute, Route: r})

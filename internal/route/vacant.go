@@ -128,6 +128,38 @@ func eachKey(number uint64, p *[pageWords]uint64, yield func(Key) bool) bool {
 	return true
 }
 
+// SpanSize is how many addresses make a span. The first of them is a multiple of it.
+const SpanSize = 256
+
+// Spans returns the first address of each of a tenant's spans that has a vacant one.
+func (v *Vacancies) Spans(id TenantID) map[Key]bool {
+	spans := map[Key]bool{}
+	for number, p := range v.pages {
+		if tenantOfPage(number) != id {
+			continue
+		}
+		for index := 0; index < pageWords*64; index += SpanSize / 16 {
+			if uint16(p[index/64]>>(index%64)) != 0 {
+				spans[keyAt(number, index)&^(SpanSize-1)] = true
+			}
+		}
+	}
+	return spans
+}
+
+// Span says which addresses of a span are vacant. Each of 16 pages has 16 of them, side by side.
+func (v *Vacancies) Span(first Key) (vacant [SpanSize]bool) {
+	for column := range 16 {
+		page, word, bit := placeOf(first + Key(column))
+		if p := v.pages[page]; p != nil {
+			for row := range 16 {
+				vacant[row*16+column] = p[word]&(bit<<row) != 0
+			}
+		}
+	}
+	return vacant
+}
+
 // Pages returns a copy of the set, in order.
 func (v *Vacancies) Pages() []VacancyPage {
 	pages := slices.Grow([]VacancyPage(nil), len(v.pages))
