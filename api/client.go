@@ -26,11 +26,13 @@ type Config struct {
 
 	// Patience bounds a call with all its attempts. The default is 15 s. After that, only
 	// a large answer that has begun to arrive is waited for, while it keeps coming.
+	// If it breaks off, the call begins afresh, at most once for each other server.
 	Patience time.Duration
 	// Hedge is how long a server may be silent before the next one is asked
 	// as well. The default is 200 ms. Calls that are slow by nature (batches,
 	// lists, waits for convergence) get five times as long. A server that has
 	// answered no other call meanwhile gets half as long. A batch gets 0.8 ms more for each op.
+	// A wait for convergence stays with a server that shows that it has a leader and a reflector.
 	Hedge time.Duration
 }
 
@@ -146,12 +148,14 @@ type servers struct {
 }
 
 type server struct {
-	url      string // never changes
-	name     string // empty until it has answered
-	failedAt time.Time
-	heardAt  time.Time // when it last answered any call
-	learnt   bool      // from a directory, so perhaps out of this client's reach
-	gone     bool      // removed from the cluster
+	url       string // never changes
+	name      string // empty until it has answered
+	failedAt  time.Time
+	heardAt   time.Time // when it last answered any call
+	checkedAt time.Time // when checkOn last asked it
+	fitAt     time.Time // when checkOn last found it fit to wait
+	learnt    bool      // from a directory, so perhaps out of this client's reach
+	gone      bool      // removed from the cluster
 }
 
 // shun is how long a server that failed is not preferred, even if another

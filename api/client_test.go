@@ -278,3 +278,88 @@ func TestABatchIsNotSentAgainWhileAServerMayBePacingIt(t *testing.T) {
 		t.Errorf("a batch that is paced for 0.8 s was sent again after %v", after)
 	}
 }
+
+// Bug 280. The first server breaks off when it sees that the second has been passed over.
+func TestALargeAnswerThatBreaksOffIsAskedOfAnotherServer(t *testing.T) {
+	t.Parallel()
+	for _, second := range []http.HandlerFunc{saves, answers(409)} {
+		passedOver := make(chan struct{})
+		var asked, askedFirst atomic.Int32
+		c := cluster(t, func(w http.ResponseWriter, r *http.Request) {
+			if askedFirst.Add(1) == 1 {
+				w.Write(bytes.Repeat([]byte(" "), 64<<10))
+				select {
+				case <-passedOver:
+				case <-r.Context().Done():
+				}
+			}
+			panic(http.ErrAbortHandler)
+		}, func(w http.ResponseWriter, r *http.Request) {
+			if asked.Add(1) > 1 {
+				second(w, r)
+				return
+			}
+			frozen(w, r)
+			close(passedOver)
+		})
+		c.cfg.Patience = 3 * time.Second
+		// A refusal says nothing of the attempt that broke off.
+		if _, err := c.Stop(t.Context(), "blue", "web"); err != nil && (StatusOf(err) != 409 || Refused(err)) {
+			t.Errorf("got %v, and the second server was asked %d times", err, asked.Load())
+		}
+	}
+}
+
+// Bug 281. The first server holds the write until it has been asked for its status 6 times, which takes a hedge and a half.
+func TestAWaitingWriteIsCopiedOnlyIfItsServerIsUnfit(t *testing.T) {
+	t.Parallel()
+	reports := func(reflectors ...string) http.HandlerFunc {
+		return func(w http.ResponseWriter, _ *http.Request) {
+			json.NewEncoder(w).Encode(Status{Reflectors: reflectors})
+		}
+	}
+	forbids := func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusForbidden)
+		json.NewEncoder(w).Encode(Problem{Status: http.StatusForbidden, Code: CodeForbidden})
+	}
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for _, tc := range []struct {
+		name, leader string
+		status       http.HandlerFunc
+		fit          bool
+	}{
+		{"healthy", "a", reports("reflector-1"), true},
+		{"a tenant's token", "a", forbids, true},
+		{"no leader", "", reports("reflector-1"), false},
+		{"no reflector", "a", reports(), false},
+		{"frozen", "a", frozen, false},
+	} {
+		var checks, copies atomic.Int32
+		converged := make(chan struct{})
+		c := cluster(t, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set(LeaderHeader, tc.leader)
+			if r.Method == http.MethodGet {
+				if tc.status(w, r); checks.Add(1) == 6 && tc.fit {
+					close(converged)
+				}
+				return
+			}
+			select {
+			case <-converged:
+				saves(w, r)
+			case <-r.Context().Done():
+			}
+		}, func(w http.ResponseWriter, r *http.Request) {
+			copies.Add(1)
+			saves(w, r)
+		})
+		c.cfg.Hedge, c.cfg.Patience = 500*time.Millisecond, time.Minute
+		c.servers.list[0].heardAt = time.Now().Add(time.Hour) // so that a slow first check does not count
+		wg.Go(func() {
+			if _, err := c.Converged().Stop(t.Context(), "blue", "web"); err != nil || (copies.Load() == 0) != tc.fit {
+				t.Errorf("%s: %d copies were sent, and the call returned %v", tc.name, copies.Load(), err)
+			}
+		})
+	}
+}

@@ -35,6 +35,7 @@ type request struct {
 	ifMatch      uint64
 	slow         bool          // takes long even on a healthy server
 	paced        time.Duration // how long a healthy server may hold it back on purpose
+	waits        bool          // for convergence: see checkOn
 	// refusal, if it is set, returns the refusal in an answer of 200 that was decoded, or nil.
 	refusal func() error
 }
@@ -44,9 +45,11 @@ type outcome struct {
 	server     int
 	status     int // 0 without an answer
 	body       []byte
+	leader     string // whom the server follows
 	err        error
 	unknown    bool // the server may have acted on it, without saying so
 	retryAfter time.Duration
+	brokeOff   bool // a large answer, for which the other attempts were ended, did not come whole
 }
 
 // final reports whether another attempt would be told the same.
@@ -76,9 +79,22 @@ func (c *Client) call(ctx context.Context, r request, out any) (int, error) {
 	return o.status, o.err
 }
 
-// failover makes attempts, at most one at a time on each server, until one is
-// final. A silent server is not given up on: the next is asked as well.
+// failover begins afresh if a large answer breaks off, since the servers that were
+// passed over for it may be well. It does so once for each of the other servers.
 func (c *Client) failover(ctx context.Context, r request) outcome {
+	began := time.Now()
+	o := c.askInTurn(ctx, r, began)
+	for again := 1; o.brokeOff && ctx.Err() == nil && again < len(c.servers.inTurn(0)); again++ {
+		c.servers.failed(o.server)
+		o = c.askInTurn(ctx, r, began)
+		o.unknown = true // the server that broke off had acted on it
+	}
+	return o
+}
+
+// askInTurn makes attempts, at most one at a time on each server, until one is
+// final. A silent server is not given up on: the next is asked as well.
+func (c *Client) askInTurn(ctx context.Context, r request, called time.Time) outcome {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	patience, stop := context.WithTimeout(ctx, c.cfg.Patience)
@@ -113,8 +129,17 @@ func (c *Client) failover(ctx context.Context, r request) outcome {
 	timer := time.NewTimer(r.paced + hedge)
 	defer timer.Stop()
 	halfway := time.After(r.paced + hedge/2)
+	var check <-chan time.Time
+	if r.waits {
+		check = time.Tick(hedge / 4)
+	}
 	for {
 		select {
+		case <-check:
+			if busy[latest] != nil {
+				c.checkOn(ctx, latest, hedge)
+			}
+
 		case <-halfway:
 			// A busy server still answers other calls, and a second attempt would only add
 			// to the load. One that has answered nothing has probably frozen.
@@ -124,6 +149,10 @@ func (c *Client) failover(ctx context.Context, r request) outcome {
 
 		case <-timer.C:
 			if busy[latest] != nil {
+				if r.waits && c.servers.fitWithin(latest, hedge) {
+					timer.Reset(hedge / 4)
+					continue
+				}
 				c.servers.failed(latest)
 			}
 			if last.status == http.StatusTooManyRequests {
@@ -167,6 +196,7 @@ func (c *Client) failover(ctx context.Context, r request) outcome {
 				o := <-outcomes
 				if o.server == spared {
 					last = o
+					last.brokeOff = !o.final()
 				}
 				doubt = doubt || o.unknown || o.server != spared && o.err == nil
 			}
@@ -177,7 +207,7 @@ func (c *Client) failover(ctx context.Context, r request) outcome {
 			if last.err == nil {
 				last.err = errors.New("no control server answered")
 			}
-			last.err = fmt.Errorf("%w; %w", last.err, gaveUp{patience.Err(), time.Since(began)})
+			last.err = fmt.Errorf("%w; %w", last.err, gaveUp{patience.Err(), time.Since(called)})
 			return last
 		}
 	}
@@ -225,9 +255,9 @@ func (c *Client) attempt(t *transfer, server int, r request) outcome {
 
 	c.servers.answered(server)
 	c.servers.learn(resp.Header.Get(ServersHeader))
-	o := outcome{server: server, status: resp.StatusCode, body: body}
+	o := outcome{server: server, status: resp.StatusCode, body: body, leader: resp.Header.Get(LeaderHeader)}
 	if o.status < 300 {
-		c.servers.served(server, resp.Header.Get(ServerHeader), resp.Header.Get(LeaderHeader))
+		c.servers.served(server, resp.Header.Get(ServerHeader), o.leader)
 		return o
 	}
 	o.err = problemOf(o.status, body)

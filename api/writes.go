@@ -142,7 +142,7 @@ func (c *Client) Stop(ctx context.Context, tenant, vm string) (Change, error) {
 func (c *Client) write(ctx context.Context, r request, out any) (int, error) {
 	if c.converged {
 		r.path += "?wait=converged"
-		r.slow = true
+		r.slow, r.waits = true, true
 	}
 	return c.call(ctx, r, out)
 }

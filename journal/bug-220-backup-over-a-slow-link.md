@@ -25,3 +25,7 @@ Until then it still asks other servers, since the slow link may be the first one
 ## Cost
 
 A call can outlast `Config.Patience`, by up to 6 s after the last 16 KiB came. The caller's context still ends it. A server still drops a reader that is slower than 100 KiB a second.
+
+## Second reading
+
+A second reader found a case that was left: [bug 280](bug-280-backup-and-a-frozen-server.md).

@@ -24,3 +24,7 @@ The client adds a batch's time at the slowest pace, 0.8 ms for each op, to its w
 ## Cost
 
 A batch that was sent to a frozen server goes to the next up to 0.8 s later.
+
+## Second reading
+
+A second reader found a case that was left: [bug 281](bug-281-waiting-write-sent-again.md).

@@ -28,3 +28,7 @@ The testers' two scripts, `checks/run headless-host-hears`, got no packet throug
 ## Cost
 
 Such a host takes one of the 4,096 places for guests. No message has changed.
+
+## Second reading
+
+A second reader found a case that was left: [bug 282](bug-282-joined-afresh-with-another-port.md).

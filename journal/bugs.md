@@ -185,6 +185,9 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [261](bug-261-vacant-addresses-hold-up-a-host.md) | one VM of a tenant with very many vacant addresses held up every other change on its Linux host | partly fixed |
 | [262](bug-262-trace-help-lacks-vacant.md) | the help of `perch trace` did not explain "vacant" | fixed |
 | [275](bug-275-failed-restore-deletes-the-settings.md) | a restore that fails deletes the admin's old `client.json` | fixed |
+| [280](bug-280-backup-and-a-frozen-server.md) | a backup over a slow link failed if the server that was sending froze | fixed |
+| [281](bug-281-waiting-write-sent-again.md) | the Go client sent a batch again while it waited for convergence, and the tenant's single writes got 429 | fixed |
+| [282](bug-282-joined-afresh-with-another-port.md) | a headless host dropped the packets of a machine that had joined afresh to correct its port | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](bug-P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

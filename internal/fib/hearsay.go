@@ -2,6 +2,7 @@ package fib
 
 import (
 	"bytes"
+	"net/netip"
 
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
@@ -49,8 +50,13 @@ func (t *Table) HearUp(m *wire.HostsUp) {
 
 // heardUp reports whether other hosts say that a host is up, or the one that has its address now.
 func (t *Table) heardUp(h route.Host) bool {
-	successor, replaced := t.guests[h.Addr]
-	return t.saidUp.Has(h.ID) || replaced && t.saidUp.Has(successor)
+	// A kernel knows a host by its IP alone, so one with the tunnel's port succeeds one with any other.
+	for _, addr := range []netip.AddrPort{h.Addr, netip.AddrPortFrom(h.Addr.Addr(), tunnelPort)} {
+		if successor, replaced := t.guests[addr]; replaced && t.saidUp.Has(successor) {
+			return true
+		}
+	}
+	return t.saidUp.Has(h.ID)
 }
 
 // ForgetHearsay is for a table that a reflector has told who is up.

@@ -43,3 +43,20 @@ func TestASecondHostAtAnIPDoesNotPassForTheFirst(t *testing.T) {
 		t.Errorf("the kernel would know host 2 as %v, and host 3 as %v", all[2].Addr, all[3].Addr)
 	}
 }
+
+// Bug 282.
+func TestAMachineThatJoinsAfreshWithTheRightPortIsNotChecked(t *testing.T) {
+	table := New(1, 1)
+	table.Apply(&wire.Update{To: 2, Snapshot: true, Hosts: []route.Host{{ID: 2, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.2:4890")}}})
+	table.Welcome([]route.Host{{ID: 3, Seq: 5, Addr: netip.MustParseAddrPort("192.0.2.2:4790")}})
+	for _, isUp := range []bool{false, true, false} {
+		up := make(route.HostSet, 1)
+		if isUp {
+			up.Add(3)
+		}
+		table.HearUp(&wire.HostsUp{Part: up})
+		if n := table.Neighbours()[2]; n.CutOff == isUp {
+			t.Errorf("told that the new host is up: %v. The kernel knows its IP as %+v", isUp, n)
+		}
+	}
+}
