@@ -8,6 +8,18 @@ Each is all of `.ci/run` in a fresh clone, on 32 cores with Linux 7.3. A commit 
 | `b41224f` | Failed after 1,475 s, in 1 scenario of 79 | `two-restart-with-no-reflector` had to see writes taken with no reflector, which [are now refused](bug-P1-one-reflector-is-enough.md). The two checks at 4,000 hosts were then run by hand, and passed |
 | `013a742`, twice | Passed, in 1,663 s and 1,673 s | |
 
+## The pieces of CI on 8 crowded cores
+
+The code was that of `6b15de6` with the fixes of bugs 200 and 201, and for the later runs that of `602d786`. Tests and two labs ran at once, on cores that CI would give to one lab. The two checks at 4,000 hosts were not run.
+
+- `make lint`, every step of `make test`, and `make demo` passed.
+- The tests of `make race` failed in three places. `TestAStreamEndsAndSaysWhy` is [bug 202](bug-202-three-tests-fail-now-and-then.md). The script `calm` found the leader lost, and the script `demo` got 504 for 14.7 s.
+  In a second crowded run of the scripts only `calm` failed. With the cores nearly free both passed, and `trace` failed, which is bug 202 too.
+- Of 80 scenarios, 71 passed. Nine broke `available` and nothing else, with the checker itself stalled for 0.2 to 1.5 s: `seed-383`, `two-of-five`, `majority-lost`, `old-disk`, `empty-disk`, `one-back-of-two`, `restart-in-maintenance`, `power-loss` and `tour`.
+  With less beside them, eight passed. `seed-383` failed again (stall 0.9 s), and passed with the 8 cores to itself (stall 0.09 s). We take these for [bug 54](bug-54-floods.md), and nothing was changed for them.
+- The tests that were added or changed between `013a742` and `6b15de6`, but for the simulator's, ran 20 times with the race detector. So did `TestChangesThatWouldDoHarmAreRefused` and `TestAgentsThatRestartStillShowARollback`.
+  One run of one test failed, which is the rest of bug 202. A first try of those of `relay` and the judge, on one core, was cut off after 100 s. Those of the judge did not finish 20 runs in the time that there was.
+
 ## What could still fail a run
 
 - A control server that is not run for 200 ms loses its lead. On cores that are crowded several times over, tests of the store and scenarios then miss `available`.
