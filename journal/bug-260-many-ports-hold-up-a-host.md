@@ -19,13 +19,13 @@ The agent does one plan at a time, and a plan wired every port that was due. For
 - A plan wires at most 32 ports, and the next follows at once with whatever has changed meanwhile. Tenants take turns, so one VM does not wait for another tenant's hundreds.
   A VM that waits is as one whose port has not come: its address drops, and it is not announced.
 
-Ports are still unwired all in one plan, since a host must not confirm a stop while the VM can send. `BenchmarkCrowd` in `internal/kernel` unwired 1,000 in 1.1 s, on a busy machine.
+Ports are still unwired all in one plan, since a host must not confirm a stop while the VM can send. `BenchmarkCrowd` in `internal/kernel` unwired 1,000 in 1.1 and 2.0 s, on a busy machine.
 
 ## Test
 
 `TestTheLocalRuleIsMovedOnceForManyPorts` counts the moves in a real kernel. `TestACrowdOfPortsHoldsUpNoOtherChange` and `TestTenantsTakeTurnsToHavePortsWired` count plans and steps.
 
-These are all the runs of `checks/run many-vms-at-once`, with 900 VMs. The machine's load average was 170 to 250, and its namespaces share one lock for routes and rules:
+These are all the runs of `checks/run many-vms-at-once`, with 900 VMs. The machine's load average was 120 to 250, and its namespaces share one lock for routes and rules:
 
 | | Another tenant's move | All 900 reached | The host |
 |---|--:|--:|---|
@@ -33,6 +33,10 @@ These are all the runs of `checks/run many-vms-at-once`, with 900 VMs. The machi
 | 64 ports in a plan | 0.4 s | 1.1 s | up |
 | The same, while other labs loaded 600,000 routes | 4.9 s | 18.5 s | headless |
 | 32 ports in a plan | 0.5 s | 6.2 s | up |
+| The same, a second run | 0.2 s | 1.7 s | up |
+
+The script also wants all 900 reached in 3 s, so it failed in the third run and the fourth. The third is why a plan has 32 ports. How soon the whole crowd is reached goes by how busy the machine is:
+in one run of `BenchmarkCrowd`, 1,000 ports took 1.5 s of processor time and 10.9 s by the clock. It has not been run on a quiet machine.
 
 ## Cost
 
