@@ -22,6 +22,7 @@ type pings struct {
 	fleet     route.HostSet              // all the hosts that there may be
 	lacking   map[route.HostID]lacking   // only for hosts that are being pinged
 	pages     map[route.HostID]route.Seq // the same: the From of their next pings, unless zero
+	carried   map[route.HostID]carried   // the same: those that are of an earlier epoch, and count all the same
 }
 
 // survey finds the helpers and the fleet. The RIB may be nil.
@@ -51,6 +52,7 @@ func (p *pings) survey(hosts iter.Seq[*hostSession], intent *rib.RIB, readUntil 
 func (p *pings) send(evidence *liveness.Reachability, sessions []*hostSession, now time.Duration) (count uint64) {
 	maps.DeleteFunc(p.lacking, func(h route.HostID, _ lacking) bool { return !evidence.Suspects(h) })
 	maps.DeleteFunc(p.pages, func(h route.HostID, _ route.Seq) bool { return !evidence.Suspects(h) })
+	maps.DeleteFunc(p.carried, func(h route.HostID, _ carried) bool { return !evidence.Suspects(h) })
 	for _, order := range p.scheduler.Due(evidence, p.helpers, now) {
 		for _, h := range order.Hosts {
 			order.Assigns = append(order.Assigns, p.lacking[h].assigns...)
@@ -68,7 +70,9 @@ func (p *pings) send(evidence *liveness.Reachability, sessions []*hostSession, n
 // to a reflector that has restarted or was away, so the cursor in its pongs stands for them.
 func (h *hostSession) takePingResult(r *Relay, m *wire.PingResult) {
 	for i := range m.Reached {
-		screenPong(&m.Reached[i], r.history.Lineage, r.intent())
+		if pong := &m.Reached[i]; !r.carryOver(pong) {
+			screenPong(pong, r.history.Lineage, r.intent())
+		}
 	}
 	for _, reached := range r.pings.scheduler.Take(&r.judge.Reachability, h.id, m, r.now) {
 		own := r.host(reached.Host)
@@ -100,6 +104,31 @@ func (r *Relay) takeAsAnnounced(pong wire.Reached) {
 			r.accept(vm)
 		}
 	}
+}
+
+// carried says that a host's VMs were just those of the intent at a seq.
+type carried struct {
+	census route.Census
+	at     route.Seq
+}
+
+// carryOver takes the pong of a host that has missed the beginning of the epoch, if its VMs are the intent's.
+// It then delivers to none that was lost, and counts as if it had been cut off when that was first seen.
+func (r *Relay) carryOver(pong *wire.Reached) bool {
+	h := pong.Host
+	if r.rib == nil || !r.history.Replaces(pong.Holds) || !r.rib.Registered(h) || !r.judge.Suspects(h) {
+		return false
+	}
+	c := r.pings.carried[h]
+	if r.rib.Census(h) == pong.Census {
+		c = carried{pong.Census, r.rib.Intent()}
+		r.pings.carried[h] = c
+	}
+	if c.census != pong.Census || c.at.Epoch() != r.history.Seq.Epoch() {
+		return false
+	}
+	pong.Cursor, pong.Unwired = c.at, nil // its seqs mean nothing here
+	return true
 }
 
 // screenPong takes from a pong what does not hold in the reflector's history.

@@ -69,11 +69,12 @@ type stage struct {
 	leaderless bool // the control server answers no barrier
 }
 
-func newStage() *stage {
+func newStage() *stage { return newStageAt(&wire.Image{Seq: 10}) }
+
+func newStageAt(image *wire.Image) *stage {
 	s := &stage{relay: New(Config{ID: 1, Roster: members, SaveRoster: func(roster.Roster) {}, Logger: slog.New(slog.DiscardHandler)}, 0)}
 	s.control = &puppet{stage: s}
 	s.control.session = s.relay.AddControl(1, s.control, 0)
-	image := &wire.Image{Seq: 10}
 	for id := range route.HostID(registered) {
 		image.Hosts = append(image.Hosts, route.Host{ID: id + 1, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.1:1"), Block: route.Share(id + 1)})
 	}
@@ -81,7 +82,7 @@ func newStage() *stage {
 	s.control.say(&wire.Confirmed{ID: 1, Seq: image.Seq})
 	for id := range route.HostID(3) {
 		s.hosts = append(s.hosts, s.connect(id+1))
-		s.hosts[id].say(&wire.Announce{Through: 10, Greeting: true, Block: route.Share(id + 1)})
+		s.hosts[id].say(&wire.Announce{Through: image.Seq, Greeting: true, Block: route.Share(id + 1)})
 	}
 	s.pass(time.Second)
 	return s
@@ -110,7 +111,8 @@ func (s *stage) pass(length time.Duration) {
 }
 
 func (s *stage) digestAt(cursor route.Seq) (digest uint64) {
-	for seq := route.Seq(11); seq <= cursor; seq++ {
+	start, _ := cursor.Epoch().Start()
+	for seq := start + 11; seq <= cursor; seq++ {
 		c, _ := s.relay.rib.Change(seq)
 		if r, ok := c.Route(); ok {
 			digest = r.Digest() // all changes here are to one key

@@ -1,6 +1,8 @@
 package route
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"net"
 	"strconv"
 	"strings"
@@ -46,4 +48,17 @@ func (p Port) MAC() net.HardwareAddr {
 type VM struct {
 	Placement
 	Port Port
+}
+
+// A Census is a digest of the VMs on one host, by their addresses and ports, in any order.
+// Unlike their seqs, those stay the same in a new epoch.
+type Census uint64
+
+// Add counts one more VM.
+func (c *Census) Add(k Key, p Port) {
+	var vm [16]byte
+	binary.BigEndian.PutUint64(vm[:], uint64(k))
+	binary.BigEndian.PutUint64(vm[8:], uint64(p))
+	sum := sha256.Sum256(vm[:])
+	*c += Census(binary.BigEndian.Uint64(sum[:]))
 }

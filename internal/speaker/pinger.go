@@ -171,6 +171,9 @@ func (s *Speaker) Pong(m *wire.Ping) *wire.Pong {
 	}
 	self := wire.Reached{Host: s.self, Ready: s.ready, Cursor: s.table.Cursor(), Holds: s.history.Checkpoint}
 	self.Given, self.AsOf = s.table.Given()
+	for k, port := range s.table.Ports() {
+		self.Census.Add(k, port)
+	}
 	if s.kernel != nil {
 		self.Given, self.AsOf = s.kernel.given, s.kernel.asOf
 		self.Ready = s.kernel.applied.Ready

@@ -51,6 +51,8 @@ type Reached struct {
 	// Unwired is what Cursor and Given leave out. It has each VM that has no port, also one
 	// that has left the host unheard. It has no other VM, unless there was no room to be exact.
 	Unwired Spans
+
+	Census route.Census // of the VMs that get their packets there, for a reflector of a later epoch
 }
 
 // MostSignedVMs fit in one datagram, with their tenants and a certificate.
@@ -190,4 +192,5 @@ func (c *coder) reached(r *Reached, mostBounds uint32) {
 	c.seq(&r.Given)
 	c.seq(&r.AsOf)
 	c.rising((*[]route.Seq)(&r.Unwired), mostBounds)
+	c.uint64((*uint64)(&r.Census))
 }

@@ -41,7 +41,7 @@ func TestUnionsAndPagesOfSpansLeaveNothingOut(t *testing.T) {
 func TestTheLargestPongFitsInADatagram(t *testing.T) {
 	const most = route.MaxSeq
 	pong := &Pong{Token: math.MaxUint64, Up: math.MaxUint32}
-	pong.Reached = Reached{Host: route.MaxHost, Cursor: most, Given: most, AsOf: most, Holds: route.Checkpoint{Seq: most, Branch: math.MaxUint64}}
+	pong.Reached = Reached{Host: route.MaxHost, Cursor: most, Given: most, AsOf: most, Census: math.MaxUint64, Holds: route.Checkpoint{Seq: most, Branch: math.MaxUint64}}
 	for i := range route.Seq(2*MostSpans + 3) {
 		pong.Unwired = append(pong.Unwired, (i+1)*(most/(2*MostSpans+3)))
 	}
