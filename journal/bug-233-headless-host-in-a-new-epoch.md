@@ -28,6 +28,8 @@ To send to such a host anyway would deliver packets for its block to a lost VM, 
 
 With the fix, the tester's script `checks/run new-epoch-keeps` lost none of 26,010 probes through a restore, and none of 45,018 through an override. It has stand-ins: this was not run with Linux.
 
+In the first run of all packages, two tests of `internal/reflector` and one of `internal/traffic` failed: a host was down or had lost its packets. The simulator and six labs were on the same cores. None of the three begins an epoch. In a second run, without those beside them, both packages passed. That the load was the cause is not proven.
+
 ## Cost
 
 A pong is up to 10 bytes longer, and its host hashes each of its VMs for it. The simulator has no epochs, so it does not try this.

@@ -1,8 +1,10 @@
 package mirror
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
@@ -44,4 +46,26 @@ func TestAHeadlessHostIsHeardOnlyForTheVMsThatAreStillItsOwn(t *testing.T) {
 	if heard(true, atHome, "with the host up again"); len(w.kernel.Sources) > 0 {
 		t.Errorf("left over: %v", w.kernel.Sources)
 	}
+}
+
+// Host 2 is down, and is removed. Host 9 gets its address and its block, and has never been up.
+func TestAMachineThatJoinedAfreshIsNotHeardBeforeItHasBeenUp(t *testing.T) {
+	w := newTwin()
+	w.assign(route.KeyOf(1, 1), wire.Run, 1)
+	w.table.SetUp(route.HostSet{0xff &^ (1 << 2)})
+	for _, h := range []route.Host{{ID: 2}, {ID: 9, Addr: underlay(2), Block: 2}} {
+		u := w.update()
+		h.Seq = u.To
+		u.Hosts = []route.Host{h}
+		w.table.Apply(u)
+	}
+	for _, s := range w.mirror.Plan(0) {
+		w.kernel.do(s)
+	}
+	knownbug.Expect(t, knownbug.Bug{ID: "234", Failure: "it is heard"}, func() error {
+		if w.kernel.takes(9, 1, tenants[0].Addr(route.KeyOf(1, 2))) {
+			return errors.New("it is heard before the new agent has run")
+		}
+		return nil
+	})
 }
