@@ -32,3 +32,9 @@ The testers' scripts, `checks/api/keys-outlast-an-override` and `checks/document
 ## Cost
 
 A log with an override in it is applied differently. That is part of the intent's format 8, which no release has had.
+
+## Second reading
+
+Tried on real processes, with two overrides in a row under four writers. Every earlier write was sent again with its key after each: starts, moves, stops, batches, tokens, tenants and limits.
+So it was once a wiped server had been refilled, with `wait=converged`, and after all servers had restarted. All 255 and then 485 repeats got their first answers each time, and changed nothing.
+That the keys end after 10 minutes, and the wait for a port, were only read.

@@ -29,3 +29,8 @@ The testers' scripts, `repeated-revocation-spares-the-next-token` in `checks/api
 ## Cost
 
 A receipt has one more pointer in memory, and one more byte in a snapshot. The bytes of snapshots change within the intent's format 8, which no release has had.
+
+## Second reading
+
+Tried on real processes, in the run of [bug 212](bug-212-override-forgets-keys.md#second-reading). It repeated creations, revocations, second revocations and revocations after a tenant's deletion, with the names in use again.
+Each got its first answer, and no token changed. A token's key on another write got 422, and so did a VM's key on a revocation. Nothing was found.

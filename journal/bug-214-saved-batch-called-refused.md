@@ -26,3 +26,8 @@ Such a refusal is for the whole request, where it speaks for one attempt alone. 
 ## Cost
 
 A batch whose token ends between two slices gets 504, and no longer the results of the first slices. Another token must read what was saved.
+
+## Second reading
+
+Tried on real processes. A token was revoked during a batch of 600 starts 12 times, in 6 of them with a copy on a second server. The 7 that got 401 had started no VM, and the other 5 got 504. No op was called refused.
+The Go client also sent 580 batches through 12 kills and freezes of servers. Their 348,000 moves were in the stream of changes once each, with the seqs that it had returned. Nothing was found.

@@ -26,3 +26,8 @@ Its error stays nil, which means saved.
 ## Cost
 
 A program that takes any status but 200 in a batch's results for a refusal must learn 202, if it asks to wait.
+
+## Second reading
+
+Tried on real processes, with batches of 1,000 starts, half of them on a host that had just frozen or died. Those 500 got 202 and the others 200, in 4.1 s or less, and so did the repeat.
+After the thaw all got 200. `Change.NotConverged` was only read. Nothing was found.

@@ -24,3 +24,7 @@ They ask that rule too, and answer 409 `needed`. The only other writes that do n
 ## Cost
 
 A new cluster takes no limit until its first reflector runs.
+
+## Second reading
+
+The tester's script passed again. On real processes, quotas were set in a loop while their token was revoked, 12 times, and each loop ended in 401. No other way past the rule was tried. Nothing was found.

@@ -24,3 +24,7 @@ The server tells them apart, and gives the op 422. The client writes the 0.
 ## Cost
 
 A program built with an older Go client gets 422 for a quota of 0 in a batch. Alone that still works.
+
+## Second reading
+
+Tried on real processes, in a batch and alone, with `max_vms` missing, null and 2^32, and in a batch with -1 and for `set_host_limit`. All got 422. A quota of 0 was taken in a batch, also from the Go client. Nothing was found.

@@ -24,3 +24,8 @@ An empty `If-Match` gets 400, or 422 on a batch. The limits' endpoints read a wr
 ## Cost
 
 None known.
+
+## Second reading
+
+Tried on real processes, with ten forms of `If-Match` on six endpoints. No form but `*` let a write through. A limit took `wait=converged`.
+Three other empty values still count as none: an empty `Idempotency-Key`, `?wait=`, and `"if_match": null` in a batch. A move that was sent twice with an empty key was done twice.

@@ -24,3 +24,8 @@ The API's sockets have `TCP_USER_TIMEOUT`, of 30 s.
 ## Cost
 
 A client that is cut off for 30 s must connect again.
+
+## Second reading
+
+The tester's script passed again. On real processes, a stream that was cut off for 10 s under load went on, with all 15,000 changes. `perch watch`, frozen for 38 s, was dropped and went on at another server with no gap or repeat.
+Cuts of 20 and 40 s showed nothing, as the reader's own limit was 20 s. Nothing was found.

@@ -25,3 +25,8 @@ so at most 262,144 are listed. The command says how many more there are, and `pe
 ## Cost
 
 An Answer has one more field, so `perch-host/8` and `perch-control/8` have changed before their release. The table of a host with vacancies in over 65,536 pages, as of 4,096 tenants with a /16, cannot be read.
+
+## Second reading
+
+Tried on real processes, with five tenants from /8 to /29, addresses that were used again, and a restart of the host. The list agreed with probes for all 44 addresses, of which 16 were vacant.
+The limit of 262,144 was only read. Nothing was found.

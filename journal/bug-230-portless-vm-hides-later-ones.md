@@ -40,3 +40,8 @@ A helper that gets 200 pongs of that size at once may lose some from its socket'
 
 Each further 600 spans take one more round of pings. In the simulator, with every other port missing, the slowest of 30 late ports was reached after 1.2 s on a host of 1,000 VMs, and after 1.95 s on one of 4,000.
 At first only the reflector asked for the rest, 100 spans a round. That took 2.05 s and 5.75 s, so the helpers now ask too.
+
+## Second reading
+
+Tried with real packets, on a headless host with 30, 500 or 2,800 VMs of two tenants, half of them with no port. In each of 74 rounds three ports went and three appeared. Between rounds VMs moved away, and reflectors, a control server or a sender's agent restarted.
+3 s later every VM with a port was reached from two other hosts, and reached them. With 2,800, only the 40 newest ports were checked. Nothing was found.

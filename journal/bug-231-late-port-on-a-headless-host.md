@@ -28,3 +28,8 @@ The tester's script, `checks/run gets-a-late-port`, failed before the fix and pa
 ## Cost
 
 After a reflector's restart, one more route is fed for each VM of a headless host whose port was missing and then appears.
+
+## Second reading
+
+Tried with real packets, in the 74 rounds of [bug 230](bug-230-portless-vm-hides-later-ones.md#second-reading). Ports also appeared while the sender was frozen or cut off, while no reflector or no control server ran, with one helper alone, and as links that came up later.
+Each VM was reached, and could send, in one run each. Nothing was found.

@@ -32,3 +32,6 @@ Such a host takes one of the 4,096 places for guests. No message has changed.
 ## Second reading
 
 A second reader found a case that was left: [bug 282](bug-282-joined-afresh-with-another-port.md).
+
+Tried with real packets, once each: a machine that joined afresh twice, one that was still up at the cut, one that was the only helper, and one with a second entry at its IP. All packets arrived.
+None did if the old entry had another port, which is [bug 282](bug-282-joined-afresh-with-another-port.md). With that fix they all did.

@@ -29,3 +29,8 @@ That port still checks the caller's certificate with no turn. To get so far the 
 ## Cost
 
 A client of TLS 1.2, or one that needs a second hello, waits in line several times for one handshake. That shows only in a flood.
+
+## Second reading
+
+The tester's script passed again, with 163 of 163 moves saved. On real processes, clients of TLS 1.3, of TLS 1.2 and with a second hello were all answered in 0.4 s or less. They were beside 30 handshakes from their own address that stalled after the retry,
+and after 300 that were reset. No flood of TLS 1.2 was tried, and the nodes' port was only read. Nothing was found.

@@ -23,3 +23,8 @@ A kernel's tunnel has only port 4790. So a host at another port is left out of t
 ## Cost
 
 None.
+
+## Second reading
+
+Tried with real packets: a second host at the sender's IP and at the receiver's, then a restart of the agent, and the removal of both. All packets arrived at each step, and also when the host at port 4790 joined after the other was removed.
+The same port, and an IPv4 address written as IPv6, were refused. Nothing was found here, but see [bug 282](bug-282-joined-afresh-with-another-port.md).

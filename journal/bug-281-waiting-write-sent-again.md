@@ -27,3 +27,7 @@ A tenant's token gets 403 there, which still names the leader. A server that is 
 While writes have waited for over 250 ms, a client asks each of their servers for its status up to 8 times a second, however many writes there are.
 A server that looks fit and is slow all the same keeps a waiting write until it answers, which takes up to 5 s, where another was asked after 1 s.
 With a tenant's token that includes a server that hears no reflector, so the wait can end in 202 where another server would have said 200. Writes that do not wait are as before.
+
+## Second reading
+
+The case was run again on real processes, and none of 3,029 single writes was refused. The Go client also sent 90 batches, a third of them waiting, through 3 kills or freezes of servers. Their 54,000 moves were done once each.

@@ -25,3 +25,7 @@ A new host at the same IP and the tunnel's port counts as the successor too.
 ## Cost
 
 None.
+
+## Second reading
+
+The case was run again with real packets, and all arrived. No other way to break the fix was tried.
