@@ -37,3 +37,6 @@ A read that the reflectors decline gets its 503 after 2 s.
 
 A reflector that knew a later term or epoch counted as silent: [bug 165](bug-165-later-term-vouches-for-a-read.md), fixed. Without `vouchedFor` its test failed, in its one run.
 By reading: with several reflectors the first note was enough, though that one might have missed the lost write. It now takes most of them.
+
+Another reader tried the fix for clusters of any size, on real processes. Three runs replaced members under load while leaders, reflectors or all servers were killed: 8,578 reads were answered, and none lacked a confirmed move.
+With the reflectors frozen, slow, failing, emptied or dead, every read got 200 within 0.4 s, and backups worked. Resumed servers cannot be made with real processes here, so that case was only read.

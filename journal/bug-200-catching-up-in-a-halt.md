@@ -29,3 +29,7 @@ It also requires that the withholding ends, with no request, if there was no hal
 ## Cost
 
 One more empty log entry after each start-up check. After a skip of terms, the reflectors get the withheld changes later by the time that this entry takes.
+
+## Second reading
+
+The halt was only read, and nothing was found. On real processes, all servers were killed and started together 45 times, while members changed. Each time the next start reached every host within 3 s, so the withholding ended.

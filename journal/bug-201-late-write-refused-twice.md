@@ -25,3 +25,7 @@ The refusal itself has `Connection: close` (`internal/control/problem.go`).
 ## Cost
 
 None.
+
+## Second reading
+
+It was only read. Nothing was found.

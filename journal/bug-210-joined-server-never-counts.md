@@ -25,3 +25,8 @@ Raft changes one server with each entry, so an entry that gives or takes a vote 
 ## Cost
 
 None. A log that holds the two steps is now read as it was meant; starting a cluster that was stuck in this way was not tried.
+
+## Second reading
+
+On real processes, under load: 211 rounds in three runs. Each replaced one or two servers or reflectors, with the joins, starts, removals and one fault in a random order. Every member came to count, and the VMs were listed as they had been saved.
+In one run the script's own writers died early, so most of its 60 rounds had little load.

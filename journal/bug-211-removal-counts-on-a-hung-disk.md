@@ -25,3 +25,8 @@ Either is known only after 2 s. So before a removal, enough of those who remain 
 ## Cost
 
 A removal waits for one more sync. If a member that it needs stays behind for 4 s, it gets 504 although nothing was changed. A disk that fails between that check and the removal still stops writes, as a death would.
+
+## Second reading
+
+On real processes, once each, with the fault just before the request: a follower's disk that hangs or fails, the leader's that hangs, a frozen follower, two sick reflectors, and one beside a dead server. It was also asked through a follower, and for the leader.
+Every such removal was refused, and writes went on. The sick server itself could be removed, and sick reflectors could be replaced, even if they were all there were. With 400 ms a sync on three members, a sound removal got 504, and its repeat 200.

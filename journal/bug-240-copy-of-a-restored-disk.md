@@ -29,3 +29,9 @@ Where a file system keeps no time of birth, the inode's number is used. That can
 ## Cost
 
 A directory that is moved to another file system between the restore and the first start is now a copy, as it is at any later time. Restore on the machine that is to run it, as the guide says.
+
+## Second reading
+
+On real processes. A copy that was put back with `mv` or `tar` was not trusted. A directory that was copied before its first start, with sound reflectors, started by itself.
+
+At `9f0daf2` **a copy that lacks the file `restored` was trusted**, and lost confirmed writes as above. So it was in one earlier run. A missing file should count as an old disk.

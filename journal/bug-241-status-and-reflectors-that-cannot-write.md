@@ -27,3 +27,8 @@ Four cases of `TestHealth`. Without the fix the one in which no reflector can wr
 ## Cost
 
 Status has one more field.
+
+## Second reading
+
+On real processes. Status said FAILING when writes were refused because one reflector of one, or three of three, could not write. It said DEGRADED for two of three, while writes went on.
+It said HEALTHY with 300 ms a sync, and again once the disks worked or the reflectors were replaced. Nothing was found.

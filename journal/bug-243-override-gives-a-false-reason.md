@@ -24,3 +24,7 @@ The server replaces the file, which it may do in its own directory. It logs the 
 ## Cost
 
 None known.
+
+## Second reading
+
+The script passed again. The rest was only read: the file with the reason is not empty, so it never counts as a new request. Nothing was found.

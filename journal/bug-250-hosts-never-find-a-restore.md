@@ -25,3 +25,10 @@ The call goes to the port for probes, which the guide's firewall already opens t
 ## Cost
 
 A new datagram: one from each server every 2 s, for each host that is away. A host with `--probe` at another port gets none, and a firewall that names the old servers must learn the new one's address.
+
+## Second reading
+
+On real processes, with the old reflectors dead and with them still running: no probe was lost while the roster had no reflector, a host that restarted then followed too, and a move arrived. The Linux data plane was not tried.
+
+At `9f0daf2` **no host followed once 250 members had been removed**, in 2 runs of 2. With 40 and 120 they did. By reading, the roster no longer fits a poll's 8 KiB, and a host asks a caller in no other way.
+Calls also make a restored server that should not have started do more harm: see [bug 251](bug-251-restored-server-starts-late.md#second-reading).

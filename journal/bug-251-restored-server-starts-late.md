@@ -30,3 +30,13 @@ A write that old servers confirm in the moment between that look and the new ser
 
 The first start takes as long as a dial to the old servers may, and serves no API until every reflector has answered; its log says for which it waits.
 If the old servers ran at all since the restore, it must be made again, even if they saved nothing.
+
+## Second reading
+
+On real processes. The server rightly did not start when the old ones had confirmed writes and died again, also with one reflector's disk emptied, or after a first start that failed for a port in use.
+It waited for reflectors that were down, and then worked. Killed as it removed `restored.json`, it had already shut out the old servers, in 4 runs of 4. Of two restores that were both started, at most one took writes.
+
+**It still lost confirmed writes in two ways**, at `9f0daf2`, in every run (2 of each of four cases):
+
+- It does not ask reflectors that the restore forgot, even if they run and are in reach. With all forgotten, it started once the old servers were down or had been replaced. It then called the hosts away from a healthy cluster, whose moves got 409.
+- It takes a reflector whose disk was emptied, or is a copy, to have noted nothing. With all three so, a confirmed VM got 404 and a revoked token worked.

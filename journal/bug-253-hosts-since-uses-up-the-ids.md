@@ -23,3 +23,7 @@ The restore refuses a number that reaches into the upper half of the ids, and na
 ## Cost
 
 None.
+
+## Second reading
+
+On real processes, once. 4294967295 was refused, and the most that the refusal named, 131068, was taken. Two hosts then joined, and moves arrived within 0.7 s. After a second restore another joined, with a new id. Nothing was found.

@@ -23,3 +23,9 @@ A server that has been part of a cluster has the file `started`. `perch init` an
 ## Cost
 
 None.
+
+## Second reading
+
+On real processes. A control server that had run was left alone, and joined again under its name.
+
+At `9f0daf2` **`perch init` still overwrote the key of a reflector, a host, and a control server that had joined and not yet run**, in 3 runs of 3, one of them at an earlier commit. None of them has the file `started`, and each advised that command.

@@ -23,3 +23,7 @@ The op says which host was meant, and the log ignores a verdict on another.
 ## Cost
 
 Such an op is up to 3 bytes longer, in the intent's format 8. That server does not know the new host, and so takes a start on it even if it is down.
+
+## Second reading
+
+The script passed again. The rest was only read, and nothing was found.

@@ -23,3 +23,7 @@ What was committed before the process started is older than all of its connectio
 ## Cost
 
 None.
+
+## Second reading
+
+The script passed on real processes, in one run on a busy machine: after 6 restarts of 6, writes on early and late connections got 200. By reading, only what was on the disk raises the count, so no late write gets in by it.

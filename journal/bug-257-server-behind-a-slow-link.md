@@ -25,3 +25,8 @@ The script passed, in its one run: 1.0 MB were sent, in 8.3 s.
 ## Cost
 
 Five more calls when a server returns with much to catch up on.
+
+## Second reading
+
+On real processes, once each. The server caught up from a snapshot of 0.9 MB at 0.5 and 2 Mbit/s, in 22.4 and 5.5 s. From a log of batches of 1,000 starts it did so at 1 Mbit/s, in 3 runs of 3, and at 4.
+Delay and loss were not tried. Nothing was found.
