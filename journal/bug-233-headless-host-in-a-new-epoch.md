@@ -33,3 +33,8 @@ In the first run of all packages, two tests of `internal/reflector` and one of `
 ## Cost
 
 A pong is up to 10 bytes longer, and its host hashes each of its VMs for it. The simulator has no epochs, so it does not try this.
+
+## Second reading
+
+Tried with Linux and real packets, twice. An override began an epoch while a host was headless, with a VM at home, one away from home, and one with no port. None of 5,496 and 5,488 packets was lost, to or from the first two.
+The third then got its port, and was reached 3 s later. A restore was not tried. By reading: such a host's pongs no longer name its VMs that have no port, so those get routes too.

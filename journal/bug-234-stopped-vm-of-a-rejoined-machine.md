@@ -25,3 +25,7 @@ The attempt also left out an agent that has restarted or taken a snapshot since 
 ## Cost
 
 None.
+
+## Second reading
+
+Only this file was read. There is no fix to try.
