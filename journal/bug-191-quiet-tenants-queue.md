@@ -1,6 +1,6 @@
 # Bug 191: tenants that write under 10 times a second in all queue behind another's flood
 
-State: open. No fix was tried
+State: partly fixed
 
 Found by the outside checks.
 
@@ -16,13 +16,42 @@ A client that waits for each answer then gets only 5 writes a second through, an
 
 ## Fix
 
-None. A lower line would hold a bulk load to about 1,000 a second whenever anybody else writes at all, and would leave the same fault below the new line. A bound on how much of one tenant's may be in the log
-and not yet applied would bound the wait at any rate. That was not built.
+A lower line would hold a bulk load to about 1,000 a second whenever anybody else writes at all, and would leave the same fault below the new line. So the line stays, and what can be ahead of a write is bounded.
+
+- A lone tenant's batches keep their high pace only while it has under 128 ops in the log from that server, and the hosts lack no more than 3,000 changes. Otherwise they go at 1,250 ops a second.
+- After 2.5 s the rest of a batch goes at once. With 120 clients those rests brought the queue back: 0.86 s in the test's model. So a paced batch now begins only once its tenant has under 2,000 ops
+  left of those that have begun on that server. If that takes 1.5 s it gets 429, with nothing saved.
+
+**Tried and undone:** refusing at the door once 4,000 ops were waiting. With 120 clients that ignore `Retry-After`, the quiet tenant's median was 0.22 to 0.62 s in three runs, against 0.05 s in one without it.
+By our reading, the servers spent their time parsing what they refused. The machine was overloaded, so that is not certain.
+
+**What is left.** Hosts get changes in order. If they are slower than the log, a change still waits for about 3,000 of the flood's: 0.38 s in a model whose hosts take 10,000 a second, and 1.4 s without that bound.
+Hosts are asked to confirm at once only from about that number, so a lower bound would slow every bulk load. This was not measured on a large fleet.
 
 ## Test
 
-`TestAFloodKeepsItsPaceBesideATenantThatWritesLittle` is expected to fail, and the script fails in its second half.
+`TestATenantThatWritesLittleDoesNotQueueBehindAFlood` runs three gates before a log that takes 20,000 ops a second, on a simulated clock. A write waited up to 0.9 s beside 18 clients and 3.6 s beside 120, and now waits about 20 ms.
+It replaces `TestAFloodKeepsItsPaceBesideATenantThatWritesLittle`, which had no log to queue in, and asked for the lower line.
+`TestATenantThatWritesLittleDoesNotQueueBehindAFloodAtTheHosts` shows what is left, and is expected to fail.
+
+The script is unchanged. All runs were on 32 cores with a load average of 80 to 230.
+
+| Code | Runs | The one client's median, ms | Its slowest, ms |
+|---|---|---|---|
+| Before | 2 of 2 failed | 220, 120 | 550, 270 |
+| The bound on the log only | 3 of 3 passed | 40, 42, 45 | 149, 82, 204 |
+| And refusing at the door | 1 of 1 passed | 43 | 147 |
+| The bound on the log, and waiting to begin | 1 of 2 passed | 38 | 113 |
+| Final | 3 of 4 passed | 45, 25, 24 | 241, 48, 57 |
+
+The two failures with a fix were in the half with ten clients, where the flood has the shared pace, which is unchanged. In one a quiet write took 1.09 s, at a load average of 221.
+In the other the flood saved only 14,717 ops, beside the race detector and `overload`. We put both down to a lack of processors, and did not prove it.
+With 120 clients of batches, real servers gave 504 on that machine in most runs, with and without the fix. So that case rests on the model.
+
+`perch check --scenario overload` passed once before the bound on the hosts. With the final code it broke `available` 25 times in that same crowded minute.
+It then ran twice side by side with the old code, and all four passed. Its flood is of single writes, which these bounds leave alone.
 
 ## Cost
 
-None.
+A lone tenant's flood of batches saves 11,000 to 16,000 ops a second in that script, where it saved up to 69,000. While the hosts lack over 3,000 changes it saves 1,250.
+A client with many batches under way at once can get 429 after 1.5 s.

@@ -144,7 +144,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [185](bug-185-one-slow-sync-stops-writes.md) | one slow sync and a moment's stall leave the servers without a leader for seconds | fixed |
 | [186](bug-186-probes-queue-in-the-recorder.md) | the audit's probes wait in its own recorder, and the wait is counted against the hosts | fixed |
 | [190](bug-190-trace-with-no-host-heard.md) | with the whole fleet cut from the reflectors, a trace said that running hosts were down | fixed |
-| [191](bug-191-quiet-tenants-queue.md) | tenants that write under 10 times a second in all queue behind another's flood | open |
+| [191](bug-191-quiet-tenants-queue.md) | tenants that write under 10 times a second in all queue behind another's flood | partly fixed |
 | [192](bug-192-restore-dies-at-its-end.md) | the guide's way to repeat a restore failed if that had died at its very end | fixed |
 | [200](bug-200-catching-up-in-a-halt.md) | a server that caught up during a halt passed on a change that only the rollback had committed | fixed |
 | [201](bug-201-late-write-refused-twice.md) | a write that was refused as too late was refused again on the same connection | fixed |
@@ -186,6 +186,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [260](bug-260-many-ports-hold-up-a-host.md) | hundreds of VMs that came to one Linux host at once held up every other change there | fixed |
 | [261](bug-261-vacant-addresses-hold-up-a-host.md) | one VM of a tenant with very many vacant addresses held up every other change on its Linux host | partly fixed |
 | [262](bug-262-trace-help-lacks-vacant.md) | the help of `perch trace` did not explain "vacant" | fixed |
+| [270](bug-270-batches-under-the-assured-rate.md) | beside batches, single writes got 429 at under 1,000 writes a second | fixed |
 | [275](bug-275-failed-restore-deletes-the-settings.md) | a restore that fails deletes the admin's old `client.json` | fixed |
 | [280](bug-280-backup-and-a-frozen-server.md) | a backup over a slow link failed if the server that was sending froze | fixed |
 | [281](bug-281-waiting-write-sent-again.md) | the Go client sent a batch again while it waited for convergence, and the tenant's single writes got 429 | fixed |

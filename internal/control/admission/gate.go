@@ -46,6 +46,9 @@ type Gate struct {
 	tenants map[string]*load
 	total   load
 	busiest *load // of the tenants, as of the last write
+	// excess is like total.recent, but fades by no less than the assured rate. So
+	// writes under that rate leave nothing over, even if they come in lumps.
+	excess float64
 
 	window window
 	outage outageTimer
@@ -56,6 +59,8 @@ type Gate struct {
 
 type load struct {
 	pending int
+	unbegun int // of those pending, the ops of batches that wait to begin: see slices.go
+	inLog   int // of those pending, the ops that their pace has let go
 	recent  float64
 
 	paidAt  time.Time // when the tenant's pace allows its next op: see slices.go
@@ -94,7 +99,7 @@ func (g *Gate) try(ops []intent.Op) (why string, ticked <-chan struct{}) {
 	if tenant := g.outrunsPace(ops); tenant != "" {
 		return "tenant " + tenant + " has too many batches waiting", g.ticked
 	}
-	if g.total.rate() >= assuredRate {
+	if g.overAssuredRate() {
 		if tenant := g.dwarfsOthers(ops); tenant != "" {
 			return "tenant " + tenant + " is writing more than its share", g.ticked
 		}
@@ -105,6 +110,10 @@ func (g *Gate) try(ops []intent.Op) (why string, ticked <-chan struct{}) {
 	g.add(ops, load{pending: 1})
 	return "", nil
 }
+
+// overAssuredRate reports whether writes are a whole second ahead of the assured rate.
+// A load would not do: just after a batch, it reads up to twice the true rate.
+func (g *Gate) overAssuredRate() bool { return float64(g.total.pending)+g.excess >= assuredRate }
 
 // dwarfsOthers returns a tenant of the ops that is held to floodRate and has reached it, if there is one.
 func (g *Gate) dwarfsOthers(ops []intent.Op) (tenant string) {
@@ -163,6 +172,13 @@ func (g *Gate) done(ops []intent.Op) {
 	g.add(ops, load{pending: -1})
 }
 
+// answered is done for ops that were let into the log.
+func (g *Gate) answered(ops []intent.Op) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.add(ops, load{pending: -1, inLog: -1})
+}
+
 func (g *Gate) noteSaved(seq route.Seq) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -179,6 +195,7 @@ func (g *Gate) count(ops []intent.Op) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.add(ops, load{recent: 1})
+	g.excess += float64(len(ops))
 	g.window.applied += len(ops)
 }
 
@@ -190,6 +207,8 @@ func (g *Gate) add(ops []intent.Op, each load) {
 			g.tenants[op.Tenant] = l
 		}
 		l.pending += each.pending
+		l.unbegun += each.unbegun
+		l.inLog += each.inLog
 		if l.recent += each.recent; l.rate() > g.busiest.rate() {
 			g.busiest = l
 		}
@@ -210,6 +229,7 @@ func (g *Gate) Tick(seq, confirmed route.Seq) (hurry bool) {
 
 	fade := 1 - TickEvery.Seconds()
 	g.total.recent *= fade
+	g.excess = max(g.excess-max(g.excess, assuredRate)*TickEvery.Seconds(), 0)
 	for name, l := range g.tenants {
 		l.prepaid *= fade
 		if l.recent *= fade; l.pending == 0 && l.recent < 0.1 {
@@ -223,7 +243,7 @@ func (g *Gate) Tick(seq, confirmed route.Seq) (hurry bool) {
 func (g *Gate) Busy() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.total.rate() >= assuredRate
+	return g.overAssuredRate()
 }
 
 // Backlog returns how many changes the fleet has yet to confirm, and how many it may.

@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/intent"
@@ -19,6 +20,10 @@ const (
 	// rate, and so doubles every 60 ms. It must start slowly all the same, for
 	// what is in the log cannot be taken back when the others begin to write.
 	loneGrowth = 12
+	// A batch has that pace only while its tenant has under loneInLog ops in the log
+	// from this server, and the hosts lack no more than smallWindow changes. That is
+	// all that another's write finds ahead of it, however seldom it comes.
+	loneInLog = 128
 
 	slicePause = 10 * time.Millisecond
 	// sliceCredit is how much of its pace a tenant may save up, and a third of what it may owe.
@@ -28,6 +33,10 @@ const (
 	// After sliceFor the rest of a request goes at once, so as to be answered in
 	// time. It is enough for a backlog on each of three servers.
 	sliceFor = 3*sliceBacklog + 100*time.Millisecond
+	// So that such rests stay small, a batch begins only once its tenant has under maxBegun
+	// ops left of those that have begun. It is refused if that takes beginWait.
+	maxBegun  = 2000
+	beginWait = 1500 * time.Millisecond
 )
 
 // paceOf returns a tenant's pace, or zero if it has none.
@@ -38,9 +47,12 @@ func (g *Gate) paceOf(tenant string) float64 {
 	case others < quietRate:
 		return max(leastPace, loneGrowth*g.tenants[tenant].recent)
 	default:
-		return max(leastPace, 2*others)
+		return sharedPace(others)
 	}
 }
+
+// sharedPace is a tenant's pace beside others that write at the given rate.
+func sharedPace(others float64) float64 { return max(leastPace, 2*others) }
 
 // outrunsPace returns a tenant of a batch whose slices would wait too long, if there is one.
 func (g *Gate) outrunsPace(ops []intent.Op) (tenant string) {
@@ -55,20 +67,54 @@ func (g *Gate) outrunsPace(ops []intent.Op) (tenant string) {
 	return ""
 }
 
+// begin waits until an admitted batch may send its first slice, and reports whether that came in time.
+func (g *Gate) begin(ops []intent.Op) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.add(ops, load{unbegun: 1})
+	defer g.add(ops, load{unbegun: -1})
+	mustWait := func(op intent.Op) bool {
+		l := g.tenants[op.Tenant]
+		return l.pending-l.unbegun >= maxBegun && g.paceOf(op.Tenant) > 0
+	}
+	for since := time.Now(); slices.ContainsFunc(ops, mustWait); {
+		if time.Since(since) >= beginWait {
+			return false
+		}
+		g.mu.Unlock()
+		time.Sleep(slicePause)
+		g.mu.Lock()
+	}
+	return true
+}
+
 // slice returns how many of the admitted ops, from the first, may enter the log now.
 func (g *Gate) slice(ops []intent.Op, now time.Time) int {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for n, op := range ops {
+		l := g.tenants[op.Tenant]
 		if pace := g.paceOf(op.Tenant); pace > 0 {
-			l := g.tenants[op.Tenant]
 			if !l.paidAt.Before(now) {
 				return n
+			}
+			if len(ops) > 1 && (l.inLog >= loneInLog || g.window.unconfirmed > smallWindow) { // single ops have seats instead
+				_, others := g.standing(op.Tenant)
+				pace = sharedPace(others)
 			}
 			l.pay(pace, now)
 			l.prepaid++
 		}
+		l.inLog++
 	}
+	return len(ops)
+}
+
+// rest lets all of the admitted ops enter the log, whatever their pace.
+func (g *Gate) rest(ops []intent.Op) int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.add(ops, load{inLog: 1})
 	return len(ops)
 }
 
@@ -103,13 +149,19 @@ func (g *Gate) Commit(ctx context.Context, ops []intent.Op, propose Propose) (wh
 		return whole, nil
 	}
 	propose = g.timed(propose)
+	began := time.Now()
 	if len(ops) == 1 {
 		propose = g.seated(propose)
+	} else if !g.begin(ops) {
+		g.done(ops)
+		return whole, ErrNoSeat
 	}
-	for began := time.Now(); ; time.Sleep(slicePause) {
-		n := len(ops)
+	for ; ; time.Sleep(slicePause) {
+		var n int
 		if time.Since(began) < sliceFor {
 			n = g.slice(ops, time.Now())
+		} else {
+			n = g.rest(ops)
 		}
 		if n == 0 {
 			continue
@@ -121,7 +173,7 @@ func (g *Gate) Commit(ctx context.Context, ops []intent.Op, propose Propose) (wh
 			err = reply.Problem
 		}
 		g.noteSaved(reply.Seq)
-		g.done(ops[:n])
+		g.answered(ops[:n])
 		if ops = ops[n:]; err != nil {
 			g.done(ops)
 			if len(whole.Results) > 0 { // the cause may say "never saved", so it is not wrapped

@@ -3,8 +3,10 @@ package admission
 import (
 	"context"
 	"fmt"
-	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
@@ -31,7 +33,7 @@ func surge(request []intent.Op, others int) (tenths [20]int) {
 				}
 			}
 			n := g.slice(*ops, now)
-			g.done((*ops)[:n])
+			g.answered((*ops)[:n])
 			log, *ops = append(log, (*ops)[:n]...), (*ops)[n:]
 		}
 		tenths[at/(100*time.Millisecond)] += len(log)
@@ -63,14 +65,162 @@ func TestAFloodThatBeginsWhileAllIsQuietMakesNoSurge(t *testing.T) {
 	}
 }
 
-// Others that write under quietRate count as none, so their writes queue behind all that the flood puts in the log.
-func TestAFloodKeepsItsPaceBesideATenantThatWritesLittle(t *testing.T) {
-	knownbug.Expect(t, knownbug.Bug{ID: "191", Failure: "the log got"}, func() error {
-		if tenths := surge(by("flood", 10), 5); slices.Max(tenths[:]) > 200 {
-			return fmt.Errorf("beside 5 writes a second, the log got %v of the flood's in each 100 ms", tenths)
+// A slowLog stands behind three servers. It takes commands in order, at logRate ops a second.
+type slowLog struct {
+	servers [3]*Gate
+	turn    chan struct{}
+	seq     atomic.Uint64
+
+	confirmed atomic.Uint64
+}
+
+const logRate = 20_000
+
+// newSlowLog must be called in a synctest bubble. Its fleet takes fleetRate changes a second.
+func newSlowLog(t *testing.T, fleetRate uint64) *slowLog {
+	l := &slowLog{servers: [3]*Gate{New(), New(), New()}, turn: make(chan struct{}, 1)}
+	go func() {
+		for {
+			select {
+			case <-t.Context().Done():
+				return
+			case <-time.After(TickEvery):
+			}
+			l.confirmed.Store(min(l.seq.Load(), l.confirmed.Load()+fleetRate/uint64(time.Second/TickEvery)))
+			for _, g := range l.servers {
+				g.Tick(route.Seq(l.seq.Load()), route.Seq(l.confirmed.Load()))
+			}
+		}
+	}()
+	return l
+}
+
+func (l *slowLog) write(ctx context.Context, via int, ops []intent.Op) error {
+	g := l.servers[via%len(l.servers)]
+	if err := g.Admit(ctx, ops); err != nil {
+		return err
+	}
+	_, err := g.Commit(ctx, ops, func(_ context.Context, ops []intent.Op) (intent.Reply, error) {
+		l.turn <- struct{}{}
+		defer func() { <-l.turn }()
+		time.Sleep(time.Duration(len(ops)) * time.Second / logRate)
+		for _, g := range l.servers {
+			g.Applied(ops, time.Now())
+		}
+		return intent.Reply{Seq: route.Seq(l.seq.Add(uint64(len(ops))))}, nil
+	})
+	return err
+}
+
+// flood has clients send full batches until the end. They ignore Retry-After.
+func (l *slowLog) flood(ctx context.Context, clients int, end time.Time) *sync.WaitGroup {
+	var flood sync.WaitGroup
+	for via := range clients {
+		flood.Go(func() {
+			for batch := by("flood", api.MaxBatch); time.Now().Before(end); {
+				l.write(ctx, via, batch)
+			}
+		})
+	}
+	return &flood
+}
+
+// Bug 191. Others that write under quietRate count as none, so the flood's pace grows until the log is full.
+func TestATenantThatWritesLittleDoesNotQueueBehindAFlood(t *testing.T) {
+	for _, clients := range []int{18, 120} {
+		for _, pause := range []time.Duration{200 * time.Millisecond, 2600 * time.Millisecond} {
+			t.Run(fmt.Sprintf("%d clients, a write every %v", clients, pause), func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) {
+					const seconds = 8
+					log, end := newSlowLog(t, 10*logRate), time.Now().Add(seconds*time.Second)
+					flood := log.flood(t.Context(), clients, end)
+					var worst time.Duration
+					for via := 0; time.Now().Before(end); via++ {
+						time.Sleep(pause)
+						began := time.Now()
+						if err := log.write(t.Context(), via, by("quiet", 1)); err != nil {
+							t.Error(err)
+						}
+						worst = max(worst, time.Since(began))
+					}
+					rate := log.seq.Load() / seconds
+					flood.Wait()
+					t.Logf("beside %d ops a second, a write took up to %v", rate, worst)
+					if worst > 50*time.Millisecond || rate < logRate/2 {
+						t.Errorf("want 50 ms at most, beside at least %d a second", logRate/2)
+					}
+					for _, g := range log.servers {
+						g.mu.Lock()
+						if l := g.tenants["flood"]; l != nil && (l.pending != 0 || l.unbegun != 0 || l.inLog != 0) {
+							t.Errorf("the flood is over, and still has %+v", *l)
+						}
+						g.mu.Unlock()
+					}
+				})
+			})
+		}
+	}
+}
+
+// Hosts get changes in order. If they are slower than the log, only the window bounds what is ahead.
+func TestATenantThatWritesLittleDoesNotQueueBehindAFloodAtTheHosts(t *testing.T) {
+	const fleetRate = logRate / 2
+	var worst time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		log, end := newSlowLog(t, fleetRate), time.Now().Add(4*time.Second)
+		defer log.flood(t.Context(), 18, end).Wait()
+		for via := 0; time.Now().Before(end); via++ {
+			time.Sleep(200 * time.Millisecond)
+			if err := log.write(t.Context(), via, by("quiet", 1)); err != nil {
+				t.Error(err)
+			}
+			confirmed := log.confirmed.Load()
+			worst = max(worst, time.Duration(log.seq.Load()-confirmed)*time.Second/fleetRate)
+		}
+	})
+	if worst > 700*time.Millisecond {
+		t.Errorf("a change took %v to converge", worst)
+	}
+	knownbug.Expect(t, knownbug.Bug{ID: "191", Failure: "for the hosts"}, func() error {
+		if worst > 200*time.Millisecond {
+			return fmt.Errorf("beside a flood, one of 5 writes a second waited %v for the hosts", worst)
 		}
 		return nil
 	})
+}
+
+// Bug 270.
+func TestBatchesUnderTheAssuredRateCostNoSingleWrite(t *testing.T) {
+	for _, size := range []int{600, 850, 950} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				log := newSlowLog(t, 10*logRate)
+				var writes sync.WaitGroup
+				var refused, busy atomic.Int32
+				for turn := range 10 * 20 {
+					if turn%20 == 0 {
+						writes.Go(func() { log.write(t.Context(), 0, by("bulk", size)) })
+					}
+					for _, tenant := range []string{"bulk", "other"} {
+						writes.Go(func() {
+							if log.servers[0].Busy() { // a tenant that is short of keys is then refused
+								busy.Add(1)
+							}
+							if log.write(t.Context(), 0, by(tenant, 1)) != nil {
+								refused.Add(1)
+							}
+						})
+					}
+					time.Sleep(time.Second / 20)
+				}
+				writes.Wait()
+				if refused.Load() > 0 || busy.Load() > 0 || log.seq.Load() < uint64(5*size) {
+					t.Errorf("batches of %d: %d single writes were refused, %d found the server busy, and %d ops were saved", size, refused.Load(), busy.Load(), log.seq.Load())
+				}
+			})
+		})
+	}
 }
 
 func TestATenantAloneSoonHasNoPace(t *testing.T) {
