@@ -188,6 +188,9 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [262](bug-262-trace-help-lacks-vacant.md) | the help of `perch trace` did not explain "vacant" | fixed |
 | [270](bug-270-batches-under-the-assured-rate.md) | beside batches, single writes got 429 at under 1,000 writes a second | fixed |
 | [275](bug-275-failed-restore-deletes-the-settings.md) | a restore that fails deletes the admin's old `client.json` | fixed |
+| [276](bug-276-withheld-removal-stops-writes.md) | a loss of power in the middle of a control server's removal stops all writes for good | fixed |
+| [277](bug-277-restored-server-asks-too-few.md) | a restored server starts although forgotten reflectors, or the hosts, know that the old cluster went on | fixed |
+| [278](bug-278-forgotten-reflector-hides-a-restore.md) | a forgotten reflector that runs again makes a second restore repeat the epoch | fixed |
 | [280](bug-280-backup-and-a-frozen-server.md) | a backup over a slow link failed if the server that was sending froze | fixed |
 | [281](bug-281-waiting-write-sent-again.md) | the Go client sent a batch again while it waited for convergence, and the tenant's single writes got 429 | fixed |
 | [282](bug-282-joined-afresh-with-another-port.md) | a headless host dropped the packets of a machine that had joined afresh to correct its port | fixed |

@@ -7,14 +7,17 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/guard"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/renew"
 	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/session"
 	"github.com/kestrel-mobile/perch/internal/store"
@@ -30,26 +33,32 @@ const pendingFile = "restored.json"
 // pending is the cluster as a restore found it.
 type pending struct {
 	Roster roster.Roster
-	Noted  map[string]guard.Position // by each reflector that stays
+	Noted  map[string]guard.Memory // by each reflector that answered
+	Hosts  []netip.AddrPort
 }
 
-// notedBy returns the last entry that each reflector has noted, and those that do not say.
-func notedBy(ctx context.Context, dialer session.Dialer, reflectors roster.Members) (noted map[string]guard.Position, silent roster.Members) {
+// notedBy returns what each reflector has noted, and those that do not say.
+func notedBy(ctx context.Context, dialer session.Dialer, reflectors roster.Members) (noted map[string]guard.Memory, silent roster.Members) {
 	heard, errs := make([]witness.Testimony, len(reflectors)), make([]error, len(reflectors))
 	var askers sync.WaitGroup
 	for i, m := range reflectors {
 		askers.Go(func() { heard[i], errs[i] = witness.AskTestimony(ctx, dialer, m) })
 	}
 	askers.Wait()
-	noted = map[string]guard.Position{}
+	noted = map[string]guard.Memory{}
 	for i, m := range reflectors {
 		if errs[i] != nil {
 			silent = append(silent, m)
 		} else {
-			noted[m.Name] = heard[i].Mark.Last
+			noted[m.Name] = heard[i].Memory
 		}
 	}
 	return noted, silent
+}
+
+// staying leaves out the reflectors that a restore has forgotten.
+func staying(reflectors roster.Members, members roster.Roster) roster.Members {
+	return slices.DeleteFunc(reflectors, func(m roster.Member) bool { return members.Removed(m.Name) })
 }
 
 func (p pending) write(dataDir string) error {
@@ -78,10 +87,14 @@ func CheckRestore(ctx context.Context, self *node.Dir, dataDir string, log *slog
 	}
 	dialer := session.Dialer{Credentials: self.Credentials}
 	members, _ := self.Roster()
-	reflectors := members.Reflectors.Counted()
+	reflectors := was.Roster.Reflectors.Counted() // those that were forgotten are asked too, but not waited for
 	for warned := false; ; warned = true {
 		running, _, _ := askAll(ctx, dialer, was.Roster.Controls, pki.Control, store.Protocol)
 		_, _, newest := askAll(ctx, dialer, reflectors, pki.Reflector, witness.Protocol)
+		if len(reflectors) > len(members.Reflectors.Counted()) {
+			fromHosts, _ := renew.PollHosts(ctx, was.Hosts, was.Roster.Version, self.ProbeKey, self.Credentials)
+			newest = newer(newest, fromHosts)
+		}
 		switch {
 		case newest.Controls.Index(self.Name) >= 0: // it has begun, and died before it could note that
 			return nil
@@ -91,12 +104,14 @@ func CheckRestore(ctx context.Context, self *node.Dir, dataDir string, log *slog
 			return stale(fmt.Sprintf("the cluster has gone on with other control servers (%s)", newest.Controls))
 		}
 		noted, silent := notedBy(ctx, dialer, reflectors) // last, so that the start follows at once
-		for name, last := range noted {
-			if was.Noted[name].Before(last) {
-				return stale(name + " knows that the old control servers have been at work since the restore")
+		for name, now := range noted {
+			if then := was.Noted[name]; then.Last.Before(now.Last) {
+				return stale(name + " knows that the old control servers may have been at work since the restore")
+			} else if then.Whole && !now.Whole {
+				return stale(name + " has lost its disk since the restore, and cannot tell whether the old control servers have been at work")
 			}
 		}
-		if len(silent) == 0 {
+		if silent = staying(silent, members); len(silent) == 0 {
 			return nil
 		} else if !warned {
 			log.Warn("this restored server waits for reflectors, which may know of writes since the restore: start them, "+

@@ -85,8 +85,8 @@ func Restore(ctx context.Context, c *backup.Contents, o Restoration) (Restored, 
 	if err != nil {
 		return Restored{}, err
 	}
-	noted, silent := notedBy(ctx, dialer, members.Reflectors.Counted()) // before the tokens, so that no revocation falls between
-	if len(silent) > 0 {
+	noted, silent := notedBy(ctx, dialer, last.Reflectors.Counted()) // before the tokens, so that no revocation falls between
+	if silent = staying(silent, members); len(silent) > 0 {
 		return Restored{}, fmt.Errorf("some reflectors have stopped answering (%s). Nothing was changed: try again", silent)
 	}
 	keep, doubt, err := tokensToKeep(ctx, dialer, c, last, o)
@@ -101,7 +101,7 @@ func Restore(ctx context.Context, c *backup.Contents, o Restoration) (Restored, 
 	if doubt != nil {
 		made.Unvouched = doubt.Error()
 	}
-	if err = cmp.Or(store.Seed(o.DataDir, members, c.State.Snapshot()), pending{last, noted}.write(o.DataDir), node.InheritAll(o.DataDir)); err == nil {
+	if err = cmp.Or(store.Seed(o.DataDir, members, c.State.Snapshot()), pending{last, noted, hostsOf(c)}.write(o.DataDir), node.InheritAll(o.DataDir)); err == nil {
 		made.Node, err = found(o.Dir, o.Settings, c.Authority, members, c.ProbeKey)
 	}
 	if err != nil {
@@ -135,12 +135,9 @@ func lastRoster(ctx context.Context, dialer session.Dialer, c *backup.Contents, 
 				"Nothing was changed: see 'perch status', or stop them first", running)
 		}
 		answered, silent, heard := askAll(ctx, dialer, asked.Reflectors.Counted(), pki.Reflector, witness.Protocol)
-		if len(answered) == 0 { // then only hosts can know of a later epoch
-			var hosts []netip.AddrPort
-			for _, h := range c.State.Registrations() {
-				hosts = append(hosts, h.Address)
-			}
-			heard, _ = renew.PollHosts(ctx, hosts, asked.Version, c.ProbeKey, dialer.Credentials)
+		if len(answered) == 0 || len(o.Forget) > 0 { // then perhaps only hosts know of a later epoch
+			fromHosts, _ := renew.PollHosts(ctx, hostsOf(c), asked.Version, c.ProbeKey, dialer.Credentials)
+			heard = newer(heard, fromHosts)
 		}
 		if newest = newer(asked, heard); newest.Version > asked.Version {
 			continue
@@ -151,6 +148,13 @@ func lastRoster(ctx context.Context, dialer session.Dialer, c *backup.Contents, 
 		}
 		return newest, nil
 	}
+}
+
+func hostsOf(c *backup.Contents) (hosts []netip.AddrPort) {
+	for _, h := range c.State.Registrations() {
+		hosts = append(hosts, h.Address)
+	}
+	return hosts
 }
 
 func askAll(ctx context.Context, dialer session.Dialer, members roster.Members, role pki.Role, protocol string) (answered, silent roster.Members, newest roster.Roster) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -116,6 +117,11 @@ func TestHostsFollowARestoreThatForgetsEveryReflector(t *testing.T) {
 	// Bug 259. It all happens again, and only the hosts know of the first restore.
 	s.stop("control-2")
 	s.stop("reflector-3")
+	s.start("reflector-1", s.advice["reflector-1"], "") // bug 278: it was forgotten, and knows nothing
+	s.eventually("reflector-1 runs", func() bool {
+		conn, err := net.Dial("tcp", s.net+".5:7410")
+		return err == nil && conn.Close() == nil
+	})
 	const again = "perch restore backup --node-dir control-3 --data-dir control-3-data --name control-3 --address IP.3 --forget reflector-1,reflector-2"
 	s.fails(again, `do not answer.*\(reflector-3\)`)
 	if advice := s.run(again + ",reflector-3"); !strings.Contains(advice, "epoch 2") {
@@ -123,24 +129,47 @@ func TestHostsFollowARestoreThatForgetsEveryReflector(t *testing.T) {
 	}
 }
 
-// Bug 251.
+// Bugs 251 and 277.
 func TestARestoredServerDoesNotStartOnceTheOldOnesHaveGoneOn(t *testing.T) {
 	t.Parallel()
-	for old, why := range map[string]string{"it runs": "have come back", "it has stopped again": "have been at work"} {
+	for old, why := range map[string]string{
+		"it runs": "have come back", "it has stopped again": "have been at work",
+		"its reflectors were forgotten": "have been at work", "its reflectors are emptied": "has lost its disk",
+	} {
 		t.Run(old, func(t *testing.T) {
 			s := newSite(t)
 			client, _ := s.inhabit("")
 			s.run("perch backup backup")
 			s.stop("control-1")
-			advice := s.run("perch restore backup --node-dir control-2 --data-dir control-2-data --name control-2 --address IP.2 --config other.json")
+			reflectors, forget := []string{"reflector-1", "reflector-2"}, ""
+			if old == "its reflectors were forgotten" {
+				forget = " --forget " + strings.Join(reflectors, ",")
+				s.stop(reflectors[0])
+				s.stop(reflectors[1])
+			}
+			advice := s.run("perch restore backup --node-dir control-2 --data-dir control-2-data --name control-2 --address IP.2 --config other.json" + forget)
+			for _, name := range reflectors {
+				if forget != "" {
+					s.start(name, s.advice[name], "")
+				}
+			}
 			s.start("control-1", s.advice["control-1"], "")
 			s.eventually("the old server saves a write", func() bool { _, err := client.PutTenant(t.Context(), "red", "10.0.0.0/16"); return err == nil })
 			if old != "it runs" {
 				s.stop("control-1")
 			}
+			for _, name := range reflectors {
+				if old == "its reflectors are emptied" {
+					s.stop(name)
+					must(0, os.RemoveAll(filepath.Join(s.dir, name+"-data")))
+					s.start(name, s.advice[name], "")
+				}
+			}
 			s.start("control-2", advice, "")
 			s.eventually("the restored server refuses to start", func() bool { return strings.Contains(s.read("control-2.log"), why) })
-			if old != "it runs" {
+			if old == "its reflectors are emptied" {
+				return // the old server would wait for an override
+			} else if old != "it runs" {
 				s.start("control-1", s.advice["control-1"], "")
 			}
 			s.eventually("the write is there", func() bool { list, _ := s.try("perch tenant list"); return strings.Contains(list, "red") })

@@ -88,7 +88,7 @@ func TestAHostCannotSpeakAsAnotherRole(t *testing.T) {
 	r := newRig(t)
 	for role, protocols := range map[pki.Role][]string{
 		pki.Reflector: {wire.PeerProtocol, witness.Protocol},
-		pki.Control:   {wire.ControlProtocol, "perch-store/3", "perch-detour/1", "perch-renew/1"},
+		pki.Control:   {wire.ControlProtocol, "perch-store/4", "perch-detour/1", "perch-renew/1"},
 	} {
 		for _, protocol := range protocols {
 			conn, err := r.dialer(3).Dial(t.Context(), r.member(role, 1), role, protocol)

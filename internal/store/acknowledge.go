@@ -72,7 +72,8 @@ func (a *acknowledger) callRoll(ctx context.Context, at guard.Position, noting *
 	s := a.store
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	current, changed := s.rosters.Roster()
+	_, changed := s.rosters.Roster()
+	current := s.rosterInForce()
 
 	// A council always counts its owner. But this server's disk may have failed, so it
 	// takes the last place among the others, and counts only once it has answered.

@@ -106,6 +106,7 @@ type cluster struct {
 	traceless            bool                   // a server's old disk comes back as from a snapshot of the file system
 	halted               atomic.Bool            // the machines say that a host has shown a rollback
 	carried              atomic.Int64           // how many bytes the proxies have passed on
+	onceShown            func(do func())        // for Config
 	slowLink             atomic.Pointer[string] // the server to which others send slowly
 	unchecked            sync.Map               // the names of the servers that have not passed their check for a rollback
 	unreadable           map[string]string      // by server, from its next start: see history
@@ -232,7 +233,7 @@ func (c *cluster) start(names ...string) {
 			}
 			lost := func() (epoch uint64, lost bool) { return 0, c.halted.Load() || n.history.halted() }
 			withhold := func(uint64) { n.shown.CompareAndSwap(nil, new(n.history.list())) }
-			n.Store = must(Open(Config{Dir: c.path(name), Claim: c.claim, Endpoint: ep, Rosters: n.dir, Authority: c.authority, Lost: lost, Lineage: n.history, Checked: checked, Withhold: withhold, Logger: logger}, n.history))
+			n.Store = must(Open(Config{Dir: c.path(name), Claim: c.claim, Endpoint: ep, Rosters: n.dir, Authority: c.authority, Lost: lost, Lineage: n.history, Checked: checked, Withhold: withhold, OnceShown: c.onceShown, Logger: logger}, n.history))
 			n.stop = func() { ep.Close(); n.Close() }
 		}
 		c.mu.Lock()

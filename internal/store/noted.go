@@ -25,14 +25,14 @@ func (s *Store) ProposeToBringReflector(ctx context.Context, cmd []byte) ([]byte
 }
 
 func (s *Store) reachesAnyWitness() bool {
-	c := s.convene(s.Roster())
+	c := s.convene(s.rosterInForce())
 	return c.Attested(c.witnessUp)
 }
 
 // shortOfWitnesses reports whether the links show that a write could not be confirmed
 // for want of reflectors. The want of a majority is for the log to show.
 func (s *Store) shortOfWitnesses() bool {
-	c := s.convene(s.Roster())
+	c := s.convene(s.rosterInForce())
 	return !c.Attested(c.witnessUp) || c.Majority(c.serverUp) && !c.Works(c.serverUp, c.witnessUp)
 }
 
@@ -66,7 +66,7 @@ func (s *Store) watchNotes() {
 			s.stalled.Store(&stalled)
 			continue
 		}
-		for _, l := range s.convene(s.Roster()).witnesses {
+		for _, l := range s.convene(s.rosterInForce()).witnesses {
 			wanted, noted := n.notary.progress(l)
 			if owed := debts[l]; !l.Up() || noted.Covers(owed.mark) {
 				debts[l] = debt{wanted, time.Now()}
@@ -109,7 +109,7 @@ func (awaiting) Is(target error) bool { return target == ErrNoMajority }
 
 // WhyRefused returns the [ErrNoMajority] for a write that this server could not save.
 func (s *Store) WhyRefused() error {
-	c := s.convene(s.Roster())
+	c := s.convene(s.rosterInForce())
 	waiting := s.Waiting()
 	if waiting != "" {
 		waiting = fmt.Sprintf(" (%s: %s)", s.name, waiting)

@@ -211,7 +211,7 @@ func (s *Store) deliver(ctx context.Context, leader string, entry []byte, needsL
 // although the leader, or a detour to it, may be in that minority. Among three,
 // whoever passes a write on makes a majority, so nobody need be asked.
 func (s *Store) reachesMajority(ctx context.Context) bool {
-	members := s.Roster()
+	members := s.rosterInForce()
 	if self := members.Controls.Index(s.name); len(members.Controls) <= 3 && self >= 0 && members.Controls[self].State != roster.Joining {
 		return true
 	}

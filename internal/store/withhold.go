@@ -65,6 +65,16 @@ func (w *withholding) newestRoster() roster.Roster {
 	return w.newest
 }
 
+// rosterInForce is the one to count by: the newest that is committed, whether or not it has been published.
+// The check that ends the withholding must itself be saved, and a server that is removed never answers.
+func (s *Store) rosterInForce() roster.Roster {
+	published := s.Roster()
+	if newest := s.machine.withholding.newestRoster(); newest.Version > published.Version {
+		return newest
+	}
+	return published
+}
+
 // withholdsRoster reports whether a committed roster has yet to be published.
 func (s *Store) withholdsRoster() bool {
 	return s.machine.withholding.newestRoster().Version > s.Roster().Version

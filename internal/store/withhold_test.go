@@ -4,6 +4,8 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 )
 
@@ -122,4 +124,29 @@ func (l lostLife) append(name string) {
 	s := must(openStorage(l.path(name), quiet, func(error) {}))
 	defer s.close()
 	must(0, s.StoreLog(l.entry))
+}
+
+// Bug 276. The last step of a removal is committed while rosters are withheld.
+func TestAWithheldRemovalStopsNoWrites(t *testing.T) {
+	t.Parallel()
+	c := planCluster(t, 2, 3)
+	var leader atomic.Pointer[Store]
+	c.onceShown = func(publish func()) {
+		if s := leader.Load(); s == nil || len(s.machine.withholding.newestRoster().RemovedControls) == 0 {
+			publish()
+		}
+	}
+	c.start(c.everyone()...)
+	c.write("c1", "first")
+	stays, followers := c.roles()
+	s := c.node(stays).Store
+	leader.Store(s)
+	var removal sync.WaitGroup
+	defer removal.Wait()
+	removal.Go(func() { s.RemoveMember(t.Context(), followers[0]) })
+	c.until("the removal is committed", func() bool {
+		return len(s.machine.withholding.newestRoster().RemovedControls) > 0
+	})
+	c.kill(followers[0])
+	c.write(stays, "alone")
 }

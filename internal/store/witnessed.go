@@ -104,7 +104,7 @@ func (s *Store) vouch(ctx context.Context, at guard.Position) bool {
 	}
 	term := n.raft.CurrentTerm()
 	req := NoteRequest{At: at, Least: attested, HasWaited: true}
-	if c := s.convene(s.Roster()); c.Witnessed(c.witnessUp) {
+	if c := s.convene(s.rosterInForce()); c.Witnessed(c.witnessUp) {
 		req.Least = witnessed
 	}
 	mayAnswer := s.reachesAnyWitness() || time.Since(*s.hadWitnesses.Load()) <= redial

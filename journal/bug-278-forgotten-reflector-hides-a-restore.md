@@ -1,0 +1,25 @@
+# Bug 278: a forgotten reflector that runs again makes a second restore repeat the epoch
+
+State: fixed
+
+Found by the tester of the fix of [bug 259](bug-259-second-restore-repeats-the-epoch.md).
+
+## How it showed
+
+As bug 259, but one reflector that the first restore had forgotten ran again. Two tenants got the id 262145, in 3 runs of 3.
+
+## Cause
+
+The hosts were asked only if no reflector answered.
+
+## Fix
+
+They are also asked whenever `--forget` is given. They are not if every reflector of the backup runs again, after a restore that forgot them all.
+
+## Test
+
+`TestHostsFollowARestoreThatForgetsEveryReflector` now starts such a reflector, and failed without the fix.
+
+## Cost
+
+Such a restore takes 0.75 s longer.
