@@ -26,7 +26,7 @@ In all three the system did what it should.
 2. The test settles any earlier skip, as a real server's check does.
 3. The server has 15 s from the end of the test's preparation. On idle cores it had 17 s or more before.
 
-No assertion was changed. Nobody but their author has checked these changes yet.
+No assertion was changed. [A second reader](checker-corrections.md#the-changes-to-tests-from-6b15de6-to-5f3d3b1) found them as strict, but for the clock of the third.
 
 ## Test
 

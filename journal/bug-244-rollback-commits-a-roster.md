@@ -28,3 +28,9 @@ A roster inside one of Raft's snapshots is still published at once. It would tak
 ## Cost
 
 After a loss of power, a change of members that was in flight ends up to 2.5 s later.
+
+## Second reading
+
+**It caused [bug 276](bug-276-withheld-removal-stops-writes.md).** On real processes at `8d32f25`, all control servers and reflectors were killed at random moments of a join or a removal, and started again.
+Four clusters came through 159 such rounds. A fifth, which went from two servers to one, never took a write again. A script for that case then failed 6 runs of 6, and passed 6 of 6 just before this fix.
+No rollback was tried.

@@ -26,3 +26,9 @@ The reflector must be in that server's roster, and the certificate lasts a day. 
 ## Cost
 
 One more command.
+
+## Second reading
+
+Four cases on real processes, at `8d32f25`. It works with the servers stopped, and with one of three missing. It refuses the certificates of a removed reflector, a host, a control server, the CA and another cluster.
+
+**The guide lacked a case.** A single control server waits for every reflector, so renewing one gave no invitation, in 3 runs of 3. Renewing all three did, in one run. The guide now says so.

@@ -24,3 +24,8 @@ The tester's script took any refusal for a failure. It now also forgets the refl
 ## Cost
 
 Such a restore takes 0.75 s longer. Hosts answer a poll at their port for probes, so whoever has the probe key can read the roster there too.
+
+## Second reading
+
+On real processes at `8d32f25`, one run each. It held for a third restore, with one host of three left, with agents that had restarted, and with the first restore's reflectors still running.
+It refused while the first restore's server ran. **It failed if a forgotten reflector ran again:** that is [bug 278](bug-278-forgotten-reflector-hides-a-restore.md). Hosts with the Linux data plane were not tried.

@@ -41,3 +41,11 @@ in one run of `BenchmarkCrowd`, 1,000 ports took 1.5 s of processor time and 10.
 ## Cost
 
 While a crowd is being wired, the host reports the rest of it as VMs that have no port.
+
+## Second reading
+
+With real packets, and 900 VMs that one batch with `wait=converged` moved to one host. The load average was about 200, and up to three such labs shared the kernel.
+
+- Of 100 VMs that were probed, none lost a packet when the agent was killed and restarted (2 runs), or when a setting of every port was changed (1 run).
+- In 11 runs that noted each op's status, the 5 whose batch got 200 reached all 100 at once. The other 6 got 202 when the wait ran out, and reached them 0.5 to 7.9 s later still. **So the crowd itself can miss the 3 s on a crowded machine.**
+- **One run is not explained.** Its batch got 200, and none of the 100 was reached in 20 s. It did not note the ops' statuses, so they may all have been refused. The logs show nothing, and it did not repeat in those 11.

@@ -46,3 +46,9 @@ The first run of the second script ended early, by a mistake in it. Only the las
 ## Cost
 
 Vacancies have the metric 29,999,999. An agent that finds an older one's routes for vacant addresses replaces them in one plan.
+
+## Second reading
+
+On a real kernel, VMs were started and stopped in random runs of addresses, with releases after 1 s, and the agent was restarted every fourth round. After each round every address was probed.
+With a /8, a /14, a /16 and a /25, all 40,862 probes of 88 rounds were sent to the right host, or dropped if they should be. Earlier runs failed by two mistakes of the script:
+it expected stand-ins to answer a Linux host, and a marker for a VM that had stopped at home. No table was large enough to be filled in parts, so that half was only read. Nothing was found.

@@ -23,3 +23,7 @@ The help has a line for it.
 ## Cost
 
 None.
+
+## Second reading
+
+Only read. Nothing was found.

@@ -23,3 +23,7 @@ The old ones are put back. A restore that succeeds, or is killed at that point, 
 ## Cost
 
 None.
+
+## Second reading
+
+One run on real processes, with the node directory on a full file system. The settings kept their bytes and mode, and still worked with the old server. With room, the same command succeeded.

@@ -23,3 +23,7 @@ Writes and reads are counted by the newest roster that is committed, whether or 
 ## Cost
 
 None. The protocols between control servers and between reflectors became `perch-store/4` and `perch-peer/7` with this change, for the messages that earlier fixes had changed.
+
+## Second reading
+
+On real processes, with this fix just before it was committed. The script passed 3 times in each of its two cases. Seven clusters came through 242 losses of power at random moments of a join or a removal, and one of them had the seed that first showed the bug.

@@ -23,3 +23,8 @@ They are also asked whenever `--forget` is given. They are not if every reflecto
 ## Cost
 
 Such a restore takes 0.75 s longer.
+
+## Second reading
+
+The case that first showed it passed, in one run, with this fix just before it was committed.
+By reading only: if every forgotten reflector runs again, the restore needs no `--forget`, asks no host, and repeats the epoch. No test shows that. To ask the hosts always would mend it.

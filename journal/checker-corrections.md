@@ -470,3 +470,31 @@ By someone who wrote none of them. Each verdict is by reading. Three tests ask l
 
 Since the fix of bug 103, `security/no-filter-lets-nobody-into-the-tunnel` failed in its set-up: a host's filter refused the packet that shows its bytes to be good. The outside audit changed every sender to pass for an agent.
 A second reader found that stricter, as the forgers now do so too. It passed, in one run by each.
+
+## The changes to tests from `6b15de6` to `5f3d3b1`
+
+By someone who wrote none of them. Each verdict is by reading. One test was changed against its own rule, one was replaced by one that asks something else, and two scripts allow the operator one more step.
+No seed changed. Neither `perch check`'s judge nor the audit's was touched.
+
+| Change | As strict? |
+|---|---|
+| `TestTheVersionsNameTheseBytes` | **No.** It demands a new number for a protocol whose messages change. Its sum was changed, and `perch-host/8` and `perch-control/8` stayed, as bugs 223 and 230 say. So a node of `6b15de6` passes the handshake, and then misreads. Nodes of `013a742` are still refused |
+| The samples of `internal/wire` | Yes. They keep every value, and fill the new fields |
+| `TestAFloodKeepsItsPaceBesideATenantThatWritesLittle` became two tests | **It asks something else.** The old one was an expected failure, which asked for at most 2,000 of the flood's ops a second. Nothing asks that now. The new one can fail CI, and holds the quiet tenant's write to 50 ms, which is what D34 promises. The wait at the hosts is an expected failure, and fails CI above 0.7 s |
+| `expired-reflectors-join-again` | **Laxer by one step:** if no invitation can be had, it runs `perch control renew`, as the guide now says. The cluster does not recover without that. All that it asserts is unchanged |
+| `second-restore-with-no-reflector-left` | **Laxer by one refusal,** which D47 allows, and only if it names every newer reflector. A restore that goes through and repeats the epoch still fails it |
+| `TestAStreamEndsAndSaysWhy`, and others that use `listen` | For the server. It had 20 s with the test's own preparation in them. **It now has 15 s to open the stream, and 15 s after that preparation.** That is longer only if the preparation took over 5 s. No promise names this time |
+| `TestAVerySlowDiskElsewhereLetsALeaderBeElected` | Stricter. It still fails CI at 60 s, and now shows a miss of the 3 s as an expected failure |
+| `TestAReflectorHasFewSessions` | Yes. It waits until the first session is the oldest, which it had assumed. The count and the 5 s are the same |
+| `TestTheNewerDisksEndAHaltThoughTheSnapshotHadAWriteInFlight` | Stricter. It keeps the move in flight and every assertion, and adds a removal behind the move |
+| `TestScripts/trace` | Yes. It lets a healed host be heard before it freezes it. The move must still be saved, and the wait must still name the host |
+| `TestWhatASkipOfTermsCommitsIsWithheldEvenAfterARestart` | Yes. It settles only a skip from before the loss of power. A later one must still withhold |
+| `TestWhatEndsTheWithholdingOfChanges` | Stricter. It checks rosters too. Its new wait lets goroutines finish, and lets no time pass |
+| `TestHostsFollowARestoreThatForgetsEveryReflector` | Yes, but its second restore now meets a forgotten reflector. Only the script above still makes it with none running |
+| `TestASealExcusesNoCopy` | Stricter. The copy brings the extended attribute too |
+| The simulator's pongs | Yes. A VM that a pong leaves out does not count as announced, so a host that forwards to it fails the run |
+| The tampering in `TestEveryStepIsSafe` | It covers vacancies too, and so draws an exception half as often |
+| `TestTenantsTakeTurnsToHavePortsWired` | Stricter: 32 ports in a plan, and not 64 |
+| `TestARestoredServerDoesNotStartOnceTheOldOnesHaveGoneOn` | Yes. Its two cases are as they were. Of the two new ones, that with emptied reflectors checks the refusal, and not that the old server's write is still there |
+| `digestAt` and `newStage` in `internal/relay` | Yes. In the first epoch they use the same seqs as before |
+| All other changes to tests that existed | Yes. They add cases or assertions, or follow a changed type or name |
