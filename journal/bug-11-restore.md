@@ -19,11 +19,12 @@ so both restored servers passed their surveys, in the same epoch.
 
 A witness keeps the first roster of an epoch that it is offered, and now says which that is. A restored server needs every witness's answer, and takes none from one that has another roster of the same version.
 So at most one of two starts, and the other says why it waits. If each has reached some reflector first, neither starts, and a third restore begins the next epoch.
+Old servers that come back between the restore and its first start were [bug 251](bug-251-restored-server-starts-late.md).
 
 At first a restore revoked all the backup's tokens, which was [bug 87](bug-87-restore-revokes-every-token.md). Now the reflectors tell it which were revoked since, and it revokes all only if they cannot.
 
 A death inside `perch restore` loses nothing. The node's certificate is written last, and no server starts without it. It was killed with `strace` at each `fsync`, `renameat`, `mkdirat` and `write` in turn, 32 times.
-Each time it had either finished, or could be run again, at most after the data directory was emptied as its message advises.
+Each time it had either finished, or could be run again, at most after the data directory was emptied as its message advises. One case was left, which is [bug 192](bug-192-restore-dies-at-its-end.md).
 
 ## Test
 

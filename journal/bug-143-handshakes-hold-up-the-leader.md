@@ -21,7 +21,7 @@ All addresses together get half of the processors, but at least two, and take th
 
 On one or two processors each handshake would find one free, and the line would be the scheduler's. So there, every 16th is followed by a rest of 2 ms, in which the others get in line and a heartbeat runs.
 
-A flood still costs an accept and the reading of a hello for each connection. One that needs all the processors for that is [bug P8](bugs.md), and is for the underlay to absorb.
+A flood still costs an accept and the reading of a hello for each connection. One that needs all the processors for that is [bug P8](bug-P8-no-deadline-without-processors.md), and is for the underlay to absorb.
 
 ## Test
 
@@ -57,4 +57,4 @@ With one or two processors, the rests cut the handshakes of a second by 18 to 44
 
 Of the first fix: it was tried with 250 addresses and on one core, as above, and broke both times. The shared limit and the rest came of that.
 
-A later reader: a flood on real processes got round the turns by making the server ask for a second hello: [bug 242](bug-242-second-hello-takes-no-turn.md).
+A later reader: a flood on real processes got round the turns by making the server ask for a second hello: [bug 242](bug-242-second-hello-takes-no-turn.md), which is fixed.

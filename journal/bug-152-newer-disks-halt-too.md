@@ -51,5 +51,5 @@ A server that was still catching up when the others halted did not withhold the 
 A later reader: The audit's `returns` was run again with seed 28103, at 400 hosts on four cores. The newer disks ended the halt, with no breach of `saved` or `no-revert`.
 But the run failed. The processors were 99% busy, the kernel dropped 211,422 probes, and B3, B10, D4 and D12 were broken: 44,497 times for D4, of which all but 38 were "the host did not answer".
 
-With snapshots of real file systems, a snapshot that ends in a *member's removal* still defeats the newer disks, in 3 runs of 3: rosters were not withheld ([bug 244](bug-244-rollback-commits-a-roster.md)).
+With snapshots of real file systems, a snapshot that ends in a *member's removal* still defeated the newer disks, in 3 runs of 3: rosters were not withheld. That is [bug 244](bug-244-rollback-commits-a-roster.md), which is fixed.
 With nothing in flight that run passes.

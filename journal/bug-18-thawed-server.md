@@ -1,6 +1,6 @@
 # Bug 18: a server that was frozen for 11 minutes saves a waiting request again
 
-State: fixed. A server that was out of touch for over a minute now refuses writes on its older connections
+State: fixed. A server that was out of touch for a while (50 s has been enough) now refuses writes on its older connections
 
 Found by the tester of the documents' promises, at `8e48481`.
 
@@ -50,5 +50,6 @@ That was the earlier fix. A second reader of the present one found that the firs
 
 A later reader: a real cluster ran for 17 minutes, with keyed writes, restarts, cuts and six kills of the leader. A key lasted 595 s on every server, and had ended after 728 s.
 Two false 503s showed once keys had begun to end. One met the first connection after a plain restart, 3 times of 3. The other met an idle connection 40 s after a cut of only 50 s, 2 times of 2; after a cut of 35 s it did not.
+The first is [bug 256](bug-256-first-connection-after-a-restart.md), which is fixed.
 
 The 503 does not take a whole minute: two missed beats are enough. It came after a cut of 50 s in 2 runs of 2, and not after one of 35 s. The README says so now. No cure for that was tried; it would take keys that last a beat longer.

@@ -31,4 +31,4 @@ A disk that has just become slow can cost one more round.
 ## Second reading
 
 On real processes, with one server down, the leader's syncs took 700 ms for 2 s, and it was cut off for the last 0.9 s of those. In 3 rounds of 8, a write was refused 3.2 to 3.4 s after both had ended.
-With the cut alone, a write was saved within 0.9 s in 4 rounds of 4.
+With the cut alone, a write was saved within 0.9 s in 4 rounds of 4. That is [bug 258](bug-258-candidate-waits-out-a-round.md), which is fixed.

@@ -1,6 +1,6 @@
 # Bug 191: tenants that write under 10 times a second in all queue behind another's flood
 
-State: partly fixed
+State: partly fixed. They can still queue at hosts that are slower than the log
 
 Found by the outside checks.
 

@@ -1,6 +1,6 @@
 # Bug 244: a rollback commits a change of members, and the newer disks then pass for old ones
 
-State: fixed
+State: fixed. The fix caused [bug 276](bug-276-withheld-removal-stops-writes.md), which is fixed too
 
 Found by a second reader of the fix of bug 152.
 

@@ -1,6 +1,6 @@
 # Bug 251: a restored server's first start erases what the old servers confirmed after the restore
 
-State: fixed
+State: fixed, with [bug 277](bug-277-restored-server-asks-too-few.md). Old servers that are cut off from the new one must still be stopped: see the end of the fix
 
 Found by the tester of the operator's tools.
 
@@ -40,3 +40,5 @@ It waited for reflectors that were down, and then worked. Killed as it removed `
 
 - It does not ask reflectors that the restore forgot, even if they run and are in reach. With all forgotten, it started once the old servers were down or had been replaced. It then called the hosts away from a healthy cluster, whose moves got 409.
 - It takes a reflector whose disk was emptied, or is a copy, to have noted nothing. With all three so, a confirmed VM got 404 and a revoked token worked.
+
+Both are [bug 277](bug-277-restored-server-asks-too-few.md), which is fixed.

@@ -1,6 +1,6 @@
 # Bug 259: a second restore that forgets every reflector begins the same epoch again
 
-State: fixed, if any host of the backup answers. With none it is [bug P3](bug-P3-nobody-knows.md)
+State: fixed, with [bug 278](bug-278-forgotten-reflector-hides-a-restore.md), if any host of the backup answers. With none it is [bug P3](bug-P3-nobody-knows.md)
 
 Found by the tester of the operator's tools, as it tried the fix of [bug 250](bug-250-hosts-never-find-a-restore.md).
 

@@ -1,6 +1,6 @@
 # Bug 260: hundreds of VMs that came to one Linux host at once held up every other change there
 
-State: fixed
+State: fixed, for other changes. On a busy machine the last of such a crowd was itself reached after over 3 s
 
 Found by the tester of routing.
 

@@ -1,6 +1,6 @@
 # Bug 261: one VM of a tenant with very many vacant addresses held up every other change on its Linux host
 
-State: partly fixed
+State: partly fixed. What is left takes hundreds of thousands of markers or scattered vacant addresses
 
 Found by the tester of the fix of bug 47, which caused it.
 

@@ -1,6 +1,6 @@
 # Bug 278: a forgotten reflector that runs again makes a second restore repeat the epoch
 
-State: fixed
+State: fixed, unless every reflector that the first restore forgot runs again
 
 Found by the tester of the fix of [bug 259](bug-259-second-restore-repeats-the-epoch.md).
 

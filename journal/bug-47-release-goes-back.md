@@ -1,6 +1,6 @@
 # Bug 47: after a release, hosts sent to the VM's first host again, which dropped the packets
 
-State: fixed
+State: fixed. What it costs a kernel is [bug 261](bug-261-vacant-addresses-hold-up-a-host.md)
 
 Found by the reviewer of the known faults, at `8e48481`.
 

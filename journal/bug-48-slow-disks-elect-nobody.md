@@ -1,6 +1,6 @@
 # Bug 48: with 100 ms for a sync, no leader is ever elected
 
-State: partly fixed. With syncs of 1.8 s an election takes far over 3 s
+State: partly fixed. With syncs of 0.7 s or more an election has taken over 3 s
 
 Found by the reviewer of CI, at `8e48481`.
 
@@ -21,7 +21,7 @@ the term, the vote's term and the vote's name, on the candidate and again on the
   for the slow disk may be another machine's. A server that may have voted waits as long for the result (`internal/store/pace.go`).
 - That still elected nobody if another machine's syncs took over 1.6 s. So a voter now says what its disk takes, and the candidate times the witnesses' notes.
   After two rounds that fail, a round gets at least that long, counting up to 2 s for each sync. A slower disk counts as hung.
-- Going by one write was itself [bug 185](bug-185-one-slow-sync-stops-writes.md).
+- Going by one write was itself [bug 185](bug-185-one-slow-sync-stops-writes.md), and waiting out a round before any term had begun was [bug 258](bug-258-candidate-waits-out-a-round.md).
 - A node no longer holds the lock on its roster while it saves a new one. Every ping and every write needs that lock.
 
 ## Test

@@ -14,7 +14,7 @@ A revocation's key counted for as long as the revoked token was remembered, whic
 
 ## Fix
 
-The key has a receipt like any other, and counts only while that lasts.
+The key has a receipt like any other, and counts only while that lasts. A repeat could still revoke the next token of that name: [bug 213](bug-213-repeated-revocation.md), which is fixed.
 
 ## Test
 

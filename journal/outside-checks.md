@@ -362,5 +362,5 @@ The second sends its one lawful packet from an ordinary socket of root's, which 
 | `trace-one-server-and-two-reflectors-away` | 8 | 18 | D3 209 | the same | P1 |
 | `trace-saved-move-while-servers-wait` | 8 | 7 | D3 71 | the same | P1 |
 
-Each was assigned by reading its faults beside its examples. In the first row the reflector may have sent the news after the cut, which P5's proof covers, and the README's "already sent" does not quite.
+Each was assigned by reading its faults beside its examples. In the first row the reflector may have sent the news after the cut, which P5's proof covers, and the README's words at the time did not quite.
 Bugs 39 and 152, which broke B1, B3 and B4 in run 4, were not seen.
