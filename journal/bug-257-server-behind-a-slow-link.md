@@ -1,6 +1,6 @@
 # Bug 257: a control server behind a link of 1 Mbit/s never catches up
 
-State: fixed
+State: partly fixed. One entry can still be too large for the link
 
 Found by the tester of the store.
 
@@ -20,7 +20,7 @@ One entry is never split, so a link that cannot carry the largest batch in 0.8 s
 ## Test
 
 `TestAServerCatchesUpBehindASlowLink` has a case for the log, and one for a snapshot. Without the fix one of them printed `gave up waiting until c1 has caught up`.
-The script passed, in its one run: 1.0 MB were sent, in 8.3 s.
+The script passed, in its one run: 1.0 MB were sent, in 8.3 s. `TestALargeEntryBreaksNoSlowLink` is expected to fail.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Bug 258: after a slow spell of its disk and a short cut, a former leader waits up to 4 s to stand again
 
-State: fixed
+State: partly fixed. A cut in the middle of a round still costs that round
 
 Found by the tester of the fix of [bug 185](bug-185-one-slow-sync-stops-writes.md).
 
@@ -19,6 +19,7 @@ Pre-votes need no disk. So a candidate gets the long round only once a term has 
 ## Test
 
 `TestACandidateThatHasBegunNoTermTriesAgainSoonHoweverSlowItsDisk` printed `after a pre-vote that failed it waits 2s` without the fix. The script passed, in its one run: writes were saved again within 0.8 s, in all 8 rounds.
+`TestACandidateThatIsCutOffInMidRoundStandsAgainInTime` is expected to fail; it looks only at the limit.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Bug 260: hundreds of VMs that came to one Linux host at once held up every other change there
 
-State: fixed, for other changes. On a busy machine the last of such a crowd was itself reached after over 3 s
+State: fixed, for other changes. On a machine that lacks processors the last of such a crowd was itself reached after over 3 s, which is [bug P8](bug-P8-no-deadline-without-processors.md)
 
 Found by the tester of routing.
 

@@ -174,14 +174,14 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [244](bug-244-rollback-commits-a-roster.md) | a rollback commits a change of members, and the newer disks then pass for old ones | fixed |
 | [245](bug-245-every-reflector-has-expired.md) | once every reflector's certificate has expired, restarted servers can invite none of them | fixed |
 | [250](bug-250-hosts-never-find-a-restore.md) | if the reflectors are lost with the control servers, no host follows the restore | fixed |
-| [251](bug-251-restored-server-starts-late.md) | a restored server's first start erases what the old servers confirmed after the restore | fixed |
+| [251](bug-251-restored-server-starts-late.md) | a restored server's first start erases what the old servers confirmed after the restore | partly fixed |
 | [252](bug-252-second-host-at-one-ip.md) | a second host at a running host's IP makes every kernel drop the first one's packets | fixed |
 | [253](bug-253-hosts-since-uses-up-the-ids.md) | a generous `--hosts-since` ends all joining of hosts for good | fixed |
 | [254](bug-254-init-overwrites-a-key.md) | `perch init` overwrites the keys of a control server that has lost its certificate | fixed |
 | [255](bug-255-verdict-on-an-earlier-host.md) | a server whose disk has failed calls a replaced host down | fixed |
 | [256](bug-256-first-connection-after-a-restart.md) | after a plain restart, a write on a server's first connections gets 503 | fixed |
-| [257](bug-257-server-behind-a-slow-link.md) | a control server behind a link of 1 Mbit/s never catches up | fixed |
-| [258](bug-258-candidate-waits-out-a-round.md) | after a slow spell of its disk and a short cut, a former leader waits up to 4 s to stand again | fixed |
+| [257](bug-257-server-behind-a-slow-link.md) | a control server behind a link of 1 Mbit/s never catches up | partly fixed |
+| [258](bug-258-candidate-waits-out-a-round.md) | after a slow spell of its disk and a short cut, a former leader waits up to 4 s to stand again | partly fixed |
 | [259](bug-259-second-restore-repeats-the-epoch.md) | a second restore that forgets every reflector begins the same epoch again | fixed |
 | [260](bug-260-many-ports-hold-up-a-host.md) | hundreds of VMs that came to one Linux host at once held up every other change there | fixed |
 | [261](bug-261-vacant-addresses-hold-up-a-host.md) | one VM of a tenant with very many vacant addresses held up every other change on its Linux host | partly fixed |

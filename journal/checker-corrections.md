@@ -498,3 +498,5 @@ No seed changed. Neither `perch check`'s judge nor the audit's was touched.
 | `TestARestoredServerDoesNotStartOnceTheOldOnesHaveGoneOn` | Yes. Its two cases are as they were. Of the two new ones, that with emptied reflectors checks the refusal, and not that the old server's write is still there |
 | `digestAt` and `newStage` in `internal/relay` | Yes. In the first epoch they use the same seqs as before |
 | All other changes to tests that existed | Yes. They add cases or assertions, or follow a changed type or name |
+
+After that reading, the protocols of hosts and control servers were given the number 9, as `TestTheVersionsNameTheseBytes` demands.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -15,7 +16,10 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/cli"
+	"github.com/kestrel-mobile/perch/internal/enrol"
 	"github.com/kestrel-mobile/perch/internal/knownbug"
+	"github.com/kestrel-mobile/perch/internal/node"
+	"github.com/kestrel-mobile/perch/internal/pki"
 )
 
 // goesTo waits until hosts, named by their numbers, deliver a VM's packets at another.
@@ -175,6 +179,30 @@ func TestARestoredServerDoesNotStartOnceTheOldOnesHaveGoneOn(t *testing.T) {
 			s.eventually("the write is there", func() bool { list, _ := s.try("perch tenant list"); return strings.Contains(list, "red") })
 		})
 	}
+}
+
+// What is left of bug 251. The test takes the server's last look for it, and so can put a write just behind that.
+func TestAWriteJustBehindARestoredServersLastLookIsKept(t *testing.T) {
+	s := newSite(t)
+	client, _ := s.inhabit("")
+	s.run("perch backup backup")
+	s.stop("control-1")
+	advice := s.run("perch restore backup --node-dir control-2 --data-dir control-2-data --name control-2 --address IP.2")
+	data := filepath.Join(s.dir, "control-2-data")
+	must(0, enrol.CheckRestore(t.Context(), must(node.Open(filepath.Join(s.dir, "control-2"), pki.Control)), data, slog.Default()))
+	s.start("control-1", s.advice["control-1"], "")
+	s.eventually("the old server saves a write", func() bool { _, err := client.PutTenant(t.Context(), "red", "10.0.0.0/16"); return err == nil })
+	s.stop("control-1")
+	must(0, enrol.EndRestore(data))
+	s.start("control-2", advice, "")
+	var list string
+	s.eventually("the restored server answers", func() bool { list, _ = s.try("perch tenant list"); return list != "" })
+	knownbug.Expect(t, knownbug.Bug{ID: "251", Failure: "is gone"}, func() error {
+		if !strings.Contains(list, "red") {
+			return errors.New("the confirmed tenant is gone")
+		}
+		return nil
+	})
 }
 
 // Bug P9. They see just what they would if nobody had restored anything.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -175,4 +176,35 @@ func TestACandidateThatHasBegunNoTermTriesAgainSoonHoweverSlowItsDisk(t *testing
 	if limit := n.raft.ReloadableConfig().ElectionTimeout; limit != silence {
 		t.Errorf("after a pre-vote that failed it waits %v", limit)
 	}
+}
+
+// What is left of bug 258.
+func TestACandidateThatIsCutOffInMidRoundStandsAgainInTime(t *testing.T) {
+	var pace electionPace
+	pace.round(true, 5, time.Second, 0)
+	knownbug.Expect(t, knownbug.Bug{ID: "258", Failure: "waits up to"}, func() error {
+		if longest := 2 * pace.wait(pace.round(false, 6, time.Second, 0)); longest > 3*time.Second { // as Raft draws it
+			return fmt.Errorf("it waits up to %v", longest)
+		}
+		return nil
+	})
+}
+
+// What is left of bug 257. The link needs 4 s for this entry.
+func TestALargeEntryBreaksNoSlowLink(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 3)
+	leader, followers := c.roles()
+	toFar := c.node(leader).mesh.Named(followers[0]).Direct()
+	c.until("the link is up", toFar.Up)
+	c.slowLink.Store(&followers[0])
+	c.write(leader, big("large"))
+	knownbug.Expect(t, knownbug.Bug{ID: "257", Failure: "was dropped", Sometimes: true}, func() error {
+		for began := time.Now(); time.Since(began) < 4*time.Second; time.Sleep(time.Millisecond) {
+			if !toFar.Up() {
+				return errors.New("the connection was dropped in the middle of the entry")
+			}
+		}
+		return nil
+	})
 }
