@@ -25,3 +25,7 @@ The code was that of `6b15de6` with the fixes of bugs 200 and 201, and for the l
 - A control server that is not run for 200 ms loses its lead. On cores that are crowded several times over, tests of the store and scenarios then miss `available`.
   `TestChangesThatWouldDoHarmAreRefused` failed 6 runs of 20 that way, with 24 tests at once on 4 cores, and none of 216 later runs. See [bug 54](bug-54-floods.md).
 - One run of `two-of-five` on such cores had 504s from one server, and its cause was not found.
+
+## At `5f3d3b1`
+
+The whole of `.ci/run` passed in a fresh clone, in 1,761 s, on Linux 7.3. It was the first whole run since `013a742`.
