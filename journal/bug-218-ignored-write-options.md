@@ -29,3 +29,5 @@ None known.
 
 Tried on real processes, with ten forms of `If-Match` on six endpoints. No form but `*` let a write through. A limit took `wait=converged`.
 Three other empty values still count as none: an empty `Idempotency-Key`, `?wait=`, and `"if_match": null` in a batch. A move that was sent twice with an empty key was done twice.
+
+What was left is [bug 286](bug-286-empty-key-or-wait.md).

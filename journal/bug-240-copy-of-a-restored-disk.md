@@ -35,3 +35,5 @@ A directory that is moved to another file system between the restore and the fir
 On real processes. A copy that was put back with `mv` or `tar` was not trusted. A directory that was copied before its first start, with sound reflectors, started by itself.
 
 At `9f0daf2` **a copy that lacks the file `restored` was trusted**, and lost confirmed writes as above. So it was in one earlier run. A missing file should count as an old disk.
+
+What was left is [bug 283](bug-283-copy-that-lacks-a-file.md).

@@ -32,3 +32,5 @@ On real processes, with the old reflectors dead and with them still running: no 
 
 At `9f0daf2` **no host followed once 250 members had been removed**, in 2 runs of 2. With 40 and 120 they did. By reading, the roster no longer fits a poll's 8 KiB, and a host asks a caller in no other way.
 Calls also make a restored server that should not have started do more harm: see [bug 251](bug-251-restored-server-starts-late.md#second-reading).
+
+What was left is [bug 284](bug-284-long-roster.md).

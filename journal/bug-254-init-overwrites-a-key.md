@@ -29,3 +29,5 @@ None.
 On real processes. A control server that had run was left alone, and joined again under its name.
 
 At `9f0daf2` **`perch init` still overwrote the key of a reflector, a host, and a control server that had joined and not yet run**, in 3 runs of 3, one of them at an earlier commit. None of them has the file `started`, and each advised that command.
+
+What was left is [bug 285](bug-285-init-overwrites-any-node.md).

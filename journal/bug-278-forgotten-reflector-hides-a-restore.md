@@ -1,6 +1,6 @@
 # Bug 278: a forgotten reflector that runs again makes a second restore repeat the epoch
 
-State: fixed, unless every reflector that the first restore forgot runs again
+State: fixed
 
 Found by the tester of the fix of [bug 259](bug-259-second-restore-repeats-the-epoch.md).
 
@@ -28,3 +28,5 @@ Such a restore takes 0.75 s longer.
 
 The case that first showed it passed, in one run, with this fix just before it was committed.
 By reading only: if every forgotten reflector runs again, the restore needs no `--forget`, asks no host, and repeats the epoch. No test shows that. To ask the hosts always would mend it.
+
+What was left is [bug 287](bug-287-all-forgotten-reflectors-run-again.md).

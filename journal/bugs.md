@@ -194,6 +194,11 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [280](bug-280-backup-and-a-frozen-server.md) | a backup over a slow link failed if the server that was sending froze | fixed |
 | [281](bug-281-waiting-write-sent-again.md) | the Go client sent a batch again while it waited for convergence, and the tenant's single writes got 429 | fixed |
 | [282](bug-282-joined-afresh-with-another-port.md) | a headless host dropped the packets of a machine that had joined afresh to correct its port | fixed |
+| [283](bug-283-copy-that-lacks-a-file.md) | a copy of a restored disk is trusted if it lacks the file `restored` | fixed |
+| [284](bug-284-long-roster.md) | no host follows a restore once 250 members have been removed | fixed |
+| [285](bug-285-init-overwrites-any-node.md) | `perch init` overwrites the key of a reflector or a host that has lost its certificate | fixed |
+| [286](bug-286-empty-key-or-wait.md) | an empty Idempotency-Key or `?wait=` counts as none | fixed |
+| [287](bug-287-all-forgotten-reflectors-run-again.md) | a second restore repeats the epoch if every forgotten reflector runs again | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](bug-P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

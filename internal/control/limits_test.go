@@ -108,3 +108,29 @@ func TestNoWriteIgnoresWhatItCarries(t *testing.T) {
 		}
 	}
 }
+
+// Bug 286.
+func TestAnEmptyKeyOrWaitDoesNotPassForNone(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	must(r.client.Start(t.Context(), "blue", "web", "host-1")) // seq 4
+	for _, write := range [][2]string{
+		{"POST /v1/tenants/blue/vms/web/move", `{"host": "host-2"}`},
+		{"POST /v1/batch", `{"ops": [{"op": "move", "tenant": "blue", "vm": "web", "host": "host-2"}]}`},
+		{"PUT /v1/limits/host", `{"max_vms": 5}`},
+		{"PUT /v1/tokens/other", `{"role": "admin"}`},
+		{"DELETE /v1/tokens/other"},
+	} {
+		if w := r.curl(write[0], write[1], "Idempotency-Key: "); w.Code != 422 || !strings.Contains(w.Body.String(), "Idempotency-Key: it is empty") {
+			t.Errorf("%s got %d with an empty key: %s", write[0], w.Code, w.Body)
+		}
+		for _, query := range []string{"?wait=", "?wait"} {
+			if w := r.curl(write[0]+query, write[1]); w.Code != 422 && !strings.Contains(write[0], "tokens") {
+				t.Errorf("%s%s got %d", write[0], query, w.Code)
+			}
+		}
+	}
+	if seq := r.machine.seq(); seq != 4 {
+		t.Errorf("the last change is %d, so a refused write was saved", seq)
+	}
+}

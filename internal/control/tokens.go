@@ -23,6 +23,12 @@ type (
 	}
 )
 
+// Resolve implements huma.Resolver.
+func (*putToken) Resolve(ctx huma.Context) []error { return refuseEmptyKey(ctx) }
+
+// Resolve implements huma.Resolver.
+func (*revokeToken) Resolve(ctx huma.Context) []error { return refuseEmptyKey(ctx) }
+
 func (s *server) addTokens(v1 huma.API) {
 	huma.Register(v1, operation(http.MethodPut, "/v1/tokens/{name}", "put-token", "Create a token or an invitation"),
 		func(ctx context.Context, in *putToken) (*saved[api.Token], error) {

@@ -29,7 +29,21 @@ func (o *WriteOptions) Resolve(ctx huma.Context) []error {
 			o.IfMatch = cmp.Or(o.IfMatch, `""`)
 		}
 	})
-	return nil
+	problems := refuseEmptyKey(ctx)
+	if url := ctx.URL(); o.Wait == "" && url.Query().Has("wait") {
+		problems = append(problems, &huma.ErrorDetail{Location: "query.wait", Message: "it is empty, and can only be converged"})
+	}
+	return problems
+}
+
+// refuseEmptyKey does the same for a key, whose sender takes a repeat to be safe.
+func refuseEmptyKey(ctx huma.Context) (problems []error) {
+	ctx.EachHeader(func(name, _ string) {
+		if strings.EqualFold(name, "Idempotency-Key") && ctx.Header(name) == "" {
+			problems = []error{&huma.ErrorDetail{Location: "header.Idempotency-Key", Message: "it is empty, so a repeat would be done again"}}
+		}
+	})
+	return problems
 }
 
 // addTo gives an op its key, and its seq to match.

@@ -134,12 +134,10 @@ func lastRoster(ctx context.Context, dialer session.Dialer, c *backup.Contents, 
 			return heard, fmt.Errorf("the cluster still has control servers that run (%s), and a restore would give up all that was saved since the backup. "+
 				"Nothing was changed: see 'perch status', or stop them first", running)
 		}
-		answered, silent, heard := askAll(ctx, dialer, asked.Reflectors.Counted(), pki.Reflector, witness.Protocol)
-		if len(answered) == 0 || len(o.Forget) > 0 { // then perhaps only hosts know of a later epoch
-			fromHosts, _ := renew.PollHosts(ctx, hostsOf(c), asked.Version, c.ProbeKey, dialer.Credentials)
-			heard = newer(heard, fromHosts)
-		}
-		if newest = newer(asked, heard); newest.Version > asked.Version {
+		_, silent, heard := askAll(ctx, dialer, asked.Reflectors.Counted(), pki.Reflector, witness.Protocol)
+		// An earlier restore may have forgotten all that answer. Then only hosts know of its epoch.
+		fromHosts, _ := renew.PollHosts(ctx, hostsOf(c), asked.Version, c.ProbeKey, dialer.Credentials)
+		if newest = newer(asked, newer(heard, fromHosts)); newest.Version > asked.Version {
 			continue
 		}
 		if silent = slices.DeleteFunc(silent, func(m roster.Member) bool { return slices.Contains(o.Forget, m.Name) }); len(silent) > 0 {

@@ -128,6 +128,12 @@ func TestHostsFollowARestoreThatForgetsEveryReflector(t *testing.T) {
 	})
 	const again = "perch restore backup --node-dir control-3 --data-dir control-3-data --name control-3 --address IP.3 --forget reflector-1,reflector-2"
 	s.fails(again, `do not answer.*\(reflector-3\)`)
+	s.start("reflector-2", s.advice["reflector-2"], "") // bug 287: now all of the backup's answer, and none need be forgotten
+	s.eventually("reflector-2 runs", func() bool {
+		conn, err := net.Dial("tcp", s.net+".6:7410")
+		return err == nil && conn.Close() == nil
+	})
+	s.fails(strings.Split(again, " --forget")[0], `do not answer.*\(reflector-3\)`)
 	if advice := s.run(again + ",reflector-3"); !strings.Contains(advice, "epoch 2") {
 		t.Errorf("the second restore did not begin epoch 2: %s", advice)
 	}
@@ -467,4 +473,34 @@ func TestAServerFromBeforeARestoreStopsOnceItReachesANodeThatKnows(t *testing.T)
 			}
 		})
 	}
+}
+
+// Bug 285.
+func TestInitOverwritesNoNodeThatHasLostItsCertificate(t *testing.T) {
+	s := newSite(t)
+	s.found("")
+	for n, role := range []string{"reflector", "host", "control"} {
+		name := role + "-7"
+		join := func() {
+			s.run(fmt.Sprintf("perch join %s --node-dir %s --address IP.%d", s.run("perch invite "+role+" --name "+name), name, 7+n))
+		}
+		join()
+		key := s.read(name + "/key.pem")
+		must(0, os.Remove(filepath.Join(s.dir, name, "cert.pem")))
+		s.fails("perch init --name first --address IP.2 --config other.json --node-dir "+name, "has lost its cert.pem.*perch invite "+role)
+		join() // as it advises
+		if s.read(name+"/key.pem") != key || s.read(name+"/cert.pem") == "" {
+			t.Errorf("the key of %s was overwritten", name)
+		}
+	}
+
+	// One whose writing was cut short is no node.
+	inTheWay := filepath.Join(s.dir, "first", "probe.key")
+	must(0, os.MkdirAll(filepath.Join(inTheWay, "in the way"), 0o700))
+	const found = "perch init --name first --address IP.2 --config other.json --node-dir first"
+	for range 5 { // the files are written in any order
+		s.fails(found, "probe.key")
+	}
+	must(0, os.RemoveAll(inTheWay))
+	s.run(found)
 }

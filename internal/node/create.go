@@ -34,7 +34,7 @@ func Vacant(path string) error {
 	return Writable(path, "--node-dir")
 }
 
-// Unused is Vacant, and fails too for a control server that has only lost its certificate. That may join again.
+// Unused is Vacant, and fails too for a node that has only lost its certificate. That may join again.
 func Unused(path string) error {
 	if err := Vacant(path); err != nil {
 		return err
@@ -42,12 +42,26 @@ func Unused(path string) error {
 	return lostCertificate(path)
 }
 
-// lostCertificate tells such a server from a directory whose writing was cut short.
+// stagedCertificate is the first file that Write makes, and it is renamed last.
+const stagedCertificate = pki.CertificateFile + ".new"
+
+// lostCertificate tells such a node from a directory whose writing was cut short.
 func lostCertificate(path string) error {
-	if _, err := os.Stat(filepath.Join(path, StartedFile)); err != nil {
+	has := func(name string) bool {
+		_, err := os.Stat(filepath.Join(path, name))
+		return err == nil
+	}
+	wasWhole := has(pki.KeyFile) && (has(RosterFile) || has(pki.AuthorityFile)) && !has(stagedCertificate)
+	if !wasWhole && !has(StartedFile) {
 		return nil
 	}
-	return fmt.Errorf("%s holds a control server that has lost its %s, and is left as it is: put that file back, or run 'perch invite control --name NAME' and 'perch join' under its old name", path, pki.CertificateFile)
+	role := pki.Reflector
+	if has(StartedFile) || has(pki.AuthorityKeyFile) {
+		role = pki.Control
+	} else if has(AddressFile) {
+		role = pki.Host
+	}
+	return fmt.Errorf("%s holds a %s that has lost its %s, and is left as it is: put that file back, or run 'perch invite %s --name NAME' and 'perch join' under its old name", path, role.Noun(), pki.CertificateFile, role)
 }
 
 // Create writes a new node's directory. It never overwrites a node.
@@ -73,6 +87,10 @@ func (c Contents) Write(path string) error {
 	if c.Authority != nil {
 		files[pki.AuthorityKeyFile] = c.Authority.KeyPEM()
 	}
+	staged := filepath.Join(path, stagedCertificate)
+	if err := WriteFile(staged, files[pki.CertificateFile]); err != nil {
+		return err
+	}
 	for name, content := range files {
 		if name == pki.CertificateFile {
 			continue
@@ -81,7 +99,10 @@ func (c Contents) Write(path string) error {
 			return err
 		}
 	}
-	return WriteFile(filepath.Join(path, pki.CertificateFile), files[pki.CertificateFile])
+	if err := os.Rename(staged, filepath.Join(path, pki.CertificateFile)); err != nil {
+		return err
+	}
+	return syncDir(path)
 }
 
 // CreateControl writes the directory of the first control server in a roster,

@@ -25,7 +25,7 @@ const (
 	pollSize  = len(pollMagic) + 8 + probe.TagSize
 	// pollWait is over one tick of a host and under two, so it polls at every other.
 	pollWait = 750 * time.Millisecond
-	// mostPolled is room for a roster of over 100 members, past and present. A longer one takes AskRoster.
+	// mostPolled is room for a roster of over 100 members, past and present. A longer one comes in parts.
 	mostPolled = 8 << 10
 )
 
@@ -82,7 +82,9 @@ func AnswerPolls(conn *net.UDPConn, dir *node.Dir) {
 func AnswerPoll(conn *net.UDPConn, dir *node.Dir, datagram []byte, from netip.AddrPort) bool {
 	version, ok := readVersion(pollMagic, datagram, dir.ProbeKey)
 	if members, _ := dir.Roster(); ok && members.Version > version {
-		_, _ = conn.WriteToUDPAddrPort(wire.Encode(&wire.Roster{Roster: members}), from) // it is asked again
+		for _, part := range split(wire.Encode(&wire.Roster{Roster: members})) {
+			_, _ = conn.WriteToUDPAddrPort(part, from) // it is asked again
+		}
 	}
 	return ok
 }
@@ -119,15 +121,19 @@ func poll(ctx context.Context, from netip.Addr, known uint64, self *pki.Credenti
 		return newer, false
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
-	ask(conn)
+	_ = conn.SetReadBuffer(maxRoster) // or as much as the system allows
+	go ask(conn)                      // the answers of a whole fleet would overflow it meanwhile
+	var parts joiner
 	for in := make([]byte, mostPolled); ; {
-		n, err := conn.Read(in)
+		n, from, err := conn.ReadFromUDPAddrPort(in)
 		if err != nil {
 			return newer, false
-		} else if !wire.Holds[*wire.Roster](in) {
+		}
+		frame := parts.join(from, in[:n])
+		if len(frame) == 0 || !wire.Holds[*wire.Roster](frame) {
 			continue
 		}
-		if m, err := new(wire.Decoder).Decode(in[:n]); err == nil {
+		if m, err := new(wire.Decoder).Decode(frame); err == nil {
 			if offer := m.(*wire.Roster).Roster; offer.Version > known && node.VerifyRoster(self, offer) == nil {
 				return offer, true
 			}

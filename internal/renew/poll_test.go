@@ -1,6 +1,7 @@
 package renew
 
 import (
+	"fmt"
 	"net"
 	"net/netip"
 	"testing"
@@ -26,11 +27,14 @@ func TestAPollBringsOnlyANewerSignedRosterAndOnlyToTheCluster(t *testing.T) {
 		signer  *pki.Authority
 		key     string
 		found   bool
+		removed int
 	}{
-		{"newer", 2, authority, "key", true},
-		{"the same", 1, authority, "key", false},
-		{"forged", 2, must(pki.NewAuthority()), "key", false},
-		{"a stranger asks", 2, authority, "another", false},
+		{"newer", 2, authority, "key", true, 0},
+		{"the same", 1, authority, "key", false, 0},
+		{"forged", 2, must(pki.NewAuthority()), "key", false, 0},
+		{"a stranger asks", 2, authority, "another", false, 0},
+		{"too long for a datagram", 2, authority, "key", true, 3000}, // bug 284
+		{"long and forged", 2, must(pki.NewAuthority()), "key", false, 300},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -40,6 +44,9 @@ func TestAPollBringsOnlyANewerSignedRosterAndOnlyToTheCluster(t *testing.T) {
 				{Name: "dead", ID: 1, Addr: "127.0.0.1:1"}, {Name: "running", ID: 2, Addr: conn.LocalAddr().String()}}}
 			host := open(t, members, c.key)
 			members.Version = c.version
+			for id := range uint32(c.removed) {
+				members.RemovedControls = append(members.RemovedControls, roster.Member{Name: fmt.Sprint("control-", id), ID: 3 + id, Addr: "192.0.2.1:7401"})
+			}
 			go AnswerPolls(conn, open(t, node.SignRoster(c.signer, members), "key"))
 
 			got, found := Poll(t.Context(), host, netip.Addr{})

@@ -296,3 +296,18 @@ func TestACopyOfARestoredDiskThatHadNeverRunIsNotTrusted(t *testing.T) {
 		s.close()
 	}
 }
+
+// Bug 283.
+func TestARestoredDiskThatLacksItsOriginalIsNotTrusted(t *testing.T) {
+	dir := t.TempDir()
+	members := roster.Roster{Version: FirstOf(1), Controls: roster.Members{{Name: "c1", ID: 1, Addr: "127.0.0.1:1"}}}
+	must(0, Seed(dir, members, must(new(history).Snapshot())))
+	must(0, original(dir).Remove())
+	for start := range 2 {
+		s := must(openStorage(dir, quiet, func(error) {}))
+		if !s.doubted.Load() {
+			t.Errorf("it trusts the disk at start %d", start+1)
+		}
+		s.close()
+	}
+}

@@ -32,11 +32,21 @@ func (s *storage) wasPutBack() (bool, error) {
 		}
 	}
 	files, err := disk.LogFiles(filepath.Join(s.dir, logDir))
+	if s.vote.Stamp == 0 && len(files) == 0 && s.lacksOriginal() {
+		return true, err
+	}
 	stamp, recorded := s.stampFile(), s.vote.Stamp
 	if recorded == stamping { // the other files can still show a copy
 		stamp, recorded = "", 0
 	}
 	return stamp.WasPutBack(recorded, append(files, filepath.Join(s.dir, committedFile))...), err
+}
+
+// lacksOriginal is for a disk that has never run. Only a restore gives such a one a snapshot, and it leaves an original too.
+func (s *storage) lacksOriginal() bool {
+	snapshots, _ := os.ReadDir(filepath.Join(s.dir, snapshotsDir))
+	_, err := os.Stat(string(original(s.dir)))
+	return len(snapshots) > 0 && err != nil
 }
 
 func (s *storage) doubt() error {
