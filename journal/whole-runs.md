@@ -7,6 +7,7 @@ Each is all of `.ci/run` in a fresh clone, on 32 cores with Linux 7.3. A commit 
 | The work that became `08ac22b`, twice | Failed in `make race` | The second time it was [bug 90](bug-90-write-waits-for-a-removed-server.md). For the first, see bugs [48](bug-48-slow-disks-elect-nobody.md) and [71](bug-71-tests-that-depend-on-speed.md); that is not proved |
 | `b41224f` | Failed after 1,475 s, in 1 scenario of 79 | `two-restart-with-no-reflector` had to see writes taken with no reflector, which [are now refused](bug-P1-one-reflector-is-enough.md). The two checks at 4,000 hosts were then run by hand, and passed |
 | `013a742`, twice | Passed, in 1,663 s and 1,673 s | |
+| `5f3d3b1` | Passed, in 1,761 s, on Linux 7.3 | |
 
 ## The pieces of CI on 8 crowded cores
 
@@ -25,7 +26,3 @@ The code was that of `6b15de6` with the fixes of bugs 200 and 201, and for the l
 - A control server that is not run for 200 ms loses its lead. On cores that are crowded several times over, tests of the store and scenarios then miss `available`.
   `TestChangesThatWouldDoHarmAreRefused` failed 6 runs of 20 that way, with 24 tests at once on 4 cores, and none of 216 later runs. See [bug 54](bug-54-floods.md).
 - One run of `two-of-five` on such cores had 504s from one server, and its cause was not found.
-
-## At `5f3d3b1`
-
-The whole of `.ci/run` passed in a fresh clone, in 1,761 s, on Linux 7.3. It was the first whole run since `013a742`.
