@@ -56,3 +56,8 @@ It then ran twice side by side with the old code, and all four passed. Its flood
 A lone tenant's flood of batches saves 11,000 to 16,000 ops a second in that script, where it saved up to 69,000. While the hosts lack over 3,000 changes it saves 1,250.
 A client with many batches under way at once can get 429 after 1.5 s.
 At 4,000 hosts, the 268,800 writes that fill a lab took 76 to 82 s with all fixes, and 22 to 45 s at `b41224f` ([the runs](../docs/results.md#what-the-fixes-cost)).
+
+## Second reading
+
+On real processes, with the script's flood in four other shapes, one run each. Each of three servers had 40 or 120 clients with batches of 1,000, or 200 with batches of 100 or of 2.
+The quiet tenant's one client was never refused. Its median was 8 to 85 ms, and its slowest write took 269 ms. Batches of 2 drew no 429, so that run was made again without the script's demand for one. Slow hosts were not tried.

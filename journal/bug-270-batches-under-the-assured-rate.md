@@ -27,3 +27,10 @@ With it the script passed in four runs of four: "beside 12 batches of 850 in 12 
 ## Cost
 
 A steady load just over the assured rate is noticed later, once it is 1,000 writes ahead of that rate.
+
+## Second reading
+
+On real processes, ten runs of 640 single writes beside batches of 500 to 1,000, with and without a fault: a leader killed or frozen, or two servers, three hosts or all reflectors frozen. No single write got 429.
+
+**A server that catches up still refuses some.** For about a second after a restart or a thaw, 2 to 6 single writes through it got 429, in 10 runs of 10 at up to 450, 600 or 850 ops a second. At 300 none did, in 2 runs.
+It counts the last seconds that it missed as if they came at once. The code before this fix did so too.

@@ -27,3 +27,5 @@ None. The protocols between control servers and between reflectors became `perch
 ## Second reading
 
 On real processes, with this fix just before it was committed. The script passed 3 times in each of its two cases. Seven clusters came through 242 losses of power at random moments of a join or a removal, and one of them had the seed that first showed the bug.
+
+A second tester ran the script at `17af241`, once each with 2 or 3 servers and 1 or 3 reflectors, and with 4 servers of which one was down. Writes went on in all five.

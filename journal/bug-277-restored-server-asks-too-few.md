@@ -25,3 +25,13 @@ If forgotten reflectors are all that know of a write, and they stay silent, that
 ## Cost
 
 The restore must be made again if a reflector loses its disk before the first start, or a forgotten one comes back before it.
+
+## Second reading
+
+On real processes, at `17af241`. A stale restored server still started in three ways:
+
+- **The cluster had since got a control server of the same name.** Confirmed writes were lost, in 3 runs of 3.
+- **Its data directory lacked `restored.json`.** Confirmed writes were lost and the old servers stopped, in 2 runs of 2. A missing file is taken to mean that the server has begun.
+- **It had forgotten no reflector, and a later restore had forgotten them all.** It asked no host, and confirmed a tenant beside the working cluster, in 2 runs of 2.
+
+Without the trigger it rightly refused to start, in one run of each.

@@ -30,3 +30,5 @@ The case that first showed it passed, in one run, with this fix just before it w
 By reading only: if every forgotten reflector runs again, the restore needs no `--forget`, asks no host, and repeats the epoch. No test shows that. To ask the hosts always would mend it.
 
 What was left is [bug 287](bug-287-all-forgotten-reflectors-run-again.md).
+
+A second tester read it at `17af241`, where the hosts are always asked, and ran nothing more for it.

@@ -28,3 +28,5 @@ The client notices the freeze after up to 6 s, and what had come is sent again. 
 ## Second reading
 
 The case was run again on real processes, at 2 Mbit/s, and the backup was saved in 24.7 s. No other way to break the fix was tried.
+
+A second tester only read it, and found nothing: the fresh call keeps its key, and a write that then fails is reported as unknown.

@@ -24,3 +24,8 @@ Only a restore gives a snapshot to a disk that has never run, and it always writ
 ## Cost
 
 A directory that an earlier Perch restored, and that has not started yet, counts as a copy too.
+
+## Second reading
+
+On real processes, one run each. The server answered no read from a copy that also lacked `restored.json`, or its snapshot.
+A missing `restored.json` does harm in another case: see the second reading of [bug 277](bug-277-restored-server-asks-too-few.md#second-reading).

@@ -24,3 +24,8 @@ A longer answer goes [in parts](../docs/protocol.md#the-roster). The roster's si
 ## Cost
 
 A new datagram, sent only where the old one was of no use. If a part is lost or overtaken, the host polls again. A restore asks each host once, and needs one whole answer.
+
+## Second reading
+
+The script passed in one run on real processes, with an MTU of 1,500, so that the parts went in fragments. A run with 400 removed members was stopped by the tester's time limit while it set up.
+Loss was not tried, as the command that was to add it failed. The joining of parts, and a large fleet's answers, were only read.

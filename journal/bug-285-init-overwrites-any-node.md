@@ -24,3 +24,7 @@ The certificate is now written first, as `cert.pem.new`, and renamed last. A dir
 ## Cost
 
 A directory whose writing by an earlier Perch was cut short must be emptied by hand before `perch init`.
+
+## Second reading
+
+The script passed again, in one run on real processes. The order of the writes was only read. By reading, a directory that has lost both its key and its certificate, and has no file `started`, is still overwritten.

@@ -23,3 +23,9 @@ Both get 422, and nothing is saved. In a batch's JSON, `"if_match": null` and `"
 ## Cost
 
 A client that sends the header empty to mean no key must leave it out.
+
+## Second reading
+
+On real processes, nine kinds of write got 422 for a key that was empty or only spaces. The seven that can wait got 422 for `?wait=`, `?wait` and `?wait=&wait=converged`.
+
+**The command line still takes an empty key for none.** `perch vm move --key ""` was done each of three times, in one run.

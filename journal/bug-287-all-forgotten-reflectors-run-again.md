@@ -23,3 +23,8 @@ A restore always asks the hosts.
 ## Cost
 
 Every restore takes 0.75 s longer.
+
+## Second reading
+
+The change to `perch restore` was only read. A host is asked once, so a restore whose every answer is lost still repeats the epoch.
+The restored server's first start had the same fault, on real processes: see the second reading of [bug 277](bug-277-restored-server-asks-too-few.md#second-reading).
