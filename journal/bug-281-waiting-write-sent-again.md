@@ -32,4 +32,4 @@ With a tenant's token that includes a server that hears no reflector, so the wai
 
 The case was run again on real processes, and none of 3,029 single writes was refused. The Go client also sent 90 batches, a third of them waiting, through 3 kills or freezes of servers. Their 54,000 moves were done once each.
 
-A second tester ran `perch vm move --wait` 9 times at `17af241`, with one host frozen, and froze or killed each control server in turn 0.6 s in. Each move succeeded within 3.1 s, and was done once.
+A second tester ran `perch vm move --wait` 9 times at `17af241`, with one host frozen, and froze or killed each control server in turn 0.6 s in. Each move succeeded within 3.1 s, and the seq rose by one.
