@@ -18,6 +18,7 @@ To add one, give it a row here, and a section at the end with its commands, its 
 | [8](#runs-8-and-10-the-scripts-at-6b15de6) | `6b15de6` | The 97 older scripts | | 96 of 97 passed. Failed: bug P1 |
 | [9](#run-9-the-quick-audit-at-6b15de6) | `6b15de6` | The quick audit | 256199985 | 50 of 59 clean. Broken: D3, D10, by bugs P1 and P5. No new bug |
 | [10](#runs-8-and-10-the-scripts-at-6b15de6) | `6b15de6` | 14 newer or changed scripts | | 12 of 14 passed. Failed: bug 191, and a script that is itself wrong |
+| [11](#run-11-the-quick-audit-at-17af241) | `17af241` | The quick audit | 805216816 | 48 of 59 clean. Broken: D3, D10, by bugs P1 and P5. No new bug |
 
 The runs at `8e48481` are the ones that the list of bugs was made from.
 
@@ -364,3 +365,34 @@ The second sends its one lawful packet from an ordinary socket of root's, which 
 
 Each was assigned by reading its faults beside its examples. In the first row the reflector may have sent the news after the cut, which P5's proof covers, and the README's words at the time did not quite.
 Bugs 39 and 152, which broke B1, B3 and B4 in run 4, were not seen.
+
+## Run 11: the quick audit at 17af241
+
+    checks/audit/run.sh bin/perch OUT --seed 805216816        # drawn at random
+
+12 minutes on 32 cores, by someone who wrote none of the code, with the same recorder as in run 9. For its first 80 s other labs and tests ran beside it, by mistake; after that, only light work.
+59 workloads of 8 to 400 hosts, each run once. All could run. Every promise of the brief that it judges held.
+
+- **Broken,** with violations of checks made: D3 12,814 of 269,352; D10 1,032 of 521,785.
+- **Held,** with checks made: B1 820,331; B2 36,766; B3 8,492,789; B4 3,880,835; B5 10,383,841; B6 8,189,336; B7 33,471; B8 457,214; B9 225,926; B10 2,498,992; B11 2,662,327; B12 295; D1 838,227; D2 36,766; D4 7,968,217; D5 3,199,954; D6 3,880,835; D7 10,383,841; D8 8,686,426; D9 26,264; D11 246,655; D12 419,538; D13 326,367; D14 15,108,947; D15 5,045,057; D16 6,308,548.
+- **Not checked:** B13, which needs `--full`.
+
+| Workload | Hosts | Stall, ms | Violations | What was seen | Bug |
+|---|--:|--:|---|---|---|
+| `cuts` | 400 | 12 | D10 89 | took changes that were made up to 0.8 s after a cut, or 0.14 s after a one-way cut | P5 |
+| `late-news` | 48 | 26 | D10 239 | the same, up to 0.9 s and 0.16 s | P5 |
+| `island-amid-moves` | 48 | 10 | D10 3 | took a change that was made just as the island was cut off | P5 |
+| `tangle-805216818` | 48 | 23 | D10 1 | took a change that was made just as the host was cut off | P5 |
+| `small-tangle-805216821` | 24 | 2 | D10 700 | took changes for 1.5 s after the only reflector within reach was cut from two of the three control servers | P5 |
+| `five-servers` | 400 | 11 | D3 10,035 | for 5.3 s valid writes got 503, and 415 of them 504, with one server of five cut off one way, and two reflectors of four cut off or frozen | P1 |
+| `tangle-805216819` | 48 | 13 | D3 523 | a valid write got 503, with one server and two reflectors dead, frozen or out of reach | P1 |
+| `tangle-805216820` | 48 | 9 | D3 1,893 | the same, until 0.5 s after the heal | P1 |
+| `small-tangle-805216816` | 24 | 7 | D3 84 | the same | P1 |
+| `trace-one-server-and-two-reflectors-away` | 8 | 9 | D3 208 | the same | P1 |
+| `trace-saved-move-while-servers-wait` | 8 | 26 | D3 71 | the same | P1 |
+
+Each was assigned by reading its faults beside its examples. The counts are above run 9's, but the seed draws other tangles. The two fixed traces gave 209 and 71 there. No workload was run on the older commit with this seed.
+
+- **Bug P5 lasted longer than the README's example of 0.9 s.** The third server went on feeding the reflector, and the last change taken was acknowledged 1.5 s after the cut. That is the silence after which a reflector gives up a server, as it was at `6b15de6`.
+  So P5's proof covers it. [The list of news that a host may take](../docs/promises.md#news-that-was-on-its-way) does not: it allows only what happened while the reflector was sound.
+- **Bug P1 also gives 504,** after 4 s, to writes that come in its first second. The README names only 503.
