@@ -19,6 +19,7 @@ To add one, give it a row here, and a section at the end with its commands, its 
 | [9](#run-9-the-quick-audit-at-6b15de6) | `6b15de6` | The quick audit | 256199985 | 50 of 59 clean. Broken: D3, D10, by bugs P1 and P5. No new bug |
 | [10](#runs-8-and-10-the-scripts-at-6b15de6) | `6b15de6` | 14 newer or changed scripts | | 12 of 14 passed. Failed: bug 191, and a script that is itself wrong |
 | [11](#run-11-the-quick-audit-at-17af241) | `17af241` | The quick audit | 805216816 | 48 of 59 clean. Broken: D3, D10, by bugs P1 and P5. No new bug |
+| [12](#run-12-the-scripts-at-17af241) | `17af241` | The 97 older scripts | | 96 of 97 passed. Failed: bug P1 |
 
 The runs at `8e48481` are the ones that the list of bugs was made from.
 
@@ -370,7 +371,7 @@ Bugs 39 and 152, which broke B1, B3 and B4 in run 4, were not seen.
 
     checks/audit/run.sh bin/perch OUT --seed 805216816        # drawn at random
 
-12 minutes on 32 cores, by someone who wrote none of the code, with the same recorder as in run 9. For its first 80 s other labs and tests ran beside it, by mistake; after that, only light work.
+12 minutes on 32 cores, by someone who wrote none of the code, with the same recorder as in run 9. For its first 80 s other labs and tests ran beside it, by mistake; after that, only builds and small tests.
 59 workloads of 8 to 400 hosts, each run once. All could run. Every promise of the brief that it judges held.
 
 - **Broken,** with violations of checks made: D3 12,814 of 269,352; D10 1,032 of 521,785.
@@ -396,3 +397,11 @@ Each was assigned by reading its faults beside its examples. The counts are abov
 - **Bug P5 lasted longer than the README's example of 0.9 s.** The third server went on feeding the reflector, and the last change taken was acknowledged 1.5 s after the cut. That is the silence after which a reflector gives up a server, as it was at `6b15de6`.
   So P5's proof covers it. [The list of news that a host may take](../docs/promises.md#news-that-was-on-its-way) does not: it allows only what happened while the reflector was sound.
 - **Bug P1 also gives 504,** after 4 s, to writes that come in its first second. The README names only 503.
+
+## Run 12: the scripts at 17af241
+
+    checks/run
+
+5 minutes on 32 cores, from the same copy as in run 3, without the script of `--long`. Each ran once, with builds and small tests beside them.
+Only the old `documents/joining-server-is-not-ready` failed, as in run 8: its join is not saved while the one reflector is out of reach (bug P1).
+[Its replacement](#a-script-that-was-replaced) was then run once, and passed. The other scripts that this copy lacks were not run.
