@@ -199,6 +199,9 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [285](bug-285-init-overwrites-any-node.md) | `perch init` overwrites the key of a reflector or a host that has lost its certificate | fixed |
 | [286](bug-286-empty-key-or-wait.md) | an empty Idempotency-Key or `?wait=` counts as none | fixed |
 | [287](bug-287-all-forgotten-reflectors-run-again.md) | a second restore repeats the epoch if every forgotten reflector runs again | fixed |
+| [288](bug-288-restored-server-has-a-namesake.md) | a restored server that was never started takes over a healthy cluster that has a server of its name | fixed |
+| [289](bug-289-restored-server-asks-no-host.md) | a restored server starts beside a later restore that only the hosts know of | fixed |
+| [290](bug-290-catching-up-counts-as-a-flood.md) | a control server that catches up takes the writes that it missed for a flood | open |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](bug-P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

@@ -12,9 +12,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/admission"
 	"github.com/kestrel-mobile/perch/internal/control/callers"
 	"github.com/kestrel-mobile/perch/internal/intent"
 	"github.com/kestrel-mobile/perch/internal/knownbug"
@@ -540,4 +542,23 @@ func TestARestartedServerTakesAWriteOnItsFirstConnection(t *testing.T) {
 	if w := send(startWeb); w.Code != http.StatusOK {
 		t.Errorf("the write got %d", w.Code)
 	}
+}
+
+// Bug 290. It applies at once the last 3.5 s of a tenant that makes 850 writes a second.
+func TestAServerThatCatchesUpRefusesNoSingleWrite(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r := newStillRig(t)
+		ops := slices.Repeat([]intent.Op{{Op: api.Op{Verb: api.PutTenant, Tenant: "blue", CIDR: "10.0.0.0/16"}}}, 85)
+		for age := 3500 * time.Millisecond; age > 0; age -= 100 * time.Millisecond {
+			r.machine.Apply(1, intent.Command{At: time.Now().Add(-age), Ops: ops}.Encode())
+		}
+		for range 20 { // and some of another tenant's
+			r.machine.Apply(1, intent.Command{At: time.Now(), Ops: []intent.Op{{Op: api.Op{Verb: api.PutTenant, Tenant: "red", CIDR: "10.0.0.0/16"}}}}.Encode())
+		}
+		go every(t.Context(), admission.TickEvery, func() { r.admission.Tick(r.machine.seq(), r.machine.seq()) })
+		knownbug.Expect(t, knownbug.Bug{ID: "290", Failure: "more than its share"}, func() error {
+			return r.admission.Admit(t.Context(), ops[:1])
+		})
+	})
 }

@@ -74,6 +74,10 @@ func CheckRestore(ctx context.Context, self *node.Dir, dataDir string, log *slog
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
+	// Then the file has come back with a copy of the disk. No other node's word would do for this: another server may have the same name.
+	if _, err := os.Stat(filepath.Join(self.Path, node.StartedFile)); err == nil {
+		return nil
+	}
 	var was pending
 	if err == nil {
 		err = json.Unmarshal(text, &was)
@@ -91,13 +95,8 @@ func CheckRestore(ctx context.Context, self *node.Dir, dataDir string, log *slog
 	for warned := false; ; warned = true {
 		running, _, _ := askAll(ctx, dialer, was.Roster.Controls, pki.Control, store.Protocol)
 		_, _, newest := askAll(ctx, dialer, reflectors, pki.Reflector, witness.Protocol)
-		if len(reflectors) > len(members.Reflectors.Counted()) {
-			fromHosts, _ := renew.PollHosts(ctx, was.Hosts, was.Roster.Version, self.ProbeKey, self.Credentials)
-			newest = newer(newest, fromHosts)
-		}
-		switch {
-		case newest.Controls.Index(self.Name) >= 0: // it has begun, and died before it could note that
-			return nil
+		fromHosts, _ := renew.PollHosts(ctx, was.Hosts, was.Roster.Version, self.ProbeKey, self.Credentials)
+		switch newest = newer(newest, fromHosts); {
 		case len(running) > 0:
 			return stale(fmt.Sprintf("the old control servers have come back (%s)", running))
 		case newest.Version > was.Roster.Version:

@@ -187,6 +187,27 @@ func TestARestoredServerDoesNotStartOnceTheOldOnesHaveGoneOn(t *testing.T) {
 	}
 }
 
+// Bugs 288 and 289. A restore is never started. The cluster goes on from a second one, which forgets every reflector or not.
+func TestARestoredServerDoesNotStartAfterAnotherRestore(t *testing.T) {
+	t.Parallel()
+	for how, second := range map[string]string{
+		"of its name":             "--name control-2 --address IP.3",
+		"that only hosts know of": "--name control-3 --address IP.3 --forget reflector-1,reflector-2",
+	} {
+		t.Run(how, func(t *testing.T) {
+			s := newSite(t)
+			s.inhabit("")
+			s.run("perch backup backup")
+			s.stop("control-1")
+			stale := s.run("perch restore backup --node-dir stale --data-dir stale-data --name control-2 --address IP.2 --config other.json")
+			s.start("second", s.run("perch restore backup --node-dir second --data-dir second-data "+second), "")
+			s.eventually("the hosts know of the second", func() bool { return strings.Contains(s.read("host-1/roster.json"), s.net+".3:") })
+			s.start("stale", stale, "")
+			s.eventually("the first refuses to start", func() bool { return strings.Contains(s.read("stale.log"), "has gone on with other control servers") })
+		})
+	}
+}
+
 // What is left of bug 251. The test takes the server's last look for it, and so can put a write just behind that.
 func TestAWriteJustBehindARestoredServersLastLookIsKept(t *testing.T) {
 	s := newSite(t)
