@@ -24,3 +24,7 @@ Only the file `started` in its own node directory proves that.
 ## Cost
 
 A server that dies in the moment of its first start, once a reflector has heard of it, does not start again. Run the restore afresh, under another name.
+
+## Second reading
+
+On real processes. The restored server refused to start, and again at a second try, both beside the running cluster and with its servers down. That was one run each. A death in the moment of the first start was not tried.

@@ -23,3 +23,7 @@ The second case of `TestARestoredServerDoesNotStartAfterAnotherRestore` failed w
 ## Cost
 
 The first start takes 0.75 s longer.
+
+## Second reading
+
+The case was run once more on real processes, and the first server did not start. No other way to break the fix was tried.

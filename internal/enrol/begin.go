@@ -69,13 +69,18 @@ func (p pending) write(dataDir string) error {
 // CheckRestore returns an error if the server is a restored one that has yet to begin, and the
 // old servers have been at work since the restore. It waits for reflectors that do not answer.
 func CheckRestore(ctx context.Context, self *node.Dir, dataDir string, log *slog.Logger) error {
+	// Only its own directory can say that it has begun: another server may have the same name.
+	if _, err := os.Stat(filepath.Join(self.Path, node.StartedFile)); err == nil {
+		return nil
+	}
+	members, _ := self.Roster()
 	path := filepath.Join(dataDir, pendingFile)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	// Then the file has come back with a copy of the disk. No other node's word would do for this: another server may have the same name.
-	if _, err := os.Stat(filepath.Join(self.Path, node.StartedFile)); err == nil {
+		if epoch := store.EpochOf(members.Version); epoch > 0 && members.Version == store.FirstOf(epoch) && len(members.Controls) == 1 {
+			return fmt.Errorf("this server was restored from a backup, and %s is missing, so it cannot tell whether the old control servers have gone on since. "+
+				"Nothing was changed: check --data-dir, or empty the node and data directories and run 'perch restore' again", path)
+		}
 		return nil
 	}
 	var was pending
@@ -90,7 +95,6 @@ func CheckRestore(ctx context.Context, self *node.Dir, dataDir string, log *slog
 			"if the cluster works, empty this machine's node and data directories. If not, stop the old control servers, empty those directories, and run 'perch restore' again", why)
 	}
 	dialer := session.Dialer{Credentials: self.Credentials}
-	members, _ := self.Roster()
 	reflectors := was.Roster.Reflectors.Counted() // those that were forgotten are asked too, but not waited for
 	for warned := false; ; warned = true {
 		running, _, _ := askAll(ctx, dialer, was.Roster.Controls, pki.Control, store.Protocol)

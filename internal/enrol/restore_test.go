@@ -208,6 +208,25 @@ func TestARestoredServerDoesNotStartAfterAnotherRestore(t *testing.T) {
 	}
 }
 
+// Bug 292. A script whose variable is not set would otherwise do its write at each repeat.
+func TestTheCommandLineRefusesAnEmptyKey(t *testing.T) {
+	s := newSite(t)
+	s.inhabit("")
+	s.fails("perch vm start blue/web host-1 --key=", "--key is empty")
+}
+
+// Bug 291.
+func TestARestoredServerThatLacksItsNoteDoesNotStart(t *testing.T) {
+	s := newSite(t)
+	s.inhabit("")
+	s.run("perch backup backup")
+	s.stop("control-1")
+	advice := s.run("perch restore backup --node-dir control-2 --data-dir control-2-data --name control-2 --address IP.2")
+	must(0, os.Remove(filepath.Join(s.dir, "control-2-data", "restored.json")))
+	s.start("control-2", advice, "")
+	s.eventually("it refuses to start", func() bool { return strings.Contains(s.read("control-2.log"), "restored.json is missing") })
+}
+
 // What is left of bug 251. The test takes the server's last look for it, and so can put a write just behind that.
 func TestAWriteJustBehindARestoredServersLastLookIsKept(t *testing.T) {
 	s := newSite(t)
@@ -220,7 +239,7 @@ func TestAWriteJustBehindARestoredServersLastLookIsKept(t *testing.T) {
 	s.start("control-1", s.advice["control-1"], "")
 	s.eventually("the old server saves a write", func() bool { _, err := client.PutTenant(t.Context(), "red", "10.0.0.0/16"); return err == nil })
 	s.stop("control-1")
-	must(0, enrol.EndRestore(data))
+	must(0, os.WriteFile(filepath.Join(s.dir, "control-2", node.StartedFile), nil, 0o600)) // so that it does not look again
 	s.start("control-2", advice, "")
 	var list string
 	s.eventually("the restored server answers", func() bool { list, _ = s.try("perch tenant list"); return list != "" })
