@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -256,4 +257,14 @@ func TestARefusalOfALaterSliceLeavesTheBatchInDoubt(t *testing.T) {
 	if proposed != 2 || err == nil || api.StatusOf(err) != 0 {
 		t.Errorf("after %d slices, got %v; want an error at the second that is no refusal", proposed, err)
 	}
+}
+
+// Others that write under quietRate count as none, so their writes queue behind all that the flood puts in the log.
+func TestAFloodKeepsItsPaceBesideATenantThatWritesLittle(t *testing.T) {
+	knownbug.Expect(t, knownbug.Bug{ID: "191", Failure: "the log got"}, func() error {
+		if tenths := surge(by("flood", 10), 5); slices.Max(tenths[:]) > 200 {
+			return fmt.Errorf("beside 5 writes a second, the log got %v of the flood's in each 100 ms", tenths)
+		}
+		return nil
+	})
 }
