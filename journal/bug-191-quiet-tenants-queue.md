@@ -27,12 +27,14 @@ By our reading, the servers spent their time parsing what they refused. The mach
 
 **What is left.** Hosts get changes in order. If they are slower than the log, a change still waits for about 3,000 of the flood's: 0.38 s in a model whose hosts take 10,000 a second, and 1.4 s without that bound.
 Hosts are asked to confirm at once only from about that number, so a lower bound would slow every bulk load. This was not measured on a large fleet.
+These bounds leave single writes alone. In the same model, a flood of those put 11,693 changes ahead of the quiet tenant's, which is about 1.2 s.
+And the flood still outruns the pace that the API's guide gives it while anybody else writes.
 
 ## Test
 
 `TestATenantThatWritesLittleDoesNotQueueBehindAFlood` runs three gates before a log that takes 20,000 ops a second, on a simulated clock. A write waited up to 0.9 s beside 18 clients and 3.6 s beside 120, and now waits about 20 ms.
-It replaces `TestAFloodKeepsItsPaceBesideATenantThatWritesLittle`, which had no log to queue in, and asked for the lower line.
-`TestATenantThatWritesLittleDoesNotQueueBehindAFloodAtTheHosts` shows what is left, and is expected to fail.
+It also asks that the flood still saves 10,000 a second. No promise says so: that shows what the fix did not cost, and must go if the line is ever lowered.
+`TestAFloodKeepsItsPaceBesideATenantThatWritesLittle` asks for the lower line, and `TestATenantThatWritesLittleDoesNotQueueBehindAFloodAtTheHosts` shows the queue at the hosts. Both are expected to fail.
 
 The script is unchanged. All runs were on 32 cores with a load average of 80 to 230.
 

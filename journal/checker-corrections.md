@@ -500,3 +500,9 @@ No seed changed. Neither `perch check`'s judge nor the audit's was touched.
 | All other changes to tests that existed | Yes. They add cases or assertions, or follow a changed type or name |
 
 After that reading, the protocols of hosts and control servers were given the number 9, as `TestTheVersionsNameTheseBytes` demands.
+
+## The flood's pace, and the changes to tests from `5f3d3b1` to `718900a`
+
+Another reader, who wrote none of them, found that the two tests which replaced `TestAFloodKeepsItsPaceBesideATenantThatWritesLittle` were **not as strict**: nothing asked any longer that a flood keeps its pace beside 5 writes a second.
+The old test is back, unchanged, beside the new ones. It fails as expected, with 9,000 ops a second. A sentence of `docs/api.md` had been narrowed to fit the fault, and is back as well.
+That reader found none of the other changes to tests in these commits laxer.
