@@ -20,6 +20,9 @@ To add one, give it a row here, and a section at the end with its commands, its 
 | [10](#runs-8-and-10-the-scripts-at-6b15de6) | `6b15de6` | 14 newer or changed scripts | | 12 of 14 passed. Failed: bug 191, and a script that is itself wrong |
 | [11](#run-11-the-quick-audit-at-17af241) | `17af241` | The quick audit | 805216816 | 48 of 59 clean. Broken: D3, D10, by bugs P1 and P5. No new bug |
 | [12](#run-12-the-scripts-at-17af241) | `17af241` | The 97 older scripts | | 96 of 97 passed. Failed: bug P1 |
+| [13](#run-13-the-full-audit-at-718900a) | `718900a` | The full audit, 4,000 hosts | 90310 | 3 of 8 clean. Broken: B3, B7, B8, B10, B11, B13, D3, D4, D5, D10, D12, D13. Three new bugs: 318, 319, and one seen only on a starved machine |
+| [14](#run-14-the-scripts-at-718900a) | `718900a` | The 97 older scripts | | 96 of 97 passed. Failed: bug P1 |
+| [15](#run-15-the-workload-reflectors-alone-at-718900a) | `718900a` | Run 13's `reflectors`, alone | 90310 | Not clean. Broken: B3, B7, B8, B10, B11, B13, D4, D5, D9. No new bug |
 
 The runs at `8e48481` are the ones that the list of bugs was made from.
 
@@ -405,3 +408,76 @@ Each was assigned by reading its faults beside its examples. The counts are abov
 5 minutes on 32 cores, from the same copy as in run 3, without the script of `--long`. Each ran once, with builds and small tests beside them.
 Only the old `documents/joining-server-is-not-ready` failed, as in run 8: its join is not saved while the one reflector is out of reach (bug P1).
 [Its replacement](#a-script-that-was-replaced) was then run once, and passed. The other scripts that this copy lacks were not run.
+
+## Run 13: the full audit at 718900a
+
+    checks/audit/run.sh bin/perch OUT --full        # it drew seed 90310
+
+26 minutes on 32 cores, with Linux 7.3, by someone who wrote none of the code, with the recorder as it was before bug 186 was fixed. 8 workloads of 4,000 hosts, each run once. All could run.
+No write was lost, no host went back, no packet crossed tenants or looped, and no node crashed.
+
+**The machine was not quiet during `reflectors`.** Builds ran beside it under `nice`, and took up to 23% of the processors. Linux's `autogroup` scheduling was on, so `nice` did not make them yield to the lab.
+The readers of the audit's own records ran beside the later workloads, at the lowest priority of that scheduling too.
+
+- **Broken,** with violations of checks made: B3 12,124 of 12,054,094; B7 1,920 of 22,935; B8 5 of 838,368; B10 1,858 of 3,818,418; B11 9,783 of 2,785,915; B13 14,049 of 46,676,668; D3 1,125 of 196,330; D4 16,057 of 11,428,684; D5 11,445 of 3,908,318; D10 668 of 741,605; D12 3 of 131,502; D13 53 of 511,357.
+- **Held,** with checks made: B1 2,075,175; B2 30,201; B4 5,162,550; B5 14,013,554; B6 12,479,751; B9 372,138; B12 40; D1 2,094,714; D2 30,201; D6 5,162,550; D7 14,013,554; D8 13,716,162; D9 13,551; D11 372,097; D14 21,307,186; D15 5,712,283; D16 12,308,367.
+
+B10, B11 and B13 count some of the others' probes again, and are left out of this table.
+
+| Workload | Schedule | Stall, ms | Violations | What was seen | Bug |
+|---|---|--:|---|---|---|
+| `reflectors` | `reflector-found-again` | 776 | B3 6,843; D4 8,936; D5 6,375; D12 2 | of B3's, 812 were delivered at an old location, 93 after a stop, 227 dropped, 11 lost, and 5,700 took over 1 s | New: see below |
+| `reflectors` | `reflector-found-again` | 776 | D3 1,060; D13 53 | 1,007 valid writes got 409 for a host that ran and could reach a reflector, and 53 got 429 | The same |
+| `reflectors` | `death-in-the-dark` | 794 | B7 1,920 | forwarded to a dead host until 11.3 s after its death, and 4.4 s after the reflectors' return | 42 |
+| `reflectors` | `death-in-the-dark`, `back-as-all-restart`, `rollback-all` | 516 | B3 4,287; B8 5; D4 4,277; D5 4,090; D12 1 | the packet took over 1 s | Mostly 186 |
+| `reflectors` | `rollback-all` | 948 | D4 1,412 | four changes that were acknowledged while every server and reflector was being killed did not reach the hosts until the newer disks were back | 151 |
+| `waits` | `old-copy` | 211 | B3 961; D4 1,399; D5 947 | eight changes that were acknowledged at most 30 ms before their servers and all reflectors were killed did not reach the hosts until a server that had them was back. 748 probes were delivered at an old location | 151 |
+| `waits` | `old-copies` | 33 | B3 3; D4 3; D5 3 | the packet took over 1 s | 186 |
+| `five-servers` | `tangle` | 99 | B3 30; D4 30; D5 30 | the packet went to the right host, and was lost | 319, new |
+| `floods` | `overload` | 140 | D3 65 | a valid write got 429, 1.0 to 1.13 s after the flood's end | 318, new |
+| `cuts` | `cut-in-two-steps`, `island-amid-moves` | 11 | D10 204 | took changes that were acknowledged at most 7 ms after the cut was complete | P5 |
+| `cuts` | `late-news` | 71 | D10 455 | took changes that were made up to 0.84 s after a cut, or 0.05 s after a one-way cut | P5 |
+| `five-servers` | `tangle` | 63 | D10 9 | took changes that were made up to 0.33 s after a one-way cut | P5 |
+
+Clean: `one-at-a-time`, `returns` and `trace-reflectors-freeze-repeatedly`. Bug P1 was not seen.
+
+- **New: a fleet that had to change reflectors missed the 3 s, on a starved machine.** Hosts were wrong up to 5.9 s after the answer, live ones were called down or headless, and single writes got 429 ("the log has too many writes waiting") below 1,000 a second.
+  The processors were 93% busy, and a cut took the recorder up to 0.77 s to make. Bugs 55 and P8 are the nearest, but neither names the 409 or the 429, and no server was catching up, as in bug 290.
+  This schedule was clean in run 7, and [in run 15](#run-15-the-workload-reflectors-alone-at-718900a). That mends nothing, and the cause is not proved.
+- **Bug 318, new: single writes get 429 after a flood has ended.** The flood's last batch was answered within 0.2 s of its end. For another second most single writes, nearly all of the three busiest tenants, were refused
+  because "the hosts have yet to confirm the changes before these". The audit excuses the first second.
+- **Bug 319, new: part of a burst to one VM is lost between healthy hosts.** One address was probed up to 9,600 times a second, and 85 probes were lost within 0.2 s, while the kernel counted drops at full sockets.
+  The 30 that count were repeats of probes lost in the same way, and are not repeated again. The UDP data plane leaves its socket's buffer at the default size.
+- **Bug 151 broke the brief's 3 s this time.** In run 7 the old host had the move and relayed the packets. Here, for one move, it did not have it, and delivered them until 6.9 s after the answer.
+- **The slow packets.** A probe that is overtaken by one sent to the same host 100 ms later has waited in the recorder (bug 186). Of those that took over 1 s, owed or not, that was so for 7 of 7 in `old-copies`, 9,443 of 12,042 in `rollback-all`,
+  and 2,674 of 4,152 in `back-as-all-restart`. It was so for only 4,996 of 13,443 in `reflector-found-again`, and 66 of 369 in `death-in-the-dark`. The record does not clear the hosts of the rest.
+- **All 668 violations of D10 were read by a script.** 667 follow a newer placement, and one a newer stop.
+- **Little room:** hosts were right only 2.9 s after the heal in `past-the-history`. They are allowed 3 (bug 55).
+
+## Run 14: the scripts at 718900a
+
+    checks/run
+
+5 minutes on 32 cores, from the same copy as in run 3, without the script of `--long`. Each ran once. 96 passed, and none ended as `ERROR` or `HUNG`.
+Only the old `documents/joining-server-is-not-ready` failed, as in run 12: "a reflector must note each write, and control-1 reaches none of [reflector-1]" (bug P1).
+[Its replacement](#a-script-that-was-replaced), and the other scripts that this copy lacks, were not run.
+
+## Run 15: the workload reflectors, alone, at 718900a
+
+    checks/audit/run.sh bin/perch OUT --full --seed 90310 reflectors
+
+The audit's guide asks for a workload with a large stall to be repeated alone, and for both runs to be recorded. 4 minutes on 32 cores, with the program and recorder of run 13, and no builds beside it. 2,662,476 probes.
+
+- **Broken,** with violations of checks made: B3 2 of 2,037,149; B7 2,202 of 21,729; B8 1 of 266,720; B10 1 of 733,003; B11 2 of 851,611; B13 2,205 of 8,732,157; D4 49 of 2,025,756; D5 3 of 997,866; D9 1 of 13,181.
+- **Held,** with checks made: B1 316,073; B4 1,035,112; B5 2,662,464; B6 2,392,905; B12 5; D1 317,232; D3 32,440; D6 1,035,112; D7 2,662,464; D8 2,594,645; D10 136,326; D12 18,596; D13 1,159; D14 4,018,929; D16 4,014,808.
+- **Not checked:** B2, B9, D2, D11, D15.
+
+| Schedule | Stall, ms | Violations | What was seen | Bug |
+|---|--:|---|---|---|
+| `death-in-the-dark` | 686 | B7 2,201 | forwarded to a dead host until 11.1 s after its death, and 4.1 s after the reflectors' return | 42 |
+| `back-as-all-restart` | 528 | B7 1; D9 1 | a host that was frozen while another died forwarded to that one 3.4 s after it thawed, while the whole fleet was returning to restarted reflectors | 55, by its symptom alone |
+| `rollback-all` | 155 | D4 47 | two moves that were acknowledged while every server and reflector was being killed were relayed by the previous host until the newer disks were back | 151 |
+| `rollback-all` | 155 | B3 2; B8 1; D4 2; D5 3 | the packet went the right way, but took up to 1.07 s | 186 or 55 |
+
+- **`reflector-found-again` was clean:** no write was refused, and no probe was wrong later than 1.44 s after its answer. So what run 13 saw there needs a machine that is short of processors, or bad luck.
+- **Bug 42 is no effect of the builds.** It broke B7 in runs 7, 13 and 15.
