@@ -4,6 +4,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/monitor"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/relay"
+	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
 // monitored is a reflector as package monitor sees it.
@@ -25,6 +26,14 @@ func (m monitored) read() reading {
 		return reading{}
 	}
 	return <-taken
+}
+
+// serves is the answer to [witness.Serves].
+func (m monitored) serves() string {
+	if m.read().Controls == 0 {
+		return ""
+	}
+	return wire.HostProtocol
 }
 
 // Unready implements monitor.Source.

@@ -69,7 +69,8 @@ func Run(ctx context.Context, config Config) error {
 	}, poller)
 	endpoint.PaceBy(l.lag)
 
-	tasks.Go(func() { stop(witness.Serve(running, config.DataDir, endpoint, config.Node, config.Logger)) })
+	serves := monitored{l, config.Node}.serves
+	tasks.Go(func() { stop(witness.Serve(running, config.DataDir, endpoint, config.Node, serves, config.Logger)) })
 	tasks.Go(func() { monitor.Serve(running, config.Metrics, monitored{l, config.Node}, config.Logger) })
 	tasks.Go(func() { poller.Run(running) })
 	go accept(endpoint.Listener(wire.HostProtocol, pki.Host), l.serveHost)

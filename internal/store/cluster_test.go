@@ -109,6 +109,7 @@ type cluster struct {
 	onceShown            func(do func())        // for Config
 	slowLink             atomic.Pointer[string] // the server to which others send slowly
 	unchecked            sync.Map               // the names of the servers that have not passed their check for a rollback
+	speaks               sync.Map               // what a reflector answers to [witness.Serves], if that is unusual
 	unreadable           map[string]string      // by server, from its next start: see history
 	log                  *logbook
 	claim                func(dir string) error
@@ -224,7 +225,13 @@ func (c *cluster) start(names ...string) {
 		if name[0] == 'r' {
 			ctx, cancel := context.WithCancel(context.Background())
 			var serving sync.WaitGroup
-			serving.Go(func() { must(0, witness.Serve(ctx, c.path(name), ep, n.dir, logger)) })
+			serves := func() string {
+				if protocol, ok := c.speaks.Load(name); ok {
+					return protocol.(string)
+				}
+				return "this version"
+			}
+			serving.Go(func() { must(0, witness.Serve(ctx, c.path(name), ep, n.dir, serves, logger)) })
 			n.stop = func() { ep.Close(); cancel(); serving.Wait() }
 		} else {
 			checked := func() bool {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kestrel-mobile/perch/internal/guard"
 	"github.com/kestrel-mobile/perch/internal/link"
@@ -178,6 +179,7 @@ func (n *node) planRemoval(ctx context.Context, r roster.Roster, name string) (*
 	ctx, cancel := context.WithTimeout(ctx, 2*patience)
 	defer cancel()
 	at, half := n.store.machine.position(), with(r, leaving)
+	var reliedOn time.Time // since when
 	for {
 		if n.store.reachesAnyWitness() {
 			n.store.note(ctx, NoteRequest{At: at, Least: attested, HasWaited: true})
@@ -190,8 +192,15 @@ func (n *node) planRemoval(ctx context.Context, r roster.Roster, name string) (*
 		if err := n.canDoWithout(gone, half, present); err != nil {
 			return nil, err
 		}
-		if n.canDoWithout(gone, half, present.asFarAs(at)) == nil {
+		switch err := n.store.reliesOn(ctx, gone, half, present); {
+		case err == nil && n.canDoWithout(gone, half, present.asFarAs(at)) == nil:
 			return &leaving, nil
+		case err == nil:
+			reliedOn = time.Time{}
+		case reliedOn.IsZero():
+			reliedOn = time.Now()
+		case time.Since(reliedOn) >= relianceGrace && ctx.Err() == nil:
+			return nil, err
 		}
 		sleep(ctx, retryEvery)
 	}

@@ -67,14 +67,14 @@ func Call(ctx context.Context, l *link.Link, req Request) (Reply, error) {
 }
 
 // Serve runs a witness until ctx ends. It fails only if it cannot open its file.
-// The control servers also keep its roster up to date.
-func Serve(ctx context.Context, dataDir string, ep *session.Endpoint, rosters roster.Holder, logger *slog.Logger) error {
+// The control servers also keep its roster up to date. Serves gives the answer to [Serves].
+func Serve(ctx context.Context, dataDir string, ep *session.Endpoint, rosters roster.Holder, serves func() string, logger *slog.Logger) error {
 	w, err := open(dataDir, logger)
 	if err != nil {
 		return err
 	}
 	defer w.cell.Close()
-	w.rosters = rosters
+	w.rosters, w.serves = rosters, serves
 	if !w.record.Whole {
 		logger.Info("the witness has no record, and cannot vouch for a control server until a leader has refilled it")
 	}
@@ -120,6 +120,7 @@ type witness struct {
 	run     guard.Run
 	logger  *slog.Logger
 	rosters roster.Holder
+	serves  func() string
 
 	mu      sync.Mutex
 	cell    *disk.Cell

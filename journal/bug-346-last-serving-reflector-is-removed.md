@@ -1,0 +1,27 @@
+# Bug 346: the last reflector that serves hosts is removed in favour of one that cannot
+
+State: fixed
+
+Found by the tester of the operator's tools.
+
+## How it showed
+
+A reflector with the programs of `013a742` joined, and became `full`. The only other reflector was then removed. Writes got 200 and no host heard of them, which breaks B3 and D22.
+
+## Cause
+
+A reflector counted as running if its witness answered. The witness's protocol was the same in both versions, and those for the intent and for hosts were not.
+
+## Fix
+
+A witness says which protocol its reflector speaks to hosts, or that it has no session with a control server. A reflector that serves is removed only if another that counts gives the same answer.
+One that serves nobody can be removed as before, so that dead reflectors can be replaced. A reflector of another version may still be `full`, as its notes are good.
+
+## Test
+
+`TestTheOnlyReflectorThatServesHostsIsNotRemoved` fails without the fix, with "r1 was removed". The tester's script is `checks/run older-reflector-takes-no-part`. It passed once with the old programs and once with the new,
+before the witness's protocol got a new number for bug 300. Since then, a reflector of `013a742` stays `joining`.
+
+## Cost
+
+One more call to witnesses, `Serves`, and one more round trip for each removal.
