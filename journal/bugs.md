@@ -204,6 +204,9 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [290](bug-290-catching-up-counts-as-a-flood.md) | a control server that catches up takes the writes that it missed for a flood | open |
 | [291](bug-291-restored-server-lacks-its-note.md) | a restored server that lacks `restored.json` takes over a healthy cluster | fixed |
 | [292](bug-292-empty-key-on-the-command-line.md) | `perch vm` takes an empty `--key` for none | fixed |
+| [335](bug-335-local-rule-behind-the-hosts-own.md) | starting a VM takes its host off the network, if the host has an `ip rule` with no priority | fixed |
+| [336](bug-336-early-rule-hides-the-gateway.md) | a host's own `ip rule` below priority 100 keeps its VMs from their gateway | fixed |
+| [337](bug-337-rules-with-no-priority.md) | a host's own rules with no priority come in the order of adding | open |
 | [345](bug-345-removal-counts-on-a-detour.md) | a control server is removed though the others reach each other only through it | fixed |
 | [346](bug-346-last-serving-reflector-is-removed.md) | the last reflector that serves hosts is removed in favour of one that cannot | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |

@@ -48,9 +48,8 @@ var (
 	// "nft flush ruleset" leaves rules alone, so it closes the tunnel instead of opening it to all.
 	fence = rule{priority: senderPriority, iif: Tunnel, unmarked: true}
 
-	// Linux starts with localRule, which takes any packet for one of the host's addresses
+	// Linux starts with "lookup local", which takes any packet for one of the host's addresses
 	// as the host's own. A tenant may use the same address, so its packets skip that rule.
-	localRule  = rule{table: unix.RT_TABLE_LOCAL}
 	afterLocal = rule{priority: afterLocalPriority, nop: true}
 	skipLocal  = []rule{{iif: Tunnel, goTo: afterLocalPriority}, {mark: beganHere, goTo: afterLocalPriority}}
 	// skipOthers then takes them past the rules that others have put before ours, which could name another tenant's table.
@@ -58,6 +57,9 @@ var (
 		{priority: afterLocalPriority, iif: Tunnel, goTo: gatewayPriority},
 		{priority: afterLocalPriority, mark: beganHere, goTo: gatewayPriority},
 	}
+
+	// earlyGatewayRule answers a port's ARP request, which has no mark for skipOthers, before others' rules can route it away.
+	earlyGatewayRule = rule{priority: afterLocalPriority, to: Gateway, table: unix.RT_TABLE_LOCAL}
 
 	// Since our routes have a realm, Linux looks for the way back to a VM that asks for its gateway, and does
 	// not answer if the VM's address is a broadcast to the host. With noWayBack it finds none, and answers.
@@ -72,7 +74,7 @@ var (
 	}
 
 	// fixedRules belong to no tenant.
-	fixedRules = slices.Concat([]rule{gatewayRule, fence, deadEnd(Tunnel), afterLocal, noWayBack, {priority: lastPriority, nop: true}}, skipLocal, skipOthers, notForwarded)
+	fixedRules = slices.Concat([]rule{gatewayRule, fence, deadEnd(Tunnel), afterLocal, noWayBack, {priority: lastPriority, nop: true}}, skipLocal, skipOthers, []rule{earlyGatewayRule}, notForwarded)
 )
 
 // portRule takes only what the filter has marked. Without the filter, a VM's packet meets its port's dead end.
@@ -103,31 +105,82 @@ func (k *Kernel) ensureRules() (changed bool, err error) {
 	return changed || moved, err
 }
 
-// putLocalRuleLast moves localRule behind skipLocal, noWayBack and every portSkip. They all have priority 0, where
-// Linux keeps rules in the order in which they were added. So it adds a copy of
-// localRule and then deletes the first, and the host is never without one.
-// The copy is still Linux's own rule: network managers leave it alone, and Remove has nothing to undo.
+// putLocalRuleLast moves "lookup local" behind skipLocal, noWayBack and every portSkip. They all have priority 0, where
+// Linux keeps rules in the order in which they were added. A rule that the host adds with no priority lands there too.
+// So all others' rules of that priority move, in their order, and likewise those at afterLocalPriority.
 func (k *Kernel) putLocalRuleLast() (moved bool, err error) {
-	isLocal := func(l listedRule) bool { return l.plain && l.rule == localRule }
-	skips := func(l listedRule) bool {
-		return l.ours && l.priority == 0 && (l.goTo == afterLocalPriority || l.rule == noWayBack)
-	}
-	for {
-		rules, err := k.routing.rules()
-		first := slices.IndexFunc(rules, isLocal)
-		if err != nil || first < 0 || !slices.ContainsFunc(rules[first:], skips) {
-			return moved, err
+	rules, err := k.routing.rules()
+	for _, priority := range []uint32{0, afterLocalPriority} {
+		if before, behind := othersRules(rules, priority); err == nil && len(before) > 0 {
+			moved, err = true, k.moveLast(before, behind)
 		}
-		if !slices.ContainsFunc(rules[first+1:], isLocal) {
-			if err := k.routing.do(rules[first].addCopy()); err != nil {
-				return moved, err
+	}
+	return moved, err
+}
+
+// othersRules returns the rules of one priority that are not ours: those before the last of ours, and those behind it.
+func othersRules(rules []listedRule, priority uint32) (before, behind []listedRule) {
+	for _, l := range rules {
+		if l.priority == priority && l.ours {
+			before, behind = append(before, behind...), nil
+		} else if l.priority == priority {
+			behind = append(behind, l)
+		}
+	}
+	return before, behind
+}
+
+// moveLast adds a copy of each rule and then deletes the first, so the host is never without one.
+// The copy is still its owner's rule: network managers see no difference, and Remove has nothing to undo.
+func (k *Kernel) moveLast(before, behind []listedRule) error {
+	old := slices.Concat(before, behind)
+	if i := slices.IndexFunc(old, listedRule.passesForOurs); i >= 0 {
+		return fmt.Errorf("'ip rule' has a 'from all goto' with priority %d, which Linux cannot tell from Perch's rules: give it a priority above 1", old[i].priority)
+	}
+	order := missingFrom(nil, old)
+	done := min(len(behind), len(order)) // copies that a move which was cut short has left
+	for !slices.EqualFunc(old[len(old)-done:], order[:done], listedRule.same) {
+		done--
+	}
+	old = old[:len(old)-done]
+	for {
+		for _, l := range order[done:] {
+			if err := k.routing.do(l.addCopy()); err != nil {
+				return err
 			}
 		}
-		if err := k.routing.do(rules[first].remove()); err != nil {
-			return true, err
+		rules, err := k.routing.rules()
+		if err != nil {
+			return err
 		}
-		moved = true
+		// A rule that was added meanwhile may be ahead of the copies, and belongs behind them.
+		added := missingFrom(order, slices.Concat(othersRules(rules, order[0].priority)))
+		if len(added) == 0 {
+			break
+		}
+		old, order, done = slices.Concat(old, order, added), append(order, added...), 0
 	}
+	// The last go first, so that none is ever ahead of "lookup local". But Linux deletes the first
+	// rule that has all that the request has, so those that name one table go in their order.
+	place := func(l listedRule) int {
+		return slices.IndexFunc(order, func(o listedRule) bool { return o.table == l.table })
+	}
+	slices.SortStableFunc(old, func(a, b listedRule) int { return place(b) - place(a) })
+	var removals []request
+	for _, l := range old {
+		removals = append(removals, l.remove())
+	}
+	return k.routing.do(removals...)
+}
+
+// missingFrom returns, once each, the rules that known lacks.
+func missingFrom(known, rules []listedRule) (missing []listedRule) {
+	for _, l := range rules {
+		if !slices.ContainsFunc(known, l.same) && !slices.ContainsFunc(missing, l.same) {
+			missing = append(missing, l)
+		}
+	}
+	return missing
 }
 
 func (r rule) String() string {
@@ -197,9 +250,19 @@ func (r listedRule) remove() request {
 	return request{kind: unix.RTM_DELRULE, body: r.raw, moot: []unix.Errno{unix.ENOENT}, about: r.rule}
 }
 
+func (r listedRule) same(other listedRule) bool { return slices.Equal(r.raw, other.raw) }
+
+// passesForOurs reports whether a request to delete r would delete one of our skips.
+func (r listedRule) passesForOurs() bool {
+	return r.plain && r.goTo != 0 && r.rule == rule{priority: r.priority, goTo: r.goTo}
+}
+
 // addCopy adds the same rule again, as the last of its priority.
 func (r listedRule) addCopy() request {
-	b := body(slices.Clone(r.raw), numberAttr(unix.FRA_PRIORITY, r.priority)) // Linux lists no priority if it is 0
+	b := slices.Clone(r.raw)
+	if r.priority == 0 { // which Linux does not list
+		b = body(b, numberAttr(unix.FRA_PRIORITY, 0))
+	}
 	return request{kind: unix.RTM_NEWRULE, flags: unix.NLM_F_CREATE, body: b, about: r.rule}
 }
 
@@ -210,6 +273,8 @@ func parseRule(b []byte) listedRule {
 		from: attrs.addr(unix.FRA_SRC), to: attrs.addr(unix.FRA_DST), table: attrs.number(unix.FRA_TABLE),
 		mark: attrs.number(unix.FRA_FWMARK), goTo: attrs.number(unix.FRA_GOTO), nop: b[7] == unix.FR_ACT_NOP,
 	}}
+	// These flags tell of the moment, and a copy must not keep them.
+	native.PutUint32(r.raw[8:], native.Uint32(b[8:])&^(unix.FIB_RULE_UNRESOLVED|unix.FIB_RULE_IIF_DETACHED|unix.FIB_RULE_OIF_DETACHED))
 	wholeMark := attrs.number(unix.FRA_FWMASK) == math.MaxUint32
 	r.unmarked = wholeMark && r.mark == 0
 	r.toTunnel = slices.Equal(attrs.bytes(unix.FRA_IP_PROTO), []byte{unix.IPPROTO_UDP}) && slices.Equal(attrs.bytes(unix.FRA_DPORT_RANGE), tunnelPorts)
