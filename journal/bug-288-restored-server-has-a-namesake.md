@@ -28,3 +28,11 @@ A server that dies in the moment of its first start, once a reflector has heard 
 ## Second reading
 
 On real processes. The restored server refused to start, and again at a second try, both beside the running cluster and with its servers down. That was one run each. A death in the moment of the first start was not tried.
+
+Another reader, at `718900a`, saw the script pass again. **But the file `started` proves too much, and its lack too little:**
+
+- `checks/run restored-server-is-cut-off`. The file is written before any reflector has heard of the restore. A server that was cut off just behind its last look, and then died, never looks again.
+  The old servers returned and worked; at its next boot a confirmed VM was gone, and a revoked token worked. That was 3 runs of 3, and 1 of 10 with a kill and no cut. It was so before this fix too.
+- `checks/run old-server-finds-a-restore`. An old server that has the file skips the look, even if its data directory holds a restore that was never started. It signs that roster, and stops as removed.
+  In 4 runs of 18 the healthy servers heard of that, and all stopped too. It was so before this fix too.
+- `checks/run restored-server-goes-back`. One of three servers was given the copy of its disk from before its first start. It did not start, in 3 runs of 3. Before this fix the others refilled it.

@@ -27,3 +27,5 @@ The first start takes 0.75 s longer.
 ## Second reading
 
 The case was run once more on real processes, and the first server did not start. No other way to break the fix was tried.
+
+Another reader, at `718900a`, read the poll and saw the script pass again, in one run. It found nothing, and tried no case in which the hosts are down or cut off.

@@ -18,8 +18,17 @@ A server that has never started, and whose roster is the first of a restore, doe
 
 ## Test
 
-`TestARestoredServerThatLacksItsNoteDoesNotStart` printed `it never came true that it refuses to start` without the fix. The script passed, in its one run. Nobody else has tried to break the fix yet.
+`TestARestoredServerThatLacksItsNoteDoesNotStart` printed `it never came true that it refuses to start` without the fix. The script passed, in its one run.
 
 ## Cost
 
 A server that dies at its first start, between deleting that file and writing `started`, must be restored again.
+
+## Second reading
+
+On real processes, at `718900a`. The script passed again. **Two things fail:**
+
+- `checks/run restored-server-cannot-note`. A server that cannot write `started` only logs that, and confirms writes. It then never starts again, and says to empty the only directory that has them.
+  That was 3 runs of 3 each for a read-only node directory, for no room for that file, and for its later loss. Before this fix it started again.
+- `checks/run joined-server-finds-a-restore`. The fix goes by the node directory's roster. That directory was deleted, and the machine joined the old cluster under the same name, with the restore but not the note in its data directory.
+  It took over, and a confirmed VM was gone, in 3 runs of 3. With the note it refused to start.

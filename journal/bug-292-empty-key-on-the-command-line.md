@@ -18,8 +18,14 @@ The command refuses an empty key, as the API does.
 
 ## Test
 
-`TestTheCommandLineRefusesAnEmptyKey` failed without the fix. Nobody else has tried to break the fix yet.
+`TestTheCommandLineRefusesAnEmptyKey` failed without the fix.
 
 ## Cost
 
 None.
+
+## Second reading
+
+On real processes, in one run. Start, move and stop refused an empty key. Keys of blanks, of `é` and of 255 bytes did a move once; those with a new line or 256 bytes were refused.
+
+An empty `PERCH_KEY` still counts as none, as every empty variable does, so that move was done twice.
