@@ -1,6 +1,6 @@
 # Bug 251: a restored server's first start erases what the old servers confirmed after the restore
 
-State: partly fixed, with [bug 277](bug-277-restored-server-asks-too-few.md). A write in the moment after the server's last look is still lost
+State: fixed, with [bug 277](bug-277-restored-server-asks-too-few.md) and [bug 300](bug-300-restored-server-is-cut-off.md)
 
 Found by the tester of the operator's tools.
 
@@ -20,13 +20,14 @@ It does not start if an old server answers, or a reflector has noted more, or ha
 
 To tell the reflectors of the restore at once was the other way. But then a restore that is never started would lock out the old servers, which have the newer data.
 
-A write that old servers confirm in the moment between that look and the new server's first word to the reflectors can still be lost, if they are cut off from its machine. The guide says to stop such servers.
-Each reflector could refuse the new roster if it has noted more than the restore saw. That has not been tried.
+A write that old servers confirm in the moment between that look and the new server's first word to the reflectors could still be lost.
+The fix of [bug 300](bug-300-restored-server-is-cut-off.md) ends that: each reflector checks, and shuts out the old servers, in one step.
 
 ## Test
 
 `TestARestoredServerDoesNotStartOnceTheOldOnesHaveGoneOn` printed `it never came true that the restored server refuses to start` with the check taken out, in both its cases. The script passed, in its one run.
-`TestAWriteJustBehindARestoredServersLastLookIsKept` is expected to fail.
+`TestAWriteJustBehindARestoredServersLastLookIsKept` was expected to fail, and now passes. It used to make the look and then the start, with the write between.
+The look is no longer a call of its own, so it now holds the start up just behind that. Its old order of steps is in `TestOldServersConfirmNothingOnceARestoredOneMayBegin`.
 
 ## Cost
 

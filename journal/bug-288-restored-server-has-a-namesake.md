@@ -15,7 +15,7 @@ The first start took a roster with its own name for proof that it had begun befo
 
 ## Fix
 
-Only the file `started` in its own node directory proves that.
+Only the file `started` in its own node directory proves that. [Bug 304](bug-304-restored-server-goes-back.md) has since added other proofs, and ended the cost below.
 
 ## Test
 
@@ -36,3 +36,5 @@ Another reader, at `718900a`, saw the script pass again. **But the file `started
 - `checks/run old-server-finds-a-restore`. An old server that has the file skips the look, even if its data directory holds a restore that was never started. It signs that roster, and stops as removed.
   In 4 runs of 18 the healthy servers heard of that, and all stopped too. It was so before this fix too.
 - `checks/run restored-server-goes-back`. One of three servers was given the copy of its disk from before its first start. It did not start, in 3 runs of 3. Before this fix the others refilled it.
+
+Those are bugs [300](bug-300-restored-server-is-cut-off.md), [301](bug-301-old-server-finds-a-restore.md) and [304](bug-304-restored-server-goes-back.md).

@@ -22,7 +22,7 @@ A server that has never started, and whose roster is the first of a restore, doe
 
 ## Cost
 
-A server that dies at its first start, between deleting that file and writing `started`, must be restored again.
+A server that dies at its first start, between deleting that file and writing `started`, must be restored again. The fix of [bug 302](bug-302-restored-server-cannot-note-its-start.md) ended that.
 
 ## Second reading
 
@@ -32,3 +32,5 @@ On real processes, at `718900a`. The script passed again. **Two things fail:**
   That was 3 runs of 3 each for a read-only node directory, for no room for that file, and for its later loss. Before this fix it started again.
 - `checks/run joined-server-finds-a-restore`. The fix goes by the node directory's roster. That directory was deleted, and the machine joined the old cluster under the same name, with the restore but not the note in its data directory.
   It took over, and a confirmed VM was gone, in 3 runs of 3. With the note it refused to start.
+
+Those are bugs [302](bug-302-restored-server-cannot-note-its-start.md) and [303](bug-303-joined-server-finds-a-restore.md).

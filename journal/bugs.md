@@ -174,7 +174,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [244](bug-244-rollback-commits-a-roster.md) | a rollback commits a change of members, and the newer disks then pass for old ones | fixed |
 | [245](bug-245-every-reflector-has-expired.md) | once every reflector's certificate has expired, restarted servers can invite none of them | fixed |
 | [250](bug-250-hosts-never-find-a-restore.md) | if the reflectors are lost with the control servers, no host follows the restore | fixed |
-| [251](bug-251-restored-server-starts-late.md) | a restored server's first start erases what the old servers confirmed after the restore | partly fixed |
+| [251](bug-251-restored-server-starts-late.md) | a restored server's first start erases what the old servers confirmed after the restore | fixed |
 | [252](bug-252-second-host-at-one-ip.md) | a second host at a running host's IP makes every kernel drop the first one's packets | fixed |
 | [253](bug-253-hosts-since-uses-up-the-ids.md) | a generous `--hosts-since` ends all joining of hosts for good | fixed |
 | [254](bug-254-init-overwrites-a-key.md) | `perch init` overwrites the keys of a control server that has lost its certificate | fixed |
@@ -204,6 +204,11 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [290](bug-290-catching-up-counts-as-a-flood.md) | a control server that catches up takes the writes that it missed for a flood | open |
 | [291](bug-291-restored-server-lacks-its-note.md) | a restored server that lacks `restored.json` takes over a healthy cluster | fixed |
 | [292](bug-292-empty-key-on-the-command-line.md) | `perch vm` takes an empty `--key` for none | fixed |
+| [300](bug-300-restored-server-is-cut-off.md) | a restored server that is cut off as it begins erases, at its next boot, what the old servers confirmed | fixed |
+| [301](bug-301-old-server-finds-a-restore.md) | an old server that starts on a restore's data directory stops a healthy cluster | fixed |
+| [302](bug-302-restored-server-cannot-note-its-start.md) | a restored server that could not write `started` never starts again | fixed |
+| [303](bug-303-joined-server-finds-a-restore.md) | a server that has joined takes over from a restore in its data directory | fixed |
+| [304](bug-304-restored-server-goes-back.md) | a restored server that is put back to its disk from before its first start is not refilled | fixed |
 | [335](bug-335-local-rule-behind-the-hosts-own.md) | starting a VM takes its host off the network, if the host has an `ip rule` with no priority | fixed |
 | [336](bug-336-early-rule-hides-the-gateway.md) | a host's own `ip rule` below priority 100 keeps its VMs from their gateway | fixed |
 | [337](bug-337-rules-with-no-priority.md) | a host's own rules with no priority come in the order of adding | open |

@@ -39,7 +39,7 @@ on where every VM runs, and tells the reflectors. Run 1, 3 or 5.`,
 				return err
 			}
 			cfg.Logger = log.Logger()
-			if err := enrol.CheckRestore(cmd.Context(), cfg.Node, cfg.DataDir, cfg.Logger); err != nil {
+			if err := enrol.BeginRestore(cmd.Context(), cfg.Node, cfg.DataDir, cfg.Logger); err != nil {
 				return err
 			}
 			cfg.Begun = func() error { return enrol.EndRestore(cfg.DataDir) }

@@ -71,7 +71,7 @@ func loneServer(t *testing.T) Config {
 	ip := fmt.Sprintf("127.0.%d.%d", 100+rand.N(156), 1+rand.N(254)) // no lab takes any in 127.0
 	self := roster.Member{Name: "control-1", ID: 1, Addr: ip + ":7410", API: ip + ":7400"}
 	dir := t.TempDir()
-	must(0, node.CreateControl(dir, must(pki.NewAuthority()), roster.Roster{Version: 1, Controls: roster.Members{self}}, []byte{1}, nil))
+	must(0, node.Create(dir, must(node.FirstControl(must(pki.NewAuthority()), roster.Roster{Version: 1, Controls: roster.Members{self}}, []byte{1}))))
 	return Config{Node: must(node.Open(dir, pki.Control)), DataDir: t.TempDir(), Listen: self.Addr, API: self.API,
 		FirstToken: intent.HashOf("secret"), ShareBits: 12, CertificateLife: pki.DefaultLife, Logger: slog.New(slog.DiscardHandler)}
 }

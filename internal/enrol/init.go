@@ -72,7 +72,11 @@ func Init(o Options, settings string) (Node, error) {
 	self.ID = 1
 	members, probeKey := roster.Roster{Version: 1, Controls: roster.Members{self}}, make([]byte, 32)
 	rand.Read(probeKey)
-	return found(o.Dir, settings, authority, members, probeKey)
+	first, err := node.FirstControl(authority, members, probeKey)
+	if err != nil {
+		return Node{}, err
+	}
+	return found(o.Dir, settings, first)
 }
 
 // vacantSettings fails unless a cluster's client settings can go in a file.
@@ -84,16 +88,16 @@ func vacantSettings(path string, authority *pki.Authority) error {
 }
 
 // found writes the directory of a roster's one control server, and the settings of a new admin.
-func found(dir, settings string, authority *pki.Authority, members roster.Roster, probeKey []byte) (Node, error) {
+func found(dir, settings string, first node.Contents) (Node, error) {
 	// The settings come first: a cluster whose token was lost is worse than a token for none.
-	self := members.Controls[0]
-	admin := cli.Settings{Directory: api.Directory{Version: members.Version, Servers: []string{"https://" + self.API}}, CA: string(authority.PEM()), Token: api.NewSecret()}
+	self := first.Roster.Controls[0]
+	admin := cli.Settings{Directory: api.Directory{Version: first.Roster.Version, Servers: []string{"https://" + self.API}}, CA: string(first.Authority.PEM()), Token: api.NewSecret()}
 	earlier, _ := os.ReadFile(settings) // a restore replaces those of the same cluster
 	if err := admin.Save(settings); err != nil {
 		return Node{}, err
 	}
-	firstToken := map[string][]byte{node.FirstTokenFile: []byte(api.HashSecret(admin.Token) + "\n")}
-	if err := node.CreateControl(dir, authority, members, probeKey, firstToken); err != nil {
+	first.Other = map[string][]byte{node.FirstTokenFile: []byte(api.HashSecret(admin.Token) + "\n")}
+	if err := node.Create(dir, first); err != nil {
 		if earlier != nil {
 			return Node{}, errors.Join(err, node.WriteFile(settings, earlier))
 		}

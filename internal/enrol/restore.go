@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"os"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/backup"
+	"github.com/kestrel-mobile/perch/internal/guard"
 	"github.com/kestrel-mobile/perch/internal/link"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
@@ -101,11 +103,22 @@ func Restore(ctx context.Context, c *backup.Contents, o Restoration) (Restored, 
 	if doubt != nil {
 		made.Unvouched = doubt.Error()
 	}
-	if err = cmp.Or(store.Seed(o.DataDir, members, c.State.Snapshot()), pending{last, noted, hostsOf(c)}.write(o.DataDir), node.InheritAll(o.DataDir)); err == nil {
-		made.Node, err = found(o.Dir, o.Settings, c.Authority, members, c.ProbeKey)
+	first, err := node.FirstControl(c.Authority, members, c.ProbeKey)
+	if err == nil { // the label comes first, so that no other node can ever run on this data
+		err = (&node.Dir{Credentials: first.Credentials}).Claim(o.DataDir)
 	}
 	if err != nil {
-		return Restored{}, errors.Join(err, store.Unseed(o.DataDir), EndRestore(o.DataDir))
+		return Restored{}, err
+	}
+	note := pending{ID: rand.Uint64(), Roster: last, Next: first.Roster, Noted: map[string]guard.Memory{}, Hosts: hostsOf(c)}
+	for name, heard := range noted {
+		note.Noted[name] = heard.Memory
+	}
+	if err = cmp.Or(store.Seed(o.DataDir, members, c.State.Snapshot()), note.write(o.DataDir), node.InheritAll(o.DataDir)); err == nil {
+		made.Node, err = found(o.Dir, o.Settings, first)
+	}
+	if err != nil {
+		return Restored{}, errors.Join(err, store.Unseed(o.DataDir), EndRestore(o.DataDir), node.Unclaim(o.DataDir))
 	}
 	if made.Run = "perch control"; o.Dir != node.DefaultDir || o.DataDir != node.DefaultDataDir {
 		made.Run += " --node-dir " + o.Dir + " --data-dir " + o.DataDir

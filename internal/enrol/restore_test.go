@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -16,10 +15,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/cli"
-	"github.com/kestrel-mobile/perch/internal/enrol"
 	"github.com/kestrel-mobile/perch/internal/knownbug"
-	"github.com/kestrel-mobile/perch/internal/node"
-	"github.com/kestrel-mobile/perch/internal/pki"
 )
 
 // goesTo waits until hosts, named by their numbers, deliver a VM's packets at another.
@@ -225,30 +221,6 @@ func TestARestoredServerThatLacksItsNoteDoesNotStart(t *testing.T) {
 	must(0, os.Remove(filepath.Join(s.dir, "control-2-data", "restored.json")))
 	s.start("control-2", advice, "")
 	s.eventually("it refuses to start", func() bool { return strings.Contains(s.read("control-2.log"), "restored.json is missing") })
-}
-
-// What is left of bug 251. The test takes the server's last look for it, and so can put a write just behind that.
-func TestAWriteJustBehindARestoredServersLastLookIsKept(t *testing.T) {
-	s := newSite(t)
-	client, _ := s.inhabit("")
-	s.run("perch backup backup")
-	s.stop("control-1")
-	advice := s.run("perch restore backup --node-dir control-2 --data-dir control-2-data --name control-2 --address IP.2")
-	data := filepath.Join(s.dir, "control-2-data")
-	must(0, enrol.CheckRestore(t.Context(), must(node.Open(filepath.Join(s.dir, "control-2"), pki.Control)), data, slog.Default()))
-	s.start("control-1", s.advice["control-1"], "")
-	s.eventually("the old server saves a write", func() bool { _, err := client.PutTenant(t.Context(), "red", "10.0.0.0/16"); return err == nil })
-	s.stop("control-1")
-	must(0, os.WriteFile(filepath.Join(s.dir, "control-2", node.StartedFile), nil, 0o600)) // so that it does not look again
-	s.start("control-2", advice, "")
-	var list string
-	s.eventually("the restored server answers", func() bool { list, _ = s.try("perch tenant list"); return list != "" })
-	knownbug.Expect(t, knownbug.Bug{ID: "251", Failure: "is gone"}, func() error {
-		if !strings.Contains(list, "red") {
-			return errors.New("the confirmed tenant is gone")
-		}
-		return nil
-	})
 }
 
 // Bug P9. They see just what they would if nobody had restored anything.

@@ -66,8 +66,8 @@ func AskRoster(ctx context.Context, from session.Dialer, to roster.Member, role 
 const strangersName = "Strangers"
 
 // AskAsStranger calls a method that a member offers even to a control server that is not in its roster.
-func AskAsStranger[R any](ctx context.Context, from session.Dialer, to roster.Member, role pki.Role, protocol, method string) (R, error) {
-	return askOnce[R](ctx, from, to, role, protocol, strangersName+"."+method, true)
+func AskAsStranger[R any](ctx context.Context, from session.Dialer, to roster.Member, role pki.Role, protocol, method string, request any) (R, error) {
+	return askOnce[R](ctx, from, to, role, protocol, strangersName+"."+method, request)
 }
 
 func askOnce[R any](ctx context.Context, from session.Dialer, to roster.Member, role pki.Role, protocol, method string, request any) (reply R, err error) {

@@ -105,17 +105,14 @@ func (c Contents) Write(path string) error {
 	return syncDir(path)
 }
 
-// CreateControl writes the directory of the first control server in a roster,
+// FirstControl returns the directory of the first control server in a roster,
 // with a new key. That is how a cluster begins, whether empty or from a backup.
-func CreateControl(path string, authority *pki.Authority, members roster.Roster, probeKey []byte, other map[string][]byte) error {
+func FirstControl(authority *pki.Authority, members roster.Roster, probeKey []byte) (Contents, error) {
 	if err := members.Check(); err != nil {
-		return err
+		return Contents{}, err
 	}
 	self := members.Controls[0]
 	machine, _, _ := net.SplitHostPort(self.API)
 	credentials, err := authority.Issue(pki.Identity{Role: pki.Control, Name: self.Name, ID: self.ID}, machine)
-	if err != nil {
-		return err
-	}
-	return Create(path, Contents{Credentials: credentials, Roster: SignRoster(authority, members), ProbeKey: probeKey, Authority: authority, Other: other})
+	return Contents{Credentials: credentials, Roster: SignRoster(authority, members), ProbeKey: probeKey, Authority: authority}, err
 }

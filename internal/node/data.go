@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 // dataFormat numbers the layout of a data directory and of all that is in it.
@@ -28,6 +29,15 @@ func (l label) encode() []byte {
 	return append(text, '\n')
 }
 
+// holdsRestore looks for the files that 'perch restore' leaves until its server has run. It labels the directory before it makes them.
+func holdsRestore(dataDir string) bool {
+	files, _ := os.ReadDir(dataDir)
+	return slices.ContainsFunc(files, func(f os.DirEntry) bool { return f.Name() == "restored" || f.Name() == "restored.json" })
+}
+
+// Unclaim undoes Claim, for a directory that holds nothing else.
+func Unclaim(dataDir string) error { return os.RemoveAll(filepath.Join(dataDir, labelFile)) }
+
 // Claim labels a data directory as this node's, or says why it cannot be. A log
 // that was left by another node, perhaps of another epoch, is not merely old.
 func (d *Dir) Claim(dataDir string) error {
@@ -35,6 +45,9 @@ func (d *Dir) Claim(dataDir string) error {
 	want, path := label{dataFormat, d.Name, fmt.Sprintf("%x", key[:8])}, filepath.Join(dataDir, labelFile)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
+		if holdsRestore(dataDir) {
+			return fmt.Errorf("%s holds a restore, and %s is missing, so it may be another node's. Nothing was changed: move it aside, or name another --data-dir", dataDir, path)
+		}
 		text = want.encode()
 		if err = os.MkdirAll(dataDir, 0o700); err == nil {
 			err = WriteFile(path, text)

@@ -34,6 +34,18 @@ func Seed(dir string, members roster.Roster, state io.WriterTo) error {
 	return original(dir).Make()
 }
 
+// HasRun reports whether a store has ever been opened in a directory.
+func HasRun(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, voteFile))
+	return err == nil
+}
+
+// HasSnapshot reports whether a directory has a snapshot. One that has never run got it from Seed.
+func HasSnapshot(dir string) bool {
+	snapshots, _ := os.ReadDir(filepath.Join(dir, snapshotsDir))
+	return len(snapshots) > 0
+}
+
 // Unseed undoes Seed.
 func Unseed(dir string) error {
 	return errors.Join(os.RemoveAll(filepath.Join(dir, snapshotsDir)), original(dir).Remove())

@@ -44,9 +44,8 @@ func (s *storage) wasPutBack() (bool, error) {
 
 // lacksOriginal is for a disk that has never run. Only a restore gives such a one a snapshot, and it leaves an original too.
 func (s *storage) lacksOriginal() bool {
-	snapshots, _ := os.ReadDir(filepath.Join(s.dir, snapshotsDir))
 	_, err := os.Stat(string(original(s.dir)))
-	return len(snapshots) > 0 && err != nil
+	return HasSnapshot(s.dir) && err != nil
 }
 
 func (s *storage) doubt() error {

@@ -82,13 +82,14 @@ func (l TokenList) statement() []byte {
 // A Testimony is what a witness tells a restore.
 type Testimony struct {
 	guard.Memory
-	Revision uint64    // the highest that it has noted
-	List     TokenList // may be older, or empty
+	Revision uint64      // the highest that it has noted
+	List     TokenList   // may be older, or empty
+	Restored Restoration // of its roster
 }
 
 // AskTestimony is for a control server that is not in the witness's roster.
 func AskTestimony(ctx context.Context, from session.Dialer, to roster.Member) (Testimony, error) {
-	return link.AskAsStranger[Testimony](ctx, from, to, pki.Reflector, Protocol, "Testify")
+	return link.AskAsStranger[Testimony](ctx, from, to, pki.Reflector, Protocol, "Testify", true)
 }
 
 // ForStrangers is for [link.Serve].
@@ -101,7 +102,11 @@ func (s testifier) Testify(_ bool, t *Testimony) error {
 	w := s.w
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	*t = Testimony{w.record.Memory, w.record.Revision, w.list}
+	*t = Testimony{Memory: w.record.Memory, Revision: w.record.Revision, List: w.list}
+	if w.rosters != nil {
+		r, _ := w.rosters.Roster()
+		t.Restored = RestoredAs(r)
+	}
 	return nil
 }
 

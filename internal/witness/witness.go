@@ -7,6 +7,7 @@ package witness
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
@@ -20,7 +21,7 @@ import (
 )
 
 // Protocol is what control servers speak to a witness.
-const Protocol = "perch-witness/3"
+const Protocol = "perch-witness/4"
 
 // Request tells a witness of a mark. The zero Request only asks.
 type Request struct {
@@ -85,11 +86,14 @@ func Serve(ctx context.Context, dataDir string, ep *session.Endpoint, rosters ro
 // open reads a witness's record. A record that was put back from a copy may lack
 // later notes, so it is no more whole than an empty one.
 func open(dataDir string, logger *slog.Logger) (w *witness, err error) {
-	w = &witness{run: guard.Run(rand.Uint64() | 1), logger: logger, unsure: true}
+	w = &witness{run: guard.Run(rand.Uint64() | 1), dir: dataDir, logger: logger, unsure: true}
 	path := filepath.Join(dataDir, "witness")
 	w.cell, err = disk.OpenCell(path, &w.record)
 	if err != nil {
 		return nil, err
+	}
+	if err := w.readBars(); err != nil {
+		return nil, errors.Join(err, w.cell.Close())
 	}
 	w.listPath = filepath.Join(dataDir, listFile)
 	w.readList()
@@ -118,6 +122,7 @@ type record struct {
 
 type witness struct {
 	run     guard.Run
+	dir     string
 	logger  *slog.Logger
 	rosters roster.Holder
 	serves  func() string
@@ -128,6 +133,8 @@ type witness struct {
 	failing bool   // the last write failed, and that has been logged
 	unsure  bool   // the record has only been read, and so may not be durable: see [disk.OpenCell]
 
+	bars map[Bar]bool // true once a refusal has been logged
+
 	listPath string
 	list     TokenList
 }
@@ -136,6 +143,9 @@ type witness struct {
 func (w *witness) Note(req Request, reply *Reply) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.barred(req.Mark) {
+		return errBarred
+	}
 	if req.After != nil && (*req.After != w.record.Entry() || req.Mark.Term < w.record.Term) {
 		*reply = Reply{Memory: w.record.Memory, Proof: w.record.Proof, Run: w.run, Declined: true}
 		return nil
