@@ -26,7 +26,7 @@ The fix of [bug 300](bug-300-restored-server-is-cut-off.md) ends that: each refl
 ## Test
 
 `TestARestoredServerDoesNotStartOnceTheOldOnesHaveGoneOn` printed `it never came true that the restored server refuses to start` with the check taken out, in both its cases. The script passed, in its one run.
-`TestAWriteJustBehindARestoredServersLastLookIsKept` was expected to fail, and now passes. It used to make the look and then the start, with the write between.
+`TestAWriteJustBehindARestoredServersLastLookIsKept` was expected to fail, and now passes; without the fix it printed `the first start got <nil>`. It used to make the look and then the start, with the write between.
 The look is no longer a call of its own, so it now holds the start up just behind that. Its old order of steps is in `TestOldServersConfirmNothingOnceARestoredOneMayBegin`.
 
 ## Cost

@@ -24,7 +24,9 @@ Two smaller ways would not do:
 
 ## Test
 
-`TestOldServersConfirmNothingOnceARestoredOneMayBegin`, `TestAFirstStartThatIsCutShortEndsOneWayOrTheOther` and `TestAWitnessTakesARestoresRosterOrAnOldNoteButNotBoth`. RUN300
+`TestOldServersConfirmNothingOnceARestoredOneMayBegin`, `TestAFirstStartThatIsCutShortEndsOneWayOrTheOther` and `TestAWitnessTakesARestoresRosterOrAnOldNoteButNotBoth`.
+Without the fix the first two printed `the old server confirmed a write that the restored one would erase`.
+The script passed, once in each of its three cases. So did 15 other scripts of restores, once each.
 
 ## Cost
 

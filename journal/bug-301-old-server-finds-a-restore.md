@@ -18,7 +18,8 @@ The restore makes the new server's key first, and labels the directory before it
 
 ## Test
 
-`TestAnOldServerDoesNotRunOnARestoresData`. RUN301
+`TestAnOldServerDoesNotRunOnARestoresData`.
+It failed without the fix. The script passed, once each as it is and with `slow`, `then` and `stopped`.
 
 ## Cost
 

@@ -18,7 +18,8 @@ The data directory shows that too. The store makes its file `vote` as it opens, 
 
 ## Test
 
-`TestARestoredServerThatHasRunStartsAgainWithoutTheFileStarted`. RUN302
+`TestARestoredServerThatHasRunStartsAgainWithoutTheFileStarted`.
+Without the fix it printed `it never came true that the tenant green is there`. The script passed, once each as it is and with `full` and `lost`.
 
 ## Cost
 

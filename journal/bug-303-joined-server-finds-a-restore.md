@@ -19,7 +19,8 @@ Without that file, a server that has never started refuses a snapshot that no st
 
 ## Test
 
-`TestAServerThatHasJoinedDoesNotRunOnARestoresData`. RUN303
+`TestAServerThatHasJoinedDoesNotRunOnARestoresData`.
+Both its cases failed without the fix. The script passed, once in each of its two cases.
 
 ## Cost
 

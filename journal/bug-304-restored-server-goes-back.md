@@ -21,7 +21,8 @@ Two restores with the same name and address, of which one never started, cannot 
 
 ## Test
 
-`TestARestoredServerThatGoesBackToItsFirstDiskIsRefilled`. RUN304
+`TestARestoredServerThatGoesBackToItsFirstDiskIsRefilled`.
+It failed without the fix. The script passed, in its one run.
 
 ## Cost
 
