@@ -1,10 +1,13 @@
 package store
 
 import (
+	"context"
 	"errors"
+	"time"
 
 	"github.com/hashicorp/raft"
 
+	"github.com/kestrel-mobile/perch/internal/guard"
 	"github.com/kestrel-mobile/perch/internal/link"
 )
 
@@ -27,6 +30,53 @@ func (s *Store) HandOver() {
 		}
 	case <-n.ctx.Done():
 	}
+}
+
+// A write waits for about four of the leader's syncs in a row, and a read for nearly as many.
+// So a leader gives way once slowWrites of them in a row have each taken slowWrite.
+const (
+	slowWrite  = 200 * time.Millisecond
+	slowWrites = 3
+)
+
+// yieldWhenSlow hands the lead to a server with a far faster disk, while this one's is slow. It returns when the node ends.
+func (n *node) yieldWhenSlow() {
+	for sleep(n.ctx, watchEvery) {
+		if n.raft.State() != raft.Leader || !n.disk.took.lastingSlow() || n.disk.hangs() {
+			continue
+		}
+		heir := n.fasterServer()
+		if heir == "" {
+			continue
+		}
+		n.store.logger.Warn("this server's disk is slow, so it hands over the lead", "write", n.disk.took.usual().Round(time.Millisecond), "to", heir)
+		err := n.await(n.ctx, func() error {
+			return n.raft.LeadershipTransferToServer(raft.ServerID(heir), raft.ServerAddress(heir)).Error()
+		})
+		if err != nil { // each try holds writes up
+			sleep(n.ctx, patience/2)
+		}
+	}
+}
+
+// fasterServer returns a server that could lead, or "". Only those count that have written down all that is
+// applied here, for the others' times are old. They must be a majority, or writes would wait for a slow disk all the same.
+func (n *node) fasterServer() (name string) {
+	ctx, cancel := context.WithTimeout(n.ctx, silence)
+	defer cancel()
+	c, applied, own := n.store.convene(n.store.Roster()), n.store.machine.position(), n.disk.took.usual()
+	fast := make([]bool, len(c.servers))
+	without := guard.Council{Servers: append([]guard.Seat{c.Own}, c.Servers...)}
+	if !poll(ctx, c.servers, func(peer int, status Status) bool {
+		fast[peer] = status.Answer() == guard.Whole && !status.DiskHangs && !status.Last.Before(applied) && status.Disk < own/4
+		if fast[peer] && c.Servers[peer] == guard.Full && name == "" {
+			name = c.servers[peer].Name
+		}
+		return without.Majority(func(i int) bool { return i > 0 && fast[i-1] })
+	}) {
+		return ""
+	}
+	return name
 }
 
 // TimeoutNow asks the heir to stand for election at once.

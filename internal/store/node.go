@@ -131,6 +131,7 @@ func (n *node) run() error {
 	chores.Go(func() { n.commits.follow(n.ctx, n.disk) })
 	chores.Go(n.steward)
 	chores.Go(n.failover.run)
+	chores.Go(n.yieldWhenSlow)
 	chores.Go(n.awaitOverride)
 	n.watch()
 	n.raft.Shutdown().Error()

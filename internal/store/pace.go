@@ -54,12 +54,29 @@ func (p *electionPace) wait(round time.Duration) time.Duration {
 type diskTimes struct {
 	mu   sync.Mutex
 	last [2]time.Duration
+	slow int // how many in a row took slowWrite
 }
 
 func (d *diskTimes) add(took time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.last = [2]time.Duration{took, d.last[0]}
+	if d.slow++; took < slowWrite {
+		d.slow = 0
+	}
+}
+
+func (d *diskTimes) lastingSlow() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.slow >= slowWrites
+}
+
+// latest returns the longer of the last two, so that a disk which has just slowed down does not pass for fast.
+func (d *diskTimes) latest() time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return max(d.last[0], d.last[1])
 }
 
 // usual leaves out a single slow write, which any disk has now and then.

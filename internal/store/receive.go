@@ -31,6 +31,7 @@ type Status struct {
 	SuspectsLeader bool
 	Holds          Holding
 	DiskHangs      bool
+	Disk           time.Duration // see [diskTimes.latest]
 }
 
 // Reply is Raft's response, and the run that gave it.
@@ -93,7 +94,7 @@ func (v service) Status(survey bool, status *Status) error {
 		status.SuspectsLeader = n.failover.suspectsLeader()
 	}
 	status.Waiting = *v.store.waiting.Load()
-	status.Doubted, status.DiskHangs = n.disk.doubted.Load(), n.disk.hangs()
+	status.Doubted, status.DiskHangs, status.Disk = n.disk.doubted.Load(), n.disk.hangs(), n.disk.took.latest()
 	mark, seating := n.disk.seated() // read last: it must be at least as new as Whole and Doubted
 	if survey {
 		// A server without a vote shows only what is committed. It could never be

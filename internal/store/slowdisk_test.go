@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -204,6 +206,60 @@ func TestALargeEntryBreaksNoSlowLink(t *testing.T) {
 			if !toFar.Up() {
 				return errors.New("the connection was dropped in the middle of the entry")
 			}
+		}
+		return nil
+	})
+}
+
+// Bug 347.
+func TestALeaderWithASlowDiskGivesWay(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	leader, followers := c.roles()
+	c.slowSyncsOf(700*time.Millisecond, leader)
+	for i := range 3 * slowWrites {
+		c.write(followers[0], fmt.Sprint(i))
+	}
+	c.until("a server with a fast disk leads", func() bool {
+		_, _ = c.propose(followers[0], "more") // the others' disks may have been slow just then
+		now := c.node(followers[0]).Leader()
+		return now != "" && now != leader
+	})
+}
+
+func TestALeaderHasNoHeirWhileItWouldStillWaitForASlowDisk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	leader, followers := c.roles()
+	c.slowSyncsOf(slowWrite, leader, followers[0])
+	for i := range 2 * slowWrites {
+		c.write(leader, fmt.Sprint(i))
+	}
+	if heir := c.node(leader).running().fasterServer(); heir != "" && c.node(leader).running().disk.took.usual() < 4*slowWrite {
+		t.Errorf("it would give way to %s", heir)
+	}
+}
+
+// What is left of bug 347: it takes three slow syncs to be sure, and one more until Raft attends to the handover.
+func TestNoWriteFailsWhileALeaderWithAVerySlowDiskGivesWay(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	leader, followers := c.roles()
+	c.slowSyncsOf(1900*time.Millisecond, leader)
+	var writes sync.WaitGroup
+	var failed atomic.Int32
+	for i := range 20 {
+		writes.Go(func() {
+			if _, err := c.propose(followers[0], fmt.Sprint(i)); err != nil {
+				failed.Add(1)
+			}
+		})
+		time.Sleep(200 * time.Millisecond)
+	}
+	writes.Wait()
+	knownbug.Expect(t, knownbug.Bug{ID: "347", Failure: "writes failed", Sometimes: true}, func() error {
+		if failed.Load() > 0 {
+			return fmt.Errorf("%d of 20 writes failed", failed.Load())
 		}
 		return nil
 	})

@@ -1,0 +1,31 @@
+# Bug 347: a leader with a slow disk keeps the lead for good
+
+State: partly fixed. With syncs near 2 s, writes still fail until it has given way
+
+Found by the tester of the core.
+
+## How it showed
+
+Each sync took 1.1 s on the leader, and the other two servers were healthy. Of 300 writes, 101 to 158 got 504, and a host that booted was not ready after 15 s. That breaks D3 and B3.
+
+## Cause
+
+A leader gave way only if one sync took over 2 s. But a write waits for about four of its syncs in a row, and has 4 s. The barrier that a host needs to get ready has 1 s.
+
+## Fix
+
+After three writes to its disk in a row of 200 ms or more, the leader asks the others what theirs take. If a majority without it is up to date and four times as fast, it hands the lead to one of them.
+That only makes a server stand early, as when a leader is stopped, so the votes pass the same gate as any.
+
+**What is left.** Raft attends to the handover only between syncs, so it takes about four. With 1.7 s for each, 70 of the script's 300 writes still got 504, where 266 had.
+Giving way at the first slow sync was not built: any disk has one now and then ([bug 185](bug-185-one-slow-sync-stops-writes.md)). If most servers have slow disks, there is no better leader.
+
+## Test
+
+`TestALeaderWithASlowDiskGivesWay` fails without the fix. `TestALeaderHasNoHeirWhileItWouldStillWaitForASlowDisk` holds it to handovers that help.
+`TestNoWriteFailsWhileALeaderWithAVerySlowDiskGivesWay` shows what is left, and is expected to fail.
+The tester's script is `checks/run leader-with-a-slow-disk`. With 0.3, 0.6 and 1.1 s for each sync, all 300 writes were saved and the host got ready, in one run each.
+
+## Cost
+
+A server's status has one more field. A disk that is slow for only a second may now cost a handover, during which writes wait.
