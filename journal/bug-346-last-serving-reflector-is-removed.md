@@ -19,8 +19,8 @@ One that serves nobody can be removed as before, so that dead reflectors can be 
 
 ## Test
 
-`TestTheOnlyReflectorThatServesHostsIsNotRemoved` fails without the fix, with "r1 was removed". The tester's script is `checks/run older-reflector-takes-no-part`. It passed once with the old programs and once with the new,
-before the witness's protocol got a new number for bug 300. Since then, a reflector of `013a742` stays `joining`.
+`TestTheOnlyReflectorThatServesHostsIsNotRemoved` fails without the fix, with "r1 was removed". The tester's case with the old programs passed once, before the witness's protocol got a new number for [bug 300](bug-300-restored-server-is-cut-off.md).
+Since then such a reflector stays `joining`, so the script that is kept puts a firewall before the new reflector: `checks/run reflector-that-feeds-nobody`. It failed 2 of 2 without the fix, and passed once with it.
 
 ## Cost
 
