@@ -1,6 +1,6 @@
 # Bug 290: a control server that catches up takes the writes that it missed for a flood
 
-State: open. There was no time to try a fix
+State: fixed
 
 Found by the tester of the fix of bug 270.
 
@@ -10,16 +10,20 @@ Found by the tester of the fix of bug 270.
 
 ## Cause
 
-Every command under 4 s old counts for admission as made just now (`internal/control/lags.go`). A server that catches up applies those seconds at once.
+Every command under 4 s old counted for admission as made just now (`internal/control/lags.go`). A server that catches up applies those seconds at once.
 
 ## Fix
 
-None yet. Each command could count for less the older it is. That must not hide the writes through a server whose clock is behind, which was [bug 96](bug-96-clock-hides-writes.md).
+A server knows that it is behind when a command's lag is over 0.5 s more than that of the one before. From then on, commands count as changes that the hosts must confirm, but not in any tenant's rate.
+That ends with the first command that is under 0.5 s old, or whose lag has been steady for 2 s, as with a clock that is behind ([bug 96](bug-96-clock-hides-writes.md)).
+
+To let every command count for less the older it is was not chosen. That would hide most of the writes through a server whose clock is 2 s behind, for good, and of a flood that slows the log down.
+A first attempt went by a pause in the log, and not by the jump of the lag. The test below still failed with it, as it has no pause.
 
 ## Test
 
-`TestAServerThatCatchesUpRefusesNoSingleWrite` is expected to fail, and so is the script.
+`TestAServerThatCatchesUpRefusesNoSingleWrite` ("tenant blue is writing more than its share" without the fix). `TestLateWritesAreLeftOutOfTheRatesOnlyWhileAServerCatchesUp` holds the other side.
 
 ## Cost
 
-None.
+Bug 96's cost now begins at clocks that are 0.5 s apart: the other servers leave the first 2 s of writes through the one that is behind out of their rates, and any that come under once a second. That server counts them itself.

@@ -201,7 +201,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [287](bug-287-all-forgotten-reflectors-run-again.md) | a second restore repeats the epoch if every forgotten reflector runs again | fixed |
 | [288](bug-288-restored-server-has-a-namesake.md) | a restored server that was never started takes over a healthy cluster that has a server of its name | fixed |
 | [289](bug-289-restored-server-asks-no-host.md) | a restored server starts beside a later restore that only the hosts know of | fixed |
-| [290](bug-290-catching-up-counts-as-a-flood.md) | a control server that catches up takes the writes that it missed for a flood | open |
+| [290](bug-290-catching-up-counts-as-a-flood.md) | a control server that catches up takes the writes that it missed for a flood | fixed |
 | [291](bug-291-restored-server-lacks-its-note.md) | a restored server that lacks `restored.json` takes over a healthy cluster | fixed |
 | [292](bug-292-empty-key-on-the-command-line.md) | `perch vm` takes an empty `--key` for none | fixed |
 | [300](bug-300-restored-server-is-cut-off.md) | a restored server that is cut off as it begins erases, at its next boot, what the old servers confirmed | fixed |

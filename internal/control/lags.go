@@ -13,6 +13,11 @@ import (
 // a while. In a replay the lag shrinks fast, and no value of it lasts.
 type lags struct {
 	seen map[time.Duration]span // by the lag, in whole seconds
+
+	last time.Duration // the lag of the last command, or zero if it was early
+	// behind is set when the lag jumps, as after a freeze, and until a command comes in time or with a steady lag.
+	// A lag that grows by degrees does not set it: that is what a flood causes.
+	behind bool
 }
 
 // A span is a time in which commands kept arriving.
@@ -22,14 +27,28 @@ const (
 	steadyAfter = 2 * time.Second
 	steadyGap   = time.Second // a longer pause ends a span
 	mostLags    = 64
+
+	// longestLump is how much of the writes a server may apply at once and still count in the rates. It is half
+	// of the second by which admission lets writes be ahead, so such a lump gets no write refused.
+	longestLump = 500 * time.Millisecond
 )
 
-// isNew reports whether a command with that date, which is applied now, was just made.
-func (l *lags) isNew(made, now time.Time) bool {
-	lag := now.Sub(made).Truncate(time.Second)
-	if lag.Abs() < requestLimit {
-		return true
+// judge takes a command with that date, which is applied now. It is recent if it was made in the
+// last few seconds, and missed if this server applies it late because it is catching up.
+func (l *lags) judge(made, now time.Time) (recent, missed bool) {
+	lag := now.Sub(made)
+	steady := l.isSteady(lag.Truncate(time.Second), now)
+	if steady || lag <= longestLump {
+		l.behind = false
+	} else if lag-l.last > longestLump {
+		l.behind = true
 	}
+	l.last = max(lag, 0)
+	return steady || lag.Abs() < requestLimit, l.behind
+}
+
+// isSteady notes a command's lag, and reports whether others have kept arriving with it.
+func (l *lags) isSteady(lag time.Duration, now time.Time) bool {
 	s, known := l.seen[lag]
 	if !known && len(l.seen) >= mostLags {
 		maps.DeleteFunc(l.seen, func(_ time.Duration, s span) bool {

@@ -70,8 +70,12 @@ func (m *machine) Apply(term uint64, data []byte) []byte {
 	}
 	m.mu.Unlock()
 
-	if m.lags.isNew(cmd.At, time.Now()) {
-		m.admission.Applied(cmd.Ops, time.Now())
+	if recent, missed := m.lags.judge(cmd.At, time.Now()); recent {
+		if missed {
+			m.admission.AppliedLate(cmd.Ops)
+		} else {
+			m.admission.Applied(cmd.Ops, time.Now())
+		}
 		if reply.Seq > before { // a new epoch skips seqs, and is one change
 			m.series.Applied(min(int(reply.Seq-before), max(1, len(cmd.Ops)+len(cmd.Release))), reply.Seq, time.Now())
 		}

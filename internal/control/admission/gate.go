@@ -191,6 +191,14 @@ func (g *Gate) Applied(ops []intent.Op, now time.Time) {
 	g.charge(ops, now)
 }
 
+// AppliedLate is Applied for ops that this server missed, and now applies all at once.
+// The hosts may have yet to confirm them, but they do not say how fast a tenant writes.
+func (g *Gate) AppliedLate(ops []intent.Op) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.window.applied += len(ops)
+}
+
 func (g *Gate) count(ops []intent.Op) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
