@@ -1,6 +1,6 @@
 # Bug 234: a stopped VM is heard again when its removed host's machine joined afresh
 
-State: open
+State: fixed
 
 Found by the tester of routing.
 
@@ -10,22 +10,24 @@ With Linux, a VM was stopped on a host whose agent was dead, and its guest ran o
 
 ## Cause
 
-The removal ends the stop's tombstone. The new host gets the same address and the same block, and [the check of a host that is down](bug-32-stopped-vm.md) takes its whole block.
+The removal ends the stop's tombstone. The new host gets the same address and the same block, and [the check of a host that is down](bug-32-stopped-vm.md) took its whole block.
 
 ## Fix
 
-None yet. In one attempt, a table remembered the addresses of the hosts that it had seen removed, and the kernel took nothing in the block of a new host there until that had been up.
-The tester's script passed with it. But `TestEveryStepIsSafe` failed, as it requires that a host which is down is heard for its whole block. That rule would have to change, and be read by somebody else.
-The attempt also left out an agent that has restarted or taken a snapshot since the removal. For a whole fix, the reflectors would have to say which hosts have never been up.
+A kernel takes nothing of its block from a host that the agent has never known to be up or headless. A host is neither until its own agent has put its kernel right.
+An agent that restarts learns from its kernel which hosts the last one heard. And a helper does not introduce such a host to a headless one, which would take all its packets.
+
+A first attempt remembered the addresses of the hosts that a table had seen removed. It left out an agent that had restarted or taken a snapshot since.
+It also failed `TestEveryStepIsSafe`, which gives the address of a removed host to one that has been up, and requires that this one is heard. The fix goes by the host's id, and that test is unchanged.
+
+A host that was itself cut off before the stop still hears the guest, as in bug 32.
 
 ## Test
 
-`TestAMachineThatJoinedAfreshIsNotHeardBeforeItHasBeenUp` is expected to fail. The tester's script is `checks/run rejoined-machine-is-not-heard`.
+`TestAMachineThatJoinedAfreshIsNotHeardBeforeItHasBeenUp`, `TestAHostIsIntroducedOnlyOnceItHasBeenUp` and `TestARestartGoesOnHearingAHostThatIsDown` each fail without their part of the fix.
+The tester's script is `checks/run rejoined-machine-is-not-heard`.
 
 ## Cost
 
-None.
-
-## Second reading
-
-Only this file was read. There is no fix to try.
+A host that boots or joins while another is down does not hear that one's VMs at home until it has been up or headless. It sends them nothing meanwhile either, so only packets that need no answer are lost.
+A headless host learns of a new host up to 1 s after that is up, where it could be before.

@@ -204,12 +204,14 @@ func (f *follower) read() error {
 		return err
 	}
 	var now time.Duration
-	var up, headless route.HostSet
+	var up, headless, started route.HostSet
 	if !f.caughtUp.Load() {
 		up, headless = state.Believed() // or a restart that gets no verdict at once would drop every route
+		started = state.Started()
 	}
-	f.agent.Locked(func(_ *fib.Table, s *speaker.Speaker, at time.Duration) {
+	f.agent.Locked(func(table *fib.Table, s *speaker.Speaker, at time.Duration) {
 		s.Assume(up, headless)
+		table.AssumeStarted(started)
 		now = at
 	})
 	f.mirror.Adopt(state, now)

@@ -282,6 +282,26 @@ func TestARestartWithNoVerdictGoesOnCheckingAHeadlessHost(t *testing.T) {
 	})
 }
 
+// Bug 234. Only its kernel can tell the new agent that the host has ever been up.
+func TestARestartGoesOnHearingAHostThatIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		down := &wire.Verdicts{Sound: true, Complete: true, Informed: true, Up: route.HostSet{0b010}}
+		before := catchingUp(t, newKernel())
+		before.receive(&wire.Verdicts{Sound: true, Complete: true, Informed: true, Up: route.HostSet{0b110}}, &wire.Confirmed{Seq: 2})
+		before.receive(down)
+		k := newKernel()
+		if k.state, _ = before.fake.Read(); !k.state.Started().Has(2) {
+			t.Fatal("the first agent does not hear the host")
+		}
+		maps.DeleteFunc(k.state.Routes, func(r mirror.Route, _ bool) bool { return r.Via.IsValid() }) // the fake deletes nothing
+		r := catchingUp(t, k)
+		r.receive(down, &wire.Confirmed{Seq: 2})
+		if !r.keepalive().Ready || k.changes > 0 {
+			t.Errorf("the host claims %+v after %d changes", r.claimed, k.changes)
+		}
+	})
+}
+
 func TestAnEmptyKernelIsClosedBeforeTheTableHasCaughtUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		if r := catchingUp(t, newKernel()); !r.fake.setUp || r.fake.changes > 0 {

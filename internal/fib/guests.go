@@ -16,13 +16,16 @@ import (
 const mostGuests = 4096
 
 // JoinedAfter returns the hosts of the fleet that a table at some cursor lacks, up to as many as it would take.
+// It leaves out any that has not started, as a guest's sources are not checked.
 func (t *Table) JoinedAfter(cursor route.Seq) (hosts []route.Host) {
 	if cursor >= t.fleet.lastJoined {
 		return nil
 	}
 	for id, seq := range t.fleet.joined {
-		if addr, present := t.fleet.addr(route.HostID(id)); present && seq > cursor && len(hosts) < mostGuests {
-			hosts = append(hosts, route.Host{ID: route.HostID(id), Seq: seq, Addr: addr})
+		h := route.HostID(id)
+		started := t.started.Has(h) || h == t.self
+		if addr, present := t.fleet.addr(h); present && started && seq > cursor && len(hosts) < mostGuests {
+			hosts = append(hosts, route.Host{ID: h, Seq: seq, Addr: addr})
 		}
 	}
 	return hosts

@@ -44,6 +44,7 @@ func (t *Table) HearUp(m *wire.HostsUp) {
 	t.saidUp = reach(t.saidUp, int(m.Offset)+len(m.Part))
 	if part := t.saidUp[m.Offset:][:len(m.Part)]; !bytes.Equal(part, m.Part) {
 		copy(part, m.Part)
+		t.started.AddAll(t.saidUp)
 		t.changes.hosts()
 	}
 }

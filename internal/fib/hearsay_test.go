@@ -60,3 +60,17 @@ func TestAMachineThatJoinsAfreshWithTheRightPortIsNotChecked(t *testing.T) {
 		}
 	}
 }
+
+// Bug 234. A headless host would take whatever the old kernel of a machine that has joined afresh sends.
+func TestAHostIsIntroducedOnlyOnceItHasBeenUp(t *testing.T) {
+	table := New(1, 0)
+	table.Apply(&wire.Update{To: 5, Snapshot: true, Hosts: []route.Host{{ID: 2, Seq: 5, Addr: netip.MustParseAddrPort("192.0.2.9:4790")}}})
+	if hosts := table.JoinedAfter(4); len(hosts) != 0 {
+		t.Errorf("before it has been up, %v is introduced", hosts)
+	}
+	table.SetUp(route.HostSet{1 << 2})
+	table.SetUp(nil)
+	if hosts := table.JoinedAfter(4); len(hosts) != 1 {
+		t.Errorf("after it has been up, %v are introduced", hosts)
+	}
+}

@@ -11,7 +11,7 @@ import (
 // A host that is headless or down hears of no stop or move, and goes on sending for a VM whose
 // address may be another's by now. So the kernel takes from such a host only the addresses
 // that the table has there. Hosts that are up are not checked: a VM that has just moved may
-// send before this table has heard of it.
+// send before this table has heard of it. One that has never been up runs nothing of its block.
 
 // compareSources sees to these keys, and to all addresses if more than routes have changed.
 func (p *plan) compareSources(all bool, keys []route.Key) {
@@ -44,7 +44,7 @@ func (p *plan) compareSources(all bool, keys []route.Key) {
 			if !hostChanged(id) && !p.whole[t.ID] {
 				continue
 			}
-			if block, ok := t.block(n.Block); ok {
+			if block, ok := t.block(n.Block); ok && !n.Unstarted {
 				wanted[Source{Runs, id, t.ID, block.route(t.ID, netip.Addr{}).Prefix}] = true
 			}
 		}

@@ -1,10 +1,9 @@
 package mirror
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/kestrel-mobile/perch/internal/knownbug"
+	"github.com/kestrel-mobile/perch/internal/fib"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
@@ -59,13 +58,35 @@ func TestAMachineThatJoinedAfreshIsNotHeardBeforeItHasBeenUp(t *testing.T) {
 		u.Hosts = []route.Host{h}
 		w.table.Apply(u)
 	}
-	for _, s := range w.mirror.Plan(0) {
-		w.kernel.do(s)
-	}
-	knownbug.Expect(t, knownbug.Bug{ID: "234", Failure: "it is heard"}, func() error {
-		if w.kernel.takes(9, 1, tenants[0].Addr(route.KeyOf(1, 2))) {
-			return errors.New("it is heard before the new agent has run")
+	heard := func(want bool, when string) {
+		t.Helper()
+		for _, s := range w.mirror.Plan(0) {
+			w.kernel.do(s)
 		}
-		return nil
-	})
+		if w.kernel.takes(9, 1, tenants[0].Addr(route.KeyOf(1, 2))) != want {
+			t.Errorf("%s, heard is %v", when, !want)
+		}
+	}
+	restart := func() {
+		hosts, state := w.table.Describe(true).Hosts, w.kernel.read()
+		for i := range hosts {
+			hosts[i].Seq = 1
+		}
+		w.table = fib.New(self, 0)
+		w.table.AssumeStarted(state.Started())
+		w.table.Apply(&wire.Update{To: w.next(), Snapshot: true, Tenants: tenants, Hosts: hosts})
+		w.table.SetUp(route.HostSet{0xff})
+		w.assign(route.KeyOf(1, 1), wire.Run, 1)
+		w.mirror = New(w.table)
+		w.mirror.Adopt(state, 0)
+	}
+	heard(false, "before its agent has run")
+	restart()
+	heard(false, "by an agent that has not seen the removal")
+	w.table.SetUp(route.HostSet{0xff, 0xff})
+	heard(true, "once it is up")
+	w.table.SetUp(route.HostSet{0xff})
+	heard(true, "when it is down again")
+	restart()
+	heard(true, "by an agent that has started since")
 }

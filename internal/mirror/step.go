@@ -162,3 +162,13 @@ func (s *State) Believed() (up, headless route.HostSet) {
 	}
 	return up, headless
 }
+
+// Started returns the hosts that are cut off, and are heard for some VMs. Whoever set that must have known them to be up before.
+func (s *State) Started() (hosts route.HostSet) {
+	for source := range s.Sources {
+		if source.Kind == Runs && source.Host <= route.MaxHost {
+			hosts.Add(source.Host)
+		}
+	}
+	return hosts
+}
