@@ -8,6 +8,7 @@ Found by a developer, by reading or reasoning.
 
 By reasoning, as [bug 39](bug-39-host-loses-its-reflectors.md) was mended. A VM is placed on a host just as that loses its reflectors, and other hosts bring it the assignment.
 From then on the host's other VMs reach the new one at its port, and no longer send its packets to where it was. `static` says that a host with no sound reflector forwards as it last did.
+Since the fix of [bug 233](bug-233-headless-host-in-a-new-epoch.md) they likewise stop reaching a VM on that host that a restore or an override has lost.
 
 ## Cause
 

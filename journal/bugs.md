@@ -165,7 +165,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [230](bug-230-portless-vm-hides-later-ones.md) | a VM with no port hid every later VM of a headless host | fixed |
 | [231](bug-231-late-port-on-a-headless-host.md) | a VM whose port appeared on a headless host was never reached | fixed |
 | [232](bug-232-machine-that-joined-afresh.md) | a headless host dropped the packets of a machine that had joined afresh at its old address | fixed |
-| [233](bug-233-headless-host-in-a-new-epoch.md) | a restore or an override took every VM of a headless host off the air | partly fixed |
+| [233](bug-233-headless-host-in-a-new-epoch.md) | a restore or an override took every VM of a headless host off the air | fixed |
 | [234](bug-234-stopped-vm-of-a-rejoined-machine.md) | a stopped VM is heard again when its removed host's machine joined afresh | fixed |
 | [240](bug-240-copy-of-a-restored-disk.md) | a copy of a restored disk, made before its first start, is trusted and loses writes | fixed |
 | [241](bug-241-status-and-reflectors-that-cannot-write.md) | status says HEALTHY while no reflector can write, and every write is refused | fixed |

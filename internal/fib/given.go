@@ -1,6 +1,8 @@
 package fib
 
 import (
+	"maps"
+
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
@@ -13,6 +15,9 @@ type given struct {
 	tenants map[route.TenantID]route.Tenant
 	through route.Seq // see wire.Reached.Given
 	asOf    route.Seq
+	// renewed is the epoch in which vms came to be the host's whole list, or zero. A VM that
+	// was placed in an earlier one, and is not in vms, is of a history that was given up.
+	renewed route.Epoch
 
 	// forAll is set if those VMs get this host's own packets too. A kernel has one table for both.
 	forAll bool
@@ -45,7 +50,22 @@ func (t *Table) Give(m *wire.SignedAssign) {
 		}
 	}
 	g.through, g.asOf = m.Through, max(g.asOf, m.AsOf)
+	if m.Last {
+		g.renewed = m.Through.Epoch()
+		maps.DeleteFunc(g.vms, func(_ route.Key, vm resident) bool { return g.isLost(vm) })
+	}
 }
+
+func (g *given) isLost(vm resident) bool { return vm.placed.Epoch() < g.renewed }
+
+// hides reports whether one of the table's own VMs gets no packets from other hosts.
+func (g *given) hides(k route.Key, vm resident) bool {
+	_, replaced := g.vms[k]
+	return replaced || g.isLost(vm)
+}
+
+// Renewed returns the field of wire.Reached that has this name.
+func (t *Table) Renewed() route.Epoch { return t.given.renewed }
 
 // Given returns the fields of wire.Reached that have these names.
 func (t *Table) Given() (given, asOf route.Seq) {
@@ -83,5 +103,6 @@ func (t *Table) tenant(id route.TenantID, withGiven bool) (route.Tenant, bool) {
 		return tenant, ok
 	}
 	tenant, ok := t.given.tenants[id]
-	return tenant, ok && tenant.Seq > t.cursor // or else it has been deleted
+	restored := t.given.asOf.Epoch() > t.cursor.Epoch()
+	return tenant, ok && (tenant.Seq > t.cursor || restored) // or else it has been deleted
 }

@@ -53,3 +53,24 @@ func TestAKernelForwardsAsBeforeWhenItsHostIsGivenAVM(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAWholeListOfANewEpochEndsTheLostVMsAndBringsBackALostTenant(t *testing.T) {
+	table, lost, lostAddr := beforeAMoveHere()
+	table.Give(lost)
+	seq, _ := route.Epoch(1).Start()
+	deleted := route.Tenant{ID: 2, Seq: 3, CIDR: netip.MustParsePrefix("10.0.0.0/24"), ShareBits: 4}
+	vm := route.VM{Placement: route.Placement{Key: route.KeyOf(2, 1), Seq: seq + 1, Host: 1}, Port: 4}
+	table.Give(&wire.SignedAssign{To: 1, Through: seq + 5, AsOf: seq + 5, Tenants: []route.Tenant{deleted}, VMs: []route.VM{vm}, Last: true})
+	check := func(when string) {
+		t.Helper()
+		old, restored := table.Receive(1, lostAddr, 3, true), table.Receive(2, deleted.Addr(vm.Key), 3, false)
+		if old.Result == probe.Delivered || restored.Result != probe.Delivered {
+			t.Errorf("%s, a packet for the lost VM ends in %+v, and one for the restored VM in %+v", when, old, restored)
+		}
+	}
+	check("while the host is headless")
+	table.Assign(&wire.Assign{Through: seq + 6, Greeting: true, Whole: true, VMs: []wire.Assignment{{Key: vm.Key, Seq: vm.Seq, Port: vm.Port}}})
+	check("after its greeting")
+	table.Apply(&wire.Update{To: seq + 6, Snapshot: true, Tenants: []route.Tenant{deleted}})
+	check("after its snapshot")
+}

@@ -30,7 +30,7 @@ func (r *Relay) noteLacking(h route.HostID, after route.Seq) {
 	if changed := r.rib.Changed(h); l.after != after || l.changed != changed {
 		l = lacking{after: after, changed: changed}
 		for vms := r.rib.PlacedAfter(h, after); len(vms) > 0 && len(l.assigns) < mostSignedAssigns; {
-			m := r.signedAssign(h, after, vms)
+			m := r.sign(r.assignment(h, after, vms))
 			l.assigns = append(l.assigns, m)
 			after, vms = m.Through, vms[len(m.VMs):]
 		}
@@ -42,8 +42,8 @@ func (r *Relay) noteLacking(h route.HostID, after route.Seq) {
 	r.pings.lacking[h] = l
 }
 
-// signedAssign takes as many of the VMs as fit in a datagram.
-func (r *Relay) signedAssign(h route.HostID, after route.Seq, vms []route.VM) wire.SignedAssign {
+// assignment takes as many of the VMs as fit in a datagram.
+func (r *Relay) assignment(h route.HostID, after route.Seq, vms []route.VM) wire.SignedAssign {
 	m := wire.SignedAssign{To: h, After: after, AsOf: r.rib.Intent()}
 	for _, vm := range vms[:min(len(vms), wire.MostSignedVMs)] {
 		if tenant := r.rib.Tenant(vm.Key.Tenant()); !slices.Contains(m.Tenants, tenant) {
@@ -51,6 +51,10 @@ func (r *Relay) signedAssign(h route.HostID, after route.Seq, vms []route.VM) wi
 		}
 		m.VMs, m.Through = append(m.VMs, vm), vm.Seq
 	}
+	return m
+}
+
+func (r *Relay) sign(m wire.SignedAssign) wire.SignedAssign {
 	if r.Sign != nil {
 		m.Certificate, m.Signature = r.Sign(m.Statement())
 	}

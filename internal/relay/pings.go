@@ -23,6 +23,7 @@ type pings struct {
 	lacking   map[route.HostID]lacking   // only for hosts that are being pinged
 	pages     map[route.HostID]route.Seq // the same: the From of their next pings, unless zero
 	carried   map[route.HostID]carried   // the same: those that are of an earlier epoch, and count all the same
+	renewals  map[route.HostID]renewal   // the same: those that are of an earlier epoch, and are brought their lists
 }
 
 // survey finds the helpers and the fleet. The RIB may be nil.
@@ -53,9 +54,14 @@ func (p *pings) send(evidence *liveness.Reachability, sessions []*hostSession, n
 	maps.DeleteFunc(p.lacking, func(h route.HostID, _ lacking) bool { return !evidence.Suspects(h) })
 	maps.DeleteFunc(p.pages, func(h route.HostID, _ route.Seq) bool { return !evidence.Suspects(h) })
 	maps.DeleteFunc(p.carried, func(h route.HostID, _ carried) bool { return !evidence.Suspects(h) })
+	maps.DeleteFunc(p.renewals, func(h route.HostID, _ renewal) bool { return !evidence.Suspects(h) })
 	for _, order := range p.scheduler.Due(evidence, p.helpers, now) {
 		for _, h := range order.Hosts {
-			order.Assigns = append(order.Assigns, p.lacking[h].assigns...)
+			if due := p.renewals[h].due; len(due) > 0 {
+				order.Assigns = append(order.Assigns, due...)
+			} else {
+				order.Assigns = append(order.Assigns, p.lacking[h].assigns...)
+			}
 			if from := p.pages[h]; from != 0 {
 				order.Pages = append(order.Pages, wire.Page{Host: h, From: from})
 			}
@@ -106,43 +112,24 @@ func (r *Relay) takeAsAnnounced(pong wire.Reached) {
 	}
 }
 
-// carried says that a host's VMs were just those of the intent at a seq.
-type carried struct {
-	census route.Census
-	at     route.Seq
-}
-
-// carryOver takes the pong of a host that has missed the beginning of the epoch, if its VMs are the intent's.
-// It then delivers to none that was lost, and counts as if it had been cut off when that was first seen.
-func (r *Relay) carryOver(pong *wire.Reached) bool {
-	h := pong.Host
-	if r.rib == nil || !r.history.Replaces(pong.Holds) || !r.rib.Registered(h) || !r.judge.Suspects(h) {
-		return false
-	}
-	c := r.pings.carried[h]
-	if r.rib.Census(h) == pong.Census {
-		c = carried{pong.Census, r.rib.Intent()}
-		r.pings.carried[h] = c
-	}
-	if c.census != pong.Census || c.at.Epoch() != r.history.Seq.Epoch() {
-		return false
-	}
-	pong.Cursor, pong.Unwired = c.at, nil // its seqs mean nothing here
-	return true
-}
-
 // screenPong takes from a pong what does not hold in the reflector's history.
 // A host that has another history would deliver to VMs that this one lacks.
 // It leaves in Cursor how far the host runs its VMs, however it was given them.
 func screenPong(pong *wire.Reached, history route.Lineage, intent route.Seq) {
 	if history.Contains(pong.Holds) {
 		pong.Cursor = min(pong.Cursor, pong.Holds.Seq)
-		if pong.AsOf <= intent { // or else the host may lack a VM that is still there by this intent
-			pong.Cursor = max(pong.Cursor, min(pong.Given, pong.AsOf))
-		}
+		pong.Cursor = max(pong.Cursor, givenUpTo(pong, intent))
 		return
 	}
 	pong.Cursor = 0
 	mayBeAhead := pong.Holds.Step() > history.Step()
 	pong.Ready = pong.Ready && mayBeAhead
+}
+
+// givenUpTo returns how far a host runs the VMs of an intent by SignedAssigns, or zero.
+func givenUpTo(pong *wire.Reached, intent route.Seq) route.Seq {
+	if pong.AsOf > intent { // the host may lack a VM that is still there by this intent
+		return 0
+	}
+	return min(pong.Given, pong.AsOf)
 }

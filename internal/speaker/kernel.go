@@ -16,6 +16,7 @@ type kernel struct {
 	applied     wire.Progress // with no excuses; zero until the first checkpoint is applied
 	unwired     []route.Seq   // the host's VMs that had no port then, in order
 	given, asOf route.Seq     // see wire.Reached
+	renewed     route.Epoch   // likewise
 	gaps        wire.Spans    // the whole of Reached.Unwired
 	unfit       bool          // it has the routes, and may drop packets all the same
 }
@@ -37,6 +38,7 @@ type Checkpoint struct {
 
 	givenVMs    []route.VM
 	given, asOf route.Seq
+	renewed     route.Epoch
 }
 
 type sessionPoint struct {
@@ -60,6 +62,7 @@ func (s *Speaker) Checkpoint() Checkpoint {
 	c.progress.Ready = s.ready
 	c.givenVMs = s.table.GivenVMs()
 	c.given, c.asOf = s.table.Given()
+	c.renewed = s.table.Renewed()
 	for _, p := range s.table.VMs() {
 		port, _ := s.table.Port(p.Key)
 		c.vms = append(c.vms, route.VM{Placement: p, Port: port})
@@ -88,6 +91,7 @@ func (s *Speaker) Applied(c Checkpoint, wired func(route.Port) bool) {
 	s.kernel.unwired = unwired
 	s.kernel.applied = s.kernel.limit(c.progress)
 	s.kernel.given, s.kernel.asOf = c.given, c.asOf
+	s.kernel.renewed = c.renewed
 	s.kernel.gaps = gapsIn(slices.Concat(c.vms, c.givenVMs), wired)
 
 	for _, session := range s.sessions {

@@ -171,11 +171,16 @@ func (s *Speaker) Pong(m *wire.Ping) *wire.Pong {
 	}
 	self := wire.Reached{Host: s.self, Ready: s.ready, Cursor: s.table.Cursor(), Holds: s.history.Checkpoint}
 	self.Given, self.AsOf = s.table.Given()
+	self.Renewed = s.table.Renewed()
 	for k, port := range s.table.Ports() {
 		self.Census.Add(k, port)
 	}
 	if s.kernel != nil {
+		if self.Given != s.kernel.given {
+			self.Census.Add(0, 0) // the kernel has yet to follow the table, so this must match no intent
+		}
 		self.Given, self.AsOf = s.kernel.given, s.kernel.asOf
+		self.Renewed = s.kernel.renewed
 		self.Ready = s.kernel.applied.Ready
 		self.Cursor = s.kernel.applied.Cursor
 		self.Unwired = s.kernel.gaps.Page(m.From) // the cursor stands for announcements

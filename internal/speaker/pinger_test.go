@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,5 +84,23 @@ func TestAHelperJoinsAFewPagesOfOneState(t *testing.T) {
 		if got := result.Reached[0].Unwired; !slices.Equal(got, all[:2*wire.MostSpans*wantPages+1]) || again != 0 || p.waiting != nil {
 			t.Errorf("with another cursor in pong %d, it reports %d bounds, and awaits %d pongs", changesAt, len(got), len(p.waiting))
 		}
+	}
+}
+
+// Bug 233. Their confirmations are not fed, as they came with the reflector's intent.
+func TestAHostAsksAgainForTheRoutesOfHeadlessHostsInANewEpoch(t *testing.T) {
+	s := newScript()
+	s.do("boot")
+	s.Receive(1, &wire.Verdicts{Sound: true, Informed: true, Complete: true, Up: route.HostSet{0b10110}, Headless: route.HostSet{0b1000}}, s.now)
+	s.do("report 2 1 2 4")
+	for range 70 {
+		s.do("tick")
+	}
+	seq, _ := route.Epoch(1).Start()
+	u := message([]string{"snapshot"}, []route.Seq{seq + 1}).(*wire.Update)
+	u.Routes.Add(route.Route{Key: keyOf(7), Seq: seq + 1, Host: 3, State: route.Owed})
+	s.Receive(1, u, s.now)
+	if sent := s.do("tick; tick"); !strings.Contains(sent, "refresh") {
+		t.Errorf("after a second it sends %s", sent)
 	}
 }

@@ -53,6 +53,9 @@ type Reached struct {
 	Unwired Spans
 
 	Census route.Census // of the VMs that get their packets there, for a reflector of a later epoch
+	// Renewed is the latest epoch in which SignedAssigns have brought the host its whole list, or zero.
+	// It delivers to no VM of an earlier epoch.
+	Renewed route.Epoch
 }
 
 // MostSignedVMs fit in one datagram, with their tenants and a certificate.
@@ -65,6 +68,8 @@ type SignedAssign struct {
 	After, Through, AsOf route.Seq
 	Tenants              []route.Tenant // of the VMs, as the host may lack those too
 	VMs                  []route.VM     // oldest first
+	// Last ends the whole list of a host that has missed the beginning of the epoch. Its other VMs are lost.
+	Last bool
 
 	Certificate []byte // the reflector's, in DER
 	Signature   []byte // of Statement, with its key
@@ -84,6 +89,7 @@ func (m *SignedAssign) fields(c *coder) {
 	c.seq(&m.AsOf)
 	shortList(c, &m.Tenants, MostSignedVMs, (*coder).tenant)
 	shortList(c, &m.VMs, MostSignedVMs, (*coder).vm)
+	c.bool(&m.Last)
 	c.borrowed(&m.Certificate)
 	c.borrowed(&m.Signature)
 	if c.reading { // they outlive the frame
@@ -193,4 +199,5 @@ func (c *coder) reached(r *Reached, mostBounds uint32) {
 	c.seq(&r.AsOf)
 	c.rising((*[]route.Seq)(&r.Unwired), mostBounds)
 	c.uint64((*uint64)(&r.Census))
+	number(c, &r.Renewed, route.MaxEpoch)
 }
