@@ -45,12 +45,14 @@ type hearing struct {
 	direct   deadlines     // by what this reflector has heard itself
 	reported deadlines     // by what its peers have; never passed on, so no rumour can go round
 	spared   route.HostSet // those that have had restartGrace since they were last heard
+	stalls   stalls
 }
 
 // Hear notes that a host is alive and doing its job (rule 1).
 func (e *hearing) Hear(h route.HostID, now time.Duration) {
 	e.direct.set(h, now+Hold)
 	e.spared.Remove(h)
+	e.stalls.hear(h)
 }
 
 // Expect notes that a host has an answer to give by some time (rule 2). It must
@@ -67,6 +69,7 @@ func (e *hearing) Spare(h route.HostID, now time.Duration) {
 	if until := e.direct.get(h); now < until && !e.spared.Has(h) {
 		e.direct.set(h, max(until, now+restartGrace))
 		e.spared.Add(h)
+		e.stalls.hear(h)
 	}
 }
 
@@ -86,7 +89,7 @@ func (e *hearing) expiring(fleet route.HostSet, at time.Duration) (hosts route.H
 	return hosts
 }
 
-// Drop forgets a host that has left the fleet.
+// Drop forgets a host that has left the fleet, or has been silent through many stalls.
 func (e *hearing) Drop(h route.HostID) {
 	e.Expect(h, 0)
 	if e.reported.get(h) != 0 {

@@ -87,6 +87,7 @@ func (j *Judge) HearPeer(m *wire.Heard, changed func(route.HostID) route.Seq, no
 	for h := range m.Hosts.All() {
 		if m.Intent >= changed(h) {
 			j.reported.set(h, now+hearsay)
+			j.stalls.hear(h)
 		}
 	}
 	return true
@@ -109,6 +110,7 @@ func (j *Judge) Verdicts(c Contact, now time.Duration) *wire.Verdicts {
 	if j.proven-provenBefore >= failureSpan {
 		j.discountAfter(provenBefore)
 	}
+	j.dropUnheard(c.Fleet, now)
 	j.direct.addAfter(&v.Up, j.proven)
 	j.reported.addAfter(&v.Up, j.proven)
 	j.watch(j.expiring(c.Fleet, j.proven+suspectLead), c.Helpers)

@@ -135,6 +135,8 @@ func (r *Reachability) pingInterval(h route.HostID, last, now time.Duration) tim
 	switch e := r.evidence[h]; {
 	case e.lone != 0 && r.helpers > 1 && len(e.deniers) == 0: // the others wait for a second word
 		return mediumPingInterval
+	case e.reachedAt >= last && e.reachedAt < r.staleBefore:
+		return shortPingInterval
 	case e.reachedAt >= last:
 		return longPingInterval
 	case e.unreachable && r.complete: // until then, each new session waits for a ping that it can rely on

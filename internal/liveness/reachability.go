@@ -88,6 +88,9 @@ type Reachability struct {
 	up       route.HostSet // by the last report
 	slow     sightings     // of pongs that took longer than slowPong
 
+	// staleBefore is a time since which the reflector has stalled for so long that older pongs show nothing: see stalls.go.
+	staleBefore time.Duration
+
 	// failedSince is a time since which two helpers have failed to reach each host
 	// that the last report lists as unreachable.
 	failedSince time.Duration
@@ -214,7 +217,7 @@ func (r *Reachability) fill(v *wire.Verdicts, proven time.Duration) {
 	for h := range r.suspects.All() {
 		switch e := r.evidence[h]; {
 		case v.Up.Has(h):
-		case e.reachedAt+Hold > proven:
+		case e.reachedAt+Hold > proven && e.reachedAt >= r.staleBefore:
 			v.Headless.Add(h)
 			if e.lone != 0 {
 				r.loneWord.add(h, e.lone)

@@ -28,8 +28,8 @@ var ErrBacklog = errors.New("the peer does not read what it is sent")
 // the peer, so that one slow receiver cannot delay another. One may Receive.
 type Conn struct {
 	Peer pki.Identity
-	// Limit bounds a frame received, and the frames waiting to be sent. Lower
-	// it before use for a peer that is not trusted with wire.MaxFrame.
+	// Limit bounds a frame received, and the frames waiting to be sent beside one large frame, such
+	// as a whole table. Lower it before use for a peer that is not trusted with wire.MaxFrame.
 	Limit int
 	// MaxItems is wire.Decoder's, for a peer that is not trusted with memory.
 	MaxItems uint64
@@ -61,6 +61,7 @@ type Conn struct {
 	cause    error    // why this end closed, or will once its queue is written
 	joined   []byte   // for the goroutine that is flushing
 	backlog  atomic.Int64
+	largest  atomic.Int64 // of the frames queued, if that was over half of Limit
 }
 
 // NewConn takes over a connection from a Dialer or an Endpoint.

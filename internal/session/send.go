@@ -16,7 +16,11 @@ func (c *Conn) Send(m wire.Message) {
 // Queue puts a frame in line. It does no I/O, so a caller may fix the order of
 // frames under its own lock, and Flush outside it.
 func (c *Conn) Queue(frame []byte) {
-	if c.backlog.Add(int64(len(frame))) > int64(c.Limit) {
+	size := int64(len(frame))
+	if size > max(int64(c.Limit/2), c.largest.Load()) {
+		c.largest.Store(size)
+	}
+	if c.backlog.Add(size) > int64(c.Limit)+c.largest.Load() {
 		c.fail(ErrBacklog)
 		return
 	}

@@ -85,6 +85,22 @@ func TestSendingNeverWaitsAndLosesNothing(t *testing.T) {
 	}
 }
 
+// Bug 317. A host could otherwise never be sent a large table.
+func TestOneFrameMayBeLargerThanTheLimitOnWhatWaits(t *testing.T) {
+	host, reflector := pair(t)
+	reflector.Limit = 1 << 20
+	sent := []wire.Message{&wire.Barrier{}, &wire.Answer{Feed: strings.Repeat("x", 2<<20)}, &wire.Barrier{}}
+	for _, m := range sent {
+		reflector.Queue(wire.Encode(m))
+	}
+	reflector.Flush()
+	for i := range sent {
+		if _, err := host.Receive(); err != nil {
+			t.Fatalf("message %d: %v", i, err)
+		}
+	}
+}
+
 func TestAPeerThatNeverReadsIsDropped(t *testing.T) {
 	_, reflector := pair(t)
 	reflector.Limit = 1 << 20

@@ -147,6 +147,13 @@ type headlessOwed struct {
 
 func (o *headlessOwed) restart() { *o = headlessOwed{nextAt: 2} }
 
+// soon is restart, unless that would put the next asking off.
+func (o *headlessOwed) soon() {
+	if o.nextAt > 2 {
+		*o = headlessOwed{ticks: max(0, 2-(o.nextAt-o.ticks)), nextAt: 2}
+	}
+}
+
 func (o *headlessOwed) tick(table *fib.Table, feed wire.Link) {
 	o.ticks++
 	if o.ticks < o.nextAt {

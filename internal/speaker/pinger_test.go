@@ -104,3 +104,16 @@ func TestAHostAsksAgainForTheRoutesOfHeadlessHostsInANewEpoch(t *testing.T) {
 		t.Errorf("after a second it sends %s", sent)
 	}
 }
+
+// Bug 316. A reflector that has restarted does not feed the confirmation either.
+func TestAHostAsksForTheRoutesOfOneThatWasDownAndIsHeadless(t *testing.T) {
+	s := newScript()
+	s.do("boot; report 1 1 2 4; report 2 1 2 4; update 1 1 7 7")
+	for range 70 {
+		s.do("tick")
+	}
+	s.Receive(1, &wire.Verdicts{Sound: true, Informed: true, Complete: true, Up: route.HostSet{0b10110}, Headless: route.HostSet{0b1000}}, s.now)
+	if sent := s.do("tick; tick"); !strings.Contains(sent, "refresh [7]") {
+		t.Errorf("after a second it sends %s", sent)
+	}
+}

@@ -1,0 +1,26 @@
+# Bug 315: one reflector that keeps stalling keeps a dead host's routes on every host
+
+State: fixed
+
+## How it showed
+
+Found by the tester of routing. One reflector of three stood still for 1.2 s again and again, and ran for 50 ms in between. Hosts went on sending to a host that had crashed for longer than 10 s. That broke B7 and D9.
+
+## Cause
+
+A reflector counts silence in its running time, which a stall moves by only 0.2 s. Stalls under 2 s do not make it start afresh. So its 3 s of hold time took 15 s, and one report that lists a host is enough.
+
+## Fix
+
+The reflector notes which hosts it hears after each stall (`internal/liveness/stalls.go`). A host is neither up nor headless if it has had no word or pong of it through stalls that add up to 3 s, and for 0.5 s of running time.
+That too is counted only as far as it has read its hosts and been sound.
+
+To treat such stalls as one freeze was not chosen: a reflector that is short of processors would then hang up on thousands of hosts.
+
+## Test
+
+`TestAReflectorThatKeepsStallingHoldsNoDeadHostUp`, and `checks/run stalling-reflector`.
+
+## Cost
+
+If hosts and every reflector stall together for 3 s in all, as on one machine, a host has 0.5 s of running time to be heard and not 3 s. It may then be refused VMs until it is. It keeps its packets while pings are under way.
