@@ -21,4 +21,4 @@ One large frame does not count towards that limit. A table may now be as large a
 ## Cost
 
 A host that does not read can hold its snapshot and 32 MB more. Each page still takes over 512 bytes of every host's memory.
-A host's answer with its whole table, for `perch route list`, is still bounded at 32 MB.
+A host's answer with its whole table, for `perch route list`, is still bounded at 32 MB, so that command fails for such a table.

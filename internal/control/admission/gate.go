@@ -29,6 +29,8 @@ const (
 	// is over three times the peak, so that trouble with hosts never stops the API.
 	// The tenants beside the busiest have as much again between them.
 	assuredRate = 1000
+	// lullTicks under the assured rate show that a flood is over, long before its excess has faded.
+	lullTicks = 5
 
 	// A tenant dwarfs the others if it writes over twice as much as they all do,
 	// and they write at least quietRate a second. It is then held to floodRate.
@@ -49,6 +51,8 @@ type Gate struct {
 	// excess is like total.recent, but fades by no less than the assured rate. So
 	// writes under that rate leave nothing over, even if they come in lumps.
 	excess float64
+	// lately has the ops that were applied in each of the last few ticks, this one first.
+	lately [lullTicks + 1]int
 
 	window window
 	outage outageTimer
@@ -99,7 +103,7 @@ func (g *Gate) try(ops []intent.Op) (why string, ticked <-chan struct{}) {
 	if tenant := g.outrunsPace(ops); tenant != "" {
 		return "tenant " + tenant + " has too many batches waiting", g.ticked
 	}
-	if g.overAssuredRate() {
+	if g.overAssuredRate() && (len(ops) > 1 || !g.inLull()) {
 		if tenant := g.dwarfsOthers(ops); tenant != "" {
 			return "tenant " + tenant + " is writing more than its share", g.ticked
 		}
@@ -114,6 +118,15 @@ func (g *Gate) try(ops []intent.Op) (why string, ticked <-chan struct{}) {
 // overAssuredRate reports whether writes are a whole second ahead of the assured rate.
 // A load would not do: just after a batch, it reads up to twice the true rate.
 func (g *Gate) overAssuredRate() bool { return float64(g.total.pending)+g.excess >= assuredRate }
+
+// inLull reports whether writes have been under the assured rate for the last lullTicks.
+func (g *Gate) inLull() bool {
+	ops := g.total.pending
+	for _, applied := range g.lately {
+		ops += applied
+	}
+	return ops < assuredRate*lullTicks/int(time.Second/TickEvery)
+}
 
 // dwarfsOthers returns a tenant of the ops that is held to floodRate and has reached it, if there is one.
 func (g *Gate) dwarfsOthers(ops []intent.Op) (tenant string) {
@@ -204,6 +217,7 @@ func (g *Gate) count(ops []intent.Op) {
 	defer g.mu.Unlock()
 	g.add(ops, load{recent: 1})
 	g.excess += float64(len(ops))
+	g.lately[0] += len(ops)
 	g.window.applied += len(ops)
 }
 
@@ -235,6 +249,8 @@ func (g *Gate) Tick(seq, confirmed route.Seq) (hurry bool) {
 	close(g.ticked)
 	g.ticked = make(chan struct{})
 
+	copy(g.lately[1:], g.lately[:])
+	g.lately[0] = 0
 	fade := 1 - TickEvery.Seconds()
 	g.total.recent *= fade
 	g.excess = max(g.excess-max(g.excess, assuredRate)*TickEvery.Seconds(), 0)

@@ -215,3 +215,31 @@ func TestAFloodIsForgivenOnceTheFleetHasConfirmedIt(t *testing.T) {
 		}
 	}
 }
+
+// Bug 318. The hosts have confirmed nothing of the flood, and the peak goes on from the tenants that made it.
+func TestSingleWritesPassSoonAfterAFlood(t *testing.T) {
+	g, seq := New(), 0
+	tick := func(each int) {
+		for _, tenant := range []string{"a", "b", "c"} {
+			g.count(by(tenant, each))
+			seq += each
+		}
+		g.Tick(route.Seq(seq), 0)
+	}
+	for range 20 {
+		tick(300)
+	}
+	for i := range 60 {
+		why, _ := g.try(by("a", 1))
+		if why == "" {
+			g.done(by("a", 1))
+		}
+		if since := time.Duration(i) * TickEvery; (why == "") != (since >= 250*time.Millisecond) {
+			t.Fatalf("%v after the flood, a single write is refused because %q", since, why)
+		}
+		if why, _ := g.try(by("a", 2)); why == "" && i < 20 {
+			t.Fatal("a batch is taken")
+		}
+		tick(5)
+	}
+}
