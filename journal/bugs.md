@@ -209,6 +209,11 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [302](bug-302-restored-server-cannot-note-its-start.md) | a restored server that could not write `started` never starts again | fixed |
 | [303](bug-303-joined-server-finds-a-restore.md) | a server that has joined takes over from a restore in its data directory | fixed |
 | [304](bug-304-restored-server-goes-back.md) | a restored server that is put back to its disk from before its first start is not refilled | fixed |
+| [315](bug-315-stalling-reflector-keeps-a-dead-host.md) | one reflector that keeps stalling keeps a dead host's routes on every host | fixed |
+| [316](bug-316-host-that-returns-headless.md) | a host that comes back headless is reached late by some hosts | fixed |
+| [317](bug-317-snapshot-over-the-limit.md) | a host that restarts never gets ready if the table is over 32 MB | fixed |
+| [318](bug-318-refusals-after-a-flood.md) | single writes get 429 for over a second after a flood has ended | fixed |
+| [319](bug-319-burst-at-a-stand-in.md) | a host with the UDP data plane loses part of a burst of packets | fixed |
 | [335](bug-335-local-rule-behind-the-hosts-own.md) | starting a VM takes its host off the network, if the host has an `ip rule` with no priority | fixed |
 | [336](bug-336-early-rule-hides-the-gateway.md) | a host's own `ip rule` below priority 100 keeps its VMs from their gateway | fixed |
 | [337](bug-337-rules-with-no-priority.md) | a host's own rules with no priority come in the order of adding | open |

@@ -14,7 +14,11 @@ import (
 	"github.com/kestrel-mobile/perch/probe"
 )
 
-const maxPacket = 2048
+const (
+	maxPacket = 2048
+	// readBuffer holds some 2,500 small packets while the agent is not running. Linux's default holds 250.
+	readBuffer = 1 << 20
+)
 
 // UDP is the plane that looks each packet up in the table itself. The paths of probes allocate nothing.
 type UDP struct {
@@ -36,6 +40,8 @@ func ListenUDP(config Config, router Router) (*UDP, error) {
 		packets.Close()
 		return nil, err
 	}
+	_ = packets.SetReadBuffer(readBuffer) // or as much as the system allows
+	_ = probes.SetReadBuffer(readBuffer)
 	u := &UDP{Config: config, router: router, packets: packets, probes: probes}
 	go u.serve(probes, (*worker).originate)
 	go u.serve(packets, (*worker).receive)
