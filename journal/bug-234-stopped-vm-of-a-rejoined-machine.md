@@ -20,7 +20,7 @@ An agent that restarts learns from its kernel which hosts the last one heard. An
 A first attempt remembered the addresses of the hosts that a table had seen removed. It left out an agent that had restarted or taken a snapshot since.
 It also failed `TestEveryStepIsSafe`, which gives the address of a removed host to one that has been up, and requires that this one is heard. The fix goes by the host's id, and that test is unchanged.
 
-A host that was itself cut off before the stop still hears the guest, as in bug 32.
+A host that was itself cut off before the stop still hears the guest, as in bug 32. `TestANewHostProvesItselfToAHeadlessOne` failed with the first form of this fix, so a helper that has had no report of who is up still introduces every host.
 
 ## Test
 

@@ -65,6 +65,7 @@ func TestAMachineThatJoinsAfreshWithTheRightPortIsNotChecked(t *testing.T) {
 func TestAHostIsIntroducedOnlyOnceItHasBeenUp(t *testing.T) {
 	table := New(1, 0)
 	table.Apply(&wire.Update{To: 5, Snapshot: true, Hosts: []route.Host{{ID: 2, Seq: 5, Addr: netip.MustParseAddrPort("192.0.2.9:4790")}}})
+	table.SetUp(route.HostSet{1 << 1})
 	if hosts := table.JoinedAfter(4); len(hosts) != 0 {
 		t.Errorf("before it has been up, %v is introduced", hosts)
 	}
