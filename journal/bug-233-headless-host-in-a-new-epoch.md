@@ -39,6 +39,9 @@ The first of those was the expected failure. Its host was a fixed pong, which ca
 `TestAHostWithAVMOfALostHistoryGetsNoPackets` had passed for a wrong reason. Its stage had no tenant, so the helpers could not read a request that carried VMs, and the pings stopped. And it had no branches, so the lost history passed for a part of the new one.
 The stage now has both, and the test fails if the reflector takes such a pong.
 
+With real processes, one run each: `checks/documents/new-epoch-keeps-unchanged-vms-reachable older` dropped 19,500 of 34,878 probes without the second fix, and none of 33,678 with it.
+With Linux, `checks/run headless-host-lets-a-lost-vm-go` lost 68 of 4,368 packets without it, and the host was down. With it none of 8,460 was lost, and the lost VM got none.
+
 ## Cost
 
 A pong is up to 10 bytes longer, and its host hashes each of its VMs for it. The simulator has no epochs, so it does not try this.

@@ -26,6 +26,7 @@ A host that was itself cut off before the stop still hears the guest, as in bug 
 
 `TestAMachineThatJoinedAfreshIsNotHeardBeforeItHasBeenUp`, `TestAHostIsIntroducedOnlyOnceItHasBeenUp` and `TestARestartGoesOnHearingAHostThatIsDown` each fail without their part of the fix.
 The tester's script is `checks/run rejoined-machine-is-not-heard`.
+It delivered 20 of 20 packets without the fix, and none with it (one run each).
 
 ## Cost
 

@@ -23,6 +23,7 @@ A first attempt went by a pause in the log, and not by the jump of the lag. The 
 ## Test
 
 `TestAServerThatCatchesUpRefusesNoSingleWrite` ("tenant blue is writing more than its share" without the fix). `TestLateWritesAreLeftOutOfTheRatesOnlyWhileAServerCatchesUp` holds the other side.
+`checks/run server-that-catches-up` had 4 of 88 writes refused without the fix, and none of 112 with it (one run each).
 
 ## Cost
 

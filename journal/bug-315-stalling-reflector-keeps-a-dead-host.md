@@ -20,6 +20,7 @@ To treat such stalls as one freeze was not chosen: a reflector that is short of 
 ## Test
 
 `TestAReflectorThatKeepsStallingHoldsNoDeadHostUp`, and `checks/run stalling-reflector`.
+The last packet went to the dead host after 16.2 s without the fix, and after 6.3 s with it (one run each).
 
 ## Cost
 

@@ -4,11 +4,11 @@ State: fixed
 
 ## How it showed
 
-Found by the tester of routing. A host was cut off from everything. Meanwhile one sender's agent restarted, and then the reflectors did. When other hosts could reach the first again, though no reflector could, that sender dropped the packets of its VMs away from home for far longer than 3 s. That broke B3.
+Found by the tester of routing. A VM was moved to a host just as that was cut off from everything, and the reflectors were later restarted one at a time. When other hosts could reach that host again, though no reflector could, they dropped the VM's packets for 14.7 s more. That broke B3.
 
 ## Cause
 
-The sender had those routes as pending. A reflector does not feed the confirmation of a route that it had at its start, so the sender must ask. It asks for those of headless hosts at intervals that double from when its feed began.
+The senders had the route as pending. A reflector does not feed the confirmation of a route that it had at its start, so a host must ask. It asks for those of headless hosts at intervals that double from when its feed began.
 
 ## Fix
 
@@ -17,6 +17,7 @@ The intervals begin again at 1 s when a host that was down is headless.
 ## Test
 
 `TestAHostAsksForTheRoutesOfOneThatWasDownAndIsHeadless`, and `checks/run host-that-returns-headless`.
+That took 14.6 s without the fix, and 1.2 s with it (one run each). A first form of the script, with a VM that had been announced, passed without the fix too: peers vouch for such a route.
 
 ## Cost
 

@@ -17,6 +17,7 @@ One large frame does not count towards that limit. A table may now be as large a
 ## Test
 
 `TestOneFrameMayBeLargerThanTheLimitOnWhatWaits`, and `checks/run scattered-vacancies`.
+With the fix the host delivered 2.6 s after its restart (one run). Without it the tester's host was not ready after 30 s, in two runs.
 
 ## Cost
 

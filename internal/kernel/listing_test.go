@@ -4,6 +4,7 @@ import (
 	"maps"
 	"net/netip"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/google/nftables"
@@ -62,5 +63,31 @@ func TestListingsComeInLargeParts(t *testing.T) {
 	must(t, h.kernel.filter.call(func(fd int) (err error) { size, err = unix.Read(fd, h.kernel.filter.in); return err }))
 	if size <= 8<<10 {
 		t.Errorf("the first part has %d bytes", size)
+	}
+}
+
+// Bug 320. Another program deletes a rule of its own between two parts of the first listing.
+func TestARuleThatAListingSkipsIsStillRead(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 1).hosts[0]
+	var add []request
+	for tenant := range route.TenantID(1000) {
+		add = append(add, tenantRule(tenant+1).add())
+	}
+	must(t, h.kernel.routing.do(add...))
+	h.sh("ip rule add priority 50 lookup 7")
+	deleted := false
+	rules, err := allOurRules(func() (rules []listedRule, _ error) {
+		err := h.kernel.routing.dump(unix.RTM_GETRULE, ipv4Header(unix.SizeofRtMsg), func(b []byte) {
+			if rules = append(rules, parseRule(b)); !deleted {
+				deleted = true
+				h.sh("ip rule del priority 50")
+			}
+		})
+		return rules, err
+	})
+	must(t, err)
+	if rules = slices.DeleteFunc(rules, func(l listedRule) bool { return l.vni == 0 }); len(rules) != len(add) {
+		t.Errorf("%d of %d rules were read", len(rules), len(add))
 	}
 }

@@ -159,8 +159,28 @@ func (k *Kernel) readDevices(r *reading) (err error) {
 		}))
 }
 
+// allOurRules lists the rules twice, and adds those of ours that the first listing lacks. Linux resumes a long
+// listing by position, and gives no sign if another's deletion has made it skip a rule. To miss a port's would shut that port.
+func allOurRules(list func() ([]listedRule, error)) ([]listedRule, error) {
+	rules, err := list()
+	if err != nil {
+		return nil, err
+	}
+	listed := make(map[string]bool, len(rules))
+	for _, l := range rules {
+		listed[string(l.raw)] = true
+	}
+	again, err := list()
+	for _, l := range again {
+		if l.ours && !listed[string(l.raw)] {
+			rules = append(rules, l)
+		}
+	}
+	return rules, err
+}
+
 func (k *Kernel) readRules(r *reading) error {
-	rules, err := k.routing.rules()
+	rules, err := allOurRules(k.routing.rules)
 	for i, l := range rules {
 		tenant, toTenant := tenantOf(l.table)
 		p, forPort := route.PortNamed(l.iif)

@@ -41,6 +41,10 @@ func (k *Kernel) tunnelDetails() attributes {
 
 func (k *Kernel) ensureTunnel() (changed bool, err error) {
 	d, err := k.routing.device(Tunnel)
+	if err == nil && d.index != 0 && d.index == k.tunnel && d.kind == "vxlan" && d.group != ours { // it is still the one that we had
+		changed, d.group = true, ours
+		err = k.routing.do(d.change(0, attributes{numberAttr(unix.IFLA_GROUP, ours)}))
+	}
 	switch {
 	case err != nil:
 		return false, err
@@ -53,7 +57,7 @@ func (k *Kernel) ensureTunnel() (changed bool, err error) {
 	}
 	k.tunnel = d.index
 	if d.usable() && d.configured() {
-		return false, nil
+		return changed, nil
 	}
 	return true, k.routing.do(d.configure(settings), d.change(unix.IFF_UP, attributes{numberAttr(unix.IFLA_MASTER, 0)}))
 }

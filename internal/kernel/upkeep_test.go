@@ -222,6 +222,7 @@ func TestDriftIsSeenAndRepaired(t *testing.T) {
 		"cd /proc/sys/net/ipv4; echo 1 >ip_forward; echo 0 >ip_forward",
 		"ip link set $PORT address 02:00:00:00:00:99", "ip addr flush dev $PORT", "ip neigh del 10.0.0.1 dev $PORT",
 		"ip link set $PORT down; ip link set $PORT up",
+		"ip link set $PORT address " + GatewayMAC.String(), "ip link set $PORT arp off; ip link set $PORT arp on", "ip link set perch0 group 0",
 		"nft flush ruleset", "nft flush chain perch input", "nft insert rule perch prerouting accept",
 		"nft 'add chain perch forward { policy drop; }'", "nft 'add table perch { flags dormant; }'",
 		"nft flush map perch peers", "nft flush set perch origins", "nft flush set perch quotable", "nft flush set arp perch wired",

@@ -140,6 +140,11 @@ func (w *watch) routingNotice(m syscall.NetlinkMessage) {
 		if n, _ := parseNeighbour(m.Data); byHand {
 			w.meddled(n.device)
 		}
+	case unix.RTM_DELNEIGH:
+		// Linux flushes them when a device's MAC is set, even to what it was. One that we delete is no longer permanent here.
+		if n, permanent := parseNeighbour(m.Data); permanent && m.Data[0] == unix.AF_INET {
+			w.meddled(n.device)
+		}
 	case unix.RTM_NEWTFILTER, unix.RTM_DELTFILTER, unix.RTM_DELQDISC:
 		ofIngress := native.Uint32(m.Data[12:])&ingressHandle == ingressHandle
 		if _, isPort := w.devices[int32(native.Uint32(m.Data[4:]))].port(); isPort && ofIngress && byHand {
@@ -178,6 +183,9 @@ func (w *watch) deviceNotice(now device, gone bool) {
 	if before.name == now.name && before.usable() == now.usable() {
 		if slices.Equal(before.mac, GatewayMAC) && !slices.Equal(now.mac, GatewayMAC) {
 			w.meddled(now.index)
+		}
+		if before.isTunnel() && !now.isTunnel() {
+			w.drift()
 		}
 		return
 	}

@@ -1,0 +1,25 @@
+# Bug 321: the agent does not put back a flushed neighbour, or its tunnel's group
+
+State: fixed
+
+## How it showed
+
+Found by the tester of the API and of Linux. After `ip link set PORT address` with the value that it had, or `arp off` and `arp on`, a VM had no permanent neighbour, and a guest that answers no ARP got no packets.
+After `ip link set perch0 group 0` the host turned headless, and stayed so. Both broke D53.
+
+## Cause
+
+Linux flushes a device's neighbours on such changes, and the agent ignored that notice. It knew its tunnel by the group alone, and so took it for another's.
+
+## Fix
+
+The loss of a permanent neighbour has the port wired again. A change of the tunnel's group counts as drift, and the agent sets it back on the device that it has been using.
+An agent that starts later cannot tell that device from another's. It says so, and changes nothing, as before.
+
+## Test
+
+Three more cases of `TestDriftIsSeenAndRepaired` ("the watch did not see it" without the fix), and `checks/run flushed-neighbour-is-put-back`.
+
+## Cost
+
+None known.
