@@ -3,12 +3,14 @@ package main
 import (
 	"errors"
 	"flag"
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/kestrel-mobile/perch/internal/cli"
 	"github.com/kestrel-mobile/perch/internal/settings"
 )
 
@@ -21,7 +23,20 @@ func withSettings(root *cobra.Command) {
 	root.Version = settings.Version()
 	root.SetVersionTemplate(settings.VersionLine(root.Name()))
 	root.SetUsageTemplate(root.UsageTemplate() + "\n" + settings.Help + "\n")
-	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error { return fillFromEnvironment(cmd.Flags()) }
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		return errors.Join(refuseEmptyFlags(cmd.Flags()), fillFromEnvironment(cmd.Flags()))
+	}
+}
+
+// refuseEmptyFlags keeps a flag that is empty, as from a variable that was never set, from passing for none.
+func refuseEmptyFlags(flags *pflag.FlagSet) (err error) {
+	flags.Visit(func(f *pflag.Flag) {
+		_, isList := f.Value.(pflag.SliceValue)
+		if text := f.Value.String(); isList && text == "[]" || f.Value.Type() == "string" && text == "" {
+			err = errors.Join(err, fmt.Errorf("--%s is empty: give it a value, or leave it out", f.Name))
+		}
+	})
+	return err
 }
 
 func fillFromEnvironment(flags *pflag.FlagSet) (err error) {
@@ -35,7 +50,11 @@ func fillFromEnvironment(flags *pflag.FlagSet) (err error) {
 			open = append(open, f)
 		}
 	})
+	isDaemon := flags.Lookup("log-level") != nil // whose file of variables may list some with no value
 	for _, f := range open {
+		if !isDaemon && f.Value.Type() != "bool" {
+			err = errors.Join(err, cli.RefuseEmpty(settings.Variable(f.Name)))
+		}
 		found, bad := settings.FromEnvironment(f.Name, f.Value)
 		f.Changed, err = found, errors.Join(err, bad)
 	}

@@ -55,9 +55,6 @@ func changeCommand(verb api.Verb, cmd *cobra.Command) *cobra.Command {
 		if cmd.Flags().Changed("if-seq") && op.IfMatch == 0 {
 			return change, errors.New("no VM is at seq 0: give --if-seq the seq of its last change")
 		}
-		if cmd.Flags().Changed("key") && op.Key == "" {
-			return change, errors.New("--key is empty, so a repeat would be done again: give a key, or leave --key out")
-		}
 		if len(args) > 1 {
 			op.Host = args[1]
 		}

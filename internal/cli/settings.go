@@ -63,14 +63,32 @@ func (c *Cluster) complete(t *Target) ([]byte, error) {
 	if errors.Is(err, os.ErrNotExist) && t.Settings == "" {
 		return nil, nil
 	}
+	// A variable that was meant to name another cluster, or a lesser token, must not leave that to the settings.
+	if t.Settings == "" {
+		err = cmp.Or(err, RefuseEmpty("PERCH_CONFIG"))
+	}
+	if t.Settings == "" && len(t.Servers) == 0 {
+		err = cmp.Or(err, RefuseEmpty("PERCH_LAB", "PERCH_SERVER"))
+	}
 	if len(t.Servers) == 0 {
 		t.Servers = s.Servers
 	}
 	if t.Token == "" && t.TokenFile == "" {
+		err = cmp.Or(err, RefuseEmpty("PERCH_TOKEN", "PERCH_TOKEN_FILE"))
 		t.Token, c.tokenIn = s.Token, "the token in "+SettingsPath(t.Settings)
 	}
 	c.settings = SettingsPath(t.Settings)
 	return []byte(s.CA), err
+}
+
+// RefuseEmpty returns an error if one of these variables is set, and empty.
+func RefuseEmpty(variables ...string) error {
+	for _, name := range variables {
+		if text, set := os.LookupEnv(name); set && text == "" {
+			return fmt.Errorf("%s is empty: give it a value, or unset it", name)
+		}
+	}
+	return nil
 }
 
 // Close keeps what the cluster has said of its control servers, if it is the one

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/netip"
 	"strconv"
+	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -27,6 +28,23 @@ type (
 		LastEventID string `header:"Last-Event-ID" doc:"As after, and in its place."`
 	}
 )
+
+// Resolve implements huma.Resolver. A seq that is empty must not pass for none, or the changes until now would be skipped.
+func (in *watchChanges) Resolve(ctx huma.Context) (problems []error) {
+	if in.After != "" || in.LastEventID != "" {
+		return nil
+	}
+	const message = "it is empty: give a seq, or leave it out to begin now"
+	if url := ctx.URL(); url.Query().Has("after") {
+		problems = append(problems, &huma.ErrorDetail{Location: "query.after", Message: message})
+	}
+	ctx.EachHeader(func(name, _ string) {
+		if strings.EqualFold(name, "Last-Event-ID") {
+			problems = append(problems, &huma.ErrorDetail{Location: "header.Last-Event-ID", Message: message})
+		}
+	})
+	return problems
+}
 
 func (s *server) addChanges(v1 huma.API) {
 	huma.Register(v1, operation(http.MethodGet, "/v1/tenants/{tenant}/addresses/{ip}/history", "get-history", "Read an address's recent changes"), s.getHistory)
@@ -73,7 +91,7 @@ func (s *server) watchChanges(ctx context.Context, in *watchChanges) (*huma.Stre
 	after := cmp.Or(in.LastEventID, in.After)
 	seq, err := strconv.ParseUint(cmp.Or(after, "0"), 10, 64)
 	if err != nil {
-		return nil, failure(intent.Refusal(http.StatusUnprocessableEntity, api.CodeInvalid, "cannot begin after %.80q: give a seq, or nothing for now", after))
+		return nil, failure(intent.Refusal(http.StatusUnprocessableEntity, api.CodeInvalid, "cannot begin after %.80q: give a seq, or leave it out to begin now", after))
 	}
 	// After the barrier, this server has every seq that another can have sent.
 	if err := s.current(ctx); err != nil {

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -132,5 +133,17 @@ func TestAnEmptyKeyOrWaitDoesNotPassForNone(t *testing.T) {
 	}
 	if seq := r.machine.seq(); seq != 4 {
 		t.Errorf("the last change is %d, so a refused write was saved", seq)
+	}
+}
+
+func TestAStreamAfterAnEmptySeqIsRefused(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	// The tenant is missing so that a stream that is let through ends too, with 404.
+	const watch = "GET /v1/changes?tenant=missing"
+	for _, w := range []*httptest.ResponseRecorder{r.curl(watch+"&after=", ""), r.curl(watch, "", "Last-Event-ID: ")} {
+		if w.Code != 422 || !strings.Contains(w.Body.String(), "it is empty") {
+			t.Errorf("got %d: %s", w.Code, w.Body)
+		}
 	}
 }
