@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-mobile/perch/api"
 )
@@ -44,6 +47,43 @@ func (s Settings) Save(path string) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
+	return s.replace(path, func(*os.File) error { return nil })
+}
+
+// update is Save for a file that is there: a link stays one, and the same users can read the file as before.
+// If that cannot be, or the file is read-only, it stays as it is.
+func (s Settings) update(path string) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	old, err := os.Stat(path)
+	if err != nil || !old.Mode().IsRegular() || old.Mode()&0o200 == 0 {
+		return err
+	}
+	return s.replace(path, func(file *os.File) error {
+		owner := old.Sys().(*syscall.Stat_t)
+		if err := file.Chown(int(owner.Uid), int(owner.Gid)); err != nil {
+			return err
+		}
+		return cmp.Or(copyACL(path, file), file.Chmod(old.Mode().Perm()))
+	})
+}
+
+// copyACL gives a file what setfacl has granted on another, and not what its directory hands down.
+func copyACL(from string, to *os.File) error {
+	const name = "system.posix_acl_access"
+	acl := make([]byte, 1<<16)
+	n, err := unix.Getxattr(from, name, acl)
+	if err != nil { // it has none
+		_ = unix.Fremovexattr(int(to.Fd()), name)
+		return nil
+	}
+	return unix.Fsetxattr(int(to.Fd()), name, acl[:n], 0)
+}
+
+// replace has prepare see the new file before that takes the place of the old.
+func (s Settings) replace(path string, prepare func(*os.File) error) error {
 	file, err := os.CreateTemp(filepath.Dir(path), ".new-*")
 	if err != nil {
 		return err
@@ -51,7 +91,7 @@ func (s Settings) Save(path string) error {
 	defer os.Remove(file.Name())
 	encoder := json.NewEncoder(file)
 	encoder.SetIndent("", "  ")
-	if err := errors.Join(encoder.Encode(s), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(prepare(file), encoder.Encode(s), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	return os.Rename(file.Name(), path)
@@ -101,6 +141,6 @@ func (c *Cluster) Close() {
 	// The file is read anew, for a command may run for long.
 	if s, err := LoadSettings(c.settings); err == nil && s.CA == string(c.CA()) && c.Directory().Version > s.Version {
 		s.Directory = c.Directory()
-		_ = s.Save(c.settings) // a file that is read-only is meant to stay as it is
+		_ = s.update(c.settings) // the command has done its work, and the old list still serves
 	}
 }
