@@ -106,18 +106,31 @@ func (k *Kernel) checkFilter() (err error) {
 	return nil
 }
 
-// checkSysctls looks at the global settings that would override those of our devices.
+// A sysctl is a global setting that overrides those of our devices if it is above most.
+type sysctl struct {
+	name string
+	most int
+}
+
+var sysctls = []sysctl{{"rp_filter", 0}, {"arp_filter", 0}, {"arp_ignore", 1}}
+
+func (s sysctl) path() string { return "/proc/sys/net/ipv4/conf/all/" + s.name }
+
+// judge returns what is wrong with a value, as its file has it.
+func (s sysctl) judge(text []byte) error {
+	if value, _ := strconv.Atoi(strings.TrimSpace(string(text))); value > s.most {
+		return fmt.Errorf("net.ipv4.conf.all.%s is %d, which would drop tenants' packets: "+
+			"set it to 0, and to %[2]d on each device that needs it", s.name, value)
+	}
+	return nil
+}
+
 func checkSysctls() (problems []error) {
-	for _, s := range []struct {
-		name string
-		most int
-	}{{"rp_filter", 0}, {"arp_filter", 0}, {"arp_ignore", 1}} {
-		text, err := os.ReadFile("/proc/sys/net/ipv4/conf/all/" + s.name)
-		if err != nil {
+	for _, s := range sysctls {
+		if text, err := os.ReadFile(s.path()); err != nil {
 			problems = append(problems, fmt.Errorf("cannot check a setting (%w): let the agent read /proc/sys/net", err))
-		} else if value, _ := strconv.Atoi(strings.TrimSpace(string(text))); value > s.most {
-			problems = append(problems, fmt.Errorf("net.ipv4.conf.all.%s is %d, which would drop tenants' packets: "+
-				"set it to 0, and to %[2]d on each device that needs it", s.name, value))
+		} else if err := s.judge(text); err != nil {
+			problems = append(problems, err)
 		}
 	}
 	return problems

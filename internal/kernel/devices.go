@@ -17,6 +17,8 @@ const (
 	proxyARP    setting = 3
 	rpFilter    setting = 8
 	arpFilter   setting = 13
+	noXfrm      setting = 15
+	noPolicy    setting = 16
 	arpIgnore   setting = 19
 	arpNotify   setting = 22
 	acceptLocal setting = 23
@@ -28,6 +30,8 @@ var settings = map[setting]uint32{
 	rpFilter:    0, // the way back is in a table that the check would not find
 	acceptLocal: 1, // a tenant may use an address that is also the host's
 	arpNotify:   1, // see wire
+	noXfrm:      1, // the host's IPsec policies are about its own networks, whose addresses a tenant may use too
+	noPolicy:    1,
 	proxyARP:    0,
 	arpFilter:   0,
 	arpIgnore:   0,

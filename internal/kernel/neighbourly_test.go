@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -109,4 +110,46 @@ func TestAnOperatorsRouteInATenantsTableIsKept(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAHostsIPsecPolicyLeavesTenantsAlone(t *testing.T) {
+	t.Parallel()
+	for _, direction := range []string{"fwd", "out"} {
+		t.Run(direction, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, 2)
+			h := s.hosts[0]
+			a, b, far := h.start(blue, "10.0.0.1"), h.start(blue, "10.0.0.2"), s.hosts[1].start(blue, "10.0.0.3")
+			const policy = "ip xfrm policy add src 10.0.0.0/8 dst 10.0.0.0/8 dir %s tmpl src 192.0.2.9 dst 192.0.2.1 proto esp mode tunnel"
+			if out := h.sh(policy+" || true", direction); strings.Contains(out, "not supported") {
+				t.Log("this kernel has no IPsec, so no policy can be in the way")
+			} else if out != "" {
+				t.Fatal(out)
+			}
+			if !a.reaches(b) || !a.reaches(far) || !far.reaches(b) {
+				t.Error("the VMs do not reach each other")
+			}
+		})
+	}
+}
+
+func TestAGlobalARPSettingIsNoticedWhileTheAgentRuns(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"arp_ignore", "arp_filter"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := newSite(t, 1).hosts[0]
+			for _, value := range []int{2, 0} {
+				h.sh("echo %d >/proc/sys/net/ipv4/conf/all/%s", value, name)
+				select {
+				case <-h.kernel.Events():
+				case <-time.After(10 * time.Second):
+					t.Fatalf("the watch did not see it become %d", value)
+				}
+				if err := h.Do(func() error { _, err := h.kernel.Setup(); return err }); errors.Is(err, ErrSetting) != (value != 0) {
+					t.Errorf("with %d, got %v", value, err)
+				}
+			}
+		})
+	}
 }

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"math/bits"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
@@ -56,7 +58,42 @@ func startWatch(routingID, filterID uint32) (*watch, error) {
 	}
 	w.running.Go(func() { w.listen(w.routing, w.routingNotice, w.relist) })
 	w.running.Go(func() { w.listen(w.filter, w.filterNotice, func() {}) })
+	for _, s := range sysctls {
+		if s.name != "rp_filter" { // of which Linux tells
+			w.poll(s)
+		}
+	}
 	return w, nil
+}
+
+const pollEvery = time.Second
+
+// poll tells of drift when a global setting comes to be in the way, or ceases to be.
+func (w *watch) poll(s sysctl) {
+	file, err := os.Open(s.path()) // which stays with this namespace
+	if err != nil {
+		return // Setup says so
+	}
+	inTheWay := func() bool {
+		var text [16]byte
+		n, _ := file.ReadAt(text[:], 0) // it ends before the buffer does
+		return s.judge(text[:n]) != nil
+	}
+	was := inTheWay()
+	w.running.Go(func() {
+		defer file.Close()
+		for ticks := time.Tick(pollEvery); ; {
+			select {
+			case <-w.done:
+				return
+			case <-ticks:
+			}
+			if now := inTheWay(); now != was {
+				was = now
+				w.drift()
+			}
+		}
+	})
 }
 
 func (w *watch) stop() {

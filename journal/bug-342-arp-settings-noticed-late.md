@@ -1,0 +1,25 @@
+# Bug 342: a global ARP setting cuts VMs off for minutes before anyone is told
+
+State: fixed
+
+## How it showed
+
+Found by the tester of the clients and connectors. After `net.ipv4.conf.all.arp_ignore=2` or `arp_filter=1` on a running host, a new VM there did not answer: 2 runs of 2. Status said HEALTHY and trace said REACHABLE.
+
+## Cause
+
+Linux sends no notice of those two, and probes use no ARP. The agent looked at them only every five minutes.
+
+## Fix
+
+It reads them every second, and then does as for `rp_filter`: it logs the cure, fails `/readyz`, and is shown as headless. The settings are not the agent's to change.
+The same two settings on a single port are still put right only by the look every five minutes.
+
+## Test
+
+`TestAGlobalARPSettingIsNoticedWhileTheAgentRuns`. Without the fix: `the watch did not see it become 2`.
+The tester's `checks/routing/host-settings-make-no-silent-black-hole` passed, in one run. Nobody else has tried to break the fix yet.
+
+## Cost
+
+Two open files, and two reads a second. Such a change counts in `perch_host_kernel_repairs_total`.
