@@ -8,6 +8,8 @@ Each is all of `.ci/run` in a fresh clone, on 32 cores with Linux 7.3. A commit 
 | `b41224f` | Failed after 1,475 s, in 1 scenario of 79 | `two-restart-with-no-reflector` had to see writes taken with no reflector, which [are now refused](bug-P1-one-reflector-is-enough.md). The two checks at 4,000 hosts were then run by hand, and passed |
 | `013a742`, twice | Passed, in 1,663 s and 1,673 s | |
 | `5f3d3b1` | Passed, in 1,761 s, on Linux 7.3 | |
+| `718900a` | Passed, in 1,744 s | |
+| `718900a`, on the build machine | Failed in 2 scenarios of 80, so the two checks at 4,000 hosts did not run | The machine was stopped and resumed, and the check held the lost time against Perch: [bug 310](bug-310-the-machine-stood-still.md) |
 
 ## The pieces of CI on 8 crowded cores
 
@@ -23,6 +25,7 @@ The code was that of `6b15de6` with the fixes of bugs 200 and 201, and for the l
 
 ## What could still fail a run
 
+- A stop of the machine during the Go tests or `make demo`, and in some cases during a scenario: see [bug 310](bug-310-the-machine-stood-still.md#what-is-still-exposed).
 - A control server that is not run for 200 ms loses its lead. On cores that are crowded several times over, tests of the store and scenarios then miss `available`.
   `TestChangesThatWouldDoHarmAreRefused` failed 6 runs of 20 that way, with 24 tests at once on 4 cores, and none of 216 later runs. See [bug 54](bug-54-floods.md).
 - One run of `two-of-five` on such cores had 504s from one server, and its cause was not found.

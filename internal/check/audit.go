@@ -19,11 +19,14 @@ import (
 func (r *run) audit() {
 	for turn, tenant := range slices.Sorted(maps.Keys(r.vms)) {
 		var err error
-		for try := range 2 * r.fleet.Controls {
-			if err = r.auditTenant(tenant, (turn+try)%r.fleet.Controls); err == nil {
-				break
+		r.attempt(func() bool {
+			for try := range 2 * r.fleet.Controls {
+				if err = r.auditTenant(tenant, (turn+try)%r.fleet.Controls); err == nil {
+					break
+				}
 			}
-		}
+			return err == nil
+		})
 		if err != nil && r.rolledBack.Load() {
 			return
 		}

@@ -39,6 +39,10 @@ type Options struct {
 // the caller should first have called lab.Isolate.
 func Record(ctx context.Context, sc Scenario, o Options) (err error) {
 	var l *lab.Lab
+	stalls := new(stalls)
+	if o.Lab == "" { // another's cluster may have run on, on other machines
+		defer stalls.watch()()
+	}
 	if o.Lab != "" {
 		l, err = lab.Open(o.Lab)
 	} else {
@@ -52,7 +56,7 @@ func Record(ctx context.Context, sc Scenario, o Options) (err error) {
 	if err != nil {
 		return err
 	}
-	r, err := newRun(ctx, l, sc, o)
+	r, err := newRun(ctx, l, sc, o, stalls)
 	if err == nil {
 		err = r.perform()
 	}

@@ -50,7 +50,7 @@ func (s *stage) useSmallDisks() {
 }
 
 func (s *stage) awaitControls() {
-	ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
+	ctx, cancel := s.within(time.Minute)
 	defer cancel()
 	if err := s.lab.AwaitReady(ctx, s.lab.Controls()...); err != nil {
 		s.fail(fmt.Errorf("giving the control servers small disks: %w", err))

@@ -62,10 +62,10 @@ func (r *run) renamed(steps []workload.Step) []workload.Step {
 // then are seen through.
 func (r *run) churn(playing context.Context, generator *workload.Generator) {
 	const stretch = 10 * time.Second // the period of the load's bursts
-	for began := time.Now(); ; began = began.Add(stretch) {
+	for began := time.Now(); ; began = r.stalls.after(began, stretch) {
 		steps := r.renamed(generator.Load(workload.Load{Rate: r.Rate, Duration: stretch}))
 		for piece := range slices.Chunk(steps, 100) {
-			if !workload.SleepUntil(playing, began.Add(piece[0].At)) {
+			if !r.stalls.sleep(playing, began, piece[0].At) {
 				return
 			}
 			r.play(began, piece)

@@ -25,6 +25,7 @@ func sum(dir string, reports []*Report) *Report {
 	for _, r := range reports {
 		total.OK, total.Seed, total.Hosts = total.OK && r.OK, max(total.Seed, r.Seed), max(total.Hosts, r.Hosts)
 		total.LongestStallMS = max(total.LongestStallMS, r.LongestStallMS)
+		total.Stalls = append(total.Stalls, r.Stalls...)
 		total.Seconds += r.Seconds
 		total.Faults += r.Faults
 		total.Attempts += r.Attempts
@@ -61,6 +62,9 @@ func (r *Report) Print(w io.Writer) {
 		r.Hosts, r.Seed, r.Seconds, r.Faults, r.Changes, r.Attempts, r.Unknown)
 	fmt.Fprintf(w, "%d probes, of which %d were lost and sent again. The checker's longest stall was %.0f ms.\n",
 		r.Probes, r.ProbesLost, r.LongestStallMS)
+	for _, stall := range r.Stalls {
+		fmt.Fprintf(w, "STALL in %s. That was judged as a pause of every node.\n", stall)
+	}
 	if r.AwaitedRecords > 0 {
 		fmt.Fprintf(w, "KNOWN ISSUE (bug 49): %d writes were refused while a control server was away, and most reflectors had lost their disks.\n", r.AwaitedRecords)
 	}

@@ -43,6 +43,7 @@ type run struct {
 	prober   *prober
 	aim      *aim
 	disks    disks
+	stalls   *stalls
 
 	onWrite atomic.Pointer[func(workload.Write)] // if set, it sees how each write of the load ends
 
@@ -55,9 +56,9 @@ type run struct {
 	killed  map[string]bool
 }
 
-func newRun(ctx context.Context, l *lab.Lab, sc Scenario, o Options) (*run, error) {
+func newRun(ctx context.Context, l *lab.Lab, sc Scenario, o Options, stalls *stalls) (*run, error) {
 	r := &run{Options: o, scenario: sc, lab: l, vms: map[string]map[string]bool{}, killed: map[string]bool{},
-		fleet: workload.FleetOf(l)}
+		fleet: workload.FleetOf(l), stalls: stalls}
 	if err := sc.fits(r.fleet); err != nil {
 		return nil, err
 	}
@@ -74,7 +75,8 @@ func newRun(ctx context.Context, l *lab.Lab, sc Scenario, o Options) (*run, erro
 	r.ctx, r.fail = context.WithCancelCause(ctx)
 	r.replaying, r.stopReplaying = context.WithCancel(r.ctx)
 	r.aim = newAim(r.prober, r.fleet.Hosts)
-	r.replayer = workload.NewReplayer(workload.Options{Client: r.client, Servers: r.fleet.Controls, OnAttempt: r.replayed, OnWrite: r.wrote})
+	r.replayer = workload.NewReplayer(workload.Options{Client: r.client, Servers: r.fleet.Controls,
+		Sleep: stalls.sleep, OnAttempt: r.replayed, OnWrite: r.wrote})
 	return r, errors.Join(errs[:]...)
 }
 
@@ -113,12 +115,20 @@ func (r *run) perform() error {
 	r.sleep(deadline)
 	r.say("reading every VM back, and probing from every host")
 	r.audit()
-	r.aim.finalSweep()
+	r.attempt(func() bool {
+		began := time.Now()
+		r.aim.finalSweep()
+		return !r.stalls.since(began) // little is owed of a sweep in a stall
+	})
 	stopProbing()
 	watching.Wait()
 	r.prober.close()
 	r.inspectNodes()
 
+	stalls, _ := r.stalls.sofar()
+	for _, s := range stalls {
+		r.record.Fault(s.fault())
+	}
 	r.summary.Ended = record.Now()
 	return errors.Join(context.Cause(r.ctx), r.record.Close(r.summary))
 }
@@ -144,9 +154,14 @@ func (r *run) apply(f lab.Fault) {
 		return
 	}
 	begin := record.Now()
-	f, err := r.lab.Apply(r.ctx, f)
+	asked := f
+	var err error
+	r.attempt(func() bool {
+		f, err = r.lab.Apply(r.ctx, asked)
+		return err == nil
+	})
 	if err != nil {
-		r.fail(fmt.Errorf("%s %v: %w", f.Op, f.Nodes, err))
+		r.fail(fmt.Errorf("%s %v: %w", asked.Op, asked.Nodes, err))
 		return
 	}
 	r.applied(record.Fault{Begin: begin, Op: workload.Op(f.Op), Nodes: f.Nodes, From: f.From, OneWay: f.OneWay, Disk: f.Disk, Percent: f.Percent})
@@ -182,17 +197,23 @@ func (r *run) say(format string, args ...any) {
 	}
 }
 
-func (r *run) sleep(d time.Duration) { sleep(r.ctx, d) }
+// sleep is how scripts wait. Stalls of the machine do not count.
+func (r *run) sleep(d time.Duration) { r.stalls.sleep(r.ctx, time.Now(), d) }
 
 // sleep waits, and reports whether ctx was still live at the end.
 func sleep(ctx context.Context, d time.Duration) bool {
 	return workload.SleepUntil(ctx, time.Now().Add(d))
 }
 
-// watchStalls notes the longest that this process was kept from running.
+// watchStalls notes the longest that this process was kept from running,
+// and turns the probes on the deadline that each stall of the machine starts.
 func (r *run) watchStalls(ctx context.Context) {
-	const nap = 10 * time.Millisecond
+	told := 0
 	for last := time.Now(); sleep(ctx, nap); last = time.Now() {
 		r.summary.LongestStall = max(r.summary.LongestStall, time.Since(last)-nap)
+		for stalls, ended := r.stalls.sofar(); told < ended; told++ {
+			r.say("%s", stalls[told].fault())
+			r.aim.stalled(stalls[told].end)
+		}
 	}
 }

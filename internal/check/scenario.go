@@ -1,7 +1,6 @@
 package check
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -95,11 +94,11 @@ func replaying(name string, trace *workload.Trace) Scenario {
 		began := time.Now()
 		s.play(began, s.renamed(slices.DeleteFunc(slices.Clone(trace.Timed), func(step workload.Step) bool { return !step.Op.IsWrite() })))
 		for _, step := range trace.Timed {
-			if !step.Op.IsWrite() && workload.SleepUntil(s.ctx, began.Add(step.At)) {
+			if !step.Op.IsWrite() && s.stalls.sleep(s.ctx, began, step.At) {
 				s.apply(lab.Fault{Op: string(step.Op), Nodes: step.Nodes, From: step.From, OneWay: step.OneWay, Disk: step.Disk, Percent: step.Percent})
 			}
 		}
-		workload.SleepUntil(s.ctx, began.Add(trace.Length()+time.Second))
+		s.stalls.sleep(s.ctx, began, trace.Length()+time.Second)
 		s.reviveServers(trace)
 	}
 	return Scenario{Name: name, script: script, fleet: trace.Fleet, trace: trace, faultless: true}
@@ -109,7 +108,7 @@ func replaying(name string, trace *workload.Trace) Scenario {
 // if it ends with none able to take a write. Otherwise its last writes could never be
 // settled, nor its VMs read back. The outage is first probed past its deadlines.
 func (s *stage) reviveServers(trace *workload.Trace) {
-	outage, cancel := context.WithTimeout(s.ctx, deadline+2*time.Second)
+	outage, cancel := s.within(deadline + 2*time.Second)
 	defer cancel()
 	// This changes nothing, but is answered only by servers that can confirm a write.
 	if _, err := s.client.DeleteTenant(outage, "check-no-such-tenant"); api.StatusOf(err) == http.StatusNotFound {

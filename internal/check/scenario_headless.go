@@ -19,8 +19,13 @@ var headlessScenarios = []Scenario{
 func (s *stage) cutFromServers(hosts names) { s.cut(hosts, slices.Concat(allReflectors, allControls)) }
 
 func (s *stage) expectState(host, state string) {
-	h, err := s.client.Host(s.ctx, host)
-	s.expect(err == nil && h.State == state, "%s should be %s, and the API says %q (%v)", host, state, h.State, err)
+	var h api.Host
+	var err error
+	ok := s.attempt(func() bool {
+		h, err = s.client.Host(s.ctx, host)
+		return err == nil && h.State == state
+	})
+	s.expect(ok, "%s should be %s, and the API says %q (%v)", host, state, h.State, err)
 }
 
 func headlessHost(s *stage) {
@@ -33,7 +38,11 @@ func headlessHost(s *stage) {
 	s.cutFromServers(h[:1])
 	s.wait(4.5)
 	s.expectState(h[0], api.Headless)
-	_, err := s.client.Start(s.ctx, red, "refused", h[0])
+	var err error
+	s.attempt(func() bool {
+		_, err = s.client.Start(s.ctx, red, "refused", h[0])
+		return err == nil || api.CodeOf(err) == api.CodeHostDown
+	})
 	s.expect(api.CodeOf(err) == api.CodeHostDown, "a start on a headless host got %v", err)
 	stops.stop().watch(5, h[1:]...)
 	leaves.move(h[1]).watch(5, h[1:]...)

@@ -28,7 +28,7 @@ func restartInMaintenance(s *stage) {
 // until fails the scenario unless done reports true within readyLimit.
 func (s *stage) until(what string, done func(context.Context) bool) {
 	began := time.Now()
-	ctx, cancel := context.WithTimeout(s.ctx, readyLimit)
+	ctx, cancel := s.within(readyLimit)
 	defer cancel()
 	for !done(ctx) {
 		if ctx.Err() != nil {

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -70,10 +69,11 @@ func rollbackUnseen(s *stage) {
 
 	var writers sync.WaitGroup
 	writers.Go(func() { hopeful.startInNewTenant("check-new", sleepers[0]).watch(12, holders[:3]...) })
-	giveUp := time.Now().Add(6 * time.Second)
+	trying, giveUp := s.within(6 * time.Second)
+	defer giveUp()
 	for i := range twins {
 		writers.Go(func() {
-			for n, v := 0, &twins[i]; v.Seq < cursor+100 && time.Now().Before(giveUp) && s.ctx.Err() == nil; n++ {
+			for n, v := 0, &twins[i]; v.Seq < cursor+100 && trying.Err() == nil; n++ {
 				v.move(sleepers[(i+n)%len(sleepers)])
 			}
 		})
@@ -89,7 +89,7 @@ func rollbackUnseen(s *stage) {
 // startInNewTenant makes a tenant, and starts a VM at its first address. In each
 // history the tenant gets the next id, which may be the same.
 func (s *stage) startInNewTenant(tenant, host string) *vm {
-	ctx, cancel := context.WithTimeout(s.ctx, deadline)
+	ctx, cancel := s.within(deadline)
 	defer cancel()
 	steps := []workload.Step{{Op: workload.Tenant, Tenant: tenant, CIDR: theirCIDR}}
 	_ = s.replayer.Setup(ctx, s.renamed(steps)) // if it fails, so does the start
@@ -122,7 +122,7 @@ func snapshotDir(node *lab.Node) string { return node.DataDir + ".snapshot" }
 
 // untilNoServerWaits returns once every control server has a leader, and trusts its own disk.
 func (s *stage) untilNoServerWaits() {
-	ctx, cancel := context.WithTimeout(s.ctx, 15*time.Second)
+	ctx, cancel := s.within(15 * time.Second)
 	defer cancel()
 	for server := 0; server < s.fleet.Controls; {
 		status, err := s.client.On(server).Status(ctx)

@@ -1,11 +1,11 @@
 package check
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/lab"
 	"github.com/kestrel-mobile/perch/internal/workload"
 )
@@ -21,7 +21,9 @@ func rollingRestart(s *stage) {
 	var writes int
 	var slowest time.Duration
 	s.onWrite.Store(new(func(w workload.Write) {
-		s.expect(w.Err == nil, "the write '%s %s/%s' failed: %v", w.Op, w.Tenant, w.VM, w.Err)
+		// After a stall of the machine, hosts can be called down for a moment. The judge says for how long.
+		hostDown := api.CodeOf(w.Err) == api.CodeHostDown && s.stalls.since(w.Sent)
+		s.expect(w.Err == nil || hostDown, "the write '%s %s/%s' failed: %v", w.Op, w.Tenant, w.VM, w.Err)
 		mu.Lock()
 		defer mu.Unlock()
 		writes, slowest = writes+1, max(slowest, w.Answered.Sub(w.Sent))
@@ -52,7 +54,7 @@ func rollingRestart(s *stage) {
 // roll restarts some nodes gracefully, and waits until they say that they are ready.
 func (s *stage) roll(group names) {
 	s.apply(lab.Fault{Op: lab.Restart, Nodes: group, Graceful: true})
-	ctx, cancel := context.WithTimeout(s.ctx, readyLimit)
+	ctx, cancel := s.within(readyLimit)
 	defer cancel()
 	nodes, _ := s.lab.Select(group...) // they are the fleet's own names
 	err := s.lab.AwaitReady(ctx, nodes...)

@@ -69,10 +69,14 @@ func (s *stage) reflectors() (one string, others names) {
 // controls returns the control servers, with the leader first.
 func (s *stage) controls() names {
 	all := s.shuffled(allControls)
-	ctx, cancel := context.WithTimeout(s.ctx, deadline)
-	defer cancel()
-	leader, err := s.lab.Leader(ctx)
-	if err != nil {
+	var leader *lab.Node
+	found := s.attempt(func() bool {
+		ctx, cancel := context.WithTimeout(s.ctx, deadline)
+		defer cancel()
+		leader, _ = s.lab.Leader(ctx)
+		return leader != nil
+	})
+	if !found {
 		s.expect(false, "there was no leader to aim at")
 		return all
 	}

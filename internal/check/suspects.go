@@ -59,6 +59,17 @@ func (a *aim) faulted(f record.Fault) {
 	}
 }
 
+// stalled probes from and to every host, the moment that it must have caught up after a stall of the machine.
+func (a *aim) stalled(end time.Time) {
+	hosts := make([]uint32, a.hosts)
+	for i := range hosts {
+		hosts[i] = uint32(i + 1)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.repaired(time.Until(end.Add(deadline)), hosts)
+}
+
 // followUp asks some hosts about the latest changes the moment that a fault is in
 // force, and again later. If it took their last reflector, the first answers are
 // what they last did, and they must keep to that. The caller holds a.mu.

@@ -41,18 +41,21 @@ func (v *vm) write(r record.Request) *vm {
 	}
 	s := v.stage
 	r.Tenant, r.VM, r.IfMatch, r.Key = v.tenant, v.name, v.Seq, rand.Text()[:12]
-	for server, began := mathrand.N(s.fleet.Controls), time.Now(); ; server++ {
-		a := s.caller.try(s.ctx, server%s.fleet.Controls, r)
-		if a.Succeeded() {
-			v.Placement = a.Got
-			return v
+	var a *record.Attempt
+	saved := s.attempt(func() bool {
+		for server, began := mathrand.N(s.fleet.Controls), time.Now(); ; server++ {
+			a = s.caller.try(s.ctx, server%s.fleet.Controls, r)
+			final := a.Succeeded() || a.Status/100 == 4 && a.Status != http.StatusTooManyRequests
+			if final || time.Since(began) > deadline || !sleep(s.ctx, 50*time.Millisecond) {
+				return a.Succeeded()
+			}
 		}
-		final := a.Status/100 == 4 && a.Status != http.StatusTooManyRequests
-		if final || time.Since(began) > deadline || !sleep(s.ctx, 50*time.Millisecond) {
-			s.expect(false, "the %s of %s got %d %s%s", r.Verb, v.name, a.Status, a.Code, a.Error)
-			return v
-		}
+	})
+	if saved {
+		v.Placement = a.Got
 	}
+	s.expect(saved, "the %s of %s got %d %s%s", r.Verb, v.name, a.Status, a.Code, a.Error)
+	return v
 }
 
 // shots aims at the VM's address from each of the hosts.
@@ -79,7 +82,7 @@ func (v *vm) watch(seconds float64, hosts ...string) *vm {
 	}
 	s, shots, target := v.stage, v.shots(hosts...), v.target()
 	go func() {
-		ctx, cancel := context.WithTimeout(s.ctx, time.Duration(seconds*float64(time.Second)))
+		ctx, cancel := s.within(time.Duration(seconds * float64(time.Second)))
 		defer cancel()
 		for sleep(ctx, 10*time.Millisecond) {
 			s.aim.fire(shots)

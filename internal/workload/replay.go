@@ -38,6 +38,9 @@ type Options struct {
 	OnAttempt func(Attempt)
 	Servers   int
 
+	// Sleep, if set, is how Play waits for a write's time after began. It reports whether ctx is still live.
+	Sleep func(ctx context.Context, began time.Time, at time.Duration) bool
+
 	OnWrite func(Write) // once for each write; those of one VM come in order
 	OnFault func(Fault)
 }
@@ -89,6 +92,11 @@ type Replayer struct {
 // NewReplayer returns a replayer that knows of no VM yet.
 func NewReplayer(o Options) *Replayer {
 	o.Patience, o.Servers = cmp.Or(o.Patience, time.Minute), cmp.Or(o.Servers, 1)
+	if o.Sleep == nil {
+		o.Sleep = func(ctx context.Context, began time.Time, at time.Duration) bool {
+			return SleepUntil(ctx, began.Add(at))
+		}
+	}
 	return &Replayer{Options: o, keyPrefix: rand.Text()[:10], lanes: map[vmKey]*lane{}, stops: map[string]map[*job]bool{}}
 }
 
@@ -145,8 +153,8 @@ func (r *Replayer) Play(ctx context.Context, began time.Time, steps []Step) erro
 	}
 	p.run(func() {
 		for _, s := range steps {
-			if due := began.Add(s.At); s.Op.IsWrite() && SleepUntil(ctx, due) {
-				p.admit(s, due)
+			if s.Op.IsWrite() && r.Sleep(ctx, began, s.At) {
+				p.admit(s, began.Add(s.At))
 			}
 		}
 	})

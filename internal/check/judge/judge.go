@@ -61,6 +61,9 @@ type Verdict struct {
 	Promises []Promise `json:"promises"`
 	Problems []string  `json:"problems,omitempty"`
 
+	// Stalls tells of each time that the machine stood still. They are not counted in Faults.
+	Stalls []string `json:"stalls,omitempty"`
+
 	Faults   int `json:"faults"`
 	Attempts int `json:"attempts"`
 	Changes  int `json:"changes"` // saved in the timed part
@@ -125,13 +128,21 @@ func Judge(r *record.Record) (*Verdict, error) {
 		sightings: map[vantage]sighting{},
 		verdict: &Verdict{
 			Scenario: r.Scenario, Hosts: r.Fleet.Hosts, Seed: r.Seed, Seconds: r.Ended.Sub(r.Began).Seconds(),
-			Promises: make([]Promise, len(Promises)), Problems: slices.Clone(r.Problems), Faults: len(r.Faults),
+			Promises: make([]Promise, len(Promises)), Problems: slices.Clone(r.Problems),
 			ClockErrorMS: r.ClockError.Seconds() * 1000, LongestStallMS: r.LongestStall.Seconds() * 1000,
 		},
 	}
 	for i, name := range Promises {
 		j.verdict.Promises[i].Name = name
 		j.promises[name] = &j.verdict.Promises[i]
+	}
+
+	for _, f := range schedule.faults {
+		if f.Op == record.Stall {
+			j.verdict.Stalls = append(j.verdict.Stalls, fmt.Sprintf("%s: at %s (%s) %s", r.Scenario, j.clock(f.Begin), f.Begin.Wall(), f))
+		} else {
+			j.verdict.Faults++
+		}
 	}
 
 	vms := map[vmName][]*record.Attempt{}

@@ -36,6 +36,10 @@ func newSchedule(run record.Run, faults []record.Fault) (*schedule, error) {
 		fault.Begin = fault.Begin.Add(-run.ClockError)
 		fault.End = fault.End.Add(run.ClockError)
 		applied = max(applied, fault.End)
+		if fault.Op == record.Stall {
+			s.addStall(fault.Begin, applied)
+			continue
+		}
 		steps := []record.Fault{fault}
 		if fault.Op == workload.Restart { // which first kills a node that is still there
 			steps = []record.Fault{{Op: workload.Kill, Nodes: fault.Nodes}, fault}
@@ -52,6 +56,14 @@ func newSchedule(run record.Run, faults []record.Fault) (*schedule, error) {
 	}
 	s.quorum = newQuorum(s, run.Began, run.Ended)
 	return s, nil
+}
+
+// addStall adds a pause of every node and its end, each of which may have come at any time
+// from begin to end. So a promise is owed then only if it is owed both of paused and of running nodes.
+func (s *schedule) addStall(begin, end record.Time) {
+	last := &s.periods[len(s.periods)-1]
+	last.until = end
+	s.periods = append(s.periods, period{last.stalled(), begin, end}, period{last.state, begin, never})
 }
 
 // first returns the index of the first period that may have lasted until t.

@@ -159,6 +159,14 @@ func (s *state) after(f record.Fault) (*state, error) {
 	return next, nil
 }
 
+// stalled returns the state with every running node paused.
+func (s *state) stalled() *state {
+	next, _ := s.after(record.Fault{Op: workload.Pause, Nodes: s.Nodes()}) // they are the fleet's own names
+	// A scenario must put its promises to the test under faults of its own.
+	next.faulty = s.faulty
+	return next
+}
+
 func (s *state) derive() {
 	s.faulty = len(s.cuts) > 0 || s.diskFull != 0 || s.flooded || s.rolledBack || slices.Max(s.status) != running
 

@@ -5,6 +5,7 @@
 package record
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"strconv"
@@ -61,7 +62,7 @@ type Run struct {
 	// node that ended by itself.
 	Problems []string `json:"problems,omitempty"`
 	// LongestStall is the longest that the checker itself was kept from running.
-	// It excuses nothing, but tells a reader whether the machine was too busy.
+	// It excuses nothing, but tells a reader whether the machine was too busy. See also [Stall].
 	LongestStall time.Duration `json:"longest_stall"`
 }
 
@@ -193,6 +194,9 @@ const (
 	Flood    workload.Op = "flood" // more writes are sent than can be taken, until Calm
 	Calm     workload.Op = "calm"
 	Snapshot workload.Op = "snapshot" // the node's disk is kept as it is, with its files' times
+	// Stall says that from Begin to End the whole machine stood still or crawled,
+	// so that any node may have been paused at any moment. It names no nodes.
+	Stall workload.Op = "stall"
 )
 
 // DiskSnapshot is the disk of a restart that puts every control server and
@@ -210,12 +214,17 @@ type Fault struct {
 	OneWay  bool        `json:"one_way,omitempty"`
 	Disk    string      `json:"disk,omitempty"`
 	Percent float64     `json:"percent,omitempty"` // of a loss
+
+	Evidence string `json:"evidence,omitempty"` // that a stall was the machine's
 }
 
 // String gives the fault in a few words.
 func (f Fault) String() string {
 	if f.Op == workload.Loss {
 		return fmt.Sprintf("loss %v%%", f.Percent)
+	}
+	if f.Op == Stall {
+		return fmt.Sprintf("the machine stalled for %.1f s (%s)", f.End.Sub(f.Begin).Seconds(), cmp.Or(f.Evidence, "no evidence is given"))
 	}
 	words := string(f.Op) + " " + few(f.Nodes)
 	if len(f.From) > 0 {
