@@ -137,12 +137,9 @@ func Judge(r *record.Record) (*Verdict, error) {
 		j.promises[name] = &j.verdict.Promises[i]
 	}
 
-	for _, f := range schedule.faults {
-		if f.Op == record.Stall {
-			j.verdict.Stalls = append(j.verdict.Stalls, fmt.Sprintf("%s: at %s (%s) %s", r.Scenario, j.clock(f.Begin), f.Begin.Wall(), f))
-		} else {
-			j.verdict.Faults++
-		}
+	j.verdict.Faults = len(r.Faults) - len(schedule.stalls)
+	for _, f := range schedule.stalls {
+		j.verdict.Stalls = append(j.verdict.Stalls, fmt.Sprintf("%s: at %s (%s) %s", r.Scenario, j.clock(f.Begin), f.Begin.Wall(), f))
 	}
 
 	vms := map[vmName][]*record.Attempt{}
@@ -192,7 +189,7 @@ func (j *judge) conclude() {
 func (j *judge) check(promise string, at record.Time, held bool, story func() string) {
 	p := j.promises[promise]
 	p.Checked++
-	if !j.schedule.surely(at.Add(-aftermath), at, (*state).healthy) {
+	if !j.schedule.surely(j.schedule.earlier(at, aftermath), at, (*state).healthy) {
 		p.UnderFault++
 	}
 	if held {

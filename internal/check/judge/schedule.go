@@ -16,6 +16,7 @@ import (
 type schedule struct {
 	fleet
 	faults  []record.Fault // by Begin
+	stalls  []record.Fault // those of them that are stalls of the machine
 	periods []period       // from and until both rise; the first is from always, the last until never
 	quorum  quorum
 }
@@ -37,6 +38,7 @@ func newSchedule(run record.Run, faults []record.Fault) (*schedule, error) {
 		fault.End = fault.End.Add(run.ClockError)
 		applied = max(applied, fault.End)
 		if fault.Op == record.Stall {
+			s.stalls = append(s.stalls, fault)
 			s.addStall(fault.Begin, applied)
 			continue
 		}
@@ -64,6 +66,17 @@ func (s *schedule) addStall(begin, end record.Time) {
 	last := &s.periods[len(s.periods)-1]
 	last.until = end
 	s.periods = append(s.periods, period{last.stalled(), begin, end}, period{last.state, begin, never})
+}
+
+// earlier returns the time d before t, where stalls of the machine do not count.
+func (s *schedule) earlier(t record.Time, d time.Duration) record.Time {
+	for _, f := range slices.Backward(s.stalls) {
+		if f.Begin < t && f.End > t.Add(-d) {
+			d -= max(0, t.Sub(f.End))
+			t = f.Begin
+		}
+	}
+	return t.Add(-d)
 }
 
 // first returns the index of the first period that may have lasted until t.

@@ -121,3 +121,19 @@ func TestAStallIsToldAndPutsNoPromiseToTheTest(t *testing.T) {
 		t.Errorf("a promise that was checked only after a stall counted as tested under a fault: %+v", v)
 	}
 }
+
+func TestAStallDoesNotUseUpTheTimeAfterAFault(t *testing.T) {
+	for probed, ok := range map[float64]bool{27.9: true, 28.1: false} {
+		s := new(sketch)
+		s.start(0, 1, 10)
+		s.fault(4, "cut host-5")
+		s.fault(8, "heal")
+		s.stall(10, 20)
+		s.probe(probed, 5, forward(1, 0), deliver(10))
+		r := s.record()
+		r.Exercises = []string{Converged}
+		if v, _ := Judge(r); v.OK != ok {
+			t.Errorf("a probe at %v s counted as made just after the fault: %v", probed, v.OK)
+		}
+	}
+}
