@@ -209,6 +209,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [302](bug-302-restored-server-cannot-note-its-start.md) | a restored server that could not write `started` never starts again | fixed |
 | [303](bug-303-joined-server-finds-a-restore.md) | a server that has joined takes over from a restore in its data directory | fixed |
 | [304](bug-304-restored-server-goes-back.md) | a restored server that is put back to its disk from before its first start is not refilled | fixed |
+| [310](bug-310-the-machine-stood-still.md) | `perch check` holds against Perch the time in which the machine stood still | fixed |
 | [315](bug-315-stalling-reflector-keeps-a-dead-host.md) | one reflector that keeps stalling keeps a dead host's routes on every host | fixed |
 | [316](bug-316-host-that-returns-headless.md) | a host that comes back headless is reached late by some hosts | fixed |
 | [317](bug-317-snapshot-over-the-limit.md) | a host that restarts never gets ready if the table is over 32 MB | fixed |

@@ -506,3 +506,7 @@ After that reading, the protocols of hosts and control servers were given the nu
 Another reader, who wrote none of them, found that the two tests which replaced `TestAFloodKeepsItsPaceBesideATenantThatWritesLittle` were **not as strict**: nothing asked any longer that a flood keeps its pace beside 5 writes a second.
 The old test is back, unchanged, beside the new ones. It fails as expected, with 9,000 ops a second. A sentence of `docs/api.md` had been narrowed to fit the fault, and is back as well.
 That reader found none of the other changes to tests in these commits laxer.
+
+## A stall of the whole machine
+
+CI failed because its machine was stopped. The check now records that as a fault, if it has evidence. [Bug 310](bug-310-the-machine-stood-still.md) says what is then still judged, and what is not.
