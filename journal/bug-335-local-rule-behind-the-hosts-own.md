@@ -20,7 +20,7 @@ It looks again in between, for a rule that was added meanwhile, and it finishes 
 ## Test
 
 `TestAHostsOwnRulesKeepTheirOrder`. Without the fix: `the host is not reached at its own address`. `TestAMoveOfRulesThatIsDisturbedEndsInOrder` and `TestARuleThatCannotBeMovedIsNamedAndKept` try the edges.
-The tester's `checks/routing/hosts-own-rules-stay-behind-the-local-one` passed, in one run. Nobody else has tried to break the fix yet.
+The tester's `checks/routing/hosts-own-rules-stay-behind-the-local-one` passed, in one run.
 
 ## Cost
 
@@ -29,3 +29,7 @@ Linux deletes the first rule that fits a request, so rules that name one table g
 A bare `from all goto` with priority 0 or 1 fits Perch's own rules, and cannot be moved. The agent says so, and wires no port while it is in the way.
 
 A host that has already met the bug keeps its wrong order: delete its rules with priority 0 and add them again, or boot it.
+
+## Second reading
+
+The tester could not break it. 13 sets of rules with no priority, such as `wg-quick`'s, kept their order while ports were wired. Rules that their owner deleted meanwhile stayed deleted, in 6 runs with 9,900 rules.

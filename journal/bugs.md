@@ -222,6 +222,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [337](bug-337-rules-with-no-priority.md) | a host's own rules with no priority come in the order of adding | open |
 | [338](bug-338-empty-flag-or-variable.md) | an empty flag or variable sends a command to the usual cluster, as its admin | fixed |
 | [339](bug-339-settings-lose-their-owner.md) | a command under sudo locks others out of the client settings | fixed |
+| [340](bug-340-key-of-a-batch.md) | a batch's key is taken for another write | partly fixed |
 | [341](bug-341-ipsec-policy-drops-tenants.md) | a host's own IPsec policy cuts its VMs off | fixed |
 | [342](bug-342-arp-settings-noticed-late.md) | a global ARP setting cuts VMs off for minutes before anyone is told | fixed |
 | [345](bug-345-removal-counts-on-a-detour.md) | a control server is removed though the others reach each other only through it | fixed |

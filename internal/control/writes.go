@@ -193,16 +193,21 @@ func (s *server) batch(ctx context.Context, in *batch) (*saved[api.BatchResults]
 	if n := len(in.Body.Ops); n == 0 || n > api.MaxBatch {
 		return nil, failure(intent.Refusal(http.StatusUnprocessableEntity, api.CodeInvalid, "a batch cannot have %d ops: send from 1 to %d", n, api.MaxBatch))
 	}
-	key := in.Key
-	if len(key)+len("#999") > intent.MaxKeyLen { // there is no room for an op's number
-		key = api.HashSecret(key)
+	// The first op that needs a key takes the batch's own, so that no other write can.
+	// The others' keys have a line break, which no header's can have.
+	stem := in.Key
+	if len(stem)+len("\n999") > intent.MaxKeyLen { // there is no room for an op's number
+		stem = api.HashSecret(stem)
 	}
+	var takenKey string
 	ops := make([]api.Op, len(in.Body.Ops))
 	refusals := make([]*api.Problem, len(ops))
 	for i, op := range in.Body.Ops {
 		ops[i] = op.Op
-		if op.Key == "" && key != "" {
-			ops[i].Key = key + "#" + strconv.Itoa(i)
+		if op.Key == "" && takenKey == "" {
+			ops[i].Key, takenKey = in.Key, in.Key
+		} else if op.Key == "" {
+			ops[i].Key = stem + "\n" + strconv.Itoa(i)
 		}
 		if op.IfMatch != nil {
 			ops[i].IfMatch = *op.IfMatch
@@ -214,7 +219,7 @@ func (s *server) batch(ctx context.Context, in *batch) (*saved[api.BatchResults]
 			refusals[i] = intent.Refusal(http.StatusUnprocessableEntity, api.CodeInvalid, "the set_quota has no max_vms: give a number, or use delete_quota for no quota")
 		}
 	}
-	results, status, problem := s.write(ctx, ops, refusals, in.Wait != "")
+	results, status, problem := s.write(ctx, ops, refusals, takenKey, in.Wait != "")
 	return &saved[api.BatchResults]{status, &api.BatchResults{Results: results}}, failure(problem)
 }
 
@@ -230,7 +235,7 @@ func (s *server) writeOne(ctx context.Context, options WriteOptions, op api.Op) 
 	if problem := options.addTo(&op); problem != nil {
 		return api.Result{}, failure(problem)
 	}
-	results, status, problem := s.write(ctx, []api.Op{op}, []*api.Problem{nil}, options.Wait != "")
+	results, status, problem := s.write(ctx, []api.Op{op}, []*api.Problem{nil}, "", options.Wait != "")
 	if problem != nil {
 		return api.Result{}, failure(problem)
 	}

@@ -45,9 +45,59 @@ func TestARepeatedBatchGetsItsFirstAnswer(t *testing.T) {
 	if w := r.curl("GET /v1/tenants/blue/vms/web", ""); w.Code != http.StatusOK {
 		t.Errorf("a read of the VM that both answers confirm got %d", w.Code)
 	}
-	if w := r.curl("DELETE /v1/tenants/blue/vms/web", "", "Idempotency-Key: k#0"); w.Code != http.StatusOK {
+	if w := r.curl("DELETE /v1/tenants/blue/vms/web", "", "Idempotency-Key: k"); w.Code != http.StatusOK {
 		t.Errorf("outside that batch, the refused op's key got %d", w.Code)
 	}
+}
+
+// starts sends a batch that starts VMs, and returns each op's status, or else the whole batch's.
+func (r *rig) starts(key string, vms ...string) []int {
+	var ops []string
+	for _, vm := range vms {
+		ops = append(ops, fmt.Sprintf(`{"op": "start", "tenant": "blue", "vm": %q, "host": "host-1"}`, vm))
+	}
+	w := r.curl("POST /v1/batch", `{"ops": [`+strings.Join(ops, ",")+`]}`, "Idempotency-Key: "+key)
+	if w.Code != http.StatusOK {
+		return []int{w.Code}
+	}
+	return statusesOf(w)
+}
+
+func TestABatchsKeyIsForNoOtherWrite(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	single := func(key, vm string) []int {
+		return []int{r.curl("POST /v1/tenants/blue/vms", fmt.Sprintf(`{"name": %q, "host": "host-1"}`, vm), "Idempotency-Key: "+key).Code}
+	}
+	r.curl("GET /v1/tenants/blue", "") // after which the server knows that it is up to date
+	long := strings.Repeat("k", intent.MaxKeyLen)
+	for what, step := range map[string]struct {
+		got  [][]int
+		want string
+	}{
+		"a single write, then batches":   {[][]int{single("k1", "a"), r.starts("k1", "b"), r.starts("k1", "b", "c")}, "[[200] [422] [422]]"},
+		"a batch, then a single write":   {[][]int{r.starts("k2", "d", "e"), single("k2", "f")}, "[[200 200] [422]]"},
+		"a batch, then a longer one":     {[][]int{r.starts("k3", "g"), r.starts("k3", "h", "i")}, "[[200] [422]]"},
+		"a batch, then a key like op's":  {[][]int{r.starts("job", "j", "k"), single("job#1", "l")}, "[[200 200] [200]]"},
+		"a long key, repeated and again": {[][]int{r.starts(long, "m", "n"), r.starts(long, "m", "n"), single(long, "o")}, "[[200 200] [200 200] [422]]"},
+		"a repeat whose key was taken":   {[][]int{r.starts("k4", "a", "p"), single("k4", "q"), r.starts("k4", "a", "p")}, "[[409 200] [200] [409 200]]"},
+	} {
+		if got := fmt.Sprint(step.got); got != step.want {
+			t.Errorf("%s: got %s, want %s", what, got, step.want)
+		}
+	}
+}
+
+func TestABatchsKeyIsForNoLongerBatchThatBeginsAlike(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	r.starts("k", "a", "b")
+	knownbug.Expect(t, knownbug.Bug{ID: "340", Failure: "got [200 200 200]"}, func() error {
+		if got := r.starts("k", "a", "b", "c"); got[len(got)-1] != http.StatusUnprocessableEntity {
+			return fmt.Errorf("a longer batch with the same key got %v", got)
+		}
+		return nil
+	})
 }
 
 // The cost of the cure of bug 3: a refusal is not to be remembered.

@@ -165,6 +165,26 @@ func (s *State) AddsKeys(token *Token, ops []Op) bool {
 	})
 }
 
+// CheckBatchKey refuses a batch whose key has saved another write. A repeat is owed its first answers, and is not refused.
+func (s *State) CheckBatchKey(token *Token, batchKey string, ops []Op) *api.Problem {
+	scope := s.keyScopeOf(token)
+	key, _ := digestsOf(scope, batchKey, nil)
+	r, used := s.receipts.find(scope, key)
+	isRepeat := func(op Op) bool {
+		_, request := digests(scope, op.Op)
+		_, refused := s.receipts.find(scope, op.InBatch)
+		return request == r.request || refused
+	}
+	if !used || slices.ContainsFunc(ops, isRepeat) {
+		return nil
+	}
+	return keyReused(batchKey)
+}
+
+func keyReused(key string) *api.Problem {
+	return Refusal(http.StatusUnprocessableEntity, api.CodeKeyReused, "the idempotency key %q has saved a different request: use a new key for each write", key)
+}
+
 // keep remembers an answer under a key of the author's scope.
 func (s *State) keep(key, request uint64, r receipt) {
 	s.lastKey++

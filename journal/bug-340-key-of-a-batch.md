@@ -1,0 +1,35 @@
+# Bug 340: a batch's key is taken for another write
+
+State: partly fixed
+
+## How it showed
+
+Found by the tester of the clients and connectors. A key that had saved a single write also saved a batch, and the reverse, with 200 and not 422. Another, longer batch with a used key was half done.
+And a write with the new key `job#1` got 422 after a batch with the key `job`.
+
+## Cause
+
+The ops of a batch with the key `job` got the keys `job#0`, `job#1` and so on, which callers can use too. `job` itself was never recorded.
+
+## Fix
+
+The first op with no key of its own takes the batch's key. The others' keys have a line break in place of `#`, which no header can hold.
+A server that knows the key to have saved another write refuses the whole batch with 422, before the log. It does not refuse a repeat.
+
+### What is left
+
+The log knows each op by itself. So the further ops of a longer batch that begins with the same op are saved. So are those of any other batch, on a server that has not yet heard of the key's first use. And the key stays free if the first op was refused.
+
+To mend those, the log must record which batch a key stands for. That changes what a command does, and so the format's version, and no data directory or backup of today could be read.
+It was not done, as no write is lost or done twice, and it takes a caller who uses one key for two requests.
+
+## Test
+
+`TestABatchsKeyIsForNoOtherWrite` failed in five of its six cases without the fix. `TestABatchsKeyIsForNoLongerBatchThatBeginsAlike` is expected to fail.
+`TestARepeatedBatchGetsItsFirstAnswer` sends a refused op alone under the key that it had in its batch, which is now `k` and not `k#0`.
+The tester's `checks/api/key-of-a-batch-is-for-no-other-write` passed, in one run. Nobody else has tried to break the fix yet.
+
+## Cost
+
+The ops' keys have changed. A batch with an `Idempotency-Key` header that one version saved, and that is sent again to the other, is done again. So send no such repeat across this upgrade.
+The Go client and `perch` give each op its own key, and are not affected.
