@@ -210,5 +210,5 @@ func (a *agent) Receive(tenant route.TenantID, dst netip.Addr, from netip.AddrPo
 		return fib.Decision{Result: probe.NotReady}, true
 	}
 	sender, ok := a.table.HostAt(from)
-	return a.table.Receive(tenant, dst, sender, relayed), ok
+	return a.table.Receive(tenant, dst, sender, relayed), ok && !a.table.MayBeLockedOut(sender)
 }

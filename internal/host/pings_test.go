@@ -77,3 +77,25 @@ func TestANewHostProvesItselfToAHeadlessOne(t *testing.T) {
 		}
 	}
 }
+
+// Bug 322. Host 2 is removed, and its machine joins as host 4. A restore then brings host 2 back.
+func TestAHostThatJoinedSinceTheBackupDoesNotPassForTheOneAtItsAddress(t *testing.T) {
+	authority, _ := pki.NewAuthority()
+	a := readyAgent(t, authority, pki.Host, 3)
+	expect := func(want bool, when string) {
+		t.Helper()
+		_, standIn := a.Receive(1, netip.MustParseAddr("10.0.0.1"), tunnelOf(2), false)
+		if kernel := !a.table.Neighbours()[2].Unstarted; standIn != want || kernel != want {
+			t.Errorf("%s, a stand-in takes its packets: %v; a kernel: %v", when, standIn, kernel)
+		}
+	}
+	a.table.SetUp(route.HostSet{0b1110})
+	a.table.Apply(&wire.Update{From: 3, To: 5, Hosts: []route.Host{{ID: 2, Seq: 4}, {ID: 4, Seq: 5, Addr: tunnelOf(2)}}})
+	a.table.SetUp(route.HostSet{0b11010})
+	seq, _ := route.Epoch(1).Start()
+	a.table.Apply(&wire.Update{To: seq, Snapshot: true, Hosts: []route.Host{{ID: 2, Seq: 2, Addr: tunnelOf(2)}, {ID: 3, Seq: 3, Addr: tunnelOf(3)}}})
+	expect(false, "after the restore")
+	a.table.SetUp(route.HostSet{0b1100})
+	a.table.SetUp(route.HostSet{0b1000})
+	expect(true, "once host 2 itself has been up")
+}
