@@ -1,6 +1,6 @@
 # Bug 131: every server and reflector is resumed, and a host that holds a lost write cannot show it
 
-State: partly fixed. Open if every such host stays away for 131,072 changes
+State: partly fixed. Open if the servers' clocks hide the gap, and every such host stays away for 131,072 changes
 
 Found by a developer, by reading or reasoning.
 
@@ -19,19 +19,32 @@ A checkpoint also has a running checksum of every command that made a change, an
 A reflector gives no routes to a host whose sum differs, and passes the claim on. The log then halts, as for any lost change.
 A host cannot make a sum up, and the sums of one history follow from its log alone. So neither a hostile host nor a healthy one halts the cluster.
 
-**What is left.** A checkpoint that is older than the kept sums is judged by its branch and term, as before. Resumed reflectors have lost every session, so hosts that are not cut off dial within seconds.
-No fixed amount of memory can check every old checkpoint, since each change could have been another. Servers could keep the sums from around the moment at which each absent host left. That was not built.
+A checkpoint that is older than the kept sums is judged by its branch and term. So a server whose clocks show that it has not run for over a minute now begins a branch before its next write (`internal/control/resumed.go`).
+A resumed machine sees such a gap as soon as its date is set. Branches are kept for the whole epoch, so a host can then show the loss however late it returns.
+As after a restart, the next tenant id jumps too. Before, the resumed servers gave the id of a lost tenant to another, and that could mix their packets until the halt.
+
+**What is left.** The snapshot is under a minute old, or the servers write again before their date is set. Then the lost changes that have the same seqs as those writes are known only by the sums.
+Resumed reflectors have lost every session, so hosts that are not cut off dial within seconds.
+
+**Keeping sums for absent hosts** was worked through on paper, and not built. The servers would keep the sums from around the change at which each host was last heard.
+But the resumed servers last heard it at the snapshot, or before. It went on taking changes for as long as the lost history lasted, and its checkpoint can be any of those.
+So they would need every sum since it left: 104 MB a day at the peak, in each snapshot, for as long as one host is dead. With any limit, the same case is left beyond that limit.
+Nor can they halt for a checkpoint that a host "cannot have had": a host can get one from a reflector that is cut off, or a hostile one from any other host.
+In general, servers that cannot tell when they were resumed must treat every change as the place of a fork, and must remember something of each. No fixed amount of memory does.
 
 ## Test
 
 `TestAHostShowsALostChangeThoughTheSameLeaderHasPassedIt` and `TestAResumedReflectorGivesAHostOfTheLostLifeNothingAndTheClusterHalts`, which joins the state, a publisher and a reflector.
 Without the comparison they printed `has not halted` and `the host got routes: true, halted: false`. `TestAHigherCheckpointHidesNoneOfALostLife` failed without either of its two rules.
-`TestNoCheckpointOfTheOnlyLifeHaltsIt` holds the other side. No real machine was resumed. `TestAHostShowsALostChangeHoweverFarTheSameLeaderHasPassedIt` is expected to fail.
+`TestNoCheckpointOfTheOnlyLifeHaltsIt` holds the other side. No real machine was resumed.
+`TestAHostShowsALostChangeForGoodIfTheResumedServerSeesTheGap` printed `a tenant has got the id of one that was lost` and `has not halted` without the new branch. `TestAFreezeThatLostNothingCostsOneBranch` holds its other side.
+`TestAHostShowsALostChangeHoweverFarTheSameLeaderHasPassedIt` is expected to fail.
 
 ## Cost
 
 The intent's format is 8, and the protocols are `perch-host/8` and `perch-control/8`. A checkpoint is up to 6 bytes longer. Each command that makes a change is encoded once more.
 The sums add up to 640 kB to a snapshot, and to the start of each session between a reflector and a control server.
+After a freeze of over a minute, or a step of the date by that much, a server's first write takes one more commit. The next tenant id then jumps, and the next host id skips 64.
 
 ## Second reading
 

@@ -56,6 +56,8 @@ type checkedLog struct {
 	// noRollback, if not nil, is store.Store.EndWithholding.
 	noRollback func(termSkips uint64) (term uint64)
 
+	thaw thawBranch
+
 	mu     sync.Mutex
 	latest *checkRun
 }
@@ -98,6 +100,7 @@ func newCheckedLog(s *server, log replicatedLog, termSkips func() uint64) *check
 		firstStart: noteStart(s.cfg),
 		termSkips:  termSkips,
 		started:    s.started,
+		thaw:       thawBranch{lastThaw: s.uptime.lastThaw, turn: make(chan struct{}, 1)},
 		latest:     newCheckRun(0, false),
 	}
 }
@@ -129,6 +132,9 @@ func (l *checkedLog) ProposeToBringReflector(ctx context.Context, cmd []byte) ([
 func (l *checkedLog) proposeBy(ctx context.Context, cmd []byte, propose func(context.Context, []byte) ([]byte, error)) ([]byte, error) {
 	run, err := l.admit(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := l.branchAfterThaw(ctx); err != nil {
 		return nil, err
 	}
 	reply, err := propose(ctx, cmd)
@@ -302,7 +308,11 @@ func (l *checkedLog) isNewCluster(ctx context.Context) bool {
 }
 
 func (l *checkedLog) beginBranch(ctx context.Context, skipIDs bool) bool {
-	return l.commit(ctx, intent.Command{Branch: &intent.NewBranch{ID: rand.Uint64() | 1, SkipIDs: skipIDs}}) == nil
+	return l.commit(ctx, newBranch(skipIDs)) == nil
+}
+
+func newBranch(skipIDs bool) intent.Command {
+	return intent.Command{Branch: &intent.NewBranch{ID: rand.Uint64() | 1, SkipIDs: skipIDs}}
 }
 
 // settleClaims puts the proven claims to the log, which halts if it lacks any of them.
