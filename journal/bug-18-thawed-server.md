@@ -53,3 +53,5 @@ Two false 503s showed once keys had begun to end. One met the first connection a
 The first is [bug 256](bug-256-first-connection-after-a-restart.md), which is fixed.
 
 The 503 does not take a whole minute: two missed beats are enough. It came after a cut of 50 s in 2 runs of 2, and not after one of 35 s. The README says so now. No cure for that was tried; it would take keys that last a beat longer.
+
+The 503's own text still said "for over a minute". It now names no time. A longer life for keys was weighed and left: it would move the 50 s to 80 s, and the refusal is true either way, as the write is not saved.
