@@ -18,7 +18,7 @@ Every node saved the new roster in its node directory, and the newer logs had no
 
 A roster that is committed while the server withholds changes is published only when that ends (`withholding.commitRoster`). Until then the leader makes no further change of members.
 
-A roster inside one of Raft's snapshots is still published at once. It would take a snapshot that is made during the check or the halt, in which the log hardly grows. That was not tried.
+A roster inside one of Raft's snapshots was still published at once: that is [bug 325](bug-325-snapshot-gives-away-a-roster.md).
 
 ## Test
 

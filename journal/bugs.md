@@ -218,6 +218,9 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [320](bug-320-listing-skips-a-rule.md) | a VM loses packets when another program deletes an ip rule just as the agent lists the rules | fixed |
 | [321](bug-321-flushed-neighbour.md) | the agent does not put back a flushed neighbour, or its tunnel's group | fixed |
 | [322](bug-322-host-passes-for-a-restored-one.md) | after a restore, a host that joined since the backup passes for the one that had its address | fixed |
+| [325](bug-325-snapshot-gives-away-a-roster.md) | a snapshot of the log gives away a roster that is withheld | fixed |
+| [326](bug-326-override-counts-the-dead.md) | an override counts servers and reflectors that have died since they answered | fixed |
+| [327](bug-327-override-that-a-restore-cannot-see.md) | after an override that no reflector saw, the old server confirms writes beside a restored one | partly fixed |
 | [335](bug-335-local-rule-behind-the-hosts-own.md) | starting a VM takes its host off the network, if the host has an `ip rule` with no priority | fixed |
 | [336](bug-336-early-rule-hides-the-gateway.md) | a host's own `ip rule` below priority 100 keeps its VMs from their gateway | fixed |
 | [337](bug-337-rules-with-no-priority.md) | a host's own rules with no priority come in the order of adding | open |

@@ -47,6 +47,7 @@ func (m *Mesh) notify(old roster.Member) bool {
 	defer context.AfterFunc(m.ctx, func() { conn.Close() })()
 	conn.SetDeadline(time.Now().Add(deadAfter))
 	var reply Ping
-	err = newClient(conn, pki.Control).Call(pingerName+".Ping", newPing(m.rosters, 0), &reply)
-	return err == nil && reply.Version >= members.Version
+	// With no version, the ping gets that server's roster back. An override may have given it a higher one that still has it.
+	err = newClient(conn, pki.Control).Call(pingerName+".Ping", Ping{Roster: &members}, &reply)
+	return err == nil && reply.Roster != nil && reply.Roster.Removed(old.Name)
 }

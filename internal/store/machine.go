@@ -71,6 +71,8 @@ type replica struct {
 	origin  uint64      // names this process in envelopes
 
 	withholding withholding
+	// withholdsRoster, if not nil, is [Store.withholdsRoster].
+	withholdsRoster func() bool
 	// replayed is Config.Replayed, for the entries up to replayEnd.
 	replayed  func()
 	replayEnd uint64
@@ -193,7 +195,12 @@ func (r *replica) settle(id uint64, out Outcome) {
 
 // Snapshot captures the machine behind its position, which may be past the one
 // that Raft has in mind while a new node replays.
+//
+// It fails while a roster is withheld, because whoever loads a snapshot publishes the roster in it.
 func (r *replica) Snapshot() (raft.FSMSnapshot, error) {
+	if r.withholdsRoster != nil && r.withholdsRoster() {
+		return nil, errors.New("a change of members waits for the check for a rollback")
+	}
 	state, err := r.machine.Snapshot()
 	return snapshot{r.position(), state}, err
 }

@@ -252,7 +252,7 @@ func (n *node) compact() {
 	var snapped uint64 // the index of the last snapshot
 	for due := int64(leastSnapshot); sleep(n.ctx, watchEvery); {
 		weight, applied := n.disk.unsnapped.Load(), n.raft.AppliedIndex()
-		if weight < due || applied <= snapped {
+		if weight < due || applied <= snapped || n.store.withholdsRoster() {
 			continue
 		}
 		// A tail is left for followers that are a moment behind.

@@ -50,15 +50,16 @@ func overrideRequested(dir string) bool {
 	return err == nil && info.Size() == 0 && time.Since(info.ModTime()) < overrideLife
 }
 
-// overridden returns the floor that the operator has asked for, if any.
-func (n *node) overridden(result finding) (floor guard.Mark, ok bool) {
-	if !result.HasMajority() || !overrideRequested(n.store.dir) {
+// overridden returns the floor that the operator has asked for, if it can be had. It goes by the result
+// of those who still answer. What the others said earlier only shows which epochs have been used.
+func (n *node) overridden(result, ever finding) (floor guard.Mark, ok bool) {
+	if !result.HasMajority() {
 		return floor, false
 	}
-	heard, floor := result.floor, result.ofServers
+	heard, floor := ever.floor, result.ofServers
 	// The roster remembers an epoch even if every data directory has forgotten it.
 	lost, _ := n.store.lostEpoch()
-	epoch := max(EpochOf(heard.Term), EpochOf(result.members.Version), lost) + 1
+	epoch := max(EpochOf(heard.Term), EpochOf(ever.members.Version), EpochOf(result.members.Version), lost) + 1
 	request := filepath.Join(n.store.dir, overrideFile)
 	var reason string
 	switch {
@@ -122,6 +123,31 @@ func (s *Store) DoesWithoutReflectors() bool {
 		_, waived := s.waivers.names.Load(m.Name)
 		return !waived
 	})
+}
+
+// A restoreWatch holds the roster for the pings of other control servers. An override that no reflector has seen
+// is unknown to a restore, whose roster may then have a version no higher than this server's, and so not replace it.
+// This server needs no reflector either, and would go on confirming writes beside the restored one. It stops instead.
+type restoreWatch struct {
+	roster.Holder
+	store *Store
+}
+
+// Offer implements [roster.Holder].
+func (w restoreWatch) Offer(r roster.Roster) error {
+	s := w.store
+	if r.Removed(s.name) && s.DoesWithoutReflectors() && nodedir.VerifyRoster(s.credentials, r) == nil {
+		// A roster with one of this server's fellows is no restore's: an override may have undone an ordinary removal.
+		own := s.Roster().Controls
+		isFellow := func(m roster.Member) bool {
+			i := own.Index(m.Name)
+			return i >= 0 && own[i].Addr == m.Addr // a restore may reuse a name that it has not heard of
+		}
+		if !slices.ContainsFunc(r.Controls, isFellow) {
+			s.close(s.errRemoved(r))
+		}
+	}
+	return w.Holder.Offer(r)
 }
 
 // seat returns how far a reflector counts.

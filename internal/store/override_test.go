@@ -150,6 +150,67 @@ func TestAnOverrideDoesWithoutReflectorsUntilTheyReturn(t *testing.T) {
 	}
 }
 
+// killInSightOf kills a member, and waits until a server has noticed.
+func (c *cluster) killInSightOf(server, name string) {
+	c.Helper()
+	c.kill(name)
+	c.until(name+" is out of reach", func() bool { return !c.node(server).mesh.Named(name).Up() })
+}
+
+// Bug 326. Such an override would take effect whenever a second server returned.
+func TestAnOverrideCountsNoServerThatHasDiedSinceItAnswered(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	c.kill(c.everyone()...)
+	c.start("c1", "c2")
+	c.awaitReason("c1", "silent: [c3 r1]")
+	c.killInSightOf("c1", "c2")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if err := Override(ctx, c.path("c1")); err == nil {
+		t.Error("one server of three runs, and it has taken an override")
+	}
+}
+
+// Bug 326.
+func TestAnOverrideDoesWithoutAReflectorThatHasDiedSinceItAnswered(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.copyDisk("c1")
+	c.write("c1", "lost")
+	c.settle()
+	c.putBack("c1")
+	c.awaitReason("c1", "its disk is old")
+	c.killInSightOf("c1", "r1")
+	c.override("", "c1")
+	c.write("c1", "after")
+}
+
+// Bug 327. No reflector saw the override, so the restore takes an epoch that is no later.
+func TestAnOverriddenServerWithNoReflectorStopsWhenARestoredOneReachesIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	old := c.rosterOf("c1")
+	c.kill(c.everyone()...)
+	c.start("c1")
+	c.override("cannot tell", "c1")
+	c.write("c1", "after the override")
+	c.until("c1 has a roster of the new epoch", func() bool { return EpochOf(c.rosterOf("c1").Version) == 1 })
+
+	restored := roster.Roster{Version: FirstOf(1), Controls: c.members("c2"), Reflectors: old.Reflectors, RemovedControls: old.Controls}
+	c.setRoster("c2", restored)
+	must(0, Seed(c.path("c2"), restored, must(new(history).Snapshot())))
+	c.start("c2")
+	ctx, cancel := context.WithTimeout(t.Context(), eventually)
+	defer cancel()
+	if why := c.node("c1").Wait(ctx); why == nil || !strings.Contains(why.Error(), "was removed") {
+		_, err := c.propose("c1", "doomed")
+		t.Fatalf("c1 has not stopped (%v), and a write through it got the error %v", why, err)
+	}
+	c.start("r1")
+	c.write("c2", "after the restore")
+}
+
 // The cost of the cure of bug 53. No reflector has noted the write, so none makes the servers wait for the one that has it.
 func TestAWriteAfterAnOverrideWithNoReflectorIsNoted(t *testing.T) {
 	t.Parallel()

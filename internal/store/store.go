@@ -165,7 +165,8 @@ func Open(cfg Config, machine Machine) (*Store, error) {
 	s.machine.withholding.withhold, s.machine.withholding.skip = cfg.Withhold, first.disk.vote.Unchecked
 	s.machine.replayed, s.machine.replayEnd = cfg.Replayed, first.commits.atStart.Index
 	s.machine.withholding.shown = cfg.OnceShown
-	s.workers.Go(func() { link.Serve(s.ctx, cfg.Endpoint, cfg.Rosters, Protocol, service{s}) })
+	s.machine.withholdsRoster = s.withholdsRoster
+	s.workers.Go(func() { link.Serve(s.ctx, cfg.Endpoint, restoreWatch{cfg.Rosters, s}, Protocol, service{s}) })
 	s.workers.Go(s.mesh.ServeDetours)
 	s.workers.Go(s.stopOnceRemoved)
 	if EpochOf(s.Roster().Version) > 0 {

@@ -40,12 +40,13 @@ type survey struct {
 	mu sync.Mutex
 	// The latest answer of each that is being asked; nil until it gives one.
 	servers, witnesses map[*link.Link]*Status
+	failing            map[*link.Link]bool // the last question got no answer
 }
 
 func (n *node) beginSurvey() *survey {
 	mark, seating := n.disk.seated()
 	sv := &survey{store: n.store, own: Status{Memory: guard.Memory{Mark: mark, Doubted: n.disk.doubted.Load()}, Members: seating.Roster}, began: time.Now(),
-		servers: map[*link.Link]*Status{}, witnesses: map[*link.Link]*Status{}}
+		servers: map[*link.Link]*Status{}, witnesses: map[*link.Link]*Status{}, failing: map[*link.Link]bool{}}
 	sv.ctx, sv.close = context.WithCancel(n.ctx)
 	sv.result() // which starts the asking
 	return sv
@@ -84,13 +85,31 @@ func (f finding) explain() string {
 }
 
 // result returns the answers so far, and starts to ask whomever they bring in.
-func (sv *survey) result() (f finding) {
+func (sv *survey) result() finding {
+	return sv.resultAmong(func(*link.Link) bool { return true })
+}
+
+// resultOfRunning is result without the answers of members that have since stopped answering.
+func (sv *survey) resultOfRunning() finding {
+	return sv.resultAmong(func(l *link.Link) bool { return l.Up() && !sv.failing[l] })
+}
+
+// resultAmong takes a member for silent unless it counts. It calls counts with sv.mu held.
+func (sv *survey) resultAmong(counts func(*link.Link) bool) (f finding) {
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
+	heard := map[*link.Link]*Status{}
+	for _, latest := range []map[*link.Link]*Status{sv.servers, sv.witnesses} {
+		for l, status := range latest {
+			if counts(l) {
+				heard[l] = status
+			}
+		}
+	}
 	furthest := sv.own
 	f.ofServers = sv.own.Mark
-	for _, status := range sv.servers {
-		if status != nil {
+	for l := range sv.servers {
+		if status := heard[l]; status != nil {
 			f.hasLeader = f.hasLeader || status.HasLeader
 			if f.ofServers = f.ofServers.Join(status.Mark); furthest.Last.Before(status.Last) {
 				furthest = *status
@@ -98,8 +117,8 @@ func (sv *survey) result() (f finding) {
 		}
 	}
 	f.floor = f.ofServers
-	for _, status := range sv.witnesses {
-		if status != nil {
+	for l := range sv.witnesses {
+		if status := heard[l]; status != nil {
 			f.floor = f.floor.Join(status.Mark)
 		}
 	}
@@ -117,10 +136,10 @@ func (sv *survey) result() (f finding) {
 
 	c := sv.store.convene(f.members)
 	f.Council, f.Doubted, f.Founding = c.Council, sv.own.Doubted, f.floor.Term <= 1 && f.members.Version <= 1
-	f.FromServers = sv.gather(&f, c.servers, sv.servers, func(l *link.Link) (Status, error) {
+	f.FromServers = sv.gather(&f, c.servers, sv.servers, heard, func(l *link.Link) (Status, error) {
 		return link.Call[Status](sv.ctx, l, "Status", true)
 	})
-	f.FromWitnesses = sv.gather(&f, c.witnesses, sv.witnesses, func(l *link.Link) (Status, error) {
+	f.FromWitnesses = sv.gather(&f, c.witnesses, sv.witnesses, heard, func(l *link.Link) (Status, error) {
 		return sv.askWitness(l)
 	})
 	for w, answer := range f.FromWitnesses {
@@ -152,26 +171,29 @@ func (sv *survey) askWitness(l *link.Link) (Status, error) {
 	return Status{Memory: reply.Memory}, nil
 }
 
-// gather returns the answers of some members, and sees to it that each is asked.
-func (sv *survey) gather(f *finding, links []*link.Link, latest map[*link.Link]*Status, ask func(*link.Link) (Status, error)) []guard.Answer {
+// gather returns what was heard from some members, and sees to it that each is asked, and its answer kept in latest.
+func (sv *survey) gather(f *finding, links []*link.Link, latest, heard map[*link.Link]*Status, ask func(*link.Link) (Status, error)) []guard.Answer {
 	keepAsking := func(l *link.Link) {
 		for ok := true; ok; ok = sleep(sv.ctx, retryEvery) {
-			if status, err := ask(l); err == nil {
-				sv.mu.Lock()
+			status, err := ask(l)
+			sv.mu.Lock()
+			sv.failing[l] = err != nil
+			if err == nil {
 				latest[l] = &status
-				sv.mu.Unlock()
+			}
+			sv.mu.Unlock()
+			if err == nil {
 				sleep(sv.ctx, surveyWait)
 			}
 		}
 	}
 	answers := make([]guard.Answer, len(links))
 	for i, l := range links {
-		status, asked := latest[l]
-		if !asked {
+		if _, asked := latest[l]; !asked {
 			latest[l] = nil
 			go keepAsking(l)
 		}
-		if status != nil {
+		if status := heard[l]; status != nil {
 			answers[i] = status.Answer()
 		} else if m, _ := f.members.Find(l.Name); seatOf[m.State] != guard.Out {
 			f.silent = append(f.silent, l.Name)
@@ -195,8 +217,11 @@ func (n *node) findFloor() (guard.Mark, roster.Roster, error) {
 		if len(f.silent) > 0 && waited < surveyWait || lonely && waited < lonelyWait {
 			continue
 		}
-		if forced, ok := n.overridden(f); ok {
-			return forced, f.members, nil
+		if overrideRequested(n.store.dir) {
+			running := sv.resultOfRunning()
+			if forced, ok := n.overridden(running, sv.result()); ok {
+				return forced, running.members, nil
+			}
 		}
 		// Even after a sure survey there may be no leader for a long time. But any
 		// answer could tell of an override, so the first is given a moment to come.

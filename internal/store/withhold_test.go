@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"os"
 	"slices"
 	"strings"
@@ -149,4 +150,47 @@ func TestAWithheldRemovalStopsNoWrites(t *testing.T) {
 	})
 	c.kill(followers[0])
 	c.write(stays, "alone")
+}
+
+// Bug 325. A roster in a snapshot is published at the next start, and by any server that is sent the snapshot.
+func TestNoSnapshotGivesAwayAWithheldRoster(t *testing.T) {
+	t.Parallel()
+	c := planCluster(t, 1, 2)
+	var withholding atomic.Bool
+	c.onceShown = func(publish func()) {
+		if !withholding.Load() {
+			publish()
+		}
+	}
+	c.start(c.everyone()...)
+	c.write("c1", "first")
+	c.settle()
+	s, before := c.node("c1").Store, c.rosterOf("c1").Version
+	withholding.Store(true)
+	ctx, giveUp := context.WithCancel(t.Context())
+	var removal sync.WaitGroup
+	removal.Go(func() {
+		for ctx.Err() == nil && !s.withholdsRoster() {
+			s.RemoveMember(ctx, "r2")
+		}
+	})
+	c.until("a roster is withheld", s.withholdsRoster)
+	giveUp()
+	removal.Wait()
+	c.write("c1", "second")
+	_ = s.running().raft.Snapshot().Error() // as if the log had grown enough
+
+	c.restart("c1", "kept")
+	c.expect("second", "c1")
+	if got := c.rosterOf("c1").Version; got != before {
+		t.Fatalf("version %d of the roster was withheld, and a restart has published it", got)
+	}
+
+	withholding.Store(false)
+	c.restart("c1", "kept")
+	c.until("the removal is finished", func() bool { return c.rosterOf("c1").Removed("r2") })
+	c.write("c1", "third")
+	if err := c.node("c1").running().raft.Snapshot().Error(); err != nil {
+		t.Errorf("nothing is withheld, and a snapshot fails: %v", err)
+	}
 }
