@@ -221,6 +221,9 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [325](bug-325-snapshot-gives-away-a-roster.md) | a snapshot of the log gives away a roster that is withheld | fixed |
 | [326](bug-326-override-counts-the-dead.md) | an override counts servers and reflectors that have died since they answered | fixed |
 | [327](bug-327-override-that-a-restore-cannot-see.md) | after an override that no reflector saw, the old server confirms writes beside a restored one | partly fixed |
+| [328](bug-328-overrides-at-once.md) | overrides on all servers at once erase the cluster | fixed |
+| [329](bug-329-founders-only-log.md) | a founder sets the only log aside, and an override then erases the cluster | fixed |
+| [330](bug-330-override-drops-joining-members.md) | an override drops the members that are joining | fixed |
 | [335](bug-335-local-rule-behind-the-hosts-own.md) | starting a VM takes its host off the network, if the host has an `ip rule` with no priority | fixed |
 | [336](bug-336-early-rule-hides-the-gateway.md) | a host's own `ip rule` below priority 100 keeps its VMs from their gateway | fixed |
 | [337](bug-337-rules-with-no-priority.md) | a host's own rules with no priority come in the order of adding | open |

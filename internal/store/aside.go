@@ -30,6 +30,12 @@ func setAside(dir string) error {
 	return errors.Join(disk.SyncDir(aside), disk.SyncDir(dir))
 }
 
+// hasSetAside reports whether a log has been set aside in a data directory.
+func hasSetAside(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, asideDir, logDir))
+	return err == nil
+}
+
 // copyAside is setAside, but leaves the log in its place. If it fails, it leaves nothing behind.
 func copyAside(dir string) error {
 	aside := filepath.Join(dir, asideDir)

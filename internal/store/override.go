@@ -45,9 +45,12 @@ func Override(ctx context.Context, dir string) error {
 	return nil
 }
 
-func overrideRequested(dir string) bool {
+func overrideRequested(dir string) bool { return overrideHoldsFor(dir, 0) }
+
+// overrideHoldsFor reports whether there is a request, which will not lapse for so long.
+func overrideHoldsFor(dir string, more time.Duration) bool {
 	info, err := os.Stat(filepath.Join(dir, overrideFile))
-	return err == nil && info.Size() == 0 && time.Since(info.ModTime()) < overrideLife
+	return err == nil && info.Size() == 0 && time.Since(info.ModTime())+more < overrideLife
 }
 
 // overridden returns the floor that the operator has asked for, if it can be had. It goes by the result
@@ -63,6 +66,11 @@ func (n *node) overridden(result, ever finding) (floor guard.Mark, ok bool) {
 	request := filepath.Join(n.store.dir, overrideFile)
 	var reason string
 	switch {
+	case len(result.mute) > 0:
+		reason = fmt.Sprintf("%s runs, and may have the newest log, but does not show it: see why in its own log, and mend that or stop it", result.mute[0])
+	case floor.Last.Index == 0 && result.hasSetAside != "":
+		reason = fmt.Sprintf("no server has a log, so nothing at all would be kept, but %s has a log in %s/ in its data directory: "+
+			"stop it and move what is in there up one level, or delete that directory", result.hasSetAside, asideDir)
 	case epoch > uint64(route.MaxEpoch):
 		reason = fmt.Sprintf("this cluster has had all of its %d epochs: bring back what the server waits for, or make a new one with 'perch init'", route.MaxEpoch)
 	case floor.Last.Before(n.store.machine.position()): // a machine cannot go back, and would skip the entries that take their place
@@ -181,12 +189,10 @@ func afterOverride(inLog, newest roster.Roster, epoch uint64) roster.Roster {
 		if m.State != roster.Joining { // as a restore does, so that two are never halfway at once
 			m.State = roster.Full
 		}
-		if m.State == roster.Full || inLog.Reflectors.Index(m.Name) >= 0 { // one that never counted is given up
-			next.Reflectors = append(next.Reflectors, m)
-		}
+		next.Reflectors = append(next.Reflectors, m)
 	}
 	next.Controls, next.RemovedControls = slices.Clone(inLog.Controls), slices.Clone(inLog.RemovedControls)
-	for _, m := range newest.Controls.Counted() {
+	for _, m := range newest.Controls {
 		if m.State = roster.Joining; inLog.Controls.Index(m.Name) < 0 && !inLog.Removed(m.Name) {
 			next.Controls = append(next.Controls, m)
 		}

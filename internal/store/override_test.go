@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -370,5 +371,109 @@ func TestARestoredDiskThatLacksItsOriginalIsNotTrusted(t *testing.T) {
 			t.Errorf("it trusts the disk at start %d", start+1)
 		}
 		s.close()
+	}
+}
+
+// Bug 328. A server closes its log for a second when it takes an override, and for longer if its disk fails.
+func TestAnOverrideTakesNoServerThatRunsForAbsent(t *testing.T) {
+	t.Parallel()
+	c := planCluster(t, 3, 1)
+	var closed atomic.Bool
+	c.claim = func(dir string) error {
+		if closed.Load() && dir == c.path("c3") {
+			return errors.New("the disk fails")
+		}
+		return nil
+	}
+	c.start(c.everyone()...)
+	c.write("c1", "first")
+	c.settle()
+	c.kill("c3")
+	c.write("c1", "lost")
+	c.kill("c1", "c2")
+	c.restart("c1", "empty")
+	c.restart("c2", "empty")
+	c.start("c3")
+	c.awaitReason("c3", "catching up to")
+	closed.Store(true)
+	c.node("c3").node.Load().stop(errOverrideRequested)
+	c.until("c3 has closed its log", func() bool { return c.node("c3").node.Load() == nil })
+
+	c.restart("c1", "kept") // so it has never heard c3's answer
+	c.until("c1 reaches c3", func() bool { l := c.node("c1").mesh.Named("c3"); return l != nil && l.Up() })
+	if err := Override(c.Context(), c.path("c1")); err == nil {
+		t.Fatal("two empty servers took an override, while the one with the log ran")
+	}
+	closed.Store(false)
+	c.overrideUntilWritesWork("c1", "c2", "c3")
+	c.expect("first", c.controls...)
+}
+
+// overrideUntilWritesWork overrides servers in turn. The last may have followed the others by then, and refuse.
+func (c *cluster) overrideUntilWritesWork(names ...string) {
+	c.Helper()
+	turn := 0
+	c.until("an override lets writes work", func() bool {
+		_ = Override(c.Context(), c.path(names[turn%len(names)]))
+		turn++
+		_, err := c.propose(names[0], "after")
+		return err == nil
+	})
+}
+
+// loseAllButTheFoundersFirstLog grows a cluster of one to three, and empties the disks of the new two.
+func loseAllButTheFoundersFirstLog(t *testing.T) *cluster {
+	c := newCluster(t, 1, 1)
+	c.copyDisk("c1")
+	c.add("c2")
+	c.add("c3")
+	c.settle()
+	c.until("every server has the last roster", func() bool {
+		return !slices.ContainsFunc(c.controls, func(name string) bool {
+			return slices.ContainsFunc(c.rosterOf(name).Controls, func(m roster.Member) bool { return m.State != roster.Full })
+		})
+	})
+	c.kill(c.controls...)
+	for _, name := range []string{"c2", "c3"} {
+		must(0, os.RemoveAll(c.path(name)))
+	}
+	c.putBack("c1")
+	return c
+}
+
+// Bug 329.
+func TestAnOverrideKeepsTheLogOfAFounderThatWasAlone(t *testing.T) {
+	t.Parallel()
+	c := loseAllButTheFoundersFirstLog(t)
+	c.start("c2", "c3")
+	c.awaitReason("c2", "silent: []")
+	c.overrideUntilWritesWork("c1", "c2", "c3")
+	c.expect("first", c.controls...)
+}
+
+// Bug 329.
+func TestNoOverrideKeepsNothingWhileALogIsSetAside(t *testing.T) {
+	t.Parallel()
+	c := loseAllButTheFoundersFirstLog(t)
+	c.kill("c1")
+	must(0, setAside(c.path("c1")))
+	c.start(c.controls...)
+	c.awaitReason("c2", "silent: []")
+	if err := Override(c.Context(), c.path("c2")); err == nil || !strings.Contains(err.Error(), "c1 has a log in "+asideDir) {
+		t.Errorf("the override answered %v", err)
+	}
+}
+
+// Bug 330. Their ids would be given out again.
+func TestAnOverrideKeepsTheMembersThatAreJoining(t *testing.T) {
+	member := func(name string, id uint32, state roster.State) roster.Member {
+		return roster.Member{Name: name, ID: id, Addr: name + ":7410", State: state}
+	}
+	inLog := roster.Roster{Version: 1, Controls: roster.Members{member("c1", 1, roster.Full)}, Reflectors: roster.Members{member("r1", 1, roster.Full)}}
+	newest := roster.Roster{Version: 3,
+		Controls:   append(slices.Clone(inLog.Controls), member("c2", 2, roster.Joining)),
+		Reflectors: append(slices.Clone(inLog.Reflectors), member("r2", 2, roster.Joining))}
+	if got := afterOverride(inLog, newest, 1); !slices.Equal(got.Controls, newest.Controls) || !slices.Equal(got.Reflectors, newest.Reflectors) {
+		t.Errorf("the members are %s and %s", got.Controls, got.Reflectors)
 	}
 }

@@ -32,6 +32,8 @@ type Status struct {
 	Holds          Holding
 	DiskHangs      bool
 	Disk           time.Duration // see [diskTimes.latest]
+	// SetAside says that its log is empty, and that it has an earlier one in set-aside/. It is only for surveys.
+	SetAside bool
 }
 
 // Reply is Raft's response, and the run that gave it.
@@ -103,6 +105,7 @@ func (v service) Status(survey bool, status *Status) error {
 			mark, seating = n.disk.seatedAt(applied)
 		}
 		status.Members = seating.Roster
+		status.SetAside = mark.Last.Index == 0 && hasSetAside(v.store.dir)
 	}
 	status.Mark, status.Holds = mark, v.store.holding()
 	return n.ctx.Err()

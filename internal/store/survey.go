@@ -47,6 +47,7 @@ func (n *node) beginSurvey() *survey {
 	mark, seating := n.disk.seated()
 	sv := &survey{store: n.store, own: Status{Memory: guard.Memory{Mark: mark, Doubted: n.disk.doubted.Load()}, Members: seating.Roster}, began: time.Now(),
 		servers: map[*link.Link]*Status{}, witnesses: map[*link.Link]*Status{}, failing: map[*link.Link]bool{}}
+	sv.own.SetAside = mark.Last.Index == 0 && hasSetAside(n.store.dir)
 	sv.ctx, sv.close = context.WithCancel(n.ctx)
 	sv.result() // which starts the asking
 	return sv
@@ -64,6 +65,10 @@ type finding struct {
 	named                    bool
 	hasLeader                bool     // some server that answered knows of a leader
 	silent, blank, restarted []string // those who cannot help yet
+
+	mute        []string        // the silent control servers to which there is a connection
+	logs        []roster.Roster // for each other server that has a log, the roster at its end
+	hasSetAside string          // a server of which [Status.SetAside] is true, if any
 }
 
 func (f finding) sure() bool { return f.named && f.Sure() }
@@ -108,9 +113,17 @@ func (sv *survey) resultAmong(counts func(*link.Link) bool) (f finding) {
 	}
 	furthest := sv.own
 	f.ofServers = sv.own.Mark
+	if sv.own.SetAside {
+		f.hasSetAside = sv.store.name
+	}
 	for l := range sv.servers {
 		if status := heard[l]; status != nil {
 			f.hasLeader = f.hasLeader || status.HasLeader
+			if status.Last.Index > 0 {
+				f.logs = append(f.logs, status.Members)
+			} else if status.SetAside {
+				f.hasSetAside = l.Name
+			}
 			if f.ofServers = f.ofServers.Join(status.Mark); furthest.Last.Before(status.Last) {
 				furthest = *status
 			}
@@ -139,6 +152,11 @@ func (sv *survey) resultAmong(counts func(*link.Link) bool) (f finding) {
 	f.FromServers = sv.gather(&f, c.servers, sv.servers, heard, func(l *link.Link) (Status, error) {
 		return link.Call[Status](sv.ctx, l, "Status", true)
 	})
+	for _, l := range c.servers {
+		if l.Up() && slices.Contains(f.silent, l.Name) {
+			f.mute = append(f.mute, l.Name)
+		}
+	}
 	f.FromWitnesses = sv.gather(&f, c.witnesses, sv.witnesses, heard, func(l *link.Link) (Status, error) {
 		return sv.askWitness(l)
 	})
@@ -210,7 +228,9 @@ func (n *node) findFloor() (guard.Mark, roster.Roster, error) {
 	for sleep(n.ctx, retryEvery/4) {
 		f, waited := sv.result(), time.Since(sv.began)
 		lonely := f.Alone() && !slices.Contains(f.FromWitnesses, guard.Whole) && len(f.restarted) == 0
-		if n.foundedAlone(sv.own.Members, f) {
+		// Such a log is given up only for a better one. Until then it may be all that an override can keep.
+		foundedAlone := n.foundedAlone(sv.own.Members, f)
+		if foundedAlone && slices.ContainsFunc(f.logs, func(r roster.Roster) bool { return !n.aloneIn(r) }) {
 			n.store.forks.strayed.Store(true)
 			return guard.Mark{}, roster.Roster{}, errWentBack
 		}
@@ -219,6 +239,10 @@ func (n *node) findFloor() (guard.Mark, roster.Roster, error) {
 		}
 		if overrideRequested(n.store.dir) {
 			running := sv.resultOfRunning()
+			// A server that takes an override closes its log for a moment. The request's last second is for the refusal.
+			if len(running.mute) > 0 && overrideHoldsFor(n.store.dir, time.Second) {
+				continue
+			}
 			if forced, ok := n.overridden(running, sv.result()); ok {
 				return forced, running.members, nil
 			}
@@ -231,7 +255,7 @@ func (n *node) findFloor() (guard.Mark, roster.Roster, error) {
 			}
 		}
 		switch {
-		case len(f.silent) == 0 && (!f.named || f.Alone() && !f.floor.Admits(sv.own.Last)):
+		case foundedAlone, len(f.silent) == 0 && (!f.named || f.Alone() && !f.floor.Admits(sv.own.Last)):
 			n.store.setWaiting(fmt.Sprintf("its disk is old: it ends at %v with version %d of the roster, and the cluster has seen %v and version %d; "+
 				"put the newer disk back, or see `perch control override`", sv.own.Last, sv.own.Members.Version, f.floor.Last, f.members.Version))
 		case !f.sure() && sv.rival.Load() != nil:

@@ -1,0 +1,26 @@
+# Bug 328: overrides on all servers at once erase the cluster
+
+State: fixed
+
+Found by the tester of the operator's tools.
+
+## How it showed
+
+`checks/run override-on-all-servers-at-once`. Two control servers had lost their disks, the third lacked one write, and all three waited. The override was run on each within a second.
+The two empty servers kept "entry 0 of term 0" and replaced the third one's log, in 3 runs of 5. No tenant and no host was left.
+
+## Cause
+
+A server that is catching up takes an override by closing its log, and opens it a second later. Meanwhile it answers no survey. The others waited 250 ms for it, and then took it for absent.
+
+## Fix
+
+A control server to which there is a connection is not absent. An override waits for its answer, and is refused with that server's name if none has come in 4 s. That also covers a server whose disk has failed.
+
+## Test
+
+`TestAnOverrideTakesNoServerThatRunsForAbsent`. Without the fix it printed `two empty servers took an override, while the one with the log ran`.
+
+## Cost
+
+A server that runs with a broken disk must be stopped before the others can be overridden.

@@ -1,0 +1,25 @@
+# Bug 330: an override drops the members that are joining
+
+State: fixed
+
+Found by the tester of the operator's tools.
+
+## How it showed
+
+`checks/run override-keeps-a-joining-member`. Two reflectors had joined after the kept log's end, and had not run. After the override neither was listed. One joined afresh, got the other's id, and stayed `joining`.
+
+## Cause
+
+The first roster of the new epoch left out those that had never counted ([bug 52](bug-52-override-throws-out-members.md)), and did not list them as removed.
+
+## Fix
+
+They stay in it, as `joining`. A restore keeps such reflectors too.
+
+## Test
+
+`TestAnOverrideKeepsTheMembersThatAreJoining`. Without the fix it printed `the members are c1 and r1`. The script passed, in its one run.
+
+## Cost
+
+None known.
