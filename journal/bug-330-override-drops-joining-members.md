@@ -20,6 +20,9 @@ They stay in it, as `joining`. A restore keeps such reflectors too.
 
 `TestAnOverrideKeepsTheMembersThatAreJoining`. Without the fix it printed `the members are c1 and r1`. The script passed, in its one run.
 
+`TestAnOverrideGivesUpChangesOfTheRosterToo` failed with the fix: it required the joining reflector to be dropped, against [the store's guide](../docs/store.md#the-override), by which the members stay as in the newest roster.
+`TestAnOverridesRosterReplacesALaterOne` replaces it, with the same faults. It still requires the reflector to take the override's roster, and now compares every reflector in it.
+
 ## Cost
 
 None known.

@@ -352,16 +352,21 @@ func TestAWriteDoesNotWaitForAServerThatHasBeenRemoved(t *testing.T) {
 	}
 }
 
-func TestAnOverrideGivesUpChangesOfTheRosterToo(t *testing.T) {
+// The reflector has a later roster than the log that is kept. The override's must replace it, and lose no member (bug 330).
+func TestAnOverridesRosterReplacesALaterOne(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 1)
 	c.copyDisk("c1")
 	c.invite("r2")
 	c.until("the reflector knows", func() bool { return len(c.rosterOf("r1").Reflectors) == 2 })
+	before := c.rosterOf("r1")
 	c.restart("c1", "old")
 	c.refuses("c1")
 	must(0, Override(t.Context(), c.path("c1")))
-	c.until("the reflector has unlearnt it", func() bool { return len(c.rosterOf("r1").Reflectors) == 1 })
+	c.until("the reflector has the override's roster", func() bool { return c.rosterOf("r1").Version == FirstOf(1) })
+	if after := c.rosterOf("r1"); !slices.Equal(after.Reflectors, before.Reflectors) {
+		t.Errorf("the reflectors were %#v, and are %#v", before.Reflectors, after.Reflectors)
+	}
 	c.write("c1", "after")
 }
 
