@@ -58,6 +58,7 @@ func TestOutcomes(t *testing.T) {
 		{"first dead", servers{nil, saves}, "saved"},
 		{"first frozen", servers{frozen, saves}, "saved"},
 		{"first in doubt", servers{answers(504), saves}, "saved"},
+		{"first too slowly reached", servers{answers(408), saves}, "saved"},
 		{"conflict", servers{answers(409), saves}, "refused"},
 		{"conflict after a dead server", servers{nil, answers(409)}, "refused"},
 		{"conflict after doubt", servers{answers(504), answers(409)}, "unknown"},

@@ -54,7 +54,7 @@ type outcome struct {
 
 // final reports whether another attempt would be told the same.
 func (o outcome) final() bool {
-	return o.status != 0 && o.status < 500 && o.status != http.StatusTooManyRequests
+	return o.status != 0 && o.status < 500 && o.status != http.StatusTooManyRequests && o.status != http.StatusRequestTimeout
 }
 
 // call sends r, decodes the answer into out, and returns its status.

@@ -232,9 +232,12 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [340](bug-340-key-of-a-batch.md) | a batch's key is taken for another write | partly fixed |
 | [341](bug-341-ipsec-policy-drops-tenants.md) | a host's own IPsec policy cuts its VMs off | fixed |
 | [342](bug-342-arp-settings-noticed-late.md) | a global ARP setting cuts VMs off for minutes before anyone is told | fixed |
+| [343](bug-343-body-of-a-delete.md) | a stop ignores an `if_match` in its body | fixed |
+| [344](bug-344-expired-token-created-again.md) | creating an expired token again gets 200 | fixed |
 | [345](bug-345-removal-counts-on-a-detour.md) | a control server is removed though the others reach each other only through it | fixed |
 | [346](bug-346-last-serving-reflector-is-removed.md) | the last reflector that serves hosts is removed in favour of one that cannot | fixed |
 | [347](bug-347-leader-with-a-slow-disk.md) | a leader with a slow disk keeps the lead for good | partly fixed |
+| [399](bug-399-client-takes-408-as-final.md) | the Go client gives up after a 408 | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](bug-P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

@@ -1,7 +1,9 @@
 package control
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
@@ -61,7 +63,7 @@ func (s *server) handler() http.Handler {
 
 	mux := &door{server: s, mux: http.NewServeMux()}
 	v1 := humago.New(mux, config)
-	v1.UseMiddleware(s.measure, withinLimit)
+	v1.UseMiddleware(s.measure, withinLimit, refuseUnreadBody(v1))
 	s.addWrites(v1)
 	s.addTokens(v1)
 	limitEndpoints{s}.addTo(v1)
@@ -95,6 +97,25 @@ func operation(method, path, id, summary string) huma.Operation {
 		op.MaxBodyBytes = maxBatchBody
 	}
 	return op
+}
+
+// refuseUnreadBody keeps a DELETE from being done without a condition or a key that its sender put in the body.
+func refuseUnreadBody(v1 huma.API) func(huma.Context, func(huma.Context)) {
+	return func(ctx huma.Context, next func(huma.Context)) {
+		if r, _ := humago.Unwrap(ctx); r.Method == http.MethodDelete && r.ContentLength != 0 {
+			_ = ctx.SetReadDeadline(time.Now().Add(bodyLimit)) // or else the server's own limit holds
+			body, err := io.ReadAll(io.LimitReader(r.Body, maxBody))
+			if err != nil {
+				_ = huma.WriteErr(v1, ctx, http.StatusRequestTimeout, "the body did not arrive")
+				return
+			}
+			if text := string(bytes.TrimSpace(body)); len(body) == maxBody || text != "" && text != "{}" && text != "null" {
+				_ = huma.WriteErr(v1, ctx, http.StatusUnprocessableEntity, "a DELETE has no body: use the headers If-Match and Idempotency-Key, and ?wait=")
+				return
+			}
+		}
+		next(ctx)
+	}
 }
 
 func withinLimit(ctx huma.Context, next func(huma.Context)) {

@@ -147,3 +147,16 @@ func TestAStreamAfterAnEmptySeqIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestADeleteWithABodyIsRefused(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	must(r.client.Start(t.Context(), "blue", "web", "host-1")) // seq 4
+	const stop = "DELETE /v1/tenants/blue/vms/web"
+	if w := r.curl(stop, `{"if_match": 3}`); w.Code != 422 || !strings.Contains(w.Body.String(), api.CodeInvalid) || r.machine.seq() != 4 {
+		t.Errorf("a stop with another seq in its body got %d: %s", w.Code, w.Body)
+	}
+	if w := r.curl(stop, "{}\n"); w.Code != 200 {
+		t.Errorf("with an empty object it got %d: %s", w.Code, w.Body)
+	}
+}

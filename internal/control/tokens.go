@@ -60,6 +60,11 @@ func (s *server) writeToken(ctx context.Context, op intent.TokenOp) (*saved[api.
 			return nil, failure(problem)
 		}
 	}
+	var expired *api.Problem
+	s.machine.read(func(state *intent.State) { expired = state.CheckNotExpired(op, time.Now()) })
+	if expired != nil {
+		return nil, failure(expired)
+	}
 	cmd := s.command(ctx)
 	cmd.Token = &op
 	reply, err := s.propose(ctx, cmd)

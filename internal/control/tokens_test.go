@@ -121,3 +121,18 @@ func TestARepeatedBatchWhoseTokenHasEndedCallsNoOpRefused(t *testing.T) {
 		t.Errorf("the repeat of two saved ops got %v, with %d results; want 401 for the whole attempt", err, len(results))
 	}
 }
+
+func TestAnExpiredTokenIsNotCreatedAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	const put = "PUT /v1/tokens/brief"
+	body := `{"role": "reader", "ttl_seconds": 1, "sha256": "` + api.HashSecret("brief") + `"}`
+	first := r.curl(put, body, "Idempotency-Key: first")
+	time.Sleep(1100 * time.Millisecond)
+	if again := r.curl(put, body, "Idempotency-Key: first"); first.Code != 200 || again.Body.String() != first.Body.String() {
+		t.Errorf("it got %s, and its repeat %s", first.Body, again.Body)
+	}
+	if none, other := r.curl(put, body).Code, r.curl(put, body, "Idempotency-Key: other").Code; none != 409 || other != 409 {
+		t.Errorf("once it had expired, got %d with no key and %d with another", none, other)
+	}
+}

@@ -120,6 +120,21 @@ func (op TokenOp) Validate() *api.Problem {
 	return nil
 }
 
+// CheckNotExpired refuses an admin's op that would create an expired token again, which the log takes for
+// a repeat. No token ceases to be expired, so any server can tell. An op whose key has an answer is owed that.
+func (s *State) CheckNotExpired(op TokenOp, now time.Time) *api.Problem {
+	if op.Grant == nil {
+		return nil
+	}
+	hash, _ := ParseHash(op.Grant.SHA256)
+	key, _ := tokenDigests(0, op)
+	_, answered := s.receipts.find(0, key)
+	if t := s.keyring.Find(hash); t != nil && t.Revoked.IsZero() && !t.Good(now) && !answered {
+		return conflict(api.CodeExists, "that secret has been used for the token %s, which has expired: make a new one", t.Name)
+	}
+	return nil
+}
+
 func lifetime(g api.Grant) time.Duration { return time.Duration(g.TTLSeconds) * time.Second }
 
 func (s *State) createToken(name string, g api.Grant) (*Token, *api.Problem) {
