@@ -28,12 +28,13 @@ The check was wrong, and [now records such a stall as a fault](../docs/checking.
 
 A late checker is no evidence, for a busy Perch can make it late. So a stall counts only if an idle process with real-time priority was late too, or the wall clock jumped.
 The refused record shows the second. It cannot show whether the first would have held.
+For 55 minutes beside other labs, with a load average that reached 240, an idle process with that priority was never 50 ms late.
 
 ## Test
 
 `TestAStallOfTheMachineMovesTheDeadlinesThatSpanIt` and `TestAStallExcusesNoWrongAnswer` try the judge, and `TestOnlyAGapWithEvidenceIsAStall` the finding of stalls.
 
-[checks/ci/stall.py](../checks/ci/stall.py) freezes a check with its lab: for 10 s, or for 4 s and then in fits for 8 s. It cannot make the wall clock jump. These ran on 6 cores, five at a time with 30 hosts and 100 changes a second, or two at a time with 200 and 300.
+[checks/ci/stall.py](../checks/ci/stall.py) freezes a check with its lab: for 10 s, or for 4 s and then in fits for 8 s. It cannot make the wall clock jump. These ran on 6 cores, five at a time with 30 hosts and 100 changes a second, or one or two at a time with 200 and 300.
 
 | Runs | Result |
 |---|---|
@@ -41,6 +42,8 @@ The refused record shows the second. It cannot show whether the first would have
 | After: 75 scenarios, once each, 30 hosts; 26 of them with fits | None broke a promise, and 70 passed |
 | One of the other five, `third-parted` | The stall used up the 10 s in which a check counts as made under a fault. Those now leave it out, and the record passes |
 | The other four: `move-twice`, `move-back`, `moved-then-stopped`, `address-reused` | Not the stall's doing. Among 30 hosts, seed 1 has their script place a VM on a host that it has just resumed, and that gets 409. `moved-then-stopped` fails so at `718900a` with no stall. It is not mended |
+| After, 200 hosts: those five, `rollback-single`, `rollback-unseen`, `overload`, `rolling-restart`, `leader-frozen` and `headless-rack` | All pass |
+| After: `tour` with 600 hosts; and with 200, stopped for 0.7 s and for 0.35 s | All pass. The last is too short to be a stall |
 | The timekeeper is spared, so there is no evidence | Fails, as it must: `available` 27 |
 | A control server hangs for 8 s after the stall | Fails, as it must: `available` 185 |
 | A first try of those two | Passed, and showed nothing: the word that was to pick one process was in the checker's arguments too |
