@@ -12,11 +12,14 @@ Linux resumes a long listing of rules by position, so a deletion between two par
 
 ## Fix
 
-A reading lists the rules twice, and takes every rule of Perch's that either listing has. One that has truly gone in between is noticed as drift. The same rule would now have to be skipped twice running, which is far rarer but not impossible.
+A reading lists the rules twice, and takes every rule of Perch's that either listing has. One that has truly gone in between is noticed as drift. While a port that the filter admits has no rule, it lists up to ten times.
+
+The first form of the fix listed only twice, and the script still lost 2 of 361,600 packets in one run of four. A count in three of those runs showed that 24 of 434 listings skipped a rule, so two in a row was not rare enough.
 
 ## Test
 
-`TestARuleThatAListingSkipsIsStillRead`, on the real kernel ("999 of 1000 rules were read" without the fix), and `checks/run foreign-rules-disturb-no-vm`.
+`TestARuleThatAListingSkipsIsStillRead`, on the real kernel ("999 of 1000 rules were read" without the fix), `TestAPortsRuleIsNotTakenForGoneThoughSeveralListingsSkipIt`, and `checks/run foreign-rules-disturb-no-vm`.
+With the final fix that lost no packet in six runs, of over 200,000 each.
 
 ## Cost
 

@@ -18,6 +18,7 @@ The UDP data plane takes nothing from a host of an earlier epoch until then.
 ## Test
 
 `TestAHostThatJoinedSinceTheBackupDoesNotPassForTheOneAtItsAddress`, and `checks/run host-that-joined-since`.
+That passed with the fix (one run). It has stand-ins: this was not run with Linux.
 
 ## Cost
 

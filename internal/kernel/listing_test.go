@@ -85,9 +85,23 @@ func TestARuleThatAListingSkipsIsStillRead(t *testing.T) {
 			}
 		})
 		return rules, err
-	})
+	}, nil)
 	must(t, err)
 	if rules = slices.DeleteFunc(rules, func(l listedRule) bool { return l.vni == 0 }); len(rules) != len(add) {
 		t.Errorf("%d of %d rules were read", len(rules), len(add))
+	}
+}
+
+func TestAPortsRuleIsNotTakenForGoneThoughSeveralListingsSkipIt(t *testing.T) {
+	w := mirror.Wiring{Port: 7, Tenant: blue, Addr: ip("10.0.0.1")}
+	skips := 5
+	rules, err := allOurRules(func() ([]listedRule, error) {
+		if skips--; skips >= 0 {
+			return nil, nil
+		}
+		return []listedRule{parseRule(portRule(w).body())}, nil
+	}, map[sender]bool{senderOf(w): true})
+	if err != nil || len(rules) != 1 || skips != -1 {
+		t.Errorf("got %v, %v, after %d listings", rules, err, 5-skips)
 	}
 }

@@ -3,6 +3,7 @@ package kernel
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -159,28 +160,35 @@ func (k *Kernel) readDevices(r *reading) (err error) {
 		}))
 }
 
-// allOurRules lists the rules twice, and adds those of ours that the first listing lacks. Linux resumes a long
-// listing by position, and gives no sign if another's deletion has made it skip a rule. To miss a port's would shut that port.
-func allOurRules(list func() ([]listedRule, error)) ([]listedRule, error) {
-	rules, err := list()
-	if err != nil {
-		return nil, err
-	}
-	listed := make(map[string]bool, len(rules))
-	for _, l := range rules {
-		listed[string(l.raw)] = true
-	}
-	again, err := list()
-	for _, l := range again {
-		if l.ours && !listed[string(l.raw)] {
-			rules = append(rules, l)
+// mostListings of the rules are made before a port's rule is taken to be gone. Beside a
+// program that changed a rule every 2 ms, one listing in 18 skipped a rule.
+const mostListings = 10
+
+// allOurRules returns a listing of the rules, and those of ours that only later listings have. Linux resumes a long listing
+// by position, and gives no sign if another's deletion has made it skip a rule. To miss a port's would shut that port.
+// So it lists twice, and then again for as long as one of the senders that the filter admits has no rule.
+func allOurRules(list func() ([]listedRule, error), senders map[sender]bool) (rules []listedRule, _ error) {
+	listed, ruleless := map[string]bool{}, maps.Clone(senders)
+	for n := 0; n < 2 || n < mostListings && len(ruleless) > 0; n++ {
+		listing, err := list()
+		if err != nil {
+			return nil, err
+		}
+		for _, l := range listing {
+			if n == 0 || l.ours && !listed[string(l.raw)] {
+				rules = append(rules, l)
+				listed[string(l.raw)] = true
+			}
+			if p, forPort := route.PortNamed(l.iif); forPort && l.ours && l.priority == senderPriority {
+				delete(ruleless, senderOf(mirror.Wiring{Port: p, Addr: l.from}))
+			}
 		}
 	}
-	return rules, err
+	return rules, nil
 }
 
 func (k *Kernel) readRules(r *reading) error {
-	rules, err := allOurRules(k.routing.rules)
+	rules, err := allOurRules(k.routing.rules, r.senders)
 	for i, l := range rules {
 		tenant, toTenant := tenantOf(l.table)
 		p, forPort := route.PortNamed(l.iif)
