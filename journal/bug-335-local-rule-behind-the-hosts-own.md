@@ -32,4 +32,4 @@ A host that has already met the bug keeps its wrong order: delete its rules with
 
 ## Second reading
 
-The tester could not break it. 13 sets of rules with no priority, such as `wg-quick`'s, kept their order while ports were wired. Rules that their owner deleted meanwhile stayed deleted, in 6 runs with 9,900 rules.
+The tester could not break it. 13 sets of rules with no priority, such as `wg-quick`'s, kept their order while ports were wired. Rules that their owner deleted meanwhile stayed deleted, in 6 runs with 9,900 rules (`checks/routing/deleted-foreign-rule-stays-deleted`).
