@@ -45,3 +45,6 @@ It waited for reflectors that were down, and then worked. Killed as it removed `
 - It takes a reflector whose disk was emptied, or is a copy, to have noted nothing. With all three so, a confirmed VM got 404 and a revoked token worked.
 
 Both are [bug 277](bug-277-restored-server-asks-too-few.md), which is fixed.
+
+After the fix of bug 300, another reader checked the rewritten `TestAWriteJustBehindARestoredServersLastLookIsKept`. It is stricter than the old one: the tenant must be kept, the start must be refused, and the old server must go on writing.
+With the reflector's check taken out it printed `the first start got <nil>`. With the lifting of bars taken out it printed `it never came true that the tenant green is saved`. [Bug 300](bug-300-restored-server-is-cut-off.md#second-reading) has the runs on real processes.

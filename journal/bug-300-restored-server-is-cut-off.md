@@ -35,3 +35,12 @@ The script passed, once in each of its three cases. So did 15 other scripts of r
 - If it dies between those calls, old servers that return confirm nothing until it is started again, or the operator deletes the reflectors' files.
 - A start that then fails, as for a port in use, has already replaced the old servers.
 - A reflector that the restore forgot shuts nobody out: that is still [bug P9](bug-P9-old-site-with-a-forgotten-reflector.md).
+
+## Second reading
+
+On real processes, with clients writing to both sides and one reflector's syncs slowed. At random moments after the first bar appeared, the restored server was killed, a reflector was restarted, and the old servers returned. Then all ran again.
+In 18 runs of 18 one side took writes and had all that were confirmed: the old servers in 12, and the restored one in 6. In 12 more runs the faults came before any bar, and the old servers kept everything.
+
+A first start was also stopped while it waited for a reflector that could not sync. With two bars left, status said DEGRADED and named both reflectors, though its advice spoke only of disks. The guide's way back worked. That was one run.
+
+**It still lost a confirmed write in one way,** in 3 runs of 3. A reflector that was `joining` got no bar. Old servers that were cut off with it let it count, and confirmed a tenant after the restore. That is bug 353.

@@ -24,3 +24,7 @@ It failed without the fix. The script passed, once each as it is and with `slow`
 ## Cost
 
 A restore that loses `label.json` before its first start must be made again.
+
+## Second reading
+
+The code was read, and the script passed once more on real processes. No way round the label was found, and no new case was run.

@@ -24,3 +24,7 @@ Without the fix it printed `it never came true that the tenant green is there`. 
 ## Cost
 
 None.
+
+## Second reading
+
+The code was read, and the script passed once more on real processes. The file `vote` is made only once the reflectors have been taken over. No new case was run.

@@ -25,3 +25,7 @@ Both its cases failed without the fix. The script passed, once in each of its tw
 ## Cost
 
 None.
+
+## Second reading
+
+The code was read, and the script passed once more on real processes. No new case was run.

@@ -27,3 +27,9 @@ It failed without the fix. The script passed, in its one run.
 ## Cost
 
 None.
+
+## Second reading
+
+The case under Cost was tried on real processes: two restores with one name and address. The second ran and grew to three servers, and the machine then booted with the directories of the first.
+It listed the right VMs in 4 runs of 4: with an older backup, with the same one, and with the other two servers down as it booted. In the one log that was read, it had set its snapshot aside.
+Where the cluster had not grown, it said that its disk was old and listed nothing, in one run. The script passed once more.

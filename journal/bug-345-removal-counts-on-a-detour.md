@@ -25,3 +25,9 @@ A link may just be between two connections, so it refuses only once that has hel
 ## Cost
 
 One more call between control servers, `Reaches`, and one more round trip for each removal.
+
+## Second reading
+
+On real processes the removal was refused in the script's three forms with a cut, once each.
+
+**A like case was missed,** in 2 runs of 2. A firewall let the reflectors dial only one control server, while the servers could still dial them. That server's removal was accepted, and a confirmed move had not converged 10 s later. That is bug 354.

@@ -25,3 +25,9 @@ Since then such a reflector stays `joining`, so the script that is kept puts a f
 ## Cost
 
 One more call to witnesses, `Serves`, and one more round trip for each removal.
+
+## Second reading
+
+The code was read. No reflector of another version was run.
+
+**A like case was missed,** on real processes, in 2 runs of 2. A firewall let the hosts dial only one reflector. Its removal was accepted, and a move then got 409, as its host was headless. That is bug 354.

@@ -29,3 +29,21 @@ The tester's script is `checks/run leader-with-a-slow-disk`. With 0.3, 0.6 and 1
 ## Cost
 
 A server's status has one more field. A disk that is slow for only a second may now cost a handover, during which writes wait.
+
+## Second reading
+
+On real processes, with 300 writes in each run, on a very busy machine. No confirmed write was lost, and none that got 503 was saved.
+
+With 0.3 s for each of the leader's syncs, all were saved, in one run each: with two reflectors down, with all reflectors as slow, with the followers cut from each other or from the reflectors, and with a slow disk that followed the lead through 12 handovers.
+
+**Writes fail from about 0.5 s, if the election needs a slow disk too,** as in [bug 48](bug-48-slow-disks-elect-nobody.md). The leader does not ask about that before it hands over. The runs differ too much to say whether the fix makes it worse:
+
+| Each sync | Other fault | Writes that failed, in each run | Before the fix |
+|---|---|---|---|
+| 0.35 s | two reflectors down | 288, 0 | 259, 0 |
+| 0.5 s | two reflectors down | 109 | 47 |
+| 0.7 s | two reflectors down | 110, 117 | 120 |
+| 0.5 s | two reflectors as slow | 44, 48, 145, 60 | 0, 40, 76, 23 |
+| 0.6 s | two reflectors as slow | 95, 17 | 32 |
+| 0.5 s | all reflectors as slow | 48, 43 | 21 |
+| 0.7 s | followers cut from the reflectors | 3 | not run |
