@@ -1,14 +1,18 @@
 package check
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"os"
+	"regexp"
 	"slices"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/lab/labtest"
+	"golang.org/x/sys/unix"
 )
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
@@ -88,11 +92,17 @@ func TestAStepIsTakenAgainOnlyAfterAStall(t *testing.T) {
 
 func TestTheTimekeeperTellsWhenItDidNotRun(t *testing.T) {
 	k, err := startTimekeeper()
+	if errors.Is(err, syscall.EPERM) { // a container may refuse real-time priority even to root, and it keeps time without
+		err = k.start()
+	} else if err == nil {
+		if attr, _ := unix.SchedGetAttr(k.cmd.Process.Pid, 0); attr == nil || attr.Policy != unix.SCHED_RR {
+			t.Errorf("it has no real-time priority: %+v", attr)
+		}
+	}
 	if err != nil {
-		labtest.CannotRun(t, fmt.Errorf("real-time priority takes root: %w", err))
+		t.Fatal(err)
 	}
 	defer k.stop()
-	k.lateSince(time.Now()) // it has started
 	began := time.Now()
 	_ = k.cmd.Process.Signal(syscall.SIGSTOP)
 	time.Sleep(2 * longGap)
@@ -102,5 +112,25 @@ func TestTheTimekeeperTellsWhenItDidNotRun(t *testing.T) {
 	}
 	if late := k.lateSince(time.Now().Add(time.Hour)); late != 0 {
 		t.Errorf("it counted %v from before the time asked about", late)
+	}
+}
+
+func TestTheTimekeeperCannotBePagedOut(t *testing.T) {
+	k := new(timekeeper)
+	if err := k.start(); err != nil {
+		t.Fatal(err)
+	}
+	defer k.stop()
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", k.cmd.Process.Pid))
+	if err != nil {
+		t.Fatal(err)
+	}
+	// In a user namespace, capabilities do not count for this.
+	users, _ := os.ReadFile("/proc/self/uid_map")
+	var caps [2]unix.CapUserData
+	_ = unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &caps[0]) // leaves none
+	mayLock := caps[0].Effective&(1<<unix.CAP_IPC_LOCK) != 0 && bytes.Contains(users, []byte("4294967295"))
+	if mayLock && !regexp.MustCompile(`VmLck:\s*[1-9]`).Match(status) {
+		t.Errorf("none of its memory is locked:\n%s", status)
 	}
 }

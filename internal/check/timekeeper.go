@@ -26,8 +26,8 @@ func init() {
 	}
 }
 
-// A timekeeper is a process that only notes when it wakes late. It has real-time priority, so
-// no load of the lab's or the checker's can keep it from a processor. If it is late, the machine was.
+// A timekeeper is a process that only notes when it wakes late. It has real-time priority and its memory
+// is locked, so neither a busy lab nor one that takes all memory can hold it up. If it is late, the machine was.
 type timekeeper struct {
 	cmd       *exec.Cmd
 	questions io.WriteCloser
@@ -36,9 +36,8 @@ type timekeeper struct {
 
 // startTimekeeper fails for a user who may not give a process real-time priority.
 func startTimekeeper() (*timekeeper, error) {
-	cmd := &exec.Cmd{Path: "/proc/self/exe", Args: []string{timekeeperName}, Env: []string{"GOMAXPROCS=1"}}
 	started := make(chan error)
-	k := &timekeeper{cmd: cmd}
+	k := new(timekeeper)
 	go func() {
 		// Every thread of the child inherits this thread's priority. The thread is never unlocked, so it runs nothing else.
 		runtime.LockOSThread()
@@ -51,14 +50,19 @@ func startTimekeeper() (*timekeeper, error) {
 	return k, <-started
 }
 
+// start starts the process, with the priority of the calling thread.
 func (k *timekeeper) start() (err error) {
+	k.cmd = &exec.Cmd{Path: "/proc/self/exe", Args: []string{timekeeperName}, Env: []string{"GOMAXPROCS=1", "GOGC=off"}}
 	if k.questions, err = k.cmd.StdinPipe(); err != nil {
 		return err
 	}
 	if k.answers, err = k.cmd.StdoutPipe(); err != nil {
 		return err
 	}
-	return k.cmd.Start()
+	if err = k.cmd.Start(); err == nil {
+		k.lateSince(time.Now()) // so that it has run, and the pages that it answers with are in memory
+	}
+	return err
 }
 
 // lateSince returns for how long, in all, the timekeeper was kept from running since t. It is 0 if it has ended.
@@ -76,11 +80,15 @@ func (k *timekeeper) stop() {
 }
 
 // keepTime is the timekeeper's program. It ends with its standard input.
+// It asks for no memory as it goes, since a lab that has taken it all could make it wait.
 func keepTime() {
+	_ = unix.Mlockall(unix.MCL_CURRENT | unix.MCL_FUTURE | unix.MCL_ONFAULT) // root may, unless a container forbids it
 	type gap struct{ from, until time.Duration }
-	var gaps []gap
+	gaps := append(make([]gap, 0, 256), gap{}) // the empty one brings their page in
+	input := []unix.PollFd{{Fd: 0, Events: unix.POLLIN}}
+	word := make([]byte, 8)
 	for last := monotonic(); ; {
-		asked, _ := unix.Poll([]unix.PollFd{{Fd: 0, Events: unix.POLLIN}}, int(nap.Milliseconds())) // a signal only ends the nap early
+		asked, _ := unix.Poll(input, int(nap.Milliseconds())) // a signal only ends the nap early
 		now := monotonic()
 		if due := last + nap; now-due >= timekeeperSlack {
 			gaps = append(gaps, gap{due, now})
@@ -89,14 +97,15 @@ func keepTime() {
 		if asked <= 0 {
 			continue
 		}
-		var since, late time.Duration
-		if binary.Read(os.Stdin, binary.NativeEndian, &since) != nil {
+		if _, err := io.ReadFull(os.Stdin, word); err != nil {
 			return
 		}
+		since, late := time.Duration(binary.NativeEndian.Uint64(word)), time.Duration(0)
 		for _, g := range gaps {
 			late += max(0, g.until-max(g.from, since))
 		}
-		if binary.Write(os.Stdout, binary.NativeEndian, late) != nil {
+		binary.NativeEndian.PutUint64(word, uint64(late))
+		if _, err := os.Stdout.Write(word); err != nil {
 			return
 		}
 	}
