@@ -60,3 +60,30 @@ In a stall and those 3 s no deadline is judged, nor `steady`, and a host that wa
 - A stop of under 500 ms, a disk that hangs while processors run, and nodes that still crawl 3 s after the checker has ceased to.
 - A script whose step fails before there is evidence, as when the clock is set late and the timekeeper was on time.
 - A stall that comes in the first moments of a fault, if the scenario needs those moments; and one of a minute or more on the monotonic clock, which outlasts the lab's start and the retries of the load.
+
+## Second reading
+
+A second reader found two faults, and mended both. Nobody else has read those two repairs.
+
+- **A lab that took all memory passed for a stall.** In a memory cgroup that could kill nothing, a process beside the lab took all that was left for 7 s. The timekeeper was 6.0 s late too, and `leader-killed` passed.
+  It now locks its memory, and asks for none as it goes. The same case then failed, as it must, in 2 runs of 2: `available` 214, and 21 in `reflector-killed`.
+  `TestTheTimekeeperCannotBePagedOut` fails without the lock. Where root may have real-time priority but may not lock memory, the fault remains.
+- **The timekeeper's test failed CI wherever root is refused real-time priority,** as it is without `CAP_SYS_NICE`. There it now tests the timekeeper without. Elsewhere it also checks the priority, which nothing did.
+
+Each of these ran once, with 20 hosts and 50 changes a second on 2 cores unless it says otherwise. A stall is 4 s of `stall.py`.
+
+| Run | Result |
+|---|---|
+| 24 busy loops at nice -20 on the lab's cores, for 8 s | The checker's gap was 7.3 s. No stall; fails `available` |
+| `fleet-returns` with 1,200 hosts and 300 changes a second, which is too much for its 4 cores | A gap of 1.3 s. No stall; fails five promises |
+| A stall, and hosts that report the wrong tenant for 2.5 s after it | Fails `isolated` |
+| A stall, and servers that read an older seq for 2.5 s after it | Fails `saved` and `isolated` |
+| A stall, and a server that exits just after it | Fails `available`, and with one other problem |
+| A stall and the true build, before the repairs and after | Both pass |
+| No stall: as root; as `nobody`; four labs side by side on 4 cores | All pass |
+| Three records without a stall, judged by the old build and the new | The same JSON |
+| The timekeeper's tests with `-race`, 10 times each: as root and without those two rights, on a core with 12 busy loops; as `nobody` | All pass |
+
+Not tried: 4,000 hosts, a jump of the wall clock, and throttled real-time priority. `make demo` uses none of this code.
+
+By reading only: a fault that could not be applied is tried again if a stall fell in the attempt. So in a run with a stall, a node that takes over 10 s to obey SIGTERM can get a second 10 s.

@@ -510,3 +510,7 @@ That reader found none of the other changes to tests in these commits laxer.
 ## A stall of the whole machine
 
 CI failed because its machine was stopped. The check now records that as a fault, if it has evidence. [Bug 310](bug-310-the-machine-stood-still.md) says what is then still judged, and what is not.
+
+A reader who wrote none of it found it **as strict as before in a run without a stall, after one repair**: a lab that took all memory passed for a stall.
+Three records without a stall got the same verdict, byte for byte, from the old judge and the new. Crowded cores made no stall, and three builds that went wrong only just after one all failed.
+In a stall and the 3 s after it the check is laxer on purpose, as for a pause of every node. [The second reading](bug-310-the-machine-stood-still.md#second-reading) has every run.
