@@ -237,6 +237,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [345](bug-345-removal-counts-on-a-detour.md) | a control server is removed though the others reach each other only through it | fixed |
 | [346](bug-346-last-serving-reflector-is-removed.md) | the last reflector that serves hosts is removed in favour of one that cannot | fixed |
 | [347](bug-347-leader-with-a-slow-disk.md) | a leader with a slow disk keeps the lead for good | partly fixed |
+| [350](bug-350-reflectors-from-snapshots-revive-a-token.md) | a restore revives a revoked token, if the reflectors came back from snapshots | partly fixed |
 | [399](bug-399-client-takes-408-as-final.md) | the Go client gives up after a 408 | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |

@@ -112,8 +112,8 @@ func (m *machine) BeginEpoch(epoch uint64) {
 
 func (m *machine) publish() {
 	m.keyring.Store(m.state.Keyring())
+	m.revised.Store(new(m.state.Revision())) // before the checkpoint: see store.Tokens
 	m.latest.Store(new(m.state.Lineage().Checkpoint))
-	m.revised.Store(new(m.state.Revision()))
 	m.noteHalt()
 	m.changed.raise()
 	if changed := m.state.HostsChanged(); changed != m.hosts {

@@ -23,6 +23,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/control/callers"
 	"github.com/kestrel-mobile/perch/internal/control/series"
 	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/lineage"
 	"github.com/kestrel-mobile/perch/internal/listen"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
@@ -114,7 +115,7 @@ type server struct {
 }
 
 func newServer(cfg Config) *server {
-	s := &server{cfg: cfg, name: cfg.Node.Name, started: time.Now(), fleet: newFleet(cfg.Node.Authority.Secret("checkpoint")), admission: admission.New(), series: series.New(cfg.TimeEvery)}
+	s := &server{cfg: cfg, name: cfg.Node.Name, started: time.Now(), fleet: newFleet(cfg.Node.Authority.Secret(lineage.ProverSecret)), admission: admission.New(), series: series.New(cfg.TimeEvery)}
 	s.machine = newMachine(s.fleet, s.admission, s.series, cfg.Logger)
 	s.meters = newMeters(s)
 	s.budget = callers.NewBudget(poolsWithin(listen.OpenFiles()))

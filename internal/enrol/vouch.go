@@ -8,7 +8,9 @@ import (
 	"sync"
 
 	"github.com/kestrel-mobile/perch/internal/backup"
+	"github.com/kestrel-mobile/perch/internal/lineage"
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/renew"
 	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/session"
 	"github.com/kestrel-mobile/perch/internal/store"
@@ -36,6 +38,9 @@ func tokensToKeep(ctx context.Context, dialer session.Dialer, c *backup.Contents
 		return nil, nil, fmt.Errorf("%s does not say which tokens were revoked since the backup (%w). Nothing was changed: try again, or give --revoke-tokens", reflectors[i].Name, errs[i])
 	}
 	lists, doubt := listsSince(c.State.Revision().Number, last, heard, dialer.Credentials)
+	if doubt == nil {
+		doubt = goneBack(ctx, c, heard)
+	}
 	if doubt != nil {
 		return none, doubt, nil
 	}
@@ -43,6 +48,22 @@ func tokensToKeep(ctx context.Context, dialer session.Dialer, c *backup.Contents
 	return func(identity string) bool {
 		return !slices.ContainsFunc(lists, func(l witness.TokenList) bool { return !l.Has(digest(identity)) })
 	}, nil, nil
+}
+
+// goneBack fails if the backup or a host has an edit that no reflector has noted. A reflector
+// that has come back from a snapshot of its file system does not know it, and says that it is whole.
+func goneBack(ctx context.Context, c *backup.Contents, heard []witness.Testimony) error {
+	var noted uint64
+	for _, t := range heard {
+		noted = max(noted, t.Edition)
+	}
+	switch {
+	case noted < c.State.Lineage().Edition():
+		return errors.New("the reflectors' records are older than the backup")
+	case renew.HostsHoldEditsAfter(ctx, hostsOf(c), noted, c.ProbeKey, c.Authority.Secret(lineage.ProverSecret)):
+		return errors.New("a host knows of a change of tokens, members or limits that no reflector has noted")
+	}
+	return nil
 }
 
 // listsSince returns the lists that are later than a backup's revision: a token that one of them lacks

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
+	"github.com/kestrel-mobile/perch/internal/backup"
 	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/internal/link"
 	"github.com/kestrel-mobile/perch/internal/node"
@@ -110,4 +112,70 @@ func TestTheOnlyReflectorThatNotedARevocationCannotHideIt(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// Bug 350. The reflectors come back from snapshots, and so say that they are whole.
+func TestReflectorsThatWentBackReviveNoToken(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name              string
+		olderThanBackup   bool
+		hostRuns, isFixed bool
+	}{
+		{"to before the backup", true, false, true},
+		{"to after it, and a host knows", false, true, true},
+		{"to after it, and nobody knows", false, false, false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := newSite(t)
+			s.found("")
+			s.join("reflector-1", 5, "")
+			s.awaitReflectors("control-1")
+			s.join("host-1", 11, "")
+			s.awaitHosts(1)
+			s.run("perch tenant create blue 10.0.0.0/16")
+			s.run("perch token create leaked --role admin")
+			s.run("perch backup backup")
+			s.eventually("the reflector has noted all of the backup", func() bool {
+				heard := s.testimony("reflector-1")
+				return heard.Whole && heard.Edition >= must(backup.Open(filepath.Join(s.dir, "backup"))).State.Lineage().Edition()
+			})
+			s.stop("reflector-1")
+			putBack := snapshotOf(t, filepath.Join(s.dir, "reflector-1-data"))
+			s.start("reflector-1", s.advice["reflector-1"], "")
+			s.run("perch status --wait 30s")
+			if c.olderThanBackup {
+				s.run("perch token create another --role reader")
+				must(0, os.Remove(filepath.Join(s.dir, "backup")))
+				s.run("perch backup backup")
+			}
+			s.run("perch token revoke leaked")
+			s.run("perch vm start blue/web host-1 --wait") // so the host has a later checkpoint
+
+			s.stop("control-1")
+			s.stop("reflector-1")
+			if !c.hostRuns {
+				s.stop("host-1")
+			}
+			putBack()
+			s.start("reflector-1", s.advice["reflector-1"], "")
+			var advice string
+			s.eventually("the reflector answers the restore", func() bool {
+				var err error
+				advice, err = s.try("perch restore backup --node-dir new --data-dir new-data --name control-2 --address IP.2")
+				return err == nil
+			})
+			staysRevoked := func() error {
+				if !regexp.MustCompile(`all are revoked: .*leaked`).MatchString(advice) {
+					return errors.New("the revoked token is good again: " + advice)
+				}
+				return nil
+			}
+			if !c.isFixed {
+				knownbug.Expect(t, knownbug.Bug{ID: "350", Failure: "the revoked token is good again"}, staysRevoked)
+			} else if err := staysRevoked(); err != nil || strings.Contains(advice, "emptied") {
+				t.Error(advice)
+			}
+		})
+	}
 }

@@ -38,9 +38,16 @@ func (a *agent) pollRoster(ctx context.Context) {
 	}
 }
 
-// takeCall has the sender of a call polled, if it has a newer roster. It also answers the poll of a restore.
+// takeCall has the sender of a call polled, if it has a newer roster. It also answers the polls of a restore.
 func (a *agent) takeCall(conn *net.UDPConn, datagram []byte, from netip.AddrPort) bool {
 	if renew.AnswerPoll(conn, a.Node, datagram, from) {
+		return true
+	}
+	if known, ok := renew.ReadEditsPoll(datagram, a.Node.ProbeKey); ok {
+		a.mu.Lock()
+		held := a.speaker.History().Checkpoint
+		a.mu.Unlock()
+		renew.AnswerEditsPoll(conn, known, held, from)
 		return true
 	}
 	version, ok := renew.ReadCall(datagram, a.Node)

@@ -12,6 +12,9 @@ import (
 // They alone need to check one, so a MAC does, at a hundredth of a signature's cost.
 type Prover []byte
 
+// ProverSecret names the secret of the CA's that is the cluster's Prover.
+const ProverSecret = "checkpoint"
+
 // Proof returns what belongs in a checkpoint's Proof. Its 64 bits are enough,
 // because a guess can only be tried by sending it to a control server.
 func (p Prover) Proof(c route.Checkpoint) uint64 {

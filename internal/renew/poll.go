@@ -114,11 +114,23 @@ func Poll(ctx context.Context, dir *node.Dir, from netip.Addr, callers ...netip.
 }
 
 func poll(ctx context.Context, from netip.Addr, known uint64, self *pki.Credentials, ask func(*net.UDPConn)) (newer roster.Roster, found bool) {
+	found = gather(ctx, from, ask, func(m *wire.Roster) bool {
+		if m.Roster.Version <= known || node.VerifyRoster(self, m.Roster) != nil {
+			return false
+		}
+		newer = m.Roster
+		return true
+	})
+	return newer, found
+}
+
+// gather reports whether an answer that would do came within pollWait.
+func gather[M wire.Message](ctx context.Context, from netip.Addr, ask func(*net.UDPConn), willDo func(M) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, pollWait)
 	defer cancel()
 	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: from.AsSlice(), Zone: from.Zone()})
 	if err != nil {
-		return newer, false
+		return false
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
 	_ = conn.SetReadBuffer(maxRoster) // or as much as the system allows
@@ -127,16 +139,14 @@ func poll(ctx context.Context, from netip.Addr, known uint64, self *pki.Credenti
 	for in := make([]byte, mostPolled); ; {
 		n, from, err := conn.ReadFromUDPAddrPort(in)
 		if err != nil {
-			return newer, false
+			return false
 		}
 		frame := parts.join(from, in[:n])
-		if len(frame) == 0 || !wire.Holds[*wire.Roster](frame) {
+		if len(frame) == 0 || !wire.Holds[M](frame) {
 			continue
 		}
-		if m, err := new(wire.Decoder).Decode(frame); err == nil {
-			if offer := m.(*wire.Roster).Roster; offer.Version > known && node.VerifyRoster(self, offer) == nil {
-				return offer, true
-			}
+		if m, err := new(wire.Decoder).Decode(frame); err == nil && willDo(m.(M)) {
+			return true
 		}
 	}
 }

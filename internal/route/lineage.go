@@ -93,6 +93,9 @@ type Checkpoint struct {
 // Step numbers the changes of one history, whether or not they take a seq.
 func (c Checkpoint) Step() Seq { return c.Seq + c.Edits }
 
+// Edition rises with each edit and each epoch. So a token cannot be revoked while it stays the same.
+func (c Checkpoint) Edition() uint64 { return uint64(c.Seq.Epoch())<<48 + uint64(c.Edits) }
+
 // Sums has a running checksum of the history for each of its latest steps, oldest first.
 // Servers that are resumed with their memory begin no branch, and may keep their term.
 // Only these tell what they do then from what they had done before.

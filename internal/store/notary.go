@@ -21,6 +21,7 @@ type notary struct {
 	pushes  uint64                    // counts the requests to send it, changed or not
 	noted   map[*link.Link]guard.Mark // what each witness has had on disk
 	revised map[*link.Link]uint64     // and the revision of the tokens that came with it
+	edited  map[*link.Link]uint64     // and the edition
 	heard   map[*link.Link]uint64     // the latest term in which each has answered, if only to decline
 
 	listing sync.Mutex
@@ -28,7 +29,7 @@ type notary struct {
 }
 
 func newNotary(n *node) *notary {
-	return &notary{node: n, noted: map[*link.Link]guard.Mark{}, revised: map[*link.Link]uint64{}, heard: map[*link.Link]uint64{}}
+	return &notary{node: n, noted: map[*link.Link]guard.Mark{}, revised: map[*link.Link]uint64{}, edited: map[*link.Link]uint64{}, heard: map[*link.Link]uint64{}}
 }
 
 // trail has every witness told of a mark, and does not wait.
@@ -47,15 +48,16 @@ func (no *notary) trail(c *council, mark guard.Mark) {
 
 // note reports whether the mark was witnessed before ctx ended.
 func (no *notary) note(ctx context.Context, c *council, mark guard.Mark) bool {
-	return no.await(ctx, c, mark, 0, c.Witnessed)
+	return no.await(ctx, c, mark, tokenRevision{}, c.Witnessed)
 }
 
 // await is note, with the least revision of the tokens, and the rule for how many witnesses are enough.
-func (no *notary) await(ctx context.Context, c *council, mark guard.Mark, revision uint64, enough func(noted func(int) bool) bool) bool {
+func (no *notary) await(ctx context.Context, c *council, mark guard.Mark, tokens tokenRevision, enough func(noted func(int) bool) bool) bool {
 	no.trail(c, mark)
 	return no.mu.await(ctx, func() bool {
 		return enough(func(w int) bool {
-			return no.noted[c.witnesses[w]].Covers(mark) && no.revised[c.witnesses[w]] >= revision
+			l := c.witnesses[w]
+			return no.noted[l].Covers(mark) && no.revised[l] >= tokens.number && no.edited[l] >= tokens.edition
 		})
 	})
 }
@@ -82,7 +84,7 @@ func (no *notary) tell(ctx context.Context, l *link.Link) {
 	var took diskTimes
 	for !l.Closed() && no.mu.await(ctx, func() bool { push, mark = no.pushes, no.wanted; return push > told }) {
 		tokens := no.revision()
-		req := witness.Request{Mark: mark, Proof: witness.Prove(no.node.store.authority, mark), Revision: tokens.number}
+		req := witness.Request{Mark: mark, Proof: witness.Prove(no.node.store.authority, mark), Revision: tokens.number, Edition: tokens.edition}
 		if tokens.number > revised {
 			req.List = tokens.list
 		}
@@ -102,7 +104,7 @@ func (no *notary) tell(ctx context.Context, l *link.Link) {
 			continue
 		}
 		revised = tokens.number
-		no.mu.update(func() { no.noted[l], no.revised[l] = mark, revised })
+		no.mu.update(func() { no.noted[l], no.revised[l], no.edited[l] = mark, revised, tokens.edition })
 		if reply.Answer() != guard.Whole {
 			no.refill(ctx, l, reply.Run)
 		}
@@ -124,7 +126,7 @@ func (no *notary) refill(ctx context.Context, l *link.Link, run guard.Run) {
 	followed := g.council.majority(ctx, g.council.servers, func(status Status) bool { return status.Run != 0 && status.Term == mark.Term })
 	if followed && no.node.leads(mark.Term) {
 		tokens := no.revision()
-		req := witness.Request{Mark: mark, Proof: witness.Prove(s.authority, mark), Refill: run, Revision: tokens.number, List: tokens.list}
+		req := witness.Request{Mark: mark, Proof: witness.Prove(s.authority, mark), Refill: run, Revision: tokens.number, Edition: tokens.edition, List: tokens.list}
 		if reply, err := no.node.forks.note(ctx, l, req); err == nil && reply.Answer() == guard.Whole {
 			s.logger.Info("refilled a witness", "reflector", l.Name)
 		}

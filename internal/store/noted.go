@@ -236,7 +236,7 @@ func (s *Store) note(ctx context.Context, req NoteRequest) Noting {
 		return unnoted
 	}
 	noting := unnoted
-	n.notary.await(ctx, g.council, g.mark(at.Index), tokens.number, func(noted func(int) bool) bool {
+	n.notary.await(ctx, g.council, g.mark(at.Index), tokens, func(noted func(int) bool) bool {
 		if g.council.Witnessed(noted) {
 			noting = witnessed
 		} else if g.council.Attested(noted) {

@@ -14,6 +14,7 @@ import (
 
 // Tokens is the machine's part in that. It may be called at any time. It returns the revision, and
 // what gives the identities of the tokens that were not revoked then, if the machine knows them.
+// The revision must never be older than a checkpoint that [Lineage] has returned.
 type Tokens func() (revision uint64, unrevoked func() (identities []string, known bool))
 
 // secondWait is how long after a revocation answers may wait for a second witness.
@@ -24,6 +25,8 @@ type tokenRevision struct {
 	number uint64
 	list   *witness.TokenList // nil if there is none to give
 	seen   time.Time          // when this node first saw the revision
+
+	edition uint64 // up to which the revision has every revocation: see [witness.Request]
 }
 
 // revision makes a list only when the number has risen.
@@ -34,12 +37,17 @@ func (no *notary) revision() tokenRevision {
 	}
 	no.listing.Lock()
 	defer no.listing.Unlock()
+	var edition uint64
+	if s.lineage != nil {
+		edition = s.lineage.Checkpoint().Edition()
+	}
 	if number, unrevoked := s.tokens(); number > no.latest.number {
 		no.latest = tokenRevision{number: number, seen: time.Now()}
 		if identities, known := unrevoked(); known {
 			no.latest.list = witness.ListTokens(s.authority, number, identities)
 		}
 	}
+	no.latest.edition = edition
 	return no.latest
 }
 

@@ -83,6 +83,7 @@ func (l TokenList) statement() []byte {
 type Testimony struct {
 	guard.Memory
 	Revision uint64      // the highest that it has noted
+	Edition  uint64      // likewise
 	List     TokenList   // may be older, or empty
 	Restored Restoration // of its roster
 }
@@ -102,7 +103,7 @@ func (s testifier) Testify(_ bool, t *Testimony) error {
 	w := s.w
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	*t = Testimony{Memory: w.record.Memory, Revision: w.record.Revision, List: w.list}
+	*t = Testimony{Memory: w.record.Memory, Revision: w.record.Revision, Edition: w.record.Edition, List: w.list}
 	if w.rosters != nil {
 		r, _ := w.rosters.Roster()
 		t.Restored = RestoredAs(r)

@@ -37,6 +37,9 @@ type Request struct {
 	// Revision is that of the tokens. List goes with it, if the witness may lack it.
 	Revision uint64
 	List     *TokenList
+	// Edition is that of a checkpoint that is no later than Revision. Backups and hosts
+	// have editions too, so a restore can tell when every witness has gone back.
+	Edition uint64
 }
 
 // Reply is what a witness remembers, durably, after a request.
@@ -118,6 +121,7 @@ type record struct {
 	Stamp int64 // the time of its [disk.Stamp]
 	// Revision is the highest of the tokens.
 	Revision uint64 `json:",omitempty"`
+	Edition  uint64 `json:"E,omitempty"` // the highest; its name is short, as all must fit in a sector
 }
 
 type witness struct {
@@ -151,8 +155,9 @@ func (w *witness) Note(req Request, reply *Reply) error {
 		return nil
 	}
 	w.keepList(req.List, req.Refill == w.run)
-	next := record{w.record.Note(req.Mark, req.Refill == w.run), w.record.Proof.after(w.record.Mark, req), w.record.Stamp, max(w.record.Revision, req.Revision)}
-	if next.Memory != w.record.Memory || next.Revision != w.record.Revision || w.unsure && req.Mark != (guard.Mark{}) {
+	next := record{w.record.Note(req.Mark, req.Refill == w.run), w.record.Proof.after(w.record.Mark, req), w.record.Stamp,
+		max(w.record.Revision, req.Revision), max(w.record.Edition, req.Edition)}
+	if next.Memory != w.record.Memory || next.Revision != w.record.Revision || next.Edition != w.record.Edition || w.unsure && req.Mark != (guard.Mark{}) {
 		err := w.cell.Store(next)
 		if err != nil && !w.failing {
 			w.logger.Error("the witness cannot write, so it notes nothing until it can", "err", err)

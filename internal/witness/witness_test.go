@@ -59,7 +59,7 @@ func TestAWitnessCanProveWhatItWasToldAndNothingElse(t *testing.T) {
 	var reply Reply
 	for _, mark := range []guard.Mark{{}, stale, entry, election, stale} {
 		w := &witness{run: 1, logger: slog.New(slog.DiscardHandler)} // each note goes to a new run
-		w.record.Stamp, w.record.Revision = math.MaxInt64, most
+		w.record.Stamp, w.record.Revision, w.record.Edition = math.MaxInt64, most, most
 		var err error
 		if w.cell, err = disk.OpenCell(path, &w.record); err != nil {
 			t.Fatal(err)

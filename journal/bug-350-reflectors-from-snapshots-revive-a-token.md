@@ -1,0 +1,36 @@
+# Bug 350: a restore revives a revoked token, if the reflectors came back from snapshots
+
+State: partly fixed
+
+Found by the tester of the operator's tools.
+
+## How it showed
+
+An admin's token was revoked after a backup. All control servers were lost, and the reflectors came back from snapshots that were older than the backup. The hosts kept running.
+The restore called the token "still good", and a write with it was saved. That breaks D38. It showed in 2 of 2 runs.
+
+## Cause
+
+A reflector cannot tell a snapshot of its file system from a loss of power, so it says that its record is whole. The restore took its word. Only a control server compared the reflectors with the hosts, and none had run.
+
+## Fix
+
+A checkpoint counts the changes of tokens, members and limits. With the epoch, that count is its *edition*. Each note now has the edition up to which its revision of the tokens is complete, and no write is confirmed before that is noted.
+
+A restore takes the highest edition that any reflector has. If the backup has a later one, or a host proves a later one with its checkpoint, the restore revokes all tokens and says why.
+A checkpoint has a MAC, so a stolen host cannot bring that about. Changes of VMs do not count, so servers that are lost under load cost no token.
+
+**What is left.** If the snapshots have the backup's edition or a later one, and no host of the backup answers with a later one still, the token is good again. Those hosts have then booted, or are out of reach, or never heard of the revocation.
+Nobody who answers knows of it, as in [bug P3](bug-P3-nobody-knows.md). Give `--revoke-tokens` then.
+
+## Test
+
+`TestReflectorsThatWentBackReviveNoToken` has a snapshot from before the backup with no host running, and one from after it with a host. Both fail without the fix. Its third case is what is left, and is expected to fail.
+`TestOnlyALaterCheckpointWithAProofShowsAnEdit` tries a forged answer. The tester's script is `checks/run restore-beside-rolled-back-reflectors`.
+
+## Cost
+
+- A restore that keeps tokens takes 0.75 s longer.
+- It revokes all tokens needlessly if the servers were lost in the middle of such a change, which a host had heard of and no reflector had noted.
+- One more number in a note and in a witness's record, and one more datagram that hosts answer, `PRE1`. An older host does not answer it.
+- A change of tokens or limits can wait for one more write on a reflector.
