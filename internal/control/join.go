@@ -136,6 +136,11 @@ func (s *server) vet(a applicant) *api.Problem {
 				"%s has the address %s: use another or, if this machine replaces it, run 'perch member remove %[1]s' first", m.Name, m.Addr)
 		}
 	}
+	if a.role != pki.Host {
+		if refusal := store.CheckAddition(members, a.role, a.Member); refusal != nil {
+			return intent.Refusal(http.StatusConflict, api.CodeExists, "%v", refusal)
+		}
+	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package enrol
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ecdsa"
@@ -49,6 +50,9 @@ func Join(ctx context.Context, text string, o Options) (Node, error) {
 	if err != nil {
 		return Node{}, err
 	}
+	if old == "" && t.role == pki.Control {
+		old = foundersCertificate(o.Dir, self, ca, key)
+	}
 	request := api.JoinRequest{Name: self.Name, Address: self.Addr, Expired: old}
 	if request.CSR, err = x509.CreateCertificateRequest(rand.Reader, new(x509.CertificateRequest), key); err != nil {
 		return Node{}, err
@@ -94,17 +98,38 @@ func (o *Options) resume(t token) (string, error) {
 	return string(files[pki.CertificateFile]), node.Writable(o.Dir, "--node-dir")
 }
 
+// foundersCertificate stands in for the lost certificate of a server that 'perch init' or a restore made. That one
+// never joined, so the cluster does not know its key. It returns "" for any other directory, name or address.
+func foundersCertificate(dir string, self roster.Member, ca *x509.Certificate, key *ecdsa.PrivateKey) string {
+	authority, err := pki.LoadAuthority(dir)
+	_, noToken := os.Stat(filepath.Join(dir, node.FirstTokenFile))
+	was := memberIn(dir, self.Name)
+	if err != nil || noToken != nil || was.Addr != self.Addr || !bytes.Equal(authority.PEM(), pki.CertificatePEM(ca)) {
+		return ""
+	}
+	cert, err := authority.Sign(pki.Identity{Role: pki.Control, Name: was.Name, ID: was.ID}, &key.PublicKey)
+	if err != nil {
+		return ""
+	}
+	return string(pki.CertificatePEM(cert))
+}
+
 // addressIn returns the address that a node joined with, or "" if its directory has lost it.
 func addressIn(dir string, id pki.Identity) string {
 	if id.Role == pki.Host {
 		text, _ := os.ReadFile(filepath.Join(dir, node.AddressFile))
 		return strings.TrimSpace(string(text))
 	}
+	return memberIn(dir, id.Name).Addr
+}
+
+// memberIn returns what a directory's roster says of a name, if anything.
+func memberIn(dir, name string) roster.Member {
 	var members roster.Roster
 	text, _ := os.ReadFile(filepath.Join(dir, node.RosterFile))
 	_ = json.Unmarshal(text, &members)
-	self, _ := members.Find(id.Name)
-	return self.Addr
+	m, _ := members.Find(name)
+	return m
 }
 
 // keyIn returns the key in a directory, and makes one if there is none. It is on

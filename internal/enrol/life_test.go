@@ -194,3 +194,52 @@ func TestTheLastReflectorComesBackAfterItsCertificateHasExpired(t *testing.T) {
 		return err == nil
 	})
 }
+
+// Bug 351. The first control server has never joined, so its name is tied to no key.
+func TestAFounderThatHasLostItsCertificateJoinsAgain(t *testing.T) {
+	s := newSite(t)
+	s.found("")
+	s.join("reflector-1", 5, "")
+	s.join("reflector-2", 6, "")
+	s.join("control-2", 2, "")
+	s.join("control-3", 3, "")
+	s.awaitReflectors("control-1")
+	s.run("perch status --wait 30s")
+	s.stop("control-1")
+	key := s.read("control-1/key.pem")
+	must(0, os.Remove(filepath.Join(s.dir, "control-1", "cert.pem")))
+	invite := func(name string) (token string) {
+		s.eventually("an invitation is given", func() bool {
+			token, _ = s.try("perch invite control --name " + name)
+			return token != ""
+		})
+		return token
+	}
+
+	s.fails("perch join "+invite("control-2")+" --node-dir control-1 --address IP.1", "never used twice")
+	token := invite("control-1")
+	s.fails("perch join "+token+" --node-dir stranger --address IP.1", "never used twice")
+	s.start("control-1", s.run("perch join "+token+" --node-dir control-1 --address IP.1"), "")
+	s.run("perch status --wait 30s")
+	if s.read("control-1/key.pem") != key {
+		t.Error("the key was overwritten")
+	}
+}
+
+// Bug 352.
+func TestAJoinThatFindsNoRoomSpendsNothing(t *testing.T) {
+	s := newSite(t)
+	s.found("")
+	s.join("reflector-1", 5, "")
+	s.awaitReflectors("control-1")
+	join := func(token string, n int, dir string) string {
+		return fmt.Sprintf("perch join %s --node-dir %s --name reflector-%d --address IP.%d", token, dir, n, 10+n)
+	}
+	for n := 2; n <= 7; n++ {
+		s.run(join(s.run("perch invite reflector"), n, fmt.Sprint("reflector-", n)))
+	}
+	token := s.run("perch invite reflector")
+	s.fails(join(token, 8, "first-try"), "which is the most")
+	s.run("perch member remove reflector-7")
+	s.run(join(token, 8, "with-another-key"))
+}

@@ -121,6 +121,12 @@ func (s *Store) change(ctx context.Context, c Change) (answer Changed) {
 	return answer
 }
 
+// CheckAddition returns the [Refusal] that AddMember would get under a roster, or nil.
+func CheckAddition(r roster.Roster, role pki.Role, m roster.Member) error {
+	_, err := planAddition(r, role, m)
+	return err
+}
+
 func planAddition(r roster.Roster, role pki.Role, m roster.Member) (*seat, error) {
 	if r.Removed(m.Name) {
 		return nil, refusef("%s was removed, and a name is never used twice: choose another", m.Name)
