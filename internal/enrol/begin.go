@@ -135,7 +135,7 @@ type takeover struct {
 
 // try goes through all the steps once. It names the reflectors that hold it up, if there are any.
 func (t takeover) try(ctx context.Context) (awaited string, err error) {
-	reflectors := t.Roster.Reflectors.Counted() // those that were forgotten are asked too, but not waited for
+	reflectors := slices.Clone(t.Roster.Reflectors) // those that were forgotten are asked too, but not waited for
 	running, _, _ := askAll(ctx, t.dialer, t.Roster.Controls, pki.Control, store.Protocol)
 	_, _, newest := askAll(ctx, t.dialer, reflectors, pki.Reflector, witness.Protocol)
 	fromHosts, _ := renew.PollHosts(ctx, t.Hosts, t.Roster.Version, t.self.ProbeKey, t.self.Credentials)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/enrol"
+	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
 )
@@ -226,4 +227,57 @@ func TestARestoredServerThatGoesBackToItsFirstDiskIsRefilled(t *testing.T) {
 	s.start("put-back", s.restored, "")
 	s.logs("put-back", "the store has caught up")
 	s.lists("green", "")
+}
+
+// Bug 353. An old server that is cut off would let a joining reflector count, and confirm writes with its notes.
+func TestAJoiningReflectorShutsOutTheOldServersToo(t *testing.T) {
+	s := newSite(t)
+	s.found("")
+	s.join("reflector-1", 5, "")
+	s.awaitReflectors("control-1")
+	joined := s.run("perch join " + s.run("perch invite reflector --name reflector-2") + " --node-dir reflector-2 --address IP.6")
+	s.run("perch backup backup")
+	s.stop("control-1")
+	const restore = "perch restore backup --node-dir control-2 --data-dir control-2-data --name control-2 --address IP.2" + atNew
+	s.fails(restore, `do not answer.*\(reflector-2\)`)
+
+	s.start("reflector-2", joined, "")
+	first := firstStart{site: s}
+	s.eventually("the restore is made", func() bool { first.restored, _ = s.try(restore); return first.restored != "" })
+	must(0, first.begin(t.Context(), "", nil))
+	s.stop("reflector-1") // as if it were cut off
+	first.oldServerConfirmsNothing("control-1", "control-1 was removed")
+	s.again("reflector-1")
+	s.start("control-2", first.restored, "")
+	s.saves("green", atNew)
+	s.awaitReflectors("control-2")
+}
+
+// What is left of bug 353.
+func TestOldServersConfirmNothingWithAReflectorThatTheRestoreNeverKnew(t *testing.T) {
+	s := newFirstStart(t, func(s *site) {
+		old := s.daemons["control-1"].Process
+		old.Signal(syscall.SIGSTOP)
+		must(syscall.Wait4(old.Pid, nil, syscall.WUNTRACED, nil))
+	})
+	must(0, s.begin(t.Context(), "", nil))
+	for _, name := range []string{"reflector-1", "reflector-2", "host-1", "host-2", "host-3"} { // as if they were cut off
+		s.stop(name)
+	}
+	s.daemons["control-1"].Process.Signal(syscall.SIGCONT)
+	knownbug.Expect(t, knownbug.Bug{ID: "353", Failure: "confirmed a write", Sometimes: true}, func() error {
+		token := ""
+		for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+			if token == "" {
+				token, _ = s.try("perch invite reflector --name reflector-3")
+			} else if s.daemons["reflector-3"] == nil {
+				if advice, err := s.try("perch join " + token + " --node-dir reflector-3 --address IP.7"); err == nil {
+					s.start("reflector-3", advice, "")
+				}
+			} else if _, err := s.try("perch tenant create red 10.0.0.0/16"); err == nil {
+				return errors.New("a server from before the restore confirmed a write")
+			}
+		}
+		return nil
+	})
 }

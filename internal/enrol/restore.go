@@ -87,7 +87,7 @@ func Restore(ctx context.Context, c *backup.Contents, o Restoration) (Restored, 
 	if err != nil {
 		return Restored{}, err
 	}
-	noted, silent := notedBy(ctx, dialer, last.Reflectors.Counted()) // before the tokens, so that no revocation falls between
+	noted, silent := notedBy(ctx, dialer, last.Reflectors) // before the tokens, so that no revocation falls between
 	if silent = staying(silent, members); len(silent) > 0 {
 		return Restored{}, fmt.Errorf("some reflectors have stopped answering (%s). Nothing was changed: try again", silent)
 	}
@@ -147,7 +147,8 @@ func lastRoster(ctx context.Context, dialer session.Dialer, c *backup.Contents, 
 			return heard, fmt.Errorf("the cluster still has control servers that run (%s), and a restore would give up all that was saved since the backup. "+
 				"Nothing was changed: see 'perch status', or stop them first", running)
 		}
-		_, silent, heard := askAll(ctx, dialer, asked.Reflectors.Counted(), pki.Reflector, witness.Protocol)
+		// Those that are still joining too, as old servers that are cut off with one would let it count.
+		_, silent, heard := askAll(ctx, dialer, asked.Reflectors, pki.Reflector, witness.Protocol)
 		// An earlier restore may have forgotten all that answer. Then only hosts know of its epoch.
 		fromHosts, _ := renew.PollHosts(ctx, hostsOf(c), asked.Version, c.ProbeKey, dialer.Credentials)
 		if newest = newer(asked, newer(heard, fromHosts)); newest.Version > asked.Version {
