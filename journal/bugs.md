@@ -241,6 +241,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [351](bug-351-founder-cannot-join-again.md) | the first control server cannot join again after losing its certificate | fixed |
 | [352](bug-352-refused-join-spends-its-invitation.md) | a join that finds no room spends its invitation | fixed |
 | [353](bug-353-old-servers-have-a-joining-reflector.md) | after a restore, old servers confirm writes with a reflector that was still joining | partly fixed |
+| [354](bug-354-only-member-that-can-be-dialled.md) | the only server that reflectors can dial is removed, and so is the only reflector that hosts can dial | fixed |
 | [399](bug-399-client-takes-408-as-final.md) | the Go client gives up after a 408 | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |

@@ -5,6 +5,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/relay"
 	"github.com/kestrel-mobile/perch/internal/wire"
+	"github.com/kestrel-mobile/perch/internal/witness"
 )
 
 // monitored is a reflector as package monitor sees it.
@@ -16,24 +17,26 @@ type monitored struct {
 // A reading is all zero once the loop has ended.
 type reading struct {
 	relay.Status
-	count relay.Counters
-	sent  uint64
+	count      relay.Counters
+	sent       uint64
+	controlIDs []uint32
 }
 
 func (m monitored) read() reading {
 	taken := make(chan reading, 1)
-	if !m.call(m.urgent, func() { taken <- reading{m.relay.Status(), m.relay.Counters, m.outbox.Bytes} }) {
+	if !m.call(m.urgent, func() { taken <- reading{m.relay.Status(), m.relay.Counters, m.outbox.Bytes, m.relay.ControlIDs()} }) {
 		return reading{}
 	}
 	return <-taken
 }
 
 // serves is the answer to [witness.Serves].
-func (m monitored) serves() string {
-	if m.read().Controls == 0 {
-		return ""
+func (m monitored) serves() witness.Service {
+	r := m.read()
+	if r.Controls == 0 {
+		return witness.Service{}
 	}
-	return wire.HostProtocol
+	return witness.Service{Protocol: wire.HostProtocol, Controls: r.controlIDs, Hosts: r.Hosts}
 }
 
 // Unready implements monitor.Source.

@@ -225,11 +225,11 @@ func (c *cluster) start(names ...string) {
 		if name[0] == 'r' {
 			ctx, cancel := context.WithCancel(context.Background())
 			var serving sync.WaitGroup
-			serves := func() string {
-				if protocol, ok := c.speaks.Load(name); ok {
-					return protocol.(string)
+			serves := func() witness.Service {
+				if service, ok := c.speaks.Load(name); ok {
+					return service.(witness.Service)
 				}
-				return "this version"
+				return witness.Service{Protocol: "this version"}
 			}
 			serving.Go(func() { must(0, witness.Serve(ctx, c.path(name), ep, n.dir, serves, logger)) })
 			n.stop = func() { ep.Close(); cancel(); serving.Wait() }

@@ -21,21 +21,38 @@ func (s *Store) reliesOn(ctx context.Context, gone seat, leaving roster.Roster, 
 	ctx, cancel := context.WithTimeout(ctx, patience/4)
 	defer cancel()
 	after := with(leaving, gone)
-	if gone.Role == pki.Control {
-		if s.directLinks(ctx, after, present).canSave(after, s.convene(after).Witnesses, present) {
-			return nil
-		}
+	var services map[string]witness.Service
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	asking.Go(func() {
+		services = askEach(leaving.Reflectors.Counted(), present, func(name string) witness.Service {
+			service, _ := witness.Serves(ctx, s.mesh.Named(name)) // without an answer, it serves nobody
+			return service
+		})
+	})
+	if gone.Role == pki.Control && !s.directLinks(ctx, after, present).canSave(after, s.convene(after).Witnesses, present) {
 		return refusef("the other members reach each other only by way of %s, so without it no write could be saved: first mend the links that 'perch status' names", gone.Name)
 	}
-	speaks := askEach(append(after.Reflectors.Counted(), gone.Member), present, func(name string) string {
-		protocol, _ := witness.Serves(ctx, s.mesh.Named(name)) // without an answer, it serves nobody
-		return protocol
-	})
-	same := func(m roster.Member) bool { return speaks[m.Name] == speaks[gone.Name] }
-	if speaks[gone.Name] == "" || slices.ContainsFunc(after.Reflectors.Counted(), same) {
+	asking.Wait()
+	someReflector := func(holds func(witness.Service) bool) bool {
+		return slices.ContainsFunc(after.Reflectors.Counted(), func(m roster.Member) bool { return holds(services[m.Name]) })
+	}
+	if gone.Role == pki.Control {
+		hearsIt := func(r witness.Service) bool { return slices.Contains(r.Controls, gone.ID) }
+		hearsAnother := func(r witness.Service) bool { return slices.ContainsFunc(r.Controls, after.Controls.Counted().HasID) }
+		if someReflector(hearsIt) && !someReflector(hearsAnother) {
+			return refusef("the reflectors have sessions with %s alone, so without it no change would reach the hosts: first let them dial the other control servers", gone.Name)
+		}
 		return nil
 	}
-	return refusef("no other reflector could take the place of %s: each has no session with a control server, or is of another version. Their logs say which", gone.Name)
+	switch own := services[gone.Name]; {
+	case own.Protocol == "":
+	case !someReflector(func(r witness.Service) bool { return r.Protocol == own.Protocol }):
+		return refusef("no other reflector could take the place of %s: each has no session with a control server, or is of another version. Their logs say which", gone.Name)
+	case own.Hosts > 0 && !someReflector(func(r witness.Service) bool { return r.Protocol == own.Protocol && r.Hosts > 0 }):
+		return refusef("the hosts have sessions with %s alone, so without it no change would reach them: first let them dial the other reflectors", gone.Name)
+	}
+	return nil
 }
 
 // askEach asks those of the members that are present, all at once.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"strings"
 	"testing"
+
+	"github.com/kestrel-mobile/perch/internal/witness"
 )
 
 // refusal asks until the leader says yes or no.
@@ -55,7 +57,7 @@ func TestTheOnlyReflectorThatServesHostsIsNotRemoved(t *testing.T) {
 	c := newCluster(t, 3, 2)
 	c.write("c1", "first")
 	for _, protocol := range []string{"", "another version"} {
-		c.speaks.Store("r2", protocol)
+		c.speaks.Store("r2", witness.Service{Protocol: protocol})
 		c.until("the removal is refused", func() bool {
 			err := c.refusal("c1", "r1")
 			if err == nil {
@@ -66,4 +68,28 @@ func TestTheOnlyReflectorThatServesHostsIsNotRemoved(t *testing.T) {
 	}
 	c.speaks.Delete("r2")
 	c.remove("r1")
+}
+
+// Bug 354.
+func TestTheOnlyMemberThatOthersCanDialIsNotRemoved(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 2)
+	c.write("c1", "first")
+	members := c.rosterOf("c1")
+	c2, _ := members.Find("c2")
+	c3, _ := members.Find("c3")
+	c.speaks.Store("r1", witness.Service{Protocol: "this version", Controls: []uint32{c3.ID}, Hosts: 5})
+	c.speaks.Store("r2", witness.Service{Protocol: "this version", Controls: []uint32{c3.ID}})
+	for _, name := range []string{"c3", "r1"} {
+		c.until("the removal is refused", func() bool {
+			err := c.refusal("c1", name)
+			if err == nil {
+				t.Fatalf("%s was removed", name)
+			}
+			return strings.Contains(err.Error(), "sessions with "+name+" alone")
+		})
+	}
+	c.speaks.Store("r2", witness.Service{Protocol: "this version", Controls: []uint32{c2.ID, c3.ID}, Hosts: 5})
+	c.remove("r1")
+	c.remove("c3")
 }

@@ -72,7 +72,7 @@ func Call(ctx context.Context, l *link.Link, req Request) (Reply, error) {
 
 // Serve runs a witness until ctx ends. It fails only if it cannot open its file.
 // The control servers also keep its roster up to date. Serves gives the answer to [Serves].
-func Serve(ctx context.Context, dataDir string, ep *session.Endpoint, rosters roster.Holder, serves func() string, logger *slog.Logger) error {
+func Serve(ctx context.Context, dataDir string, ep *session.Endpoint, rosters roster.Holder, serves func() Service, logger *slog.Logger) error {
 	w, err := open(dataDir, logger)
 	if err != nil {
 		return err
@@ -129,7 +129,7 @@ type witness struct {
 	dir     string
 	logger  *slog.Logger
 	rosters roster.Holder
-	serves  func() string
+	serves  func() Service
 
 	mu      sync.Mutex
 	cell    *disk.Cell
