@@ -14,7 +14,7 @@ A node with no certificate is known by the key that its name was tied to when it
 
 ## Fix
 
-Such a server holds the CA's key. `perch join` signs a certificate with it for the key in the directory, and shows that as the old one. It does so only in a directory that has `first-token.sha256`,
+Such a server holds the CA's key. `perch join` signs a certificate with it for the key in the directory, and shows that as the old one. It does so only in a directory that has `first-token.sha256` and `started`,
 and only if the name and the address are those of one member in that directory's roster. The cluster still refuses a server that was removed.
 
 The invitation takes a majority of the other servers. A server that is alone needs the file back, or a restore.
@@ -22,6 +22,7 @@ The invitation takes a majority of the other servers. A server that is alone nee
 ## Test
 
 `TestAFounderThatHasLostItsCertificateJoinsAgain` fails without the fix, with the message above. It also tries another server's name, and an empty directory.
+A first version of the fix also took a restored server that had never run for a founder. `TestAServerThatHasJoinedDoesNotRunOnARestoresData` caught that.
 
 ## Cost
 

@@ -103,8 +103,9 @@ func (o *Options) resume(t token) (string, error) {
 func foundersCertificate(dir string, self roster.Member, ca *x509.Certificate, key *ecdsa.PrivateKey) string {
 	authority, err := pki.LoadAuthority(dir)
 	_, noToken := os.Stat(filepath.Join(dir, node.FirstTokenFile))
+	_, neverRan := os.Stat(filepath.Join(dir, node.StartedFile))
 	was := memberIn(dir, self.Name)
-	if err != nil || noToken != nil || was.Addr != self.Addr || !bytes.Equal(authority.PEM(), pki.CertificatePEM(ca)) {
+	if cmp.Or(err, noToken, neverRan) != nil || was.Addr != self.Addr || !bytes.Equal(authority.PEM(), pki.CertificatePEM(ca)) {
 		return ""
 	}
 	cert, err := authority.Sign(pki.Identity{Role: pki.Control, Name: was.Name, ID: was.ID}, &key.PublicKey)
