@@ -26,7 +26,7 @@ Nobody who answers knows of it, as in [bug P3](bug-P3-nobody-knows.md). Give `--
 ## Test
 
 `TestReflectorsThatWentBackReviveNoToken` has a snapshot from before the backup with no host running, and one from after it with a host. Both fail without the fix. Its third case is what is left, and is expected to fail.
-`TestOnlyALaterCheckpointWithAProofShowsAnEdit` tries a forged answer. The tester's script is `checks/run restore-beside-rolled-back-reflectors`.
+`TestOnlyALaterCheckpointWithAProofShowsAnEdit` tries a forged answer. The tester's script is `checks/run restore-beside-rolled-back-reflectors`, and passed in its one run with the fix.
 
 ## Cost
 

@@ -23,8 +23,12 @@ To refuse it would leave a cluster whose reflectors are dead with no way on but 
 ## Test
 
 `TestAJoiningReflectorShutsOutTheOldServersToo` fails without the fix, as the restore goes ahead. `TestOldServersConfirmNothingWithAReflectorThatTheRestoreNeverKnew` shows what is left, and is expected to fail.
-The reader's script is `checks/run old-servers-have-a-joining-reflector`. It took for granted that the restore goes ahead. Now it also takes a refusal that names that reflector, and then looks for the write on the old servers.
+The reader's script is `checks/run old-servers-have-a-joining-reflector`. It took for granted that the restore goes ahead. Now it also takes a refusal that names that reflector, and then looks for the write on the old servers. It passed in its one run with the fix.
 
 ## Cost
 
 A restore refuses while a reflector that has joined is not running, until it is started or forgotten. To forget one that never counted revokes no token.
+
+## Second reading
+
+The reader who found it checked the change to the script: it passes with the fix, and the old code still fails it.

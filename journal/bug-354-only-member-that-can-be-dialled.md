@@ -23,7 +23,12 @@ This guards the fleet as a whole. A removal is not refused for single hosts that
 ## Test
 
 `TestTheOnlyMemberThatOthersCanDialIsNotRemoved` fails without the fix, with "c3 was removed". The reader's script is `checks/documents/removal-leaves-hosts-a-way`, with `servers` or `hosts`.
+Each passed once with the fix, and the removal was refused. With `plain`, each removal went through.
 
 ## Cost
 
 The answer to `Serves` has a new form, and a server's removal asks for it too.
+
+## Second reading
+
+The reader who found it ran the script again, and it passed. Single hosts that reach only the removed reflector still become headless, as said above.
