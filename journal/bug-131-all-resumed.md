@@ -38,6 +38,7 @@ In general, servers that cannot tell when they were resumed must treat every cha
 Without the comparison they printed `has not halted` and `the host got routes: true, halted: false`. `TestAHigherCheckpointHidesNoneOfALostLife` failed without either of its two rules.
 `TestNoCheckpointOfTheOnlyLifeHaltsIt` holds the other side. No real machine was resumed.
 `TestAHostShowsALostChangeForGoodIfTheResumedServerSeesTheGap` printed `a tenant has got the id of one that was lost` and `has not halted` without the new branch. `TestAFreezeThatLostNothingCostsOneBranch` holds its other side.
+So does `checks/run long-freeze`, which freezes real servers for 63 s. Its first run failed by a mistake in it: it wrote on a connection from before the freeze ([bug 18](bug-18-thawed-server.md)). It passed in its one run since.
 `TestAHostShowsALostChangeHoweverFarTheSameLeaderHasPassedIt` is expected to fail.
 
 ## Cost

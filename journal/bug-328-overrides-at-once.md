@@ -19,7 +19,7 @@ A control server to which there is a connection is not absent. An override waits
 
 ## Test
 
-`TestAnOverrideTakesNoServerThatRunsForAbsent`. Without the fix it printed `two empty servers took an override, while the one with the log ran`.
+`TestAnOverrideTakesNoServerThatRunsForAbsent`. Without the fix it printed `two empty servers took an override, while the one with the log ran`. The script passed in 9 runs of 9.
 
 ## Cost
 
