@@ -29,7 +29,7 @@ def numbers(body):
 def protocol(family):
     """The version that this build speaks."""
     import re
-    return re.search(rb"perch-%s/\d" % family.encode(), pathlib.Path("bin/perch").read_bytes())[0].decode()
+    return re.search(rf"`(perch-{family}/\d+)`", "".join(p.read_text() for p in pathlib.Path("docs").glob("*.md")))[1]
 
 
 class Thief:
@@ -37,16 +37,20 @@ class Thief:
         self.lab, self.ip, self.keys = lab, lab.nodes[host]["ip"], os.path.join(lab.dir, "nodes", host)
         self.speaks, self.heard = protocol("host"), bytearray()
         lab.kill(host)
+        failures = set()
         for self.fields in range(6, 16):  # of the checkpoint in an Open, which the thief leaves at zero
-            with contextlib.suppress(OSError):
+            try:
                 return Session(self, "reflector-1").socket.close()
-        need(False, "could not run: no reflector greets the thief")
+            except OSError as error:
+                failures.add(str(error))
+        need(False, f"could not run: no reflector greets the thief: {failures}")
 
     def tls(self, side, *protocols):
         tls = ssl.SSLContext(side)
         tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
         tls.load_cert_chain(f"{self.keys}/cert.pem", f"{self.keys}/key.pem")
         tls.set_alpn_protocols(protocols)
+        tls.set_ecdh_curve("X25519")  # as nodes do: they refuse a hello with another key
         return tls
 
     def dial(self, name, speaks, port=None):
