@@ -41,7 +41,7 @@ For 55 minutes beside other labs, with a load average that reached 240, an idle 
 | Before: `rollback-single`, `rollback-unseen` and `tour`, 30 hosts | All fail: `available` 1; `available` 382, `converged` 6 and `withdrawn` 1,976; `available` 96 |
 | After: 75 scenarios, once each, 30 hosts; 26 of them with fits | None broke a promise, and 70 passed |
 | One of the other five, `third-parted` | The stall used up the 10 s in which a check counts as made under a fault. Those now leave it out, and the record passes |
-| The other four: `move-twice`, `move-back`, `moved-then-stopped`, `address-reused` | Not the stall's doing. Among 30 hosts, seed 1 has their script place a VM on a host that it has just resumed, and that gets 409. `moved-then-stopped` fails so at `718900a` with no stall. It is not mended |
+| The other four: `move-twice`, `move-back`, `moved-then-stopped`, `address-reused` | Not the stall's doing. Among 30 hosts, seed 1 has their script place a VM on a host that it has just resumed, and that gets 409. `moved-then-stopped` fails so at `718900a` with no stall. That is [bug 348](bug-348-script-places-a-vm-on-a-thawed-host.md) |
 | After, 200 hosts: those five, `rollback-single`, `rollback-unseen`, `overload`, `rolling-restart`, `leader-frozen` and `headless-rack` | All pass |
 | After: `tour` with 600 hosts; and with 200, stopped for 0.7 s and for 0.35 s | All pass. The last is too short to be a stall |
 | The timekeeper is spared, so there is no evidence | Fails, as it must: `available` 27 |

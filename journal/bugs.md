@@ -237,6 +237,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [345](bug-345-removal-counts-on-a-detour.md) | a control server is removed though the others reach each other only through it | fixed |
 | [346](bug-346-last-serving-reflector-is-removed.md) | the last reflector that serves hosts is removed in favour of one that cannot | fixed |
 | [347](bug-347-leader-with-a-slow-disk.md) | a leader with a slow disk keeps the lead for good | partly fixed |
+| [348](bug-348-script-places-a-vm-on-a-thawed-host.md) | four scenarios fail in a small fleet, by a fault of their script | fixed |
 | [350](bug-350-reflectors-from-snapshots-revive-a-token.md) | a restore revives a revoked token, if the reflectors came back from snapshots | partly fixed |
 | [351](bug-351-founder-cannot-join-again.md) | the first control server cannot join again after losing its certificate | fixed |
 | [352](bug-352-refused-join-spends-its-invitation.md) | a join that finds no room spends its invitation | fixed |

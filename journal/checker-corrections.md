@@ -514,3 +514,8 @@ CI failed because its machine was stopped. The check now records that as a fault
 A reader who wrote none of it found it **as strict as before in a run without a stall, after one repair**: a lab that took all memory passed for a stall.
 Three records without a stall got the same verdict, byte for byte, from the old judge and the new. Crowded cores made no stall, and three builds that went wrong only just after one all failed.
 In a stall and the 3 s after it the check is laxer on purpose, as for a pause of every node. [The second reading](bug-310-the-machine-stood-still.md#second-reading) has every run.
+
+## Scripts that speak as a node
+
+Since nodes refuse a hello with no X25519 key, `stolen-host-gets-nothing-more` and `hostile-host-holds-up-little` could not run where OpenSSL prefers another key, and `removed-reflector-costs-no-memory` passed there without having been let in.
+The tester of the core noticed the first two. All three now offer that key, and pass. The thief reads the versions of the protocols from the guides, as one now has two digits. Nothing that they assert has changed.

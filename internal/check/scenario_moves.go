@@ -1,6 +1,8 @@
 package check
 
 import (
+	"slices"
+
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/check/judge"
@@ -23,8 +25,12 @@ var moveScenarios = []Scenario{
 // frozenRace runs a race again and again, each time with a VM that is on host
 // h[0]. That host is frozen, so that its withdrawal comes last.
 func frozenRace(s *stage, race func(v *vm, h names)) {
+	var givenUp string // a host that has only just thawed, and may be down: no VM can be placed there yet
 	for round := range 8 {
 		h := s.hosts(5)
+		if slices.Contains(h, givenUp) {
+			s.wait(deadline.Seconds())
+		}
 		v := s.start(green, h[4*(round%2)]) // every other one is away from home
 		if round%2 == 1 {
 			v.move(h[0])
@@ -34,7 +40,9 @@ func frozenRace(s *stage, race func(v *vm, h names)) {
 		s.pause(h[0])
 		race(v, h)
 		s.wait([]float64{0.02, 0.3, 1, 2.5}[round/2]) // up to past the time at which a reflector gives up on it
-		s.resume(h[0])
+		if s.resume(h[0]); round/2 == 3 {
+			givenUp = h[0]
+		}
 	}
 	s.wait(5)
 }
