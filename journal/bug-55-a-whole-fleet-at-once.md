@@ -12,6 +12,7 @@ All of this took 4,000 hosts on one machine.
 2. After the reflectors had frozen again and again, hosts delivered to old places for about 8 s.
 3. When all hosts return from a cut, they send to one that died meanwhile for about 5 s. They are allowed 3.
 4. Agents that had all restarted behind a cut needed 2.7 to 6.3 s after it healed. On 16 and 32 cores, `power-loss` misses `available`.
+5. Found by the outside audit at `718900a`: a fleet that had to change reflectors again and again delivered to old places for up to 5.9 s. Meanwhile 1,007 writes got 409 for live hosts, and 53 got 429 at 300 a second.
 
 ## Cause
 
@@ -19,13 +20,14 @@ All of this took 4,000 hosts on one machine.
 2. Not established. It was seen once, at `8e48481`, with the processors 73 to 94% busy.
 3. A host goes only once pings of it have failed, or a headless one would go too. While pongs take over 400 ms, as among hosts that are all catching up, the pings must fail for 3 s and not for 1.
 4. Thousands of handshakes, snapshots and starts share the machine's processors with the servers.
+5. Not established. The processors were 93% busy, and other programs took up to 23% of them. With the same seed on a machine that did nothing else, that part was clean ([both runs](outside-checks.md)).
 
 ## Fix
 
 The first was mended: hosts wait in line for a handshake, and a reflector calls nobody down while that line is long. On 8 cores a third of the sessions are still missing after 37 s, which is [bug P8](bug-P8-no-deadline-without-processors.md).
 For the second, CI runs `reflectors-freeze-repeatedly` at 4,000 hosts. The run that showed it had other faults too, and was not repeated for this entry.
 
-The third and the fourth are open. Pinging all 4,000 at once was tried, and was worse. Sharing the suspects out among the reflectors has not been tried.
+The third, the fourth and the fifth are open. Pinging all 4,000 at once was tried, and was worse. Sharing the suspects out among the reflectors has not been tried.
 
 ## Test
 
@@ -38,7 +40,7 @@ The third and the fourth are open. Pinging all 4,000 at once was tried, and was 
 | 300 ms | 4.0 s |
 
 It prints `host-1 still forwards`. The delay is put in by hand: the simulator does not work it out from the hosts' load.
-No test shows the fourth. `perch bench --hosts 4000 --aged --experiment cold-start` does ([the runs](../docs/results.md#while-things-fail)).
+No test shows the fourth or the fifth. `perch bench --hosts 4000 --aged --experiment cold-start` does ([the runs](../docs/results.md#while-things-fail)). The audit's workload for the fifth is `--full --seed 90310 reflectors`.
 
 ## Cost
 
