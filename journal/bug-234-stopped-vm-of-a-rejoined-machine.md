@@ -1,6 +1,6 @@
 # Bug 234: a stopped VM is heard again when its removed host's machine joined afresh
 
-State: fixed
+State: partly fixed. A host that was headless when the machine joined still hears the guest
 
 Found by the tester of routing.
 
@@ -14,21 +14,22 @@ The removal ends the stop's tombstone. The new host gets the same address and th
 
 ## Fix
 
-A kernel takes nothing of its block from a host that the agent has never known to be up or headless. A host is neither until its own agent has put its kernel right.
-An agent that restarts learns from its kernel which hosts the last one heard. And a helper does not introduce such a host to a headless one, which would take all its packets.
+A kernel takes nothing from a host that the agent has never known to be up or headless. A host is neither until its own agent has put its kernel right.
+An agent that restarts learns from its kernel which hosts the last one heard.
 
 A first attempt remembered the addresses of the hosts that a table had seen removed. It left out an agent that had restarted or taken a snapshot since.
 It also failed `TestEveryStepIsSafe`, which gives the address of a removed host to one that has been up, and requires that this one is heard. The fix goes by the host's id, and that test is unchanged.
 
-A host that was itself cut off before the stop still hears the guest, as in bug 32. `TestANewHostProvesItselfToAHeadlessOne` failed with the first form of this fix, so a helper that has had no report of who is up still introduces every host.
+What is left: a host that heard of the removal, and is headless when the machine joins, is introduced to the new host and takes all its packets. Helpers were made to introduce only hosts that had been up.
+That failed `TestANewHostProvesItselfToAHeadlessOne` and then `TestAHeadlessHostsKernelTakesPacketsFromAHostThatJoinedLater`, which require that any registered host is introduced, and it was undone.
+Still to try: leave out only a host that has never been up and has the address of a removed one.
 
 ## Test
 
-`TestAMachineThatJoinedAfreshIsNotHeardBeforeItHasBeenUp`, `TestAHostIsIntroducedOnlyOnceItHasBeenUp` and `TestARestartGoesOnHearingAHostThatIsDown` each fail without their part of the fix.
+`TestAMachineThatJoinedAfreshIsNotHeardBeforeItHasBeenUp` and `TestARestartGoesOnHearingAHostThatIsDown` each fail without their part of the fix. `TestAHostIsIntroducedOnlyOnceItHasBeenUp` is expected to fail.
 The tester's script is `checks/run rejoined-machine-is-not-heard`.
 It delivered 20 of 20 packets without the fix, and none with it (one run each).
 
 ## Cost
 
-A host that boots or joins while another is down does not hear that one's VMs at home until it has been up or headless. It sends them nothing meanwhile either, so only packets that need no answer are lost.
-A headless host learns of a new host up to 1 s after that is up, where it could be before.
+A host that boots or joins while another is down does not hear that one's VMs until it has been up or headless. It sends them nothing meanwhile either, so only packets that need no answer are lost.

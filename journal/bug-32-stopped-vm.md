@@ -1,6 +1,6 @@
 # Bug 32: a VM that was stopped on a cut-off host goes on sending, from an address that may be another's
 
-State: fixed. At every host that has heard of the stop
+State: fixed. At every host that has heard of the stop, but for what is left of [bug 234](bug-234-stopped-vm-of-a-rejoined-machine.md)
 
 Found by the reviewer of the known faults, at `8e48481`.
 

@@ -1,6 +1,6 @@
 # Bug 322: after a restore, a host that joined since the backup passes for the one that had its address
 
-State: fixed
+State: partly fixed. A host that missed the removal still takes that machine's packets
 
 ## How it showed
 
@@ -12,7 +12,7 @@ Hosts know a sender by its address, and the restore registers that address again
 
 ## Fix
 
-When an epoch begins, an agent forgets that the hosts which are down have ever been up. With Linux it then takes nothing of their blocks until they have been up or headless again, as for [bug 234](bug-234-stopped-vm-of-a-rejoined-machine.md).
+When an epoch begins, an agent forgets that the hosts which are down have ever been up. With Linux it then takes nothing from them until they have been up or headless again, as for [bug 234](bug-234-stopped-vm-of-a-rejoined-machine.md).
 The UDP data plane takes nothing from a host of an earlier epoch until then.
 
 ## Test
@@ -23,4 +23,11 @@ That passed with the fix (one run). It has stand-ins: this was not run with Linu
 ## Cost
 
 A host that is down when an epoch begins is not heard until it is back, though its kernel may still send.
-With Linux the machine may still send from the addresses of the VMs that the backup has on the old host away from home.
+
+## Second reading
+
+A tester found two ways round it, with Linux (`checks/run locked-out-host-stays-out`). An agent that restarted took the old host to have been up, if the backup had a VM there away from home.
+That is mended: such a host now gets no source at all, and `TestAMachineThatJoinedAfreshIsNotHeardBeforeItHasBeenUp` has the case.
+
+And a host that was cut off or stopped from before the removal until after the restore last saw the old host up, and so goes on hearing the machine. That is open, and the script fails for it.
+`TestAHostThatMissedARemovalLocksThatMachineOutAfterARestore` is expected to fail. Still to try: count only hosts that a report lists after the epoch has begun, and not those that are merely not yet known to be down.

@@ -16,17 +16,13 @@ import (
 const mostGuests = 4096
 
 // JoinedAfter returns the hosts of the fleet that a table at some cursor lacks, up to as many as it would take.
-// It leaves out any that has not started, as a guest's sources are not checked, unless nobody has said yet who is up.
 func (t *Table) JoinedAfter(cursor route.Seq) (hosts []route.Host) {
 	if cursor >= t.fleet.lastJoined {
 		return nil
 	}
-	uninformed := t.started.Len() == 0
 	for id, seq := range t.fleet.joined {
-		h := route.HostID(id)
-		started := t.started.Has(h) || h == t.self || uninformed
-		if addr, present := t.fleet.addr(h); present && started && seq > cursor && len(hosts) < mostGuests {
-			hosts = append(hosts, route.Host{ID: h, Seq: seq, Addr: addr})
+		if addr, present := t.fleet.addr(route.HostID(id)); present && seq > cursor && len(hosts) < mostGuests {
+			hosts = append(hosts, route.Host{ID: route.HostID(id), Seq: seq, Addr: addr})
 		}
 	}
 	return hosts

@@ -1,9 +1,11 @@
 package fib
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 
+	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
@@ -61,17 +63,31 @@ func TestAMachineThatJoinsAfreshWithTheRightPortIsNotChecked(t *testing.T) {
 	}
 }
 
-// Bug 234. A headless host would take whatever the old kernel of a machine that has joined afresh sends.
+// Bug 234. A headless host takes whatever such a host sends, which may be the old kernel of a machine that has joined afresh.
 func TestAHostIsIntroducedOnlyOnceItHasBeenUp(t *testing.T) {
 	table := New(1, 0)
 	table.Apply(&wire.Update{To: 5, Snapshot: true, Hosts: []route.Host{{ID: 2, Seq: 5, Addr: netip.MustParseAddrPort("192.0.2.9:4790")}}})
 	table.SetUp(route.HostSet{1 << 1})
-	if hosts := table.JoinedAfter(4); len(hosts) != 0 {
-		t.Errorf("before it has been up, %v is introduced", hosts)
-	}
-	table.SetUp(route.HostSet{1 << 2})
-	table.SetUp(nil)
-	if hosts := table.JoinedAfter(4); len(hosts) != 1 {
-		t.Errorf("after it has been up, %v are introduced", hosts)
-	}
+	knownbug.Expect(t, knownbug.Bug{ID: "234", Failure: "is introduced"}, func() error {
+		if hosts := table.JoinedAfter(4); len(hosts) != 0 {
+			return fmt.Errorf("before it has been up, %v is introduced", hosts)
+		}
+		return nil
+	})
+}
+
+// Bug 322. The table was cut off while host 2 was removed, its machine joined afresh, and a restore brought host 2 back.
+func TestAHostThatMissedARemovalLocksThatMachineOutAfterARestore(t *testing.T) {
+	table, hosts := New(1, 0), []route.Host{{ID: 2, Seq: 5, Addr: netip.MustParseAddrPort("192.0.2.9:4790")}}
+	table.Apply(&wire.Update{To: 5, Snapshot: true, Hosts: hosts})
+	table.SetUp(route.HostSet{0b110})
+	seq, _ := route.Epoch(1).Start()
+	table.Apply(&wire.Update{To: seq, Snapshot: true, Hosts: hosts})
+	table.SetUp(route.HostSet{0b010})
+	knownbug.Expect(t, knownbug.Bug{ID: "322", Failure: "is heard"}, func() error {
+		if !table.MayBeLockedOut(2) {
+			return fmt.Errorf("the machine at %v is heard", hosts[0].Addr)
+		}
+		return nil
+	})
 }

@@ -11,7 +11,7 @@ import (
 // A host that is headless or down hears of no stop or move, and goes on sending for a VM whose
 // address may be another's by now. So the kernel takes from such a host only the addresses
 // that the table has there. Hosts that are up are not checked: a VM that has just moved may
-// send before this table has heard of it. One that has never been up runs nothing of its block.
+// send before this table has heard of it. One that has never been up runs nothing.
 
 // compareSources sees to these keys, and to all addresses if more than routes have changed.
 func (p *plan) compareSources(all bool, keys []route.Key) {
@@ -81,7 +81,7 @@ func (p *plan) noteSources(k route.Key) (sources []Source) {
 		return nil
 	}
 	note := func(kind SourceKind, h route.HostID) {
-		if neighbour(p.neighbours, h).CutOff {
+		if n := neighbour(p.neighbours, h); n.CutOff && !n.Unstarted {
 			sources = append(sources, Source{kind, h, t.ID, netip.PrefixFrom(t.Addr(k), 32)})
 			p.sourcesAt[k] = sources
 		}

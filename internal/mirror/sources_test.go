@@ -80,6 +80,7 @@ func TestAMachineThatJoinedAfreshIsNotHeardBeforeItHasBeenUp(t *testing.T) {
 		w.mirror = New(w.table)
 		w.mirror.Adopt(state, 0)
 	}
+	w.set(route.KeyOf(1, 4), route.Announced, 9) // as a restore can have it
 	heard(false, "before its agent has run")
 	restart()
 	heard(false, "by an agent that has not seen the removal")
