@@ -29,5 +29,6 @@ A host that is down when an epoch begins is not heard until it is back, though i
 A tester found two ways round it, with Linux (`checks/run locked-out-host-stays-out`). An agent that restarted took the old host to have been up, if the backup had a VM there away from home.
 That is mended: such a host now gets no source at all, and `TestAMachineThatJoinedAfreshIsNotHeardBeforeItHasBeenUp` has the case.
 
-And a host that was cut off or stopped from before the removal until after the restore last saw the old host up, and so goes on hearing the machine. That is open, and the script fails for it.
+And a host that was cut off or stopped from before the removal until after the restore last saw the old host up, and so goes on hearing the machine. That is open.
+The script, whose agent is stopped and not cut off, passed in its one run after the mending above. Why its second case did was not looked into.
 `TestAHostThatMissedARemovalLocksThatMachineOutAfterARestore` is expected to fail. Still to try: count only hosts that a report lists after the epoch has begun, and not those that are merely not yet known to be down.
