@@ -19,9 +19,18 @@ A daemon still takes an empty variable for none, so that no unit fails to start 
 ## Test
 
 `TestWhatIsEmptyDoesNotPassForNone` and `TestAStreamAfterAnEmptySeqIsRefused` failed without the fix.
-The tester's `checks/api/empty-flag-names-no-other-cluster` passed, in one run. Nobody else has tried to break the fix yet.
+The tester's `checks/api/empty-flag-names-no-other-cluster` passed, in one run.
 
 ## Cost
 
 A script that passes an empty flag or variable to mean none must leave it out. So must a client that sends `?after=` to mean now.
 `?tenant=` on the stream still means all tenants, as the Go client sends it so.
+
+## Second reading
+
+By a tester who did not write the fix, on real processes at `3523894`.
+
+**Not broken.** 24 commands with an empty flag, argument or file were all refused, and an empty token file did not fall back to the admin's token.
+The stream gave 422 for three forms of an empty `after`, and 200 with a seq or with none. Empty variables were read in the code, and not run.
+The README's commands from `lab up` to `lab down` worked, as did `bench` with 20 hosts and the tests of `deploy/`, which follow the operator's guide.
+The console was read and not run: it uses no stream, and sends no `after`.

@@ -19,8 +19,16 @@ It gets the old one's owner, group, mode and ACL, and replaces the target of a l
 ## Test
 
 `TestSettingsThatFollowTheServersKeepWhoMayUseThem` failed in all four cases without the fix.
-The tester's `checks/api/settings-keep-their-owner-and-mode` passed, in one run. Nobody else has tried to break the fix yet.
+The tester's `checks/api/settings-keep-their-owner-and-mode` passed, in one run.
 
 ## Cost
 
 A shared file follows the servers only when its owner or root runs a command.
+
+## Second reading
+
+By a tester who did not write the fix, on real processes at `3523894`.
+
+**The fix caused a new fault.** Root hands the file to a user with `chown alice`, so its group stays root's and its mode 0600. Her commands cannot keep that group, and so never save a newer list, without a word.
+Once the old server had been removed, her command found none. That showed in 2 runs of 2. It passed with `chown alice:alice`, and with the `perch` of `718900a`, once each.
+Links and ACLs were read in the code, and not run again.

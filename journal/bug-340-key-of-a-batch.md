@@ -27,9 +27,22 @@ It was not done, as no write is lost or done twice, and it takes a caller who us
 
 `TestABatchsKeyIsForNoOtherWrite` failed in five of its six cases without the fix. `TestABatchsKeyIsForNoLongerBatchThatBeginsAlike` is expected to fail.
 `TestARepeatedBatchGetsItsFirstAnswer` sends a refused op alone under the key that it had in its batch, which is now `k` and not `k#0`.
-The tester's `checks/api/key-of-a-batch-is-for-no-other-write` passed, in one run. Nobody else has tried to break the fix yet.
+The tester's `checks/api/key-of-a-batch-is-for-no-other-write` passed, in one run.
 
 ## Cost
 
 The ops' keys have changed. A batch with an `Idempotency-Key` header that one version saved, and that is sent again to the other, is done again. So send no such repeat across this upgrade.
 The Go client and `perch` give each op its own key, and are not affected.
+
+## Second reading
+
+By a tester who did not write the fix, on real processes at `3523894`.
+
+**The fix can have a write done twice, across the upgrade.** `718900a` saved a batch that stops `web` and starts `db`. Then `web` was started again, and every node was restarted with the new programs.
+The batch's repeat, with its key, stopped the new `web`. That showed in 3 runs of 3, and not in one run with no change of programs. It is worse than the old bug, which lost nothing.
+
+Within one version it held. Six clients sent 8,418 batches with 242,042 ops, some malformed or with keys of their own, under keys of 16 to 254 bytes, while servers were killed or frozen 19 times.
+All 8,418 repeats got their first answers, and the VMs were at last as the answers said.
+
+One more case is left. If a batch's first op is malformed, and its key then saves another write, the batch's repeat gets 422 as a whole, although its other ops were saved.
+[The changed test](checker-corrections.md#the-key-of-a-refused-op) is as strict as before.

@@ -17,8 +17,16 @@ The log's rule is not changed, as that would need a new format.
 
 ## Test
 
-`TestAnExpiredTokenIsNotCreatedAgain` got 200 twice without the fix. Nobody else has tried to break the fix yet.
+`TestAnExpiredTokenIsNotCreatedAgain` got 200 twice without the fix.
 
 ## Cost
 
 A repeat that has no key, and comes after the token's end, gets 409.
+
+## Second reading
+
+By a tester who did not write the fix, on real processes at `3523894`.
+
+**It holds on a server that is up to date, and not on one that is behind.** Four tokens expired while a follower was frozen. A `PUT` with no key, which waited for that follower's thaw, got 200 twice and 503 twice.
+Such a server does not know the token yet, and the log still takes the `PUT` for a repeat. Afterwards all three servers gave 409 each time.
+Of 12 repeats with the first key, 11 got the first answer. The other followed a 503 just after a thaw, and its status was not recorded.

@@ -16,8 +16,15 @@ After a 408 it asks the next server, as after a 503.
 
 ## Test
 
-`TestOutcomes/first_too_slowly_reached` got `refused` without the fix. Nobody else has tried to break the fix yet.
+`TestOutcomes/first_too_slowly_reached` got `refused` without the fix.
 
 ## Cost
 
 A body that is too slow for every server is sent again until the client's patience ends.
+
+## Second reading
+
+By a tester who did not write the fix, on real processes at `3523894`.
+
+**Not broken.** A proxy held back the last byte of `perch vm move`, so that real servers answered 408. After one 408 the move was saved once, where the `perch` of `718900a` gave up.
+It was also saved once after a lost answer and then a 408. With a lost answer and then only 408s, it was saved once and called unknown. With only 408s it was not saved, and called unknown, as the last attempt was still under way. Each ran once.

@@ -519,3 +519,9 @@ In a stall and the 3 s after it the check is laxer on purpose, as for a pause of
 
 Since nodes refuse a hello with no X25519 key, `stolen-host-gets-nothing-more` and `hostile-host-holds-up-little` could not run where OpenSSL prefers another key, and `removed-reflector-costs-no-memory` passed there without having been let in.
 The tester of the core noticed the first two. All three now offer that key, and pass. The thief reads the versions of the protocols from the guides, as one now has two digits. Nothing that they assert has changed.
+
+## The key of a refused op
+
+The fix of [bug 340](bug-340-key-of-a-batch.md) changed a key in `TestARepeatedBatchGetsItsFirstAnswer` from `k#0` to `k`. A reader who did not write it found the test **as strict**: `k` is now the key that the refused op has in its batch.
+With a planted fault that keeps the refusal under the op's own key, the test fails with `k`, and would pass with `k#0`. With no refusal kept at all, it fails too.
+The fixes of bugs 338, 339, 343, 344 and 399 only added tests and cases.
