@@ -53,3 +53,6 @@ Real processes were resumed with their memory (CRIU), all servers and reflectors
 The cluster halted within 0.5 s of that host's return in 7 runs of 7: with one server and with three, with an equal number of changes, with only a revocation lost, and after a restart of the reflectors, of the servers or of the agent.
 The programs of `013a742` did not halt, and nor did these when nothing was lost. Under load, 34 kills, cuts and emptied disks over 113,322 changes brought no false halt.
 Nor did 54 over 166,206 changes, with a host that was frozen throughout.
+
+Another reader tried the branch after a freeze on real processes. The leader under writes, all servers, and all servers and reflectors were each stopped for 63 s, twice.
+Every server saved a write within 0.7 s of the thaw. No confirmed write was lost, no id was given twice, and nothing halted, also after a host, a reflector and then all members had restarted. No machine was resumed in these runs.

@@ -26,3 +26,7 @@ No snapshot is taken while a roster is withheld (`replica.Snapshot`). So a roste
 ## Cost
 
 The log is not compacted until the check for a rollback has passed, if a change of members was in flight. No write is taken in that time.
+
+## Second reading
+
+Read, and its test passed five times with the race detector. No fault was found. It was not tried on real processes.

@@ -26,3 +26,9 @@ and `TestAnOverrideDoesWithoutAReflectorThatHasDiedSinceItAnswered` printed `gav
 ## Cost
 
 If the server with the newest log has died since it answered, the first override now gives up that log, as the documents say. Before, it waited for that server, and a second override gave it up.
+
+## Second reading
+
+On real processes, an override was refused when the only other server had died 0.2 s before (1 run).
+With every reflector and one server killed after they had answered, the other two were overridden and saved writes, and all returned with nothing lost (2 runs).
+One of those two had not been waiting, and had to be restarted first, as the guide says. Without that no write was saved (1 run).

@@ -32,3 +32,8 @@ No host holds the repeated ids, or it would have told the restore. Until the res
 ## Cost
 
 The restored server pings such an old one once a second, for as long as that keeps its roster.
+
+## Second reading
+
+On real processes, one server (1 run) and three (2 runs) were overridden with no reflector and no host, and frozen during a restore. After the thaw every old server stopped, and the restored one kept its writes.
+In two of the runs the old ones first confirmed writes, for up to 0.43 s. That is the rest that is described above.

@@ -24,3 +24,10 @@ A control server to which there is a connection is not absent. An override waits
 ## Cost
 
 A server that runs with a broken disk must be stopped before the others can be overridden.
+
+## Second reading
+
+On real processes, the newest log was kept in 6 runs of 6: with the overrides at random moments, in reverse, just after the start of the server with the log, and while that one stalled for 2 or 3.5 s.
+
+**The reader found a rest.** If that server stalls for about 5 s, its connection is given up and it counts as absent. The two empty servers then keep "entry 0 of term 0", and no tenant is left: 6 runs of 6.
+The programs of `718900a` do the same (3 of 3). Without the stall the log was kept (2 of 2).

@@ -26,3 +26,11 @@ Without the fix, `TestAnOverrideKeepsTheLogOfAFounderThatWasAlone` printed `c1 h
 ## Cost
 
 Answers to a survey have one more field. An operator who wants to start from nothing must first delete `set-aside/`.
+
+## Second reading
+
+On real processes, the founder's 20 VMs were kept in 9 runs of 9: with the overrides at once, in reverse, and with its node directory gone back too. When a fellow with the newer log came late, that log won (1 run).
+With the founder's log moved to `set-aside/` by hand, all three refused the override, and their advice brought the VMs back (2 runs).
+
+**The reader found another fault.** Each override takes a later epoch than the last. A server that has no vote in the kept log then deposes every leader, which never takes its term.
+With the overrides in turn, elections went on until the founder was restarted, in 7 runs of 12, and in all 6 that began with the founder. No data was lost. Five servers that went back to a log of three had endless elections too (2 of 2).

@@ -26,3 +26,8 @@ They stay in it, as `joining`. A restore keeps such reflectors too.
 ## Cost
 
 None known.
+
+## Second reading
+
+On real processes, one or two control servers and as many reflectors were joining at an override. They kept their ids. They went on to count when they were started, before the override or after it.
+They could also be removed, and new members got new ids. No confirmed write was lost (3 runs). The replaced test is judged in [the corrections](checker-corrections.md).

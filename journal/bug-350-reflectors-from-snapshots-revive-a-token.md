@@ -34,3 +34,9 @@ Nobody who answers knows of it, as in [bug P3](bug-P3-nobody-knows.md). Give `--
 - It revokes all tokens needlessly if the servers were lost in the middle of such a change, which a host had heard of and no reflector had noted.
 - One more number in a note and in a witness's record, and one more datagram that hosts answer, `PRE1`. An older host does not answer it.
 - A change of tokens or limits can wait for one more write on a reflector.
+
+## Second reading
+
+On real processes, a token was revoked after a backup, and the backup was restored twice in a row, in 7 ways. The token got 401 all 14 times.
+With every reflector back from a snapshot that was later than the backup, a host showed the loss, and all tokens were revoked.
+The other tokens stayed good in the other six: plain, under writes, after a change of members, after an override, after a restart of all reflectors, and with one reflector back from a snapshot.

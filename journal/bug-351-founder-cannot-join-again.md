@@ -27,3 +27,8 @@ A first version of the fix also took a restored server that had never run for a 
 ## Cost
 
 None known.
+
+## Second reading
+
+On real processes, the founder joined again without its certificate, and counted for the majority. So it did with no key and no data directory either. A founder that had been removed was refused (1 run each).
+With a new key and the old data directory, the join passes, and the server refuses to start and says to move that directory aside.

@@ -25,3 +25,7 @@ If two nodes join at once for the last place, both can pass it. The loser is the
 ## Cost
 
 None known.
+
+## Second reading
+
+On real processes (1 run), an eighth reflector was refused, and its invitation worked from a fresh directory after a removal. While there were seven, a joining one could repeat its join, and one that had lost its certificate could join again.

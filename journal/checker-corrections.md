@@ -525,3 +525,12 @@ The tester of the core noticed the first two. All three now offer that key, and 
 The fix of [bug 340](bug-340-key-of-a-batch.md) changed a key in `TestARepeatedBatchGetsItsFirstAnswer` from `k#0` to `k`. A reader who did not write it found the test **as strict**: `k` is now the key that the refused op has in its batch.
 With a planted fault that keeps the refusal under the op's own key, the test fails with `k`, and would pass with `k#0`. With no refusal kept at all, it fails too.
 The fixes of bugs 338, 339, 343, 344 and 399 only added tests and cases.
+
+## The test of an override's roster (bug 330)
+
+A reader who wrote neither found `TestAnOverridesRosterReplacesALaterOne` **as strict** as `TestAnOverrideGivesUpChangesOfTheRosterToo`. The faults, the waits and the last write are the same.
+The old test required a joining reflector to be dropped, against the store's guide. It used that only as the sign that the reflector had taken the override's roster.
+The new one asks for that roster's exact version, and compares every reflector in it. It failed with a build that drops joining reflectors, and with one whose roster does not begin the new epoch.
+
+The fixes of bugs 131, 325 to 329 and 350 to 352 removed no line of a test, but for one that now also fills a witness's new field. That is stricter.
+`checks/documents/override-keeps-the-founders-log` is content with one good answer, and so did not see the endless elections of [bug 329's second reading](bug-329-founders-only-log.md#second-reading).
