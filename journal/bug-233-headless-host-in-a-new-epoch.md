@@ -53,3 +53,6 @@ A lost VM still gets packets for the moment until the list has come.
 
 Of the first fix. Tried with Linux and real packets, twice. An override began an epoch while a host was headless, with a VM at home, one away from home, and one with no port. None of 5,496 and 5,488 packets was lost, to or from the first two.
 The third then got its port, and was reached 3 s later. A restore was not tried. By reading: such a host's pongs no longer name its VMs that have no port, so those get routes too.
+
+Of the second fix, with stand-ins, in four runs. Two of six hosts were headless, with VMs started, moved and stopped since the backup, and a tenant deleted. Then came a restore, more changes, a restart of all reflectors at once and of one agent, a restore of another backup, and the end of the cut.
+After each step every address ever used was probed from the connected hosts and compared with the API. No probe went wrong. With Linux only the script above was run, twice: it lost none of 8,979 and 8,700 packets. The replaced test asks more than the old one did.

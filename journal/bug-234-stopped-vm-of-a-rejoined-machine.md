@@ -33,3 +33,8 @@ It delivered 20 of 20 packets without the fix, and none with it (one run each).
 ## Cost
 
 A host that boots or joins while another is down does not hear that one's VMs until it has been up or headless. It sends them nothing meanwhile either, so only packets that need no answer are lost.
+
+## Second reading
+
+With Linux, one run each. The stopped guest stayed unheard through a restart of a receiver's agent, and of all reflectors. A move to the machine that had not been up got 409.
+A host that joined while another was cut off heard that one's two running VMs once the cut had partly healed, and not its stopped one. The open case was not tried.

@@ -28,3 +28,8 @@ A first attempt went by a pause in the log, and not by the jump of the lag. The 
 ## Cost
 
 Bug 96's cost now begins at clocks that are 0.5 s apart: the other servers leave the first 2 s of writes through the one that is behind out of their rates, and any that come under once a second. That server counts them itself.
+
+## Second reading
+
+The script passed with a freeze at 850 ops a second and with a restart at 950, one run each. During floods of batches and of single writes, with 40 hosts, a follower was frozen three times for 0.7 to 1.3 s.
+All of a quiet tenant's 85 moves through another server were saved, and reached in 0.13 s or less. Wrong clocks were not tried.

@@ -25,3 +25,10 @@ The last packet went to the dead host after 16.2 s without the fix, and after 6.
 ## Cost
 
 If hosts and every reflector stall together for 3 s in all, as on one machine, a host has 0.5 s of running time to be heard and not 3 s. It may then be refused VMs until it is. It keeps its packets while pings are under way.
+
+## Second reading
+
+The fix is not enough for long stalls with very short runs. With `STILL=1.8 RUNS=0.02`, the script above sent to the dead host for 11.3 to 11.4 s in 5 runs of 6. With runs of 5 ms, on crowded processors, it once took over 21 s.
+By reading: the 0.5 s of running time takes three more stalls, and words that had waited in a socket count as new.
+
+No harm was found. All reflectors, or the whole lab, stalled again and again for 1.2 or 1.7 s, under writes and with two headless hosts. None of 6,290 probes was dropped, in four runs.

@@ -22,3 +22,7 @@ That took 14.6 s without the fix, and 1.2 s with it (one run each). A first form
 ## Cost
 
 After such a return, each host that has pending routes of headless hosts asks for them a few more times.
+
+## Second reading
+
+The script passed again (1.4 s). A like case held too, with Linux, in one run: a VM's port appeared on a headless host 18 s after the reflectors had been restarted in turn, and it was reached 1.1 s later.

@@ -23,3 +23,7 @@ With the fix the host delivered 2.6 s after its restart (one run). Without it th
 
 A host that does not read can hold its snapshot and 32 MB more. Each page still takes over 512 bytes of every host's memory.
 A host's answer with its whole table, for `perch route list`, is still bounded at 32 MB, so that command fails for such a table.
+
+## Second reading
+
+The script passed again (3.5 s). `perch route list` of that host then failed, as said above, but with the misleading words "did not answer". The host also logged that its reflector had gone silent, so the command may cost it its session. That was one run, and was not looked into.

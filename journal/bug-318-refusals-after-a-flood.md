@@ -21,3 +21,7 @@ A single write also passes if under 250 ops were applied in the last 0.25 to 0.3
 ## Cost
 
 While hosts work off a flood, up to 1,000 single writes a second join their backlog.
+
+## Second reading
+
+Four floods of 6 s, with 40 hosts: batches at 12,000 and 14,416 ops a second, and single writes at 1,691 and 1,169. None of the flooding tenant's 799 single writes in the 2 s after them was refused. Those hosts kept up, so this says little of 4,000 that do not.

@@ -21,3 +21,7 @@ Both sockets ask for 1 MiB, which Linux doubles. `net.core.rmem_max` may allow l
 ## Cost
 
 Up to 4 MiB of the kernel's memory for each such host, while packets wait. A longer stall still loses packets.
+
+## Second reading
+
+A host was frozen while a burst of probes came, and then thawed. It delivered 200 of 200, 2,000 of 2,000, and 2,520 of 4,000, with `net.core.rmem_max` at 4 MiB. A lower limit was not tried.

@@ -24,3 +24,7 @@ With the final fix that lost no packet in six runs, of over 200,000 each.
 ## Cost
 
 One more listing of the rules for each reading of the kernel.
+
+## Second reading
+
+The script lost none of 446,000 packets with the first form of the fix, and none of 412,600 with the final one, in one run each. Nothing else was tried.

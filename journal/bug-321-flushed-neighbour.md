@@ -23,3 +23,8 @@ Three more cases of `TestDriftIsSeenAndRepaired` ("the watch did not see it" wit
 ## Cost
 
 None known.
+
+## Second reading
+
+With packets flowing both ways, in two runs: the port's MAC was set 50 times, ARP was turned off and on, its neighbours were flushed, and the tunnel's group was changed 20 times. All was put back, and the host stayed up.
+One packet was lost, once, as ARP was turned off. To take the tunnel down with its group lost 3 to 6 each way.

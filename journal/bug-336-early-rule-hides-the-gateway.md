@@ -19,8 +19,12 @@ A second rule for the gateway has priority 1. The host's rules with priority 0 o
 ## Test
 
 `TestNoEarlyRuleOfTheHostsKeepsAVMFromItsGateway` has the priorities 0, 1, 50 and 99, from before the agent's start and from after. Without the fix all eight cases failed with `169.254.0.1 dev eth0 FAILED`.
-The tester's `checks/routing/early-foreign-rule-keeps-no-vm-from-its-gateway` passed, in one run. Nobody else has tried to break the fix yet.
+The tester's `checks/routing/early-foreign-rule-keeps-no-vm-from-its-gateway` passed, in one run.
 
 ## Cost
 
 One more rule. While a port is wired, the host's rules from 1 to 99 no longer see its own packets to 169.254.0.1.
+
+## Second reading
+
+With packets flowing both ways, in two runs, the host got nine rules that drop the tenant's or the gateway's addresses, with the priorities 0, 1, 2, 99 and none. The guest then had to ask for its gateway again, and the agent was restarted. No packet was lost.

@@ -17,8 +17,12 @@ The tunnel and each wired port have `disable_policy` and `disable_xfrm`. The tun
 ## Test
 
 `TestAHostsIPsecPolicyLeavesTenantsAlone`, with `dir fwd` and `dir out`. Without the fix both failed: `the VMs do not reach each other`.
-The tester's `checks/routing/host-settings-make-no-silent-black-hole` passed, in one run. Nobody else has tried to break the fix yet.
+The tester's `checks/routing/host-settings-make-no-silent-black-hole` passed, in one run.
 
 ## Cost
 
 At the first start of this version the agent wires each port again, to give it the two settings. IPsec between the hosts' own addresses has not been tried, before the fix or after.
+
+## Second reading
+
+Policies that block the tenant's CIDR in all three directions lost no packet either way, in two runs. IPsec between the hosts' own addresses could not be tried: that kernel refused an ESP state.

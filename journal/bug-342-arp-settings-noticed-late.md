@@ -18,8 +18,12 @@ The same two settings on a single port are still put right only by the look ever
 ## Test
 
 `TestAGlobalARPSettingIsNoticedWhileTheAgentRuns`. Without the fix: `the watch did not see it become 2`.
-The tester's `checks/routing/host-settings-make-no-silent-black-hole` passed, in one run. Nobody else has tried to break the fix yet.
+The tester's `checks/routing/host-settings-make-no-silent-black-hole` passed, in one run.
 
 ## Cost
 
 Two open files, and two reads a second. Such a change counts in `perch_host_kernel_repairs_total`.
+
+## Second reading
+
+In two runs, a host was headless 7 s after `arp_ignore=2`, and up 3 s after it was put back. `arp_ignore=1` changed nothing, and lost no packet.
