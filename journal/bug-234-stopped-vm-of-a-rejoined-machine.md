@@ -37,4 +37,4 @@ A host that boots or joins while another is down does not hear that one's VMs un
 ## Second reading
 
 With Linux, one run each. The stopped guest stayed unheard through a restart of a receiver's agent, and of all reflectors. A move to the machine that had not been up got 409.
-A host that joined while another was cut off heard that one's two running VMs once the cut had partly healed, and not its stopped one. The open case was not tried.
+A host that joined while another was cut off heard that one's two running VMs once the cut had partly healed, and not its stopped one. The cut was open for a moment in between, so that host may have had the stop. The open case was not tried.

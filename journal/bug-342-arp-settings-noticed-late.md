@@ -26,4 +26,4 @@ Two open files, and two reads a second. Such a change counts in `perch_host_kern
 
 ## Second reading
 
-In two runs, a host was headless 7 s after `arp_ignore=2`, and up 3 s after it was put back. `arp_ignore=1` changed nothing, and lost no packet.
+In two runs, a host was headless 7 s after `arp_ignore=2`, and up 3 s after it was put back. Meanwhile its guest lost 257 of 2,640 packets in one run, and none in the other. `arp_ignore=1` changed nothing, and lost no packet.
