@@ -30,5 +30,5 @@ A shared file follows the servers only when its owner or root runs a command.
 By a tester who did not write the fix, on real processes at `3523894`.
 
 **The fix caused a new fault.** Root hands the file to a user with `chown alice`, so its group stays root's and its mode 0600. Her commands cannot keep that group, and so never save a newer list, without a word.
-Once the old server had been removed, her command found none. That showed in 2 runs of 2. It passed with `chown alice:alice`, and with the `perch` of `718900a`, once each.
+Once the old server had been removed, her command found none. That showed in 2 runs of 2. It passed with `chown alice:alice`, and with the `perch` of `718900a`, once each. That is [bug 361](bug-361-settings-of-another-group.md), and is fixed.
 Links and ACLs were read in the code, and not run again.

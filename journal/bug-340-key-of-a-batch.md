@@ -20,8 +20,8 @@ A server that knows the key to have saved another write refuses the whole batch 
 
 The log knows each op by itself. So the further ops of a longer batch that begins with the same op are saved. So are those of any other batch, on a server that has not yet heard of the key's first use. And the key stays free if the first op was refused.
 
-To mend those, the log must record which batch a key stands for. That changes what a command does, and so the format's version, and no data directory or backup of today could be read.
-It was not done, as no write is lost or done twice, and it takes a caller who uses one key for two requests.
+To mend those, the log must record which batch a key stands for. That changes what a command does.
+It has not been tried, as no write is lost or done twice, and it takes a caller who uses one key for two requests.
 
 ## Test
 
@@ -31,15 +31,14 @@ The tester's `checks/api/key-of-a-batch-is-for-no-other-write` passed, in one ru
 
 ## Cost
 
-The ops' keys have changed. A batch with an `Idempotency-Key` header that one version saved, and that is sent again to the other, is done again. So send no such repeat across this upgrade.
-The Go client and `perch` give each op its own key, and are not affected.
+The ops' keys have changed, and with them the formats: see [bug 360](bug-360-batch-is-done-again-after-an-upgrade.md).
 
 ## Second reading
 
 By a tester who did not write the fix, on real processes at `3523894`.
 
 **The fix can have a write done twice, across the upgrade.** `718900a` saved a batch that stops `web` and starts `db`. Then `web` was started again, and every node was restarted with the new programs.
-The batch's repeat, with its key, stopped the new `web`. That showed in 3 runs of 3, and not in one run with no change of programs. It is worse than the old bug, which lost nothing.
+The batch's repeat, with its key, stopped the new `web`. That showed in 3 runs of 3, and not in one run with no change of programs. It is worse than the old bug, which lost nothing. That is bug 360, and is fixed.
 
 Within one version it held. Six clients sent 8,418 batches with 242,042 ops, some malformed or with keys of their own, under keys of 16 to 254 bytes, while servers were killed or frozen 19 times.
 All 8,418 repeats got their first answers, and the VMs were at last as the answers said.

@@ -243,6 +243,9 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [352](bug-352-refused-join-spends-its-invitation.md) | a join that finds no room spends its invitation | fixed |
 | [353](bug-353-old-servers-have-a-joining-reflector.md) | after a restore, old servers confirm writes with a reflector that was still joining | partly fixed |
 | [354](bug-354-only-member-that-can-be-dialled.md) | the only server that reflectors can dial is removed, and so is the only reflector that hosts can dial | fixed |
+| [360](bug-360-batch-is-done-again-after-an-upgrade.md) | a batch that is repeated across an upgrade is done again | fixed |
+| [361](bug-361-settings-of-another-group.md) | client settings that root has handed over never follow the control servers | fixed |
+| [362](bug-362-host-with-a-hung-disk.md) | a host whose disk hangs dials no new reflector | fixed |
 | [399](bug-399-client-takes-408-as-final.md) | the Go client gives up after a 408 | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |

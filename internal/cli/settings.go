@@ -63,23 +63,36 @@ func (s Settings) update(path string) error {
 	}
 	return s.replace(path, func(file *os.File) error {
 		owner := old.Sys().(*syscall.Stat_t)
-		if err := file.Chown(int(owner.Uid), int(owner.Gid)); err != nil {
+		err := chown(file, int(owner.Uid), int(owner.Gid))
+		if mode := old.Mode().Perm(); err != nil && mode>>3&7 == mode&7 && !hasACL(path) { // the group makes no difference
+			err = chown(file, int(owner.Uid), -1)
+		}
+		if err != nil {
 			return err
 		}
 		return cmp.Or(copyACL(path, file), file.Chmod(old.Mode().Perm()))
 	})
 }
 
+// chown is replaced by a test.
+var chown = (*os.File).Chown
+
+const aclAttribute = "system.posix_acl_access"
+
+func hasACL(path string) bool {
+	_, err := unix.Getxattr(path, aclAttribute, nil)
+	return err == nil
+}
+
 // copyACL gives a file what setfacl has granted on another, and not what its directory hands down.
 func copyACL(from string, to *os.File) error {
-	const name = "system.posix_acl_access"
 	acl := make([]byte, 1<<16)
-	n, err := unix.Getxattr(from, name, acl)
+	n, err := unix.Getxattr(from, aclAttribute, acl)
 	if err != nil { // it has none
-		_ = unix.Fremovexattr(int(to.Fd()), name)
+		_ = unix.Fremovexattr(int(to.Fd()), aclAttribute)
 		return nil
 	}
-	return unix.Fsetxattr(int(to.Fd()), name, acl[:n], 0)
+	return unix.Fsetxattr(int(to.Fd()), aclAttribute, acl[:n], 0)
 }
 
 // replace has prepare see the new file before that takes the place of the old.

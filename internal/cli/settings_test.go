@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -67,6 +68,26 @@ func TestSettingsThatFollowTheServersKeepWhoMayUseThem(t *testing.T) {
 		must(err)
 		if after := rights(named); after != before || s.Version != want {
 			t.Errorf("%s: it was %s, and is %s, with version %d of the servers", kind, before, after, s.Version)
+		}
+	}
+}
+
+// Bug 361. After root's `chown alice`, the group is one that she cannot give a file to.
+func TestSettingsFollowTheServersThoughTheirGroupCannotBeKept(t *testing.T) {
+	defer func() { chown = (*os.File).Chown }()
+	chown = func(_ *os.File, _, group int) error {
+		if group != -1 {
+			return syscall.EPERM
+		}
+		return nil
+	}
+	for mode, follows := range map[os.FileMode]bool{0o600: true, 0o644: true, 0o640: false} {
+		file := filepath.Join(t.TempDir(), "client.json")
+		if err := errors.Join(os.WriteFile(file, nil, mode), os.Chmod(file, mode)); err != nil {
+			t.Fatal(err)
+		}
+		if err := (Settings{}).update(file); err == nil != follows {
+			t.Errorf("with mode %v: %v", mode, err)
 		}
 	}
 }

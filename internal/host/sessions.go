@@ -139,7 +139,7 @@ func (a *agent) verifyRoster(m wire.Message) error {
 // from where dial has it. The feed does not wait for the disk.
 func (a *agent) saveRoster(members roster.Roster) {
 	a.Logger.Info("the roster has changed", "version", members.Version, "reflectors", members.Reflectors.String())
-	a.Node.OfferSoon(members, a.Logger)
+	a.Node.OfferAhead(members, a.Logger)
 }
 
 // checkLost says, once for each outage, that no reflector answers.

@@ -219,6 +219,13 @@ func TestBitmapAgainstSlice(t *testing.T) {
 	})
 }
 
+// Bug 360: version 8 has a batch's ops under other keys, so a repeat would be done again.
+func TestAStateWithTheOldKeysOfBatchesIsRefused(t *testing.T) {
+	if _, err := Restore(bytes.NewReader([]byte{8})); !errors.Is(err, ErrVersion) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestNewerVersionIsRefused(t *testing.T) {
 	if _, err := Restore(bytes.NewReader([]byte{version + 1})); !errors.Is(err, ErrVersion) {
 		t.Errorf("got %v", err)

@@ -28,10 +28,7 @@ func (d *Dir) Offer(r roster.Roster) error {
 	if !d.isNews(r) {
 		return nil
 	}
-	if err := d.VerifyRoster(r); err != nil {
-		return err
-	}
-	if err := r.Check(); err != nil {
+	if err := d.check(r); err != nil {
 		return err
 	}
 	d.saving.Lock()
@@ -40,13 +37,29 @@ func (d *Dir) Offer(r roster.Roster) error {
 		return nil
 	}
 	err := saveRoster(filepath.Join(d.Path, RosterFile), EncodeRoster(r))
+	d.take(r)
+	return err
+}
+
+func (d *Dir) check(r roster.Roster) error {
+	if err := d.VerifyRoster(r); err != nil {
+		return err
+	}
+	return r.Check()
+}
+
+// take makes a roster count, and reports whether it was news.
+func (d *Dir) take(r roster.Roster) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if r.Version <= d.roster.Version {
+		return false
+	}
 	if d.changed != nil {
 		close(d.changed)
 	}
 	d.roster, d.changed = r, nil
-	return err
+	return true
 }
 
 // saveRoster is replaced by a test.
@@ -65,7 +78,26 @@ func (d *Dir) VerifyRoster(r roster.Roster) error { return VerifyRoster(d.Creden
 func (d *Dir) OfferSoon(r roster.Roster, log *slog.Logger) {
 	go func() {
 		if err := d.Offer(r); err != nil {
-			log.Error("cannot save the roster, and so will start with an old one: see to the node directory", "error", err)
+			log.Error(cannotSaveRoster, "error", err)
+		}
+	}()
+}
+
+const cannotSaveRoster = "cannot save the roster, and so will start with an old one: see to the node directory"
+
+// OfferAhead is OfferSoon, but the roster counts before it is saved, and so even if the disk hangs.
+// It is for hosts. What a member says of its roster, others take to be on its disk.
+func (d *Dir) OfferAhead(r roster.Roster, log *slog.Logger) {
+	go func() {
+		err := d.check(r)
+		if err == nil && d.take(r) {
+			d.saving.Lock()
+			defer d.saving.Unlock()
+			newest, _ := d.Roster()
+			err = saveRoster(filepath.Join(d.Path, RosterFile), EncodeRoster(newest))
+		}
+		if err != nil {
+			log.Error(cannotSaveRoster, "error", err)
 		}
 	}()
 }

@@ -1,6 +1,9 @@
 package node
 
 import (
+	"bytes"
+	"context"
+	"log/slog"
 	"testing"
 	"time"
 
@@ -40,5 +43,28 @@ func TestNobodyWaitsWhileARosterIsSaved(t *testing.T) {
 	err := d.Offer(version(2))
 	if r, _ := d.Roster(); err != nil || r.Version != 2 {
 		t.Errorf("it has version %d: %v", r.Version, err)
+	}
+}
+
+// Bug 362.
+func TestAHostsRosterCountsWhileItsDiskHangs(t *testing.T) {
+	authority, _ := pki.NewAuthority()
+	creds, _ := authority.Issue(pki.Identity{Role: pki.Host, Name: "host-1", ID: 1})
+	d := &Dir{Path: t.TempDir(), Credentials: creds}
+	saved := make(chan []byte)
+	defer func() { saveRoster = WriteFile }()
+	saveRoster = func(_ string, text []byte) error { saved <- text; return nil }
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	var offered roster.Roster
+	for _, version := range []uint64{1, 2} {
+		offered = SignRoster(authority, roster.Roster{Version: version, Controls: roster.Members{{Name: "control-1", ID: 1, Addr: "192.0.2.1:7401"}}})
+		d.OfferAhead(offered, slog.New(slog.DiscardHandler))
+		if !roster.Await(ctx, d, func(r roster.Roster) bool { return r.Version == version }) {
+			t.Errorf("version %d does not count until the disk has answered", version)
+		}
+	}
+	if _, last := <-saved, <-saved; !bytes.Equal(last, EncodeRoster(offered)) {
+		t.Errorf("the disk is left with %s", last)
 	}
 }

@@ -43,7 +43,7 @@ var (
 
 const (
 	// Protocol is what control servers speak to each other.
-	Protocol = "perch-store/4"
+	Protocol = "perch-store/5"
 	// retryEvery paces whatever has failed and is tried again.
 	retryEvery = 20 * time.Millisecond
 	// reopenEvery paces the attempts to use a disk that has failed.

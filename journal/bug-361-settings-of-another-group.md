@@ -1,0 +1,25 @@
+# Bug 361: client settings that root has handed over never follow the control servers
+
+State: fixed
+
+Found by the tester of bug 339's fix, which caused it.
+
+## How it showed
+
+After `chown alice client.json`, her commands never saved a newer list of servers. Once the old ones were gone, every command failed. That breaks D44.
+
+## Cause
+
+The new file was to keep the old one's group, which was root's. She cannot give a file to that group, so the old file stayed.
+
+## Fix
+
+If the group has the same rights as everybody else, and there is no ACL, it is not kept. Otherwise the file still stays as it is, for others would lose the use of it.
+
+## Test
+
+`TestSettingsFollowTheServersThoughTheirGroupCannotBeKept` fails without the fix. The tester's script is `checks/run settings-of-another-group`.
+
+## Cost
+
+None.
