@@ -21,6 +21,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/session"
 	"github.com/kestrel-mobile/perch/internal/speaker"
+	"github.com/kestrel-mobile/perch/internal/store"
 	"github.com/kestrel-mobile/perch/internal/wire"
 	"github.com/kestrel-mobile/perch/internal/witness"
 )
@@ -88,7 +89,7 @@ func TestAHostCannotSpeakAsAnotherRole(t *testing.T) {
 	r := newRig(t)
 	for role, protocols := range map[pki.Role][]string{
 		pki.Reflector: {wire.PeerProtocol, witness.Protocol},
-		pki.Control:   {wire.ControlProtocol, "perch-store/4", "perch-detour/1", "perch-renew/1"},
+		pki.Control:   {wire.ControlProtocol, store.Protocol, "perch-detour/1", "perch-renew/1"},
 	} {
 		for _, protocol := range protocols {
 			conn, err := r.dialer(3).Dial(t.Context(), r.member(role, 1), role, protocol)
