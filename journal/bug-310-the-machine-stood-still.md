@@ -63,7 +63,7 @@ In a stall and those 3 s no deadline is judged, nor `steady`, and a host that wa
 
 ## Second reading
 
-A second reader found two faults, and mended both. Nobody else has read those two repairs.
+A second reader found two faults, and mended both. [A third has read those repairs](checker-corrections.md#the-other-changes-to-tests-from-718900a-to-aae1000), and ran nothing.
 
 - **A lab that took all memory passed for a stall.** In a memory cgroup that could kill nothing, a process beside the lab took all that was left for 7 s. The timekeeper was 6.0 s late too, and `leader-killed` passed.
   It now locks its memory, and asks for none as it goes. The same case then failed, as it must, in 2 runs of 2: `available` 214, and 21 in `reflector-killed`.

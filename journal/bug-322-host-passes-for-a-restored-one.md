@@ -30,7 +30,7 @@ A tester found two ways round it, with Linux (`checks/run locked-out-host-stays-
 That is mended: such a host now gets no source at all, and `TestAMachineThatJoinedAfreshIsNotHeardBeforeItHasBeenUp` has the case.
 
 And a host that was cut off or stopped from before the removal until after the restore last saw the old host up, and so goes on hearing the machine. That is open.
-The script, whose agent is stopped and not cut off, passed in its one run after the mending above. Why its second case did was not looked into.
+The script's first form, whose agent is stopped and not cut off, passed in its one run after the mending above.
 `TestAHostThatMissedARemovalLocksThatMachineOutAfterARestore` is expected to fail. Still to try: count only hosts that a report lists after the epoch has begun, and not those that are merely not yet known to be down.
 
-The tester then looked: that pass is a fault of the script's first form, whose sender takes the stopped receiver for down and sends it nothing. With that receiver headless instead, it delivered 10 of 10 packets in 2 runs of 2, and none without the cut. The agent that restarted delivered none.
+That pass was a fault of the script, whose sender takes the stopped receiver for down and sends it nothing. It now has that receiver headless instead, and delivered 10 of 10 packets in 2 runs of 2, and none without the cut. The agent that restarted delivered none.

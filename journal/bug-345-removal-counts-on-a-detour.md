@@ -24,7 +24,8 @@ A link may just be between two connections, so it refuses only once that has hel
 
 ## Cost
 
-One more call between control servers, `Reaches`, and one more round trip for each removal.
+One more call between control servers, `Reaches`, and one more round trip for each removal. The protocol is `perch-store/5`.
+A removal that would leave the others with no way to each other is refused until that is mended.
 
 ## Second reading
 

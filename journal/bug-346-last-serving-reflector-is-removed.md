@@ -24,7 +24,8 @@ Since then such a reflector stays `joining`, so the script that is kept puts a f
 
 ## Cost
 
-One more call to witnesses, `Serves`, and one more round trip for each removal.
+One more call to witnesses, `Serves`, and one more round trip for each removal. The protocol is `perch-witness/4`.
+A reflector that serves hosts cannot be removed until another can take its place.
 
 ## Second reading
 

@@ -28,7 +28,7 @@ The tester's script is `checks/run leader-with-a-slow-disk`. With 0.3, 0.6 and 1
 
 ## Cost
 
-A server's status has one more field. A disk that is slow for only a second may now cost a handover, during which writes wait.
+A server's status has one more field, in `perch-store/5`. A disk that is slow for only a second may now cost a handover, during which writes wait.
 
 ## Second reading
 

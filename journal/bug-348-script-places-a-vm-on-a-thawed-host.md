@@ -23,3 +23,7 @@ A round that draws that host first waits those 3 s. The draws, and every other r
 ## Cost
 
 Such a round begins 3 s later.
+
+## Second reading
+
+A reader who did not write the change found it [as strict](checker-corrections.md#the-other-changes-to-tests-from-718900a-to-aae1000), and ran nothing.

@@ -32,7 +32,8 @@ Nobody who answers knows of it, as in [bug P3](bug-P3-nobody-knows.md). Give `--
 
 - A restore that keeps tokens takes 0.75 s longer.
 - It revokes all tokens needlessly if the servers were lost in the middle of such a change, which a host had heard of and no reflector had noted.
-- One more number in a note and in a witness's record, and one more datagram that hosts answer, `PRE1`. An older host does not answer it.
+- One more number in a note and in a witness's record, and one more datagram that hosts answer, `PRE1`. An older host does not answer it. The witnesses' protocol is `perch-witness/4`.
+- Whoever has the probe key can now read a host's checkpoint.
 - A change of tokens or limits can wait for one more write on a reflector.
 
 ## Second reading

@@ -27,7 +27,7 @@ Each passed once with the fix, and the removal was refused. With `plain`, each r
 
 ## Cost
 
-The answer to `Serves` has a new form, and a server's removal asks for it too.
+The answer to `Serves` has a new form, in `perch-witness/4`, and a server's removal asks for it too. The only member that the others can dial cannot be removed until they can dial another.
 
 ## Second reading
 

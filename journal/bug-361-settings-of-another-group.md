@@ -22,4 +22,4 @@ If the group has the same rights as everybody else, and there is no ACL, it is n
 
 ## Cost
 
-None.
+None beyond [bug 339's](bug-339-settings-lose-their-owner.md#cost): a file whose group has rights of its own still does not follow the servers, if the command's user cannot keep that group.

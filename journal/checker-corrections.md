@@ -534,3 +534,28 @@ The new one asks for that roster's exact version, and compares every reflector i
 
 The fixes of bugs 131, 325 to 329 and 350 to 352 removed no line of a test, but for one that now also fills a witness's new field. That is stricter.
 `checks/documents/override-keeps-the-founders-log` is content with one good answer, and so did not see the endless elections of [bug 329's second reading](bug-329-founders-only-log.md#second-reading).
+
+## The other changes to tests from `718900a` to `aae1000`
+
+A reader who wrote none of them read every line that these commits took out of a test or a script, and compared the scripts with their testers' own copies. This was by reading alone.
+No seed or limit changed, and nor did `checks/PROMISES.md`, the audit or the simulator. Two tests are gone from their files: one was moved and [is stricter](bug-251-restored-server-starts-late.md#second-reading), and the other is that of bug 330, above.
+
+| Change | As strict? |
+|---|---|
+| `frozenRace` in `scenario_moves.go` (bug 348) | Yes. The judge and the draws are the same. Only the last of eight rounds can wait, and only if it drew the host that was frozen for 2.5 s, which is owed nothing for those 3 s. It also waits if that host would only have probed, which is needless |
+| The timekeeper and its tests (`0458684`) | Stricter. Locked memory leaves fewer gaps that count as a stall. The test now runs where it could not, and checks the priority. Where root may not lock memory, `TestTheTimekeeperCannotBePagedOut` checks only that it starts |
+| `security/thief.py` | Yes. It asserts the same. It trusts the guides for the version, and if they are wrong no reflector greets it, which fails |
+| `security/removed-reflector-costs-no-memory` | Stricter, as the server no longer refuses its hello for the wrong reason. It still takes any refusal for the right one, so it would not notice that again |
+| `documents/locked-out-host-stays-out` | Stricter. Its first form could not show bug 322's open case. It waits 10 s and not 3 for the new VM to be heard, but that only sets the scene, and all three receivers must now hear it. An agent that is stopped all that while is no longer tried |
+| `routing/host-with-a-hung-disk-follows-the-reflectors` | As its tester wrote it, but that it ends `strace` after it has read the status. It is weak: it looks only for the word `headless` there, so a host that is down passes, and it does not probe the VM that it stops |
+| `routing/host-that-returns-headless-is-reached` | Stricter. The limit is the same, and the first form passed without the fix of bug 316 |
+| `documents/new-epoch-keeps-unchanged-vms-reachable` | Yes. It has one more case |
+| `TestAHostWithAVMOfALostHistoryGetsNoPackets` | Stricter. Its own lines are the same. Its stage now has a tenant and a branch, without which it [passed for a wrong reason](bug-233-headless-host-in-a-new-epoch.md#test) |
+| `TestAHostIsIntroducedOnlyOnceItHasBeenUp` | **No,** but it is newer than `718900a`. It passed with a part of bug 234's fix, and became an expected failure when that was undone. It also lost its second half, that a host which has been up and is down is introduced. Its table has no removed host, so it asks for what `TestANewHostProvesItselfToAHeadlessOne` forbids: a fix must give it one |
+| The expected failures of bugs 233, 234 and 290 | Stricter. Each must now pass, and the first two ask more |
+| `TestTheVersionsNameTheseBytes` | Yes. The sum changed together with the hosts' protocol, which alone carries those messages |
+| `TestAHostCannotSpeakAsAnotherRole` | It should have changed, and did not. At `aae1000` it still dialled `perch-store/4`, which no server speaks since bug 360's fix, and so could not pass |
+| All other changes to tests that existed | Yes. They add cases, or follow a changed type or name |
+
+Two sentences of the guides were narrowed with a fix, against D53 (bug 335) and D44 (bug 339). Both promises stand, and the shortfalls are now among [the known limits](../docs/promises.md#known-limits).
+Four warnings of bug 234 had been taken out while it passed for fixed. They are back, for what is left of it.
