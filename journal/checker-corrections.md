@@ -537,7 +537,7 @@ The fixes of bugs 131, 325 to 329 and 350 to 352 removed no line of a test, but 
 
 ## The other changes to tests from `718900a` to `aae1000`
 
-A reader who wrote none of them read every line that these commits took out of a test or a script, and compared the scripts with their testers' own copies. This was by reading alone.
+A reader who wrote none of them read every line that these commits took out of a test or a script, and compared the scripts with their testers' own copies. This was by reading alone, but for one test.
 No seed or limit changed, and nor did `checks/PROMISES.md`, the audit or the simulator. Two tests are gone from their files: one was moved and [is stricter](bug-251-restored-server-starts-late.md#second-reading), and the other is that of bug 330, above.
 
 | Change | As strict? |
@@ -554,8 +554,13 @@ No seed or limit changed, and nor did `checks/PROMISES.md`, the audit or the sim
 | `TestAHostIsIntroducedOnlyOnceItHasBeenUp` | **No,** but it is newer than `718900a`. It passed with a part of bug 234's fix, and became an expected failure when that was undone. It also lost its second half, that a host which has been up and is down is introduced. Its table has no removed host, so it asks for what `TestANewHostProvesItselfToAHeadlessOne` forbids: a fix must give it one |
 | The expected failures of bugs 233, 234 and 290 | Stricter. Each must now pass, and the first two ask more |
 | `TestTheVersionsNameTheseBytes` | Yes. The sum changed together with the hosts' protocol, which alone carries those messages |
-| `TestAHostCannotSpeakAsAnotherRole` | It should have changed, and did not. At `aae1000` it still dialled `perch-store/4`, which no server speaks since bug 360's fix, and so could not pass |
+| `TestAHostCannotSpeakAsAnotherRole` | It should have changed, and did not. At `aae1000` it still dialled `perch-store/4`, which no server speaks since bug 360's fix, and so failed. That was also seen in one run, and in CI |
 | All other changes to tests that existed | Yes. They add cases, or follow a changed type or name |
 
 Two sentences of the guides were narrowed with a fix, against D53 (bug 335) and D44 (bug 339). Both promises stand, and the shortfalls are now among [the known limits](../docs/promises.md#known-limits).
 Four warnings of bug 234 had been taken out while it passed for fixed. They are back, for what is left of it.
+
+The same reader read two later changes, and ran neither:
+
+- **The storm's repeat of a write (bug 370) is as strict.** There is still one repeat, whose answer must be certain, and the seeds, faults and audits are the same. It now also needs a leader, and only the first asking can meet a follower's refusal first.
+- **`TestAnOverrideTakesNoServerThatRunsForAbsent` is stricter.** An override that is taken still fails it at once, and the refusal must now give the right reason.
