@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -130,14 +131,51 @@ func (s *storm) endDark() {
 }
 
 // send makes a write. A refusal speaks for its own attempt alone, so if an earlier one went to a
-// server that died or was slow, the outcome is unknown. Then it asks once more, with the same key.
+// server that died or was slow, the outcome is unknown. Then it asks once more, with the same key, and the leader first.
 func (s *storm) send(write api.Op) error {
 	_, err := s.client.Do(s.Context(), write)
 	if status := api.StatusOf(err); errors.Is(err, api.ErrUnknown) && status/100 == 4 && status != http.StatusTooManyRequests {
 		s.Logf("asking again after: %v", err)
-		_, err = s.client.Do(s.Context(), write)
+		leader, noLeader := s.lab.Leader(s.Context())
+		s.must(noLeader)
+		first := slices.Index(s.lab.Controls(), leader)
+		servers := slices.Concat(s.lab.API[first:], s.lab.API[:first])
+		err = askOneAtATime(s.Context(), api.Config{Servers: servers, CAFile: s.lab.CA, Token: s.lab.Token}, write)
 	}
 	return err
+}
+
+// askOneAtATime makes a write with a client that turns to the next server only when an attempt has ended.
+// The usual one does so after 100 ms, and a refusal that then comes leaves the other attempt in doubt (bug 370).
+func askOneAtATime(ctx context.Context, config api.Config, write api.Op) error {
+	config.Hedge = time.Hour
+	client, err := api.New(config)
+	if err != nil {
+		return fmt.Errorf("%w: %w", api.ErrUnknown, err)
+	}
+	defer client.Close()
+	_, err = client.Do(ctx, write)
+	return err
+}
+
+// Bug 370. Slowness alone must not fail a storm, and a server that leaves a write in doubt must.
+func TestAStormsSecondAskingIsCertainUnlessAServerIsNot(t *testing.T) {
+	t.Parallel()
+	for first, refused := range map[int]bool{http.StatusConflict: true, http.StatusGatewayTimeout: false} {
+		var config api.Config
+		for _, status := range []int{first, http.StatusConflict} {
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				time.Sleep(300 * time.Millisecond)
+				w.WriteHeader(status)
+			}))
+			defer server.Close()
+			config.Servers = append(config.Servers, server.URL)
+		}
+		err := askOneAtATime(t.Context(), config, op(api.Start, "blue/vm", "host-1"))
+		if api.StatusOf(err) != http.StatusConflict || api.Refused(err) != refused {
+			t.Errorf("after a slow %d from the first server: %v", first, err)
+		}
+	}
 }
 
 // strike does harm, and returns what ends it. A node that it kills may stay dead until the rage is over.
