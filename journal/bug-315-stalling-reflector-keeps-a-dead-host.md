@@ -32,3 +32,5 @@ The fix is not enough for long stalls with very short runs. With `STILL=1.8 RUNS
 By reading: the 0.5 s of running time takes three more stalls, and words that had waited in a socket count as new.
 
 No harm was found. All reflectors, or the whole lab, stalled again and again for 1.2 or 1.7 s, under writes and with two headless hosts. None of 6,290 probes was dropped, in four runs.
+
+What was left is [bug 371](bug-371-reflector-that-hardly-runs.md).

@@ -76,6 +76,7 @@ func (e *hearing) Spare(h route.HostID, now time.Duration) {
 // Heard returns the hosts to report to peers.
 func (e *hearing) Heard(now time.Duration) (hosts route.HostSet) {
 	e.direct.addAfter(&hosts, now+hearsay)
+	e.stalls.leaveOutUnheard(&hosts)
 	return hosts
 }
 

@@ -122,6 +122,9 @@ func (j *Judge) Verdicts(c Contact, now time.Duration) *wire.Verdicts {
 	}
 	v.Dialled = j.proven >= j.dialledAt
 	v.Complete = j.proven >= max(j.completeAt, j.dialledAt+Patience)
+	if j.stalls.leaveOutUnheard(&v.Up) { // so the other reflectors' reports decide
+		v.Dialled, v.Complete = false, false
+	}
 	j.fill(v, j.proven)
 	return v
 }

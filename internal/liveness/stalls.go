@@ -26,19 +26,50 @@ func (s stalls) hear(h route.HostID) {
 }
 
 // longAgo returns the first of the fewest stalls up to some time that add up to the hold
-// time, and since which any host has had the time for a keepalive. It is -1 if there is none.
-func (s stalls) longAgo(until time.Duration) int {
+// time, and since which the running time has moved on by some length. It is -1 if there is none.
+func (s stalls) longAgo(until, length time.Duration) int {
 	var lost time.Duration
 	for i, stall := range slices.Backward(s) {
 		if stall.at > until {
 			continue
 		}
 		lost += stall.lost
-		if lost >= Hold && until-stall.at >= Keepalive {
+		if lost >= Hold && until-stall.at >= length {
 			return i
 		}
 	}
 	return -1
+}
+
+// unheard returns those of some hosts that have not been heard since the first of the stalls.
+func (s stalls) unheard(hosts route.HostSet) route.HostSet {
+	hosts = slices.Clone(hosts)
+	for _, stall := range s {
+		hosts.RemoveAll(stall.heard)
+	}
+	return hosts
+}
+
+// latest returns the fewest of the last stalls that add up to the hold time, or none.
+func (s stalls) latest() stalls {
+	if len(s) > 0 {
+		if first := s.longAgo(s[len(s)-1].at, 0); first >= 0 {
+			return s[first:]
+		}
+	}
+	return nil
+}
+
+// leaveOutUnheard takes from a list the hosts that have not been heard since the latest stalls, and reports whether there were any.
+// If the reflector has hardly run between them, that does not prove those hosts dead. But it can no longer speak for them.
+func (s stalls) leaveOutUnheard(hosts *route.HostSet) bool {
+	latest := s.latest()
+	if len(latest) == 0 {
+		return false
+	}
+	unheard := latest.unheard(*hosts)
+	hosts.RemoveAll(unheard)
+	return unheard.Len() > 0
 }
 
 // Stalled notes that the running time has just left out so much.
@@ -46,19 +77,18 @@ func (j *Judge) Stalled(lost, now time.Duration) {
 	j.stalls = append(j.stalls, stall{at: now, lost: lost})
 }
 
-// dropUnheard forgets the hosts that have not been heard since stalls that add up to the hold time.
+// dropUnheard forgets the hosts that have not been heard since stalls that add up to the
+// hold time, once the reflector has run and read for long enough to have had a keepalive.
 func (j *Judge) dropUnheard(fleet route.HostSet, now time.Duration) {
 	j.stalls = slices.DeleteFunc(j.stalls, func(s stall) bool { return now-s.at > 2*Hold })
-	first := j.stalls.longAgo(j.proven)
+	if latest := j.stalls.latest(); len(latest) > 0 {
+		j.staleBefore = latest[0].at
+	}
+	first := j.stalls.longAgo(j.proven, Keepalive)
 	if first < 0 {
 		return
 	}
-	j.staleBefore = j.stalls[first].at
-	unheard := slices.Clone(fleet)
-	for _, s := range j.stalls[first:] {
-		unheard.RemoveAll(s.heard)
-	}
-	for h := range unheard.All() {
+	for h := range j.stalls[first:].unheard(fleet).All() {
 		j.Drop(h)
 	}
 }

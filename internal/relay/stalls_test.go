@@ -38,3 +38,34 @@ func TestAReflectorThatKeepsStallingHoldsNoDeadHostUp(t *testing.T) {
 		}
 	}
 }
+
+// Bug 371. However little it runs between its stalls, it speaks for no dead host, to hosts or to its peers.
+func TestAReflectorThatHardlyRunsSpeaksForNoDeadHost(t *testing.T) {
+	for _, c := range []struct{ still, runs, lag time.Duration }{
+		{1800 * time.Millisecond, 20 * time.Millisecond, 0},
+		{1900 * time.Millisecond, 2 * time.Millisecond, 500 * time.Millisecond},
+	} {
+		s := newStage()
+		s.pass(5 * time.Second)
+		s.relay.SetLag(c.lag)
+		for stall := range 3 {
+			s.now += c.still
+			if s.pass(c.runs); stall == 0 { // its last words had waited in the socket
+				s.hosts = s.hosts[:2]
+			}
+		}
+		v, forPeers := s.relay.verdicts, s.relay.judge.Heard(s.relay.readUntil)
+		if v.Up.Has(3) || v.Headless.Has(3) || forPeers.Has(3) {
+			t.Errorf("%+v: after three stalls the dead host is up: %v; and for the peers: %v", c, v.Up.Has(3), forPeers.Has(3))
+		}
+		if v.Complete || v.Dialled {
+			t.Errorf("%+v: the report calls a host down that has had no time to be heard", c)
+		}
+		if !v.Up.Has(1) || !v.Up.Has(2) || !forPeers.Has(1) || !forPeers.Has(2) {
+			t.Errorf("%+v: a host that speaks is not up", c)
+		}
+		if s.pass(2 * time.Second); !s.relay.verdicts.Complete || s.relay.verdicts.Up.Has(3) {
+			t.Errorf("%+v: once the reflector runs again, it does not call the dead host down", c)
+		}
+	}
+}
