@@ -34,6 +34,7 @@ const (
 	CodeOverQuota     = "over_quota"       // 409: the tenant runs as many VMs as its quota allows
 	CodeHostDown      = "host_down"        // 409
 	CodeNotEmpty      = "not_empty"        // 409: the tenant or host still has VMs
+	CodeTooLarge      = "too_large"        // 409: the host's table cannot be listed
 	CodeGone          = "gone"             // 410: the history does not have that seq
 	CodeSeqMismatch   = "seq_mismatch"     // 412: If-Match failed
 	CodeAddressUnfit  = "address_unusable" // 422: outside the CIDR, or its first or last

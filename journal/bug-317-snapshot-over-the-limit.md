@@ -27,3 +27,4 @@ A host's answer with its whole table, for `perch route list`, is still bounded a
 ## Second reading
 
 The script passed again (3.5 s). `perch route list` of that host then failed, as said above, but with the misleading words "did not answer". The host also logged that its reflector had gone silent, so the command may cost it its session. That was one run, and was not looked into.
+It is now [bug 372](bug-372-table-too-large-to-list.md).

@@ -172,5 +172,6 @@ var adviceByCode = map[string]string{
 	api.CodeOverQuota:     "See 'perch vm list TENANT', or 'perch limit tenant --help'.",
 	api.CodeHostUnreached: "See 'perch host list --state down'.",
 	api.CodeNotEmpty:      "See 'perch vm list TENANT', or 'perch vm list --host HOST'.",
+	api.CodeTooLarge:      "See 'perch trace --help'.",
 	api.CodeNoMajority:    "See 'perch status'.",
 }

@@ -104,6 +104,15 @@ func TestATableListsItsVacantAddresses(t *testing.T) {
 	}
 }
 
+// Bug 372.
+func TestATableThatAHostLeftOutIsNotShownAsEmpty(t *testing.T) {
+	r := newRig(t, 0)
+	r.answerWith(wire.Answer{Digest: 7})
+	if table, err := r.client.Routes(t.Context(), "host-1"); api.CodeOf(err) != api.CodeTooLarge {
+		t.Errorf("got %+v, %v", table, err)
+	}
+}
+
 func TestTextFromAHostHasNoEscapeCodes(t *testing.T) {
 	r := newRig(t, 0)
 	r.answerWith(wire.Answer{Feed: "reflector-1\x1b[2J\u009b31m\r\nHEALTHY\u202e" + strings.Repeat("x", 1<<20)})

@@ -108,6 +108,10 @@ func (s *server) getRoutes(ctx context.Context, in *HostPath) (*found[api.Table]
 	if err != nil {
 		return nil, err
 	}
+	if a.TableLeftOut() {
+		return nil, failure(intent.Refusal(http.StatusConflict, api.CodeTooLarge,
+			"the table of host %s is too large to list (over 32 MB, or over 65,536 pages of vacant addresses): trace one address instead", in.Host))
+	}
 	if problem := checkTableSize(in.Host, a, s.machine.counts()); problem != nil {
 		return nil, failure(problem)
 	}

@@ -55,7 +55,9 @@ func (t *Table) OwedByHeadless() iter.Seq[route.Route] {
 }
 
 // Describe says what the table really holds, counting and summing it afresh.
+// It leaves out the routes of a table that has more vacancies than an answer may.
 func (t *Table) Describe(withRoutes bool) *wire.Answer {
+	withRoutes = withRoutes && t.routes.Vacancies().PageCount() <= wire.MostVacancyPages
 	a := &wire.Answer{Cursor: t.cursor, Blocks: uint32(t.fleet.blocks), Up: slices.Clone(t.up), Headless: slices.Clone(t.headless), VMs: t.VMs()}
 	for _, tenant := range t.tenants {
 		a.Digest += tenant.Digest()
@@ -82,6 +84,7 @@ func (t *Table) Describe(withRoutes bool) *wire.Answer {
 	if withRoutes {
 		a.Hosts = slices.Collect(t.fleet.all())
 		a.Tenants = slices.SortedFunc(maps.Values(t.tenants), func(a, b route.Tenant) int { return cmp.Compare(a.ID, b.ID) })
+		a.Vacant = t.routes.Vacancies().Pages()
 	}
 	return a
 }

@@ -156,6 +156,14 @@ func (a *agent) loaded() bool {
 
 // answer replies to a control server's question, which a reflector has passed on.
 func (a *agent) answer(q *wire.Query) *wire.Answer {
+	answer := a.describe(q)
+	if q.About == wire.AboutRoutes && len(wire.Encode(answer)) > wire.LargestAnswer { // the reflector would hang up
+		answer.LeaveOutTable()
+	}
+	return answer
+}
+
+func (a *agent) describe(q *wire.Query) *wire.Answer {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	var answer *wire.Answer
@@ -165,7 +173,6 @@ func (a *agent) answer(q *wire.Query) *wire.Answer {
 		answer.Entry.StandIn = a.Dataplane == dataplane.KindUDP
 	} else {
 		answer = a.table.Describe(q.About == wire.AboutRoutes)
-		answer.Vacant = vacanciesOf(a.table, answer.Tenants)
 	}
 	answer.ID, answer.Reached, answer.Ready = q.ID, true, a.speaker.Ready()
 	answer.Malformed, answer.Foreign = a.plane.Dropped()
@@ -175,16 +182,6 @@ func (a *agent) answer(q *wire.Query) *wire.Answer {
 	}
 	answer.Clock = uint64(time.Now().UnixNano())
 	return answer
-}
-
-func vacanciesOf(table *fib.Table, tenants []route.Tenant) []route.VacancyPage {
-	var vacant route.Vacancies
-	for _, t := range tenants {
-		for key := range table.Vacant(t.ID) {
-			vacant.Add(key)
-		}
-	}
-	return vacant.Pages()
 }
 
 // Locked implements dataplane.Agent.

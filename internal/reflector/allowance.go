@@ -28,10 +28,10 @@ const (
 
 // The largest frames that a host may send.
 const (
-	largestAnswer   = hostLimit // to a query for its whole table
-	largestSummary  = 4 << 20   // an answer to any other query
-	largestAnnounce = 2 << 20   // a row for every change in the history
-	largestResult   = 3 << 19   // as many pongs as were asked for, each with all the spans that it has room for
+	largestAnswer   = wire.LargestAnswer // to a query for its whole table
+	largestSummary  = 4 << 20            // an answer to any other query
+	largestAnnounce = 2 << 20            // a row for every change in the history
+	largestResult   = 3 << 19            // as many pongs as were asked for, each with all the spans that it has room for
 	largestOther    = 64 << 10
 )
 

@@ -12,8 +12,7 @@ import (
 )
 
 const (
-	// hostLimit bounds the frames that wait for a host, beside its snapshot. It also
-	// bounds a host's answer: room for a table of some three million routes.
+	// hostLimit bounds the frames that wait for a host, beside its snapshot.
 	hostLimit = 32 << 20
 	// smallFrame is the most that a session may always leave in a queue and read on.
 	// Larger ones share mostBulk, so that the queues' memory is bounded. Beyond that a

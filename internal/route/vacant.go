@@ -160,6 +160,9 @@ func (v *Vacancies) Span(first Key) (vacant [SpanSize]bool) {
 	return vacant
 }
 
+// PageCount returns how many pages the set has.
+func (v *Vacancies) PageCount() int { return len(v.pages) }
+
 // Pages returns a copy of the set, in order.
 func (v *Vacancies) Pages() []VacancyPage {
 	pages := slices.Grow([]VacancyPage(nil), len(v.pages))

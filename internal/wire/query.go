@@ -64,8 +64,19 @@ type Answer struct {
 const (
 	mostVMs          = 1 << 16 // far above any limit of VMs on a host
 	mostTenants      = 1 << 18
-	mostVacancyPages = 1 << 16 // all the addresses of 4,096 tenants with a /16
+	MostVacancyPages = 1 << 16 // all the addresses of 4,096 tenants with a /16
 )
+
+// LargestAnswer bounds the frame with a host's table: room for some three million routes.
+const LargestAnswer = 32 << 20
+
+// LeaveOutTable leaves only the summary, in an answer to AboutRoutes that would be too large.
+func (m *Answer) LeaveOutTable() { m.Tenants, m.Hosts, m.Routes, m.Vacant = nil, nil, Routes{}, nil }
+
+// TableLeftOut reports whether the answer lists nothing of a table that, by its digest, is not empty.
+func (m *Answer) TableLeftOut() bool {
+	return m.Digest != 0 && len(m.Tenants)+len(m.Hosts)+m.Routes.Len()+len(m.Vacant) == 0
+}
 
 // MostEvents is as many as an Answer may have. The asker gets the rest with its next.
 const MostEvents = 1 << 16
@@ -123,7 +134,7 @@ func (m *Answer) fields(c *coder) {
 	if c.reading {
 		m.Routes.data = bytes.Clone(m.Routes.data)
 	}
-	shortList(c, &m.Vacant, mostVacancyPages, (*coder).vacancyPage)
+	shortList(c, &m.Vacant, MostVacancyPages, (*coder).vacancyPage)
 	c.uint64(&m.First)
 	shortList(c, &m.Events, MostEvents, func(c *coder, e *Event) {
 		number(c, &e.Kind, EventVM)
