@@ -246,6 +246,9 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [360](bug-360-batch-is-done-again-after-an-upgrade.md) | a batch that is repeated across an upgrade is done again | fixed |
 | [361](bug-361-settings-of-another-group.md) | client settings that root has handed over never follow the control servers | fixed |
 | [362](bug-362-host-with-a-hung-disk.md) | a host whose disk hangs dials no new reflector | fixed |
+| [370](bug-370-slow-refusal-fails-a-test.md) | a test of random faults fails if two refusals in a row take over 100 ms | fixed |
+| [371](bug-371-reflector-that-hardly-runs.md) | a reflector that hardly runs between long stalls still keeps a dead host's routes | fixed |
+| [372](bug-372-table-too-large-to-list.md) | listing a very large table costs the host its sessions, and blames the host | fixed |
 | [399](bug-399-client-takes-408-as-final.md) | the Go client gives up after a 408 | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |

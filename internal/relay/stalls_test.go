@@ -59,7 +59,7 @@ func TestAReflectorThatHardlyRunsSpeaksForNoDeadHost(t *testing.T) {
 			t.Errorf("%+v: after three stalls the dead host is up: %v; and for the peers: %v", c, v.Up.Has(3), forPeers.Has(3))
 		}
 		if v.Complete || v.Dialled {
-			t.Errorf("%+v: the report calls a host down that has had no time to be heard", c)
+			t.Errorf("%+v: the report is complete, though a host has had no time to be heard", c)
 		}
 		if !v.Up.Has(1) || !v.Up.Has(2) || !forPeers.Has(1) || !forPeers.Has(2) {
 			t.Errorf("%+v: a host that speaks is not up", c)
