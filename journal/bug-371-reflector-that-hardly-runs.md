@@ -20,6 +20,7 @@ While it leaves one out, its report is not complete, so it condemns nobody, and 
 ## Test
 
 `TestAReflectorThatHardlyRunsSpeaksForNoDeadHost`, and `STILL=1.8 RUNS=0.02 checks/run stalling-reflector`.
+Without the fix the last packet went to the dead host after 11.3 s, in three runs of three. With it that was 2.7 or 2.8 s in five runs, and 2.8 s in one with stalls of 1.9 s and runs of 5 ms.
 
 ## Cost
 
