@@ -64,6 +64,7 @@ func (n *node) overridden(result, ever finding) (floor guard.Mark, ok bool) {
 	lost, _ := n.store.lostEpoch()
 	epoch := max(EpochOf(heard.Term), EpochOf(ever.members.Version), EpochOf(result.members.Version), lost) + 1
 	request := filepath.Join(n.store.dir, overrideFile)
+	absent := slices.IndexFunc(result.silent, func(name string) bool { return result.members.Controls.Index(name) >= 0 })
 	var reason string
 	switch {
 	case len(result.mute) > 0:
@@ -71,6 +72,9 @@ func (n *node) overridden(result, ever finding) (floor guard.Mark, ok bool) {
 	case floor.Last.Index == 0 && result.hasSetAside != "":
 		reason = fmt.Sprintf("no server has a log, so nothing at all would be kept, but %s has a log in %s/ in its data directory: "+
 			"stop it and move what is in there up one level, or delete that directory", result.hasSetAside, asideDir)
+	case floor.Last.Index == 0 && absent >= 0: // one that stalls cannot be told from one that is gone
+		reason = fmt.Sprintf("no server that answers has a log, so nothing at all would be kept, but %s is silent and may have one: "+
+			"bring it back, with an empty disk if its own is lost, or see 'perch restore --help'", result.silent[absent])
 	case epoch > uint64(route.MaxEpoch):
 		reason = fmt.Sprintf("this cluster has had all of its %d epochs: bring back what the server waits for, or make a new one with 'perch init'", route.MaxEpoch)
 	case floor.Last.Before(n.store.machine.position()): // a machine cannot go back, and would skip the entries that take their place

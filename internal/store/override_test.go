@@ -401,12 +401,38 @@ func TestAnOverrideTakesNoServerThatRunsForAbsent(t *testing.T) {
 
 	c.restart("c1", "kept") // so it has never heard c3's answer
 	c.until("c1 reaches c3", func() bool { l := c.node("c1").mesh.Named("c3"); return l != nil && l.Up() })
-	if err := Override(c.Context(), c.path("c1")); err == nil {
-		t.Fatal("two empty servers took an override, while the one with the log ran")
-	}
+	c.expectOverrideRefused("c1", "c3 runs")
 	closed.Store(false)
 	c.overrideUntilWritesWork("c1", "c2", "c3")
 	c.expect("first", c.controls...)
+}
+
+// Bug 365. A server that stalls for a few seconds looks the same.
+func TestNoOverrideKeepsNothingWhileAServerIsSilent(t *testing.T) {
+	for name, reflectors := range map[string][]string{"a reflector shows the loss": {"r1"}, "no reflector answers": nil} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3, 1)
+			c.kill(c.everyone()...)
+			c.start(reflectors...)
+			c.restart("c1", "empty")
+			c.restart("c2", "empty")
+			c.awaitReason("c1", "silent: [c3")
+			c.expectOverrideRefused("c1", "c3 is silent")
+		})
+	}
+}
+
+// expectOverrideRefused asks again if a request lapses, as it can on a busy machine. None may be taken.
+func (c *cluster) expectOverrideRefused(name, why string) {
+	c.Helper()
+	c.until(name+" refuses an override: "+why, func() bool {
+		err := Override(c.Context(), c.path(name))
+		if err == nil {
+			c.Fatalf("%s took an override, and should have answered: %s", name, why)
+		}
+		return strings.Contains(err.Error(), why)
+	})
 }
 
 // overrideUntilWritesWork overrides servers in turn. The last may have followed the others by then, and refuse.
