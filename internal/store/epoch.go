@@ -14,5 +14,7 @@ func EpochOf(term uint64) uint64 { return term >> epochShift }
 // FirstOf returns the first term of an epoch.
 func FirstOf(epoch uint64) uint64 { return epoch << epochShift }
 
+var errLaterEpoch = errors.New("a control server that is joining has begun a later epoch, and this one must follow it there")
+
 var errGivenUp = errors.New("this server has writes that an override gave up while it was away. " +
 	"Its log has been moved to " + asideDir + "/: start it again, and it will catch up")

@@ -490,6 +490,26 @@ func TestNoOverrideKeepsNothingWhileALogIsSetAside(t *testing.T) {
 	}
 }
 
+// Bug 366. Such is the disk of a server that has no vote in the kept log, and was overridden after the voters.
+func TestTheVotersFollowAServerWithoutAVoteIntoALaterEpoch(t *testing.T) {
+	for name, voters := range map[string]int{"one voter": 1, "three voters": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, voters, 1)
+			c.invite("c4")
+			must(0, os.MkdirAll(c.path("c4"), 0o700))
+			s := must(openStorage(c.path("c4"), quiet, func(error) {}))
+			must(0, s.abstainThrough(FirstOf(1)))
+			s.close()
+			c.enlist("c4")
+			c.awaitFull("c4")
+			c.write("c4", "after")
+			c.expect("first", c.controls...)
+			c.expect("epoch-1", c.controls...)
+		})
+	}
+}
+
 // Bug 330. Their ids would be given out again.
 func TestAnOverrideKeepsTheMembersThatAreJoining(t *testing.T) {
 	member := func(name string, id uint32, state roster.State) roster.Member {

@@ -96,6 +96,9 @@ func (t transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, req *ra
 		if err == nil {
 			g.sawRun(peer, reply.Run)
 			t.adoptLaterTerm(req, reply.Response.Term)
+			if g.council.Servers[peer] == guard.Out {
+				t.stopIfLaterEpoch(reply.Response.Term)
+			}
 			if !reply.Response.Success || t.commit(g, peer, reply.Run, req) {
 				*resp = reply.Response
 				return nil
@@ -112,7 +115,7 @@ func (t transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, req *ra
 // own next term. A follower without a vote is asked in no election, so after
 // skipping terms it would depose one leader for each term that it skipped.
 //
-// A later epoch is left alone: it may have given up entries of this log.
+// A later epoch is left alone: it may have given up entries of this log. See stopIfLaterEpoch.
 func (t transport) adoptLaterTerm(req *raft.AppendEntriesRequest, term uint64) {
 	if term <= req.Term || EpochOf(term) != EpochOf(req.Term) {
 		return
@@ -120,6 +123,16 @@ func (t transport) adoptLaterTerm(req *raft.AppendEntriesRequest, term uint64) {
 	// A heartbeat that names no leader changes the term, and nothing else.
 	heartbeat := &raft.AppendEntriesRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: req.ProtocolVersion}, Term: term}
 	_ = pass(t.node, heartbeat, nil, new(Reply[raft.AppendEntriesResponse])) // it fails only if the node has ended
+}
+
+// stopIfLaterEpoch takes the term of a follower without a vote. That one may have been overridden after
+// the voters, and no election would tell them of its epoch: it would depose every leader for ever.
+// So the node ends, and the next one begins in that epoch, once its survey has shown what the log may lack.
+func (n *node) stopIfLaterEpoch(term uint64) {
+	if EpochOf(term) > EpochOf(n.disk.current().Term) {
+		n.store.laterTerm.Store(term)
+		n.stop(errLaterEpoch)
+	}
 }
 
 // follower returns a server's place in the council. Raft would also send its log

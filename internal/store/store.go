@@ -110,6 +110,7 @@ type Store struct {
 	peerWaiting atomic.Pointer[string]
 
 	termSkips atomic.Uint64
+	laterTerm atomic.Uint64 // see [node.stopIfLaterEpoch]
 	forks     forkMemory
 	waivers   waivers
 	// gone has the control servers that this process has known as removed. An override can bring them back.

@@ -136,6 +136,9 @@ func (sv *survey) resultAmong(counts func(*link.Link) bool) (f finding) {
 		}
 	}
 
+	// No survey waits for the server without a vote that showed this term.
+	f.floor.Term = max(f.floor.Term, sv.store.laterTerm.Load())
+
 	// The machine outlives a disk that fails, and what it has applied is committed.
 	if applied := sv.store.machine.position(); !sv.store.forks.strayed.Load() {
 		f.floor = f.floor.Join(guard.Mark{Term: applied.Term, Last: applied})
