@@ -31,3 +31,5 @@ On real processes, the newest log was kept in 6 runs of 6: with the overrides at
 
 **The reader found a rest.** If that server stalls for about 5 s, its connection is given up and it counts as absent. The two empty servers then keep "entry 0 of term 0", and no tenant is left: 6 runs of 6.
 The programs of `718900a` do the same (3 of 3). Without the stall the log was kept (2 of 2).
+
+That is [bug 365](bug-365-override-beside-a-stalled-server.md), and is fixed: no override keeps an empty log while a control server is silent.

@@ -34,3 +34,5 @@ With the founder's log moved to `set-aside/` by hand, all three refused the over
 
 **The reader found another fault.** Each override takes a later epoch than the last. A server that has no vote in the kept log then deposes every leader, which never takes its term.
 With the overrides in turn, elections went on until the founder was restarted, in 7 runs of 12, and in all 6 that began with the founder. No data was lost. Five servers that went back to a log of three had endless elections too (2 of 2).
+
+That is [bug 366](bug-366-overrides-in-turn-and-endless-elections.md), and is fixed.

@@ -246,6 +246,8 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [360](bug-360-batch-is-done-again-after-an-upgrade.md) | a batch that is repeated across an upgrade is done again | fixed |
 | [361](bug-361-settings-of-another-group.md) | client settings that root has handed over never follow the control servers | fixed |
 | [362](bug-362-host-with-a-hung-disk.md) | a host whose disk hangs dials no new reflector | fixed |
+| [365](bug-365-override-beside-a-stalled-server.md) | an override erases the cluster while the only server with a log stalls | fixed |
+| [366](bug-366-overrides-in-turn-and-endless-elections.md) | overrides that are run in turn cause endless elections | fixed |
 | [370](bug-370-slow-refusal-fails-a-test.md) | a test of random faults fails if two refusals in a row take over 100 ms | fixed |
 | [371](bug-371-reflector-that-hardly-runs.md) | a reflector that hardly runs between long stalls still keeps a dead host's routes | fixed |
 | [372](bug-372-table-too-large-to-list.md) | listing a very large table costs the host its sessions, and blames the host | fixed |

@@ -1,0 +1,29 @@
+# Bug 365: an override erases the cluster while the only server with a log stalls
+
+State: fixed
+
+Found by the second reader of the fix of [bug 328](bug-328-overrides-at-once.md).
+
+## How it showed
+
+`checks/run override-beside-a-paused-server`. Two control servers had lost their disks, and the third stalled for about 5 s while they were overridden.
+They kept "entry 0 of term 0", and no tenant was left, in 6 runs of 6.
+
+## Cause
+
+A server that stalls loses its connections, and then counts as absent. The override took an empty log for the newest.
+
+## Fix
+
+An override that would keep nothing is refused while any control server is silent, and names that server.
+
+## Test
+
+`TestNoOverrideKeepsNothingWhileAServerIsSilent`. Without the fix it printed `c1 took an override, and should have answered: c3 is silent`. The script passed, in its one run.
+
+The new refusal would have let bug 328's test pass without that bug's fix. So that test now asks for its own reason.
+
+## Cost
+
+To start from nothing, every control server must run, if only with an empty disk.
+A stalled server still counts as absent. If the others have an older log, the override keeps that, and the writes that only the stalled one held are lost, as docs/store.md says.
