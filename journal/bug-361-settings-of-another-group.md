@@ -1,6 +1,6 @@
 # Bug 361: client settings that root has handed over never follow the control servers
 
-State: fixed
+State: partly fixed. Not if the group has rights of its own
 
 Found by the tester of bug 339's fix, which caused it.
 
@@ -15,10 +15,12 @@ The new file was to keep the old one's group, which was root's. She cannot give 
 ## Fix
 
 If the group has the same rights as everybody else, and there is no ACL, it is not kept. Otherwise the file still stays as it is, for others would lose the use of it.
+Writing into the old file would keep its rights. That was not tried, as a crash in the middle could spoil the only copy of a token.
 
 ## Test
 
-`TestSettingsFollowTheServersThoughTheirGroupCannotBeKept` fails without the fix. The tester's script is `checks/run settings-of-another-group`.
+`TestSettingsFollowTheServersThoughTheirGroupCannotBeKept` fails without the fix. `TestSettingsThatAGroupSharesFollowTheServersForTheirOwner` shows what is left, and is expected to fail.
+The tester's script is `checks/run settings-of-another-group`.
 
 ## Cost
 

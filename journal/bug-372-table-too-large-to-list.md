@@ -22,6 +22,7 @@ The API then answers 409 `too_large`, which says so, and which a client does not
 ## Test
 
 `TestAHostSendsNoAnswerThatAReflectorRefuses` and `TestATableThatAHostLeftOutIsNotShownAsEmpty`.
+On real processes, once each: the old code gave 503 after 4.0 s and the host lost its session. The new gives 409 in 0.23 s, and the session stands.
 
 ## Cost
 

@@ -244,7 +244,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [353](bug-353-old-servers-have-a-joining-reflector.md) | after a restore, old servers confirm writes with a reflector that was still joining | partly fixed |
 | [354](bug-354-only-member-that-can-be-dialled.md) | the only server that reflectors can dial is removed, and so is the only reflector that hosts can dial | fixed |
 | [360](bug-360-batch-is-done-again-after-an-upgrade.md) | a batch that is repeated across an upgrade is done again | fixed |
-| [361](bug-361-settings-of-another-group.md) | client settings that root has handed over never follow the control servers | fixed |
+| [361](bug-361-settings-of-another-group.md) | client settings that root has handed over never follow the control servers | partly fixed |
 | [362](bug-362-host-with-a-hung-disk.md) | a host whose disk hangs dials no new reflector | fixed |
 | [365](bug-365-override-beside-a-stalled-server.md) | an override erases the cluster while the only server with a log stalls | fixed |
 | [366](bug-366-overrides-in-turn-and-endless-elections.md) | overrides that are run in turn cause endless elections | fixed |

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/knownbug"
 )
 
 func TestSettingsThatFollowTheServersKeepWhoMayUseThem(t *testing.T) {
@@ -90,4 +91,14 @@ func TestSettingsFollowTheServersThoughTheirGroupCannotBeKept(t *testing.T) {
 			t.Errorf("with mode %v: %v", mode, err)
 		}
 	}
+}
+
+func TestSettingsThatAGroupSharesFollowTheServersForTheirOwner(t *testing.T) {
+	defer func() { chown = (*os.File).Chown }()
+	chown = func(*os.File, int, int) error { return syscall.EPERM }
+	file := filepath.Join(t.TempDir(), "client.json")
+	if err := errors.Join(os.WriteFile(file, nil, 0o640), os.Chmod(file, 0o640)); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, knownbug.Bug{ID: "361", Failure: "not permitted"}, func() error { return Settings{}.update(file) })
 }
