@@ -23,3 +23,10 @@ The intent's format is now 9, the data directory's 7, and the control servers' p
 ## Cost
 
 No data directory or backup of `718900a` can be read. No release had those formats, and those of the last one, `013a742`, were refused already.
+
+## Second reading
+
+The fix held, in one run with real processes. A cluster of `718900a` was restarted with the new programs. All six members exited, and no byte of their data directories changed.
+`perch restore` refused the old backup, gave the reason, and made no directory. The old programs then started again, with their VM.
+
+A new control server with an empty disk, among old ones, only waited, and writes went on.

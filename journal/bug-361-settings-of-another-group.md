@@ -25,3 +25,13 @@ The tester's script is `checks/run settings-of-another-group`.
 ## Cost
 
 None beyond [bug 339's](bug-339-settings-lose-their-owner.md#cost): a file whose group has rights of its own still does not follow the servers, if the command's user cannot keep that group.
+
+## Second reading
+
+The fix held. The script passed, and a real user ran a command on seven files, once each.
+
+- Her own files of root's group followed the servers with the modes 600 and 644. They kept their modes, and took her group.
+- With 640 and 604 they stayed as they were, as the cost above says. So did a read-only file, and one that root owns.
+- A file of a second group of hers followed, and kept that group.
+
+No temporary file was left. ACLs were not tried.

@@ -23,3 +23,11 @@ On a host, a roster counts at once and is saved afterwards. A control server or 
 ## Cost
 
 A host that loses power in the moment between may start with the roster before the one that it was using. It could before, if the disk had failed.
+
+## Second reading
+
+The fix held. In one run, three members changed while a host's syncs hung. A second after its disk came back, it had saved the same roster as another host, and it was up after a restart.
+
+The tester's script also passed for a host that had been killed. Now every host must be up, drop a stopped VM's packets and follow a move, and the roster on the hung disk must be the old one.
+It passes with the fix (2 runs) and with a sound disk (1). It fails for a killed host, and at `718900a`.
+Its first new form failed even with a sound disk, by a fault of its own: a stopped VM's packets may go as far as the host of its block.

@@ -27,3 +27,15 @@ The new refusal would have let bug 328's test pass without that bug's fix. So th
 
 To start from nothing, every control server must run, if only with an empty disk.
 A stalled server still counts as absent. If the others have an older log, the override keeps that, and the writes that only the stalled one held are lost, as docs/store.md says.
+
+## Second reading
+
+The fix held, in four runs with real processes. The only server with a log was silent in these ways:
+
+- It was the founder, and was stopped.
+- It was stopped, and so was every reflector.
+- It was cut off from the four other servers.
+- It was gone for good.
+
+All ten overrides were refused. In the first three runs it came back, and overrides then kept its VMs. In the last, a restore worked, as the refusal advises.
+A silent server beside one with an older log was not tried: that loses writes, as the cost above says.

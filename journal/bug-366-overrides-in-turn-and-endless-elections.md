@@ -26,3 +26,12 @@ The script passed in 6 runs of 6, with three orders and with pauses of 0 to 0.3 
 ## Cost
 
 Each leader that meets such a server is out of Raft for a second. If too many members are down for it to check its disk, it then waits and says so, and needs another override.
+
+## Second reading
+
+The fix held, in 12 runs with real processes. The kept log was from before two servers had joined a cluster of one or of three. Four clients started VMs throughout the overrides.
+The orders differed, and the pauses were from 0.1 to 1.5 s. In three runs two or all of the reflectors were down, in one a voter was, and in one a server was killed just after the overrides.
+
+In 10 runs a leader followed into a later epoch. Every cluster became healthy, no valid write failed, and all 6,065 confirmed VMs were listed with their addresses.
+
+Two attempts to override a joining server beside a working cluster were not taken, so they show nothing. Nor was a server without a vote tried whose log is newer than the leader's.

@@ -25,3 +25,13 @@ Without the fix the last packet went to the dead host after 11.3 s, in three run
 ## Cost
 
 If every reflector stalls like that, and none of them gets a word or pong of a living host for another 5 s, that host loses its routes until one does (rule 8).
+
+## Second reading
+
+The fix held. With `STILL=1.8 RUNS=0.02` the last packet went to the dead host after 2.8 s, in one run.
+
+No harm was found. Reflectors stood still for 1.8 or 1.9 s again and again, and ran for 2 or 20 ms. None of 7,848 probes of living hosts was dropped, in four runs:
+all reflectors together, the same with a headless host, all in turn with a headless host, and only the one that a host could reach.
+
+Moves with `wait=converged` during such stalls were never refused, and none was confirmed before a host that was up had it. A host that could reach only the stalling reflector went headless, and so was not waited for. It did at `718900a` too.
+Those labs had five or eight hosts. A large fleet was not tried.

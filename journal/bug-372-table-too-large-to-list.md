@@ -27,3 +27,10 @@ On real processes, once each: the old code gave 503 after 4.0 s and the host los
 ## Cost
 
 A host encodes its table twice, to learn its size. A table over those limits still cannot be listed, as [the API's guide](../docs/api.md) says. `perch trace` shows any one address of it.
+
+## Second reading
+
+The fix held on both sides of the limit, in one run each. A table with 16 tenants' 4,096 pages each was listed in 1.6 s. With 17 tenants the command said at once that the table is too large.
+The host logged nothing either time, and went on delivering.
+
+An empty table is not taken for one that was left out. A deleted tenant's vacant addresses leave the list, and a new tenant of that name has none. The limit of 32 MB was not tried.
