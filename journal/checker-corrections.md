@@ -547,7 +547,7 @@ No seed or limit changed, and nor did `checks/PROMISES.md`, the audit or the sim
 | `security/thief.py` | Yes. It asserts the same. It trusts the guides for the version, and if they are wrong no reflector greets it, which fails |
 | `security/removed-reflector-costs-no-memory` | Stricter, as the server no longer refuses its hello for the wrong reason. It still takes any refusal for the right one, so it would not notice that again |
 | `documents/locked-out-host-stays-out` | Stricter. Its first form could not show bug 322's open case. It waits 10 s and not 3 for the new VM to be heard, but that only sets the scene, and all three receivers must now hear it. An agent that is stopped all that while is no longer tried |
-| `routing/host-with-a-hung-disk-follows-the-reflectors` | As its tester wrote it, but that it ends `strace` after it has read the status. It is weak: it looks only for the word `headless` there, so a host that is down passes, and it does not probe the VM that it stops. It has since been [made stricter](bug-362-host-with-a-hung-disk.md#second-reading) |
+| `routing/host-with-a-hung-disk-follows-the-reflectors` | As its tester wrote it, but that it ends `strace` after it has read the status. It is weak: it looks only for the word `headless` there, so a host that is down passes, and it does not probe the VM that it stops. It has since been [made stricter](bug-362-host-with-a-hung-disk.md#second-reading). Another reader saw that it keeps its waits and its one assertion, and adds four |
 | `routing/host-that-returns-headless-is-reached` | Stricter. The limit is the same, and the first form passed without the fix of bug 316 |
 | `documents/new-epoch-keeps-unchanged-vms-reachable` | Yes. It has one more case |
 | `TestAHostWithAVMOfALostHistoryGetsNoPackets` | Stricter. Its own lines are the same. Its stage now has a tenant and a branch, without which it [passed for a wrong reason](bug-233-headless-host-in-a-new-epoch.md#test) |
