@@ -23,6 +23,9 @@ To add one, give it a row here, and a section at the end with its commands, its 
 | [13](#run-13-the-full-audit-at-718900a) | `718900a` | The full audit, 4,000 hosts | 90310 | 3 of 8 clean. Broken: B3, B7, B8, B10, B11, B13, D3, D4, D5, D10, D12, D13. Three new bugs: 318, 319, and one seen only on a starved machine |
 | [14](#run-14-the-scripts-at-718900a) | `718900a` | The 97 older scripts | | 96 of 97 passed. Failed: bug P1 |
 | [15](#run-15-the-workload-reflectors-alone-at-718900a) | `718900a` | Run 13's `reflectors`, alone | 90310 | Not clean. Broken: B3, B7, B8, B10, B11, B13, D4, D5, D9. No new bug |
+| [16](#run-16-the-quick-audit-at-0335f00) | `0335f00` | The quick audit | 68812 | 48 of 59 clean. Broken: D3, D4, D10, by bugs P1, 151 and P5, and by one new bug |
+| [17](#run-17-the-workloads-floods-and-five-servers-at-0335f00) | `0335f00` | Run 13's `floods` and `five-servers`, 4,000 hosts | 90310 | 0 of 2 clean. Broken: B3, B11, B13, D1, D4, D5, D10, D11, D13, D14. Bugs 318 and 319 broke nothing. New: one 408 on a starved machine |
+| [18](#run-18-the-scripts-at-0335f00) | `0335f00` | The 97 older scripts | | 96 of 97 passed. Failed: bug P1 |
 
 The runs at `8e48481` are the ones that the list of bugs was made from.
 
@@ -481,3 +484,70 @@ The audit's guide asks for a workload with a large stall to be repeated alone, a
 
 - **`reflector-found-again` was clean:** no write was refused, and no probe was wrong later than 1.44 s after its answer. So what run 13 saw there needs a machine that is short of processors, or bad luck.
 - **Bug 42 is no effect of the builds.** It broke B7 in runs 7, 13 and 15.
+
+## Run 16: the quick audit at 0335f00
+
+    checks/audit/run.sh bin/perch OUT        # it drew seed 68812
+
+12 minutes on 32 cores, with Linux 7.3, by someone who wrote none of the code, with the recorder as it was before bug 186 was fixed. Beside it, only builds, small tests and readers of its own records were allowed.
+59 workloads of 8 to 400 hosts, each run once. All could run. Every promise of the brief that it judges held.
+
+- **Broken,** with violations of checks made: D3 20,391 of 281,383; D4 8 of 8,020,645; D10 293 of 528,877.
+- **Held,** with checks made: B1 824,474; B2 36,599; B3 8,550,192; B4 3,887,142; B5 10,473,231; B6 8,250,401; B7 30,493; B8 463,044; B9 260,742; B10 2,518,375; B11 2,667,007; B12 295; D1 841,946; D2 36,599; D5 3,222,609; D6 3,887,142; D7 10,473,231; D8 8,745,921; D9 23,332; D11 267,128; D12 423,031; D13 327,360; D14 15,208,362; D15 4,319,562; D16 6,296,334.
+- **Not checked:** B13, which needs `--full`.
+
+| Workload | Hosts | Stall, ms | Violations | What was seen | Bug |
+|---|--:|--:|---|---|---|
+| `small-tangle-68815` | 24 | 27 | D10 29 | gave up the earlier route of a pending move, and dropped its packets, with no sound reflector | New: see below |
+| `small-tangle-68815` | 24 | 27 | D10 7 | took changes that were made up to 1.3 s after the only reflector within reach lost the control majority | P5 |
+| `cuts` | 400 | 12 | D10 131 | took changes that were made up to 0.9 s after a cut, or 0.12 s after a one-way cut | P5 |
+| `late-news` | 48 | 29 | D10 126 | the same, up to 0.75 s and 0.37 s | P5 |
+| `waits` | 400 | 25 | D4 8 | a move that was acknowledged 3 ms before every server and reflector was killed, to return with an old disk, was relayed by the previous host | 151 |
+| `five-servers` | 400 | 19 | D3 18,482 | valid writes got 503, and 7 of them 504, in two periods with one server of five and two reflectors of four away | P1 |
+| `tangle-68813` | 48 | 6 | D3 79 | a valid write got 503, with one server and two reflectors dead, frozen or out of reach | P1 |
+| `tangle-68814` | 48 | 7 | D3 447 | the same | P1 |
+| `small-tangle-68816` | 24 | 1 | D3 664 | the same | P1 |
+| `small-tangle-68817` | 24 | 1 | D3 438 | the same | P1 |
+| `trace-one-server-and-two-reflectors-away` | 8 | 10 | D3 211 | the same | P1 |
+| `trace-saved-move-while-servers-wait` | 8 | 11 | D3 70 | the same, and until 2.5 s after they returned | P1 |
+
+Every violation of D4 and D10 was read, by eye or by a script. Those of D3 were assigned by their times and the faults in force.
+
+- **New: hosts gave up routes after their reflector knew that it was not sound (D10).** Six hosts had only one reflector. At 22.26 s it was left with one control server of three, and at 23.79 s it logged `sound=false`.
+  A VM had been moved at 23.49 s to a host that had no reflector. Its previous host still delivered at 24.86 s, and had no route at 25.53 s. P5 covers only what a reflector sends before it can know of the fault.
+  By reading: the reflector passes on the one server's answer to a barrier, and [the host takes that to mean that it is connected](bug-105-old-host-after-move.md). For some of the 29, the probes leave open whether the change came before 23.79 s.
+- **Bug P1's refusals can outlast the absence.** In the last row, writes that were sent up to 0.53 s after the nodes returned waited 2 s for the start-up check, and then got 503. The README says only "while" they are away.
+
+## Run 17: the workloads floods and five-servers at 0335f00
+
+    checks/audit/run.sh bin/perch OUT --full --seed 90310 floods five-servers
+
+These first showed bugs 318 and 319. 6 minutes on 32 cores, with 4,000 hosts and the recorder of run 16. Each ran once. Builds, small tests and readers of run 16's records were allowed beside them, at the lowest priority.
+No write was lost, no host went back, no packet crossed tenants or looped, and no node crashed.
+
+- **Broken,** with violations of checks made: B3 1 of 2,969,635; B11 1 of 467,050; B13 1 of 10,802,585; D1 1 of 580,191; D4 11 of 2,871,560; D5 1 of 989,068; D10 70 of 151,485; D11 10 of 69,623; D13 8 of 517,274; D14 1 of 4,868,556.
+- **Held,** with checks made: B1 576,299; B4 1,094,474; B5 3,185,860; B6 2,851,896; B8 124,411; B9 69,623; B10 805,912; B12 10; D3 59,092; D6 1,094,474; D7 3,185,860; D8 3,235,754; D12 42,756; D16 2,029,806.
+- **Not checked:** B2, B7, D2, D9, D15.
+
+B11, B13, D13 and D14 count some of the others' violations again, and are left out of this table.
+
+| Workload | Schedule | Stall, ms | Violations | What was seen | Bug |
+|---|---|--:|---|---|---|
+| `floods` | `past-the-history` | 2,146 | D4 10; D11 10 | hosts sent by way of a VM's earlier host until 4.0 s after the heal, while 1,000 returned from a cut and all reflectors had just restarted | 55 |
+| `floods` | `past-the-history` | 2,146 | B3 1; D4 1; D5 1 | in the same seconds, a packet went the right way, but took 1.06 s | 186 or 55 |
+| `floods` | `past-the-history` | 85 | D1 1 | in the same seconds, a repeat of a saved write got 408 | New: see below |
+| `five-servers` | `tangle` | 84 | D10 70 | took changes that were made up to 0.5 s after a one-way cut | P5 |
+
+- **Bug 318 was not seen:** D3 held, and `overload` broke nothing.
+- **Bug 319 broke nothing,** but the kernel still dropped packets at full sockets: 3,534 in `five-servers` and 7,446 in `floods`. 3,526 and 6,976 probes were lost and repeated, and no repeat counted as lost. The audit cannot tell whose sockets those were.
+- **New: a repeat of a saved write got 408, with the advice to correct the request (D1).** Two other attempts with that key got 200 and the same seq. A server waits 2 s for a body, and the recorder stalled for 2.1 s in those seconds, with the processors 91% busy.
+  So the recorder may have sent the body late. The record cannot tell that from a server that read it late. No known issue names a 408.
+- **`past-the-history` was right after 2.9 s in run 13, and after 4.0 s here.** Whether the code or the stall made that difference is not known. The audit's guide asks for a repeat after such a stall, and none was made.
+
+## Run 18: the scripts at 0335f00
+
+    checks/run
+
+5 minutes on 32 cores, from the same copy as in run 3, without the script of `--long`. Each ran once. 96 passed, and none ended as `ERROR` or `HUNG`.
+Only the old `documents/joining-server-is-not-ready` failed, as in run 14: "a reflector must note each write, and control-1 reaches none of [reflector-1]" (bug P1).
+[Its replacement](#a-script-that-was-replaced), and the other scripts that this copy lacks, were not run.
