@@ -12,6 +12,7 @@ Each is all of `.ci/run` in a fresh clone, on 32 cores with Linux 7.3. A commit 
 | `718900a`, on the build machine | Failed in 2 scenarios of 80, so the two checks at 4,000 hosts did not run | The machine was stopped and resumed, and the check held the lost time against Perch: [bug 310](bug-310-the-machine-stood-still.md) |
 | `aae1000` | Failed after 243 s, in `make test` | `TestAHostCannotSpeakAsAnotherRole` still dialled `perch-store/4`, and was refused for that, not for its role. It now takes the name from the store |
 | `0d0cbd9` | Passed, in 1,820 s | |
+| `0335f00` | Passed, in 1,818 s, and on the build machine in 1,836 s | |
 
 ## The pieces of CI on 8 crowded cores
 
