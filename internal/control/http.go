@@ -63,7 +63,7 @@ func (s *server) handler() http.Handler {
 
 	mux := &door{server: s, mux: http.NewServeMux()}
 	v1 := humago.New(mux, config)
-	v1.UseMiddleware(s.measure, withinLimit, refuseUnreadBody(v1))
+	v1.UseMiddleware(s.measure, withinLimit, watchBody, refuseUnreadBody(v1))
 	s.addWrites(v1)
 	s.addTokens(v1)
 	limitEndpoints{s}.addTo(v1)

@@ -52,8 +52,16 @@ func writeProblem(w http.ResponseWriter, p *api.Problem) {
 	json.NewEncoder(w).Encode(p)
 }
 
-// This variable is huma's only way to shape the errors that it finds itself.
-func init() { huma.NewError = malformed }
+// These variables are huma's only way to shape the errors that it finds itself.
+func init() {
+	huma.NewError = malformed
+	huma.NewErrorWithContext = func(ctx huma.Context, status int, message string, errs ...error) huma.StatusError {
+		if status == http.StatusRequestTimeout {
+			return &httpError{*lateBody(ctx.Context())}
+		}
+		return malformed(status, message, errs...)
+	}
+}
 
 // malformed puts huma's findings into the detail, where a person looks first.
 func malformed(status int, message string, errs ...error) huma.StatusError {
