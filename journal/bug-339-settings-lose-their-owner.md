@@ -23,7 +23,7 @@ The tester's `checks/api/settings-keep-their-owner-and-mode` passed, in one run.
 
 ## Cost
 
-A shared file follows the servers only when its owner or root runs a command.
+A shared file followed the servers only when its owner or root ran a command, until the second fix of [bug 361](bug-361-settings-of-another-group.md).
 
 ## Second reading
 

@@ -1,13 +1,17 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -32,7 +36,7 @@ func SettingsPath(flag string) string {
 
 // LoadSettings reads what Save wrote. If there is no such file, the error is os.ErrNotExist.
 func LoadSettings(path string) (s Settings, err error) {
-	text, err := os.ReadFile(path)
+	text, err := readWhole(path)
 	if err == nil {
 		err = json.Unmarshal(text, &s)
 	}
@@ -42,16 +46,36 @@ func LoadSettings(path string) (s Settings, err error) {
 	return s, nil
 }
 
+// readWhole waits for a command that is overwriting the file, but not for long: anybody who can read it can lock it.
+func readWhole(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	_ = lock(file, unix.LOCK_SH)
+	return io.ReadAll(file)
+}
+
+// lock waits for up to a second. The lock ends when the file is closed.
+func lock(file *os.File, how int) error {
+	for end := time.Now().Add(time.Second); ; time.Sleep(5 * time.Millisecond) {
+		if err := unix.Flock(int(file.Fd()), how|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) || time.Now().After(end) {
+			return err
+		}
+	}
+}
+
 // Save replaces the file whole or not at all, for its owner's eyes only.
 func (s Settings) Save(path string) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return s.replace(path, func(*os.File) error { return nil })
+	return s.replace(path, nil)
 }
 
 // update is Save for a file that is there: a link stays one, and the same users can read the file as before.
-// If that cannot be, or the file is read-only, it stays as it is.
+// One that the user may not write stays as it is.
 func (s Settings) update(path string) error {
 	path, err := filepath.EvalSymlinks(path)
 	if err != nil {
@@ -59,9 +83,9 @@ func (s Settings) update(path string) error {
 	}
 	old, err := os.Stat(path)
 	if err != nil || !old.Mode().IsRegular() || old.Mode()&0o200 == 0 {
-		return err
+		return cmp.Or(err, os.ErrPermission)
 	}
-	return s.replace(path, func(file *os.File) error {
+	err = s.replace(path, func(file *os.File) error {
 		owner := old.Sys().(*syscall.Stat_t)
 		err := chown(file, int(owner.Uid), int(owner.Gid))
 		if mode := old.Mode().Perm(); err != nil && mode>>3&7 == mode&7 && !hasACL(path) { // the group makes no difference
@@ -72,6 +96,51 @@ func (s Settings) update(path string) error {
 		}
 		return cmp.Or(copyACL(path, file), file.Chmod(old.Mode().Perm()))
 	})
+	if err != nil {
+		return s.overwrite(path)
+	}
+	return nil
+}
+
+// overwrite writes into the old file, for a user who cannot make another like it. The file first grows by blanks and
+// never shrinks, so it is valid before and after the one write that changes it, even if the disk is full or the command is killed.
+// Only a loss of power can tear that write, and for that a private copy is on disk until it is done.
+func (s Settings) overwrite(path string) error {
+	file, err := os.OpenFile(path, os.O_RDWR|unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := lock(file, unix.LOCK_EX); err != nil {
+		return err
+	}
+	old, err := io.ReadAll(file)
+	if err != nil {
+		return err
+	}
+	spare, err := s.writeNew(filepath.Dir(path), sparePattern, nil)
+	if err != nil {
+		if spare, err = s.writeNew("/var/tmp", sparePattern, nil); err != nil { // which outlasts a boot
+			return err
+		}
+	}
+	text := s.text()
+	blanks := func(n int) []byte { return bytes.Repeat([]byte{' '}, max(0, n)) }
+	if err := writeAt(file, blanks(len(text)-len(old)), len(old)); err != nil {
+		return errors.Join(err, os.Remove(spare))
+	}
+	if err := writeAt(file, append(text, blanks(len(old)-len(text))...), 0); err != nil {
+		return err // the copy may be needed
+	}
+	return os.Remove(spare)
+}
+
+const sparePattern = "perch-settings-*.json"
+
+// writeAt is replaced by a test.
+var writeAt = func(file *os.File, text []byte, offset int) error {
+	_, err := file.WriteAt(text, int64(offset))
+	return cmp.Or(err, file.Sync())
 }
 
 // chown is replaced by a test.
@@ -97,17 +166,33 @@ func copyACL(from string, to *os.File) error {
 
 // replace has prepare see the new file before that takes the place of the old.
 func (s Settings) replace(path string, prepare func(*os.File) error) error {
-	file, err := os.CreateTemp(filepath.Dir(path), ".new-*")
+	name, err := s.writeNew(filepath.Dir(path), ".new-*", prepare)
 	if err != nil {
 		return err
 	}
-	defer os.Remove(file.Name())
-	encoder := json.NewEncoder(file)
-	encoder.SetIndent("", "  ")
-	if err := errors.Join(prepare(file), encoder.Encode(s), file.Sync(), file.Close()); err != nil {
-		return err
+	defer os.Remove(name)
+	return os.Rename(name, path)
+}
+
+// writeNew returns the name of a new file that has the settings, and is on disk. Unless prepare changes that, it is for its owner alone.
+func (s Settings) writeNew(dir, pattern string, prepare func(*os.File) error) (name string, err error) {
+	file, err := os.CreateTemp(dir, pattern)
+	if err != nil {
+		return "", err
 	}
-	return os.Rename(file.Name(), path)
+	if prepare != nil {
+		err = prepare(file)
+	}
+	_, unwritten := file.Write(s.text())
+	if err := errors.Join(err, unwritten, file.Sync(), file.Close()); err != nil {
+		return "", errors.Join(err, os.Remove(file.Name()))
+	}
+	return file.Name(), nil
+}
+
+func (s Settings) text() []byte {
+	text, _ := json.MarshalIndent(s, "", "  ") // it has only strings and a number
+	return append(text, '\n')
 }
 
 // complete fills what a target leaves open from the settings, and returns their CA: nil if there are none.
@@ -124,7 +209,7 @@ func (c *Cluster) complete(t *Target) ([]byte, error) {
 		err = cmp.Or(err, RefuseEmpty("PERCH_LAB", "PERCH_SERVER"))
 	}
 	if len(t.Servers) == 0 {
-		t.Servers = s.Servers
+		t.Servers = s.newest().Servers
 	}
 	if t.Token == "" && t.TokenFile == "" {
 		err = cmp.Or(err, RefuseEmpty("PERCH_TOKEN", "PERCH_TOKEN_FILE"))
@@ -153,7 +238,41 @@ func (c *Cluster) Close() {
 	}
 	// The file is read anew, for a command may run for long.
 	if s, err := LoadSettings(c.settings); err == nil && s.CA == string(c.CA()) && c.Directory().Version > s.Version {
-		s.Directory = c.Directory()
-		_ = s.update(c.settings) // the command has done its work, and the old list still serves
+		newer := s
+		newer.Directory = c.Directory()
+		if newer.update(c.settings) != nil && newer.Version > s.newest().Version {
+			_ = s.note(newer.Directory) // the command has done its work, and the old list still serves
+		}
 	}
+}
+
+// notePath is where a user who may not write these settings keeps a newer list of servers.
+// Any change to the settings, as by a restore, leads to another path.
+func (s Settings) notePath() (string, error) {
+	dir, err := os.UserCacheDir()
+	return filepath.Join(dir, "perch", fmt.Sprintf("servers-%x.json", sha256.Sum256(s.text()))), err
+}
+
+func (s Settings) note(newer api.Directory) error {
+	path, err := s.notePath()
+	if err != nil {
+		return err
+	}
+	for dir := path; ; dir = filepath.Dir(dir) { // under sudo the home may be another's, and must get no directory of root's
+		if info, err := os.Stat(dir); err == nil && int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid() {
+			return Settings{Directory: newer}.Save(path)
+		} else if !errors.Is(err, os.ErrNotExist) || dir == filepath.Dir(dir) {
+			return cmp.Or(err, os.ErrPermission)
+		}
+	}
+}
+
+// newest returns the list of servers that the user has noted, or else the one in the settings.
+func (s Settings) newest() api.Directory {
+	if path, err := s.notePath(); err == nil {
+		if noted, err := LoadSettings(path); err == nil && noted.Version > s.Version {
+			return noted.Directory
+		}
+	}
+	return s.Directory
 }
