@@ -564,3 +564,10 @@ The same reader read two later changes, and ran neither:
 
 - **The storm's repeat of a write (bug 370) is as strict.** There is still one repeat, whose answer must be certain, and the seeds, faults and audits are the same. It now also needs a leader, and only the first asking can meet a follower's refusal first.
 - **`TestAnOverrideTakesNoServerThatRunsForAbsent` is stricter.** An override that is taken still fails it at once, and the refusal must now give the right reason.
+
+## The check of a removed reflector's key
+
+`security/removed-reflector-costs-no-memory` passed on any refusal, even of its handshake. Now the key must get the intent before the removal, and not after it. Every handshake must succeed, and the server must refuse all six large frames for their size, and hang up.
+Six more connections send a large header behind a good first frame. The limit of 100 MiB and the waits are the same.
+
+`TestSettingsFollowTheServersThoughTheirGroupCannotBeKept` asked that a file with mode 640 does not follow the servers. Since the second fix of [bug 361](bug-361-settings-of-another-group.md), it asks that it does.
