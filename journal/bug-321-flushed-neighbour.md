@@ -14,7 +14,7 @@ Linux flushes a device's neighbours on such changes, and the agent ignored that 
 ## Fix
 
 The loss of a permanent neighbour has the port wired again. A change of the tunnel's group counts as drift, and the agent sets it back on the device that it has been using.
-An agent that starts later cannot tell that device from another's. It says so, and changes nothing, as before.
+An agent that starts later was left to [bug 421](bug-421-new-agent-and-a-regrouped-tunnel.md).
 
 ## Test
 

@@ -13,7 +13,7 @@ Linux sends no notice of those two, and probes use no ARP. The agent looked at t
 ## Fix
 
 It reads them every second, and then does as for `rp_filter`: it logs the cure, fails `/readyz`, and is shown as headless. The settings are not the agent's to change.
-The same two settings on a single port are still put right only by the look every five minutes.
+The same two settings on a single port were left to [bug 420](bug-420-one-ports-arp-settings.md).
 
 ## Test
 

@@ -19,7 +19,7 @@ const (
 	// rest is the least time between two readings of the kernel, so that one that
 	// keeps refusing, or a program that keeps undoing our work, does not take a core.
 	rest = 250 * time.Millisecond
-	// glanceEvery is for the few settings of whose change the kernel sends no word.
+	// glanceEvery is for a change to the filter, the rules or a setting that the watch has missed.
 	glanceEvery = 5 * time.Minute
 	// auditEvery is for drift that nobody has thought of. Changes wait while all routes
 	// are read, and wait=converged waits for the slowest of thousands of hosts.

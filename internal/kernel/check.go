@@ -60,7 +60,7 @@ func (k *Kernel) checkTunnel() error {
 		}
 	}
 	listen := k.Listen
-	if d.up && d.has(k.tunnelDetails()) { // the port is taken, by us
+	if d.up && d.has(tunnelDetails(k.Listen.Port())) { // the port is taken, by us
 		listen = netip.AddrPortFrom(listen.Addr(), 0)
 	}
 	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(listen))

@@ -42,6 +42,7 @@ type device struct {
 	index    int32
 	name     string
 	up       bool
+	noARP    bool
 	enslaved bool // to a bridge or the like, which takes its packets before routing sees them
 	group    uint32
 	mac      net.HardwareAddr
@@ -57,6 +58,7 @@ func parseDevice(b []byte) device {
 		index:    int32(native.Uint32(b[4:])),
 		name:     attrs.text(unix.IFLA_IFNAME),
 		up:       native.Uint32(b[8:])&unix.IFF_UP != 0,
+		noARP:    native.Uint32(b[8:])&unix.IFF_NOARP != 0,
 		enslaved: attrs.number(unix.IFLA_MASTER) != 0,
 		group:    attrs.number(unix.IFLA_GROUP),
 		mac:      attrs.bytes(unix.IFLA_ADDRESS),
@@ -72,11 +74,15 @@ func (d device) usable() bool { return d.up && !d.enslaved }
 // configured reports whether d has our settings.
 func (d device) configured() bool {
 	for s, want := range settings {
-		if len(d.conf) < 4*int(s) || native.Uint32(d.conf[4*(s-1):]) != want {
+		if !d.isSet(s, want) {
 			return false
 		}
 	}
 	return true
+}
+
+func (d device) isSet(s setting, value uint32) bool {
+	return len(d.conf) >= 4*int(s) && native.Uint32(d.conf[4*(s-1):]) == value
 }
 
 func (d device) configure(values map[setting]uint32) request {
@@ -90,6 +96,13 @@ func (d device) configure(values map[setting]uint32) request {
 // change raises flags and sets attributes.
 func (d device) change(flags uint32, attrs attributes) request {
 	return request{kind: unix.RTM_SETLINK, body: body(deviceHeader(d.index, flags), attrs...), about: d}
+}
+
+// allowARP undoes "ip link set arp off". Linux then flushes the device's neighbours.
+func (d device) allowARP() request {
+	header := deviceHeader(d.index, 0)
+	native.PutUint32(header[12:], unix.IFF_NOARP) // which flags change
+	return request{kind: unix.RTM_SETLINK, body: header, about: d}
 }
 
 func (d device) String() string { return "device " + d.name }

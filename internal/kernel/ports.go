@@ -64,6 +64,9 @@ func (k *Kernel) openPort(w mirror.Wiring, d device) error {
 		return err
 	}
 	var requests []request
+	if d.noARP {
+		requests = append(requests, d.allowARP())
+	}
 	if !d.dressed() {
 		// With arp_notify, setting the MAC also announces it. A VM that asked for its
 		// gateway a moment too early would otherwise wait a second to ask again.
@@ -103,7 +106,16 @@ func (k *Kernel) disconnect(w mirror.Wiring) error {
 }
 
 // dressed reports whether d has the MAC and the settings of a wired port.
-func (d device) dressed() bool { return d.configured() && slices.Equal(d.mac, GatewayMAC) }
+func (d device) dressed() bool { return d.configured() && !d.noARP && slices.Equal(d.mac, GatewayMAC) }
+
+// altered reports whether d is the tunnel or looks like a wired port, and has a setting that is not ours.
+// A port that was unwired keeps the MAC, but does not forward.
+func (d device) altered() bool {
+	if _, isPort := d.port(); isPort {
+		return d.usable() && slices.Equal(d.mac, GatewayMAC) && d.isSet(forwarding, 1) && !d.dressed()
+	}
+	return d.usable() && d.name == Tunnel && d.isTunnel() && !d.configured()
+}
 
 // portsAltered looks for a wired port with a setting of whose change Linux tells nothing.
 func (k *Kernel) portsAltered() (bool, error) {

@@ -25,23 +25,26 @@ const relayPort = firstSourcePort - 1
 
 var errForeignTunnel = fmt.Errorf("a device named %s exists, and Perch did not make it: rename or delete it", Tunnel)
 
-func (d device) isTunnel() bool { return d.kind == "vxlan" && d.group == ours }
+// isTunnel knows our device by its group or, as that can be changed, by its name together with all the details that we give it.
+func (d device) isTunnel() bool {
+	return d.kind == "vxlan" && (d.group == ours || d.name == Tunnel && d.has(tunnelDetails(Port)))
+}
 
 // tunnelDetails is "vxlan external gpe": IP packets with no Ethernet header, each
 // of whose routes says where it goes and with which tenant's id.
-func (k *Kernel) tunnelDetails() attributes {
+func tunnelDetails(udpPort uint16) attributes {
 	return attributes{
 		bytesAttr(unix.IFLA_VXLAN_COLLECT_METADATA, []byte{1}),
 		bytesAttr(unix.IFLA_VXLAN_GPE, []byte{}),
 		bytesAttr(unix.IFLA_VXLAN_LEARNING, []byte{0}),
-		bytesAttr(unix.IFLA_VXLAN_PORT, port(k.Listen.Port())),
+		bytesAttr(unix.IFLA_VXLAN_PORT, port(udpPort)),
 		bytesAttr(unix.IFLA_VXLAN_PORT_RANGE, append(port(firstSourcePort), port(lastSourcePort)...)),
 	}
 }
 
 func (k *Kernel) ensureTunnel() (changed bool, err error) {
 	d, err := k.routing.device(Tunnel)
-	if err == nil && d.index != 0 && d.index == k.tunnel && d.kind == "vxlan" && d.group != ours { // it is still the one that we had
+	if err == nil && d.isTunnel() && d.group != ours {
 		changed, d.group = true, ours
 		err = k.routing.do(d.change(0, attributes{numberAttr(unix.IFLA_GROUP, ours)}))
 	}
@@ -50,7 +53,7 @@ func (k *Kernel) ensureTunnel() (changed bool, err error) {
 		return false, err
 	case d.index != 0 && !d.isTunnel():
 		return false, errForeignTunnel
-	case !d.has(k.tunnelDetails()):
+	case !d.has(tunnelDetails(k.Listen.Port())):
 		if d, err = k.remakeTunnel(); err != nil {
 			return true, err
 		}
@@ -76,7 +79,7 @@ func (k *Kernel) remakeTunnel() (device, error) {
 	if err := k.removeTunnel(); err != nil {
 		return device{}, err
 	}
-	if err := k.routing.do(newTunnel(nestedAttr(unix.IFLA_INFO_DATA, k.tunnelDetails()...))); err != nil {
+	if err := k.routing.do(newTunnel(nestedAttr(unix.IFLA_INFO_DATA, tunnelDetails(k.Listen.Port())...))); err != nil {
 		return device{}, err
 	}
 	return k.routing.device(Tunnel)

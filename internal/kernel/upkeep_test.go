@@ -254,6 +254,75 @@ func TestDriftIsSeenAndRepaired(t *testing.T) {
 	}
 }
 
+// Bug 420. Each of these keeps a port from answering ARP, or the tunnel from forwarding, and Linux tells of no setting's change.
+func TestADevicesOwnSettingIsPutRightWhileTheAgentRuns(t *testing.T) {
+	t.Parallel()
+	for _, damage := range []string{"echo 8 >$PORT/arp_ignore", "echo 1 >$PORT/arp_filter", "ip link set $PORT arp off", "echo 0 >perch0/accept_local"} {
+		t.Run(damage, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, 2)
+			a := s.hosts[0]
+			client, server := a.start(blue, "10.0.0.1"), s.hosts[1].start(blue, "10.0.0.2")
+			a.news()
+			state := a.read()
+			a.sh("cd /proc/sys/net/ipv4/conf; PORT=%v; %s", client.Port, damage)
+			select {
+			case e := <-a.kernel.Events():
+				if e.Drift {
+					a.restore(state)
+				} else {
+					a.apply(mirror.Step{Op: mirror.Wire, Wiring: client.Wiring})
+				}
+			case <-time.After(10 * time.Second):
+				t.Fatal("the watch did not see it")
+			}
+			if client.sh("ip neigh flush all"); !client.reaches(server) || !server.reaches(client) {
+				t.Error("the VMs do not reach each other")
+			}
+			if a.setup() || !reflect.DeepEqual(a.read(), state) {
+				t.Error("there was more to put right")
+			}
+		})
+	}
+}
+
+func TestAPortThatIsNotWiredMayHaveAnySetting(t *testing.T) {
+	t.Parallel()
+	a := newSite(t, 1).hosts[0]
+	wired, unwired, fresh := a.start(blue, "10.0.0.1"), a.start(blue, "10.0.0.2"), a.plug(blue, "10.0.0.3")
+	a.apply(mirror.Step{Op: mirror.Unwire, Wiring: unwired.Wiring})
+	a.sh("cd /proc/sys/net/ipv4/conf; echo 1 >%v/forwarding; for d in %[1]v %v eth0; do echo 8 >$d/arp_ignore; done", fresh.Port, unwired.Port)
+	devices, err := a.kernel.routing.devices()
+	must(t, err)
+	for _, d := range devices {
+		if d.altered() {
+			t.Errorf("%v counts as altered, and only %v is wired", d, wired.Port)
+		}
+	}
+}
+
+// Bug 421.
+func TestANewAgentKnowsItsTunnelInAnotherGroup(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 2)
+	a := s.hosts[0]
+	client, server := a.start(blue, "10.0.0.1"), s.hosts[1].start(blue, "10.0.0.2")
+	const look = "ip -o link show group 112; ip -4 route show table all"
+	state, before := a.read(), a.sh(look)
+	a.sh("ip link set perch0 group 0")
+	must(t, a.Do(func() error { return Check(a.config()) }))
+	if a.open(); !reflect.DeepEqual(a.read(), state) {
+		t.Error("the new agent does not find the routes that the old one left")
+	}
+	if a.setup(); a.sh(look) != before || !client.reaches(server) {
+		t.Errorf("before:\n%s\nafter:\n%s", before, a.sh(look))
+	}
+	a.sh("ip link set perch0 group 0")
+	if must(t, a.Do(Remove)); strings.Contains(a.sh("ip link"), Tunnel) {
+		t.Error("Remove left the tunnel")
+	}
+}
+
 func TestAWatchThatFallsBehindSaysSo(t *testing.T) {
 	t.Parallel()
 	a := newSite(t, 1).hosts[0]

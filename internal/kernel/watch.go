@@ -36,28 +36,32 @@ type watch struct {
 	running sync.WaitGroup
 
 	routing, filter *socket // hear notices
-	lister          *socket // asks for the devices
+	lister, poller  *socket // ask for the devices
 
-	// devices are as the last notice of each had it. Only the routing socket's goroutine uses them.
+	// mu guards devices, and keeps the events of a port in the order of its notices.
+	mu sync.Mutex
+	// devices are as the last notice of each had it.
 	devices map[int32]device
 }
 
 // startWatch watches for all changes but those made through the sockets with these ids.
 func startWatch(routingID, filterID uint32) (*watch, error) {
 	w := &watch{events: make(chan Event, 256), done: make(chan struct{})}
-	var errs [4]error
+	var errs [5]error
 	w.routing, errs[0] = subscribe(unix.NETLINK_ROUTE, routingID, unix.RTNLGRP_LINK, unix.RTNLGRP_IPV4_ROUTE,
 		unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_NEIGH, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_TC)
 	w.filter, errs[1] = subscribe(unix.NETLINK_NETFILTER, filterID, unix.NFNLGRP_NFTABLES)
 	if w.lister, errs[2] = dial(unix.NETLINK_ROUTE); errs[2] == nil {
 		w.devices, errs[3] = w.lister.devices()
 	}
+	w.poller, errs[4] = dial(unix.NETLINK_ROUTE)
 	if err := errors.Join(errs[:]...); err != nil {
 		w.stop()
 		return nil, err
 	}
 	w.running.Go(func() { w.listen(w.routing, w.routingNotice, w.relist) })
 	w.running.Go(func() { w.listen(w.filter, w.filterNotice, func() {}) })
+	w.running.Go(func() { w.everySecond(w.pollDevices) })
 	for _, s := range sysctls {
 		if s.name != "rp_filter" { // of which Linux tells
 			w.poll(s)
@@ -66,7 +70,29 @@ func startWatch(routingID, filterID uint32) (*watch, error) {
 	return w, nil
 }
 
-const pollEvery = time.Second
+// everySecond calls look until the watch stops.
+func (w *watch) everySecond(look func()) {
+	for ticks := time.Tick(time.Second); ; {
+		select {
+		case <-w.done:
+			return
+		case <-ticks:
+			look()
+		}
+	}
+}
+
+// pollDevices is for a device's own settings, such as arp_ignore, of whose change Linux tells nothing.
+func (w *watch) pollDevices() {
+	devices, _ := w.poller.devices() // what this listing lacks, the next has
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, d := range devices {
+		if d.altered() {
+			w.meddled(d.index)
+		}
+	}
+}
 
 // poll tells of drift when a global setting comes to be in the way, or ceases to be.
 func (w *watch) poll(s sysctl) {
@@ -82,23 +108,18 @@ func (w *watch) poll(s sysctl) {
 	was := inTheWay()
 	w.running.Go(func() {
 		defer file.Close()
-		for ticks := time.Tick(pollEvery); ; {
-			select {
-			case <-w.done:
-				return
-			case <-ticks:
-			}
+		w.everySecond(func() {
 			if now := inTheWay(); now != was {
 				was = now
 				w.drift()
 			}
-		}
+		})
 	})
 }
 
 func (w *watch) stop() {
 	close(w.done)
-	for _, s := range []*socket{w.routing, w.filter, w.lister} {
+	for _, s := range []*socket{w.routing, w.filter, w.lister, w.poller} {
 		if s != nil {
 			_ = s.Close() // nothing was written that could be lost
 		}
@@ -142,6 +163,8 @@ func (w *watch) listen(s *socket, notice func(syscall.NetlinkMessage), catchUp f
 
 // relist keeps the old list if it can get no new one: the Read that follows drift has the truth.
 func (w *watch) relist() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	if devices, err := w.lister.devices(); err == nil {
 		w.devices = devices
 	}
@@ -155,6 +178,8 @@ func (w *watch) filterNotice(m syscall.NetlinkMessage) {
 }
 
 func (w *watch) routingNotice(m syscall.NetlinkMessage) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	// What Linux does by itself, as when a port goes, it does in nobody's name.
 	byHand := m.Header.Pid != 0
 	switch m.Header.Type {
@@ -221,7 +246,7 @@ func (w *watch) deviceNotice(now device, gone bool) {
 		if slices.Equal(before.mac, GatewayMAC) && !slices.Equal(now.mac, GatewayMAC) {
 			w.meddled(now.index)
 		}
-		if before.isTunnel() && !now.isTunnel() {
+		if before.isTunnel() && before.group != now.group && now.group != ours {
 			w.drift()
 		}
 		return
