@@ -1,6 +1,6 @@
 # Bug 171: with Linux, a headless host's own VMs start to reach a VM that its helpers bring it
 
-State: open. It is the price of the fix of bug 39
+State: open. It is the price of the fix of bug 39, and an attempt to keep `static` gave wrong answers
 
 Found by a developer, by reading or reasoning.
 
@@ -17,7 +17,19 @@ The kernel has one table for a tenant, for packets from the tunnel and from the 
 ## Fix
 
 None. The packets go to the VM's current host, as the brief wants, and no choice goes back. To leave the VM unwired would keep `static`, and have no host reach it until the cut heals, which is worse.
-A second table in the kernel, for packets from the tunnel alone, would keep both. It was not built: all that it would do is send these packets to a host that the VM has left.
+
+The other way is a second table, for packets from the tunnel alone. It was set up by hand beside Perch's own, on three hosts with real packets, and the host's first table was left as `static` wants it. One run, with 10 packets for each figure:
+
+| Packets that arrived | As it is | With a second table |
+|---|--:|--:|
+| From another host, to a VM that has moved here | 10 | 10 |
+| From one of the host's own VMs, to that VM | 10 | **0**: they went to the host that it had left |
+| From one of its own VMs, to a new VM that has the address of a stopped one here | 10 | **0** |
+| The same packets, at the stopped VM | 0 | **10** |
+| From the stopped VM, at another host | 0 | **10** |
+
+So it keeps `static` only by losing packets, or by giving them to the wrong VM, and it was not taken into the agent.
+For a reused address the promises conflict. `static` has the host go on forwarding what the stopped VM sends, as it did. The other hosts must take packets from that host, tenant and address, for the new VM's sake. That breaks D54, by which a VM cannot send after its stop.
 
 ## Test
 

@@ -24,7 +24,7 @@ The tester's `checks/routing/hosts-own-rules-stay-behind-the-local-one` passed, 
 
 ## Cost
 
-The agent now adds and deletes rules that are not Perch's or Linux's, each time that it wires ports. A program that watches rules sees that.
+The agent now adds and deletes rules that are not Perch's or Linux's, each time that it wires ports. A program that watches rules sees that: it is [bug 422](bug-422-agent-moves-a-hosts-rules.md).
 Linux deletes the first rule that fits a request, so rules that name one table go from first to last. Between those deletions, which are sent together, the host's rules behind `lookup local` can be in another order.
 A bare `from all goto` with priority 0 or 1 fits Perch's own rules, and cannot be moved. The agent says so, and wires no port while it is in the way.
 

@@ -1,6 +1,6 @@
 # Bug 337: a host's own rules with no priority come in the order of adding
 
-State: open
+State: open. Two attempts failed, and no arrangement of rules can fix it
 
 ## How it showed
 
@@ -13,8 +13,19 @@ Linux gives such a rule the priority of the second rule in its list less one, or
 
 ## Fix
 
-None was tried. Only one rule could keep priority 0. The others, with `lookup local`, would need a higher one, and Linux would then put each rule with no priority ahead of them all.
-That is bug 335 again, and with no agent's doing. Give each rule a priority.
+None. For Linux to give such rules falling priorities, only one rule may have priority 0, and each new rule then lands second in the list. So the first rule alone comes before it.
+That rule would have to be `lookup local`, for the host's sake, and also a `goto`, for the tenants'. A rule has one action.
+
+Both were tried, by setting the rules by hand on a host with real packets, and then adding two rules as `wg-quick` does. Before those two, each host was reached and each VM's 10 packets arrived. One run each:
+
+| The first rule | The two rules' order | The host is reached | Of a VM's 10 packets, arrived |
+|---|---|---|---|
+| As it is | wrong | yes | 0: the tunnel's packets meet the wrong rule first |
+| `not fwmark 0x70000000 lookup local` | right | yes | 0: they meet the host's rules before Perch's |
+| `fwmark 0x70000000 goto 100` | right | **no**, which is bug 335 with no agent's doing | 10 |
+
+Nor can the agent put the order right afterwards. Linux lists a rule that had no priority and one that was given 0 alike, byte for byte, and the second kind must keep the order of adding. It also refuses a rule before any agent hears of it.
+Only a data plane that keeps tenants out of the host's routing could avoid this, and none was built. Give each rule a priority.
 
 ## Test
 

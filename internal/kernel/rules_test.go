@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"net/netip"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-mobile/perch/internal/knownbug"
 )
@@ -104,6 +107,26 @@ func TestTheLaterOfTwoRulesWithNoPriorityComesFirst(t *testing.T) {
 			return errors.New("two rules with no priority are tried in the order of adding")
 		}
 		return nil
+	})
+}
+
+func TestWiringAPortLeavesAHostsOwnRulesAlone(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 1).hosts[0]
+	h.sh("ip rule add from 198.51.100.1 table 7")
+	var ear *socket
+	must(t, h.Do(func() (err error) { ear, err = subscribe(unix.NETLINK_ROUTE, 0, unix.RTNLGRP_IPV4_RULE); return err }))
+	defer ear.Close()
+	h.start(blue, "10.0.0.1")
+	knownbug.Expect(t, knownbug.Bug{ID: "422", Failure: "deleted the host's own"}, func() (deleted error) {
+		must(t, ear.call(func(fd int) error {
+			return ear.drain(fd, func(m syscall.NetlinkMessage) {
+				if l := parseRule(m.Data); m.Header.Type == unix.RTM_DELRULE && l.table == 7 {
+					deleted = fmt.Errorf("the agent deleted the host's own %v, once it had added a copy", l)
+				}
+			})
+		}))
+		return deleted
 	})
 }
 
