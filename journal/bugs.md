@@ -255,6 +255,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [420](bug-420-one-ports-arp-settings.md) | one port's own ARP setting cuts its VM off, for minutes or for good | fixed |
 | [421](bug-421-new-agent-and-a-regrouped-tunnel.md) | an agent does not start if its tunnel's group was changed while it was away | fixed |
 | [422](bug-422-agent-moves-a-hosts-rules.md) | the agent moves a host's own `ip rule`s | open |
+| [423](bug-423-new-cluster-reuses-port-names.md) | a new cluster wires an old cluster's guests into other tenants | fixed |
 | [440](bug-440-paused-server-blames-the-caller.md) | a server that stood still calls a good request malformed | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |

@@ -571,3 +571,5 @@ The same reader read two later changes, and ran neither:
 Six more connections send a large header behind a good first frame. The limit of 100 MiB and the waits are the same.
 
 `TestSettingsFollowTheServersThoughTheirGroupCannotBeKept` asked that a file with mode 640 does not follow the servers. Since the second fix of [bug 361](bug-361-settings-of-another-group.md), it asks that it does.
+
+The rig of `internal/control` turns off the mask of [bug 423](bug-423-new-cluster-reuses-port-names.md), so its tests spell ports as they did. Every test with real programs has the mask.

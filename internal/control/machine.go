@@ -94,7 +94,7 @@ func (m *machine) Restore(r io.Reader) error {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.state = state
+	state.PortMask, m.state = m.state.PortMask, state
 	m.noteChecked(store.FirstOf(uint64(state.Epoch())))
 	m.publish()
 	return nil

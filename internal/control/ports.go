@@ -33,7 +33,7 @@ func (s *server) missingPorts(due route.Seq) (missing []diagnosis.MissingPort) {
 	s.machine.read(func(state *intent.State) {
 		for i, vm := range vms {
 			_, tenant := state.TenantByID(vm.Key.Tenant())
-			missing = append(missing, diagnosis.MissingPort{Tenant: tenant, VM: names[i], Port: vm.Port.Name(), Host: state.HostName(vm.Host)})
+			missing = append(missing, diagnosis.MissingPort{Tenant: tenant, VM: names[i], Port: state.PortMask.Flip(vm.Port).Name(), Host: state.HostName(vm.Host)})
 		}
 	})
 	return missing

@@ -3,6 +3,7 @@ package control
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
@@ -57,6 +58,44 @@ func TestAServerThatLacksAChangeDoesNotCallItConverged(t *testing.T) {
 	r.fleet.judge(from, verdicts(1, 2))
 	if r.converges(api.Op{Verb: api.Stop}, 100) {
 		t.Error("no host has reported")
+	}
+}
+
+// Bug 423. A guest of the first cluster may still run when the second has taken over its host.
+func TestTwoClustersNameNoPortAlike(t *testing.T) {
+	t.Parallel()
+	names := map[string]bool{}
+	for range 2 {
+		r := newRig(t, 0)
+		// A server that begins from a snapshot of the rig's has the cluster's own mask, which the rig does without.
+		var saved bytes.Buffer
+		started := r.curl("POST /v1/tenants/blue/vms", `{"name":"web","host":"host-1"}`, "Idempotency-Key: k")
+		var plain api.VM
+		if _, err := r.machine.snapshot().WriteTo(&saved); err != nil || json.Unmarshal(started.Body.Bytes(), &plain) != nil {
+			t.Fatal(err, started.Body)
+		}
+		names[plain.Port] = true // as an older Perch named it
+		s := newServer(r.cfg)
+		if err := s.machine.Restore(&saved); err != nil {
+			t.Fatal(err)
+		}
+		state, admin := s.machine.state, &intent.Token{}
+		vm, _ := state.VM("blue", "web")
+		if names[vm.Port] || vm.MAC == plain.MAC {
+			t.Errorf("a VM gets the port %s with %s, which another cluster has given out", vm.Port, vm.MAC)
+		}
+		names[vm.Port] = true
+
+		list, _ := state.VMs("blue")
+		past, _ := state.Past("blue")
+		history, _ := past.Of(admin, vm.Address, 1)
+		records, _, _ := state.Records(admin, "", route.Seq(vm.Seq-1), 1)
+		moved := state.Apply(intent.Command{Ops: []intent.Op{{Op: api.Op{Verb: api.Move, Tenant: "blue", VM: "web", Host: "host-2"}}}})
+		for _, answer := range []any{list.Page("", 1), history, records, moved.Results, state.Snapshot().Search("web")} {
+			if text := string(must(json.Marshal(answer))); !strings.Contains(text, vm.Port) || !strings.Contains(text, vm.MAC) {
+				t.Errorf("the VM has %s with %s, and another answer says %s", vm.Port, vm.MAC, text)
+			}
+		}
 	}
 }
 

@@ -117,6 +117,7 @@ type server struct {
 func newServer(cfg Config) *server {
 	s := &server{cfg: cfg, name: cfg.Node.Name, started: time.Now(), fleet: newFleet(cfg.Node.Authority.Secret(lineage.ProverSecret)), admission: admission.New(), series: series.New(cfg.TimeEvery)}
 	s.machine = newMachine(s.fleet, s.admission, s.series, cfg.Logger)
+	s.machine.state.PortMask = route.NewPortMask(cfg.Node.ClusterID())
 	s.meters = newMeters(s)
 	s.budget = callers.NewBudget(poolsWithin(listen.OpenFiles()))
 	s.recalled = recallTokens(cfg)

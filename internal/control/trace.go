@@ -71,7 +71,7 @@ func (s *server) getTrace(ctx context.Context, in *getTrace) (*found[api.Trace],
 	path.Intent.Seq, path.Intent.Agrees = max(path.Intent.Seq, uint64(at.Placed)), true
 
 	if _, unwired := slices.BinarySearch(s.fleet.unwired()[at.Route.Host], at.Placed); unwired && at.VM != "" {
-		path.MissingPort = at.Port.Name()
+		s.machine.read(func(state *intent.State) { path.MissingPort = state.PortMask.Flip(at.Port).Name() })
 	}
 
 	prober, err := probe.NewClient(netip.Addr{}, s.cfg.Node.ProbeKey)

@@ -229,6 +229,7 @@ func (t *tunnelProbes) lookUp(v visit, tenant route.TenantID) (d fib.Decision, p
 		if network, known := table.Tenant(tenant); known {
 			key, _ := network.Key(dst)
 			port, _ = table.Port(key)
+			port = table.PortMask.Flip(port)
 		}
 	})
 	return d, port, fromFleet

@@ -63,6 +63,7 @@ func Run(ctx context.Context, config Config) error {
 	members, _ := config.Node.Roster()
 	self := route.HostID(id.ID)
 	a := &agent{Config: config, started: time.Now(), adrift: make(chan int), poll: make(chan struct{}), called: make(chan netip.AddrPort, 1), table: fib.New(self, rand.Uint64())}
+	a.table.PortMask = route.NewPortMask(config.Node.ClusterID())
 	a.speaker = speaker.New(self, a.table, members)
 	var err error
 	if a.floor, err = openFloor(config.RunDir, ownerOf(config.Node, bootID())); err != nil {

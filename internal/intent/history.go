@@ -99,13 +99,13 @@ func (s *State) Records(viewer *Token, tenant string, cursor route.Seq, limit in
 		case viewer.Role == api.OneTenant && (own == nil || e.of != own):
 		case tenant != "" && (e.of == nil || e.of.name != tenant):
 		default:
-			records = append(records, e.record(viewer, s.hostWithID))
+			records = append(records, e.record(viewer, s.hostWithID, s.PortMask))
 		}
 	}
 	return records, end, nil
 }
 
-func (e *entry) record(viewer *Token, hostWithID func(route.HostID) host) api.Record {
+func (e *entry) record(viewer *Token, hostWithID func(route.HostID) host, mask route.PortMask) api.Record {
 	r := api.Record{Seq: uint64(e.Seq), At: e.at.time(), By: e.by, VM: e.vm}
 	if viewer.Role == api.OneTenant && !e.byTenant && e.by != "" {
 		r.By = "(admin)" // whose name may speak of other tenants
@@ -123,8 +123,8 @@ func (e *entry) record(viewer *Token, hostWithID func(route.HostID) host) api.Re
 		return r
 	}
 	r.Verb, r.Address = api.Release, e.of.Addr(e.Key)
-	if e.Port != 0 {
-		r.Port, r.MAC = e.Port.Name(), e.Port.MAC().String()
+	if port := mask.Flip(e.Port); port != 0 {
+		r.Port, r.MAC = port.Name(), port.MAC().String()
 	}
 	if e.From != 0 {
 		r.Verb, r.From = api.Stop, hostWithID(e.From).name
@@ -143,12 +143,13 @@ type Past struct {
 	tenant  *tenant
 	history queue[entry]
 	hosts   []host
+	mask    route.PortMask
 }
 
 // Past returns the past of the tenant that has a name now.
 func (s *State) Past(tenant string) (Past, *api.Problem) {
 	t, problem := s.tenantNamed(tenant)
-	return Past{t, s.history.view(), s.hosts}, problem
+	return Past{t, s.history.view(), s.hosts, s.PortMask}, problem
 }
 
 // Of returns up to limit of the latest changes of an address.
@@ -167,7 +168,7 @@ func (p Past) Of(viewer *Token, addr netip.Addr, limit int) (api.History, *api.P
 			if len(h.Records) == limit {
 				break
 			}
-			h.Records = append(h.Records, e.record(viewer, hostWithID))
+			h.Records = append(h.Records, e.record(viewer, hostWithID, p.mask))
 		}
 	}
 	if seq > uint64(p.tenant.Seq) {

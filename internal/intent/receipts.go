@@ -73,7 +73,8 @@ func (s *State) result(op api.Op, r receipt) api.Result {
 		result.Limit = limitSetBy(op)
 	default:
 		v := api.VM{Tenant: op.Tenant, Name: op.VM, Address: addr, Host: s.hostWithID(r.host).name, Seq: uint64(r.seq)}
-		v.Port, v.MAC = r.port.Name(), r.port.MAC().String()
+		port := s.PortMask.Flip(r.port)
+		v.Port, v.MAC = port.Name(), port.MAC().String()
 		result.VM = &api.Change{VM: v, Fed: r.fed}
 	}
 	return result

@@ -43,7 +43,7 @@ func (snap *Snapshot) Search(query string) api.Found {
 			t = tenantByID[v.Key.Tenant()]
 		}
 		addr, host := t.Addr(v.Key), hostNames[v.Host]
-		vms.offer(words.fit(v.name, addr, t.name, host), func() api.VM { return v.document(t.name, addr, host) })
+		vms.offer(words.fit(v.name, addr, t.name, host), func() api.VM { return v.document(t.name, addr, host, snap.portMask) })
 	}
 	return api.Found{Tenants: tenants.matches(), Hosts: hosts.matches(), VMs: vms.matches()}
 }

@@ -162,12 +162,12 @@ func (m *Mirror) Refused(port route.Port, now time.Duration) {
 // The VMs that wait for that work are not Wired. For all others the kernel is as the table is.
 func (m *Mirror) Unfinished() bool { return m.unfinished }
 
-// Wired returns the ports that get their VMs' packets.
+// Wired returns the ports that get their VMs' packets, as the table knows them. Steps and SetPort have them masked.
 func (m *Mirror) Wired() map[route.Port]bool {
 	wired := make(map[route.Port]bool, len(m.wirings))
 	for w, whole := range m.wirings {
 		if whole {
-			wired[w.Port] = true
+			wired[m.table.PortMask.Flip(w.Port)] = true
 		}
 	}
 	return wired

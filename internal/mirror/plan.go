@@ -235,6 +235,7 @@ func (p *plan) compareWirings() {
 		if t == nil || !t.open { // a VM can come before its tenant does, or its table is being filled
 			continue
 		}
+		port = p.table.PortMask.Flip(port)
 		w := Wiring{port, t.ID, t.Addr(k)}
 		wanted[w] = true
 		if from, present := p.ports[port]; present && p.now >= from && !p.wirings[w] {

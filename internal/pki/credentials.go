@@ -103,6 +103,12 @@ func (c *Credentials) TicketKey(period uint64) (key [32]byte) {
 	return sha256.Sum256(binary.BigEndian.AppendUint64(c.ticketSecret[:], period))
 }
 
+// ClusterID is the same on all of a cluster's nodes for ever, through restores too, and is as good as random.
+func (c *Credentials) ClusterID() uint64 {
+	sum := sha256.Sum256(c.authority.RawSubjectPublicKeyInfo)
+	return binary.BigEndian.Uint64(sum[:])
+}
+
 // Expires returns when the newest certificate ends.
 func (c *Credentials) Expires() time.Time { return c.Certificate().Leaf.NotAfter }
 

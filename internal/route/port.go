@@ -14,6 +14,21 @@ import (
 // with that name or address. Zero is no port.
 type Port Seq
 
+// A PortMask keeps one cluster's ports from having the names of another's, whose seqs are the same: the guests of
+// an earlier cluster may still run on its hosts. Ports are masked only where they get names, in the API and for a kernel.
+type PortMask Port
+
+// NewPortMask returns the mask of the cluster that has a random id.
+func NewPortMask(cluster uint64) PortMask { return PortMask(Seq(cluster) & MaxSeq) }
+
+// Flip masks a port, or unmasks one. Only zero becomes zero.
+func (m PortMask) Flip(p Port) Port {
+	if p == 0 || p == Port(m) {
+		return p
+	}
+	return p ^ Port(m)
+}
+
 // PortPrefix begins the name of every port.
 const PortPrefix = "perch-"
 

@@ -22,3 +22,12 @@ func TestPortNames(t *testing.T) {
 		}
 	}
 }
+
+func TestAMaskGivesEachPortItsOwnName(t *testing.T) {
+	mask := NewPortMask(1<<64 - 3)
+	for _, p := range []Port{1, 2, Port(mask) - 1, Port(mask), Port(MaxSeq)} {
+		if named, ok := PortNamed(mask.Flip(p).Name()); !ok || mask.Flip(named) != p {
+			t.Errorf("port %d is masked as %v, which is taken for %d", p, mask.Flip(p), mask.Flip(named))
+		}
+	}
+}

@@ -1,0 +1,26 @@
+# Bug 423: a new cluster wires an old cluster's guests into other tenants
+
+State: fixed
+
+## How it showed
+
+Found by the tester of the operator's tools. The guide's way to upgrade across formats is a new cluster. Its hosts still ran the old one's guests, and the VMs were entered again in another order.
+Running guests then reached those of another tenant. That breaks B5 and D28.
+
+## Cause
+
+A port was named for the seq of its VM's start, and every cluster counts from 1. So the new cluster gave a VM the name of another tenant's tap, which was there already, and the agent wired it.
+
+## Fix
+
+Names and MACs are masked with 44 bits of a hash of the CA's key, which is each cluster's own and outlasts a restore. Control servers and agents each work it out, so nothing more is saved or sent.
+An old guest's tap then has a name that the new cluster does not know, and stays shut.
+
+## Test
+
+`TestTwoClustersNameNoPortAlike`. The tests of `internal/traffic` show that servers and agents agree on the names. The tester's script is `checks/run new-cluster-wires-no-old-guest`.
+
+## Cost
+
+A port's name no longer shows its seq at a glance. After a new cluster, each guest needs its new port and MAC, even if the VMs are entered in the same order.
+It rests on chance: after a million starts, an old tap has one in 17 million of having a name that was given out, and it must also be on that VM's host.
