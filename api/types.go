@@ -79,7 +79,7 @@ type Status struct {
 	ShareBits    int        `json:"share_bits" doc:"Every CIDR is cut into 2^share_bits shares. 0 until the first tenant or host."`
 
 	RestartWaitsFor []string `json:"restart_waits_for,omitempty" doc:"Reflectors that are down, and that writes would wait for if one more control server restarted. Start them."`
-	TakeNoNotes     []string `json:"take_no_notes,omitempty" doc:"Reflectors that run, but have not written the leader's note for 2 s, as with a full disk. For writes they count as down."`
+	TakeNoNotes     []string `json:"take_no_notes,omitempty" doc:"Reflectors that run, but have not written the leader's note for 2 s, as with a full disk, or that this server cannot dial. For writes they count as down."`
 
 	Rollback *Rollback `json:"rollback,omitempty" doc:"Present while the cluster is halted, because the servers have lost saved changes."`
 }

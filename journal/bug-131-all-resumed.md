@@ -1,6 +1,6 @@
 # Bug 131: every server and reflector is resumed, and a host that holds a lost write cannot show it
 
-State: partly fixed. Open if the servers' clocks hide the gap, and every such host stays away for 131,072 changes
+State: partly fixed. The rest cannot be fixed with bounded storage, and an attempt without a bound failed
 
 Found by a developer, by reading or reasoning.
 
@@ -26,11 +26,33 @@ As after a restart, the next tenant id jumps too. Before, the resumed servers ga
 **What is left.** The snapshot is under a minute old, or the servers write again before their date is set. Then the lost changes that have the same seqs as those writes are known only by the sums.
 Resumed reflectors have lost every session, so hosts that are not cut off dial within seconds.
 
-**Keeping sums for absent hosts** was worked through on paper, and not built. The servers would keep the sums from around the change at which each host was last heard.
-But the resumed servers last heard it at the snapshot, or before. It went on taking changes for as long as the lost history lasted, and its checkpoint can be any of those.
-So they would need every sum since it left: 104 MB a day at the peak, in each snapshot, for as long as one host is dead. With any limit, the same case is left beyond that limit.
-Nor can they halt for a checkpoint that a host "cannot have had": a host can get one from a reflector that is cut off, or a hostile one from any other host.
-In general, servers that cannot tell when they were resumed must treat every change as the place of a fork, and must remember something of each. No fixed amount of memory does.
+### The attempt: keep the sums for absent hosts
+
+The resumed servers last heard such a host at the snapshot, or before. It went on taking changes for as long as the lost history lasted, and its checkpoint can be any of those.
+So they need every sum since it left, and one dead host that is still registered keeps them all. We built that case, by lifting the limit on the sums, and put 300 changes for each second through the real state and its encodings, in one run:
+
+| One host away for | The lost change halts the state | Snapshot | To write it | First message to a reflector | Longest wait of a write so far |
+|---|---|--:|--:|--:|--:|
+| 1 hour | yes | 5 MB | 0.1 s | 5 MB | 0.02 s |
+| 1 day | yes | 127 MB | 0.8 s | 127 MB | 0.4 s |
+| 2 days | yes | 255 MB | 1.8 s | 255 MB | 1.1 s |
+| 3 days | yes | 383 MB | 2.7 s | 383 MB | 1.1 s |
+
+It finds the loss. But on the third day that message passes the 268 MB that a session takes, and no reflector could connect again. If only the servers kept the sums, their memory, disks and snapshots would still grow by over 100 MB a day, until they failed.
+One dead host in 4,000 would then stop the control plane, which is worse than this bug. It was not kept.
+
+### Why no design with bounded storage can
+
+Let the servers make n changes while a host is away, each one of two possible writes. That gives 2^n histories. Take any of them, any change i in it, and two runs:
+
+1. The host gets change i from a reflector, which dies before it tells anybody, and is cut off again. Nothing is lost.
+2. Every server and reflector is snapshotted before change i. The servers make the other write, and the host alone gets that, in the same way. They are resumed, with clocks that show no gap, and make this history, in which that reflector dies too.
+
+After change n, every node but the host is the same in both runs. When the host returns they must go on in the first (D11, D14), and halt in the second.
+So what they store, together with the changes before i, says which write change i was. By induction it gives the whole history, and must differ for all 2^n. That takes n bits, for any n.
+Whatever limit a design sets, a host that stays away longer is beyond it. Checksums, trees of them and signatures only move the limit.
+
+Beyond it, the servers are as in [P3](bug-P3-nobody-knows.md): they go on, and the host's table is replaced by theirs, as any that is too far behind or has another digest.
 
 ## Test
 

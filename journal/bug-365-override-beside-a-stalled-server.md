@@ -27,6 +27,8 @@ The new refusal would have let bug 328's test pass without that bug's fix. So th
 
 To start from nothing, every control server must run, if only with an empty disk.
 A stalled server still counts as absent. If the others have an older log, the override keeps that, and the writes that only the stalled one held are lost, as docs/store.md says.
+That breaks no promise: D20 gives up what absent servers alone held, and the operator has said that they are gone. Nor can any design do better.
+A server that is frozen for longer than the override waits sends just what a dead one does, which is nothing, and the override is there for the dead one. The command's help now warns of it too.
 
 ## Second reading
 

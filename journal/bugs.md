@@ -229,7 +229,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [337](bug-337-rules-with-no-priority.md) | a host's own rules with no priority come in the order of adding | open |
 | [338](bug-338-empty-flag-or-variable.md) | an empty flag or variable sends a command to the usual cluster, as its admin | fixed |
 | [339](bug-339-settings-lose-their-owner.md) | a command under sudo locks others out of the client settings | fixed |
-| [340](bug-340-key-of-a-batch.md) | a batch's key is taken for another write | partly fixed |
+| [340](bug-340-key-of-a-batch.md) | a batch's key is taken for another write | fixed |
 | [341](bug-341-ipsec-policy-drops-tenants.md) | a host's own IPsec policy cuts its VMs off | fixed |
 | [342](bug-342-arp-settings-noticed-late.md) | a global ARP setting cuts VMs off for minutes before anyone is told | fixed |
 | [343](bug-343-body-of-a-delete.md) | a stop ignores an `if_match` in its body | fixed |
@@ -252,6 +252,8 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [371](bug-371-reflector-that-hardly-runs.md) | a reflector that hardly runs between long stalls still keeps a dead host's routes | fixed |
 | [372](bug-372-table-too-large-to-list.md) | listing a very large table costs the host its sessions, and blames the host | fixed |
 | [399](bug-399-client-takes-408-as-final.md) | the Go client gives up after a 408 | fixed |
+| [410](bug-410-witness-that-cannot-be-dialled.md) | status says HEALTHY while the control servers cannot dial any reflector | fixed |
+| [412](bug-412-leader-that-lacks-connections.md) | a leader that cannot dial, or be dialled, keeps the lead and stops all writes | fixed |
 | [420](bug-420-one-ports-arp-settings.md) | one port's own ARP setting cuts its VM off, for minutes or for good | fixed |
 | [421](bug-421-new-agent-and-a-regrouped-tunnel.md) | an agent does not start if its tunnel's group was changed while it was away | fixed |
 | [422](bug-422-agent-moves-a-hosts-rules.md) | the agent moves a host's own `ip rule`s | open |

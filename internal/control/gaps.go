@@ -43,6 +43,8 @@ func (g *gaps) lasting(long time.Duration, now time.Time) []string {
 
 func (s *server) noteGaps() {
 	s.unreached.note(s.store.Unreached(), time.Now())
+	running := s.fleet.status(s.machine.seq()).Reflectors
+	s.undialled.note(slices.DeleteFunc(s.store.UnreachedWitnesses(), func(name string) bool { return !slices.Contains(running, name) }), time.Now())
 	s.hostless.note(s.fleet.hostless(), time.Now())
 }
 

@@ -26,6 +26,7 @@ type checkup struct {
 	health rationed[findings]
 
 	unreached gaps // the control servers that this one has no direct link to
+	undialled gaps // the reflectors that have a session with this server, and that it cannot dial
 	hostless  gaps // the reflectors that no host reaches
 }
 

@@ -3,11 +3,13 @@ package control
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
 func TestAges(t *testing.T) {
@@ -27,6 +29,23 @@ func TestAges(t *testing.T) {
 		if got := a.lag(cursor, at(110)).Seconds(); got != want {
 			t.Errorf("cursor %d lags by %v s, want %v", cursor, got, want)
 		}
+	}
+}
+
+// Bug 410. The second reflector has no session either: it is down, and is reported as that.
+func TestStatusNamesAReflectorThatRunsAndCannotBeDialled(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	next[*wire.Image](t, r.reflector(0))
+	running := r.status().Reflectors
+	r.log.mu.Lock()
+	r.log.undialled = append(slices.Clone(running), "dead")
+	r.log.mu.Unlock()
+	for began := time.Now(); len(running) != 1 || !slices.Equal(r.status().TakeNoNotes, running); time.Sleep(50 * time.Millisecond) {
+		if time.Since(began) > 10*controlsDialWithin {
+			t.Fatalf("%v run, and status names %v", running, r.status().TakeNoNotes)
+		}
+		r.noteGaps()
 	}
 }
 

@@ -144,6 +144,14 @@ func TestATenantCannotTellThatAnotherExists(t *testing.T) {
 		crimson := func() string { return crowded.curl("GET /v1/tenants/crimson/vms", "").Body.String() }
 		before := crimson()
 		for _, tenant := range []string{"crimson", "blue"} {
+			if pattern == "POST "+batchPath && tenant == "blue" { // the other batch has saved an op, and so has taken the key
+				if after := crimson(); after != before {
+					t.Errorf("the other tenant had %s, and has %s", before, after)
+				}
+				alone, aloneSecret = blueWorld(t, false)
+				crowded, crowdedSecret = blueWorld(t, true)
+				before = crimson()
+			}
 			for _, tr := range triesFor(pattern) {
 				a, b := alone.send(tr, tenant, aloneSecret), crowded.send(tr, tenant, crowdedSecret)
 				answer := func(w *httptest.ResponseRecorder) string {

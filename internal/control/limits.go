@@ -69,7 +69,7 @@ func (e limitEndpoints) write(ctx context.Context, options WriteOptions, op api.
 	if problem = cmp.Or(problem, intent.Validate(op), e.server.needsReflector("sets no limit")); problem != nil {
 		return nil, failure(problem)
 	}
-	reply, err := e.server.commit(ctx, []intent.Op{{Op: op}})
+	reply, err := e.server.commit(ctx, nil, []intent.Op{{Op: op}})
 	if err != nil {
 		return nil, failure(writeFailure(err))
 	}

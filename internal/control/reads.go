@@ -122,7 +122,7 @@ func (s *server) status() api.Status {
 	status.Server, status.Leader, status.Waiting = s.name, s.store.Leader(), s.store.Waiting()
 	status.Tenants, status.VMs, status.Markers, status.ShareBits = counts.Tenants, counts.VMs, counts.Markers, counts.ShareBits
 	status.RestartWaitsFor = s.store.RestartWaitsFor()
-	status.TakeNoNotes = s.store.TakeNoNotes()
+	status.TakeNoNotes = append(s.store.TakeNoNotes(), s.undialled.lasting(controlsDialWithin, time.Now())...)
 	status.Rollback = s.machine.rollback()
 	return status
 }

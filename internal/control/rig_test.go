@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,7 @@ type memoryLog struct {
 
 	leaderless atomic.Bool
 	removes    bool // any member can be done without
+	undialled  []string
 
 	unheard  [][]byte // committed through other servers, and not yet applied on this one
 	barriers int
@@ -107,6 +109,12 @@ func (*memoryLog) RestartWaitsFor() []string { return nil }
 func (*memoryLog) TakeNoNotes() []string { return nil }
 
 func (*memoryLog) Unreached() []string { return nil }
+
+func (l *memoryLog) UnreachedWitnesses() []string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.undialled)
+}
 
 func (*memoryLog) Checked() bool { return true }
 func (l *memoryLog) Leader() string {

@@ -82,6 +82,7 @@ type replicatedLog interface {
 	Waiting() string
 	WhyRefused() error
 	Unreached() []string
+	UnreachedWitnesses() []string
 	HandOver()
 }
 

@@ -193,21 +193,24 @@ func (s *server) batch(ctx context.Context, in *batch) (*saved[api.BatchResults]
 	if n := len(in.Body.Ops); n == 0 || n > api.MaxBatch {
 		return nil, failure(intent.Refusal(http.StatusUnprocessableEntity, api.CodeInvalid, "a batch cannot have %d ops: send from 1 to %d", n, api.MaxBatch))
 	}
-	// The first op that needs a key takes the batch's own, so that no other write can.
-	// The others' keys have a line break, which no header's can have.
+	// The keys that the ops get have a line break, which no header's can have.
 	stem := in.Key
 	if len(stem)+len("\n999") > intent.MaxKeyLen { // there is no room for an op's number
 		stem = api.HashSecret(stem)
 	}
-	var takenKey string
+	batchKey := in.Key
 	ops := make([]api.Op, len(in.Body.Ops))
 	refusals := make([]*api.Problem, len(ops))
 	for i, op := range in.Body.Ops {
 		ops[i] = op.Op
-		if op.Key == "" && takenKey == "" {
-			ops[i].Key, takenKey = in.Key, in.Key
-		} else if op.Key == "" {
+		switch {
+		case in.Key == "":
+		case len(ops) == 1 && cmp.Or(op.Key, in.Key) == in.Key: // as good as a single write
+			ops[i].Key, batchKey = in.Key, ""
+		case op.Key == "":
 			ops[i].Key = stem + "\n" + strconv.Itoa(i)
+		case op.Key == in.Key: // which stands for the whole batch
+			ops[i].Key = stem + "\n"
 		}
 		if op.IfMatch != nil {
 			ops[i].IfMatch = *op.IfMatch
@@ -219,7 +222,7 @@ func (s *server) batch(ctx context.Context, in *batch) (*saved[api.BatchResults]
 			refusals[i] = intent.Refusal(http.StatusUnprocessableEntity, api.CodeInvalid, "the set_quota has no max_vms: give a number, or use delete_quota for no quota")
 		}
 	}
-	results, status, problem := s.write(ctx, ops, refusals, takenKey, in.Wait != "")
+	results, status, problem := s.write(ctx, ops, refusals, batchKey, in.Wait != "")
 	return &saved[api.BatchResults]{status, &api.BatchResults{Results: results}}, failure(problem)
 }
 

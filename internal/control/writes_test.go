@@ -45,8 +45,11 @@ func TestARepeatedBatchGetsItsFirstAnswer(t *testing.T) {
 	if w := r.curl("GET /v1/tenants/blue/vms/web", ""); w.Code != http.StatusOK {
 		t.Errorf("a read of the VM that both answers confirm got %d", w.Code)
 	}
-	if w := r.curl("DELETE /v1/tenants/blue/vms/web", "", "Idempotency-Key: k"); w.Code != http.StatusOK {
-		t.Errorf("outside that batch, the refused op's key got %d", w.Code)
+	if w := r.curl("DELETE /v1/tenants/blue/vms/web", "", "Idempotency-Key: k"); w.Code != http.StatusUnprocessableEntity {
+		t.Errorf("outside that batch, which has saved an op, its key got %d", w.Code)
+	}
+	if w := r.curl("POST /v1/batch", `{"ops": [{"op": "stop", "tenant": "blue", "vm": "web", "key": "k\n0"}]}`); !slices.Equal(statusesOf(w), []int{200}) {
+		t.Errorf("outside that batch, the refused op's key got %v", statusesOf(w))
 	}
 }
 
@@ -80,7 +83,9 @@ func TestABatchsKeyIsForNoOtherWrite(t *testing.T) {
 		"a batch, then a longer one":     {[][]int{r.starts("k3", "g"), r.starts("k3", "h", "i")}, "[[200] [422]]"},
 		"a batch, then a key like op's":  {[][]int{r.starts("job", "j", "k"), single("job#1", "l")}, "[[200 200] [200]]"},
 		"a long key, repeated and again": {[][]int{r.starts(long, "m", "n"), r.starts(long, "m", "n"), single(long, "o")}, "[[200 200] [200 200] [422]]"},
-		"a repeat whose key was taken":   {[][]int{r.starts("k4", "a", "p"), single("k4", "q"), r.starts("k4", "a", "p")}, "[[409 200] [200] [409 200]]"},
+		"a repeat whose key was taken":   {[][]int{r.starts("k4", "a", "a"), single("k4", "q"), r.starts("k4", "a", "a")}, "[[409 409] [200] [409 409]]"},
+		"a first op that was refused":    {[][]int{r.starts("k5", "a", "p"), single("k5", "r"), r.starts("k5", "a", "p")}, "[[409 200] [422] [409 200]]"},
+		"a first op that was malformed":  {[][]int{r.starts("k6", "?", "s"), single("k6", "t"), r.starts("k6", "?", "s")}, "[[422 200] [422] [422 200]]"},
 	} {
 		if got := fmt.Sprint(step.got); got != step.want {
 			t.Errorf("%s: got %s, want %s", what, got, step.want)
@@ -88,16 +93,43 @@ func TestABatchsKeyIsForNoOtherWrite(t *testing.T) {
 	}
 }
 
+// Bug 340. The rig's server has had no barrier, and so cannot rely on its own copy of the keys.
 func TestABatchsKeyIsForNoLongerBatchThatBeginsAlike(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 0)
 	r.starts("k", "a", "b")
-	knownbug.Expect(t, knownbug.Bug{ID: "340", Failure: "got [200 200 200]"}, func() error {
-		if got := r.starts("k", "a", "b", "c"); got[len(got)-1] != http.StatusUnprocessableEntity {
-			return fmt.Errorf("a longer batch with the same key got %v", got)
+	seq := r.machine.seq()
+	for _, other := range [][]string{{"a", "b", "c"}, {"a", "b", "c"}, {"a", "b", "?"}, {"a"}, {"b", "a"}, {"x", "y", "z"}} {
+		if got := r.starts("k", other...); !slices.Equal(got, []int{422}) {
+			t.Errorf("the batch %v, with the same key, got %v", other, got)
 		}
-		return nil
-	})
+	}
+	if got := r.starts("k", "a", "b"); !slices.Equal(got, []int{200, 200}) || r.machine.seq() != seq {
+		t.Errorf("the repeat got %v, and %d more ops were saved", got, r.machine.seq()-seq)
+	}
+}
+
+func TestABatchsKeyCountsThoughItsOpsHaveTheirOwn(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	for i, step := range []struct{ key, vms, want string }{
+		{"k", "a b", "200 [200 200]"},
+		{"k", "c d", "422 []"},
+		{"k", "c", "422 []"},
+		{"new", "c d", "200 [200 200]"},
+		{"newer", "c d", "200 [200 200]"}, // the ops are repeats
+		{"e", "e f", "200 [200 200]"},     // one op's key is the batch's too
+		{"e", "e f", "200 [200 200]"},
+	} {
+		var batch api.Batch
+		for vm := range strings.FieldsSeq(step.vms) {
+			batch.Ops = append(batch.Ops, api.Op{Verb: api.Start, Tenant: "blue", VM: vm, Host: "host-1", Key: vm})
+		}
+		w := r.curl("POST /v1/batch", string(must(json.Marshal(batch))), "Idempotency-Key: "+step.key)
+		if got := fmt.Sprint(w.Code, statusesOf(w)); got != step.want {
+			t.Errorf("step %d got %s, want %s", i, got, step.want)
+		}
+	}
 }
 
 // The cost of the cure of bug 3: a refusal is not to be remembered.

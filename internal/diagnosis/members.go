@@ -75,7 +75,8 @@ func (r *report) stalledWitnesses(c Cluster) {
 		return
 	}
 	what := "no write is being noted by " + list(stalled)
-	const advice = "Look at the disk and the log there: the disk may be full, failing or hung. A reflector counts again as soon as it can write."
+	const advice = "Look at the disk and the log there: the disk may be full, failing or hung. " +
+		"Or a firewall keeps the control servers from dialling it. A reflector counts again as soon as it takes a note."
 	if missing := len(down) + len(stalled); missing == len(c.Reflectors) || len(away) > 0 && 2*missing >= len(c.Reflectors) {
 		r.failure("reflector_takes_no_notes", "writes are refused: "+what, advice, stalled...)
 	} else {

@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"maps"
@@ -44,6 +45,8 @@ type receipt struct {
 	host   route.HostID
 	bits   uint8
 	fed    bool
+
+	ofBatch bool // it only says which batch the key stands for: see BatchKey
 }
 
 // weight is the memory that a receipt takes, in units of a plain one. Only the tenants' are weighed
@@ -130,6 +133,61 @@ func MarkBatch(ops []Op) {
 	}
 }
 
+// A BatchKey is the idempotency key of a whole batch. From the first op that the
+// batch saves, the key is for no other write. Each slice of the batch carries it.
+type BatchKey struct {
+	Text    string
+	Request uint64 // stands for the key and all of the batch's ops
+}
+
+// NewBatchKey takes all ops of a batch, and those of them that go to the log.
+func NewBatchKey(key string, requested, valid []api.Op) *BatchKey {
+	c := coder{buf: make([]byte, 0, 160*len(requested))}
+	text(&c, new("")) // as no valid op begins
+	text(&c, new("")) // nor any TokenOp, which has a name
+	text(&c, &key)
+	list(&c, &requested, (*coder).op)
+	list(&c, &valid, (*coder).op)
+	_, request := digestsOf(0, key, c.buf)
+	return &BatchKey{Text: key, Request: request}
+}
+
+// Refusal returns the answer to the whole batch if every op was refused for the batch's key, or else nil.
+func (b *BatchKey) Refusal(results []api.Result) *api.Problem {
+	if b == nil {
+		return nil
+	}
+	reused := keyReused(b.Text)
+	if slices.ContainsFunc(results, func(r api.Result) bool { return r.Problem == nil || r.Problem.Detail != reused.Detail }) {
+		return nil
+	}
+	return reused
+}
+
+// applyInBatch is applyOnce for an op of a batch, whose key may be nil.
+func (s *State) applyInBatch(batch *BatchKey, op Op, shareBits uint8) (receipt, *api.Problem) {
+	if batch == nil {
+		return s.applyOnce(op, shareBits)
+	}
+	scope := s.keyScope()
+	// The batch stays refused when the other write's key ends. Its repeat could otherwise save an op behind later ones.
+	if problem := cmp.Or(s.receipts.refusal(scope, op.InBatch), s.receipts.refusal(scope, batch.Request)); problem != nil {
+		return receipt{}, problem
+	}
+	key, _ := digestsOf(scope, batch.Text, nil)
+	owner, taken := s.receipts.find(scope, key)
+	if taken && owner.request != batch.Request {
+		problem := keyReused(batch.Text)
+		s.keep(batch.Request, 0, receipt{refusal: problem})
+		return receipt{}, problem
+	}
+	r, problem := s.applyOnce(op, shareBits)
+	if problem == nil && !taken {
+		s.keep(key, batch.Request, receipt{ofBatch: true})
+	}
+	return r, problem
+}
+
 // LastKey returns the number of the latest idempotency key. The numbers only rise, also across epochs.
 func (s *State) LastKey() uint64 { return s.lastKey }
 
@@ -154,32 +212,25 @@ func (s *State) HasRoomForKeys(token *Token) bool {
 	return held < assuredKeys || held < tenantKeyPool-s.receipts.tenantsWeight
 }
 
-// AddsKeys reports whether any of a token's ops has a key that has no answer yet.
-// If none has, the request is a repeat, and needs no room.
-func (s *State) AddsKeys(token *Token, ops []Op) bool {
+// AddsKeys reports whether any of a token's ops has a key that has no answer yet, or would take
+// its batch's key, which may be nil. If none does, the request is a repeat, and needs no room.
+func (s *State) AddsKeys(token *Token, batch *BatchKey, ops []Op) bool {
 	scope := s.keyScopeOf(token)
-	return slices.ContainsFunc(ops, func(op Op) bool {
-		key, request := digests(scope, op.Op)
-		_, refused := s.receipts.find(scope, op.InBatch)
+	answered := func(key, request uint64) bool {
 		r, seen := s.receipts.find(scope, key)
-		return op.Key != "" && !refused && !(seen && r.request == request)
+		return seen && r.request == request
+	}
+	newBatch := false
+	if batch != nil {
+		if s.receipts.refusal(scope, batch.Request) != nil {
+			return false
+		}
+		key, _ := digestsOf(scope, batch.Text, nil)
+		newBatch = !answered(key, batch.Request)
+	}
+	return slices.ContainsFunc(ops, func(op Op) bool {
+		return op.Key != "" && s.receipts.refusal(scope, op.InBatch) == nil && (newBatch || !answered(digests(scope, op.Op)))
 	})
-}
-
-// CheckBatchKey refuses a batch whose key has saved another write. A repeat is owed its first answers, and is not refused.
-func (s *State) CheckBatchKey(token *Token, batchKey string, ops []Op) *api.Problem {
-	scope := s.keyScopeOf(token)
-	key, _ := digestsOf(scope, batchKey, nil)
-	r, used := s.receipts.find(scope, key)
-	isRepeat := func(op Op) bool {
-		_, request := digests(scope, op.Op)
-		_, refused := s.receipts.find(scope, op.InBatch)
-		return request == r.request || refused
-	}
-	if !used || slices.ContainsFunc(ops, isRepeat) {
-		return nil
-	}
-	return keyReused(batchKey)
 }
 
 func keyReused(key string) *api.Problem {
@@ -206,6 +257,7 @@ type scopeReceipts struct {
 	byKey          map[uint64]uint64 // the number of each receipt in the queue
 	weight         int
 	mostKeys       int // that byKey has held
+	batches        int // receipts that are ofBatch. They have a million of their own, so that they end no op's key
 }
 
 func (scope *scopeReceipts) oldest() *receipt { return scope.at(scope.first) }
@@ -228,6 +280,12 @@ func (rs *receipts) find(id route.TenantID, key uint64) (receipt, bool) {
 	return receipt{}, false
 }
 
+// refusal returns the refusal that is remembered under a digest, or nil.
+func (rs *receipts) refusal(id route.TenantID, digest uint64) *api.Problem {
+	r, _ := rs.find(id, digest)
+	return r.refusal
+}
+
 func (rs *receipts) add(id route.TenantID, r receipt) {
 	scope := rs.scopes[id]
 	if scope == nil {
@@ -238,7 +296,10 @@ func (rs *receipts) add(id route.TenantID, r receipt) {
 	scope.push(r)
 	scope.mostKeys = max(scope.mostKeys, scope.len())
 	rs.weigh(id, r.weight())
-	if scope.len() > maxKeys+1 {
+	if r.ofBatch {
+		scope.batches++
+	}
+	for max(scope.batches, scope.len()-scope.batches) > maxKeys+1 {
 		rs.forgetOldest(id)
 	}
 }
@@ -265,6 +326,9 @@ func (rs *receipts) forgetOldest(id route.TenantID) {
 	scope := rs.scopes[id]
 	rs.weigh(id, -scope.oldest().weight())
 	delete(scope.byKey, scope.oldest().key)
+	if scope.oldest().ofBatch {
+		scope.batches--
+	}
 	scope.pop()
 	if scope.len() == 0 {
 		delete(rs.scopes, id)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,6 +58,83 @@ func TestAttemptsOfABatchGetOneAnswerAndDoItOnce(t *testing.T) {
 			t.Fatalf("the attempts got %+v and %+v", answers[0], answers[1])
 		}
 	})
+}
+
+// Bug 340. Two batches have one key. Each has two attempts, and all reach the log in slices, in any order.
+func TestOfTwoBatchesWithOneKeyOnlyOneSavesAnything(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s := cluster(2, "10.0.0.0/16")
+		var batches [2]Command
+		for b := range batches {
+			var requested []api.Op
+			for i := range 2 + b + 2*rapid.IntRange(0, 1).Draw(t, "more") {
+				vm := rapid.IntRange(1, 2).Draw(t, "vm")
+				op := rapid.SampledFrom([]api.Op{start(vm, 1), stop(vm), move(vm, 2)}).Draw(t, "op")
+				op.Key = fmt.Sprint("k\n", i)
+				requested = append(requested, op)
+				batches[b].Ops = append(batches[b].Ops, Op{Op: op})
+			}
+			MarkBatch(batches[b].Ops)
+			batches[b].Batch = NewBatchKey("k", requested, requested)
+		}
+		var answers [4][]api.Result
+		var saved [2]bool
+		for left := []int{0, 1, 2, 3}; len(left) > 0; {
+			i := rapid.IntRange(0, len(left)-1).Draw(t, "attempt")
+			attempt, slice := left[i], batches[left[i]%2]
+			if slice.Ops = slice.Ops[len(answers[attempt]):]; len(slice.Ops) == 1 {
+				left = slices.Delete(left, i, i+1)
+			}
+			slice.Ops = slice.Ops[:1]
+			result := viaLog(s, slice).Results[0]
+			answers[attempt] = append(answers[attempt], result)
+			saved[attempt%2] = saved[attempt%2] || result.Problem == nil
+			if rapid.Bool().Draw(t, "restore") {
+				s = restored(s)
+			}
+		}
+		if saved[0] && saved[1] || !reflect.DeepEqual(answers[:2], answers[2:]) {
+			t.Fatalf("the attempts got %+v", answers)
+		}
+	})
+}
+
+// keyedBatch returns a command with one op of a batch.
+func keyedBatch(key string, op api.Op) Command {
+	op.Key = "own"
+	return Command{At: epoch, Batch: NewBatchKey(key, []api.Op{op}, []api.Op{op}), Ops: []Op{{Op: op}}}
+}
+
+func TestABatchStaysRefusedWhenTheKeyOfTheOtherWriteEnds(t *testing.T) {
+	s, op := cluster(1, "10.0.0.0/16"), start(1, 1)
+	op.Key = "k"
+	do(s, op)
+	other := s.LastKey()
+	first := viaLog(s, keyedBatch("k", start(2, 1))).Results
+	viaLog(s, Command{ForgetKeys: other})
+	if again := viaLog(s, keyedBatch("k", start(2, 1))).Results; first[0].Problem == nil || !reflect.DeepEqual(again, first) {
+		t.Errorf("the batch got %v, and its repeat %v", first[0].Err(), again[0].Err())
+	}
+}
+
+func TestTheKeysOfBatchesAreBoundedAndEndNoOpsKey(t *testing.T) {
+	s := withTenants("blue")
+	cmd := keyedBatch("k", start(1, 1))
+	cmd.By = HashOf("blue")
+	first, token := s.Apply(cmd).Results, s.keyring.Find(cmd.By)
+	if s.AddsKeys(token, cmd.Batch, cmd.Ops) || !s.AddsKeys(token, keyedBatch("new", start(1, 1)).Batch, cmd.Ops) {
+		t.Error("a repeat needs room, or a new key for the same ops needs none")
+	}
+	s = restored(s)
+	flood(s, "blue", maxKeys, receipt{})
+	if again := s.Apply(cmd).Results; !reflect.DeepEqual(again, first) {
+		t.Errorf("after a million writes, the repeat got %v", again[0].Err())
+	}
+	s = withTenants("blue")
+	flood(s, "blue", maxKeys+10, receipt{ofBatch: true})
+	if held := s.Counts().Keys; held != maxKeys+1 {
+		t.Errorf("%d keys of batches are held", held)
+	}
 }
 
 // withTenants returns a state in which each name is a tenant, and the secret of its token.

@@ -13,7 +13,7 @@ import (
 
 // dataFormat numbers the layout of a data directory and of all that is in it.
 // It must rise with any change that an older Perch would misread.
-const dataFormat = 7
+const dataFormat = 8
 
 const labelFile = "label.json"
 

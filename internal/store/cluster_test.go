@@ -109,6 +109,7 @@ type cluster struct {
 	onceShown            func(do func())        // for Config
 	slowLink             atomic.Pointer[string] // the server to which others send slowly
 	unchecked            sync.Map               // the names of the servers that have not passed their check for a rollback
+	barred               sync.Map               // the pairs of which the first cannot dial the second
 	speaks               sync.Map               // what a reflector answers to [witness.Serves], if that is unusual
 	unreadable           map[string]string      // by server, from its next start: see history
 	log                  *logbook

@@ -34,41 +34,88 @@ func (s *Store) HandOver() {
 
 // A write waits for about four of the leader's syncs in a row, and a read for nearly as many.
 // So a leader gives way once slowWrites of them in a row have each taken slowWrite.
+// With syncs of verySlowWrite that would be too late, and it gives way in the middle of the second.
 const (
-	slowWrite  = 200 * time.Millisecond
-	slowWrites = 3
+	slowWrite     = 200 * time.Millisecond
+	slowWrites    = 3
+	verySlowWrite = 700 * time.Millisecond
 )
+
+// crawls reports whether a very slow write to the log is under way, right after another.
+func (s *storage) crawls() bool {
+	since := s.appending.Load()
+	return since != nil && time.Since(*since) >= verySlowWrite && s.took.latest() >= verySlowWrite
+}
 
 // yieldWhenSlow hands the lead to a server with a far faster disk, while this one's is slow. It returns when the node ends.
 func (n *node) yieldWhenSlow() {
 	for sleep(n.ctx, watchEvery) {
-		if n.raft.State() != raft.Leader || !n.disk.took.lastingSlow() || n.disk.hangs() {
+		if n.raft.State() != raft.Leader {
 			continue
 		}
-		heir := n.fasterServer()
-		if heir == "" {
-			continue
-		}
-		n.store.logger.Warn("this server's disk is slow, so it hands over the lead", "write", n.disk.took.usual().Round(time.Millisecond), "to", heir)
-		err := n.await(n.ctx, func() error {
-			return n.raft.LeadershipTransferToServer(raft.ServerID(heir), raft.ServerAddress(heir)).Error()
-		})
-		if err != nil { // each try holds writes up
-			sleep(n.ctx, patience/2)
+		switch n.yields.Store(0); {
+		case n.disk.hangs():
+		case n.disk.crawls():
+			n.yieldInMidWrite()
+		case n.disk.took.lastingSlow():
+			n.yieldBetweenWrites()
 		}
 	}
 }
 
-// fasterServer returns a server that could lead, or "". Only those count that have written down all that is
-// applied here, for the others' times are old. They must be a majority, or writes would wait for a slow disk all the same.
-func (n *node) fasterServer() (name string) {
+func (n *node) yieldBetweenWrites() {
+	heir := n.fasterServer()
+	if heir == "" {
+		return
+	}
+	n.warnOfSlowElection()
+	n.store.logger.Warn("this server's disk is slow, so it hands over the lead", "write", n.disk.took.usual().Round(time.Millisecond), "to", heir)
+	if n.transferTo(heir) != nil { // each try holds writes up
+		sleep(n.ctx, patience/2)
+	}
+}
+
+// yieldInMidWrite asks the heir itself, for Raft would do so only between two writes. Raft sends no entry
+// before it has stored it, so the heir has the longest log meanwhile. It is then as if this server had died.
+func (n *node) yieldInMidWrite() {
+	heir := n.serverFasterThan(verySlowWrite, n.disk.current().Last)
+	if heir == "" {
+		return
+	}
+	// This election is lost if the write ends first. So it gets long rounds only if it needs this server's vote.
+	if c := n.store.convene(n.store.rosterInForce()); !c.Witnessed(c.witnessUp) {
+		n.warnOfSlowElection()
+	}
+	if !n.disk.crawls() {
+		return
+	}
+	n.store.logger.Warn("this server's disk is slow, so it hands over the lead", "write", n.disk.took.latest().Round(time.Millisecond), "to", heir)
+	n.askToStand(heir)
+	sleep(n.ctx, patience/2)
+}
+
+// warnOfSlowElection comes before a handover. The election may have to wait for this server's disk, or for a
+// witness's that is as slow, and rounds of the usual length would all fail. So the heartbeats tell the others to allow for that.
+func (n *node) warnOfSlowElection() {
+	n.yields.Store(int64(n.disk.took.latest()))
+	sleep(n.ctx, watchEvery)
+}
+
+// fasterServer returns a server that could lead, or "".
+func (n *node) fasterServer() string {
+	return n.serverFasterThan(n.disk.took.usual(), n.store.machine.position())
+}
+
+// serverFasterThan counts only servers that have written down the given entry, for the others'
+// times are old. They must be a majority, or writes would wait for a slow disk all the same.
+func (n *node) serverFasterThan(own time.Duration, last guard.Position) (name string) {
 	ctx, cancel := context.WithTimeout(n.ctx, silence)
 	defer cancel()
-	c, applied, own := n.store.convene(n.store.Roster()), n.store.machine.position(), n.disk.took.usual()
+	c := n.store.convene(n.store.Roster())
 	fast := make([]bool, len(c.servers))
 	without := guard.Council{Servers: append([]guard.Seat{c.Own}, c.Servers...)}
 	if !poll(ctx, c.servers, func(peer int, status Status) bool {
-		fast[peer] = status.Answer() == guard.Whole && !status.DiskHangs && !status.Last.Before(applied) && status.Disk < own/4
+		fast[peer] = status.Answer() == guard.Whole && !status.DiskHangs && !status.Last.Before(last) && status.Disk < own/4
 		if fast[peer] && c.Servers[peer] == guard.Full && name == "" {
 			name = c.servers[peer].Name
 		}
@@ -77,6 +124,19 @@ func (n *node) fasterServer() (name string) {
 		return ""
 	}
 	return name
+}
+
+// transferTo has Raft take no more entries, and ask the heir to stand once it has them all.
+func (n *node) transferTo(heir string) error {
+	return n.await(n.ctx, func() error {
+		return n.raft.LeadershipTransferToServer(raft.ServerID(heir), raft.ServerAddress(heir)).Error()
+	})
+}
+
+// askToStand does not wait for Raft. If the heir lacks an entry, it loses, and there is another election.
+func (n *node) askToStand(heir string) {
+	stand := &raft.TimeoutNowRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(n.store.name)}}
+	_ = transport{n}.TimeoutNow(raft.ServerID(heir), "", stand, new(raft.TimeoutNowResponse)) // the callers try again
 }
 
 // TimeoutNow asks the heir to stand for election at once.

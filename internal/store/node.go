@@ -59,6 +59,7 @@ type node struct {
 	skip        termSkip // set before started
 	failover    failover
 	notary      *notary
+	yields      atomic.Int64 // a duration: see warnOfSlowElection
 	otherDisks  otherDisks
 	limits      sync.Map // a *messageLimit for each *link.Link
 	uncommitted budget
@@ -132,6 +133,7 @@ func (n *node) run() error {
 	chores.Go(n.steward)
 	chores.Go(n.failover.run)
 	chores.Go(n.yieldWhenSlow)
+	chores.Go(n.yieldWhenBadlyPlaced)
 	chores.Go(n.awaitOverride)
 	n.watch()
 	n.raft.Shutdown().Error()

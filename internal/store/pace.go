@@ -111,7 +111,7 @@ func (o *otherDisks) inARow(hasLeader bool) time.Duration {
 
 // paceElections tells Raft how long a round may take. A leader's silence is noticed as soon as ever.
 func (n *node) paceElections(pace *electionPace, hasLeader bool, term uint64) {
-	round := pace.round(hasLeader, term, n.disk.took.usual(), n.otherDisks.inARow(hasLeader))
+	round := pace.round(hasLeader, term, max(n.disk.took.usual(), time.Duration(n.yields.Load())), n.otherDisks.inARow(hasLeader))
 	wait := silence
 	if _, leader := n.raft.LeaderWithID(); leader == "" && n.raft.State() == raft.Follower {
 		wait = pace.wait(round)

@@ -20,6 +20,17 @@ func (c *cluster) cut(name string, from ...string) {
 	}
 }
 
+// bar stops new connections from a node, or else those to it. The old ones stay.
+func (c *cluster) bar(name string, outward bool) {
+	for _, other := range c.everyone() {
+		if outward {
+			c.barred.Store([2]string{name, other}, true)
+		} else {
+			c.barred.Store([2]string{other, name}, true)
+		}
+	}
+}
+
 func (c *cluster) heal() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -80,7 +91,9 @@ func (c *cluster) proxy(listener net.Listener, name string) {
 		c.mu.Lock()
 		addr, pair := c.addrs[name], [2]string{nameAt(from.RemoteAddr()), name}
 		c.mu.Unlock()
-		if to, err := net.Dial("tcp", addr); err == nil {
+		if _, barred := c.barred.Load(pair); barred {
+			from.Close()
+		} else if to, err := net.Dial("tcp", addr); err == nil {
 			go forward(pair, to, from)
 			go forward(pair, from, to)
 		} else {

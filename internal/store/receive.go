@@ -48,6 +48,7 @@ type Appending struct {
 	Request *raft.AppendEntriesRequest
 	After   guard.Entry    // the leader's last command before the request's entries
 	Lacks   guard.Position // a committed entry that the leader has found missing, if any
+	Yields  time.Duration  // see [node.warnOfSlowElection]
 }
 
 // shown returns all that the request shows of the leader's log.
@@ -148,6 +149,7 @@ func (v service) follow(a Appending, reply *Reply[raft.AppendEntriesResponse]) e
 	term := n.raft.CurrentTerm()
 	if req.Term >= term {
 		n.heard.Store(new(time.Now()))
+		n.yields.Store(int64(a.Yields))
 	}
 	if isHeartbeat(req) && req.Term == term {
 		// Answered here, so that a slow disk does not cost the leader its lease.

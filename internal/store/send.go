@@ -193,7 +193,7 @@ func (t transport) announce(g *gate, peer int, header raft.RPCHeader, last guard
 // send passes a request to a follower, and takes the answer only if this log has all that the follower holds.
 func (g *gate) send(ctx context.Context, peer int, req *raft.AppendEntriesRequest) (Reply[raft.AppendEntriesResponse], error) {
 	forks := &g.node.forks
-	a := Appending{Request: req, After: forks.commandAtOrBefore(req.PrevLogEntry, req.Term), Lacks: forks.lacking()}
+	a := Appending{Request: req, After: forks.commandAtOrBefore(req.PrevLogEntry, req.Term), Lacks: forks.lacking(), Yields: time.Duration(g.node.yields.Load())}
 	reply, err := link.Call[Appended](ctx, g.council.servers[peer], "Append", a)
 	switch {
 	case err != nil:

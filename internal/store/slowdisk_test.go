@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -240,27 +241,88 @@ func TestALeaderHasNoHeirWhileItWouldStillWaitForASlowDisk(t *testing.T) {
 	}
 }
 
-// What is left of bug 347: it takes three slow syncs to be sure, and one more until Raft attends to the handover.
-func TestNoWriteFailsWhileALeaderWithAVerySlowDiskGivesWay(t *testing.T) {
+// Bug 347. The leader's second slow write never ends, and never gets old enough to count as hung.
+func TestALeaderWithAVerySlowDiskGivesWayInMidWrite(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1)
 	leader, followers := c.roles()
-	c.slowSyncsOf(1900*time.Millisecond, leader)
+	slow := c.node(leader).running().disk
+	c.stallSyncs(leader + "/" + logDir + "/")
+	go c.node(leader).Barrier(c.Context())
+	c.until("the leader is in a write", func() bool { return slow.appending.Load() != nil })
+	c.until("a server with a fast disk leads", func() bool {
+		slow.took.add(verySlowWrite)
+		slow.appending.Store(new(time.Now().Add(-verySlowWrite)))
+		for _, name := range followers { // however busy this machine is
+			c.node(name).running().disk.took.add(0)
+		}
+		return slices.Contains(followers, c.node(followers[0]).Leader())
+	})
+	c.write(followers[0], "after")
+}
+
+// Bug 347.
+func TestTheElectionOfAHandoverAllowsForTheLeadersDisk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	c.until("a follower would give a round long enough", func() bool {
+		leader, followers := c.roles()
+		old, heir := c.node(leader).running(), c.node(followers[0]).running()
+		old.disk.took.add(verySlowWrite)
+		old.disk.took.add(0)
+		old.warnOfSlowElection()
+		heir.paceElections(&electionPace{}, false, 1)
+		return heir.raft.ReloadableConfig().ElectionTimeout == patience
+	})
+}
+
+func TestOneVerySlowWriteCostsNoHandover(t *testing.T) {
+	var s storage
+	s.appending.Store(new(time.Now().Add(-patience)))
+	if s.crawls() {
+		t.Error("it gives way in the first slow write")
+	}
+	s.took.add(patience)
+	if s.appending.Store(new(time.Now().Add(time.Hour))); s.crawls() {
+		t.Error("it gives way in a quick write after a slow one")
+	}
+}
+
+// noWriteFails sends 20 writes through a server, five a second.
+func (c *cluster) noWriteFails(through string) error {
 	var writes sync.WaitGroup
 	var failed atomic.Int32
 	for i := range 20 {
 		writes.Go(func() {
-			if _, err := c.propose(followers[0], fmt.Sprint(i)); err != nil {
+			if _, err := c.propose(through, fmt.Sprint(i)); err != nil {
 				failed.Add(1)
 			}
 		})
 		time.Sleep(200 * time.Millisecond)
 	}
 	writes.Wait()
-	knownbug.Expect(t, knownbug.Bug{ID: "347", Failure: "writes failed", Sometimes: true}, func() error {
-		if failed.Load() > 0 {
-			return fmt.Errorf("%d of 20 writes failed", failed.Load())
-		}
-		return nil
-	})
+	if failed.Load() > 0 {
+		return fmt.Errorf("%d of 20 writes failed", failed.Load())
+	}
+	return nil
+}
+
+// What is left of bug 347. The server learns what became of its writes from its own log, after three more syncs.
+func TestNoWriteFailsWhileALeaderWithAVerySlowDiskGivesWay(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	leader, _ := c.roles()
+	c.slowSyncsOf(1900*time.Millisecond, leader)
+	knownbug.Expect(t, knownbug.Bug{ID: "347", Failure: "writes failed", Sometimes: true}, func() error { return c.noWriteFails(leader) })
+}
+
+// What is left of bug 347. With two reflectors down, the heir needs the vote of the slow server.
+func TestNoWriteFailsInAHandoverWhoseElectionNeedsTheSlowDisk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 3)
+	leader, followers := c.roles()
+	c.kill("r1")
+	c.kill("r2")
+	c.slowSyncsOf(time.Second, leader)
+	knownbug.Expect(t, knownbug.Bug{ID: "347", Failure: "writes failed", Sometimes: true}, func() error { return c.noWriteFails(followers[0]) })
 }

@@ -43,7 +43,7 @@ var (
 
 const (
 	// Protocol is what control servers speak to each other.
-	Protocol = "perch-store/5"
+	Protocol = "perch-store/6"
 	// retryEvery paces whatever has failed and is tried again.
 	retryEvery = 20 * time.Millisecond
 	// reopenEvery paces the attempts to use a disk that has failed.
@@ -229,6 +229,12 @@ func (s *Store) Unreached() (names []string) {
 		}
 	}
 	return names
+}
+
+// UnreachedWitnesses names the reflectors that count, and to which this server has no link now, even by a detour.
+func (s *Store) UnreachedWitnesses() []string {
+	c := s.convene(s.Roster())
+	return outOfReach(c.Witnesses, c.witnesses)
 }
 
 // Waiting says why this server is not a full member yet. If it is one but has no
