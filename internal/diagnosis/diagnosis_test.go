@@ -19,6 +19,9 @@ func codes(findings []api.Finding) string {
 }
 
 func TestHealth(t *testing.T) {
+	hang := func(c *Cluster, i int) { // bug 441
+		c.Controls[i].State, c.Controls[i].Waiting = api.Waiting, "its disk hangs: a write in /data has taken over 2s"
+	}
 	adrift := func(c *Cluster, n int) {
 		for c.Status.Leader = ""; n > 0; n-- {
 			c.Controls[n-1].State = api.Adrift
@@ -42,8 +45,11 @@ func TestHealth(t *testing.T) {
 		"a server waits, and two reflectors are down": {func(c *Cluster) {
 			c.Controls[2].State, c.Reflectors[1].State, c.Reflectors[2].State = api.Waiting, api.Down, api.Down
 		}, api.Failing, "too_few_reflectors control_waiting reflector_down reflector_down", ""},
-		"a reflector cannot write": {func(c *Cluster) { c.Status.TakeNoNotes = []string{"r3"} }, api.Degraded, "reflector_takes_no_notes", ""},
-		"no reflector can write":   {func(c *Cluster) { c.Status.TakeNoNotes = []string{"r1", "r2", "r3"} }, api.Failing, "reflector_takes_no_notes", ""},
+		"a disk hangs":                  {func(c *Cluster) { hang(c, 2) }, api.Degraded, "control_waiting", ""},
+		"two disks hang":                {func(c *Cluster) { hang(c, 0); hang(c, 2) }, api.Failing, "no_majority control_waiting control_waiting", ""},
+		"a disk hangs, and one is down": {func(c *Cluster) { hang(c, 0); c.Controls[2].State = api.Down }, api.Failing, "no_majority control_waiting control_down", ""},
+		"a reflector cannot write":      {func(c *Cluster) { c.Status.TakeNoNotes = []string{"r3"} }, api.Degraded, "reflector_takes_no_notes", ""},
+		"no reflector can write":        {func(c *Cluster) { c.Status.TakeNoNotes = []string{"r1", "r2", "r3"} }, api.Failing, "reflector_takes_no_notes", ""},
 		"a server is down, and two reflectors cannot write": {func(c *Cluster) { c.Controls[2].State, c.Status.TakeNoNotes = api.Down, []string{"r1", "r2"} },
 			api.Failing, "reflector_takes_no_notes control_down", ""},
 		"two followers apart": {func(c *Cluster) { c.Controls[0].Unreached, c.Controls[2].Unreached = []string{"c3"}, []string{"c1"} },

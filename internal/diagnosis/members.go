@@ -3,6 +3,7 @@ package diagnosis
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
@@ -24,8 +25,20 @@ func (c Cluster) ifGone(name, role string) string {
 	return fmt.Sprintf(" If it is gone for good: 'perch member remove %s', then 'perch invite %s'.", name, role)
 }
 
+// diskHangs begins the reason that a control server gives for waiting, if that is why.
+const diskHangs = "its disk hangs"
+
+func (c Cluster) controlsWithHungDisks() (names []string) {
+	for _, s := range c.Controls {
+		if s.State == api.Waiting && strings.HasPrefix(s.Waiting, diskHangs) {
+			names = append(names, s.Name)
+		}
+	}
+	return names
+}
+
 func (r *report) majority(c Cluster) {
-	down, waiting := c.controlsIn(api.Down), c.controlsIn(api.Waiting)
+	down, waiting, hung := c.controlsIn(api.Down), c.controlsIn(api.Waiting), c.controlsWithHungDisks()
 	switch running := len(c.Controls) - len(down); {
 	case running < c.majority():
 		whom := list(down)
@@ -35,6 +48,10 @@ func (r *report) majority(c Cluster) {
 		r.failure("no_majority",
 			fmt.Sprintf("no majority: %s reaches only %d of %d control servers, so writes are refused", c.Status.Server, running, len(c.Controls)),
 			fmt.Sprintf("Bring back %s. %s Only if that cannot be, see 'perch restore --help'.", whom, stillForwarding), down...)
+	case running-len(hung) < c.majority(): // they still answer the leader, which therefore stays
+		r.failure("no_majority",
+			fmt.Sprintf("no majority: only %d of %d control servers run and can write to their disks, so no write is saved", running-len(hung), len(c.Controls)),
+			fmt.Sprintf("See to the disk of %s, and bring back any server that is down. %s", list(hung), stillForwarding), append(hung, down...)...)
 	case c.Status.Leader != "" || len(c.controlsIn(api.Current, api.Behind)) >= c.majority():
 	case len(waiting) > 0:
 		r.failure("no_leader", "there is no leader, so writes are refused",

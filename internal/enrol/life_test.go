@@ -243,3 +243,24 @@ func TestAJoinThatFindsNoRoomSpendsNothing(t *testing.T) {
 	s.run("perch member remove reflector-7")
 	s.run(join(token, 8, "with-another-key"))
 }
+
+// Bug 442.
+func TestAReflectorThatJoinedSinceTheBackupJoinsAgainAfterARestore(t *testing.T) {
+	s := newSite(t)
+	s.found("")
+	s.join("reflector-1", 5, "")
+	s.awaitReflectors("control-1")
+	s.run("perch backup backup")
+	s.join("reflector-2", 6, "")
+	s.run("perch status --wait 30s")
+	s.stop("control-1")
+	s.start("control-2", s.run("perch restore backup --name control-2 --node-dir control-2 --data-dir control-2-data --address IP.2"), "")
+	s.run("perch status --wait 30s")
+
+	token := s.run("perch invite reflector --name reflector-2")
+	s.stop("reflector-2")
+	must(0, os.Remove(filepath.Join(s.dir, "reflector-2", "cert.pem")))
+	s.fails("perch join "+token+" --node-dir stranger --address IP.6", "never used twice")
+	s.start("reflector-2", s.run("perch join "+token+" --node-dir reflector-2 --address IP.6"), "")
+	s.run("perch status --wait 30s")
+}

@@ -3,6 +3,7 @@ package enrol
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/backup"
 	"github.com/kestrel-mobile/perch/internal/guard"
+	"github.com/kestrel-mobile/perch/internal/intent"
 	"github.com/kestrel-mobile/perch/internal/link"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
@@ -87,6 +89,7 @@ func Restore(ctx context.Context, c *backup.Contents, o Restoration) (Restored, 
 	if err != nil {
 		return Restored{}, err
 	}
+	keys := keysOf(ctx, dialer, members.Reflectors)
 	noted, silent := notedBy(ctx, dialer, last.Reflectors) // before the tokens, so that no revocation falls between
 	if silent = staying(silent, members); len(silent) > 0 {
 		return Restored{}, fmt.Errorf("some reflectors have stopped answering (%s). Nothing was changed: try again", silent)
@@ -98,6 +101,9 @@ func Restore(ctx context.Context, c *backup.Contents, o Restoration) (Restored, 
 
 	c.State.BeginEpoch(route.Epoch(epoch))
 	c.State.SkipHosts(o.HostsSince)
+	for name, key := range keys {
+		c.State.TieKey(string(pki.Reflector), name, key)
+	}
 	made := Restored{Epoch: route.Epoch(epoch), Backup: c.BackupInfo}
 	made.KeptTokens, made.RevokedTokens = c.State.EndTokens(keep, time.Now())
 	if doubt != nil {
@@ -160,6 +166,18 @@ func lastRoster(ctx context.Context, dialer session.Dialer, c *backup.Contents, 
 		}
 		return newest, nil
 	}
+}
+
+// keysOf returns the hash of the key of each reflector that answers. By that, one that loses its certificate can join again.
+func keysOf(ctx context.Context, dialer session.Dialer, reflectors roster.Members) map[string]intent.Hash {
+	keys := map[string]intent.Hash{}
+	for _, m := range reflectors {
+		if conn, err := dialer.Dial(ctx, m, pki.Reflector, witness.Protocol); err == nil {
+			keys[m.Name] = sha256.Sum256(session.PeerCertificate(conn).RawSubjectPublicKeyInfo)
+			conn.Close()
+		}
+	}
+	return keys
 }
 
 func hostsOf(c *backup.Contents) (hosts []netip.AddrPort) {

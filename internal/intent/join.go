@@ -35,6 +35,13 @@ func (s *State) Joined(role, name string, key Hash) bool {
 	return s.nodeKeys[nameOf(role, name)] == key
 }
 
+// TieKey ties a name to a key, as a join does, unless it has one. It is for a restore, which keeps reflectors whose joins the backup lacks.
+func (s *State) TieKey(role, name string, key Hash) {
+	if node := nameOf(role, name); s.nodeKeys[node] == (Hash{}) {
+		s.nodeKeys[node] = key
+	}
+}
+
 // join returns a host's registration, or nil for any other node.
 func (s *State) join(j Join, shareBits uint8) (*api.Registration, *api.Problem) {
 	invitation := s.author.Token

@@ -5,6 +5,7 @@ package session
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"net"
 	"net/netip"
@@ -103,6 +104,11 @@ func (d Dialer) Dial(ctx context.Context, to roster.Member, role pki.Role, proto
 func Peer(conn net.Conn) pki.Identity {
 	id, _ := pki.IdentityOf(conn.(*tls.Conn).ConnectionState().PeerCertificates[0]) // checked in the handshake
 	return id
+}
+
+// PeerCertificate returns the certificate by which Peer knows the other end.
+func PeerCertificate(conn net.Conn) *x509.Certificate {
+	return conn.(*tls.Conn).ConnectionState().PeerCertificates[0]
 }
 
 func tlsConfig(creds *pki.Credentials, protocols []string, admit func(peer pki.Identity, protocol string) error) *tls.Config {
