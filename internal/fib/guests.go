@@ -63,6 +63,7 @@ func (t *Table) dismiss(h route.HostID) {
 }
 
 // withGuests adds the guests to a list by id. A kernel knows a host by its IP alone, so each may be there once.
+// One that is not known to have been up is left out: its machine may still send for the stopped VMs of a host that was removed there.
 func (t *Table) withGuests(all []Neighbour) []Neighbour {
 	if len(t.guests) == 0 {
 		return all
@@ -72,7 +73,7 @@ func (t *Table) withGuests(all []Neighbour) []Neighbour {
 		taken[h.Addr.Addr()] = true
 	}
 	for _, addr := range slices.SortedFunc(maps.Keys(t.guests), netip.AddrPort.Compare) {
-		if ip, id := addr.Addr(), t.guests[addr]; ip.Is4() && !taken[ip] {
+		if ip, id := addr.Addr(), t.guests[addr]; ip.Is4() && !taken[ip] && t.hasStarted(id) {
 			taken[ip] = true
 			all = reach(all, int(id))
 			all[id].Addr = ip

@@ -45,6 +45,7 @@ func (t *Table) HearUp(m *wire.HostsUp) {
 	if part := t.saidUp[m.Offset:][:len(m.Part)]; !bytes.Equal(part, m.Part) {
 		copy(part, m.Part)
 		t.started.AddAll(t.saidUp)
+		t.NoteListed(t.saidUp)
 		t.changes.hosts()
 	}
 }

@@ -1,11 +1,9 @@
 package fib
 
 import (
-	"fmt"
 	"net/netip"
 	"testing"
 
-	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
@@ -63,17 +61,25 @@ func TestAMachineThatJoinsAfreshWithTheRightPortIsNotChecked(t *testing.T) {
 	}
 }
 
-// Bug 234. A headless host takes whatever such a host sends, which may be the old kernel of a machine that has joined afresh.
-func TestAHostIsIntroducedOnlyOnceItHasBeenUp(t *testing.T) {
-	table := New(1, 0)
-	table.Apply(&wire.Update{To: 5, Snapshot: true, Hosts: []route.Host{{ID: 2, Seq: 5, Addr: netip.MustParseAddrPort("192.0.2.9:4790")}}})
-	table.SetUp(route.HostSet{1 << 1})
-	knownbug.Expect(t, knownbug.Bug{ID: "234", Failure: "is introduced"}, func() error {
-		if hosts := table.JoinedAfter(4); len(hosts) != 0 {
-			return fmt.Errorf("before it has been up, %v is introduced", hosts)
+// Bug 234. A kernel takes whatever a guest sends, which may be the old kernel of a machine that has joined afresh.
+func TestAKernelTakesAnIntroducedHostOnlyOnceItHasBeenUp(t *testing.T) {
+	helper, headless := New(1, 0), New(2, 0)
+	headless.Apply(&wire.Update{To: 4, Snapshot: true})
+	helper.Apply(&wire.Update{To: 5, Snapshot: true, Hosts: []route.Host{{ID: 3, Seq: 5, Addr: netip.MustParseAddrPort("192.0.2.9:4790")}}})
+	for _, step := range []struct {
+		when  string
+		up    byte
+		heard bool
+	}{{"before it has been up", 0b0010, false}, {"once it is up", 0b1010, true}, {"when it is headless", 0b0010, true}} {
+		helper.SetUp(route.HostSet{step.up})
+		headless.Welcome(helper.JoinedAfter(headless.Cursor()))
+		for _, part := range helper.TellUp(headless.UpDigest()) {
+			headless.HearUp(part.(*wire.HostsUp))
 		}
-		return nil
-	})
+		if all := headless.Neighbours(); (len(all) > 3 && all[3].Addr.IsValid()) != step.heard {
+			t.Errorf("%s, the kernel's hosts are %+v", step.when, all)
+		}
+	}
 }
 
 // Bug 322. The table was cut off while host 2 was removed, its machine joined afresh, and a restore brought host 2 back.
@@ -84,10 +90,7 @@ func TestAHostThatMissedARemovalLocksThatMachineOutAfterARestore(t *testing.T) {
 	seq, _ := route.Epoch(1).Start()
 	table.Apply(&wire.Update{To: seq, Snapshot: true, Hosts: hosts})
 	table.SetUp(route.HostSet{0b010})
-	knownbug.Expect(t, knownbug.Bug{ID: "322", Failure: "is heard"}, func() error {
-		if !table.MayBeLockedOut(2) {
-			return fmt.Errorf("the machine at %v is heard", hosts[0].Addr)
-		}
-		return nil
-	})
+	if !table.MayBeLockedOut(2) {
+		t.Errorf("the machine at %v is heard", hosts[0].Addr)
+	}
 }

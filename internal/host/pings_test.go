@@ -99,3 +99,44 @@ func TestAHostThatJoinedSinceTheBackupDoesNotPassForTheOneAtItsAddress(t *testin
 	a.table.SetUp(route.HostSet{0b1000})
 	expect(true, "once host 2 itself has been up")
 }
+
+// Bug 322. This host last heard that hosts 2 and 3 were up. After the restore a report lists only host 3, which then dies.
+func TestAfterARestoreOnlyHostsThatAReportHasListedAreHeardWhileDown(t *testing.T) {
+	authority, _ := pki.NewAuthority()
+	restored, _ := route.Epoch(1).Start()
+	believed := route.HostSet{0b1110}
+	for _, away := range []string{"cut off", "stopped", "stopped, and slow to read its kernel", "stopped after the restore"} {
+		a := readyAgent(t, authority, pki.Host, 4)
+		if away != "cut off" {
+			a.table = fib.New(4, 0)
+			a.speaker = speaker.New(4, a.table, a.speaker.Roster())
+			held := route.Checkpoint{Seq: 4}
+			if away == "stopped after the restore" {
+				held.Seq = restored
+			}
+			a.speaker.RecallHistory(route.Lineage{Checkpoint: held})
+		}
+		take := func(m wire.Message) {
+			if err := a.speaker.Receive(1, m, 0); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if away != "stopped, and slow to read its kernel" {
+			a.speaker.Assume(believed, nil)
+		}
+		a.speaker.Connect(1, nowhere{}, 0)
+		take(&wire.Update{To: restored, Snapshot: true, Hosts: []route.Host{{ID: 2, Seq: 2, Addr: tunnelOf(2)}, {ID: 3, Seq: 3, Addr: tunnelOf(3)}}})
+		a.speaker.Assume(believed, nil)
+		expect := func(h route.HostID, want bool, when string) {
+			t.Helper()
+			if standIn, kernel := !a.table.MayBeLockedOut(h), !a.table.Neighbours()[h].Unstarted; standIn != want || kernel != want {
+				t.Errorf("%s: %s, a stand-in takes host %d's packets: %v; a kernel: %v", away, when, h, standIn, kernel)
+			}
+		}
+		expect(3, true, "before any report")
+		take(&wire.Verdicts{Sound: true, Informed: true, Up: route.HostSet{0b1010}})
+		take(&wire.Verdicts{Sound: true, Informed: true, Complete: true, Up: route.HostSet{0b0010}})
+		expect(2, away == "stopped after the restore", "once it is known to be down")
+		expect(3, true, "once it is known to be down")
+	}
+}

@@ -20,7 +20,10 @@ func (s *Speaker) History() route.Lineage { return s.history.Lineage }
 
 // RecallHistory has a new agent hold what the last one did. A seq alone would not tell it
 // from a history that has gone back and grown again, and is no proof to show the servers.
-func (s *Speaker) RecallHistory(held route.Lineage) { s.history.Lineage = held }
+func (s *Speaker) RecallHistory(held route.Lineage) {
+	s.history.Lineage = held
+	s.table.Recall(held.Seq)
+}
 
 // caughtUp reports whether the table is past all that the host can have known before it started.
 // To be past what it recalls shows that, but not that the table is current. So the host first tries for a

@@ -190,6 +190,6 @@ func has(sorted []route.Seq, seq route.Seq) bool {
 // Assume tells a host that has just started which others it took to be up before, and which headless.
 func (s *Speaker) Assume(up, headless route.HostSet) {
 	s.belief.Assume(up, headless)
-	s.table.SetUp(s.belief.Up())
+	s.table.AssumeUp(s.belief.Up())
 	s.table.SetHeadless(s.belief.Headless())
 }

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"net"
 	"net/netip"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -85,7 +86,7 @@ func TestAHeadlessHostHearsAVMThatMovedToAHostThatHasComeBack(t *testing.T) {
 	inbox.sees("a packet of a VM that had stayed", sendFrom(native))
 }
 
-// A lab cannot grow, so a control server's machine is registered as the new host, and sends for it.
+// A lab cannot grow, so a control server's machine joins as the new host, runs a stand-in, and sends as a kernel would.
 func TestAHeadlessHostsKernelTakesPacketsFromAHostThatJoinedLater(t *testing.T) {
 	w := newWorld(t, 4)
 	listener := w.start("blue/listener", "host-2")
@@ -112,8 +113,15 @@ func TestAHeadlessHostsKernelTakesPacketsFromAHostThatJoinedLater(t *testing.T) 
 	}
 	w.reachNone(tags{"a packet of a machine that has not joined": sendFrom("control-1", newTag())}, inbox)
 
-	_, err := w.client.Do(t.Context(), api.Op{Verb: api.PutHost, Host: "late", ID: 50, Address: netip.AddrPortFrom(w.ip("control-1"), tunnelPort).String()})
-	w.must(err)
+	dir := t.TempDir()
+	invitation := strings.TrimSpace(regexp.MustCompile(`(?m)^\S{40,}$`).FindString(w.says(0, "invite host --name late")))
+	w.run("control-1", "%s/perch join %s --node-dir %s/node --address %s", bin, invitation, dir, w.ip("control-1"))
+	time.Sleep(convergence)                                                                                      // for the introduction
+	w.reachNone(tags{"a packet of a machine whose agent has never run": sendFrom("control-1", newTag())}, inbox) // bug 234
+
+	agent := w.lab.Command(t.Context(), "control-1", bin+"/perch-host", "--node-dir", dir+"/node", "--run-dir", dir+"/run", "--dataplane", "udp")
+	w.must(agent.Start())
+	t.Cleanup(func() { agent.Wait() }) // the test's context has ended by then
 	tag := newTag()
 	w.within(patience, "the new host's packet came", func() bool { return inbox.count(sendFrom("control-1", tag)) > 0 })
 	w.reachNone(tags{"a stranger's packet": sendFrom("control-2", newTag())}, inbox)
