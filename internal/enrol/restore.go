@@ -99,7 +99,7 @@ func Restore(ctx context.Context, c *backup.Contents, o Restoration) (Restored, 
 		return Restored{}, err
 	}
 
-	c.State.BeginEpoch(route.Epoch(epoch))
+	c.State.BeginRestoredEpoch(route.Epoch(epoch))
 	c.State.SkipHosts(o.HostsSince)
 	for name, key := range keys {
 		c.State.TieKey(string(pki.Reflector), name, key)

@@ -14,10 +14,26 @@ func (s *State) Epoch() route.Epoch { return s.Seq().Epoch() }
 // over whatever the hosts have. With no history left, they all take a snapshot.
 // It does nothing unless the epoch is a later one.
 func (s *State) BeginEpoch(epoch route.Epoch) {
+	if epoch > s.Epoch() {
+		seq, _ := epoch.Start()
+		s.beginEpochAt(seq)
+	}
+}
+
+// BeginRestoredEpoch is BeginEpoch for a restore. An override that no reflector has seen may have
+// begun the same epoch, so this passes over the seqs and ids with which that would have started.
+func (s *State) BeginRestoredEpoch(epoch route.Epoch) {
 	if epoch <= s.Epoch() {
 		return
 	}
-	seq, _ := epoch.Start()
+	seq, tenant := epoch.RestoredStart()
+	s.beginEpochAt(seq)
+	s.tenantIDs.note(tenant)
+	s.SkipHosts(route.LostHosts)
+}
+
+func (s *State) beginEpochAt(seq route.Seq) {
+	epoch := seq.Epoch()
 	s.tenantIDs.used = nil
 	s.SkipHosts(route.LostHosts * uint32(epoch-s.Epoch()))
 	s.branches = route.Branches{{ID: s.branchOfEpoch(epoch), After: seq - 1}}

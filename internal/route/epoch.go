@@ -20,5 +20,12 @@ func (s Seq) Epoch() Epoch { return Epoch(s / seqsPerEpoch) }
 // Start returns what the epoch's first seq and first tenant id come after.
 func (e Epoch) Start() (Seq, TenantID) { return Seq(e) * seqsPerEpoch, TenantID(e) * tenantsPerEpoch }
 
+// RestoredStart is Start for an epoch that a restore begins. It is far into the epoch, past what an override
+// would have issued there: 14 years of seqs, and an eighth more of the tenant ids than the three quarters in which its count can jump.
+func (e Epoch) RestoredStart() (Seq, TenantID) {
+	seq, tenant := e.Start()
+	return seq + seqsPerEpoch/2, tenant + tenantsPerEpoch/8*7
+}
+
 // LastTenant returns the highest tenant id that the epoch may issue.
 func (e Epoch) LastTenant() TenantID { return TenantID(e+1)*tenantsPerEpoch - 1 }
