@@ -97,10 +97,15 @@ func (f *fleet) standing(h route.HostID, due route.Seq) (string, wire.HostReport
 }
 
 // strayHosts returns the addresses of the hosts that may know none of today's control servers.
-func (s *server) strayHosts() (hosts []netip.AddrPort) {
+func (s *server) strayHosts() []netip.AddrPort {
 	if members, _ := s.cfg.Node.Roster(); len(members.RemovedControls) == 0 {
 		return nil
 	}
+	return s.unheardHosts()
+}
+
+// unheardHosts returns the addresses of the hosts that no reflector reports to this server.
+func (s *server) unheardHosts() (hosts []netip.AddrPort) {
 	registered := s.registrations()
 	s.fleet.mu.Lock()
 	defer s.fleet.mu.Unlock()

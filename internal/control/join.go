@@ -52,6 +52,10 @@ func (s *server) join(ctx context.Context, in *joinRequest) (*found[api.Joined],
 	if problem := s.vet(a); problem != nil {
 		return nil, failure(problem)
 	}
+	if a.role == pki.Reflector && s.stopIfReplaced(ctx) { // its notes would confirm writes that are then lost
+		return nil, failure(intent.Refusal(http.StatusServiceUnavailable, api.CodeNoMajority,
+			"a host shows that this control server has been replaced, as by a restore: ask one of the new servers for an invitation"))
+	}
 	members, problem := s.enrol(ctx, &a)
 	if problem != nil {
 		return nil, failure(problem)

@@ -190,6 +190,7 @@ func Run(ctx context.Context, cfg Config) error {
 		go renew.AnswerPolls(polls, cfg.Node)
 		go every(ctx, renew.CallEvery, func() { renew.Call(polls, cfg.Node, s.strayHosts()) })
 	}
+	go every(ctx, renew.CallEvery, func() { s.stopIfReplaced(ctx) })
 	go renew.Serve(ctx, endpoint, pki.Reflector, s.renew)
 	err = s.serve(ctx, clients, endpoint.Listener(wire.ControlProtocol, pki.Reflector))
 	stop()

@@ -253,6 +253,27 @@ func TestAJoiningReflectorShutsOutTheOldServersToo(t *testing.T) {
 	s.awaitReflectors("control-2")
 }
 
+// Bug 353. The old server is cut off from the reflectors and the new server, but not from the hosts.
+func TestOldServersThatReachAHostOfTheRestoreTakeNoNewReflector(t *testing.T) {
+	token := ""
+	s := newFirstStart(t, func(s *site) {
+		token = s.run("perch invite reflector --name reflector-3")
+		old := s.daemons["control-1"].Process
+		old.Signal(syscall.SIGSTOP)
+		must(syscall.Wait4(old.Pid, nil, syscall.WUNTRACED, nil))
+	})
+	must(0, s.begin(t.Context(), "", nil))
+	s.eventually("a host knows of the restore", func() bool { return strings.Contains(s.read("host-1/roster.json"), "control-2") })
+	for _, name := range []string{"reflector-1", "reflector-2", "host-2", "host-3"} {
+		s.stop(name)
+	}
+	s.daemons["control-1"].Process.Signal(syscall.SIGCONT)
+	if _, err := s.try("perch join " + token + " --node-dir reflector-3 --address IP.7"); err == nil {
+		t.Error("a reflector has joined a server from before the restore")
+	}
+	s.logs("control-1", "control-1 was removed")
+}
+
 // What is left of bug 353.
 func TestOldServersConfirmNothingWithAReflectorThatTheRestoreNeverKnew(t *testing.T) {
 	s := newFirstStart(t, func(s *site) {

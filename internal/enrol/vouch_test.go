@@ -1,7 +1,9 @@
 package enrol_test
 
 import (
+	"encoding/json"
 	"errors"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -13,6 +15,8 @@ import (
 	"github.com/kestrel-mobile/perch/internal/link"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/renew"
+	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/session"
 	"github.com/kestrel-mobile/perch/internal/witness"
 )
@@ -121,10 +125,12 @@ func TestReflectorsThatWentBackReviveNoToken(t *testing.T) {
 		name              string
 		olderThanBackup   bool
 		hostRuns, isFixed bool
+		hostBoots         bool
 	}{
-		{"to before the backup", true, false, true},
-		{"to after it, and a host knows", false, true, true},
-		{"to after it, and nobody knows", false, false, false},
+		{"to before the backup", true, false, true, false},
+		{"to after it, and a host knows", false, true, true, false},
+		{"to after it, and a host that has booted knows", false, true, true, true},
+		{"to after it, and nobody knows", false, false, false, false},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			s := newSite(t)
@@ -151,11 +157,31 @@ func TestReflectorsThatWentBackReviveNoToken(t *testing.T) {
 			}
 			s.run("perch token revoke leaked")
 			s.run("perch vm start blue/web host-1 --wait") // so the host has a later checkpoint
+			if c.hostBoots {
+				s.run("perch backup later")
+				edition := must(backup.Open(filepath.Join(s.dir, "later"))).State.Lineage().Edition()
+				s.eventually("the host has saved that checkpoint", func() bool {
+					var saved route.Checkpoint
+					text, _ := os.ReadFile(filepath.Join(s.dir, "host-1", node.EditsFile))
+					return json.Unmarshal(text, &saved) == nil && saved.Edition() >= edition
+				})
+			}
 
 			s.stop("control-1")
 			s.stop("reflector-1")
 			if !c.hostRuns {
 				s.stop("host-1")
+			}
+			if c.hostBoots {
+				s.stop("host-1")
+				must(0, os.RemoveAll(filepath.Join(s.dir, "host-1-run")))
+				s.again("host-1")
+				server := must(node.Open(filepath.Join(s.dir, "control-1"), pki.Control))
+				address := must(backup.Open(filepath.Join(s.dir, "backup"))).State.Registrations()[0].Address
+				s.eventually("the host answers polls", func() bool {
+					_, answers := renew.PollHosts(t.Context(), []netip.AddrPort{address}, 0, server.ProbeKey, server.Credentials)
+					return answers
+				})
 			}
 			putBack()
 			s.start("reflector-1", s.advice["reflector-1"], "")

@@ -42,6 +42,7 @@ type agent struct {
 	adrift  chan int            // wakes seekRoster, with the size of the fleet
 	poll    chan struct{}       // wakes pollRoster
 	called  chan netip.AddrPort // and has it ask that server too
+	edits   savedEdits
 
 	mu        sync.Mutex
 	table     *fib.Table
@@ -74,6 +75,7 @@ func Run(ctx context.Context, config Config) error {
 	if held := a.speaker.History(); held.Step() != 0 {
 		a.Logger.Info("an earlier agent has run since the boot, and this one takes nothing older than what that held", "seq", held.Seq, "run-dir", config.RunDir)
 	}
+	a.edits.load(config.Node.Path)
 	a.pinger = speaker.NewPinger(a.table, rand.Uint64, a.credential) // which is ChaCha8, and cannot be predicted
 	if config.Timeline > 0 {
 		a.timeline.ring = make([]event, config.Timeline)
@@ -95,6 +97,7 @@ func Run(ctx context.Context, config Config) error {
 	tasks.Go(func() { a.dial(ctx, dialer) })
 	tasks.Go(func() { a.seekRoster(ctx, dialer) })
 	tasks.Go(func() { a.pollRoster(ctx) })
+	go a.saveEdits(ctx)
 	ticks := time.Tick(liveness.Keepalive)
 	for n := id.ID; ; n++ { // from the id, so that the agents of a lab do not all tidy at once
 		select {

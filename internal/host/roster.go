@@ -44,10 +44,8 @@ func (a *agent) takeCall(conn *net.UDPConn, datagram []byte, from netip.AddrPort
 		return true
 	}
 	if known, ok := renew.ReadEditsPoll(datagram, a.Node.ProbeKey); ok {
-		a.mu.Lock()
-		held := a.speaker.History().Checkpoint
-		a.mu.Unlock()
-		renew.AnswerEditsPoll(conn, known, held, from)
+		renew.AnswerEditsPoll(conn, known, a.heldCheckpoint(), from)
+		renew.AnswerEditsPoll(conn, known, a.edits.get(), from)
 		return true
 	}
 	version, ok := renew.ReadCall(datagram, a.Node)

@@ -45,3 +45,22 @@ func TestANewEpochOutranksWhatWasLost(t *testing.T) {
 		t.Errorf("a key of the old epoch got %v", err)
 	}
 }
+
+// Bug 327. The override's first tenant id jumps as far as it can.
+func TestARestoredEpochBeginsPastAnOverridesOfTheSameNumber(t *testing.T) {
+	for _, jumps := range []bool{false, true} {
+		overridden, restored := New(), New()
+		overridden.tenantIDs.mustJump, restored.tenantIDs.mustJump = jumps, jumps
+		overridden.BeginEpoch(1)
+		restored.BeginRestoredEpoch(1)
+		restored = must(Restore(bytes.NewReader(written(restored.Snapshot()))))
+		latest := instant(route.Epoch(0).LastTenant()/2-1) * jumpTick
+		lost, _ := overridden.tenantIDs.issue(1, latest)
+		next, _ := restored.tenantIDs.issue(1, latest)
+		const many = 1000
+		if next <= lost+many || restored.Seq() <= overridden.Seq()+1<<36 || restored.hostIDs.next() <= overridden.hostIDs.next()+many || restored.Epoch() != 1 {
+			t.Errorf("an override issues tenant %d, seq %d and host %d; a restore %d, %d and %d",
+				lost, overridden.Seq(), overridden.hostIDs.next(), next, restored.Seq(), restored.hostIDs.next())
+		}
+	}
+}

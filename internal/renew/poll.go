@@ -91,7 +91,12 @@ func AnswerPoll(conn *net.UDPConn, dir *node.Dir, datagram []byte, from netip.Ad
 
 // PollHosts is Poll for a restore, which has only hosts left to ask. They are given by their registered addresses.
 func PollHosts(ctx context.Context, hosts []netip.AddrPort, known uint64, key []byte, self *pki.Credentials) (newer roster.Roster, found bool) {
-	return poll(ctx, netip.Addr{}, known, self, func(conn *net.UDPConn) { sendToHosts(conn, signedVersion(pollMagic, known, key), hosts) })
+	return PollHostsFrom(ctx, netip.Addr{}, hosts, known, key, self)
+}
+
+// PollHostsFrom is PollHosts with a source address, unless that is zero.
+func PollHostsFrom(ctx context.Context, from netip.Addr, hosts []netip.AddrPort, known uint64, key []byte, self *pki.Credentials) (newer roster.Roster, found bool) {
+	return poll(ctx, from, known, self, func(conn *net.UDPConn) { sendToHosts(conn, signedVersion(pollMagic, known, key), hosts) })
 }
 
 // Poll asks every control server that a host knows, and any callers, for a newer roster, and returns
