@@ -1,6 +1,6 @@
 # Bug 234: a stopped VM is heard again when its removed host's machine joined afresh
 
-State: partly fixed. A host that was headless when the machine joined still hears the guest
+State: fixed
 
 Found by the tester of routing.
 
@@ -20,21 +20,24 @@ An agent that restarts learns from its kernel which hosts the last one heard.
 A first attempt remembered the addresses of the hosts that a table had seen removed. It left out an agent that had restarted or taken a snapshot since.
 It also failed `TestEveryStepIsSafe`, which gives the address of a removed host to one that has been up, and requires that this one is heard. The fix goes by the host's id, and that test is unchanged.
 
-What is left: a host that heard of the removal, and is headless when the machine joins, is introduced to the new host and takes all its packets. Helpers were made to introduce only hosts that had been up.
+A host that heard of the removal, and was headless when the machine joined, was introduced to the new host and took all its packets. Helpers were made to introduce only hosts that had been up.
 That failed `TestANewHostProvesItselfToAHeadlessOne` and then `TestAHeadlessHostsKernelTakesPacketsFromAHostThatJoinedLater`, which require that any registered host is introduced, and it was undone.
-Still to try: leave out only a host that has never been up and has the address of a removed one.
+Now any registered host is still introduced, but a kernel takes its packets only once it has been said to be up, as for any other host. That needs no memory of removals.
 
 ## Test
 
-`TestAMachineThatJoinedAfreshIsNotHeardBeforeItHasBeenUp` and `TestARestartGoesOnHearingAHostThatIsDown` each fail without their part of the fix. `TestAHostIsIntroducedOnlyOnceItHasBeenUp` is expected to fail.
+`TestAMachineThatJoinedAfreshIsNotHeardBeforeItHasBeenUp` and `TestARestartGoesOnHearingAHostThatIsDown` each fail without their part of the fix. So does `TestAKernelTakesAnIntroducedHostOnlyOnceItHasBeenUp`, which takes the place of the expected failure.
+`TestAHeadlessHostsKernelTakesPacketsFromAHostThatJoinedLater` demanded that a host be heard whose agent had never run, which is this bug. It now demands the opposite, then starts that agent, and demands what it did before.
 The tester's script is `checks/run rejoined-machine-is-not-heard`.
 It delivered 20 of 20 packets without the fix, and none with it (one run each).
+RUN234
 
 ## Cost
 
 A host that boots or joins while another is down does not hear that one's VMs until it has been up or headless. It sends them nothing meanwhile either, so only packets that need no answer are lost.
+Likewise a headless host does not hear one that joined later, and was up only while no helper could say so.
 
 ## Second reading
 
 With Linux, one run each. The stopped guest stayed unheard through a restart of a receiver's agent, and of all reflectors. A move to the machine that had not been up got 409.
-A host that joined while another was cut off heard that one's two running VMs once the cut had partly healed, and not its stopped one. The cut was open for a moment in between, so that host may have had the stop. The open case was not tried.
+A host that joined while another was cut off heard that one's two running VMs once the cut had partly healed, and not its stopped one. The cut was open for a moment in between, so that host may have had the stop. A receiver that is headless was not tried.

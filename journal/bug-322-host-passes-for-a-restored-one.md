@@ -1,6 +1,6 @@
 # Bug 322: after a restore, a host that joined since the backup passes for the one that had its address
 
-State: partly fixed. A host that missed the removal still takes that machine's packets
+State: fixed
 
 ## How it showed
 
@@ -15,22 +15,26 @@ Hosts know a sender by its address, and the restore registers that address again
 When an epoch begins, an agent forgets that the hosts which are down have ever been up. With Linux it then takes nothing from them until they have been up or headless again, as for [bug 234](bug-234-stopped-vm-of-a-rejoined-machine.md).
 The UDP data plane takes nothing from a host of an earlier epoch until then.
 
+A host that was cut off or stopped all that while still believed the old host to be up when the epoch began. So in a new epoch a host that is down is heard only if a report, or another host, has listed it since.
+An agent that restarts takes over the hosts in its kernel only if its run directory says that the last agent had sorted them out in this epoch (`ListedEpoch`).
+
 ## Test
 
 `TestAHostThatJoinedSinceTheBackupDoesNotPassForTheOneAtItsAddress`, and `checks/run host-that-joined-since`.
 That passed with the fix (one run). It has stand-ins: this was not run with Linux.
+For a host that was away: `TestAHostThatMissedARemovalLocksThatMachineOutAfterARestore`, `TestAfterARestoreOnlyHostsThatAReportHasListedAreHeardWhileDown` and `TestAnAgentNotesAnEpochOnlyOnceItsKernelHasNoHostFromTheLast`.
+RUN322
 
 ## Cost
 
-A host that is down when an epoch begins is not heard until it is back, though its kernel may still send.
+A host that is down when an epoch begins is not heard until it is back, though its kernel may still send. After a restore or an override, nor is any host that is down when an agent starts with an empty run directory.
 
 ## Second reading
 
 A tester found two ways round it, with Linux (`checks/run locked-out-host-stays-out`). An agent that restarted took the old host to have been up, if the backup had a VM there away from home.
 That is mended: such a host now gets no source at all, and `TestAMachineThatJoinedAfreshIsNotHeardBeforeItHasBeenUp` has the case.
 
-And a host that was cut off or stopped from before the removal until after the restore last saw the old host up, and so goes on hearing the machine. That is open.
+And a host that was cut off or stopped from before the removal until after the restore last saw the old host up, and so goes on hearing the machine. That has been mended since: see above.
 The script's first form, whose agent is stopped and not cut off, passed in its one run after the mending above.
-`TestAHostThatMissedARemovalLocksThatMachineOutAfterARestore` is expected to fail. Still to try: count only hosts that a report lists after the epoch has begun, and not those that are merely not yet known to be down.
 
 That pass was a fault of the script, whose sender takes the stopped receiver for down and sends it nothing. It now has that receiver headless instead, and delivered 10 of 10 packets in 2 runs of 2, and none without the cut. The agent that restarted delivered none.

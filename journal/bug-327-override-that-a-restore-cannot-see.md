@@ -1,6 +1,6 @@
 # Bug 327: after an override that no reflector saw, the old server confirms writes beside a restored one
 
-State: partly fixed. The restore can issue that override's seqs again
+State: partly fixed. A restore's numbers are lower than those of a second such override, which no design with 63 epochs avoids
 
 Found by a reader of the code, and shown by a developer's tests.
 
@@ -20,20 +20,32 @@ A server that does without every reflector stops when it is shown a signed roste
 The restored server goes on telling it until its own roster has the removal, so a restart and another override do not help it.
 A server that has reflectors does not give way to a lower version. A restored server that was itself given up could otherwise stop a cluster that works.
 
-**What is left.** The restore sees exactly what it would with no override, and overrides may have used any number of epochs. So no choice of epoch is sure to be later.
-Even epochs for restores and odd ones for overrides would keep the numbers apart, but not in order, and would halve the 63. That was not built.
-No host holds the repeated ids, or it would have told the restore. Until the restored server reaches the old one, that one confirms writes, as in [bug 53](bug-53-override-needs-a-reflector.md) and [bug P9](bug-P9-old-site-with-a-forgotten-reflector.md).
+A restore now begins far into its epoch, and an override at the start of one (`BeginRestoredEpoch`). The restore passes over half of the seqs, which is 14 years at the peak, and 1,024 more host ids.
+It passes over seven eighths of the tenant ids, as an override's count may jump by three quarters. So its numbers are past those of an unseen override in the same epoch, and differ from those of any in later epochs.
+
+**What is left.** Unseen overrides may have used up two epochs or more. The restore's numbers are then lower than their last, and a later override of the restored cluster can issue those again.
+That cannot be fixed while there are 63 epochs of 262,143 tenants, which is all that the 24 bits of a tunnel's header hold. Take two runs.
+
+1. With no reflector and no host running, a server is overridden 63 times, as it may be (D20), and creates the last epoch's tenants. It is lost.
+2. It is lost before the first of those overrides.
+
+A restore sees the same in both, and issues the same ids. In the first run no id is left that is past all that were issued, and in the second the restored cluster must be able to create tenants.
+To skip some epochs at each restore would only move the case, and leave far fewer restores. To limit unseen overrides would leave a cluster with no reflector no way on after a restart ([bug 134](bug-134-override-ends-at-a-restart.md)).
+
+No host holds those ids, or it would have told the restore. Until the restored server reaches the old one, that one confirms writes, as in [bug 53](bug-53-override-needs-a-reflector.md) and [bug P9](bug-P9-old-site-with-a-forgotten-reflector.md).
 
 ## Test
 
 `TestAnOverriddenServerWithNoReflectorStopsWhenARestoredOneReachesIt`. Without the fix it printed `c1 has not stopped (<nil>), and a write through it got the error <nil>`.
-`TestARestoreAfterAnOverrideThatNobodySawIssuesNoSeqAgain` does the same with real processes. Its look at the seqs is expected to fail.
+`TestARestoreAfterAnOverrideThatNobodySawIssuesNoSeqAgain` does the same with real processes. It first showed the repeated seqs, and fails without the new start, as does `TestARestoredEpochBeginsPastAnOverridesOfTheSameNumber`.
+`TestARestoreAfterTwoOverridesThatNobodySawIssuesLaterSeqs` shows what is left, and is expected to fail.
 
 ## Cost
 
 The restored server pings such an old one once a second, for as long as that keeps its roster.
+An epoch that a restore begins has half as many seqs, and its tenant ids go on from the epoch's first after 32,768. Each restore skips 2,048 host ids, and not 1,024.
 
 ## Second reading
 
 On real processes, one server (1 run) and three (2 runs) were overridden with no reflector and no host, and frozen during a restore. After the thaw every old server stopped, and the restored one kept its writes.
-In two of the runs the old ones first confirmed writes, for up to 0.43 s. That is the rest that is described above.
+In two of the runs the old ones first confirmed writes, for up to 0.43 s. That is the rest that is described above. This reading was before the new start.

@@ -1,6 +1,6 @@
 # Bug 353: after a restore, old servers confirm writes with a reflector that was still joining
 
-State: partly fixed
+State: partly fixed. The rest cannot be fixed: old servers that reach no node that knows of the restore
 
 Found by a second reader of bug 251's fix.
 
@@ -17,18 +17,31 @@ The restore and its server's first start asked only the reflectors that count. O
 
 Both now ask every reflector of the roster. One that is joining must answer or be named with `--forget`, and shuts out the old servers like the others.
 
-**What is left.** A reflector may join the old servers behind the cut, where the restore cannot hear of it. To those servers that is just like the death of all their reflectors, and they must then take a new one.
-To refuse it would leave a cluster whose reflectors are dead with no way on but to accept a loss of data. This is [bug P9](bug-P9-old-site-with-a-forgotten-reflector.md) by another road.
+A reflector may also join the old servers behind the cut, where the restore cannot hear of it. The hosts may be all that those servers still reach, and they did not ask them.
+Now every server polls the hosts that no reflector reports, every 2 s and before a reflector joins. If one has a signed roster of a later epoch that removed this server, it stops (`stopIfReplaced`).
+
+**What is left cannot be fixed.** The old servers reach no node that knows of the restore, or not yet. Take two runs.
+
+1. They are cut off from all reflectors and hosts. A backup is restored beyond the cut. Then a new reflector joins them.
+2. At the same moment those reflectors and hosts die, and nobody restores. Then the same reflector joins them.
+
+The old servers and the new reflector have the same disks and get the same packets in both, so they act alike. In the second run they must take the reflector and save writes: a dead member can be replaced (D21),
+and one reflector is then enough (D3). So they save them in the first. The restore cannot refuse instead: it gets the same silence from the old servers as if they were dead, and must then go ahead (D47).
+This is [bug P9](bug-P9-old-site-with-a-forgotten-reflector.md) by another road.
+
+ATTEMPT353
 
 ## Test
 
-`TestAJoiningReflectorShutsOutTheOldServersToo` fails without the fix, as the restore goes ahead. `TestOldServersConfirmNothingWithAReflectorThatTheRestoreNeverKnew` shows what is left, and is expected to fail.
+`TestAJoiningReflectorShutsOutTheOldServersToo` fails without the fix, as the restore goes ahead. So does `TestOldServersThatReachAHostOfTheRestoreTakeNoNewReflector`: `a reflector has joined a server from before the restore`.
+`TestOldServersConfirmNothingWithAReflectorThatTheRestoreNeverKnew` shows what is left, and is expected to fail.
 The reader's script is `checks/run old-servers-have-a-joining-reflector`. It took for granted that the restore goes ahead. Now it also takes a refusal that names that reflector, and then looks for the write on the old servers. It passed in its one run with the fix.
 
 ## Cost
 
 A restore refuses while a reflector that has joined is not running, until it is started or forgotten. To forget one that never counted revokes no token.
+Each server sends one more datagram every 2 s to each host that no reflector reports. While there is such a host, a reflector's join takes 0.75 s longer.
 
 ## Second reading
 
-The reader who found it checked the change to the script: it passes with the fix, and the old code still fails it.
+This was of the first part. The reader who found it checked the change to the script: it passes with the fix, and the old code still fails it.

@@ -166,7 +166,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [231](bug-231-late-port-on-a-headless-host.md) | a VM whose port appeared on a headless host was never reached | fixed |
 | [232](bug-232-machine-that-joined-afresh.md) | a headless host dropped the packets of a machine that had joined afresh at its old address | fixed |
 | [233](bug-233-headless-host-in-a-new-epoch.md) | a restore or an override took every VM of a headless host off the air | fixed |
-| [234](bug-234-stopped-vm-of-a-rejoined-machine.md) | a stopped VM is heard again when its removed host's machine joined afresh | partly fixed |
+| [234](bug-234-stopped-vm-of-a-rejoined-machine.md) | a stopped VM is heard again when its removed host's machine joined afresh | fixed |
 | [240](bug-240-copy-of-a-restored-disk.md) | a copy of a restored disk, made before its first start, is trusted and loses writes | fixed |
 | [241](bug-241-status-and-reflectors-that-cannot-write.md) | status says HEALTHY while no reflector can write, and every write is refused | fixed |
 | [242](bug-242-second-hello-takes-no-turn.md) | a stranger's second TLS hellos take no turn, and stop writes | fixed |
@@ -217,7 +217,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [319](bug-319-burst-at-a-stand-in.md) | a host with the UDP data plane loses part of a burst of packets | fixed |
 | [320](bug-320-listing-skips-a-rule.md) | a VM loses packets when another program deletes an ip rule just as the agent lists the rules | fixed |
 | [321](bug-321-flushed-neighbour.md) | the agent does not put back a flushed neighbour, or its tunnel's group | fixed |
-| [322](bug-322-host-passes-for-a-restored-one.md) | after a restore, a host that joined since the backup passes for the one that had its address | partly fixed |
+| [322](bug-322-host-passes-for-a-restored-one.md) | after a restore, a host that joined since the backup passes for the one that had its address | fixed |
 | [325](bug-325-snapshot-gives-away-a-roster.md) | a snapshot of the log gives away a roster that is withheld | fixed |
 | [326](bug-326-override-counts-the-dead.md) | an override counts servers and reflectors that have died since they answered | fixed |
 | [327](bug-327-override-that-a-restore-cannot-see.md) | after an override that no reflector saw, the old server confirms writes beside a restored one | partly fixed |

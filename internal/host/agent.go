@@ -72,6 +72,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	a.speaker.Recall(a.floor.seq(), 0)
 	a.speaker.RecallHistory(a.floor.history())
+	a.table.RecallListedEpoch(a.floor.listedEpoch())
 	if held := a.speaker.History(); held.Step() != 0 {
 		a.Logger.Info("an earlier agent has run since the boot, and this one takes nothing older than what that held", "seq", held.Seq, "run-dir", config.RunDir)
 	}
@@ -142,6 +143,7 @@ func (a *agent) step(do func(now time.Duration)) {
 	}
 	if a.speaker.Ready() {
 		a.floor.raise(a.table.Highest())
+		a.floor.raiseListedEpoch(a.speaker.ListedEpoch())
 	}
 	a.feedWatch.update(a.speaker.Fed(now), a.speaker.HasFeed())
 	conns := a.outbox.Take(few[:0])

@@ -18,12 +18,13 @@ import (
 // started, and the history that they held. It lies in memory, where no old copy can come back,
 // and a boot clears it. It is mapped, so that to write it costs no system call.
 //
-// It has the seq, whose it is, which of two slots is in use, and those slots. A history
+// It has the seq, whose it is, which of two slots is in use, the kernel's fib.Table.ListedEpoch, and those slots. A history
 // goes into the other slot, so an agent that is killed meanwhile leaves a whole one.
 type floorFile []byte
 
 const (
 	ownerAt, inUseAt, slotsAt = 8, 16, 24
+	listedAt                  = inUseAt + 1
 	// keptBranches are the latest. Without the others, a host only hangs up on a reflector that is so far behind.
 	keptBranches = 60
 	slotSize     = 8 * (8 + 4*keptBranches)
@@ -114,6 +115,14 @@ func (f floorFile) seq() route.Seq { return route.Seq(binary.NativeEndian.Uint64
 func (f floorFile) raise(to route.Seq) {
 	if to > f.seq() {
 		binary.NativeEndian.PutUint64(f, uint64(to))
+	}
+}
+
+func (f floorFile) listedEpoch() route.Epoch { return route.Epoch(f[listedAt]) }
+
+func (f floorFile) raiseListedEpoch(to route.Epoch) {
+	if to > f.listedEpoch() {
+		f[listedAt] = byte(to)
 	}
 }
 

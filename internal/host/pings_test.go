@@ -110,11 +110,9 @@ func TestAfterARestoreOnlyHostsThatAReportHasListedAreHeardWhileDown(t *testing.
 		if away != "cut off" {
 			a.table = fib.New(4, 0)
 			a.speaker = speaker.New(4, a.table, a.speaker.Roster())
-			held := route.Checkpoint{Seq: 4}
 			if away == "stopped after the restore" {
-				held.Seq = restored
+				a.table.RecallListedEpoch(1)
 			}
-			a.speaker.RecallHistory(route.Lineage{Checkpoint: held})
 		}
 		take := func(m wire.Message) {
 			if err := a.speaker.Receive(1, m, 0); err != nil {
@@ -139,4 +137,26 @@ func TestAfterARestoreOnlyHostsThatAReportHasListedAreHeardWhileDown(t *testing.
 		expect(2, away == "stopped after the restore", "once it is known to be down")
 		expect(3, true, "once it is known to be down")
 	}
+}
+
+// Bug 322. An agent may end just after a restore, while the kernel still takes host 2 to be up. The next must not rely on that.
+func TestAnAgentNotesAnEpochOnlyOnceItsKernelHasNoHostFromTheLast(t *testing.T) {
+	authority, _ := pki.NewAuthority()
+	restored, _ := route.Epoch(1).Start()
+	a := readyAgent(t, authority, pki.Host, 3)
+	a.speaker.Defer()
+	a.speaker.Assume(route.HostSet{0b1110}, nil)
+	a.speaker.Connect(1, nowhere{}, 0)
+	expect := func(want route.Epoch, when string, do func()) {
+		t.Helper()
+		if a.step(func(time.Duration) { do() }); a.floor.listedEpoch() != want {
+			t.Errorf("%s, the run directory has epoch %d", when, a.floor.listedEpoch())
+		}
+	}
+	take := func(m wire.Message) func() { return func() { a.speaker.Receive(1, m, 0) } }
+	apply := func() { a.speaker.Applied(a.speaker.Checkpoint(), func(route.Port) bool { return true }) }
+	expect(0, "with the snapshot", take(&wire.Update{To: restored, Snapshot: true}))
+	expect(0, "with the snapshot in the kernel", apply)
+	expect(0, "with a report", take(&wire.Verdicts{Sound: true, Informed: true, Complete: true, Up: route.HostSet{0b1010}}))
+	expect(1, "with the report in the kernel", apply)
 }

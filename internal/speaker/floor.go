@@ -20,9 +20,14 @@ func (s *Speaker) History() route.Lineage { return s.history.Lineage }
 
 // RecallHistory has a new agent hold what the last one did. A seq alone would not tell it
 // from a history that has gone back and grown again, and is no proof to show the servers.
-func (s *Speaker) RecallHistory(held route.Lineage) {
-	s.history.Lineage = held
-	s.table.Recall(held.Seq)
+func (s *Speaker) RecallHistory(held route.Lineage) { s.history.Lineage = held }
+
+// ListedEpoch is the fib.Table.ListedEpoch of what the kernel has, for the host's next agent.
+func (s *Speaker) ListedEpoch() route.Epoch {
+	if s.kernel == nil {
+		return 0
+	}
+	return s.kernel.listed
 }
 
 // caughtUp reports whether the table is past all that the host can have known before it started.

@@ -17,6 +17,7 @@ type kernel struct {
 	unwired     []route.Seq   // the host's VMs that had no port then, in order
 	given, asOf route.Seq     // see wire.Reached
 	renewed     route.Epoch   // likewise
+	listed      route.Epoch   // see fib.Table.ListedEpoch
 	gaps        wire.Spans    // the whole of Reached.Unwired
 	unfit       bool          // it has the routes, and may drop packets all the same
 }
@@ -39,6 +40,7 @@ type Checkpoint struct {
 	givenVMs    []route.VM
 	given, asOf route.Seq
 	renewed     route.Epoch
+	listed      route.Epoch
 }
 
 type sessionPoint struct {
@@ -63,6 +65,7 @@ func (s *Speaker) Checkpoint() Checkpoint {
 	c.givenVMs = s.table.GivenVMs()
 	c.given, c.asOf = s.table.Given()
 	c.renewed = s.table.Renewed()
+	c.listed = s.table.ListedEpoch()
 	for _, p := range s.table.VMs() {
 		port, _ := s.table.Port(p.Key)
 		c.vms = append(c.vms, route.VM{Placement: p, Port: port})
@@ -92,6 +95,7 @@ func (s *Speaker) Applied(c Checkpoint, wired func(route.Port) bool) {
 	s.kernel.applied = s.kernel.limit(c.progress)
 	s.kernel.given, s.kernel.asOf = c.given, c.asOf
 	s.kernel.renewed = c.renewed
+	s.kernel.listed = c.listed
 	s.kernel.gaps = gapsIn(slices.Concat(c.vms, c.givenVMs), wired)
 
 	for _, session := range s.sessions {
