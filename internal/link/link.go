@@ -133,6 +133,7 @@ func (l *Link) use(ctx context.Context, p *path, conn net.Conn, took time.Durati
 	}
 	defer hangUp()
 	defer context.AfterFunc(ctx, hangUp)()
+	taker := rosterTaker{rosters: l.rosters}
 	var theirs uint64 // the version of the roster at the far end
 	for lastWanted := time.Now(); time.Since(lastWanted) < linger; time.Sleep(pingEvery) {
 		began := time.Now()
@@ -142,7 +143,7 @@ func (l *Link) use(ctx context.Context, p *path, conn net.Conn, took time.Durati
 			return
 		}
 		took = time.Since(began)
-		if err := reply.offer(l.rosters); err != nil {
+		if err := taker.take(reply, askWait); err != nil {
 			l.warned.Do(func() { l.logger.Error("cannot use the roster that a member sent", "member", l.Name, "err", err) })
 		}
 		theirs = reply.Version

@@ -187,3 +187,36 @@ func TestAWitnessCannotSendAHugeReply(t *testing.T) {
 		t.Error("the reply was read")
 	}
 }
+
+// hungDisk is a node that cannot save a roster until the test ends.
+type hungDisk struct {
+	peer
+	ctx     context.Context
+	offered chan bool
+}
+
+func (h hungDisk) Offer(r roster.Roster) error {
+	if r.Version > h.version() {
+		select {
+		case h.offered <- true:
+		default:
+		}
+		<-h.ctx.Done()
+	}
+	return nil
+}
+
+// Bug 401. The pings of both links bring the hung node a newer roster.
+func TestLinksOutlastARosterThatCannotBeSaved(t *testing.T) {
+	t.Parallel()
+	peers, all := listen(t, "sound", "hung")
+	sound, hung := peers[0], hungDisk{peers[1], t.Context(), make(chan bool, 1)}
+	sound.commit(roster.Roster{Version: 2, Controls: all})
+	go Serve(t.Context(), sound.ep, sound, "echo", echo{})
+	go Serve(t.Context(), hung.ep, hung, "echo", echo{})
+	to := sound.mesh(t).To(pki.Control, hung.member)
+	from := NewMesh(t.Context(), hung.ep, hung, map[pki.Role]string{pki.Control: "echo"}, slog.New(slog.DiscardHandler)).To(pki.Control, sound.member)
+	<-hung.offered
+	until(t, "a call reaches the hung node", func() bool { return echoes(t, to) })
+	until(t, "the hung node makes a call", func() bool { return echoes(t, from) })
+}

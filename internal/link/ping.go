@@ -3,6 +3,7 @@ package link
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/node"
@@ -26,24 +27,50 @@ func newPing(rosters roster.Holder, theirs uint64) Ping {
 	return Ping{Version: r.Version}
 }
 
-func (p Ping) offer(rosters roster.Holder) error {
-	if p.Roster == nil {
+// A node takes a roster only once it has tried to save it. These say how long a ping waits for that.
+const (
+	// answerWait is less than deadAfter, or the caller would hang up.
+	answerWait = 500 * time.Millisecond
+	// askWait is as long as a disk may take before it counts as hung.
+	askWait = 2 * time.Second
+)
+
+// A rosterTaker passes on the rosters that come by one connection, one at a time. A disk that
+// hangs holds the pings up only once, so the connection stays, and they show the roster that the node has.
+type rosterTaker struct {
+	rosters roster.Holder
+	busy    atomic.Bool
+}
+
+func (t *rosterTaker) take(p Ping, wait time.Duration) error {
+	if p.Roster == nil || !t.busy.CompareAndSwap(false, true) {
 		return nil
 	}
-	return rosters.Offer(*p.Roster)
+	done := make(chan error, 1)
+	go func() {
+		err := t.rosters.Offer(*p.Roster)
+		t.busy.Store(false)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(wait):
+		return nil
+	}
 }
 
 // A pinger answers the pings on one connection.
 type pinger struct {
-	conn    net.Conn
-	peer    string
-	member  bool
-	rosters roster.Holder
+	conn   net.Conn
+	peer   string
+	member bool
+	*rosterTaker
 }
 
 func (p pinger) Ping(got Ping, reply *Ping) error {
 	if r, _ := p.rosters.Roster(); !r.Removed(p.peer) {
-		_ = got.offer(p.rosters) // if it is not saved, it is brought again after a restart
+		_ = p.take(got, answerWait) // if it is not saved, it is brought again after a restart
 	}
 	*reply = newPing(p.rosters, got.Version)
 	reply.Refused = !p.member

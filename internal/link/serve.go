@@ -29,7 +29,7 @@ const (
 func Serve(ctx context.Context, ep *session.Endpoint, rosters roster.Holder, protocol string, service any) {
 	accept(ctx, ep, rosters, protocol, func(conn net.Conn, member bool) {
 		server := rpc.NewServer()
-		err := server.RegisterName(pingerName, pinger{conn, session.Peer(conn).Name, member, rosters})
+		err := server.RegisterName(pingerName, pinger{conn, session.Peer(conn).Name, member, &rosterTaker{rosters: rosters}})
 		if s, ok := service.(interface{ ForStrangers() any }); ok {
 			err = errors.Join(err, server.RegisterName(strangersName, s.ForStrangers()))
 		}

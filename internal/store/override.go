@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/guard"
@@ -33,16 +34,30 @@ func Override(ctx context.Context, dir string) error {
 	if _, err := os.Stat(filepath.Join(dir, voteFile)); err != nil {
 		return fmt.Errorf("%s is not a control server's data directory (%w): run this on the server's machine, with its --data-dir", dir, err)
 	}
+	// Two requests would share the file, and the second would take its removal by the first for the server's consent.
+	turn, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer turn.Close()
+	if errors.Is(syscall.Flock(int(turn.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
+		return errors.New("another override of this server is under way, so this one was not made: see what that one says, or 'perch status'")
+	}
 	request := filepath.Join(dir, overrideFile)
 	if err := os.WriteFile(request, nil, 0o600); err != nil {
 		return err
 	}
 	for overrideRequested(dir) && sleep(ctx, retryEvery) {
 	}
-	if reason, _ := os.ReadFile(request); os.Remove(request) == nil {
+	reason, _ := os.ReadFile(request)
+	switch err := os.Remove(request); {
+	case err == nil:
 		return errors.New("nothing was changed: " + cmp.Or(string(reason), "the server is not running, is not waiting, or hears no majority; see its log"))
+	case errors.Is(err, os.ErrNotExist):
+		return nil
+	default:
+		return fmt.Errorf("cannot tell whether the server has taken the override (%w): see its log", err)
 	}
-	return nil
 }
 
 func overrideRequested(dir string) bool { return overrideHoldsFor(dir, 0) }

@@ -523,3 +523,20 @@ func TestAnOverrideKeepsTheMembersThatAreJoining(t *testing.T) {
 		t.Errorf("the members are %s and %s", got.Controls, got.Reflectors)
 	}
 }
+
+// Bug 400. No server runs here, so no override can be taken.
+func TestASecondOverrideAtOnceDoesNotPassForTaken(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	must(0, os.WriteFile(filepath.Join(dir, voteFile), nil, 0o600))
+	ctx, giveUp := context.WithCancel(t.Context())
+	first := make(chan error, 1)
+	go func() { first <- Override(ctx, dir) }()
+	for !overrideRequested(dir) && len(first) == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	time.AfterFunc(200*time.Millisecond, giveUp)
+	if second, first := Override(t.Context(), dir), <-first; first == nil || second == nil {
+		t.Errorf("the first override got %v, and the second %v", first, second)
+	}
+}
