@@ -143,6 +143,9 @@ func (l *Link) use(ctx context.Context, p *path, conn net.Conn, took time.Durati
 			return
 		}
 		took = time.Since(began)
+		if reply.Roster != nil { // the client is reading meanwhile
+			conn.SetDeadline(time.Now().Add(askWait + pingEvery + deadAfter))
+		}
 		if err := taker.take(reply, askWait); err != nil {
 			l.warned.Do(func() { l.logger.Error("cannot use the roster that a member sent", "member", l.Name, "err", err) })
 		}
