@@ -252,6 +252,8 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [371](bug-371-reflector-that-hardly-runs.md) | a reflector that hardly runs between long stalls still keeps a dead host's routes | fixed |
 | [372](bug-372-table-too-large-to-list.md) | listing a very large table costs the host its sessions, and blames the host | fixed |
 | [399](bug-399-client-takes-408-as-final.md) | the Go client gives up after a 408 | fixed |
+| [400](bug-400-two-overrides-at-once.md) | of two overrides at once on one server, the second reports success though nothing was done | fixed |
+| [401](bug-401-hung-disk-and-a-new-roster.md) | a member whose disk hangs loses all its links at the next change of members | fixed |
 | [410](bug-410-witness-that-cannot-be-dialled.md) | status says HEALTHY while the control servers cannot dial any reflector | fixed |
 | [412](bug-412-leader-that-lacks-connections.md) | a leader that cannot dial, or be dialled, keeps the lead and stops all writes | fixed |
 | [420](bug-420-one-ports-arp-settings.md) | one port's own ARP setting cuts its VM off, for minutes or for good | fixed |
