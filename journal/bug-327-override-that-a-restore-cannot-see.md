@@ -1,6 +1,6 @@
 # Bug 327: after an override that no reflector saw, the old server confirms writes beside a restored one
 
-State: partly fixed. A restore's numbers are lower than those of a second such override, which no design with 63 epochs avoids
+State: partly fixed. A restore's tenant ids can be lower than such an override's, and its seqs lower than a second one's. No design with these epochs avoids all of that
 
 Found by a reader of the code, and shown by a developer's tests.
 
@@ -21,10 +21,14 @@ The restored server goes on telling it until its own roster has the removal, so 
 A server that has reflectors does not give way to a lower version. A restored server that was itself given up could otherwise stop a cluster that works.
 
 A restore now begins far into its epoch, and an override at the start of one (`BeginRestoredEpoch`). The restore passes over half of the seqs, which is 14 years at the peak, and 1,024 more host ids.
-It passes over seven eighths of the tenant ids, as an override's count may jump by three quarters. So its numbers are past those of an unseen override in the same epoch, and differ from those of any in later epochs.
+It passes over seven eighths of the tenant ids, as an override's count may jump by three quarters. So its seqs, and with them ports and MACs, are past those of an unseen override in the same epoch, and differ from those of any in later epochs.
 
-**What is left.** Unseen overrides may have used up two epochs or more. The restore's numbers are then lower than their last, and a later override of the restored cluster can issue those again.
-That cannot be fixed while there are 63 epochs of 262,143 tenants, which is all that the 24 bits of a tunnel's header hold. Take two runs.
+**What is left.** If the restored server cannot rule out a rollback, as when the reflectors have restarted, its count of tenant ids [jumps](../docs/rollback.md#hosts-that-return-late) too, and wraps round.
+The test first demanded a higher id, and got 396944 after 428531. The ids are then in no order, and one is shared with the same small chance as after a rollback.
+There is no room in an epoch for two such jumps. To narrow them would make it likelier that ids which hosts do hold are shared, and that can lead packets to another tenant.
+
+And unseen overrides may have used up two epochs or more. The restore's numbers are then lower than their last, and a later override of the restored cluster can issue those again.
+No design puts a restore past every such override while there are 63 epochs of 262,143 tenants, which is all that the 24 bits of a tunnel's header hold. Take two runs.
 
 1. With no reflector and no host running, a server is overridden 63 times, as it may be (D20), and creates the last epoch's tenants. It is lost.
 2. It is lost before the first of those overrides.

@@ -26,8 +26,10 @@ func TestARestoreAfterTwoOverridesThatNobodySawIssuesLaterSeqs(t *testing.T) {
 type issued struct{ seq, tenant uint64 }
 
 func isPast(lost, next issued) error {
-	if next.seq <= lost.seq || next.tenant <= lost.tenant {
-		return fmt.Errorf("%+v is no later than %+v, which was issued before the restore", next, lost)
+	if next.seq <= lost.seq {
+		return fmt.Errorf("the seq %d is no later than %d, which was issued before the restore", next.seq, lost.seq)
+	} else if next.tenant == lost.tenant { // both counts jump to where the clock says, so they are in no order
+		return fmt.Errorf("the tenant id %d was issued before the restore too", next.tenant)
 	}
 	return nil
 }
