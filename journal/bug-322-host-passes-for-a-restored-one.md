@@ -23,7 +23,7 @@ An agent that restarts takes over the hosts in its kernel only if its run direct
 `TestAHostThatJoinedSinceTheBackupDoesNotPassForTheOneAtItsAddress`, and `checks/run host-that-joined-since`.
 That passed with the fix (one run). It has stand-ins: this was not run with Linux.
 For a host that was away: `TestAHostThatMissedARemovalLocksThatMachineOutAfterARestore`, `TestAfterARestoreOnlyHostsThatAReportHasListedAreHeardWhileDown` and `TestAnAgentNotesAnEpochOnlyOnceItsKernelHasNoHostFromTheLast`.
-RUN322
+`checks/run locked-out-host-stays-out`, with Linux, passed in its one run with that.
 
 ## Cost
 

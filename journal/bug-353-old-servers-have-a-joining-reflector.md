@@ -29,8 +29,6 @@ The old servers and the new reflector have the same disks and get the same packe
 and one reflector is then enough (D3). So they save them in the first. The restore cannot refuse instead: it gets the same silence from the old servers as if they were dead, and must then go ahead (D47).
 This is [bug P9](bug-P9-old-site-with-a-forgotten-reflector.md) by another road.
 
-ATTEMPT353
-
 ## Test
 
 `TestAJoiningReflectorShutsOutTheOldServersToo` fails without the fix, as the restore goes ahead. So does `TestOldServersThatReachAHostOfTheRestoreTakeNoNewReflector`: `a reflector has joined a server from before the restore`.

@@ -19,7 +19,7 @@ The command locks the data directory while it waits, and a second one is refused
 ## Test
 
 `TestASecondOverrideAtOnceDoesNotPassForTaken`. Without the fix it printed `the first override got nothing was changed: ..., and the second <nil>`.
-RUN400
+The tester's script is `checks/run two-overrides-on-one-server`, and passed in its one run with the fix.
 
 ## Cost
 

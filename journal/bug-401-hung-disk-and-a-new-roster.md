@@ -19,7 +19,7 @@ A ping waits 0.5 s for the roster to be saved, or 2 s at the end that asks, and 
 ## Test
 
 `TestLinksOutlastARosterThatCannotBeSaved`. Without the fix it printed `gave up waiting until a call reaches the hung node`.
-RUN401
+The tester's script is `checks/run tools-work-beside-a-sick-server`.
 
 ## Cost
 
