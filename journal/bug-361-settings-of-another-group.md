@@ -27,7 +27,7 @@ That leaves a user who may write neither. One who can keep nothing starts each c
 These fail without the fix: `TestSettingsFollowTheServersThoughTheirGroupCannotBeKept`, `TestSettingsThatAGroupSharesFollowTheServersForTheirOwner` (which was expected to), `TestAWriteIntoSharedSettingsThatIsCutShortLosesNoToken`,
 `TestSharedSettingsAreNotReadWhileTheyAreWritten` and `TestSettingsThatAUserMayNotWriteFollowTheServersForThatUser`. No real loss of power was tried.
 `TestSettingsFollowTheServersForAUserWhoCanWriteNowhere` shows what is left, and is expected to fail.
-The tester's script is `checks/run settings-of-another-group`. `checks/run shared-settings-follow-the-servers` has a real user and five kinds of file.
+The tester's script is `checks/run settings-of-another-group`. `checks/run shared-settings-follow-the-servers` has a real user and five kinds of file. Both passed, in one run each.
 
 ## Cost
 

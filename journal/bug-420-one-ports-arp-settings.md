@@ -18,7 +18,7 @@ It lists the devices every second. A wired port that has another setting than Pe
 ## Test
 
 `TestADevicesOwnSettingIsPutRightWhileTheAgentRuns`. Without the fix, three cases printed `the watch did not see it`, and `arp off` printed `the VMs do not reach each other`.
-`TestAPortThatIsNotWiredMayHaveAnySetting` shows that other devices are left alone. With real agents: `checks/run devices-own-settings-are-put-back`.
+`TestAPortThatIsNotWiredMayHaveAnySetting` shows that other devices are left alone. With real agents: `checks/run devices-own-settings-are-put-back`, which passed in one run.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The agent keeps the device and its routes, and sets the group back.
 ## Test
 
 `TestANewAgentKnowsItsTunnelInAnotherGroup`. Without the fix: `a device named perch0 exists, and Perch did not make it`. `TestADeviceWithOurNameIsLeftAlone` passes as it was.
-With real agents: `checks/run devices-own-settings-are-put-back`.
+With real agents: `checks/run devices-own-settings-are-put-back`, which passed in one run.
 
 ## Cost
 

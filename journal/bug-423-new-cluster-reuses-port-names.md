@@ -18,7 +18,8 @@ An old guest's tap then has a name that the new cluster does not know, and stays
 
 ## Test
 
-`TestTwoClustersNameNoPortAlike`. The tests of `internal/traffic` show that servers and agents agree on the names. The tester's script is `checks/run new-cluster-wires-no-old-guest`.
+`TestTwoClustersNameNoPortAlike`. Without the fix: `a VM gets the port perch-000000004 with 02:00:00:00:00:04, which another cluster has given out`.
+The tests of `internal/traffic` show that servers and agents agree on the names. The tester's `checks/run new-cluster-wires-no-old-guest` had failed in 2 runs of 2, and now passed, in one.
 
 ## Cost
 

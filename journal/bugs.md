@@ -260,6 +260,8 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [421](bug-421-new-agent-and-a-regrouped-tunnel.md) | an agent does not start if its tunnel's group was changed while it was away | fixed |
 | [422](bug-422-agent-moves-a-hosts-rules.md) | the agent moves a host's own `ip rule`s | open |
 | [423](bug-423-new-cluster-reuses-port-names.md) | a new cluster wires an old cluster's guests into other tenants | fixed |
+| [424](bug-424-retuned-tunnel.md) | a tunnel that was retuned takes no packet, and the host looks healthy | fixed |
+| [425](bug-425-largest-segmented-send.md) | a guest's largest segmented UDP sends are dropped | fixed |
 | [440](bug-440-paused-server-blames-the-caller.md) | a server that stood still calls a good request malformed | fixed |
 | [441](bug-441-status-beside-hung-disks.md) | status says that changes are saved, while hung disks stop every write | fixed |
 | [442](bug-442-reflector-joined-since-the-backup.md) | after a restore, a reflector that joined since the backup cannot join again | fixed |

@@ -569,6 +569,7 @@ The same reader read two later changes, and ran neither:
 
 `security/removed-reflector-costs-no-memory` passed on any refusal, even of its handshake. Now the key must get the intent before the removal, and not after it. Every handshake must succeed, and the server must refuse all six large frames for their size, and hang up.
 Six more connections send a large header behind a good first frame. The limit of 100 MiB and the waits are the same.
+Its first two runs failed, as it left a frame's 5 bytes of header out of the size that it looked for. It then passed. With a hello that the server refuses, it now fails.
 
 `TestSettingsFollowTheServersThoughTheirGroupCannotBeKept` asked that a file with mode 640 does not follow the servers. Since the second fix of [bug 361](bug-361-settings-of-another-group.md), it asks that it does.
 

@@ -100,6 +100,28 @@ func TestAGiantPacketCausesNoICMPError(t *testing.T) {
 	m.nothingArrives()
 }
 
+// Bug 425. The host sees such a send whole, as one packet that is longer than any route's MTU.
+func TestTheLargestSegmentedSendArrives(t *testing.T) {
+	t.Parallel()
+	const largest, segment = routeMTU + 1 - 28, 1400 // a guest on a veth cuts up a longer one itself
+	h := newSite(t, 1).hosts[0]
+	client, server := h.start(blue, "10.0.0.1"), h.start(blue, "10.0.0.2")
+	from, to := client.ordinarySocket(0), server.listen(9)
+	must(t, setOption(from, unix.IPPROTO_UDP, unix.UDP_SEGMENT, segment))
+	must(t, setOption(from, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO))
+	must(t, to.SetReadBuffer(1<<20))
+	_, err := from.WriteToUDPAddrPort(make([]byte, largest), netip.AddrPortFrom(server.Addr, 9))
+	must(t, err)
+	must(t, to.SetReadDeadline(time.Now().Add(5*time.Second)))
+	for got := 0; got < largest; {
+		n, err := to.Read(make([]byte, largest))
+		if err != nil {
+			t.Fatalf("%d of %d bytes arrived: %v", got, largest, err)
+		}
+		got += n
+	}
+}
+
 func TestAPortThatIsNotWiredReachesNothing(t *testing.T) {
 	m := newAmbush(t)
 	never, stopped := m.a.plug(blue, "10.0.0.3"), m.a.start(blue, "10.0.0.4")

@@ -83,6 +83,7 @@ var (
 	innerSource = header(expr.PayloadBaseTransportHeader, 8+8+12, 4)
 
 	// These lie in the header that an ICMP error quotes.
+	quotedLength      = header(expr.PayloadBaseTransportHeader, 8+2, 2)
 	quotedProtocol    = header(expr.PayloadBaseTransportHeader, 8+9, 1)
 	quotedDestination = header(expr.PayloadBaseTransportHeader, 8+16, 4)
 

@@ -114,7 +114,7 @@ func (d device) altered() bool {
 	if _, isPort := d.port(); isPort {
 		return d.usable() && slices.Equal(d.mac, GatewayMAC) && d.isSet(forwarding, 1) && !d.dressed()
 	}
-	return d.usable() && d.name == Tunnel && d.isTunnel() && !d.configured()
+	return d.usable() && d.name == Tunnel && d.isTunnel() && (!d.configured() || d.refusesGPE())
 }
 
 // portsAltered looks for a wired port with a setting of whose change Linux tells nothing.

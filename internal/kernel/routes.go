@@ -31,7 +31,7 @@ const (
 )
 
 // routeMTU is the largest that a route can have. With it locked, the kernel finds
-// no packet too big, and so never sends the underlay an ICMP error that quotes a
+// no packet too big but a giant (see ruleset.go), and so sends the underlay no ICMP error that quotes a
 // tenant's packet. One that is too big for the underlay is lost: only its first
 // fragment would have the tenant's id, so it could end in another tenant's bytes.
 const routeMTU = 65520

@@ -53,7 +53,7 @@ func (k *Kernel) ensureTunnel() (changed bool, err error) {
 		return false, err
 	case d.index != 0 && !d.isTunnel():
 		return false, errForeignTunnel
-	case !d.has(tunnelDetails(k.Listen.Port())):
+	case !d.has(tunnelDetails(k.Listen.Port())) || d.refusesGPE():
 		if d, err = k.remakeTunnel(); err != nil {
 			return true, err
 		}
@@ -72,6 +72,17 @@ func (d device) has(details attributes) bool {
 		}
 	}
 	return true
+}
+
+// reservedBits is IFLA_VXLAN_RESERVED_BITS, which only recent kernels list: a header with any of those bits is dropped.
+const reservedBits = 33
+
+// refusesGPE reports whether d drops packets that name their protocol, as all of ours do.
+// Linux 7.3 makes it so on any "ip link set type vxlan", though the device is still listed as GPE.
+func (d device) refusesGPE() bool {
+	const namesProtocol, ipv4 = 0x04, 1
+	bits := d.details.bytes(reservedBits)
+	return len(bits) == 8 && (bits[0]&namesProtocol != 0 || bits[3]&ipv4 != 0)
 }
 
 // remakeTunnel is the only way to change the details of a tunnel. Its routes go with the old one.

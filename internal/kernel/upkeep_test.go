@@ -301,6 +301,29 @@ func TestAPortThatIsNotWiredMayHaveAnySetting(t *testing.T) {
 	}
 }
 
+// Bug 424. On older kernels the command is refused, or does no harm.
+func TestARetunedTunnelStillTakesPackets(t *testing.T) {
+	t.Parallel()
+	for _, restart := range []bool{false, true} {
+		s := newSite(t, 2)
+		a := s.hosts[0]
+		client, server := a.start(blue, "10.0.0.1"), s.hosts[1].start(blue, "10.0.0.2")
+		a.news()
+		state := a.read()
+		a.sh("ip link set perch0 type vxlan tos inherit || true")
+		if restart {
+			must(t, a.Do(func() error { return Check(a.config()) }))
+			a.open()
+		}
+		if restart || slices.Contains(a.news(), Event{Drift: true}) {
+			a.restore(state)
+		}
+		if !server.reaches(client) || !client.reaches(server) || a.setup() {
+			t.Errorf("the VMs do not reach each other, or there is more to put right; with a new agent: %v", restart)
+		}
+	}
+}
+
 // Bug 421.
 func TestANewAgentKnowsItsTunnelInAnotherGroup(t *testing.T) {
 	t.Parallel()

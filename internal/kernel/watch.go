@@ -246,7 +246,7 @@ func (w *watch) deviceNotice(now device, gone bool) {
 		if slices.Equal(before.mac, GatewayMAC) && !slices.Equal(now.mac, GatewayMAC) {
 			w.meddled(now.index)
 		}
-		if before.isTunnel() && before.group != now.group && now.group != ours {
+		if before.isTunnel() && (before.group != now.group && now.group != ours || now.refusesGPE()) {
 			w.drift()
 		}
 		return
