@@ -30,7 +30,7 @@ Now any registered host is still introduced, but a kernel takes its packets only
 `TestAHeadlessHostsKernelTakesPacketsFromAHostThatJoinedLater` demanded that a host be heard whose agent had never run, which is this bug. It now demands the opposite, then starts that agent, and demands what it did before.
 The tester's script is `checks/run rejoined-machine-is-not-heard`.
 It delivered 20 of 20 packets without the fix, and none with it (one run each).
-`checks/run headless-host-hears-no-rejoined-machine` has a receiver that is headless, and delivered none in its one run with the fix.
+`checks/run headless-host-hears-no-rejoined-machine` has a receiver that is headless, and delivered 20 of 20 packets without the fix, and none with it (one run each).
 
 ## Cost
 

@@ -29,6 +29,9 @@ The old servers and the new reflector have the same disks and get the same packe
 and one reflector is then enough (D3). So they save them in the first. The restore cannot refuse instead: it gets the same silence from the old servers as if they were dead, and must then go ahead (D47).
 This is [bug P9](bug-P9-old-site-with-a-forgotten-reflector.md) by another road.
 
+It was tried all the same. In `readyToEnter`, a new reflector stayed `joining` while none of those that count was in reach, unless there had been an override. The expected failure then did not show (one run).
+But `checks/run dead-reflectors-can-be-replaced` failed with `not within 10 s: reflector-9 counts`: a cluster whose reflectors were dead saved no write any more. That was undone, and the check passes.
+
 ## Test
 
 `TestAJoiningReflectorShutsOutTheOldServersToo` fails without the fix, as the restore goes ahead. So does `TestOldServersThatReachAHostOfTheRestoreTakeNoNewReflector`: `a reflector has joined a server from before the restore`.

@@ -19,7 +19,8 @@ A ping waits 0.5 s for the roster to be saved, or 2 s at the end that asks, and 
 ## Test
 
 `TestLinksOutlastARosterThatCannotBeSaved`. Without the fix it printed `gave up waiting until a call reaches the hung node`.
-The tester's script is `checks/run tools-work-beside-a-sick-server`.
+The tester's scripts are `checks/run hung-server-forwards-after-a-join tools-work-beside-a-sick-server`, and each passed with the fix.
+An earlier form of the second failed once, by a fault of its own: its writers took the script's VM for one of theirs.
 
 ## Cost
 
