@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/url"
 	"path"
 	"strings"
 	"time"
@@ -76,6 +77,10 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set(api.LeaderHeader, d.store.Leader())
 	if escaped := r.URL.EscapedPath(); escaped != "/" && path.Clean(escaped) != strings.TrimSuffix(escaped, "/") {
 		writeProblem(w, unknownPath(r)) // which the mux would redirect to something else
+		return
+	}
+	if _, err := url.ParseQuery(r.URL.RawQuery); err != nil { // whoever reads it later would leave out that part, such as a wait
+		writeProblem(w, intent.Refusal(http.StatusBadRequest, api.CodeInvalid, "the query cannot be read (%.200v): write %% as %%25, and ; as %%3B", err))
 		return
 	}
 	d.mux.ServeHTTP(w, r)

@@ -113,12 +113,23 @@ func (s *Store) change(ctx context.Context, c Change) (answer Changed) {
 		}
 		return planAddition(r, c.Role, c.Member)
 	})
-	// As for a write. But dead reflectors must be replaceable, so with none in reach no note is needed.
-	if err == nil && (!s.reachesAnyWitness() || s.note(ctx, NoteRequest{At: s.machine.position(), Least: attested}) != unnoted) {
+	if err == nil && s.noteChange(ctx) {
 		answer.Roster = &r
 	}
 	answer.Refusal, _ = errors.AsType[Refusal](err)
 	return answer
+}
+
+// noteChange waits for a note of what is applied, as for a write. But dead reflectors must be replaceable, so with none in reach
+// no note is needed. It keeps to one entry: a new request would add another, which slow witnesses would never note in time.
+func (s *Store) noteChange(ctx context.Context) bool {
+	req := NoteRequest{At: s.machine.position(), Least: attested}
+	for s.reachesAnyWitness() && s.note(ctx, req) == unnoted {
+		if !s.IsLeader() || !sleep(ctx, retryEvery) {
+			return false
+		}
+	}
+	return true
 }
 
 // CheckAddition returns the [Refusal] that AddMember would get under a roster, or nil.

@@ -405,3 +405,13 @@ func TestAJoinerWithALaterTermCostsOneElection(t *testing.T) {
 	c.start("c4")
 	c.expect("first", "c4")
 }
+
+// Bug 444. Each sync of the reflectors takes longer than one request for a note waits.
+func TestAMemberIsAddedBesideSlowWitnesses(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 3)
+	c.roles()
+	c.settle()
+	c.slowSyncsOf(2*silence, c.reflectors...)
+	c.invite("r4")
+}
