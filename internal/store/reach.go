@@ -44,8 +44,9 @@ func (n *node) reach(c *council) Reach {
 }
 
 // yieldWhenBadlyPlaced returns when the node ends. It is patient, as connections come back one by one after any fault.
+// It counts its looks, and not the time, of which much may have passed in a freeze.
 func (n *node) yieldWhenBadlyPlaced() {
-	for since := time.Now(); sleep(n.ctx, silence); {
+	for looked := time.Duration(0); sleep(n.ctx, silence); {
 		term := n.raft.CurrentTerm()
 		var heir string
 		if n.leads(term) {
@@ -53,14 +54,14 @@ func (n *node) yieldWhenBadlyPlaced() {
 			heir = c.betterPlaced(n.store.name, n.askReach(c))
 		}
 		if heir == "" {
-			since = time.Now()
-		} else if time.Since(since) > patience {
+			looked = 0
+		} else if looked += silence; looked >= patience {
 			n.store.logger.Warn("this server lacks connections that another has, so it hands over the lead: look for a firewall", "to", heir)
 			// Raft hands over only to a server that it knows to have every entry. For want of a witness it may not be told.
 			if n.transferTo(heir) != nil && n.leads(term) {
 				n.askToStand(heir)
 			}
-			since = time.Now()
+			looked = 0
 		}
 	}
 }
