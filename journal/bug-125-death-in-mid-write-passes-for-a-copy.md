@@ -1,6 +1,6 @@
 # Bug 125: a node that dies in the middle of a write takes its own disk for a copy
 
-State: partly fixed. What is left, a death that leaves no fresh seal, cannot be
+State: partly fixed. A death that leaves no fresh seal is left; it loses nothing
 
 Found by a developer, in the work on another bug.
 
@@ -21,8 +21,9 @@ Before a write, and after its sync, the owner seals the file (`internal/disk/sea
 That is saved together with the time of change. Old bytes are excused only if the seal names them, and was made within 100 ms of the last change.
 Where that time is not kept, as with `strictatime`, the seal goes into the extended attribute `user.perch.seal`, with the file system's own time.
 
-**What is left cannot be fixed.** The process may stand still for over 100 ms between the seal and the write, or the file system may keep neither kind of seal. A death then leaves the old bytes,
+**What is left no seal can fix.** The process may stand still for over 100 ms between the seal and the write, or the file system may keep neither kind of seal. A death then leaves the old bytes,
 an old seal or none, and a new time of change. So does a run in which later writes were confirmed, and the old file was then put back with `cp -a`. The node must doubt that disk, so it doubts both.
+The later trace files of [bug 14](bug-14-copy-of-changed-files.md) do tell those two runs apart. But they are not synced, so they may only accuse a disk, and never excuse one. To sync them and let them excuse it was not tried.
 
 ## Test
 

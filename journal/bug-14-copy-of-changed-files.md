@@ -1,6 +1,6 @@
 # Bug 14: a copy of only the files that differ goes unnoticed
 
-State: partly fixed. A copy that is put back within 100 ms of its write goes unnoticed
+State: fixed
 
 Found by the reviewer of the store, at `8e48481`.
 
@@ -19,6 +19,10 @@ If the file was changed over 100 ms later than it says, it was put back. And a s
 
 To change stamps each second was the other way. It misses what was confirmed in the last second, and takes three more syncs each time.
 
+That left a copy that is put back within 100 ms of its write. So each of the two files now has two empty trace files beside it (`internal/disk/trace.go`). Each value names one of them, in turn, with its time of change.
+Once a value is durable, and before anybody is answered, the owner changes the other one, which the value before had named. No program can set that time back, so every older value is known for a copy.
+A death at any moment leaves a value whose file has not changed since. If the owner died between its sync and that change, its next start waits until the older value is over 100 ms old.
+
 ## Test
 
 `TestACopyOfOnlyTheFilesThatDifferIsNoticed` printed "the server's copy went unnoticed" in both cases, and `TestACellThatIsPutBackAloneIsNoticed` "the copy went unnoticed".
@@ -26,10 +30,15 @@ To change stamps each second was the other way. It misses what was confirmed in 
 The rollback tests of `internal/enrol` used this very hole to stand in for a snapshot of the file system. They now write those two files afresh as well.
 The check passes now.
 
+`TestACellThatIsPutBackAtOnceIsNoticed` was expected to fail, and is now an ordinary test. Without the traces it printed "the copy went unnoticed", and so did `TestARecordThatIsPutBackAtOnceIsNotWhole`,
+`TestACommitRecordThatIsPutBackAtOnceIsNoticed` and `TestACopyIsNoticedThoughADeathLeftNoTraceOfItsSuccessor`. `TestNoDeathLeavesTheTraceOfACopy` holds the other side.
+
 ## Cost
 
 Data format 5, and two `fstat` calls for each write of these files.
-A copy that is put back within 100 ms of the write that it holds is not noticed (`TestACellThatIsPutBackAtOnceIsNoticed`, expected to fail).
+The traces take four more system calls for each write, and no more syncs. They are added at the first start, and need no new format. A restart can take 120 ms longer.
+Where the file system's clock moves in ticks, a third write within one tick waits for the next, for 20 ms at most. That was not measured.
+The traces trust that clock not to step back. For two writes after such a step only the 100 ms apply, and a loss of power just then can make a node doubt its own disk.
 
 ## Second reading
 

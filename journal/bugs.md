@@ -23,7 +23,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [11](bug-11-restore.md) | after a restore old servers confirm writes, revoked tokens work, host ids repeat, and two restores both pass | fixed |
 | [12](bug-12-failed-sync-is-trusted.md) | a sync that failed is later trusted | fixed |
 | [13](bug-13-read-error-sets-the-log-aside.md) | one failed read sets the whole log aside, and the next such move deletes it | fixed |
-| [14](bug-14-copy-of-changed-files.md) | a copy of only the files that differ goes unnoticed | partly fixed |
+| [14](bug-14-copy-of-changed-files.md) | a copy of only the files that differ goes unnoticed | fixed |
 | [15](bug-15-wiped-log-file.md) | a log file of zeros makes the server delete the files behind it | fixed |
 | [16](bug-16-wrong-bit-in-the-last-write.md) | one wrong bit in the last write erases it | fixed |
 | [17](bug-17-override-on-a-swapped-disk.md) | after an override on a disk that was swapped under a running server, a restart changes what was confirmed | fixed |

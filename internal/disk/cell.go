@@ -20,16 +20,19 @@ import (
 // A disk writes a sector whole or not at all.
 const sectorSize = 512
 
-const timeFrame = frameHeader + 8
+const timeFrame = frameHeader + 8 + 8
 
 // Cell keeps one small value. It is overwritten in place, so it goes on working
 // when the disk is full. It is not safe for concurrent use.
 //
 // Its sector has two frames: the value, and the time that the file system gave
-// to the write. By that a [Stamp] can tell that the bytes were put there later.
+// to the write, with its trace. By those a [Stamp] can tell that the bytes were put there later.
 type Cell struct {
 	file *os.File
 	own  time.Duration // the sum of the sector that it last read or wrote: see seal.go
+
+	traces []*os.File // both trace files, or nil: see trace.go
+	next   int        // the one that the next value names; the last durable value names the other
 }
 
 // OpenCell opens or creates a cell, and reads it into value unless it is empty.
@@ -89,6 +92,7 @@ func (c *Cell) Store(value any) error {
 	if err := c.Sync(); err != nil {
 		return err
 	}
+	c.leaveTrace()
 	// That seal is for the old value, which from now on would be a copy. One that has run out is left:
 	// a new one would move the time of change so far that the file passed only as long as it kept its seal.
 	if sealed && time.Since(began) <= stampSlack+coarsestTick {
@@ -119,7 +123,11 @@ func (c *Cell) Write(value any) error {
 		if err != nil {
 			return err
 		}
-		if err := c.write(cellWrites(appendFrame(slices.Clip(frame), binary.BigEndian.AppendUint64(nil, uint64(began))))[1:]); err != nil {
+		marks := binary.BigEndian.AppendUint64(nil, uint64(began))
+		if named := c.nextTrace(); named != 0 {
+			marks = binary.BigEndian.AppendUint64(marks, uint64(named))
+		}
+		if err := c.write(cellWrites(appendFrame(slices.Clip(frame), marks))[1:]); err != nil {
 			return err
 		}
 		// If this process stood still in between, its own write would look like a later one.
@@ -141,26 +149,32 @@ func (c *Cell) write(writes []cellWrite) error {
 	return nil
 }
 
-func (c *Cell) changed() (int64, error) {
-	info, err := c.file.Stat()
+func (c *Cell) changed() (int64, error) { return timeOfChange(c.file) }
+
+func timeOfChange(file *os.File) (int64, error) {
+	info, err := file.Stat()
 	if err != nil {
 		return 0, err
 	}
 	return info.Sys().(*syscall.Stat_t).Ctim.Nano(), nil
 }
 
-// timeOfWriting returns the time that a cell holds. It is zero if the file is no cell, or cannot be read.
-func timeOfWriting(path string) int64 {
+// marksOf returns the time and the trace that a cell holds. They are zero if the file is no cell, or cannot be read.
+func marksOf(path string) (written int64, named trace) {
 	var sector [sectorSize]byte
 	if file, err := os.Open(path); err == nil {
 		_, _ = file.ReadAt(sector[:], 0)
 		file.Close()
 	}
 	_, rest := unframe(sector[:])
-	if body, _ := unframe(rest); len(body) == timeFrame-frameHeader {
-		return int64(binary.BigEndian.Uint64(body))
+	body, _ := unframe(rest)
+	if len(body) == 8 || len(body) == 16 {
+		written = int64(binary.BigEndian.Uint64(body))
 	}
-	return 0
+	if len(body) == 16 {
+		named = trace(binary.BigEndian.Uint64(body[8:]))
+	}
+	return written, named
 }
 
 type cellWrite struct {
@@ -177,4 +191,9 @@ func cellWrites(frame []byte) []cellWrite {
 }
 
 // Close lets another process open the cell.
-func (c *Cell) Close() error { return c.file.Close() }
+func (c *Cell) Close() error {
+	for _, file := range c.traces {
+		file.Close()
+	}
+	return c.file.Close()
+}

@@ -145,19 +145,6 @@ func TestASealExcusesNoCopy(t *testing.T) {
 	})
 }
 
-func TestACellThatIsPutBackAtOnceIsNoticed(t *testing.T) {
-	// On a slow disk the two writes take longer than the bug lasts.
-	knownbug.Expect(t, knownbug.Bug{ID: "14", Failure: "the copy went unnoticed", Sometimes: true}, func() error {
-		stamp, cell, path, old := stampedCell(t)
-		must(0, cell.Store("new"))
-		must(0, os.WriteFile(path, old, 0o600))
-		if !stamp.WasPutBack(stamp.Time(), path) {
-			return errors.New("the copy went unnoticed")
-		}
-		return nil
-	})
-}
-
 // The owner must not vouch for bytes that it has neither read nor written.
 func TestACopyUnderARunningOwnerIsNotSealed(t *testing.T) {
 	stamp, cell, path, old := stampedCell(t)

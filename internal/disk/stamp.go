@@ -39,11 +39,16 @@ func (s Stamp) Renew() error {
 // owner recorded it. It also checks the files given, before the owner writes to them:
 // a tool may replace only those that differ. If it keeps their times of writing, those are
 // too early for their times of change. If not, the time that a [Cell] holds is, and it has no seal.
+// A cell that keeps traces is known by those, however soon it was put back.
 func (s Stamp) WasPutBack(recorded int64, files ...string) bool {
 	stamp := s.Time()
 	for _, path := range files {
 		changed, written := times(path)
-		written = cmp.Or(timeOfWriting(path), written)
+		held, _ := marksOf(path)
+		written = cmp.Or(held, written)
+		if hasBeenSucceeded(path) {
+			return true
+		}
 		if changed > stamp && time.Duration(changed-written) > stampSlack && !isSealed(path) {
 			return true
 		}

@@ -37,6 +37,7 @@ func openCommitRecord(s *storage, machine *replica) (r *commitRecord, err error)
 	if err != nil {
 		return nil, err
 	}
+	r.cell.KeepTraces()
 	if s.holds(found) || s.inSnapshot(found) {
 		r.atStart = found
 		r.told = found

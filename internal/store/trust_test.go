@@ -17,6 +17,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/kestrel-mobile/perch/internal/disk"
+	"github.com/kestrel-mobile/perch/internal/guard"
 	nodedir "github.com/kestrel-mobile/perch/internal/node"
 )
 
@@ -214,5 +215,26 @@ func TestAnotherNodesDiskIsRefusedUnderARunningServerToo(t *testing.T) {
 	c.awaitReason("c1", "holds the data of c2")
 	if !maps.Equal(before, contents(c.path("c1"))) {
 		t.Error("the other node's directory was changed")
+	}
+}
+
+// Bug 14.
+func TestACommitRecordThatIsPutBackAtOnceIsNoticed(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	path := filepath.Join(dir, committedFile)
+	s := must(openStorage(dir, quiet, func(error) {}))
+	defer s.close()
+	must(0, s.stamp())
+	record := must(openCommitRecord(s, new(replica)))
+	defer record.cell.Close()
+	old := must(os.ReadFile(path))
+	must(0, record.cell.Store(guard.Position{Term: 2, Index: 1}))
+	if must(s.wasPutBack()) {
+		t.Fatal("it takes its own disk for a copy")
+	}
+	must(0, os.WriteFile(path, old, 0o600))
+	if !must(s.wasPutBack()) {
+		t.Error("the copy went unnoticed")
 	}
 }

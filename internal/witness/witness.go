@@ -105,6 +105,7 @@ func open(dataDir string, logger *slog.Logger) (w *witness, err error) {
 	if copied {
 		logger.Warn("the data directory was copied or changed, so the witness's record may be old")
 	}
+	w.cell.KeepTraces()
 	w.record.Memory = w.record.Restarted(copied)
 	// The new stamp reaches the record with the next note, together with the loss of
 	// Whole. Until then, or if this fails, the next start takes the disk for a copy too.

@@ -104,3 +104,25 @@ func TestAWitnessWritesAgainWhatItHasOnlyRead(t *testing.T) {
 		}
 	}
 }
+
+// Bug 14.
+func TestARecordThatIsPutBackAtOnceIsNotWhole(t *testing.T) {
+	dir, quiet := t.TempDir(), slog.New(slog.DiscardHandler)
+	path := filepath.Join(dir, "witness")
+	w, err := open(dir, quiet)
+	if err != nil {
+		t.Fatal(err)
+	}
+	first := w.Note(Request{Mark: guard.Mark{Term: 2}, Refill: w.run}, new(Reply))
+	old, err := os.ReadFile(path)
+	if err := errors.Join(first, err, w.Note(Request{Mark: guard.Mark{Term: 3}}, new(Reply)), w.cell.Close(), os.WriteFile(path, old, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if w, err = open(dir, quiet); err != nil {
+		t.Fatal(err)
+	}
+	defer w.cell.Close()
+	if w.record.Whole {
+		t.Error("the copy went unnoticed")
+	}
+}
