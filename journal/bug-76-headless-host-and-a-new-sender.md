@@ -1,6 +1,6 @@
 # Bug 76: a headless host dropped the packets of a host that joined after the cut
 
-State: partly fixed. It still does while it is pinged only by new hosts whose ids an admin chose below the highest
+State: fixed
 
 Found by a developer, by reading or reasoning.
 
@@ -23,8 +23,9 @@ To believe anybody who has the probe key would let in a host that was removed.
 A helper that is itself new first sends a Credential: its certificate, and its address signed with its key. A removed host has a good certificate too, but ids count up and are never used twice.
 So the headless host takes a stranger only if its id is above the highest in the last checkpoint that it got. That host cannot have been removed before the cut.
 
-What is left is a new host whose id is not above that: an admin chose it, or the cut fell between the checkpoint and the update behind it. Another helper can still introduce it.
-For it to prove itself, hosts would have to hold the ids of all removed hosts, or the control servers to sign each registration. Neither was built.
+That left a new host whose id is not above that: an admin chose it, or the cut fell between the checkpoint and the update behind it. So a reflector now signs for any helper that joined after the cursor in a host's last pong.
+That SignedHost has the helper's id, address and seq, and goes ahead of its Credential. The headless host takes it only from that address, and only if the seq is after its cursor: so it is no host whose removal it has heard of.
+The signer must be in its roster, or have an id above all that the roster knows. A reflector needs one pong before it signs, so such a helper is heard one ping later, which is about a second.
 
 ## Test
 
@@ -32,13 +33,16 @@ For it to prove itself, hosts would have to hold the ids of all removed hosts, o
 `TestAHeadlessHostsKernelTakesPacketsFromAHostThatJoinedLater` does it with real packets. Its first two runs failed, as it sent from the wrong one of a namespace's addresses.
 `TestAnIntroductionCountsOnlyFromAKnownHostAndOnlyWhileHeadless` holds the other side.
 `TestHeadlessHostsTakePacketsWhenOnlyNewHostsAreConnected` printed "host-1 drops it as a stranger's" without the Credential. `TestANewHostProvesItselfToAHeadlessOne` has real certificates, and failed too.
-`TestARemovedHostsCredentialCountsForNothing` holds the other side. `TestHeadlessHostsTakePacketsWhenOnlyANewHostWithALowIDIsConnected` is expected to fail.
+`TestARemovedHostsCredentialCountsForNothing` holds the other side.
+`TestHeadlessHostsTakePacketsWhenOnlyANewHostWithALowIDIsConnected` was expected to fail, and is now an ordinary test. It printed "host-1 drops it as a stranger's" without the SignedHost.
+`TestAReflectorsWordAdmitsANewHostWithALowID` has real certificates, and failed too. It also holds the other side, in six cases.
 With real processes, four hosts were cut off and a fifth joined. Its probe was delivered 0.7 s after its start, in the one run.
 
 ## Cost
 
 A new datagram between hosts: one for each 32 newcomers, after each pong of a host that lacks them. An agent keeps 8 more bytes for each host.
 A new helper sends one more, with its certificate, and a stranger's costs the receiver two checks of a signature. A host that has a certificate with a high id, but was never registered, is taken too.
+The SignedHost makes the protocol `perch-host/11`. A reflector makes one signature for each request to a helper that a pinged host lacks.
 A hostile host can fill a headless one's 4,096 places for guests, and so keep newcomers out until it has caught up.
 
 ## Second reading

@@ -85,7 +85,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [73](bug-73-the-checker-excused-too-much.md) | the checker missed a bug, excused three, and left cases out | partly fixed |
 | [74](bug-74-random-wedges-its-lab.md) | `random` could wedge its own lab, and then never ended | fixed |
 | [75](bug-75-moves-prolong-the-old-route.md) | further moves kept a VM's packets going to the host that it had left | fixed |
-| [76](bug-76-headless-host-and-a-new-sender.md) | a headless host dropped the packets of a host that joined after the cut | partly fixed |
+| [76](bug-76-headless-host-and-a-new-sender.md) | a headless host dropped the packets of a host that joined after the cut | fixed |
 | [77](bug-77-old-host-with-no-leader.md) | if the leader was lost just after a move to a silent host, packets were delivered at the old one beyond 3 s | fixed |
 | [78](bug-78-slow-confirmations.md) | a fleet that takes half a second to confirm is given fewer writes than it could take | open |
 | [80](bug-80-two-or-four-reflectors.md) | with two or four reflectors, two sets of notes can miss each other | fixed |

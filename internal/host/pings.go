@@ -54,6 +54,10 @@ func (a *agent) TakePing(m wire.Message, from netip.AddrPort) []wire.Message {
 		a.takeCredential(m, from)
 		return nil
 	}
+	if m, ok := m.(*wire.SignedHost); ok {
+		a.takeSignedHost(m, from)
+		return nil
+	}
 	if m, ok := m.(*wire.SignedAssign); ok {
 		a.takeAssign(m, from)
 		return nil
@@ -96,5 +100,18 @@ func (a *agent) takeCredential(m *wire.Credential, from netip.AddrPort) {
 	who, err := a.Node.Signer(m.Certificate, addressPurpose, []byte(from.String()), m.Signature)
 	if err == nil && who.Role == pki.Host && who.ID <= uint32(route.MaxHost) {
 		a.step(func(now time.Duration) { a.speaker.MeetStranger(route.HostID(who.ID), from, now) })
+	}
+}
+
+// takeSignedHost checks the signatures as takeCredential does.
+func (a *agent) takeSignedHost(m *wire.SignedHost, from netip.AddrPort) {
+	var needed bool
+	a.step(func(now time.Duration) { needed = m.Addr == from && a.speaker.NeedsCredential(from, now) })
+	if !needed {
+		return
+	}
+	who, err := a.Node.Signer(m.Certificate, pki.AssignPurpose, m.Statement(), m.Signature)
+	if err == nil && who.Role == pki.Reflector {
+		a.step(func(now time.Duration) { a.speaker.MeetSigned(m.Host, who.ID, from, now) })
 	}
 }

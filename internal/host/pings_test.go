@@ -78,6 +78,47 @@ func TestANewHostProvesItselfToAHeadlessOne(t *testing.T) {
 	}
 }
 
+// Bug 76. The headless host has heard of id 5, so host 3's own credential does not count.
+func TestAReflectorsWordAdmitsANewHostWithALowID(t *testing.T) {
+	ours, _ := pki.NewAuthority()
+	theirs, _ := pki.NewAuthority()
+	joined := route.Host{ID: 3, Seq: 3, Addr: tunnelOf(3)}
+	for _, c := range []struct {
+		name         string
+		authority    *pki.Authority
+		role         pki.Role
+		id           uint32
+		signed, sent route.Host
+		from         netip.AddrPort
+		taken        bool
+	}{
+		{"a new host", ours, pki.Reflector, 1, joined, joined, tunnelOf(3), true},
+		{"a copy from another address", ours, pki.Reflector, 1, joined, joined, tunnelOf(9), false},
+		{"a changed address", ours, pki.Reflector, 1, joined, route.Host{ID: 3, Seq: 3, Addr: tunnelOf(9)}, tunnelOf(9), false},
+		{"one that was removed before the cut", ours, pki.Reflector, 1, route.Host{ID: 3, Seq: 1, Addr: tunnelOf(3)}, route.Host{ID: 3, Seq: 1, Addr: tunnelOf(3)}, tunnelOf(3), false},
+		{"a host's signature", ours, pki.Host, 1, joined, joined, tunnelOf(3), false},
+		{"a removed reflector", ours, pki.Reflector, 2, joined, joined, tunnelOf(3), false},
+		{"a reflector that was added since", ours, pki.Reflector, 3, joined, joined, tunnelOf(3), true},
+		{"another cluster's reflector", theirs, pki.Reflector, 1, joined, joined, tunnelOf(3), false},
+	} {
+		signer, err := c.authority.Issue(pki.Identity{Role: c.role, Name: "signer", ID: c.id})
+		if err != nil {
+			t.Fatal(err)
+		}
+		word := wire.SignedHost{Host: c.sent, Certificate: signer.Certificate().Leaf.Raw, Signature: signer.SignOwn(pki.AssignPurpose, wire.SignedHost{Host: c.signed}.Statement())}
+		headless, helper := readyAgent(t, ours, pki.Host, 1), readyAgent(t, ours, pki.Host, 3)
+		headless.speaker.RecallHistory(route.Lineage{Checkpoint: route.Checkpoint{Seq: 1, LastHost: 5}})
+		headless.speaker.SetRoster(roster.Roster{Version: 1, Reflectors: roster.Members{{ID: 1}}, RemovedReflectors: roster.Members{{ID: 2}}}, 0)
+		ping := helper.pinger.Begin(&wire.PingRequest{Hosts: []route.HostID{1}, Sender: []wire.SignedHost{word}}).Pings[0]
+		for _, m := range helper.TakePing(headless.TakePing(&ping.Ping, c.from)[0], ping.Addr) {
+			headless.TakePing(m, c.from)
+		}
+		if _, taken := headless.table.HostAt(c.from); taken != c.taken {
+			t.Errorf("%s: its packets are taken: %v", c.name, taken)
+		}
+	}
+}
+
 // Bug 322. Host 2 is removed, and its machine joins as host 4. A restore then brings host 2 back.
 func TestAHostThatJoinedSinceTheBackupDoesNotPassForTheOneAtItsAddress(t *testing.T) {
 	authority, _ := pki.NewAuthority()

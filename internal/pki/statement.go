@@ -13,7 +13,7 @@ import (
 // what is signed, so a signature for one kind is worthless for another.
 type Purpose string
 
-// AssignPurpose is that of a reflector's assignment to a host that it does not reach.
+// AssignPurpose is that of a reflector's assignment, or other word, to a host that it does not reach.
 const AssignPurpose Purpose = "assignment"
 
 // SignStatement signs some bytes with the authority's key. Only control servers

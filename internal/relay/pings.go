@@ -3,6 +3,7 @@ package relay
 import (
 	"iter"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/liveness"
@@ -22,6 +23,7 @@ type pings struct {
 	fleet     route.HostSet              // all the hosts that there may be
 	lacking   map[route.HostID]lacking   // only for hosts that are being pinged
 	pages     map[route.HostID]route.Seq // the same: the From of their next pings, unless zero
+	cursors   map[route.HostID]route.Seq // the same: those of their last pongs
 	carried   map[route.HostID]carried   // the same: those that are of an earlier epoch, and count all the same
 	renewals  map[route.HostID]renewal   // the same: those that are of an earlier epoch, and are brought their lists
 }
@@ -50,9 +52,10 @@ func (p *pings) survey(hosts iter.Seq[*hostSession], intent *rib.RIB, readUntil 
 }
 
 // send sends the requests that are due, and returns how many pings they ask for.
-func (p *pings) send(evidence *liveness.Reachability, sessions []*hostSession, now time.Duration) (count uint64) {
+func (p *pings) send(evidence *liveness.Reachability, sessions []*hostSession, signHelper func(liveness.PingOrder) []wire.SignedHost, now time.Duration) (count uint64) {
 	maps.DeleteFunc(p.lacking, func(h route.HostID, _ lacking) bool { return !evidence.Suspects(h) })
 	maps.DeleteFunc(p.pages, func(h route.HostID, _ route.Seq) bool { return !evidence.Suspects(h) })
+	maps.DeleteFunc(p.cursors, func(h route.HostID, _ route.Seq) bool { return !evidence.Suspects(h) })
 	maps.DeleteFunc(p.carried, func(h route.HostID, _ carried) bool { return !evidence.Suspects(h) })
 	maps.DeleteFunc(p.renewals, func(h route.HostID, _ renewal) bool { return !evidence.Suspects(h) })
 	for _, order := range p.scheduler.Due(evidence, p.helpers, now) {
@@ -66,16 +69,40 @@ func (p *pings) send(evidence *liveness.Reachability, sessions []*hostSession, n
 				order.Pages = append(order.Pages, wire.Page{Host: h, From: from})
 			}
 		}
+		order.Sender = signHelper(order)
 		sessions[order.Helper].send(&order.PingRequest)
 		count += uint64(len(order.Hosts))
 	}
 	return count
 }
 
+// signHelper returns this reflector's word for a helper that is new to a host that it is to ping, or nothing.
+func (r *Relay) signHelper(order liveness.PingOrder) []wire.SignedHost {
+	if r.rib == nil || r.history.halted() {
+		return nil
+	}
+	helper, registered := r.rib.Host(order.Helper)
+	lacksHelper := func(h route.HostID) bool {
+		cursor, answered := r.pings.cursors[h]
+		return answered && cursor < helper.Seq
+	}
+	if !registered || !slices.ContainsFunc(order.Hosts, lacksHelper) {
+		return nil
+	}
+	m := wire.SignedHost{Host: helper}
+	if r.Sign != nil {
+		m.Certificate, m.Signature = r.Sign(m.Statement())
+	}
+	return []wire.SignedHost{m}
+}
+
 // takePingResult takes a helper's result. A headless host cannot repeat its announcements
 // to a reflector that has restarted or was away, so the cursor in its pongs stands for them.
 func (h *hostSession) takePingResult(r *Relay, m *wire.PingResult) {
 	for i := range m.Reached {
+		if pong := &m.Reached[i]; pong.Ready && r.judge.Reachability.Suspects(pong.Host) {
+			r.pings.cursors[pong.Host] = pong.Cursor
+		}
 		if pong := &m.Reached[i]; !r.carryOver(pong) {
 			screenPong(pong, r.history.Lineage, r.intent())
 		}

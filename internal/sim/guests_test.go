@@ -80,9 +80,9 @@ func TestHeadlessHostsTakePacketsWhenOnlyNewHostsAreConnected(t *testing.T) {
 	})
 }
 
-// Its id is below one that the headless hosts know of, as a removed host's would be.
+// Bug 76. Its id is below one that the headless hosts know of, as a removed host's would be.
 func TestHeadlessHostsTakePacketsWhenOnlyANewHostWithALowIDIsConnected(t *testing.T) {
-	expectBug(t, "76", "drops it as a stranger's", func(w *world) {
+	playFewSeeds(t, 3, func(w *world) {
 		vms := w.quietVMsOn(w.hosts[0])
 		low := w.addHost()
 		low.touched = true

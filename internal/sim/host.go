@@ -17,6 +17,7 @@ type host struct {
 	table   *fib.Table
 	speaker *speaker.Speaker
 	pinger  *speaker.Pinger
+	askedBy uint32  // the reflector whose request for pings came last
 	liar    bool    // it says that it has reached every host that it is asked to ping
 	kernel  *kernel // nil for a stand-in
 

@@ -12,6 +12,7 @@ import (
 // ping serves a reflector's request, as package host does.
 func (h *host) ping(reflector *end, signer uint32, request *wire.PingRequest) {
 	round := h.pinger.Begin(request)
+	h.askedBy = signer
 	for _, ping := range round.Pings {
 		target := h.hosts[ping.To-1]
 		if h.liar {
@@ -54,6 +55,8 @@ func (h *host) hear(m wire.Message, from *host) {
 		h.speaker.Meet(m, from.address(), h.now)
 	case *wire.Credential:
 		h.speaker.MeetStranger(from.id, from.address(), h.now)
+	case *wire.SignedHost:
+		h.speaker.MeetSigned(m.Host, from.askedBy, from.address(), h.now)
 	case *wire.HostsUp:
 		h.speaker.HearUp(m, from.address())
 	}

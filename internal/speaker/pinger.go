@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/fib"
 	"github.com/kestrel-mobile/perch/internal/liveness"
+	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
@@ -31,9 +32,10 @@ type PingRound struct {
 	Pings []AddressedPing // for the caller to send
 
 	id      uint64
-	reached []wire.Reached // since the last result
-	further []uint64       // the tokens of the pings that have asked for further pages
-	waited  time.Duration  // at the last result
+	sender  []wire.SignedHost // see wire.PingRequest
+	reached []wire.Reached    // since the last result
+	further []uint64          // the tokens of the pings that have asked for further pages
+	waited  time.Duration     // at the last result
 }
 
 // An AddressedPing is a ping, and the tunnel of the host that it is for.
@@ -62,7 +64,7 @@ func (p *Pinger) Begin(m *wire.PingRequest) *PingRound {
 	if p.waiting == nil {
 		p.waiting = map[uint64]awaitedPong{}
 	}
-	round := &PingRound{id: m.ID}
+	round := &PingRound{id: m.ID, sender: m.Sender}
 	assigns := map[route.HostID][]wire.SignedAssign{}
 	for _, a := range m.Assigns {
 		assigns[a.To] = append(assigns[a.To], a)
@@ -99,6 +101,9 @@ func (p *Pinger) Take(m *wire.Pong) (replies []wire.Message) {
 	}
 	replies = p.askForRest(awaited, m.Unwired)
 	if p.table.NewTo(m.Cursor) {
+		for i := range awaited.round.sender {
+			replies = append(replies, &awaited.round.sender[i])
+		}
 		replies = append(replies, p.credential())
 	}
 	for hosts := range slices.Chunk(p.table.JoinedAfter(m.Cursor), wire.MostIntroduced) {
@@ -219,6 +224,17 @@ func (s *Speaker) NeedsCredential(from netip.AddrPort, now time.Duration) bool {
 func (s *Speaker) MeetStranger(id route.HostID, from netip.AddrPort, now time.Duration) {
 	if last := s.history.LastHost; last != 0 && id > last && s.NeedsCredential(from, now) {
 		s.table.Welcome([]route.Host{{ID: id, Seq: route.MaxSeq, Addr: from}})
+	}
+}
+
+// MeetSigned takes a host that a reflector has signed for, and that sends from its own address. The table
+// takes it only if it joined after the cursor, so it is none whose removal this host has heard of.
+// The reflector must be in the roster, or have an id above all that the roster knows, and so have been added since.
+func (s *Speaker) MeetSigned(h route.Host, reflector uint32, from netip.AddrPort, now time.Duration) {
+	isNotOlder := func(m roster.Member) bool { return m.ID >= reflector }
+	addedSince := !slices.ContainsFunc(slices.Concat(s.roster.Reflectors, s.roster.RemovedReflectors), isNotOlder)
+	if h.Addr == from && (s.index(reflector) != none || addedSince) && s.NeedsCredential(from, now) {
+		s.table.Welcome([]route.Host{h})
 	}
 }
 

@@ -21,6 +21,7 @@ type PingRequest struct {
 	Hosts   []route.HostID
 	Assigns []SignedAssign // to send to some of them, ahead of their pings
 	Pages   []Page         // for those whose pings are to have a From
+	Sender  []SignedHost   // the host that is asked, if it joined after the cursor of one of them; at most one
 }
 
 // A Page is the Ping.From for one host.
@@ -127,6 +128,27 @@ type Credential struct {
 	Signature   []byte // with its key, of the address that it sends from
 }
 
+// SignedHost is a reflector's word that a host has joined. That host sends it ahead of its Credential,
+// which alone does not tell one with a low id from one that was removed.
+type SignedHost struct {
+	route.Host
+	Certificate []byte // the reflector's, in DER
+	Signature   []byte // of Statement, with its key
+}
+
+// Statement returns the bytes that are signed. They begin with their kind, so they pass for no SignedAssign.
+func (m SignedHost) Statement() []byte { return Encode(&SignedHost{Host: m.Host}) }
+
+func (*SignedHost) kind() kind { return kindSignedHost }
+func (m *SignedHost) fields(c *coder) {
+	c.host(&m.Host)
+	c.borrowed(&m.Certificate)
+	c.borrowed(&m.Signature)
+	if c.reading { // they outlive the frame
+		m.Certificate, m.Signature = bytes.Clone(m.Certificate), bytes.Clone(m.Signature)
+	}
+}
+
 // MostUpBytes is the part of a set of hosts that one datagram has.
 const MostUpBytes = 1024
 
@@ -146,6 +168,7 @@ func (m *PingRequest) fields(c *coder) {
 		c.hostID(&p.Host)
 		c.seq(&p.From)
 	})
+	shortList(c, &m.Sender, 1, func(c *coder, h *SignedHost) { h.fields(c) })
 }
 
 func (*PingResult) kind() kind { return kindPingResult }
