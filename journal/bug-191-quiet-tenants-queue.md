@@ -1,6 +1,6 @@
 # Bug 191: tenants that write under 10 times a second in all queue behind another's flood
 
-State: partly fixed. They can still queue at hosts that are slower than the log
+State: partly fixed. A first write after 3 s can still queue at hosts that are slower than the log
 
 Found by the outside checks.
 
@@ -16,7 +16,7 @@ A client that waits for each answer then gets only 5 writes a second through, an
 
 ## Fix
 
-A lower line would hold a bulk load to about 1,000 a second whenever anybody else writes at all, and would leave the same fault below the new line. So the line stays, and what can be ahead of a write is bounded.
+A lower line would hold a bulk load to about 1,000 a second whenever anybody else writes at all, and would leave the same fault below the new line. So at first the line stayed, and what can be ahead of a write was bounded.
 
 - A lone tenant's batches keep their high pace only while it has under 128 ops in the log from that server, and the hosts lack no more than 3,000 changes. Otherwise they go at 1,250 ops a second.
 - After 2.5 s the rest of a batch goes at once. With 120 clients those rests brought the queue back: 0.86 s in the test's model. So a paced batch now begins only once its tenant has under 2,000 ops
@@ -25,18 +25,23 @@ A lower line would hold a bulk load to about 1,000 a second whenever anybody els
 **Tried and undone:** refusing at the door once 4,000 ops were waiting. With 120 clients that ignore `Retry-After`, the quiet tenant's median was 0.22 to 0.62 s in three runs, against 0.05 s in one without it.
 By our reading, the servers spent their time parsing what they refused. The machine was overloaded, so that is not certain.
 
-**What is left.** Hosts get changes in order. If they are slower than the log, a change still waits for about 3,000 of the flood's: 0.38 s in a model whose hosts take 10,000 a second, and 1.4 s without that bound.
+**The second fix.** A tenant now counts as alone only if no other has written for 3 s, however little. Its single writes over 1,000 a second get 429 meanwhile, and its batches go at the shared pace.
+That alone made things worse in the model. Batches that had been let in at the high pace ran out of time together, and their rests held a quiet write up for 105 ms, where the test allows 50.
+So for the last 0.4 s of its 2.5, a batch goes as fast as 128 ops in the log allow. The quiet write then took up to 17 ms.
+
+**What is left** is the first write after those 3 s. Until it comes, the flood looks just like a bulk load with nobody else there, so only holding every bulk load to 1,250 a second would end it. The API's guide says that one may go faster.
+Nothing is lost or wrong, and the change is in time. Hosts get changes in order. If they are slower than the log, that change waits for about 3,000 of the flood's: 0.38 s in a model whose hosts take 10,000 a second, and 1.4 s without that bound.
 Hosts are asked to confirm at once only from about that number, so a lower bound would slow every bulk load. This was not measured on a large fleet.
 These bounds leave single writes alone. In the same model, a flood of those put 11,693 changes ahead of the quiet tenant's, which is about 1.2 s.
-And the flood still outruns the pace that the API's guide gives it while anybody else writes.
 
 ## Test
 
 `TestATenantThatWritesLittleDoesNotQueueBehindAFlood` runs three gates before a log that takes 20,000 ops a second, on a simulated clock. A write waited up to 0.9 s beside 18 clients and 3.6 s beside 120, and now waits about 20 ms.
-It also asks that the flood still saves 10,000 a second. No promise says so: that shows what the fix did not cost, and must go if the line is ever lowered.
-`TestAFloodKeepsItsPaceBesideATenantThatWritesLittle` asks for the lower line, and `TestATenantThatWritesLittleDoesNotQueueBehindAFloodAtTheHosts` shows the queue at the hosts. Both are expected to fail.
+It also asked that the flood still saves 10,000 a second, which is the very pace that the second fix takes away. It now asks for 1,250, and `TestAFloodThatIsAloneKeepsTheLogBusy` for the 10,000.
+`TestAFloodKeepsItsPaceBesideATenantThatWritesLittle` and `TestATenantThatWritesLittleDoesNotQueueBehindAFloodAtTheHosts` were expected to fail. They now count from the quiet tenant's first write, and pass.
+Without the second fix they printed up to 4,476 ops in 100 ms, and a wait of 372 ms. `TestAFirstWriteDoesNotQueueBehindAFloodAtTheHosts` has that first write, and is expected to fail.
 
-The script is unchanged. All runs were on 32 cores with a load average of 80 to 230.
+The script is unchanged. These runs are of the first fix. All were on 32 cores with a load average of 80 to 230.
 
 | Code | Runs | The one client's median, ms | Its slowest, ms |
 |---|---|---|---|
@@ -56,6 +61,7 @@ It then ran twice side by side with the old code, and all four passed. Its flood
 ## Cost
 
 A lone tenant's flood of batches saves 11,000 to 16,000 ops a second in that script, where it saved up to 69,000. While the hosts lack over 3,000 changes it saves 1,250.
+With the second fix, a bulk load saves about 1,250 a second while any other tenant has written in the last 3 s. Batches that have waited 2.1 s exceed that pace a little.
 A client with many batches under way at once can get 429 after 1.5 s.
 At 4,000 hosts, the 268,800 writes that fill a lab took 76 to 82 s with all fixes, and 22 to 45 s at `b41224f` ([the runs](../docs/results.md#what-the-fixes-cost)).
 

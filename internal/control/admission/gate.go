@@ -36,6 +36,8 @@ const (
 	// and they write at least quietRate a second. It is then held to floodRate.
 	floodRate = 1000
 	quietRate = 10
+	// Below that rate, the others still count as writing for this many ticks after their last write.
+	quietTicks = int(3 * time.Second / TickEvery)
 )
 
 // A Gate stands before one server's log. Its measures come from the log and from
@@ -53,12 +55,19 @@ type Gate struct {
 	excess float64
 	// lately has the ops that were applied in each of the last few ticks, this one first.
 	lately [lullTicks + 1]int
+	// writers has the two tenants whose ops were applied last, the latest first.
+	writers [2]writer
 
 	window window
 	outage outageTimer
 	ticked chan struct{} // closed and replaced at each tick
 
 	seats chan struct{} // holds a token for each that is taken: see seats.go
+}
+
+type writer struct {
+	tenant    string
+	ticksLeft int // of quietTicks
 }
 
 type load struct {
@@ -132,11 +141,32 @@ func (g *Gate) inLull() bool {
 func (g *Gate) dwarfsOthers(ops []intent.Op) (tenant string) {
 	for _, op := range ops {
 		own, others := g.standing(op.Tenant)
-		if op.Tenant != "" && own > floodRate && own > 2*others && others >= quietRate {
+		// Beside others that write little, its pace alone holds a batch back, and a bulk load gets no 429.
+		shared := others >= quietRate || len(ops) == 1 && g.anotherWrote(op.Tenant)
+		if op.Tenant != "" && own > floodRate && own > 2*others && shared {
 			return op.Tenant
 		}
 	}
 	return ""
+}
+
+// anotherWrote reports whether any other tenant has written in the last quietTicks.
+func (g *Gate) anotherWrote(tenant string) bool {
+	other := g.writers[0]
+	if other.tenant == tenant {
+		other = g.writers[1]
+	}
+	return other.ticksLeft > 0
+}
+
+func (g *Gate) noteWriter(tenant string) {
+	if tenant == "" {
+		return
+	}
+	if g.writers[0].tenant != tenant {
+		g.writers[1] = g.writers[0]
+	}
+	g.writers[0] = writer{tenant, quietTicks}
 }
 
 // withinFairShare reports whether all tenants of the ops write less than their max-min
@@ -216,6 +246,9 @@ func (g *Gate) count(ops []intent.Op) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.add(ops, load{recent: 1})
+	for _, op := range ops {
+		g.noteWriter(op.Tenant)
+	}
 	g.excess += float64(len(ops))
 	g.lately[0] += len(ops)
 	g.window.applied += len(ops)
@@ -251,6 +284,9 @@ func (g *Gate) Tick(seq, confirmed route.Seq) (hurry bool) {
 
 	copy(g.lately[1:], g.lately[:])
 	g.lately[0] = 0
+	for i := range g.writers {
+		g.writers[i].ticksLeft = max(g.writers[i].ticksLeft-1, 0)
+	}
 	fade := 1 - TickEvery.Seconds()
 	g.total.recent *= fade
 	g.excess = max(g.excess-max(g.excess, assuredRate)*TickEvery.Seconds(), 0)

@@ -33,6 +33,9 @@ const (
 	// After sliceFor the rest of a request goes at once, so as to be answered in
 	// time. It is enough for a backlog on each of three servers.
 	sliceFor = 3*sliceBacklog + 100*time.Millisecond
+	// For the last drainFor of that it leaves its pace, and goes as fast as loneInLog allows.
+	// That clears what was admitted at a lone tenant's pace, once another begins to write.
+	drainFor = 400 * time.Millisecond
 	// So that such rests stay small, a batch begins only once its tenant has under maxBegun
 	// ops left of those that have begun. It is refused if that takes beginWait.
 	maxBegun  = 2000
@@ -44,7 +47,7 @@ func (g *Gate) paceOf(tenant string) float64 {
 	switch own, others := g.standing(tenant); {
 	case tenant == "" || own <= max(others/2, 0):
 		return 0
-	case others < quietRate:
+	case others < quietRate && !g.anotherWrote(tenant):
 		return max(leastPace, loneGrowth*g.tenants[tenant].recent)
 	default:
 		return sharedPace(others)
@@ -110,6 +113,20 @@ func (g *Gate) slice(ops []intent.Op, now time.Time) int {
 	return len(ops)
 }
 
+// drain returns how many of a batch's ops may enter the log now, whatever their pace.
+func (g *Gate) drain(ops []intent.Op) int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for n, op := range ops {
+		l := g.tenants[op.Tenant]
+		if l.inLog >= loneInLog {
+			return n
+		}
+		l.inLog++
+	}
+	return len(ops)
+}
+
 // rest lets all of the admitted ops enter the log, whatever their pace.
 func (g *Gate) rest(ops []intent.Op) int {
 	g.mu.Lock()
@@ -158,10 +175,13 @@ func (g *Gate) Commit(ctx context.Context, ops []intent.Op, propose Propose) (wh
 	}
 	for ; ; time.Sleep(slicePause) {
 		var n int
-		if time.Since(began) < sliceFor {
-			n = g.slice(ops, time.Now())
-		} else {
+		switch waited := time.Since(began); {
+		case waited >= sliceFor:
 			n = g.rest(ops)
+		case waited >= sliceFor-drainFor && len(ops) > 1:
+			n = g.drain(ops)
+		default:
+			n = g.slice(ops, time.Now())
 		}
 		if n == 0 {
 			continue

@@ -126,7 +126,7 @@ func (l *slowLog) flood(ctx context.Context, clients int, end time.Time) *sync.W
 	return &flood
 }
 
-// Bug 191. Others that write under quietRate count as none, so the flood's pace grows until the log is full.
+// Bug 191. The flood begins alone, so its pace has grown by the time of the other's first write.
 func TestATenantThatWritesLittleDoesNotQueueBehindAFlood(t *testing.T) {
 	for _, clients := range []int{18, 120} {
 		for _, pause := range []time.Duration{200 * time.Millisecond, 2600 * time.Millisecond} {
@@ -148,8 +148,8 @@ func TestATenantThatWritesLittleDoesNotQueueBehindAFlood(t *testing.T) {
 					rate := log.seq.Load() / seconds
 					flood.Wait()
 					t.Logf("beside %d ops a second, a write took up to %v", rate, worst)
-					if worst > 50*time.Millisecond || rate < logRate/2 {
-						t.Errorf("want 50 ms at most, beside at least %d a second", logRate/2)
+					if worst > 50*time.Millisecond || rate < leastPace {
+						t.Errorf("want 50 ms at most, beside at least %d a second", leastPace)
 					}
 					for _, g := range log.servers {
 						g.mu.Lock()
@@ -164,28 +164,59 @@ func TestATenantThatWritesLittleDoesNotQueueBehindAFlood(t *testing.T) {
 	}
 }
 
-// Hosts get changes in order. If they are slower than the log, only the window bounds what is ahead.
-func TestATenantThatWritesLittleDoesNotQueueBehindAFloodAtTheHosts(t *testing.T) {
+func TestAFloodThatIsAloneKeepsTheLogBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const seconds = 4
+		log := newSlowLog(t, 10*logRate)
+		defer log.flood(t.Context(), 18, time.Now().Add(seconds*time.Second)).Wait()
+		time.Sleep(seconds * time.Second)
+		if rate := log.seq.Load() / seconds; rate < logRate/2 {
+			t.Errorf("it saved %d ops a second, want at least %d", rate, logRate/2)
+		}
+	})
+}
+
+// waitAtTheHosts has one tenant write five times a second, from a time after another's flood has begun, which may be negative.
+// Hosts get changes in order, and are slower than the log. It returns the longest that one of the former's changes waited for them.
+func waitAtTheHosts(t *testing.T, from time.Duration) (worst time.Duration) {
 	const fleetRate = logRate / 2
-	var worst time.Duration
 	synctest.Test(t, func(t *testing.T) {
 		log, end := newSlowLog(t, fleetRate), time.Now().Add(4*time.Second)
-		defer log.flood(t.Context(), 18, end).Wait()
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		flood.Go(func() {
+			time.Sleep(-from)
+			log.flood(t.Context(), 18, end).Wait()
+		})
+		time.Sleep(from)
 		for via := 0; time.Now().Before(end); via++ {
-			time.Sleep(200 * time.Millisecond)
 			if err := log.write(t.Context(), via, by("quiet", 1)); err != nil {
 				t.Error(err)
 			}
 			confirmed := log.confirmed.Load()
 			worst = max(worst, time.Duration(log.seq.Load()-confirmed)*time.Second/fleetRate)
+			time.Sleep(200 * time.Millisecond)
 		}
 	})
+	return worst
+}
+
+// Bug 191.
+func TestATenantThatWritesLittleDoesNotQueueBehindAFloodAtTheHosts(t *testing.T) {
+	if worst := waitAtTheHosts(t, -100*time.Millisecond); worst > 200*time.Millisecond {
+		t.Errorf("beside a flood, one of 5 writes a second waited %v for the hosts", worst)
+	}
+}
+
+// What is left of bug 191. Until that write the flood was alone, and only the window bounds what is ahead.
+func TestAFirstWriteDoesNotQueueBehindAFloodAtTheHosts(t *testing.T) {
+	worst := max(waitAtTheHosts(t, 200*time.Millisecond), waitAtTheHosts(t, time.Second))
 	if worst > 700*time.Millisecond {
 		t.Errorf("a change took %v to converge", worst)
 	}
 	knownbug.Expect(t, knownbug.Bug{ID: "191", Failure: "for the hosts"}, func() error {
 		if worst > 200*time.Millisecond {
-			return fmt.Errorf("beside a flood, one of 5 writes a second waited %v for the hosts", worst)
+			return fmt.Errorf("beside a flood, a tenant's first write waited %v for the hosts", worst)
 		}
 		return nil
 	})
@@ -259,12 +290,24 @@ func TestARefusalOfALaterSliceLeavesTheBatchInDoubt(t *testing.T) {
 	}
 }
 
-// Others that write under quietRate count as none, so their writes queue behind all that the flood puts in the log.
+// Bug 191. The other's first write comes after 200 ms, and from then on the flood is not alone.
 func TestAFloodKeepsItsPaceBesideATenantThatWritesLittle(t *testing.T) {
-	knownbug.Expect(t, knownbug.Bug{ID: "191", Failure: "the log got"}, func() error {
-		if tenths := surge(by("flood", 10), 5); slices.Max(tenths[:]) > 200 {
-			return fmt.Errorf("beside 5 writes a second, the log got %v of the flood's in each 100 ms", tenths)
+	for _, size := range []int{1, 10, api.MaxBatch} {
+		if tenths := surge(by("flood", size), 5); slices.Max(tenths[2:]) > 200 {
+			t.Errorf("beside 5 writes a second, the log got %v of the flood's in each 100 ms", tenths)
 		}
-		return nil
-	})
+	}
+}
+
+func TestATenantIsAloneAgainOnceTheOthersHaveStopped(t *testing.T) {
+	g := New()
+	g.count(by("other", 1))
+	g.count(by("", 1)) // hosts and tokens are no tenant's
+	for tick := range quietTicks + 1 {
+		g.count(by("bulk", 100))
+		if alone := g.paceOf("bulk") > leastPace; alone != (tick == quietTicks) {
+			t.Fatalf("after %d ticks its pace is %v", tick, g.paceOf("bulk"))
+		}
+		g.Tick(0, 0)
+	}
 }
