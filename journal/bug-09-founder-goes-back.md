@@ -17,9 +17,9 @@ On that disk it is the only server, and has no reflector, so it has nobody to as
 It now refuses to create or revoke a token too (409 `needed`), until a reflector or a second server counts.
 
 It still gives invitations, lets nodes join, and removes members.
-**That cannot be fixed** while a cluster begins with one server. Copy the founder's directories at time T, before any other member has joined.
+**That cannot be fixed** while a cluster begins with one server. Take a snapshot of the founder's file system at time T, before any other member has joined.
 
-1. The cluster grows. The founder returns with that copy, is cut off from the members, and is asked for an invitation.
+1. The cluster grows. The founder returns from that snapshot, is cut off from the members, and is asked for an invitation.
 2. The founder loses power at T, starts again, and is asked for an invitation.
 
 It has the same disk and gets the same packets in both runs. In the second it must invite, let the node join, and remove one that never starts, or no cluster could begin. So it does in the first.

@@ -19,8 +19,16 @@ A request with `Forwarded`, `Via`, `X-Forwarded-For` or `X-Real-IP` is not from 
 
 With no majority, the server also looks up who owns the caller's socket, in `/proc/self/net/tcp`. That must be root or the server's own user. Either can read every VM from the server's disk, so the token gives them nothing.
 
-What is left is a relay that runs as one of those two and adds no header, and a lab, where all run as one user. The server hears the same bytes from the same socket whether root or someone behind root's relay sends them,
-and with no majority it cannot tell a revoked token from a good one. It could only refuse every trace, which D35 in [the list of promises](../checks/PROMISES.md) forbids, or ask for a second secret from its disk, which no client sends. That was not built.
+What is left is root and the server's own user themselves, a relay that runs as one of those two and adds no header, and a lab, where all run as one user.
+
+**That cannot be fixed** while a token is what the API asks for, and a trace needs no majority (D35 in [the list of promises](../checks/PROMISES.md)). In both of these runs the server is cut off at time T.
+
+1. The majority then revokes an admin's token. Its holder asks the server for a trace, through root's relay.
+2. Nothing is revoked. Root asks for the same trace with that token, from the program that is the relay in the first run.
+
+The server has the same disk, and gets the same bytes from a socket of the same owner. It must answer in the second, so it does in the first.
+A second secret from the server's disk would refuse the second run too, as it would every client that was written to the API's guide. That is the last of D35's trace, of which bug 30 has already taken the rest.
+Nor would it stop root, who can read that secret. What such a caller gets is true as of the cut, and nothing is changed or lost.
 
 ## Test
 

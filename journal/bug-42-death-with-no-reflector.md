@@ -22,6 +22,9 @@ A reflector that starts has other hosts [ping](headless.md) those that it does n
 Nor is it only `static` that would have to give way. Take a second run, in which D lives, and what it sends is lost on the way. H and every other host receive the same in both runs, so H drops D's routes in both.
 In the second those routes work, and the brief has a host that is cut off keep forwarding on them. So we keep the routes: packets to a dead host are lost either way.
 
+**Nor can the routes go at the moment of a reflector's return.** Let D be dead in one run, and in another live, with its dial and its pongs still on their way. The reflector and H have received the same in both.
+In the second, `steady` has H keep D's routes. So some wait is needed, for as long as a live host may take to be heard. Hosts get 2.5 s of the 3 in which they must catch up. What 4,000 hosts take beyond that is [bug 55](bug-55-a-whole-fleet-at-once.md).
+
 **It was built all the same, and undone.** A host with no sound reflector pinged the next three by id, and five others as a sample, twice a second. After 3 s of silence from one of the three, while most of the sample
 answered, it told every host. Each then pinged the suspect for 3 s itself, and dropped it on the same terms, until it answered.
 

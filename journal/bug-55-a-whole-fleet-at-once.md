@@ -40,7 +40,18 @@ The third, the fourth and the fifth are open. Pinging all 4,000 at once was trie
 | 300 ms | 4.0 s |
 
 It prints `host-1 still forwards`. The delay is put in by hand: the simulator does not work it out from the hosts' load.
-No test shows the fourth or the fifth. `perch bench --hosts 4000 --aged --experiment cold-start` does ([the runs](../docs/results.md#while-things-fail)). The audit's workload for the fifth is `--full --seed 90310 reflectors`.
+
+Three more are expected to fail in the same simulator. Each must pass with handshakes of 0.45 ms, which is what a resumed one was measured to take, and fails with 1.8 ms, as on a crowded machine.
+
+| Test | Case | It prints |
+|---|---|---|
+| `TestAFleetThatRestartedBehindACutCatchesUpInTime` | The fourth, but not the loss of power | `host-1 has not converged` |
+| `TestABusyFleetThatKeepsChangingReflectorsConvergesInTime` | The fifth: a reflector restarts each second | `host-1 has not converged` |
+| `TestABusyFleetThatKeepsChangingReflectorsIsRefusedNoVM` | The same, and its 409 | `control-1 would refuse a VM for host-1` |
+
+They show that slow handshakes are enough for those signs, and not that they were the cause on the real machine. The simulator has no 429. The 409 saves nothing, and the write can be sent again.
+
+With real processes, `perch bench --hosts 4000 --aged --experiment cold-start` shows the fourth ([the runs](../docs/results.md#while-things-fail)). The audit's workload for the fifth is `--full --seed 90310 reflectors`.
 
 ## Cost
 

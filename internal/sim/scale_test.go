@@ -71,6 +71,66 @@ func TestABusyFleetThatReturnsAtOnceWithdrawsADeadHostInTime(t *testing.T) {
 	})
 }
 
+// Agents that have restarted need a full handshake with each reflector, and then a snapshot.
+func TestAFleetThatRestartedBehindACutCatchesUpInTime(t *testing.T) {
+	expectWhenSlow(t, "55", "has not converged", resumedHandshake, 4*resumedHandshake, func(w *world, handshake time.Duration) {
+		w.cutFleet(handshake)
+		for _, h := range w.hosts {
+			h.touched = true
+			h.kill()
+			h.start()
+		}
+		w.run(convergeWithin)
+		clear(w.cuts)
+		w.run(convergeWithin)
+		w.checkConverged()
+	})
+}
+
+// restartReflectorsInTurn restarts one each second, twice round, so that two always run. It calls look now and then.
+func (w *world) restartReflectorsInTurn(handshake time.Duration, look func()) {
+	for _, r := range w.reflectors {
+		r.handshakes.cost = handshake * standsFor
+	}
+	for i := range 2 * len(w.reflectors) {
+		r := w.reflectors[i%len(w.reflectors)]
+		r.kill()
+		w.run(200 * time.Millisecond)
+		r.start()
+		w.run(800 * time.Millisecond)
+		look()
+	}
+}
+
+func TestABusyFleetThatKeepsChangingReflectorsConvergesInTime(t *testing.T) {
+	expectWhenSlow(t, "55", "has not converged", resumedHandshake, 4*resumedHandshake, func(w *world, handshake time.Duration) {
+		w.quietVMsOn(w.hosts[1])
+		w.run(convergeWithin)
+		w.restartReflectorsInTurn(handshake, func() {})
+		w.commit(api.Op{Verb: api.Move, Tenant: "still", VM: "home-host-2", Host: "host-4"})
+		w.run(convergeWithin)
+		w.checkConverged()
+	})
+}
+
+func TestABusyFleetThatKeepsChangingReflectorsIsRefusedNoVM(t *testing.T) {
+	expectWhenSlow(t, "55", "would refuse", resumedHandshake, 4*resumedHandshake, func(w *world, handshake time.Duration) {
+		look := func() {
+			for _, h := range w.hosts {
+				if c := w.controls[0]; c.tally.Down(h.id) {
+					w.failf("%s would refuse a VM for %s, which runs and is not cut off", c.name, h.name)
+					return
+				}
+			}
+		}
+		w.restartReflectorsInTurn(handshake, look)
+		for range 6 {
+			w.run(time.Second / 2)
+			look()
+		}
+	})
+}
+
 // With a tenth of a processor, a reflector's handshakes alone take longer than the deadline.
 func TestAFleetCatchesUpInTimeThoughItsReflectorsLackProcessors(t *testing.T) {
 	expectWhenSlow(t, "P8", "has not converged", resumedHandshake, 10*resumedHandshake, func(w *world, handshake time.Duration) {
