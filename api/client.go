@@ -9,11 +9,13 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/resolve"
 	"github.com/kestrel-mobile/perch/internal/retransmit"
 )
 
@@ -73,7 +75,7 @@ func New(cfg Config) (*Client, error) {
 	// With HTTP/2 one warm connection carries a burst, and giving up on an
 	// attempt does not cost the connection. Pings find one that has died.
 	transport := &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: 2 * time.Second, Control: retransmit.Sooner}).DialContext,
+		DialContext:         dial,
 		TLSClientConfig:     &tls.Config{RootCAs: roots},
 		TLSHandshakeTimeout: 2 * time.Second,
 		ForceAttemptHTTP2:   true,
@@ -89,6 +91,10 @@ func New(cfg Config) (*Client, error) {
 		known.list[i].url = strings.TrimSuffix(url, "/")
 	}
 	return &Client{cfg: cfg, http: &http.Client{Transport: conns}, servers: known, only: anyServer}, nil
+}
+
+func dial(ctx context.Context, _, address string) (net.Conn, error) {
+	return resolve.Dial(ctx, net.Dialer{Timeout: 2 * time.Second, Control: retransmit.Sooner}, netip.Addr{}, address)
 }
 
 // On returns a client whose every call makes exactly one attempt, on

@@ -262,6 +262,8 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [423](bug-423-new-cluster-reuses-port-names.md) | a new cluster wires an old cluster's guests into other tenants | fixed |
 | [424](bug-424-retuned-tunnel.md) | a tunnel that was retuned takes no packet, and the host looks healthy | fixed |
 | [425](bug-425-largest-segmented-send.md) | a guest's largest segmented UDP sends are dropped | fixed |
+| [430](bug-430-dead-nameserver.md) | with a dead or slow nameserver, no member that has a DNS name is ever dialled | fixed |
+| [431](bug-431-two-address-families.md) | a node with an IPv4 address never reaches a member with an IPv6 one, nor the reverse | fixed |
 | [440](bug-440-paused-server-blames-the-caller.md) | a server that stood still calls a good request malformed | fixed |
 | [441](bug-441-status-beside-hung-disks.md) | status says that changes are saved, while hung disks stop every write | fixed |
 | [442](bug-442-reflector-joined-since-the-backup.md) | after a restore, a reflector that joined since the backup cannot join again | fixed |

@@ -12,7 +12,7 @@ const module = "github.com/kestrel-mobile/perch/"
 // layers orders the packages from the bottom up. A package may import from its
 // own layer and those below. One that is not listed takes its parent's layer.
 var layers = [][]string{
-	{"api", "probe", "internal/retransmit"},
+	{"api", "probe", "internal/retransmit", "internal/resolve"},
 	{"internal/printable", "internal/route", "internal/roster", "internal/wire"},
 	pure,
 	{"internal/pki", "internal/node", "internal/listen", "internal/settings", "internal/monitor", "internal/session", "internal/renew", "internal/disk", "internal/link", "internal/store", "internal/witness", "internal/kernel", "internal/dataplane"},

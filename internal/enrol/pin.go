@@ -10,11 +10,13 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"strings"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/resolve"
 )
 
 var errOtherCA = errors.New("its CA is not the one that the token pins")
@@ -22,7 +24,7 @@ var errOtherCA = errors.New("its CA is not the one that the token pins")
 // fetchCA returns the certificate that the token pins, from any server that has
 // it. Nothing secret is sent until a server has been checked against it.
 func (t token) fetchCA(ctx context.Context) (*x509.Certificate, error) {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
 		server string
@@ -58,12 +60,21 @@ func (t token) fetchCA(ctx context.Context) (*x509.Certificate, error) {
 }
 
 func download(ctx context.Context, server string) (*x509.Certificate, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, server+api.CAPath, nil)
+	request, err := http.NewRequest(http.MethodGet, server+api.CAPath, nil)
 	if err != nil {
 		return nil, err
 	}
-	unchecked := http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}
-	response, err := unchecked.RoundTrip(request)
+	// A dead nameserver takes as long as the server is given, so the name is looked up first.
+	if _, err := resolve.Addresses(ctx, net.JoinHostPort(request.URL.Hostname(), "443"), netip.Addr{}); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	dial := func(ctx context.Context, _, address string) (net.Conn, error) {
+		return resolve.Dial(ctx, net.Dialer{}, netip.Addr{}, address)
+	}
+	unchecked := http.Transport{DialContext: dial, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}
+	response, err := unchecked.RoundTrip(request.WithContext(ctx))
 	if err != nil {
 		return nil, err
 	}

@@ -7,10 +7,12 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/resolve"
 	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/wire"
 	"github.com/kestrel-mobile/perch/probe"
@@ -100,22 +102,33 @@ func PollHostsFrom(ctx context.Context, from netip.Addr, hosts []netip.AddrPort,
 }
 
 // Poll asks every control server that a host knows, and any callers, for a newer roster, and returns
-// the first whose signature is good. The source address is from, unless that is zero.
+// the first whose signature is good. The source address is from, unless that is zero, or a server is of the other family.
 func Poll(ctx context.Context, dir *node.Dir, from netip.Addr, callers ...netip.AddrPort) (newer roster.Roster, found bool) {
 	known, _ := dir.Roster()
 	question := signedVersion(pollMagic, known.Version, dir.ProbeKey)
+	for _, server := range known.Controls {
+		if to, err := netip.ParseAddrPort(server.Addr); err == nil && !resolve.CanReach(from, to.Addr()) {
+			from = netip.Addr{}
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	return poll(ctx, from, known.Version, dir.Credentials, func(conn *net.UDPConn) {
 		for _, caller := range callers {
 			_, _ = conn.WriteToUDPAddrPort(question, caller)
 		}
 		for _, server := range known.Controls {
 			go func() { // a name may be slow to resolve
-				if to, err := net.ResolveUDPAddr("udp", server.Addr); err == nil {
-					_, _ = conn.WriteToUDP(question, to)
+				if to, err := resolve.Addresses(ctx, server.Addr, from); err == nil {
+					_, _ = conn.WriteToUDPAddrPort(question, preferIPv4(to))
 				}
 			}()
 		}
 	})
+}
+
+func preferIPv4(all []netip.AddrPort) netip.AddrPort {
+	return all[max(slices.IndexFunc(all, func(a netip.AddrPort) bool { return a.Addr().Is4() }), 0)]
 }
 
 func poll(ctx context.Context, from netip.Addr, known uint64, self *pki.Credentials, ask func(*net.UDPConn)) (newer roster.Roster, found bool) {

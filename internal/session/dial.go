@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/resolve"
 	"github.com/kestrel-mobile/perch/internal/retransmit"
 	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/wire"
@@ -29,7 +30,7 @@ const (
 // Dialer opens connections in a node's name.
 type Dialer struct {
 	Credentials *pki.Credentials
-	From        netip.Addr // the source address; the system picks if this is zero or unspecified
+	From        netip.Addr // the source address; the system picks if this is zero, unspecified, or of the other family
 	Adviser     Adviser    // may be nil
 
 	mismatches *mismatches // an Endpoint's
@@ -50,10 +51,7 @@ func (d Dialer) connect(ctx context.Context, to roster.Member, protocol string) 
 	if protocol == wire.HostProtocol {
 		dialer.KeepAliveConfig = quickKeepalive
 	}
-	if d.From.IsValid() && !d.From.IsUnspecified() {
-		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(d.From, 0))
-	}
-	return dialer.DialContext(ctx, "tcp", to.Addr)
+	return resolve.Dial(ctx, dialer, d.From, to.Addr)
 }
 
 // Dial connects to a member, which must prove its role, its name, and its id if that is known.

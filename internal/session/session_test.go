@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -40,6 +41,18 @@ func pair(t *testing.T) (host, reflector *Conn) {
 	t.Cleanup(host.Close)
 	t.Cleanup(reflector.Close)
 	return host, reflector
+}
+
+// Bug 431.
+func TestANodeDialsAMemberOfTheOtherAddressFamily(t *testing.T) {
+	member, _ := listening(t)
+	d := dialer(authority, pki.Host)
+	d.From = netip.MustParseAddr("2001:db8::1")
+	conn, err := d.connect(t.Context(), member, "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn.Close()
 }
 
 func TestOnlyTheRightNodesConnect(t *testing.T) {
