@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
-// barrierLimit is short, as the reflector asks again anyway.
+// barrierLimit is for a barrier whose caller can do without it.
 const barrierLimit = time.Second
 
 // reflectorService gives the fleet's publisher its sockets, its clock, and the
@@ -114,8 +114,7 @@ func (r *reflectorService) runBarrier(ctx context.Context) {
 	if len(taken) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, barrierLimit)
-	defer cancel()
+	// The store has its own limit. With a shorter one, slow disks that still save writes would let no host get ready.
 	err := r.barrier(ctx)
 	if err != nil {
 		return

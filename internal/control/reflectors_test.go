@@ -92,3 +92,15 @@ func TestALookGoesRoundASilentReflector(t *testing.T) {
 		t.Errorf("got %swant %s", got, want)
 	}
 }
+
+// Bug 433. A host that has booted is not ready until it has such an answer.
+func TestABarrierThatTakesOverASecondIsAnswered(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	r.log.barrierTakes.Store(int64(barrierLimit * 5 / 4))
+	conn := r.reflector(3)
+	conn.Send(&wire.Barrier{ID: 7})
+	if answer := next[*wire.Confirmed](t, conn); answer.ID != 7 {
+		t.Errorf("got %+v", answer)
+	}
+}

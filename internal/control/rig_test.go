@@ -34,6 +34,8 @@ type memoryLog struct {
 	err     error
 	grace   int // proposals that succeed before err applies
 
+	barrierTakes atomic.Int64 // a time.Duration
+
 	leaderless atomic.Bool
 	removes    bool // any member can be done without
 	undialled  []string
@@ -71,7 +73,14 @@ func (l *memoryLog) catchUp() {
 	l.unheard = nil
 }
 
-func (l *memoryLog) Barrier(context.Context) error {
+func (l *memoryLog) Barrier(ctx context.Context) error {
+	if takes := l.barrierTakes.Load(); takes > 0 {
+		select {
+		case <-time.After(time.Duration(takes)):
+		case <-ctx.Done():
+			return store.ErrNoMajority
+		}
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.barriers++; l.err == nil {
@@ -240,7 +249,7 @@ func next[M wire.Message](t testing.TB, conn *session.Conn) M {
 }
 
 func verdicts(up ...route.HostID) *wire.Verdicts {
-	v := &wire.Verdicts{Sound: true, Complete: true}
+	v := &wire.Verdicts{Sound: true, Informed: true, Complete: true}
 	for _, h := range up {
 		v.Up.Add(h)
 	}

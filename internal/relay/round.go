@@ -42,6 +42,10 @@ type round struct {
 	left  int           // visits until every host has had the latest news
 	spent time.Duration // the visits made so far are paid for at this time
 
+	// fleet is how many of the ids can be a host's, or zero if that is not known. One
+	// high id makes the circle long, but no round more work: an unused id wakes nobody.
+	fleet int
+
 	perHost  time.Duration // replaces pacePerHost, if set
 	slowdown time.Duration // added to the shortest round
 	rate     int           // changes a second; it rises at once, and fades
@@ -53,6 +57,7 @@ type round struct {
 }
 
 func (r *round) shortest(hosts int) time.Duration {
+	hosts = min(hosts, cmp.Or(r.fleet, hosts))
 	return time.Duration(hosts) * cmp.Or(r.perHost, pacePerHost)
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
@@ -40,5 +41,30 @@ func TestWithNoLeaderABarrierIsAnsweredOnlyByAReflectorThatHasBeenSoundSince(t *
 		if got != c.want {
 			t.Errorf("%s: the barrier was answered: %v", name, got)
 		}
+	}
+}
+
+// Bug 432. It hears one control server of three, which answers its barriers, and three hosts of many.
+func TestAReflectorThatIsNotSoundAnswersNoReadyHostsBarrier(t *testing.T) {
+	s := newStage()
+	s.relay.Roster.Controls = roster.Members{{Name: "c1", ID: 1}, {Name: "c2", ID: 2}, {Name: "c3", ID: 3}}
+	s.pass(2 * time.Second)
+	if s.relay.verdicts.Sound {
+		t.Fatal("it is still sound")
+	}
+	ready, starting := s.hosts[0], s.connect(4)
+	ready.say(&wire.Barrier{})
+	starting.say(&wire.Barrier{})
+	s.pass(time.Second)
+	if slices.ContainsFunc(ready.got, isA[*wire.Confirmed]) {
+		t.Error("a host that is ready was told that it is connected")
+	}
+	if !slices.ContainsFunc(starting.got, isA[*wire.Confirmed]) {
+		t.Error("a host that has just started got no floor")
+	}
+	s.relay.Roster.Controls = members.Controls
+	s.pass(time.Second / 2)
+	if !slices.ContainsFunc(ready.got, isA[*wire.Confirmed]) {
+		t.Error("it is sound again, and has not answered")
 	}
 }

@@ -1,0 +1,27 @@
+# Bug 432: hosts give up routes on the word of a reflector that knows that it is not sound
+
+State: fixed
+
+Found by the outside audit.
+
+## How it showed
+
+In `small-tangle-68815`, six hosts had only a reflector that heard one control server of three, and a minority of hosts. Over a second after it had logged that it was not sound,
+they began to drop the packets for VMs whose moves were pending. `static` has them forward as they last did. The routes led to hosts that the VMs had just left.
+
+## Cause
+
+A host gives up an earlier route once the answer to a barrier shows that it is connected ([bug 105](bug-105-old-host-after-move.md)). One server of the majority can answer a barrier, and the reflector passed that on.
+
+## Fix
+
+While a reflector is not sound, it passes no answer to a host that is ready. The host gets one when the reflector is sound again. A host that is starting still gets its floor.
+What a reflector sends before it can know of the cut is [P5](bug-P5-news-on-its-way.md).
+
+## Test
+
+`TestAReflectorThatIsNotSoundAnswersNoReadyHostsBarrier`. Without the fix it printed "a host that is ready was told that it is connected".
+
+## Cost
+
+None known.

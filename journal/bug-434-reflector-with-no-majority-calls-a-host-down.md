@@ -1,0 +1,27 @@
+# Bug 434: a control server takes a connected host for down, on the word of a reflector that reaches no majority
+
+State: fixed
+
+Found by the tester of the core, by reading.
+
+## How it showed
+
+A server of the majority hears only one reflector, which hears most hosts but no other server and no peer. A host that only the other reflectors serve is connected.
+That server refuses it VMs with 409, and answers 200 to `wait=converged` without it.
+
+## Cause
+
+Hearing most hosts makes a reflector sound, and a server believed any sound one. Two reflectors that each reach a majority share a server, through which they tell each other of their hosts. This one may share none.
+
+## Fix
+
+While no reflector that a server hears reaches a majority, that server refuses no write for a host that is down. Nor does it count anything more as converged without such a host.
+It still shows the host as down, since status must work with no majority.
+
+## Test
+
+`TestAReflectorWithNoMajorityMakesNoHostSurelyDown`. Without the fix it printed "converged is 9, want 5". The reflector that the tests of `internal/control` play now says that it reaches a majority. The case was not made with real processes.
+
+## Cost
+
+In that state a VM can be placed on a host that is really dead, and `wait=converged` gets 202 while any host is down. A server that restarts with no majority shows a `converged_seq` of 0 while any host is down.
