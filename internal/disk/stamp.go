@@ -46,7 +46,7 @@ func (s Stamp) WasPutBack(recorded int64, files ...string) bool {
 		changed, written := times(path)
 		held, _ := marksOf(path)
 		written = cmp.Or(held, written)
-		if hasBeenSucceeded(path) {
+		if hasBeenSucceeded(path, stamp) {
 			return true
 		}
 		if changed > stamp && time.Duration(changed-written) > stampSlack && !isSealed(path) {

@@ -85,11 +85,12 @@ func (c *Cell) leaveTrace() {
 }
 
 // hasBeenSucceeded reports whether a file is a cell whose owner has since stored a later value.
-func hasBeenSucceeded(path string) bool {
+// What happened before the time of the directory's stamp does not count, as that stamp vouches for it.
+func hasBeenSucceeded(path string, stamp int64) bool {
 	var changed [2]int64
 	for i, ext := range traceExts { // before the cell, in case its owner is still at work
 		changed[i], _ = times(path + ext)
 	}
 	_, named := marksOf(path)
-	return named != 0 && changed[named.file()] > named.changed()
+	return named != 0 && changed[named.file()] > max(named.changed(), stamp)
 }

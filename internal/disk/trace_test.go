@@ -21,7 +21,7 @@ func TestACellThatIsPutBackAtOnceIsNoticed(t *testing.T) {
 			}
 			for range writes {
 				must(0, cell.Store("new"))
-				if hasBeenSucceeded(path) {
+				if hasBeenSucceeded(path, 0) {
 					t.Fatal("its own disk is taken for a copy")
 				}
 			}
@@ -58,12 +58,12 @@ func TestNoDeathLeavesTheTraceOfACopy(t *testing.T) {
 			_ = cell.Store("newer")
 			undo()
 		}
-		if hasBeenSucceeded(path) {
+		if hasBeenSucceeded(path, 0) {
 			t.Fatalf("step %d: after a kill, its own disk is taken for a copy", step)
 		}
 		if step%3 < 2 {
 			must(0, os.WriteFile(path, durable, 0o600))
-			if hasBeenSucceeded(path) {
+			if hasBeenSucceeded(path, 0) {
 				t.Fatalf("step %d: after a loss of power, its own disk is taken for a copy", step)
 			}
 		}
