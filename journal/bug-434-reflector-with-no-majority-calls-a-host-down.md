@@ -2,11 +2,11 @@
 
 State: fixed
 
-Found by the tester of the core, by reading.
+Found by the tester of the core.
 
 ## How it showed
 
-A server of the majority hears only one reflector, which hears most hosts but no other server and no peer. A host that only the other reflectors serve is connected.
+`checks/run lone-reflector`. A server of the majority hears only one reflector, which hears most hosts but no other server and no peer. A host that only the other reflectors serve is connected.
 That server refuses it VMs with 409, and answers 200 to `wait=converged` without it.
 
 ## Cause
@@ -20,7 +20,7 @@ It still shows the host as down, since status must work with no majority.
 
 ## Test
 
-`TestAReflectorWithNoMajorityMakesNoHostSurelyDown`. Without the fix it printed "converged is 9, want 5". The reflector that the tests of `internal/control` play now says that it reaches a majority. The case was not made with real processes.
+`TestAReflectorWithNoMajorityMakesNoHostSurelyDown`. Without the fix it printed "converged is 9, want 5". The reflector that the tests of `internal/control` play now says that it reaches a majority.
 
 ## Cost
 

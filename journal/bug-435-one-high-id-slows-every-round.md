@@ -6,7 +6,8 @@ Found by the tester of the core.
 
 ## How it showed
 
-By reading, and then with `checks/run high-host-id`. One host has the id 131,001, as after a chosen id or a generous `--hosts-since`. A host whose cut heals while others die is then reached late.
+By reading. One host has the id 131,001, as after a chosen id or a generous `--hosts-since`. News of a host whose cut heals while others die could then be held for 2.7 s.
+The tester's script, `checks/run high-host-id`, did not show that: the host was reached in 0.1 to 0.6 s. The slow round itself shows in a test.
 
 ## Cause
 
@@ -14,12 +15,13 @@ A reflector's round takes 7 µs for each host, and it took the highest id for th
 
 ## Fix
 
-The pace goes by the size of the fleet, or by the number of sessions if that is more. Nothing changes for a fleet whose ids have no gaps.
+Beyond 4,096 ids the pace goes by the size of the fleet, or by the number of sessions if that is more. Nothing changes for a fleet whose ids are all lower.
+A first form had no such floor, and so changed the pace while any fleet arrives. [Bug 146](bug-146-narrow-links.md)'s expected failure then passed, though nothing had changed for a fleet at rest. So that model depends on how it starts.
 
 ## Test
 
-`TestOneHighIDSlowsNoRound` fails without the fix.
+`TestOneHighIDSlowsNoRound` printed "a round takes 937.5838ms" without the fix.
 
 ## Cost
 
-Each round still looks at every id up to the highest. With such an id, rounds now come as often as in any fleet, so that takes more processor time. It was not measured.
+Each round still looks at every id up to the highest. With such an id, rounds now come as often as with 4,096 hosts, so that takes more processor time. It was not measured.

@@ -13,6 +13,8 @@ const (
 	// pacePerHost sets the shortest round. The cost of fan-out is waking the
 	// receivers, not the bytes, so it grows with the fleet: 28 ms for 4,000.
 	pacePerHost = 7 * time.Microsecond
+	// usualIDs all count towards it, so a fleet that is still arriving gets the pace that it will need.
+	usualIDs = 4096
 	// slowestPace leaves most of the 3 s that are promised for everything else.
 	slowestPace = 400 * time.Millisecond
 	// startingPace is how many shortest rounds one takes after a quiet time, which has shown nothing of what
@@ -42,7 +44,7 @@ type round struct {
 	left  int           // visits until every host has had the latest news
 	spent time.Duration // the visits made so far are paid for at this time
 
-	// fleet is how many of the ids can be a host's, or zero if that is not known. One
+	// fleet is how many of the ids can be a host's. One
 	// high id makes the circle long, but no round more work: an unused id wakes nobody.
 	fleet int
 
@@ -57,7 +59,7 @@ type round struct {
 }
 
 func (r *round) shortest(hosts int) time.Duration {
-	hosts = min(hosts, cmp.Or(r.fleet, hosts))
+	hosts = min(hosts, max(r.fleet, usualIDs))
 	return time.Duration(hosts) * cmp.Or(r.perHost, pacePerHost)
 }
 

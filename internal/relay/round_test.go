@@ -69,12 +69,12 @@ func TestOneHighIDSlowsNoRound(t *testing.T) {
 	far.say(&wire.Announce{Through: 10, Greeting: true})
 	s.hosts = append(s.hosts, far)
 	s.pass(2 * beat)
-	if pace := s.relay.round.pace(len(s.relay.hosts)); len(s.relay.hosts) <= int(high) || pace > 100*time.Millisecond {
+	if pace := s.relay.round.pace(len(s.relay.hosts)); len(s.relay.hosts) <= int(high) || pace > 200*time.Millisecond {
 		t.Errorf("with %d hosts, and ids up to %d, a round takes %v", registered+1, len(s.relay.hosts)-1, pace)
 	}
 	s.move(11, 0, 2)
 	s.hosts[1].say(claim(11, 2))
-	s.pass(100 * time.Millisecond)
+	s.pass(200 * time.Millisecond)
 	for _, h := range s.hosts {
 		expect(t, h, route.Route{Key: key, Seq: 11, Host: 2})
 	}
