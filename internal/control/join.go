@@ -46,6 +46,14 @@ func (s *server) join(ctx context.Context, in *joinRequest) (*found[api.Joined],
 	if problem != nil {
 		return nil, failure(problem)
 	}
+	if a.role != pki.Host { // or else two rivals could both pass vet, and the loser would have spent its invitation
+		select {
+		case s.joinTurn <- struct{}{}:
+			defer func() { <-s.joinTurn }()
+		case <-ctx.Done():
+			return nil, failure(overloaded("other members are joining"))
+		}
+	}
 	if err := s.current(ctx); err != nil {
 		return nil, err
 	}

@@ -5,10 +5,12 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"testing"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/internal/pki"
 )
 
@@ -59,4 +61,26 @@ func TestAJoinerGetsACertificateForItsOwnKeyAndRoleAlone(t *testing.T) {
 	if _, err := r.renew(t.Context(), cert); err == nil {
 		t.Error("it was renewed after its removal")
 	}
+}
+
+func TestAJoinThatLosesToARivalOnAnotherServerSpendsNothing(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0)
+	secret := r.grant("one", api.Grant{Role: api.Invited, Joins: "reflector", TTLSeconds: 60})
+	joinWithANewKey := func() int {
+		csr := must(x509.CreateCertificateRequest(rand.Reader, new(x509.CertificateRequest), must(pki.NewKey())))
+		request := api.JoinRequest{Name: "reflector-9", Address: "192.0.2.9", CSR: csr}
+		return r.curl("POST /v1/join", string(must(json.Marshal(request))), "Authorization: Bearer "+secret).Code
+	}
+	r.log.rivalWon = true
+	if status := joinWithANewKey(); status != http.StatusConflict {
+		t.Fatalf("the loser got %d", status)
+	}
+	r.log.rivalWon = false
+	knownbug.Expect(t, knownbug.Bug{ID: "447", Failure: "got 403"}, func() error {
+		if status := joinWithANewKey(); status != http.StatusOK {
+			return fmt.Errorf("another machine with the loser's invitation got %d", status)
+		}
+		return nil
+	})
 }

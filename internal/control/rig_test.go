@@ -39,6 +39,7 @@ type memoryLog struct {
 	leaderless atomic.Bool
 	removes    bool // any member can be done without
 	undialled  []string
+	rivalWon   bool // another member has just taken the joiner's address, through another server
 
 	unheard  [][]byte // committed through other servers, and not yet applied on this one
 	barriers int
@@ -95,7 +96,10 @@ func (l *memoryLog) failAfter(grace int, err error) {
 	l.grace, l.err = grace, err
 }
 
-func (*memoryLog) AddMember(_ context.Context, _ pki.Role, m roster.Member) (roster.Member, roster.Roster, error) {
+func (l *memoryLog) AddMember(_ context.Context, _ pki.Role, m roster.Member) (roster.Member, roster.Roster, error) {
+	if l.rivalWon {
+		return m, roster.Roster{}, store.Refusal("a rival has the address")
+	}
 	m.ID = 2
 	return m, roster.Roster{}, nil
 }

@@ -108,6 +108,7 @@ type server struct {
 	doubts    doubts
 	uptime    uptime
 	beats     beatWatch
+	joinTurn  chan struct{} // holds a token while a control server or reflector joins
 	checkup
 
 	// caughtUp says that a barrier has passed since the process started. Until
@@ -122,6 +123,7 @@ func newServer(cfg Config) *server {
 	s.meters = newMeters(s)
 	s.budget = callers.NewBudget(poolsWithin(listen.OpenFiles()))
 	s.recalled = recallTokens(cfg)
+	s.joinTurn = make(chan struct{}, 1)
 	return s
 }
 

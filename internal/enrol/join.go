@@ -88,7 +88,7 @@ func Join(ctx context.Context, text string, o Options) (Node, error) {
 func (o *Options) resume(t token) (string, error) {
 	old, err := pki.Load(o.Dir)
 	if err != nil || old.Role != t.role || old.Name != cmp.Or(o.Name, old.Name) {
-		return "", node.Vacant(o.Dir)
+		return "", node.VacantFor(o.Dir, t.role, t.pin)
 	}
 	files := old.Files()
 	if ca, err := pki.ParseCertificate(files[pki.AuthorityFile]); err != nil || sha256.Sum256(ca.Raw) != t.pin {

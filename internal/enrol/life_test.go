@@ -264,3 +264,49 @@ func TestAReflectorThatJoinedSinceTheBackupJoinsAgainAfterARestore(t *testing.T)
 	s.start("reflector-2", s.run("perch join "+token+" --node-dir reflector-2 --address IP.6"), "")
 	s.run("perch status --wait 30s")
 }
+
+// Bug 446.
+func TestAJoinOverwritesNoOtherNodeThatHasLostItsCertificate(t *testing.T) {
+	s := newSite(t)
+	s.found("")
+	s.run("perch init --node-dir other --name control-1 --address IP.2 --config other.json")
+	key := s.read("other/ca-key.pem")
+	must(0, os.Remove(filepath.Join(s.dir, "other", "cert.pem")))
+	token := s.run("perch invite reflector --name reflector-1")
+	s.fails("perch join "+token+" --node-dir other --address IP.5", "of another cluster")
+	if s.read("other/ca-key.pem") != key || s.read("other/ca.pem") == s.read("control-1/ca.pem") {
+		t.Error("the other cluster's CA was overwritten")
+	}
+
+	must(0, os.CopyFS(filepath.Join(s.dir, "own"), os.DirFS(filepath.Join(s.dir, "control-1"))))
+	must(0, os.Remove(filepath.Join(s.dir, "own", "cert.pem")))
+	s.fails("perch join "+token+" --node-dir own --address IP.5", "has lost its cert.pem")
+}
+
+// Bug 447.
+func TestAJoinThatLosesToARivalSpendsNothing(t *testing.T) {
+	s := newSite(t)
+	s.found("")
+	s.join("reflector-1", 5, "")
+	s.awaitReflectors("control-1")
+	join := func(token string, n int, dir string, at int) string {
+		return fmt.Sprintf("perch join %s --node-dir %s-%d --name reflector-%[3]d --address IP.%d", token, dir, n, at)
+	}
+	for n := 10; n < 16; n += 2 {
+		tokens := [2]string{s.run("perch invite reflector"), s.run("perch invite reflector")}
+		var errs [2]error
+		var rivals sync.WaitGroup
+		for i, token := range tokens {
+			rivals.Go(func() { _, errs[i] = s.try(join(token, n+i, "first-try", n)) })
+		}
+		rivals.Wait()
+		if (errs[0] == nil) == (errs[1] == nil) {
+			t.Fatalf("two joins at one address got %v", errs)
+		}
+		for i, token := range tokens {
+			if errs[i] != nil {
+				s.run(join(token, n+i, "with-another-key", n+1))
+			}
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"maps"
@@ -45,23 +46,47 @@ func Unused(path string) error {
 // stagedCertificate is the first file that Write makes, and it is renamed last.
 const stagedCertificate = pki.CertificateFile + ".new"
 
-// lostCertificate tells such a node from a directory whose writing was cut short.
+// VacantFor is Unused, unless the node that has lost its certificate may be the one that joins: of that role, and of the cluster whose CA has that hash.
+func VacantFor(path string, role pki.Role, authority [sha256.Size]byte) error {
+	if err := Vacant(path); err != nil {
+		return err
+	}
+	was, lost := lostRole(path)
+	text, _ := os.ReadFile(filepath.Join(path, pki.AuthorityFile))
+	if ca, err := pki.ParseCertificate(text); lost && err == nil && sha256.Sum256(ca.Raw) != authority {
+		return fmt.Errorf("%s holds a %s of another cluster, and is left as it is: name another --node-dir, or delete this one if that node has left its cluster", path, was.Noun())
+	}
+	if was == pki.Control && role != was { // a host that has lost its address too looks like a reflector
+		return lostCertificate(path)
+	}
+	return nil
+}
+
 func lostCertificate(path string) error {
+	role, lost := lostRole(path)
+	if !lost {
+		return nil
+	}
+	return fmt.Errorf("%s holds a %s that has lost its %s, and is left as it is: put that file back, or run 'perch invite %s --name NAME' and 'perch join' under its old name", path, role.Noun(), pki.CertificateFile, role)
+}
+
+// lostRole tells a node that has lost its certificate from a directory whose writing was cut short.
+func lostRole(path string) (role pki.Role, lost bool) {
 	has := func(name string) bool {
 		_, err := os.Stat(filepath.Join(path, name))
 		return err == nil
 	}
 	wasWhole := has(pki.KeyFile) && (has(RosterFile) || has(pki.AuthorityFile)) && !has(stagedCertificate)
 	if !wasWhole && !has(StartedFile) {
-		return nil
+		return role, false
 	}
-	role := pki.Reflector
+	role = pki.Reflector
 	if has(StartedFile) || has(pki.AuthorityKeyFile) {
 		role = pki.Control
 	} else if has(AddressFile) {
 		role = pki.Host
 	}
-	return fmt.Errorf("%s holds a %s that has lost its %s, and is left as it is: put that file back, or run 'perch invite %s --name NAME' and 'perch join' under its old name", path, role.Noun(), pki.CertificateFile, role)
+	return role, true
 }
 
 // Create writes a new node's directory. It never overwrites a node.
