@@ -72,8 +72,8 @@ func (f *fleet) countUnwired(due route.Seq) (n int) {
 
 // awaitPorts is for starts and moves whose seqs have converged. It reports whether
 // their ports were wired too, their routes everywhere, and their hosts known to
-// all as up, before ctx ended.
-func (f *fleet) awaitPorts(ctx context.Context, placed []route.Placement) bool {
+// all as up, before ctx ended. Hosts that VMs have left, if they are not up, must be known to all as that.
+func (f *fleet) awaitPorts(ctx context.Context, placed []route.Placement, left ...route.HostID) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.overtime++
@@ -82,8 +82,12 @@ func (f *fleet) awaitPorts(ctx context.Context, placed []route.Placement) bool {
 		for len(placed) > 0 && f.tally.Arrived(placed[0].Host, placed[0].Seq) && f.tally.KnownUp(placed[0].Host, placed[0].Seq) {
 			placed = placed[1:]
 		}
-		if len(placed) == 0 || ctx.Err() != nil {
-			return len(placed) == 0
+		for len(left) > 0 && f.tally.NoneTakesForUp(left[0]) {
+			left = left[1:]
+		}
+		done := len(placed) == 0 && len(left) == 0
+		if done || ctx.Err() != nil {
+			return done
 		}
 		advanced := f.advanced.wait()
 		f.mu.Unlock()

@@ -200,3 +200,28 @@ func TestEachOpOfABatchSaysWhetherItHasConverged(t *testing.T) {
 		t.Errorf("the ops got %d %+v, %d %+v and %d", got[0].Status, got[0].VM, got[1].Status, got[1].VM, got[2].Status)
 	}
 }
+
+// Bug 436.
+func TestAStopOnAHostThatHasJustGoneWaitsUntilTheOthersKnowThat(t *testing.T) {
+	r, from := newRig(t, time.Hour), new(mute)
+	must(r.client.Start(t.Context(), "blue", "web", "host-2"))
+	stop := must(r.client.Stop(t.Context(), "blue", "web"))
+	seq := route.Seq(stop.Seq)
+	hear := func(v *wire.Verdicts, number, believed uint64) {
+		v.Number = number
+		r.fleet.judge(from, v)
+		report := settled(seq, 1)
+		report.Hosts[0].Believed = believed
+		r.fleet.report(from, report)
+	}
+	r.fleet.join(from)
+	hear(verdicts(1, 2), 1, 1)
+	hear(verdicts(1), 2, 1)
+	if r.converges(api.Op{Verb: api.Stop}, seq) {
+		t.Error("the stop has converged, while host-1 takes host-2 to be up")
+	}
+	hear(verdicts(1), 3, 2)
+	if !r.converges(api.Op{Verb: api.Stop}, seq) {
+		t.Error("host-1 knows, and the stop has not converged")
+	}
+}

@@ -183,3 +183,35 @@ func TestAHeadlessHostDoesNotCheckAMachineThatHasJoinedAfresh(t *testing.T) {
 		}
 	})
 }
+
+// Bug 436. The other host is frozen just as the first is called headless.
+func TestAServerKnowsWhenEveryHostChecksOneThatIsCutOff(t *testing.T) {
+	playFewSeeds(t, 3, func(w *world) {
+		w.checkKnownToAll(func(h *host) { h.frozenUntil = w.now + time.Second })
+	})
+}
+
+// What is left of bug 436. A host keeps a lost reflector's last report for 2 s, and tells nobody.
+func TestAServerKnowsThatOfAHostThatHasJustLostAReflector(t *testing.T) {
+	expectBug(t, "436", "still takes any packet", func(w *world) {
+		w.checkKnownToAll(func(*host) { w.reflectors[0].kill() })
+	})
+}
+
+// checkKnownToAll cuts a host from its reflectors, and does something to another just before that is noticed.
+func (w *world) checkKnownToAll(meanwhile func(other *host)) {
+	gone, other, tally := w.hosts[0], w.hosts[1], w.controls[0].tally
+	w.run(withdrawWithin)
+	w.behead(gone)
+	w.run(2200 * time.Millisecond)
+	meanwhile(other)
+	for end := w.now + withdrawWithin; !tally.Down(gone.id) || !tally.NoneTakesForUp(gone.id); w.run(10 * time.Millisecond) {
+		if w.now > end || w.err != nil {
+			w.failf("the server never knows that all hosts check %s", gone.name)
+			return
+		}
+	}
+	if !other.checks(gone) {
+		w.failf("%s still takes any packet from %s", other.name, gone.name)
+	}
+}

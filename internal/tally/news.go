@@ -13,10 +13,12 @@ import (
 // until then drop the packets for its VMs, however far their cursors are. So each reflector
 // numbers its verdicts, and each host says which of them it forwards by.
 
-// A listing says since when one reflector's verdicts have had each host as up.
+// A listing says since when one reflector's verdicts have had each host as up, or as not up.
 type listing struct {
 	since []uint64 // by host id: the number of the first of those verdicts, with no gap since
-	least uint64   // the oldest verdicts that a host goes by, of those that it hears and are not down: see sumUp
+	// whole is the number of the latest verdicts that were the first to be sound, or the first to be complete.
+	whole uint64
+	least uint64 // the oldest verdicts that a host goes by, of those that it hears and are not down: see sumUp
 }
 
 // list is to be called before the source's verdicts are replaced.
@@ -29,6 +31,39 @@ func (s *source) list(verdicts *wire.Verdicts) {
 			s.since[h] = verdicts.Number
 		}
 	}
+	if s.verdicts == nil || !s.verdicts.Sound || verdicts.Complete && !s.verdicts.Complete {
+		s.whole = verdicts.Number
+	}
+	if s.verdicts != nil {
+		for h := range s.verdicts.Up.All() {
+			if !verdicts.Up.Has(h) {
+				s.since[h] = verdicts.Number
+			}
+		}
+	}
+}
+
+// NoneTakesForUp reports, of a host that is down or headless, whether every other host has confirmed that it knows.
+// Until it does, a host takes the packets of any VM there, even of one that has been stopped. It is true of a host that is up.
+func (t *Tally[R]) NoneTakesForUp(h route.HostID) bool {
+	if !t.belief.Down(h) {
+		return true
+	}
+	var all []*wire.Verdicts
+	for _, s := range t.sources {
+		all = append(all, s.verdicts)
+	}
+	t.sumUp()
+	for _, s := range t.sources {
+		needed := s.whole
+		if int(h) < len(s.since) {
+			needed = max(needed, s.since[h])
+		}
+		if liveness.Counts(s.verdicts, all) && s.least < needed {
+			return false
+		}
+	}
+	return true
 }
 
 // KnownUp reports whether a host is up, and every host that is not down has confirmed a seq

@@ -1,0 +1,31 @@
+# Bug 436: `wait=converged` says 200 for a stop, while other hosts still take that VM's packets
+
+State: partly fixed. It is left for a host that has a report which the server has not
+
+Found by the tester of the API.
+
+## How it showed
+
+`checks/run converged-stop-silences`. With Linux, a VM that is away from home is stopped just after its host has lost the control network. After the 200, a host whose agent had paused still took its packets, for about 0.6 s.
+
+## Cause
+
+A host checks the sources of another only once it takes that one not to be up. The wait ended as soon as the server alone had heard that.
+
+## Fix
+
+If a stop or a move has left a host that is not up, the wait goes on until every other host has confirmed reports that say so, to each reflector that the server hears.
+
+**What is left** is a host that takes the old one to be up by a report which the server does not have. That is the last report of a reflector that it has just lost, which it keeps for 2 s, or one of a reflector that the server does not hear.
+It also keeps its belief while none of its reports is complete, as in the first 1.5 s of a session.
+A host confirms only the number of a report, and not what it concludes. It could hold that back until it agrees with the report. But a host that is behind with those numbers is called down, and every `wait=converged` for a start needs them.
+So that could take a live host's VMs off the air to end a 200 that is early by seconds. It was not built.
+
+## Test
+
+`TestAStopOnAHostThatHasJustGoneWaitsUntilTheOthersKnowThat` and `TestAServerKnowsWhenEveryHostChecksOneThatIsCutOff`. Without the fix they printed "the stop has converged, while host-1 takes host-2 to be up",
+and "host-2 still takes any packet from host-1". `TestAServerKnowsThatOfAHostThatHasJustLostAReflector` is expected to fail.
+
+## Cost
+
+Such a wait lasts until every host has next reported to every reflector, which it does twice a second. So it can end in 202 where it got 200. Waits for VMs on hosts that are up do not change.
