@@ -32,7 +32,7 @@ The check passes now.
 
 `TestACellThatIsPutBackAtOnceIsNoticed` was expected to fail, and is now an ordinary test. Without the traces it printed "the copy went unnoticed", and so did `TestARecordThatIsPutBackAtOnceIsNotWhole`,
 `TestACommitRecordThatIsPutBackAtOnceIsNoticed` and `TestACopyIsNoticedThoughADeathLeftNoTraceOfItsSuccessor`. `TestNoDeathLeavesTheTraceOfACopy` holds the other side.
-The traces at first also counted changes from before the stamp. The store's tests play a snapshot by stamping a copy, so those that do failed. Now only later changes count, and those tests are unchanged.
+The traces at first also counted changes from before the stamp. The store's tests play a snapshot by stamping a copy, so those that do failed. Now only later changes count, and those tests are unchanged. The check passed with the traces too, in one run.
 
 ## Cost
 

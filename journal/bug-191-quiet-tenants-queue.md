@@ -41,6 +41,8 @@ It also asked that the flood still saves 10,000 a second, which is the very pace
 `TestAFloodKeepsItsPaceBesideATenantThatWritesLittle` and `TestATenantThatWritesLittleDoesNotQueueBehindAFloodAtTheHosts` were expected to fail. They now count from the quiet tenant's first write, and pass.
 Without the second fix they printed up to 4,476 ops in 100 ms, and a wait of 372 ms. `TestAFirstWriteDoesNotQueueBehindAFloodAtTheHosts` has that first write, and is expected to fail.
 
+With the second fix the script passed, in its one run: beside 1,522 ops a second the one client took 19 ms, and 383 ms at most.
+
 The script is unchanged. These runs are of the first fix. All were on 32 cores with a load average of 80 to 230.
 
 | Code | Runs | The one client's median, ms | Its slowest, ms |

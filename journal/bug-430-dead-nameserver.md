@@ -20,6 +20,7 @@ An old address does no harm, as whoever answers there must prove itself by TLS. 
 ## Test
 
 `TestANameThatWasFoundOutlastsItsNameservers` and `TestTheDialersTimeoutLeavesOutTheLookup`, with a resolver that is played.
+Those test the new package, and were not run without it. The tester's script failed before the fix, and passed with it, in one run: the host caught up in 0.1 s.
 
 ## Cost
 

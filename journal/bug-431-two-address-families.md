@@ -19,7 +19,8 @@ It dials from that address only if the other end is of its family. Otherwise the
 
 ## Test
 
-`TestANodeDialsAMemberOfTheOtherAddressFamily`.
+`TestANodeDialsAMemberOfTheOtherAddressFamily` fails without the fix.
+The tester's script failed before the fix, and passed with it, in one run for a host and one for a restore.
 
 ## Cost
 

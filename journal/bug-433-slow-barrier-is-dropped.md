@@ -19,6 +19,7 @@ That limit is gone. The store's own remains, which is that of a read: 2 s for th
 ## Test
 
 `TestABarrierThatTakesOverASecondIsAnswered`. Without the fix it waited in vain for 10 s.
+The script passed with the fix, in one run: the host delivered 1.3 s after its boot.
 
 ## Cost
 

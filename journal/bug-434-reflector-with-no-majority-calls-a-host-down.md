@@ -21,6 +21,7 @@ It still shows the host as down, since status must work with no majority.
 ## Test
 
 `TestAReflectorWithNoMajorityMakesNoHostSurelyDown`. Without the fix it printed "converged is 9, want 5". The reflector that the tests of `internal/control` play now says that it reaches a majority.
+The script passed with the fix, in one run: the moves got 200, and the early wait got 202.
 
 ## Cost
 

@@ -25,6 +25,7 @@ So that could take a live host's VMs off the air to end a 200 that is early by s
 
 `TestAStopOnAHostThatHasJustGoneWaitsUntilTheOthersKnowThat` and `TestAServerKnowsWhenEveryHostChecksOneThatIsCutOff`. Without the fix they printed "the stop has converged, while host-1 takes host-2 to be up",
 and "host-2 still takes any packet from host-1". `TestAServerKnowsThatOfAHostThatHasJustLostAReflector` is expected to fail.
+The script passed with the fix, in one run of four rounds.
 
 ## Cost
 
