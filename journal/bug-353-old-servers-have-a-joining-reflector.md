@@ -1,6 +1,6 @@
 # Bug 353: after a restore, old servers confirm writes with a reflector that was still joining
 
-State: partly fixed. The rest cannot be fixed: old servers that reach no node that knows of the restore
+State: partly fixed. The rest cannot be fixed: old servers that reach no node that the restored ones serve
 
 Found by a second reader of bug 251's fix.
 
@@ -18,9 +18,10 @@ The restore and its server's first start asked only the reflectors that count. O
 Both now ask every reflector of the roster. One that is joining must answer or be named with `--forget`, and shuts out the old servers like the others.
 
 A reflector may also join the old servers behind the cut, where the restore cannot hear of it. The hosts may be all that those servers still reach, and they did not ask them.
-Now every server polls the hosts that no reflector reports, every 2 s and before a reflector joins. If one has a signed roster of a later epoch that removed this server, it stops (`stopIfReplaced`).
+Now every server polls the hosts that no reflector reports, every 2 s and before a reflector joins. If one is being served under a signed roster of a later epoch that removed this server, it stops (`stopIfReplaced`).
+A host that only holds such a roster does not count, as that restore may have been given up ([bug 402](bug-402-given-up-restore-stops-a-cluster.md)).
 
-**What is left cannot be fixed.** The old servers reach no node that knows of the restore, or not yet. Take two runs.
+**What is left cannot be fixed.** The old servers reach no node that the restored ones serve, or have not asked it yet, which can take 2 s. Take two runs.
 
 1. They are cut off from all reflectors and hosts. A backup is restored beyond the cut. Then a new reflector joins them.
 2. At the same moment those reflectors and hosts die, and nobody restores. Then the same reflector joins them.

@@ -254,6 +254,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [399](bug-399-client-takes-408-as-final.md) | the Go client gives up after a 408 | fixed |
 | [400](bug-400-two-overrides-at-once.md) | of two overrides at once on one server, the second reports success though nothing was done | fixed |
 | [401](bug-401-hung-disk-and-a-new-roster.md) | a member whose disk hangs loses all its links at the next change of members | fixed |
+| [402](bug-402-given-up-restore-stops-a-cluster.md) | one host that heard of a restore that was given up stops all control servers | fixed |
 | [410](bug-410-witness-that-cannot-be-dialled.md) | status says HEALTHY while the control servers cannot dial any reflector | fixed |
 | [412](bug-412-leader-that-lacks-connections.md) | a leader that cannot dial, or be dialled, keeps the lead and stops all writes | fixed |
 | [420](bug-420-one-ports-arp-settings.md) | one port's own ARP setting cuts its VM off, for minutes or for good | fixed |

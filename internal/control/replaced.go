@@ -8,7 +8,7 @@ import (
 )
 
 // stopIfReplaced asks the hosts that no reflector reports whether a restore has taken this server's place, and reports
-// whether one proves it. They may be all that it reaches of the restored cluster. With a reflector that has not heard
+// whether one that the restored servers are serving proves it. They may be all that it reaches of the restored cluster. With a reflector that has not heard
 // of the restore, it would go on confirming writes. The store stops as soon as the node has the roster.
 func (s *server) stopIfReplaced(ctx context.Context) bool {
 	hosts := s.unheardHosts()
@@ -17,7 +17,7 @@ func (s *server) stopIfReplaced(ctx context.Context) bool {
 	}
 	own, _ := s.cfg.Node.Roster()
 	lastOfEpoch := store.FirstOf(store.EpochOf(own.Version)+1) - 1
-	later, found := renew.PollHostsFrom(ctx, s.dialer.From, hosts, lastOfEpoch, s.cfg.Node.ProbeKey, s.cfg.Node.Credentials)
+	later, found := renew.PollServedHosts(ctx, s.dialer.From, hosts, lastOfEpoch, s.cfg.Node.ProbeKey, s.cfg.Node.Credentials)
 	if !found || !later.Removed(s.name) {
 		return false
 	}

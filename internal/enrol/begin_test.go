@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,6 +18,9 @@ import (
 	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/renew"
+	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/store"
 )
 
 // A firstStart is a site whose one control server is down, and has been restored as control-2, which has yet to start.
@@ -253,10 +257,9 @@ func TestAJoiningReflectorShutsOutTheOldServersToo(t *testing.T) {
 	s.awaitReflectors("control-2")
 }
 
-// Bug 353. The old server is cut off from the reflectors and the new server, but not from the hosts.
-func TestOldServersThatReachAHostOfTheRestoreTakeNoNewReflector(t *testing.T) {
-	token := ""
-	s := newFirstStart(t, func(s *site) {
+// restoreBesideAFrozenServer returns once host-1 knows of the restore. The token is the old server's, for reflector-3.
+func restoreBesideAFrozenServer(t *testing.T) (s firstStart, token string) {
+	s = newFirstStart(t, func(s *site) {
 		token = s.run("perch invite reflector --name reflector-3")
 		old := s.daemons["control-1"].Process
 		old.Signal(syscall.SIGSTOP)
@@ -264,14 +267,56 @@ func TestOldServersThatReachAHostOfTheRestoreTakeNoNewReflector(t *testing.T) {
 	})
 	must(0, s.begin(t.Context(), "", nil))
 	s.eventually("a host knows of the restore", func() bool { return strings.Contains(s.read("host-1/roster.json"), "control-2") })
-	for _, name := range []string{"reflector-1", "reflector-2", "host-2", "host-3"} {
+	return s, token
+}
+
+// Bug 353. The old server is cut off from the reflectors and the new server, but not from a host.
+// In place of a cut, all of those stop, and the test answers as that host did.
+func TestOldServersThatReachAHostOfTheRestoreTakeNoNewReflector(t *testing.T) {
+	s, token := restoreBesideAFrozenServer(t)
+	s.start("control-2", s.restored, "")
+	old := must(node.Open(filepath.Join(s.dir, "control-1"), pki.Control))
+	host := netip.MustParseAddrPort(s.net + ".11:4790")
+	var shown roster.Roster
+	s.eventually("the host says that the restored server is at work", func() (served bool) {
+		shown, served = renew.PollServedHosts(t.Context(), netip.Addr{}, []netip.AddrPort{host}, store.FirstOf(1)-1, old.ProbeKey, old.Credentials)
+		return served
+	})
+	for _, name := range []string{"control-2", "reflector-1", "reflector-2", "host-1", "host-2", "host-3"} {
 		s.stop(name)
 	}
+	conn := must(net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(host.Addr(), host.Port()+1))))
+	defer conn.Close()
+	go func() {
+		for in := make([]byte, 100); ; {
+			n, from, err := conn.ReadFromUDPAddrPort(in)
+			if err != nil {
+				return
+			}
+			renew.AnswerServedPoll(conn, old.ProbeKey, in[:n], from, func() (roster.Roster, bool) { return shown, true })
+		}
+	}()
 	s.daemons["control-1"].Process.Signal(syscall.SIGCONT)
 	if _, err := s.try("perch join " + token + " --node-dir reflector-3 --address IP.7"); err == nil {
 		t.Error("a reflector has joined a server from before the restore")
 	}
 	s.logs("control-1", "control-1 was removed")
+}
+
+// Bug 402. The restored server never runs, and only a host is left that knows of it.
+func TestAHostOfARestoreThatWasGivenUpStopsNoServer(t *testing.T) {
+	s, token := restoreBesideAFrozenServer(t)
+	for _, name := range []string{"reflector-1", "reflector-2", "host-2", "host-3"} {
+		s.stop(name)
+	}
+	s.daemons["control-1"].Process.Signal(syscall.SIGCONT)
+	s.eventually("a reflector joins, for which the hosts are asked", func() bool {
+		_, err := s.try("perch join " + token + " --node-dir reflector-3 --address IP.7")
+		if strings.Contains(s.read("control-1.log"), "control-1 was removed") {
+			t.Fatal("the host has stopped the only control server")
+		}
+		return err == nil
+	})
 }
 
 // What is left of bug 353.

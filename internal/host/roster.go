@@ -40,7 +40,7 @@ func (a *agent) pollRoster(ctx context.Context) {
 
 // takeCall has the sender of a call polled, if it has a newer roster. It also answers the polls of a restore.
 func (a *agent) takeCall(conn *net.UDPConn, datagram []byte, from netip.AddrPort) bool {
-	if renew.AnswerPoll(conn, a.Node, datagram, from) {
+	if renew.AnswerPoll(conn, a.Node, datagram, from) || renew.AnswerServedPoll(conn, a.Node.ProbeKey, datagram, from, a.served) {
 		return true
 	}
 	if known, ok := renew.ReadEditsPoll(datagram, a.Node.ProbeKey); ok {
@@ -56,6 +56,12 @@ func (a *agent) takeCall(conn *net.UDPConn, datagram []byte, from netip.AddrPort
 		}
 	}
 	return ok
+}
+
+func (a *agent) served() (roster.Roster, bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.speaker.Roster(), a.speaker.Served(time.Since(a.started))
 }
 
 // seekRoster does the same over TLS, and so more seldom. It is for a network that passes no polls.

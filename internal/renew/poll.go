@@ -84,21 +84,41 @@ func AnswerPolls(conn *net.UDPConn, dir *node.Dir) {
 func AnswerPoll(conn *net.UDPConn, dir *node.Dir, datagram []byte, from netip.AddrPort) bool {
 	version, ok := readVersion(pollMagic, datagram, dir.ProbeKey)
 	if members, _ := dir.Roster(); ok && members.Version > version {
-		for _, part := range split(wire.Encode(&wire.Roster{Roster: members})) {
-			_, _ = conn.WriteToUDPAddrPort(part, from) // it is asked again
-		}
+		sendRoster(conn, members, from)
 	}
 	return ok
 }
 
 // PollHosts is Poll for a restore, which has only hosts left to ask. They are given by their registered addresses.
 func PollHosts(ctx context.Context, hosts []netip.AddrPort, known uint64, key []byte, self *pki.Credentials) (newer roster.Roster, found bool) {
-	return PollHostsFrom(ctx, netip.Addr{}, hosts, known, key, self)
+	return poll(ctx, netip.Addr{}, known, self, func(conn *net.UDPConn) { sendToHosts(conn, signedVersion(pollMagic, known, key), hosts) })
 }
 
-// PollHostsFrom is PollHosts with a source address, unless that is zero.
-func PollHostsFrom(ctx context.Context, from netip.Addr, hosts []netip.AddrPort, known uint64, key []byte, self *pki.Credentials) (newer roster.Roster, found bool) {
-	return poll(ctx, from, known, self, func(conn *net.UDPConn) { sendToHosts(conn, signedVersion(pollMagic, known, key), hosts) })
+// A host may hold the roster of a restore that was given up. So a control server asks with a magic of its
+// own, which a host answers only while the control servers of its roster are at work.
+const servedMagic = "PRS1"
+
+// PollServedHosts is PollHosts for that question. The source address is from, unless that is zero.
+func PollServedHosts(ctx context.Context, from netip.Addr, hosts []netip.AddrPort, known uint64, key []byte, self *pki.Credentials) (newer roster.Roster, found bool) {
+	return poll(ctx, from, known, self, func(conn *net.UDPConn) { sendToHosts(conn, signedVersion(servedMagic, known, key), hosts) })
+}
+
+// AnswerServedPoll reports whether a datagram is that question. It calls served for the host's roster, and whether its servers are at work.
+func AnswerServedPoll(conn *net.UDPConn, key, datagram []byte, from netip.AddrPort, served func() (roster.Roster, bool)) bool {
+	version, ok := readVersion(servedMagic, datagram, key)
+	if !ok {
+		return false
+	}
+	if members, atWork := served(); atWork && members.Version > version {
+		sendRoster(conn, members, from)
+	}
+	return true
+}
+
+func sendRoster(conn *net.UDPConn, members roster.Roster, to netip.AddrPort) {
+	for _, part := range split(wire.Encode(&wire.Roster{Roster: members})) {
+		_, _ = conn.WriteToUDPAddrPort(part, to) // it is asked again
+	}
 }
 
 // Poll asks every control server that a host knows, and any callers, for a newer roster, and returns

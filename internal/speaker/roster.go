@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/liveness"
 	"github.com/kestrel-mobile/perch/internal/roster"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
@@ -27,6 +28,16 @@ func (s *Speaker) SetRoster(members roster.Roster, now time.Duration) {
 // Adrift reports whether, for a few ticks, none of the host's reflectors has reached a control
 // majority. The host would then not hear of a new one, and should ask the control servers.
 func (s *Speaker) Adrift() bool { return s.uninformedTicks >= adriftAfter }
+
+// Served reports whether a reflector that has the host's own roster reaches a majority of its control servers now.
+func (s *Speaker) Served(now time.Duration) bool {
+	for i, session := range s.sessions {
+		if session != nil && now-session.heard < liveness.Silence && session.roster == s.roster.Version && s.verdicts[i] != nil && s.verdicts[i].Informed {
+			return true
+		}
+	}
+	return false
+}
 
 func (s *Speaker) countUninformed() {
 	s.uninformedTicks++
