@@ -22,7 +22,7 @@ A restored cluster that is at work still stops the old one by way of a host, as 
 
 `TestAHostOfARestoreThatWasGivenUpStopsNoServer`. Without the fix it printed `the host has stopped the only control server`.
 `TestOldServersThatReachAHostOfTheRestoreTakeNoNewReflector` had a restored server that never ran. It now runs, and a real host must say so.
-The reader's scripts are `checks/run given-up-restore-stops-no-cluster old-site-that-reaches-a-host-stops`. RUN402
+The reader's scripts are `checks/run given-up-restore-stops-no-cluster old-site-that-reaches-a-host-stops`. Each passed in its one run with the fix.
 
 ## Cost
 
