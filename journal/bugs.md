@@ -278,6 +278,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [445](bug-445-refusals-in-plain-text.md) | a request that is no good HTTP is refused in plain text | open |
 | [446](bug-446-join-overwrites-another-clusters-key.md) | a join overwrites the CA's key of another cluster | fixed |
 | [447](bug-447-rival-joins.md) | a join that loses to a rival has spent its invitation | partly fixed |
+| [448](bug-448-status-with-a-dead-nameserver.md) | with a dead nameserver, status says that no control server answers | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](bug-P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

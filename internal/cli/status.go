@@ -5,11 +5,15 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
+	"net/netip"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/resolve"
 )
 
 const (
@@ -78,12 +82,14 @@ func (c *Cluster) Survey(ctx context.Context) (Status, error) {
 
 // askAll returns an answer or an error for each server.
 func (c *Cluster) askAll(ctx context.Context) ([]*api.Health, []error) {
-	ctx, cancel := context.WithTimeout(ctx, surveyLimit)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers, errs := make([]*api.Health, len(c.servers)), make([]error, len(c.servers))
 	done := make(chan int)
 	for i := range c.servers {
 		go func() {
+			ctx, cancel := c.limitFor(ctx, i)
+			defer cancel()
 			h, err := c.On(i).Health(ctx)
 			if errs[i] = err; err == nil {
 				answers[i] = &h
@@ -100,6 +106,14 @@ func (c *Cluster) askAll(ctx context.Context) ([]*api.Health, []error) {
 		}
 	}
 	return answers, errs
+}
+
+// limitFor begins a server's surveyLimit once its name has been looked up, which a dead nameserver alone makes take longer.
+func (c *Cluster) limitFor(ctx context.Context, server int) (context.Context, context.CancelFunc) {
+	if u, err := url.Parse(c.servers[server]); err == nil {
+		_, _ = resolve.Addresses(ctx, net.JoinHostPort(u.Hostname(), "443"), netip.Addr{}) // if it fails, so does the call
+	}
+	return context.WithTimeout(ctx, surveyLimit)
 }
 
 func running(h *api.Health) (n int) {

@@ -32,11 +32,13 @@ func (c *Cluster) bestTrace(ctx context.Context, tenant, address, from string) (
 	if err != nil || first.Confirmed || len(c.servers) == 1 {
 		return first, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, surveyLimit)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan api.Trace, len(c.servers))
 	for i := range c.servers {
 		go func() {
+			ctx, cancel := c.limitFor(ctx, i)
+			defer cancel()
 			other, _ := c.On(i).Trace(ctx, tenant, address, from) // a failure is not confirmed
 			answers <- other
 		}()

@@ -30,6 +30,16 @@ var lookUp = func(ctx context.Context, host string) ([]netip.Addr, error) {
 	return new(net.Resolver).LookupNetIP(ctx, "ip", host)
 }
 
+// UseLookUp has a test's function play the nameservers, until undo is called. No dial may be under way at either time.
+func UseLookUp(f func(ctx context.Context, host string) ([]netip.Addr, error)) (undo func()) {
+	before := lookUp
+	lookUp = f
+	return func() {
+		lookUp = before
+		names.Clear()
+	}
+}
+
 // names has a *name for each that this process has dialled.
 var names sync.Map
 

@@ -12,12 +12,7 @@ import (
 )
 
 func useLookUp(t *testing.T, f func(context.Context, string) ([]netip.Addr, error)) {
-	before := lookUp
-	lookUp = f
-	t.Cleanup(func() {
-		lookUp = before
-		names.Clear()
-	})
+	t.Cleanup(UseLookUp(f))
 }
 
 // Bug 430.
