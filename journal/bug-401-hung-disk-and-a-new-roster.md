@@ -24,4 +24,4 @@ An earlier form of the second failed once, by a fault of its own: its writers to
 
 ## Cost
 
-Such a member keeps its old roster until its disk returns. So it cannot forward writes to a leader that has joined since, and answers 503.
+Such a member keeps its old roster until its disk returns. So it cannot forward writes to a leader that has joined since, and answers 503. That is [bug 450](bug-450-hung-disk-and-a-new-leader.md).
