@@ -38,3 +38,8 @@ For a reused address the promises conflict. `static` has the host go on forwardi
 ## Cost
 
 None.
+
+## Second reading
+
+Only read. The attempt was made by hand and not kept, so it could not be repeated. Its first two zeros are what `static` asks for, so for a VM that has moved it shows a choice, and not that no fix is possible.
+For a reused address the argument holds: other hosts cannot tell the stopped VM's packets from the new one's. "Open" is the right state.

@@ -34,3 +34,8 @@ Only a data plane that keeps tenants out of the host's routing could avoid this,
 ## Cost
 
 None.
+
+## Second reading
+
+Only read. The argument holds for rules: Linux takes the priority from the second rule, so only the first can come before a new one. It does not cover VRFs or a namespace for the tenants, and says so.
+The table's first row shows more than the known issue does: as it is, rules like `wg-quick`'s cut the host's VMs off from other hosts.

@@ -42,3 +42,7 @@ This was of the first fix, which held. The script passed, and a real user ran a 
 - A file of a second group of hers followed, and kept that group.
 
 No temporary file was left. ACLs were not tried.
+
+**The second fix** was tried by another tester. Writing in place held: 200 commands, eight at a time on one file, all succeeded, and each of the 25 files kept its token, owner and mode.
+In 24 more, a kill, `ENOSPC` or `EIO` was set for a write or a sync. The file was valid each time, and the next command brought it up to date. The copies that were left had mode 600.
+The note made one thing worse than at `0335f00`: it hid the servers that the settings themselves name, such as a proxy. That is bug 449.

@@ -23,3 +23,9 @@ It lists the devices every second. A wired port that has another setting than Pe
 ## Cost
 
 One more netlink socket, and one listing of the host's devices a second. A guest that asks for its gateway within that second has to ask again.
+
+## Second reading
+
+The fix held. With `arp_ignore=8` on all of a host's 900 ports at once, none of 53,500 packets was lost, and all were put right within 4 s. In a second run, beside three other checks on four cores, none of 17,897 was lost, and 436 ports were still to do after 4 s.
+An idle agent took 0.04 s of processor time in 8 s with 30 ports. With 900 it took 0.59 and 0.74 s, which is under a tenth of a core. No older agent was measured.
+To see whether the listing can upset other tests, it was made to run every 3 ms. The tests of `internal/kernel` passed twice.

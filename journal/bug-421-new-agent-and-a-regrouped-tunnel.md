@@ -23,3 +23,7 @@ With real agents: `checks/run devices-own-settings-are-put-back`, which passed i
 ## Cost
 
 A `perch0` that somebody else made with exactly those details is taken over.
+
+## Second reading
+
+The fix held, in one run each: the script, a new agent beside a tunnel that was both regrouped and retuned, and `perch-host --remove` with the tunnel in group 0.

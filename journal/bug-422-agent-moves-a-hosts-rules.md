@@ -31,3 +31,8 @@ By the cause, no arrangement of rules avoids that. Only a data plane that keeps 
 ## Cost
 
 None. A host whose rules all have a priority above 1 has only `lookup local` moved.
+
+## Second reading
+
+Only read, but for the expected failure, which ran five times. The cause holds for the rules that are there when the agent first starts.
+For the moves at each later port, one way is untried: a gate in eBPF can mark a packet without `CONFIG_NET_ACT_SKBEDIT`. So "open" is right, and "cannot be fixed" would not be.

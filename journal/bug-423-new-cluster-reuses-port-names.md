@@ -25,3 +25,9 @@ The tests of `internal/traffic` show that servers and agents agree on the names.
 
 A port's name no longer shows its seq at a glance. After a new cluster, each guest needs its new port and MAC, even if the VMs are entered in the same order.
 It rests on chance: after a million starts, an old tap has one in 17 million of having a name that was given out, and it must also be on that VM's host.
+
+## Second reading
+
+The fix held. By reading, every place that names a port masks it, and no mask can give a multicast MAC or the gateway's.
+In `checks/run ports-keep-their-names`, servers that joined later, restarted or were restored all gave the same names. Running guests reached each other, and status and a trace named a missing port as the API did. It passed in one run, as did the tester's script.
+The mask also renames the ports of a cluster that is upgraded in place. That is safe only because [bug 340](bug-340-key-of-a-batch.md)'s fix changed the formats too, so that no such upgrade is possible.

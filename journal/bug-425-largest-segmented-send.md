@@ -22,3 +22,11 @@ The tester's `checks/run large-sends-arrive`, which also sends to another host, 
 ## Cost
 
 One more test on each packet that the host itself sends. A hostile VM can have its host build such errors, which go nowhere.
+
+## Second reading
+
+The fix held. `checks/run giant-packets` hands a tap 4,750 frames of 65,499 to 66,000 bytes: whole, or to be cut up as TCP or UDP, with five values of the fragment field, and to five addresses. It does so with and without connection tracking on the hosts.
+In one run the underlay saw no ICMP error, no fragment and no bare packet, and the other tenant got nothing. With the filter's new line deleted, it saw 8 errors.
+Two earlier runs could see none even then, as the lab's hosts have no default route. The script now gives them one. No real network card was tried.
+
+By reading: the new line also drops the error about a packet that the host forwards for others, if that has over 65,520 bytes or states no length, as with BIG TCP.

@@ -21,3 +21,8 @@ It refuses such a directory if its `ca.pem` is not the one that the invitation p
 ## Cost
 
 To move a machine to another cluster, deleting `cert.pem` is no longer enough: delete its node directory.
+
+## Second reading
+
+Another cluster's invitation was refused where a server had lost `cert.pem`, or that and `key.pem`. A host, a reflector and a control server that had lost `cert.pem` each still joined their own cluster again.
+At `168b1ed`, if `ca.pem` was lost too, another cluster's invitation for a control server still overwrote `ca-key.pem`, in 2 runs of 2.

@@ -24,3 +24,8 @@ A full fix would spend the invitation and change the roster in one entry of the 
 ## Cost
 
 A member's join can wait for another's, and gets 429 after 4 s. Hosts do not wait.
+
+## Second reading
+
+The turns made no join fail. Five reflectors joined at once in each of six runs, and all 30 succeeded: in 0.3 s on a sound cluster, in 3.8 s with every host and reflector dead, and in up to 10.0 s with slow syncs.
+The tester's script passed in one run. Rivals on two servers were not tried.

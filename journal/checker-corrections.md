@@ -574,3 +574,16 @@ Its first two runs failed, as it left a frame's 5 bytes of header out of the siz
 `TestSettingsFollowTheServersThoughTheirGroupCannotBeKept` asked that a file with mode 640 does not follow the servers. Since the second fix of [bug 361](bug-361-settings-of-another-group.md), it asks that it does.
 
 The rig of `internal/control` turns off the mask of [bug 423](bug-423-new-cluster-reuses-port-names.md), so its tests spell ports as they did. Every test with real programs has the mask.
+
+## A reading of the tests of bugs 361, 420 to 425, 446 and 447
+
+By a tester who wrote none of them.
+
+| Change | As strict? |
+|---|---|
+| `security/removed-reflector-costs-no-memory` | Stricter. It keeps the six frames, the limit and the waits, and can no longer pass on a refusal for another reason. It passed in one run. Its six further connections add little, as the first frame of each is refused already |
+| `TestSettingsFollowTheServersThoughTheirGroupCannotBeKept` | Yes. Its case for mode 640 demanded bug 361. That the file keeps its mode, and is the same file, is now asked by the next test |
+| `TestSettingsThatAGroupSharesFollowTheServersForTheirOwner` | Stricter. It was expected to fail, and now must pass and read back what it wrote |
+| The mask of 0, and `rivalWon`, in the rig of `internal/control` | Yes. No assertion changed. The rig cannot see a port that is left unmasked in status or a trace: `documents/ports-keep-their-names-through-a-restore` does |
+
+None of the new tests needs a fast machine: their limits are 5 or 10 s, for what takes at most one. Those of the settings passed three times with `-race`, and those of the kernel five times. The new tests of bugs 423, 446 and 447 were only read.
