@@ -20,7 +20,7 @@ Replace the server with the hung disk first, or send writes to another.
 
 ## Test
 
-`TestAServerWhoseDiskHangsReachesOneThatJoinedSince` is expected to fail. The tester's script is `checks/run hung-server-forwards-to-a-new-leader`.
+`TestAServerWhoseDiskHangsReachesOneThatJoinedSince` is expected to fail. The tester's script is `checks/run hung-server-forwards-to-a-new-leader`. It failed in one more run, with three 503s.
 
 ## Cost
 

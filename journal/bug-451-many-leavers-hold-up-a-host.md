@@ -25,6 +25,7 @@ Keep the default limit of 1,000 VMs for a host, or stop a few hundred at a time.
 
 `TestACrowdOfPortsIsUnwiredInParts` is expected to fail. It counts the ports of one plan, and measures no time.
 The tester's script is `VMS=2000 STOP=1 checks/run many-vms-that-leave`. Without those settings it moves 990 VMs, and passed.
+Of two more runs with 990, the first had not ended at a limit of 100 s, beside other tests on its four cores. The second passed, with 0.5 s for the move.
 
 ## Cost
 

@@ -7,6 +7,7 @@ State: open
 Found by the tester of the core, first under random faults with five servers. The link between the leader and one follower dropped packets of over 1,500 bytes, as with a wrong MTU.
 From 4 to 20 s after the fault, that follower answered 503 to 47 of 165, 16 of 165 and 22 of 164 writes in three runs, and to reads too. It ended when the lead happened to move to the third server.
 With a whole cut, 0 of 164 failed. With only small entries, 0 of 161 and 0 of 162 did.
+In a fourth run, by a developer, the lead did not move: 109 of 162 writes failed (one with 504), and 140 of 162 reads. `perch status` said `DEGRADED`. So it can last as long as the fault does.
 
 That breaks D3. Nothing is lost, and a client can use another server.
 
