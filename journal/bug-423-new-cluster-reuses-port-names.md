@@ -20,6 +20,7 @@ An old guest's tap then has a name that the new cluster does not know, and stays
 
 `TestTwoClustersNameNoPortAlike`. Without the fix: `a VM gets the port perch-000000004 with 02:00:00:00:00:04, which another cluster has given out`.
 The tests of `internal/traffic` show that servers and agents agree on the names. The tester's `checks/run new-cluster-wires-no-old-guest` had failed in 2 runs of 2, and now passed, in one.
+The fix made `TestScripts/vm` fail, which wanted every MAC to begin with 02. The high half of that byte has always been part of the port, and the mask now fills it. The test now asks for the 2 that makes the address local and unicast.
 
 ## Cost
 
