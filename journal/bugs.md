@@ -279,9 +279,12 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [446](bug-446-join-overwrites-another-clusters-key.md) | a join overwrites the CA's key of another cluster | fixed |
 | [447](bug-447-rival-joins.md) | a join that loses to a rival has spent its invitation | partly fixed |
 | [448](bug-448-status-with-a-dead-nameserver.md) | with a dead nameserver, status says that no control server answers | fixed |
+| [449](bug-449-noted-servers-replace-the-settings.md) | a noted list of servers replaces those of read-only settings | fixed |
 | [450](bug-450-hung-disk-and-a-new-leader.md) | a control server whose disk hangs cannot forward writes to a leader that has joined since | open |
 | [451](bug-451-many-leavers-hold-up-a-host.md) | stopping thousands of a Linux host's VMs at once holds up its other changes | open |
 | [452](bug-452-link-that-drops-large-packets.md) | a link between control servers that drops only large packets gets no detour | open |
+| [460](bug-460-lead-goes-to-and-fro.md) | the lead is handed to and fro without end | fixed |
+| [461](bug-461-backup-is-given-away.md) | root's backup is given to the owner of its directory | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](bug-P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

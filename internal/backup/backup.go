@@ -37,14 +37,14 @@ func Of(dir *node.Dir, snap *intent.Snapshot, info api.BackupInfo) api.Backup {
 	return b
 }
 
-// Save writes a backup to a new file, whole or not at all.
+// Save writes a backup to a new file, whole or not at all. Only its writer may read it.
 func Save(path string, b api.Backup) error {
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s exists, and is left as it is: name a new file", path)
 	}
 	text, err := json.Marshal(b)
 	if err == nil {
-		err = node.WriteFile(path, append(text, '\n'))
+		err = node.WriteOwnFile(path, append(text, '\n'))
 	}
 	if err != nil {
 		return fmt.Errorf("cannot write %s (%w): name a file in a directory that exists, and that you may write in", path, err)

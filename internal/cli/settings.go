@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -209,7 +210,7 @@ func (c *Cluster) complete(t *Target) ([]byte, error) {
 		err = cmp.Or(err, RefuseEmpty("PERCH_LAB", "PERCH_SERVER"))
 	}
 	if len(t.Servers) == 0 {
-		t.Servers = s.newest().Servers
+		t.Servers = s.serversToAsk()
 	}
 	if t.Token == "" && t.TokenFile == "" {
 		err = cmp.Or(err, RefuseEmpty("PERCH_TOKEN", "PERCH_TOKEN_FILE"))
@@ -265,6 +266,17 @@ func (s Settings) note(newer api.Directory) error {
 			return cmp.Or(err, os.ErrPermission)
 		}
 	}
+}
+
+// serversToAsk keeps the settings' own beside any newer list. They may be a proxy's, or where a restore is made.
+func (s Settings) serversToAsk() []string {
+	servers := slices.Clone(s.newest().Servers)
+	for _, server := range s.Servers {
+		if !slices.Contains(servers, server) {
+			servers = append(servers, server)
+		}
+	}
+	return servers
 }
 
 // newest returns the list of servers that the user has noted, or else the one in the settings.

@@ -120,7 +120,7 @@ func readOnlySettingsFollow(t *testing.T) (Settings, error) {
 	if _, unread := new(Cluster).complete(&next); err != nil || unread != nil {
 		t.Fatal(err, unread)
 	}
-	if !slices.Equal(next.Servers, []string{successor}) {
+	if !slices.Equal(next.Servers, []string{successor, server.URL}) {
 		return s, fmt.Errorf("the next command still asks %v", next.Servers)
 	}
 	return s, nil
@@ -233,5 +233,19 @@ func TestSharedSettingsAreNotReadWhileTheyAreWritten(t *testing.T) {
 	began := time.Now()
 	if _, err := LoadSettings(file); err != nil || time.Since(began) < time.Second {
 		t.Errorf("a reader must wait a second for a lock, and then do without: %v after %v", err, time.Since(began))
+	}
+}
+
+// Bug 449.
+func TestANewerListInTheCacheKeepsTheSettingsOwnServers(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", filepath.Join(t.TempDir(), "cache"))
+	const proxy, real = "https://192.0.2.1:7400", "https://192.0.2.2:7400"
+	s, file := withServers(1), filepath.Join(t.TempDir(), "client.json")
+	if err := errors.Join(s.Save(file), s.note(api.Directory{Version: 2, Servers: []string{real}})); err != nil {
+		t.Fatal(err)
+	}
+	target := Target{Settings: file}
+	if _, err := new(Cluster).complete(&target); err != nil || !slices.Equal(target.Servers, []string{real, proxy}) {
+		t.Errorf("it asks %v: %v", target.Servers, err)
 	}
 }

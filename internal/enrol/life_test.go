@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -308,5 +309,21 @@ func TestAJoinThatLosesToARivalSpendsNothing(t *testing.T) {
 				s.run(join(token, n+i, "with-another-key", n+1))
 			}
 		}
+	}
+}
+
+// Bug 461.
+func TestRootsBackupIsNotGivenToTheOwnerOfItsDirectory(t *testing.T) {
+	s := newSite(t)
+	s.found("")
+	s.join("reflector-1", 5, "")
+	s.awaitReflectors("control-1")
+	others := filepath.Join(s.dir, "others")
+	must(0, os.Mkdir(others, 0o755))
+	_ = os.Chown(others, 1234, 1234) // only root can, and only root could give the file away
+	s.run("perch backup others/backup")
+	info := must(os.Stat(filepath.Join(others, "backup")))
+	if owner := info.Sys().(*syscall.Stat_t).Uid; int(owner) != os.Geteuid() || info.Mode() != 0o600 {
+		t.Errorf("the backup belongs to user %d, with mode %v", owner, info.Mode())
 	}
 }

@@ -10,14 +10,21 @@ import (
 )
 
 // WriteFile replaces a file whole or not at all, for its owner's eyes only.
-func WriteFile(path string, content []byte) error {
+func WriteFile(path string, content []byte) error { return writeFile(path, content, inherit) }
+
+// WriteOwnFile is WriteFile, but the file stays its writer's, whoever owns the directory.
+func WriteOwnFile(path string, content []byte) error {
+	return writeFile(path, content, func(string) error { return nil })
+}
+
+func writeFile(path string, content []byte, handOver func(path string) error) error {
 	file, err := os.CreateTemp(filepath.Dir(path), ".new-*")
 	if err != nil {
 		return err
 	}
 	defer os.Remove(file.Name())
 	_, err = file.Write(content)
-	if err := errors.Join(err, inherit(file.Name()), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(err, handOver(file.Name()), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	if err := os.Rename(file.Name(), path); err != nil {

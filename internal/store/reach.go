@@ -20,6 +20,7 @@ type Reach struct {
 	Members []string
 	Term    uint64
 	MayLead bool // it has caught up, its disk works, and it has the witnesses that it needs
+	Slow    bool // its disk is so slow that it would give the lead away again
 }
 
 // Reach answers the leader.
@@ -33,7 +34,7 @@ func (v service) Reach(_ bool, reach *Reach) error {
 }
 
 func (n *node) reach(c *council) Reach {
-	reach := Reach{Term: n.raft.CurrentTerm()}
+	reach := Reach{Term: n.raft.CurrentTerm(), Slow: n.disk.took.usual() >= slowWrite}
 	reach.MayLead = n.floor.Load() == nil && !n.disk.doubted.Load() && !n.disk.hangs() && c.Confirms(c.serverUp, c.witnessUp)
 	for _, l := range slices.Concat(c.servers, c.witnesses) {
 		if l.Up() {
@@ -106,8 +107,13 @@ func (c *council) betterPlaced(leader string, reaches map[string]Reach) (heir st
 	if !own.MayLead {
 		most = -1
 	}
+	// A slow disk would hand the lead back, without end. So it gets it only from a leader that is as slow, or of no use to most servers.
+	served := c.Majority(func(peer int) bool { return slices.Contains(reaches[c.servers[peer].Name].Members, leader) })
 	for _, name := range slices.Sorted(maps.Keys(reaches)) {
 		reach := reaches[name]
+		if reach.Slow && !own.Slow && own.MayLead && served {
+			continue
+		}
 		// It may do without witnesses after an override of its own, which must not decide for the others.
 		attested := c.Attested(func(w int) bool { return slices.Contains(reach.Members, c.witnesses[w].Name) })
 		if n := connections(name); n > most && reach.MayLead && reach.Term == own.Term && attested {

@@ -38,7 +38,7 @@ func TestOnlyABetterPlacedServerIsGivenTheLead(t *testing.T) {
 	t.Parallel()
 	cl := newCluster(t, 3, 1)
 	c := cl.node("c1").convene(cl.node("c1").Roster())
-	// Each server's reach, of which c1 leads. A "!" says that it may not lead, and a "-" that it is silent.
+	// Each server's reach, of which c1 leads. A "!" says that it may not lead, a "~" that its disk is slow, and a "-" that it is silent.
 	for reach, want := range map[[3]string]string{
 		{"c2 c3 r1", "c1 c3 r1", "c1 c2 r1"}:  "",
 		{"c2 r1", "c1 r1", "-"}:               "",
@@ -50,11 +50,16 @@ func TestOnlyABetterPlacedServerIsGivenTheLead(t *testing.T) {
 		{"c2 c3 !", "c1 c3 !", "c1 c2 r1"}:    "c3",
 		{"c2 c3 r1", "c3 r1", "c1 c2 r1"}:     "c3",
 		{"c2 r1", "c1 c3 r1", "-"}:            "c2",
+		// Bug 460.
+		{"c2 r1", "c1 c3 r1 ~", "c1 c2 r1"}:     "",
+		{"c2 r1 ~", "c1 c3 r1 ~", "c1 c2 r1"}:   "c2",
+		{"c2 c3 !", "c1 c3 r1 ~", "c1 c2 r1 ~"}: "c2",
+		{"c2 c3 r1", "c3 r1 ~", "c2 r1 ~"}:      "c2",
 	} {
 		reaches := map[string]Reach{}
 		for i, text := range reach {
 			if members := strings.Fields(text); text != "-" {
-				reaches[cl.controls[i]] = Reach{Members: members, MayLead: !slices.Contains(members, "!")}
+				reaches[cl.controls[i]] = Reach{Members: members, MayLead: !slices.Contains(members, "!"), Slow: slices.Contains(members, "~")}
 			}
 		}
 		if got := c.betterPlaced("c1", reaches); got != want {
