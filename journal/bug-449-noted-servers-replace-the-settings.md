@@ -23,3 +23,8 @@ Commands ask the noted servers, and then the file's own.
 ## Cost
 
 Until the file is brought up to date, such a user's status notes that it gets no answer from the servers that have gone.
+
+## Second reading
+
+The tester's script passed. So did a form of it in which packets to the servers' own addresses vanish: a list, a status and a write each succeeded through the proxy, in 0.6 to 3.6 s, with three servers and with five.
+The client of `0335f00` took 0.1 s, as it asked the proxy first. A server that had gone did not make status fail. The changed test is as strict: it still demands one exact list, with the newer server first.

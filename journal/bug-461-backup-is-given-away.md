@@ -21,3 +21,7 @@ A backup stays its writer's.
 ## Cost
 
 A backup that was made with `sudo` must be read with `sudo`, even in your own directory.
+
+## Second reading
+
+In one run, root's backup in another user's directory was root's, with mode 600. Without the fix it was that user's.
