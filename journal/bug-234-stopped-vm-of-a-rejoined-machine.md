@@ -41,3 +41,6 @@ Likewise a headless host does not hear one that joined later, and was up only wh
 
 With Linux, one run each. The stopped guest stayed unheard through a restart of a receiver's agent, and of all reflectors. A move to the machine that had not been up got 409.
 A host that joined while another was cut off heard that one's two running VMs once the cut had partly healed, and not its stopped one. The cut was open for a moment in between, so that host may have had the stop. A receiver that is headless was not tried.
+
+Another reader tried a headless receiver, with Linux, in one run (`checks/run headless-host-hears-a-new-host-once-it-is-up`). It heard the new host's VM after 0.5 s, and the stopped VM never.
+That stayed so when the new host became headless, when all reflectors died, and when the receiver's agent restarted. The two scripts above passed, once each.

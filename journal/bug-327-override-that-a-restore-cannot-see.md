@@ -53,3 +53,7 @@ An epoch that a restore begins has half as many seqs, and its tenant ids go on f
 
 On real processes, one server (1 run) and three (2 runs) were overridden with no reflector and no host, and frozen during a restore. After the thaw every old server stopped, and the restored one kept its writes.
 In two of the runs the old ones first confirmed writes, for up to 0.43 s. That is the rest that is described above. This reading was before the new start.
+
+Another reader tried the new start on real processes. All 35 scripts with a restore, an override or a rejoined machine in their names passed, once each. After a restore, 34,001 tenants got as many ids, and a second restore's seqs and ids were higher.
+Both restores' tenant ids jumped, to about 0.6 of their epochs, though no reflector had restarted. So the jump is no rare case, and the new start gives order to seqs and host ids alone.
+The proof holds, but only against passing *every* unseen override. To pass two would take two epochs for each restore: that is a choice, and the text says so.

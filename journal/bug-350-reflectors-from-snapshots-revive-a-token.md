@@ -51,3 +51,6 @@ So it keeps it in the first. To prevent the first run, a revocation would have t
 This was before hosts had the file. On real processes, a token was revoked after a backup, and the backup was restored twice in a row, in 7 ways. The token got 401 all 14 times.
 With every reflector back from a snapshot that was later than the backup, a host showed the loss, and all tokens were revoked.
 The other tokens stayed good in the other six: plain, under writes, after a change of members, after an override, after a restart of all reflectors, and with one reflector back from a snapshot.
+
+Another reader tried the file, in one run (`checks/run booted-hosts-vouch-for-a-restore`). Every host booted before each of three restores. Two kept the tokens, though one host's file was torn and another's forged.
+In the third the reflectors came back from snapshots, and the revoked token got 401. By reading, a host whose file has too high an edition never writes it again, and is then no more help than before. The reader found no gap in the proof.

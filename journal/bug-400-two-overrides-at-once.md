@@ -24,3 +24,7 @@ The tester's script is `checks/run two-overrides-on-one-server`, and passed in i
 ## Cost
 
 None known.
+
+## Second reading
+
+Read, and no fault found. The script passed once, and the test three times. The lock stands in the way of none of the other scripts with an override in their names, which passed once each.

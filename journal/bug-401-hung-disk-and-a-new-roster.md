@@ -25,3 +25,7 @@ An earlier form of the second failed once, by a fault of its own: its writers to
 ## Cost
 
 Such a member keeps its old roster until its disk returns. So it cannot forward writes to a leader that has joined since, and answers 503. That is [bug 450](bug-450-hung-disk-and-a-new-leader.md).
+
+## Second reading
+
+Read, and no fault found: a roster that is passed over while another is being saved comes again with the next ping. Both scripts passed once, and the test three times. No new case was run.

@@ -27,3 +27,8 @@ The reader's scripts are `checks/run given-up-restore-stops-no-cluster old-site-
 ## Cost
 
 While the restored servers are down, or a host is headless, that host does not stop the old ones.
+
+## Second reading
+
+The reader who found it saw it in 2 runs of 2, and in neither of two runs from before bug 353's poll. With the fix the cluster went on in three runs: as in the script,
+and with a new reflector that had served the host and still ran, its restored server killed just before the heal or frozen 5 s before. A restored cluster that is at work still stopped the old one, in two runs.

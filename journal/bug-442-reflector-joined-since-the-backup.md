@@ -21,3 +21,7 @@ A node joins again by the key that it first joined with. The restore kept the re
 ## Cost
 
 One more connection to each reflector in a restore.
+
+## Second reading
+
+Read, and no fault found: the key comes from a handshake that checks the name, a node keeps its key for good, and no key of the backup is replaced. The script passed once, and the test three times. No new case was run.

@@ -587,3 +587,18 @@ By a tester who wrote none of them.
 | The mask of 0, and `rivalWon`, in the rig of `internal/control` | Yes. No assertion changed. The rig cannot see a port that is left unmasked in status or a trace: `documents/ports-keep-their-names-through-a-restore` does |
 
 None of the new tests needs a fast machine: their limits are 5 or 10 s, for what takes at most one. Those of the settings passed three times with `-race`, and those of the kernel five times. The new tests of bugs 423, 446 and 447 were only read.
+
+## The tests of bugs 234, 322, 327, 350, 353 and 402
+
+Somebody who wrote none of these changes read them, and ran each test that has real processes three times or more. All passed.
+
+| Test | As strict? |
+|---|---|
+| `TestAHeadlessHostsKernelTakesPacketsFromAHostThatJoinedLater` | Yes. It demanded that a host be heard whose agent had never run, which is bug 234. It now forbids that, and asks all the rest once the agent runs |
+| `TestAHostIsIntroducedOnlyOnceItHasBeenUp` | Stricter. This expected failure asked for one way to fix bug 234. Its successor must pass, and looks at what the kernel takes before, while and after the host is up |
+| `TestAHostThatMissedARemovalLocksThatMachineOutAfterARestore` | Stricter. The same condition must now hold |
+| `TestARestoreAfterAnOverrideThatNobodySawIssuesNoSeqAgain` | Stricter. The seq must now be later, and the tenant id another. A form in between asked for a higher id, as D47 does. That was given up, and is a known issue, but the expected failure shows only the seqs |
+| `TestReflectorsThatWentBackReviveNoToken` | Yes. It has one more case |
+| `TestOldServersThatReachAHostOfTheRestoreTakeNoNewReflector` | Its first form demanded bug 402. It asks the same of the old server now, but the test itself gives the host's last answers. `old-site-that-reaches-a-host-stops` has real hosts and a real cut |
+
+None of the new tests rests on speed, but for the usual waits. The ids in bug 327's test could be equal only if its two writes were 328 s apart.

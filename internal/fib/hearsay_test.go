@@ -1,9 +1,11 @@
 package fib
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 
+	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
@@ -93,4 +95,28 @@ func TestAHostThatMissedARemovalLocksThatMachineOutAfterARestore(t *testing.T) {
 	if !table.MayBeLockedOut(2) {
 		t.Errorf("the machine at %v is heard", hosts[0].Addr)
 	}
+}
+
+// What is left of bug 322. The helper was cut off since before host 2 was removed, and has yet to learn that it is down.
+func TestAStaleHelpersWordLetsNoLockedOutMachineIn(t *testing.T) {
+	hosts := []route.Host{{ID: 2, Seq: 5, Addr: netip.MustParseAddrPort("192.0.2.9:4790")}}
+	helper, headless := New(3, 0), New(1, 0)
+	helper.Apply(&wire.Update{To: 5, Snapshot: true, Hosts: hosts})
+	helper.SetUp(route.HostSet{0b1110})
+	seq, _ := route.Epoch(1).RestoredStart()
+	headless.Apply(&wire.Update{To: seq, Snapshot: true, Hosts: hosts})
+	headless.SetUp(route.HostSet{0b0010})
+	if !headless.MayBeLockedOut(2) {
+		t.Fatal("the machine is heard before any helper has spoken")
+	}
+	for _, part := range helper.TellUp(headless.UpDigest()) {
+		headless.HearUp(part.(*wire.HostsUp))
+	}
+	headless.ForgetHearsay()
+	knownbug.Expect(t, knownbug.Bug{ID: "322", Failure: "is still heard"}, func() error {
+		if !headless.MayBeLockedOut(2) {
+			return errors.New("the machine is still heard once a reflector says who is up")
+		}
+		return nil
+	})
 }
