@@ -55,7 +55,7 @@ type ControlHealth struct {
 	Waiting    string    `json:"waiting,omitempty"`
 	Seq        uint64    `json:"seq"`
 	Reflectors []string  `json:"reflectors,omitempty" doc:"Those that it hears."`
-	Unreached  []string  `json:"unreached,omitempty" doc:"The control servers that it does not reach directly."`
+	Unreached  []string  `json:"unreached,omitempty" doc:"The control servers that it does not reach directly, and the running reflectors that it cannot dial."`
 	Expires    time.Time `json:"expires,omitzero" doc:"When its certificate ends."`
 }
 

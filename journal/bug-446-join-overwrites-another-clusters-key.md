@@ -13,6 +13,7 @@ A node that has lost only its certificate may join again, so `perch join` took a
 ## Fix
 
 It refuses such a directory if its `ca.pem` is not the one that the invitation pins, or if it is a control server's and the invitation is for another role.
+A second reader then overwrote the key in a directory that had lost `ca.pem` too. So a `ca-key.pem` that is not this cluster's now refuses a join by itself.
 
 ## Test
 

@@ -47,6 +47,9 @@ func TestStatusNamesAReflectorThatRunsAndCannotBeDialled(t *testing.T) {
 		}
 		r.noteGaps()
 	}
+	if told := r.presence().Unreached; !slices.Equal(told, running) { // bug 462
+		t.Errorf("it tells the other servers that it does not reach %v", told)
+	}
 }
 
 func TestManyWatchersCostLikeOne(t *testing.T) {

@@ -30,10 +30,11 @@ type presence struct {
 }
 
 func (s *server) presence() presence {
-	seq := s.machine.seq()
+	seq, now := s.machine.seq(), time.Now()
+	unreached := append(s.unreached.lasting(controlsDialWithin, now), s.undialled.lasting(controlsDialWithin, now)...)
 	return presence{api.ControlHealth{
 		Leader: s.store.Leader(), Waiting: s.store.Waiting(), Seq: uint64(seq),
-		Reflectors: s.fleet.status(seq).Reflectors, Unreached: s.unreached.lasting(controlsDialWithin, time.Now()), Expires: s.cfg.Node.Expires(),
+		Reflectors: s.fleet.status(seq).Reflectors, Unreached: unreached, Expires: s.cfg.Node.Expires(),
 	}, s.ages.due(time.Now()), s.store.Checked(), time.Since(s.started)}
 }
 

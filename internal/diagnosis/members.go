@@ -168,7 +168,7 @@ func (r *report) links(c Cluster) {
 	for _, s := range c.Controls {
 		unheard := slices.DeleteFunc(slices.Clone(running), func(name string) bool { return slices.Contains(s.Reflectors, name) })
 		for _, name := range s.Unreached {
-			if !slices.Contains(c.controlsIn(api.Down), name) {
+			if !slices.Contains(c.controlsIn(api.Down), name) && !slices.Contains(unheard, name) {
 				unheard = append(unheard, name)
 			}
 		}

@@ -46,6 +46,11 @@ func Join(ctx context.Context, text string, o Options) (Node, error) {
 	if err != nil {
 		return Node{}, err
 	}
+	if text, err := os.ReadFile(filepath.Join(o.Dir, pki.AuthorityKeyFile)); err == nil && old == "" { // whatever else the directory has lost
+		if _, err := pki.ParseAuthority(pki.CertificatePEM(ca), text); err != nil {
+			return Node{}, fmt.Errorf("%s holds the CA's key of another cluster, or a damaged one, and is left as it is: name another --node-dir, or move %s away", o.Dir, pki.AuthorityKeyFile)
+		}
+	}
 	key, err := keyIn(o.Dir)
 	if err != nil {
 		return Node{}, err

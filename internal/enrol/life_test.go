@@ -270,6 +270,8 @@ func TestAReflectorThatJoinedSinceTheBackupJoinsAgainAfterARestore(t *testing.T)
 func TestAJoinOverwritesNoOtherNodeThatHasLostItsCertificate(t *testing.T) {
 	s := newSite(t)
 	s.found("")
+	s.join("reflector-2", 6, "")
+	s.awaitReflectors("control-1")
 	s.run("perch init --node-dir other --name control-1 --address IP.2 --config other.json")
 	key := s.read("other/ca-key.pem")
 	must(0, os.Remove(filepath.Join(s.dir, "other", "cert.pem")))
@@ -277,6 +279,12 @@ func TestAJoinOverwritesNoOtherNodeThatHasLostItsCertificate(t *testing.T) {
 	s.fails("perch join "+token+" --node-dir other --address IP.5", "of another cluster")
 	if s.read("other/ca-key.pem") != key || s.read("other/ca.pem") == s.read("control-1/ca.pem") {
 		t.Error("the other cluster's CA was overwritten")
+	}
+
+	must(0, os.Remove(filepath.Join(s.dir, "other", "ca.pem")))
+	s.fails("perch join "+s.run("perch invite control --name control-2")+" --node-dir other --address IP.2", "of another cluster")
+	if s.read("other/ca-key.pem") != key {
+		t.Error("with no ca.pem, the other cluster's key was overwritten")
 	}
 
 	must(0, os.CopyFS(filepath.Join(s.dir, "own"), os.DirFS(filepath.Join(s.dir, "control-1"))))
