@@ -45,3 +45,5 @@ Of the first fix: it left every user of the machine, and every plain relay, trus
 
 A later reader: a revoked admin's token was used on a real server that was cut off. Another user got 503 for search, trace, routes and summary: over IPv4, over mapped IPv6, from the server's own address, and as root of a user namespace.
 Nine other endpoints showed it no VM's name. Root got the VMs, as is known.
+
+Another reader checked the proof, by reading. It holds on its two stated terms: the server cannot tell the runs apart, and D35 has it answer in one.

@@ -71,3 +71,6 @@ At 4,000 hosts, the 268,800 writes that fill a lab took 76 to 82 s with all fixe
 
 On real processes, with the script's flood in four other shapes, one run each. Each of three servers had 40 or 120 clients with batches of 1,000, or 200 with batches of 100 or of 2.
 The quiet tenant's one client was never refused. Its median was 8 to 85 ms, and its slowest write took 269 ms. Batches of 2 drew no 429, so that run was made again without the script's demand for one. Slow hosts were not tried.
+
+The second fix ran on real processes for 7 s in each of four shapes, once each, beside `0335f00`. Another tenant wrote every 2 to 3.3 s. It was never refused, and converged within 0.20 s, against 0.24 s before.
+The bulk load saved 12,000 to 29,000 ops, against 31,000 to 64,000. With 12 clients, half of its batches got 429, where none had. No op failed.

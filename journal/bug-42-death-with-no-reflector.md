@@ -46,3 +46,5 @@ That of [the pings](headless.md#the-numbers).
 ## Second reading
 
 The first test fails with the pings' verdict taken out. The proof and the attempt above are the second reader's, and nobody else has checked them.
+
+A later reader checked both proofs, by reading, and they hold. The second shows that some wait is needed after a reflector's return, and not that 2.5 s is the least.

@@ -26,3 +26,8 @@ Those test the new package, and were not run without it. The tester's script fai
 
 While the nameservers are slow, each dial takes 50 ms longer. A name that is deleted is still dialled until the process ends.
 A process that has just started has no address to fall back on, and waits as long as the system's resolver takes: 5 s for each dead nameserver.
+
+## Second reading
+
+On real processes with names, once each: `perch tenant create` took 0.2 s with one server's name unanswered, and 5.0 s with the first nameserver dead, where `0335f00` fails. With both dead it fails after 7 s.
+Reading found no dial between nodes that goes round the new package. A name that moves was not tried.

@@ -25,3 +25,7 @@ The tester's script failed before the fix, and passed with it, in one run for a 
 ## Cost
 
 None known.
+
+## Second reading
+
+Read, and the tester's script passed once more.

@@ -25,3 +25,8 @@ What a reflector sends before it can know of the cut is [P5](bug-P5-news-on-its-
 ## Cost
 
 None known.
+
+## Second reading
+
+The audit's `small-tangle-68815` was run once more, on a busy machine. It had 3 violations of `static` in 10,186, where it had 36, and none was a route that was given up.
+All three were newer placements or stops, acknowledged within 1.4 s of the cut, which is [P5](bug-P5-news-on-its-way.md). By reading, a host whose answer is held back gets a vouch once the reflector is sound.

@@ -24,3 +24,7 @@ The script passed with the fix, in one run: the host delivered 1.3 s after its b
 ## Cost
 
 None known.
+
+## Second reading
+
+Read: the store's own limits bound the barrier, and a reflector asks every server, so one that is stuck delays nobody. The script passed once more, on a busy machine: the host delivered after 2.5 s.

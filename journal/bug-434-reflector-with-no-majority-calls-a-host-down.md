@@ -1,6 +1,6 @@
 # Bug 434: a control server takes a connected host for down, on the word of a reflector that reaches no majority
 
-State: fixed
+State: partly fixed. It is left where the lone reflector is the one that serves the host
 
 Found by the tester of the core.
 
@@ -18,11 +18,20 @@ Hearing most hosts makes a reflector sound, and a server believed any sound one.
 While no reflector that a server hears reaches a majority, that server refuses no write for a host that is down. Nor does it count anything more as converged without such a host.
 It still shows the host as down, since status must work with no majority.
 
+**What is left** is the same cut the other way round. The host has only the lone reflector, and the others have lost that one's server. The other servers then hear reflectors with a majority, and no word of the host.
+They could wait for a reflector that hears every server, but then one dead server would end every 409, and every 200 while a host is down. Or servers could pass reports to each other. Neither was built.
+
 ## Test
 
 `TestAReflectorWithNoMajorityMakesNoHostSurelyDown`. Without the fix it printed "converged is 9, want 5". The reflector that the tests of `internal/control` play now says that it reaches a majority.
 The script passed with the fix, in one run: the moves got 200, and the early wait got 202.
+`TestNoServerCallsAHostDownThatALoneReflectorServes` is expected to fail.
 
 ## Cost
 
 In that state a VM can be placed on a host that is really dead, and `wait=converged` gets 202 while any host is down. A server that restarts with no majority shows a `converged_seq` of 0 while any host is down.
+
+## Second reading
+
+The tester's script passed once more. A second reader found what is left, with `checks/run server-calls-no-host-down`: two servers called a connected host headless, gave 409 for it, and one said 200 to `wait=converged` without it.
+That showed in both of two runs, and in one at `0335f00`. It passed, once, when the other reflectors kept that server.

@@ -25,3 +25,7 @@ A first form had no such floor, and so changed the pace while any fleet arrives.
 ## Cost
 
 Each round still looks at every id up to the highest. With such an id, rounds now come as often as with 4,096 hosts, so that takes more processor time. It was not measured.
+
+## Second reading
+
+Four hosts, one with the id 131,001, took about 390 writes in 5 s. The three reflectors used 2.9 s of processor time, and 2.6 s at `0335f00`. Without that host both used 1.9 s. That is one run each, on a busy machine.

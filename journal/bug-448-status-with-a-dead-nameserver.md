@@ -21,3 +21,8 @@ The 4 s begin when the name has been looked up. So they do when `perch trace` as
 ## Cost
 
 With every nameserver dead, status takes up to 4 s longer than the system's resolver does to give up.
+
+## Second reading
+
+On real processes, once each: with the first nameserver dead, status took 5.1 s and was right. With both dead it failed after 20.5 s, where it took 4.
+It also takes 20.6 s, where it took 4, if just one running server's name gets no answer from either nameserver. Its verdict was right.

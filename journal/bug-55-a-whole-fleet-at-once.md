@@ -56,3 +56,8 @@ With real processes, `perch bench --hosts 4000 --aged --experiment cold-start` s
 ## Cost
 
 A restarted reflector holds its feed while hosts wait in line, for 20 s at most.
+
+## Second reading
+
+The three tests of the fourth and fifth cases failed as expected in both of two runs, and took 1 to 4 s each. They have a fixed seed and a simulated clock.
+The one for the 409 looks at `Down`, while since bug 434 a refusal needs `SurelyDown`. It failed in the same way with that.

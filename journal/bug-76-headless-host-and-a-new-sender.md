@@ -51,3 +51,6 @@ The first test fails with the fix taken out. Reading found no way in for a host 
 
 A tester ran the Credential with real processes: all three hosts were cut off, and two new ones joined. Each reached the old hosts' VMs within a second, also one that had moved just at the cut.
 With Linux, a new host at a removed one's address was not heard in full: [bug 232](bug-232-machine-that-joined-afresh.md), which is fixed.
+
+The SignedHost was run with real processes, once: `checks/run headless-hosts-hear-a-new-host`. The host with the low id was heard 1.6 s after its start, and a removed host was not. At `0335f00` it was not heard in 8 s.
+A join never gives such an id, so the script signs that certificate itself.

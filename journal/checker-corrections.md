@@ -602,3 +602,18 @@ Somebody who wrote none of these changes read them, and ran each test that has r
 | `TestOldServersThatReachAHostOfTheRestoreTakeNoNewReflector` | Its first form demanded bug 402. It asks the same of the old server now, but the test itself gives the host's last answers. `old-site-that-reaches-a-host-stops` has real hosts and a real cut |
 
 None of the new tests rests on speed, but for the usual waits. The ids in bug 327's test could be equal only if its two writes were 328 s apart.
+
+## The tests that changed with bugs 76, 191 and 430 to 448
+
+Read by somebody who wrote none of the changes.
+
+| Test | As strict? |
+|---|---|
+| `TestATenantThatWritesLittleDoesNotQueueBehindAFlood` | Yes for the quiet tenant's 50 ms. The flood's least rate fell from 10,000 to 1,250. The old one was wrong: it forbade the pace that the API's guide gives. `TestAFloodThatIsAloneKeepsTheLogBusy` asks for it of a lone flood |
+| `...BehindAFloodAtTheHosts` | Only together with `TestAFirstWriteDoesNotQueueBehindAFloodAtTheHosts`. It passes with an easier case, in which the quiet tenant writes first. The old case is in that other test, with the same limits, and is still expected to fail |
+| `TestAFloodKeepsItsPaceBesideATenantThatWritesLittle` | It must now pass, and for three sizes. It leaves out the first 200 ms, rightly, as nobody else has written by then. It does not go through `Commit`, so it does not see a batch's last 0.4 s |
+| `TestHeadlessHostsTakePacketsWhenOnlyANewHostWithALowIDIsConnected` | Stricter. It must pass, and on six seeds |
+| The rig of `internal/control`, whose reflector now reaches a majority | Yes. A real one does in those cases, and no assertion changed |
+| `TestTheVersionsNameTheseBytes`, and the list of layers | Yes. The sum changed with the hosts' protocol, and the new package is in the lowest layer |
+
+None of the new tests has a tight limit on the real clock. Those of `resolve`, `tally` and `admission` passed five times with the race detector, on busy cores, and that of bug 448 twice.
