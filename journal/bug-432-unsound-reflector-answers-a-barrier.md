@@ -30,3 +30,6 @@ None known.
 
 The audit's `small-tangle-68815` was run once more, on a busy machine. It had 3 violations of `static` in 10,186, where it had 36, and none was a route that was given up.
 All three were newer placements or stops, acknowledged within 1.4 s of the cut, which is [P5](bug-P5-news-on-its-way.md). By reading, a host whose answer is held back gets a vouch once the reflector is sound.
+
+`small-tangle-70431` broke B3 in both of two runs, 210 and 152 times, and 175 times at `0335f00`. So this fix is not the cause. Six stand-in agents restarted behind a cut from every reflector,
+and for the 0.9 s that were judged their VMs were not reached. Such a host [forwards nothing until it has caught up](../docs/promises.md).

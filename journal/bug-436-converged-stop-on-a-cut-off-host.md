@@ -34,4 +34,4 @@ Such a wait lasts until every host has next reported to every reflector, which i
 ## Second reading
 
 `checks/run dead-host-is-emptied` moves and stops a dead host's VMs with `wait=converged`, in eight states of the servers and reflectors. In one run all 48 waits got 200, and the slowest three writes took 0.41 s. At `0335f00` they took 0.36 s.
-It has no Linux hosts, so it shows only that the new wait ends.
+It has no Linux hosts, so it shows only that the new wait ends. The script with Linux hosts passed once more.
