@@ -1,6 +1,6 @@
 # Bug 322: after a restore, a host that joined since the backup passes for the one that had its address
 
-State: partly fixed. A headless host still takes another's stale word that the old host is up
+State: fixed
 
 ## How it showed
 
@@ -42,6 +42,7 @@ That pass was a fault of the script, whose sender takes the stopped receiver for
 A third reader tried the last fix with Linux. The machine stayed locked out at an agent that restarted with an empty run directory, at one that was killed before its cut healed, and at one that was killed five times just after (one run each).
 Running hosts lost nothing: none of 21,228 packets through two restores, with two hosts headless (`checks/run packets-flow-through-a-restore`, one run; a lost packet is sent once more).
 
-**One way is left.** A host that was headless since before the removal returns while the reflectors restart, and still takes the old host to be up. It tells that to a headless host that it pings, which notes it for good (`HearUp`).
-That host delivered 10 of 10 packets in 3 runs of 3, and none if the other had returned earlier (`checks/run stays-out-despite-hearsay`). `TestAStaleHelpersWordLetsNoLockedOutMachineIn` is expected to fail.
-No fix has been tried. One might take such a word for good only of hosts that joined in this epoch.
+**One way was left.** A host that was headless since before the removal returns while the reflectors restart, and still takes the old host to be up. It tells that to a headless host that it pings, which notes it for good (`HearUp`).
+That host delivered 10 of 10 packets in 3 runs of 3, and none if the other had returned earlier (`checks/run stays-out-despite-hearsay`).
+That is mended. In a new epoch a host tells of no other that a report has not listed, and such a word of a host from an earlier epoch counts only while it stands.
+`TestAStaleHelpersWordLetsNoLockedOutMachineIn` fails without that. With it, that script and the three others of this bug passed (one run each).

@@ -217,7 +217,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [319](bug-319-burst-at-a-stand-in.md) | a host with the UDP data plane loses part of a burst of packets | fixed |
 | [320](bug-320-listing-skips-a-rule.md) | a VM loses packets when another program deletes an ip rule just as the agent lists the rules | fixed |
 | [321](bug-321-flushed-neighbour.md) | the agent does not put back a flushed neighbour, or its tunnel's group | fixed |
-| [322](bug-322-host-passes-for-a-restored-one.md) | after a restore, a host that joined since the backup passes for the one that had its address | partly fixed |
+| [322](bug-322-host-passes-for-a-restored-one.md) | after a restore, a host that joined since the backup passes for the one that had its address | fixed |
 | [325](bug-325-snapshot-gives-away-a-roster.md) | a snapshot of the log gives away a roster that is withheld | fixed |
 | [326](bug-326-override-counts-the-dead.md) | an override counts servers and reflectors that have died since they answered | fixed |
 | [327](bug-327-override-that-a-restore-cannot-see.md) | after an override that no reflector saw, the old server confirms writes beside a restored one | partly fixed |

@@ -3,6 +3,7 @@ package fib
 import (
 	"bytes"
 	"net/netip"
+	"slices"
 
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
@@ -33,6 +34,11 @@ func (t *Table) TellUp(theirs uint32) (parts []wire.Message) {
 	}
 	whole := make(route.HostSet, len(t.fleet.hosts)/8+1)
 	whole.AddAll(t.up)
+	if t.renewed { // one that no report has listed in this epoch is only not yet known to be down
+		unlisted := slices.Clone(whole)
+		unlisted.RemoveAll(t.listed)
+		whole.RemoveAll(unlisted)
+	}
 	for at := 0; at < len(whole); at += wire.MostUpBytes {
 		parts = append(parts, &wire.HostsUp{Offset: uint32(at), Part: whole[at:min(at+wire.MostUpBytes, len(whole))]})
 	}
@@ -45,9 +51,20 @@ func (t *Table) HearUp(m *wire.HostsUp) {
 	if part := t.saidUp[m.Offset:][:len(m.Part)]; !bytes.Equal(part, m.Part) {
 		copy(part, m.Part)
 		t.started.AddAll(t.saidUp)
-		t.NoteListed(t.saidUp)
+		t.NoteListed(t.withoutEarlierEpochs(t.saidUp))
 		t.changes.hosts()
 	}
+}
+
+// withoutEarlierEpochs leaves out the hosts whose addresses a locked-out machine may have. Hearsay counts for those only while it stands.
+func (t *Table) withoutEarlierEpochs(hosts route.HostSet) route.HostSet {
+	rest := slices.Clone(hosts)
+	for id, joined := range t.fleet.joined {
+		if _, present := t.fleet.addr(route.HostID(id)); present && joined.Epoch() < t.cursor.Epoch() && rest.Has(route.HostID(id)) {
+			rest.Remove(route.HostID(id))
+		}
+	}
+	return rest
 }
 
 // heardUp reports whether other hosts say that a host is up, or the one that has its address now.

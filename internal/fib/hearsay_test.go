@@ -1,11 +1,9 @@
 package fib
 
 import (
-	"errors"
 	"net/netip"
 	"testing"
 
-	"github.com/kestrel-mobile/perch/internal/knownbug"
 	"github.com/kestrel-mobile/perch/internal/route"
 	"github.com/kestrel-mobile/perch/internal/wire"
 )
@@ -97,7 +95,7 @@ func TestAHostThatMissedARemovalLocksThatMachineOutAfterARestore(t *testing.T) {
 	}
 }
 
-// What is left of bug 322. The helper was cut off since before host 2 was removed, and has yet to learn that it is down.
+// Bug 322. The helper was cut off since before host 2 was removed, and has yet to learn that it is down.
 func TestAStaleHelpersWordLetsNoLockedOutMachineIn(t *testing.T) {
 	hosts := []route.Host{{ID: 2, Seq: 5, Addr: netip.MustParseAddrPort("192.0.2.9:4790")}}
 	helper, headless := New(3, 0), New(1, 0)
@@ -113,10 +111,17 @@ func TestAStaleHelpersWordLetsNoLockedOutMachineIn(t *testing.T) {
 		headless.HearUp(part.(*wire.HostsUp))
 	}
 	headless.ForgetHearsay()
-	knownbug.Expect(t, knownbug.Bug{ID: "322", Failure: "is still heard"}, func() error {
-		if !headless.MayBeLockedOut(2) {
-			return errors.New("the machine is still heard once a reflector says who is up")
-		}
-		return nil
-	})
+	if !headless.MayBeLockedOut(2) {
+		t.Error("the machine is still heard once a reflector says who is up")
+	}
+
+	// The helper has now been fed the restore, and a report has listed the other two.
+	helper.Apply(&wire.Update{To: seq, Snapshot: true, Hosts: hosts})
+	helper.NoteListed(route.HostSet{0b1010})
+	for _, part := range helper.TellUp(headless.UpDigest()) {
+		headless.HearUp(part.(*wire.HostsUp))
+	}
+	if !headless.MayBeLockedOut(2) || !headless.saidUp.Has(3) {
+		t.Errorf("the helper says that %08b are up", headless.saidUp)
+	}
 }
