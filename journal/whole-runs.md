@@ -26,6 +26,9 @@ The code was that of `6b15de6` with the fixes of bugs 200 and 201, and for the l
 - The tests that were added or changed between `013a742` and `6b15de6`, but for the simulator's, ran 20 times with the race detector. So did `TestChangesThatWouldDoHarmAreRefused` and `TestAgentsThatRestartStillShowARollback`.
   One run of one test failed, which is the rest of bug 202. A first try of those of `relay` and the judge, on one core, was cut off after 100 s. Those of the judge did not finish 20 runs in the time that there was.
 
+Later, beside the work on bugs 400 to 463 and with a load of about 200, the script `demo` failed once on 6 shared cores: a read got 503 for 8.1 s. Its cause was not looked for, and we take it for bug 54 too.
+`make test` passed a few minutes later, with the machine nearly free. For a while the script `vm` failed 15 runs of 16, as it wanted a MAC that bug 423's fix no longer gives.
+
 ## What could still fail a run
 
 - A stop of the machine during the Go tests or `make demo`, and in some cases during a scenario: see [bug 310](bug-310-the-machine-stood-still.md#what-is-still-exposed).
