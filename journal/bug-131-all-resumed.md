@@ -1,6 +1,6 @@
 # Bug 131: every server and reflector is resumed, and a host that holds a lost write cannot show it
 
-State: partly fixed. The rest cannot be fixed with bounded storage, and an attempt without a bound failed
+State: partly fixed. An attempt at the rest failed. While reflectors feed hosts on their own, no fix has bounded storage
 
 Found by a developer, by reading or reasoning.
 
@@ -78,3 +78,9 @@ Nor did 54 over 166,206 changes, with a host that was frozen throughout.
 
 Another reader tried the branch after a freeze on real processes. The leader under writes, all servers, and all servers and reflectors were each stopped for 63 s, twice.
 Every server saved a write within 0.7 s of the thaw. No confirmed write was lost, no id was given twice, and nothing halted, also after a host, a reflector and then all members had restarted. No machine was resumed in these runs.
+
+A third reader only read the attempt and the proof. The attempt's code is not in the repository, so its figures were not checked.
+
+**The proof does not cover every design.** Its counting is right, but it takes for granted that a reflector may give a change to a returning host without the servers' knowing, as Perch's do. It does not show that a promise demands that.
+The servers could instead record how far each host may be fed, before it is. They would keep sums only up to that limit for each absent host, which is bounded, and halt on any checkpoint beyond it.
+That puts a write to the servers' disks into every host's return, and changes three protocols. It has not been tried, so the rest of this bug is open, and not shown to be beyond repair.

@@ -46,3 +46,7 @@ The traces trust that clock not to step back. For two writes after such a step o
 Without the time inside the cell, `TestACellThatIsPutBackAloneIsNoticed` failed. Kills aimed at a write broke the fix: see [bug 125](bug-125-death-in-mid-write-passes-for-a-copy.md).
 The first 100 ms had no test, and now have an expected failure.
 `snapshotWitness`, the two tests in `committed_test.go` and `snapshotOf` put back the same values as before, and assert the same. They are as strict.
+
+Another reader tried the traces on real processes, with `checks/run record-put-back-at-once`. In each of two runs, all 10 records that were put back at once were known for copies; `0335f00` knew 4.
+None of 48 nodes that were killed under load doubted its own disk. The first run could see that only for the 24 reflectors. No power was cut.
+That kernel gives each change a time of its own. Where the clock moves in ticks, a trace in the same tick as a new stamp does not count. That was only read.

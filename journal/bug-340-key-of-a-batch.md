@@ -51,3 +51,6 @@ All 8,418 repeats got their first answers, and the VMs were at last as the answe
 
 One more case was left, which the second fix mends. If a batch's first op is malformed, and its key then saves another write, the batch's repeat gets 422 as a whole, although its other ops were saved.
 [The changed test](checker-corrections.md#the-key-of-a-refused-op) is as strict as before.
+
+Another reader read the second fix, and found no fault in it. `checks/run key-of-a-batch repeated-batch` passed, three scripts in one run. The Go client gives each op a key and the batch none, so the cost does not fall on it.
+The tester of the clients and connectors raced 735 keys over three servers while leaders were killed, and each was for one write.

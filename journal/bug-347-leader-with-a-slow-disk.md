@@ -67,3 +67,15 @@ With 0.3 s for each of the leader's syncs, all were saved, in one run each: with
 | 0.6 s | two reflectors as slow | 95, 17 | 32 |
 | 0.5 s | all reflectors as slow | 48, 43 | 21 |
 | 0.7 s | followers cut from the reflectors | 3 | not run |
+
+Another reader tried the handover in mid-write on real processes, with writes through all three servers, on a very busy machine. No confirmed write was lost, and none that got 503 was saved.
+These writes failed, of 102 to 161 in each run:
+
+| Each of the leader's syncs | Now, through the others | Now, through the leader | At `0335f00`, through the others | At `0335f00`, through the leader |
+|---|---|---|---|---|
+| 0.75 s | 0, 0 | 6, 7 | 8, 0 | 9, 0 |
+| 0.9 s | 0, 0 | 9, 0 | 0, 12 | 1, 1 |
+| 1.3 s | 0 | 6 | 4 | 5 |
+
+So it helps the other servers, and not the slow one. Stalls of 1.3 to 1.5 s failed no write in six runs: of the leader's disk, of all disks, and with two reflectors down. They cost three handovers, where `0335f00` made none.
+With all three servers at 0.75 s, most writes failed, as they did before.

@@ -22,3 +22,7 @@ A server that was over 100 ms late, shortly before that time ran out or after it
 ## Cost
 
 One timer for each request. A caller that is itself over 2 s late still gets 408, as docs/api.md has always said.
+
+## Second reading
+
+Read, and its script passed in one run. Its two tests passed 10 times of 10 on a very busy machine.

@@ -21,3 +21,7 @@ Two cases of `TestHealth`, and `checks/run status-sees-that-hung-disks`. All fai
 ## Cost
 
 None. Writes still get 504 there and not 503, and rightly: they are saved if the disk comes back.
+
+## Second reading
+
+Its script passed in one run. Under load, status also said FAILING with a hung leader and a dead follower, and only DEGRADED with one hung follower, in one run each.

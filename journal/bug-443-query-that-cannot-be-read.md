@@ -21,3 +21,7 @@ Such a request gets 400, and does nothing.
 ## Cost
 
 None.
+
+## Second reading
+
+Read, and its script passed in one run. The Go client escapes what it puts into a query, so it is not refused.

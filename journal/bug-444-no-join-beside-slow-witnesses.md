@@ -21,3 +21,7 @@ It goes on waiting for the note of the same entry, while it leads and a reflecto
 ## Cost
 
 None.
+
+## Second reading
+
+A reflector was replaced with 0.3 s and with 0.7 s for each sync, in one run each. By reading, the wait ends with the request, with the lead, or when no reflector takes notes.

@@ -617,3 +617,18 @@ Read by somebody who wrote none of the changes.
 | `TestTheVersionsNameTheseBytes`, and the list of layers | Yes. The sum changed with the hosts' protocol, and the new package is in the lowest layer |
 
 None of the new tests has a tight limit on the real clock. Those of `resolve`, `tally` and `admission` passed five times with the race detector, on busy cores, and that of bug 448 twice.
+
+## The tests that changed with bugs 14, 340 and 347
+
+Read by a tester who wrote none of them.
+
+| Test | As strict as before? |
+|---|---|
+| `TestARepeatedBatchGetsItsFirstAnswer` | Yes. It asked that the key of a batch which had saved an op is free, against D24, and now asks for 422. It still asks that the refused op is saved outside its batch |
+| `TestABatchsKeyIsForNoOtherWrite` | Stricter. Its old case asked for the same fault. That case now has a batch that saves nothing, and two more ask for 422 |
+| `TestABatchsKeyIsForNoLongerBatchThatBeginsAlike`, `TestACellThatIsPutBackAtOnceIsNoticed` | Stricter. Each was expected to fail, must now pass, and has more cases |
+| `TestATenantCannotTellThatAnotherExists` | Yes. It sends the same requests and asserts the same, and looks at the other tenant's VMs in both pairs of servers |
+| `TestNoWriteFailsWhileALeaderWithAVerySlowDiskGivesWay` | Yes, as neither form could fail on a failed write. It now shows another case. Its old one, through a follower, is left to `checks/run leader-with-a-slow-disk` |
+
+On a very busy machine, the store's six new tests that were tried passed 12 times of 12, and those of the traces 5 times of 5 or more. None has a deadline of its own.
+Two that put a file back at once could fail where syncs cost nothing and the file system's clock moves in ticks, if the stamp and the trace fall into one tick. That was not seen.
