@@ -631,4 +631,4 @@ Read by a tester who wrote none of them.
 | `TestNoWriteFailsWhileALeaderWithAVerySlowDiskGivesWay` | Yes, as neither form could fail on a failed write. It now shows another case. Its old one, through a follower, is left to `checks/run leader-with-a-slow-disk` |
 
 On a very busy machine, the store's six new tests that were tried passed 12 times of 12, and those of the traces 5 times of 5 or more. None has a deadline of its own.
-Two that put a file back at once could fail where syncs cost nothing and the file system's clock moves in ticks, if the stamp and the trace fall into one tick. That was not seen.
+Two that put a file back at once could fail where syncs cost nothing and the file system's clock moves in ticks, if the stamp and the trace fall into one tick. That was not seen. It cannot happen, by another reading: `stampedCell` waits for longer than a tick after the stamp.
