@@ -28,6 +28,7 @@ For a host that was away: `TestAHostThatMissedARemovalLocksThatMachineOutAfterAR
 ## Cost
 
 A host that is down when an epoch begins is not heard until it is back, though its kernel may still send. After a restore or an override, nor is any host that is down when an agent starts with an empty run directory.
+A headless host hears one that came back during its cut, for the first time in that epoch, only while helpers say that it is up.
 
 ## Second reading
 
@@ -46,3 +47,7 @@ Running hosts lost nothing: none of 21,228 packets through two restores, with tw
 That host delivered 10 of 10 packets in 3 runs of 3, and none if the other had returned earlier (`checks/run stays-out-despite-hearsay`).
 That is mended. In a new epoch a host tells of no other that a report has not listed, and such a word of a host from an earlier epoch counts only while it stands.
 `TestAStaleHelpersWordLetsNoLockedOutMachineIn` fails without that. With it, that script and the three others of this bug passed (one run each).
+
+A fourth reader only read that change. Hearsay no longer lets the machine in for good, and hosts that joined in this epoch are treated as before. By reading, the test fails if either half of the change is taken out.
+**A short gap is left, by reading; no run has shown it.** A returning host counts as ready, so it can be asked to ping before it has been fed the restore. It then still names the old host, and the headless one hears the machine while that word stands.
+That ends with another helper's word, with this helper's first complete report, or with a reflector's. If the reflectors are lost just then, it lasts until one returns. The test does not look at that time.

@@ -29,4 +29,4 @@ None known.
 The tester's script passed in one run. A reflector that was frozen for 6 s, and reflectors that were killed in turn, were never named in `take_no_notes`.
 
 **A follower that alone cannot dial the reflectors is still not reported.** It answered writes with 503 while `perch status` said HEALTHY, in 3 runs of 3, and in one at `0335f00`.
-Its own status names the reflectors, but the command shows the findings of only one server. The other servers saved every write.
+Its own status names the reflectors, but the command shows the findings of only one server. The other servers saved every write. That has since been fixed, as [bug 462](bug-462-follower-that-cannot-dial.md).

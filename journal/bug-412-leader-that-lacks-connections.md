@@ -32,6 +32,6 @@ One more call between control servers, in `perch-store/6`. Writes still fail for
 On real processes, with about 14 writes a second, on a very busy machine. No confirmed write was lost, and none that got 503 was saved.
 There was no needless handover, in one run each: with all reflectors dead, hung, full or slow, with two full and a server dead, with the leader cut from the reflectors or from one follower, and with the reflectors and followers killed in turn. The tester's two scripts passed.
 
-**The fix had the lead go to and fro,** with a firewall on one server and a slow disk on another. That is bug 460.
+**The fix had the lead go to and fro,** with a firewall on one server and a slow disk on another. That is [bug 460](bug-460-lead-goes-to-and-fro.md).
 In one run with a leader that nobody could dial and an heir that took 0.5 s for each sync, four handovers failed and no write was saved, as before the fix ([bug 48](bug-48-slow-disks-elect-nobody.md)). Eight labs shared six cores then.
 A leader whose disk hangs also logs "look for a firewall", which misleads.

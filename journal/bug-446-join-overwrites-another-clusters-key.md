@@ -27,3 +27,6 @@ To move a machine to another cluster, deleting `cert.pem` is no longer enough: d
 
 Another cluster's invitation was refused where a server had lost `cert.pem`, or that and `key.pem`. A host, a reflector and a control server that had lost `cert.pem` each still joined their own cluster again.
 At `168b1ed`, if `ca.pem` was lost too, another cluster's invitation for a control server still overwrote `ca-key.pem`, in 2 runs of 2.
+
+The fix for that was only read, and holds. The key is compared with the pinned CA before anything is written and before the invitation is spent, whatever the role. A join that was cut short has this cluster's key, and can still be repeated.
+A `ca-key.pem` that the joining user cannot read is not compared. To overwrite it, that user must be able to write the directory, and it must have lost both `cert.pem` and `ca.pem`. The test only gained a case, and a second reflector.

@@ -20,7 +20,7 @@ The 4 s begin when the name has been looked up. So they do when `perch trace` as
 
 ## Cost
 
-With every nameserver dead, status takes up to 4 s longer than the system's resolver does to give up.
+With every nameserver dead, status takes up to 4 s longer than the system's resolver does to give up. It waits as long if only one server's name gets no answer: 20 s, where it took 4.
 
 ## Second reading
 

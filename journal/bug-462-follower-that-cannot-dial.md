@@ -21,3 +21,8 @@ The end of `TestStatusNamesAReflectorThatRunsAndCannotBeDialled`, and `checks/ru
 ## Cost
 
 None. That server's `/readyz` stays 200, as it votes and knows the leader.
+
+## Second reading
+
+Only read, and no fault was found. A reflector is named only while it has a session with that server, and after 2 s, so one that is down or has just started raises no alarm. No message has a new field.
+The wording is mild: status says DEGRADED, and that the follower "does not hear" the reflectors. It does not say that writes through that server fail. The Go test ends at what the server tells the others; only the script sees the verdict.

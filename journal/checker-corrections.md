@@ -632,3 +632,19 @@ Read by a tester who wrote none of them.
 
 On a very busy machine, the store's six new tests that were tried passed 12 times of 12, and those of the traces 5 times of 5 or more. None has a deadline of its own.
 Two that put a file back at once could fail where syncs cost nothing and the file system's clock moves in ticks, if the stamp and the trace fall into one tick. That was not seen. It cannot happen, by another reading: `stampedCell` waits for longer than a tick after the stamp.
+
+## The remaining changes to tests after `0335f00`
+
+Somebody who wrote none of them listed every test and script that lost a line in those commits, and read those that the sections above lack. None was run.
+
+| Test | As strict? |
+|---|---|
+| `TestAStaleHelpersWordLetsNoLockedOutMachineIn` | Stricter. It was expected to fail, and the same condition must now hold. It also has a helper that was fed the restore |
+| `TestScripts/vm` | Yes, for what is promised. It asked for a MAC that begins with 02, which [bug 423](bug-423-new-cluster-reuses-port-names.md)'s mask ends. It still asks for the 2 that makes the address local and unicast |
+| `TestOneHighIDSlowsNoRound` | **Looser than its first form:** both limits rose from 100 to 200 ms, when [bug 435](bug-435-one-high-id-slows-every-round.md)'s fix was changed to count 4,096 ids in any case. The clock is simulated. Without the fix a round took 938 ms, so it still tells the two apart |
+| `readOnlySettingsFollow`, in `internal/cli` | Yes. It demanded [bug 449](bug-449-noted-servers-replace-the-settings.md), and still asks for one exact list |
+| `TestAJoinOverwritesNoOtherNodeThatHasLostItsCertificate`, `TestStatusNamesAReflectorThatRunsAndCannotBeDialled`, `TestOnlyABetterPlacedServerIsGivenTheLead`, `TestHealth` | Stricter. They keep every case, and have more |
+| `TestAfterARestoreOnlyHostsThatAReportHasListedAreHeardWhileDown` | Yes. Only the way changed in which its restarted agent recalls the epoch |
+| The tests of the traces, the helper of `internal/resolve`, and the proxy of `internal/store` | Yes. No assertion changed. A stamp of 0 excuses no trace, and the proxy bars nobody unless a test asks |
+| `documents/tools-work-beside-a-sick-server` | Yes. Its writers' VMs only have other names |
+| `checks/run` | Yes. It leaves one new script of 13 minutes to `--long`, and no older one |

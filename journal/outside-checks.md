@@ -26,6 +26,7 @@ To add one, give it a row here, and a section at the end with its commands, its 
 | [16](#run-16-the-quick-audit-at-0335f00) | `0335f00` | The quick audit | 68812 | 48 of 59 clean. Broken: D3, D4, D10, by bugs P1, 151 and P5, and by one new bug |
 | [17](#run-17-the-workloads-floods-and-five-servers-at-0335f00) | `0335f00` | Run 13's `floods` and `five-servers`, 4,000 hosts | 90310 | 0 of 2 clean. Broken: B3, B11, B13, D1, D4, D5, D10, D11, D13, D14. Bugs 318 and 319 broke nothing. New: one 408 on a starved machine |
 | [18](#run-18-the-scripts-at-0335f00) | `0335f00` | The 97 older scripts | | 96 of 97 passed. Failed: bug P1 |
+| | `0335f00` to `3b6ef07` | [The core tester's runs](#the-core-testers-runs): `churn.py` 66 times, 9 workloads of the audit, and 51 scripts | 46121, and others | Broken: B3, D3, D4, D10, D12, D21, D23, by bugs P1, P5, P7 and 151, and by five new ones: 412, 433, 434, 444 and 452 |
 
 The runs at `8e48481` are the ones that the list of bugs was made from.
 
@@ -551,3 +552,40 @@ B11, B13, D13 and D14 count some of the others' violations again, and are left o
 5 minutes on 32 cores, from the same copy as in run 3, without the script of `--long`. Each ran once. 96 passed, and none ended as `ERROR` or `HUNG`.
 Only the old `documents/joining-server-is-not-ready` failed, as in run 14: "a reflector must note each write, and control-1 reaches none of [reflector-1]" (bug P1).
 [Its replacement](#a-script-that-was-replaced), and the other scripts that this copy lacks, were not run.
+
+## The core tester's runs
+
+A tester who wrote none of the code judged real processes against each promise, on 8 cores, with three records:
+
+- **`checks/documents/churn.py`:** 66 runs with faults, 10 hosts each, 100,688 changes and 14,630,698 probes. Seeds under 2000 ran at `0335f00`, 2000 to 2399 at `2036c30`, and 3000 and up at `3b6ef07`.
+  It had kills, freezes, cuts, loss, resets, refused connections, dropped large packets, emptied disks, losses of power, and replaced members and hosts. It caught each of seven kinds of damage to a record.
+  It excuses a host for 5 s after its start, where the promise allows 10. It judges D3 only where a majority reaches most reflectors, or all after a restart, and so leaves bug P1 to the audit.
+- **The audit:** 9 workloads at `3b6ef07`, with seed 46121. Five were clean. Two of the others ran again alone.
+- **51 scripts** at `3b6ef07`, of which 50 passed. Each covers what its first lines say, and most run with no load.
+
+B13 was not judged, as it needs 32 cores. Nor were bug P4, and the known issues of snapshots of memory, restores, Linux, and floods at 4,000 hosts provoked. Bug 42 did not show with 48 hosts.
+
+| Broken | By |
+|---|---|
+| B3 | Bug 433, since fixed; bug P7; and the limit in the fourth row below |
+| D3 | Bugs 412, 434 and 444, whose scripts passed after their fixes; bugs 452 and P1; and overload |
+| D4 | Bugs 151 and P7, and the same limit |
+| D10 | Bug P5 |
+| D12 | Bug 434 |
+| D21, D23 | Bugs 444 and 412 |
+
+Every other promise held where it was judged, and so did `headless`, in 3,996 checks. No write was lost, no host went back, and no packet crossed tenants or looped. These are all the runs that raised a flag:
+
+| Run | Violations | Cause, as the tester read it |
+|---|---|---|
+| `churn.py` 3 | D3 4 | The check: it took its own timeout of 0.3 s for the server's. That was corrected before the later runs |
+| `churn.py` 1301 | D3 10; D4 6 | After two losses of power, servers on full cores took 3 s or more to start, and were killed again. Two moves were relayed for 11 s. Bugs 151 and P8, by the logs. It was not repeated alone |
+| `churn.py` 1401 | D3 16 | New: [bug 452](bug-452-link-that-drops-large-packets.md) |
+| `churn.py` 2300 | B3 and D4 9 | Two hosts were cut from every member that they knew, and a reflector then joined. They counted as connected, but nothing could tell them of it: [a known limit](../docs/promises.md#known-limits) |
+| `churn.py` 1602, 3102 | B3 and D4 92, and 305 | Bug P7: new or booted hosts were not ready while there was no leader |
+| `churn.py` 2102 | B3 and D4 6 | The check: a new host was not ready 8 s after its start, which the promise allows |
+| `late-news`, `rollback-minority` | D3 759, and 219 | Three other labs shared the cores: bugs 54 and P8. Alone, with the same seed, neither broke D3 |
+| `late-news` | D10 5; alone, 150 | Bug P5, by the report's examples |
+| `trace-one-server-and-two-reflectors-away` | D3 207 | Bug P1 |
+| `rollback-all` | D4 45 | Bug 151, by the report's examples |
+| `documents/one-tenants-flood-holds-up-no-other` | "that was no flood" | It lacked processors beside other labs. Alone it passed |
