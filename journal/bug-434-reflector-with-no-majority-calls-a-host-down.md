@@ -19,7 +19,17 @@ While no reflector that a server hears reaches a majority, that server refuses n
 It still shows the host as down, since status must work with no majority.
 
 **What is left** is the same cut the other way round. The host has only the lone reflector, and the others have lost that one's server. The other servers then hear reflectors with a majority, and no word of the host.
-They could wait for a reflector that hears every server, but then one dead server would end every 409, and every 200 while a host is down. Or servers could pass reports to each other. Neither was built.
+By [the promises' words](../docs/promises.md#words) that host is not connected, as its reflector reaches no majority. But it takes every change, and one server calls it up.
+
+Two fixes were built, run in the simulator, and undone. Both made `TestNoServerCallsAHostDownThatALoneReflectorServes` pass.
+
+1. A server that lacks a session with any counted reflector refuses no write for a host that is down, and still waits for it.
+   With one reflector dead and one host dead or headless, there was no 409 for that host, and a minute later a stop on another host had still not converged. That was so in 6 seeds of 6 for each, and in none without the change.
+2. The same, but only for a headless host. A dead host was then handled rightly. A headless one still held up every wait, and got no 409, in 6 seeds of 6.
+
+So each breaks D25, and stops every `wait=converged`, after two plain faults, to mend a cut that takes three kinds of link.
+No other rule in the server alone can do better. It hears the same two reflectors, which say the same, whether the third serves that host or has died and left it headless. In the first case it must wait, and in the second it must not.
+A fix needs new messages, by which servers pass each other their reflectors' reports and hosts' progress. That changes the protocol, and was not built. It would still fail once the servers are cut from each other too.
 
 ## Test
 

@@ -18,8 +18,20 @@ If a stop or a move has left a host that is not up, the wait goes on until every
 
 **What is left** is a host that takes the old one to be up by a report which the server does not have. That is the last report of a reflector that it has just lost, which it keeps for 2 s, or one of a reflector that the server does not hear.
 It also keeps its belief while none of its reports is complete, as in the first 1.5 s of a session.
-A host confirms only the number of a report, and not what it concludes. It could hold that back until it agrees with the report. But a host that is behind with those numbers is called down, and every `wait=converged` for a start needs them.
-So that could take a live host's VMs off the air to end a 200 that is early by seconds. It was not built.
+A host confirms only the number of a report, and not what it concludes. Three ways to hold that number back were built, and run in the simulator.
+In each run a host is cut off, and about when that is noticed something else happens. The table has the early 200s in 100 seeds.
+
+| A host holds a report's number back | A reflector dies | The reflector that alone heard the old host dies | Another host is cut from a reflector that the server does not hear | What it broke |
+|---|--:|--:|--:|---|
+| never | 86 | 82 | 100 | |
+| 1. while it takes any host for up that the report lacks | 0 | 0 | 0 | `steady` |
+| 2. while it takes one for up that no live report lists | 0 | 2 | 100 | `steady` |
+| 3. as 2, but only a complete report, and not a session's first | 0 | 2 | 100 | nothing that was run |
+
+With 1 and with 2, `TestHostsThatFindOneReflectorAsTheyLoseAnotherKeepEachOther` printed "host-17 has lost host-3, though no fault touched either". Both were undone.
+The likely reason is that a host which is behind with those numbers is called down, and a new session starts with none. So they took a live host's VMs off the air, to end a 200 that is early by seconds.
+A whole fix needs a second number in a host's progress, which only this wait reads. That changes the protocol, and was not built.
+The third way is not in use. It mends only a part, and made the longest wait for a start on a host that had just come up 2.5 s in place of 0.75 s, in 60 seeds.
 
 ## Test
 
