@@ -49,5 +49,5 @@ That is mended. In a new epoch a host tells of no other that a report has not li
 `TestAStaleHelpersWordLetsNoLockedOutMachineIn` fails without that. With it, that script and the three others of this bug passed (one run each).
 
 A fourth reader only read that change. Hearsay no longer lets the machine in for good, and hosts that joined in this epoch are treated as before. By reading, the test fails if either half of the change is taken out.
-**A short gap is left, by reading; no run has shown it.** A returning host counts as ready, so it can be asked to ping before it has been fed the restore. It then still names the old host, and the headless one hears the machine while that word stands.
-That ends with another helper's word, with this helper's first complete report, or with a reflector's. If the reflectors are lost just then, it lasts until one returns. The test does not look at that time.
+**A short gap was left, by reading; no run has shown it.** A returning host counts as ready, so it can be asked to ping before it has been fed the restore. It then still names the old host, and the headless one hears the machine while that word stands.
+Now a helper tells nothing of who is up to a host of a later epoch. `TestAHelperOfAnEarlierEpochTellsNobodyWhoIsUp` failed without that.

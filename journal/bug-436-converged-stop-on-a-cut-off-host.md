@@ -31,7 +31,7 @@ In each run a host is cut off, and about when that is noticed something else hap
 With 1 and with 2, `TestHostsThatFindOneReflectorAsTheyLoseAnotherKeepEachOther` printed "host-17 has lost host-3, though no fault touched either". Both were undone.
 The likely reason is that a host which is behind with those numbers is called down, and a new session starts with none. So they took a live host's VMs off the air, to end a 200 that is early by seconds.
 A whole fix needs a second number in a host's progress, which only this wait reads. That changes the protocol, and was not built.
-The third way is not in use. It mends only a part, and made the longest wait for a start on a host that had just come up 2.5 s in place of 0.75 s, in 60 seeds.
+The third way is not in use: there was no time to try it on real processes, or for anybody to attack it. It mends only a part, and made the longest wait for a start on a host that had just come up 2.5 s in place of 0.75 s, in 60 seeds.
 
 ## Test
 

@@ -109,6 +109,9 @@ func (p *Pinger) Take(m *wire.Pong) (replies []wire.Message) {
 	for hosts := range slices.Chunk(p.table.JoinedAfter(m.Cursor), wire.MostIntroduced) {
 		replies = append(replies, &wire.Introduction{Hosts: hosts})
 	}
+	if m.Cursor.Epoch() > p.table.Cursor().Epoch() { // this table may still believe in hosts that have long gone
+		return replies
+	}
 	return append(replies, p.table.TellUp(m.Up)...)
 }
 

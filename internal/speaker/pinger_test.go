@@ -117,3 +117,19 @@ func TestAHostAsksForTheRoutesOfOneThatWasDownAndIsHeadless(t *testing.T) {
 		t.Errorf("after a second it sends %s", sent)
 	}
 }
+
+// Bug 322. The hosts that it takes to be up may have been removed long before the restore.
+func TestAHelperOfAnEarlierEpochTellsNobodyWhoIsUp(t *testing.T) {
+	restored, _ := route.Epoch(1).RestoredStart()
+	for cursor, want := range map[route.Seq]bool{1: true, restored: false} {
+		table := fib.New(1, 0)
+		table.Apply(&wire.Update{To: 1, Snapshot: true, Hosts: []route.Host{{ID: 2, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.2:4790")}}})
+		table.SetUp(route.HostSet{0b110})
+		p := NewPinger(table, func() uint64 { return 7 }, nil)
+		p.Begin(&wire.PingRequest{Hosts: []route.HostID{2}})
+		replies := p.Take(&wire.Pong{Token: 7, Reached: wire.Reached{Host: 2, Ready: true, Cursor: cursor}})
+		if told := slices.ContainsFunc(replies, func(m wire.Message) bool { _, is := m.(*wire.HostsUp); return is }); told != want {
+			t.Errorf("for a host at seq %d, it tells who is up: %v", cursor, told)
+		}
+	}
+}
