@@ -13,6 +13,7 @@ Each is all of `.ci/run` in a fresh clone, on 32 cores with Linux 7.3. A commit 
 | `aae1000` | Failed after 243 s, in `make test` | `TestAHostCannotSpeakAsAnotherRole` still dialled `perch-store/4`, and was refused for that, not for its role. It now takes the name from the store |
 | `0d0cbd9` | Passed, in 1,820 s | |
 | `0335f00` | Passed, in 1,818 s, and on the build machine in 1,836 s | |
+| `69b47e2` | Passed, in 1,933 s | |
 
 ## The pieces of CI on 8 crowded cores
 
