@@ -51,3 +51,6 @@ That is mended. In a new epoch a host tells of no other that a report has not li
 A fourth reader only read that change. Hearsay no longer lets the machine in for good, and hosts that joined in this epoch are treated as before. By reading, the test fails if either half of the change is taken out.
 **A short gap was left, by reading; no run has shown it.** A returning host counts as ready, so it can be asked to ping before it has been fed the restore. It then still names the old host, and the headless one hears the machine while that word stands.
 Now a helper tells nothing of who is up to a host of a later epoch. `TestAHelperOfAnEarlierEpochTellsNobodyWhoIsUp` failed without that.
+
+A fifth reader, the outside checker, only read that last change, and found nothing that it makes worse. By reading, its test fails without it. It compares the helper's epoch with the one in the pong, and the word itself names none.
+So by reading, a word still stands if it was given just before the host's table (with Linux, its kernel) passed into the new epoch, and no report or other word follows. No run has shown that.
