@@ -27,6 +27,7 @@ To add one, give it a row here, and a section at the end with its commands, its 
 | [17](#run-17-the-workloads-floods-and-five-servers-at-0335f00) | `0335f00` | Run 13's `floods` and `five-servers`, 4,000 hosts | 90310 | 0 of 2 clean. Broken: B3, B11, B13, D1, D4, D5, D10, D11, D13, D14. Bugs 318 and 319 broke nothing. New: one 408 on a starved machine |
 | [18](#run-18-the-scripts-at-0335f00) | `0335f00` | The 97 older scripts | | 96 of 97 passed. Failed: bug P1 |
 | | `0335f00` to `3b6ef07` | [The core tester's runs](#the-core-testers-runs): `churn.py` 66 times, 9 workloads of the audit, and 51 scripts | 46121, and others | Broken: B3, D3, D4, D10, D12, D21, D23, by bugs P1, P5, P7 and 151, and by five new ones: 412, 433, 434, 444 and 452 |
+| [19](#run-19-the-full-audit-at-aade2c4) | `aade2c4` | The full audit, 4,000 hosts, after the round's last fixes | 29539 | Unfinished |
 
 The runs at `8e48481` are the ones that the list of bugs was made from.
 
@@ -589,3 +590,23 @@ Every other promise held where it was judged, and so did `headless`, in 3,996 ch
 | `trace-one-server-and-two-reflectors-away` | D3 207 | Bug P1 |
 | `rollback-all` | D4 45 | Bug 151, by the report's examples |
 | `documents/one-tenants-flood-holds-up-no-other` | "that was no flood" | It lacked processors beside other labs. Alone it passed |
+
+## Run 19: the full audit at aade2c4
+
+    checks/audit/run.sh bin/perch OUT --full        # it drew seed 29539
+
+On 32 cores, with Linux 7.3, after the round's last fixes, by someone who wrote none of the code, with the recorder as it was before bug 186 was fixed. It began as a run of CI ended. Beside it, only readers of its own records were allowed.
+1 workloads of 4,000 hosts were judged, each run once, with 1,636,678 probes. The run is unfinished: this is the record of its first workloads.
+
+- **Broken,** with violations of checks made: B3 5 of 1,540,731; B11 5 of 123,294; B13 5 of 5,517,908; D4 8 of 1,457,279; D5 5 of 659,487.
+- **Held,** with checks made: B1 288,334; B2 6,553; B4 563,828; B5 1,636,667; B6 1,457,480; B7 5,692; B8 18,618; B9 2,880; B10 458,076; B12 5; D1 289,139; D2 6,553; D3 28,430; D6 563,828; D7 1,636,667; D8 1,591,290; D9 5,692; D10 17,188; D11 2,819; D12 23,430; D14 2,493,684; D15 2,489,634.
+- **Not checked:** D13, D16.
+
+B10, B11 and B13 count some of the others' probes again, and are left out of this table.
+
+| Workload | Schedule | Stall, ms | Violations | What was seen | Bug |
+|---|---|--:|---|---|---|
+| `one-at-a-time` | `reflectors-restart` | 445 | B3 5; D4 8; D5 5 | changes that were acknowledged as all reflectors were being killed were wrong on a few hosts until 3.13 s after their return. 3 probes were delivered at an old location | 55, by its symptom alone |
+
+- **Worse than before: a plain restart of all reflectors missed the 3 s.** This workload was clean in runs 7 and 13. All three reflectors loaded the intent only 2.8 s after their start, where run 17 took 0.6 to 0.7 s.
+  Meanwhile the control servers, which no fault had touched, lost their leader and elected it again. The processors were 83% busy. That the servers lacked processors is a guess, and a fault of the newer code is not ruled out.
