@@ -596,17 +596,24 @@ Every other promise held where it was judged, and so did `headless`, in 3,996 ch
     checks/audit/run.sh bin/perch OUT --full        # it drew seed 29539
 
 On 32 cores, with Linux 7.3, after the round's last fixes, by someone who wrote none of the code, with the recorder as it was before bug 186 was fixed. It began as a run of CI ended. Beside it, only readers of its own records were allowed.
-1 workloads of 4,000 hosts were judged, each run once, with 1,636,678 probes. The run is unfinished: this is the record of its first workloads.
+2 workloads of 4,000 hosts were judged, each run once, with 3,976,232 probes. The run is unfinished: this is the record of its first workloads.
 
-- **Broken,** with violations of checks made: B3 5 of 1,540,731; B11 5 of 123,294; B13 5 of 5,517,908; D4 8 of 1,457,279; D5 5 of 659,487.
-- **Held,** with checks made: B1 288,334; B2 6,553; B4 563,828; B5 1,636,667; B6 1,457,480; B7 5,692; B8 18,618; B9 2,880; B10 458,076; B12 5; D1 289,139; D2 6,553; D3 28,430; D6 563,828; D7 1,636,667; D8 1,591,290; D9 5,692; D10 17,188; D11 2,819; D12 23,430; D14 2,493,684; D15 2,489,634.
-- **Not checked:** D13, D16.
+- **Broken,** with violations of checks made: B3 379 of 3,366,594; B7 629 of 42,195; B8 5 of 262,422; B10 47 of 1,009,730; B11 345 of 911,157; B13 1,013 of 13,156,118; D4 2,534 of 3,278,338; D5 363 of 1,562,422; D12 1 of 37,481.
+- **Held,** with checks made: B1 602,283; B2 6,553; B4 1,383,445; B5 3,976,209; B6 3,516,407; B9 2,880; B12 10; D1 604,460; D2 6,553; D3 62,747; D6 1,383,445; D7 3,976,209; D8 3,832,529; D9 36,360; D10 144,970; D11 2,819; D13 1,235; D14 5,972,285; D15 2,489,634; D16 3,474,480.
 
 B10, B11 and B13 count some of the others' probes again, and are left out of this table.
 
 | Workload | Schedule | Stall, ms | Violations | What was seen | Bug |
 |---|---|--:|---|---|---|
 | `one-at-a-time` | `reflectors-restart` | 445 | B3 5; D4 8; D5 5 | changes that were acknowledged as all reflectors were being killed were wrong on a few hosts until 3.13 s after their return. 3 probes were delivered at an old location | 55, by its symptom alone |
+| `reflectors` | `reflectors-stutter` | 124 | B3 1; D4 35 | hosts sent to an earlier place until 3.17 s after the reflectors' ninth and last thaw. One probe was delivered there | 55, by its symptom alone |
+| `reflectors` | `death-in-the-dark` | 1,132 | B7 629 | forwarded to a dead host until 11.6 s after its death, and 4.7 s after the reflectors' return | 42 |
+| `reflectors` | `rollback-all` | 793 | B3 14; B8 4; D4 2,132; D5 18 | seven changes that were acknowledged as every server and reflector was being killed did not reach the hosts until the newer disks were back. Six moves were relayed, and a start was not reached | 151 |
+| `reflectors` | `death-in-the-dark`, `back-as-all-restart`, `rollback-all` | 1,132 | B3 359; B8 1; D4 359; D5 340; D12 1 | the packet took over 1 s, and up to 2.8 s | 186 or 55: a guess |
 
 - **Worse than before: a plain restart of all reflectors missed the 3 s.** This workload was clean in runs 7 and 13. All three reflectors loaded the intent only 2.8 s after their start, where run 17 took 0.6 to 0.7 s.
   Meanwhile the control servers, which no fault had touched, lost their leader and elected it again. The processors were 83% busy. That the servers lacked processors is a guess, and a fault of the newer code is not ruled out.
+- **Worse than before: `reflectors-stutter` missed the 3 s.** It was clean in runs 7, 13 and 15. The reflectors began to feed about 2.1 s after the last thaw, with the processors 89% busy. The symptom is the second case in [bug 55](bug-55-a-whole-fleet-at-once.md), whose cause is not established.
+- **Bug 42 lasted longer:** 4.7 s after the reflectors' return, where runs 7, 13 and 15 had 4.1 to 4.4 s. The recorder stalled for 1.1 s in those seconds.
+- **`reflector-found-again` broke nothing,** as in run 15 and unlike run 13.
+- **The slow packets were not sorted** into those that waited in the recorder (bug 186) and the rest, as in run 13. So this record does not clear the hosts.
