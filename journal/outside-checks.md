@@ -596,10 +596,10 @@ Every other promise held where it was judged, and so did `headless`, in 3,996 ch
     checks/audit/run.sh bin/perch OUT --full        # it drew seed 29539
 
 On 32 cores, with Linux 7.3, after the round's last fixes, by someone who wrote none of the code, with the recorder as it was before bug 186 was fixed. It began as a run of CI ended. Beside it, only readers of its own records were allowed.
-2 workloads of 4,000 hosts were judged, each run once, with 3,976,232 probes. The run is unfinished: this is the record of its first workloads.
+3 workloads of 4,000 hosts were judged, each run once, with 6,207,455 probes. The run is unfinished: this is the record of its first workloads.
 
-- **Broken,** with violations of checks made: B3 379 of 3,366,594; B7 629 of 42,195; B8 5 of 262,422; B10 47 of 1,009,730; B11 345 of 911,157; B13 1,013 of 13,156,118; D4 2,534 of 3,278,338; D5 363 of 1,562,422; D12 1 of 37,481.
-- **Held,** with checks made: B1 602,283; B2 6,553; B4 1,383,445; B5 3,976,209; B6 3,516,407; B9 2,880; B12 10; D1 604,460; D2 6,553; D3 62,747; D6 1,383,445; D7 3,976,209; D8 3,832,529; D9 36,360; D10 144,970; D11 2,819; D13 1,235; D14 5,972,285; D15 2,489,634; D16 3,474,480.
+- **Broken,** with violations of checks made: B3 379 of 5,273,089; B7 629 of 42,195; B8 5 of 359,566; B10 47 of 1,582,379; B11 345 of 1,281,698; B13 1,013 of 20,520,841; D4 2,534 of 5,053,978; D5 363 of 1,791,976; D10 461 of 264,838; D12 1 of 53,576.
+- **Held,** with checks made: B1 907,895; B2 6,553; B4 2,190,062; B5 6,207,432; B6 5,534,034; B9 157,168; B12 15; D1 912,107; D2 6,553; D3 97,537; D6 2,190,062; D7 6,207,432; D8 6,092,382; D9 36,360; D11 157,107; D13 1,235; D14 9,321,791; D15 2,489,634; D16 6,819,967.
 
 B10, B11 and B13 count some of the others' probes again, and are left out of this table.
 
@@ -610,6 +610,8 @@ B10, B11 and B13 count some of the others' probes again, and are left out of thi
 | `reflectors` | `death-in-the-dark` | 1,132 | B7 629 | forwarded to a dead host until 11.6 s after its death, and 4.7 s after the reflectors' return | 42 |
 | `reflectors` | `rollback-all` | 793 | B3 14; B8 4; D4 2,132; D5 18 | seven changes that were acknowledged as every server and reflector was being killed did not reach the hosts until the newer disks were back. Six moves were relayed, and a start was not reached | 151 |
 | `reflectors` | `death-in-the-dark`, `back-as-all-restart`, `rollback-all` | 1,132 | B3 359; B8 1; D4 359; D5 340; D12 1 | the packet took over 1 s, and up to 2.8 s | 186 or 55: a guess |
+| `cuts` | `cut-in-two-steps`, `island-amid-moves` | 24 | D10 316 | took changes that were acknowledged before the cut was complete, or as it was | P5 |
+| `cuts` | `late-news` | 61 | D10 145 | took changes that were made after a cut and before the reflectors froze 0.9 s later, or up to 0.36 s after a one-way cut | P5 |
 
 - **Worse than before: a plain restart of all reflectors missed the 3 s.** This workload was clean in runs 7 and 13. All three reflectors loaded the intent only 2.8 s after their start, where run 17 took 0.6 to 0.7 s.
   Meanwhile the control servers, which no fault had touched, lost their leader and elected it again. The processors were 83% busy. That the servers lacked processors is a guess, and a fault of the newer code is not ruled out.
@@ -617,3 +619,4 @@ B10, B11 and B13 count some of the others' probes again, and are left out of thi
 - **Bug 42 lasted longer:** 4.7 s after the reflectors' return, where runs 7, 13 and 15 had 4.1 to 4.4 s. The recorder stalled for 1.1 s in those seconds.
 - **`reflector-found-again` broke nothing,** as in run 15 and unlike run 13.
 - **The slow packets were not sorted** into those that waited in the recorder (bug 186) and the rest, as in run 13. So this record does not clear the hosts.
+- **The 461 violations of D10 in `cuts` were read by a script,** and eight of them by eye. Each follows a newer placement or stop.
