@@ -596,10 +596,10 @@ Every other promise held where it was judged, and so did `headless`, in 3,996 ch
     checks/audit/run.sh bin/perch OUT --full        # it drew seed 29539
 
 On 32 cores, with Linux 7.3, after the round's last fixes, by someone who wrote none of the code, with the recorder as it was before bug 186 was fixed. It began as a run of CI ended. Beside it, only readers of its own records were allowed.
-4 workloads of 4,000 hosts were judged, each run once, with 7,986,947 probes. The run is unfinished: this is the record of its first workloads.
+5 workloads of 4,000 hosts were judged, each run once, with 9,819,536 probes. The run is unfinished: this is the record of its first workloads.
 
-- **Broken,** with violations of checks made: B3 394 of 6,776,110; B7 629 of 42,195; B8 5 of 412,213; B9 15 of 306,832; B10 47 of 1,991,091; B11 345 of 1,635,838; B13 1,028 of 26,219,097; D4 2,534 of 6,510,974; D5 363 of 1,870,412; D10 461 of 340,091; D12 1 of 74,429.
-- **Held,** with checks made: B1 1,203,214; B2 8,490; B4 2,780,569; B5 7,955,287; B6 7,040,999; B12 20; D1 1,217,387; D2 8,490; D3 118,955; D6 2,780,569; D7 7,955,287; D8 7,810,666; D9 36,360; D11 295,662; D13 1,235; D14 11,973,452; D15 2,489,634; D16 9,463,609.
+- **Broken,** with violations of checks made: B3 442 of 8,391,855; B7 629 of 42,195; B8 5 of 582,151; B9 15 of 306,832; B10 56 of 2,531,650; B11 386 of 2,160,472; B13 1,076 of 32,441,272; D4 2,582 of 7,870,966; D5 408 of 2,649,394; D10 461 of 438,046; D12 1 of 86,802.
+- **Held,** with checks made: B1 1,498,017; B2 28,573; B4 3,418,767; B5 9,787,870; B6 8,691,819; B12 25; D1 1,513,192; D2 28,573; D3 136,011; D6 3,418,767; D7 9,787,870; D8 9,593,411; D9 36,360; D11 295,662; D13 1,235; D14 14,744,159; D15 5,256,220; D16 9,463,609.
 
 B10, B11 and B13 count some of the others' probes again, and are left out of this table.
 
@@ -613,12 +613,13 @@ B10, B11 and B13 count some of the others' probes again, and are left out of thi
 | `cuts` | `cut-in-two-steps`, `island-amid-moves` | 24 | D10 316 | took changes that were acknowledged before the cut was complete, or as it was | P5 |
 | `cuts` | `late-news` | 61 | D10 145 | took changes that were made after a cut and before the reflectors froze 0.9 s later, or up to 0.36 s after a one-way cut | P5 |
 | `returns` | `empty-tables` | 56 | B3 15; B9 15 | after every agent had restarted behind a cut, some hosts had no route until 3.4 s after the heal | 55 |
+| `waits` | `old-copy`, `old-copies` | 83 | B3 48; D4 48; D5 45 | the packet took over 1 s | 186 or 55: a guess |
 
 - **Worse than before: a plain restart of all reflectors missed the 3 s.** This workload was clean in runs 7 and 13. All three reflectors loaded the intent only 2.8 s after their start, where run 17 took 0.6 to 0.7 s.
   Meanwhile the control servers, which no fault had touched, lost their leader and elected it again. The processors were 83% busy. That the servers lacked processors is a guess, and a fault of the newer code is not ruled out.
 - **Worse than before: `reflectors-stutter` missed the 3 s.** It was clean in runs 7, 13 and 15. The reflectors began to feed about 2.1 s after the last thaw, with the processors 89% busy. The symptom is the second case in [bug 55](bug-55-a-whole-fleet-at-once.md), whose cause is not established.
 - **Bug 42 lasted longer:** 4.7 s after the reflectors' return, where runs 7, 13 and 15 had 4.1 to 4.4 s. The recorder stalled for 1.1 s in those seconds.
 - **`reflector-found-again` broke nothing,** as in run 15 and unlike run 13.
-- **The slow packets were not sorted** into those that waited in the recorder (bug 186) and the rest, as in run 13. So this record does not clear the hosts.
+- **The slow packets were not sorted** into those that waited in the recorder (bug 186) and the rest, as in run 13. So this record does not clear the hosts. In `waits` there were 48, and 3 in run 13.
 - **The 461 violations of D10 in `cuts` were read by a script,** and eight of them by eye. Each follows a newer placement or stop.
 - **Worse than before: `empty-tables` missed the 3 s.** It took 2.4 s in run 7, and was clean in run 13. This is the fourth case of bug 55, which the README names.
