@@ -27,7 +27,7 @@ To add one, give it a row here, and a section at the end with its commands, its 
 | [17](#run-17-the-workloads-floods-and-five-servers-at-0335f00) | `0335f00` | Run 13's `floods` and `five-servers`, 4,000 hosts | 90310 | 0 of 2 clean. Broken: B3, B11, B13, D1, D4, D5, D10, D11, D13, D14. Bugs 318 and 319 broke nothing. New: one 408 on a starved machine |
 | [18](#run-18-the-scripts-at-0335f00) | `0335f00` | The 97 older scripts | | 96 of 97 passed. Failed: bug P1 |
 | | `0335f00` to `3b6ef07` | [The core tester's runs](#the-core-testers-runs): `churn.py` 66 times, 9 workloads of the audit, and 51 scripts | 46121, and others | Broken: B3, D3, D4, D10, D12, D21, D23, by bugs P1, P5, P7 and 151, and by five new ones: 412, 433, 434, 444 and 452 |
-| [19](#run-19-the-full-audit-at-aade2c4) | `aade2c4` | The full audit, 4,000 hosts, after the round's last fixes | 29539 | Unfinished |
+| [19](#run-19-the-full-audit-at-aade2c4) | `aade2c4` | The full audit, 4,000 hosts, after the round's last fixes | 29539 | 1 of 6 clean; two more did not finish. Broken: B3, B7, B8, B9, B10, B11, B13, D4, D5, D10, D12, by bugs 42, 151 and P5, and probably 55 and 186. Three schedules that had been clean missed the 3 s |
 
 The runs at `8e48481` are the ones that the list of bugs was made from.
 
@@ -596,10 +596,12 @@ Every other promise held where it was judged, and so did `headless`, in 3,996 ch
     checks/audit/run.sh bin/perch OUT --full        # it drew seed 29539
 
 On 32 cores, with Linux 7.3, after the round's last fixes, by someone who wrote none of the code, with the recorder as it was before bug 186 was fixed. It began as a run of CI ended. Beside it, only readers of its own records were allowed.
-5 workloads of 4,000 hosts were judged, each run once, with 9,819,536 probes. The run is unfinished: this is the record of its first workloads.
+6 workloads of 4,000 hosts were judged, each run once, with 11,571,273 probes. No write was lost, no host went back, no packet crossed tenants or looped, and no node crashed.
 
-- **Broken,** with violations of checks made: B3 442 of 8,391,855; B7 629 of 42,195; B8 5 of 582,151; B9 15 of 306,832; B10 56 of 2,531,650; B11 386 of 2,160,472; B13 1,076 of 32,441,272; D4 2,582 of 7,870,966; D5 408 of 2,649,394; D10 461 of 438,046; D12 1 of 86,802.
-- **Held,** with checks made: B1 1,498,017; B2 28,573; B4 3,418,767; B5 9,787,870; B6 8,691,819; B12 25; D1 1,513,192; D2 28,573; D3 136,011; D6 3,418,767; D7 9,787,870; D8 9,593,411; D9 36,360; D11 295,662; D13 1,235; D14 14,744,159; D15 5,256,220; D16 9,463,609.
+**The run was cut short, for lack of time.** It was ended after 26 minutes, during `five-servers`, which is not counted here. `trace-reflectors-freeze-repeatedly` never began. The quick audit and the scripts were not part of it.
+
+- **Broken,** with violations of checks made: B3 442 of 10,022,529; B7 629 of 42,195; B8 5 of 655,302; B9 15 of 345,577; B10 56 of 3,001,706; B11 386 of 2,249,385; B13 1,076 of 38,415,112; D4 2,582 of 9,417,742; D5 408 of 3,158,972; D10 461 of 539,407; D12 1 of 96,806.
+- **Held,** with checks made: B1 1,786,194; B2 28,573; B4 4,057,523; B5 11,539,607; B6 10,283,159; B12 30; D1 1,804,641; D2 28,573; D3 165,546; D6 4,057,523; D7 11,539,607; D8 11,497,258; D9 36,360; D11 334,407; D13 512,322; D14 17,430,110; D15 5,256,220; D16 9,463,609.
 
 B10, B11 and B13 count some of the others' probes again, and are left out of this table.
 
@@ -615,6 +617,8 @@ B10, B11 and B13 count some of the others' probes again, and are left out of thi
 | `returns` | `empty-tables` | 56 | B3 15; B9 15 | after every agent had restarted behind a cut, some hosts had no route until 3.4 s after the heal | 55 |
 | `waits` | `old-copy`, `old-copies` | 83 | B3 48; D4 48; D5 45 | the packet took over 1 s | 186 or 55: a guess |
 
+Clean: `floods`. Bugs 318, P1 and the 408 of run 17 were not seen.
+
 - **Worse than before: a plain restart of all reflectors missed the 3 s.** This workload was clean in runs 7 and 13. All three reflectors loaded the intent only 2.8 s after their start, where run 17 took 0.6 to 0.7 s.
   Meanwhile the control servers, which no fault had touched, lost their leader and elected it again. The processors were 83% busy. That the servers lacked processors is a guess, and a fault of the newer code is not ruled out.
 - **Worse than before: `reflectors-stutter` missed the 3 s.** It was clean in runs 7, 13 and 15. The reflectors began to feed about 2.1 s after the last thaw, with the processors 89% busy. The symptom is the second case in [bug 55](bug-55-a-whole-fleet-at-once.md), whose cause is not established.
@@ -623,3 +627,5 @@ B10, B11 and B13 count some of the others' probes again, and are left out of thi
 - **The slow packets were not sorted** into those that waited in the recorder (bug 186) and the rest, as in run 13. So this record does not clear the hosts. In `waits` there were 48, and 3 in run 13.
 - **The 461 violations of D10 in `cuts` were read by a script,** and eight of them by eye. Each follows a newer placement or stop.
 - **Worse than before: `empty-tables` missed the 3 s.** It took 2.4 s in run 7, and was clean in run 13. This is the fourth case of bug 55, which the README names.
+- **Little room in `floods`:** hosts were right only 2.9 s after the heal in `past-the-history`. `overload` had 101,000 and 40,500 changes acknowledged, where run 17 had 220,000 and 65,500. No promise sets those figures, and why they fell is not known.
+- **No workload was repeated,** though the audit's guide asks for that after a large stall. Nor was an older commit run beside this one, so the record cannot say whether the code, the seed or the machine made the worse results.
