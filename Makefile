@@ -25,12 +25,12 @@ report-skips = if [ -s "$$SKIPPED_TESTS" ]; then \
 # The simulator and the searches have no real timers, and use every core. So they run before
 # the other tests, and not beside them. The code that they try starts no goroutine, so the
 # race detector would only make them slow.
-searches = ./internal/sim ./internal/explore ./internal/guard
+searches = ./harness/sim ./harness/explore ./internal/store/guard
 
 # Many of the other packages run real clusters with production timers. One runs for every 8 cores,
 # from two to four at a time, the slowest first. Their results are never cached, since go test
 # cannot see that they depend on the programs that they build.
-slowest = ./deploy ./internal/traffic ./internal/store ./internal/control ./internal/reflector
+slowest = ./deploy ./harness/traffic ./internal/store ./internal/control ./internal/reflector
 others = $(slowest) $(filter-out $(searches) $(slowest),$(patsubst $(shell go list -m)/%,./%,$(shell go list ./...)))
 at-once = $(shell n=$$(($$(nproc) / 8)); echo $$((n < 2 ? 2 : n > 4 ? 4 : n)))
 
@@ -63,7 +63,7 @@ fuzz:
 
 # Shows that the checks can fail: plants one bug at a time, and expects each to be found.
 planted:
-	go test ./internal/planted -count=1 -v -parallel 2 -timeout 30m -hunt
+	go test ./harness/planted -count=1 -v -parallel 2 -timeout 30m -hunt
 
 # 4,000 hosts on too few cores. With 16, every promise must hold. With 8, deadlines may be missed,
 # but a restart of all reflectors must settle, and no live host may be called down.

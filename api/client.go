@@ -15,8 +15,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/resolve"
-	"github.com/kestrel-mobile/perch/internal/retransmit"
+	"github.com/kestrel-mobile/perch/internal/transport/resolve"
+	"github.com/kestrel-mobile/perch/internal/transport/retransmit"
 )
 
 // Config says how to reach a cluster.

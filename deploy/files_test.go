@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-mobile/perch/internal/lab/labtest"
+	"github.com/kestrel-mobile/perch/harness/lab/labtest"
 )
 
 // In a network of its own, Prometheus finds its port free.

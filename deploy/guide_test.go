@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/lab/labtest"
+	"github.com/kestrel-mobile/perch/harness/lab/labtest"
 )
 
 const settingsFile = ".config/perch/client.json"

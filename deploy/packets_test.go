@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/lab/labtest"
-	"github.com/kestrel-mobile/perch/internal/lab/netns"
+	"github.com/kestrel-mobile/perch/harness/lab/labtest"
+	"github.com/kestrel-mobile/perch/harness/lab/netns"
 )
 
 // A lan gives each machine of the guide a network namespace, on one bridge with the operator's desk.

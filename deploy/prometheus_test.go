@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/lab"
-	"github.com/kestrel-mobile/perch/internal/lab/labtest"
+	"github.com/kestrel-mobile/perch/harness/lab"
+	"github.com/kestrel-mobile/perch/harness/lab/labtest"
 )
 
 const (

@@ -40,7 +40,7 @@ With 3,000 absent ports on 6 hosts (`go test ./internal/sim -run Storm -v`), hos
 nor when one reflector, one agent or every reflector restarted.
 
 At `119e5f6` the two tests with ports and the three older ones each passed 20,000 seeds (`go test ./internal/sim -run 'Seeds|FaultsLast' -seeds 20000`).
-Four [planted bugs](../internal/planted/bugs.go) each take one of these rules away. `TestSeedsWithPorts` finds every one within its first 10 seeds.
+Four [planted bugs](../harness/planted/bugs.go) each take one of these rules away. `TestSeedsWithPorts` finds every one within its first 10 seeds.
 
 ## What failed
 

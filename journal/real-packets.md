@@ -1,6 +1,6 @@
 # Testing the Linux data plane from outside
 
-[internal/traffic](../internal/traffic) was written from the requirements, before the data plane ran, by someone who wrote none of it. A check that
+[internal/traffic](../harness/traffic) was written from the requirements, before the data plane ran, by someone who wrote none of it. A check that
 nothing arrived passes just as well when nothing was sent or the capture is deaf. So every forged packet must be seen on its own port, every capture
 must see an honest one, and the monitors must report a change that the test makes. A packet carries a random tag, which is found inside a tunnel or an ICMP error too.
 

@@ -24,8 +24,8 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/lab"
-	"github.com/kestrel-mobile/perch/internal/lab/hostile"
+	"github.com/kestrel-mobile/perch/harness/lab"
+	"github.com/kestrel-mobile/perch/harness/lab/hostile"
 )
 
 var (

@@ -21,7 +21,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/lab"
+	"github.com/kestrel-mobile/perch/harness/lab"
 )
 
 var (

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/lab"
-	"github.com/kestrel-mobile/perch/internal/traffic"
-	"github.com/kestrel-mobile/perch/internal/workload"
+	"github.com/kestrel-mobile/perch/harness/lab"
+	"github.com/kestrel-mobile/perch/harness/traffic"
+	"github.com/kestrel-mobile/perch/harness/workload"
 )
 
 // measureMoves pings a VM from host-1 while it moves at random among all hosts.

@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/traffic"
-	"github.com/kestrel-mobile/perch/internal/workload"
+	"github.com/kestrel-mobile/perch/harness/traffic"
+	"github.com/kestrel-mobile/perch/harness/workload"
 )
 
 // longestAbsence is the longest that must lose no packet.

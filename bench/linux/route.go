@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/traffic"
+	"github.com/kestrel-mobile/perch/harness/traffic"
 )
 
 // awaitRoute returns when the subject's kernel would tunnel one VM's packets

@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/lab"
-	"github.com/kestrel-mobile/perch/internal/traffic"
-	"github.com/kestrel-mobile/perch/internal/workload"
+	"github.com/kestrel-mobile/perch/harness/lab"
+	"github.com/kestrel-mobile/perch/harness/traffic"
+	"github.com/kestrel-mobile/perch/harness/workload"
 )
 
 // subject is the one host with a real agent. The others are stand-ins.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/lab"
-	"github.com/kestrel-mobile/perch/internal/traffic"
+	"github.com/kestrel-mobile/perch/harness/lab"
+	"github.com/kestrel-mobile/perch/harness/traffic"
 )
 
 // byHand is the least that makes the same tunnel: it has no firewall, and relays

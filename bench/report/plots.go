@@ -7,7 +7,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/kestrel-mobile/perch/internal/bench"
+	"github.com/kestrel-mobile/perch/harness/bench"
 )
 
 // A plot has a dot for each run, and a line through each series' medians.

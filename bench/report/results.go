@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/kestrel-mobile/perch/internal/bench"
+	"github.com/kestrel-mobile/perch/harness/bench"
 )
 
 // results is all that a directory holds.

@@ -15,13 +15,13 @@ import (
 	"runtime/debug"
 	"syscall"
 
-	"github.com/kestrel-mobile/perch/internal/dataplane"
 	"github.com/kestrel-mobile/perch/internal/host"
-	"github.com/kestrel-mobile/perch/internal/kernel"
-	"github.com/kestrel-mobile/perch/internal/monitor"
+	"github.com/kestrel-mobile/perch/internal/host/dataplane"
+	"github.com/kestrel-mobile/perch/internal/host/kernel"
 	"github.com/kestrel-mobile/perch/internal/node"
-	"github.com/kestrel-mobile/perch/internal/pki"
-	"github.com/kestrel-mobile/perch/internal/settings"
+	"github.com/kestrel-mobile/perch/internal/node/monitor"
+	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/node/settings"
 )
 
 func main() {

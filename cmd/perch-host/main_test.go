@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"testing"
 
-	"github.com/kestrel-mobile/perch/internal/dataplane"
+	"github.com/kestrel-mobile/perch/internal/host/dataplane"
 )
 
 func TestAnAgentThatWouldGetNoPacketsDoesNotStart(t *testing.T) {

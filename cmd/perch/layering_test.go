@@ -1,7 +1,9 @@
 package main
 
 import (
+	"fmt"
 	"os/exec"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -10,32 +12,33 @@ import (
 const module = "github.com/kestrel-mobile/perch/"
 
 // layers orders the packages from the bottom up. A package may import from its
-// own layer and those below. One that is not listed takes its parent's layer.
+// own layer and those below. One that is not listed counts as part of its parent.
 var layers = [][]string{
-	{"api", "probe", "internal/retransmit", "internal/resolve"},
-	{"internal/printable", "internal/route", "internal/roster", "internal/wire"},
+	{"api", "probe", "internal/transport/retransmit", "internal/transport/resolve"},
+	{"internal/protocol/printable", "internal/protocol/route", "internal/protocol/roster", "internal/protocol/wire"},
 	pure,
-	{"internal/pki", "internal/node", "internal/listen", "internal/settings", "internal/monitor", "internal/session", "internal/renew", "internal/disk", "internal/link", "internal/store", "internal/witness", "internal/kernel", "internal/dataplane"},
-	{"internal/backup", "internal/control", "internal/console", "internal/reflector", "internal/host", "internal/sim", "internal/explore"},
+	{"internal/node/pki", "internal/node", "internal/transport/listen", "internal/node/settings", "internal/node/monitor", "internal/transport/session", "internal/node/renew", "internal/store/disk", "internal/store/link", "internal/store", "internal/store/witness", "internal/host/kernel", "internal/host/dataplane"},
+	{"internal/control/backup", "internal/control", "internal/control/console", "internal/reflector", "internal/host", "harness/sim", "harness/explore"},
 	outside,
-	{"cmd", "internal/enrol", "bench", "deploy", "docs", "internal/planted", "internal/scripttest", "internal/knownbug"},
+	{"cmd", "cmd/perch-host", "internal/cli/enrol", "bench", "bench/linux", "deploy", "docs", "harness/planted", "harness/scripttest", "harness/knownbug"},
 }
 
 // pure packages are rules that the daemons and the simulator drive alike.
-var pure = []string{"internal/guard", "internal/lineage", "internal/intent", "internal/rib", "internal/fib", "internal/mirror", "internal/liveness", "internal/speaker", "internal/diagnosis", "internal/tally", "internal/publisher", "internal/relay"}
+var pure = []string{"internal/store/guard", "internal/protocol/lineage", "internal/control/intent", "internal/reflector/rib", "internal/host/fib", "internal/host/mirror", "internal/protocol/liveness", "internal/host/speaker", "internal/control/diagnosis", "internal/control/tally", "internal/control/publisher", "internal/reflector/relay"}
 
 // outside packages see a cluster as its users do, so what they find is worth believing.
-var outside = []string{"internal/lab", "internal/workload", "internal/bench", "internal/check", "internal/cli", "internal/traffic"}
+var outside = []string{"harness/lab", "harness/labcli", "harness/workload", "harness/bench", "harness/check", "internal/cli", "harness/traffic"}
 
+// daemons are folders, and none imports from another.
 var daemons = []string{"internal/control", "internal/reflector", "internal/host"}
 
 // owners has, for each large library, the few packages that hide it from the rest.
 var owners = map[string][]string{
-	"github.com/hashicorp/raft":      {"internal/store", "internal/disk"},
+	"github.com/hashicorp/raft":      {"internal/store", "internal/store/disk"},
 	"github.com/danielgtaylor/huma":  {"internal/control"},
-	"github.com/spf13":               {"cmd/perch"},
-	"github.com/google/nftables":     {"internal/kernel", "internal/lab"},
-	"github.com/vishvananda/netlink": {"internal/kernel", "internal/lab", "bench/linux"},
+	"github.com/spf13":               {"cmd"},
+	"github.com/google/nftables":     {"internal/host/kernel", "harness/lab"},
+	"github.com/vishvananda/netlink": {"internal/host/kernel", "harness/lab", "bench/linux"},
 }
 
 func TestImportsPointDown(t *testing.T) {
@@ -45,24 +48,35 @@ func TestImportsPointDown(t *testing.T) {
 			continue
 		}
 		for _, imported := range imports {
-			ours, ok := strings.CutPrefix(imported, module)
-			switch {
-			case !ok:
-				if library, owners := ownersOf(imported); owners != nil && !within(pkg, owners...) {
-					t.Errorf("%s imports %s, which only %v may know", pkg, library, owners)
-				}
-			case layerOf(ours) > layerOf(pkg):
-				t.Errorf("%s imports %s, which is above it", pkg, ours)
-			case within(ours, daemons...) && within(pkg, daemons...) && !within(ours, pkg):
-				t.Errorf("%s imports %s, but daemons share only the wire", pkg, ours)
-			case pkg == "internal/sim" && layerOf(ours) > layerOf(pure[0]):
-				t.Errorf("the simulator must drive only rules, but imports %s", ours)
-			case within(pkg, outside...) && !within(ours, outside...) && layerOf(ours) > 0 &&
-				!(pkg == "internal/lab" && within(ours, "internal/pki", "internal/node", "internal/roster")): // a lab sets its nodes up
-				t.Errorf("%s must know only the public interface, but imports %s", pkg, ours)
+			if why := objection(pkg, imported); why != "" {
+				t.Errorf("%s imports %s, but %s", pkg, imported, why)
 			}
 		}
 	}
+}
+
+// objection says why a package may not import another, or returns "" if it may.
+func objection(pkg, imported string) string {
+	ours, ok := strings.CutPrefix(imported, module)
+	from, to := listedAs(pkg), listedAs(ours)
+	setsNodesUp := pkg == "harness/lab" && slices.Contains([]string{"internal/node/pki", "internal/node", "internal/protocol/roster"}, to)
+	switch {
+	case !ok:
+		if library, owners := ownersOf(imported); owners != nil && !slices.Contains(owners, from) {
+			return fmt.Sprintf("only %v may know %s", owners, library)
+		}
+	case layerOf(ours) > layerOf(pkg):
+		return "that is above it"
+	case daemonOf(pkg) >= 0 && daemonOf(ours) >= 0 && daemonOf(pkg) != daemonOf(ours):
+		return "daemons share only the wire"
+	case slices.Contains(daemons, from) && from == to && !within(ours, pkg):
+		return "only the daemon itself may put its parts together"
+	case pkg == "harness/sim" && layerOf(ours) > layerOf(pure[0]):
+		return "the simulator must drive only rules"
+	case slices.Contains(outside, from) && !slices.Contains(outside, to) && layerOf(ours) > 0 && !setsNodesUp:
+		return "it must know only the public interface"
+	}
+	return ""
 }
 
 // Each of thousands of hosts pays for whatever is linked into the agent.
@@ -70,6 +84,16 @@ func TestHostAgentIsSmall(t *testing.T) {
 	for _, linked := range list(t, "Deps", module+"cmd/perch-host")["cmd/perch-host"] {
 		if within(linked, "net/http", "github.com/hashicorp", "github.com/spf13", "github.com/danielgtaylor") {
 			t.Errorf("perch-host links %s; see 'go list -deps ./cmd/perch-host'", linked)
+		}
+	}
+}
+
+func TestInstalledProgramsLinkNoHarness(t *testing.T) {
+	for _, program := range []string{"cmd/perch", "cmd/perch-host"} {
+		for _, linked := range list(t, "Deps", module+program)[program] {
+			if within(linked, module+"harness") {
+				t.Errorf("%s links %s, which belongs in perch-lab", program, linked)
+			}
 		}
 	}
 }
@@ -100,8 +124,20 @@ func ownersOf(imported string) (library string, packages []string) {
 	return "", nil
 }
 
+// listedAs returns the package itself if layers has it, and otherwise the nearest parent that it has.
+func listedAs(pkg string) string {
+	for pkg != "." && !slices.Contains(slices.Concat(layers...), pkg) {
+		pkg = path.Dir(pkg)
+	}
+	return pkg
+}
+
 func layerOf(pkg string) int {
-	return slices.IndexFunc(layers, func(layer []string) bool { return within(pkg, layer...) })
+	return slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, listedAs(pkg)) })
+}
+
+func daemonOf(pkg string) int {
+	return slices.IndexFunc(daemons, func(daemon string) bool { return within(pkg, daemon) })
 }
 
 func within(pkg string, roots ...string) bool {

@@ -1,110 +1,60 @@
-// Command perch runs Perch's control servers and reflectors, manages a
-// cluster through its API, and starts, measures and checks labs.
+// Command perch runs Perch's control servers and reflectors, and manages a
+// cluster through its API. It hands the commands for labs to perch-lab.
 package main
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"os"
-	"os/signal"
-	"strings"
+	"path/filepath"
+	"runtime"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
-	"github.com/kestrel-mobile/perch/internal/printable"
+	"github.com/kestrel-mobile/perch/cmd/internal/command"
 )
 
-// The exit statuses of every command.
-const (
-	exitFine        = 0
-	exitCouldNotRun = 1
-	exitProblem     = 2 // the command ran, and found a problem
-)
+// inPerchLab has the commands that only perch-lab has, and their lines in the help.
+var inPerchLab = map[string]string{
+	"lab":   "Run a whole cluster as processes, and break it",
+	"demo":  "Start a small cluster, move a VM under load, and watch packets follow it",
+	"bench": "Measure how soon changes reach the last host, and check every answer",
+	"check": "Test every promise from outside, under load and faults",
+}
+
+// Only an exec from the main thread keeps the signal that is due when the parent dies.
+func init() { runtime.LockOSThread() }
 
 func main() {
-	os.Exit(run())
+	var standIns []*cobra.Command
+	for name, short := range inPerchLab {
+		standIns = append(standIns, &cobra.Command{Use: name, Short: short, Run: func(*cobra.Command, []string) {}})
+	}
+	root := command.Root(standIns...)
+	if name := subject(root, os.Args[1:]); inPerchLab[name] != "" {
+		err := becomePerchLab()
+		fmt.Fprintf(os.Stderr, "perch: 'perch %s' needs perch-lab beside perch, as 'make build' leaves them: %v\n", name, err)
+		os.Exit(1)
+	}
+	runtime.UnlockOSThread()
+	os.Exit(command.Run(root))
 }
 
-func rootCommand() *cobra.Command {
-	root := &cobra.Command{
-		Use:   "perch",
-		Short: "Keep every host's forwarding table in step with where the VMs are",
-		Long: `Perch is the control plane of a routed private cloud: it keeps every host's
-forwarding table in step with where the VMs are.
-
-Exit status: 0 fine, 1 could not run, 2 ran and found a problem.`,
-		SilenceUsage:  true,
-		SilenceErrors: true,
+// subject returns the command that args run, explain or complete.
+func subject(root *cobra.Command, args []string) string {
+	for len(args) > 0 && slices.Contains([]string{"help", "--", cobra.ShellCompRequestCmd, cobra.ShellCompNoDescRequestCmd}, args[0]) {
+		args = args[1:]
 	}
-	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
-		if bad, ok := errors.AsType[*pflag.InvalidValueError](err); ok && bad.GetFlag().Value.Type() == "duration" {
-			return fmt.Errorf("--%s cannot be %q: write a time in s, m or h, such as 90s, 15m or 24h", bad.GetFlag().Name, bad.GetValue())
-		}
-		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
-	})
-	for _, command := range []func() *cobra.Command{
-		// One line for each noun.
-		initCommand,
-		inviteCommand,
-		joinCommand,
-		backupCommand,
-		restoreCommand,
-		tenantCommand,
-		vmCommand,
-		limitCommand,
-		hostCommand,
-		memberCommand,
-		routeCommand,
-		pingCommand,
-		statusCommand,
-		historyCommand,
-		watchCommand,
-		tokenCommand,
-		traceCommand,
-		controlCommand,
-		labCommand,
-		demoCommand,
-		benchCommand,
-		reflectorCommand,
-		checkCommand,
-	} {
-		root.AddCommand(command())
-	}
-	arrangeHelp(root)
-	withSettings(root)
-	return root
+	cmd, _, _ := root.Find(args) // it returns root if there is none, and Run then says so
+	return cmd.Name()
 }
 
-// run executes the command line. A command's context ends at the first
-// SIGINT, SIGTERM or SIGHUP, so that it can clean up before it returns.
-func run() int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
-	defer stop()
-
-	root := rootCommand()
-	refuseUnknownTopics(root)
-	cmd, err := root.ExecuteContextC(ctx)
-	if err == nil {
-		return exitFine
+// becomePerchLab returns only if it fails. The process keeps its id and its arguments.
+func becomePerchLab() error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
 	}
-	if !cmd.HasParent() && cmd.CalledAs() == "" { // cobra found no such command
-		err = fmt.Errorf("%s\nSee 'perch --help' for the commands, or 'perch --version'", strings.TrimSpace(err.Error()))
-	}
-	fmt.Fprintln(os.Stderr, "perch:", printable.Lines(err.Error())) // it may quote whatever answered at a server's address
-	if errors.As(err, new(problem)) {
-		return exitProblem
-	}
-	return exitCouldNotRun
-}
-
-// A problem is what a command that ran to its end found wrong, such as a
-// broken promise. Any other error means that the command could not run.
-type problem struct{ error }
-
-// problemf returns an error that makes perch exit with status 2.
-func problemf(format string, args ...any) error {
-	return problem{fmt.Errorf(format, args...)}
+	return syscall.Exec(filepath.Join(filepath.Dir(self), "perch-lab"), os.Args, os.Environ())
 }

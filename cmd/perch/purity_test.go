@@ -31,7 +31,7 @@ var partly = map[string]string{
 // A seed of the simulator replays exactly only if the rules get all that they know from their callers.
 func TestRulesHaveNoIOClockOrGoroutine(t *testing.T) {
 	files := token.NewFileSet()
-	for _, pkg := range append([]string{"internal/route", "internal/wire"}, pure...) {
+	for _, pkg := range append([]string{"internal/protocol/route", "internal/protocol/wire"}, pure...) {
 		paths, _ := filepath.Glob(filepath.Join("../..", pkg, "*.go"))
 		if len(paths) == 0 {
 			t.Errorf("there is no package %s", pkg)

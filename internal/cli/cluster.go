@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/lab"
+	"github.com/kestrel-mobile/perch/internal/cli/labfile"
 )
 
 // patience rides out an election and a frozen server, and still does not keep
@@ -41,9 +41,9 @@ type Target struct {
 type Cluster struct {
 	*api.Client
 	servers  []string
-	lab      *lab.Lab // nil if the cluster was not named as one
-	settings string   // the file, if the CA is from there
-	tokenIn  string   // says so if the token is from there too
+	lab      *labfile.Lab // nil if the cluster was not named as one
+	settings string       // the file, if the CA is from there
+	tokenIn  string       // says so if the token is from there too
 }
 
 // Connect returns the cluster that a target names. It sends nothing yet.
@@ -61,10 +61,10 @@ func Connect(t Target) (*Cluster, error) {
 	c := new(Cluster)
 	var err error
 	if t.Lab != "" {
-		if c.lab, err = lab.Open(t.Lab); err != nil {
+		if c.lab, err = labfile.Open(t.Lab); err != nil {
 			return nil, err
 		}
-		if c.lab.IsDown() {
+		if labfile.IsDown(c.lab.Dir) {
 			return nil, fmt.Errorf("the lab in %s is down; start a new one with 'perch lab up --dir %[1]s'", t.Lab)
 		}
 		fallback = Target{Servers: c.lab.API, CAFile: c.lab.CA, Token: c.lab.Token}
@@ -156,7 +156,7 @@ func (c *Cluster) advice(err error) string {
 	case !unreachable && !errors.Is(err, context.DeadlineExceeded):
 		return ""
 	case c.lab != nil && !c.lab.Spread:
-		return fmt.Sprintf("No control server answers. Bring them back with 'perch lab restart controls --dir %s'.", c.lab.Dir())
+		return fmt.Sprintf("No control server answers. Bring them back with 'perch lab restart controls --dir %s'.", c.lab.Dir)
 	}
 	return "No control server answers at " + strings.Join(c.servers, ", ") + ". Start 'perch control' there or, if those are gone, name another with --server https://HOST:7400."
 }

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/node/pki"
 )
 
 func TestTheConfigFlagWinsOverTheEnvironment(t *testing.T) {

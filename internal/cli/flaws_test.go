@@ -8,27 +8,27 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"github.com/kestrel-mobile/perch/internal/pki"
-	"github.com/kestrel-mobile/perch/internal/planted"
+	"github.com/kestrel-mobile/perch/harness/planted"
+	"github.com/kestrel-mobile/perch/internal/node/pki"
 )
 
 // flaws make nodes that run, answer, and are wrong, which no fault of a lab can.
 // Each lies asleep until flaws.txtar does what wakes it.
 var flaws = planted.Bug{Name: "flaws for perch status to find", Edits: []planted.Edit{
 	// host-2 loses every route to 10.0.0.77; host-1 loses one to 10.0.0.78, but not from a snapshot.
-	after("internal/fib/table.go", "func (t *Table) merge(u *wire.Update) {", `
+	after("internal/host/fib/table.go", "func (t *Table) merge(u *wire.Update) {", `
 		var kept wire.Routes
 		for r := range u.Routes.All() { if t.self != 2 || r.Key.Offset() != 77 { kept.Add(r) } }
 		u.Routes = kept`),
-	after("internal/fib/table.go", "func (t *Table) put(r route.Route) {", "if n := r.Key.Offset(); t.self == 2 && n == 77 || t.self == 1 && n == 78 { return }"),
+	after("internal/host/fib/table.go", "func (t *Table) put(r route.Route) {", "if n := r.Key.Offset(); t.self == 2 && n == 77 || t.self == 1 && n == 78 { return }"),
 	// host-3 takes no more updates once it is fed a tenant with a /20.
-	after("internal/fib/table.go", "func (t *Table) Apply(u *wire.Update) error {", `
+	after("internal/host/fib/table.go", "func (t *Table) Apply(u *wire.Update) error {", `
 		for _, n := range u.Tenants { if t.self == 3 && !u.Snapshot && n.CIDR.Bits() == 20 { t.seed = 0 } }
 		if t.seed == 0 { return nil }`),
 	// A host that is given 10.0.0.79 does not announce it.
-	before("internal/speaker/speaker.go", "p := route.Placement{Key: a.Key, Seq: a.Seq, Host: s.self}", "if a.Key.Offset() == 79 { continue }"),
+	before("internal/host/speaker/speaker.go", "p := route.Placement{Key: a.Key, Seq: a.Seq, Host: s.self}", "if a.Key.Offset() == 79 { continue }"),
 	// reflector-3 takes no more changes once it hears of a tenant with a /21.
-	after("internal/relay/control.go", "func (r *Relay) follow(changes []route.Change) error {", `
+	after("internal/reflector/relay/control.go", "func (r *Relay) follow(changes []route.Change) error {", `
 		for _, c := range changes { if r.ID == 3 && c.Tenant != nil && c.Tenant.CIDR.Bits() == 21 { r.Seed = 0 } }
 		if r.Seed == 0 { return nil }`),
 	// Followers apply nothing while the lab's directory has a file named stall.

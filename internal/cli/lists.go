@@ -74,10 +74,10 @@ func (c *Cluster) ListRoutes(ctx context.Context, host, tenant string) (api.Tabl
 
 // PrintTenants lists tenants.
 func PrintTenants(w io.Writer, tenants []api.Tenant) {
-	t := newColumns(w, "TENANT", "ID", "CIDR")
+	t := NewColumns(w, "TENANT", "ID", "CIDR")
 	defer t.Flush()
 	for _, tenant := range tenants {
-		t.row(tenant.Name, tenant.ID, tenant.CIDR)
+		t.Row(tenant.Name, tenant.ID, tenant.CIDR)
 	}
 }
 
@@ -88,28 +88,28 @@ func PrintLimits(w io.Writer, limits api.Limits) {
 		fmt.Fprintln(w, "no tenant has a quota")
 		return
 	}
-	t := newColumns(w, "TENANT", "VMS", "QUOTA")
+	t := NewColumns(w, "TENANT", "VMS", "QUOTA")
 	defer t.Flush()
 	for _, q := range limits.Quotas {
-		t.row(q.Tenant, q.VMs, *q.MaxVMs)
+		t.Row(q.Tenant, q.VMs, *q.MaxVMs)
 	}
 }
 
 // PrintVMs lists VMs.
 func PrintVMs(w io.Writer, vms []api.VM) {
-	t := newColumns(w, "VM", "ADDRESS", "HOST", "SEQ", "PORT", "MAC")
+	t := NewColumns(w, "VM", "ADDRESS", "HOST", "SEQ", "PORT", "MAC")
 	defer t.Flush()
 	for _, vm := range vms {
-		t.row(vm.Tenant+"/"+vm.Name, vm.Address, vm.Host, vm.Seq, vm.Port, vm.MAC)
+		t.Row(vm.Tenant+"/"+vm.Name, vm.Address, vm.Host, vm.Seq, vm.Port, vm.MAC)
 	}
 }
 
 // PrintHosts lists hosts.
 func PrintHosts(w io.Writer, hosts []api.Host) {
-	t := newColumns(w, "HOST", "STATE", "ADDRESS", "SHARE", "CURSOR", "ROUTES")
+	t := NewColumns(w, "HOST", "STATE", "ADDRESS", "SHARE", "CURSOR", "ROUTES")
 	defer t.Flush()
 	for _, h := range hosts {
-		t.row(h.Name, h.State, h.Address, h.Share, h.Cursor, h.Routes)
+		t.Row(h.Name, h.State, h.Address, h.Share, h.Cursor, h.Routes)
 	}
 }
 
@@ -121,7 +121,7 @@ func PrintTable(w io.Writer, table api.Table, blocks bool) {
 		state = "not ready"
 	}
 	fmt.Fprintf(w, "%s is %s, at seq %d, with %s\n", table.Host, state, table.Cursor, Count(len(table.Blocks), "block"))
-	t := newColumns(w, "KIND", "TENANT", "ADDRESS", "NEXT HOP", "SEQ")
+	t := NewColumns(w, "KIND", "TENANT", "ADDRESS", "NEXT HOP", "SEQ")
 	defer t.Flush()
 	if blocks {
 		for _, b := range table.Blocks {
@@ -131,36 +131,38 @@ func PrintTable(w io.Writer, table api.Table, blocks bool) {
 			} else if !b.Up {
 				nextHop += " (down)"
 			}
-			t.row("block", "*", fmt.Sprint("share ", b.Share), nextHop, "-")
+			t.Row("block", "*", fmt.Sprint("share ", b.Share), nextHop, "-")
 		}
 	}
 	tenantName := func(name string, id uint32) string { return cmp.Or(name, fmt.Sprint("#", id)) }
 	for _, r := range table.Routes {
-		t.row(r.Kind, tenantName(r.Tenant, r.TenantID), r.Address, cmp.Or(r.Host, "-"), r.Seq)
+		t.Row(r.Kind, tenantName(r.Tenant, r.TenantID), r.Address, cmp.Or(r.Host, "-"), r.Seq)
 	}
 	for _, v := range table.Vacant {
 		for _, address := range v.Addresses {
-			t.row(api.Vacant, tenantName(v.Tenant, v.TenantID), address, "-", "-")
+			t.Row(api.Vacant, tenantName(v.Tenant, v.TenantID), address, "-", "-")
 		}
 		if more := v.Count - len(v.Addresses); more > 0 {
-			t.row(api.Vacant, tenantName(v.Tenant, v.TenantID), fmt.Sprint(more, " more"), "-", "-")
+			t.Row(api.Vacant, tenantName(v.Tenant, v.TenantID), fmt.Sprint(more, " more"), "-", "-")
 		}
 	}
 	for _, vm := range table.VMs {
-		t.row("local", tenantName(vm.Tenant, vm.TenantID), vm.Address, "-", vm.Seq)
+		t.Row("local", tenantName(vm.Tenant, vm.TenantID), vm.Address, "-", vm.Seq)
 	}
 }
 
-// columns aligns rows, which appear at Flush.
-type columns struct{ *tabwriter.Writer }
+// Columns aligns rows, which appear at Flush.
+type Columns struct{ *tabwriter.Writer }
 
-func newColumns(w io.Writer, firstRow ...any) columns {
-	c := columns{tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)}
-	c.row(firstRow...)
+// NewColumns begins a table.
+func NewColumns(w io.Writer, firstRow ...any) Columns {
+	c := Columns{tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)}
+	c.Row(firstRow...)
 	return c
 }
 
-func (c columns) row(cells ...any) {
+// Row adds a line to the table.
+func (c Columns) Row(cells ...any) {
 	fmt.Fprintf(c, strings.Repeat("%v\t", len(cells)-1)+"%v\n", cells...)
 }
 

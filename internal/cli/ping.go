@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/lab"
+	"github.com/kestrel-mobile/perch/internal/cli/labfile"
 	"github.com/kestrel-mobile/perch/probe"
 )
 
@@ -203,12 +203,12 @@ func (c *Cluster) senders(from []string) (senders []sender, err error) {
 		if c.lab == nil {
 			return nil, errors.New("give --from either names of hosts, or the IP:PORT at which each takes probes")
 		}
-		nodes, err := c.lab.Select(name)
+		nodes, err := labfile.Select(c.lab.Nodes, name)
 		if err != nil {
 			return nil, err
 		}
 		for _, node := range nodes {
-			if node.Role != lab.Host {
+			if node.Role != labfile.Host {
 				return nil, fmt.Errorf("only hosts send packets, and %s is none", node.Name)
 			}
 			address, err := netip.ParseAddrPort(node.Probe)

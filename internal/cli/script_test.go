@@ -14,8 +14,8 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"github.com/kestrel-mobile/perch/internal/lab"
-	"github.com/kestrel-mobile/perch/internal/lab/labtest"
+	"github.com/kestrel-mobile/perch/harness/lab"
+	"github.com/kestrel-mobile/perch/harness/lab/labtest"
 )
 
 // In a network of their own, the scripts may cut links and pick any address.

@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/knownbug"
+	"github.com/kestrel-mobile/perch/harness/knownbug"
 )
 
 func TestSettingsThatFollowTheServersKeepWhoMayUseThem(t *testing.T) {

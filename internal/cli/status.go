@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/resolve"
+	"github.com/kestrel-mobile/perch/internal/transport/resolve"
 )
 
 const (
@@ -165,13 +165,13 @@ func PrintStatus(w io.Writer, s Status) {
 		reflectors[r.State]++
 	}
 	h := s.HostStates
-	t := newColumns(w, "leader", cmp.Or(s.Leader, "none"))
-	t.row("control servers", tally(controls))
-	t.row("reflectors", tally(reflectors))
-	t.row("hosts", tally(map[string]int{api.Current: h.Current, api.Behind: h.Behind, api.Differs: h.Differs,
+	t := NewColumns(w, "leader", cmp.Or(s.Leader, "none"))
+	t.Row("control servers", tally(controls))
+	t.Row("reflectors", tally(reflectors))
+	t.Row("hosts", tally(map[string]int{api.Current: h.Current, api.Behind: h.Behind, api.Differs: h.Differs,
 		api.Headless: h.Headless, api.Down: h.Down, api.Unknown: h.Unknown}))
-	t.row("VMs", fmt.Sprintf("%d, of %s", s.VMs, Count(s.Tenants, "tenant")))
-	t.row("seq", fmt.Sprintf("%d saved, %d confirmed by every host that is up", s.Seq, s.ConvergedSeq))
+	t.Row("VMs", fmt.Sprintf("%d, of %s", s.VMs, Count(s.Tenants, "tenant")))
+	t.Row("seq", fmt.Sprintf("%d saved, %d confirmed by every host that is up", s.Seq, s.ConvergedSeq))
 	t.Flush()
 	printFindings(w, s.Problems, s.Notes)
 }

@@ -37,7 +37,7 @@ func (c *Cluster) NewToken(ctx context.Context, name string, role api.Role, tena
 
 // PrintTokens prints a table of tokens.
 func PrintTokens(w io.Writer, tokens []api.Token) {
-	table := newColumns(w, "NAME", "ROLE", "CREATED", "BY", "EXPIRES")
+	table := NewColumns(w, "NAME", "ROLE", "CREATED", "BY", "EXPIRES")
 	defer table.Flush()
 	for _, t := range tokens {
 		expires := "never"
@@ -45,6 +45,6 @@ func PrintTokens(w io.Writer, tokens []api.Token) {
 			expires = t.Expires.Format(time.RFC3339)
 		}
 		role := strings.Join(strings.Fields(fmt.Sprintln(t.Role, t.Tenant, t.Joins, t.Node)), " ")
-		table.row(t.Name, role, t.Created.Format(time.RFC3339), cmp.Or(t.CreatedBy, "-"), expires)
+		table.Row(t.Name, role, t.Created.Format(time.RFC3339), cmp.Or(t.CreatedBy, "-"), expires)
 	}
 }

@@ -62,10 +62,10 @@ func PrintTrace(w io.Writer, t Trace) {
 	}
 	fmt.Fprintf(w, "%s: %s from %s\n\n", strings.ToUpper(t.Verdict), target, t.From)
 
-	table := newColumns(w, "", "NODE", "ENTRY", "LEADS TO", "SEQ", "CURSOR", "AGREES")
+	table := NewColumns(w, "", "NODE", "ENTRY", "LEADS TO", "SEQ", "CURSOR", "AGREES")
 	row := func(part string, e api.Entry) {
 		if e.Kind == api.Silent {
-			table.row(part, e.Node, "no answer", "-", "-", "-", "?")
+			table.Row(part, e.Node, "no answer", "-", "-", "-", "?")
 			return
 		}
 		to, seq, agrees := cmp.Or(e.Host, "-"), "-", "yes"
@@ -83,7 +83,7 @@ func PrintTrace(w io.Writer, t Trace) {
 		if e.Feed != "" {
 			e.Node += ", fed by " + e.Feed
 		}
-		table.row(part, e.Node, e.Kind, to, seq, e.Cursor, agrees)
+		table.Row(part, e.Node, e.Kind, to, seq, e.Cursor, agrees)
 	}
 	row("intent", t.Intent)
 	for _, e := range t.Reflectors {

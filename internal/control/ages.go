@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/diagnosis"
-	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/control/diagnosis"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
 const (

@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/harness/lab/hostile"
 	"github.com/kestrel-mobile/perch/internal/control/callers"
-	"github.com/kestrel-mobile/perch/internal/lab/hostile"
 )
 
 // newClient returns a client that has yet to connect, and makes one attempt for each call.

@@ -7,8 +7,8 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/backup"
-	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/control/backup"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
 )
 
 func (s *server) addBackup(v1 huma.API) {

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
 )
 
 // spareBeats is how many beats a server may miss before its writes are refused. A repeat is owed its

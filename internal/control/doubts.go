@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
 )
 
 // A token that this server does not know may be wrong, or newer than its state.

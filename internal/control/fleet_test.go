@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/control/admission"
-	"github.com/kestrel-mobile/perch/internal/intent"
-	"github.com/kestrel-mobile/perch/internal/publisher"
-	"github.com/kestrel-mobile/perch/internal/roster"
-	"github.com/kestrel-mobile/perch/internal/route"
-	"github.com/kestrel-mobile/perch/internal/wire"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/control/publisher"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
 
 // mute is a reflector with no socket, which a test speaks for. It keeps the verdicts that it is sent.

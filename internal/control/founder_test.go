@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/knownbug"
+	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/node"
 )
 

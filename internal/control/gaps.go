@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
 // Nodes that have just started take a moment to dial each other, and that is no fault.

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/route"
-	"github.com/kestrel-mobile/perch/internal/wire"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
 
 func TestAges(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
-	"github.com/kestrel-mobile/perch/internal/console"
 	"github.com/kestrel-mobile/perch/internal/control/callers"
+	"github.com/kestrel-mobile/perch/internal/control/console"
 )
 
 const (

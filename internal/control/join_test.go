@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/knownbug"
-	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/harness/knownbug"
+	"github.com/kestrel-mobile/perch/internal/node/pki"
 )
 
 func TestAJoinerGetsACertificateForItsOwnKeyAndRoleAlone(t *testing.T) {

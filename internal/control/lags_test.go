@@ -8,8 +8,8 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/admission"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/control/series"
-	"github.com/kestrel-mobile/perch/internal/intent"
 )
 
 func TestAdmissionCountsWritesThroughAServerWithAnotherClockButNoReplay(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kestrel-mobile/perch/internal/lab/hostile"
+	"github.com/kestrel-mobile/perch/harness/lab/hostile"
 )
 
 const ordersVariable = "PERCH_TEST_ATTACKS"

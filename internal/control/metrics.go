@@ -10,7 +10,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/kestrel-mobile/perch/internal/control/callers"
-	"github.com/kestrel-mobile/perch/internal/monitor"
+	"github.com/kestrel-mobile/perch/internal/node/monitor"
 )
 
 // meters shows a control server to its monitors.

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
 // outletLimit is how long an answer waits for a server that is slow to apply its own write.

@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/diagnosis"
-	"github.com/kestrel-mobile/perch/internal/intent"
-	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/control/diagnosis"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
 // This file has the VMs whose ports have not appeared. For them, to converge

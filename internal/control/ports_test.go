@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/intent"
-	"github.com/kestrel-mobile/perch/internal/route"
-	"github.com/kestrel-mobile/perch/internal/wire"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
 
 func (r *rig) converges(op api.Op, seq route.Seq) bool {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/admission"
-	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/store"
 )
 

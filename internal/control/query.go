@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/publisher"
-	"github.com/kestrel-mobile/perch/internal/wire"
+	"github.com/kestrel-mobile/perch/internal/control/publisher"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
 
 // queryHedge is how long a reflector may be silent before the next is asked too.

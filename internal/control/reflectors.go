@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/publisher"
-	"github.com/kestrel-mobile/perch/internal/session"
-	"github.com/kestrel-mobile/perch/internal/wire"
+	"github.com/kestrel-mobile/perch/internal/control/publisher"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+	"github.com/kestrel-mobile/perch/internal/transport/session"
 )
 
 // barrierLimit is for a barrier whose caller can do without it.

@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/intent"
-	"github.com/kestrel-mobile/perch/internal/pki"
-	"github.com/kestrel-mobile/perch/internal/renew"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/node/renew"
 )
 
 // renew signs again a certificate that a reflector brought: its own or a host's.

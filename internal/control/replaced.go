@@ -3,7 +3,7 @@ package control
 import (
 	"context"
 
-	"github.com/kestrel-mobile/perch/internal/renew"
+	"github.com/kestrel-mobile/perch/internal/node/renew"
 	"github.com/kestrel-mobile/perch/internal/store"
 )
 

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/intent"
-	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/store"
 )
 

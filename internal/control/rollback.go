@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/intent"
-	"github.com/kestrel-mobile/perch/internal/lineage"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/control/publisher"
 	"github.com/kestrel-mobile/perch/internal/node"
-	"github.com/kestrel-mobile/perch/internal/publisher"
-	"github.com/kestrel-mobile/perch/internal/roster"
-	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/lineage"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/store"
 )
 

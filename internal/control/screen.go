@@ -3,8 +3,8 @@ package control
 import (
 	"fmt"
 
-	"github.com/kestrel-mobile/perch/internal/session"
-	"github.com/kestrel-mobile/perch/internal/wire"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+	"github.com/kestrel-mobile/perch/internal/transport/session"
 )
 
 // These bound the memory that one message from a reflector can take, in case its key is stolen.

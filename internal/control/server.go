@@ -21,18 +21,18 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/control/admission"
 	"github.com/kestrel-mobile/perch/internal/control/callers"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/control/series"
-	"github.com/kestrel-mobile/perch/internal/intent"
-	"github.com/kestrel-mobile/perch/internal/lineage"
-	"github.com/kestrel-mobile/perch/internal/listen"
 	"github.com/kestrel-mobile/perch/internal/node"
-	"github.com/kestrel-mobile/perch/internal/pki"
-	"github.com/kestrel-mobile/perch/internal/renew"
-	"github.com/kestrel-mobile/perch/internal/roster"
-	"github.com/kestrel-mobile/perch/internal/route"
-	"github.com/kestrel-mobile/perch/internal/session"
+	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/node/renew"
+	"github.com/kestrel-mobile/perch/internal/protocol/lineage"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 	"github.com/kestrel-mobile/perch/internal/store"
-	"github.com/kestrel-mobile/perch/internal/wire"
+	"github.com/kestrel-mobile/perch/internal/transport/listen"
+	"github.com/kestrel-mobile/perch/internal/transport/session"
 )
 
 // Config is a control server's settings.

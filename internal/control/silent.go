@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/intent"
-	"github.com/kestrel-mobile/perch/internal/liveness"
-	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
 // A host that has been silent for 1.5 s is not yet down, and may only be dialling another reflector. To refuse

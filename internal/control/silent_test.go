@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/route"
-	"github.com/kestrel-mobile/perch/internal/wire"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
 
 func silent(h route.HostID) *wire.Report {

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/knownbug"
+	"github.com/kestrel-mobile/perch/harness/knownbug"
 )
 
 // Bug 443.

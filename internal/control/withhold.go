@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
 )
 
 // withheld is what the reflectors are shown in place of the state, while that may have

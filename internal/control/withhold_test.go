@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/intent"
-	"github.com/kestrel-mobile/perch/internal/lineage"
-	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/protocol/lineage"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 	"github.com/kestrel-mobile/perch/internal/store"
-	"github.com/kestrel-mobile/perch/internal/wire"
 )
 
 // Bug 152. The leader of term 2000 commits a write of term 2.

@@ -16,12 +16,12 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/control/admission"
 	"github.com/kestrel-mobile/perch/internal/control/callers"
-	"github.com/kestrel-mobile/perch/internal/intent"
-	"github.com/kestrel-mobile/perch/internal/knownbug"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/node"
-	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 )
 
 func statusesOf(w *httptest.ResponseRecorder) (statuses []int) {

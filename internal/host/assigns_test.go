@@ -5,14 +5,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/dataplane"
-	"github.com/kestrel-mobile/perch/internal/fib"
+	"github.com/kestrel-mobile/perch/internal/host/dataplane"
+	"github.com/kestrel-mobile/perch/internal/host/fib"
+	"github.com/kestrel-mobile/perch/internal/host/speaker"
 	"github.com/kestrel-mobile/perch/internal/node"
-	"github.com/kestrel-mobile/perch/internal/pki"
-	"github.com/kestrel-mobile/perch/internal/roster"
-	"github.com/kestrel-mobile/perch/internal/route"
-	"github.com/kestrel-mobile/perch/internal/speaker"
-	"github.com/kestrel-mobile/perch/internal/wire"
+	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 	"github.com/kestrel-mobile/perch/probe"
 )
 

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/liveness"
 	"github.com/kestrel-mobile/perch/internal/node"
-	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
 // editsSize holds any checkpoint. Each is padded to it, so that it can be written over the last.

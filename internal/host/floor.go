@@ -10,8 +10,8 @@ import (
 	"syscall"
 
 	"github.com/kestrel-mobile/perch/internal/node"
-	"github.com/kestrel-mobile/perch/internal/pki"
-	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
 // A floorFile has the highest seq that this host's agents have acted on since the machine

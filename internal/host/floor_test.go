@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/kestrel-mobile/perch/internal/node"
-	"github.com/kestrel-mobile/perch/internal/pki"
-	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
 func TestAFloorOutlastsItsAgentAndIsNoOtherHosts(t *testing.T) {

@@ -1,6 +1,6 @@
 package host
 
-import "github.com/kestrel-mobile/perch/internal/monitor"
+import "github.com/kestrel-mobile/perch/internal/node/monitor"
 
 // Unready implements monitor.Source.
 func (a *agent) Unready() string {

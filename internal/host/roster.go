@@ -7,9 +7,9 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/renew"
-	"github.com/kestrel-mobile/perch/internal/roster"
-	"github.com/kestrel-mobile/perch/internal/session"
+	"github.com/kestrel-mobile/perch/internal/node/renew"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/transport/session"
 )
 
 const (

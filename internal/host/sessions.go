@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/node"
-	"github.com/kestrel-mobile/perch/internal/pki"
-	"github.com/kestrel-mobile/perch/internal/roster"
-	"github.com/kestrel-mobile/perch/internal/session"
-	"github.com/kestrel-mobile/perch/internal/wire"
+	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+	"github.com/kestrel-mobile/perch/internal/transport/session"
 )
 
 // lostAfter is how long a host goes without any session before it asks for help.

@@ -3,8 +3,8 @@ package host
 import (
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/route"
-	"github.com/kestrel-mobile/perch/internal/wire"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
 
 // A timeline remembers when the latest changes took effect on this host.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-mobile/perch/internal/pki"
+	"github.com/kestrel-mobile/perch/internal/node/pki"
 )
 
 func TestADataDirectoryIsOneNodesInOneFormat(t *testing.T) {

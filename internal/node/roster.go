@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 )
 
 // Roster returns the newest roster that the node has heard of, and a channel

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/pki"
-	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 )
 
 // Every ping and every write reads the roster, and pings offer the one that is known.

@@ -3,8 +3,8 @@ package node
 import (
 	"errors"
 
-	"github.com/kestrel-mobile/perch/internal/pki"
-	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 )
 
 const rosterPurpose pki.Purpose = "roster"

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/wire"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
 
 // Each host has an allowance of the reflector's work, counted in bytes. It belongs

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/node"
-	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
 // saveRest is the least time between two writes of the file, as hosts may join by the thousand.

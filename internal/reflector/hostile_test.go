@@ -14,16 +14,16 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/fib"
-	"github.com/kestrel-mobile/perch/internal/liveness"
-	"github.com/kestrel-mobile/perch/internal/pki"
-	"github.com/kestrel-mobile/perch/internal/roster"
-	"github.com/kestrel-mobile/perch/internal/route"
-	"github.com/kestrel-mobile/perch/internal/session"
-	"github.com/kestrel-mobile/perch/internal/speaker"
+	"github.com/kestrel-mobile/perch/internal/host/fib"
+	"github.com/kestrel-mobile/perch/internal/host/speaker"
+	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 	"github.com/kestrel-mobile/perch/internal/store"
-	"github.com/kestrel-mobile/perch/internal/wire"
-	"github.com/kestrel-mobile/perch/internal/witness"
+	"github.com/kestrel-mobile/perch/internal/store/witness"
+	"github.com/kestrel-mobile/perch/internal/transport/session"
 )
 
 // These tests play a host whose certificate is good; see docs/threat-model.md.

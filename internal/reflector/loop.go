@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/relay"
-	"github.com/kestrel-mobile/perch/internal/session"
-	"github.com/kestrel-mobile/perch/internal/wire"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+	"github.com/kestrel-mobile/perch/internal/reflector/relay"
+	"github.com/kestrel-mobile/perch/internal/transport/session"
 )
 
 const (

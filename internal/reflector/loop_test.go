@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/relay"
-	"github.com/kestrel-mobile/perch/internal/session"
+	"github.com/kestrel-mobile/perch/internal/reflector/relay"
+	"github.com/kestrel-mobile/perch/internal/transport/session"
 )
 
 func TestInputThatIsReadButQueuedCountsAsLag(t *testing.T) {

@@ -1,11 +1,11 @@
 package reflector
 
 import (
-	"github.com/kestrel-mobile/perch/internal/monitor"
 	"github.com/kestrel-mobile/perch/internal/node"
-	"github.com/kestrel-mobile/perch/internal/relay"
-	"github.com/kestrel-mobile/perch/internal/wire"
-	"github.com/kestrel-mobile/perch/internal/witness"
+	"github.com/kestrel-mobile/perch/internal/node/monitor"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+	"github.com/kestrel-mobile/perch/internal/reflector/relay"
+	"github.com/kestrel-mobile/perch/internal/store/witness"
 )
 
 // monitored is a reflector as package monitor sees it.

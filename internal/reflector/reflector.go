@@ -9,15 +9,15 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"github.com/kestrel-mobile/perch/internal/monitor"
 	"github.com/kestrel-mobile/perch/internal/node"
-	"github.com/kestrel-mobile/perch/internal/pki"
-	"github.com/kestrel-mobile/perch/internal/relay"
-	"github.com/kestrel-mobile/perch/internal/renew"
-	"github.com/kestrel-mobile/perch/internal/roster"
-	"github.com/kestrel-mobile/perch/internal/session"
-	"github.com/kestrel-mobile/perch/internal/wire"
-	"github.com/kestrel-mobile/perch/internal/witness"
+	"github.com/kestrel-mobile/perch/internal/node/monitor"
+	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/node/renew"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+	"github.com/kestrel-mobile/perch/internal/reflector/relay"
+	"github.com/kestrel-mobile/perch/internal/store/witness"
+	"github.com/kestrel-mobile/perch/internal/transport/session"
 )
 
 // Config describes a reflector.

@@ -16,11 +16,11 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/host"
-	"github.com/kestrel-mobile/perch/internal/intent"
 	"github.com/kestrel-mobile/perch/internal/node"
-	"github.com/kestrel-mobile/perch/internal/pki"
-	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/probe"
 )
 

@@ -3,11 +3,11 @@ package reflector
 import (
 	"net"
 
-	"github.com/kestrel-mobile/perch/internal/pki"
-	"github.com/kestrel-mobile/perch/internal/relay"
-	"github.com/kestrel-mobile/perch/internal/route"
-	"github.com/kestrel-mobile/perch/internal/session"
-	"github.com/kestrel-mobile/perch/internal/wire"
+	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+	"github.com/kestrel-mobile/perch/internal/reflector/relay"
+	"github.com/kestrel-mobile/perch/internal/transport/session"
 )
 
 // serve runs a session with a control server or a peer.

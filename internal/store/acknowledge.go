@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/guard"
-	"github.com/kestrel-mobile/perch/internal/link"
+	"github.com/kestrel-mobile/perch/internal/store/guard"
+	"github.com/kestrel-mobile/perch/internal/store/link"
 )
 
 // recordWait is how long the servers get to record a commit. If the leader dies first,

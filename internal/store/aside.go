@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/kestrel-mobile/perch/internal/disk"
+	"github.com/kestrel-mobile/perch/internal/store/disk"
 )
 
 // A log that is given up may be the only copy of some writes, so a server never deletes

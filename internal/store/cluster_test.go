@@ -20,13 +20,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/disk"
-	"github.com/kestrel-mobile/perch/internal/guard"
 	nodedir "github.com/kestrel-mobile/perch/internal/node"
-	"github.com/kestrel-mobile/perch/internal/pki"
-	"github.com/kestrel-mobile/perch/internal/roster"
-	"github.com/kestrel-mobile/perch/internal/session"
-	"github.com/kestrel-mobile/perch/internal/witness"
+	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/store/disk"
+	"github.com/kestrel-mobile/perch/internal/store/guard"
+	"github.com/kestrel-mobile/perch/internal/store/witness"
+	"github.com/kestrel-mobile/perch/internal/transport/session"
 )
 
 // eventually is far above any real wait, so that a busy machine fails no test.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"github.com/kestrel-mobile/perch/internal/disk"
-	"github.com/kestrel-mobile/perch/internal/guard"
+	"github.com/kestrel-mobile/perch/internal/store/disk"
+	"github.com/kestrel-mobile/perch/internal/store/guard"
 )
 
 // A commitRecord keeps on disk how much of the log is known to be committed, which

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/disk"
+	"github.com/kestrel-mobile/perch/internal/store/disk"
 )
 
 // snapshotWitness returns what restarts a witness as from a snapshot of its file system.

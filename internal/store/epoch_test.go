@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/roster"
-	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
 // What a server has applied, Raft takes to match every later leader's log.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"github.com/kestrel-mobile/perch/internal/guard"
+	"github.com/kestrel-mobile/perch/internal/store/guard"
 )
 
 // canvassLimit is how long a follower waits for servers that it could do without.

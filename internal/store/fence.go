@@ -6,7 +6,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"github.com/kestrel-mobile/perch/internal/link"
+	"github.com/kestrel-mobile/perch/internal/store/link"
 )
 
 // This file finds out what became of an attempt whose call was lost, while its

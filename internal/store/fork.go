@@ -14,8 +14,8 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"github.com/kestrel-mobile/perch/internal/guard"
-	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/store/guard"
 )
 
 // If a server and the witnesses all go back to snapshots, that server and one that

@@ -14,11 +14,11 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"github.com/kestrel-mobile/perch/internal/disk"
-	"github.com/kestrel-mobile/perch/internal/guard"
-	"github.com/kestrel-mobile/perch/internal/knownbug"
-	"github.com/kestrel-mobile/perch/internal/route"
-	"github.com/kestrel-mobile/perch/internal/witness"
+	"github.com/kestrel-mobile/perch/harness/knownbug"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/store/disk"
+	"github.com/kestrel-mobile/perch/internal/store/guard"
+	"github.com/kestrel-mobile/perch/internal/store/witness"
 )
 
 // A test cannot snapshot a process. So it lets the process stand for the snapshot, and itself

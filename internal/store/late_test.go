@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kestrel-mobile/perch/internal/knownbug"
+	"github.com/kestrel-mobile/perch/harness/knownbug"
 )
 
 // A majority runs, so hosts count as connected. A reflector that starts now can only get what those two have.

@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/guard"
-	"github.com/kestrel-mobile/perch/internal/link"
 	nodedir "github.com/kestrel-mobile/perch/internal/node"
-	"github.com/kestrel-mobile/perch/internal/pki"
-	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/store/guard"
+	"github.com/kestrel-mobile/perch/internal/store/link"
 )
 
 // mostMembers bounds each role. It leaves room to replace two of five at once.

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/guard"
-	"github.com/kestrel-mobile/perch/internal/link"
-	"github.com/kestrel-mobile/perch/internal/witness"
+	"github.com/kestrel-mobile/perch/internal/store/guard"
+	"github.com/kestrel-mobile/perch/internal/store/link"
+	"github.com/kestrel-mobile/perch/internal/store/witness"
 )
 
 // notary tells the witnesses how far this node has come. Each is told at its own

@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/kestrel-mobile/perch/internal/disk"
-	"github.com/kestrel-mobile/perch/internal/knownbug"
+	"github.com/kestrel-mobile/perch/harness/knownbug"
+	"github.com/kestrel-mobile/perch/internal/store/disk"
 )
 
 // cutOff cuts some nodes from all the others, and leaves them each other.

@@ -5,7 +5,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 )
 
 // cut silently drops all between a node and the others named, or everyone.

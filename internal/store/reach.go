@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/guard"
-	"github.com/kestrel-mobile/perch/internal/link"
+	"github.com/kestrel-mobile/perch/internal/store/guard"
+	"github.com/kestrel-mobile/perch/internal/store/link"
 )
 
 // A leader keeps the lead for as long as its heartbeats are answered. But the others need connections of their own

@@ -11,9 +11,9 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"github.com/kestrel-mobile/perch/internal/guard"
-	"github.com/kestrel-mobile/perch/internal/link"
-	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/store/guard"
+	"github.com/kestrel-mobile/perch/internal/store/link"
 )
 
 // service answers the other servers. Its messages are exported for net/rpc's sake.

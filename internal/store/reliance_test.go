@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-mobile/perch/internal/witness"
+	"github.com/kestrel-mobile/perch/internal/store/witness"
 )
 
 // refusal asks until the leader says yes or no.

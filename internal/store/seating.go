@@ -8,9 +8,9 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"github.com/kestrel-mobile/perch/internal/guard"
-	"github.com/kestrel-mobile/perch/internal/pki"
-	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/store/guard"
 )
 
 // The roster is part of Raft's configuration, so the two cannot disagree, and

@@ -20,8 +20,8 @@ import (
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
 
-	"github.com/kestrel-mobile/perch/internal/disk"
 	nodedir "github.com/kestrel-mobile/perch/internal/node"
+	"github.com/kestrel-mobile/perch/internal/store/disk"
 )
 
 // The files of one snapshot. The first two are Raft's.

@@ -4,7 +4,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/kestrel-mobile/perch/internal/disk"
+	"github.com/kestrel-mobile/perch/internal/store/disk"
 )
 
 // A server that has caught up renews its [disk.Stamp], and writes the stamp's time

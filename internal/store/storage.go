@@ -12,8 +12,8 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"github.com/kestrel-mobile/perch/internal/disk"
-	"github.com/kestrel-mobile/perch/internal/guard"
+	"github.com/kestrel-mobile/perch/internal/store/disk"
+	"github.com/kestrel-mobile/perch/internal/store/guard"
 )
 
 // What a data directory holds.

@@ -17,7 +17,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"github.com/kestrel-mobile/perch/internal/disk"
+	"github.com/kestrel-mobile/perch/internal/store/disk"
 )
 
 func TestSnapshotsKeepTheDiskFlatAndRefillAServer(t *testing.T) {

@@ -10,10 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/guard"
-	"github.com/kestrel-mobile/perch/internal/link"
-	"github.com/kestrel-mobile/perch/internal/roster"
-	"github.com/kestrel-mobile/perch/internal/witness"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/store/guard"
+	"github.com/kestrel-mobile/perch/internal/store/link"
+	"github.com/kestrel-mobile/perch/internal/store/witness"
 )
 
 const (

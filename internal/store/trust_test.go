@@ -16,9 +16,9 @@ import (
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
 
-	"github.com/kestrel-mobile/perch/internal/disk"
-	"github.com/kestrel-mobile/perch/internal/guard"
 	nodedir "github.com/kestrel-mobile/perch/internal/node"
+	"github.com/kestrel-mobile/perch/internal/store/disk"
+	"github.com/kestrel-mobile/perch/internal/store/guard"
 )
 
 // snapshotAt has a server take a snapshot and keep none of its log, and returns the snapshot's directory.

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/link"
+	"github.com/kestrel-mobile/perch/internal/store/link"
 )
 
 // sleep reports whether ctx is still alive after d.

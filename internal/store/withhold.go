@@ -3,7 +3,7 @@ package store
 import (
 	"sync"
 
-	"github.com/kestrel-mobile/perch/internal/roster"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 )
 
 // A disk that went back can end in entries that were never committed, and that the lost history

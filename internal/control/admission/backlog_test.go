@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
 )
 
 func TestABacklogQueuesForAWhileWhereAFloodIsRefused(t *testing.T) {

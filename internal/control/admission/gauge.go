@@ -3,7 +3,7 @@ package admission
 import (
 	"slices"
 
-	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
 // A Gauge turns the hosts' cursors into the one seq that the fleet has confirmed.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
 )
 
 // Hosts can take more changes than a server can take single requests. A server

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
 )
 
 func TestWithNoSeatOnlyHeavyTenantsOfABusyLogAreRefused(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/intent"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
 )
 
 // Changes are fed in order, so every other tenant's next change waits while the

@@ -3,7 +3,7 @@ package admission
 import (
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
 const (

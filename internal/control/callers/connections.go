@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
-	"github.com/kestrel-mobile/perch/internal/listen"
+	"github.com/kestrel-mobile/perch/internal/transport/listen"
 )
 
 const (

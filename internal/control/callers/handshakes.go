@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/listen"
+	"github.com/kestrel-mobile/perch/internal/transport/listen"
 )
 
 // turnLimit is as long as a client has for its whole handshake.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/monitor"
-	"github.com/kestrel-mobile/perch/internal/route"
+	"github.com/kestrel-mobile/perch/internal/node/monitor"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
 func TestOneChangeASecondIsTimedEvenWhileAnotherIsStuck(t *testing.T) {

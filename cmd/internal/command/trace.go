@@ -1,0 +1,34 @@
+package command
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-mobile/perch/internal/cli"
+)
+
+func traceCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "trace TENANT ADDRESS|VM",
+		Short: "Find out why a VM cannot be reached",
+		Long: `Show one address as the intent, each reflector and two hosts have it, send a real
+probe, and say where they disagree and what to do. It works as far as it can
+while parts are down. The exit status is 2 if it finds a problem.
+
+  block      no route of its own: it goes to the host whose block holds it
+  exception  the VM is somewhere other than its block says
+  owed       its host has not announced it yet: packets are dropped
+  marker     the VM has stopped: packets are dropped
+  vacant     its marker was released, and no VM has taken it since: packets are dropped
+  local      the VM runs on this host
+
+SEQ is the change that made the entry, and CURSOR how far that node has come.`,
+		Example: "  perch trace blue 10.0.0.5 --from host-7\n  perch trace blue web",
+		Args:    WithUsage(cobra.RangeArgs(1, 2)),
+	}
+	from := cmd.Flags().String("from", "", "send from `HOST` (default: one that is up)")
+	return clientCommand(cmd, func(ctx context.Context, c *cli.Cluster, args []string) (cli.Trace, error) {
+		return c.TraceAddress(ctx, args, *from)
+	}, cli.PrintTrace)
+}

@@ -1,0 +1,182 @@
+package bench
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kestrel-mobile/perch/harness/workload"
+)
+
+// startGrace is how long a host whose process has just started is not yet connected.
+const startGrace = 10 * time.Second
+
+// An outage is a time in which a host does not count as connected.
+type outage struct {
+	from, until moment // until includes the grace, and is never while the cause lasts
+	endedBy     int    // the fault that ended the cause, as an index into schedule.faults
+}
+
+// A schedule works out from the faults alone which hosts were connected when.
+// What the cluster believed plays no part, or a host that it wrongly gave up
+// on would drop out of the figures. The zero schedule has no faults.
+type schedule struct {
+	fleet  workload.Fleet
+	faults []workload.Fault
+
+	dead, paused map[string]bool
+	cuts         []cut
+	lossy        bool // packets are lost at random, which disconnects nobody
+
+	outages   map[uint32][]outage // by host id, in order
+	restarted map[uint32]moment   // when each host last started
+	hit       map[string]bool     // the nodes that any fault named
+}
+
+// A cut parts two sides. Its direction does not matter: TCP needs both.
+type cut struct {
+	nodes, from map[string]bool // an empty from is everyone
+}
+
+func newSchedule(fleet workload.Fleet) *schedule {
+	return &schedule{
+		fleet: fleet, dead: map[string]bool{}, paused: map[string]bool{}, hit: map[string]bool{},
+		outages: map[uint32][]outage{}, restarted: map[uint32]moment{},
+	}
+}
+
+// add takes the next fault.
+func (s *schedule) add(f workload.Fault) {
+	s.faults = append(s.faults, f)
+	if f.Op == workload.Restart { // it begins with a kill
+		for _, node := range f.Nodes {
+			s.dead[node] = true
+		}
+		s.revise(f)
+	}
+	maps.Copy(s.hit, setOf(slices.Concat(f.Nodes, f.From)))
+	for _, node := range f.Nodes {
+		switch f.Op {
+		case workload.Kill, workload.Restart:
+			s.dead[node], s.paused[node] = f.Op == workload.Kill, false
+		case workload.Pause, workload.Resume:
+			s.paused[node] = f.Op == workload.Pause
+		}
+	}
+	switch f.Op {
+	case workload.Cut:
+		s.cuts = append(s.cuts, cut{setOf(f.Nodes), setOf(f.From)})
+	case workload.Loss:
+		s.lossy = true
+	case workload.Heal:
+		s.cuts = nil
+		s.lossy = false
+	}
+	s.revise(f)
+}
+
+// revise opens and ends outages to suit what is in force after f.
+func (s *schedule) revise(f workload.Fault) {
+	controls, _ := s.fleet.Expand([]string{"controls"}) // groups always expand
+	reflectors, _ := s.fleet.Expand([]string{"reflectors"})
+	reflectors = slices.DeleteFunc(reflectors, func(r string) bool { return 2*s.inTouch(r, controls) <= len(controls) })
+	reflectors = s.largestGroup(reflectors)
+	named := setOf(f.Nodes)
+
+	for id := uint32(1); int(id) <= s.fleet.Hosts; id++ {
+		name, outages := workload.HostName(int(id)), s.outages[id]
+		if f.Op == workload.Restart && named[name] {
+			s.restarted[id] = at(f.Done)
+		}
+		connected, out := s.inTouch(name, reflectors) > 0, len(outages) > 0 && outages[len(outages)-1].until == never
+		switch {
+		case connected && out:
+			o := &outages[len(outages)-1]
+			o.until, o.endedBy = max(at(f.Done).add(deadline), s.restarted[id].add(startGrace)), len(s.faults)-1
+		case !connected && !out:
+			s.outages[id] = append(outages, outage{from: at(f.Began), until: never})
+		}
+	}
+}
+
+// largestGroup returns the most reflectors that reach one another, directly or
+// through each other. Nothing is promised between hosts of different groups.
+func (s *schedule) largestGroup(reflectors []string) (largest []string) {
+	for _, first := range reflectors {
+		group := []string{first}
+		for range reflectors {
+			for _, r := range reflectors {
+				if !slices.Contains(group, r) && s.inTouch(r, group) > 0 {
+					group = append(group, r)
+				}
+			}
+		}
+		if len(group) > len(largest) {
+			largest = group
+		}
+	}
+	return largest
+}
+
+// inTouch counts the others with which a node can exchange packets.
+func (s *schedule) inTouch(node string, others []string) (n int) {
+	for _, other := range others {
+		parted := func(c cut) bool { return c.parts(node, other) || c.parts(other, node) }
+		if s.runs(node) && s.runs(other) && !slices.ContainsFunc(s.cuts, parted) {
+			n++
+		}
+	}
+	return n
+}
+
+func (s *schedule) runs(node string) bool { return !s.dead[node] && !s.paused[node] }
+
+func (c cut) parts(a, b string) bool { return c.nodes[a] && (len(c.from) == 0 || c.from[b]) }
+
+// outage returns the host's last outage that overlaps a time, or nil.
+func (s *schedule) outage(host uint32, from, to moment) *outage {
+	return overlap(s.outages[host], from, to)
+}
+
+func overlap(outages []outage, from, to moment) *outage {
+	for i := len(outages) - 1; i >= 0; i-- {
+		if o := &outages[i]; o.from <= to && from < o.until {
+			return o
+		}
+	}
+	return nil
+}
+
+// out counts the hosts that were not connected at some point in a time.
+func (s *schedule) out(from, to moment) (n int) {
+	for _, outages := range s.outages {
+		if overlap(outages, from, to) != nil {
+			n++
+		}
+	}
+	return n
+}
+
+// repairs returns the steps that undo every fault in force.
+func (s *schedule) repairs() (steps []workload.Step) {
+	if len(s.cuts) > 0 || s.lossy {
+		steps = append(steps, workload.Step{Op: workload.Heal})
+	}
+	undo := func(op workload.Op, nodes map[string]bool) {
+		names := slices.DeleteFunc(s.fleet.Nodes(), func(node string) bool { return !nodes[node] })
+		if len(names) > 0 {
+			steps = append(steps, workload.Step{Op: op, Nodes: names})
+		}
+	}
+	undo(workload.Resume, s.paused)
+	undo(workload.Restart, s.dead)
+	return steps
+}
+
+func setOf(names []string) map[string]bool {
+	set := make(map[string]bool, len(names))
+	for _, name := range names {
+		set[name] = true
+	}
+	return set
+}

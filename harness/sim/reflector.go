@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+	"github.com/kestrel-mobile/perch/internal/reflector/relay"
+)
+
+// A reflector drives a relay, as package reflector does.
+type reflector struct {
+	*node
+	id    uint32
+	relay *relay.Relay
+	due   time.Duration // of the one timer that counts
+
+	pacePerHost time.Duration // from its next start; zero for the usual
+}
+
+func (r *reflector) boot() {
+	config := relay.Config{ID: r.id, Roster: r.listed(), SaveRoster: r.save, Seed: r.Uint64(), ShortGap: 4, PacePerHost: r.pacePerHost, Logger: slog.New(slog.DiscardHandler)}
+	r.relay = relay.New(config, r.now)
+	r.tick()
+	r.followRoster()
+}
+
+func (r *reflector) save(members roster.Roster) {
+	r.rosters = append(r.rosters, members)
+	r.later(r.delay(), r.followRoster)
+}
+
+// followRoster dials those in the roster, or stops if the reflector is not among them.
+func (r *reflector) followRoster() {
+	members := r.listed()
+	if !members.Reflectors.HasID(r.id) {
+		r.kill()
+		return
+	}
+	for _, m := range members.Controls {
+		c := r.everyControl[m.ID-1]
+		r.maintain(c.node,
+			func(e *end) handler { return r.serve(r.relay.AddControl(c.id, e, r.now)) },
+			func(e *end) handler { return c.accept(r, e) })
+	}
+	for _, m := range members.Reflectors {
+		if peer := r.everyReflector[m.ID-1]; peer.id > r.id {
+			r.maintain(peer.node,
+				func(e *end) handler { return r.serve(r.relay.AddPeer(peer.id, e, r.now)) },
+				func(e *end) handler { return peer.serve(peer.relay.AddPeer(r.id, e, r.now)) })
+		}
+	}
+}
+
+func (r *reflector) serve(s relay.Session) handler {
+	return handler{
+		ended: func() { r.relay.Disconnect(s) },
+		receive: func(m wire.Message, _ []byte) {
+			r.relay.Receive(s, m, r.now)
+			if r.relay.Due() < r.due {
+				r.arm()
+			}
+			if c := r.relay.Counters; c.Forged+c.Repairs > 0 {
+				r.failf("%s finds fault with an honest host: %+v", r.name, c)
+			}
+		},
+	}
+}
+
+func (r *reflector) tick() {
+	r.relay.Tick(r.now)
+	r.arm()
+}
+
+// arm sets the timer. An earlier one cannot be stopped, and so finds that it no longer counts.
+func (r *reflector) arm() {
+	due := r.relay.Due()
+	r.due = due
+	r.later(due-r.now, func() {
+		if r.due == due {
+			r.tick()
+		}
+	})
+}

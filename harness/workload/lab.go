@@ -1,0 +1,21 @@
+package workload
+
+import (
+	"context"
+
+	"github.com/kestrel-mobile/perch/harness/lab"
+)
+
+// OnLab returns the Options.Apply that does a trace's faults to a lab.
+func OnLab(l *lab.Lab) func(context.Context, Step) (Step, error) {
+	return func(ctx context.Context, s Step) (Step, error) {
+		done, err := l.Apply(ctx, lab.Fault{Op: string(s.Op), Nodes: s.Nodes, From: s.From, OneWay: s.OneWay, Disk: s.Disk, Percent: s.Percent})
+		s.Nodes, s.From = done.Nodes, done.From
+		return s, err
+	}
+}
+
+// FleetOf counts a lab's nodes.
+func FleetOf(l *lab.Lab) Fleet {
+	return Fleet{Hosts: len(l.Hosts()), Controls: len(l.Controls()), Reflectors: len(l.Reflectors())}
+}

@@ -1,0 +1,87 @@
+package intent
+
+import (
+	"slices"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+// Epoch returns the epoch that the state is in.
+func (s *State) Epoch() route.Epoch { return s.Seq().Epoch() }
+
+// BeginEpoch makes this state the successor of one that went further and was
+// lost. Every VM and marker gets a seq above any that was issued, so it wins
+// over whatever the hosts have. With no history left, they all take a snapshot.
+// It does nothing unless the epoch is a later one.
+func (s *State) BeginEpoch(epoch route.Epoch) {
+	if epoch > s.Epoch() {
+		seq, _ := epoch.Start()
+		s.beginEpochAt(seq)
+	}
+}
+
+// BeginRestoredEpoch is BeginEpoch for a restore. An override that no reflector has seen may have
+// begun the same epoch, so this passes over the seqs and ids with which that would have started.
+func (s *State) BeginRestoredEpoch(epoch route.Epoch) {
+	if epoch <= s.Epoch() {
+		return
+	}
+	seq, tenant := epoch.RestoredStart()
+	s.beginEpochAt(seq)
+	s.tenantIDs.note(tenant)
+	s.SkipHosts(route.LostHosts)
+}
+
+func (s *State) beginEpochAt(seq route.Seq) {
+	epoch := seq.Epoch()
+	s.tenantIDs.used = nil
+	s.SkipHosts(route.LostHosts * uint32(epoch-s.Epoch()))
+	s.branches = route.Branches{{ID: s.branchOfEpoch(epoch), After: seq - 1}}
+	s.sums = nil
+	s.lost, s.edits = route.Checkpoint{}, 0
+	for _, v := range slices.Collect(all(s.vms)) {
+		seq++
+		v.Seq = seq
+		s.vms.ReplaceOrInsert(v)
+		if s.unconfirmed.Has(v.Placement) {
+			s.unconfirmed.ReplaceOrInsert(v.Placement)
+		}
+	}
+	for _, p := range slices.Collect(all(s.unconfirmed)) {
+		if p.Seq.Epoch() < epoch { // a stop
+			seq++
+			p.Seq = seq
+			s.unconfirmed.ReplaceOrInsert(p)
+		}
+	}
+	markers := slices.Collect(all(s.markerQueue))
+	s.markerQueue.Clear(false)
+	for _, m := range markers {
+		seq++
+		m.seq = seq
+		s.addMarker(s.tenantByID[m.key.Tenant()], m)
+	}
+	s.history = queue[entry]{first: uint64(seq) + 1, next: uint64(seq) + 1}
+	s.bulkReleases = 0
+	s.beats = nil // so the idempotency keys, which stay, age afresh
+	s.revision = uint64(epoch) << revisionBits
+	s.lastKey = max(s.lastKey, uint64(epoch)<<48) // above any number that the lost history gave a key
+}
+
+// SkipHosts passes over more host ids than an epoch does by itself.
+func (s *State) SkipHosts(n uint32) {
+	s.hostIDs.skipTo(uint64(s.hostIDs.last) + uint64(n))
+}
+
+// MostHostsToSkip keeps SkipHosts out of the upper half of the ids, which is reached only by counting up.
+func (s *State) MostHostsToSkip() uint32 {
+	return uint32(route.MaxHost/2 - min(s.hostIDs.last, route.MaxHost/2))
+}
+
+// WithoutPast returns the snapshot less what a restore does without, which can be most of it.
+func (snap Snapshot) WithoutPast() *Snapshot {
+	snap.receipts = nil
+	snap.sums = nil
+	snap.history = queue[entry]{first: snap.history.next, next: snap.history.next}
+	return &snap
+}

@@ -1,0 +1,211 @@
+package intent
+
+import (
+	"cmp"
+	"net/http"
+	"net/netip"
+	"slices"
+	"unique"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+// An entry is a change, with what people want to know of it and routing does
+// not. Only the change itself goes to reflectors. The strings are shared with
+// the tokens and the VMs, and outlive them.
+type entry struct {
+	route.Change
+	at       instant
+	by       string
+	vm       string
+	of       *tenant // nil for a host's change; only what never changes is read
+	byTenant bool    // by is one of the tenant's own tokens
+	bulk     bool    // see emitBulkRelease
+}
+
+// emit gives a change the next seq, and adds it to the history.
+func (s *State) emit(c route.Change) { s.emitVM(c, "") }
+
+func (s *State) emitVM(c route.Change, vm string) { s.remember(s.entryFor(c, vm)) }
+
+// emitBulkRelease emits one of the releases that follow the removal of a tenant or a host.
+// One command can have more of those than the history is long, so they do not count
+// towards its limit: they would end every stream of changes, even one that is up to date.
+// Memory stays bounded, as each takes the place of a marker or an unconfirmed change.
+func (s *State) emitBulkRelease(key route.Key) {
+	e := s.entryFor(route.Change{Key: key, Effect: route.Remove}, "")
+	e.bulk = true
+	s.remember(e)
+}
+
+func (s *State) entryFor(c route.Change, vm string) entry {
+	return entry{
+		Change: c, vm: vm, of: s.tenantByID[tenantOf(c)],
+		at: instantOf(s.author.at), by: s.author.Name, byTenant: s.author.Role == api.OneTenant,
+	}
+}
+
+func (s *State) remember(e entry) {
+	e.Seq = s.nextSeq()
+	s.history.push(e)
+	if e.bulk {
+		s.bulkReleases++
+	}
+	for s.history.len()-s.bulkReleases > route.HistoryLimit {
+		if s.history.at(s.history.first).bulk {
+			s.bulkReleases--
+		}
+		s.history.pop()
+	}
+}
+
+// firstForReflectors returns the oldest seq that a reflector is sent. Its own history has no room for more.
+func firstForReflectors(history *queue[entry]) uint64 {
+	return history.next - uint64(min(history.len(), route.HistoryLimit))
+}
+
+// tenantOf returns the tenant that a change is about, or zero.
+func tenantOf(c route.Change) route.TenantID {
+	if c.Tenant != nil {
+		return c.Tenant.ID
+	}
+	return c.Key.Tenant()
+}
+
+// changes returns a copy of the changes from seq first to end-1.
+func changes(history *queue[entry], first, end uint64) []route.Change {
+	items := make([]route.Change, 0, end-first)
+	for i := first; i < end; i++ {
+		items = append(items, history.at(i).Change)
+	}
+	return items
+}
+
+// Records looks at up to limit changes after a cursor. It returns those that a
+// token may see, of one tenant if that is named, and the seq that it got to.
+func (s *State) Records(viewer *Token, tenant string, cursor route.Seq, limit int) ([]api.Record, route.Seq, *api.Problem) {
+	if cursor > s.Seq() {
+		return nil, cursor, Refusal(http.StatusGone, api.CodeGone, "the cluster has not come as far as seq %d: read the state afresh, and watch from now on", cursor)
+	} else if uint64(cursor)+1 < s.history.first {
+		return nil, cursor, Refusal(http.StatusGone, api.CodeGone,
+			"the changes after seq %d are no longer all kept, only those after %d: watch from now on, and then read the state afresh", cursor, s.history.first-1)
+	}
+	var records []api.Record
+	own := s.tenants[viewer.Tenant] // and not an earlier tenant of that name
+	end := min(cursor+route.Seq(limit), s.Seq())
+	for seq := cursor + 1; seq <= end; seq++ {
+		switch e := s.history.at(uint64(seq)); {
+		case viewer.Role == api.OneTenant && (own == nil || e.of != own):
+		case tenant != "" && (e.of == nil || e.of.name != tenant):
+		default:
+			records = append(records, e.record(viewer, s.hostWithID, s.PortMask))
+		}
+	}
+	return records, end, nil
+}
+
+func (e *entry) record(viewer *Token, hostWithID func(route.HostID) host, mask route.PortMask) api.Record {
+	r := api.Record{Seq: uint64(e.Seq), At: e.at.time(), By: e.by, VM: e.vm}
+	if viewer.Role == api.OneTenant && !e.byTenant && e.by != "" {
+		r.By = "(admin)" // whose name may speak of other tenants
+	}
+	if e.Host != nil {
+		if r.Verb, r.Host = api.PutHost, hostWithID(e.Host.ID).name; !e.Host.Addr.IsValid() {
+			r.Verb = api.DeleteHost
+		}
+		return r
+	}
+	if r.Tenant = e.of.name; e.Tenant != nil {
+		if r.Verb, r.CIDR = api.PutTenant, e.of.CIDR; !e.Tenant.CIDR.IsValid() {
+			r.Verb = api.DeleteTenant
+		}
+		return r
+	}
+	r.Verb, r.Address = api.Release, e.of.Addr(e.Key)
+	if port := mask.Flip(e.Port); port != 0 {
+		r.Port, r.MAC = port.Name(), port.MAC().String()
+	}
+	if e.From != 0 {
+		r.Verb, r.From = api.Stop, hostWithID(e.From).name
+	}
+	if e.To != 0 {
+		if r.Verb, r.Host = api.Move, hostWithID(e.To).name; e.From == 0 {
+			r.Verb = api.Start
+		}
+	}
+	return r
+}
+
+// A Past is a tenant's share of the history, as it was when it was taken.
+// Searching it takes about a millisecond, for which writes need not wait.
+type Past struct {
+	tenant  *tenant
+	history queue[entry]
+	hosts   []host
+	mask    route.PortMask
+}
+
+// Past returns the past of the tenant that has a name now.
+func (s *State) Past(tenant string) (Past, *api.Problem) {
+	t, problem := s.tenantNamed(tenant)
+	return Past{t, s.history.view(), s.hosts, s.PortMask}, problem
+}
+
+// Of returns up to limit of the latest changes of an address.
+func (p Past) Of(viewer *Token, addr netip.Addr, limit int) (api.History, *api.Problem) {
+	h := api.History{Tenant: p.tenant.name, Address: addr, Records: []api.Record{}}
+	key, inside := p.tenant.Key(addr)
+	if !inside {
+		return h, Refusal(http.StatusUnprocessableEntity, api.CodeAddressUnfit, "tenant %s has no address %s: give one in %s", p.tenant.name, addr, p.tenant.CIDR)
+	}
+	hostWithID := func(id route.HostID) host {
+		return p.hosts[slices.IndexFunc(p.hosts, func(h host) bool { return h.ID == id })]
+	}
+	seq := p.history.next - 1
+	for ; seq >= p.history.first && seq > uint64(p.tenant.Seq); seq-- {
+		if e := p.history.at(seq); e.Key == key {
+			if len(h.Records) == limit {
+				break
+			}
+			h.Records = append(h.Records, e.record(viewer, hostWithID, p.mask))
+		}
+	}
+	if seq > uint64(p.tenant.Seq) {
+		h.After = seq
+	}
+	slices.Reverse(h.Records)
+	return h, nil
+}
+
+// A historyCoder codes the entries of one snapshot. It spells a tenant out only
+// in the first entry about it, as the state may no longer have it.
+type historyCoder struct {
+	*coder
+	live map[route.TenantID]*tenant // when reading
+	seen map[route.TenantID]*tenant
+}
+
+func (c *historyCoder) entry(e *entry) {
+	c.change(&e.Change)
+	number(c.coder, &e.at)
+	text(c.coder, &e.by)
+	text(c.coder, &e.vm)
+	c.bool(&e.byTenant)
+	c.bool(&e.bulk)
+
+	id := tenantOf(e.Change)
+	if id != 0 && c.seen[id] == nil {
+		var t namedTenant
+		if !c.reading {
+			t = namedTenant{e.of.name, e.of.Tenant}
+		}
+		c.namedTenant(&t)
+		c.require(t.CIDR.Addr().Is4())
+		c.seen[id] = cmp.Or(c.live[id], &tenant{name: t.name, Tenant: t.Tenant})
+	}
+	if c.reading {
+		c.require(id != 0 || e.Host != nil)
+		e.of, e.by = c.seen[id], unique.Make(e.by).Value()
+	}
+}

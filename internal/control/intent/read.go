@@ -1,0 +1,200 @@
+package intent
+
+import (
+	"maps"
+	"net/http"
+	"net/netip"
+	"slices"
+
+	"github.com/google/btree"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+// Counts says how much the state holds.
+type Counts struct {
+	Tenants, Hosts, VMs, Markers, Keys int
+	ShareBits                          int
+}
+
+// Counts returns how much the state holds.
+func (s *State) Counts() Counts {
+	return Counts{len(s.tenants), len(s.hostByName), s.vms.Len(), s.markers.Len(), s.receipts.len(), int(s.shareBits)}
+}
+
+// Since is History.Since, for the state as it is now.
+func (s *State) Since(cursor route.Seq, limit int) ([]route.Change, bool) {
+	return History{entries: s.history}.Since(cursor, limit)
+}
+
+// History is the latest changes at one moment. It can be read while the state goes on.
+type History struct {
+	entries queue[entry]
+	lineage route.Lineage
+	halted  bool
+}
+
+// History returns the latest changes. It copies none of them.
+func (s *State) History() History { return History{s.history.view(), s.Lineage(), s.lost.Step() != 0} }
+
+// Lineage returns what identifies the history. Its checkpoint has no proof.
+func (h History) Lineage() route.Lineage { return h.lineage }
+
+// Halted reports whether a rollback has halted the cluster.
+func (h History) Halted() bool { return h.halted }
+
+// Seq returns the seq of the last change.
+func (h History) Seq() route.Seq { return route.Seq(h.entries.next - 1) }
+
+// Since returns up to limit changes after a cursor: none if the history has not
+// passed it. It reports false if the history no longer goes back that far.
+func (h History) Since(cursor route.Seq, limit int) ([]route.Change, bool) {
+	first := uint64(cursor) + 1
+	if first >= h.entries.next {
+		return nil, true
+	}
+	if first < firstForReflectors(&h.entries) {
+		return nil, false
+	}
+	return changes(&h.entries, first, min(first+uint64(limit), h.entries.next)), true
+}
+
+// Tenant returns the tenant with a name.
+func (s *State) Tenant(name string) (api.Tenant, *api.Problem) {
+	t, problem := s.tenantNamed(name)
+	if problem != nil {
+		return api.Tenant{}, problem
+	}
+	return t.document(), nil
+}
+
+// VM returns a running VM.
+func (s *State) VM(tenant, name string) (api.VM, *api.Problem) {
+	t, problem := s.tenantNamed(tenant)
+	if problem != nil {
+		return api.VM{}, problem
+	}
+	v, problem := s.vmAt(t, name, 0)
+	if problem != nil {
+		return api.VM{}, problem
+	}
+	return v.document(t.name, t.Addr(v.Key), s.HostName(v.Host), s.PortMask), nil
+}
+
+// Host returns the host with a name.
+func (s *State) Host(name string) (api.Registration, *api.Problem) {
+	h, problem := s.hostNamed(name)
+	return h.document(), problem
+}
+
+// HostID returns the id of the host with a name, or zero.
+func (s *State) HostID(name string) route.HostID {
+	if i, ok := s.hostByName[name]; ok {
+		return s.hosts[i].ID
+	}
+	return 0
+}
+
+// HostName returns the name of the host that has or had an id, or "".
+func (s *State) HostName(id route.HostID) string {
+	if i, ok := s.hostByID[id]; ok {
+		return s.hosts[i].name
+	}
+	return ""
+}
+
+// TenantByID returns the tenant with an id, and its name: "" if there is none.
+func (s *State) TenantByID(id route.TenantID) (route.Tenant, string) {
+	if t := s.tenantByID[id]; t != nil {
+		return t.Tenant, t.name
+	}
+	return route.Tenant{}, ""
+}
+
+// Tenants returns up to limit tenants whose names come after a given one.
+func (s *State) Tenants(after string, limit int) api.Page[api.Tenant] {
+	return page(s.tenants, after, limit, (*tenant).document)
+}
+
+// Hosts returns up to limit hosts whose names come after a given one.
+func (s *State) Hosts(after string, limit int) api.Page[api.Registration] {
+	return page(s.hostByName, after, limit, func(i int) api.Registration { return s.hosts[i].document() })
+}
+
+// A VMList is a tenant's VMs as they were when it was taken. A long page of it
+// takes milliseconds to make, for which writes need not wait.
+type VMList struct {
+	tenant *tenant // only what never changes is read
+	vms    *btree.BTreeG[vm]
+	hosts  []host
+	mask   route.PortMask
+}
+
+// VMs returns the list of a tenant's VMs.
+func (s *State) VMs(tenant string) (VMList, *api.Problem) {
+	t, problem := s.tenantNamed(tenant)
+	return VMList{t, s.vms.Clone(), s.hosts, s.PortMask}, problem
+}
+
+// Page returns up to limit VMs whose names come after a given one.
+func (l VMList) Page(after string, limit int) api.Page[api.VM] {
+	hostNames := make(map[route.HostID]string, len(l.hosts))
+	for _, h := range l.hosts {
+		hostNames[h.ID] = h.name
+	}
+	p := api.Page[api.VM]{Items: []api.VM{}}
+	t := l.tenant
+	l.vms.AscendGreaterOrEqual(vmNamed(t, after+"\x00"), func(v vm) bool {
+		if v.Key.Tenant() != t.ID {
+			return false
+		}
+		if len(p.Items) == limit {
+			p.Next = p.Items[limit-1].Name
+			return false
+		}
+		p.Items = append(p.Items, v.document(t.name, t.Addr(v.Key), hostNames[v.Host], l.mask))
+		return true
+	})
+	return p
+}
+
+func page[V, T any](byName map[string]V, after string, limit int, document func(V) T) api.Page[T] {
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(byName)), func(name string) bool { return name <= after })
+	slices.Sort(names)
+	p := api.Page[T]{Items: []T{}}
+	if len(names) > limit {
+		names, p.Next = names[:limit], names[limit-1]
+	}
+	for _, name := range names {
+		p.Items = append(p.Items, document(byName[name]))
+	}
+	return p
+}
+
+func (s *State) tenantNamed(name string) (*tenant, *api.Problem) {
+	if t := s.tenants[name]; t != nil {
+		return t, nil
+	}
+	return nil, Refusal(http.StatusNotFound, api.CodeNoTenant, "there is no tenant named %s: check the name, or create the tenant first", name)
+}
+
+func (s *State) hostNamed(name string) (host, *api.Problem) {
+	if i, ok := s.hostByName[name]; ok {
+		return s.hosts[i], nil
+	}
+	return host{}, Refusal(http.StatusNotFound, api.CodeNoHost, "there is no host named %s: check the name, or join or register the host first", name)
+}
+
+func (t *tenant) document() api.Tenant {
+	return api.Tenant{Name: t.name, ID: uint32(t.ID), CIDR: t.CIDR}
+}
+
+func (h host) document() api.Registration {
+	return api.Registration{Name: h.name, ID: uint32(h.ID), Address: h.Addr, Share: int(h.Block)}
+}
+
+func (v vm) document(tenant string, addr netip.Addr, host string, mask route.PortMask) api.VM {
+	port := mask.Flip(v.Port)
+	return api.VM{Tenant: tenant, Name: v.name, Address: addr, Host: host, Seq: uint64(v.Seq), Port: port.Name(), MAC: port.MAC().String()}
+}

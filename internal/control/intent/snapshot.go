@@ -1,0 +1,341 @@
+package intent
+
+import (
+	"cmp"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/google/btree"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+)
+
+// A Snapshot is the state at one seq. It shares its memory with the state,
+// which copies what it later changes, so taking one does not stall writes, and
+// another goroutine can read it at leisure.
+type Snapshot struct {
+	header
+	tenants     []savedTenant
+	hosts       []host
+	vms         *btree.BTreeG[vm]
+	markers     *btree.BTreeG[marker]
+	vacant      []route.VacancyPage
+	unconfirmed *btree.BTreeG[route.Placement]
+	keyring     *Keyring
+	nodeKeys    map[nodeName]Hash
+	receipts    map[route.TenantID]queue[receipt]
+	history     queue[entry]
+	portMask    route.PortMask
+}
+
+type namedTenant struct {
+	name string
+	route.Tenant
+}
+
+type savedTenant struct {
+	namedTenant
+	quota *uint32
+}
+
+// Snapshot returns the state as it is now.
+func (s *State) Snapshot() *Snapshot {
+	snap := &Snapshot{
+		header:      s.header,
+		hosts:       s.hosts,
+		vms:         s.vms.Clone(),
+		markers:     s.markers.Clone(),
+		vacant:      s.vacant.Pages(),
+		unconfirmed: s.unconfirmed.Clone(),
+		keyring:     s.keyring,
+		nodeKeys:    maps.Clone(s.nodeKeys),
+		receipts:    s.receipts.view(),
+		history:     s.history.view(),
+		portMask:    s.PortMask,
+	}
+	for _, t := range s.tenants {
+		snap.tenants = append(snap.tenants, savedTenant{namedTenant{t.name, t.Tenant}, t.quota})
+	}
+	slices.SortFunc(snap.tenants, func(a, b savedTenant) int { return cmp.Compare(a.ID, b.ID) })
+	return snap
+}
+
+// Image returns what a reflector needs of the snapshot.
+func (snap *Snapshot) Image() *wire.Image {
+	image := &wire.Image{
+		Seq:     route.Seq(snap.history.next - 1),
+		Vacant:  snap.vacant,
+		History: changes(&snap.history, firstForReflectors(&snap.history), snap.history.next),
+	}
+	tenants, hosts := map[route.TenantID]route.Tenant{}, map[route.HostID]route.Host{}
+	for _, t := range snap.tenants {
+		image.Tenants, tenants[t.ID] = append(image.Tenants, t.Tenant), t.Tenant
+	}
+	for _, h := range snap.hosts {
+		if !h.removed {
+			image.Hosts, hosts[h.ID] = append(image.Hosts, h.Host), h.Host
+		}
+	}
+	for v := range all(snap.vms) {
+		if atHome(tenants[v.Key.Tenant()], v.Key, hosts[v.Host]) {
+			image.Home = append(image.Home, v.VM)
+		} else {
+			image.Away = append(image.Away, v.VM)
+		}
+	}
+	for m := range all(snap.markers) {
+		image.Away = append(image.Away, route.VM{Placement: route.Placement{Key: m.key, Seq: m.seq}})
+	}
+	image.Unconfirmed = slices.Collect(all(snap.unconfirmed))
+	return image
+}
+
+// WriteTo writes the snapshot for Restore. Equal states give equal bytes.
+func (snap *Snapshot) WriteTo(w io.Writer) (written int64, err error) {
+	const bufferSize = 64 << 10
+	c := writer(2 * bufferSize)
+	flushAbove := func(size int) {
+		if len(c.buf) <= size {
+			return
+		}
+		if err == nil {
+			var n int
+			n, err = w.Write(c.buf)
+			written += int64(n)
+		}
+		c.buf = c.buf[:0]
+	}
+
+	c.header(&snap.header)
+	c.keyring(&snap.keyring)
+	c.nodeKeys(snap.nodeKeys)
+	list(c, &snap.tenants, (*coder).savedTenant)
+	list(c, &snap.hosts, (*coder).namedHost)
+	number(c, new(snap.vms.Len()))
+	for v := range all(snap.vms) {
+		c.vm(&v)
+		flushAbove(bufferSize)
+	}
+	number(c, new(snap.markers.Len()))
+	for m := range all(snap.markers) {
+		c.marker(&m)
+		flushAbove(bufferSize)
+	}
+	list(c, &snap.vacant, (*coder).vacancyPage)
+	number(c, new(snap.unconfirmed.Len()))
+	for p := range all(snap.unconfirmed) {
+		c.placement(&p)
+		flushAbove(bufferSize)
+	}
+	number(c, new(len(snap.receipts)))
+	for _, scope := range slices.Sorted(maps.Keys(snap.receipts)) {
+		receipts := snap.receipts[scope]
+		number(c, &scope)
+		number(c, new(receipts.len()))
+		for i := receipts.first; i < receipts.next; i++ {
+			c.receipt(receipts.at(i))
+			flushAbove(bufferSize)
+		}
+	}
+	number(c, &snap.history.first)
+	number(c, new(snap.history.len()))
+	past := historyCoder{coder: c, seen: map[route.TenantID]*tenant{}}
+	for i := snap.history.first; i < snap.history.next; i++ {
+		past.entry(snap.history.at(i))
+		flushAbove(bufferSize)
+	}
+	flushAbove(0)
+	return written, err
+}
+
+// Restore returns the state that Snapshot.WriteTo wrote.
+func Restore(r io.Reader) (*State, error) {
+	data, err := io.ReadAll(r)
+	if err != nil {
+		return nil, err
+	}
+	c, err := reader(data)
+	if err != nil {
+		return nil, err
+	}
+	s := New()
+	knownHost := func(id route.HostID) bool { return s.HostName(id) != "" }
+
+	c.header(&s.header)
+	c.keyring(&s.keyring)
+	c.nodeKeys(s.nodeKeys)
+	c.each(func() {
+		var t savedTenant
+		c.savedTenant(&t)
+		if c.require(checkCIDR(t.CIDR.String()) == nil) {
+			s.addTenant(t.name, t.Tenant)
+			s.tenants[t.name].quota = t.quota
+		}
+	})
+	c.each(func() {
+		var h host
+		c.namedHost(&h)
+		s.addHost(h)
+	})
+	c.each(func() {
+		var v vm
+		c.vm(&v)
+		if t := s.tenantByID[v.Key.Tenant()]; c.require(t != nil && knownHost(v.Host)) {
+			s.addVM(t, v)
+		}
+	})
+	c.each(func() {
+		var m marker
+		c.marker(&m)
+		if t := s.tenantByID[m.key.Tenant()]; c.require(t != nil) {
+			s.addMarker(t, m)
+		}
+	})
+	var vacant []route.VacancyPage
+	list(c, &vacant, func(c *coder, p *route.VacancyPage) {
+		c.vacancyPage(p)
+		c.require(s.tenantByID[p.Tenant()] != nil)
+	})
+	s.vacant = route.NewVacancies(vacant)
+	c.each(func() {
+		var p route.Placement
+		c.placement(&p)
+		if c.require(s.tenantByID[p.Key.Tenant()] != nil && knownHost(p.Host)) {
+			s.unconfirmed.ReplaceOrInsert(p)
+		}
+	})
+	c.each(func() {
+		var scope route.TenantID
+		number(c, &scope)
+		c.each(func() {
+			var r receipt
+			c.receipt(&r)
+			if c.require(r.host == 0 || knownHost(r.host)) {
+				s.receipts.add(scope, r)
+			}
+		})
+	})
+	number(c, &s.history.first)
+	c.require(s.history.first != 0 && s.history.first <= uint64(route.MaxSeq))
+	s.history.next = s.history.first
+	past := historyCoder{coder: c, live: s.tenantByID, seen: map[route.TenantID]*tenant{}}
+	c.each(func() {
+		var e entry
+		past.entry(&e)
+		s.remember(e)
+	})
+	if err := c.end(); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+func all[T any](tree *btree.BTreeG[T]) func(yield func(T) bool) {
+	return func(yield func(T) bool) { tree.Ascend(yield) }
+}
+
+func (c *coder) header(h *header) {
+	number(c, &h.now)
+	number(c, &h.shareBits)
+	c.tenantIDs(&h.tenantIDs)
+	c.hostIDs(&h.hostIDs)
+	list(c, (*[]route.Branch)(&h.branches), (*coder).branch)
+	list(c, (*[]uint32)(&h.sums), number)
+	c.checkpoint(&h.lost)
+	number(c, &h.lastKey)
+	number(c, &h.revision)
+	number(c, &h.beatCount)
+	number(c, &h.forgotAt)
+	list(c, &h.beats, func(c *coder, p *Progress) {
+		number(c, &p.Seq)
+		number(c, &p.Key)
+	})
+	number(c, &h.edits)
+	number(c, &h.vmsPerHost)
+	c.require(checkHostLimit(h.vmsPerHost) == nil)
+}
+
+func (c *coder) savedTenant(t *savedTenant) {
+	c.namedTenant(&t.namedTenant)
+	optional(c, &t.quota, number)
+}
+
+func (c *coder) namedTenant(t *namedTenant) {
+	text(c, &t.name)
+	c.tenant(&t.Tenant)
+}
+
+func (c *coder) tenant(t *route.Tenant) {
+	number(c, &t.ID)
+	number(c, &t.Seq)
+	c.address(&t.CIDR)
+	number(c, &t.ShareBits)
+}
+
+func (c *coder) namedHost(h *host) {
+	text(c, &h.name)
+	c.host(&h.Host)
+	c.bool(&h.removed)
+}
+
+func (c *coder) host(h *route.Host) {
+	number(c, &h.ID)
+	number(c, &h.Seq)
+	c.address(&h.Addr)
+	number(c, &h.Block)
+}
+
+func (c *coder) vm(v *vm) {
+	text(c, &v.name)
+	number(c, &v.Key)
+	number(c, &v.Seq)
+	number(c, &v.Host)
+	number(c, &v.Port)
+}
+
+func (c *coder) placement(p *route.Placement) {
+	number(c, &p.Key)
+	number(c, &p.Seq)
+	number(c, &p.Host)
+}
+
+func (c *coder) marker(m *marker) {
+	number(c, &m.key)
+	number(c, &m.seq)
+}
+
+func (c *coder) vacancyPage(p *route.VacancyPage) {
+	number(c, &p.Number)
+	for i := range p.Bits {
+		number(c, &p.Bits[i])
+	}
+}
+
+func (c *coder) receipt(r *receipt) {
+	number(c, &r.key)
+	number(c, &r.request)
+	number(c, &r.number)
+	optional(c, &r.refusal, (*coder).problem)
+	optional(c, &r.token, (*coder).token)
+	number(c, &r.seq)
+	number(c, &r.port)
+	c.ipv4(&r.addr)
+	number(c, &r.tenant)
+	number(c, &r.host)
+	number(c, &r.bits)
+	c.bool(&r.fed)
+	c.bool(&r.ofBatch)
+}
+
+// change leaves out the seq, which is the change's place in the history.
+func (c *coder) change(change *route.Change) {
+	number(c, &change.Key)
+	number(c, &change.From)
+	number(c, &change.To)
+	number(c, &change.Port)
+	number(c, &change.Effect)
+	optional(c, &change.Tenant, (*coder).tenant)
+	optional(c, &change.Host, (*coder).host)
+}

@@ -1,0 +1,142 @@
+package intent
+
+import (
+	"cmp"
+	"net/http"
+	"net/netip"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+// This file starts, moves and stops VMs, and decides what each change does to
+// the hosts' tables. The rule that it keeps: a running VM has an exception
+// exactly when it is not at home.
+
+func (s *State) start(t *tenant, op Op) (receipt, *api.Problem) {
+	if _, exists := s.findVM(t, op.VM); exists {
+		return receipt{}, conflict(api.CodeExists, "tenant %s already runs a VM named %s: use another name, or move or stop that one", t.name, op.VM)
+	}
+	to, problem := s.hostNamed(op.Host)
+	if problem != nil {
+		return receipt{}, problem
+	}
+	key, problem := s.address(t, to, op.Address)
+	if problem != nil {
+		return receipt{}, problem
+	}
+	if problem := cmp.Or(t.checkQuota(), s.checkRoom(to)); problem != nil {
+		return receipt{}, problem
+	}
+	if op.callsDown(to) {
+		return receipt{}, hostDown(to)
+	}
+
+	change := route.Change{Key: key, To: to.ID, Port: route.Port(s.nextSeq())}
+	change.Effect = s.arrival(t, key, to, s.removeMarker(t, key) || s.vacant.Has(key))
+	s.vacant.Remove(key)
+	s.addVM(t, vm{op.VM, route.VM{Placement: route.Placement{Key: key, Seq: s.nextSeq(), Host: to.ID}, Port: change.Port}})
+	return s.record(t, op.VM, change, to), nil
+}
+
+func (op Op) callsDown(h host) bool { return op.HostDown && cmp.Or(op.DownID, h.ID) == h.ID }
+
+func (s *State) move(t *tenant, op Op) (receipt, *api.Problem) {
+	v, problem := s.vmAt(t, op.VM, op.IfMatch)
+	if problem != nil {
+		return receipt{}, problem
+	}
+	to, problem := s.hostNamed(op.Host)
+	if problem != nil {
+		return receipt{}, problem
+	}
+	if problem := s.checkRoom(to); problem != nil && to.ID != v.Host {
+		return receipt{}, problem
+	}
+	if op.callsDown(to) {
+		return receipt{}, hostDown(to)
+	}
+
+	from := s.hostWithID(v.Host)
+	change := route.Change{Key: v.Key, From: from.ID, To: to.ID, Port: v.Port}
+	change.Effect = s.arrival(t, v.Key, to, !atHome(t.Tenant, v.Key, from.Host))
+	v.Seq, v.Host = s.nextSeq(), to.ID
+	s.vms.ReplaceOrInsert(v)
+	s.vmsOnHost[from.ID]--
+	s.vmsOnHost[to.ID]++
+	return s.record(t, v.name, change, to), nil
+}
+
+func (s *State) stop(t *tenant, op Op) (receipt, *api.Problem) {
+	v, problem := s.vmAt(t, op.VM, op.IfMatch)
+	if problem != nil {
+		return receipt{}, problem
+	}
+
+	from := s.hostWithID(v.Host)
+	change := route.Change{Key: v.Key, From: from.ID, Port: v.Port, Effect: route.StopAtHome}
+	s.removeVM(t, v)
+	if !atHome(t.Tenant, v.Key, from.Host) {
+		// Deleting the exception would uncover the block, which is an older location.
+		change.Effect = route.SetMarker
+		s.addMarker(t, marker{key: v.Key, seq: s.nextSeq()})
+	}
+	return s.record(t, v.name, change, from), nil
+}
+
+// arrival returns the effect of a VM's coming to a host. The key is hidden if
+// tables have an exception, a marker or a vacancy for it.
+func (s *State) arrival(t *tenant, key route.Key, to host, hidden bool) route.Effect {
+	switch {
+	case !atHome(t.Tenant, key, to.Host):
+		return route.SetException
+	case hidden || s.unconfirmed.Has(route.Placement{Key: key}):
+		return route.Remove
+	default:
+		return route.NoEffect
+	}
+}
+
+// record emits a VM's change, and returns the receipt for it.
+func (s *State) record(t *tenant, name string, change route.Change, h host) receipt {
+	change.Seq = s.nextSeq()
+	s.noteUnconfirmed(change)
+	s.emitVM(change, name)
+	return receipt{seq: s.Seq(), port: change.Port, addr: t.Addr(change.Key).As4(), host: h.ID, fed: change.Fed()}
+}
+
+// address returns the key for a new VM: the chosen address, or else a free one.
+func (s *State) address(t *tenant, h host, chosen string) (route.Key, *api.Problem) {
+	if chosen == "" {
+		offset, ok := s.allocate(t, h)
+		if !ok {
+			return 0, conflict(api.CodeFull, "all %d addresses of tenant %s (%s) are in use: stop a VM, or use a tenant with a larger CIDR", t.vms, t.name, t.CIDR)
+		}
+		return route.KeyOf(t.ID, offset), nil
+	}
+	key, inside := t.Key(netip.MustParseAddr(chosen))
+	switch last := t.Size() - 1; {
+	case !inside || key.Offset() == 0 || key.Offset() == last:
+		return 0, Refusal(http.StatusUnprocessableEntity, api.CodeAddressUnfit, "tenant %s (%s) cannot use %s: choose an address from %s to %s, or leave it out",
+			t.name, t.CIDR, chosen, t.Addr(route.KeyOf(t.ID, 1)), t.Addr(route.KeyOf(t.ID, last-1)))
+	case t.running.has(key.Offset()):
+		return 0, conflict(api.CodeAddressTaken, "another VM of tenant %s has %s: choose a different address, or leave it out", t.name, chosen)
+	}
+	return key, nil
+}
+
+// vmAt returns a running VM, provided that its seq is ifMatch or that is zero.
+func (s *State) vmAt(t *tenant, name string, ifMatch uint64) (vm, *api.Problem) {
+	v, ok := s.findVM(t, name)
+	switch {
+	case !ok:
+		return v, Refusal(http.StatusNotFound, api.CodeNoVM, "tenant %s runs no VM named %s: check the name against the tenant's list of VMs", t.name, name)
+	case ifMatch != 0 && ifMatch != uint64(v.Seq):
+		return v, Refusal(http.StatusPreconditionFailed, api.CodeSeqMismatch, "VM %s is at seq %d, not %d: read it again before you change it", name, v.Seq, ifMatch)
+	}
+	return v, nil
+}
+
+func hostDown(h host) *api.Problem {
+	return conflict(api.CodeHostDown, "host %s is down or headless: choose a host that is up, or wait for this one", h.name)
+}

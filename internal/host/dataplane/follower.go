@@ -1,0 +1,282 @@
+package dataplane
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/host/fib"
+	"github.com/kestrel-mobile/perch/internal/host/kernel"
+	"github.com/kestrel-mobile/perch/internal/host/mirror"
+	"github.com/kestrel-mobile/perch/internal/host/speaker"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+const (
+	// rest is the least time between two readings of the kernel, so that one that
+	// keeps refusing, or a program that keeps undoing our work, does not take a core.
+	rest = 250 * time.Millisecond
+	// glanceEvery is for a change to the filter, the rules or a setting that the watch has missed.
+	glanceEvery = 5 * time.Minute
+	// auditEvery is for drift that nobody has thought of. Changes wait while all routes
+	// are read, and wait=converged waits for the slowest of thousands of hosts.
+	auditEvery = 24 * time.Hour
+)
+
+// A forwarder is a kernel; see package kernel.
+type forwarder interface {
+	Setup() (changed bool, err error)
+	Read() (*mirror.State, error)
+	Apply([]mirror.Step) (refused map[route.Port]error, err error)
+	Shut(route.Port) error
+	Events() <-chan kernel.Event
+	Close() error
+}
+
+// A follower keeps a kernel up with the table. It takes the agent's lock to plan
+// and to report, and never while it waits for the kernel. Whatever changes
+// during one round is done together in the next.
+type follower struct {
+	kernel   forwarder
+	agent    Agent
+	log      *slog.Logger
+	caughtUp *atomic.Bool // set once the first plan is done
+
+	wake, stop chan struct{}
+	running    sync.WaitGroup
+
+	// The rest belongs to run.
+	mirror  *mirror.Mirror
+	started bool                  // the table has caught up, so the kernel may be changed
+	known   bool                  // the mirror is what the kernel has; if not, nothing is planned or claimed
+	readAt  time.Time             // when the last reading or repair ended
+	exposed bool                  // the last reading said so; see mirror.State
+	setting error                 // the setting of the host's that the last repair found in the way
+	refused map[route.Port]string // what the log has said of ports that are still there
+
+	mu    sync.Mutex
+	state status
+}
+
+type status struct {
+	trouble                  string // why the kernel is behind the table, if it is
+	tenants, routes, unwired int
+	steps, repairs, errors   int
+
+	open []route.TenantID // the tenants whose packets the kernel forwards; never changed in place
+}
+
+func follow(k forwarder, agent Agent, log *slog.Logger, caughtUp *atomic.Bool) *follower {
+	f := &follower{kernel: k, agent: agent, log: log, caughtUp: caughtUp, wake: make(chan struct{}, 1), stop: make(chan struct{})}
+	f.refused = map[route.Port]string{}
+	f.state.trouble = "it is bringing the kernel up to its table"
+	agent.Locked(func(table *fib.Table, s *speaker.Speaker, _ time.Duration) {
+		s.Defer()
+		f.mirror = mirror.New(table)
+	})
+	f.running.Go(f.run)
+	return f
+}
+
+func (f *follower) Follow() {
+	select {
+	case f.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (f *follower) Unready() string { return f.status().trouble }
+
+func (f *follower) hasTenant(id route.TenantID) bool { return slices.Contains(f.status().open, id) }
+
+func (f *follower) Close() error {
+	close(f.stop)
+	f.running.Wait()
+	return f.kernel.Close()
+}
+
+func (f *follower) status() status {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.state
+}
+
+func (f *follower) record(change func(*status)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	change(&f.state)
+}
+
+func (f *follower) run() {
+	for events, glances, audits := f.kernel.Events(), time.Tick(glanceEvery), time.Tick(auditEvery); ; {
+		var rested <-chan time.Time
+		if f.fail(f.round()); !f.known {
+			rested = time.After(rest - time.Since(f.readAt))
+		}
+		select {
+		case e := <-events:
+			f.note(e)
+		case <-glances:
+			if f.started {
+				f.fail(f.repair())
+			}
+		case <-audits:
+			f.known = false
+		case <-f.wake:
+		case <-rested:
+		case <-f.stop:
+			return
+		}
+		for len(events) > 0 {
+			f.note(<-events)
+		}
+	}
+}
+
+// prepare reads the kernel while the table catches up. One that knows no other host
+// has no filter, as after a boot or "nft flush ruleset", and is set up at once, and so is
+// one whose filter or tables have been tampered with.
+func (f *follower) prepare() error {
+	if f.known {
+		return nil
+	}
+	err := f.read()
+	if f.readAt = time.Now(); err != nil || f.mirror.HasPeers() && !f.exposed {
+		return err
+	}
+	return f.repair()
+}
+
+func (f *follower) note(e kernel.Event) {
+	if !e.Drift {
+		f.mirror.SetPort(e.Port, e.Present)
+		delete(f.refused, e.Port)
+		if e.Present {
+			if err := f.kernel.Shut(e.Port); err != nil { // which holds up no other port
+				f.log.Warn(kernel.Ungated, "port", e.Port.Name(), "error", err)
+			}
+		}
+		return
+	}
+	f.known = false
+	f.log.Warn("something else may have changed Perch's routes, rules or devices, so they are being compared and put right")
+	f.record(func(s *status) { s.repairs++ })
+}
+
+// round makes sure of what the kernel has, and gives it what it lacks.
+func (f *follower) round() error {
+	first := !f.started
+	if first {
+		f.agent.Locked(func(_ *fib.Table, s *speaker.Speaker, _ time.Duration) { f.started = s.Ready() })
+	}
+	switch {
+	case !f.known && time.Since(f.readAt) < rest:
+		return nil
+	case !f.started:
+		return f.prepare()
+	case first || !f.known:
+		if err := f.repair(); err != nil {
+			return err
+		}
+	}
+	return f.apply()
+}
+
+func (f *follower) repair() error {
+	defer func() { f.readAt = time.Now() }()
+	changed, err := f.kernel.Setup()
+	if f.setting = nil; errors.Is(err, kernel.ErrSetting) { // some packets may still pass, so the kernel must keep up
+		f.setting, err = err, nil
+	}
+	f.agent.Locked(func(_ *fib.Table, s *speaker.Speaker, _ time.Duration) { s.SetUnfit(f.setting != nil) })
+	if err != nil || f.known && !changed {
+		return err
+	}
+	return f.read()
+}
+
+func (f *follower) read() error {
+	state, err := f.kernel.Read()
+	if err != nil {
+		return err
+	}
+	var now time.Duration
+	var up, headless, started route.HostSet
+	if !f.caughtUp.Load() {
+		up, headless = state.Believed() // or a restart that gets no verdict at once would drop every route
+		started = state.Started()
+	}
+	f.agent.Locked(func(table *fib.Table, s *speaker.Speaker, at time.Duration) {
+		s.Assume(up, headless)
+		table.AssumeStarted(started)
+		now = at
+	})
+	f.mirror.Adopt(state, now)
+	f.known, f.exposed = true, state.Exposed
+	return nil
+}
+
+func (f *follower) apply() error {
+	var steps []mirror.Step
+	var checkpoint speaker.Checkpoint
+	var planned time.Duration
+	f.agent.Locked(func(_ *fib.Table, s *speaker.Speaker, now time.Duration) {
+		steps, checkpoint, planned = f.mirror.Plan(now), s.Checkpoint(), now
+	})
+	began := time.Now()
+	if len(steps) > 0 {
+		refused, err := f.kernel.Apply(steps)
+		if err != nil {
+			return err
+		}
+		f.log.Debug("changed the kernel", "steps", len(steps), "last", steps[len(steps)-1], "took", time.Since(began))
+		f.noteRefused(refused, planned+time.Since(began))
+	}
+	if f.mirror.Unfinished() {
+		f.Follow()
+	}
+	if f.setting != nil {
+		return f.setting
+	}
+	if !f.caughtUp.Swap(true) {
+		f.log.Info("the kernel has the table", "steps", len(steps), "took", time.Since(began))
+	}
+	wired := f.mirror.Wired()
+	f.agent.Locked(func(_ *fib.Table, s *speaker.Speaker, _ time.Duration) {
+		s.Applied(checkpoint, func(port route.Port) bool { return wired[port] })
+	})
+	f.record(func(s *status) {
+		s.trouble, s.steps = "", s.steps+len(steps)
+		s.tenants, s.routes, s.unwired = f.mirror.Size()
+		s.open = f.mirror.OpenTenants()
+	})
+	return nil
+}
+
+// noteRefused logs a port that is refused again and again only once.
+func (f *follower) noteRefused(refused map[route.Port]error, now time.Duration) {
+	for port, err := range refused {
+		if f.mirror.Refused(port, now); f.refused[port] != err.Error() {
+			f.refused[port] = err.Error()
+			f.log.Error("cannot wire a port, so its VM is not announced; trying again every second", "port", port.Name(), "error", err)
+		}
+	}
+	f.record(func(s *status) { s.errors += len(refused) })
+}
+
+// fail takes the outcome of work on the kernel. After an error nothing is claimed
+// until a plan has gone through, so a host that stays behind is soon called down.
+func (f *follower) fail(err error) {
+	if err == nil {
+		return
+	}
+	f.known = false
+	trouble := "the kernel refuses: " + err.Error()
+	if f.status().trouble != trouble {
+		f.log.Error("the kernel is behind the table; trying again", "error", err)
+	}
+	f.record(func(s *status) { s.trouble, s.errors = trouble, s.errors+1 })
+}

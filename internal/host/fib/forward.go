@@ -1,0 +1,102 @@
+package fib
+
+import (
+	"net/netip"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/probe"
+)
+
+// Decision is what a host does with a packet.
+type Decision struct {
+	Result probe.Result
+	Tenant route.TenantID // if delivered, that of the VM
+	Seq    route.Seq      // of the route, zero for a block; if delivered, of the placement
+	Next   route.HostID   // if forwarded
+	Addr   netip.AddrPort // of Next
+}
+
+// Forward decides for a packet that begins at this host.
+func (t *Table) Forward(id route.TenantID, dst netip.Addr) Decision {
+	return t.forward(id, dst, t.given.forAll)
+}
+
+func (t *Table) forward(id route.TenantID, dst netip.Addr, withGiven bool) Decision {
+	tenant, known := t.tenant(id, withGiven)
+	k, inside := tenant.Key(dst)
+	if !known || !inside {
+		return Decision{Result: probe.NoRoute}
+	}
+	if vm, ok := t.resident(k, withGiven); ok {
+		return Decision{Result: probe.Delivered, Tenant: k.Tenant(), Seq: vm.placed}
+	}
+
+	r := t.lookup(tenant, k)
+	addr, present := t.fleet.addr(r.Host)
+	switch {
+	case r.State != route.Announced:
+		return Decision{Result: probe.NoRoute, Seq: r.Seq}
+	case r.Host == t.self:
+		return Decision{Result: probe.NoSuchVM, Seq: r.Seq}
+	case !present || !t.reachable(r.Host):
+		return Decision{Result: probe.NoRoute, Seq: r.Seq}
+	}
+	return Decision{Result: probe.Forwarded, Seq: r.Seq, Next: r.Host, Addr: addr}
+}
+
+// lookup returns the most specific route. An exception, a marker or a vacancy hides the
+// block even while it drops packets, since the block is an older location.
+func (t *Table) lookup(tenant route.Tenant, k route.Key) route.Route {
+	block := route.Route{Key: k, Host: t.fleet.owner(tenant.Share(k))}
+	r, ok := t.ahead[k]
+	if !ok {
+		r, ok = t.routes.Get(k)
+	}
+	if r.Pending() {
+		if used, ok := t.previous[k]; ok {
+			return used.Route
+		} else if r.State == route.Marker {
+			return route.Route{Key: k, State: route.Marker} // the block's route, which cannot be used yet
+		}
+	}
+	if r.State == route.Vacant {
+		r.Seq = 0 // as it will be when the cursor has passed it
+	}
+	if !ok || r.State == route.Removed || r.State == route.Announced && r.Host == block.Host {
+		return block
+	}
+	return r
+}
+
+// Receive decides for a packet from another host. If the VM has moved on, the
+// packet is relayed: at most once, and never back to where it began, so it
+// cannot visit a host twice whatever the tables say.
+func (t *Table) Receive(id route.TenantID, dst netip.Addr, from route.HostID, relayed bool) Decision {
+	d := t.forward(id, dst, true)
+	if d.Result == probe.Forwarded && (relayed || d.Next == from) {
+		return Decision{Result: probe.NoSuchVM, Seq: d.Seq}
+	}
+	return d
+}
+
+// HostAt returns the host of the fleet, or else the guest, that sends from an address.
+func (t *Table) HostAt(addr netip.AddrPort) (route.HostID, bool) {
+	h, ok := t.fleet.at(addr)
+	if !ok {
+		h, ok = t.guests[addr]
+	}
+	return h, ok
+}
+
+// MayBeLockedOut reports whether a host from before a restore or an override has not been up since. Its packets
+// may be those of a host that joined at its address in the lost history, and are not to be taken.
+func (t *Table) MayBeLockedOut(h route.HostID) bool {
+	if t.cursor.Epoch() == 0 || t.hasStarted(h) || t.started.Len() == 0 {
+		return false
+	}
+	addr, present := t.fleet.addr(h)
+	return present && t.fleet.joined[h].Epoch() < t.cursor.Epoch() && !t.heardUp(route.Host{ID: h, Addr: addr})
+}
+
+// AddrOf returns where a host of the fleet takes packets.
+func (t *Table) AddrOf(h route.HostID) (netip.AddrPort, bool) { return t.fleet.addr(h) }

@@ -1,0 +1,124 @@
+package kernel
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-mobile/perch/internal/host/mirror"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+// crowd makes ports with no VMs behind them, and returns a step for each.
+func (h *host) crowd(ports int) (steps []mirror.Step) {
+	var script strings.Builder
+	for i := range ports {
+		h.lastPort++
+		fmt.Fprintf(&script, "tuntap add %[1]s mode tap\nlink set %[1]s up\n", h.lastPort.Name())
+		w := mirror.Wiring{Port: h.lastPort, Tenant: blue, Addr: netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)})}
+		steps = append(steps, mirror.Step{Op: mirror.Wire, Wiring: w})
+	}
+	h.sh("ip -batch - <<END\n%sEND", &script)
+	return steps
+}
+
+// Each move lists the rules of all ports twice.
+func TestTheLocalRuleIsMovedOnceForManyPorts(t *testing.T) {
+	h := newSite(t, 1).hosts[0]
+	const missing route.Port = 999
+	steps := append([]mirror.Step{{Op: mirror.Wire, Wiring: mirror.Wiring{Port: missing, Tenant: red, Addr: ip("10.0.0.1")}}}, h.crowd(10)...)
+	var notices *socket
+	must(t, h.Do(func() (err error) {
+		notices, err = subscribe(unix.NETLINK_ROUTE, 0, unix.RTNLGRP_IPV4_RULE)
+		return err
+	}))
+	defer notices.Close()
+
+	if refused, err := h.kernel.Apply(steps); err != nil || len(refused) != 1 || refused[missing] == nil {
+		t.Fatalf("%v, and refused %v", err, refused)
+	}
+	moves := 0
+	must(t, notices.call(func(fd int) error {
+		return notices.drain(fd, func(m syscall.NetlinkMessage) {
+			if m.Header.Type == unix.RTM_DELRULE {
+				moves++
+			}
+		})
+	}))
+	if again, err := h.kernel.putLocalRuleLast(); moves != 1 || again || err != nil {
+		t.Errorf("the rule was moved %d times; it had to be moved again: %v, %v", moves, again, err)
+	}
+	wirings := h.read().Wirings
+	for _, s := range steps[1:] {
+		if !wirings[s.Wiring] {
+			t.Errorf("not whole: %v", s)
+		}
+	}
+}
+
+// BenchmarkCrowd wires and unwires as many ports as a host may have. Run it with -benchtime 1x.
+func BenchmarkCrowd(b *testing.B) {
+	for b.Loop() {
+		h := newSite(b, 1).hosts[0]
+		steps := h.crowd(1000)
+		timed(b, "ms/wire", 1, func(int) {
+			for plan := range slices.Chunk(steps, 32) {
+				h.apply(plan...)
+			}
+		})
+		timed(b, "ms/read", 1, func(int) { h.read() })
+		for i := range steps {
+			steps[i].Op = mirror.Unwire
+		}
+		timed(b, "ms/unwire", 1, func(int) { h.apply(steps...) })
+	}
+}
+
+func TestAVacancyHidesItsBlockAndNoException(t *testing.T) {
+	s := newSite(t, 2)
+	h, other := s.hosts[0], s.hosts[1]
+	at := func(layer mirror.Layer, prefix string, via netip.Addr) mirror.Route {
+		return mirror.Route{Tenant: blue, Layer: layer, Prefix: netip.MustParsePrefix(prefix), Via: via}
+	}
+	client, server := h.start(blue, "10.0.0.1"), other.start(blue, "10.0.0.17")
+	exception := at(mirror.Exception, "10.0.0.17/32", other.addr)
+	run, one := at(mirror.Vacancy, "10.0.0.16/28", netip.Addr{}), at(mirror.Vacancy, "10.0.0.17/32", netip.Addr{})
+	for _, c := range []struct {
+		op     mirror.Op
+		route  mirror.Route
+		passes bool
+	}{
+		{mirror.SetRoute, at(mirror.Block, "10.0.0.16/28", other.addr), true},
+		{mirror.SetRoute, run, true},
+		{mirror.SetRoute, one, true},
+		{mirror.DeleteRoute, exception, false},
+		{mirror.DeleteRoute, one, false},
+		{mirror.DeleteRoute, run, true},
+	} {
+		step := mirror.Step{Op: c.op, Route: c.route}
+		h.apply(step)
+		got := h.sh("ip route get %v from %v iif %s mark %d 2>&1 || true", server.Addr, client.Addr, client.Port.Name(), beganHere)
+		if strings.Contains(got, Tunnel) != c.passes || h.read().Routes[c.route] != (c.op == mirror.SetRoute) {
+			t.Errorf("after %v: %s", step, got)
+		}
+	}
+}
+
+// BenchmarkScatteredVacancies is a tenant that has left every other one of 1,200,000 addresses vacant. Run it with -benchtime 1x.
+func BenchmarkScatteredVacancies(b *testing.B) {
+	var steps []mirror.Step
+	for i := 0; i < 1_200_000; i += 2 {
+		prefix := netip.PrefixFrom(netip.AddrFrom4([4]byte{10, byte(i >> 16), byte(i >> 8), byte(i)}), 32)
+		steps = append(steps, mirror.Step{Op: mirror.SetRoute, Route: mirror.Route{Tenant: blue, Layer: mirror.Vacancy, Prefix: prefix}})
+	}
+	for b.Loop() {
+		h := newSite(b, 1).hosts[0]
+		timed(b, "ms/load", 1, func(int) { h.apply(steps...) })
+		timed(b, "ms/read", 1, func(int) { h.read() })
+	}
+}

@@ -1,0 +1,144 @@
+package kernel
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-mobile/perch/harness/knownbug"
+)
+
+// ownRules lists a host's rules, less ours.
+func (h *host) ownRules() string { return h.sh("ip -d rule | grep -v 'proto 112'") }
+
+func TestAHostsOwnRulesKeepTheirOrder(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 1).hosts[0]
+	h.sh(`ip route add default via %v table 7
+		ip rule add from %v table 7 protocol static; ip rule add to %[2]v table 7 protocol static; ip rule add table 7
+		ip rule add not fwmark 5/7 table 8 protocol static; ip rule add table main suppress_prefixlength 0
+		ip rule add iif absent uidrange 5-9 ipproto tcp dport 80-90 prohibit; ip rule add to 198.51.100.1 goto 500`, router, h.addr)
+	before := h.ownRules()
+	for _, addr := range []string{"10.0.0.1", "10.0.0.2"} {
+		h.start(blue, addr)
+		if after := h.ownRules(); after != before {
+			t.Errorf("before:\n%s\nafter:\n%s", before, after)
+		}
+	}
+	conn := h.ordinarySocket(9)
+	_, err := h.underlay.ordinarySocket(0).WriteToUDPAddrPort(secret, netip.AddrPortFrom(h.addr, 9))
+	if err != nil || !receives(conn, 5*time.Second) {
+		t.Errorf("the host is not reached at its own address: %v", err)
+	}
+	if h.setup() {
+		t.Error("there was more to put right")
+	}
+	must(t, h.Do(Remove))
+	if after := h.sh("ip -d rule"); after != before {
+		t.Errorf("before:\n%s\nafter Remove:\n%s", before, after)
+	}
+}
+
+// An agent may die after any step of a move, and the host may add or delete a rule between any two.
+func TestAMoveOfRulesThatIsDisturbedEndsInOrder(t *testing.T) {
+	t.Parallel()
+	for _, meanwhile := range []string{"0 copies", "1 copies", "2 copies", "3 copies", "add table 9", "del table 8"} {
+		t.Run(meanwhile, func(t *testing.T) {
+			h := newSite(t, 1).hosts[0]
+			h.sh("ip rule add from 198.51.100.1 table 7; ip rule add from 198.51.100.2 table 8")
+			want := h.ownRules()
+			must(t, h.kernel.routing.do(portSkip("perch-000000009").add()))
+			rules, err := h.kernel.routing.rules()
+			must(t, err)
+			before, behind := othersRules(rules, 0)
+			if strings.HasSuffix(meanwhile, "copies") {
+				for _, l := range before[:meanwhile[0]-'0'] {
+					must(t, h.kernel.routing.do(l.addCopy()))
+				}
+				h.setup()
+			} else {
+				h.sh("ip rule %s", meanwhile)
+				want = h.ownRules()
+				must(t, h.kernel.moveLast(before, behind))
+			}
+			if again, err := h.kernel.putLocalRuleLast(); again || err != nil || h.ownRules() != want {
+				t.Errorf("moved again: %v, %v; want:\n%s\ngot:\n%s", again, err, want, h.ownRules())
+			}
+		})
+	}
+}
+
+func TestNoEarlyRuleOfTheHostsKeepsAVMFromItsGateway(t *testing.T) {
+	t.Parallel()
+	for _, priority := range []string{"", "priority 1", "priority 50", "priority 99"} {
+		for _, first := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s, before the agent: %v", priority, first), func(t *testing.T) {
+				t.Parallel()
+				h := newSite(t, 0).newHost(1)
+				if h.open(); !first {
+					h.setup()
+				}
+				h.sh("ip route add default via %v table 7; ip rule add %s from 10.0.0.0/8 table 7", router, priority)
+				if priority == "" && first { // Linux has given it 32765
+					h.sh("ip rule add priority 0 from 10.0.0.0/8 table 7")
+				}
+				h.setup()
+				if a, b := h.start(blue, "10.0.0.1"), h.start(blue, "10.0.0.2"); !a.reaches(b) {
+					t.Errorf("the guest has %swith these rules:\n%s", a.sh("ip neigh"), h.sh("ip rule"))
+				}
+			})
+		}
+	}
+}
+
+// Without our rules Linux gives these the priorities 32765 and 32764.
+func TestTheLaterOfTwoRulesWithNoPriorityComesFirst(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 1).hosts[0]
+	h.sh("ip rule add table 7; ip rule add table 8")
+	knownbug.Expect(t, knownbug.Bug{ID: "337", Failure: "in the order of adding"}, func() error {
+		if rules := h.ownRules(); strings.Index(rules, "lookup 7") < strings.Index(rules, "lookup 8") {
+			return errors.New("two rules with no priority are tried in the order of adding")
+		}
+		return nil
+	})
+}
+
+func TestWiringAPortLeavesAHostsOwnRulesAlone(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 1).hosts[0]
+	h.sh("ip rule add from 198.51.100.1 table 7")
+	var ear *socket
+	must(t, h.Do(func() (err error) { ear, err = subscribe(unix.NETLINK_ROUTE, 0, unix.RTNLGRP_IPV4_RULE); return err }))
+	defer ear.Close()
+	h.start(blue, "10.0.0.1")
+	knownbug.Expect(t, knownbug.Bug{ID: "422", Failure: "deleted the host's own"}, func() (deleted error) {
+		must(t, ear.call(func(fd int) error {
+			return ear.drain(fd, func(m syscall.NetlinkMessage) {
+				if l := parseRule(m.Data); m.Header.Type == unix.RTM_DELRULE && l.table == 7 {
+					deleted = fmt.Errorf("the agent deleted the host's own %v, once it had added a copy", l)
+				}
+			})
+		}))
+		return deleted
+	})
+}
+
+func TestARuleThatCannotBeMovedIsNamedAndKept(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 1).hosts[0]
+	h.sh("ip rule add goto 32766")
+	must(t, h.kernel.routing.do(portSkip("perch-000000009").add()))
+	before := h.sh("ip rule")
+	_, err := h.kernel.putLocalRuleLast()
+	mustContain(t, fmt.Sprint(err), "from all goto")
+	if after := h.sh("ip rule"); after != before {
+		t.Errorf("before:\n%s\nafter:\n%s", before, after)
+	}
+}

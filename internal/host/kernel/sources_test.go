@@ -1,0 +1,63 @@
+package kernel
+
+import (
+	"maps"
+	"net/netip"
+	"testing"
+
+	"github.com/kestrel-mobile/perch/internal/host/mirror"
+)
+
+func TestAHostThatIsCutOffSendsOnlyForItsOwnVMs(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	a, b, c := s.hosts[0], s.hosts[1], s.hosts[2]
+	home, stopped, guest, gone := a.start(blue, "10.0.0.17"), a.start(blue, "10.0.0.18"), a.start(blue, "10.0.5.1"), a.start(blue, "10.0.5.2")
+	namesake, elsewhere := a.start(red, "10.0.0.17"), c.start(blue, "10.0.0.18")
+	a.point(blue, stopped.Addr, nil)
+	near, far, redNear := b.start(blue, "10.0.1.1"), c.start(blue, "10.0.1.2"), b.start(red, "10.0.1.1")
+	a.point(blue, far.Addr, b) // which relays
+	taps := map[*vm]wiretap{near: near.tap("eth0"), far: far.tap("eth0"), redNear: redNear.tap("eth0")}
+	arrive := func(want int, from *vm, to ...*vm) {
+		t.Helper()
+		for _, to := range to {
+			from.send(packet{from: from.Addr, to: to.Addr})
+			taps[to].expect(want, "from "+from.Addr.String()+", "+to.Addr.String())
+		}
+	}
+	for to := range taps {
+		to.listen(9) // or it would answer with an error
+	}
+
+	want := map[mirror.Source]bool{}
+	change := func(op mirror.Op, kind mirror.SourceKind, prefix string) {
+		source := mirror.Source{Kind: kind, Host: 1}
+		if kind != mirror.CutOff {
+			source.Tenant, source.Prefix = blue, netip.MustParsePrefix(prefix)
+		}
+		if want[source] = true; op == mirror.RemoveSource {
+			delete(want, source)
+		}
+		b.apply(mirror.Step{Op: op, Source: source})
+		if got := b.read().Sources; !maps.Equal(got, want) {
+			t.Fatalf("read back %v, not %v", got, want)
+		}
+	}
+	change(mirror.AddSource, mirror.Runs, "10.0.0.16/28")
+	change(mirror.AddSource, mirror.Runs, "10.0.5.1/32")
+	change(mirror.AddSource, mirror.Left, "10.0.0.18/32")
+	change(mirror.AddSource, mirror.CutOff, "")
+	arrive(1, home, near, far)
+	arrive(1, guest, near, far)
+	arrive(0, stopped, near, far)
+	arrive(0, gone, near, far)
+	arrive(0, namesake, redNear)
+	arrive(1, elsewhere, near)
+
+	// Operators save the whole ruleset, and load it at the next boot.
+	b.sh("nft list ruleset | unshare --net nft --file -")
+
+	change(mirror.RemoveSource, mirror.CutOff, "")
+	arrive(1, gone, near)
+	arrive(1, namesake, redNear)
+}

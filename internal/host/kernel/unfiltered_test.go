@@ -1,0 +1,205 @@
+package kernel
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-mobile/perch/harness/knownbug"
+	"github.com/kestrel-mobile/perch/harness/lab/labtest"
+	"github.com/kestrel-mobile/perch/internal/host/mirror"
+)
+
+// No agent runs in these tests, so a filter that is flushed stays away.
+func TestWithoutTheFilterNothingCrossesTenants(t *testing.T) {
+	t.Parallel()
+	self, hostA, hostB := ip("10.0.0.1"), ip("192.0.2.1"), ip("192.0.2.2")
+	here := packet{from: self, to: ip("10.0.0.9")}.tunnelled(red)
+	there := packet{from: self, to: ip("10.0.0.8")}.tunnelled(red)
+	sends := func(p packet) func(*ambush) {
+		p.toPort = 4790
+		return func(m *ambush) { m.hostile.send(p) }
+	}
+	for name, attack := range map[string]func(*ambush){
+		"by its gateway":          sends(packet{from: self, to: Gateway, payload: here}),
+		"by its host":             sends(packet{from: self, to: hostA, payload: here}),
+		"as another host":         sends(packet{from: hostB, to: hostA, payload: here}),
+		"as a host that relays":   sends(packet{from: hostB, to: hostA, fromPort: relayPort, payload: here}),
+		"relayed to another host": sends(packet{from: self, to: Gateway, payload: there}),
+		"wrapped twice":           sends(packet{from: self, to: Gateway, payload: packet{from: hostB, to: hostA, toPort: 4790, payload: here}.tunnelled(blue)}),
+		"by the next host": func(m *ambush) {
+			m.a.point(blue, hostB, m.b)
+			m.b.sh("nft flush ruleset")
+			m.hostile.send(packet{from: self, to: hostB, toPort: 4790, payload: there})
+		},
+		"over IPv6": func(m *ambush) {
+			m.a.sh("ip addr add fd00::1/64 dev %v nodad", m.hostile.Port)
+			m.hostile.sh("ip addr add fd00::2/64 dev eth0 nodad; ip neigh add fd00::1 lladdr %v dev eth0", GatewayMAC)
+			m.hostile.post(netip.MustParseAddrPort("[fd00::1]:4790"), here)
+		},
+		"with a mark of its own": func(m *ambush) {
+			tap := m.hostile.tap("eth0")
+			must(m.a.t, unix.SetsockoptInt(tap.fd, unix.SOL_SOCKET, unix.SO_MARK, 2))
+			tap.send(GatewayMAC, unix.ETH_P_IP, packet{from: self, to: Gateway, toPort: 4790, payload: here}.bytes())
+		},
+		"a stranger": func(m *ambush) { m.underlay.post(m.a.config().Listen, here) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newAmbush(t)
+			m.taps["another tenant, on the next host"] = m.b.start(red, "10.0.0.8").tap("eth0")
+			stateA, stateB := m.a.read(), m.b.read()
+			m.a.sh("nft flush ruleset")
+			attack(m)
+			for where, tap := range m.taps {
+				tap.expect(0, where)
+			}
+			m.a.restore(stateA)
+			m.b.restore(stateB)
+			m.nothingArrives()
+		})
+	}
+}
+
+func TestWithoutTheFilterAPortPassesNothing(t *testing.T) {
+	m := newAmbush(t)
+	neighbour, stopped, early := m.a.start(blue, "10.0.0.3"), m.a.start(blue, "10.0.0.4"), m.a.plug(blue, "10.0.0.5")
+	m.taps["a neighbour"] = neighbour.tap("eth0")
+	state := m.a.read() // which finds the port that came early
+	m.a.apply(mirror.Step{Op: mirror.Unwire, Wiring: stopped.Wiring})
+	delete(state.Wirings, stopped.Wiring)
+	late := m.a.plug(blue, "10.0.0.6")
+	must(t, errors.Join(m.a.kernel.Shut(late.Port), m.a.kernel.Shut(m.hostile.Port)))
+
+	vms, targets := []*vm{m.hostile}, []netip.Addr{m.victim.Addr, neighbour.Addr, m.a.addr, m.b.addr, router, ip("192.0.2.255")}
+	if m.a.kernel.gateless {
+		mustContain(t, m.a.log.String(), "never flush it")
+	} else {
+		vms, targets = append(vms, stopped, early, late), append(targets, Gateway, ip("255.255.255.255"), ip("224.0.0.1"), ip("0.0.0.0"))
+	}
+	m.a.sh("nft flush ruleset")
+	for _, v := range vms {
+		m.a.sh("ip link set %v address %v; cd /proc/sys/net/ipv4/conf/%[1]v; echo 1 >forwarding; echo 0 >rp_filter", v.Port, GatewayMAC)
+		tap := v.tap("eth0")
+		for _, to := range targets {
+			for _, p := range []packet{{from: v.Addr}, {from: v.Addr, ttl: 1}, {from: router}, {from: ip("0.0.0.0")}} {
+				p.to = to
+				tap.send(GatewayMAC, unix.ETH_P_IP, p.bytes())
+			}
+		}
+		if m.a.kernel.gateless {
+			continue
+		}
+		m.a.sh("ip addr add fd00::1/64 dev %v nodad", v.Port)
+		v.sh("ip addr add fd00::2/64 dev eth0 nodad; ip neigh add fd00::1 lladdr %v dev eth0", GatewayMAC)
+		v.post(netip.MustParseAddrPort("[fd00::1]:9"), secret)
+		tap.heard(unix.ETH_P_ARP)
+		tap.send(broadcastMAC, unix.ETH_P_ARP, arpRequest(v.Port.MAC(), v.Addr, m.a.addr))
+		tap.send(broadcastMAC, unix.ETH_P_ARP, arpRequest(v.Port.MAC(), ip("10.0.0.77"), Gateway))
+		if got := tap.heard(unix.ETH_P_ARP); len(got) != 0 {
+			t.Errorf("the host answered %v: %x", v.Addr, got)
+		}
+	}
+	for where, tap := range m.taps {
+		tap.expect(0, where)
+	}
+	m.a.restore(state)
+	m.nothingArrives()
+}
+
+// This is what a restart of the nftables service does: the host's own tables come back, and Perch's do not.
+func TestWithoutTheFilterNothingIsForwardedToATunnel(t *testing.T) {
+	m := newAmbush(t)
+	guest, state := m.secondInterface(), m.a.read()
+	m.a.sh("nft flush ruleset; " + masquerade)
+	guest.post(m.b.config().Listen, packet{from: m.hostile.Addr, to: m.victim.Addr}.tunnelled(blue))
+	m.taps["the victim"].expect(0, "the victim")
+	m.a.restore(state)
+	m.nothingArrives()
+}
+
+// QEMU's user networking sends what its guest likes, and passt also from the port that it likes.
+func TestWithoutTheFilterNoProgramRelaysIntoATunnel(t *testing.T) {
+	m := newAmbush(t)
+	state := m.a.read()
+	m.a.sh("nft flush ruleset")
+	for _, port := range []int{firstSourcePort, relayPort} {
+		_, err := m.a.ordinarySocket(port).WriteToUDPAddrPort(packet{from: m.hostile.Addr, to: m.victim.Addr}.tunnelled(blue), m.b.config().Listen)
+		must(t, err)
+	}
+	m.taps["the victim"].expect(0, "the victim")
+	m.a.restore(state)
+	m.nothingArrives()
+}
+
+// latePortReachesHost plugs a port in while no agent runs.
+func (h *host) latePortReachesHost() bool {
+	v, service := h.plug(blue, "10.0.0.1"), h.listen(0)
+	h.sh("ip link set %v address %v; echo 0 >/proc/sys/net/ipv4/conf/%[1]v/rp_filter", v.Port, GatewayMAC)
+	v.send(packet{from: v.Addr, to: h.addr, toPort: service.LocalAddr().(*net.UDPAddr).AddrPort().Port()})
+	return receives(service, time.Second)
+}
+
+func TestPortsAreClosedAfterABootBeforeAnyAgentRuns(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 0).newHost(1)
+	must(t, h.Do(func() error { return CloseAllPorts(h.config()) }))
+	if h.latePortReachesHost() {
+		t.Error("a program on the host got the packet")
+	}
+	if h.open(); h.read().Exposed {
+		t.Error("the agent would make another filter")
+	}
+}
+
+func TestAPortThatComesWithNoAgentAndNoFilterIsClosed(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 1).hosts[0]
+	h.sh("nft flush ruleset")
+	knownbug.Expect(t, knownbug.Bug{ID: "23", Failure: "reached its host"}, func() error {
+		if h.latePortReachesHost() {
+			return errors.New("a VM whose port came after the flush reached its host")
+		}
+		return nil
+	})
+}
+
+func TestAGateThatIsTakenAwayComesBack(t *testing.T) {
+	t.Parallel()
+	labtest.Need(t, "tc", "iproute2")
+	a := newSite(t, 1).hosts[0]
+	wired, spare := a.start(blue, "10.0.0.1"), a.plug(blue, "10.0.0.2")
+	state := a.read()
+	if a.kernel.gateless {
+		mustContain(t, a.log.String(), "never flush it")
+		return
+	}
+	for _, v := range []*vm{wired, spare} {
+		look := fmt.Sprintf("tc filter show dev %v ingress | grep -o 'bytecode.*'", v.Port)
+		before := a.sh("%s", look)
+		for _, damage := range []string{"tc qdisc del dev %v ingress", "tc filter del dev %v ingress", "tc filter replace dev %v ingress pref 112 handle 112 bpf da bytecode '1,6 0 0 0'"} {
+			a.news()
+			if a.sh(damage, v.Port); !slices.Contains(a.news(), Event{Drift: true}) {
+				t.Errorf("the watch did not see %q", damage)
+			}
+			if a.restore(state); a.sh("%s", look) != before {
+				t.Errorf("%q was not repaired", damage)
+			}
+		}
+	}
+	must(t, a.Do(Remove))
+	if left := a.sh("tc qdisc show"); strings.Contains(left, "ingress") {
+		t.Errorf("left over:\n%s", left)
+	}
+}
+
+func (m machine) post(to netip.AddrPort, b []byte) {
+	_, err := m.listen(0).WriteToUDPAddrPort(b, to)
+	must(m.t, err)
+}

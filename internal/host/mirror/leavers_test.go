@@ -1,0 +1,37 @@
+package mirror
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-mobile/perch/harness/knownbug"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+)
+
+// Every later change waits for the plan, and the kernel takes its ports one by one.
+func TestACrowdOfPortsIsUnwiredInParts(t *testing.T) {
+	const crowd, others = 2000, 30
+	w, _ := largeFleet(0)
+	m := New(w.table)
+	for port := route.Port(others); port < others+crowd; port++ {
+		m.SetPort(port+1, true)
+		w.assign(route.KeyOf(1, uint32(port)), wire.Run, port+1)
+	}
+	for more := true; more; more = m.Unfinished() {
+		m.Plan(0)
+	}
+	if len(m.Wired()) != crowd {
+		t.Fatalf("%d ports are wired", len(m.Wired()))
+	}
+	for port := route.Port(others); port < others+crowd; port++ {
+		w.assign(route.KeyOf(1, uint32(port)), wire.Stop, 0)
+	}
+	knownbug.Expect(t, knownbug.Bug{ID: "451", Failure: "one plan unwires 2000 ports"}, func() error {
+		if n := len(slices.DeleteFunc(m.Plan(0), func(s Step) bool { return s.Op != Unwire })); n == 0 || n > mostWirings {
+			return fmt.Errorf("one plan unwires %d ports", n)
+		}
+		return nil
+	})
+}

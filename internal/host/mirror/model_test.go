@@ -1,0 +1,105 @@
+package mirror
+
+import (
+	"fmt"
+	"maps"
+	"net/netip"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+// A model is a kernel, as naive as can be.
+type model struct{ *State }
+
+func (k model) read() *State {
+	return &State{Routes: maps.Clone(k.Routes), Tenants: maps.Clone(k.Tenants), Wirings: maps.Clone(k.Wirings), Peers: maps.Clone(k.Peers),
+		Sources: maps.Clone(k.Sources), Ports: maps.Clone(k.Ports)}
+}
+
+func (k model) do(s Step) {
+	switch s.Op {
+	case SetRoute, DeleteRoute:
+		maps.DeleteFunc(k.Routes, func(r Route, _ bool) bool { r.Via = s.Route.Via; return r == s.Route })
+		if s.Op == SetRoute {
+			k.Routes[s.Route] = true
+		}
+	case OpenTenant:
+		k.Tenants[s.Tenant] = true
+	case CloseTenant:
+		delete(k.Tenants, s.Tenant)
+	case Wire:
+		k.Wirings[s.Wiring] = k.Ports[s.Wiring.Port]
+	case Unwire:
+		delete(k.Wirings, s.Wiring)
+	case AddSource:
+		k.Sources[s.Source] = true
+	case RemoveSource:
+		delete(k.Sources, s.Source)
+	case AddPeer, RemovePeer:
+		maps.DeleteFunc(k.Peers, func(p Peer, _ bool) bool { return p.Addr == s.Peer.Addr })
+		if s.Op == AddPeer {
+			k.Peers[s.Peer] = true
+		}
+	}
+}
+
+// unplug takes a port away, and with it, as Linux does, its route.
+func (k model) unplug(port route.Port) {
+	delete(k.Ports, port)
+	for w := range k.Wirings {
+		if w.Port == port {
+			k.Wirings[w] = false
+		}
+	}
+}
+
+// An answer is where a packet goes: to a port, to a host, or nowhere.
+type answer struct {
+	port route.Port
+	via  netip.Addr
+}
+
+var drop answer
+
+func (a answer) String() string { return fmt.Sprintf("{port %d, via %v}", a.port, a.via) }
+
+// resolve answers for a packet from the tunnel, or from one of the tenant's VMs.
+func (k model) resolve(tenant route.TenantID, addr netip.Addr) answer {
+	reachable := k.Tenants[tenant]
+	for w, whole := range k.Wirings {
+		if whole && w.Tenant == tenant {
+			if reachable = true; w.Addr == addr {
+				return answer{port: w.Port}
+			}
+		}
+	}
+	if !reachable {
+		return drop
+	}
+	return k.beneath(tenant, addr)
+}
+
+// beneath answers as if every port had vanished.
+func (k model) beneath(tenant route.TenantID, addr netip.Addr) answer {
+	var best Route
+	for r := range k.Routes {
+		if r.Tenant == tenant && r.Prefix.Contains(addr) &&
+			(r.Prefix.Bits() > best.Prefix.Bits() || r.Prefix == best.Prefix && r.Layer > best.Layer) {
+			best = r
+		}
+	}
+	return answer{via: best.Via}
+}
+
+// takes reports whether a host's packet from an address is taken.
+func (k model) takes(host route.HostID, tenant route.TenantID, addr netip.Addr) bool {
+	if !k.Sources[Source{Kind: CutOff, Host: host}] {
+		return true
+	}
+	for bits := 32; bits >= 28 && !k.Sources[Source{Left, host, tenant, netip.PrefixFrom(addr, 32)}]; bits-- {
+		if k.Sources[Source{Runs, host, tenant, netip.PrefixFrom(addr, bits).Masked()}] {
+			return true
+		}
+	}
+	return false
+}

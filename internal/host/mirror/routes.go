@@ -1,0 +1,117 @@
+package mirror
+
+import (
+	"net/netip"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+// compareAll sees to all of a tenant's blocks, and to every exception that the
+// kernel has. Those that only the table has are left to the caller.
+func (p *plan) compareAll(t *tenant) {
+	for n := range t.routes {
+		k, inside := t.Key(netip.AddrFrom4(n.addr))
+		switch block, _ := t.block(t.Share(k)); {
+		case n.layer == Vacancy: // a garbled one, which must not be deleted if it is replaced
+			s, _ := spanOf(netip.AddrFrom4(n.addr))
+			p.compareSpan(t, s)
+			p.remove(t, n)
+		case inside && n == t.exception(k):
+			p.compareSoon(k)
+		case !inside || n != block || int(t.Share(k)) >= len(p.blocks):
+			p.remove(t, n)
+		}
+	}
+	for share := range p.blocks {
+		p.compareBlock(t, route.Share(share))
+	}
+}
+
+// compareBlock leaves out a block that would drop, as the table drops whatever it has no route for.
+func (p *plan) compareBlock(t *tenant, share route.Share) {
+	switch n, ok := t.block(share); {
+	case !ok:
+	case int(share) < len(p.blocks) && p.blocks[share].IsValid():
+		p.set(t, n, p.blocks[share])
+	default:
+		p.remove(t, n)
+	}
+}
+
+func (p *plan) compareException(k route.Key) {
+	t := p.tenants[k.Tenant()]
+	if t == nil {
+		return
+	}
+	r, hides := p.table.Exception(t.Tenant, k)
+	if seq, ok := p.inherited[k]; ok && r.State == route.Owed && r.Seq == seq {
+		r.State = route.Announced
+	} else if ok {
+		delete(p.inherited, k)
+	}
+	switch {
+	case !hides:
+		p.remove(t, t.exception(k))
+	case r.State == route.Vacant && p.table.IsVacant(k): // the layer beneath has it
+		p.remove(t, t.exception(k))
+	case r.State == route.Announced:
+		p.set(t, t.exception(k), p.via(r.Host))
+	default:
+		p.set(t, t.exception(k), netip.Addr{})
+	}
+}
+
+// inherit finds the owed routes whose packets the kernel sends to that very host
+// already. To keep them uncovers nothing, and to drop them would cut traffic
+// that flowed all the while that the agent was away.
+func (p *plan) inherit() {
+	p.trustUntil = p.now + Trust
+	for k := range p.table.Mentions() {
+		t := p.tenants[k.Tenant()]
+		if t == nil {
+			continue
+		}
+		if r, _ := p.table.Exception(t.Tenant, k); r.State == route.Owed {
+			via, hidden := t.routes[t.exception(k)]
+			if block, ok := t.block(t.Share(k)); ok && !hidden && !t.vacant.drops(t.Addr(k)) {
+				via = t.routes[block]
+			}
+			if via.IsValid() && via == p.via(r.Host) {
+				p.inherited[k] = r.Seq
+			}
+		}
+	}
+}
+
+// disinherit has those that are still owed drop, as they do in the table.
+func (p *plan) disinherit() {
+	for k := range p.inherited {
+		delete(p.inherited, k)
+		p.compareException(k)
+	}
+}
+
+func (p *plan) set(t *tenant, n name, via netip.Addr) {
+	if had, ok := t.routes[n]; !ok || had != via {
+		t.routes[n] = via
+		p.add(setStage[n.layer], Step{Op: SetRoute, Route: n.route(t.ID, via)})
+	}
+}
+
+func (p *plan) remove(t *tenant, n name) {
+	if _, ok := t.routes[n]; ok {
+		delete(t.routes, n)
+		p.add(deleteStage[n.layer], Step{Op: DeleteRoute, Route: n.route(t.ID, netip.Addr{})})
+	}
+}
+
+func (t *tenant) exception(k route.Key) name { return nameOf(Exception, t.Addr(k), 32) }
+
+// block returns the name of a share, if the tenant has it.
+func (t *tenant) block(share route.Share) (name, bool) {
+	size := t.BlockSize()
+	if size == 0 || share == route.NoShare || share > 1<<t.ShareBits {
+		return name{}, false
+	}
+	return nameOf(Block, t.Addr(route.KeyOf(t.ID, uint32(share-1)*size)), t.CIDR.Bits()+int(t.ShareBits)), true
+}

@@ -1,0 +1,174 @@
+package mirror
+
+import (
+	"fmt"
+	"net/netip"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+// Layer says which of two routes for one address counts. From the top down, a
+// tenant's table has wired ports, exceptions, vacancies and blocks, and drops the rest.
+// A block can be a /32, so the length of a prefix is not enough to tell.
+type Layer uint8
+
+const (
+	// Block is a share of the tenant's CIDR, whose host is up and is another.
+	Block Layer = iota
+	// Vacancy drops a run of vacant addresses, within one block.
+	Vacancy
+	// Exception is one address. One that drops lies under every VM of this host,
+	// since the kernel deletes a port's route when the port goes.
+	Exception
+)
+
+func (l Layer) String() string { return [...]string{"block", "vacancy", "exception"}[l] }
+
+// Route is a route in a tenant's table. Tenant, Layer and Prefix name it.
+type Route struct {
+	Tenant route.TenantID
+	Layer  Layer
+	Prefix netip.Prefix
+	Via    netip.Addr // the host to tunnel to; the zero Addr drops
+}
+
+// Wiring joins a VM's port to its tenant's table, in both directions.
+type Wiring struct {
+	Port   route.Port
+	Tenant route.TenantID
+	Addr   netip.Addr
+}
+
+// Peer is another host of the fleet, from which packets are taken. Addr names it.
+type Peer struct {
+	Addr netip.Addr
+	ID   route.HostID
+}
+
+// A Source says which packets are taken from a host that is cut off; see sources.go.
+type Source struct {
+	Kind   SourceKind
+	Host   route.HostID
+	Tenant route.TenantID // this and Prefix are zero for CutOff
+	Prefix netip.Prefix
+}
+
+// SourceKind is what a Source says.
+type SourceKind uint8
+
+const (
+	CutOff SourceKind = iota // Host's packets are taken only from what it Runs, less what has Left
+	Runs                     // Prefix is Host's block, or an address from another's that is there
+	Left                     // Prefix is an address from Host's block that is elsewhere, or stopped
+)
+
+func (k SourceKind) String() string { return [...]string{"is cut off", "runs", "has lost"}[k] }
+
+// Op is what a step does. To do any of them twice is the same as to do it once,
+// and to remove what is not there is no error.
+type Op uint8
+
+const (
+	SetRoute    Op = iota // adds Route, or replaces the one of its name with no moment between
+	DeleteRoute           // ignores Route.Via
+	OpenTenant            // leads packets that come through the tunnel to Tenant's table
+	CloseTenant           // leaves Tenant's routes, which later steps delete
+	Wire                  // also completes a Wiring that is there in part
+	Unwire                // removes what is left of a Wiring, though its port may be gone
+	AddPeer               // adds Peer, or replaces the one of its name
+	RemovePeer
+	AddSource
+	RemoveSource
+)
+
+func (op Op) String() string {
+	return [...]string{"set", "delete", "open", "close", "wire", "unwire", "add", "remove", "note", "forget"}[op]
+}
+
+// Step is one change to a kernel. Of the fields after Op, one is set.
+type Step struct {
+	Op     Op
+	Route  Route
+	Tenant route.TenantID
+	Wiring Wiring
+	Peer   Peer
+	Source Source
+}
+
+// Alongside reports whether a step need not wait for the one before it. Those
+// that need not may go to the kernel in one batch, and any of them may fail
+// without harm to the others.
+func (s Step) Alongside(before Step) bool {
+	return s.Op == before.Op && s.Route.Layer == before.Route.Layer && s.Source.Kind == before.Source.Kind
+}
+
+func (s Step) String() string {
+	switch r, w := s.Route, s.Wiring; {
+	case s.Op == SetRoute && r.Via.IsValid():
+		return fmt.Sprintf("set %v %v of tenant %d via %v", r.Layer, r.Prefix, r.Tenant, r.Via)
+	case s.Op == SetRoute:
+		return fmt.Sprintf("set %v %v of tenant %d to drop", r.Layer, r.Prefix, r.Tenant)
+	case s.Op == DeleteRoute:
+		return fmt.Sprintf("delete %v %v of tenant %d", r.Layer, r.Prefix, r.Tenant)
+	case s.Op == OpenTenant || s.Op == CloseTenant:
+		return fmt.Sprintf("%v tenant %d", s.Op, s.Tenant)
+	case s.Op == Wire || s.Op == Unwire:
+		return fmt.Sprintf("%v %s as %v of tenant %d", s.Op, w.Port.Name(), w.Addr, w.Tenant)
+	case s.Op == AddSource || s.Op == RemoveSource:
+		text := fmt.Sprintf("%v that host %d %v", s.Op, s.Source.Host, s.Source.Kind)
+		if s.Source.Kind != CutOff {
+			text += fmt.Sprintf(" %v of tenant %d", s.Source.Prefix, s.Source.Tenant)
+		}
+		return text
+	}
+	return fmt.Sprintf("%v peer %d at %v", s.Op, s.Peer.ID, s.Peer.Addr)
+}
+
+// State is all that is ours in a kernel, as read back from it. Each map holds
+// what is there at all, and true for what is just as its step would leave it.
+type State struct {
+	Routes  map[Route]bool
+	Tenants map[route.TenantID]bool // the open ones
+	Wirings map[Wiring]bool         // false, too, if the port is gone
+	Peers   map[Peer]bool
+	Sources map[Source]bool
+	Ports   map[route.Port]bool // the devices that have a port's name; true if they can be wired
+
+	// Exposed says that what keeps tenants apart has been tampered with. That cannot wait for a table.
+	Exposed bool
+}
+
+// NewState returns the state of a kernel that has nothing of ours.
+func NewState() *State {
+	return &State{Routes: map[Route]bool{}, Tenants: map[route.TenantID]bool{}, Wirings: map[Wiring]bool{}, Peers: map[Peer]bool{},
+		Sources: map[Source]bool{}, Ports: map[route.Port]bool{}}
+}
+
+// Believed returns the hosts that the kernel sends packets to. Whoever set its routes
+// must have believed them to be up or, if their sources are checked, headless.
+func (s *State) Believed() (up, headless route.HostSet) {
+	used := map[netip.Addr]bool{}
+	for r := range s.Routes {
+		used[r.Via] = true
+	}
+	for p := range s.Peers {
+		switch {
+		case !used[p.Addr] || p.ID > route.MaxHost:
+		case s.Sources[Source{Kind: CutOff, Host: p.ID}]:
+			headless.Add(p.ID)
+		default:
+			up.Add(p.ID)
+		}
+	}
+	return up, headless
+}
+
+// Started returns the hosts that are cut off, and are heard for some VMs. Whoever set that must have known them to be up before.
+func (s *State) Started() (hosts route.HostSet) {
+	for source := range s.Sources {
+		if source.Kind == Runs && source.Host <= route.MaxHost {
+			hosts.Add(source.Host)
+		}
+	}
+	return hosts
+}

@@ -1,0 +1,113 @@
+package speaker
+
+import (
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+)
+
+const (
+	// trial is how long a new feed has to show what it can do.
+	trial = 200 * time.Millisecond
+	// The trial doubles with each feed in a row that fails it, up to this. When
+	// all are slow, every switch only has a backlog sent once more.
+	longestTrial = 8 * trial
+	// holdDown keeps a host from going straight back to a feed that failed it.
+	holdDown = 5 * time.Second
+
+	none = -1
+)
+
+// A feed is the choice of the session that carries the routes. The others are
+// open already, so a switch is one message, with no dial and no handshake.
+type feed struct {
+	from      int // a reflector that has a session, or none
+	since     time.Duration
+	began     route.Seq // the cursor that the host subscribed with
+	trial     time.Duration
+	stayUntil time.Duration // before which it is not left merely for a preferred one
+}
+
+// Feed returns the name of the reflector that carries the feed, if any does.
+func (s *Speaker) Feed() string {
+	if s.feed.from == none {
+		return ""
+	}
+	return s.roster.Reflectors[s.feed.from].Name
+}
+
+func (s *Speaker) feedReached() route.Seq {
+	if s.feed.from == none {
+		return s.table.Cursor()
+	}
+	return max(s.table.Cursor(), s.sessions[s.feed.from].reached)
+}
+
+// feedIsBehind reports whether the feed itself has failed to come as far as due.
+// The table may have, with a standby's backup feed, but that does not last.
+func (s *Speaker) feedIsBehind(due route.Seq) bool {
+	return due > max(s.feed.began, s.sessions[s.feed.from].reached)
+}
+
+// chooseFeed leaves a feed that has ended or fallen behind, and otherwise
+// drifts back to the reflector that this host prefers, which spreads the load.
+func (s *Speaker) chooseFeed(now time.Duration) {
+	if s.feed.from != none && s.sessions[s.feed.from] == nil {
+		s.feed = feed{from: none, stayUntil: now + holdDown}
+	}
+	better := s.feed.from != none // the candidate is preferred to the feed
+	for rank := range s.sessions {
+		i := s.roster.Preference(uint32(s.self), rank)
+		candidate := s.sessions[i]
+		switch {
+		case i == s.feed.from:
+			better = false
+			continue
+		case candidate == nil || !candidate.greeted:
+			continue
+		case s.feed.from == none:
+		case s.withholds(i):
+			continue
+		case s.withholds(s.feed.from):
+		case s.feedIsBehind(candidate.latest.Due) && now-s.feed.since >= s.trial():
+			if now >= s.feed.stayUntil {
+				s.feed.trial = 0
+			}
+			s.feed.trial, s.feed.stayUntil = min(max(2*s.feed.trial, trial), longestTrial), now+holdDown
+		case better && s.ready && now >= s.feed.stayUntil && candidate.reached >= s.feedReached():
+			s.feed.trial = 0
+		default:
+			continue
+		}
+		s.switchFeed(i, now)
+		return
+	}
+}
+
+// withholds reports whether a reflector would feed this host nothing, for not being sound.
+func (s *Speaker) withholds(reflector int) bool {
+	v := s.verdicts[reflector]
+	return s.ready && v != nil && !v.Sound
+}
+
+func (s *Speaker) switchFeed(to int, now time.Duration) {
+	if s.feed.from != none {
+		send(s.sessions[s.feed.from].link, &wire.Subscribe{})
+	}
+	s.feed.from, s.feed.since = to, now
+	s.feed.began = s.table.Cursor()
+	s.headlessOwed.restart()
+	s.askNewFeed(s.sessions[to])
+	send(s.sessions[to].link, &wire.Subscribe{On: true, Cursor: s.table.Cursor()})
+}
+
+// trial is longer for a host that waits for its first snapshot, since to switch
+// would be to queue again.
+func (s *Speaker) trial() time.Duration {
+	if s.table.Cursor() == 0 {
+		return liveness.Silence
+	}
+	return max(s.feed.trial, trial)
+}

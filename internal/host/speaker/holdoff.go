@@ -1,0 +1,88 @@
+package speaker
+
+import (
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+// Hosts that started behind a cut all return at once, and their standbys'
+// handshakes would then compete with the snapshots. So the first reflector that
+// an empty host reaches has a head start, for as long as it does its job.
+const (
+	// firstWords is how long it has to shake hands, and show that it reaches a leader.
+	firstWords = 750 * time.Millisecond
+	// headStart is the least that it then has. Hosts add up to standbySpread.
+	headStart     = 2 * time.Second
+	standbySpread = 2 * time.Second
+)
+
+// longestUnjudged is how long a host makes do with a feed that does not say who is
+// down. Another reflector may know, and a dead host has 10 s to go, less a hold time.
+const longestUnjudged = 5 * time.Second
+
+// Reached notes that a reflector has answered a dial.
+func (s *Speaker) Reached(now time.Duration) {
+	if s.reachedAt == 0 && !s.ready {
+		s.reachedAt = now
+	}
+	// One that is back from a cut also tries one at a time. It does so only now and
+	// then, as a frozen reflector answers every dial.
+	if s.ready && !s.Fed(now) && now >= s.othersAt+liveness.Hold {
+		s.othersAt = now + firstWords
+	}
+}
+
+// heldOff returns how long a session that begins now was put off for a reflector that
+// did not serve. The other hosts have had that time to return, and the host has no more than 3 s.
+func (s *Speaker) heldOff(now time.Duration) time.Duration {
+	if s.othersAt != 0 && now >= s.othersAt && now < s.othersAt+liveness.Keepalive {
+		return firstWords
+	}
+	return 0
+}
+
+// Fed reports whether the host can do without another session for now.
+func (s *Speaker) Fed(now time.Duration) bool { return s.feedTrusted(now) > 0 }
+
+// HasFeed reports whether a reflector feeds the host, however well.
+func (s *Speaker) HasFeed() bool { return s.feed.from != none && !s.withholds(s.feed.from) }
+
+// HoldOff returns how long to wait before dialling a reflector again. Ask again
+// then, or as soon as Fed turns false. Only a host that is well fed keeps to a back-off.
+func (s *Speaker) HoldOff(backoff, now time.Duration) time.Duration {
+	left := func(length time.Duration) time.Duration {
+		if s.reachedAt == 0 {
+			return 0
+		}
+		return max(s.reachedAt+length-now, 0)
+	}
+	trusted := s.feedTrusted(now)
+	if trusted <= 0 {
+		return max(left(firstWords), s.othersAt-now)
+	}
+	spread := standbySpread * time.Duration(s.self%64) / 64
+	return min(max(left(headStart+spread), s.othersAt-now, s.rushEnds(spread)-now, backoff), trusted)
+}
+
+// rushEnds returns when the host may dial its standbys, if no more hosts arrive. While the feed
+// reports more and more as up, those are opening their first sessions, and standbys would slow them down.
+func (s *Speaker) rushEnds(spread time.Duration) time.Duration {
+	if s.arrivals.Last == 0 {
+		return 0
+	}
+	return s.arrivals.Last + liveness.Keepalive + spread
+}
+
+// feedTrusted returns for how much longer the host can do with its feed alone, if
+// it hears no more. That ends well before others would miss the host.
+func (s *Speaker) feedTrusted(now time.Duration) time.Duration {
+	i := s.feed.from
+	if i == none || s.floor == route.MaxSeq && !s.ready || s.verdicts[i] == nil || !s.verdicts[i].Informed {
+		return 0
+	} else if s.judgedAt != 0 && now-s.judgedAt >= longestUnjudged {
+		return 0
+	}
+	return s.sessions[i].heard + 2*liveness.Keepalive - now
+}

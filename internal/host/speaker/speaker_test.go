@@ -1,0 +1,70 @@
+package speaker
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+)
+
+// seqs returns so many seqs from 2 on, as the words of a step.
+func seqs(count int) string {
+	var words strings.Builder
+	for i := range count {
+		fmt.Fprint(&words, " ", i+2)
+	}
+	return words.String()
+}
+
+func TestHowManyPendingRoutesAreAskedFor(t *testing.T) {
+	for _, c := range []struct {
+		pending     int
+		steps, want string
+	}{
+		{fewOwed, "tick", "1: refresh 64 routes, 2: refresh 64 routes"},
+		{fewOwed + 1, "tick", ""}, // the feed may yet bring them
+		{fewOwed + 1, "tick; tick", "1: refresh 65 routes, 2: refresh 65 routes"},
+		{fewOwed + 1, "keepalive 1 9999 0 9999; tick; tick", ""},
+		{fewOwed + 1, "keepalive 2 0 0 0; tick; tick", "1: refresh 65 routes"}, // the other feeds nobody yet
+		{maxRefresh, "tick; tick", "1: refresh 3072 routes, 2: refresh 3072 routes"},
+		{maxRefresh + 1, "tick; tick", "1: refresh 3072 routes or a snapshot, 2: refresh 3072 routes"},
+		{owedAtSwitch, "disconnect 1", "2: refresh 512 routes"},
+		{owedAtSwitch + 1, "disconnect 1", ""},
+	} {
+		s := newScript()
+		s.do(fmt.Sprintf("boot; update 1 1 %d %s; %s", c.pending+1, seqs(c.pending), c.steps))
+		asked := slices.DeleteFunc(s.sent, func(m string) bool { return !strings.Contains(m, "refresh") })
+		if got := strings.Join(asked, ", "); got != c.want {
+			t.Errorf("%d pending, %s: got %q, want %q", c.pending, c.steps, got, c.want)
+		}
+	}
+}
+
+func TestProgressDoesNotPassAVMThatThereIsNoRoomToName(t *testing.T) {
+	for unwired, want := range map[int]string{wire.MostUnwired: "9000/9000", wire.MostUnwired + 1: "8193/9000"} {
+		s := newScript()
+		got := s.do(fmt.Sprintf("kernel; boot; greet 1 9000 %s; update 1 1 9000; checkpoint; applied %[1]s; disconnect 2; tick", seqs(unwired)))
+		if got != "1: progress "+want || !s.Unwired(2) {
+			t.Errorf("with %d VMs that have no port: %s", unwired, got)
+		}
+	}
+}
+
+func TestAHostDoesWithItsFeedAloneOnlyWhileThatServesIt(t *testing.T) {
+	for steps, want := range map[string]bool{
+		"boot; wait 999":            true,
+		"boot; wait 1000":           false,
+		"boot; report 1 uninformed": false,
+		"connect 1; greet 1 1; keepalive 1 1 0 1; report 1": false, // no leader has confirmed a seq
+		"boot; disconnect 2; report 1 partial; idle 4999":   true,
+		"boot; disconnect 2; report 1 partial; idle 5000":   false, // another reflector may know who has died
+	} {
+		s := newScript()
+		s.do(steps)
+		if s.Fed(s.now) != want {
+			t.Errorf("%s: fed is %v", steps, !want)
+		}
+	}
+}

@@ -1,0 +1,206 @@
+package liveness
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+)
+
+const (
+	// PingWait is how long a helper waits for pongs before it sends its first result.
+	PingWait = 200 * time.Millisecond
+	// PongLimit is how long it waits in all.
+	PongLimit = 16 * PingWait
+
+	// The intervals between the pings of one suspect: see pingInterval.
+	shortPingInterval  = PingWait
+	mediumPingInterval = Keepalive
+	longPingInterval   = 2 * Keepalive
+	// firstPingDelay is how long the reflector waits after it has gained its first helper.
+	// Most of the hosts that it lacks then are dialling, and need no ping.
+	firstPingDelay = Keepalive
+	// It also waits for this long after hosts have arrived in numbers, unless the suspect is up or headless by a complete report.
+	// While others queue for their handshakes it waits longer, but not so long that rule 8 could take a headless host.
+	afterArrivals       = Keepalive / 2
+	afterArrivalsInRush = Patience
+	// fewSuspects cost so little to ping that they need not wait for that.
+	fewSuspects = 256
+	// pingBatch is how many suspects share the same helpers, to save messages.
+	pingBatch = 32
+)
+
+// A PingOrder is a request to send to a helper.
+type PingOrder struct {
+	Helper route.HostID
+	wire.PingRequest
+}
+
+type sentOrder struct {
+	PingOrder
+	at       time.Duration
+	answered bool
+}
+
+// PingScheduler decides which helpers ping which suspects, and when.
+// Helpers are drawn at random, so a hostile host cannot choose whom it speaks for.
+type PingScheduler struct {
+	Rush bool // hosts are queueing for their handshakes
+
+	random   *rand.Rand
+	startAt  time.Duration
+	arrivals Arrivals
+	pingedAt deadlines
+	hastened route.HostSet // to be pinged at once
+	lastID   uint64
+	sent     map[uint64]*sentOrder // by id
+}
+
+// NewPingScheduler returns a scheduler. The seed should be random.
+func NewPingScheduler(seed uint64) *PingScheduler {
+	return &PingScheduler{random: rand.New(rand.NewPCG(seed, 0)), startAt: firstPingDelay, sent: map[uint64]*sentOrder{}}
+}
+
+// Due returns the requests to send now. It is to be called many times a second,
+// with the helpers in order of id.
+func (p *PingScheduler) Due(r *Reachability, helpers []route.HostID, now time.Duration) []PingOrder {
+	maps.DeleteFunc(p.sent, func(_ uint64, o *sentOrder) bool { return now-o.at > PongLimit+Keepalive })
+	if len(helpers) == 0 {
+		p.startAt = now + firstPingDelay
+	}
+	p.arrivals.Count(r.up.Len(), now)
+	wait := afterArrivals
+	if p.Rush {
+		wait = afterArrivalsInRush
+	}
+	arriving := now < p.arrivals.Last+wait && r.suspects.Len() > fewSuspects
+	if now < p.startAt || arriving && !r.complete {
+		return nil
+	}
+	due := p.dueSuspects(r, now)
+	if arriving { // those that have no traffic to lose are most likely on their way too
+		due = slices.DeleteFunc(due, func(h route.HostID) bool { return !r.up.Has(h) && r.evidence[h].reachedAt == Never })
+	}
+	lists := map[route.HostID][]route.HostID{} // by helper
+	var drawn []route.HostID
+	for i, h := range due {
+		if i%pingBatch == 0 {
+			drawn = p.draw(helpers)
+		}
+		chosen, wanted := regularHelpers(r.evidence[h], p.pingedAt.get(h), now)
+		for _, helper := range append(chosen, drawn...) {
+			list := lists[helper]
+			_, isHelper := slices.BinarySearch(helpers, helper)
+			repeat := len(list) > 0 && list[len(list)-1] == h
+			if wanted > 0 && isHelper && helper != h && !repeat && len(list) < wire.MostPings {
+				lists[helper] = append(list, h)
+				p.pingedAt.set(h, now)
+				p.hastened.Remove(h)
+				wanted--
+			}
+		}
+	}
+
+	var orders []PingOrder
+	for _, helper := range slices.Sorted(maps.Keys(lists)) {
+		p.lastID++
+		order := PingOrder{helper, wire.PingRequest{ID: p.lastID, Hosts: lists[helper]}}
+		p.sent[order.ID] = &sentOrder{PingOrder: order, at: now}
+		orders = append(orders, order)
+	}
+	return orders
+}
+
+// Hasten makes a suspect's next pings due.
+func (p *PingScheduler) Hasten(h route.HostID) { p.hastened.Add(h) }
+
+// dueSuspects returns the suspects to ping now, first those that have waited longest.
+func (p *PingScheduler) dueSuspects(r *Reachability, now time.Duration) (due []route.HostID) {
+	for h := range r.suspects.All() {
+		last := p.pingedAt.get(h)
+		if last == 0 || p.hastened.Has(h) || now-last >= r.pingInterval(h, last, now) {
+			due = append(due, h)
+		}
+	}
+	slices.SortStableFunc(due, func(a, b route.HostID) int { return cmp.Compare(p.pingedAt.get(a), p.pingedAt.get(b)) })
+	return due
+}
+
+// pingInterval returns how long after a suspect's last pings its next are due.
+func (r *Reachability) pingInterval(h route.HostID, last, now time.Duration) time.Duration {
+	switch e := r.evidence[h]; {
+	case e.lone != 0 && r.helpers > 1 && len(e.deniers) == 0: // the others wait for a second word
+		return mediumPingInterval
+	case e.reachedAt >= last && e.reachedAt < r.staleBefore:
+		return shortPingInterval
+	case e.reachedAt >= last:
+		return longPingInterval
+	case e.unreachable && r.complete: // until then, each new session waits for a ping that it can rely on
+		return longPingInterval
+	case len(e.deniers) == 0: // the results are on their way
+		return mediumPingInterval
+	case r.pongsAreSlow(now): // more pings would make them slower
+		return mediumPingInterval
+	}
+	return shortPingInterval
+}
+
+// regularHelpers returns the helpers to ask first, and how many to ask in all. A headless
+// host keeps the helpers that reach it, or it would flap if only a part of the fleet does.
+func regularHelpers(e *evidence, pingedAt, now time.Duration) (regular []route.HostID, wanted int) {
+	if now-e.reachedAt >= Hold {
+		return nil, leastDeniers
+	}
+	for _, voucher := range e.vouchers {
+		regular = append(regular, voucher.helper)
+	}
+	if e.reachedAt >= pingedAt {
+		return regular, leastVouchers
+	}
+	return regular, leastVouchers + leastDeniers - 1
+}
+
+// draw returns a few different helpers at random.
+func (p *PingScheduler) draw(helpers []route.HostID) (drawn []route.HostID) {
+	for len(drawn) < min(len(helpers), leastVouchers+leastDeniers) {
+		helper := helpers[p.random.IntN(len(helpers))]
+		if !slices.Contains(drawn, helper) {
+			drawn = append(drawn, helper)
+		}
+	}
+	return drawn
+}
+
+// Take passes on a helper's result, as far as it is about pings that this helper was asked
+// for. It returns the hosts that enough helpers have now reached, each with its Cursor and Unwired.
+func (p *PingScheduler) Take(r *Reachability, helper route.HostID, m *wire.PingResult, now time.Duration) (confirmed []wire.Reached) {
+	order := p.sent[m.ID]
+	if order == nil || order.Helper != helper {
+		return nil
+	}
+	for _, h := range order.Hosts {
+		i := slices.IndexFunc(m.Reached, func(reached wire.Reached) bool { return reached.Host == h })
+		if i >= 0 && !m.Reached[i].Ready && !r.complete {
+			continue // an agent that is starting has as long as the reflector listens (rule 5)
+		}
+		if i < 0 || !m.Reached[i].Ready {
+			if !order.answered {
+				r.Missed(h, helper, order.at, now)
+			}
+			continue
+		}
+		if m.Waited > slowPong {
+			r.noteSlowPong(helper, now)
+		}
+		cursor, unwired := r.Reached(m.Reached[i], helper, order.at)
+		if cursor != 0 {
+			confirmed = append(confirmed, wire.Reached{Host: h, Cursor: cursor, Unwired: unwired})
+		}
+	}
+	order.answered = true
+	return confirmed
+}

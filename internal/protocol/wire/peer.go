@@ -1,0 +1,66 @@
+package wire
+
+import (
+	"math"
+	"slices"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+// This file has the messages between reflectors, besides Announce. Each is
+// passed on to every peer that is not yet on its path.
+
+// Path lists the ids of the reflectors that a message has been through, the
+// first one first. It is the cluster list of RFC 4456; the originator of a
+// route is its host.
+type Path []uint32
+
+// Has reports whether the message has been through that reflector.
+func (p Path) Has(reflector uint32) bool { return slices.Contains(p, reflector) }
+
+// Via returns the path with one more reflector at its end.
+func (p Path) Via(reflector uint32) Path { return append(slices.Clip(p), reflector) }
+
+// Heard is a reflector's keepalive to its peers: the hosts that it hears itself.
+type Heard struct {
+	Path   Path
+	Boot   uint64 // differs from one run of the first reflector to the next
+	Count  uint64 // rises within a run, which tells a copy from news
+	Cursor route.Seq
+	Hosts  route.HostSet
+	Fed    route.HostSet // the hosts that take their feed from it
+	Intent route.Seq     // the last change that it has
+}
+
+// Summary opens a session between peers. Since both follow the same intent, it
+// can stand for a whole table of announcements: every change in force at
+// Cursor has been confirmed by its host, but for those with the seqs in Owed.
+type Summary struct {
+	Path    Path
+	Cursor  route.Seq
+	Owed    []route.Seq
+	Excused []route.Seq // those of them that wait for their ports
+}
+
+func (c *coder) path(p *Path) { shortList(c, (*[]uint32)(p), math.MaxUint8, (*coder).uint32) }
+
+func (*Heard) kind() kind { return kindHeard }
+func (m *Heard) fields(c *coder) {
+	c.path(&m.Path)
+	c.uint64(&m.Boot)
+	c.uint64(&m.Count)
+	c.seq(&m.Cursor)
+	c.hostSet(&m.Hosts)
+	c.hostSet(&m.Fed)
+	c.seq(&m.Intent)
+	c.require(len(m.Path) > 0)
+}
+
+func (*Summary) kind() kind { return kindSummary }
+func (m *Summary) fields(c *coder) {
+	c.path(&m.Path)
+	c.seq(&m.Cursor)
+	c.rising(&m.Owed, anyNumber)
+	c.rising(&m.Excused, anyNumber)
+	c.require(len(m.Path) > 0)
+}

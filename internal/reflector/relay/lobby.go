@@ -1,0 +1,149 @@
+package relay
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+)
+
+// A certificate is not enough for a host to be served: the intent must have it
+// too, and that is what locks a removed host out. So a session is in one of three places:
+//
+//   - Greeted, if the intent has the host and the host holds no other history. Only then does it get routes.
+//   - Admitted but not greeted, while the relay has no intent, an older one than
+//     the host, or one that was rolled back. It is taken at its word that it is alive, and told who else is: a
+//     dead host must go, and a live one stay, even while no control server runs.
+//   - In the lobby, where it counts for nothing. It may only be a moment ahead of
+//     its registration, so it may wait a little.
+
+// lobbyLimit is how long a host may wait to be registered.
+const lobbyLimit = 5 * time.Second
+
+var errRemoved = errors.New("this host has been removed from the cluster: stop it, or join the machine afresh with 'perch invite host'")
+
+// enter puts a session in the lobby, in the place of any other of the same host.
+func (r *Relay) enter(h *hostSession) {
+	if old := r.lobby[h.id]; old != nil {
+		r.abort(old, errReplaced)
+	}
+	h.admitted, h.enteredAt, h.barrier, h.vouchFrom = false, r.now, 0, 0
+	r.lobby[h.id] = h
+}
+
+// eachWaiting yields the sessions in the lobby, which may leave it meanwhile.
+func (r *Relay) eachWaiting(yield func(*hostSession) bool) {
+	for _, id := range slices.Sorted(maps.Keys(r.lobby)) {
+		if h := r.lobby[id]; h != nil && !yield(h) {
+			return
+		}
+	}
+}
+
+func (r *Relay) registered(id route.HostID) bool { return r.rib != nil && r.rib.Registered(id) }
+
+func (r *Relay) mayGreet(h *hostSession) bool { return r.registered(h.id) && r.history.canGreet(h) }
+
+func (r *Relay) mayAdmit(h *hostSession) bool {
+	ahead := max(h.assigned, h.progress.Cursor) > r.intent() || !r.history.canGreet(h)
+	return r.rib == nil || r.mayGreet(h) || r.history.halted() || ahead && !r.assured()
+}
+
+// place moves a session that has not been greeted to where it now belongs.
+func (r *Relay) place(h *hostSession) {
+	if h == nil || !h.open || h.greeted {
+		return
+	}
+	switch may := r.mayAdmit(h); {
+	case may && !h.admitted:
+		r.admit(h)
+	case !may && h.admitted:
+		r.evict(h)
+	}
+	if r.mayGreet(h) {
+		h.greet(r)
+	}
+}
+
+func (r *Relay) admit(h *hostSession) {
+	if old := r.host(h.id); old != nil {
+		r.abort(old, errReplaced)
+	}
+	if missing := int(h.id) + 1 - len(r.hosts); missing > 0 {
+		r.hosts = append(r.hosts, make([]*hostSession, missing)...)
+	}
+	delete(r.lobby, h.id)
+	r.hosts[h.id] = h
+	h.admitted = true
+	h.admittedAt = r.now
+	h.crowd = r.judge.Return(h.id, r.now)
+	if h.progress != (wire.Progress{}) {
+		r.noteProgress(h.id, false)
+	}
+	if h.ports != nil {
+		r.notePorts(h.id)
+	}
+	h.sendVerdicts(r)
+}
+
+func (r *Relay) evict(h *hostSession) {
+	h.end(r)
+	r.enter(h)
+	// The pace goes by the highest id, which must not be a stranger's.
+	for len(r.hosts) > 0 && r.hosts[len(r.hosts)-1] == nil {
+		r.hosts = r.hosts[:len(r.hosts)-1]
+	}
+	r.round.left = min(r.round.left, len(r.hosts))
+}
+
+// reviewHost acts on a change to a host's registration.
+func (r *Relay) reviewHost(id route.HostID) {
+	if r.registered(id) {
+		r.place(r.host(id))
+		r.place(r.lobby[id])
+		return
+	}
+	r.judge.Drop(id)
+	if h := r.host(id); h != nil {
+		r.Logger.Info("locked out a host that was removed", "host", id)
+		r.abort(h, errRemoved)
+	}
+}
+
+// reviewHosts acts on a new image.
+func (r *Relay) reviewHosts() {
+	for h := range r.eachHost {
+		if r.mayGreet(h) || h.greeted && r.registered(h.id) {
+			h.greet(r)
+		} else if h.greeted {
+			r.reviewHost(h.id)
+		}
+	}
+	for h := range r.eachWaiting {
+		r.place(h)
+	}
+}
+
+func (r *Relay) beatLobby() {
+	for h := range r.eachHost {
+		if r.place(h); h.greetingDue && (r.mayGreet(h) || h.greeted) {
+			h.greet(r)
+		}
+	}
+	for h := range r.eachWaiting {
+		switch r.place(h); {
+		case h.admitted:
+		case r.now-h.enteredAt >= lobbyLimit:
+			r.Counters.Strangers++
+			r.abort(h, fmt.Errorf("no host with id %d is registered. If 'perch host list' lacks it, it was removed, "+
+				"or joined after the backup that was restored: join the machine afresh with 'perch invite host'", h.id))
+		case h.open && r.now >= h.keepaliveAt:
+			h.keepaliveAt = nextKeepalive(h.id, r.now)
+			h.send(&wire.Keepalive{Intent: r.intent(), Current: r.givesFloor()})
+		}
+	}
+}

@@ -1,0 +1,294 @@
+// Package relay is a reflector's side of the routing protocol. It follows the
+// intent (control.go), passes assignments to hosts and takes their
+// announcements (hosts.go), reflects those to its peers (peers.go), and feeds
+// the routes to every host (feed.go).
+//
+// It has no sockets or clocks: it is given messages and the time.
+package relay
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+	"github.com/kestrel-mobile/perch/internal/reflector/rib"
+)
+
+const (
+	// beat is how often the relay looks at its timers, and tells its peers that it runs.
+	beat = 50 * time.Millisecond
+	// longestStep is the most that the running clock moves at once. Beyond it
+	// the reflector was not running, and others' silence means nothing.
+	longestStep = 4 * beat
+)
+
+var (
+	errSilent    = errors.New("silent for too long")
+	errReplaced  = errors.New("a newer session has taken its place")
+	errDismissed = errors.New("the reflector has been removed from the cluster")
+	errWoke      = errors.New("the reflector was frozen, and starts afresh")
+)
+
+// Config describes a reflector.
+type Config struct {
+	ID         uint32
+	Seed       uint64 // random, and new with each start
+	Logger     *slog.Logger
+	Expires    func() time.Time    // when its certificate ends; may be nil
+	Roster     roster.Roster       // the newest that the relay has heard of
+	SaveRoster func(roster.Roster) // is told of each newer one; it must neither wait nor call back
+	// VerifyRoster checks the signature of a roster. It is nil where nodes have no keys, as in the simulator.
+	VerifyRoster func(roster.Roster) error
+	// Sign signs a wire.SignedAssign or wire.SignedHost with the reflector's key. It is nil in the same places.
+	Sign        func(statement []byte) (certificate, signature []byte)
+	ShortGap    route.Seq     // replaces the default, so that a short simulated history gets spans too
+	PacePerHost time.Duration // replaces the default, where each simulated host stands for several
+
+	// SaveCheckpoint, if not nil, is given a checkpoint whenever a host id has been
+	// issued. It must neither wait nor call back. Checkpoint is the last that it saved.
+	SaveCheckpoint func(route.Checkpoint)
+	Checkpoint     route.Checkpoint
+}
+
+// Relay is one reflector's protocol state. It is not safe for concurrent use.
+type Relay struct {
+	Config
+	Counters Counters
+
+	wall   time.Duration // the caller's clock, as last seen
+	now    time.Duration // the running clock, which all other times here are on
+	wokeAt time.Duration // when the last freeze ended; zero if there has been none
+	lag    time.Duration // see SetLag
+	// readUntil is the running time up to which all input from hosts has been
+	// received. A host has been silent from its last message until then, not until now.
+	readUntil time.Duration
+
+	rib         *rib.RIB // nil until a control server has sent an image
+	history     history
+	judge       *liveness.Judge
+	verdicts    verdicts
+	pings       pings
+	rosterFrame []byte
+
+	hosts    []*hostSession // by id; nil where there is none
+	lobby    map[route.HostID]*hostSession
+	peers    []*peerSession
+	controls []*controlSession
+
+	feed       feed
+	standby    standby
+	peerWatch  peerWatch
+	backup     backup
+	round      round
+	rush       rush
+	laggards   laggards
+	words      words
+	excuses    excuses
+	freight    freight
+	reflection reflection
+	upward     upward
+	nextBeat   time.Duration
+}
+
+// Counters count routes, once for each receiver, and faults.
+type Counters struct {
+	Intent, Assigned, Announced, Withdrawn, Reflected, Fed, Snapshot uint64
+
+	Updates       uint64 // messages that carried the feed
+	BackupUpdates uint64 // messages that carried it to the hosts of a stalled peer
+	Detoured      uint64 // messages taken from peers through a control server
+	Pings         uint64 // that hosts were asked to send
+	Forged        uint64 // announcements that the intent contradicts
+	Sessions      uint64 // that hosts have opened
+	Strangers     uint64 // sessions refused, as the intent lacks their hosts
+	Repairs       uint64 // tables found to differ, and sent a snapshot
+}
+
+// Session is the relay's state for one connection.
+type Session interface {
+	receive(r *Relay, m wire.Message) error
+	end(r *Relay)
+	common() *conn
+}
+
+// conn is what every kind of session has.
+type conn struct {
+	link   wire.Link
+	heard  time.Duration
+	closed bool
+}
+
+func (c *conn) common() *conn       { return c }
+func (c *conn) send(m wire.Message) { c.link.Queue(wire.Encode(m)) }
+
+// New returns the relay of a reflector that has just started.
+func New(config Config, now time.Duration) *Relay {
+	r := &Relay{Config: config, wall: now, lobby: map[route.HostID]*hostSession{}, reflection: newReflection(config.Seed), excuses: newExcuses(), upward: newUpward()}
+	r.rosterFrame = wire.Encode(&wire.Roster{Roster: config.Roster})
+	r.history = newHistory(config)
+	r.round.perHost = config.PacePerHost
+	r.verdicts.set(&wire.Verdicts{}, liveness.LoneWord{})
+	r.judge = liveness.NewJudge(r.now)
+	r.pings.scheduler = liveness.NewPingScheduler(config.Seed)
+	r.pings.lacking = map[route.HostID]lacking{}
+	r.pings.cursors = map[route.HostID]route.Seq{}
+	r.pings.carried = map[route.HostID]carried{}
+	r.pings.renewals = map[route.HostID]renewal{}
+	r.pings.pages = map[route.HostID]route.Seq{}
+	return r
+}
+
+// Receive takes a session's next message. One that breaks the protocol ends
+// that session, and nothing else.
+func (r *Relay) Receive(s Session, m wire.Message, now time.Duration) {
+	if r.advance(now); s.common().closed {
+		return
+	}
+	s.common().heard = r.now
+	if err := s.receive(r, m); err != nil {
+		r.Logger.Warn("ended a session that broke the protocol", "error", err)
+		r.abort(s, err)
+	}
+}
+
+// Disconnect forgets a session whose connection has ended.
+func (r *Relay) Disconnect(s Session) {
+	if c := s.common(); !c.closed {
+		c.closed = true
+		s.end(r)
+	}
+}
+
+func (r *Relay) abort(s Session, cause error) {
+	s.common().link.Abort(cause)
+	r.Disconnect(s)
+}
+
+// Due returns when Tick should next be called. Any other call may bring that forward.
+func (r *Relay) Due() time.Duration {
+	return min(r.nextBeat, r.feedDue(), r.peerWatch.due(), r.upward.reportAt) - r.now + r.wall
+}
+
+// Tick does whatever is due.
+func (r *Relay) Tick(now time.Duration) {
+	r.advance(now)
+	r.readUntil = max(r.readUntil, r.now-r.lag)
+	if r.now >= r.nextBeat {
+		r.nextBeat = r.now + beat
+		r.noteSilences()
+		r.dropSilent()
+		r.pings.survey(r.eachHost, r.rib, r.readUntil)
+		r.passVerdicts()
+		r.pings.scheduler.Rush = r.rush.lasts(r.now)
+		r.Counters.Pings += r.pings.send(&r.judge.Reachability, r.hosts, r.signHelper, r.now)
+		r.beatHosts()
+		r.beatLobby()
+		r.beatExcuses()
+		r.beatLaggards()
+		r.beatWords()
+		r.beatPeers()
+		r.beatControls()
+		r.beatVouches()
+		r.history.report(r.toControls, r.current(), r.readUntil)
+		r.round.fleet = r.mostHosts() + 1 // the circle has the id zero too
+		r.round.count(r.intent())
+		r.round.adjust(len(r.hosts), r.now)
+		r.feed.snapshots.expire(r.now)
+		r.expireSpans()
+		r.expireFreight()
+	}
+	if r.now >= r.peerWatch.due() {
+		r.watchPeers()
+	}
+	r.runFeed()
+	r.report()
+}
+
+// advance moves the running clock. After a long freeze the sockets hold old
+// words, perhaps of the dead, so the relay hangs up and listens anew.
+func (r *Relay) advance(wall time.Duration) {
+	step := max(0, wall-r.wall)
+	r.wall, r.now = r.wall+step, r.now+min(step, longestStep)
+	if step >= liveness.Silence {
+		r.Logger.Warn("woke from a freeze", "after", step)
+		r.eachSession(func(s Session) { r.abort(s, errWoke) })
+		r.wokeAt = r.now
+		if r.rib != nil {
+			r.restartFeed() // the hosts have yet to confirm what came meanwhile
+		}
+		r.judge = liveness.NewJudge(r.now)
+		r.verdicts.set(&wire.Verdicts{}, liveness.LoneWord{})
+	} else if step > longestStep {
+		r.judge.Stalled(step-longestStep, r.now)
+	}
+}
+
+// SetLag says that input from hosts which arrived up to this long before the next
+// Tick may be unread. That much of their silence is the reflector's own delay.
+func (r *Relay) SetLag(lag time.Duration) { r.lag = lag }
+
+func (r *Relay) dropSilent() {
+	r.eachSession(func(s Session) {
+		silent := r.now-s.common().heard >= wire.ControlSilence
+		if _, ok := s.(*hostSession); ok {
+			silent = r.readUntil-s.common().heard >= liveness.Silence
+		}
+		if silent {
+			r.abort(s, errSilent)
+		}
+	})
+}
+
+// eachSession may be given a function that ends the session.
+func (r *Relay) eachSession(do func(Session)) {
+	for _, c := range slices.Clone(r.controls) {
+		do(c)
+	}
+	for _, p := range slices.Clone(r.peers) {
+		do(p)
+	}
+	for h := range r.eachWaiting {
+		do(h)
+	}
+	for h := range r.eachHost {
+		do(h)
+	}
+}
+
+// Status is a reflector's state, for its metrics.
+type Status struct {
+	Intent, Cursor                    route.Seq
+	Hosts, Fed, Peers, Controls, Owed int
+	Sound                             bool
+	Current                           bool // it feeds, and has all that a leader had when it started
+	Judging                           bool // it has been sound for long enough to say who is down
+	Pace                              time.Duration
+}
+
+// ControlIDs returns the control servers that the relay has sessions with.
+func (r *Relay) ControlIDs() (ids []uint32) {
+	for _, c := range r.controls {
+		ids = append(ids, c.id)
+	}
+	return ids
+}
+
+// Status returns the relay's state.
+func (r *Relay) Status() Status {
+	s := Status{Peers: len(r.peers), Controls: len(r.controls), Sound: r.verdicts.Sound, Pace: r.round.pace(len(r.hosts))}
+	if r.rib != nil {
+		s.Intent, s.Cursor, s.Owed = r.rib.Intent(), r.rib.Cursor(), r.rib.Owed()
+		s.Current, s.Judging = r.feed.warm && r.current(), r.verdicts.Complete
+	}
+	for h := range r.eachHost {
+		if s.Hosts++; h.subscribed {
+			s.Fed++
+		}
+	}
+	return s
+}

@@ -1,0 +1,42 @@
+package relay
+
+import (
+	"log/slog"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+)
+
+func TestAReflectorWaitsForTheHostsInItsQueue(t *testing.T) {
+	for _, c := range []struct{ queue, feeds, complete time.Duration }{
+		{0, 750 * time.Millisecond, 4 * time.Second},
+		{8 * time.Second, 9 * time.Second, 10500 * time.Millisecond},
+		{time.Hour, 20 * time.Second, 21500 * time.Millisecond},
+	} {
+		s := &stage{relay: New(Config{ID: 1, Roster: members, Logger: slog.New(slog.DiscardHandler)}, 0)}
+		s.control = &puppet{stage: s}
+		s.control.session = s.relay.AddControl(1, s.control, 0)
+		s.control.say(&wire.Image{
+			Seq:   10,
+			Hosts: []route.Host{{ID: 1, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.1:1"), Block: 1}},
+			Away:  []route.VM{{Placement: route.Placement{Key: key, Seq: 9, Host: 1}}},
+		})
+		const step = 100 * time.Millisecond
+		var feeds time.Duration
+		for !s.relay.verdicts.Complete && s.now < time.Minute {
+			if s.now < c.queue {
+				s.relay.NoteQueue(s.now)
+			}
+			s.pass(step)
+			if feeds == 0 && s.relay.feed.warm {
+				feeds = s.now
+			}
+		}
+		if (feeds-c.feeds).Abs() > step || (s.now-c.complete).Abs() > step {
+			t.Errorf("with a queue for %v, it feeds after %v and calls hosts down after %v; want %v and %v", c.queue, feeds, s.now, c.feeds, c.complete)
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+	"github.com/kestrel-mobile/perch/internal/reflector/rib"
+)
+
+const (
+	// backlogLimit is how many unsent bytes make a session too slow for more.
+	backlogLimit = 16 << 10
+	// snapshotLife is how long one encoding serves.
+	snapshotLife = time.Second
+	// repairInterval spaces the snapshots for a host whose table stays wrong.
+	repairInterval = 10 * time.Second
+)
+
+// snapshots shares one encoded snapshot among all the hosts that need one.
+type snapshots struct {
+	latest   encoded
+	position rib.Position
+	madeAt   time.Duration
+}
+
+// sendSnapshot returns the bytes that it sent.
+func (r *Relay) sendSnapshot(h *hostSession) int {
+	s := &r.feed.snapshots
+	if s.latest.frame == nil || s.position.Cursor < h.position.Cursor || !r.rib.Reaches(s.position) {
+		m := r.rib.Snapshot()
+		s.latest, s.position, s.madeAt = encoded{wire.Encode(m), m.Routes.Len() + len(m.Hosts)}, r.rib.End(), r.now
+	}
+	h.link.Queue(s.latest.frame)
+	r.Counters.Snapshot += uint64(s.latest.routes)
+	h.position, h.wantSnapshot, h.resuming = s.position, false, true
+	return len(s.latest.frame)
+}
+
+func (s *snapshots) expire(now time.Duration) {
+	if now-s.madeAt > snapshotLife {
+		s.latest = encoded{}
+	}
+}

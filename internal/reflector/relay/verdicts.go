@@ -1,0 +1,163 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+)
+
+// verdicts is the relay's latest word on who is alive.
+type verdicts struct {
+	*wire.Verdicts
+	frames      // for the control servers, and for the helper whose lone word is in them
+	forOthers   frames
+	lone        liveness.LoneWord
+	failedSince time.Duration // see liveness.Reachability.FailedSince
+	count       uint64        // of all that there have been
+	nextAt      time.Duration // bad news wakes every host, so it too keeps to the pace
+}
+
+type frames struct {
+	frame        []byte
+	patientFrame []byte // the same for a new session: it says who is up, and not who is down
+	pingedFrame  []byte // the same for a new session that began before failedSince: it says who is unreachable too
+}
+
+// sentReport says which verdicts a host was last sent.
+type sentReport struct {
+	count   uint64
+	patient bool
+	pinged  bool // it was patient, but told who is unreachable
+}
+
+func (v *verdicts) set(m *wire.Verdicts, lone liveness.LoneWord) {
+	v.count++
+	m.Number = v.count
+	v.Verdicts, v.lone = m, lone
+	v.frames = framesOf(m)
+	if v.forOthers = v.frames; len(lone.Headless) > 0 {
+		v.forOthers = framesOf(lone.TakenFrom(*m))
+	}
+}
+
+func framesOf(m *wire.Verdicts) (f frames) {
+	f.frame = wire.Encode(m)
+	patient := wire.Verdicts{Sound: m.Sound, Informed: m.Informed, Up: m.Up, Headless: m.Headless, Pinging: m.Pinging, Number: m.Number}
+	f.patientFrame = wire.Encode(&patient)
+	patient.Unreachable = m.Unreachable
+	f.pingedFrame = wire.Encode(&patient)
+	return f
+}
+
+// passVerdicts tells hosts and control servers of any change in who is alive.
+// That more hosts are up wakes nobody: it comes with the feed's next round, and
+// with a standby's next keepalive. One reflector's word is enough for it, and
+// while a fleet returns there is such news all the time.
+func (r *Relay) passVerdicts() {
+	v := r.judge.Verdicts(r.contact(), r.now)
+	goodNews := r.feed.warm && v.OnlyAddsTo(r.verdicts.Verdicts)
+	same := v.Equal(r.verdicts.Verdicts) && r.judge.LoneWord().Equal(r.verdicts.lone)
+	if !same && !goodNews && v.Sound == r.verdicts.Sound && r.now < r.verdicts.nextAt {
+		return
+	}
+	r.verdicts.failedSince = r.judge.FailedSince()
+	if same {
+		return
+	}
+	if v.Sound != r.verdicts.Sound {
+		r.Logger.Info("reach changed", "sound", v.Sound, "informed", v.Informed)
+		r.startRound() // for the routes that it has withheld
+	}
+	r.verdicts.set(v, r.judge.LoneWord())
+	for _, c := range r.controls {
+		c.link.Queue(r.verdicts.frame)
+	}
+	if goodNews {
+		r.startRound()
+		return
+	}
+	r.verdicts.nextAt = r.now + 2*r.round.pace(len(r.hosts)) + beat/2
+	for h := range r.eachHost {
+		h.sendVerdicts(r)
+	}
+}
+
+// sendVerdicts sends the latest, unless the host has them.
+func (h *hostSession) sendVerdicts(r *Relay) {
+	anyUnreachable := len(r.verdicts.Unreachable) > 0
+	latest := sentReport{count: r.verdicts.count, patient: (r.verdicts.Dialled || anyUnreachable) && h.patient(r)}
+	latest.pinged = latest.patient && anyUnreachable && h.admittedAt <= r.verdicts.failedSince
+	f := &r.verdicts.forOthers
+	if h.id == r.verdicts.lone.Helper {
+		f = &r.verdicts.frames
+	}
+	switch {
+	case latest == h.report:
+	case latest.pinged:
+		h.link.Queue(f.pingedFrame)
+	case latest.patient:
+		h.link.Queue(f.patientFrame)
+	default:
+		h.link.Queue(f.frame)
+	}
+	h.report = latest
+}
+
+// patient reports whether the session is too new to be told who is down.
+func (h *hostSession) patient(r *Relay) bool {
+	return r.readUntil < h.crowd.PatientUntil(h.admittedAt, h.waited)
+}
+
+// contact returns when the relay last heard the nodes that make it sound.
+func (r *Relay) contact() liveness.Contact {
+	c := liveness.Contact{Hosts: liveness.Never, Read: r.readUntil, Fleet: r.pings.fleet, Helpers: len(r.pings.helpers)}
+	controls := r.Roster.Controls.Counted()
+	var heard []time.Duration
+	for _, s := range r.controls {
+		if s.answered && r.rib != nil && controls.HasID(s.id) {
+			heard = append(heard, s.heard)
+		}
+	}
+	c.Controls = majorityHeard(heard, len(controls))
+	if r.now-c.Controls <= 2*wire.ControlKeepalive {
+		return c // the hosts could add nothing
+	}
+
+	heard = heard[:0]
+	var claims []int // with no intent the hosts must say how many they are, and one may lie
+	for h := range r.eachHost {
+		heard = append(heard, h.heard)
+		if h.fleet > 0 {
+			claims = append(claims, h.fleet)
+		}
+	}
+	if r.rib != nil && r.rib.FleetSize() > 0 {
+		c.Hosts = majorityHeard(heard, r.rib.FleetSize())
+	} else if len(claims) > 0 {
+		c.Hosts = majorityHeard(heard, median(claims))
+	}
+	return c
+}
+
+// majorityHeard returns the latest time since which more than half of so many nodes have been heard.
+func majorityHeard(heard []time.Duration, nodes int) time.Duration {
+	majority := nodes/2 + 1
+	if len(heard) < majority {
+		return liveness.Never
+	}
+	slices.Sort(heard)
+	return heard[len(heard)-majority]
+}
+
+// changed returns a seq since which a host's VMs have been the same.
+func (r *Relay) changed(h route.HostID) route.Seq {
+	if r.rib == nil {
+		return 0
+	}
+	return r.rib.Changed(h)
+}
+
+func (r *Relay) knownDown(h route.HostID) bool { return r.verdicts.Complete && !r.verdicts.Up.Has(h) }

@@ -1,0 +1,154 @@
+package rib
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+)
+
+// Outcome is what came of an announcement.
+type Outcome uint8
+
+const (
+	Known    Outcome = iota // it changes nothing: a repeat, a VM that has gone since, or one that its block covers
+	Accepted                // it made a route usable
+	Early                   // its intent has not come yet
+	Forged                  // the change with that seq says otherwise
+)
+
+// Announce checks a host's confirmation against the intent: that it runs the VM which
+// a change put there, or has carried out a stop at home.
+func (r *RIB) Announce(p route.Placement, now time.Duration) Outcome {
+	if p.Seq > r.Intent() {
+		return Early
+	}
+	if p.Seq > r.oldest {
+		e := r.entry(p.Seq)
+		pending, needsHost := e.Pending()
+		if e.Key != p.Key || p.Host != cmp.Or(pending.Host, e.To) {
+			return Forged
+		}
+		news := needsHost && !e.announced
+		e.announced = true
+		if news && p.Seq > r.cursor {
+			if e.waitUntil != 0 && now > e.waitUntil-Wait/2 && !r.unwired(e) {
+				r.slow.note(p.Host, now)
+			}
+			r.forgetStop(p)
+			return Accepted
+		}
+	}
+	rt, owed := r.owed[p.Key]
+	if !owed || rt.Placement() != p {
+		return Known
+	}
+	r.confirm(rt)
+	return Accepted
+}
+
+// Unannounced returns the VMs that a host was given up to a seq, and whose routes are
+// pending, excused or not. They are in order of seq.
+func (r *RIB) Unannounced(h route.HostID, through route.Seq) (vms []route.Placement) {
+	if len(r.owed) == 0 {
+		return nil
+	}
+	for k, vm := range r.list(h).vms {
+		rt, owed := r.owed[k]
+		if owed && rt.Seq == vm.seq && rt.Seq <= through {
+			vms = append(vms, rt.Placement())
+		}
+	}
+	slices.SortFunc(vms, func(a, b route.Placement) int { return cmp.Compare(a.Seq, b.Seq) })
+	return vms
+}
+
+// ExpectLate is for one of those that has no port. It will be fed when it is confirmed, even if it
+// came with the image: every host has it as pending, and by then none may be asking for it.
+func (r *RIB) ExpectLate(p route.Placement) { r.fedPending[p.Key] = true }
+
+// confirm replaces a pending route of the table with what it was waiting to become.
+func (r *RIB) confirm(pending route.Route) {
+	rt := pending.Confirmed()
+	// What came with the image, most hosts have had for long. To feed it again
+	// would be the resync storm; the few that have it as pending from another reflector ask.
+	if rt.Seq > r.loaded || r.fedPending[rt.Key] || r.excused[rt.Seq] {
+		r.strays = append(r.strays, stray{Route: rt})
+	}
+	r.put(rt)
+	r.forgetStop(pending.Placement())
+}
+
+// Withdraw notes that a host has let go of an address, because of the change
+// with that seq. It can only end the wait for an older announcement from that
+// same host, so it does no harm however late it comes.
+func (r *RIB) Withdraw(p route.Placement) {
+	if p.Seq <= r.cursor || p.Seq > r.Intent() {
+		return
+	}
+	if e := r.entry(p.Seq); e.Key == p.Key && e.From == p.Host && e.replaces > r.cursor {
+		r.entry(e.replaces).waitUntil = 0
+	}
+}
+
+// Change returns a change of the recent history.
+func (r *RIB) Change(seq route.Seq) (route.Change, bool) {
+	if seq <= r.oldest || seq > r.Intent() {
+		return route.Change{}, false
+	}
+	return r.entry(seq).Change, true
+}
+
+// Owed returns how many routes of the table are owed, and not excused.
+func (r *RIB) Owed() int { return len(r.owed) - len(r.excused) }
+
+// OwedUpTo returns the owed routes of changes up to a seq, by host.
+func (r *RIB) OwedUpTo(seq route.Seq) map[route.HostID][]route.Route {
+	owed := map[route.HostID][]route.Route{}
+	for _, rt := range r.owed {
+		if rt.Seq <= seq {
+			owed[rt.Host] = append(owed[rt.Host], rt)
+		}
+	}
+	return owed
+}
+
+// Owes reports whether a route that was owed still is, and has no excuse.
+func (r *RIB) Owes(rt route.Route) bool { return r.owed[rt.Key] == rt && !r.excused[rt.Seq] }
+
+// Summary tells a peer which announcements this reflector has.
+func (r *RIB) Summary() *wire.Summary {
+	s := &wire.Summary{Cursor: r.cursor, Excused: r.AllExcused()}
+	for _, rt := range r.owed {
+		s.Owed = append(s.Owed, rt.Seq)
+	}
+	slices.Sort(s.Owed)
+	return s
+}
+
+// Vouched returns the announcements that a peer's summary has and this RIB
+// lacks. The summary is silent on a VM that had moved on by its cursor, so it
+// can be read only with an intent that goes as far, and only for changes that are
+// still in force.
+func (r *RIB) Vouched(s *wire.Summary) (vouched []route.Placement, ok bool) {
+	if s.Cursor > r.Intent() {
+		return nil, false
+	}
+	consider := func(p route.Placement) {
+		if !has(s.Owed, p.Seq) && p.Seq <= s.Cursor && r.inForce(p) {
+			vouched = append(vouched, p)
+		}
+	}
+	for _, rt := range r.owed {
+		consider(rt.Placement())
+	}
+	for _, e := range r.waiting() {
+		if rt, needsHost := e.Pending(); needsHost && !e.announced {
+			consider(rt.Placement())
+		}
+	}
+	slices.SortFunc(vouched, func(a, b route.Placement) int { return cmp.Compare(a.Seq, b.Seq) })
+	return vouched, true
+}

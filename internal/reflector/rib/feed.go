@@ -1,0 +1,160 @@
+package rib
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+)
+
+// Position is how far a session has been fed. All sessions follow the same
+// history, so this is all that a reflector keeps for each.
+type Position struct {
+	Cursor route.Seq
+	strays int
+}
+
+// End returns the position of a session that has been fed everything.
+func (r *RIB) End() Position { return Position{r.cursor, r.straysGone + len(r.strays)} }
+
+// Resume returns the position of a host that comes with a cursor, which it may
+// have from any reflector.
+func (r *RIB) Resume(cursor route.Seq) Position { return Position{cursor, r.End().strays} }
+
+// Then returns where a session is once it has also been sent the changes, but
+// not the strays, up to end.
+func (p Position) Then(end Position) Position { return Position{end.Cursor, min(p.strays, end.strays)} }
+
+// LastFed returns the seq of the last change that every host must hear of.
+func (r *RIB) LastFed() route.Seq { return r.lastFed }
+
+// HasNews reports whether a session lacks anything besides a newer cursor.
+func (r *RIB) HasNews(p Position) bool { return p.Cursor < r.lastFed || p.strays < r.End().strays }
+
+// Behind returns how many changes and strays lie between p and End.
+func (r *RIB) Behind(p Position) int { return int(r.cursor-p.Cursor) + r.End().strays - p.strays }
+
+// Reaches reports whether the history goes back far enough for Since.
+func (r *RIB) Reaches(p Position) bool {
+	return p.Cursor >= r.oldest && (p.Cursor > 0 || r.cursor == 0)
+}
+
+// Since returns what takes a session from p, which is no further than End, to
+// End. However long the backlog, it holds each address once, unless its route is pending.
+func (r *RIB) Since(p Position) *wire.Update {
+	u := &wire.Update{From: p.Cursor, To: r.cursor}
+	for _, s := range r.strays[max(0, p.strays-r.straysGone):] {
+		if r.stillStray(s, p.Cursor) {
+			u.Routes.Add(s.Route)
+		}
+	}
+	for seq := p.Cursor + 1; seq <= r.cursor; seq++ {
+		e := r.entry(seq)
+		if e.Tenant != nil {
+			u.Tenants = append(u.Tenants, *e.Tenant)
+		}
+		if e.Host != nil {
+			u.Hosts = append(u.Hosts, *e.Host)
+		}
+		if e.Key != 0 {
+			r.addRoutes(&u.Routes, e)
+		}
+	}
+	return u
+}
+
+// addRoutes adds what a host needs of one change, given where its address is at the cursor.
+func (r *RIB) addRoutes(routes *wire.Routes, e *entry) {
+	now, held := r.table.Get(e.Key)
+	if now.Pending() {
+		// A host goes on using its last route while the next is pending. So it must
+		// know the steps in between, and above all whether the VM has stopped.
+		if step, ok := e.step(); ok {
+			routes.Add(step)
+		}
+	}
+	switch {
+	case held && now.Seq == e.Seq:
+		routes.Add(now)
+		r.noteFed(now)
+	case now.State == route.Vacant && e.Effect == route.SetVacant:
+		routes.Add(route.Route{Key: e.Key, Seq: e.Seq, State: route.Vacant})
+	case !held && (e.Effect == route.Remove || e.Effect == route.SetVacant || e.stopsAfterMove()):
+		routes.Add(route.Route{Key: e.Key, Seq: e.Seq, State: route.Removed})
+	}
+}
+
+// stopsAfterMove reports whether the change is a stop at home of a VM that may have
+// moved. A host may still have the move home as pending, and so send to the VM's old
+// host: its cursor must not pass the stop without a route that ends that.
+func (e *entry) stopsAfterMove() bool {
+	startedAt := route.Seq(e.Port)
+	return e.Effect == route.StopAtHome && e.replaces != startedAt
+}
+
+// step returns a route that is safe to use from this change on, unless that has to be confirmed first.
+func (e *entry) step() (route.Route, bool) {
+	switch _, needsHost := e.Pending(); {
+	case e.Effect == route.StopAtHome:
+		return route.Route{Key: e.Key, Seq: e.Seq, State: route.Marker}, true
+	case e.Effect == route.NoEffect:
+		return route.Route{Key: e.Key, Seq: e.Seq, State: route.Removed}, true
+	case needsHost && !e.announced:
+		return route.Route{}, false
+	}
+	return e.Route()
+}
+
+// stillStray reports whether a route needs feeding out of order to a session at a cursor.
+func (r *RIB) stillStray(s stray, cursor route.Seq) bool {
+	if s.early || s.Seq > cursor {
+		return s.Seq > r.cursor
+	}
+	now, held := r.table.Get(s.Key)
+	return now == s.Route || !held && s.State == route.Removed
+}
+
+// Snapshot returns what takes any session that is no further than End to End.
+func (r *RIB) Snapshot() *wire.Update {
+	u := &wire.Update{
+		To:       r.cursor,
+		Snapshot: true,
+		Vacant:   r.table.Vacancies().Pages(),
+		Tenants:  slices.SortedFunc(maps.Values(r.tenants), func(a, b route.Tenant) int { return cmp.Compare(a.ID, b.ID) }),
+		Hosts:    slices.SortedFunc(maps.Values(r.hosts), func(a, b route.Host) int { return cmp.Compare(a.ID, b.ID) }),
+	}
+	for rt := range r.table.Sorted() {
+		u.Routes.Add(rt)
+		r.noteFed(rt)
+	}
+	return u
+}
+
+// noteFed sees to it that a route which is sent as pending is sent again when it is confirmed.
+func (r *RIB) noteFed(rt route.Route) {
+	if rt.Pending() && rt.Seq <= r.loaded {
+		r.fedPending[rt.Key] = true
+	}
+}
+
+// Confirmed returns what has become of those of a host's pending routes that are pending no longer.
+func (r *RIB) Confirmed(pending []route.Placement) *wire.Update {
+	u := &wire.Update{}
+	for _, p := range pending {
+		switch rt, held := r.table.Get(p.Key); {
+		case held && rt.State == route.Announced:
+			u.Routes.Add(rt)
+		case !held && p.Seq <= r.cursor && r.Home(p.Key) == p.Host:
+			// While a host has its block, only its own confirmation uncovers an address there.
+			u.Routes.Add(route.Route{Key: p.Key, Seq: p.Seq, State: route.Removed})
+		}
+	}
+	return u
+}
+
+// Contradicts reports whether a table with that cursor and digest is known to be wrong.
+func (r *RIB) Contradicts(cursor route.Seq, digest uint64) bool {
+	return cursor > max(r.loaded, r.oldest) && cursor <= r.cursor && r.entry(cursor).digest != digest
+}

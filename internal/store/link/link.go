@@ -1,0 +1,175 @@
+// Package link carries calls from a control server to another, or to a witness.
+//
+// A link is one connection that many calls share. It proves itself with pings,
+// because TCP takes minutes to notice a silent cut and many seconds to recover
+// from one. While the direct path is down it takes a detour through another
+// control server, so one cut pair of machines is no fault at all to its users.
+// The pings also carry the roster, to whichever end has the older one.
+package link
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/rpc"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+)
+
+const (
+	pingEvery = 100 * time.Millisecond
+	// deadAfter is how long a ping may take. A dial has the limits of package
+	// session: to give a slow handshake up so soon would only add one more to the load.
+	deadAfter = 700 * time.Millisecond
+	// A detour is tried less often than the direct path, which costs no
+	// handshake while the target is dead.
+	redialDirect = 50 * time.Millisecond
+	redialDetour = 250 * time.Millisecond
+	// linger lets the calls on a detour finish once the direct path is back.
+	linger = time.Second
+)
+
+// ErrDown means that a call was certainly not sent. After any other error it
+// may have been carried out.
+var ErrDown = errors.New("no connection")
+
+// Link is a connection to one member, kept up for as long as it is one.
+type Link struct {
+	roster.Member
+	role    pki.Role
+	rosters roster.Holder
+	logger  *slog.Logger
+	warned  sync.Once // about a bad roster, which would come again with every ping
+	ctx     context.Context
+	close   context.CancelFunc
+	// paths has the direct path, then the detours. It is replaced, never changed.
+	paths atomic.Pointer[[]*path]
+}
+
+// A path holds nil while it is down.
+type path = atomic.Pointer[rpc.Client]
+
+// Direct returns the same link without its detours.
+func (l *Link) Direct() *Link {
+	direct := &Link{Member: l.Member, ctx: l.ctx}
+	direct.paths.Store(new((*l.paths.Load())[:1]))
+	return direct
+}
+
+// Up reports whether a call would be sent.
+func (l *Link) Up() bool { return l.client() != nil }
+
+// Closed reports whether the link will never be up again.
+func (l *Link) Closed() bool { return l.ctx.Err() != nil }
+
+func (l *Link) client() *rpc.Client {
+	for _, p := range *l.paths.Load() {
+		if c := p.Load(); c != nil {
+			return c
+		}
+	}
+	return nil
+}
+
+// Call calls a method of the service that the target passed to [Serve]. It does
+// not wait for a link that is down, as a nil one is.
+func Call[Reply any](ctx context.Context, l *Link, method string, args any) (reply Reply, err error) {
+	if l == nil {
+		return reply, ErrDown
+	}
+	client := l.client()
+	if client == nil || ctx.Err() != nil {
+		return reply, ErrDown
+	}
+	late := new(Reply) // may be written after we have given up
+	select {
+	case call := <-client.Go(serviceName+"."+method, args, late, make(chan *rpc.Call, 1)).Done:
+		if call.Error == rpc.ErrShutdown {
+			return reply, ErrDown
+		}
+		return *late, call.Error
+	case <-ctx.Done():
+		return reply, ctx.Err()
+	}
+}
+
+// addPath starts to keep one more path up. The first is the direct one. Calls
+// must not overlap.
+func (l *Link) addPath(ctx context.Context, redial time.Duration, dial func(context.Context) (net.Conn, error)) {
+	p := new(path)
+	paths := append(slices.Clip(*l.paths.Load()), p)
+	l.paths.Store(&paths)
+	wanted := func() bool { return p == paths[0] || paths[0].Load() == nil }
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(redial) {
+			if !wanted() {
+				continue
+			}
+			began := time.Now()
+			if conn, err := dial(ctx); err == nil {
+				l.use(ctx, p, conn, time.Since(began), wanted)
+			}
+		}
+	}()
+}
+
+// use offers a connection to callers until it fails a ping. Each ping gets longer
+// by what the last exchange took, as a new connection to a slow machine is slower still.
+func (l *Link) use(ctx context.Context, p *path, conn net.Conn, took time.Duration, wanted func() bool) {
+	// The client itself is never closed, only its connection. That way
+	// rpc.ErrShutdown is returned for no call that was sent.
+	ctx, broken := context.WithCancel(ctx)
+	defer broken()
+	client := newClient(watchedConn{conn, broken}, l.role)
+	hangUp := func() {
+		p.CompareAndSwap(client, nil)
+		go conn.Close() // saying goodbye can block
+	}
+	defer hangUp()
+	defer context.AfterFunc(ctx, hangUp)()
+	taker := rosterTaker{rosters: l.rosters}
+	var theirs uint64 // the version of the roster at the far end
+	for lastWanted := time.Now(); time.Since(lastWanted) < linger; time.Sleep(pingEvery) {
+		began := time.Now()
+		conn.SetDeadline(began.Add(pingEvery + deadAfter + 2*took))
+		var reply Ping
+		if client.Call(pingerName+".Ping", newPing(l.rosters, theirs), &reply) != nil {
+			return
+		}
+		took = time.Since(began)
+		if reply.Roster != nil { // the client is reading meanwhile
+			conn.SetDeadline(time.Now().Add(askWait + pingEvery + deadAfter))
+		}
+		if err := taker.take(reply, askWait); err != nil {
+			l.warned.Do(func() { l.logger.Error("cannot use the roster that a member sent", "member", l.Name, "err", err) })
+		}
+		theirs = reply.Version
+		if !reply.Refused {
+			p.Store(client)
+		}
+		if wanted() {
+			lastWanted = time.Now()
+		}
+	}
+}
+
+// watchedConn reports a failed read. The client is always reading, so a link
+// goes down as soon as the far end closes or resets it, and not at the next ping.
+type watchedConn struct {
+	net.Conn
+	failed func()
+}
+
+func (c watchedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if err != nil {
+		c.failed()
+	}
+	return n, err
+}

@@ -1,0 +1,94 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+)
+
+// lasting is how long a session must have stood to end an outage. One that
+// is kept waiting, and then refused, does not.
+const lasting = 8 * time.Second
+
+// Refusal is why the other end would not have a session, in words for an operator.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+// Maintain keeps a session with a member until ctx ends. It calls serve for each
+// connection, which returns why that ended.
+func (d Dialer) Maintain(ctx context.Context, to roster.Member, role pki.Role, protocol string, log *slog.Logger, serve func(*Conn) error) {
+	// An outage is logged once, not at each attempt, and so is each new reason that is given for it.
+	var outage atomic.Bool
+	var told Refusal
+	redial := backoff{adviser: d.Adviser}
+	if protocol == wire.HostProtocol {
+		d.tickets = new(ticketSlot)
+	}
+	for {
+		began := time.Now()
+		secure, err := d.Dial(ctx, to, role, protocol)
+		if err == nil {
+			conn := NewConn(secure)
+			stop := context.AfterFunc(ctx, conn.Close)
+			back := time.AfterFunc(lasting, func() {
+				if outage.Swap(false) {
+					log.Info("session is back", "with", to.Name, "for", lasting)
+				}
+			})
+			err = serve(conn)
+			back.Stop()
+			stop()
+			conn.Close()
+		}
+		refusal, refused := errors.AsType[Refusal](err)
+		if ctx.Err() == nil && (!outage.Swap(true) || refused && refusal != told) {
+			log.Warn("no session; still trying", "with", to.Name, "error", err)
+			told = refusal
+		}
+		if !redial.wait(ctx, err, time.Since(began)) {
+			return
+		}
+	}
+}
+
+// Follow calls keep for each member that list returns, now or after its channel
+// is closed. The context ends when the member is gone; those that stay notice
+// nothing. Follow returns when ctx has ended, and every call has.
+func Follow(ctx context.Context, list func() (roster.Members, <-chan struct{}), keep func(context.Context, roster.Member)) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	kept := map[roster.Member]context.CancelFunc{}
+	for {
+		members, changed := list()
+		members = slices.Clone(members)
+		for i, m := range members {
+			m = roster.Member{Name: m.Name, ID: m.ID, Addr: m.Addr} // the rest is no reason to dial again
+			members[i] = m
+			if kept[m] == nil {
+				listed, cancel := context.WithCancel(ctx)
+				kept[m] = cancel
+				tasks.Go(func() { keep(listed, m) })
+			}
+		}
+		for m, cancel := range kept {
+			if !slices.Contains(members, m) {
+				cancel()
+				delete(kept, m)
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

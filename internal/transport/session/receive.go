@@ -1,0 +1,89 @@
+package session
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+)
+
+// Receive waits for the next message; wire.Decoder says how long that is valid.
+// After an error the session is closed.
+func (c *Conn) Receive() (wire.Message, error) {
+	frame, err := c.nextFrame()
+	if err == errNoData {
+		return nil, err // which only a Poller sees
+	} else if err != nil {
+		return nil, c.fail(err)
+	}
+	c.decoder.MaxItems = c.MaxItems
+	m, err := c.decoder.Decode(frame)
+	if err != nil {
+		return nil, c.fail(err)
+	}
+	if n, ok := m.(*wire.Notification); ok {
+		return nil, c.fail(fmt.Errorf("closed by %s: %w", c.Peer.Name, Refusal(fmt.Sprintf("%.2000s", n.Reason))))
+	}
+	u, isUpdate := m.(*wire.Update)
+	c.lent = isUpdate && u.Snapshot
+	if c.Weigh != nil {
+		if err := c.Weigh(m); err != nil {
+			return nil, c.refuse(err)
+		}
+	}
+	return m, nil
+}
+
+// LastSize returns the length of the frame that Receive last read.
+func (c *Conn) LastSize() int { return c.used }
+
+// nextFrame can be called again after errNoData, and goes on where it was.
+func (c *Conn) nextFrame() ([]byte, error) {
+	if ahead := c.in[c.used:]; c.used > 0 {
+		c.decoder.Release()
+		if c.lent || cap(c.in) > c.keep && len(ahead) <= bufferSize {
+			c.in = nil
+		}
+		c.in, c.used = append(c.in[:0], ahead...), 0
+	}
+	if err := c.fill(wire.HeaderSize); err != nil {
+		return nil, err
+	}
+	size := wire.FrameSize(c.in)
+	if size > c.Limit {
+		return nil, fmt.Errorf("%w: a frame of %d bytes", wire.ErrMalformed, size)
+	}
+	if c.Screen != nil && !c.screened {
+		if err := c.Screen(c.in[:wire.HeaderSize]); err != nil {
+			return nil, c.refuse(err)
+		}
+	}
+	c.screened = true
+	if err := c.fill(size); err != nil {
+		return nil, err
+	}
+	c.used, c.screened = size, false
+	return c.in[:size], nil
+}
+
+// fill reads until the buffer holds size bytes or more.
+func (c *Conn) fill(size int) error {
+	have := len(c.in)
+	if have >= size {
+		return nil
+	}
+	c.in = slices.Grow(c.in, max(size, bufferSize)-have)
+	var told time.Time
+	for {
+		n, err := io.ReadAtLeast(c.tls, c.in[len(c.in):cap(c.in)], 1)
+		if c.in = c.in[:len(c.in)+n]; err != nil || len(c.in) >= size {
+			return err
+		}
+		if c.Arriving != nil && time.Since(told) >= arrivalGap {
+			told = time.Now()
+			c.Arriving()
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package session
+
+import (
+	"slices"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+)
+
+// Send queues a message and flushes. A failure ends the session, and so comes
+// out of Receive.
+func (c *Conn) Send(m wire.Message) {
+	c.Queue(wire.Encode(m))
+	c.Flush()
+}
+
+// Queue puts a frame in line. It does no I/O, so a caller may fix the order of
+// frames under its own lock, and Flush outside it.
+func (c *Conn) Queue(frame []byte) {
+	size := int64(len(frame))
+	if size > max(int64(c.Limit/2), c.largest.Load()) {
+		c.largest.Store(size)
+	}
+	if c.backlog.Add(size) > int64(c.Limit)+c.largest.Load() {
+		c.fail(ErrBacklog)
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.queue = append(c.queue, frame)
+}
+
+// Backlog returns how many queued bytes have yet to be written.
+func (c *Conn) Backlog() int { return int(c.backlog.Load()) }
+
+// Flush writes what is queued. It leaves to another goroutine what is large,
+// and what the kernel has no room for.
+func (c *Conn) Flush() {
+	c.mu.Lock()
+	busy := c.flushing
+	c.flushing = true
+	c.mu.Unlock()
+	if !busy {
+		c.write(false)
+	}
+}
+
+// write empties the queue. If it would have to wait and may not, it starts a goroutine that may.
+func (c *Conn) write(mayWait bool) {
+	for {
+		if mayWait {
+			if err := c.socket.drain(); err != nil {
+				c.fail(err)
+				return
+			}
+		} else if c.Backlog() > chunkSize || len(c.socket.spilled()) > 0 {
+			go c.write(true)
+			return
+		}
+		chunk := c.nextChunk()
+		if chunk == nil {
+			return
+		}
+		if err := c.encrypt(chunk); err != nil {
+			c.fail(err)
+			return
+		}
+		c.backlog.Add(-int64(len(chunk)))
+	}
+}
+
+// encrypt gives a chunk to the socket, which never waits.
+func (c *Conn) encrypt(chunk []byte) error {
+	if !c.SmallRecords || len(chunk) <= smallRecord {
+		_, err := c.tls.Write(chunk)
+		return err
+	}
+	c.socket.gather(true)
+	defer c.socket.gather(false)
+	for record := range slices.Chunk(chunk, smallRecord) {
+		if _, err := c.tls.Write(record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// nextChunk takes the next bytes to write, joining small frames so that they
+// wake the peer once. When there are none it ends the flush.
+func (c *Conn) nextChunk() []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.queue) == 0 {
+		c.flushing = false
+		if cap(c.joined) > bufferSize {
+			c.joined = nil
+		}
+		if c.cause != nil {
+			c.socket.Close()
+		}
+		return nil
+	}
+	chunk, taken := c.queue[0], 1
+	if len(chunk) > chunkSize {
+		c.queue[0] = chunk[chunkSize:]
+		return chunk[:chunkSize]
+	}
+	for ; taken < len(c.queue) && len(chunk)+len(c.queue[taken]) <= chunkSize; taken++ {
+		if taken == 1 {
+			chunk = append(c.joined[:0], chunk...)
+		}
+		chunk = append(chunk, c.queue[taken]...)
+		c.joined = chunk
+	}
+	c.queue = slices.Delete(c.queue, 0, taken)
+	return chunk
+}
