@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"runtime"
-	"runtime/debug"
 	"strings"
 )
 
@@ -66,17 +64,4 @@ func (l *Log) Logger() *slog.Logger {
 		return slog.New(slog.NewJSONHandler(os.Stderr, options))
 	}
 	return slog.New(slog.NewTextHandler(os.Stderr, options))
-}
-
-// Version returns the tag or the commit that this program was built from.
-func Version() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
-}
-
-// VersionLine is the answer to --version.
-func VersionLine(program string) string {
-	return fmt.Sprintf("%s %s, built with %s\n", program, Version(), runtime.Version())
 }
