@@ -15,7 +15,7 @@ const module = "github.com/kestrel-mobile/perch/"
 // own layer and those below. One that is not listed counts as part of its parent.
 var layers = [][]string{
 	{"api", "probe", "internal/transport/retransmit", "internal/transport/resolve"},
-	{"internal/protocol/printable", "internal/protocol/route", "internal/protocol/roster", "internal/protocol/wire"},
+	{"internal/protocol/level", "internal/protocol/printable", "internal/protocol/route", "internal/protocol/roster", "internal/protocol/wire"},
 	pure,
 	{"internal/node/pki", "internal/node", "internal/transport/listen", "internal/node/settings", "internal/node/monitor", "internal/transport/session", "internal/node/renew", "internal/store/disk", "internal/store/link", "internal/store", "internal/store/witness", "internal/host/kernel", "internal/host/dataplane"},
 	{"internal/control/backup", "internal/control", "internal/control/console", "internal/reflector", "internal/host", "harness/sim", "harness/explore"},
