@@ -93,23 +93,40 @@ func (t *Table) Tenant(id route.TenantID) (route.Tenant, bool) {
 	return t.tenant(id, t.given.forAll)
 }
 
-// Ports yields the VMs that get their packets here, leavers too.
+// Ports yields the VMs that get their packets here, leavers too. It yields no port twice: a start may
+// name the port of a VM that has stopped before this host has let go of that one, and the later VM has it.
 func (t *Table) Ports() iter.Seq2[route.Key, route.Port] {
 	return func(yield func(route.Key, route.Port) bool) {
-		for k, vm := range t.vms {
-			if !t.given.hides(k, vm) && !yield(k, vm.port) {
+		var lastPlaced map[route.Port]route.Seq
+		if len(t.leavers)+len(t.given.vms) > 0 { // the host's own list has each port once
+			lastPlaced = map[route.Port]route.Seq{}
+			for _, vm := range t.residents {
+				lastPlaced[vm.port] = max(lastPlaced[vm.port], vm.placed)
+			}
+		}
+		for k, vm := range t.residents {
+			if vm.placed >= lastPlaced[vm.port] && !yield(k, vm.port) {
 				return
 			}
 		}
-		for k, l := range t.leavers {
-			if !t.given.hides(k, l.resident) && !yield(k, l.port) {
-				return
-			}
+	}
+}
+
+// residents yields the host's own VMs, its leavers, and the VMs that it was given while it was headless.
+func (t *Table) residents(yield func(route.Key, resident) bool) {
+	for k, vm := range t.vms {
+		if !t.given.hides(k, vm) && !yield(k, vm) {
+			return
 		}
-		for k, vm := range t.given.vms {
-			if !yield(k, vm.port) {
-				return
-			}
+	}
+	for k, l := range t.leavers {
+		if !t.given.hides(k, l.resident) && !yield(k, l.resident) {
+			return
+		}
+	}
+	for k, vm := range t.given.vms {
+		if !yield(k, vm) {
+			return
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 type resident struct {
 	placed route.Seq
 	port   route.Port
+	mac    route.MAC // zero unless its start named one
 }
 
 // A leaver is a VM that has moved away, to a host that has not announced it
@@ -64,7 +65,7 @@ func (t *Table) assign(a wire.Assignment) {
 	delete(t.leavers, a.Key)
 	switch {
 	case a.Action == wire.Run:
-		t.vms[a.Key] = resident{a.Seq, a.Port}
+		t.vms[a.Key] = resident{a.Seq, a.Port, a.MAC}
 	case a.Action == wire.Leave && running && a.Seq > max(t.cursor, t.ahead[a.Key].Seq):
 		t.leavers[a.Key] = leaver{vm, a.Seq}
 	}
@@ -104,6 +105,12 @@ func (t *Table) resident(k route.Key, withGiven bool) (resident, bool) {
 func (t *Table) Port(k route.Key) (route.Port, bool) {
 	vm, ok := t.resident(k, t.given.forAll)
 	return vm.port, ok
+}
+
+// GuestMAC returns the Ethernet address of the VM that Port finds, as its guest has it.
+func (t *Table) GuestMAC(k route.Key) route.MAC {
+	vm, _ := t.resident(k, t.given.forAll)
+	return t.PortMask.GuestMAC(vm.port, vm.mac)
 }
 
 // VMs returns the host's own VMs, oldest first.

@@ -41,6 +41,7 @@ type Change struct {
 	Key      Key
 	From, To HostID
 	Port     Port // of the VM that starts, moves or stops
+	MAC      MAC  // likewise; zero unless its start named one
 	Effect   Effect
 
 	Tenant *Tenant // created or deleted; its Seq is the change's

@@ -9,9 +9,9 @@ import (
 )
 
 // Port names the network device through which a VM is attached to its host. It
-// is the seq of the VM's start. So it survives moves and restores and is never
-// reused: a tap that outlives its VM cannot get the packets of the next one
-// with that name or address. Zero is no port.
+// is the seq of the VM's start, unless an admin named it. So it survives moves and
+// restores and is never chosen twice: a tap that outlives its VM cannot get the
+// packets of the next one with that name or address. Zero is no port.
 type Port Seq
 
 // A PortMask keeps one cluster's ports from having the names of another's, whose seqs are the same: the guests of
@@ -52,7 +52,7 @@ func PortNamed(name string) (Port, bool) {
 	return Port(n), true
 }
 
-// MAC returns the address of the VM's own end of the port. The low half of its
+// MAC returns the default address of the VM's own end of the port. The low half of its
 // first byte is always 2, for a locally administered unicast address, and the
 // other 44 bits are the port.
 func (p Port) MAC() net.HardwareAddr {
@@ -63,6 +63,7 @@ func (p Port) MAC() net.HardwareAddr {
 type VM struct {
 	Placement
 	Port Port
+	MAC  MAC // zero unless its start named one
 }
 
 // A Census is a digest of the VMs on one host, by their addresses and ports, in any order.

@@ -23,6 +23,7 @@ type Assignment struct {
 	Seq    route.Seq
 	Action Action
 	Port   route.Port // for Run
+	MAC    route.MAC  // likewise; zero unless the VM's start named one
 }
 
 // Action is what a host is to do with a VM.

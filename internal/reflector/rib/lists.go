@@ -37,13 +37,14 @@ func (l *list) note(c route.Change, action wire.Action) {
 		l.recentAfter = l.recent[0].Seq
 		l.recent = slices.Delete(l.recent, 0, 1)
 	}
-	l.changed, l.recent = c.Seq, append(l.recent, wire.Assignment{Key: c.Key, Seq: c.Seq, Action: action, Port: c.Port})
+	l.changed, l.recent = c.Seq, append(l.recent, wire.Assignment{Key: c.Key, Seq: c.Seq, Action: action, Port: c.Port, MAC: c.MAC})
 }
 
 // placed is what a list says of one VM.
 type placed struct {
 	seq  route.Seq
 	port route.Port
+	mac  route.MAC
 }
 
 func (r *RIB) list(h route.HostID) *list {
@@ -93,7 +94,7 @@ func (r *RIB) Greeting(h route.HostID, has route.Seq) *wire.Assign {
 		m.Whole, m.VMs = false, slices.DeleteFunc(slices.Clone(l.recent), func(a wire.Assignment) bool { return a.Seq <= has })
 	} else if m.Whole {
 		for k, vm := range l.vms {
-			m.VMs = append(m.VMs, wire.Assignment{Key: k, Seq: vm.seq, Action: wire.Run, Port: vm.port})
+			m.VMs = append(m.VMs, wire.Assignment{Key: k, Seq: vm.seq, Action: wire.Run, Port: vm.port, MAC: vm.mac})
 		}
 	}
 	for k, seq := range l.stopped {
@@ -108,7 +109,7 @@ func (r *RIB) Greeting(h route.HostID, has route.Seq) *wire.Assign {
 func (r *RIB) PlacedAfter(h route.HostID, after route.Seq) (vms []route.VM) {
 	for k, vm := range r.list(h).vms {
 		if vm.seq > after {
-			vms = append(vms, route.VM{Placement: route.Placement{Key: k, Seq: vm.seq, Host: h}, Port: vm.port})
+			vms = append(vms, route.VM{Placement: route.Placement{Key: k, Seq: vm.seq, Host: h}, Port: vm.port, MAC: vm.mac})
 		}
 	}
 	slices.SortFunc(vms, func(a, b route.VM) int { return cmp.Compare(a.Seq, b.Seq) })

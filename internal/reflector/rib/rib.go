@@ -101,12 +101,12 @@ func New(image *wire.Image, seed uint64) *RIB {
 	}
 	r.table.LoadVacancies(image.Vacant)
 	for _, p := range image.Home {
-		r.list(p.Host).vms[p.Key] = placed{p.Seq, p.Port}
+		r.list(p.Host).vms[p.Key] = placed{p.Seq, p.Port, p.MAC}
 	}
 	for _, p := range image.Away {
 		state := route.Marker
 		if p.Host != 0 {
-			r.list(p.Host).vms[p.Key], state = placed{p.Seq, p.Port}, route.Owed
+			r.list(p.Host).vms[p.Key], state = placed{p.Seq, p.Port, p.MAC}, route.Owed
 		}
 		r.put(route.Route{Key: p.Key, Seq: p.Seq, Host: p.Host, State: state})
 	}
@@ -159,7 +159,7 @@ func (r *RIB) Extend(c route.Change, now time.Duration) {
 	}
 	if c.To != 0 {
 		to := r.list(c.To)
-		to.vms[c.Key] = placed{c.Seq, c.Port}
+		to.vms[c.Key] = placed{c.Seq, c.Port, c.MAC}
 		to.note(c, wire.Run)
 	}
 	r.noteStop(c)
