@@ -45,6 +45,8 @@ const (
 	CodeRolledBack    = "rolled_back"      // 503: the servers have lost saved changes, and wait for an operator
 	CodeHostUnreached = "host_unreached"   // 503: a look into a host got no answer
 	CodeUnknown       = "unknown"          // 504
+
+	CodeUpgradeUnfinished = "upgrade_unfinished" // 409: the request needs a higher level than the cluster's
 )
 
 // ErrUnknown is wrapped by the error of a write that may have been saved, or

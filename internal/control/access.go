@@ -155,7 +155,7 @@ func (s *server) token(hash intent.Hash) *intent.Token {
 // call, provided that the caller's token is still good in it.
 func (s *server) current(ctx context.Context) error {
 	err := s.barrier(ctx)
-	if problem := haltProblem(err); problem != nil {
+	if problem := problemIn(err); problem != nil {
 		return failure(problem)
 	} else if err != nil {
 		return unconfirmedRead()
@@ -190,8 +190,8 @@ func (s *server) maySeeVMs(ctx context.Context, limit time.Duration) (confirmed 
 		return true, failure(s.token(callerOf(ctx).Hash).Check(time.Now()))
 	case nearbyAdmin && nearby.mayReadTheDisk():
 		return false, nil
-	case haltProblem(err) != nil:
-		return false, failure(haltProblem(err))
+	case problemIn(err) != nil:
+		return false, failure(problemIn(err))
 	}
 	return false, failure(intent.Refusal(http.StatusServiceUnavailable, api.CodeNoMajority,
 		"no majority confirmed that this token is still good, so no VMs are shown: try another control server, or ask as an admin on this server's own machine, with sudo"))

@@ -29,6 +29,8 @@ type machine struct {
 	latest  atomic.Pointer[route.Checkpoint] // likewise: see Checkpoint
 	revised atomic.Pointer[intent.Revision]  // likewise: see tokens
 
+	knownLevel atomic.Uint32 // the state's, to be read without mu: see level
+
 	mu      sync.Mutex
 	state   *intent.State
 	hosts   route.Seq // the fleet has been told of the hosts as they were at this seq
@@ -42,6 +44,7 @@ func newMachine(f *fleet, a *admission.Gate, s *series.Recorder, log *slog.Logge
 	m := &machine{fleet: f, admission: a, series: s, log: log, state: intent.New()}
 	m.keyring.Store(m.state.Keyring())
 	m.latest.Store(new(route.Checkpoint))
+	m.knownLevel.Store(uint32(m.state.Level()))
 	m.revised.Store(new(m.state.Revision()))
 	return m
 }
@@ -65,7 +68,7 @@ func (m *machine) Apply(term uint64, data []byte) []byte {
 	if cmd.Claim == nil && cmd.Branch == nil { // all but the check's own commands wait for a check: see store/checked.go
 		m.noteChecked(term)
 	}
-	if m.state.Lineage().Step() > step || cmd.Claim != nil || m.state.Keyring() != m.keyring.Load() {
+	if m.state.Lineage().Step() > step || cmd.Claim != nil || cmd.Raise != 0 || m.state.Keyring() != m.keyring.Load() {
 		m.publish()
 	}
 	m.mu.Unlock()
@@ -114,6 +117,7 @@ func (m *machine) publish() {
 	m.keyring.Store(m.state.Keyring())
 	m.revised.Store(new(m.state.Revision())) // before the checkpoint: see store.Tokens
 	m.latest.Store(new(m.state.Lineage().Checkpoint))
+	m.knownLevel.Store(uint32(m.state.Level()))
 	m.noteHalt()
 	m.changed.raise()
 	if changed := m.state.HostsChanged(); changed != m.hosts {

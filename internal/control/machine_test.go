@@ -19,12 +19,12 @@ import (
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/store/disk"
 )
 
-// This is what the first upgrade would look like to a server: its own log, in a
-// format that is no longer, or not yet, its own.
+// The server meets its own log in a format from before the first release, or from a later one.
 func TestAServerDoesNotStartOnCommandsThatItCannotRead(t *testing.T) {
 	const versionAt = 24 // a command's first byte, behind the store's envelope
 	for name, c := range map[string]struct {
@@ -32,7 +32,7 @@ func TestAServerDoesNotStartOnCommandsThatItCannotRead(t *testing.T) {
 		advice string
 	}{
 		"older":     {func(e []byte) []byte { e[versionAt]--; return e }, "older Perch"},
-		"newer":     {func(e []byte) []byte { e[versionAt]++; return e }, "newer Perch"},
+		"newer":     {func(e []byte) []byte { e[versionAt] = byte(level.Highest + 1); return e }, "newer Perch"},
 		"cut short": {func(e []byte) []byte { return e[:len(e)-1] }, "malformed"},
 	} {
 		t.Run(name, func(t *testing.T) {

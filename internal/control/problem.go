@@ -86,8 +86,8 @@ func malformed(status int, message string, errs ...error) huma.StatusError {
 // writeFailure explains why the store gave no answer to a write.
 func writeFailure(err error) *api.Problem {
 	switch {
-	case haltProblem(err) != nil:
-		return haltProblem(err)
+	case problemIn(err) != nil:
+		return problemIn(err)
 	case errors.Is(err, store.ErrOverloaded), errors.Is(err, admission.ErrNoSeat):
 		return overloaded("the log has too many writes waiting")
 	case errors.Is(err, store.ErrNoMajority), errors.Is(err, errTooLate):

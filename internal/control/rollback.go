@@ -308,7 +308,13 @@ func (l *checkedLog) isNewCluster(ctx context.Context) bool {
 }
 
 func (l *checkedLog) beginBranch(ctx context.Context, skipIDs bool) bool {
-	return l.commit(ctx, newBranch(skipIDs)) == nil
+	founding, err := l.foundingLevel(ctx)
+	if err != nil {
+		return false
+	}
+	cmd := newBranch(skipIDs)
+	cmd.Raise = founding
+	return l.commit(ctx, cmd) == nil
 }
 
 func newBranch(skipIDs bool) intent.Command {
@@ -397,8 +403,8 @@ func (s *server) refuseOlderHistory() error {
 	return failure(s.machine.halt.Load())
 }
 
-// haltProblem returns the problem in an error of a checkedLog, if it is due to a rollback.
-func haltProblem(err error) *api.Problem {
+// problemIn returns the refusal in an error of a proposal or a barrier, or nil: the cluster has halted, or its level is too low.
+func problemIn(err error) *api.Problem {
 	problem, _ := errors.AsType[*api.Problem](err)
 	return problem
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
@@ -23,6 +24,8 @@ type Command struct {
 	Claim *route.Checkpoint
 	// Members says that the roster has changed. That is the store's, but the hosts must be able to show its loss.
 	Members bool
+	// Raise, unless it is zero, is a level that the cluster is to be at from now on. A lower one than its own changes nothing.
+	Raise level.Level
 
 	// By is the token that asks, or zero for the server itself. Seed says that it is
 	// from the proposer's node directory, and so an admin's unless the state knows it.
@@ -80,19 +83,21 @@ func (s *State) Apply(cmd Command) Reply {
 }
 
 func (s *State) applyCommand(cmd Command) Reply {
+	founding := s.IsBlank()
 	s.now = max(s.now, instantOf(cmd.At))
 	s.forget(cmd.ForgetKeys)
 	s.beat(cmd.Beat)
 	s.vmOnHost = nil
 	results := make([]api.Result, len(cmd.Ops))
 	s.applyLineage(cmd)
-	problem := cmp.Or(s.authenticate(cmd), s.Halted(), s.tooLate(cmd))
+	problem := cmp.Or(s.authenticate(cmd), s.Halted(), s.tooLate(cmd), s.checkLevelOf(cmd))
 	if problem != nil {
 		for i := range results {
 			results[i] = api.Result{Status: problem.Status, Problem: problem}
 		}
 		return Reply{Seq: s.Seq(), Results: results, Problem: problem}
 	}
+	s.raise(cmd.Raise, founding)
 	keyring := s.keyring
 	for i, op := range cmd.Ops {
 		if r, problem := s.applyInBatch(cmd.Batch, op, cmd.ShareBits); problem != nil {

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"time"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 )
 
 // ErrMalformed says that bytes are not what this package wrote.
@@ -20,6 +22,8 @@ type coder struct {
 	buf     []byte
 	reading bool
 	failed  bool
+	version level.Level // of the bytes in buf
+	needs   level.Level // the lowest version that holds every field written so far: see since
 }
 
 // require fails a read that makes no sense, and reports whether all is well.

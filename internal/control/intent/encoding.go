@@ -1,38 +1,16 @@
 package intent
 
 import (
-	"errors"
-	"fmt"
-
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 )
 
-// version begins every command, reply and snapshot. It must rise with any
-// change to their bytes, or to what a command does.
-const version uint8 = 10
-
-// ErrVersion says that bytes come from an older or a newer Perch.
-var ErrVersion = errors.New("the format is not this Perch's")
-
-func writer(size int) *coder { return &coder{buf: append(make([]byte, 0, size), version)} }
-
-func reader(data []byte) (*coder, error) {
-	switch {
-	case len(data) == 0:
-		return nil, ErrMalformed
-	case data[0] < version:
-		return nil, fmt.Errorf("%w (an older Perch wrote version %d, and this one reads %d)", ErrVersion, data[0], version)
-	case data[0] > version:
-		return nil, fmt.Errorf("%w (a newer Perch wrote version %d, and this one reads %d)", ErrVersion, data[0], version)
-	}
-	return &coder{buf: data[1:], reading: true}, nil
-}
+// This file lists the fields of commands and replies. The bytes of a released
+// level never change: versions.go says why, and how to add a field.
 
 // Encode returns the command as the log holds it.
 func (cmd Command) Encode() []byte {
-	c := writer(64 + 80*len(cmd.Ops))
-	c.command(&cmd)
-	return c.buf
+	return encode(64+80*len(cmd.Ops), func(c *coder) { c.command(&cmd) })
 }
 
 // DecodeCommand undoes Command.Encode.
@@ -47,9 +25,7 @@ func DecodeCommand(data []byte) (cmd Command, err error) {
 
 // Encode returns the reply as the leader sends it to the proposer.
 func (r Reply) Encode() []byte {
-	c := writer(16 + 64*len(r.Results))
-	c.reply(&r)
-	return c.buf
+	return encode(16+64*len(r.Results), func(c *coder) { c.reply(&r) })
 }
 
 // DecodeReply undoes Reply.Encode.
@@ -87,6 +63,10 @@ func (c *coder) command(cmd *Command) {
 	optional(c, &cmd.Branch, (*coder).newBranch)
 	optional(c, &cmd.Claim, (*coder).checkpoint)
 	c.bool(&cmd.Members)
+	if c.since(max(level.L11, cmd.Raise), cmd.Raise != 0) { // so only a release that knows the new level can read it
+		number(c, &cmd.Raise)
+		c.require(cmd.Raise <= c.version)
+	}
 }
 
 func (c *coder) tokenOp(op *TokenOp) {
@@ -103,6 +83,7 @@ func (c *coder) tokenOp(op *TokenOp) {
 
 func (c *coder) op(op *api.Op) {
 	text(c, &op.Verb)
+	c.needs = max(c.needs, verbsAdded[op.Verb])
 	for _, field := range []*string{&op.Tenant, &op.CIDR, &op.VM, &op.Host, &op.Address, &op.Key} {
 		text(c, field)
 	}

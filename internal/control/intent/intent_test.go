@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
@@ -227,7 +228,7 @@ func TestAStateWithTheOldKeysOfBatchesIsRefused(t *testing.T) {
 }
 
 func TestNewerVersionIsRefused(t *testing.T) {
-	if _, err := Restore(bytes.NewReader([]byte{version + 1})); !errors.Is(err, ErrVersion) {
+	if _, err := Restore(bytes.NewReader([]byte{byte(level.Highest + 1)})); !errors.Is(err, ErrVersion) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -121,9 +121,7 @@ func (k *Keyring) last(matches func(*Token) bool) *Token {
 
 // Encode returns the keyring as a snapshot holds it.
 func (k *Keyring) Encode() []byte {
-	c := writer(128 * len(k.tokens))
-	c.keyring(&k)
-	return c.buf
+	return encode(1+128*len(k.tokens), func(c *coder) { c.keyring(&k) })
 }
 
 // DecodeKeyring undoes Keyring.Encode.

@@ -9,6 +9,7 @@ import (
 	"github.com/google/btree"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
@@ -33,10 +34,13 @@ type History struct {
 	entries queue[entry]
 	lineage route.Lineage
 	halted  bool
+	level   level.Level
 }
 
 // History returns the latest changes. It copies none of them.
-func (s *State) History() History { return History{s.history.view(), s.Lineage(), s.lost.Step() != 0} }
+func (s *State) History() History {
+	return History{s.history.view(), s.Lineage(), s.lost.Step() != 0, s.level}
+}
 
 // Lineage returns what identifies the history. Its checkpoint has no proof.
 func (h History) Lineage() route.Lineage { return h.lineage }

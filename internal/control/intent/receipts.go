@@ -98,17 +98,15 @@ func (s *State) keyScopeOf(token *Token) route.TenantID {
 // keys should ever collide, the second write is refused as a reuse of the key:
 // it does not get another's answer.
 func digests(scope route.TenantID, op api.Op) (key, request uint64) {
-	c := coder{buf: make([]byte, 0, 128)}
-	c.op(&op)
-	return digestsOf(scope, op.Key, c.buf)
+	return digestsOf(scope, op.Key, encodeForDigest(128, func(c *coder) { c.op(&op) }))
 }
 
 // tokenDigests is digests for a TokenOp. It begins with an empty verb, as no valid op does.
 func tokenDigests(scope route.TenantID, op TokenOp) (key, request uint64) {
-	var c coder
-	text(&c, new(""))
-	c.tokenOp(&op)
-	return digestsOf(scope, op.Key, c.buf)
+	return digestsOf(scope, op.Key, encodeForDigest(256, func(c *coder) {
+		text(c, new(""))
+		c.tokenOp(&op)
+	}))
 }
 
 // digestsOf overwrites the encoded request.
@@ -120,11 +118,11 @@ func digestsOf(scope route.TenantID, keyText string, encoded []byte) (key, reque
 
 // MarkBatch sets InBatch in the ops of a request that had two or more. It must be called before they are cut into slices.
 func MarkBatch(ops []Op) {
-	c := coder{buf: make([]byte, 0, 80*len(ops))}
-	for i := range ops {
-		c.op(&ops[i].Op)
-	}
-	sum := sha256.Sum256(c.buf)
+	sum := sha256.Sum256(encodeForDigest(80*len(ops), func(c *coder) {
+		for i := range ops {
+			c.op(&ops[i].Op)
+		}
+	}))
 	batch := binary.BigEndian.Uint64(sum[:]) >> 1
 	for i := range ops {
 		if ops[i].Key != "" {
@@ -142,13 +140,13 @@ type BatchKey struct {
 
 // NewBatchKey takes all ops of a batch, and those of them that go to the log.
 func NewBatchKey(key string, requested, valid []api.Op) *BatchKey {
-	c := coder{buf: make([]byte, 0, 160*len(requested))}
-	text(&c, new("")) // as no valid op begins
-	text(&c, new("")) // nor any TokenOp, which has a name
-	text(&c, &key)
-	list(&c, &requested, (*coder).op)
-	list(&c, &valid, (*coder).op)
-	_, request := digestsOf(0, key, c.buf)
+	_, request := digestsOf(0, key, encodeForDigest(160*len(requested), func(c *coder) {
+		text(c, new("")) // as no valid op begins
+		text(c, new("")) // nor any TokenOp, which has a name
+		text(c, &key)
+		list(c, &requested, (*coder).op)
+		list(c, &valid, (*coder).op)
+	}))
 	return &BatchKey{Text: key, Request: request}
 }
 

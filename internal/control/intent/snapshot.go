@@ -2,6 +2,7 @@ package intent
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"maps"
 	"slices"
@@ -95,7 +96,7 @@ func (snap *Snapshot) Image() *wire.Image {
 // WriteTo writes the snapshot for Restore. Equal states give equal bytes.
 func (snap *Snapshot) WriteTo(w io.Writer) (written int64, err error) {
 	const bufferSize = 64 << 10
-	c := writer(2 * bufferSize)
+	c := writer(snap.level, 2*bufferSize)
 	flushAbove := func(size int) {
 		if len(c.buf) <= size {
 			return
@@ -147,6 +148,9 @@ func (snap *Snapshot) WriteTo(w io.Writer) (written int64, err error) {
 		flushAbove(bufferSize)
 	}
 	flushAbove(0)
+	if err == nil && c.needs > c.version {
+		err = fmt.Errorf("the intent holds something that needs level %d, and is at level %d", c.needs, c.version)
+	}
 	return written, err
 }
 
@@ -161,6 +165,7 @@ func Restore(r io.Reader) (*State, error) {
 		return nil, err
 	}
 	s := New()
+	s.level = c.version
 	knownHost := func(id route.HostID) bool { return s.HostName(id) != "" }
 
 	c.header(&s.header)

@@ -12,6 +12,7 @@ import (
 	"github.com/google/btree"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
@@ -61,6 +62,8 @@ type State struct {
 
 // header is the part of the state that is not a collection.
 type header struct {
+	level level.Level // a snapshot holds it as its version
+
 	now        instant // the latest time in any command, so it never goes back
 	shareBits  uint8   // zero until the first tenant or host, and then fixed
 	vmsPerHost uint32  // the limit on each host
@@ -114,7 +117,7 @@ type marker struct {
 func New() *State {
 	const degree = 16
 	return &State{
-		header:     header{vmsPerHost: api.DefaultVMsPerHost},
+		header:     header{level: firstVersion, vmsPerHost: api.DefaultVMsPerHost},
 		vmsOnHost:  map[route.HostID]int{},
 		tenants:    map[string]*tenant{},
 		tenantByID: map[route.TenantID]*tenant{},

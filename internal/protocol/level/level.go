@@ -2,7 +2,8 @@
 //
 // A cluster is at one level, which the control servers keep in their log. Every node writes, sends
 // and decides as that level says, even if its own release knows a higher one. So two releases can
-// run side by side, and any node can go back, until an operator raises the level. It never falls.
+// run side by side, and any node can go back, until an operator raises the level.
+// Only a new epoch, which a restore or an override begins, can go back to an earlier one.
 package level
 
 // A Level is one set of formats and rules. A higher one has all the features of a lower one.

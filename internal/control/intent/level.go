@@ -1,0 +1,60 @@
+package intent
+
+import (
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
+)
+
+// This file keeps the cluster's level, and refuses what needs a higher one.
+
+// Level returns the cluster's level. It falls only with a new epoch that begins from an earlier state.
+func (s *State) Level() level.Level { return s.level }
+
+// Level returns the cluster's level when the snapshot was taken.
+func (snap *Snapshot) Level() level.Level { return snap.level }
+
+// Level returns the cluster's level at the end of the history.
+func (h History) Level() level.Level { return h.level }
+
+// IsBlank reports whether no command has ever been applied, so that the next one founds the cluster.
+func (s *State) IsBlank() bool { return s.now == 0 && s.Seq() == 0 }
+
+// verbsAdded has the level of each verb that the first release lacked.
+var verbsAdded = map[api.Verb]level.Level{}
+
+// Needs returns the lowest level at which a cluster can take the command. Below
+// it, some control server may run a release that would stop at the command.
+func (cmd Command) Needs() level.Level {
+	cmd.Raise = 0 // whoever proposes that has made sure that every server can read it
+	return versionOf(cmd.Encode())
+}
+
+// CheckLevel refuses a feature, unless a cluster at the current level has it.
+func CheckLevel(feature string, needs, current level.Level) *api.Problem {
+	if needs <= current {
+		return nil
+	}
+	return conflict(api.CodeUpgradeUnfinished,
+		"%s needs level %d, and the cluster is at level %d: upgrade every node, and run 'perch upgrade finish'", feature, needs, current)
+}
+
+// checkLevelOf refuses a command that is ahead of the cluster. Its proposer has checked
+// that too, but perhaps in a history that has been given up since.
+func (s *State) checkLevelOf(cmd Command) *api.Problem {
+	if s.level == level.Highest {
+		return nil
+	}
+	return CheckLevel("this request", cmd.Needs(), s.level)
+}
+
+// raise counts as an edit, so that hosts can show that it has been rolled back.
+// At a cluster's founding it does not: there is no earlier state to go back to.
+func (s *State) raise(to level.Level, founding bool) {
+	if to <= s.level {
+		return
+	}
+	s.level = to
+	if !founding {
+		s.edits++
+	}
+}

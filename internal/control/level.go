@@ -1,0 +1,48 @@
+package control
+
+import (
+	"context"
+
+	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
+	"github.com/kestrel-mobile/perch/internal/store"
+)
+
+// This file keeps out of the log what the cluster's level does not allow.
+
+// level returns the cluster's level as far as this server has applied the log. It may have risen since.
+func (m *machine) level() level.Level { return level.Level(m.knownLevel.Load()) }
+
+// requireLevel returns an error for writeFailure, unless the cluster's level allows a command.
+func (s *server) requireLevel(ctx context.Context, cmd intent.Command) error {
+	if known := s.machine.level(); known == level.Highest || cmd.Needs() <= known {
+		return nil
+	}
+	if err := s.barrier(ctx); problemIn(err) != nil {
+		return err
+	} else if err != nil {
+		return store.ErrNoMajority
+	}
+	if problem := intent.CheckLevel("this request", cmd.Needs(), s.machine.level()); problem != nil {
+		return problem
+	}
+	return nil
+}
+
+// foundingLevel returns the level that a new cluster begins at, or zero if the log has been begun.
+// The first release raised no level, so a log that it began replays at level 10.
+func (l *checkedLog) foundingLevel(ctx context.Context) (level.Level, error) {
+	isBlank := func() (blank bool) {
+		l.machine.read(func(state *intent.State) { blank = state.IsBlank() })
+		return blank
+	}
+	if !isBlank() {
+		return 0, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestLimit)
+	defer cancel()
+	if err := l.replicatedLog.Barrier(ctx); err != nil || !isBlank() {
+		return 0, err
+	}
+	return level.Highest, nil
+}
