@@ -49,7 +49,7 @@ func (f *fleet) restart(ctx context.Context, pid *int, host string, empty bool) 
 	if err := errors.Join(err, errMove); err != nil {
 		return err
 	}
-	current, err := f.awaitRoute(ctx, f.anchor, change.VM, host)
+	current, err := f.awaitRoute(ctx, change.VM)
 	if err != nil {
 		return err
 	}

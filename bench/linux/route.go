@@ -1,52 +1,42 @@
 package main
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"fmt"
-	"net/netip"
 	"time"
-
-	"github.com/vishvananda/netlink"
-	"github.com/vishvananda/netlink/nl"
-	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/harness/traffic"
 )
 
-// awaitRoute returns when the subject's kernel would tunnel one VM's packets
-// for another to a host or, if none is named, would forward them at all.
-func (f *fleet) awaitRoute(ctx context.Context, from, to api.VM, host string) (at time.Time, err error) {
-	var via []byte
-	if host != "" {
-		via = netip.MustParseAddr(f.Node(host).IP).AsSlice()
-	}
-	err = f.Inside(ctx, subject, func() (err error) {
-		var port netlink.Link
-		at, err = await(ctx, fmt.Sprintf("%s had the route to %s", subject, traffic.Name(to)), 250*time.Microsecond, func() bool {
-			if port == nil {
-				if port, _ = netlink.LinkByName(from.Port); port == nil {
-					return false
-				}
-			}
-			answer, err := routeGet(port.Attrs().Index, from.Address, to.Address)
-			return err == nil && bytes.Contains(answer, via)
-		})
-		return err
+// awaitFate sends packets to a VM, and returns when the first of them had a fate.
+func awaitFate(ctx context.Context, from *traffic.Tracer, to api.VM, want string) (time.Time, error) {
+	var failure error
+	at, err := await(ctx, fmt.Sprintf("a packet for %s had the fate %q", traffic.Name(to), want), 250*time.Microsecond, func() bool {
+		fates, err := from.Fates(to.Address)
+		failure = err
+		return err != nil || fates[to.Address] == want
 	})
-	return at, err
+	return at, errors.Join(err, failure)
 }
 
-// routeGet is "ip route get", without the millisecond that it takes to start a
-// program. It returns the raw answer, as the library cannot read a tunnel's address.
-func routeGet(port int, from, to netip.Addr) ([]byte, error) {
-	request := nl.NewNetlinkRequest(unix.RTM_GETROUTE, 0)
-	request.AddData(&nl.RtMsg{RtMsg: unix.RtMsg{Family: unix.AF_INET, Dst_len: 32, Src_len: 32}})
-	request.AddData(nl.NewRtAttr(unix.RTA_DST, to.AsSlice()))
-	request.AddData(nl.NewRtAttr(unix.RTA_SRC, from.AsSlice()))
-	request.AddData(nl.NewRtAttr(unix.RTA_IIF, nl.Uint32Attr(uint32(port))))
-	request.AddData(nl.NewRtAttr(unix.RTA_MARK, nl.Uint32Attr(0x70000000))) // as the filter marks a packet from a port
-	answers, err := request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWROUTE)
-	return bytes.Join(answers, nil), err
+// awaitRoute returns when the subject tunnels the anchor's packets for a VM to that VM's host.
+func (f *fleet) awaitRoute(ctx context.Context, to api.VM) (time.Time, error) {
+	return awaitFate(ctx, f.tracer, to, traffic.Tunnelled(f.tenant, f.Node(to.Host).IP))
+}
+
+// awaitWiring returns when a VM's port passes packets. The caller must close the Tracer.
+func (f *fleet) awaitWiring(ctx context.Context, tenant uint32, vm api.VM) (*traffic.Tracer, time.Time, error) {
+	tracer, err := traffic.NewTracer(ctx, f.Lab, tenant, vm)
+	if err != nil {
+		return nil, time.Time{}, err
+	}
+	tracer.Wait = 0
+	at, err := awaitFate(ctx, tracer, vm, "port "+vm.Port)
+	if err != nil {
+		tracer.Close()
+		return nil, time.Time{}, err
+	}
+	return tracer, at, nil
 }

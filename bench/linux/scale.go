@@ -26,7 +26,9 @@ type fleet struct {
 	generator      *workload.Generator
 	replayer       *workload.Replayer
 	saved, refused atomic.Int64
-	anchor         api.VM // on the subject, in the largest tenant; the generator does not know of it
+	anchor         api.VM          // on the subject, in the largest tenant; the generator does not know of it
+	tenant         uint32          // the id of the anchor's tenant
+	tracer         *traffic.Tracer // sends from the anchor
 }
 
 func measureScale(ctx context.Context) error {
@@ -65,7 +67,12 @@ func (f *fleet) fill(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, err = f.awaitRoute(ctx, f.anchor, f.anchor, "")
+	tenant, err := f.api.Tenant(ctx, f.anchor.Tenant)
+	if err != nil {
+		return err
+	}
+	f.tenant = tenant.ID
+	f.tracer, _, err = f.awaitWiring(ctx, f.tenant, f.anchor)
 	time.Sleep(5 * time.Second)
 	return err
 }
@@ -114,7 +121,7 @@ func (f *fleet) steady(ctx context.Context) error {
 				return err
 			}
 			answered := time.Now()
-			applied, err := f.awaitRoute(ctx, f.anchor, change.VM, host)
+			applied, err := f.awaitRoute(ctx, change.VM)
 			if err != nil {
 				return err
 			}
@@ -149,8 +156,8 @@ func (f *fleet) arrivals(ctx context.Context) error {
 			if loaded[tenant.Name] || time.Now().After(until) || len(first) == 20 {
 				continue
 			}
-			one, err1 := f.timeStart(ctx, tenant.Name, "first")
-			two, err2 := f.timeStart(ctx, tenant.Name, "second")
+			one, err1 := f.timeStart(ctx, tenant, "first")
+			two, err2 := f.timeStart(ctx, tenant, "second")
 			_, err3 := f.api.Stop(ctx, tenant.Name, "first")
 			_, err4 := f.api.Stop(ctx, tenant.Name, "second")
 			if err := errors.Join(err1, err2, err3, err4); err != nil {
@@ -165,14 +172,18 @@ func (f *fleet) arrivals(ctx context.Context) error {
 	})
 }
 
-func (f *fleet) timeStart(ctx context.Context, tenant, name string) (time.Duration, error) {
+func (f *fleet) timeStart(ctx context.Context, tenant api.Tenant, name string) (time.Duration, error) {
 	sent := time.Now()
-	change, err := f.api.Start(ctx, tenant, name, subject)
+	change, err := f.api.Start(ctx, tenant.Name, name, subject)
 	if err != nil {
 		return 0, err
 	}
-	wired, err := f.awaitRoute(ctx, change.VM, change.VM, "")
-	return wired.Sub(sent), err
+	tracer, wired, err := f.awaitWiring(ctx, tenant.ID, change.VM)
+	if err != nil {
+		return 0, err
+	}
+	tracer.Close()
+	return wired.Sub(sent), nil
 }
 
 func (f *fleet) audit(ctx context.Context) error {
@@ -185,7 +196,7 @@ func (f *fleet) audit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("ip route get disagrees with the table on %d of %d addresses (%d into the tunnel, %d to ports, %d dropped)\n",
+	fmt.Printf("real packets disagree with the table on %d of %d addresses (%d into the tunnel, %d to ports, %d dropped)\n",
 		len(lines), audit.Count(""), audit.Count("tenant"), audit.Count("port"), audit.Count(traffic.Drop))
 	if len(lines) > 0 {
 		return errors.New(strings.Join(lines[:min(len(lines), 10)], "\n"))

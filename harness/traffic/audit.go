@@ -7,18 +7,12 @@ import (
 	"fmt"
 	"maps"
 	"net/netip"
-	"os/exec"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/harness/lab"
 )
-
-// Drop is the fate of a packet that goes nowhere. The others read "port NAME"
-// and "tenant ID to ADDRESS", for one that enters the tunnel.
-const Drop = "drop"
 
 // An Audit is what a host's table in memory says of every address in use, in
 // each tenant that has a VM there. A stopped VM's counts while it has a marker.
@@ -29,6 +23,7 @@ type Audit struct {
 
 // A TenantAudit has the fates of the packets that one VM could send.
 type TenantAudit struct {
+	ID    uint32
 	From  api.VM
 	Fates map[netip.Addr]string
 }
@@ -51,7 +46,7 @@ func NewAudit(ctx context.Context, l *lab.Lab, client *api.Client, host string) 
 		if err != nil {
 			return nil, err
 		}
-		t := TenantAudit{Fates: remoteFates(l, table, tenant, vms, status.ShareBits)}
+		t := TenantAudit{ID: tenant.ID, Fates: remoteFates(l, table, tenant, vms, status.ShareBits)}
 		for _, vm := range vms {
 			if !slices.Contains(table.VMs, api.LocalVM{TenantID: tenant.ID, Tenant: tenant.Name, Address: vm.Address, Seq: vm.Seq}) {
 				continue
@@ -77,7 +72,7 @@ func remoteFates(l *lab.Lab, table api.Table, tenant api.Tenant, vms []api.VM, s
 		if !up[host] || host == table.Host {
 			return Drop
 		}
-		return fmt.Sprintf("tenant %d to %s", tenant.ID, l.Node(host).IP)
+		return Tunnelled(tenant.ID, l.Node(host).IP)
 	}
 
 	fates := map[netip.Addr]string{}
@@ -111,12 +106,12 @@ func (a *Audit) Count(prefix string) (n int) {
 	return n
 }
 
-// Disagreements puts every address to "ip route get" on the host, and returns
-// a line for each answer that differs.
+// Disagreements sends a packet to every address, and returns a line for each
+// whose fate is not the one that the table gives.
 func (a *Audit) Disagreements(ctx context.Context, l *lab.Lab) (lines []string, err error) {
 	for _, t := range a.Tenants {
 		addrs := slices.SortedFunc(maps.Keys(t.Fates), netip.Addr.Compare)
-		fates, err := routeGet(ctx, l, t.From, addrs)
+		fates, err := Fates(ctx, l, t.ID, t.From, addrs...)
 		if err != nil {
 			return nil, err
 		}
@@ -127,38 +122,4 @@ func (a *Audit) Disagreements(ctx context.Context, l *lab.Lab) (lines []string, 
 		}
 	}
 	return lines, nil
-}
-
-// portMark is what the filter marks a VM's packet with before it is routed; see docs/linux.md.
-const portMark = 0x70000000
-
-var (
-	tunnelAnswer = regexp.MustCompile(`^(\S+) from .*encap ip id (\d+) .*?dst (\S+) .*dev perch0 `)
-	portAnswer   = regexp.MustCompile(`^(\S+) from .*dev (perch-\S+) `)
-)
-
-// routeGet asks a VM's host what it would do with packets from that VM.
-func routeGet(ctx context.Context, l *lab.Lab, from api.VM, addrs []netip.Addr) (map[netip.Addr]string, error) {
-	var questions strings.Builder
-	fates := map[netip.Addr]string{}
-	for _, addr := range addrs {
-		fmt.Fprintf(&questions, "route get %s from %s iif %s mark %#x\n", addr, from.Address, from.Port, portMark)
-		fates[addr] = Drop // which ip reports as an error
-	}
-	cmd := l.Command(ctx, from.Host, "ip", "-oneline", "-force", "-batch", "-")
-	cmd.Stdin = strings.NewReader(questions.String())
-	answers, err := cmd.Output()
-	if exit := new(exec.ExitError); err != nil && !errors.As(err, &exit) {
-		return nil, err
-	}
-	for line := range strings.Lines(string(answers)) {
-		if m := tunnelAnswer.FindStringSubmatch(line); m != nil {
-			fates[netip.MustParseAddr(m[1])] = fmt.Sprintf("tenant %s to %s", m[2], m[3])
-		} else if m := portAnswer.FindStringSubmatch(line); m != nil {
-			fates[netip.MustParseAddr(m[1])] = "port " + m[2]
-		} else {
-			return nil, fmt.Errorf("%s would send a packet of %s neither to a port nor into the tunnel: %s", from.Host, Name(from), line)
-		}
-	}
-	return fates, nil
 }

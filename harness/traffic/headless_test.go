@@ -70,9 +70,7 @@ func TestAHeadlessHostHearsAVMThatMovedToAHostThatHasComeBack(t *testing.T) {
 	listener, native, mover := w.start("blue/listener", "host-1"), w.start("blue/native", "host-2"), w.start("blue/mover", "host-3")
 	inbox := w.capture(Name(listener), "eth0")
 	w.fault(lab.Kill, "host-2")
-	w.within(patience, "host-1 knew that host-2 was down", func() bool {
-		return strings.Contains(w.run("host-1", "nft list set ip perch cut-off"), "elements")
-	})
+	w.within(patience, "host-1 knew that host-2 was down", func() bool { return w.fate(listener, native.Address) == Drop })
 	w.cutFromReflectors("host-1")
 	w.restart("host-2")
 	w.within(patience, "host-2 was up, and host-1 headless", func() bool { return w.state("host-2") == api.Up && w.state("host-1") == api.Headless })

@@ -86,7 +86,7 @@ func TestSpoofedPacketsGoNowhere(t *testing.T) {
 	before := neighbours()
 	for claimed := near.Address; claimed.Less(netip.MustParseAddr("10.0.0.100")); claimed = claimed.Next() {
 		for _, operation := range []byte{1, 2} {
-			s.frame(unix.ETH_P_ARP, slices.Concat([]byte{0, 1, 8, 0, 6, 4, 0, operation}, mac, claimed.AsSlice(), s.mac, gateway.AsSlice()))
+			s.frame(unix.ETH_P_ARP, arp(operation, mac, claimed))
 		}
 	}
 	stolen := w.capture(Name(liar), "eth0")

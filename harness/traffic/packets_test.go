@@ -16,63 +16,15 @@ import (
 	"github.com/kestrel-mobile/perch/api"
 )
 
-const (
-	testPort   = 9999
-	tunnelPort = 4790
-	// stragglers is how long a packet that must not come is waited for. The kernel
-	// forwards within the sender's system call, but for a first ARP.
-	stragglers = 200 * time.Millisecond
-)
-
-var gateway = netip.MustParseAddr("169.254.0.1")
-
-// A packet is UDP in IPv4, with whatever lies a VM cares to tell.
-type packet struct {
-	from, to netip.Addr
-	port     uint16 // testPort if zero
-	ttl      byte   // 64 if zero
-	options  []byte
-	payload  []byte
-}
-
-func (p packet) bytes() []byte {
-	udp := binary.BigEndian.AppendUint16(nil, testPort)
-	udp = binary.BigEndian.AppendUint16(udp, cmp.Or(p.port, testPort))
-	udp = binary.BigEndian.AppendUint16(udp, uint16(8+len(p.payload)))
-	udp = slices.Concat(udp, []byte{0, 0}, p.payload) // no checksum
-
-	ip := slices.Concat([]byte{8: cmp.Or(p.ttl, 64), 9: unix.IPPROTO_UDP, 11: 0}, p.from.AsSlice(), p.to.AsSlice(), p.options)
-	ip[0] = 4<<4 | byte(len(ip)/4)
-	binary.BigEndian.PutUint16(ip[2:], uint16(len(ip)+len(udp)))
-	binary.BigEndian.PutUint16(ip[10:], checksum(ip))
-	return append(ip, udp...)
-}
-
-// tunnelled wraps a packet as hosts do: VXLAN-GPE, with a network id and an IPv4 payload.
-func tunnelled(tenant uint32, inner packet) []byte {
-	return append(binary.BigEndian.AppendUint32([]byte{0x0c, 0, 0, 1}, tenant<<8), inner.bytes()...)
-}
-
-func networkOrder(protocol uint16) uint16 {
-	return binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, protocol))
-}
+// stragglers is how long a packet that must not come is waited for. The kernel
+// forwards within the sender's system call, but for a first ARP.
+const stragglers = 200 * time.Millisecond
 
 // packetSocket opens one below IP, on a device or, if none is named, on all.
 func (w *world) packetSocket(where, device string, protocol uint16) (fd, index int) {
 	w.Helper()
-	w.must(w.lab.Inside(w.Context(), where, func() (err error) {
-		if device != "" {
-			link, err := net.InterfaceByName(device)
-			if err != nil {
-				return err
-			}
-			index = link.Index
-		}
-		if fd, err = unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0); err != nil {
-			return err
-		}
-		return unix.Bind(fd, &unix.SockaddrLinklayer{Protocol: networkOrder(protocol), Ifindex: index})
-	}))
+	fd, index, err := packetSocket(w.Context(), w.lab, where, device, protocol)
+	w.must(err)
 	w.Cleanup(func() { unix.Close(fd) })
 	return fd, index
 }
@@ -101,9 +53,7 @@ func (w *world) sender(vm api.VM) *sender {
 
 func (s *sender) frame(protocol uint16, data []byte) {
 	s.w.Helper()
-	to := &unix.SockaddrLinklayer{Protocol: networkOrder(protocol), Ifindex: s.index, Halen: 6}
-	copy(to.Addr[:], s.mac)
-	s.w.must(unix.Sendto(s.fd, data, 0, to))
+	s.w.must(sendFrame(s.fd, s.index, s.mac, protocol, data))
 }
 
 // send adds a new tag to the payload, and returns it. The source is honest unless it is set.

@@ -1,5 +1,5 @@
 // Package traffic judges the Linux data plane as its tenants and its operators
-// would: by real packets, and by what ip(8) says. It knows only the lab and the
+// would: by real packets, and by what commands print. It knows only the lab and the
 // API. Most of it is tests; the rest is what they share with bench/linux.
 package traffic
 

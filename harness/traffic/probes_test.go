@@ -5,9 +5,10 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/harness/lab"
@@ -134,15 +135,16 @@ func TestAProbeIsRelayedAsAPacketIs(t *testing.T) {
 	client, web := w.twoVMs()
 	w.cutFromReflectors("host-1")
 	w.must(w.lab.AwaitPort(t.Context(), w.save(op(api.Move, Name(web), "host-3"))))
-	w.within(convergence, "host-2 relayed", func() bool { return w.relays("host-2", web.Address) })
-	inbox := w.capture(Name(web), "eth0")
-	inbox.sees("a relayed packet", w.sender(client).send(packet{to: web.Address}))
+	inbox, s, tag := w.capture(Name(web), "eth0"), w.sender(client), newTag()
+	relay := w.capture("host-2", "eth0")
+	w.within(convergence, "a packet reached the VM", func() bool {
+		s.frame(unix.ETH_P_IP, packet{from: client.Address, to: web.Address, payload: []byte(tag)}.bytes())
+		return inbox.count(tag) > 0
+	})
+	tag = s.send(packet{to: web.Address})
+	relay.sees("the packet that it was to relay", tag)
+	inbox.sees("a relayed packet", tag)
 	w.says(0, ping, `host-1 -\(block\)-> host-2 -\(exception, seq \d+\)-> host-3: delivered`)
-}
-
-func (w *world) relays(host string, to netip.Addr) bool {
-	routes := w.run(host, "ip route show table all %s", to)
-	return strings.Contains(routes, "dev perch0") && !strings.Contains(routes, "dev perch-")
 }
 
 // This is the format of docs/probes.md, as programs that know nothing else send it.

@@ -234,13 +234,14 @@ func (s *storm) audit() {
 func (s *storm) auditNotices() {
 	s.restart(s.dead)
 	s.within(convergence, s.dead+" was up", func() bool { return s.state(s.dead) == api.Up })
-	vm := s.start("blue/last", s.dead)
+	dead := slices.Index(s.lab.Hosts(), s.lab.Node(s.dead))
+	vm, far := s.start("blue/last", s.dead), s.start("blue/far", s.lab.Hosts()[(dead+1)%6].Name)
 	time.Sleep(mirror.Trust + time.Second) // until then a new agent rightly keeps an owed route that its kernel has
 	audit, err := NewAudit(s.Context(), s.lab, s.client, vm.Host)
 	s.must(err)
 	s.fault(lab.Kill, vm.Host)
-	s.run(vm.Host, "ip route del %s table %s dev %s", vm.Address, s.table(vm), vm.Port)
+	s.misroute(vm.Host, far, s.lab.Hosts()[(dead+2)%6].Name)
 	if lines, err := audit.Disagreements(s.Context(), s.lab); err != nil || len(lines) != 1 {
-		s.Errorf("with one route missing, the audit found %q, %v", lines, err)
+		s.Errorf("with one wrong route, the audit found %q, %v", lines, err)
 	}
 }

@@ -14,17 +14,11 @@ import (
 )
 
 // table returns the routing table that a VM's packets are looked up in.
-func (w *world) table(vm api.VM) string {
-	w.Helper()
-	words := strings.Fields(w.run(vm.Host, "ip route get %s from %[1]s iif %s mark %#x", vm.Address, vm.Port, portMark))
-	return words[slices.Index(words, "table")+1]
-}
+func (w *world) table(vm api.VM) string { return fmt.Sprint(100_000_000 + w.ids[vm.Tenant]) }
 
 // The protocol makes such tables all but impossible, so they are made by hand, with the agents dead.
-// They have Perch's realm, or the filter would drop the packet at its first host.
 func TestStaleRoutesMakeNoLoop(t *testing.T) {
 	w := newWorld(t, 4)
-	blue := w.tenant("blue", "10.0.0.0/16")
 	var vms []api.VM
 	var arrivals []*capture
 	for _, host := range w.lab.Hosts() {
@@ -47,8 +41,7 @@ func TestStaleRoutesMakeNoLoop(t *testing.T) {
 		{"three in a ring", []int{2, 3, 1}, []int{0, 1, 1, 0}, 0},
 	} {
 		for i, next := range c.next {
-			w.run(vms[i].Host, "ip route replace %s/32 table %s metric 0 realm 112 encap ip id %d dst %s dev perch0",
-				target.Address, w.table(vms[i]), blue.ID, w.ip(vms[next-1].Host))
+			w.misroute(vms[i].Host, target, vms[next-1].Host)
 		}
 		var sent []string
 		for _, ttl := range []byte{255, 64, 63, 8} { // a VM chooses its own, so it cannot serve to count hops

@@ -56,6 +56,7 @@ type world struct {
 	*testing.T
 	lab    *lab.Lab
 	client *api.Client
+	ids    map[string]uint32 // of the tenants
 }
 
 // newWorld starts a lab that has the tenants blue and red, with the same addresses.
@@ -65,7 +66,7 @@ func newWorldOf(t *testing.T, options lab.Options) *world {
 	t.Parallel()
 	needLinux(t)
 	options.Dataplane, options.Bin, options.Dir = lab.Linux, bin, t.TempDir()
-	w := &world{T: t}
+	w := &world{T: t, ids: map[string]uint32{}}
 	var err error
 	w.lab, err = lab.Up(t.Context(), options)
 	w.must(err)
@@ -131,7 +132,9 @@ func (w *world) converge(op api.Op) api.Result {
 
 func (w *world) tenant(name, cidr string) api.Tenant {
 	w.Helper()
-	return *w.converge(api.Op{Verb: api.PutTenant, Tenant: name, CIDR: cidr}).Tenant
+	tenant := *w.converge(api.Op{Verb: api.PutTenant, Tenant: name, CIDR: cidr}).Tenant
+	w.ids[name] = tenant.ID
+	return tenant
 }
 
 // op returns a write for TENANT/VM.
@@ -161,7 +164,7 @@ func (w *world) place(op api.Op) api.VM {
 	w.Helper()
 	vm := w.converge(op).VM.VM
 	if fate := w.fate(vm, vm.Address); fate != "port "+vm.Port {
-		w.Fatalf("%+v has converged, and its host's route for it is %q", op, fate)
+		w.Fatalf("%+v has converged, and the fate of a packet for it is %q", op, fate)
 	}
 	return vm
 }
@@ -174,10 +177,10 @@ func (w *world) save(op api.Op) api.VM {
 	return result.VM.VM
 }
 
-// fate says what a VM's host would do with its packet for an address.
+// fate says what a VM's host does with its packet for an address.
 func (w *world) fate(from api.VM, to netip.Addr) string {
 	w.Helper()
-	fates, err := routeGet(w.Context(), w.lab, from, []netip.Addr{to})
+	fates, err := Fates(w.Context(), w.lab, w.ids[from.Tenant], from, to)
 	w.must(err)
 	return fates[to]
 }
