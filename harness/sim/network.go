@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
@@ -98,7 +99,8 @@ type handler struct {
 	ended   func()
 }
 
-func (e *end) Backlog() int { return 0 }
+func (e *end) Backlog() int     { return 0 }
+func (*end) Level() level.Level { return level.Highest }
 
 func (e *end) Queue(frame []byte) {
 	n := e.owner

@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/control/admission"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/control/publisher"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -18,8 +19,9 @@ type mute struct {
 	verdicts *wire.Verdicts
 }
 
-func (*mute) Backlog() int { return 0 }
-func (*mute) Abort(error)  {}
+func (*mute) Backlog() int       { return 0 }
+func (*mute) Level() level.Level { return level.Highest }
+func (*mute) Abort(error)        {}
 func (r *mute) Queue(frame []byte) {
 	if wire.Holds[*wire.Verdicts](frame) {
 		r.verdicts = must(new(wire.Decoder).Decode(frame)).(*wire.Verdicts)

@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/monitor"
 	"github.com/kestrel-mobile/perch/internal/node/renew"
+	"github.com/kestrel-mobile/perch/internal/node/settings"
 	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -66,6 +67,7 @@ func Run(ctx context.Context, config Config) error {
 	a := &agent{Config: config, started: time.Now(), adrift: make(chan int), poll: make(chan struct{}), called: make(chan netip.AddrPort, 1), table: fib.New(self, rand.Uint64())}
 	a.table.PortMask = route.NewPortMask(config.Node.ClusterID())
 	a.speaker = speaker.New(self, a.table, members)
+	a.speaker.Version = settings.Version()
 	var err error
 	if a.floor, err = openFloor(config.RunDir, ownerOf(config.Node, bootID())); err != nil {
 		a.Logger.Warn("cannot note how far this host has come, so after a restart it will need a leader to get ready: see to --run-dir", "error", err)

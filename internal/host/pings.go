@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/host/speaker"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -46,6 +47,13 @@ func (a *agent) takeAssign(m *wire.SignedAssign, from netip.AddrPort) {
 		a.step(func(time.Duration) { a.speaker.Give(m, who.ID) })
 		a.plane.Follow()
 	}
+}
+
+// Level implements dataplane.Router.
+func (a *agent) Level() level.Level {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.speaker.Level()
 }
 
 // TakePing implements dataplane.Router.

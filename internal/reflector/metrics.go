@@ -36,7 +36,8 @@ func (m monitored) serves() witness.Service {
 	if r.Controls == 0 {
 		return witness.Service{}
 	}
-	return witness.Service{Protocol: wire.HostProtocol, Controls: r.controlIDs, Hosts: r.Hosts}
+	// The oldest version is the one that reflectors of both releases have, so either can take the other's place.
+	return witness.Service{Protocol: wire.Versions(wire.HostProtocol)[0], Controls: r.controlIDs, Hosts: r.Hosts}
 }
 
 // Unready implements monitor.Source.

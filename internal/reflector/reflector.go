@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/node/monitor"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/node/renew"
+	"github.com/kestrel-mobile/perch/internal/node/settings"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 	"github.com/kestrel-mobile/perch/internal/reflector/relay"
@@ -54,6 +55,7 @@ func Run(ctx context.Context, config Config) error {
 	tasks.Go(func() { checkpoint.run(running) })
 	l := newLoop(running, relay.Config{
 		ID:           config.Node.ID,
+		Version:      settings.Version(),
 		Roster:       members,
 		SaveRoster:   func(r roster.Roster) { config.Node.OfferSoon(r, config.Logger) },
 		VerifyRoster: config.Node.VerifyRoster,

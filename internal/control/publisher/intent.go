@@ -3,6 +3,7 @@ package publisher
 import (
 	"slices"
 
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -21,6 +22,7 @@ type History interface {
 	Since(cursor route.Seq, limit int) (changes []route.Change, kept bool)
 	Lineage() route.Lineage
 	Halted() bool
+	Level() level.Level
 }
 
 // Publish takes the intent as it now is, and sends each reflector what it lacks.
@@ -46,6 +48,7 @@ func (p *Publisher) catchUp(s *Session) {
 		return
 	}
 	p.sendRoster(s)
+	p.sendLevel(s)
 	if s.closed {
 		return
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/control/tally"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/lineage"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
@@ -42,6 +43,9 @@ type Publisher struct {
 	roster   roster.Roster // no older than the roster in force at the end of history
 	sent     route.Seq     // see Sent
 	watched  route.Seq     // the highest seq that reflectors have been asked to watch
+
+	lastHostReleases      hostReleases
+	lastReflectorReleases map[uint32]wire.Release
 }
 
 // Counters count what was sent, once for each reflector.
@@ -57,9 +61,12 @@ type Session struct {
 	opened bool          // the reflector has sent Open. Until then it is sent nothing, and is not in the tally
 	closed bool
 
-	sent       route.Seq // the reflector has, or has been sent, every change up to this one
-	needsImage bool      // it must get an image before any more changes
-	roster     uint64    // the version that it has been sent
+	sent       route.Seq         // the reflector has, or has been sent, every change up to this one
+	needsImage bool              // it must get an image before any more changes
+	roster     uint64            // the version that it has been sent
+	level      wire.ClusterLevel // as it has been sent, or what a reflector assumes until then
+
+	hostReleases hostReleases // of the hosts that it has sessions with
 
 	checkpoints lineage.Sender
 	toldHalt    bool
@@ -70,12 +77,15 @@ type Session struct {
 
 // New returns the publisher of a server that has just started. Call Publish before Add.
 func New(prover lineage.Prover) *Publisher {
-	return &Publisher{Tally: tally.New[*Session](), Hearing: lineage.NewHearing(prover), prover: prover}
+	return &Publisher{
+		Tally: tally.New[*Session](), Hearing: lineage.NewHearing(prover), prover: prover,
+		lastHostReleases: hostReleases{}, lastReflectorReleases: map[uint32]wire.Release{},
+	}
 }
 
 // Add begins a session with the reflector that has proved this name and id.
 func (p *Publisher) Add(name string, id uint32, link wire.Link, now time.Duration) *Session {
-	s := &Session{Name: name, ID: id, link: link, heard: now}
+	s := &Session{Name: name, ID: id, link: link, heard: now, level: wire.ClusterLevel{Level: level.Oldest}, hostReleases: hostReleases{}}
 	p.sessions = append(p.sessions, s)
 	p.endSurplusSessions(name)
 	return s
@@ -125,6 +135,7 @@ func (p *Publisher) Receive(s *Session, m wire.Message, now time.Duration) {
 	case *wire.Verdicts:
 		p.Tally.Judge(s, m)
 	case *wire.Report:
+		p.takeReleases(s, m)
 		p.takeReport(s, m)
 	case *wire.Claim:
 		p.Hearing.Claim(m.Checkpoint, p.history.Lineage())
@@ -151,7 +162,9 @@ func (p *Publisher) open(s *Session, first wire.Message) {
 		p.abort(s, fmt.Errorf("a session must begin with Open, not %T", first))
 		return
 	}
+	p.lastReflectorReleases[s.ID] = open.SenderRelease(s.link)
 	p.sendRoster(s)
+	p.sendLevel(s)
 	if s.closed {
 		return
 	}

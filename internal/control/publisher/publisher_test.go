@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -20,6 +21,8 @@ func (h history) Seq() route.Seq { return h.seq }
 func (h history) Lineage() route.Lineage { return route.Lineage{} }
 
 func (h history) Halted() bool { return false }
+
+func (h history) Level() level.Level { return level.Oldest }
 
 func (h history) Since(cursor route.Seq, limit int) (changes []route.Change, kept bool) {
 	if cursor < h.forgotten {
@@ -50,6 +53,7 @@ type reflector struct {
 }
 
 func (r *reflector) Backlog() int      { return r.backlog }
+func (*reflector) Level() level.Level  { return level.Highest }
 func (r *reflector) Abort(cause error) { r.aborted = cause }
 func (r *reflector) Queue(frame []byte) {
 	m, err := new(wire.Decoder).Decode(frame)

@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/host/kernel"
 	"github.com/kestrel-mobile/perch/internal/host/mirror"
 	"github.com/kestrel-mobile/perch/internal/host/speaker"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -117,6 +118,8 @@ func (r *rig) Locked(do func(*fib.Table, *speaker.Speaker, time.Duration)) {
 	defer r.lock.Unlock()
 	do(r.table, r.speaker, time.Since(r.began))
 }
+
+func (*rig) Level() level.Level { return level.Highest }
 
 func (r *rig) Queue(frame []byte) {
 	switch m, _ := new(wire.Decoder).Decode(frame); m := m.(type) {

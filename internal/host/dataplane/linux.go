@@ -41,9 +41,10 @@ func (l *linux) Close() error { return errors.Join(l.probes.Close(), l.follower.
 
 func (l *linux) Ping(pings []speaker.AddressedPing) {
 	signer := probe.NewSigner(l.probes.ProbeKey)
+	cluster := l.probes.agent.Level()
 	for _, ping := range pings {
-		for _, m := range ping.Messages() {
-			_ = l.probes.tunnel.Send(ping.Addr.Addr(), pingPacket(m, signer)) // then no pong comes
+		for _, p := range pingPackets(cluster, signer, ping.Messages()...) {
+			_ = l.probes.tunnel.Send(ping.Addr.Addr(), p) // then no pong comes
 		}
 	}
 }

@@ -3,6 +3,7 @@ package dataplane
 import (
 	"net/netip"
 
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 	"github.com/kestrel-mobile/perch/probe"
 )
@@ -12,9 +13,14 @@ import (
 // The payload is a frame of package wire, and its signature with the probe key.
 const pingTenant = 0
 
-func pingPacket(m wire.Message, signer *probe.Signer) packet {
-	frame := wire.Encode(m)
-	return appendPacket(nil, pingTenant, netip.AddrFrom4(probeSource), append(frame, signer.Tag(frame)...))
+// pingPackets encodes messages at the cluster's level. No handshake tells what the other host can read.
+func pingPackets(cluster level.Level, signer *probe.Signer, messages ...wire.Message) (packets []packet) {
+	for _, m := range messages {
+		if frame := wire.EncodeAt(m, cluster); frame != nil {
+			packets = append(packets, appendPacket(nil, pingTenant, netip.AddrFrom4(probeSource), append(frame, signer.Tag(frame)...)))
+		}
+	}
+	return packets
 }
 
 // takePing hands a ping, a pong or an answer to a pong to the router. It returns
@@ -32,10 +38,7 @@ func takePing(p packet, from netip.AddrPort, router Router, signer *probe.Signer
 	if err != nil {
 		return nil, false
 	}
-	for _, reply := range router.TakePing(m, from) {
-		replies = append(replies, pingPacket(reply, signer))
-	}
-	return replies, true
+	return pingPackets(router.Level(), signer, router.TakePing(m, from)...), true
 }
 
 func betweenHosts(frame []byte) bool {

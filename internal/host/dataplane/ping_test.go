@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/host/speaker"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 	"github.com/kestrel-mobile/perch/probe"
 )
@@ -41,8 +42,8 @@ func TestAPingIsAnsweredOnThePacketsPort(t *testing.T) {
 func TestOnlySignedPingsAreAnswered(t *testing.T) {
 	signer := probe.NewSigner(key)
 	for name, p := range map[string]packet{
-		"another key":     pingPacket(&wire.Ping{Token: 7}, probe.NewSigner([]byte("other"))),
-		"another message": pingPacket(&wire.Halt{}, signer),
+		"another key":     pingPackets(level.Highest, probe.NewSigner([]byte("other")), &wire.Ping{Token: 7})[0],
+		"another message": pingPackets(level.Highest, signer, &wire.Halt{})[0],
 		"no frame":        appendPacket(nil, pingTenant, netip.AddrFrom4(probeSource), signer.Tag(nil)),
 	} {
 		if reply, ok := takePing(p, netip.AddrPort{}, ponger{}, signer); ok || reply != nil {

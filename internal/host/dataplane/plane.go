@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/host/fib"
 	"github.com/kestrel-mobile/perch/internal/host/speaker"
 	"github.com/kestrel-mobile/perch/internal/node/monitor"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
@@ -41,6 +42,8 @@ type Router interface {
 	Receive(tenant route.TenantID, dst netip.Addr, from netip.AddrPort, relayed bool) (fib.Decision, bool)
 	// TakePing takes a ping, a pong or an answer to a pong from another host, and returns the answers, if any.
 	TakePing(m wire.Message, from netip.AddrPort) []wire.Message
+	// Level returns the cluster's level. Datagrams to other hosts hold nothing above it.
+	Level() level.Level
 }
 
 // Agent is what a plane has of the agent that runs it.

@@ -54,9 +54,10 @@ func (u *UDP) Follow() {}
 // Ping implements Plane.
 func (u *UDP) Ping(pings []speaker.AddressedPing) {
 	signer := probe.NewSigner(u.ProbeKey)
+	cluster := u.router.Level()
 	for _, ping := range pings {
-		for _, m := range ping.Messages() {
-			u.packets.WriteToUDPAddrPort(pingPacket(m, signer), ping.Addr)
+		for _, p := range pingPackets(cluster, signer, ping.Messages()...) {
+			u.packets.WriteToUDPAddrPort(p, ping.Addr)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/host/fib"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 	"github.com/kestrel-mobile/perch/probe"
@@ -31,6 +32,7 @@ func (f fixed) Receive(route.TenantID, netip.Addr, netip.AddrPort, bool) (fib.De
 	return f.Decision, f.trusting
 }
 
+func (fixed) Level() level.Level                                   { return level.Highest }
 func (fixed) TakePing(wire.Message, netip.AddrPort) []wire.Message { return nil }
 
 func start(t *testing.T, self route.HostID, router Router) *UDP {

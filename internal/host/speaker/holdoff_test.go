@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/host/fib"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
@@ -14,9 +15,10 @@ import (
 
 type deafLink struct{}
 
-func (deafLink) Queue([]byte) {}
-func (deafLink) Backlog() int { return 0 }
-func (deafLink) Abort(error)  {}
+func (deafLink) Queue([]byte)       {}
+func (deafLink) Backlog() int       { return 0 }
+func (deafLink) Level() level.Level { return level.Highest }
+func (deafLink) Abort(error)        {}
 
 func TestStandbysWaitOnlyWhileTheFeedServes(t *testing.T) {
 	const reached, step = time.Minute, 50 * time.Millisecond

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/harness/scripttest"
 	"github.com/kestrel-mobile/perch/internal/host/fib"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -200,8 +201,9 @@ type link struct {
 	reflector route.Seq
 }
 
-func (l link) Backlog() int { return 0 }
-func (l link) Abort(error)  { l.say("%d: hang up", l.reflector) }
+func (l link) Backlog() int     { return 0 }
+func (link) Level() level.Level { return level.Highest }
+func (l link) Abort(error)      { l.say("%d: hang up", l.reflector) }
 
 func (l link) Queue(frame []byte) {
 	m, err := new(wire.Decoder).Decode(frame)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/host/fib"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/lineage"
 	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
@@ -20,11 +21,15 @@ var errSilent = errors.New("the reflector has gone silent")
 
 // Speaker is one host's protocol state. It is not safe for concurrent use.
 type Speaker struct {
+	// Version names this program to the reflectors.
+	Version string
+
 	self  route.HostID
 	table *fib.Table
 	// history says which history the table belongs to. It is never behind the table.
 	history lineage.Follower
 
+	level        level.Level // see Level
 	roster       roster.Roster
 	sessions     []*session // in the order of the roster's reflectors; nil while there is none
 	feed         feed
@@ -62,7 +67,8 @@ type session struct {
 	spoke   time.Duration  // a whole message
 	shelved *wire.Verdicts // its report, while a long message keeps a newer one from coming
 	greeted bool
-	roster  uint64 // the version that the reflector has
+	roster  uint64      // the version that the reflector has
+	level   level.Level // the cluster's, by this reflector
 	latest  wire.Keepalive
 	reached route.Seq // the reflector has shown that it can feed this far
 	excuses excuses
@@ -97,7 +103,10 @@ func (s *Speaker) Connect(id uint32, link wire.Link, now time.Duration) {
 		return
 	}
 	s.sessions[reflector] = &session{link: link, heard: now, spoke: now}
-	send(link, &wire.Open{Cursor: s.table.Assigned(), Fleet: uint32(s.table.FleetSize()), Waited: s.heldOff(now), Holds: s.history.Checkpoint})
+	send(link, &wire.Open{
+		Cursor: s.table.Assigned(), Fleet: uint32(s.table.FleetSize()), Waited: s.heldOff(now),
+		Holds: s.history.Checkpoint, Release: wire.OwnRelease(s.Version),
+	})
 	if s.kernel != nil {
 		s.sessions[reflector].applied = s.kernel.applied
 		send(link, s.kernel.ports())
@@ -209,6 +218,8 @@ func (s *Speaker) Receive(id uint32, m wire.Message, now time.Duration) error {
 	case *wire.Confirmed:
 		s.floor = min(s.floor, max(m.Seq, s.recalled)) // a leader that has less has gone back
 		s.table.DropPreviousUpTo(s.overdue.upTo())
+	case *wire.ClusterLevel:
+		s.takeLevel(from, m.Level)
 	case *wire.Roster:
 		if from.roster, from.latest.Current = m.Version, false; m.Version > s.roster.Version {
 			s.follow(m.Roster, now)

@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -49,8 +50,9 @@ type session struct {
 	err      error
 }
 
-func (s *session) Backlog() int { return 0 }
-func (s *session) Abort(error)  {}
+func (s *session) Backlog() int     { return 0 }
+func (*session) Level() level.Level { return level.Highest }
+func (s *session) Abort(error)      {}
 func (s *session) Queue(frame []byte) {
 	m, _ := s.decoder.Decode(frame)
 	s.err = s.to.Accept(m.(*wire.Checkpoint), &s.branches)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/host/fib"
 	"github.com/kestrel-mobile/perch/internal/host/speaker"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/lineage"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
@@ -35,6 +36,7 @@ type link struct {
 }
 
 func (l *link) Backlog() int      { return 0 }
+func (*link) Level() level.Level  { return level.Highest }
 func (l *link) Abort(cause error) { l.aborted = cause }
 func (l *link) Queue(frame []byte) {
 	m, _ := new(wire.Decoder).Decode(frame)

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/printable"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
@@ -17,6 +18,9 @@ type coder struct {
 	buf     []byte
 	reading bool
 	failed  bool
+
+	level  level.Level // of the frame
+	needed level.Level // while writing: the highest level of which some field is not zero
 
 	items, maxItems uint64 // in all the lists read so far; a limit of zero is none
 }

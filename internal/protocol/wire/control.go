@@ -3,6 +3,7 @@ package wire
 import (
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
@@ -51,6 +52,8 @@ type Report struct {
 	Hosts   []HostReport
 	Ports   []HostPorts // those that changed
 	Excuses *SeqChanges // the routes that some host may be leaving out of its Settled; nil if they are as before
+	// Releases has the hosts that have begun a session, or were refused one as too old.
+	Releases []HostsOfRelease
 }
 
 // MaxReportItems bounds the items in any message from a reflector to a control
@@ -127,4 +130,5 @@ func (m *Report) fields(c *coder) {
 		p.fields(c)
 	})
 	optional(c, &m.Excuses, (*coder).seqChanges)
+	c.since(level.L11, func() { list(c, &m.Releases, (*coder).hostsOfRelease) })
 }

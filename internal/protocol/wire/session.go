@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
@@ -22,6 +23,8 @@ type Open struct {
 	Waited time.Duration
 	// Holds is the latest checkpoint that a host has been given.
 	Holds route.Checkpoint
+	// Release is the sender's. It is zero from the first release.
+	Release Release
 }
 
 // Keepalive goes from a reflector to a host, and both ways between a reflector
@@ -92,6 +95,7 @@ func (m *Open) fields(c *coder) {
 	c.uint32(&m.Fleet)
 	number(c, &m.Waited, time.Minute)
 	c.checkpoint(&m.Holds)
+	c.since(level.L11, func() { c.release(&m.Release) })
 }
 
 func (*Keepalive) kind() kind { return kindKeepalive }

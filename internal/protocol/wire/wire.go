@@ -8,14 +8,16 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 )
 
-// The protocols, as TLS negotiates them. A change that an older node could not
-// read gets a new number, so that a mismatch fails in the handshake.
+// The protocols, as TLS negotiates them. Each level has its own numbers, so the
+// handshake tells both ends what the other can read.
 const (
-	HostProtocol    = "perch-host/11"   // a host dials a reflector
-	PeerProtocol    = "perch-peer/7"    // a reflector dials another
-	ControlProtocol = "perch-control/9" // a reflector dials a control server
+	HostProtocol    = "perch-host/12"    // a host dials a reflector
+	PeerProtocol    = "perch-peer/8"     // a reflector dials another
+	ControlProtocol = "perch-control/10" // a reflector dials a control server
 )
 
 // HeaderSize is the length of a frame's kind and length.
@@ -39,6 +41,8 @@ type Link interface {
 	Queue(frame []byte) // which may be shared, and is never changed
 	Backlog() int       // bytes queued and not yet sent
 	Abort(cause error)
+	// Level is the highest that both ends know. Queue leaves out whatever is above it.
+	Level() level.Level
 }
 
 type kind uint8
@@ -82,15 +86,25 @@ const (
 	kindHostsUp
 	kindSignedAssign
 	kindSignedHost
+
+	// Level 11:
+	kindClusterLevel
 )
 
-// Encode returns m's frame.
-func Encode(m Message) []byte {
-	c := coder{buf: make([]byte, HeaderSize, 64)}
-	m.fields(&c)
+// Encode returns m's frame, at the lowest level that holds all of it.
+func Encode(m Message) []byte { return EncodeAt(m, level.Highest) }
+
+// encode writes m at one level. It also returns the level that would leave nothing out.
+func encode(m Message, at level.Level) (frame []byte, needed level.Level) {
+	c := coder{buf: make([]byte, HeaderSize, 64), level: at, needed: at}
 	c.buf[0] = byte(m.kind())
+	if at > baseLevel {
+		c.buf[0] |= levelFlag
+		c.buf = append(c.buf, byte(at))
+	}
+	m.fields(&c)
 	binary.BigEndian.PutUint32(c.buf[1:], uint32(len(c.buf)-HeaderSize))
-	return c.buf
+	return c.buf, c.needed
 }
 
 // FrameSize returns the length of the whole frame that begins with header.
@@ -99,8 +113,10 @@ func FrameSize(header []byte) int { return HeaderSize + int(binary.BigEndian.Uin
 // Holds reports whether the frame that begins with header holds a message of type M.
 func Holds[M Message](header []byte) bool {
 	var none M
-	return kind(header[0]) == none.kind()
+	return kindOf(header) == none.kind()
 }
+
+func kindOf(header []byte) kind { return kind(header[0] &^ levelFlag) }
 
 // Decoder reads frames. The messages that come many times a second, which are
 // Update, Keepalive, Progress and Checkpoint, cost it no allocation: they are valid
@@ -123,11 +139,16 @@ func (d *Decoder) Decode(frame []byte) (Message, error) {
 	if len(frame) < HeaderSize || FrameSize(frame) != len(frame) {
 		return nil, fmt.Errorf("%w: wrong length", ErrMalformed)
 	}
-	m := d.blank(kind(frame[0]))
+	m := d.blank(kindOf(frame))
 	if m == nil {
-		return nil, fmt.Errorf("%w: unknown kind %d", ErrMalformed, frame[0])
+		return nil, fmt.Errorf("%w: unknown kind %d", ErrMalformed, kindOf(frame))
 	}
-	d.coder = coder{buf: frame[HeaderSize:], reading: true, maxItems: d.MaxItems}
+	d.coder = coder{buf: frame[HeaderSize:], reading: true, level: baseLevel, maxItems: d.MaxItems}
+	if frame[0]&levelFlag != 0 {
+		number(&d.coder, &d.coder.level, level.Highest)
+		d.coder.require(d.coder.level > baseLevel)
+	}
+	d.coder.require(d.coder.level >= m.kind().level())
 	m.fields(&d.coder)
 	if d.coder.failed || len(d.coder.buf) > 0 {
 		return nil, fmt.Errorf("%w: %T", ErrMalformed, m)
@@ -158,10 +179,13 @@ func (d *Decoder) Release() { *d = Decoder{MaxItems: d.MaxItems} }
 func (d *Decoder) blank(k kind) Message {
 	switch k {
 	case kindUpdate:
+		d.update = Update{}
 		return &d.update
 	case kindKeepalive:
+		d.keepalive = Keepalive{}
 		return &d.keepalive
 	case kindProgress:
+		d.progress = Progress{}
 		return &d.progress
 	case kindOpen:
 		return new(Open)
@@ -208,6 +232,7 @@ func (d *Decoder) blank(k kind) Message {
 	case kindDetour:
 		return new(Detour)
 	case kindCheckpoint:
+		d.checkpoint = Checkpoint{}
 		return &d.checkpoint
 	case kindClaim:
 		return new(Claim)
@@ -233,6 +258,8 @@ func (d *Decoder) blank(k kind) Message {
 		return new(SignedAssign)
 	case kindSignedHost:
 		return new(SignedHost)
+	case kindClusterLevel:
+		return new(ClusterLevel)
 	}
 	return nil
 }

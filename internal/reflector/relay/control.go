@@ -26,15 +26,19 @@ func (r *Relay) AddControl(id uint32, link wire.Link, now time.Duration) Session
 	r.advance(now)
 	c := &controlSession{conn: conn{link: link, heard: r.now}, id: id}
 	r.controls = append(r.controls, c)
-	c.send(&wire.Open{Cursor: r.intent()})
+	c.send(&wire.Open{Cursor: r.intent(), Release: wire.OwnRelease(r.Version)})
 	r.history.beginControl(c)
 	c.link.Queue(r.verdicts.frame)
 	all := wire.Report{Excuses: r.excuses.whole()}
+	releases := hostReleases{}
 	for h := range r.eachHost {
-		if all.Hosts = append(all.Hosts, r.hostReport(h.id)); h.ports != nil {
+		all.Hosts = append(all.Hosts, r.hostReport(h.id))
+		releases[h.id] = h.release
+		if h.ports != nil {
 			all.Ports = append(all.Ports, r.hostPorts(h.id))
 		}
 	}
+	all.Releases = releases.grouped()
 	c.send(&all)
 	r.keepIfListed(c, id, r.Roster.Controls)
 	return c
@@ -62,6 +66,8 @@ func (c *controlSession) receive(r *Relay, m wire.Message) error {
 		r.query(c, m)
 	case *wire.Roster:
 		return r.receiveRoster(m.Roster)
+	case *wire.ClusterLevel:
+		return r.takeLevel(m)
 	case *wire.DetourRequest:
 		if r.Roster.Reflectors.HasID(m.Peer) {
 			r.reflection.detours.takeRequest(m, r.wall)

@@ -26,6 +26,7 @@ type hostSession struct {
 	conn
 	id          route.HostID
 	open        bool
+	release     wire.Release     // only its level is known before Open
 	holds       route.Checkpoint // by its own word
 	greeted     bool             // and so is given routes
 	greetingDue bool             // one was withheld, or assignments were
@@ -66,7 +67,7 @@ type sentAt struct {
 func (r *Relay) AddHost(id route.HostID, link wire.Link, now time.Duration) Session {
 	r.advance(now)
 	r.Counters.Sessions++
-	h := &hostSession{conn: conn{heard: r.now}, id: id}
+	h := &hostSession{conn: conn{heard: r.now}, id: id, release: wire.Release{Highest: link.Level()}}
 	h.link = &checkpointLink{Link: link, host: h, history: &r.history}
 	if id > route.MaxHost {
 		r.abort(h, fmt.Errorf("a host's id is at most %d", route.MaxHost))
@@ -74,6 +75,7 @@ func (r *Relay) AddHost(id route.HostID, link wire.Link, now time.Duration) Sess
 	}
 	r.enter(h)
 	h.sendRoster(r)
+	h.applyLevel(r)
 	return h
 }
 
@@ -114,6 +116,7 @@ func (h *hostSession) receive(r *Relay, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Open:
 		h.open = true
+		h.release = m.SenderRelease(h.link)
 		h.assigned = m.Cursor
 		h.fleet = int(m.Fleet)
 		h.waited = m.Waited

@@ -81,6 +81,7 @@ func (r *Relay) admit(h *hostSession) {
 	h.admitted = true
 	h.admittedAt = r.now
 	h.crowd = r.judge.Return(h.id, r.now)
+	r.noteRelease(h)
 	if h.progress != (wire.Progress{}) {
 		r.noteProgress(h.id, false)
 	}

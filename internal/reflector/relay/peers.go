@@ -58,6 +58,7 @@ func (r *Relay) AddPeer(id uint32, link wire.Link, now time.Duration) Session {
 	r.reflection.summaryAt = r.now
 	link.Queue(r.rosterFrame)
 	r.keepIfListed(p, id, r.Roster.Reflectors)
+	r.refuseIfTooOld(p)
 	return p
 }
 

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"testing"
 
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
@@ -16,8 +17,9 @@ type pipe struct {
 	session Session
 }
 
-func (p *pipe) Backlog() int { return 0 }
-func (p *pipe) Abort(error)  {}
+func (p *pipe) Backlog() int     { return 0 }
+func (*pipe) Level() level.Level { return level.Highest }
+func (p *pipe) Abort(error)      {}
 func (p *pipe) Queue(frame []byte) {
 	if m, _ := new(wire.Decoder).Decode(frame); isA[*wire.Summary](m) {
 		*p.queue = append(*p.queue, func() { p.to.Receive(p.session, m, 0) })

@@ -37,6 +37,7 @@ var (
 // Config describes a reflector.
 type Config struct {
 	ID         uint32
+	Version    string // of this program
 	Seed       uint64 // random, and new with each start
 	Logger     *slog.Logger
 	Expires    func() time.Time    // when its certificate ends; may be nil
@@ -74,6 +75,8 @@ type Relay struct {
 	verdicts    verdicts
 	pings       pings
 	rosterFrame []byte
+	level       wire.ClusterLevel // zero until a control server has told it
+	levelFrame  []byte
 
 	hosts    []*hostSession // by id; nil where there is none
 	lobby    map[route.HostID]*hostSession

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -34,6 +35,7 @@ type puppet struct {
 }
 
 func (p *puppet) Backlog() int      { return p.backlog }
+func (*puppet) Level() level.Level  { return level.Highest }
 func (p *puppet) Abort(cause error) { p.aborted = cause }
 func (p *puppet) Queue(frame []byte) {
 	m, _ := new(wire.Decoder).Decode(frame)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/host/fib"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
@@ -14,9 +15,10 @@ import (
 // A sink is a host that takes whatever it is sent.
 type sink struct{}
 
-func (sink) Queue([]byte) {}
-func (sink) Backlog() int { return 0 }
-func (sink) Abort(error)  {}
+func (sink) Queue([]byte)       {}
+func (sink) Backlog() int       { return 0 }
+func (sink) Level() level.Level { return level.Highest }
+func (sink) Abort(error)        {}
 
 func (s *stage) mark(seq route.Seq) {
 	s.control.say(&wire.Changes{Changes: []route.Change{{Seq: seq, Key: route.KeyOf(1, uint32(seq%60_000)), Effect: route.SetMarker}}})

@@ -30,6 +30,7 @@ type upward struct {
 
 	unreported route.HostSet
 	newPorts   route.HostSet
+	releases   hostReleases
 	silent     route.HostSet // see noteSilences
 	reportAt   time.Duration
 
@@ -46,7 +47,7 @@ type query struct {
 }
 
 func newUpward() upward {
-	return upward{floor: route.MaxSeq, reportAt: never, queries: map[uint64]query{}, repairs: map[route.HostID]time.Duration{}}
+	return upward{floor: route.MaxSeq, reportAt: never, releases: hostReleases{}, queries: map[uint64]query{}, repairs: map[route.HostID]time.Duration{}}
 }
 
 func (r *Relay) beatControls() {
@@ -137,7 +138,10 @@ func (r *Relay) report() {
 	if r.now < u.reportAt {
 		return
 	}
-	m := wire.Report{Excuses: r.excuses.report()}
+	m := wire.Report{Excuses: r.excuses.report(), Releases: u.releases.grouped()}
+	if len(u.releases) > 0 {
+		u.releases = hostReleases{} // a cleared map would stay as large as the fleet
+	}
 	for id := range u.unreported.All() {
 		m.Hosts = append(m.Hosts, r.standingReport(id))
 	}

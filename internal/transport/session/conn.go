@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
 
@@ -46,6 +47,7 @@ type Conn struct {
 
 	tls    *tls.Conn
 	socket *socket
+	level  level.Level
 
 	// For the one goroutine that receives:
 	decoder  wire.Decoder
@@ -68,9 +70,13 @@ type Conn struct {
 func NewConn(conn net.Conn) *Conn {
 	secure := conn.(*tls.Conn)
 	c := &Conn{Peer: Peer(conn), Limit: wire.MaxFrame, tls: secure, socket: secure.NetConn().(*socket), keep: 8 * bufferSize}
+	c.level = wire.ProtocolLevel(secure.ConnectionState().NegotiatedProtocol)
 	c.socket.eager = true
 	return c
 }
+
+// Level returns the highest level that both ends know.
+func (c *Conn) Level() level.Level { return c.level }
 
 // Delayed reports whether the peer is a host with no feed, whose handshake waited long behind others.
 func (c *Conn) Delayed() bool { return c.socket.delayed }

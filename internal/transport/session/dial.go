@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -60,7 +61,7 @@ func (d Dialer) Dial(ctx context.Context, to roster.Member, role pki.Role, proto
 	if err != nil {
 		return nil, err
 	}
-	config := tlsConfig(d.Credentials, []string{protocol, versionsProtocol}, func(peer pki.Identity, _ string) error {
+	config := tlsConfig(d.Credentials, append(wire.Versions(protocol), versionsProtocol), func(peer pki.Identity, _ string) error {
 		if peer.Role != role || peer.Name != to.Name || to.ID != 0 && peer.ID != to.ID {
 			return fmt.Errorf("%s %s answered, with id %d", peer.Role, peer.Name, peer.ID)
 		}
@@ -89,7 +90,7 @@ func (d Dialer) Dial(ctx context.Context, to roster.Member, role pki.Role, proto
 	}
 	conn := tls.Client(newSocket(tcp), config)
 	err = handshake(ctx, conn, limit)
-	if err == nil && conn.ConnectionState().NegotiatedProtocol != protocol {
+	if err == nil && !slices.Contains(wire.Versions(protocol), conn.ConnectionState().NegotiatedProtocol) {
 		err = d.askVersion(conn, protocol)
 	}
 	if err != nil {

@@ -49,7 +49,7 @@ func (e *Endpoint) PaceBy(lag func() time.Duration) { e.doorway.lag.Store(&lag) 
 // Addr returns the address that the endpoint listens on.
 func (e *Endpoint) Addr() net.Addr { return e.tcp.Addr() }
 
-// Listener returns the connections that speak a protocol, from nodes that have
+// Listener returns the connections that speak any version of a protocol, from nodes that have
 // one of the roles. Their handshakes are done.
 func (e *Endpoint) Listener(protocol string, roles ...pki.Role) net.Listener {
 	l := &listener{addr: e.Addr(), roles: roles, conns: make(chan net.Conn)}
@@ -101,7 +101,14 @@ func (e *Endpoint) admit(tcp net.Conn) {
 	var chosen *listener
 	var offered string
 	served := slices.Collect(maps.Keys(listeners))
-	config := tlsConfig(e.Credentials, append(slices.Clip(served), versionsProtocol), func(peer pki.Identity, protocol string) error {
+	var preferred []string // TLS takes the first of these that the caller offers
+	for _, protocol := range served {
+		for _, name := range slices.Backward(wire.Versions(protocol)) {
+			preferred = append(preferred, name)
+			listeners[name] = listeners[protocol]
+		}
+	}
+	config := tlsConfig(e.Credentials, append(preferred, versionsProtocol), func(peer pki.Identity, protocol string) error {
 		if protocol == versionsProtocol {
 			return nil
 		}
@@ -116,10 +123,8 @@ func (e *Endpoint) admit(tcp net.Conn) {
 	}
 	socket := newSocket(tcp)
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if len(hello.SupportedProtos) > 0 {
-			offered = hello.SupportedProtos[0]
-		}
-		if offered != wire.HostProtocol {
+		offered = newestOffered(hello.SupportedProtos)
+		if family(offered) != family(wire.HostProtocol) {
 			return nil, e.doorway.takeOtherTurn(socket)
 		}
 		err := e.doorway.takeTurn(socket, hello.ServerName == standbyName)

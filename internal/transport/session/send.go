@@ -3,6 +3,7 @@ package session
 import (
 	"slices"
 
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
 
@@ -14,8 +15,15 @@ func (c *Conn) Send(m wire.Message) {
 }
 
 // Queue puts a frame in line. It does no I/O, so a caller may fix the order of
-// frames under its own lock, and Flush outside it.
+// frames under its own lock, and Flush outside it. A peer of the previous release
+// gets the frame without the fields that it lacks, and no message that it lacks.
 func (c *Conn) Queue(frame []byte) {
+	if c.level < level.Highest {
+		frame = wire.Downgrade(frame, c.level)
+	}
+	if frame == nil {
+		return
+	}
 	size := int64(len(frame))
 	if size > max(int64(c.Limit/2), c.largest.Load()) {
 		c.largest.Store(size)

@@ -12,8 +12,8 @@ import (
 )
 
 // TLS alone would end a handshake between two versions with "no application
-// protocol", on one side, and name neither. So every dialer offers a second
-// protocol, whose name never changes. A node that lacks the first takes that one,
+// protocol", on one side, and name neither. So every dialer offers one more
+// protocol, whose name never changes. A node that lacks the others takes that one,
 // writes the version that it does speak, if any, and hangs up.
 const versionsProtocol = "perch-versions"
 
@@ -24,6 +24,16 @@ const mismatchInterval = time.Minute
 func family(protocol string) string {
 	name, _, _ := strings.Cut(protocol, "/")
 	return name
+}
+
+// newestOffered returns the last version of the protocol that a dialer wants. It offers them oldest first.
+func newestOffered(names []string) (newest string) {
+	for _, name := range names {
+		if family(name) == family(names[0]) {
+			newest = name
+		}
+	}
+	return newest
 }
 
 func mismatch(peer net.Conn, theirs, ours string) Refusal {

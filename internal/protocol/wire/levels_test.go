@@ -1,0 +1,56 @@
+package wire
+
+import (
+	"bytes"
+	"errors"
+	"hash/crc32"
+	"testing"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
+)
+
+// The sum is the one in the first release's own test. If it differs, a new field lacks its c.since.
+func TestLevel10HasTheBytesOfTheFirstRelease(t *testing.T) {
+	sum := crc32.NewIEEE()
+	for _, m := range samples() {
+		frame := EncodeAt(m, level.L10)
+		if lowered := Downgrade(Encode(m), level.L10); !bytes.Equal(lowered, frame) {
+			t.Errorf("a %T is %x at level 10, but %x once downgraded", m, frame, lowered)
+		}
+		sum.Write(frame)
+	}
+	if got := sum.Sum32(); got != 0x6db497a3 {
+		t.Errorf("the samples' sum at level 10 is %08x, so the first release would misread one. Change no old value of a sample", got)
+	}
+}
+
+func TestAFrameOfAnUnknownLevelIsMalformed(t *testing.T) {
+	for _, l := range []level.Level{0, baseLevel, level.Highest + 1} {
+		frame := []byte{byte(kindBarrier) | levelFlag, 0, 0, 0, 2, byte(l), 1}
+		if _, err := new(Decoder).Decode(frame); !errors.Is(err, ErrMalformed) {
+			t.Errorf("level %d: %v", l, err)
+		}
+	}
+}
+
+func TestOnlyANewFieldThatIsSetRaisesAFramesLevel(t *testing.T) {
+	plain := Encode(&Open{Cursor: 7})
+	if FrameLevel(plain) != level.L10 || &Downgrade(plain, level.L10)[0] != &plain[0] {
+		t.Errorf("a frame without new fields is %x, or was copied", plain)
+	}
+	named := Encode(&Open{Cursor: 7, Release: Release{Highest: level.L11}})
+	if FrameLevel(named) != level.L11 || !Holds[*Open](named) || !bytes.Equal(Downgrade(named, level.L10), plain) {
+		t.Errorf("a frame with a new field is %x, and %x once downgraded", named, Downgrade(named, level.L10))
+	}
+}
+
+func TestADetourIsDowngradedWithItsFrame(t *testing.T) {
+	carrying := func(m Message) []byte { return Encode(&Detour{Peer: 1, Frame: Encode(m)}) }
+	got := Downgrade(carrying(&Open{Cursor: 7, Release: Release{Highest: level.L11}}), level.L10)
+	if want := carrying(&Open{Cursor: 7}); !bytes.Equal(got, want) {
+		t.Errorf("got %x, want %x", got, want)
+	}
+	if got := Downgrade(carrying(&ClusterLevel{Level: level.L11}), level.L10); got != nil {
+		t.Errorf("a message of level 11 was passed on as %x", got)
+	}
+}
