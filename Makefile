@@ -1,8 +1,17 @@
-.PHONY: build demo test race lint fuzz planted slack slack-16 slack-8 outside bench clean
+.PHONY: build previous demo test race lint fuzz planted slack slack-16 slack-8 outside bench clean
 
 # Static binaries: they run on any Linux machine, and start faster.
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
+
+# The previous release, which the tests of upgrades start from. It is built from git's history, into bin/previous.
+previous-release = 9c4be32
+previous: bin/previous/$(previous-release)
+bin/previous/$(previous-release):
+	@git cat-file -e '$(previous-release)^{commit}' || { echo "this checkout lacks the commit $(previous-release): run 'git fetch --unshallow', or use a whole clone"; exit 1; }
+	source=$$(mktemp -d) && trap 'rm -rf "$$source"' EXIT && git archive $(previous-release) | tar -x -C "$$source" && \
+		CGO_ENABLED=0 go -C "$$source" build -trimpath -buildvcs=false -o "$(CURDIR)/bin/previous/" ./cmd/perch ./cmd/perch-host
+	touch $@
 
 demo: build
 	bin/perch demo

@@ -65,6 +65,7 @@ Without --detach, the lab runs until Ctrl-C or 'perch lab down'.`,
 	// it on to try VMs' own packets. See journal/real-packets.md and journal/lab-namespaces.md.
 	cmd.Flags().StringVar(&options.Dataplane, "dataplane", lab.UDP, "what forwards packets: udp, a stand-in for large labs, or linux")
 	cmd.Flags().IntVar(&options.LinuxHosts, "linux-hosts", 0, "with --dataplane linux, leave all but the first `N` hosts as stand-ins")
+	cmd.Flags().StringVar(&options.NodeBin, "bin", "", "run the nodes from the perch and perch-host in `DIR`, such as those of 'make previous'")
 	cmd.Flags().BoolVar(&options.Detach, "detach", false, "return once every host is ready, and leave the lab running")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		options.Progress = cmd.ErrOrStderr()

@@ -24,6 +24,7 @@ func labFaultCommands() []*cobra.Command {
 		Example: "  perch lab restart leader --dir lab\n  perch lab restart control-2 --disk empty --dir lab",
 	})
 	restartCommand.Flags().StringVar(&restart.Disk, "disk", lab.DiskKept, "what the nodes find on their `DISK`: kept, empty, or old (the last copy)")
+	restartCommand.Flags().StringVar(&restart.Bin, "bin", "", "from now on, run the nodes from the perch and perch-host in `DIR`")
 	restartCommand.Flags().BoolVar(&restart.Graceful, "graceful", false, "end the nodes with SIGTERM, as an operator would")
 
 	cut := &lab.Fault{Op: lab.Cut}

@@ -49,6 +49,8 @@ type Fault struct {
 	Percent float64 `json:"percent,omitempty"`
 	// Graceful has a Restart end the nodes with SIGTERM, and fail if they do not obey.
 	Graceful bool `json:"graceful,omitempty"`
+	// Bin has a Restart run the nodes from the programs in this directory, from now on.
+	Bin string `json:"bin,omitempty"`
 }
 
 // Apply returns once the fault is in force. The fault that it returns names
@@ -82,7 +84,7 @@ func (l *Lab) Apply(ctx context.Context, fault Fault) (Fault, error) {
 	case Resume:
 		err = resume(find(nodes))
 	case Restart:
-		err = l.restart(nodes, fault.Disk, fault.Graceful)
+		err = l.restart(nodes, fault)
 	case CopyDisk:
 		err = inParallel(nodes, l.copyDisk)
 	case Cut:
@@ -128,9 +130,9 @@ func (l *Lab) leaderFor(ctx context.Context, op string) (string, error) {
 	return node.Name, l.save()
 }
 
-func (l *Lab) restart(nodes []*Node, disk string, graceful bool) error {
+func (l *Lab) restart(nodes []*Node, fault Fault) error {
 	// Refuse what cannot be done before any harm is.
-	switch disk {
+	switch fault.Disk {
 	case "", DiskKept, DiskEmpty:
 	case DiskOld:
 		for _, node := range nodes {
@@ -139,16 +141,24 @@ func (l *Lab) restart(nodes []*Node, disk string, graceful bool) error {
 			}
 		}
 	default:
-		return fmt.Errorf("a disk cannot be %q; use kept, empty or old", disk)
+		return fmt.Errorf("a disk cannot be %q; use kept, empty or old", fault.Disk)
+	}
+	if fault.Bin != "" {
+		if _, _, err := findPrograms(fault.Bin); err != nil {
+			return err
+		}
 	}
 	end := kill
-	if graceful {
+	if fault.Graceful {
 		end = terminate
 	}
 	if err := end(find(nodes)); err != nil {
 		return err
 	}
-	if err := inParallel(nodes, func(node *Node) error { return l.swapDisk(node, disk) }); err != nil {
+	if err := inParallel(nodes, func(node *Node) error { return l.swapDisk(node, fault.Disk) }); err != nil {
+		return err
+	}
+	if err := switchPrograms(nodes, fault.Bin); err != nil {
 		return err
 	}
 	return errors.Join(l.start(nodes), l.save(), os.RemoveAll(filepath.Join(l.dir, labfile.DownFile)))

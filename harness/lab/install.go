@@ -219,6 +219,25 @@ func writeFiles(dir string, files map[string]string) error {
 	return nil
 }
 
+// switchPrograms has nodes that are not running start from the programs in bin, unless that is empty.
+func switchPrograms(nodes []*Node, bin string) error {
+	if bin == "" {
+		return nil
+	}
+	perch, perchHost, err := findPrograms(bin)
+	if err != nil {
+		return err
+	}
+	for _, node := range nodes {
+		if node.Role == Host {
+			programOf(node)[0] = perchHost
+		} else {
+			programOf(node)[0] = perch
+		}
+	}
+	return nil
+}
+
 // findPrograms returns the absolute paths of perch and perch-host: in bin, or
 // if that is empty, beside this program.
 func findPrograms(bin string) (perch, perchHost string, err error) {

@@ -31,6 +31,8 @@ type Options struct {
 	Dir      string    // if empty, a temporary directory that Down removes
 	Bin      string    // the directory of perch and perch-host; if empty, that of this program
 	Progress io.Writer // gets a line for each stage of the start
+	// NodeBin, if set, has the nodes run another release than Bin. The lab's own processes still come from Bin.
+	NodeBin string
 	// Detach lets the nodes outlive this process. Without it they die with it,
 	// however it ends.
 	Detach bool
@@ -62,6 +64,9 @@ func Up(ctx context.Context, options Options) (_ *Lab, err error) {
 		}
 	}()
 	if err := l.install(plan, plan.Nodes, options.Bin); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(switchPrograms(l.Nodes, options.NodeBin), l.save()); err != nil {
 		return nil, err
 	}
 	say("wrote certificates for %d nodes in %s", len(l.Nodes), l.dir)
