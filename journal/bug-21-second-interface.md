@@ -19,8 +19,11 @@ The last needs `CONFIG_NFT_FIB_IPV4`. Without that the agent runs, and logs that
 `TestWhatAHostMasqueradesCannotEnterTheTunnel`. Without the fix, three of its four cases failed, as in "the victim got 1 packets, not 0". Both checks passed, once each.
 
 ## Cost
-A second interface cannot reach port 4790 of any machine. A host whose address is on `lo` drops tunnelled packets from an uplink that has no route back; equal-cost routes over all uplinks should pass, but were not tried.
-Each has a test that is expected to fail: `TestASecondInterfaceReachesTheTunnelsPortOnAMachineThatIsNoHost` and `TestAHostsPacketsMayComeByAnyDevice`.
+A second interface cannot reach port 4790 of any machine. `TestASecondInterfaceReachesTheTunnelsPortOnAMachineThatIsNoHost` is expected to fail.
+
+A host whose address is on `lo` also dropped what came by a backup uplink, as nftables' `fib` sees only the best route. Now the agent keeps a set of uplinks: the devices of the main table's longest prefix around the host's address, at any metric.
+"Any device with a default route" was turned down, since a host with its own subnet for the underlay would then take tunnelled packets from its management network. Bridges and taps are left out, as guests sit there.
+A link for which the host has no route at all still counts as no uplink. The test is `TestAHostsPacketsMayComeByAnyUplink`.
 
 ## Second reading
 The test failed with the check of the device taken out. Its "way out" still shows that the guest's packets leave the host. No other way in was found by reading, but for bug 121.

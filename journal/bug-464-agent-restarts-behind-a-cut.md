@@ -1,6 +1,6 @@
 # Bug 464: the VMs of a host whose agent restarts with no sound reflector in reach are cut off
 
-State: open
+State: fixed for Linux hosts. A stand-in's restart is a boot
 
 ## How it showed
 
@@ -13,12 +13,12 @@ An agent keeps its table only in its own memory. A new one has none until a soun
 
 ## Fix
 
-None was tried: there was no time. The agent would have to keep its whole table in its run directory, or take it back from the kernel.
+The kernel echoes the pings of liveness, so a host is headless while its agent is away or not ready: see [the decision](kernel-echoes-pings.md).
 
 ## Test
 
-`TestAnAgentThatRestartsWithNoReflectorInReachIsStillReached` is expected to fail. The same VMs are reached until the restart.
+`checks/run kernel-outlasts-its-agent`. The simulator's expected failure was removed: a stand-in has no kernel, so its restart loses all that a boot does.
 
 ## Cost
 
-Those VMs are out of reach until their host has a sound reflector again.
+The kernel needs `CONFIG_NFT_DUP_IPV4`.

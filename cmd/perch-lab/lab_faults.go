@@ -45,15 +45,19 @@ func labFaultCommands() []*cobra.Command {
 	})
 	lossCommand.Flags().Float64Var(&loss.Percent, "percent", 0.1, "the share of packets to drop, in `PERCENT`")
 
+	kill := lab.Fault{Op: lab.Kill}
+	killCommand := faultCommand(&kill, "killed", &cobra.Command{
+		Use:     "kill NODE...",
+		Short:   "Crash nodes, with SIGKILL",
+		Example: "  perch lab kill leader --dir lab\n  perch lab kill host-2 --machine --dir lab",
+	})
+	killCommand.Flags().BoolVar(&kill.Machine, "machine", false, "end the whole machine, so that a Linux host's kernel stops forwarding too; 'lab restart' boots it")
+
 	return []*cobra.Command{
 		restartCommand,
 		cutCommand,
 		lossCommand,
-		faultCommand(&lab.Fault{Op: lab.Kill}, "killed", &cobra.Command{
-			Use:     "kill NODE...",
-			Short:   "Crash nodes, with SIGKILL",
-			Example: "  perch lab kill leader --dir lab",
-		}),
+		killCommand,
 		faultCommand(&lab.Fault{Op: lab.Pause}, "paused", &cobra.Command{
 			Use:     "pause NODE...",
 			Short:   "Freeze nodes, with SIGSTOP",

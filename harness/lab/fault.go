@@ -47,6 +47,8 @@ type Fault struct {
 	Disk   string   `json:"disk,omitempty"`    // for Restart; DiskKept if empty
 	// Percent is the share of packets that a Loss drops.
 	Percent float64 `json:"percent,omitempty"`
+	// Machine has a Kill end the nodes' machines, as a loss of power would. A Restart boots them.
+	Machine bool `json:"machine,omitempty"`
 	// Graceful has a Restart end the nodes with SIGTERM, and fail if they do not obey.
 	Graceful bool `json:"graceful,omitempty"`
 	// Bin has a Restart run the nodes from the programs in this directory, from now on.
@@ -79,6 +81,9 @@ func (l *Lab) Apply(ctx context.Context, fault Fault) (Fault, error) {
 	switch fault.Op {
 	case Kill:
 		err = kill(find(nodes))
+		if err == nil && fault.Machine {
+			err = inParallel(nodes, func(node *Node) error { return l.powerOff(ctx, node) })
+		}
 	case Pause:
 		err = pause(find(nodes))
 	case Resume:
@@ -159,6 +164,9 @@ func (l *Lab) restart(nodes []*Node, fault Fault) error {
 		return err
 	}
 	if err := switchPrograms(nodes, fault.Bin); err != nil {
+		return err
+	}
+	if err := inParallel(nodes, l.powerOn); err != nil {
 		return err
 	}
 	return errors.Join(l.start(nodes), l.save(), os.RemoveAll(filepath.Join(l.dir, labfile.DownFile)))

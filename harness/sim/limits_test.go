@@ -126,21 +126,3 @@ func TestADeadHostGoesThoughNoReflectorRuns(t *testing.T) {
 		w.checkWithdrawn(dead)
 	})
 }
-
-func TestAnAgentThatRestartsWithNoReflectorInReachIsStillReached(t *testing.T) {
-	expectBug(t, "464", "host-2 does not deliver", func(w *world) {
-		h := w.hosts[0]
-		vms := w.quietVMsOn(h)
-		w.run(convergeWithin)
-		w.behead(h)
-		w.run(withdrawWithin)
-		w.checkDelivers(w.hosts[1], vms)
-		if err := w.verdict(1); err != nil {
-			t.Fatal("before the restart:", err)
-		}
-		h.kill()
-		h.start()
-		w.run(withdrawWithin)
-		w.checkDelivers(w.hosts[1], vms)
-	})
-}

@@ -126,16 +126,36 @@ func TestTrafficResumesAfterALongAbsence(t *testing.T) {
 	w := newWorld(t, 3)
 	pairs := w.busyHost()
 	pingers := w.pingers(pairs)
-	w.fault(lab.Kill, "host-2")
+	w.killMachine("host-2")
 	time.Sleep(withdrawal)
-	if w.pings(pairs[0][0], pairs[0][1].Address) {
+	if w.state("host-2") != api.Down || w.pings(pairs[0][0], pairs[0][1].Address) {
 		t.Fatal("host-2 was not withdrawn, so there is nothing to resume")
 	}
 	notYet := w.restart("host-2")
 	for _, p := range pingers {
 		w.answered(p, notYet)
 	}
-	w.lostNothing(pingers[2]) // between two VMs of that host
+}
+
+func TestAnAgentsLongAbsenceLosesNoPacket(t *testing.T) {
+	w := newWorld(t, 3)
+	pingers := w.pingers(w.busyHost())
+	w.fault(lab.Kill, "host-2")
+	time.Sleep(withdrawal)
+	if state := w.state("host-2"); state != api.Headless {
+		t.Errorf("host-2 is %s", state)
+	}
+	notYet := w.restart("host-2")
+	for _, p := range pingers {
+		w.answered(p, notYet)
+		w.lostNothing(p)
+	}
+}
+
+func (w *world) killMachine(host string) {
+	w.Helper()
+	_, err := w.lab.Apply(w.Context(), lab.Fault{Op: lab.Kill, Nodes: []string{host}, Machine: true})
+	w.must(err)
 }
 
 func TestAnAgentCatchesUpAndThenCorrectsOnlyTheDifference(t *testing.T) {

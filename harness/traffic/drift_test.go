@@ -109,6 +109,7 @@ func TestWhatIsForeignIsLeftAlone(t *testing.T) {
 	w.within(patience, "the drift was repaired", func() bool { return w.pings(client, server.Address) })
 	w.restart("host-2")
 	w.stop(visitor)
+	w.converge(api.Op{Verb: api.DeleteTenant, Tenant: "red"})
 	w.within(patience, "red's own routes were gone", func() bool { return !strings.Contains(w.run("host-2", "ip route show table all"), "table "+red) })
 	w.restart("host-2")
 	w.move(w.move(client, "host-2"), "host-3")

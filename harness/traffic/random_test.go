@@ -71,7 +71,7 @@ func (s *storm) rage(length time.Duration) {
 	for _, node := range s.lab.Stopped() {
 		s.fault(lab.Restart, node.Name)
 	}
-	s.fault(lab.Kill, s.dead)
+	s.killMachine(s.dead)
 }
 
 func (s *storm) change() {

@@ -92,7 +92,7 @@ func TestMarkersOwedRoutesAndDeadHostsDrop(t *testing.T) {
 	time.Sleep(convergence)
 	goes("", owed)
 
-	w.fault(lab.Kill, "host-4") // its kernel would still deliver
+	w.killMachine("host-4")
 	time.Sleep(withdrawal)
 	goes("", stranded, doomed, stopped, owed)
 	goes("host-2", underTheSameBlock)
@@ -128,7 +128,7 @@ func TestAKernelHasOnlyTheTenantsOfItsVMs(t *testing.T) {
 	w := newWorld(t, 3)
 	w.tenant("green", "10.99.0.0/16")
 	w.start("blue/web", "host-1")
-	w.startAt("green/web", "host-2", "10.99.200.1")
+	web := w.startAt("green/web", "host-2", "10.99.200.1")
 	has := func(host string) bool { return strings.Contains(w.run(host, "ip route show table all"), "10.99.") }
 	if has("host-1") || !has("host-2") || has("host-3") {
 		t.Fatalf("only host-2 should have green's routes; host-1: %v, host-2: %v, host-3: %v", has("host-1"), has("host-2"), has("host-3"))
@@ -136,7 +136,9 @@ func TestAKernelHasOnlyTheTenantsOfItsVMs(t *testing.T) {
 	before := w.kernel("host-1")
 	visitor := w.start("green/visitor", "host-1")
 	w.run(Name(visitor), "ping -n -c 1 -W 3 10.99.200.1")
-	w.move(visitor, "host-2")
+	w.stop(w.move(visitor, "host-2"))
+	w.stop(web)
+	w.converge(api.Op{Verb: api.DeleteTenant, Tenant: "green"})
 	w.within(patience, "host-1 was as before green came", func() bool { return w.kernel("host-1") == before })
 }
 

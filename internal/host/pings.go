@@ -77,6 +77,7 @@ func (a *agent) TakePing(m wire.Message, from netip.AddrPort) []wire.Message {
 		if pong := a.speaker.Pong(m); pong != nil {
 			return []wire.Message{pong}
 		}
+		a.pinger.TakeEcho(m, from)
 	case *wire.Pong:
 		return a.pinger.Take(m)
 	case *wire.Introduction:

@@ -32,6 +32,7 @@ type forwarder interface {
 	Read() (*mirror.State, error)
 	Apply([]mirror.Step) (refused map[route.Port]error, err error)
 	Shut(route.Port) error
+	FollowUplinks() error
 	Events() <-chan kernel.Event
 	Close() error
 }
@@ -151,6 +152,12 @@ func (f *follower) prepare() error {
 }
 
 func (f *follower) note(e kernel.Event) {
+	if e.Uplinks {
+		if f.started { // or else the first Setup is yet to come
+			f.fail(f.kernel.FollowUplinks())
+		}
+		return
+	}
 	if !e.Drift {
 		f.mirror.SetPort(e.Port, e.Present)
 		delete(f.refused, e.Port)

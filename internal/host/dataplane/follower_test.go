@@ -47,6 +47,8 @@ func (k *fakeKernel) with(do func()) {
 func (k *fakeKernel) Events() <-chan kernel.Event { return k.events }
 func (k *fakeKernel) Close() error                { return nil }
 
+func (k *fakeKernel) FollowUplinks() error { return nil }
+
 func (k *fakeKernel) Shut(p route.Port) error {
 	k.with(func() { k.shut = append(k.shut, p) })
 	return nil

@@ -3,6 +3,7 @@ package dataplane
 import (
 	"net/netip"
 
+	"github.com/kestrel-mobile/perch/internal/host/kernel"
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 	"github.com/kestrel-mobile/perch/probe"
@@ -17,10 +18,18 @@ const pingTenant = 0
 func pingPackets(cluster level.Level, signer *probe.Signer, messages ...wire.Message) (packets []packet) {
 	for _, m := range messages {
 		if frame := wire.EncodeAt(m, cluster); frame != nil {
-			packets = append(packets, appendPacket(nil, pingTenant, netip.AddrFrom4(probeSource), append(frame, signer.Tag(frame)...)))
+			packets = append(packets, appendPacket(nil, pingTenant, innerDestination(m), append(frame, signer.Tag(frame)...)))
 		}
 	}
 	return packets
+}
+
+// innerDestination tells the other host's kernel whether to echo a message.
+func innerDestination(m wire.Message) netip.Addr {
+	if _, isPing := m.(*wire.Ping); isPing {
+		return kernel.Echo
+	}
+	return netip.AddrFrom4(probeSource)
 }
 
 // takePing hands a ping, a pong or an answer to a pong to the router. It returns

@@ -57,6 +57,11 @@ type Table struct {
 	// which has those that were heard of since. A table that was cut off brings along a belief in hosts that have long gone.
 	renewed bool
 	listed  route.HostSet
+	// heardOf has those, and the hosts that a report has called headless since. That report may be from
+	// before the epoch, so such a host counts as started only for as long as it is reachable.
+	heardOf route.HostSet
+	// seenUp has the hosts that a reflector has reported as up since this agent started, in the table's epoch.
+	seenUp route.HostSet
 	// recalled is the ListedEpoch of what the host's last agent left in the kernel.
 	recalled route.Epoch
 
@@ -128,7 +133,7 @@ func (t *Table) AssumeStarted(hosts route.HostSet) {
 
 // ListedEpoch returns the table's epoch once every host that it takes to be up or headless has been heard of in that, and zero until then.
 func (t *Table) ListedEpoch() route.Epoch {
-	if t.renewed && !(t.listed.HasAll(t.up) && t.listed.HasAll(t.headless)) {
+	if t.renewed && !(t.heardOf.HasAll(t.up) && t.heardOf.HasAll(t.headless)) {
 		return 0
 	}
 	return t.cursor.Epoch()
@@ -137,11 +142,12 @@ func (t *Table) ListedEpoch() route.Epoch {
 // RecallListedEpoch says in which epoch the hosts that are taken over from an earlier agent were heard of.
 func (t *Table) RecallListedEpoch(epoch route.Epoch) { t.recalled = epoch }
 
-// NoteListed takes hosts that a report or another host has just said to be up or headless.
-// SetUp and SetHeadless also have those that are only not yet known to be down.
+// NoteListed takes hosts that a report or another host has just said to be up.
+// SetUp also has those that are only not yet known to be down.
 func (t *Table) NoteListed(hosts route.HostSet) {
 	if t.renewed && !t.listed.HasAll(hosts) {
 		t.listed.AddAll(hosts)
+		t.heardOf.AddAll(hosts)
 		t.changes.hosts()
 	}
 }
@@ -152,6 +158,19 @@ func (t *Table) hasStarted(h route.HostID) bool {
 }
 
 func (t *Table) reachable(h route.HostID) bool { return t.up.Has(h) || t.headless.Has(h) }
+
+// NoteReport takes the hosts that a reflector has just reported as up, and as headless.
+func (t *Table) NoteReport(up, headless route.HostSet) {
+	t.seenUp.AddAll(up)
+	t.NoteListed(up)
+	t.heardOf.AddAll(headless)
+}
+
+// KernelIsOfThisEpoch reports whether a host's kernel is known to have been programmed since the last restore.
+// One that was not may deliver to VMs of the history that was given up.
+func (t *Table) KernelIsOfThisEpoch(h route.HostID) bool {
+	return t.seenUp.Has(h) || !t.renewed && t.reachable(h)
+}
 
 // WasDown reports whether the table has any of these hosts as neither up nor headless.
 func (t *Table) WasDown(hosts route.HostSet) bool {
@@ -250,6 +269,8 @@ func (t *Table) merge(u *wire.Update) {
 		// A host that was removed may be back, while its machine still sends as the one that joined there since.
 		t.renewed = true
 		t.listed = nil
+		t.heardOf = nil
+		t.seenUp = nil
 	}
 	old, wasOwed := t.routes, t.owed
 	routes, owed := route.Load(new(u.Routes), t.seed)

@@ -101,7 +101,7 @@ func (k *Kernel) checkFilter() (err error) {
 		return errUserNamespace
 	case err != nil:
 		first, _, _ := strings.Cut(err.Error(), "\n")
-		return lacking("a part of nftables", "CONFIG_NF_TABLES_IPV4, _IPV6 and _ARP, CONFIG_NFT_CT and CONFIG_NFT_LOG", errors.New(first))
+		return lacking("a part of nftables", "CONFIG_NF_TABLES_IPV4, _IPV6 and _ARP, CONFIG_NFT_CT, CONFIG_NFT_DUP_IPV4 and CONFIG_NFT_LOG", errors.New(first))
 	}
 	return nil
 }

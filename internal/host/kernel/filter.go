@@ -142,6 +142,8 @@ func (f *filter) intact(t table, chains []*nftables.Chain) bool {
 }
 
 func sameLine(got *nftables.Rule, want nftables.Rule) bool {
+	// The library cannot read a "dup" back, and leaves it out.
+	want.Exprs = slices.DeleteFunc(slices.Clone(want.Exprs), func(e expr.Any) bool { _, is := e.(*expr.Dup); return is })
 	return slices.EqualFunc(got.Exprs, want.Exprs, func(got, want expr.Any) bool {
 		if _, counts := got.(*expr.Counter); counts {
 			got = &expr.Counter{}

@@ -62,7 +62,7 @@ func Open(cfg Config) (*Kernel, error) {
 	if !k.filter.seesRealms {
 		k.Logger.Warn("this kernel lacks CONFIG_IP_ROUTE_CLASSID, so the filter cannot tell Perch's routes from others: add no route to a VM's port or to " + Tunnel)
 	}
-	if k.watch, err = startWatch(k.routing.id, k.filter.id); err != nil {
+	if k.watch, err = startWatch(k.Listen.Addr(), k.routing.id, k.filter.id); err != nil {
 		return nil, errors.Join(fmt.Errorf("watching the kernel: %w", err), k.Close())
 	}
 	return k, nil
@@ -128,6 +128,9 @@ func (k *Kernel) Setup() (changed bool, err error) {
 		if changed = changed || made; err != nil {
 			return changed, err
 		}
+	}
+	if err := k.FollowUplinks(); err != nil {
+		return changed, err
 	}
 	if err := errors.Join(checkSysctls()...); err != nil {
 		return changed, fmt.Errorf("%w: %w", ErrSetting, err)

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"encoding/binary"
+	"net/netip"
 	"slices"
 
 	"github.com/google/nftables"
@@ -94,6 +95,7 @@ var (
 
 	isProbe      = is(source, Gateway.AsSlice())
 	carriesProbe = is(innerSource, Gateway.AsSlice())
+	carriesPing  = all(is(header(expr.PayloadBaseTransportHeader, 8+4, 4), make([]byte, 4)), is(header(expr.PayloadBaseTransportHeader, 8+8+16, 4), Echo.AsSlice()))
 	isUDP        = is(meta(expr.MetaKeyL4PROTO), []byte{unix.IPPROTO_UDP})
 	saysTooBig   = all(is(meta(expr.MetaKeyL4PROTO), []byte{unix.IPPROTO_ICMP}), is(header(expr.PayloadBaseTransportHeader, 0, 2), []byte{3, 4}))
 	unmarked     = hasMark(0)
@@ -180,6 +182,19 @@ func setSourcePort(n uint16) phrase {
 		&expr.Immediate{Register: 1, Data: port(n)},
 		&expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: 1, Base: expr.PayloadBaseTransportHeader, Len: 2},
 	}
+}
+
+// sendBack returns a copy of a tunnelled packet to the host that sent it, from relayPort, so that it is not sent back again.
+func sendBack(self netip.Addr) phrase {
+	set := func(offset uint32) expr.Any {
+		return &expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: 4,
+			CsumType: expr.CsumTypeInet, CsumOffset: 10, CsumFlags: unix.NFT_PAYLOAD_L4CSUM_PSEUDOHDR}
+	}
+	return all(phrase{
+		source(1), set(16), &expr.Immediate{Register: 1, Data: self.AsSlice()}, set(12),
+		&expr.Immediate{Register: 1, Data: port(0)},
+		&expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: 6, Len: 2},
+	}, setSourcePort(relayPort), phrase{destination(1), &expr.Dup{RegAddr: 1}})
 }
 
 func goTo(chain string) phrase { return phrase{&expr.Verdict{Kind: expr.VerdictGoto, Chain: chain}} }

@@ -19,6 +19,9 @@ import (
 // VM: it hands it to the agent instead, through this group of nfnetlink_log.
 const probeGroup = ours
 
+// Echo is the inner destination of a ping. A filter that knows the sender returns it as it is, with or without an agent.
+var Echo = netip.AddrFrom4([4]byte{169, 254, 0, 2})
+
 // agentsPriority is on the one socket that the filter lets send to a tunnel. To set it takes CAP_NET_ADMIN or CAP_NET_RAW.
 // The filter takes it off again.
 const agentsPriority = ours<<24 | ours

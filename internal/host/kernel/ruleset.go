@@ -60,6 +60,7 @@ func (k *Kernel) ruleset() []table {
 	if k.filter.seesRoutes {
 		arriving.lines = append(arriving.lines,
 			line("", deviceHasDestination, accept),
+			line("", fromUplink, accept),
 			line("from a guest's second interface, say, with a host's address", isNot(inputName, name("lo")), noWayBackByDevice, drop))
 	}
 	inside := plain("inside",
@@ -70,7 +71,7 @@ func (k *Kernel) ruleset() []table {
 	if k.filter.seesRealms {
 		inside.lines = slices.Insert(inside.lines, 0, line("by a route that is not Perch's, which could lead to another tenant", byAnothersRoute, drop))
 	}
-	return []table{{ipTable, []*nftables.Set{wired, peers, origins, quotable, cutOff, runs, left}, []chain{
+	return []table{{ipTable, []*nftables.Set{wired, peers, origins, quotable, cutOff, runs, left, uplinks}, []chain{
 		hooked("prerouting", unix.NF_INET_PRE_ROUTING, first,
 			line("", fromPort, goTo("from-port")),
 			line("", fromTunnel, fromCutOff, goTo("from-cut-off")),
@@ -107,7 +108,9 @@ func (k *Kernel) ruleset() []table {
 			line("not from a host of the fleet", drop)),
 		plain("probe",
 			line("the agent's dry run, which is forwarded until it would leave", is(inputName, name("lo")), toAgent, markAs(beganHere), accept),
-			line("a probe, which the agent passes on", toAgent, drop)),
+			line("a probe, which the agent passes on", toAgent),
+			line("a ping is echoed, which shows that this kernel runs and has had a table", carriesPing, isUDP, isNot(sourcePort, port(relayPort)), markBy(peers, source), clearMark, sendBack(self.Addr())),
+			line("the end of a probe", drop)),
 
 		hooked("forward", unix.NF_INET_FORWARD, first,
 			line("", toPort, goTo("inside")),

@@ -159,26 +159,13 @@ func TestRootCannotPassForTheAgent(t *testing.T) {
 	})
 }
 
-// This and the next are the price of TestWhatAHostMasqueradesCannotEnterTheTunnel.
+// This is the price of TestWhatAHostMasqueradesCannotEnterTheTunnel.
 func TestASecondInterfaceReachesTheTunnelsPortOnAMachineThatIsNoHost(t *testing.T) {
 	m := newAmbush(t)
 	guest, elsewhere := m.secondInterface(), m.underlay.listen(4790)
 	knownbug.Expect(t, knownbug.Bug{ID: "21", Failure: "was dropped"}, func() error {
 		if guest.post(netip.AddrPortFrom(router, 4790), secret); !receives(elsewhere, 200*time.Millisecond) {
 			return errors.New("a guest's datagram to UDP port 4790 was dropped")
-		}
-		return nil
-	})
-}
-
-func TestAHostsPacketsMayComeByAnyDevice(t *testing.T) {
-	m := newAmbush(t)
-	m.b.sh("ip addr del %v/24 dev eth0; ip addr add %[1]v/32 dev lo; ip route add 192.0.2.0/24 dev eth0", m.b.addr)
-	m.nothingArrives() // the way back is enough
-	m.b.sh("ip link add uplink up type veth peer name far; ip link set far up; ip route add %v dev uplink; echo 0 >/proc/sys/net/ipv4/conf/eth0/rp_filter", m.a.addr)
-	knownbug.Expect(t, knownbug.Bug{ID: "21", Failure: "was dropped", Sometimes: !m.b.kernel.filter.seesRoutes}, func() error {
-		if m.hostile.send(packet{from: m.hostile.Addr, to: m.victim.Addr}); len(m.taps["the victim"].secrets()) == 0 {
-			return errors.New("a packet that came by a device with neither the host's address nor the way back was dropped")
 		}
 		return nil
 	})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math/bits"
+	"net/netip"
 	"os"
 	"slices"
 	"sync"
@@ -26,10 +27,13 @@ type Event struct {
 	// Drift says that another changed what is ours, or that news was lost. It is
 	// said once, and again only after the next Setup or Read.
 	Drift bool
+	// Uplinks says that the host's routes to the underlay have changed, so FollowUplinks is due.
+	Uplinks bool
 }
 
 // watch turns the kernel's notices into events.
 type watch struct {
+	self    netip.Addr // the host's address in the underlay
 	events  chan Event
 	drifted atomic.Bool
 	done    chan struct{}
@@ -45,8 +49,8 @@ type watch struct {
 }
 
 // startWatch watches for all changes but those made through the sockets with these ids.
-func startWatch(routingID, filterID uint32) (*watch, error) {
-	w := &watch{events: make(chan Event, 256), done: make(chan struct{})}
+func startWatch(self netip.Addr, routingID, filterID uint32) (*watch, error) {
+	w := &watch{self: self, events: make(chan Event, 256), done: make(chan struct{})}
 	var errs [5]error
 	w.routing, errs[0] = subscribe(unix.NETLINK_ROUTE, routingID, unix.RTNLGRP_LINK, unix.RTNLGRP_IPV4_ROUTE,
 		unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_NEIGH, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_TC)
@@ -190,6 +194,9 @@ func (w *watch) routingNotice(m syscall.NetlinkMessage) {
 	case unix.RTM_NEWROUTE, unix.RTM_DELROUTE:
 		if _, inOurTables := parseEntry(m.Data); inOurTables && byHand {
 			w.drift()
+		}
+		if _, toUnderlay := parseUnderlayRoute(m.Data, w.self); toUnderlay {
+			w.send(Event{Uplinks: true})
 		}
 	case unix.RTM_NEWRULE, unix.RTM_DELRULE:
 		w.drift() // rare, and the place of another's rule can matter

@@ -12,9 +12,6 @@ import (
 )
 
 const (
-	// Linger is how long a tenant stays in the kernel after its last VM has left.
-	// Meanwhile the host relays for that VM, and one that comes back loads nothing.
-	Linger = 30 * time.Second
 	// Retry is how long a port that could not be wired is left alone.
 	Retry = time.Second
 	// Trust is how long a new agent keeps an owed route that its kernel has. By then
@@ -57,9 +54,9 @@ type Mirror struct {
 
 // A tenant is one that the kernel has anything of.
 type tenant struct {
-	route.Tenant      // all but the ID are zero until it is filled
-	listed, open bool // it is open in part, and in whole
-	keepUntil    time.Duration
+	route.Tenant                     // all but the ID are zero until it is filled
+	listed, open bool                // it is open in part, and in whole
+	hadVM        bool                // one of its VMs is on this host, or has been
 	routes       map[name]netip.Addr // all but those in vacant
 	vacant       *vacancies
 
@@ -113,12 +110,11 @@ func (m *Mirror) Adopt(s *State, now time.Duration) {
 	}
 	for id, whole := range s.Tenants {
 		t := m.tenant(id)
-		if t.listed, t.open = true, whole; !m.planned { // later, one that is not known was to be closed
-			t.keepUntil = now + Linger
-		}
+		t.listed, t.open = true, whole
+		t.hadVM = !m.planned // later, one that is not known was to be closed
 	}
 	for id, t := range old {
-		m.tenant(id).keepUntil = t.keepUntil
+		m.tenant(id).hadVM = t.hadVM
 	}
 	for port, usable := range s.Ports {
 		if usable {

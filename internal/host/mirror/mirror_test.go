@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-mobile/perch/internal/host/fib"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
@@ -105,10 +106,23 @@ func TestAnOwedRouteIsNotKeptForEver(t *testing.T) {
 	w.expect(t, "set exception 10.0.0.3/32 of tenant 1 to drop")
 }
 
-func TestATenantThatCouldNotBeClosedDoesNotLingerAgain(t *testing.T) {
+func TestAHostRelaysLongAfterATenantsLastVMHasLeft(t *testing.T) {
+	w := running()
+	w.assign(here, wire.Leave, 0)
+	w.set(here, route.Announced, 2)
+	closes := func(s Step) bool { return s.Op == CloseTenant || s.Op == DeleteRoute }
+	for range 3 {
+		w.now += 24 * time.Hour
+		if steps := w.mirror.Plan(w.now); slices.ContainsFunc(steps, closes) {
+			t.Fatalf("the plan is %v", steps)
+		}
+	}
+}
+
+func TestATenantThatCouldNotBeClosedIsClosedByTheNextPlan(t *testing.T) {
 	w := running()
 	w.assign(here, wire.Stop, 0)
-	w.now += Linger
+	w.setTenant(route.Tenant{ID: 1})
 	w.mirror.Plan(w.now) // of which the kernel does nothing
 	w.mirror.Adopt(w.kernel.read(), w.now)
 	if steps := w.mirror.Plan(w.now); !slices.Contains(steps, Step{Op: CloseTenant, Tenant: 1}) {

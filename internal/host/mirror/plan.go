@@ -121,14 +121,15 @@ func (m *Mirror) Plan(now time.Duration) []Step {
 	return slices.Concat(slices.Concat(p.steps[:]...)...)
 }
 
-// chooseTenants keeps those that have a VM here, or had one lately.
+// chooseTenants opens those that have a VM here, and closes those that were deleted. A tenant whose last VM
+// has left stays: a host that is cut off sends that VM's packets here for as long as the cut lasts, and they must be relayed.
 func (p *plan) chooseTenants(all bool) {
 	for k := range p.local {
-		p.tenant(k.Tenant()).keepUntil = p.now + Linger
+		p.tenant(k.Tenant()).hadVM = true
 	}
 	for id, t := range p.tenants {
 		latest, known := p.table.Tenant(id)
-		if !known || p.now >= t.keepUntil {
+		if !known || !t.hadVM {
 			p.close(t)
 			continue
 		}

@@ -20,12 +20,12 @@ type twin struct {
 	mirror *Mirror
 	kernel model
 	now    time.Duration
-	lastVM map[route.TenantID]time.Duration // the last plan at which each tenant had one here
+	hadVM  map[route.TenantID]bool // the tenants that have had one here
 }
 
 func newTwin() *twin {
 	w := newWorld()
-	return &twin{world: w, mirror: New(w.table), kernel: model{NewState()}, lastVM: map[route.TenantID]time.Duration{}}
+	return &twin{world: w, mirror: New(w.table), kernel: model{NewState()}, hadVM: map[route.TenantID]bool{}}
 }
 
 func addresses(yield func(route.Key, netip.Addr) bool) {
@@ -42,8 +42,8 @@ func addresses(yield func(route.Key, netip.Addr) bool) {
 func (w *twin) want(k route.Key, addr netip.Addr) answer {
 	d := w.table.Forward(k.Tenant(), addr)
 	port, _ := w.table.Port(k)
-	switch last, ever := w.lastVM[k.Tenant()]; {
-	case !ever || w.now >= last+Linger:
+	switch {
+	case !w.hadVM[k.Tenant()]:
 	case d.Result == probe.Forwarded:
 		return answer{via: d.Addr.Addr()}
 	case d.Result == probe.Delivered && w.kernel.Ports[port]:
@@ -56,9 +56,9 @@ func (w *twin) want(k route.Key, addr netip.Addr) answer {
 // after each. Steps that may go alongside each other are shuffled.
 func (w *twin) follow(t *rapid.T, most int) (finished bool) {
 	for k := range w.table.Ports() {
-		w.lastVM[k.Tenant()] = w.now
+		w.hadVM[k.Tenant()] = true
 	}
-	maps.DeleteFunc(w.lastVM, func(id route.TenantID, _ time.Duration) bool { _, known := w.table.Tenant(id); return !known })
+	maps.DeleteFunc(w.hadVM, func(id route.TenantID, _ bool) bool { _, known := w.table.Tenant(id); return !known })
 	type history struct{ old, new, beneath answer }
 	answers := map[route.Key]history{}
 	for k, addr := range addresses {
@@ -211,7 +211,7 @@ func playHistory(t *rapid.T) {
 			w.follow(t, all)
 		},
 		"wait": func(t *rapid.T) {
-			w.now += Linger / 2
+			w.now += 15 * time.Second
 			w.follow(t, all)
 		},
 		"restart": func(t *rapid.T) {

@@ -146,7 +146,7 @@ func comeAndGo(t *testing.T, state route.State) {
 	}
 	beginToClose := func() {
 		w.assign(vm, wire.Stop, 0)
-		w.now += Linger
+		w.setTenant(route.Tenant{ID: wideID})
 		if w.plan(func() {}); w.kernel.Tenants[wideID] || len(w.routes) == 0 {
 			t.Fatalf("the tenant is open, or has lost all its %d routes at once", len(w.routes))
 		}
@@ -167,6 +167,8 @@ func comeAndGo(t *testing.T, state route.State) {
 	}
 
 	beginToClose()
+	w.setTenant(w.tenant) // as a restore brings it back
+	w.setRun(state, 2, 20_000, 2)
 	w.setRun(route.Removed, 4, 100, 400) // of which the mirror takes no note, as the tenant is closed
 	w.plan(func() {})
 	open()

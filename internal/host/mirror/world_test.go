@@ -57,6 +57,14 @@ func (w *world) set(k route.Key, state route.State, host route.HostID) {
 	w.table.Apply(u)
 }
 
+// setTenant deletes a tenant that has no CIDR.
+func (w *world) setTenant(tenant route.Tenant) {
+	u := w.update()
+	tenant.Seq = u.To
+	u.Tenants = []route.Tenant{tenant}
+	w.table.Apply(u)
+}
+
 func (w *world) assign(k route.Key, action wire.Action, port route.Port) {
 	seq := w.next()
 	w.table.Assign(&wire.Assign{Through: seq, VMs: []wire.Assignment{{Key: k, Seq: seq, Action: action, Port: port}}})

@@ -19,6 +19,7 @@ type Pinger struct {
 	token      func() uint64
 	credential func() *wire.Credential
 	waiting    map[uint64]awaitedPong // by token; nil while there are none
+	echoes     map[uint64]*PingRound  // the pings that no kernel has echoed yet, likewise
 }
 
 type awaitedPong struct {
@@ -34,6 +35,8 @@ type PingRound struct {
 	id      uint64
 	sender  []wire.SignedHost // see wire.PingRequest
 	reached []wire.Reached    // since the last result
+	echoed  route.HostSet     // the hosts whose kernels have echoed the ping
+	spoken  route.HostSet     // those for which a result has had a ready agent's pong, or the echo
 	further []uint64          // the tokens of the pings that have asked for further pages
 	waited  time.Duration     // at the last result
 }
@@ -64,6 +67,9 @@ func (p *Pinger) Begin(m *wire.PingRequest) *PingRound {
 	if p.waiting == nil {
 		p.waiting = map[uint64]awaitedPong{}
 	}
+	if p.echoes == nil {
+		p.echoes = map[uint64]*PingRound{}
+	}
 	round := &PingRound{id: m.ID, sender: m.Sender}
 	assigns := map[route.HostID][]wire.SignedAssign{}
 	for _, a := range m.Assigns {
@@ -78,6 +84,7 @@ func (p *Pinger) Begin(m *wire.PingRequest) *PingRound {
 		if known {
 			ping := wire.Ping{Token: p.token(), To: h, From: from[h]}
 			p.waiting[ping.Token] = awaitedPong{round: round, host: h}
+			p.echoes[ping.Token] = round
 			round.Pings = append(round.Pings, AddressedPing{ping, addr, assigns[h]})
 		}
 	}
@@ -142,6 +149,7 @@ func (p *Pinger) takePage(awaited awaitedPong, page wire.Reached) []wire.Message
 func (p *Pinger) Result(round *PingRound) (result *wire.PingResult, again time.Duration) {
 	first := round.waited == 0
 	round.waited += nextWait(round.waited)
+	round.countEchoes()
 	if first || len(round.reached) > 0 {
 		result = &wire.PingResult{ID: round.id, Waited: round.waited, Reached: round.reached}
 		round.reached = nil
@@ -160,6 +168,7 @@ func (p *Pinger) Result(round *PingRound) (result *wire.PingResult, again time.D
 	if len(p.waiting) == 0 {
 		p.waiting = nil // a map never shrinks
 	}
+	p.forgetEchoes(round)
 	return result, 0
 }
 

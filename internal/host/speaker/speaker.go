@@ -278,8 +278,7 @@ func (s *Speaker) believe(heard int, now time.Duration) {
 	}
 	s.sessions[heard].believed = said.Number
 	s.table.ForgetHearsay()
-	s.table.NoteListed(said.Up)
-	s.table.NoteListed(said.Headless)
+	s.table.NoteReport(said.Up, said.Headless)
 	changed := s.belief.Revise(s.lost.with(s.verdicts, now), now)
 	if !changed {
 		return

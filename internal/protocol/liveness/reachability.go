@@ -35,6 +35,7 @@ type sighting struct {
 	// From the pong, if there was one.
 	cursor  route.Seq
 	unwired wire.Spans
+	echo    bool // only the kernel answered
 }
 
 // sightings has the latest sighting of each of a few helpers, newest first.
@@ -50,6 +51,16 @@ func (s *sightings) add(new sighting, keep int) {
 	}
 	slices.SortStableFunc(*s, func(a, b sighting) int { return int(b.at - a.at) })
 	*s = (*s)[:min(len(*s), keep)]
+}
+
+// complete replaces a kernel's echo by the pong that a slow agent has sent to the same ping, and reports whether it did.
+func (s sightings) complete(pong sighting) bool {
+	i := slices.IndexFunc(s, func(old sighting) bool { return old.helper == pong.helper && old.at == pong.at && old.echo })
+	if i < 0 || pong.echo {
+		return false
+	}
+	s[i] = pong
+	return true
 }
 
 // since returns the latest time since which n different helpers have a sighting.
@@ -150,17 +161,20 @@ func (r *Reachability) Reached(pong wire.Reached, helper route.HostID, askedAt t
 	if e == nil {
 		return 0, nil
 	}
-	e.vouchers.add(sighting{helper, askedAt, pong.Cursor, pong.Unwired}, leastVouchers)
+	seen := sighting{helper, askedAt, pong.Cursor, pong.Unwired, pong.IsEcho()}
+	followsEcho := e.vouchers.complete(seen)
+	e.vouchers.add(seen, leastVouchers)
 	needed := max(1, min(leastVouchers, r.helpers)) // a lone helper misleads no other host: see LoneWord
 	reachedAt := e.vouchers.since(needed)
-	if reachedAt <= e.reachedAt {
+	if reachedAt > e.reachedAt {
+		e.reachedAt, e.lone = reachedAt, 0
+		if needed == 1 {
+			e.lone = e.vouchers[0].helper
+		}
+		e.forgetFailures()
+	} else if !followsEcho || reachedAt == Never {
 		return 0, nil
 	}
-	e.reachedAt, e.lone = reachedAt, 0
-	if needed == 1 {
-		e.lone = e.vouchers[0].helper
-	}
-	e.forgetFailures()
 	first, second := e.vouchers[0], e.vouchers[needed-1]
 	return min(first.cursor, second.cursor), first.unwired.Union(second.unwired)
 }
@@ -238,3 +252,13 @@ func (r *Reachability) LoneWord() LoneWord { return r.loneWord }
 // last report lists as unreachable. A session that began before then may be told of them at
 // once: the end of a cut that let its host in would have let the pings through (rule 6).
 func (r *Reachability) FailedSince() time.Duration { return r.failedSince }
+
+// ForgetEchoes drops the evidence that rests on a kernel's echo. It is for a new epoch:
+// that kernel may deliver to VMs of the history that was given up.
+func (r *Reachability) ForgetEchoes() {
+	for _, e := range r.evidence {
+		if slices.ContainsFunc(e.vouchers, func(s sighting) bool { return s.echo }) {
+			*e = evidence{reachedAt: Never, failingSince: Never, unreachableAt: Never}
+		}
+	}
+}

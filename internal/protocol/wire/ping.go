@@ -59,6 +59,12 @@ type Reached struct {
 	Renewed route.Epoch
 }
 
+// EchoOf is what a helper reports of a host whose kernel has echoed its ping, and whose agent is silent or not ready.
+func EchoOf(h route.HostID) Reached { return Reached{Host: h, Ready: true} }
+
+// IsEcho reports whether r is such a report. An agent that is ready has a cursor, as its own registration is a change.
+func (r *Reached) IsEcho() bool { return r.Ready && r.Cursor == 0 && r.Holds == route.Checkpoint{} }
+
 // MostSignedVMs fit in one datagram, with their tenants and a certificate.
 const MostSignedVMs = 16
 

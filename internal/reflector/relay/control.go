@@ -155,6 +155,9 @@ func (r *Relay) load(image *wire.Image) {
 	if r.rib != nil {
 		r.logExcuses(r.rib.AllExcused())
 	}
+	if image.Seq.Epoch() > r.intent().Epoch() {
+		r.judge.ForgetEchoes()
+	}
 	r.rib = rib.New(image, r.Seed)
 	r.Logger.Info("loaded the intent", "seq", image.Seq, "hosts", len(image.Hosts), "routes", len(image.Away))
 	r.judge.Forget(r.now) // it could not tell until now who does their job

@@ -100,10 +100,16 @@ func (r *Relay) signHelper(order liveness.PingOrder) []wire.SignedHost {
 // to a reflector that has restarted or was away, so the cursor in its pongs stands for them.
 func (h *hostSession) takePingResult(r *Relay, m *wire.PingResult) {
 	for i := range m.Reached {
-		if pong := &m.Reached[i]; pong.Ready && r.judge.Reachability.Suspects(pong.Host) {
+		pong := &m.Reached[i]
+		if pong.IsEcho() {
+			// The helper vouches that the kernel is of its own epoch, which must be this reflector's.
+			pong.Ready = !r.history.Replaces(route.Checkpoint{Seq: h.progress.Cursor})
+			continue
+		}
+		if pong.Ready && r.judge.Reachability.Suspects(pong.Host) {
 			r.pings.cursors[pong.Host] = pong.Cursor
 		}
-		if pong := &m.Reached[i]; !r.carryOver(pong) {
+		if !r.carryOver(pong) {
 			screenPong(pong, r.history.Lineage, r.intent())
 		}
 	}

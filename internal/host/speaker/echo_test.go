@@ -1,0 +1,59 @@
+package speaker
+
+import (
+	"net/netip"
+	"reflect"
+	"testing"
+
+	"github.com/kestrel-mobile/perch/internal/host/fib"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+)
+
+func TestAKernelsEchoSpeaksOnlyForAnAgentThatCannot(t *testing.T) {
+	addr := netip.MustParseAddrPort("192.0.2.2:4790")
+	hosts := []route.Host{{ID: 2, Seq: 1, Addr: addr}}
+	echo, ready := []wire.Reached{wire.EchoOf(2)}, []wire.Reached{{Host: 2, Ready: true, Cursor: 1}}
+	for name, c := range map[string]struct {
+		from              netip.AddrPort
+		neverUp, restored bool
+		pongs, want       []wire.Reached
+	}{
+		"the agent is away":          {from: addr, want: echo},
+		"the agent is not ready":     {from: addr, pongs: []wire.Reached{{Host: 2}}, want: echo},
+		"the agent is ready":         {from: addr, pongs: ready, want: ready},
+		"another machine echoes":     {from: netip.MustParseAddrPort("192.0.2.3:4790")},
+		"the host has never been up": {from: addr, neverUp: true},
+		"it has missed a restore":    {from: addr, restored: true},
+	} {
+		table := fib.New(1, 0)
+		table.Apply(&wire.Update{To: 1, Snapshot: true, Hosts: hosts})
+		if !c.neverUp {
+			table.NoteReport(route.HostSet{0b100}, nil)
+		}
+		if c.restored {
+			table.SetHeadless(route.HostSet{0b100})
+			table.Apply(&wire.Update{To: route.MaxSeq, Snapshot: true, Hosts: hosts})
+			table.NoteReport(nil, route.HostSet{0b100}) // by a report from before the restore
+		}
+		p := NewPinger(table, func() uint64 { return 7 }, nil)
+		round := p.Begin(&wire.PingRequest{Hosts: []route.HostID{2}})
+		p.TakeEcho(&round.Pings[0].Ping, c.from)
+		for _, pong := range c.pongs {
+			p.Take(&wire.Pong{Token: 7, Reached: pong})
+		}
+		var got []wire.Reached
+		for {
+			result, again := p.Result(round)
+			if result != nil {
+				got = append(got, result.Reached...)
+			}
+			if again == 0 {
+				break
+			}
+		}
+		if !reflect.DeepEqual(got, c.want) || p.echoes != nil {
+			t.Errorf("if %s, the helper reports %+v, and still awaits %v", name, got, p.echoes)
+		}
+	}
+}
