@@ -1,6 +1,6 @@
 # Bug 452: a link between control servers that drops only large packets gets no detour
 
-State: open
+State: fixed
 
 ## How it showed
 
@@ -17,15 +17,18 @@ A connection that has missed its ping is dialled again after 50 ms (`internal/li
 
 ## Fix
 
-None was built. A link could prefer a detour for some seconds after its direct path has timed out twice in a row. But servers that are short of processors miss pings too, and detours would add handshakes
-and copying just when they can least bear it ([bug 54](bug-54-floods.md)). So that remedy needs runs under overload and over slow links, which were not made.
+The first ping on a connection between control servers carries 13 KiB each way, so that one write is larger than a jumbo frame. A path that drops large packets fails it, and is never offered to callers.
+So the fault is a plain cut, and the link takes a detour. The server's log names the MTU.
 
-Put the MTU right, or cut that link altogether.
+The first try had 9,216 bytes, and passed a path with an MTU of 8,950: net/rpc's buffer sends the first 4 KiB apart from the rest.
+
+Not built: preferring a detour for some seconds after two time-outs. That adds a timer, and servers that are short of processors would take detours when they can least bear them ([bug 54](bug-54-floods.md)).
 
 ## Test
 
-`TestADetourPassesAPathThatDropsLargePackets` is expected to fail. The tester's script is `checks/run link-that-drops-large-packets`.
+`TestADetourPassesAPathThatDropsLargePackets`, and `checks/run link-that-drops-large-packets`. The test's proxy used to pass the first 32 KiB of a connection, which no MTU does.
+It now stalls at the first large record, and no call is excused, where two were.
 
 ## Cost
 
-None, as nothing changed.
+26 KiB for each connection.

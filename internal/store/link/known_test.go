@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -47,20 +48,31 @@ func TestAServerWhoseDiskHangsReachesOneThatJoinedSince(t *testing.T) {
 	})
 }
 
-// smallOnly returns an address that leads to addr. Handshakes and pings pass, but a large call stalls its connection for good.
-func smallOnly(t *testing.T, addr string, large int64) string {
+// smallOnly returns an address that leads to addr, like a path with a small MTU. Handshakes and pings pass,
+// but a TLS record of more than mtu bytes stalls its connection for good.
+func smallOnly(t *testing.T, addr string, mtu int64) string {
 	proxy := must(net.Listen("tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { proxy.Close() })
+	pass := func(to, from net.Conn) {
+		defer from.Close()
+		defer to.Close()
+		var header [5]byte
+		for {
+			_, err := io.ReadFull(from, header[:])
+			size := int64(binary.BigEndian.Uint16(header[3:]))
+			if err != nil || size > mtu {
+				io.Copy(io.Discard, from)
+				return
+			}
+			to.Write(header[:])
+			io.CopyN(to, from, size)
+		}
+	}
 	go func() {
 		for from, err := proxy.Accept(); err == nil; from, err = proxy.Accept() {
 			if to, err := net.Dial("tcp", addr); err == nil {
 				go io.Copy(from, to)
-				go func() {
-					io.CopyN(to, from, large)
-					io.Copy(io.Discard, from)
-					from.Close()
-					to.Close()
-				}()
+				go pass(to, from)
 			}
 		}
 	}()
@@ -68,27 +80,28 @@ func smallOnly(t *testing.T, addr string, large int64) string {
 }
 
 func TestADetourPassesAPathThatDropsLargePackets(t *testing.T) {
-	t.Parallel()
-	const large = 32 << 10
-	peers, all := listen(t, "caller", "relay", "callee")
-	relay, callee := peers[1], peers[2]
-	go Serve(t.Context(), callee.ep, callee, "echo", echo{})
-	go Serve(t.Context(), relay.ep, relay, "echo", echo{})
-	go relay.mesh(t).ServeDetours()
-	all = slices.Clone(all)
-	all[2].Addr = smallOnly(t, callee.member.Addr, large)
-	l := peers[0].knowing(t, all).mesh(t).To(pki.Control, all[2])
+	for _, mtu := range []int64{4000, 8950} {
+		t.Run(fmt.Sprint(mtu), func(t *testing.T) {
+			t.Parallel()
+			peers, all := listen(t, "caller", "relay", "callee")
+			relay, callee := peers[1], peers[2]
+			go Serve(t.Context(), callee.ep, callee, "echo", echo{})
+			go Serve(t.Context(), relay.ep, relay, "echo", echo{})
+			go relay.mesh(t).ServeDetours()
+			all = slices.Clone(all)
+			all[2].Addr = smallOnly(t, callee.member.Addr, mtu)
+			l := peers[0].knowing(t, all).mesh(t).To(pki.Control, all[2])
 
-	knownbug.Expect(t, knownbug.Bug{ID: "452", Failure: "still takes the path that drops it"}, func() error {
-		const excused = 2 // it takes these to find out
-		for i := range excused + 3 {
-			until(t, "a small call gets through directly", func() bool { return echoes(t, l.Direct()) })
-			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-			_, err := Call[string](ctx, l, "Echo", strings.Repeat("x", large))
-			if cancel(); err != nil && i >= excused {
-				return fmt.Errorf("large call %d still takes the path that drops it: %w", i+1, err)
+			for i := range 5 {
+				until(t, "a small call gets through", func() bool { return echoes(t, l) })
+				ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+				_, err := Call[string](ctx, l, "Echo", strings.Repeat("x", 32<<10))
+				cancel()
+				if err != nil {
+					t.Fatalf("large call %d took the path that drops it: %v", i+1, err)
+				}
+				time.Sleep(3 * redialDirect)
 			}
-		}
-		return nil
-	})
+		})
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"net/rpc"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -48,6 +49,8 @@ type Link struct {
 	warned  sync.Once // about a bad roster, which would come again with every ping
 	ctx     context.Context
 	close   context.CancelFunc
+	// warnedOfMTU keeps a path that drops large packets from filling the log.
+	warnedOfMTU sync.Once
 	// paths has the direct path, then the detours. It is replaced, never changed.
 	paths atomic.Pointer[[]*path]
 }
@@ -134,14 +137,26 @@ func (l *Link) use(ctx context.Context, p *path, conn net.Conn, took time.Durati
 	defer hangUp()
 	defer context.AfterFunc(ctx, hangUp)()
 	taker := rosterTaker{rosters: l.rosters}
+	var padding []byte
+	if l.role == pki.Control { // a witness is sent only small notes
+		padding = make([]byte, firstPadding)
+	}
 	var theirs uint64 // the version of the roster at the far end
 	for lastWanted := time.Now(); time.Since(lastWanted) < linger; time.Sleep(pingEvery) {
 		began := time.Now()
 		conn.SetDeadline(began.Add(pingEvery + deadAfter + 2*took))
 		var reply Ping
-		if client.Call(pingerName+".Ping", newPing(l.rosters, theirs), &reply) != nil {
+		ping := newPing(l.rosters, theirs)
+		ping.Padding = padding
+		if err := client.Call(pingerName+".Ping", ping, &reply); err != nil {
+			if padding != nil && errors.Is(err, os.ErrDeadlineExceeded) {
+				l.warnedOfMTU.Do(func() {
+					l.logger.Warn("a control server took a connection, but answered no large ping: if that lasts, check the MTU of the path", "member", l.Name)
+				})
+			}
 			return
 		}
+		padding = nil
 		took = time.Since(began)
 		if reply.Roster != nil { // the client is reading meanwhile
 			conn.SetDeadline(time.Now().Add(askWait + pingEvery + deadAfter))

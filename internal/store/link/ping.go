@@ -17,7 +17,12 @@ type Ping struct {
 	Version uint64         // of the sender's roster
 	Roster  *roster.Roster // only if the other end's is older
 	Refused bool           // calls will not be answered
+	Padding []byte         // comes back as it is
 }
+
+// firstPadding makes a connection's first ping larger than a jumbo frame,
+// so that a path which drops large packets is never offered to callers. net/rpc writes the first 4 KiB by themselves.
+const firstPadding = 4096 + 9216
 
 func newPing(rosters roster.Holder, theirs uint64) Ping {
 	r, _ := rosters.Roster()
@@ -73,6 +78,7 @@ func (p pinger) Ping(got Ping, reply *Ping) error {
 		_ = p.take(got, answerWait) // if it is not saved, it is brought again after a restart
 	}
 	*reply = newPing(p.rosters, got.Version)
+	reply.Padding = got.Padding
 	reply.Refused = !p.member
 	return p.conn.SetDeadline(time.Now().Add(abandonAfter))
 }
