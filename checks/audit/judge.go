@@ -172,6 +172,10 @@ func (j *Judge) print(examples int) (status int) {
 			status = map[byte]int{'A': 3, 'B': 2, 'C': 2}[p[0]]
 		}
 	}
+	for _, reason := range j.void() {
+		fmt.Println("\nVOID:", reason)
+		status = cmp.Or(status, 4)
+	}
 	j.printTimings()
 	for _, p := range promises {
 		kinds := j.tallies[p].kinds

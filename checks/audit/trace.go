@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 )
 
@@ -17,9 +18,10 @@ type Line struct {
 	Address                     netip.Addr
 	AddressOf                   string `json:"address_of"`
 	Nodes, From                 []string
-	OneWay                      bool  `json:"one_way"`
-	Keep                        bool  // restart: the disk that is replaced is kept for a rescue
-	Rate, For                   int64 // flood: changes a second, and for how many milliseconds
+	OneWay                      bool    `json:"one_way"`
+	Keep                        bool    // restart: the disk that is replaced is kept for a rescue
+	Rate, For                   int64   // flood: changes a second, and for how many milliseconds
+	Percent                     float64 // loss: of the TCP packets on every path
 }
 
 func (l Line) at() T { return T(*l.At) * ms }
@@ -50,8 +52,10 @@ func readTrace(path string) (*Trace, error) {
 			t.Fill = append(t.Fill, l)
 		case l.VM != "":
 			t.Writes = append(t.Writes, l)
-		default:
+		case slices.Contains(strings.Fields("kill pause resume restart copy_disk cut loss heal flood rescue"), l.Op):
 			t.Faults = append(t.Faults, l)
+		default:
+			return nil, fmt.Errorf("%s has the op %q at %d ms, which the recorder cannot play", path, l.Op, *l.At)
 		}
 	}
 	return t, nil
