@@ -96,6 +96,9 @@ Experiments, of which several can share one lab:
 			if result.Wrong > 0 {
 				err = errors.Join(err, command.Problemf("%s: %d wrong; the first: %s", result.Name, result.Wrong, result.Problems[0]))
 			}
+			for _, missed := range result.Missed {
+				err = errors.Join(err, command.Problemf("%s: %s", result.Name, missed))
+			}
 		}
 		return err
 	}

@@ -121,7 +121,7 @@ func highestRate(ctx context.Context, b *Bench, p plan, load workload.Load) (*Re
 		}
 		b.say("%s: at %d a second, p99 %.0f ms, max %.0f ms, %d late, %d wrong",
 			p.name, rung.Rate, result.LastHost.P99, result.LastHost.Max, result.Late, result.Wrong)
-		if result.Late+result.Wrong == 0 {
+		if result.Late == 0 && !result.Failed() {
 			best = result
 			best.figure("held_per_s", float64(rung.Rate))
 			continue

@@ -75,7 +75,7 @@ func hit(op workload.Op, pick victim) runner {
 // fault would have sent for as many changes are taken off, kind by kind.
 func reflectorRestart(ctx context.Context, b *Bench, p plan, load workload.Load) (*Result, error) {
 	calm, err := b.runLoad(ctx, plan{name: p.name + " (calm)"}, load)
-	if err != nil || calm.Wrong > 0 {
+	if err != nil || calm.Failed() {
 		return calm, err
 	}
 	var results []*Result
@@ -86,7 +86,7 @@ func reflectorRestart(ctx context.Context, b *Bench, p plan, load workload.Load)
 		}
 		p.steps, load.Rate = []workload.Step{fault(faultAt, workload.Restart, node)}, rate
 		result, err := b.runLoad(ctx, p, load)
-		if err != nil || result.Wrong > 0 {
+		if err != nil || result.Failed() {
 			return result, err
 		}
 		results = append(results, result)

@@ -30,7 +30,7 @@ func flood(clients, batch int) runner {
 			return nil, err
 		}
 		calm, err := b.runLoad(ctx, plan{name: p.name + " (calm)"}, load)
-		if err != nil || calm.Wrong > 0 {
+		if err != nil || calm.Failed() {
 			return calm, err
 		}
 		p.beside = func(ctx context.Context, r *round) (Figures, error) { return r.flood(ctx, vms, batch) }

@@ -91,7 +91,7 @@ func (j Job) Run(ctx context.Context) (results []*Result, err error) {
 			return nil, err
 		}
 		defer func() {
-			failed := err != nil && ctx.Err() == nil || slices.ContainsFunc(results, func(r *Result) bool { return r.Wrong > 0 })
+			failed := err != nil && ctx.Err() == nil || slices.ContainsFunc(results, func(r *Result) bool { return r.Failed() })
 			if err = errors.Join(err, l.Down()); failed {
 				fmt.Fprintln(j.Progress, "the nodes' logs are in", l.LogDir)
 			} else if j.Dir == "" {

@@ -13,7 +13,7 @@ const lossPercent = 0.1
 // packetLoss measures the load alone, and then while packets are lost at random.
 func packetLoss(ctx context.Context, b *Bench, p plan, load workload.Load) (*Result, error) {
 	calm, err := b.runLoad(ctx, plan{name: p.name + " (calm)", batch: p.batch}, load)
-	if err != nil || calm.Wrong > 0 {
+	if err != nil || calm.Failed() {
 		return calm, err
 	}
 	p.steps = []workload.Step{{Op: workload.Loss, Percent: lossPercent}}

@@ -12,6 +12,10 @@ type measurement struct {
 	// if one did not get it, and zero if no host counts.
 	last     []moment
 	lastHost []uint32
+	// lastOfAll is when each change had reached every host, whether that counts or not.
+	lastOfAll []moment
+	// overdue is the longest that any host went without each change after it was owed: see schedule.owedAt.
+	overdue []time.Duration
 	// caughtUp is, for each fault that reconnected hosts, when the changes
 	// acknowledged before it had reached those hosts, and theirs all others.
 	caughtUp []moment
@@ -42,6 +46,7 @@ func (e *evidence) measure() *measurement {
 	for p := range parts {
 		parts[p] = &measurement{
 			last: make([]moment, len(e.changes)), lastHost: make([]uint32, len(e.changes)),
+			lastOfAll: make([]moment, len(e.changes)), overdue: make([]time.Duration, len(e.changes)),
 			caughtUp: make([]moment, len(e.faults.faults)),
 		}
 		workers.Go(func() {
@@ -106,6 +111,13 @@ func (m *measurement) addHost(e *evidence, host uint32, seen []arrival, stranded
 		if gap := overlap(gaps, c.due, when); gap != nil && when != never && (excuse == nil || excuse.until < gap.until) {
 			continue // it may have come much sooner than the record shows
 		}
+		m.lastOfAll[i] = max(m.lastOfAll[i], when)
+		if when != never && when > c.acked.add(deadline) {
+			// Once a newer change of the address is on its way, only that is owed.
+			if owed := e.faults.owedAt(host, c); when > owed && (c.next < 0 || e.changes[c.next].due > owed) {
+				m.overdue[i] = max(m.overdue[i], when.since(owed))
+			}
+		}
 		if s := stranded[i]; s != nil && when >= s.from && (excuse == nil || s.until > excuse.until) {
 			excuse = s
 		}
@@ -127,6 +139,8 @@ func (m *measurement) reached(change int, host uint32, when moment) {
 func (m *measurement) merge(other *measurement) {
 	for i, when := range other.last {
 		m.reached(i, other.lastHost[i], when)
+		m.lastOfAll[i] = max(m.lastOfAll[i], other.lastOfAll[i])
+		m.overdue[i] = max(m.overdue[i], other.overdue[i])
 	}
 	for i, when := range other.caughtUp {
 		m.caughtUp[i] = max(m.caughtUp[i], when)

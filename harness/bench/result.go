@@ -31,6 +31,7 @@ type Result struct {
 
 	LastHost    Percentiles `json:"last_host_ms"`
 	FedLastHost Percentiles `json:"fed_last_host_ms"`
+	EveryHost   Percentiles `json:"every_host_ms"` // with no change and no host left out
 	Ack         Percentiles `json:"ack_ms"`
 	ClockError  float64     `json:"clock_error_ms"` // zero on one machine
 
@@ -46,7 +47,11 @@ type Result struct {
 	Faults   []FaultFigures `json:"faults,omitempty"`
 	Figures  Figures        `json:"figures,omitempty"`
 	Problems []string       `json:"problems,omitempty"` // the first few of Wrong
+	Missed   []string       `json:"missed,omitempty"`   // the deadlines that were
 }
+
+// Failed reports whether an answer was wrong, or a deadline missed.
+func (r *Result) Failed() bool { return r.Wrong > 0 || len(r.Missed) > 0 }
 
 // Percentiles are in milliseconds from when each write was due.
 type Percentiles struct {
@@ -109,7 +114,7 @@ type Figures map[string]float64
 
 // summarize fills in all that follows from the timelines.
 func (r *Result) summarize(e *evidence, m *measurement, round *round) {
-	var all, fed, acks []time.Duration
+	var all, fed, every, acks []time.Duration
 	var acked []moment
 	for i, c := range e.changes {
 		if !c.timed {
@@ -120,6 +125,7 @@ func (r *Result) summarize(e *evidence, m *measurement, round *round) {
 		if c.fed {
 			r.Fed++
 		}
+		every = append(every, min(max(c.acked, m.last[i], m.lastOfAll[i]), now()).since(c.due))
 		if m.last[i] == 0 {
 			r.LeftOut++
 			continue
@@ -133,6 +139,8 @@ func (r *Result) summarize(e *evidence, m *measurement, round *round) {
 		}
 	}
 	r.LastHost, r.FedLastHost, r.Ack, r.Probes = percentiles(all), percentiles(fed), percentiles(acks), m.probes
+	r.EveryHost = percentiles(every)
+	r.Missed = missedDeadlines(e, m, r.Figures)
 	r.Slowest = slowestChanges(e.changes, m, round.began)
 	if p := m.probes; p.Lost > p.Before+p.After {
 		e.problems.add("%d probes were lost, and only %d confirm the timelines", p.Lost, p.Before+p.After)

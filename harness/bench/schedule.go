@@ -31,6 +31,8 @@ type schedule struct {
 	outages   map[uint32][]outage // by host id, in order
 	restarted map[uint32]moment   // when each host last started
 	hit       map[string]bool     // the nodes that any fault named
+
+	writeOutages []outage // the times in which no write is owed, in order
 }
 
 // A cut parts two sides. Its direction does not matter: TCP needs both.
@@ -79,6 +81,13 @@ func (s *schedule) add(f workload.Fault) {
 func (s *schedule) revise(f workload.Fault) {
 	controls, _ := s.fleet.Expand([]string{"controls"}) // groups always expand
 	reflectors, _ := s.fleet.Expand([]string{"reflectors"})
+	last := len(s.writeOutages) - 1
+	switch owed, out := s.writesAreOwed(controls, reflectors), last >= 0 && s.writeOutages[last].until == never; {
+	case owed && out:
+		s.writeOutages[last].until = at(f.Done).add(deadline)
+	case !owed && !out:
+		s.writeOutages = append(s.writeOutages, outage{from: at(f.Began), until: never})
+	}
 	reflectors = slices.DeleteFunc(reflectors, func(r string) bool { return 2*s.inTouch(r, controls) <= len(controls) })
 	reflectors = s.largestGroup(reflectors)
 	named := setOf(f.Nodes)

@@ -20,6 +20,10 @@ func (r *Result) Print(w io.Writer) {
 
 	times("time to last host", r.LastHost)
 	times(fmt.Sprintf("  of the %d fed", r.Fed), r.FedLastHost)
+	if r.LeftOut > 0 || len(r.Faults) > 0 {
+		row("  left out of those", "%d of the %d changes, and hosts while a fault had them disconnected", r.LeftOut, r.Changes)
+		times("  with nothing left out", r.EveryHost)
+	}
 	times("time until saved", r.Ack)
 	for _, c := range r.Slowest {
 		row("among the slowest", "%s, at %.1f s: saved in %.0f ms, on %s in %.0f ms", c.What, c.At/1000, c.Ack, c.Last, c.LastHost)
@@ -58,6 +62,9 @@ func (r *Result) Print(w io.Writer) {
 	table.Flush()
 	for _, problem := range r.Problems {
 		fmt.Fprintln(w, "  wrong:", problem)
+	}
+	for _, missed := range r.Missed {
+		fmt.Fprintln(w, "  missed:", missed)
 	}
 	fmt.Fprintln(w)
 }
