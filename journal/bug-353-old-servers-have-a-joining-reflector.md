@@ -1,6 +1,6 @@
 # Bug 353: after a restore, old servers confirm writes with a reflector that was still joining
 
-State: partly fixed. The rest cannot be fixed: old servers that reach no node that the restored ones serve
+State: fixed
 
 Found by a second reader of bug 251's fix.
 
@@ -21,7 +21,7 @@ A reflector may also join the old servers behind the cut, where the restore cann
 Now every server polls the hosts that no reflector reports, every 2 s and before a reflector joins. If one is being served under a signed roster of a later epoch that removed this server, it stops (`stopIfReplaced`).
 A host that only holds such a roster does not count, as that restore may have been given up ([bug 402](bug-402-given-up-restore-stops-a-cluster.md)).
 
-**What is left cannot be fixed.** The old servers reach no node that the restored ones serve, or have not asked it yet, which can take 2 s. Take two runs.
+**The rest was first thought beyond repair.** The old servers reach no node that the restored ones serve, or have not asked it yet, which can take 2 s. Take two runs.
 
 1. They are cut off from all reflectors and hosts. A backup is restored beyond the cut. Then a new reflector joins them.
 2. At the same moment those reflectors and hosts die, and nobody restores. Then the same reflector joins them.
@@ -33,10 +33,14 @@ This is [bug P9](bug-P9-old-site-with-a-forgotten-reflector.md) by another road.
 It was tried all the same. In `readyToEnter`, a new reflector stayed `joining` while none of those that count was in reach, unless there had been an override. The expected failure then did not show (one run).
 But `checks/run dead-reflectors-can-be-replaced` failed with `not within 10 s: reflector-9 counts`: a cluster whose reflectors were dead saved no write any more. That was undone, and the check passes.
 
+**The proof took it that all reflectors can be replaced without the operator's consent.** That is now given up, as a lost write is worse than one more command. While no reflector that counts answers, a new one stays `joining`.
+`perch control override --accept-data-loss`, beside any server, lets it count (`store/consent.go`). The first attempt had no such way, as a server that is not waiting took no override. Nothing is stored, and no epoch is used.
+A flag on the invitation was not built: it would have to be stored, and says nothing of an invitation from before the cut.
+
 ## Test
 
 `TestAJoiningReflectorShutsOutTheOldServersToo` fails without the fix, as the restore goes ahead. So does `TestOldServersThatReachAHostOfTheRestoreTakeNoNewReflector`: `a reflector has joined a server from before the restore`.
-`TestOldServersConfirmNothingWithAReflectorThatTheRestoreNeverKnew` shows what is left, and is expected to fail.
+`TestOldServersConfirmNothingWithAReflectorThatTheRestoreNeverKnew` was expected to fail, and now passes. `TestANewReflectorNeedsConsentIfNoOtherIsInReach` and `checks/run dead-reflectors-can-be-replaced` give the consent.
 The reader's script is `checks/run old-servers-have-a-joining-reflector`. It took for granted that the restore goes ahead. Now it also takes a refusal that names that reflector, and then looks for the write on the old servers. It passed in its one run with the fix.
 
 ## Cost

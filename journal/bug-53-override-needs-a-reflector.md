@@ -25,7 +25,8 @@ With the store's half alone the script still failed, at the start-up check. It p
 
 ## Cost
 
-Until a reflector runs again, writes are confirmed with no note: `TestAWriteAfterAnOverrideWithNoReflectorIsNoted` is expected to fail. Each override uses one of the 63 epochs.
+At first, writes were then confirmed with no note until a reflector ran, and could be lost. Now they are refused with 409 `needed`, as a founder's are. Reads, backups, a reflector's invitation and changes of the roster go on.
+`TestAWriteAfterAnOverrideWithNoReflectorIsNoted` was expected to fail, and passes. Each override uses one of the 63 epochs.
 
 ## Second reading
 

@@ -88,6 +88,7 @@ func (s *server) examine() findings {
 		}
 	}
 	facts.Status, facts.MissingPorts = s.status(), s.missingPorts(c.due)
+	facts.AwaitsConsent = s.store.AwaitsConsent()
 	facts.Hostless = s.hostless.lasting(hostsDialWithin, time.Now())
 	whole := diagnosis.Health(facts)
 	if len(facts.MissingPorts) == 0 {

@@ -121,6 +121,10 @@ func (*memoryLog) RestartWaitsFor() []string { return nil }
 
 func (*memoryLog) TakeNoNotes() []string { return nil }
 
+func (*memoryLog) AwaitsConsent() []string { return nil }
+
+func (*memoryLog) DoesWithoutReflectors() bool { return false }
+
 func (*memoryLog) Unreached() []string { return nil }
 
 func (l *memoryLog) UnreachedWitnesses() []string {

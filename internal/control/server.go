@@ -77,6 +77,8 @@ type replicatedLog interface {
 	RemoveMember(ctx context.Context, name string) (roster.Roster, error)
 	RestartWaitsFor() []string
 	TakeNoNotes() []string
+	AwaitsConsent() []string
+	DoesWithoutReflectors() bool
 	Leader() string
 	IsLeader() bool
 	Waiting() string

@@ -26,14 +26,14 @@ func (s *Store) ProposeToBringReflector(ctx context.Context, cmd []byte) ([]byte
 
 func (s *Store) reachesAnyWitness() bool {
 	c := s.convene(s.rosterInForce())
-	return c.Attested(c.witnessUp)
+	return c.Attested(c.witnessUp) && !s.DoesWithoutReflectors()
 }
 
 // shortOfWitnesses reports whether the links show that a write could not be confirmed
 // for want of reflectors. The want of a majority is for the log to show.
 func (s *Store) shortOfWitnesses() bool {
 	c := s.convene(s.rosterInForce())
-	return !c.Attested(c.witnessUp) || c.Majority(c.serverUp) && !c.Works(c.serverUp, c.witnessUp)
+	return !c.Attested(c.witnessUp) || s.DoesWithoutReflectors() || c.Majority(c.serverUp) && !c.Works(c.serverUp, c.witnessUp)
 }
 
 // watchWitnesses keeps hadWitnesses up to date.
@@ -120,6 +120,8 @@ func (s *Store) WhyRefused() error {
 	reflectors := strings.Join(outOfReach(c.Witnesses, c.witnesses), " ")
 	servers := strings.Join(outOfReach(c.Servers, c.servers), " ")
 	switch {
+	case s.DoesWithoutReflectors():
+		return awaiting("a reflector must note each write, and none has answered since the override" + waiting)
 	case !c.Witnessed(c.witnessUp) && len(c.stalled) > 0:
 		return awaiting(fmt.Sprintf("reflectors must note each write, and [%s] take no notes: look at their disks; out of %s's reach: [%s]%s",
 			strings.Join(c.stalled, " "), s.name, strings.TrimSpace(servers+" "+reflectors), waiting))

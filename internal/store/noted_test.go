@@ -273,11 +273,12 @@ func TestAReflectorIsBroughtInWhenAllAreDead(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 3)
 	c.kill(c.reflectors...)
-	c.until("it is invited", func() bool {
-		_, err := c.node("c2").ProposeToBringReflector(c.Context(), []byte("invitation"))
-		return err == nil
-	})
-	c.add("r4")
+	c.commit("c2", "invitation")
+	c.invite("r4")
+	c.enlist("r4")
+	c.until("r4 awaits consent", func() bool { return len(c.node("c1").AwaitsConsent()) > 0 })
+	must(0, Override(c.Context(), c.path("c1")))
+	c.awaitFull("r4")
 	c.write("c2", "after")
 	c.remove("r1", "r2", "r3")
 }

@@ -124,7 +124,7 @@ func (f finding) canElect(self string) bool {
 }
 
 // waivers has the reflectors that an override does without, for as long as they stay away.
-// Without that nothing could be committed, not even their replacement.
+// Without that nothing could be committed, not even their replacement. While all are waived, no other write is confirmed.
 type waivers struct {
 	names sync.Map
 	ended atomic.Uint64 // counts those that have returned: a gate that was made without one must not outlast that

@@ -137,7 +137,10 @@ func TestAnOverrideDoesWithoutReflectorsUntilTheyReturn(t *testing.T) {
 			c.kill(c.everyone()...)
 			c.start(append(left, "c1", "c2")...)
 			c.override("cannot tell", "c1", "c2")
-			c.write("c1", "after")
+			c.commit("c1", "an invitation")
+			if len(left) > 0 {
+				c.write("c1", "after")
+			}
 			c.expect("first", "c1", "c2")
 
 			// From their return they vouch, so they must be told of all that a server lacks.
@@ -149,6 +152,15 @@ func TestAnOverrideDoesWithoutReflectorsUntilTheyReturn(t *testing.T) {
 			}
 		})
 	}
+}
+
+// commit insists until a command is saved that needs no note if no reflector is in reach, like a reflector's invitation.
+func (c *cluster) commit(name, cmd string) {
+	c.Helper()
+	c.until(name+" saves an invitation", func() bool {
+		_, err := c.node(name).ProposeToBringReflector(c.Context(), []byte(cmd))
+		return err == nil
+	})
 }
 
 // killInSightOf kills a member, and waits until a server has noticed.
@@ -184,7 +196,7 @@ func TestAnOverrideDoesWithoutAReflectorThatHasDiedSinceItAnswered(t *testing.T)
 	c.awaitReason("c1", "its disk is old")
 	c.killInSightOf("c1", "r1")
 	c.override("", "c1")
-	c.write("c1", "after")
+	c.commit("c1", "after")
 }
 
 // Bug 327. No reflector saw the override, so the restore takes an epoch that is no later.
@@ -195,7 +207,7 @@ func TestAnOverriddenServerWithNoReflectorStopsWhenARestoredOneReachesIt(t *test
 	c.kill(c.everyone()...)
 	c.start("c1")
 	c.override("cannot tell", "c1")
-	c.write("c1", "after the override")
+	c.commit("c1", "after the override")
 	c.until("c1 has a roster of the new epoch", func() bool { return EpochOf(c.rosterOf("c1").Version) == 1 })
 
 	restored := roster.Roster{Version: FirstOf(1), Controls: c.members("c2"), Reflectors: old.Reflectors, RemovedControls: old.Controls}
@@ -212,20 +224,23 @@ func TestAnOverriddenServerWithNoReflectorStopsWhenARestoredOneReachesIt(t *test
 	c.write("c2", "after the restore")
 }
 
-// The cost of the cure of bug 53. No reflector has noted the write, so none makes the servers wait for the one that has it.
 func TestAWriteAfterAnOverrideWithNoReflectorIsNoted(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1)
 	c.kill(c.everyone()...)
 	c.start("c1", "c2")
 	c.override("cannot tell", "c1", "c2")
-	c.write("c1", "the override has taken effect")
-	knownbug.Expect(t, knownbug.Bug{ID: "53", Failure: "confirmed, and no reflector runs"}, func() error {
-		if _, err := c.propose("c1", "unnoted"); err == nil {
-			return errors.New("a write was confirmed, and no reflector runs that could note it")
+	c.expect("first", "c1", "c2")
+	for _, name := range []string{"c1", "c2"} {
+		if _, err := c.propose(name, "unnoted"); !errors.Is(err, ErrNoMajority) {
+			t.Errorf("no reflector runs that could note a write, and %s answered: %v", name, err)
 		}
-		return nil
-	})
+	}
+	c.start("r1")
+	c.write("c1", "noted")
+	if slices.Contains(c.read("c1"), "unnoted") {
+		t.Error("a write that was refused has been saved")
+	}
 }
 
 // Bug 134. A server that starts cannot tell whether its disk is current, and no reflector can say.
@@ -235,17 +250,17 @@ func TestAnOverrideDoesWithoutReflectorsAfterARestartToo(t *testing.T) {
 	c.kill(c.everyone()...)
 	c.start("c1", "c2")
 	c.override("cannot tell", "c1", "c2")
-	c.write("c1", "before")
+	c.commit("c1", "before")
 	c.kill("c1", "c2")
 	c.start("c1", "c2")
 	c.awaitReason("c1", "cannot tell")
 	knownbug.Expect(t, knownbug.Bug{ID: "134", Failure: "cannot tell whether its disk is current"}, func() error {
-		_, err := c.propose("c1", "refused")
+		_, err := c.node("c1").ProposeToBringReflector(c.Context(), []byte("refused"))
 		return err
 	})
 
 	c.override("cannot tell", "c1", "c2")
-	c.write("c1", "after")
+	c.commit("c1", "after")
 	c.expect("before", "c1", "c2")
 }
 

@@ -25,11 +25,12 @@ func (n *node) steward() {
 	var earlier guard.Position // applied one round ago
 	for ; sleep(n.ctx, watchEvery); earlier = n.store.machine.position() {
 		n.store.rememberRemoved(n.store.Roster())
+		n.store.passOnConsent(n.ctx)
 		if n.raft.State() != raft.Leader || n.store.withholdsRoster() {
 			continue
 		}
 		mark, latest := n.disk.seated()
-		ready := n.readyToEnter(latest.Roster, earlier)
+		ready := n.readyToEnter(latest.Roster, earlier, withoutConsent)
 		if ready == nil {
 			ready = n.readyToLeaveAgain(latest.Roster)
 		}
@@ -49,14 +50,18 @@ func (n *node) steward() {
 
 // readyToEnter returns the next seat of a joining member that has come as
 // far as a position, unless the cluster could not commit once that member counts.
-func (n *node) readyToEnter(r roster.Roster, at guard.Position) *seat {
+func (n *node) readyToEnter(r roster.Roster, at guard.Position, operator consent) *seat {
 	for _, s := range seatsOf(r) {
 		if l := n.store.mesh.Named(s.Name); seatOf[s.State] != guard.Out || l == nil || !l.Up() {
 			continue
 		}
 		s.State = roster.Entering
 		c := n.store.convene(with(r, s))
-		if present := c.attendance(n.ctx); present[s.Name].Whole && !present[s.Name].Last.Before(at) && c.works(present) {
+		present := c.attendance(n.ctx)
+		if s.Role == pki.Reflector && operator == withoutConsent && n.store.convene(r).lacksEveryWitness(present) {
+			continue
+		}
+		if present[s.Name].Whole && !present[s.Name].Last.Before(at) && c.works(present) {
 			return &s
 		}
 	}

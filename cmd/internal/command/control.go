@@ -75,7 +75,11 @@ that only the absent servers held are lost. A server that is frozen or cut off
 counts as absent, so first make sure that those are gone. Read docs/store.md first.
 
 If 'perch status' says that the cluster has halted after a rollback, run this beside
-one server. The changes that the servers lack are lost. Read docs/rollback.md first.`,
+one server. The changes that the servers lack are lost. Read docs/rollback.md first.
+
+If 'perch status' says that a new reflector does not count while no other is in reach,
+run this beside one server. First make sure that nobody has restored the cluster
+elsewhere, or all that these servers then confirm is lost.`,
 		Example: "  perch control override --accept-data-loss",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -85,7 +89,8 @@ one server. The changes that the servers lack are lost. Read docs/rollback.md fi
 			if err := store.Override(cmd.Context(), dir); err != nil {
 				return err
 			}
-			fmt.Fprintln(cmd.OutOrStdout(), "The server goes on in a new epoch. Repeat the changes that were lost. A token whose revocation was lost is good again: see 'perch token list'.")
+			fmt.Fprintln(cmd.OutOrStdout(), "The server has taken the override. If it was waiting or halted, it goes on in a new epoch.\n"+
+				"Repeat the changes that were lost. A token whose revocation was lost is good again: see 'perch token list'.")
 			return nil
 		},
 	}

@@ -14,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/cli/enrol"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
@@ -319,7 +318,6 @@ func TestAHostOfARestoreThatWasGivenUpStopsNoServer(t *testing.T) {
 	})
 }
 
-// What is left of bug 353.
 func TestOldServersConfirmNothingWithAReflectorThatTheRestoreNeverKnew(t *testing.T) {
 	s := newFirstStart(t, func(s *site) {
 		old := s.daemons["control-1"].Process
@@ -331,19 +329,19 @@ func TestOldServersConfirmNothingWithAReflectorThatTheRestoreNeverKnew(t *testin
 		s.stop(name)
 	}
 	s.daemons["control-1"].Process.Signal(syscall.SIGCONT)
-	knownbug.Expect(t, knownbug.Bug{ID: "353", Failure: "confirmed a write", Sometimes: true}, func() error {
-		token := ""
-		for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-			if token == "" {
-				token, _ = s.try("perch invite reflector --name reflector-3")
-			} else if s.daemons["reflector-3"] == nil {
-				if advice, err := s.try("perch join " + token + " --node-dir reflector-3 --address IP.7"); err == nil {
-					s.start("reflector-3", advice, "")
-				}
-			} else if _, err := s.try("perch tenant create red 10.0.0.0/16"); err == nil {
-				return errors.New("a server from before the restore confirmed a write")
+	token := ""
+	for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if token == "" {
+			token, _ = s.try("perch invite reflector --name reflector-3")
+		} else if s.daemons["reflector-3"] == nil {
+			if advice, err := s.try("perch join " + token + " --node-dir reflector-3 --address IP.7"); err == nil {
+				s.start("reflector-3", advice, "")
 			}
+		} else if _, err := s.try("perch tenant create red 10.0.0.0/16"); err == nil {
+			t.Fatal("a server from before the restore confirmed a write")
 		}
-		return nil
-	})
+	}
+	if out, err := s.command("perch status").Output(); !strings.Contains(string(out), "no other reflector is in reach") {
+		t.Errorf("status does not say why reflector-3 does not count: %s %v", out, err)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/harness/knownbug"
 )
 
@@ -22,36 +23,31 @@ func TestARestoreAfterTwoOverridesThatNobodySawIssuesLaterSeqs(t *testing.T) {
 	knownbug.Expect(t, knownbug.Bug{ID: "327", Failure: "is no later than"}, func() error { return isPast(lost, next) })
 }
 
-// issued is how far a server had come with its seqs and tenant ids.
-type issued struct{ seq, tenant uint64 }
-
-func isPast(lost, next issued) error {
-	if next.seq <= lost.seq {
-		return fmt.Errorf("the seq %d is no later than %d, which was issued before the restore", next.seq, lost.seq)
-	} else if next.tenant == lost.tenant { // both counts jump to where the clock says, so they are in no order
-		return fmt.Errorf("the tenant id %d was issued before the restore too", next.tenant)
+func isPast(lost, next uint64) error {
+	if next <= lost {
+		return fmt.Errorf("the seq %d is no later than %d, which was issued before the restore", next, lost)
 	}
 	return nil
 }
 
 // No reflector and no host runs while the overridden server does, so the restore cannot know of its epochs.
-func restoreAfterUnseenOverrides(t *testing.T, overrides int) (lost, next issued) {
+// That server saves no tenant, and so issues no id. But each epoch gives the VMs new seqs.
+func restoreAfterUnseenOverrides(t *testing.T, overrides int) (lost, next uint64) {
 	s := newSite(t)
 	s.inhabit("")
 	s.run("perch backup backup")
 	for name := range s.daemons {
 		s.stop(name)
 	}
-	write := func(name string) (last issued) {
+	seqOnce := func(tenant string, answered func(error) bool) uint64 {
 		client := s.client()
 		defer client.Close()
-		s.eventually(name+" is saved", func() bool {
-			tenant, err := client.PutTenant(t.Context(), name, "10.0.0.0/16")
-			last.tenant = uint64(tenant.ID)
-			return err == nil
+		s.eventually("the server reads, and answers the write of "+tenant+" as it should", func() bool {
+			_, unread := client.Tenant(t.Context(), tenant)
+			_, err := client.PutTenant(t.Context(), tenant, "10.0.0.0/16")
+			return api.CodeOf(unread) != api.CodeNoMajority && answered(err)
 		})
-		last.seq = must(client.Status(t.Context())).Seq
-		return last
+		return must(client.Status(t.Context())).Seq
 	}
 	for i := range overrides {
 		if i > 0 {
@@ -62,7 +58,7 @@ func restoreAfterUnseenOverrides(t *testing.T, overrides int) (lost, next issued
 			_, err := s.try("perch control override --data-dir control-1-data --accept-data-loss")
 			return err == nil
 		})
-		lost = write(fmt.Sprint("lost-", i))
+		lost = seqOnce("refused", func(err error) bool { return api.CodeOf(err) == api.CodeNeeded })
 	}
 
 	overridden := s.daemons["control-1"].Process
@@ -78,7 +74,7 @@ func restoreAfterUnseenOverrides(t *testing.T, overrides int) (lost, next issued
 		return err == nil
 	})
 	s.start("control-2", advice, "")
-	next = write("next")
+	next = seqOnce("next", func(err error) bool { return err == nil })
 
 	overridden.Signal(syscall.SIGCONT)
 	s.eventually("control-1 stops", func() bool { return strings.Contains(s.read("control-1.log"), "control-1 was removed") })

@@ -21,8 +21,10 @@ type Cluster struct {
 	Controls   []api.ControlHealth
 	Reflectors []api.ReflectorHealth
 	Joining    []string // members that do not count yet, and are in neither list
-	Hostless   []string // reflectors that no host has reached for some time, although hosts reach another
-	Hosts      []Host   // in order of id
+	// AwaitsConsent has those of Joining that count only after an override.
+	AwaitsConsent []string
+	Hostless      []string // reflectors that no host has reached for some time, although hosts reach another
+	Hosts         []Host   // in order of id
 
 	MissingPorts []MissingPort // of VMs placed longer ago than Promise
 

@@ -155,6 +155,12 @@ func (r *report) witnesses(c Cluster) {
 
 func (r *report) joining(c Cluster) {
 	for _, name := range c.Joining {
+		if slices.Contains(c.AwaitsConsent, name) {
+			r.problem("member_joining", name+" has joined, but does not count while no other reflector is in reach",
+				"Bring another reflector back. If all are gone for good, and nobody has restored the cluster elsewhere, "+
+					"run 'perch control override --accept-data-loss' on any control server.", name)
+			continue
+		}
 		r.problem("member_joining", name+" has joined, but does not count until it runs and has caught up",
 			fmt.Sprintf("Start 'perch control' or 'perch reflector' on it, and give it a few seconds. Or give up on it: 'perch member remove %s'.", name), name)
 	}
