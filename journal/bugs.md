@@ -241,7 +241,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [350](bug-350-reflectors-from-snapshots-revive-a-token.md) | a restore revives a revoked token, if the reflectors came back from snapshots | partly fixed |
 | [351](bug-351-founder-cannot-join-again.md) | the first control server cannot join again after losing its certificate | fixed |
 | [352](bug-352-refused-join-spends-its-invitation.md) | a join that finds no room spends its invitation | fixed |
-| [353](bug-353-old-servers-have-a-joining-reflector.md) | after a restore, old servers confirm writes with a reflector that was still joining | partly fixed |
+| [353](bug-353-old-servers-have-a-joining-reflector.md) | after a restore, old servers confirm writes with a reflector that was still joining | fixed |
 | [354](bug-354-only-member-that-can-be-dialled.md) | the only server that reflectors can dial is removed, and so is the only reflector that hosts can dial | fixed |
 | [360](bug-360-batch-is-done-again-after-an-upgrade.md) | a batch that is repeated across an upgrade is done again | fixed |
 | [361](bug-361-settings-of-another-group.md) | client settings that root has handed over never follow the control servers | partly fixed |
@@ -282,7 +282,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [449](bug-449-noted-servers-replace-the-settings.md) | a noted list of servers replaces those of read-only settings | fixed |
 | [450](bug-450-hung-disk-and-a-new-leader.md) | a control server whose disk hangs cannot forward writes to a leader that has joined since | open |
 | [451](bug-451-many-leavers-hold-up-a-host.md) | stopping thousands of a Linux host's VMs at once holds up its other changes | open |
-| [452](bug-452-link-that-drops-large-packets.md) | a link between control servers that drops only large packets gets no detour | open |
+| [452](bug-452-link-that-drops-large-packets.md) | a link between control servers that drops only large packets gets no detour | fixed |
 | [460](bug-460-lead-goes-to-and-fro.md) | the lead is handed to and fro without end | fixed |
 | [461](bug-461-backup-is-given-away.md) | root's backup is given to the owner of its directory | fixed |
 | [462](bug-462-follower-that-cannot-dial.md) | status is healthy while a follower that cannot dial the reflectors refuses every write | fixed |
