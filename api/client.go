@@ -14,7 +14,9 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode"
 
+	"github.com/kestrel-mobile/perch/internal/input"
 	"github.com/kestrel-mobile/perch/internal/transport/resolve"
 	"github.com/kestrel-mobile/perch/internal/transport/retransmit"
 )
@@ -57,6 +59,10 @@ func New(cfg Config) (*Client, error) {
 	if len(cfg.Servers) == 0 {
 		return nil, errors.New("no control server is named: give at least one, as https://host:7400")
 	}
+	cfg.Token = strings.TrimSpace(string(input.Text([]byte(cfg.Token)))) // it is often a whole file
+	if strings.ContainsFunc(cfg.Token, unicode.IsControl) {
+		return nil, errors.New("the token has several lines, or a control character: give only the secret")
+	}
 	cfg.Patience = cmp.Or(cfg.Patience, 15*time.Second)
 	cfg.Hedge = cmp.Or(cfg.Hedge, 200*time.Millisecond)
 
@@ -68,6 +74,7 @@ func New(cfg Config) (*Client, error) {
 	}
 	var roots *x509.CertPool
 	if cfg.CA != nil {
+		cfg.CA = input.Text(cfg.CA)
 		if roots = x509.NewCertPool(); !roots.AppendCertsFromPEM(cfg.CA) {
 			return nil, fmt.Errorf("%s holds no certificate: name the cluster's ca.pem", cmp.Or(cfg.CAFile, "the CA"))
 		}

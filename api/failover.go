@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptrace"
+	"net/url"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -222,6 +224,14 @@ type gaveUp struct {
 func (g gaveUp) Error() string { return fmt.Sprintf("gave up after %.1f s", g.after.Seconds()) }
 func (g gaveUp) Unwrap() error { return g.cause }
 
+// withPortAdvice names the likely cause of a failure at a URL that has no port. Such a URL is not refused, as it may be a proxy's.
+func withPortAdvice(err error, server *url.URL) error {
+	if server.Port() != "" || server.Host == "" {
+		return err
+	}
+	return fmt.Errorf("%w (the URL has no port, which means 443: a control server is usually at https://%s)", err, net.JoinHostPort(server.Hostname(), "7400"))
+}
+
 // attempt sends r to one server, once.
 func (c *Client) attempt(t *transfer, server int, r request) outcome {
 	defer t.end()
@@ -245,7 +255,7 @@ func (c *Client) attempt(t *transfer, server int, r request) outcome {
 	}
 	resp, err := c.http.Do(req)
 	if err != nil {
-		return outcome{server: server, err: t.explain(err), unknown: connected.Load()}
+		return outcome{server: server, err: withPortAdvice(t.explain(err), req.URL), unknown: connected.Load()}
 	}
 	defer resp.Body.Close()
 	body, err := io.ReadAll(io.TeeReader(resp.Body, t))

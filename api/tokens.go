@@ -28,8 +28,8 @@ type Grant struct {
 	Role       Role   `json:"role" enum:"admin,reader,tenant,join"`
 	Tenant     string `json:"tenant,omitempty" doc:"For the role tenant: which one."`
 	Joins      string `json:"joins,omitempty" doc:"For the role join: control, reflector or host."`
-	Node       string `json:"node,omitempty" doc:"For the role join: the only name that may join."`
-	TTLSeconds uint32 `json:"ttl_seconds,omitempty" doc:"How long the token lasts. For ever if absent, which the role join may not be."`
+	Node       string `json:"node,omitempty" minLength:"1" doc:"For the role join: the only name that may join."`
+	TTLSeconds uint32 `json:"ttl_seconds,omitempty" minimum:"1" doc:"How long the token lasts. For ever if absent, which the role join may not be."`
 	SHA256     string `json:"sha256" doc:"The SHA-256, in hex, of a long random secret. The secret is what a client sends as its token."`
 }
 

@@ -93,7 +93,7 @@ func (s *stream) follow(ctx context.Context, c *Client, server int) error {
 	req.Header.Set("Authorization", "Bearer "+c.cfg.Token)
 	resp, err := c.http.Do(req)
 	if err != nil {
-		return err
+		return withPortAdvice(err, req.URL)
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusOK {

@@ -105,14 +105,23 @@ func (s *site) systemctl(machine, verb, unit string) {
 	if verb == "disable" {
 		return
 	}
-	start := regexp.MustCompile(`(?m)^ExecStart=/usr/local/bin/(.*)$`).FindStringSubmatch(read(s.T, "systemd/"+unit+".service"))
-	cmd := s.command(machine, start[1])
+	cmd := s.unitCommand(machine, unit)
 	log, err := os.OpenFile(filepath.Join(s.dir, machine+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	must(s.T, err)
 	defer log.Close()
 	cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(s.T, cmd.Start())
 	s.units[machine] = cmd
+}
+
+// unitCommand returns what a shipped unit runs. It leaves out the unit's paths, as the machines share one file system.
+func (s *site) unitCommand(machine, unit string) *exec.Cmd {
+	text := read(s.T, "systemd/"+unit+".service")
+	cmd := s.command(machine, regexp.MustCompile(`(?m)^ExecStart=(?:\S*/)?(.*)$`).FindStringSubmatch(text)[1])
+	for _, set := range regexp.MustCompile(`(?m)^Environment=(PERCH_REMOVED_STATUS=.*)$`).FindAllStringSubmatch(text, -1) {
+		cmd.Env = append(cmd.Env, set[1])
+	}
+	return cmd
 }
 
 // signal ends a machine's daemon, if it has not ended by itself.

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/host"
 	"github.com/kestrel-mobile/perch/internal/host/dataplane"
 	"github.com/kestrel-mobile/perch/internal/host/kernel"
+	"github.com/kestrel-mobile/perch/internal/input"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/monitor"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
@@ -25,6 +26,8 @@ import (
 )
 
 func main() {
+	settings.CleanInput()
+	settings.IgnoreHangups()
 	if err := run(os.Args[1:]); err != nil && !errors.Is(err, flag.ErrHelp) {
 		fmt.Fprintln(os.Stderr, "perch-host:", err)
 		os.Exit(1)
@@ -63,8 +66,12 @@ func run(args []string) error {
 		return kernel.Remove()
 	}
 
+	open := node.Open
+	if *closePorts { // at a boot, the clock may not have been set yet
+		open = node.OpenEvenIfExpired
+	}
 	var err error
-	if config.Node, err = node.Open(*dir, pki.Host); err != nil {
+	if config.Node, err = open(*dir, pki.Host); err != nil {
 		return err
 	}
 	if !config.Listen.IsValid() {
@@ -115,6 +122,14 @@ func checkListen(kind dataplane.Kind, listen netip.AddrPort, joinedWith string, 
 // It returns flag.ErrHelp once it has answered --help or --version.
 func parse(flags *flag.FlagSet, args []string) error {
 	version := flags.Bool("version", false, "print the version")
+	flags.VisitAll(func(f *flag.Flag) {
+		if getter, ok := f.Value.(flag.Getter); ok {
+			switch getter.Get().(type) {
+			case int, int64, uint, uint64:
+				f.Value = input.Decimal{Value: f.Value}
+			}
+		}
+	})
 	flags.SetOutput(io.Discard)
 	switch err := flags.Parse(args); {
 	case errors.Is(err, flag.ErrHelp):
@@ -134,7 +149,12 @@ func parse(flags *flag.FlagSet, args []string) error {
 
 	var err error
 	closed := map[string]bool{"version": true, "remove": true, "close": true}
-	flags.Visit(func(f *flag.Flag) { closed[f.Name] = true })
+	flags.Visit(func(f *flag.Flag) {
+		closed[f.Name] = true
+		if _, holdsValue := f.Value.(flag.Getter); holdsValue && f.Value.String() == "" {
+			err = errors.Join(err, settings.EmptyFlag(f.Name))
+		}
+	})
 	flags.VisitAll(func(f *flag.Flag) {
 		if !closed[f.Name] {
 			_, bad := settings.FromEnvironment(f.Name, f.Value)

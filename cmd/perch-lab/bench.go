@@ -60,6 +60,7 @@ Experiments, of which several can share one lab:
 	flags.IntVar(&job.ShareBits, "share-bits", 0, "cut each CIDR into 2^`N` shares (default the control servers')")
 	beginAt := flags.Int64("begin-at", 0, "begin the round at this Unix `TIME`, and leave its faults to you (for a lab on other machines)")
 	flags.StringVar(&job.Timetable.Victim, "victim", "", "with --begin-at, the `NODE` that you will kill or freeze")
+	command.RefuseZero(cmd, "vms-per-host", "cidr-bits", "duration", "share-bits", "begin-at")
 	cmd.MarkFlagsMutuallyExclusive("trace", "write-trace", "experiment")
 	for _, own := range []string{"hosts", "controls", "reflectors", "dir", "share-bits", "write-trace"} {
 		cmd.MarkFlagsMutuallyExclusive("lab", own)

@@ -60,6 +60,7 @@ See docs/promises.md and docs/checking.md.`,
 	flags.StringVar(&f.judge, "judge", "", "run nothing, and judge the record in `DIR` again")
 	flags.StringVar(&f.faults, "faults", "", "judge with the faults in `FILE` as well, which others applied")
 	flags.DurationVar(&f.clockError, "clock-error", 0, "how far those faults' times may be off (default: as measured)")
+	command.RefuseZero(cmd, "hosts", "controls", "reflectors", "vms-per-host")
 	cmd.MarkFlagsMutuallyExclusive("scenario", "trace", "judge", "list")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,6 +21,9 @@ func labCommand() *cobra.Command {
 	return cmd
 }
 
+// neverRelease stands for --release-after 0, which lab.Options would take for the default.
+const neverRelease = 100 * 365 * 24 * time.Hour
+
 // shapeFlags gives cmd the flags that say what cluster a lab is.
 func shapeFlags(cmd *cobra.Command, timeline int) *lab.Options {
 	options := new(lab.Options)
@@ -33,7 +37,11 @@ func shapeFlags(cmd *cobra.Command, timeline int) *lab.Options {
 	flags.IntVar(&options.Timeline, "timeline", timeline, "have each host remember when it applied its last `N` events, as 'perch bench --lab' needs")
 	flags.DurationVar(&options.ReleaseAfter, "release-after", 0, "as for 'perch control'")
 	flags.IntVar(&options.ShareBits, "share-bits", 0, "as for 'perch control'")
+	command.RefuseZero(cmd, "share-bits")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if flags.Changed("release-after") && options.ReleaseAfter == 0 {
+			options.ReleaseAfter = neverRelease
+		}
 		if options.Controls == 0 || options.Reflectors == 0 { // which to lab.Options means the default
 			return errors.New("a lab cannot run without control servers or reflectors: use --controls 1, 3 or 5, and --reflectors 1 to 5")
 		}
@@ -66,6 +74,7 @@ Without --detach, the lab runs until Ctrl-C or 'perch lab down'.`,
 	cmd.Flags().StringVar(&options.Dataplane, "dataplane", lab.UDP, "what forwards packets: udp, a stand-in for large labs, or linux")
 	cmd.Flags().IntVar(&options.LinuxHosts, "linux-hosts", 0, "with --dataplane linux, leave all but the first `N` hosts as stand-ins")
 	cmd.Flags().StringVar(&options.NodeBin, "bin", "", "run the nodes from the perch and perch-host in `DIR`, such as those of 'make previous'")
+	command.RefuseZero(cmd, "linux-hosts")
 	cmd.Flags().BoolVar(&options.Detach, "detach", false, "return once every host is ready, and leave the lab running")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		options.Progress = cmd.ErrOrStderr()

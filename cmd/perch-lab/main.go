@@ -8,9 +8,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-mobile/perch/cmd/internal/command"
+	"github.com/kestrel-mobile/perch/internal/node/settings"
 )
 
 func main() {
+	settings.CleanInput()
 	os.Exit(command.Run(rootCommand()))
 }
 

@@ -14,7 +14,7 @@ const module = "github.com/kestrel-mobile/perch/"
 // layers orders the packages from the bottom up. A package may import from its
 // own layer and those below. One that is not listed counts as part of its parent.
 var layers = [][]string{
-	{"api", "probe", "internal/transport/retransmit", "internal/transport/resolve"},
+	{"api", "probe", "internal/input", "internal/transport/retransmit", "internal/transport/resolve"},
 	{"internal/protocol/level", "internal/protocol/printable", "internal/protocol/route", "internal/protocol/roster", "internal/protocol/wire"},
 	pure,
 	{"internal/node/pki", "internal/node", "internal/transport/listen", "internal/node/settings", "internal/node/monitor", "internal/transport/session", "internal/node/renew", "internal/store/disk", "internal/store/link", "internal/store", "internal/store/witness", "internal/host/kernel", "internal/host/dataplane"},

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-mobile/perch/cmd/internal/command"
+	"github.com/kestrel-mobile/perch/internal/node/settings"
 )
 
 // inPerchLab has the commands that only perch-lab has, and their lines in the help.
@@ -27,6 +28,7 @@ var inPerchLab = map[string]string{
 func init() { runtime.LockOSThread() }
 
 func main() {
+	settings.CleanInput()
 	var standIns []*cobra.Command
 	for name, short := range inPerchLab {
 		standIns = append(standIns, &cobra.Command{Use: name, Short: short, Run: func(*cobra.Command, []string) {}})

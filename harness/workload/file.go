@@ -10,6 +10,8 @@ import (
 	"math"
 	"os"
 	"time"
+
+	"github.com/kestrel-mobile/perch/internal/input"
 )
 
 // opFleet is the op of the one line that is no step.
@@ -41,7 +43,7 @@ func ReadFile(path string, defaults Fleet) (*Trace, error) {
 func Read(r io.Reader, defaults Fleet) (*Trace, error) {
 	t := &Trace{Fleet: defaults}
 	var numbers []int // of the line that each step came from
-	in := bufio.NewScanner(r)
+	in := bufio.NewScanner(input.Reader(r))
 	in.Buffer(nil, 1<<20)
 	for number := 1; in.Scan(); number++ {
 		if len(bytes.TrimSpace(in.Bytes())) == 0 {

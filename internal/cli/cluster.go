@@ -13,9 +13,11 @@ import (
 	"os"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/cli/labfile"
+	"github.com/kestrel-mobile/perch/internal/input"
 )
 
 // patience rides out an election and a frozen server, and still does not keep
@@ -52,7 +54,7 @@ func Connect(t Target) (*Cluster, error) {
 		t.Lab = os.Getenv("PERCH_LAB")
 	}
 	fallback := Target{CAFile: os.Getenv("PERCH_CA"), Token: os.Getenv("PERCH_TOKEN"), TokenFile: os.Getenv("PERCH_TOKEN_FILE")}
-	fallback.Servers = strings.FieldsFunc(os.Getenv("PERCH_SERVER"), func(r rune) bool { return r == ',' || r == ' ' })
+	fallback.Servers = strings.FieldsFunc(os.Getenv("PERCH_SERVER"), func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
 	if t.Settings != "" { // a flag wins, or a change could go to another cluster than the one named
 		fallback.Servers = nil
 		fallback.CAFile = ""
@@ -112,11 +114,15 @@ func (t Target) token() (string, error) {
 	if t.TokenFile == "" {
 		return "", errors.New("the API needs a token: give --token-file, or set PERCH_TOKEN")
 	}
-	data, err := os.ReadFile(t.TokenFile)
+	data, err := input.ReadFile(t.TokenFile)
 	if err != nil {
 		return "", fmt.Errorf("%w: give --token-file a file with the secret that 'perch token create' printed", err)
 	}
-	return strings.TrimSpace(string(data)), nil
+	token := strings.TrimSpace(string(data))
+	if token == "" {
+		return "", fmt.Errorf("%s is empty: give --token-file a file with the secret that 'perch token create' printed", t.TokenFile)
+	}
+	return token, nil
 }
 
 // Explain adds to an error of the API what a person at the command line can do about it.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/cli/labfile"
+	"github.com/kestrel-mobile/perch/internal/input"
 	"github.com/kestrel-mobile/perch/probe"
 )
 
@@ -228,7 +229,7 @@ func (c *Cluster) probeKey(file string) ([]byte, error) {
 	if file = cmp.Or(file, os.Getenv("PERCH_PROBE_KEY_FILE")); file == "" {
 		return nil, errors.New("probes are signed: give the hosts' probe.key with --probe-key-file, or give --from a host's name")
 	}
-	data, err := os.ReadFile(file)
+	data, err := input.ReadFile(file)
 	if err != nil {
 		return nil, fmt.Errorf("reading the probe key: %w", err)
 	}

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
 
 	"github.com/kestrel-mobile/perch/harness/lab"
 	"github.com/kestrel-mobile/perch/harness/lab/labtest"
@@ -49,6 +51,8 @@ func TestScripts(t *testing.T) {
 			"calm":      staysCalm,
 			"isjson":    isJSON,
 			"labenv":    labEnv,
+			"resave":    resave,
+			"envfrom":   envFrom,
 		},
 	})
 }
@@ -104,6 +108,21 @@ func labEnv(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(err)
 	ts.Setenv("API", strings.Join(l.API, ","))
 	ts.Setenv("PROBE", l.Node("host-1").Probe)
+}
+
+// resave is a command "utf-8|utf-16 FILE...", which saves files again as Windows does: with a byte order mark, and CRLF.
+func resave(ts *testscript.TestScript, _ bool, args []string) {
+	encodings := map[string]encoding.Encoding{"utf-8": unicode.UTF8BOM, "utf-16": unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)}
+	for _, file := range args[1:] {
+		saved, err := encodings[args[0]].NewEncoder().String(strings.ReplaceAll(ts.ReadFile(file), "\n", "\r\n"))
+		ts.Check(err)
+		ts.Check(os.WriteFile(ts.MkAbs(file), []byte(saved), 0o600))
+	}
+}
+
+// envFrom is a command "NAME FILE", which does what a shell's NAME=$(cat FILE) does.
+func envFrom(ts *testscript.TestScript, _ bool, args []string) {
+	ts.Setenv(args[0], strings.TrimRight(ts.ReadFile(args[1]), "\n"))
 }
 
 // takeLabsDown ends what a script that failed has left running.

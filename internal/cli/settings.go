@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/input"
 )
 
 // Settings are all that a client needs, in one file that can be copied to another machine.
@@ -55,7 +56,7 @@ func readWhole(path string) ([]byte, error) {
 	}
 	defer file.Close()
 	_ = lock(file, unix.LOCK_SH)
-	return io.ReadAll(file)
+	return io.ReadAll(input.Reader(file))
 }
 
 // lock waits for up to a second. The lock ends when the file is closed.
@@ -211,6 +212,9 @@ func (c *Cluster) complete(t *Target) ([]byte, error) {
 	}
 	if len(t.Servers) == 0 {
 		t.Servers = s.serversToAsk()
+	}
+	if len(t.Servers) == 0 && err == nil {
+		err = fmt.Errorf("%s names no servers: use the client.json that 'perch init' wrote", SettingsPath(t.Settings))
 	}
 	if t.Token == "" && t.TokenFile == "" {
 		err = cmp.Or(err, RefuseEmpty("PERCH_TOKEN", "PERCH_TOKEN_FILE"))

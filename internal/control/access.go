@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/input"
 	"github.com/kestrel-mobile/perch/internal/transport/listen"
 )
 
@@ -127,7 +128,7 @@ func callerOf(ctx context.Context) *intent.Token { return visitOf(ctx).token }
 func (s *server) identify(r *http.Request) (*intent.Token, *api.Problem) {
 	var t *intent.Token
 	if scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") && secret != "" {
-		hash := intent.HashOf(secret)
+		hash := intent.HashOf(input.Typed(strings.TrimLeft(secret, " "))) // RFC 6750, 2.1: one space or more
 		if t = s.token(hash); t == nil {
 			if problem := s.resolveDoubt(r.Context()); problem != nil {
 				return nil, problem

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/control/callers"
 	"github.com/kestrel-mobile/perch/internal/control/console"
+	"github.com/kestrel-mobile/perch/internal/input"
 )
 
 const (
@@ -63,7 +64,7 @@ func (s *server) handler() http.Handler {
 
 	mux := &door{server: s, mux: http.NewServeMux()}
 	v1 := humago.New(mux, config)
-	v1.UseMiddleware(s.measure, withinLimit, watchBody, refuseUnreadBody(v1))
+	v1.UseMiddleware(s.measure, withinLimit, watchBody, refuseUnreadBody(v1), refuseRivalValues(v1))
 	s.addWrites(v1)
 	s.addTokens(v1)
 	limitEndpoints{s}.addTo(v1)
@@ -109,7 +110,7 @@ func refuseUnreadBody(v1 huma.API) func(huma.Context, func(huma.Context)) {
 				_ = huma.WriteErr(v1, ctx, http.StatusRequestTimeout, "the body did not arrive")
 				return
 			}
-			if text := string(bytes.TrimSpace(body)); len(body) == maxBody || text != "" && text != "{}" && text != "null" {
+			if text := string(bytes.TrimSpace(input.Text(body))); len(body) == maxBody || text != "" && text != "{}" && text != "null" {
 				_ = huma.WriteErr(v1, ctx, http.StatusUnprocessableEntity, "a DELETE has no body: use the headers If-Match and Idempotency-Key, and ?wait=")
 				return
 			}

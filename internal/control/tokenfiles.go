@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/input"
 	"github.com/kestrel-mobile/perch/internal/node"
 )
 
@@ -18,7 +19,7 @@ import (
 // ReadFirstToken returns the hash in a node directory, or zero if it has none.
 func ReadFirstToken(dir string) (intent.Hash, error) {
 	path := filepath.Join(dir, node.FirstTokenFile)
-	text, err := os.ReadFile(path)
+	text, err := input.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return intent.Hash{}, nil
 	} else if err != nil {

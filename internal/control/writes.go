@@ -29,6 +29,9 @@ func (o *WriteOptions) Resolve(ctx huma.Context) []error {
 			o.IfMatch = cmp.Or(o.IfMatch, `""`)
 		}
 	})
+	if ctx.Header("If-None-Match") != "" { // RFC 9110, 13.1.2: the write must not be made unless the condition is known to hold
+		return []error{&httpError{*intent.Refusal(http.StatusPreconditionFailed, api.CodeInvalid, "no write can check If-None-Match: leave it out")}}
+	}
 	problems := refuseEmptyKey(ctx)
 	if url := ctx.URL(); o.Wait == "" && url.Query().Has("wait") {
 		problems = append(problems, &huma.ErrorDetail{Location: "query.wait", Message: "it is empty, and can only be converged"})
@@ -39,7 +42,7 @@ func (o *WriteOptions) Resolve(ctx huma.Context) []error {
 // refuseEmptyKey does the same for a key, whose sender takes a repeat to be safe.
 func refuseEmptyKey(ctx huma.Context) (problems []error) {
 	ctx.EachHeader(func(name, _ string) {
-		if strings.EqualFold(name, "Idempotency-Key") && ctx.Header(name) == "" {
+		if strings.EqualFold(name, "Idempotency-Key") && (ctx.Header(name) == "" || ctx.Header(name) == `""`) {
 			problems = []error{&huma.ErrorDetail{Location: "header.Idempotency-Key", Message: "it is empty, so a repeat would be done again"}}
 		}
 	})
@@ -49,14 +52,9 @@ func refuseEmptyKey(ctx huma.Context) (problems []error) {
 // addTo gives an op its key, and its seq to match.
 func (o *WriteOptions) addTo(op *api.Op) *api.Problem {
 	op.Key = o.Key
-	if o.IfMatch == "" || o.IfMatch == "*" {
-		return nil
-	}
-	var err error
-	if op.IfMatch, err = strconv.ParseUint(strings.Trim(o.IfMatch, `"`), 10, 64); err != nil {
-		return intent.Refusal(http.StatusBadRequest, api.CodeInvalid, `If-Match is %.80s: give the VM's seq in quotes, like "42"`, o.IfMatch)
-	}
-	return checkSeqToMatch(op.IfMatch)
+	seq, problem := seqToMatch(o.IfMatch, op.Verb)
+	op.IfMatch = seq
+	return problem
 }
 
 // TenantPath names a tenant.
@@ -105,7 +103,7 @@ type (
 		Body struct {
 			Name    string `json:"name"`
 			Host    string `json:"host"`
-			Address string `json:"address,omitempty" doc:"Leave it out to get one from the host's block."`
+			Address string `json:"address,omitempty" minLength:"1" doc:"Leave it out to get one from the host's block."`
 		}
 	}
 	moveVM struct {
@@ -130,9 +128,10 @@ type Batch struct {
 	Ops []Op `json:"ops" nullable:"false" minItems:"1" maxItems:"1000"`
 }
 
-// Op is api.Op as the server reads it, which tells an if_match or a max_vms of 0 from none.
+// Op is api.Op as the server reads it, which tells a value that is zero or empty from one that was left out.
 type Op struct {
 	api.Op
+	Address *string `json:"address,omitempty" doc:"Needed for put_host. A start may choose its address, or leave this out."`
 	MaxVMs  *uint32 `json:"max_vms,omitempty" doc:"Needed for set_host_limit and set_quota."`
 	IfMatch *uint64 `json:"if_match,omitempty" doc:"As the If-Match header: refuse unless this is the VM's seq."`
 }
@@ -216,6 +215,12 @@ func (s *server) batch(ctx context.Context, in *batch) (*saved[api.BatchResults]
 			ops[i].IfMatch = *op.IfMatch
 			refusals[i] = checkSeqToMatch(*op.IfMatch)
 		}
+		if op.Address != nil {
+			ops[i].Address = *op.Address
+			if op.Verb == api.Start && *op.Address == "" {
+				refusals[i] = intent.Refusal(http.StatusUnprocessableEntity, api.CodeInvalid, "the address is empty: give one, or leave it out to get any")
+			}
+		}
 		if op.MaxVMs != nil {
 			ops[i].MaxVMs = *op.MaxVMs
 		} else if op.Verb == api.SetQuota {
@@ -224,14 +229,6 @@ func (s *server) batch(ctx context.Context, in *batch) (*saved[api.BatchResults]
 	}
 	results, status, problem := s.write(ctx, ops, refusals, batchKey, in.Wait != "")
 	return &saved[api.BatchResults]{status, &api.BatchResults{Results: results}}, failure(problem)
-}
-
-// checkSeqToMatch refuses a seq of 0, which further on would mean that there is none to match.
-func checkSeqToMatch(seq uint64) *api.Problem {
-	if seq == 0 {
-		return intent.Refusal(http.StatusPreconditionFailed, api.CodeSeqMismatch, "no VM is at seq 0: give the seq of its last change")
-	}
-	return nil
 }
 
 func (s *server) writeOne(ctx context.Context, options WriteOptions, op api.Op) (api.Result, error) {

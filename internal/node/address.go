@@ -26,6 +26,9 @@ func Member(role pki.Role, name, address string) (roster.Member, error) {
 		machine = host
 	}
 	ip, err := netip.ParseAddr(machine)
+	if err != nil {
+		machine = strings.ToLower(machine) // DNS ignores case
+	}
 	usable := err == nil && !ip.IsUnspecified() && !ip.IsMulticast() && ip.Zone() == ""
 	if !usable && (role == pki.Host || !isDNSName(machine)) {
 		return roster.Member{}, fmt.Errorf("%.80q is not where other nodes can reach a %s: give this machine's IP address, like 192.0.2.7", address, role.Noun())

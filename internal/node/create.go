@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/kestrel-mobile/perch/internal/input"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 )
@@ -25,7 +26,7 @@ type Contents struct {
 
 // Vacant makes a directory for a node, and fails unless one can be created there.
 func Vacant(path string) error {
-	if text, err := os.ReadFile(filepath.Join(path, pki.CertificateFile)); err == nil {
+	if text, err := input.ReadFile(filepath.Join(path, pki.CertificateFile)); err == nil {
 		who := "a node"
 		if cert, err := pki.ParseCertificate(text); err == nil {
 			who = "the node " + cert.Subject.CommonName
@@ -52,7 +53,7 @@ func VacantFor(path string, role pki.Role, authority [sha256.Size]byte) error {
 		return err
 	}
 	was, lost := lostRole(path)
-	text, _ := os.ReadFile(filepath.Join(path, pki.AuthorityFile))
+	text, _ := input.ReadFile(filepath.Join(path, pki.AuthorityFile))
 	if ca, err := pki.ParseCertificate(text); lost && err == nil && sha256.Sum256(ca.Raw) != authority {
 		return fmt.Errorf("%s holds a %s of another cluster, and is left as it is: name another --node-dir, or delete this one if that node has left its cluster", path, was.Noun())
 	}

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/input"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 )
@@ -33,6 +34,9 @@ const (
 	AddressFile    = "address"            // where a host takes packets
 	EditsFile      = "edits.json"         // a host writes it for a restore, and can do without
 )
+
+// ErrRemoved ends a control server or reflector that can never run again.
+var ErrRemoved = errors.New("removed from the cluster")
 
 // Dir is a node's directory. It is safe for concurrent use.
 type Dir struct {
@@ -74,7 +78,19 @@ func (d *Dir) SaveCertificate(oldEnds time.Time) error {
 }
 
 // Open reads the directory of a node, which must have that role.
-func Open(path string, role pki.Role) (d *Dir, err error) {
+func Open(path string, role pki.Role) (*Dir, error) {
+	d, err := OpenEvenIfExpired(path, role)
+	if err != nil || role == pki.Control { // a control server can sign its own certificate
+		return d, err
+	}
+	if err := d.Expired(); err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+// OpenEvenIfExpired is Open for work that opens no connection, and so must not depend on the machine's clock.
+func OpenEvenIfExpired(path string, role pki.Role) (d *Dir, err error) {
 	if _, err := os.Stat(filepath.Join(path, pki.CertificateFile)); errors.Is(err, os.ErrNotExist) {
 		if err := lostCertificate(path); err != nil {
 			return nil, err
@@ -95,8 +111,6 @@ func Open(path string, role pki.Role) (d *Dir, err error) {
 		if d.Authority, err = pki.LoadAuthority(path); err != nil {
 			return nil, err
 		}
-	} else if err := d.Expired(); err != nil { // a control server can sign its own
-		return nil, err
 	}
 	err = d.read(RosterFile, func(text string) (err error) {
 		d.roster, err = decodeRoster([]byte(text))
@@ -106,6 +120,8 @@ func Open(path string, role pki.Role) (d *Dir, err error) {
 		d.Address = self.Addr
 	} else if role == pki.Host {
 		err = errors.Join(err, d.read(AddressFile, func(text string) error { d.Address = text; return nil }))
+	} else if err == nil && d.roster.Removed(d.Name) {
+		err = fmt.Errorf("%s was %w: to use this machine again, delete its node and data directories, and join it afresh under a new name", d.Name, ErrRemoved)
 	} else if err == nil {
 		err = fmt.Errorf("%s is not in %s: if it was removed, join this machine afresh under a new name", d.Name, filepath.Join(path, RosterFile))
 	}
@@ -123,7 +139,7 @@ func Open(path string, role pki.Role) (d *Dir, err error) {
 // read gives a file to parse, and says what to do if either step fails.
 func (d *Dir) read(name string, parse func(text string) error) error {
 	path := filepath.Join(d.Path, name)
-	text, err := os.ReadFile(path)
+	text, err := input.ReadFile(path)
 	if err == nil {
 		err = parse(strings.TrimSpace(string(text)))
 	}

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 
+	"github.com/kestrel-mobile/perch/internal/input"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 )
 
@@ -104,7 +104,7 @@ func (d *Dir) OfferAhead(r roster.Roster, log *slog.Logger) {
 
 // ReadRoster reads some node's RosterFile.
 func ReadRoster(path string) (r roster.Roster, err error) {
-	text, err := os.ReadFile(path)
+	text, err := input.ReadFile(path)
 	if err == nil {
 		r, err = decodeRoster(text)
 	}

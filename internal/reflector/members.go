@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -17,7 +18,7 @@ func (l *loop) followRoster(config Config) error {
 	for {
 		members, changed := config.Node.Roster()
 		if !members.Reflectors.Has(config.Node.Name, config.Node.ID) {
-			return fmt.Errorf("%s has been removed from the cluster: to use this machine again, join it afresh under a new name", config.Node.Name)
+			return fmt.Errorf("%s has been %w: to use this machine again, join it afresh under a new name", config.Node.Name, node.ErrRemoved)
 		}
 		config.Logger.Info("following the roster", "version", members.Version, "controls", members.Controls.String(), "reflectors", members.Reflectors.String())
 		l.post(l.urgent, event{do: func() { l.relay.SetRoster(members, l.now()) }})

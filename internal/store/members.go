@@ -257,6 +257,6 @@ func (s *Store) stopOnceRemoved() {
 }
 
 func (s *Store) errRemoved(r roster.Roster) error {
-	return fmt.Errorf("%s was removed from the cluster, whose control servers are now %s: "+
-		"to use this machine again, delete its node and data directories, and join it under a new name", s.name, r.Controls)
+	return fmt.Errorf("%s was %w, whose control servers are now %s: "+
+		"to use this machine again, delete its node and data directories, and join it under a new name", s.name, nodedir.ErrRemoved, r.Controls)
 }

@@ -60,7 +60,8 @@ keep running, and go back to that state once the new server starts. The backup's
 tokens stay good, except those that were revoked since. If the reflectors cannot
 tell which those are, all are revoked.
 
-It refuses while an old control server runs, starts nothing, and overwrites no node.`,
+It refuses while an old control server runs, starts nothing, and overwrites no node.
+If FILE is -, the backup is read from standard input.`,
 		Example: "  perch restore perch-2027-01-04.backup --name control-5 --address 10.0.0.5\n  perch restore perch-2027-01-04.backup --check",
 		Args:    Exactly(1),
 	}
@@ -86,6 +87,9 @@ It refuses while an old control server runs, starts nothing, and overwrites no n
 	settings := flags.String("config", "", "write the client settings to this `FILE`, not ~/.config/perch/client.json ($PERCH_CONFIG)")
 	check := flags.Bool("check", false, "only read the backup, and say what it holds")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if args[0] == "-" {
+			args[0] = os.Stdin.Name()
+		}
 		contents, err := backup.Open(args[0])
 		if err != nil {
 			return err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/cli/enrol"
 	"github.com/kestrel-mobile/perch/internal/control"
+	"github.com/kestrel-mobile/perch/internal/input"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/node/settings"
@@ -57,7 +58,7 @@ on where every VM runs, and tells the reflectors. Run 1, 3 or 5.`,
 	flags.DurationVar(&cfg.CertificateLife, "certificate-life", pki.DefaultLife, "how long the certificates that it signs last; nodes renew them after a third of that")
 	flags.Uint8Var(&cfg.ShareBits, "share-bits", 12, "cut every CIDR into 2^N shares, one for each host; fixed by the cluster's first write")
 	cmd.AddCommand(overrideCommand(), renewCommand())
-	return cmd
+	return daemon(cmd)
 }
 
 func overrideCommand() *cobra.Command {
@@ -114,7 +115,7 @@ place, and start that reflector. It lasts a day, and the reflector renews it by 
 		Example: "  perch control renew > new.pem < old.pem",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			old, err := io.ReadAll(cmd.InOrStdin())
+			old, err := io.ReadAll(input.Reader(cmd.InOrStdin()))
 			if err != nil {
 				return err
 			}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/cli"
 	"github.com/kestrel-mobile/perch/internal/cli/enrol"
+	"github.com/kestrel-mobile/perch/internal/input"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 )
@@ -104,7 +105,7 @@ way back after a certificate has expired. It never overwrites another node.`,
 	options, out := nodeFlags(cmd), OutputFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if args[0] == "-" {
-			text, err := io.ReadAll(os.Stdin)
+			text, err := io.ReadAll(input.Reader(os.Stdin))
 			if err != nil {
 				return err
 			}

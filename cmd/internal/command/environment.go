@@ -24,8 +24,10 @@ func withSettings(root *cobra.Command) {
 	root.SetVersionTemplate(settings.VersionLine(root.Name()))
 	root.SetUsageTemplate(root.UsageTemplate() + "\n" + settings.Help + "\n")
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-		return errors.Join(refuseEmptyFlags(cmd.Flags()), fillFromEnvironment(cmd.Flags()))
+		flags := cmd.Flags()
+		return errors.Join(refuseEmptyFlags(flags), fillFromEnvironment(flags), trimLists(flags), refuseBadNumbers(flags))
 	}
+	readNumbersInDecimal(root)
 }
 
 // refuseEmptyFlags keeps a flag that is empty, as from a variable that was never set, from passing for none.
@@ -33,8 +35,27 @@ func refuseEmptyFlags(flags *pflag.FlagSet) (err error) {
 	flags.Visit(func(f *pflag.Flag) {
 		_, isList := f.Value.(pflag.SliceValue)
 		if text := f.Value.String(); isList && text == "[]" || f.Value.Type() == "string" && text == "" {
-			err = errors.Join(err, fmt.Errorf("--%s is empty: give it a value, or leave it out", f.Name))
+			err = errors.Join(err, settings.EmptyFlag(f.Name))
 		}
+	})
+	return err
+}
+
+// trimLists reads "a, b" as "a,b", and refuses a list with an empty item.
+func trimLists(flags *pflag.FlagSet) (err error) {
+	flags.VisitAll(func(f *pflag.Flag) {
+		list, isList := f.Value.(pflag.SliceValue)
+		if !isList {
+			return
+		}
+		items := list.GetSlice()
+		for i := range items {
+			items[i] = strings.TrimSpace(items[i])
+		}
+		if slices.Contains(items, "") {
+			err = errors.Join(err, fmt.Errorf("--%s has an empty item: fill it in, or take its comma out", f.Name))
+		}
+		err = errors.Join(err, list.Replace(items))
 	})
 	return err
 }

@@ -44,6 +44,7 @@ nothing. It ends if it falls so far behind that the history no longer has its pl
 	cmd.Flags().StringVar(&watch.Tenant, "tenant", "", "only this `TENANT`'s changes")
 	cmd.Flags().Uint64Var(&after, "after", 0, "begin after this `SEQ`; from now on if not given")
 	cmd.Flags().Uint64Var(&count, "count", 0, "end after `N` changes")
+	RefuseZero(cmd, "count")
 	completeNames(cmd, target)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		cluster, err := cli.Connect(*target)

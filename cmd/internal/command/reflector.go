@@ -34,5 +34,5 @@ hosts concerned, and what those announce to every host. Run 1 to 5 of them.`,
 		config.Metrics, config.Logger = cmp.Or(config.Metrics, monitor.Beside(config.Listen, 1)), log.Logger()
 		return reflector.Run(cmd.Context(), config)
 	}
-	return cmd
+	return daemon(cmd)
 }

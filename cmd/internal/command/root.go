@@ -72,7 +72,7 @@ Exit status: 0 fine, 1 could not run, 2 ran and found a problem.`,
 }
 
 // Run executes the command line. A command's context ends at the first
-// SIGINT, SIGTERM or SIGHUP, so that it can clean up before it returns.
+// SIGINT, SIGTERM or SIGHUP, so that it can clean up before it returns. Daemons ignore SIGHUP.
 func Run(root *cobra.Command) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	defer stop()
@@ -86,17 +86,20 @@ func Run(root *cobra.Command) int {
 		err = fmt.Errorf("%s\nSee 'perch --help' for the commands, or 'perch --version'", strings.TrimSpace(err.Error()))
 	}
 	fmt.Fprintln(os.Stderr, "perch:", printable.Lines(err.Error())) // it may quote whatever answered at a server's address
-	if errors.As(err, new(problem)) {
-		return exitProblem
+	if exit, ok := errors.AsType[exitError](err); ok {
+		return exit.status
 	}
 	return exitCouldNotRun
 }
 
-// A problem is what a command that ran to its end found wrong, such as a
-// broken promise. Any other error means that the command could not run.
-type problem struct{ error }
+// An exitError has an exit status of its own. Any other error means that the command could not run.
+type exitError struct {
+	error
+	status int
+}
 
-// Problemf returns an error that makes perch exit with status 2.
+// Problemf returns the error of a command that ran to its end and found something wrong, such as a broken promise.
+// It makes perch exit with status 2.
 func Problemf(format string, args ...any) error {
-	return problem{fmt.Errorf(format, args...)}
+	return exitError{fmt.Errorf(format, args...), exitProblem}
 }

@@ -63,6 +63,7 @@ tenant's token may read that tenant, and start, move and stop its VMs.`,
 	// off as nothing renews a token, so its caller would be locked out one day. Give one to a token for a person, or
 	// for a single job. See journal/tokens.md and journal/bug-33-token-put-again.md.
 	cmd.Flags().DurationVar(&ttl, "ttl", 0, "how long the token lasts; for ever if not given")
+	RefuseZero(cmd, "ttl")
 	return clientCommand(cmd, func(ctx context.Context, c *cli.Cluster, args []string) (cli.NewToken, error) {
 		return c.NewToken(ctx, args[0], api.Role(role), tenant, ttl)
 	}, func(w io.Writer, t cli.NewToken) {

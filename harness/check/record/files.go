@@ -2,6 +2,7 @@ package record
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,8 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/kestrel-mobile/perch/internal/input"
 )
 
 // The files of a record. Attempts and probes are streams, since half an hour
@@ -154,10 +157,10 @@ func lines[T any](path string) iter.Seq2[*T, error] {
 			defer unpacker.Close()
 			in = unpacker
 		}
-		scanner := bufio.NewScanner(in)
+		scanner := bufio.NewScanner(input.Reader(in))
 		scanner.Buffer(nil, 16<<20)
 		for n := 1; scanner.Scan(); n++ {
-			if len(scanner.Bytes()) == 0 {
+			if len(bytes.TrimSpace(scanner.Bytes())) == 0 {
 				continue
 			}
 			v := new(T)

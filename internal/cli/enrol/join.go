@@ -17,6 +17,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/input"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
@@ -46,7 +47,7 @@ func Join(ctx context.Context, text string, o Options) (Node, error) {
 	if err != nil {
 		return Node{}, err
 	}
-	if text, err := os.ReadFile(filepath.Join(o.Dir, pki.AuthorityKeyFile)); err == nil && old == "" { // whatever else the directory has lost
+	if text, err := input.ReadFile(filepath.Join(o.Dir, pki.AuthorityKeyFile)); err == nil && old == "" { // whatever else the directory has lost
 		if _, err := pki.ParseAuthority(pki.CertificatePEM(ca), text); err != nil {
 			return Node{}, fmt.Errorf("%s holds the CA's key of another cluster, or a damaged one, and is left as it is: name another --node-dir, or move %s away", o.Dir, pki.AuthorityKeyFile)
 		}
@@ -123,7 +124,7 @@ func foundersCertificate(dir string, self roster.Member, ca *x509.Certificate, k
 // addressIn returns the address that a node joined with, or "" if its directory has lost it.
 func addressIn(dir string, id pki.Identity) string {
 	if id.Role == pki.Host {
-		text, _ := os.ReadFile(filepath.Join(dir, node.AddressFile))
+		text, _ := input.ReadFile(filepath.Join(dir, node.AddressFile))
 		return strings.TrimSpace(string(text))
 	}
 	return memberIn(dir, id.Name).Addr
@@ -132,7 +133,7 @@ func addressIn(dir string, id pki.Identity) string {
 // memberIn returns what a directory's roster says of a name, if anything.
 func memberIn(dir, name string) roster.Member {
 	var members roster.Roster
-	text, _ := os.ReadFile(filepath.Join(dir, node.RosterFile))
+	text, _ := input.ReadFile(filepath.Join(dir, node.RosterFile))
 	_ = json.Unmarshal(text, &members)
 	m, _ := members.Find(name)
 	return m
@@ -142,7 +143,7 @@ func memberIn(dir, name string) roster.Member {
 // disk before the cluster hears of it, as it is what tells a repeat from a rival.
 func keyIn(dir string) (*ecdsa.PrivateKey, error) {
 	path := filepath.Join(dir, pki.KeyFile)
-	text, err := os.ReadFile(path)
+	text, err := input.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
 		key, err := pki.NewKey()
 		if err != nil {

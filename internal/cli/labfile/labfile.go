@@ -10,6 +10,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/kestrel-mobile/perch/internal/input"
 )
 
 // Files in a lab's directory.
@@ -75,7 +77,7 @@ func Open(dir string) (*Lab, error) {
 // Read decodes File, or else StartingFile, and returns which it found.
 func Read(dir string, into any) (file string, err error) {
 	for _, file := range []string{File, StartingFile} {
-		data, err := os.ReadFile(filepath.Join(dir, file))
+		data, err := input.ReadFile(filepath.Join(dir, file))
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err != nil {

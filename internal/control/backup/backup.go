@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/input"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
@@ -63,7 +64,7 @@ type Contents struct {
 
 // Open reads all of a backup, and changes nothing.
 func Open(path string) (*Contents, error) {
-	text, err := os.ReadFile(path)
+	text, err := input.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("%w: name a file that 'perch backup' wrote", err)
 	}

@@ -9,10 +9,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/kestrel-mobile/perch/internal/input"
 )
 
 const (
@@ -62,8 +63,8 @@ func ParseAuthority(certPEM, keyPEM []byte) (*Authority, error) {
 
 // LoadAuthority reads the authority from a control server's directory.
 func LoadAuthority(dir string) (a *Authority, err error) {
-	cert, err1 := os.ReadFile(filepath.Join(dir, AuthorityFile))
-	key, err2 := os.ReadFile(filepath.Join(dir, AuthorityKeyFile))
+	cert, err1 := input.ReadFile(filepath.Join(dir, AuthorityFile))
+	key, err2 := input.ReadFile(filepath.Join(dir, AuthorityKeyFile))
 	if err = errors.Join(err1, err2); err == nil {
 		a, err = ParseAuthority(cert, key)
 	}

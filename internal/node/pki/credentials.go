@@ -9,10 +9,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
+
+	"github.com/kestrel-mobile/perch/internal/input"
 )
 
 // The files in a node's directory of certificates.
@@ -71,7 +72,7 @@ func Load(dir string) (c *Credentials, err error) {
 }
 
 func load[T any](dir, name string, parse func([]byte) (T, error)) (parsed T, err error) {
-	text, err := os.ReadFile(filepath.Join(dir, name))
+	text, err := input.ReadFile(filepath.Join(dir, name))
 	if err != nil {
 		return parsed, err
 	}

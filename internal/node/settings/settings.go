@@ -6,9 +6,12 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"strings"
+
+	"github.com/kestrel-mobile/perch/internal/input"
 )
 
 // prefix begins the name of every variable.
@@ -20,6 +23,23 @@ const Help = "Every flag can also be set in the environment, as PERCH_NODE_DIR s
 // Variable returns the name of the variable that stands for a flag.
 func Variable(flag string) string {
 	return prefix + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
+}
+
+// CleanInput passes the program's arguments, up to any "--", and its PERCH_ variables through input.Typed.
+func CleanInput() {
+	for i := 1; i < len(os.Args) && os.Args[i] != "--"; i++ {
+		os.Args[i] = input.Typed(os.Args[i])
+	}
+	for _, variable := range os.Environ() {
+		if name, value, _ := strings.Cut(variable, "="); strings.HasPrefix(name, prefix) {
+			_ = os.Setenv(name, input.Typed(value)) // it fails only for what no environment can hold
+		}
+	}
+}
+
+// EmptyFlag is the error for a flag with an empty value, as from a shell variable that was never set.
+func EmptyFlag(name string) error {
+	return fmt.Errorf("--%s is empty: give it a value, or leave it out", name)
 }
 
 // FromEnvironment sets a flag from its variable, and reports whether there was
@@ -58,10 +78,15 @@ func (l *Log) AddFlags(flags *flag.FlagSet) {
 }
 
 // Logger returns the logger that the flags asked for.
-func (l *Log) Logger() *slog.Logger {
+func (l *Log) Logger() *slog.Logger { return l.loggerTo(os.Stderr) }
+
+func (l *Log) loggerTo(out io.Writer) *slog.Logger {
+	writer := &logWriter{out: out}
 	options := &slog.HandlerOptions{Level: l.level}
+	logger := slog.New(slog.NewTextHandler(writer, options))
 	if l.json {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		logger = slog.New(slog.NewJSONHandler(writer, options))
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	writer.reportDropped = func(lines int) { logger.Error("the log's reader stalled, so lines were dropped", "lines", lines) }
+	return logger
 }
