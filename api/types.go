@@ -59,7 +59,7 @@ type Registration struct {
 // A Host is a server that runs VMs, as the reflectors last saw it.
 type Host struct {
 	Registration
-	State  string `json:"state" enum:"up,headless,down,unknown" doc:"Up once the host is heard and ready. Headless if it is not, but other hosts reach it: its VMs keep their traffic, and it gets no new ones. Unknown in place of down while no host is up, as none can then be asked to ping it."`
+	State  string `json:"state" enum:"up,headless,down,unknown" doc:"Up once the host is heard and ready. Headless if it is not, but other hosts reach it: its VMs keep their traffic, and it gets no new ones. Unknown if this server cannot tell: it hears no sound reflector, they have just started, or no host is up that could ping this one."`
 	Cursor uint64 `json:"cursor" doc:"Its table holds every change up to this seq."`
 	Routes int    `json:"routes" doc:"Blocks, exceptions and markers in its table."`
 }
@@ -97,7 +97,7 @@ type HostCounts struct {
 	Up       int `json:"up"`
 	Headless int `json:"headless"`
 	Down     int `json:"down"`
-	Unknown  int `json:"unknown,omitempty" doc:"While no host is up, the others may be down or headless."`
+	Unknown  int `json:"unknown,omitempty" doc:"Those of which this server cannot tell. They may all be running."`
 }
 
 // MaxPage is the most items that one page of a list holds.

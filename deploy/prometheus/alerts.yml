@@ -86,7 +86,7 @@ groups:
           advice: Look at how long fsync takes on the control servers, and at the links between them.
 
       - alert: PerchHostsDown
-        expr: min(perch_hosts_down and on (instance) perch_reflectors_heard > 0) > 0
+        expr: min(perch_hosts_down and on (instance) perch_reflectors_heard > 0 unless on (instance) perch_hosts_up == 0) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -96,7 +96,7 @@ groups:
             that is gone for good out with 'perch host remove'.
 
       - alert: PerchManyHostsDown
-        expr: min(perch_hosts_down / (perch_hosts_up + perch_hosts_headless + perch_hosts_down) and on (instance) perch_reflectors_heard > 0) > 0.05
+        expr: min(perch_hosts_down / (perch_hosts_up + perch_hosts_headless + perch_hosts_down) and on (instance) perch_reflectors_heard > 0 unless on (instance) perch_hosts_up == 0) > 0.05
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -105,8 +105,18 @@ groups:
             'perch status' names them. If they share a rack or a switch, look there first.
             They need to reach port 7410 of any one reflector.
 
+      - alert: PerchHostsUnknown
+        expr: max(perch_hosts_unknown and on (instance) perch_reflectors_heard > 0) > 0 unless on () perch_hosts_up > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No control server knows whether the hosts run ({{ $value }}), and no change reaches them.
+          advice: >-
+            Run 'perch status'. Check that perch-host runs, and reaches port 7410 of the reflectors.
+            Do not start their VMs elsewhere: they may all still run.
+
       - alert: PerchHostsHeadless
-        expr: min(perch_hosts_headless and on (instance) perch_reflectors_heard > 0) > 0
+        expr: min(perch_hosts_headless and on (instance) perch_reflectors_heard > 0 unless on (instance) perch_hosts_up == 0) > 0
         for: 1m
         labels: {severity: warning}
         annotations:

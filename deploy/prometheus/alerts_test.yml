@@ -16,7 +16,7 @@ tests:
       - {series: 'perch_time_to_last_host_seconds_bucket{instance="b",le="3"}', values: 0+15x30 461+15x50}
       - {series: 'perch_reflectors_heard{instance="a"}', values: 0x80}
       - {series: 'perch_reflectors_heard{instance="b"}', values: 3x80}
-      - {series: 'perch_hosts_down{instance="a"}', values: 4000x80}
+      - {series: 'perch_hosts_unknown{instance="a"}', values: 4000x80}
       - {series: 'perch_hosts_down{instance="b"}', values: 0x30 1 1 0x50}
       - {series: 'perch_hosts_up{instance="a"}', values: 0x80}
       - {series: 'perch_hosts_up{instance="b"}', values: 4000x80}
@@ -48,7 +48,7 @@ tests:
       - {series: 'perch_is_leader{instance="a"}', values: 0x40}
       - {series: 'perch_ready{instance="a"}', values: 0x40}
       - {series: 'perch_reflectors_heard{instance="a"}', values: 0x40}
-      - {series: 'perch_hosts_down{instance="a"}', values: 4000x40}
+      - {series: 'perch_hosts_unknown{instance="a"}', values: 4000x40}
       - {series: 'perch_api_requests_total{operation="move-vm",status="503"}', values: 0+4500x40}
       - {series: 'up{job="perch-control",instance="b"}', values: 0x40}
     promql_expr_test:
@@ -98,6 +98,20 @@ tests:
           - {labels: '{alertname="PerchHostsDown"}', value: 1}
           - {labels: '{alertname="PerchManyHostsDown"}', value: 1}
           - {labels: '{alertname="PerchWritesThrottled"}', value: 1}
+
+  - name: every host has lost the reflectors
+    interval: 15s
+    input_series:
+      - {series: 'perch_is_leader{instance="a"}', values: 1x60}
+      - {series: 'perch_reflectors_heard{instance="a"}', values: 3x60}
+      - {series: 'perch_hosts_up{instance="a"}', values: 0x60}
+      - {series: 'perch_hosts_down{instance="a"}', values: 0x60}
+      - {series: 'perch_hosts_unknown{instance="a"}', values: 4000x60}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="PerchHostsUnknown"}', value: 1}
 
   - name: a rack is headless, and not down
     interval: 15s

@@ -240,7 +240,12 @@ func (r *round) watchVerdicts(ctx context.Context) {
 	// Only now is every fault on the schedule. A server that one has hit may well be out of date.
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	reflectors, _ := r.faults.fleet.Expand([]string{"reflectors"}) // groups always expand
+	allReflectorsHit := len(reflectors) > 0 && !slices.ContainsFunc(reflectors, func(name string) bool { return !r.faults.hit[name] })
 	for _, v := range doubtful {
+		if allReflectorsHit { // a server then rightly says that it does not know
+			v.Hosts.Unknown = 0
+		}
 		if out := r.faults.out(v.asked, v.answered); v.Hosts.Down+v.Hosts.Headless+v.Hosts.Unknown > out && !r.faults.hit[v.Server] {
 			r.problems.add("%v into the run, %s had %d hosts down and %d headless, and the faults explain %d",
 				v.asked.since(at(r.began)).Round(time.Millisecond), v.Server, v.Hosts.Down+v.Hosts.Unknown, v.Hosts.Headless, out)

@@ -64,13 +64,7 @@ func (w *world) checkDropped(dead *host, by []*host) {
 
 func (w *world) checkState(h *host, want string) {
 	for _, c := range w.controls {
-		state := api.Down
-		if c.tally.Up().Has(h.id) {
-			state = api.Up
-		} else if c.tally.Headless(h.id) {
-			state = api.Headless
-		}
-		if state != want {
+		if state := c.tally.State(h.id); string(state) != want {
 			w.failf("%s takes %s to be %s, and not %s", c.name, h.name, state, want)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/diagnosis"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/control/tally"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
@@ -80,14 +81,13 @@ func (s *server) registrations() (all []api.Registration) {
 
 // standing returns a host's state by what live reflectors say now, and never by memory.
 func (f *fleet) standing(h route.HostID, due route.Seq) (string, wire.HostReport) {
-	f.mu.Lock()
+	f.lockCurrent()
 	defer f.mu.Unlock()
-	switch report, heard := f.tally.Best(h); {
-	case f.tally.Down(h) && f.tally.Headless(h):
-		return api.Headless, report
-	case f.tally.Down(h) && !f.tally.Blind():
-		return api.Down, report
-	case !f.tally.Informed() || !heard || !f.tally.Up().Has(h):
+	report, heard := f.tally.Best(h)
+	switch state := f.tally.State(h); {
+	case state != tally.Up:
+		return string(state), report
+	case !heard:
 		return api.Unknown, report
 	case report.Settled < due:
 		return api.Behind, report

@@ -65,12 +65,12 @@ func TestConvergedSeq(t *testing.T) {
 		{"the best report counts", func() { f.report(b, settled(6, 2)) }, 5, false},
 		{"it is owed a route", func() { f.report(b, &wire.Report{Hosts: []wire.HostReport{{Host: 2, Cursor: 9, Settled: 4}}}) }, 4, false},
 		{"its session ends", func() { f.report(b, &wire.Report{Hosts: []wire.HostReport{{Host: 2, Gone: true}}}) }, 4, false},
-		{"all hosts are down", func() { f.judge(a, verdicts()); f.judge(b, verdicts()) }, 10, true},
-		{"nobody stands by that", func() { f.leave(a); f.leave(b) }, 0, false},
+		{"no host is up", func() { f.judge(a, verdicts()); f.judge(b, verdicts()) }, 4, true},
+		{"nobody stands by that", func() { f.leave(a); f.leave(b) }, 4, false},
 	} {
 		step.do()
-		if got := f.status(10).ConvergedSeq; got != step.converged || f.down(2) != step.down {
-			t.Fatalf("%s: converged at %d with host 2 down %v, want %d and %v", step.what, got, f.down(2), step.converged, step.down)
+		if got := f.status(10).ConvergedSeq; got != step.converged || f.tally.Down(2) != step.down {
+			t.Fatalf("%s: converged at %d with host 2 down %v, want %d and %v", step.what, got, f.tally.Down(2), step.converged, step.down)
 		}
 	}
 }
@@ -103,6 +103,23 @@ func TestWhoSetsThePace(t *testing.T) {
 		step.do()
 		if got := g.Read(900, f.cursors()); got != step.confirmed {
 			t.Fatalf("%s: %d is confirmed, want %d", step.what, got, step.confirmed)
+		}
+	}
+}
+
+// Bug 520. A server that has been frozen may serve a request, or read an old message, before its timer runs.
+func TestAThawedServerAnswersFromNoOldReport(t *testing.T) {
+	for _, readsFirst := range []bool{false, true} {
+		f, r := newFleet(nil), new(mute)
+		f.register([]route.HostID{1, 2})
+		f.join(r)
+		f.judge(r, verdicts(1))
+		f.started = f.started.Add(-neverSilent - wire.ControlSilence)
+		if readsFirst {
+			f.update(func(p *publisher.Publisher) { p.Receive(r.session, &wire.Keepalive{}, f.now()) })
+		}
+		if hosts := f.status(0).Hosts; hosts.Unknown != 2 {
+			t.Errorf("it reads its sockets first: %v; and says %+v", readsFirst, hosts)
 		}
 	}
 }

@@ -18,7 +18,6 @@ const barrierLimit = time.Second
 // results of the store. The protocol itself is in package publisher.
 type reflectorService struct {
 	*server
-	started time.Time
 	// publishing is held from reading the intent to publishing it, so that an older
 	// reading never follows a newer one.
 	publishing sync.Mutex
@@ -26,7 +25,7 @@ type reflectorService struct {
 
 // serveReflectors returns when ctx and every session have ended.
 func serveReflectors(ctx context.Context, s *server, listener net.Listener) {
-	r := &reflectorService{server: s, started: time.Now()}
+	r := &reflectorService{server: s}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
@@ -42,8 +41,6 @@ func serveReflectors(ctx context.Context, s *server, listener net.Listener) {
 	}
 }
 
-func (r *reflectorService) now() time.Duration { return time.Since(r.started) }
-
 func (r *reflectorService) serveSession(ctx context.Context, conn *session.Conn) {
 	defer context.AfterFunc(ctx, conn.Close)()
 	defer r.fleet.outlet.open()()
@@ -52,12 +49,12 @@ func (r *reflectorService) serveSession(ctx context.Context, conn *session.Conn)
 
 	var s *publisher.Session
 	r.fleet.update(func(p *publisher.Publisher) {
-		s = p.Add(conn.Peer.Name, conn.Peer.ID, r.fleet.outbox.Link(conn), r.now())
+		s = p.Add(conn.Peer.Name, conn.Peer.ID, r.fleet.outbox.Link(conn), r.fleet.now())
 	})
 	defer r.fleet.update(func(p *publisher.Publisher) { p.Remove(s) })
 	members, _ := r.cfg.Node.Roster()
 	limitReflector(conn, members.Reflectors.Has(conn.Peer.Name, conn.Peer.ID), func(mib int) {
-		r.fleet.update(func(*publisher.Publisher) { s.Expect(mib, r.now()) })
+		r.fleet.update(func(*publisher.Publisher) { s.Expect(mib, r.fleet.now()) })
 	})
 	for {
 		m, err := conn.Receive()
@@ -68,7 +65,7 @@ func (r *reflectorService) serveSession(ctx context.Context, conn *session.Conn)
 			}
 			return
 		}
-		r.fleet.update(func(p *publisher.Publisher) { p.Receive(s, m, r.now()) })
+		r.fleet.update(func(p *publisher.Publisher) { p.Receive(s, m, r.fleet.now()) })
 	}
 }
 
@@ -82,7 +79,7 @@ func (r *reflectorService) followIntent(ctx context.Context) {
 		select {
 		case <-changed:
 		case <-ticker.C:
-			r.fleet.update(func(p *publisher.Publisher) { p.Tick(r.now()) })
+			r.fleet.update(func(p *publisher.Publisher) { p.Tick(r.fleet.now()) })
 		case <-ctx.Done():
 			return
 		}

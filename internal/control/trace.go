@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/diagnosis"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/control/tally"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 	"github.com/kestrel-mobile/perch/probe"
@@ -62,12 +63,13 @@ func (s *server) getTrace(ctx context.Context, in *getTrace) (*found[api.Trace],
 		return nil, failure(problem)
 	}
 
-	path := diagnosis.Path{Due: uint64(s.ages.due(time.Now())), SourceDown: s.fleet.down(route.HostID(from.ID))}
-	path.SourceHeadless = s.fleet.headless(route.HostID(from.ID))
+	source, target := s.fleet.state(route.HostID(from.ID)), s.fleet.state(at.Route.Host)
+	path := diagnosis.Path{Due: uint64(s.ages.due(time.Now())), SourceHeadless: source == tally.Headless}
 	path.NoHostHeard = s.fleet.blind() && !path.SourceHeadless
+	path.SourceDown = source == tally.Down || path.SourceHeadless || path.NoHostHeard
 	path.Trace = api.Trace{Tenant: in.Tenant, Address: at.Address, VM: at.VM, From: from.Name, Confirmed: confirmed}
 	path.Intent = t.entry(s.name, &wire.Answer{Cursor: seq, Entry: &wire.Entry{Route: at.Route,
-		Down: at.VM != "" && !path.NoHostHeard && s.fleet.down(at.Route.Host), Headless: at.VM != "" && s.fleet.headless(at.Route.Host)}})
+		Down: at.VM != "" && target == tally.Down, Headless: at.VM != "" && target == tally.Headless}})
 	path.Intent.Seq, path.Intent.Agrees = max(path.Intent.Seq, uint64(at.Placed)), true
 
 	if _, unwired := slices.BinarySearch(s.fleet.unwired()[at.Route.Host], at.Placed); unwired && at.VM != "" {
@@ -132,9 +134,11 @@ func (t tracer) source(name string) (from api.Registration, problem *api.Problem
 	if len(t.hosts) == 0 {
 		return from, intent.Refusal(http.StatusNotFound, api.CodeNoHost, "there is no host to send from: have one join first")
 	}
-	for _, h := range t.hosts {
-		if id := route.HostID(h.ID); id != t.at.Route.Host && !t.fleet.down(id) {
-			return h, nil
+	for _, wanted := range []tally.State{tally.Up, tally.Unknown} {
+		for _, h := range t.hosts {
+			if id := route.HostID(h.ID); id != t.at.Route.Host && t.fleet.state(id) == wanted {
+				return h, nil
+			}
 		}
 	}
 	return t.hosts[0], nil

@@ -125,6 +125,10 @@ func (p *Publisher) Receive(s *Session, m wire.Message, now time.Duration) {
 	if s.closed {
 		return
 	}
+	if s.isSilent(now) { // this server was frozen, and the message may be old
+		p.abort(s, errSilent)
+		return
+	}
 	s.heard = now
 	if !s.opened {
 		p.open(s, m)
@@ -181,16 +185,24 @@ func (p *Publisher) open(s *Session, first wire.Message) {
 // Tick sends keepalives, ends silent sessions, and goes on with those that were
 // slow to read. Call it every wire.ControlKeepalive.
 func (p *Publisher) Tick(now time.Duration) {
+	p.EndSilentSessions(now)
 	for _, s := range p.sessions {
-		if now-s.heard >= wire.ControlSilence {
-			p.abort(s, errSilent)
-			continue
-		}
 		p.catchUp(s)
 		seq := p.history.Seq()
 		s.Send(&wire.Keepalive{Cursor: min(s.sent, seq), Intent: seq})
 	}
 }
+
+// EndSilentSessions ends the sessions whose reflectors have not been heard for wire.ControlSilence.
+func (p *Publisher) EndSilentSessions(now time.Duration) {
+	for _, s := range p.sessions {
+		if s.isSilent(now) {
+			p.abort(s, errSilent)
+		}
+	}
+}
+
+func (s *Session) isSilent(now time.Duration) bool { return now-s.heard >= wire.ControlSilence }
 
 // Watch asks the reflectors to report without delay until every host has seq.
 func (p *Publisher) Watch(seq route.Seq) {

@@ -18,16 +18,13 @@ type Tally[R comparable] struct {
 	registered []route.HostID
 	sources    map[R]*source
 	belief     liveness.Belief
-	informed   bool // a live session's verdicts are sound, so the belief is not just a memory
-	// partial is set if none of the reflectors behind the belief reached a control majority. They may
-	// then share no server with another reflector, and never hear of the hosts that only that one serves.
-	partial bool
+	current    current
 
 	// progress is by host id: the best that a live reflector reported. It stays
 	// when the last one loses the host.
 	progress reports
 	// converged is the lowest Settled of the hosts that are not known to be down.
-	// If there are none it is MaxSeq, but only on the word of a sound reflector.
+	// If no host is registered it is MaxSeq, but only on the word of a sound reflector.
 	converged route.Seq
 
 	summed   bool // allHeard and each source's least are up to date
@@ -113,10 +110,7 @@ func (t *Tally[R]) revise() {
 		}
 	}
 	t.belief.Revise(sound, 0) // with no clock, only a complete report takes a host down
-	t.informed = len(sound) > 0
-	if t.informed {
-		t.partial = !slices.ContainsFunc(sound, func(v *wire.Verdicts) bool { return v.Informed })
-	}
+	t.current = sumUpVerdicts(sound)
 }
 
 func (t *Tally[R]) merge(h route.HostID) {
@@ -137,12 +131,22 @@ func (t *Tally[R]) conclude() {
 			t.converged, t.unsure = min(t.converged, p.Settled), t.unsure || t.lost.Has(h)
 		}
 	}
-	if t.partial { // a host that seems down may be up, so nothing more converges without it
-		t.converged = min(t.converged, max(before, ofAll))
-	}
-	if t.converged == route.MaxSeq && !t.informed {
+	if len(t.registered) == 0 && !t.current.sound {
 		t.converged = 0
 	}
+	if !t.knowsWhoIsDown() { // a host that seems down may be up, so nothing more converges without it
+		if before == route.MaxSeq { // there was no host
+			before = 0
+		}
+		t.converged = min(t.converged, max(before, ofAll))
+	}
+}
+
+// knowsWhoIsDown reports whether a wait may leave out the hosts that no verdicts list. A reflector
+// with no control majority may never hear of the hosts that only another reflector serves. And
+// if no host is up, all may still forward, and have lost only their reflectors.
+func (t *Tally[R]) knowsWhoIsDown() bool {
+	return t.current.complete && t.current.majority && t.current.anyUp
 }
 
 // Best returns the furthest that a live reflector has seen a host come.
@@ -184,19 +188,12 @@ func (t *Tally[R]) Registered() []route.HostID { return t.registered }
 // Up returns the hosts that were last said to be up. It is valid until the next change.
 func (t *Tally[R]) Up() route.HostSet { return t.belief.Up() }
 
-// Informed reports whether a sound reflector stands by Up now.
-func (t *Tally[R]) Informed() bool { return t.informed }
-
-// Headless reports whether a host was last said to be not up, but reached by other hosts.
-// Nobody waits for it, and Down is true of it too.
-func (t *Tally[R]) Headless(h route.HostID) bool { return t.belief.IsHeadless(h) }
-
 // Down reports whether a host is known not to be up now. An old verdict, with no
 // reflector left to stand by it, is no reason to refuse a write.
-func (t *Tally[R]) Down(h route.HostID) bool { return t.informed && t.belief.Down(h) }
+func (t *Tally[R]) Down(h route.HostID) bool { return t.current.sound && t.belief.Down(h) }
 
 // SurelyDown is Down on the word of a reflector that reaches a control majority. Only that may refuse a write.
-func (t *Tally[R]) SurelyDown(h route.HostID) bool { return t.Down(h) && !t.partial }
+func (t *Tally[R]) SurelyDown(h route.HostID) bool { return t.Down(h) && t.current.majority }
 
 // Silent reports whether a host is still up, but has gone silent, and no reflector hears it.
 // It will soon be heard again, or be down.
@@ -208,12 +205,8 @@ func (t *Tally[R]) Silent(h route.HostID) (silent bool) {
 			return false
 		}
 	}
-	return silent && t.informed && t.Up().Has(h)
+	return silent && t.current.sound && t.Up().Has(h)
 }
-
-// Blind reports whether no host is up. Then none can ping another, and
-// hosts that have died look the same as those that have only lost the reflectors.
-func (t *Tally[R]) Blind() bool { return t.informed && t.Up().Len() == 0 }
 
 // Reflectors yields the live sessions.
 func (t *Tally[R]) Reflectors() iter.Seq[R] { return maps.Keys(t.sources) }

@@ -92,13 +92,13 @@ func TestAnOldReportTakesNoHostDownAndConvergesNothing(t *testing.T) {
 	} {
 		f := newFleet(t)
 		f.Judge("a", complete())
-		f.wantConverged(route.MaxSeq, "all hosts are down")
-		if !f.Down(1) || !f.Informed() {
+		f.wantConverged(0, "no host is up")
+		if !f.Down(1) {
 			t.Error("a complete report is not believed")
 		}
 		end(f)
 		f.wantConverged(0, name)
-		if f.Down(1) || f.Informed() {
+		if f.Down(1) {
 			t.Errorf("%s, and its report would still refuse a write", name)
 		}
 	}
@@ -233,4 +233,62 @@ func TestAReflectorWithNoMajorityMakesNoHostSurelyDown(t *testing.T) {
 	}
 	f.Judge("b", partial)
 	f.wantConverged(9, "when that one loses its majority")
+}
+
+// Bug 520.
+func TestWhatNoLiveReportSaysIsUnknown(t *testing.T) {
+	f := newFleet(t)
+	judge := func(change func(*wire.Verdicts), up ...route.HostID) func() {
+		v := complete(up...)
+		change(v)
+		return func() { f.Judge("a", v) }
+	}
+	whole := func(*wire.Verdicts) {}
+	second := complete(2).Up
+	for _, step := range []struct {
+		what string
+		do   func()
+		want [2]State
+	}{
+		{"the server has just started", func() {}, [2]State{Unknown, Unknown}},
+		{"so has its reflector", judge(func(v *wire.Verdicts) { v.Complete = false }, 1), [2]State{Up, Unknown}},
+		{"pings are under way", judge(func(v *wire.Verdicts) { v.Pinging = true }, 1), [2]State{Up, Unknown}},
+		{"they have failed", judge(func(v *wire.Verdicts) { v.Pinging, v.Unreachable = true, second }, 1), [2]State{Up, Down}},
+		{"they have succeeded", judge(func(v *wire.Verdicts) { v.Headless = second }, 1), [2]State{Up, Headless}},
+		{"the reflector is not sound", func() { f.Judge("a", &wire.Verdicts{}) }, [2]State{Unknown, Unknown}},
+		{"no host is up", judge(whole), [2]State{Unknown, Unknown}},
+		{"one is", judge(whole, 1), [2]State{Up, Down}},
+		{"the session ends", func() { f.Leave("a") }, [2]State{Unknown, Unknown}},
+		{"a new reflector has heard nobody yet", func() { f.Judge("b", &wire.Verdicts{Sound: true, Informed: true}) }, [2]State{Unknown, Unknown}},
+	} {
+		step.do()
+		if got := [2]State{f.State(1), f.State(2)}; got != step.want {
+			t.Errorf("%s: the hosts are %v, want %v", step.what, got, step.want)
+		}
+	}
+}
+
+// Bug 520.
+func TestNothingConvergesWithoutAHostWhoseStateIsUnknown(t *testing.T) {
+	for name, later := range map[string]*wire.Verdicts{
+		"no host is up":         complete(),
+		"no reflector is sound": {},
+		"no report is complete": {Sound: true, Informed: true, Up: complete(1).Up},
+	} {
+		f := newFleet(t)
+		f.Judge("a", complete(1))
+		f.settles("a", 1, 5)
+		f.Judge("a", later)
+		f.settles("a", 1, 9)
+		f.wantConverged(5, name)
+	}
+}
+
+func TestAFirstHostThatIsNotUpHasConfirmedNothing(t *testing.T) {
+	f := newFleet(t)
+	f.Register(nil)
+	f.Judge("a", complete())
+	f.wantConverged(route.MaxSeq, "there is no host")
+	f.Register([]route.HostID{1})
+	f.wantConverged(0, "the first is registered")
 }
