@@ -157,11 +157,11 @@ func (p *parts) viewIntent(s *intent.State) intentView {
 
 // add does not read the change's Effect, which is among the things to be checked.
 func (v *intentView) add(c route.Change) {
-	if c.Tenant != nil {
-		v.deleted = !c.Tenant.CIDR.IsValid()
+	if t, ok := c.Tenant(); ok {
+		v.deleted = !t.CIDR.IsValid()
 	}
-	if h := c.Host; h != nil {
-		v.register(*h)
+	if h, ok := c.Host(); ok {
+		v.register(h)
 	}
 	a := slices.Index(keys[:], c.Key)
 	if a < 0 {

@@ -39,7 +39,7 @@ func (w *world) checkCovered(h *host, a *address, d fib.Decision) {
 // only makes their moves pending. There are none if it gives the host another reason to drop.
 func (h *host) forwardedAddresses(m wire.Message) (forwarded []*address) {
 	u, isUpdate := m.(*wire.Update)
-	if !isUpdate || u.Snapshot || len(u.Hosts) > 0 || h.kernel != nil || h.unwatched || !h.speaker.Ready() {
+	if !isUpdate || u.Snapshot || route.CountKind(u.Objects, route.KindHost) > 0 || h.kernel != nil || h.unwatched || !h.speaker.Ready() {
 		return nil
 	}
 	pending := slices.DeleteFunc(slices.Collect(u.Routes.All()), func(r route.Route) bool { return r.State != route.Owed })

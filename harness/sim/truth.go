@@ -13,6 +13,7 @@ import (
 // truth is the agreed history, kept naively.
 type truth struct {
 	log     []intent.Command
+	objects route.ObjectSet
 	state   *intent.State
 	rosters []listing
 	owners  map[route.Share][]route.HostID // all that a block has had, in turn
@@ -60,10 +61,13 @@ func (t *truth) commit(cmd intent.Command) []route.Change {
 		} else if ok {
 			t.table[c.Key] = r
 		}
-		if c.Tenant != nil && !c.Tenant.CIDR.IsValid() {
-			maps.DeleteFunc(t.table, func(k route.Key, r route.Route) bool { return k.Tenant() == c.Tenant.ID && r.State == route.Vacant })
+		if tenant, ok := c.Tenant(); ok && c.Object.Deleted() {
+			maps.DeleteFunc(t.table, func(k route.Key, r route.Route) bool { return k.Tenant() == tenant.ID && r.State == route.Vacant })
 		}
-		var digest uint64
+		if c.Object != nil {
+			t.objects.Put(*c.Object)
+		}
+		digest := t.objects.Digest()
 		var vacant route.Vacancies
 		for _, r := range t.table {
 			if r.State == route.Vacant {
@@ -78,8 +82,8 @@ func (t *truth) commit(cmd intent.Command) []route.Change {
 			a := t.address(c.Key)
 			a.history = append(a.history, version{c.Seq, c.To, !hidden, a.history[len(a.history)-1].home, c.Effect == route.SetVacant})
 		}
-		if h := c.Host; h != nil && h.Block != route.NoShare {
-			t.giveBlock(*h)
+		if h, ok := c.Host(); ok && h.Block != route.NoShare {
+			t.giveBlock(h)
 		}
 	}
 	return changes

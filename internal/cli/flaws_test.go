@@ -23,13 +23,13 @@ var flaws = planted.Bug{Name: "flaws for perch status to find", Edits: []planted
 	after("internal/host/fib/table.go", "func (t *Table) put(r route.Route) {", "if n := r.Key.Offset(); t.self == 2 && n == 77 || t.self == 1 && n == 78 { return }"),
 	// host-3 takes no more updates once it is fed a tenant with a /20.
 	after("internal/host/fib/table.go", "func (t *Table) Apply(u *wire.Update) error {", `
-		for _, n := range u.Tenants { if t.self == 3 && !u.Snapshot && n.CIDR.Bits() == 20 { t.seed = 0 } }
+		for _, o := range u.Objects { if n, _ := o.Tenant(); t.self == 3 && !u.Snapshot && n.CIDR.Bits() == 20 { t.seed = 0 } }
 		if t.seed == 0 { return nil }`),
 	// A host that is given 10.0.0.79 does not announce it.
 	before("internal/host/speaker/speaker.go", "p := route.Placement{Key: a.Key, Seq: a.Seq, Host: s.self}", "if a.Key.Offset() == 79 { continue }"),
 	// reflector-3 takes no more changes once it hears of a tenant with a /21.
 	after("internal/reflector/relay/control.go", "func (r *Relay) follow(changes []route.Change) error {", `
-		for _, c := range changes { if r.ID == 3 && c.Tenant != nil && c.Tenant.CIDR.Bits() == 21 { r.Seed = 0 } }
+		for _, c := range changes { if n, _ := c.Tenant(); r.ID == 3 && n.CIDR.Bits() == 21 { r.Seed = 0 } }
 		if r.Seed == 0 { return nil }`),
 	// Followers apply nothing while the lab's directory has a file named stall.
 	after("internal/control/machine.go", "import (", `sys "os"`),

@@ -14,7 +14,7 @@ func TestStreamsFromAnyCursor(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 0)
 	fresh, behind, ahead := r.reflector(0), r.reflector(2), r.reflector(4)
-	if image := next[*wire.Image](t, fresh); image.Seq != 3 || len(image.Hosts) != 2 || len(image.History) != 3 {
+	if image := next[*wire.Image](t, fresh); image.Seq != 3 || route.CountKind(image.Objects, route.KindHost) != 2 || len(image.History) != 3 {
 		t.Errorf("a new reflector got %+v", image)
 	}
 	first := func(c *wire.Changes) route.Seq { return c.Changes[0].Seq }
@@ -83,7 +83,10 @@ func TestALookGoesRoundASilentReflector(t *testing.T) {
 	go func() { bodies <- r.curl("GET /v1/hosts/host-1/routes", "").Body.String() }()
 	answer := &wire.Answer{ID: next[*wire.Query](t, helpful).ID, Reached: true, Cursor: 9}
 	image := r.machine.snapshot().Image()
-	answer.Tenants, answer.Hosts = image.Tenants, image.Hosts[:1]
+	tenant, _ := image.Objects[0].Tenant()
+	firstHost, _ := image.Objects[1].Host()
+	answer.Tenants = []route.Tenant{tenant}
+	answer.Hosts = []route.Host{firstHost}
 	answer.Routes.Add(route.Route{Key: route.KeyOf(1, 258), Seq: 8, State: route.Marker})
 	helpful.Send(answer)
 	const want = `{"host":"host-1","cursor":9,"ready":false,"blocks":[{"share":1,"host_id":1,"host":"host-1","up":false}],` +

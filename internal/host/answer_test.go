@@ -23,8 +23,7 @@ func TestAHostsTableHasItsVacancies(t *testing.T) {
 	vacant.Add(route.KeyOf(1, 2))
 	snapshot := &wire.Update{
 		To: 9, Snapshot: true, Vacant: vacant.Pages(),
-		Hosts:   []route.Host{{ID: 1, Seq: 1, Addr: tunnelOf(1)}},
-		Tenants: []route.Tenant{{ID: 1, Seq: 2, CIDR: netip.MustParsePrefix("10.0.0.0/16"), ShareBits: 12}},
+		Objects: route.ObjectsOf([]route.Tenant{{ID: 1, Seq: 2, CIDR: netip.MustParsePrefix("10.0.0.0/16"), ShareBits: 12}}, []route.Host{{ID: 1, Seq: 1, Addr: tunnelOf(1)}}),
 	}
 	a.speaker.Connect(1, nowhere{}, 0)
 	for _, m := range []wire.Message{&wire.Assign{Greeting: true, Whole: true}, snapshot} {
@@ -53,9 +52,9 @@ func TestAHostSendsNoAnswerThatAReflectorRefuses(t *testing.T) {
 	}{{1 << 16, 1, false}, {1<<16 + 1, 1, true}, {60_000, 1 << 63, true}} {
 		a := readyAgent(t, authority, pki.Host, 1)
 		a.plane = noDrops{}
-		snapshot := &wire.Update{To: 99, Snapshot: true, Hosts: []route.Host{{ID: 1, Seq: 1, Addr: tunnelOf(1)}}}
+		snapshot := &wire.Update{To: 99, Snapshot: true, Objects: route.ObjectsOf(nil, []route.Host{{ID: 1, Seq: 1, Addr: tunnelOf(1)}})}
 		for id := range route.TenantID(17) {
-			snapshot.Tenants = append(snapshot.Tenants, route.Tenant{ID: id + 1, Seq: 2, CIDR: netip.MustParsePrefix("10.0.0.0/8"), ShareBits: 12})
+			snapshot.Objects = append(snapshot.Objects, route.Tenant{ID: id + 1, Seq: 2, CIDR: netip.MustParsePrefix("10.0.0.0/8"), ShareBits: 12}.Object())
 		}
 		snapshot.Vacant = make([]route.VacancyPage, c.pages)
 		for i := range snapshot.Vacant {

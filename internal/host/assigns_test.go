@@ -52,7 +52,7 @@ func TestAHeadlessHostTakesVMsOnlyFromItsOwnReflectors(t *testing.T) {
 		a.floor, _ = openFloor("", ownerOf(a.Node, ""))
 		a.speaker = speaker.New(1, a.table, roster.Roster{Reflectors: roster.Members{{ID: 1}}})
 		a.speaker.Connect(1, deadLink{}, 0)
-		snapshot := &wire.Update{To: 10, Snapshot: true, Hosts: []route.Host{{ID: 2, Seq: 2, Addr: helper}}}
+		snapshot := &wire.Update{To: 10, Snapshot: true, Objects: route.ObjectsOf(nil, []route.Host{{ID: 2, Seq: 2, Addr: helper}})}
 		for _, m := range []wire.Message{&wire.Assign{Through: 10, Greeting: true, Whole: true}, snapshot, &wire.Confirmed{Seq: 10}} {
 			if err := a.speaker.Receive(1, m, 0); err != nil {
 				t.Fatal(err)

@@ -36,7 +36,7 @@ func readyAgent(t *testing.T, authority *pki.Authority, role pki.Role, id route.
 	a.speaker.RecallHistory(route.Lineage{Checkpoint: route.Checkpoint{Seq: route.Seq(id), LastHost: id}})
 	snapshot := &wire.Update{To: route.Seq(id), Snapshot: true}
 	for h := route.HostID(1); h <= id; h++ {
-		snapshot.Hosts = append(snapshot.Hosts, route.Host{ID: h, Seq: route.Seq(h), Addr: tunnelOf(h)})
+		snapshot.Objects = append(snapshot.Objects, route.Host{ID: h, Seq: route.Seq(h), Addr: tunnelOf(h)}.Object())
 	}
 	a.speaker.Connect(1, nowhere{}, 0)
 	for _, m := range []wire.Message{&wire.Assign{Greeting: true, Whole: true}, snapshot, &wire.Confirmed{Seq: snapshot.To}} {
@@ -131,10 +131,10 @@ func TestAHostThatJoinedSinceTheBackupDoesNotPassForTheOneAtItsAddress(t *testin
 		}
 	}
 	a.table.SetUp(route.HostSet{0b1110})
-	a.table.Apply(&wire.Update{From: 3, To: 5, Hosts: []route.Host{{ID: 2, Seq: 4}, {ID: 4, Seq: 5, Addr: tunnelOf(2)}}})
+	a.table.Apply(&wire.Update{From: 3, To: 5, Objects: route.ObjectsOf(nil, []route.Host{{ID: 2, Seq: 4}, {ID: 4, Seq: 5, Addr: tunnelOf(2)}})})
 	a.table.SetUp(route.HostSet{0b11010})
 	seq, _ := route.Epoch(1).Start()
-	a.table.Apply(&wire.Update{To: seq, Snapshot: true, Hosts: []route.Host{{ID: 2, Seq: 2, Addr: tunnelOf(2)}, {ID: 3, Seq: 3, Addr: tunnelOf(3)}}})
+	a.table.Apply(&wire.Update{To: seq, Snapshot: true, Objects: route.ObjectsOf(nil, []route.Host{{ID: 2, Seq: 2, Addr: tunnelOf(2)}, {ID: 3, Seq: 3, Addr: tunnelOf(3)}})})
 	expect(false, "after the restore")
 	a.table.SetUp(route.HostSet{0b1100})
 	a.table.SetUp(route.HostSet{0b1000})
@@ -164,7 +164,7 @@ func TestAfterARestoreOnlyHostsThatAReportHasListedAreHeardWhileDown(t *testing.
 			a.speaker.Assume(believed, nil)
 		}
 		a.speaker.Connect(1, nowhere{}, 0)
-		take(&wire.Update{To: restored, Snapshot: true, Hosts: []route.Host{{ID: 2, Seq: 2, Addr: tunnelOf(2)}, {ID: 3, Seq: 3, Addr: tunnelOf(3)}}})
+		take(&wire.Update{To: restored, Snapshot: true, Objects: route.ObjectsOf(nil, []route.Host{{ID: 2, Seq: 2, Addr: tunnelOf(2)}, {ID: 3, Seq: 3, Addr: tunnelOf(3)}})})
 		a.speaker.Assume(believed, nil)
 		expect := func(h route.HostID, want bool, when string) {
 			t.Helper()

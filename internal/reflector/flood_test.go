@@ -104,7 +104,7 @@ func attacks() map[string]func() attack {
 			return attack{sessions: 4, first: open, again: always(frames(1, &wire.Answer{Hosts: empty()}))}
 		},
 		"an image": func() attack {
-			return attack{sessions: 4, first: open, again: always(frames(1, &wire.Image{Hosts: empty()}))}
+			return attack{sessions: 4, first: open, again: always(frames(1, &wire.Image{Objects: route.ObjectsOf(nil, empty())}))}
 		},
 		"announcements": func() attack {
 			early := slices.Repeat([]route.Placement{{Key: keys[0].Key, Seq: 1 << 20}}, 900_000)

@@ -216,7 +216,7 @@ func (s *State) putTenant(name string, cidr netip.Prefix) (receipt, *api.Problem
 	}
 	t := route.Tenant{ID: id, Seq: s.nextSeq(), CIDR: cidr, ShareBits: s.shareBits}
 	s.addTenant(name, t)
-	s.emit(route.Change{Tenant: &t})
+	s.emit(t.Object().Change())
 	return tenantReceipt(t), nil
 }
 
@@ -226,7 +226,7 @@ func (s *State) deleteTenant(t *tenant) (receipt, *api.Problem) {
 	if t.vms > 0 {
 		return receipt{}, conflict(api.CodeNotEmpty, "tenant %s still runs VMs (%d): stop them first", t.name, t.vms)
 	}
-	s.emit(route.Change{Tenant: &route.Tenant{ID: t.ID, Seq: s.nextSeq()}})
+	s.emit(route.Tenant{ID: t.ID, Seq: s.nextSeq()}.Object().Change())
 	var keys []route.Key
 	s.markers.AscendRange(marker{key: route.KeyOf(t.ID, 0)}, marker{key: route.KeyOf(t.ID+1, 0)}, func(m marker) bool {
 		keys = append(keys, m.key)

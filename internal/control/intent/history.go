@@ -19,7 +19,7 @@ type entry struct {
 	at       instant
 	by       string
 	vm       string
-	of       *tenant // nil for a host's change; only what never changes is read
+	of       *tenant // nil if the change is no tenant's; only what never changes is read
 	byTenant bool    // by is one of the tenant's own tokens
 	bulk     bool    // see emitBulkRelease
 }
@@ -67,8 +67,8 @@ func firstForReflectors(history *queue[entry]) uint64 {
 
 // tenantOf returns the tenant that a change is about, or zero.
 func tenantOf(c route.Change) route.TenantID {
-	if c.Tenant != nil {
-		return c.Tenant.ID
+	if t, ok := c.Tenant(); ok {
+		return t.ID
 	}
 	return c.Key.Tenant()
 }
@@ -110,15 +110,19 @@ func (e *entry) record(viewer *Token, hostWithID func(route.HostID) host, mask r
 	if viewer.Role == api.OneTenant && !e.byTenant && e.by != "" {
 		r.By = "(admin)" // whose name may speak of other tenants
 	}
-	if e.Host != nil {
-		if r.Verb, r.Host = api.PutHost, hostWithID(e.Host.ID).name; !e.Host.Addr.IsValid() {
-			r.Verb = api.DeleteHost
-		}
-		return r
+	if e.of != nil {
+		r.Tenant = e.of.name
 	}
-	if r.Tenant = e.of.name; e.Tenant != nil {
-		if r.Verb, r.CIDR = api.PutTenant, e.of.CIDR; !e.Tenant.CIDR.IsValid() {
-			r.Verb = api.DeleteTenant
+	if o := e.Object; o != nil {
+		r.Verb = api.Verb("put_" + o.Kind.String())
+		if o.Deleted() {
+			r.Verb = api.Verb("delete_" + o.Kind.String())
+		}
+		switch o.Kind {
+		case route.KindTenant:
+			r.CIDR = e.of.CIDR
+		case route.KindHost:
+			r.Host = hostWithID(route.HostID(o.ID)).name
 		}
 		return r
 	}
@@ -205,7 +209,7 @@ func (c *historyCoder) entry(e *entry) {
 		c.seen[id] = cmp.Or(c.live[id], &tenant{name: t.name, Tenant: t.Tenant})
 	}
 	if c.reading {
-		c.require(id != 0 || e.Host != nil)
+		c.require(id != 0 || e.Object != nil)
 		e.of, e.by = c.seen[id], unique.Make(e.by).Value()
 	}
 }

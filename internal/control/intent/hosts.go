@@ -42,7 +42,7 @@ func (s *State) putHost(name string, id route.HostID, addr netip.AddrPort) (rece
 		h.Block = route.Share(share)
 	}
 	s.addHost(host{name: name, Host: h})
-	s.emit(route.Change{Host: &h})
+	s.emit(h.Object().Change())
 	return receipt{host: id}, nil
 }
 
@@ -66,7 +66,7 @@ func (s *State) deleteHost(name string) (receipt, *api.Problem) {
 	delete(s.nodeKeys, nameOf(hostRole, h.name))
 	s.blocks.clear(uint32(h.Block))
 	delete(s.owners, h.Block)
-	s.emit(route.Change{Host: &route.Host{ID: h.ID, Seq: h.Seq}})
+	s.emit(route.Host{ID: h.ID, Seq: h.Seq}.Object().Change())
 	s.releaseUnconfirmed(func(p route.Placement) bool { return p.Host == h.ID })
 	return receipt{host: h.ID}, nil
 }

@@ -109,7 +109,7 @@ func TestDeletionComesBeforeItsReleases(t *testing.T) {
 	stop := do(s, api.Op{Verb: api.Stop, Tenant: "blue", VM: "vm-1"})
 	do(s, api.Op{Verb: api.DeleteTenant, Tenant: "blue"})
 	changes, _ := s.Since(route.Seq(stop.VM.Seq), 10)
-	if len(changes) != 2 || changes[0].Tenant == nil || changes[1].Effect != route.Remove {
+	if len(changes) != 2 || changes[0].Object == nil || changes[1].Effect != route.Remove {
 		t.Errorf("got %+v, want the deletion and then one release", changes)
 	}
 }

@@ -20,6 +20,7 @@ type Snapshot struct {
 	header
 	tenants     []savedTenant
 	hosts       []host
+	objects     route.ObjectSet
 	vms         *btree.BTreeG[vm]
 	markers     *btree.BTreeG[marker]
 	vacant      []route.VacancyPage
@@ -46,6 +47,7 @@ func (s *State) Snapshot() *Snapshot {
 	snap := &Snapshot{
 		header:      s.header,
 		hosts:       s.hosts,
+		objects:     s.objects.Clone(),
 		vms:         s.vms.Clone(),
 		markers:     s.markers.Clone(),
 		vacant:      s.vacant.Pages(),
@@ -72,13 +74,16 @@ func (snap *Snapshot) Image() *wire.Image {
 	}
 	tenants, hosts := map[route.TenantID]route.Tenant{}, map[route.HostID]route.Host{}
 	for _, t := range snap.tenants {
-		image.Tenants, tenants[t.ID] = append(image.Tenants, t.Tenant), t.Tenant
+		tenants[t.ID] = t.Tenant
+		image.Objects = append(image.Objects, t.Object())
 	}
 	for _, h := range snap.hosts {
 		if !h.removed {
-			image.Hosts, hosts[h.ID] = append(image.Hosts, h.Host), h.Host
+			hosts[h.ID] = h.Host
+			image.Objects = append(image.Objects, h.Object())
 		}
 	}
+	image.Objects = append(image.Objects, snap.objects.Sorted()...)
 	for v := range all(snap.vms) {
 		if atHome(tenants[v.Key.Tenant()], v.Key, hosts[v.Host]) {
 			image.Home = append(image.Home, v.VM)
@@ -114,6 +119,7 @@ func (snap *Snapshot) WriteTo(w io.Writer) (written int64, err error) {
 	c.nodeKeys(snap.nodeKeys)
 	list(c, &snap.tenants, (*coder).savedTenant)
 	list(c, &snap.hosts, (*coder).namedHost)
+	c.objectSet(&snap.objects)
 	number(c, new(snap.vms.Len()))
 	for v := range all(snap.vms) {
 		c.vm(&v)
@@ -184,6 +190,7 @@ func Restore(r io.Reader) (*State, error) {
 		c.namedHost(&h)
 		s.addHost(h)
 	})
+	c.objectSet(&s.objects)
 	c.each(func() {
 		var v vm
 		c.vm(&v)
@@ -341,6 +348,5 @@ func (c *coder) change(change *route.Change) {
 	number(c, &change.To)
 	number(c, &change.Port)
 	number(c, &change.Effect)
-	optional(c, &change.Tenant, (*coder).tenant)
-	optional(c, &change.Host, (*coder).host)
+	c.changedObject(change)
 }

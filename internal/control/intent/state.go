@@ -47,6 +47,8 @@ type State struct {
 	lastShare    route.Share // no host has ever had a higher one
 	hostsChanged route.Seq
 
+	objects route.ObjectSet // all but tenants and hosts: see objects.go
+
 	nodeKeys map[nodeName]Hash // the key that each node joined with; a removed host has none
 
 	keyring *Keyring

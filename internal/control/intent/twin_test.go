@@ -231,8 +231,8 @@ func (f *follower) follow(t *rapid.T, s *State) {
 		delete(f.unconfirmed, c.Key)
 		had = had || f.vacant.Has(c.Key)
 		f.vacant.Remove(c.Key)
-		if c.Tenant != nil {
-			f.vacant.RemoveTenant(c.Tenant.ID)
+		if t, ok := c.Tenant(); ok {
+			f.vacant.RemoveTenant(t.ID)
 		}
 		switch {
 		case c.Effect == route.SetVacant && had && f.routes[c.Key].Host == 0:

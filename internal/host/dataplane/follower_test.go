@@ -157,11 +157,10 @@ func catchingUp(t *testing.T, k *fakeKernel) *rig {
 	r.receive(
 		&wire.Assign{Through: 2, Greeting: true, Whole: true, VMs: []wire.Assignment{{Key: route.KeyOf(1, 1), Seq: 2, Port: thePort}}},
 		&wire.Update{To: 2, Snapshot: true,
-			Tenants: []route.Tenant{{ID: 1, Seq: 1, CIDR: netip.MustParsePrefix("10.0.0.0/24"), ShareBits: 4}},
-			Hosts: []route.Host{
+			Objects: route.ObjectsOf([]route.Tenant{{ID: 1, Seq: 1, CIDR: netip.MustParsePrefix("10.0.0.0/24"), ShareBits: 4}}, []route.Host{
 				{ID: 1, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.1:4790"), Block: 1},
 				{ID: 2, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.2:4790"), Block: 2},
-			}})
+			})})
 	return r
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
-// mostChanges bounds Changes.Keys while nobody takes them.
+// mostChanges bounds Changes.Keys and Changes.Objects while nobody takes them.
 const mostChanges = 1 << 15
 
 // Changes says where a table may differ from when it was last asked. It leaves
@@ -16,6 +16,8 @@ type Changes struct {
 	All   bool
 	Hosts bool        // their addresses or blocks, or which are up
 	Keys  []route.Key // with repeats; not kept up once All is set
+	// Objects has the changes to objects other than tenants and hosts, oldest first. It too is not kept up once All is set.
+	Objects []route.Object
 }
 
 // TakeChanges returns what has changed since the last call. A table that is
@@ -33,6 +35,13 @@ func (c *Changes) key(k route.Key) {
 	if c != nil && !c.All {
 		c.Keys = append(c.Keys, k)
 		c.All = len(c.Keys) > mostChanges
+	}
+}
+
+func (c *Changes) object(o route.Object) {
+	if c != nil && !c.All {
+		c.Objects = append(c.Objects, o)
+		c.All = len(c.Objects) > mostChanges
 	}
 }
 

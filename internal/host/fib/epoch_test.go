@@ -23,9 +23,9 @@ func TestARouteToAHeadlessHostIsUsedAcrossANewEpochUntilThatIsDown(t *testing.T)
 		table := New(1, 0)
 		table.SetHeadless(route.HostSet{0b1100})
 		for _, r := range []route.Route{{Key: k, Seq: 10, Host: 2}, c.then} {
-			u := &wire.Update{To: r.Seq, Snapshot: true, Tenants: []route.Tenant{tenant}}
+			u := &wire.Update{To: r.Seq, Snapshot: true, Objects: route.ObjectsOf([]route.Tenant{tenant}, nil)}
 			for id := range route.HostID(3) {
-				u.Hosts = append(u.Hosts, route.Host{ID: id + 1, Seq: 2, Addr: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(id+1))})
+				u.Objects = append(u.Objects, route.Host{ID: id + 1, Seq: 2, Addr: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(id+1))}.Object())
 			}
 			u.Routes.Add(r)
 			table.Apply(u)

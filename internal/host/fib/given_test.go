@@ -16,8 +16,7 @@ func beforeAMoveHere() (*Table, *wire.SignedAssign, netip.Addr) {
 	tenant := route.Tenant{ID: 1, Seq: 1, CIDR: netip.MustParsePrefix("10.0.0.0/24"), ShareBits: 4}
 	t, k := New(1, 0), route.KeyOf(1, 17)
 	t.Assign(&wire.Assign{Through: 10, Whole: true})
-	t.Apply(&wire.Update{To: 10, Snapshot: true, Tenants: []route.Tenant{tenant},
-		Hosts: []route.Host{{ID: 2, Seq: 2, Addr: netip.MustParseAddrPort("192.0.2.2:4790"), Block: 2}}})
+	t.Apply(&wire.Update{To: 10, Snapshot: true, Objects: route.ObjectsOf([]route.Tenant{tenant}, []route.Host{{ID: 2, Seq: 2, Addr: netip.MustParseAddrPort("192.0.2.2:4790"), Block: 2}})})
 	t.SetUp(route.HostSet{0xff})
 	vm := route.VM{Placement: route.Placement{Key: k, Seq: 12, Host: 1}, Port: 5}
 	return t, &wire.SignedAssign{To: 1, After: 10, Through: 12, AsOf: 12, VMs: []route.VM{vm}}, tenant.Addr(k)
@@ -71,6 +70,6 @@ func TestAWholeListOfANewEpochEndsTheLostVMsAndBringsBackALostTenant(t *testing.
 	check("while the host is headless")
 	table.Assign(&wire.Assign{Through: seq + 6, Greeting: true, Whole: true, VMs: []wire.Assignment{{Key: vm.Key, Seq: vm.Seq, Port: vm.Port}}})
 	check("after its greeting")
-	table.Apply(&wire.Update{To: seq + 6, Snapshot: true, Tenants: []route.Tenant{deleted}})
+	table.Apply(&wire.Update{To: seq + 6, Snapshot: true, Objects: route.ObjectsOf([]route.Tenant{deleted}, nil)})
 	check("after its snapshot")
 }

@@ -12,7 +12,7 @@ func TestWhoIsUpIsToldInPartsAndOnlyUntilItIsKnown(t *testing.T) {
 	const high = 20_000
 	helper, headless := New(1, 0), New(2, 0)
 	for _, table := range []*Table{helper, headless} {
-		table.Apply(&wire.Update{To: 1, Snapshot: true, Hosts: []route.Host{{ID: high, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.9:4790")}}})
+		table.Apply(&wire.Update{To: 1, Snapshot: true, Objects: route.ObjectsOf(nil, []route.Host{{ID: high, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.9:4790")}})})
 	}
 	for _, isUp := range []bool{true, false} {
 		up := route.HostSet{0b10}
@@ -36,9 +36,9 @@ func TestWhoIsUpIsToldInPartsAndOnlyUntilItIsKnown(t *testing.T) {
 // Bug 252.
 func TestASecondHostAtAnIPDoesNotPassForTheFirst(t *testing.T) {
 	table := New(1, 1)
-	table.Apply(&wire.Update{To: 2, Snapshot: true, Hosts: []route.Host{
+	table.Apply(&wire.Update{To: 2, Snapshot: true, Objects: route.ObjectsOf(nil, []route.Host{
 		{ID: 2, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.2:4790")}, {ID: 3, Seq: 2, Addr: netip.MustParseAddrPort("192.0.2.2:4890")},
-	}})
+	})})
 	if all := table.Neighbours(); !all[2].Addr.IsValid() || all[3].Addr.IsValid() {
 		t.Errorf("the kernel would know host 2 as %v, and host 3 as %v", all[2].Addr, all[3].Addr)
 	}
@@ -47,7 +47,7 @@ func TestASecondHostAtAnIPDoesNotPassForTheFirst(t *testing.T) {
 // Bug 282.
 func TestAMachineThatJoinsAfreshWithTheRightPortIsNotChecked(t *testing.T) {
 	table := New(1, 1)
-	table.Apply(&wire.Update{To: 2, Snapshot: true, Hosts: []route.Host{{ID: 2, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.2:4890")}}})
+	table.Apply(&wire.Update{To: 2, Snapshot: true, Objects: route.ObjectsOf(nil, []route.Host{{ID: 2, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.2:4890")}})})
 	table.Welcome([]route.Host{{ID: 3, Seq: 5, Addr: netip.MustParseAddrPort("192.0.2.2:4790")}})
 	for _, isUp := range []bool{false, true, false} {
 		up := make(route.HostSet, 1)
@@ -65,7 +65,7 @@ func TestAMachineThatJoinsAfreshWithTheRightPortIsNotChecked(t *testing.T) {
 func TestAKernelTakesAnIntroducedHostOnlyOnceItHasBeenUp(t *testing.T) {
 	helper, headless := New(1, 0), New(2, 0)
 	headless.Apply(&wire.Update{To: 4, Snapshot: true})
-	helper.Apply(&wire.Update{To: 5, Snapshot: true, Hosts: []route.Host{{ID: 3, Seq: 5, Addr: netip.MustParseAddrPort("192.0.2.9:4790")}}})
+	helper.Apply(&wire.Update{To: 5, Snapshot: true, Objects: route.ObjectsOf(nil, []route.Host{{ID: 3, Seq: 5, Addr: netip.MustParseAddrPort("192.0.2.9:4790")}})})
 	for _, step := range []struct {
 		when  string
 		up    byte
@@ -85,10 +85,10 @@ func TestAKernelTakesAnIntroducedHostOnlyOnceItHasBeenUp(t *testing.T) {
 // Bug 322. The table was cut off while host 2 was removed, its machine joined afresh, and a restore brought host 2 back.
 func TestAHostThatMissedARemovalLocksThatMachineOutAfterARestore(t *testing.T) {
 	table, hosts := New(1, 0), []route.Host{{ID: 2, Seq: 5, Addr: netip.MustParseAddrPort("192.0.2.9:4790")}}
-	table.Apply(&wire.Update{To: 5, Snapshot: true, Hosts: hosts})
+	table.Apply(&wire.Update{To: 5, Snapshot: true, Objects: route.ObjectsOf(nil, hosts)})
 	table.SetUp(route.HostSet{0b110})
 	seq, _ := route.Epoch(1).Start()
-	table.Apply(&wire.Update{To: seq, Snapshot: true, Hosts: hosts})
+	table.Apply(&wire.Update{To: seq, Snapshot: true, Objects: route.ObjectsOf(nil, hosts)})
 	table.SetUp(route.HostSet{0b010})
 	if !table.MayBeLockedOut(2) {
 		t.Errorf("the machine at %v is heard", hosts[0].Addr)
@@ -99,10 +99,10 @@ func TestAHostThatMissedARemovalLocksThatMachineOutAfterARestore(t *testing.T) {
 func TestAStaleHelpersWordLetsNoLockedOutMachineIn(t *testing.T) {
 	hosts := []route.Host{{ID: 2, Seq: 5, Addr: netip.MustParseAddrPort("192.0.2.9:4790")}}
 	helper, headless := New(3, 0), New(1, 0)
-	helper.Apply(&wire.Update{To: 5, Snapshot: true, Hosts: hosts})
+	helper.Apply(&wire.Update{To: 5, Snapshot: true, Objects: route.ObjectsOf(nil, hosts)})
 	helper.SetUp(route.HostSet{0b1110})
 	seq, _ := route.Epoch(1).RestoredStart()
-	headless.Apply(&wire.Update{To: seq, Snapshot: true, Hosts: hosts})
+	headless.Apply(&wire.Update{To: seq, Snapshot: true, Objects: route.ObjectsOf(nil, hosts)})
 	headless.SetUp(route.HostSet{0b0010})
 	if !headless.MayBeLockedOut(2) {
 		t.Fatal("the machine is heard before any helper has spoken")
@@ -116,7 +116,7 @@ func TestAStaleHelpersWordLetsNoLockedOutMachineIn(t *testing.T) {
 	}
 
 	// The helper has now been fed the restore, and a report has listed the other two.
-	helper.Apply(&wire.Update{To: seq, Snapshot: true, Hosts: hosts})
+	helper.Apply(&wire.Update{To: seq, Snapshot: true, Objects: route.ObjectsOf(nil, hosts)})
 	helper.NoteListed(route.HostSet{0b1010})
 	for _, part := range helper.TellUp(headless.UpDigest()) {
 		headless.HearUp(part.(*wire.HostsUp))

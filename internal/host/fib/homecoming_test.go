@@ -12,7 +12,7 @@ import (
 // one. Then the VM stops, and the home host confirms that before this host is fed again.
 func TestAStopAtHomeEndsAMoveHomeThatWasNeverConfirmed(t *testing.T) {
 	const home, old = 2, 3
-	reflector := rib.New(&wire.Image{Seq: 1, Tenants: base().Tenants, Hosts: base().Hosts}, 0)
+	reflector := rib.New(&wire.Image{Seq: 1, Objects: base().Objects}, 0)
 	table := newTable()
 	position := reflector.End()
 	publish := func(c route.Change) {

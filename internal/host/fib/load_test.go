@@ -19,7 +19,7 @@ func BenchmarkLoad(b *testing.B) {
 	image := &wire.Image{Seq: seqs}
 	for id := range route.HostID(hosts) {
 		addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(id >> 8), byte(id)}), 4790)
-		image.Hosts = append(image.Hosts, route.Host{ID: id + 1, Seq: 1, Addr: addr, Block: route.Share(id + 1)})
+		image.Objects = append(image.Objects, route.Host{ID: id + 1, Seq: 1, Addr: addr, Block: route.Share(id + 1)}.Object())
 	}
 	for range routes {
 		key := route.KeyOf(1+rand.N(1+rand.N[route.TenantID](300)), rand.Uint32N(1<<16))

@@ -13,11 +13,11 @@ import (
 func TestAPendingTombstoneEndsWithItsBlock(t *testing.T) {
 	const home = 2
 	for name, last := range map[string]route.Change{
-		"the host is removed":   {Seq: 4, Host: &route.Host{ID: home, Seq: 4}},
-		"the tenant is deleted": {Seq: 4, Tenant: &route.Tenant{ID: blue.ID, Seq: 4}},
+		"the host is removed":   route.Host{ID: home, Seq: 4}.Object().Change(),
+		"the tenant is deleted": route.Tenant{ID: blue.ID, Seq: 4}.Object().Change(),
 	} {
 		t.Run(name, func(t *testing.T) {
-			reflector := rib.New(&wire.Image{Seq: 1, Tenants: base().Tenants, Hosts: base().Hosts}, 0)
+			reflector := rib.New(&wire.Image{Seq: 1, Objects: base().Objects}, 0)
 			table := newTable()
 			for _, c := range []route.Change{
 				{Seq: 2, Key: theKey, To: home, Port: 2},

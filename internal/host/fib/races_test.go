@@ -23,10 +23,10 @@ var (
 
 // base is the snapshot of a fleet of five, before any VM.
 func base() *wire.Update {
-	u := &wire.Update{To: 1, Snapshot: true, Tenants: []route.Tenant{blue, red}}
+	u := &wire.Update{To: 1, Snapshot: true, Objects: route.ObjectsOf([]route.Tenant{blue, red}, nil)}
 	for id := range uint8(5) {
 		addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, id + 1}), 4790)
-		u.Hosts = append(u.Hosts, route.Host{ID: route.HostID(id + 1), Seq: 1, Addr: addr, Block: route.Share(id + 1)})
+		u.Objects = append(u.Objects, route.Host{ID: route.HostID(id + 1), Seq: 1, Addr: addr, Block: route.Share(id + 1)}.Object())
 	}
 	return u
 }
@@ -93,7 +93,7 @@ func play(t *testing.T, table *Table, words []string) Decision {
 			h.Addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(h.ID)}), 4790)
 			h.Block = route.Share(n[2])
 		}
-		apply(&wire.Update{From: h.Seq - 1, To: h.Seq, Hosts: []route.Host{h}}, nil)
+		apply(&wire.Update{From: h.Seq - 1, To: h.Seq, Objects: route.ObjectsOf(nil, []route.Host{h})}, nil)
 	case "up":
 		var up route.HostSet
 		for _, h := range n {

@@ -29,6 +29,7 @@ type Table struct {
 	cursor  route.Seq // never goes down
 	tenants map[route.TenantID]route.Tenant
 	fleet   fleet
+	objects route.ObjectSet // all but tenants and hosts
 	routes  *route.Table
 	owed    map[route.Key]route.Route // the routes that are pending
 	// previous has the route that an address used before its pending one, and goes on
@@ -225,8 +226,8 @@ func (t *Table) Apply(u *wire.Update) error {
 }
 
 func (t *Table) extend(u *wire.Update) {
-	t.register(u, t.cursor)
-	if len(u.Hosts) > 0 || len(u.Tenants) > 0 {
+	t.register(u.Objects, t.cursor)
+	if len(u.Objects) > 0 {
 		t.dropOrphans()
 	}
 	var few [32]route.Route
@@ -244,8 +245,8 @@ func (t *Table) extend(u *wire.Update) {
 			}
 		}
 	}
-	for _, h := range u.Hosts {
-		if h.Seq > t.cursor {
+	for _, o := range u.Objects {
+		if h, ok := o.Host(); ok && h.Seq > t.cursor {
 			t.dropPreviousBlock(h)
 		}
 	}
@@ -275,10 +276,11 @@ func (t *Table) merge(u *wire.Update) {
 	old, wasOwed := t.routes, t.owed
 	routes, owed := route.Load(new(u.Routes), t.seed)
 	routes.LoadVacancies(u.Vacant)
-	t.routes, t.owed, t.fleet = routes, map[route.Key]route.Route{}, newFleet(len(u.Hosts))
-	clear(t.tenants)
+	t.routes = routes
+	t.owed = map[route.Key]route.Route{}
+	t.forgetObjects(route.CountKind(u.Objects, route.KindHost))
 
-	t.register(u, 0)
+	t.register(u.Objects, 0)
 	for _, k := range slices.Sorted(maps.Keys(wasOwed)) {
 		r, held := routes.Get(k)
 		if !held || r.Seq == wasOwed[k].Seq && !r.Pending() { // a tombstone that is confirmed leaves no route
@@ -317,27 +319,6 @@ func (t *Table) Unpack() { t.routes.Unpack() }
 
 // Packed reports whether any such work is left.
 func (t *Table) Packed() bool { return t.routes.Packed() }
-
-// register takes the tenants and hosts that changed after a seq.
-func (t *Table) register(u *wire.Update, after route.Seq) {
-	for _, tenant := range u.Tenants {
-		switch {
-		case tenant.Seq <= after:
-		case tenant.CIDR.IsValid():
-			t.tenants[tenant.ID] = tenant
-		default:
-			delete(t.tenants, tenant.ID)
-			t.routes.DropVacancies(tenant.ID)
-		}
-	}
-	for _, h := range u.Hosts {
-		if h.Seq > after {
-			t.fleet.put(h)
-			t.dismiss(h.ID)
-			t.changes.hosts()
-		}
-	}
-}
 
 // dropOrphans ends the pending tombstones whose host or tenant has gone. They cover no
 // block any more, and nobody is left to confirm them.

@@ -142,8 +142,8 @@ func TestOnlyHostsOfTheFleetAreKnownByAddress(t *testing.T) {
 
 func TestADeletedTenantLeavesNothingPending(t *testing.T) {
 	table := after(t, "update 1 2 marker 2 2")
-	table.Apply(&wire.Update{From: 2, To: 3, Tenants: []route.Tenant{{ID: blue.ID, Seq: 3}}})
-	table.Apply(&wire.Update{To: 1, Tenants: []route.Tenant{blue}}) // from a reflector that lags
+	table.Apply(&wire.Update{From: 2, To: 3, Objects: route.ObjectsOf([]route.Tenant{{ID: blue.ID, Seq: 3}}, nil)})
+	table.Apply(&wire.Update{To: 1, Objects: route.ObjectsOf([]route.Tenant{blue}, nil)}) // from a reflector that lags
 	if _, known := table.Tenant(blue.ID); known || table.Progress().Settled != 3 {
 		t.Errorf("the tenant is known: %v; %+v", known, table.Progress())
 	}
@@ -151,7 +151,8 @@ func TestADeletedTenantLeavesNothingPending(t *testing.T) {
 
 func TestASnapshotReplacesTenantsAndHosts(t *testing.T) {
 	table, u := newTable(), base()
-	u.To, u.Tenants, u.Hosts = 3, u.Tenants[:1], u.Hosts[:1]
+	u.To = 3
+	u.Objects = []route.Object{u.Objects[0], u.Objects[2]} // the first tenant and the first host
 	table.Apply(u)
 	if _, known := table.Tenant(red.ID); known || table.FleetSize() != 1 {
 		t.Errorf("the deleted tenant is known: %v; there are %d hosts", known, table.FleetSize())

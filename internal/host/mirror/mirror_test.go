@@ -62,7 +62,7 @@ func TestABlockThatThisHostLosesStaysCovered(t *testing.T) {
 	w.set(route.KeyOf(1, 0), route.Announced, self)
 	w.expect(t)
 	u := w.update()
-	u.Hosts = []route.Host{{ID: self, Seq: u.To, Addr: underlay(1)}, {ID: 6, Seq: u.To, Addr: underlay(6), Block: 1}}
+	u.Objects = append(u.Objects, route.ObjectsOf(nil, []route.Host{{ID: self, Seq: u.To, Addr: underlay(1)}, {ID: 6, Seq: u.To, Addr: underlay(6), Block: 1}})...)
 	w.table.Apply(u)
 	w.expect(t, "add peer 6 at 192.0.0.6", "set exception 10.0.0.0/32 of tenant 1 to drop", "set block 10.0.0.0/31 of tenant 1 via 192.0.0.6")
 }
@@ -150,11 +150,11 @@ func largeFleet(routes int) (w *world, up route.HostSet) {
 	w = &world{table: fib.New(self, 0), seq: 1}
 	u := &wire.Update{To: 1, Snapshot: true}
 	for id := range route.HostID(hosts) {
-		u.Hosts = append(u.Hosts, route.Host{ID: id + 1, Seq: 1, Addr: underlay(int(id + 1)), Block: route.Share(id + 1)})
+		u.Objects = append(u.Objects, route.Host{ID: id + 1, Seq: 1, Addr: underlay(int(id + 1)), Block: route.Share(id + 1)}.Object())
 		up.Add(id + 1)
 	}
 	for id := range route.TenantID(tenants) {
-		u.Tenants = append(u.Tenants, route.Tenant{ID: id + 1, Seq: 1, CIDR: netip.MustParsePrefix("10.0.0.0/16"), ShareBits: 12})
+		u.Objects = append(u.Objects, route.Tenant{ID: id + 1, Seq: 1, CIDR: netip.MustParsePrefix("10.0.0.0/16"), ShareBits: 12}.Object())
 	}
 	for range routes {
 		u.Routes.Add(route.Route{Key: anyKeyOfFleet(), Seq: 1, Host: 1 + rand.N[route.HostID](hosts)})
@@ -232,7 +232,7 @@ func TestADeletedTenantsPortUncoversNothingAfterAPlanThatFailed(t *testing.T) {
 	w.mirror.Adopt(w.kernel.read(), w.now)
 
 	u := w.update()
-	u.Tenants = []route.Tenant{{ID: 1, Seq: u.To}}
+	u.Objects = append(u.Objects, route.ObjectsOf([]route.Tenant{{ID: 1, Seq: u.To}}, nil)...)
 	w.table.Apply(u)
 	for _, step := range w.mirror.Plan(w.now) {
 		w.kernel.do(step)

@@ -55,7 +55,7 @@ func TestAMachineThatJoinedAfreshIsNotHeardBeforeItHasBeenUp(t *testing.T) {
 	for _, h := range []route.Host{{ID: 2}, {ID: 9, Addr: underlay(2), Block: 2}} {
 		u := w.update()
 		h.Seq = u.To
-		u.Hosts = []route.Host{h}
+		u.Objects = append(u.Objects, h.Object())
 		w.table.Apply(u)
 	}
 	heard := func(want bool, when string) {
@@ -74,7 +74,7 @@ func TestAMachineThatJoinedAfreshIsNotHeardBeforeItHasBeenUp(t *testing.T) {
 		}
 		w.table = fib.New(self, 0)
 		w.table.AssumeStarted(state.Started())
-		w.table.Apply(&wire.Update{To: w.next(), Snapshot: true, Tenants: tenants, Hosts: hosts})
+		w.table.Apply(&wire.Update{To: w.next(), Snapshot: true, Objects: route.ObjectsOf(tenants, hosts)})
 		w.table.SetUp(route.HostSet{0xff})
 		w.assign(route.KeyOf(1, 1), wire.Run, 1)
 		w.mirror = New(w.table)

@@ -30,7 +30,7 @@ func newWide(t *testing.T, cidr string, shareBits uint8) *wide {
 	w := &wide{twin: running(), t: t, routes: map[name]netip.Addr{}}
 	u := w.update()
 	w.tenant = route.Tenant{ID: wideID, Seq: u.To, CIDR: netip.MustParsePrefix(cidr), ShareBits: shareBits}
-	u.Tenants = []route.Tenant{w.tenant}
+	u.Objects = append(u.Objects, w.tenant.Object())
 	w.table.Apply(u)
 	w.kernel.Ports[widePort] = true
 	w.mirror.SetPort(widePort, true)

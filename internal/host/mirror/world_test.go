@@ -37,9 +37,9 @@ type world struct {
 
 func newWorld() *world {
 	w := &world{table: fib.New(self, 0), seq: 1}
-	u := &wire.Update{To: 1, Snapshot: true, Tenants: tenants}
+	u := &wire.Update{To: 1, Snapshot: true, Objects: route.ObjectsOf(tenants, nil)}
 	for id := range route.HostID(fleetSize) {
-		u.Hosts = append(u.Hosts, route.Host{ID: id + 1, Seq: 1, Addr: underlay(int(id + 1)), Block: route.Share(id + 1)})
+		u.Objects = append(u.Objects, route.Host{ID: id + 1, Seq: 1, Addr: underlay(int(id + 1)), Block: route.Share(id + 1)}.Object())
 	}
 	w.table.Apply(u)
 	w.table.SetUp(route.HostSet{0xff})
@@ -61,7 +61,7 @@ func (w *world) set(k route.Key, state route.State, host route.HostID) {
 func (w *world) setTenant(tenant route.Tenant) {
 	u := w.update()
 	tenant.Seq = u.To
-	u.Tenants = []route.Tenant{tenant}
+	u.Objects = append(u.Objects, tenant.Object())
 	w.table.Apply(u)
 }
 
@@ -114,7 +114,7 @@ func (w *world) changes() map[string]func(*rapid.T) {
 			w.table.Apply(u)
 		},
 		"snapshot": func(t *rapid.T) {
-			u := &wire.Update{To: w.next(), Snapshot: true, Tenants: tenants, Hosts: w.table.Describe(true).Hosts}
+			u := &wire.Update{To: w.next(), Snapshot: true, Objects: route.ObjectsOf(tenants, w.table.Describe(true).Hosts)}
 			for range rapid.IntRange(0, 6).Draw(t, "routes") {
 				u.Routes.Add(anyRoute(t, u.To))
 			}
@@ -134,7 +134,7 @@ func (w *world) changes() map[string]func(*rapid.T) {
 			if tenant.Seq = u.To; rapid.Bool().Draw(t, "deleted") {
 				tenant.CIDR = netip.Prefix{}
 			}
-			u.Tenants = []route.Tenant{tenant}
+			u.Objects = append(u.Objects, tenant.Object())
 			w.table.Apply(u)
 		},
 	}
@@ -154,7 +154,7 @@ func (w *world) changeHost(t *rapid.T) {
 			h.Block = route.NoShare
 		}
 	}
-	u.Hosts = []route.Host{h}
+	u.Objects = append(u.Objects, h.Object())
 	w.table.Apply(u)
 }
 

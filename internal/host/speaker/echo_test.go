@@ -27,13 +27,13 @@ func TestAKernelsEchoSpeaksOnlyForAnAgentThatCannot(t *testing.T) {
 		"it has missed a restore":    {from: addr, restored: true},
 	} {
 		table := fib.New(1, 0)
-		table.Apply(&wire.Update{To: 1, Snapshot: true, Hosts: hosts})
+		table.Apply(&wire.Update{To: 1, Snapshot: true, Objects: route.ObjectsOf(nil, hosts)})
 		if !c.neverUp {
 			table.NoteReport(route.HostSet{0b100}, nil)
 		}
 		if c.restored {
 			table.SetHeadless(route.HostSet{0b100})
-			table.Apply(&wire.Update{To: route.MaxSeq, Snapshot: true, Hosts: hosts})
+			table.Apply(&wire.Update{To: route.MaxSeq, Snapshot: true, Objects: route.ObjectsOf(nil, hosts)})
 			table.NoteReport(nil, route.HostSet{0b100}) // by a report from before the restore
 		}
 		p := NewPinger(table, func() uint64 { return 7 }, nil)

@@ -17,7 +17,7 @@ import (
 func TestAPingerReportsOnlyPongsThatHaveItsTokens(t *testing.T) {
 	table := fib.New(1, 0)
 	addr := func(h byte) netip.AddrPort { return netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, h}), 4790) }
-	table.Apply(&wire.Update{To: 3, Hosts: []route.Host{{ID: 2, Seq: 1, Addr: addr(2)}, {ID: 3, Seq: 2, Addr: addr(3)}, {ID: 4, Seq: 3, Addr: addr(4)}}})
+	table.Apply(&wire.Update{To: 3, Objects: route.ObjectsOf(nil, []route.Host{{ID: 2, Seq: 1, Addr: addr(2)}, {ID: 3, Seq: 2, Addr: addr(3)}, {ID: 4, Seq: 3, Addr: addr(4)}})})
 	var token uint64
 	p := NewPinger(table, func() uint64 { token++; return token }, nil)
 	pong := func(token uint64, h route.HostID) { p.Take(&wire.Pong{Token: token, Reached: wire.Reached{Host: h}}) }
@@ -67,7 +67,7 @@ func TestAHelperJoinsAFewPagesOfOneState(t *testing.T) {
 	}
 	for changesAt, wantPages := range map[int]int{0: wire.MostPages, 3: 2} {
 		table := fib.New(1, 0)
-		table.Apply(&wire.Update{To: 1, Snapshot: true, Hosts: []route.Host{{ID: 2, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.2:4790")}}})
+		table.Apply(&wire.Update{To: 1, Snapshot: true, Objects: route.ObjectsOf(nil, []route.Host{{ID: 2, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.2:4790")}})})
 		var token uint64
 		p := NewPinger(table, func() uint64 { token++; return token }, nil)
 		round := p.Begin(&wire.PingRequest{Hosts: []route.HostID{2}})
@@ -123,7 +123,7 @@ func TestAHelperOfAnEarlierEpochTellsNobodyWhoIsUp(t *testing.T) {
 	restored, _ := route.Epoch(1).RestoredStart()
 	for cursor, want := range map[route.Seq]bool{1: true, restored: false} {
 		table := fib.New(1, 0)
-		table.Apply(&wire.Update{To: 1, Snapshot: true, Hosts: []route.Host{{ID: 2, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.2:4790")}}})
+		table.Apply(&wire.Update{To: 1, Snapshot: true, Objects: route.ObjectsOf(nil, []route.Host{{ID: 2, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.2:4790")}})})
 		table.SetUp(route.HostSet{0b110})
 		p := NewPinger(table, func() uint64 { return 7 }, nil)
 		p.Begin(&wire.PingRequest{Hosts: []route.HostID{2}})

@@ -174,9 +174,9 @@ func message(words []string, n []route.Seq) wire.Message {
 		action := wire.Action(slices.Index([]string{"run", "leave", "stop"}, words[0]))
 		return &wire.Assign{Through: n[0], VMs: []wire.Assignment{assign(action, n[0], n[len(n)-1])}}
 	case "snapshot":
-		u := &wire.Update{To: n[0], Snapshot: true, Tenants: []route.Tenant{blue}}
+		u := &wire.Update{To: n[0], Snapshot: true, Objects: route.ObjectsOf([]route.Tenant{blue}, nil)}
 		for h := range route.HostID(4) {
-			u.Hosts = append(u.Hosts, route.Host{ID: h + 1, Seq: 1, Addr: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(h+1)), Block: route.Share(h + 1)})
+			u.Objects = append(u.Objects, route.Host{ID: h + 1, Seq: 1, Addr: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(h+1)), Block: route.Share(h + 1)}.Object())
 		}
 		return u
 	case "update":

@@ -42,7 +42,7 @@ func (p *pair) startReflector() {
 	p.reflector = relay.New(relay.Config{ID: 1, Roster: oneOfEach, Logger: slog.New(slog.DiscardHandler)}, p.now)
 	p.control = p.reflector.AddControl(1, new(link), p.now)
 	p.fromControl(&grown)
-	p.fromControl(&wire.Image{Seq: grown.Seq, Hosts: []route.Host{{ID: 1, Addr: netip.MustParseAddrPort("192.0.2.1:4790")}}})
+	p.fromControl(&wire.Image{Seq: grown.Seq, Objects: route.ObjectsOf(nil, []route.Host{{ID: 1, Addr: netip.MustParseAddrPort("192.0.2.1:4790")}})})
 }
 
 func (p *pair) fromControl(m wire.Message) { p.reflector.Receive(p.control, m, p.now) }

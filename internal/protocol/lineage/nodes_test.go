@@ -72,7 +72,7 @@ func TestAReflectorKeepsItsHistoryFromThoseWhoHoldAnother(t *testing.T) {
 	control := r.AddControl(1, server, 0)
 	image := &wire.Image{Seq: grown.Seq}
 	for id := range route.HostID(3) {
-		image.Hosts = append(image.Hosts, route.Host{ID: id + 1, Addr: netip.MustParseAddrPort("192.0.2.1:4790")})
+		image.Objects = append(image.Objects, route.Host{ID: id + 1, Addr: netip.MustParseAddrPort("192.0.2.1:4790")}.Object())
 	}
 	r.Receive(control, &grown, 0)
 	r.Receive(control, image, 0)

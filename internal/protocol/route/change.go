@@ -28,7 +28,7 @@ const (
 	SetVacant
 )
 
-// Change is one step of the cluster's history. It is about a tenant, a host,
+// Change is one step of the cluster's history. It is about an object,
 // an address or, if all of those are zero, nothing that routing cares for.
 //
 //	          From  To
@@ -44,8 +44,28 @@ type Change struct {
 	MAC      MAC  // likewise; zero unless its start named one
 	Effect   Effect
 
-	Tenant *Tenant // created or deleted; its Seq is the change's
-	Host   *Host   // added, changed or removed; its Seq is the change's
+	Object *Object // created, changed or deleted; its Seq is the change's
+}
+
+// Tenant returns the tenant that the change creates or deletes, if it does.
+func (c Change) Tenant() (Tenant, bool) {
+	if c.Object == nil {
+		return Tenant{}, false
+	}
+	return c.Object.Tenant()
+}
+
+// Host returns the host that the change adds or removes, if it does.
+func (c Change) Host() (Host, bool) {
+	if c.Object == nil {
+		return Host{}, false
+	}
+	return c.Object.Host()
+}
+
+// AltersBlocks reports whether the change may give some addresses another home, or none.
+func (c Change) AltersBlocks() bool {
+	return c.Object != nil && (c.Object.Kind == KindTenant || c.Object.Kind == KindHost)
 }
 
 // Route returns the route that the change sets, as it is once announced.
@@ -83,15 +103,12 @@ func (c Change) Pending() (Route, bool) {
 // Fed reports whether every host must hear of the change, even if it is confirmed at once.
 func (c Change) Fed() bool {
 	_, setsRoute := c.Route()
-	return setsRoute || c.Tenant != nil || c.Host != nil
+	return setsRoute || c.Object != nil
 }
 
 func (c Change) String() string {
-	switch {
-	case c.Tenant != nil:
-		return fmt.Sprintf("#%d tenant %d %v", c.Seq, c.Tenant.ID, c.Tenant.CIDR)
-	case c.Host != nil:
-		return fmt.Sprintf("#%d host %d %v", c.Seq, c.Host.ID, c.Host.Addr)
+	if c.Object != nil {
+		return fmt.Sprintf("#%d %v", c.Seq, *c.Object)
 	}
 	return fmt.Sprintf("#%d %v %d->%d", c.Seq, c.Key, c.From, c.To)
 }

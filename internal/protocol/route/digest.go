@@ -14,6 +14,22 @@ func (r Route) Digest() uint64 {
 	return mix(mix(uint64(r.Key)) ^ pack(r).value>>2)
 }
 
+// Digest covers the object's kind, id and body. It is zero for a deletion. It is also zero for tenants
+// and hosts, which level 10 leaves out of the digest in every keepalive: they count only in a host's
+// description of its table, by the two methods below.
+func (o Object) Digest() uint64 {
+	if o.Deleted() || o.Kind == KindTenant || o.Kind == KindHost {
+		return 0
+	}
+	sum := mix(mix(uint64(o.Kind)<<32|uint64(len(o.Body))) ^ o.ID)
+	for rest := o.Body; rest != ""; {
+		var word [8]byte
+		rest = rest[copy(word[:], rest):]
+		sum = mix(sum ^ binary.BigEndian.Uint64(word[:]))
+	}
+	return sum
+}
+
 // Digest covers the tenant's id, and how its addresses are divided.
 func (t Tenant) Digest() uint64 {
 	return mix(mix(uint64(t.ID)) ^ uint64(number(t.CIDR.Addr()))<<16 ^ uint64(t.CIDR.Bits())<<8 ^ uint64(t.ShareBits))

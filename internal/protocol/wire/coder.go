@@ -56,22 +56,29 @@ const anyNumber = math.MaxUint32
 
 // shortList is a list that a host may send, of items that take far more memory than bytes.
 func shortList[T any](c *coder, items *[]T, most uint32, item func(*coder, *T)) {
-	count := uint32(len(*items))
-	number(c, &count, most)
-	if !c.reading {
-		for i := range *items {
-			item(c, &(*items)[i])
-		}
+	if c.reading {
+		*items = appendList(c, nil, most, item)
 		return
 	}
+	number(c, new(uint32(len(*items))), most)
+	for i := range *items {
+		item(c, &(*items)[i])
+	}
+}
+
+// appendList reads what shortList wrote, and appends it to items.
+func appendList[T any](c *coder, items []T, most uint32, item func(*coder, *T)) []T {
+	var count uint32
+	number(c, &count, most)
 	c.items += uint64(count)
 	c.require(c.maxItems == 0 || c.items <= c.maxItems)
-	*items = slices.Grow([]T(nil), min(int(count), len(c.buf), 1<<12))
+	items = slices.Grow(items, min(int(count), len(c.buf), 1<<12))
 	for ; count > 0 && !c.failed; count-- {
 		var zero T
-		*items = append(*items, zero)
-		item(c, &(*items)[len(*items)-1])
+		items = append(items, zero)
+		item(c, &items[len(items)-1])
 	}
+	return items
 }
 
 // optional codes whether there is a value, and then the value.

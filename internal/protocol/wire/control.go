@@ -27,8 +27,7 @@ const (
 // Image is all of the intent that routing needs, at one seq.
 type Image struct {
 	Seq     route.Seq
-	Tenants []route.Tenant
-	Hosts   []route.Host
+	Objects []route.Object
 	Home    []route.VM // the running VMs that a block covers
 	Away    []route.VM // the exceptions, and with host zero the markers
 	Vacant  []route.VacancyPage
@@ -77,8 +76,7 @@ func (c *coder) change(ch *route.Change) {
 	c.hostID(&ch.To)
 	c.port(&ch.Port)
 	number(c, &ch.Effect, route.SetVacant)
-	optional(c, &ch.Tenant, (*coder).tenant)
-	optional(c, &ch.Host, (*coder).host)
+	c.optionalObject(&ch.Object)
 	c.require(ch.Key.Tenant() != 0 || ch.From == 0 && ch.To == 0 && ch.Effect == route.NoEffect)
 }
 
@@ -98,8 +96,7 @@ func (c *coder) vm(v *route.VM) {
 func (*Image) kind() kind { return kindImage }
 func (m *Image) fields(c *coder) {
 	c.seq(&m.Seq)
-	list(c, &m.Tenants, (*coder).tenant)
-	list(c, &m.Hosts, (*coder).host)
+	c.objects(&m.Objects)
 	list(c, &m.Home, (*coder).vm)
 	list(c, &m.Away, (*coder).vm)
 	list(c, &m.Vacant, (*coder).vacancyPage)

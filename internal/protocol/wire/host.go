@@ -51,11 +51,10 @@ type Announce struct {
 // a pending one is now confirmed, and from beyond, when they cannot wait.
 type Update struct {
 	From, To route.Seq
-	Snapshot bool // it is the whole table: what it leaves out is gone
-	Confirm  bool // the host is to answer with its Progress at once
-	Backup   bool // the host has not subscribed, so From is a guess; if that leaves a gap the host ignores the update
-	Tenants  []route.Tenant
-	Hosts    []route.Host
+	Snapshot bool           // it is the whole table: what it leaves out is gone
+	Confirm  bool           // the host is to answer with its Progress at once
+	Backup   bool           // the host has not subscribed, so From is a guess; if that leaves a gap the host ignores the update
+	Objects  []route.Object // those of one kind are in the order of their changes, except in a snapshot
 	Routes   Routes
 	Vacant   []route.VacancyPage // in a snapshot
 	Excuses  *SeqChanges         // nil if they are as before
@@ -120,8 +119,7 @@ func (m *Update) fields(c *coder) {
 	c.bool(&m.Snapshot)
 	c.bool(&m.Confirm)
 	c.bool(&m.Backup)
-	list(c, &m.Tenants, (*coder).tenant)
-	list(c, &m.Hosts, (*coder).host)
+	c.objects(&m.Objects)
 	c.routes(&m.Routes)
 	list(c, &m.Vacant, (*coder).vacancyPage)
 	optional(c, &m.Excuses, (*coder).seqChanges)

@@ -23,7 +23,7 @@ func samples() []Message {
 	host := route.Host{ID: 4000, Seq: 5, Addr: netip.MustParseAddrPort("192.0.2.7:4790"), Block: 9}
 	placed := []route.Placement{{Key: key, Seq: 6, Host: 4000}}
 	vms := []route.VM{{Placement: placed[0], Port: 3}}
-	changes := []route.Change{{Seq: 4, Tenant: &tenant}, {Seq: 5, Host: &host}, {Seq: 6, Key: key, From: 1, To: 2, Port: 3, Effect: route.Remove}}
+	changes := []route.Change{{Seq: 4, Object: new(tenant.Object())}, {Seq: 5, Object: new(host.Object())}, {Seq: 6, Key: key, From: 1, To: 2, Port: 3, Effect: route.Remove}}
 	excuses := &SeqChanges{1, true, []route.Seq{2, route.MaxSeq}, []route.Seq{3}}
 	checkpoint := route.Checkpoint{Seq: 1, Branch: 1 << 63, Term: 5, LastHost: 3, Sum: 6, Proof: 4}
 	vacant := []route.VacancyPage{{Number: route.MaxVacancyPage, Bits: [64]uint64{1, 63: 1 << 63}}}
@@ -35,7 +35,7 @@ func samples() []Message {
 	routes.Add(route.Route{Key: route.MaxKey, Seq: 1, State: route.Removed})
 	return []Message{
 		&Open{1, 2, 3, checkpoint, release},
-		&Update{From: 1, To: 2, Snapshot: true, Confirm: true, Backup: true, Tenants: []route.Tenant{tenant, {ID: 1}}, Hosts: []route.Host{host, {ID: 1}}, Routes: routes, Vacant: vacant, Excuses: excuses},
+		&Update{From: 1, To: 2, Snapshot: true, Confirm: true, Backup: true, Objects: route.ObjectsOf([]route.Tenant{tenant, {ID: 1}}, []route.Host{host, {ID: 1}}), Routes: routes, Vacant: vacant, Excuses: excuses},
 		&Notification{"why"},
 		&Keepalive{Cursor: 1, Due: 3, Intent: 2, Current: true},
 		&Progress{Cursor: 1, Settled: 2, Routes: 3, Digest: 1 << 63, Ready: true, Excuses: 4, Believed: 5},
@@ -48,7 +48,7 @@ func samples() []Message {
 		&Confirmed{1, 2},
 		&Heard{Path{1}, 2, 3, 4, route.HostSet{6}, route.HostSet{2}, 9},
 		&Summary{Path{1}, 2, []route.Seq{3, 4}, []route.Seq{4}},
-		&Image{Seq: 6, Tenants: []route.Tenant{tenant}, Hosts: []route.Host{host}, Home: vms, Away: vms, Vacant: vacant, Unconfirmed: placed, History: changes},
+		&Image{Seq: 6, Objects: route.ObjectsOf([]route.Tenant{tenant}, []route.Host{host}), Home: vms, Away: vms, Vacant: vacant, Unconfirmed: placed, History: changes},
 		&Changes{changes},
 		&Watch{1},
 		&Report{[]HostReport{{Host: 1, Gone: true, Cursor: 2, Settled: 3, Routes: 4, Believed: 5}}, []HostPorts{{1, Ports{[]route.Seq{2}}}}, excuses, []HostsOfRelease{{release, []route.HostID{1}}}},

@@ -119,9 +119,10 @@ func (r *Relay) follow(changes []route.Change) error {
 		r.rib.Extend(c, r.now)
 		r.Counters.Intent++
 		r.peerWatch.changedAt = r.now
-		switch {
-		case c.Host != nil:
-			registrations = append(registrations, c.Host.ID)
+		switch h, isHost := c.Host(); {
+		case isHost:
+			registrations = append(registrations, h.ID)
+		case c.Object != nil:
 		case c.To == 0:
 			assign(c.From, c, wire.Stop)
 		case c.From != c.To:
@@ -159,7 +160,7 @@ func (r *Relay) load(image *wire.Image) {
 		r.judge.ForgetEchoes()
 	}
 	r.rib = rib.New(image, r.Seed)
-	r.Logger.Info("loaded the intent", "seq", image.Seq, "hosts", len(image.Hosts), "routes", len(image.Away))
+	r.Logger.Info("loaded the intent", "seq", image.Seq, "hosts", r.rib.FleetSize(), "routes", len(image.Away))
 	r.judge.Forget(r.now) // it could not tell until now who does their job
 	clear(r.pings.lacking)
 	clear(r.pings.renewals)

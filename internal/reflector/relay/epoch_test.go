@@ -27,7 +27,7 @@ func newEpochStage() (*stage, route.Seq) {
 var missedTenant = route.Tenant{ID: key.Tenant(), Seq: 1, CIDR: netip.MustParsePrefix("10.0.0.0/16")}
 
 func newEpochStageAt(image *wire.Image) *stage {
-	image.Tenants = []route.Tenant{missedTenant} // or else no PingRequest with an assignment could be read
+	image.Objects = append(image.Objects, missedTenant.Object()) // or else no PingRequest with an assignment could be read
 	s := newStageAt(image)
 	s.relay.history.Lineage = route.Lineage{Checkpoint: route.Checkpoint{Seq: image.Seq, Branch: 7}, Branches: route.Branches{{ID: 7}}}
 	return s
@@ -99,7 +99,7 @@ func newMissed(wired func(route.Port) bool, ports ...route.Port) *missed {
 		list.VMs = append(list.VMs, wire.Assignment{Key: key + route.Key(i), Seq: route.Seq(port), Port: port})
 	}
 	h.Connect(1, noLink{}, 0)
-	for _, m := range []wire.Message{list, &wire.Update{To: 9000, Snapshot: true, Tenants: []route.Tenant{missedTenant}}, &wire.Confirmed{Seq: 9000}} {
+	for _, m := range []wire.Message{list, &wire.Update{To: 9000, Snapshot: true, Objects: route.ObjectsOf([]route.Tenant{missedTenant}, nil)}, &wire.Confirmed{Seq: 9000}} {
 		h.Receive(1, m, 0)
 	}
 	h.Disconnect(1, 0)

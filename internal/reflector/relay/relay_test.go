@@ -78,7 +78,7 @@ func newStageAt(image *wire.Image) *stage {
 	s.control = &puppet{stage: s}
 	s.control.session = s.relay.AddControl(1, s.control, 0)
 	for id := range route.HostID(registered) {
-		image.Hosts = append(image.Hosts, route.Host{ID: id + 1, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.1:1"), Block: route.Share(id + 1)})
+		image.Objects = append(image.Objects, route.Host{ID: id + 1, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.1:1"), Block: route.Share(id + 1)}.Object())
 	}
 	s.control.say(image)
 	s.control.say(&wire.Confirmed{ID: 1, Seq: image.Seq})

@@ -64,7 +64,7 @@ func TestANarrowLinkSlowsTheRoundBeforeItsQueueIsLong(t *testing.T) {
 // Bug 435. Bad news is held back for twice the pace, and a route may wait for a whole round.
 func TestOneHighIDSlowsNoRound(t *testing.T) {
 	const high = route.MaxHost / 2
-	s := newStageAt(&wire.Image{Seq: 10, Hosts: []route.Host{{ID: high, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.2:1")}}})
+	s := newStageAt(&wire.Image{Seq: 10, Objects: route.ObjectsOf(nil, []route.Host{{ID: high, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.2:1")}})})
 	far := s.connect(high)
 	far.say(&wire.Announce{Through: 10, Greeting: true})
 	s.hosts = append(s.hosts, far)

@@ -20,9 +20,9 @@ func TestAReflectorWaitsForTheHostsInItsQueue(t *testing.T) {
 		s.control = &puppet{stage: s}
 		s.control.session = s.relay.AddControl(1, s.control, 0)
 		s.control.say(&wire.Image{
-			Seq:   10,
-			Hosts: []route.Host{{ID: 1, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.1:1"), Block: 1}},
-			Away:  []route.VM{{Placement: route.Placement{Key: key, Seq: 9, Host: 1}}},
+			Seq:     10,
+			Objects: route.ObjectsOf(nil, []route.Host{{ID: 1, Seq: 1, Addr: netip.MustParseAddrPort("192.0.2.1:1"), Block: 1}}),
+			Away:    []route.VM{{Placement: route.Placement{Key: key, Seq: 9, Host: 1}}},
 		})
 		const step = 100 * time.Millisecond
 		var feeds time.Duration

@@ -28,7 +28,7 @@ func (r *Relay) sendSnapshot(h *hostSession) int {
 	s := &r.feed.snapshots
 	if s.latest.frame == nil || s.position.Cursor < h.position.Cursor || !r.rib.Reaches(s.position) {
 		m := r.rib.Snapshot()
-		s.latest, s.position, s.madeAt = encoded{wire.Encode(m), m.Routes.Len() + len(m.Hosts)}, r.rib.End(), r.now
+		s.latest, s.position, s.madeAt = encoded{wire.Encode(m), m.Routes.Len() + len(m.Objects)}, r.rib.End(), r.now
 	}
 	h.link.Queue(s.latest.frame)
 	r.Counters.Snapshot += uint64(s.latest.routes)

@@ -20,7 +20,7 @@ func TestAbsentHostsDoNotKeepTheFeedCold(t *testing.T) {
 // trickle has the late routes of a new image announced one by one.
 func trickle(t *testing.T, routes, late uint32, limit time.Duration) {
 	s := newStage()
-	image := &wire.Image{Seq: route.Seq(2 * routes), Hosts: s.relay.rib.Snapshot().Hosts}
+	image := &wire.Image{Seq: route.Seq(2 * routes), Objects: s.relay.rib.Snapshot().Objects}
 	var placed []route.Placement
 	for i := range routes {
 		p := route.Placement{Key: route.KeyOf(1, i), Seq: route.Seq(routes + i), Host: 1}

@@ -1,10 +1,6 @@
 package rib
 
 import (
-	"cmp"
-	"maps"
-	"slices"
-
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
@@ -52,11 +48,8 @@ func (r *RIB) Since(p Position) *wire.Update {
 	}
 	for seq := p.Cursor + 1; seq <= r.cursor; seq++ {
 		e := r.entry(seq)
-		if e.Tenant != nil {
-			u.Tenants = append(u.Tenants, *e.Tenant)
-		}
-		if e.Host != nil {
-			u.Hosts = append(u.Hosts, *e.Host)
+		if e.Object != nil {
+			u.Objects = append(u.Objects, *e.Object)
 		}
 		if e.Key != 0 {
 			r.addRoutes(&u.Routes, e)
@@ -122,8 +115,7 @@ func (r *RIB) Snapshot() *wire.Update {
 		To:       r.cursor,
 		Snapshot: true,
 		Vacant:   r.table.Vacancies().Pages(),
-		Tenants:  slices.SortedFunc(maps.Values(r.tenants), func(a, b route.Tenant) int { return cmp.Compare(a.ID, b.ID) }),
-		Hosts:    slices.SortedFunc(maps.Values(r.hosts), func(a, b route.Host) int { return cmp.Compare(a.ID, b.ID) }),
+		Objects:  r.objects.Sorted(),
 	}
 	for rt := range r.table.Sorted() {
 		u.Routes.Add(rt)

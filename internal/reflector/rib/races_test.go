@@ -104,7 +104,7 @@ func (s *script) play(t *testing.T, words []string) string {
 		return fmt.Sprintf("%d: %s", u.To, routesOf(u))
 	case "snapshot":
 		u := r.Snapshot()
-		return fmt.Sprintf("%d hosts, %d tenants: %s", len(u.Hosts), len(u.Tenants), routesOf(u))
+		return fmt.Sprintf("%d hosts, %d tenants: %s", route.CountKind(u.Objects, route.KindHost), route.CountKind(u.Objects, route.KindTenant), routesOf(u))
 	case "resume":
 		s.position = r.Resume(n[0])
 	case "greeting":

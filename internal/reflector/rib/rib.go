@@ -41,8 +41,7 @@ type RIB struct {
 	registered route.HostSet
 
 	// At the cursor:
-	tenants map[route.TenantID]route.Tenant
-	hosts   map[route.HostID]route.Host
+	objects route.ObjectSet
 	table   *route.Table
 	owed    map[route.Key]route.Route // the routes of the table that are pending
 	// fedPending has those of them that came with the image, and that some host is known to have as pending.
@@ -84,20 +83,15 @@ func New(image *wire.Image, seed uint64) *RIB {
 		lists:   map[route.HostID]*list{},
 		cidrs:   map[route.TenantID]route.Tenant{},
 		owners:  map[route.Share]route.HostID{},
-		tenants: map[route.TenantID]route.Tenant{},
-		hosts:   map[route.HostID]route.Host{},
 		table:   route.NewTable(len(image.Away), seed),
 		owed:    map[route.Key]route.Route{},
 		excused: map[route.Seq]bool{},
 
 		fedPending: map[route.Key]bool{},
 	}
-	for _, t := range image.Tenants {
-		r.tenants[t.ID], r.cidrs[t.ID] = t, t
-	}
-	for _, h := range image.Hosts {
-		r.hosts[h.ID] = h
-		r.register(h)
+	for _, o := range image.Objects {
+		r.objects.Put(o)
+		r.index(o)
 	}
 	r.table.LoadVacancies(image.Vacant)
 	for _, p := range image.Home {
@@ -134,13 +128,17 @@ func (r *RIB) Cursor() route.Seq { return r.cursor }
 func (r *RIB) Hosts() route.HostSet { return r.registered }
 
 // Host returns a host that has been fed, and has not been removed.
-func (r *RIB) Host(id route.HostID) (h route.Host, ok bool) {
-	h, ok = r.hosts[id]
+func (r *RIB) Host(id route.HostID) (route.Host, bool) {
+	o, _ := r.objects.Get(route.KindHost, uint64(id))
+	h, ok := o.Host()
 	return h, ok && r.Registered(id)
 }
 
 // FleetSize returns the number of hosts.
-func (r *RIB) FleetSize() int { return len(r.hosts) }
+func (r *RIB) FleetSize() int { return r.objects.Count(route.KindHost) }
+
+// Object returns an object as it is at the cursor.
+func (r *RIB) Object(kind route.Kind, id uint64) (route.Object, bool) { return r.objects.Get(kind, id) }
 
 // Extend takes the change that follows Intent.
 func (r *RIB) Extend(c route.Change, now time.Duration) {
@@ -163,16 +161,23 @@ func (r *RIB) Extend(c route.Change, now time.Duration) {
 		to.note(c, wire.Run)
 	}
 	r.noteStop(c)
-	if c.Host != nil {
-		r.register(*c.Host)
-	}
-	if t := c.Tenant; t != nil {
-		if r.cidrs[t.ID] = *t; !t.CIDR.IsValid() {
-			delete(r.cidrs, t.ID)
-			r.forgetStopsOf(t.ID)
-		}
+	if c.Object != nil {
+		r.index(*c.Object)
 	}
 	r.history = append(r.history, e)
+}
+
+// index keeps track of the tenants and hosts at the intent, which say where each address is at home.
+func (r *RIB) index(o route.Object) {
+	if h, ok := o.Host(); ok {
+		r.register(h)
+	}
+	if t, ok := o.Tenant(); ok && o.Deleted() {
+		delete(r.cidrs, t.ID)
+		r.forgetStopsOf(t.ID)
+	} else if ok {
+		r.cidrs[t.ID] = t
+	}
 }
 
 // SetLag says for how long announcements may have been waiting to be read.
@@ -216,7 +221,7 @@ func (r *RIB) overtake() {
 	for i := range waiting {
 		e := &waiting[i]
 		// What uncovers a block must not pass a change of its owner, or its tenant's deletion.
-		blocksChange = blocksChange || e.Host != nil || e.Tenant != nil
+		blocksChange = blocksChange || e.AltersBlocks()
 		if blocksChange && e.Effect == route.Remove {
 			continue
 		}
@@ -242,21 +247,18 @@ func (r *RIB) publish(e *entry) {
 		// This change leaves the address to its block, so that host has confirmed all before it.
 		r.confirm(older)
 	}
-	if t := e.Tenant; t != nil {
-		if r.tenants[t.ID] = *t; !t.CIDR.IsValid() {
-			delete(r.tenants, t.ID)
-			r.table.DropVacancies(t.ID)
-		}
+	if e.Object != nil {
+		r.objects.Put(*e.Object)
 	}
-	if h := e.Host; h != nil {
-		if r.hosts[h.ID] = *h; !h.Addr.IsValid() {
-			delete(r.hosts, h.ID)
-		}
+	if t, ok := e.Tenant(); ok && e.Object.Deleted() {
+		r.table.DropVacancies(t.ID)
 	}
-	if e.Tenant != nil || e.Host != nil {
+	if e.AltersBlocks() {
 		r.dropOrphans()
 	}
-	if r.cursor, e.digest = e.Seq, r.table.Digest(); e.Fed() {
+	r.cursor = e.Seq
+	e.digest = r.table.Digest() + r.objects.Digest()
+	if e.Fed() {
 		r.lastFed = e.Seq
 	}
 }
@@ -265,8 +267,8 @@ func (r *RIB) publish(e *entry) {
 // block any more, and nobody is left to confirm them. Each table does the same.
 func (r *RIB) dropOrphans() {
 	for _, rt := range r.owed {
-		_, hasHost := r.hosts[rt.Host]
-		_, hasTenant := r.tenants[rt.Key.Tenant()]
+		_, hasHost := r.objects.Get(route.KindHost, uint64(rt.Host))
+		_, hasTenant := r.objects.Get(route.KindTenant, uint64(rt.Key.Tenant()))
 		if rt.State == route.Marker && !(hasHost && hasTenant) {
 			r.put(rt.Confirmed())
 			r.forgetStop(rt.Placement())

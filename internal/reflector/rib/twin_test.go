@@ -76,7 +76,7 @@ func newWorld() *world {
 		w.join()
 	}
 	w.write(api.Op{Verb: api.PutTenant, Tenant: "blue", CIDR: "10.0.0.0/24"})
-	w.tenant = w.intent.Snapshot().Image().Tenants[0]
+	w.tenant, _ = w.intent.Snapshot().Image().Objects[0].Tenant()
 	for _, addr := range []string{"10.0.0.1", "10.0.0.17"} { // in the first block and the second
 		w.addresses = append(w.addresses, &twin{addr: netip.MustParseAddr(addr), changes: make([]route.Change, 1)})
 	}
@@ -258,9 +258,12 @@ func (w *world) send(t *rapid.T, u *wire.Update) {
 		}
 		newest := a.last(seq)
 		removed := func(h route.HostID) bool { return !slices.Contains(w.intent.HostIDs(), h) }
-		mayDrop := u.Snapshot || len(u.Tenants) > 0 || !a.noStop(a.oldest, newest) || removed(before[i].Next) ||
+		mayDrop := u.Snapshot || route.CountKind(u.Objects, route.KindTenant) > 0 || !a.noStop(a.oldest, newest) || removed(before[i].Next) ||
 			slices.ContainsFunc(a.changes[a.oldest:], func(c route.Change) bool { return c.To != 0 && removed(c.To) }) ||
-			slices.ContainsFunc(u.Hosts, func(h route.Host) bool { return h.Block == w.tenant.Share(w.key(a)) })
+			slices.ContainsFunc(u.Objects, func(o route.Object) bool {
+				h, ok := o.Host()
+				return ok && h.Block == w.tenant.Share(w.key(a))
+			})
 		if !mayDrop && d.Result != probe.Forwarded {
 			t.Fatalf("%v went to host %d and has only moved since, but now: %+v", a.addr, before[i].Next, d)
 		}
@@ -323,7 +326,7 @@ func (w *world) converge(t *rapid.T) {
 	w.refresh(t, w.ribs[w.feed])
 
 	image := w.intent.Snapshot().Image()
-	if p := w.sender.Progress(); p.Settled != image.Seq || int(p.Routes) != len(image.Hosts)+len(image.Away) {
+	if p := w.sender.Progress(); p.Settled != image.Seq || int(p.Routes) != route.CountKind(image.Objects, route.KindHost)+len(image.Away) {
 		t.Fatalf("the sender is at %+v; want a block for each host, and %v", p, image.Away)
 	}
 	for _, a := range w.addresses {

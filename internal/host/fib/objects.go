@@ -1,0 +1,52 @@
+package fib
+
+import "github.com/kestrel-mobile/perch/internal/protocol/route"
+
+// This file takes the objects of an update. Every packet needs its tenant and its
+// host, so those are unpacked into compact indexes. All other kinds are kept as they came.
+
+// register takes the objects that changed after a seq.
+func (t *Table) register(objects []route.Object, after route.Seq) {
+	for _, o := range objects {
+		if o.Seq <= after {
+			continue
+		}
+		switch o.Kind {
+		case route.KindTenant:
+			tenant, _ := o.Tenant()
+			t.registerTenant(tenant)
+		case route.KindHost:
+			h, _ := o.Host()
+			t.fleet.put(h)
+			t.dismiss(h.ID)
+			t.changes.hosts()
+		default:
+			t.objects.Put(o)
+			t.changes.object(o)
+		}
+	}
+}
+
+func (t *Table) registerTenant(tenant route.Tenant) {
+	if tenant.CIDR.IsValid() {
+		t.tenants[tenant.ID] = tenant
+	} else {
+		delete(t.tenants, tenant.ID)
+		t.routes.DropVacancies(tenant.ID)
+	}
+}
+
+// forgetObjects makes way for those of a snapshot, which has so many hosts.
+func (t *Table) forgetObjects(hosts int) {
+	clear(t.tenants)
+	t.fleet = newFleet(hosts)
+	t.objects = route.ObjectSet{}
+}
+
+// Object returns an object at the cursor, of any kind but tenants and hosts.
+func (t *Table) Object(kind route.Kind, id uint64) (route.Object, bool) {
+	return t.objects.Get(kind, id)
+}
+
+// Objects returns all of such a kind, in order of id.
+func (t *Table) Objects(kind route.Kind) []route.Object { return t.objects.OfKind(kind) }
