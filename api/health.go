@@ -22,6 +22,8 @@ type Health struct {
 	Reflectors []ReflectorHealth `json:"reflectors"`
 	Hosts      FleetCounts       `json:"hosts"`
 	StandIns   int               `json:"stand_ins" doc:"Hosts that are heard, and forward only probes and no VM's packets."`
+	Level      int               `json:"level" doc:"The cluster's level, as far as this server has come."`
+	Releases   []ReleaseUse      `json:"releases" doc:"Which release runs where, the one with the highest level first."`
 	Status     Status            `json:"status" doc:"As GET /v1/status gives it: who answered, the leader, seqs and counts."`
 }
 
@@ -57,6 +59,7 @@ type ControlHealth struct {
 	Reflectors []string  `json:"reflectors,omitempty" doc:"Those that it hears."`
 	Unreached  []string  `json:"unreached,omitempty" doc:"The control servers that it does not reach directly, and the running reflectors that it cannot dial."`
 	Expires    time.Time `json:"expires,omitzero" doc:"When its certificate ends."`
+	Program
 }
 
 // ReflectorHealth is the same for a reflector.
@@ -70,6 +73,7 @@ type ReflectorHealth struct {
 	Peers   int       `json:"peers" doc:"Other reflectors that it hears."`
 	Owed    int       `json:"owed" doc:"Routes more than 3 s old that their hosts have yet to announce to it."`
 	Expires time.Time `json:"expires,omitzero"`
+	Program
 }
 
 // FleetCounts counts the registered hosts by state.

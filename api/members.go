@@ -15,6 +15,7 @@ type Member struct {
 	Address string `json:"address" doc:"Where other nodes reach it."`
 	API     string `json:"api,omitempty" doc:"Where clients reach a control server."`
 	State   string `json:"state" enum:"joining,entering,full,leaving,removed" doc:"One that is joining has yet to run and catch up, and counts for nothing."`
+	Program
 }
 
 // Members is the roster, as the server that answers has it.

@@ -62,6 +62,7 @@ type Host struct {
 	State  string `json:"state" enum:"up,headless,down,unknown" doc:"Up once the host is heard and ready. Headless if it is not, but other hosts reach it: its VMs keep their traffic, and it gets no new ones. Unknown if this server cannot tell: it hears no sound reflector, they have just started, or no host is up that could ping this one."`
 	Cursor uint64 `json:"cursor" doc:"Its table holds every change up to this seq."`
 	Routes int    `json:"routes" doc:"Blocks, exceptions and markers in its table."`
+	Program
 }
 
 // Status is the cluster as one control server sees it. It needs no majority.

@@ -238,6 +238,21 @@ func switchPrograms(nodes []*Node, bin string) error {
 	return nil
 }
 
+// CurrentBin returns bin, or if that is empty, the directory of this program.
+func CurrentBin(bin string) (string, error) {
+	perch, _, err := findPrograms(bin)
+	return filepath.Dir(perch), err
+}
+
+// PreviousBin returns the directory of the previous release's programs, given that of the current ones.
+func PreviousBin(bin string) (string, error) {
+	previous := filepath.Join(bin, "previous")
+	if _, _, err := findPrograms(previous); err != nil {
+		return "", fmt.Errorf("%s lacks the previous release's perch and perch-host: run 'make previous'", previous)
+	}
+	return previous, nil
+}
+
 // findPrograms returns the absolute paths of perch and perch-host: in bin, or
 // if that is empty, beside this program.
 func findPrograms(bin string) (perch, perchHost string, err error) {

@@ -106,10 +106,10 @@ func PrintVMs(w io.Writer, vms []api.VM) {
 
 // PrintHosts lists hosts.
 func PrintHosts(w io.Writer, hosts []api.Host) {
-	t := NewColumns(w, "HOST", "STATE", "ADDRESS", "SHARE", "CURSOR", "ROUTES")
+	t := NewColumns(w, "HOST", "STATE", "ADDRESS", "SHARE", "CURSOR", "ROUTES", "VERSION")
 	defer t.Flush()
 	for _, h := range hosts {
-		t.Row(h.Name, h.State, h.Address, h.Share, h.Cursor, h.Routes)
+		t.Row(h.Name, h.State, h.Address, h.Share, h.Cursor, h.Routes, cmp.Or(h.Version, "-"))
 	}
 }
 

@@ -39,6 +39,10 @@ type Status struct {
 	StandIns        int                   `json:"stand_ins"` // hosts that forward only probes
 	ControlStates   []api.ControlHealth   `json:"control_states"`
 	ReflectorStates []api.ReflectorHealth `json:"reflector_states"`
+
+	// These are absent if every server that answered runs the first release.
+	Level    int              `json:"level,omitempty"`
+	Releases []api.ReleaseUse `json:"releases,omitempty"`
 }
 
 // Survey asks every control server at once, since any one may be dead, frozen,
@@ -66,6 +70,7 @@ func (c *Cluster) Survey(ctx context.Context) (Status, error) {
 	s.Verdict, s.Problems, s.Notes, s.Status = best.Verdict, best.Problems, best.Notes, best.Status
 	s.HostStates, s.ControlStates, s.ReflectorStates = best.Hosts, best.Controls, best.Reflectors
 	s.StandIns = best.StandIns
+	s.Level, s.Releases = releasesIn(append([]*api.Health{best}, answers...))
 	for _, r := range best.Reflectors {
 		if !slices.Contains(s.Reflectors, r.Name) {
 			s.Unheard = append(s.Unheard, r.Name)
@@ -172,6 +177,7 @@ func PrintStatus(w io.Writer, s Status) {
 		api.Headless: h.Headless, api.Down: h.Down, api.Unknown: h.Unknown}))
 	t.Row("VMs", fmt.Sprintf("%d, of %s", s.VMs, Count(s.Tenants, "tenant")))
 	t.Row("seq", fmt.Sprintf("%d saved, %d confirmed by every host that is up", s.Seq, s.ConvergedSeq))
+	addReleases(t, s)
 	t.Flush()
 	printFindings(w, s.Problems, s.Notes)
 }

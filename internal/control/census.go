@@ -67,6 +67,8 @@ func (s *server) takeCensus() census {
 		} else if state == api.Behind {
 			h.Lag, h.Owed = s.ages.lag(report.Settled, c.now), report.Cursor >= c.due
 		}
+		release, _ := s.fleet.hostRelease(id)
+		h.Program = describeRelease(release)
 		c.hosts[i] = h
 	}
 	return c

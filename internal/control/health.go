@@ -20,10 +20,11 @@ import (
 // checkup is what the server keeps in order to say how the cluster is. The facts
 // come from census.go and rollcall.go, and package diagnosis judges them.
 type checkup struct {
-	dialer session.Dialer
-	ages   ages
-	census rationed[census]
-	health rationed[findings]
+	dialer   session.Dialer
+	ages     ages
+	census   rationed[census]
+	health   rationed[findings]
+	rollCall rationed[[]api.ControlHealth]
 
 	unreached gaps // the control servers that this one has no direct link to
 	undialled gaps // the reflectors that have a session with this server, and that it cannot dial
@@ -80,7 +81,9 @@ func (s *server) examine() findings {
 
 	facts := diagnosis.Cluster{Controls: <-roll, Reflectors: []api.ReflectorHealth{}, Hosts: s.withVMs(c), Now: c.now, Soon: c.soon}
 	for _, member := range members.Reflectors.Counted() {
-		facts.Reflectors = append(facts.Reflectors, c.reflector(member, facts.Controls, s.name))
+		reflector := c.reflector(member, facts.Controls, s.name)
+		reflector.Program = describeRelease(s.fleet.reflectorRelease(member.ID).Release)
+		facts.Reflectors = append(facts.Reflectors, reflector)
 	}
 	for _, member := range slices.Concat(members.Controls, members.Reflectors) {
 		if member.State == roster.Joining {
@@ -89,6 +92,7 @@ func (s *server) examine() findings {
 	}
 	facts.Status, facts.MissingPorts = s.status(), s.missingPorts(c.due)
 	facts.AwaitsConsent = s.store.AwaitsConsent()
+	facts.Level = s.machine.level()
 	facts.Hostless = s.hostless.lasting(hostsDialWithin, time.Now())
 	whole := diagnosis.Health(facts)
 	if len(facts.MissingPorts) == 0 {

@@ -35,7 +35,7 @@ func (s *server) listMembers(ctx context.Context, _ *struct{}) (*found[api.Membe
 		_ = s.barrier(ctx)
 	}
 	r, _ := s.cfg.Node.Roster()
-	return &found[api.Members]{api.Members{Version: r.Version, Items: describeMembers(r.Controls, r.Reflectors)}}, nil
+	return &found[api.Members]{api.Members{Version: r.Version, Items: s.addReleases(describeMembers(r.Controls, r.Reflectors))}}, nil
 }
 
 func (s *server) removeMember(ctx context.Context, in *memberPath) (*found[api.Member], error) {

@@ -93,6 +93,7 @@ func (m *meters) Metrics() *monitor.Page {
 	p.Gauge("perch_idempotency_keys", "Writes whose answers are kept for a repeat.", float64(counts.Keys))
 	p.Gauge("perch_unconfirmed_changes", "Changes that the fleet has yet to confirm.", float64(unconfirmed))
 	p.Gauge("perch_admission_window", "How many may be unconfirmed before writes get 429.", float64(window))
+	s.writeReleaseMetrics(p)
 	sent := s.fleet.counters()
 	p.Counter("perch_intent_changes_sent_total", "Changes sent to reflectors.", float64(sent.Changes))
 	p.Counter("perch_intent_images_sent_total", "Whole intents sent to reflectors.", float64(sent.Images))

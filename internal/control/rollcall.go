@@ -10,8 +10,10 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/node/settings"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 	"github.com/kestrel-mobile/perch/internal/transport/session"
 )
 
@@ -35,6 +37,7 @@ func (s *server) presence() presence {
 	return presence{api.ControlHealth{
 		Leader: s.store.Leader(), Waiting: s.store.Waiting(), Seq: uint64(seq),
 		Reflectors: s.fleet.status(seq).Reflectors, Unreached: unreached, Expires: s.cfg.Node.Expires(),
+		Program: describeRelease(wire.OwnRelease(settings.Version())),
 	}, s.ages.due(time.Now()), s.store.Checked(), time.Since(s.started)}
 }
 
@@ -108,6 +111,7 @@ func (s *server) call(ctx context.Context, member roster.Member) *presence {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	var p presence
+	p.Program = describeRelease(wire.FirstRelease) // unless the answer names another
 	if json.NewDecoder(io.LimitReader(conn, 64<<10)).Decode(&p) != nil {
 		return nil
 	}

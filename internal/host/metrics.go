@@ -25,6 +25,7 @@ func (a *agent) Metrics() *monitor.Page {
 	a.mu.Unlock()
 
 	p := monitor.NewPage(a.Node, a.Unready() == "")
+	p.ClusterLevel(a.Level())
 	p.Gauge("perch_host_cursor_seq", "The last change in the table.", float64(progress.Cursor))
 	p.Gauge("perch_host_routes", "Blocks, exceptions and markers in the table.", float64(progress.Routes))
 	p.Gauge("perch_host_known_hosts", "Hosts in the table.", float64(fleet))

@@ -62,6 +62,7 @@ func (r reading) unready() string {
 func (m monitored) Metrics() *monitor.Page {
 	r := m.read()
 	p := monitor.NewPage(m.self, r.unready() == "")
+	p.ClusterLevel(r.Level)
 	p.Family("perch_reflector_routes_total", "counter", "Routes taken and sent, once for each receiver.")
 	routes := func(kind string, n uint64) { p.Sample(`perch_reflector_routes_total{kind="`+kind+`"}`, float64(n)) }
 	routes("intent", r.count.Intent)

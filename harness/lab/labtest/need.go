@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -49,4 +50,18 @@ func CannotRun(t testing.TB, why error) {
 		}
 	}
 	t.Skip(why)
+}
+
+// Previous is Need for the previous release's programs. It returns the directory where 'make previous' leaves them.
+func Previous(t testing.TB) string {
+	t.Helper()
+	module, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir, err := lab.PreviousBin(filepath.Join(filepath.Dir(string(module)), "bin"))
+	if err != nil {
+		CannotRun(t, err)
+	}
+	return dir
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 )
 
 // Promise is how long a change may take to reach a host. Whoever lacks an older
@@ -18,6 +19,7 @@ const Promise = 3 * time.Second
 // Cluster is the facts about a cluster, as one control server has them.
 type Cluster struct {
 	Status     api.Status
+	Level      level.Level
 	Controls   []api.ControlHealth
 	Reflectors []api.ReflectorHealth
 	Joining    []string // members that do not count yet, and are in neither list
@@ -40,6 +42,8 @@ type Host struct {
 	Lag   time.Duration // if it is behind: the age of the oldest change that it lacks
 	VMs   int           // if it is down, or a stand-in among hosts that forward in the kernel
 
+	Program api.Program
+
 	Owed     bool      // it is behind only for want of announcements
 	Owing    bool      // it has not announced a VM that it was given
 	Repaired bool      // its table differed not long ago
@@ -59,6 +63,7 @@ func Health(c Cluster) api.Health {
 	if judgeHosts {
 		r.fleet(c)
 	}
+	r.tooOld(c)
 	r.controls(c)
 	r.reflectors(c)
 	r.witnesses(c)
@@ -71,11 +76,13 @@ func Health(c Cluster) api.Health {
 	r.missingPorts(c.MissingPorts)
 	r.certificates(c)
 	r.redundancy(c)
+	releases := c.releases()
+	r.upgrade(c, releases)
 
 	h := api.Health{
 		Verdict: api.Healthy, Problems: r.problems, Notes: r.notes,
 		Controls: c.Controls, Reflectors: c.Reflectors, Hosts: Count(c.Hosts), Status: c.Status,
-		StandIns: len(c.standIns()),
+		StandIns: len(c.standIns()), Level: int(c.Level), Releases: releases,
 	}
 	if r.failing {
 		h.Verdict = api.Failing

@@ -59,6 +59,14 @@ func TestHealth(t *testing.T) {
 		"no host reaches a reflector": {func(c *Cluster) { c.Hostless = []string{"r3"} }, api.Degraded, "link_down", ""},
 		"most hosts": {func(c *Cluster) { c.Hosts[0].State, c.Hosts[1].State = api.Down, api.Behind },
 			api.Failing, "fleet_failing host_down host_behind", ""},
+		"half upgraded": {func(c *Cluster) {
+			c.Level = 10
+			c.Controls[0].HighestLevel, c.Hosts[0].Program.HighestLevel = 11, 10
+		}, api.Healthy, "", "upgrade_unfinished"},
+		"a host missed the upgrade": {func(c *Cluster) {
+			c.Level = 11
+			c.Hosts[0].State, c.Hosts[0].Program.HighestLevel = api.Down, 10
+		}, api.Degraded, "release_too_old host_down", ""},
 		"just after init": {func(c *Cluster) { c.Controls, c.Reflectors, c.Hosts = c.Controls[:1], nil, nil },
 			api.Healthy, "", "no_reflector no_redundancy"},
 	} {

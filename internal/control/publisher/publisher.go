@@ -166,7 +166,7 @@ func (p *Publisher) open(s *Session, first wire.Message) {
 		p.abort(s, fmt.Errorf("a session must begin with Open, not %T", first))
 		return
 	}
-	p.lastReflectorReleases[s.ID] = open.SenderRelease(s.link)
+	p.lastReflectorReleases[s.ID] = wire.PeerRelease(s.link, open.Release)
 	p.sendRoster(s)
 	p.sendLevel(s)
 	if s.closed {

@@ -2,6 +2,7 @@ package dataplane
 
 import (
 	"net/netip"
+	"reflect"
 	"testing"
 	"time"
 
@@ -49,5 +50,13 @@ func TestOnlySignedPingsAreAnswered(t *testing.T) {
 		if reply, ok := takePing(p, netip.AddrPort{}, ponger{}, signer); ok || reply != nil {
 			t.Errorf("%s: it is taken", name)
 		}
+	}
+}
+
+func TestDatagramsHoldNothingAboveTheClustersLevel(t *testing.T) {
+	signer := probe.NewSigner(key)
+	got := pingPackets(level.L10, signer, &wire.ClusterLevel{}, &wire.Open{Cursor: 7, Release: wire.OwnRelease("v2")})
+	if want := pingPackets(level.Highest, signer, &wire.Open{Cursor: 7}); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %x, want %x", got, want)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/settings"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 )
 
 // ContentType is that of a Page.
@@ -41,6 +42,11 @@ func NewPage(self *node.Dir, ready bool) *Page {
 	p.Gauge("process_start_time_seconds", "When the process started.", float64(started.Unix()))
 	p.Gauge("go_goroutines", "Goroutines that exist.", float64(runtime.NumGoroutine()))
 	return p
+}
+
+// ClusterLevel adds the cluster's level, which each role learns in its own way.
+func (p *Page) ClusterLevel(l level.Level) {
+	p.Gauge("perch_cluster_level", "The cluster's level, as far as this node knows.", float64(l))
 }
 
 // resident returns zero if /proc does not say.

@@ -5,6 +5,9 @@ import "github.com/kestrel-mobile/perch/internal/protocol/level"
 // This file is all that lets a node have sessions with the first release. When level.Oldest
 // rises above 10, replace its names with those of the release that is then the previous one.
 
+// FirstRelease is the release of a node that names none.
+var FirstRelease = Release{Version: "9c4be32", Highest: level.L10}
+
 // previousProtocols has the previous release's name for each protocol.
 var previousProtocols = map[string]string{
 	HostProtocol:    "perch-host/11",
@@ -29,4 +32,12 @@ func ProtocolLevel(name string) level.Level {
 		}
 	}
 	return level.Highest
+}
+
+// PeerRelease returns the release at the other end of a link, given what its Open has said, if anything.
+func PeerRelease(link Link, named Release) Release {
+	if link.Level() == FirstRelease.Highest {
+		return FirstRelease
+	}
+	return Release{named.Version, max(named.Highest, link.Level())}
 }

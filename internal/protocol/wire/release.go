@@ -16,7 +16,7 @@ const MaxVersion = 64
 
 // Release is the program that a node runs.
 type Release struct {
-	Version string      // for people; empty for the first release, which does not say
+	Version string      // for people
 	Highest level.Level // that it can run at
 }
 
@@ -43,11 +43,6 @@ type ClusterLevel struct {
 // After reports whether m is later news than o.
 func (m ClusterLevel) After(o ClusterLevel) bool {
 	return m.Epoch > o.Epoch || m.Epoch == o.Epoch && m.Level > o.Level
-}
-
-// SenderRelease returns the release of the node that sent m. The first release names none, but the handshake shows its level.
-func (m *Open) SenderRelease(link Link) Release {
-	return Release{m.Release.Version, max(m.Release.Highest, link.Level())}
 }
 
 func (c *coder) release(r *Release) {

@@ -26,7 +26,7 @@ type hostSession struct {
 	conn
 	id          route.HostID
 	open        bool
-	release     wire.Release     // only its level is known before Open
+	release     wire.Release     // before Open, only what the handshake shows
 	holds       route.Checkpoint // by its own word
 	greeted     bool             // and so is given routes
 	greetingDue bool             // one was withheld, or assignments were
@@ -67,7 +67,7 @@ type sentAt struct {
 func (r *Relay) AddHost(id route.HostID, link wire.Link, now time.Duration) Session {
 	r.advance(now)
 	r.Counters.Sessions++
-	h := &hostSession{conn: conn{heard: r.now}, id: id, release: wire.Release{Highest: link.Level()}}
+	h := &hostSession{conn: conn{heard: r.now}, id: id, release: wire.PeerRelease(link, wire.Release{})}
 	h.link = &checkpointLink{Link: link, host: h, history: &r.history}
 	if id > route.MaxHost {
 		r.abort(h, fmt.Errorf("a host's id is at most %d", route.MaxHost))
@@ -116,7 +116,7 @@ func (h *hostSession) receive(r *Relay, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Open:
 		h.open = true
-		h.release = m.SenderRelease(h.link)
+		h.release = wire.PeerRelease(h.link, m.Release)
 		h.assigned = m.Cursor
 		h.fleet = int(m.Fleet)
 		h.waited = m.Waited

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
@@ -265,6 +266,7 @@ func (r *Relay) eachSession(do func(Session)) {
 
 // Status is a reflector's state, for its metrics.
 type Status struct {
+	Level                             level.Level
 	Intent, Cursor                    route.Seq
 	Hosts, Fed, Peers, Controls, Owed int
 	Sound                             bool
@@ -283,7 +285,7 @@ func (r *Relay) ControlIDs() (ids []uint32) {
 
 // Status returns the relay's state.
 func (r *Relay) Status() Status {
-	s := Status{Peers: len(r.peers), Controls: len(r.controls), Sound: r.verdicts.Sound, Pace: r.round.pace(len(r.hosts))}
+	s := Status{Level: r.Level(), Peers: len(r.peers), Controls: len(r.controls), Sound: r.verdicts.Sound, Pace: r.round.pace(len(r.hosts))}
 	if r.rib != nil {
 		s.Intent, s.Cursor, s.Owed = r.rib.Intent(), r.rib.Cursor(), r.rib.Owed()
 		s.Current, s.Judging = r.feed.warm && r.current(), r.verdicts.Complete
