@@ -31,8 +31,8 @@ type HostsOfRelease struct {
 	Hosts []route.HostID
 }
 
-// ClusterLevel goes from a control server to a reflector, and from there to its hosts: at the start
-// of each session, and whenever it changes. It comes before any change that was made at that level.
+// ClusterLevel goes from a control server to a reflector, and from there to its hosts: early
+// in each session, and whenever it changes. It comes before any change that was made at that level.
 type ClusterLevel struct {
 	// Epoch is the one that the level holds in. Within an epoch the level never falls,
 	// but a restore begins a new one at the level of its backup.

@@ -35,12 +35,13 @@ func (r *Relay) takeLevel(m *wire.ClusterLevel) error {
 	return nil
 }
 
-// applyLevel tells a host the cluster's level, or ends its session if it cannot follow.
+// applyLevel ends a host's session if it cannot follow the cluster's level.
+// Otherwise it tells the host the level, unless that is still in the lobby and may be a stranger.
 func (h *hostSession) applyLevel(r *Relay) {
 	if r.refuseIfTooOld(h) {
 		r.noteRelease(h) // so that the control servers can say why it is down
 		r.noteProgress(h.id, false)
-	} else if r.levelFrame != nil {
+	} else if h.admitted && r.levelFrame != nil {
 		h.link.Queue(r.levelFrame)
 	}
 }

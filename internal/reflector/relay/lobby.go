@@ -88,6 +88,7 @@ func (r *Relay) admit(h *hostSession) {
 	if h.ports != nil {
 		r.notePorts(h.id)
 	}
+	h.applyLevel(r)
 	h.sendVerdicts(r)
 }
 
