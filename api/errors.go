@@ -47,6 +47,7 @@ const (
 	CodeUnknown       = "unknown"          // 504
 
 	CodeUpgradeUnfinished = "upgrade_unfinished" // 409: the request needs a higher level than the cluster's
+	CodeNodeTooOld        = "node_too_old"       // 409: some node is not known to run a release that has the new level
 )
 
 // ErrUnknown is wrapped by the error of a write that may have been saved, or

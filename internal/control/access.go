@@ -57,6 +57,7 @@ var audiences = map[string]audience{
 	"DELETE /v1/tenants/{tenant}/vms/{vm}":            tenants,
 	"GET /v1/tenants/{tenant}/addresses/{ip}/history": tenants,
 	"GET /v1/changes":                                 tenants,
+	"GET /v1/version":                                 tenants,
 	"POST /v1/batch":                                  tenants,
 
 	"GET /metrics":                  readers,
@@ -82,6 +83,7 @@ var audiences = map[string]audience{
 	"PUT /v1/limits/host":               admins,
 	"PUT /v1/tenants/{tenant}/quota":    admins,
 	"DELETE /v1/tenants/{tenant}/quota": admins,
+	"POST /v1/upgrade/finish":           admins,
 	"GET /v1/backup":                    admins,
 	"GET /v1/tokens":                    admins,
 	"PUT /v1/tokens/{name}":             admins,

@@ -68,6 +68,7 @@ func (s *server) handler() http.Handler {
 	s.addWrites(v1)
 	s.addTokens(v1)
 	limitEndpoints{s}.addTo(v1)
+	upgradeEndpoints{s}.addTo(v1)
 	s.addJoin(v1, mux)
 	s.addChanges(v1)
 	s.addReads(v1)

@@ -29,6 +29,7 @@ type try struct{ line, body string }
 // tries has requests that succeed, for each endpoint that is open to tenants and
 // each that needs a body or a query to get anywhere.
 var tries = map[string][]try{
+	"GET /v1/version":                                 {{"GET /v1/version", ""}},
 	"GET /v1/tenants":                                 {{"GET /v1/tenants", ""}, {"GET /v1/tenants?limit=1", ""}, {"GET /v1/tenants?after=blue", ""}},
 	"GET /v1/tenants/{tenant}":                        {{"GET /v1/tenants/T", ""}},
 	"GET /v1/tenants/{tenant}/quota":                  {{"GET /v1/tenants/T/quota", ""}},

@@ -13,6 +13,15 @@ import (
 // level returns the cluster's level as far as this server has applied the log. It may have risen since.
 func (m *machine) level() level.Level { return level.Level(m.knownLevel.Load()) }
 
+// levelOnceKnown is zero while the server may be replaying the part of the log from before an upgrade.
+func (s *server) levelOnceKnown() level.Level {
+	caughtUp := s.caughtUp.Load()
+	if known := s.machine.level(); caughtUp || known == level.Highest {
+		return known
+	}
+	return 0
+}
+
 // requireLevel returns an error for writeFailure, unless the cluster's level allows a command.
 func (s *server) requireLevel(ctx context.Context, cmd intent.Command) error {
 	if known := s.machine.level(); known == level.Highest || cmd.Needs() <= known {

@@ -174,7 +174,7 @@ func newRigWithNoSockets(t testing.TB, releaseAfter time.Duration) *rig {
 	if err := node.Create(dir, node.Contents{Credentials: creds, Roster: members, ProbeKey: []byte{1}, Authority: authority}); err != nil {
 		t.Fatal(err)
 	}
-	s := newServer(Config{Node: must(node.Open(dir, pki.Control)), FirstToken: intent.HashOf("secret"), ShareBits: 12, ReleaseAfter: releaseAfter, Logger: slog.New(slog.DiscardHandler)})
+	s := newServer(Config{Node: must(node.Open(dir, pki.Control)), DataDir: t.TempDir(), FirstToken: intent.HashOf("secret"), ShareBits: 12, ReleaseAfter: releaseAfter, Logger: slog.New(slog.DiscardHandler)})
 	s.machine.state.PortMask = 0 // so that a test can spell a port
 	r := &rig{TB: t, server: s, log: &memoryLog{machine: s.machine}, authority: authority}
 	s.store, r.web = r.log, s.handler()

@@ -215,6 +215,7 @@ func (s *server) serve(ctx context.Context, clients, reflectors net.Listener) er
 	tasks.Go(func() { every(ctx, ageTick, func() { s.ages.note(s.machine.seq(), time.Now()) }) })
 	tasks.Go(func() { s.series.TimeChanges(ctx, s.fleet.await) })
 	tasks.Go(func() { s.tendTokens(ctx) })
+	tasks.Go(func() { s.cfg.Node.KeepLabel(ctx, s.cfg.DataDir, s.levelOnceKnown, s.cfg.Logger) })
 	tasks.Go(func() { every(ctx, ageTick, s.noteGaps) })
 	tasks.Go(func() { every(ctx, releaseTick, func() { s.release(ctx) }) })
 	tasks.Go(func() { every(ctx, time.Second, s.budget.Review) })

@@ -8,12 +8,14 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/monitor"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/node/renew"
 	"github.com/kestrel-mobile/perch/internal/node/settings"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 	"github.com/kestrel-mobile/perch/internal/reflector/relay"
@@ -53,6 +55,10 @@ func Run(ctx context.Context, config Config) error {
 	}
 	checkpoint := newCheckpointFile(config.DataDir, config.Logger)
 	tasks.Go(func() { checkpoint.run(running) })
+	var clusterLevel atomic.Uint32
+	tasks.Go(func() {
+		config.Node.KeepLabel(running, config.DataDir, func() level.Level { return level.Level(clusterLevel.Load()) }, config.Logger)
+	})
 	l := newLoop(running, relay.Config{
 		ID:           config.Node.ID,
 		Version:      settings.Version(),
@@ -68,6 +74,7 @@ func Run(ctx context.Context, config Config) error {
 
 		Checkpoint:     checkpoint.load(),
 		SaveCheckpoint: checkpoint.save,
+		SaveLevel:      func(l level.Level) { clusterLevel.Store(uint32(l)) },
 	}, poller)
 	endpoint.PaceBy(l.lag)
 

@@ -23,6 +23,9 @@ func (r *Relay) takeLevel(m *wire.ClusterLevel) error {
 		return nil
 	}
 	r.level = *m
+	if r.SaveLevel != nil {
+		r.SaveLevel(m.Level)
+	}
 	r.levelFrame = wire.Encode(m)
 	r.eachSession(func(s Session) {
 		switch s := s.(type) {

@@ -55,6 +55,8 @@ type Config struct {
 	// issued. It must neither wait nor call back. Checkpoint is the last that it saved.
 	SaveCheckpoint func(route.Checkpoint)
 	Checkpoint     route.Checkpoint
+	// SaveLevel, if not nil, is told the cluster's level whenever there is news of it. It must neither wait nor call back.
+	SaveLevel func(level.Level)
 }
 
 // Relay is one reflector's protocol state. It is not safe for concurrent use.

@@ -1,0 +1,25 @@
+package api
+
+import (
+	"context"
+	"crypto/rand"
+	"net/http"
+)
+
+// Version is a control server's release, and its cluster's level.
+type Version struct {
+	Version string `json:"version" doc:"The release of the server that answers."`
+	Level   int    `json:"level" doc:"The cluster's level, which says what features it has."`
+}
+
+// Version returns the cluster's level, and the release of the server that answers.
+func (c *Client) Version(ctx context.Context) (Version, error) {
+	return get[Version](ctx, c, request{path: "/v1/version"})
+}
+
+// FinishUpgrade raises the cluster to the highest level that the answering server knows. No node can go back
+// to an older release afterwards. It fails with CodeNodeTooOld unless every node can follow. A repeat is harmless.
+func (c *Client) FinishUpgrade(ctx context.Context) (version Version, err error) {
+	_, err = c.write(ctx, request{method: http.MethodPost, path: "/v1/upgrade/finish", key: rand.Text()}, &version)
+	return version, err
+}

@@ -1,0 +1,70 @@
+package control
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+	"github.com/kestrel-mobile/perch/internal/store"
+)
+
+func TestAnUpgradeIsFinishedOnceEveryNodeCanFollow(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, time.Hour)
+	reflector := r.reflector(3)
+	reflector.Send(verdicts(1, 2))
+	runs := func(host route.HostID, release wire.Release) {
+		reflector.Send(&wire.Report{Releases: []wire.HostsOfRelease{{Release: release, Hosts: []route.HostID{host}}}})
+		r.eventually("the server has heard", func(api.Status) bool {
+			known, _ := r.fleet.hostRelease(host)
+			return known == release
+		})
+	}
+	runs(1, wire.OwnRelease("v2"))
+	runs(2, wire.FirstRelease)
+	_, err := r.client.FinishUpgrade(t.Context())
+	if api.CodeOf(err) != api.CodeNodeTooOld || !strings.Contains(err.Error(), "host-2") || strings.Contains(err.Error(), "host-1") {
+		t.Errorf("with an old host-2, got %v", err)
+	}
+
+	runs(2, wire.OwnRelease("v2"))
+	if got := r.curl("POST /v1/upgrade/finish", `{"dry_run": true}`); got.Code != http.StatusUnprocessableEntity {
+		t.Errorf("a field that means nothing got %d %s", got.Code, got.Body)
+	}
+	if got := r.curl("POST /v1/upgrade/finish", "", `If-Match: "10"`); got.Code != http.StatusPreconditionFailed {
+		t.Errorf("If-Match got %d %s", got.Code, got.Body)
+	}
+	if got := must(r.client.Version(t.Context())); got != versionAt(level.L10) {
+		t.Fatalf("after the refusals the version is %+v", got)
+	}
+	if got := must(r.client.FinishUpgrade(t.Context())); got != versionAt(level.Highest) || r.machine.level() != level.Highest {
+		t.Fatalf("the finish answered %+v, and left level %d", got, r.machine.level())
+	}
+
+	reflector.Close() // a repeat asks nobody
+	if got := r.curl("POST /v1/upgrade/finish", "{}"); got.Code != http.StatusOK {
+		t.Errorf("a repeat got %d %s", got.Code, got.Body)
+	}
+}
+
+func TestAServerThatIsBehindShowsNoOldLevel(t *testing.T) {
+	t.Parallel()
+	r := newRigWithNoSockets(t, 0)
+	r.log.unheard = [][]byte{intent.Command{At: time.Now(), Raise: level.Highest}.Encode()}
+	for i, step := range []struct {
+		barrier error
+		status  int
+	}{{store.ErrNoMajority, http.StatusServiceUnavailable}, {nil, http.StatusOK}, {store.ErrNoMajority, http.StatusOK}} {
+		r.log.failAfter(0, step.barrier)
+		got := r.curl("GET /v1/version", "")
+		if got.Code != step.status || strings.Contains(got.Body.String(), `"level":10`) {
+			t.Errorf("step %d got %d %s", i, got.Code, got.Body)
+		}
+	}
+}
