@@ -8,15 +8,18 @@ import (
 	"time"
 )
 
-// Release is the one change that no client asks for: a marker leaves the tables, and its address is Vacant.
-const Release Verb = "release"
+// The changes that no client asks for.
+const (
+	Release Verb = "release" // a marker leaves the tables, and its address is Vacant
+	Skip    Verb = "skip"    // nothing changes: the seq is passed over, because a start has named the port that goes with it
+)
 
 // A Record is one change in the history of the cluster.
 type Record struct {
 	Seq     uint64       `json:"seq"`
 	At      time.Time    `json:"at" doc:"By the clock of the server that took the request."`
 	By      string       `json:"by,omitempty" doc:"The name of the token that asked. Absent if none did. A tenant sees (admin) for any but its own."`
-	Verb    Verb         `json:"op" doc:"As in a batch, or release."`
+	Verb    Verb         `json:"op" doc:"As in a batch, or release or skip."`
 	Tenant  string       `json:"tenant,omitempty"`
 	CIDR    netip.Prefix `json:"cidr,omitzero"`
 	VM      string       `json:"vm,omitempty"`
@@ -24,7 +27,7 @@ type Record struct {
 	Port    string       `json:"port,omitempty" doc:"The VM's, for a start, a move or a stop."`
 	MAC     string       `json:"mac,omitempty"`
 	From    string       `json:"from,omitempty" doc:"The host that the VM left."`
-	Host    string       `json:"host,omitempty" doc:"The host that the VM came to, or that was registered or removed."`
+	Host    string       `json:"host,omitempty" doc:"The host that the VM came to, or that was registered, drained, undrained or removed."`
 }
 
 // A History is the recent changes of one address.

@@ -29,10 +29,12 @@ const (
 	CodeNeeded        = "needed"           // 409: the cluster could not work without that member
 	CodeExists        = "exists"           // 409: the name, id or host address is in use
 	CodeAddressTaken  = "address_taken"    // 409
+	CodePortTaken     = "port_taken"       // 409: a VM has the port, or another tenant may have had it
 	CodeFull          = "full"             // 409: no address, or no tenant id, is left
 	CodeHostFull      = "host_full"        // 409: the host has as many VMs as a host may have
 	CodeOverQuota     = "over_quota"       // 409: the tenant runs as many VMs as its quota allows
 	CodeHostDown      = "host_down"        // 409
+	CodeHostDrained   = "host_drained"     // 409
 	CodeNotEmpty      = "not_empty"        // 409: the tenant or host still has VMs
 	CodeTooLarge      = "too_large"        // 409: the host's table cannot be listed
 	CodeGone          = "gone"             // 410: the history does not have that seq

@@ -41,6 +41,7 @@ const (
 	Behind  = "behind"  // it lacks a change that is more than 3 s old
 	Differs = "differs" // a host whose table is not what its cursor says
 	Unknown = "unknown" // a host that is not heard, and that no sound reflector calls down
+	Drained = "drained" // a host that is drained, has no VMs, and is not up
 	Waiting = "waiting" // a control server that takes no part yet
 	Adrift  = "adrift"  // a control server that follows no leader
 	Unsound = "unsound" // a reflector that reaches neither a control majority nor most hosts
@@ -84,6 +85,7 @@ type FleetCounts struct {
 	Down     int `json:"down"`
 	Headless int `json:"headless"`
 	Unknown  int `json:"unknown"`
+	Drained  int `json:"drained,omitempty"`
 }
 
 // A Fleet is every host's state, in order of id. The lists are of equal length.
@@ -92,7 +94,7 @@ type Fleet struct {
 	Counts FleetCounts `json:"counts"`
 	Names  []string    `json:"names"`
 	IDs    []uint32    `json:"ids"`
-	States []string    `json:"states" doc:"Each is current, behind, differs, headless, down or unknown."`
+	States []string    `json:"states" doc:"Each is current, behind, differs, headless, down, unknown or drained."`
 }
 
 // Health has a server look at every part of the cluster.

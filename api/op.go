@@ -11,7 +11,9 @@ const (
 	DeleteTenant Verb = "delete_tenant" // Tenant
 	PutHost      Verb = "put_host"      // Host, ID, Address (ip:port)
 	DeleteHost   Verb = "delete_host"   // Host
-	Start        Verb = "start"         // Tenant, VM, Host; Address to choose one
+	Drain        Verb = "drain"         // Host
+	Undrain      Verb = "undrain"       // Host
+	Start        Verb = "start"         // Tenant, VM, Host; Address, MAC and Port to choose them
 	Move         Verb = "move"          // Tenant, VM, Host; IfMatch
 	Stop         Verb = "stop"          // Tenant, VM; IfMatch
 
@@ -25,13 +27,15 @@ const MaxBatch = 1000
 
 // An Op is one write, sent alone or in a batch.
 type Op struct {
-	Verb    Verb   `json:"op" doc:"put_tenant, delete_tenant, put_host, delete_host, start, move, stop, set_host_limit, set_quota or delete_quota."`
+	Verb    Verb   `json:"op" doc:"put_tenant, delete_tenant, put_host, delete_host, drain, undrain, start, move, stop, set_host_limit, set_quota or delete_quota."`
 	Tenant  string `json:"tenant,omitempty"`
 	CIDR    string `json:"cidr,omitempty"`
 	VM      string `json:"vm,omitempty"`
 	Host    string `json:"host,omitempty"`
 	ID      uint32 `json:"id,omitempty"`
 	Address string `json:"address,omitempty"`
+	MAC     string `json:"mac,omitempty"`
+	Port    string `json:"port,omitempty" doc:"Only with an admin's token."`
 	MaxVMs  uint32 `json:"max_vms,omitempty"`
 
 	// Key makes the op safe to send again. The client invents one if it is empty.

@@ -38,6 +38,11 @@ func (c *Client) VMs(ctx context.Context, tenant string) ([]VM, error) {
 	return list[VM](ctx, c, tenantPath(tenant)+"/vms")
 }
 
+// HostVMs returns the VMs that are placed on a host, whether or not it is up. The read is linearizable.
+func (c *Client) HostVMs(ctx context.Context, host string) ([]VM, error) {
+	return list[VM](ctx, c, hostPath(host)+"/vms")
+}
+
 // Hosts returns every registered host, by name.
 func (c *Client) Hosts(ctx context.Context) ([]Host, error) {
 	return list[Host](ctx, c, "/v1/hosts")

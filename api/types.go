@@ -26,7 +26,7 @@ type VM struct {
 	Address netip.Addr `json:"address"`
 	Host    string     `json:"host"`
 	Seq     uint64     `json:"seq" doc:"Numbers the VM's last change in the one history of the cluster."`
-	Port    string     `json:"port" doc:"What to name the VM's tap or veth on its host. It stays the same across moves, and is never reused."`
+	Port    string     `json:"port" doc:"What to name the VM's tap or veth on its host. It stays the same across moves, and Perch never chooses it for another VM."`
 	MAC     string     `json:"mac" doc:"The address to give the VM's own interface. It stays the same across moves."`
 }
 
@@ -48,12 +48,13 @@ const (
 	Down     = "down"
 )
 
-// A Registration is what is fixed about a host when it joins.
+// A Registration is what the cluster has saved about a host.
 type Registration struct {
 	Name    string         `json:"name"`
 	ID      uint32         `json:"id" doc:"The id in the host's certificate."`
 	Address netip.AddrPort `json:"address" doc:"Where other hosts send it packets."`
 	Share   int            `json:"share" doc:"Its block: this share of every tenant's CIDR, counting from 1. 0 if none was left."`
+	Drained bool           `json:"drained,omitempty" doc:"No VM can start on it or move to it."`
 }
 
 // A Host is a server that runs VMs, as the reflectors last saw it.
@@ -99,6 +100,7 @@ type HostCounts struct {
 	Headless int `json:"headless"`
 	Down     int `json:"down"`
 	Unknown  int `json:"unknown,omitempty" doc:"Those of which this server cannot tell. They may all be running."`
+	Drained  int `json:"drained,omitempty" doc:"Hosts that are drained, have no VMs, and are not up. No other field counts them."`
 }
 
 // MaxPage is the most items that one page of a list holds.

@@ -32,11 +32,15 @@ func (c *Client) Do(ctx context.Context, op Op) (Result, error) {
 		body = fields{"id": op.ID, "address": op.Address}
 	case DeleteHost:
 		r.method, r.path, out = http.MethodDelete, hostPath(op.Host), &result.Host
+	case Drain, Undrain:
+		r.method, r.path, out = http.MethodPost, hostPath(op.Host)+"/"+string(op.Verb), &result.Host
 	case Start:
 		r.method, r.path, out = http.MethodPost, tenantPath(op.Tenant)+"/vms", &result.VM
 		body = fields{"name": op.VM, "host": op.Host}
-		if op.Address != "" {
-			body["address"] = op.Address
+		for field, chosen := range map[string]string{"address": op.Address, "mac": op.MAC, "port": op.Port} {
+			if chosen != "" {
+				body[field] = chosen
+			}
 		}
 	case Move:
 		r.method, r.path, out = http.MethodPost, vmPath(op.Tenant, op.VM)+"/move", &result.VM
@@ -121,7 +125,19 @@ func (c *Client) DeleteHost(ctx context.Context, name string) (Registration, err
 	return value(r.Host), err
 }
 
-// Start places a new VM on a host. To choose its address, use Do.
+// Drain closes a host to starts and moves. Its VMs stay until they are moved or stopped: see HostVMs.
+func (c *Client) Drain(ctx context.Context, name string) (Registration, error) {
+	r, err := c.Do(ctx, Op{Verb: Drain, Host: name})
+	return value(r.Host), err
+}
+
+// Undrain lets a host take VMs again.
+func (c *Client) Undrain(ctx context.Context, name string) (Registration, error) {
+	r, err := c.Do(ctx, Op{Verb: Undrain, Host: name})
+	return value(r.Host), err
+}
+
+// Start places a new VM on a host. To choose its address, MAC or port, use Do.
 func (c *Client) Start(ctx context.Context, tenant, vm, host string) (Change, error) {
 	r, err := c.Do(ctx, Op{Verb: Start, Tenant: tenant, VM: vm, Host: host})
 	return value(r.VM), err

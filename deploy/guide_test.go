@@ -67,7 +67,7 @@ func TestTheOperatorsGuide(t *testing.T) {
 	cloud := newCloud(s, "host-1", "host-2", "host-3")
 	cloud.probe()
 
-	for _, stage := range []string{"Replace a control server", "Remove a host", "Restart or upgrade everything"} {
+	for _, stage := range []string{"Replace a control server", "Drain a host", "Remove a host", "Restart or upgrade everything"} {
 		cloud.underLoad(func() { g.follow(stage) })
 		cloud.probe()
 	}

@@ -23,7 +23,7 @@ var partly = map[string]string{
 	"fmt":          `Errorf|Sprint.*|Append.*|Fprint.*|Stringer`,
 	"log/slog":     `Logger`,
 	"math/rand/v2": `New|NewPCG|PCG|Rand`,
-	"net":          `HardwareAddr`,
+	"net":          `HardwareAddr|ParseMAC`,
 	"net/http":     `Status.*`,
 	"time":         `Time|Duration|Unix.*|RFC3339.*|Date.*|UTC|Hour|Minute|Second|(Milli|Micro|Nano)second`,
 }

@@ -61,6 +61,12 @@ func PrintRecord(w io.Writer, r api.Record) error {
 		what = fmt.Sprintf("tenant %s deleted", r.Tenant)
 	case api.PutHost:
 		what = fmt.Sprintf("host %s registered", r.Host)
+	case api.Drain:
+		what = fmt.Sprintf("host %s drained", r.Host)
+	case api.Undrain:
+		what = fmt.Sprintf("host %s undrained", r.Host)
+	case api.Skip:
+		what = "passed over, as a start has named its port"
 	case api.DeleteHost:
 		what = fmt.Sprintf("host %s removed", r.Host)
 	}

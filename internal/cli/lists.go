@@ -41,14 +41,16 @@ func (c *Cluster) ListVMs(ctx context.Context, tenants []string, host string) ([
 	return vms, nil
 }
 
-// ListHosts returns the hosts by id: all, or only those in a state.
+// ListHosts returns the hosts by id: all, or only those in a state. A host that is drained is in two.
 func (c *Cluster) ListHosts(ctx context.Context, state string) ([]api.Host, error) {
-	if state != "" && state != api.Up && state != api.Headless && state != api.Down && state != api.Unknown {
-		return nil, fmt.Errorf("a host's state is up, headless, down or unknown, not %q", state)
+	if !slices.Contains([]string{"", api.Up, api.Headless, api.Down, api.Unknown, api.Drained}, state) {
+		return nil, fmt.Errorf("a host's state is up, headless, down, unknown or drained, not %q", state)
 	}
 	hosts, err := c.Hosts(ctx)
 	slices.SortFunc(hosts, func(a, b api.Host) int { return cmp.Compare(a.ID, b.ID) })
-	return slices.DeleteFunc(hosts, func(h api.Host) bool { return state != "" && h.State != state }), err
+	return slices.DeleteFunc(hosts, func(h api.Host) bool {
+		return state != "" && h.State != state && !(state == api.Drained && h.Drained)
+	}), err
 }
 
 // ListRoutes returns a host's table, with only one tenant's routes if one is named.
@@ -109,7 +111,11 @@ func PrintHosts(w io.Writer, hosts []api.Host) {
 	t := NewColumns(w, "HOST", "STATE", "ADDRESS", "SHARE", "CURSOR", "ROUTES", "VERSION")
 	defer t.Flush()
 	for _, h := range hosts {
-		t.Row(h.Name, h.State, h.Address, h.Share, h.Cursor, h.Routes, cmp.Or(h.Version, "-"))
+		state := h.State
+		if h.Drained {
+			state += "," + api.Drained
+		}
+		t.Row(h.Name, state, h.Address, h.Share, h.Cursor, h.Routes, cmp.Or(h.Version, "-"))
 	}
 }
 

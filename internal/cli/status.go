@@ -174,7 +174,7 @@ func PrintStatus(w io.Writer, s Status) {
 	t.Row("control servers", tally(controls))
 	t.Row("reflectors", tally(reflectors))
 	t.Row("hosts", tally(map[string]int{api.Current: h.Current, api.Behind: h.Behind, api.Differs: h.Differs,
-		api.Headless: h.Headless, api.Down: h.Down, api.Unknown: h.Unknown}))
+		api.Headless: h.Headless, api.Down: h.Down, api.Unknown: h.Unknown, api.Drained: h.Drained}))
 	t.Row("VMs", fmt.Sprintf("%d, of %s", s.VMs, Count(s.Tenants, "tenant")))
 	t.Row("seq", fmt.Sprintf("%d saved, %d confirmed by every host that is up", s.Seq, s.ConvergedSeq))
 	addReleases(t, s)
@@ -185,7 +185,7 @@ func PrintStatus(w io.Writer, s Status) {
 // tally writes "3998 of 4000 current, 2 down".
 func tally(states map[string]int) string {
 	all, others := states[api.Current], ""
-	for _, state := range []string{api.Behind, api.Differs, api.Adrift, api.Waiting, api.Unsound, api.Headless, api.Down, api.Unknown} {
+	for _, state := range []string{api.Behind, api.Differs, api.Adrift, api.Waiting, api.Unsound, api.Headless, api.Down, api.Unknown, api.Drained} {
 		if n := states[state]; n > 0 {
 			all, others = all+n, fmt.Sprintf("%s, %d %s", others, n, state)
 		}

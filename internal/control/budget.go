@@ -73,7 +73,7 @@ func memoryFor(r *http.Request) int {
 			return bytesPerBodyByte * maxBatchBody
 		}
 		return bytesPerBodyByte * int(min(max(r.ContentLength, maxBody), maxBatchBody))
-	case "GET /v1/tenants/{tenant}/vms", "GET /v1/tenants", "GET /v1/hosts", "GET /v1/tokens":
+	case "GET /v1/tenants/{tenant}/vms", "GET /v1/tenants", "GET /v1/hosts", "GET /v1/hosts/{host}/vms", "GET /v1/tokens":
 		limit, _ := strconv.Atoi(r.URL.Query().Get("limit")) // the handler refuses a bad one
 		return bytesPerItem * min(max(limit, 1000), api.MaxPage)
 	case "GET /v1/tenants/{tenant}", "GET /v1/tenants/{tenant}/vms/{vm}", "GET /v1/tenants/{tenant}/quota", "GET /v1/hosts/{host}",

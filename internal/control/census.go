@@ -67,6 +67,10 @@ func (s *server) takeCensus() census {
 		} else if state == api.Behind {
 			h.Lag, h.Owed = s.ages.lag(report.Settled, c.now), report.Cursor >= c.due
 		}
+		if state != api.Current && state != api.Behind && s.fleet.isDrainedAndEmpty(id) {
+			h = diagnosis.Host{Name: r.Name, ID: r.ID, State: api.Drained}
+		}
+		h.Drained = r.Drained
 		release, _ := s.fleet.hostRelease(id)
 		h.Program = describeRelease(release)
 		c.hosts[i] = h

@@ -66,6 +66,7 @@ func (s *server) handler() http.Handler {
 	v1 := humago.New(mux, config)
 	v1.UseMiddleware(s.measure, withinLimit, watchBody, refuseUnreadBody(v1), refuseRivalValues(v1))
 	s.addWrites(v1)
+	s.addDrain(v1)
 	s.addTokens(v1)
 	limitEndpoints{s}.addTo(v1)
 	upgradeEndpoints{s}.addTo(v1)
@@ -101,10 +102,12 @@ func operation(method, path, id, summary string) huma.Operation {
 	return op
 }
 
-// refuseUnreadBody keeps a DELETE from being done without a condition or a key that its sender put in the body.
+// refuseUnreadBody keeps a write that has no body from being done without a condition or a key that its sender put there.
 func refuseUnreadBody(v1 huma.API) func(huma.Context, func(huma.Context)) {
 	return func(ctx huma.Context, next func(huma.Context)) {
-		if r, _ := humago.Unwrap(ctx); r.Method == http.MethodDelete && r.ContentLength != 0 {
+		r, _ := humago.Unwrap(ctx)
+		hasNoBody := r.Method == http.MethodDelete || r.Method == http.MethodPost && ctx.Operation().RequestBody == nil
+		if hasNoBody && r.ContentLength != 0 {
 			_ = ctx.SetReadDeadline(time.Now().Add(bodyLimit)) // or else the server's own limit holds
 			body, err := io.ReadAll(io.LimitReader(r.Body, maxBody))
 			if err != nil {
@@ -112,7 +115,7 @@ func refuseUnreadBody(v1 huma.API) func(huma.Context, func(huma.Context)) {
 				return
 			}
 			if text := string(bytes.TrimSpace(input.Text(body))); len(body) == maxBody || text != "" && text != "{}" && text != "null" {
-				_ = huma.WriteErr(v1, ctx, http.StatusUnprocessableEntity, "a DELETE has no body: use the headers If-Match and Idempotency-Key, and ?wait=")
+				_ = huma.WriteErr(v1, ctx, http.StatusUnprocessableEntity, "this "+r.Method+" has no body: use the headers If-Match and Idempotency-Key, and ?wait=")
 				return
 			}
 		}

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"time"
 
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
@@ -31,6 +32,9 @@ func (s *server) requireLevel(ctx context.Context, cmd intent.Command) error {
 		return err
 	} else if err != nil {
 		return store.ErrNoMajority
+	}
+	if token := s.token(cmd.By); token != nil && !token.Good(time.Now()) { // the barrier has brought its revocation
+		return token.Check(time.Now())
 	}
 	if problem := intent.CheckLevel("this request", cmd.Needs(), s.machine.level()); problem != nil {
 		return problem

@@ -36,6 +36,8 @@ type machine struct {
 	hosts   route.Seq // the fleet has been told of the hosts as they were at this seq
 	changed signal    // raised when the state's seq rises, or its tokens change
 
+	drainedAndEmpty route.HostSet // as the fleet was last told
+
 	withheld    *withheld // nil while the reflectors are shown the state itself
 	checkedTerm uint64    // see noteChecked
 }
@@ -120,6 +122,7 @@ func (m *machine) publish() {
 	m.knownLevel.Store(uint32(m.state.Level()))
 	m.noteHalt()
 	m.changed.raise()
+	m.publishDrained()
 	if changed := m.state.HostsChanged(); changed != m.hosts {
 		m.hosts = changed
 		m.fleet.register(m.state.HostIDs())

@@ -85,6 +85,7 @@ func (m *meters) Metrics() *monitor.Page {
 	p.Gauge("perch_hosts_headless", "Hosts that are not up, but that other hosts reach. Their VMs keep their traffic.", float64(status.Hosts.Headless))
 	p.Gauge("perch_hosts_down", "Hosts that are neither heard nor reached.", float64(status.Hosts.Down))
 	p.Gauge("perch_hosts_unknown", "Hosts of which this server does not know whether they run.", float64(status.Hosts.Unknown))
+	p.Gauge("perch_hosts_drained", "Hosts that are drained, have no VMs, and are not up. No other gauge counts them.", float64(status.Hosts.Drained))
 	p.Gauge("perch_reflectors_heard", "Reflectors that have a session with this server.", float64(len(status.Reflectors)))
 	p.Gauge("perch_tenants", "Tenants.", float64(counts.Tenants))
 	p.Gauge("perch_vms", "VMs that run.", float64(counts.VMs))

@@ -225,3 +225,29 @@ func TestAStopOnAHostThatHasJustGoneWaitsUntilTheOthersKnowThat(t *testing.T) {
 		t.Error("host-1 knows, and the stop has not converged")
 	}
 }
+
+func TestARepeatMaySpellItsMACDifferently(t *testing.T) {
+	t.Parallel()
+	r := newStillRig(t).atLevel11()
+	start := func(mac string) string {
+		return r.curl("POST /v1/tenants/blue/vms", `{"name": "web", "host": "host-1", "mac": "`+mac+`"}`, "Idempotency-Key: k").Body.String()
+	}
+	if first, again := start("52-54-00-AB-CD-EF"), start("52:54:00:ab:cd:ef"); first != again || !strings.Contains(first, `"52:54:00:ab:cd:ef"`) {
+		t.Errorf("the start got %s, and its repeat %s", first, again)
+	}
+}
+
+func TestStartsInABatchNamePortsAndMACs(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0).atLevel11()
+	op := api.Op{Verb: api.Start, Tenant: "blue", VM: "web", Host: "host-1", Port: "perch-7ogep7pd6", MAC: "52:54:00:ab:cd:ef"}
+	if got := must(r.client.Batch(t.Context(), []api.Op{op}))[0]; got.VM == nil || got.VM.Port != op.Port || got.VM.MAC != op.MAC {
+		t.Errorf("got %+v, %v", got.VM, got.Err())
+	}
+	for _, field := range []string{"mac", "port"} {
+		w := r.curl("POST /v1/batch", `{"ops": [{"op": "start", "tenant": "blue", "vm": "db", "host": "host-1", "`+field+`": ""}]}`)
+		if !strings.Contains(w.Body.String(), "the "+field+" is empty") {
+			t.Errorf("an empty %s got %s", field, w.Body)
+		}
+	}
+}

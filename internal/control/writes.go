@@ -16,7 +16,7 @@ import (
 // WriteOptions is what any write may carry. Like the other parts of requests,
 // it is exported only because huma fills it in by reflection.
 type WriteOptions struct {
-	Key     string `header:"Idempotency-Key" doc:"For 10 minutes or 1,000,000 writes, a repeat of a saved write gets the same answer and does nothing more."`
+	Key     string `header:"Idempotency-Key" doc:"For 10 minutes, a repeat of a saved write gets the same answer and does nothing more."`
 	IfMatch string `header:"If-Match" doc:"For a move or a stop: refuse unless this is the VM's seq, in quotes."`
 	Wait    string `query:"wait" enum:"converged" doc:"Answer once every host that is up has the change; 202 if it is saved but the wait ran out."`
 }
@@ -104,6 +104,8 @@ type (
 			Name    string `json:"name"`
 			Host    string `json:"host"`
 			Address string `json:"address,omitempty" minLength:"1" doc:"Leave it out to get one from the host's block."`
+			MAC     string `json:"mac,omitempty" minLength:"1" doc:"The address that the VM's own interface has, like 52:54:00:12:34:56. Leave it out to get the one that goes with the port."`
+			Port    string `json:"port,omitempty" minLength:"1" doc:"Only with an admin's token: the name that Perch once gave the VM's tap or veth, as before a restore. Leave it out to get a new one."`
 		}
 	}
 	moveVM struct {
@@ -132,8 +134,22 @@ type Batch struct {
 type Op struct {
 	api.Op
 	Address *string `json:"address,omitempty" doc:"Needed for put_host. A start may choose its address, or leave this out."`
+	MAC     *string `json:"mac,omitempty" doc:"A start may name the MAC of the VM's own interface."`
+	Port    *string `json:"port,omitempty" doc:"An admin's start may name the VM's port."`
 	MaxVMs  *uint32 `json:"max_vms,omitempty" doc:"Needed for set_host_limit and set_quota."`
 	IfMatch *uint64 `json:"if_match,omitempty" doc:"As the If-Match header: refuse unless this is the VM's seq."`
+}
+
+// choice copies a field that a start may leave to Perch. An empty one, as from a variable that was never set, must not pass for none.
+func (op Op) choice(field string, given, into *string) *api.Problem {
+	if given == nil {
+		return nil
+	}
+	*into = *given
+	if op.Verb == api.Start && *given == "" {
+		return intent.Refusal(http.StatusUnprocessableEntity, api.CodeInvalid, "the %s is empty: give one, or leave it out to get any", field)
+	}
+	return nil
 }
 
 // saved answers a write.
@@ -165,7 +181,10 @@ func (s *server) addWrites(v1 huma.API) {
 		})
 	huma.Register(v1, operation(http.MethodPost, "/v1/tenants/{tenant}/vms", "start-vm", "Start a VM"),
 		func(ctx context.Context, in *startVM) (*saved[api.Change], error) {
-			r, err := s.writeOne(ctx, in.WriteOptions, api.Op{Verb: api.Start, Tenant: in.Tenant, VM: in.Body.Name, Host: in.Body.Host, Address: in.Body.Address})
+			r, err := s.writeOne(ctx, in.WriteOptions, api.Op{
+				Verb: api.Start, Tenant: in.Tenant, VM: in.Body.Name, Host: in.Body.Host,
+				Address: in.Body.Address, Port: in.Body.Port, MAC: in.Body.MAC,
+			})
 			return &saved[api.Change]{r.Status, r.VM}, err
 		})
 	huma.Register(v1, operation(http.MethodPost, "/v1/tenants/{tenant}/vms/{vm}/move", "move-vm", "Move a VM"),
@@ -215,12 +234,8 @@ func (s *server) batch(ctx context.Context, in *batch) (*saved[api.BatchResults]
 			ops[i].IfMatch = *op.IfMatch
 			refusals[i] = checkSeqToMatch(*op.IfMatch)
 		}
-		if op.Address != nil {
-			ops[i].Address = *op.Address
-			if op.Verb == api.Start && *op.Address == "" {
-				refusals[i] = intent.Refusal(http.StatusUnprocessableEntity, api.CodeInvalid, "the address is empty: give one, or leave it out to get any")
-			}
-		}
+		refusals[i] = cmp.Or(op.choice("address", op.Address, &ops[i].Address), op.choice("mac", op.MAC, &ops[i].MAC),
+			op.choice("port", op.Port, &ops[i].Port), refusals[i])
 		if op.MaxVMs != nil {
 			ops[i].MaxVMs = *op.MaxVMs
 		} else if op.Verb == api.SetQuota {

@@ -12,7 +12,7 @@ import (
 )
 
 func hostCommand() *cobra.Command {
-	return Noun("host", "List, register and remove hosts", hostListCommand(), hostRegisterCommand(), hostRemoveCommand())
+	return Noun("host", "List, register, drain and remove hosts", hostListCommand(), hostRegisterCommand(), hostDrainCommand(), hostUndrainCommand(), hostRemoveCommand())
 }
 
 func hostListCommand() *cobra.Command {
@@ -22,8 +22,8 @@ func hostListCommand() *cobra.Command {
 		Example: "  perch host list\n  perch host list --state down",
 		Args:    Exactly(0),
 	}
-	state := cmd.Flags().String("state", "", "list only the hosts in this `STATE`: up, headless or down")
-	offer(cmd, "state", "up", "headless", "down", "unknown")
+	state := cmd.Flags().String("state", "", "list only the hosts in this `STATE`: up, headless, down, unknown or drained")
+	offer(cmd, "state", "up", "headless", "down", "unknown", "drained")
 	return clientCommand(cmd, func(ctx context.Context, c *cli.Cluster, _ []string) ([]api.Host, error) {
 		return c.ListHosts(ctx, *state)
 	}, cli.PrintHosts)

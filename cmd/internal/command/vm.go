@@ -15,7 +15,10 @@ func vmCommand() *cobra.Command {
 		Use:   "start TENANT/VM HOST",
 		Short: "Start a VM on a host",
 		Long: `Start a VM on a host. Unless you choose its address, it gets one from the host's
-block, and then no other host needs a route for it.`,
+block, and then no other host needs a route for it.
+
+To take back a guest that still runs, as after a restore, give its --address, its
+--port and its --mac.`,
 		Example: "  perch vm start blue/web host-1\n  perch vm start red/web host-2 --address 10.0.0.1",
 		Args:    Exactly(2),
 	})
@@ -45,6 +48,8 @@ func changeCommand(verb api.Verb, cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().StringVar(&op.Key, "key", "", "an idempotency `KEY`: a repeat with the same key does nothing more")
 	if verb == api.Start {
 		cmd.Flags().StringVar(&op.Address, "address", "", "give the VM this `ADDRESS` from its tenant's CIDR")
+		cmd.Flags().StringVar(&op.MAC, "mac", "", "the `MAC` that the VM's own interface has")
+		cmd.Flags().StringVar(&op.Port, "port", "", "the `PORT` that Perch once gave the VM (for admins)")
 	} else {
 		cmd.Flags().Uint64Var(&op.IfMatch, "if-seq", 0, "refuse unless the VM's last change is `SEQ`")
 	}

@@ -44,6 +44,7 @@ type Host struct {
 
 	Program api.Program
 
+	Drained  bool      // it takes no VMs. Its State says so only once it is also empty and off
 	Owed     bool      // it is behind only for want of announcements
 	Owing    bool      // it has not announced a VM that it was given
 	Repaired bool      // its table differed not long ago
@@ -61,7 +62,7 @@ func Health(c Cluster) api.Health {
 	r.stalledWitnesses(c)
 	judgeHosts := c.Status.Rollback == nil // or they are measured against the wrong history
 	if judgeHosts {
-		r.fleet(c)
+		r.fleet(c.withoutDrained())
 	}
 	r.tooOld(c)
 	r.controls(c)
@@ -70,12 +71,13 @@ func Health(c Cluster) api.Health {
 	r.joining(c)
 	r.links(c)
 	if judgeHosts {
-		r.hosts(c)
+		r.hosts(c.withoutDrained())
 	}
 	r.standIns(c)
 	r.missingPorts(c.MissingPorts)
 	r.certificates(c)
 	r.redundancy(c)
+	r.drainedHosts(c)
 	releases := c.releases()
 	r.upgrade(c, releases)
 
@@ -95,7 +97,7 @@ func Health(c Cluster) api.Health {
 // Count counts hosts by state.
 func Count(hosts []Host) (n api.FleetCounts) {
 	counters := map[string]*int{api.Current: &n.Current, api.Behind: &n.Behind, api.Differs: &n.Differs,
-		api.Headless: &n.Headless, api.Down: &n.Down, api.Unknown: &n.Unknown}
+		api.Headless: &n.Headless, api.Down: &n.Down, api.Unknown: &n.Unknown, api.Drained: &n.Drained}
 	for _, h := range hosts {
 		*counters[h.State]++
 	}

@@ -90,7 +90,7 @@ func (s *State) applyCommand(cmd Command) Reply {
 	s.vmOnHost = nil
 	results := make([]api.Result, len(cmd.Ops))
 	s.applyLineage(cmd)
-	problem := cmp.Or(s.authenticate(cmd), s.Halted(), s.tooLate(cmd), s.checkLevelOf(cmd))
+	problem := cmp.Or(s.authenticate(cmd), s.Halted(), s.tooLate(cmd), s.checkLevelOf(cmd), s.checkLogLimit(cmd))
 	if problem != nil {
 		for i := range results {
 			results[i] = api.Result{Status: problem.Status, Problem: problem}
@@ -173,6 +173,8 @@ func (s *State) apply(op Op, shareBits uint8) (receipt, *api.Problem) {
 		return s.putHost(op.Host, route.HostID(op.ID), netip.MustParseAddrPort(op.Address))
 	case api.DeleteHost:
 		return s.deleteHost(op.Host)
+	case api.Drain, api.Undrain:
+		return s.setDrained(op.Host, op.Verb == api.Drain)
 	case api.SetHostLimit:
 		s.vmsPerHost = op.MaxVMs
 		s.edits++

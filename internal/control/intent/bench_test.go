@@ -152,7 +152,7 @@ func BenchmarkTableSize(b *testing.B) {
 // BenchmarkFullState works on 120,000 VMs with a million idempotency keys.
 func BenchmarkFullState(b *testing.B) {
 	t := newTown(4000, 12, func(int) int { return 16 })
-	for t.Counts().Keys < maxKeys {
+	for t.Counts().Keys < keysAtLevel10 {
 		t.churn()
 	}
 	b.Run("three changes", func(b *testing.B) {

@@ -90,6 +90,10 @@ func (c *coder) op(op *api.Op) {
 	number(c, &op.ID)
 	number(c, &op.IfMatch)
 	number(c, &op.MaxVMs)
+	if c.since(level.L11, op.Port != "" || op.MAC != "") {
+		text(c, &op.Port)
+		text(c, &op.MAC)
+	}
 }
 
 func (c *coder) reply(r *Reply) {
@@ -138,4 +142,7 @@ func (c *coder) registration(h *api.Registration) {
 	number(c, &h.ID)
 	c.address(&h.Address)
 	number(c, &h.Share)
+	if c.since(level.L11, h.Drained) {
+		c.bool(&h.Drained)
+	}
 }

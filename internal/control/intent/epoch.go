@@ -63,6 +63,7 @@ func (s *State) beginEpochAt(seq route.Seq) {
 	}
 	s.history = queue[entry]{first: uint64(seq) + 1, next: uint64(seq) + 1}
 	s.bulkReleases = 0
+	s.ports.beginEpoch()
 	s.beats = nil // so the idempotency keys, which stay, age afresh
 	s.revision = uint64(epoch) << revisionBits
 	s.lastKey = max(s.lastKey, uint64(epoch)<<48) // above any number that the lost history gave a key
@@ -81,6 +82,7 @@ func (s *State) MostHostsToSkip() uint32 {
 // WithoutPast returns the snapshot less what a restore does without, which can be most of it.
 func (snap Snapshot) WithoutPast() *Snapshot {
 	snap.receipts = nil
+	snap.retiredPorts = newPorts().retired
 	snap.sums = nil
 	snap.history = queue[entry]{first: snap.history.next, next: snap.history.next}
 	return &snap

@@ -8,6 +8,7 @@ import (
 	"unique"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
@@ -22,6 +23,27 @@ type entry struct {
 	of       *tenant // nil if the change is no tenant's; only what never changes is read
 	byTenant bool    // by is one of the tenant's own tokens
 	bulk     bool    // see emitBulkRelease
+
+	event event        // unless this is zero, the Change has only its Seq
+	host  route.HostID // that the event is about, if any
+}
+
+// An event is a change that routing does not care for. It takes a seq, so that those who watch the changes see it.
+type event uint8
+
+const (
+	drained event = iota + 1
+	undrained
+	skipped // see skipNamedPorts
+)
+
+var eventVerbs = [...]api.Verb{drained: api.Drain, undrained: api.Undrain, skipped: api.Skip}
+
+func (s *State) emitEvent(what event, host route.HostID) {
+	e := s.entryFor(route.Change{}, "")
+	e.event = what
+	e.host = host
+	s.remember(e)
 }
 
 // emit gives a change the next seq, and adds it to the history.
@@ -49,13 +71,16 @@ func (s *State) entryFor(c route.Change, vm string) entry {
 func (s *State) remember(e entry) {
 	e.Seq = s.nextSeq()
 	s.history.push(e)
+	s.ports.noteChange(e.Change)
 	if e.bulk {
 		s.bulkReleases++
 	}
 	for s.history.len()-s.bulkReleases > route.HistoryLimit {
-		if s.history.at(s.history.first).bulk {
+		oldest := s.history.at(s.history.first)
+		if oldest.bulk {
 			s.bulkReleases--
 		}
+		s.ports.forgetChange(oldest.Change)
 		s.history.pop()
 	}
 }
@@ -110,6 +135,13 @@ func (e *entry) record(viewer *Token, hostWithID func(route.HostID) host, mask r
 	if viewer.Role == api.OneTenant && !e.byTenant && e.by != "" {
 		r.By = "(admin)" // whose name may speak of other tenants
 	}
+	if e.event != 0 {
+		r.Verb = eventVerbs[e.event]
+		if e.host != 0 {
+			r.Host = hostWithID(e.host).name
+		}
+		return r
+	}
 	if e.of != nil {
 		r.Tenant = e.of.name
 	}
@@ -127,8 +159,9 @@ func (e *entry) record(viewer *Token, hostWithID func(route.HostID) host, mask r
 		return r
 	}
 	r.Verb, r.Address = api.Release, e.of.Addr(e.Key)
-	if port := mask.Flip(e.Port); port != 0 {
-		r.Port, r.MAC = port.Name(), port.MAC().String()
+	if e.Port != 0 {
+		r.Port = mask.Flip(e.Port).Name()
+		r.MAC = mask.GuestMAC(e.Port, e.MAC).String()
 	}
 	if e.From != 0 {
 		r.Verb, r.From = api.Stop, hostWithID(e.From).name
@@ -197,6 +230,11 @@ func (c *historyCoder) entry(e *entry) {
 	text(c.coder, &e.vm)
 	c.bool(&e.byTenant)
 	c.bool(&e.bulk)
+	if c.since(level.L11, e.event != 0) {
+		number(c.coder, &e.event)
+		number(c.coder, &e.host)
+		c.require(int(e.event) < len(eventVerbs))
+	}
 
 	id := tenantOf(e.Change)
 	if id != 0 && c.seen[id] == nil {
@@ -209,7 +247,7 @@ func (c *historyCoder) entry(e *entry) {
 		c.seen[id] = cmp.Or(c.live[id], &tenant{name: t.name, Tenant: t.Tenant})
 	}
 	if c.reading {
-		c.require(id != 0 || e.Object != nil)
+		c.require(id != 0 || e.event != 0 || e.Object != nil)
 		e.of, e.by = c.seen[id], unique.Make(e.by).Value()
 	}
 }

@@ -24,7 +24,7 @@ func (s *State) putHost(name string, id route.HostID, addr netip.AddrPort) (rece
 		if h := s.hosts[i]; h.ID != id || h.Addr != addr {
 			return receipt{}, conflict(api.CodeExists, "host %s is registered with id %d at %s: give those, or use another name", name, h.ID, h.Addr)
 		}
-		return receipt{host: id}, nil
+		return s.hostReceipt(id), nil
 	}
 	if i, taken := s.hostByID[id]; taken && s.hosts[i].removed {
 		return receipt{}, conflict(api.CodeExists, "id %d was that of host %s, and no id is used twice: join %s afresh", id, s.hosts[i].name, name)
@@ -43,7 +43,7 @@ func (s *State) putHost(name string, id route.HostID, addr netip.AddrPort) (rece
 	}
 	s.addHost(host{name: name, Host: h})
 	s.emit(h.Object().Change())
-	return receipt{host: id}, nil
+	return s.hostReceipt(id), nil
 }
 
 // deleteHost needs to touch no exception. With no VM on the host, nobody is at home
@@ -61,6 +61,7 @@ func (s *State) deleteHost(name string) (receipt, *api.Problem) {
 	h.Seq, h.removed = s.nextSeq(), true
 	s.hosts = slices.Clone(s.hosts)
 	s.hosts[s.hostByID[h.ID]], s.hostsChanged = h, h.Seq
+	s.markDrained(h.ID, false)
 	delete(s.hostByName, h.name)
 	delete(s.hostByAddr, h.Addr)
 	delete(s.nodeKeys, nameOf(hostRole, h.name))

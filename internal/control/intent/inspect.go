@@ -13,7 +13,7 @@ import (
 func (s *State) Registrations() []api.Registration {
 	all := make([]api.Registration, 0, len(s.hostByName))
 	for _, i := range s.hostByName {
-		all = append(all, s.hosts[i].document())
+		all = append(all, s.registration(s.hosts[i]))
 	}
 	return all
 }

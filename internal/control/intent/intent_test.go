@@ -130,14 +130,14 @@ func TestKeysLastUntilTheLeaderEndsThem(t *testing.T) {
 
 func TestKeysLastAMillionWrites(t *testing.T) {
 	rs := newReceipts()
-	for key := range uint64(1 + maxKeys) {
-		rs.add(0, receipt{key: key})
+	for key := range uint64(1 + keysAtLevel10) {
+		rs.add(0, receipt{key: key, seq: 1}, level.L10)
 	}
 	if _, ok := rs.find(0, 0); !ok {
 		t.Error("a key was forgotten too soon")
 	}
-	rs.add(0, receipt{key: 1 + maxKeys})
-	if _, ok := rs.find(0, 0); ok || len(rs.scopes[0].byKey) != rs.len() {
+	rs.add(0, receipt{key: 1 + keysAtLevel10, seq: 1}, level.L10)
+	if _, ok := rs.find(0, 0); ok || len(rs.scopes[0].byHalfKey) != rs.len() {
 		t.Error("a key was kept too long")
 	}
 }

@@ -67,7 +67,7 @@ func (s *State) join(j Join, shareBits uint8) (*api.Registration, *api.Problem) 
 		if problem != nil {
 			return nil, problem
 		}
-		registration = new(s.hostWithID(r.host).document())
+		registration = new(s.hostWithID(r.host).document(s.drained.Has(r.host)))
 	}
 	s.nodeKeys[nameOf(role, j.Name)] = j.Key
 	if forOne {

@@ -53,6 +53,9 @@ func (t *Token) Permits(op api.Op) *api.Problem {
 	case t.Role == api.Admin:
 		return nil
 	case t.Role == api.OneTenant && op.Tenant == t.Tenant && slices.Contains([]api.Verb{api.Start, api.Move, api.Stop}, op.Verb):
+		if op.Port != "" { // which could be the tap of another tenant's guest
+			return Refusal(http.StatusForbidden, api.CodeForbidden, "the token %s may not name a VM's port: leave it out, or use an admin's token", t.Name)
+		}
 		return nil
 	}
 	return t.Forbidden()

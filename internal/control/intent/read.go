@@ -89,7 +89,7 @@ func (s *State) VM(tenant, name string) (api.VM, *api.Problem) {
 // Host returns the host with a name.
 func (s *State) Host(name string) (api.Registration, *api.Problem) {
 	h, problem := s.hostNamed(name)
-	return h.document(), problem
+	return s.registration(h), problem
 }
 
 // HostID returns the id of the host with a name, or zero.
@@ -123,7 +123,7 @@ func (s *State) Tenants(after string, limit int) api.Page[api.Tenant] {
 
 // Hosts returns up to limit hosts whose names come after a given one.
 func (s *State) Hosts(after string, limit int) api.Page[api.Registration] {
-	return page(s.hostByName, after, limit, func(i int) api.Registration { return s.hosts[i].document() })
+	return page(s.hostByName, after, limit, func(i int) api.Registration { return s.registration(s.hosts[i]) })
 }
 
 // A VMList is a tenant's VMs as they were when it was taken. A long page of it
@@ -194,11 +194,13 @@ func (t *tenant) document() api.Tenant {
 	return api.Tenant{Name: t.name, ID: uint32(t.ID), CIDR: t.CIDR}
 }
 
-func (h host) document() api.Registration {
-	return api.Registration{Name: h.name, ID: uint32(h.ID), Address: h.Addr, Share: int(h.Block)}
+func (s *State) registration(h host) api.Registration { return h.document(s.drained.Has(h.ID)) }
+
+func (h host) document(drained bool) api.Registration {
+	return api.Registration{Name: h.name, ID: uint32(h.ID), Address: h.Addr, Share: int(h.Block), Drained: drained}
 }
 
 func (v vm) document(tenant string, addr netip.Addr, host string, mask route.PortMask) api.VM {
-	port := mask.Flip(v.Port)
-	return api.VM{Tenant: tenant, Name: v.name, Address: addr, Host: host, Seq: uint64(v.Seq), Port: port.Name(), MAC: port.MAC().String()}
+	port, mac := mask.Flip(v.Port), mask.GuestMAC(v.Port, v.MAC)
+	return api.VM{Tenant: tenant, Name: v.name, Address: addr, Host: host, Seq: uint64(v.Seq), Port: port.Name(), MAC: mac.String()}
 }

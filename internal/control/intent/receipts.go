@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"maps"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -13,24 +12,8 @@ import (
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
-// An idempotency key is remembered until the leader has seen it grow old (see
-// Command.ForgetKeys), or until its own scope has saved a million later keys.
-// Nothing that another scope writes can end it.
-const maxKeys = 1_000_000
-
-// The tenants' scopes share a pool of memory, counted in receipts. A tenant may take
-// more while it holds less than is still free, so one alone can keep its million.
-// It may always hold assuredKeys, which is six times the mean tenant's at the peak.
-const (
-	tenantKeyPool = 2_500_000
-	assuredKeys   = 4_000
-)
-
-// mostForgotten bounds the keys that one command forgets, so that no write waits long for it.
-const mostForgotten = 1 << 14
-
-// A receipt is all of a write's answer that its request does not say. Millions
-// are kept, so it is small.
+// A receipt is all of a write's answer that its request does not say. It is kept under
+// the write's idempotency key until the leader has seen it grow old: see Command.ForgetKeys.
 type receipt struct {
 	key, request uint64 // see digests
 	number       uint64 // its place among all receipts: see State.LastKey
@@ -38,24 +21,24 @@ type receipt struct {
 	refusal *api.Problem // if the write was an op of a batch, and was refused
 	token   *api.Token   // if it created or revoked one; never changed
 
-	seq    route.Seq
-	port   route.Port
-	addr   [4]byte // of the VM, or of the tenant's CIDR
-	tenant route.TenantID
-	host   route.HostID
-	bits   uint8
-	fed    bool
+	seq     route.Seq
+	port    route.Port
+	mac     route.MAC
+	addr    [4]byte // of the VM, or of the tenant's CIDR
+	tenant  route.TenantID
+	host    route.HostID
+	bits    uint8
+	fed     bool
+	drained bool // the host was, just after the write
 
 	ofBatch bool // it only says which batch the key stands for: see BatchKey
 }
 
-// weight is the memory that a receipt takes, in units of a plain one. Only the tenants' are weighed
-// against a limit, and none of theirs holds a token.
-func (r *receipt) weight() int {
-	if r.refusal == nil {
-		return 1
-	}
-	return 3 + len(r.refusal.Detail)/64
+// ofVM reports whether the receipt is that of a saved start, move or stop.
+func (r *receipt) ofVM() bool { return r.seq != 0 }
+
+func (s *State) hostReceipt(id route.HostID) receipt {
+	return receipt{host: id, drained: s.drained.Has(id)}
 }
 
 func tenantReceipt(t route.Tenant) receipt {
@@ -70,28 +53,31 @@ func (s *State) result(op api.Op, r receipt) api.Result {
 	switch op.Verb {
 	case api.PutTenant, api.DeleteTenant:
 		result.Tenant = &api.Tenant{Name: op.Tenant, ID: uint32(r.tenant), CIDR: netip.PrefixFrom(addr, int(r.bits))}
-	case api.PutHost, api.DeleteHost:
-		result.Host = new(s.hostWithID(r.host).document())
+	case api.PutHost, api.DeleteHost, api.Drain, api.Undrain:
+		result.Host = new(s.hostWithID(r.host).document(r.drained))
 	case api.SetHostLimit, api.SetQuota, api.DeleteQuota:
 		result.Limit = limitSetBy(op)
 	default:
 		v := api.VM{Tenant: op.Tenant, Name: op.VM, Address: addr, Host: s.hostWithID(r.host).name, Seq: uint64(r.seq)}
-		port := s.PortMask.Flip(r.port)
-		v.Port, v.MAC = port.Name(), port.MAC().String()
+		v.Port = s.PortMask.Flip(r.port).Name()
+		v.MAC = s.PortMask.GuestMAC(r.port, r.mac).String()
 		result.VM = &api.Change{VM: v, Fed: r.fed}
 	}
 	return result
 }
 
+// adminScope is the scope of idempotency keys that all admins share.
+const adminScope route.TenantID = 0
+
 // keyScope gives the tokens of each tenant idempotency keys of their own, so that
-// they can neither find nor use up another's. Admins share the scope zero.
+// they can neither find nor use up another's.
 func (s *State) keyScope() route.TenantID { return s.keyScopeOf(s.author.Token) }
 
 func (s *State) keyScopeOf(token *Token) route.TenantID {
 	if t := s.tenants[token.Tenant]; t != nil {
 		return t.ID
 	}
-	return 0
+	return adminScope
 }
 
 // digests stands for an op's key, and for the whole op, by 64 bits each. If two
@@ -199,38 +185,6 @@ func (s *State) HasKeysThrough(number uint64) bool {
 	return false
 }
 
-// HasRoomForKeys reports whether a token's writes may add idempotency keys at any rate. The
-// server that takes a request asks this, so that a refusal is for the whole request.
-func (s *State) HasRoomForKeys(token *Token) bool {
-	t := s.tenants[token.Tenant]
-	if t == nil || s.receipts.scopes[t.ID] == nil {
-		return true
-	}
-	held := s.receipts.scopes[t.ID].weight
-	return held < assuredKeys || held < tenantKeyPool-s.receipts.tenantsWeight
-}
-
-// AddsKeys reports whether any of a token's ops has a key that has no answer yet, or would take
-// its batch's key, which may be nil. If none does, the request is a repeat, and needs no room.
-func (s *State) AddsKeys(token *Token, batch *BatchKey, ops []Op) bool {
-	scope := s.keyScopeOf(token)
-	answered := func(key, request uint64) bool {
-		r, seen := s.receipts.find(scope, key)
-		return seen && r.request == request
-	}
-	newBatch := false
-	if batch != nil {
-		if s.receipts.refusal(scope, batch.Request) != nil {
-			return false
-		}
-		key, _ := digestsOf(scope, batch.Text, nil)
-		newBatch = !answered(key, batch.Request)
-	}
-	return slices.ContainsFunc(ops, func(op Op) bool {
-		return op.Key != "" && s.receipts.refusal(scope, op.InBatch) == nil && (newBatch || !answered(digests(scope, op.Op)))
-	})
-}
-
 func keyReused(key string) *api.Problem {
 	return Refusal(http.StatusUnprocessableEntity, api.CodeKeyReused, "the idempotency key %q has saved a different request: use a new key for each write", key)
 }
@@ -241,107 +195,5 @@ func (s *State) keep(key, request uint64, r receipt) {
 	r.key = key
 	r.request = request
 	r.number = s.lastKey
-	s.receipts.add(s.keyScope(), r)
-}
-
-// receipts remembers the answers that were given under a key.
-type receipts struct {
-	scopes        map[route.TenantID]*scopeReceipts // none is empty
-	tenantsWeight int                               // of all scopes but the admins'
-}
-
-type scopeReceipts struct {
-	queue[receipt]                   // oldest first
-	byKey          map[uint64]uint64 // the number of each receipt in the queue
-	weight         int
-	mostKeys       int // that byKey has held
-	batches        int // receipts that are ofBatch. They have a million of their own, so that they end no op's key
-}
-
-func (scope *scopeReceipts) oldest() *receipt { return scope.at(scope.first) }
-
-func newReceipts() receipts { return receipts{scopes: map[route.TenantID]*scopeReceipts{}} }
-
-func (rs *receipts) len() (n int) {
-	for _, scope := range rs.scopes {
-		n += scope.len()
-	}
-	return n
-}
-
-func (rs *receipts) find(id route.TenantID, key uint64) (receipt, bool) {
-	if scope := rs.scopes[id]; scope != nil {
-		if i, ok := scope.byKey[key]; ok {
-			return *scope.at(i), true
-		}
-	}
-	return receipt{}, false
-}
-
-// refusal returns the refusal that is remembered under a digest, or nil.
-func (rs *receipts) refusal(id route.TenantID, digest uint64) *api.Problem {
-	r, _ := rs.find(id, digest)
-	return r.refusal
-}
-
-func (rs *receipts) add(id route.TenantID, r receipt) {
-	scope := rs.scopes[id]
-	if scope == nil {
-		scope = &scopeReceipts{byKey: map[uint64]uint64{}}
-		rs.scopes[id] = scope
-	}
-	scope.byKey[r.key] = scope.next
-	scope.push(r)
-	scope.mostKeys = max(scope.mostKeys, scope.len())
-	rs.weigh(id, r.weight())
-	if r.ofBatch {
-		scope.batches++
-	}
-	for max(scope.batches, scope.len()-scope.batches) > maxKeys+1 {
-		rs.forgetOldest(id)
-	}
-}
-
-func (rs *receipts) weigh(id route.TenantID, change int) {
-	rs.scopes[id].weight += change
-	if id != 0 {
-		rs.tenantsWeight += change
-	}
-}
-
-// forgetThrough forgets the keys up to a number, or as many of them as one command may.
-func (rs *receipts) forgetThrough(number uint64) {
-	left := mostForgotten
-	for _, id := range slices.Sorted(maps.Keys(rs.scopes)) {
-		scope := rs.scopes[id]
-		for ; left > 0 && scope.len() > 0 && scope.oldest().number <= number; left-- {
-			rs.forgetOldest(id)
-		}
-	}
-}
-
-func (rs *receipts) forgetOldest(id route.TenantID) {
-	scope := rs.scopes[id]
-	rs.weigh(id, -scope.oldest().weight())
-	delete(scope.byKey, scope.oldest().key)
-	if scope.oldest().ofBatch {
-		scope.batches--
-	}
-	scope.pop()
-	if scope.len() == 0 {
-		delete(rs.scopes, id)
-	} else if scope.mostKeys > assuredKeys && scope.len() < scope.mostKeys/8 {
-		// A map never shrinks, so each tenant would keep the memory of its largest flood.
-		scope.byKey = maps.Collect(maps.All(scope.byKey))
-		scope.mostKeys = scope.len()
-	}
-}
-
-// view returns each scope's receipts as they are now, for reading while the state goes on.
-func (rs *receipts) view() map[route.TenantID]queue[receipt] {
-	views := make(map[route.TenantID]queue[receipt], len(rs.scopes))
-	for id, scope := range rs.scopes {
-		views[id] = scope.view()
-	}
-	return views
+	s.receipts.add(s.keyScope(), r, s.level)
 }

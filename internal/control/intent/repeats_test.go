@@ -122,17 +122,17 @@ func TestTheKeysOfBatchesAreBoundedAndEndNoOpsKey(t *testing.T) {
 	cmd := keyedBatch("k", start(1, 1))
 	cmd.By = HashOf("blue")
 	first, token := s.Apply(cmd).Results, s.keyring.Find(cmd.By)
-	if s.AddsKeys(token, cmd.Batch, cmd.Ops) || !s.AddsKeys(token, keyedBatch("new", start(1, 1)).Batch, cmd.Ops) {
+	if s.addsKeys(token, cmd.Batch, cmd.Ops) || !s.addsKeys(token, keyedBatch("new", start(1, 1)).Batch, cmd.Ops) {
 		t.Error("a repeat needs room, or a new key for the same ops needs none")
 	}
 	s = restored(s)
-	flood(s, "blue", maxKeys, receipt{})
+	flood(s, "blue", keysAtLevel10, receipt{})
 	if again := s.Apply(cmd).Results; !reflect.DeepEqual(again, first) {
 		t.Errorf("after a million writes, the repeat got %v", again[0].Err())
 	}
 	s = withTenants("blue")
-	flood(s, "blue", maxKeys+10, receipt{ofBatch: true})
-	if held := s.Counts().Keys; held != maxKeys+1 {
+	flood(s, "blue", keysAtLevel10+10, receipt{ofBatch: true})
+	if held := s.Counts().Keys; held != keysAtLevel10+1 {
 		t.Errorf("%d keys of batches are held", held)
 	}
 }
@@ -166,7 +166,7 @@ func TestAFloodEndsNoKeysOfOthers(t *testing.T) {
 		commands = append(commands, Command{At: epoch, By: by, Ops: []Op{{Op: op}}})
 		replies = append(replies, s.Apply(commands[i]))
 	}
-	if saved := flood(s, "red", maxKeys+10, receipt{}); saved != maxKeys+10 {
+	if saved := flood(s, "red", keysAtLevel10+10, receipt{}); saved != keysAtLevel10+10 {
 		t.Errorf("a tenant that floods alone was refused after %d writes", saved)
 	}
 	for i, cmd := range commands {
@@ -183,7 +183,7 @@ func TestTenantsKeysTakeBoundedMemory(t *testing.T) {
 	}
 	s, refused := withTenants(names...), receipt{refusal: invalid("%01000d", 0)}
 	for _, name := range names {
-		if saved := flood(s, name, maxKeys, refused); saved*refused.weight() < assuredKeys {
+		if saved := flood(s, name, keysAtLevel10, refused); saved*refused.weight() < assuredKeys {
 			t.Errorf("%s had room for only %d keys", name, saved)
 		}
 	}
@@ -193,14 +193,14 @@ func TestTenantsKeysTakeBoundedMemory(t *testing.T) {
 	for s.HasKeysThrough(s.LastKey()) {
 		s.Apply(Command{ForgetKeys: s.LastKey()})
 	}
-	if s.Counts().Keys != 0 || s.receipts.tenantsWeight != 0 {
-		t.Errorf("%d keys are left, which weigh %d", s.Counts().Keys, s.receipts.tenantsWeight)
+	if s.Counts().Keys != 0 || s.receipts.pooled != 0 {
+		t.Errorf("%d keys are left, which weigh %d", s.Counts().Keys, s.receipts.pooled)
 	}
 }
 
 func TestALostHistorysEndOfKeysEndsNoneOfTheNextEpoch(t *testing.T) {
 	s, op := cluster(1, "10.0.0.0/16"), start(1, 1)
-	lost := s.LastKey() + maxKeys
+	lost := s.LastKey() + keysAtLevel10
 	s.BeginEpoch(1)
 	op.Key = "once"
 	do(s, op)

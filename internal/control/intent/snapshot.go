@@ -9,6 +9,7 @@ import (
 
 	"github.com/google/btree"
 
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
@@ -27,9 +28,12 @@ type Snapshot struct {
 	unconfirmed *btree.BTreeG[route.Placement]
 	keyring     *Keyring
 	nodeKeys    map[nodeName]Hash
-	receipts    map[route.TenantID]queue[receipt]
+	receipts    map[route.TenantID]*receiptQueue
 	history     queue[entry]
 	portMask    route.PortMask
+
+	drained      route.HostSet
+	retiredPorts *btree.BTreeG[retiredPort]
 }
 
 type namedTenant struct {
@@ -57,6 +61,9 @@ func (s *State) Snapshot() *Snapshot {
 		receipts:    s.receipts.view(),
 		history:     s.history.view(),
 		portMask:    s.PortMask,
+
+		drained:      slices.Clone(s.drained),
+		retiredPorts: s.ports.retired.Clone(),
 	}
 	for _, t := range s.tenants {
 		snap.tenants = append(snap.tenants, savedTenant{namedTenant{t.name, t.Tenant}, t.quota})
@@ -141,8 +148,10 @@ func (snap *Snapshot) WriteTo(w io.Writer) (written int64, err error) {
 		receipts := snap.receipts[scope]
 		number(c, &scope)
 		number(c, new(receipts.len()))
-		for i := receipts.first; i < receipts.next; i++ {
-			c.receipt(receipts.at(i))
+		var r, before receipt
+		for r = range receipts.all() {
+			c.receiptAfter(&r, &before)
+			before = r
 			flushAbove(bufferSize)
 		}
 	}
@@ -152,6 +161,14 @@ func (snap *Snapshot) WriteTo(w io.Writer) (written int64, err error) {
 	for i := snap.history.first; i < snap.history.next; i++ {
 		past.entry(snap.history.at(i))
 		flushAbove(bufferSize)
+	}
+	if c.since(level.L11, snap.drained.Len()+snap.retiredPorts.Len() > 0) {
+		list(c, new(slices.Collect(snap.drained.All())), number)
+		number(c, new(snap.retiredPorts.Len()))
+		for p := range all(snap.retiredPorts) {
+			c.retiredPort(&p)
+			flushAbove(bufferSize)
+		}
 	}
 	flushAbove(0)
 	if err == nil && c.needs > c.version {
@@ -221,11 +238,13 @@ func Restore(r io.Reader) (*State, error) {
 	c.each(func() {
 		var scope route.TenantID
 		number(c, &scope)
+		var before receipt
 		c.each(func() {
 			var r receipt
-			c.receipt(&r)
+			c.receiptAfter(&r, &before)
+			before = r
 			if c.require(r.host == 0 || knownHost(r.host)) {
-				s.receipts.add(scope, r)
+				s.receipts.add(scope, r, s.level)
 			}
 		})
 	})
@@ -238,6 +257,20 @@ func Restore(r io.Reader) (*State, error) {
 		past.entry(&e)
 		s.remember(e)
 	})
+	if c.version >= level.L11 {
+		c.each(func() {
+			var id route.HostID
+			number(c, &id)
+			if c.require(id <= route.MaxHost && knownHost(id)) {
+				s.markDrained(id, true)
+			}
+		})
+		c.each(func() {
+			var p retiredPort
+			c.retiredPort(&p)
+			s.ports.retired.ReplaceOrInsert(p)
+		})
+	}
 	if err := c.end(); err != nil {
 		return nil, err
 	}
@@ -305,6 +338,7 @@ func (c *coder) vm(v *vm) {
 	number(c, &v.Seq)
 	number(c, &v.Host)
 	number(c, &v.Port)
+	c.mac(&v.MAC)
 }
 
 func (c *coder) placement(p *route.Placement) {
@@ -325,28 +359,13 @@ func (c *coder) vacancyPage(p *route.VacancyPage) {
 	}
 }
 
-func (c *coder) receipt(r *receipt) {
-	number(c, &r.key)
-	number(c, &r.request)
-	number(c, &r.number)
-	optional(c, &r.refusal, (*coder).problem)
-	optional(c, &r.token, (*coder).token)
-	number(c, &r.seq)
-	number(c, &r.port)
-	c.ipv4(&r.addr)
-	number(c, &r.tenant)
-	number(c, &r.host)
-	number(c, &r.bits)
-	c.bool(&r.fed)
-	c.bool(&r.ofBatch)
-}
-
 // change leaves out the seq, which is the change's place in the history.
 func (c *coder) change(change *route.Change) {
 	number(c, &change.Key)
 	number(c, &change.From)
 	number(c, &change.To)
 	number(c, &change.Port)
+	c.mac(&change.MAC)
 	number(c, &change.Effect)
 	c.changedObject(change)
 }

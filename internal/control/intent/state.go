@@ -21,7 +21,7 @@ import (
 type State struct {
 	header
 
-	// PortMask gives ports their names in answers. It is the same on every server, and is not saved.
+	// PortMask gives ports their names in requests and answers. It is the same on every server, and is not saved.
 	PortMask route.PortMask
 
 	tenants     map[string]*tenant
@@ -34,6 +34,11 @@ type State struct {
 	vms         *btree.BTreeG[vm]     // by tenant and name
 	markers     *btree.BTreeG[marker] // by key; no running VM has a marker's address
 	markerQueue *btree.BTreeG[marker] // the same markers, oldest first
+
+	ports ports
+
+	drained         route.HostSet // holds no host that was removed
+	drainedAndEmpty route.HostSet
 
 	// vacant has the addresses whose markers were released, until VMs take them again.
 	vacant route.Vacancies
@@ -115,9 +120,10 @@ type marker struct {
 	seq route.Seq
 }
 
+const treeDegree = 16
+
 // New returns the state of a cluster in which nothing has happened.
 func New() *State {
-	const degree = 16
 	return &State{
 		header:     header{level: firstVersion, vmsPerHost: api.DefaultVMsPerHost},
 		vmsOnHost:  map[route.HostID]int{},
@@ -127,19 +133,20 @@ func New() *State {
 		hostByID:   map[route.HostID]int{},
 		hostByAddr: map[netip.AddrPort]int{},
 		blocks:     bitmap{},
-		vms: btree.NewG(degree, func(a, b vm) bool {
+		vms: btree.NewG(treeDegree, func(a, b vm) bool {
 			if order := cmp.Compare(a.Key.Tenant(), b.Key.Tenant()); order != 0 {
 				return order < 0
 			}
 			return a.name < b.name
 		}),
-		markers:     btree.NewG(degree, func(a, b marker) bool { return a.key < b.key }),
-		markerQueue: btree.NewG(degree, func(a, b marker) bool { return a.seq < b.seq }),
-		unconfirmed: btree.NewG(degree, func(a, b route.Placement) bool { return a.Key < b.Key }),
+		markers:     btree.NewG(treeDegree, func(a, b marker) bool { return a.key < b.key }),
+		markerQueue: btree.NewG(treeDegree, func(a, b marker) bool { return a.seq < b.seq }),
+		unconfirmed: btree.NewG(treeDegree, func(a, b route.Placement) bool { return a.Key < b.Key }),
 		owners:      map[route.Share]route.HostID{},
 		nodeKeys:    map[nodeName]Hash{},
 		keyring:     newKeyring(nil),
 		receipts:    newReceipts(),
+		ports:       newPorts(),
 		history:     queue[entry]{first: 1, next: 1},
 	}
 }
@@ -174,16 +181,18 @@ func (s *State) removeTenant(t *tenant) {
 
 func (s *State) addVM(t *tenant, v vm) {
 	s.vms.ReplaceOrInsert(v)
+	s.ports.inUse[v.Port] = t.ID
 	t.vms++
-	s.vmsOnHost[v.Host]++
+	s.countVMs(v.Host, 1)
 	t.running.set(v.Key.Offset())
 	t.occupied.set(v.Key.Offset())
 }
 
 func (s *State) removeVM(t *tenant, v vm) {
 	s.vms.Delete(v)
+	delete(s.ports.inUse, v.Port)
 	t.vms--
-	s.vmsOnHost[v.Host]--
+	s.countVMs(v.Host, -1)
 	t.running.clear(v.Key.Offset())
 	t.occupied.clear(v.Key.Offset())
 }

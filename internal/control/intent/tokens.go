@@ -127,8 +127,8 @@ func (s *State) CheckNotExpired(op TokenOp, now time.Time) *api.Problem {
 		return nil
 	}
 	hash, _ := ParseHash(op.Grant.SHA256)
-	key, _ := tokenDigests(0, op)
-	_, answered := s.receipts.find(0, key)
+	key, _ := tokenDigests(adminScope, op)
+	_, answered := s.receipts.find(adminScope, key)
 	if t := s.keyring.Find(hash); t != nil && t.Revoked.IsZero() && !t.Good(now) && !answered {
 		return conflict(api.CodeExists, "that secret has been used for the token %s, which has expired: make a new one", t.Name)
 	}

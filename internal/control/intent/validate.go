@@ -35,12 +35,14 @@ func Validate(op api.Op) *api.Problem {
 	case api.PutHost:
 		used.Host, used.ID, used.Address = op.Host, op.ID, op.Address
 		problem = cmp.Or(CheckName("host", op.Host), checkHost(op.ID, op.Address))
-	case api.DeleteHost:
+	case api.DeleteHost, api.Drain, api.Undrain:
 		used.Host = op.Host
 		problem = CheckName("host", op.Host)
 	case api.Start:
 		used.Tenant, used.VM, used.Host, used.Address = op.Tenant, op.VM, op.Host, op.Address
-		problem = cmp.Or(CheckName("tenant", op.Tenant), CheckName("VM", op.VM), CheckName("host", op.Host), checkAddress(op.Address))
+		used.Port, used.MAC = op.Port, op.MAC
+		problem = cmp.Or(CheckName("tenant", op.Tenant), CheckName("VM", op.VM), CheckName("host", op.Host),
+			checkAddress(op.Address), checkPort(op.Port), checkMAC(op.MAC))
 	case api.Move:
 		used.Tenant, used.VM, used.Host, used.IfMatch = op.Tenant, op.VM, op.Host, op.IfMatch
 		problem = cmp.Or(CheckName("tenant", op.Tenant), CheckName("VM", op.VM), CheckName("host", op.Host))
@@ -55,7 +57,7 @@ func Validate(op api.Op) *api.Problem {
 		used.MaxVMs = op.MaxVMs
 		problem = CheckName("tenant", op.Tenant)
 	default:
-		return invalid("there is no op %.80q: use put_tenant, delete_tenant, put_host, delete_host, start, move, stop, set_host_limit, set_quota or delete_quota", op.Verb)
+		return invalid("there is no op %.80q: use put_tenant, delete_tenant, put_host, delete_host, drain, undrain, start, move, stop, set_host_limit, set_quota or delete_quota", op.Verb)
 	}
 	switch {
 	case problem != nil:

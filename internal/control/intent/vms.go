@@ -25,17 +25,23 @@ func (s *State) start(t *tenant, op Op) (receipt, *api.Problem) {
 	if problem != nil {
 		return receipt{}, problem
 	}
-	if problem := cmp.Or(t.checkQuota(), s.checkRoom(to)); problem != nil {
+	port, problem := s.namedPort(t, op.Port)
+	if problem != nil {
+		return receipt{}, problem
+	}
+	if problem := cmp.Or(s.checkNotDrained(to), t.checkQuota(), s.checkRoom(to)); problem != nil {
 		return receipt{}, problem
 	}
 	if op.callsDown(to) {
 		return receipt{}, hostDown(to)
 	}
 
-	change := route.Change{Key: key, To: to.ID, Port: route.Port(s.nextSeq())}
+	s.skipNamedPorts()
+	change := route.Change{Key: key, To: to.ID, Port: cmp.Or(port, route.Port(s.nextSeq()))}
+	change.MAC, _ = parseMAC(op.MAC)
 	change.Effect = s.arrival(t, key, to, s.removeMarker(t, key) || s.vacant.Has(key))
 	s.vacant.Remove(key)
-	s.addVM(t, vm{op.VM, route.VM{Placement: route.Placement{Key: key, Seq: s.nextSeq(), Host: to.ID}, Port: change.Port}})
+	s.addVM(t, vm{op.VM, route.VM{Placement: route.Placement{Key: key, Seq: s.nextSeq(), Host: to.ID}, Port: change.Port, MAC: change.MAC}})
 	return s.record(t, op.VM, change, to), nil
 }
 
@@ -50,6 +56,9 @@ func (s *State) move(t *tenant, op Op) (receipt, *api.Problem) {
 	if problem != nil {
 		return receipt{}, problem
 	}
+	if problem := s.checkNotDrained(to); problem != nil {
+		return receipt{}, problem
+	}
 	if problem := s.checkRoom(to); problem != nil && to.ID != v.Host {
 		return receipt{}, problem
 	}
@@ -57,13 +66,14 @@ func (s *State) move(t *tenant, op Op) (receipt, *api.Problem) {
 		return receipt{}, hostDown(to)
 	}
 
+	s.skipNamedPorts()
 	from := s.hostWithID(v.Host)
-	change := route.Change{Key: v.Key, From: from.ID, To: to.ID, Port: v.Port}
+	change := route.Change{Key: v.Key, From: from.ID, To: to.ID, Port: v.Port, MAC: v.MAC}
 	change.Effect = s.arrival(t, v.Key, to, !atHome(t.Tenant, v.Key, from.Host))
 	v.Seq, v.Host = s.nextSeq(), to.ID
 	s.vms.ReplaceOrInsert(v)
-	s.vmsOnHost[from.ID]--
-	s.vmsOnHost[to.ID]++
+	s.countVMs(from.ID, -1)
+	s.countVMs(to.ID, 1)
 	return s.record(t, v.name, change, to), nil
 }
 
@@ -74,8 +84,9 @@ func (s *State) stop(t *tenant, op Op) (receipt, *api.Problem) {
 	}
 
 	from := s.hostWithID(v.Host)
-	change := route.Change{Key: v.Key, From: from.ID, Port: v.Port, Effect: route.StopAtHome}
+	change := route.Change{Key: v.Key, From: from.ID, Port: v.Port, MAC: v.MAC, Effect: route.StopAtHome}
 	s.removeVM(t, v)
+	s.retirePort(v)
 	if !atHome(t.Tenant, v.Key, from.Host) {
 		// Deleting the exception would uncover the block, which is an older location.
 		change.Effect = route.SetMarker
@@ -102,7 +113,7 @@ func (s *State) record(t *tenant, name string, change route.Change, h host) rece
 	change.Seq = s.nextSeq()
 	s.noteUnconfirmed(change)
 	s.emitVM(change, name)
-	return receipt{seq: s.Seq(), port: change.Port, addr: t.Addr(change.Key).As4(), host: h.ID, fed: change.Fed()}
+	return receipt{seq: s.Seq(), port: change.Port, mac: change.MAC, addr: t.Addr(change.Key).As4(), host: h.ID, fed: change.Fed()}
 }
 
 // address returns the key for a new VM: the chosen address, or else a free one.

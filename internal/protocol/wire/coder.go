@@ -193,3 +193,17 @@ func (c *coder) placement(p *route.Placement) {
 	c.seq(&p.Seq)
 	c.hostID(&p.Host)
 }
+
+// namedMAC codes the MAC that a VM's start named as a number, so that none takes one byte.
+func (c *coder) namedMAC(m *route.MAC) {
+	c.since(level.L11, func() {
+		var wide [8]byte
+		copy(wide[2:], m[:])
+		n := binary.BigEndian.Uint64(wide[:])
+		number(c, &n, 1<<48-1)
+		if c.reading {
+			binary.BigEndian.PutUint64(wide[:], n)
+			*m = route.MAC(wide[2:])
+		}
+	})
+}

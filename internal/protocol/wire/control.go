@@ -75,6 +75,7 @@ func (c *coder) change(ch *route.Change) {
 	c.hostID(&ch.From)
 	c.hostID(&ch.To)
 	c.port(&ch.Port)
+	c.namedMAC(&ch.MAC)
 	number(c, &ch.Effect, route.SetVacant)
 	c.optionalObject(&ch.Object)
 	c.require(ch.Key.Tenant() != 0 || ch.From == 0 && ch.To == 0 && ch.Effect == route.NoEffect)
@@ -91,6 +92,7 @@ func (c *coder) changes(run *[]route.Change) {
 func (c *coder) vm(v *route.VM) {
 	c.placement(&v.Placement)
 	c.port(&v.Port)
+	c.namedMAC(&v.MAC)
 }
 
 func (*Image) kind() kind { return kindImage }

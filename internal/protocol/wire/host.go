@@ -99,6 +99,7 @@ func (m *Assign) fields(c *coder) {
 		c.seq(&a.Seq)
 		number(c, &a.Action, Stop)
 		c.port(&a.Port)
+		c.namedMAC(&a.MAC)
 	})
 }
 

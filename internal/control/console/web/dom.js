@@ -35,7 +35,7 @@ export const TONES = {
   differs: 'odd',
   headless: 'apart',
   down: 'bad', failing: 'bad', unreachable: 'bad',
-  unknown: 'none',
+  unknown: 'none', drained: 'none',
 };
 
 /** The shape for a tone. It always stands beside words that say the same. */

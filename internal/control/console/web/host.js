@@ -50,13 +50,14 @@ export function hostDetails({ select, find, traceFrom }) {
   };
 }
 
-/** A host that is headless or down is not asked; the others speak for themselves. */
+/** A host that is not up is not asked; the others speak for themselves. */
 async function factsOf({ name, state }) {
   const facts = [];
   try {
     const host = await get(`/v1/hosts/${name}`);
     facts.push(['Address', host.address], ['Block', host.share || 'none']);
-    if (['headless', 'down', 'unknown'].includes(state)) return facts;
+    if (host.drained) facts.push(['New VMs', 'none: it is drained']);
+    if (['headless', 'down', 'unknown', 'drained'].includes(state)) return facts;
     const own = await get(`/v1/hosts/${name}/summary`);
     facts.push(['Feed', own.feed], ['Cursor', number(own.cursor)], ['VMs', number(own.vms.length)], ['Exceptions', number(own.exceptions)]);
   } catch (error) {
