@@ -1,4 +1,4 @@
-.PHONY: build previous demo test race lint fuzz planted slack slack-16 slack-8 outside bench clean
+.PHONY: build release release-test systemd-check previous demo test race lint fuzz planted slack slack-16 slack-8 outside bench clean
 
 # Static binaries: they run on any Linux machine, and start faster.
 build:
@@ -12,6 +12,13 @@ bin/previous/$(previous-release):
 	source=$$(mktemp -d) && trap 'rm -rf "$$source"' EXIT && git archive $(previous-release) | tar -x -C "$$source" && \
 		CGO_ENABLED=0 go -C "$$source" build -trimpath -buildvcs=false -o "$(CURDIR)/bin/previous/" ./cmd/perch ./cmd/perch-host
 	touch $@
+
+# Debian packages and tarballs for amd64 and arm64. The version is the commit's tag, or VERSION.
+release:
+	deploy/packages/release.sh bin/release
+
+release-test: release
+	deploy/packages/test.sh bin/release
 
 demo: build
 	bin/perch demo
@@ -87,6 +94,11 @@ slack-8: build
 # AUDIT has more arguments for the audit, such as --full or --seed 7.
 outside: build
 	checks/audit/run.sh bin/perch bin/outside $(AUDIT); audit=$$?; checks/run && exit $$audit
+
+# The guides, word for word, on machines with a real systemd. It needs root, debootstrap and systemd-container.
+systemd-check: release previous
+	checks/packages/install.py
+	checks/packages/upgrade.py
 
 # Every published figure, which takes hours. bench/run.sh says how to take only some.
 bench: build

@@ -25,7 +25,7 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 	for _, role := range []string{"control", "reflector", "host", "filter"} {
 		name := "perch-" + role + ".service"
 		unit := filepath.Join(t.TempDir(), name)
-		write(t, unit, strings.ReplaceAll(read(t, "systemd/"+name), "/usr/local/bin", bin))
+		write(t, unit, strings.ReplaceAll(read(t, "systemd/"+name), "ExecStart=", "ExecStart="+bin+"/"))
 		if complaints := run(t, "", analyze, "verify", unit); strings.Contains(complaints, name) {
 			t.Errorf("%s", complaints) // a mistyped setting is only a warning
 		}

@@ -62,6 +62,7 @@ func TestTheOperatorsGuide(t *testing.T) {
 	s := &site{T: t, dir: t.TempDir(), bin: labtest.RaceBin(t), units: map[string]*exec.Cmd{}}
 	defer s.close()
 	g := readGuide(s)
+	delete(g.unread, "Install") // it needs real machines: see checks/packages
 	g.follow("Make a cluster")
 	g.follow("Run VMs")
 	cloud := newCloud(s, "host-1", "host-2", "host-3")

@@ -36,7 +36,7 @@ func main() {
 	root := command.Root(standIns...)
 	if name := subject(root, os.Args[1:]); inPerchLab[name] != "" {
 		err := becomePerchLab()
-		fmt.Fprintf(os.Stderr, "perch: 'perch %s' needs perch-lab beside perch, as 'make build' leaves them: %v\n", name, err)
+		fmt.Fprintf(os.Stderr, "perch: 'perch %s' needs perch-lab beside perch, as in the tarball or after 'make build': %v\n", name, err)
 		os.Exit(1)
 	}
 	runtime.UnlockOSThread()
