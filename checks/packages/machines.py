@@ -21,7 +21,7 @@ def isolate():
     if not IMAGE.exists():
         IMAGE.parent.mkdir(parents=True, exist_ok=True)
         partial = tempfile.mkdtemp(dir=IMAGE.parent)
-        sh(f"debootstrap --variant=minbase --include=systemd,systemd-sysv,dbus,iproute2,sudo bookworm {partial}")
+        sh(f"debootstrap --variant=minbase --include=systemd,systemd-sysv,dbus,iproute2,sudo,curl bookworm {partial}")
         os.rename(partial, IMAGE)
     os.execvpe("unshare", ["unshare", "--mount", "--net", sys.executable, "-uB", *sys.argv], {**os.environ, "ISOLATED": "1"})
 

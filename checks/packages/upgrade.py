@@ -35,10 +35,14 @@ with Site() as site:
 
     def install_by_hand(machine):
         machine.run(old_monitoring.blocks["With systemd"][0].rpartition("\n")[0], "/shared")  # the last line is for after a join
+        # This stands for libvirt, which stops if perch-filter does.
+        machine.run("cat >/etc/systemd/system/libvirtd.service", input="[Service]\nExecStart=sleep infinity\n")
 
     site.prepare = install_by_hand
     old_operations.follow("Make a cluster")
     old_operations.follow("Run VMs")
+    site["host-1"].run("systemctl start libvirtd")
+    libvirt = site["host-1"].show("MainPID", "libvirtd")
     anchor = site.start_vm("anchor", "host-1")
     site.start_flow(site.start_vm("near", "host-1"), anchor)
     site.start_flow(site.start_vm("left", "host-2"), site.start_vm("right", "host-4"))
@@ -66,6 +70,8 @@ with Site() as site:
     upgrading.follow("Finish")
     need(re.search(r"^level +11$", site[DESK].run("perch status --wait 1m"), re.M), "BUG: the level was not raised")
     add_a_flow("fourth")
+    need(site["host-1"].show("MainPID", "libvirtd") == libvirt, "BUG: the upgrade stopped libvirt")
+    need("perch-filter" in site["host-1"].show("Requires", "libvirtd"), "BUG: libvirt no longer requires the filter")
     site.stage_done("the upgrade is done again, and finished")
 
     # The links that enable a unit still point at the file that was put aside.
