@@ -12,10 +12,13 @@ import (
 func (c *coder) objectsAtLevel10(objects *[]route.Object) {
 	if c.reading {
 		*objects = appendList(c, nil, anyNumber, (*coder).tenantObject)
-		var h route.Host // shared, as it would otherwise be allocated for each host of the fleet
+		var h *route.Host // one for all hosts of the fleet, and none for an update that has no host
 		*objects = appendList(c, *objects, anyNumber, func(c *coder, o *route.Object) {
-			h = route.Host{}
-			c.host(&h)
+			if h == nil {
+				h = new(route.Host)
+			}
+			*h = route.Host{}
+			c.host(h)
 			*o = h.Object()
 		})
 		return

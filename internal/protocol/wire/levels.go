@@ -13,6 +13,8 @@ import (
 // A frame above the base level says so: it has levelFlag in its first byte, and its level before its fields.
 
 const (
+	// baseLevel is that of a frame with no flag. Nodes of level 11 send such frames too,
+	// so its layout must stay readable for as long as they are supported.
 	baseLevel = level.L10
 	levelFlag = 0x80
 )
