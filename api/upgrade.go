@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"net/http"
+	"time"
 )
 
 // Version is a control server's release, and its cluster's level.
@@ -20,6 +21,8 @@ func (c *Client) Version(ctx context.Context) (Version, error) {
 // FinishUpgrade raises the cluster to the highest level that the answering server knows. No node can go back
 // to an older release afterwards. It fails with CodeNodeTooOld unless every node can follow. A repeat is harmless.
 func (c *Client) FinishUpgrade(ctx context.Context) (version Version, err error) {
-	_, err = c.write(ctx, request{method: http.MethodPost, path: "/v1/upgrade/finish", key: rand.Text()}, &version)
+	// The server may wait for a silent node before it refuses. A second attempt meanwhile would leave the refusal in doubt.
+	const waitsForNodes = 3 * time.Second
+	_, err = c.write(ctx, request{method: http.MethodPost, path: "/v1/upgrade/finish", key: rand.Text(), paced: waitsForNodes}, &version)
 	return version, err
 }
