@@ -33,11 +33,13 @@ var sites atomic.Int32
 
 func newSite(t *testing.T) *site {
 	t.Parallel()
-	s := &site{T: t, bin: labtest.RaceBin(t), dir: t.TempDir(), net: fmt.Sprintf("127.77.%d", sites.Add(1)), daemons: map[string]*exec.Cmd{}, advice: map[string]string{}}
+	return newSiteAt(t, labtest.RaceBin(t), fmt.Sprintf("127.77.%d", sites.Add(1)))
+}
+
+func newSiteAt(t *testing.T, bin, net string) *site {
+	s := &site{T: t, bin: bin, dir: t.TempDir(), net: net, daemons: map[string]*exec.Cmd{}, advice: map[string]string{}}
 	t.Cleanup(func() {
-		for name := range s.daemons {
-			s.stop(name)
-		}
+		s.stopAll()
 		logs, _ := filepath.Glob(filepath.Join(s.dir, "*.log"))
 		for _, file := range logs {
 			if text := s.read(filepath.Base(file)); t.Failed() || strings.Contains(text, "DATA RACE") {
@@ -121,6 +123,12 @@ func (s *site) stop(name string) {
 	s.daemons[name].Process.Kill()
 	s.daemons[name].Wait()
 	delete(s.daemons, name)
+}
+
+func (s *site) stopAll() {
+	for name := range s.daemons {
+		s.stop(name)
+	}
 }
 
 func (s *site) read(file string) string { return string(must(os.ReadFile(filepath.Join(s.dir, file)))) }
