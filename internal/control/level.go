@@ -36,7 +36,7 @@ func (s *server) requireLevel(ctx context.Context, cmd intent.Command) error {
 	if token := s.token(cmd.By); token != nil && !token.Good(time.Now()) { // the barrier has brought its revocation
 		return token.Check(time.Now())
 	}
-	if problem := intent.CheckLevel("this request", cmd.Needs(), s.machine.level()); problem != nil {
+	if problem := intent.CheckLevel(cmd.Needs(), s.machine.level()); problem != nil {
 		return problem
 	}
 	return nil

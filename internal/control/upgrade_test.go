@@ -68,3 +68,27 @@ func TestAServerThatIsBehindShowsNoOldLevel(t *testing.T) {
 		}
 	}
 }
+
+func TestABatchWithANewFeatureIsRefusedWholeUntilTheFinish(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, time.Hour)
+	const batch = `{"ops": [
+		{"op": "start", "tenant": "blue", "vm": "a", "host": "host-1", "mac": "52:54:00:00:00:01"},
+		{"op": "start", "tenant": "blue", "vm": "b", "host": "host-1"}]}`
+	proposed := r.log.proposed()
+	got := r.curl("POST /v1/batch", batch, "Idempotency-Key: k")
+	if got.Code != http.StatusConflict || !strings.Contains(got.Body.String(), "perch upgrade finish") {
+		t.Errorf("at level 10 it got %d %s", got.Code, got.Body)
+	}
+	if r.log.proposed() != proposed {
+		t.Error("it reached the log, where a server of the old release would stop at it")
+	}
+
+	r.log.mu.Lock() // another server finishes the upgrade, and this one has yet to hear
+	r.log.unheard = [][]byte{intent.Command{At: time.Now(), Raise: level.Highest}.Encode()}
+	r.log.mu.Unlock()
+	got = r.curl("POST /v1/batch", batch, "Idempotency-Key: k")
+	if got.Code != http.StatusOK || r.machine.counts().VMs != 2 {
+		t.Errorf("after the finish it got %d %s", got.Code, got.Body)
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -75,6 +76,8 @@ func (s *site) checkStoredBytes() {
 
 		log := must(disk.OpenLog(filepath.Join(s.dir, server, "log")))
 		defer log.Close()
+		var keyed []intent.Command
+		var answers [][]api.Result
 		_, last := log.Bounds()
 		for index := meta.Index + 1; index <= last; index++ {
 			var entry raft.Log
@@ -87,7 +90,11 @@ func (s *site) checkStoredBytes() {
 				s.Errorf("%s: entry %d is encoded otherwise than it was: %+v", server, index, cmd)
 			}
 			cmd.Term = entry.Term
-			state.Apply(cmd)
+			reply := state.Apply(cmd)
+			if len(cmd.Ops) > 0 && cmd.Ops[0].Key != "" {
+				keyed = append(keyed, cmd)
+				answers = append(answers, reply.Results)
+			}
 		}
 
 		want := s.savedCheckpoint()
@@ -97,6 +104,14 @@ func (s *site) checkStoredBytes() {
 		}
 		if encoded(state.Snapshot().WithoutPast()) != string(s.savedBackup().Files["intent"]) {
 			s.Errorf("%s: the log leads to another state than the one that was backed up", server)
+		}
+
+		state.Apply(intent.Command{At: keyed[0].At, Raise: level.Highest})
+		state = must(intent.Restore(strings.NewReader(encoded(state.Snapshot()))))
+		for i, cmd := range keyed {
+			if got := state.Apply(cmd).Results; !reflect.DeepEqual(got, answers[i]) || state.Seq() != want.Seq {
+				s.Fatalf("%s: after a snapshot at the highest level, a repeat of %+v gets %+v", server, cmd.Ops, got)
+			}
 		}
 	}
 }
@@ -132,11 +147,13 @@ func (s *site) checkGoingBack(previous string) {
 	s.startRecorded("control", "reflector", "host")
 	s.finishUpgrade()
 	s.run("perch vm move blue/home-1 host-3")
+	s.run("perch backup new-backup")
 	s.awaitLabels(int(level.Highest), "control-1", "reflector-1", "reflector-2")
 	s.stopAll()
 
 	current := s.bin
 	s.bin = previous
+	s.fails("perch restore new-backup --check", "a newer Perch wrote")
 	for _, role := range []string{"control", "reflector"} {
 		before := s.filesIn(role + "-1-data")
 		s.fails(fmt.Sprintf("perch %s --node-dir %[1]s-1 --data-dir %[1]s-1-data", role), "Nothing was changed: run the newer Perch")

@@ -38,6 +38,7 @@ func TestHashedBytesAreFrozen(t *testing.T) {
 		{"a token op's digests", fmt.Sprint(tokenDigests(0, token)), `18273265946978639621 4867336255784681213`},
 		{"a batch's marks", fmt.Sprint(batch[0].InBatch, batch[1].InBatch), `6016748701579264843 6016748701579264844`},
 		{"a batch's key", fmt.Sprint(NewBatchKey("batch", []api.Op{op, {}}, []api.Op{op}).Request), `5224411654984677165`},
+		{"the refusal that BatchKey.Refusal looks for", keyReused("key").Detail, `the idempotency key "key" has saved a different request: use a new key for each write`},
 		{"a token's identity", held.identity(), `2bb80d537b1da3e38bd30361aa855686bde0eacd7162fef6a25fe97bf527a25b "ci" "tenant" "blue" 1800000000000`},
 	} {
 		if c.got != c.want {

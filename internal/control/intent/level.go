@@ -29,13 +29,13 @@ func (cmd Command) Needs() level.Level {
 	return versionOf(cmd.Encode())
 }
 
-// CheckLevel refuses a feature, unless a cluster at the current level has it.
-func CheckLevel(feature string, needs, current level.Level) *api.Problem {
+// CheckLevel refuses a request that needs a higher level than the cluster's current one.
+func CheckLevel(needs, current level.Level) *api.Problem {
 	if needs <= current {
 		return nil
 	}
 	return conflict(api.CodeUpgradeUnfinished,
-		"%s needs level %d, and the cluster is at level %d: upgrade every node, and run 'perch upgrade finish'", feature, needs, current)
+		"the request uses a feature of level %d, and the cluster is at level %d: upgrade every node, and run 'perch upgrade finish'", needs, current)
 }
 
 // checkLevelOf refuses a command that is ahead of the cluster. Its proposer has checked
@@ -44,7 +44,7 @@ func (s *State) checkLevelOf(cmd Command) *api.Problem {
 	if s.level == level.Highest {
 		return nil
 	}
-	return CheckLevel("this request", cmd.Needs(), s.level)
+	return CheckLevel(cmd.Needs(), s.level)
 }
 
 // raise counts as an edit, so that hosts can show that it has been rolled back.
