@@ -15,6 +15,7 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [detours.md](detours.md) | Reflectors that cannot talk do so through a control server, and only then |
 | [publisher.md](publisher.md) | A control server's side of the protocol is written once, for the daemon and the simulator |
 | [blocks.md](blocks.md), [shares.md](shares.md) | Blocks against one route a VM, and how many shares |
+| [objects.md](objects.md) | Tenants, hosts and later kinds are replicated as one kind of object |
 | [overtaking.md](overtaking.md) | Feed in order, or let routes pass a slow host |
 | [late-ports.md](late-ports.md) | A port that is slow or never comes holds up no other change, and its own wait is exact |
 | [standbys.md](standbys.md) | Cursors with alerts, or a slow copy of the feed |
@@ -54,6 +55,7 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [handshake-collapse.md](handshake-collapse.md) | Why starved servers never found each other again |
 | [stolen-reflector.md](stolen-reflector.md) | Rosters and witnessed marks are signed; what else a reflector's key could do to the control servers |
 | [unreadable-commands.md](unreadable-commands.md) | A command that cannot be read stops the server, and is found before it can be elected |
+| [cluster-level.md](cluster-level.md) | One level for the cluster; why a command is written at the lowest version that holds it |
 | [store-members.md](store-members.md) | Changing the members, when disks and rosters may go back |
 | [store-failover.md](store-failover.md) | Losing the leader |
 | [early-election.md](early-election.md) | A shorter gap in writes when the leader is killed or freezes |
