@@ -112,3 +112,4 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [lab-processes.md](lab-processes.md), [lab-cuts-and-addresses.md](lab-cuts-and-addresses.md) | Thousands of processes, and cuts between them |
 | [lab-namespaces.md](lab-namespaces.md), [lab-ports.md](lab-ports.md) | A lab for real packets that leaves nothing behind; why its ports are not moved |
 | [measures-that-hid-faults.md](measures-that-hid-faults.md) | A missed deadline fails a benchmark, and an audit whose recorder fell behind is void |
+| [packages.md](packages.md) | A package that restarts nothing, and what only a real systemd showed |

@@ -288,6 +288,8 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [462](bug-462-follower-that-cannot-dial.md) | status is healthy while a follower that cannot dial the reflectors refuses every write | fixed |
 | [464](bug-464-agent-restarts-behind-a-cut.md) | the VMs of a host whose agent restarts with no sound reflector in reach are cut off | fixed |
 | [520](bug-520-a-server-that-knows-nothing.md) | a control server that hears no reflector answers as if it knew who is alive | fixed |
+| [540](bug-540-hangup-ends-a-node.md) | SIGHUP, or the loss of the log's reader, ends a node for good | fixed |
+| [541](bug-541-input-is-misread.md) | a zero, a leading zero or an empty value is silently taken for something else | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](bug-P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

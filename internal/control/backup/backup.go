@@ -69,8 +69,12 @@ func Open(path string) (*Contents, error) {
 		return nil, fmt.Errorf("%w: name a file that 'perch backup' wrote", err)
 	}
 	var b api.Backup
-	if err := json.Unmarshal(text, &b); err != nil || b.Format == 0 {
-		return nil, fmt.Errorf("%s is damaged, cut short, or no backup at all. Nothing was changed: use another copy of a file that 'perch backup' wrote", path)
+	err = json.Unmarshal(text, &b)
+	if err == nil && b.Format == 0 {
+		err = errors.New(`it has no "format"`)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is damaged, cut short, or no backup at all (%w). Nothing was changed: use another copy of a file that 'perch backup' wrote", path, err)
 	}
 	if err := b.Verify(); err != nil {
 		return nil, fmt.Errorf("%s: %w. Nothing was changed", path, err)
