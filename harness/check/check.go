@@ -33,11 +33,18 @@ type Options struct {
 	Lab      string // a running cluster to check, in place of a new one
 	Bin      string // as in lab.Options
 	Progress io.Writer
+
+	previousBin string // has the programs that the lab begins with, if those are the previous release's
 }
 
 // Record runs a scenario and saves what it saw in o.Dir. Unless o.Lab is set,
 // the caller should first have called lab.Isolate.
 func Record(ctx context.Context, sc Scenario, o Options) (err error) {
+	if sc.fromPrevious {
+		if err := o.findReleases(); err != nil {
+			return fmt.Errorf("%s: %w", sc.Name, err)
+		}
+	}
 	var l *lab.Lab
 	stalls := new(stalls)
 	if o.Lab == "" { // another's cluster may have run on, on other machines
@@ -50,7 +57,7 @@ func Record(ctx context.Context, sc Scenario, o Options) (err error) {
 		if err := sc.fits(f); err != nil {
 			return err
 		}
-		l, err = lab.Up(ctx, lab.Options{Dir: filepath.Join(o.Dir, "lab"), Bin: o.Bin, Progress: o.Progress,
+		l, err = lab.Up(ctx, lab.Options{Dir: filepath.Join(o.Dir, "lab"), Bin: o.Bin, NodeBin: o.previousBin, Progress: o.Progress,
 			Hosts: f.Hosts, Controls: f.Controls, Reflectors: f.Reflectors, ReleaseAfter: sc.releaseAfter})
 	}
 	if err != nil {
@@ -66,6 +73,19 @@ func Record(ctx context.Context, sc Scenario, o Options) (err error) {
 	if r != nil {
 		r.disks.unmount()
 	}
+	return err
+}
+
+// findReleases names the directories of both releases' programs.
+func (o *Options) findReleases() (err error) {
+	if o.Lab != "" {
+		return errors.New("an upgrade needs a lab of its own: leave out --lab")
+	}
+	o.Bin, err = lab.CurrentBin(o.Bin)
+	if err != nil {
+		return err
+	}
+	o.previousBin, err = lab.PreviousBin(o.Bin)
 	return err
 }
 

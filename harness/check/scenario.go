@@ -32,6 +32,7 @@ type Scenario struct {
 	greedy       bool            // it needs the machine to itself
 	loaded       bool            // the usual fill and load run beside its trace all the same
 	faultless    bool            // any fleet will do
+	fromPrevious bool            // its lab begins with the previous release
 }
 
 // basics are the promises that the load alone puts to the test.
@@ -39,9 +40,9 @@ var basics = []string{judge.Saved, judge.Available, judge.Converged, judge.Stead
 
 func also(promises ...string) []string { return slices.Concat(basics, promises) }
 
-// Scenarios returns every scenario.
+// Scenarios returns every scenario. The upgrades take longest, so they start first.
 func Scenarios() []Scenario {
-	return slices.Concat(traceScenarios(), moveScenarios, controlScenarios, reflectorScenarios, hostScenarios, headlessScenarios, rollbackScenarios, []Scenario{
+	return slices.Concat(upgradeScenarios, traceScenarios(), moveScenarios, controlScenarios, reflectorScenarios, hostScenarios, headlessScenarios, rollbackScenarios, []Scenario{
 		{Name: "reflectors-freeze-repeatedly", About: "all reflectors freeze for 2.2 s, nine times, and VMs move during the last thaw", Exercises: also(judge.Static),
 			script: reflectorsFreezeRepeatedly, fleet: workload.Fleet{Reflectors: 4}},
 		{Name: "rolling-restart", About: "every node in turn gets SIGTERM and starts again: no write may fail", Exercises: basics, script: rollingRestart},

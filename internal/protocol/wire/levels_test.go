@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
 // The sum is the one in the first release's own test. If it differs, a new field lacks its c.since.
@@ -52,5 +53,28 @@ func TestADetourIsDowngradedWithItsFrame(t *testing.T) {
 	}
 	if got := Downgrade(carrying(&ClusterLevel{Level: level.L11}), level.L10); got != nil {
 		t.Errorf("a message of level 11 was passed on as %x", got)
+	}
+}
+
+// BenchmarkFirstReport is a reflector's first Report of 40,000 hosts, which is the only one that names all their releases.
+func BenchmarkFirstReport(b *testing.B) {
+	plain, all := new(Report), HostsOfRelease{Release: OwnRelease("v0.0.0-20270108093900-a291ef012345")}
+	for id := route.HostID(1); id <= 40_000; id++ {
+		plain.Hosts = append(plain.Hosts, HostReport{Host: id, Cursor: 1 << 30, Settled: 1 << 30, Routes: 1 << 20, Believed: 100})
+		all.Hosts = append(all.Hosts, id)
+	}
+	named := &Report{Hosts: plain.Hosts, Releases: []HostsOfRelease{all}}
+	frame := Encode(named)
+	for name, encode := range map[string]func() []byte{
+		"without releases": func() []byte { return Encode(plain) },
+		"with releases":    func() []byte { return Encode(named) },
+		"downgraded":       func() []byte { return Downgrade(frame, level.L10) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				encode()
+			}
+			b.ReportMetric(float64(len(encode())), "bytes")
+		})
 	}
 }
