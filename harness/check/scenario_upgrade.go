@@ -220,7 +220,7 @@ func (s *stage) expectRefused(hosts names) {
 		return !slices.ContainsFunc(hosts, func(host string) bool {
 			log, _ := os.ReadFile(s.lab.LogFile(s.lab.Node(host)))
 			named := slices.ContainsFunc(health.Problems, func(f api.Finding) bool { return f.Code == "release_too_old" && slices.Contains(f.Nodes, host) })
-			return !named || !strings.Contains(string(log), "release is too old")
+			return !named || !strings.Contains(string(log), "is too old: the cluster is at level")
 		})
 	})
 }

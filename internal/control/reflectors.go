@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"sync"
 	"time"
@@ -20,7 +21,8 @@ type reflectorService struct {
 	*server
 	// publishing is held from reading the intent to publishing it, so that an older
 	// reading never follows a newer one.
-	publishing sync.Mutex
+	publishing   sync.Mutex
+	refusedAsOld sync.Map // the names of the reflectors whose refusal has been logged
 }
 
 // serveReflectors returns when ctx and every session have ended.
@@ -44,7 +46,8 @@ func serveReflectors(ctx context.Context, s *server, listener net.Listener) {
 func (r *reflectorService) serveSession(ctx context.Context, conn *session.Conn) {
 	defer context.AfterFunc(ctx, conn.Close)()
 	defer r.fleet.outlet.open()()
-	r.cfg.Logger.Info("a reflector connected", "reflector", conn.Peer.Name)
+	log := r.sessionLogger(conn)
+	log.Info("a reflector connected", "reflector", conn.Peer.Name)
 	r.publish() // the reflector may have joined the roster a moment ago
 
 	var s *publisher.Session
@@ -61,12 +64,25 @@ func (r *reflectorService) serveSession(ctx context.Context, conn *session.Conn)
 		if err != nil {
 			conn.Abort(err)
 			if ctx.Err() == nil {
-				r.cfg.Logger.Info("lost a reflector", "reflector", conn.Peer.Name, "err", err)
+				log.Info("lost a reflector", "reflector", conn.Peer.Name, "err", err)
 			}
 			return
 		}
 		r.fleet.update(func(p *publisher.Publisher) { p.Receive(s, m, r.fleet.now()) })
 	}
+}
+
+// sessionLogger keeps a reflector that is too old, and dials ten times a second, to one line of the log.
+func (r *reflectorService) sessionLogger(conn *session.Conn) *slog.Logger {
+	refusal := wire.CanFollow(conn, r.machine.level())
+	if refusal == nil {
+		r.refusedAsOld.Delete(conn.Peer.Name)
+		return r.cfg.Logger
+	}
+	if _, logged := r.refusedAsOld.LoadOrStore(conn.Peer.Name, true); !logged {
+		r.cfg.Logger.Warn("refused a reflector", "reflector", conn.Peer.Name, "err", refusal)
+	}
+	return slog.New(slog.DiscardHandler)
 }
 
 // followIntent publishes each change as soon as it is applied, and runs the publisher's timer.

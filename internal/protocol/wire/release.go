@@ -63,11 +63,11 @@ func (m *ClusterLevel) fields(c *coder) {
 }
 
 // CanFollow returns nil if the node at the other end of a link can run at the cluster's level.
-// The error is for that node's log.
+// The error is for the logs of both ends.
 func CanFollow(link Link, cluster level.Level) error {
 	if link.Level() >= cluster {
 		return nil
 	}
-	return fmt.Errorf("this node's release is too old: the cluster is at level %d, and it can run at level %d at most. "+
-		"Upgrade it to the release that 'perch status' shows, and it will catch up", cluster, link.Level())
+	return fmt.Errorf("release %s is too old: the cluster is at level %d, and that release runs at level %d at most. "+
+		"Upgrade the node that runs it, and it will catch up", PeerRelease(link, Release{}).Version, cluster, link.Level())
 }
