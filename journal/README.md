@@ -67,6 +67,7 @@ failed or was guessed wrong. An option that lost names the commit that still has
 
 | Operating | |
 |---|---|
+| [two-releases.md](two-releases.md) | A message is written at the lowest level that holds it, so that a cluster is upgraded while it runs |
 | [status.md](status.md) | What "behind" means; finding faults without waking hosts; nodes that run and are wrong |
 | [probes-in-the-tunnel.md](probes-in-the-tunnel.md) | A trace that sees a blocked tunnel, a host's firewall and a wrong MTU |
 | [stand-ins.md](stand-ins.md) | The kernel forwards by default; when a stand-in is a problem; a wait that names a missing port |
