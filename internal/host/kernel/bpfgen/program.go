@@ -1,0 +1,109 @@
+// Package bpfgen builds an eBPF program from Go calls: variables, expressions, ifs and
+// map lookups. Every variable lives on the stack, so no caller names a register.
+//
+// The program's memory is named by Go pointers. Var, Context and Map.Find each return a pointer to
+// an empty Go value that only stands for that memory, and &v.Field then stands for the field.
+// So the compiler checks field names, and the agent and the program share one definition of each layout.
+//
+// Programs are fixed, so a mistake in building one panics.
+package bpfgen
+
+import (
+	"fmt"
+
+	"github.com/cilium/ebpf/asm"
+)
+
+// Program is a program that is being built.
+type Program struct {
+	code        asm.Instructions
+	jumps       map[int]*label // by the index of the jump
+	unreachable bool           // The next instruction could never run. It is left out, as the verifier would refuse it.
+
+	regions []region
+	frame   int            // bytes of stack in use
+	spare   []asm.Register // for the right operands of expressions
+}
+
+type label struct {
+	at   int
+	used bool
+}
+
+// contextRegister keeps the program's argument across calls.
+const contextRegister = asm.R6
+
+// New begins a program.
+func New() *Program {
+	p := &Program{spare: []asm.Register{asm.R7, asm.R8, asm.R9}, jumps: map[int]*label{}}
+	p.emit(asm.Mov.Reg(contextRegister, asm.R1))
+	return p
+}
+
+// Instructions ends a program.
+func (p *Program) Instructions() asm.Instructions {
+	if !p.unreachable {
+		panic("the program can end without returning")
+	}
+	for from, to := range p.jumps {
+		name := fmt.Sprint("at", to.at)
+		p.code[from] = p.code[from].WithReference(name)
+		p.code[to.at] = p.code[to.at].WithSymbol(name)
+	}
+	return p.code
+}
+
+func (p *Program) emit(code ...asm.Instruction) {
+	if !p.unreachable {
+		p.code = append(p.code, code...)
+	}
+}
+
+func (p *Program) jump(i asm.Instruction, to *label) {
+	if !p.unreachable {
+		to.used = true
+		p.jumps[len(p.code)] = to
+		p.emit(i)
+	}
+}
+
+func (p *Program) mark(l *label) {
+	l.at = len(p.code)
+	p.unreachable = p.unreachable && !l.used
+}
+
+// Block frees the variables that body makes. Calling leave skips the rest of body.
+func (p *Program) Block(body func(leave func())) {
+	end := &label{}
+	frame, regions := p.frame, len(p.regions)
+	body(func() {
+		p.jump(asm.Ja.Label(""), end)
+		p.unreachable = true
+	})
+	p.frame, p.regions = frame, p.regions[:regions]
+	p.mark(end)
+}
+
+// If runs then as a Block when c holds.
+func (p *Program) If(c Cond, then func()) {
+	end := &label{}
+	c(p, false, end)
+	p.Block(func(func()) { then() })
+	p.mark(end)
+}
+
+// Return ends the program with a result.
+func (p *Program) Return(v Value) {
+	p.load(asm.R1, v)
+	p.emit(asm.Mov.Reg(asm.R0, asm.R1), asm.Return())
+	p.unreachable = true
+}
+
+// Call calls one of the kernel's helpers. The result is valid until the next call or lookup.
+func (p *Program) Call(helper asm.BuiltinFunc, args ...Value) Expr {
+	for i, arg := range args {
+		p.load(asm.R1+asm.Register(i), arg)
+	}
+	p.emit(helper.Call())
+	return func(p *Program, r asm.Register) { p.emit(asm.Mov.Reg(r, asm.R0)) }
+}

@@ -1,0 +1,159 @@
+package forward
+
+import (
+	"encoding/binary"
+	"errors"
+	"net/netip"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
+	"golang.org/x/sys/unix"
+
+	bpf "github.com/kestrel-mobile/perch/internal/host/kernel/bpfgen"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+// This file has what the gateway says to a VM. The kernel says it, since forwarding needs it while no agent runs.
+
+// Gateway is the next hop of every VM on every host, so one that has moved need learn nothing. No device has this address.
+var Gateway = netip.AddrFrom4([4]byte{169, 254, 0, 1})
+
+var gateway = int(binary.BigEndian.Uint32(Gateway.AsSlice()))
+
+func (b builder) gatewayMAC() *[6]byte {
+	mac := bpf.Var[[6]byte](b.Program)
+	for i := range mac {
+		b.Set(&mac[i], int(route.GatewayMAC[i]))
+	}
+	return mac
+}
+
+// arp is a packet of RFC 826, for IPv4 over Ethernet.
+type arp struct {
+	Kinds     bpf.Net32 // of hardware and protocol
+	Sizes, Op bpf.Net16
+	SenderMAC [6]byte
+	Sender    Addr
+	TargetMAC [6]byte
+	Target    Addr
+}
+
+const arpKinds, arpSizes, arpRequest, arpReply = unix.ARPHRD_ETHER<<16 | unix.ETH_P_IP, 6<<8 | 4, 1, 2
+
+// answerARP lets a VM ask only for its gateway, and only as itself. Nothing is learnt from it.
+func (b builder) answerARP(port *Port, device *Device) {
+	p := read[arp](b, ethernetSize)
+	b.dropIf(bpf.Any(bpf.Ne(&p.Kinds, arpKinds), bpf.Ne(&p.Sizes, arpSizes)), Malformed)
+	b.dropIf(bpf.Any(bpf.Ne(&p.Op, arpRequest), bpf.Ne(&p.Target, gateway)), WrongGateway)
+	b.checkSource(port, &p.Sender)
+	b.Set(&p.Op, arpReply)
+	bpf.Copy(b.Program, &p.Sender, &p.Target)
+	bpf.Copy(b.Program, &p.SenderMAC, b.gatewayMAC())
+	bpf.Copy(b.Program, &p.Target, &port.VM.Addr)
+	bpf.Copy(b.Program, &p.TargetMAC, &port.MAC)
+	write(b, ethernetSize, p)
+	b.toVM(port, device, unix.ETH_P_ARP)
+}
+
+// tooBig is the ICMP error "fragmentation needed" of RFC 1191.
+type tooBig struct {
+	Type, Code uint8
+	Checksum   uint16
+	MTU        bpf.Net32
+	Quoted     ipv4
+	Transport  quotedTransport
+}
+
+// quotedTransport is the 8 bytes that RFC 792 has an error quote, and padding. The guest may have left its TCP or UDP checksum
+// to the device, and no program can cancel that. So the padding reaches past that checksum, and makes these bytes
+// sum to zero: filling the checksum in then changes no sum.
+type quotedTransport struct {
+	First struct {
+		ICMPType    uint8
+		_           [5]byte
+		UDPChecksum uint16
+	}
+	_       [14]byte
+	Balance uint16
+}
+
+// answerTooBig turns a packet into an error for the VM that sent it, and for nobody else. The error comes from the address that
+// the packet was for: the guest surely has a route to that by this interface, so its reverse path filter lets the error in.
+// A packet without "don't fragment" is answered too, since the program cannot cut it up.
+func (b builder) answerTooBig(port *Port, device *Device, ip *ipv4) {
+	const fragmentOffset, echoReply, echo, unreachable, fragmentationNeeded = 0x1fff, 0, 8, 3, 4
+	message := bpf.Var[tooBig](b.Program)
+	first := &message.Transport.First
+	b.change(asm.FnSkbLoadBytes, ethernetSize+ipv4Size, bpf.AddressOf(first), bpf.SizeOf(first))
+
+	// RFC 1122 §3.2.2 allows no error about a later fragment, or about another error.
+	b.If(bpf.Ne(bpf.And(&ip.Fragment, fragmentOffset), 0), func() { b.Return(dropped) })
+	b.If(bpf.Eq(&ip.Protocol, unix.IPPROTO_ICMP), func() {
+		b.If(bpf.Not(bpf.Any(bpf.Eq(&first.ICMPType, echo), bpf.Eq(&first.ICMPType, echoReply))), func() { b.Return(dropped) })
+	})
+
+	b.If(bpf.Eq(&ip.Protocol, unix.IPPROTO_UDP), func() { b.Set(&first.UDPChecksum, 0) })
+	b.Set(&message.Transport.Balance, checksum(b, &message.Transport))
+	b.Set(&message.Type, unreachable)
+	b.Set(&message.Code, fragmentationNeeded)
+	b.Set(&message.MTU, &b.settings.MTU)
+	bpf.Copy(b.Program, &message.Quoted, ip)
+	b.Set(&message.Checksum, checksum(b, message))
+
+	header := bpf.Var[ipv4](b.Program)
+	b.Set(&header.VersionAndSize, plainIPv4)
+	b.Set(&header.Length, ipv4Size+bpf.SizeOf(message))
+	b.Set(&header.TTL, 64)
+	b.Set(&header.Protocol, unix.IPPROTO_ICMP)
+	bpf.Copy(b.Program, &header.Src, &ip.Dst)
+	bpf.Copy(b.Program, &header.Dst, &ip.Src)
+	b.Set((*[2]byte)(&header.Checksum), checksum(b, header))
+
+	// The packet grows at its head, so that the place of that checksum stays within the quoted bytes.
+	quoted := ipv4Size + bpf.SizeOf(&message.Transport)
+	b.change(asm.FnSkbChangeTail, ethernetSize+quoted, 0)
+	b.change(asm.FnSkbChangeHead, ipv4Size+bpf.SizeOf(message)-quoted, 0)
+	write(b, ethernetSize, header)
+	write(b, ethernetSize+ipv4Size, message)
+	b.toVM(port, device, unix.ETH_P_IP)
+}
+
+// checksum is that of RFC 1071, in network order already.
+func checksum[T any](b builder, of *T) bpf.Value {
+	sum := b.Let(b.Call(asm.FnCsumDiff, 0, 0, bpf.AddressOf(of), bpf.SizeOf(of), 0))
+	for range 2 {
+		b.Set(sum, bpf.Add(bpf.And(sum, 0xffff), bpf.ShiftRight(sum, 16)))
+	}
+	return bpf.Xor(sum, 0xffff)
+}
+
+// An Announcer tells VMs their gateway's MAC unasked. One that asked a moment before its port
+// was wired would otherwise wait a second to ask again. It is a program, as a packet socket would take CAP_NET_RAW.
+type Announcer struct{ program *ebpf.Program }
+
+// NewAnnouncer loads the program, which is never attached.
+func NewAnnouncer() (Announcer, error) {
+	b := newBuilder(nil)
+	b.Return(b.Call(asm.FnCloneRedirect, bpf.AddressOf(b.skb), &b.skb.Device, 0))
+	program, err := b.load("perch_announce")
+	return Announcer{program}, err
+}
+
+// Announce sends a gratuitous ARP request (RFC 5227 §2.3) on a port.
+func (a Announcer) Announce(port Device) error {
+	frame := ethernet{Dst: [6]byte{255, 255, 255, 255, 255, 255}, Src: route.GatewayMAC}
+	p := arp{SenderMAC: route.GatewayMAC, Sender: Gateway.As4(), Target: Gateway.As4()}
+	binary.BigEndian.PutUint16(frame.Type[:], unix.ETH_P_ARP)
+	binary.BigEndian.PutUint32(p.Kinds[:], arpKinds)
+	binary.BigEndian.PutUint16(p.Sizes[:], arpSizes)
+	binary.BigEndian.PutUint16(p.Op[:], arpRequest)
+	data, err := binary.Append(nil, binary.BigEndian, struct {
+		Frame ethernet
+		ARP   arp
+	}{frame, p})
+	_, failed := a.program.Run(&ebpf.RunOptions{Data: data, Context: skBuff{Device: port}})
+	return errors.Join(err, failed)
+}
+
+// Close unloads the program.
+func (a Announcer) Close() error { return a.program.Close() }

@@ -1,0 +1,41 @@
+package forward
+
+// A Reason says why the program dropped a packet. The numbers index counters that outlive an agent, so add new ones at the end.
+type Reason uint8
+
+const (
+	NotWired     Reason = iota // The port has no VM on this host.
+	WrongMAC                   // The frame's source is not the VM's MAC.
+	WrongSource                // The packet's source, or the sender of an ARP request, is not the VM's address.
+	WrongGateway               // The frame is not for the gateway's MAC, or the VM used ARP for something other than finding it.
+	TooBig                     // The packet would not fit the underlay.
+	NotIPv4                    // The frame is IPv6, say, or has a VLAN tag.
+	Malformed                  // The packet is cut short, or has IP options or a wrong length.
+	Expired                    // Its TTL ran out.
+	NoRoute                    // No other VM has the address, or its host is down.
+	NoFilter                   // It came from the tunnel while the nftables filter, which checks the sender, was gone.
+	CutOff                     // It came from a host that is cut off, for a VM that is no longer there.
+	Loop                       // It had been relayed already, or would go back to the host that sent it.
+	NoMemory                   // The kernel could not rewrite it.
+
+	// Reasons is how many there are.
+	Reasons
+)
+
+// String returns the label that metrics use.
+func (r Reason) String() string {
+	return [Reasons]string{"not_wired", "wrong_mac", "wrong_source", "wrong_gateway", "too_big", "not_ipv4", "malformed",
+		"expired", "no_route", "no_filter", "cut_off", "loop", "no_memory"}[r]
+}
+
+// Counters are those of one port, since it was wired.
+type Counters struct {
+	Sent     uint64     // packets from the VM that were forwarded
+	Received uint64     // packets that were forwarded to the VM
+	Drops    [32]uint64 // frames from the VM, by Reason; the spare ones let a later release keep this layout
+
+	LastSource Addr    // of the last drop for WrongSource
+	LastSize   uint32  // of the last drop for TooBig: the bytes of the IP packet
+	LastMAC    [6]byte // of the last drop for WrongMAC
+	_          [2]byte
+}

@@ -1,0 +1,251 @@
+// Package forward is the eBPF program that forwards tenants' packets, and the maps that it reads.
+//
+// The program runs at tcx ingress of every port and of the tunnel. It redirects each packet to a port or into
+// the tunnel, or drops it. So a tenant's packet never meets the host's routes, rules, firewall or sockets.
+// This file is ordered as a packet travels. Package kernel attaches the program and fills the maps.
+package forward
+
+import (
+	"encoding/binary"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
+	"golang.org/x/sys/unix"
+
+	bpf "github.com/kestrel-mobile/perch/internal/host/kernel/bpfgen"
+	"github.com/kestrel-mobile/perch/internal/host/mirror"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+// The nftables filter guards the tunnel's socket, and marks each packet that it lets in:
+// with the id of the host that sent it, or with one of these, which are no host's id.
+const (
+	RelayedMark = 1 << 31    // the packet has been relayed once
+	DryRunMark  = 0x70000000 // this host's agent sent it, to see where it would go
+)
+
+// TrustedPriority lets a packet that belongs to a socket pass the filter to a tunnel. The agent's probes have it, and so do VMs' packets,
+// since one from a tap still belongs to the tap's socket. For a program to set it takes CAP_NET_ADMIN or CAP_NET_RAW.
+const TrustedPriority = 112<<24 | 112
+
+// Load has the kernel verify the program. It attaches nothing.
+func Load(maps *Maps) (*ebpf.Program, error) {
+	b := newBuilder(maps)
+	b.settings = only(b, maps.Settings)
+	b.counters = only(b, maps.Host)
+	b.If(bpf.Eq(&b.skb.Device, &b.settings.Tunnel), b.fromTunnel)
+	b.fromPort()
+	return b.load("perch")
+}
+
+// load gives a licence that grants nothing, so no helper that Linux keeps for GPL code can be used.
+func (b builder) load(name string) (*ebpf.Program, error) {
+	return ebpf.NewProgram(&ebpf.ProgramSpec{Name: name, Type: ebpf.SchedCLS, Instructions: b.Instructions(), License: "Proprietary"})
+}
+
+// fromPort is all that happens to a frame that a VM sends.
+func (b builder) fromPort() {
+	device := bpf.Var[Device](b.Program)
+	b.Set(device, &b.skb.Device)
+	detoured, hasDetour := findWhole(b, b.maps.Detours, device)
+	b.If(hasDetour, func() { b.Set(device, detoured) })
+	port, wired := b.maps.Ports.Find(b.Program, device)
+	b.dropIf(bpf.Not(wired), NotWired)
+	b.counters = &port.Counters
+
+	b.Block(func(func()) { b.checkFrame(port, device) })
+	ip := b.readIPv4(ethernetSize)
+	b.checkSource(port, &ip.Src)
+	b.If(hasDetour, func() {
+		b.If(bpf.Eq(device, &b.skb.Device), func() {
+			// If the detour's device has gone, the host's stack gets the frame, and ignores one of this type.
+			b.change(asm.FnSkbChangeType, unix.PACKET_OTHERHOST)
+			b.Return(toFilters)
+		})
+	})
+	b.dropIf(bpf.Eq(&ip.Dst, &ip.Src), NoRoute)
+	b.lowerTTL(ip, ethernetSize)
+
+	tenant := &port.VM.Tenant
+	b.ifLocal(tenant, &ip.Dst, func(to *Port, device *Device) {
+		b.Increment(&port.Sent)
+		b.deliver(to, device)
+	})
+	host := b.route(tenant, &ip.Dst)
+	b.ifTooBig(ip, ethernetSize, func() { b.answerTooBig(port, device, ip) })
+	b.Increment(&port.Sent)
+	b.Set(&b.skb.Mark, 0)
+	b.tunnel(tenant, host, ip)
+}
+
+// checkFrame answers ARP, and lets only IPv4 from the VM's MAC to the gateway's go on.
+func (b builder) checkFrame(port *Port, device *Device) {
+	frame := read[ethernet](b, 0)
+	b.If(bpf.Differ(&frame.Src, &port.MAC), func() {
+		bpf.Copy(b.Program, &port.LastMAC, &frame.Src)
+		b.drop(WrongMAC)
+	})
+	b.dropIf(bpf.Ne(&b.skb.HasVLAN, 0), NotIPv4)
+	b.If(bpf.Eq(&frame.Type, unix.ETH_P_ARP), func() { b.answerARP(port, device) })
+	b.dropIf(bpf.Ne(&frame.Type, unix.ETH_P_IP), NotIPv4)
+	b.dropIf(bpf.Differ(&frame.Dst, b.gatewayMAC()), WrongGateway)
+}
+
+func (b builder) checkSource(port *Port, source *Addr) {
+	b.If(bpf.Differ(source, &port.VM.Addr), func() {
+		bpf.Copy(b.Program, &port.LastSource, source)
+		b.drop(WrongSource)
+	})
+}
+
+// fromTunnel is all that happens to a packet from another host, and to the agent's dry runs.
+func (b builder) fromTunnel() {
+	// This is the fence: "nft flush ruleset" closes the tunnel, instead of opening it to all.
+	b.dropIf(bpf.Eq(&b.skb.Mark, 0), NoFilter)
+	b.dropIf(bpf.Ne(&b.skb.Protocol, inNetworkOrder(unix.ETH_P_IP)), NotIPv4)
+	outer := bpf.Var[tunnelKey](b.Program)
+	b.dropIf(bpf.Ne(b.Call(asm.FnSkbGetTunnelKey, bpf.AddressOf(b.skb), bpf.AddressOf(outer), bpf.SizeOf(outer), 0), 0), Malformed)
+	tenant := &outer.Tenant
+	ip := b.readIPv4(0)
+	b.checkSender(tenant, &ip.Src)
+	b.lowerTTL(ip, 0)
+
+	b.ifLocal(tenant, &ip.Dst, func(to *Port, device *Device) {
+		b.If(bpf.Eq(&ip.Src, gateway), func() { // the filter shows a dry run to the agent, and drops it
+			b.dropIf(bpf.Ne(&b.skb.Mark, DryRunMark), WrongSource)
+			b.Set(&b.skb.Mark, device)
+			b.Return(toHost)
+		})
+		b.change(asm.FnSkbChangeHead, ethernetSize, 0)
+		b.deliver(to, device)
+	})
+
+	// The VM is not here, so the packet is relayed. It keeps its mark, by which the filter knows to tell the next host so.
+	_, open := findWhole(b, b.maps.Tenants, tenant)
+	b.dropIf(bpf.Not(open), NoRoute)
+	host := b.route(tenant, &ip.Dst)
+	b.dropIf(bpf.Eq(&b.skb.Mark, RelayedMark), Loop)
+	b.dropIf(bpf.Eq(host, &outer.Remote), Loop)
+	b.ifTooBig(ip, 0, func() { b.Return(dropped) })
+	b.tunnel(tenant, host, ip)
+}
+
+func inNetworkOrder(n uint16) int {
+	return int(binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, n)))
+}
+
+// checkSender drops what a host that is cut off sends for a VM that is no longer its own; see mirror.Source.
+func (b builder) checkSender(tenant *route.TenantID, source *Addr) {
+	b.Block(func(trust func()) {
+		key := bpf.Var[SourceKey](b.Program)
+		b.Set(&key.Bits, 96)
+		b.Set(&key.Host, &b.skb.Mark)
+		listed := func(kind mirror.SourceKind, tenant bpf.Value) bpf.Cond {
+			b.Set(&key.Table, bpf.Add(tenant, int(table(0, kind))))
+			_, found := b.maps.Sources.Find(b.Program, key)
+			return found
+		}
+		b.If(bpf.Not(listed(mirror.CutOff, 0)), trust)
+		bpf.Copy(b.Program, &key.Addr, source)
+		b.dropIf(listed(mirror.Left, tenant), CutOff)
+		b.If(listed(mirror.Runs, tenant), trust)
+		b.dropIf(listed(mirror.CutOff, 0), CutOff) // asked again, as the host may have come back since the first lookup
+	})
+}
+
+// ifLocal runs then if the address is that of a wired port. It checks the tenant twice, so that no single wrong entry leads to another.
+func (b builder) ifLocal(tenant *route.TenantID, addr *Addr, then func(*Port, *Device)) {
+	b.Block(func(func()) {
+		vm := bpf.Var[VM](b.Program)
+		b.Set(&vm.Tenant, tenant)
+		bpf.Copy(b.Program, &vm.Addr, addr)
+		device, local := b.maps.Locals.Find(b.Program, vm)
+		b.If(local, func() {
+			port, wired := b.maps.Ports.Find(b.Program, device)
+			b.dropIf(bpf.Any(bpf.Not(wired), bpf.Differ(&port.VM, vm)), NoRoute)
+			then(port, device)
+		})
+	})
+}
+
+// route returns the host that the topmost layer has for an address, and drops the packet if there is none.
+//
+// The agent may write between two lookups, and it never uncovers an older location: it sets an upper layer before it
+// changes a lower one, and deletes it only after. So a route from a lower layer counts only if the layers above it
+// had none both before and after it was read.
+func (b builder) route(tenant *route.TenantID, addr *Addr) *Addr {
+	host := bpf.Var[Addr](b.Program)
+	b.Block(func(done func()) {
+		key := bpf.Var[RouteKey](b.Program)
+		b.Set(&key.Bits, 64)
+		bpf.Copy(b.Program, &key.Addr, addr)
+		take := func(layer mirror.Layer, then func()) {
+			b.Set(&key.Table, bpf.Add(tenant, int(table(0, layer))))
+			via, found := b.maps.Routes.Find(b.Program, key)
+			b.If(found, func() {
+				bpf.Copy(b.Program, host, via)
+				then()
+			})
+		}
+		take(mirror.Exception, done)
+		b.Block(func(vacant func()) {
+			take(mirror.Vacancy, vacant)
+			take(mirror.Block, func() {})
+			take(mirror.Vacancy, vacant)
+		})
+		take(mirror.Exception, done)
+	})
+	b.dropIf(bpf.Eq(host, 0), NoRoute)
+	return host
+}
+
+// ifTooBig counts a drop and runs then, if the packet or each of its segments would not fit the underlay.
+// No tunnelled packet may be a fragment: only the first would have the tenant's id, so it could end in another tenant's bytes.
+func (b builder) ifTooBig(ip *ipv4, at int, then func()) {
+	const udpSize, tcpDataOffset = 8, 12
+	size := b.Let(bpf.Add(&b.skb.Len, -at))
+	b.If(bpf.Ne(&b.skb.SegmentSize, 0), func() {
+		transport := b.Let(udpSize)
+		b.If(bpf.Eq(&ip.Protocol, unix.IPPROTO_TCP), func() {
+			b.Set(transport, bpf.ShiftLeft(bpf.ShiftRight(read[uint8](b, at+ipv4Size+tcpDataOffset), 4), 2))
+		})
+		b.Set(size, bpf.Add(bpf.Add(&b.skb.SegmentSize, transport), ipv4Size))
+		// SCTP from a veth comes as a list of packets of various sizes (GSO_BY_FRAGS), which the program cannot see.
+		b.If(bpf.Eq(&b.skb.SegmentSize, 0xffff), func() { b.Set(size, 0) })
+	})
+	b.If(bpf.Above(size, &b.settings.MTU), func() {
+		b.Set(&b.counters.LastSize, size)
+		b.Increment(&b.counters.Drops[TooBig])
+		then()
+	})
+}
+
+// tunnel sends a packet to another host. The outer header gets its DSCP, so that the underlay can favour it.
+func (b builder) tunnel(tenant *route.TenantID, host *Addr, ip *ipv4) {
+	const dscp = 0xfc // the device sees to ECN
+	outer := bpf.Var[tunnelKey](b.Program)
+	b.Set(&outer.Tenant, tenant)
+	b.Set(&outer.Remote, host)
+	b.Set(&outer.Local, &b.settings.Self)
+	b.Set(&outer.TOS, bpf.And(&ip.TOS, dscp))
+	b.change(asm.FnSkbSetTunnelKey, bpf.AddressOf(outer), bpf.SizeOf(outer), unix.BPF_F_ZERO_CSUM_TX|unix.BPF_F_DONT_FRAGMENT)
+	b.Set(&b.skb.Priority, TrustedPriority)
+	b.Return(b.Call(asm.FnRedirect, &b.settings.Tunnel, 0))
+}
+
+func (b builder) deliver(port *Port, device *Device) {
+	b.Increment(&port.Received)
+	b.toVM(port, device, unix.ETH_P_IP)
+}
+
+// toVM sends a frame from the gateway. It passes the port's qdisc, where libvirt limits what a VM receives.
+func (b builder) toVM(port *Port, device *Device, etherType int) {
+	frame := bpf.Var[ethernet](b.Program)
+	bpf.Copy(b.Program, &frame.Dst, &port.MAC)
+	bpf.Copy(b.Program, &frame.Src, b.gatewayMAC())
+	b.Set(&frame.Type, etherType)
+	write(b, 0, frame)
+	b.Set(&b.skb.Mark, 0) // a qdisc may classify by either
+	b.Set(&b.skb.Priority, 0)
+	b.Return(b.Call(asm.FnRedirect, device, 0))
+}

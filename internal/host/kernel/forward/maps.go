@@ -1,0 +1,191 @@
+package forward
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"net/netip"
+
+	"github.com/cilium/ebpf"
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-mobile/perch/internal/host/kernel/bpfgen"
+	"github.com/kestrel-mobile/perch/internal/host/mirror"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+// Addr is an IPv4 address.
+type Addr = bpfgen.Net32
+
+// Device is the index of a network device.
+type Device = int32
+
+// Maps is all that the program knows. The agent writes them, and the program only counts.
+//
+// What grows with the fleet or with a tenant is in tries. Unlike a hash table, a trie has no fixed size: it takes
+// memory as entries come, so it never has to be copied to grow, and no tenant can fill it for another.
+type Maps struct {
+	Settings bpfgen.Map[uint32, Settings] // has one entry
+	Host     bpfgen.Map[uint32, Counters] // has one entry, for drops that are no wired port's
+
+	Ports  bpfgen.Map[Device, Port]
+	Locals bpfgen.Map[VM, Device] // the same ports, by their VMs' addresses
+	// Detours has each port whose frames must pass its tc filters, and the device at which they then arrive. Both lead to the port.
+	Detours bpfgen.Map[Whole[Device], Device]
+
+	Tenants bpfgen.Map[Whole[route.TenantID], Present] // those for which the host relays
+	Routes  bpfgen.Map[RouteKey, Addr]                 // the host to tunnel to; zero drops
+	Sources bpfgen.Map[SourceKey, Present]
+}
+
+// Present is the value of a map that is a set.
+type Present = uint8
+
+// mostPorts bounds the wired ports of one host.
+const mostPorts = 1 << 16
+
+// Settings are those of the host.
+type Settings struct {
+	Self   Addr   // its address in the underlay
+	Tunnel Device // perch0
+	MTU    uint32 // the largest packet of a tenant's that fits the underlay
+}
+
+// A VM is an address of a tenant.
+type VM struct {
+	Tenant route.TenantID
+	Addr   Addr
+}
+
+// Port is a wired port.
+type Port struct {
+	Name route.Port
+	VM   VM
+	MAC  [6]byte // the guest's
+	_    [2]byte
+	Counters
+}
+
+// Whole is a key of four bytes in a trie, all of which must match.
+type Whole[T ~int32 | ~uint32] struct {
+	Bits uint32
+	Key  T
+}
+
+// WholeKey returns the trie's key for a number.
+func WholeKey[T ~int32 | ~uint32](key T) Whole[T] { return Whole[T]{32, key} }
+
+// RouteKey names a mirror.Route. Each layer is looked up by itself, as two may have the same prefix.
+type RouteKey struct {
+	Bits  uint32
+	Table uint32 // see table
+	Addr  Addr
+}
+
+// table packs a tenant's id, which has 24 bits, with a layer or a kind of source.
+func table[Part ~uint8](tenant route.TenantID, part Part) uint32 {
+	return uint32(part)<<24 | uint32(tenant)
+}
+
+// KeyOfRoute leaves out r.Via, which is the value.
+func KeyOfRoute(r mirror.Route) RouteKey {
+	return RouteKey{32 + uint32(r.Prefix.Bits()), table(r.Tenant, r.Layer), r.Prefix.Addr().As4()}
+}
+
+// Route undoes KeyOfRoute. It reports false for a key that no route has.
+func (k RouteKey) Route(via Addr) (mirror.Route, bool) {
+	r := mirror.Route{Tenant: route.TenantID(k.Table) & route.MaxTenant, Layer: mirror.Layer(k.Table >> 24)}
+	r.Prefix = netip.PrefixFrom(netip.AddrFrom4(k.Addr), int(k.Bits)-32).Masked()
+	if via != (Addr{}) {
+		r.Via = netip.AddrFrom4(via)
+	}
+	return r, r.Prefix.IsValid() && r.Layer <= mirror.Exception
+}
+
+// SourceKey names a mirror.Source.
+type SourceKey struct {
+	Bits  uint32
+	Host  route.HostID
+	Table uint32 // see table
+	Addr  Addr
+}
+
+// KeyOfSource returns the key of s.
+func KeyOfSource(s mirror.Source) SourceKey {
+	k := SourceKey{Bits: 64, Host: s.Host, Table: table(s.Tenant, s.Kind)}
+	if s.Kind != mirror.CutOff {
+		k.Bits += uint32(s.Prefix.Bits())
+		k.Addr = s.Prefix.Addr().As4()
+	}
+	return k
+}
+
+// Source undoes KeyOfSource. It reports false for a key that no source has.
+func (k SourceKey) Source() (mirror.Source, bool) {
+	s := mirror.Source{Kind: mirror.SourceKind(k.Table >> 24), Host: k.Host, Tenant: route.TenantID(k.Table) & route.MaxTenant}
+	if s.Kind != mirror.CutOff {
+		s.Prefix = netip.PrefixFrom(netip.AddrFrom4(k.Addr), int(k.Bits)-64)
+	}
+	return s, k.Bits >= 64 && s.Kind <= mirror.Left && KeyOfSource(s) == k
+}
+
+// A slot is one of the Maps, and how to make it. A map whose layout changes must get a new name.
+type slot struct {
+	m    **ebpf.Map
+	spec ebpf.MapSpec
+}
+
+func (m *Maps) slots() []slot {
+	return []slot{
+		slotOf(&m.Settings, "perch_settings", ebpf.Array, 1),
+		slotOf(&m.Host, "perch_host", ebpf.Array, 1),
+		slotOf(&m.Ports, "perch_ports", ebpf.Hash, mostPorts),
+		slotOf(&m.Locals, "perch_locals", ebpf.Hash, mostPorts),
+		slotOf(&m.Detours, "perch_detours", ebpf.LPMTrie, math.MaxUint32),
+		slotOf(&m.Tenants, "perch_tenants", ebpf.LPMTrie, math.MaxUint32),
+		slotOf(&m.Routes, "perch_routes", ebpf.LPMTrie, math.MaxUint32),
+		slotOf(&m.Sources, "perch_sources", ebpf.LPMTrie, math.MaxUint32),
+	}
+}
+
+func slotOf[K, V any](m *bpfgen.Map[K, V], name string, kind ebpf.MapType, most uint32) slot {
+	spec := ebpf.MapSpec{Name: name, Type: kind, MaxEntries: most, KeySize: uint32(bpfgen.SizeOf[K](nil)), ValueSize: uint32(bpfgen.SizeOf[V](nil))}
+	if kind != ebpf.Array {
+		spec.Flags = unix.BPF_F_NO_PREALLOC
+	}
+	return slot{&m.Map, spec}
+}
+
+// OpenMaps shares those of an earlier program's maps, by name, that have today's layout. It makes the others.
+func OpenMaps(earlier map[string]*ebpf.Map) (*Maps, error) {
+	m := new(Maps)
+	for _, s := range m.slots() {
+		var err error
+		if old := earlier[s.spec.Name]; old != nil && s.spec.Compatible(old) == nil {
+			*s.m, err = old.Clone()
+		} else {
+			*s.m, err = ebpf.NewMap(&s.spec)
+		}
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("the map %s: %w", s.spec.Name, err), m.Close())
+		}
+	}
+	return m, nil
+}
+
+// All returns every map.
+func (m *Maps) All() (all []*ebpf.Map) {
+	for _, s := range m.slots() {
+		all = append(all, *s.m)
+	}
+	return all
+}
+
+// Close leaves the maps to the programs that use them.
+func (m *Maps) Close() (err error) {
+	for _, each := range m.All() {
+		err = errors.Join(err, each.Close())
+	}
+	return err
+}
