@@ -1,7 +1,6 @@
 package dataplane
 
 import (
-	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -19,7 +18,9 @@ const (
 	// rest is the least time between two readings of the kernel, so that one that
 	// keeps refusing, or a program that keeps undoing our work, does not take a core.
 	rest = 250 * time.Millisecond
-	// glanceEvery is for a change to the filter, the rules or a setting that the watch has missed.
+	// pollEvery is for changes of which Linux sends no notice.
+	pollEvery = time.Second
+	// glanceEvery is for a change to the filter or the rules that the watch has missed.
 	glanceEvery = 5 * time.Minute
 	// auditEvery is for drift that nobody has thought of. Changes wait while all routes
 	// are read, and wait=converged waits for the slowest of thousands of hosts.
@@ -31,7 +32,8 @@ type forwarder interface {
 	Setup() (changed bool, err error)
 	Read() (*mirror.State, error)
 	Apply([]mirror.Step) (refused map[route.Port]error, err error)
-	Shut(route.Port) error
+	Poll() (drift bool, err error)
+	FollowPort(route.Port) error
 	FollowUplinks() error
 	Events() <-chan kernel.Event
 	Close() error
@@ -55,7 +57,6 @@ type follower struct {
 	known   bool                  // the mirror is what the kernel has; if not, nothing is planned or claimed
 	readAt  time.Time             // when the last reading or repair ended
 	exposed bool                  // the last reading said so; see mirror.State
-	setting error                 // the setting of the host's that the last repair found in the way
 	refused map[route.Port]string // what the log has said of ports that are still there
 
 	mu    sync.Mutex
@@ -112,7 +113,9 @@ func (f *follower) record(change func(*status)) {
 }
 
 func (f *follower) run() {
-	for events, glances, audits := f.kernel.Events(), time.Tick(glanceEvery), time.Tick(auditEvery); ; {
+	events := f.kernel.Events()
+	polls, glances, audits := time.Tick(pollEvery), time.Tick(glanceEvery), time.Tick(auditEvery)
+	for {
 		var rested <-chan time.Time
 		if f.fail(f.round()); !f.known {
 			rested = time.After(rest - time.Since(f.readAt))
@@ -120,6 +123,8 @@ func (f *follower) run() {
 		select {
 		case e := <-events:
 			f.note(e)
+		case <-polls:
+			f.poll()
 		case <-glances:
 			if f.started {
 				f.fail(f.repair())
@@ -137,9 +142,20 @@ func (f *follower) run() {
 	}
 }
 
+func (f *follower) poll() {
+	if !f.known { // everything is about to be compared
+		return
+	}
+	drift, err := f.kernel.Poll()
+	f.fail(err)
+	if drift {
+		f.note(kernel.Event{Drift: true})
+	}
+}
+
 // prepare reads the kernel while the table catches up. One that knows no other host
 // has no filter, as after a boot or "nft flush ruleset", and is set up at once, and so is
-// one whose filter or tables have been tampered with.
+// one whose filter or tables have been tampered with, or are the last release's.
 func (f *follower) prepare() error {
 	if f.known {
 		return nil
@@ -161,15 +177,13 @@ func (f *follower) note(e kernel.Event) {
 	if !e.Drift {
 		f.mirror.SetPort(e.Port, e.Present)
 		delete(f.refused, e.Port)
-		if e.Present {
-			if err := f.kernel.Shut(e.Port); err != nil { // which holds up no other port
-				f.log.Warn(kernel.Ungated, "port", e.Port.Name(), "error", err)
-			}
+		if err := f.kernel.FollowPort(e.Port); err != nil { // which holds up no other port
+			f.log.Warn(kernel.Unguarded, "port", e.Port.Name(), "error", err)
 		}
 		return
 	}
 	f.known = false
-	f.log.Warn("something else may have changed Perch's routes, rules or devices, so they are being compared and put right")
+	f.log.Warn("something else may have changed Perch's maps, filter, rules or devices, so they are being compared and put right")
 	f.record(func(s *status) { s.repairs++ })
 }
 
@@ -195,10 +209,6 @@ func (f *follower) round() error {
 func (f *follower) repair() error {
 	defer func() { f.readAt = time.Now() }()
 	changed, err := f.kernel.Setup()
-	if f.setting = nil; errors.Is(err, kernel.ErrSetting) { // some packets may still pass, so the kernel must keep up
-		f.setting, err = err, nil
-	}
-	f.agent.Locked(func(_ *fib.Table, s *speaker.Speaker, _ time.Duration) { s.SetUnfit(f.setting != nil) })
 	if err != nil || f.known && !changed {
 		return err
 	}
@@ -244,9 +254,6 @@ func (f *follower) apply() error {
 	}
 	if f.mirror.Unfinished() {
 		f.Follow()
-	}
-	if f.setting != nil {
-		return f.setting
 	}
 	if !f.caughtUp.Swap(true) {
 		f.log.Info("the kernel has the table", "steps", len(steps), "took", time.Since(began))

@@ -27,11 +27,6 @@ func textAttr(kind uint16, s string) attribute { return bytesAttr(kind, append([
 
 func addrAttr(kind uint16, a netip.Addr) attribute { return bytesAttr(kind, a.AsSlice()) }
 
-// tunnelIDAttr holds a VXLAN network identifier, which netlink has in 64 bits of network order.
-func tunnelIDAttr(kind uint16, id uint64) attribute {
-	return bytesAttr(kind, binary.BigEndian.AppendUint64(nil, id))
-}
-
 func nestedAttr(kind uint16, inner ...attribute) attribute {
 	return bytesAttr(kind|unix.NLA_F_NESTED, body(nil, inner...))
 }
@@ -83,13 +78,6 @@ func (attrs attributes) number(kind uint16) uint32 {
 func (attrs attributes) networkNumber(kind uint16) uint32 {
 	if b := attrs.bytes(kind); len(b) == 4 {
 		return binary.BigEndian.Uint32(b)
-	}
-	return 0
-}
-
-func (attrs attributes) tunnelID(kind uint16) uint64 {
-	if b := attrs.bytes(kind); len(b) == 8 {
-		return binary.BigEndian.Uint64(b)
 	}
 	return 0
 }

@@ -6,10 +6,9 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
-	"strconv"
 	"strings"
 
+	"github.com/cilium/ebpf"
 	"github.com/google/nftables"
 	"golang.org/x/sys/unix"
 )
@@ -29,7 +28,7 @@ func Check(cfg Config) error {
 	if err := k.filter.permitted(); err != nil {
 		return err
 	}
-	return errors.Join(k.checkTunnel(), k.checkRouting(), k.checkFilter(), errors.Join(checkSysctls()...))
+	return errors.Join(checkBPF(), k.pins.check(), k.checkTunnel(), k.checkRouting(), k.checkFilter())
 }
 
 func (f *filter) permitted() error {
@@ -74,11 +73,6 @@ func (k *Kernel) checkRouting() error {
 	if rules, err := k.routing.rules(); err != nil || len(rules) == 0 {
 		return lacking("policy routing", "CONFIG_IP_MULTIPLE_TABLES", cmp.Or(err, error(unix.EOPNOTSUPP)))
 	}
-	absent := entry{place: place{table: tableOf(0), prefix: netip.PrefixFrom(Gateway, 32)}}.remove()
-	absent.body = body(absent.body, ipEncap)
-	if err := k.routing.do(absent); err != nil {
-		return lacking("routes with an encapsulation", "CONFIG_LWTUNNEL", err)
-	}
 	return nil
 }
 
@@ -106,32 +100,21 @@ func (k *Kernel) checkFilter() (err error) {
 	return nil
 }
 
-// A sysctl is a global setting that overrides those of our devices if it is above most.
-type sysctl struct {
-	name string
-	most int
-}
-
-var sysctls = []sysctl{{"rp_filter", 0}, {"arp_filter", 0}, {"arp_ignore", 1}}
-
-func (s sysctl) path() string { return "/proc/sys/net/ipv4/conf/all/" + s.name }
-
-// judge returns what is wrong with a value, as its file has it.
-func (s sysctl) judge(text []byte) error {
-	if value, _ := strconv.Atoi(strings.TrimSpace(string(text))); value > s.most {
-		return fmt.Errorf("net.ipv4.conf.all.%s is %d, which would drop tenants' packets: "+
-			"set it to 0, and to %[2]d on each device that needs it", s.name, value)
+// checkBPF asks for a map, which takes the same right as a program, and for the programs at tcx of the loopback device.
+func checkBPF() error {
+	const loopback = 1
+	m, err := ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.LPMTrie, KeySize: 8, ValueSize: 1, MaxEntries: 1, Flags: unix.BPF_F_NO_PREALLOC})
+	if errors.Is(err, unix.EPERM) {
+		return errNoBPF
+	} else if err != nil {
+		return lacking("eBPF", "CONFIG_BPF_SYSCALL", err)
+	}
+	defer m.Close()
+	if _, err := programsOn(loopback); err != nil {
+		return fmt.Errorf("this kernel lacks tcx (%w): the Linux data plane needs Linux 6.6 or later, with CONFIG_NET_XGRESS", err)
 	}
 	return nil
 }
 
-func checkSysctls() (problems []error) {
-	for _, s := range sysctls {
-		if text, err := os.ReadFile(s.path()); err != nil {
-			problems = append(problems, fmt.Errorf("cannot check a setting (%w): let the agent read /proc/sys/net", err))
-		} else if err := s.judge(text); err != nil {
-			problems = append(problems, err)
-		}
-	}
-	return problems
-}
+var errNoBPF = errors.New("the Linux data plane needs Linux 6.6 or later and CAP_BPF, outside any user namespace: " +
+	"run as root, or install this release's perch-host.service")

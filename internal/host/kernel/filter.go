@@ -21,8 +21,6 @@ type filter struct {
 	nft *nftables.Conn
 	// seesRoutes says that the kernel has nftables' "fib" expression.
 	seesRoutes bool
-	// seesRealms says that its routes can have a realm.
-	seesRealms bool
 }
 
 func dialFilter() (*filter, error) {
@@ -33,7 +31,7 @@ func dialFilter() (*filter, error) {
 		return err
 	}))
 	if err == nil {
-		f.seesRoutes, f.seesRealms = f.knows(noWayBackByDevice), f.knows(byAnothersRoute)
+		f.seesRoutes = f.knows(noWayBackByDevice)
 		f.askForLargeListings()
 	}
 	return f, err
@@ -86,12 +84,18 @@ func (k *Kernel) filterIntact() bool {
 	})
 }
 
-// rewrite replaces a table's chains in one transaction and keeps its sets, so new
+// rewrite replaces a table's chains in one transaction and keeps the sets that it needs, so new
 // rules after an upgrade cost no packet.
 func (f *filter) rewrite(t table, old []*nftables.Chain) error {
+	sets, _ := f.nft.GetSets(t.Table) // none if there is no table
 	f.nft.FlushTable(f.nft.AddTable(t.Table))
 	for _, c := range old {
 		f.nft.DelChain(c)
+	}
+	for _, set := range sets {
+		if !set.Anonymous && !slices.ContainsFunc(t.sets, func(wanted *nftables.Set) bool { return wanted.Name == set.Name }) {
+			f.nft.DelSet(set)
+		}
 	}
 	if cmp.Or(f.fill(t), f.commit()) == nil {
 		return nil

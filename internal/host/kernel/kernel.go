@@ -1,11 +1,10 @@
 // Package kernel is the edge at which a host agent programs Linux. It decides
 // nothing about routes: package mirror says what to do, and this package does
-// it, reads back what is there, and watches for ports and for meddling.
+// it, reads back what is there, and watches for ports and for changes by others.
 //
-// A packet from a VM passes the filter (ruleset.go), is led by a rule to its
-// tenant's table (rules.go), and there finds a route (routes.go) to another
-// port (ports.go) or into the tunnel (tunnel.go). docs/linux.md shows the same
-// with the commands that an operator would use to look.
+// The eBPF program of package forward carries tenants' packets. This package attaches it (program.go)
+// to each port (ports.go) and to the tunnel (tunnel.go), and fills its maps (tables.go). The tunnel's own
+// packets are the host's, and an nftables filter (ruleset.go) guards those. See also docs/linux.md.
 package kernel
 
 import (
@@ -13,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -20,37 +20,39 @@ import (
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
-// ours is the protocol number of our routes and rules, and the group of our
-// device. What does not bear it is never changed, unless it is in a tenant's table or leads to one.
+// ours is the protocol number of our rules, and the group of our tunnel.
 const ours = 112
 
 // Config says where a host takes and sends its tunnelled packets.
 type Config struct {
 	Listen netip.AddrPort // IPv4; the port is the same on every host
 	Logger *slog.Logger
+
+	pins pins // PinDir unless set
 }
 
-// Kernel programs the network namespace that it was opened in. Its methods are
-// for one goroutine, but any may receive from Events.
+// Kernel programs the network namespace that it was opened in, and must be called from within that.
+// Its methods are for one goroutine, but any may call Counters or receive from Events.
 type Kernel struct {
 	Config
 	routing *socket
 	filter  *filter
 	watch   *watch
+	*program
 
-	// tunnel is the index of our device, or zero if none has been seen.
-	tunnel int32
-	// inCharge is set by Setup. Until then nothing is changed.
+	// inCharge is set by Setup. Until then nothing is changed, but for ports that appear.
 	inCharge bool
-	// littered says that the last Read found scraps, and left them.
-	littered bool
-	// gated says that the kernel has taken a gate, and gateless that it lacks what one needs.
-	gated, gateless bool
-	// reported holds what the last Read warned of, so that the next does not repeat it.
-	reported map[finding]bool
+
+	wired   map[route.Port]wiredPort   // as the maps have them
+	guarded map[route.Port]guardedPort // the ports to which this agent has attached the program
+	// portsUnsure says that the last listing of devices was interrupted, and may have missed a port.
+	portsUnsure bool
+	unguarded   []int32 // the ports that the last Poll found without the program
+	// teardown is what is left to do to remove the data plane of the last release; see takeover.go.
+	teardown []func() error
 }
 
-// Open connects to the kernel and begins to watch it. It changes nothing.
+// Open connects to the kernel, loads the program, and begins to watch. It changes nothing that a packet meets.
 func Open(cfg Config) (*Kernel, error) {
 	k, err := connect(cfg)
 	if err != nil {
@@ -59,11 +61,14 @@ func Open(cfg Config) (*Kernel, error) {
 	if !k.filter.seesRoutes {
 		k.Logger.Warn("this kernel lacks CONFIG_NFT_FIB_IPV4, so a guest's second interface can pass for another host: set rp_filter=1 on its bridge")
 	}
-	if !k.filter.seesRealms {
-		k.Logger.Warn("this kernel lacks CONFIG_IP_ROUTE_CLASSID, so the filter cannot tell Perch's routes from others: add no route to a VM's port or to " + Tunnel)
-	}
 	if k.watch, err = startWatch(k.Listen.Addr(), k.routing.id, k.filter.id); err != nil {
 		return nil, errors.Join(fmt.Errorf("watching the kernel: %w", err), k.Close())
+	}
+	if err := k.openMaps(); err != nil {
+		return nil, errors.Join(err, k.Close())
+	}
+	if err := k.load(); err != nil {
+		return nil, errors.Join(fmt.Errorf("the kernel refuses Perch's eBPF program: %w", err), k.Close())
 	}
 	return k, nil
 }
@@ -71,6 +76,9 @@ func Open(cfg Config) (*Kernel, error) {
 func connect(cfg Config) (*Kernel, error) {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	if cfg.pins == "" {
+		cfg.pins = PinDir
 	}
 	routing, err := dial(unix.NETLINK_ROUTE)
 	if err != nil {
@@ -80,7 +88,10 @@ func connect(cfg Config) (*Kernel, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot reach nftables (%w): use a kernel with CONFIG_NF_TABLES", err), routing.Close())
 	}
-	return &Kernel{Config: cfg, routing: routing, filter: filter}, nil
+	return &Kernel{
+		Config: cfg, routing: routing, filter: filter, program: new(program),
+		wired: map[route.Port]wiredPort{}, guarded: map[route.Port]guardedPort{},
+	}, nil
 }
 
 // CloseAllPorts makes the filter and the rules, and nothing else. It is for a boot, before
@@ -97,6 +108,9 @@ func CloseAllPorts(cfg Config) error {
 	if err := k.filter.permitted(); err != nil {
 		return err
 	}
+	if k.filter.isLegacy() { // It closes ports too, and running VMs need it until an agent has taken over.
+		return nil
+	}
 	if _, err := k.ensureFilter(); err != nil {
 		return err
 	}
@@ -109,37 +123,41 @@ func (k *Kernel) Close() error {
 	if k.watch != nil {
 		k.watch.stop()
 	}
-	return errors.Join(k.routing.Close(), k.filter.Close())
+	return errors.Join(k.routing.Close(), k.filter.Close(), k.program.close())
 }
 
 // Events tells of ports that come and go, and of changes by others to what is ours.
 func (k *Kernel) Events() <-chan Event { return k.watch.events }
 
-// Setup makes or repairs what does not depend on the table, and reports whether
-// an earlier Read must be repeated. It changes nothing that is right, and so costs
-// no packet. The tunnel is made last, as it must not take packets before the filter
-// and the rules are there to stop them.
+// Setup makes or repairs what does not depend on the table, and reports whether an earlier Read must be repeated.
+// It costs no packet: it changes nothing that is right, and replaces an earlier agent's program in one step.
 func (k *Kernel) Setup() (changed bool, err error) {
 	k.inCharge = true
 	k.watch.drifted.Store(false)
-	changed = k.littered
-	for _, ensure := range []func() (bool, error){k.ensureFilter, k.ensureRules, k.ensureTunnel, k.portsAltered} {
+	if err := errors.Join(k.settings.load(), k.detours.load()); err != nil {
+		return false, err
+	}
+	for _, ensure := range []func() (bool, error){k.takeOver, k.ensureFilter, k.ensureRules, k.ensureTunnel, k.ensurePorts, k.tearDown} {
 		made, err := ensure()
-		if changed = changed || made; err != nil {
+		changed = changed || made
+		if err != nil {
 			return changed, err
 		}
 	}
-	if err := k.FollowUplinks(); err != nil {
-		return changed, err
-	}
-	if err := errors.Join(checkSysctls()...); err != nil {
-		return changed, fmt.Errorf("%w: %w", ErrSetting, err)
-	}
-	return changed, nil
+	return changed, errors.Join(k.ensurePins(), k.ensureMTUs(), k.FollowUplinks())
 }
 
-// ErrSetting says that Setup has done all its work, and that a global setting is in the way.
-var ErrSetting = errors.New("a setting of the host must be put back")
+// Poll is to be called every second. It sees to what Linux sends no notice of, and reports whether Setup is due.
+func (k *Kernel) Poll() (drift bool, err error) {
+	if !k.inCharge {
+		return false, nil
+	}
+	if len(k.teardown) > 0 {
+		_, err = k.tearDown()
+	}
+	drift = k.lacksProgram(k.settings.entries[0].Tunnel) || k.pollPorts() || slices.ContainsFunc(k.tables.all(), anyAudited.drifted)
+	return drift, errors.Join(err, k.pollMTUs())
+}
 
 // Apply does steps in order, and returns once the kernel has them. A port that
 // cannot be wired is named in refused, and holds up nothing. After any other
@@ -161,40 +179,24 @@ func (k *Kernel) Apply(steps []mirror.Step) (refused map[route.Port]error, err e
 }
 
 // applyAlike does steps that have one Op, and need not wait for each other.
-func (k *Kernel) applyAlike(steps []mirror.Step, refused map[route.Port]error) error {
+func (k *Kernel) applyAlike(steps []mirror.Step, refused map[route.Port]error) (err error) {
 	switch steps[0].Op {
 	case mirror.Wire:
-		k.wire(steps, refused)
-		return nil
-	case mirror.Unwire:
-		var err error
 		for _, s := range steps {
-			err = errors.Join(err, k.unwire(s.Wiring))
-		}
-		return err
-	case mirror.AddPeer, mirror.RemovePeer:
-		return k.filter.changePeers(steps)
-	case mirror.AddSource, mirror.RemoveSource:
-		return k.filter.changeSources(steps)
-	}
-	return k.routing.doAll(func(yield func(request) bool) {
-		for _, s := range steps {
-			if !yield(k.requestFor(s)) {
-				return
+			if err := k.wire(s.Wiring); err != nil {
+				refused[s.Wiring.Port] = err
 			}
 		}
-	})
-}
-
-func (k *Kernel) requestFor(s mirror.Step) request {
-	switch s.Op {
-	case mirror.SetRoute:
-		return k.entryOf(s.Route).set()
-	case mirror.DeleteRoute:
-		return entry{place: placeOf(s.Route)}.remove()
-	case mirror.OpenTenant:
-		return tenantRule(s.Tenant).add()
+	case mirror.Unwire:
+		for _, s := range steps {
+			if port := k.wired[s.Wiring.Port]; port.Wiring == s.Wiring {
+				err = errors.Join(err, k.unwire(port))
+			}
+		}
+	case mirror.AddPeer, mirror.RemovePeer:
+		err = errors.Join(k.filter.changePeers(steps), k.changeMTUs(steps))
 	default:
-		return tenantRule(s.Tenant).remove()
+		err = k.tables.apply(steps)
 	}
+	return err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/google/nftables/userdata"
 	"golang.org/x/sys/unix"
 
+	"github.com/kestrel-mobile/perch/internal/host/kernel/forward"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
@@ -69,14 +70,9 @@ var (
 	outputName = meta(expr.MetaKeyOIFNAME)
 	mark       = meta(expr.MetaKeyMARK)
 
-	headerLength    = header(expr.PayloadBaseNetworkHeader, 0, 1)
-	length          = header(expr.PayloadBaseNetworkHeader, 2, 2)
 	fragment        = header(expr.PayloadBaseNetworkHeader, 6, 2)
-	ttl             = header(expr.PayloadBaseNetworkHeader, 8, 1)
 	source          = header(expr.PayloadBaseNetworkHeader, 12, 4)
 	destination     = header(expr.PayloadBaseNetworkHeader, 16, 4)
-	arpSender       = header(expr.PayloadBaseNetworkHeader, 14, 4)
-	arpTarget       = header(expr.PayloadBaseNetworkHeader, 24, 4)
 	sourcePort      = header(expr.PayloadBaseTransportHeader, 0, 2)
 	destinationPort = header(expr.PayloadBaseTransportHeader, 2, 2)
 	udpChecksum     = header(expr.PayloadBaseTransportHeader, 6, 2)
@@ -84,12 +80,12 @@ var (
 	innerSource = header(expr.PayloadBaseTransportHeader, 8+8+12, 4)
 
 	// These lie in the header that an ICMP error quotes.
-	quotedLength      = header(expr.PayloadBaseTransportHeader, 8+2, 2)
 	quotedProtocol    = header(expr.PayloadBaseTransportHeader, 8+9, 1)
 	quotedDestination = header(expr.PayloadBaseTransportHeader, 8+16, 4)
 
 	fromPort   = is(inputName, []byte(route.PortPrefix))
 	toPort     = is(outputName, []byte(route.PortPrefix))
+	toDetour   = is(outputName, []byte(detourPrefix))
 	fromTunnel = is(inputName, name(Tunnel))
 	intoTunnel = is(outputName, name(Tunnel))
 
@@ -99,12 +95,11 @@ var (
 	isUDP        = is(meta(expr.MetaKeyL4PROTO), []byte{unix.IPPROTO_UDP})
 	saysTooBig   = all(is(meta(expr.MetaKeyL4PROTO), []byte{unix.IPPROTO_ICMP}), is(header(expr.PayloadBaseTransportHeader, 0, 2), []byte{3, 4}))
 	unmarked     = hasMark(0)
-	hasOptions   = masked(headerLength, []byte{0x0f}, expr.CmpOpNeq, []byte{5})
 	isFragment   = masked(fragment, []byte{0x3f, 0xff}, expr.CmpOpNeq, []byte{0, 0})
 
-	// fromASocket holds whoever owns it. The tunnel's packets have none.
-	fromASocket  = compare(meta(expr.MetaKeySKUID), expr.CmpOpGte, make([]byte, 4))
-	notFromAgent = isNot(meta(expr.MetaKeyPRIORITY), native.AppendUint32(nil, agentsPriority))
+	// fromASocket holds whoever owns it.
+	fromASocket = compare(meta(expr.MetaKeySKUID), expr.CmpOpGte, make([]byte, 4))
+	untrusted   = isNot(meta(expr.MetaKeyPRIORITY), native.AppendUint32(nil, forward.TrustedPriority))
 
 	// These two ask the host's routes about the device that a packet came by.
 	deviceHasDestination = is(func(register uint32) expr.Any {
@@ -114,15 +109,15 @@ var (
 		return &expr.Fib{Register: register, FlagSADDR: true, FlagIIF: true, ResultOIF: true}
 	}, make([]byte, 4))
 
-	// byAnothersRoute leaves out the upper half, where Linux may put the realm of the way back.
-	byAnothersRoute = masked(meta(expr.MetaKeyRTCLASSID), native.AppendUint32(nil, 0xffff), expr.CmpOpNeq, native.AppendUint32(nil, ourRealm))
-
 	accept    = phrase{&expr.Verdict{Kind: expr.VerdictAccept}}
 	drop      = phrase{&expr.Counter{}, &expr.Verdict{Kind: expr.VerdictDrop}}
 	notrack   = phrase{&expr.Notrack{}}
 	toAgent   = phrase{&expr.Log{Key: 1 << unix.NFTA_LOG_GROUP, Group: probeGroup}}
 	setMark   = &expr.Meta{Key: expr.MetaKeyMARK, SourceRegister: true, Register: 1}
 	clearMark = markAs(0)
+
+	setPriority   = &expr.Meta{Key: expr.MetaKeyPRIORITY, SourceRegister: true, Register: 1}
+	clearPriority = phrase{&expr.Immediate{Register: 1, Data: make([]byte, 4)}, setPriority}
 )
 
 // quotesPeer goes by way of the packet's priority. If it looked the bytes up
@@ -137,11 +132,6 @@ func port(n uint16) []byte { return binary.BigEndian.AppendUint16(nil, n) }
 
 func is(f field, value []byte) phrase    { return compare(f, expr.CmpOpEq, value) }
 func isNot(f field, value []byte) phrase { return compare(f, expr.CmpOpNeq, value) }
-func below(f field, value []byte) phrase { return compare(f, expr.CmpOpLt, value) }
-
-func outside(f field, least, most []byte) phrase {
-	return phrase{f(1), &expr.Range{Op: expr.CmpOpNeq, Register: 1, FromData: least, ToData: most}}
-}
 
 // compare looks at as many bytes of the field as value has.
 func compare(f field, op expr.CmpOp, value []byte) phrase {
@@ -151,18 +141,6 @@ func compare(f field, op expr.CmpOp, value []byte) phrase {
 func masked(f field, mask []byte, op expr.CmpOp, value []byte) phrase {
 	and := &expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: uint32(len(mask)), Mask: mask, Xor: make([]byte, len(mask))}
 	return slices.Insert(compare(f, op, value), 1, expr.Any(and))
-}
-
-func holds(set *nftables.Set, a, b field) phrase { return lookUp(set, a, b, false) }
-func lacks(set *nftables.Set, a, b field) phrase { return lookUp(set, a, b, true) }
-
-// lookUp joins two fields into a key. The second has four bytes.
-func lookUp(set *nftables.Set, a, b field, invert bool) phrase {
-	next := uint32(unix.NFT_REG32_01)
-	if set.KeyType.Bytes == unix.IFNAMSIZ+4 {
-		next = unix.NFT_REG_2 // is NFT_REG32_04, but the kernel lists it by this name
-	}
-	return phrase{a(1), b(next), &expr.Lookup{SourceRegister: 1, SetName: set.Name, Invert: invert}}
 }
 
 func hasMark(n uint32) phrase { return is(mark, native.AppendUint32(nil, n)) }

@@ -9,174 +9,251 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kestrel-mobile/perch/internal/host/kernel/forward"
 	"github.com/kestrel-mobile/perch/internal/host/mirror"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
-// Every port of every host has the same address and MAC, so a VM that has moved need learn nothing.
+// The gateway has the same address and MAC behind every port of every host. The program answers for them, and no device has either.
 var (
-	Gateway    = netip.AddrFrom4([4]byte{169, 254, 0, 1})
-	GatewayMAC = net.HardwareAddr{0x06, 'p', 'e', 'r', 'c', 'h'}
+	Gateway    = forward.Gateway
+	GatewayMAC = net.HardwareAddr(route.GatewayMAC[:])
 )
 
-// wire joins ports to their tenants' tables. What is there already stays, so it
-// costs no packet to wire a port again. The filter drops all that a port sends
-// until the rules are in place. Linux's rule for local addresses is moved once
-// for all of them, as that takes two listings of every port's rules.
-func (k *Kernel) wire(steps []mirror.Step, refused map[route.Port]error) {
-	ruled := make(map[mirror.Wiring]device, len(steps))
-	for _, s := range steps {
-		if d, err := k.addRules(s.Wiring); err != nil {
-			refused[s.Wiring.Port] = err
-		} else {
-			ruled[s.Wiring] = d
-		}
-	}
-	_, unmoved := k.putLocalRuleLast()
-	for w, d := range ruled {
-		if unmoved != nil {
-			refused[w.Port] = unmoved
-		} else if err := k.openPort(w, d); err != nil {
-			refused[w.Port] = err
-		}
-	}
-}
+// Unguarded is what the log says of a port to which the program cannot be attached.
+const Unguarded = "a port has no eBPF program, so only the nftables filter keeps it from the host"
 
-func (k *Kernel) addRules(w mirror.Wiring) (device, error) {
-	d, err := k.routing.device(w.Port.Name())
-	switch {
-	case err != nil:
-		return d, err
-	case !d.usable():
-		return d, fmt.Errorf("%v is missing, down, or in a bridge", d)
-	case k.keptByHost(w.Addr):
-		return d, fmt.Errorf("%v is also an address of this host, or a broadcast, so the VM would get no packets: %s", w.Addr, moveLocalRule)
-	}
-	return d, k.routing.do(deadEnd(d.name).add(), portSkip(d.name).add(), portRule(w).add(), d.gateway(unix.RTM_NEWADDR, unix.NLM_F_CREATE|unix.NLM_F_EXCL, unix.EEXIST))
-}
+// portsPerPoll bounds how many ports Poll looks at, as each look waits for Linux's lock on all devices.
+const portsPerPoll = 64
 
-// openPort lets a port that has its rules send and receive.
-func (k *Kernel) openPort(w mirror.Wiring, d device) error {
-	if err := k.setGate(d, gateFor(w.Addr), unix.NLM_F_REPLACE); err != nil {
-		return err
-	}
-	if err := k.filter.admit(senderOf(w)); err != nil {
-		return err
-	}
-	var requests []request
-	if d.noARP {
-		requests = append(requests, d.allowARP())
-	}
-	if !d.dressed() {
-		// With arp_notify, setting the MAC also announces it. A VM that asked for its
-		// gateway a moment too early would otherwise wait a second to ask again.
-		requests = append(requests, d.configure(settings), d.change(0, attributes{bytesAttr(unix.IFLA_ADDRESS, GatewayMAC)}))
-	}
-	return k.routing.do(append(requests, d.neighbour(unix.RTM_NEWNEIGH, unix.NLM_F_CREATE|unix.NLM_F_REPLACE, w), portEntry(w, d.index).set())...)
-}
-
-// unwire closes a port, and takes our address from it. The device is not ours, and stays.
-func (k *Kernel) unwire(w mirror.Wiring) error {
-	d, err := k.routing.device(w.Port.Name())
-	if err == nil && d.index != 0 {
-		err = k.setGate(d, shutGate, unix.NLM_F_REPLACE)
-	}
-	if err != nil { // which holds up no other port
-		k.Logger.Warn(Ungated, "port", w.Port.Name(), "error", err)
-	}
-	if err := k.filter.bar(senderOf(w)); err != nil {
-		return err
-	}
-	return k.disconnect(w)
-}
-
-func (k *Kernel) disconnect(w mirror.Wiring) error {
-	d, err := k.routing.device(w.Port.Name())
-	if err != nil {
-		return err
-	}
-	if d.index != 0 {
-		err := k.routing.do(portEntry(w, d.index).remove(), d.neighbour(unix.RTM_DELNEIGH, 0, w, unix.ENOENT),
-			d.gateway(unix.RTM_DELADDR, 0, unix.EADDRNOTAVAIL), d.configure(map[setting]uint32{forwarding: 0}))
-		if err != nil && !errors.Is(err, unix.ENODEV) { // it may go at any moment
-			return err
-		}
-	}
-	return k.routing.do(portRule(w).remove(), portSkip(d.name).remove(), deadEnd(d.name).remove())
-}
-
-// dressed reports whether d has the MAC and the settings of a wired port.
-func (d device) dressed() bool { return d.configured() && !d.noARP && slices.Equal(d.mac, GatewayMAC) }
-
-// altered reports whether d is the tunnel or looks like a wired port, and has a setting that is not ours.
-// A port that was unwired keeps the MAC, but does not forward.
-func (d device) altered() bool {
-	if _, isPort := d.port(); isPort {
-		return d.usable() && slices.Equal(d.mac, GatewayMAC) && d.isSet(forwarding, 1) && !d.dressed()
-	}
-	return d.usable() && d.name == Tunnel && d.isTunnel() && (!d.configured() || d.refusesGPE())
-}
-
-// portsAltered looks for a wired port with a setting of whose change Linux tells nothing.
-func (k *Kernel) portsAltered() (bool, error) {
-	devices, err := k.routing.devices()
-	if err != nil {
-		return false, err
-	}
-	senders, err := k.filter.senders()
-	for _, d := range devices {
-		for s := range senders {
-			if s.device == d.name && !d.configured() {
-				return true, nil
-			}
-		}
-	}
-	return false, err
-}
-
-// gateway adds or deletes the address for which the port answers ARP.
-func (d device) gateway(kind, flags uint16, moot ...unix.Errno) request {
-	header := native.AppendUint32([]byte{unix.AF_INET, 32, 0, unix.RT_SCOPE_LINK}, uint32(d.index))
-	return request{kind: kind, flags: flags, body: body(header, addrAttr(unix.IFA_LOCAL, Gateway)), moot: moot, about: "the address of " + d.name}
-}
-
-// parseAddress returns an address of the host, and the index of its device.
-func parseAddress(b []byte) (netip.Addr, int32) {
-	return parse(b[unix.SizeofIfAddrmsg:]).addr(unix.IFA_LOCAL), int32(native.Uint32(b[4:]))
-}
-
-// neighbour adds or deletes the VM's MAC. It is permanent, so the host never asks a VM, nor believes one.
-func (d device) neighbour(kind, flags uint16, w mirror.Wiring, moot ...unix.Errno) request {
-	header := ipv4Header(unix.SizeofNdMsg)
-	native.PutUint32(header[4:], uint32(d.index))
-	native.PutUint16(header[8:], unix.NUD_PERMANENT)
-	b := body(header, addrAttr(unix.NDA_DST, w.Addr), bytesAttr(unix.NDA_LLADDR, w.Port.MAC()))
-	return request{kind: kind, flags: flags, body: b, moot: moot, about: "the neighbour on " + d.name}
-}
-
-// neighbour is an entry of the ARP table.
-type neighbour struct {
+// A guardedPort has the program, which drops all that the port sends until it is wired.
+type guardedPort struct {
 	device int32
-	addr   netip.Addr
-	mac    string
+	detour int32 // zero if it has none; see detour.go
 }
 
-func parseNeighbour(b []byte) (n neighbour, permanent bool) {
-	attrs := parse(b[unix.SizeofNdMsg:])
-	n = neighbour{int32(native.Uint32(b[4:])), attrs.addr(unix.NDA_DST), string(attrs.bytes(unix.NDA_LLADDR))}
-	return n, native.Uint16(b[8:]) == unix.NUD_PERMANENT
+// A wiredPort is an entry of the map of ports.
+type wiredPort struct {
+	mirror.Wiring
+	device int32
 }
 
-const moveLocalRule = "'ip rule' has a 'lookup local' with a priority from 100 to 103, among Perch's rules. Give it one below 100, or one above 103"
+func (p wiredPort) vm() forward.VM { return forward.VM{Tenant: p.Tenant, Addr: p.Addr.As4()} }
 
-// keptByHost reports whether Linux would take a tenant's packet to addr as the
-// host's own. Such packets skip Linux's rule for local addresses, but not one that an operator has added.
-func (k *Kernel) keptByHost(addr netip.Addr) bool {
-	header := [unix.SizeofRtMsg]byte{0: unix.AF_INET, 1: 32, 2: 32}
-	answer, err := k.routing.get(unix.RTM_GETROUTE,
-		body(header[:], addrAttr(unix.RTA_DST, addr), addrAttr(unix.RTA_SRC, Gateway), numberAttr(unix.RTA_IIF, uint32(k.tunnel))))
-	return err == nil && answer[7] != unix.RTN_UNICAST // otherwise the question meets the tunnel's dead end
+func wiredPortOf(device int32, p forward.Port) wiredPort {
+	return wiredPort{mirror.Wiring{Port: p.Name, Tenant: p.VM.Tenant, Addr: netip.AddrFrom4(p.VM.Addr), MAC: p.MAC}, device}
 }
 
 // port returns the port that d is, by its name.
 func (d device) port() (route.Port, bool) { return route.PortNamed(d.name) }
+
+// FollowPort is to be called on every Event about a port. It guards one that has appeared, and unwires one that has gone.
+func (k *Kernel) FollowPort(p route.Port) error {
+	d, err := k.routing.device(p.Name())
+	if err == nil {
+		_, err = k.guard(p, d)
+	}
+	return err
+}
+
+// guard attaches the program to the device that has a port's name, if one has.
+// A wiring is for one device, so it ends if that has gone, or can no longer be used.
+func (k *Kernel) guard(p route.Port, d device) (changed bool, err error) {
+	if was, ok := k.wired[p]; ok && (was.device != d.index || !d.usable()) {
+		if err := k.unwire(was); err != nil {
+			return true, err
+		}
+		changed = true
+	}
+	if was, ok := k.guarded[p]; ok && was.device != d.index {
+		delete(k.guarded, p)
+		if err := k.endDetour(was); err != nil {
+			return changed, err
+		}
+	}
+	if d.index == 0 {
+		return changed, nil
+	}
+	added, err := k.attach(d)
+	if errors.Is(err, unix.ENODEV) { // a port may go at any moment, and an Event will say so
+		return changed, nil
+	} else if err != nil {
+		return changed, err
+	}
+	detour, err := k.ensureDetour(d)
+	if err != nil && !errors.Is(err, unix.ENODEV) {
+		k.Logger.Warn("a port's tc ingress filters, such as a limit on its rate, are skipped: use a kernel with CONFIG_MACVLAN", "port", d.name, "error", err)
+	}
+	k.guarded[p] = guardedPort{d.index, detour}
+	return changed || added, nil
+}
+
+// wire lets a port send and receive. It costs no packet to wire a port again.
+func (k *Kernel) wire(w mirror.Wiring) error {
+	d, err := k.routing.device(w.Port.Name())
+	if err != nil {
+		return err
+	} else if !d.usable() {
+		return fmt.Errorf("%v is missing, down, or in a bridge", d)
+	}
+	if _, err := k.guard(w.Port, d); err != nil {
+		return err
+	}
+	if err := k.enter(wiredPort{w, d.index}); err != nil {
+		return err
+	}
+	return k.announcer.Announce(d.index)
+}
+
+// enter puts a port in the maps. One that is there already keeps its counters.
+func (k *Kernel) enter(p wiredPort) error {
+	was := k.entryAt(p.device)
+	if was != p && was.device != 0 {
+		if err := k.unwire(was); err != nil {
+			return err
+		}
+	}
+	if was != p {
+		if err := k.maps.Ports.Put(p.device, &forward.Port{Name: p.Port, VM: p.vm(), MAC: p.MAC}); err != nil {
+			return fmt.Errorf("%v: %w", k.maps.Ports, err)
+		}
+	}
+	k.wired[p.Port] = p
+	return k.locals.put(p.vm(), p.device)
+}
+
+// entryAt returns what the map of ports has for a device, or zero.
+func (k *Kernel) entryAt(device int32) wiredPort {
+	var p forward.Port
+	if k.maps.Ports.Lookup(device, &p) != nil {
+		return wiredPort{}
+	}
+	return wiredPortOf(device, p)
+}
+
+// unwire closes a port. The device is not ours, and stays.
+func (k *Kernel) unwire(p wiredPort) error {
+	var err error
+	if k.locals.entries[p.vm()] == p.device { // first, so that the route beneath takes over with no gap
+		err = k.locals.remove(p.vm())
+	}
+	if err := errors.Join(err, remove(k.maps.Ports, p.device)); err != nil {
+		return err
+	}
+	if k.wired[p.Port] == p {
+		delete(k.wired, p.Port)
+	}
+	return nil
+}
+
+// listPorts returns the devices that have a port's name. While other devices come and go, a listing may miss one or have one
+// that has gone. So it asks again for each port that is wired and was missed, or is there twice. Poll finds any other.
+func (k *Kernel) listPorts() (map[route.Port]device, error) {
+	devices, whole, err := k.routing.listDevices()
+	if err != nil {
+		return nil, err
+	}
+	k.portsUnsure = !whole
+	ports := map[route.Port]device{}
+	var doubtful []route.Port
+	for _, d := range devices {
+		if p, ok := d.port(); ok {
+			if _, twice := ports[p]; twice {
+				doubtful = append(doubtful, p)
+			}
+			ports[p] = d
+		}
+	}
+	for p, wired := range k.wired {
+		if ports[p].index != wired.device {
+			doubtful = append(doubtful, p)
+		}
+	}
+	for _, p := range doubtful {
+		if ports[p], err = k.routing.device(p.Name()); err != nil {
+			return nil, err
+		} else if ports[p].index == 0 {
+			delete(ports, p)
+		}
+	}
+	return ports, nil
+}
+
+// readWired returns the map of ports, and takes k.wired from it.
+func (k *Kernel) readWired() (all []wiredPort, err error) {
+	clear(k.wired)
+	err = each(k.maps.Ports, func(device int32, p forward.Port) {
+		k.wired[p.Name] = wiredPortOf(device, p)
+		all = append(all, k.wired[p.Name])
+	})
+	return all, errors.Join(err, k.locals.load())
+}
+
+// ensurePorts guards every port, and takes out of the maps what belongs to none.
+func (k *Kernel) ensurePorts() (changed bool, err error) {
+	wired, err := k.readWired()
+	if err != nil {
+		return false, err
+	}
+	ports, err := k.listPorts()
+	if err != nil {
+		return false, err
+	}
+	for _, p := range wired {
+		if ports[p.Port].index != p.device {
+			changed = true
+			err = errors.Join(err, k.unwire(p))
+		} else {
+			k.wired[p.Port] = p // and not another entry with its name
+		}
+	}
+	clear(k.guarded)
+	for p, d := range ports {
+		made, err := k.guard(p, d)
+		changed = changed || made
+		if err != nil { // which holds up no other port
+			k.Logger.Warn(Unguarded, "port", d.name, "error", err)
+		}
+	}
+
+	locals := map[forward.VM]int32{}
+	for _, p := range k.wired {
+		locals[p.vm()] = p.device
+	}
+	strays, failed := k.locals.sweep(func(vm forward.VM, device int32) bool { return locals[vm] != device })
+	return changed || strays, errors.Join(err, failed, k.sweepDetours())
+}
+
+// pollPorts reports whether a port has lost its program, its detour or its entry, or has never had the program. With many ports it takes a sample.
+func (k *Kernel) pollPorts() (drift bool) {
+	if k.missedAPort() {
+		return true
+	}
+	looked := 0
+	for name, p := range k.guarded {
+		if k.lacksProgram(p.device) || k.lacksDetour(p) || k.entryAt(p.device) != k.wired[name] {
+			return true
+		}
+		if looked++; looked == portsPerPoll {
+			break
+		}
+	}
+	return false
+}
+
+// missedAPort lists the ports again for as long as no listing has been whole. A port that has just appeared
+// is guarded as soon as its Event is heard, so only one that is unguarded in two listings in a row was missed.
+func (k *Kernel) missedAPort() bool {
+	if !k.portsUnsure && len(k.unguarded) == 0 {
+		return false
+	}
+	ports, _ := k.listPorts() // it is tried again in a second
+	before := k.unguarded
+	k.unguarded = nil
+	for p, d := range ports {
+		if d.usable() && k.guarded[p].device != d.index {
+			k.unguarded = append(k.unguarded, d.index)
+		}
+	}
+	return slices.ContainsFunc(k.unguarded, func(index int32) bool { return slices.Contains(before, index) })
+}

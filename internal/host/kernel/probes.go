@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-mobile/perch/internal/host/kernel/forward"
 )
 
 // A probe is a tunnelled packet like any other, whose inner source is the gateway's
@@ -21,10 +23,6 @@ const probeGroup = ours
 
 // Echo is the inner destination of a ping. A filter that knows the sender returns it as it is, with or without an agent.
 var Echo = netip.AddrFrom4([4]byte{169, 254, 0, 2})
-
-// agentsPriority is on the one socket that the filter lets send to a tunnel. To set it takes CAP_NET_ADMIN or CAP_NET_RAW.
-// The filter takes it off again.
-const agentsPriority = ours<<24 | ours
 
 // From linux/netfilter/nfnetlink_log.h.
 const (
@@ -36,7 +34,7 @@ const (
 	logCommandBind     = 1
 
 	logAttrHeader = 1
-	logAttrOutput = 5
+	logAttrMark   = 2
 	logAttrPacket = 9
 )
 
@@ -130,7 +128,7 @@ func (p *Probes) Send(host netip.Addr, packet []byte) error {
 	}
 	closed := raw.Control(func(fd uintptr) {
 		err = cmp.Or(unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE),
-			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_PRIORITY, agentsPriority))
+			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_PRIORITY, forward.TrustedPriority))
 	})
 	if err := cmp.Or(closed, err); err != nil {
 		return err
@@ -163,8 +161,8 @@ func (p *Probes) parseLogged(m syscall.NetlinkMessage) (SeenProbe, bool) {
 		return SeenProbe{}, false
 	}
 	hook := header[2]
-	if hook == unix.NF_INET_FORWARD {
-		return SeenProbe{Stage: ToPort, Device: int32(attrs.networkNumber(logAttrOutput)), Packet: ip}, true
+	if hook == unix.NF_INET_PRE_ROUTING { // the program has marked it with the port
+		return SeenProbe{Stage: ToPort, Device: int32(attrs.networkNumber(logAttrMark)), Packet: ip}, true
 	}
 
 	headers := int(ip[0]&15)*4 + udpHeader
@@ -182,10 +180,6 @@ func (p *Probes) parseLogged(m syscall.NetlinkMessage) (SeenProbe, bool) {
 func (p *Probes) Device(index int32) (name string, mtu int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	b, err := p.routing.get(unix.RTM_GETLINK, deviceHeader(index, 0))
-	if err != nil {
-		return "", 0
-	}
-	attrs := parse(b[unix.SizeofIfInfomsg:])
-	return attrs.text(unix.IFLA_IFNAME), int(attrs.number(unix.IFLA_MTU))
+	d, _ := p.routing.deviceAt(index)
+	return d.name, int(d.mtu)
 }

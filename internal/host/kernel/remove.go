@@ -2,59 +2,62 @@ package kernel
 
 import (
 	"errors"
-	"net/netip"
+	"strings"
 )
 
 // Remove takes all that is ours out of the kernel, and so cuts off every VM on
 // this host. A running agent would put it back. The ports are left, and without
 // the filter nothing keeps their VMs from the host: stop those first.
 func Remove() error {
-	k, err := connect(Config{Listen: netip.AddrPortFrom(netip.IPv4Unspecified(), 0)})
+	k, err := connectAlone()
 	if err != nil {
 		return err
 	}
-	return errors.Join(k.remove(), k.Close())
-}
-
-// remove goes from the outside in, so that no packet gets further than it did before.
-func (k *Kernel) remove() error {
-	if err := k.filter.permitted(); err != nil {
-		return err
-	}
-	if err := k.removeTunnel(); err != nil { // which takes most routes with it
-		return err
-	}
-	r, err := k.read()
-	if err != nil {
-		return err
-	}
-	for w := range r.Wirings {
-		if err := k.disconnect(w); err != nil {
+	defer k.Close()
+	// The filter goes last, so that until then no packet gets further than it did before.
+	for _, step := range []func() error{k.removeTunnel, k.detach, k.removeLegacy, k.removeRules} {
+		if err := step(); err != nil {
 			return err
 		}
-	}
-	for _, d := range r.devices {
-		if _, isPort := d.port(); isPort {
-			if err := k.removeGate(d); err != nil {
-				return err
-			}
-		}
-	}
-	rest := r.leftovers()
-	for _, fixed := range fixedRules {
-		rest = append(rest, fixed.remove())
-	}
-	for tenant := range r.Tenants {
-		rest = append(rest, tenantRule(tenant).remove())
-	}
-	for named := range r.Routes {
-		rest = append(rest, entry{place: placeOf(named)}.remove())
-	}
-	if err := k.routing.do(rest...); err != nil {
-		return err
 	}
 	for _, t := range k.ruleset() {
 		k.filter.erase(t.Table)
 	}
 	return k.filter.commit()
+}
+
+// Detach takes only the program out of the kernel. It is the last step of going back to the release that forwards by
+// routes: once that release's agent has made them, they take over from the program with no packet lost.
+func Detach() error {
+	k, err := connectAlone()
+	if err != nil {
+		return err
+	}
+	return errors.Join(k.detach(), k.Close())
+}
+
+func (k *Kernel) detach() error {
+	if _, err := k.readWired(); err != nil {
+		return err
+	}
+	ports, err := k.listPorts()
+	if err != nil {
+		return err
+	}
+	// A detour would keep a port's frames from the host's routes, so it goes while the program still forwards.
+	if err := k.sweepDetours(); err != nil {
+		return err
+	}
+	devices, err := k.routing.devices()
+	for _, d := range devices {
+		if d.isTunnel() {
+			err = errors.Join(err, detachFrom(d, 0))
+		} else if d.kind == "macvlan" && strings.HasPrefix(d.name, detourPrefix) {
+			err = errors.Join(err, k.routing.do(d.remove()))
+		}
+	}
+	for _, d := range ports {
+		err = errors.Join(err, detachFrom(d, 0))
+	}
+	return errors.Join(err, k.removePins())
 }

@@ -109,15 +109,22 @@ func (s *socket) get(kind uint16, body []byte) (answer []byte, refusal error) {
 	return answer, cmp.Or(err, refusal)
 }
 
-var errChanging = errors.New("the kernel's objects kept changing while they were listed")
+// mostListings of one kind are made while changes interrupt them.
+const mostListings = 3
 
-// dump calls each with the body of every object of a kind, which it must not
-// keep. If a change may have hidden an object, it starts again.
+// dump calls each with the body of every object of a kind, which it must not keep. It may pass an object more than once.
 func (s *socket) dump(kind uint16, header []byte, each func(body []byte)) error {
-	for range 10 {
+	_, err := s.list(kind, header, each)
+	return err
+}
+
+// list is dump, and reports whether the listing was whole. A change during a listing can hide an object, so it then lists again.
+// But on a busy host no listing may ever be whole. What was passed is then the union of a few, and the kernel's notices correct it.
+func (s *socket) list(kind uint16, header []byte, each func(body []byte)) (whole bool, err error) {
+	for n := 0; n < mostListings && !whole && err == nil; n++ {
 		var refusal error
-		whole := true
-		err := s.exchange([]request{{kind: kind, flags: unix.NLM_F_DUMP, body: header}}, func(m syscall.NetlinkMessage) {
+		whole = true
+		err = s.exchange([]request{{kind: kind, flags: unix.NLM_F_DUMP, body: header}}, func(m syscall.NetlinkMessage) {
 			whole = whole && m.Header.Flags&unix.NLM_F_DUMP_INTR == 0
 			if m.Header.Type >= unix.NLMSG_MIN_TYPE {
 				each(m.Data)
@@ -125,11 +132,9 @@ func (s *socket) dump(kind uint16, header []byte, each func(body []byte)) error 
 				refusal = failure(m)
 			}
 		})
-		if err = cmp.Or(err, refusal); err != nil || whole {
-			return err
-		}
+		err = cmp.Or(err, refusal)
 	}
-	return errChanging
+	return whole, err
 }
 
 // exchange sends requests, numbered by their index, and passes on every answer.

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-mobile/perch/internal/host/kernel/forward"
 )
 
 // Tunnel is the name of the one device through which all tenants reach other hosts.
@@ -30,8 +32,8 @@ func (d device) isTunnel() bool {
 	return d.kind == "vxlan" && (d.group == ours || d.name == Tunnel && d.has(tunnelDetails(Port)))
 }
 
-// tunnelDetails is "vxlan external gpe": IP packets with no Ethernet header, each
-// of whose routes says where it goes and with which tenant's id.
+// tunnelDetails is "vxlan external gpe": IP packets with no Ethernet header, for each
+// of which the program says where it goes and with which tenant's id.
 func tunnelDetails(udpPort uint16) attributes {
 	return attributes{
 		bytesAttr(unix.IFLA_VXLAN_COLLECT_METADATA, []byte{1}),
@@ -58,11 +60,18 @@ func (k *Kernel) ensureTunnel() (changed bool, err error) {
 			return true, err
 		}
 	}
-	k.tunnel = d.index
-	if d.usable() && d.configured() {
-		return changed, nil
+	err = k.changeSettings(func(s *forward.Settings) {
+		s.Self = k.Listen.Addr().As4()
+		s.Tunnel = d.index
+	})
+	if err != nil {
+		return changed, err
 	}
-	return true, k.routing.do(d.configure(settings), d.change(unix.IFF_UP, attributes{numberAttr(unix.IFLA_MASTER, 0)}))
+	added, err := k.attach(d)
+	if err != nil || d.usable() {
+		return changed || added, err
+	}
+	return true, k.routing.do(d.change(unix.IFF_UP, attributes{numberAttr(unix.IFLA_MASTER, 0)}))
 }
 
 func (d device) has(details attributes) bool {
@@ -85,7 +94,7 @@ func (d device) refusesGPE() bool {
 	return len(bits) == 8 && (bits[0]&namesProtocol != 0 || bits[3]&ipv4 != 0)
 }
 
-// remakeTunnel is the only way to change the details of a tunnel. Its routes go with the old one.
+// remakeTunnel is the only way to change the details of a tunnel.
 func (k *Kernel) remakeTunnel() (device, error) {
 	if err := k.removeTunnel(); err != nil {
 		return device{}, err
@@ -107,7 +116,7 @@ func (k *Kernel) removeTunnel() error {
 	devices, err := k.routing.devices()
 	for _, d := range devices {
 		if err == nil && d.isTunnel() {
-			err = k.routing.do(request{kind: unix.RTM_DELLINK, body: deviceHeader(d.index, 0), moot: []unix.Errno{unix.ENODEV}, about: d})
+			err = k.routing.do(d.remove())
 		}
 	}
 	return err

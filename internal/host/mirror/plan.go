@@ -237,7 +237,7 @@ func (p *plan) compareWirings() {
 			continue
 		}
 		port = p.table.PortMask.Flip(port)
-		w := Wiring{port, t.ID, t.Addr(k)}
+		w := Wiring{port, t.ID, t.Addr(k), p.table.GuestMAC(k)}
 		wanted[w] = true
 		if from, present := p.ports[port]; present && p.now >= from && !p.wirings[w] {
 			due[t.ID] = append(due[t.ID], w)

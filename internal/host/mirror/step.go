@@ -18,7 +18,7 @@ const (
 	// Vacancy drops a run of vacant addresses, within one block.
 	Vacancy
 	// Exception is one address. One that drops lies under every VM of this host,
-	// since the kernel deletes a port's route when the port goes.
+	// since a port is unwired as soon as its device goes.
 	Exception
 )
 
@@ -37,6 +37,7 @@ type Wiring struct {
 	Port   route.Port
 	Tenant route.TenantID
 	Addr   netip.Addr
+	MAC    route.MAC // the guest's
 }
 
 // Peer is another host of the fleet, from which packets are taken. Addr names it.

@@ -109,6 +109,15 @@ func Any(conds ...Cond) Cond {
 	}
 }
 
+// All is conds[0] && conds[1] && ..., and stops at the first that fails.
+func All(conds ...Cond) Cond {
+	var failures []Cond
+	for _, c := range conds {
+		failures = append(failures, Not(c))
+	}
+	return Not(Any(failures...))
+}
+
 // Differ is *a != *b, for values of any size.
 func Differ[T any](a, b *T) Cond {
 	return func(p *Program, when bool, to *label) {

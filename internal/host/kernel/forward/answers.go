@@ -20,8 +20,8 @@ var Gateway = netip.AddrFrom4([4]byte{169, 254, 0, 1})
 
 var gateway = int(binary.BigEndian.Uint32(Gateway.AsSlice()))
 
-func (b builder) gatewayMAC() *[6]byte {
-	mac := bpf.Var[[6]byte](b.Program)
+func (b builder) gatewayMAC() *route.MAC {
+	mac := bpf.Var[route.MAC](b.Program)
 	for i := range mac {
 		b.Set(&mac[i], int(route.GatewayMAC[i]))
 	}
@@ -32,9 +32,9 @@ func (b builder) gatewayMAC() *[6]byte {
 type arp struct {
 	Kinds     bpf.Net32 // of hardware and protocol
 	Sizes, Op bpf.Net16
-	SenderMAC [6]byte
+	SenderMAC route.MAC
 	Sender    Addr
-	TargetMAC [6]byte
+	TargetMAC route.MAC
 	Target    Addr
 }
 
@@ -80,7 +80,7 @@ type quotedTransport struct {
 // answerTooBig turns a packet into an error for the VM that sent it, and for nobody else. The error comes from the address that
 // the packet was for: the guest surely has a route to that by this interface, so its reverse path filter lets the error in.
 // A packet without "don't fragment" is answered too, since the program cannot cut it up.
-func (b builder) answerTooBig(port *Port, device *Device, ip *ipv4) {
+func (b builder) answerTooBig(port *Port, device *Device, ip *ipv4, mtu *uint32) {
 	const fragmentOffset, echoReply, echo, unreachable, fragmentationNeeded = 0x1fff, 0, 8, 3, 4
 	message := bpf.Var[tooBig](b.Program)
 	first := &message.Transport.First
@@ -88,15 +88,13 @@ func (b builder) answerTooBig(port *Port, device *Device, ip *ipv4) {
 
 	// RFC 1122 §3.2.2 allows no error about a later fragment, or about another error.
 	b.If(bpf.Ne(bpf.And(&ip.Fragment, fragmentOffset), 0), func() { b.Return(dropped) })
-	b.If(bpf.Eq(&ip.Protocol, unix.IPPROTO_ICMP), func() {
-		b.If(bpf.Not(bpf.Any(bpf.Eq(&first.ICMPType, echo), bpf.Eq(&first.ICMPType, echoReply))), func() { b.Return(dropped) })
-	})
+	b.If(bpf.All(bpf.Eq(&ip.Protocol, unix.IPPROTO_ICMP), bpf.Ne(&first.ICMPType, echo), bpf.Ne(&first.ICMPType, echoReply)), func() { b.Return(dropped) })
 
 	b.If(bpf.Eq(&ip.Protocol, unix.IPPROTO_UDP), func() { b.Set(&first.UDPChecksum, 0) })
 	b.Set(&message.Transport.Balance, checksum(b, &message.Transport))
 	b.Set(&message.Type, unreachable)
 	b.Set(&message.Code, fragmentationNeeded)
-	b.Set(&message.MTU, &b.settings.MTU)
+	b.Set(&message.MTU, mtu)
 	bpf.Copy(b.Program, &message.Quoted, ip)
 	b.Set(&message.Checksum, checksum(b, message))
 
@@ -141,7 +139,7 @@ func NewAnnouncer() (Announcer, error) {
 
 // Announce sends a gratuitous ARP request (RFC 5227 §2.3) on a port.
 func (a Announcer) Announce(port Device) error {
-	frame := ethernet{Dst: [6]byte{255, 255, 255, 255, 255, 255}, Src: route.GatewayMAC}
+	frame := ethernet{Dst: route.MAC{255, 255, 255, 255, 255, 255}, Src: route.GatewayMAC}
 	p := arp{SenderMAC: route.GatewayMAC, Sender: Gateway.As4(), Target: Gateway.As4()}
 	binary.BigEndian.PutUint16(frame.Type[:], unix.ETH_P_ARP)
 	binary.BigEndian.PutUint32(p.Kinds[:], arpKinds)

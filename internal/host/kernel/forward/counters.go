@@ -1,5 +1,7 @@
 package forward
 
+import "github.com/kestrel-mobile/perch/internal/protocol/route"
+
 // A Reason says why the program dropped a packet. The numbers index counters that outlive an agent, so add new ones at the end.
 type Reason uint8
 
@@ -34,8 +36,8 @@ type Counters struct {
 	Received uint64     // packets that were forwarded to the VM
 	Drops    [32]uint64 // frames from the VM, by Reason; the spare ones let a later release keep this layout
 
-	LastSource Addr    // of the last drop for WrongSource
-	LastSize   uint32  // of the last drop for TooBig: the bytes of the IP packet
-	LastMAC    [6]byte // of the last drop for WrongMAC
+	LastSource Addr      // of the last drop for WrongSource
+	LastSize   uint32    // of the last drop for TooBig: the bytes of the IP packet
+	LastMAC    route.MAC // of the last drop for WrongMAC
 	_          [2]byte
 }

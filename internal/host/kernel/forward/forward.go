@@ -56,12 +56,10 @@ func (b builder) fromPort() {
 	b.Block(func(func()) { b.checkFrame(port, device) })
 	ip := b.readIPv4(ethernetSize)
 	b.checkSource(port, &ip.Src)
-	b.If(hasDetour, func() {
-		b.If(bpf.Eq(device, &b.skb.Device), func() {
-			// If the detour's device has gone, the host's stack gets the frame, and ignores one of this type.
-			b.change(asm.FnSkbChangeType, unix.PACKET_OTHERHOST)
-			b.Return(toFilters)
-		})
+	b.If(bpf.All(hasDetour, bpf.Eq(device, &b.skb.Device)), func() {
+		// If the detour's device has gone, the host's stack gets the frame, and ignores one of this type.
+		b.change(asm.FnSkbChangeType, unix.PACKET_OTHERHOST)
+		b.Return(toFilters)
 	})
 	b.dropIf(bpf.Eq(&ip.Dst, &ip.Src), NoRoute)
 	b.lowerTTL(ip, ethernetSize)
@@ -72,7 +70,7 @@ func (b builder) fromPort() {
 		b.deliver(to, device)
 	})
 	host := b.route(tenant, &ip.Dst)
-	b.ifTooBig(ip, ethernetSize, func() { b.answerTooBig(port, device, ip) })
+	b.ifTooBig(host, ip, ethernetSize, func(mtu *uint32) { b.answerTooBig(port, device, ip, mtu) })
 	b.Increment(&port.Sent)
 	b.Set(&b.skb.Mark, 0)
 	b.tunnel(tenant, host, ip)
@@ -126,7 +124,7 @@ func (b builder) fromTunnel() {
 	host := b.route(tenant, &ip.Dst)
 	b.dropIf(bpf.Eq(&b.skb.Mark, RelayedMark), Loop)
 	b.dropIf(bpf.Eq(host, &outer.Remote), Loop)
-	b.ifTooBig(ip, 0, func() { b.Return(dropped) })
+	b.ifTooBig(host, ip, 0, func(*uint32) { b.Return(dropped) })
 	b.tunnel(tenant, host, ip)
 }
 
@@ -169,31 +167,20 @@ func (b builder) ifLocal(tenant *route.TenantID, addr *Addr, then func(*Port, *D
 }
 
 // route returns the host that the topmost layer has for an address, and drops the packet if there is none.
-//
-// The agent may write between two lookups, and it never uncovers an older location: it sets an upper layer before it
-// changes a lower one, and deletes it only after. So a route from a lower layer counts only if the layers above it
-// had none both before and after it was read.
 func (b builder) route(tenant *route.TenantID, addr *Addr) *Addr {
 	host := bpf.Var[Addr](b.Program)
 	b.Block(func(done func()) {
 		key := bpf.Var[RouteKey](b.Program)
 		b.Set(&key.Bits, 64)
 		bpf.Copy(b.Program, &key.Addr, addr)
-		take := func(layer mirror.Layer, then func()) {
+		for _, layer := range []mirror.Layer{mirror.Exception, mirror.Vacancy, mirror.Block} {
 			b.Set(&key.Table, bpf.Add(tenant, int(table(0, layer))))
 			via, found := b.maps.Routes.Find(b.Program, key)
 			b.If(found, func() {
 				bpf.Copy(b.Program, host, via)
-				then()
+				done()
 			})
 		}
-		take(mirror.Exception, done)
-		b.Block(func(vacant func()) {
-			take(mirror.Vacancy, vacant)
-			take(mirror.Block, func() {})
-			take(mirror.Vacancy, vacant)
-		})
-		take(mirror.Exception, done)
 	})
 	b.dropIf(bpf.Eq(host, 0), NoRoute)
 	return host
@@ -201,11 +188,14 @@ func (b builder) route(tenant *route.TenantID, addr *Addr) *Addr {
 
 // ifTooBig counts a drop and runs then, if the packet or each of its segments would not fit the underlay.
 // No tunnelled packet may be a fragment: only the first would have the tenant's id, so it could end in another tenant's bytes.
-func (b builder) ifTooBig(ip *ipv4, at int, then func()) {
+func (b builder) ifTooBig(host *Addr, ip *ipv4, at int, then func(mtu *uint32)) {
 	const udpSize, tcpDataOffset = 8, 12
 	size := b.Let(bpf.Add(&b.skb.Len, -at))
 	b.If(bpf.Ne(&b.skb.SegmentSize, 0), func() {
-		transport := b.Let(udpSize)
+		// A guest may have the host cut UDP into datagrams, each with a header, or into fragments, whose size is a multiple of 8.
+		// The program cannot see which. In doubt it lets the packet go on, and at worst the uplink drops it.
+		transport := b.Let(0)
+		b.If(bpf.Ne(bpf.And(&b.skb.SegmentSize, 7), 0), func() { b.Set(transport, udpSize) })
 		b.If(bpf.Eq(&ip.Protocol, unix.IPPROTO_TCP), func() {
 			b.Set(transport, bpf.ShiftLeft(bpf.ShiftRight(read[uint8](b, at+ipv4Size+tcpDataOffset), 4), 2))
 		})
@@ -213,10 +203,13 @@ func (b builder) ifTooBig(ip *ipv4, at int, then func()) {
 		// SCTP from a veth comes as a list of packets of various sizes (GSO_BY_FRAGS), which the program cannot see.
 		b.If(bpf.Eq(&b.skb.SegmentSize, 0xffff), func() { b.Set(size, 0) })
 	})
-	b.If(bpf.Above(size, &b.settings.MTU), func() {
-		b.Set(&b.counters.LastSize, size)
-		b.Increment(&b.counters.Drops[TooBig])
-		then()
+	b.If(bpf.Above(size, &b.settings.LeastMTU), func() {
+		mtu, known := findWhole(b, b.maps.MTUs, host)
+		b.If(bpf.All(known, bpf.Above(size, mtu)), func() {
+			b.Set(&b.counters.LastSize, size)
+			b.Increment(&b.counters.Drops[TooBig])
+			then(mtu)
+		})
 	})
 }
 

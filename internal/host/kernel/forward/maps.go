@@ -1,7 +1,6 @@
 package forward
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -34,6 +33,8 @@ type Maps struct {
 	// Detours has each port whose frames must pass its tc filters, and the device at which they then arrive. Both lead to the port.
 	Detours bpfgen.Map[Whole[Device], Device]
 
+	MTUs bpfgen.Map[Whole[Addr], uint32] // for each other host, the largest packet of a tenant's that fits the underlay
+
 	Tenants bpfgen.Map[Whole[route.TenantID], Present] // those for which the host relays
 	Routes  bpfgen.Map[RouteKey, Addr]                 // the host to tunnel to; zero drops
 	Sources bpfgen.Map[SourceKey, Present]
@@ -47,9 +48,9 @@ const mostPorts = 1 << 16
 
 // Settings are those of the host.
 type Settings struct {
-	Self   Addr   // its address in the underlay
-	Tunnel Device // perch0
-	MTU    uint32 // the largest packet of a tenant's that fits the underlay
+	Self     Addr   // its address in the underlay
+	Tunnel   Device // perch0
+	LeastMTU uint32 // of those in Maps.MTUs, which a packet of up to this size need not look up
 }
 
 // A VM is an address of a tenant.
@@ -62,19 +63,19 @@ type VM struct {
 type Port struct {
 	Name route.Port
 	VM   VM
-	MAC  [6]byte // the guest's
+	MAC  route.MAC // the guest's
 	_    [2]byte
 	Counters
 }
 
 // Whole is a key of four bytes in a trie, all of which must match.
-type Whole[T ~int32 | ~uint32] struct {
+type Whole[T ~int32 | ~uint32 | Addr] struct {
 	Bits uint32
 	Key  T
 }
 
 // WholeKey returns the trie's key for a number.
-func WholeKey[T ~int32 | ~uint32](key T) Whole[T] { return Whole[T]{32, key} }
+func WholeKey[T ~int32 | ~uint32 | Addr](key T) Whole[T] { return Whole[T]{32, key} }
 
 // RouteKey names a mirror.Route. Each layer is looked up by itself, as two may have the same prefix.
 type RouteKey struct {
@@ -143,6 +144,7 @@ func (m *Maps) slots() []slot {
 		slotOf(&m.Ports, "perch_ports", ebpf.Hash, mostPorts),
 		slotOf(&m.Locals, "perch_locals", ebpf.Hash, mostPorts),
 		slotOf(&m.Detours, "perch_detours", ebpf.LPMTrie, math.MaxUint32),
+		slotOf(&m.MTUs, "perch_mtus", ebpf.LPMTrie, math.MaxUint32),
 		slotOf(&m.Tenants, "perch_tenants", ebpf.LPMTrie, math.MaxUint32),
 		slotOf(&m.Routes, "perch_routes", ebpf.LPMTrie, math.MaxUint32),
 		slotOf(&m.Sources, "perch_sources", ebpf.LPMTrie, math.MaxUint32),

@@ -30,7 +30,7 @@ type tunnelKey struct {
 }
 
 type ethernet struct {
-	Dst, Src [6]byte
+	Dst, Src route.MAC
 	Type     bpf.Net16
 }
 
@@ -84,7 +84,7 @@ func only[V any](b builder, array bpf.Map[uint32, V]) *V {
 }
 
 // findWhole looks a number up in a trie.
-func findWhole[K ~int32 | ~uint32, V any](b builder, trie bpf.Map[Whole[K], V], n *K) (*V, bpf.Cond) {
+func findWhole[K ~int32 | ~uint32 | Addr, V any](b builder, trie bpf.Map[Whole[K], V], n *K) (*V, bpf.Cond) {
 	key := bpf.Var[Whole[K]](b.Program)
 	b.Set(&key.Bits, 32)
 	b.Set(&key.Key, n)

@@ -1,0 +1,121 @@
+package kernel
+
+import (
+	"errors"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-mobile/perch/internal/host/kernel/forward"
+)
+
+// libvirt limits what a VM sends with a tc filter at the port's ingress. The program runs before such filters, and a frame
+// that it redirects never reaches them. So a port that has any gets a detour: a macvlan on top of it, to which Linux
+// hands each frame that the filters have let pass. The program then checks a frame at the port, and forwards it from there.
+
+// detourPrefix begins the name of such a device. The rest is the index of its port.
+const detourPrefix = "perch+"
+
+func detourName(port int32) string { return fmt.Sprintf("%s%x", detourPrefix, port) }
+
+// From linux/pkt_sched.h and linux/if_link.h.
+const (
+	ingressQdisc   = 0xfffffff1
+	ingressFilters = 0xfffffff2 // right for the qdisc clsact too
+
+	macvlanPassThrough    = 8
+	macvlanNotPromiscuous = 1
+)
+
+// tcHeader is a struct tcmsg. The upper half of info is a filter's preference.
+func (d device) tcHeader(handle, parent, info uint32) []byte {
+	header := make([]byte, 4)
+	for _, n := range []uint32{uint32(d.index), handle, parent, info} {
+		header = native.AppendUint32(header, n)
+	}
+	return header
+}
+
+// filtersOn reports whether a port has the tc filter of Perch's last release, and whether it has others.
+func (k *Kernel) filtersOn(d device) (legacy, others bool, err error) {
+	const sizeofTcmsg = 20
+	err = k.routing.dump(unix.RTM_GETTFILTER, d.tcHeader(0, ingressFilters, 0), func(b []byte) {
+		if native.Uint32(b[16:])>>16 == ours && parse(b[sizeofTcmsg:]).text(unix.TCA_KIND) == "bpf" {
+			legacy = true
+		} else {
+			others = true
+		}
+	})
+	if errors.Is(err, unix.EOPNOTSUPP) { // the kernel has no tc filters at all
+		err = nil
+	}
+	return legacy, others, err
+}
+
+// ensureDetour returns the index of a port's detour, or zero if the port needs none.
+// The device stays when the filters go, as libvirt deletes them each time that it changes a limit.
+func (k *Kernel) ensureDetour(port device) (int32, error) {
+	_, filtered, err := k.filtersOn(port)
+	if err == nil && filtered && !port.enslaved {
+		var detour int32
+		if detour, err = k.makeDetour(port); err == nil {
+			return detour, nil
+		}
+	}
+	return 0, errors.Join(err, k.endDetour(guardedPort{device: port.index}))
+}
+
+func (k *Kernel) makeDetour(port device) (int32, error) {
+	name := detourName(port.index)
+	details := nestedAttr(unix.IFLA_INFO_DATA, numberAttr(unix.IFLA_MACVLAN_MODE, macvlanPassThrough),
+		bytesAttr(unix.IFLA_MACVLAN_FLAGS, native.AppendUint16(nil, macvlanNotPromiscuous)))
+	b := body(deviceHeader(0, 0), textAttr(unix.IFLA_IFNAME, name), numberAttr(unix.IFLA_LINK, uint32(port.index)),
+		nestedAttr(unix.IFLA_LINKINFO, textAttr(unix.IFLA_INFO_KIND, "macvlan"), details))
+	create := request{kind: unix.RTM_NEWLINK, flags: unix.NLM_F_CREATE | unix.NLM_F_EXCL, body: b, moot: []unix.Errno{unix.EEXIST}, about: device{name: name}}
+	if err := k.routing.do(create); err != nil {
+		return 0, err
+	}
+	d, err := k.routing.device(name)
+	if err != nil {
+		return 0, err
+	}
+	if _, err := k.attach(d); err != nil {
+		return 0, err
+	}
+	if err := errors.Join(k.detours.put(forward.WholeKey(d.index), port.index), k.routing.do(d.change(unix.IFF_UP, nil))); err != nil {
+		return 0, err
+	}
+	return d.index, k.detours.put(forward.WholeKey(port.index), port.index) // last, as this sends frames that way
+}
+
+// endDetour has a port's frames forwarded directly again.
+func (k *Kernel) endDetour(p guardedPort) error {
+	return k.detours.remove(forward.WholeKey(p.device), forward.WholeKey(p.detour))
+}
+
+// sweepDetours takes out of the map the devices that have gone.
+func (k *Kernel) sweepDetours() error {
+	ports := map[int32]int32{}
+	for _, p := range k.guarded {
+		if p.detour != 0 {
+			ports[p.device], ports[p.detour] = p.device, p.device
+		}
+	}
+	_, err := k.detours.sweep(func(d forward.Whole[int32], port int32) bool {
+		return d != forward.WholeKey(d.Key) || ports[d.Key] != port
+	})
+	return err
+}
+
+// lacksDetour reports whether a port is still there, and its detour does not work.
+func (k *Kernel) lacksDetour(p guardedPort) bool {
+	if p.detour == 0 {
+		return false
+	}
+	d, err := k.routing.device(detourName(p.device))
+	if err != nil || d.index == p.detour && d.up && !k.lacksProgram(d.index) {
+		return false
+	}
+	port, _ := k.routing.deviceAt(p.device) // Linux deletes the detour with its port
+	return port.index != 0
+}

@@ -1,0 +1,218 @@
+package kernel
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"unsafe"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/link"
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-mobile/perch/internal/host/kernel/forward"
+)
+
+// program is the eBPF program, and its maps. Each agent loads its own, over the maps of the agent before.
+//
+// It is attached without a link. So it lasts just as long as the device, whatever becomes of
+// the agent or of its pins, and no tc command removes it. Other tools use links, and
+// any program that is on one of our devices without a link is taken for an earlier agent's.
+type program struct {
+	code *ebpf.Program
+	id   ebpf.ProgramID
+	maps *forward.Maps
+	tables
+	announcer forward.Announcer
+
+	filled bool // the maps are an earlier agent's, or have been filled from the data plane of the last release
+	pinned bool
+}
+
+// openMaps finds the maps by which the kernel forwards, or makes new ones.
+func (k *Kernel) openMaps() error {
+	earlier, err := k.earlierMaps()
+	for _, m := range earlier {
+		defer m.Close()
+	}
+	if err != nil {
+		return fmt.Errorf("opening the eBPF maps of the agent before: %w", err)
+	}
+	k.filled = len(earlier) > 0
+	if k.maps, err = forward.OpenMaps(earlier); err != nil {
+		return err
+	}
+	k.tables = tablesOf(k.maps)
+	return k.settings.load()
+}
+
+func (p *program) load() (err error) {
+	if p.code, err = forward.Load(p.maps); err != nil {
+		return err
+	}
+	info, err := p.code.Info()
+	if err != nil {
+		return err
+	}
+	p.id, _ = info.ID()
+	p.announcer, err = forward.NewAnnouncer()
+	return err
+}
+
+func (p *program) close() error {
+	if p.maps == nil {
+		return nil
+	}
+	return errors.Join(p.code.Close(), p.announcer.Close(), p.maps.Close())
+}
+
+// earlierMaps returns, by name, the maps of the program on the tunnel or, if that has none, on a port.
+func (k *Kernel) earlierMaps() (map[string]*ebpf.Map, error) {
+	tunnel, err := k.routing.device(Tunnel)
+	if err != nil {
+		return nil, err
+	}
+	if tunnel.isTunnel() {
+		if found, err := k.mapsOn(tunnel); err != nil || len(found) > 0 {
+			return found, err
+		}
+	}
+	ports, err := k.listPorts()
+	for d := range maps.Values(ports) {
+		if found, err := k.mapsOn(d); err != nil || len(found) > 0 {
+			return found, err
+		}
+	}
+	return nil, err
+}
+
+// mapsOn finds none if the pins have been deleted. Then the agent fills new maps.
+func (k *Kernel) mapsOn(d device) (map[string]*ebpf.Map, error) {
+	attached, err := programsOn(d.index)
+	found := map[string]*ebpf.Map{}
+	for _, p := range attached {
+		if err == nil && hasNoLink(p) {
+			err = k.addMapsOf(p.ID, found)
+		}
+	}
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ENODEV) {
+		err = nil
+	}
+	return found, err
+}
+
+func (k *Kernel) addMapsOf(id ebpf.ProgramID, found map[string]*ebpf.Map) error {
+	earlier, err := k.pins.openProgram(id)
+	if err != nil {
+		return err
+	}
+	defer earlier.Close()
+	info, err := earlier.Info()
+	if err != nil {
+		return err
+	}
+	ids, _ := info.MapIDs()
+	for _, id := range ids {
+		m, err := k.pins.openMap(id)
+		if err != nil {
+			return err
+		}
+		info, err := m.Info()
+		if err != nil {
+			return errors.Join(err, m.Close())
+		}
+		found[info.Name] = m
+	}
+	return nil
+}
+
+// programsOn returns the programs at a device's tcx ingress, in the order in which they run.
+func programsOn(device int32) ([]link.AttachedProgram, error) {
+	result, err := link.QueryPrograms(link.QueryOptions{Target: int(device), Attach: ebpf.AttachTCXIngress})
+	if err != nil {
+		return nil, err
+	}
+	return result.Programs, nil
+}
+
+func hasNoLink(p link.AttachedProgram) bool {
+	_, linked := p.LinkID()
+	return !linked
+}
+
+// lacksProgram reports whether a device exists, and our program is not its first. Before Setup, an earlier agent's will do.
+func (k *Kernel) lacksProgram(device int32) bool {
+	attached, err := programsOn(device)
+	return err == nil && (len(attached) == 0 || !hasNoLink(attached[0]) || k.inCharge && attached[0].ID != k.id)
+}
+
+// attach makes our program a device's first, with no moment in which neither it nor an earlier agent's is there.
+// It reports whether it did more than to replace that.
+func (k *Kernel) attach(d device) (added bool, err error) {
+	attached, err := programsOn(d.index)
+	if err != nil || len(attached) > 0 && attached[0].ID == k.id {
+		return false, err
+	}
+	if err := k.pin(); err != nil {
+		return false, err
+	}
+	if slices.ContainsFunc(attached, func(p link.AttachedProgram) bool { return p.ID == k.id }) {
+		return true, k.moveToFront(d)
+	}
+	if len(attached) > 0 && hasNoLink(attached[0]) {
+		if earlier, err := k.pins.openProgram(attached[0].ID); err == nil {
+			defer earlier.Close()
+			return false, attachAt(d, k.code, link.ReplaceProgram(earlier))
+		}
+	}
+	if err := attachAt(d, k.code, link.Head()); err != nil || len(attached) == 0 {
+		return true, err
+	}
+	return true, detachFrom(d, 1)
+}
+
+// moveToFront gets ahead of another's program. Linux takes a program only once on a device, so a copy stands in meanwhile.
+func (k *Kernel) moveToFront(d device) error {
+	standIn, err := forward.Load(k.maps)
+	if err != nil {
+		return err
+	}
+	defer standIn.Close()
+	if err := attachAt(d, standIn, link.Head()); err != nil {
+		return err
+	}
+	return errors.Join(detachFrom(d, 1), attachAt(d, k.code, link.ReplaceProgram(standIn)))
+}
+
+func attachAt(d device, p *ebpf.Program, where link.Anchor) error {
+	err := link.RawAttachProgram(link.RawAttachProgramOptions{Target: int(d.index), Program: p, Attach: ebpf.AttachTCXIngress, Anchor: where})
+	if err != nil {
+		return fmt.Errorf("%v: %w", d, err)
+	}
+	return nil
+}
+
+// detachFrom takes away a device's programs that have no link, from a position on.
+//
+// It names each by the one before it, which needs no right to open either. The library has no call for that.
+func detachFrom(d device, position int) error {
+	attached, err := programsOn(d.index)
+	for i := len(attached) - 1; i >= position && err == nil; i-- {
+		if !hasNoLink(attached[i]) {
+			continue
+		}
+		attr := struct{ device, _, attachType, flags, _, relativeID uint32 }{device: uint32(d.index), attachType: unix.BPF_TCX_INGRESS, flags: unix.BPF_F_BEFORE}
+		if i > 0 {
+			attr.flags, attr.relativeID = unix.BPF_F_AFTER|unix.BPF_F_ID, uint32(attached[i-1].ID)
+		}
+		if _, _, errno := unix.Syscall(unix.SYS_BPF, unix.BPF_PROG_DETACH, uintptr(unsafe.Pointer(&attr)), unsafe.Sizeof(attr)); errno != 0 {
+			err = errno
+		}
+	}
+	if err != nil && !errors.Is(err, unix.ENODEV) {
+		return fmt.Errorf("detaching a program from %v: %w", d, err)
+	}
+	return nil
+}

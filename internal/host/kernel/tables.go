@@ -1,0 +1,104 @@
+package kernel
+
+import (
+	"errors"
+
+	"github.com/kestrel-mobile/perch/internal/host/kernel/forward"
+	"github.com/kestrel-mobile/perch/internal/host/mirror"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+// tables are the maps that only the agent writes.
+type tables struct {
+	settings *audited[uint32, forward.Settings]
+	locals   *audited[forward.VM, int32]
+	detours  *audited[forward.Whole[int32], int32]
+	mtus     *audited[forward.Whole[forward.Addr], uint32]
+	tenants  *audited[forward.Whole[route.TenantID], forward.Present]
+	routes   *audited[forward.RouteKey, forward.Addr]
+	sources  *audited[forward.SourceKey, forward.Present]
+}
+
+func tablesOf(m *forward.Maps) tables {
+	return tables{audit(m.Settings), audit(m.Locals), audit(m.Detours), audit(m.MTUs), audit(m.Tenants), audit(m.Routes), audit(m.Sources)}
+}
+
+func (t tables) all() []anyAudited {
+	return []anyAudited{t.settings, t.locals, t.detours, t.mtus, t.tenants, t.routes, t.sources}
+}
+
+// changeSettings writes the program's settings, if change makes them differ.
+func (t tables) changeSettings(change func(*forward.Settings)) error {
+	settings := t.settings.entries[0]
+	change(&settings)
+	return t.settings.put(0, settings)
+}
+
+// apply does steps that have one Op, and are about routes, tenants or sources.
+func (t tables) apply(steps []mirror.Step) error {
+	switch op := steps[0].Op; op {
+	case mirror.SetRoute, mirror.DeleteRoute:
+		return applyTo(t.routes, op == mirror.SetRoute, steps, func(s *mirror.Step) (key forward.RouteKey, via forward.Addr) {
+			if s.Route.Via.IsValid() {
+				via = s.Route.Via.As4()
+			}
+			return forward.KeyOfRoute(s.Route), via
+		})
+	case mirror.OpenTenant, mirror.CloseTenant:
+		return applyTo(t.tenants, op == mirror.OpenTenant, steps, func(s *mirror.Step) (forward.Whole[route.TenantID], forward.Present) {
+			return forward.WholeKey(s.Tenant), 0
+		})
+	default:
+		return applyTo(t.sources, op == mirror.AddSource, steps, func(s *mirror.Step) (forward.SourceKey, forward.Present) {
+			return forward.KeyOfSource(s.Source), 0
+		})
+	}
+}
+
+// applyTo puts an entry in a map for each step, or deletes one for each.
+func applyTo[K, V comparable](m *audited[K, V], put bool, steps []mirror.Step, entry func(*mirror.Step) (K, V)) error {
+	keys, values := make([]K, len(steps)), make([]V, len(steps))
+	for i := range steps {
+		keys[i], values[i] = entry(&steps[i])
+	}
+	if put {
+		return m.putAll(keys, values)
+	}
+	return m.remove(keys...)
+}
+
+// readTables fills in the routes, tenants and sources.
+func (k *Kernel) readTables(s *mirror.State) error {
+	return errors.Join(
+		readInto(k, s, k.routes, func(key forward.RouteKey, via forward.Addr) bool {
+			r, named := key.Route(via)
+			if named {
+				s.Routes[r] = true
+			}
+			return named
+		}),
+		readInto(k, s, k.tenants, func(key forward.Whole[route.TenantID], _ forward.Present) bool {
+			named := key == forward.WholeKey(key.Key)
+			if named {
+				s.Tenants[key.Key] = true
+			}
+			return named
+		}),
+		readInto(k, s, k.sources, func(key forward.SourceKey, _ forward.Present) bool {
+			source, named := key.Source()
+			if named {
+				s.Sources[source] = true
+			}
+			return named
+		}))
+}
+
+// readInto offers each entry of a map to take. One that is not taken has no name in a State, so no step could delete it. After Setup, this does.
+func readInto[K, V comparable](k *Kernel, s *mirror.State, m *audited[K, V], take func(K, V) bool) error {
+	_, err := m.sweep(func(key K, value V) bool {
+		stray := !take(key, value)
+		s.Exposed = s.Exposed || stray
+		return stray && k.inCharge
+	})
+	return err
+}
