@@ -34,8 +34,8 @@ type fakeKernel struct {
 	shut      []route.Port
 	reads     int
 	setUp     bool
-	unsettled bool  // a setting is wrong
-	setting   error // what Setup returns
+	unsettled bool // a setting is wrong
+	drifted   bool // the next Poll says so
 }
 
 func (k *fakeKernel) with(do func()) {
@@ -49,13 +49,18 @@ func (k *fakeKernel) Close() error                { return nil }
 
 func (k *fakeKernel) FollowUplinks() error { return nil }
 
-func (k *fakeKernel) Shut(p route.Port) error {
+func (k *fakeKernel) FollowPort(p route.Port) error {
 	k.with(func() { k.shut = append(k.shut, p) })
 	return nil
 }
 
+func (k *fakeKernel) Poll() (drift bool, _ error) {
+	k.with(func() { drift, k.drifted = k.drifted, false })
+	return drift, nil
+}
+
 func (k *fakeKernel) Setup() (changed bool, err error) {
-	k.with(func() { changed, err, k.unsettled, k.setUp = k.unsettled, k.setting, false, true })
+	k.with(func() { changed, k.unsettled, k.setUp = k.unsettled, false, true })
 	return changed, err
 }
 
@@ -65,7 +70,7 @@ func (k *fakeKernel) Read() (*mirror.State, error) {
 	s := k.state
 	k.reads++
 	return &mirror.State{Routes: maps.Clone(s.Routes), Tenants: maps.Clone(s.Tenants), Wirings: maps.Clone(s.Wirings), Peers: maps.Clone(s.Peers),
-		Sources: maps.Clone(s.Sources), Ports: maps.Clone(s.Ports), Exposed: s.Exposed}, nil
+		Sources: maps.Clone(s.Sources), Ports: maps.Clone(s.Ports), Layouts: maps.Clone(s.Layouts), Shares: maps.Clone(s.Shares), Exposed: s.Exposed}, nil
 }
 
 func (k *fakeKernel) Apply(steps []mirror.Step) (map[route.Port]error, error) {
@@ -82,7 +87,9 @@ func (k *fakeKernel) Apply(steps []mirror.Step) (map[route.Port]error, error) {
 		case mirror.SetRoute:
 			k.state.Routes[s.Route] = true
 		case mirror.OpenTenant:
-			k.state.Tenants[s.Tenant] = true
+			k.state.Tenants[s.Tenant], k.state.Layouts[s.Tenant] = true, s.Layout
+		case mirror.SetShare:
+			k.state.Shares[s.Share] = s.Route.Via
 		case mirror.Wire:
 			k.state.Wirings[s.Wiring] = true
 		case mirror.AddPeer:
@@ -221,6 +228,7 @@ func TestARefusalIsReportedAndTriedAgain(t *testing.T) {
 func TestDriftIsRepairedWithOrWithoutWord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := running(t)
+		r.move(3)
 		right, _ := r.fake.Read()
 		for _, wait := range []time.Duration{rest, 24 * time.Hour} { // as docs/linux.md says
 			if r.fake.with(func() { clear(r.fake.state.Routes) }); wait == rest {
@@ -297,7 +305,7 @@ func TestARestartGoesOnHearingAHostThatIsDown(t *testing.T) {
 		if k.state, _ = before.fake.Read(); !k.state.Started().Has(2) {
 			t.Fatal("the first agent does not hear the host")
 		}
-		maps.DeleteFunc(k.state.Routes, func(r mirror.Route, _ bool) bool { return r.Via.IsValid() }) // the fake deletes nothing
+		clear(k.state.Shares) // the fake deletes nothing
 		r := catchingUp(t, k)
 		r.receive(down, &wire.Confirmed{Seq: 2})
 		if !r.keepalive().Ready || k.changes > 0 {
@@ -339,22 +347,16 @@ func TestAKernelThatWasTamperedWithIsClosedBeforeTheTableHasCaughtUp(t *testing.
 	})
 }
 
-func TestAHostIsNotReadyWhileASettingIsInTheWayAndItsKernelKeepsUp(t *testing.T) {
+func TestDriftThatOnlyAPollShowsIsRepairedInASecond(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := running(t)
-		r.fake.with(func() { r.fake.setting, r.fake.changes = kernel.ErrSetting, 0 })
-		r.fake.events <- kernel.Event{Drift: true}
-		r.move(3)
-		if time.Sleep(2 * rest); r.keepalive().Ready || r.Unready() == "" {
-			t.Errorf("the host claims %+v, with %+v", r.claimed, r.status())
-		}
 		r.fake.with(func() {
-			if r.fake.setting = nil; r.fake.changes == 0 {
-				t.Error("the kernel did not get the move")
-			}
+			clear(r.fake.state.Shares)
+			r.fake.drifted = true
 		})
-		if time.Sleep(rest); !r.keepalive().Ready || r.Unready() != "" {
-			t.Errorf("afterwards the host claims %+v, with %+v", r.claimed, r.status())
+		time.Sleep(pollEvery + rest)
+		if got, _ := r.fake.Read(); len(got.Shares) != 1 || r.status().repairs != 1 {
+			t.Errorf("the shares are %v, with %+v", got.Shares, r.status())
 		}
 	})
 }

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"errors"
+	"net/netip"
 
 	"github.com/kestrel-mobile/perch/internal/host/kernel/forward"
 	"github.com/kestrel-mobile/perch/internal/host/mirror"
@@ -14,17 +15,18 @@ type tables struct {
 	locals   *audited[forward.VM, int32]
 	detours  *audited[forward.Whole[int32], int32]
 	mtus     *audited[forward.Whole[forward.Addr], uint32]
-	tenants  *audited[forward.Whole[route.TenantID], forward.Present]
+	tenants  *audited[forward.Whole[route.TenantID], forward.Layout]
+	shares   *audited[forward.Whole[route.Share], forward.Addr]
 	routes   *audited[forward.RouteKey, forward.Addr]
 	sources  *audited[forward.SourceKey, forward.Present]
 }
 
 func tablesOf(m *forward.Maps) tables {
-	return tables{audit(m.Settings), audit(m.Locals), audit(m.Detours), audit(m.MTUs), audit(m.Tenants), audit(m.Routes), audit(m.Sources)}
+	return tables{audit(m.Settings), audit(m.Locals), audit(m.Detours), audit(m.MTUs), audit(m.Tenants), audit(m.Shares), audit(m.Routes), audit(m.Sources)}
 }
 
 func (t tables) all() []anyAudited {
-	return []anyAudited{t.settings, t.locals, t.detours, t.mtus, t.tenants, t.routes, t.sources}
+	return []anyAudited{t.settings, t.locals, t.detours, t.mtus, t.tenants, t.shares, t.routes, t.sources}
 }
 
 // changeSettings writes the program's settings, if change makes them differ.
@@ -34,25 +36,33 @@ func (t tables) changeSettings(change func(*forward.Settings)) error {
 	return t.settings.put(0, settings)
 }
 
-// apply does steps that have one Op, and are about routes, tenants or sources.
+// apply does steps that have one Op, and are about routes, tenants, shares or sources.
 func (t tables) apply(steps []mirror.Step) error {
 	switch op := steps[0].Op; op {
 	case mirror.SetRoute, mirror.DeleteRoute:
-		return applyTo(t.routes, op == mirror.SetRoute, steps, func(s *mirror.Step) (key forward.RouteKey, via forward.Addr) {
-			if s.Route.Via.IsValid() {
-				via = s.Route.Via.As4()
-			}
-			return forward.KeyOfRoute(s.Route), via
+		return applyTo(t.routes, op == mirror.SetRoute, steps, func(s *mirror.Step) (forward.RouteKey, forward.Addr) {
+			return forward.KeyOfRoute(s.Route), viaOf(s)
 		})
 	case mirror.OpenTenant, mirror.CloseTenant:
-		return applyTo(t.tenants, op == mirror.OpenTenant, steps, func(s *mirror.Step) (forward.Whole[route.TenantID], forward.Present) {
-			return forward.WholeKey(s.Tenant), 0
+		return applyTo(t.tenants, op == mirror.OpenTenant, steps, func(s *mirror.Step) (forward.Whole[route.TenantID], forward.Layout) {
+			return forward.WholeKey(s.Tenant), forward.LayoutOf(s.Layout)
+		})
+	case mirror.SetShare, mirror.DeleteShare:
+		return applyTo(t.shares, op == mirror.SetShare, steps, func(s *mirror.Step) (forward.Whole[route.Share], forward.Addr) {
+			return forward.WholeKey(s.Share), viaOf(s)
 		})
 	default:
 		return applyTo(t.sources, op == mirror.AddSource, steps, func(s *mirror.Step) (forward.SourceKey, forward.Present) {
 			return forward.KeyOfSource(s.Source), 0
 		})
 	}
+}
+
+func viaOf(s *mirror.Step) forward.Addr {
+	if !s.Route.Via.IsValid() {
+		return forward.Addr{}
+	}
+	return s.Route.Via.As4()
 }
 
 // applyTo puts an entry in a map for each step, or deletes one for each.
@@ -67,7 +77,7 @@ func applyTo[K, V comparable](m *audited[K, V], put bool, steps []mirror.Step, e
 	return m.remove(keys...)
 }
 
-// readTables fills in the routes, tenants and sources.
+// readTables fills in the routes, tenants, shares and sources.
 func (k *Kernel) readTables(s *mirror.State) error {
 	return errors.Join(
 		readInto(k, s, k.routes, func(key forward.RouteKey, via forward.Addr) bool {
@@ -77,10 +87,21 @@ func (k *Kernel) readTables(s *mirror.State) error {
 			}
 			return named
 		}),
-		readInto(k, s, k.tenants, func(key forward.Whole[route.TenantID], _ forward.Present) bool {
+		readInto(k, s, k.tenants, func(key forward.Whole[route.TenantID], value forward.Layout) bool {
+			if key != forward.WholeKey(key.Key) {
+				return false
+			}
+			layout, whole := value.Layout()
+			s.Tenants[key.Key] = whole
+			if layout != (mirror.Layout{}) {
+				s.Layouts[key.Key] = layout
+			}
+			return true
+		}),
+		readInto(k, s, k.shares, func(key forward.Whole[route.Share], via forward.Addr) bool {
 			named := key == forward.WholeKey(key.Key)
 			if named {
-				s.Tenants[key.Key] = true
+				s.Shares[key.Key] = netip.AddrFrom4(via)
 			}
 			return named
 		}),

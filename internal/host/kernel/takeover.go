@@ -111,8 +111,12 @@ func (k *Kernel) readLegacy() (*legacyPlane, error) {
 	if err != nil || !slices.ContainsFunc(rules, func(l listedRule) bool { return l.ours && l.iif == Tunnel }) {
 		return nil, err
 	}
+	again, err := k.routing.rules() // Linux gives no sign if another's deletion has made a listing skip a rule
+	if err != nil {
+		return nil, err
+	}
 	legacy := new(legacyPlane)
-	for _, l := range rules {
+	for _, l := range slices.Concat(rules, again) {
 		tenant, toTenant := legacyTenant(l.table)
 		p, fromPort := route.PortNamed(l.iif)
 		addr := l.attributes().addr(unix.FRA_SRC)

@@ -35,6 +35,7 @@ type Mirror struct {
 	wirings map[Wiring]bool              // true if whole
 	peers   map[Peer]bool                // likewise
 	ports   map[route.Port]time.Duration // those that are there, and when each may be wired
+	shares  map[route.Share]netip.Addr
 
 	emptying map[route.TenantID]*tenant // what the kernel still has of closed tenants
 
@@ -43,7 +44,6 @@ type Mirror struct {
 
 	// What the table said at the last plan.
 	neighbours []fib.Neighbour
-	blocks     []netip.Addr // where each share goes
 	local      map[route.Key]route.Port
 
 	// inherited holds owed routes that an earlier agent had seen announced, by
@@ -58,6 +58,7 @@ type tenant struct {
 	listed, open bool                // it is open in part, and in whole
 	hadVM        bool                // one of its VMs is on this host, or has been
 	routes       map[name]netip.Addr // all but those in vacant
+	layout       Layout              // as the kernel has it
 	vacant       *vacancies
 
 	// What is still to be compared. Only a table that is filling leaves any to the next plan; see parts.go.
@@ -100,6 +101,7 @@ func (m *Mirror) Adopt(s *State, now time.Duration) {
 	m.adopted, m.wirings, m.peers, m.sources = true, s.Wirings, s.Peers, s.Sources
 	m.tenants, m.ports = map[route.TenantID]*tenant{}, map[route.Port]time.Duration{}
 	m.emptying = map[route.TenantID]*tenant{}
+	m.shares = s.Shares
 	for r, whole := range s.Routes {
 		if !whole {
 			r.Via = garbled
@@ -110,7 +112,7 @@ func (m *Mirror) Adopt(s *State, now time.Duration) {
 	}
 	for id, whole := range s.Tenants {
 		t := m.tenant(id)
-		t.listed, t.open = true, whole
+		t.listed, t.open, t.layout = true, whole, s.Layouts[id]
 		t.hadVM = !m.planned // later, one that is not known was to be closed
 	}
 	for id, t := range old {
@@ -185,6 +187,7 @@ func (m *Mirror) HasPeers() bool { return len(m.peers) > 0 }
 
 // Size counts what the kernel has, and the VMs of this host that it has no port for.
 func (m *Mirror) Size() (tenants, routes, unwired int) {
+	routes = len(m.shares)
 	for _, t := range m.tenants {
 		routes += len(t.routes) + t.vacant.routes
 	}

@@ -64,7 +64,7 @@ func TestABlockThatThisHostLosesStaysCovered(t *testing.T) {
 	u := w.update()
 	u.Objects = append(u.Objects, route.ObjectsOf(nil, []route.Host{{ID: self, Seq: u.To, Addr: underlay(1)}, {ID: 6, Seq: u.To, Addr: underlay(6), Block: 1}})...)
 	w.table.Apply(u)
-	w.expect(t, "add peer 6 at 192.0.0.6", "set exception 10.0.0.0/32 of tenant 1 to drop", "set block 10.0.0.0/31 of tenant 1 via 192.0.0.6")
+	w.expect(t, "add peer 6 at 192.0.0.6", "set exception 10.0.0.0/32 of tenant 1 to drop", "set share 1 via 192.0.0.6")
 }
 
 func TestARefusedPortIsNotWiredAndIsTriedAgain(t *testing.T) {
@@ -133,7 +133,7 @@ func TestATenantThatCouldNotBeClosedIsClosedByTheNextPlan(t *testing.T) {
 func TestAKernelShowsWhoWasUp(t *testing.T) {
 	w := running()
 	w.table.SetUp(route.HostSet{0b110110})
-	w.expect(t, "note that host 3 runs 10.0.0.4/31 of tenant 1", "note that host 3 is cut off", "delete block 10.0.0.4/31 of tenant 1")
+	w.expect(t, "note that host 3 owns share 3", "note that host 3 is cut off", "delete share 3")
 	believed, headless := w.kernel.Believed()
 	if up := slices.Collect(believed.All()); !slices.Equal(up, []route.HostID{2, 4, 5}) || headless.Len() > 0 {
 		t.Errorf("up are %v, and %d are headless", up, headless.Len())
@@ -180,7 +180,7 @@ func TestAVerdictOnOneHostDoesNotGoOverAllThatAreCutOff(t *testing.T) {
 	runtime.ReadMemStats(&before)
 	steps := m.Plan(0)
 	runtime.ReadMemStats(&after)
-	if took := after.TotalAlloc - before.TotalAlloc; took > 2<<20 || len(steps) != 61 {
+	if took := after.TotalAlloc - before.TotalAlloc; took > 2<<20 || len(steps) != 3 {
 		t.Errorf("the plan took %d KiB, and has %d steps", took>>10, len(steps))
 	}
 }

@@ -13,7 +13,7 @@ type model struct{ *State }
 
 func (k model) read() *State {
 	return &State{Routes: maps.Clone(k.Routes), Tenants: maps.Clone(k.Tenants), Wirings: maps.Clone(k.Wirings), Peers: maps.Clone(k.Peers),
-		Sources: maps.Clone(k.Sources), Ports: maps.Clone(k.Ports)}
+		Sources: maps.Clone(k.Sources), Ports: maps.Clone(k.Ports), Layouts: maps.Clone(k.Layouts), Shares: maps.Clone(k.Shares)}
 }
 
 func (k model) do(s Step) {
@@ -24,9 +24,14 @@ func (k model) do(s Step) {
 			k.Routes[s.Route] = true
 		}
 	case OpenTenant:
-		k.Tenants[s.Tenant] = true
+		k.Tenants[s.Tenant], k.Layouts[s.Tenant] = true, s.Layout
 	case CloseTenant:
 		delete(k.Tenants, s.Tenant)
+		delete(k.Layouts, s.Tenant)
+	case SetShare:
+		k.Shares[s.Share] = s.Route.Via
+	case DeleteShare:
+		delete(k.Shares, s.Share)
 	case Wire:
 		k.Wirings[s.Wiring] = k.Ports[s.Wiring.Port]
 	case Unwire:
@@ -81,14 +86,7 @@ func (k model) resolve(tenant route.TenantID, addr netip.Addr) answer {
 
 // beneath answers as if every port had vanished.
 func (k model) beneath(tenant route.TenantID, addr netip.Addr) answer {
-	var best Route
-	for r := range k.Routes {
-		if r.Tenant == tenant && r.Prefix.Contains(addr) &&
-			(r.Prefix.Bits() > best.Prefix.Bits() || r.Prefix == best.Prefix && r.Layer > best.Layer) {
-			best = r
-		}
-	}
-	return answer{via: best.Via}
+	return answer{via: k.Resolve(tenant, addr)}
 }
 
 // takes reports whether a host's packet from an address is taken.
@@ -96,10 +94,8 @@ func (k model) takes(host route.HostID, tenant route.TenantID, addr netip.Addr) 
 	if !k.Sources[Source{Kind: CutOff, Host: host}] {
 		return true
 	}
-	for bits := 32; bits >= 28 && !k.Sources[Source{Left, host, tenant, netip.PrefixFrom(addr, 32)}]; bits-- {
-		if k.Sources[Source{Runs, host, tenant, netip.PrefixFrom(addr, bits).Masked()}] {
-			return true
-		}
+	listed := func(kind SourceKind) bool {
+		return k.Sources[Source{Kind: kind, Host: host, Tenant: tenant, Prefix: netip.PrefixFrom(addr, 32)}]
 	}
-	return false
+	return !listed(Left) && (listed(Runs) || k.Sources[Source{Kind: Owns, Host: host, Share: k.Layouts[tenant].Share(addr)}])
 }

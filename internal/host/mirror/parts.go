@@ -47,13 +47,11 @@ func (p *plan) fill(t *tenant) {
 			t.dueKeys = t.dueKeys[1:]
 		}
 	}
-	if t.filling, t.dueSpans, t.dueKeys = false, nil, nil; !t.open {
-		t.listed, t.open = true, true
-		p.add(openTenants, Step{Op: OpenTenant, Tenant: t.ID})
-	}
+	t.filling, t.dueSpans, t.dueKeys = false, nil, nil
+	p.open(t)
 }
 
-// empty deletes a part of what a closed tenant has left. Its blocks have gone.
+// empty deletes a part of what a closed tenant has left.
 func (p *plan) empty(t *tenant) {
 	end := p.count + part
 	for s, c := range t.vacant.covers {

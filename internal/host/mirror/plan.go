@@ -19,29 +19,33 @@ const (
 	removeCutOffs // a host is checked only while all that it runs is listed
 	addRuns
 	addLeft
+	addOwns
 	addCutOffs
+	removeOwns
 	removeLeft
 	removeRuns
+	closeTenants // before the shares change, as their exceptions are no longer kept up
 	setExceptions
 	setVacancies
-	setBlocks
+	setShares
+	deleteShares
+	setLayouts
 	deleteBlocks
 	deleteVacancies
 	deleteExceptions
 	unwirePorts // first, since the next VM can have the same address
 	openTenants
 	wirePorts
-	closeTenants
 	emptyTables // the tables of closed tenants, which no packet reaches
 	stages
 )
 
 var (
-	setStage    = [...]int{Block: setBlocks, Vacancy: setVacancies, Exception: setExceptions}
+	setStage    = [...]int{Vacancy: setVacancies, Exception: setExceptions}
 	deleteStage = [...]int{Block: deleteBlocks, Vacancy: deleteVacancies, Exception: deleteExceptions}
 
-	addSourceStage    = [...]int{CutOff: addCutOffs, Runs: addRuns, Left: addLeft}
-	removeSourceStage = [...]int{CutOff: removeCutOffs, Runs: removeRuns, Left: removeLeft}
+	addSourceStage    = [...]int{CutOff: addCutOffs, Runs: addRuns, Left: addLeft, Owns: addOwns}
+	removeSourceStage = [...]int{CutOff: removeCutOffs, Runs: removeRuns, Left: removeLeft, Owns: removeOwns}
 )
 
 // A plan is the making of one list of steps.
@@ -81,12 +85,16 @@ func (m *Mirror) Plan(now time.Duration) []Step {
 	all, wasLocal := changes.All || m.adopted, m.local
 	m.local, m.unfinished = maps.Collect(m.table.Ports()), false
 
+	var foundShares map[route.Share]netip.Addr
+	if !m.planned {
+		foundShares = maps.Clone(m.shares)
+	}
 	p.chooseTenants(all)
 	if all || changes.Hosts {
 		p.followNeighbours()
 	}
 	if !m.planned {
-		p.inherit()
+		p.inherit(foundShares)
 	} else if now >= m.trustUntil {
 		p.disinherit()
 	}
@@ -150,12 +158,6 @@ func (p *plan) close(t *tenant) {
 	if t.listed {
 		p.add(closeTenants, Step{Op: CloseTenant, Tenant: t.ID})
 	}
-	for n := range t.routes {
-		if n.layer == Block {
-			p.add(emptyTables, Step{Op: DeleteRoute, Route: n.route(t.ID, netip.Addr{})})
-			delete(t.routes, n)
-		}
-	}
 	delete(p.tenants, t.ID)
 	p.emptying[t.ID], p.closed = &tenant{Tenant: route.Tenant{ID: t.ID}, routes: t.routes, vacant: t.vacant}, true
 }
@@ -175,19 +177,13 @@ func (p *plan) followNeighbours() {
 	if moved {
 		p.comparePeers()
 	}
-
-	p.blocks = p.blocks[:0]
-	for id, n := range p.neighbours {
-		p.blocks = append(p.blocks, make([]netip.Addr, max(0, int(n.Block)+1-len(p.blocks)))...)
-		p.blocks[n.Block] = p.via(route.HostID(id))
-	}
-	for id, t := range p.tenants {
-		if !p.whole[id] {
-			for _, share := range shares {
-				p.compareBlock(t, share)
-			}
+	if p.adopted {
+		shares = slices.AppendSeq(shares, maps.Keys(p.shares))
+		for _, n := range p.neighbours {
+			shares = append(shares, n.Block)
 		}
 	}
+	p.compareShares(shares)
 }
 
 func neighbour(all []fib.Neighbour, id route.HostID) fib.Neighbour {

@@ -1,40 +1,27 @@
 package mirror
 
 import (
+	"cmp"
 	"net/netip"
 
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
-// compareAll sees to all of a tenant's blocks, and to every exception that the
-// kernel has. Those that only the table has are left to the caller.
+// compareAll sees to every route of a tenant that the kernel has.
+// Exceptions that only the table has are left to the caller.
 func (p *plan) compareAll(t *tenant) {
 	for n := range t.routes {
 		k, inside := t.Key(netip.AddrFrom4(n.addr))
-		switch block, _ := t.block(t.Share(k)); {
+		switch {
 		case n.layer == Vacancy: // a garbled one, which must not be deleted if it is replaced
 			s, _ := spanOf(netip.AddrFrom4(n.addr))
 			p.compareSpan(t, s)
 			p.remove(t, n)
 		case inside && n == t.exception(k):
 			p.compareSoon(k)
-		case !inside || n != block || int(t.Share(k)) >= len(p.blocks):
+		default:
 			p.remove(t, n)
 		}
-	}
-	for share := range p.blocks {
-		p.compareBlock(t, route.Share(share))
-	}
-}
-
-// compareBlock leaves out a block that would drop, as the table drops whatever it has no route for.
-func (p *plan) compareBlock(t *tenant, share route.Share) {
-	switch n, ok := t.block(share); {
-	case !ok:
-	case int(share) < len(p.blocks) && p.blocks[share].IsValid():
-		p.set(t, n, p.blocks[share])
-	default:
-		p.remove(t, n)
 	}
 }
 
@@ -63,8 +50,8 @@ func (p *plan) compareException(k route.Key) {
 
 // inherit finds the owed routes whose packets the kernel sends to that very host
 // already. To keep them uncovers nothing, and to drop them would cut traffic
-// that flowed all the while that the agent was away.
-func (p *plan) inherit() {
+// that flowed all the while that the agent was away. The shares are those that the kernel had.
+func (p *plan) inherit(shares map[route.Share]netip.Addr) {
 	p.trustUntil = p.now + Trust
 	for k := range p.table.Mentions() {
 		t := p.tenants[k.Tenant()]
@@ -74,7 +61,7 @@ func (p *plan) inherit() {
 		if r, _ := p.table.Exception(t.Tenant, k); r.State == route.Owed {
 			via, hidden := t.routes[t.exception(k)]
 			if block, ok := t.block(t.Share(k)); ok && !hidden && !t.vacant.drops(t.Addr(k)) {
-				via = t.routes[block]
+				via = cmp.Or(t.routes[block], shares[t.layout.Share(t.Addr(k))])
 			}
 			if via.IsValid() && via == p.via(r.Host) {
 				p.inherited[k] = r.Seq
@@ -107,7 +94,7 @@ func (p *plan) remove(t *tenant, n name) {
 
 func (t *tenant) exception(k route.Key) name { return nameOf(Exception, t.Addr(k), 32) }
 
-// block returns the name of a share, if the tenant has it.
+// block returns the name of a share's Block route, if the tenant has that share.
 func (t *tenant) block(share route.Share) (name, bool) {
 	size := t.BlockSize()
 	if size == 0 || share == route.NoShare || share > 1<<t.ShareBits {

@@ -31,22 +31,17 @@ func (p *plan) compareSources(all bool, keys []route.Key) {
 		return
 	}
 
-	// With most of a fleet cut off there are 100,000 blocks, so only those that may have changed are compared.
 	hostChanged := func(h route.HostID) bool { return all || p.changed.Has(h) }
 	wanted, anyCutOff := map[Source]bool{}, false
 	for i, n := range p.neighbours {
 		id := route.HostID(i)
-		if anyCutOff = anyCutOff || n.CutOff; !n.CutOff || !hostChanged(id) && len(p.whole) == 0 {
+		anyCutOff = anyCutOff || n.CutOff
+		if !n.CutOff || !hostChanged(id) {
 			continue
 		}
 		wanted[Source{Kind: CutOff, Host: id}] = true
-		for _, t := range p.tenants {
-			if !hostChanged(id) && !p.whole[t.ID] {
-				continue
-			}
-			if block, ok := t.block(n.Block); ok && !n.Unstarted {
-				wanted[Source{Runs, id, t.ID, block.route(t.ID, netip.Addr{}).Prefix}] = true
-			}
+		if n.Block != route.NoShare && !n.Unstarted {
+			wanted[Source{Kind: Owns, Host: id, Share: n.Block}] = true
 		}
 	}
 	doubtful := slices.Concat(slices.Collect(maps.Values(p.sourcesAt))...)
@@ -57,9 +52,8 @@ func (p *plan) compareSources(all bool, keys []route.Key) {
 			}
 		}
 	}
-	tenantsChanged := p.closed || len(p.whole) > 0
 	for s := range p.sources {
-		if hostChanged(s.Host) || tenantsChanged && s.Kind != CutOff && (p.whole[s.Tenant] || p.tenants[s.Tenant] == nil) {
+		if hostChanged(s.Host) {
 			doubtful = append(doubtful, s)
 		}
 	}
@@ -82,7 +76,7 @@ func (p *plan) noteSources(k route.Key) (sources []Source) {
 	}
 	note := func(kind SourceKind, h route.HostID) {
 		if n := neighbour(p.neighbours, h); n.CutOff && !n.Unstarted {
-			sources = append(sources, Source{kind, h, t.ID, netip.PrefixFrom(t.Addr(k), 32)})
+			sources = append(sources, Source{Kind: kind, Host: h, Tenant: t.ID, Prefix: netip.PrefixFrom(t.Addr(k), 32)})
 			p.sourcesAt[k] = sources
 		}
 	}

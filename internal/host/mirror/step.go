@@ -13,7 +13,8 @@ import (
 type Layer uint8
 
 const (
-	// Block is a share of the tenant's CIDR, whose host is up and is another.
+	// Block is one share of one tenant, as the last release had them. A kernel that took over from that
+	// has these until the first plan, which puts shares (blocks.go) beneath them and then deletes them.
 	Block Layer = iota
 	// Vacancy drops a run of vacant addresses, within one block.
 	Vacancy
@@ -50,7 +51,8 @@ type Peer struct {
 type Source struct {
 	Kind   SourceKind
 	Host   route.HostID
-	Tenant route.TenantID // this and Prefix are zero for CutOff
+	Share  route.Share    // only for Owns
+	Tenant route.TenantID // this and Prefix are only for Runs and Left
 	Prefix netip.Prefix
 }
 
@@ -58,12 +60,13 @@ type Source struct {
 type SourceKind uint8
 
 const (
-	CutOff SourceKind = iota // Host's packets are taken only from what it Runs, less what has Left
-	Runs                     // Prefix is Host's block, or an address from another's that is there
+	CutOff SourceKind = iota // Host's packets are taken only from what it Owns or Runs, less what has Left
+	Runs                     // Prefix is an address from another's block that is at Host
 	Left                     // Prefix is an address from Host's block that is elsewhere, or stopped
+	Owns                     // Share is Host's block, in every tenant
 )
 
-func (k SourceKind) String() string { return [...]string{"is cut off", "runs", "has lost"}[k] }
+func (k SourceKind) String() string { return [...]string{"is cut off", "runs", "has lost", "owns"}[k] }
 
 // Op is what a step does. To do any of them twice is the same as to do it once,
 // and to remove what is not there is no error.
@@ -72,7 +75,7 @@ type Op uint8
 const (
 	SetRoute    Op = iota // adds Route, or replaces the one of its name with no moment between
 	DeleteRoute           // ignores Route.Via
-	OpenTenant            // leads packets that come through the tunnel to Tenant's table
+	OpenTenant            // leads packets that come through the tunnel to Tenant's table, and sets its Layout
 	CloseTenant           // leaves Tenant's routes, which later steps delete
 	Wire                  // also completes a Wiring that is there in part
 	Unwire                // removes what is left of a Wiring, though its port may be gone
@@ -80,17 +83,21 @@ const (
 	RemovePeer
 	AddSource
 	RemoveSource
+	SetShare // sends Share, of every tenant, to Route.Via
+	DeleteShare
 )
 
 func (op Op) String() string {
-	return [...]string{"set", "delete", "open", "close", "wire", "unwire", "add", "remove", "note", "forget"}[op]
+	return [...]string{"set", "delete", "open", "close", "wire", "unwire", "add", "remove", "note", "forget", "set", "delete"}[op]
 }
 
-// Step is one change to a kernel. Of the fields after Op, one is set.
+// Step is one change to a kernel. Its Op says which fields are set.
 type Step struct {
 	Op     Op
 	Route  Route
 	Tenant route.TenantID
+	Share  route.Share
+	Layout Layout
 	Wiring Wiring
 	Peer   Peer
 	Source Source
@@ -111,13 +118,19 @@ func (s Step) String() string {
 		return fmt.Sprintf("set %v %v of tenant %d to drop", r.Layer, r.Prefix, r.Tenant)
 	case s.Op == DeleteRoute:
 		return fmt.Sprintf("delete %v %v of tenant %d", r.Layer, r.Prefix, r.Tenant)
+	case s.Op == SetShare:
+		return fmt.Sprintf("set share %d via %v", s.Share, r.Via)
+	case s.Op == DeleteShare:
+		return fmt.Sprintf("delete share %d", s.Share)
 	case s.Op == OpenTenant || s.Op == CloseTenant:
 		return fmt.Sprintf("%v tenant %d", s.Op, s.Tenant)
 	case s.Op == Wire || s.Op == Unwire:
 		return fmt.Sprintf("%v %s as %v of tenant %d", s.Op, w.Port.Name(), w.Addr, w.Tenant)
 	case s.Op == AddSource || s.Op == RemoveSource:
 		text := fmt.Sprintf("%v that host %d %v", s.Op, s.Source.Host, s.Source.Kind)
-		if s.Source.Kind != CutOff {
+		if s.Source.Kind == Owns {
+			text += fmt.Sprintf(" share %d", s.Source.Share)
+		} else if s.Source.Kind != CutOff {
 			text += fmt.Sprintf(" %v of tenant %d", s.Source.Prefix, s.Source.Tenant)
 		}
 		return text
@@ -135,6 +148,9 @@ type State struct {
 	Sources map[Source]bool
 	Ports   map[route.Port]bool // the devices that have a port's name; true if they can be wired
 
+	Layouts map[route.TenantID]Layout  // of the open tenants, unless zero
+	Shares  map[route.Share]netip.Addr // the host of each, if that is another and is up or headless
+
 	// Exposed says that what keeps tenants apart has been tampered with. That cannot wait for a table.
 	Exposed bool
 }
@@ -142,7 +158,7 @@ type State struct {
 // NewState returns the state of a kernel that has nothing of ours.
 func NewState() *State {
 	return &State{Routes: map[Route]bool{}, Tenants: map[route.TenantID]bool{}, Wirings: map[Wiring]bool{}, Peers: map[Peer]bool{},
-		Sources: map[Source]bool{}, Ports: map[route.Port]bool{}}
+		Sources: map[Source]bool{}, Ports: map[route.Port]bool{}, Layouts: map[route.TenantID]Layout{}, Shares: map[route.Share]netip.Addr{}}
 }
 
 // Believed returns the hosts that the kernel sends packets to. Whoever set its routes
@@ -151,6 +167,9 @@ func (s *State) Believed() (up, headless route.HostSet) {
 	used := map[netip.Addr]bool{}
 	for r := range s.Routes {
 		used[r.Via] = true
+	}
+	for _, via := range s.Shares {
+		used[via] = true
 	}
 	for p := range s.Peers {
 		switch {
@@ -167,7 +186,7 @@ func (s *State) Believed() (up, headless route.HostSet) {
 // Started returns the hosts that are cut off, and are heard for some VMs. Whoever set that must have known them to be up before.
 func (s *State) Started() (hosts route.HostSet) {
 	for source := range s.Sources {
-		if source.Kind == Runs && source.Host <= route.MaxHost {
+		if (source.Kind == Runs || source.Kind == Owns) && source.Host <= route.MaxHost {
 			hosts.Add(source.Host)
 		}
 	}

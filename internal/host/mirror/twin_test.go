@@ -130,7 +130,7 @@ func (w *twin) checkTheRest(t *rapid.T) {
 func (w *twin) checkSources(t *rapid.T) {
 	table := w.table.Describe(true)
 	for s := range w.kernel.Sources {
-		if table.Up.Has(s.Host) || s.Kind != CutOff && !w.kernel.Tenants[s.Tenant] {
+		if table.Up.Has(s.Host) || s.Tenant != 0 && !w.kernel.Tenants[s.Tenant] {
 			t.Fatalf("left over: %v", s)
 		}
 	}
@@ -153,7 +153,7 @@ func (w *twin) checkSources(t *rapid.T) {
 func (w *twin) tamper(t *rapid.T) {
 	k := anyKey.Draw(t, "key")
 	r := Route{k.Tenant(), rapid.SampledFrom([]Layer{Exception, Vacancy}).Draw(t, "layer"), netip.PrefixFrom(tenants[k.Tenant()-1].Addr(k), 32), underlay(9).Addr()}
-	switch rapid.IntRange(0, 5).Draw(t, "harm") {
+	switch rapid.IntRange(0, 7).Draw(t, "harm") {
 	case 0:
 		w.kernel.do(Step{Op: SetRoute, Route: r})
 	case 1:
@@ -166,10 +166,24 @@ func (w *twin) tamper(t *rapid.T) {
 			w.kernel.Routes[other] = other.Tenant != r.Tenant
 		}
 	case 4:
-		delete(w.kernel.Tenants, r.Tenant)
+		w.kernel.do(Step{Op: CloseTenant, Tenant: r.Tenant})
 	case 5:
 		clear(w.kernel.Peers)
 		clear(w.kernel.Sources)
+	case 6:
+		op := rapid.SampledFrom([]Op{SetShare, DeleteShare}).Draw(t, "op")
+		w.kernel.do(Step{Op: op, Share: route.Share(rapid.IntRange(1, 8).Draw(t, "share")), Route: r})
+	case 7: // as a takeover from the last release leaves it
+		for id, layout := range w.kernel.Layouts {
+			t := tenant{Tenant: route.Tenant{ID: id, CIDR: layout.CIDR, ShareBits: layout.ShareBits}}
+			for share, via := range w.kernel.Shares {
+				if block, ok := t.block(share); ok {
+					w.kernel.do(Step{Op: SetRoute, Route: block.route(id, via)})
+				}
+			}
+		}
+		clear(w.kernel.Layouts)
+		clear(w.kernel.Shares)
 	}
 }
 

@@ -54,7 +54,7 @@ func (w *wide) resolve(offset uint32) netip.Addr {
 			}
 		}
 	}
-	return netip.Addr{}
+	return w.kernel.Shares[w.kernel.Layouts[wideID].Share(w.tenant.Addr(route.KeyOf(wideID, offset)))]
 }
 
 func (w *wide) want(offset uint32) netip.Addr {
@@ -87,8 +87,8 @@ func (w *wide) plan(afterEach func()) {
 		case s.Route.Tenant == wideID:
 			delete(w.routes, nameOf(s.Route.Layer, n.Addr(), n.Bits()))
 		case s.Op == OpenTenant && s.Tenant == wideID, s.Op == Wire && s.Wiring.Tenant == wideID:
+			w.kernel.do(s)
 			w.mustBeRight()
-			fallthrough
 		default:
 			w.kernel.do(s)
 		}

@@ -138,8 +138,8 @@ func (b builder) checkSender(tenant *route.TenantID, source *Addr) {
 		key := bpf.Var[SourceKey](b.Program)
 		b.Set(&key.Bits, 96)
 		b.Set(&key.Host, &b.skb.Mark)
-		listed := func(kind mirror.SourceKind, tenant bpf.Value) bpf.Cond {
-			b.Set(&key.Table, bpf.Add(tenant, int(table(0, kind))))
+		listed := func(kind mirror.SourceKind, tenantOrShare bpf.Value) bpf.Cond {
+			b.Set(&key.Table, bpf.Add(tenantOrShare, int(table(0, kind))))
 			_, found := b.maps.Sources.Find(b.Program, key)
 			return found
 		}
@@ -147,6 +147,7 @@ func (b builder) checkSender(tenant *route.TenantID, source *Addr) {
 		bpf.Copy(b.Program, &key.Addr, source)
 		b.dropIf(listed(mirror.Left, tenant), CutOff)
 		b.If(listed(mirror.Runs, tenant), trust)
+		b.ifInShare(tenant, source, func(share *route.Share) { b.If(listed(mirror.Owns, share), trust) })
 		b.dropIf(listed(mirror.CutOff, 0), CutOff) // asked again, as the host may have come back since the first lookup
 	})
 }
@@ -181,9 +182,24 @@ func (b builder) route(tenant *route.TenantID, addr *Addr) *Addr {
 				done()
 			})
 		}
+		b.ifInShare(tenant, addr, func(share *route.Share) {
+			owner, found := findWhole(b, b.maps.Shares, share)
+			b.If(found, func() { bpf.Copy(b.Program, host, owner) })
+		})
 	})
 	b.dropIf(bpf.Eq(host, 0), NoRoute)
 	return host
+}
+
+// ifInShare runs then with the share that has an address, if one has; see route.Tenant.Share.
+func (b builder) ifInShare(tenant *route.TenantID, addr *Addr, then func(*route.Share)) {
+	layout, open := findWhole(b, b.maps.Tenants, tenant)
+	offset := bpf.Xor(addr, &layout.First)
+	b.If(bpf.All(open, bpf.Below(offset, &layout.Size)), func() {
+		share := bpf.Var[route.Share](b.Program)
+		b.Set(share, bpf.Add(bpf.ShiftRight(offset, &layout.BlockBits), 1))
+		then(share)
+	})
 }
 
 // ifTooBig counts a drop and runs then, if the packet or each of its segments would not fit the underlay.

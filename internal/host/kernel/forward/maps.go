@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
 	"net/netip"
 
 	"github.com/cilium/ebpf"
@@ -35,8 +36,9 @@ type Maps struct {
 
 	MTUs bpfgen.Map[Whole[Addr], uint32] // for each other host, the largest packet of a tenant's that fits the underlay
 
-	Tenants bpfgen.Map[Whole[route.TenantID], Present] // those for which the host relays
-	Routes  bpfgen.Map[RouteKey, Addr]                 // the host to tunnel to; zero drops
+	Tenants bpfgen.Map[Whole[route.TenantID], Layout] // the open ones
+	Shares  bpfgen.Map[Whole[route.Share], Addr]      // the host whose block each is
+	Routes  bpfgen.Map[RouteKey, Addr]                // the host to tunnel to; zero drops
 	Sources bpfgen.Map[SourceKey, Present]
 }
 
@@ -77,6 +79,31 @@ type Whole[T ~int32 | ~uint32 | Addr] struct {
 // WholeKey returns the trie's key for a number.
 func WholeKey[T ~int32 | ~uint32 | Addr](key T) Whole[T] { return Whole[T]{32, key} }
 
+// Layout is a mirror.Layout, as the program computes with it.
+type Layout struct {
+	First     Addr
+	Size      uint32 // of the CIDR; zero if the tenant has no shares
+	BlockBits uint32 // a share has 1<<BlockBits addresses
+}
+
+// LayoutOf converts a mirror.Layout.
+func LayoutOf(l mirror.Layout) Layout {
+	if !l.CIDR.IsValid() {
+		return Layout{}
+	}
+	hostBits := uint32(32 - l.CIDR.Bits())
+	return Layout{l.CIDR.Addr().As4(), 1 << hostBits, hostBits - uint32(l.ShareBits)}
+}
+
+// Layout undoes LayoutOf. It reports false for a value that LayoutOf never returns.
+func (l Layout) Layout() (named mirror.Layout, ok bool) {
+	if l.Size != 0 {
+		hostBits := bits.Len32(l.Size) - 1
+		named = mirror.Layout{CIDR: netip.PrefixFrom(netip.AddrFrom4(l.First), 32-hostBits), ShareBits: uint8(hostBits - int(l.BlockBits))}
+	}
+	return named, LayoutOf(named) == l
+}
+
 // RouteKey names a mirror.Route. Each layer is looked up by itself, as two may have the same prefix.
 type RouteKey struct {
 	Bits  uint32
@@ -108,14 +135,14 @@ func (k RouteKey) Route(via Addr) (mirror.Route, bool) {
 type SourceKey struct {
 	Bits  uint32
 	Host  route.HostID
-	Table uint32 // see table
+	Table uint32 // see table; for mirror.Owns it has the share in place of a tenant
 	Addr  Addr
 }
 
 // KeyOfSource returns the key of s.
 func KeyOfSource(s mirror.Source) SourceKey {
-	k := SourceKey{Bits: 64, Host: s.Host, Table: table(s.Tenant, s.Kind)}
-	if s.Kind != mirror.CutOff {
+	k := SourceKey{Bits: 64, Host: s.Host, Table: table(s.Tenant, s.Kind) | uint32(s.Share)}
+	if s.Prefix.IsValid() {
 		k.Bits += uint32(s.Prefix.Bits())
 		k.Addr = s.Prefix.Addr().As4()
 	}
@@ -124,11 +151,15 @@ func KeyOfSource(s mirror.Source) SourceKey {
 
 // Source undoes KeyOfSource. It reports false for a key that no source has.
 func (k SourceKey) Source() (mirror.Source, bool) {
-	s := mirror.Source{Kind: mirror.SourceKind(k.Table >> 24), Host: k.Host, Tenant: route.TenantID(k.Table) & route.MaxTenant}
-	if s.Kind != mirror.CutOff {
+	s := mirror.Source{Kind: mirror.SourceKind(k.Table >> 24), Host: k.Host}
+	switch id := route.TenantID(k.Table) & route.MaxTenant; s.Kind {
+	case mirror.Owns:
+		s.Share = route.Share(id)
+	case mirror.Runs, mirror.Left:
+		s.Tenant = id
 		s.Prefix = netip.PrefixFrom(netip.AddrFrom4(k.Addr), int(k.Bits)-64)
 	}
-	return s, k.Bits >= 64 && s.Kind <= mirror.Left && KeyOfSource(s) == k
+	return s, s.Kind <= mirror.Owns && KeyOfSource(s) == k
 }
 
 // A slot is one of the Maps, and how to make it. A map whose layout changes must get a new name.
@@ -146,6 +177,7 @@ func (m *Maps) slots() []slot {
 		slotOf(&m.Detours, "perch_detours", ebpf.LPMTrie, math.MaxUint32),
 		slotOf(&m.MTUs, "perch_mtus", ebpf.LPMTrie, math.MaxUint32),
 		slotOf(&m.Tenants, "perch_tenants", ebpf.LPMTrie, math.MaxUint32),
+		slotOf(&m.Shares, "perch_shares", ebpf.LPMTrie, math.MaxUint32),
 		slotOf(&m.Routes, "perch_routes", ebpf.LPMTrie, math.MaxUint32),
 		slotOf(&m.Sources, "perch_sources", ebpf.LPMTrie, math.MaxUint32),
 	}
