@@ -5,10 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-mobile/perch/internal/host/mirror"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
@@ -27,37 +24,38 @@ func (h *host) crowd(ports int) (steps []mirror.Step) {
 	return steps
 }
 
-// Each move lists the rules of all ports twice.
-func TestTheLocalRuleIsMovedOnceForManyPorts(t *testing.T) {
+func TestAMissingPortHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
 	h := newSite(t, 1).hosts[0]
 	const missing route.Port = 999
 	steps := append([]mirror.Step{{Op: mirror.Wire, Wiring: mirror.Wiring{Port: missing, Tenant: red, Addr: ip("10.0.0.1")}}}, h.crowd(10)...)
-	var notices *socket
-	must(t, h.Do(func() (err error) {
-		notices, err = subscribe(unix.NETLINK_ROUTE, 0, unix.RTNLGRP_IPV4_RULE)
-		return err
-	}))
-	defer notices.Close()
-
-	if refused, err := h.kernel.Apply(steps); err != nil || len(refused) != 1 || refused[missing] == nil {
+	if refused, err := h.try(steps...); err != nil || len(refused) != 1 || refused[missing] == nil {
 		t.Fatalf("%v, and refused %v", err, refused)
-	}
-	moves := 0
-	must(t, notices.call(func(fd int) error {
-		return notices.drain(fd, func(m syscall.NetlinkMessage) {
-			if m.Header.Type == unix.RTM_DELRULE {
-				moves++
-			}
-		})
-	}))
-	if again, err := h.kernel.putLocalRuleLast(); moves != 1 || again || err != nil {
-		t.Errorf("the rule was moved %d times; it had to be moved again: %v, %v", moves, again, err)
 	}
 	wirings := h.read().Wirings
 	for _, s := range steps[1:] {
 		if !wirings[s.Wiring] {
 			t.Errorf("not whole: %v", s)
 		}
+	}
+}
+
+func scatteredVacancies(tenant route.TenantID, count int) (steps []mirror.Step) {
+	for i := 0; i < 2*count; i += 2 {
+		prefix := netip.PrefixFrom(netip.AddrFrom4([4]byte{10, byte(i >> 16), byte(i >> 8), byte(i)}), 32)
+		steps = append(steps, mirror.Step{Op: mirror.SetRoute, Route: mirror.Route{Tenant: tenant, Layer: mirror.Vacancy, Prefix: prefix}})
+	}
+	return steps
+}
+
+func TestOneTenantsHugeTableCostsAnotherNoPacketAndNoRoom(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 2)
+	a, b := s.hosts[0], s.hosts[1]
+	client := a.start(blue, "10.0.0.1")
+	client.losesNothing(b.start(blue, "10.0.0.2"), func() { a.apply(scatteredVacancies(red, 300_000)...) })
+	if !client.reaches(b.start(blue, "10.0.0.4")) {
+		t.Error("a route that came after the other tenant's does not work")
 	}
 }
 
@@ -86,6 +84,7 @@ func TestAVacancyHidesItsBlockAndNoException(t *testing.T) {
 		return mirror.Route{Tenant: blue, Layer: layer, Prefix: netip.MustParsePrefix(prefix), Via: via}
 	}
 	client, server := h.start(blue, "10.0.0.1"), other.start(blue, "10.0.0.17")
+	atServer := server.tap("eth0")
 	exception := at(mirror.Exception, "10.0.0.17/32", other.addr)
 	run, one := at(mirror.Vacancy, "10.0.0.16/28", netip.Addr{}), at(mirror.Vacancy, "10.0.0.17/32", netip.Addr{})
 	for _, c := range []struct {
@@ -102,20 +101,17 @@ func TestAVacancyHidesItsBlockAndNoException(t *testing.T) {
 	} {
 		step := mirror.Step{Op: c.op, Route: c.route}
 		h.apply(step)
-		got := h.sh("ip route get %v from %v iif %s mark %d 2>&1 || true", server.Addr, client.Addr, client.Port.Name(), beganHere)
-		if strings.Contains(got, Tunnel) != c.passes || h.read().Routes[c.route] != (c.op == mirror.SetRoute) {
-			t.Errorf("after %v: %s", step, got)
+		client.send(packet{from: client.Addr, to: server.Addr})
+		atServer.expect(map[bool]int{true: 1}[c.passes], fmt.Sprintf("after %v, the VM", step))
+		if h.read().Routes[c.route] != (c.op == mirror.SetRoute) {
+			t.Errorf("%v is not read back", step)
 		}
 	}
 }
 
 // BenchmarkScatteredVacancies is a tenant that has left every other one of 1,200,000 addresses vacant. Run it with -benchtime 1x.
 func BenchmarkScatteredVacancies(b *testing.B) {
-	var steps []mirror.Step
-	for i := 0; i < 1_200_000; i += 2 {
-		prefix := netip.PrefixFrom(netip.AddrFrom4([4]byte{10, byte(i >> 16), byte(i >> 8), byte(i)}), 32)
-		steps = append(steps, mirror.Step{Op: mirror.SetRoute, Route: mirror.Route{Tenant: blue, Layer: mirror.Vacancy, Prefix: prefix}})
-	}
+	steps := scatteredVacancies(blue, 600_000)
 	for b.Loop() {
 		h := newSite(b, 1).hosts[0]
 		timed(b, "ms/load", 1, func(int) { h.apply(steps...) })

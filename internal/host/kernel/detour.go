@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-mobile/perch/internal/host/kernel/forward"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
 // libvirt limits what a VM sends with a tc filter at the port's ingress. The program runs before such filters, and a frame
@@ -52,9 +53,9 @@ func (k *Kernel) filtersOn(d device) (legacy, others bool, err error) {
 	return legacy, others, err
 }
 
-// ensureDetour returns the index of a port's detour, or zero if the port needs none.
+// ensureDetour returns the index of a port's detour, or zero if it has none.
 // The device stays when the filters go, as libvirt deletes them each time that it changes a limit.
-func (k *Kernel) ensureDetour(port device) (int32, error) {
+func (k *Kernel) ensureDetour(name route.Port, port device) (int32, error) {
 	_, filtered, err := k.filtersOn(port)
 	if err == nil && filtered && !port.enslaved {
 		var detour int32
@@ -62,7 +63,7 @@ func (k *Kernel) ensureDetour(port device) (int32, error) {
 			return detour, nil
 		}
 	}
-	return 0, errors.Join(err, k.endDetour(guardedPort{device: port.index}))
+	return k.guarded[name].detour, errors.Join(err, k.bypassDetour(port.index))
 }
 
 func (k *Kernel) makeDetour(port device) (int32, error) {
@@ -88,10 +89,8 @@ func (k *Kernel) makeDetour(port device) (int32, error) {
 	return d.index, k.detours.put(forward.WholeKey(port.index), port.index) // last, as this sends frames that way
 }
 
-// endDetour has a port's frames forwarded directly again.
-func (k *Kernel) endDetour(p guardedPort) error {
-	return k.detours.remove(forward.WholeKey(p.device), forward.WholeKey(p.detour))
-}
+// bypassDetour has a port's frames forwarded directly again. One that is on its way to the detour is still forwarded from there.
+func (k *Kernel) bypassDetour(port int32) error { return k.detours.remove(forward.WholeKey(port)) }
 
 // sweepDetours takes out of the map the devices that have gone.
 func (k *Kernel) sweepDetours() error {

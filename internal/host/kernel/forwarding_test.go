@@ -1,13 +1,13 @@
 package kernel
 
 import (
-	"fmt"
 	"net/netip"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/kestrel-mobile/perch/harness/knownbug"
+	"golang.org/x/sys/unix"
+
 	"github.com/kestrel-mobile/perch/internal/host/mirror"
 )
 
@@ -89,34 +89,6 @@ func TestAPacketIsRelayedOnceAndNeverBack(t *testing.T) {
 	probe(1, 0, 1, 1, 0)
 }
 
-// This is the price of TestNoTunnelledPacketIsAFragment.
-func TestAPacketTooBigForTheUnderlayStillArrives(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, 3)
-	a, b, c := s.hosts[0], s.hosts[1], s.hosts[2]
-	client, server := a.start(blue, "10.0.0.1"), c.start(blue, "10.0.0.2")
-	a.point(blue, server.Addr, b)
-	for _, h := range s.hosts {
-		h.sh(trackConnections)
-	}
-	a.sh("ip link set %v mtu 9000", client.Port)
-	client.sh("ip link set eth0 mtu 9000")
-	server.sh("ip link set eth0 mtu 9000")
-	atServer, atRouter := server.tap("eth0"), s.underlay.tap("switch")
-	knownbug.Expect(t, knownbug.Bug{ID: "20", Failure: "got 0 of 2"}, func() error {
-		for range 2 { // the first could teach the host a path MTU
-			client.send(packet{from: client.Addr, to: server.Addr, fragment: dontFragment, payload: padded(4000)})
-		}
-		if got := len(atServer.secrets()); got != 2 {
-			return fmt.Errorf("the VM got %d of 2 packets that are too big for the underlay", got)
-		}
-		return nil
-	})
-	atRouter.expect(0, "the router")
-	client.send(packet{from: client.Addr, to: server.Addr, payload: padded(1464 - 28)})
-	atServer.expect(1, "the largest packet that fits must pass, and the VM")
-}
-
 func TestAVMThatAskedTooEarlyDoesNotWaitToAskAgain(t *testing.T) {
 	t.Parallel()
 	a := newSite(t, 1).hosts[0]
@@ -136,18 +108,9 @@ func TestAnAddressThatTheHostAlsoHas(t *testing.T) {
 	a, b := s.hosts[0], s.hosts[1]
 	client := a.start(blue, "10.0.0.1")
 	twins := []*vm{b.start(blue, a.addr.String()), b.start(blue, b.addr.String()), a.start(blue, "192.0.2.255")}
-	for _, damage := range []string{"true", "ip rule del priority 0 iif perch0", "ip rule del priority 0 fwmark 0x70000000"} {
-		for _, h := range s.hosts {
-			h.sh("%s", damage)
-			h.setup()
-			if rules := h.sh("ip rule"); strings.Count(rules, "from all lookup local") != 1 {
-				t.Errorf("after %q, want Linux's own rule once:\n%s", damage, rules)
-			}
-		}
-		for _, twin := range twins {
-			if !client.reaches(twin) || !twin.reaches(client) {
-				t.Errorf("after %q, the VM at %v is cut off", damage, twin.Addr)
-			}
+	for _, twin := range twins {
+		if !client.reaches(twin) || !twin.reaches(client) {
+			t.Errorf("the VM at %v is cut off", twin.Addr)
 		}
 	}
 	if a.read(); strings.Count(a.log.String(), "\n") > strings.Count(a.log.String(), "this kernel lacks") {
@@ -155,31 +118,59 @@ func TestAnAddressThatTheHostAlsoHas(t *testing.T) {
 	}
 }
 
-func TestAnOperatorsRuleForLocalAddressesIsReportedIfItHidesAVM(t *testing.T) {
+func TestOneShareServesEveryTenant(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 2)
 	a, b := s.hosts[0], s.hosts[1]
-	for _, h := range s.hosts {
-		h.sh("ip rule add priority 100 protocol static lookup local && ip rule del priority 0 lookup local")
-		h.setup()
+	wide, narrow, atB := a.start(blue, "10.0.0.1"), a.start(red, "10.0.0.1"), b.tap("eth0")
+	a.apply(mirror.Step{Op: mirror.SetShare, Share: 3, Route: mirror.Route{Via: b.addr}},
+		mirror.Step{Op: mirror.OpenTenant, Tenant: blue, Layout: mirror.Layout{CIDR: netip.MustParsePrefix("10.0.0.0/8"), ShareBits: 16}},
+		mirror.Step{Op: mirror.OpenTenant, Tenant: red, Layout: mirror.Layout{CIDR: netip.MustParsePrefix("10.0.0.0/30"), ShareBits: 2}})
+	for _, c := range []struct {
+		from *vm
+		to   string
+		want int
+	}{
+		{wide, "10.0.1.255", 0}, {wide, "10.0.2.0", 1}, {wide, "10.0.2.255", 1}, {wide, "10.0.3.0", 0}, {wide, "11.0.2.0", 0}, {wide, "10.0.0.2", 0},
+		{narrow, "10.0.0.2", 1}, {narrow, "10.0.0.3", 0}, {narrow, "10.0.0.6", 0}, {narrow, "10.0.2.0", 0},
+	} {
+		c.from.send(packet{from: c.from.Addr, to: ip(c.to)})
+		atB.expect(c.want, "for "+c.to+", the share's host")
 	}
-	client := a.start(blue, "10.0.0.1")
-	b.start(blue, a.addr.String())
-	a.read()
-	mustContain(t, a.log.String(), "192.0.2.1 of tenant 1", "one above 103")
+	a.apply(mirror.Step{Op: mirror.DeleteShare, Share: 3})
+	wide.send(packet{from: wide.Addr, to: ip("10.0.2.0")})
+	atB.expect(0, "a host that is down")
+}
 
-	twin := b.plug(red, b.addr.String())
-	wire := mirror.Step{Op: mirror.Wire, Wiring: twin.Wiring}
-	refused, err := b.kernel.Apply([]mirror.Step{wire})
-	if err != nil || refused[twin.Port] == nil {
-		t.Fatalf("want a refusal, got %v, %v", refused, err)
+func TestTheUnderlaySeesATenantsDSCP(t *testing.T) {
+	t.Parallel()
+	const expedited = 0xb8
+	s := newSite(t, 3)
+	a, b, c := s.hosts[0], s.hosts[1], s.hosts[2]
+	client, server := a.start(blue, "10.0.0.1"), c.start(blue, "10.0.0.2")
+	a.point(blue, server.Addr, b)
+	taps := map[string]wiretap{"the host that relays": b.tap("eth0"), "the last host": c.tap("eth0"), "the VM": server.tap("eth0")}
+	client.send(packet{from: client.Addr, to: server.Addr, tos: expedited})
+	for where, tap := range taps {
+		if got := tap.expect(1, where)[0][1]; got != expedited {
+			t.Errorf("%s got a packet with the TOS %#x", where, got)
+		}
 	}
+}
 
-	b.sh("ip rule add priority 1000 lookup local && ip rule del priority 100 protocol static")
-	client = a.start(red, client.Addr.String())
-	a.point(red, twin.Addr, b)
-	b.apply(wire)
-	if !client.reaches(twin) || !twin.reaches(client) {
-		t.Fatal("the advice does not work")
+// The TTL and the TOS together give the header every checksum, and those near the end are the ones that carry.
+func TestLoweringTheTTLKeepsTheChecksumRight(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 2)
+	client, server := s.hosts[0].start(blue, "10.0.0.1"), s.hosts[1].start(blue, "10.0.0.2")
+	from, to := client.tap("eth0"), server.listen(9)
+	for n := 3 << 8; n < 1<<16; n++ {
+		b := packet{from: client.Addr, to: server.Addr, ttl: byte(n >> 8), tos: byte(n)}.bytes()
+		if b[10] >= 0xfd || b[10] == 0 {
+			from.send(GatewayMAC, unix.ETH_P_IP, b)
+			if !receives(to, 5*time.Second) {
+				t.Fatalf("the packet with the header %x did not arrive", b[:20])
+			}
+		}
 	}
 }

@@ -16,10 +16,6 @@ import (
 // trackConnections is what a host's own firewall does.
 const trackConnections = "nft 'add table fw; add chain fw c { type filter hook input priority 0; }; add rule fw c ct state new counter'"
 
-// unfiltered takes away the filter, and gets round the rules that would then let nothing out of the tunnel or a port.
-const unfiltered = `nft flush ruleset; ip rule del priority 101 iif perch0
-	nft 'add table t; add chain t c { type filter hook prerouting priority 0; }; add rule t c iifname "perch-*" meta mark set 0x70000000'`
-
 var broadcastMAC = net.HardwareAddr{255, 255, 255, 255, 255, 255}
 
 // ambush is a hostile VM on host a, a victim on host b, and an ear wherever a packet must not arrive.
@@ -92,18 +88,22 @@ func TestWhatAVMSendsGoesNowhere(t *testing.T) {
 	}
 }
 
-func TestAGiantPacketCausesNoICMPError(t *testing.T) {
+func TestAGiantPacketIsAnsweredToItsSenderAlone(t *testing.T) {
 	m := newAmbush(t)
 	m.a.sh("ip link set %v mtu 65535", m.hostile.Port)
 	m.hostile.sh("ip link set eth0 mtu 65535")
 	m.hostile.send(packet{from: m.hostile.Addr, to: m.victim.Addr, fragment: dontFragment, payload: padded(65535 - 28)})
+	m.taps["the sender"].expectTooBig(1464)
+	if got := m.taps["the router"].heard(unix.ETH_P_IP); len(got) > 0 {
+		t.Errorf("the router got %.64x", got)
+	}
 	m.nothingArrives()
 }
 
-// Bug 425. The host sees such a send whole, as one packet that is longer than any route's MTU.
+// Bug 425. The host sees such a send whole, as one packet.
 func TestTheLargestSegmentedSendArrives(t *testing.T) {
 	t.Parallel()
-	const largest, segment = routeMTU + 1 - 28, 1400 // a guest on a veth cuts up a longer one itself
+	const largest, segment = 65521 - 28, 1400 // a guest on a veth cuts up a longer one itself
 	h := newSite(t, 1).hosts[0]
 	client, server := h.start(blue, "10.0.0.1"), h.start(blue, "10.0.0.2")
 	from, to := client.ordinarySocket(0), server.listen(9)
@@ -151,26 +151,35 @@ func TestPortsAreClosedBeforeTheAgentHasATable(t *testing.T) {
 	}
 }
 
-// Rules and filter each keep tenants from the underlay, so that the loss of one is not enough.
+// The program and the filter each keep tenants from the underlay, so that the loss of one is not enough.
 func TestOneDefenceIsEnough(t *testing.T) {
 	t.Parallel()
-	for name, damage := range map[string]string{
-		"no filter":             unfiltered,
-		"a foreign rule before": "ip rule add priority 100 to 192.0.2.0/24 lookup main",
+	for name, damage := range map[string]func(*host){
+		"no filter":      func(h *host) { h.sh("nft flush ruleset; " + markAll) },
+		"no program":     func(h *host) { must(h.t, h.Do(Detach)) },
+		"a foreign rule": func(h *host) { h.sh("ip rule add priority 100 to 192.0.2.0/24 lookup main") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newAmbush(t)
-			m.a.point(blue, router, m.b) // the next host must not let it out either
+			m.a.sh("ip link set %v address %v", m.hostile.Port, GatewayMAC) // or the host would ignore the frames anyway
+			m.a.point(blue, router, m.b)                                    // the next host must not let it out either
 			for _, h := range []*host{m.b, m.a} {
-				h.sh("%s", damage)
+				h.sh("echo 0 | tee /proc/sys/net/ipv4/conf/*/rp_filter")
+				damage(h)
 				m.hostile.send(packet{from: m.hostile.Addr, to: router})
 				m.hostile.send(packet{from: ip("10.0.0.3"), to: m.victim.Addr})
 				m.hostile.send(packet{from: m.hostile.Addr, to: ip("10.0.0.9")})
 			}
+			m.a.setup()
+			m.b.setup()
+			m.b.apply(mirror.Step{Op: mirror.AddPeer, Peer: mirror.Peer{Addr: m.a.addr, ID: 1}})
 			m.nothingArrives()
 		})
 	}
 }
+
+// markAll gets round the fence.
+const markAll = "nft 'add table t; add chain t c { type filter hook prerouting priority 0; }; add rule t c meta mark set 1'"
 
 func TestWhatComesFromTheUnderlayGoesNowhere(t *testing.T) {
 	m := newAmbush(t)

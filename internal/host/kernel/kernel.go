@@ -147,7 +147,7 @@ func (k *Kernel) Setup() (changed bool, err error) {
 	return changed, errors.Join(k.ensurePins(), k.ensureMTUs(), k.FollowUplinks())
 }
 
-// Poll is to be called every second. It sees to what Linux sends no notice of, and reports whether Setup is due.
+// Poll is to be called every second, after Setup and Read. It sees to what Linux sends no notice of, and reports whether Setup is due.
 func (k *Kernel) Poll() (drift bool, err error) {
 	if !k.inCharge {
 		return false, nil

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"net/netip"
 	"reflect"
-	"slices"
 	"testing"
 
 	"github.com/google/nftables"
@@ -50,8 +49,7 @@ func TestAListingWithAnElementTwiceIsNotBelieved(t *testing.T) {
 	}
 }
 
-// Linux walks a set from its start for each part of a listing. In parts of one page, the
-// sets of 4,000 hosts that are cut off take 3 s to read: see BenchmarkAllOtherHostsAreCutOff.
+// Linux walks a set from its start for each part of a listing.
 func TestListingsComeInLargeParts(t *testing.T) {
 	t.Parallel()
 	h := newSite(t, 1).hosts[0]
@@ -66,42 +64,34 @@ func TestListingsComeInLargeParts(t *testing.T) {
 	}
 }
 
-// Bug 320. Another program deletes a rule of its own between two parts of the first listing.
-func TestARuleThatAListingSkipsIsStillRead(t *testing.T) {
+// A device comes or goes during every listing, so that none is whole.
+func TestListingsThatAreAllInterruptedStillHaveThePorts(t *testing.T) {
 	t.Parallel()
 	h := newSite(t, 1).hosts[0]
-	var add []request
-	for tenant := range route.TenantID(1000) {
-		add = append(add, tenantRule(tenant+1).add())
-	}
-	must(t, h.kernel.routing.do(add...))
-	h.sh("ip rule add priority 50 lookup 7")
-	deleted := false
-	rules, err := allOurRules(func() (rules []listedRule, _ error) {
-		err := h.kernel.routing.dump(unix.RTM_GETRULE, ipv4Header(unix.SizeofRtMsg), func(b []byte) {
-			if rules = append(rules, parseRule(b)); !deleted {
-				deleted = true
-				h.sh("ip rule del priority 50")
-			}
-		})
-		return rules, err
-	}, nil)
-	must(t, err)
-	if rules = slices.DeleteFunc(rules, func(l listedRule) bool { return l.vni == 0 }); len(rules) != len(add) {
-		t.Errorf("%d of %d rules were read", len(rules), len(add))
+	steps, listed, made := h.crowd(100), map[route.Port]bool{}, 0
+	whole, err := h.kernel.routing.list(unix.RTM_GETLINK, deviceHeader(0, 0), func(b []byte) {
+		if d := parseDevice(b); d.name == "lo" {
+			made++
+			h.sh("ip tuntap add job%d mode tap", made)
+		} else if p, ok := d.port(); ok {
+			listed[p] = true
+		}
+	})
+	if err != nil || whole || len(listed) != len(steps) {
+		t.Errorf("%d of %d ports were listed; whole: %v; %v", len(listed), len(steps), whole, err)
 	}
 }
 
-func TestAPortsRuleIsNotTakenForGoneThoughSeveralListingsSkipIt(t *testing.T) {
-	w := mirror.Wiring{Port: 7, Tenant: blue, Addr: ip("10.0.0.1")}
-	skips := 5
-	rules, err := allOurRules(func() ([]listedRule, error) {
-		if skips--; skips >= 0 {
-			return nil, nil
-		}
-		return []listedRule{parseRule(portRule(w).body())}, nil
-	}, map[sender]bool{senderOf(w): true})
-	if err != nil || len(rules) != 1 || skips != -1 {
-		t.Errorf("got %v, %v, after %d listings", rules, err, 5-skips)
+func TestAPortThatAListingMissedIsFound(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 1).hosts[0]
+	missed := h.plug(blue, "10.0.0.1") // and its Event is not followed
+	h.kernel.portsUnsure = true
+	if first, second := h.poll(), h.poll(); first || !second {
+		t.Errorf("the first poll says %v, and the second %v", first, second)
+	}
+	h.setup()
+	if h.poll() || len(h.programsOn(missed.Port.Name())) != 1 {
+		t.Error("the port is still unguarded")
 	}
 }

@@ -1,22 +1,19 @@
 package kernel
 
 import (
-	"errors"
 	"fmt"
 	"net/netip"
 	"runtime"
 	"strings"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/host/mirror"
 )
 
 func (h *host) check() string {
-	return fmt.Sprint(h.Do(func() error { return Check(h.config()) }))
+	return fmt.Sprint(h.asAgent(func() error { return Check(h.config()) }))
 }
 
 func TestCheckChangesNothing(t *testing.T) {
@@ -38,8 +35,8 @@ func TestCheckSaysAllThatIsWrong(t *testing.T) {
 	t.Parallel()
 	h := newSite(t, 0).newHost(1)
 	h.listen(4790)
-	h.sh("cd /proc/sys/net/ipv4/conf/all; echo 2 >rp_filter; echo 2 >arp_ignore")
-	mustContain(t, h.check(), "192.0.2.1:4790", "address already in use", "all.rp_filter is 2", "all.arp_ignore is 2")
+	h.pins = pins(t.TempDir())
+	mustContain(t, h.check(), "192.0.2.1:4790", "address already in use", "in a BPF file system")
 
 	// A thread has rights of its own, and ends with a goroutine that does not let go of it.
 	result := make(chan error)
@@ -69,14 +66,13 @@ func TestADeviceWithOurNameIsLeftAlone(t *testing.T) {
 	}
 }
 
-func TestWhatIsNotOursIsReportedAndKeptAndAllElseIsRemoved(t *testing.T) {
+func TestWhatIsNotOursIsKeptAndAllElseIsRemoved(t *testing.T) {
 	t.Parallel()
 	h := newSite(t, 0).newHost(1)
 	v := h.plug(blue, "10.0.0.1")
 	twin := mirror.Route{Tenant: blue, Layer: mirror.Block, Prefix: netip.MustParsePrefix("10.0.1.0/28"), Via: router}
-	h.sh(`ip route add 10.0.1.0/28 table 100000000 metric %d dev eth0; ip route add 10.9.0.0/16 proto 112 dev eth0
-		ip rule add priority 101 iif eth0 lookup 100000001; ip link set %v address %v; `+trackConnections,
-		placeOf(twin).metric, v.Port, GatewayMAC)
+	h.sh(`ip route add 10.0.1.0/28 table 100000001 dev eth0; ip route add 10.9.0.0/16 proto 112 dev eth0
+		ip rule add priority 101 iif eth0 lookup 100000001; %s; `+trackConnections, dropsPort7(v))
 	before := h.everything()
 
 	h.open()
@@ -86,30 +82,66 @@ func TestWhatIsNotOursIsReportedAndKeptAndAllElseIsRemoved(t *testing.T) {
 	h.point(red, v.Addr, h)
 	h.apply(mirror.Step{Op: mirror.SetRoute, Route: twin}, mirror.Step{Op: mirror.DeleteRoute, Route: twin}, mirror.Step{Op: mirror.Wire, Wiring: v.Wiring})
 	h.read()
-	mustContain(t, h.log.String(), "rule 101")
-	if n := strings.Count(h.log.String(), "\n") - strings.Count(h.log.String(), "this kernel lacks"); n != 1 {
-		t.Errorf("want it reported once, and nothing else:\n%s", &h.log)
+	if !strings.Contains(h.sh("ip link"), detourPrefix) {
+		t.Error("there is no detour to remove")
 	}
 
 	for range 2 {
 		must(t, h.Do(Remove))
+		if left := h.programsOn(v.Port.Name()); len(left) > 0 {
+			t.Errorf("the port still has %v", left)
+		}
 		if after := h.everything(); after != before {
 			t.Errorf("before:\n%s\nafter:\n%s", before, after)
 		}
 	}
 }
 
-// This is the price of TestWhatLeadsToAnotherTenantIsDeleted.
+// Bug 22. The table's number was a tenant's when tenants had routes.
 func TestAnOperatorsRouteInATenantsTableIsKept(t *testing.T) {
 	t.Parallel()
 	h := newSite(t, 1).hosts[0]
 	h.sh("ip route add blackhole 10.0.99.1 proto static table 100000001")
-	knownbug.Expect(t, knownbug.Bug{ID: "22", Failure: "was deleted"}, func() error {
-		if h.read(); !strings.Contains(h.everything(), "10.0.99.1") {
-			return errors.New("an operator's route in a tenant's table was deleted")
+	h.setup()
+	h.read()
+	mustContain(t, h.everything(), "10.0.99.1")
+}
+
+// Each of these cut VMs off when the host's own stack forwarded their packets (bug 420, among others).
+func TestNoSettingOfTheHostsCutsVMsOff(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 2)
+	a := s.hosts[0]
+	client, server := a.start(blue, "10.0.0.1"), s.hosts[1].start(blue, "10.0.0.2")
+	for _, change := range []string{
+		"echo 1 >all/rp_filter", "echo 2 >all/arp_ignore", "echo 1 >all/arp_filter", "echo 1 >../ip_forward; echo 0 >../ip_forward",
+		"echo 8 >$PORT/arp_ignore", "echo 1 >$PORT/arp_filter", "echo 2 >$PORT/rp_filter", "echo 2 >perch0/rp_filter", "echo 0 >perch0/accept_local",
+		"ip link set $PORT arp off", "ip link set $PORT address 02:00:00:00:00:99", "ip addr flush dev $PORT", "ip neigh flush dev $PORT nud all",
+		"ip addr add 198.51.100.1/32 dev perch0; ip addr flush dev perch0",
+		"ip rule add priority 0 from 10.0.0.0/8 blackhole", "ip rule add priority 100 lookup local; ip rule del priority 0 lookup local",
+		"tc qdisc add dev $PORT root pfifo; tc qdisc del dev $PORT root; tc qdisc add dev $PORT ingress; tc qdisc del dev $PORT ingress",
+		"nft 'add table fw; add chain fw c { type filter hook forward priority 0; policy drop; }'",
+	} {
+		a.sh("cd /proc/sys/net/ipv4/conf; PORT=%v; %s", client.Port, change)
+		client.sh("ip neigh flush all")
+		if !client.reaches(server) || !server.reaches(client) {
+			t.Fatalf("after %q the VMs do not reach each other", change)
 		}
-		return nil
-	})
+		if a.followNews() || a.poll() || a.setup() {
+			t.Errorf("%q counts as drift", change)
+		}
+	}
+}
+
+// Older FRR gives the routes of unnumbered BGP this next hop, and Linux refuses one that is the host's own.
+func TestTheGatewaysAddressCanBeTheHostsNextHop(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 1).hosts[0]
+	a, b := h.start(blue, "10.0.0.1"), h.start(blue, "10.0.0.2")
+	h.sh("ip route add 198.51.100.0/24 via %v dev eth0 onlink", Gateway)
+	if !a.reaches(b) {
+		t.Error("the VMs do not reach each other")
+	}
 }
 
 func TestAHostsIPsecPolicyLeavesTenantsAlone(t *testing.T) {
@@ -128,27 +160,6 @@ func TestAHostsIPsecPolicyLeavesTenantsAlone(t *testing.T) {
 			}
 			if !a.reaches(b) || !a.reaches(far) || !far.reaches(b) {
 				t.Error("the VMs do not reach each other")
-			}
-		})
-	}
-}
-
-func TestAGlobalARPSettingIsNoticedWhileTheAgentRuns(t *testing.T) {
-	t.Parallel()
-	for _, name := range []string{"arp_ignore", "arp_filter"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			h := newSite(t, 1).hosts[0]
-			for _, value := range []int{2, 0} {
-				h.sh("echo %d >/proc/sys/net/ipv4/conf/all/%s", value, name)
-				select {
-				case <-h.kernel.Events():
-				case <-time.After(10 * time.Second):
-					t.Fatalf("the watch did not see it become %d", value)
-				}
-				if err := h.Do(func() error { _, err := h.kernel.Setup(); return err }); errors.Is(err, ErrSetting) != (value != 0) {
-					t.Errorf("with %d, got %v", value, err)
-				}
 			}
 		})
 	}

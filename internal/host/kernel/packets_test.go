@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kestrel-mobile/perch/internal/host/kernel/forward"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
@@ -24,6 +25,7 @@ type packet struct {
 	from, to         netip.Addr
 	fromPort, toPort uint16 // 9 unless set
 	ttl              byte   // 64 unless set
+	tos              byte
 	fragment         uint16 // flags and offset
 	options          []byte
 	payload          []byte // the secret unless set
@@ -35,7 +37,7 @@ func (p packet) bytes() []byte {
 	if p.payload == nil {
 		p.payload = secret
 	}
-	b := []byte{0x45 + byte(len(p.options)/4), 0}
+	b := []byte{0x45 + byte(len(p.options)/4), p.tos}
 	b = network.AppendUint16(b, uint16(28+len(p.options)+len(p.payload)))
 	b = network.AppendUint16(append(b, 0, 1), p.fragment)
 	b = slices.Concat(b, []byte{cmp.Or(p.ttl, 64), unix.IPPROTO_UDP, 0, 0}, p.from.AsSlice(), p.to.AsSlice(), p.options)
@@ -125,7 +127,7 @@ func (w wiretap) expect(want int, where string) [][]byte {
 // What it sends passes for the agent's and the tunnel's, so that the filter's other lines have to stop it.
 func (m machine) listen(port int) *net.UDPConn {
 	conn := m.ordinarySocket(port)
-	must(m.t, cmp.Or(setOption(conn, unix.SOL_SOCKET, unix.SO_PRIORITY, agentsPriority), setOption(conn, unix.SOL_SOCKET, unix.SO_NO_CHECK, 1)))
+	must(m.t, cmp.Or(setOption(conn, unix.SOL_SOCKET, unix.SO_PRIORITY, forward.TrustedPriority), setOption(conn, unix.SOL_SOCKET, unix.SO_NO_CHECK, 1)))
 	return conn
 }
 

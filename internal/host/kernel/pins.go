@@ -109,8 +109,9 @@ func (k *Kernel) removePins() error {
 	return err
 }
 
+// all leaves out what else the directory may have.
 func (dir pins) all() []string {
-	paths, _ := filepath.Glob(string(dir) + "/*") // fails only for a bad pattern
+	paths, _ := filepath.Glob(string(dir) + "/*-[0-9]*") // fails only for a bad pattern
 	return paths
 }
 

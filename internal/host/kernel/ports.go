@@ -67,7 +67,7 @@ func (k *Kernel) guard(p route.Port, d device) (changed bool, err error) {
 	}
 	if was, ok := k.guarded[p]; ok && was.device != d.index {
 		delete(k.guarded, p)
-		if err := k.endDetour(was); err != nil {
+		if err := k.detours.remove(forward.WholeKey(was.device), forward.WholeKey(was.detour)); err != nil {
 			return changed, err
 		}
 	}
@@ -80,7 +80,7 @@ func (k *Kernel) guard(p route.Port, d device) (changed bool, err error) {
 	} else if err != nil {
 		return changed, err
 	}
-	detour, err := k.ensureDetour(d)
+	detour, err := k.ensureDetour(p, d)
 	if err != nil && !errors.Is(err, unix.ENODEV) {
 		k.Logger.Warn("a port's tc ingress filters, such as a limit on its rate, are skipped: use a kernel with CONFIG_MACVLAN", "port", d.name, "error", err)
 	}

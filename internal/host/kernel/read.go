@@ -22,6 +22,9 @@ func (k *Kernel) Read() (*mirror.State, error) {
 }
 
 func (k *Kernel) read() (s *mirror.State, err error) {
+	if err := k.filter.discard(); err != nil {
+		return nil, err
+	}
 	s = mirror.NewState()
 	if s.Peers, err = k.filter.peers(); err != nil {
 		return nil, err

@@ -45,8 +45,10 @@ func (k *Kernel) detach() error {
 		return err
 	}
 	// A detour would keep a port's frames from the host's routes, so it goes while the program still forwards.
-	if err := k.sweepDetours(); err != nil {
-		return err
+	for _, d := range ports {
+		if err := k.bypassDetour(d.index); err != nil {
+			return err
+		}
 	}
 	devices, err := k.routing.devices()
 	for _, d := range devices {

@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"errors"
 	"fmt"
 	"net/netip"
 	"strings"
@@ -10,8 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/kestrel-mobile/perch/harness/knownbug"
 )
 
 // ownRules lists a host's rules, less ours.
@@ -45,35 +42,6 @@ func TestAHostsOwnRulesKeepTheirOrder(t *testing.T) {
 	}
 }
 
-// An agent may die after any step of a move, and the host may add or delete a rule between any two.
-func TestAMoveOfRulesThatIsDisturbedEndsInOrder(t *testing.T) {
-	t.Parallel()
-	for _, meanwhile := range []string{"0 copies", "1 copies", "2 copies", "3 copies", "add table 9", "del table 8"} {
-		t.Run(meanwhile, func(t *testing.T) {
-			h := newSite(t, 1).hosts[0]
-			h.sh("ip rule add from 198.51.100.1 table 7; ip rule add from 198.51.100.2 table 8")
-			want := h.ownRules()
-			must(t, h.kernel.routing.do(portSkip("perch-000000009").add()))
-			rules, err := h.kernel.routing.rules()
-			must(t, err)
-			before, behind := othersRules(rules, 0)
-			if strings.HasSuffix(meanwhile, "copies") {
-				for _, l := range before[:meanwhile[0]-'0'] {
-					must(t, h.kernel.routing.do(l.addCopy()))
-				}
-				h.setup()
-			} else {
-				h.sh("ip rule %s", meanwhile)
-				want = h.ownRules()
-				must(t, h.kernel.moveLast(before, behind))
-			}
-			if again, err := h.kernel.putLocalRuleLast(); again || err != nil || h.ownRules() != want {
-				t.Errorf("moved again: %v, %v; want:\n%s\ngot:\n%s", again, err, want, h.ownRules())
-			}
-		})
-	}
-}
-
 func TestNoEarlyRuleOfTheHostsKeepsAVMFromItsGateway(t *testing.T) {
 	t.Parallel()
 	for _, priority := range []string{"", "priority 1", "priority 50", "priority 99"} {
@@ -97,19 +65,17 @@ func TestNoEarlyRuleOfTheHostsKeepsAVMFromItsGateway(t *testing.T) {
 	}
 }
 
-// Without our rules Linux gives these the priorities 32765 and 32764.
+// Bug 337. Without our rules Linux gives these the priorities 32765 and 32764.
 func TestTheLaterOfTwoRulesWithNoPriorityComesFirst(t *testing.T) {
 	t.Parallel()
 	h := newSite(t, 1).hosts[0]
 	h.sh("ip rule add table 7; ip rule add table 8")
-	knownbug.Expect(t, knownbug.Bug{ID: "337", Failure: "in the order of adding"}, func() error {
-		if rules := h.ownRules(); strings.Index(rules, "lookup 7") < strings.Index(rules, "lookup 8") {
-			return errors.New("two rules with no priority are tried in the order of adding")
-		}
-		return nil
-	})
+	if rules := h.ownRules(); strings.Index(rules, "lookup 7") < strings.Index(rules, "lookup 8") {
+		t.Errorf("they are tried in the order of adding:\n%s", rules)
+	}
 }
 
+// Bug 422.
 func TestWiringAPortLeavesAHostsOwnRulesAlone(t *testing.T) {
 	t.Parallel()
 	h := newSite(t, 1).hosts[0]
@@ -118,27 +84,7 @@ func TestWiringAPortLeavesAHostsOwnRulesAlone(t *testing.T) {
 	must(t, h.Do(func() (err error) { ear, err = subscribe(unix.NETLINK_ROUTE, 0, unix.RTNLGRP_IPV4_RULE); return err }))
 	defer ear.Close()
 	h.start(blue, "10.0.0.1")
-	knownbug.Expect(t, knownbug.Bug{ID: "422", Failure: "deleted the host's own"}, func() (deleted error) {
-		must(t, ear.call(func(fd int) error {
-			return ear.drain(fd, func(m syscall.NetlinkMessage) {
-				if l := parseRule(m.Data); m.Header.Type == unix.RTM_DELRULE && l.table == 7 {
-					deleted = fmt.Errorf("the agent deleted the host's own %v, once it had added a copy", l)
-				}
-			})
-		}))
-		return deleted
-	})
-}
-
-func TestARuleThatCannotBeMovedIsNamedAndKept(t *testing.T) {
-	t.Parallel()
-	h := newSite(t, 1).hosts[0]
-	h.sh("ip rule add goto 32766")
-	must(t, h.kernel.routing.do(portSkip("perch-000000009").add()))
-	before := h.sh("ip rule")
-	_, err := h.kernel.putLocalRuleLast()
-	mustContain(t, fmt.Sprint(err), "from all goto")
-	if after := h.sh("ip rule"); after != before {
-		t.Errorf("before:\n%s\nafter:\n%s", before, after)
-	}
+	must(t, ear.call(func(fd int) error {
+		return ear.drain(fd, func(m syscall.NetlinkMessage) { t.Errorf("the agent added or deleted %v", parseRule(m.Data)) })
+	}))
 }

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kestrel-mobile/perch/harness/lab/labtest"
 	"github.com/kestrel-mobile/perch/harness/lab/netns"
 	"github.com/kestrel-mobile/perch/internal/host/mirror"
@@ -78,7 +80,7 @@ func newSite(t testing.TB, hosts int) *site {
 	s := &site{underlay: newMachine(t)}
 	s.underlay.sh("ip link add switch type bridge mcast_snooping 0; ip addr add %v/24 dev switch; ip link set switch up", router)
 	if err := s.underlay.Do(func() error { return Check(Config{Listen: netip.AddrPortFrom(router, 4790)}) }); err != nil {
-		if errors.Is(err, errUserNamespace) {
+		if errors.Is(err, errUserNamespace) || errors.Is(err, errNoBPF) {
 			labtest.CannotRun(t, err)
 		}
 		t.Fatal(err)
@@ -104,6 +106,7 @@ type host struct {
 	addr   netip.Addr
 	kernel *Kernel
 	log    bytes.Buffer
+	pins   pins // if set, the agent has only the capabilities of its unit
 }
 
 // newHost returns a host that has nothing of ours yet.
@@ -116,7 +119,7 @@ func (s *site) newHost(i int) *host {
 }
 
 func (h *host) config() Config {
-	return Config{Listen: netip.AddrPortFrom(h.addr, 4790), Logger: slog.New(slog.NewTextHandler(&h.log, nil))}
+	return Config{Listen: netip.AddrPortFrom(h.addr, 4790), Logger: slog.New(slog.NewTextHandler(&h.log, nil)), pins: h.pins}
 }
 
 // open starts the host's agent, or starts it again.
@@ -126,25 +129,55 @@ func (h *host) open() {
 	} else {
 		must(h.t, h.kernel.Close())
 	}
-	must(h.t, h.Do(func() (err error) { h.kernel, err = Open(h.config()); return err }))
+	must(h.t, h.asAgent(func() (err error) { h.kernel, err = Open(h.config()); return err }))
 }
 
 func (h *host) setup() (changed bool) {
 	h.t.Helper()
-	must(h.t, h.Do(func() (err error) { changed, err = h.kernel.Setup(); return err })) // it reads the namespace's settings
+	must(h.t, h.asAgent(func() (err error) { changed, err = h.kernel.Setup(); return err }))
 	return changed
 }
 
-func (h *host) read() *mirror.State {
+func (h *host) read() (state *mirror.State) {
 	h.t.Helper()
-	state, err := h.kernel.Read()
-	must(h.t, err)
+	must(h.t, h.asAgent(func() (err error) { state, err = h.kernel.Read(); return err }))
 	return state
+}
+
+func (h *host) poll() (drift bool) {
+	h.t.Helper()
+	must(h.t, h.asAgent(func() (err error) { drift, err = h.kernel.Poll(); return err }))
+	return drift
+}
+
+func (h *host) followPort(p route.Port) {
+	h.t.Helper()
+	must(h.t, h.asAgent(func() error { return h.kernel.FollowPort(p) }))
+}
+
+func (h *host) try(steps ...mirror.Step) (refused map[route.Port]error, err error) {
+	err = h.asAgent(func() (err error) { refused, err = h.kernel.Apply(steps); return err })
+	return refused, err
+}
+
+// asAgent calls f in the host's namespace. Capabilities belong to a thread, and Do keeps to one.
+func (h *host) asAgent(f func() error) error {
+	return h.Do(func() error {
+		if h.pins == "" {
+			return f()
+		}
+		header := &unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
+		var all [2]unix.CapUserData
+		must(h.t, unix.Capget(header, &all[0]))
+		few := all
+		few[0].Effective, few[1].Effective = 1<<unix.CAP_NET_ADMIN, 1<<(unix.CAP_BPF-32)
+		return errors.Join(unix.Capset(header, &few[0]), f(), unix.Capset(header, &all[0]))
+	})
 }
 
 func (h *host) apply(steps ...mirror.Step) {
 	h.t.Helper()
-	if refused, err := h.kernel.Apply(steps); err != nil || len(refused) > 0 {
+	if refused, err := h.try(steps...); err != nil || len(refused) > 0 {
 		h.t.Fatalf("%v, and refused %v", err, refused)
 	}
 }
@@ -173,7 +206,7 @@ type vm struct {
 // plug makes a VM and its port, and wires nothing.
 func (h *host) plug(tenant route.TenantID, addr string) *vm {
 	h.lastPort++
-	v := &vm{newMachine(h.t), mirror.Wiring{Port: h.lastPort, Tenant: tenant, Addr: ip(addr)}}
+	v := &vm{newMachine(h.t), mirror.Wiring{Port: h.lastPort, Tenant: tenant, Addr: ip(addr), MAC: route.MAC(h.lastPort.MAC())}}
 	h.cable(v.Port.Name(), v.machine, v.Port.MAC().String())
 	v.sh("ip link set eth0 mtu 1464; ip addr add %s/32 dev eth0; ip route add default via %v dev eth0 onlink", addr, Gateway)
 	return v

@@ -22,15 +22,14 @@ const (
 )
 
 func fullTable() (steps []mirror.Step) {
+	host := func(i int) netip.Addr { return netip.AddrFrom4([4]byte{172, 16, byte(i >> 8), byte(i)}) }
+	for i := range fleet {
+		steps = append(steps, mirror.Step{Op: mirror.SetShare, Share: route.Share(i + 1), Route: mirror.Route{Via: host(i)}})
+	}
 	for tenant := range route.TenantID(tenantsOnHost) {
-		for i := range exceptionsATenant + fleet {
-			host := i * 7 % fleet
-			r := mirror.Route{Tenant: tenant + 1, Layer: mirror.Exception, Via: netip.AddrFrom4([4]byte{172, 16, byte(host >> 8), byte(host)})}
-			r.Prefix = netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 2), byte(i<<6 + 1)}), 32)
-			if block := i - exceptionsATenant; block >= 0 {
-				r.Layer, r.Prefix = mirror.Block, netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(block >> 4), byte(block << 4)}), 28)
-			}
-			steps = append(steps, mirror.Step{Op: mirror.SetRoute, Route: r})
+		for i := range exceptionsATenant {
+			prefix := netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 2), byte(i<<6 + 1)}), 32)
+			steps = append(steps, mirror.Step{Op: mirror.SetRoute, Route: mirror.Route{Tenant: tenant + 1, Layer: mirror.Exception, Prefix: prefix, Via: host(i * 7 % fleet)}})
 		}
 	}
 	return steps
@@ -62,7 +61,7 @@ func timed(b *testing.B, unit string, times int, f func(i int)) {
 // Run it with -benchtime 1x.
 func BenchmarkFullSize(b *testing.B) {
 	steps := fullTable()
-	lastTenant := len(steps) - exceptionsATenant - fleet
+	lastTenant := len(steps) - exceptionsATenant
 	for b.Loop() {
 		h := newSite(b, 1).hosts[0]
 		v, before := h.plug(blue, "10.0.0.2"), kernelMiB(b)
@@ -70,7 +69,7 @@ func BenchmarkFullSize(b *testing.B) {
 		timed(b, "ms/30th-tenant", 1, func(int) { h.apply(steps[lastTenant:]...) })
 		b.ReportMetric(kernelMiB(b)-before, "kernel-MiB")
 		timed(b, "ms/move", 1000, func(i int) {
-			moved := steps[i%exceptionsATenant]
+			moved := steps[fleet+i%exceptionsATenant]
 			moved.Route.Via = steps[i+1].Route.Via
 			h.apply(moved)
 		})
@@ -82,47 +81,19 @@ func BenchmarkFullSize(b *testing.B) {
 	}
 }
 
-// BenchmarkAllOtherHostsAreCutOff is the most that the filter can be told of such hosts. Run it with -benchtime 1x.
-func BenchmarkAllOtherHostsAreCutOff(b *testing.B) {
-	var add, remove []mirror.Step
-	for i, s := range fullTable() {
-		if s.Route.Layer == mirror.Block {
-			source := mirror.Source{Kind: mirror.Runs, Host: route.HostID(i%fleet + 1), Tenant: s.Route.Tenant, Prefix: s.Route.Prefix}
-			add, remove = append(add, mirror.Step{Op: mirror.AddSource, Source: source}), append(remove, mirror.Step{Op: mirror.RemoveSource, Source: source})
-		}
-	}
-	for b.Loop() {
-		h := newSite(b, 1).hosts[0]
-		timed(b, "ms/add", 1, func(int) { h.apply(add...) })
-		timed(b, "ms/read", 1, func(int) { h.read() })
-		timed(b, "ms/remove", 1, func(int) { h.apply(remove...) })
-	}
-}
-
-// BenchmarkStream times one TCP stream between two hosts with 30 VMs each, whose
-// rules come last. It does so by turns with the filter and without it.
+// BenchmarkStream times one TCP stream between two hosts with 30 VMs each.
 func BenchmarkStream(b *testing.B) {
-	var streams [2]func() time.Duration
-	for i := range streams {
-		s := newSite(b, 2)
-		var client, server *vm
-		for tenant := range route.TenantID(tenantsOnHost) {
-			client, server = s.hosts[0].start(tenant+1, "10.0.0.1"), s.hosts[1].start(tenant+1, "10.0.0.2")
-		}
-		for _, h := range s.hosts[:2*i] {
-			h.sh(unfiltered)
-		}
-		streams[i] = stream(b, client, server)
+	s := newSite(b, 2)
+	var client, server *vm
+	for tenant := range route.TenantID(tenantsOnHost) {
+		client, server = s.hosts[0].start(tenant+1, "10.0.0.1"), s.hosts[1].start(tenant+1, "10.0.0.2")
 	}
-	var took [2]time.Duration
+	send := stream(b, client, server)
+	var took time.Duration
 	for b.Loop() {
-		for i, send := range streams {
-			took[i] += send()
-		}
+		took += send()
 	}
-	for i, unit := range []string{"Gbit/s-filtered", "Gbit/s-bare"} {
-		b.ReportMetric(float64(b.N)*burst*8/float64(took[i]), unit)
-	}
+	b.ReportMetric(float64(b.N)*burst*8/float64(took), "Gbit/s")
 }
 
 const burst = 32 << 20

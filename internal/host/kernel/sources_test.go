@@ -32,7 +32,9 @@ func TestAHostThatIsCutOffSendsOnlyForItsOwnVMs(t *testing.T) {
 	want := map[mirror.Source]bool{}
 	change := func(op mirror.Op, kind mirror.SourceKind, prefix string) {
 		source := mirror.Source{Kind: kind, Host: 1}
-		if kind != mirror.CutOff {
+		if kind == mirror.Owns {
+			source.Share = 2
+		} else if kind != mirror.CutOff {
 			source.Tenant, source.Prefix = blue, netip.MustParsePrefix(prefix)
 		}
 		if want[source] = true; op == mirror.RemoveSource {
@@ -43,7 +45,8 @@ func TestAHostThatIsCutOffSendsOnlyForItsOwnVMs(t *testing.T) {
 			t.Fatalf("read back %v, not %v", got, want)
 		}
 	}
-	change(mirror.AddSource, mirror.Runs, "10.0.0.16/28")
+	b.apply(mirror.Step{Op: mirror.OpenTenant, Tenant: blue, Layout: mirror.Layout{CIDR: netip.MustParsePrefix("10.0.0.0/16"), ShareBits: 12}})
+	change(mirror.AddSource, mirror.Owns, "") // which is 10.0.0.16/28
 	change(mirror.AddSource, mirror.Runs, "10.0.5.1/32")
 	change(mirror.AddSource, mirror.Left, "10.0.0.18/32")
 	change(mirror.AddSource, mirror.CutOff, "")

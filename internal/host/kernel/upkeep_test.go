@@ -59,6 +59,18 @@ func (h *host) news() (events []Event) {
 	}
 }
 
+// followNews does what an agent does about the ports' events so far, and reports whether there was drift too.
+func (h *host) followNews() (drift bool) {
+	h.t.Helper()
+	for _, e := range h.news() {
+		drift = drift || e.Drift
+		if e.Port != 0 {
+			h.followPort(e.Port)
+		}
+	}
+	return drift
+}
+
 func sorted(text string) string {
 	lines := strings.Split(text, "\n")
 	slices.Sort(lines)
@@ -78,7 +90,8 @@ func TestReadReturnsWhatStepsDid(t *testing.T) {
 	h.setup()
 	v, want := h.plug(route.MaxTenant, "10.0.0.1"), mirror.NewState()
 	want.Ports[v.Port], want.Wirings[v.Wiring], want.Tenants[v.Tenant] = true, true, true
-	do := []mirror.Step{{Op: mirror.Wire, Wiring: v.Wiring}, {Op: mirror.OpenTenant, Tenant: v.Tenant}}
+	want.Layouts[v.Tenant] = mirror.Layout{CIDR: netip.MustParsePrefix("10.0.0.0/8"), ShareBits: 12}
+	do := []mirror.Step{{Op: mirror.Wire, Wiring: v.Wiring}, {Op: mirror.OpenTenant, Tenant: v.Tenant, Layout: want.Layouts[v.Tenant]}}
 	for i := range 4000 {
 		p := mirror.Peer{Addr: netip.AddrFrom4([4]byte{172, 16, byte(i >> 8), byte(i)}), ID: route.HostID(i + 1)}
 		r := mirror.Route{Tenant: v.Tenant, Layer: []mirror.Layer{mirror.Block, mirror.Exception}[i/2000], Prefix: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 1, byte(i % 2000 >> 8), byte(i % 2000)}), 32)}
@@ -87,6 +100,8 @@ func TestReadReturnsWhatStepsDid(t *testing.T) {
 		}
 		want.Peers[p], want.Routes[r] = true, true
 		do = append(do, mirror.Step{Op: mirror.AddPeer, Peer: p}, mirror.Step{Op: mirror.SetRoute, Route: r})
+		want.Shares[route.Share(p.ID)] = p.Addr
+		do = append(do, mirror.Step{Op: mirror.SetShare, Share: route.Share(p.ID), Route: mirror.Route{Via: p.Addr}})
 	}
 	slices.SortStableFunc(do, func(a, b mirror.Step) int { return int(a.Op) - int(b.Op) })
 	for range 2 {
@@ -113,9 +128,7 @@ func TestReadReturnsWhatStepsDid(t *testing.T) {
 			t.Fatalf("left over: %+v", got)
 		}
 	}
-	// Linux 7.3 tells that a port's forwarding was turned off, but not by whom, so there unwiring
-	// tells of that port once more. Linux 6.18 says nothing of a setting that is changed over netlink.
-	if got, came := h.news(), (Event{Port: v.Port, Present: true}); !slices.Equal(got, []Event{came}) && !slices.Equal(got, []Event{came, came}) {
+	if got := h.news(); !slices.Equal(got, []Event{{Port: v.Port, Present: true}}) || h.poll() {
 		t.Errorf("our own changes came back as news: %v", got)
 	}
 }
@@ -124,13 +137,13 @@ func TestStepsWaitForThoseThatFailed(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 2)
 	a := s.hosts[0]
-	a.sh("ip link set perch0 down")
+	must(t, a.kernel.maps.Routes.Freeze())
 	r := mirror.Route{Tenant: blue, Layer: mirror.Exception, Prefix: netip.MustParsePrefix("10.0.0.1/32"), Via: s.hosts[1].addr}
-	refused, err := a.kernel.Apply([]mirror.Step{
+	refused, err := a.try([]mirror.Step{
 		{Op: mirror.Wire, Wiring: mirror.Wiring{Port: 77, Tenant: blue, Addr: ip("10.0.0.7")}},
 		{Op: mirror.SetRoute, Route: r}, {Op: mirror.OpenTenant, Tenant: blue},
-	})
-	mustContain(t, fmt.Sprint(err), "10.0.0.1/32", "network is down")
+	}...)
+	mustContain(t, fmt.Sprint(err), "perch_routes", "not permitted")
 	if got := a.read(); refused[77] == nil || len(got.Tenants) != 0 {
 		t.Errorf("refused %v, and opened %v", refused, got.Tenants)
 	}
@@ -141,7 +154,27 @@ func TestARestartOrAnUpgradeLosesNoPacket(t *testing.T) {
 	s := newSite(t, 2)
 	a, b := s.hosts[0], s.hosts[1]
 	client, server := a.start(blue, "10.0.0.1"), b.start(blue, "10.0.0.2")
-	from, to := client.listen(0), server.listen(9)
+	client.losesNothing(server, func() {
+		for range 5 {
+			for h, v := range map[*host]*vm{a: client, b: server} {
+				h.open()
+				if h.setup() {
+					t.Error("a restart changed something")
+				}
+				h.sh("nft add rule perch from-peer counter") // as another version's rules would differ
+				if !h.setup() {
+					t.Error("rules that differ were kept")
+				}
+				h.apply(mirror.Step{Op: mirror.Wire, Wiring: v.Wiring})
+			}
+		}
+	})
+}
+
+// losesNothing sends one datagram after another for as long as meanwhile takes.
+func (v *vm) losesNothing(server *vm, meanwhile func()) {
+	v.t.Helper()
+	from, to := v.listen(0), server.listen(9)
 	stop, lost := make(chan struct{}), make(chan bool, 1)
 	go func() {
 		for {
@@ -157,21 +190,9 @@ func TestARestartOrAnUpgradeLosesNoPacket(t *testing.T) {
 			}
 		}
 	}()
-	for range 5 {
-		for h, v := range map[*host]*vm{a: client, b: server} {
-			h.open()
-			if h.setup() {
-				t.Error("a restart changed something")
-			}
-			h.sh("nft add rule perch tenant counter") // as another version's rules would differ
-			if !h.setup() {
-				t.Error("rules that differ were kept")
-			}
-			h.apply(mirror.Step{Op: mirror.Wire, Wiring: v.Wiring})
-		}
-	}
+	meanwhile()
 	if close(stop); <-lost {
-		t.Error("a packet was lost")
+		v.t.Error("a packet was lost")
 	}
 }
 
@@ -203,30 +224,15 @@ func TestPortsComeAndGo(t *testing.T) {
 func TestDriftIsSeenAndRepaired(t *testing.T) {
 	t.Parallel()
 	for _, damage := range []string{
-		"ip route flush table 100000001",
-		"ip route del 10.0.0.1 table 100000001 dev $PORT",
-		"ip route add 10.0.0.2 table 100000001 proto 112 metric 5 dev eth0",
-		"ip route replace $(ip route show 10.0.0.2 table 100000001 | grep -o '^[^ ]*\\|metric [0-9]*') table 100000001 proto 112 dev eth0",
-		"ip rule del priority 100", "ip rule del priority 101 iif $PORT", "ip rule del priority 101 iif perch0", "ip rule del priority 102",
-		"ip rule add priority 101 iif perch0 protocol 112 blackhole", "ip rule add priority 101 iif perch0 fwmark 2 protocol 112 blackhole",
-		"ip rule del priority 101 iif perch0; ip rule add priority 101 iif perch0 fwmark 0/1 protocol 112 blackhole",
-		"ip rule del priority 0 iif perch0", "ip rule del priority 0 fwmark 0x70000000", "ip rule del priority 1",
-		"ip rule del priority 1 iif perch0", "ip rule del priority 1 fwmark 0x70000000",
-		"ip rule del priority 0 iif $PORT", "ip rule del priority 104", "ip rule del priority 105", "ip rule del priority 106",
-		"ip rule del priority 103 iif perch0", "ip rule del priority 103 iif $PORT",
-		"ip rule add priority 103 protocol 112 blackhole",
+		"ip rule del priority 104", "ip rule del priority 105", "ip rule del priority 106",
+		"ip rule add priority 103 protocol 112 blackhole", "ip rule add priority 105 protocol 112 blackhole",
+		"ip rule add priority 101 iif perch0 protocol 112 blackhole",
 		"ip rule add priority 101 iif $PORT from 10.0.0.1 fwmark 7 protocol 112 lookup 100000002",
-		"ip addr add 198.51.100.1/32 dev perch0; ip addr flush dev perch0",
 		"ip link del perch0", "ip link set perch0 down", "ip link set perch0 down; ip link set perch0 name gone; ip link set gone up",
-		"echo 2 >/proc/sys/net/ipv4/conf/perch0/rp_filter", "echo 2 >/proc/sys/net/ipv4/conf/$PORT/rp_filter",
-		"cd /proc/sys/net/ipv4; echo 1 >ip_forward; echo 0 >ip_forward",
-		"ip link set $PORT address 02:00:00:00:00:99", "ip addr flush dev $PORT", "ip neigh del 10.0.0.1 dev $PORT",
-		"ip link set $PORT down; ip link set $PORT up",
-		"ip link set $PORT address " + GatewayMAC.String(), "ip link set $PORT arp off; ip link set $PORT arp on", "ip link set perch0 group 0",
+		"ip link set $PORT down; ip link set $PORT up", "ip link set perch0 group 0",
 		"nft flush ruleset", "nft flush chain perch input", "nft insert rule perch prerouting accept",
 		"nft 'add chain perch forward { policy drop; }'", "nft 'add table perch { flags dormant; }'",
-		"nft flush map perch peers", "nft flush set perch origins", "nft flush set perch quotable", "nft flush set arp perch wired",
-		`nft "add element perch wired { $PORT . 10.0.0.66 }"`,
+		"nft flush map perch peers", "nft flush set perch quotable", "nft flush table arp perch",
 		"nft 'delete table perch; add table perch; add set perch wired { type inet_service; elements = { 1 }; }'",
 	} {
 		t.Run(damage, func(t *testing.T) {
@@ -251,53 +257,6 @@ func TestDriftIsSeenAndRepaired(t *testing.T) {
 				t.Error("the VMs do not reach each other")
 			}
 		})
-	}
-}
-
-// Bug 420. Each of these keeps a port from answering ARP, or the tunnel from forwarding, and Linux tells of no setting's change.
-func TestADevicesOwnSettingIsPutRightWhileTheAgentRuns(t *testing.T) {
-	t.Parallel()
-	for _, damage := range []string{"echo 8 >$PORT/arp_ignore", "echo 1 >$PORT/arp_filter", "ip link set $PORT arp off", "echo 0 >perch0/accept_local"} {
-		t.Run(damage, func(t *testing.T) {
-			t.Parallel()
-			s := newSite(t, 2)
-			a := s.hosts[0]
-			client, server := a.start(blue, "10.0.0.1"), s.hosts[1].start(blue, "10.0.0.2")
-			a.news()
-			state := a.read()
-			a.sh("cd /proc/sys/net/ipv4/conf; PORT=%v; %s", client.Port, damage)
-			select {
-			case e := <-a.kernel.Events():
-				if e.Drift {
-					a.restore(state)
-				} else {
-					a.apply(mirror.Step{Op: mirror.Wire, Wiring: client.Wiring})
-				}
-			case <-time.After(10 * time.Second):
-				t.Fatal("the watch did not see it")
-			}
-			if client.sh("ip neigh flush all"); !client.reaches(server) || !server.reaches(client) {
-				t.Error("the VMs do not reach each other")
-			}
-			if a.setup() || !reflect.DeepEqual(a.read(), state) {
-				t.Error("there was more to put right")
-			}
-		})
-	}
-}
-
-func TestAPortThatIsNotWiredMayHaveAnySetting(t *testing.T) {
-	t.Parallel()
-	a := newSite(t, 1).hosts[0]
-	wired, unwired, fresh := a.start(blue, "10.0.0.1"), a.start(blue, "10.0.0.2"), a.plug(blue, "10.0.0.3")
-	a.apply(mirror.Step{Op: mirror.Unwire, Wiring: unwired.Wiring})
-	a.sh("cd /proc/sys/net/ipv4/conf; echo 1 >%v/forwarding; for d in %[1]v %v eth0; do echo 8 >$d/arp_ignore; done", fresh.Port, unwired.Port)
-	devices, err := a.kernel.routing.devices()
-	must(t, err)
-	for _, d := range devices {
-		if d.altered() {
-			t.Errorf("%v counts as altered, and only %v is wired", d, wired.Port)
-		}
 	}
 }
 
@@ -350,7 +309,8 @@ func TestAWatchThatFallsBehindSaysSo(t *testing.T) {
 	t.Parallel()
 	a := newSite(t, 1).hosts[0]
 	v := a.plug(blue, "10.0.0.1")
-	a.sh("for i in $(seq 5000); do echo link set %v address %v; echo link set %[1]v address 02:00:00:00:00:01; done | ip -batch -", v.Port, GatewayMAC)
+	a.sh("tc qdisc add dev %v ingress", v.Port)
+	a.sh("for i in $(seq 10000); do echo filter replace dev %v ingress pref 1 handle 800::1 u32 match u32 0 0; done | tc -batch -", v.Port)
 	for !(<-a.kernel.Events()).Drift {
 	}
 	a.news()

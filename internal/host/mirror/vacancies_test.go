@@ -140,8 +140,8 @@ func comeAndGo(t *testing.T, state route.State) {
 		if w.settle(); !w.mirror.Wired()[widePort] || !w.kernel.Tenants[wideID] {
 			t.Fatal("the tenant is not opened")
 		}
-		if _, routes, _ := w.mirror.Size(); routes != len(w.routes)+len(w.kernel.Routes) {
-			t.Errorf("the mirror counts %d routes of %d", routes, len(w.routes)+len(w.kernel.Routes))
+		if _, routes, _ := w.mirror.Size(); routes != len(w.routes)+len(w.kernel.Routes)+len(w.kernel.Shares) {
+			t.Errorf("the mirror counts %d routes of %d", routes, len(w.routes)+len(w.kernel.Routes)+len(w.kernel.Shares))
 		}
 	}
 	beginToClose := func() {

@@ -42,9 +42,10 @@ const arpKinds, arpSizes, arpRequest, arpReply = unix.ARPHRD_ETHER<<16 | unix.ET
 
 // answerARP lets a VM ask only for its gateway, and only as itself. Nothing is learnt from it.
 func (b builder) answerARP(port *Port, device *Device) {
-	p := read[arp](b, ethernetSize)
+	p, nobody := read[arp](b, ethernetSize), bpf.Var[Addr](b.Program)
 	b.dropIf(bpf.Any(bpf.Ne(&p.Kinds, arpKinds), bpf.Ne(&p.Sizes, arpSizes)), Malformed)
-	b.dropIf(bpf.Any(bpf.Ne(&p.Op, arpRequest), bpf.Ne(&p.Target, gateway)), WrongGateway)
+	b.dropIf(bpf.Any(bpf.Ne(&p.Op, arpRequest), bpf.Not(bpf.All(bpf.Differ(&p.Sender, &p.Target), bpf.Differ(&p.Sender, nobody)))), OtherARP)
+	b.dropIf(bpf.Ne(&p.Target, gateway), WrongGateway)
 	b.checkSource(port, &p.Sender)
 	b.Set(&p.Op, arpReply)
 	bpf.Copy(b.Program, &p.Sender, &p.Target)

@@ -9,7 +9,8 @@ const (
 	NotWired     Reason = iota // The port has no VM on this host.
 	WrongMAC                   // The frame's source is not the VM's MAC.
 	WrongSource                // The packet's source, or the sender of an ARP request, is not the VM's address.
-	WrongGateway               // The frame is not for the gateway's MAC, or the VM used ARP for something other than finding it.
+	WrongGateway               // The frame is not for the gateway's MAC, or is an ARP request for another address.
+	OtherARP                   // It is an ARP reply, probe or announcement. Guests that are set up right send those too.
 	TooBig                     // The packet would not fit the underlay.
 	NotIPv4                    // The frame is IPv6, say, or has a VLAN tag.
 	Malformed                  // The packet is cut short, or has IP options or a wrong length.
@@ -26,7 +27,7 @@ const (
 
 // String returns the label that metrics use.
 func (r Reason) String() string {
-	return [Reasons]string{"not_wired", "wrong_mac", "wrong_source", "wrong_gateway", "too_big", "not_ipv4", "malformed",
+	return [Reasons]string{"not_wired", "wrong_mac", "wrong_source", "wrong_gateway", "other_arp", "too_big", "not_ipv4", "malformed",
 		"expired", "no_route", "no_filter", "cut_off", "loop", "no_memory"}[r]
 }
 
