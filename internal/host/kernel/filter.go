@@ -84,13 +84,15 @@ func (k *Kernel) filterIntact() bool {
 	})
 }
 
-// rewrite replaces a table's chains in one transaction and keeps the sets that it needs, so new
-// rules after an upgrade cost no packet.
+// rewrite replaces a table's rules in one transaction, so new ones after an upgrade cost no packet. It keeps the sets that they need, and
+// the chains too: with an old and a new chain at one hook, a packet that passed just then would meet the rules of both, or of neither.
 func (f *filter) rewrite(t table, old []*nftables.Chain) error {
 	sets, _ := f.nft.GetSets(t.Table) // none if there is no table
 	f.nft.FlushTable(f.nft.AddTable(t.Table))
 	for _, c := range old {
-		f.nft.DelChain(c)
+		if _, wanted := t.chainLike(c); !wanted {
+			f.nft.DelChain(c)
+		}
 	}
 	for _, set := range sets {
 		if !set.Anonymous && !slices.ContainsFunc(t.sets, func(wanted *nftables.Set) bool { return wanted.Name == set.Name }) {
@@ -138,11 +140,22 @@ func (f *filter) intact(t table, chains []*nftables.Chain) bool {
 	if err != nil || listed.Flags != 0 { // a flag can make a table dormant
 		return false
 	}
-	return slices.EqualFunc(chains, t.chains, func(got *nftables.Chain, want chain) bool {
-		want.Table = got.Table
+	return len(chains) == len(t.chains) && !slices.ContainsFunc(chains, func(got *nftables.Chain) bool {
+		want, wanted := t.chainLike(got)
 		lines, err := f.nft.GetRules(t.Table, got)
-		return err == nil && reflect.DeepEqual(*got, want.Chain) && slices.EqualFunc(lines, want.lines, sameLine)
+		return !wanted || err != nil || !slices.EqualFunc(lines, want.lines, sameLine)
 	})
+}
+
+// chainLike finds the chain of t that has the name, the hook and the policy of a listed one.
+func (t table) chainLike(listed *nftables.Chain) (chain, bool) {
+	for _, c := range t.chains {
+		c.Table = listed.Table
+		if reflect.DeepEqual(*listed, c.Chain) {
+			return c, true
+		}
+	}
+	return chain{}, false
 }
 
 func sameLine(got *nftables.Rule, want nftables.Rule) bool {

@@ -15,7 +15,7 @@ func Remove() error {
 	}
 	defer k.Close()
 	// The filter goes last, so that until then no packet gets further than it did before.
-	for _, step := range []func() error{k.removeTunnel, k.detach, k.removeLegacy, k.removeRules} {
+	for _, step := range []func() error{k.removeTunnel, k.detach, k.removeLegacy, k.removeLegacyQdiscs, k.removeRules} {
 		if err := step(); err != nil {
 			return err
 		}

@@ -214,7 +214,7 @@ func (k *Kernel) readLegacyNeighbours(legacy *legacyPlane, ports map[route.Port]
 }
 
 // stripLegacyPort takes the gateway's address and the tc filter from a port, and turns its forwarding off.
-// The qdisc goes too, unless something else uses it.
+// The filter's qdisc stays: while Linux deletes one, it drops what is sent to the port.
 func (k *Kernel) stripLegacyPort(d device) error {
 	const forwarding = 1 // IPV4_DEVCONF_FORWARDING
 	address := native.AppendUint32([]byte{unix.AF_INET, 32, 0, unix.RT_SCOPE_LINK}, uint32(d.index))
@@ -222,15 +222,25 @@ func (k *Kernel) stripLegacyPort(d device) error {
 		{kind: unix.RTM_DELADDR, body: body(address, addrAttr(unix.IFA_LOCAL, Gateway))},
 		d.change(0, attributes{nestedAttr(unix.IFLA_AF_SPEC, nestedAttr(unix.AF_INET, nestedAttr(unix.IFLA_INET_CONF, numberAttr(forwarding, 0))))}),
 	}
-	legacy, others, err := k.filtersOn(d)
+	legacy, _, err := k.filtersOn(d)
 	if legacy {
 		requests = append(requests, request{kind: unix.RTM_DELTFILTER, body: d.tcHeader(0, ingressFilters, ours<<16)})
 	}
-	if legacy && !others {
-		requests = append(requests, request{kind: unix.RTM_DELQDISC, body: body(d.tcHeader(0, ingressQdisc, 0), textAttr(unix.TCA_KIND, "ingress"))})
-	}
-	for i := range requests { // EINVAL is for a qdisc that is another's clsact
-		requests[i].about, requests[i].moot = d, []unix.Errno{unix.ENOENT, unix.ENODEV, unix.EADDRNOTAVAIL, unix.EINVAL}
+	for i := range requests {
+		requests[i].about, requests[i].moot = d, []unix.Errno{unix.ENOENT, unix.ENODEV, unix.EADDRNOTAVAIL}
 	}
 	return errors.Join(err, k.routing.do(requests...))
+}
+
+// removeLegacyQdiscs deletes the ingress qdisc of each port that has no filter.
+func (k *Kernel) removeLegacyQdiscs() error {
+	ports, err := k.listPorts()
+	for _, d := range ports {
+		if _, filtered, failed := k.filtersOn(d); failed == nil && !filtered {
+			b := body(d.tcHeader(0, ingressQdisc, 0), textAttr(unix.TCA_KIND, "ingress"))
+			moot := []unix.Errno{unix.ENOENT, unix.ENODEV, unix.EINVAL} // the last if it has none, or another's clsact
+			err = errors.Join(err, k.routing.do(request{kind: unix.RTM_DELQDISC, body: b, moot: moot, about: d}))
+		}
+	}
+	return err
 }
