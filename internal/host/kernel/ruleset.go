@@ -78,12 +78,15 @@ func (k *Kernel) ruleset() []table {
 			line("the underlay must not reach a VM", intoTunnel, drop),
 			line("what is masqueraded would pass for this host", toTunnel, drop)),
 
-		hooked("output", unix.NF_INET_LOCAL_OUT, first,
+		// While an agent of the last release replaces this table, a packet can meet its chain and ours. Its chain
+		// clears the priority that both ask for, so ours comes before it, and leaves the clearing to a later one.
+		hooked("output", unix.NF_INET_LOCAL_OUT, first-1,
 			line(outbound, toPort, drop),
 			line(outbound, toDetour, drop),
 			line(outbound, intoTunnel, drop),
 			line("a program may be relaying for a guest, as QEMU's user networking does", toTunnel, fromASocket, untrusted, drop),
-			line("", toTunnel, is(source, self.Addr().AsSlice()), clearPriority, notrack, goTo("to-peer"))),
+			line("", toTunnel, is(source, self.Addr().AsSlice()), notrack, goTo("to-peer"))),
+		hooked("sent", unix.NF_INET_LOCAL_OUT, last, line("", toTunnel, clearPriority)),
 		plain("to-peer",
 			line("", unmarked, accept),
 			line("the end of a dry run to a host", carriesProbe, toAgent, drop),
