@@ -58,6 +58,7 @@ func run(args []string) error {
 	flags.StringVar(&config.RunDir, "run-dir", "", "a `directory` in memory that a boot clears, with which a restarted agent needs no leader; by default one in /dev/shm")
 	log.AddFlags(flags)
 	remove := flags.Bool("remove", false, "take all that --dataplane linux has put in the kernel out of it, and exit; stop the agent first")
+	show := flags.Bool("show", false, "list the routes, ports and counters that --dataplane linux has in the kernel, and exit; it needs root, and no agent")
 	detach := flags.Bool("detach", false, "take only the eBPF program out of the kernel, and exit; the last step of going back to the release before, once its agent is ready")
 	closePorts := flags.Bool("close", false, "make the filter that keeps VMs' ports closed until they are wired, and exit; for a boot, before VMs can start")
 	if err := parse(flags, args); err != nil {
@@ -65,6 +66,9 @@ func run(args []string) error {
 	}
 	if *remove {
 		return kernel.Remove()
+	}
+	if *show {
+		return kernel.Show(os.Stdout)
 	}
 	if *detach {
 		return kernel.Detach()
@@ -152,7 +156,7 @@ func parse(flags *flag.FlagSet, args []string) error {
 	}
 
 	var err error
-	closed := map[string]bool{"version": true, "remove": true, "detach": true, "close": true}
+	closed := map[string]bool{"version": true, "remove": true, "show": true, "detach": true, "close": true}
 	flags.Visit(func(f *flag.Flag) {
 		closed[f.Name] = true
 		if _, holdsValue := f.Value.(flag.Getter); holdsValue && f.Value.String() == "" {

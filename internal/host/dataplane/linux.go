@@ -13,7 +13,8 @@ import (
 // linux is the plane in which the kernel forwards.
 type linux struct {
 	*follower
-	probes *tunnelProbes
+	probes   *tunnelProbes
+	counters func() (kernel.Counters, error)
 }
 
 func openLinux(config Config, agent Agent) (Plane, error) {
@@ -33,7 +34,7 @@ func openLinux(config Config, agent Agent) (Plane, error) {
 	}
 	f := follow(k, agent, config.Logger, &probes.ready)
 	probes.start(f.hasTenant)
-	return &linux{f, probes}, nil
+	return &linux{f, probes, k.Counters}, nil
 }
 
 // Close leaves the kernel forwarding by the routes that it has.
@@ -61,4 +62,9 @@ func (l *linux) Metrics(p *monitor.Page) {
 	p.Counter("perch_host_kernel_steps_total", "Changes made to the kernel.", float64(s.steps))
 	p.Counter("perch_host_kernel_repairs_total", "Times that something else touched the rules, or what is ours in the kernel.", float64(s.repairs))
 	p.Counter("perch_host_kernel_errors_total", "Times that the kernel refused.", float64(s.errors))
+	if counters, err := l.counters(); err != nil {
+		l.log.Warn("cannot read the ports' counters", "error", err)
+	} else {
+		addCounters(p, counters)
+	}
 }
