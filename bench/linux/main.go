@@ -25,13 +25,15 @@ import (
 )
 
 var (
-	bin    = flag.String("bin", "bin", "the directory of perch and perch-host")
-	moves  = flag.Int("moves", 300, "moves: how many")
-	away   = flag.Duration("away", 0, "moves: keep each port away for this long, as a real migration does")
-	runs   = flag.Int("runs", 5, "throughput: how many runs of each kind")
-	hosts  = flag.Int("hosts", 4000, "scale: the size of the fleet, with 30 VMs a host")
-	rate   = flag.Int("rate", 300, "scale: changes a second")
-	length = flag.Duration("for", 40*time.Second, "scale: how long the steady load lasts")
+	bin      = flag.String("bin", "bin", "the directory of perch and perch-host")
+	moves    = flag.Int("moves", 300, "moves: how many")
+	away     = flag.Duration("away", 0, "moves: keep each port away for this long, as a real migration does")
+	runs     = flag.Int("runs", 5, "throughput: how many runs of each kind")
+	vms      = flag.Int("vms", 30, "throughput: the VMs on each of Perch's hosts")
+	previous = flag.String("previous", "", "throughput: also measure the release in this directory, such as bin/previous")
+	hosts    = flag.Int("hosts", 4000, "scale: the size of the fleet, with 30 VMs a host")
+	rate     = flag.Int("rate", 300, "scale: changes a second")
+	length   = flag.Duration("for", 40*time.Second, "scale: how long the steady load lasts")
 )
 
 func main() {

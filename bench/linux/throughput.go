@@ -32,22 +32,26 @@ ip route add $far encap ip id 1 dst $host dev hand0 table 100
 type path struct {
 	*site
 	name           string
+	programs       string // of its hosts, if those are not in -bin
 	client, server api.VM
 }
 
-// measureThroughput runs two labs that are alike but for who sets up the hosts.
+// measureThroughput runs labs that are alike but for who sets up the hosts.
 func measureThroughput(ctx context.Context) error {
 	paths := []*path{{name: "by hand"}, {name: "Perch"}}
+	if *previous != "" {
+		paths = append(paths, &path{name: "previous", programs: *previous})
+	}
 	for i, p := range paths {
 		var err error
-		if p.site, err = newSite(ctx, lab.Options{Hosts: 2}); err != nil {
+		if p.site, err = newSite(ctx, lab.Options{Hosts: 2, NodeBin: p.programs}); err != nil {
 			return err
 		}
 		defer p.Down()
 		if i == 0 {
 			err = p.setUpByHand(ctx)
 		} else {
-			p.client, p.server, err = p.pair(ctx)
+			err = p.setUpByAgents(ctx)
 		}
 		if err == nil {
 			_, err = p.run(ctx, traffic.Name(p.client), "ping -c 1 -w 5 %s", p.server.Address)
@@ -75,11 +79,25 @@ func measureThroughput(ctx context.Context) error {
 		}
 		fmt.Println(kind.unit)
 		for i, p := range paths {
-			fmt.Printf("  %-8s %.1f, median %.1f\n", p.name, rates[i], median(rates[i]))
+			fmt.Printf("  %-8s %.1f, median %.1f: %.0f%%\n", p.name, rates[i], median(rates[i]), 100*median(rates[i])/median(rates[0]))
 		}
-		fmt.Printf("  Perch has %.0f%%\n", 100*median(rates[1])/median(rates[0]))
 	}
 	return nil
+}
+
+// setUpByAgents also fills both hosts with idle VMs, each pair in a tenant of its own.
+func (p *path) setUpByAgents(ctx context.Context) (err error) {
+	for i := 1; i < *vms; i++ {
+		tenant := fmt.Sprint("idle-", i)
+		_, err1 := p.api.PutTenant(ctx, tenant, "10.0.0.0/16")
+		_, err2 := p.api.Start(ctx, tenant, "one", "host-1")
+		_, err3 := p.api.Start(ctx, tenant, "two", "host-2")
+		if err := errors.Join(err1, err2, err3); err != nil {
+			return err
+		}
+	}
+	p.client, p.server, err = p.pair(ctx)
+	return err
 }
 
 // setUpByHand kills the agents before the ports come, so that they never touch those.
