@@ -93,13 +93,25 @@ class Tap:
 
     def received(self):
         numbers, self.relays = [], set()
+        for frame in self.frames():
+            if frame[12:14] == b"\x08\x00" and len(frame) == 50:
+                numbers.append(struct.unpack(">Q", frame[42:])[0])
+                self.relayed = frame[22] < 62  # by its TTL
+                self.relays |= {numbers[-1]} if self.relayed else set()
+        return numbers
+
+    def frames(self):
         with contextlib.suppress(OSError):
             while frame := os.read(self.fd, 2000):
-                if frame[12:14] == b"\x08\x00" and len(frame) == 50:
-                    numbers.append(struct.unpack(">Q", frame[42:])[0])
-                    self.relayed = frame[22] < 62  # by its TTL
-                    self.relays |= {numbers[-1]} if self.relayed else set()
-        return numbers
+                yield frame
+
+    def finds_gateway(self):
+        mac, gateway = bytes.fromhex(self.vm["mac"].replace(":", "")), socket.inet_aton("169.254.0.1")
+        arp = bytes.fromhex("0806 0001 0800 0604 00")  # up to the operation's last byte
+        list(self.frames())
+        os.write(self.fd, b"\xff" * 6 + mac + arp + b"\1" + mac + socket.inet_aton(self.vm["address"]) + bytes(6) + gateway)
+        time.sleep(0.1)
+        return any(frame.startswith(mac + GATEWAY_MAC + arp + b"\2" + GATEWAY_MAC + gateway) for frame in self.frames())
 
     def reaches(self, other):
         self.send(other.vm["address"], number := next(self.numbers))
