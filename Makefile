@@ -1,4 +1,4 @@
-.PHONY: build release release-test systemd-check previous demo test race lint fuzz planted slack slack-16 slack-8 outside bench clean
+.PHONY: build release release-test systemd-check previous other-kernel demo test race lint fuzz planted slack slack-16 slack-8 outside bench clean
 
 # Static binaries: they run on any Linux machine, and start faster.
 build:
@@ -19,6 +19,11 @@ release:
 
 release-test: release
 	deploy/packages/test.sh bin/release
+
+# An older stock kernel, which a test boots in QEMU. It is only unpacked.
+other-kernel: bin/other-kernel
+bin/other-kernel:
+	harness/traffic/testdata/fetch-kernel.sh $@
 
 demo: build
 	bin/perch demo

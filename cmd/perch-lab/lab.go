@@ -60,7 +60,7 @@ A stopped lab in DIR is replaced. Nothing is restarted unless you ask.
 
 With --dataplane linux the kernel forwards real packets: each host and each VM
 has a network namespace, and 'perch lab exec' runs programs in them. That needs
-root, or if the kernel allows, a shell started by 'unshare -Urnm'.
+root, and Linux 6.6 or later.
 
 Without --detach, the lab runs until Ctrl-C or 'perch lab down'.`,
 		Example: "  perch lab up --dir lab --hosts 100 --detach\n  perch status --lab lab\n  perch lab down --dir lab",

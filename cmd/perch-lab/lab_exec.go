@@ -19,7 +19,7 @@ host. The lab must have been started with --dataplane linux.
 Only the network is the VM's: the programs and files are this machine's. The
 command takes the place of perch, so the input, output, signals and exit status
 are its own. It follows the VM when that moves, and is killed when that stops.`,
-		Example: "  perch lab exec --dir lab blue/web -- ping -c 3 10.0.0.20\n  perch lab exec --dir lab host-1 -- ip route show table all",
+		Example: "  perch lab exec --dir lab blue/web -- ping -c 3 10.0.0.20\n  perch lab exec --dir lab host-1 -- perch-host --show",
 		Args: command.WithUsage(func(cmd *cobra.Command, args []string) error {
 			if cmd.ArgsLenAtDash() != 1 || len(args) < 2 {
 				return errors.New("one name, and then a command")

@@ -38,7 +38,7 @@ var owners = map[string][]string{
 	"github.com/danielgtaylor/huma":  {"internal/control"},
 	"github.com/spf13":               {"cmd"},
 	"github.com/google/nftables":     {"internal/host/kernel", "harness/lab"},
-	"github.com/vishvananda/netlink": {"internal/host/kernel", "harness/lab", "bench/linux"},
+	"github.com/vishvananda/netlink": {"internal/host/kernel", "harness/lab"},
 }
 
 func TestImportsPointDown(t *testing.T) {

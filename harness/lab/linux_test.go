@@ -173,7 +173,7 @@ func withoutRights(d desk) {
 		cmd := d.perch("lab", "up", "--dir", dir, "--hosts", "1", "--dataplane", "linux")
 		mapping := []syscall.SysProcIDMap{{ContainerID: id, HostID: 0, Size: 1}}
 		cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWUSER, UidMappings: mapping, GidMappings: mapping}
-		d.refuses(cmd, want, "unshare -Urnm")
+		d.refuses(cmd, want, "sudo unshare -nm")
 	}
 	if _, err := os.Stat(dir); err == nil {
 		d.Error("the lab's directory was made")

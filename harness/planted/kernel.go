@@ -2,17 +2,19 @@ package planted
 
 const (
 	ruleset  = "internal/host/kernel/ruleset.go"
+	program  = "internal/host/kernel/forward/forward.go"
+	answers  = "internal/host/kernel/forward/answers.go"
 	follower = "internal/host/dataplane/follower.go"
 )
 
-// openGate has a wired port's tc filter pass everything, so that a fault in the nftables filter shows.
-var openGate = Edit{"internal/host/kernel/gate.go", "bpf.RetConstant{Val: shoot},", "bpf.RetConstant{Val: goOn},"}
+// openFilter has the nftables filter pass what comes from a port, so that a fault in the program shows.
+var openFilter = Edit{"internal/host/kernel/phrases.go", "fromPort   = is(inputName,", "fromPort   = is(outputName,"}
 
 // kernelBugs are those of the Linux data plane.
 var kernelBugs = []Bug{
 	{
 		Name: "relay-to-the-origin", Traffic: "TestStaleRoutesMakeNoLoop",
-		Edits: []Edit{{ruleset, "holds(origins, destination, mark), drop", "holds(origins, destination, mark)"}},
+		Edits: []Edit{{program, "b.dropIf(bpf.Eq(host, &outer.Remote), Loop)", ""}},
 	},
 	{
 		Name: "relay-twice", Traffic: "TestStaleRoutesMakeNoLoop",
@@ -20,37 +22,42 @@ var kernelBugs = []Bug{
 	},
 	{
 		Name: "any-source-address", Traffic: "TestSpoofedPacketsGoNowhere",
-		Edits: []Edit{
-			{ruleset, "lacks(wired, inputName, source), drop", "lacks(wired, inputName, source)"},
-			{"internal/host/kernel/rules.go", "from: w.Addr, ", ""},
-		},
+		Edits: []Edit{{program, "b.checkSource(port, &ip.Src)", ""}},
 	},
 	{
 		Name: "believe-any-arp", Traffic: "TestSpoofedPacketsGoNowhere",
-		Edits: []Edit{{ruleset, "holds(wiredARP, inputName, arpSender), ", ""}, openGate},
+		Edits: []Edit{{answers, "b.checkSource(port, &p.Sender)", ""}},
 	},
 	{
 		Name: "open-until-wired", Traffic: "TestAPortThatIsNotWiredReachesNothing",
-		Edits: []Edit{
-			{ruleset, "lacks(wired, inputName, source), drop", "lacks(wired, inputName, source)"},
-			{ruleset, `reach the host", fromPort, drop`, `reach the host", fromPort`},
-		},
+		Edits: []Edit{openFilter},
 	},
 	{
 		Name: "let-a-vm-reach-its-host", Traffic: "TestNoWayToTheHostOrTheUnderlay",
-		Edits: []Edit{{ruleset, `reach the host", fromPort, drop`, `reach the host", fromPort`}, openGate},
+		Edits: []Edit{{program, "b.dropIf(bpf.Eq(host, 0), NoRoute)", "b.If(bpf.Eq(host, 0), func() { b.Return(toHost) })"}, openFilter},
 	},
 	{
 		Name: "let-the-tunnel-reach-the-host", Traffic: "TestNoWayToTheHostOrTheUnderlay",
-		Edits: []Edit{{ruleset, `reach the host", fromTunnel, drop`, `reach the host", fromTunnel`}},
+		Edits: []Edit{
+			{program, "b.dropIf(bpf.Eq(host, 0), NoRoute)", "b.If(bpf.Eq(host, 0), func() { b.Return(toHost) })"},
+			{ruleset, "fromTunnel, isProbe, toAgent, drop),", `fromTunnel, isProbe, toAgent, drop), line("", fromTunnel, accept),`},
+		},
 	},
 	{
 		Name: "let-ipv6-in", Traffic: "TestNoWayToTheHostOrTheUnderlay",
-		Edits: []Edit{{ruleset, `no IPv6", fromPort, drop`, `no IPv6", fromPort`}, openGate},
+		Edits: []Edit{{program, "b.dropIf(bpf.Ne(&frame.Type, unix.ETH_P_IP), NotIPv4)", "b.If(bpf.Ne(&frame.Type, unix.ETH_P_IP), func() { b.Return(toHost) })"}, openFilter},
 	},
 	{
-		Name: "tell-the-underlay-of-expiry", Traffic: "TestNoWayToTheHostOrTheUnderlay",
-		Edits: []Edit{{ruleset, "below(ttl, []byte{2}), drop", "below(ttl, []byte{2})"}},
+		Name: "answer-a-later-fragment", Traffic: "TestOnlyItsSenderIsToldThatAPacketIsTooBig",
+		Edits: []Edit{{answers, "bpf.And(&ip.Fragment, fragmentOffset)", "bpf.And(&ip.Fragment, 0)"}},
+	},
+	{
+		Name: "a-tap-is-a-veth", Traffic: "TestGuestsOnTapsWithTheUsualMTUTalk",
+		Edits: []Edit{{program, "b.Set(&b.skb.Priority, TrustedPriority)", ""}},
+	},
+	{
+		Name: "skip-a-ports-filters", Traffic: "TestRateLimitsHoldInBothDirections",
+		Edits: []Edit{{program, "b.Return(toFilters)", ""}},
 	},
 	{
 		Name: "trust-strangers", Traffic: "TestNoWayToTheHostOrTheUnderlay",
@@ -58,7 +65,7 @@ var kernelBugs = []Bug{
 	},
 	{
 		Name: "no-fence", Traffic: "TestAnAgentThatCannotCatchUpStillPutsTheFilterBack",
-		Edits: []Edit{{"internal/host/kernel/rules.go", "gatewayRule, fence, ", "gatewayRule, "}},
+		Edits: []Edit{{program, "b.dropIf(bpf.Eq(&b.skb.Mark, 0), NoFilter)", ""}},
 	},
 	{
 		Name: "probe-by-the-table-alone", Traffic: "TestAHostThatForwardsNothingIsNamed",
@@ -66,7 +73,7 @@ var kernelBugs = []Bug{
 	},
 	{
 		Name: "let-a-probe-reach-a-vm", Traffic: "TestPlainProbesGetOneReportFromEachHostAndReachNoVM",
-		Edits: []Edit{{ruleset, "isProbe, toPort, toAgent, drop", "isProbe, toPort, toAgent"}},
+		Edits: []Edit{{program, "bpf.Eq(&ip.Src, gateway)", "bpf.Eq(&ip.Src, 0)"}},
 	},
 	{
 		Name: "claim-before-the-kernel-has-it", Traffic: "TestConvergedMeansThatTheKernelsHaveIt",

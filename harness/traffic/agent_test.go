@@ -15,12 +15,13 @@ import (
 	"github.com/kestrel-mobile/perch/harness/lab"
 )
 
-// A monitor is "ip monitor" and "nft monitor" on a host.
+// A monitor is "ip monitor" and "nft monitor" on a host. Maps have no such thing, so it compares what they hold.
 type monitor struct {
 	w          *world
 	host, file string
 	marks      int
-	read       int // how much of the file has been returned
+	read       int    // how much of the file has been returned
+	held       string // in the maps, at the last look
 }
 
 func (w *world) monitor(host string) *monitor {
@@ -54,6 +55,9 @@ func (m *monitor) changes() []string {
 	})
 	lines := slices.Collect(strings.Lines(string(text[m.read:])))
 	m.read = len(text)
+	held := m.w.holdings(m.host)
+	lines = slices.AppendSeq(lines, strings.Lines(difference(m.held, held)))
+	m.held = held
 	return slices.DeleteFunc(lines, regexp.MustCompile(`203\.0\.113\.|sentinel|^# new generation`).MatchString)
 }
 
@@ -64,13 +68,18 @@ func (w *world) restart(host string) (notYet time.Time) {
 	w.fault(lab.Restart, host)
 	w.within(startUp, host+" was ready", func() bool {
 		asked := time.Now()
-		_, err := w.try(stranger, curl+" --fail %s/readyz", w.lab.Node(host).Monitor)
-		if err != nil {
+		ready := w.ready(host)
+		if !ready {
 			notYet = asked
 		}
-		return err == nil
+		return ready
 	})
 	return notYet
+}
+
+func (w *world) ready(host string) bool {
+	_, err := w.try(stranger, curl+" --fail %s/readyz", w.lab.Node(host).Monitor)
+	return err == nil
 }
 
 // busyHost gives host-2 one of everything, and returns pairs of VMs whose packets it handles.
@@ -111,6 +120,9 @@ func TestABriefAbsenceLosesNothingAndRewritesNothing(t *testing.T) {
 		}
 		if changes := m.changes(); len(changes) > 0 {
 			t.Errorf("after it was %v, the agent changed:\n%s", signal, strings.Join(changes, ""))
+		}
+		if steps := w.metric("host-2", "perch_host_kernel_steps_total"); steps > 0 {
+			t.Errorf("after it was %v, the agent wrote to the kernel %d times", signal, steps)
 		}
 	}
 	w.lostNothing(pingers...)
@@ -181,9 +193,12 @@ func TestAnAgentCatchesUpAndThenCorrectsOnlyTheDifference(t *testing.T) {
 	})
 	time.Sleep(convergence)
 	changes := m.changes()
-	about := regexp.MustCompile(fmt.Sprintf(`(^| )(%s|%s) `, moved.Address, stopped.Address))
+	about := regexp.MustCompile(fmt.Sprintf(`(^| )(%s|%s)/32 `, moved.Address, stopped.Address))
 	if len(changes) < 2 || len(slices.DeleteFunc(slices.Clone(changes), about.MatchString)) > 0 {
 		t.Errorf("only %s and %s had changed, and the agent did this:\n%s", moved.Address, stopped.Address, strings.Join(changes, ""))
+	}
+	if steps := w.metric("host-2", "perch_host_kernel_steps_total"); steps != 2 {
+		t.Errorf("two routes had changed, and the agent wrote to the kernel %d times", steps)
 	}
 }
 

@@ -84,6 +84,8 @@ func TestSpoofedPacketsGoNowhere(t *testing.T) {
 		return strings.Count(w.run("host-1", "ip -4 neighbour show nud all dev %s", liar.Port), "\n")
 	}
 	before := neighbours()
+	w.run(Name(liar), "ip neighbour replace %s lladdr %s dev eth0", gateway, gatewayMAC) // so that the guest itself asks nothing
+	replies, _ := w.packetSocket(Name(liar), "eth0", unix.ETH_P_ARP)
 	for claimed := near.Address; claimed.Less(netip.MustParseAddr("10.0.0.100")); claimed = claimed.Next() {
 		for _, operation := range []byte{1, 2} {
 			s.frame(unix.ETH_P_ARP, arp(operation, mac, claimed))
@@ -94,6 +96,9 @@ func TestSpoofedPacketsGoNowhere(t *testing.T) {
 	everywhere[1].sees("its packet, after false ARP", tag)
 	w.reachNone(tags{"its neighbour's packet": tag}, stolen)
 	stolen.sees("its own packet", w.sender(far).send(packet{to: liar.Address}))
+	if n, _, err := unix.Recvfrom(replies, make([]byte, 100), unix.MSG_DONTWAIT); err == nil {
+		t.Errorf("false ARP got an answer of %d bytes", n)
+	}
 	if after := neighbours(); after > before {
 		t.Errorf("false ARP took the port from %d neighbours to %d", before, after)
 	}

@@ -1,7 +1,14 @@
 package traffic
 
 import (
+	"errors"
+	"net"
 	"net/netip"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
+	"github.com/cilium/ebpf/link"
+	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/host/kernel"
@@ -27,6 +34,19 @@ func (w *world) meddle(host string, steps ...mirror.Step) {
 	}))
 }
 
+// contents returns what a host's kernel holds, as material for meddle.
+func (w *world) contents(host string) (state *mirror.State) {
+	w.Helper()
+	w.must(w.lab.Inside(w.Context(), host, func() error {
+		inspection, err := kernel.Inspect()
+		if err == nil {
+			state = inspection.State
+		}
+		return err
+	}))
+	return state
+}
+
 // exception is the route of a VM's address to a host.
 func (w *world) exception(vm api.VM, host string) mirror.Route {
 	return mirror.Route{Tenant: route.TenantID(w.ids[vm.Tenant]), Layer: mirror.Exception, Prefix: netip.PrefixFrom(vm.Address, 32), Via: w.ip(host)}
@@ -36,4 +56,81 @@ func (w *world) exception(vm api.VM, host string) mirror.Route {
 func (w *world) misroute(host string, vm api.VM, to string) {
 	w.Helper()
 	w.meddle(host, mirror.Step{Op: mirror.SetRoute, Route: w.exception(vm, to)})
+}
+
+// foreignProgram loads an eBPF program that only returns a verdict.
+func (w *world) foreignProgram(kind ebpf.ProgramType, verdict int32) *ebpf.Program {
+	w.Helper()
+	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Name: "foreign", Type: kind, Instructions: asm.Instructions{asm.Mov.Imm(asm.R0, verdict), asm.Return()}})
+	w.must(err)
+	w.Cleanup(func() { program.Close() })
+	return program
+}
+
+// onDevice calls do inside a host, with the index of a device.
+func (w *world) onDevice(host, device string, do func(index int) error) {
+	w.Helper()
+	w.must(w.lab.Inside(w.Context(), host, func() error {
+		found, err := net.InterfaceByName(device)
+		if err != nil {
+			return err
+		}
+		return do(found.Index)
+	}))
+}
+
+// deafen has another's program drop all that a device receives, before Perch's can see it.
+func (w *world) deafen(host, device string) (undo func()) {
+	w.Helper()
+	const xdpDrop = 1
+	program := w.foreignProgram(ebpf.XDP, xdpDrop)
+	w.onDevice(host, device, func(index int) error {
+		attached, err := link.AttachXDP(link.XDPOptions{Program: program, Interface: index, Flags: link.XDPGenericMode})
+		undo = func() { w.must(attached.Close()) }
+		return err
+	})
+	return undo
+}
+
+// crowd attaches harmless programs to a device until it takes no more.
+func (w *world) crowd(host, device string) (makeRoom func()) {
+	w.Helper()
+	const tcxNext = -1
+	w.onDevice(host, device, func(index int) error {
+		for {
+			attached, err := link.AttachTCX(link.TCXOptions{Program: w.foreignProgram(ebpf.SchedCLS, tcxNext), Interface: index, Attach: ebpf.AttachTCXIngress})
+			if errors.Is(err, unix.ERANGE) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			w.Cleanup(func() { go attached.Close() }) // each waits for the kernel
+			makeRoom = func() { w.must(attached.Close()) }
+		}
+	})
+	return makeRoom
+}
+
+// programs returns those at a device's tcx ingress.
+func (w *world) programs(host, device string) (attached []link.AttachedProgram) {
+	w.Helper()
+	w.onDevice(host, device, func(index int) error {
+		result, err := link.QueryPrograms(link.QueryOptions{Target: index, Attach: ebpf.AttachTCXIngress})
+		if err == nil {
+			attached = result.Programs
+		}
+		return err
+	})
+	return attached
+}
+
+// detach takes Perch's program off a device.
+func (w *world) detach(host, device string) {
+	w.Helper()
+	program, err := ebpf.NewProgramFromID(w.programs(host, device)[0].ID)
+	w.must(err)
+	defer program.Close()
+	w.onDevice(host, device, func(index int) error {
+		return link.RawDetachProgram(link.RawDetachProgramOptions{Target: index, Program: program, Attach: ebpf.AttachTCXIngress})
+	})
 }

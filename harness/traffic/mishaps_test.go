@@ -23,7 +23,7 @@ func TestAHostWithAnIPv6AddressHarmsNoOther(t *testing.T) {
 }
 
 // Without the filter a stranger reaches a host's end of the tunnel, where only the fence keeps it from
-// the tenants. A foreign rule leads round that, so that the test can see when the filter is back.
+// the tenants. A foreign mark leads round that, so that the test can see when the filter is back.
 func TestAnAgentThatCannotCatchUpStillPutsTheFilterBack(t *testing.T) {
 	w := newWorld(t, 2)
 	attacker, victim := w.sender(w.start("blue/attacker", "host-1")), w.start("red/victim", "host-1")
@@ -43,15 +43,16 @@ func TestAnAgentThatCannotCatchUpStillPutsTheFilterBack(t *testing.T) {
 	if breaksIn() {
 		t.Error("with no filter and no agent, a packet crossed tenants")
 	}
-	w.run("host-1", "ip rule add priority 100 iif perch0 goto 102")
+	const forgeMarks = "add table ip theirs { chain c { type filter hook input priority 0 ; udp dport 4790 meta mark set 2 ; } ; }"
+	w.run("host-1", "nft "+forgeMarks)
 	w.within(patience, "the way was open", breaksIn)
 	w.cutFromReflectors("host-1")
 	w.fault(lab.Restart, "host-1")
 	w.within(startUp, "the agent closed what it found open", closed)
-	w.run("host-1", "nft flush ruleset")
+	w.run("host-1", "nft flush ruleset ; "+forgeMarks)
 	w.within(convergence, "the agent closed it again", closed)
 
-	w.run("host-1", "ip rule del priority 100 iif perch0")
+	w.run("host-1", "nft delete table ip theirs")
 	w.fault(lab.Heal)
 	w.pinger(w.start("red/friend", "host-2"), victim)
 }
@@ -79,7 +80,7 @@ func TestAnAgentThatIsKilledAtWorkFinishesIt(t *testing.T) {
 		w.save(op(api.Move, Name(server), "host-2"))
 		w.restart("host-3")
 		w.within(convergence, "host-3 had let go of both", func() bool {
-			return !strings.Contains(w.run("host-3", "ip rule")+w.run("host-3", "nft list set perch wired"), "perch-")
+			return !strings.Contains(w.show("host-3"), "perch-")
 		})
 		w.within(convergence, "host-3 was up", func() bool { return w.state("host-3") == "up" })
 		w.pinger(client, server).Stop()
@@ -105,11 +106,21 @@ func TestAProbeIsNotDeliveredToAVMWithNoPort(t *testing.T) {
 func TestTheFilterIsMadeWithNoAgentAndNoNetwork(t *testing.T) {
 	w := newWorld(t, 2)
 	client, web := w.twoVMs()
-	argv := w.lab.Node(web.Host).Argv
+	argv, s, host := w.lab.Node(web.Host).Argv, w.sender(web), w.inbox(web.Host)
 	w.fault(lab.Kill, web.Host)
 	w.run(web.Host, "%s --remove", filepath.Join(bin, "perch-host"))
+	reachesHost := func() bool {
+		tag := s.send(packet{to: w.ip(web.Host)})
+		time.Sleep(stragglers)
+		return host(tag)
+	}
+	if !reachesHost() {
+		t.Fatal("the port is closed with nothing of Perch's in the kernel, so the test can show nothing")
+	}
 	w.run(web.Host, "%s --close", strings.Join(argv, " "))
-	w.run(web.Host, "nft list chain ip perch from-port")
+	if reachesHost() {
+		t.Error("after --close, a VM reaches its host")
+	}
 	w.run(web.Host, "unshare --net %s --close", strings.Join(argv, " "))
 	w.restart(web.Host)
 	w.pinger(client, web).Stop()

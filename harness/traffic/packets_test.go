@@ -97,7 +97,7 @@ var tagLength = len(newTag())
 func (c *capture) drain() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for buf := make([]byte, 256); ; {
+	for buf := make([]byte, 2000); ; {
 		n, _, err := unix.Recvfrom(c.fd, buf, unix.MSG_DONTWAIT)
 		if err != nil {
 			return

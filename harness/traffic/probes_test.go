@@ -68,14 +68,13 @@ func TestProbesNeedNoPortBetweenHostsButTheTunnels(t *testing.T) {
 	w.says(0, "ping blue/web --from hosts") // host-3 has no VM of the tenant, and so no table in its kernel
 }
 
-// Docker and firewalld set a host up like this.
 func TestAHostThatForwardsNothingIsNamed(t *testing.T) {
 	w := newWorld(t, 2)
 	client, web := w.twoVMs()
 	for _, host := range []string{"host-1", "host-2"} {
-		remove := w.firewall(host, "forward", "drop")
+		remove := w.deafen(host, "perch0")
 		if w.pings(client, web.Address) {
-			t.Fatalf("the firewall of %s lets real packets pass", host)
+			t.Fatalf("%s lets real packets pass", host)
 		}
 		w.says(2, trace, `\AUNREACHABLE`, `^problem +the kernel of `+host+` does not forward`)
 		w.says(2, ping, `no route`)

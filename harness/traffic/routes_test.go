@@ -13,9 +13,6 @@ import (
 	"github.com/kestrel-mobile/perch/harness/lab"
 )
 
-// table returns the routing table that a VM's packets are looked up in.
-func (w *world) table(vm api.VM) string { return fmt.Sprint(100_000_000 + w.ids[vm.Tenant]) }
-
 // The protocol makes such tables all but impossible, so they are made by hand, with the agents dead.
 func TestStaleRoutesMakeNoLoop(t *testing.T) {
 	w := newWorld(t, 4)
@@ -129,7 +126,7 @@ func TestAKernelHasOnlyTheTenantsOfItsVMs(t *testing.T) {
 	w.tenant("green", "10.99.0.0/16")
 	w.start("blue/web", "host-1")
 	web := w.startAt("green/web", "host-2", "10.99.200.1")
-	has := func(host string) bool { return strings.Contains(w.run(host, "ip route show table all"), "10.99.") }
+	has := func(host string) bool { return w.holdsTenant(host, "green") }
 	if has("host-1") || !has("host-2") || has("host-3") {
 		t.Fatalf("only host-2 should have green's routes; host-1: %v, host-2: %v, host-3: %v", has("host-1"), has("host-2"), has("host-3"))
 	}
@@ -265,11 +262,9 @@ func TestAPortThatCannotBeWiredHoldsUpOnlyItsOwnVM(t *testing.T) {
 	w := newWorld(t, 3)
 	client, neighbour := w.twoVMs()
 	steady := w.pinger(client, neighbour)
-	// With this rule the host keeps the packets for its own address, so a VM that has it too is refused.
-	w.run("host-2", "ip rule add priority 100 protocol static lookup local")
-	w.tenant("over", netip.PrefixFrom(w.ip("host-2"), 12).Masked().String())
-	friend := w.start("over/friend", "host-1")
-	refused := w.save(api.Op{Verb: api.Start, Tenant: "over", VM: "refused", Host: "host-2", Address: w.ip("host-2").String()})
+	refused := w.prepareTap("blue/refused", "host-2", 1464)
+	makeRoom := w.crowd("host-2", unnamedPort)
+	w.plugIn(refused)
 	w.within(patience, "the agent had refused the port", func() bool {
 		text, _ := os.ReadFile(w.lab.LogFile(w.lab.Node("host-2")))
 		return strings.Contains(string(text), "cannot wire a port")
@@ -286,7 +281,7 @@ func TestAPortThatCannotBeWiredHoldsUpOnlyItsOwnVM(t *testing.T) {
 		}
 		time.Sleep(250 * time.Millisecond)
 	}
-	w.run("host-2", "ip rule del priority 100 protocol static")
-	w.pinger(friend, refused).Stop()
+	makeRoom()
+	w.pinger(client, refused.VM).Stop()
 	w.lostNothing(steady)
 }

@@ -18,15 +18,15 @@ type Successor struct {
 	gate io.Closer
 }
 
-// NewSuccessor prepares one. It ends with ctx, or with the lab.
-func NewSuccessor(ctx context.Context, l *lab.Lab, host *lab.Node) (*Successor, error) {
+// NewSuccessor prepares one. It ends with ctx, or with the lab. A wrapper is a command that execs the agent.
+func NewSuccessor(ctx context.Context, l *lab.Lab, host *lab.Node, wrapper ...string) (*Successor, error) {
 	log, err := os.OpenFile(l.LogFile(host), os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return nil, err
 	}
 	defer log.Close()
 	program := host.Argv[slices.Index(host.Argv, "--")+1:]
-	s := &Successor{cmd: l.Command(ctx, host.Name, append([]string{"sh", "-c", `read _; exec "$@"`, "sh"}, program...)...)}
+	s := &Successor{cmd: l.Command(ctx, host.Name, slices.Concat([]string{"sh", "-c", `read _; exec "$@"`, "sh"}, wrapper, program)...)}
 	s.cmd.Stderr = log
 	if s.gate, err = s.cmd.StdinPipe(); err == nil {
 		err = s.cmd.Start()

@@ -33,22 +33,34 @@ const stranger = "control-1"
 
 var bin string // the directory of perch and perch-host
 
+// prebuilt is a variable that names the directory of the programs, on a machine that cannot build them.
+const prebuilt = "TRAFFIC_TEST_BIN"
+
 func TestMain(m *testing.M) {
-	err := lab.Isolate()
-	if err == nil {
-		bin, err = os.MkdirTemp("", "perch-traffic-")
-	}
-	if err != nil {
+	if err := lab.Isolate(); err != nil {
 		log.Fatal(err)
 	}
-	defer os.RemoveAll(bin)
-	build := exec.Command("go", append([]string{"build", "-buildvcs=false", "-o", bin}, labtest.Programs...)...)
-	build.Env = append(os.Environ(), "CGO_ENABLED=0")
-	if output, err := build.CombinedOutput(); err != nil {
-		log.Panicf("building the programs: %v\n%s", err, output)
+	bin = os.Getenv(prebuilt)
+	if bin == "" {
+		bin = buildPrograms()
+		defer os.RemoveAll(bin)
 	}
 	flag.Set("test.parallel", "6") // the default is the number of cores, but these tests mostly wait
 	m.Run()
+}
+
+func buildPrograms() (dir string) {
+	dir, err := os.MkdirTemp("", "perch-traffic-")
+	if err != nil {
+		log.Fatal(err)
+	}
+	build := exec.Command("go", append([]string{"build", "-buildvcs=false", "-o", dir}, labtest.Programs...)...)
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if output, err := build.CombinedOutput(); err != nil {
+		os.RemoveAll(dir)
+		log.Fatalf("building the programs: %v\n%s", err, output)
+	}
+	return dir
 }
 
 // A world is one test's own lab. Its methods end the test if they fail.

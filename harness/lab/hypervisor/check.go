@@ -6,6 +6,8 @@ import (
 	"net"
 	"os"
 
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/link"
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
 	"github.com/vishvananda/netlink"
@@ -15,7 +17,7 @@ import (
 	"github.com/kestrel-mobile/perch/harness/lab/netns"
 )
 
-const getRights = "run it with sudo, or if your kernel allows, as yourself in a shell started by 'unshare -Urnm'"
+const getRights = "run it with sudo, or in a shell started by 'sudo unshare -nm'"
 
 // Check says what this process or its kernel lacks for a lab with the Linux
 // data plane. It tries each thing in a namespace that it then throws away.
@@ -42,10 +44,11 @@ func Check() error {
 		need("macvlan devices", "run 'sudo modprobe macvlan' (CONFIG_MACVLAN)", tryMacvlan())
 		need("VXLAN-GPE devices", "run 'sudo modprobe vxlan' (CONFIG_VXLAN)", tryTunnel())
 		need("routing rules", "use a kernel with CONFIG_IP_MULTIPLE_TABLES", tryRule())
-		if err := tryFirewall(); errors.Is(err, os.ErrPermission) {
-			need("real root, since this kernel lets no user namespace rewrite packets", "run it with sudo, or in a shell started by 'sudo unshare -nm'", unix.EPERM)
+		if err := tryTCX(); errors.Is(err, os.ErrPermission) {
+			need("real root, since no user namespace may load its eBPF program", getRights, unix.EPERM)
 		} else {
-			need("nftables", "run 'sudo modprobe nf_tables' (CONFIG_NF_TABLES)", err)
+			need("eBPF programs at tcx", "use Linux 6.6 or later", err)
+			need("nftables", "run 'sudo modprobe nf_tables' (CONFIG_NF_TABLES)", tryFirewall())
 		}
 		return errors.Join(errs...)
 	})
@@ -84,6 +87,11 @@ func tryTunnel() error {
 	data.AddRtAttr(unix.IFLA_VXLAN_GPE, nil)
 	request.AddData(info)
 	_, err := request.Execute(unix.NETLINK_ROUTE, 0)
+	return err
+}
+
+func tryTCX() error {
+	_, err := link.QueryPrograms(link.QueryOptions{Target: loopback.Index, Attach: ebpf.AttachTCXIngress})
 	return err
 }
 
