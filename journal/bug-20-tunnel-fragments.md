@@ -1,6 +1,6 @@
 # Bug 20: a VM reads bytes of another tenant's packets, by fragments of the tunnel
 
-State: fixed. Packets that are too big for the underlay are now lost
+State: fixed
 
 Found by the reviewer of security and the Linux data plane, at `8e48481`.
 
@@ -26,3 +26,7 @@ A guest whose MTU is above the underlay's less 36 bytes loses its big packets, a
 Each half was taken out again. Without the receiver's drop alone the test still passed: its host tracked connections, and so kept the head and the tail in different queues. It now also runs with no firewall, and fails there ("the victim got 1 packets, not 0").
 The two tests of large packets now require the loss that the fix costs, and the exact size that still passes. That is as strict as the fix allows.
 Another reader checked that change of the test: the case with a firewall requires all that it did, and the one without is new.
+
+## With the eBPF data plane
+
+The eBPF program now answers a packet that is too big, to its sender alone, and promise D54 allows that one error. `checks/routing/guest-with-the-usual-mtu` and `TestOnlyItsSenderIsToldThatAPacketIsTooBig` test it.

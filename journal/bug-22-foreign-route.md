@@ -25,3 +25,7 @@ An operator can keep no route in a tenant's table: `TestAnOperatorsRouteInATenan
 The tests failed with the deletion taken out. A foreign route crossed tenants while no agent ran; now the filter drops its packets (bug 101).
 `TestWhatIsNotOursIsReportedAndKeptAndAllElseIsRemoved` had stopped requiring that nothing else is logged, and requires it again. `TestWhatIsForeignIsLeftAlone` gave up only the routes that must now go.
 Another reader checked that change of the test: it still requires the report, and now allows no other line but those about parts that the kernel lacks.
+
+## With the eBPF data plane
+
+Tenants have no routing tables any more, so an operator's route is neither followed nor deleted (`TestAnOperatorsRouteInATenantsTableIsKept`).

@@ -1,6 +1,6 @@
 # Bug 337: a host's own rules with no priority come in the order of adding
 
-State: open. Two attempts failed, and no arrangement of rules can fix it
+State: fixed
 
 ## How it showed
 
@@ -39,3 +39,7 @@ None.
 
 Only read. The argument holds for rules: Linux takes the priority from the second rule, so only the first can come before a new one. It does not cover VRFs or a namespace for the tenants, and says so.
 The table's first row shows more than the known issue does: as it is, rules like `wg-quick`'s cut the host's VMs off from other hosts.
+
+## With the eBPF data plane
+
+Tenants' packets no longer meet the host's rules, so Perch has none with priority 0 or 1 (`TestTheLaterOfTwoRulesWithNoPriorityComesFirst`).

@@ -1,6 +1,6 @@
 # Bug 422: the agent moves a host's own `ip rule`s
 
-State: open. Two attempts failed
+State: fixed
 
 ## How it showed
 
@@ -36,3 +36,7 @@ None. A host whose rules all have a priority above 1 has only `lookup local` mov
 
 Only read, but for the expected failure, which ran five times. The cause holds for the rules that are there when the agent first starts.
 For the moves at each later port, one way is untried: a gate in eBPF can mark a packet without `CONFIG_NET_ACT_SKBEDIT`. So "open" is right, and "cannot be fixed" would not be.
+
+## With the eBPF data plane
+
+Tenants' packets no longer meet the host's rules, so the agent moves none (`TestWiringAPortLeavesAHostsOwnRulesAlone`).

@@ -226,7 +226,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [330](bug-330-override-drops-joining-members.md) | an override drops the members that are joining | fixed |
 | [335](bug-335-local-rule-behind-the-hosts-own.md) | starting a VM takes its host off the network, if the host has an `ip rule` with no priority | fixed |
 | [336](bug-336-early-rule-hides-the-gateway.md) | a host's own `ip rule` below priority 100 keeps its VMs from their gateway | fixed |
-| [337](bug-337-rules-with-no-priority.md) | a host's own rules with no priority come in the order of adding | open |
+| [337](bug-337-rules-with-no-priority.md) | a host's own rules with no priority come in the order of adding | fixed |
 | [338](bug-338-empty-flag-or-variable.md) | an empty flag or variable sends a command to the usual cluster, as its admin | fixed |
 | [339](bug-339-settings-lose-their-owner.md) | a command under sudo locks others out of the client settings | fixed |
 | [340](bug-340-key-of-a-batch.md) | a batch's key is taken for another write | fixed |
@@ -259,7 +259,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [412](bug-412-leader-that-lacks-connections.md) | a leader that cannot dial, or be dialled, keeps the lead and stops all writes | fixed |
 | [420](bug-420-one-ports-arp-settings.md) | one port's own ARP setting cuts its VM off, for minutes or for good | fixed |
 | [421](bug-421-new-agent-and-a-regrouped-tunnel.md) | an agent does not start if its tunnel's group was changed while it was away | fixed |
-| [422](bug-422-agent-moves-a-hosts-rules.md) | the agent moves a host's own `ip rule`s | open |
+| [422](bug-422-agent-moves-a-hosts-rules.md) | the agent moves a host's own `ip rule`s | fixed |
 | [423](bug-423-new-cluster-reuses-port-names.md) | a new cluster wires an old cluster's guests into other tenants | fixed |
 | [424](bug-424-retuned-tunnel.md) | a tunnel that was retuned takes no packet, and the host looks healthy | fixed |
 | [425](bug-425-largest-segmented-send.md) | a guest's largest segmented UDP sends are dropped | fixed |
