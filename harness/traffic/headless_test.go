@@ -69,7 +69,7 @@ func TestAHeadlessHostHearsAVMThatMovedToAHostThatHasComeBack(t *testing.T) {
 	w := newWorld(t, 4)
 	listener, native, mover := w.start("blue/listener", "host-1"), w.start("blue/native", "host-2"), w.start("blue/mover", "host-3")
 	inbox := w.capture(Name(listener), "eth0")
-	w.fault(lab.Kill, "host-2")
+	w.killMachine("host-2")
 	w.within(patience, "host-1 knew that host-2 was down", func() bool { return w.fate(listener, native.Address) == Drop })
 	w.cutFromReflectors("host-1")
 	w.restart("host-2")

@@ -16,6 +16,7 @@ import (
 const (
 	testPort   = 9999
 	tunnelPort = 4790
+	relayPort  = 49151 // the source of a tunnelled packet that has been relayed
 	// tunnelHeaders is the length of IPv4, UDP and VXLAN-GPE.
 	tunnelHeaders = 36
 	dontFragment  = 0x4000
@@ -31,6 +32,7 @@ var (
 type packet struct {
 	from, to netip.Addr
 	port     uint16 // testPort if zero
+	fromPort uint16 // likewise
 	ttl      byte   // 64 if zero
 	tos      byte
 	fragment uint16 // the flags and the offset
@@ -55,7 +57,7 @@ func (p packet) transport() (protocol byte, body []byte) {
 		binary.BigEndian.PutUint16(icmp[2:], checksum(icmp))
 		return unix.IPPROTO_ICMP, icmp
 	}
-	udp := binary.BigEndian.AppendUint16(nil, testPort)
+	udp := binary.BigEndian.AppendUint16(nil, cmp.Or(p.fromPort, testPort))
 	udp = binary.BigEndian.AppendUint16(udp, cmp.Or(p.port, testPort))
 	udp = binary.BigEndian.AppendUint16(udp, uint16(8+len(p.payload)))
 	return unix.IPPROTO_UDP, slices.Concat(udp, []byte{0, 0}, p.payload) // no checksum

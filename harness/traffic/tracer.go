@@ -114,7 +114,7 @@ func (t *Tracer) ownFate() (string, error) {
 	if len(t.lab.Hosts()) == 1 {
 		return "port " + t.vm.Port, nil
 	}
-	found, err := t.follow([]netip.Addr{t.vm.Address}, t.sendFromOtherHosts)
+	found, err := t.follow([]netip.Addr{t.vm.Address}, t.sendFromOtherHost)
 	return found[t.vm.Address], err
 }
 
@@ -138,17 +138,14 @@ func (t *Tracer) sendFromGuest(p packet) error {
 	return sendFrame(t.guest, t.nic, gatewayMAC, unix.ETH_P_IP, p.bytes())
 }
 
-// sendFromOtherHosts sends as several, since what comes from a host that is down is dropped.
-func (t *Tracer) sendFromOtherHosts(p packet) (err error) {
+// sendFromOtherHost sends as one that relays, since the source of such a packet need not be a VM of that host.
+func (t *Tracer) sendFromOtherHost(p packet) error {
+	hosts := t.lab.Hosts()
+	other := hosts[slices.IndexFunc(hosts, func(host *lab.Node) bool { return host.Name != t.vm.Host })]
+	to := netip.MustParseAddr(t.lab.Node(t.vm.Host).IP)
 	p.from = p.to.Next()
-	to, hosts := netip.MustParseAddr(t.lab.Node(t.vm.Host).IP), t.lab.Hosts()
-	for _, host := range hosts[:min(len(hosts), 8)] {
-		if host.Name != t.vm.Host {
-			outer := packet{from: netip.MustParseAddr(host.IP), to: to, port: tunnelPort, payload: tunnelled(t.tenant, p)}
-			err = errors.Join(err, unix.Sendto(t.underlay, outer.bytes(), 0, &unix.SockaddrInet4{Addr: to.As4()}))
-		}
-	}
-	return err
+	outer := packet{from: netip.MustParseAddr(other.IP), fromPort: relayPort, to: to, port: tunnelPort, payload: tunnelled(t.tenant, p)}
+	return unix.Sendto(t.underlay, outer.bytes(), 0, &unix.SockaddrInet4{Addr: to.As4()})
 }
 
 // follow sends one packet to each address, and sees by which device it leaves the host.

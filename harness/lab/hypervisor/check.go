@@ -44,10 +44,10 @@ func Check() error {
 		need("macvlan devices", "run 'sudo modprobe macvlan' (CONFIG_MACVLAN)", tryMacvlan())
 		need("VXLAN-GPE devices", "run 'sudo modprobe vxlan' (CONFIG_VXLAN)", tryTunnel())
 		need("routing rules", "use a kernel with CONFIG_IP_MULTIPLE_TABLES", tryRule())
-		if err := tryTCX(); errors.Is(err, os.ErrPermission) {
+		if _, err := ebpf.NewProgramFromID(0); errors.Is(err, os.ErrPermission) { // no program has that id, but Linux checks the right first
 			need("real root, since no user namespace may load its eBPF program", getRights, unix.EPERM)
 		} else {
-			need("eBPF programs at tcx", "use Linux 6.6 or later", err)
+			need("eBPF programs at tcx", "use Linux 6.6 or later", tryTCX())
 			need("nftables", "run 'sudo modprobe nf_tables' (CONFIG_NF_TABLES)", tryFirewall())
 		}
 		return errors.Join(errs...)
