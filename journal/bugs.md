@@ -287,6 +287,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [461](bug-461-backup-is-given-away.md) | root's backup is given to the owner of its directory | fixed |
 | [462](bug-462-follower-that-cannot-dial.md) | status is healthy while a follower that cannot dial the reflectors refuses every write | fixed |
 | [464](bug-464-agent-restarts-behind-a-cut.md) | the VMs of a host whose agent restarts with no sound reflector in reach are cut off | fixed |
+| [500](bug-500-probe-waits-for-the-devices-lock.md) | while another program held Linux's lock on devices, a trace named a wrong MTU | fixed |
 | [520](bug-520-a-server-that-knows-nothing.md) | a control server that hears no reflector answers as if it knew who is alive | fixed |
 | [540](bug-540-hangup-ends-a-node.md) | SIGHUP, or the loss of the log's reader, ends a node for good | fixed |
 | [541](bug-541-input-is-misread.md) | a zero, a leading zero or an empty value is silently taken for something else | fixed |

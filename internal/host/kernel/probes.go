@@ -63,9 +63,8 @@ type Probes struct {
 	listen netip.AddrPort
 	log    *socket
 
-	mu      sync.Mutex // guards the use of the two sockets below
-	conn    *net.UDPConn
-	routing *socket
+	mu   sync.Mutex // guards the use of conn
+	conn *net.UDPConn
 }
 
 // OpenProbes changes nothing in the kernel. No probe arrives until the filter is set up.
@@ -77,15 +76,11 @@ func OpenProbes(cfg Config) (*Probes, error) {
 	if err := bindProbeGroup(log); err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
-	routing, err := dial(unix.NETLINK_ROUTE)
+	conn, err := listenOnSourcePort(cfg.Listen.Addr())
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
-	conn, err := listenOnSourcePort(cfg.Listen.Addr())
-	if err != nil {
-		return nil, errors.Join(err, log.Close(), routing.Close())
-	}
-	return &Probes{listen: cfg.Listen, log: log, conn: conn, routing: routing}, nil
+	return &Probes{listen: cfg.Listen, log: log, conn: conn}, nil
 }
 
 func bindProbeGroup(s *socket) error {
@@ -114,7 +109,7 @@ func listenOnSourcePort(addr netip.Addr) (conn *net.UDPConn, err error) {
 
 // Close ends Receive.
 func (p *Probes) Close() error {
-	return errors.Join(p.log.Close(), p.conn.Close(), p.routing.Close())
+	return errors.Join(p.log.Close(), p.conn.Close())
 }
 
 // Send sends a VXLAN-GPE packet to the tunnel of a host, which may be this one.
@@ -176,10 +171,19 @@ func (p *Probes) parseLogged(m syscall.NetlinkMessage) (SeenProbe, bool) {
 	return seen, true
 }
 
-// Device returns the name and the MTU of a device, or zeros if it has gone.
+// Device returns the name and the MTU of a device, or zeros if it has gone. It asks by ioctl, since netlink
+// would wait for Linux's lock on all devices, which others can hold for longer than a probe may take.
 func (p *Probes) Device(index int32) (name string, mtu int) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	d, _ := p.routing.deviceAt(index)
-	return d.name, int(d.mtu)
+	raw, err := p.conn.SyscallConn()
+	if err != nil {
+		return "", 0
+	}
+	var request unix.Ifreq
+	request.SetUint32(uint32(index))
+	_ = raw.Control(func(fd uintptr) { // it fails only after Close
+		if unix.IoctlIfreq(int(fd), unix.SIOCGIFNAME, &request) == nil && unix.IoctlIfreq(int(fd), unix.SIOCGIFMTU, &request) == nil {
+			name, mtu = request.Name(), int(request.Uint32())
+		}
+	})
+	return name, mtu
 }
