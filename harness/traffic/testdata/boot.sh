@@ -25,7 +25,7 @@ mount -t proc proc /proc
 mount -t sysfs sys /sys
 mount -t devtmpfs dev /dev
 mkdir /dev/shm
-modprobe tun
+modprobe -a tun vxlan nft_ct nft_dup_ipv4 nft_fib_ipv4 nft_log nfnetlink_log # here that takes longer than an agent waits for nftables
 uname -sr
 cd /harness/traffic
 /perch/tests -test.v -test.parallel 1 -test.run '$pattern' -police
