@@ -105,6 +105,9 @@ func (w *world) write() {
 	default:
 		op.Verb = api.Move
 	}
+	if w.amend != nil {
+		w.amend(&op)
+	}
 	w.commit(op)
 }
 

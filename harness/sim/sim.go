@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
@@ -31,8 +32,9 @@ type world struct {
 	reflectors []*reflector
 	hosts      []*host // by id, from 1; also those that were removed
 
-	turnover       bool       // members come and go
-	everyControl   []*control // that there has been, by id
+	turnover       bool          // members come and go
+	amend          func(*api.Op) // if set, it may change each write of the load
+	everyControl   []*control    // that there has been, by id
 	everyReflector []*reflector
 
 	cuts          map[[2]*node]bool // from, to

@@ -152,6 +152,9 @@ func PrintStatus(w io.Writer, s Status) {
 	switch s.Verdict {
 	case api.Healthy:
 		fmt.Fprint(w, "HEALTHY: every host is up and current")
+		if s.HostStates.Drained > 0 {
+			fmt.Fprint(w, ", or drained")
+		}
 		if s.StandIns > 0 {
 			fmt.Fprintf(w, ", but with %s that can carry no VM's packets", Count(s.StandIns, "stand-in"))
 		}

@@ -25,6 +25,7 @@ func TestInABrowser(t *testing.T) {
 	b.lookAround()
 	b.searchAndTrace()
 	b.loseAHost()
+	b.drainAHost(client)
 	b.goStale()
 }
 
@@ -110,6 +111,17 @@ func (b *tab) loseAHost() {
 	b.sees("#legend", "^9 current")
 	b.sees("#verdict", "^Healthy")
 	b.noErrors("503") // the selected host was asked for its details as it died
+}
+
+func (b *tab) drainAHost(client *api.Client) {
+	b.must(client.Drain(b.ctx, "host-9"))
+	b.fault(lab.Kill, "host-9")
+	b.sees("#legend", "^8 current .* 0 down .* 1 drained")
+	b.sees("#verdict", "^Healthy")
+	b.fault(lab.Restart, "host-9")
+	b.must(client.Undrain(b.ctx, "host-9"))
+	b.sees("#legend", "^9 current")
+	b.noErrors()
 }
 
 // paintedAsDown compares a pixel of the cell that is pointed at with the legend's mark.
