@@ -62,6 +62,8 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [suspending-a-witness.md](suspending-a-witness.md) | Why a leader cannot retire a dead witness by itself, and the warning and command instead |
 | [store-log.md](store-log.md) | Why the log on disk is our own |
 | [intent-state.md](intent-state.md) | A state machine that never makes a write wait |
+| [room-for-keys.md](room-for-keys.md) | Idempotency keys end only by age: how many there is room for, in how many bytes, and who refuses |
+| [named-ports.md](named-ports.md) | Which ports a start may name, so that none passes to another tenant |
 | [tokens.md](tokens.md) | Tokens on servers that may be behind |
 | [history.md](history.md) | One history for reflectors, people and streams |
 
@@ -77,6 +79,7 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [hostile-hosts.md](hostile-hosts.md) | Seven attacks that worked, and the allowance |
 | [hostile-callers.md](hostile-callers.md) | Twenty-one attacks on the API, and a share of the server for each caller |
 | [vm-limits.md](vm-limits.md) | Why a host may have at most 4,096 VMs, and where quotas are checked |
+| [drain.md](drain.md) | What a drained host changes, and who need not know |
 | [console.md](console.md) | A page for the wall that never looks fine when it knows nothing; search without an index |
 
 | Checking | |

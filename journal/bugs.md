@@ -289,6 +289,8 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [464](bug-464-agent-restarts-behind-a-cut.md) | the VMs of a host whose agent restarts with no sound reflector in reach are cut off | fixed |
 | [500](bug-500-probe-waits-for-the-devices-lock.md) | while another program held Linux's lock on devices, a trace named a wrong MTU | fixed |
 | [520](bug-520-a-server-that-knows-nothing.md) | a control server that hears no reflector answers as if it knew who is alive | fixed |
+| [530](bug-530-a-million-writes-end-a-key.md) | a million writes end an idempotency key before its 10 minutes | fixed |
+| [531](bug-531-restore-cuts-off-newer-guests.md) | after a restore, a guest that was started since the backup stays cut off | fixed |
 | [540](bug-540-hangup-ends-a-node.md) | SIGHUP, or the loss of the log's reader, ends a node for good | fixed |
 | [541](bug-541-input-is-misread.md) | a zero, a leading zero or an empty value is silently taken for something else | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
