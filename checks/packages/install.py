@@ -24,13 +24,6 @@ def restarts_nobody(what):
     site.stage_done(f"{what} ends no node")
 
 
-def reboot(host):
-    """A real boot empties the kernel. A container's network namespace outlasts it."""
-    host.run("systemctl stop perch-host; perch-host --remove")
-    host.halt()
-    host.boot()
-
-
 isolate()
 with Site() as site:
     guide = Guide(site, open("docs/operations.md").read())
@@ -40,6 +33,7 @@ with Site() as site:
     anchor = site.start_vm("anchor", "host-1")
     site.start_flow(site.start_vm("left", "host-2"), anchor)
     site.start_flow(site.start_vm("right", "host-3", "--address 172.16.200.1"), anchor)
+    need(site["host-1"].show("ActiveState", "perch-filter") == "active", "BUG: a new host has no perch-filter until it boots")
     site.stage_done("a cluster is made")
     one_of_each = [site["control-2"], site["reflector-1"], site["host-1"]]
 
@@ -76,7 +70,7 @@ with Site() as site:
     site.machines.pop("reflector-3").halt()
     site.stage_done("a removed node stays stopped, and a purge keeps its data")
 
-    reboot(site["host-4"])
+    site["host-4"].reboot()
     need(site["host-4"].show("ActiveState", "perch-filter") == "active", "BUG: the boot made no filter")
     site[DESK].run("perch status --wait 1m")
     late = site.start_vm("late", "host-4")

@@ -21,7 +21,7 @@ def isolate():
     if not IMAGE.exists():
         IMAGE.parent.mkdir(parents=True, exist_ok=True)
         partial = tempfile.mkdtemp(dir=IMAGE.parent)
-        sh(f"debootstrap --variant=minbase --include=systemd,systemd-sysv,dbus,iproute2,sudo,curl bookworm {partial}")
+        sh(f"debootstrap --variant=minbase --include=systemd,systemd-sysv,dbus,iproute2,sudo bookworm {partial}")
         os.rename(partial, IMAGE)
     os.execvpe("unshare", ["unshare", "--mount", "--net", sys.executable, "-uB", *sys.argv], {**os.environ, "ISOLATED": "1"})
 
@@ -60,6 +60,12 @@ class Machine:
         self.nspawn.terminate()
         self.nspawn.wait()
         sh(f"umount {self.dir}/bpf")
+
+    def reboot(self):
+        if self.role == "host":  # A real boot empties the kernel, but a container's network namespace outlasts it.
+            self.run("systemctl stop perch-host perch-filter; perch-host --remove")
+        self.halt()
+        self.boot()
 
     def attempt(self, command, directory="/root", input=""):
         init = sh(f"pgrep --parent {self.nspawn.pid} --exact systemd || true")

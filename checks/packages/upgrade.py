@@ -45,7 +45,7 @@ with Site() as site:
     libvirt = site["host-1"].show("MainPID", "libvirtd")
     anchor = site.start_vm("anchor", "host-1")
     site.start_flow(site.start_vm("near", "host-1"), anchor)
-    site.start_flow(site.start_vm("left", "host-2"), site.start_vm("right", "host-4"))
+    site.start_flow(site.start_vm("left", "host-2"), site.start_vm("right", "host-3"))
     add_a_flow("first")
     site.stage_done(f"{PREVIOUS} is installed by its guide")
 
@@ -61,6 +61,14 @@ with Site() as site:
     add_a_flow("second")
     site.stage_done("every node is upgraded")
 
+    booted = site["host-4"]
+    booted.reboot()
+    site[DESK].run("perch status --wait 1m")
+    booted.run("tar -xPf /var/backups/perch-by-hand.tar; systemctl daemon-reload; systemctl restart perch-host")
+    site[DESK].run("perch status --wait 1m")
+    site.start_flow(site.start_vm("hasty", "host-4"), anchor)
+    site.stage_done("a host boots with the new release, and goes back by a mere restart")
+
     upgrading.follow("Go back")
     all_run_from("/usr/local/bin")
     add_a_flow("third")
@@ -75,8 +83,7 @@ with Site() as site:
     site.stage_done("the upgrade is done again, and finished")
 
     # The links that enable a unit still point at the file that was put aside.
-    site["control-2"].halt()
-    site["control-2"].boot()
+    site["control-2"].reboot()
     site[DESK].run("perch status --wait 1m")
     all_run_from("/usr/bin")
     site.stage_done("an upgraded machine starts its node at a boot")
