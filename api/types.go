@@ -35,7 +35,9 @@ type Change struct {
 	VM
 	Fed bool `json:"fed" doc:"Whether other hosts must learn a route. False if the host's block says it all."`
 
-	PortMissing bool `json:"port_missing,omitempty" doc:"Only with 202: the wait ran out while the VM's host had no usable port for it."`
+	PortMissing bool   `json:"port_missing,omitempty" doc:"Only with 202: the wait ran out while the VM's host had no usable port for it."`
+	NoCarrier   bool   `json:"no_carrier,omitempty" doc:"Only with 202: the VM's port has lost its carrier, as a tap does when its QEMU dies."`
+	HostFault   string `json:"host_fault,omitempty" doc:"Only with 202: the fault of the VM's host, if it has one."`
 
 	// NotConverged is set by the client, for 202: the change is saved, but the wait for it ran out.
 	NotConverged bool `json:"-"`
@@ -63,6 +65,7 @@ type Host struct {
 	State  string `json:"state" enum:"up,headless,down,unknown" doc:"Up once the host is heard and ready. Headless if it is not, but other hosts reach it: its VMs keep their traffic, and it gets no new ones. Unknown if this server cannot tell: it hears no sound reflector, they have just started, or no host is up that could ping this one."`
 	Cursor uint64 `json:"cursor" doc:"Its table holds every change up to this seq."`
 	Routes int    `json:"routes" doc:"Blocks, exceptions and markers in its table."`
+	Fault  string `json:"fault,omitempty" enum:"input_blocked,output_blocked,tunnel_unanswered,kernel_refuses" doc:"Present if the host has found that it exchanges no tenants' packets with other hosts. Give it no VMs."`
 	Program
 }
 

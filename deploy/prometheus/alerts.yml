@@ -122,8 +122,37 @@ groups:
         annotations:
           summary: Hosts are headless ({{ $value }}). Their VMs still get packets, but no change reaches them.
           advice: >-
-            'perch status' names them. Check their path to port 7410 of the reflectors.
+            'perch status' names them. Check that perch-host runs there, and its path to port 7410 of the reflectors.
             Do not start their VMs elsewhere: they still run.
+
+      - alert: PerchHostsNotForwarding
+        expr: max by (fault) (perch_hosts_not_forwarding) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Hosts exchange no packets with other hosts ({{ $value }}, {{ $labels.fault }}), so their VMs are cut off.
+          advice: >-
+            'perch status' names them, and says what to do. Most often a firewall drops UDP 4790,
+            or accepts it only by a rule that asks for a connection's state.
+
+      - alert: PerchPortsMissing
+        expr: max(perch_ports_missing) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: VMs have no port on their hosts ({{ $value }}), and cannot be reached.
+          advice: >-
+            'perch status' names them. Whatever runs a VM must create its port and set it up.
+            If the VM runs elsewhere or not at all, move or stop it in Perch.
+
+      - alert: PerchPortsWithoutCarrier
+        expr: max(perch_ports_without_carrier) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: VMs' ports have no carrier ({{ $value }}), as when a QEMU has died.
+          advice: >-
+            'perch status' names them. Start those VMs again, or stop them in Perch.
 
   - name: perch-nodes
     rules:

@@ -127,6 +127,23 @@ tests:
         exp_samples:
           - {labels: '{alertname="PerchHostsHeadless"}', value: 1}
 
+  - name: every host is up, and packets are lost all the same
+    interval: 15s
+    input_series:
+      - {series: 'perch_is_leader{instance="a"}', values: 1x60}
+      - {series: 'perch_hosts_not_forwarding{instance="a",fault="input_blocked"}', values: 1x60}
+      - {series: 'perch_hosts_not_forwarding{instance="b",fault="input_blocked"}', values: 0x60}
+      - {series: 'perch_hosts_not_forwarding{instance="a",fault="output_blocked"}', values: 0x60}
+      - {series: 'perch_ports_missing{instance="a"}', values: 1x60}
+      - {series: 'perch_ports_without_carrier{instance="a"}', values: 1x60}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="PerchHostsNotForwarding"}', value: 1}
+          - {labels: '{alertname="PerchPortsMissing"}', value: 1}
+          - {labels: '{alertname="PerchPortsWithoutCarrier"}', value: 1}
+
   - name: a reflector with every trouble that leaves it running
     interval: 15s
     input_series:

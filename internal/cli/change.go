@@ -57,6 +57,8 @@ func (c *Cluster) Change(ctx context.Context, op api.Op, wait bool) (Change, err
 			change.waitFailed = err
 		case again.Status == http.StatusAccepted:
 			change.PortMissing = again.VM.PortMissing
+			change.NoCarrier = again.VM.NoCarrier
+			change.HostFault = again.VM.HostFault
 			if host, err := c.Host(ctx, change.Host); err == nil && host.State != api.Up && op.Verb != api.Stop {
 				change.hostState = host.State
 			}
@@ -76,6 +78,10 @@ func (c Change) Problem() string {
 		return fmt.Sprintf("the change is saved, but the wait for it failed (%v); see 'perch status'", c.waitFailed)
 	case c.hostState != "":
 		return fmt.Sprintf("the change is saved, but %s is %s, so the VM may not be reached. Check that perch-host runs there and reaches the reflectors, or move the VM", c.Host, c.hostState)
+	case c.HostFault != "" && c.verb != api.Stop:
+		return fmt.Sprintf("the change is saved, but %s exchanges no packets with other hosts (%s), so the VM cannot be reached. See 'perch status', or move the VM", c.Host, c.HostFault)
+	case c.NoCarrier:
+		return fmt.Sprintf("the change is saved, but port %s on %s has lost its carrier, so the VM cannot be reached. Check that the VM runs there", c.Port, c.Host)
 	case c.PortMissing:
 		return fmt.Sprintf("the change is saved, but port %s has not appeared on %s, so the VM cannot be reached yet. "+
 			"Whatever runs the VM must create it and set it up. If 'ip link show %[1]s' has it there, see the log of perch-host", c.Port, c.Host)

@@ -57,6 +57,7 @@ func (s *server) takeCensus() census {
 	}
 
 	registered := s.registrations()
+	checks := s.fleet.selfChecks()
 	c.hosts = make([]diagnosis.Host, len(registered))
 	for i, r := range registered {
 		id := route.HostID(r.ID)
@@ -73,6 +74,7 @@ func (s *server) takeCensus() census {
 		h.Drained = r.Drained
 		release, _ := s.fleet.hostRelease(id)
 		h.Program = describeRelease(release)
+		h.Fault = checks[id].Fault
 		c.hosts[i] = h
 	}
 	return c

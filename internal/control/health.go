@@ -58,7 +58,8 @@ func (s *server) getFleet(context.Context, *struct{}) (*found[api.Fleet], error)
 // getHealth needs no majority, except to name the VMs that have no port.
 func (s *server) getHealth(ctx context.Context, _ *struct{}) (*found[api.Health], error) {
 	named := make(chan bool, 1)
-	if s.fleet.countUnwired(s.ages.due(time.Now().Add(answerLimit))) == 0 {
+	due := s.ages.due(time.Now().Add(answerLimit))
+	if s.fleet.countUnwired(due)+s.fleet.selfChecks().countNoCarrier(due) == 0 {
 		named <- false
 	} else {
 		go func() {
@@ -90,16 +91,22 @@ func (s *server) examine() findings {
 			facts.Joining = append(facts.Joining, member.Name)
 		}
 	}
-	facts.Status, facts.MissingPorts = s.status(), s.missingPorts(c.due)
+	facts.Status = s.status()
+	facts.MissingPorts = s.namePorts(s.fleet.unwired(), c.due)
+	lost, never := s.fleet.selfChecks().noCarrier()
+	facts.LostCarrier = s.namePorts(lost, c.due)
+	facts.NoCarrierYet = s.namePorts(never, c.due)
 	facts.AwaitsConsent = s.store.AwaitsConsent()
 	facts.Level = s.machine.level()
 	facts.Hostless = s.hostless.lasting(hostsDialWithin, time.Now())
 	whole := diagnosis.Health(facts)
-	if len(facts.MissingPorts) == 0 {
+	if len(facts.MissingPorts)+len(facts.LostCarrier)+len(facts.NoCarrierYet) == 0 {
 		return findings{whole, whole}
 	}
-	for i := range facts.MissingPorts {
-		facts.MissingPorts[i].Tenant, facts.MissingPorts[i].VM = "", ""
+	for _, ports := range [][]diagnosis.MissingPort{facts.MissingPorts, facts.LostCarrier, facts.NoCarrierYet} {
+		for i := range ports {
+			ports[i].Tenant, ports[i].VM = "", ""
+		}
 	}
 	return findings{whole, diagnosis.Health(facts)}
 }

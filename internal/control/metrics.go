@@ -90,6 +90,7 @@ func (m *meters) Metrics() *monitor.Page {
 	p.Gauge("perch_tenants", "Tenants.", float64(counts.Tenants))
 	p.Gauge("perch_vms", "VMs that run.", float64(counts.VMs))
 	p.Gauge("perch_ports_missing", "VMs placed over 3 s ago whose hosts have no port for them.", float64(s.fleet.countUnwired(s.ages.due(time.Now()))))
+	s.fleet.selfChecks().writeMetrics(p, s.ages.due(time.Now()))
 	p.Gauge("perch_markers", "Addresses that stay hidden since their VM stopped.", float64(counts.Markers))
 	p.Gauge("perch_idempotency_keys", "Writes whose answers are kept for a repeat.", float64(counts.Keys))
 	p.Gauge("perch_unconfirmed_changes", "Changes that the fleet has yet to confirm.", float64(unconfirmed))

@@ -15,10 +15,9 @@ import (
 // This file has the VMs whose ports have not appeared. For them, to converge
 // takes more than routes.
 
-// missingPorts returns the VMs placed up to a seq whose hosts say that they have no port.
-func (s *server) missingPorts(due route.Seq) (missing []diagnosis.MissingPort) {
-	unwired := s.fleet.unwired()
-	if len(unwired) == 0 {
+// namePorts returns the ports of the placements that hosts have listed, as far as those are theirs and no later than a seq.
+func (s *server) namePorts(byHost map[route.HostID][]route.Seq, due route.Seq) (missing []diagnosis.MissingPort) {
+	if len(byHost) == 0 {
 		return nil
 	}
 	var all iter.Seq2[string, route.VM]
@@ -26,7 +25,7 @@ func (s *server) missingPorts(due route.Seq) (missing []diagnosis.MissingPort) {
 	var names []string
 	var vms []route.VM
 	for name, vm := range all {
-		if _, listed := slices.BinarySearch(unwired[vm.Host], vm.Seq); listed && vm.Seq <= due {
+		if _, listed := slices.BinarySearch(byHost[vm.Host], vm.Seq); listed && vm.Seq <= due {
 			names, vms = append(names, name), append(vms, vm)
 		}
 	}
@@ -61,9 +60,11 @@ func placementOf(answer api.VM, state *intent.State) route.Placement {
 	return route.Placement{Seq: seq, Host: state.HostID(answer.Host)}
 }
 
-// countUnwired is how many of those there are, by the hosts' word alone.
-func (f *fleet) countUnwired(due route.Seq) (n int) {
-	for _, seqs := range f.unwired() {
+// countUnwired is how many VMs placed up to a seq have no port, by the hosts' word alone.
+func (f *fleet) countUnwired(due route.Seq) int { return countDue(f.unwired(), due) }
+
+func countDue(byHost map[route.HostID][]route.Seq, due route.Seq) (n int) {
+	for _, seqs := range byHost {
 		older, _ := slices.BinarySearch(seqs, due+1)
 		n += older
 	}

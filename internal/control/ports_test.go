@@ -37,7 +37,7 @@ func TestAMissingPortIsSeenAndHoldsUpOnlyItsOwnWait(t *testing.T) {
 	if r.converges(start, 4) || !r.converges(start, 5) {
 		t.Error("only web should wait: what host-2 says of db means nothing")
 	}
-	if missing := r.missingPorts(5); len(missing) != 1 || missing[0].VM != "web" || missing[0].Port != route.Port(4).Name() {
+	if missing := r.namePorts(r.fleet.unwired(), 5); len(missing) != 1 || missing[0].VM != "web" || missing[0].Port != route.Port(4).Name() {
 		t.Errorf("missing: %+v", missing)
 	}
 	want := "port " + route.Port(4).Name() + " has not appeared on host-1"

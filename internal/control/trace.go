@@ -76,6 +76,16 @@ func (s *server) getTrace(ctx context.Context, in *getTrace) (*found[api.Trace],
 		s.machine.read(func(state *intent.State) { path.MissingPort = state.PortMask.Flip(at.Port).Name() })
 	}
 
+	if at.VM != "" {
+		check := s.fleet.selfChecks()[at.Route.Host]
+		_, path.Guest.NoCarrier = slices.BinarySearch(check.NoCarrier, at.Placed)
+		_, path.Guest.LostCarrier = slices.BinarySearch(check.LostCarrier, at.Placed)
+		s.machine.read(func(state *intent.State) {
+			vm, _ := state.VM(in.Tenant, at.VM) // if it has just gone, the trace says that it is changing
+			path.Guest.Port, path.Guest.MAC = vm.Port, vm.MAC
+		})
+	}
+
 	prober, err := probe.NewClient(netip.Addr{}, s.cfg.Node.ProbeKey)
 	if err != nil {
 		return nil, failure(intent.Refusal(http.StatusServiceUnavailable, api.CodeHostUnreached, "%s cannot open a socket for probes (%v): try another control server", s.name, err))
@@ -83,21 +93,27 @@ func (s *server) getTrace(ctx context.Context, in *getTrace) (*found[api.Trace],
 	defer prober.Close()
 
 	var destination netip.AddrPort // where the VM's host takes probes
+	var localDrops []wire.GuestDrops
 	var asking sync.WaitGroup
+	asking.Go(func() { path.SourceFault = s.fleet.lastingFault(ctx, route.HostID(from.ID)) })
 	asking.Go(func() { path.Reflectors = t.askReflectors(ctx) })
 	asking.Go(func() {
 		var probes netip.AddrPort
-		path.Source, probes = t.askHost(ctx, from)
+		path.Source, probes, localDrops = t.askHost(ctx, from)
 		path.Probe = t.probe(ctx, prober, probes)
 	})
 	if to := t.host(at.Route.Host); at.VM != "" && to != from {
+		asking.Go(func() { path.DestinationFault = s.fleet.lastingFault(ctx, at.Route.Host) })
 		asking.Go(func() {
 			var entry api.Entry
-			entry, destination = t.askHost(ctx, to)
+			entry, destination, path.Guest.Drops = t.askHost(ctx, to)
 			path.Destination = &entry
 		})
 	}
 	asking.Wait()
+	if at.VM != "" && path.Destination == nil {
+		path.Guest.Drops = localDrops
+	}
 	path.TunnelPort = from.Address.Port()
 	if path.LostBeforeDestination() && !path.Source.StandIn {
 		path.DestinationSilent = !t.answersProbes(ctx, prober, destination)
@@ -164,16 +180,17 @@ func (t tracer) askReflectors(ctx context.Context) []api.Entry {
 	return entries
 }
 
-// askHost also returns where the host takes probes. One that is silent may still forward,
+// askHost also returns where the host takes probes, and what it has dropped of the VM's. One that is silent may still forward,
 // and is tried at the usual port. The IP is never the host's to choose.
-func (t tracer) askHost(ctx context.Context, host api.Registration) (api.Entry, netip.AddrPort) {
+func (t tracer) askHost(ctx context.Context, host api.Registration) (_ api.Entry, _ netip.AddrPort, drops []wire.GuestDrops) {
 	ctx, cancel := context.WithTimeout(ctx, entryLimit)
 	defer cancel()
 	a, port := t.fleet.ask(ctx, wire.Query{Host: route.HostID(host.ID), About: wire.AboutAddress, Key: t.at.Key}), host.Address.Port()+1
 	if a != nil && a.Entry != nil {
 		port = a.Entry.Probe.Port()
+		drops = a.Entry.Guest
 	}
-	return t.entry(host.Name, a), netip.AddrPortFrom(host.Address.Addr(), port)
+	return t.entry(host.Name, a), netip.AddrPortFrom(host.Address.Addr(), port), drops
 }
 
 func (t tracer) entry(node string, a *wire.Answer) api.Entry {

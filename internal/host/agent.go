@@ -49,6 +49,7 @@ type agent struct {
 	table     *fib.Table
 	speaker   *speaker.Speaker
 	pinger    *speaker.Pinger
+	check     selfCheck
 	signed    []byte // this host's address, once a credential has needed it
 	floor     floorFile
 	timeline  timeline
@@ -80,6 +81,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	a.edits.load(config.Node.Path)
 	a.pinger = speaker.NewPinger(a.table, rand.Uint64, a.credential) // which is ChaCha8, and cannot be predicted
+	a.check.tunnel = speaker.NewTunnelCheck(a.table, rand.Uint64)
 	if config.Timeline > 0 {
 		a.timeline.ring = make([]event, config.Timeline)
 		a.table.Timeline = a.timeline.record
@@ -107,6 +109,9 @@ func Run(ctx context.Context, config Config) error {
 		case <-ticks:
 			a.step(a.tick)
 			a.plane.Follow()
+			if checked, ok := plane.(dataplane.Checked); ok {
+				a.checkForwarding(checked)
+			}
 			if n%tidyEvery == 0 && a.loaded() {
 				tidy()
 			}
@@ -165,6 +170,9 @@ func (a *agent) loaded() bool {
 // answer replies to a control server's question, which a reflector has passed on.
 func (a *agent) answer(q *wire.Query) *wire.Answer {
 	answer := a.describe(q)
+	if q.About == wire.AboutAddress {
+		answer.Entry.Guest = a.guestDrops(q.Key)
+	}
 	if q.About == wire.AboutRoutes && len(wire.Encode(answer)) > wire.LargestAnswer { // the reflector would hang up
 		answer.LeaveOutTable()
 	}

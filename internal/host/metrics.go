@@ -1,6 +1,9 @@
 package host
 
-import "github.com/kestrel-mobile/perch/internal/node/monitor"
+import (
+	"github.com/kestrel-mobile/perch/internal/node/monitor"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+)
 
 // Unready implements monitor.Source.
 func (a *agent) Unready() string {
@@ -22,6 +25,7 @@ func (a *agent) Unready() string {
 func (a *agent) Metrics() *monitor.Page {
 	a.mu.Lock()
 	progress, sessions, fleet := a.table.Progress(), a.speaker.Sessions(), a.table.FleetSize()
+	fault := a.speaker.SelfCheck().Fault
 	a.mu.Unlock()
 
 	p := monitor.NewPage(a.Node, a.Unready() == "")
@@ -30,6 +34,7 @@ func (a *agent) Metrics() *monitor.Page {
 	p.Gauge("perch_host_routes", "Blocks, exceptions and markers in the table.", float64(progress.Routes))
 	p.Gauge("perch_host_known_hosts", "Hosts in the table.", float64(fleet))
 	p.Gauge("perch_host_sessions", "Reflectors that this host has a session with.", float64(sessions))
+	p.Flag("perch_host_self_check_failing", "Whether this host has found that it exchanges no tenants' packets with other hosts.", fault != wire.NoFault)
 	malformed, foreign := a.plane.Dropped()
 	p.Family("perch_host_dropped_packets_total", "counter", "Packets that were malformed, or came from outside the fleet.")
 	p.Sample(`perch_host_dropped_packets_total{reason="malformed"}`, float64(malformed))

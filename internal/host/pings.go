@@ -70,6 +70,7 @@ func (a *agent) TakePing(m wire.Message, from netip.AddrPort) []wire.Message {
 		a.takeAssign(m, from)
 		return nil
 	}
+	a.takeCheckAnswer(m)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	switch m := m.(type) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
 
 // Promise is how long a change may take to reach a host. Whoever lacks an older
@@ -29,6 +30,8 @@ type Cluster struct {
 	Hosts         []Host   // in order of id
 
 	MissingPorts []MissingPort // of VMs placed longer ago than Promise
+	LostCarrier  []MissingPort // likewise: ports that are there, and no longer have anything at the other end
+	NoCarrierYet []MissingPort // and those that never had
 
 	Now  time.Time
 	Soon time.Time // a certificate that ends before this should have been renewed
@@ -43,6 +46,7 @@ type Host struct {
 	VMs   int           // if it is down, or a stand-in among hosts that forward in the kernel
 
 	Program api.Program
+	Fault   wire.Fault // by its own check
 
 	Drained  bool      // it takes no VMs. Its State says so only once it is also empty and off
 	Owed     bool      // it is behind only for want of announcements
@@ -74,7 +78,10 @@ func Health(c Cluster) api.Health {
 		r.hosts(c.withoutDrained())
 	}
 	r.standIns(c)
+	r.hostFaults(c)
 	r.missingPorts(c.MissingPorts)
+	noCarrier(r.problem, c.LostCarrier)
+	noCarrier(r.note, c.NoCarrierYet)
 	r.certificates(c)
 	r.redundancy(c)
 	r.drainedHosts(c)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
 
 // The scripts of package cli bring most findings about on real labs. These are
@@ -104,9 +105,14 @@ func TestTrace(t *testing.T) {
 		"a stop that a cut-off server missed": {func(p *Path) {
 			p.Confirmed, p.Source, p.Probe = false, api.Entry{Node: "h1", Kind: api.Marker, Seq: 11, Cursor: 11}, endsOn("no route")
 		}, api.Unknown, "unconfirmed", "unconfirmed unconfirmed"},
-		"a fault with no majority": {func(p *Path) { p.Confirmed, p.Probe = false, endsOn("not ready") }, api.Unreachable, "not_ready", "unconfirmed"},
+		"a fault with no majority": {func(p *Path) { p.Confirmed, p.Source.HostDown, p.Probe = false, true, endsOn("no route") }, api.Unreachable, "believed_down", "unconfirmed"},
 		"no port":                  {func(p *Path) { p.MissingPort, p.Source.Kind, p.Probe = "perch-1", api.Owed, endsOn("no route") }, api.Unreachable, "port_missing", ""},
-		"a host is starting":       {func(p *Path) { p.Probe = endsOn("not ready") }, api.Unreachable, "not_ready", ""},
+		"a dead QEMU":              {func(p *Path) { p.Guest.LostCarrier = true }, api.Unreachable, "no_carrier", ""},
+		"no QEMU yet":              {func(p *Path) { p.Guest.NoCarrier = true }, api.Reachable, "", "no_carrier"},
+		"a wrong MAC":              {func(p *Path) { p.Guest.Drops = []wire.GuestDrops{{Mistake: wire.WrongMAC}} }, api.Unreachable, "guest_wrong_mac", ""},
+		"a mended MAC":             {func(p *Path) { p.Guest.Drops = []wire.GuestDrops{{Mistake: wire.WrongMAC, SentSince: true}} }, api.Reachable, "", "guest_wrong_mac"},
+		"a host is starting":       {func(p *Path) { p.Probe = endsOn("not ready") }, api.Unknown, "not_ready", ""},
+		"a stand-in is starting":   {func(p *Path) { p.Source.StandIn, p.Probe = true, endsOn("not ready") }, api.Unreachable, "not_ready", "stand_ins"},
 		"a wrong belief":           {func(p *Path) { p.Source.HostDown, p.Probe = true, endsOn("no route") }, api.Unreachable, "believed_down", ""},
 		"the wrong host":           {func(p *Path) { p.Probe = endsOn("delivered") }, api.Unreachable, "not_delivered", ""},
 		"no report":                {func(p *Path) { p.Probe = api.Probe{Result: api.Lost} }, api.Unknown, "probe_unanswered", ""},

@@ -88,7 +88,7 @@ func (r *report) headlessHosts(c Cluster) {
 		}
 	}
 	r.problem("host_headless", fmt.Sprintf("%s headless, with %s: other hosts still send packets there, but no change arrives", hostsAre(headless), count(vms, "VM")),
-		fmt.Sprintf("Check the path from %s to the reflectors, and the log of perch-host there. Do not start its VMs elsewhere: they still run.", headless[0]), headless...)
+		fmt.Sprintf("Check that perch-host runs on %s, its log, and its path to the reflectors. Do not start its VMs elsewhere: they still run.", headless[0]), headless...)
 }
 
 // owedRoutes speaks only of hosts that are neither down nor headless. What those owe is among their VMs.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 	"github.com/kestrel-mobile/perch/probe"
 )
 
@@ -17,6 +18,9 @@ type Path struct {
 	SourceHeadless bool
 	NoHostHeard    bool   // so none is known to be down: all may have lost only the reflectors
 	MissingPort    string // its name, if the VM's host says that it has none
+
+	SourceFault, DestinationFault wire.Fault // by those hosts' own checks
+	Guest                         Guest
 
 	TunnelPort        uint16
 	DestinationSilent bool // the VM's host does not answer a probe that is sent straight to it
@@ -35,6 +39,13 @@ func (p Path) kernelDropped(last api.Hop) bool {
 		e = p.Destination
 	}
 	return last.Result == probe.NoRoute.String() && e != nil && e.Node == last.Host && e.Agrees && !e.HostDown && !e.StandIn
+}
+
+// forwardsInKernel reports whether a host is an end of the path, and has said that it is no stand-in.
+func (p Path) forwardsInKernel(host string) bool {
+	return slices.ContainsFunc([]*api.Entry{&p.Source, p.Destination}, func(e *api.Entry) bool {
+		return e != nil && e.Node == host && e.Kind != api.Silent && !e.StandIn
+	})
 }
 
 // Furthest returns the highest cursor of the nodes that were asked.
@@ -69,8 +80,14 @@ func Trace(p Path) api.Trace {
 			"No reflector that it hears can hear that host: check the links of both to the reflectors.", p.From, p.Source.Host)
 	}
 	mixed := r.standInsOnPath(p)
-	p.Verdict = r.probe(p)
-	if mixed {
+	r.notForwarding(p.SourceFault, p.From)
+	if p.Destination != nil {
+		r.notForwarding(p.DestinationFault, p.Destination.Node)
+	}
+	p.Verdict = r.guest(p, r.probe(p))
+	// A probe goes only one way, and may arrive where no reply could return.
+	blocked := p.Destination != nil && (p.SourceFault != wire.NoFault || p.DestinationFault != wire.NoFault)
+	if mixed || blocked {
 		p.Verdict = api.Unreachable
 	}
 	if p.Changed { // so the disagreements mean nothing
@@ -182,6 +199,10 @@ func (r *report) probe(p Path) (verdict string) {
 	switch last := p.Probe.Hops[len(p.Probe.Hops)-1]; {
 	case p.Probe.Result == probe.Delivered.String() && p.VM != "" && p.MissingPort == "" && last.Host == p.Intent.Host:
 		return r.mtu(p)
+	case p.Probe.Result == probe.NotReady.String() && p.forwardsInKernel(last.Host):
+		r.problem("not_ready", "the agent of "+last.Host+" has started, and passes no probe on until it has caught up; unless the host has booted, its kernel forwards as before",
+			"That takes seconds. It needs a reflector and, after a boot, a leader: see 'perch status'.", last.Host)
+		return api.Unknown
 	case p.Probe.Result == probe.NotReady.String():
 		r.problem("not_ready", last.Host+" has started, and drops packets until it has caught up",
 			"That takes seconds. It needs a reflector and, after a boot, a leader: see 'perch status'.", last.Host)
@@ -192,11 +213,10 @@ func (r *report) probe(p Path) (verdict string) {
 		return api.Unknown
 	case p.Probe.Result == api.Lost && last.Next != "":
 		r.problem("packet_lost", fmt.Sprintf("%s sent the packet to %s, which did not report it: the tunnel from %[1]s to %[2]s (UDP %d) seems blocked", last.Host, last.Next, p.TunnelPort),
-			fmt.Sprintf("No table is at fault. Check that the underlay and both hosts' firewalls pass UDP %d from %s to %s, and that perch-host runs on %[3]s.", p.TunnelPort, last.Host, last.Next), last.Host, last.Next)
+			fmt.Sprintf("No table is at fault. Check that the underlay and both hosts' firewalls pass UDP %d from %s to %s, and that perch-host runs on %[3]s. ", p.TunnelPort, last.Host, last.Next)+statelessRule, last.Host, last.Next)
 	case p.kernelDropped(last):
 		r.problem("kernel_drops", fmt.Sprintf("the kernel of %s does not forward the packet as the table of perch-host says", last.Host),
-			"Check that its firewall lets packets be forwarded between perch* devices, which Docker's and firewalld's defaults do not. "+
-				"The log of perch-host there names any foreign route or rule that is in the way.", last.Host)
+			"See the log of perch-host there, and the drops in 'perch-host --show'. Another eBPF program on perch0 may be in the way.", last.Host)
 	default:
 		r.problem("not_delivered", fmt.Sprintf("the packet ended on %s: %s", last.Host, p.Probe.Result),
 			fmt.Sprintf("Trace it again, and if it ends the same, see 'perch route list %s'.", last.Host), last.Host)
@@ -222,4 +242,7 @@ func (r *report) mtu(p Path) (verdict string) {
 
 // explainsLoss reports whether a finding can be why a probe was not delivered.
 // A headless host still takes packets, and one that is not heard may, so those findings are no reason to look no further.
-func explainsLoss(f api.Finding) bool { return f.Code != "host_headless" && f.Code != "host_unheard" }
+// One that is not forwarding is named together with the place where the probe was lost.
+func explainsLoss(f api.Finding) bool {
+	return !slices.Contains([]string{"host_headless", "host_unheard", "host_not_forwarding"}, f.Code)
+}

@@ -24,6 +24,7 @@ func (t *Tally[R]) takePorts(s *source, report *wire.Report) {
 	}
 	for _, p := range report.Ports {
 		t.wiring.Add(p.Host)
+		s.takeCheck(p)
 		if s.unwired[p.Host] = p.Unwired; len(p.Unwired) == 0 {
 			delete(s.unwired, p.Host)
 		}
@@ -36,6 +37,9 @@ func (t *Tally[R]) SeqsHeld(r R) int {
 	held := len(s.excused)
 	for _, unwired := range s.unwired {
 		held += len(unwired)
+	}
+	for _, check := range s.checks {
+		held += len(check.NoCarrier) + len(check.LostCarrier)
 	}
 	return held
 }
@@ -61,7 +65,7 @@ func (t *Tally[R]) noteExcusing(h route.HostID, heard bool) {
 // comes true if a later change takes the VM away.
 func (t *Tally[R]) Arrived(h route.HostID, placed route.Seq) bool {
 	wired := !t.wiring.Has(h)
-	if t.converged < placed || !wired && t.unsure {
+	if t.converged < placed || !wired && t.unsure || t.blackHole(h, placed) {
 		return false
 	}
 	for _, s := range t.sources {

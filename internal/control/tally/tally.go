@@ -37,8 +37,9 @@ type Tally[R comparable] struct {
 type source struct {
 	verdicts *wire.Verdicts
 	hosts    reports
-	excused  wire.SeqSet                  // what its hosts may have left out of Settled
-	unwired  map[route.HostID][]route.Seq // by the hosts' own word
+	excused  wire.SeqSet                     // what its hosts may have left out of Settled
+	unwired  map[route.HostID][]route.Seq    // by the hosts' own word
+	checks   map[route.HostID]wire.SelfCheck // of the hosts that have found anything
 	listing
 }
 

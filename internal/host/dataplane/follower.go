@@ -35,6 +35,7 @@ type forwarder interface {
 	Poll() (drift bool, err error)
 	FollowPort(route.Port) error
 	FollowUplinks() error
+	PortsWithoutCarrier() map[route.Port]bool
 	Events() <-chan kernel.Event
 	Close() error
 }
@@ -259,7 +260,9 @@ func (f *follower) apply() error {
 		f.log.Info("the kernel has the table", "steps", len(steps), "took", time.Since(began))
 	}
 	wired := f.mirror.Wired()
-	f.agent.Locked(func(_ *fib.Table, s *speaker.Speaker, _ time.Duration) {
+	withoutCarrier := f.kernel.PortsWithoutCarrier()
+	f.agent.Locked(func(table *fib.Table, s *speaker.Speaker, _ time.Duration) {
+		s.SetCarriers(carriersOf(withoutCarrier, table.PortMask))
 		s.Applied(checkpoint, func(port route.Port) bool { return wired[port] })
 	})
 	f.record(func(s *status) {

@@ -47,6 +47,8 @@ func (k *fakeKernel) with(do func()) {
 func (k *fakeKernel) Events() <-chan kernel.Event { return k.events }
 func (k *fakeKernel) Close() error                { return nil }
 
+func (k *fakeKernel) PortsWithoutCarrier() map[route.Port]bool { return nil }
+
 func (k *fakeKernel) FollowUplinks() error { return nil }
 
 func (k *fakeKernel) FollowPort(p route.Port) error {

@@ -15,6 +15,7 @@ type linux struct {
 	*follower
 	probes   *tunnelProbes
 	counters func() (kernel.Counters, error)
+	*guests
 }
 
 func openLinux(config Config, agent Agent) (Plane, error) {
@@ -34,7 +35,7 @@ func openLinux(config Config, agent Agent) (Plane, error) {
 	}
 	f := follow(k, agent, config.Logger, &probes.ready)
 	probes.start(f.hasTenant)
-	return &linux{f, probes, k.Counters}, nil
+	return &linux{f, probes, k.Counters, &guests{read: k.Counters}}, nil
 }
 
 // Close leaves the kernel forwarding by the routes that it has.
@@ -45,7 +46,7 @@ func (l *linux) Ping(pings []speaker.AddressedPing) {
 	cluster := l.probes.agent.Level()
 	for _, ping := range pings {
 		for _, p := range pingPackets(cluster, signer, ping.Messages()...) {
-			_ = l.probes.tunnel.Send(ping.Addr.Addr(), p) // then no pong comes
+			l.probes.counts.noteSend(l.probes.tunnel.Send(ping.Addr.Addr(), p))
 		}
 	}
 }

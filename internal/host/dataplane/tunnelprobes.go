@@ -40,6 +40,7 @@ type tunnelProbes struct {
 	hasTenant func(route.TenantID) bool // reports whether the kernel has a tenant's table
 
 	malformed, foreign atomic.Uint64 // datagrams dropped
+	counts             tunnelCounts
 }
 
 // A visit is a probe on this host.
@@ -113,10 +114,15 @@ func pad(payload []byte, request probe.Request) []byte {
 func (t *tunnelProbes) serveTunnel() {
 	signer := probe.NewSigner(t.ProbeKey)
 	t.tunnel.Receive(func(seen kernel.SeenProbe) {
+		if seen.Stage == kernel.Arrived {
+			t.counts.arrived.Add(1)
+			return
+		}
 		if seen.Stage != kernel.FromHost {
 			t.dryRuns.take(seen)
 			return
 		}
+		t.counts.passed.Add(1)
 		p := packet(seen.Packet)
 		if !p.valid() {
 			t.malformed.Add(1)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"net/netip"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -96,7 +97,7 @@ func TestEntryHasTheNewestRoute(t *testing.T) {
 		"run 2":                 {Route: route.Route{Key: theKey, Seq: 2, Host: 1}, Local: 2},
 		"update 1 2 owed 2 3; update 0 0 announced 3 4": {Route: route.Route{Key: theKey, Seq: 3, Host: 4}},
 	} {
-		if got := *after(t, steps).Entry(theKey); got != want {
+		if got := *after(t, steps).Entry(theKey); !reflect.DeepEqual(got, want) {
 			t.Errorf("%s: got %+v", steps, got)
 		}
 	}

@@ -20,6 +20,9 @@ type device struct {
 	mac      net.HardwareAddr
 	kind     string
 	details  attributes // of that kind
+
+	carrier    bool
+	carrierUps uint32 // how often it has gained one
 }
 
 func parseDevice(b []byte) device {
@@ -35,6 +38,9 @@ func parseDevice(b []byte) device {
 		mac:      attrs.bytes(unix.IFLA_ADDRESS),
 		kind:     info.text(unix.IFLA_INFO_KIND),
 		details:  info.nested(unix.IFLA_INFO_DATA),
+
+		carrier:    slices.Equal(attrs.bytes(unix.IFLA_CARRIER), []byte{1}),
+		carrierUps: attrs.number(unix.IFLA_CARRIER_UP_COUNT),
 	}
 }
 

@@ -91,7 +91,8 @@ var (
 
 	isProbe      = is(source, Gateway.AsSlice())
 	carriesProbe = is(innerSource, Gateway.AsSlice())
-	carriesPing  = all(is(header(expr.PayloadBaseTransportHeader, 8+4, 4), make([]byte, 4)), is(header(expr.PayloadBaseTransportHeader, 8+8+16, 4), Echo.AsSlice()))
+	ofNoTenant   = is(header(expr.PayloadBaseTransportHeader, 8+4, 4), make([]byte, 4))
+	carriesPing  = all(ofNoTenant, is(header(expr.PayloadBaseTransportHeader, 8+8+16, 4), Echo.AsSlice()))
 	isUDP        = is(meta(expr.MetaKeyL4PROTO), []byte{unix.IPPROTO_UDP})
 	saysTooBig   = all(is(meta(expr.MetaKeyL4PROTO), []byte{unix.IPPROTO_ICMP}), is(header(expr.PayloadBaseTransportHeader, 0, 2), []byte{3, 4}))
 	unmarked     = hasMark(0)

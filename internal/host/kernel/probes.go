@@ -48,6 +48,7 @@ const (
 	Entered                   // this host sent it to its own tunnel, and it has got that far
 	ToHost                    // then the kernel was about to send it to another host
 	ToPort                    // or to a VM
+	Arrived                   // a ping or a pong has reached the machine, and has yet to pass its firewall
 )
 
 // A SeenProbe is a probe that the filter has handed to the agent.
@@ -156,6 +157,9 @@ func (p *Probes) parseLogged(m syscall.NetlinkMessage) (SeenProbe, bool) {
 		return SeenProbe{}, false
 	}
 	hook := header[2]
+	if hook == unix.NF_INET_PRE_ROUTING && netip.AddrFrom4([4]byte(ip[12:])) != Gateway {
+		return SeenProbe{Stage: Arrived}, true
+	}
 	if hook == unix.NF_INET_PRE_ROUTING { // the program has marked it with the port
 		return SeenProbe{Stage: ToPort, Device: int32(attrs.networkNumber(logAttrMark)), Packet: ip}, true
 	}

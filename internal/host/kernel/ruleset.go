@@ -40,6 +40,7 @@ func (k *Kernel) ruleset() []table {
 	toSelf := is(destination, self.Addr().AsSlice())
 	arriving := plain("to-tunnel",
 		line("put together, it could end in another tenant's bytes: lower the guests' MTU", isFragment, drop),
+		line("shows the agent whether the host's firewall drops pings and pongs", carriesProbe, ofNoTenant, toAgent),
 		line("tenants' flows would fill the host's table of connections", notrack))
 	if k.filter.seesRoutes {
 		arriving.lines = append(arriving.lines,

@@ -36,6 +36,8 @@ type watch struct {
 	done    chan struct{}
 	running sync.WaitGroup
 
+	carriers carriers
+
 	routing, filter *socket // hear notices
 	lister          *socket // asks for the devices
 
@@ -58,6 +60,7 @@ func startWatch(self netip.Addr, routingID, filterID uint32) (*watch, error) {
 		w.stop()
 		return nil, err
 	}
+	w.carriers.noteAll(w.devices)
 	w.running.Go(func() { w.listen(w.routing, w.routingNotice, w.relist) })
 	w.running.Go(func() { w.listen(w.filter, w.filterNotice, func() {}) })
 	return w, nil
@@ -111,6 +114,7 @@ func (w *watch) listen(s *socket, notice func(syscall.NetlinkMessage), catchUp f
 func (w *watch) relist() {
 	if devices, whole, err := w.lister.listDevices(); err == nil {
 		w.devices, w.whole = devices, whole
+		w.carriers.noteAll(devices)
 	}
 }
 
@@ -144,6 +148,7 @@ func (w *watch) routingNotice(m syscall.NetlinkMessage) {
 }
 
 func (w *watch) deviceNotice(now device, gone bool) {
+	w.carriers.note(now, gone)
 	before, known := w.devices[now.index]
 	if !known && !w.whole && (gone || !now.usable()) { // the listing may have missed it, so it may have been in use
 		before = device{name: now.name, up: true}

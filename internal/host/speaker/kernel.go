@@ -20,6 +20,9 @@ type kernel struct {
 	listed      route.Epoch   // see fib.Table.ListedEpoch
 	gaps        wire.Spans    // the whole of Reached.Unwired
 	unfit       bool          // it has the routes, and may drop packets all the same
+
+	carriers map[route.Port]Carrier // of the ports that lack one
+	check    wire.SelfCheck
 }
 
 // held is what a session has yet to be told.
@@ -91,6 +94,7 @@ func (s *Speaker) Applied(c Checkpoint, wired func(route.Port) bool) {
 		}
 	}
 	becameReady, changed := c.progress.Ready && !s.kernel.applied.Ready, !slices.Equal(unwired, s.kernel.unwired)
+	changed = s.kernel.noteCarriers(c.vms, wired) || changed
 	s.kernel.unwired = unwired
 	s.kernel.applied = s.kernel.limit(c.progress)
 	s.kernel.given, s.kernel.asOf = c.given, c.asOf
@@ -158,7 +162,7 @@ func (session *session) release(n int, running []route.Seq) {
 }
 
 func (k *kernel) ports() *wire.Ports {
-	return &wire.Ports{Unwired: k.unwired[:min(len(k.unwired), wire.MostUnwired)]}
+	return &wire.Ports{Unwired: k.unwired[:min(len(k.unwired), wire.MostUnwired)], Check: k.check}
 }
 
 // limit keeps progress from passing a VM with no port that there is no room to name.

@@ -3,6 +3,7 @@ package wire
 import (
 	"net/netip"
 
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
@@ -22,6 +23,8 @@ type Entry struct {
 
 	Headless bool // the route's host is not up, but is still sent packets
 	StandIn  bool // that host forwards only probes, and no VM's packets
+
+	Guest []GuestDrops // if the VM runs on the host that answers
 }
 
 // Condition is a reflector's word on itself and its hosts.
@@ -59,6 +62,7 @@ func (c *coder) entry(e *Entry) {
 	c.seq(&e.Local)
 	address(c, &e.Probe)
 	c.bool(&e.StandIn)
+	c.since(level.L11, func() { shortList(c, &e.Guest, uint32(Mistakes), (*coder).guestDrops) })
 }
 
 func (c *coder) condition(m *Condition) {

@@ -3,6 +3,7 @@ package wire
 import (
 	"fmt"
 
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
@@ -15,7 +16,10 @@ const MostUnwired = 8192
 // Ports is the whole list of a host's VMs that have no port, in order. A host
 // whose VMs need ports sends it before its first Progress, and again before any
 // Progress that it has changed for.
-type Ports struct{ Unwired []route.Seq }
+type Ports struct {
+	Unwired []route.Seq
+	Check   SelfCheck
+}
 
 // HostPorts is one host's Ports, in a Report.
 type HostPorts struct {
@@ -52,8 +56,11 @@ func (s *SeqSet) Apply(m *SeqChanges) {
 	}
 }
 
-func (*Ports) kind() kind        { return kindPorts }
-func (m *Ports) fields(c *coder) { c.rising(&m.Unwired, MostUnwired) }
+func (*Ports) kind() kind { return kindPorts }
+func (m *Ports) fields(c *coder) {
+	c.rising(&m.Unwired, MostUnwired)
+	c.since(level.L11, func() { c.selfCheck(&m.Check) })
+}
 
 func (c *coder) seqChanges(m *SeqChanges) {
 	c.uint64(&m.Version)

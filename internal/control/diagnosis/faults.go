@@ -1,0 +1,36 @@
+package diagnosis
+
+import (
+	"fmt"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+)
+
+// statelessRule is part of any advice on opening the tunnel's port.
+const statelessRule = "The rule must not ask for a connection's state, as 'ct state new' does: the tunnel's packets are untracked."
+
+// faults has the words for what a host has found out about itself.
+var faults = [wire.Faults]struct{ cause, advice string }{
+	wire.InputBlocked: {"the firewall there drops the tunnel's packets as they come in",
+		"Accept UDP 4790 from the other hosts. " + statelessRule},
+	wire.OutputBlocked: {"the kernel there refuses to send the tunnel's packets",
+		"Check that it has a route to the other hosts, and that its firewall lets UDP 4790 out. " + statelessRule},
+	wire.Unanswered: {"pings through the tunnel get no answer",
+		"Check that the underlay and its firewalls pass UDP 4790 in both directions, from any source port."},
+	wire.KernelRefuses: {"perch-host cannot program the kernel",
+		"The log of perch-host there says what is in the way."},
+}
+
+// hostFaults makes one finding for each kind of fault.
+func (r *report) hostFaults(c Cluster) {
+	for fault := wire.NoFault + 1; fault < wire.Faults; fault++ {
+		r.notForwarding(fault, c.hostsWith(func(h Host) bool { return h.Fault == fault })...)
+	}
+}
+
+func (r *report) notForwarding(fault wire.Fault, hosts ...string) {
+	if fault != wire.NoFault && len(hosts) > 0 {
+		what := fmt.Sprintf("%s not forwarding, so VMs there are cut off from other hosts: %s", hostsAre(hosts), faults[fault].cause)
+		r.problem("host_not_forwarding", what, faults[fault].advice, hosts...)
+	}
+}

@@ -1,0 +1,69 @@
+package tally
+
+import (
+	"slices"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+)
+
+// This file has what hosts have found out about their own forwarding.
+
+func (s *source) takeCheck(p wire.HostPorts) {
+	if p.Check.Equal(wire.SelfCheck{}) {
+		delete(s.checks, p.Host)
+		return
+	}
+	if s.checks == nil {
+		s.checks = map[route.HostID]wire.SelfCheck{}
+	}
+	s.checks[p.Host] = p.Check
+}
+
+// check returns a host's findings, and whether any reflector hears it now. Reflectors differ only for moments, and then a finding wins.
+func (t *Tally[R]) check(h route.HostID) (check wire.SelfCheck, heard bool) {
+	for _, s := range t.sources {
+		report, ok := s.hosts.get(h)
+		if !ok || report.Silent {
+			continue
+		}
+		heard = true
+		if found, ok := s.checks[h]; ok {
+			check = found
+		}
+	}
+	return check, heard
+}
+
+// Check returns a host's findings, as far as they are its own fault. That its pings go unanswered
+// counts only if they went to a Linux host that is still heard, and does not blame itself.
+func (t *Tally[R]) Check(h route.HostID) wire.SelfCheck {
+	check, _ := t.check(h)
+	shouldAnswer := func(peer route.HostID) bool {
+		theirs, heard := t.check(peer)
+		return heard && t.wiring.Has(peer) && (theirs.Fault == wire.NoFault || theirs.Fault == wire.Unanswered)
+	}
+	if check.Fault == wire.Unanswered && !slices.ContainsFunc(check.Pinged, shouldAnswer) {
+		check.Fault = wire.NoFault
+	}
+	return check
+}
+
+// Checks returns Check for each host that has reported a finding. Its seqs are the host's word, and may name what is not its own.
+func (t *Tally[R]) Checks() map[route.HostID]wire.SelfCheck {
+	all := map[route.HostID]wire.SelfCheck{}
+	for _, s := range t.sources {
+		for h := range s.checks {
+			all[h] = t.Check(h)
+		}
+	}
+	return all
+}
+
+// blackHole reports whether a VM's host has found that no packet reaches it. A port that has never had
+// a carrier does not count, since an orchestrator may wait for the network before it boots the guest.
+func (t *Tally[R]) blackHole(h route.HostID, placed route.Seq) bool {
+	check := t.Check(h)
+	_, lost := slices.BinarySearch(check.LostCarrier, placed)
+	return lost || check.Fault != wire.NoFault
+}

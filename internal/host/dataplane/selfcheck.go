@@ -1,0 +1,50 @@
+package dataplane
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/host/speaker"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+)
+
+// A Checked plane shows the agent what it needs in order to find out whether the host forwards.
+type Checked interface {
+	TunnelCounts() speaker.TunnelCounts
+	// Refusing reports whether the last attempt to program the kernel failed.
+	Refusing() bool
+	// WatchGuests reads the ports' counters. GuestDrops returns what the readings have shown of one device.
+	WatchGuests(now time.Duration)
+	GuestDrops(route.Port) []wire.GuestDrops
+}
+
+// tunnelCounts is speaker.TunnelCounts, for several goroutines.
+type tunnelCounts struct{ sent, refused, arrived, passed atomic.Uint64 }
+
+func (c *tunnelCounts) noteSend(err error) {
+	if err == nil {
+		c.sent.Add(1)
+	} else {
+		c.refused.Add(1)
+	}
+}
+
+func (l *linux) TunnelCounts() speaker.TunnelCounts {
+	c := &l.probes.counts
+	return speaker.TunnelCounts{Sent: c.sent.Load(), Refused: c.refused.Load(), Arrived: c.arrived.Load(), Passed: c.passed.Load()}
+}
+
+func (l *linux) Refusing() bool { return l.caughtUp.Load() && l.Unready() != "" }
+
+// carriersOf turns what kernel.Kernel.PortsWithoutCarrier returns into what the speaker takes.
+func carriersOf(lacking map[route.Port]bool, mask route.PortMask) map[route.Port]speaker.Carrier {
+	carriers := make(map[route.Port]speaker.Carrier, len(lacking))
+	for port, lost := range lacking {
+		carriers[mask.Flip(port)] = speaker.NoCarrierYet
+		if lost {
+			carriers[mask.Flip(port)] = speaker.LostCarrier
+		}
+	}
+	return carriers
+}

@@ -1,0 +1,81 @@
+package host
+
+import (
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/host/dataplane"
+	"github.com/kestrel-mobile/perch/internal/host/speaker"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+)
+
+// refusedRounds in a row must find the kernel refusing. A single refusal is put right by the next attempt.
+const refusedRounds = 6
+
+// selfCheck is the state by which a Linux host finds out whether it forwards. It belongs to the agent's lock.
+type selfCheck struct {
+	tunnel  *speaker.TunnelCheck
+	refused int // rounds in a row
+	logged  wire.Fault
+}
+
+// checkForwarding does one round, and tells the reflectors and the log of any change.
+func (a *agent) checkForwarding(plane dataplane.Checked) {
+	plane.WatchGuests(time.Since(a.started))
+	var pings []speaker.AddressedPing
+	var found wire.SelfCheck
+	var before wire.Fault
+	counts, refusing := plane.TunnelCounts(), plane.Refusing()
+	a.step(func(time.Duration) {
+		if a.speaker.Ready() && a.speaker.HasFeed() {
+			found, pings = a.check.tunnel.Round(counts)
+		} else {
+			a.check.tunnel.Reset()
+		}
+		a.check.refused++
+		if !refusing {
+			a.check.refused = 0
+		}
+		if a.check.refused >= refusedRounds {
+			found = wire.SelfCheck{Fault: wire.KernelRefuses}
+		}
+		a.speaker.SetFault(found.Fault, found.Pinged)
+		before = a.check.logged
+		a.check.logged = found.Fault
+	})
+	a.plane.Ping(pings)
+	switch found.Fault {
+	case before:
+	case wire.NoFault:
+		a.Logger.Info("the self-check no longer finds a fault", "was", before)
+	default:
+		a.Logger.Warn("this host exchanges no tenants' packets with other hosts; 'perch status' says whose fault that is, and what to do", "fault", found.Fault)
+	}
+}
+
+// takeCheckAnswer ends a fault of the tunnel at once, so that a trace just after its repair is right.
+func (a *agent) takeCheckAnswer(m wire.Message) {
+	from, ok := a.check.tunnel.Answered(m)
+	if !ok {
+		return
+	}
+	a.step(func(time.Duration) {
+		a.check.tunnel.Take(from)
+		if a.speaker.SelfCheck().Fault.OfTunnel() {
+			a.speaker.SetFault(wire.NoFault, nil)
+		}
+	})
+}
+
+// guestDrops returns what the port of a VM of this host has dropped, up to this moment.
+func (a *agent) guestDrops(vm route.Key) []wire.GuestDrops {
+	plane, checked := a.plane.(dataplane.Checked)
+	a.mu.Lock()
+	port, here := a.table.Port(vm)
+	a.mu.Unlock()
+	if !checked || !here {
+		return nil
+	}
+	plane.WatchGuests(time.Since(a.started))
+	return plane.GuestDrops(a.table.PortMask.Flip(port))
+}

@@ -1,0 +1,59 @@
+package speaker
+
+import (
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+)
+
+// Carrier says whether anything is at the other end of a port.
+type Carrier uint8
+
+const (
+	HasCarrier   Carrier = iota
+	NoCarrierYet         // it has never had one, as a tap that waits for its QEMU
+	LostCarrier          // as a tap whose QEMU has died
+)
+
+// SetCarriers says which ports lack a carrier. The reflectors are told by the next Applied, together with which are wired.
+func (s *Speaker) SetCarriers(lacking map[route.Port]Carrier) { s.kernel.carriers = lacking }
+
+// noteCarriers reports whether the findings about the ports of these VMs have changed.
+func (k *kernel) noteCarriers(vms []route.VM, wired func(route.Port) bool) (changed bool) {
+	before := k.check
+	k.check.NoCarrier = nil
+	k.check.LostCarrier = nil
+	for _, vm := range vms {
+		carrier := k.carriers[vm.Port]
+		if carrier == HasCarrier || !wired(vm.Port) || len(k.check.NoCarrier) == wire.MostUnwired {
+			continue
+		}
+		k.check.NoCarrier = append(k.check.NoCarrier, vm.Seq)
+		if carrier == LostCarrier {
+			k.check.LostCarrier = append(k.check.LostCarrier, vm.Seq)
+		}
+	}
+	return !k.check.Equal(before)
+}
+
+// SetFault tells the reflectors what keeps this host from forwarding, if that is news.
+func (s *Speaker) SetFault(fault wire.Fault, pinged []route.HostID) {
+	before := s.kernel.check
+	s.kernel.check.Fault = fault
+	s.kernel.check.Pinged = pinged
+	if s.kernel.check.Equal(before) {
+		return
+	}
+	for _, session := range s.sessions {
+		if session != nil {
+			send(session.link, s.kernel.ports())
+		}
+	}
+}
+
+// SelfCheck returns what the reflectors were last told. A stand-in checks nothing.
+func (s *Speaker) SelfCheck() wire.SelfCheck {
+	if s.kernel == nil {
+		return wire.SelfCheck{}
+	}
+	return s.kernel.check
+}
