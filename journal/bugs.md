@@ -32,7 +32,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [20](bug-20-tunnel-fragments.md) | a VM reads bytes of another tenant's packets, by fragments of the tunnel | fixed |
 | [21](bug-21-second-interface.md) | a guest's masqueraded second interface sends into any tenant | fixed |
 | [22](bug-22-foreign-route.md) | a foreign route in a tenant's table leads to another tenant | fixed |
-| [23](bug-23-no-filter.md) | with no filter and no agent, or just after a boot, a VM reaches its host and other tenants | partly fixed |
+| [23](bug-23-no-filter.md) | with no filter and no agent, or just after a boot, a VM reaches its host and other tenants | fixed |
 | [24](bug-24-empty-batch.md) | empty batches with a tenant's token end all batches on a server | fixed |
 | [25](bug-25-callers-who-hold-on.md) | callers who never read, or never send, lock the admins out, and idle connections use up the store's files | fixed |
 | [26](bug-26-data-passes-for-entries.md) | a tenant's idempotency keys turn a full disk into a log that is damaged for good | fixed |

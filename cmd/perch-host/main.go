@@ -92,7 +92,10 @@ func run(args []string) error {
 		if config.Dataplane != dataplane.KindLinux { // a stand-in has no ports
 			return nil
 		}
-		return kernel.CloseAllPorts(kernel.Config{Listen: config.Listen})
+		if err := kernel.CloseAllPorts(kernel.Config{Listen: config.Listen}); err != nil {
+			return err
+		}
+		return leaveGuard()
 	}
 	if err := checkListen(config.Dataplane, config.Listen, config.Node.Address, *nat); err != nil {
 		return err

@@ -109,8 +109,12 @@ func (f *filter) rewrite(t table, old []*nftables.Chain) error {
 // erase adds a table first, so that it is no error if there is none.
 func (f *filter) erase(t *nftables.Table) { f.nft.DelTable(f.nft.AddTable(t)) }
 
-func (f *filter) fill(t table) (err error) {
+func (f *filter) fill(t table) error {
 	f.nft.AddTable(t.Table)
+	return f.addContents(t)
+}
+
+func (f *filter) addContents(t table) (err error) {
 	for _, set := range t.sets {
 		set := *set
 		set.Table = t.Table

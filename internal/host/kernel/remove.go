@@ -23,7 +23,10 @@ func Remove() error {
 	for _, t := range k.ruleset() {
 		k.filter.erase(t.Table)
 	}
-	return k.filter.commit()
+	if err := k.filter.commit(); err != nil || !k.filter.guarded() {
+		return err
+	}
+	return ErrGuarded
 }
 
 // Detach takes only the program out of the kernel. It is the last step of going back to the release that forwards by

@@ -1,15 +1,14 @@
 package kernel
 
 import (
-	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/host/mirror"
 )
 
@@ -154,13 +153,13 @@ func TestPortsAreClosedAfterABootBeforeAnyAgentRuns(t *testing.T) {
 func TestAPortThatComesWithNoAgentAndNoFilterIsClosed(t *testing.T) {
 	t.Parallel()
 	h := newSite(t, 1).hosts[0]
+	var owner *os.File
+	must(t, h.Do(func() (err error) { owner, err = Guard(); return err }))
+	defer owner.Close()
 	h.sh("nft flush ruleset")
-	knownbug.Expect(t, knownbug.Bug{ID: "23", Failure: "reached its host"}, func() error {
-		if h.latePortReachesHost() {
-			return errors.New("a VM whose port came after the flush reached its host")
-		}
-		return nil
-	})
+	if h.latePortReachesHost() {
+		t.Error("a VM whose port came after the flush reached its host")
+	}
 }
 
 func (m machine) post(to netip.AddrPort, b []byte) {
