@@ -29,6 +29,7 @@ func (c *control) boot() {
 	c.tally = c.publisher.Tally
 	c.tally.Register(c.truth.state.HostIDs()) // a server answers no wait before it has caught up
 	c.publish()
+	c.followAbsence()
 	c.every(wire.ControlKeepalive, func() {
 		c.catchUp()
 		c.publisher.Tick(c.now)

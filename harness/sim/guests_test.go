@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
@@ -191,10 +192,22 @@ func TestAServerKnowsWhenEveryHostChecksOneThatIsCutOff(t *testing.T) {
 	})
 }
 
-// What is left of bug 436. A host keeps a lost reflector's last report for 2 s, and tells nobody.
+// Bug 436. A host keeps a lost reflector's last report for 2 s, and tells nobody.
 func TestAServerKnowsThatOfAHostThatHasJustLostAReflector(t *testing.T) {
-	expectBug(t, "436", "still takes any packet", func(w *world) {
+	playFewSeeds(t, 3, func(w *world) {
 		w.checkKnownToAll(func(*host) { w.reflectors[0].kill() })
+	})
+}
+
+// Bug 436. The others take the host to be up by a reflector that no control server hears.
+func TestAServerKnowsThatOfAHostWithAReflectorThatIsCutOff(t *testing.T) {
+	playFewSeeds(t, 3, func(w *world) {
+		w.checkKnownToAll(func(other *host) {
+			w.cut(w.reflectors[0].node, other.node)
+			for _, c := range w.controls {
+				w.cut(w.reflectors[0].node, c.node)
+			}
+		})
 	})
 }
 
@@ -205,7 +218,9 @@ func (w *world) checkKnownToAll(meanwhile func(other *host)) {
 	w.behead(gone)
 	w.run(2200 * time.Millisecond)
 	meanwhile(other)
-	for end := w.now + withdrawWithin; !tally.Down(gone.id) || !tally.NoneTakesForUp(gone.id); w.run(10 * time.Millisecond) {
+	w.commit(api.Op{Verb: api.PutTenant, Tenant: "late", CIDR: cidrs[0]}) // any change that it lacks
+	seq := w.truth.state.Seq()
+	for end := w.now + withdrawWithin; tally.Converged() < seq || !tally.Departed(gone.id, seq); w.run(10 * time.Millisecond) {
 		if w.now > end || w.err != nil {
 			w.failf("the server never knows that all hosts check %s", gone.name)
 			return

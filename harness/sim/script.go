@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 )
 
 // The deadlines that Perch promises.
@@ -66,6 +67,9 @@ func (w *world) heal() {
 }
 
 func (w *world) setUp() {
+	if !w.oldLevel {
+		w.agree(intent.Command{Raise: level.Highest})
+	}
 	for _, h := range w.hosts {
 		w.register(h)
 	}

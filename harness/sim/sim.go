@@ -32,6 +32,7 @@ type world struct {
 	reflectors []*reflector
 	hosts      []*host // by id, from 1; also those that were removed
 
+	oldLevel       bool          // the cluster begins at level.Oldest
 	turnover       bool          // members come and go
 	amend          func(*api.Op) // if set, it may change each write of the load
 	everyControl   []*control    // that there has been, by id

@@ -70,7 +70,7 @@ func (m *machine) Apply(term uint64, data []byte) []byte {
 	if cmd.Claim == nil && cmd.Branch == nil { // all but the check's own commands wait for a check: see store/checked.go
 		m.noteChecked(term)
 	}
-	if m.state.Lineage().Step() > step || cmd.Claim != nil || cmd.Raise != 0 || m.state.Keyring() != m.keyring.Load() {
+	if m.state.Lineage().Step() > step || cmd.Claim != nil || cmd.Raise != 0 || cmd.Absence.Number != 0 || m.state.Keyring() != m.keyring.Load() {
 		m.publish()
 	}
 	m.mu.Unlock()

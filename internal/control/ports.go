@@ -73,8 +73,8 @@ func countDue(byHost map[route.HostID][]route.Seq, due route.Seq) (n int) {
 
 // awaitPorts is for starts and moves whose seqs have converged. It reports whether
 // their ports were wired too, their routes everywhere, and their hosts known to
-// all as up, before ctx ended. Hosts that VMs have left, if they are not up, must be known to all as that.
-func (f *fleet) awaitPorts(ctx context.Context, placed []route.Placement, left ...route.HostID) bool {
+// all as up, before ctx ended. No host may still take packets from where the VMs have left.
+func (f *fleet) awaitPorts(ctx context.Context, placed []route.Placement, left ...route.Placement) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.overtime++
@@ -83,7 +83,7 @@ func (f *fleet) awaitPorts(ctx context.Context, placed []route.Placement, left .
 		for len(placed) > 0 && f.tally.Arrived(placed[0].Host, placed[0].Seq) && f.tally.KnownUp(placed[0].Host, placed[0].Seq) {
 			placed = placed[1:]
 		}
-		for len(left) > 0 && f.tally.NoneTakesForUp(left[0]) {
+		for len(left) > 0 && f.tally.Departed(left[0].Host, left[0].Seq) {
 			left = left[1:]
 		}
 		done := len(placed) == 0 && len(left) == 0

@@ -125,6 +125,10 @@ func (*memoryLog) AwaitsConsent() []string { return nil }
 
 func (*memoryLog) DoesWithoutReflectors() bool { return false }
 
+func (*memoryLog) AskView(context.Context, string, []byte) ([]byte, error) {
+	return nil, store.ErrNoMajority
+}
+
 func (*memoryLog) Unreached() []string { return nil }
 
 func (l *memoryLog) UnreachedWitnesses() []string {

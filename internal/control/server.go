@@ -85,6 +85,7 @@ type replicatedLog interface {
 	WhyRefused() error
 	Unreached() []string
 	UnreachedWitnesses() []string
+	AskView(ctx context.Context, server string, last []byte) ([]byte, error)
 	HandOver()
 }
 
@@ -159,7 +160,7 @@ func Run(ctx context.Context, cfg Config) error {
 	log, err := store.Open(store.Config{
 		Dir: cfg.DataDir, Claim: cfg.Node.Claim, Endpoint: endpoint, Rosters: cfg.Node, Authority: cfg.Node.Authority,
 		Lost: s.machine.lostEpoch, Checked: hasPassed, Withhold: s.machine.withhold, OnceShown: s.machine.onceShown,
-		Replayed: s.recallBeats, Lineage: s.machine, Tokens: s.machine.tokens, Logger: cfg.Logger,
+		Replayed: s.recallBeats, Lineage: s.machine, Tokens: s.machine.tokens, View: s.fleet.view, Logger: cfg.Logger,
 	}, s.machine)
 	if err != nil {
 		return err
@@ -209,6 +210,8 @@ func (s *server) serve(ctx context.Context, clients, reflectors net.Listener) er
 	defer tasks.Wait()
 	defer cancel()
 	tasks.Go(func() { serveReflectors(ctx, s, reflectors) })
+	tasks.Go(func() { s.followViews(ctx) })
+	tasks.Go(func() { whenWoken(ctx, s.fleet.decisionWanted, func() { s.decideAbsence(ctx) }) })
 	tasks.Go(func() { s.informAdmission(ctx) })
 	tasks.Go(func() { every(ctx, time.Second, func() { s.catchUpOnce(ctx) }) })
 	tasks.Go(func() { every(ctx, readBeatsEvery, func() { s.askForBeats(ctx) }) })

@@ -99,8 +99,8 @@ func TestNoHostIsCalledDownWhileNoneIsLeftToPingIt(t *testing.T) {
 		f.judge(r, verdicts(up...))
 		standing, _ := f.standing(1, 0)
 		state, counts := f.describe(api.Registration{ID: 1}).State, f.status(0).Hosts
-		if state != want || standing != want || counts.Down != len(up) || !f.surelyDown(1) {
-			t.Errorf("with hosts %v up, host 1 is %s, and %s in the fleet; the counts are %+v; it is refused VMs: %v", up, state, standing, counts, f.surelyDown(1))
+		if state != want || standing != want || counts.Down != len(up) || !f.refusesAlone(1) {
+			t.Errorf("with hosts %v up, host 1 is %s, and %s in the fleet; the counts are %+v; it is refused VMs: %v", up, state, standing, counts, f.refusesAlone(1))
 		}
 	}
 }

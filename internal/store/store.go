@@ -83,6 +83,8 @@ type Config struct {
 	Lineage Lineage
 	// Tokens, if not nil, is what the witnesses keep for a restore. See tokens.go.
 	Tokens Tokens
+	// View, if not nil, returns this server's answer to another's [Store.AskView]. It must not be empty.
+	View   func() []byte
 	Logger *slog.Logger
 }
 
@@ -97,6 +99,7 @@ type Store struct {
 	checked func() bool
 	lineage Lineage
 	tokens  Tokens
+	view    func() []byte
 	mesh    *link.Mesh
 
 	authority   *pki.Authority
@@ -142,6 +145,7 @@ func Open(cfg Config, machine Machine) (*Store, error) {
 		checked:     cfg.Checked,
 		lineage:     cfg.Lineage,
 		tokens:      cfg.Tokens,
+		view:        cfg.View,
 		authority:   cfg.Authority,
 		credentials: cfg.Endpoint.Credentials,
 		logger:      cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),

@@ -32,6 +32,9 @@ type Command struct {
 	By   Hash
 	Seed bool
 
+	// Absence, unless its number is zero, is the leader's next decision on which hosts are absent.
+	Absence route.Absence
+
 	// Release lists changes that their blocks' hosts have confirmed: see release.go.
 	Release []route.Placement
 	// ForgetKeys ends the idempotency keys up to this number, which was State.LastKey
@@ -51,7 +54,7 @@ type Command struct {
 // An Op is a client's write.
 type Op struct {
 	api.Op
-	// HostDown says that the proposer knew the op's host to be down or headless. It is
+	// HostDown says that the proposer knew the op's host to be down or headless. It is set only below level 11, and
 	// weighed here, last, so that it cannot hide the answer owed to a repeat.
 	HostDown bool
 	// DownID, unless zero, is the host that it meant. A proposer that is behind may know an earlier one of that name.
@@ -98,6 +101,7 @@ func (s *State) applyCommand(cmd Command) Reply {
 		return Reply{Seq: s.Seq(), Results: results, Problem: problem}
 	}
 	s.raise(cmd.Raise, founding)
+	s.decideAbsence(cmd.Absence)
 	keyring := s.keyring
 	for i, op := range cmd.Ops {
 		if r, problem := s.applyInBatch(cmd.Batch, op, cmd.ShareBits); problem != nil {

@@ -63,6 +63,7 @@ func (c *coder) command(cmd *Command) {
 	optional(c, &cmd.Branch, (*coder).newBranch)
 	optional(c, &cmd.Claim, (*coder).checkpoint)
 	c.bool(&cmd.Members)
+	c.absence(&cmd.Absence)
 	if c.since(max(level.L11, cmd.Raise), cmd.Raise != 0) { // so only a release that knows the new level can read it
 		number(c, &cmd.Raise)
 		c.require(cmd.Raise <= c.version)

@@ -37,6 +37,7 @@ func (s *State) beginEpochAt(seq route.Seq) {
 	s.tenantIDs.used = nil
 	s.SkipHosts(route.LostHosts * uint32(epoch-s.Epoch()))
 	s.branches = route.Branches{{ID: s.branchOfEpoch(epoch), After: seq - 1}}
+	s.forgetAbsence()
 	s.sums = nil
 	s.lost, s.edits = route.Checkpoint{}, 0
 	for _, v := range slices.Collect(all(s.vms)) {

@@ -35,11 +35,12 @@ type History struct {
 	lineage route.Lineage
 	halted  bool
 	level   level.Level
+	absence route.Absence
 }
 
 // History returns the latest changes. It copies none of them.
 func (s *State) History() History {
-	return History{s.history.view(), s.Lineage(), s.lost.Step() != 0, s.level}
+	return History{s.history.view(), s.Lineage(), s.lost.Step() != 0, s.level, s.absence}
 }
 
 // Lineage returns what identifies the history. Its checkpoint has no proof.

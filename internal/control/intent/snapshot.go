@@ -299,6 +299,7 @@ func (c *coder) header(h *header) {
 	})
 	number(c, &h.edits)
 	number(c, &h.vmsPerHost)
+	c.absence(&h.absence)
 	c.require(checkHostLimit(h.vmsPerHost) == nil)
 }
 

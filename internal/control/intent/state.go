@@ -81,6 +81,8 @@ type header struct {
 	forgotAt  uint64     // the beatCount when keys last ended
 	beats     []Progress // at each of the latest, oldest first
 
+	absence route.Absence
+
 	tenantIDs tenantIDs
 	hostIDs   hostIDs
 	branches  route.Branches // of this epoch

@@ -32,7 +32,7 @@ func (s *State) start(t *tenant, op Op) (receipt, *api.Problem) {
 	if problem := cmp.Or(s.checkNotDrained(to), t.checkQuota(), s.checkRoom(to)); problem != nil {
 		return receipt{}, problem
 	}
-	if op.callsDown(to) {
+	if s.isAbsent(to, op) {
 		return receipt{}, hostDown(to)
 	}
 
@@ -62,7 +62,7 @@ func (s *State) move(t *tenant, op Op) (receipt, *api.Problem) {
 	if problem := s.checkRoom(to); problem != nil && to.ID != v.Host {
 		return receipt{}, problem
 	}
-	if op.callsDown(to) {
+	if s.isAbsent(to, op) {
 		return receipt{}, hostDown(to)
 	}
 

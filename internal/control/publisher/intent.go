@@ -23,6 +23,7 @@ type History interface {
 	Lineage() route.Lineage
 	Halted() bool
 	Level() level.Level
+	Absence() route.Absence
 }
 
 // Publish takes the intent as it now is, and sends each reflector what it lacks.
@@ -33,6 +34,7 @@ type History interface {
 func (p *Publisher) Publish(history History, members roster.Roster) {
 	p.history = history
 	p.roster = members
+	p.Tally.Follow(history.Level(), history.Absence())
 	p.announce()
 	for _, s := range p.sessions {
 		p.catchUp(s)
@@ -65,8 +67,17 @@ func (p *Publisher) catchUp(s *Session) {
 		p.Counters.Changes += uint64(len(changes))
 	}
 	p.sent = max(p.sent, s.sent)
+	p.sendAbsence(s)
 	p.sendEdits(s)
 	s.sendConfirmed()
+}
+
+// sendAbsence passes on the log's latest decision on which hosts are absent.
+func (p *Publisher) sendAbsence(s *Session) {
+	if absence := p.history.Absence(); absence.Number != s.absence {
+		s.absence = absence.Number
+		s.Send(&wire.Absence{Absence: absence})
+	}
 }
 
 // sendRoster brings the reflector's roster up to date, and ends its session if it is not listed.

@@ -63,6 +63,7 @@ type Session struct {
 
 	sent       route.Seq         // the reflector has, or has been sent, every change up to this one
 	needsImage bool              // it must get an image before any more changes
+	absence    uint64            // the number of the decision that it has been sent
 	roster     uint64            // the version that it has been sent
 	level      wire.ClusterLevel // as it has been sent, or what a reflector assumes until then
 
@@ -194,7 +195,9 @@ func (p *Publisher) Tick(now time.Duration) {
 }
 
 // EndSilentSessions ends the sessions whose reflectors have not been heard for wire.ControlSilence.
+// It forgets the views of other servers that are as old.
 func (p *Publisher) EndSilentSessions(now time.Duration) {
+	p.Tally.ExpireViews(now)
 	for _, s := range p.sessions {
 		if s.isSilent(now) {
 			p.abort(s, errSilent)

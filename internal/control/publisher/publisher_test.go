@@ -22,7 +22,8 @@ func (h history) Lineage() route.Lineage { return route.Lineage{} }
 
 func (h history) Halted() bool { return false }
 
-func (h history) Level() level.Level { return level.Oldest }
+func (history) Absence() route.Absence { return route.Absence{} }
+func (h history) Level() level.Level   { return level.Oldest }
 
 func (h history) Since(cursor route.Seq, limit int) (changes []route.Change, kept bool) {
 	if cursor < h.forgotten {

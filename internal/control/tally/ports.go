@@ -15,7 +15,7 @@ type ports struct {
 	// excusing has the hosts whose progress may leave routes out, and lost those
 	// of them that no reflector reports now, so that nobody says which routes.
 	excusing, lost route.HostSet
-	unsure         bool // a host in lost is not known to be down
+	unsure         bool // a host in lost is waited for
 }
 
 func (t *Tally[R]) takePorts(s *source, report *wire.Report) {

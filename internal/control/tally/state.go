@@ -25,6 +25,7 @@ type current struct {
 	sound    bool // some verdicts count
 	majority bool // one of them is from a reflector that reaches a control majority
 	complete bool // one is complete, so a host that none lists is not up
+	decisive bool // one is both of those
 	pinged   bool // one is complete and waits for no pings, so a host that none lists is down
 }
 
@@ -39,6 +40,7 @@ func sumUpVerdicts(all []*wire.Verdicts) (c current) {
 		c.sound = true
 		c.majority = c.majority || v.Informed
 		c.complete = c.complete || v.Complete
+		c.decisive = c.decisive || v.Informed && v.Complete
 		c.pinged = c.pinged || v.Complete && !v.Pinging
 	}
 	c.anyUp = c.up.Len() > 0
@@ -48,7 +50,7 @@ func sumUpVerdicts(all []*wire.Verdicts) (c current) {
 // State returns what is known of a host now. Every answer that calls a host up, headless or down comes from here.
 func (t *Tally[R]) State(h route.HostID) State {
 	switch c := &t.current; {
-	case c.up.Has(h):
+	case c.up.Has(h), c.sound && t.upAtPeer.Has(h):
 		return Up
 	case c.headless.Has(h), c.complete && t.belief.IsHeadless(h):
 		return Headless

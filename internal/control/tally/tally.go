@@ -1,6 +1,6 @@
 // Package tally is what a control server concludes from the reflectors' reports:
-// who is up, and which changes have converged. None of it goes through the log,
-// so it needs no majority, and each server has its own.
+// who is up, and which changes have converged. Each server has its own, which needs no
+// majority. Only the hosts that a wait leaves out are decided in the log: see absence.go.
 package tally
 
 import (
@@ -23,14 +23,15 @@ type Tally[R comparable] struct {
 	// progress is by host id: the best that a live reflector reported. It stays
 	// when the last one loses the host.
 	progress reports
-	// converged is the lowest Settled of the hosts that are not known to be down.
+	// converged is the lowest Settled of the hosts that are waited for.
 	// If no host is registered it is MaxSeq, but only on the word of a sound reflector.
 	converged route.Seq
 
 	summed   bool // allHeard and each source's least are up to date
-	allHeard bool // a live reflector hears each host that is not known to be down
+	allHeard bool // a live reflector hears each host that is waited for
 
 	ports
+	decision
 }
 
 // A source is what one reflector has said in its current session.
@@ -40,7 +41,12 @@ type source struct {
 	excused  wire.SeqSet                     // what its hosts may have left out of Settled
 	unwired  map[route.HostID][]route.Seq    // by the hosts' own word
 	checks   map[route.HostID]wire.SelfCheck // of the hosts that have found anything
-	listing
+
+	counts     bool // its verdicts carry weight: see liveness.Counts
+	up, absent listing
+	least      uint64 // the oldest verdicts that a host goes by, of those that it hears and are waited for: see sumUp
+	// whole is the number of the latest verdicts that were the first to be sound, or the first to be complete. See level10.go.
+	whole uint64
 }
 
 // reports is indexed by host id. An entry whose Host is zero is absent.
@@ -61,11 +67,18 @@ func (rs *reports) put(r wire.HostReport) {
 }
 
 // New returns a tally that has heard nothing.
-func New[R comparable]() *Tally[R] { return &Tally[R]{sources: map[R]*source{}} }
+func New[R comparable]() *Tally[R] {
+	return &Tally[R]{sources: map[R]*source{}, decision: decision{peers: map[string]peerView{}}}
+}
 
 // Register says which hosts there are.
 func (t *Tally[R]) Register(hosts []route.HostID) {
 	t.registered = hosts
+	clear(t.fleet)
+	for _, h := range hosts {
+		t.fleet.Add(h)
+	}
+	t.weighViews()
 	t.conclude()
 }
 
@@ -86,8 +99,11 @@ func (t *Tally[R]) Leave(r R) {
 
 // Judge takes a reflector's verdicts.
 func (t *Tally[R]) Judge(r R, verdicts *wire.Verdicts) {
-	t.sources[r].list(verdicts)
-	t.sources[r].verdicts = verdicts
+	s := t.sources[r]
+	s.noteWhole(verdicts)
+	s.up.replace(verdicts.Up, verdicts.Number)
+	s.absent.replace(verdicts.Absent, verdicts.Number)
+	s.verdicts = verdicts
 	t.revise()
 	t.conclude()
 }
@@ -111,7 +127,11 @@ func (t *Tally[R]) revise() {
 		}
 	}
 	t.belief.Revise(sound, 0) // with no clock, only a complete report takes a host down
+	for _, s := range t.sources {
+		s.counts = liveness.Counts(s.verdicts, sound)
+	}
 	t.current = sumUpVerdicts(sound)
+	t.weighViews()
 }
 
 func (t *Tally[R]) merge(h route.HostID) {
@@ -124,30 +144,26 @@ func (t *Tally[R]) merge(h route.HostID) {
 
 func (t *Tally[R]) conclude() {
 	before, ofAll := t.converged, route.MaxSeq
+	anyAwaited := false
 	t.converged, t.unsure, t.summed = route.MaxSeq, false, false
 	for _, h := range t.registered {
 		p, _ := t.progress.get(h)
 		ofAll = min(ofAll, p.Settled)
-		if !t.belief.Down(h) {
+		if !t.leftOut(h) {
+			anyAwaited = true
 			t.converged, t.unsure = min(t.converged, p.Settled), t.unsure || t.lost.Has(h)
 		}
 	}
 	if len(t.registered) == 0 && !t.current.sound {
 		t.converged = 0
 	}
-	if !t.knowsWhoIsDown() { // a host that seems down may be up, so nothing more converges without it
+	// If every host is left out, all may still forward, and have lost only their reflectors. So nothing more converges.
+	if !anyAwaited || !t.logDecides() && !t.knowsWhoIsDown() {
 		if before == route.MaxSeq { // there was no host
 			before = 0
 		}
 		t.converged = min(t.converged, max(before, ofAll))
 	}
-}
-
-// knowsWhoIsDown reports whether a wait may leave out the hosts that no verdicts list. A reflector
-// with no control majority may never hear of the hosts that only another reflector serves. And
-// if no host is up, all may still forward, and have lost only their reflectors.
-func (t *Tally[R]) knowsWhoIsDown() bool {
-	return t.current.complete && t.current.majority && t.current.anyUp
 }
 
 // Best returns the furthest that a live reflector has seen a host come.
@@ -188,13 +204,6 @@ func (t *Tally[R]) Registered() []route.HostID { return t.registered }
 
 // Up returns the hosts that were last said to be up. It is valid until the next change.
 func (t *Tally[R]) Up() route.HostSet { return t.belief.Up() }
-
-// Down reports whether a host is known not to be up now. An old verdict, with no
-// reflector left to stand by it, is no reason to refuse a write.
-func (t *Tally[R]) Down(h route.HostID) bool { return t.current.sound && t.belief.Down(h) }
-
-// SurelyDown is Down on the word of a reflector that reaches a control majority. Only that may refuse a write.
-func (t *Tally[R]) SurelyDown(h route.HostID) bool { return t.Down(h) && t.current.majority }
 
 // Silent reports whether a host is still up, but has gone silent, and no reflector hears it.
 // It will soon be heard again, or be down.

@@ -210,7 +210,7 @@ func TestAHostIsKnownUpOnlyOnceEveryHostHasSaidSo(t *testing.T) {
 }
 
 // Bug 434. Reflector a hears most hosts, but of the control servers only this one. Host 2 may be served by another.
-func TestAReflectorWithNoMajorityMakesNoHostSurelyDown(t *testing.T) {
+func TestAReflectorWithNoMajorityMakesNoHostRefusesAlone(t *testing.T) {
 	f := newFleet(t)
 	f.Judge("a", complete(1, 2))
 	f.settles("a", 1, 5)
@@ -220,15 +220,15 @@ func TestAReflectorWithNoMajorityMakesNoHostSurelyDown(t *testing.T) {
 	f.Judge("a", partial)
 	f.settles("a", 1, 9)
 	f.wantConverged(5, "on the word of a reflector with no majority")
-	if f.SurelyDown(2) || !f.Down(2) {
-		t.Errorf("host 2 is shown as down: %v; and is refused VMs: %v", f.Down(2), f.SurelyDown(2))
+	if f.RefusesAlone(2) || !f.Down(2) {
+		t.Errorf("host 2 is shown as down: %v; and is refused VMs: %v", f.Down(2), f.RefusesAlone(2))
 	}
 	f.Leave("a")
 	f.wantConverged(5, "when that one has gone")
 
 	f.Judge("b", complete(1))
 	f.wantConverged(9, "on the word of one with a majority")
-	if !f.SurelyDown(2) {
+	if !f.RefusesAlone(2) {
 		t.Error("host 2 is given VMs")
 	}
 	f.Judge("b", partial)

@@ -62,7 +62,7 @@ type Neighbour struct {
 	Addr   netip.Addr
 	Block  route.Share
 	Up     bool // or headless
-	CutOff bool // it is headless or down, and so may not know which VMs are still its own
+	CutOff bool // it is headless, down or absent, and so may not know which VMs are still its own
 	// Unstarted is set while it is cut off, and not known ever to have been up: see Table.hasStarted.
 	Unstarted bool
 }
@@ -77,7 +77,7 @@ func (t *Table) Neighbours() []Neighbour {
 		}
 		if all[h.ID].Block = h.Block; h.ID != t.self && t.inKernelsReach(h.Addr) {
 			all[h.ID].Addr, all[h.ID].Up = h.Addr.Addr(), t.reachable(h.ID)
-			all[h.ID].CutOff = !t.up.Has(h.ID) && !t.heardUp(h)
+			all[h.ID].CutOff = (!t.up.Has(h.ID) || t.absent.Has(h.ID)) && !t.heardUp(h)
 			all[h.ID].Unstarted = all[h.ID].CutOff && !t.hasStarted(h.ID)
 		}
 	}

@@ -15,9 +15,9 @@ import (
 
 // UpDigest stands for the hosts that the table last heard to be up, from a reflector or from a host.
 func (t *Table) UpDigest() uint32 {
-	up := t.up
-	if t.saidUp != nil {
-		up = t.saidUp
+	up := t.saidUp
+	if up == nil {
+		up = t.upAndPresent()
 	}
 	const basis, prime = 2166136261, 16777619 // of FNV-1a
 	digest := uint32(basis)
@@ -27,13 +27,23 @@ func (t *Table) UpDigest() uint32 {
 	return digest ^ basis // zero for no host
 }
 
+// upAndPresent returns the hosts whose sources are not checked, by the reflectors' word.
+func (t *Table) upAndPresent() route.HostSet {
+	if len(t.absent) == 0 {
+		return t.up
+	}
+	up := slices.Clone(t.up)
+	up.RemoveAll(t.absent)
+	return up
+}
+
 // TellUp returns who is up, for a host whose UpDigest differs. A table never passes on hearsay.
 func (t *Table) TellUp(theirs uint32) (parts []wire.Message) {
 	if t.saidUp != nil || theirs == t.UpDigest() {
 		return nil
 	}
 	whole := make(route.HostSet, len(t.fleet.hosts)/8+1)
-	whole.AddAll(t.up)
+	whole.AddAll(t.upAndPresent())
 	if t.renewed { // one that no report has listed in this epoch is only not yet known to be down
 		unlisted := slices.Clone(whole)
 		unlisted.RemoveAll(t.listed)

@@ -51,6 +51,8 @@ type Table struct {
 	// so a route that is pending for one of them drops packets, and is not waited for.
 	headless route.HostSet
 	saidUp   route.HostSet // see hearsay.go; nil while a reflector says who is up
+	// absent hosts may have missed a stop that counts as converged. So their source addresses are checked, even if they are in up.
+	absent route.HostSet
 	// started has every host that was ever taken to be up or headless. Any other may be a machine that has
 	// joined afresh, whose kernel still sends for the stopped VMs of the host that was removed there.
 	started route.HostSet
@@ -123,6 +125,12 @@ func (t *Table) AssumeUp(up route.HostSet) {
 func (t *Table) SetHeadless(headless route.HostSet) {
 	t.headless = append(t.headless[:0], headless...)
 	t.started.AddAll(headless)
+	t.changes.hosts()
+}
+
+// SetAbsent says which hosts the control servers no longer wait for. It changes no route.
+func (t *Table) SetAbsent(absent route.HostSet) {
+	t.absent = append(t.absent[:0], absent...)
 	t.changes.hosts()
 }
 

@@ -289,6 +289,7 @@ func (s *Speaker) believe(heard int, now time.Duration) {
 	}
 	s.table.SetUp(s.belief.Up())
 	s.table.SetHeadless(s.belief.Headless())
+	s.table.SetAbsent(s.belief.Absent())
 	if s.table.Progress().Settled > settled { // it waited for a host that is now down, and so may a client
 		s.confirm(s.sessions[heard])
 	}

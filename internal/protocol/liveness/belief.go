@@ -18,6 +18,8 @@ type Belief struct {
 	up        retained
 	reachable retained // the hosts that are up or headless
 	judged    bool     // a complete report has been taken
+
+	absent, absentScratch route.HostSet // by any report that counts
 }
 
 // retained is a set of hosts, in which each stays until the reports are sure that it has gone.
@@ -53,13 +55,15 @@ func Counts(v *wire.Verdicts, all []*wire.Verdicts) bool {
 func (b *Belief) Revise(verdicts []*wire.Verdicts, now time.Duration) (changed bool) {
 	up := b.up.scratch[:0]
 	reachable := b.reachable.scratch[:0]
-	var heard, pinged absence
+	absent := b.absentScratch[:0]
+	var heard, pinged unlisted
 	for _, v := range verdicts {
 		if !Counts(v, verdicts) {
 			continue
 		}
 		up.AddAll(v.Up)
 		reachable.AddAll(v.Headless)
+		absent.AddAll(v.Absent)
 		heard.add(v)
 		if !v.Pinging {
 			pinged.add(v)
@@ -71,20 +75,21 @@ func (b *Belief) Revise(verdicts []*wire.Verdicts, now time.Duration) (changed b
 	listedUp := up.Len()
 	upChanged := b.up.revise(up, listedUp, heard, verdicts, now)
 	reachableChanged := b.reachable.revise(reachable, listedUp, pinged, verdicts, now)
-	return upChanged || reachableChanged
+	b.absent, b.absentScratch = absent, b.absent
+	return upChanged || reachableChanged || !b.absent.Equal(b.absentScratch)
 }
 
-// absence is the most that some reports say of the hosts that none of them lists.
-type absence struct{ dialled, complete bool }
+// unlisted is the most that some reports say of the hosts that none of them lists.
+type unlisted struct{ dialled, complete bool }
 
-func (a *absence) add(v *wire.Verdicts) {
+func (a *unlisted) add(v *wire.Verdicts) {
 	a.dialled = a.dialled || v.Dialled
 	a.complete = a.complete || v.Complete
 }
 
 // revise makes the set the hosts that are listed, and those that are not known to have gone.
 // It takes over listed, which should be made from scratch.
-func (b *retained) revise(listed route.HostSet, listedUp int, said absence, verdicts []*wire.Verdicts, now time.Duration) (changed bool) {
+func (b *retained) revise(listed route.HostSet, listedUp int, said unlisted, verdicts []*wire.Verdicts, now time.Duration) (changed bool) {
 	// Reflectors that restart in turn give hosts time to dial, though none of them can say so.
 	if 2*listedUp < b.hosts.Len() || now-b.revisedAt > 2*Keepalive {
 		b.mostUpSince = now
@@ -140,6 +145,9 @@ func (b *retained) keepMissed(listed *route.HostSet, dialled bool, now time.Dura
 
 // Up returns the hosts that are up. It is valid until the next Revise.
 func (b *Belief) Up() route.HostSet { return b.up.hosts }
+
+// Absent returns the hosts that any report has as absent. It is valid until the next Revise.
+func (b *Belief) Absent() route.HostSet { return b.absent }
 
 // Headless returns the hosts that are not up, but are still to be sent packets.
 func (b *Belief) Headless() route.HostSet {

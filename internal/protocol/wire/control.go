@@ -45,6 +45,9 @@ type Changes struct{ Changes []route.Change }
 // have, the reflector has them confirm each update, and reports without delay.
 type Watch struct{ Seq route.Seq }
 
+// Absence is the latest decision that a control server has applied. A reflector goes by the one with the highest number.
+type Absence struct{ route.Absence }
+
 // Report has the hosts whose progress changed since the session's last Report.
 // A standby hears of it with each keepalive, so the feeding reflector is first.
 type Report struct {
@@ -112,6 +115,12 @@ func (m *Changes) fields(c *coder) { c.changes(&m.Changes) }
 
 func (*Watch) kind() kind        { return kindWatch }
 func (m *Watch) fields(c *coder) { c.seq(&m.Seq) }
+
+func (*Absence) kind() kind { return kindAbsence }
+func (m *Absence) fields(c *coder) {
+	c.uint64(&m.Number)
+	c.hostSet(&m.Hosts)
+}
 
 func (*Report) kind() kind { return kindReport }
 func (m *Report) fields(c *coder) {

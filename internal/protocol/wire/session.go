@@ -63,14 +63,19 @@ type Verdicts struct {
 
 	// Number counts the reflector's reports, from 1. A host gives it back in Progress.Believed.
 	Number uint64
+
+	// Absent has the hosts that the log has as absent, and that are not in Up. The receiver
+	// checks the source addresses of their packets, even if another report has them as up.
+	Absent route.HostSet
 }
 
 // Equal reports whether both say the same.
 func (m *Verdicts) Equal(o *Verdicts) bool {
-	return m.Pinging == o.Pinging && m.OnlyAddsTo(o) && o.OnlyAddsTo(m)
+	return m.Pinging == o.Pinging && m.Absent.Equal(o.Absent) && m.OnlyAddsTo(o) && o.OnlyAddsTo(m)
 }
 
 // OnlyAddsTo reports whether m says the same as o, but that more hosts may be up or headless.
+// It does not compare Absent, which changes no route.
 func (m *Verdicts) OnlyAddsTo(o *Verdicts) bool {
 	sameFlags := m.Sound == o.Sound && m.Informed == o.Informed && m.Dialled == o.Dialled && m.Complete == o.Complete
 	reachable := slices.Clone(m.Up)
@@ -120,6 +125,7 @@ func (m *Verdicts) fields(c *coder) {
 	c.hostSet(&m.Unreachable)
 	c.bool(&m.Pinging)
 	c.uint64(&m.Number)
+	c.since(level.L11, func() { c.hostSet(&m.Absent) })
 }
 
 func (*Barrier) kind() kind        { return kindBarrier }

@@ -89,6 +89,7 @@ const (
 
 	// Level 11:
 	kindClusterLevel
+	kindAbsence
 )
 
 // Encode returns m's frame, at the lowest level that holds all of it.
@@ -260,6 +261,8 @@ func (d *Decoder) blank(k kind) Message {
 		return new(SignedHost)
 	case kindClusterLevel:
 		return new(ClusterLevel)
+	case kindAbsence:
+		return new(Absence)
 	}
 	return nil
 }

@@ -44,7 +44,7 @@ func samples() []Message {
 		&Announce{Path: Path{1, 2}, Through: 3, Greeting: true, Block: 4, Routes: placed, Withdrawn: placed},
 		&Subscribe{true, 1},
 		&Refresh{true, true, placed},
-		&Verdicts{true, true, true, true, route.HostSet{6}, route.HostSet{8}, route.HostSet{16}, true, 1},
+		&Verdicts{true, true, true, true, route.HostSet{6}, route.HostSet{8}, route.HostSet{16}, true, 1, route.HostSet{24}},
 		&Barrier{1},
 		&Confirmed{1, 2},
 		&Heard{Path{1}, 2, 3, 4, route.HostSet{6}, route.HostSet{2}, 9},
@@ -79,6 +79,7 @@ func samples() []Message {
 		&assign,
 		&helper,
 		&ClusterLevel{1, level.L11},
+		&Absence{route.Absence{Number: 1, Hosts: route.HostSet{6}}},
 	}
 }
 

@@ -18,6 +18,7 @@ type controlSession struct {
 	id       uint32
 	answered bool
 
+	absence route.Absence // the latest decision that the server has applied
 	offered route.Lineage // the server's history, as of its latest checkpoint
 }
 
@@ -60,6 +61,8 @@ func (c *controlSession) receive(r *Relay, m wire.Message) error {
 		r.load(m)
 	case *wire.Confirmed:
 		r.confirmed(m)
+	case *wire.Absence:
+		c.absence = m.Absence
 	case *wire.Watch:
 		r.watch(m.Seq)
 	case *wire.Query:

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -16,6 +17,7 @@ type verdicts struct {
 	forOthers   frames
 	lone        liveness.LoneWord
 	failedSince time.Duration // see liveness.Reachability.FailedSince
+	absence     route.Absence // see absentHosts
 	count       uint64        // of all that there have been
 	nextAt      time.Duration // bad news wakes every host, so it too keeps to the pace
 }
@@ -45,7 +47,7 @@ func (v *verdicts) set(m *wire.Verdicts, lone liveness.LoneWord) {
 
 func framesOf(m *wire.Verdicts) (f frames) {
 	f.frame = wire.Encode(m)
-	patient := wire.Verdicts{Sound: m.Sound, Informed: m.Informed, Up: m.Up, Headless: m.Headless, Pinging: m.Pinging, Number: m.Number}
+	patient := wire.Verdicts{Sound: m.Sound, Informed: m.Informed, Up: m.Up, Headless: m.Headless, Pinging: m.Pinging, Number: m.Number, Absent: m.Absent}
 	f.patientFrame = wire.Encode(&patient)
 	patient.Unreachable = m.Unreachable
 	f.pingedFrame = wire.Encode(&patient)
@@ -58,6 +60,7 @@ func framesOf(m *wire.Verdicts) (f frames) {
 // while a fleet returns there is such news all the time.
 func (r *Relay) passVerdicts() {
 	v := r.judge.Verdicts(r.contact(), r.now)
+	v.Absent = r.absentHosts(v)
 	goodNews := r.feed.warm && v.OnlyAddsTo(r.verdicts.Verdicts)
 	same := v.Equal(r.verdicts.Verdicts) && r.judge.LoneWord().Equal(r.verdicts.lone)
 	if !same && !goodNews && v.Sound == r.verdicts.Sound && r.now < r.verdicts.nextAt {
@@ -83,6 +86,24 @@ func (r *Relay) passVerdicts() {
 	for h := range r.eachHost {
 		h.sendVerdicts(r)
 	}
+}
+
+// absentHosts returns the hosts that are absent by the latest decision, less those that are up by v. That
+// decision is the highest of the live sessions, and not the highest ever: a restore takes the numbers back.
+func (r *Relay) absentHosts(v *wire.Verdicts) route.HostSet {
+	first := true
+	for _, c := range r.controls {
+		if c.answered && (first || c.absence.Number > r.verdicts.absence.Number) {
+			r.verdicts.absence = c.absence
+			first = false
+		}
+	}
+	if !v.Sound {
+		return nil
+	}
+	absent := slices.Clone(r.verdicts.absence.Hosts)
+	absent.RemoveAll(v.Up)
+	return bytes.TrimRight(absent, "\x00")
 }
 
 // sendVerdicts sends the latest, unless the host has them.

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
+)
+
+func (w *world) checkAbsent(h *host, want bool, when string) {
+	for _, c := range w.controls {
+		if c.running && c.tally.Absent(h.id) != want {
+			w.failf("%s, %s has %s as absent: %v", when, c.name, h.name, !want)
+		}
+	}
+}
+
+func TestALeaderThatHearsNoReflectorDecidesByTheOtherServersViews(t *testing.T) {
+	playFewSeeds(t, 3, func(w *world) {
+		h := w.hosts[0]
+		h.touched = true
+		for _, r := range w.reflectors {
+			w.cut(r.node, w.leader().node)
+		}
+		w.run(convergeWithin)
+		w.checkAbsent(h, false, "while it runs")
+		h.kill()
+		w.commit(api.Op{Verb: api.PutTenant, Tenant: "late", CIDR: cidrs[0]})
+		w.run(convergeWithin + 300*time.Millisecond)
+		w.checkAbsent(h, true, "after its death")
+		if c := w.controls[1]; c.tally.Converged() < w.truth.state.Seq() {
+			w.failf("%s still waits for %s", c.name, h.name)
+		}
+		h.start()
+		w.run(convergeWithin)
+		w.checkAbsent(h, false, "after its return")
+	})
+}
+
+func TestAHostThatReturnsWithNoMajorityIsNoLongerChecked(t *testing.T) {
+	playFewSeeds(t, 3, func(w *world) {
+		h, other := w.hosts[0], w.hosts[1]
+		w.behead(h)
+		w.run(withdrawWithin)
+		w.controls[1].kill()
+		w.controls[2].kill()
+		clear(w.cuts)
+		w.run(withdrawWithin)
+		w.checkAbsent(h, true, "with no majority")
+		if other.checks(h) {
+			w.failf("%s still checks %s", other.name, h.name)
+		}
+	})
+}
+
+func TestWaitsEndBeforeAndAfterTheLevelIsRaised(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		w := newWorld(seed, 3, 3, nil)
+		w.oldLevel = true
+		if seed%2 == 0 {
+			w.after(w.upTo(20*time.Second), func() { w.agree(intent.Command{Raise: level.Highest}) })
+			w.play()
+		} else {
+			w.setUp()
+			w.checkKnownToAll(func(h *host) { h.frozenUntil = w.now + time.Second })
+			w.checkAbsent(w.hosts[0], false, "at the old level")
+			w.agree(intent.Command{Raise: level.Highest})
+			w.run(200 * time.Millisecond)
+			w.checkAbsent(w.hosts[0], true, "at the new level")
+		}
+		if err := w.verdict(seed); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

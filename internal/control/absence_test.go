@@ -1,0 +1,77 @@
+package control
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/control/publisher"
+	"github.com/kestrel-mobile/perch/internal/control/tally"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/store"
+)
+
+// Each start follows the report at once, so it must wait for the log's decision.
+func TestAStartIsRefusedByTheDecisionInTheLog(t *testing.T) {
+	t.Parallel()
+	r, from := newRig(t, 0), new(mute)
+	must(r.log.Propose(t.Context(), intent.Command{At: time.Now(), Raise: level.Highest}.Encode()))
+	r.fleet.join(from)
+	r.fleet.update(func(p *publisher.Publisher) { p.Tally.Follow(level.Highest, route.Absence{}) })
+	anotherHas := func(up ...route.HostID) {
+		r.fleet.update(func(p *publisher.Publisher) {
+			p.Tally.TakeView("control-2", tally.View{Up: verdicts(up...).Up}, neverSilent)
+		})
+	}
+	for _, step := range []struct {
+		vm   string
+		do   func()
+		code string
+	}{
+		{"missing", func() { r.fleet.judge(from, verdicts(2)) }, api.CodeHostDown},
+		{"back", func() { r.fleet.judge(from, verdicts(1, 2)) }, ""},
+		{"up-elsewhere", func() { anotherHas(1); r.fleet.judge(from, verdicts(2)) }, ""},
+		{"up-nowhere", func() { anotherHas() }, api.CodeHostDown},
+		{"no-reflector", func() { r.fleet.leave(from) }, api.CodeHostDown},
+	} {
+		step.do()
+		if _, err := r.client.Start(t.Context(), "blue", step.vm, "host-1"); api.CodeOf(err) != step.code || (err == nil) != (step.code == "") {
+			t.Errorf("%s: got %v, want %q", step.vm, err, step.code)
+		}
+	}
+}
+
+func TestAStartDoesNotOvertakeADecisionThatIsOverdue(t *testing.T) {
+	t.Parallel()
+	r, from := newRig(t, 0), new(mute)
+	must(r.log.Propose(t.Context(), intent.Command{At: time.Now(), Raise: level.Highest}.Encode()))
+	r.fleet.join(from)
+	r.fleet.update(func(p *publisher.Publisher) { p.Tally.Follow(level.Highest, route.Absence{}) })
+	r.log.failAfter(0, store.ErrNoMajority)
+	r.fleet.judge(from, verdicts(2))
+	if problem := r.awaitSilentHosts(t.Context(), []api.Op{{Verb: api.Start, Host: "host-1"}}); problem == nil || problem.Code != api.CodeNoMajority {
+		t.Errorf("the start goes on to the log, with %v", problem)
+	}
+}
+
+func TestADecisionOutlastsASnapshotButNotAnEpoch(t *testing.T) {
+	state := intent.New()
+	state.Apply(intent.Command{At: time.Now(), Raise: level.Highest})
+	first := route.Absence{Number: 1, Hosts: verdicts(2).Up}
+	for _, a := range []route.Absence{first, {Number: 1}, {Number: 3}} { // the others' proposers have not seen the latest
+		state.Apply(must(intent.DecodeCommand(intent.Command{Absence: a}.Encode())))
+	}
+	var saved bytes.Buffer
+	must(state.Snapshot().WriteTo(&saved))
+	state = must(intent.Restore(&saved))
+	if got := state.History().Absence(); got.Number != 1 || !got.Hosts.Equal(first.Hosts) || state.Lineage().Step() != 0 {
+		t.Errorf("the decision is %v, at step %d", got, state.Lineage().Step())
+	}
+	state.BeginEpoch(1)
+	if got := state.History().Absence(); got.Hosts.Len() != 0 {
+		t.Errorf("a new epoch begins with %v", got)
+	}
+}

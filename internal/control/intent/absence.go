@@ -1,0 +1,40 @@
+package intent
+
+import (
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+// This file keeps the decision on which hosts are absent. Package tally says how the leader makes it.
+
+// Absence returns the decision that was in force at the end of the history.
+func (h History) Absence() route.Absence { return h.absence }
+
+// decideAbsence ignores a decision whose proposer had not seen the one before it.
+func (s *State) decideAbsence(next route.Absence) {
+	if next.Number == s.absence.Number+1 {
+		s.absence = next
+	}
+}
+
+// forgetAbsence is for a new epoch, which may begin from a backup of any age.
+func (s *State) forgetAbsence() {
+	if s.absence.Number != 0 {
+		s.absence = route.Absence{Number: s.absence.Number + 1}
+	}
+}
+
+// isAbsent reports whether an op may not put a VM on a host.
+func (s *State) isAbsent(h host, op Op) bool { return s.absence.Hosts.Has(h.ID) || op.callsDown(h) }
+
+func (c *coder) absence(a *route.Absence) {
+	if !c.since(level.L11, a.Number != 0) {
+		return
+	}
+	hosts := string(a.Hosts)
+	number(c, &a.Number)
+	text(c, &hosts)
+	if c.reading && hosts != "" && c.require(len(hosts) <= int(route.MaxHost/8)+1) {
+		a.Hosts = route.HostSet(hosts)
+	}
+}
