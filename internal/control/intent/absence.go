@@ -28,7 +28,7 @@ func (s *State) forgetAbsence() {
 func (s *State) isAbsent(h host, op Op) bool { return s.absence.Hosts.Has(h.ID) || op.callsDown(h) }
 
 func (c *coder) absence(a *route.Absence) {
-	if !c.since(level.L11, a.Number != 0) {
+	if !c.since(level.L11, a.Number != 0 || len(a.Hosts) > 0) {
 		return
 	}
 	hosts := string(a.Hosts)
