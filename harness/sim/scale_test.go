@@ -117,7 +117,7 @@ func TestABusyFleetThatKeepsChangingReflectorsIsRefusedNoVM(t *testing.T) {
 	expectWhenSlow(t, "55", "would refuse", resumedHandshake, 4*resumedHandshake, func(w *world, handshake time.Duration) {
 		look := func() {
 			for _, h := range w.hosts {
-				if c := w.controls[0]; c.tally.Down(h.id) {
+				if c := w.controls[0]; c.tally.Down(h.id) || c.tally.Absent(h.id) {
 					w.failf("%s would refuse a VM for %s, which runs and is not cut off", c.name, h.name)
 					return
 				}

@@ -2,11 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
 // The deadlines that Perch promises.
@@ -126,7 +128,17 @@ func (w *world) release(limit int) {
 // startOfTime is the date at which a world's clock reads zero.
 var startOfTime = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 
-func (w *world) commit(op api.Op) { w.agree(intent.Command{Ops: []intent.Op{{Op: op}}}) }
+// commit saves an op even if its host is absent, by making the host present in the same command.
+// One server's objection would do that, and routes must be right whoever is alive.
+func (w *world) commit(op api.Op) {
+	cmd := intent.Command{Ops: []intent.Op{{Op: op}}}
+	absence, host := w.truth.state.History().Absence(), w.truth.state.HostID(op.Host)
+	if absence.Hosts.Has(host) {
+		cmd.Absence = route.Absence{Number: absence.Number + 1, Hosts: slices.Clone(absence.Hosts)}
+		cmd.Absence.Hosts.Remove(host)
+	}
+	w.agree(cmd)
+}
 
 // agree stands in for consensus: the command is in the log at once, and each server hears of it later.
 func (w *world) agree(cmd intent.Command) {
