@@ -106,6 +106,7 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [outside-check.md](outside-check.md) | Four bugs that a check from outside found, why ours had not, and the holes and fences that mend them |
 | [waits-that-add-up.md](waits-that-add-up.md) | Two random seeds that failed, a wait with no bound, and timers that came to more than 3 s |
 | [spilled-holes.md](spilled-holes.md) | A cap of 256 that broke `converged`, and how to name any number of stops without a storm |
+| [absent-hosts.md](absent-hosts.md) | One decision in the log on whom a wait leaves out, and why it takes no seq |
 | [down-before.md](down-before.md) | Deaths that a returning host heard of too late, and true news from a reflector that was not sound |
 | [rare-seeds.md](rare-seeds.md) | Five failures in 600,000 runs, and a `wait=converged` that answered too soon |
 | [checks-of-the-new-core.md](checks-of-the-new-core.md) | Every check after the tombstones, and two seeds that failed |

@@ -1,6 +1,6 @@
 # Bug 434: a control server takes a connected host for down, on the word of a reflector that reaches no majority
 
-State: partly fixed. It is left where the lone reflector is the one that serves the host
+State: fixed
 
 Found by the tester of the core.
 
@@ -35,7 +35,7 @@ A fix needs new messages, by which servers pass each other their reflectors' rep
 
 `TestAReflectorWithNoMajorityMakesNoHostSurelyDown`. Without the fix it printed "converged is 9, want 5". The reflector that the tests of `internal/control` play now says that it reaches a majority.
 The script passed with the fix, in one run: the moves got 200, and the early wait got 202.
-`TestNoServerCallsAHostDownThatALoneReflectorServes` is expected to fail.
+`TestNoServerCallsAHostDownThatALoneReflectorServes` was expected to fail.
 
 ## Cost
 
@@ -45,3 +45,8 @@ In that state a VM can be placed on a host that is really dead, and `wait=conver
 
 The tester's script passed once more. A second reader found what is left, with `checks/run server-calls-no-host-down`: two servers called a connected host headless, gave 409 for it, and one said 200 to `wait=converged` without it.
 That showed in both of two runs, and in one at `0335f00`. It passed, once, when the other reflectors kept that server.
+
+## The rest of the fix
+
+At level 11 the servers exchange their views, and [one decision in the log](absent-hosts.md) says who is absent. The server that hears the lone reflector has the host up, so no server refuses it or leaves it out.
+The test is now an ordinary one, and asks every server every 10 ms. The script printed states `up`, `up`, `up`, moves 200, 200, 200, and a wait that got 202.

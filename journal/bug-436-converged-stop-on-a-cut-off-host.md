@@ -1,6 +1,6 @@
 # Bug 436: `wait=converged` says 200 for a stop, while other hosts still take that VM's packets
 
-State: partly fixed. It is left for a host that has a report which the server has not
+State: fixed
 
 Found by the tester of the API.
 
@@ -36,7 +36,7 @@ The third way is not in use: there was no time to try it on real processes, or f
 ## Test
 
 `TestAStopOnAHostThatHasJustGoneWaitsUntilTheOthersKnowThat` and `TestAServerKnowsWhenEveryHostChecksOneThatIsCutOff`. Without the fix they printed "the stop has converged, while host-1 takes host-2 to be up",
-and "host-2 still takes any packet from host-1". `TestAServerKnowsThatOfAHostThatHasJustLostAReflector` is expected to fail.
+and "host-2 still takes any packet from host-1". `TestAServerKnowsThatOfAHostThatHasJustLostAReflector` was expected to fail.
 The script passed with the fix, in one run of four rounds.
 
 ## Cost
@@ -47,3 +47,8 @@ Such a wait lasts until every host has next reported to every reflector, which i
 
 `checks/run dead-host-is-emptied` moves and stops a dead host's VMs with `wait=converged`, in eight states of the servers and reflectors. In one run all 48 waits got 200, and the slowest three writes took 0.41 s. At `0335f00` they took 0.36 s.
 It has no Linux hosts, so it shows only that the new wait ends. The script with Linux hosts passed once more.
+
+## The rest of the fix
+
+At level 11 a host checks another's sources if any report has that one as [absent](absent-hosts.md), whatever its other reports say. So one confirmed report is proof, and no number is held back.
+In four cases like those above there were 100 early answers in 100 seeds at level 10, and none at level 11.

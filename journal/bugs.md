@@ -267,9 +267,9 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [431](bug-431-two-address-families.md) | a node with an IPv4 address never reaches a member with an IPv6 one, nor the reverse | fixed |
 | [432](bug-432-unsound-reflector-answers-a-barrier.md) | hosts give up routes on the word of a reflector that knows that it is not sound | fixed |
 | [433](bug-433-slow-barrier-is-dropped.md) | a host that boots never gets ready while the control servers' disks are slow | fixed |
-| [434](bug-434-reflector-with-no-majority-calls-a-host-down.md) | a control server takes a connected host for down, on the word of a reflector that reaches no majority | partly fixed |
+| [434](bug-434-reflector-with-no-majority-calls-a-host-down.md) | a control server takes a connected host for down, on the word of a reflector that reaches no majority | fixed |
 | [435](bug-435-one-high-id-slows-every-round.md) | one host with a very high id delays the news of which hosts are up | fixed |
-| [436](bug-436-converged-stop-on-a-cut-off-host.md) | `wait=converged` says 200 for a stop, while other hosts still take that VM's packets | partly fixed |
+| [436](bug-436-converged-stop-on-a-cut-off-host.md) | `wait=converged` says 200 for a stop, while other hosts still take that VM's packets | fixed |
 | [440](bug-440-paused-server-blames-the-caller.md) | a server that stood still calls a good request malformed | fixed |
 | [441](bug-441-status-beside-hung-disks.md) | status says that changes are saved, while hung disks stop every write | fixed |
 | [442](bug-442-reflector-joined-since-the-backup.md) | after a restore, a reflector that joined since the backup cannot join again | fixed |

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/host/fib"
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
 )
 
@@ -74,5 +76,29 @@ func TestWaitsEndBeforeAndAfterTheLevelIsRaised(t *testing.T) {
 		if err := w.verdict(seed); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+// A check costs a kernel entries for each host, and these hosts are only waiting for their handshakes.
+func TestAFleetThatReturnsDoesNotCheckItself(t *testing.T) {
+	t.Parallel()
+	w := newLargeWorld()
+	w.cutFleet(resumedHandshake)
+	w.run(withdrawWithin)
+	clear(w.cuts)
+	for end := w.now + convergeWithin; w.now < end && w.err == nil; w.run(100 * time.Millisecond) {
+		for _, h := range w.hosts {
+			checked := slices.DeleteFunc(h.table.Neighbours(), func(n fib.Neighbour) bool { return !n.CutOff })
+			if len(checked) > len(w.hosts)/4 {
+				w.failf("%s checks %d hosts", h.name, len(checked))
+			}
+		}
+	}
+	for _, h := range w.hosts {
+		w.checkAbsent(h, false, "after the heal")
+	}
+	t.Logf("%d hosts went and returned in %d decisions", len(w.hosts), w.truth.state.History().Absence().Number)
+	if err := w.verdict(largeSeed); err != nil {
+		t.Fatal(err)
 	}
 }

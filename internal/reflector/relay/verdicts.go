@@ -103,7 +103,26 @@ func (r *Relay) absentHosts(v *wire.Verdicts) route.HostSet {
 	}
 	absent := slices.Clone(r.verdicts.absence.Hosts)
 	absent.RemoveAll(v.Up)
+	if absent.Len() > fewAbsent && r.manySessionsAreNew() {
+		return nil
+	}
 	return bytes.TrimRight(absent, "\x00")
+}
+
+// fewAbsent is how many absent hosts are named even while a fleet returns. Most of a larger number
+// are then only waiting for their handshakes, and every kernel would begin to check them, and stop again (rule 6).
+const fewAbsent = 64
+
+// manySessionsAreNew reports whether an eighth of the hosts' sessions are too new to be told who is down, or there are none.
+func (r *Relay) manySessionsAreNew() bool {
+	sessions, patient := 0, 0
+	for h := range r.eachHost {
+		sessions++
+		if h.patient(r) {
+			patient++
+		}
+	}
+	return 8*patient >= sessions
 }
 
 // sendVerdicts sends the latest, unless the host has them.

@@ -1,0 +1,56 @@
+# One decision on which hosts are absent
+
+Each control server decided alone whom to refuse a VM and whom a wait left out, so servers disagreed, and a wait could end before other hosts had stopped taking a stopped VM's packets.
+Now the servers exchange their views, the leader logs one set of absent hosts, and a host checks the sources of every host in that set.
+The number that decided it: in four simulated cases of 100 seeds each, early answers fell from 400 to 0.
+
+## Why the earlier attempts failed
+
+[Bug 434](bug-434-reflector-with-no-majority-calls-a-host-down.md) cannot be mended in one server: it hears the same whether a reflector that it has lost serves the host, or has died. It has to ask the other servers.
+
+[Bug 436](bug-436-converged-stop-on-a-cut-off-host.md) asked for proof of a negative. A host is up if *any* report lists it, so the server had to know *all* of a host's reports, and could not.
+The attempts held a host's confirmation back until its belief agreed, and the reflectors then took that host for a laggard.
+The cure is to make the check a positive too: a host is checked if *any* report has it as absent. One confirmed report is then proof, and nothing is held back.
+
+## The choices
+
+Only the chosen options were built. The others were weighed by reading the code.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Does a decision take a seq? | No. It has its own number in the log | A seq would give order in the feed for nothing. But every flap of a host would be a record in users' watches, and a rollback that lost only such a decision would halt the cluster |
+| What does an entry hold? | The whole set, a bit for each host: 5,001 bytes for 40,000 | A record for each host: a fleet that goes and returns would use 80,000 of the 131,072 changes that the history keeps |
+| How does a server object? | Beforehand. All servers keep asking each other, over the store's links, which have detours | An objection in the log comes after the wrong decision, and needs an expiry if its server dies. A question only when needed delays each decision by a frozen server's timeout |
+| Whose word makes a host absent? | Any server's, if none objects | The leader's alone: one that is cut from the reflectors would hold up every wait |
+| How do hosts get the set? | In the reflectors' reports, which they already confirm | A message and a confirmation of its own would need its own rule against a host that never confirms |
+
+## Measurements
+
+The cases are those of `checkKnownToAll` in the simulator, with 100 seeds each. A host is cut off, and just before that is noticed something else happens. The table has the early answers.
+
+| Meanwhile | Level 10 | Level 11 |
+|---|--:|--:|
+| Another host is frozen for 1 s | 0 | 0 |
+| A reflector dies | 100 | 0 |
+| The reflector that alone heard the old host dies | 100 | 0 |
+| Another host is cut from a reflector that the server does not hear | 100 | 0 |
+| A reflector is cut from another host and from every server | 100 | 0 |
+
+`go test ./internal/control/tally -bench Decision` took 0.71 ms for one report and one decision in which 40,000 hosts all go or return, on a busy machine.
+In `TestAFleetThatReturnsDoesNotCheckItself`, 400 hosts that stand for 4,000 went and returned in 28 decisions.
+
+`checks/run dead-host-is-emptied` took at most 0.15 s for three writes before, and 0.14 s after, in seven of its eight states. After a server's restart it took 1.25 s in place of 0.05 s, in one run of each.
+
+## Wrong guesses
+
+- **That the log would replace most of `tally/news.go`.** It replaced only the half about hosts that are down. A host drops packets for another by the reports and not by the log,
+  since that must need no majority. So a start must still wait until every host has confirmed a report that has its host up. Both halves now share one function.
+- **That every report could carry the set.** When a whole fleet returned, the first hosts were told that nearly all others were absent: one checked 390 of 400. A reflector now holds a large set back while many of its sessions are new.
+- **That the simulator could go on as it was.** It placed VMs on dead hosts by leaving out the server's refusal. The log now refuses those, so three cases failed and the random seeds silently lost such writes.
+  The simulator now makes the host present in the same command.
+- **That the log alone could refuse.** A client that reads `up` and starts a VM at once would overtake the decision. So a write waits while a decision on its host is due.
+
+## What it costs
+
+A death now brings a second report to every host, which goes with the next round or keepalive. Each server asks each other one for its view ten times a second, and gets an empty answer unless that has changed.
+Servers do not pass on hosts' progress. So while a host is up only by a reflector that one server does not hear, that server's waits get 202.
