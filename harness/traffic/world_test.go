@@ -137,7 +137,7 @@ func (w *world) converge(op api.Op) api.Result {
 	w.Helper()
 	result, err := w.client.Converged().Do(w.Context(), op)
 	if w.must(err); result.Status != http.StatusOK {
-		w.Fatalf("%+v was saved, but did not converge", op)
+		w.Fatalf("%+v was saved, but did not converge: %+v", op, result.VM)
 	}
 	return result
 }
