@@ -54,3 +54,5 @@ In `TestAFleetThatReturnsDoesNotCheckItself`, 400 hosts that stand for 4,000 wen
 
 A death now brings a second report to every host, which goes with the next round or keepalive. Each server asks each other one for its view ten times a second, and gets an empty answer unless that has changed.
 Servers do not pass on hosts' progress. So while a host is up only by a reflector that one server does not hear, that server's waits get 202.
+
+With real processes, `perch check --hosts 1000` passed `fleet-returns`, `quarter-crashes` and `headless-third`. The leader logged 24, 18 and 15 decisions, with those of the lab's start.
