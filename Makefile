@@ -48,17 +48,22 @@ report-skips = if [ -s "$$SKIPPED_TESTS" ]; then \
 # race detector would only make them slow.
 searches = ./harness/sim ./harness/explore ./internal/store/guard
 
+# Linux holds its lock on all of the machine's devices for some 20 ms to delete one that has a program at tcx.
+# These tests delete a thousand, which would hold up any lab beside them.
+alone = ./internal/host/kernel
+
 # Many of the other packages run real clusters with production timers. One runs for every 8 cores,
 # from two to four at a time, the slowest first. Their results are never cached, since go test
 # cannot see that they depend on the programs that they build.
 slowest = ./deploy ./harness/traffic ./internal/store ./internal/control ./internal/reflector
-others = $(slowest) $(filter-out $(searches) $(slowest),$(patsubst $(shell go list -m)/%,./%,$(shell go list ./...)))
+others = $(slowest) $(filter-out $(searches) $(alone) $(slowest),$(patsubst $(shell go list -m)/%,./%,$(shell go list ./...)))
 at-once = $(shell n=$$(($$(nproc) / 8)); echo $$((n < 2 ? 2 : n > 4 ? 4 : n)))
 
 # At the end a small fleet gets one fault of each kind, and is held to every promise.
 test: build
 	@$(forget-skips)
 	go test -count=1 -timeout 30m $(searches)
+	go test -count=1 $(alone)
 	go test -count=1 -p $(at-once) -timeout 15m $(others)
 	bin/perch check --hosts 20 --rate 100
 	@$(report-known-bugs)
@@ -66,6 +71,7 @@ test: build
 
 race:
 	@$(forget-skips)
+	go test -race -count=1 $(alone)
 	go test -race -count=1 -p $(at-once) -timeout 15m $(others)
 	@$(report-known-bugs)
 	@$(report-skips)

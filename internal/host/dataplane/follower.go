@@ -34,6 +34,7 @@ type forwarder interface {
 	Apply([]mirror.Step) (refused map[route.Port]error, err error)
 	Poll() (drift bool, err error)
 	FollowPort(route.Port) error
+	ForgetPort(route.Port) error
 	FollowUplinks() error
 	PortsWithoutCarrier() map[route.Port]bool
 	Events() <-chan kernel.Event
@@ -178,7 +179,9 @@ func (f *follower) note(e kernel.Event) {
 	if !e.Drift {
 		f.mirror.SetPort(e.Port, e.Present)
 		delete(f.refused, e.Port)
-		if err := f.kernel.FollowPort(e.Port); err != nil { // which holds up no other port
+		if !e.Present {
+			f.fail(f.kernel.ForgetPort(e.Port))
+		} else if err := f.kernel.FollowPort(e.Port); err != nil { // which holds up no other port
 			f.log.Warn(kernel.Unguarded, "port", e.Port.Name(), "error", err)
 		}
 		return

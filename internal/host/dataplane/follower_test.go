@@ -56,6 +56,8 @@ func (k *fakeKernel) FollowPort(p route.Port) error {
 	return nil
 }
 
+func (k *fakeKernel) ForgetPort(route.Port) error { return nil }
+
 func (k *fakeKernel) Poll() (drift bool, _ error) {
 	k.with(func() { drift, k.drifted = k.drifted, false })
 	return drift, nil

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -116,5 +117,26 @@ func BenchmarkScatteredVacancies(b *testing.B) {
 		h := newSite(b, 1).hosts[0]
 		timed(b, "ms/load", 1, func(int) { h.apply(steps...) })
 		timed(b, "ms/read", 1, func(int) { h.read() })
+	}
+}
+
+func TestPortsWaitForTheProgramOnlyUntilTheyAreWiredOrTheNextPoll(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 1).hosts[0]
+	steps := h.crowd(2)
+	wired, spare := steps[0].Wiring.Port, steps[1].Wiring.Port
+	h.kernel.guarding = 2 * guardingPerPoll
+	must(t, h.Do(func() error { return errors.Join(h.kernel.FollowPort(wired), h.kernel.FollowPort(spare)) }))
+	h.apply(steps[0])
+	if len(h.programsOn(wired.Name())) != 1 || len(h.programsOn(spare.Name())) != 0 {
+		t.Error("the wired port waits, or the spare one holds changes up")
+	}
+	for range steps { // a slow machine may have time for only one
+		if h.poll() {
+			t.Error("a port that waits counts as drift")
+		}
+	}
+	if len(h.programsOn(spare.Name())) != 1 {
+		t.Error("the spare port never got the program")
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -43,8 +44,10 @@ type Kernel struct {
 	// inCharge is set by Setup. Until then nothing is changed, but for ports that appear.
 	inCharge bool
 
-	wired   map[route.Port]wiredPort   // as the maps have them
-	guarded map[route.Port]guardedPort // the ports to which this agent has attached the program
+	wired     map[route.Port]wiredPort   // as the maps have them
+	guarded   map[route.Port]guardedPort // the ports to which this agent has attached the program
+	postponed map[route.Port]bool        // those that wait their turn; see guardSoon
+	guarding  time.Duration              // spent in guardSoon since the last Poll
 	// portsUnsure says that the last listing of devices was interrupted, and may have missed a port.
 	portsUnsure bool
 	unguarded   []int32 // the ports that the last Poll found without the program
@@ -90,7 +93,7 @@ func connect(cfg Config) (*Kernel, error) {
 	}
 	return &Kernel{
 		Config: cfg, routing: routing, filter: filter, program: new(program),
-		wired: map[route.Port]wiredPort{}, guarded: map[route.Port]guardedPort{},
+		wired: map[route.Port]wiredPort{}, guarded: map[route.Port]guardedPort{}, postponed: map[route.Port]bool{},
 	}, nil
 }
 
@@ -133,6 +136,7 @@ func (k *Kernel) Events() <-chan Event { return k.watch.events }
 // It costs no packet: it changes nothing that is right, and replaces an earlier agent's program in one step.
 func (k *Kernel) Setup() (changed bool, err error) {
 	k.inCharge = true
+	k.guarding = 0
 	k.watch.drifted.Store(false)
 	if err := errors.Join(k.settings.load(), k.detours.load()); err != nil {
 		return false, err
@@ -149,6 +153,7 @@ func (k *Kernel) Setup() (changed bool, err error) {
 
 // Poll is to be called every second, after Setup and Read. It sees to what Linux sends no notice of, and reports whether Setup is due.
 func (k *Kernel) Poll() (drift bool, err error) {
+	k.guardPostponed()
 	if !k.inCharge {
 		return false, nil
 	}

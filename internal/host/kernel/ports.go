@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -23,8 +24,16 @@ var (
 // Unguarded is what the log says of a port to which the program cannot be attached.
 const Unguarded = "a port has no eBPF program, so only the nftables filter keeps it from the host"
 
-// portsPerPoll bounds how many ports Poll looks at, as each look waits for Linux's lock on all devices.
-const portsPerPoll = 64
+// guardingPerPoll bounds the time in each second that goes to ports which are not wired, as changes wait meanwhile.
+// Linux 6.12 takes 10 ms or more to attach a program, so a crowd of ports takes seconds. The filter closes them until then.
+const guardingPerPoll = 250 * time.Millisecond
+
+// pollPatience bounds how long Poll looks at ports, as changes wait meanwhile. A look takes microseconds,
+// but waits for Linux's lock on all devices, which the deletion of each port holds for some 20 ms.
+const pollPatience = 10 * time.Millisecond
+
+// leastPortsPolled are looked at however long that takes.
+const leastPortsPolled = 4
 
 // A guardedPort has the program, which drops all that the port sends until it is wired.
 type guardedPort struct {
@@ -47,13 +56,53 @@ func wiredPortOf(device int32, p forward.Port) wiredPort {
 // port returns the port that d is, by its name.
 func (d device) port() (route.Port, bool) { return route.PortNamed(d.name) }
 
-// FollowPort is to be called on every Event about a port. It guards one that has appeared, and unwires one that has gone.
+// FollowPort guards a port that an Event says is present.
 func (k *Kernel) FollowPort(p route.Port) error {
 	d, err := k.routing.device(p.Name())
 	if err == nil {
-		_, err = k.guard(p, d)
+		_, err = k.guardSoon(p, d)
 	}
 	return err
+}
+
+// guardSoon is guard, but leaves a port that is not wired to a later Poll if this second's guardingPerPoll is used up.
+func (k *Kernel) guardSoon(p route.Port, d device) (changed bool, err error) {
+	if _, wired := k.wired[p]; !wired && k.guarding > guardingPerPoll {
+		k.postponed[p] = true
+		return false, nil
+	}
+	delete(k.postponed, p)
+	began := time.Now()
+	defer func() { k.guarding += time.Since(began) }()
+	return k.guard(p, d)
+}
+
+// guardPostponed begins a new second.
+func (k *Kernel) guardPostponed() {
+	k.guarding = 0
+	for p := range k.postponed {
+		if k.guarding > guardingPerPoll {
+			return
+		}
+		if err := k.FollowPort(p); err != nil {
+			k.Logger.Warn(Unguarded, "port", p.Name(), "error", err)
+		}
+	}
+}
+
+// ForgetPort unwires a port that an Event says has gone. It asks Linux nothing about devices: while many are deleted, each question waits.
+func (k *Kernel) ForgetPort(p route.Port) (err error) {
+	if was, ok := k.wired[p]; ok {
+		err = k.unwire(was)
+	}
+	return errors.Join(err, k.unguard(p))
+}
+
+// unguard forgets that a port has the program. If its device is still there, it keeps it.
+func (k *Kernel) unguard(p route.Port) error {
+	was := k.guarded[p]
+	delete(k.guarded, p)
+	return k.detours.remove(forward.WholeKey(was.device), forward.WholeKey(was.detour))
 }
 
 // guard attaches the program to the device that has a port's name, if one has.
@@ -66,8 +115,7 @@ func (k *Kernel) guard(p route.Port, d device) (changed bool, err error) {
 		changed = true
 	}
 	if was, ok := k.guarded[p]; ok && was.device != d.index {
-		delete(k.guarded, p)
-		if err := k.detours.remove(forward.WholeKey(was.device), forward.WholeKey(was.detour)); err != nil {
+		if err := k.unguard(p); err != nil {
 			return changed, err
 		}
 	}
@@ -209,7 +257,7 @@ func (k *Kernel) ensurePorts() (changed bool, err error) {
 	}
 	clear(k.guarded)
 	for p, d := range ports {
-		made, err := k.guard(p, d)
+		made, err := k.guardSoon(p, d)
 		changed = changed || made
 		if err != nil { // which holds up no other port
 			k.Logger.Warn(Unguarded, "port", d.name, "error", err)
@@ -224,17 +272,18 @@ func (k *Kernel) ensurePorts() (changed bool, err error) {
 	return changed || strays, errors.Join(err, failed, k.sweepDetours())
 }
 
-// pollPorts reports whether a port has lost its program, its detour or its entry, or has never had the program. With many ports it takes a sample.
+// pollPorts reports whether a port has lost its program, its detour or its entry, or has never had the program.
 func (k *Kernel) pollPorts() (drift bool) {
 	if k.missedAPort() {
 		return true
 	}
-	looked := 0
-	for name, p := range k.guarded {
+	began, looked := time.Now(), 0
+	for name, p := range k.guarded { // from a random start
 		if k.lacksProgram(p.device) || k.lacksDetour(p) || k.entryAt(p.device) != k.wired[name] {
 			return true
 		}
-		if looked++; looked == portsPerPoll {
+		looked++
+		if looked >= leastPortsPolled && time.Since(began) > pollPatience {
 			break
 		}
 	}
@@ -251,7 +300,7 @@ func (k *Kernel) missedAPort() bool {
 	before := k.unguarded
 	k.unguarded = nil
 	for p, d := range ports {
-		if d.usable() && k.guarded[p].device != d.index {
+		if d.usable() && k.guarded[p].device != d.index && !k.postponed[p] {
 			k.unguarded = append(k.unguarded, d.index)
 		}
 	}

@@ -135,6 +135,9 @@ func (h *host) open() {
 func (h *host) setup() (changed bool) {
 	h.t.Helper()
 	must(h.t, h.asAgent(func() (err error) { changed, err = h.kernel.Setup(); return err }))
+	for p := range h.kernel.postponed { // on a slow machine
+		h.followPort(p)
+	}
 	return changed
 }
 
@@ -150,8 +153,10 @@ func (h *host) poll() (drift bool) {
 	return drift
 }
 
+// followPort is never postponed, however slow the machine is.
 func (h *host) followPort(p route.Port) {
 	h.t.Helper()
+	h.kernel.guarding = 0
 	must(h.t, h.asAgent(func() error { return h.kernel.FollowPort(p) }))
 }
 

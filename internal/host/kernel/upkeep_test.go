@@ -64,8 +64,10 @@ func (h *host) followNews() (drift bool) {
 	h.t.Helper()
 	for _, e := range h.news() {
 		drift = drift || e.Drift
-		if e.Port != 0 {
+		if e.Present {
 			h.followPort(e.Port)
+		} else if e.Port != 0 {
+			must(h.t, h.kernel.ForgetPort(e.Port))
 		}
 	}
 	return drift
