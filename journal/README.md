@@ -43,6 +43,7 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [admission.md](admission.md) | Writes are paced by what hosts confirm |
 | [overload-window.md](overload-window.md) | Why the first window let changes be late, and the one that does not |
 | [late-change-in-heal.md](late-change-in-heal.md) | The change that took 6 s had been superseded, and the benchmark was wrong |
+| [ebpf-plane.md](ebpf-plane.md) | Forwarding by eBPF: tries and not hash tables, no links, blocks kept once, and what tcx costs |
 | [kernel-routes.md](kernel-routes.md) | 140,000 routes in Linux: a hash that ignores the tunnel; nexthop objects; batches |
 
 | Storage | |
