@@ -59,7 +59,7 @@ a guest whose default route is on another interface would drop that one under a 
   | Delete, with the program | 591 to 1,003 | 447 |
   | Delete, without | 31 to 79 | 105, 221 |
 
-  To detach first costs the same. So ports that are not wired get the program at a bounded pace, and a port that has gone is forgotten without asking Linux anything.
+  To detach first costs the same. So ports that no VM waits for get the program at a bounded pace, and a port that has gone is forgotten without asking Linux anything.
   What is left: on such a kernel hundreds of VMs that come at once are wired more slowly than before, and a takeover of that many keeps the agent silent for seconds.
   `rcu_expedited` should cure that, and was not tried.
 

@@ -24,8 +24,9 @@ var (
 // Unguarded is what the log says of a port to which the program cannot be attached.
 const Unguarded = "a port has no eBPF program, so only the nftables filter keeps it from the host"
 
-// guardingPerPoll bounds the time in each second that goes to ports which are not wired, as changes wait meanwhile.
-// Linux 6.12 takes 10 ms or more to attach a program, so a crowd of ports takes seconds. The filter closes them until then.
+// guardingPerPoll bounds the time in each second that guardSoon takes, as changes wait meanwhile.
+// Linux 6.12 takes 10 ms or more to attach a program, so a crowd of ports takes seconds. Until then
+// the filter closes them, or they have an earlier agent's program.
 const guardingPerPoll = 250 * time.Millisecond
 
 // pollPatience bounds how long Poll looks at ports, as changes wait meanwhile. A look takes microseconds,
@@ -65,9 +66,9 @@ func (k *Kernel) FollowPort(p route.Port) error {
 	return err
 }
 
-// guardSoon is guard, but leaves a port that is not wired to a later Poll if this second's guardingPerPoll is used up.
+// guardSoon is guard, but leaves a port to a later Poll, or until it is wired, if this second's guardingPerPoll is used up.
 func (k *Kernel) guardSoon(p route.Port, d device) (changed bool, err error) {
-	if _, wired := k.wired[p]; !wired && k.guarding > guardingPerPoll {
+	if k.guarding > guardingPerPoll {
 		k.postponed[p] = true
 		return false, nil
 	}

@@ -142,10 +142,16 @@ func hasNoLink(p link.AttachedProgram) bool {
 	return !linked
 }
 
-// lacksProgram reports whether a device exists, and our program is not its first. Before Setup, an earlier agent's will do.
+// lacksProgram reports whether a device exists, and this agent's program is not its first.
 func (k *Kernel) lacksProgram(device int32) bool {
 	attached, err := programsOn(device)
-	return err == nil && (len(attached) == 0 || !hasNoLink(attached[0]) || k.inCharge && attached[0].ID != k.id)
+	return err == nil && (len(attached) == 0 || attached[0].ID != k.id)
+}
+
+// hasAnAgentsProgram also holds for an earlier agent's.
+func hasAnAgentsProgram(device int32) bool {
+	attached, _ := programsOn(device) // none if the device has gone
+	return len(attached) > 0 && hasNoLink(attached[0])
 }
 
 // attach makes our program a device's first, with no moment in which neither it nor an earlier agent's is there.

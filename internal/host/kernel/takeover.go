@@ -76,6 +76,14 @@ func (k *Kernel) takeOver() (changed bool, err error) {
 			return true, err
 		}
 	}
+	for p := range k.postponed { // the legacy filter is about to go
+		if _, wired := k.wired[p]; wired {
+			k.guarding = 0
+			if err := k.FollowPort(p); err != nil {
+				return true, err
+			}
+		}
+	}
 	k.teardown = legacy.teardown
 	return true, nil
 }
