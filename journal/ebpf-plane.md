@@ -60,6 +60,7 @@ a guest whose default route is on another interface would drop that one under a 
   | Delete, without | 31 to 79 | 105, 221 |
 
   To detach first costs the same. So ports that no VM waits for get the program at a bounded pace, and a port that has gone is forgotten without asking Linux anything.
+  Beside the tests of `internal/host/kernel`, which delete a thousand devices, eight labs at once took over 3 s to wire a port. Those tests now run alone.
   What is left: on such a kernel hundreds of VMs that come at once are wired more slowly than before, and a takeover of that many keeps the agent silent for seconds.
   `rcu_expedited` should cure that, and was not tried.
 

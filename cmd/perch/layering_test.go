@@ -37,7 +37,7 @@ var owners = map[string][]string{
 	"github.com/hashicorp/raft":      {"internal/store", "internal/store/disk"},
 	"github.com/danielgtaylor/huma":  {"internal/control"},
 	"github.com/spf13":               {"cmd"},
-	"github.com/cilium/ebpf":         {"internal/host/kernel", "harness/traffic"},
+	"github.com/cilium/ebpf":         {"internal/host/kernel", "harness/lab", "harness/traffic"},
 	"github.com/google/nftables":     {"internal/host/kernel", "harness/lab"},
 	"github.com/vishvananda/netlink": {"internal/host/kernel", "harness/lab"},
 }

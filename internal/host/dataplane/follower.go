@@ -54,12 +54,13 @@ type follower struct {
 	running    sync.WaitGroup
 
 	// The rest belongs to run.
-	mirror  *mirror.Mirror
-	started bool                  // the table has caught up, so the kernel may be changed
-	known   bool                  // the mirror is what the kernel has; if not, nothing is planned or claimed
-	readAt  time.Time             // when the last reading or repair ended
-	exposed bool                  // the last reading said so; see mirror.State
-	refused map[route.Port]string // what the log has said of ports that are still there
+	mirror   *mirror.Mirror
+	started  bool                  // the table has caught up, so the kernel may be changed
+	known    bool                  // the mirror is what the kernel has; if not, nothing is planned or claimed
+	readAt   time.Time             // when the last reading or repair ended
+	pollFrom time.Time             // no poll begins sooner
+	exposed  bool                  // the last reading said so; see mirror.State
+	refused  map[route.Port]string // what the log has said of ports that are still there
 
 	mu    sync.Mutex
 	state status
@@ -144,11 +145,14 @@ func (f *follower) run() {
 	}
 }
 
+// poll rests after one that was slow, as on a machine whose lock on devices is in demand. Changes wait during a poll.
 func (f *follower) poll() {
-	if !f.known { // everything is about to be compared
+	began := time.Now()
+	if !f.known || began.Before(f.pollFrom) {
 		return
 	}
 	drift, err := f.kernel.Poll()
+	f.pollFrom = began.Add(4 * time.Since(began))
 	f.fail(err)
 	if drift {
 		f.note(kernel.Event{Drift: true})

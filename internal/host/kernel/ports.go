@@ -24,7 +24,7 @@ var (
 // Unguarded is what the log says of a port to which the program cannot be attached.
 const Unguarded = "a port has no eBPF program, so only the nftables filter keeps it from the host"
 
-// guardingPerPoll bounds the time in each second that guardSoon takes, as changes wait meanwhile.
+// guardingPerPoll bounds the time between two Polls that guardSoon takes, as changes wait meanwhile.
 // Linux 6.12 takes 10 ms or more to attach a program, so a crowd of ports takes seconds. Until then
 // the filter closes them, or they have an earlier agent's program.
 const guardingPerPoll = 250 * time.Millisecond
@@ -66,7 +66,7 @@ func (k *Kernel) FollowPort(p route.Port) error {
 	return err
 }
 
-// guardSoon is guard, but leaves a port to a later Poll, or until it is wired, if this second's guardingPerPoll is used up.
+// guardSoon is guard, but leaves a port to a later Poll, or until it is wired, if guardingPerPoll is used up.
 func (k *Kernel) guardSoon(p route.Port, d device) (changed bool, err error) {
 	if k.guarding > guardingPerPoll {
 		k.postponed[p] = true
@@ -78,7 +78,7 @@ func (k *Kernel) guardSoon(p route.Port, d device) (changed bool, err error) {
 	return k.guard(p, d)
 }
 
-// guardPostponed begins a new second.
+// guardPostponed begins a new guardingPerPoll.
 func (k *Kernel) guardPostponed() {
 	k.guarding = 0
 	for p := range k.postponed {
@@ -145,8 +145,10 @@ func (k *Kernel) wire(w mirror.Wiring) error {
 	} else if !d.usable() {
 		return fmt.Errorf("%v is missing, down, or in a bridge", d)
 	}
-	if _, err := k.guard(w.Port, d); err != nil {
-		return err
+	if k.guarded[w.Port].device != d.index {
+		if _, err := k.guard(w.Port, d); err != nil {
+			return err
+		}
 	}
 	if err := k.enter(wiredPort{w, d.index}); err != nil {
 		return err
