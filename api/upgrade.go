@@ -22,7 +22,7 @@ func (c *Client) Version(ctx context.Context) (Version, error) {
 // to an older release afterwards. It fails with CodeNodeTooOld unless every node can follow. A repeat is harmless.
 func (c *Client) FinishUpgrade(ctx context.Context) (version Version, err error) {
 	// The server may wait for a silent node before it refuses. A second attempt meanwhile would leave the refusal in doubt.
-	const waitsForNodes = 3 * time.Second
+	const waitsForNodes = 4 * time.Second
 	_, err = c.write(ctx, request{method: http.MethodPost, path: "/v1/upgrade/finish", key: rand.Text(), paced: waitsForNodes}, &version)
 	return version, err
 }

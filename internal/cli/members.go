@@ -10,12 +10,12 @@ import (
 
 // PrintMembers prints a table of the control servers and reflectors.
 func PrintMembers(w io.Writer, members api.Members) {
-	table := NewColumns(w, "NAME", "ROLE", "VERSION", "ADDRESS", "API", "STATE")
+	table := NewColumns(w, "NAME", "ROLE", "ADDRESS", "API", "STATE")
 	defer table.Flush()
 	for _, m := range members.Items {
 		if m.State == "joining" {
 			m.State += fmt.Sprintf(" (counts once 'perch %s' runs there, and has caught up)", m.Role)
 		}
-		table.Row(m.Name, m.Role, cmp.Or(m.Version, "-"), m.Address, cmp.Or(m.API, "-"), m.State)
+		table.Row(m.Name, m.Role, m.Address, cmp.Or(m.API, "-"), m.State)
 	}
 }

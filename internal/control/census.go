@@ -73,7 +73,7 @@ func (s *server) takeCensus() census {
 		}
 		h.Drained = r.Drained
 		release, _ := s.fleet.hostRelease(id)
-		h.Program = describeRelease(release)
+		h.Program = describeRelease(release.Release)
 		h.Fault = checks[id].Fault
 		c.hosts[i] = h
 	}

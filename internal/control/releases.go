@@ -2,7 +2,6 @@ package control
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,9 +22,11 @@ import (
 
 // tooOld returns what keeps the cluster from being raised to a level, as phrases that name nodes.
 // Every member must be heard from. A host that is away does not count: it is refused until it is upgraded.
-func (s *server) tooOld(_ context.Context, target level.Level) []string {
+//
+// undecided says that the only obstacles are hosts that have no session, and are not yet known to be away.
+func (s *server) tooOld(target level.Level) (obstacles []string, undecided bool) {
 	members, _ := s.cfg.Node.Roster()
-	var nodes []diagnosis.NodeRelease
+	var nodes, silent []diagnosis.NodeRelease
 	for _, c := range s.callRoll(members.Controls) {
 		nodes = append(nodes, diagnosis.NodeRelease{Name: c.Name, Program: c.Program})
 	}
@@ -33,11 +34,15 @@ func (s *server) tooOld(_ context.Context, target level.Level) []string {
 		nodes = append(nodes, currentRelease(r.Name, s.fleet.reflectorRelease(r.ID)))
 	}
 	for _, h := range s.registrations() {
-		if release, away := s.fleet.hostRelease(route.HostID(h.ID)); !away {
-			nodes = append(nodes, diagnosis.NodeRelease{Name: h.Name, Program: describeRelease(release)})
+		switch release, away := s.fleet.hostRelease(route.HostID(h.ID)); {
+		case release.Connected:
+			nodes = append(nodes, currentRelease(h.Name, release))
+		case !away:
+			silent = append(silent, currentRelease(h.Name, release))
 		}
 	}
-	return diagnosis.CannotFollow(nodes, target)
+	undecided = len(silent) > 0 && len(diagnosis.CannotFollow(nodes, target)) == 0
+	return diagnosis.CannotFollow(append(nodes, silent...), target), undecided
 }
 
 // currentRelease does not go by memory, since a node may have been taken back while it was away.
@@ -81,12 +86,12 @@ func (f *fleet) reflectorRelease(id uint32) publisher.NodeRelease {
 
 // hostRelease also says whether the host is known to be away. It is not while the reflectors
 // have only just started, or hear no host at all: a whole fleet must not be shut out by that.
-func (f *fleet) hostRelease(id route.HostID) (release wire.Release, away bool) {
+func (f *fleet) hostRelease(id route.HostID) (release publisher.NodeRelease, away bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	last := f.publisher.HostRelease(id)
 	state := f.tally.State(id)
-	return last.Release, !last.Connected && (state == tally.Down || state == tally.Headless)
+	return last, !last.Connected && (state == tally.Down || state == tally.Headless)
 }
 
 // hostsByRelease counts the hosts that have a session.

@@ -15,7 +15,10 @@ func TestWhoKeepsTheLevelFromRising(t *testing.T) {
 	r := newRig(t, time.Hour)
 	expect := func(want string) {
 		t.Helper()
-		r.eventually("the obstacles are: "+want, func(api.Status) bool { return strings.Join(r.tooOld(t.Context(), level.Highest), "; ") == want })
+		r.eventually("the obstacles are: "+want, func(api.Status) bool {
+			obstacles, _ := r.tooOld(level.Highest)
+			return strings.Join(obstacles, "; ") == want
+		})
 	}
 	runs := func(release wire.Release, hosts ...route.HostID) *wire.Report {
 		return &wire.Report{Releases: []wire.HostsOfRelease{{Release: release, Hosts: hosts}}}
@@ -41,5 +44,5 @@ func TestWhoKeepsTheLevelFromRising(t *testing.T) {
 	expect("")
 
 	reflector.Close() // it may come back with the old release
-	expect("release 9c4be32 is too old, and runs on host-2; this server has no word of the release of reflector-1")
+	expect("this server has no word of the release of reflector-1, host-1, host-2")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/node/settings"
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
+	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
 )
 
 type finishUpgrade struct {
@@ -66,7 +68,7 @@ func (e upgradeEndpoints) finish(ctx context.Context, in *finishUpgrade) (*saved
 
 func (e upgradeEndpoints) raise(ctx context.Context, to level.Level) *api.Problem {
 	s := e.server
-	if obstacles := s.tooOld(ctx, to); len(obstacles) > 0 {
+	if obstacles := e.awaitObstacles(ctx, to); len(obstacles) > 0 {
 		return intent.Refusal(http.StatusConflict, api.CodeNodeTooOld,
 			"the cluster stays at level %d, because %s: run the new release on each, or remove those that are gone for good, and try again",
 			s.machine.level(), strings.Join(obstacles, "; "))
@@ -81,4 +83,21 @@ func (e upgradeEndpoints) raise(ctx context.Context, to level.Level) *api.Proble
 		s.cfg.Logger.Info("finished the upgrade", "cluster_level", to, "by", callerOf(ctx).Name)
 	}
 	return reply.Problem
+}
+
+// awaitObstacles is server.tooOld, once each host that has lost its sessions has had its hold time to return.
+func (e upgradeEndpoints) awaitObstacles(ctx context.Context, to level.Level) []string {
+	ctx, cancel := context.WithTimeout(ctx, liveness.Hold+liveness.Keepalive)
+	defer cancel()
+	for {
+		obstacles, undecided := e.server.tooOld(to)
+		if !undecided {
+			return obstacles
+		}
+		select {
+		case <-time.After(liveness.Keepalive / 5):
+		case <-ctx.Done():
+			return obstacles
+		}
+	}
 }

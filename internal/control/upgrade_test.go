@@ -23,7 +23,7 @@ func TestAnUpgradeIsFinishedOnceEveryNodeCanFollow(t *testing.T) {
 		reflector.Send(&wire.Report{Releases: []wire.HostsOfRelease{{Release: release, Hosts: []route.HostID{host}}}})
 		r.eventually("the server has heard", func(api.Status) bool {
 			known, _ := r.fleet.hostRelease(host)
-			return known == release
+			return known.Release == release
 		})
 	}
 	runs(1, wire.OwnRelease("v2"))
@@ -50,6 +50,38 @@ func TestAnUpgradeIsFinishedOnceEveryNodeCanFollow(t *testing.T) {
 	reflector.Close() // a repeat asks nobody
 	if got := r.curl("POST /v1/upgrade/finish", "{}"); got.Code != http.StatusOK {
 		t.Errorf("a repeat got %d %s", got.Code, got.Body)
+	}
+}
+
+// Bug 600.
+func TestAFinishWaitsToSeeWhichReleaseAHostReturnsWith(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		returnsWith *wire.Release
+		refusal     string
+	}{
+		"the new release": {new(wire.OwnRelease("v2")), ""},
+		"the old release": {&wire.FirstRelease, "release 9c4be32 is too old, and runs on host-2"},
+		"not in time":     {nil, "no word of the release of host-2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, time.Hour)
+			reflector := r.reflector(3)
+			reflector.Send(verdicts(1, 2))
+			reflector.Send(&wire.Report{Releases: []wire.HostsOfRelease{{Release: wire.OwnRelease("v2"), Hosts: []route.HostID{1, 2}}}})
+			reflector.Send(&wire.Report{Hosts: []wire.HostReport{{Host: 2, Gone: true}}})
+			r.eventually("only host-1 has a session", func(api.Status) bool { return r.fleet.hostsByRelease()[wire.OwnRelease("v2")] == 1 })
+			if c.returnsWith != nil {
+				back := &wire.Report{Releases: []wire.HostsOfRelease{{Release: *c.returnsWith, Hosts: []route.HostID{2}}}}
+				defer time.AfterFunc(200*time.Millisecond, func() { reflector.Send(back) }).Stop()
+			}
+			got := r.curl("POST /v1/upgrade/finish", "")
+			raised := r.machine.level() == level.Highest
+			if raised != (c.refusal == "") || !strings.Contains(got.Body.String(), c.refusal) {
+				t.Errorf("got %d %s", got.Code, got.Body)
+			}
+		})
 	}
 }
 
