@@ -97,7 +97,7 @@ func (r *report) upgrade(c Cluster, releases []api.ReleaseUse) {
 	}
 	advice := "Run 'perch upgrade finish' once you are sure that you will not go back."
 	if releases[len(releases)-1].HighestLevel < releases[0].HighestLevel {
-		advice = "Upgrade the other nodes: 'perch member list' and 'perch host list' have their versions. Then run 'perch upgrade finish'."
+		advice = "Upgrade the other nodes: 'perch status' and 'perch host list' have their versions. Then run 'perch upgrade finish'."
 	}
 	r.note("upgrade_unfinished", fmt.Sprintf("the cluster is still at level %d, so it refuses the features of level %d", c.Level, releases[0].HighestLevel), advice)
 }
