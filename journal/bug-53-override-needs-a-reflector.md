@@ -31,3 +31,6 @@ At first, writes were then confirmed with no note until a reflector ran, and cou
 ## Second reading
 
 With the exception taken out, the store's test failed. That a restart ends it is now [bug 134](bug-134-override-ends-at-a-restart.md).
+
+The refusal was read later. Only the server that took the request checked it. A follower that was the first to reach a returning reflector would pass a write on, and a leader that still did without all of them called it noted.
+The leader now checks too, and the test asks it directly.

@@ -211,7 +211,7 @@ func (s *Store) note(ctx context.Context, req NoteRequest) Noting {
 		return unnoted
 	}
 	n := s.running()
-	if n == nil {
+	if n == nil || s.DoesWithoutReflectors() { // the caller may have reached a reflector that this server has not
 		return unnoted
 	}
 	term, at := n.raft.CurrentTerm(), req.At

@@ -236,6 +236,12 @@ func TestAWriteAfterAnOverrideWithNoReflectorIsNoted(t *testing.T) {
 			t.Errorf("no reflector runs that could note a write, and %s answered: %v", name, err)
 		}
 	}
+	// A follower asks this of the leader if it is the first to reach a reflector that has returned.
+	leader, _ := c.roles()
+	request := NoteRequest{At: c.node(leader).machine.position(), Least: attested}
+	if c.node(leader).note(c.Context(), request) != unnoted {
+		t.Error("the leader has reached no reflector, and says that one has noted an entry")
+	}
 	c.start("r1")
 	c.write("c1", "noted")
 	if slices.Contains(c.read("c1"), "unnoted") {
