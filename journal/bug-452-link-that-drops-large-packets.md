@@ -17,7 +17,7 @@ A connection that has missed its ping is dialled again after 50 ms (`internal/li
 
 ## Fix
 
-The first ping on a connection between control servers carries 13 KiB each way, so that one write is larger than a jumbo frame. A path that drops large packets fails it, and is never offered to callers.
+The first ping on a link's connection carries 13 KiB each way, so that one write is larger than a jumbo frame. A path that drops large packets fails it, and is never offered to callers.
 So the fault is a plain cut, and the link takes a detour. The server's log names the MTU.
 
 The first try had 9,216 bytes, and passed a path with an MTU of 8,950: net/rpc's buffer sends the first 4 KiB apart from the rest.
@@ -32,3 +32,8 @@ It now stalls at the first large record, and no call is excused, where two were.
 ## Cost
 
 26 KiB for each connection.
+
+## Second reading
+
+Links to reflectors were left out, as carrying only small notes. But a note may bring a list of 25,000 tokens. They now get the large ping too.
+The test's case for that failed before. It also gained an MTU that falls while the path is in use, which the old proxy had stood for, and one that is small only on the way back.

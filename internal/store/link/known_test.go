@@ -1,15 +1,15 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"net"
-	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/transport/session"
 )
 
 // knowing returns the same peer with a first roster of its own.
@@ -48,19 +49,24 @@ func TestAServerWhoseDiskHangsReachesOneThatJoinedSince(t *testing.T) {
 	})
 }
 
-// smallOnly returns an address that leads to addr, like a path with a small MTU. Handshakes and pings pass,
-// but a TLS record of more than mtu bytes stalls its connection for good.
-func smallOnly(t *testing.T, addr string, mtu int64) string {
+// A narrowPath is a proxy that acts like a path with a small MTU. Handshakes and pings pass,
+// but a TLS record of more than the MTU of its direction stalls that direction for good.
+type narrowPath struct {
+	addr        string
+	there, back atomic.Int64 // the MTUs; zero passes everything
+}
+
+func newNarrowPath(t *testing.T, addr string) *narrowPath {
 	proxy := must(net.Listen("tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { proxy.Close() })
-	pass := func(to, from net.Conn) {
+	pass := func(to, from net.Conn, mtu *atomic.Int64) {
 		defer from.Close()
 		defer to.Close()
 		var header [5]byte
 		for {
 			_, err := io.ReadFull(from, header[:])
 			size := int64(binary.BigEndian.Uint16(header[3:]))
-			if err != nil || size > mtu {
+			if err != nil || size > cmp.Or(mtu.Load(), size) {
 				io.Copy(io.Discard, from)
 				return
 			}
@@ -68,36 +74,61 @@ func smallOnly(t *testing.T, addr string, mtu int64) string {
 			io.CopyN(to, from, size)
 		}
 	}
+	path := &narrowPath{addr: proxy.Addr().String()}
 	go func() {
 		for from, err := proxy.Accept(); err == nil; from, err = proxy.Accept() {
 			if to, err := net.Dial("tcp", addr); err == nil {
-				go io.Copy(from, to)
-				go pass(to, from)
+				go pass(to, from, &path.there)
+				go pass(from, to, &path.back)
 			}
 		}
 	}()
-	return proxy.Addr().String()
+	return path
 }
 
 func TestADetourPassesAPathThatDropsLargePackets(t *testing.T) {
-	for _, mtu := range []int64{4000, 8950} {
-		t.Run(fmt.Sprint(mtu), func(t *testing.T) {
+	for name, c := range map[string]struct {
+		callee      pki.Role
+		there, back int64
+		laterThere  int64 // the MTU once the direct path is in use
+	}{
+		"a small MTU":             {callee: pki.Control, there: 4000},
+		"nearly a jumbo frame":    {callee: pki.Control, there: 8950},
+		"only on the way back":    {callee: pki.Control, back: 8950},
+		"once the path is in use": {callee: pki.Control, laterThere: 4000},
+		"to a reflector":          {callee: pki.Reflector, there: 4000},
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			peers, all := listen(t, "caller", "relay", "callee")
-			relay, callee := peers[1], peers[2]
-			go Serve(t.Context(), callee.ep, callee, "echo", echo{})
+			peers, _ := listen(t, "caller", "relay")
+			caller, relay := peers[0], peers[1]
+			callee := must(session.Listen("127.0.0.1:0", must(caller.Authority.Issue(pki.Identity{Role: c.callee, Name: "callee", ID: 1}))))
+			defer callee.Close()
+			go Serve(t.Context(), callee, relay, "echo", echo{})
 			go Serve(t.Context(), relay.ep, relay, "echo", echo{})
-			go relay.mesh(t).ServeDetours()
-			all = slices.Clone(all)
-			all[2].Addr = smallOnly(t, callee.member.Addr, mtu)
-			l := peers[0].knowing(t, all).mesh(t).To(pki.Control, all[2])
+			relayMesh := relay.mesh(t)
+			relayMesh.To(c.callee, roster.Member{Name: "callee", ID: 1, Addr: callee.Addr().String()})
+			go relayMesh.ServeDetours()
+			path := newNarrowPath(t, callee.Addr().String())
+			path.there.Store(c.there)
+			path.back.Store(c.back)
+			l := caller.mesh(t).To(c.callee, roster.Member{Name: "callee", ID: 1, Addr: path.addr})
+			callLarge := func() error {
+				ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+				defer cancel()
+				_, err := Call[string](ctx, l, "Echo", strings.Repeat("x", 32<<10))
+				return err
+			}
 
+			if c.laterThere != 0 {
+				until(t, "a small call gets through directly", func() bool { return echoes(t, l.Direct()) })
+				path.there.Store(c.laterThere)
+				_ = callLarge() // it takes this one to find out
+				until(t, "the direct path is given up", func() bool { return !l.Direct().Up() })
+			}
 			for i := range 5 {
 				until(t, "a small call gets through", func() bool { return echoes(t, l) })
-				ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-				_, err := Call[string](ctx, l, "Echo", strings.Repeat("x", 32<<10))
-				cancel()
-				if err != nil {
+				if err := callLarge(); err != nil {
 					t.Fatalf("large call %d took the path that drops it: %v", i+1, err)
 				}
 				time.Sleep(3 * redialDirect)

@@ -137,10 +137,7 @@ func (l *Link) use(ctx context.Context, p *path, conn net.Conn, took time.Durati
 	defer hangUp()
 	defer context.AfterFunc(ctx, hangUp)()
 	taker := rosterTaker{rosters: l.rosters}
-	var padding []byte
-	if l.role == pki.Control { // a witness is sent only small notes
-		padding = make([]byte, firstPadding)
-	}
+	padding := make([]byte, firstPadding)
 	var theirs uint64 // the version of the roster at the far end
 	for lastWanted := time.Now(); time.Since(lastWanted) < linger; time.Sleep(pingEvery) {
 		began := time.Now()
@@ -151,7 +148,7 @@ func (l *Link) use(ctx context.Context, p *path, conn net.Conn, took time.Durati
 		if err := client.Call(pingerName+".Ping", ping, &reply); err != nil {
 			if padding != nil && errors.Is(err, os.ErrDeadlineExceeded) {
 				l.warnedOfMTU.Do(func() {
-					l.logger.Warn("a control server took a connection, but answered no large ping: if that lasts, check the MTU of the path", "member", l.Name)
+					l.logger.Warn("a member took a connection, but answered no large ping: if that lasts, check the MTU of the path", "member", l.Name)
 				})
 			}
 			return

@@ -59,7 +59,7 @@ func listen(t *testing.T, names ...string) (peers []peer, all roster.Members) {
 }
 
 func (p peer) mesh(t *testing.T) *Mesh {
-	return NewMesh(t.Context(), p.ep, p, map[pki.Role]string{pki.Control: "echo"}, slog.New(slog.DiscardHandler))
+	return NewMesh(t.Context(), p.ep, p, map[pki.Role]string{pki.Control: "echo", pki.Reflector: "echo"}, slog.New(slog.DiscardHandler))
 }
 
 func (p peer) version() uint64 { r, _ := p.Roster(); return r.Version }
