@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -31,31 +32,61 @@ func (s *schedule) owedAt(host uint32, c *change) moment {
 	return owed
 }
 
-// writesAreOwed reports whether enough members are in touch that a write must succeed.
-func (s *schedule) writesAreOwed(controls, reflectors []string) bool {
-	restarted := slices.ContainsFunc(s.faults, func(f workload.Fault) bool {
-		return f.Op == workload.Restart && slices.ContainsFunc(f.Nodes, func(node string) bool { return slices.Contains(controls, node) })
-	})
-	return slices.ContainsFunc(controls, func(server string) bool {
-		servers, witnesses := s.inTouch(server, controls), s.inTouch(server, reflectors)
-		switch {
-		case 2*servers <= len(controls):
-			return false
-		case restarted:
-			return witnesses == len(reflectors)
-		case servers == len(controls):
-			return witnesses > 0
+// owingServers returns control servers that are in touch with enough members that a write must succeed, or nil.
+// It follows the table in "How many reflectors a write needs".
+func (s *schedule) owingServers() []string {
+	controls, _ := s.fleet.Expand([]string{"controls"}) // groups always expand
+	reflectors, _ := s.fleet.Expand([]string{"reflectors"})
+	for _, server := range controls {
+		group := slices.DeleteFunc(slices.Clone(controls), func(other string) bool { return s.inTouch(server, []string{other}) == 0 })
+		intact, steady := 0, 0
+		for _, member := range group {
+			if !s.lostDisk[member] {
+				intact++
+			}
+			if !s.justRestarted[member] {
+				steady++
+			}
 		}
-		return 2*witnesses > len(reflectors)
-	})
+		switch witnesses := s.inTouch(server, reflectors); {
+		case intact == len(controls) && steady > 0 && witnesses > 0,
+			2*steady > len(controls) && 2*witnesses > len(reflectors),
+			2*intact > len(controls) && witnesses == len(reflectors):
+			return group
+		}
+	}
+	return nil
+}
+
+// noteRestarts is called before a fault takes effect. Servers that have owed writes since the last one have caught up.
+func (s *schedule) noteRestarts(next workload.Fault) {
+	if n := len(s.faults); n > 0 && next.Began.Sub(s.faults[n-1].Done) >= deadline {
+		for _, server := range s.owingServers() {
+			delete(s.justRestarted, server)
+			delete(s.lostDisk, server)
+		}
+	}
+	if next.Op != workload.Restart {
+		return
+	}
+	maps.Copy(s.justRestarted, setOf(next.Nodes))
+	if next.Disk == workload.DiskEmpty || next.Disk == workload.DiskOld {
+		maps.Copy(s.lostDisk, setOf(next.Nodes))
+	}
 }
 
 // clockStart returns from when a change's wait counts: when it was due, unless the faults then let writes wait.
+// An outage that began after the write's deadline does not excuse it.
 func (s *schedule) clockStart(c *change) moment {
-	if out := overlap(s.writeOutages, c.due, c.acked); out != nil {
-		return min(c.acked, out.until)
+	start := c.due
+	for start < c.acked {
+		out := overlap(s.writeOutages, start, min(c.acked, start.add(deadline)))
+		if out == nil {
+			break
+		}
+		start = min(c.acked, out.until)
 	}
-	return c.due
+	return start
 }
 
 // missedDeadlines returns a sentence for each kind of deadline that a round has missed.

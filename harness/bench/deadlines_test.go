@@ -37,3 +37,33 @@ func TestMissedDeadlines(t *testing.T) {
 		}
 	}
 }
+
+// Bug 601. The write is due at 20 s, and is saved at 40 s.
+func TestFromWhenAWriteIsOwed(t *testing.T) {
+	restart := func(when int, disk string, nodes ...string) workload.Fault {
+		f := faultAtMs(when, workload.Restart, nodes...)
+		f.Disk = disk
+		return f
+	}
+	kill := func(when int, nodes ...string) workload.Fault { return faultAtMs(when, workload.Kill, nodes...) }
+	var write change
+	write.due = at(ms(20_000))
+	write.acked = at(ms(40_000))
+	all := []string{"control-1", "control-2", "control-3"}
+	for name, c := range map[string]struct {
+		faults *schedule
+		want   int
+	}{
+		"it was late before the majority was lost":  {scheduleOf(kill(30_000, all[:2]...), restart(38_000, "", all[:2]...)), 20_000},
+		"the majority is lost twice in a row":       {scheduleOf(kill(21_000, all...), restart(25_000, "", all...), restart(30_000, "", all...)), 33_000},
+		"the servers restarted long ago":            {scheduleOf(restart(1000, "", all...), kill(19_000, "reflector-1")), 20_000},
+		"the servers have just restarted":           {scheduleOf(restart(18_000, "", all...), kill(19_000, "reflector-1")), 40_000},
+		"one server has just restarted":             {scheduleOf(kill(1000, "reflector-1"), restart(10_000, "", "control-1")), 20_000},
+		"the majority needs an empty disk":          {scheduleOf(kill(1000, "control-1"), restart(2000, workload.DiskEmpty, "control-2"), restart(36_000, "", "control-1")), 39_000},
+		"the majority needs one that is full again": {scheduleOf(restart(1000, workload.DiskEmpty, "control-2"), kill(19_000, "control-1")), 20_000},
+	} {
+		if got := c.faults.clockStart(&write); got != at(ms(c.want)) {
+			t.Errorf("%s: it is owed from %v, want %d ms", name, got.since(at(ms(0))), c.want)
+		}
+	}
+}

@@ -33,6 +33,8 @@ type schedule struct {
 	hit       map[string]bool     // the nodes that any fault named
 
 	writeOutages []outage // the times in which no write is owed, in order
+	// These have the nodes that have restarted, and those of them whose disk was old or empty, until they have owed writes.
+	justRestarted, lostDisk map[string]bool
 }
 
 // A cut parts two sides. Its direction does not matter: TCP needs both.
@@ -44,11 +46,13 @@ func newSchedule(fleet workload.Fleet) *schedule {
 	return &schedule{
 		fleet: fleet, dead: map[string]bool{}, paused: map[string]bool{}, hit: map[string]bool{},
 		outages: map[uint32][]outage{}, restarted: map[uint32]moment{},
+		justRestarted: map[string]bool{}, lostDisk: map[string]bool{},
 	}
 }
 
 // add takes the next fault.
 func (s *schedule) add(f workload.Fault) {
+	s.noteRestarts(f)
 	s.faults = append(s.faults, f)
 	if f.Op == workload.Restart { // it begins with a kill
 		for _, node := range f.Nodes {
@@ -82,7 +86,7 @@ func (s *schedule) revise(f workload.Fault) {
 	controls, _ := s.fleet.Expand([]string{"controls"}) // groups always expand
 	reflectors, _ := s.fleet.Expand([]string{"reflectors"})
 	last := len(s.writeOutages) - 1
-	switch owed, out := s.writesAreOwed(controls, reflectors), last >= 0 && s.writeOutages[last].until == never; {
+	switch owed, out := s.owingServers() != nil, last >= 0 && s.writeOutages[last].until == never; {
 	case owed && out:
 		s.writeOutages[last].until = at(f.Done).add(deadline)
 	case !owed && !out:
