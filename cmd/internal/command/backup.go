@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/cli/enrol"
 	"github.com/kestrel-mobile/perch/internal/control/backup"
 	"github.com/kestrel-mobile/perch/internal/node"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 )
 
 func backupCommand() *cobra.Command {
@@ -107,7 +108,12 @@ If FILE is -, the backup is read from standard input.`,
 		if err != nil {
 			return err
 		}
-		return out.Print(made, func(w io.Writer) { describeRestored(w, o, made) })
+		return out.Print(made, func(w io.Writer) {
+			describeRestored(w, o, made)
+			if at := contents.State.Level(); at < level.Highest {
+				fmt.Fprintf(w, "\nThe cluster is at its backup's level, %d. Run 'perch upgrade finish' before you repeat the starts.\n", at)
+			}
+		})
 	}
 	return cmd
 }
