@@ -54,3 +54,5 @@ This was of the first part. The reader who found it checked the change to the sc
 
 Another reader tried the poll of the hosts. Old servers that started with forgotten reflectors, and reached the hosts, stopped within 3.1 s and confirmed nothing (4 runs of `checks/run old-site-that-reaches-a-host-stops`, two of them after bug 402's fix).
 Before the poll they confirmed 414 writes in 15 s. A reflector joined in 0.83 s beside a dead host. But the poll caused [bug 402](bug-402-given-up-restore-stops-a-cluster.md). The reader found no gap in the proof.
+
+A third reader tried to get round the consent by removing the dead reflector first. That is refused, and writes got 503 until the override.

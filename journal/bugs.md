@@ -293,6 +293,8 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [531](bug-531-restore-cuts-off-newer-guests.md) | after a restore, a guest that was started since the backup stays cut off | fixed |
 | [540](bug-540-hangup-ends-a-node.md) | SIGHUP, or the loss of the log's reader, ends a node for good | fixed |
 | [541](bug-541-input-is-misread.md) | a zero, a leading zero or an empty value is silently taken for something else | fixed |
+| [600](bug-600-finish-goes-by-memory.md) | an upgrade is finished by what hosts last ran | fixed |
+| [601](bug-601-bench-misjudges-owed-writes.md) | the benchmark misjudges when writes are owed | fixed |
 | [P1](bug-P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](bug-P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](bug-P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

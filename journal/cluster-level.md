@@ -48,3 +48,23 @@ An added field would not do: the first release calls that damage, and advises mo
 - I expected a cluster of unpacked directories to start once all its nodes answered. Every disk is then a copy, and it rightly waits for an override, which would end the history under test. The test stamps the directories afresh.
 - Long-lived certificates would not keep the test data good on a machine whose clock is before the recording. The test signs all of them again, the CA's too.
 - The client asked a second server while the first was still working on `perch upgrade finish`, and then had to call a clear 409 an unknown outcome. It now gives the first 3 s.
+
+## Second reading
+
+It found [bug 600](bug-600-finish-goes-by-memory.md). These were each tried once, in labs of three hosts with the real programs of 9c4be32, and held:
+
+| Tried | Seen |
+|---|---|
+| Each server emptied and started as the new release, and then as the old, with snapshots of 32 and 57 MB | All caught up, and repeated an early key's answer |
+| A backup of 9c4be32 restored into a finished cluster | Level 10, the labels back at 8, and every node could go back. Naming ports, as the restore advises, needs level 11, so it now says to finish first |
+| A restore made by one release and first started by the other, both ways | Healthy |
+| A backup of level 11 restored among old reflectors and hosts | It served nothing until they were upgraded, and was then healthy |
+| All servers' disks put back to before the finish, and overridden | Level 10; a server, a reflector and a host went back |
+| An old server, and an old reflector, with an empty disk at level 11 | The first stopped at the raise. The second was refused and named, and a move converged beside it |
+| The old `perch` at level 11: status, lists, a start, trace, watch, backup | All work. Its `restore --check` refuses the backup, and says why |
+
+Left as they are:
+
+- A finish keeps no idempotency key, so one that another write has used gets no 422. Nor can it be part of a batch.
+- If the first server is frozen, another's 409 is still called an unknown outcome. That is true: the first may yet wake and finish.
+- A server that was killed within 100 ms of the finish kept label 8. The old release would then stop at the log's entry, not at the label.

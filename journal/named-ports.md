@@ -48,3 +48,7 @@ So it can hold two VMs with one port, and to unwire the first would shut the sec
 
 `go test ./harness/sim -run NamedPorts -seeds 1500` passed. `checks/run restore-gives-newer` has guests that are kernels, since a tap that a script holds takes a frame for any MAC.
 It failed while the data plane still derived the MAC from the port, and then passed, in 11 s.
+
+## Second reading
+
+No fault was found, by reading or with curl. Tried: a port twice, one from a tenant's token, the highest name, malformed names, the next seq and the one after it, and a seq that was no start's.

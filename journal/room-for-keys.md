@@ -45,3 +45,10 @@ The 4,000 keys that each tenant always has no longer count against the pool: tho
 ## Level 10
 
 A log of the first release must still end keys after a million, or its replay would differ. `TestKeysOfLevel10ReplayAsInTheFirstRelease` compares replies and snapshots with a sum that the source of `9c4be32` printed.
+
+## Second reading
+
+A lab with two servers of 9c4be32 and one new one took 1,010,000 keyed ops at level 10, one in a hundred of them refused. Repeats on both sides of the million left all three at the same seq,
+also after two servers had swapped releases. After the finish, a key that a million writes had followed still had its answer.
+
+`Retry-After` stays at 1 s, although room may take minutes. It returns little by little, and a refusal saves nothing.

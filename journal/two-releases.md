@@ -62,3 +62,9 @@ Two mutants show that the test can fail. Each ran `upgrade-hosts-away` with 12 h
 - **A host with no session was taken to be away.** Just after the reflectors restart that is every host, and finishing then would have shut out an old fleet. A host must now be known to be down or headless.
 - **The level was taken never to fall.** The restore of an old backup lowers it, so it travels with its epoch.
 - **A refusal said "this node is too old".** Both ends log it, and a refused reflector dials ten times a second. It now names the release, and a control server logs it once.
+
+## Second reading
+
+The test of level 10's bytes no longer pinned the three protocols' names, as its forerunner did. It does again. Level 11's bytes must be pinned when it is released.
+
+`perch member list` had gained a column in the middle. At the end it would have broken scripts that match `full$`, as one of our own tests does. The table is as it was: `perch status` and `--json` have the members' releases.

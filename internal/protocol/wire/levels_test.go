@@ -23,6 +23,11 @@ func TestLevel10HasTheBytesOfTheFirstRelease(t *testing.T) {
 	if got := sum.Sum32(); got != 0x6db497a3 {
 		t.Errorf("the samples' sum at level 10 is %08x, so the first release would misread one. Change no old value of a sample", got)
 	}
+	for protocol, first := range map[string]string{HostProtocol: "perch-host/11", PeerProtocol: "perch-peer/7", ControlProtocol: "perch-control/9"} {
+		if Versions(protocol)[0] != first || ProtocolLevel(first) != level.L10 || ProtocolLevel(protocol) != level.Highest {
+			t.Errorf("%s is offered as %q, and only %s may stand for these bytes", protocol, Versions(protocol), first)
+		}
+	}
 }
 
 func TestAFrameOfAnUnknownLevelIsMalformed(t *testing.T) {
