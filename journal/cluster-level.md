@@ -68,3 +68,5 @@ Left as they are:
 - A finish keeps no idempotency key, so one that another write has used gets no 422. Nor can it be part of a batch.
 - If the first server is frozen, another's 409 is still called an unknown outcome. That is true: the first may yet wake and finish.
 - A server that was killed within 100 ms of the finish kept label 8. The old release would then stop at the log's entry, not at the label.
+
+`TestWhatAReleaseStoredOpensWhole` passed only for 15 minutes after its data was recorded, as the list of tokens had invitations that then expired. It now compares those by their stored bytes alone.

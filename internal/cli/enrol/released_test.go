@@ -357,10 +357,21 @@ func (s *site) answersAsRecorded(n int) {
 		var gotAnswer, wantAnswer any
 		must(0, json.Unmarshal(got.Answer, &gotAnswer))
 		must(0, json.Unmarshal(want.Answer, &wantAnswer))
+		if want.Request == "GET /v1/tokens" {
+			dropTokensThatExpire(gotAnswer)
+			dropTokensThatExpire(wantAnswer)
+		}
 		if got.Status != want.Status || !onlyGainsFields(wantAnswer, gotAnswer) {
 			s.Errorf("%s %s\ngets     %d %v\nonce got %d %v", want.Request, want.Body, got.Status, gotAnswer, want.Status, wantAnswer)
 		}
 	}
+}
+
+// dropTokensThatExpire leaves the part of a decoded list that does not depend on today's date. checkStoredBytes covers the rest.
+func dropTokensThatExpire(list any) {
+	page := list.(map[string]any)
+	tokens, _ := page["items"].([]any)
+	page["items"] = slices.DeleteFunc(tokens, func(token any) bool { return token.(map[string]any)["expires"] != nil })
 }
 
 // onlyGainsFields reports whether two decoded JSON values are equal, but for fields that only the later one has.
