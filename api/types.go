@@ -65,7 +65,7 @@ type Host struct {
 	State  string `json:"state" enum:"up,headless,down,unknown" doc:"Up once the host is heard and ready. Headless if it is not, but other hosts reach it: its VMs keep their traffic, and it gets no new ones. Unknown if this server cannot tell: it hears no sound reflector, they have just started, or no host is up that could ping this one."`
 	Cursor uint64 `json:"cursor" doc:"Its table holds every change up to this seq."`
 	Routes int    `json:"routes" doc:"Blocks, exceptions and markers in its table."`
-	Fault  string `json:"fault,omitempty" enum:"input_blocked,output_blocked,tunnel_unanswered,kernel_refuses" doc:"Present if the host has found that it exchanges no tenants' packets with other hosts. Give it no VMs."`
+	Fault  string `json:"fault,omitempty" enum:"input_blocked,output_blocked,tunnel_unanswered,kernel_refuses,kernel_drops" doc:"Present if the host has found that it exchanges no tenants' packets with other hosts. Give it no VMs."`
 	Program
 }
 

@@ -8,10 +8,10 @@ A host's own firewall is named after 1.3 to 1.5 s and the underlay after 5.5 s (
 
 | Option | |
 |---|---|
-| A dry run through the host's own tunnel | It comes by `lo`, which nearly every firewall accepts |
+| A dry run through the host's own tunnel | It comes by `lo`, which nearly every firewall accepts. It is kept for what pings do not pass: the tunnel's device and the eBPF program |
 | Ping all peers, or have servers probe | Grows with the fleet |
 | Blame a host whose pings go unanswered | With two hosts, or a bad rule on most, the sound host is blamed too |
-| **Count pings before and after the firewall, and else ask who else complains** | Chosen; the others were not built |
+| **Count pings before and after the firewall, and else ask who else complains** | Chosen. The two above were not built |
 
 The filter shows the agent each ping and pong at the first hook and at the last. If they arrive and do not pass, or the kernel refuses to send, the fault is surely here, and two rounds are enough.
 Mere silence takes ten rounds, and names the peers that were tried. A control server believes it only if one of those is a Linux host that it still hears and that does not blame itself.

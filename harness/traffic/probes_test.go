@@ -82,6 +82,23 @@ func TestAHostThatForwardsNothingIsNamed(t *testing.T) {
 	}
 }
 
+func TestAHostFindsOutThatItsKernelDeliversNothing(t *testing.T) {
+	w := newWorld(t, 2)
+	w.twoVMs()
+	fault := func(name string) string {
+		host, err := w.client.Host(t.Context(), name)
+		w.must(err)
+		return host.Fault
+	}
+	remove := w.deafen("host-2", "perch0")
+	w.within(patience, "host-2 had found its fault", func() bool { return fault("host-2") == "kernel_drops" })
+	if blamed := fault("host-1"); blamed != "" {
+		t.Errorf("host-1 is blamed too, with %s", blamed)
+	}
+	remove()
+	w.within(patience, "the fault had ended", func() bool { return fault("host-2") == "" })
+}
+
 func TestAnMTUThatWouldMakeFragmentsIsNamed(t *testing.T) {
 	w := newWorld(t, 2)
 	client, web := w.twoVMs()

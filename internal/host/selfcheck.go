@@ -1,6 +1,7 @@
 package host
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/host/dataplane"
@@ -9,14 +10,26 @@ import (
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
 
-// refusedRounds in a row must find the kernel refusing. A single refusal is put right by the next attempt.
-const refusedRounds = 6
+// kernelRounds in a row must find the kernel refusing, or dropping. One may be a port that has just gone.
+const kernelRounds = 6
 
-// selfCheck is the state by which a Linux host finds out whether it forwards. It belongs to the agent's lock.
+// A streak counts the rounds in a row in which something was so.
+type streak int
+
+func (s *streak) lasts(holds bool) bool {
+	*s++
+	if !holds {
+		*s = 0
+	}
+	return *s >= kernelRounds
+}
+
+// selfCheck is the state by which a Linux host finds out whether it forwards. The tunnel's check needs the agent's lock.
 type selfCheck struct {
-	tunnel  *speaker.TunnelCheck
-	refused int // rounds in a row
-	logged  wire.Fault
+	tunnel           *speaker.TunnelCheck
+	refused, dropped streak
+	dryRun           func() (dropped bool) // the last round's, if it had one
+	logged           wire.Fault
 }
 
 // checkForwarding does one round, and tells the reflectors and the log of any change.
@@ -25,25 +38,33 @@ func (a *agent) checkForwarding(plane dataplane.Checked) {
 	var pings []speaker.AddressedPing
 	var found wire.SelfCheck
 	var before wire.Fault
-	counts, refusing := plane.TunnelCounts(), plane.Refusing()
+	var tenant route.TenantID
+	var vm netip.Addr
+	counts := plane.TunnelCounts()
+	refusing := a.check.refused.lasts(plane.Refusing())
+	dropping := a.check.dropped.lasts(a.check.dryRun != nil && a.check.dryRun())
 	a.step(func(time.Duration) {
 		if a.speaker.Ready() && a.speaker.HasFeed() {
 			found, pings = a.check.tunnel.Round(counts)
 		} else {
 			a.check.tunnel.Reset()
 		}
-		a.check.refused++
-		if !refusing {
-			a.check.refused = 0
+		if dropping {
+			found = wire.SelfCheck{Fault: wire.KernelDrops}
 		}
-		if a.check.refused >= refusedRounds {
+		if refusing {
 			found = wire.SelfCheck{Fault: wire.KernelRefuses}
 		}
+		tenant, vm = a.speaker.WiredVM()
 		a.speaker.SetFault(found.Fault, found.Pinged)
 		before = a.check.logged
 		a.check.logged = found.Fault
 	})
 	a.plane.Ping(pings)
+	a.check.dryRun = nil
+	if vm.IsValid() {
+		a.check.dryRun = plane.DryRun(tenant, vm)
+	}
 	switch found.Fault {
 	case before:
 	case wire.NoFault:

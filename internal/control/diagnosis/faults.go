@@ -9,6 +9,8 @@ import (
 // statelessRule is part of any advice on opening the tunnel's port.
 const statelessRule = "The rule must not ask for a connection's state, as 'ct state new' does: the tunnel's packets are untracked."
 
+const kernelDropsAdvice = "See the log of perch-host there, and the drops in 'perch-host --show'. Another eBPF program on perch0 may be in the way."
+
 // faults has the words for what a host has found out about itself.
 var faults = [wire.Faults]struct{ cause, advice string }{
 	wire.InputBlocked: {"the firewall there drops the tunnel's packets as they come in",
@@ -19,6 +21,7 @@ var faults = [wire.Faults]struct{ cause, advice string }{
 		"Check that the underlay and its firewalls pass UDP 4790 in both directions, from any source port."},
 	wire.KernelRefuses: {"perch-host cannot program the kernel",
 		"The log of perch-host there says what is in the way."},
+	wire.KernelDrops: {"the kernel there drops what comes out of the tunnel", kernelDropsAdvice},
 }
 
 // hostFaults makes one finding for each kind of fault.

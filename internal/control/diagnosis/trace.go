@@ -216,7 +216,7 @@ func (r *report) probe(p Path) (verdict string) {
 			fmt.Sprintf("No table is at fault. Check that the underlay and both hosts' firewalls pass UDP %d from %s to %s, and that perch-host runs on %[3]s. ", p.TunnelPort, last.Host, last.Next)+statelessRule, last.Host, last.Next)
 	case p.kernelDropped(last):
 		r.problem("kernel_drops", fmt.Sprintf("the kernel of %s does not forward the packet as the table of perch-host says", last.Host),
-			"See the log of perch-host there, and the drops in 'perch-host --show'. Another eBPF program on perch0 may be in the way.", last.Host)
+			kernelDropsAdvice, last.Host)
 	default:
 		r.problem("not_delivered", fmt.Sprintf("the packet ended on %s: %s", last.Host, p.Probe.Result),
 			fmt.Sprintf("Trace it again, and if it ends the same, see 'perch route list %s'.", last.Host), last.Host)

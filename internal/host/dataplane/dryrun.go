@@ -15,8 +15,8 @@ import (
 const tokenSize = 8
 
 // dryRuns asks the kernel what it does with a tenant's packet, by giving it one. The packet
-// enters through the host's own tunnel, passes the rules, the tenant's table and the
-// host's firewall, and is dropped by the filter just before it would leave.
+// enters through the host's own tunnel, passes the eBPF program,
+// and is dropped by the filter just before it would leave.
 type dryRuns struct {
 	tunnel *kernel.Probes
 	self   netip.Addr
@@ -66,9 +66,13 @@ func (d *dryRuns) take(seen kernel.SeenProbe) {
 	}
 }
 
+func (r *dryRun) send() {
+	_ = r.runs.tunnel.Send(r.runs.self, r.packet) // if that fails, it has not entered
+}
+
 // leaves sends the packet, and reports whether it was seen to leave by the right way within a time.
 func (r *dryRun) leaves(isRight func(kernel.SeenProbe) bool, limit time.Duration) bool {
-	_ = r.runs.tunnel.Send(r.runs.self, r.packet) // if that fails, it has not entered
+	r.send()
 	timeout := time.After(limit)
 	for {
 		select {

@@ -1,9 +1,11 @@
 package dataplane
 
 import (
+	"net/netip"
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/host/kernel"
 	"github.com/kestrel-mobile/perch/internal/host/speaker"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -14,6 +16,9 @@ type Checked interface {
 	TunnelCounts() speaker.TunnelCounts
 	// Refusing reports whether the last attempt to program the kernel failed.
 	Refusing() bool
+	// DryRun sends a packet for a VM of this host through the host's own tunnel. The returned
+	// function must be called once, and reports whether the packet has entered and not reached a port.
+	DryRun(route.TenantID, netip.Addr) (dropped func() bool)
 	// WatchGuests reads the ports' counters. GuestDrops returns what the readings have shown of one device.
 	WatchGuests(now time.Duration)
 	GuestDrops(route.Port) []wire.GuestDrops
@@ -36,6 +41,19 @@ func (l *linux) TunnelCounts() speaker.TunnelCounts {
 }
 
 func (l *linux) Refusing() bool { return l.caughtUp.Load() && l.Unready() != "" }
+
+func (l *linux) DryRun(tenant route.TenantID, vm netip.Addr) (dropped func() bool) {
+	run := l.probes.dryRuns.begin(tenant, vm)
+	run.send()
+	return func() bool {
+		run.end()
+		var last kernel.Stage
+		for len(run.seen) > 0 {
+			last = (<-run.seen).Stage
+		}
+		return last == kernel.Entered
+	}
+}
 
 // carriersOf turns what kernel.Kernel.PortsWithoutCarrier returns into what the speaker takes.
 func carriersOf(lacking map[route.Port]bool, mask route.PortMask) map[route.Port]speaker.Carrier {

@@ -23,6 +23,7 @@ type kernel struct {
 
 	carriers map[route.Port]Carrier // of the ports that lack one
 	check    wire.SelfCheck
+	wiredVM  route.Key // the oldest that had a port at the last checkpoint, or zero
 }
 
 // held is what a session has yet to be told.
@@ -95,6 +96,7 @@ func (s *Speaker) Applied(c Checkpoint, wired func(route.Port) bool) {
 	}
 	becameReady, changed := c.progress.Ready && !s.kernel.applied.Ready, !slices.Equal(unwired, s.kernel.unwired)
 	changed = s.kernel.noteCarriers(c.vms, wired) || changed
+	s.kernel.wiredVM = oldestWired(c.vms, wired)
 	s.kernel.unwired = unwired
 	s.kernel.applied = s.kernel.limit(c.progress)
 	s.kernel.given, s.kernel.asOf = c.given, c.asOf

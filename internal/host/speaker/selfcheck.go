@@ -1,6 +1,8 @@
 package speaker
 
 import (
+	"net/netip"
+
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
@@ -56,4 +58,23 @@ func (s *Speaker) SelfCheck() wire.SelfCheck {
 		return wire.SelfCheck{}
 	}
 	return s.kernel.check
+}
+
+func oldestWired(vms []route.VM, wired func(route.Port) bool) route.Key {
+	for _, vm := range vms {
+		if wired(vm.Port) {
+			return vm.Key
+		}
+	}
+	return 0
+}
+
+// WiredVM returns a VM to which the kernel should deliver packets. The address is not valid if there is none.
+func (s *Speaker) WiredVM() (route.TenantID, netip.Addr) {
+	tenant, known := s.table.Tenant(s.kernel.wiredVM.Tenant())
+	_, stillHere := s.table.Port(s.kernel.wiredVM)
+	if !known || !stillHere {
+		return 0, netip.Addr{}
+	}
+	return tenant.ID, tenant.Addr(s.kernel.wiredVM)
 }

@@ -18,6 +18,7 @@ const (
 	OutputBlocked       // The kernel refuses to send them.
 	Unanswered          // No other host answers. That may be the other hosts' fault: see SelfCheck.Pinged.
 	KernelRefuses       // The agent cannot program the kernel.
+	KernelDrops         // What enters the tunnel's device does not reach a VM's port.
 
 	// Faults is how many values there are.
 	Faults
@@ -25,7 +26,7 @@ const (
 
 // String returns the name that the API and metrics use, which is empty for NoFault.
 func (f Fault) String() string {
-	return [Faults]string{"", "input_blocked", "output_blocked", "tunnel_unanswered", "kernel_refuses"}[f]
+	return [Faults]string{"", "input_blocked", "output_blocked", "tunnel_unanswered", "kernel_refuses", "kernel_drops"}[f]
 }
 
 // OfTunnel reports whether one answer to a ping disproves the fault.
