@@ -37,4 +37,5 @@ A port's counters do not say when a drop happened, so the agent compares reading
 - That ARP for anything but the gateway shows a wrong netmask. A guest announces its own address after every migration, and the first version blamed it for that.
 - That every port without a carrier is a problem. The released guide makes taps with no guest, and its `perch status --wait` then failed.
 - That a fault may end with the next round. A trace just after the repair said UNREACHABLE. Now the first answer ends it, and a trace waits for that ping.
+- That each round must show the firewall anew. With three of four hosts blocked, one got no ping for a round and took its word back, and the sound host was blamed. Now the finding stands until a packet passes.
 - That a forward policy of drop needs a check. The eBPF program passes that hook by: `checks/run forwarding-faults-are-not-silent` has packets arrive.

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// blockedRounds in a row must show that this host's own kernel drops the tunnel's packets.
+	// blockedRounds must show that this host's own kernel drops the tunnel's packets.
 	blockedRounds = 2
 	// unansweredRounds in a row must go unanswered. By then a dead host is no longer up.
 	unansweredRounds = 10
@@ -105,6 +105,8 @@ func (c *TunnelCheck) noteFailure(now TunnelCounts) {
 		cause = wire.OutputBlocked
 	case now.Arrived > c.counts.Arrived && now.Passed == c.counts.Passed:
 		cause = wire.InputBlocked
+	case c.suspect == wire.InputBlocked && now.Passed == c.counts.Passed:
+		return // nothing has arrived, which says nothing new of the firewall
 	}
 	if cause != c.suspect {
 		c.suspect = cause

@@ -103,3 +103,19 @@ func TestATunnelCheckDoesNotBlameItsHostForOthers(t *testing.T) {
 		t.Errorf("with its only peer down, it finds %v", found.Fault)
 	}
 }
+
+// Its peers may be blocked too, and then send it nothing for a round. They would be blamed if it took its word back.
+func TestAFirewallStaysBlamedUntilAPacketPassesIt(t *testing.T) {
+	c := newChecker(4)
+	for range 2 * unansweredRounds {
+		c.run(1, c.dropInput)
+		c.run(1, c.lose)
+	}
+	if found := c.run(2, c.lose); found.Fault != wire.InputBlocked {
+		t.Errorf("after a round in which nothing arrived, it finds %q", found.Fault)
+	}
+	c.seen.Passed++
+	if found := c.run(1, c.lose); found.Fault != wire.Unanswered {
+		t.Errorf("once another host's ping has passed, it finds %q", found.Fault)
+	}
+}
