@@ -70,3 +70,4 @@ Left as they are:
 - A server that was killed within 100 ms of the finish kept label 8. The old release would then stop at the log's entry, not at the label.
 
 `TestWhatAReleaseStoredOpensWhole` passed only for 15 minutes after its data was recorded, as the list of tokens had invitations that then expired. It now compares those by their stored bytes alone.
+With Go's clock put 400 days ahead it failed once more, as it would have after a day, on the wording of a revoked token's 401. Its three parts that need no old program now pass at that date.

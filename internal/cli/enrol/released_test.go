@@ -361,6 +361,10 @@ func (s *site) answersAsRecorded(n int) {
 			dropTokensThatExpire(gotAnswer)
 			dropTokensThatExpire(wantAnswer)
 		}
+		if n == restoredServer && want.Status == http.StatusUnauthorized {
+			// Once the recording is a day old, the restore's new token makes the server forget why others ended.
+			delete(wantAnswer.(map[string]any), "detail")
+		}
 		if got.Status != want.Status || !onlyGainsFields(wantAnswer, gotAnswer) {
 			s.Errorf("%s %s\ngets     %d %v\nonce got %d %v", want.Request, want.Body, got.Status, gotAnswer, want.Status, wantAnswer)
 		}
