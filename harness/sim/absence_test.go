@@ -102,3 +102,25 @@ func TestAFleetThatReturnsDoesNotCheckItself(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// Bug 642. A lost reflector's last report still has the host up, and a new session makes the others hold their large set back.
+func TestAHostStaysCheckedWhileManyAreAbsentAndSessionsAreNew(t *testing.T) {
+	playFewSeeds(t, 3, func(w *world) {
+		gone, other, restarted := w.hosts[0], w.hosts[1], w.hosts[2]
+		w.unwatched = true
+		for range 70 {
+			w.register(w.addHost())
+		}
+		for _, c := range w.controls {
+			c.tally.Register(w.truth.state.HostIDs())
+		}
+		w.checkKnownToAll(func(*host) { w.reflectors[0].kill() })
+		restarted.kill()
+		restarted.start()
+		for end := w.now + convergeWithin; w.now < end && w.err == nil; w.run(10 * time.Millisecond) {
+			if !other.checks(gone) {
+				w.failf("%s takes any packet from %s again", other.name, gone.name)
+			}
+		}
+	})
+}

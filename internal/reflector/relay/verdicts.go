@@ -104,12 +104,14 @@ func (r *Relay) absentHosts(v *wire.Verdicts) route.HostSet {
 	absent := slices.Clone(r.verdicts.absence.Hosts)
 	absent.RemoveAll(v.Up)
 	if absent.Len() > fewAbsent && r.manySessionsAreNew() {
-		return nil
+		unnamed := slices.Clone(absent)
+		unnamed.RemoveAll(r.verdicts.Absent) // those stay, since a wait may have ended on them
+		absent.RemoveAll(unnamed)
 	}
 	return bytes.TrimRight(absent, "\x00")
 }
 
-// fewAbsent is how many absent hosts are named even while a fleet returns. Most of a larger number
+// fewAbsent is how many hosts may be absent for more to be named while a fleet returns. Most of a larger number
 // are then only waiting for their handshakes, and every kernel would begin to check them, and stop again (rule 6).
 const fewAbsent = 64
 
