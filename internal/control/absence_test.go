@@ -3,6 +3,7 @@ package control
 import (
 	"bytes"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
@@ -11,7 +12,6 @@ import (
 	"github.com/kestrel-mobile/perch/internal/control/tally"
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
-	"github.com/kestrel-mobile/perch/internal/store"
 )
 
 // Each start follows the report at once, so it must wait for the log's decision.
@@ -50,10 +50,36 @@ func TestAStartDoesNotOvertakeADecisionThatIsOverdue(t *testing.T) {
 	must(r.log.Propose(t.Context(), intent.Command{At: time.Now(), Raise: level.Highest}.Encode()))
 	r.fleet.join(from)
 	r.fleet.update(func(p *publisher.Publisher) { p.Tally.Follow(level.Highest, route.Absence{}) })
-	r.log.failAfter(0, store.ErrNoMajority)
+	r.log.losesDecisions.Store(true)
 	r.fleet.judge(from, verdicts(2))
-	if problem := r.awaitSilentHosts(t.Context(), []api.Op{{Verb: api.Start, Host: "host-1"}}); problem == nil || problem.Code != api.CodeNoMajority {
-		t.Errorf("the start goes on to the log, with %v", problem)
+	if _, err := r.client.Start(t.Context(), "blue", "web", "host-1"); api.CodeOf(err) != api.CodeHostDown {
+		t.Errorf("ahead of the decision, the start gets %v", err)
+	}
+}
+
+// Bug 640. The second host goes while the write waits for the first.
+func TestHowLongAWriteWaitsForDecisions(t *testing.T) {
+	for followsLog, want := range map[bool]time.Duration{true: 300 * time.Millisecond, false: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			f, from := newFleet(nil), new(mute)
+			decide := func(number uint64, absent ...route.HostID) {
+				f.update(func(p *publisher.Publisher) {
+					p.Tally.Follow(level.Highest, route.Absence{Number: number, Hosts: verdicts(absent...).Up})
+				})
+			}
+			f.register([]route.HostID{1, 2, 3})
+			f.join(from)
+			decide(0)
+			f.judge(from, verdicts(2, 3))
+			time.AfterFunc(100*time.Millisecond, func() { f.judge(from, verdicts(3)) })
+			time.AfterFunc(200*time.Millisecond, func() { decide(1, 1) })
+			time.AfterFunc(300*time.Millisecond, func() { decide(2, 1, 2) })
+			began := time.Now()
+			f.awaitSilent(t.Context(), []route.HostID{1, 2}, followsLog)
+			if took := time.Since(began); took != want {
+				t.Errorf("the server follows the log: %v; a write waits for %v, and not %v", followsLog, took, want)
+			}
+		})
 	}
 }
 

@@ -36,6 +36,8 @@ type memoryLog struct {
 
 	barrierTakes atomic.Int64 // a time.Duration
 
+	losesDecisions atomic.Bool // it saves none on absent hosts
+
 	leaderless atomic.Bool
 	removes    bool // any member can be done without
 	undialled  []string
@@ -57,6 +59,9 @@ func (l *memoryLog) Propose(_ context.Context, cmd []byte) ([]byte, error) {
 	defer l.mu.Unlock()
 	if l.grace--; l.grace < 0 && l.err != nil {
 		return nil, l.err
+	}
+	if l.losesDecisions.Load() && must(intent.DecodeCommand(cmd)).Absence.Number != 0 {
+		return nil, store.ErrNoMajority
 	}
 	l.catchUp()
 	l.bytes += len(cmd)

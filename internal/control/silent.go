@@ -3,8 +3,6 @@ package control
 import (
 	"context"
 	"maps"
-	"net/http"
-	"slices"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
@@ -21,8 +19,7 @@ import (
 const longestSilentWait = liveness.Hold - liveness.Recent + liveness.Keepalive
 
 // awaitSilentHosts holds up starts and moves until their hosts are heard again, or are absent.
-// It refuses them if a host should be absent, and the log, which does not say so, would accept them.
-func (s *server) awaitSilentHosts(ctx context.Context, ops []api.Op) *api.Problem {
+func (s *server) awaitSilentHosts(ctx context.Context, ops []api.Op) {
 	var hosts []route.HostID
 	s.machine.read(func(state *intent.State) {
 		for _, op := range ops {
@@ -31,33 +28,24 @@ func (s *server) awaitSilentHosts(ctx context.Context, ops []api.Op) *api.Proble
 			}
 		}
 	})
-	if s.fleet.awaitSilent(ctx, hosts) {
-		return nil
-	}
-	return intent.Refusal(http.StatusServiceUnavailable, api.CodeNoMajority,
-		"a host of this request is not up, and no majority has confirmed that: try another control server, or again shortly")
+	s.fleet.awaitSilent(ctx, hosts, s.store.Waiting() == "")
 }
 
-// awaitSilent returns false if one of the hosts was due to become absent at both ends of the wait.
-func (f *fleet) awaitSilent(ctx context.Context, hosts []route.HostID) (decided bool) {
+// awaitSilent waits for decisions only with followsLog set. A server that only forwards writes would never see one.
+func (f *fleet) awaitSilent(ctx context.Context, hosts []route.HostID, followsLog bool) {
 	f.lockCurrent()
 	defer f.mu.Unlock()
 	limit := time.Now().Add(longestSilentWait)
-	leaving := func(h route.HostID) bool { return f.tally.DecisionDue(h) && !f.tally.Absent(h) }
-	var wereLeaving []route.HostID
 	for _, h := range hosts {
 		if _, noted := f.silentUntil[h]; !noted && f.inDoubt(h) {
 			f.silentUntil[h] = limit
-		}
-		if leaving(h) {
-			wereLeaving = append(wereLeaving, h)
 		}
 	}
 	for _, h := range hosts {
 		for ctx.Err() == nil {
 			until := f.silentUntil[h]
-			if f.tally.DecisionDue(h) { // every write waits for that, and not only the first
-				until = limit
+			if followsLog && f.tally.DecisionDue(h) { // every write waits for that, and not only the first
+				f.undecided[h], until = true, limit
 			}
 			if !time.Now().Before(until) || until.After(limit) {
 				break
@@ -65,7 +53,6 @@ func (f *fleet) awaitSilent(ctx context.Context, hosts []route.HostID) (decided 
 			f.sleepUntil(ctx, until)
 		}
 	}
-	return !slices.ContainsFunc(wereLeaving, leaving)
 }
 
 // sleepUntil releases mu until a time, or until the doubt about some host ends.
@@ -80,16 +67,15 @@ func (f *fleet) sleepUntil(ctx context.Context, until time.Time) {
 	}
 }
 
-func (f *fleet) inDoubt(h route.HostID) bool {
-	return f.tally.Silent(h) || f.tally.Disputed(h) || f.tally.DecisionDue(h)
-}
+func (f *fleet) inDoubt(h route.HostID) bool { return f.tally.Silent(h) || f.tally.Disputed(h) }
 
 // endSilences wakes the writes whose hosts are in doubt no more. One that stays silent or disputed
 // is waited for only once: it is up by the word of a reflector that this server does not hear.
 func (f *fleet) endSilences() {
-	before := len(f.silentUntil)
+	before := len(f.silentUntil) + len(f.undecided)
 	maps.DeleteFunc(f.silentUntil, func(h route.HostID, _ time.Time) bool { return !f.inDoubt(h) })
-	if len(f.silentUntil) < before {
+	maps.DeleteFunc(f.undecided, func(h route.HostID, _ bool) bool { return !f.tally.DecisionDue(h) })
+	if len(f.silentUntil)+len(f.undecided) < before {
 		f.silenceEnded.raise()
 	}
 }

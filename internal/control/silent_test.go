@@ -67,7 +67,7 @@ func TestHowLongAWriteWaitsForASilentHost(t *testing.T) {
 		} {
 			step.do()
 			began := time.Now()
-			f.awaitSilent(context.Background(), []route.HostID{2, 1})
+			f.awaitSilent(context.Background(), []route.HostID{2, 1}, true)
 			if took := time.Since(began); took != step.waits {
 				t.Errorf("%s: a write waits for %v, and not %v", step.what, took, step.waits)
 			}

@@ -54,7 +54,7 @@ type Command struct {
 // An Op is a client's write.
 type Op struct {
 	api.Op
-	// HostDown says that the proposer knew the op's host to be down or headless. It is set only below level 11, and
+	// HostDown says that the proposer knew the op's host to be down or headless, before the log did. It is
 	// weighed here, last, so that it cannot hide the answer owed to a repeat.
 	HostDown bool
 	// DownID, unless zero, is the host that it meant. A proposer that is behind may know an earlier one of that name.

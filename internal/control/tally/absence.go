@@ -64,8 +64,12 @@ func (t *Tally[R]) View() View { return t.own }
 
 // TakeView takes another server's answer to a question that was sent at askedAt.
 func (t *Tally[R]) TakeView(server string, v View, askedAt time.Duration) {
+	changed := !v.Up.Equal(t.peers[server].Up)
 	t.peers[server] = peerView{v, askedAt}
 	t.weighViews()
+	if changed {
+		t.conclude()
+	}
 }
 
 // ExpireViews forgets the views that are too old.
@@ -74,6 +78,7 @@ func (t *Tally[R]) ExpireViews(now time.Duration) {
 	maps.DeleteFunc(t.peers, func(_ string, v peerView) bool { return now-v.askedAt >= ViewLife })
 	if len(t.peers) < before {
 		t.weighViews()
+		t.conclude()
 	}
 }
 
@@ -93,6 +98,15 @@ func (t *Tally[R]) Absent(h route.HostID) bool { return t.absence.Hosts.Has(h) }
 // DecisionDue reports whether the leader should soon make a host absent, or present.
 func (t *Tally[R]) DecisionDue(h route.HostID) bool {
 	return t.logDecides() && t.wanted.Has(h) != t.Absent(h)
+}
+
+// RefusesAlone reports whether this server is to refuse a host VMs on its own word, so that no write overtakes
+// a decision that is late. That takes a reflector that reaches a control majority.
+func (t *Tally[R]) RefusesAlone(h route.HostID) bool {
+	if !t.logDecides() {
+		return t.Down(h) && t.current.majority
+	}
+	return t.wanted.Has(h) && !t.Absent(h)
 }
 
 // Disputed reports whether a host is missing for this server, and up for another.
@@ -129,7 +143,7 @@ func (t *Tally[R]) leftOut(h route.HostID) bool {
 	if !t.logDecides() {
 		return t.belief.Down(h)
 	}
-	return t.Absent(h) && !t.belief.Up().Has(h)
+	return t.Absent(h) && !t.belief.Up().Has(h) && !t.upAtPeer.Has(h)
 }
 
 // Departed reports whether no host takes packets any more from a VM that the change with

@@ -81,6 +81,20 @@ func TestAVMHasDepartedOnceItsHostHasTheChangeOrAllCheckThatHost(t *testing.T) {
 	}
 }
 
+// Bug 641. With no majority, the decision may be long in coming.
+func TestAnAbsentHostIsWaitedForAsSoonAsItIsCalledUp(t *testing.T) {
+	f := newFleet(t)
+	f.Follow(level.L11, route.Absence{})
+	f.Judge("a", complete(1))
+	f.settles("a", 1, 9)
+	f.settles("a", 2, 5)
+	decide(f.Tally)
+	f.TakeView("c", View{Up: setOf(2)}, 0)
+	f.wantConverged(5, "host 2 is "+string(f.State(2)))
+	f.ExpireViews(ViewLife)
+	f.wantConverged(9, "host 2 is "+string(f.State(2)))
+}
+
 func largeFleet() (t *Tally[string], hosts []route.HostID) {
 	for h := range route.HostID(40000) {
 		hosts = append(hosts, h+1)

@@ -12,12 +12,6 @@ import (
 // reflector left to stand by it, is no reason to refuse a write.
 func (t *Tally[R]) Down(h route.HostID) bool { return t.current.sound && t.belief.Down(h) }
 
-// RefusesAlone reports whether this server is to refuse a host VMs on its own word.
-// That takes a reflector that reaches a control majority.
-func (t *Tally[R]) RefusesAlone(h route.HostID) bool {
-	return !t.logDecides() && t.Down(h) && t.current.majority
-}
-
 // knowsWhoIsDown reports whether a wait may leave out the hosts that no verdicts list. A reflector
 // with no control majority may never hear of the hosts that only another reflector serves.
 func (t *Tally[R]) knowsWhoIsDown() bool { return t.current.complete && t.current.majority }
