@@ -61,7 +61,7 @@ var kernelBugs = []Bug{
 	},
 	{
 		Name: "trust-strangers", Traffic: "TestNoWayToTheHostOrTheUnderlay",
-		Edits: []Edit{{ruleset, `"not from a host of the fleet", drop`, `"", markAs(relayed), accept`}},
+		Edits: []Edit{{ruleset, `"not from a host of the fleet", drop`, `"", markAs(forward.RelayedMark), accept`}},
 	},
 	{
 		Name: "no-fence", Traffic: "TestAnAgentThatCannotCatchUpStillPutsTheFilterBack",
@@ -76,7 +76,7 @@ var kernelBugs = []Bug{
 		Edits: []Edit{{program, "bpf.Eq(&ip.Src, gateway)", "bpf.Eq(&ip.Src, 0)"}},
 	},
 	{
-		Name: "claim-before-the-kernel-has-it", Traffic: "TestConvergedMeansThatTheKernelsHaveIt",
+		Name: "claim-before-the-kernel-has-it", Traffic: "TestAChangeThatAKernelRefusesDoesNotConverge",
 		Edits: []Edit{{follower, "s.Checkpoint(), now\n", "s.Checkpoint(), now\n\t\twired := f.mirror.Wired()\n" +
 			"\t\ts.Applied(checkpoint, func(port route.Port) bool { return wired[port] })\n"}},
 	},

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"time"
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
@@ -92,21 +93,21 @@ func (w *world) deafen(host, device string) (undo func()) {
 	return undo
 }
 
-// crowd attaches harmless programs to a device until it takes no more.
+// crowd attaches harmless programs to a device until it takes no more. Only the first has a link, and the rest go with the device.
 func (w *world) crowd(host, device string) (makeRoom func()) {
 	w.Helper()
 	const tcxNext = -1
 	w.onDevice(host, device, func(index int) error {
-		for {
-			attached, err := link.AttachTCX(link.TCXOptions{Program: w.foreignProgram(ebpf.SchedCLS, tcxNext), Interface: index, Attach: ebpf.AttachTCXIngress})
-			if errors.Is(err, unix.ERANGE) {
-				return nil
-			} else if err != nil {
-				return err
-			}
-			w.Cleanup(func() { go attached.Close() }) // each waits for the kernel
-			makeRoom = func() { w.must(attached.Close()) }
+		first, err := link.AttachTCX(link.TCXOptions{Program: w.foreignProgram(ebpf.SchedCLS, tcxNext), Interface: index, Attach: ebpf.AttachTCXIngress})
+		makeRoom = func() { w.must(first.Close()) }
+		for err == nil {
+			time.Sleep(50 * time.Millisecond) // each holds the machine's lock on devices for some 20 ms, and other tests need that
+			err = link.RawAttachProgram(link.RawAttachProgramOptions{Program: w.foreignProgram(ebpf.SchedCLS, tcxNext), Target: index, Attach: ebpf.AttachTCXIngress})
 		}
+		if errors.Is(err, unix.ERANGE) {
+			return nil
+		}
+		return err
 	})
 	return makeRoom
 }
@@ -122,6 +123,27 @@ func (w *world) programs(host, device string) (attached []link.AttachedProgram) 
 		return err
 	})
 	return attached
+}
+
+// freezeRoutes has a host's kernel refuse every change of a route, from now on.
+func (w *world) freezeRoutes(host string) {
+	w.Helper()
+	program, err := ebpf.NewProgramFromID(w.programs(host, "perch0")[0].ID)
+	w.must(err)
+	defer program.Close()
+	info, err := program.Info()
+	w.must(err)
+	ids, _ := info.MapIDs()
+	for _, id := range ids {
+		m, err := ebpf.NewMapFromID(id)
+		w.must(err)
+		defer m.Close()
+		info, err := m.Info()
+		w.must(err)
+		if info.Name == "perch_routes" {
+			w.must(m.Freeze())
+		}
+	}
 }
 
 // detach takes Perch's program off a device.

@@ -1,7 +1,9 @@
 package traffic
 
 import (
+	"context"
 	"fmt"
+	"net/http"
 	"net/netip"
 	"os"
 	"slices"
@@ -198,6 +200,25 @@ func TestConvergedMeansThatTheKernelsHaveIt(t *testing.T) {
 	w.fault(lab.Pause, "host-1")
 	if w.save(op(api.Move, "blue/one", "host-5")); astray("host-5", first) == 0 {
 		t.Error("the test does not notice a kernel that lags")
+	}
+}
+
+// A kernel takes a thousand routes in a millisecond, so the test above would hardly ever catch an agent that confirmed them too early.
+func TestAChangeThatAKernelRefusesDoesNotConverge(t *testing.T) {
+	w := newWorld(t, 3)
+	client, web := w.twoVMs()
+	w.freezeRoutes(client.Host)
+	ctx, cancel := context.WithTimeout(t.Context(), convergence)
+	defer cancel()
+	result, err := w.client.Converged().Do(ctx, op(api.Move, Name(web), "host-3"))
+	if err == nil && result.Status == http.StatusOK {
+		t.Error("the move has converged")
+	}
+	if moved, err := w.client.VM(t.Context(), web.Tenant, web.Name); err != nil || moved.Host != "host-3" {
+		t.Fatalf("the move was not saved: %v", err)
+	}
+	if fate := w.fate(client, web.Address); fate != Tunnelled(w.ids["blue"], w.ip(web.Host).String()) {
+		t.Errorf("the kernel was to refuse the move, and a packet's fate is %q", fate)
 	}
 }
 

@@ -49,11 +49,14 @@ func main() {
 	_, err = k.Setup()
 	must(err)
 
-	var firstPorts []float64
+	var firstPorts, wirings []float64 // in milliseconds
 	for i := range tenants {
-		firstPorts = append(firstPorts, 1000*timeFirstPort(k, route.TenantID(1+tenants+i)).Seconds())
+		load, wiring := timeFirstPort(k, route.TenantID(1+tenants+i))
+		firstPorts = append(firstPorts, 1000*(load+wiring).Seconds())
+		wirings = append(wirings, 1000*wiring.Seconds())
 	}
 	slices.Sort(firstPorts)
+	slices.Sort(wirings)
 
 	var steps []mirror.Step
 	for i := range tenants {
@@ -69,8 +72,8 @@ func main() {
 	if want := *routes + tenants*hosts; len(state.Routes) != want {
 		log.Fatalf("the kernel has %d routes of %d", len(state.Routes), want)
 	}
-	fmt.Printf("%d routes: %.2f s, %d MiB, read back in %.2f s; a first port with %d routes: median %.1f ms, most %.1f\n",
-		*routes, load.Seconds(), memory, time.Since(began).Seconds(), hosts, firstPorts[tenants/2], firstPorts[tenants-1])
+	fmt.Printf("%d routes: %.2f s, %d MiB, read back in %.2f s; a first port with %d routes: median %.1f ms, most %.1f; the port alone: median %.1f ms\n",
+		*routes, load.Seconds(), memory, time.Since(began).Seconds(), hosts, firstPorts[tenants/2], firstPorts[tenants-1], wirings[tenants/2])
 }
 
 // table fills and opens a tenant's table. Its routes are exceptions at scattered addresses, the kind that no data plane can merge or share.
@@ -84,10 +87,10 @@ func table(tenant route.TenantID, size int) (steps []mirror.Step) {
 	return append(steps, mirror.Step{Op: mirror.OpenTenant, Tenant: tenant})
 }
 
-func timeFirstPort(k *kernel.Kernel, tenant route.TenantID) time.Duration {
+func timeFirstPort(k *kernel.Kernel, tenant route.TenantID) (load, wire time.Duration) {
 	wiring := mirror.Wiring{Port: route.Port(tenant), Tenant: tenant, Addr: netip.MustParseAddr("10.0.0.1")}
 	must(sh(fmt.Sprintf("ip tuntap add %s mode tap; ip link set %[1]s up", wiring.Port.Name())))
-	return apply(k, append(table(tenant, hosts), mirror.Step{Op: mirror.Wire, Wiring: wiring}))
+	return apply(k, table(tenant, hosts)), apply(k, []mirror.Step{{Op: mirror.Wire, Wiring: wiring}})
 }
 
 func apply(k *kernel.Kernel, steps []mirror.Step) time.Duration {
