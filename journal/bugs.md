@@ -288,6 +288,7 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [462](bug-462-follower-that-cannot-dial.md) | status is healthy while a follower that cannot dial the reflectors refuses every write | fixed |
 | [464](bug-464-agent-restarts-behind-a-cut.md) | the VMs of a host whose agent restarts with no sound reflector in reach are cut off | fixed |
 | [500](bug-500-probe-waits-for-the-devices-lock.md) | while another program held Linux's lock on devices, a trace named a wrong MTU | fixed |
+| [501](bug-501-tcx-waits-for-each-port.md) | on stock kernels, ports that appear at once are wired one RCU grace period apart | open |
 | [520](bug-520-a-server-that-knows-nothing.md) | a control server that hears no reflector answers as if it knew who is alive | fixed |
 | [530](bug-530-a-million-writes-end-a-key.md) | a million writes end an idempotency key before its 10 minutes | fixed |
 | [531](bug-531-restore-cuts-off-newer-guests.md) | after a restore, a guest that was started since the backup stays cut off | fixed |

@@ -1,0 +1,25 @@
+# Bug 501: on stock kernels, ports that appear at once are wired one RCU grace period apart
+
+State: open
+
+Found by the tester of the eBPF data plane, in a benchmark on Linux 6.18. The plane's developer saw it on 6.12 at the same time.
+
+## How it showed
+
+A tenant's first port, with 4,000 routes, took 32 to 43 ms on Linux 6.18, and 4 ms on the 7.3 on which the plane was written. The target was 10 ms.
+At that pace, the last of about a hundred taps that appear at the same moment misses the 3 s of promise D50. That is reckoned, and was not run on such a kernel. Release 9c4be32 wired a port in under 3 ms.
+
+## Cause
+
+On those kernels, attaching a device's first tcx program waits for an RCU grace period, and holds the lock on all devices meanwhile. So attaching in parallel would gain nothing.
+
+## Fix
+
+None. A tc filter would not wait, but needs a qdisc, which libvirt deletes when it sets a rate limit.
+
+The agent attaches the program as soon as a port is up, so a tap that is made before its VM moves there, as in a live migration, costs the move nothing.
+Expedited grace periods shorten the wait. On Linux 6.12 in QEMU with an emulated processor, one run of `bench/linux/tables` each gave a median of 14.8 ms for a port, and 3.5 ms after `echo 1 >/sys/kernel/rcu_expedited`.
+
+## Test
+
+None fails, as CI's kernel does not wait, and `TestOnAnOlderStockKernel` has no deadlines. `bench/linux/tables` prints the time.
