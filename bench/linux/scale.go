@@ -80,7 +80,7 @@ func (f *fleet) fill(ctx context.Context) error {
 func (f *fleet) describe(ctx context.Context) error {
 	status, err1 := f.api.Status(ctx)
 	table, err2 := f.api.Summary(ctx, subject)
-	routes, err3 := f.run(ctx, subject, "ip -4 route show table all")
+	routes, err3 := f.run(ctx, subject, "%s/perch-host --show | grep -e ' via ' -e ' drop$'", *bin)
 	memory, err4 := f.PrivateMemory(f.Node(subject))
 	standIn, err5 := f.PrivateMemory(f.Hosts()[1])
 	tenants := map[uint32]bool{}
