@@ -37,7 +37,7 @@ var flaws = planted.Bug{Name: "flaws for perch status to find", Edits: []planted
 		var stalled = func() bool { return false }
 		func exists(path string) bool { _, err := sys.Stat(path); return err == nil }`),
 	after("internal/control/machine.go", "func (m *machine) Apply(term uint64, data []byte) []byte {", "for stalled() { time.Sleep(time.Millisecond) }"),
-	before("internal/control/server.go", "go s.answerRollCalls(", `stalled = func() bool { return exists(cfg.DataDir+"/../../stall") && !s.store.IsLeader() }`),
+	before("internal/control/server.go", "go s.health.answerRollCalls(", `stalled = func() bool { return exists(cfg.DataDir+"/../../stall") && !checked.IsLeader() }`),
 }}
 
 func before(file, anchor, code string) planted.Edit {

@@ -3,11 +3,14 @@ package control
 import (
 	"context"
 	"encoding/json"
+	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/control/publisher"
 	"github.com/kestrel-mobile/perch/internal/control/tally"
+	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/transport/session"
@@ -15,7 +18,24 @@ import (
 
 // This file gives the decision on absent hosts its calls and timers. The rules are in tally/absence.go.
 
-// view returns this server's view, for another that asks.
+// An absenceDecider gathers the other control servers' liveness views and, on the leader, logs which hosts are absent.
+type absenceDecider struct {
+	fleet   *fleet
+	replica *localReplica
+	node    *node.Dir
+	logger  *slog.Logger
+}
+
+// DecideAbsence does this server's part in deciding which hosts are absent, until ctx ends.
+func (f *fleet) DecideAbsence(ctx context.Context, local *localReplica, self *node.Dir, logger *slog.Logger) {
+	d := &absenceDecider{fleet: f, replica: local, node: self, logger: logger}
+	var tasks sync.WaitGroup
+	tasks.Go(func() { d.followViews(ctx) })
+	tasks.Go(func() { whenWoken(ctx, f.decisionWanted, func() { d.decideAbsence(ctx) }) })
+	tasks.Wait()
+}
+
+// view returns this server's liveness view, encoded for another control server.
 func (f *fleet) view() []byte {
 	f.lockCurrent()
 	view := f.tally.View()
@@ -25,35 +45,35 @@ func (f *fleet) view() []byte {
 }
 
 // followViews keeps asking every other control server for its view, until ctx ends.
-func (s *server) followViews(ctx context.Context) {
+func (d *absenceDecider) followViews(ctx context.Context) {
 	controls := func() (roster.Members, <-chan struct{}) {
-		members, changed := s.cfg.Node.Roster()
+		members, changed := d.node.Roster()
 		return members.Controls.Counted(), changed
 	}
 	session.Follow(ctx, controls, func(ctx context.Context, other roster.Member) {
-		if other.Name != s.name {
-			s.followView(ctx, other.Name)
+		if other.Name != d.node.Name {
+			d.followView(ctx, other.Name)
 		}
 	})
 }
 
-func (s *server) followView(ctx context.Context, server string) {
+func (d *absenceDecider) followView(ctx context.Context, server string) {
 	var last []byte
 	var askedAt time.Duration
 	every(ctx, tally.UrgentViewInterval, func() {
-		if !s.fleet.viewDue(askedAt) {
+		if !d.fleet.viewDue(askedAt) {
 			return
 		}
-		askedAt = s.fleet.now()
+		askedAt = d.fleet.now()
 		asking, cancel := context.WithTimeout(ctx, tally.ViewLife)
 		defer cancel()
-		answer, err := s.store.AskView(asking, server, last)
+		answer, err := d.replica.store.AskView(asking, server, last)
 		var view tally.View
 		if err != nil || json.Unmarshal(answer, &view) != nil {
 			return // its last view expires by itself
 		}
 		last = answer
-		s.fleet.update(func(p *publisher.Publisher) { p.Tally.TakeView(server, view, askedAt) })
+		d.fleet.update(func(p *publisher.Publisher) { p.Tally.TakeView(server, view, askedAt) })
 	})
 }
 
@@ -71,21 +91,21 @@ func (f *fleet) nextDecision() (route.Absence, bool) {
 
 // decideAbsence has the leader put the next decision in the log. While one
 // is due, each of the publisher's ticks calls for it again, so a failure needs no retry here.
-func (s *server) decideAbsence(ctx context.Context) {
-	if !s.store.IsLeader() || s.machine.halt.Load() != nil {
+func (d *absenceDecider) decideAbsence(ctx context.Context) {
+	if !d.replica.store.IsLeader() || d.replica.machine.haltProblem() != nil {
 		return
 	}
-	next, due := s.fleet.nextDecision()
+	next, due := d.fleet.nextDecision()
 	if !due {
 		return
 	}
 	began := time.Now()
 	proposing, cancel := context.WithTimeout(ctx, tally.ViewLife) // the views are no good for longer
 	defer cancel()
-	if _, err := s.propose(proposing, intent.Command{At: began, Absence: next}); err != nil {
-		s.cfg.Logger.Debug("could not save which hosts are absent", "err", err)
+	if _, err := d.replica.propose(proposing, intent.Command{At: began, Absence: next}); err != nil {
+		d.logger.Debug("could not save which hosts are absent", "err", err)
 	} else {
-		s.cfg.Logger.Info("decided which hosts are absent", "decision", next.Number, "absent", next.Hosts.Len())
+		d.logger.Info("decided which hosts are absent", "decision", next.Number, "absent", next.Hosts.Len())
 	}
 	select {
 	case <-time.After(tally.DecisionInterval - time.Since(began)):

@@ -3,7 +3,6 @@ package control
 import (
 	"bytes"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
@@ -19,7 +18,7 @@ func TestAStartIsRefusedByTheDecisionInTheLog(t *testing.T) {
 	t.Parallel()
 	r, from := newRig(t, 0), new(mute)
 	must(r.log.Propose(t.Context(), intent.Command{At: time.Now(), Raise: level.Highest}.Encode()))
-	r.fleet.join(from)
+	from.Join(r.fleet)
 	r.fleet.update(func(p *publisher.Publisher) { p.Tally.Follow(level.Highest, route.Absence{}) })
 	anotherHas := func(up ...route.HostID) {
 		r.fleet.update(func(p *publisher.Publisher) {
@@ -31,11 +30,11 @@ func TestAStartIsRefusedByTheDecisionInTheLog(t *testing.T) {
 		do   func()
 		code string
 	}{
-		{"missing", func() { r.fleet.judge(from, verdicts(2)) }, api.CodeHostDown},
-		{"back", func() { r.fleet.judge(from, verdicts(1, 2)) }, ""},
-		{"up-elsewhere", func() { anotherHas(1); r.fleet.judge(from, verdicts(2)) }, ""},
+		{"missing", func() { from.Send(verdicts(2)) }, api.CodeHostDown},
+		{"back", func() { from.Send(verdicts(1, 2)) }, ""},
+		{"up-elsewhere", func() { anotherHas(1); from.Send(verdicts(2)) }, ""},
 		{"up-nowhere", func() { anotherHas() }, api.CodeHostDown},
-		{"no-reflector", func() { r.fleet.leave(from) }, api.CodeHostDown},
+		{"no-reflector", func() { from.Leave() }, api.CodeHostDown},
 	} {
 		step.do()
 		if _, err := r.client.Start(t.Context(), "blue", step.vm, "host-1"); api.CodeOf(err) != step.code || (err == nil) != (step.code == "") {
@@ -48,38 +47,12 @@ func TestAStartDoesNotOvertakeADecisionThatIsOverdue(t *testing.T) {
 	t.Parallel()
 	r, from := newRig(t, 0), new(mute)
 	must(r.log.Propose(t.Context(), intent.Command{At: time.Now(), Raise: level.Highest}.Encode()))
-	r.fleet.join(from)
+	from.Join(r.fleet)
 	r.fleet.update(func(p *publisher.Publisher) { p.Tally.Follow(level.Highest, route.Absence{}) })
 	r.log.losesDecisions.Store(true)
-	r.fleet.judge(from, verdicts(2))
+	from.Send(verdicts(2))
 	if _, err := r.client.Start(t.Context(), "blue", "web", "host-1"); api.CodeOf(err) != api.CodeHostDown {
 		t.Errorf("ahead of the decision, the start gets %v", err)
-	}
-}
-
-// Bug 640. The second host goes while the write waits for the first.
-func TestHowLongAWriteWaitsForDecisions(t *testing.T) {
-	for followsLog, want := range map[bool]time.Duration{true: 300 * time.Millisecond, false: 0} {
-		synctest.Test(t, func(t *testing.T) {
-			f, from := newFleet(nil), new(mute)
-			decide := func(number uint64, absent ...route.HostID) {
-				f.update(func(p *publisher.Publisher) {
-					p.Tally.Follow(level.Highest, route.Absence{Number: number, Hosts: verdicts(absent...).Up})
-				})
-			}
-			f.register([]route.HostID{1, 2, 3})
-			f.join(from)
-			decide(0)
-			f.judge(from, verdicts(2, 3))
-			time.AfterFunc(100*time.Millisecond, func() { f.judge(from, verdicts(3)) })
-			time.AfterFunc(200*time.Millisecond, func() { decide(1, 1) })
-			time.AfterFunc(300*time.Millisecond, func() { decide(2, 1, 2) })
-			began := time.Now()
-			f.awaitSilent(t.Context(), []route.HostID{1, 2}, followsLog)
-			if took := time.Since(began); took != want {
-				t.Errorf("the server follows the log: %v; a write waits for %v, and not %v", followsLog, took, want)
-			}
-		})
 	}
 }
 

@@ -59,7 +59,7 @@ func TestAWriteWithNoSeatGets429(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		r := newRigWithNoSockets(t, 0)
-		go r.informAdmission(t.Context())
+		go r.writer.informAdmission(t.Context())
 		r.curl("PUT /v1/hosts/host-1", `{"id":1,"address":"192.0.2.1:4790"}`)
 		r.curl("PUT /v1/tenants/blue", `{"cidr":"10.0.0.0/16"}`)
 		for i := range 4 {

@@ -11,12 +11,13 @@ import (
 )
 
 const (
+	// ageTick is how often a Checker notes the seq, and the missing links.
 	ageTick = 250 * time.Millisecond
 	maxAges = int(time.Hour / ageTick)
 )
 
-// ages remembers when this server reached which seq. To be behind is a matter of
-// time: a thousand changes are nothing at the peak, and one is too many at rest.
+// ages remembers when this server reached which seq. Lag is measured in time, not in changes: to be
+// a thousand changes behind is nothing at the peak, and one is too many when the cluster is idle.
 type ages struct {
 	mu    sync.Mutex
 	marks []mark // both fields rise

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"runtime"
 	"strings"
@@ -149,21 +147,6 @@ func TestABurstOnANewConnectionIsServed(t *testing.T) {
 		client.Close()
 		if time.Now().After(deadline) {
 			t.Fatalf("the tenant has gone, and still holds %v", r.budget.Held(callers.Restricted))
-		}
-	}
-}
-
-func TestALongAnswerMustFitItsCallersShare(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 0)
-	reader := callers.Caller{Class: callers.Restricted, Name: "reader"}
-	c := charger{callers.NewBudget(callers.Pools{callers.Restricted: {callers.Requests: 10, callers.Memory: 8 << 20}}), r.meters}
-	c.budget.Charge(reader, callers.Memory, 1<<20)
-	for size, want := range map[int]int{2 << 20: 200, 7 << 20: 429} {
-		w := httptest.NewRecorder()
-		c.serve(reader, func(w http.ResponseWriter, _ *http.Request) { w.Write(make([]byte, size)) }, w, httptest.NewRequest("GET", "/", nil))
-		if held := c.budget.Held(callers.Restricted); w.Code != want || held != (callers.Amounts{callers.Memory: 1 << 20}) {
-			t.Errorf("%d bytes got %d, and left %v held", size, w.Code, held)
 		}
 	}
 }

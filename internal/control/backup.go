@@ -2,28 +2,37 @@ package control
 
 import (
 	"context"
-	"net/http"
-
-	"github.com/danielgtaylor/huma/v2"
+	"log/slog"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/backup"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/node"
 )
 
-func (s *server) addBackup(v1 huma.API) {
-	op := operation(http.MethodGet, "/v1/backup", "get-backup", "Take a backup, which holds the cluster's secrets")
-	op.Middlewares = huma.Middlewares{takingTurns(1)}
-	huma.Register(v1, op, s.getBackup)
+// backupHandlers take backups, one at a time.
+type backupHandlers struct {
+	reads  reader
+	node   *node.Dir
+	logger *slog.Logger
 }
 
-func (s *server) getBackup(ctx context.Context, _ *struct{}) (*found[api.Backup], error) {
-	if err := s.current(ctx); err != nil {
+func addBackupEndpoints(r *router, p Parts) {
+	h := &backupHandlers{reads: newReader(p), node: p.Node, logger: p.Logger}
+	register(r, h.getBackup, endpoint{
+		route: "GET /v1/backup", who: admins,
+		id: "get-backup", summary: "Take a backup, which holds the cluster's secrets",
+		atOnce: 1,
+	})
+}
+
+func (h *backupHandlers) getBackup(ctx context.Context, _ *struct{}) (*found[api.Backup], error) {
+	if err := h.reads.current(ctx); err != nil {
 		return nil, err
 	}
 	var snap *intent.Snapshot
 	var info api.BackupInfo
-	problem := s.readAsCaller(ctx, func(state *intent.State) *api.Problem {
+	problem := h.reads.readAsCaller(ctx, func(state *intent.State) *api.Problem {
 		counts := state.Counts()
 		snap, info = state.Snapshot(), api.BackupInfo{Seq: uint64(state.Seq()), Tenants: counts.Tenants, Hosts: counts.Hosts, VMs: counts.VMs}
 		return nil
@@ -31,6 +40,6 @@ func (s *server) getBackup(ctx context.Context, _ *struct{}) (*found[api.Backup]
 	if problem != nil {
 		return nil, failure(problem)
 	}
-	s.cfg.Logger.Info("a backup was taken", "by", callerOf(ctx).Name, "seq", info.Seq)
-	return &found[api.Backup]{backup.Of(s.cfg.Node, snap, info)}, nil
+	h.logger.Info("a backup was taken", "by", callerOf(ctx).Name, "seq", info.Seq)
+	return &found[api.Backup]{backup.Of(h.node, snap, info)}, nil
 }

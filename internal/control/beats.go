@@ -9,14 +9,15 @@ import (
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 )
 
-// spareBeats is how many beats a server may miss before its writes are refused. A repeat is owed its
-// answer for 10 minutes, which is up to 20 beats. A stretch may count one more than there were when it
-// was sent. With these that makes 23, and a key lasts until the 24th beat after it.
+// spareBeats is how many beats a server may miss before its writes are refused. A beat is one step of the log's
+// clock, intent.BeatEvery. A repeated write must get its first answer for 10 minutes, which is up to 20 beats.
+// A BeatRun may count one more than there were when the request was sent. With the spare ones that makes 23,
+// and an idempotency key lasts until the 24th beat after its write.
 const spareBeats = 2
 
-// A beatWatch knows, for each connection, a count of the log's beats that is no later than any request
-// which may still come on it. It does not rely on this server's clocks, which a hypervisor can pause.
-// The log refuses a write if keys have ended long after that count: see intent.Command.LastBeat.
+// A beatWatch bounds the age of requests without this server's clocks, which a hypervisor can pause. For each
+// connection it knows a count of the log's beats that is no later than any request which may still come on it.
+// The log refuses a write if keys have expired long after that count: see intent.Command.LastBeat.
 type beatWatch struct {
 	mu      sync.Mutex
 	current *stretch
@@ -24,15 +25,15 @@ type beatWatch struct {
 	heard   time.Time // when the log last told its count
 }
 
-// A stretch is a time in which the server has missed no beat. A connection stays in the one in which
+// A stretch is a period in which the server has missed no beat. A connection stays in the one in which
 // it began: after a gap, a request on it may have waited there for as long as the gap lasted.
 type stretch struct {
 	beats uint64
 	since time.Time // when they were counted
 }
 
-// join returns the stretch of a new connection, given the beats that this server has applied.
-// Those do not extend a stretch, for a server that catches up applies old beats one by one.
+// join returns the BeatRun of a new connection, given the beats that this server has applied.
+// Those do not extend a run, because a server that catches up applies old beats one by one.
 func (b *beatWatch) join(applied uint64, now time.Time) *stretch {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -54,9 +55,7 @@ func (b *beatWatch) recall(beats uint64, now time.Time) {
 	b.first.beats = max(b.first.beats, beats)
 }
 
-func (s *server) recallBeats() { s.beats.recall(s.machine.beats(), time.Now()) }
-
-// note takes a count that the log had at some moment since it was asked.
+// note takes a count that the log had at some moment after the time asked.
 func (b *beatWatch) note(beats uint64, asked, now time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -70,7 +69,7 @@ func (b *beatWatch) note(beats uint64, asked, now time.Time) {
 	}
 }
 
-// lastBeat returns the intent.Command.LastBeat of a request, and whether its connection's stretch is over.
+// lastBeat returns the intent.Command.LastBeat of a request, and whether its connection's run is over.
 func (b *beatWatch) lastBeat(of *stretch) (beat uint64, over bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -84,14 +83,15 @@ func (b *beatWatch) silence(now time.Time) time.Duration {
 }
 
 // askForBeats keeps up the count of a server that forwards writes and passes no barrier, as with a full disk.
-func (s *server) askForBeats(ctx context.Context) {
-	if s.beats.silence(time.Now()) > readBeatsEvery*3/2 && s.store.Leader() != "" {
+func (r *localReplica) askForBeats(ctx context.Context) {
+	if r.beats.silence(time.Now()) > readBeatsEvery*3/2 && r.store.Leader() != "" {
 		ctx, cancel := context.WithTimeout(ctx, requestLimit)
 		defer cancel()
-		_, _ = s.propose(ctx, intent.Command{At: time.Now()}) // it is tried again
+		_, _ = r.propose(ctx, intent.Command{At: time.Now()}) // it is tried again
 	}
 }
 
+// beats returns how many of the log's beats this server has applied.
 func (m *machine) beats() (beats uint64) {
 	m.read(func(s *intent.State) { beats = s.Beats() })
 	return beats

@@ -6,8 +6,9 @@ import (
 	"context"
 	"net/http"
 	"runtime"
-	"strconv"
 	"time"
+
+	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/callers"
@@ -49,10 +50,6 @@ const (
 	// A large answer gets another second for each slowestReader bytes.
 	unreadLimit   = 10 * time.Second
 	slowestReader = 100 << 10
-
-	bytesPerItem     = 400 // of a list, as a document and as JSON
-	bytesPerBodyByte = 16  // of a batch, while it is decoded and validated
-	largeAnswer      = 1 << 20
 )
 
 // callerFor returns whom a token's requests are charged to.
@@ -63,49 +60,26 @@ func callerFor(token *intent.Token) callers.Caller {
 	return callers.Caller{Class: callers.Restricted, Name: token.Name}
 }
 
-// memoryFor estimates what a request will hold until its answer is ready. It is zero
-// if request and answer are a few KiB, or if the answer is sent as it is made; the
-// limit on streams bounds those. An endpoint that is not named here counts as large.
-func memoryFor(r *http.Request) int {
-	switch r.Pattern {
-	case "POST " + batchPath:
-		if r.ContentLength < 0 {
-			return bytesPerBodyByte * maxBatchBody
-		}
-		return bytesPerBodyByte * int(min(max(r.ContentLength, maxBody), maxBatchBody))
-	case "GET /v1/tenants/{tenant}/vms", "GET /v1/tenants", "GET /v1/hosts", "GET /v1/hosts/{host}/vms", "GET /v1/tokens":
-		limit, _ := strconv.Atoi(r.URL.Query().Get("limit")) // the handler refuses a bad one
-		return bytesPerItem * min(max(limit, 1000), api.MaxPage)
-	case "GET /v1/tenants/{tenant}", "GET /v1/tenants/{tenant}/vms/{vm}", "GET /v1/tenants/{tenant}/quota", "GET /v1/hosts/{host}",
-		"GET /v1/status", "GET /v1/ca", "GET /healthz", "GET /readyz", "GET /v1/changes", "GET /debug/pprof/profile", "/":
-		return 0
-	case "GET /{$}", "GET /console/{file}":
-		return 64 << 10 // a browser asks for all of these at once
-	}
-	if r.Method == http.MethodGet || r.Method == http.MethodHead {
-		return largeAnswer
-	}
-	return 0
-}
-
-// takeTurn is for a handler that has nothing left to wait for, and much to compute. The turn lasts
-// until the answer has been encoded, which is before any of a long one is sent. Admins need none.
-func (s *server) takeTurn(ctx context.Context) error {
+// takeTurn limits how many long answers one caller has computed at once. A handler calls it once it has nothing left to
+// wait for. The turn lasts until the answer has been encoded, which is before any of it is sent. Admins need none.
+func takeTurn(ctx context.Context) error {
 	v := visitOf(ctx)
 	if v.token.Role == api.Admin {
 		return nil
 	}
 	var ok bool
-	if v.endTurn, ok = s.budget.TakeTurn(ctx, callerFor(v.token)); !ok {
+	v.endTurn, ok = v.budget.TakeTurn(ctx, callerFor(v.token))
+	if !ok {
 		return failure(overloaded("this caller has too many long answers under way on this server"))
 	}
 	return nil
 }
 
-// A charger runs handlers within their callers' shares.
+// A charger runs one endpoint's handler, within its caller's share of the budget.
 type charger struct {
-	budget *callers.Budget
-	meters *meters
+	budget   *callers.Budget
+	requests requestCounts
+	memory   memoryEstimate
 }
 
 func (c charger) serve(caller callers.Caller, handler http.HandlerFunc, w http.ResponseWriter, r *http.Request) {
@@ -114,7 +88,7 @@ func (c charger) serve(caller callers.Caller, handler http.HandlerFunc, w http.R
 		return
 	}
 	defer c.budget.Release(caller, callers.Requests, 1)
-	if estimate := memoryFor(r); estimate > 0 {
+	if estimate := c.memory(r); estimate > 0 {
 		c.serveLarge(caller, estimate, handler, w, r)
 	} else {
 		handler(w, r)
@@ -154,7 +128,7 @@ func (c charger) serveLarge(caller callers.Caller, estimate int, handler http.Ha
 }
 
 func (c charger) refuse(w http.ResponseWriter, what string) {
-	c.meters.answered("unread", http.StatusTooManyRequests)
+	c.requests.answered("unread", http.StatusTooManyRequests)
 	writeProblem(w, overloaded("this caller has too many "+what+" on this server"))
 }
 
@@ -165,7 +139,8 @@ type bufferedAnswer struct {
 	body   bytes.Buffer
 }
 
-func (a *bufferedAnswer) WriteHeader(status int)      { a.status = cmp.Or(a.status, status) }
+func (a *bufferedAnswer) WriteHeader(status int) { a.status = cmp.Or(a.status, status) }
+
 func (a *bufferedAnswer) Write(p []byte) (int, error) { return a.body.Write(p) }
 
 // Unwrap lets the handler set a deadline for the request's body.
@@ -178,4 +153,19 @@ func (a *bufferedAnswer) send() {
 	}
 	w.WriteHeader(cmp.Or(a.status, http.StatusOK))
 	_, _ = w.Write(a.body.Bytes()) // if the caller has gone, there is nobody to tell
+}
+
+// takingTurns lets n requests of admins run at a time, and n of all others. A request
+// whose time runs out while it waits goes on regardless, and its handler fails at once.
+func takingTurns(n int) func(huma.Context, func(huma.Context)) {
+	ofAdmins := map[bool]chan struct{}{true: make(chan struct{}, n), false: make(chan struct{}, n)}
+	return func(ctx huma.Context, next func(huma.Context)) {
+		turns := ofAdmins[callerOf(ctx.Context()).Role == api.Admin]
+		select {
+		case turns <- struct{}{}:
+			defer func() { <-turns }()
+		case <-ctx.Context().Done():
+		}
+		next(ctx)
+	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
@@ -46,45 +47,48 @@ func (in *watchChanges) Resolve(ctx huma.Context) (problems []error) {
 	return problems
 }
 
-func (s *server) addChanges(v1 huma.API) {
-	huma.Register(v1, operation(http.MethodGet, "/v1/tenants/{tenant}/addresses/{ip}/history", "get-history", "Read an address's recent changes"), s.getHistory)
-	watch := operation(http.MethodGet, "/v1/changes", "watch-changes", "Follow the changes, as server-sent events")
-	watch.Responses = map[string]*huma.Response{"200": {
-		Description: "Each event named change has a Record as its data, and its seq as its id. One named problem is the last.",
-		Content:     map[string]*huma.MediaType{"text/event-stream": {Schema: &huma.Schema{Type: huma.TypeString}}},
-	}}
-	huma.Register(v1, watch, s.watchChanges)
+// changeHandlers show past changes, and stream new ones.
+type changeHandlers struct {
+	reads     reader
+	replica   *localReplica
+	auth      *authenticator
+	inspector *inspector
+	node      *node.Dir
+	streams   streams
 }
 
-func (s *server) getHistory(ctx context.Context, in *getHistory) (*found[api.History], error) {
+func addChangeEndpoints(r *router, p Parts) {
+	h := &changeHandlers{reads: newReader(p), replica: p.Replica, auth: p.Auth, inspector: p.Inspector, node: p.Node}
+	register(r, h.getHistory, endpoint{
+		route: "GET /v1/tenants/{tenant}/addresses/{ip}/history", who: tenants,
+		id: "get-history", summary: "Read an address's recent changes",
+	})
+	register(r, h.watchChanges, endpoint{
+		route: "GET /v1/changes", who: tenants, memory: noMemory,
+		id: "watch-changes", summary: "Follow the changes, as server-sent events",
+		responses: map[string]*huma.Response{"200": {
+			Description: "Each event named change has a Record as its data, and its seq as its id. One named problem is the last.",
+			Content:     map[string]*huma.MediaType{"text/event-stream": {Schema: &huma.Schema{Type: huma.TypeString}}},
+		}},
+	})
+}
+
+func (h *changeHandlers) getHistory(ctx context.Context, in *getHistory) (*found[api.History], error) {
 	addr, err := netip.ParseAddr(in.Address)
 	if problem := intent.CheckName("tenant", in.Tenant); problem != nil {
 		return nil, failure(problem)
 	} else if err != nil || !addr.Is4() {
 		return nil, failure(intent.Refusal(http.StatusUnprocessableEntity, api.CodeInvalid, "%.80q is not an IPv4 address: write one like 10.0.0.7", in.Address))
 	}
-	if err := s.current(ctx); err != nil {
+	if err := h.reads.current(ctx); err != nil {
 		return nil, err
 	}
-	history, problem := s.historyOf(ctx, in.Tenant, addr, in.Limit)
+	history, problem := h.inspector.historyOf(callerOf(ctx), in.Tenant, addr, in.Limit)
 	return &found[api.History]{history}, failure(problem)
 }
 
-// historyOf returns an address's latest changes, as far as this server has come.
-func (s *server) historyOf(ctx context.Context, tenant string, addr netip.Addr, limit int) (api.History, *api.Problem) {
-	var past intent.Past
-	problem := s.readAsCaller(ctx, func(state *intent.State) (problem *api.Problem) {
-		past, problem = state.Past(tenant)
-		return problem
-	})
-	if problem != nil {
-		return api.History{}, problem
-	}
-	return past.Of(callerOf(ctx), addr, limit)
-}
-
-func (s *server) watchChanges(ctx context.Context, in *watchChanges) (*huma.StreamResponse, error) {
-	st := &stream{server: s, caller: callerOf(ctx), tenant: in.Tenant}
+func (h *changeHandlers) watchChanges(ctx context.Context, in *watchChanges) (*huma.StreamResponse, error) {
+	st := &stream{replica: h.replica, auth: h.auth, rosters: h.node, caller: callerOf(ctx), tenant: in.Tenant}
 	if st.caller.Role == api.OneTenant && in.Tenant != "" && in.Tenant != st.caller.Tenant {
 		return nil, failure(st.caller.Forbidden())
 	}
@@ -94,13 +98,17 @@ func (s *server) watchChanges(ctx context.Context, in *watchChanges) (*huma.Stre
 		return nil, failure(intent.Refusal(http.StatusUnprocessableEntity, api.CodeInvalid, "cannot begin after %.80q: give a seq, or leave it out to begin now", after))
 	}
 	// After the barrier, this server has every seq that another can have sent.
-	if err := s.current(ctx); err != nil {
+	if err := h.reads.current(ctx); err != nil {
 		return nil, err
 	}
-	problem := s.readAsCaller(ctx, func(state *intent.State) (problem *api.Problem) {
-		if st.cursor = route.Seq(seq); after != "" {
+	problem := h.reads.readAsCaller(ctx, func(state *intent.State) (problem *api.Problem) {
+		if after != "" { // the tenant need not exist: a stream that resumes may have missed its deletion
+			st.cursor = route.Seq(seq)
 			_, _, problem = state.Records(st.caller, "", st.cursor, 0)
-		} else if st.cursor = state.Seq(); in.Tenant != "" { // one that resumes may have missed the tenant's deletion
+			return problem
+		}
+		st.cursor = state.Seq()
+		if in.Tenant != "" {
 			_, problem = state.Tenant(in.Tenant)
 		}
 		return problem
@@ -108,11 +116,11 @@ func (s *server) watchChanges(ctx context.Context, in *watchChanges) (*huma.Stre
 	if problem != nil {
 		return nil, failure(problem)
 	}
-	if !s.streams.open(st.caller) {
+	if !h.streams.open(st.caller) {
 		return nil, failure(intent.Refusal(http.StatusTooManyRequests, api.CodeOverloaded, "too many streams are open: close one, or try another control server"))
 	}
 	return &huma.StreamResponse{Body: func(response huma.Context) {
-		defer s.streams.close(st.caller)
+		defer h.streams.close(st.caller)
 		response.SetHeader("Content-Type", "text/event-stream")
 		response.SetHeader("Cache-Control", "no-store")
 		response.SetStatus(http.StatusOK)

@@ -68,13 +68,13 @@ func TestAServerThatIsCutOffShowsNoVMs(t *testing.T) {
 
 	report, reflector := settled(route.Seq(vm.Seq), 1, 2), new(mute)
 	report.Ports = []wire.HostPorts{{Host: 1, Ports: wire.Ports{Unwired: []route.Seq{route.Seq(vm.Seq)}}}}
-	r.fleet.join(reflector)
-	r.fleet.judge(reflector, verdicts(1, 2))
-	r.fleet.report(reflector, report)
-	for r.ages.due(time.Now()) < route.Seq(vm.Seq) { // until then the port is not late
+	reflector.Join(r.fleet)
+	reflector.Send(verdicts(1, 2))
+	reflector.Send(report)
+	for r.health.DueSeq() < route.Seq(vm.Seq) { // until then the port is not late
 		time.Sleep(ageTick)
 	}
-	r.fleet.report(reflector, report)
+	reflector.Send(report)
 	if w := r.from("192.0.2.9", "/v1/health", reader); !strings.Contains(w.Body.String(), "blue/hidden") {
 		t.Errorf("with a majority, health does not name the VM: %s", w.Body)
 	}
@@ -166,15 +166,14 @@ func TestADeletedTenantsTokenDoesNotReadTheNextOfThatName(t *testing.T) {
 		secret := r.grant("blue-ci", api.Grant{Role: api.OneTenant, Tenant: "blue"})
 		must(r.client.Tenants(t.Context())) // from here on, only a request takes a barrier
 		answered := make(chan *httptest.ResponseRecorder)
-		r.machine.read(func(state *intent.State) {
+		r.machine.Change(func(state *intent.State) {
 			go func() { answered <- r.from("192.0.2.9", target, secret) }()
-			awaitBlockedIn("(*machine).read", "(*rig).from", t.Name())
+			awaitBlockedIn("(*Machine).Read", "(*rig).from", t.Name())
 			state.Apply(intent.Command{At: time.Now(), By: r.cfg.FirstToken, Ops: []intent.Op{
 				{Op: api.Op{Verb: api.DeleteTenant, Tenant: "blue"}},
 				{Op: api.Op{Verb: api.PutTenant, Tenant: "blue", CIDR: "10.0.0.0/16"}},
 				{Op: api.Op{Verb: api.Start, Tenant: "blue", VM: "stranger", Host: "host-1"}},
 			}})
-			r.machine.publish()
 		})
 		if w := <-answered; w.Code != http.StatusUnauthorized {
 			t.Errorf("%s got %d %.100s", target, w.Code, w.Body)

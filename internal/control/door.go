@@ -6,75 +6,123 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"time"
+
+	"github.com/VictoriaMetrics/metrics"
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/callers"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/input"
+	"github.com/kestrel-mobile/perch/internal/node"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 )
 
-// The door turns away what it can tell from a request's head alone. Every
-// endpoint is registered with it, so none can be reached around it.
-type door struct {
-	*server
-	mux      *http.ServeMux
-	patterns []string
+// A router finds each request's handler, and first refuses whatever it can from the request's head: a bad path or
+// token, a role that may not call the endpoint, or a caller over its budget. No handler can be reached around it.
+type router struct {
+	mux        *http.ServeMux
+	endpoints  map[string]endpoint // by route; it has every pattern of mux
+	operations huma.API
+
+	auth     *authenticator
+	budget   *callers.Budget
+	requests requestCounts
+	node     *node.Dir
+	leader   func() string
 }
 
-// Handle adds an endpoint, for whom audiences says.
-func (d *door) Handle(pattern string, handler http.Handler) { d.HandleFunc(pattern, handler.ServeHTTP) }
+// newRouter returns a router that has only the OpenAPI document, and the answer to unknown paths.
+func newRouter(p Parts) *router {
+	rt := &router{
+		mux: http.NewServeMux(), endpoints: map[string]endpoint{},
+		auth: p.Auth, budget: p.Budget, requests: requestCounts{metrics.NewSet()}, node: p.Node, leader: p.Replica.store.Leader,
+	}
+	for _, route := range openAPIRoutes {
+		rt.endpoints[route] = endpoint{route: route, who: anyone}
+	}
+	rt.operations = humago.New(rt, humaConfig())
+	rt.operations.UseMiddleware(rt.requests.count, withinLimit, watchBody, refuseUnreadBody(rt.operations), refuseRivalValues(rt.operations))
+	rt.registerPlain(rt.noRoute, endpoint{route: "/", who: bearers, memory: noMemory})
+	return rt
+}
 
-// HandleFunc is Handle for a function.
-func (d *door) HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request)) {
-	d.patterns = append(d.patterns, pattern)
-	who := audiences[pattern]
-	if strings.HasPrefix(pattern, "GET /openapi") {
+// HandleFunc implements humago.Mux. It puts a handler behind the checks that were declared for its pattern.
+func (rt *router) HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request)) {
+	e, declared := rt.endpoints[pattern]
+	if !declared { // huma has added it by itself
+		e = endpoint{route: pattern, who: admins}
+	}
+	if e.memory == nil {
+		e.memory = defaultMemory
+	}
+	rt.endpoints[pattern] = e
+	if slices.Contains(openAPIRoutes, pattern) {
 		handler = oneAtATime(handler)
 	}
-	handler = d.withBodyChecked(handler)
-	charger := charger{d.budget, d.meters}
-	d.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		if who == anyone {
-			charger.serve(callers.Source(r.RemoteAddr), handler, w, r)
+	rt.mux.HandleFunc(pattern, rt.authorized(e, rt.withBodyChecked(handler)))
+}
+
+// authorized returns a handler that lets in only the endpoint's audience, each within its budget.
+func (rt *router) authorized(e endpoint, handler http.HandlerFunc) http.HandlerFunc {
+	limits := charger{budget: rt.budget, requests: rt.requests, memory: e.memory}
+	return func(w http.ResponseWriter, r *http.Request) {
+		if e.who == anyone {
+			limits.serve(callers.Source(r.RemoteAddr), handler, w, r)
 			return
 		}
 		arrived := time.Now()
-		token, problem := d.identify(r)
+		token, problem := rt.identify(r)
 		if problem != nil {
-			d.deny(w, problem)
+			rt.deny(w, problem)
 			return
 		}
-		counted := d.countConnection(r, token)
+		counted := rt.countConnection(r, token)
 		if !counted {
 			w.Header().Set("Connection", "close") // which net/http turns into GOAWAY for HTTP/2
-			charger.refuse(w, "connections open")
+			limits.refuse(w, "connections open")
 			return
 		}
-		if !who.includes(token, r) {
-			d.deny(w, token.Forbidden())
+		if !e.who.includes(token, r) {
+			rt.deny(w, token.Forbidden())
 			return
 		}
-		w.Header().Set(api.ServersHeader, d.directory().String())
-		charger.serve(callerFor(token), handler, w, r.WithContext(context.WithValue(r.Context(), visitKey{}, &visit{token: token, arrived: arrived, lifetime: r.Context(), nearby: fromThisMachine(r)})))
-	})
+		w.Header().Set(api.ServersHeader, directory(rt.node).String())
+		info := &visit{token: token, arrived: arrived, lifetime: r.Context(), nearby: fromThisMachine(r), budget: rt.budget}
+		limits.serve(callerFor(token), handler, w, r.WithContext(context.WithValue(r.Context(), visitKey{}, info)))
+	}
 }
 
-func (d *door) deny(w http.ResponseWriter, problem *api.Problem) {
-	d.meters.answered("unauthorized", problem.Status)
+// identify returns a request's bearer token, or why it has no good one.
+func (rt *router) identify(r *http.Request) (*intent.Token, *api.Problem) {
+	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
+		var none *intent.Token
+		return nil, none.Check(time.Now())
+	}
+	secret = input.Typed(strings.TrimLeft(secret, " ")) // RFC 6750, 2.1: one space or more
+	return rt.auth.Identify(r.Context(), intent.HashOf(secret))
+}
+
+func (rt *router) deny(w http.ResponseWriter, problem *api.Problem) {
+	rt.requests.answered("unauthorized", problem.Status)
 	writeProblem(w, problem)
 }
 
 // countConnection charges a request's connection to its token, or reports false if that has too many.
-func (d *door) countConnection(r *http.Request, token *intent.Token) bool {
+func (rt *router) countConnection(r *http.Request, token *intent.Token) bool {
 	conn := callers.ConnOf(r.Context())
-	stillGood := func() bool { return d.token(token.Hash).Check(time.Now()) == nil }
+	stillGood := func() bool { return rt.auth.Recheck(token) == nil }
 	return conn == nil || conn.Identify(callerFor(token), stillGood)
 }
 
-func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	w.Header().Set(api.ServerHeader, d.name)
-	w.Header().Set(api.LeaderHeader, d.store.Leader())
+func (rt *router) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set(api.ServerHeader, rt.node.Name)
+	w.Header().Set(api.LeaderHeader, rt.leader())
 	if escaped := r.URL.EscapedPath(); escaped != "/" && path.Clean(escaped) != strings.TrimSuffix(escaped, "/") {
 		writeProblem(w, unknownPath(r)) // which the mux would redirect to something else
 		return
@@ -83,13 +131,13 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		writeProblem(w, intent.Refusal(http.StatusBadRequest, api.CodeInvalid, "the query cannot be read (%.200v): write %% as %%25, and ; as %%3B", err))
 		return
 	}
-	d.mux.ServeHTTP(w, r)
+	rt.mux.ServeHTTP(w, r)
 }
 
-func (d *door) withBodyChecked(handler http.HandlerFunc) http.HandlerFunc {
+func (rt *router) withBodyChecked(handler http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if r.ContentLength > maxBatchBody {
-			d.meters.answered("unread", http.StatusRequestEntityTooLarge)
+			rt.requests.answered("unread", http.StatusRequestEntityTooLarge)
 			refuseHuge(w, r)
 			return
 		}
@@ -113,10 +161,10 @@ func refuseHuge(w http.ResponseWriter, r *http.Request) {
 }
 
 // noRoute answers a request that no endpoint took.
-func noRoute(mux *http.ServeMux, w http.ResponseWriter, r *http.Request) {
+func (rt *router) noRoute(w http.ResponseWriter, r *http.Request) {
 	var allowed []string
 	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete} {
-		if _, pattern := mux.Handler(&http.Request{Method: method, URL: r.URL}); pattern != "/" {
+		if _, pattern := rt.mux.Handler(&http.Request{Method: method, URL: r.URL}); pattern != "/" {
 			allowed = append(allowed, method)
 		}
 	}
@@ -130,4 +178,14 @@ func noRoute(mux *http.ServeMux, w http.ResponseWriter, r *http.Request) {
 
 func unknownPath(r *http.Request) *api.Problem {
 	return intent.Refusal(http.StatusNotFound, api.CodeInvalid, "there is nothing at %.200q: see %s for the paths", r.URL.Path, openAPIPath)
+}
+
+// directory lists the control servers for clients.
+func directory(rosters roster.Holder) api.Directory {
+	members, _ := rosters.Roster()
+	d := api.Directory{Version: members.Version}
+	for _, m := range members.Controls {
+		d.Servers = append(d.Servers, "https://"+m.API)
+	}
+	return d
 }

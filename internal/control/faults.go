@@ -3,12 +3,9 @@ package control
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
-	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/node/monitor"
 	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
@@ -18,13 +15,14 @@ import (
 // selfChecks is what hosts have found out about their own forwarding. It has only those that have found anything.
 type selfChecks map[route.HostID]wire.SelfCheck
 
+// selfChecks returns the hosts' latest findings about their own forwarding.
 func (f *fleet) selfChecks() selfChecks {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.tally.Checks()
 }
 
-// lastingFault returns a host's fault. One of its tunnel must outlast its next ping, as it may just have been mended.
+// lastingFault returns a host's fault. If that is in its tunnel, it first waits for the host's next ping, which may find it mended.
 func (f *fleet) lastingFault(ctx context.Context, h route.HostID) wire.Fault {
 	if f.selfChecks()[h].Fault.OfTunnel() {
 		select {
@@ -52,24 +50,13 @@ func (checks selfChecks) noCarrier() (lost, never map[route.HostID][]route.Seq) 
 	return lost, never
 }
 
-// countNoCarrier counts both kinds, among the VMs placed up to a seq.
+// countNoCarrier counts the ports that have no carrier, among the VMs placed up to a seq.
 func (checks selfChecks) countNoCarrier(due route.Seq) int {
 	lost, never := checks.noCarrier()
 	return countDue(lost, due) + countDue(never, due)
 }
 
-// explain adds its host's findings to each start or move that has not converged.
-func (checks selfChecks) explain(results []api.Result, state *intent.State) {
-	for _, r := range results {
-		if r.VM != nil && r.Status != http.StatusOK {
-			placed := placementOf(r.VM.VM, state)
-			check := checks[placed.Host]
-			r.VM.HostFault = check.Fault.String()
-			_, r.VM.NoCarrier = slices.BinarySearch(check.LostCarrier, placed.Seq)
-		}
-	}
-}
-
+// writeMetrics adds the hosts' faults to a page, and the ports without a carrier of the VMs placed up to a seq.
 func (checks selfChecks) writeMetrics(p *monitor.Page, due route.Seq) {
 	var hosts [wire.Faults]int
 	for _, check := range checks {

@@ -1,56 +1,22 @@
 package control
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/admission"
-	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/control/publisher"
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
-	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
 
-// mute is a reflector with no socket, which a test speaks for. It keeps the verdicts that it is sent.
-type mute struct {
-	session  *publisher.Session
-	verdicts *wire.Verdicts
-}
-
-func (*mute) Backlog() int       { return 0 }
-func (*mute) Level() level.Level { return level.Highest }
-func (*mute) Abort(error)        {}
-func (r *mute) Queue(frame []byte) {
-	if wire.Holds[*wire.Verdicts](frame) {
-		r.verdicts = must(new(wire.Decoder).Decode(frame)).(*wire.Verdicts)
-	}
-}
-
-// neverSilent is a time of arrival that keeps a mute's session from timing out.
-const neverSilent = time.Hour
-
-func (f *fleet) join(r *mute) {
-	members := roster.Roster{Version: 1, Reflectors: roster.Members{{Name: "reflector-1", ID: 1}}}
-	f.update(func(p *publisher.Publisher) {
-		p.Publish(intent.New().History(), members)
-		r.session = p.Add("reflector-1", 1, r, neverSilent)
-		p.Receive(r.session, &wire.Open{Cursor: route.MaxSeq}, neverSilent)
-	})
-}
-
-func (f *fleet) receive(r *mute, m wire.Message) {
-	f.update(func(p *publisher.Publisher) { p.Receive(r.session, m, neverSilent) })
-}
-
-func (f *fleet) leave(r *mute)                   { f.update(func(p *publisher.Publisher) { p.Remove(r.session) }) }
-func (f *fleet) judge(r *mute, m *wire.Verdicts) { f.receive(r, m) }
-func (f *fleet) report(r *mute, m *wire.Report)  { f.receive(r, m) }
-
 func TestConvergedSeq(t *testing.T) {
 	f, a, b := newFleet(nil), new(mute), new(mute)
-	f.register([]route.HostID{1, 2})
+	f.Register([]route.HostID{1, 2})
 	for _, step := range []struct {
 		what      string
 		do        func()
@@ -58,15 +24,15 @@ func TestConvergedSeq(t *testing.T) {
 		down      bool // host 2
 	}{
 		{"no reflector is heard", func() {}, 0, false},
-		{"a reflector has just started", func() { f.join(a); f.judge(a, &wire.Verdicts{Sound: true}) }, 0, false},
-		{"one host is heard, the other unknown", func() { f.report(a, settled(5, 1)) }, 0, false},
-		{"the other is down", func() { f.judge(a, verdicts(1)) }, 5, true},
-		{"a second reflector hears it", func() { f.join(b); f.judge(b, verdicts(1, 2)); f.report(b, settled(3, 1, 2)) }, 3, false},
-		{"the best report counts", func() { f.report(b, settled(6, 2)) }, 5, false},
-		{"it is owed a route", func() { f.report(b, &wire.Report{Hosts: []wire.HostReport{{Host: 2, Cursor: 9, Settled: 4}}}) }, 4, false},
-		{"its session ends", func() { f.report(b, &wire.Report{Hosts: []wire.HostReport{{Host: 2, Gone: true}}}) }, 4, false},
-		{"no host is up", func() { f.judge(a, verdicts()); f.judge(b, verdicts()) }, 4, true},
-		{"nobody stands by that", func() { f.leave(a); f.leave(b) }, 4, false},
+		{"a reflector has just started", func() { a.Join(f); a.Send(&wire.Verdicts{Sound: true}) }, 0, false},
+		{"one host is heard, the other unknown", func() { a.Send(settled(5, 1)) }, 0, false},
+		{"the other is down", func() { a.Send(verdicts(1)) }, 5, true},
+		{"a second reflector hears it", func() { b.Join(f); b.Send(verdicts(1, 2)); b.Send(settled(3, 1, 2)) }, 3, false},
+		{"the best report counts", func() { b.Send(settled(6, 2)) }, 5, false},
+		{"it is owed a route", func() { b.Send(&wire.Report{Hosts: []wire.HostReport{{Host: 2, Cursor: 9, Settled: 4}}}) }, 4, false},
+		{"its session ends", func() { b.Send(&wire.Report{Hosts: []wire.HostReport{{Host: 2, Gone: true}}}) }, 4, false},
+		{"no host is up", func() { a.Send(verdicts()); b.Send(verdicts()) }, 4, true},
+		{"nobody stands by that", func() { a.Leave(); b.Leave() }, 4, false},
 	} {
 		step.do()
 		if got := f.status(10).ConvergedSeq; got != step.converged || f.tally.Down(2) != step.down {
@@ -81,19 +47,19 @@ func TestWhoSetsThePace(t *testing.T) {
 	for h := range route.HostID(100) {
 		hosts = append(hosts, h+1)
 	}
-	f.register(hosts)
+	f.Register(hosts)
 	var g admission.Gauge
 	for _, step := range []struct {
 		what      string
 		do        func()
 		confirmed route.Seq
 	}{
-		{"no host has been heard yet", func() { f.join(r) }, 900},
-		{"all are behind", func() { f.judge(r, verdicts(hosts...)); f.report(r, settled(1, hosts...)) }, 1},
-		{"a quarter are dead, and five slow", func() { f.judge(r, verdicts(hosts[:75]...)); f.report(r, settled(500, hosts[5:75]...)) }, 500},
-		{"thirty are slow", func() { f.report(r, settled(100, hosts[:30]...)) }, 100},
-		{"most drop out", func() { f.judge(r, verdicts(hosts[:10]...)); f.report(r, settled(900, hosts[:10]...)) }, 100},
-		{"the reflector is lost", func() { f.leave(r) }, 100},
+		{"no host has been heard yet", func() { r.Join(f) }, 900},
+		{"all are behind", func() { r.Send(verdicts(hosts...)); r.Send(settled(1, hosts...)) }, 1},
+		{"a quarter are dead, and five slow", func() { r.Send(verdicts(hosts[:75]...)); r.Send(settled(500, hosts[5:75]...)) }, 500},
+		{"thirty are slow", func() { r.Send(settled(100, hosts[:30]...)) }, 100},
+		{"most drop out", func() { r.Send(verdicts(hosts[:10]...)); r.Send(settled(900, hosts[:10]...)) }, 100},
+		{"the reflector is lost", func() { r.Leave() }, 100},
 		{"that has lasted ten minutes", func() {
 			for range 10 * time.Minute / admission.TickEvery {
 				g.Read(900, nil)
@@ -111,15 +77,90 @@ func TestWhoSetsThePace(t *testing.T) {
 func TestAThawedServerAnswersFromNoOldReport(t *testing.T) {
 	for _, readsFirst := range []bool{false, true} {
 		f, r := newFleet(nil), new(mute)
-		f.register([]route.HostID{1, 2})
-		f.join(r)
-		f.judge(r, verdicts(1))
+		f.Register([]route.HostID{1, 2})
+		r.Join(f)
+		r.Send(verdicts(1))
 		f.started = f.started.Add(-neverSilent - wire.ControlSilence)
 		if readsFirst {
 			f.update(func(p *publisher.Publisher) { p.Receive(r.session, &wire.Keepalive{}, f.now()) })
 		}
 		if hosts := f.status(0).Hosts; hosts.Unknown != 2 {
 			t.Errorf("it reads its sockets first: %v; and says %+v", readsFirst, hosts)
+		}
+	}
+}
+
+// Bug 640. The second host goes while the write waits for the first.
+func TestHowLongAWriteWaitsForDecisions(t *testing.T) {
+	for followsLog, want := range map[bool]time.Duration{true: 300 * time.Millisecond, false: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			f, from := newFleet(nil), new(mute)
+			decide := func(number uint64, absent ...route.HostID) {
+				f.update(func(p *publisher.Publisher) {
+					p.Tally.Follow(level.Highest, route.Absence{Number: number, Hosts: verdicts(absent...).Up})
+				})
+			}
+			f.Register([]route.HostID{1, 2, 3})
+			from.Join(f)
+			decide(0)
+			from.Send(verdicts(2, 3))
+			time.AfterFunc(100*time.Millisecond, func() { from.Send(verdicts(3)) })
+			time.AfterFunc(200*time.Millisecond, func() { decide(1, 1) })
+			time.AfterFunc(300*time.Millisecond, func() { decide(2, 1, 2) })
+			began := time.Now()
+			f.awaitSilent(t.Context(), []route.HostID{1, 2}, followsLog)
+			if took := time.Since(began); took != want {
+				t.Errorf("the server follows the log: %v; a write waits for %v, and not %v", followsLog, took, want)
+			}
+		})
+	}
+}
+
+func TestHowLongAWriteWaitsForASilentHost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, a, b := newFleet(nil), new(mute), new(mute)
+		f.Register([]route.HostID{1, 2})
+		for _, r := range []*mute{a, b} {
+			r.Join(f)
+			r.Send(verdicts(1, 2))
+			r.Send(settled(3, 1, 2))
+		}
+		inASecond := func(report *wire.Report) { time.AfterFunc(time.Second, func() { b.Send(report) }) }
+		for _, step := range []struct {
+			what  string
+			do    func()
+			waits time.Duration
+		}{
+			{"one reflector still hears it", func() { a.Send(silent(1)) }, 0},
+			{"it is heard again", func() { b.Send(silent(1)); inASecond(settled(3, 1)) }, time.Second},
+			{"it stays up, and silent", func() { b.Send(silent(1)) }, longestSilentWait},
+			{"it has been waited for", func() {}, 0},
+			{"its agent has hung up", func() {
+				for _, r := range []*mute{a, b} {
+					r.Send(&wire.Report{Hosts: []wire.HostReport{{Host: 1, Gone: true}}})
+				}
+			}, 0},
+		} {
+			step.do()
+			began := time.Now()
+			f.awaitSilent(context.Background(), []route.HostID{2, 1}, true)
+			if took := time.Since(began); took != step.waits {
+				t.Errorf("%s: a write waits for %v, and not %v", step.what, took, step.waits)
+			}
+		}
+	})
+}
+
+func TestNoHostIsCalledDownWhileNoneIsLeftToPingIt(t *testing.T) {
+	f, r := newFleet(nil), new(mute)
+	f.Register([]route.HostID{1, 2})
+	r.Join(f)
+	for want, up := range map[string][]route.HostID{api.Down: {2}, api.Unknown: nil} {
+		r.Send(verdicts(up...))
+		standing, _ := f.standing(1, 0)
+		state, counts := f.describe(api.Registration{ID: 1}).State, f.status(0).Hosts
+		if state != want || standing != want || counts.Down != len(up) || !f.refusesAlone(1) {
+			t.Errorf("with hosts %v up, host 1 is %s, and %s in the fleet; the counts are %+v; it is refused VMs: %v", up, state, standing, counts, f.refusesAlone(1))
 		}
 	}
 }

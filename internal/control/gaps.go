@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
 // Nodes that have just started take a moment to dial each other, and that is no fault.
@@ -21,44 +19,31 @@ type gaps struct {
 	since map[string]time.Time
 }
 
-// note takes all the nodes that lack it now.
+// note takes all the nodes that lack the link now.
 func (g *gaps) note(names []string, now time.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	since := map[string]time.Time{}
 	for _, name := range names {
-		if since[name] = g.since[name]; since[name].IsZero() {
+		since[name] = g.since[name]
+		if since[name].IsZero() {
 			since[name] = now
 		}
 	}
 	g.since = since
 }
 
-// lasting returns those that have lacked it for so long, in order.
+// lasting returns the nodes that have lacked the link for at least that long, in order.
 func (g *gaps) lasting(long time.Duration, now time.Time) []string {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(g.since)), func(name string) bool { return now.Sub(g.since[name]) < long })
 }
 
-func (s *server) noteGaps() {
-	s.unreached.note(s.store.Unreached(), time.Now())
-	running := s.fleet.status(s.machine.seq()).Reflectors
-	s.undialled.note(slices.DeleteFunc(s.store.UnreachedWitnesses(), func(name string) bool { return !slices.Contains(running, name) }), time.Now())
-	s.hostless.note(s.fleet.hostless(), time.Now())
-}
-
-// hostless returns the reflectors that have no session with any host, if another has.
-func (f *fleet) hostless() []string {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	var with, without []string
-	for r := range f.tally.Reflectors() {
-		if slices.ContainsFunc(f.tally.Registered(), func(h route.HostID) bool { return f.tally.Hears(r, h) }) {
-			with = append(with, r.Name)
-		} else {
-			without = append(without, r.Name)
-		}
-	}
-	return slices.DeleteFunc(without, func(name string) bool { return len(with) == 0 || slices.Contains(with, name) })
+// noteGaps records which links between nodes are missing now.
+func (ch *checker) noteGaps() {
+	ch.unreached.note(ch.store.Unreached(), time.Now())
+	running := ch.fleet.status(ch.machine.seq()).Reflectors
+	ch.undialled.note(slices.DeleteFunc(ch.store.UnreachedWitnesses(), func(name string) bool { return !slices.Contains(running, name) }), time.Now())
+	ch.hostless.note(ch.fleet.hostless(), time.Now())
 }

@@ -3,24 +3,30 @@ package control
 import (
 	"context"
 	"iter"
-	"net/http"
 	"slices"
+	"sync"
 	"time"
-
-	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/diagnosis"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/transport/session"
 )
 
-// checkup is what the server keeps in order to say how the cluster is. The facts
-// come from census.go and rollcall.go, and package diagnosis judges them.
-type checkup struct {
-	dialer   session.Dialer
+// A checker gathers the facts about the cluster's health: the hosts' from census.go, and the
+// control servers' from rollcall.go. Package diagnosis judges them.
+type checker struct {
+	replica *localReplica
+	machine *machine
+	store   requestLog
+	fleet   *fleet
+	node    *node.Dir
+	dialer  session.Dialer
+	started time.Time // when the server did
+
 	ages     ages
 	census   rationed[census]
 	health   rationed[findings]
@@ -31,59 +37,47 @@ type checkup struct {
 	hostless  gaps // the reflectors that no host reaches
 }
 
-// findings is the cluster's health as two kinds of caller may see it.
+// newChecker returns the Checker of a server that started at the given time.
+func newChecker(local *localReplica, hosts *fleet, self *node.Dir, dialer session.Dialer, started time.Time) *checker {
+	return &checker{replica: local, machine: local.machine, store: local.store, fleet: hosts, node: self, dialer: dialer, started: started}
+}
+
+// Run keeps noting the server's seq and its missing links, until ctx ends. Both are judged by how long they have lasted.
+func (ch *checker) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	tasks.Go(func() { every(ctx, ageTick, func() { ch.ages.note(ch.machine.seq(), time.Now()) }) })
+	tasks.Go(func() { every(ctx, ageTick, ch.noteGaps) })
+	tasks.Wait()
+}
+
+// DueSeq returns the seq that every node is promised to have by now.
+func (ch *checker) DueSeq() route.Seq { return ch.ages.due(time.Now()) }
+
+// A findings is the cluster's health, in two forms: not every caller may see VMs' names.
 type findings struct {
 	whole    api.Health
 	nameless api.Health // names no tenant or VM
 }
 
-func (s *server) addHealth(v1 huma.API) {
-	huma.Register(v1, operation(http.MethodGet, "/v1/health", "get-health", "Find what is wrong with the cluster, and what to do"), s.getHealth)
-	huma.Register(v1, operation(http.MethodGet, "/v1/fleet", "get-fleet", "See the state of every host"), s.getFleet)
-	huma.Register(v1, operation(http.MethodGet, "/v1/trace", "get-trace", "Follow an address from the intent to a real packet"), s.getTrace)
+// Report examines the cluster. Callers that ask at about the same time share one result, and must not change it.
+func (ch *checker) Report() findings { return ch.health.get(ch.examine) }
+
+// MayNameVMs reports whether a Report that is asked for now could name a VM, for want of its port or its carrier.
+func (ch *checker) MayNameVMs() bool {
+	due := ch.ages.due(time.Now().Add(answerLimit))
+	return ch.fleet.countUnwired(due)+ch.fleet.selfChecks().countNoCarrier(due) > 0
 }
 
-func (s *server) getFleet(context.Context, *struct{}) (*found[api.Fleet], error) {
-	hosts := s.census.get(s.takeCensus).hosts
-	fleet := api.Fleet{
-		Seq: uint64(s.machine.seq()), Counts: diagnosis.Count(hosts),
-		Names: make([]string, len(hosts)), IDs: make([]uint32, len(hosts)), States: make([]string, len(hosts)),
-	}
-	for i, h := range hosts {
-		fleet.Names[i], fleet.IDs[i], fleet.States[i] = h.Name, h.ID, h.State
-	}
-	return &found[api.Fleet]{fleet}, nil
-}
-
-// getHealth needs no majority, except to name the VMs that have no port.
-func (s *server) getHealth(ctx context.Context, _ *struct{}) (*found[api.Health], error) {
-	named := make(chan bool, 1)
-	due := s.ages.due(time.Now().Add(answerLimit))
-	if s.fleet.countUnwired(due)+s.fleet.selfChecks().countNoCarrier(due) == 0 {
-		named <- false
-	} else {
-		go func() {
-			_, err := s.maySeeVMs(ctx, answerLimit)
-			named <- err == nil
-		}()
-	}
-	health := s.health.get(s.examine)
-	if <-named {
-		return &found[api.Health]{health.whole}, nil
-	}
-	return &found[api.Health]{health.nameless}, nil
-}
-
-func (s *server) examine() findings {
-	members, _ := s.cfg.Node.Roster()
+func (ch *checker) examine() findings {
+	members, _ := ch.node.Roster()
 	roll := make(chan []api.ControlHealth)
-	go func() { roll <- s.callRoll(members.Controls.Counted()) }()
-	c := s.census.get(s.takeCensus)
+	go func() { roll <- ch.callRoll(members.Controls.Counted()) }()
+	c := ch.census.get(ch.takeCensus)
 
-	facts := diagnosis.Cluster{Controls: <-roll, Reflectors: []api.ReflectorHealth{}, Hosts: s.withVMs(c), Now: c.now, Soon: c.soon}
+	facts := diagnosis.Cluster{Controls: <-roll, Reflectors: []api.ReflectorHealth{}, Hosts: ch.withVMs(c), Now: c.now, Soon: c.soon}
 	for _, member := range members.Reflectors.Counted() {
-		reflector := c.reflector(member, facts.Controls, s.name)
-		reflector.Program = describeRelease(s.fleet.reflectorRelease(member.ID).Release)
+		reflector := c.reflector(member, facts.Controls, ch.node.Name)
+		reflector.Program = describeRelease(ch.fleet.reflectorRelease(member.ID).Release)
 		facts.Reflectors = append(facts.Reflectors, reflector)
 	}
 	for _, member := range slices.Concat(members.Controls, members.Reflectors) {
@@ -91,14 +85,14 @@ func (s *server) examine() findings {
 			facts.Joining = append(facts.Joining, member.Name)
 		}
 	}
-	facts.Status = s.status()
-	facts.MissingPorts = s.namePorts(s.fleet.unwired(), c.due)
-	lost, never := s.fleet.selfChecks().noCarrier()
-	facts.LostCarrier = s.namePorts(lost, c.due)
-	facts.NoCarrierYet = s.namePorts(never, c.due)
-	facts.AwaitsConsent = s.store.AwaitsConsent()
-	facts.Level = s.machine.level()
-	facts.Hostless = s.hostless.lasting(hostsDialWithin, time.Now())
+	facts.Status = ch.status()
+	facts.MissingPorts = ch.namePorts(ch.fleet.unwired(), c.due)
+	lost, never := ch.fleet.selfChecks().noCarrier()
+	facts.LostCarrier = ch.namePorts(lost, c.due)
+	facts.NoCarrierYet = ch.namePorts(never, c.due)
+	facts.AwaitsConsent = ch.store.AwaitsConsent()
+	facts.Level = ch.machine.level()
+	facts.Hostless = ch.hostless.lasting(hostsDialWithin, time.Now())
 	whole := diagnosis.Health(facts)
 	if len(facts.MissingPorts)+len(facts.LostCarrier)+len(facts.NoCarrierYet) == 0 {
 		return findings{whole, whole}
@@ -116,8 +110,8 @@ func (c census) reflector(member roster.Member, controls []api.ControlHealth, se
 	a := c.reflectors[member.Name]
 	if a == nil {
 		// If this server hears it too, it has frozen, and the others have yet to notice.
-		hears := func(s api.ControlHealth) bool { return slices.Contains(s.Reflectors, member.Name) }
-		if slices.ContainsFunc(controls, hears) && !slices.ContainsFunc(controls, func(s api.ControlHealth) bool { return s.Name == self && hears(s) }) {
+		hears := func(server api.ControlHealth) bool { return slices.Contains(server.Reflectors, member.Name) }
+		if slices.ContainsFunc(controls, hears) && !slices.ContainsFunc(controls, func(server api.ControlHealth) bool { return server.Name == self && hears(server) }) {
 			r.State = api.Unknown
 		}
 		return r
@@ -138,7 +132,7 @@ func (c census) reflector(member roster.Member, controls []api.ControlHealth, se
 
 // withVMs counts the VMs of the hosts that are down or headless, or are stand-ins among hosts that
 // forward in the kernel. That is a pass over all VMs, so writes do not wait for it.
-func (s *server) withVMs(c census) []diagnosis.Host {
+func (ch *checker) withVMs(c census) []diagnosis.Host {
 	hosts := slices.Clone(c.hosts)
 	counted := map[route.HostID]*diagnosis.Host{}
 	for i, h := range hosts {
@@ -150,11 +144,35 @@ func (s *server) withVMs(c census) []diagnosis.Host {
 		return hosts
 	}
 	var placements iter.Seq2[string, route.VM]
-	s.machine.read(func(state *intent.State) { placements = state.Placements() })
+	ch.machine.read(func(state *intent.State) { placements = state.Placements() })
 	for _, p := range placements {
 		if h := counted[p.Host]; h != nil {
 			h.VMs++
 		}
 	}
 	return hosts
+}
+
+// namePorts looks up the VM and the port of each placement that hosts have listed by its seq.
+// It leaves out those that are not that host's, and those later than due.
+func (ch *checker) namePorts(byHost map[route.HostID][]route.Seq, due route.Seq) (missing []diagnosis.MissingPort) {
+	if len(byHost) == 0 {
+		return nil
+	}
+	var all iter.Seq2[string, route.VM]
+	ch.machine.read(func(state *intent.State) { all = state.Placements() })
+	var names []string
+	var vms []route.VM
+	for name, vm := range all {
+		if _, listed := slices.BinarySearch(byHost[vm.Host], vm.Seq); listed && vm.Seq <= due {
+			names, vms = append(names, name), append(vms, vm)
+		}
+	}
+	ch.machine.read(func(state *intent.State) {
+		for i, vm := range vms {
+			_, tenant := state.TenantByID(vm.Key.Tenant())
+			missing = append(missing, diagnosis.MissingPort{Tenant: tenant, VM: names[i], Port: state.PortMask.Flip(vm.Port).Name(), Host: state.HostName(vm.Host)})
+		}
+	})
+	return missing
 }

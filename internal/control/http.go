@@ -6,36 +6,94 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
-	"net/http/pprof"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"github.com/kestrel-mobile/perch/internal/control/callers"
-	"github.com/kestrel-mobile/perch/internal/control/console"
+	"github.com/kestrel-mobile/perch/internal/control/series"
 	"github.com/kestrel-mobile/perch/internal/input"
+	"github.com/kestrel-mobile/perch/internal/node"
 )
 
 const (
-	// requestLimit leaves a second of the promised five for a busy machine.
-	requestLimit = 4 * time.Second
-	bodyLimit    = 2 * time.Second
+	bodyLimit = 2 * time.Second // how long a request's body may take to arrive
 
-	maxBody      = 4 << 10
+	maxBody = 4 << 10
+	// maxBatchBody is the size in bytes of the largest request body, which only a batch may have.
 	maxBatchBody = 1 << 20
-
-	batchPath   = "/v1/batch"
-	openAPIPath = "/openapi.json"
 )
 
-// webServer returns a server for the connections of a callers.Budget, which do the TLS.
-func webServer(handler http.Handler, logger *slog.Logger) *http.Server {
+// resources has one line for each file of endpoints.
+var resources = []func(*router, Parts){
+	addTenantEndpoints,
+	addHostEndpoints,
+	addVMEndpoints,
+	addBatchEndpoints,
+	addDrainEndpoints,
+	addTokenEndpoints,
+	addLimitEndpoints,
+	addUpgradeEndpoints,
+	addMemberEndpoints,
+	addChangeEndpoints,
+	addInspectionEndpoints,
+	addBackupEndpoints,
+	addSearchEndpoints,
+	addHealthEndpoints,
+	addMonitorEndpoints,
+	addConsoleEndpoints,
+}
+
+// Parts is what the handlers work with. Each resource keeps only those that it needs.
+type Parts struct {
+	Replica   *localReplica
+	Auth      *authenticator
+	Writer    *pathWriter
+	Fleet     *fleet
+	Health    *checker
+	Inspector *inspector
+	Registrar *registrar
+	Series    *series.Recorder
+	Budget    *callers.Budget // see PoolsWithin
+	Node      *node.Dir
+	Logger    *slog.Logger
+}
+
+// An API answers the HTTP requests to one control server.
+type API struct {
+	router  *router
+	replica *localReplica
+	logger  *slog.Logger
+}
+
+// newAPI returns an API with every endpoint.
+func newAPI(p Parts) *API {
+	r := newRouter(p)
+	for _, addEndpoints := range resources {
+		addEndpoints(r, p)
+	}
+	return &API{router: r, replica: p.Replica, logger: p.Logger}
+}
+
+func (a *API) ServeHTTP(w http.ResponseWriter, r *http.Request) { a.router.ServeHTTP(w, r) }
+
+// Audiences returns who may call each endpoint, by its http.ServeMux pattern.
+func (a *API) Audiences() map[string]audience {
+	audiences := map[string]audience{}
+	for pattern, e := range a.router.endpoints {
+		audiences[pattern] = e.who
+	}
+	return audiences
+}
+
+// webServer returns a server for the connections of a callers.Budget, which has already done their TLS.
+func (a *API) webServer() *http.Server {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true)
-	return &http.Server{
-		Handler:     handler,
+	web := &http.Server{
+		Handler:     a,
 		Protocols:   &protocols,
 		ConnContext: callers.WithConn,
 		HTTP2: &http.HTTP2Config{
@@ -48,58 +106,10 @@ func webServer(handler http.Handler, logger *slog.Logger) *http.Server {
 		WriteTimeout:   unreadLimit,
 		IdleTimeout:    5 * time.Minute,
 		MaxHeaderBytes: 16 << 10,
-		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		ErrorLog:       slog.NewLogLogger(a.logger.Handler(), slog.LevelWarn),
 	}
-}
-
-func (s *server) handler() http.Handler {
-	config := huma.DefaultConfig("Perch", "1")
-	config.Info.Description = "Start, move and stop VMs. 2xx means saved; 4xx and 503, never saved; 504, unknown."
-	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil
-	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
-	config.Security = []map[string][]string{{"token": {}}}
-	config.OnAddOperation = append(config.OnAddOperation, describeAccepted)
-	json := huma.Format{Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: decodeBody}
-	config.Formats = map[string]huma.Format{"application/json": json, "json": json}
-
-	mux := &door{server: s, mux: http.NewServeMux()}
-	v1 := humago.New(mux, config)
-	v1.UseMiddleware(s.measure, withinLimit, watchBody, refuseUnreadBody(v1), refuseRivalValues(v1))
-	s.addWrites(v1)
-	s.addDrain(v1)
-	s.addTokens(v1)
-	limitEndpoints{s}.addTo(v1)
-	upgradeEndpoints{s}.addTo(v1)
-	s.addJoin(v1, mux)
-	s.addChanges(v1)
-	s.addReads(v1)
-	s.addMembers(v1)
-	s.addInspection(v1)
-	s.addBackup(v1)
-	s.addSearch(v1)
-	mux.HandleFunc("GET /{$}", console.Serve)
-	mux.HandleFunc("GET /console/{file}", console.Serve)
-	s.addHealth(v1)
-	mux.HandleFunc("GET /metrics", s.meters.serve)
-	mux.HandleFunc("GET /healthz", s.meters.serve)
-	mux.HandleFunc("GET /readyz", s.meters.serve)
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { noRoute(mux.mux, w, r) })
-	return mux
-}
-
-// operation describes an endpoint for huma.
-func operation(method, path, id, summary string) huma.Operation {
-	op := huma.Operation{
-		Method: method, Path: path, OperationID: id, Summary: summary,
-		DefaultStatus: http.StatusOK, MaxBodyBytes: maxBody, BodyReadTimeout: bodyLimit,
-		RejectUnknownQueryParameters: true,
-	}
-	if path == batchPath {
-		op.MaxBodyBytes = maxBatchBody
-	}
-	return op
+	refuseStaleWrites(web, a.replica)
+	return web
 }
 
 // refuseUnreadBody keeps a write that has no body from being done without a condition or a key that its sender put there.
@@ -123,6 +133,7 @@ func refuseUnreadBody(v1 huma.API) func(huma.Context, func(huma.Context)) {
 	}
 }
 
+// withinLimit ends a request's context replica.RequestLimit after it arrived. It also ends the turn that takeTurn began.
 func withinLimit(ctx huma.Context, next func(huma.Context)) {
 	arrived := time.Now()
 	if v, ok := ctx.Context().Value(visitKey{}).(*visit); ok {

@@ -12,7 +12,7 @@ import (
 func TestAHugeBodyIsAnsweredOnceItIsSent(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 0)
-	web := httptest.NewServer(r.server.handler())
+	web := httptest.NewServer(r.web)
 	defer web.Close()
 	conn := must(net.Dial("tcp", web.Listener.Addr().String()))
 	defer conn.Close()
@@ -24,7 +24,7 @@ func TestAHugeBodyIsAnsweredOnceItIsSent(t *testing.T) {
 		t.Fatal(err)
 	}
 	answer := must(http.ReadResponse(bufio.NewReader(conn), nil))
-	if answer.StatusCode != http.StatusRequestEntityTooLarge || answer.Header.Get("Content-Type") != problemType {
+	if answer.StatusCode != http.StatusRequestEntityTooLarge || answer.Header.Get("Content-Type") != "application/problem+json" {
 		t.Errorf("got %s, as %s", answer.Status, answer.Header.Get("Content-Type"))
 	}
 }

@@ -7,86 +7,46 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
-	"time"
-
-	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
 
-// This file has the endpoints that inspect a running host. All that they show is
-// the host's own word, except for names, which hosts do not know.
+// An inspector puts questions to running hosts, through the reflectors.
+type inspector struct {
+	machine *machine
+	fleet   *fleet
+	auth    *authenticator
+	node    *node.Dir
+	dueSeq  func() route.Seq
+}
 
-// maxTableReads bounds the reads of whole tables under way: each is megabytes of JSON.
-const maxTableReads = 8
+// newInspector returns an Inspector. dueSeq returns the seq that every node should have by now.
+func newInspector(m *machine, hosts *fleet, tokens *authenticator, self *node.Dir, dueSeq func() route.Seq) *inspector {
+	return &inspector{machine: m, fleet: hosts, auth: tokens, node: self, dueSeq: dueSeq}
+}
 
 var routeKinds = map[route.State]string{route.Announced: api.Exception, route.Owed: api.Owed, route.Marker: api.Marker, route.Vacant: api.Vacant}
 
-type getTimeline struct {
-	HostPath
-	After uint64 `query:"after" doc:"The next of an earlier answer."`
-}
-
-func (s *server) addInspection(v1 huma.API) {
-	routes := operation(http.MethodGet, "/v1/hosts/{host}/routes", "get-routes", "Ask a host for its whole table")
-	routes.Middlewares = huma.Middlewares{takingTurns(maxTableReads)}
-	huma.Register(v1, routes, s.getRoutes)
-	huma.Register(v1, operation(http.MethodGet, "/v1/hosts/{host}/summary", "get-summary", "Ask a host for its table in brief"), s.getSummary)
-	huma.Register(v1, operation(http.MethodGet, "/v1/hosts/{host}/timeline", "get-timeline", "Ask a host when it applied what"), s.getTimeline)
-}
-
-// takingTurns lets n requests of admins run at a time, and n of all others. One whose
-// time runs out first goes on without a turn, only to fail at once.
-func takingTurns(n int) func(huma.Context, func(huma.Context)) {
-	ofAdmins := map[bool]chan struct{}{true: make(chan struct{}, n), false: make(chan struct{}, n)}
-	return func(ctx huma.Context, next func(huma.Context)) {
-		turns := ofAdmins[callerOf(ctx.Context()).Role == api.Admin]
-		select {
-		case turns <- struct{}{}:
-			defer func() { <-turns }()
-		case <-ctx.Context().Done():
-		}
-		next(ctx)
-	}
-}
-
-func (s *server) inspect(ctx context.Context, name string, q wire.Query) (*wire.Answer, error) {
-	host, err := s.registration(ctx, name)
-	if err != nil {
-		return nil, err
-	}
+// Ask puts a query to a host. Summary, Table and Timeline turn its answer into the API's form.
+func (in *inspector) Ask(ctx context.Context, host api.Registration, q wire.Query) (*wire.Answer, *api.Problem) {
 	q.Host = route.HostID(host.ID)
 	if ctx.Err() == nil {
-		if answer := s.fleet.ask(ctx, q); answer != nil {
+		if answer := in.fleet.ask(ctx, q); answer != nil {
 			return answer, nil
 		}
 	}
-	return nil, failure(intent.Refusal(http.StatusServiceUnavailable, api.CodeHostUnreached,
-		"host %s did not answer through any reflector that this server hears: check that it runs and is connected", name))
+	return nil, intent.Refusal(http.StatusServiceUnavailable, api.CodeHostUnreached,
+		"host %s did not answer through any reflector that this server hears: check that it runs and is connected", host.Name)
 }
 
-// inspectVMs is inspect, for an answer that shows VMs.
-func (s *server) inspectVMs(ctx context.Context, name string, q wire.Query) (*wire.Answer, error) {
-	if _, err := s.maySeeVMs(ctx, requestLimit); err != nil {
-		return nil, err
-	}
-	a, err := s.inspect(ctx, name, q)
-	if err != nil {
-		return nil, err
-	}
-	return a, failure(s.token(callerOf(ctx).Hash).Check(time.Now())) // the host may have taken seconds
-}
-
-func (s *server) getSummary(ctx context.Context, in *HostPath) (*found[api.Summary], error) {
-	a, err := s.inspectVMs(ctx, in.Host, wire.Query{About: wire.AboutSummary})
-	if err != nil {
-		return nil, err
-	}
-	return &found[api.Summary]{api.Summary{
-		Host:       in.Host,
+// Summary converts a host's answer to wire.AboutSummary.
+func (in *inspector) Summary(host string, a *wire.Answer) api.Summary {
+	return api.Summary{
+		Host:       host,
 		Cursor:     uint64(a.Cursor),
 		Ready:      a.Ready,
 		Feed:       a.Feed,
@@ -96,31 +56,27 @@ func (s *server) getSummary(ctx context.Context, in *HostPath) (*found[api.Summa
 		Markers:    int(a.Markers),
 		Owed:       int(a.Owed),
 		Digest:     fmt.Sprintf("%016x", a.Digest),
-		VMs:        s.namesFor(a).localVMs(a.VMs),
+		VMs:        in.namesFor(a).localVMs(a.VMs),
 		Malformed:  a.Malformed,
 		Foreign:    a.Foreign,
 		Clock:      int64(a.Clock),
-	}}, nil
+	}
 }
 
-func (s *server) getRoutes(ctx context.Context, in *HostPath) (*found[api.Table], error) {
-	a, err := s.inspectVMs(ctx, in.Host, wire.Query{About: wire.AboutRoutes})
-	if err != nil {
-		return nil, err
-	}
+// CheckTable refuses an answer to wire.AboutRoutes that cannot be listed.
+func (in *inspector) CheckTable(host string, a *wire.Answer) *api.Problem {
 	if a.TableLeftOut() {
-		return nil, failure(intent.Refusal(http.StatusConflict, api.CodeTooLarge,
-			"the table of host %s is too large to list (over 32 MB, or over 65,536 pages of vacant addresses): trace one address instead", in.Host))
+		return intent.Refusal(http.StatusConflict, api.CodeTooLarge,
+			"the table of host %s is too large to list (over 32 MB, or over 65,536 pages of vacant addresses): trace one address instead", host)
 	}
-	if problem := checkTableSize(in.Host, a, s.machine.counts()); problem != nil {
-		return nil, failure(problem)
-	}
-	if err := s.takeTurn(ctx); err != nil {
-		return nil, err
-	}
-	known := s.namesFor(a)
+	return checkTableSize(host, a, in.machine.counts())
+}
+
+// Table converts an answer that has passed CheckTable.
+func (in *inspector) Table(host string, a *wire.Answer) api.Table {
+	known := in.namesFor(a)
 	table := api.Table{
-		Host: in.Host, Cursor: uint64(a.Cursor), Ready: a.Ready, VMs: known.localVMs(a.VMs),
+		Host: host, Cursor: uint64(a.Cursor), Ready: a.Ready, VMs: known.localVMs(a.VMs),
 		Vacant: known.vacancies(a.Vacant), Blocks: []api.Block{}, Routes: make([]api.Route, 0, a.Routes.Len()),
 	}
 	for _, h := range a.Hosts {
@@ -137,7 +93,7 @@ func (s *server) getRoutes(ctx context.Context, in *HostPath) (*found[api.Table]
 			HostID: uint32(r.Host), Host: known.hosts[r.Host], Seq: uint64(r.Seq),
 		})
 	}
-	return &found[api.Table]{table}, nil
+	return table
 }
 
 // checkTableSize refuses a table that is larger than a host can have. A route is 4
@@ -154,22 +110,19 @@ func checkTableSize(host string, a *wire.Answer, cluster intent.Counts) *api.Pro
 		"host %s claims a table of %d entries, and the cluster has %d at most: restart its agent, and if that does not help, remove the host", host, claimed, possible)
 }
 
-func (s *server) getTimeline(ctx context.Context, in *getTimeline) (*found[api.Timeline], error) {
-	a, err := s.inspect(ctx, in.Host, wire.Query{About: wire.AboutTimeline, After: in.After})
-	if err != nil {
-		return nil, err
-	}
+// Timeline converts a host's answer to wire.AboutTimeline, for a query with the given After.
+func Timeline(host string, after uint64, a *wire.Answer) api.Timeline {
 	timeline := api.Timeline{
-		Host:   in.Host,
+		Host:   host,
 		Events: make([]api.Event, len(a.Events)),
 		Next:   a.First + uint64(len(a.Events)),
 		More:   len(a.Events) == wire.MostEvents,
-		Lost:   a.First - min(a.First, in.After),
+		Lost:   a.First - min(a.First, after),
 	}
 	for i, e := range a.Events {
 		timeline.Events[i] = api.Event{Kind: e.Kind.String(), Seq: uint64(e.Seq), At: int64(e.At)}
 	}
-	return &found[api.Timeline]{timeline}, nil
+	return timeline
 }
 
 // names turns the ids and keys in one answer into what people call them.
@@ -179,9 +132,9 @@ type names struct {
 	hosts       map[route.HostID]string
 }
 
-func (s *server) namesFor(a *wire.Answer) names {
+func (in *inspector) namesFor(a *wire.Answer) names {
 	known := names{map[route.TenantID]route.Tenant{}, map[route.TenantID]string{}, map[route.HostID]string{}}
-	s.machine.read(func(state *intent.State) {
+	in.machine.read(func(state *intent.State) {
 		for _, vm := range a.VMs {
 			id := vm.Key.Tenant()
 			known.tenants[id], known.tenantNames[id] = state.TenantByID(id)

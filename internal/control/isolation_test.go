@@ -19,9 +19,74 @@ import (
 	"github.com/kestrel-mobile/perch/api"
 )
 
-// These tests go over every endpoint that the door has, so a new one must be
+// These tests go over every endpoint that the API has, so a new one must be
 // thought about here: who may call it, what it shows a tenant, and whether it
 // may go on with a token that has been revoked elsewhere.
+
+// audiences repeats who may call each endpoint, so that none is opened to more callers by a slip.
+var audiences = map[string]audience{
+	"GET /v1/ca":            anyone,
+	"GET /openapi.json":     anyone,
+	"GET /openapi.yaml":     anyone,
+	"GET /openapi-3.0.json": anyone,
+	"GET /openapi-3.0.yaml": anyone,
+	"GET /healthz":          anyone,
+	"GET /readyz":           anyone,
+
+	"POST /v1/join": invited,
+
+	"GET /{$}":            anyone, // the console, whose files hold no data
+	"GET /console/{file}": anyone,
+
+	"/": bearers, // which says that there is no such endpoint
+
+	"GET /v1/tenants":                                 tenants,
+	"GET /v1/tenants/{tenant}":                        tenants,
+	"GET /v1/tenants/{tenant}/quota":                  tenants,
+	"GET /v1/tenants/{tenant}/vms":                    tenants,
+	"GET /v1/tenants/{tenant}/vms/{vm}":               tenants,
+	"POST /v1/tenants/{tenant}/vms":                   tenants,
+	"POST /v1/tenants/{tenant}/vms/{vm}/move":         tenants,
+	"DELETE /v1/tenants/{tenant}/vms/{vm}":            tenants,
+	"GET /v1/tenants/{tenant}/addresses/{ip}/history": tenants,
+	"GET /v1/changes":                                 tenants,
+	"GET /v1/version":                                 tenants,
+	"POST /v1/batch":                                  tenants,
+
+	"GET /metrics":                  readers,
+	"GET /v1/series":                readers,
+	"GET /v1/status":                readers,
+	"GET /v1/limits":                readers,
+	"GET /v1/members":               readers,
+	"GET /v1/search":                readers,
+	"GET /v1/health":                readers,
+	"GET /v1/fleet":                 readers,
+	"GET /v1/trace":                 readers,
+	"GET /v1/hosts":                 readers,
+	"GET /v1/hosts/{host}":          readers,
+	"GET /v1/hosts/{host}/vms":      readers,
+	"GET /v1/hosts/{host}/routes":   readers,
+	"GET /v1/hosts/{host}/summary":  readers,
+	"GET /v1/hosts/{host}/timeline": readers,
+
+	"PUT /v1/tenants/{tenant}":          admins,
+	"DELETE /v1/tenants/{tenant}":       admins,
+	"PUT /v1/hosts/{host}":              admins,
+	"DELETE /v1/hosts/{host}":           admins,
+	"POST /v1/hosts/{host}/drain":       admins,
+	"POST /v1/hosts/{host}/undrain":     admins,
+	"DELETE /v1/members/{name}":         admins,
+	"PUT /v1/limits/host":               admins,
+	"PUT /v1/tenants/{tenant}/quota":    admins,
+	"DELETE /v1/tenants/{tenant}/quota": admins,
+	"POST /v1/upgrade/finish":           admins,
+	"GET /v1/backup":                    admins,
+	"GET /v1/tokens":                    admins,
+	"PUT /v1/tokens/{name}":             admins,
+	"DELETE /v1/tokens/{name}":          admins,
+	"GET /debug/pprof/":                 admins,
+	"GET /debug/pprof/profile":          admins,
+}
 
 // A try is a request, in which T stands for a tenant.
 type try struct{ line, body string }
@@ -97,17 +162,21 @@ type hangsUp struct {
 	hangUp func()
 }
 
-func (h hangsUp) Flush()                        { h.hangUp() }
+func (h hangsUp) Flush() { h.hangUp() }
+
 func (hangsUp) SetReadDeadline(time.Time) error { return nil }
 
 func eachEndpoint(t *testing.T, test func(t *testing.T, pattern string, who audience)) {
 	t.Parallel()
-	for _, pattern := range newRig(t, 0).web.(*door).patterns {
+	for pattern, declared := range newRig(t, 0).web.Audiences() {
 		t.Run(pattern, func(t *testing.T) {
 			t.Parallel()
 			who, listed := audiences[pattern]
 			if !listed {
 				t.Fatal("say who may call this endpoint, in audiences")
+			}
+			if declared != who {
+				t.Fatal("the endpoint is declared for another audience than it has in audiences")
 			}
 			test(t, pattern, who)
 		})
@@ -145,7 +214,7 @@ func TestATenantCannotTellThatAnotherExists(t *testing.T) {
 		crimson := func() string { return crowded.curl("GET /v1/tenants/crimson/vms", "").Body.String() }
 		before := crimson()
 		for _, tenant := range []string{"crimson", "blue"} {
-			if pattern == "POST "+batchPath && tenant == "blue" { // the other batch has saved an op, and so has taken the key
+			if pattern == "POST /v1/batch" && tenant == "blue" { // the other batch has saved an op, and so has taken the key
 				if after := crimson(); after != before {
 					t.Errorf("the other tenant had %s, and has %s", before, after)
 				}
@@ -211,7 +280,7 @@ func TestARevocationThatThisServerHasNotHeardCounts(t *testing.T) {
 		r.elsewhere("leaked", nil)
 		w := r.send(triesFor(pattern)[0], "blue", secret)
 		if !strings.Contains(w.Body.String(), "was revoked") || r.machine.seq() != seq {
-			t.Errorf("got %d %s\nCall server.current first; or if the request was at fault, add a good one to tries.", w.Code, w.Body)
+			t.Errorf("got %d %s\nCall reader.confirm first; or if the request was at fault, add a good one to tries.", w.Code, w.Body)
 		}
 	})
 }

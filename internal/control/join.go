@@ -11,8 +11,6 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/danielgtaylor/huma/v2"
-
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/node"
@@ -20,8 +18,6 @@ import (
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/store"
 )
-
-type joinRequest struct{ Body api.JoinRequest }
 
 // An applicant is a node that wants a certificate, and has proved its key.
 type applicant struct {
@@ -31,42 +27,34 @@ type applicant struct {
 	keyHash       intent.Hash
 }
 
-func (s *server) addJoin(v1 huma.API, mux *door) {
-	huma.Register(v1, operation(http.MethodPost, "/v1/join", "join", "Join a node to the cluster, with an invitation as the token"), s.join)
-	mux.HandleFunc("GET "+api.CAPath, func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Type", "application/x-pem-file")
-		w.Write(s.cfg.Node.Authority.PEM())
-	})
-}
-
-// join is made of steps that can each be repeated, so a join that is cut short
-// anywhere is finished by sending it again.
-func (s *server) join(ctx context.Context, in *joinRequest) (*found[api.Joined], error) {
-	a, problem := s.applicant(pki.Role(callerOf(ctx).Joins), in.Body)
+// join adds a node to the cluster, and signs its certificate. A refusal is an *api.Problem.
+// Each step can be repeated, so a join that is cut short anywhere is finished by sending it again.
+func (reg *registrar) join(ctx context.Context, by Author, request api.JoinRequest) (*api.Joined, error) {
+	a, problem := reg.applicant(pki.Role(by.Token.Joins), request)
 	if problem != nil {
-		return nil, failure(problem)
+		return nil, problem
 	}
-	if a.role != pki.Host { // or else two rivals could both pass vet, and the loser would have spent its invitation
+	if a.role != pki.Host { // or else two rivals could both pass checkConflicts, and the loser would have spent its invitation
 		select {
-		case s.joinTurn <- struct{}{}:
-			defer func() { <-s.joinTurn }()
+		case reg.joinTurn <- struct{}{}:
+			defer func() { <-reg.joinTurn }()
 		case <-ctx.Done():
-			return nil, failure(overloaded("other members are joining"))
+			return nil, overloaded("other members are joining")
 		}
 	}
-	if err := s.current(ctx); err != nil {
-		return nil, err
+	if problem := reg.auth.Confirm(ctx, by.Token); problem != nil {
+		return nil, problem
 	}
-	if problem := s.vet(a); problem != nil {
-		return nil, failure(problem)
+	if problem := reg.vet(a); problem != nil {
+		return nil, problem
 	}
-	if a.role == pki.Reflector && s.stopIfReplaced(ctx) { // its notes would confirm writes that are then lost
-		return nil, failure(intent.Refusal(http.StatusServiceUnavailable, api.CodeNoMajority,
-			"a host shows that this control server has been replaced, as by a restore: ask one of the new servers for an invitation"))
+	if a.role == pki.Reflector && reg.stopIfReplaced(ctx) { // its notes would confirm writes that are then lost
+		return nil, intent.Refusal(http.StatusServiceUnavailable, api.CodeNoMajority,
+			"a host shows that this control server has been replaced, as by a restore: ask one of the new servers for an invitation")
 	}
-	members, problem := s.enrol(ctx, &a)
+	members, problem := reg.enrol(ctx, by, &a)
 	if problem != nil {
-		return nil, failure(problem)
+		return nil, problem
 	}
 
 	// Only a control server's certificate has an address. With one, any node could pose as the API there.
@@ -74,22 +62,23 @@ func (s *server) join(ctx context.Context, in *joinRequest) (*found[api.Joined],
 	joined := api.Joined{Roster: node.EncodeRoster(members)}
 	if a.role == pki.Control {
 		machine, _, _ := net.SplitHostPort(a.API)
-		addresses, joined.AuthorityKey = []string{machine}, string(s.cfg.Node.Authority.KeyPEM())
+		addresses = []string{machine}
+		joined.AuthorityKey = string(reg.node.Authority.KeyPEM())
 	}
 	if a.role != pki.Reflector {
-		joined.ProbeKey = s.cfg.Node.ProbeKey
+		joined.ProbeKey = reg.node.ProbeKey
 	}
-	cert, err := s.cfg.Node.Authority.Sign(pki.Identity{Role: a.role, Name: a.Name, ID: a.ID}, a.key, addresses...)
+	cert, err := reg.node.Authority.Sign(pki.Identity{Role: a.role, Name: a.Name, ID: a.ID}, a.key, addresses...)
 	if err != nil {
 		return nil, err
 	}
 	joined.Certificate = string(pki.CertificatePEM(cert))
-	s.cfg.Logger.Info("a node joined", "role", a.role, "name", a.Name, "id", a.ID, "address", a.Addr, "by", callerOf(ctx).Name)
-	return &found[api.Joined]{joined}, nil
+	reg.logger.Info("a node joined", "role", a.role, "name", a.Name, "id", a.ID, "address", a.Addr, "by", by.Token.Name)
+	return &joined, nil
 }
 
 // applicant checks all of a request that depends on no state.
-func (s *server) applicant(role pki.Role, r api.JoinRequest) (applicant, *api.Problem) {
+func (reg *registrar) applicant(role pki.Role, r api.JoinRequest) (applicant, *api.Problem) {
 	invalid := func(reason any) (applicant, *api.Problem) {
 		return applicant{}, intent.Refusal(http.StatusUnprocessableEntity, api.CodeInvalid, "%v", reason)
 	}
@@ -112,7 +101,7 @@ func (s *server) applicant(role pki.Role, r api.JoinRequest) (applicant, *api.Pr
 		var id pki.Identity
 		old, err := pki.ParseCertificate([]byte(r.Expired))
 		if err == nil {
-			id, err = s.cfg.Node.Authority.Recognize(old)
+			id, err = reg.node.Authority.Recognize(old)
 		}
 		if err != nil || id.Role != role || id.Name != r.Name || !key.Equal(old.PublicKey) {
 			return invalid("the old certificate is not this cluster's for that role, name and key: leave it out to join as a new node")
@@ -123,10 +112,10 @@ func (s *server) applicant(role pki.Role, r api.JoinRequest) (applicant, *api.Pr
 }
 
 // vet refuses what the roster or a host's name rules out, before an invitation is spent on it.
-func (s *server) vet(a applicant) *api.Problem {
-	members, _ := s.cfg.Node.Roster()
+func (reg *registrar) vet(a applicant) *api.Problem {
+	members, _ := reg.node.Roster()
 	var repeat, isHost bool
-	s.machine.read(func(state *intent.State) {
+	reg.machine.read(func(state *intent.State) {
 		repeat, isHost = state.Joined(string(a.role), a.Name, a.keyHash), state.HostID(a.Name) != 0
 	})
 	_, listed := members.Find(a.Name)
@@ -157,11 +146,10 @@ func (s *server) vet(a applicant) *api.Problem {
 }
 
 // enrol spends the invitation, gives the applicant its id, and returns the roster for it.
-func (s *server) enrol(ctx context.Context, a *applicant) (roster.Roster, *api.Problem) {
-	cmd := s.command(ctx)
-	cmd.Join = &intent.Join{Name: a.Name, Address: a.Addr, Key: a.keyHash, ID: a.ID}
-	reply, err := s.propose(ctx, cmd)
-	members, _ := s.cfg.Node.Roster()
+func (reg *registrar) enrol(ctx context.Context, by Author, a *applicant) (roster.Roster, *api.Problem) {
+	join := &intent.Join{Name: a.Name, Address: a.Addr, Key: a.keyHash, ID: a.ID}
+	reply, err := reg.writer.Propose(ctx, by, intent.Command{Join: join})
+	members, _ := reg.node.Roster()
 	switch {
 	case err != nil:
 		return members, writeFailure(err)
@@ -171,21 +159,11 @@ func (s *server) enrol(ctx context.Context, a *applicant) (roster.Roster, *api.P
 		a.ID = reply.Host.ID
 		return members, nil
 	}
-	a.Member, members, err = s.store.AddMember(ctx, a.role, a.Member)
+	a.Member, members, err = reg.store.AddMember(ctx, a.role, a.Member)
 	if refusal, ok := errors.AsType[store.Refusal](err); ok {
 		return members, intent.Refusal(http.StatusConflict, api.CodeExists, "%v", refusal)
 	} else if err != nil {
 		return members, writeFailure(err)
 	}
 	return members, nil
-}
-
-// directory lists the control servers for clients.
-func (s *server) directory() api.Directory {
-	members, _ := s.cfg.Node.Roster()
-	d := api.Directory{Version: members.Version}
-	for _, m := range members.Controls {
-		d.Servers = append(d.Servers, "https://"+m.API)
-	}
-	return d
 }

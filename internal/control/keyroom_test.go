@@ -23,7 +23,7 @@ func TestAdminsWithNoRoomForKeysGet429ButRepeatsTheirAnswers(t *testing.T) {
 			state.Apply(cmd)
 		}
 	})
-	if err := r.barrier(t.Context()); err != nil {
+	if err := r.replica.barrier(t.Context()); err != nil {
 		t.Fatal(err)
 	}
 

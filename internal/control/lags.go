@@ -5,12 +5,12 @@ import (
 	"time"
 )
 
-// lags tells commands that were just made from those that a server applies late, as after a
+// A replayDetector tells commands that were just made from those that a server applies late, as after a
 // restart or a freeze. Only the former say how fast tenants are writing.
 //
-// A command bears the date of the server that made it, which may be wrong. So one that
-// seems late, or early, still counts if others have been arriving with the same lag for
-// a while. In a replay the lag shrinks fast, and no value of it lasts.
+// A command's lag is the time from its date to when it is applied. That date is by the clock of the
+// server that made it, which may be wrong. So a command that seems late, or early, still counts if others
+// have been arriving with the same lag for a while. In a replay the lag shrinks fast, and no value of it lasts.
 type lags struct {
 	seen map[time.Duration]span // by the lag, in whole seconds
 
@@ -29,7 +29,7 @@ const (
 	mostLags    = 64
 
 	// longestLump is how much of the writes a server may apply at once and still count in the rates. It is half
-	// of the second by which admission lets writes be ahead, so such a lump gets no write refused.
+	// of the second by which admission lets writes be ahead, so such a burst gets no write refused.
 	longestLump = 500 * time.Millisecond
 )
 

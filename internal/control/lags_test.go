@@ -15,7 +15,8 @@ import (
 func TestAdmissionCountsWritesThroughAServerWithAnotherClockButNoReplay(t *testing.T) {
 	for _, skew := range []time.Duration{0, -5 * time.Second, -time.Hour, time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
-			m := newMachine(newFleet(nil), admission.New(), series.New(0), slog.New(slog.DiscardHandler))
+			gate := admission.New()
+			m := newMachine(0, newFleet(nil), gate, series.New(0), slog.New(slog.DiscardHandler))
 			write := func(tenant string, age time.Duration) {
 				op := intent.Op{Op: api.Op{Verb: api.Stop, Tenant: tenant, VM: "web"}}
 				m.Apply(1, intent.Command{At: time.Now().Add(skew - age), Ops: []intent.Op{op}}.Encode())
@@ -28,8 +29,8 @@ func TestAdmissionCountsWritesThroughAServerWithAnotherClockButNoReplay(t *testi
 				write("new", 0)
 				time.Sleep(100 * time.Millisecond)
 			}
-			if m.admission.Counts("replayed") || !m.admission.Counts("new") {
-				t.Errorf("with the other server's clock %v ahead, replayed writes count: %v; new ones count: %v", skew, m.admission.Counts("replayed"), m.admission.Counts("new"))
+			if gate.Counts("replayed") || !gate.Counts("new") {
+				t.Errorf("with the other server's clock %v ahead, replayed writes count: %v; new ones count: %v", skew, gate.Counts("replayed"), gate.Counts("new"))
 			}
 		})
 	}

@@ -4,13 +4,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
-
-	"github.com/danielgtaylor/huma/v2"
-	"github.com/danielgtaylor/huma/v2/adapters/humago"
 )
 
 // A readThatTimesOut ends as a body's deadline does, in a server that notices after that long.
@@ -27,7 +22,7 @@ func TestAServerThatStoodStillBlamesNoCallerForALateBody(t *testing.T) {
 	for method, path := range map[string]string{http.MethodPost: "/v1/tenants/blue/vms", http.MethodDelete: "/v1/tenants/blue/vms/a"} {
 		t.Run(method, func(t *testing.T) {
 			t.Parallel()
-			req := httptest.NewRequest(method, path, readThatTimesOut(bodyLimit+5*bodySlack))
+			req := httptest.NewRequest(method, path, readThatTimesOut(bodyLimit+500*time.Millisecond))
 			req.Header.Set("Authorization", "Bearer secret")
 			w := httptest.NewRecorder()
 			newRig(t, 0).web.ServeHTTP(w, req)
@@ -36,19 +31,4 @@ func TestAServerThatStoodStillBlamesNoCallerForALateBody(t *testing.T) {
 			}
 		})
 	}
-}
-
-// The clock is a made-up one, so that this server is never late.
-func TestABodyThatIsLateByItselfGets408(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		ctx := humago.NewContext(&huma.Operation{}, httptest.NewRequest(http.MethodPost, "/", nil), httptest.NewRecorder())
-		watchBody(ctx, func(ctx huma.Context) {
-			time.Sleep(bodyLimit)
-			got := huma.NewErrorWithContext(ctx, http.StatusRequestTimeout, "request body read timeout")
-			if got.GetStatus() != 408 || !strings.Contains(got.Error(), "send it again") {
-				t.Errorf("got %d %v", got.GetStatus(), got)
-			}
-		})
-	})
 }

@@ -15,47 +15,29 @@ import (
 func (m *machine) level() level.Level { return level.Level(m.knownLevel.Load()) }
 
 // levelOnceKnown is zero while the server may be replaying the part of the log from before an upgrade.
-func (s *server) levelOnceKnown() level.Level {
-	caughtUp := s.caughtUp.Load()
-	if known := s.machine.level(); caughtUp || known == level.Highest {
+func (r *localReplica) levelOnceKnown() level.Level {
+	caughtUp := r.caughtUp.Load()
+	if known := r.machine.level(); caughtUp || known == level.Highest {
 		return known
 	}
 	return 0
 }
 
 // requireLevel returns an error for writeFailure, unless the cluster's level allows a command.
-func (s *server) requireLevel(ctx context.Context, cmd intent.Command) error {
-	if known := s.machine.level(); known == level.Highest || cmd.Needs() <= known {
+func (r *localReplica) requireLevel(ctx context.Context, cmd intent.Command) error {
+	if known := r.machine.level(); known == level.Highest || cmd.Needs() <= known {
 		return nil
 	}
-	if err := s.barrier(ctx); problemIn(err) != nil {
+	if err := r.barrier(ctx); problemIn(err) != nil {
 		return err
 	} else if err != nil {
 		return store.ErrNoMajority
 	}
-	if token := s.token(cmd.By); token != nil && !token.Good(time.Now()) { // the barrier has brought its revocation
+	if token := r.machine.currentKeyring().Find(cmd.By); token != nil && !token.Good(time.Now()) { // the barrier has brought its revocation
 		return token.Check(time.Now())
 	}
-	if problem := intent.CheckLevel(cmd.Needs(), s.machine.level()); problem != nil {
+	if problem := intent.CheckLevel(cmd.Needs(), r.machine.level()); problem != nil {
 		return problem
 	}
 	return nil
-}
-
-// foundingLevel returns the level that a new cluster begins at, or zero if the log has been begun.
-// The first release raised no level, so a log that it began replays at level 10.
-func (l *checkedLog) foundingLevel(ctx context.Context) (level.Level, error) {
-	isBlank := func() (blank bool) {
-		l.machine.read(func(state *intent.State) { blank = state.IsBlank() })
-		return blank
-	}
-	if !isBlank() {
-		return 0, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, requestLimit)
-	defer cancel()
-	if err := l.replicatedLog.Barrier(ctx); err != nil || !isBlank() {
-		return 0, err
-	}
-	return level.Highest, nil
 }

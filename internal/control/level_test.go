@@ -21,7 +21,7 @@ func TestOnlyTheFirstBranchOfALogRaisesItsLevel(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRigWithNoSockets(t, 0)
 			r.log.unheard = c.unheard
-			checked := newCheckedLog(r.server, r.log, func() uint64 { return 0 })
+			checked := newCheckedLog(r.log, r.checkConfig(func() uint64 { return 0 }))
 			r.log.failAfter(1, store.ErrNoMajority) // a proposal would succeed, and a barrier fails
 			if checked.beginBranch(t.Context(), false) {
 				t.Fatal("it began a branch without knowing whether the log is empty")

@@ -89,9 +89,9 @@ func TestNoWriteIgnoresWhatItCarries(t *testing.T) {
 	t.Parallel()
 	r, from := newRig(t, 0), new(mute)
 	must(r.client.Start(t.Context(), "blue", "web", "host-1")) // seq 4
-	r.fleet.join(from)
-	r.fleet.judge(from, verdicts(1, 2))
-	r.fleet.report(from, settled(4, 1, 2))
+	from.Join(r.fleet)
+	from.Send(verdicts(1, 2))
+	from.Send(settled(4, 1, 2))
 	for _, write := range [][2]string{
 		{"PUT /v1/limits/host", `{"max_vms": 5}`}, {"PUT /v1/tenants/blue/quota", `{"max_vms": 5}`}, {"DELETE /v1/tenants/blue/quota"},
 	} {

@@ -1,9 +1,11 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,20 +18,26 @@ import (
 	"github.com/kestrel-mobile/perch/internal/store"
 )
 
-// machine is the intent as the store drives it and other goroutines read it.
+// A HostObserver is told when the intent's hosts change. The machine's lock is held during each call.
+type HostObserver interface {
+	Register(hosts []route.HostID)
+	SetDrainedAndEmpty(hosts route.HostSet)
+}
+
+// A machine is the intent as a Raft state machine: the store applies commands to it, and other goroutines read it.
 type machine struct {
-	fleet     *fleet
+	fleet     HostObserver
 	admission *admission.Gate
 	series    *series.Recorder
 	log       *slog.Logger
 	lags      lags // only Apply uses it
 
-	keyring atomic.Pointer[intent.Keyring]   // the state's, to be read without mu
-	halt    atomic.Pointer[api.Problem]      // likewise: see noteHalt
-	latest  atomic.Pointer[route.Checkpoint] // likewise: see Checkpoint
-	revised atomic.Pointer[intent.Revision]  // likewise: see tokens
-
-	knownLevel atomic.Uint32 // the state's, to be read without mu: see level
+	// publish copies these from the state, so that they can be read without mu.
+	keyring    atomic.Pointer[intent.Keyring]
+	halt       atomic.Pointer[api.Problem]
+	latest     atomic.Pointer[route.Checkpoint]
+	revised    atomic.Pointer[intent.Revision]
+	knownLevel atomic.Uint32
 
 	mu      sync.Mutex
 	state   *intent.State
@@ -42,8 +50,10 @@ type machine struct {
 	checkedTerm uint64    // see noteChecked
 }
 
-func newMachine(f *fleet, a *admission.Gate, s *series.Recorder, log *slog.Logger) *machine {
+// newMachine returns an empty Machine. It tells admission and the series of each command that it applies.
+func newMachine(portMask route.PortMask, f HostObserver, a *admission.Gate, s *series.Recorder, log *slog.Logger) *machine {
 	m := &machine{fleet: f, admission: a, series: s, log: log, state: intent.New()}
+	m.state.PortMask = portMask
 	m.keyring.Store(m.state.Keyring())
 	m.latest.Store(new(route.Checkpoint))
 	m.knownLevel.Store(uint32(m.state.Level()))
@@ -65,7 +75,8 @@ func (m *machine) Apply(term uint64, data []byte) []byte {
 	}
 	cmd.Term = term
 	m.mu.Lock()
-	before, step := m.state.Seq(), m.state.Lineage().Step()
+	before := m.state.Seq()
+	step := m.state.Lineage().Step()
 	reply := m.state.Apply(cmd)
 	if cmd.Claim == nil && cmd.Branch == nil { // all but the check's own commands wait for a check: see store/checked.go
 		m.noteChecked(term)
@@ -97,24 +108,33 @@ func (m *machine) Restore(r io.Reader) error {
 	if err != nil {
 		return err
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	state.PortMask, m.state = m.state.PortMask, state
-	m.noteChecked(store.FirstOf(uint64(state.Epoch())))
-	m.publish()
+	m.Change(func(old *intent.State) {
+		state.PortMask = old.PortMask
+		m.state = state
+		m.noteChecked(store.FirstOf(uint64(state.Epoch())))
+	})
 	return nil
 }
 
 // BeginEpoch implements store.Machine.
 func (m *machine) BeginEpoch(epoch uint64) {
+	m.Change(func(state *intent.State) {
+		state.BeginEpoch(route.Epoch(epoch))
+		m.noteChecked(store.FirstOf(epoch)) // the other histories have been given up
+		m.log.Warn("a new epoch has begun, and every host takes a snapshot", "epoch", epoch, "seq", state.Seq())
+	})
+}
+
+// Change runs f on the state, and then tells readers and the fleet what has changed. It bypasses the
+// log, so only the store's own calls and tests may use it.
+func (m *machine) Change(f func(*intent.State)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.state.BeginEpoch(route.Epoch(epoch))
-	m.noteChecked(store.FirstOf(epoch)) // the other histories have been given up
-	m.log.Warn("a new epoch has begun, and every host takes a snapshot", "epoch", epoch, "seq", m.state.Seq())
+	f(m.state)
 	m.publish()
 }
 
+// publish copies out of the state what is read without mu, and wakes those who wait for a change. mu must be held.
 func (m *machine) publish() {
 	m.keyring.Store(m.state.Keyring())
 	m.revised.Store(new(m.state.Revision())) // before the checkpoint: see store.Tokens
@@ -125,46 +145,57 @@ func (m *machine) publish() {
 	m.publishDrained()
 	if changed := m.state.HostsChanged(); changed != m.hosts {
 		m.hosts = changed
-		m.fleet.register(m.state.HostIDs())
+		m.fleet.Register(m.state.HostIDs())
 	}
 }
 
-// tokens is a store.Tokens.
+// publishDrained tells the fleet which hosts need not be up, if that has changed. The machine's lock is held.
+func (m *machine) publishDrained() {
+	if hosts := m.state.DrainedAndEmpty(); !slices.Equal(hosts, m.drainedAndEmpty) {
+		m.drainedAndEmpty = slices.Clone(hosts)
+		m.fleet.SetDrainedAndEmpty(m.drainedAndEmpty)
+	}
+}
+
+// tokens is what store.Config.Tokens needs.
 func (m *machine) tokens() (uint64, func() ([]string, bool)) {
 	r := m.revised.Load()
 	return r.Number, r.Unrevoked
 }
 
-// read runs f on the state. Writes wait meanwhile.
+// read runs f on the state, with the machine's lock held. No command is applied meanwhile, so f must be quick.
 func (m *machine) read(f func(*intent.State)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	f(m.state)
 }
 
+// snapshot returns a copy of the state, which can be read while commands are applied.
 func (m *machine) snapshot() (snap *intent.Snapshot) {
 	m.read(func(s *intent.State) { snap = s.Snapshot() })
 	return snap
 }
 
+// seq returns the seq of the last change that this server has applied.
 func (m *machine) seq() (seq route.Seq) {
 	m.read(func(s *intent.State) { seq = s.Seq() })
 	return seq
 }
 
+// counts returns how much the state holds.
 func (m *machine) counts() (counts intent.Counts) {
 	m.read(func(s *intent.State) { counts = s.Counts() })
 	return counts
 }
 
-// nextChange returns a channel that is closed when the seq next rises.
+// nextChange returns a channel that is closed when the seq next rises, or the tokens change.
 func (m *machine) nextChange() <-chan struct{} {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.changed.wait()
 }
 
-// await reports whether this server came to have a seq before ctx ended.
+// await waits until this server has applied a seq. It returns false if ctx ends first.
 func (m *machine) await(ctx context.Context, seq route.Seq) bool {
 	for changed := m.nextChange(); m.seq() < seq; changed = m.nextChange() {
 		select {
@@ -174,4 +205,14 @@ func (m *machine) await(ctx context.Context, seq route.Seq) bool {
 		}
 	}
 	return true
+}
+
+// currentKeyring returns the state's tokens, without waiting for a write.
+func (m *machine) currentKeyring() *intent.Keyring { return m.keyring.Load() }
+
+// registrations returns every host, in order of id.
+func (m *machine) registrations() (all []api.Registration) {
+	m.read(func(state *intent.State) { all = state.Registrations() })
+	slices.SortFunc(all, func(a, b api.Registration) int { return cmp.Compare(a.ID, b.ID) })
+	return all
 }

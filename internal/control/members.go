@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/danielgtaylor/huma/v2"
-
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
@@ -17,71 +15,52 @@ import (
 	"github.com/kestrel-mobile/perch/internal/store"
 )
 
-type memberPath struct {
-	Name string `path:"name"`
-}
-
-func (s *server) addMembers(v1 huma.API) {
-	huma.Register(v1, operation(http.MethodGet, "/v1/members", "list-members", "List the control servers and reflectors"), s.listMembers)
-	huma.Register(v1, operation(http.MethodDelete, "/v1/members/{name}", "remove-member", "Remove a control server or a reflector for good"), s.removeMember)
-}
-
-// listMembers makes sure of the latest roster if it can, but is needed most when
-// there is no majority.
-func (s *server) listMembers(ctx context.Context, _ *struct{}) (*found[api.Members], error) {
-	if s.store.Leader() != "" {
-		ctx, cancel := context.WithTimeout(ctx, barrierLimit)
-		defer cancel()
-		_ = s.barrier(ctx)
+// removeMember takes a control server or a reflector out of the cluster for good.
+func (reg *registrar) removeMember(ctx context.Context, caller *intent.Token, name string) (*api.Member, *api.Problem) {
+	if problem := reg.auth.Confirm(ctx, caller); problem != nil {
+		return nil, problem
 	}
-	r, _ := s.cfg.Node.Roster()
-	return &found[api.Members]{api.Members{Version: r.Version, Items: s.addReleases(describeMembers(r.Controls, r.Reflectors))}}, nil
-}
-
-func (s *server) removeMember(ctx context.Context, in *memberPath) (*found[api.Member], error) {
-	if err := s.current(ctx); err != nil {
-		return nil, err
-	}
-	r, _ := s.cfg.Node.Roster()
+	r, _ := reg.node.Roster()
 	all := describeMembers(slices.Concat(r.Controls, r.RemovedControls), slices.Concat(r.Reflectors, r.RemovedReflectors))
-	i := slices.IndexFunc(all, func(m api.Member) bool { return m.Name == in.Name })
+	i := slices.IndexFunc(all, func(m api.Member) bool { return m.Name == name })
 	if i < 0 {
-		return nil, failure(intent.Refusal(http.StatusNotFound, api.CodeNoMember,
-			"no control server or reflector is named %.80q: see 'perch member list', or for a host use 'perch host remove'", in.Name))
+		return nil, intent.Refusal(http.StatusNotFound, api.CodeNoMember,
+			"no control server or reflector is named %.80q: see 'perch member list', or for a host use 'perch host remove'", name)
 	}
-	if in.Name == s.name { // it will have stopped afterwards
-		if err := s.showRemovalToHosts(ctx); err != nil {
-			return nil, failure(writeFailure(err))
+	if name == reg.node.Name { // it will have stopped afterwards
+		if err := reg.showRemovalToHosts(ctx); err != nil {
+			return nil, writeFailure(err)
 		}
 	}
-	_, err := s.store.RemoveMember(ctx, in.Name)
+	_, err := reg.store.RemoveMember(ctx, name)
 	if err != nil {
 		return nil, rosterFailure(err)
 	}
-	if in.Name != s.name && s.showRemovalToHosts(ctx) != nil { // a repeat finishes the job
-		return nil, failure(writeFailure(store.ErrUnknown))
+	if name != reg.node.Name && reg.showRemovalToHosts(ctx) != nil { // a repeat finishes the job
+		return nil, writeFailure(store.ErrUnknown)
 	}
-	s.cfg.Logger.Info("removed a member", "member", in.Name, "by", callerOf(ctx).Name)
+	reg.logger.Info("removed a member", "member", name, "by", caller.Name)
 	all[i].State = "removed"
-	return &found[api.Member]{all[i]}, nil
+	return &all[i], nil
 }
 
 // showRemovalToHosts gives them a checkpoint that a history without the removal lacks.
 // A member's joining does that by spending its invitation.
 // Like the removal itself, it does without a note while no reflector is in reach.
-func (s *server) showRemovalToHosts(ctx context.Context) error {
-	_, err := s.store.ProposeToBringReflector(ctx, intent.Command{At: time.Now(), Members: true}.Encode())
+func (reg *registrar) showRemovalToHosts(ctx context.Context) error {
+	_, err := reg.store.ProposeToBringReflector(ctx, intent.Command{At: time.Now(), Members: true}.Encode())
 	return err
 }
 
 // rosterFailure is the answer to a change of the roster that was not made, or may not have been.
-func rosterFailure(err error) error {
+func rosterFailure(err error) *api.Problem {
 	if refusal, ok := errors.AsType[store.Refusal](err); ok {
-		return failure(intent.Refusal(http.StatusConflict, api.CodeNeeded, "%v", refusal))
+		return intent.Refusal(http.StatusConflict, api.CodeNeeded, "%v", refusal)
 	}
-	return failure(writeFailure(err))
+	return writeFailure(err)
 }
 
+// describeMembers returns members in the API's form.
 func describeMembers(controls, reflectors roster.Members) []api.Member {
 	described := []api.Member{}
 	for i, m := range slices.Concat(controls, reflectors) {

@@ -26,11 +26,11 @@ func TestARemovalIsConfirmedOnlyOnceTheCheckpointCountsIt(t *testing.T) {
 		r.curl("PUT /v1/tenants/blue", `{"cidr": "10.0.0.0/16"}`)
 		before := r.machine.Checkpoint()
 
-		r.store = deafLog{r.log}
+		r.useLog(deafLog{r.log})
 		if got := r.curl("DELETE /v1/members/"+member, ""); got.Code != want {
 			t.Errorf("the removal of %s got %d, though no host could show its loss; want %d", member, got.Code, want)
 		}
-		r.store = r.log
+		r.useLog(r.log)
 		if got := r.curl("DELETE /v1/members/"+member, ""); got.Code != http.StatusOK || r.machine.Checkpoint().Step() <= before.Step() {
 			t.Errorf("its repeat got %d, and took the checkpoint from %+v to %+v", got.Code, before, r.machine.Checkpoint())
 		}

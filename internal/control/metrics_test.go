@@ -7,14 +7,13 @@ import (
 )
 
 func TestHealthAndReadinessNeedNoToken(t *testing.T) {
-	r := newRig(t, 0)
+	r := newRigWithNoSockets(t, 0) // which has passed no barrier
 	expect := func(line string, want int) {
 		t.Helper()
 		if got := r.curl(line, "", "Authorization: none"); got.Code != want {
 			t.Errorf("%s: got %d %s, want %d", line, got.Code, got.Body, want)
 		}
 	}
-	r.caughtUp.Store(false)
 	r.log.failAfter(0, store.ErrNoMajority)
 	expect("GET /healthz", 200)
 	expect("GET /readyz", 503)

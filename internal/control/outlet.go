@@ -11,9 +11,8 @@ import (
 // outletLimit is how long an answer waits for a server that is slow to apply its own write.
 const outletLimit = 100 * time.Millisecond
 
-// The outlet holds back the answer to a write until the change is on its way to
-// a reflector. If this server died in between, the others might be unable to
-// commit for a long time, and hosts would lack a change that a client was promised.
+// A outlet delays the answer to a write until its change has been sent to a reflector. Otherwise, if this server
+// died in between, the others might be unable to commit for a long time, and hosts would lack a confirmed change.
 type outlet struct {
 	mu       sync.Mutex
 	sessions int
@@ -27,6 +26,7 @@ func (o *outlet) open() (close func()) {
 	return func() { o.update(func() { o.sessions-- }) }
 }
 
+// reach records that some reflector has been sent every change up to a seq.
 func (o *outlet) reach(seq route.Seq) { o.update(func() { o.sent = max(o.sent, seq) }) }
 
 func (o *outlet) update(change func()) {
@@ -46,6 +46,7 @@ func (o *outlet) pending(seq route.Seq) <-chan struct{} {
 	return o.changed.wait()
 }
 
+// await waits until a seq has been sent, for SendWaitLimit at most. With no reflector it returns at once.
 func (o *outlet) await(ctx context.Context, seq route.Seq) {
 	limit := time.After(outletLimit)
 	for changed := o.pending(seq); changed != nil; changed = o.pending(seq) {

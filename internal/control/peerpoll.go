@@ -12,10 +12,13 @@ import (
 // pollLimit is how long a control server gets to answer a peerPoll.
 const pollLimit = 500 * time.Millisecond
 
+// AskPeer returns what a control server says of itself, or nil if it does not answer.
+type AskPeer func(context.Context, roster.Member) *presence
+
 // A peerPoll asks all control servers, this one among them, about their start-up checks.
 // It serves one run of this server's check, so no answer is older than that run.
 type peerPoll struct {
-	ask        func(context.Context, roster.Member) *presence
+	ask        AskPeer
 	oneVouches bool // one server that has passed is enough to set vouched
 	// afterSkip says that answers vouch only once there is a leader. The others see a
 	// skip of terms in the election, and until then they answer for their earlier checks.
@@ -59,7 +62,7 @@ func (p *peerPoll) askAll(ctx context.Context, servers roster.Members, leader st
 			if started.After(round.lastStart) {
 				round.lastStart = started
 			}
-			if answer.follows(leader) {
+			if follows(answer, leader) {
 				following++
 			}
 			if answer.Checked {
@@ -79,6 +82,6 @@ func (p *peerPoll) askAll(ctx context.Context, servers roster.Members, leader st
 }
 
 // follows reports whether the server takes part in Raft, under that leader.
-func (p *presence) follows(leader string) bool {
+func follows(p *presence, leader string) bool {
 	return leader != "" && p.Leader == leader && (p.Waiting == "" || p.Waiting == awaitingHosts)
 }

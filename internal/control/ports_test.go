@@ -14,13 +14,14 @@ import (
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+	"github.com/kestrel-mobile/perch/internal/transport/session"
 )
 
 func (r *rig) converges(op api.Op, seq route.Seq) bool {
 	ctx, cancel := context.WithTimeout(r.Context(), 50*time.Millisecond)
 	defer cancel()
 	vm := &api.Change{VM: api.VM{Host: op.Host, Seq: uint64(seq)}}
-	return r.converge(ctx, []api.Op{op}, intent.Reply{Seq: seq, Results: []api.Result{{VM: vm}}})
+	return r.writer.converge(ctx, []api.Op{op}, intent.Reply{Seq: seq, Results: []api.Result{{VM: vm}}})
 }
 
 func TestAMissingPortIsSeenAndHoldsUpOnlyItsOwnWait(t *testing.T) {
@@ -30,14 +31,14 @@ func TestAMissingPortIsSeenAndHoldsUpOnlyItsOwnWait(t *testing.T) {
 	r.curl("POST /v1/tenants/blue/vms", `{"name": "db", "host": "host-1"}`)
 	report := settled(5, 1, 2)
 	report.Ports = []wire.HostPorts{{Host: 1, Ports: wire.Ports{Unwired: []route.Seq{4}}}, {Host: 2, Ports: wire.Ports{Unwired: []route.Seq{5}}}}
-	r.fleet.join(from)
-	r.fleet.judge(from, verdicts(1, 2))
-	r.fleet.report(from, report)
+	from.Join(r.fleet)
+	from.Send(verdicts(1, 2))
+	from.Send(report)
 
 	if r.converges(start, 4) || !r.converges(start, 5) {
 		t.Error("only web should wait: what host-2 says of db means nothing")
 	}
-	if missing := r.namePorts(r.fleet.unwired(), 5); len(missing) != 1 || missing[0].VM != "web" || missing[0].Port != route.Port(4).Name() {
+	if missing := r.health.namePorts(r.fleet.unwired(), 5); len(missing) != 1 || missing[0].VM != "web" || missing[0].Port != route.Port(4).Name() {
 		t.Errorf("missing: %+v", missing)
 	}
 	want := "port " + route.Port(4).Name() + " has not appeared on host-1"
@@ -45,7 +46,7 @@ func TestAMissingPortIsSeenAndHoldsUpOnlyItsOwnWait(t *testing.T) {
 		t.Errorf("the trace does not say %q: %s", want, w.Body)
 	}
 
-	time.AfterFunc(10*time.Millisecond, func() { r.fleet.report(from, &wire.Report{Ports: []wire.HostPorts{{Host: 1}}}) })
+	time.AfterFunc(10*time.Millisecond, func() { from.Send(&wire.Report{Ports: []wire.HostPorts{{Host: 1}}}) })
 	if !r.fleet.awaitPorts(t.Context(), []route.Placement{{Host: 1, Seq: 4}}) {
 		t.Error("the port's arrival did not end the wait")
 	}
@@ -53,9 +54,9 @@ func TestAMissingPortIsSeenAndHoldsUpOnlyItsOwnWait(t *testing.T) {
 
 func TestAServerThatLacksAChangeDoesNotCallItConverged(t *testing.T) {
 	r, from := newRig(t, time.Hour), new(mute)
-	r.fleet.register(nil) // as before it has read its log
-	r.fleet.join(from)
-	r.fleet.judge(from, verdicts(1, 2))
+	r.fleet.Register(nil) // as before it has read its log
+	from.Join(r.fleet)
+	from.Send(verdicts(1, 2))
 	if r.converges(api.Op{Verb: api.Stop}, 100) {
 		t.Error("no host has reported")
 	}
@@ -79,7 +80,9 @@ func TestTwoClustersNameNoPortAlike(t *testing.T) {
 		if err := s.machine.Restore(&saved); err != nil {
 			t.Fatal(err)
 		}
-		state, admin := s.machine.state, &intent.Token{}
+		var state *intent.State
+		s.machine.read(func(restored *intent.State) { state = restored }) // nothing else uses it
+		admin := &intent.Token{}
 		vm, _ := state.VM("blue", "web")
 		if names[vm.Port] || vm.MAC == plain.MAC {
 			t.Errorf("a VM gets the port %s with %s, which another cluster has given out", vm.Port, vm.MAC)
@@ -108,20 +111,20 @@ func TestARestartedServerWaitsForEveryHostsReport(t *testing.T) {
 	seq := r.machine.seq()
 
 	for _, order := range [][]int{{0, 1, 2, 3}, {1, 0, 2, 3}, {1, 2, 3, 0}, {2, 1, 0, 3}, {0, 2, 1, 3}} {
-		fleet := newFleet(nil)
-		restarted := &server{fleet: fleet, machine: newMachine(fleet, r.machine.admission, r.machine.series, r.machine.log)}
-		fleet.join(from)
-		fleet.report(from, settled(seq-1, 2))
+		restarted := newServer(r.cfg)
+		restarted.attach(&memoryLog{machine: restarted.machine}, session.Dialer{})
+		from.Join(restarted.fleet)
+		from.Send(settled(seq-1, 2))
 		steps := []func(){
 			func() { restarted.machine.Restore(bytes.NewReader(disk.Bytes())) },
-			func() { fleet.judge(from, verdicts(1, 2)) },
-			func() { fleet.report(from, settled(seq, 1)) },
-			func() { fleet.report(from, settled(seq, 2)) },
+			func() { from.Send(verdicts(1, 2)) },
+			func() { from.Send(settled(seq, 1)) },
+			func() { from.Send(settled(seq, 2)) },
 		}
 		for i, step := range order {
 			steps[step]()
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
-			if got := restarted.converge(ctx, nil, intent.Reply{Seq: seq}); got != (i == len(order)-1) {
+			if got := restarted.writer.converge(ctx, nil, intent.Reply{Seq: seq}); got != (i == len(order)-1) {
 				t.Errorf("after steps %v, converged is %v", order[:i+1], got)
 			}
 			cancel()
@@ -134,15 +137,15 @@ func TestAWaitRestsOnWhatHostsKnowOfTheVMsHost(t *testing.T) {
 	r, from := newRig(t, 0), new(mute)
 	start := api.Op{Verb: api.Start, Host: "host-1"}
 	must(r.client.Start(t.Context(), "blue", "web", "host-1")) // seq 4
-	r.fleet.join(from)
+	from.Join(r.fleet)
 	say := func(number, believed uint64, up ...route.HostID) {
 		v, report := verdicts(up...), settled(4, up...)
 		v.Number = number
 		for i := range report.Hosts {
 			report.Hosts[i].Believed = believed
 		}
-		r.fleet.judge(from, v)
-		r.fleet.report(from, report)
+		from.Send(v)
+		from.Send(report)
 	}
 	if say(1, 1, 2); r.converges(start, 4) {
 		t.Error("it has converged, although the VM's host is down")
@@ -166,13 +169,13 @@ func TestARepeatAfterAnOverrideWaitsForThePort(t *testing.T) {
 	r.machine.BeginEpoch(1)
 	report := settled(r.machine.seq(), 1, 2)
 	report.Ports = []wire.HostPorts{{Host: 1, Ports: wire.Ports{Unwired: []route.Seq{route.Seq(must(r.client.VM(t.Context(), "blue", "web")).Seq)}}}}
-	r.fleet.join(from)
-	r.fleet.judge(from, verdicts(1, 2))
-	r.fleet.report(from, report)
+	from.Join(r.fleet)
+	from.Send(verdicts(1, 2))
+	from.Send(report)
 
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	if r.awaitResults(ctx, ops, intent.Reply{Seq: r.machine.seq(), Results: results}) != http.StatusAccepted {
+	if r.writer.awaitResults(ctx, ops, intent.Reply{Seq: r.machine.seq(), Results: results}) != http.StatusAccepted {
 		t.Error("it has converged, although the VM has no port")
 	}
 	if !results[0].VM.PortMissing {
@@ -191,9 +194,9 @@ func TestEachOpOfABatchSaysWhetherItHasConverged(t *testing.T) {
 	must(r.client.Batch(t.Context(), ops))
 	report := settled(5, 1, 2)
 	report.Ports = []wire.HostPorts{{Host: 1, Ports: wire.Ports{Unwired: []route.Seq{4}}}}
-	r.fleet.join(from)
-	r.fleet.judge(from, verdicts(1, 2))
-	r.fleet.report(from, report)
+	from.Join(r.fleet)
+	from.Send(verdicts(1, 2))
+	from.Send(report)
 
 	got := must(r.client.Converged().Batch(t.Context(), ops))
 	if got[0].Status != 202 || !got[0].VM.PortMissing || !got[0].VM.NotConverged || got[1].Status != 200 || got[1].VM.NotConverged || got[2].Status != 409 {
@@ -209,12 +212,12 @@ func TestAStopOnAHostThatHasJustGoneWaitsUntilTheOthersKnowThat(t *testing.T) {
 	seq := route.Seq(stop.Seq)
 	hear := func(v *wire.Verdicts, number, believed uint64) {
 		v.Number = number
-		r.fleet.judge(from, v)
+		from.Send(v)
 		report := settled(seq, 1)
 		report.Hosts[0].Believed = believed
-		r.fleet.report(from, report)
+		from.Send(report)
 	}
-	r.fleet.join(from)
+	from.Join(r.fleet)
 	hear(verdicts(1, 2), 1, 1)
 	hear(verdicts(1), 2, 1)
 	if r.converges(api.Op{Verb: api.Stop}, seq) {

@@ -10,9 +10,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/control/admission"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
-	"github.com/kestrel-mobile/perch/internal/store"
 )
 
 const problemType = "application/problem+json"
@@ -20,7 +18,8 @@ const problemType = "application/problem+json"
 // An httpError is an api.Problem in the form that huma sends.
 type httpError struct{ api.Problem }
 
-func (e *httpError) GetStatus() int            { return e.Status }
+func (e *httpError) GetStatus() int { return e.Status }
+
 func (e *httpError) ContentType(string) string { return problemType }
 
 func (e *httpError) GetHeaders() http.Header {
@@ -29,7 +28,7 @@ func (e *httpError) GetHeaders() http.Header {
 		return http.Header{"Www-Authenticate": {"Bearer"}}
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		header := http.Header{"Retry-After": {"1"}}
-		if strings.HasPrefix(e.Detail, errTooLate.Error()) { // every later write on this connection would get the same
+		if IsTooLate(&e.Problem) { // every later write on this connection would get the same
 			header.Set("Connection", "close")
 		}
 		return header
@@ -81,30 +80,4 @@ func malformed(status int, message string, errs ...error) huma.StatusError {
 		message = strings.Join(findings, "; ")
 	}
 	return &httpError{*intent.Refusal(status, api.CodeInvalid, "%.1000s: correct the request, as %s describes it", message, openAPIPath)}
-}
-
-// writeFailure explains why the store gave no answer to a write.
-func writeFailure(err error) *api.Problem {
-	switch {
-	case problemIn(err) != nil:
-		return problemIn(err)
-	case errors.Is(err, store.ErrOverloaded), errors.Is(err, admission.ErrNoSeat):
-		return overloaded("the log has too many writes waiting")
-	case errors.Is(err, store.ErrNoMajority), errors.Is(err, errTooLate):
-		return intent.Refusal(http.StatusServiceUnavailable, api.CodeNoMajority, "%v: try another control server, or again shortly", err)
-	case errors.Is(err, store.ErrRejected):
-		return intent.Refusal(http.StatusServiceUnavailable, api.CodeNoMajority, "%v: run the same version of Perch on every control server", err)
-	default:
-		return intent.Refusal(http.StatusGatewayTimeout, api.CodeUnknown, "%v: send it again with the same Idempotency-Key", err)
-	}
-}
-
-// unconfirmedRead answers a read whose barrier failed, which leaves nothing in doubt.
-func unconfirmedRead() error {
-	return failure(intent.Refusal(http.StatusServiceUnavailable, api.CodeNoMajority,
-		"no majority confirmed that this server is up to date: try another control server, or again shortly"))
-}
-
-func overloaded(why string) *api.Problem {
-	return intent.Refusal(http.StatusTooManyRequests, api.CodeOverloaded, "%s, so nothing was saved: send it again in a second", why)
 }

@@ -80,12 +80,14 @@ func (f *fleet) ask(ctx context.Context, q wire.Query) *wire.Answer {
 	for pending := 0; pending > 0 || len(untried) > 0; {
 		if len(untried) > 0 {
 			r := untried[0]
-			untried, pending = untried[1:], pending+1
+			untried = untried[1:]
+			pending++
 			go func() { answers <- f.askVia(ctx, r, q) }()
 		}
 		select {
 		case a := <-answers:
-			if pending--; a != nil {
+			pending--
+			if a != nil {
 				return a
 			}
 		case <-time.After(queryHedge):

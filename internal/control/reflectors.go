@@ -8,17 +8,20 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/control/publisher"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 	"github.com/kestrel-mobile/perch/internal/transport/session"
 )
 
-// barrierLimit is for a barrier whose caller can do without it.
-const barrierLimit = time.Second
-
 // reflectorService gives the fleet's publisher its sockets, its clock, and the
 // results of the store. The protocol itself is in package publisher.
 type reflectorService struct {
-	*server
+	fleet   *fleet
+	machine *machine
+	barrier func(context.Context) error
+	rosters roster.Holder
+	logger  *slog.Logger
+
 	// publishing is held from reading the intent to publishing it, so that an older
 	// reading never follows a newer one.
 	publishing   sync.Mutex
@@ -26,8 +29,8 @@ type reflectorService struct {
 }
 
 // serveReflectors returns when ctx and every session have ended.
-func serveReflectors(ctx context.Context, s *server, listener net.Listener) {
-	r := &reflectorService{server: s}
+func (f *fleet) serveReflectors(ctx context.Context, listener net.Listener, local *localReplica, rosters roster.Holder, logger *slog.Logger) {
+	r := &reflectorService{fleet: f, machine: local.machine, barrier: local.barrier, rosters: rosters, logger: logger}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
@@ -55,7 +58,7 @@ func (r *reflectorService) serveSession(ctx context.Context, conn *session.Conn)
 		s = p.Add(conn.Peer.Name, conn.Peer.ID, r.fleet.outbox.Link(conn), r.fleet.now())
 	})
 	defer r.fleet.update(func(p *publisher.Publisher) { p.Remove(s) })
-	members, _ := r.cfg.Node.Roster()
+	members, _ := r.rosters.Roster()
 	limitReflector(conn, members.Reflectors.Has(conn.Peer.Name, conn.Peer.ID), func(mib int) {
 		r.fleet.update(func(*publisher.Publisher) { s.Expect(mib, r.fleet.now()) })
 	})
@@ -77,10 +80,10 @@ func (r *reflectorService) sessionLogger(conn *session.Conn) *slog.Logger {
 	refusal := wire.CanFollow(conn, r.machine.level())
 	if refusal == nil {
 		r.refusedAsOld.Delete(conn.Peer.Name)
-		return r.cfg.Logger
+		return r.logger
 	}
 	if _, logged := r.refusedAsOld.LoadOrStore(conn.Peer.Name, true); !logged {
-		r.cfg.Logger.Warn("refused a reflector", "reflector", conn.Peer.Name, "err", refusal)
+		r.logger.Warn("refused a reflector", "reflector", conn.Peer.Name, "err", refusal)
 	}
 	return slog.New(slog.DiscardHandler)
 }
@@ -106,7 +109,7 @@ func (r *reflectorService) publish() {
 	r.publishing.Lock()
 	defer r.publishing.Unlock()
 	history := r.machine.shownHistory()
-	members, _ := r.cfg.Node.Roster()
+	members, _ := r.rosters.Roster()
 	r.fleet.update(func(p *publisher.Publisher) { p.Publish(history, members) })
 }
 
@@ -134,27 +137,4 @@ func (r *reflectorService) runBarrier(ctx context.Context) {
 	}
 	r.publish()
 	r.fleet.update(func(p *publisher.Publisher) { p.Confirm(taken) })
-}
-
-// A wakeup wakes one goroutine. Calls that come while it is busy count as one.
-type wakeup chan struct{}
-
-func newWakeup() wakeup { return make(wakeup, 1) }
-
-func (w wakeup) wake() {
-	select {
-	case w <- struct{}{}:
-	default:
-	}
-}
-
-func whenWoken(ctx context.Context, w wakeup, do func()) {
-	for {
-		select {
-		case <-w:
-			do()
-		case <-ctx.Done():
-			return
-		}
-	}
 }

@@ -16,7 +16,7 @@ func TestWhoKeepsTheLevelFromRising(t *testing.T) {
 	expect := func(want string) {
 		t.Helper()
 		r.eventually("the obstacles are: "+want, func(api.Status) bool {
-			obstacles, _ := r.tooOld(level.Highest)
+			obstacles, _ := r.health.tooOld(level.Highest)
 			return strings.Join(obstacles, "; ") == want
 		})
 	}

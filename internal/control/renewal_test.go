@@ -27,8 +27,8 @@ func TestAServerStartsWithAClockBehindItsCertificatesSigner(t *testing.T) {
 		joined = creds.Certificate().Leaf
 	})
 	synctest.Test(t, func(t *testing.T) {
-		s := &server{cfg: Config{Node: must(node.Open(dir, pki.Control)), Logger: slog.New(slog.DiscardHandler)}}
-		if err := s.freshen(t.Context()); err != nil || !s.cfg.Node.Certificate().Leaf.Equal(joined) {
+		self := must(node.Open(dir, pki.Control))
+		if err := freshen(t.Context(), self, slog.New(slog.DiscardHandler)); err != nil || !self.Certificate().Leaf.Equal(joined) {
 			t.Errorf("with a clock 20 minutes slow, it does not start with its certificate: %v", err)
 		}
 	})

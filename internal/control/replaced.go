@@ -2,27 +2,40 @@ package control
 
 import (
 	"context"
+	"net/netip"
 
 	"github.com/kestrel-mobile/perch/internal/node/renew"
 	"github.com/kestrel-mobile/perch/internal/store"
 )
 
-// stopIfReplaced asks the hosts that no reflector reports whether a restore has taken this server's place, and reports
-// whether one that the restored servers are serving proves it. They may be all that it reaches of the restored cluster. With a reflector that has not heard
-// of the restore, it would go on confirming writes. The store stops as soon as the node has the roster.
-func (s *server) stopIfReplaced(ctx context.Context) bool {
-	hosts := s.unheardHosts()
+// stopIfReplaced asks the hosts that no reflector reports whether a restored cluster has replaced this server, and
+// reports whether one proves it. Those hosts may be all that this server reaches of that cluster, and with a reflector
+// that has not heard of the restore it would go on confirming writes. The store stops once the node has the newer roster.
+func (reg *registrar) stopIfReplaced(ctx context.Context) bool {
+	hosts := reg.unheardHosts()
 	if len(hosts) == 0 {
 		return false
 	}
-	own, _ := s.cfg.Node.Roster()
+	own, _ := reg.node.Roster()
 	lastOfEpoch := store.FirstOf(store.EpochOf(own.Version)+1) - 1
-	later, found := renew.PollServedHosts(ctx, s.dialer.From, hosts, lastOfEpoch, s.cfg.Node.ProbeKey, s.cfg.Node.Credentials)
-	if !found || !later.Removed(s.name) {
+	later, found := renew.PollServedHosts(ctx, reg.dialer.From, hosts, lastOfEpoch, reg.node.ProbeKey, reg.node.Credentials)
+	if !found || !later.Removed(reg.node.Name) {
 		return false
 	}
-	if err := s.cfg.Node.Offer(later); err != nil {
-		s.cfg.Logger.Warn("cannot save the roster, so after a restart this server will have to be told again", "err", err)
+	if err := reg.node.Offer(later); err != nil {
+		reg.logger.Warn("cannot save the roster, so after a restart this server will have to be told again", "err", err)
 	}
 	return true
+}
+
+// strayHosts returns the addresses of the hosts that may know none of today's control servers.
+func (reg *registrar) strayHosts() []netip.AddrPort {
+	if members, _ := reg.node.Roster(); len(members.RemovedControls) == 0 {
+		return nil
+	}
+	return reg.unheardHosts()
+}
+
+func (reg *registrar) unheardHosts() []netip.AddrPort {
+	return reg.fleet.unheardHosts(reg.machine.registrations())
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"net/http/httptest"
 	"net/netip"
 	"path/filepath"
@@ -143,6 +142,7 @@ func (l *memoryLog) UnreachedWitnesses() []string {
 }
 
 func (*memoryLog) Checked() bool { return true }
+
 func (l *memoryLog) Leader() string {
 	if l.leaderless.Load() {
 		return ""
@@ -150,8 +150,10 @@ func (l *memoryLog) Leader() string {
 	return "control-1"
 }
 
-func (*memoryLog) IsLeader() bool  { return true }
-func (*memoryLog) HandOver()       {}
+func (*memoryLog) IsLeader() bool { return true }
+
+func (*memoryLog) HandOver() {}
+
 func (*memoryLog) Waiting() string { return "" }
 
 // A rig is a server on real sockets, with the hosts host-1 and host-2 and the
@@ -162,7 +164,7 @@ type rig struct {
 	log       *memoryLog
 	client    *api.Client
 	addr      netip.AddrPort // of the API
-	web       http.Handler
+	web       *API
 	authority *pki.Authority
 	endpoint  *session.Endpoint
 }
@@ -184,10 +186,16 @@ func newRigWithNoSockets(t testing.TB, releaseAfter time.Duration) *rig {
 		t.Fatal(err)
 	}
 	s := newServer(Config{Node: must(node.Open(dir, pki.Control)), DataDir: t.TempDir(), FirstToken: intent.HashOf("secret"), ShareBits: 12, ReleaseAfter: releaseAfter, Logger: slog.New(slog.DiscardHandler)})
-	s.machine.state.PortMask = 0 // so that a test can spell a port
+	s.machine.read(func(state *intent.State) { state.PortMask = 0 }) // so that a test can spell a port
 	r := &rig{TB: t, server: s, log: &memoryLog{machine: s.machine}, authority: authority}
-	s.store, r.web = r.log, s.handler()
+	r.useLog(r.log)
 	return r
+}
+
+// useLog builds the server's parts and its API around a log.
+func (r *rig) useLog(log requestLog) {
+	r.attach(log, session.Dialer{})
+	r.web = r.newAPI()
 }
 
 func newRig(t testing.TB, releaseAfter time.Duration) *rig {
@@ -197,7 +205,7 @@ func newRig(t testing.TB, releaseAfter time.Duration) *rig {
 	clients, reflectors := must(net.Listen("tcp", "127.0.0.1:0")), r.endpoint.Listener(wire.ControlProtocol, pki.Reflector)
 	r.addr = clients.Addr().(*net.TCPAddr).AddrPort()
 	done := make(chan error)
-	go func() { done <- s.serve(t.Context(), clients, reflectors) }()
+	go func() { done <- s.serve(t.Context(), clients, reflectors, r.web) }()
 	r.client = must(api.New(api.Config{Servers: []string{"https://" + clients.Addr().String()}, CAFile: filepath.Join(dir, pki.AuthorityFile), Token: "secret"})).On(0)
 	t.Cleanup(func() {
 		r.client.Close()
@@ -263,21 +271,4 @@ func next[M wire.Message](t testing.TB, conn *session.Conn) M {
 			return wanted
 		}
 	}
-}
-
-func verdicts(up ...route.HostID) *wire.Verdicts {
-	v := &wire.Verdicts{Sound: true, Informed: true, Complete: true}
-	for _, h := range up {
-		v.Up.Add(h)
-	}
-	return v
-}
-
-// settled reports that hosts have a seq.
-func settled(seq route.Seq, hosts ...route.HostID) *wire.Report {
-	report := new(wire.Report)
-	for _, h := range hosts {
-		report.Hosts = append(report.Hosts, wire.HostReport{Host: h, Cursor: seq, Settled: seq, Routes: 2})
-	}
-	return report
 }

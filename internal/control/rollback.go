@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -11,10 +12,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/admission"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/control/publisher"
 	"github.com/kestrel-mobile/perch/internal/node"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/lineage"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
@@ -36,17 +38,14 @@ const (
 // errUnchecked is a store.ErrNoMajority: the request was not saved and never will be.
 var errUnchecked = fmt.Errorf("%w that has passed its start-up check (%s)", store.ErrNoMajority, awaitingHosts)
 
-// A checkedLog is the store as requests see it. It lets nothing through until the
-// server has checked that it was not rolled back together with the other servers,
-// and nothing once a host or a reflector has proved that it was.
-// docs/rollback.md explains the check, and package lineage has its rules.
+// A checkedLog is the log as requests see it. It lets nothing through until the server has checked that it was not
+// rolled back together with the other servers, and nothing once a host or a reflector has proved that it was.
 type checkedLog struct {
 	replicatedLog
-	machine *machine
-	fleet   *fleet
-	rosters roster.Holder
-	// ask returns what a control server says of itself, or nil if it does not answer.
-	ask        func(context.Context, roster.Member) *presence
+	machine    *machine
+	fleet      *fleet
+	admission  *admission.Gate
+	rosters    roster.Holder
 	firstStart bool // see noteStart
 
 	termSkips func() uint64 // see store.Store.TermSkips
@@ -60,6 +59,36 @@ type checkedLog struct {
 
 	mu     sync.Mutex
 	latest *checkRun
+}
+
+// checkConfig is what the start-up check needs, besides the log that it guards.
+type checkConfig struct {
+	Machine   *machine
+	Uptime    *uptime
+	Fleet     *fleet
+	Admission *admission.Gate
+	Node      *node.Dir
+	Started   time.Time // when the server did
+	Logger    *slog.Logger
+
+	// These are the methods of store.Store with the same names. The last two may be nil.
+	TermSkips             func() uint64
+	DoesWithoutReflectors func() bool
+	EndWithholding        func(termSkips uint64) (term uint64)
+}
+
+// newCheckedLog puts a log behind the start-up check, and records in the node directory that the server has started.
+func newCheckedLog(log replicatedLog, cfg checkConfig) *checkedLog {
+	return &checkedLog{
+		replicatedLog: log, machine: cfg.Machine, fleet: cfg.Fleet, admission: cfg.Admission, rosters: cfg.Node,
+		firstStart: noteStart(cfg.Node.Path, cfg.Logger),
+		termSkips:  cfg.TermSkips,
+		started:    cfg.Started,
+		overridden: cfg.DoesWithoutReflectors,
+		noRollback: cfg.EndWithholding,
+		thaw:       thawBranch{lastThaw: cfg.Uptime.lastThaw, turn: make(chan struct{}, 1)},
+		latest:     newCheckRun(0, false),
+	}
 }
 
 // A checkRun is one run of the start-up check. A server that may have been rolled back
@@ -93,28 +122,16 @@ func (l *checkedLog) currentRun() *checkRun {
 	return l.latest
 }
 
-func newCheckedLog(s *server, log replicatedLog, termSkips func() uint64) *checkedLog {
-	return &checkedLog{
-		replicatedLog: log, machine: s.machine, fleet: s.fleet, rosters: s.cfg.Node,
-		ask:        s.call,
-		firstStart: noteStart(s.cfg),
-		termSkips:  termSkips,
-		started:    s.started,
-		thaw:       thawBranch{lastThaw: s.uptime.lastThaw, turn: make(chan struct{}, 1)},
-		latest:     newCheckRun(0, false),
-	}
-}
-
 // noteStart reports whether the server has never started before. The record of that is
 // in the node directory, so it outlasts an emptied data directory.
-func noteStart(cfg Config) (first bool) {
-	path := filepath.Join(cfg.Node.Path, node.StartedFile)
+func noteStart(dir string, logger *slog.Logger) (first bool) {
+	path := filepath.Join(dir, node.StartedFile)
 	_, err := os.Stat(path)
 	if !errors.Is(err, os.ErrNotExist) {
 		return false
 	}
 	if err := node.WriteFile(path, nil); err != nil {
-		cfg.Logger.Error("cannot write to the node directory, so servers that are all emptied could pass for a new cluster", "err", err)
+		logger.Error("cannot write to the node directory, so servers that are all emptied could pass for a new cluster", "err", err)
 	}
 	return true
 }
@@ -217,20 +234,20 @@ func (l *checkedLog) whyUnchecked() error {
 
 // run does the start-up check whenever one is due, and otherwise deals with claims
 // until ctx ends. A host that was cut off may bring one at any time.
-func (l *checkedLog) run(ctx context.Context) {
+func (l *checkedLog) run(ctx context.Context, ask AskPeer) {
 	every(ctx, checkEvery, func() {
 		run := l.currentRun()
 		if run.passed.Load() {
 			_ = l.settleClaims(ctx) // it is tried again
 		} else {
-			l.carryOut(ctx, run)
+			l.carryOut(ctx, run, ask)
 			go l.catchUpAfter(ctx, run)
 		}
 	})
 }
 
 // carryOut returns when a run of the check has passed or been replaced, or ctx has ended.
-func (l *checkedLog) carryOut(ctx context.Context, run *checkRun) {
+func (l *checkedLog) carryOut(ctx context.Context, run *checkRun, ask AskPeer) {
 	ctx, stop := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
@@ -239,7 +256,7 @@ func (l *checkedLog) carryOut(ctx context.Context, run *checkRun) {
 
 	// A server at its first start has no past that could have been rolled back, unless it has seen terms skipped.
 	isNew := l.firstStart && run.termSkips == 0
-	poll := &peerPoll{ask: l.ask, oneVouches: isNew, afterSkip: run.termSkips > 0}
+	poll := &peerPoll{ask: ask, oneVouches: isNew, afterSkip: run.termSkips > 0}
 	tasks.Go(func() {
 		every(ctx, checkEvery, func() {
 			members, _ := l.rosters.Roster()
@@ -250,7 +267,7 @@ func (l *checkedLog) carryOut(ctx context.Context, run *checkRun) {
 		if l.currentRun() != run || run.passed.Load() || !l.check(ctx, run, poll, isNew) {
 			return
 		}
-		l.machine.admission.ExpectBacklog(min(time.Since(l.started), lineage.ListenTime))
+		l.admission.ExpectBacklog(min(time.Since(l.started), lineage.ListenTime))
 		run.passed.Store(true)
 		run.end()
 	})
@@ -307,6 +324,8 @@ func (l *checkedLog) isNewCluster(ctx context.Context) bool {
 	return l.machine.seq() == 0 && l.replicatedLog.Barrier(ctx) == nil && l.machine.seq() == 0
 }
 
+// beginBranch commits the start of a new branch of the history, and reports whether that succeeded.
+// The first branch of a log also sets the cluster's level.
 func (l *checkedLog) beginBranch(ctx context.Context, skipIDs bool) bool {
 	founding, err := l.foundingLevel(ctx)
 	if err != nil {
@@ -342,69 +361,38 @@ func (l *checkedLog) commit(ctx context.Context, cmd intent.Command) error {
 	return err
 }
 
-// halted returns an *api.Problem while a rollback has halted the cluster.
-func (m *machine) halted() error {
-	if problem := m.halt.Load(); problem != nil {
-		return problem
+// foundingLevel returns the level that a new cluster begins at, or zero if the log has been begun.
+// The first release raised no level, so a log that it began replays at level 10.
+func (l *checkedLog) foundingLevel(ctx context.Context) (level.Level, error) {
+	isBlank := func() (blank bool) {
+		l.machine.read(func(state *intent.State) { blank = state.IsBlank() })
+		return blank
 	}
-	return nil
+	if !isBlank() {
+		return 0, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestLimit)
+	defer cancel()
+	if err := l.replicatedLog.Barrier(ctx); err != nil || !isBlank() {
+		return 0, err
+	}
+	return level.Highest, nil
 }
 
-// noteHalt must be called with mu held, after anything that may have halted the state or begun an epoch.
-func (m *machine) noteHalt() {
-	problem := m.state.Halted()
-	before := m.halt.Swap(problem)
-	if problem != nil && before == nil {
-		m.log.Error(problem.Detail, "own_seq", m.state.Seq())
+// endWithholding needs a barrier that began after the run had passed. Servers that have halted
+// vouch too, so until then this one may be about to apply a halt.
+func (l *checkedLog) endWithholding(run *checkRun) {
+	if l.noRollback != nil {
+		l.machine.EndWithholding(func() uint64 { return l.noRollback(run.termSkips) })
 	}
 }
 
-func (m *machine) rollback() (rollback *api.Rollback) {
-	m.read(func(s *intent.State) { rollback = s.Rollback() })
-	return rollback
-}
-
-// lostEpoch is what store.Config.Lost needs.
-func (m *machine) lostEpoch() (epoch uint64, lost bool) {
-	if m.halted() == nil {
-		return 0, false
+// catchUpAfter passes such a barrier, so that the withholding does not last until the next request.
+func (l *checkedLog) catchUpAfter(ctx context.Context, run *checkRun) {
+	for ctx.Err() == nil && l.currentRun() == run && l.Barrier(ctx) != nil {
+		select {
+		case <-time.After(checkEvery):
+		case <-ctx.Done():
+		}
 	}
-	rollback := m.rollback()
-	if rollback == nil {
-		return 0, false
-	}
-	return uint64(route.Seq(rollback.LostSeq).Epoch()), true
-}
-
-// Checkpoint implements store.Lineage.
-func (m *machine) Checkpoint() route.Checkpoint { return *m.latest.Load() }
-
-// Lacks implements store.Lineage.
-func (m *machine) Lacks(c route.Checkpoint) (lacks bool) {
-	m.read(func(s *intent.State) { lacks = !s.Lineage().Contains(c) && !s.Lineage().Replaces(c) })
-	return lacks
-}
-
-// Halt implements store.Lineage. The store has its own proof, so the claim names a branch that no history has.
-func (m *machine) Halt(c route.Checkpoint) []byte {
-	if own := m.Checkpoint(); c.Step() == 0 || c.Seq.Epoch() < own.Seq.Epoch() { // it is not known how far that history went
-		c = own
-		c.Edits++
-	}
-	c.Branch = rand.Uint64() | 1
-	return intent.Command{At: time.Now(), Claim: &c}.Encode()
-}
-
-// refuseOlderHistory is for reads of VMs that otherwise do without a majority.
-func (s *server) refuseOlderHistory() error {
-	if !s.store.Checked() {
-		return unconfirmedRead()
-	}
-	return failure(s.machine.halt.Load())
-}
-
-// problemIn returns the refusal in an error of a proposal or a barrier, or nil: the cluster has halted, or its level is too low.
-func problemIn(err error) *api.Problem {
-	problem, _ := errors.AsType[*api.Problem](err)
-	return problem
 }

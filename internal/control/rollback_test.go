@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"log/slog"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,14 +17,18 @@ import (
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 	"github.com/kestrel-mobile/perch/internal/store"
+	"github.com/kestrel-mobile/perch/internal/transport/session"
 )
 
 // A checkRig runs the start-up check of control-1 on a simulated clock. The test plays the other two servers.
 type checkRig struct {
 	*testing.T
 	*checkedLog
-	log   *memoryLog
-	skips atomic.Uint64
+	machine *machine
+	fleet   *fleet
+	log     *memoryLog
+	skips   atomic.Uint64
+	term    atomic.Uint64 // in which the store says that a check has passed
 
 	mu    sync.Mutex
 	peers map[string]fakePeer // those that answer
@@ -45,20 +50,22 @@ func withCheckRig(t *testing.T, test func(*checkRig)) {
 	dir := t.TempDir()
 	must(0, node.Create(dir, node.Contents{Credentials: creds, Roster: members, ProbeKey: []byte{1}, Authority: authority}))
 	cfg := Config{Node: must(node.Open(dir, pki.Control)), ShareBits: 12, Logger: slog.New(slog.DiscardHandler)}
-	noteStart(cfg) // so the server below has restarted
+	must(0, node.WriteFile(filepath.Join(dir, node.StartedFile), nil)) // so the server below has restarted
 
 	synctest.Test(t, func(t *testing.T) {
 		s := newServer(cfg)
-		r := &checkRig{T: t, log: &memoryLog{machine: s.machine}, peers: map[string]fakePeer{}}
-		r.checkedLog = newCheckedLog(s, r.log, r.skips.Load)
-		s.store = r.checkedLog
-		r.ask = func(ctx context.Context, m roster.Member) *presence {
-			if m.Name == s.name {
-				return s.call(ctx, m)
+		r := &checkRig{T: t, machine: s.machine, fleet: s.fleet, log: &memoryLog{machine: s.machine}, peers: map[string]fakePeer{}}
+		check := s.checkConfig(r.skips.Load)
+		check.EndWithholding = func(uint64) uint64 { return r.term.Load() }
+		r.checkedLog = newCheckedLog(r.log, check)
+		s.attach(r.checkedLog, session.Dialer{})
+		ask := func(ctx context.Context, m roster.Member) *presence {
+			if m.Name == cfg.Node.Name {
+				return s.health.call(ctx, m)
 			}
 			return r.answerOf(m.Name)
 		}
-		go r.run(t.Context())
+		go r.checkedLog.run(t.Context(), ask)
 		test(r)
 	})
 }

@@ -17,11 +17,11 @@ import (
 	"github.com/kestrel-mobile/perch/internal/transport/session"
 )
 
-// In rollCallProtocol a control server dials another, which sends one presence
+// In rollCallProtocol a control server dials another, which sends one SelfReport
 // as JSON and hangs up. It shares nothing with the store, so it works when that does not.
 const rollCallProtocol = "perch-rollcall/1"
 
-// A presence is a control server's word on itself.
+// A presence is a control server's answer to a roll call.
 type presence struct {
 	api.ControlHealth
 	Due route.Seq `json:"due"`
@@ -31,18 +31,19 @@ type presence struct {
 	Uptime time.Duration `json:"uptime"`
 }
 
-func (s *server) presence() presence {
-	seq, now := s.machine.seq(), time.Now()
-	unreached := append(s.unreached.lasting(controlsDialWithin, now), s.undialled.lasting(controlsDialWithin, now)...)
+// presence returns what this server answers to a roll call.
+func (ch *checker) presence() presence {
+	seq, now := ch.machine.seq(), time.Now()
+	unreached := append(ch.unreached.lasting(controlsDialWithin, now), ch.undialled.lasting(controlsDialWithin, now)...)
 	return presence{api.ControlHealth{
-		Leader: s.store.Leader(), Waiting: s.store.Waiting(), Seq: uint64(seq),
-		Reflectors: s.fleet.status(seq).Reflectors, Unreached: unreached, Expires: s.cfg.Node.Expires(),
+		Leader: ch.store.Leader(), Waiting: ch.store.Waiting(), Seq: uint64(seq),
+		Reflectors: ch.fleet.status(seq).Reflectors, Unreached: unreached, Expires: ch.node.Expires(),
 		Program: describeRelease(wire.OwnRelease(settings.Version())),
-	}, s.ages.due(time.Now()), s.store.Checked(), time.Since(s.started)}
+	}, ch.ages.due(time.Now()), ch.store.Checked(), time.Since(ch.started)}
 }
 
-// answerRollCalls returns when the listener is closed.
-func (s *server) answerRollCalls(listener net.Listener) {
+// answerRollCalls answers the other control servers, until the listener is closed.
+func (ch *checker) answerRollCalls(listener net.Listener) {
 	for {
 		conn, err := listener.Accept()
 		if err != nil {
@@ -50,24 +51,24 @@ func (s *server) answerRollCalls(listener net.Listener) {
 		}
 		go func() {
 			defer conn.Close()
-			if members, _ := s.cfg.Node.Roster(); members.Removed(session.Peer(conn).Name) {
+			if members, _ := ch.node.Roster(); members.Removed(session.Peer(conn).Name) {
 				return
 			}
 			// If either fails, the caller counts this server as down.
 			_ = conn.SetWriteDeadline(time.Now().Add(answerLimit))
-			_ = json.NewEncoder(conn).Encode(s.presence())
+			_ = json.NewEncoder(conn).Encode(ch.presence())
 		}()
 	}
 }
 
 // callRoll asks every control server how it is.
-func (s *server) callRoll(members roster.Members) []api.ControlHealth {
+func (ch *checker) callRoll(members roster.Members) []api.ControlHealth {
 	ctx, cancel := context.WithTimeout(context.Background(), answerLimit)
 	defer cancel()
 	answers := make([]*presence, len(members))
 	var asking sync.WaitGroup
 	for i, member := range members {
-		asking.Go(func() { answers[i] = s.call(ctx, member) })
+		asking.Go(func() { answers[i] = ch.call(ctx, member) })
 	}
 	asking.Wait()
 
@@ -83,7 +84,8 @@ func (s *server) callRoll(members roster.Members) []api.ControlHealth {
 		if p != nil {
 			*c = p.ControlHealth
 		}
-		switch c.Name, c.Address, c.API = members[i].Name, members[i].Addr, members[i].API; {
+		c.Name, c.Address, c.API = members[i].Name, members[i].Addr, members[i].API
+		switch {
 		case p == nil:
 			c.State = api.Down
 		case c.Waiting != "":
@@ -99,12 +101,12 @@ func (s *server) callRoll(members roster.Members) []api.ControlHealth {
 	return controls
 }
 
-// call returns nil if the server does not answer.
-func (s *server) call(ctx context.Context, member roster.Member) *presence {
-	if member.Name == s.name {
-		return new(s.presence())
+// call asks one control server, which may be this one, how it is. It returns nil if that does not answer.
+func (ch *checker) call(ctx context.Context, member roster.Member) *presence {
+	if member.Name == ch.node.Name {
+		return new(ch.presence())
 	}
-	conn, err := s.dialer.Dial(ctx, member, pki.Control, rollCallProtocol)
+	conn, err := ch.dialer.Dial(ctx, member, pki.Control, rollCallProtocol)
 	if err != nil {
 		return nil
 	}

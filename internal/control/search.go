@@ -2,9 +2,6 @@ package control
 
 import (
 	"context"
-	"net/http"
-
-	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
@@ -14,30 +11,41 @@ type searchQuery struct {
 	Q string `query:"q" required:"true" minLength:"1" maxLength:"200" doc:"Words that must all match: part of a name, the start of an address, or a VM's tenant or host."`
 }
 
-func (s *server) addSearch(v1 huma.API) {
-	search := operation(http.MethodGet, "/v1/search", "search", "Find tenants, hosts and VMs by name or address")
-	turn := make(chan struct{}, 1) // so that searches never take more than one processor
-	huma.Register(v1, search, func(ctx context.Context, in *searchQuery) (*found[api.Found], error) {
-		if _, err := s.maySeeVMs(ctx, requestLimit); err != nil {
-			return nil, err
-		}
-		select {
-		case turn <- struct{}{}:
-			defer func() { <-turn }()
-			return s.search(ctx, in)
-		case <-ctx.Done():
-			return nil, failure(overloaded("this server has too many searches under way"))
-		}
+// searchHandlers find tenants, hosts and VMs.
+type searchHandlers struct {
+	reads   reader
+	replica *localReplica
+	turn    chan struct{} // a lock, so that searches never take more than one processor
+}
+
+func addSearchEndpoints(r *router, p Parts) {
+	h := &searchHandlers{reads: newReader(p), replica: p.Replica, turn: make(chan struct{}, 1)}
+	register(r, h.search, endpoint{
+		route: "GET /v1/search", who: readers,
+		id: "search", summary: "Find tenants, hosts and VMs by name or address",
 	})
 }
 
-// search reads a snapshot, so writes go on meanwhile.
-func (s *server) search(ctx context.Context, in *searchQuery) (*found[api.Found], error) {
-	if err := s.refuseOlderHistory(); err != nil {
+func (h *searchHandlers) search(ctx context.Context, in *searchQuery) (*found[api.Found], error) {
+	if _, err := h.reads.maySeeVMs(ctx, requestLimit); err != nil {
 		return nil, err
 	}
+	select {
+	case h.turn <- struct{}{}:
+		defer func() { <-h.turn }()
+		return h.searchSnapshot(ctx, in)
+	case <-ctx.Done():
+		return nil, failure(overloaded("this server has too many searches under way"))
+	}
+}
+
+// searchSnapshot reads a snapshot, so writes go on meanwhile.
+func (h *searchHandlers) searchSnapshot(ctx context.Context, in *searchQuery) (*found[api.Found], error) {
+	if problem := h.replica.CheckNotRolledBack(); problem != nil {
+		return nil, failure(problem)
+	}
 	var snap *intent.Snapshot
-	problem := s.readAsCaller(ctx, func(state *intent.State) *api.Problem {
+	problem := h.reads.readAsCaller(ctx, func(state *intent.State) *api.Problem {
 		snap = state.Snapshot()
 		return nil
 	})

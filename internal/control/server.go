@@ -1,11 +1,6 @@
 // Package control is the control server. It serves the API, keeps the intent in
 // the replicated store, streams its changes to the reflectors, and learns from
 // them how far the hosts have come.
-//
-// A write travels through door.go, budget.go, writes.go, commit.go, package admission, the
-// store, machine.go, reflectors.go and package publisher. What comes back is read
-// through fleet.go. The other files are endpoints, which http.go lists, and what
-// those need.
 package control
 
 import (
@@ -27,7 +22,6 @@ import (
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/node/renew"
 	"github.com/kestrel-mobile/perch/internal/protocol/lineage"
-	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 	"github.com/kestrel-mobile/perch/internal/store"
@@ -44,7 +38,7 @@ type Config struct {
 	// FirstToken, unless it is zero, becomes an admin's if the cluster has never known it.
 	FirstToken intent.Hash
 
-	ReleaseAfter    time.Duration // how long a marker stays; zero is for ever
+	ReleaseAfter    time.Duration // how long a tombstone stays; zero is for ever
 	TimeEvery       time.Duration // how often a change is timed to the last host; zero is never
 	ShareBits       uint8         // counts only until the cluster has a tenant or a host
 	CertificateLife time.Duration // of those that this server signs
@@ -67,67 +61,71 @@ func (cfg Config) check() error {
 	return nil
 }
 
-// A replicatedLog is what the server needs of the store.
-type replicatedLog interface {
-	Propose(ctx context.Context, cmd []byte) ([]byte, error)
-	ProposeToBringReflector(ctx context.Context, cmd []byte) ([]byte, error)
-	ProposeForCheck(ctx context.Context, cmd []byte) ([]byte, error)
-	Barrier(ctx context.Context) error
-	AddMember(context.Context, pki.Role, roster.Member) (roster.Member, roster.Roster, error)
-	RemoveMember(ctx context.Context, name string) (roster.Roster, error)
-	RestartWaitsFor() []string
-	TakeNoNotes() []string
-	AwaitsConsent() []string
-	DoesWithoutReflectors() bool
-	Leader() string
-	IsLeader() bool
-	Waiting() string
-	WhyRefused() error
-	Unreached() []string
-	UnreachedWitnesses() []string
-	AskView(ctx context.Context, server string, last []byte) ([]byte, error)
-	HandOver()
-}
-
-// A requestLog is a replicatedLog behind a check for a rollback: see checkedLog.
-type requestLog interface {
-	replicatedLog
-	Checked() bool
-}
-
+// A server builds the parts of a control server, and runs them.
 type server struct {
-	cfg       Config
-	name      string
-	started   time.Time
-	store     requestLog
+	cfg     Config
+	started time.Time
+
+	// newServer builds these. The store calls some of them while it opens and replays its log.
 	machine   *machine
 	fleet     *fleet
 	admission *admission.Gate
 	series    *series.Recorder
-	meters    *meters
 	budget    *callers.Budget
-	streams   streams
-	recalled  *intent.Keyring // see recallTokens
-	doubts    doubts
 	uptime    uptime
 	beats     beatWatch
-	joinTurn  chan struct{} // holds a token while a control server or reflector joins
-	checkup
 
-	// caughtUp says that a barrier has passed since the process started. Until
-	// then the machine may hold no more than an old or empty disk did.
-	caughtUp atomic.Bool
+	// attach builds these, once there is a log.
+	replica   *localReplica
+	auth      *authenticator
+	writer    *pathWriter
+	health    *checker
+	inspector *inspector
+	registrar *registrar
+	expirer   *expirer
 }
 
 func newServer(cfg Config) *server {
-	s := &server{cfg: cfg, name: cfg.Node.Name, started: time.Now(), fleet: newFleet(cfg.Node.Authority.Secret(lineage.ProverSecret)), admission: admission.New(), series: series.New(cfg.TimeEvery)}
-	s.machine = newMachine(s.fleet, s.admission, s.series, cfg.Logger)
-	s.machine.state.PortMask = route.NewPortMask(cfg.Node.ClusterID())
-	s.meters = newMeters(s)
-	s.budget = callers.NewBudget(poolsWithin(listen.OpenFiles()))
-	s.recalled = recallTokens(cfg)
-	s.joinTurn = make(chan struct{}, 1)
+	s := &server{
+		cfg:       cfg,
+		started:   time.Now(),
+		fleet:     newFleet(cfg.Node.Authority.Secret(lineage.ProverSecret)),
+		admission: admission.New(),
+		series:    series.New(cfg.TimeEvery),
+		budget:    callers.NewBudget(poolsWithin(listen.OpenFiles())),
+	}
+	s.machine = newMachine(route.NewPortMask(cfg.Node.ClusterID()), s.fleet, s.admission, s.series, cfg.Logger)
 	return s
+}
+
+// attach builds the parts that need the log.
+func (s *server) attach(log requestLog, dialer session.Dialer) {
+	cfg := s.cfg
+	s.replica = newReplica(s.machine, log, &s.uptime, &s.beats)
+	s.auth = newAuthenticator(s.replica, cfg.Node, cfg.FirstToken, cfg.Logger)
+	s.writer = newWriter(s.replica, s.fleet, s.admission, writerConfig{Rosters: cfg.Node, FirstToken: cfg.FirstToken, ShareBits: cfg.ShareBits, Logger: cfg.Logger})
+	s.health = newChecker(s.replica, s.fleet, cfg.Node, dialer, s.started)
+	s.inspector = newInspector(s.machine, s.fleet, s.auth, cfg.Node, s.health.DueSeq)
+	s.registrar = newRegistrar(s.replica, s.fleet, s.auth, s.writer, cfg.Node, dialer, cfg.Logger)
+	s.expirer = newExpirer(s.replica, s.fleet, s.admission, cfg.ReleaseAfter, cfg.Logger)
+}
+
+func (s *server) newAPI() *API {
+	return newAPI(Parts{
+		Replica: s.replica, Auth: s.auth, Writer: s.writer, Fleet: s.fleet, Health: s.health, Inspector: s.inspector,
+		Registrar: s.registrar, Series: s.series, Budget: s.budget, Node: s.cfg.Node, Logger: s.cfg.Logger,
+	})
+}
+
+// recallBeats is called when the store has replayed its disk.
+func (s *server) recallBeats() { s.beats.recall(s.machine.beats(), time.Now()) }
+
+// checkConfig returns the settings of the start-up check for a rollback.
+func (s *server) checkConfig(termSkips func() uint64) checkConfig {
+	return checkConfig{
+		Machine: s.machine, Uptime: &s.uptime, Fleet: s.fleet, Admission: s.admission,
+		Node: s.cfg.Node, Started: s.started, Logger: s.cfg.Logger, TermSkips: termSkips,
+	}
 }
 
 // Run runs a control server until ctx ends.
@@ -149,7 +147,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	s := newServer(cfg)
 	cfg.Node.Authority.Life = cfg.CertificateLife
-	if err := s.freshen(ctx); err != nil {
+	if err := freshen(ctx, cfg.Node, cfg.Logger); err != nil {
 		return err
 	}
 	var check atomic.Pointer[checkedLog] // other servers can call the store before it is set
@@ -170,13 +168,14 @@ func Run(ctx context.Context, cfg Config) error {
 			return errors.Join(err, log.Close())
 		}
 	}
-	checked := newCheckedLog(s, log, log.TermSkips)
-	checked.overridden = log.DoesWithoutReflectors
-	checked.noRollback = log.EndWithholding
+	checkCfg := s.checkConfig(log.TermSkips)
+	checkCfg.DoesWithoutReflectors = log.DoesWithoutReflectors
+	checkCfg.EndWithholding = log.EndWithholding
+	checked := newCheckedLog(log, checkCfg)
 	check.Store(checked)
-	s.store = checked
-	s.dialer = endpoint.Dialer
-	go s.answerRollCalls(endpoint.Listener(rollCallProtocol, pki.Control))
+	s.attach(checked, endpoint.Dialer)
+
+	go s.health.answerRollCalls(endpoint.Listener(rollCallProtocol, pki.Control))
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	ended := make(chan error, 1)
@@ -184,47 +183,43 @@ func Run(ctx context.Context, cfg Config) error {
 		ended <- log.Wait(ctx)
 		stop()
 	}()
-	cfg.Logger.Info("control server started", "name", s.name, "api", clients.Addr(), "listen", endpoint.Addr())
-	go checked.run(ctx)
-	go renew.Keep(ctx, cfg.Node, s.renewOwn, cfg.Logger)
+	cfg.Logger.Info("control server started", "name", cfg.Node.Name, "api", clients.Addr(), "listen", endpoint.Addr())
+	go checked.run(ctx, s.health.call)
+	go KeepOwnCertificate(ctx, cfg.Node, cfg.Logger)
 	go renew.ServeRoster(ctx, endpoint, cfg.Node)
 	if polls, err := listen.UDP(endpoint.Addr().(*net.TCPAddr).AddrPort()); err != nil {
 		cfg.Logger.Warn("cannot take hosts' polls for the roster, so a large fleet would be slow to find new reflectors", "error", err)
 	} else {
 		defer polls.Close()
 		go renew.AnswerPolls(polls, cfg.Node)
-		go every(ctx, renew.CallEvery, func() { renew.Call(polls, cfg.Node, s.strayHosts()) })
+		go every(ctx, renew.CallEvery, func() { renew.Call(polls, cfg.Node, s.registrar.strayHosts()) })
 	}
-	go every(ctx, renew.CallEvery, func() { s.stopIfReplaced(ctx) })
-	go renew.Serve(ctx, endpoint, pki.Reflector, s.renew)
-	err = s.serve(ctx, clients, endpoint.Listener(wire.ControlProtocol, pki.Reflector))
+	go every(ctx, renew.CallEvery, func() { s.registrar.stopIfReplaced(ctx) })
+	go renew.Serve(ctx, endpoint, pki.Reflector, s.registrar.renew)
+	err = s.serve(ctx, clients, endpoint.Listener(wire.ControlProtocol, pki.Reflector), s.newAPI())
 	stop()
 	return errors.Join(err, <-ended, log.Close())
 }
 
 // serve does all of the server's work, and returns when none is left running.
-func (s *server) serve(ctx context.Context, clients, reflectors net.Listener) error {
+func (s *server) serve(ctx context.Context, clients, reflectors net.Listener, handlers *API) error {
 	stopping := ctx
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx)) // the last requests still need the reflectors
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()
-	tasks.Go(func() { serveReflectors(ctx, s, reflectors) })
-	tasks.Go(func() { s.followViews(ctx) })
-	tasks.Go(func() { whenWoken(ctx, s.fleet.decisionWanted, func() { s.decideAbsence(ctx) }) })
-	tasks.Go(func() { s.informAdmission(ctx) })
-	tasks.Go(func() { every(ctx, time.Second, func() { s.catchUpOnce(ctx) }) })
-	tasks.Go(func() { every(ctx, readBeatsEvery, func() { s.askForBeats(ctx) }) })
-	tasks.Go(func() { every(ctx, ageTick, func() { s.ages.note(s.machine.seq(), time.Now()) }) })
+	tasks.Go(func() { s.fleet.serveReflectors(ctx, reflectors, s.replica, s.cfg.Node, s.cfg.Logger) })
+	tasks.Go(func() { s.fleet.DecideAbsence(ctx, s.replica, s.cfg.Node, s.cfg.Logger) })
+	tasks.Go(func() { s.replica.Run(ctx) })
+	tasks.Go(func() { s.auth.tendTokens(ctx) })
+	tasks.Go(func() { s.writer.informAdmission(ctx) })
+	tasks.Go(func() { s.health.Run(ctx) })
+	tasks.Go(func() { s.expirer.Run(ctx) })
 	tasks.Go(func() { s.series.TimeChanges(ctx, s.fleet.await) })
-	tasks.Go(func() { s.tendTokens(ctx) })
-	tasks.Go(func() { s.cfg.Node.KeepLabel(ctx, s.cfg.DataDir, s.levelOnceKnown, s.cfg.Logger) })
-	tasks.Go(func() { every(ctx, ageTick, s.noteGaps) })
-	tasks.Go(func() { every(ctx, releaseTick, func() { s.release(ctx) }) })
+	tasks.Go(func() { s.cfg.Node.KeepLabel(ctx, s.cfg.DataDir, s.replica.levelOnceKnown, s.cfg.Logger) })
 	tasks.Go(func() { every(ctx, time.Second, s.budget.Review) })
 
-	web := webServer(s.handler(), s.cfg.Logger)
-	s.refuseStaleWrites(web)
+	web := handlers.webServer()
 	clients = s.budget.Listen(clients, &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: s.certificate, NextProtos: []string{"h2", "http/1.1"}})
 	failed := make(chan error, 1)
 	tasks.Go(func() { failed <- web.Serve(clients) })
@@ -235,7 +230,7 @@ func (s *server) serve(ctx context.Context, clients, reflectors net.Listener) er
 	case <-stopping.Done():
 	}
 
-	s.store.HandOver()
+	s.replica.store.HandOver()
 	// Writes under way get a moment to be answered, so that they are not left unknown.
 	grace, over := context.WithTimeout(ctx, 500*time.Millisecond)
 	defer over()
@@ -243,52 +238,6 @@ func (s *server) serve(ctx context.Context, clients, reflectors net.Listener) er
 	return nil
 }
 
-// informAdmission keeps telling admission how far the fleet has come.
-func (s *server) informAdmission(ctx context.Context) {
-	var gauge admission.Gauge
-	every(ctx, admission.TickEvery, func() {
-		seq := s.machine.seq()
-		if hurry := s.admission.Tick(seq, gauge.Read(seq, s.fleet.cursors())); hurry {
-			s.fleet.watch(seq)
-		}
-	})
-}
-
 func (s *server) certificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 	return s.cfg.Node.Certificate(), nil
-}
-
-// barrier returns once the machine holds all that was committed before the call.
-func (s *server) barrier(ctx context.Context) error {
-	asked := time.Now()
-	err := s.store.Barrier(ctx)
-	if err == nil {
-		s.uptime.noteBarrier(asked)
-		s.beats.note(s.machine.beats(), asked, time.Now())
-		s.caughtUp.Store(true)
-	}
-	return err
-}
-
-// catchUpOnce does not leave the first barrier to a read, which may come when there is no majority.
-// Later it passes one only to read the log's beats.
-func (s *server) catchUpOnce(ctx context.Context) {
-	if !s.caughtUp.Load() || s.uptime.sinceBarrier(time.Now()) > readBeatsEvery {
-		ctx, cancel := context.WithTimeout(ctx, barrierLimit)
-		defer cancel()
-		_ = s.barrier(ctx) // it is tried again
-	}
-}
-
-func every(ctx context.Context, period time.Duration, do func()) {
-	ticker := time.NewTicker(period)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			do()
-		case <-ctx.Done():
-			return
-		}
-	}
 }

@@ -5,8 +5,6 @@ import (
 	"maps"
 	"time"
 
-	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
@@ -18,20 +16,8 @@ import (
 // longestSilentWait is the rest of a host's hold time, and a keepalive for the news to come.
 const longestSilentWait = liveness.Hold - liveness.Recent + liveness.Keepalive
 
-// awaitSilentHosts holds up starts and moves until their hosts are heard again, or are absent.
-func (s *server) awaitSilentHosts(ctx context.Context, ops []api.Op) {
-	var hosts []route.HostID
-	s.machine.read(func(state *intent.State) {
-		for _, op := range ops {
-			if op.Verb == api.Start || op.Verb == api.Move {
-				hosts = append(hosts, state.HostID(op.Host))
-			}
-		}
-	})
-	s.fleet.awaitSilent(ctx, hosts, s.store.Waiting() == "")
-}
-
-// awaitSilent waits for decisions only with followsLog set. A server that only forwards writes would never see one.
+// awaitSilent waits until none of the hosts is in doubt: each is heard again, or is absent. It waits for the
+// log to decide on a host only if followsLog is set, since a server that only forwards writes would never see that.
 func (f *fleet) awaitSilent(ctx context.Context, hosts []route.HostID, followsLog bool) {
 	f.lockCurrent()
 	defer f.mu.Unlock()
@@ -45,7 +31,8 @@ func (f *fleet) awaitSilent(ctx context.Context, hosts []route.HostID, followsLo
 		for ctx.Err() == nil {
 			until := f.silentUntil[h]
 			if followsLog && f.tally.DecisionDue(h) { // every write waits for that, and not only the first
-				f.undecided[h], until = true, limit
+				f.undecided[h] = true
+				until = limit
 			}
 			if !time.Now().Before(until) || until.After(limit) {
 				break
@@ -78,4 +65,11 @@ func (f *fleet) endSilences() {
 	if len(f.silentUntil)+len(f.undecided) < before {
 		f.silenceEnded.raise()
 	}
+}
+
+// SilentHostsAwaited returns how many hosts in doubt have held up a write.
+func (f *fleet) SilentHostsAwaited() int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.silentUntil)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/callers"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
@@ -30,7 +31,10 @@ const (
 
 // A stream sends one client the changes after a cursor.
 type stream struct {
-	*server
+	replica *localReplica
+	auth    *authenticator
+	rosters roster.Holder
+
 	caller *intent.Token
 	tenant string
 	cursor route.Seq
@@ -43,21 +47,26 @@ func (st *stream) run(ctx context.Context) {
 	var woken time.Time // when a change last woke it
 	var listed uint64   // the version of the last directory that it was sent
 	for moved := time.Now(); ; {
-		changed, before := st.machine.nextChange(), st.cursor
+		changed := st.replica.machine.nextChange()
+		before := st.cursor
 		problem := st.step()
 		if st.cursor > before {
 			moved = time.Now()
 		} else if problem == nil && time.Since(moved) >= api.StreamKeepalive {
 			// A server that is cut off would look like a quiet cluster, and hear of no revocation.
-			problem, moved = st.checkMajority(ctx), time.Now()
+			problem = st.checkMajority(ctx)
+			moved = time.Now()
 		}
 		if told.IsZero() { // a client that asked for "now" must learn when that was, before anything else
-			st.buf, told = append(fmt.Appendf(nil, "id: %d\n\n", before), st.buf...), time.Now()
+			st.buf = append(fmt.Appendf(nil, "id: %d\n\n", before), st.buf...)
+			told = time.Now()
 		} else if time.Since(told) >= api.StreamKeepalive {
-			if d := st.directory(); d.Version > listed { // a stream can outlast every server that its client knew
-				st.buf, listed = fmt.Appendf(st.buf, "servers: %s\n", d), d.Version
+			if d := directory(st.rosters); d.Version > listed { // a stream can outlast every server that its client knew
+				st.buf = fmt.Appendf(st.buf, "servers: %s\n", d)
+				listed = d.Version
 			}
-			st.buf, told = fmt.Appendf(st.buf, "id: %d\n\n", st.cursor), time.Now()
+			st.buf = fmt.Appendf(st.buf, "id: %d\n\n", st.cursor)
+			told = time.Now()
 		}
 		if problem != nil {
 			st.event("problem", problem)
@@ -81,12 +90,11 @@ func (st *stream) run(ctx context.Context) {
 
 // step checks the token in the same state that it reads, so no change that
 // comes after a revocation is sent.
-func (st *stream) step() (problem *api.Problem) {
+func (st *stream) step() *api.Problem {
 	var records []api.Record
-	st.machine.read(func(state *intent.State) {
-		if problem = st.token(st.caller.Hash).Check(time.Now()); problem == nil {
-			records, st.cursor, problem = state.Records(st.caller, st.tenant, st.cursor, streamStep)
-		}
+	problem := st.auth.ReadAs(st.caller, func(state *intent.State) (problem *api.Problem) {
+		records, st.cursor, problem = state.Records(st.caller, st.tenant, st.cursor, streamStep)
+		return problem
 	})
 	for _, r := range records {
 		st.buf = fmt.Appendf(st.buf, "id: %d\n", r.Seq)
@@ -96,7 +104,7 @@ func (st *stream) step() (problem *api.Problem) {
 }
 
 func (st *stream) checkMajority(ctx context.Context) *api.Problem {
-	if err := st.barrier(ctx); err != nil {
+	if err := st.replica.barrier(ctx); err != nil {
 		return intent.Refusal(http.StatusServiceUnavailable, api.CodeNoMajority, "this server has lost its majority: go on from the last id on another")
 	}
 	return nil

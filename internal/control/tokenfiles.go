@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -32,15 +33,14 @@ func ReadFirstToken(dir string) (intent.Hash, error) {
 	return hash, nil
 }
 
-// plantFirstToken puts the node directory's token into the state, where admins
-// can see and revoke it. A write by that token does the same on its way, so
-// nothing waits for this.
-func (s *server) plantFirstToken(ctx context.Context) error {
-	first := s.cfg.FirstToken
-	if first == (intent.Hash{}) || s.machine.keyring.Load().Find(first) != nil {
+// plantFirstToken puts the node directory's token into the state, where admins can see and
+// revoke it. A write by that token does the same on its way, so no write waits for this.
+func (a *authenticator) plantFirstToken(ctx context.Context) error {
+	first := a.first
+	if first == (intent.Hash{}) || a.replica.machine.currentKeyring().Find(first) != nil {
 		return nil
 	}
-	_, err := s.propose(ctx, intent.Command{At: time.Now(), By: first, Seed: true})
+	_, err := a.replica.propose(ctx, intent.Command{At: time.Now(), By: first, Seed: true})
 	return err
 }
 
@@ -49,8 +49,8 @@ func (s *server) plantFirstToken(ctx context.Context) error {
 // disk or none. Without these it would know no recent token and no recent
 // revocation, just when an operator needs its status most. They count only until
 // it has caught up, and never decide a write.
-func recallTokens(cfg Config) *intent.Keyring {
-	data, err := os.ReadFile(filepath.Join(cfg.Node.Path, node.TokensFile))
+func recallTokens(dir string, logger *slog.Logger) *intent.Keyring {
+	data, err := os.ReadFile(filepath.Join(dir, node.TokensFile))
 	if err == nil {
 		var keyring *intent.Keyring
 		if keyring, err = intent.DecodeKeyring(data); err == nil {
@@ -58,24 +58,24 @@ func recallTokens(cfg Config) *intent.Keyring {
 		}
 	}
 	if !errors.Is(err, os.ErrNotExist) {
-		cfg.Logger.Warn("doing without the saved tokens until this server has caught up", "file", node.TokensFile, "err", err)
+		logger.Warn("doing without the saved tokens until this server has caught up", "file", node.TokensFile, "err", err)
 	}
 	return nil
 }
 
-// tendTokens plants the first token, and keeps the file for recallTokens up to date.
-func (s *server) tendTokens(ctx context.Context) {
+// tendTokens seeds the first token, and keeps the cache of tokens in the node directory up to date, until ctx ends.
+func (a *authenticator) tendTokens(ctx context.Context) {
 	var saved *intent.Keyring
 	every(ctx, 250*time.Millisecond, func() {
 		ctx, cancel := context.WithTimeout(ctx, requestLimit)
 		defer cancel()
-		if !s.caughtUp.Load() && s.barrier(ctx) != nil || s.plantFirstToken(ctx) != nil {
+		if !a.replica.isCaughtUp() && a.replica.barrier(ctx) != nil || a.plantFirstToken(ctx) != nil {
 			return // until there is a majority
 		}
-		if keyring := s.machine.keyring.Load(); keyring != saved {
+		if keyring := a.replica.machine.currentKeyring(); keyring != saved {
 			saved = keyring
-			if err := node.WriteFile(filepath.Join(s.cfg.Node.Path, node.TokensFile), keyring.Encode()); err != nil {
-				s.cfg.Logger.Warn("could not save the tokens: after a restart, new ones will need a majority", "err", err)
+			if err := node.WriteFile(filepath.Join(a.node.Path, node.TokensFile), keyring.Encode()); err != nil {
+				a.logger.Warn("could not save the tokens: after a restart, new ones will need a majority", "err", err)
 			}
 		}
 	})

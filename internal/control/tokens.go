@@ -29,50 +29,47 @@ func (*putToken) Resolve(ctx huma.Context) []error { return refuseEmptyKey(ctx) 
 // Resolve implements huma.Resolver.
 func (*revokeToken) Resolve(ctx huma.Context) []error { return refuseEmptyKey(ctx) }
 
-func (s *server) addTokens(v1 huma.API) {
-	huma.Register(v1, operation(http.MethodPut, "/v1/tokens/{name}", "put-token", "Create a token or an invitation"),
-		func(ctx context.Context, in *putToken) (*saved[api.Token], error) {
-			return s.writeToken(ctx, intent.TokenOp{Name: in.Name, Grant: &in.Body, Key: in.Key})
-		})
-	huma.Register(v1, operation(http.MethodDelete, "/v1/tokens/{name}", "revoke-token", "Revoke a token or an invitation"),
-		func(ctx context.Context, in *revokeToken) (*saved[api.Token], error) {
-			return s.writeToken(ctx, intent.TokenOp{Name: in.Name, Key: in.Key})
-		})
-	huma.Register(v1, operation(http.MethodGet, "/v1/tokens", "list-tokens", "List the tokens and invitations that are good"),
-		func(ctx context.Context, in *Paging) (*found[api.Page[api.Token]], error) {
-			if err := s.plantFirstToken(ctx); err != nil {
-				return nil, unconfirmedRead()
-			}
-			return latest(ctx, s, func(state *intent.State) (api.Page[api.Token], *api.Problem) {
-				return state.Keyring().Good(time.Now(), in.After, in.Limit), nil
-			})
-		})
+// tokenHandlers create, list and revoke tokens and invitations.
+type tokenHandlers struct {
+	reads  reader
+	writer *pathWriter
+	auth   *authenticator
 }
 
-// writeToken goes past admission: it gives the hosts no work, and a flood must
-// not keep out the revocation that would end it.
-func (s *server) writeToken(ctx context.Context, op intent.TokenOp) (*saved[api.Token], error) {
-	if problem := op.Validate(); problem != nil {
-		return nil, failure(problem)
+func addTokenEndpoints(r *router, p Parts) {
+	h := &tokenHandlers{reads: newReader(p), writer: p.Writer, auth: p.Auth}
+	register(r, h.putToken, endpoint{
+		route: "PUT /v1/tokens/{name}", who: admins,
+		id: "put-token", summary: "Create a token or an invitation",
+	})
+	register(r, h.revokeToken, endpoint{
+		route: "DELETE /v1/tokens/{name}", who: admins,
+		id: "revoke-token", summary: "Revoke a token or an invitation",
+	})
+	register(r, h.listTokens, endpoint{
+		route: "GET /v1/tokens", who: admins, memory: pageMemory,
+		id: "list-tokens", summary: "List the tokens and invitations that are good",
+	})
+}
+
+func (h *tokenHandlers) putToken(ctx context.Context, in *putToken) (*saved[api.Token], error) {
+	return h.write(ctx, intent.TokenOp{Name: in.Name, Grant: &in.Body, Key: in.Key})
+}
+
+func (h *tokenHandlers) revokeToken(ctx context.Context, in *revokeToken) (*saved[api.Token], error) {
+	return h.write(ctx, intent.TokenOp{Name: in.Name, Key: in.Key})
+}
+
+func (h *tokenHandlers) write(ctx context.Context, op intent.TokenOp) (*saved[api.Token], error) {
+	token, problem := h.writer.writeToken(ctx, authorOf(ctx), op)
+	return &saved[api.Token]{http.StatusOK, token}, failure(problem)
+}
+
+func (h *tokenHandlers) listTokens(ctx context.Context, in *Paging) (*found[api.Page[api.Token]], error) {
+	if err := h.auth.plantFirstToken(ctx); err != nil {
+		return nil, failure(unconfirmedRead())
 	}
-	if invites := op.Grant != nil && op.Grant.Role == api.Invited; !invites {
-		if problem := s.needsReflector("creates and revokes no token, except to give invitations,"); problem != nil {
-			return nil, failure(problem)
-		}
-	}
-	var expired *api.Problem
-	s.machine.read(func(state *intent.State) { expired = state.CheckNotExpired(op, time.Now()) })
-	if expired != nil {
-		return nil, failure(expired)
-	}
-	cmd := s.command(ctx)
-	cmd.Token = &op
-	reply, err := s.propose(ctx, cmd)
-	if err != nil {
-		return nil, failure(writeFailure(err))
-	} else if reply.Problem != nil {
-		return nil, failure(reply.Problem)
-	}
-	s.cfg.Logger.Info("changed a token", "name", op.Name, "role", reply.Token.Role, "revoked", op.Grant == nil, "by", callerOf(ctx).Name)
-	return &saved[api.Token]{http.StatusOK, reply.Token}, nil
+	return latest(ctx, h.reads, func(state *intent.State) (api.Page[api.Token], *api.Problem) {
+		return state.Keyring().Good(time.Now(), in.After, in.Limit), nil
+	})
 }

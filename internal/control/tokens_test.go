@@ -74,7 +74,7 @@ func TestAnEmptyServerWithoutAMajorityRecallsItsTokens(t *testing.T) {
 	r := newRig(t, 0)
 	secret := r.grant("ops", api.Grant{Role: api.Admin})
 	must(r.client.RevokeToken(t.Context(), "admin"))
-	want := string(r.machine.keyring.Load().Encode())
+	want := string(r.machine.currentKeyring().Encode())
 	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(10 * time.Millisecond) {
 		if got, _ := os.ReadFile(filepath.Join(r.cfg.Node.Path, node.TokensFile)); string(got) == want {
 			break
@@ -84,8 +84,7 @@ func TestAnEmptyServerWithoutAMajorityRecallsItsTokens(t *testing.T) {
 	}
 
 	again := &rig{TB: t, server: newServer(r.cfg)}
-	again.store = &memoryLog{machine: again.machine, err: store.ErrNoMajority}
-	again.web = again.handler()
+	again.useLog(&memoryLog{machine: again.machine, err: store.ErrNoMajority})
 	again.expect(200, "GET /v1/status", secret)
 	again.expect(503, "DELETE /v1/tenants/blue", secret)
 	again.expect(401, "GET /v1/status", "secret") // although it is still the node directory's first token

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/control/diagnosis"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/control/tally"
+	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 	"github.com/kestrel-mobile/perch/probe"
@@ -29,73 +30,70 @@ const (
 
 const traceHistory = 5
 
-type getTrace struct {
-	Tenant  string `query:"tenant" required:"true" maxLength:"63"`
-	Address string `query:"address" required:"true" maxLength:"63" doc:"An address, or the name of a running VM."`
-	From    string `query:"from" maxLength:"63" doc:"The host that sends. By default, one that is up and does not run the VM."`
+// A TraceRequest says what to trace.
+type TraceRequest struct {
+	Tenant    string
+	Address   string // or the name of a running VM
+	From      string // the host that sends, or "" to have one chosen
+	Confirmed bool   // a majority has just confirmed that this server is up to date
 }
 
 // A tracer gathers the facts about one address.
 type tracer struct {
-	*server
-	at    intent.Location
-	hosts []api.Registration // in order of id
+	machine *machine
+	fleet   *fleet
+	node    *node.Dir
+	at      intent.Location
+	hosts   []api.Registration // in order of id
 }
 
-func (s *server) getTrace(ctx context.Context, in *getTrace) (*found[api.Trace], error) {
-	confirmed, err := s.maySeeVMs(ctx, confirmLimit)
-	if err != nil {
-		return nil, err
-	}
-	if err := s.refuseOlderHistory(); err != nil {
-		return nil, err
-	}
-
-	at, seq, problem := s.locate(in.Tenant, in.Address)
-	t := tracer{s, at, s.registrations()}
+// Trace follows an address from the intent, through the reflectors' and the hosts' tables, to a real probe packet.
+func (in *inspector) Trace(ctx context.Context, caller *intent.Token, req TraceRequest) (*api.Trace, *api.Problem) {
+	at, seq, problem := in.locate(req.Tenant, req.Address)
+	t := tracer{machine: in.machine, fleet: in.fleet, node: in.node, at: at, hosts: in.machine.registrations()}
 	var from api.Registration
 	if problem == nil {
-		from, problem = t.source(in.From)
+		from, problem = t.source(req.From)
 	}
-	if problem != nil && problem.Status == http.StatusNotFound && !confirmed {
+	if problem != nil && problem.Status == http.StatusNotFound && !req.Confirmed {
 		return nil, unconfirmedRead() // it may exist all the same
 	} else if problem != nil {
-		return nil, failure(problem)
+		return nil, problem
 	}
 
-	source, target := s.fleet.state(route.HostID(from.ID)), s.fleet.state(at.Route.Host)
-	path := diagnosis.Path{Due: uint64(s.ages.due(time.Now())), SourceHeadless: source == tally.Headless}
-	path.NoHostHeard = s.fleet.blind() && !path.SourceHeadless
+	source, target := in.fleet.state(route.HostID(from.ID)), in.fleet.state(at.Route.Host)
+	path := diagnosis.Path{Due: uint64(in.dueSeq()), SourceHeadless: source == tally.Headless}
+	path.NoHostHeard = in.fleet.blind() && !path.SourceHeadless
 	path.SourceDown = source == tally.Down || path.SourceHeadless || path.NoHostHeard
-	path.Trace = api.Trace{Tenant: in.Tenant, Address: at.Address, VM: at.VM, From: from.Name, Confirmed: confirmed}
-	path.Intent = t.entry(s.name, &wire.Answer{Cursor: seq, Entry: &wire.Entry{Route: at.Route,
+	path.Trace = api.Trace{Tenant: req.Tenant, Address: at.Address, VM: at.VM, From: from.Name, Confirmed: req.Confirmed}
+	path.Intent = t.entry(in.node.Name, &wire.Answer{Cursor: seq, Entry: &wire.Entry{Route: at.Route,
 		Down: at.VM != "" && target == tally.Down, Headless: at.VM != "" && target == tally.Headless}})
 	path.Intent.Seq, path.Intent.Agrees = max(path.Intent.Seq, uint64(at.Placed)), true
 
-	if _, unwired := slices.BinarySearch(s.fleet.unwired()[at.Route.Host], at.Placed); unwired && at.VM != "" {
-		s.machine.read(func(state *intent.State) { path.MissingPort = state.PortMask.Flip(at.Port).Name() })
+	if _, unwired := slices.BinarySearch(in.fleet.unwired()[at.Route.Host], at.Placed); unwired && at.VM != "" {
+		in.machine.read(func(state *intent.State) { path.MissingPort = state.PortMask.Flip(at.Port).Name() })
 	}
 
 	if at.VM != "" {
-		check := s.fleet.selfChecks()[at.Route.Host]
+		check := in.fleet.selfChecks()[at.Route.Host]
 		_, path.Guest.NoCarrier = slices.BinarySearch(check.NoCarrier, at.Placed)
 		_, path.Guest.LostCarrier = slices.BinarySearch(check.LostCarrier, at.Placed)
-		s.machine.read(func(state *intent.State) {
-			vm, _ := state.VM(in.Tenant, at.VM) // if it has just gone, the trace says that it is changing
+		in.machine.read(func(state *intent.State) {
+			vm, _ := state.VM(req.Tenant, at.VM) // if it has just gone, the trace says that it is changing
 			path.Guest.Port, path.Guest.MAC = vm.Port, vm.MAC
 		})
 	}
 
-	prober, err := probe.NewClient(netip.Addr{}, s.cfg.Node.ProbeKey)
+	prober, err := probe.NewClient(netip.Addr{}, in.node.ProbeKey)
 	if err != nil {
-		return nil, failure(intent.Refusal(http.StatusServiceUnavailable, api.CodeHostUnreached, "%s cannot open a socket for probes (%v): try another control server", s.name, err))
+		return nil, intent.Refusal(http.StatusServiceUnavailable, api.CodeHostUnreached, "%s cannot open a socket for probes (%v): try another control server", in.node.Name, err)
 	}
 	defer prober.Close()
 
 	var destination netip.AddrPort // where the VM's host takes probes
 	var localDrops []wire.GuestDrops
 	var asking sync.WaitGroup
-	asking.Go(func() { path.SourceFault = s.fleet.lastingFault(ctx, route.HostID(from.ID)) })
+	asking.Go(func() { path.SourceFault = in.fleet.lastingFault(ctx, route.HostID(from.ID)) })
 	asking.Go(func() { path.Reflectors = t.askReflectors(ctx) })
 	asking.Go(func() {
 		var probes netip.AddrPort
@@ -103,7 +101,7 @@ func (s *server) getTrace(ctx context.Context, in *getTrace) (*found[api.Trace],
 		path.Probe = t.probe(ctx, prober, probes)
 	})
 	if to := t.host(at.Route.Host); at.VM != "" && to != from {
-		asking.Go(func() { path.DestinationFault = s.fleet.lastingFault(ctx, at.Route.Host) })
+		asking.Go(func() { path.DestinationFault = in.fleet.lastingFault(ctx, at.Route.Host) })
 		asking.Go(func() {
 			var entry api.Entry
 			entry, destination, path.Guest.Drops = t.askHost(ctx, to)
@@ -118,23 +116,23 @@ func (s *server) getTrace(ctx context.Context, in *getTrace) (*found[api.Trace],
 	if path.LostBeforeDestination() && !path.Source.StandIn {
 		path.DestinationSilent = !t.answersProbes(ctx, prober, destination)
 	}
-	if confirmed { // a host may have had a change that came meanwhile sooner than this server
+	if req.Confirmed { // a host may have had a change that came meanwhile sooner than this server
 		catchingUp, cancel := context.WithTimeout(ctx, confirmLimit/2)
-		s.machine.await(catchingUp, route.Seq(path.Furthest()))
+		in.machine.await(catchingUp, route.Seq(path.Furthest()))
 		cancel()
 	}
-	history, _ := s.historyOf(ctx, in.Tenant, at.Address, traceHistory) // none, if the tenant has just gone
+	history, _ := in.historyOf(caller, req.Tenant, at.Address, traceHistory) // none, if the tenant has just gone
 	path.History = append([]api.Record{}, history.Records...)
-	after, _, _ := s.locate(in.Tenant, at.Address.String())
+	after, _, _ := in.locate(req.Tenant, at.Address.String())
 	path.Changed = after != at
-	if problem := s.token(callerOf(ctx).Hash).Check(time.Now()); problem != nil { // the nodes may have taken seconds
-		return nil, failure(problem)
+	if problem := in.auth.Recheck(caller); problem != nil { // the nodes may have taken seconds
+		return nil, problem
 	}
-	return &found[api.Trace]{diagnosis.Trace(path)}, nil
+	return new(diagnosis.Trace(path)), nil
 }
 
-func (s *server) locate(tenant, address string) (at intent.Location, seq route.Seq, problem *api.Problem) {
-	s.machine.read(func(state *intent.State) {
+func (in *inspector) locate(tenant, address string) (at intent.Location, seq route.Seq, problem *api.Problem) {
+	in.machine.read(func(state *intent.State) {
 		at, problem = state.Locate(tenant, address)
 		seq = state.Seq()
 	})
@@ -172,7 +170,7 @@ func (t tracer) askReflectors(ctx context.Context) []api.Entry {
 	ctx, cancel := context.WithTimeout(ctx, answerLimit)
 	defer cancel()
 	answers := t.fleet.askReflectors(ctx, wire.Query{About: wire.AboutAddress, Key: t.at.Key})
-	members, _ := t.cfg.Node.Roster()
+	members, _ := t.node.Roster()
 	entries := []api.Entry{}
 	for _, member := range members.Reflectors.Counted() {
 		entries = append(entries, t.entry(member.Name, answers[member.Name]))
@@ -185,7 +183,8 @@ func (t tracer) askReflectors(ctx context.Context) []api.Entry {
 func (t tracer) askHost(ctx context.Context, host api.Registration) (_ api.Entry, _ netip.AddrPort, drops []wire.GuestDrops) {
 	ctx, cancel := context.WithTimeout(ctx, entryLimit)
 	defer cancel()
-	a, port := t.fleet.ask(ctx, wire.Query{Host: route.HostID(host.ID), About: wire.AboutAddress, Key: t.at.Key}), host.Address.Port()+1
+	a := t.fleet.ask(ctx, wire.Query{Host: route.HostID(host.ID), About: wire.AboutAddress, Key: t.at.Key})
+	port := host.Address.Port() + 1
 	if a != nil && a.Entry != nil {
 		port = a.Entry.Probe.Port()
 		drops = a.Entry.Guest
@@ -235,8 +234,10 @@ func (t tracer) probe(ctx context.Context, prober *probe.Client, from netip.Addr
 		attempt, cancel := context.WithTimeout(ctx, probeLimit)
 		began := time.Now()
 		reports, err := prober.Send(attempt, from, request)
-		if cancel(); err == nil {
-			result.Result, result.MS = reports[len(reports)-1].Result.String(), float64(time.Since(began).Microseconds())/1000
+		cancel()
+		if err == nil {
+			result.Result = reports[len(reports)-1].Result.String()
+			result.MS = float64(time.Since(began).Microseconds()) / 1000
 		}
 		if err == nil || len(reports) > len(furthest) {
 			furthest = reports
@@ -247,4 +248,17 @@ func (t tracer) probe(ctx context.Context, prober *probe.Client, from netip.Addr
 	}
 	result.WrongMTU = (*api.WrongMTU)(prober.CheckMTU(ctx, from, request, furthest))
 	return result
+}
+
+// historyOf returns an address's latest changes, as far as this server has come.
+func (in *inspector) historyOf(caller *intent.Token, tenant string, addr netip.Addr, limit int) (api.History, *api.Problem) {
+	var past intent.Past
+	problem := in.auth.ReadAs(caller, func(state *intent.State) (problem *api.Problem) {
+		past, problem = state.Past(tenant)
+		return problem
+	})
+	if problem != nil {
+		return api.History{}, problem
+	}
+	return past.Of(caller, addr, limit)
 }

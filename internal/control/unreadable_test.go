@@ -35,7 +35,7 @@ func TestARequestThatIsNoGoodHTTPGetsAProblemDocument(t *testing.T) {
 	answer := must(http.ReadResponse(bufio.NewReader(conn), nil))
 	defer answer.Body.Close()
 	knownbug.Expect(t, knownbug.Bug{ID: "445", Failure: "got 400 as text/plain"}, func() error {
-		if kind := answer.Header.Get("Content-Type"); kind != problemType {
+		if kind := answer.Header.Get("Content-Type"); kind != "application/problem+json" {
 			return fmt.Errorf("it got %d as %s", answer.StatusCode, kind)
 		}
 		return nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/node/settings"
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -40,10 +41,10 @@ func TestAnUpgradeIsFinishedOnceEveryNodeCanFollow(t *testing.T) {
 	if got := r.curl("POST /v1/upgrade/finish", "", `If-Match: "10"`); got.Code != http.StatusPreconditionFailed {
 		t.Errorf("If-Match got %d %s", got.Code, got.Body)
 	}
-	if got := must(r.client.Version(t.Context())); got != versionAt(level.L10) {
+	if got := must(r.client.Version(t.Context())); got != (api.Version{Version: settings.Version(), Level: int(level.L10)}) {
 		t.Fatalf("after the refusals the version is %+v", got)
 	}
-	if got := must(r.client.FinishUpgrade(t.Context())); got != versionAt(level.Highest) || r.machine.level() != level.Highest {
+	if got := must(r.client.FinishUpgrade(t.Context())); got != (api.Version{Version: settings.Version(), Level: int(level.Highest)}) || r.machine.level() != level.Highest {
 		t.Fatalf("the finish answered %+v, and left level %d", got, r.machine.level())
 	}
 

@@ -1,14 +1,10 @@
 package control
 
 import (
-	"context"
-	"net"
-	"net/http"
 	"sort"
 	"sync"
 	"time"
 
-	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 )
 
@@ -21,11 +17,10 @@ const (
 	readBeatsEvery = 10 * time.Second
 )
 
-// uptime remembers what the intent had reached at each moment since this server last
-// started or thawed. That tells the age of markers and beats by this server's
-// monotonic clock alone, so it does not matter how wrong any server's date is.
-// After a start or a long freeze, everything counts as new: ages are never overstated.
-// The log's beats tell ages from before that, more coarsely.
+// An uptime remembers what the intent had reached at each moment since this server last started, or resumed
+// after a long freeze. That gives the age of tombstones and beats by this server's monotonic clock
+// alone, so it does not matter how wrong any server's date is. After a start or a long freeze everything
+// counts as new, so ages are never overstated. The log's beats give ages from before that, more coarsely.
 type uptime struct {
 	mu       sync.Mutex
 	samples  []sample  // oldest first
@@ -87,6 +82,16 @@ func (u *uptime) sinceBarrier(now time.Time) time.Duration {
 	return now.Sub(u.upToDate)
 }
 
+// Backdate is for tests. It moves the samples, and the time at which the server last ran, into the past.
+func (u *uptime) Backdate(by time.Duration) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.ran = u.ran.Add(-by)
+	for i := range u.samples {
+		u.samples[i].at = u.samples[i].at.Add(-by)
+	}
+}
+
 func (u *uptime) thaw(now time.Time) {
 	u.thawed = now
 	u.samples = nil
@@ -103,43 +108,4 @@ func (u *uptime) noticeFreeze(now time.Time) {
 		u.thaw(now)
 	}
 	u.ran = now
-}
-
-type (
-	acceptedKey struct{}
-	stretchKey  struct{}
-	lastBeatKey struct{}
-)
-
-// refuseStaleWrites has a server refuse writes on a connection from before a long freeze,
-// and end that connection. Such a write may have waited in its socket while its client
-// repeated it on another server, and the key that would show this may be forgotten by now.
-// A freeze that the server's clocks do not show is noticed by the log: see beatWatch.
-func (s *server) refuseStaleWrites(web *http.Server) {
-	connContext := web.ConnContext
-	web.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		now := time.Now()
-		s.uptime.lastThaw(now) // so that a freeze that has just ended is not held against this connection
-		ctx = context.WithValue(connContext(ctx, conn), acceptedKey{}, now)
-		return context.WithValue(ctx, stretchKey{}, s.beats.join(s.machine.beats(), now))
-	}
-	next := web.Handler
-	web.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		accepted, _ := r.Context().Value(acceptedKey{}).(time.Time)
-		if !accepted.Before(s.uptime.lastThaw(time.Now())) {
-			lastBeat, over := s.beats.lastBeat(r.Context().Value(stretchKey{}).(*stretch))
-			if over {
-				w.Header().Set("Connection", "close")
-			}
-			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), lastBeatKey{}, lastBeat)))
-			return
-		}
-		w.Header().Set("Connection", "close")
-		if r.Method == http.MethodGet || r.Method == http.MethodHead {
-			next.ServeHTTP(w, r)
-			return
-		}
-		writeProblem(w, intent.Refusal(http.StatusServiceUnavailable, api.CodeNoMajority,
-			"this server was frozen for over a minute, and cannot tell how old the request is: send it again"))
-	})
 }

@@ -1,14 +1,9 @@
 package control
 
-import (
-	"context"
-	"time"
+import "github.com/kestrel-mobile/perch/internal/control/intent"
 
-	"github.com/kestrel-mobile/perch/internal/control/intent"
-)
-
-// withheld is what the reflectors are shown in place of the state, while that may have
-// changes that only a rollback has brought back: store/withhold.go says how. A halt keeps it so.
+// withheld is an older copy of the state, which the reflectors are sent while the state itself may have changes
+// that only a rollback has brought back: store/withhold.go says how. It stays for as long as the cluster is halted.
 type withheld struct {
 	term     uint64 // it ends once a rollback has been ruled out in this term, or a later one
 	history  intent.History
@@ -86,22 +81,12 @@ func (m *machine) shownSnapshot() *intent.Snapshot {
 	return m.state.Snapshot()
 }
 
-// endWithholding needs a barrier that began after the run had passed. Servers that have halted
-// vouch too, so until then this one may be about to apply a halt.
-func (l *checkedLog) endWithholding(run *checkRun) {
-	l.machine.read(func(state *intent.State) {
-		if l.noRollback != nil && state.Halted() == nil {
-			l.machine.noteChecked(l.noRollback(run.termSkips))
-		}
-	})
-}
-
-// catchUpAfter passes such a barrier, so that the withholding does not last until the next request.
-func (l *checkedLog) catchUpAfter(ctx context.Context, run *checkRun) {
-	for ctx.Err() == nil && l.currentRun() == run && l.Barrier(ctx) != nil {
-		select {
-		case <-time.After(checkEvery):
-		case <-ctx.Done():
-		}
+// EndWithholding shows the reflectors the state itself again, unless the cluster has halted. It calls ruleOutRollback
+// with the machine's lock held, to learn the term in which the server has passed its check.
+func (m *machine) EndWithholding(ruleOutRollback func() (term uint64)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.state.Halted() == nil {
+		m.noteChecked(ruleOutRollback())
 	}
 }

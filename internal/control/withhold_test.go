@@ -43,7 +43,7 @@ func TestWhatEndsTheWithholdingOfChanges(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			withCheckRig(t, func(r *checkRig) {
-				r.noRollback = func(uint64) uint64 { return skipped }
+				r.term.Store(skipped)
 				m := r.machine
 				m.Apply(2, tenant("blue"))
 				before := m.seq()
@@ -74,7 +74,7 @@ func TestAServerThatCatchesUpInAHaltWithholdsChangesToo(t *testing.T) {
 	const skipped = 2000
 	for _, halted := range []bool{true, false} {
 		withCheckRig(t, func(r *checkRig) {
-			r.noRollback = func(uint64) uint64 { return skipped }
+			r.term.Store(skipped)
 			r.log.failAfter(0, store.ErrNoMajority) // it is still being sent the log
 			r.skips.Add(1)
 			r.setPeer("control-2", fakePeer{checked: true})

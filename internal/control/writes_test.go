@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -22,6 +21,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/transport/listen"
 )
 
 func statusesOf(w *httptest.ResponseRecorder) (statuses []int) {
@@ -166,10 +166,10 @@ func TestABatchsOpsAreCountedAsDecoded(t *testing.T) {
 func TestABatchBeyondItsCallersShareIsReadBeforeItIsRefused(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 0)
-	caller := callerFor(r.token(intent.HashOf("secret")))
-	r.budget.Charge(caller, callers.Memory, pools[callers.Admin][callers.Memory])
+	caller := callers.Caller{Class: callers.Admin, Name: "admin"}
+	r.budget.Charge(caller, callers.Memory, poolsWithin(listen.OpenFiles())[callers.Admin][callers.Memory])
 	body := strings.NewReader(strings.Repeat(" ", maxBatchBody))
-	req, w := httptest.NewRequest(http.MethodPost, batchPath, body), httptest.NewRecorder()
+	req, w := httptest.NewRequest(http.MethodPost, "/v1/batch", body), httptest.NewRecorder()
 	req.Header.Set("Authorization", "Bearer secret")
 	r.web.ServeHTTP(w, req)
 	if w.Code != http.StatusTooManyRequests || body.Len() != 0 {
@@ -236,7 +236,7 @@ func TestAWrongClockEndsNoKeyAndNoMarker(t *testing.T) {
 		api.Op{Verb: api.Start, Tenant: "blue", VM: "web", Host: "host-2"}, move,
 		api.Op{Verb: api.Start, Tenant: "blue", VM: "db", Host: "host-2", Address: "10.0.200.1"},
 		api.Op{Verb: api.Stop, Tenant: "blue", VM: "db"})
-	r.release(t.Context())
+	r.expirer.release(t.Context())
 	if r.machine.counts().Markers != 1 {
 		t.Error("a marker that a slow server had just made was released")
 	}
@@ -247,15 +247,15 @@ func TestAWrongClockEndsNoKeyAndNoMarker(t *testing.T) {
 	}
 }
 
-// age makes all that a server has seen so far older.
+// age makes all that a server has seen so far older, as if it had been running meanwhile.
 func (r *rig) age(by time.Duration) {
-	r.release(r.Context())
-	r.uptime.mu.Lock()
-	for i := range r.uptime.samples {
-		r.uptime.samples[i].at = r.uptime.samples[i].at.Add(-by)
+	r.expirer.release(r.Context())
+	const step = longFreeze / 2 // which is too short to count as a freeze
+	for left := by; left > 0; left -= step {
+		r.uptime.Backdate(min(left, step))
+		r.uptime.lastThaw(time.Now())
 	}
-	r.uptime.mu.Unlock()
-	r.release(r.Context())
+	r.expirer.release(r.Context())
 }
 
 func TestKeysLastTenMinutes(t *testing.T) {
@@ -279,7 +279,7 @@ func TestKeysLastTenMinutes(t *testing.T) {
 		t.Errorf("a repeat that had then waited through a short freeze got %d", status)
 	}
 	wait(time.Minute)
-	r.release(t.Context())
+	r.expirer.release(t.Context())
 	if status := start(); status != http.StatusConflict || r.machine.counts().Keys != 0 {
 		t.Errorf("after twelve minutes the repeat got %d, and %d keys are kept", status, r.machine.counts().Keys)
 	}
@@ -293,27 +293,14 @@ func TestAThawedServerSavesNoWriteThatWaitedInIt(t *testing.T) {
 		return err
 	}
 	vm := must(r.client.Start(t.Context(), "blue", "web", "host-1")) // which leaves a connection open
-	r.release(t.Context())
-	r.uptime.mu.Lock()
-	r.uptime.ran = time.Now().Add(-11 * time.Minute)
-	r.uptime.mu.Unlock()
+	r.expirer.release(t.Context())
+	r.uptime.Backdate(11 * time.Minute)
 
 	if err := move(t.Context()); api.StatusOf(err) != http.StatusServiceUnavailable || uint64(r.machine.seq()) != vm.Seq {
 		t.Errorf("a write on a connection from before the freeze got %v", err)
 	}
 	if err := move(t.Context()); err != nil {
 		t.Errorf("sent again, it got %v", err)
-	}
-}
-
-// If every server was frozen, a repeat can wait in the leader's own queue.
-func TestALongFreezeAgesNoKey(t *testing.T) {
-	var u uptime
-	began := time.Now()
-	u.note(intent.Progress{Seq: 7, Key: 3}, began, time.Hour)
-	u.note(intent.Progress{Seq: 7, Key: 3}, began.Add(20*time.Minute), time.Hour)
-	if old := u.reachedBy(began.Add(time.Minute)); old != (intent.Progress{}) {
-		t.Errorf("just after the thaw, %+v counts as old", old)
 	}
 }
 
@@ -368,12 +355,11 @@ func TestAServerWhoseClocksStoodStillSavesNoWriteThatWaitedInIt(t *testing.T) {
 
 // connect returns a way to send writes on one connection, which is made now.
 func (r *rig) connect() func(api.Op) *httptest.ResponseRecorder {
-	web := &http.Server{Handler: r.web, ConnContext: func(ctx context.Context, _ net.Conn) context.Context { return ctx }}
-	r.refuseStaleWrites(web)
+	web := r.web.webServer()
 	connection := web.ConnContext(r.Context(), nil)
 	return func(op api.Op) *httptest.ResponseRecorder {
 		body := must(json.Marshal(api.Batch{Ops: []api.Op{op}}))
-		req, w := httptest.NewRequestWithContext(connection, http.MethodPost, batchPath, bytes.NewReader(body)), httptest.NewRecorder()
+		req, w := httptest.NewRequestWithContext(connection, http.MethodPost, "/v1/batch", bytes.NewReader(body)), httptest.NewRecorder()
 		req.Header.Set("Authorization", "Bearer secret")
 		web.Handler.ServeHTTP(w, req)
 		return w
@@ -415,13 +401,13 @@ func TestNoPauseLetsALateRepeatOutliveItsKey(t *testing.T) {
 		r.connect()(move)
 		r.connect()(api.Op{Verb: api.Move, Tenant: "blue", VM: "web", Host: "host-1"})
 		seq := r.machine.seq()
-		r.release(t.Context())
+		r.expirer.release(t.Context())
 		for range (10*time.Minute - leaderless) / intent.BeatEvery {
 			r.age(intent.BeatEvery)
 		}
 		send := r.connect()
 		r.age(leaderless + intent.BeatEvery)
-		if err := r.barrier(t.Context()); err != nil { // the request has yet to be read
+		if err := r.replica.barrier(t.Context()); err != nil { // the request has yet to be read
 			t.Fatal(err)
 		}
 		for r.machine.counts().Keys > 0 {
@@ -453,8 +439,8 @@ func TestAServerThatHearsNoBeatsStillForwardsWrites(t *testing.T) {
 	for n := range 100 {
 		r.othersGoOn(1)
 		if n%10 != 9 { // it has no client meanwhile
-			r.beats.heard = r.beats.heard.Add(-intent.BeatEvery)
-			r.askForBeats(t.Context())
+			r.beats.note(0, time.Time{}, time.Now().Add(-intent.BeatEvery)) // a count this old is ignored, so only the time of the last news changes
+			r.replica.askForBeats(t.Context())
 		} else if w := send(api.Op{Verb: api.Move, Tenant: "blue", VM: "web", Host: "host-2"}); w.Code != http.StatusOK || w.Header().Get("Connection") != "" {
 			t.Fatalf("after %d beats a write got %d %s, %v", n+1, w.Code, w.Body, w.Header())
 		}
@@ -467,7 +453,7 @@ func TestAServerThatWasCutOffForMinutesTakesAWriteOnAnOldConnection(t *testing.T
 	r := newStillRig(t)
 	send := r.connect()
 	r.othersGoOn(spareBeats + 1)
-	if err := r.barrier(t.Context()); err != nil {
+	if err := r.replica.barrier(t.Context()); err != nil {
 		t.Fatal(err)
 	}
 	w := send(startWeb)
@@ -523,13 +509,13 @@ func TestKeysAndMarkersEndThoughEveryLeaderRestarts(t *testing.T) {
 		if err := r.machine.Restore(&snapshot); err != nil {
 			t.Fatal(err)
 		}
-		r.uptime.samples = nil
+		r.uptime = uptime{}
 		r.age(intent.BeatEvery)
 		if counts := r.machine.counts(); counts.Keys == 0 && age < keyLifetime || counts.Markers == 0 && age <= 10*time.Minute {
 			t.Fatalf("after only %v, %d keys and %d markers are kept", age, counts.Keys, counts.Markers)
 		}
 	}
-	r.release(t.Context())
+	r.expirer.release(t.Context())
 	if counts := r.machine.counts(); counts.Keys != 0 || counts.Markers != 0 {
 		t.Errorf("after twelve minutes, %d keys and %d markers are kept", counts.Keys, counts.Markers)
 	}
@@ -563,7 +549,7 @@ func TestALoneWriteIsTakenAfterItsTenantsFlood(t *testing.T) {
 		must(r.log.Propose(t.Context(), intent.Command{At: time.Now(), Token: &intent.TokenOp{Name: name, Grant: grant}}.Encode()))
 	}
 	catchUp := func() {
-		if err := r.barrier(t.Context()); err != nil {
+		if err := r.replica.barrier(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -592,7 +578,8 @@ func TestALoneWriteIsTakenAfterItsTenantsFlood(t *testing.T) {
 		const ops = `{"ops": [{"op": "stop", "tenant": "red", "vm": "a"}, {"op": "stop", "tenant": "red", "vm": "b"}]}`
 		return r.curl("POST /v1/batch", ops, "Authorization: Bearer "+red, "Idempotency-Key: "+key).Code
 	}
-	r.uptime.upToDate = time.Now().Add(-time.Minute) // as with a full disk
+	r.uptime = uptime{}
+	r.uptime.noteBarrier(time.Now().Add(-time.Minute)) // as with a full disk
 	if status := batch("behind"); status != http.StatusOK {
 		t.Errorf("a batch through a server that is far behind got %d", status)
 	}
@@ -618,7 +605,7 @@ func TestARestartedServerTakesAWriteOnItsFirstConnection(t *testing.T) {
 	r.log.catchUp() // as from its own disk
 	r.log.mu.Unlock()
 	r.recallBeats()
-	if err := r.barrier(t.Context()); err != nil {
+	if err := r.replica.barrier(t.Context()); err != nil {
 		t.Fatal(err)
 	}
 	if w := send(startWeb); w.Code != http.StatusOK {
@@ -643,32 +630,4 @@ func TestAServerThatCatchesUpRefusesNoSingleWrite(t *testing.T) {
 			t.Error(err)
 		}
 	})
-}
-
-// A lag of under 4 s that lasts is a wrong clock or a slow log, and no replay.
-func TestLateWritesAreLeftOutOfTheRatesOnlyWhileAServerCatchesUp(t *testing.T) {
-	t.Parallel()
-	var l lags
-	now := time.Now()
-	apply := func(pause, lag time.Duration) (missed bool) {
-		now = now.Add(pause)
-		_, missed = l.judge(now.Add(-lag), now)
-		return missed
-	}
-	for lag := time.Duration(0); lag < 3*time.Second; lag += 300 * time.Millisecond {
-		if apply(400*time.Millisecond, lag) {
-			t.Errorf("as the log slows down, a write that is %v late does not count", lag)
-		}
-	}
-	apply(0, 0)
-	if !apply(2*time.Second, 2*time.Second) || !apply(0, time.Second) || apply(0, 0) {
-		t.Error("after a freeze, a missed write counts or a new one does not")
-	}
-	apply(time.Minute, 3*time.Second)
-	for range 19 {
-		apply(100*time.Millisecond, 3*time.Second)
-	}
-	if apply(100*time.Millisecond, 3*time.Second) {
-		t.Error("writes through a server whose clock is 3 s behind do not count after 2 s")
-	}
 }

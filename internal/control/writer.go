@@ -1,0 +1,80 @@
+package control
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/control/admission"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/node/monitor"
+	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+)
+
+// writerConfig is a Writer's settings.
+type writerConfig struct {
+	Rosters    roster.Holder
+	FirstToken intent.Hash // a write by this token also adds it to the state, if it is not there yet
+	ShareBits  uint8       // counts only until the cluster has a tenant or a host
+	Logger     *slog.Logger
+}
+
+// A pathWriter takes clients' writes through their checks, admission and the log.
+type pathWriter struct {
+	settings  writerConfig
+	replica   *localReplica
+	machine   *machine
+	fleet     *fleet
+	admission *admission.Gate
+}
+
+// newWriter returns a Writer. Its admission window moves only while Run runs.
+func newWriter(local *localReplica, hosts *fleet, gate *admission.Gate, cfg writerConfig) *pathWriter {
+	return &pathWriter{settings: cfg, replica: local, machine: local.machine, fleet: hosts, admission: gate}
+}
+
+// An Author is who asked for a write, and how long ago that can have been.
+type Author struct {
+	Token    *intent.Token
+	LastBeat uint64 // see intent.Command.LastBeat
+}
+
+// Propose commits a command in its author's name. It bypasses admission.
+func (w *pathWriter) Propose(ctx context.Context, by Author, cmd intent.Command) (intent.Reply, error) {
+	cmd.At = time.Now()
+	cmd.ShareBits = w.settings.ShareBits
+	cmd.By = by.Token.Hash
+	cmd.Seed = cmd.By == w.settings.FirstToken
+	cmd.LastBeat = by.LastBeat
+	if bringsReflector(by, cmd) {
+		return w.replica.ProposeToBringReflector(ctx, cmd)
+	}
+	return w.replica.propose(ctx, cmd)
+}
+
+// bringsReflector reports whether a command invites a reflector, or lets one join.
+func bringsReflector(by Author, cmd intent.Command) bool {
+	if cmd.Join != nil {
+		return pki.Role(by.Token.Joins) == pki.Reflector
+	}
+	return cmd.Token != nil && cmd.Token.Grant != nil && pki.Role(cmd.Token.Grant.Joins) == pki.Reflector
+}
+
+// informAdmission keeps telling admission how far the hosts have come, until ctx ends.
+func (w *pathWriter) informAdmission(ctx context.Context) {
+	var gauge admission.Gauge
+	every(ctx, admission.TickEvery, func() {
+		seq := w.machine.seq()
+		if hurry := w.admission.Tick(seq, gauge.Read(seq, w.fleet.cursors())); hurry {
+			w.fleet.watch(seq)
+		}
+	})
+}
+
+// WriteMetrics adds the gauges of admission to a page.
+func (w *pathWriter) WriteMetrics(p *monitor.Page) {
+	unconfirmed, window := w.admission.Backlog()
+	p.Gauge("perch_unconfirmed_changes", "Changes that the fleet has yet to confirm.", float64(unconfirmed))
+	p.Gauge("perch_admission_window", "How many may be unconfirmed before writes get 429.", float64(window))
+}
