@@ -16,6 +16,7 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [publisher.md](publisher.md) | A control server's side of the protocol is written once, for the daemon and the simulator |
 | [blocks.md](blocks.md), [shares.md](shares.md) | Blocks against one route a VM, and how many shares |
 | [objects.md](objects.md) | Tenants, hosts and later kinds are replicated as one kind of object |
+| [control-parts.md](control-parts.md) | The control server is an API package and nine parts, each with its own state |
 | [overtaking.md](overtaking.md) | Feed in order, or let routes pass a slow host |
 | [late-ports.md](late-ports.md) | A port that is slow or never comes holds up no other change, and its own wait is exact |
 | [standbys.md](standbys.md) | Cursors with alerts, or a slow copy of the feed |

@@ -18,7 +18,14 @@ var layers = [][]string{
 	{"internal/protocol/level", "internal/protocol/printable", "internal/protocol/route", "internal/protocol/roster", "internal/protocol/wire"},
 	pure,
 	{"internal/node/pki", "internal/node", "internal/transport/listen", "internal/node/settings", "internal/node/monitor", "internal/transport/session", "internal/node/renew", "internal/store/disk", "internal/store/link", "internal/store", "internal/store/witness", "internal/host/kernel", "internal/host/dataplane"},
-	{"internal/control/backup", "internal/control", "internal/control/console", "internal/reflector", "internal/host", "harness/sim", "harness/explore"},
+	// The control server's parts. Only the API may use them all, and none may use the API.
+	{"internal/control/admission", "internal/control/backup", "internal/control/callers", "internal/control/console", "internal/control/series", "internal/control/wake"},
+	{"internal/control/replica"},
+	{"internal/control/auth", "internal/control/fleet"},
+	{"internal/control/expiry", "internal/control/health", "internal/control/inspect", "internal/control/writes"},
+	{"internal/control/membership", "internal/control/rollback"},
+	{"internal/control/httpapi"},
+	{"internal/control", "internal/reflector", "internal/host", "harness/sim", "harness/explore"},
 	outside,
 	{"cmd", "cmd/perch-host", "internal/cli/enrol", "bench", "bench/linux", "deploy", "docs", "harness/planted", "harness/scripttest", "harness/knownbug"},
 }
@@ -35,7 +42,7 @@ var daemons = []string{"internal/control", "internal/reflector", "internal/host"
 // owners has, for each large library, the few packages that hide it from the rest.
 var owners = map[string][]string{
 	"github.com/hashicorp/raft":      {"internal/store", "internal/store/disk"},
-	"github.com/danielgtaylor/huma":  {"internal/control"},
+	"github.com/danielgtaylor/huma":  {"internal/control/httpapi"},
 	"github.com/spf13":               {"cmd"},
 	"github.com/cilium/ebpf":         {"internal/host/kernel", "harness/lab", "harness/traffic"},
 	"github.com/google/nftables":     {"internal/host/kernel", "harness/lab"},

@@ -42,8 +42,8 @@ var Bugs = []Bug{
 		// Servers that were rolled back go on in the branch that they had, and no term tells the two apart.
 		Name: "reuse-the-branch", Scenario: "rollback-unseen", Promise: judge.NoFork,
 		Edits: []Edit{
-			{"internal/control/rollback.go", "ID: rand.Uint64() | 1", "ID: rand.Uint64()&0 | 1"},
-			{"internal/control/machine.go", "cmd.Term = term", "cmd.Term = 0"},
+			{"internal/control/rollback/rollback.go", "ID: rand.Uint64() | 1", "ID: rand.Uint64()&0 | 1"},
+			{"internal/control/replica/machine.go", "cmd.Term = term", "cmd.Term = 0"},
 		},
 	},
 	{

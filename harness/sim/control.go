@@ -9,7 +9,7 @@ import (
 )
 
 // A control is a replica of the intent, which follows the agreed log at its own
-// speed, and starts again from nothing. It drives a publisher, as package control does.
+// speed, and starts again from nothing. It drives a publisher, as package fleet does.
 type control struct {
 	*node
 	id      uint32

@@ -32,12 +32,12 @@ var flaws = planted.Bug{Name: "flaws for perch status to find", Edits: []planted
 		for _, c := range changes { if n, _ := c.Tenant(); r.ID == 3 && n.CIDR.Bits() == 21 { r.Seed = 0 } }
 		if r.Seed == 0 { return nil }`),
 	// Followers apply nothing while the lab's directory has a file named stall.
-	after("internal/control/machine.go", "import (", `sys "os"`),
-	before("internal/control/machine.go", "// Apply implements", `
-		var stalled = func() bool { return false }
-		func exists(path string) bool { _, err := sys.Stat(path); return err == nil }`),
-	after("internal/control/machine.go", "func (m *machine) Apply(term uint64, data []byte) []byte {", "for stalled() { time.Sleep(time.Millisecond) }"),
-	before("internal/control/server.go", "go s.health.answerRollCalls(", `stalled = func() bool { return exists(cfg.DataDir+"/../../stall") && !checked.IsLeader() }`),
+	after("internal/control/replica/machine.go", "import (", `sys "os"`),
+	before("internal/control/replica/machine.go", "// Apply implements", `
+		var Stalled = func() bool { return false }
+		func Exists(path string) bool { _, err := sys.Stat(path); return err == nil }`),
+	after("internal/control/replica/machine.go", "func (m *Machine) Apply(term uint64, data []byte) []byte {", "for Stalled() { time.Sleep(time.Millisecond) }"),
+	before("internal/control/server.go", "go s.health.AnswerRollCalls(", `replica.Stalled = func() bool { return replica.Exists(cfg.DataDir+"/../../stall") && !checked.IsLeader() }`),
 }}
 
 func before(file, anchor, code string) planted.Edit {

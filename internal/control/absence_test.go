@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/fleet/fleettest"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/control/publisher"
 	"github.com/kestrel-mobile/perch/internal/control/tally"
@@ -16,13 +17,13 @@ import (
 // Each start follows the report at once, so it must wait for the log's decision.
 func TestAStartIsRefusedByTheDecisionInTheLog(t *testing.T) {
 	t.Parallel()
-	r, from := newRig(t, 0), new(mute)
+	r, from := newRig(t, 0), new(fleettest.Reflector)
 	must(r.log.Propose(t.Context(), intent.Command{At: time.Now(), Raise: level.Highest}.Encode()))
 	from.Join(r.fleet)
-	r.fleet.update(func(p *publisher.Publisher) { p.Tally.Follow(level.Highest, route.Absence{}) })
+	r.fleet.Update(func(p *publisher.Publisher) { p.Tally.Follow(level.Highest, route.Absence{}) })
 	anotherHas := func(up ...route.HostID) {
-		r.fleet.update(func(p *publisher.Publisher) {
-			p.Tally.TakeView("control-2", tally.View{Up: verdicts(up...).Up}, neverSilent)
+		r.fleet.Update(func(p *publisher.Publisher) {
+			p.Tally.TakeView("control-2", tally.View{Up: fleettest.Verdicts(up...).Up}, fleettest.NeverSilent)
 		})
 	}
 	for _, step := range []struct {
@@ -30,9 +31,9 @@ func TestAStartIsRefusedByTheDecisionInTheLog(t *testing.T) {
 		do   func()
 		code string
 	}{
-		{"missing", func() { from.Send(verdicts(2)) }, api.CodeHostDown},
-		{"back", func() { from.Send(verdicts(1, 2)) }, ""},
-		{"up-elsewhere", func() { anotherHas(1); from.Send(verdicts(2)) }, ""},
+		{"missing", func() { from.Send(fleettest.Verdicts(2)) }, api.CodeHostDown},
+		{"back", func() { from.Send(fleettest.Verdicts(1, 2)) }, ""},
+		{"up-elsewhere", func() { anotherHas(1); from.Send(fleettest.Verdicts(2)) }, ""},
 		{"up-nowhere", func() { anotherHas() }, api.CodeHostDown},
 		{"no-reflector", func() { from.Leave() }, api.CodeHostDown},
 	} {
@@ -45,12 +46,12 @@ func TestAStartIsRefusedByTheDecisionInTheLog(t *testing.T) {
 
 func TestAStartDoesNotOvertakeADecisionThatIsOverdue(t *testing.T) {
 	t.Parallel()
-	r, from := newRig(t, 0), new(mute)
+	r, from := newRig(t, 0), new(fleettest.Reflector)
 	must(r.log.Propose(t.Context(), intent.Command{At: time.Now(), Raise: level.Highest}.Encode()))
 	from.Join(r.fleet)
-	r.fleet.update(func(p *publisher.Publisher) { p.Tally.Follow(level.Highest, route.Absence{}) })
+	r.fleet.Update(func(p *publisher.Publisher) { p.Tally.Follow(level.Highest, route.Absence{}) })
 	r.log.losesDecisions.Store(true)
-	from.Send(verdicts(2))
+	from.Send(fleettest.Verdicts(2))
 	if _, err := r.client.Start(t.Context(), "blue", "web", "host-1"); api.CodeOf(err) != api.CodeHostDown {
 		t.Errorf("ahead of the decision, the start gets %v", err)
 	}
@@ -59,7 +60,7 @@ func TestAStartDoesNotOvertakeADecisionThatIsOverdue(t *testing.T) {
 func TestADecisionOutlastsASnapshotButNotAnEpoch(t *testing.T) {
 	state := intent.New()
 	state.Apply(intent.Command{At: time.Now(), Raise: level.Highest})
-	first := route.Absence{Number: 1, Hosts: verdicts(2).Up}
+	first := route.Absence{Number: 1, Hosts: fleettest.Verdicts(2).Up}
 	for _, a := range []route.Absence{first, {Number: 1}, {Number: 3}} { // the others' proposers have not seen the latest
 		state.Apply(must(intent.DecodeCommand(intent.Command{Absence: a}.Encode())))
 	}

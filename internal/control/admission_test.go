@@ -25,8 +25,8 @@ func TestAFloodGets429AndOthersDoNot(t *testing.T) {
 	// Ops that are on their way do not fade, however slow the test's machine.
 	r.admission.Admit(t.Context(), by("green", 300))
 	r.admission.Admit(t.Context(), by("red", 2000))
-	seq := r.machine.seq()
-	if w := r.curl("PUT /v1/tenants/red", `{"cidr":"10.0.0.0/16"}`); w.Code != 429 || w.Header().Get("Retry-After") == "" || r.machine.seq() != seq {
+	seq := r.machine.Seq()
+	if w := r.curl("PUT /v1/tenants/red", `{"cidr":"10.0.0.0/16"}`); w.Code != 429 || w.Header().Get("Retry-After") == "" || r.machine.Seq() != seq {
 		t.Errorf("the flooding tenant got %d %s", w.Code, w.Body)
 	}
 	must(r.client.Stop(t.Context(), "blue", "web"))
@@ -42,7 +42,7 @@ func TestABatchThatFailsHalfWayIsUnknown(t *testing.T) {
 	// The majority is lost after the first slice, so 503 would be a lie.
 	r.log.failAfter(1, store.ErrNoMajority)
 	_, err := r.client.Batch(t.Context(), ops)
-	if saved := r.machine.counts().VMs; api.StatusOf(err) != 504 || saved == 0 || saved == len(ops) {
+	if saved := r.machine.Counts().VMs; api.StatusOf(err) != 504 || saved == 0 || saved == len(ops) {
 		t.Errorf("got %v, with %d VMs saved", err, saved)
 	}
 	r.log.failAfter(0, nil)
@@ -59,7 +59,7 @@ func TestAWriteWithNoSeatGets429(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		r := newRigWithNoSockets(t, 0)
-		go r.writer.informAdmission(t.Context())
+		go r.writer.Run(t.Context())
 		r.curl("PUT /v1/hosts/host-1", `{"id":1,"address":"192.0.2.1:4790"}`)
 		r.curl("PUT /v1/tenants/blue", `{"cidr":"10.0.0.0/16"}`)
 		for i := range 4 {
@@ -70,9 +70,9 @@ func TestAWriteWithNoSeatGets429(t *testing.T) {
 		if w := r.curl("POST /v1/tenants/blue/vms", `{"name":"web","host":"host-1"}`); w.Code != 200 {
 			t.Errorf("a light tenant got %d %s", w.Code, w.Body)
 		}
-		seq := r.machine.seq()
+		seq := r.machine.Seq()
 		w := r.curl("PUT /v1/tenants/t0", `{"cidr":"10.0.0.0/16"}`)
-		if w.Code != 429 || w.Header().Get("Retry-After") == "" || r.machine.seq() != seq {
+		if w.Code != 429 || w.Header().Get("Retry-After") == "" || r.machine.Seq() != seq {
 			t.Errorf("a heavy tenant got %d %s", w.Code, w.Body)
 		}
 		free <- struct{}{}

@@ -17,6 +17,8 @@ import (
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/harness/lab/hostile"
 	"github.com/kestrel-mobile/perch/internal/control/callers"
+	"github.com/kestrel-mobile/perch/internal/control/httpapi"
+	"github.com/kestrel-mobile/perch/internal/control/replica"
 )
 
 // newClient returns a client that has yet to connect, and makes one attempt for each call.
@@ -86,7 +88,7 @@ func TestAnAttackShutsNobodyOutAndTakesLittle(t *testing.T) {
 				t.Errorf("the admin got: %v", err)
 			}
 			// Lists are built two at a time. Each that waits now is built or refused within its limit.
-			for end := time.Now().Add(requestLimit); blockedIn("(*Budget).TakeTurn") && time.Now().Before(end); {
+			for end := time.Now().Add(replica.RequestLimit); blockedIn("(*Budget).TakeTurn") && time.Now().Before(end); {
 				time.Sleep(50 * time.Millisecond)
 			}
 			if grew := (max(most, memoryInUse())-before)>>20 + attackersMiB; grew > 250 {
@@ -115,7 +117,7 @@ func TestAStalledRequestOrAnswerIsDropped(t *testing.T) {
 			defer conn.NetConn().Close()
 			must(io.WriteString(conn, sent))
 			// An unread answer has its limit, and TLS then takes up to 5 s to give up its last message.
-			for deadline := time.Now().Add(unreadLimit + 15*time.Second); r.anonymousConnections() > 0; time.Sleep(50 * time.Millisecond) {
+			for deadline := time.Now().Add(httpapi.UnreadLimit + 15*time.Second); r.anonymousConnections() > 0; time.Sleep(50 * time.Millisecond) {
 				if time.Now().After(deadline) {
 					t.Fatal("the server still has the connection")
 				}

@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/httpapi"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/control/replica"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/store"
 )
@@ -95,11 +97,11 @@ func TestAWatchOutlivesTheLimitOfARequest(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 0)
 	must(r.client.Start(t.Context(), "blue", "web", "host-1"))
-	const moves = 10 * streamStep
+	const moves = 10 * httpapi.StreamStep
 	next, done := uint64(1), errors.New("done")
 	err := r.client.Watch(t.Context(), api.Watch{
 		After:     new(uint64(0)),
-		Connected: func(string, uint64) { time.AfterFunc(requestLimit+time.Second/2, func() { r.moves(moves) }) },
+		Connected: func(string, uint64) { time.AfterFunc(replica.RequestLimit+time.Second/2, func() { r.moves(moves) }) },
 		Change: func(record api.Record) error {
 			if record.Seq != next {
 				return fmt.Errorf("got %+v, want seq %d", record, next)

@@ -16,7 +16,7 @@ func TestNoPartOfARequestIsPassedOver(t *testing.T) {
 	must(r.client.PutTenant(t.Context(), "blue", "10.0.0.0/16"))
 	const start, move, network = "POST /v1/tenants/blue/vms", "POST /v1/tenants/blue/vms/web/move", `{"cidr":"10.0.0.0/16"}`
 	grant := func(fields string) string { return `{"sha256":"` + api.HashSecret("s") + `",` + fields + `}` }
-	before := r.machine.seq()
+	before := r.machine.Seq()
 	for _, c := range []struct {
 		line, body, header string
 		status             int
@@ -47,7 +47,7 @@ func TestNoPartOfARequestIsPassedOver(t *testing.T) {
 	if w.Code != 400 {
 		t.Errorf("two If-Match headers got %d %s", w.Code, w.Body)
 	}
-	if r.machine.seq() != before {
+	if r.machine.Seq() != before {
 		t.Error("a refused request changed something")
 	}
 }

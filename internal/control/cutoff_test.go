@@ -20,6 +20,8 @@ import (
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/harness/lab/labtest"
+	"github.com/kestrel-mobile/perch/internal/control/fleet/fleettest"
+	"github.com/kestrel-mobile/perch/internal/control/health"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -66,13 +68,13 @@ func TestAServerThatIsCutOffShowsNoVMs(t *testing.T) {
 	vm := must(r.client.Start(t.Context(), "blue", "hidden", "host-1"))
 	reader, admin := r.grant("spy", api.Grant{Role: api.Reader}), r.grant("ops", api.Grant{Role: api.Admin})
 
-	report, reflector := settled(route.Seq(vm.Seq), 1, 2), new(mute)
+	report, reflector := fleettest.Settled(route.Seq(vm.Seq), 1, 2), new(fleettest.Reflector)
 	report.Ports = []wire.HostPorts{{Host: 1, Ports: wire.Ports{Unwired: []route.Seq{route.Seq(vm.Seq)}}}}
 	reflector.Join(r.fleet)
-	reflector.Send(verdicts(1, 2))
+	reflector.Send(fleettest.Verdicts(1, 2))
 	reflector.Send(report)
 	for r.health.DueSeq() < route.Seq(vm.Seq) { // until then the port is not late
-		time.Sleep(ageTick)
+		time.Sleep(health.SampleEvery)
 	}
 	reflector.Send(report)
 	if w := r.from("192.0.2.9", "/v1/health", reader); !strings.Contains(w.Body.String(), "blue/hidden") {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/fleet/fleettest"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
 )
@@ -21,8 +22,8 @@ func TestADrainedHostThatIsOffCountsAsDownUntilItIsEmpty(t *testing.T) {
 	r := newRig(t, 0).atLevel11()
 	must(r.client.Start(t.Context(), "blue", "web", "host-2"))
 	conn := r.reflector(0)
-	conn.Send(verdicts(1))
-	conn.Send(settled(4, 1))
+	conn.Send(fleettest.Verdicts(1))
+	conn.Send(fleettest.Settled(4, 1))
 	r.eventually("host-2 is down", func(s api.Status) bool { return s.Hosts.Down == 1 })
 	expect := func(gauges ...string) {
 		t.Helper()

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/control/health"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
 
@@ -15,17 +16,17 @@ func TestStatusNamesAReflectorThatRunsAndCannotBeDialled(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 0)
 	next[*wire.Image](t, r.reflector(0))
-	running := r.health.status().Reflectors
+	running := r.health.Status().Reflectors
 	r.log.mu.Lock()
 	r.log.undialled = append(slices.Clone(running), "dead")
 	r.log.mu.Unlock()
-	for began := time.Now(); len(running) != 1 || !slices.Equal(r.health.status().TakeNoNotes, running); time.Sleep(50 * time.Millisecond) {
-		if time.Since(began) > 10*controlsDialWithin {
-			t.Fatalf("%v run, and status names %v", running, r.health.status().TakeNoNotes)
+	for began := time.Now(); len(running) != 1 || !slices.Equal(r.health.Status().TakeNoNotes, running); time.Sleep(50 * time.Millisecond) {
+		if time.Since(began) > 10*health.ControlsDialWithin {
+			t.Fatalf("%v run, and status names %v", running, r.health.Status().TakeNoNotes)
 		}
-		r.health.noteGaps()
+		r.health.NoteMissingLinks()
 	}
-	if told := r.health.presence().Unreached; !slices.Equal(told, running) { // bug 462
+	if told := r.health.SelfReport().Unreached; !slices.Equal(told, running) { // bug 462
 		t.Errorf("it tells the other servers that it does not reach %v", told)
 	}
 }
@@ -38,7 +39,7 @@ func BenchmarkFleet(b *testing.B) {
 	}
 	for b.Loop() {
 		b.StopTimer()
-		time.Sleep(rationRest)
+		time.Sleep(health.RestBetweenRuns)
 		b.StartTimer()
 		if w := r.curl("GET /v1/fleet", ""); w.Code != http.StatusOK {
 			b.Fatal(w.Body)

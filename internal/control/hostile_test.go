@@ -13,6 +13,7 @@ import (
 	"unicode"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/wake"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
@@ -192,7 +193,7 @@ func TestAReflectorHasFewSessions(t *testing.T) {
 	r := newRig(t, 0)
 	first, ended := r.dialAs("reflector-1", 1)
 	first.Send(&wire.Open{})
-	go every(t.Context(), wire.ControlKeepalive, func() { first.Send(&wire.Keepalive{}) })
+	go wake.Every(t.Context(), wire.ControlKeepalive, func() { first.Send(&wire.Keepalive{}) })
 	// A dial returns before the server has the session, so the next could otherwise be the older.
 	r.eventually("the server has the first session", func(s api.Status) bool { return len(s.Reflectors) == 1 })
 	for range 8 {

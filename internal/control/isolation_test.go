@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/httpapi"
 )
 
 // These tests go over every endpoint that the API has, so a new one must be
@@ -24,68 +25,68 @@ import (
 // may go on with a token that has been revoked elsewhere.
 
 // audiences repeats who may call each endpoint, so that none is opened to more callers by a slip.
-var audiences = map[string]audience{
-	"GET /v1/ca":            anyone,
-	"GET /openapi.json":     anyone,
-	"GET /openapi.yaml":     anyone,
-	"GET /openapi-3.0.json": anyone,
-	"GET /openapi-3.0.yaml": anyone,
-	"GET /healthz":          anyone,
-	"GET /readyz":           anyone,
+var audiences = map[string]httpapi.Audience{
+	"GET /v1/ca":            httpapi.Anyone,
+	"GET /openapi.json":     httpapi.Anyone,
+	"GET /openapi.yaml":     httpapi.Anyone,
+	"GET /openapi-3.0.json": httpapi.Anyone,
+	"GET /openapi-3.0.yaml": httpapi.Anyone,
+	"GET /healthz":          httpapi.Anyone,
+	"GET /readyz":           httpapi.Anyone,
 
-	"POST /v1/join": invited,
+	"POST /v1/join": httpapi.Invited,
 
-	"GET /{$}":            anyone, // the console, whose files hold no data
-	"GET /console/{file}": anyone,
+	"GET /{$}":            httpapi.Anyone, // the console, whose files hold no data
+	"GET /console/{file}": httpapi.Anyone,
 
-	"/": bearers, // which says that there is no such endpoint
+	"/": httpapi.Bearers, // which says that there is no such endpoint
 
-	"GET /v1/tenants":                                 tenants,
-	"GET /v1/tenants/{tenant}":                        tenants,
-	"GET /v1/tenants/{tenant}/quota":                  tenants,
-	"GET /v1/tenants/{tenant}/vms":                    tenants,
-	"GET /v1/tenants/{tenant}/vms/{vm}":               tenants,
-	"POST /v1/tenants/{tenant}/vms":                   tenants,
-	"POST /v1/tenants/{tenant}/vms/{vm}/move":         tenants,
-	"DELETE /v1/tenants/{tenant}/vms/{vm}":            tenants,
-	"GET /v1/tenants/{tenant}/addresses/{ip}/history": tenants,
-	"GET /v1/changes":                                 tenants,
-	"GET /v1/version":                                 tenants,
-	"POST /v1/batch":                                  tenants,
+	"GET /v1/tenants":                                 httpapi.Tenants,
+	"GET /v1/tenants/{tenant}":                        httpapi.Tenants,
+	"GET /v1/tenants/{tenant}/quota":                  httpapi.Tenants,
+	"GET /v1/tenants/{tenant}/vms":                    httpapi.Tenants,
+	"GET /v1/tenants/{tenant}/vms/{vm}":               httpapi.Tenants,
+	"POST /v1/tenants/{tenant}/vms":                   httpapi.Tenants,
+	"POST /v1/tenants/{tenant}/vms/{vm}/move":         httpapi.Tenants,
+	"DELETE /v1/tenants/{tenant}/vms/{vm}":            httpapi.Tenants,
+	"GET /v1/tenants/{tenant}/addresses/{ip}/history": httpapi.Tenants,
+	"GET /v1/changes":                                 httpapi.Tenants,
+	"GET /v1/version":                                 httpapi.Tenants,
+	"POST /v1/batch":                                  httpapi.Tenants,
 
-	"GET /metrics":                  readers,
-	"GET /v1/series":                readers,
-	"GET /v1/status":                readers,
-	"GET /v1/limits":                readers,
-	"GET /v1/members":               readers,
-	"GET /v1/search":                readers,
-	"GET /v1/health":                readers,
-	"GET /v1/fleet":                 readers,
-	"GET /v1/trace":                 readers,
-	"GET /v1/hosts":                 readers,
-	"GET /v1/hosts/{host}":          readers,
-	"GET /v1/hosts/{host}/vms":      readers,
-	"GET /v1/hosts/{host}/routes":   readers,
-	"GET /v1/hosts/{host}/summary":  readers,
-	"GET /v1/hosts/{host}/timeline": readers,
+	"GET /metrics":                  httpapi.Readers,
+	"GET /v1/series":                httpapi.Readers,
+	"GET /v1/status":                httpapi.Readers,
+	"GET /v1/limits":                httpapi.Readers,
+	"GET /v1/members":               httpapi.Readers,
+	"GET /v1/search":                httpapi.Readers,
+	"GET /v1/health":                httpapi.Readers,
+	"GET /v1/fleet":                 httpapi.Readers,
+	"GET /v1/trace":                 httpapi.Readers,
+	"GET /v1/hosts":                 httpapi.Readers,
+	"GET /v1/hosts/{host}":          httpapi.Readers,
+	"GET /v1/hosts/{host}/vms":      httpapi.Readers,
+	"GET /v1/hosts/{host}/routes":   httpapi.Readers,
+	"GET /v1/hosts/{host}/summary":  httpapi.Readers,
+	"GET /v1/hosts/{host}/timeline": httpapi.Readers,
 
-	"PUT /v1/tenants/{tenant}":          admins,
-	"DELETE /v1/tenants/{tenant}":       admins,
-	"PUT /v1/hosts/{host}":              admins,
-	"DELETE /v1/hosts/{host}":           admins,
-	"POST /v1/hosts/{host}/drain":       admins,
-	"POST /v1/hosts/{host}/undrain":     admins,
-	"DELETE /v1/members/{name}":         admins,
-	"PUT /v1/limits/host":               admins,
-	"PUT /v1/tenants/{tenant}/quota":    admins,
-	"DELETE /v1/tenants/{tenant}/quota": admins,
-	"POST /v1/upgrade/finish":           admins,
-	"GET /v1/backup":                    admins,
-	"GET /v1/tokens":                    admins,
-	"PUT /v1/tokens/{name}":             admins,
-	"DELETE /v1/tokens/{name}":          admins,
-	"GET /debug/pprof/":                 admins,
-	"GET /debug/pprof/profile":          admins,
+	"PUT /v1/tenants/{tenant}":          httpapi.Admins,
+	"DELETE /v1/tenants/{tenant}":       httpapi.Admins,
+	"PUT /v1/hosts/{host}":              httpapi.Admins,
+	"DELETE /v1/hosts/{host}":           httpapi.Admins,
+	"POST /v1/hosts/{host}/drain":       httpapi.Admins,
+	"POST /v1/hosts/{host}/undrain":     httpapi.Admins,
+	"DELETE /v1/members/{name}":         httpapi.Admins,
+	"PUT /v1/limits/host":               httpapi.Admins,
+	"PUT /v1/tenants/{tenant}/quota":    httpapi.Admins,
+	"DELETE /v1/tenants/{tenant}/quota": httpapi.Admins,
+	"POST /v1/upgrade/finish":           httpapi.Admins,
+	"GET /v1/backup":                    httpapi.Admins,
+	"GET /v1/tokens":                    httpapi.Admins,
+	"PUT /v1/tokens/{name}":             httpapi.Admins,
+	"DELETE /v1/tokens/{name}":          httpapi.Admins,
+	"GET /debug/pprof/":                 httpapi.Admins,
+	"GET /debug/pprof/profile":          httpapi.Admins,
 }
 
 // A try is a request, in which T stands for a tenant.
@@ -166,7 +167,7 @@ func (h hangsUp) Flush() { h.hangUp() }
 
 func (hangsUp) SetReadDeadline(time.Time) error { return nil }
 
-func eachEndpoint(t *testing.T, test func(t *testing.T, pattern string, who audience)) {
+func eachEndpoint(t *testing.T, test func(t *testing.T, pattern string, who httpapi.Audience)) {
 	t.Parallel()
 	for pattern, declared := range newRig(t, 0).web.Audiences() {
 		t.Run(pattern, func(t *testing.T) {
@@ -205,8 +206,8 @@ func blueWorld(t *testing.T, crowded bool) (*rig, string) {
 var seqsAndTimes = regexp.MustCompile(`"seq":\d+|"port":"perch-\w{9}","mac":"[0-9a-f:]{17}"|"at":"[^"]*"|id: \d+|Etag:\S+`)
 
 func TestATenantCannotTellThatAnotherExists(t *testing.T) {
-	eachEndpoint(t, func(t *testing.T, pattern string, who audience) {
-		if who == tenants && tries[pattern] == nil {
+	eachEndpoint(t, func(t *testing.T, pattern string, who httpapi.Audience) {
+		if who == httpapi.Tenants && tries[pattern] == nil {
 			t.Fatal("tenants may call this endpoint: add the requests with which one might pry to tries")
 		}
 		alone, aloneSecret := blueWorld(t, false)
@@ -230,10 +231,10 @@ func TestATenantCannotTellThatAnotherExists(t *testing.T) {
 				switch {
 				case strings.Contains(b.Body.String(), "crimson"):
 					t.Errorf("%s speaks of the other tenant: %s", tr.line, b.Body)
-				case who == anyone:
+				case who == httpapi.Anyone:
 				case answer(a) != answer(b):
 					t.Errorf("%s for %s tells the two apart:\n%s\n%s", tr.line, tenant, answer(a), answer(b))
-				case who == tenants && tenant == "blue" && b.Code != 200, who != tenants && who != bearers && b.Code != 403:
+				case who == httpapi.Tenants && tenant == "blue" && b.Code != 200, who != httpapi.Tenants && who != httpapi.Bearers && b.Code != 403:
 					t.Errorf("%s for %s got %d %s", tr.line, tenant, b.Code, b.Body)
 				}
 			}
@@ -245,41 +246,41 @@ func TestATenantCannotTellThatAnotherExists(t *testing.T) {
 }
 
 func TestEachRoleKeepsToItsEndpoints(t *testing.T) {
-	eachEndpoint(t, func(t *testing.T, pattern string, who audience) {
+	eachEndpoint(t, func(t *testing.T, pattern string, who httpapi.Audience) {
 		r, tr := newRig(t, 0), triesFor(pattern)[0]
 		expect := func(who, secret string, status int) {
 			if w := r.send(tr, "blue", secret); w.Code != status {
 				t.Errorf("%s got %d %s, want %d", who, w.Code, w.Body, status)
 			}
 		}
-		if who == anyone {
+		if who == httpapi.Anyone {
 			return
 		}
 		expect("nobody", "", 401)
 		expect("a stranger", "guess", 401)
-		if who != invited && who != bearers {
+		if who != httpapi.Invited && who != httpapi.Bearers {
 			expect("an invitation", r.grant("new-host", api.Grant{Role: api.Invited, Joins: "host", TTLSeconds: 60}), 403)
 		}
-		if who != bearers && (who == admins || !strings.HasPrefix(pattern, "GET ")) {
+		if who != httpapi.Bearers && (who == httpapi.Admins || !strings.HasPrefix(pattern, "GET ")) {
 			expect("a reader", r.grant("dashboard", api.Grant{Role: api.Reader}), 403)
 		}
 	})
 }
 
 func TestARevocationThatThisServerHasNotHeardCounts(t *testing.T) {
-	eachEndpoint(t, func(t *testing.T, pattern string, who audience) {
-		if who == anyone || slices.Contains(withoutMajority, pattern) {
+	eachEndpoint(t, func(t *testing.T, pattern string, who httpapi.Audience) {
+		if who == httpapi.Anyone || slices.Contains(withoutMajority, pattern) {
 			return
 		}
 		r, _ := blueWorld(t, false)
 		grant := api.Grant{Role: api.Admin}
-		if who == invited {
+		if who == httpapi.Invited {
 			grant = api.Grant{Role: api.Invited, Joins: "host", TTLSeconds: 60}
 		}
-		secret, seq := r.grant("leaked", grant), r.machine.seq()
+		secret, seq := r.grant("leaked", grant), r.machine.Seq()
 		r.elsewhere("leaked", nil)
 		w := r.send(triesFor(pattern)[0], "blue", secret)
-		if !strings.Contains(w.Body.String(), "was revoked") || r.machine.seq() != seq {
+		if !strings.Contains(w.Body.String(), "was revoked") || r.machine.Seq() != seq {
 			t.Errorf("got %d %s\nCall reader.confirm first; or if the request was at fault, add a good one to tries.", w.Code, w.Body)
 		}
 	})

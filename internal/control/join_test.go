@@ -50,15 +50,15 @@ func TestAJoinerGetsACertificateForItsOwnKeyAndRoleAlone(t *testing.T) {
 		t.Error("it can pose as the API")
 	}
 
-	must(r.registrar.renew(t.Context(), cert))
+	must(r.registrar.Renew(t.Context(), cert))
 	r.log.failAfter(0, errors.New("no majority"))
-	if _, err := r.registrar.renew(t.Context(), cert); err == nil {
+	if _, err := r.registrar.Renew(t.Context(), cert); err == nil {
 		t.Error("a server that may have missed a removal renewed it")
 	}
 	r.log.failAfter(0, nil)
 	must(r.client.DeleteHost(t.Context(), "host-3"))
 	must(r.client.PutHost(t.Context(), "host-3", 4, "127.0.0.1:4790"))
-	if _, err := r.registrar.renew(t.Context(), cert); err == nil {
+	if _, err := r.registrar.Renew(t.Context(), cert); err == nil {
 		t.Error("it was renewed after its removal")
 	}
 }

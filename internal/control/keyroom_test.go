@@ -16,14 +16,14 @@ func TestAdminsWithNoRoomForKeysGet429ButRepeatsTheirAnswers(t *testing.T) {
 	// The quickest way to fill the room: refusals that quote a long key.
 	long := strings.Repeat("\x01", intent.MaxKeyLen)
 	r.curl("POST /v1/tenants/blue/vms", `{"name": "web", "host": "host-1"}`, "Idempotency-Key: "+long)
-	r.machine.read(func(state *intent.State) {
+	r.machine.Read(func(state *intent.State) {
 		cmd := intent.Command{At: time.Now(), Ops: []intent.Op{{Op: api.Op{Verb: api.Stop, Tenant: "blue", VM: "web", Key: long}}}}
 		for admin := state.Keyring().Find(intent.HashOf("secret")); state.HasRoomForKeys(admin) && cmd.Ops[0].InBatch < 300_000; {
 			cmd.Ops[0].InBatch++
 			state.Apply(cmd)
 		}
 	})
-	if err := r.replica.barrier(t.Context()); err != nil {
+	if err := r.replica.Barrier(t.Context()); err != nil {
 		t.Fatal(err)
 	}
 

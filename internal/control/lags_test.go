@@ -8,7 +8,9 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/admission"
+	"github.com/kestrel-mobile/perch/internal/control/fleet"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/control/replica"
 	"github.com/kestrel-mobile/perch/internal/control/series"
 )
 
@@ -16,7 +18,7 @@ func TestAdmissionCountsWritesThroughAServerWithAnotherClockButNoReplay(t *testi
 	for _, skew := range []time.Duration{0, -5 * time.Second, -time.Hour, time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			gate := admission.New()
-			m := newMachine(0, newFleet(nil), gate, series.New(0), slog.New(slog.DiscardHandler))
+			m := replica.NewMachine(0, fleet.New(nil), gate, series.New(0), slog.New(slog.DiscardHandler))
 			write := func(tenant string, age time.Duration) {
 				op := intent.Op{Op: api.Op{Verb: api.Stop, Tenant: tenant, VM: "web"}}
 				m.Apply(1, intent.Command{At: time.Now().Add(skew - age), Ops: []intent.Op{op}}.Encode())

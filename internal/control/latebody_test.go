@@ -6,6 +6,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/kestrel-mobile/perch/internal/control/httpapi"
 )
 
 // A readThatTimesOut ends as a body's deadline does, in a server that notices after that long.
@@ -22,7 +24,7 @@ func TestAServerThatStoodStillBlamesNoCallerForALateBody(t *testing.T) {
 	for method, path := range map[string]string{http.MethodPost: "/v1/tenants/blue/vms", http.MethodDelete: "/v1/tenants/blue/vms/a"} {
 		t.Run(method, func(t *testing.T) {
 			t.Parallel()
-			req := httptest.NewRequest(method, path, readThatTimesOut(bodyLimit+500*time.Millisecond))
+			req := httptest.NewRequest(method, path, readThatTimesOut(httpapi.BodyLimit+500*time.Millisecond))
 			req.Header.Set("Authorization", "Bearer secret")
 			w := httptest.NewRecorder()
 			newRig(t, 0).web.ServeHTTP(w, req)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/control/rollback"
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/store"
 )
@@ -21,14 +22,14 @@ func TestOnlyTheFirstBranchOfALogRaisesItsLevel(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRigWithNoSockets(t, 0)
 			r.log.unheard = c.unheard
-			checked := newCheckedLog(r.log, r.checkConfig(func() uint64 { return 0 }))
+			checked := rollback.New(r.log, r.checkConfig(func() uint64 { return 0 }))
 			r.log.failAfter(1, store.ErrNoMajority) // a proposal would succeed, and a barrier fails
-			if checked.beginBranch(t.Context(), false) {
+			if checked.BeginBranch(t.Context(), false) {
 				t.Fatal("it began a branch without knowing whether the log is empty")
 			}
 			r.log.failAfter(0, nil)
-			if !checked.beginBranch(t.Context(), false) || r.machine.level() != c.want {
-				t.Errorf("the cluster is at level %d, and should be at %d", r.machine.level(), c.want)
+			if !checked.BeginBranch(t.Context(), false) || r.machine.Level() != c.want {
+				t.Errorf("the cluster is at level %d, and should be at %d", r.machine.Level(), c.want)
 			}
 		})
 	}

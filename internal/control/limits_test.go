@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/fleet/fleettest"
 )
 
 func TestANewClusterAllows1000VMsOnAHost(t *testing.T) {
@@ -18,7 +19,7 @@ func TestANewClusterAllows1000VMsOnAHost(t *testing.T) {
 	}
 	must(r.client.Batch(t.Context(), ops[:550]))
 	last := must(r.client.Batch(t.Context(), ops[550:]))[549]
-	if vms := r.machine.counts().VMs; vms != 1000 || last.Status != 409 || last.Problem.Code != "host_full" {
+	if vms := r.machine.Counts().VMs; vms != 1000 || last.Status != 409 || last.Problem.Code != "host_full" {
 		t.Errorf("the host has %d VMs, and the last start got %d %v", vms, last.Status, last.Err())
 	}
 }
@@ -87,11 +88,11 @@ func TestAQuotaWithNoNumberIsRefusedInABatch(t *testing.T) {
 // Bug 218.
 func TestNoWriteIgnoresWhatItCarries(t *testing.T) {
 	t.Parallel()
-	r, from := newRig(t, 0), new(mute)
+	r, from := newRig(t, 0), new(fleettest.Reflector)
 	must(r.client.Start(t.Context(), "blue", "web", "host-1")) // seq 4
 	from.Join(r.fleet)
-	from.Send(verdicts(1, 2))
-	from.Send(settled(4, 1, 2))
+	from.Send(fleettest.Verdicts(1, 2))
+	from.Send(fleettest.Settled(4, 1, 2))
 	for _, write := range [][2]string{
 		{"PUT /v1/limits/host", `{"max_vms": 5}`}, {"PUT /v1/tenants/blue/quota", `{"max_vms": 5}`}, {"DELETE /v1/tenants/blue/quota"},
 	} {
@@ -104,7 +105,7 @@ func TestNoWriteIgnoresWhatItCarries(t *testing.T) {
 		{"POST /v1/batch", `{"ops": [{"op": "move", "tenant": "blue", "vm": "web", "host": "host-2"}]}`},
 		{"DELETE /v1/tenants/blue/vms/web"},
 	} {
-		if w := r.curl(write[0], write[1], "If-Match: "); w.Code/100 != 4 || r.machine.seq() != 4 {
+		if w := r.curl(write[0], write[1], "If-Match: "); w.Code/100 != 4 || r.machine.Seq() != 4 {
 			t.Errorf("%s got %d with an empty If-Match", write[0], w.Code)
 		}
 	}
@@ -131,7 +132,7 @@ func TestAnEmptyKeyOrWaitDoesNotPassForNone(t *testing.T) {
 			}
 		}
 	}
-	if seq := r.machine.seq(); seq != 4 {
+	if seq := r.machine.Seq(); seq != 4 {
 		t.Errorf("the last change is %d, so a refused write was saved", seq)
 	}
 }
@@ -153,7 +154,7 @@ func TestADeleteWithABodyIsRefused(t *testing.T) {
 	r := newRig(t, 0)
 	must(r.client.Start(t.Context(), "blue", "web", "host-1")) // seq 4
 	const stop = "DELETE /v1/tenants/blue/vms/web"
-	if w := r.curl(stop, `{"if_match": 3}`); w.Code != 422 || !strings.Contains(w.Body.String(), api.CodeInvalid) || r.machine.seq() != 4 {
+	if w := r.curl(stop, `{"if_match": 3}`); w.Code != 422 || !strings.Contains(w.Body.String(), api.CodeInvalid) || r.machine.Seq() != 4 {
 		t.Errorf("a stop with another seq in its body got %d: %s", w.Code, w.Body)
 	}
 	if w := r.curl(stop, "{}\n"); w.Code != 200 {

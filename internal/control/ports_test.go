@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/fleet/fleettest"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -21,24 +22,24 @@ func (r *rig) converges(op api.Op, seq route.Seq) bool {
 	ctx, cancel := context.WithTimeout(r.Context(), 50*time.Millisecond)
 	defer cancel()
 	vm := &api.Change{VM: api.VM{Host: op.Host, Seq: uint64(seq)}}
-	return r.writer.converge(ctx, []api.Op{op}, intent.Reply{Seq: seq, Results: []api.Result{{VM: vm}}})
+	return r.writer.AwaitConverged(ctx, []api.Op{op}, intent.Reply{Seq: seq, Results: []api.Result{{VM: vm}}})
 }
 
 func TestAMissingPortIsSeenAndHoldsUpOnlyItsOwnWait(t *testing.T) {
-	r, from := newRig(t, time.Hour), new(mute)
+	r, from := newRig(t, time.Hour), new(fleettest.Reflector)
 	start := api.Op{Verb: api.Start, Host: "host-1"}
 	r.curl("POST /v1/tenants/blue/vms", `{"name": "web", "host": "host-1"}`) // seq 4
 	r.curl("POST /v1/tenants/blue/vms", `{"name": "db", "host": "host-1"}`)
-	report := settled(5, 1, 2)
+	report := fleettest.Settled(5, 1, 2)
 	report.Ports = []wire.HostPorts{{Host: 1, Ports: wire.Ports{Unwired: []route.Seq{4}}}, {Host: 2, Ports: wire.Ports{Unwired: []route.Seq{5}}}}
 	from.Join(r.fleet)
-	from.Send(verdicts(1, 2))
+	from.Send(fleettest.Verdicts(1, 2))
 	from.Send(report)
 
 	if r.converges(start, 4) || !r.converges(start, 5) {
 		t.Error("only web should wait: what host-2 says of db means nothing")
 	}
-	if missing := r.health.namePorts(r.fleet.unwired(), 5); len(missing) != 1 || missing[0].VM != "web" || missing[0].Port != route.Port(4).Name() {
+	if missing := r.health.NamePorts(r.fleet.Unwired(), 5); len(missing) != 1 || missing[0].VM != "web" || missing[0].Port != route.Port(4).Name() {
 		t.Errorf("missing: %+v", missing)
 	}
 	want := "port " + route.Port(4).Name() + " has not appeared on host-1"
@@ -47,16 +48,16 @@ func TestAMissingPortIsSeenAndHoldsUpOnlyItsOwnWait(t *testing.T) {
 	}
 
 	time.AfterFunc(10*time.Millisecond, func() { from.Send(&wire.Report{Ports: []wire.HostPorts{{Host: 1}}}) })
-	if !r.fleet.awaitPorts(t.Context(), []route.Placement{{Host: 1, Seq: 4}}) {
+	if !r.fleet.AwaitPorts(t.Context(), []route.Placement{{Host: 1, Seq: 4}}) {
 		t.Error("the port's arrival did not end the wait")
 	}
 }
 
 func TestAServerThatLacksAChangeDoesNotCallItConverged(t *testing.T) {
-	r, from := newRig(t, time.Hour), new(mute)
+	r, from := newRig(t, time.Hour), new(fleettest.Reflector)
 	r.fleet.Register(nil) // as before it has read its log
 	from.Join(r.fleet)
-	from.Send(verdicts(1, 2))
+	from.Send(fleettest.Verdicts(1, 2))
 	if r.converges(api.Op{Verb: api.Stop}, 100) {
 		t.Error("no host has reported")
 	}
@@ -72,7 +73,7 @@ func TestTwoClustersNameNoPortAlike(t *testing.T) {
 		var saved bytes.Buffer
 		started := r.curl("POST /v1/tenants/blue/vms", `{"name":"web","host":"host-1"}`, "Idempotency-Key: k")
 		var plain api.VM
-		if _, err := r.machine.snapshot().WriteTo(&saved); err != nil || json.Unmarshal(started.Body.Bytes(), &plain) != nil {
+		if _, err := r.machine.IntentSnapshot().WriteTo(&saved); err != nil || json.Unmarshal(started.Body.Bytes(), &plain) != nil {
 			t.Fatal(err, started.Body)
 		}
 		names[plain.Port] = true // as an older Perch named it
@@ -81,7 +82,7 @@ func TestTwoClustersNameNoPortAlike(t *testing.T) {
 			t.Fatal(err)
 		}
 		var state *intent.State
-		s.machine.read(func(restored *intent.State) { state = restored }) // nothing else uses it
+		s.machine.Read(func(restored *intent.State) { state = restored }) // nothing else uses it
 		admin := &intent.Token{}
 		vm, _ := state.VM("blue", "web")
 		if names[vm.Port] || vm.MAC == plain.MAC {
@@ -105,26 +106,26 @@ func TestTwoClustersNameNoPortAlike(t *testing.T) {
 // A restarted server may hear of a write's seq, read its disk, and hear from
 // reflectors in any order. No step but the last may end the wait.
 func TestARestartedServerWaitsForEveryHostsReport(t *testing.T) {
-	r, from := newRig(t, time.Hour), new(mute)
+	r, from := newRig(t, time.Hour), new(fleettest.Reflector)
 	var disk bytes.Buffer
-	r.machine.snapshot().WriteTo(&disk)
-	seq := r.machine.seq()
+	r.machine.IntentSnapshot().WriteTo(&disk)
+	seq := r.machine.Seq()
 
 	for _, order := range [][]int{{0, 1, 2, 3}, {1, 0, 2, 3}, {1, 2, 3, 0}, {2, 1, 0, 3}, {0, 2, 1, 3}} {
 		restarted := newServer(r.cfg)
 		restarted.attach(&memoryLog{machine: restarted.machine}, session.Dialer{})
 		from.Join(restarted.fleet)
-		from.Send(settled(seq-1, 2))
+		from.Send(fleettest.Settled(seq-1, 2))
 		steps := []func(){
 			func() { restarted.machine.Restore(bytes.NewReader(disk.Bytes())) },
-			func() { from.Send(verdicts(1, 2)) },
-			func() { from.Send(settled(seq, 1)) },
-			func() { from.Send(settled(seq, 2)) },
+			func() { from.Send(fleettest.Verdicts(1, 2)) },
+			func() { from.Send(fleettest.Settled(seq, 1)) },
+			func() { from.Send(fleettest.Settled(seq, 2)) },
 		}
 		for i, step := range order {
 			steps[step]()
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
-			if got := restarted.writer.converge(ctx, nil, intent.Reply{Seq: seq}); got != (i == len(order)-1) {
+			if got := restarted.writer.AwaitConverged(ctx, nil, intent.Reply{Seq: seq}); got != (i == len(order)-1) {
 				t.Errorf("after steps %v, converged is %v", order[:i+1], got)
 			}
 			cancel()
@@ -134,12 +135,12 @@ func TestARestartedServerWaitsForEveryHostsReport(t *testing.T) {
 
 func TestAWaitRestsOnWhatHostsKnowOfTheVMsHost(t *testing.T) {
 	t.Parallel()
-	r, from := newRig(t, 0), new(mute)
+	r, from := newRig(t, 0), new(fleettest.Reflector)
 	start := api.Op{Verb: api.Start, Host: "host-1"}
 	must(r.client.Start(t.Context(), "blue", "web", "host-1")) // seq 4
 	from.Join(r.fleet)
 	say := func(number, believed uint64, up ...route.HostID) {
-		v, report := verdicts(up...), settled(4, up...)
+		v, report := fleettest.Verdicts(up...), fleettest.Settled(4, up...)
 		v.Number = number
 		for i := range report.Hosts {
 			report.Hosts[i].Believed = believed
@@ -163,19 +164,19 @@ func TestAWaitRestsOnWhatHostsKnowOfTheVMsHost(t *testing.T) {
 
 // Bug 212: the repeat has its first seq, and the hosts know the VM by its new one.
 func TestARepeatAfterAnOverrideWaitsForThePort(t *testing.T) {
-	r, from := newRig(t, time.Hour), new(mute)
+	r, from := newRig(t, time.Hour), new(fleettest.Reflector)
 	ops := []api.Op{{Verb: api.Start, Tenant: "blue", VM: "web", Host: "host-1", Key: "once"}}
 	results := must(r.client.Batch(t.Context(), ops))
 	r.machine.BeginEpoch(1)
-	report := settled(r.machine.seq(), 1, 2)
+	report := fleettest.Settled(r.machine.Seq(), 1, 2)
 	report.Ports = []wire.HostPorts{{Host: 1, Ports: wire.Ports{Unwired: []route.Seq{route.Seq(must(r.client.VM(t.Context(), "blue", "web")).Seq)}}}}
 	from.Join(r.fleet)
-	from.Send(verdicts(1, 2))
+	from.Send(fleettest.Verdicts(1, 2))
 	from.Send(report)
 
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	if r.writer.awaitResults(ctx, ops, intent.Reply{Seq: r.machine.seq(), Results: results}) != http.StatusAccepted {
+	if r.writer.AwaitResults(ctx, ops, intent.Reply{Seq: r.machine.Seq(), Results: results}) != http.StatusAccepted {
 		t.Error("it has converged, although the VM has no port")
 	}
 	if !results[0].VM.PortMissing {
@@ -186,16 +187,16 @@ func TestARepeatAfterAnOverrideWaitsForThePort(t *testing.T) {
 // Bug 215.
 func TestEachOpOfABatchSaysWhetherItHasConverged(t *testing.T) {
 	t.Parallel()
-	r, from := newRig(t, time.Hour), new(mute)
+	r, from := newRig(t, time.Hour), new(fleettest.Reflector)
 	var ops []api.Op
 	for _, vm := range []string{"portless", "wired", "wired"} { // seqs 4 and 5, and a refusal
 		ops = append(ops, api.Op{Verb: api.Start, Tenant: "blue", VM: vm, Host: "host-1", Key: fmt.Sprint(len(ops))})
 	}
 	must(r.client.Batch(t.Context(), ops))
-	report := settled(5, 1, 2)
+	report := fleettest.Settled(5, 1, 2)
 	report.Ports = []wire.HostPorts{{Host: 1, Ports: wire.Ports{Unwired: []route.Seq{4}}}}
 	from.Join(r.fleet)
-	from.Send(verdicts(1, 2))
+	from.Send(fleettest.Verdicts(1, 2))
 	from.Send(report)
 
 	got := must(r.client.Converged().Batch(t.Context(), ops))
@@ -206,24 +207,24 @@ func TestEachOpOfABatchSaysWhetherItHasConverged(t *testing.T) {
 
 // Bug 436.
 func TestAStopOnAHostThatHasJustGoneWaitsUntilTheOthersKnowThat(t *testing.T) {
-	r, from := newRig(t, time.Hour), new(mute)
+	r, from := newRig(t, time.Hour), new(fleettest.Reflector)
 	must(r.client.Start(t.Context(), "blue", "web", "host-2"))
 	stop := must(r.client.Stop(t.Context(), "blue", "web"))
 	seq := route.Seq(stop.Seq)
 	hear := func(v *wire.Verdicts, number, believed uint64) {
 		v.Number = number
 		from.Send(v)
-		report := settled(seq, 1)
+		report := fleettest.Settled(seq, 1)
 		report.Hosts[0].Believed = believed
 		from.Send(report)
 	}
 	from.Join(r.fleet)
-	hear(verdicts(1, 2), 1, 1)
-	hear(verdicts(1), 2, 1)
+	hear(fleettest.Verdicts(1, 2), 1, 1)
+	hear(fleettest.Verdicts(1), 2, 1)
 	if r.converges(api.Op{Verb: api.Stop}, seq) {
 		t.Error("the stop has converged, while host-1 takes host-2 to be up")
 	}
-	hear(verdicts(1), 3, 2)
+	hear(fleettest.Verdicts(1), 3, 2)
 	if !r.converges(api.Op{Verb: api.Stop}, seq) {
 		t.Error("host-1 knows, and the stop has not converged")
 	}

@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/fleet/fleettest"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/control/replica"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
@@ -41,7 +43,7 @@ func TestAJumpBeyondTheHistorySendsAnImage(t *testing.T) {
 
 	// The leader goes far ahead, and sends this server a snapshot.
 	var snapshot bytes.Buffer
-	must(r.machine.snapshot().WriteTo(&snapshot))
+	must(r.machine.IntentSnapshot().WriteTo(&snapshot))
 	leader := must(intent.Restore(&snapshot))
 	for range route.HistoryLimit + 1 {
 		leader.Apply(intent.Command{Ops: []intent.Op{{Op: api.Op{Verb: api.Move, Tenant: "blue", VM: "web", Host: "host-2"}}}})
@@ -75,14 +77,14 @@ func TestALookGoesRoundASilentReflector(t *testing.T) {
 	}
 	silent, helpful := r.reflector(3), r.reflector(3)
 	next[*wire.Keepalive](t, helpful)
-	silent.Send(verdicts(1))
-	silent.Send(settled(3, 1))
+	silent.Send(fleettest.Verdicts(1))
+	silent.Send(fleettest.Settled(3, 1))
 	r.eventually("the silent one hears host-1", func(s api.Status) bool { return s.ConvergedSeq == 3 })
 
 	bodies := make(chan string)
 	go func() { bodies <- r.curl("GET /v1/hosts/host-1/routes", "").Body.String() }()
 	answer := &wire.Answer{ID: next[*wire.Query](t, helpful).ID, Reached: true, Cursor: 9}
-	image := r.machine.snapshot().Image()
+	image := r.machine.IntentSnapshot().Image()
 	tenant, _ := image.Objects[0].Tenant()
 	firstHost, _ := image.Objects[1].Host()
 	answer.Tenants = []route.Tenant{tenant}
@@ -100,7 +102,7 @@ func TestALookGoesRoundASilentReflector(t *testing.T) {
 func TestABarrierThatTakesOverASecondIsAnswered(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 0)
-	r.log.barrierTakes.Store(int64(barrierLimit * 5 / 4))
+	r.log.barrierTakes.Store(int64(replica.BarrierLimit * 5 / 4))
 	conn := r.reflector(3)
 	conn.Send(&wire.Barrier{ID: 7})
 	if answer := next[*wire.Confirmed](t, conn); answer.ID != 7 {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/fleet/fleettest"
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -16,7 +17,7 @@ func TestWhoKeepsTheLevelFromRising(t *testing.T) {
 	expect := func(want string) {
 		t.Helper()
 		r.eventually("the obstacles are: "+want, func(api.Status) bool {
-			obstacles, _ := r.health.tooOld(level.Highest)
+			obstacles, _ := r.health.TooOld(level.Highest)
 			return strings.Join(obstacles, "; ") == want
 		})
 	}
@@ -27,7 +28,7 @@ func TestWhoKeepsTheLevelFromRising(t *testing.T) {
 	reflector := r.reflector(3)
 	expect("this server has no word of the release of host-1, host-2") // they are not known to be away
 
-	reflector.Send(verdicts(1, 2))
+	reflector.Send(fleettest.Verdicts(1, 2))
 	reflector.Send(runs(wire.FirstRelease, 1, 2))
 	expect("release 9c4be32 is too old, and runs on host-1, host-2")
 	reflector.Send(runs(wire.OwnRelease("v2"), 1))
@@ -40,7 +41,7 @@ func TestWhoKeepsTheLevelFromRising(t *testing.T) {
 	}
 
 	reflector.Send(&wire.Report{Hosts: []wire.HostReport{{Host: 2, Gone: true}}})
-	reflector.Send(verdicts(1))
+	reflector.Send(fleettest.Verdicts(1))
 	expect("")
 
 	reflector.Close() // it may come back with the old release

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/control/membership"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
@@ -28,7 +29,7 @@ func TestAServerStartsWithAClockBehindItsCertificatesSigner(t *testing.T) {
 	})
 	synctest.Test(t, func(t *testing.T) {
 		self := must(node.Open(dir, pki.Control))
-		if err := freshen(t.Context(), self, slog.New(slog.DiscardHandler)); err != nil || !self.Certificate().Leaf.Equal(joined) {
+		if err := membership.RenewOwnIfDue(t.Context(), self, slog.New(slog.DiscardHandler)); err != nil || !self.Certificate().Leaf.Equal(joined) {
 			t.Errorf("with a clock 20 minutes slow, it does not start with its certificate: %v", err)
 		}
 	})

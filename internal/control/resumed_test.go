@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/control/replica"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/store"
 )
@@ -31,7 +32,7 @@ func (r *checkRig) serve() {
 // copyOfState returns the state as a snapshot of the server's memory would have it.
 func (r *checkRig) copyOfState() *intent.State {
 	var written bytes.Buffer
-	must(r.machine.snapshot().WriteTo(&written))
+	must(r.machine.IntentSnapshot().WriteTo(&written))
 	return must(intent.Restore(&written))
 }
 
@@ -42,7 +43,7 @@ func TestAHostShowsALostChangeForGoodIfTheResumedServerSeesTheGap(t *testing.T) 
 		lost := r.copyOfState()
 		lostID := lost.Apply(tenantCommand("precious")).Results[0].Tenant.ID
 		held := lost.Lineage().Checkpoint
-		time.Sleep(2 * longFreeze)
+		time.Sleep(2 * replica.LongFreeze)
 
 		if r.putTenant("another") == lostID {
 			r.Error("a tenant has got the id of one that was lost")
@@ -62,7 +63,7 @@ func TestAFreezeThatLostNothingCostsOneBranch(t *testing.T) {
 	withCheckRig(t, func(r *checkRig) {
 		r.serve()
 		before := r.copyOfState().Lineage()
-		time.Sleep(2 * longFreeze)
+		time.Sleep(2 * replica.LongFreeze)
 
 		r.log.failAfter(0, store.ErrUnknown)
 		if _, err := r.Propose(r.Context(), tenantCommand("refused").Encode()); !errors.Is(err, store.ErrNoMajority) {

@@ -16,7 +16,10 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/httpapi"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/control/replica"
+	"github.com/kestrel-mobile/perch/internal/control/wake"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
@@ -29,7 +32,7 @@ import (
 // memoryLog commits at once, or fails as it is told to.
 type memoryLog struct {
 	mu      sync.Mutex
-	machine *machine
+	machine *replica.Machine
 	err     error
 	grace   int // proposals that succeed before err applies
 
@@ -164,7 +167,7 @@ type rig struct {
 	log       *memoryLog
 	client    *api.Client
 	addr      netip.AddrPort // of the API
-	web       *API
+	web       *httpapi.API
 	authority *pki.Authority
 	endpoint  *session.Endpoint
 }
@@ -186,14 +189,14 @@ func newRigWithNoSockets(t testing.TB, releaseAfter time.Duration) *rig {
 		t.Fatal(err)
 	}
 	s := newServer(Config{Node: must(node.Open(dir, pki.Control)), DataDir: t.TempDir(), FirstToken: intent.HashOf("secret"), ShareBits: 12, ReleaseAfter: releaseAfter, Logger: slog.New(slog.DiscardHandler)})
-	s.machine.read(func(state *intent.State) { state.PortMask = 0 }) // so that a test can spell a port
+	s.machine.Read(func(state *intent.State) { state.PortMask = 0 }) // so that a test can spell a port
 	r := &rig{TB: t, server: s, log: &memoryLog{machine: s.machine}, authority: authority}
 	r.useLog(r.log)
 	return r
 }
 
 // useLog builds the server's parts and its API around a log.
-func (r *rig) useLog(log requestLog) {
+func (r *rig) useLog(log replica.CheckedLog) {
 	r.attach(log, session.Dialer{})
 	r.web = r.newAPI()
 }
@@ -254,7 +257,7 @@ func (r *rig) reflector(cursor route.Seq) *session.Conn {
 	conn := session.NewConn(must(session.Dialer{Credentials: creds}.Dial(r.Context(), to, pki.Control, wire.ControlProtocol)))
 	r.Cleanup(conn.Close)
 	conn.Send(&wire.Open{Cursor: cursor})
-	go every(r.Context(), wire.ControlKeepalive, func() { conn.Send(&wire.Keepalive{}) })
+	go wake.Every(r.Context(), wire.ControlKeepalive, func() { conn.Send(&wire.Keepalive{}) })
 	return conn
 }
 

@@ -10,7 +10,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/control/fleet"
+	"github.com/kestrel-mobile/perch/internal/control/health"
 	"github.com/kestrel-mobile/perch/internal/control/publisher"
+	"github.com/kestrel-mobile/perch/internal/control/replica"
+	"github.com/kestrel-mobile/perch/internal/control/rollback"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/lineage"
@@ -23,9 +27,9 @@ import (
 // A checkRig runs the start-up check of control-1 on a simulated clock. The test plays the other two servers.
 type checkRig struct {
 	*testing.T
-	*checkedLog
-	machine *machine
-	fleet   *fleet
+	*rollback.Guard
+	machine *replica.Machine
+	fleet   *fleet.Fleet
 	log     *memoryLog
 	skips   atomic.Uint64
 	term    atomic.Uint64 // in which the store says that a check has passed
@@ -57,27 +61,27 @@ func withCheckRig(t *testing.T, test func(*checkRig)) {
 		r := &checkRig{T: t, machine: s.machine, fleet: s.fleet, log: &memoryLog{machine: s.machine}, peers: map[string]fakePeer{}}
 		check := s.checkConfig(r.skips.Load)
 		check.EndWithholding = func(uint64) uint64 { return r.term.Load() }
-		r.checkedLog = newCheckedLog(r.log, check)
-		s.attach(r.checkedLog, session.Dialer{})
-		ask := func(ctx context.Context, m roster.Member) *presence {
+		r.Guard = rollback.New(r.log, check)
+		s.attach(r.Guard, session.Dialer{})
+		ask := func(ctx context.Context, m roster.Member) *health.SelfReport {
 			if m.Name == cfg.Node.Name {
-				return s.health.call(ctx, m)
+				return s.health.AskServer(ctx, m)
 			}
 			return r.answerOf(m.Name)
 		}
-		go r.checkedLog.run(t.Context(), ask)
+		go r.Guard.Run(t.Context(), ask)
 		test(r)
 	})
 }
 
-func (r *checkRig) answerOf(name string) *presence {
+func (r *checkRig) answerOf(name string) *health.SelfReport {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	peer, answers := r.peers[name]
 	if !answers {
 		return nil
 	}
-	p := &presence{Checked: peer.checked, Uptime: time.Since(peer.started)}
+	p := &health.SelfReport{Checked: peer.checked, Uptime: time.Since(peer.started)}
 	p.Leader = peer.leader
 	return p
 }
@@ -94,7 +98,7 @@ func (r *checkRig) restartPeer(name string) {
 }
 
 func (r *checkRig) reflectorSays(m wire.ClaimsSent) {
-	r.fleet.update(func(p *publisher.Publisher) { p.Hearing.ClaimsSent(1, m) })
+	r.fleet.Update(func(p *publisher.Publisher) { p.Hearing.ClaimsSent(1, m) })
 }
 
 // passesAfter fails unless the check ends that long from now, give or take a few of its ticks.
@@ -105,7 +109,7 @@ func (r *checkRig) passesAfter(want time.Duration) {
 		time.Sleep(time.Millisecond)
 	}
 	took := time.Since(began)
-	if took < want || took > want+4*checkEvery {
+	if took < want || took > want+4*rollback.CheckEvery {
 		r.Fatalf("the check passed after %v, and should after %v", took, want)
 	}
 }

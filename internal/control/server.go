@@ -1,6 +1,10 @@
 // Package control is the control server. It serves the API, keeps the intent in
 // the replicated store, streams its changes to the reflectors, and learns from
 // them how far the hosts have come.
+//
+// This package only builds the parts, which are the packages below it, and runs them.
+// A write travels through httpapi, writes, admission, replica, rollback and the store.
+// It is applied in replica, and fleet and publisher send it to the reflectors.
 package control
 
 import (
@@ -15,9 +19,20 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/control/admission"
+	"github.com/kestrel-mobile/perch/internal/control/auth"
 	"github.com/kestrel-mobile/perch/internal/control/callers"
+	"github.com/kestrel-mobile/perch/internal/control/expiry"
+	"github.com/kestrel-mobile/perch/internal/control/fleet"
+	"github.com/kestrel-mobile/perch/internal/control/health"
+	"github.com/kestrel-mobile/perch/internal/control/httpapi"
+	"github.com/kestrel-mobile/perch/internal/control/inspect"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/control/membership"
+	"github.com/kestrel-mobile/perch/internal/control/replica"
+	"github.com/kestrel-mobile/perch/internal/control/rollback"
 	"github.com/kestrel-mobile/perch/internal/control/series"
+	"github.com/kestrel-mobile/perch/internal/control/wake"
+	"github.com/kestrel-mobile/perch/internal/control/writes"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/node/renew"
@@ -67,62 +82,62 @@ type server struct {
 	started time.Time
 
 	// newServer builds these. The store calls some of them while it opens and replays its log.
-	machine   *machine
-	fleet     *fleet
+	machine   *replica.Machine
+	fleet     *fleet.Fleet
 	admission *admission.Gate
 	series    *series.Recorder
 	budget    *callers.Budget
-	uptime    uptime
-	beats     beatWatch
+	uptime    replica.Uptime
+	beats     replica.BeatTracker
 
 	// attach builds these, once there is a log.
-	replica   *localReplica
-	auth      *authenticator
-	writer    *pathWriter
-	health    *checker
-	inspector *inspector
-	registrar *registrar
-	expirer   *expirer
+	replica   *replica.Replica
+	auth      *auth.Authenticator
+	writer    *writes.Writer
+	health    *health.Checker
+	inspector *inspect.Inspector
+	registrar *membership.Registrar
+	expirer   *expiry.Expirer
 }
 
 func newServer(cfg Config) *server {
 	s := &server{
 		cfg:       cfg,
 		started:   time.Now(),
-		fleet:     newFleet(cfg.Node.Authority.Secret(lineage.ProverSecret)),
+		fleet:     fleet.New(cfg.Node.Authority.Secret(lineage.ProverSecret)),
 		admission: admission.New(),
 		series:    series.New(cfg.TimeEvery),
-		budget:    callers.NewBudget(poolsWithin(listen.OpenFiles())),
+		budget:    callers.NewBudget(httpapi.PoolsWithin(listen.OpenFiles())),
 	}
-	s.machine = newMachine(route.NewPortMask(cfg.Node.ClusterID()), s.fleet, s.admission, s.series, cfg.Logger)
+	s.machine = replica.NewMachine(route.NewPortMask(cfg.Node.ClusterID()), s.fleet, s.admission, s.series, cfg.Logger)
 	return s
 }
 
 // attach builds the parts that need the log.
-func (s *server) attach(log requestLog, dialer session.Dialer) {
+func (s *server) attach(log replica.CheckedLog, dialer session.Dialer) {
 	cfg := s.cfg
-	s.replica = newReplica(s.machine, log, &s.uptime, &s.beats)
-	s.auth = newAuthenticator(s.replica, cfg.Node, cfg.FirstToken, cfg.Logger)
-	s.writer = newWriter(s.replica, s.fleet, s.admission, writerConfig{Rosters: cfg.Node, FirstToken: cfg.FirstToken, ShareBits: cfg.ShareBits, Logger: cfg.Logger})
-	s.health = newChecker(s.replica, s.fleet, cfg.Node, dialer, s.started)
-	s.inspector = newInspector(s.machine, s.fleet, s.auth, cfg.Node, s.health.DueSeq)
-	s.registrar = newRegistrar(s.replica, s.fleet, s.auth, s.writer, cfg.Node, dialer, cfg.Logger)
-	s.expirer = newExpirer(s.replica, s.fleet, s.admission, cfg.ReleaseAfter, cfg.Logger)
+	s.replica = replica.New(s.machine, log, &s.uptime, &s.beats)
+	s.auth = auth.New(s.replica, cfg.Node, cfg.FirstToken, cfg.Logger)
+	s.writer = writes.New(s.replica, s.fleet, s.admission, writes.Config{Rosters: cfg.Node, FirstToken: cfg.FirstToken, ShareBits: cfg.ShareBits, Logger: cfg.Logger})
+	s.health = health.New(s.replica, s.fleet, cfg.Node, dialer, s.started)
+	s.inspector = inspect.New(s.machine, s.fleet, s.auth, cfg.Node, s.health.DueSeq)
+	s.registrar = membership.New(s.replica, s.fleet, s.auth, s.writer, cfg.Node, dialer, cfg.Logger)
+	s.expirer = expiry.New(s.replica, s.fleet, s.admission, cfg.ReleaseAfter, cfg.Logger)
 }
 
-func (s *server) newAPI() *API {
-	return newAPI(Parts{
+func (s *server) newAPI() *httpapi.API {
+	return httpapi.New(httpapi.Parts{
 		Replica: s.replica, Auth: s.auth, Writer: s.writer, Fleet: s.fleet, Health: s.health, Inspector: s.inspector,
 		Registrar: s.registrar, Series: s.series, Budget: s.budget, Node: s.cfg.Node, Logger: s.cfg.Logger,
 	})
 }
 
 // recallBeats is called when the store has replayed its disk.
-func (s *server) recallBeats() { s.beats.recall(s.machine.beats(), time.Now()) }
+func (s *server) recallBeats() { s.beats.Recall(s.machine.Beats(), time.Now()) }
 
 // checkConfig returns the settings of the start-up check for a rollback.
-func (s *server) checkConfig(termSkips func() uint64) checkConfig {
-	return checkConfig{
+func (s *server) checkConfig(termSkips func() uint64) rollback.Config {
+	return rollback.Config{
 		Machine: s.machine, Uptime: &s.uptime, Fleet: s.fleet, Admission: s.admission,
 		Node: s.cfg.Node, Started: s.started, Logger: s.cfg.Logger, TermSkips: termSkips,
 	}
@@ -147,18 +162,18 @@ func Run(ctx context.Context, cfg Config) error {
 
 	s := newServer(cfg)
 	cfg.Node.Authority.Life = cfg.CertificateLife
-	if err := freshen(ctx, cfg.Node, cfg.Logger); err != nil {
+	if err := membership.RenewOwnIfDue(ctx, cfg.Node, cfg.Logger); err != nil {
 		return err
 	}
-	var check atomic.Pointer[checkedLog] // other servers can call the store before it is set
+	var check atomic.Pointer[rollback.Guard] // other servers can call the store before it is set
 	hasPassed := func() bool {
 		l := check.Load()
 		return l != nil && l.Checked()
 	}
 	log, err := store.Open(store.Config{
 		Dir: cfg.DataDir, Claim: cfg.Node.Claim, Endpoint: endpoint, Rosters: cfg.Node, Authority: cfg.Node.Authority,
-		Lost: s.machine.lostEpoch, Checked: hasPassed, Withhold: s.machine.withhold, OnceShown: s.machine.onceShown,
-		Replayed: s.recallBeats, Lineage: s.machine, Tokens: s.machine.tokens, View: s.fleet.view, Logger: cfg.Logger,
+		Lost: s.machine.LostEpoch, Checked: hasPassed, Withhold: s.machine.Withhold, OnceShown: s.machine.OnceShown,
+		Replayed: s.recallBeats, Lineage: s.machine, Tokens: s.machine.Tokens, View: s.fleet.View, Logger: cfg.Logger,
 	}, s.machine)
 	if err != nil {
 		return err
@@ -171,11 +186,11 @@ func Run(ctx context.Context, cfg Config) error {
 	checkCfg := s.checkConfig(log.TermSkips)
 	checkCfg.DoesWithoutReflectors = log.DoesWithoutReflectors
 	checkCfg.EndWithholding = log.EndWithholding
-	checked := newCheckedLog(log, checkCfg)
+	checked := rollback.New(log, checkCfg)
 	check.Store(checked)
 	s.attach(checked, endpoint.Dialer)
 
-	go s.health.answerRollCalls(endpoint.Listener(rollCallProtocol, pki.Control))
+	go s.health.AnswerRollCalls(endpoint.Listener(health.RollCallProtocol, pki.Control))
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	ended := make(chan error, 1)
@@ -184,42 +199,42 @@ func Run(ctx context.Context, cfg Config) error {
 		stop()
 	}()
 	cfg.Logger.Info("control server started", "name", cfg.Node.Name, "api", clients.Addr(), "listen", endpoint.Addr())
-	go checked.run(ctx, s.health.call)
-	go KeepOwnCertificate(ctx, cfg.Node, cfg.Logger)
+	go checked.Run(ctx, s.health.AskServer)
+	go membership.KeepOwnCertificate(ctx, cfg.Node, cfg.Logger)
 	go renew.ServeRoster(ctx, endpoint, cfg.Node)
 	if polls, err := listen.UDP(endpoint.Addr().(*net.TCPAddr).AddrPort()); err != nil {
 		cfg.Logger.Warn("cannot take hosts' polls for the roster, so a large fleet would be slow to find new reflectors", "error", err)
 	} else {
 		defer polls.Close()
 		go renew.AnswerPolls(polls, cfg.Node)
-		go every(ctx, renew.CallEvery, func() { renew.Call(polls, cfg.Node, s.registrar.strayHosts()) })
+		go wake.Every(ctx, renew.CallEvery, func() { renew.Call(polls, cfg.Node, s.registrar.HostsWithOldRosters()) })
 	}
-	go every(ctx, renew.CallEvery, func() { s.registrar.stopIfReplaced(ctx) })
-	go renew.Serve(ctx, endpoint, pki.Reflector, s.registrar.renew)
+	go wake.Every(ctx, renew.CallEvery, func() { s.registrar.StopIfReplaced(ctx) })
+	go renew.Serve(ctx, endpoint, pki.Reflector, s.registrar.Renew)
 	err = s.serve(ctx, clients, endpoint.Listener(wire.ControlProtocol, pki.Reflector), s.newAPI())
 	stop()
 	return errors.Join(err, <-ended, log.Close())
 }
 
 // serve does all of the server's work, and returns when none is left running.
-func (s *server) serve(ctx context.Context, clients, reflectors net.Listener, handlers *API) error {
+func (s *server) serve(ctx context.Context, clients, reflectors net.Listener, handlers *httpapi.API) error {
 	stopping := ctx
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx)) // the last requests still need the reflectors
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()
-	tasks.Go(func() { s.fleet.serveReflectors(ctx, reflectors, s.replica, s.cfg.Node, s.cfg.Logger) })
+	tasks.Go(func() { s.fleet.ServeReflectors(ctx, reflectors, s.replica, s.cfg.Node, s.cfg.Logger) })
 	tasks.Go(func() { s.fleet.DecideAbsence(ctx, s.replica, s.cfg.Node, s.cfg.Logger) })
 	tasks.Go(func() { s.replica.Run(ctx) })
-	tasks.Go(func() { s.auth.tendTokens(ctx) })
-	tasks.Go(func() { s.writer.informAdmission(ctx) })
+	tasks.Go(func() { s.auth.Run(ctx) })
+	tasks.Go(func() { s.writer.Run(ctx) })
 	tasks.Go(func() { s.health.Run(ctx) })
 	tasks.Go(func() { s.expirer.Run(ctx) })
-	tasks.Go(func() { s.series.TimeChanges(ctx, s.fleet.await) })
-	tasks.Go(func() { s.cfg.Node.KeepLabel(ctx, s.cfg.DataDir, s.replica.levelOnceKnown, s.cfg.Logger) })
-	tasks.Go(func() { every(ctx, time.Second, s.budget.Review) })
+	tasks.Go(func() { s.series.TimeChanges(ctx, s.fleet.Await) })
+	tasks.Go(func() { s.cfg.Node.KeepLabel(ctx, s.cfg.DataDir, s.replica.LevelOnceKnown, s.cfg.Logger) })
+	tasks.Go(func() { wake.Every(ctx, time.Second, s.budget.Review) })
 
-	web := handlers.webServer()
+	web := handlers.WebServer()
 	clients = s.budget.Listen(clients, &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: s.certificate, NextProtos: []string{"h2", "http/1.1"}})
 	failed := make(chan error, 1)
 	tasks.Go(func() { failed <- web.Serve(clients) })
@@ -230,7 +245,7 @@ func (s *server) serve(ctx context.Context, clients, reflectors net.Listener, ha
 	case <-stopping.Done():
 	}
 
-	s.replica.store.HandOver()
+	s.replica.Log.HandOver()
 	// Writes under way get a moment to be answered, so that they are not left unknown.
 	grace, over := context.WithTimeout(ctx, 500*time.Millisecond)
 	defer over()

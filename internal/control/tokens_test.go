@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/auth"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/store"
@@ -64,7 +65,7 @@ func TestStrangersShareFewBarriers(t *testing.T) {
 	strangers.Wait()
 	r.log.mu.Lock()
 	defer r.log.mu.Unlock()
-	if most := 2 + int(time.Since(began)/doubtEvery); r.log.barriers > most {
+	if most := 2 + int(time.Since(began)/auth.SharedBarrierEvery); r.log.barriers > most {
 		t.Errorf("1,000 guesses cost %d barriers, and may cost %d", r.log.barriers, most)
 	}
 }
@@ -74,7 +75,7 @@ func TestAnEmptyServerWithoutAMajorityRecallsItsTokens(t *testing.T) {
 	r := newRig(t, 0)
 	secret := r.grant("ops", api.Grant{Role: api.Admin})
 	must(r.client.RevokeToken(t.Context(), "admin"))
-	want := string(r.machine.currentKeyring().Encode())
+	want := string(r.machine.Keyring().Encode())
 	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(10 * time.Millisecond) {
 		if got, _ := os.ReadFile(filepath.Join(r.cfg.Node.Path, node.TokensFile)); string(got) == want {
 			break

@@ -20,7 +20,7 @@ func TestAQueryThatCannotBeReadIsRefused(t *testing.T) {
 	must(r.client.Start(t.Context(), "blue", "web", "host-1")) // seq 4
 	for _, query := range []string{"wait=converged%", "if_match=1;"} {
 		w := r.curl("POST /v1/tenants/blue/vms/web/move?"+query, `{"host": "host-2"}`)
-		if w.Code != 400 || !strings.Contains(w.Body.String(), api.CodeInvalid) || r.machine.seq() != 4 {
+		if w.Code != 400 || !strings.Contains(w.Body.String(), api.CodeInvalid) || r.machine.Seq() != 4 {
 			t.Errorf("a move with ?%s got %d: %s", query, w.Code, w.Body)
 		}
 	}

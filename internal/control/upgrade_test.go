@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/fleet/fleettest"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/node/settings"
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
@@ -19,11 +20,11 @@ func TestAnUpgradeIsFinishedOnceEveryNodeCanFollow(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, time.Hour)
 	reflector := r.reflector(3)
-	reflector.Send(verdicts(1, 2))
+	reflector.Send(fleettest.Verdicts(1, 2))
 	runs := func(host route.HostID, release wire.Release) {
 		reflector.Send(&wire.Report{Releases: []wire.HostsOfRelease{{Release: release, Hosts: []route.HostID{host}}}})
 		r.eventually("the server has heard", func(api.Status) bool {
-			known, _ := r.fleet.hostRelease(host)
+			known, _ := r.fleet.HostRelease(host)
 			return known.Release == release
 		})
 	}
@@ -44,8 +45,8 @@ func TestAnUpgradeIsFinishedOnceEveryNodeCanFollow(t *testing.T) {
 	if got := must(r.client.Version(t.Context())); got != (api.Version{Version: settings.Version(), Level: int(level.L10)}) {
 		t.Fatalf("after the refusals the version is %+v", got)
 	}
-	if got := must(r.client.FinishUpgrade(t.Context())); got != (api.Version{Version: settings.Version(), Level: int(level.Highest)}) || r.machine.level() != level.Highest {
-		t.Fatalf("the finish answered %+v, and left level %d", got, r.machine.level())
+	if got := must(r.client.FinishUpgrade(t.Context())); got != (api.Version{Version: settings.Version(), Level: int(level.Highest)}) || r.machine.Level() != level.Highest {
+		t.Fatalf("the finish answered %+v, and left level %d", got, r.machine.Level())
 	}
 
 	reflector.Close() // a repeat asks nobody
@@ -69,16 +70,16 @@ func TestAFinishWaitsToSeeWhichReleaseAHostReturnsWith(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, time.Hour)
 			reflector := r.reflector(3)
-			reflector.Send(verdicts(1, 2))
+			reflector.Send(fleettest.Verdicts(1, 2))
 			reflector.Send(&wire.Report{Releases: []wire.HostsOfRelease{{Release: wire.OwnRelease("v2"), Hosts: []route.HostID{1, 2}}}})
 			reflector.Send(&wire.Report{Hosts: []wire.HostReport{{Host: 2, Gone: true}}})
-			r.eventually("only host-1 has a session", func(api.Status) bool { return r.fleet.hostsByRelease()[wire.OwnRelease("v2")] == 1 })
+			r.eventually("only host-1 has a session", func(api.Status) bool { return r.fleet.HostsByRelease()[wire.OwnRelease("v2")] == 1 })
 			if c.returnsWith != nil {
 				back := &wire.Report{Releases: []wire.HostsOfRelease{{Release: *c.returnsWith, Hosts: []route.HostID{2}}}}
 				defer time.AfterFunc(200*time.Millisecond, func() { reflector.Send(back) }).Stop()
 			}
 			got := r.curl("POST /v1/upgrade/finish", "")
-			raised := r.machine.level() == level.Highest
+			raised := r.machine.Level() == level.Highest
 			if raised != (c.refusal == "") || !strings.Contains(got.Body.String(), c.refusal) {
 				t.Errorf("got %d %s", got.Code, got.Body)
 			}
@@ -121,7 +122,7 @@ func TestABatchWithANewFeatureIsRefusedWholeUntilTheFinish(t *testing.T) {
 	r.log.unheard = [][]byte{intent.Command{At: time.Now(), Raise: level.Highest}.Encode()}
 	r.log.mu.Unlock()
 	got = r.curl("POST /v1/batch", batch, "Idempotency-Key: k")
-	if got.Code != http.StatusOK || r.machine.counts().VMs != 2 {
+	if got.Code != http.StatusOK || r.machine.Counts().VMs != 2 {
 		t.Errorf("after the finish it got %d %s", got.Code, got.Body)
 	}
 }

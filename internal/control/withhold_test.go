@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/control/rollback"
 	"github.com/kestrel-mobile/perch/internal/protocol/lineage"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -39,18 +40,18 @@ func TestWhatEndsTheWithholdingOfChanges(t *testing.T) {
 		{"an override", func(r *checkRig) { halt(r); r.machine.BeginEpoch(1) }, true},
 		{"another old write", func(r *checkRig) { r.machine.Apply(2, tenant("red")) }, false},
 		{"the check, in a halt", func(r *checkRig) { halt(r); check(r) }, false},
-		{"the check, before another skip", func(r *checkRig) { r.machine.withhold(2 * skipped); check(r) }, false},
+		{"the check, before another skip", func(r *checkRig) { r.machine.Withhold(2 * skipped); check(r) }, false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			withCheckRig(t, func(r *checkRig) {
 				r.term.Store(skipped)
 				m := r.machine
 				m.Apply(2, tenant("blue"))
-				before := m.seq()
-				m.withhold(skipped)
+				before := m.Seq()
+				m.Withhold(skipped)
 				m.Apply(2, tenant("green"))
 				var published atomic.Bool
-				m.onceShown(func() { published.Store(true) })
+				m.OnceShown(func() { published.Store(true) })
 				test.then(r)
 				if published.Load() != test.shown {
 					r.Errorf("a roster that was committed with it is published: %v", published.Load())
@@ -58,10 +59,10 @@ func TestWhatEndsTheWithholdingOfChanges(t *testing.T) {
 
 				want := before
 				if test.shown {
-					want = m.seq()
+					want = m.Seq()
 				}
-				history, image := m.shownHistory(), m.shownSnapshot().Image()
-				if history.Seq() != want || image.Seq != want || history.Halted() != (m.halted() != nil) {
+				history, image := m.PublishedHistory(), m.PublishedSnapshot().Image()
+				if history.Seq() != want || image.Seq != want || history.Halted() != (m.Halted() != nil) {
 					r.Errorf("reflectors get changes up to %d, or an image at %d, and should up to %d; they hear of a halt: %v", history.Seq(), image.Seq, want, history.Halted())
 				}
 			})
@@ -83,14 +84,14 @@ func TestAServerThatCatchesUpInAHaltWithholdsChangesToo(t *testing.T) {
 			time.Sleep(time.Second)
 
 			m := r.machine
-			m.withhold(skipped)
+			m.Withhold(skipped)
 			m.Apply(2, intent.Command{Ops: []intent.Op{{Op: api.Op{Verb: api.PutTenant, Tenant: "green", CIDR: "10.0.0.0/16"}}}}.Encode())
 			if halted {
 				m.Apply(skipped, intent.Command{Claim: &route.Checkpoint{Seq: 9, Branch: 9, Term: 3}}.Encode())
 			}
 			r.log.failAfter(0, nil)
-			time.Sleep(2 * checkEvery)
-			if shown := m.shownHistory().Seq() == m.seq(); shown == halted {
+			time.Sleep(2 * rollback.CheckEvery)
+			if shown := m.PublishedHistory().Seq() == m.Seq(); shown == halted {
 				r.Errorf("halted: %v, and the reflectors get the change that the rollback committed: %v", halted, shown)
 			}
 		})

@@ -18,7 +18,10 @@ import (
 	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/control/admission"
 	"github.com/kestrel-mobile/perch/internal/control/callers"
+	"github.com/kestrel-mobile/perch/internal/control/httpapi"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/control/replica"
+	"github.com/kestrel-mobile/perch/internal/control/wake"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/transport/listen"
@@ -98,14 +101,14 @@ func TestABatchsKeyIsForNoLongerBatchThatBeginsAlike(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 0)
 	r.starts("k", "a", "b")
-	seq := r.machine.seq()
+	seq := r.machine.Seq()
 	for _, other := range [][]string{{"a", "b", "c"}, {"a", "b", "c"}, {"a", "b", "?"}, {"a"}, {"b", "a"}, {"x", "y", "z"}} {
 		if got := r.starts("k", other...); !slices.Equal(got, []int{422}) {
 			t.Errorf("the batch %v, with the same key, got %v", other, got)
 		}
 	}
-	if got := r.starts("k", "a", "b"); !slices.Equal(got, []int{200, 200}) || r.machine.seq() != seq {
-		t.Errorf("the repeat got %v, and %d more ops were saved", got, r.machine.seq()-seq)
+	if got := r.starts("k", "a", "b"); !slices.Equal(got, []int{200, 200}) || r.machine.Seq() != seq {
+		t.Errorf("the repeat got %v, and %d more ops were saved", got, r.machine.Seq()-seq)
 	}
 }
 
@@ -167,8 +170,8 @@ func TestABatchBeyondItsCallersShareIsReadBeforeItIsRefused(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 0)
 	caller := callers.Caller{Class: callers.Admin, Name: "admin"}
-	r.budget.Charge(caller, callers.Memory, poolsWithin(listen.OpenFiles())[callers.Admin][callers.Memory])
-	body := strings.NewReader(strings.Repeat(" ", maxBatchBody))
+	r.budget.Charge(caller, callers.Memory, httpapi.PoolsWithin(listen.OpenFiles())[callers.Admin][callers.Memory])
+	body := strings.NewReader(strings.Repeat(" ", httpapi.MaxBatchBody))
 	req, w := httptest.NewRequest(http.MethodPost, "/v1/batch", body), httptest.NewRecorder()
 	req.Header.Set("Authorization", "Bearer secret")
 	r.web.ServeHTTP(w, req)
@@ -194,10 +197,10 @@ func TestABatchTakesAnyValidKey(t *testing.T) {
 	must(r.client.Start(t.Context(), "blue", "web", "host-1"))
 	moves := string(must(json.Marshal(api.Batch{Ops: slices.Repeat([]api.Op{{Verb: api.Move, Tenant: "blue", VM: "web", Host: "host-2"}}, 101)})))
 	for _, size := range []int{251, 252, 255} {
-		key, before := "Idempotency-Key: "+strings.Repeat("k", size), r.machine.seq()
+		key, before := "Idempotency-Key: "+strings.Repeat("k", size), r.machine.Seq()
 		r.curl("POST /v1/batch", moves, key)
 		r.curl("POST /v1/batch", moves, key)
-		if saved := r.machine.seq() - before; saved != 101 {
+		if saved := r.machine.Seq() - before; saved != 101 {
 			t.Errorf("with a key of %d bytes, a batch of 101 moves and its repeat saved %d", size, saved)
 		}
 	}
@@ -228,7 +231,7 @@ func TestAWrongClockEndsNoKeyAndNoMarker(t *testing.T) {
 	}
 	move := api.Op{Verb: api.Move, Tenant: "blue", VM: "web", Host: "host-2", Key: "k"}
 	r.log.mu.Lock()
-	r.machine.read(func(state *intent.State) { *state = *intent.New() }) // whose time the rig's own writes have not set
+	r.machine.Read(func(state *intent.State) { *state = *intent.New() }) // whose time the rig's own writes have not set
 	r.log.mu.Unlock()
 	through(-time.Hour,
 		api.Op{Verb: api.PutHost, Host: "host-2", ID: 2, Address: "192.0.2.2:4790"},
@@ -236,26 +239,26 @@ func TestAWrongClockEndsNoKeyAndNoMarker(t *testing.T) {
 		api.Op{Verb: api.Start, Tenant: "blue", VM: "web", Host: "host-2"}, move,
 		api.Op{Verb: api.Start, Tenant: "blue", VM: "db", Host: "host-2", Address: "10.0.200.1"},
 		api.Op{Verb: api.Stop, Tenant: "blue", VM: "db"})
-	r.expirer.release(t.Context())
-	if r.machine.counts().Markers != 1 {
+	r.expirer.Tick(t.Context())
+	if r.machine.Counts().Markers != 1 {
 		t.Error("a marker that a slow server had just made was released")
 	}
-	before := r.machine.seq()
+	before := r.machine.Seq()
 	through(time.Hour, move)
-	if r.machine.seq() != before {
+	if r.machine.Seq() != before {
 		t.Error("a repeat through a fast server was applied again")
 	}
 }
 
 // age makes all that a server has seen so far older, as if it had been running meanwhile.
 func (r *rig) age(by time.Duration) {
-	r.expirer.release(r.Context())
-	const step = longFreeze / 2 // which is too short to count as a freeze
+	r.expirer.Tick(r.Context())
+	const step = replica.LongFreeze / 2 // which is too short to count as a freeze
 	for left := by; left > 0; left -= step {
 		r.uptime.Backdate(min(left, step))
-		r.uptime.lastThaw(time.Now())
+		r.uptime.LastThaw(time.Now())
 	}
-	r.expirer.release(r.Context())
+	r.expirer.Tick(r.Context())
 }
 
 func TestKeysLastTenMinutes(t *testing.T) {
@@ -274,14 +277,14 @@ func TestKeysLastTenMinutes(t *testing.T) {
 	if status := start(); status != http.StatusOK {
 		t.Errorf("after ten minutes the repeat got %d", status)
 	}
-	wait(longFreeze)
+	wait(replica.LongFreeze)
 	if status := start(); status != http.StatusOK {
 		t.Errorf("a repeat that had then waited through a short freeze got %d", status)
 	}
 	wait(time.Minute)
-	r.expirer.release(t.Context())
-	if status := start(); status != http.StatusConflict || r.machine.counts().Keys != 0 {
-		t.Errorf("after twelve minutes the repeat got %d, and %d keys are kept", status, r.machine.counts().Keys)
+	r.expirer.Tick(t.Context())
+	if status := start(); status != http.StatusConflict || r.machine.Counts().Keys != 0 {
+		t.Errorf("after twelve minutes the repeat got %d, and %d keys are kept", status, r.machine.Counts().Keys)
 	}
 }
 
@@ -293,10 +296,10 @@ func TestAThawedServerSavesNoWriteThatWaitedInIt(t *testing.T) {
 		return err
 	}
 	vm := must(r.client.Start(t.Context(), "blue", "web", "host-1")) // which leaves a connection open
-	r.expirer.release(t.Context())
+	r.expirer.Tick(t.Context())
 	r.uptime.Backdate(11 * time.Minute)
 
-	if err := move(t.Context()); api.StatusOf(err) != http.StatusServiceUnavailable || uint64(r.machine.seq()) != vm.Seq {
+	if err := move(t.Context()); api.StatusOf(err) != http.StatusServiceUnavailable || uint64(r.machine.Seq()) != vm.Seq {
 		t.Errorf("a write on a connection from before the freeze got %v", err)
 	}
 	if err := move(t.Context()); err != nil {
@@ -309,11 +312,11 @@ func (r *rig) missARepeatAndTheEndOfItsKey() api.Op {
 	move := api.Op{Verb: api.Move, Tenant: "blue", VM: "web", Host: "host-2", Key: "k"}
 	later := api.Op{Verb: api.Move, Tenant: "blue", VM: "web", Host: "host-1"}
 	others := [][]byte{intent.Command{At: time.Now(), Ops: []intent.Op{{Op: move}, {Op: later}}}.Encode()}
-	for range keyLifetime / intent.BeatEvery {
+	for range replica.KeyLifetime / intent.BeatEvery {
 		others = append(others, intent.Command{Beat: math.MaxUint64}.Encode())
 	}
 	r.log.mu.Lock()
-	r.log.unheard = append(others, intent.Command{At: time.Now().Add(keyLifetime), ForgetKeys: math.MaxUint64}.Encode())
+	r.log.unheard = append(others, intent.Command{At: time.Now().Add(replica.KeyLifetime), ForgetKeys: math.MaxUint64}.Encode())
 	r.log.mu.Unlock()
 	return move
 }
@@ -355,7 +358,7 @@ func TestAServerWhoseClocksStoodStillSavesNoWriteThatWaitedInIt(t *testing.T) {
 
 // connect returns a way to send writes on one connection, which is made now.
 func (r *rig) connect() func(api.Op) *httptest.ResponseRecorder {
-	web := r.web.webServer()
+	web := r.web.WebServer()
 	connection := web.ConnContext(r.Context(), nil)
 	return func(op api.Op) *httptest.ResponseRecorder {
 		body := must(json.Marshal(api.Batch{Ops: []api.Op{op}}))
@@ -400,20 +403,20 @@ func TestNoPauseLetsALateRepeatOutliveItsKey(t *testing.T) {
 		move := api.Op{Verb: api.Move, Tenant: "blue", VM: "web", Host: "host-2", Key: "k"}
 		r.connect()(move)
 		r.connect()(api.Op{Verb: api.Move, Tenant: "blue", VM: "web", Host: "host-1"})
-		seq := r.machine.seq()
-		r.expirer.release(t.Context())
+		seq := r.machine.Seq()
+		r.expirer.Tick(t.Context())
 		for range (10*time.Minute - leaderless) / intent.BeatEvery {
 			r.age(intent.BeatEvery)
 		}
 		send := r.connect()
 		r.age(leaderless + intent.BeatEvery)
-		if err := r.replica.barrier(t.Context()); err != nil { // the request has yet to be read
+		if err := r.replica.Barrier(t.Context()); err != nil { // the request has yet to be read
 			t.Fatal(err)
 		}
-		for r.machine.counts().Keys > 0 {
+		for r.machine.Counts().Keys > 0 {
 			r.age(intent.BeatEvery)
 		}
-		if w := send(move); r.machine.seq() != seq {
+		if w := send(move); r.machine.Seq() != seq {
 			t.Errorf("with no leader for %v, the repeat was saved again: %d %s", leaderless, w.Code, w.Body)
 		}
 	}
@@ -439,8 +442,8 @@ func TestAServerThatHearsNoBeatsStillForwardsWrites(t *testing.T) {
 	for n := range 100 {
 		r.othersGoOn(1)
 		if n%10 != 9 { // it has no client meanwhile
-			r.beats.note(0, time.Time{}, time.Now().Add(-intent.BeatEvery)) // a count this old is ignored, so only the time of the last news changes
-			r.replica.askForBeats(t.Context())
+			r.beats.Note(0, time.Time{}, time.Now().Add(-intent.BeatEvery)) // a count this old is ignored, so only the time of the last news changes
+			r.replica.AskForBeats(t.Context())
 		} else if w := send(api.Op{Verb: api.Move, Tenant: "blue", VM: "web", Host: "host-2"}); w.Code != http.StatusOK || w.Header().Get("Connection") != "" {
 			t.Fatalf("after %d beats a write got %d %s, %v", n+1, w.Code, w.Body, w.Header())
 		}
@@ -452,8 +455,8 @@ func TestAServerThatWasCutOffForMinutesTakesAWriteOnAnOldConnection(t *testing.T
 	t.Parallel()
 	r := newStillRig(t)
 	send := r.connect()
-	r.othersGoOn(spareBeats + 1)
-	if err := r.replica.barrier(t.Context()); err != nil {
+	r.othersGoOn(replica.SpareBeats + 1)
+	if err := r.replica.Barrier(t.Context()); err != nil {
 		t.Fatal(err)
 	}
 	w := send(startWeb)
@@ -473,7 +476,7 @@ func TestTheFirstRefusalOfALateWriteEndsItsConnection(t *testing.T) {
 	t.Parallel()
 	r := newStillRig(t)
 	send := r.connect()
-	r.othersGoOn(spareBeats + 1)
+	r.othersGoOn(replica.SpareBeats + 1)
 	if w := send(startWeb); w.Code != http.StatusServiceUnavailable || w.Header().Get("Connection") != "close" {
 		t.Errorf("the write got %d with %v, so its repeat would come on the same connection, and be refused too", w.Code, w.Header())
 	}
@@ -484,7 +487,7 @@ func TestALeaderWaitsOutEachBeat(t *testing.T) {
 	r := newStillRig(t, api.Op{Verb: api.Start, Tenant: "blue", VM: "web", Host: "host-1", Key: "k"})
 	for halves := range uint64(6) {
 		var beats uint64
-		r.machine.read(func(state *intent.State) { beats = state.Beats() })
+		r.machine.Read(func(state *intent.State) { beats = state.Beats() })
 		if beats != halves/2 {
 			t.Fatalf("after %v there are %d beats", time.Duration(halves)*intent.BeatEvery/2, beats)
 		}
@@ -505,18 +508,18 @@ func TestKeysAndMarkersEndThoughEveryLeaderRestarts(t *testing.T) {
 	}
 	for age := intent.BeatEvery; age <= 12*time.Minute; age += intent.BeatEvery {
 		var snapshot bytes.Buffer
-		must(r.machine.snapshot().WriteTo(&snapshot))
+		must(r.machine.IntentSnapshot().WriteTo(&snapshot))
 		if err := r.machine.Restore(&snapshot); err != nil {
 			t.Fatal(err)
 		}
-		r.uptime = uptime{}
+		r.uptime = replica.Uptime{}
 		r.age(intent.BeatEvery)
-		if counts := r.machine.counts(); counts.Keys == 0 && age < keyLifetime || counts.Markers == 0 && age <= 10*time.Minute {
+		if counts := r.machine.Counts(); counts.Keys == 0 && age < replica.KeyLifetime || counts.Markers == 0 && age <= 10*time.Minute {
 			t.Fatalf("after only %v, %d keys and %d markers are kept", age, counts.Keys, counts.Markers)
 		}
 	}
-	r.expirer.release(t.Context())
-	if counts := r.machine.counts(); counts.Keys != 0 || counts.Markers != 0 {
+	r.expirer.Tick(t.Context())
+	if counts := r.machine.Counts(); counts.Keys != 0 || counts.Markers != 0 {
 		t.Errorf("after twelve minutes, %d keys and %d markers are kept", counts.Keys, counts.Markers)
 	}
 	before := r.log.proposed()
@@ -549,14 +552,14 @@ func TestALoneWriteIsTakenAfterItsTenantsFlood(t *testing.T) {
 		must(r.log.Propose(t.Context(), intent.Command{At: time.Now(), Token: &intent.TokenOp{Name: name, Grant: grant}}.Encode()))
 	}
 	catchUp := func() {
-		if err := r.replica.barrier(t.Context()); err != nil {
+		if err := r.replica.Barrier(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 	}
 	// The quickest way to fill the room: refusals that quote a long key. They go past admission, as if slowly.
 	key := strings.Repeat("\x01", intent.MaxKeyLen)
 	start("red", red, "web", key)
-	r.machine.read(func(state *intent.State) {
+	r.machine.Read(func(state *intent.State) {
 		cmd := intent.Command{At: time.Now(), By: intent.HashOf(red), Ops: []intent.Op{{Op: api.Op{Verb: api.Stop, Tenant: "red", VM: "web", Key: key}}}}
 		for token := state.Keyring().Find(cmd.By); state.HasRoomForKeys(token) && cmd.Ops[0].InBatch < 200_000; {
 			cmd.Ops[0].InBatch++
@@ -578,8 +581,8 @@ func TestALoneWriteIsTakenAfterItsTenantsFlood(t *testing.T) {
 		const ops = `{"ops": [{"op": "stop", "tenant": "red", "vm": "a"}, {"op": "stop", "tenant": "red", "vm": "b"}]}`
 		return r.curl("POST /v1/batch", ops, "Authorization: Bearer "+red, "Idempotency-Key: "+key).Code
 	}
-	r.uptime = uptime{}
-	r.uptime.noteBarrier(time.Now().Add(-time.Minute)) // as with a full disk
+	r.uptime = replica.Uptime{}
+	r.uptime.NoteBarrier(time.Now().Add(-time.Minute)) // as with a full disk
 	if status := batch("behind"); status != http.StatusOK {
 		t.Errorf("a batch through a server that is far behind got %d", status)
 	}
@@ -600,12 +603,12 @@ func TestARestartedServerTakesAWriteOnItsFirstConnection(t *testing.T) {
 	t.Parallel()
 	r := newStillRig(t)
 	send := r.connect()
-	r.othersGoOn(spareBeats + 1)
+	r.othersGoOn(replica.SpareBeats + 1)
 	r.log.mu.Lock()
 	r.log.catchUp() // as from its own disk
 	r.log.mu.Unlock()
 	r.recallBeats()
-	if err := r.replica.barrier(t.Context()); err != nil {
+	if err := r.replica.Barrier(t.Context()); err != nil {
 		t.Fatal(err)
 	}
 	if w := send(startWeb); w.Code != http.StatusOK {
@@ -625,7 +628,7 @@ func TestAServerThatCatchesUpRefusesNoSingleWrite(t *testing.T) {
 		for range 20 { // and some of another tenant's
 			r.machine.Apply(1, intent.Command{At: time.Now(), Ops: []intent.Op{{Op: api.Op{Verb: api.PutTenant, Tenant: "red", CIDR: "10.0.0.0/16"}}}}.Encode())
 		}
-		go every(t.Context(), admission.TickEvery, func() { r.admission.Tick(r.machine.seq(), r.machine.seq()) })
+		go wake.Every(t.Context(), admission.TickEvery, func() { r.admission.Tick(r.machine.Seq(), r.machine.Seq()) })
 		if err := r.admission.Admit(t.Context(), ops[:1]); err != nil {
 			t.Error(err)
 		}

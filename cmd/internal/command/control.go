@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/cli/enrol"
 	"github.com/kestrel-mobile/perch/internal/control"
+	"github.com/kestrel-mobile/perch/internal/control/auth"
 	"github.com/kestrel-mobile/perch/internal/input"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
@@ -36,7 +37,7 @@ on where every VM runs, and tells the reflectors. Run 1, 3 or 5.`,
 			members, _ := cfg.Node.Roster()
 			self, _ := members.Find(cfg.Node.Name)
 			cfg.Listen, cfg.API = cmp.Or(cfg.Listen, node.Listen(self.Addr)), cmp.Or(cfg.API, node.Listen(self.API))
-			if cfg.FirstToken, err = control.ReadFirstToken(dir); err != nil {
+			if cfg.FirstToken, err = auth.ReadFirstToken(dir); err != nil {
 				return err
 			}
 			cfg.Logger = log.Logger()

@@ -1,0 +1,136 @@
+package writes
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/control/replica"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+// Write saves ops, and returns their results and the status of the whole.
+// For each op, refusals has what its handler found wrong with it, or nil.
+//
+// An op that is forbidden or can never be valid is refused here. It would
+// otherwise take room in every server's log, and admission would count it against
+// the tenant that it names, and so tell the caller how busy that tenant is.
+func (w *Writer) Write(ctx context.Context, by Author, requested []api.Op, refusals []*api.Problem, batchKey string, wait bool) ([]api.Result, int, *api.Problem) {
+	results := make([]api.Result, len(requested))
+	valid := make([]api.Op, 0, len(requested))
+	for i, op := range requested {
+		op.MAC = intent.CanonicalMAC(op.MAC)
+		requested[i] = op
+		if problem := cmp.Or(by.Token.Permits(op), intent.Validate(op), refusals[i]); problem != nil {
+			results[i] = api.Result{Status: problem.Status, Problem: problem}
+		} else {
+			valid = append(valid, op)
+		}
+	}
+	if len(valid) == 0 {
+		return results, http.StatusOK, nil
+	}
+
+	var batch *intent.BatchKey
+	if batchKey != "" {
+		batch = intent.NewBatchKey(batchKey, requested, valid)
+	}
+	applied, status, problem := w.writePermitted(ctx, by, valid, len(requested) > 1, batch, wait)
+	if problem != nil {
+		return nil, 0, problem
+	}
+	for i := range results {
+		if results[i].Problem == nil {
+			results[i] = applied[0]
+			applied = applied[1:]
+		}
+	}
+	return results, status, nil
+}
+
+// writePermitted is Write, for valid ops that the caller's role allows. With inBatch set, the request had two or more ops.
+// Whatever depends on the state is refused in the log's order, and never from
+// this server's own copy, which may be behind.
+func (w *Writer) writePermitted(ctx context.Context, by Author, requested []api.Op, inBatch bool, batch *intent.BatchKey, wait bool) ([]api.Result, int, *api.Problem) {
+	if problem := w.needsReflector("saves no tenant, host or VM"); problem != nil {
+		return nil, 0, problem
+	}
+	w.awaitSilentHosts(ctx, requested)
+	ops := make([]intent.Op, len(requested))
+	var roomForKeys bool
+	w.machine.Read(func(state *intent.State) {
+		roomForKeys = state.HasRoomForKeys(by.Token)
+		for i, op := range requested {
+			host := state.HostID(op.Host)
+			ops[i].Op = op
+			if host != 0 && w.fleet.RefusesAlone(host) {
+				ops[i].HostDown, ops[i].DownID = true, host
+			}
+		}
+	})
+	// The whole request is refused. If only some ops were, a repeat after the upgrade would run those behind the others.
+	if err := w.replica.RequireLevel(ctx, intent.Command{By: by.Token.Hash, Ops: ops}); err != nil {
+		return nil, 0, replica.WriteFailure(err)
+	}
+	if inBatch { // a lone op has no later one that its repeat could overtake
+		intent.MarkBatch(ops)
+	}
+	// Single writes at the assured rate need no room: that rate bounds their keys.
+	if !roomForKeys && (inBatch || w.admission.Busy()) {
+		if problem := w.checkRoomForKeys(ctx, by, batch, ops); problem != nil {
+			return nil, 0, problem
+		}
+	}
+	if why := w.admission.Admit(ctx, ops); why != nil {
+		return nil, 0, replica.Overloaded(why.Error())
+	}
+	reply, err := w.admission.Commit(ctx, ops, func(ctx context.Context, slice []intent.Op) (intent.Reply, error) {
+		return w.commit(ctx, by, batch, slice)
+	})
+	if err != nil {
+		return nil, 0, replica.WriteFailure(err)
+	}
+	if problem := batch.Refusal(reply.Results); problem != nil {
+		return nil, 0, problem
+	}
+
+	w.fleet.Sent.Await(ctx, reply.Seq)
+	if wait {
+		return reply.Results, w.AwaitResults(ctx, requested, reply), nil
+	}
+	return reply.Results, http.StatusOK, nil
+}
+
+// commit puts admitted ops through the log as one command.
+func (w *Writer) commit(ctx context.Context, by Author, batch *intent.BatchKey, ops []intent.Op) (intent.Reply, error) {
+	return w.Propose(ctx, by, intent.Command{Batch: batch, Ops: ops})
+}
+
+// needsReflector returns a refusal while this is the only control server, and no reflector counts. With no
+// witness, a new cluster cannot be told from a first server that has been rolled back to its first day and is
+// cut off, and whose writes would be lost. So until then the cluster only gives invitations, and lets nodes join.
+// The same holds after an override that did without every reflector.
+func (w *Writer) needsReflector(refused string) *api.Problem {
+	r, _ := w.cfg.Rosters.Roster()
+	isLoneFounder := len(r.Controls.Counted()) == 1 && len(r.Reflectors.Counted()) == 0
+	if !isLoneFounder && !w.replica.Log.DoesWithoutReflectors() {
+		return nil
+	}
+	return intent.Refusal(http.StatusConflict, api.CodeNeeded,
+		"the cluster %s until a reflector runs: see 'perch invite reflector', and start the one that joins", refused)
+}
+
+// awaitSilentHosts holds up starts and moves until their hosts are heard again, or are absent.
+func (w *Writer) awaitSilentHosts(ctx context.Context, ops []api.Op) {
+	var hosts []route.HostID
+	w.machine.Read(func(state *intent.State) {
+		for _, op := range ops {
+			if op.Verb == api.Start || op.Verb == api.Move {
+				hosts = append(hosts, state.HostID(op.Host))
+			}
+		}
+	})
+	w.fleet.AwaitSilent(ctx, hosts, w.replica.Log.Waiting() == "")
+}

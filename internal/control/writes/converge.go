@@ -1,0 +1,99 @@
+package writes
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/fleet"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+// AwaitResults is wait=converged. It gives 202 to each saved op that has not
+// converged when ctx ends, and returns the status of the whole.
+func (w *Writer) AwaitResults(ctx context.Context, ops []api.Op, reply intent.Reply) (status int) {
+	status = http.StatusOK
+	isSaved := func(r api.Result) bool { return r.Problem == nil }
+	if !slices.ContainsFunc(reply.Results, isSaved) || w.AwaitConverged(ctx, ops, reply) {
+		return status
+	}
+	for i, r := range reply.Results { // ctx has ended, so these do not wait
+		if isSaved(r) && !w.AwaitConverged(ctx, ops[i:i+1], intent.Reply{Seq: reply.Seq, Results: reply.Results[i : i+1]}) {
+			reply.Results[i].Status = http.StatusAccepted
+			status = http.StatusAccepted
+		}
+	}
+	unwired := w.fleet.Unwired()
+	checks := w.fleet.SelfChecks()
+	w.machine.Read(func(state *intent.State) {
+		markMissingPorts(reply.Results, state, unwired)
+		markFaults(reply.Results, state, checks)
+	})
+	return status
+}
+
+// AwaitConverged waits until saved ops have taken effect on every host that is up. It returns false if ctx ends first.
+func (w *Writer) AwaitConverged(ctx context.Context, ops []api.Op, reply intent.Reply) bool {
+	// A server that has just started can pass a write on before it knows of any host.
+	if !w.machine.Await(ctx, reply.Seq) {
+		return false
+	}
+	var placed []route.Placement
+	var left []route.Placement
+	w.machine.Read(func(state *intent.State) {
+		for i, r := range reply.Results {
+			if r.VM != nil && ops[i].Verb != api.Stop {
+				placed = append(placed, placementOf(r.VM.VM, state))
+			}
+			if r.VM != nil && ops[i].Verb != api.Start {
+				left = append(left, hostLeftAt(route.Seq(r.VM.Seq), state)...)
+			}
+		}
+	})
+	return w.fleet.Await(ctx, reply.Seq) && w.fleet.AwaitPorts(ctx, placed, left...)
+}
+
+// hostLeftAt returns the host that a change took a VM from, if there is one. A change that the history lacks is long past.
+func hostLeftAt(seq route.Seq, state *intent.State) []route.Placement {
+	changes, _ := state.Since(seq-1, 1)
+	if len(changes) == 0 || changes[0].Seq != seq || changes[0].From == 0 || changes[0].From == changes[0].To {
+		return nil
+	}
+	return []route.Placement{{Seq: seq, Host: changes[0].From}}
+}
+
+// placementOf returns a start or a move as the hosts know it. The answer to a repeat
+// can have the seq of an earlier epoch, and the VM has had a new one since.
+func placementOf(answer api.VM, state *intent.State) route.Placement {
+	seq := route.Seq(answer.Seq)
+	if seq.Epoch() < state.Epoch() {
+		if now, problem := state.VM(answer.Tenant, answer.Name); problem == nil && now.Port == answer.Port && now.Host == answer.Host {
+			seq = route.Seq(now.Seq)
+		}
+	}
+	return route.Placement{Seq: seq, Host: state.HostID(answer.Host)}
+}
+
+// markMissingPorts marks the starts and moves that have not converged, and whose hosts say that they have no port for the VM.
+func markMissingPorts(results []api.Result, state *intent.State, unwired map[route.HostID][]route.Seq) {
+	for _, r := range results {
+		if r.VM != nil && r.Status != http.StatusOK {
+			placed := placementOf(r.VM.VM, state)
+			_, r.VM.PortMissing = slices.BinarySearch(unwired[placed.Host], placed.Seq)
+		}
+	}
+}
+
+// markFaults adds its host's findings to each start or move that has not converged.
+func markFaults(results []api.Result, state *intent.State, checks fleet.SelfChecks) {
+	for _, r := range results {
+		if r.VM != nil && r.Status != http.StatusOK {
+			placed := placementOf(r.VM.VM, state)
+			check := checks[placed.Host]
+			r.VM.HostFault = check.Fault.String()
+			_, r.VM.NoCarrier = slices.BinarySearch(check.LostCarrier, placed.Seq)
+		}
+	}
+}
