@@ -60,7 +60,7 @@ func TestAWriteWithNoSeatGets429(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRigWithNoSockets(t, 0)
 		go r.writer.Run(t.Context())
-		r.curl("PUT /v1/hosts/host-1", `{"id":1,"address":"192.0.2.1:4790"}`)
+		r.curl("PUT /v1/hosts/host-1", `{"id":1,"address":"127.0.2.1:4790"}`)
 		r.curl("PUT /v1/tenants/blue", `{"cidr":"10.0.0.0/16"}`)
 		for i := range 4 {
 			r.admission.Applied(by(fmt.Sprint("t", i), 50_000), time.Now())

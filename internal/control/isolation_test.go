@@ -108,12 +108,12 @@ var tries = map[string][]try{
 	"GET /v1/changes":                                 {{"GET /v1/changes?after=0", ""}, {"GET /v1/changes?after=0&tenant=T", ""}, {"GET /v1/changes?tenant=T", ""}},
 	"POST /v1/batch": {{"POST /v1/batch", `{"ops":[{"op":"stop","tenant":"T","vm":"web"}, {"op":"start","tenant":"blue","vm":"db","host":"host-1","key":"shared"},
 		{"op":"delete_tenant","tenant":"T"}, {"op":"put_tenant","tenant":"T","cidr":"10.1.0.0/16"}, {"op":"delete_host","host":"host-2"},
-		{"op":"put_host","tenant":"blue","host":"host-3","id":3,"address":"192.0.2.3:1"}]}`}},
+		{"op":"put_host","tenant":"blue","host":"host-3","id":3,"address":"127.0.2.3:1"}]}`}},
 
 	"GET /v1/search":                 {{"GET /v1/search?q=web", ""}},
 	"GET /v1/trace":                  {{"GET /v1/trace?tenant=T&address=web", ""}},
 	"PUT /v1/tenants/{tenant}":       {{"PUT /v1/tenants/green", `{"cidr":"10.0.0.0/16"}`}},
-	"PUT /v1/hosts/{host}":           {{"PUT /v1/hosts/host-3", `{"id":3,"address":"192.0.2.3:1"}`}},
+	"PUT /v1/hosts/{host}":           {{"PUT /v1/hosts/host-3", `{"id":3,"address":"127.0.2.3:1"}`}},
 	"PUT /v1/limits/host":            {{"PUT /v1/limits/host", `{"max_vms":5}`}},
 	"PUT /v1/tenants/{tenant}/quota": {{"PUT /v1/tenants/T/quota", `{"max_vms":5}`}},
 	"POST /v1/join":                  {{"POST /v1/join", joinBody()}},
@@ -122,7 +122,7 @@ var tries = map[string][]try{
 
 func joinBody() string {
 	csr := must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{}, must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))))
-	return string(must(json.Marshal(api.JoinRequest{Name: "host-3", Address: "192.0.2.3", CSR: csr})))
+	return string(must(json.Marshal(api.JoinRequest{Name: "host-3", Address: "127.0.2.3", CSR: csr})))
 }
 
 // withoutMajority is the endpoints that go by this server's own tokens, because

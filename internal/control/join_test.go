@@ -32,10 +32,10 @@ func TestAJoinerGetsACertificateForItsOwnKeyAndRoleAlone(t *testing.T) {
 	}
 
 	for what, request := range map[string]api.JoinRequest{
-		"a key that it has not proved":  {Name: "host-3", Address: "192.0.2.3", CSR: forged},
-		"another host's certificate":    {Name: "host-1", Address: "192.0.2.1", CSR: csr, Expired: string(others)},
-		"another role's certificate":    {Name: "host-1", Address: "192.0.2.1", CSR: csr, Expired: certificate(r.authority, pki.Reflector)},
-		"another cluster's certificate": {Name: "host-1", Address: "192.0.2.1", CSR: csr, Expired: certificate(must(pki.NewAuthority()), pki.Host)},
+		"a key that it has not proved":  {Name: "host-3", Address: "127.0.2.3", CSR: forged},
+		"another host's certificate":    {Name: "host-1", Address: "127.0.2.1", CSR: csr, Expired: string(others)},
+		"another role's certificate":    {Name: "host-1", Address: "127.0.2.1", CSR: csr, Expired: certificate(r.authority, pki.Reflector)},
+		"another cluster's certificate": {Name: "host-1", Address: "127.0.2.1", CSR: csr, Expired: certificate(must(pki.NewAuthority()), pki.Host)},
 	} {
 		if status, _ := send(request); status != http.StatusUnprocessableEntity {
 			t.Errorf("%s got %d", what, status)
@@ -69,7 +69,7 @@ func TestAJoinThatLosesToARivalOnAnotherServerSpendsNothing(t *testing.T) {
 	secret := r.grant("one", api.Grant{Role: api.Invited, Joins: "reflector", TTLSeconds: 60})
 	joinWithANewKey := func() int {
 		csr := must(x509.CreateCertificateRequest(rand.Reader, new(x509.CertificateRequest), must(pki.NewKey())))
-		request := api.JoinRequest{Name: "reflector-9", Address: "192.0.2.9", CSR: csr}
+		request := api.JoinRequest{Name: "reflector-9", Address: "127.0.2.9", CSR: csr}
 		return r.curl("POST /v1/join", string(must(json.Marshal(request))), "Authorization: Bearer "+secret).Code
 	}
 	r.log.rivalWon = true

@@ -219,7 +219,7 @@ func newRig(t testing.TB, releaseAfter time.Duration) *rig {
 	})
 
 	for id := uint32(1); id <= 2; id++ {
-		must(r.client.PutHost(t.Context(), fmt.Sprint("host-", id), id, fmt.Sprintf("192.0.2.%d:4790", id)))
+		must(r.client.PutHost(t.Context(), fmt.Sprint("host-", id), id, fmt.Sprintf("127.0.2.%d:4790", id)))
 	}
 	must(r.client.PutTenant(t.Context(), "blue", "10.0.0.0/16"))
 	return r

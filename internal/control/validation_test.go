@@ -24,7 +24,7 @@ func TestOpsThatCanNeverBeValidStayOutOfTheLog(t *testing.T) {
 		"name":             {Verb: api.Stop, Tenant: "blue", VM: huge},
 		"key":              {Verb: api.Stop, Tenant: "blue", VM: "web", Key: huge},
 		"unused field":     {Verb: api.Stop, Tenant: "blue", VM: "web", CIDR: huge},
-		"padded port":      {Verb: api.PutHost, Host: "host-3", ID: 3, Address: "192.0.2.3:" + huge + "4790"},
+		"padded port":      {Verb: api.PutHost, Host: "host-3", ID: 3, Address: "127.0.2.3:" + huge + "4790"},
 		"loopback address": {Verb: api.Start, Tenant: "blue", VM: "web", Host: "host-1", Address: "127.0.0.1"},
 	} {
 		before := r.log.proposed()

@@ -234,7 +234,7 @@ func TestAWrongClockEndsNoKeyAndNoMarker(t *testing.T) {
 	r.machine.Read(func(state *intent.State) { *state = *intent.New() }) // whose time the rig's own writes have not set
 	r.log.mu.Unlock()
 	through(-time.Hour,
-		api.Op{Verb: api.PutHost, Host: "host-2", ID: 2, Address: "192.0.2.2:4790"},
+		api.Op{Verb: api.PutHost, Host: "host-2", ID: 2, Address: "127.0.2.2:4790"},
 		api.Op{Verb: api.PutTenant, Tenant: "blue", CIDR: "10.0.0.0/16"},
 		api.Op{Verb: api.Start, Tenant: "blue", VM: "web", Host: "host-2"}, move,
 		api.Op{Verb: api.Start, Tenant: "blue", VM: "db", Host: "host-2", Address: "10.0.200.1"},
@@ -325,8 +325,8 @@ func (r *rig) missARepeatAndTheEndOfItsKey() api.Op {
 func newStillRig(t *testing.T, more ...api.Op) *rig {
 	r := newRigWithNoSockets(t, 0)
 	for _, op := range append([]api.Op{
-		{Verb: api.PutHost, Host: "host-1", ID: 1, Address: "192.0.2.1:4790"},
-		{Verb: api.PutHost, Host: "host-2", ID: 2, Address: "192.0.2.2:4790"},
+		{Verb: api.PutHost, Host: "host-1", ID: 1, Address: "127.0.2.1:4790"},
+		{Verb: api.PutHost, Host: "host-2", ID: 2, Address: "127.0.2.2:4790"},
 		{Verb: api.PutTenant, Tenant: "blue", CIDR: "10.0.0.0/16"},
 	}, more...) {
 		must(r.log.Propose(t.Context(), intent.Command{At: time.Now(), ShareBits: r.cfg.ShareBits, Ops: []intent.Op{{Op: op}}}.Encode()))
@@ -499,7 +499,7 @@ func TestKeysAndMarkersEndThoughEveryLeaderRestarts(t *testing.T) {
 	t.Parallel()
 	r := newRigWithNoSockets(t, 10*time.Minute)
 	for _, op := range []api.Op{
-		{Verb: api.PutHost, Host: "host-2", ID: 2, Address: "192.0.2.2:4790"},
+		{Verb: api.PutHost, Host: "host-2", ID: 2, Address: "127.0.2.2:4790"},
 		{Verb: api.PutTenant, Tenant: "blue", CIDR: "10.0.0.0/16"},
 		{Verb: api.Start, Tenant: "blue", VM: "db", Host: "host-2", Address: "10.0.200.1"}, // no host has that block
 		{Verb: api.Stop, Tenant: "blue", VM: "db", Key: "k"},
