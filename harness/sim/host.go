@@ -2,6 +2,7 @@ package sim
 
 import (
 	"net/netip"
+	"time"
 
 	"github.com/kestrel-mobile/perch/internal/host/fib"
 	"github.com/kestrel-mobile/perch/internal/host/speaker"
@@ -23,6 +24,7 @@ type host struct {
 
 	memory route.Seq     // the highest that it has acted on since its machine booted
 	held   route.Lineage // and the history
+	phase  time.Duration // sets its clock for redialling apart from those of other hosts
 	asked  int           // control servers, for the roster
 
 	removed bool
@@ -39,6 +41,7 @@ type host struct {
 func (h *host) boot() {
 	h.table = fib.New(h.id, h.Uint64())
 	h.speaker = speaker.New(h.id, h.table, h.listed())
+	h.phase = h.upTo(time.Hour)
 	h.speaker.Recall(h.memory, h.now)
 	h.speaker.RecallHistory(h.held)
 	h.pinger = speaker.NewPinger(h.table, h.pingRandom.Uint64, func() *wire.Credential { return new(wire.Credential) })
@@ -91,9 +94,10 @@ func (h *host) address() netip.AddrPort {
 func (h *host) followRoster() {
 	for _, m := range h.listed().Reflectors {
 		r := h.everyReflector[m.ID-1]
-		h.maintain(r.node,
-			func(e *end) handler { return h.serve(r.id, e) },
-			func(e *end) handler { return r.serve(r.relay.AddHost(h.id, e, r.now)) })
+		if !h.dialling[r.node] {
+			h.dialling[r.node] = true
+			(&dialer{host: h, to: r}).dial()
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+	"github.com/kestrel-mobile/perch/internal/transport/redial"
 )
 
 // A node is a process.
@@ -20,9 +21,7 @@ type node struct {
 	dialling    map[*node]bool
 	rosters     []roster.Roster // that it has saved; the last is on its disk
 
-	// A node is as fast as can be, unless these are given a cost.
-	handshakes line // that it accepts
-	packets    line // that it sends
+	packets line // that it sends, which take no time unless they are given a cost
 }
 
 // A line does one thing at a time.
@@ -169,7 +168,7 @@ func (e *end) deliver() {
 	}
 }
 
-// maintain keeps a connection from n to a server, for as long as that is in n's roster.
+// maintain keeps a connection from one server to another, for as long as that is in n's roster.
 func (n *node) maintain(server *node, dialled, accepted func(*end) handler) {
 	if !n.dialling[server] {
 		n.dialling[server] = true
@@ -177,44 +176,36 @@ func (n *node) maintain(server *node, dialled, accepted func(*end) handler) {
 	}
 }
 
-// dial is a little slower than session.Maintain at its slowest, but has no back-off: no seed asks Speaker.HoldOff.
+// dial pauses for longer than a real server does at its slowest. Hosts use a dialer.
 func (n *node) dial(server *node, dialled, accepted func(*end) handler) {
 	if _, listed := n.listed().Find(server.name); !listed {
 		return
 	}
-	const handshakeTimeout = 2 * time.Second
 	again := func(wasted time.Duration) {
 		pause := 100*time.Millisecond + n.upTo(600*time.Millisecond)
-		if wasted >= handshakeTimeout {
+		if wasted >= redial.HandshakeTimeout {
 			pause /= 2
 		}
 		n.later(wasted+pause, func() { n.dial(server, dialled, accepted) })
 	}
-	connect := func() {
-		near, far := &end{owner: n}, &end{owner: server}
-		near.other, far.other = far, near
-		n.ends, server.ends = append(n.ends, near), append(server.ends, far)
-		far.handler = accepted(far)
-		h := dialled(near)
-		near.handler = handler{h.receive, func() { h.ended(); again(0) }}
-	}
 	switch {
 	case n.severed(n, server):
-		again(500 * time.Millisecond)
+		again(redial.ConnectTimeout)
 	case !server.running:
 		again(0)
 	case n.now < server.frozenUntil:
-		again(min(handshakeTimeout, server.frozenUntil-n.now))
-	case server.handshakes.cost == 0:
-		connect()
+		again(min(redial.HandshakeTimeout, server.frozenUntil-n.now))
 	default:
-		life := server.life
-		n.later(server.handshakes.wait(n.now), func() {
-			if server.life != life || n.severed(n, server) {
-				again(0)
-			} else {
-				connect()
-			}
-		})
+		n.connect(server, dialled, accepted, func() { again(0) })
 	}
+}
+
+// connect opens a connection, and calls ended after the handler of n's side has seen it end.
+func (n *node) connect(server *node, dialled, accepted func(*end) handler, ended func()) {
+	near, far := &end{owner: n}, &end{owner: server}
+	near.other, far.other = far, near
+	n.ends, server.ends = append(n.ends, near), append(server.ends, far)
+	far.handler = accepted(far)
+	h := dialled(near)
+	near.handler = handler{h.receive, func() { h.ended(); ended() }}
 }

@@ -7,20 +7,12 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"github.com/kestrel-mobile/perch/internal/transport/redial"
 )
 
-const (
-	// redialPause is the time from one dial to the next. It does not grow while a
-	// member cannot be reached: a host has 3 s to catch up after a cut, however long.
-	redialPause = 400 * time.Millisecond
-	// A member that refuses the connection is not running, and gives its hosts 2.5 s
-	// once it does. A host that another reflector feeds adds this to each pause.
-	extraIfStopped = 600 * time.Millisecond
-	// But each handshake costs both ends, and on machines that are short of time
-	// those that fail make others fail. So they earn a back-off, which doubles.
-	firstBackoff   = 500 * time.Millisecond
-	longestBackoff = 4 * time.Second
-)
+// redialPhase sets this process's clock for redialling apart from those of other hosts.
+var redialPhase = rand.N(time.Hour)
 
 // An Adviser knows whether a node can do without one of its sessions for now.
 type Adviser interface {
@@ -37,41 +29,22 @@ type Adviser interface {
 	Changed() <-chan struct{}
 }
 
-// A backoff spaces the attempts on one member. Without an Adviser it never grows.
+// A backoff waits between the attempts on one member. Without an Adviser it never grows.
 type backoff struct {
 	adviser Adviser
-	length  time.Duration
-	fed     bool // as the adviser last said
-	// redialling is set while attempts get no connection. They then follow each other at even
-	// intervals, which halves the longest wait for the same number of dials.
-	redialling bool
+	rule    redial.Backoff
 }
 
 // wait follows an attempt that ended in err, and reports whether there is to be another.
 func (b *backoff) wait(ctx context.Context, err error, stood time.Duration) bool {
-	pause := redialPause/4 + rand.N(redialPause) // spreads out the hosts that lost their sessions together
-	if timedOut(err) && stood >= handshakeTimeout {
-		pause /= 2 // the member may have restarted meanwhile, and waits only 2.5 s for its hosts
-	}
+	attempt := redial.Attempt{Outcome: outcomeOf(err), Length: stood}
 	if b.adviser == nil {
-		return sleep(ctx, pause/4, nil) // servers are few, so there is no storm to spread out
+		return sleep(ctx, redial.ServerPause(attempt, rand.N), nil)
 	}
-	if b.redialling && noConnection(err) {
-		pause = max(redialPause-stood, 0)
-	}
-	b.redialling = noConnection(err)
-	if errors.Is(err, context.Canceled) { // it was in the wrong line
-		pause = 0
-	}
-
-	// What a node was refused as a standby must not keep it out once it has nothing else.
-	fed := b.adviser.Fed()
-	if fed != b.fed {
-		b.fed = fed
-		b.length = 0
-	}
-	earliest := time.Now().Add(pause)
-	until := earliest.Add(b.after(err, stood))
+	now := time.Now()
+	pause, extra := b.rule.Next(attempt, b.adviser.Fed(), time.Duration(now.UnixNano())+redialPhase, rand.N)
+	earliest := now.Add(pause)
+	until := earliest.Add(extra)
 	for {
 		changed := b.adviser.Changed()
 		left := max(time.Until(earliest), b.adviser.HoldOff(time.Until(until)))
@@ -84,6 +57,20 @@ func (b *backoff) wait(ctx context.Context, err error, stood time.Duration) bool
 	}
 }
 
+func outcomeOf(err error) redial.Outcome {
+	switch {
+	case errors.Is(err, context.Canceled):
+		return redial.WrongLine
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return redial.Refused
+	case noConnection(err):
+		return redial.Unreachable
+	case timedOut(err):
+		return redial.TimedOut
+	}
+	return redial.Ended
+}
+
 // noConnection reports whether an attempt failed before TCP had connected.
 func noConnection(err error) bool {
 	op, ok := errors.AsType[*net.OpError](err)
@@ -93,19 +80,6 @@ func noConnection(err error) bool {
 func timedOut(err error) bool {
 	timeout, ok := errors.AsType[net.Error](err)
 	return ok && timeout.Timeout()
-}
-
-// after returns the next back-off, which only a host that is well fed keeps to.
-func (b *backoff) after(err error, stood time.Duration) time.Duration {
-	if stood >= lasting || noConnection(err) || timedOut(err) {
-		b.length = 0
-		if errors.Is(err, syscall.ECONNREFUSED) {
-			return extraIfStopped
-		}
-		return 0
-	}
-	b.length = min(max(2*b.length, firstBackoff), longestBackoff)
-	return b.length/2 + rand.N(b.length/2)
 }
 
 // sleep waits for a time, or until wake is closed. It returns false if ctx ends first.

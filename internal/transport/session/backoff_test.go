@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+	"github.com/kestrel-mobile/perch/internal/transport/redial"
 )
 
 // An adviser answers as it was last told to.
@@ -76,11 +77,11 @@ func TestTheLongestPauseBetweenDials(t *testing.T) {
 		{"no feed, and the reflector is stopped", false, errRefused, 0, 400 * time.Millisecond, 500 * time.Millisecond},
 		{"no feed, and it turns the host away", false, errRejected, time.Second, 500 * time.Millisecond, 500 * time.Millisecond},
 		{"fed, and it is stopped", true, errRefused, 0, time.Second, 1100 * time.Millisecond},
-		{"fed, and behind a cut", true, errCut, connectTimeout, 0, 500 * time.Millisecond},
+		{"fed, and behind a cut", true, errCut, redial.ConnectTimeout, 0, 500 * time.Millisecond},
 		// It may have restarted just as the handshake began, and gives its hosts 2.5 s from then.
-		{"fed, and its machine falls silent", true, errSilent, handshakeTimeout, 250 * time.Millisecond, 250 * time.Millisecond},
-		{"fed, and it is frozen, and may thaw at any time", true, context.DeadlineExceeded, handshakeTimeout + turnLimit, 250 * time.Millisecond, 250 * time.Millisecond},
-		{"fed, and it turns the host away", true, errRejected, time.Second, longestBackoff + 500*time.Millisecond, time.Second},
+		{"fed, and its machine falls silent", true, errSilent, redial.HandshakeTimeout, 250 * time.Millisecond, 250 * time.Millisecond},
+		{"fed, and it is frozen, and may thaw at any time", true, context.DeadlineExceeded, redial.HandshakeTimeout + redial.TurnLimit, 250 * time.Millisecond, 250 * time.Millisecond},
+		{"fed, and it turns the host away", true, errRejected, time.Second, redial.LongestBackoff + 500*time.Millisecond, time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			b := backoff{adviser: newAdviser(c.fed)}
@@ -111,7 +112,7 @@ func TestAHostWithAFeedBacksOffFromHandshakesThatFail(t *testing.T) {
 		}
 		began := time.Now()
 		b.wait(t.Context(), errRejected, 0)
-		if pause := time.Since(began); pause < longestBackoff/2 {
+		if pause := time.Since(began); pause < redial.LongestBackoff/2 {
 			t.Errorf("after seven failures the pause was only %v", pause)
 		}
 	})
@@ -122,7 +123,7 @@ func TestAServerGivesUpAHandshakeThatIsNotAnswered(t *testing.T) {
 	t.Parallel()
 	frozen := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer frozen.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), turnLimit)
+	ctx, cancel := context.WithTimeout(t.Context(), redial.TurnLimit)
 	defer cancel()
 	member := roster.Member{Name: "reflector-1", Addr: frozen.Addr().String()}
 	_, err := dialer(authority, pki.Reflector).Dial(ctx, member, pki.Reflector, wire.PeerProtocol)
@@ -160,7 +161,10 @@ func TestAHandshakeWithAReflectorThatRestartsIsSoonTriedAgain(t *testing.T) {
 func TestABackoffEndsWithTheFeed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		host := newAdviser(true)
-		b := backoff{adviser: host, fed: true, length: longestBackoff}
+		b := backoff{adviser: host}
+		for range 4 { // until the back-off is at its longest
+			b.wait(t.Context(), errRejected, 0)
+		}
 		time.AfterFunc(time.Second, func() { host.set(false) })
 		began := time.Now()
 		b.wait(t.Context(), errRejected, 0)
@@ -184,7 +188,7 @@ func busyReflector(t *testing.T) (member roster.Member, release func()) {
 func TestAHostWaitsForAReflectorThatIsBusy(t *testing.T) {
 	t.Parallel()
 	member, release := busyReflector(t)
-	time.AfterFunc(handshakeTimeout+time.Second, release)
+	time.AfterFunc(redial.HandshakeTimeout+time.Second, release)
 	conn, err := dialer(authority, pki.Host).Dial(t.Context(), member, pki.Reflector, wire.HostProtocol)
 	if err != nil {
 		t.Fatal(err)

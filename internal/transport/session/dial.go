@@ -17,15 +17,9 @@ import (
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+	"github.com/kestrel-mobile/perch/internal/transport/redial"
 	"github.com/kestrel-mobile/perch/internal/transport/resolve"
 	"github.com/kestrel-mobile/perch/internal/transport/retransmit"
-)
-
-const (
-	// connectTimeout is below TCP's first retry, at 1 s: after a cut, a new
-	// attempt gets through sooner than an old one that is backing off.
-	connectTimeout   = 500 * time.Millisecond
-	handshakeTimeout = 2 * time.Second
 )
 
 // Dialer opens connections in a node's name.
@@ -48,7 +42,7 @@ func (d Dialer) Knock(ctx context.Context, to roster.Member) bool {
 }
 
 func (d Dialer) connect(ctx context.Context, to roster.Member, protocol string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: connectTimeout, Control: retransmit.Sooner}
+	dialer := net.Dialer{Timeout: redial.ConnectTimeout, Control: retransmit.Sooner}
 	if protocol == wire.HostProtocol {
 		dialer.KeepAliveConfig = quickKeepalive
 	}
@@ -67,9 +61,9 @@ func (d Dialer) Dial(ctx context.Context, to roster.Member, role pki.Role, proto
 		}
 		return nil
 	})
-	limit := handshakeTimeout
+	limit := redial.HandshakeTimeout
 	if protocol == wire.HostProtocol {
-		limit += turnLimit
+		limit += redial.TurnLimit
 		limitUnacknowledged(tcp)
 	}
 	if d.tickets != nil {
@@ -85,7 +79,7 @@ func (d Dialer) Dial(ctx context.Context, to roster.Member, role pki.Role, proto
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithCancel(ctx)
 		defer cancel()
-		watcher := time.AfterFunc(longInLine, func() { d.leaveWrongLine(ctx, standby, cancel) })
+		watcher := time.AfterFunc(redial.LongInLine, func() { d.leaveWrongLine(ctx, standby, cancel) })
 		defer watcher.Stop()
 	}
 	conn := tls.Client(newSocket(tcp), config)
@@ -162,7 +156,7 @@ var quickKeepalive = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interv
 func limitUnacknowledged(tcp net.Conn) {
 	raw, _ := tcp.(*net.TCPConn).SyscallConn() // fails only for a nil connection
 	_ = raw.Control(func(fd uintptr) {         // without the option, the handshake still has its deadline
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(handshakeTimeout.Milliseconds()))
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(redial.HandshakeTimeout.Milliseconds()))
 	})
 }
 

@@ -11,10 +11,11 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/transport/listen"
+	"github.com/kestrel-mobile/perch/internal/transport/redial"
 )
 
 // Until a handshake is done the other end is anyone at all, so what it can make a
-// node hold is bounded: in time by handshakeTimeout and turnLimit, and in bytes and number here.
+// node hold is bounded: in time by redial.HandshakeTimeout and redial.TurnLimit, and in bytes and number here.
 const (
 	handshakeBytes = 32 << 10 // a real one takes under 2 KB
 	// A fleet that returns all at once fits. Any more wait in the kernel's queue.
@@ -24,11 +25,6 @@ const (
 )
 
 const (
-	// turnLimit is how long a host's handshake may wait for its turn. It is long, because
-	// a host that waits costs nothing, and one that is turned away dials again.
-	turnLimit = 15 * time.Second
-	// A handshake that has waited for longInLine shows that the node has more than it can take at once.
-	longInLine = 250 * time.Millisecond
 	// A node that is behind with the sessions that it has makes each turn last longer,
 	// by this part of its lag. So a trickle still gets in, whatever the cause of the lag.
 	lagPerTurn = 32
@@ -90,7 +86,7 @@ func (d *doorway) enter(tcp net.Conn) (leave func()) {
 // used, so it never waits for the caller, and one that stalls holds nobody up.
 func (d *doorway) takeTurn(s *socket, standby bool) error {
 	arrived := time.Now()
-	limit := time.After(turnLimit)
+	limit := time.After(redial.TurnLimit)
 	if standby { // only one at a time stands in line with the others
 		select {
 		case d.standbyTurn <- struct{}{}:
@@ -103,7 +99,7 @@ func (d *doorway) takeTurn(s *socket, standby bool) error {
 	select {
 	case d.turns <- struct{}{}:
 		s.turn = func() { <-d.turns }
-		s.delayed = !standby && time.Since(arrived) > longInLine
+		s.delayed = !standby && time.Since(arrived) > redial.LongInLine
 		d.slowIfBehind(mostLag)
 		return nil
 	case <-limit:
@@ -113,7 +109,7 @@ func (d *doorway) takeTurn(s *socket, standby bool) error {
 
 // takeOtherTurn is takeTurn for any protocol but the hosts'. It waits behind its own address, and one handshake of each other.
 func (d *doorway) takeOtherTurn(s *socket) (err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), redial.HandshakeTimeout)
 	defer cancel()
 	s.turn, err = d.others.Take(ctx, listen.Source(s.RemoteAddr().String()))
 	return err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/transport/redial"
 )
 
 func TestAHostWithNoFeedGoesBeforeStandbys(t *testing.T) { synctest.Test(t, testOrderOfTurns) }
@@ -75,7 +76,7 @@ func TestNoHandshakeWaitsInLineForEver(t *testing.T) {
 		for _, standby := range []bool{false, true, true} {
 			hellos.Go(func() {
 				err := d.takeTurn(new(socket), standby)
-				if err != errBusy || time.Since(began) != turnLimit {
+				if err != errBusy || time.Since(began) != redial.TurnLimit {
 					t.Errorf("standby %v: after %v: %v", standby, time.Since(began), err)
 				}
 			})

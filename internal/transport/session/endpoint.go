@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 	"github.com/kestrel-mobile/perch/internal/transport/listen"
+	"github.com/kestrel-mobile/perch/internal/transport/redial"
 )
 
 // Endpoint is the port of a control server or a reflector. It dials from the
@@ -131,11 +132,11 @@ func (e *Endpoint) admit(tcp net.Conn) {
 		if err == nil && socket.abandoned() { // as thousands are, in the queue of a node that was frozen
 			err = net.ErrClosed
 		}
-		tcp.SetDeadline(time.Now().Add(handshakeTimeout)) // the time in line was not the caller's
+		tcp.SetDeadline(time.Now().Add(redial.HandshakeTimeout)) // the time in line was not the caller's
 		return nil, err
 	}
 	conn := tls.Server(socket, config)
-	if handshake(context.Background(), conn, handshakeTimeout) != nil {
+	if handshake(context.Background(), conn, redial.HandshakeTimeout) != nil {
 		return
 	} else if chosen == nil {
 		e.tellVersion(conn, offered, served)

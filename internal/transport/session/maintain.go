@@ -12,11 +12,8 @@ import (
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+	"github.com/kestrel-mobile/perch/internal/transport/redial"
 )
-
-// lasting is how long a session must have stood to end an outage. One that
-// is kept waiting, and then refused, does not.
-const lasting = 8 * time.Second
 
 // Refusal is why the other end would not have a session, in words for an operator.
 type Refusal string
@@ -29,7 +26,7 @@ func (d Dialer) Maintain(ctx context.Context, to roster.Member, role pki.Role, p
 	// An outage is logged once, not at each attempt, and so is each new reason that is given for it.
 	var outage atomic.Bool
 	var told Refusal
-	redial := backoff{adviser: d.Adviser}
+	pauses := backoff{adviser: d.Adviser}
 	if protocol == wire.HostProtocol {
 		d.tickets = new(ticketSlot)
 	}
@@ -39,9 +36,9 @@ func (d Dialer) Maintain(ctx context.Context, to roster.Member, role pki.Role, p
 		if err == nil {
 			conn := NewConn(secure)
 			stop := context.AfterFunc(ctx, conn.Close)
-			back := time.AfterFunc(lasting, func() {
+			back := time.AfterFunc(redial.Lasting, func() {
 				if outage.Swap(false) {
-					log.Info("session is back", "with", to.Name, "for", lasting)
+					log.Info("session is back", "with", to.Name, "for", redial.Lasting)
 				}
 			})
 			err = serve(conn)
@@ -54,7 +51,7 @@ func (d Dialer) Maintain(ctx context.Context, to roster.Member, role pki.Role, p
 			log.Warn("no session; still trying", "with", to.Name, "error", err)
 			told = refusal
 		}
-		if !redial.wait(ctx, err, time.Since(began)) {
+		if !pauses.wait(ctx, err, time.Since(began)) {
 			return
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/kestrel-mobile/perch/internal/transport/redial"
 )
 
 // TLS alone would end a handshake between two versions with "no application
@@ -45,7 +47,7 @@ func mismatch(peer net.Conn, theirs, ours string) Refusal {
 // askVersion reads the answer of a node that did not take the protocol offered.
 func (d Dialer) askVersion(conn net.Conn, ours string) error {
 	defer conn.Close()
-	conn.SetDeadline(time.Now().Add(handshakeTimeout))
+	conn.SetDeadline(time.Now().Add(redial.HandshakeTimeout))
 	theirs, err := io.ReadAll(io.LimitReader(conn, 255))
 	if len(theirs) > 0 {
 		return d.mismatches.note(ours, mismatch(conn, string(theirs), ours))
@@ -58,7 +60,7 @@ func (d Dialer) askVersion(conn net.Conn, ours string) error {
 // tellVersion answers a node that offered a protocol which has no listener.
 func (e *Endpoint) tellVersion(conn net.Conn, theirs string, served []string) {
 	defer conn.Close()
-	conn.SetDeadline(time.Now().Add(handshakeTimeout))
+	conn.SetDeadline(time.Now().Add(redial.HandshakeTimeout))
 	for _, ours := range served {
 		if family(ours) == family(theirs) {
 			e.mismatches.note(ours, mismatch(conn, theirs, ours))
