@@ -40,11 +40,14 @@ type loop struct {
 	// handledUntil is the loop's time, in nanoseconds, up to which all input from
 	// hosts has been given to the relay. Only the loop writes it.
 	handledUntil atomic.Int64
+	// wokeAt is the loop's time, in nanoseconds, at which the last freeze ended.
+	wokeAt atomic.Int64
 
 	bulk    atomic.Int64 // bytes of the large frames that are queued
 	arrears arrears
 
 	allowances allowances
+	firstImage *firstImage
 
 	relay  *relay.Relay
 	outbox session.Outbox
@@ -63,12 +66,13 @@ type event struct {
 
 func newLoop(ctx context.Context, config relay.Config, poller *session.Poller) *loop {
 	return &loop{
-		ctx:     ctx,
-		started: time.Now(),
-		urgent:  make(chan event, queueSize),
-		hosts:   make(chan event, queueSize),
-		poller:  poller,
-		relay:   relay.New(config, 0),
+		ctx:        ctx,
+		started:    time.Now(),
+		urgent:     make(chan event, queueSize),
+		hosts:      make(chan event, queueSize),
+		poller:     poller,
+		firstImage: newFirstImage(),
+		relay:      relay.New(config, 0),
 	}
 }
 
@@ -97,6 +101,7 @@ func (l *loop) run() {
 			l.relay.Tick(now)
 			l.arrears.note(len(l.hosts), now, l.now())
 		}
+		l.wokeAt.Store(int64(l.relay.WokeAt()))
 		l.flush()
 		if due := l.relay.Due(); due != armed {
 			armed = due
@@ -123,12 +128,13 @@ func (l *loop) handleHosts() {
 func (l *loop) readUntil() time.Duration { return l.poller.ReadUntil().Sub(l.started) }
 
 // lag returns how far behind the reflector is with what its hosts have said.
-// Any goroutine may call it.
+// A freeze does not count, as it ends every session. Any goroutine may call it.
 func (l *loop) lag() time.Duration {
+	handled := time.Duration(l.handledUntil.Load())
 	if len(l.hosts) == 0 { // the loop may be asleep, and then notes nothing
-		return l.now() - l.readUntil()
+		handled = l.readUntil()
 	}
-	return l.now() - time.Duration(l.handledUntil.Load())
+	return l.now() - max(handled, time.Duration(l.wokeAt.Load()))
 }
 
 func (l *loop) handle(e event) {

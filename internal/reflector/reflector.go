@@ -77,6 +77,7 @@ func Run(ctx context.Context, config Config) error {
 		SaveLevel:      func(l level.Level) { clusterLevel.Store(uint32(l)) },
 	}, poller)
 	endpoint.PaceBy(l.lag)
+	endpoint.HoldHosts(l.firstImage.await)
 
 	serves := monitored{l, config.Node}.serves
 	tasks.Go(func() { stop(witness.Serve(running, config.DataDir, endpoint, config.Node, serves, config.Logger)) })

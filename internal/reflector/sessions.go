@@ -12,17 +12,31 @@ import (
 
 // serve runs a session with a control server or a peer.
 func (l *loop) serve(conn *session.Conn) error {
-	take := l.begin(conn, l.urgent, func(link wire.Link) relay.Session {
-		if conn.Peer.Role == pki.Control {
-			return l.relay.AddControl(conn.Peer.ID, link, l.now())
+	isControl := conn.Peer.Role == pki.Control
+	add := l.relay.AddPeer
+	if isControl {
+		add = l.relay.AddControl
+		if l.firstImage.claim() {
+			defer l.firstImage.end()
+		} else {
+			l.firstImage.await()
 		}
-		return l.relay.AddPeer(conn.Peer.ID, link, l.now())
+	}
+	take := l.begin(conn, l.urgent, func(link wire.Link) relay.Session {
+		s := add(conn.Peer.ID, link, l.now())
+		l.relay.SetUnread(s, conn.HasUnread)
+		return s
 	})
-	if conn.Peer.Role == pki.Control { // whose image can take seconds, and hold up its keepalives
+	if isControl { // whose image can take seconds, and hold up its keepalives
 		conn.Arriving = func() { take(&wire.Keepalive{}) }
 	}
 	for {
 		m, err := conn.Receive()
+		if image, ok := m.(*wire.Image); ok && isControl {
+			take(relay.Prepare(image, l.relay.Seed))
+			l.call(l.urgent, l.firstImage.end)
+			continue
+		}
 		take(m)
 		if err != nil {
 			return err

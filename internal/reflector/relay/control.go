@@ -58,6 +58,8 @@ func (c *controlSession) receive(r *Relay, m wire.Message) error {
 	case *wire.Changes:
 		return r.follow(m.Changes)
 	case *wire.Image:
+		r.load(Prepare(m, r.Seed))
+	case *PreparedImage:
 		r.load(m)
 	case *wire.Confirmed:
 		r.confirmed(m)
@@ -149,9 +151,20 @@ func (r *Relay) follow(changes []route.Change) error {
 	return nil
 }
 
+// A PreparedImage stands for an image in a call of Receive, which then takes little time.
+type PreparedImage struct {
+	*wire.Image
+	rib *rib.RIB
+}
+
+// Prepare does the slow part of loading an image. It needs no Relay, so any goroutine may call it.
+func Prepare(image *wire.Image, seed uint64) *PreparedImage {
+	return &PreparedImage{image, rib.New(image, seed)}
+}
+
 // load starts over from an image: at the reflector's start, or when it has
 // fallen behind the control servers' history.
-func (r *Relay) load(image *wire.Image) {
+func (r *Relay) load(image *PreparedImage) {
 	r.Counters.Intent += uint64(len(image.Home) + len(image.Away) + len(image.History))
 	if r.rib != nil && image.Seq <= r.rib.Intent() {
 		return
@@ -162,7 +175,7 @@ func (r *Relay) load(image *wire.Image) {
 	if image.Seq.Epoch() > r.intent().Epoch() {
 		r.judge.ForgetEchoes()
 	}
-	r.rib = rib.New(image, r.Seed)
+	r.rib = image.rib
 	r.Logger.Info("loaded the intent", "seq", image.Seq, "hosts", r.rib.FleetSize(), "routes", len(image.Away))
 	r.judge.Forget(r.now) // it could not tell until now who does their job
 	clear(r.pings.lacking)

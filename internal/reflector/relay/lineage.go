@@ -39,7 +39,7 @@ func (hi *history) screen(m wire.Message, from *controlSession) error {
 		if m.Seq == hi.Seq && from.offered.Contains(hi.Checkpoint) {
 			return hi.accept(from)
 		}
-	case *wire.Changes, *wire.Image:
+	case *wire.Changes, *wire.Image, *PreparedImage:
 		return hi.accept(from)
 	case *wire.Halt:
 		if hi.halt == nil || m.Seq > hi.halt.Seq {

@@ -64,10 +64,11 @@ type Relay struct {
 	Config
 	Counters Counters
 
-	wall   time.Duration // the caller's clock, as last seen
-	now    time.Duration // the running clock, which all other times here are on
-	wokeAt time.Duration // when the last freeze ended; zero if there has been none
-	lag    time.Duration // see SetLag
+	wall       time.Duration // the caller's clock, as last seen
+	now        time.Duration // the running clock, which all other times here are on
+	wokeAt     time.Duration // when the last freeze ended; zero if there has been none
+	wokeAtWall time.Duration // the same by the caller's clock
+	lag        time.Duration // see SetLag
 	// readUntil is the running time up to which all input from hosts has been
 	// received. A host has been silent from its last message until then, not until now.
 	readUntil time.Duration
@@ -127,6 +128,20 @@ type conn struct {
 	link   wire.Link
 	heard  time.Duration
 	closed bool
+
+	hasUnread func() bool   // see SetUnread; may be nil
+	unreadAt  time.Duration // when that was last found true
+}
+
+// silent reports whether a server has sent nothing for too long. Bytes that are
+// waiting to be read show that the delay is the reflector's own.
+func (c *conn) silent(now time.Duration) bool {
+	quiet := now - max(c.heard, c.unreadAt)
+	if quiet >= wire.ControlSilence/2 && c.hasUnread != nil && c.hasUnread() {
+		c.unreadAt = now
+		return false
+	}
+	return quiet >= wire.ControlSilence
 }
 
 func (c *conn) common() *conn       { return c }
@@ -224,6 +239,7 @@ func (r *Relay) advance(wall time.Duration) {
 		r.Logger.Warn("woke from a freeze", "after", step)
 		r.eachSession(func(s Session) { r.abort(s, errWoke) })
 		r.wokeAt = r.now
+		r.wokeAtWall = r.wall
 		if r.rib != nil {
 			r.restartFeed() // the hosts have yet to confirm what came meanwhile
 		}
@@ -238,9 +254,16 @@ func (r *Relay) advance(wall time.Duration) {
 // Tick may be unread. That much of their silence is the reflector's own delay.
 func (r *Relay) SetLag(lag time.Duration) { r.lag = lag }
 
+// SetUnread gives a control server's or a peer's session a way to tell whether bytes have arrived
+// that have not been read yet, as while the session's reader decodes an image.
+func (r *Relay) SetUnread(s Session, hasUnread func() bool) { s.common().hasUnread = hasUnread }
+
+// WokeAt returns the caller's time at which the last freeze ended, or zero.
+func (r *Relay) WokeAt() time.Duration { return r.wokeAtWall }
+
 func (r *Relay) dropSilent() {
 	r.eachSession(func(s Session) {
-		silent := r.now-s.common().heard >= wire.ControlSilence
+		silent := s.common().silent(r.now)
 		if _, ok := s.(*hostSession); ok {
 			silent = r.readUntil-s.common().heard >= liveness.Silence
 		}

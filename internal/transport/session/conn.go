@@ -81,6 +81,12 @@ func (c *Conn) Level() level.Level { return c.level }
 // Delayed reports whether the peer is a host with no feed, whose handshake waited long behind others.
 func (c *Conn) Delayed() bool { return c.socket.delayed }
 
+// HasUnread reports whether the kernel holds bytes from the peer that Receive has yet to read. Any goroutine may call it.
+func (c *Conn) HasUnread() bool {
+	n, _ := c.socket.peek()
+	return n > 0
+}
+
 // Close ends the session at once, without a word.
 func (c *Conn) Close() { c.fail(net.ErrClosed) }
 

@@ -56,6 +56,7 @@ type doorway struct {
 	// standbyTurn is needed as well by one that is not urgent.
 	standbyTurn chan struct{}
 	lag         atomic.Pointer[func() time.Duration]
+	hold        atomic.Pointer[func()]
 	others      listen.Turns // for the handshakes of every other protocol
 
 	mu       sync.Mutex
@@ -87,6 +88,9 @@ func (d *doorway) enter(tcp net.Conn) (leave func()) {
 func (d *doorway) takeTurn(s *socket, standby bool) error {
 	arrived := time.Now()
 	limit := time.After(redial.TurnLimit)
+	if wait := d.hold.Load(); wait != nil {
+		(*wait)()
+	}
 	if standby { // only one at a time stands in line with the others
 		select {
 		case d.standbyTurn <- struct{}{}:

@@ -47,6 +47,9 @@ func Listen(addr string, creds *pki.Credentials) (*Endpoint, error) {
 // PaceBy slows hosts' handshakes while lag says that the node is behind with its sessions.
 func (e *Endpoint) PaceBy(lag func() time.Duration) { e.doorway.lag.Store(&lag) }
 
+// HoldHosts has each handshake of a host call wait before it takes its turn.
+func (e *Endpoint) HoldHosts(wait func()) { e.doorway.hold.Store(&wait) }
+
 // Addr returns the address that the endpoint listens on.
 func (e *Endpoint) Addr() net.Addr { return e.tcp.Addr() }
 

@@ -161,11 +161,16 @@ func (s *socket) endTurn() {
 }
 
 // abandoned reports whether the other end has closed the connection, with nothing left to read.
-func (s *socket) abandoned() (closed bool) {
-	_ = s.raw.Control(func(fd uintptr) { // it fails only if this end is closed, which the handshake will find
+func (s *socket) abandoned() bool {
+	n, err := s.peek()
+	return n == 0 && err == nil || err == syscall.ECONNRESET
+}
+
+// peek returns what a read of one byte would, but leaves the byte there, and never waits.
+func (s *socket) peek() (n int, err error) {
+	closed := s.raw.Control(func(fd uintptr) {
 		var next [1]byte
-		n, _, err := syscall.Recvfrom(int(fd), next[:], syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
-		closed = n == 0 && err == nil || err == syscall.ECONNRESET
+		n, _, err = syscall.Recvfrom(int(fd), next[:], syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
 	})
-	return closed
+	return n, cmp.Or(closed, err)
 }
