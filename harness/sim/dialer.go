@@ -30,8 +30,8 @@ func (d *dialer) dial() {
 	case !d.to.running:
 		d.again(redial.Refused)
 	default:
-		d.speaker.Reached(d.now)
-		h := &handshake{dialer: d, serverLife: d.to.life, standby: d.speaker.HasFeed(), linkedAt: d.now}
+		first := d.speaker.Reached(d.now)
+		h := &handshake{dialer: d, serverLife: d.to.life, first: first, standby: d.speaker.HasFeed(), linkedAt: d.now}
 		d.to.enqueue(h)
 		h.await()
 	}
@@ -57,6 +57,8 @@ func (d *dialer) holdOff(backoffUntil time.Duration) {
 type handshake struct {
 	*dialer
 	serverLife int
+	first      bool // it has the head start
+	told       bool // that it waits in line
 	standby    bool
 	linkedAt   time.Duration // when the reflector's kernel last answered
 	over       bool          // it is done, or the host has given it up
@@ -71,12 +73,19 @@ func (h *handshake) await() {
 	switch waited := h.now - h.began; {
 	case h.over:
 	case linked && h.to.life != h.serverLife:
+		if h.first {
+			h.speaker.Dropped()
+		}
 		h.giveUp(redial.Ended)
 	case h.now-h.linkedAt >= redial.HandshakeTimeout || waited >= redial.HandshakeTimeout+redial.TurnLimit:
 		h.giveUp(redial.TimedOut)
 	case waited >= redial.LongInLine && h.speaker.HasFeed() != h.standby:
 		h.giveUp(redial.WrongLine)
 	default:
+		if h.first && !h.standby && !h.told && waited >= redial.LongInLine && linked && h.now >= h.to.frozenUntil {
+			h.told = true
+			h.speaker.InLine()
+		}
 		h.later(recheck, h.await)
 	}
 }

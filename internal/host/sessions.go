@@ -18,6 +18,7 @@ const lostAfter = 5 * time.Second
 // dial keeps a session with every reflector of the roster, until ctx ends.
 func (a *agent) dial(ctx context.Context, dialer session.Dialer) {
 	dialer.Adviser = a
+	dialer.Redials = session.NewRedials()
 	session.Follow(ctx, func() (roster.Members, <-chan struct{}) {
 		members, changed := a.Node.Roster()
 		return members.Reflectors, changed
@@ -70,10 +71,22 @@ func (a *agent) serve(conn *session.Conn) error {
 }
 
 // Reached implements session.Adviser.
-func (a *agent) Reached() {
+func (a *agent) Reached() (first bool) {
 	a.step(func(now time.Duration) {
 		a.reachedAt = now
-		a.speaker.Reached(now)
+		first = a.speaker.Reached(now)
+	})
+	return first
+}
+
+// InLine implements session.Adviser.
+func (a *agent) InLine() { a.step(func(time.Duration) { a.speaker.InLine() }) }
+
+// Dropped implements session.Adviser.
+func (a *agent) Dropped() {
+	a.step(func(time.Duration) {
+		a.speaker.Dropped()
+		a.feedWatch.wake()
 	})
 }
 
@@ -114,10 +127,16 @@ func (w *feedWatch) channel() <-chan struct{} {
 	return w.waiters
 }
 
-func (w *feedWatch) update(fed, hasFeed bool) {
-	if w.waiters != nil && (fed != w.fed || hasFeed != w.hasFeed) {
+func (w *feedWatch) wake() {
+	if w.waiters != nil {
 		close(w.waiters)
 		w.waiters = nil
+	}
+}
+
+func (w *feedWatch) update(fed, hasFeed bool) {
+	if fed != w.fed || hasFeed != w.hasFeed {
+		w.wake()
 	}
 	w.fed = fed
 	w.hasFeed = hasFeed

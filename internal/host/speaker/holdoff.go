@@ -13,6 +13,9 @@ import (
 const (
 	// firstWords is how long it has to shake hands, and show that it reaches a leader.
 	firstWords = 750 * time.Millisecond
+	// firstWordsInLine replaces it if the reflector says that it runs, and has other handshakes
+	// to do first. The whole fleet is then dialling, and the other reflectors are busy too.
+	firstWordsInLine = 1500 * time.Millisecond
 	// headStart is the least that it then has. Hosts add up to standbySpread.
 	headStart     = 2 * time.Second
 	standbySpread = 2 * time.Second
@@ -22,16 +25,32 @@ const (
 // down. Another reflector may know, and a dead host has 10 s to go, less a hold time.
 const longestUnjudged = 5 * time.Second
 
-// Reached notes that a reflector has answered a dial.
-func (s *Speaker) Reached(now time.Duration) {
-	if s.reachedAt == 0 && !s.ready {
+// Reached notes that a reflector has answered a dial, and reports whether that one gets a head start.
+func (s *Speaker) Reached(now time.Duration) (first bool) {
+	switch {
+	case s.reachedAt == 0 && !s.ready:
 		s.reachedAt = now
-	}
 	// One that is back from a cut also tries one at a time. It does so only now and
 	// then, as a frozen reflector answers every dial.
-	if s.ready && !s.Fed(now) && now >= s.othersAt+liveness.Hold {
+	case s.ready && !s.Fed(now) && now >= s.othersAt+liveness.Hold:
 		s.othersAt = now + firstWords
+	default:
+		return false
 	}
+	s.inLine = false
+	return true
+}
+
+// InLine notes that the reflector with the head start has said that the handshake waits for its turn.
+func (s *Speaker) InLine() { s.inLine = true }
+
+// Dropped ends the head start, because that reflector broke the handshake off. The next one
+// that answers gets a new one. The port of a reflector that was killed takes connections until
+// the kernel has closed all of its sessions, and must not use the head start up.
+func (s *Speaker) Dropped() {
+	s.reachedAt = 0
+	s.othersAt = 0
+	s.inLine = false
 }
 
 // heldOff returns how long a session that begins now was put off for a reflector that
@@ -60,7 +79,11 @@ func (s *Speaker) HoldOff(backoff, now time.Duration) time.Duration {
 	}
 	trusted := s.feedTrusted(now)
 	if trusted <= 0 {
-		return max(left(firstWords), s.othersAt-now)
+		var longer time.Duration
+		if s.inLine {
+			longer = firstWordsInLine - firstWords
+		}
+		return max(left(firstWords+longer), s.othersAt+longer-now)
 	}
 	spread := standbySpread * time.Duration(s.self%64) / 64
 	return min(max(left(headStart+spread), s.othersAt-now, s.rushEnds(spread)-now, backoff), trusted)

@@ -56,6 +56,7 @@ type Speaker struct {
 
 	reachedAt time.Duration     // the first reflector, while not ready: see holdoff.go
 	othersAt  time.Duration     // when a host that is ready, and has reached one, may dial the others
+	inLine    bool              // the reflector that was reached first has said that it runs, and is busy
 	arrivals  liveness.Arrivals // by the feed's reports
 
 	expires uint64 // what every session has been told of the certificate

@@ -37,7 +37,9 @@ func (a *adviser) set(fed bool) {
 	a.changed = make(chan struct{})
 }
 
-func (a *adviser) Reached()      {}
+func (a *adviser) Reached() bool { return false }
+func (a *adviser) InLine()       {}
+func (a *adviser) Dropped()      {}
 func (a *adviser) HasFeed() bool { return a.Fed() }
 
 func (a *adviser) Fed() bool {

@@ -27,6 +27,7 @@ type Dialer struct {
 	Credentials *pki.Credentials
 	From        netip.Addr // the source address; the system picks if this is zero, unspecified, or of the other family
 	Adviser     Adviser    // may be nil
+	Redials     Redials    // may be nil
 
 	mismatches *mismatches // an Endpoint's
 	tickets    *ticketSlot // nil unless it keeps dialling one member
@@ -51,7 +52,14 @@ func (d Dialer) connect(ctx context.Context, to roster.Member, protocol string) 
 
 // Dial connects to a member, which must prove its role, its name, and its id if that is known.
 func (d Dialer) Dial(ctx context.Context, to roster.Member, role pki.Role, protocol string) (net.Conn, error) {
+	return d.dial(ctx, to, role, protocol, func() {})
+}
+
+// dial is Dial, and calls connectEnded once TCP has failed, or has connected and the Adviser knows.
+func (d Dialer) dial(ctx context.Context, to roster.Member, role pki.Role, protocol string, connectEnded func()) (net.Conn, error) {
 	tcp, err := d.connect(ctx, to, protocol)
+	first := err == nil && d.Adviser != nil && d.Adviser.Reached()
+	connectEnded()
 	if err != nil {
 		return nil, err
 	}
@@ -70,11 +78,14 @@ func (d Dialer) Dial(ctx context.Context, to roster.Member, role pki.Role, proto
 		config.SessionTicketsDisabled = false
 		config.ClientSessionCache = d.tickets
 	}
+	socket := newSocket(tcp)
 	if d.Adviser != nil {
-		d.Adviser.Reached()
 		standby := d.Adviser.HasFeed()
 		if standby {
 			config.ServerName = standbyName
+		} else if first {
+			config.ServerName = firstName
+			socket.toldInLine = d.Adviser.InLine
 		}
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithCancel(ctx)
@@ -82,12 +93,15 @@ func (d Dialer) Dial(ctx context.Context, to roster.Member, role pki.Role, proto
 		watcher := time.AfterFunc(redial.LongInLine, func() { d.leaveWrongLine(ctx, standby, cancel) })
 		defer watcher.Stop()
 	}
-	conn := tls.Client(newSocket(tcp), config)
+	conn := tls.Client(socket, config)
 	err = handshake(ctx, conn, limit)
 	if err == nil && !slices.Contains(wire.Versions(protocol), conn.ConnectionState().NegotiatedProtocol) {
 		err = d.askVersion(conn, protocol)
 	}
 	if err != nil {
+		if first && outcomeOf(err) == redial.Ended {
+			d.Adviser.Dropped()
+		}
 		return nil, fmt.Errorf("%s with %s %s at %s: %w", protocol, role, to.Name, to.Addr, err)
 	}
 	return conn, nil

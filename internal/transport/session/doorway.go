@@ -36,8 +36,14 @@ const (
 	lagRecheck = 50 * time.Millisecond
 )
 
-// standbyName is the server name in the hello of a host that is fed already.
-const standbyName = "standby"
+const (
+	// standbyName is the server name in the hello of a host that is fed already.
+	standbyName = "standby"
+	// firstName is that of a host which holds off its other dials for this one. If it waits long, it is sent
+	// inLineNotice, so that it can tell a busy reflector from a frozen one. No TLS record begins with that byte.
+	firstName    = "first"
+	inLineNotice = 0
+)
 
 var (
 	errLongHandshake = errors.New("the handshake is too long")
@@ -108,6 +114,18 @@ func (d *doorway) takeTurn(s *socket, standby bool) error {
 		return nil
 	case <-limit:
 		return errBusy
+	}
+}
+
+// noticeIfLong sends inLineNotice, unless stop is called soon. Nothing is written once stop has returned.
+func noticeIfLong(tcp net.Conn) (stop func()) {
+	var once sync.Once
+	timer := time.AfterFunc(redial.LongInLine, func() {
+		once.Do(func() { _, _ = tcp.Write([]byte{inLineNotice}) }) // the handshake will find any error
+	})
+	return func() {
+		timer.Stop()
+		once.Do(func() {})
 	}
 }
 

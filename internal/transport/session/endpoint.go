@@ -131,6 +131,9 @@ func (e *Endpoint) admit(tcp net.Conn) {
 		if family(offered) != family(wire.HostProtocol) {
 			return nil, e.doorway.takeOtherTurn(socket)
 		}
+		if hello.ServerName == firstName {
+			defer noticeIfLong(tcp)()
+		}
 		err := e.doorway.takeTurn(socket, hello.ServerName == standbyName)
 		if err == nil && socket.abandoned() { // as thousands are, in the queue of a node that was frozen
 			err = net.ErrClosed

@@ -26,13 +26,14 @@ func (d Dialer) Maintain(ctx context.Context, to roster.Member, role pki.Role, p
 	// An outage is logged once, not at each attempt, and so is each new reason that is given for it.
 	var outage atomic.Bool
 	var told Refusal
-	pauses := backoff{adviser: d.Adviser}
+	pauses := backoff{adviser: d.Adviser, redials: d.Redials}
+	defer pauses.endTurn()
 	if protocol == wire.HostProtocol {
 		d.tickets = new(ticketSlot)
 	}
 	for {
 		began := time.Now()
-		secure, err := d.Dial(ctx, to, role, protocol)
+		secure, err := d.dial(ctx, to, role, protocol, pauses.endTurn)
 		if err == nil {
 			conn := NewConn(secure)
 			stop := context.AfterFunc(ctx, conn.Close)

@@ -28,6 +28,8 @@ type socket struct {
 	read    call
 	more    bool // the last read filled its buffer
 
+	toldInLine func() // if not nil, the first byte may be inLineNotice, and this is then called
+
 	mu        sync.Mutex
 	write     call
 	spill     []byte // encrypted, and not yet with the kernel
@@ -78,6 +80,10 @@ func (s *socket) Read(p []byte) (int, error) {
 		}
 		n, err := s.Conn.Read(p[:min(len(p), handshakeBytes-s.shaken)])
 		s.shaken += n
+		if s.toldInLine != nil && n > 0 && s.shaken == n && p[0] == inLineNotice {
+			s.toldInLine()
+			return copy(p, p[1:n]), err
+		}
 		return n, err
 	}
 	if !s.eager || len(p) == 0 {
