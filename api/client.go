@@ -47,6 +47,7 @@ type Client struct {
 	cfg     Config
 	http    *http.Client
 	servers *servers
+	outage  *outage
 
 	only      int  // if not anyServer, calls make one attempt, on this server
 	converged bool // writes ask for wait=converged
@@ -97,7 +98,7 @@ func New(cfg Config) (*Client, error) {
 	for i, url := range cfg.Servers {
 		known.list[i].url = strings.TrimSuffix(url, "/")
 	}
-	return &Client{cfg: cfg, http: &http.Client{Transport: conns}, servers: known, only: anyServer}, nil
+	return &Client{cfg: cfg, http: &http.Client{Transport: conns}, servers: known, outage: new(outage), only: anyServer}, nil
 }
 
 func dial(ctx context.Context, _, address string) (net.Conn, error) {

@@ -106,16 +106,23 @@ func (c *Client) askInTurn(ctx context.Context, r request, called time.Time) out
 		hedge *= 5
 	}
 	var (
-		began    = time.Now()
-		busy     = map[int]*transfer{}
-		outcomes = make(chan outcome, mostPending)
-		pending  int
-		failures int
-		doubt    bool // an attempt that has ended may have been saved
-		last     outcome
-		answered outcome // the last in which a server said why it could not serve
-		latest   int
+		began     = time.Now()
+		busy      = map[int]*transfer{}
+		outcomes  = make(chan outcome, mostPending)
+		pending   int
+		failures  int
+		doubt     bool // an attempt that has ended may have been saved
+		last      outcome
+		answered  outcome // the last in which a server said why it could not serve
+		latest    int
+		inOutage  bool
+		recovered <-chan struct{} // closed when another call in the outage is served; nil unless this one pauses
 	)
+	defer func() {
+		if inOutage {
+			c.outage.leave(last.final())
+		}
+	}()
 	launch := func(from int) {
 		for _, server := range c.servers.inTurn(from) {
 			if busy[server] == nil && pending < mostPending {
@@ -149,7 +156,12 @@ func (c *Client) askInTurn(ctx context.Context, r request, called time.Time) out
 				timer.Reset(0)
 			}
 
+		case <-recovered:
+			recovered = nil
+			timer.Reset(0)
+
 		case <-timer.C:
+			recovered = nil
 			if busy[latest] != nil {
 				if r.waits && c.servers.fitWithin(latest, hedge) {
 					timer.Reset(hedge / 4)
@@ -167,6 +179,7 @@ func (c *Client) askInTurn(ctx context.Context, r request, called time.Time) out
 		case last = <-outcomes:
 			delete(busy, last.server)
 			pending--
+			recovered = nil
 			doubt = doubt || last.unknown
 			if last.status != 0 {
 				answered = last
@@ -184,9 +197,15 @@ func (c *Client) askInTurn(ctx context.Context, r request, called time.Time) out
 				}
 				if failures++; failures < len(c.servers.inTurn(0)) {
 					timer.Reset(0)
-				} else {
-					timer.Reset(retryPause)
+					break
 				}
+				if !inOutage {
+					inOutage = true
+					c.outage.join()
+				}
+				var pause time.Duration
+				pause, recovered = c.outage.pause()
+				timer.Reset(pause)
 			}
 
 		case <-patience.Done():
