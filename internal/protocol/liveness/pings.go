@@ -143,7 +143,7 @@ func (r *Reachability) pingInterval(h route.HostID, last, now time.Duration) tim
 		return longPingInterval
 	case len(e.deniers) == 0: // the results are on their way
 		return mediumPingInterval
-	case r.pongsAreSlow(now): // more pings would make them slower
+	case r.span(now) > failureSpan: // more pings would make the pongs slower still
 		return mediumPingInterval
 	}
 	return shortPingInterval
@@ -193,9 +193,7 @@ func (p *PingScheduler) Take(r *Reachability, helper route.HostID, m *wire.PingR
 			}
 			continue
 		}
-		if m.Waited > slowPong {
-			r.noteSlowPong(helper, now)
-		}
+		r.noteRoundTrip(helper, m.Waited, now)
 		cursor, unwired := r.Reached(m.Reached[i], helper, order.at)
 		if cursor != 0 {
 			confirmed = append(confirmed, wire.Reached{Host: h, Cursor: cursor, Unwired: unwired})

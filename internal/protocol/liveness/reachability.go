@@ -16,10 +16,13 @@ const (
 	suspectLead = 3 * Keepalive
 	// failureSpan is how long pings must go on failing before a suspect is unreachable.
 	failureSpan = 2 * Keepalive
-	// slowFailureSpan replaces it while pongs are slow, as on an overloaded network.
+	// lateFailureSpan replaces it while round trips exceed latePong, as among hosts that are
+	// all catching up. It adds the longest such round trip.
+	lateFailureSpan = failureSpan + slowPong
+	latePong        = 2 * PingWait
+	// slowFailureSpan replaces that while they exceed slowPong, as on an overloaded network.
 	slowFailureSpan = Hold
-	// slowPong is the round trip beyond which a pong is slow.
-	slowPong = 400 * time.Millisecond
+	slowPong        = 4 * PingWait
 
 	// leastVouchers is how many helpers must reach a suspect. One could be lying.
 	leastVouchers = 2
@@ -97,6 +100,7 @@ type Reachability struct {
 	helpers  int
 	complete bool          // the last report was
 	up       route.HostSet // by the last report
+	late     sightings     // of pongs that took longer than latePong
 	slow     sightings     // of pongs that took longer than slowPong
 
 	// staleBefore is a time since which the reflector has stalled for so long that older pongs show nothing: see stalls.go.
@@ -190,15 +194,21 @@ func (r *Reachability) Missed(h, helper route.HostID, askedAt, now time.Duration
 	}
 	e.deniers.add(sighting{helper: helper, at: askedAt}, leastDeniers)
 
-	span := failureSpan
-	if r.pongsAreSlow(now) {
-		span = slowFailureSpan
-	}
 	// One helper is left out of the count, since a hostile one may never answer.
 	needed := min(leastDeniers, r.helpers-1)
-	if !e.unreachable && len(e.deniers) >= needed && askedAt+PingWait-e.failingSince >= span {
+	if !e.unreachable && len(e.deniers) >= needed && askedAt+PingWait-e.failingSince >= r.span(now) {
 		e.unreachable = true
 		e.unreachableAt = now
+	}
+}
+
+// noteRoundTrip notes how long a helper waited for a pong.
+func (r *Reachability) noteRoundTrip(helper route.HostID, waited, now time.Duration) {
+	if waited > latePong {
+		r.late.add(sighting{helper: helper, at: now}, leastVouchers)
+	}
+	if waited > slowPong {
+		r.noteSlowPong(helper, now)
 	}
 }
 
@@ -207,9 +217,15 @@ func (r *Reachability) noteSlowPong(helper route.HostID, now time.Duration) {
 	r.slow.add(sighting{helper: helper, at: now}, leastVouchers)
 }
 
-// pongsAreSlow reports whether enough helpers have lately had a slow pong.
-func (r *Reachability) pongsAreSlow(now time.Duration) bool {
-	return now-r.slow.since(leastVouchers) < slowFailureSpan
+// span returns how long pings must go on failing, by the round trips that enough helpers have lately seen.
+func (r *Reachability) span(now time.Duration) time.Duration {
+	switch {
+	case now-r.slow.since(leastVouchers) < slowFailureSpan:
+		return slowFailureSpan
+	case now-r.late.since(leastVouchers) < slowFailureSpan:
+		return lateFailureSpan
+	}
+	return failureSpan
 }
 
 // discountAfter forgets the failures that had not yet made a host unreachable at some time.
