@@ -25,7 +25,7 @@ const (
 	// Most of the hosts that it lacks then are dialling, and need no ping.
 	firstPingDelay = Keepalive
 	// It also waits for this long after hosts have arrived in numbers, unless the suspect is up or headless by a complete report.
-	// While others queue for their handshakes it waits longer, but not so long that rule 8 could take a headless host.
+	// While others queue for their handshakes or their tables it waits longer, but not so long that rule 8 could take a headless host.
 	afterArrivals       = Keepalive / 2
 	afterArrivalsInRush = Patience
 	// fewSuspects cost so little to ping that they need not wait for that.
@@ -50,6 +50,8 @@ type sentOrder struct {
 // Helpers are drawn at random, so a hostile host cannot choose whom it speaks for.
 type PingScheduler struct {
 	Rush bool // hosts are queueing for their handshakes
+	// CatchingUp is how many hosts have a live session and are not up yet, as while they queue for their tables.
+	CatchingUp int
 
 	random   *rand.Rand
 	startAt  time.Duration
@@ -74,7 +76,7 @@ func (p *PingScheduler) Due(r *Reachability, helpers []route.HostID, now time.Du
 	}
 	p.arrivals.Count(r.up.Len(), now)
 	wait := afterArrivals
-	if p.Rush {
+	if p.Rush || p.CatchingUp > fewSuspects {
 		wait = afterArrivalsInRush
 	}
 	arriving := now < p.arrivals.Last+wait && r.suspects.Len() > fewSuspects

@@ -28,13 +28,18 @@ type pings struct {
 	renewals  map[route.HostID]renewal   // the same: those that are of an earlier epoch, and are brought their lists
 }
 
-// survey finds the helpers and the fleet. The RIB may be nil.
+// survey finds the helpers, the hosts that are catching up, and the fleet. The RIB may be nil.
 func (p *pings) survey(hosts iter.Seq[*hostSession], intent *rib.RIB, readUntil time.Duration) {
 	p.helpers = p.helpers[:0]
+	p.scheduler.CatchingUp = 0
 	var lastHosts []int
 	for h := range hosts {
-		if h.progress.Ready && readUntil-h.heard < helperSilence {
+		live := readUntil-h.heard < helperSilence
+		if live && h.progress.Ready {
 			p.helpers = append(p.helpers, h.id)
+		}
+		if live && !h.keepsUp {
+			p.scheduler.CatchingUp++
 		}
 		if intent == nil {
 			lastHosts = append(lastHosts, int(h.holds.LastHost))

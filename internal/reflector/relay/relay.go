@@ -205,7 +205,7 @@ func (r *Relay) Tick(now time.Duration) {
 		r.dropSilent()
 		r.pings.survey(r.eachHost, r.rib, r.readUntil)
 		r.passVerdicts()
-		r.pings.scheduler.Rush = r.rush.lasts(r.now)
+		r.pings.scheduler.Rush = r.now < r.rush.queueUntil
 		r.Counters.Pings += r.pings.send(&r.judge.Reachability, r.hosts, r.signHelper, r.now)
 		r.beatHosts()
 		r.beatLobby()

@@ -15,11 +15,14 @@ const (
 // which would give every host more work just when time is short.
 type rush struct {
 	until time.Duration
+	// queueUntil is the same for any queue, such as that after a cut. It only puts off pings.
+	queueUntil time.Duration
 }
 
 // note takes a handshake that was delayed. The reflector started or woke at began.
 func (s *rush) note(began, now time.Duration) {
-	s.until = min(now+queueMemory, began+longestRush)
+	s.queueUntil = now + queueMemory
+	s.until = min(s.queueUntil, began+longestRush)
 }
 
 func (s *rush) lasts(now time.Duration) bool { return now < s.until }
