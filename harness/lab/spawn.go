@@ -12,9 +12,15 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-mobile/perch/harness/lab/netns"
 )
+
+// standInSlack is how late the kernel may fire a stand-in's timers. Go's monitor thread sleeps for 20 µs
+// at a time after each wake-up, and with thousands of agents on one machine that is a quarter of their
+// processor time. Packets wake an agent as promptly as ever. See journal/mass-recovery.md.
+const standInSlack = 5 * time.Millisecond
 
 // start runs nodes that are not running.
 func (l *Lab) start(nodes []*Node) error {
@@ -58,7 +64,11 @@ func (l *Lab) spawn(node *Node) (pid int, err error) {
 	} else if l.owned {
 		attr.Sys.Pdeathsig = syscall.SIGKILL
 	}
-	if pid, err = children().start(programOf(node), attr, namespace); err != nil {
+	var slack time.Duration
+	if node.Role == Host && node.Dataplane != Linux {
+		slack = standInSlack
+	}
+	if pid, err = children().start(programOf(node), attr, namespace, slack); err != nil {
 		return 0, err
 	}
 	// The kernel resumes the parent a moment before it publishes the child's
@@ -114,9 +124,13 @@ var children = sync.OnceValue(func() *nursery {
 	return n
 })
 
-// start runs a program in a namespace, or in the caller's if that is nil.
-func (n *nursery) start(argv []string, attr *syscall.ProcAttr, namespace *netns.Namespace) (pid int, err error) {
+// start runs a program in a namespace, or in the caller's if that is nil. A timer slack of zero is the default.
+func (n *nursery) start(argv []string, attr *syscall.ProcAttr, namespace *netns.Namespace, slack time.Duration) (pid int, err error) {
 	fork := func() (err error) {
+		// A child inherits the slack of the thread that forks it.
+		if err := unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0); err != nil {
+			return err
+		}
 		pid, err = syscall.ForkExec(argv[0], argv, attr)
 		return err
 	}
