@@ -42,6 +42,19 @@ func expectWhenSlow(t *testing.T, id, failure string, ample, scarce time.Duratio
 	knownbug.Expect(t, knownbug.Bug{ID: id, Failure: failure}, func() error { return outcome(scarce) })
 }
 
+// playAtBothCosts plays a case with ample means, and with scarce ones. It must pass with both.
+func playAtBothCosts(t *testing.T, ample, scarce time.Duration, play func(w *world, cost time.Duration)) {
+	t.Helper()
+	t.Parallel()
+	for _, cost := range []time.Duration{ample, scarce} {
+		w := newLargeWorld()
+		play(w, cost)
+		if err := w.verdict(largeSeed); err != nil {
+			t.Errorf("at a cost of %v: %v", cost, err)
+		}
+	}
+}
+
 // cutFleet cuts every host from every reflector, and says what each handshake will cost one.
 func (w *world) cutFleet(handshake time.Duration) {
 	for _, r := range w.reflectors {
@@ -57,7 +70,7 @@ const resumedHandshake = 450 * time.Microsecond
 
 // This is the scenario fleet-returns. Hosts that are all catching up are slow to answer pings.
 func TestABusyFleetThatReturnsAtOnceWithdrawsADeadHostInTime(t *testing.T) {
-	expectWhenSlow(t, "55", "still forwards", 0, 300*time.Millisecond, func(w *world, datagramDelay time.Duration) {
+	playAtBothCosts(t, 0, 300*time.Millisecond, func(w *world, datagramDelay time.Duration) {
 		dead := w.hosts[1]
 		w.quietVMsOn(dead)
 		w.run(convergeWithin)
@@ -73,7 +86,7 @@ func TestABusyFleetThatReturnsAtOnceWithdrawsADeadHostInTime(t *testing.T) {
 
 // Agents that have restarted need a full handshake with each reflector, and then a snapshot.
 func TestAFleetThatRestartedBehindACutCatchesUpInTime(t *testing.T) {
-	expectWhenSlow(t, "55", "has not converged", resumedHandshake, 4*resumedHandshake, func(w *world, handshake time.Duration) {
+	playAtBothCosts(t, resumedHandshake, 4*resumedHandshake, func(w *world, handshake time.Duration) {
 		w.cutFleet(handshake)
 		for _, h := range w.hosts {
 			h.touched = true
@@ -103,7 +116,7 @@ func (w *world) restartReflectorsInTurn(handshake time.Duration, look func()) {
 }
 
 func TestABusyFleetThatKeepsChangingReflectorsConvergesInTime(t *testing.T) {
-	expectWhenSlow(t, "55", "has not converged", resumedHandshake, 4*resumedHandshake, func(w *world, handshake time.Duration) {
+	playAtBothCosts(t, resumedHandshake, 4*resumedHandshake, func(w *world, handshake time.Duration) {
 		w.quietVMsOn(w.hosts[1])
 		w.run(convergeWithin)
 		w.restartReflectorsInTurn(handshake, func() {})
@@ -114,7 +127,7 @@ func TestABusyFleetThatKeepsChangingReflectorsConvergesInTime(t *testing.T) {
 }
 
 func TestABusyFleetThatKeepsChangingReflectorsIsRefusedNoVM(t *testing.T) {
-	expectWhenSlow(t, "55", "would refuse", resumedHandshake, 4*resumedHandshake, func(w *world, handshake time.Duration) {
+	playAtBothCosts(t, resumedHandshake, 4*resumedHandshake, func(w *world, handshake time.Duration) {
 		look := func() {
 			for _, h := range w.hosts {
 				if c := w.controls[0]; c.tally.Down(h.id) || c.tally.Absent(h.id) {
