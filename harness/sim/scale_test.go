@@ -100,6 +100,21 @@ func TestAFleetThatRestartedBehindACutCatchesUpInTime(t *testing.T) {
 	})
 }
 
+// A reflector that says that it is busy keeps hosts from the others for a while. That must leave them time to catch up.
+func TestOneSlowReflectorDoesNotMakeAReturningFleetLate(t *testing.T) {
+	playAtBothCosts(t, 10*resumedHandshake, 100*resumedHandshake, func(w *world, handshake time.Duration) {
+		w.quietVMsOn(w.hosts[1])
+		w.run(convergeWithin)
+		w.cutFleet(resumedHandshake)
+		w.reflectors[0].handshakes.cost = handshake * standsFor
+		w.run(withdrawWithin)
+		w.commit(api.Op{Verb: api.Move, Tenant: "still", VM: "home-host-2", Host: "host-4"})
+		clear(w.cuts)
+		w.run(convergeWithin)
+		w.checkConverged()
+	})
+}
+
 // restartReflectorsInTurn restarts one each second, twice round, so that two always run. It calls look now and then.
 func (w *world) restartReflectorsInTurn(handshake time.Duration, look func()) {
 	for _, r := range w.reflectors {

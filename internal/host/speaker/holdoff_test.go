@@ -150,3 +150,32 @@ func TestStandbysWaitWhileHostsArriveInNumbers(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyReflectorHasALongerHeadStartThanAFrozenOne(t *testing.T) {
+	for _, ready := range []bool{false, true} {
+		s := New(1, fib.New(1, 0), roster.Roster{Reflectors: roster.Members{{ID: 1}, {ID: 2}}})
+		s.ready = ready
+		s.Reached(time.Minute)
+		frozen := s.HoldOff(0, time.Minute)
+		s.InLine()
+		if busy := s.HoldOff(0, time.Minute); frozen != firstWords || busy != firstWordsInLine {
+			t.Errorf("ready %v: the host holds off for %v, and then for %v", ready, frozen, busy)
+		}
+	}
+}
+
+func TestADyingPortDoesNotUseUpTheHeadStart(t *testing.T) {
+	for _, ready := range []bool{false, true} {
+		s := New(1, fib.New(1, 0), roster.Roster{Reflectors: roster.Members{{ID: 1}, {ID: 2}}})
+		s.ready = ready
+		s.Reached(time.Minute)
+		s.Dropped()
+		now := time.Minute + 100*time.Millisecond
+		if left := s.HoldOff(0, now); left != 0 {
+			t.Errorf("ready %v: the host holds off for %v more", ready, left)
+		}
+		if !s.Reached(now) || s.HoldOff(0, now) != firstWords {
+			t.Errorf("ready %v: the next reflector gets no head start", ready)
+		}
+	}
+}

@@ -342,3 +342,17 @@ func TestRule10AVMCountsAsWiredOnlyByTheWordOfBothHelpers(t *testing.T) {
 		t.Errorf("the two helpers confirmed %v", got)
 	}
 }
+
+func TestRule10LatePongsGiveEveryHostALittleLonger(t *testing.T) {
+	for waited, want := range map[time.Duration]time.Duration{400 * ms: 1600 * ms, 800 * ms: 2400 * ms, 1600 * ms: 3700 * ms} {
+		b := newPingBench(1, 3, reachesNone)
+		b.stays(t, "undecided", 1000*ms)
+		b.judge.noteRoundTrip(2, waited, b.now)
+		b.judge.noteRoundTrip(3, waited, b.now)
+		b.stays(t, "undecided", want)
+		for b.now < want+mediumPingInterval {
+			b.step()
+		}
+		b.stays(t, "unreachable", want+2*time.Second)
+	}
+}

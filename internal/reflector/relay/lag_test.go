@@ -61,3 +61,22 @@ func TestAnAnnouncementThatWaitsToBeReadIsNotLate(t *testing.T) {
 		t.Errorf("the feed stands at %d", cursor)
 	}
 }
+
+// The session's reader is decoding an image, and the server's keepalives wait in the socket.
+func TestAServerIsNotSilentWhileItsBytesAreUnread(t *testing.T) {
+	s := newStage()
+	unread := true
+	s.relay.SetUnread(s.control.session, func() bool { return unread })
+	wait := func(length time.Duration) {
+		for end := s.now + length; s.now < end; s.now += beat {
+			s.relay.Tick(s.now)
+		}
+	}
+	if wait(3 * wire.ControlSilence); s.control.aborted != nil {
+		t.Fatalf("the reflector hung up: %v", s.control.aborted)
+	}
+	unread = false
+	if wait(wire.ControlSilence + beat); s.control.aborted != errSilent {
+		t.Errorf("a server that is silent was told: %v", s.control.aborted)
+	}
+}

@@ -40,3 +40,33 @@ func TestAReflectorWaitsForTheHostsInItsQueue(t *testing.T) {
 		}
 	}
 }
+
+// A cut has healed, long after the reflector's start. Some hosts are up, and the rest are in one queue or another.
+func TestHostsThatWaitInLineAfterACutAreNotPinged(t *testing.T) {
+	for name, queue := range map[string]func(*stage){
+		"handshakes": func(s *stage) { s.relay.NoteQueue(s.now) },
+		"tables": func(s *stage) {
+			for id := route.HostID(101); id <= 1000; id++ {
+				s.connect(id)
+			}
+		},
+	} {
+		s := newStage()
+		s.pass(longestRush)
+		for id := route.HostID(4); id <= 100; id++ {
+			h := s.connect(id)
+			h.say(&wire.Announce{Through: 10, Greeting: true, Block: route.Share(id)})
+			s.hosts = append(s.hosts, h)
+		}
+		queue(s)
+		s.pass(2 * beat)
+		before := s.relay.Counters.Pings
+		s.pass(700 * time.Millisecond)
+		if pings := s.relay.Counters.Pings - before; pings > 0 {
+			t.Errorf("%d pings were ordered while hosts waited for their %s", pings, name)
+		}
+		if s.pass(time.Second); s.relay.Counters.Pings == before {
+			t.Errorf("the line for %s stands still, and yet nobody is pinged", name)
+		}
+	}
+}

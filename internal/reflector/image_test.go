@@ -1,0 +1,78 @@
+package reflector
+
+import (
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+	"github.com/kestrel-mobile/perch/internal/transport/session"
+)
+
+// A request is what a reflector has asked of a control server.
+type request struct {
+	conn   *session.Conn
+	cursor route.Seq // zero asks for an image
+}
+
+// playControls plays three control servers to a reflector that starts, and returns its first request to each.
+func playControls(t *testing.T) <-chan request {
+	r := newEmptyRig(t)
+	r.roster.Controls = nil
+	requests := make(chan request, 3)
+	for id := uint32(1); id <= 3; id++ {
+		server := r.member(pki.Control, id)
+		server.API = net.JoinHostPort(r.ip(pki.Control, id).String(), "7400")
+		r.roster.Controls = append(r.roster.Controls, server)
+		endpoint := must(session.Listen(server.Addr, r.credentials(pki.Control, id)))
+		t.Cleanup(func() { endpoint.Close() })
+		listener := endpoint.Listener(wire.ControlProtocol, pki.Reflector)
+		go func() {
+			conn := session.NewConn(must(listener.Accept()))
+			requests <- request{conn, must(conn.Receive()).(*wire.Open).Cursor}
+		}()
+	}
+	r.startReflector(1, r.roster)
+	return requests
+}
+
+func TestAReflectorThatStartsAsksForOneImage(t *testing.T) {
+	t.Parallel()
+	requests := playControls(t)
+	first := <-requests
+	first.conn.Send(&wire.Image{Seq: 7})
+	for range 2 {
+		if next := <-requests; next.cursor != 7 {
+			t.Errorf("another server was asked for what follows seq %d", next.cursor)
+		}
+	}
+}
+
+func TestOtherServersAreAskedIfTheFirstSendsNoImage(t *testing.T) {
+	t.Parallel()
+	requests := playControls(t)
+	for range 3 {
+		if next := <-requests; next.cursor != 0 {
+			t.Errorf("a server was asked for what follows seq %d", next.cursor)
+		}
+	}
+}
+
+func TestHostsWaitOnlyWhileTheFirstImageIsOnItsWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFirstImage()
+		began := time.Now()
+		if f.await(); time.Since(began) != 0 {
+			t.Errorf("with no control server, a host waited for %v", time.Since(began))
+		}
+		for range 2 { // the second server does not begin the wait anew
+			f.claim()
+			if f.await(); time.Since(began) != firstImageLimit {
+				t.Errorf("with servers that send nothing, a host waited until %v", time.Since(began))
+			}
+		}
+	})
+}
