@@ -37,6 +37,7 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [narrow-links.md](narrow-links.md) | On 207 machines the first seconds of the load overran the reflectors' links: what helped, and what is left |
 | [reconnect-storm.md](reconnect-storm.md) | Handshakes that starve a reflector's loop, and what damps them |
 | [session-storm.md](session-storm.md) | The cure for that: hosts wait in line, and nothing is thrown away |
+| [mass-recovery.md](mass-recovery.md) | A whole fleet returns: one image, one session and few pings first |
 | [tenfold.md](tenfold.md) | The tail at ten times the rate is a full machine; why a killed reflector costs what it does |
 | [tail.md](tail.md) | Three causes of late changes on separate machines, and a pace that failed |
 | [packet-loss.md](packet-loss.md) | A lost packet costs 8 ms and not 200, by one socket option |

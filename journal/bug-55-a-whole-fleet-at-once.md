@@ -27,29 +27,21 @@ All of this took 4,000 hosts on one machine.
 The first was mended: hosts wait in line for a handshake, and a reflector calls nobody down while that line is long. On 8 cores a third of the sessions are still missing after 37 s, which is [bug P8](bug-P8-no-deadline-without-processors.md).
 For the second, CI runs `reflectors-freeze-repeatedly` at 4,000 hosts. The run that showed it had other faults too, and was not repeated for this entry.
 
-The third, the fourth and the fifth are open. Pinging all 4,000 at once was tried, and was worse. Sharing the suspects out among the reflectors has not been tried.
+The causes of the third, and of a slow restart of all reflectors, are mended in [mass-recovery.md](mass-recovery.md), which has the measurements.
+The fourth is open: a cold start of 4,000 agents on one machine has little margin, and none if that machine loses processors. The fifth has not been run again with real processes.
 
 ## Test
 
-`TestABusyFleetThatReturnsAtOnceWithdrawsADeadHostInTime` is expected to fail, and shows the third. It plays `fleet-returns` in the simulator, with 400 hosts whose handshakes each cost as much as ten.
+Four cases in the simulator were expected to fail, and now pass with the same steps, costs and seed. Each has 400 hosts, whose handshakes cost as much as ten.
 
-| Delay of a packet between hosts | The dead host is gone after |
-|--:|--:|
-| None, which the test requires to pass | 1.9 s |
-| 150 ms | 1.9 s |
-| 300 ms | 4.0 s |
-
-It prints `host-1 still forwards`. The delay is put in by hand: the simulator does not work it out from the hosts' load.
-
-Three more are expected to fail in the same simulator. Each must pass with handshakes of 0.45 ms, which is what a resumed one was measured to take, and fails with 1.8 ms, as on a crowded machine.
-
-| Test | Case | It prints |
+| Test | Case | What made it pass |
 |---|---|---|
-| `TestAFleetThatRestartedBehindACutCatchesUpInTime` | The fourth, but not the loss of power | `host-1 has not converged` |
-| `TestABusyFleetThatKeepsChangingReflectorsConvergesInTime` | The fifth: a reflector restarts each second | `host-1 has not converged` |
-| `TestABusyFleetThatKeepsChangingReflectorsIsRefusedNoVM` | The same, and its 409 | `control-1 would refuse a VM for host-1` |
+| `TestABusyFleetThatReturnsAtOnceWithdrawsADeadHostInTime` | The third, with 300 ms for a packet between hosts | The rule for late pongs |
+| `TestAFleetThatRestartedBehindACutCatchesUpInTime` | The fourth, but not the loss of power | The simulator dials as a real host does |
+| `TestABusyFleetThatKeepsChangingReflectorsConvergesInTime` | The fifth: a reflector restarts each second | The same |
+| `TestABusyFleetThatKeepsChangingReflectorsIsRefusedNoVM` | The same, and its 409 | The same |
 
-They show that slow handshakes are enough for those signs, and not that they were the cause on the real machine. The simulator has no 429. The 409 saves nothing, and the write can be sent again.
+The simulator charges nothing for a table, so it does not show what is left. Its nearest case is that of [bug P8](bug-P8-no-deadline-without-processors.md).
 
 With real processes, `perch bench --hosts 4000 --aged --experiment cold-start` shows the fourth ([the runs](../docs/results.md#while-things-fail)). The audit's workload for the fifth is `--full --seed 90310 reflectors`.
 
@@ -59,5 +51,5 @@ A restarted reflector holds its feed while hosts wait in line, for 20 s at most.
 
 ## Second reading
 
-The three tests of the fourth and fifth cases failed as expected in both of two runs, and took 1 to 4 s each. They have a fixed seed and a simulated clock.
+Before the simulator dialled as a host does, the three tests of the fourth and fifth cases failed as expected in both of two runs, and took 1 to 4 s each. They have a fixed seed and a simulated clock.
 The one for the 409 looks at `Down`, while since bug 434 a refusal needs `SurelyDown`. It failed in the same way with that.

@@ -43,6 +43,7 @@ func TestAReflectorThatStartsAsksForOneImage(t *testing.T) {
 	t.Parallel()
 	requests := playControls(t)
 	first := <-requests
+	time.Sleep(firstImageLimit / 10) // in which the other handshakes end
 	first.conn.Send(&wire.Image{Seq: 7})
 	for range 2 {
 		if next := <-requests; next.cursor != 7 {

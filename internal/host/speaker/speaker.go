@@ -141,6 +141,7 @@ func (s *Speaker) Disconnect(id uint32, now time.Duration) {
 		s.lost.keep(s.verdicts[reflector], ended.heard+liveness.Silence, now)
 	}
 	s.sessions[reflector], s.verdicts[reflector] = nil, nil
+	s.inLine = false
 	s.chooseFeed(now)
 }
 
