@@ -173,9 +173,9 @@ func TestAFleetCatchesUpInTimeThoughItsReflectorsLackProcessors(t *testing.T) {
 	})
 }
 
-// The load is 5 s of the peak, and begins after a quiet time.
+// Bug 146. The load is 5 s of the peak, and begins after a quiet time.
 func TestThePeakConvergesOverLinksThatCarryFewPackets(t *testing.T) {
-	expectWhenSlow(t, "146", "has not converged", time.Second/70_000, time.Second/35_000, func(w *world, packet time.Duration) {
+	playAtBothCosts(t, time.Second/70_000, time.Second/35_000, func(w *world, packet time.Duration) {
 		const peak, vms = 300, 3000
 		w.commit(api.Op{Verb: api.PutTenant, Tenant: "busy", CIDR: "10.0.0.0/16"})
 		for i := range vms {
