@@ -51,7 +51,7 @@ The first six rows say more about the machine than about their switches. They do
 They improve no real cluster.
 
 - **Timer slack** of 5 ms for stand-ins gains as much in this lab as all the rest together: see its row. An idle host with no server uses 1.79, 1.78 and 1.92 ms a second.
-- **No search of `/proc`** before a lab restarts a node that it killed itself. The search once took 1.1 s, which the bench counted as recovery. It still happens with `--lab`, so no figure here has this gain.
+- **The search of `/proc`** before a restart once took 1.1 s, which the bench counts as recovery. We left it out for nodes that the lab had killed itself, and `TestLinuxLabs` failed: anyone may start such a node meanwhile. So it is back, and is in every figure here.
 
 ## The simulator
 

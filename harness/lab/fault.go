@@ -81,9 +81,6 @@ func (l *Lab) Apply(ctx context.Context, fault Fault) (Fault, error) {
 	switch fault.Op {
 	case Kill:
 		err = kill(find(nodes))
-		if err == nil {
-			l.noteKilled(nodes)
-		}
 		if err == nil && fault.Machine {
 			err = inParallel(nodes, func(node *Node) error { return l.powerOff(ctx, node) })
 		}
@@ -160,7 +157,7 @@ func (l *Lab) restart(nodes []*Node, fault Fault) error {
 	if fault.Graceful {
 		end = terminate
 	}
-	if err := end(find(l.takeKilled(nodes))); err != nil {
+	if err := end(find(nodes)); err != nil {
 		return err
 	}
 	if err := inParallel(nodes, func(node *Node) error { return l.swapDisk(node, fault.Disk) }); err != nil {
@@ -173,31 +170,6 @@ func (l *Lab) restart(nodes []*Node, fault Fault) error {
 		return err
 	}
 	return errors.Join(l.start(nodes), l.save(), os.RemoveAll(filepath.Join(l.dir, labfile.DownFile)))
-}
-
-// noteKilled remembers that nodes do not run, if this process is the one that starts them. To find that
-// out again takes a search of every process, which on a busy machine would delay their restart by a second.
-func (l *Lab) noteKilled(nodes []*Node) {
-	if !l.owned {
-		return
-	}
-	if l.killed == nil {
-		l.killed = map[*Node]bool{}
-	}
-	for _, node := range nodes {
-		l.killed[node] = true
-	}
-}
-
-// takeKilled forgets that of nodes that are about to start, and returns those of them that may be running.
-func (l *Lab) takeKilled(nodes []*Node) (mayRun []*Node) {
-	for _, node := range nodes {
-		if !l.killed[node] {
-			mayRun = append(mayRun, node)
-		}
-		delete(l.killed, node)
-	}
-	return mayRun
 }
 
 func (l *Lab) swapDisk(node *Node, disk string) error {

@@ -66,8 +66,7 @@ type Lab struct {
 	release   func() // gives up the claims on dir and the addresses; nil if there are none
 	byName    map[string]*Node
 
-	mu     sync.Mutex     // guards LastLeader, killed and each node's PID, and orders faults
-	killed map[*Node]bool // see noteKilled
+	mu sync.Mutex // guards LastLeader and each node's PID, and orders faults
 }
 
 // A Node is one process of a lab.
