@@ -149,6 +149,20 @@ func TestTrafficResumesAfterALongAbsence(t *testing.T) {
 	}
 }
 
+func TestTwoVMsOfAHostThatIsDownLoseNoPacket(t *testing.T) {
+	w := newWorld(t, 3)
+	pingers := w.pingers(w.busyHost())
+	w.fault(lab.Kill, "host-2")
+	w.fault(lab.Cut, "host-2")
+	w.within(withdrawal, "host-2 was down", func() bool { return w.state("host-2") == api.Down })
+	w.fault(lab.Heal)
+	notYet := w.restart("host-2")
+	for _, p := range pingers {
+		w.answered(p, notYet)
+	}
+	w.lostNothing(pingers[2]) // between two VMs of that host
+}
+
 func TestAnAgentsLongAbsenceLosesNoPacket(t *testing.T) {
 	w := newWorld(t, 3)
 	pingers := w.pingers(w.busyHost())

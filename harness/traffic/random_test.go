@@ -244,4 +244,12 @@ func (s *storm) auditNotices() {
 	if lines, err := audit.Disagreements(s.Context(), s.lab); err != nil || len(lines) != 1 {
 		s.Errorf("with one wrong route, the audit found %q, %v", lines, err)
 	}
+	defer s.deafen(vm.Host, "perch0")()
+	lines, err := audit.Disagreements(s.Context(), s.lab)
+	s.must(err)
+	for _, tenant := range audit.Tenants {
+		if !strings.Contains(strings.Join(lines, "\n"), tenant.From.Port) {
+			s.Errorf("the port %s gets no packets, and the audit found only %q", tenant.From.Port, lines)
+		}
+	}
 }
