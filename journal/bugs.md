@@ -296,6 +296,16 @@ What is not wholly fixed is in the README's [known issues](../README.md#known-is
 | [541](bug-541-input-is-misread.md) | a zero, a leading zero or an empty value is silently taken for something else | fixed |
 | [600](bug-600-finish-goes-by-memory.md) | an upgrade is finished by what hosts last ran | fixed |
 | [601](bug-601-bench-misjudges-owed-writes.md) | the benchmark misjudges when writes are owed | fixed |
+| [620](bug-620-checksum-changes-the-source.md) | a guest sends from another's address, by a checksum that it leaves to its host | fixed |
+| [621](bug-621-index-is-reused.md) | while no agent runs, a device that takes a deleted port's index gets its packets | fixed |
+| [622](bug-622-takeover-waits-for-each-port.md) | a host with many VMs is called down while it takes over from release 9c4be32 | fixed |
+| [623](bug-623-renamed-port.md) | while no agent runs, a port that is renamed stays wired for its old VM | open |
+| [624](bug-624-segments-just-too-big.md) | datagrams that are up to 8 bytes too big get no answer, if the host is to cut them | fixed |
+| [625](bug-625-another-tools-maps.md) | another tool's program on a port makes a takeover begin with empty maps | fixed |
+| [626](bug-626-slow-transaction.md) | a slow nftables transaction is taken for one that failed | fixed |
+| [627](bug-627-waiting-port-skips-its-limit.md) | a port that waits its turn for the program skips its rate limit | fixed |
+| [628](bug-628-guard-refuses-a-saved-ruleset.md) | with the guard, a restart of the nftables service leaves a host with no firewall | fixed |
+| [629](bug-629-trace-after-a-restart.md) | after an agent's restart, status is healthy and a trace has no answer | fixed |
 | [640](bug-640-server-that-only-forwards-waits-for-decisions.md) | a server that only forwards writes waits for decisions that it never sees | fixed |
 | [641](bug-641-wait-leaves-out-a-host-that-is-up.md) | a wait leaves out a host that its own server calls up | fixed |
 | [642](bug-642-reflectors-take-back-absent-hosts.md) | reflectors take back the absent hosts on which a wait has ended | fixed |

@@ -61,8 +61,7 @@ a guest whose default route is on another interface would drop that one under a 
 
   To detach first costs the same. So ports that no VM waits for get the program at a bounded pace, and a port that has gone is forgotten without asking Linux anything.
   Beside the tests of `internal/host/kernel`, which delete a thousand devices, eight labs at once took over 3 s to wire a port. Those tests now run alone.
-  What is left: on such a kernel hundreds of VMs that come at once are wired more slowly than before, and a takeover of that many keeps the agent silent for seconds.
-  `rcu_expedited` should cure that, and was not tried.
+  What is left: on such a kernel hundreds of VMs that come at once are wired more slowly than before ([bug 501](bug-501-tcx-waits-for-each-port.md)). A takeover [no longer waits](bug-622-takeover-waits-for-each-port.md).
 
 ## Interrupted listings
 
@@ -73,3 +72,33 @@ After, with 900 ports and 156 devices made and deleted a second, three restarts 
 ## Not done
 
 A packet that is too big and may be fragmented is answered and dropped, where routing would have cut it up. A guest that ignores the error loses such packets, as it did before.
+
+## Second reading
+
+Someone who had written none of it read the program line by line, and tried what seemed doubtful in small labs, on Linux 7.3 and on 6.12 in QEMU.
+That gave [bugs 620 to 629](bugs.md). All are fixed but 623, the renamed port.
+
+**Uses that release 9c4be32 allowed.** Its manual says that a packet too big for the underlay is lost, with or without "don't fragment", so answering it breaks nothing.
+It did not check a guest's source MAC, but sent only to the VM's own, and all its examples set that. A guest with a bridge of another MAC did work, and the changelog says that it no longer does. A saved ruleset broke, which was bug 628.
+
+**147 lost pings.** One run of `TestASlowPort`, beside tests that deleted a thousand devices, lost those in 178 ms. It had no takeover. By the log's times they may be the last that were sent, and then a late reader would explain them.
+Two runs of 46 s, in which every agent's calls about devices stalled for 3.3 or 3.7 s at a time, made a host headless once and lost nothing. The cause is not known.
+
+**Promise D54** now allows one error, "too big", to the sender alone. `TestOnlyItsSenderIsToldThatAPacketIsTooBig` holds that to the letter: it has another tenant's VM and an underlay machine at the sender's address,
+requires silence for ten other kinds of packet, and listens in the router, the other host and three VMs. It is as strict as the old tests in all but that error.
+
+Each test that was changed or replaced was compared with the release's, function by function:
+
+| Test | Finding |
+|---|---|
+| `TestARenamedPortGetsNoneOfItsOldTenantsPackets` | **Weaker,** and it hid a fault. The case is back, as the expected failure of bug 623 |
+| `TestWithoutTheFilterAPortReachesNoMoreThanBefore` | **Weaker:** it left out what a wired VM may send. No promise forbids that, as D55 is about getting in. It now sends those too, and each must arrive once and only at its VM |
+| `TestTrafficResumesAfterALongAbsence` | **Weaker:** nothing still required that two VMs of a host that is *down* lose no packet. `TestTwoVMsOfAHostThatIsDownLoseNoPacket` does |
+| `auditNotices` | **Weaker:** it showed a wrong route, and no longer a port that gets nothing. It now shows both |
+| `TestAKernelHasOnlyTheTenantsOfItsVMs`, the mirror's twin, `comeAndGo`, `TestATenantThatCouldNotBeClosed...` | As strict, about another rule: a tenant leaves when it is deleted |
+| Those that now kill a machine, and `kernel-outlasts-its-agent` | As strict. `TestMarkersOwedRoutesAndDeadHostsDrop` captures in the router, so a dead kernel hides nothing |
+| Those that read routes, rules, sets or settings, and now send packets or read `--show` | As strict or stricter. The `Tracer` calls a packet dropped after 20 ms, but only one that it saw come in |
+| Those with a new way to do damage or cause a refusal | As strict: they require what they did |
+| Those of gates, sysctls, tenants' routing tables and the moving of rules | Gone with those. Their successors require that the same changes lose no packet and cross no tenant |
+| `giant-packets-stay-in-their-tenant` | As strict, but for that error. Its control now shows only that the capture sees an error |
+| The former expected failures of bugs 20 to 23, 337, 422 and 464 | Stricter. That of bug 23 needs the guard, so a host without systemd is as before |

@@ -211,3 +211,33 @@ func TestPlainProbesGetOneReportFromEachHostAndReachNoVM(t *testing.T) {
 		t.Errorf("the VM got a probe from %v", from)
 	}
 }
+
+// Bug 629. An agent that has restarted is up for 2 s, however slow its kernel is. Here that never takes the first plan.
+func TestANewAgentPassesProbesOnAsFarAsItsKernelDoesPackets(t *testing.T) {
+	w := newWorld(t, 2)
+	web := w.start("blue/web", "host-2")
+	w.start("blue/client", "host-1")
+	w.freezeRoutes("host-2")
+	late := w.save(api.Op{Verb: api.Start, Tenant: "blue", VM: "late", Host: "host-2", Address: "10.0.200.1"})
+	w.fault(lab.Restart, "host-2")
+	prober, err := probe.NewClient(netip.Addr{}, w.lab.Key())
+	w.must(err)
+	defer prober.Close()
+	ends := func(from string, to api.VM, want probe.Result) func() bool {
+		return func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			path, err := prober.Trace(ctx, netip.MustParseAddrPort(w.lab.Node(from).Probe), w.ids["blue"], to.Address)
+			if err == nil && !slices.Contains([]probe.Result{want, probe.NotReady}, path[len(path)-1].Result) {
+				t.Fatalf("from %s to %s: %+v", from, Name(to), path)
+			}
+			return err == nil && path[len(path)-1].Result == want
+		}
+	}
+	w.within(patience, "a probe from the host itself was delivered", ends("host-2", web, probe.Delivered))
+	w.within(patience, "a probe from another host was delivered", ends("host-1", web, probe.Delivered))
+	w.within(patience, "a probe for the VM that is not wired was answered", ends("host-2", late, probe.NotReady))
+	if w.ready("host-2") {
+		t.Error("the kernel has caught up, so the test shows nothing")
+	}
+}

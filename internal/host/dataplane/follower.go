@@ -1,8 +1,8 @@
 package dataplane
 
 import (
+	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +18,8 @@ const (
 	// rest is the least time between two readings of the kernel, so that one that
 	// keeps refusing, or a program that keeps undoing our work, does not take a core.
 	rest = 250 * time.Millisecond
+	// wiringTime bounds how long changes wait for ports to be wired. Linux can take 35 ms or more to attach the program to one.
+	wiringTime = 250 * time.Millisecond
 	// pollEvery is for changes of which Linux sends no notice.
 	pollEvery = time.Second
 	// glanceEvery is for a change to the filter or the rules that the watch has missed.
@@ -70,6 +72,7 @@ type status struct {
 	trouble                  string // why the kernel is behind the table, if it is
 	tenants, routes, unwired int
 	steps, repairs, errors   int
+	hasPeers                 bool // the filter took other hosts' packets when it was last read
 
 	open []route.TenantID // the tenants whose packets the kernel forwards; never changed in place
 }
@@ -94,8 +97,6 @@ func (f *follower) Follow() {
 }
 
 func (f *follower) Unready() string { return f.status().trouble }
-
-func (f *follower) hasTenant(id route.TenantID) bool { return slices.Contains(f.status().open, id) }
 
 func (f *follower) Close() error {
 	close(f.stop)
@@ -170,7 +171,9 @@ func (f *follower) prepare() error {
 	if f.readAt = time.Now(); err != nil || f.mirror.HasPeers() && !f.exposed {
 		return err
 	}
-	return f.repair()
+	err = f.repair()
+	f.pollFrom = time.Now().Add(pollEvery) // the first plan comes before a poll that has fallen due meanwhile
+	return err
 }
 
 func (f *follower) note(e kernel.Event) {
@@ -241,6 +244,7 @@ func (f *follower) read() error {
 	})
 	f.mirror.Adopt(state, now)
 	f.known, f.exposed = true, state.Exposed
+	f.record(func(s *status) { s.hasPeers = f.mirror.HasPeers() })
 	return nil
 }
 
@@ -280,9 +284,15 @@ func (f *follower) apply() error {
 	return nil
 }
 
-// noteRefused logs a port that is refused again and again only once.
+// noteRefused logs a port that is refused again and again only once. One for which there was no time goes into the next plan.
 func (f *follower) noteRefused(refused map[route.Port]error, now time.Duration) {
 	for port, err := range refused {
+		if errors.Is(err, kernel.ErrNoTime) {
+			delete(refused, port)
+			f.mirror.SetPort(port, true)
+			f.Follow()
+			continue
+		}
 		if f.mirror.Refused(port, now); f.refused[port] != err.Error() {
 			f.refused[port] = err.Error()
 			f.log.Error("cannot wire a port, so its VM is not announced; trying again every second", "port", port.Name(), "error", err)

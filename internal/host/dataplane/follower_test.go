@@ -35,6 +35,7 @@ type fakeKernel struct {
 	reads     int
 	setUp     bool
 	unsettled bool // a setting is wrong
+	wiresOne  bool // each Apply has time for only one port
 	drifted   bool // the next Poll says so
 }
 
@@ -86,6 +87,7 @@ func (k *fakeKernel) Apply(steps []mirror.Step) (map[route.Port]error, error) {
 	if k.refusal != nil {
 		return nil, k.refusal
 	}
+	refused, wired := map[route.Port]error{}, 0
 	for _, s := range steps {
 		switch k.changes++; s.Op {
 		case mirror.SetRoute:
@@ -95,14 +97,19 @@ func (k *fakeKernel) Apply(steps []mirror.Step) (map[route.Port]error, error) {
 		case mirror.SetShare:
 			k.state.Shares[s.Share] = s.Route.Via
 		case mirror.Wire:
-			k.state.Wirings[s.Wiring] = true
+			if k.wiresOne && wired > 0 {
+				refused[s.Wiring.Port] = kernel.ErrNoTime
+			} else {
+				k.state.Wirings[s.Wiring] = true
+				wired++
+			}
 		case mirror.AddPeer:
 			k.state.Peers[s.Peer] = true
 		case mirror.AddSource:
 			k.state.Sources[s.Source] = true
 		}
 	}
-	return nil, nil
+	return refused, nil
 }
 
 // A rig is host 1 of two, with one VM, and the reflector that it reports to.
@@ -401,6 +408,23 @@ func TestACrowdOfPortsHoldsUpNoOtherChange(t *testing.T) {
 		}
 		if time.Sleep(time.Minute); r.status().unwired != 1 { // the rig's own VM has no port
 			t.Errorf("with no further news, %d VMs stay unwired", r.status().unwired)
+		}
+	})
+}
+
+func TestPortsForWhichThereWasNoTimeAreWiredNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := running(t)
+		r.fake.with(func() { r.fake.wiresOne = true })
+		arrivals := &wire.Assign{Through: 5}
+		for i := range 3 {
+			r.fake.events <- kernel.Event{Port: route.Port(100 + i), Present: true}
+			arrivals.VMs = append(arrivals.VMs, wire.Assignment{Key: route.KeyOf(1, uint32(2+i)), Seq: route.Seq(3 + i), Port: route.Port(100 + i)})
+		}
+		synctest.Wait()
+		r.receive(arrivals)
+		if k, _ := r.fake.Read(); len(k.Wirings) != 3 || r.status().errors > 0 {
+			t.Errorf("%d ports are wired, with %+v", len(k.Wirings), r.status())
 		}
 	})
 }

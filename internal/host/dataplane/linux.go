@@ -19,7 +19,7 @@ type linux struct {
 }
 
 func openLinux(config Config, agent Agent) (Plane, error) {
-	settings := kernel.Config{Listen: config.Listen, Logger: config.Logger}
+	settings := kernel.Config{Listen: config.Listen, Logger: config.Logger, WiringTime: wiringTime}
 	if err := kernel.Check(settings); err != nil {
 		return nil, fmt.Errorf("%w\nFor a stand-in that carries no VM's packets and needs none of this, give --dataplane udp", err)
 	}
@@ -34,7 +34,7 @@ func openLinux(config Config, agent Agent) (Plane, error) {
 		return nil, err
 	}
 	f := follow(k, agent, config.Logger, &probes.ready)
-	probes.start(f.hasTenant)
+	probes.start(f.status)
 	return &linux{f, probes, k.Counters, &guests{read: k.Counters}}, nil
 }
 

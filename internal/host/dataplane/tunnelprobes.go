@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -36,8 +37,8 @@ type tunnelProbes struct {
 	dryRuns  dryRuns
 	handlers errgroup.Group
 
-	ready     atomic.Bool               // the kernel has caught up with the table since the agent started
-	hasTenant func(route.TenantID) bool // reports whether the kernel has a tenant's table
+	ready  atomic.Bool // the kernel has caught up with the table since the agent started
+	kernel func() status
 
 	malformed, foreign atomic.Uint64 // datagrams dropped
 	counts             tunnelCounts
@@ -67,8 +68,8 @@ func openTunnelProbes(config Config, agent Agent) (*tunnelProbes, error) {
 	return t, nil
 }
 
-func (t *tunnelProbes) start(hasTenant func(route.TenantID) bool) {
-	t.hasTenant = hasTenant
+func (t *tunnelProbes) start(kernel func() status) {
+	t.kernel = kernel
 	go t.serveRequests()
 	go t.serveTunnel()
 }
@@ -182,15 +183,24 @@ func (t *tunnelProbes) report(v visit, tenant route.TenantID, d fib.Decision, mt
 
 // decide returns what the table says, unless the kernel does something else: then the probe has no route.
 // If the probe is delivered, mtu is that of the VM's port.
+//
+// Until the kernel has caught up with a new agent's table, a probe gets only as far as a dry run shows that a packet does.
 func (t *tunnelProbes) decide(v visit, tenant route.TenantID) (d fib.Decision, mtu int, fromFleet bool) {
+	ready, notReady := t.ready.Load(), fib.Decision{Result: probe.NotReady}
+	if !ready && v.hop > 0 && !t.kernel().hasPeers { // a dry run does not show that the filter takes no host's packets
+		return notReady, 0, true
+	}
 	run := t.dryRuns.begin(tenant, v.packet.dst())
 	defer run.end()
 	for _, wait := range dryRunWaits {
 		var port route.Port
 		d, port, fromFleet = t.lookUp(v, tenant)
 		isDrop := d.Result != probe.Forwarded && d.Result != probe.Delivered
+		if !ready && (isDrop || !fromFleet) {
+			break
+		}
 		// A host can be asked for a probe of a tenant that has no VM there. Its kernel has nothing to show then.
-		noSender := v.hop == 0 && d.Result == probe.Forwarded && !t.hasTenant(tenant)
+		noSender := ready && v.hop == 0 && d.Result == probe.Forwarded && !slices.Contains(t.kernel().open, tenant)
 		if !fromFleet || isDrop || noSender {
 			return d, 0, fromFleet
 		}
@@ -207,6 +217,9 @@ func (t *tunnelProbes) decide(v visit, tenant route.TenantID) (d fib.Decision, m
 			return d, mtu, true
 		}
 	}
+	if !ready {
+		return notReady, 0, true
+	}
 	if run.entered {
 		d = fib.Decision{Result: probe.NoRoute, Seq: d.Seq}
 	}
@@ -216,13 +229,10 @@ func (t *tunnelProbes) decide(v visit, tenant route.TenantID) (d fib.Decision, m
 // lookUp returns what the table says, and the VM's port if that is to deliver.
 func (t *tunnelProbes) lookUp(v visit, tenant route.TenantID) (d fib.Decision, port route.Port, fromFleet bool) {
 	dst := v.packet.dst()
-	switch {
-	case !t.ready.Load():
-		return fib.Decision{Result: probe.NotReady}, 0, true
-	case v.hop == 0:
+	if v.hop == 0 {
 		d = t.agent.Forward(tenant, dst)
 		fromFleet = true
-	default:
+	} else {
 		d, fromFleet = t.agent.Receive(tenant, dst, v.from, v.hop > 1)
 	}
 	if d.Result != probe.Delivered {

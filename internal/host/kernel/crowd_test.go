@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-mobile/perch/internal/host/mirror"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
@@ -138,5 +139,17 @@ func TestPortsWaitForTheProgramOnlyUntilTheyAreWiredOrTheNextPoll(t *testing.T) 
 	}
 	if len(h.programsOn(spare.Name())) != 1 {
 		t.Error("the spare port never got the program")
+	}
+}
+
+// Bug 622.
+func TestWiringEndsWhenItsTimeIsUp(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 1).hosts[0]
+	steps := h.crowd(2)
+	h.kernel.WiringTime = time.Nanosecond
+	refused, err := h.try(steps...)
+	if err != nil || len(refused) != 1 || !errors.Is(refused[steps[1].Wiring.Port], ErrNoTime) || len(h.read().Wirings) != 1 {
+		t.Errorf("%v, and refused %v", err, refused)
 	}
 }

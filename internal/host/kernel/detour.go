@@ -92,7 +92,7 @@ func (k *Kernel) makeDetour(port device) (int32, error) {
 // bypassDetour has a port's frames forwarded directly again. One that is on its way to the detour is still forwarded from there.
 func (k *Kernel) bypassDetour(port int32) error { return k.detours.remove(forward.WholeKey(port)) }
 
-// sweepDetours takes out of the map the devices that have gone.
+// sweepDetours takes out of the map the devices that have gone. It leaves those of a port that has yet to be looked at.
 func (k *Kernel) sweepDetours() error {
 	ports := map[int32]int32{}
 	for _, p := range k.guarded {
@@ -100,8 +100,12 @@ func (k *Kernel) sweepDetours() error {
 			ports[p.device], ports[p.detour] = p.device, p.device
 		}
 	}
+	waiting := map[int32]bool{}
+	for p, wired := range k.wired {
+		waiting[wired.device] = k.postponed[p]
+	}
 	_, err := k.detours.sweep(func(d forward.Whole[int32], port int32) bool {
-		return d != forward.WholeKey(d.Key) || ports[d.Key] != port
+		return d != forward.WholeKey(d.Key) || ports[d.Key] != port && !waiting[port]
 	})
 	return err
 }

@@ -73,3 +73,14 @@ func TestAPortsQdiscSeesWhatItReceives(t *testing.T) {
 	m.b.sh("tc qdisc del dev %v root", m.victim.Port)
 	m.nothingArrives()
 }
+
+// Bug 627.
+func TestAPortKeepsItsFiltersWhileItWaitsItsTurn(t *testing.T) {
+	m := newAmbush(t)
+	m.a.sh("%s", dropsPort7(m.hostile))
+	m.a.followNews()
+	m.a.kernel.guarding = 2 * guardingPerPoll
+	must(t, m.a.Do(func() error { _, err := m.a.kernel.ensurePorts(); return err }))
+	m.hostile.send(packet{from: m.hostile.Addr, to: m.victim.Addr, toPort: 7})
+	m.nothingArrives()
+}

@@ -57,8 +57,19 @@ func (f *filter) knows(p phrase) bool {
 // a transaction as a whole, the library miscounts the answers: it would wait for
 // ever, or take one that is left over for the answer to the next request.
 func (f *filter) commit() error {
-	err := cmp.Or(f.SetReadDeadline(time.Now().Add(5*time.Second)), f.nft.Flush(), f.SetReadDeadline(time.Time{}))
-	return cmp.Or(err, f.discard())
+	armed := make(chan struct{})
+	watchdog := time.AfterFunc(time.Second, func() {
+		defer close(armed)
+		// The time for the answers begins once the transaction is sent, as Linux may load modules within that call.
+		// These two fail only on a closed socket, which ends the wait as well.
+		_ = f.raw.Write(func(uintptr) (done bool) { return true })
+		_ = f.SetReadDeadline(time.Now().Add(4 * time.Second))
+	})
+	err := f.nft.Flush()
+	if !watchdog.Stop() {
+		<-armed
+	}
+	return cmp.Or(err, f.SetReadDeadline(time.Time{}), f.discard())
 }
 
 func (k *Kernel) ensureFilter() (changed bool, err error) {

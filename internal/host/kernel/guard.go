@@ -15,13 +15,16 @@ import (
 
 // The guard closes a port that appears while there is neither an agent nor a filter, as after "nft flush ruleset".
 // Its tables belong to the netlink socket that made them. Nothing else can change or flush them, and they go when that is closed.
-const guardName = "perch-guard"
+//
+// Linux also refuses a whole file of rules that names them, which would leave a host whose firewall is a saved "nft list ruleset"
+// with none. So their name ends in a space, which nft prints and does not read back. The copies that it then makes go when it exits.
+const guardName = "perch-guard "
 
 // tableOwned is NFT_TABLE_F_OWNER.
 const tableOwned = 2
 
 // ErrGuarded is what Remove says once it has taken out all but the guard.
-var ErrGuarded = errors.New("all is removed but the tables " + guardName + ", which systemd holds: run 'systemctl stop perch-filter'")
+var ErrGuarded = errors.New("all is removed but the tables perch-guard, which systemd holds: run 'systemctl stop perch-filter'")
 
 // guardTables let through what release 9c4be32 routes, so that a host can go back to that without a boot.
 // That is ARP for the gateway, and the packets that its filter has marked.
@@ -51,7 +54,7 @@ func Guard() (*os.File, error) {
 	}
 	for _, t := range guardTables() {
 		if err := f.makeOwned(t); err != nil {
-			return nil, fmt.Errorf("making the nftables table %s: %w", guardName, err)
+			return nil, fmt.Errorf("making the nftables table %q: %w", guardName, err)
 		}
 	}
 	var owner int
@@ -70,7 +73,7 @@ func (f *filter) guarded() bool {
 	return err == nil && t.Flags != 0
 }
 
-// makeOwned replaces any table of that name, which a saved ruleset may have brought.
+// makeOwned replaces any table of that name, which a ruleset that was saved as JSON may have brought.
 func (f *filter) makeOwned(t table) error {
 	f.erase(t.Table)
 	if err := f.commit(); err != nil {

@@ -28,6 +28,8 @@ const ours = 112
 type Config struct {
 	Listen netip.AddrPort // IPv4; the port is the same on every host
 	Logger *slog.Logger
+	// WiringTime, unless zero, is how long one Apply goes on wiring ports. It refuses the rest with ErrNoTime.
+	WiringTime time.Duration
 
 	pins pins // PinDir unless set
 }
@@ -53,6 +55,8 @@ type Kernel struct {
 	unguarded   []int32 // the ports that the last Poll found without the program
 	// teardown is what is left to do to remove the data plane of the last release; see takeover.go.
 	teardown []func() error
+	// inLegacyFilter has the ports on which, until then, the program runs in that plane's tc filter.
+	inLegacyFilter map[int32]bool
 }
 
 // Open connects to the kernel, loads the program, and begins to watch. It changes nothing that a packet meets.
@@ -93,7 +97,7 @@ func connect(cfg Config) (*Kernel, error) {
 	}
 	return &Kernel{
 		Config: cfg, routing: routing, filter: filter, program: new(program),
-		wired: map[route.Port]wiredPort{}, guarded: map[route.Port]guardedPort{}, postponed: map[route.Port]bool{},
+		wired: map[route.Port]wiredPort{}, guarded: map[route.Port]guardedPort{}, postponed: map[route.Port]bool{}, inLegacyFilter: map[int32]bool{},
 	}, nil
 }
 
@@ -141,7 +145,7 @@ func (k *Kernel) Setup() (changed bool, err error) {
 	if err := errors.Join(k.settings.load(), k.detours.load()); err != nil {
 		return false, err
 	}
-	for _, ensure := range []func() (bool, error){k.takeOver, k.ensureFilter, k.ensureRules, k.ensureTunnel, k.ensurePorts, k.tearDown} {
+	for _, ensure := range []func() (bool, error){k.takeOver, k.ensureFilter, k.ensureRules, k.ensureTunnel, k.ensurePorts, k.beginTearDown} {
 		made, err := ensure()
 		changed = changed || made
 		if err != nil {
@@ -157,12 +161,16 @@ func (k *Kernel) Poll() (drift bool, err error) {
 	if !k.inCharge {
 		return false, nil
 	}
-	if len(k.teardown) > 0 {
+	if len(k.teardown) > 0 && k.guarding <= guardingPerPoll { // or else changes have waited long enough
 		_, err = k.tearDown()
 	}
-	drift = k.lacksProgram(k.settings.entries[0].Tunnel) || k.pollPorts() || slices.ContainsFunc(k.tables.all(), anyAudited.drifted)
+	tunnel := k.settings.entries[0].Tunnel
+	drift = k.lacksProgram(tunnel) || k.shutOut(tunnel) || k.pollPorts() || slices.ContainsFunc(k.tables.all(), anyAudited.drifted)
 	return drift, errors.Join(err, k.pollMTUs())
 }
+
+// ErrNoTime says that nothing is wrong with a port, and that the next Apply may wire it.
+var ErrNoTime = errors.New("other ports have taken the time for wiring")
 
 // Apply does steps in order, and returns once the kernel has them. A port that
 // cannot be wired is named in refused, and holds up nothing. After any other
@@ -187,8 +195,11 @@ func (k *Kernel) Apply(steps []mirror.Step) (refused map[route.Port]error, err e
 func (k *Kernel) applyAlike(steps []mirror.Step, refused map[route.Port]error) (err error) {
 	switch steps[0].Op {
 	case mirror.Wire:
-		for _, s := range steps {
-			if err := k.wire(s.Wiring); err != nil {
+		began := time.Now()
+		for i, s := range steps {
+			if i > 0 && k.WiringTime > 0 && time.Since(began) > k.WiringTime {
+				refused[s.Wiring.Port] = ErrNoTime
+			} else if err := k.wire(s.Wiring); err != nil {
 				refused[s.Wiring.Port] = err
 			}
 		}

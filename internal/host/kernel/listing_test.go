@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/google/nftables"
 	"github.com/mdlayher/netlink"
@@ -94,4 +95,19 @@ func TestAPortThatAListingMissedIsFound(t *testing.T) {
 	if h.poll() || len(h.programsOn(missed.Port.Name())) != 1 {
 		t.Error("the port is still unguarded")
 	}
+}
+
+// Bug 626. Linux loads the modules that a transaction needs within the call that sends it.
+func TestATransactionMayTakeLongToSend(t *testing.T) {
+	t.Parallel()
+	f := newSite(t, 1).hosts[0].kernel.filter
+	held := make(chan struct{})
+	go f.raw.Write(func(uintptr) bool {
+		close(held)
+		time.Sleep(5500 * time.Millisecond)
+		return true
+	})
+	<-held
+	f.nft.AddTable(ipTable)
+	must(t, f.commit())
 }

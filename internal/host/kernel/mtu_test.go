@@ -44,7 +44,8 @@ func TestAPacketThatIsTooBigIsAnsweredToItsSenderAlone(t *testing.T) {
 	// There is no error about a later fragment, or about an error.
 	m.hostile.send(packet{from: m.hostile.Addr, to: m.victim.Addr, fragment: 185, payload: padded(1465 - 28)})
 	unreachable := packet{from: m.hostile.Addr, to: m.victim.Addr, fromPort: 3 << 8, payload: padded(1465 - 28)}.bytes()
-	unreachable[9] = unix.IPPROTO_ICMP
+	copy(unreachable[9:], []byte{unix.IPPROTO_ICMP, 0, 0})
+	network.PutUint16(unreachable[10:], checksum(unreachable[:20]))
 	m.hostile.tap("eth0").send(GatewayMAC, unix.ETH_P_IP, unreachable)
 	for where, tap := range m.taps {
 		if got := tap.heard(unix.ETH_P_IP); len(got) > 0 {

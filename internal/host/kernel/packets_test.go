@@ -91,7 +91,7 @@ func (w wiretap) send(mac net.HardwareAddr, protocol uint16, b []byte) {
 
 func (v *vm) send(p packet) { v.tap("eth0").send(GatewayMAC, unix.ETH_P_IP, p.bytes()) }
 
-// heard returns what has arrived of one protocol. A packet crosses all namespaces
+// heard returns what has arrived of one protocol, or of all. A packet crosses all namespaces
 // within the call that sends it, unless the machine is busy: hence the pause.
 func (w wiretap) heard(protocol uint16) (packets [][]byte) {
 	time.Sleep(30 * time.Millisecond)
@@ -100,7 +100,8 @@ func (w wiretap) heard(protocol uint16) (packets [][]byte) {
 		if err != nil {
 			return packets
 		}
-		if from := from.(*unix.SockaddrLinklayer); from.Pkttype != unix.PACKET_OUTGOING && from.Protocol == native.Uint16(port(protocol)) {
+		link := from.(*unix.SockaddrLinklayer)
+		if link.Pkttype != unix.PACKET_OUTGOING && (protocol == unix.ETH_P_ALL || link.Protocol == native.Uint16(port(protocol))) {
 			packets = append(packets, slices.Clone(b[:n]))
 		}
 	}

@@ -170,7 +170,7 @@ func (k *Kernel) enter(p wiredPort) error {
 		}
 	}
 	k.wired[p.Port] = p
-	return k.locals.put(p.vm(), p.device)
+	return errors.Join(k.admit(p.device), k.locals.put(p.vm(), p.device))
 }
 
 // entryAt returns what the map of ports has for a device, or zero.
@@ -188,7 +188,7 @@ func (k *Kernel) unwire(p wiredPort) error {
 	if k.locals.entries[p.vm()] == p.device { // first, so that the route beneath takes over with no gap
 		err = k.locals.remove(p.vm())
 	}
-	if err := errors.Join(err, remove(k.maps.Ports, p.device)); err != nil {
+	if err := errors.Join(err, remove(k.maps.Ports, p.device), remove(k.maps.Devices, p.device)); err != nil {
 		return err
 	}
 	if k.wired[p.Port] == p {
@@ -260,6 +260,10 @@ func (k *Kernel) ensurePorts() (changed bool, err error) {
 	}
 	clear(k.guarded)
 	for p, d := range ports {
+		if k.inLegacyFilter[d.index] { // it works meanwhile, and the host is not ready until Setup is done
+			k.postponed[p] = true
+			continue
+		}
 		made, err := k.guardSoon(p, d)
 		changed = changed || made
 		if err != nil { // which holds up no other port
@@ -270,6 +274,7 @@ func (k *Kernel) ensurePorts() (changed bool, err error) {
 	locals := map[forward.VM]int32{}
 	for _, p := range k.wired {
 		locals[p.vm()] = p.device
+		err = errors.Join(err, k.admit(p.device))
 	}
 	strays, failed := k.locals.sweep(func(vm forward.VM, device int32) bool { return locals[vm] != device })
 	return changed || strays, errors.Join(err, failed, k.sweepDetours())
@@ -282,7 +287,8 @@ func (k *Kernel) pollPorts() (drift bool) {
 	}
 	began, looked := time.Now(), 0
 	for name, p := range k.guarded { // from a random start
-		if k.lacksProgram(p.device) || k.lacksDetour(p) || k.entryAt(p.device) != k.wired[name] {
+		entry, wired := k.wired[name]
+		if k.lacksProgram(p.device) || k.lacksDetour(p) || k.entryAt(p.device) != entry || wired && k.shutOut(p.device) {
 			return true
 		}
 		looked++

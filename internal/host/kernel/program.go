@@ -18,8 +18,8 @@ import (
 // program is the eBPF program, and its maps. Each agent loads its own, over the maps of the agent before.
 //
 // It is attached without a link. So it lasts just as long as the device, whatever becomes of
-// the agent or of its pins, and no tc command removes it. Other tools use links, and
-// any program that is on one of our devices without a link is taken for an earlier agent's.
+// the agent or of its pins, and no tc command removes it. Most other tools use links.
+// A program that is on one of our devices without one is replaced: only root could tell whether it is an earlier agent's.
 type program struct {
 	code *ebpf.Program
 	id   ebpf.ProgramID
@@ -110,7 +110,7 @@ func (k *Kernel) addMapsOf(id ebpf.ProgramID, found map[string]*ebpf.Map) error 
 	}
 	defer earlier.Close()
 	info, err := earlier.Info()
-	if err != nil {
+	if err != nil || info.Name != forward.Name {
 		return err
 	}
 	ids, _ := info.MapIDs()
@@ -126,6 +126,25 @@ func (k *Kernel) addMapsOf(id ebpf.ProgramID, found map[string]*ebpf.Map) error 
 		found[info.Name] = m
 	}
 	return nil
+}
+
+// admit lets the program send to the device that has an index now, and to none that has it later.
+// An entry that is there is left, as a packet can miss one that is being replaced.
+func (p *program) admit(device int32) error {
+	err := p.maps.Devices.Update(device, device, ebpf.UpdateNoExist)
+	if err == nil || errors.Is(err, ebpf.ErrKeyExist) || errors.Is(err, unix.EINVAL) { // the last if it has gone, as an Event will say
+		return nil
+	}
+	return fmt.Errorf("%v: %w", p.maps.Devices, err)
+}
+
+// shutOut reports whether a device exists, and the program may not send to it.
+func (p *program) shutOut(device int32) bool {
+	if p.maps.Devices.Lookup(device, new(int32)) == nil {
+		return false
+	}
+	_, err := programsOn(device)
+	return err == nil
 }
 
 // programsOn returns the programs at a device's tcx ingress, in the order in which they run.

@@ -77,6 +77,8 @@ func TestChangesOfWhichLinuxSaysNothingAreSeenAndRepaired(t *testing.T) {
 		"the settings":           func(k *Kernel) error { return k.maps.Settings.Put(uint32(0), forward.Settings{}) },
 		"a local address":        func(k *Kernel) error { return k.maps.Locals.Delete(k.wired[client].vm()) },
 		"a port is gone":         func(k *Kernel) error { return k.maps.Ports.Delete(k.wired[client].device) },
+		"a port's device":        func(k *Kernel) error { return k.maps.Devices.Delete(k.wired[client].device) },
+		"the tunnel's device":    func(k *Kernel) error { return k.maps.Devices.Delete(k.settings.entries[0].Tunnel) },
 		"a detour to nowhere":    func(k *Kernel) error { return k.maps.Detours.Put(forward.WholeKey(k.wired[client].device), int32(1)) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -119,4 +121,24 @@ func TestAnotherToolsProgramIsKeptBehindOurs(t *testing.T) {
 		t.Errorf("the port has the programs %v, and ours is %d", m.a.programsOn(m.hostile.Port.Name()), m.a.kernel.id)
 	}
 	m.nothingArrives()
+}
+
+// Bug 625. "bpftool net attach" makes no link, just as an agent makes none.
+func TestAnotherToolsMapsAreNotTakenForAnEarlierAgents(t *testing.T) {
+	t.Parallel()
+	h, want := legacyHost(t)
+	counts, err := ebpf.NewMap(&ebpf.MapSpec{Name: "counts", Type: ebpf.Array, KeySize: 4, ValueSize: 8, MaxEntries: 1})
+	must(t, err)
+	defer counts.Close()
+	theirs, err := ebpf.NewProgram(&ebpf.ProgramSpec{Type: ebpf.SchedCLS,
+		Instructions: asm.Instructions{asm.LoadMapPtr(asm.R1, counts.FD()), asm.Mov.Imm(asm.R0, -1), asm.Return()}})
+	must(t, err)
+	defer theirs.Close()
+	h.open()
+	must(t, h.Do(func() error { return attachAt(h.device(h.lastPort.Name()), theirs, link.Head()) }))
+	h.open()
+	h.setup()
+	if got := h.read(); !reflect.DeepEqual(got, want) {
+		t.Errorf("the takeover left the maps with %+v", got)
+	}
 }

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"bytes"
 	"errors"
 	"net"
 	"net/netip"
@@ -315,7 +316,7 @@ func TestAFilterThatLostItsRulesAndKeptItsSetsIsNoticed(t *testing.T) {
 	}
 }
 
-// The program knows a port by its index, which a new name does not change.
+// Bug 623. The program knows a port by its index, which a new name does not change.
 func TestARenamedPortGetsNoneOfItsOldTenantsPackets(t *testing.T) {
 	m := newAmbush(t)
 	m.b.news()
@@ -327,6 +328,16 @@ func TestARenamedPortGetsNoneOfItsOldTenantsPackets(t *testing.T) {
 		m.hostile.send(packet{from: m.hostile.Addr, to: m.victim.Addr})
 		m.taps["the victim"].expect(0, when+", the port")
 	}
+	knownbug.Expect(t, knownbug.Bug{ID: "623", Failure: "before the agent knows"}, func() error {
+		m.victim.listen(9) // or it would answer with an error
+		m.hostile.send(packet{from: m.hostile.Addr, to: m.victim.Addr})
+		for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); {
+			if len(m.taps["the victim"].secrets()) > 0 {
+				return errors.New("before the agent knows, the port gets its old VM's packets")
+			}
+		}
+		return nil
+	})
 	m.b.followNews()
 	nothing("once the agent has heard")
 	m.b.point(red, next.Addr, nil)
@@ -345,4 +356,24 @@ func TestAVMIsUnwiredThoughTheKernelRefusesAllElse(t *testing.T) {
 	}
 	m.hostile.send(packet{from: m.hostile.Addr, to: neighbour.Addr})
 	ear.expect(0, "from a VM that was stopped, its neighbour")
+}
+
+// Bug 621. A device keeps its index when it comes from another namespace, as a container's does.
+func TestWithNoAgentADeviceThatTakesAnIndexGetsNoPackets(t *testing.T) {
+	t.Parallel()
+	for name, pick := range map[string]func(*ambush) (*host, string){
+		"a port's":     func(m *ambush) (*host, string) { return m.b, m.victim.Port.Name() },
+		"the tunnel's": func(m *ambush) (*host, string) { return m.a, Tunnel },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newAmbush(t)
+			h, device := pick(m)
+			h.sh("ip link del %s; ip link add other index %d up type veth peer name inner index 998; ip link set inner up", device, h.device(device).index)
+			ear := h.tap("inner")
+			m.hostile.send(packet{from: m.hostile.Addr, to: m.victim.Addr})
+			if got := ear.heard(unix.ETH_P_ALL); slices.ContainsFunc(got, func(b []byte) bool { return bytes.Contains(b, secret) }) {
+				t.Errorf("the other device got %x", got)
+			}
+		})
+	}
 }

@@ -17,9 +17,12 @@ import (
 )
 
 // The last release forwarded by the host's own rules and routes: the legacy plane. This file takes a running one over with
-// no packet lost, and without waiting for a table. It copies all that the legacy plane holds into the maps, attaches the program,
+// no packet lost, and without waiting for a table. It copies all that the legacy plane holds into the maps, gives each device the program,
 // which comes before any route, and only then tears the legacy plane down. An agent that dies at any point leaves one
 // of the two forwarding for each device, and the next agent carries on. The file can go once that release is no longer upgraded from.
+//
+// Hosts of that release call an agent down that is silent for seconds, and to attach a program at tcx can take 35 ms for each port.
+// So the program first runs in the tc filter that the legacy plane has on each port, and moves to tcx during the teardown.
 
 const (
 	legacyFirstTable     = 100_000_000 // plus a tenant's id
@@ -48,6 +51,7 @@ func (f *filter) isLegacy() bool {
 type legacyPlane struct {
 	steps    []mirror.Step
 	ports    []wiredPort
+	devices  map[route.Port]device // of all ports, wired or not
 	teardown []func() error
 }
 
@@ -71,21 +75,32 @@ func (k *Kernel) takeOver() (changed bool, err error) {
 		}
 		k.filled = true
 	}
-	for _, ensure := range []func() (bool, error){k.ensureTunnel, k.ensurePorts} {
-		if _, err := ensure(); err != nil {
-			return true, err
-		}
+	if _, err := k.ensureTunnel(); err != nil {
+		return true, err
 	}
-	for p := range k.postponed { // the legacy filter is about to go
-		if _, wired := k.wired[p]; wired {
-			k.guarding = 0
-			if err := k.FollowPort(p); err != nil {
-				return true, err
-			}
+	for p, d := range legacy.devices {
+		if err := k.takeOverPort(p, d); err != nil { // which holds up no other port
+			k.Logger.Warn(Unguarded, "port", d.name, "error", err)
 		}
 	}
 	k.teardown = legacy.teardown
 	return true, nil
+}
+
+// takeOverPort puts the program in a port's legacy tc filter, in one step for which Linux does not wait.
+func (k *Kernel) takeOverPort(p route.Port, d device) error {
+	const programAttr, flagsAttr, directAction = 6, 8, 1 // TCA_BPF_FD, TCA_BPF_FLAGS, TCA_BPF_FLAG_ACT_DIRECT
+	if k.guarded[p].device == d.index {
+		return nil
+	}
+	header := d.tcHeader(ours, ingressFilters, ours<<16|uint32(native.Uint16(port(unix.ETH_P_ALL))))
+	options := nestedAttr(unix.TCA_OPTIONS, numberAttr(programAttr, uint32(k.code.FD())), numberAttr(flagsAttr, directAction))
+	if k.routing.do(request{kind: unix.RTM_NEWTFILTER, body: body(header, textAttr(unix.TCA_KIND, "bpf"), options), about: d}) == nil {
+		k.inLegacyFilter[d.index] = true
+		return nil
+	}
+	_, err := k.guard(p, d) // it has no such filter
+	return err
 }
 
 // tearDown does a part of the teardown. The rules go last, as it is by them that a legacy plane is known.
@@ -100,6 +115,14 @@ func (k *Kernel) tearDown() (changed bool, err error) {
 	}
 	k.teardown = nil
 	return k.sweepRules()
+}
+
+// beginTearDown leaves the teardown to Poll if it must attach the program to ports, as the host is not ready until Setup is done.
+func (k *Kernel) beginTearDown() (changed bool, err error) {
+	if len(k.teardown) > 0 && len(k.inLegacyFilter) > 0 {
+		return false, nil
+	}
+	return k.tearDown()
 }
 
 // removeLegacy does the whole teardown at once, but for the rules.
@@ -143,8 +166,9 @@ func (k *Kernel) readLegacy() (*legacyPlane, error) {
 		}
 	}
 	ports, err := k.listPorts()
-	for _, d := range ports {
-		legacy.teardown = append(legacy.teardown, func() error { return k.stripLegacyPort(d) })
+	legacy.devices = ports
+	for p, d := range ports {
+		legacy.teardown = append(legacy.teardown, func() error { return k.stripLegacyPort(p, d) })
 	}
 	if err := errors.Join(err, k.readLegacyNeighbours(legacy, ports), k.readLegacyRoutes(legacy), k.readLegacySources(legacy)); err != nil {
 		return nil, err
@@ -223,8 +247,18 @@ func (k *Kernel) readLegacyNeighbours(legacy *legacyPlane, ports map[route.Port]
 
 // stripLegacyPort takes the gateway's address and the tc filter from a port, and turns its forwarding off.
 // The filter's qdisc stays: while Linux deletes one, it drops what is sent to the port.
-func (k *Kernel) stripLegacyPort(d device) error {
+func (k *Kernel) stripLegacyPort(p route.Port, d device) error {
 	const forwarding = 1 // IPV4_DEVCONF_FORWARDING
+	if k.inLegacyFilter[d.index] && k.guarded[p].device != d.index {
+		now, err := k.routing.device(d.name)
+		if err != nil {
+			return err
+		}
+		if _, err := k.guard(p, now); err != nil {
+			return err
+		}
+	}
+	delete(k.inLegacyFilter, d.index)
 	address := native.AppendUint32([]byte{unix.AF_INET, 32, 0, unix.RT_SCOPE_LINK}, uint32(d.index))
 	requests := []request{
 		{kind: unix.RTM_DELADDR, body: body(address, addrAttr(unix.IFA_LOCAL, Gateway))},

@@ -13,7 +13,10 @@ import (
 // Package traffic has the test with that release's own agent, and with packets.
 func legacyHost(t *testing.T) (*host, *mirror.State) {
 	h := newSite(t, 0).newHost(1)
-	v := h.plug(blue, "10.0.0.1")
+	return h, h.runLastRelease(h.plug(blue, "10.0.0.1"))
+}
+
+func (h *host) runLastRelease(v *vm) *mirror.State {
 	h.sh(`PORT=%v; ours='table 100000001 proto 112'; via='encap ip id 1 dst 192.0.2.2 dev perch0'
 		ip link add perch0 up group 112 type vxlan external gpe nolearning dstport 4790 srcport 49152 65535
 		ip link set $PORT address %v; ip addr add %v/32 dev $PORT scope link; ip neigh add 10.0.0.1 lladdr %v dev $PORT
@@ -39,7 +42,7 @@ func legacyHost(t *testing.T) (*host, *mirror.State) {
 	}
 	want.Sources[mirror.Source{Kind: mirror.CutOff, Host: 2}] = true
 	want.Sources[mirror.Source{Kind: mirror.Runs, Host: 2, Tenant: blue, Prefix: netip.MustParsePrefix("10.0.0.16/28")}] = true
-	return h, want
+	return want
 }
 
 func TestATakeoverKeepsAllThatTheLastReleaseKnew(t *testing.T) {
@@ -84,5 +87,39 @@ func TestClosingPortsLeavesTheLastReleasesFilterToItsVMs(t *testing.T) {
 	must(t, h.Do(func() error { return CloseAllPorts(h.config()) }))
 	if after := h.sh("nft list ruleset"); after != before {
 		t.Errorf("before:\n%s\nafter:\n%s", before, after)
+	}
+}
+
+// Bug 622. Linux may take tens of milliseconds to attach a program at tcx, and a host that is silent for seconds is called down.
+func TestATakeoverWaitsForNoPortsAttachment(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 0)
+	h, other := s.newHost(1), s.newHost(2)
+	client := h.plug(blue, "10.0.0.1")
+	h.runLastRelease(client)
+	other.open()
+	other.setup()
+	other.apply(mirror.Step{Op: mirror.AddPeer, Peer: mirror.Peer{Addr: h.addr, ID: 1}})
+	server := other.start(blue, "10.0.9.9") // to which the last release had no route
+
+	for range 2 { // the second agent finds the takeover half done
+		h.open()
+		must(t, h.Do(func() error { _, err := h.kernel.takeOver(); return err }))
+		if n := len(h.programsOn(client.Port.Name())); n > 0 || !h.read().Wirings[client.Wiring] {
+			t.Fatalf("the port has %d programs at tcx, or counts as unwired in %+v", n, h.read())
+		}
+	}
+	h.point(blue, server.Addr, other)
+	if !client.reaches(server) {
+		t.Fatal("the port does not go by the maps")
+	}
+	client.losesNothing(server, func() {
+		h.setup()
+		for len(h.kernel.teardown) > 0 {
+			h.poll()
+		}
+	})
+	if filters := h.sh("tc filter show dev %v ingress", client.Port); filters != "" || !client.reaches(server) {
+		t.Errorf("in the end the VM is cut off, or its port has the filters %q", filters)
 	}
 }

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -64,7 +65,7 @@ func (k *Kernel) ensureTunnel() (changed bool, err error) {
 		s.Self = k.Listen.Addr().As4()
 		s.Tunnel = d.index
 	})
-	if err != nil {
+	if err := errors.Join(err, k.admit(d.index)); err != nil {
 		return changed, err
 	}
 	added, err := k.attach(d)

@@ -101,6 +101,17 @@ func TestWithoutTheFilterAPortReachesNoMoreThanBefore(t *testing.T) {
 	for where, tap := range m.taps {
 		tap.expect(0, where)
 	}
+
+	// What a wired VM may send arrives once, and only where it should. No answer comes back out of the tunnel.
+	m.victim.listen(9)
+	neighbour.listen(9)
+	m.hostile.send(packet{from: m.hostile.Addr, to: m.victim.Addr})
+	m.hostile.send(packet{from: m.hostile.Addr, to: neighbour.Addr})
+	m.hostile.send(packet{from: m.hostile.Addr, to: ip("10.0.0.9")})
+	m.victim.send(packet{from: m.victim.Addr, to: m.hostile.Addr})
+	for where, tap := range m.taps {
+		tap.expect(map[string]int{"the victim": 1, "a neighbour": 1}[where], where)
+	}
 	m.a.restore(state)
 	m.nothingArrives()
 }
@@ -165,4 +176,19 @@ func TestAPortThatComesWithNoAgentAndNoFilterIsClosed(t *testing.T) {
 func (m machine) post(to netip.AddrPort, b []byte) {
 	_, err := m.listen(0).WriteToUDPAddrPort(b, to)
 	must(m.t, err)
+}
+
+// Bug 628. A restart of the nftables service flushes the ruleset and then loads its file, which is often a saved listing.
+func TestASavedRulesetLoadsBesideTheGuard(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 1).hosts[0]
+	var owner *os.File
+	must(t, h.Do(func() (err error) { owner, err = Guard(); return err }))
+	defer owner.Close()
+	h.sh(trackConnections)
+	h.sh("nft list ruleset >%s; nft flush ruleset; nft -f %[1]s", t.TempDir()+"/saved")
+	h.sh("nft list table fw; nft flush ruleset")
+	if h.latePortReachesHost() {
+		t.Error("the guard has gone")
+	}
 }

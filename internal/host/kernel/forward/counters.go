@@ -13,7 +13,7 @@ const (
 	OtherARP                   // It is an ARP reply, probe or announcement. Guests that are set up right send those too.
 	TooBig                     // The packet would not fit the underlay.
 	NotIPv4                    // The frame is IPv6, say, or has a VLAN tag.
-	Malformed                  // The packet is cut short, or has IP options or a wrong length.
+	Malformed                  // The packet is cut short, or has IP options, or a wrong length or checksum.
 	Expired                    // Its TTL ran out.
 	NoRoute                    // No other VM has the address, or its host is down.
 	NoFilter                   // It came from the tunnel while the nftables filter, which checks the sender, was gone.

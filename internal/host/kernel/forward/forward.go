@@ -28,6 +28,9 @@ const (
 // since one from a tap still belongs to the tap's socket. For a program to set it takes CAP_NET_ADMIN or CAP_NET_RAW.
 const TrustedPriority = 112<<24 | 112
 
+// Name is what Linux lists the program as.
+const Name = "perch"
+
 // Load has the kernel verify the program. It attaches nothing.
 func Load(maps *Maps) (*ebpf.Program, error) {
 	b := newBuilder(maps)
@@ -35,7 +38,7 @@ func Load(maps *Maps) (*ebpf.Program, error) {
 	b.counters = only(b, maps.Host)
 	b.If(bpf.Eq(&b.skb.Device, &b.settings.Tunnel), b.fromTunnel)
 	b.fromPort()
-	return b.load("perch")
+	return b.load(Name)
 }
 
 // load gives a licence that grants nothing, so no helper that Linux keeps for GPL code can be used.
@@ -162,9 +165,16 @@ func (b builder) ifLocal(tenant *route.TenantID, addr *Addr, then func(*Port, *D
 		b.If(local, func() {
 			port, wired := b.maps.Ports.Find(b.Program, device)
 			b.dropIf(bpf.Any(bpf.Not(wired), bpf.Differ(&port.VM, vm)), NoRoute)
+			b.checkDevice(device)
 			then(port, device)
 		})
 	})
+}
+
+// checkDevice drops a packet for a device that has gone, as another may have its index by now.
+func (b builder) checkDevice(device *Device) {
+	_, exists := b.maps.Devices.Find(b.Program, device)
+	b.dropIf(bpf.Not(exists), NoRoute)
 }
 
 // route returns the host that the topmost layer has for an address, and drops the packet if there is none.
@@ -205,13 +215,14 @@ func (b builder) ifInShare(tenant *route.TenantID, addr *Addr, then func(*route.
 // ifTooBig counts a drop and runs then, if the packet or each of its segments would not fit the underlay.
 // No tunnelled packet may be a fragment: only the first would have the tenant's id, so it could end in another tenant's bytes.
 func (b builder) ifTooBig(host *Addr, ip *ipv4, at int, then func(mtu *uint32)) {
-	const udpSize, tcpDataOffset = 8, 12
+	const udpSize, tcpDataOffset, dontFragment = 8, 12, 0x4000
 	size := b.Let(bpf.Add(&b.skb.Len, -at))
 	b.If(bpf.Ne(&b.skb.SegmentSize, 0), func() {
-		// A guest may have the host cut UDP into datagrams, each with a header, or into fragments, whose size is a multiple of 8.
-		// The program cannot see which. In doubt it lets the packet go on, and at worst the uplink drops it.
+		// A guest may have the host cut UDP into datagrams, each with a header, or into fragments, whose size is a multiple of 8
+		// and which "don't fragment" rules out. If it could be either, the packet goes on, and at worst the uplink drops it.
 		transport := b.Let(0)
-		b.If(bpf.Ne(bpf.And(&b.skb.SegmentSize, 7), 0), func() { b.Set(transport, udpSize) })
+		datagrams := bpf.Any(bpf.Ne(bpf.And(&b.skb.SegmentSize, 7), 0), bpf.Ne(bpf.And(&ip.Fragment, dontFragment), 0))
+		b.If(datagrams, func() { b.Set(transport, udpSize) })
 		b.If(bpf.Eq(&ip.Protocol, unix.IPPROTO_TCP), func() {
 			b.Set(transport, bpf.ShiftLeft(bpf.ShiftRight(read[uint8](b, at+ipv4Size+tcpDataOffset), 4), 2))
 		})
@@ -232,6 +243,7 @@ func (b builder) ifTooBig(host *Addr, ip *ipv4, at int, then func(mtu *uint32)) 
 // tunnel sends a packet to another host. The outer header gets its DSCP, so that the underlay can favour it.
 func (b builder) tunnel(tenant *route.TenantID, host *Addr, ip *ipv4) {
 	const dscp = 0xfc // the device sees to ECN
+	b.checkDevice(&b.settings.Tunnel)
 	outer := bpf.Var[tunnelKey](b.Program)
 	b.Set(&outer.Tenant, tenant)
 	b.Set(&outer.Remote, host)

@@ -33,6 +33,9 @@ type Maps struct {
 	Locals bpfgen.Map[VM, Device] // the same ports, by their VMs' addresses
 	// Detours has each port whose frames must pass its tc filters, and the device at which they then arrive. Both lead to the port.
 	Detours bpfgen.Map[Whole[Device], Device]
+	// Devices has the tunnel and the wired ports, each under its own index. Linux itself takes out one
+	// that is deleted or leaves the namespace, so that needs no agent.
+	Devices bpfgen.Map[Device, Device]
 
 	MTUs bpfgen.Map[Whole[Addr], uint32] // for each other host, the largest packet of a tenant's that fits the underlay
 
@@ -45,8 +48,9 @@ type Maps struct {
 // Present is the value of a map that is a set.
 type Present = uint8
 
-// mostPorts bounds the wired ports of one host.
-const mostPorts = 1 << 16
+// mostPorts bounds the wired ports of one host, at four times the VMs that it can be given.
+// Linux goes through a table of this size whenever any device is deleted.
+const mostPorts = 1 << 14
 
 // Settings are those of the host.
 type Settings struct {
@@ -175,6 +179,7 @@ func (m *Maps) slots() []slot {
 		slotOf(&m.Ports, "perch_ports", ebpf.Hash, mostPorts),
 		slotOf(&m.Locals, "perch_locals", ebpf.Hash, mostPorts),
 		slotOf(&m.Detours, "perch_detours", ebpf.LPMTrie, math.MaxUint32),
+		slotOf(&m.Devices, "perch_devices", ebpf.DevMapHash, mostPorts),
 		slotOf(&m.MTUs, "perch_mtus", ebpf.LPMTrie, math.MaxUint32),
 		slotOf(&m.Tenants, "perch_tenants", ebpf.LPMTrie, math.MaxUint32),
 		slotOf(&m.Shares, "perch_shares", ebpf.LPMTrie, math.MaxUint32),
@@ -185,7 +190,7 @@ func (m *Maps) slots() []slot {
 
 func slotOf[K, V any](m *bpfgen.Map[K, V], name string, kind ebpf.MapType, most uint32) slot {
 	spec := ebpf.MapSpec{Name: name, Type: kind, MaxEntries: most, KeySize: uint32(bpfgen.SizeOf[K](nil)), ValueSize: uint32(bpfgen.SizeOf[V](nil))}
-	if kind != ebpf.Array {
+	if kind == ebpf.Hash || kind == ebpf.LPMTrie {
 		spec.Flags = unix.BPF_F_NO_PREALLOC
 	}
 	return slot{&m.Map, spec}

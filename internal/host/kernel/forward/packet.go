@@ -107,10 +107,14 @@ func (b builder) change(helper asm.BuiltinFunc, args ...bpf.Value) {
 	b.dropIf(bpf.Ne(b.Call(helper, append([]bpf.Value{bpf.AddressOf(b.skb)}, args...)...), 0), NoMemory)
 }
 
-// readIPv4 drops a packet whose header is not one that can be forwarded.
+// readIPv4 drops a packet whose header is not one that can be forwarded (RFC 1812 §5.2.2).
+//
+// The header's checksum also guards the source address. A guest that leaves a checksum to its host says where that is to go,
+// and may name the address. It is written after the program has run, and then spoils a header that was valid here.
 func (b builder) readIPv4(at int) *ipv4 {
 	ip := read[ipv4](b, at)
 	b.dropIf(bpf.Any(bpf.Ne(&ip.VersionAndSize, plainIPv4), bpf.Below(&ip.Length, ipv4Size), bpf.Above(bpf.Add(&ip.Length, at), &b.skb.Len)), Malformed)
+	b.dropIf(bpf.Ne(checksum(b, ip), 0), Malformed)
 	return ip
 }
 
