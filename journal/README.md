@@ -61,6 +61,7 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [cluster-level.md](cluster-level.md) | One level for the cluster; why a command is written at the lowest version that holds it |
 | [store-members.md](store-members.md) | Changing the members, when disks and rosters may go back |
 | [store-failover.md](store-failover.md) | Losing the leader |
+| [running-time.md](running-time.md) | Raft's timers count only the time in which a server runs, so a lack of processors costs no election |
 | [early-election.md](early-election.md) | A shorter gap in writes when the leader is killed or freezes |
 | [suspending-a-witness.md](suspending-a-witness.md) | Why a leader cannot retire a dead witness by itself, and the warning and command instead |
 | [store-log.md](store-log.md) | Why the log on disk is our own |

@@ -21,10 +21,8 @@ Found by the reviewer of the known faults, at `8e48481`.
 ## Fix
 
 The first was mended by a window that counts only what was confirmed within 0.85 s. In three runs on 32 cores, the worst change then took 1.4 s at 30,000 a second, and 1.8 s at 60,000.
-The third was mended as bug 145. The second and the fourth are open. Give control servers cores of their own.
-
-Two ways are left to try: refuse a request before reading it while the server's own timers run late, and give a leader longer after an election that a late server caused.
-The Raft library fixes the leader's 200 ms when it starts, and allows no more than the followers' own timeout. So the second way means a slower failover, or a change to the library.
+The third was mended as bug 145. The second is mended but for its worst case: servers keep their leader, and count a flood by what it offers ([running-time.md](running-time.md)).
+With all three on one core, a few requests in a hundred still get 503 or 504. The fourth was not tried again. Give control servers cores of their own.
 
 ### Scenarios that share too few cores
 
@@ -48,7 +46,7 @@ That gives the same answer, but the logs of those runs are gone, so it is not pr
 ## Test
 
 `TestChangesAreInTimeWhenAFloodedFleetSlowsDown` and the scenario `overload` show the first fix.
-`TestAFloodOnServersThatLackProcessorsIsSavedOrGets429` is expected to fail. It has three real servers run in turns of 150 ms, under 300 writers. In three runs, 6,199 to 6,997 writes got 503 or 504, and none 429.
+`TestAFloodOnServersThatLackProcessorsIsSavedOrGets429` has three real servers run in turns of 150 ms, under 300 writers, and now passes. In three runs before the fix, 6,199 to 6,997 writes got 503 or 504, and none 429.
 Stopping all three at once for nine tenths of the time or more showed it in only two runs of six.
 No test shows the fourth, which takes 4,000 hosts and over three minutes: `make slack-8` does.
 

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/harness/lab"
 	"github.com/kestrel-mobile/perch/harness/lab/labtest"
 )
@@ -31,7 +30,7 @@ func ration(ctx context.Context, l *lab.Lab) error {
 	return err
 }
 
-// Writes beyond what can be taken are owed a 429. But a leader that is kept waiting for 200 ms gives up its lead.
+// Writes beyond what can be taken are owed a 429. Bug 54: a leader that was kept waiting for 200 ms gave up its lead.
 func TestAFloodOnServersThatLackProcessorsIsSavedOrGets429(t *testing.T) {
 	const writers, length = 300, 8 * time.Second
 	l, err := lab.Up(t.Context(), lab.Options{Dir: t.TempDir(), Bin: labtest.Bin(t), Hosts: 1})
@@ -74,10 +73,8 @@ func TestAFloodOnServersThatLackProcessorsIsSavedOrGets429(t *testing.T) {
 	if flood.Wait(); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Expect(t, knownbug.Bug{ID: "54", Failure: "got 503 or 504", Sometimes: true}, func() error {
-		if failed := statuses[http.StatusServiceUnavailable] + statuses[http.StatusGatewayTimeout]; failed > 0 {
-			return fmt.Errorf("%d writes got 503 or 504; by status: %v", failed, statuses)
-		}
-		return nil
-	})
+	t.Logf("writes by status: %v", statuses)
+	if failed := statuses[http.StatusServiceUnavailable] + statuses[http.StatusGatewayTimeout]; failed > 0 {
+		t.Errorf("%d writes got 503 or 504; by status: %v", failed, statuses)
+	}
 }

@@ -15,6 +15,10 @@ import (
 // they learn of it only after an election, and to give up makes a saved write a 504.
 const recordWait = 2 * patience
 
+// slowRound is how long a write waits for the round before its own. Where round trips
+// are slow, to wait for all of it would double the time. Quick rounds are more frequent than this anyway.
+const slowRound = 50 * time.Millisecond
+
 var errOtherHistory = errors.New("this server's log lacks that entry")
 
 // An acknowledger holds back the answer to a committed write until one witness has noted it

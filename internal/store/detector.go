@@ -6,7 +6,7 @@ const (
 	// detectEvery is how often a follower looks at its leader.
 	detectEvery = 10 * time.Millisecond
 	// suspectAfter is the least silence after which a follower suspects its leader.
-	// An idle leader sends a heartbeat every 20 to 40 ms.
+	// An idle leader sends a heartbeat every heartbeatEvery.
 	suspectAfter = 100 * time.Millisecond
 	// pauseMemory is how long a pause of the leader makes a follower more patient.
 	pauseMemory = 10 * time.Second
@@ -15,9 +15,10 @@ const (
 // A sample is what a follower knows of its leader at one moment.
 type sample struct {
 	at        time.Time
-	leader    leadership // zero unless this server follows one
-	heard     time.Time  // when a leader last spoke
-	connected bool       // this server's own connection to the leader is open
+	leader    leadership    // zero unless this server follows one
+	heard     time.Time     // when a leader last spoke
+	connected bool          // this server's own connection to the leader is open
+	allowance time.Duration // see [runningClock.allowance]
 }
 
 // A failureDetector decides whether a follower suspects that its leader has failed.
@@ -59,7 +60,7 @@ func (d *failureDetector) suspects(now sample) bool {
 
 	// The kernel closes a dead process's connections at once.
 	hungUp := d.wasConnected && !now.connected
-	return hungUp || d.silent >= max(suspectAfter, d.longestPause*3/2)
+	return hungUp || d.silent >= max(suspectAfter+now.allowance, d.longestPause*3/2)
 }
 
 func (d *failureDetector) notePause(pause time.Duration, now time.Time) {

@@ -14,13 +14,13 @@ import (
 // canvassLimit is how long a follower waits for servers that it could do without.
 const canvassLimit = 2 * detectEvery
 
-// failover starts an election sooner than Raft's own timer, which takes 200 to
-// 600 ms because it relies on chance to keep two servers from standing at once.
+// failover starts an election sooner than the electionTimer, which takes 200 to
+// 400 ms because it relies on chance to keep two servers from standing at once.
 //
 // A follower that suspects the leader asks the others. If a majority suspects it,
 // the server with the longest log stands, and among equals the first by name.
 // That takes the place of Raft's pre-vote. The votes pass the same gate as any,
-// and if this election fails, Raft's timer starts the next.
+// and if this election fails, that timer starts the next.
 type failover struct {
 	node *node
 	// suspected is the value of node.heard that the suspicion rests on, or nil.
@@ -49,8 +49,8 @@ func (f *failover) run() {
 			return
 		}
 		heard := n.heard.Load()
-		now := sample{at: time.Now(), heard: *heard}
-		if n.raft.State() == raft.Follower {
+		now := sample{at: time.Now(), heard: *heard, allowance: n.clock.allowance()}
+		if n.raft.State() != raft.Leader {
 			now.leader = n.store.leader.get()
 		}
 		if l := n.store.mesh.Named(now.leader.name); l != nil {
@@ -64,8 +64,7 @@ func (f *failover) run() {
 		if f.isSuccessor(now.leader) {
 			n.store.logger.Info("a majority has lost the leader, so this server stands for election",
 				"leader", now.leader.name, "connected", now.connected, "silent", now.at.Sub(now.heard).Round(time.Millisecond))
-			stand := &raft.TimeoutNowRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}}
-			_ = pass(n, stand, nil, new(Reply[raft.TimeoutNowResponse])) // it fails only if the node has ended
+			_ = n.stand(now.leader.term, new(Reply[raft.TimeoutNowResponse])) // it fails only if the node has ended
 		}
 	}
 }
@@ -97,6 +96,6 @@ func (f *failover) isSuccessor(leader leadership) bool {
 		better := own.Last.Before(status.Last) || own.Last == status.Last && others[peer].Name < n.store.name
 		return status.Term > leader.term || mayStand && better
 	})
-	unchanged := f.suspectsLeader() && n.raft.State() == raft.Follower && n.raft.CurrentTerm() == leader.term
+	unchanged := f.suspectsLeader() && n.raft.State() != raft.Leader && n.disk.current().Term == leader.term
 	return !yields && majority() && unchanged
 }

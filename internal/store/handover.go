@@ -13,7 +13,7 @@ import (
 
 // HandOver has a leader that is about to stop give the lead to another server,
 // which spares the writes the silence that an election needs. It takes half a
-// second at most, unless the disk is slow. If it fails, there is that election.
+// second at most. If it fails, there is that election.
 //
 // It only makes a server stand early. Its votes pass the same gate as any.
 func (s *Store) HandOver() {
@@ -28,6 +28,8 @@ func (s *Store) HandOver() {
 		if err != nil {
 			s.logger.Warn("could not hand over the lead, so the others will hold an election", "err", err)
 		}
+	case <-time.After(2 * silence):
+		s.logger.Warn("the handover of the lead takes too long, so the others may hold an election")
 	case <-n.ctx.Done():
 	}
 }
@@ -152,5 +154,5 @@ func (v service) Stand(req *raft.TimeoutNowRequest, reply *Reply[raft.TimeoutNow
 	if n == nil || n.floor.Load() != nil || v.store.Leader() != string(req.ID) {
 		return errors.New("the heir has yet to catch up with this leader")
 	}
-	return pass(n, req, nil, reply)
+	return n.stand(n.raft.CurrentTerm(), reply)
 }

@@ -53,6 +53,13 @@ func (v *leaderView) await(ctx context.Context) (l leadership, ok bool) {
 	return l, ok
 }
 
+// awaitChange returns once the leadership is another, or after limit.
+func (v *leaderView) awaitChange(ctx context.Context, from leadership, limit time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	v.mu.await(ctx, func() bool { return v.current != from })
+}
+
 // findLeader asks around while this server is outside Raft, or its disk hangs, and hears no leader
 // by itself, so that it can still forward writes.
 func (s *Store) findLeader() {

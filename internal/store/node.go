@@ -17,10 +17,12 @@ import (
 )
 
 const (
-	// silence is Raft's own timeout for a leader. A follower looks every one to two
-	// of these, and the leader sends a heartbeat five to ten times in each.
-	// A failed leader is usually replaced sooner: see failover.
+	// silence is the election timeout: a server without a leader stands after one to two
+	// of these. A failed leader is usually replaced sooner: see failover.
 	silence = 200 * time.Millisecond
+	// raftTimeout is what the library's own timers are set to: see election.go. A server
+	// that has not run for this long counts as frozen, and if it was the leader, it steps down.
+	raftTimeout = time.Second
 	// never is the silence that a server below its floor puts up with.
 	never = 100 * 365 * 24 * time.Hour
 	// watchEvery paces a node's chores, and so the notes that trail the log.
@@ -51,12 +53,16 @@ type node struct {
 
 	inbox    chan raft.RPC
 	heard    atomic.Pointer[time.Time] // when a leader last spoke
+	heardAt  atomic.Int64              // the same in running time
 	incoming incomingSnapshot
 
 	gates       gates
 	fences      fences
 	forks       forkGuard
 	skip        termSkip // set before started
+	clock       runningClock
+	lease       lease
+	elections   electionTimer
 	failover    failover
 	notary      *notary
 	yields      atomic.Int64 // a duration: see warnOfSlowElection
@@ -79,6 +85,8 @@ func openNode(s *Store) (n *node, err error) {
 	n.notary = newNotary(n)
 	n.forks.node = n
 	n.failover.node = n
+	n.elections.node = n
+	n.elections.wait.Store(int64(silence))
 	if n.disk, err = openStorage(s.dir, s.logger, n.stop); err != nil {
 		n.stop(err)
 		return nil, err
@@ -131,6 +139,9 @@ func (n *node) run() error {
 	})
 	chores.Go(func() { n.commits.follow(n.ctx, n.disk) })
 	chores.Go(n.steward)
+	chores.Go(func() { n.clock.run(n.ctx) })
+	chores.Go(n.sendHeartbeats)
+	chores.Go(n.elections.run)
 	chores.Go(n.failover.run)
 	chores.Go(n.yieldWhenSlow)
 	chores.Go(n.yieldWhenBadlyPlaced)
@@ -179,7 +190,7 @@ func (n *node) startRaft(floor guard.Mark, members roster.Roster) (err error) {
 	config := raft.DefaultConfig()
 	config.LocalID = raft.ServerID(n.store.name)
 	config.Logger = raftLogger(n.store.logger)
-	config.HeartbeatTimeout, config.ElectionTimeout, config.LeaderLeaseTimeout = silence, silence, silence
+	config.HeartbeatTimeout, config.ElectionTimeout, config.LeaderLeaseTimeout = raftTimeout, raftTimeout, raftTimeout
 	if !floor.Admits(n.disk.current().Last) {
 		// Until catchUp. A log this short may end at a roster of this server alone,
 		// which would elect itself with no message for the transport to stop.

@@ -109,16 +109,18 @@ func (o *otherDisks) inARow(hasLeader bool) time.Duration {
 	return min(o.voter, patience) + 2*min(o.witness, patience)
 }
 
-// paceElections tells Raft how long a round may take. A leader's silence is noticed as soon as ever.
+// paceElections sets how long a round may take. A leader's silence is noticed as soon as ever.
 func (n *node) paceElections(pace *electionPace, hasLeader bool, term uint64) {
 	round := pace.round(hasLeader, term, max(n.disk.took.usual(), time.Duration(n.yields.Load())), n.otherDisks.inARow(hasLeader))
-	wait := silence
-	if _, leader := n.raft.LeaderWithID(); leader == "" && n.raft.State() == raft.Follower {
-		wait = pace.wait(round)
+	n.elections.wait.Store(int64(pace.wait(round)))
+	// The library must keep the votes for a whole round. For a leader, the same setting bounds a handover.
+	keepVotes := raftTimeout
+	if n.raft.State() != raft.Leader {
+		keepVotes = max(keepVotes, round, min(round+2*n.clock.allowance(), patience))
 	}
 	n.tune(func(c *raft.ReloadableConfig) {
 		if c.HeartbeatTimeout != never {
-			c.HeartbeatTimeout, c.ElectionTimeout = wait, pace.wait(round)
+			c.ElectionTimeout = keepVotes
 		}
 	})
 }
@@ -127,7 +129,7 @@ func (n *node) paceElections(pace *electionPace, hasLeader bool, term uint64) {
 func (n *node) endNever() {
 	n.tune(func(c *raft.ReloadableConfig) {
 		if c.HeartbeatTimeout == never {
-			c.HeartbeatTimeout, c.ElectionTimeout = silence, silence
+			c.HeartbeatTimeout, c.ElectionTimeout = raftTimeout, raftTimeout
 		}
 	})
 }

@@ -129,7 +129,7 @@ func (s *Store) submit(ctx context.Context, p proposal) Outcome {
 // It also reports whether any attempt was superseded.
 func (s *Store) tryLeaders(ctx context.Context, p proposal) (_ Outcome, retried bool) {
 	var giveUp time.Time
-	for {
+	for pause := retryEvery; ; {
 		leader, ok := s.leader.await(ctx)
 		if !ok || ctx.Err() != nil {
 			return Outcome{Fate: refused}, retried
@@ -145,9 +145,14 @@ func (s *Store) tryLeaders(ctx context.Context, p proposal) (_ Outcome, retried 
 		}
 		if giveUp.IsZero() {
 			giveUp = time.Now().Add(patience)
-		} else if time.Now().After(giveUp) || !sleep(ctx, retryEvery) {
+			continue
+		}
+		if time.Now().After(giveUp) {
 			return Outcome{Fate: refused}, retried
 		}
+		// Thousands of writes may be waiting, and their attempts would take the processors that a new leader needs.
+		s.leader.awaitChange(ctx, leader, pause)
+		pause = min(2*pause, silence)
 	}
 }
 

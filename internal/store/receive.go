@@ -149,6 +149,8 @@ func (v service) follow(a Appending, reply *Reply[raft.AppendEntriesResponse]) e
 	term := n.raft.CurrentTerm()
 	if req.Term >= term {
 		n.heard.Store(new(time.Now()))
+		n.heardAt.Store(int64(n.clock.now()))
+		n.elections.restart()
 		n.yields.Store(int64(a.Yields))
 	}
 	if isHeartbeat(req) && req.Term == term {
@@ -219,7 +221,11 @@ func (v service) PreVote(req *raft.RequestPreVoteRequest, reply *Reply[raft.Requ
 	if leader, _ := n.raft.LeaderWithID(); leader != "" && n.leaderIsSilent() {
 		req.Addr = []byte(leader) // the one candidate that Raft does not turn down while it has a leader
 	}
-	return pass(n, req, nil, reply)
+	err = pass(n, req, nil, reply)
+	if reply.Response.Granted {
+		n.elections.giveWay()
+	}
+	return err
 }
 
 func (v service) Vote(req *raft.RequestVoteRequest, reply *Reply[raft.RequestVoteResponse]) error {
@@ -228,7 +234,11 @@ func (v service) Vote(req *raft.RequestVoteRequest, reply *Reply[raft.RequestVot
 		return err
 	}
 	req.LeadershipTransfer = req.LeadershipTransfer || n.leaderIsSilent()
-	return pass(n, req, nil, reply)
+	err = pass(n, req, nil, reply)
+	if reply.Response.Granted {
+		n.elections.restart()
+	}
+	return err
 }
 
 // voter returns the node, if it may consider a candidate whose log ends there.
@@ -251,7 +261,8 @@ func (v service) voter(candidate *raft.RPCHeader, term, index uint64) (*node, er
 // leaderIsSilent lets the first follower that misses the leader win. Left alone,
 // Raft turns it down until the voter's own random timer has run out as well.
 func (n *node) leaderIsSilent() bool {
-	return n.raft.State() == raft.Follower && time.Since(*n.heard.Load()) > silence*3/4
+	now, allowance := n.clock.read(time.Now())
+	return n.raft.State() != raft.Leader && now-time.Duration(n.heardAt.Load()) > silence*3/4+allowance
 }
 
 // incomingSnapshot gathers the pieces, so that Raft never waits for the network.

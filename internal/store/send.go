@@ -59,6 +59,7 @@ func (m *messageLimit) sent(full bool, took time.Duration, err error) {
 var (
 	errBelowFloor = errors.New("the candidate may lack confirmed writes")
 	errDiskHangs  = errors.New("the disk hangs")
+	errNotDue     = errors.New("no election is due")
 	errNotFinal   = errors.New("the promise could not be made final")
 )
 
@@ -67,14 +68,24 @@ type transport struct{ *node }
 
 var _ raft.WithPreVote = transport{}
 
-// AppendEntries sends entries, or a heartbeat.
+// AppendEntries sends entries. The library's heartbeats are too rare to be of use, and
+// succeed without being sent: [node.sendHeartbeats] and [lease] take their place.
+func (t transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, req *raft.AppendEntriesRequest, resp *raft.AppendEntriesResponse) error {
+	if isHeartbeat(req) {
+		*resp = raft.AppendEntriesResponse{Term: req.Term, Success: true}
+		return nil
+	}
+	return t.replicate(id, req, resp)
+}
+
+// replicate sends entries, or a heartbeat.
 //
 // Raft backs off for up to ten seconds after failures, so a follower that came
 // back would be left waiting. Entries are therefore tried again here, and Raft
 // sees a failure only once the term is over.
-func (t transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, req *raft.AppendEntriesRequest, resp *raft.AppendEntriesResponse) error {
+func (t transport) replicate(id raft.ServerID, req *raft.AppendEntriesRequest, resp *raft.AppendEntriesResponse) error {
 	if t.disk.hangs() {
-		return errDiskHangs // Raft would go on sending heartbeats, and so keep the lead
+		return errDiskHangs // or the heartbeats would go on, and so keep the lead
 	}
 	heartbeat := isHeartbeat(req)
 	entries := req.Entries
@@ -94,6 +105,7 @@ func (t transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, req *ra
 			limit.sent(len(req.Entries) < len(entries), time.Since(began), err)
 		}
 		if err == nil {
+			t.lease.renew(req.Term, id, t.clock.now())
 			g.sawRun(peer, reply.Run)
 			t.adoptLaterTerm(req, reply.Response.Term)
 			if g.council.Servers[peer] == guard.Out {
@@ -117,12 +129,9 @@ func (t transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, req *ra
 //
 // A later epoch is left alone: it may have given up entries of this log. See stopIfLaterEpoch.
 func (t transport) adoptLaterTerm(req *raft.AppendEntriesRequest, term uint64) {
-	if term <= req.Term || EpochOf(term) != EpochOf(req.Term) {
-		return
+	if term > req.Term && EpochOf(term) == EpochOf(req.Term) {
+		t.followNobody(term)
 	}
-	// A heartbeat that names no leader changes the term, and nothing else.
-	heartbeat := &raft.AppendEntriesRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: req.ProtocolVersion}, Term: term}
-	_ = pass(t.node, heartbeat, nil, new(Reply[raft.AppendEntriesResponse])) // it fails only if the node has ended
 }
 
 // stopIfLaterEpoch takes the term of a follower without a vote. That one may have been overridden after
@@ -205,15 +214,9 @@ func (g *gate) send(ctx context.Context, peer int, req *raft.AppendEntriesReques
 	return reply.Reply, err
 }
 
-// RequestPreVote asks whether an election could be won. That promises nothing.
-func (t transport) RequestPreVote(id raft.ServerID, _ raft.ServerAddress, req *raft.RequestPreVoteRequest, resp *raft.RequestPreVoteResponse) error {
-	if !t.admits(req.LastLogTerm, req.LastLogIndex) {
-		return errBelowFloor
-	}
-	reply, err := link.Call[Reply[raft.RequestPreVoteResponse]](t.ctx, t.store.mesh.Named(string(id)), "PreVote", req)
-	t.otherDisks.saw(reply.Disk, 0)
-	*resp = reply.Response
-	return err
+// RequestPreVote fails, so that the library's timer starts no election. See [electionTimer].
+func (transport) RequestPreVote(raft.ServerID, raft.ServerAddress, *raft.RequestPreVoteRequest, *raft.RequestPreVoteResponse) error {
+	return errNotDue
 }
 
 // RequestVote asks for a vote, and keeps it from Raft until it is final.

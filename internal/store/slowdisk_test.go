@@ -176,7 +176,7 @@ func TestACandidateThatHasBegunNoTermTriesAgainSoonHoweverSlowItsDisk(t *testing
 	n.disk.took.add(time.Second) // it writes nothing while it is cut off
 	n.disk.took.add(time.Second)
 	time.Sleep(4 * watchEvery)
-	if limit := n.raft.ReloadableConfig().ElectionTimeout; limit != silence {
+	if limit := time.Duration(n.elections.wait.Load()); limit != silence {
 		t.Errorf("after a pre-vote that failed it waits %v", limit)
 	}
 }
@@ -272,7 +272,7 @@ func TestTheElectionOfAHandoverAllowsForTheLeadersDisk(t *testing.T) {
 		old.disk.took.add(0)
 		old.warnOfSlowElection()
 		heir.paceElections(&electionPace{}, false, 1)
-		return heir.raft.ReloadableConfig().ElectionTimeout == patience
+		return heir.raft.ReloadableConfig().ElectionTimeout == patience && heir.elections.wait.Load() == int64(patience)
 	})
 }
 

@@ -156,6 +156,7 @@ func Open(cfg Config, machine Machine) (*Store, error) {
 	s.ctx, s.close = context.WithCancelCause(context.Background())
 	s.machine = newReplica(machine, s.publish, s.close)
 	s.acknowledger.store, s.acknowledger.needsNote, s.withoutNote.store = s, true, s
+	s.acknowledger.rounds.overlapAfter = slowRound
 	s.hadWitnesses.Store(new(time.Now()))
 	s.stalled.Store(new([]string))
 	s.leader.set(leadership{})

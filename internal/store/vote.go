@@ -49,10 +49,10 @@ func (s *storage) changeVote(change func(*vote)) error {
 // SetUint64 hides a failure, at which Raft would panic. The node has stopped by
 // then, so nobody hears of what was not saved.
 //
-// Only the term waits for the disk. A vote need not: Raft saves its term first,
+// Only a new term waits for the disk. A vote need not: Raft saves its term first,
 // and every start abstains through that term, whatever vote it finds.
 func (s *storage) SetUint64(key []byte, value uint64) error {
-	if string(key) == keyTerm {
+	if old, _ := s.GetUint64(key); string(key) == keyTerm && value != old {
 		_ = s.changeVote(func(v *vote) { v.Numbers[keyTerm] = value })
 		return nil
 	}

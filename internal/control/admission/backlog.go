@@ -26,7 +26,9 @@ func (g *Gate) ExpectBacklog(held time.Duration) {
 func (g *Gate) timed(propose Propose) Propose {
 	return func(ctx context.Context, ops []intent.Op) (intent.Reply, error) {
 		g.mu.Lock()
-		g.outage.offered(time.Now())
+		if !g.flooded() || g.window.backlogTicks > 0 { // a log that a flood has slowed has no outage
+			g.outage.offered(time.Now())
+		}
 		g.mu.Unlock()
 		reply, err := propose(ctx, ops)
 		if err == nil {

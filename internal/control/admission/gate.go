@@ -53,6 +53,8 @@ type Gate struct {
 	// excess is like total.recent, but fades by no less than the assured rate. So
 	// writes under that rate leave nothing over, even if they come in lumps.
 	excess float64
+	// offered is like total.recent, but counts the requests that came to this server, saved or not.
+	offered float64
 	// lately has the ops that were applied in each of the last few ticks, this one first.
 	lately [lullTicks + 1]int
 	// writers has the two tenants whose ops were applied last, the latest first.
@@ -90,6 +92,9 @@ func New() *Gate {
 // Admit takes all of a request's ops, or says why it takes none. Those that it
 // takes must go on to Commit.
 func (g *Gate) Admit(ctx context.Context, ops []intent.Op) error {
+	g.mu.Lock()
+	g.offered++
+	g.mu.Unlock()
 	for held := 0; ; held++ {
 		why, ticked := g.try(ops)
 		if why == "" {
@@ -289,6 +294,7 @@ func (g *Gate) Tick(seq, confirmed route.Seq) (hurry bool) {
 	}
 	fade := 1 - TickEvery.Seconds()
 	g.total.recent *= fade
+	g.offered *= fade
 	g.excess = max(g.excess-max(g.excess, assuredRate)*TickEvery.Seconds(), 0)
 	for name, l := range g.tenants {
 		l.prepaid *= fade

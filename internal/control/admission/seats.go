@@ -21,14 +21,17 @@ const (
 // ErrNoSeat refuses a write that never entered the log.
 var ErrNoSeat = errors.New("no seat came free in time")
 
-// needsSeat spares the tenants that write less than most, and everyone while
-// the log saves less than the assured rate: a queue then means an election or a
-// slow disk, and not a flood. The same goes for an outage of this server, which
+// flooded reports whether writes come faster than the assured rate. A server that
+// lacks processors saves less than that, and so also counts what it is asked to save.
+func (g *Gate) flooded() bool { return max(g.total.recent, g.offered) >= assuredRate }
+
+// needsSeat spares the tenants that write less than most, and everyone while there is
+// no flood: a queue then means an election or a slow disk. The same goes for an outage of this server, which
 // can end later than that of the others.
 func (g *Gate) needsSeat(tenant string) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.total.recent >= assuredRate && g.heavy(tenant) && g.outage.length(time.Now()) == 0
+	return g.flooded() && g.heavy(tenant) && g.outage.length(time.Now()) == 0
 }
 
 // seated has a single op wait for a seat if it needs one, first come, first served.

@@ -45,3 +45,22 @@ func TestWithNoSeatOnlyHeavyTenantsOfABusyLogAreRefused(t *testing.T) {
 		t.Errorf("%d ops are still pending, and %d seats taken", g.total.pending, len(g.seats))
 	}
 }
+
+// Bug 54. Such a log saves less than the assured rate, and may save nothing for a second.
+func TestAFloodNeedsSeatsHoweverSlowItHasMadeTheLog(t *testing.T) {
+	g := New()
+	for range assuredRate {
+		ops := by("red", 1)
+		if err := g.Admit(t.Context(), ops); err != nil {
+			t.Fatal(err)
+		}
+		g.done(ops)
+	}
+	timesOut := func(context.Context, []intent.Op) (intent.Reply, error) {
+		return intent.Reply{}, context.DeadlineExceeded
+	}
+	g.timed(timesOut)(t.Context(), by("red", 1))
+	if !g.needsSeat("red") || !g.outage.since.IsZero() {
+		t.Errorf("a write needs a seat: %v; an outage began at %v", g.needsSeat("red"), g.outage.since)
+	}
+}

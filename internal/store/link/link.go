@@ -140,12 +140,13 @@ func (l *Link) use(ctx context.Context, p *path, conn net.Conn, took time.Durati
 	padding := make([]byte, firstPadding)
 	var theirs uint64 // the version of the roster at the far end
 	for lastWanted := time.Now(); time.Since(lastWanted) < linger; time.Sleep(pingEvery) {
-		began := time.Now()
-		conn.SetDeadline(began.Add(pingEvery + deadAfter + 2*took))
 		var reply Ping
 		ping := newPing(l.rosters, theirs)
 		ping.Padding = padding
-		if err := client.Call(pingerName+".Ping", ping, &reply); err != nil {
+		answered := expireAfterRunning(conn, pingEvery+deadAfter+2*took)
+		err := client.Call(pingerName+".Ping", ping, &reply)
+		took = answered()
+		if err != nil {
 			if padding != nil && errors.Is(err, os.ErrDeadlineExceeded) {
 				l.warnedOfMTU.Do(func() {
 					l.logger.Warn("a member took a connection, but answered no large ping: if that lasts, check the MTU of the path", "member", l.Name)
@@ -154,10 +155,6 @@ func (l *Link) use(ctx context.Context, p *path, conn net.Conn, took time.Durati
 			return
 		}
 		padding = nil
-		took = time.Since(began)
-		if reply.Roster != nil { // the client is reading meanwhile
-			conn.SetDeadline(time.Now().Add(askWait + pingEvery + deadAfter))
-		}
 		if err := taker.take(reply, askWait); err != nil {
 			l.warned.Do(func() { l.logger.Error("cannot use the roster that a member sent", "member", l.Name, "err", err) })
 		}
@@ -168,6 +165,31 @@ func (l *Link) use(ctx context.Context, p *path, conn net.Conn, took time.Durati
 		if wanted() {
 			lastWanted = time.Now()
 		}
+	}
+}
+
+// expireAfterRunning ends a connection's reads and writes once this process has run for so long. It counts
+// ticks, which are dropped while the process does not run: an answer may then be waiting in the socket.
+// stop cancels that, and returns about how long the process has run.
+func expireAfterRunning(conn net.Conn, limit time.Duration) (stop func() time.Duration) {
+	const steps = 8
+	began, stopped := time.Now(), make(chan struct{})
+	var step atomic.Int64
+	go func() {
+		tick := time.NewTicker(limit / steps)
+		defer tick.Stop()
+		for ; step.Load() < steps; step.Add(1) {
+			select {
+			case <-tick.C:
+			case <-stopped:
+				return
+			}
+		}
+		conn.SetDeadline(time.Now())
+	}()
+	return func() time.Duration {
+		close(stopped)
+		return min(time.Since(began), time.Duration(step.Load()+1)*limit/steps)
 	}
 }
 

@@ -220,3 +220,17 @@ func TestLinksOutlastARosterThatCannotBeSaved(t *testing.T) {
 	until(t, "a call reaches the hung node", func() bool { return echoes(t, to) })
 	until(t, "the hung node makes a call", func() bool { return echoes(t, from) })
 }
+
+func TestAPingThatIsNeverAnsweredExpires(t *testing.T) {
+	near, far := net.Pipe()
+	defer far.Close()
+	const limit = 8 * time.Millisecond
+	stop := expireAfterRunning(near, limit)
+	if _, err := near.Read(make([]byte, 1)); err == nil {
+		t.Fatal("something was read")
+	}
+	time.Sleep(2 * limit)
+	if took := stop(); took > 2*limit {
+		t.Errorf("it counts as %v, by which the next ping would get longer", took)
+	}
+}
