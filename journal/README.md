@@ -34,6 +34,7 @@ failed or was guessed wrong. An option that lost names the commit that still has
 | [cold-start.md](cold-start.md) | 4,000 empty hosts, from 7 s to under 3; three lines for freight |
 | [reflector-memory.md](reflector-memory.md) | A buffer in TLS that never shrinks, and what else grows |
 | [many-machines.md](many-machines.md) | What only separate machines showed |
+| [queue-gauge.md](queue-gauge.md) | A reflector measures its own link's queue, and sends less because of it, and not more |
 | [narrow-links.md](narrow-links.md) | On 207 machines the first seconds of the load overran the reflectors' links: what helped, and what is left |
 | [reconnect-storm.md](reconnect-storm.md) | Handshakes that starve a reflector's loop, and what damps them |
 | [session-storm.md](session-storm.md) | The cure for that: hosts wait in line, and nothing is thrown away |

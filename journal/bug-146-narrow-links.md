@@ -1,6 +1,6 @@
 # Bug 146: the peak load overruns a reflector's link that carries few packets
 
-State: partly fixed. The first second no longer overruns such a link in a model; the 207 machines were not tried again
+State: partly fixed. In a lab no change is late at 35,000 packets a second, and a few are at 26,000; the 207 machines were not tried again
 
 Found by a developer.
 
@@ -17,12 +17,13 @@ Reflectors then take each other for stalled, and add backup feeds. [narrow-links
 
 A reflector slows its round by the length of the queue that it sees, which about halved the p99 in single trials.
 And after a quiet time a round takes four times as long, 112 ms for 4,000 hosts, and speeds up only as hosts confirm in time. A budget of packets for the backup feed has not been tried.
+It also measures the queue before any confirmation has crossed it, and no longer answers it with pending routes and their refreshes: [queue-gauge.md](queue-gauge.md) has those changes and their runs.
 Give each reflector of 4,000 hosts a link that carries well over 65,000 packets a second.
 
 ## Test
 
-`TestThePeakConvergesOverLinksThatCarryFewPackets` is expected to fail, with `host-1 has not converged`. The simulator plays 5 s of the peak with 400 hosts, and each packet of a reflector costs as much as ten.
-At 70,000 packets a second the longest queue was 68 ms, and the test requires that to pass. At 35,000 it was 6.3 s.
+`TestThePeakConvergesOverLinksThatCarryFewPackets` failed with `host-1 has not converged`, and now passes. The simulator plays 5 s of the peak with 400 hosts, and each packet of a reflector costs as much as ten.
+At 70,000 packets a second the longest queue was 68 ms. At 35,000 it was 6.3 s, and is now 0.27 s.
 
 The model is rough. It has no TCP, so no acknowledgements and no repeats. And the packets for each change count tenfold too, though they do not grow with the fleet.
 Its rounds are also a tenth as long as those of 4,000 hosts, so it sends far more than they would. The slow start does not make it pass.

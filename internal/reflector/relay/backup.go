@@ -58,7 +58,7 @@ func (h *hostSession) getsNews(r *Relay) bool { return h.subscribed || r.backup.
 // already, so it is not made to wait for its turn in the round.
 func (r *Relay) watchPeers() {
 	r.peerWatch.tick(r.peers, r.now)
-	stalled, running := r.peerWatch.classify(r.peers, r.round.slowdown, r.now)
+	stalled, running := r.peerWatch.classify(r.peers, r.round.delay(), r.now)
 	for _, id := range r.backup.choose(r.ID, r.Roster, stalled, running) {
 		h := r.host(id)
 		if h != nil && !h.subscribed {

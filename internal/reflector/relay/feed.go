@@ -2,6 +2,7 @@ package relay
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
@@ -13,6 +14,9 @@ const (
 	// window is how long a host may leave an update unconfirmed and still be
 	// sent more. A write that succeeds proves nothing: buffers hold seconds.
 	window = time.Second
+
+	// shortRefresh is how many routes fit in the packet of a keepalive.
+	shortRefresh = 64
 
 	// leastPatience is how long a change that waits for its host may hold up
 	// others. Overtaking sends routes twice, so it is a whole round if that is more.
@@ -74,7 +78,7 @@ type subscription struct {
 	wantSnapshot bool      // although the history reaches its position
 	asked        route.Seq // the last cursor that it was asked to confirm
 	unconfirmed  sentAt    // an update that it has yet to confirm, or zero
-	sampled      bool      // it was asked to confirm that one at once, and is being timed
+	timed        sentAt    // an update that it was asked to confirm at once, or zero
 	repairedAt   time.Duration
 }
 
@@ -104,7 +108,8 @@ func (r *Relay) publish() {
 		return
 	}
 	f := &r.feed
-	r.rib.SetLag(r.now - r.readUntil)
+	// An assignment waits in one reflector's queue, and the announcement that answers it waits there again, to be reflected.
+	r.rib.SetLag(r.now - r.readUntil + 2*r.round.recentQueue)
 	f.publishAt = r.rib.Publish(r.knownDown, max(leastPatience, r.round.pace(len(r.hosts))), r.now)
 	r.logExcuses(r.rib.ExcusesChanged())
 	if owed := r.rib.Owed(); !f.warm {
@@ -136,7 +141,17 @@ func (r *Relay) subscribe(h *hostSession, m *wire.Subscribe) {
 	}
 }
 
+// refresh answers a host that asks for pending routes. Congestion leaves routes pending, and then every host
+// asks every reflector. So a short answer then waits to share the packet of a keepalive, and needs no confirmation.
 func (r *Relay) refresh(h *hostSession, m *wire.Refresh) {
+	if r.round.congested() && !m.Excused && len(m.Pending) <= shortRefresh {
+		h.heldRefresh = slices.Clone(m.Pending)
+	} else {
+		r.answerRefresh(h, m, true)
+	}
+}
+
+func (r *Relay) answerRefresh(h *hostSession, m *wire.Refresh, confirm bool) {
 	large := len(m.Pending) > parcel
 	if !h.greeted || h.withheld(r) || !r.feed.warm || h.link.Backlog() > backlogLimit {
 		return
@@ -150,7 +165,7 @@ func (r *Relay) refresh(h *hostSession, m *wire.Refresh) {
 	}
 	if u := r.rib.Confirmed(m.Pending); u.Routes.Len() > 0 {
 		r.Counters.Fed += uint64(u.Routes.Len())
-		u.Confirm = true
+		u.Confirm = confirm
 		h.sendAssignments(r)
 		frame := wire.Encode(u)
 		if h.link.Queue(frame); large {
@@ -173,10 +188,12 @@ func (r *Relay) watch(seq route.Seq) {
 // confirm takes a host's new progress, and has its table mended if that is wrong.
 func (r *Relay) confirm(h *hostSession) {
 	if h.progress.Cursor >= h.unconfirmed.seq {
-		if h.sampled {
-			r.round.confirmed(r.now - h.unconfirmed.at)
-		}
-		h.unconfirmed, h.sampled = sentAt{}, false
+		h.unconfirmed = sentAt{}
+	}
+	if h.timed.seq != 0 && h.progress.Cursor >= h.timed.seq {
+		r.round.confirmed(r.now - h.timed.at)
+		r.round.gauge.forgetThrough(h.timed.at)
+		h.timed = sentAt{}
 	}
 	if h.subscribed && r.now >= h.repairedAt && r.rib.Contradicts(h.progress.Cursor, h.progress.Digest) {
 		r.Logger.Warn("a host's table differs, and gets a snapshot", "host", h.id, "cursor", h.progress.Cursor)
@@ -275,7 +292,7 @@ func (r *Relay) update(h *hostSession, evenCursor bool) {
 // sendRest takes a host to the end of the feed, and returns the bytes that took.
 func (r *Relay) sendRest(h *hostSession, confirm bool) int {
 	f := &r.feed
-	sample := h.unconfirmed.seq == 0 && f.end.Cursor > h.progress.Cursor && !h.resuming && r.round.wantsSample(r.now)
+	sample := h.timed.seq == 0 && f.end.Cursor > h.progress.Cursor && !h.resuming && r.round.wantsSample(r.now)
 	key := updateKey{from: h.position, confirm: confirm || h.resuming || sample, excuses: h.excuses.sent}
 	u, ok := f.updates[key]
 	if !ok {
@@ -292,7 +309,10 @@ func (r *Relay) sendRest(h *hostSession, confirm bool) int {
 		h.asked = f.end.Cursor
 	}
 	if h.unconfirmed.seq == 0 && f.end.Cursor > h.progress.Cursor {
-		h.unconfirmed, h.sampled = sentAt{f.end.Cursor, r.now}, sample
+		h.unconfirmed = sentAt{f.end.Cursor, r.now}
+	}
+	if sample {
+		h.timed = sentAt{f.end.Cursor, r.now}
 	}
 	return len(u.frame)
 }

@@ -46,7 +46,8 @@ type hostSession struct {
 	barrier     uint64          // the first of the relay's barriers that would answer the host's; zero if it asked for none
 	vouchFrom   time.Duration   // with no leader, it is answered once the relay has been sound since then; or zero
 	report      sentReport
-	inLine      bool // for room to send it a large update
+	inLine      bool              // for room to send it a large update
+	heldRefresh []route.Placement // the pending routes that it has asked for, until its next keepalive
 
 	unsent     []wire.Assignment
 	assigned   route.Seq // the host has, or has been sent, its list as far as this

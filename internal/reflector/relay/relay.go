@@ -199,6 +199,7 @@ func (r *Relay) Due() time.Duration {
 func (r *Relay) Tick(now time.Duration) {
 	r.advance(now)
 	r.readUntil = max(r.readUntil, r.now-r.lag)
+	r.round.measureQueue(r.readUntil) // an unread confirmation is no sign of a queue
 	if r.now >= r.nextBeat {
 		r.nextBeat = r.now + beat
 		r.noteSilences()

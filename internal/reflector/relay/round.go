@@ -22,6 +22,10 @@ const (
 	startingPace = 4
 	// quietBeats is how long a quiet time takes to bring the pace back to that.
 	quietBeats = 20
+	// queueGain is how much longer a round takes for each millisecond of queue.
+	queueGain = 4
+	// congestedQueue is the shortest queue that shows congestion.
+	congestedQueue = 30 * time.Millisecond
 	// stride is the least part of a round that is worth waking up for.
 	stride = 2 * time.Millisecond
 
@@ -56,6 +60,11 @@ type round struct {
 	samples  []time.Duration
 	// quickest is the network's own round trip, which no pace would shorten.
 	quickest, quickestUntil time.Duration
+
+	gauge  queueGauge
+	queued time.Duration // how long packets now wait in the reflector's own link
+	// recentQueue rises with queued, and fades. An idle round times nothing, and so would see no queue.
+	recentQueue time.Duration
 }
 
 func (r *round) shortest(hosts int) time.Duration {
@@ -65,8 +74,21 @@ func (r *round) shortest(hosts int) time.Duration {
 
 func (r *round) pace(hosts int) time.Duration {
 	least := r.shortest(hosts)
-	return least + least*time.Duration(max(r.rate-busyRate, 0))/(busiestRate-busyRate) + r.slowdown
+	return least + least*time.Duration(max(r.rate-busyRate, 0))/(busiestRate-busyRate) + r.delay()
 }
+
+// delay returns what is added to a round for the sake of the hosts and the network. A queue
+// counts at once, and until it has drained. The slowdown then keeps it from coming back.
+func (r *round) delay() time.Duration { return min(r.slowdown+queueGain*r.queued, slowestPace) }
+
+// measureQueue must come before anything that depends on the pace.
+func (r *round) measureQueue(now time.Duration) {
+	r.queued = max(r.gauge.roundTrip(now)-r.quickest, 0)
+	r.recentQueue = max(r.recentQueue, r.queued)
+}
+
+// congested reports whether the link has lately had no room for packets that can be spared.
+func (r *round) congested() bool { return r.recentQueue >= congestedQueue }
 
 // count is to be told of the intent every beat.
 func (r *round) count(intent route.Seq) {
@@ -104,6 +126,7 @@ func (r *round) wantsSample(now time.Duration) bool {
 		return false
 	}
 	r.sampleAt = now + sampleInterval
+	r.gauge.sent(now)
 	return true
 }
 
@@ -116,6 +139,7 @@ func (r *round) confirmed(took time.Duration) { r.samples = append(r.samples, to
 // more: on a link far too narrow for the pace, small steps would let the queue grow
 // to seconds, and keepalives wait in it too.
 func (r *round) adjust(hosts int, now time.Duration) {
+	r.recentQueue -= r.recentQueue / 8
 	pace, queued := r.pace(hosts), time.Duration(0)
 	if len(r.samples) == 0 && r.left > 0 {
 		return // the round is busy, and no news is not good news

@@ -68,6 +68,10 @@ func (h *hostSession) keepalive(r *Relay) {
 	h.sendAssignments(r)
 	h.sendExcuses(r)
 	r.update(h, true)
+	if h.heldRefresh != nil {
+		r.answerRefresh(h, &wire.Refresh{Pending: h.heldRefresh}, false)
+		h.heldRefresh = nil
+	}
 	h.send(&wire.Keepalive{
 		Cursor:  r.offered(),
 		Due:     min(r.standby.due, r.offered()),
