@@ -56,3 +56,24 @@ A death now brings a second report to every host, which goes with the next round
 Servers do not pass on hosts' progress. So while a host is up only by a reflector that one server does not hear, that server's waits get 202.
 
 With real processes, `perch check --hosts 1000` passed `fleet-returns`, `quarter-crashes` and `headless-third`. The leader logged 24, 18 and 15 decisions, with those of the lab's start.
+
+## A second reading
+
+Someone who wrote none of this tried to break it, and found bugs [640](bug-640-server-that-only-forwards-waits-for-decisions.md), [641](bug-641-wait-leaves-out-a-host-that-is-up.md) and [642](bug-642-reflectors-take-back-absent-hosts.md).
+
+`TestAStartIntoAHoleHasConvergedOnlyOnceTheHoleIsClosedEverywhere` fails for one seed in 300: seed 89 at level 10, and 206 at level 11. It asks only `Arrived`, where a server also asks `KnownUp`.
+With the server's whole condition, all 300 passed at both levels. So that is no fault of Perch's, and the test was left as it is.
+
+These fault tests were changed with the work, and were read against their diffs:
+
+| Test | As strict? |
+|---|---|
+| `TestConvergedSeq`, `TestAnOldReportTakesNoHostDownAndConvergesNothing` | Stricter: they had required the wrong answer of bug 520 |
+| `TestDocuments`, and the simulator's `checkState` | Yes. They now ask for the state that the API gives |
+| The two cases of bugs 434 and 436 | Stricter: six seeds must pass, where one was expected to fail |
+| `checkKnownToAll` | Yes. It waits for what a server waits for, in the same time. It looked only at that moment, and so missed bug 642 |
+| The simulator's `commit`, and `TestABusyFleetThatKeepsChangingReflectorsIsRefusedNoVM` | Yes: VMs are still placed on dead hosts, and the test has one more way to fail |
+| The simulator begins at level 11 | Not for level 10, which is left with 12 seeds. Run once at level 10, 200 seeds each of `TestSeeds` and of its variants with headless hosts and with turnover passed |
+| The benchmark's `watchVerdicts` | No. If faults hit every reflector, even one at a time, it excuses `unknown` for the whole round. `down` and `headless` count as before |
+
+The simulator's servers learn which hosts there are only as they start, so a host that joins later is never absent there. With that changed in a copy, the same 600 seeds passed.
