@@ -30,3 +30,9 @@ Five more calls when a server returns with much to catch up on.
 
 On real processes, once each. The server caught up from a snapshot of 0.9 MB at 0.5 and 2 Mbit/s, in 22.4 and 5.5 s. From a log of batches of 1,000 starts it did so at 1 Mbit/s, in 3 runs of 3, and at 4.
 Delay and loss were not tried. Nothing was found.
+
+## The script fails in some runs
+
+On a busy machine it failed in 1 run of 5 at `9c4be32`, and in 2 of 5 at `2b69daf`. The server had the snapshot, and writes then failed once a third server was lost.
+The leader was elected again every 1.8 s or so, and lost the lead after 0.3 s. The script's last batches have about 180 kB each, which takes 1.4 s on its link.
+So such an entry behind the snapshot is the likely cause. The logs do not show the entry.
