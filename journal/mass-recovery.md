@@ -2,7 +2,7 @@
 
 When all reflectors restarted, 12,000 handshakes starved the loading of the intent, and hosts that got no feed added more handshakes and were pinged as well ([bug 55](bug-55-a-whole-fleet-at-once.md)).
 Now a reflector loads one image before it shakes hands, a host keeps to one reflector while that one works, and pings and clients wait.
-At 4,000 hosts on one machine, a restart of all reflectors went from 3.1 s to 2.3 s, and from 35,000 pings to under 2,000.
+At 4,000 hosts on one machine, a restart of all reflectors went from 3.1 s to 2.3 s, and from 35,000 pings to under 2,000, in single runs.
 
 ## How we knew
 
@@ -45,6 +45,19 @@ They were built as switches, and tried one at a time on one aged lab of 4,000 ho
 
 In the bold runs the bench counted wrong answers: live hosts were called down or headless, or the sessions had not settled.
 The first six rows say more about the machine than about their switches. They do show that **recovery still collapses when the machine loses its processors in bursts**, with every change on. We kept no logs of that run, and do not know the chain.
+
+## All together
+
+Three runs of `b84e8f3` with the same commands, on a quiet machine, in seconds. **They include the lab's timer slack.** None had a wrong answer or a late change.
+
+| | Run 1 | Run 2 | Run 3 | Target |
+|---|--:|--:|--:|--:|
+| `reflectors-restart`: caught up | 1.37 | 1.48 | 1.52 | |
+| `reflectors-down`: all current | 1.40 | 1.28 | 1.19 | 1.5 |
+| `crash-unseen`: the dead host is gone | 2.48 | 1.98 | 2.38 | 2.5 |
+| `cold-start`: all current | 2.12 | 2.46 | 2.23 | 2.5 |
+
+`9c4be32` ran in turn with them, but an error in our script lost its figures. So the only comparison is the row "Timer slack" above. One `crash-unseen` still had 11,301 pings sent, and the other two 66.
 
 ## The lab's own gains
 
