@@ -53,3 +53,6 @@ A restarted reflector holds its feed while hosts wait in line, for 20 s at most.
 
 Before the simulator dialled as a host does, the three tests of the fourth and fifth cases failed as expected in both of two runs, and took 1 to 4 s each. They have a fixed seed and a simulated clock.
 The one for the 409 looks at `Down`, while since bug 434 a refusal needs `SurelyDown`. It failed in the same way with that.
+
+A second reader compared the simulator's new dialling with the old. It is nearer to a real host's, but not as hard: pauses are shorter, standbys go last, and an abandoned handshake costs nothing.
+So the three tests that pass by that alone are no evidence that Perch got better. Only the runs with real processes are.

@@ -39,3 +39,8 @@ A test that is not kept wrote these from the old code and the new, and `diff -r`
   and two methods exist only for them: `Uptime.Backdate` and `Fleet.SilentHostsAwaited`.
 - Huma names the document's schemas after Go types. `putTenant` and `httpError` therefore keep their names.
 - `Fleet` and `Machine` still have dozens of methods each. Most only take a lock around one call.
+
+## Second reading
+
+The changed set-up of the tests of uptime, beats and readiness was read against the old. Each makes the same state through a method, where it had set a field.
+The tests' hosts had addresses in 192.0.2.0/24, to which traces sent real datagrams. They are now on loopback.

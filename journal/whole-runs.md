@@ -14,6 +14,9 @@ Each is all of `.ci/run` in a fresh clone, on 32 cores with Linux 7.3. A commit 
 | `0d0cbd9` | Passed, in 1,820 s | |
 | `0335f00` | Passed, in 1,818 s, and on the build machine in 1,836 s | |
 | `69b47e2` | Passed, in 1,933 s | |
+| `9c4be32` | Passed, in 1,987 s, and on the build machine in 1,919 s | |
+| `6439a58` | Failed after 295 s, in `make test` | `TestPrometheusWatchesALab` saw `PerchCommitsSlow` after a majority returned. The timer counted the server's own commands, which now include decisions about absent hosts, and those wait out an outage. It now counts only clients' writes |
+| `d81dad7` | Passed, in 1,932 s, with other work on 8 of the cores | |
 
 ## The pieces of CI on 8 crowded cores
 
