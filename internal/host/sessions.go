@@ -47,6 +47,7 @@ func (a *agent) serve(conn *session.Conn) error {
 			a.ping(conn, m)
 			continue
 		}
+		var standby bool
 		a.step(func(now time.Duration) {
 			wasReady, had := a.speaker.Ready(), a.speaker.Roster().Version
 			a.heardAt, a.lost = now, false
@@ -55,6 +56,7 @@ func (a *agent) serve(conn *session.Conn) error {
 				return
 			}
 			err = a.speaker.Receive(reflector, m, now)
+			standby = a.speaker.Feed() != conn.Peer.Name
 			if !wasReady && a.speaker.Ready() {
 				a.Logger.Info("ready", "cursor", a.table.Cursor(), "after", now)
 			}
@@ -66,6 +68,7 @@ func (a *agent) serve(conn *session.Conn) error {
 			conn.Abort(err)
 			return err
 		}
+		conn.SetUrgent(!standby) // no change waits for what a standby is sent
 		a.plane.Follow()
 	}
 }
