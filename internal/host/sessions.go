@@ -47,7 +47,6 @@ func (a *agent) serve(conn *session.Conn) error {
 			a.ping(conn, m)
 			continue
 		}
-		var standby bool
 		a.step(func(now time.Duration) {
 			wasReady, had := a.speaker.Ready(), a.speaker.Roster().Version
 			a.heardAt, a.lost = now, false
@@ -56,7 +55,6 @@ func (a *agent) serve(conn *session.Conn) error {
 				return
 			}
 			err = a.speaker.Receive(reflector, m, now)
-			standby = a.speaker.Feed() != conn.Peer.Name
 			if !wasReady && a.speaker.Ready() {
 				a.Logger.Info("ready", "cursor", a.table.Cursor(), "after", now)
 			}
@@ -68,7 +66,6 @@ func (a *agent) serve(conn *session.Conn) error {
 			conn.Abort(err)
 			return err
 		}
-		conn.SetUrgent(!standby) // no change waits for what a standby is sent
 		a.plane.Follow()
 	}
 }

@@ -10,32 +10,6 @@ import (
 	"github.com/kestrel-mobile/perch/internal/transport/retransmit"
 )
 
-func TestASocketThatRetransmitsAsUsualStillAcknowledgesSoon(t *testing.T) {
-	listener, err := TCP("127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	conn, err := (&net.Dialer{Control: retransmit.Sooner}).Dial("tcp", listener.Addr().String())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close()
-	raw, _ := conn.(*net.TCPConn).SyscallConn()
-	if err := retransmit.AsUsual(raw); err != nil {
-		t.Fatal(err)
-	}
-	var repeatsAfter, acknowledgesWithin int // in microseconds
-	raw.Control(func(fd uintptr) {
-		repeatsAfter, _ = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US)
-		acknowledgesWithin, err = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_DELACK_MAX_US)
-	})
-	olderKernel := err == unix.ENOPROTOOPT
-	if !olderKernel && (repeatsAfter != 200_000 || acknowledgesWithin > 20_000) {
-		t.Errorf("it repeats after %d µs, and acknowledges within %d µs (%v)", repeatsAfter, acknowledgesWithin, err)
-	}
-}
-
 func TestBothEndsOfAConnectionRetransmitSooner(t *testing.T) {
 	listener, err := TCP("127.0.0.1:0")
 	if err != nil {

@@ -20,11 +20,3 @@ const MinTimeout = 8 * time.Millisecond
 func Sooner(_, _ string, socket syscall.RawConn) error {
 	return socket.Control(setMinTimeout)
 }
-
-// usualTimeout is Linux's own minimum.
-const usualTimeout = 200 * time.Millisecond
-
-// AsUsual undoes Sooner for what this end sends. It still acknowledges in time for the other end's short timeout.
-func AsUsual(socket syscall.RawConn) error {
-	return socket.Control(setUsualTimeout)
-}

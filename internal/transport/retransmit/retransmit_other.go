@@ -4,5 +4,3 @@ package retransmit
 
 // setMinTimeout does nothing. Only the API client runs on other systems.
 func setMinTimeout(uintptr) {}
-
-func setUsualTimeout(uintptr) {}

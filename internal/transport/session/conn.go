@@ -12,7 +12,6 @@ import (
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
-	"github.com/kestrel-mobile/perch/internal/transport/retransmit"
 )
 
 const (
@@ -56,7 +55,6 @@ type Conn struct {
 	used     int
 	screened bool // Screen has seen the frame that is being read
 	lent     bool // the last frame was a snapshot, which a table goes on reading
-	urgent   bool // see SetUrgent
 	keep     int  // the largest in that is worth keeping for the next frame
 
 	mu       sync.Mutex
@@ -87,18 +85,6 @@ func (c *Conn) Delayed() bool { return c.socket.delayed }
 func (c *Conn) HasUnread() bool {
 	n, _ := c.socket.peek()
 	return n > 0
-}
-
-// SetUrgent says whether a lost packet is worth repeating soon, as it is at first. A short timeout
-// also repeats packets whose acknowledgements are only queued. Only the goroutine that receives may call it.
-func (c *Conn) SetUrgent(urgent bool) {
-	switch { // these fail only on a closed socket, which Receive will find
-	case urgent && !c.urgent:
-		_ = retransmit.Sooner("", "", c.socket.raw)
-	case !urgent && c.urgent:
-		_ = retransmit.AsUsual(c.socket.raw)
-	}
-	c.urgent = urgent
 }
 
 // Close ends the session at once, without a word.

@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -45,9 +44,6 @@ func (d Dialer) Knock(ctx context.Context, to roster.Member) bool {
 
 func (d Dialer) connect(ctx context.Context, to roster.Member, protocol string) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: redial.ConnectTimeout, Control: retransmit.Sooner}
-	if d.Adviser != nil {
-		dialer.Control = func(_, _ string, socket syscall.RawConn) error { return retransmit.AsUsual(socket) }
-	}
 	if protocol == wire.HostProtocol {
 		dialer.KeepAliveConfig = quickKeepalive
 	}
