@@ -65,13 +65,14 @@ slowest = ./deploy ./harness/traffic ./internal/store ./internal/control ./inter
 others = $(slowest) $(filter-out $(searches) $(alone) $(slowest),$(patsubst $(shell go list -m)/%,./%,$(shell go list ./...)))
 at-once = $(shell n=$$(($$(nproc) / 8)); echo $$((n < 2 ? 2 : n > 4 ? 4 : n)))
 
-# At the end a small fleet gets one fault of each kind, and is held to every promise.
+# At the end a small fleet gets one fault of each kind, and is held to every promise. Each part runs even if an earlier one fails.
 test: build
 	@$(forget-skips)
-	go test -count=1 -timeout 30m $(searches)
-	go test -count=1 $(alone)
-	go test -count=1 -p $(at-once) -timeout 15m $(others)
-	bin/perch check --hosts 20 --rate 100
+	status=0; \
+		go test -count=1 -timeout 30m $(searches) || status=1; \
+		go test -count=1 $(alone) || status=1; \
+		go test -count=1 -p $(at-once) -timeout 15m $(others) || status=1; \
+		bin/perch check --hosts 20 --rate 100 && exit $$status
 	@$(report-known-bugs)
 	@$(report-skips)
 
@@ -80,9 +81,11 @@ computing = ./harness/check/judge ./internal/reflector/relay ./internal/control/
 
 race:
 	@$(forget-skips)
-	go test -race -count=1 $(alone)
-	go test -race -count=1 -p 2 -timeout 15m $(computing) & beside=$$!; \
-		go test -race -count=1 -p $(at-once) -timeout 15m $(filter-out $(computing),$(others)); status=$$?; wait $$beside && exit $$status
+	status=0; \
+		go test -race -count=1 $(alone) || status=1; \
+		go test -race -count=1 -p 2 -timeout 15m $(computing) & beside=$$!; \
+		go test -race -count=1 -p $(at-once) -timeout 15m $(filter-out $(computing),$(others)) || status=1; \
+		wait $$beside && exit $$status
 	@$(report-known-bugs)
 	@$(report-skips)
 
