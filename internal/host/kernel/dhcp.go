@@ -1,11 +1,7 @@
 package kernel
 
 import (
-	"errors"
-	"fmt"
 	"math"
-
-	"github.com/cilium/ebpf"
 
 	"github.com/kestrel-mobile/perch/internal/host/dhcp"
 	"github.com/kestrel-mobile/perch/internal/host/kernel/forward"
@@ -37,14 +33,11 @@ func (k *Kernel) readDHCP(s *mirror.State) error {
 
 // noteMTU copies a device's MTU to its entry in the map of ports, if it has one. A packet that passes just then may not be counted.
 func (k *Kernel) noteMTU(d device) error {
-	var p forward.Port
+	p, wired := k.ports.get(d.index)
 	mtu := uint16(min(d.mtu, math.MaxUint16))
-	if k.maps.Ports.Lookup(d.index, &p) != nil || p.MTU == mtu {
+	if !wired || p.MTU == mtu {
 		return nil
 	}
 	p.MTU = mtu
-	if err := k.maps.Ports.Update(d.index, &p, ebpf.UpdateExist); err != nil && !errors.Is(err, ebpf.ErrKeyNotExist) {
-		return fmt.Errorf("%v: %w", k.maps.Ports, err)
-	}
-	return nil
+	return k.ports.replace(d.index, &p)
 }

@@ -8,10 +8,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cilium/ebpf"
-
 	"github.com/kestrel-mobile/perch/internal/host/kernel/firewall"
-	"github.com/kestrel-mobile/perch/internal/host/kernel/forward"
 	"github.com/kestrel-mobile/perch/internal/host/mirror"
 	"github.com/kestrel-mobile/perch/internal/protocol/policy"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
@@ -125,13 +122,13 @@ func (t *policyTables) read(s *mirror.State) error {
 // regroup gives a port other groups, if it is wired.
 func (k *Kernel) regroup(w mirror.Wiring, groups route.Groups) error {
 	port := k.wired[w.Port]
-	var entry forward.Port
-	if port.Wiring != w || k.maps.Ports.Lookup(port.device, &entry) != nil {
+	entry, wired := k.ports.get(port.device)
+	if port.Wiring != w || !wired {
 		return nil
 	}
 	entry.Groups = groups
-	if err := k.maps.Ports.Update(port.device, &entry, ebpf.UpdateExist); err != nil && !errors.Is(err, ebpf.ErrKeyNotExist) {
-		return fmt.Errorf("%v: %w", k.maps.Ports, err)
+	if err := k.ports.replace(port.device, &entry); err != nil {
+		return err
 	}
 	port.groups = groups
 	k.wired[w.Port] = port
@@ -162,9 +159,13 @@ func (k *Kernel) Flows() *firewall.FlowTable { return k.flows }
 
 // SweepFlows frees the memory of flows that are no longer needed. One other goroutine may call it, until Close.
 func (k *Kernel) SweepFlows() error {
-	inGroups := map[route.Port]bool{}
-	if err := each(k.maps.Ports, func(_ int32, p forward.Port) { inGroups[p.Name] = p.Groups != 0 }); err != nil {
+	ports, err := k.ports.all()
+	if err != nil {
 		return err
+	}
+	inGroups := map[route.Port]bool{}
+	for _, p := range ports {
+		inGroups[p.Name] = p.Groups != 0
 	}
 	return k.flows.Sweep(inGroups)
 }

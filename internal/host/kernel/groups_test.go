@@ -140,7 +140,7 @@ func (m *member) emit(packet []byte) {
 func (s *securedSite) denied(ends ...*member) (n uint64) {
 	for _, m := range ends {
 		var p forward.Port
-		must(s.t, m.host.kernel.maps.Ports.Lookup(m.host.kernel.wired[m.Port].device, &p))
+		must(s.t, m.host.kernel.maps.Ports.Lookup(forward.WholeKey(m.host.kernel.wired[m.Port].device), &p))
 		n += p.Drops[forward.DeniedOut] + p.Drops[forward.DeniedIn] + p.Drops[forward.Malformed] + p.Drops[forward.WrongSource] + p.Drops[forward.WrongSource6]
 	}
 	return n

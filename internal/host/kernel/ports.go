@@ -51,6 +51,8 @@ type wiredPort struct {
 
 func (p wiredPort) vm() forward.VM { return forward.VM{Tenant: p.Tenant, Addr: p.Addr.As4()} }
 
+func (p wiredPort) local() forward.LocalKey { return forward.KeyOfLocal(p.vm()) }
+
 func wiredPortOf(device int32, p forward.Port) wiredPort {
 	return wiredPort{mirror.Wiring{Port: p.Name, Tenant: p.VM.Tenant, Addr: netip.AddrFrom4(p.VM.Addr), MAC: p.MAC}, device, p.Groups}
 }
@@ -166,18 +168,18 @@ func (k *Kernel) enter(p wiredPort) error {
 		}
 	}
 	if was != p {
-		if err := k.maps.Ports.Put(p.device, &forward.Port{Name: p.Port, VM: p.vm(), MAC: p.MAC, DeviceName: forward.NameOf(p.Port), Groups: p.groups}); err != nil {
-			return fmt.Errorf("%v: %w", k.maps.Ports, err)
+		if err := k.ports.put(p.device, &forward.Port{Name: p.Port, VM: p.vm(), MAC: p.MAC, DeviceName: forward.NameOf(p.Port), Groups: p.groups}); err != nil {
+			return err
 		}
 	}
 	k.wired[p.Port] = p
-	return errors.Join(k.admit(p.device), k.locals.put(p.vm(), p.device))
+	return errors.Join(k.admit(p.device), k.locals.put(p.local(), p.device))
 }
 
 // entryAt returns what the map of ports has for a device, or zero.
 func (k *Kernel) entryAt(device int32) wiredPort {
-	var p forward.Port
-	if k.maps.Ports.Lookup(device, &p) != nil {
+	p, wired := k.ports.get(device)
+	if !wired {
 		return wiredPort{}
 	}
 	return wiredPortOf(device, p)
@@ -186,10 +188,10 @@ func (k *Kernel) entryAt(device int32) wiredPort {
 // unwire closes a port. The device is not ours, and stays.
 func (k *Kernel) unwire(p wiredPort) error {
 	var err error
-	if k.locals.entries[p.vm()] == p.device { // first, so that the route beneath takes over with no gap
-		err = k.locals.remove(p.vm())
+	if k.locals.entries[p.local()] == p.device { // first, so that the route beneath takes over with no gap
+		err = k.locals.remove(p.local())
 	}
-	if err := errors.Join(err, remove(k.maps.Ports, p.device), remove(k.maps.Devices, p.device)); err != nil {
+	if err := errors.Join(err, k.ports.remove(p.device, p.vm()), remove(k.maps.Devices, p.device)); err != nil {
 		return err
 	}
 	if k.wired[p.Port] == p {
@@ -234,10 +236,11 @@ func (k *Kernel) listPorts() (map[route.Port]device, error) {
 // readWired returns the map of ports, and takes k.wired from it.
 func (k *Kernel) readWired() (all []wiredPort, err error) {
 	clear(k.wired)
-	err = each(k.maps.Ports, func(device int32, p forward.Port) {
+	ports, err := k.ports.all()
+	for device, p := range ports {
 		k.wired[p.Name] = wiredPortOf(device, p)
 		all = append(all, k.wired[p.Name])
-	})
+	}
 	return all, errors.Join(err, k.locals.load())
 }
 
@@ -251,6 +254,7 @@ func (k *Kernel) ensurePorts() (changed bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	changed = k.replacePrograms(wired)
 	for _, p := range wired {
 		if ports[p.Port].index != p.device {
 			changed = true
@@ -272,13 +276,35 @@ func (k *Kernel) ensurePorts() (changed bool, err error) {
 		}
 	}
 
-	locals := map[forward.VM]int32{}
+	locals := map[forward.LocalKey]int32{}
 	for _, p := range k.wired {
-		locals[p.vm()] = p.device
+		locals[p.local()] = p.device
 		err = errors.Join(err, k.admit(p.device))
 	}
-	strays, failed := k.locals.sweep(func(vm forward.VM, device int32) bool { return locals[vm] != device })
+	strays, failed := k.locals.sweep(func(vm forward.LocalKey, device int32) bool { return locals[vm] != device })
 	return changed || strays, errors.Join(err, failed, k.sweepDetours())
+}
+
+// replacePrograms puts this agent's program in place of an earlier agent's, on wired ports and their detours. That is never postponed,
+// as the earlier program may read other maps, which nothing keeps right. It is quick: Linux waits only when it adds a program.
+func (k *Kernel) replacePrograms(wired []wiredPort) (changed bool) {
+	var devices []int32
+	for _, p := range wired {
+		devices = append(devices, p.device)
+	}
+	for d, port := range k.detours.entries {
+		if d.Key != port {
+			devices = append(devices, d.Key)
+		}
+	}
+	for _, index := range devices {
+		if !hasAnAgentsProgram(index) {
+			continue
+		}
+		added, _ := k.attach(device{index: index}) // guard tries again, and reports a failure
+		changed = changed || added
+	}
+	return changed
 }
 
 // pollPorts reports whether a port has lost its program, its detour or its entry, or has never had the program.

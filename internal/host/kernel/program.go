@@ -26,6 +26,7 @@ type program struct {
 	id   ebpf.ProgramID
 	maps *forward.Maps
 	tables
+	ports      *portTable
 	flows      *firewall.FlowTable
 	announcer  forward.Announcer
 	advertiser forward.Advertiser
@@ -33,6 +34,8 @@ type program struct {
 
 	filled bool // the maps are an earlier agent's, or have been filled from the data plane of the last release
 	pinned bool
+	// upgrading says that the program which forwarded when the maps were opened was of release 87a1b11d; see previous.go.
+	upgrading bool
 }
 
 // openMaps finds the maps by which the kernel forwards, or makes new ones.
@@ -50,7 +53,14 @@ func (k *Kernel) openMaps() error {
 	}
 	k.tables = tablesOf(k.maps)
 	k.flows = firewall.NewFlowTable(k.maps.Firewall)
-	return k.settings.load()
+	k.ports = &portTable{maps: k.maps}
+	if previous, ok := forward.OfPreviousRelease(earlier); ok {
+		k.upgrading = true
+		if err := k.ports.copyFromPrevious(previous); err != nil {
+			return fmt.Errorf("copying the ports of the last release: %w", err)
+		}
+	}
+	return errors.Join(k.ports.fillPrevious(), k.settings.load())
 }
 
 func (p *program) load() (err error) {

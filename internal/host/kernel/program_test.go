@@ -72,8 +72,8 @@ func TestChangesOfWhichLinuxSaysNothingAreSeenAndRepaired(t *testing.T) {
 		"a route for everything": func(k *Kernel) error { return k.maps.Routes.Put(forward.RouteKey{}, router.As4()) },
 		"a tenant":               func(k *Kernel) error { return k.maps.Tenants.Delete(forward.WholeKey(blue)) },
 		"the settings":           func(k *Kernel) error { return k.maps.Settings.Put(uint32(0), forward.Settings{}) },
-		"a local address":        func(k *Kernel) error { return k.maps.Locals.Delete(k.wired[client].vm()) },
-		"a port is gone":         func(k *Kernel) error { return k.maps.Ports.Delete(k.wired[client].device) },
+		"a local address":        func(k *Kernel) error { return k.maps.Locals.Delete(k.wired[client].local()) },
+		"a port is gone":         func(k *Kernel) error { return k.maps.Ports.Delete(forward.WholeKey(k.wired[client].device)) },
 		"a port's device":        func(k *Kernel) error { return k.maps.Devices.Delete(k.wired[client].device) },
 		"the tunnel's device":    func(k *Kernel) error { return k.maps.Devices.Delete(k.settings.entries[0].Tunnel) },
 		"a detour to nowhere":    func(k *Kernel) error { return k.maps.Detours.Put(forward.WholeKey(k.wired[client].device), int32(1)) },
@@ -99,7 +99,7 @@ func TestChangesOfWhichLinuxSaysNothingAreSeenAndRepaired(t *testing.T) {
 func TestOneWrongEntryLeadsToNoOtherTenant(t *testing.T) {
 	m := newAmbush(t)
 	k := m.a.kernel
-	must(t, k.maps.Locals.Put(forward.VM{Tenant: blue, Addr: ip("10.0.0.9").As4()}, k.wired[3].device))
+	must(t, k.maps.Locals.Put(forward.KeyOfLocal(forward.VM{Tenant: blue, Addr: ip("10.0.0.9").As4()}), k.wired[3].device))
 	m.hostile.send(packet{from: m.hostile.Addr, to: ip("10.0.0.9")})
 	m.nothingArrives()
 }

@@ -17,7 +17,7 @@ func (k *Kernel) Read() (*mirror.State, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the kernel: %w", err)
 	}
-	s.Exposed = !k.inCharge && (s.Exposed || !k.filterIntact())
+	s.Exposed = !k.inCharge && (s.Exposed || k.upgrading || !k.filterIntact())
 	return s, nil
 }
 
@@ -49,7 +49,7 @@ func (k *Kernel) readPorts(s *mirror.State) error {
 	}
 	for _, p := range wired {
 		there := ports[p.Port].index == p.device
-		s.Wirings[p.Wiring] = there && s.Ports[p.Port] && guarded[p.Port] && k.locals.entries[p.vm()] == p.device
+		s.Wirings[p.Wiring] = there && s.Ports[p.Port] && guarded[p.Port] && k.locals.entries[p.local()] == p.device
 		s.Exposed = s.Exposed || !there
 		if p.groups != 0 {
 			s.PortGroups[p.Wiring] = p.groups
@@ -69,10 +69,11 @@ type Counters struct {
 func (k *Kernel) Counters() (Counters, error) {
 	c := Counters{Ports: map[route.Port]forward.Counters{}}
 	var settings forward.Settings
-	err := errors.Join(
-		each(k.maps.Ports, func(_ int32, p forward.Port) { c.Ports[p.Name] = p.Counters }),
-		k.maps.Host.Lookup(uint32(0), &c.Host),
-		k.maps.Settings.Lookup(uint32(0), &settings))
+	ports, err := k.ports.all()
+	for _, p := range ports {
+		c.Ports[p.Name] = p.Counters
+	}
+	err = errors.Join(err, k.maps.Host.Lookup(uint32(0), &c.Host), k.maps.Settings.Lookup(uint32(0), &settings))
 	c.MTU = int(settings.LeastMTU)
 	return c, err
 }

@@ -13,7 +13,7 @@ import (
 // tables are the maps that only the agent writes.
 type tables struct {
 	settings *audited[uint32, forward.Settings]
-	locals   *audited[forward.VM, int32]
+	locals   *audited[forward.LocalKey, int32]
 	detours  *audited[forward.Whole[int32], int32]
 	mtus     *audited[forward.Whole[forward.Addr], uint32]
 	tenants  *audited[forward.Whole[route.TenantID], forward.Layout]

@@ -234,7 +234,13 @@ func PointerTo(m *ebpf.Map) Expr {
 type Map[K, V any] struct{ *ebpf.Map }
 
 // Find has the program look a key up. The verifier refuses a program that uses the value where found may not hold.
+//
+// The value stays that key's until the program ends, even if the entry is replaced or deleted meanwhile. So the map must be of a type
+// whose memory Linux frees only once running programs have ended. A hash table is not: the next write, for any key, takes that memory at once.
 func (m Map[K, V]) Find(p *Program, key *K) (value *V, found Cond) {
+	if m.Type() != ebpf.LPMTrie && m.Type() != ebpf.DevMapHash {
+		panic(fmt.Sprintf("Linux may give an entry of %v to another key while the program uses it", m))
+	}
 	value = declare[V](p, p.keep(p.Call(asm.FnMapLookupElem, PointerTo(m.Map), AddressOf(key))))
 	return value, Ne(AddressOf(value), 0)
 }

@@ -124,7 +124,7 @@ func NewAdvertiser(maps *Maps) (Advertiser, error) {
 	b := newBuilder(maps)
 	device := bpf.Var[Device](b.Program)
 	b.Set(device, &b.skb.Device)
-	port, wired := maps.Ports.Find(b.Program, device)
+	port, wired := findWhole(b, maps.Ports, device)
 	b.If(wired, func() {
 		network, has := findWhole(b, maps.IPv6, &port.VM.Tenant)
 		b.If(has, func() {

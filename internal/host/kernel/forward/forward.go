@@ -6,6 +6,8 @@
 package forward
 
 import (
+	"errors"
+
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
 	"golang.org/x/sys/unix"
@@ -37,7 +39,14 @@ func Load(maps *Maps) (*ebpf.Program, error) {
 	b.firewall = firewall.New(maps.Firewall)
 	b.If(bpf.Eq(&b.skb.Device, &b.settings.Tunnel), b.fromTunnel)
 	b.fromPort()
-	return b.load(Name)
+	program, err := b.load(Name)
+	if err != nil {
+		return nil, err
+	}
+	if err := maps.Previous.bindTo(program); err != nil {
+		return nil, errors.Join(err, program.Close())
+	}
+	return program, nil
 }
 
 // licence grants nothing, so no helper that Linux keeps for GPL code can be used.
@@ -60,7 +69,7 @@ func (b builder) fromPort() {
 			b.Set(&arrival.detoured, 1)
 		})
 	})
-	port, wired := b.maps.Ports.Find(b.Program, device)
+	port, wired := findWhole(b, b.maps.Ports, device)
 	b.dropIf(bpf.Not(wired), NotWired)
 	b.counters = &port.Counters
 
@@ -230,12 +239,14 @@ func (b builder) deliverOrRoute(tenant *route.TenantID, ip datagram, came Way, d
 // ifLocal runs then if the address is that of a wired port. It checks the tenant twice, so that no single wrong entry leads to another.
 func (b builder) ifLocal(tenant *route.TenantID, addr *Addr, then func(*Port, *Device)) {
 	b.Block(func(func()) {
-		vm := bpf.Unset[VM](b.Program)
+		key := bpf.Unset[LocalKey](b.Program)
+		vm := &key.VM
+		b.Set(&key.Bits, 64)
 		b.Set(&vm.Tenant, tenant)
 		bpf.Copy(b.Program, &vm.Addr, addr)
-		device, local := b.maps.Locals.Find(b.Program, vm)
+		device, local := b.maps.Locals.Find(b.Program, key)
 		b.If(local, func() {
-			port, wired := b.maps.Ports.Find(b.Program, device)
+			port, wired := findWhole(b, b.maps.Ports, device)
 			b.dropIf(bpf.Any(bpf.Not(wired), bpf.Differ(&port.VM, vm)), NoRoute)
 			b.checkDevice(device)
 			then(port, device)

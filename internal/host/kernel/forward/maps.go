@@ -25,14 +25,14 @@ type Device = int32
 
 // Maps is all that the program knows. The agent writes them, and the program only counts and tracks flows.
 //
-// What grows with the fleet or with a tenant is in tries. Unlike a hash table, a trie has no fixed size: it takes
-// memory as entries come, so it never has to be copied to grow, and no tenant can fill it for another.
+// What belongs to a port or a tenant is in tries, as a packet must keep the entry that it has found; see bpfgen.Map.Find.
+// A trie also has no fixed size: it takes memory as entries come, so it never has to be copied to grow, and no tenant can fill it for another.
 type Maps struct {
 	Settings bpfgen.Map[uint32, Settings] // has one entry
 	Host     bpfgen.Map[uint32, Counters] // has one entry, for drops that are no wired port's
 
-	Ports  bpfgen.Map[Device, Port]
-	Locals bpfgen.Map[VM, Device] // the same ports, by their VMs' addresses
+	Ports  bpfgen.Map[Whole[Device], Port]
+	Locals bpfgen.Map[LocalKey, Device] // the same ports, by their VMs' addresses
 	// Detours has each port whose frames must pass its tc filters, and the device at which they then arrive. Both lead to the port.
 	Detours bpfgen.Map[Whole[Device], Device]
 	// Devices has the tunnel and the wired ports, each under its own index. Linux itself takes out one
@@ -54,6 +54,7 @@ type Maps struct {
 	Senders   bpfgen.Map[SenderKey, Present]
 
 	Firewall firewall.Maps
+	Previous Previous
 }
 
 // Present is the value of a map that is a set.
@@ -75,6 +76,15 @@ type VM struct {
 	Tenant route.TenantID
 	Addr   Addr
 }
+
+// LocalKey names a VM of this host.
+type LocalKey struct {
+	Bits uint32
+	VM   VM
+}
+
+// KeyOfLocal returns the key of vm.
+func KeyOfLocal(vm VM) LocalKey { return LocalKey{64, vm} }
 
 // Port is a wired port.
 type Port struct {
@@ -187,12 +197,14 @@ type slot struct {
 	spec ebpf.MapSpec
 }
 
+const portsName = "perch_wired"
+
 func (m *Maps) slots() []slot {
 	return []slot{
 		slotOf(&m.Settings, "perch_settings", ebpf.Array, 1),
 		slotOf(&m.Host, "perch_host", ebpf.Array, 1),
-		slotOf(&m.Ports, "perch_ports", ebpf.Hash, mostPorts),
-		slotOf(&m.Locals, "perch_locals", ebpf.Hash, mostPorts),
+		slotOf(&m.Ports, portsName, ebpf.LPMTrie, math.MaxUint32),
+		slotOf(&m.Locals, "perch_vms", ebpf.LPMTrie, math.MaxUint32),
 		slotOf(&m.Detours, "perch_detours", ebpf.LPMTrie, math.MaxUint32),
 		slotOf(&m.Devices, "perch_devices", ebpf.DevMapHash, mostPorts),
 		slotOf(&m.MTUs, "perch_mtus", ebpf.LPMTrie, math.MaxUint32),
@@ -220,10 +232,17 @@ func slotOf[K, V any](m *bpfgen.Map[K, V], name string, kind ebpf.MapType, most 
 	return slot{&m.Map, spec}
 }
 
-// OpenMaps shares those of an earlier program's maps, by name, that have today's layout. It makes the others.
+// OpenMaps shares those of an earlier program's maps, by name, that have today's layout. It makes the others, and always Previous.
 func OpenMaps(earlier map[string]*ebpf.Map) (*Maps, error) {
 	m := new(Maps)
-	for _, s := range m.slots() {
+	if err := errors.Join(open(m.slots(), earlier), open(m.Previous.slots(), nil)); err != nil {
+		return nil, errors.Join(err, m.Close())
+	}
+	return m, nil
+}
+
+func open(slots []slot, earlier map[string]*ebpf.Map) error {
+	for _, s := range slots {
 		var err error
 		if old := earlier[s.spec.Name]; old != nil && s.spec.Compatible(old) == nil {
 			*s.m, err = old.Clone()
@@ -231,15 +250,15 @@ func OpenMaps(earlier map[string]*ebpf.Map) (*Maps, error) {
 			*s.m, err = ebpf.NewMap(&s.spec)
 		}
 		if err != nil {
-			return nil, errors.Join(fmt.Errorf("the map %s: %w", s.spec.Name, err), m.Close())
+			return fmt.Errorf("the map %s: %w", s.spec.Name, err)
 		}
 	}
-	return m, nil
+	return nil
 }
 
 // All returns every map.
 func (m *Maps) All() (all []*ebpf.Map) {
-	for _, s := range m.slots() {
+	for _, s := range append(m.slots(), m.Previous.slots()...) {
 		all = append(all, *s.m)
 	}
 	return all

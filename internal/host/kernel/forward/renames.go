@@ -39,9 +39,12 @@ func LoadRenameFilter(maps *Maps) (*ebpf.Program, error) {
 	notice := bpf.Var[linkNotice](p)
 	failed := p.Let(p.Call(asm.FnSkbLoadBytes, bpf.AddressOf(skb), 0, bpf.AddressOf(notice), bpf.SizeOf(notice)))
 	p.If(bpf.All(bpf.Eq(failed, 0), bpf.Eq(&notice.Header.Type, unix.RTM_NEWLINK), bpf.Eq(&notice.Attribute.Type, unix.IFLA_IFNAME)), func() {
-		port, wired := maps.Ports.Find(p, &notice.Link.Index)
+		key := bpf.Constant(p, WholeKey[Device](0))
+		p.Set(&key.Key, &notice.Link.Index)
+		port, wired := maps.Ports.Find(p, key)
 		p.If(bpf.All(wired, bpf.Differ(&port.DeviceName, &notice.Name)), func() {
-			p.Call(asm.FnMapDeleteElem, bpf.PointerTo(maps.Ports.Map), bpf.AddressOf(&notice.Link.Index))
+			p.Call(asm.FnMapDeleteElem, bpf.PointerTo(maps.Ports.Map), bpf.AddressOf(key))
+			p.Call(asm.FnMapDeleteElem, bpf.PointerTo(maps.Previous.Ports.Map), bpf.AddressOf(&key.Key))
 		})
 	})
 	p.Return(queueNothing)
