@@ -5,12 +5,13 @@ build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
 # The previous release, which the tests of upgrades start from. It is built from git's history, into bin/previous.
-previous-release = 9c4be32
+previous-release = 87a1b11d
 previous: bin/previous/$(previous-release)
 bin/previous/$(previous-release):
 	@git cat-file -e '$(previous-release)^{commit}' || { echo "this checkout lacks the commit $(previous-release): run 'git fetch --unshallow', or use a whole clone"; exit 1; }
 	source=$$(mktemp -d) && trap 'rm -rf "$$source"' EXIT && git archive $(previous-release) | tar -x -C "$$source" && \
-		CGO_ENABLED=0 go -C "$$source" build -trimpath -buildvcs=false -o "$(CURDIR)/bin/previous/" ./cmd/perch ./cmd/perch-host
+		CGO_ENABLED=0 go -C "$$source" build -trimpath -buildvcs=false \
+			-ldflags "-X $$(go list -m)/internal/node/settings.release=$(previous-release)" -o "$(CURDIR)/bin/previous/" ./cmd/perch ./cmd/perch-host
 	touch $@
 
 # Debian packages and tarballs for amd64 and arm64. The version is the commit's tag, or VERSION.

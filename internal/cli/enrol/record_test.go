@@ -119,6 +119,36 @@ func (r *recorder) writeEverything(round int) {
 	do(blueSecret, "DELETE "+vms+"/stopped-away-#", "")
 	// The first op is refused, and would succeed if a repeat tried it afresh.
 	do(blueSecret, "POST /v1/batch", `{"ops":[{"op":"stop","tenant":"blue","vm":"batched-#"},{"op":"start","tenant":"blue","vm":"batched-#","host":"host-2"}]}`)
+
+	const red = "/v1/tenants/red-#"
+	do("", "PUT "+red, `{"cidr":"10.0.0.0/16","cidr6":"fd00:#::/64"}`)
+	do("", "PUT "+red+"/dhcp", `{"dns":["192.0.2.54"]}`)
+	do("", "DELETE "+red+"/dhcp", "")
+	do("", "PUT "+red+"/dhcp", `{"dns":["192.0.2.53","2001:db8::53"]}`)
+	do("", "PUT "+red+"/groups/web", `{"rules":[{"direction":"in","protocol":"tcp","ports":"80,8000-8080"},{"direction":"out","cidr":"10.0.0.0/8"}]}`)
+	do("", "PUT "+red+"/groups/db", `{"rules":[{"direction":"in","group":"web"}]}`)
+	do("", "PUT "+red+"/groups/deleted", `{"rules":[]}`)
+	do("", "DELETE "+red+"/groups/deleted", "")
+	do("", "POST "+red+"/vms", `{"name":"web","host":"host-1","groups":["web"],"mac":"52:54:00:12:34:5#"}`)
+	do("", "POST "+red+"/vms", `{"name":"regrouped","host":"host-2","groups":["db"]}`)
+	do("", "PUT "+red+"/vms/regrouped/groups", `{"groups":["db","web"],"untracked":true}`)
+	do("", "POST "+red+"/vms", `{"name":"named","host":"host-3","port":"perch-7ogep#pd6"}`)
+	do("", "POST "+red+"/vms", `{"name":"parked","host":"host-3","groups":["web"]}`)
+	do("", "POST "+red+"/vms/parked/park", "")
+	do("", "PUT "+red+"/prefixes/pool", `{"cidr":"100.64.0.0/16","via":["web","parked"],"standby":["named"]}`)
+	do("", "PUT "+red+"/prefixes/default", `{"cidr":"::/0","via":["regrouped"]}`)
+	do("", "PUT "+red+"/prefixes/deleted", `{"cidr":"192.0.2.0/24","via":["web"]}`)
+	do("", "DELETE "+red+"/prefixes/deleted", "")
+	do("", "POST /v1/batch", `{"atomic":true,"ops":[{"op":"move","tenant":"red-#","vm":"web","host":"host-2"},{"op":"move","tenant":"red-#","vm":"named","host":"host-2"}]}`)
+	do("", "PUT /v1/tokens/libvirt-#", fmt.Sprintf(`{"sha256":%q,"role":"host","node":"host-1"}`, api.HashSecret(fmt.Sprint("libvirt-", round))))
+	do("", "PUT /v1/edges/edge-#", `{"id":#,"address":"192.0.2.3#:7403","pod":"pod-#","reflector":"reflector-1"}`)
+	do("", "PUT /v1/edges/removed-edge-#", `{"id":1#,"address":"192.0.2.4#:7403","pod":"pod-#","reflector":"reflector-2"}`)
+	do("", "DELETE /v1/edges/removed-edge-#", "")
+	do("", "PUT /v1/hosts/drained-#", `{"id":1`+fmt.Sprint(round+4)+`,"address":"192.0.2.5#:4790"}`)
+	do("", "PUT /v1/hosts/drained-#/pod", `{"pod":"pod-#"}`)
+	do("", "POST /v1/hosts/drained-#/drain", "")
+	do("", "POST /v1/hosts/drained-#/undrain", "")
+	do("", "POST /v1/hosts/drained-#/drain", "")
 }
 
 // fillLog has every server take a snapshot. Its writes are refused in the log, so they leave the state small, and they compress well.
@@ -132,6 +162,17 @@ func (r *recorder) fillLog() {
 			r.Fatal(err)
 		}
 	}
+}
+
+// awaitServers stands in for a healthy status, which the edges that are only registered rule out.
+func (r *recorder) awaitServers() {
+	for n := 1; n <= 3; n++ {
+		r.eventually("the server answers", func() bool {
+			got, _ := r.send(n, exchange{Request: "GET /v1/tenants"})
+			return got.Status == http.StatusOK
+		})
+	}
+	r.awaitHosts(3)
 }
 
 // recordRelease runs a cluster of the programs in bin, kills it, and archives its directories.
@@ -150,17 +191,21 @@ func recordRelease(t *testing.T, bin, archive string) {
 	r.fillLog()
 	r.stop("control-1") // so that the log has a change of leader
 	r.again("control-1")
-	r.run("perch status --wait 1m")
+	r.awaitServers()
 	r.writeEverything(2)
 
 	// A reflector saves its checkpoint when a host is added, so this gives it the last one.
-	r.run("perch status --wait 1m")
+	r.awaitServers()
 	time.Sleep(time.Second) // for the leader to record that the stops were confirmed
 	r.do(http.StatusOK, "", "PUT /v1/hosts/last", `{"id":20,"address":"192.0.2.20:4790"}`)
+	time.Sleep(15 * time.Second) // for the leader to record that this host is absent
 	for _, path := range []string{"tenants", "tenants/blue/vms", "limits", "tokens", "members", "tenants/blue/addresses/10.0.200.1/history", "tenants/blue/addresses/10.0.200.2/history"} {
 		r.do(http.StatusOK, "", "GET /v1/"+path, "")
 	}
 	for _, round := range []string{"1", "2"} {
+		for _, path := range []string{"vms", "groups", "prefixes", "dhcp"} {
+			r.do(http.StatusOK, "", "GET /v1/tenants/red-"+round+"/"+path, "")
+		}
 		r.do(http.StatusOK, "reader-"+round, "GET /v1/tenants/blue", "")
 		r.do(http.StatusUnauthorized, "revoked-"+round, "GET /v1/tenants/blue", "")
 	}

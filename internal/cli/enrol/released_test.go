@@ -27,9 +27,11 @@ import (
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/harness/lab/labtest"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 	"github.com/kestrel-mobile/perch/internal/store/disk"
 )
 
@@ -58,18 +60,22 @@ func TestWhatAReleaseStoredOpensWhole(t *testing.T) {
 		t.Run(name+"/directories", func(t *testing.T) { unpack(t, archive).checkDirectories() })
 		t.Run(name+"/backup", func(t *testing.T) { unpack(t, archive).checkBackup() })
 	}
-	t.Run("going back after the finish", func(t *testing.T) { unpack(t, "testdata/releases/9c4be32.zip").checkGoingBack(labtest.Previous(t)) })
+	t.Run("going back after the finish", func(t *testing.T) {
+		unpack(t, "testdata/releases/"+wire.PreviousRelease.Version+".zip").checkGoingBack(labtest.Previous(t))
+	})
 }
 
 // checkStoredBytes replays each server's disk with no cluster around it.
 func (s *site) checkStoredBytes() {
 	const position, envelope = 16, 24 // what the store puts before a snapshot, and before a command
+	mask := route.NewPortMask(must(node.Open(filepath.Join(s.dir, "control-1"), pki.Control)).ClusterID())
 	for _, server := range []string{"control-1-data", "control-2-data", "control-3-data"} {
 		snapshot := must(fs.Glob(os.DirFS(s.dir), server+"/snapshots/*"))[0]
 		var meta raft.SnapshotMeta
 		must(0, json.Unmarshal([]byte(s.read(snapshot+"/meta.json")), &meta))
 		stored := s.read(snapshot + "/state.bin")[position:]
 		state := must(intent.Restore(strings.NewReader(stored)))
+		state.PortMask = mask
 		if encoded(state.Snapshot()) != stored {
 			s.Errorf("%s: the snapshot is written otherwise than it was, so the server could not go back", server)
 		}
@@ -108,6 +114,7 @@ func (s *site) checkStoredBytes() {
 
 		state.Apply(intent.Command{At: keyed[0].At, Raise: level.Highest})
 		state = must(intent.Restore(strings.NewReader(encoded(state.Snapshot()))))
+		state.PortMask = mask
 		for i, cmd := range keyed {
 			if got := state.Apply(cmd).Results; !reflect.DeepEqual(got, answers[i]) || state.Seq() != want.Seq {
 				s.Fatalf("%s: after a snapshot at the highest level, a repeat of %+v gets %+v", server, cmd.Ops, got)
@@ -169,8 +176,8 @@ func (s *site) checkGoingBack(previous string) {
 		s.stop(fmt.Sprint("control-", n))
 	}
 	s.restoreRecorded()
-	s.isAtLevel(level.Oldest)
-	s.awaitLabels(8, "control-4", "reflector-1", "reflector-2")
+	s.isAtLevel(wire.PreviousRelease.Highest)
+	s.awaitLabels(int(wire.PreviousRelease.Highest), "control-4", "reflector-1", "reflector-2")
 
 	s.bin = previous
 	for _, name := range []string{"host-1", "reflector-1", "control-4", "reflector-2", "host-2", "host-3"} {
@@ -360,6 +367,12 @@ func (s *site) answersAsRecorded(n int) {
 		if want.Request == "GET /v1/tokens" {
 			dropTokensThatExpire(gotAnswer)
 			dropTokensThatExpire(wantAnswer)
+		}
+		if want.Request == "GET /v1/members" { // they now run another release
+			for _, member := range wantAnswer.(map[string]any)["items"].([]any) {
+				delete(member.(map[string]any), "version")
+				delete(member.(map[string]any), "highest_level")
+			}
 		}
 		if n == restoredServer && want.Status == http.StatusUnauthorized {
 			// Once the recording is a day old, the restore's new token makes the server forget why others ended.
