@@ -26,7 +26,7 @@ var upgradeScenarios = []Scenario{
 }
 
 // The levels of the previous release and of this one, as docs/upgrading.md has them.
-const previousLevel, currentLevel = 10, 11
+const previousLevel, currentLevel = 11, 12
 
 // upgradeAndBack goes up in the guide's order, back in the opposite one, and up again in a random one.
 // That time it rests halfway, with both releases in every role.

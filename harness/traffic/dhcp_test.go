@@ -117,8 +117,7 @@ func TestALeaseOutlastsAMove(t *testing.T) {
 	}
 }
 
-// Bug 790. In an upgrade a guest can take its lease to a host of the previous release, which answers ARP only for the gateway.
-// So it is when its own host goes back.
+// Bug 790. In an upgrade a guest can take its lease to a host of the previous release.
 func TestALeaseWorksOnAHostOfThePreviousRelease(t *testing.T) {
 	w := newWorldOf(t, lab.Options{Hosts: 3, NodeBin: labtest.Previous(t)})
 	_, err := w.lab.Apply(t.Context(), lab.Fault{Op: lab.Restart, Nodes: []string{"host-1"}, Bin: bin})

@@ -1,7 +1,6 @@
 package traffic
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -10,7 +9,7 @@ import (
 	"github.com/kestrel-mobile/perch/harness/lab/labtest"
 )
 
-// The previous release forwards by the host's routes and rules. This follows docs/upgrading.md, there and back.
+// This follows docs/upgrading.md, there and back.
 func TestAHostGoesOverFromThePreviousReleaseAndBackWithNoLoss(t *testing.T) {
 	previous := labtest.Previous(t)
 	w := newWorldOf(t, lab.Options{Hosts: 4, NodeBin: previous})
@@ -19,7 +18,6 @@ func TestAHostGoesOverFromThePreviousReleaseAndBackWithNoLoss(t *testing.T) {
 	onTap := w.startOnTap("blue/on-tap", "host-2", 1464).VM
 	pingers := w.pingers(append(pairs, [2]api.VM{onTap, far}, [2]api.VM{home, onTap}))
 	stream := w.stream(Name(far), Name(onTap), onTap.Address)
-	rules := w.run("host-2", "ip rule")
 
 	note := func(what string) { t.Logf("%s %s", time.Now().Format(time.StampMilli), what) }
 	run := func(programs string) {
@@ -45,18 +43,8 @@ func TestAHostGoesOverFromThePreviousReleaseAndBackWithNoLoss(t *testing.T) {
 	for range 2 {
 		run(bin)
 		follows("after the upgrade")
-		w.within(patience, "the old routes, rules and addresses were gone", func() bool {
-			left := w.run("host-2", "ip -4 route show table all") + w.run("host-2", "ip rule") + w.run("host-2", "ip -4 -brief address")
-			return !strings.Contains(left, "perch") && !strings.Contains(left, "table 1000") && !strings.Contains(left, gateway.String())
-		})
-
 		run(previous)
-		note("detaching")
-		w.run("host-2", "%s/perch-host --detach", bin)
 		follows("after the way back")
-		if changed := difference(rules, w.run("host-2", "ip rule")); changed != "" {
-			t.Errorf("after the way back, the rules differ:\n%s", changed)
-		}
 	}
 	w.lostNothing(pingers...)
 }
@@ -78,8 +66,7 @@ func TestHostsOfBothReleasesRelayOnce(t *testing.T) {
 	send := func(next ...string) string {
 		w.misroute("host-1", target, next[0])
 		w.misroute("host-2", target, next[1])
-		w.run("host-3", "ip route replace %s table %d metric 0 realm 112 encap ip id %d dst %s dev perch0",
-			target.Address, 100_000_000+w.ids["blue"], w.ids["blue"], w.ip(next[2]))
+		w.misroute("host-3", target, next[2])
 		return s.send(packet{to: target.Address})
 	}
 	inbox.sees("what the new host relayed", send("host-2", "host-4", "host-4"))

@@ -29,14 +29,14 @@ func TestWhoKeepsTheLevelFromRising(t *testing.T) {
 	expect("this server has no word of the release of host-1, host-2") // they are not known to be away
 
 	reflector.Send(fleettest.Verdicts(1, 2))
-	reflector.Send(runs(wire.FirstRelease, 1, 2))
-	expect("release 9c4be32 is too old, and runs on host-1, host-2")
+	reflector.Send(runs(wire.PreviousRelease, 1, 2))
+	expect("release 87a1b11d is too old, and runs on host-1, host-2")
 	reflector.Send(runs(wire.OwnRelease("v2"), 1))
-	expect("release 9c4be32 is too old, and runs on host-2")
+	expect("release 87a1b11d is too old, and runs on host-2")
 	if host := must(r.client.Host(t.Context(), "host-1")); host.Program != (api.Program{Version: "v2", HighestLevel: int(level.Highest)}) {
 		t.Errorf("host-1 runs %+v", host.Program)
 	}
-	if page := r.curl("GET /metrics", "").Body.String(); !strings.Contains(page, `perch_hosts_by_release{version="9c4be32",highest_level="10"} 1`) {
+	if page := r.curl("GET /metrics", "").Body.String(); !strings.Contains(page, `perch_hosts_by_release{version="87a1b11d",highest_level="11"} 1`) {
 		t.Errorf("the metrics do not count the old host:\n%s", page)
 	}
 

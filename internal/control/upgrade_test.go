@@ -29,7 +29,7 @@ func TestAnUpgradeIsFinishedOnceEveryNodeCanFollow(t *testing.T) {
 		})
 	}
 	runs(1, wire.OwnRelease("v2"))
-	runs(2, wire.FirstRelease)
+	runs(2, wire.PreviousRelease)
 	_, err := r.client.FinishUpgrade(t.Context())
 	if api.CodeOf(err) != api.CodeNodeTooOld || !strings.Contains(err.Error(), "host-2") || strings.Contains(err.Error(), "host-1") {
 		t.Errorf("with an old host-2, got %v", err)
@@ -63,7 +63,7 @@ func TestAFinishWaitsToSeeWhichReleaseAHostReturnsWith(t *testing.T) {
 		refusal     string
 	}{
 		"the new release": {new(wire.OwnRelease("v2")), ""},
-		"the old release": {&wire.FirstRelease, "release 9c4be32 is too old, and runs on host-2"},
+		"the old release": {&wire.PreviousRelease, "release 87a1b11d is too old, and runs on host-2"},
 		"not in time":     {nil, "no word of the release of host-2"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -92,9 +92,6 @@ func (h *host) admit() (err error) {
 	if pod := h.all.self.Pod(); !pod.Hosts.Has(h.id) {
 		return trunk.NotInPod(h.id, pod.Name)
 	}
-	if h.conn.Level() < trunk.FirstLevel {
-		return fmt.Errorf("an edge serves only hosts that know level %d: upgrade this one", trunk.FirstLevel)
-	}
 	h.meter, err = h.all.allowances.Open(uint32(h.id), nil)
 	return err
 }
@@ -153,7 +150,10 @@ func (h *host) take(m wire.Message) {
 		h.forget()
 	case h.session != nil:
 		hs.counters.fromHosts++
-		h.session.Queue(h.conn.LastFrame())
+		// The host may know a higher level than the reflector does.
+		if frame := wire.Downgrade(h.conn.LastFrame(), h.session.Level()); frame != nil {
+			h.session.Queue(frame)
+		}
 		if h.session.Backlog() > mostHeld {
 			h.close(errHeldUp)
 		}

@@ -3,7 +3,6 @@ package reflector
 import (
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/monitor"
-	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 	"github.com/kestrel-mobile/perch/internal/reflector/relay"
 	"github.com/kestrel-mobile/perch/internal/store/witness"
 	"github.com/kestrel-mobile/perch/internal/transport/session"
@@ -41,8 +40,7 @@ func (m monitored) serves() witness.Service {
 	if r.Controls == 0 {
 		return witness.Service{}
 	}
-	// The oldest version is the one that reflectors of both releases have, so either can take the other's place.
-	return witness.Service{Protocol: wire.Versions(wire.HostProtocol)[0], Controls: r.controlIDs, Hosts: r.Hosts}
+	return witness.Service{Protocol: witness.HostService, Controls: r.controlIDs, Hosts: r.Hosts}
 }
 
 // Unready implements monitor.Source.

@@ -1,6 +1,7 @@
 package reflector
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -80,7 +81,7 @@ func screenTrunk(header []byte) error {
 func (t *edgeTrunk) begin(self *node.Dir) {
 	l := t.loop
 	t.link = l.outbox.Link(t.conn)
-	if err := t.follow(self); err != nil {
+	if err := cmp.Or(wire.CanFollow(t.link, l.relay.Level()), t.follow(self)); err != nil {
 		t.link.Abort(err)
 		return
 	}
@@ -209,7 +210,12 @@ func (l *loop) checkTrunks(check func(*edgeTrunk) error) {
 
 func (l *loop) tickTrunks(now time.Duration) {
 	readUntil := time.Duration(l.handledUntil.Load())
-	l.checkTrunks(func(t *edgeTrunk) error { return t.end.Tick(readUntil, now) })
+	l.checkTrunks(func(t *edgeTrunk) error {
+		if err := wire.CanFollow(t.link, l.relay.Level()); err != nil { // the level may have risen since the trunk came up
+			return err
+		}
+		return t.end.Tick(readUntil, now)
+	})
 }
 
 func (l *loop) flushTrunks() {

@@ -14,7 +14,7 @@ import (
 // Reflectors name their own release, and each host's, once a session.
 
 // TooOld returns what keeps the cluster from being raised to a level, as phrases that name nodes.
-// Every member must be heard from. A host that is away does not count: it is refused until it is upgraded.
+// Every member must be heard from. A host or an edge that is away does not count: it is refused until it is upgraded.
 //
 // undecided says that the only obstacles are hosts that have no session, and are not yet known to be away.
 func (ch *Checker) TooOld(target level.Level) (obstacles []string, undecided bool) {
@@ -25,6 +25,13 @@ func (ch *Checker) TooOld(target level.Level) (obstacles []string, undecided boo
 	}
 	for _, r := range members.Reflectors {
 		nodes = append(nodes, currentRelease(r.Name, ch.fleet.ReflectorRelease(r.ID)))
+	}
+	for _, pod := range ch.Pods() {
+		for _, edge := range pod.Edges {
+			if edge.State == api.Up {
+				nodes = append(nodes, diagnosis.NodeRelease{Name: edge.Name, Program: edge.Program})
+			}
+		}
 	}
 	for _, h := range ch.machine.Registrations() {
 		switch release, away := ch.fleet.HostRelease(route.HostID(h.ID)); {

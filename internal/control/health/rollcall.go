@@ -114,7 +114,6 @@ func (ch *Checker) AskServer(ctx context.Context, member roster.Member) *SelfRep
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	var p SelfReport
-	p.Program = fleet.DescribeRelease(wire.FirstRelease) // unless the answer names another
 	if json.NewDecoder(io.LimitReader(conn, 64<<10)).Decode(&p) != nil {
 		return nil
 	}

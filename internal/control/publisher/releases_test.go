@@ -10,11 +10,11 @@ import (
 
 type raisedHistory struct{ history }
 
-func (raisedHistory) Level() level.Level { return level.L11 }
+func (raisedHistory) Level() level.Level { return level.L12 }
 
 type oldLink struct{ *reflector }
 
-func (oldLink) Level() level.Level { return level.L10 }
+func (oldLink) Level() level.Level { return level.L11 }
 
 func openOld(p *Publisher, id uint32, cursor route.Seq) *reflector {
 	r := new(reflector)
@@ -31,7 +31,7 @@ func TestAChangeOfANewLevelReachesOnlyReflectorsThatKnowTheLevel(t *testing.T) {
 	current.expect(t, "roster 1, *wire.ClusterLevel, changes 6-6")
 	for _, r := range []*reflector{old, late} {
 		r.expect(t, "roster 1")
-		if release := p.ReflectorRelease(r.ID); r.aborted == nil || release != (NodeRelease{Release: wire.FirstRelease}) {
+		if release := p.ReflectorRelease(r.ID); r.aborted == nil || release != (NodeRelease{Release: wire.PreviousRelease}) {
 			t.Errorf("%s runs %+v, and its session ended with %v", r.Name, release, r.aborted)
 		}
 	}
@@ -41,9 +41,9 @@ func TestTheOlderOfTwoSessionsGivesAHostsRelease(t *testing.T) {
 	p := at(5)
 	first, second := open(p, 1, 5), open(p, 2, 5)
 	current := wire.OwnRelease("v2")
-	p.Receive(first.Session, &wire.Report{Releases: []wire.HostsOfRelease{{Release: wire.FirstRelease, Hosts: []route.HostID{1}}}}, 0)
+	p.Receive(first.Session, &wire.Report{Releases: []wire.HostsOfRelease{{Release: wire.PreviousRelease, Hosts: []route.HostID{1}}}}, 0)
 	p.Receive(second.Session, &wire.Report{Releases: []wire.HostsOfRelease{{Release: current, Hosts: []route.HostID{1}}}}, 0)
-	if got := p.HostRelease(1); got != (NodeRelease{wire.FirstRelease, true}) {
+	if got := p.HostRelease(1); got != (NodeRelease{wire.PreviousRelease, true}) {
 		t.Errorf("with both sessions: %+v", got)
 	}
 	p.Receive(first.Session, &wire.Report{Hosts: []wire.HostReport{{Host: 1, Gone: true}}}, 0)

@@ -13,14 +13,17 @@ type Level uint8
 const (
 	// L10 is the level of the first release.
 	L10 Level = 10
-	// L11 is the first level that a running cluster can be raised to. CHANGELOG.md lists what it adds.
+	// L11 is the first level that a running cluster can be raised to. Its release is 87a1b11d.
 	L11 Level = 11
+	// L12 is not yet released. CHANGELOG.md lists what it adds.
+	L12 Level = 12
 )
 
-// This release can run in a cluster at any level from Oldest to Highest.
+// This release can run in a cluster at any level from Oldest to Highest. Oldest is that of the oldest
+// stored data. Nodes have sessions only with this release and the previous one, whatever the level.
 const (
 	Oldest  = L10
-	Highest = L11
+	Highest = L12
 )
 
 // Supported reports whether this release can run in a cluster at the level.

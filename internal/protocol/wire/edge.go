@@ -5,7 +5,7 @@ import "bytes"
 // This file has the messages that only edges need.
 
 // EdgeProtocol is spoken on a trunk: the one connection that an edge dials to its reflector.
-const EdgeProtocol = "perch-edge/1"
+const EdgeProtocol = "perch-edge/2"
 
 // Bundle goes both ways on a trunk. One with no records is a keepalive.
 type Bundle struct {

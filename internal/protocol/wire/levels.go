@@ -21,10 +21,13 @@ const (
 
 // level returns the level that added the kind.
 func (k kind) level() level.Level {
-	if k <= kindSignedHost {
+	switch {
+	case k <= kindSignedHost:
 		return level.L10
+	case k <= kindHostedPrefixes:
+		return level.L11
 	}
-	return level.L11
+	return level.L12
 }
 
 // since codes fields that were added at a level. They may stand anywhere in a message. A frame of a

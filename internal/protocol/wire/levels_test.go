@@ -23,9 +23,25 @@ func TestLevel10HasTheBytesOfTheFirstRelease(t *testing.T) {
 	if got := sum.Sum32(); got != 0x6db497a3 {
 		t.Errorf("the samples' sum at level 10 is %08x, so the first release would misread one. Change no old value of a sample", got)
 	}
-	for protocol, first := range map[string]string{HostProtocol: "perch-host/11", PeerProtocol: "perch-peer/7", ControlProtocol: "perch-control/9"} {
-		if Versions(protocol)[0] != first || ProtocolLevel(first) != level.L10 || ProtocolLevel(protocol) != level.Highest {
-			t.Errorf("%s is offered as %q, and only %s may stand for these bytes", protocol, Versions(protocol), first)
+}
+
+// The sum comes from the code of 87a1b11d. If it differs, a new field lacks its c.since.
+func TestLevel11HasTheBytesOfThePreviousRelease(t *testing.T) {
+	sum := crc32.NewIEEE()
+	for _, m := range samples() {
+		frame := EncodeAt(m, level.L11)
+		if lowered := Downgrade(Encode(m), level.L11); !bytes.Equal(lowered, frame) {
+			t.Errorf("a %T is %x at level 11, but %x once downgraded", m, frame, lowered)
+		}
+		sum.Write(frame)
+	}
+	if got := sum.Sum32(); got != 0x1da188b9 {
+		t.Errorf("the samples' sum at level 11 is %08x, so the previous release would misread one. Change no old value of a sample", got)
+	}
+	names := map[string]string{HostProtocol: "perch-host/12", PeerProtocol: "perch-peer/8", ControlProtocol: "perch-control/10", EdgeProtocol: "perch-edge/1"}
+	for protocol, previous := range names {
+		if Versions(protocol)[0] != previous || ProtocolLevel(previous) != level.L11 || ProtocolLevel(protocol) != level.Highest {
+			t.Errorf("%s is offered as %q, and only %s may stand for these bytes", protocol, Versions(protocol), previous)
 		}
 	}
 }

@@ -2,21 +2,21 @@ package wire
 
 import "github.com/kestrel-mobile/perch/internal/protocol/level"
 
-// This file is all that lets a node have sessions with the first release. When level.Oldest
-// rises above 10, replace its names with those of the release that is then the previous one.
+// This file is all that lets a node have sessions with the previous release.
+// When level.Highest rises, give each protocol a new name, and move the present ones here.
 
-// FirstRelease is the release of a node that names none.
-var FirstRelease = Release{Version: "9c4be32", Highest: level.L10}
+// PreviousRelease is the only other release that this one has sessions with.
+var PreviousRelease = Release{Version: "87a1b11d", Highest: level.L11}
 
 // previousProtocols has the previous release's name for each protocol.
 var previousProtocols = map[string]string{
-	HostProtocol:    "perch-host/11",
-	PeerProtocol:    "perch-peer/7",
-	ControlProtocol: "perch-control/9",
+	HostProtocol:    "perch-host/12",
+	PeerProtocol:    "perch-peer/8",
+	ControlProtocol: "perch-control/10",
+	EdgeProtocol:    "perch-edge/1",
 }
 
-// Versions returns the names by which a protocol is spoken, oldest first. A dialer offers them in that
-// order, because a reflector of level 10 lines a caller up as a host only if its own name comes first.
+// Versions returns the names by which a protocol is spoken, oldest first.
 func Versions(protocol string) []string {
 	if previous, ok := previousProtocols[protocol]; ok {
 		return []string{previous, protocol}
@@ -28,7 +28,7 @@ func Versions(protocol string) []string {
 func ProtocolLevel(name string) level.Level {
 	for _, previous := range previousProtocols {
 		if name == previous {
-			return level.L10
+			return PreviousRelease.Highest
 		}
 	}
 	return level.Highest
@@ -36,8 +36,8 @@ func ProtocolLevel(name string) level.Level {
 
 // PeerRelease returns the release at the other end of a link, given what its Open has said, if anything.
 func PeerRelease(link Link, named Release) Release {
-	if link.Level() == FirstRelease.Highest {
-		return FirstRelease
+	if named == (Release{}) && link.Level() == PreviousRelease.Highest {
+		return PreviousRelease
 	}
 	return Release{named.Version, max(named.Highest, link.Level())}
 }

@@ -15,9 +15,9 @@ import (
 // The protocols, as TLS negotiates them. Each level has its own numbers, so the
 // handshake tells both ends what the other can read.
 const (
-	HostProtocol    = "perch-host/12"    // a host dials a reflector
-	PeerProtocol    = "perch-peer/8"     // a reflector dials another
-	ControlProtocol = "perch-control/10" // a reflector dials a control server
+	HostProtocol    = "perch-host/13"    // a host dials a reflector
+	PeerProtocol    = "perch-peer/9"     // a reflector dials another
+	ControlProtocol = "perch-control/11" // a reflector dials a control server
 )
 
 // HeaderSize is the length of a frame's kind and length.
@@ -99,6 +99,8 @@ const (
 	kindCacheCheck
 	kindCacheVerdict
 	kindHostedPrefixes
+
+	// Level 12 begins here.
 )
 
 // Encode returns m's frame, at the lowest level that holds all of it.

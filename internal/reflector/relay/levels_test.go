@@ -13,7 +13,7 @@ import (
 
 type oldLink struct{ *puppet }
 
-func (oldLink) Level() level.Level { return level.L10 }
+func (oldLink) Level() level.Level { return level.L11 }
 
 func (s *stage) connectOld(id route.HostID) *puppet {
 	p := &puppet{stage: s}
@@ -38,12 +38,12 @@ func TestARaiseEndsOnlyTheSessionsOfOldNodes(t *testing.T) {
 	early, peer := s.connectOld(4), &puppet{stage: s}
 	peer.session = s.relay.AddPeer(2, oldLink{peer}, s.now)
 	if early.aborted != nil || peer.aborted != nil {
-		t.Fatalf("at level 10: %v, %v", early.aborted, peer.aborted)
+		t.Fatalf("at level 11: %v, %v", early.aborted, peer.aborted)
 	}
-	s.control.say(&wire.ClusterLevel{Level: level.L11})
-	s.control.say(&wire.ClusterLevel{Level: level.L10}) // from a server that is behind
+	s.control.say(&wire.ClusterLevel{Level: level.L12})
+	s.control.say(&wire.ClusterLevel{Level: level.L11}) // from a server that is behind
 	if late := s.connectOld(5); early.aborted == nil || peer.aborted == nil || late.aborted == nil {
-		t.Errorf("at level 11: %v, %v, %v", early.aborted, peer.aborted, late.aborted)
+		t.Errorf("at level 12: %v, %v, %v", early.aborted, peer.aborted, late.aborted)
 	}
 	for i, h := range append(s.hosts, s.connect(6)) {
 		if h.aborted != nil || !slices.ContainsFunc(h.got, isA[*wire.ClusterLevel]) {
@@ -51,7 +51,7 @@ func TestARaiseEndsOnlyTheSessionsOfOldNodes(t *testing.T) {
 		}
 	}
 
-	s.control.say(&wire.ClusterLevel{Epoch: 1, Level: level.L10})
+	s.control.say(&wire.ClusterLevel{Epoch: 1, Level: level.L11})
 	if back := s.connectOld(5); back.aborted != nil {
 		t.Errorf("after the restore of an old backup: %v", back.aborted)
 	}
@@ -59,11 +59,11 @@ func TestARaiseEndsOnlyTheSessionsOfOldNodes(t *testing.T) {
 
 func TestAHostsReleaseIsReportedOnceASession(t *testing.T) {
 	s := newStage()
-	s.control.say(&wire.ClusterLevel{Level: level.L11})
+	s.control.say(&wire.ClusterLevel{Level: level.L12})
 	s.connectOld(4)
 	s.move(11, 0, 2)
 	s.pass(time.Second)
-	want := []wire.HostsOfRelease{{Release: wire.OwnRelease(""), Hosts: []route.HostID{1, 2, 3}}, {Release: wire.FirstRelease, Hosts: []route.HostID{4}}}
+	want := []wire.HostsOfRelease{{Release: wire.OwnRelease(""), Hosts: []route.HostID{1, 2, 3}}, {Release: wire.PreviousRelease, Hosts: []route.HostID{4}}}
 	if got := s.reportedReleases(); !reflect.DeepEqual(got, want) {
 		t.Errorf("reported %v, want %v", got, want)
 	}

@@ -6,6 +6,10 @@ import (
 	"github.com/kestrel-mobile/perch/internal/store/link"
 )
 
+// HostService is the Protocol of every reflector that serves hosts. It is the same in this release and the previous one,
+// so that a reflector of either may take the other's place.
+const HostService = "perch-host/11"
+
 // A Service is a reflector's part in bringing changes to the hosts.
 type Service struct {
 	// Protocol is what it speaks to hosts. That is "" while it has no session with a control server, and so no news for them.

@@ -25,26 +25,32 @@ func pairSpeaking(t *testing.T, dialled, served string) (host, reflector *Conn) 
 	return host, reflector
 }
 
-func TestASessionCarriesOnlyWhatBothEndsKnow(t *testing.T) {
-	sent := []wire.Message{&wire.ClusterLevel{Level: level.L11}, &wire.Open{Cursor: 7, Release: wire.OwnRelease("v2")}}
+func TestASessionIsAtTheLevelThatBothEndsKnow(t *testing.T) {
 	for _, c := range []struct {
 		dialled, served string
 		level           level.Level
-		want            []wire.Message
 	}{
-		{wire.HostProtocol, wire.HostProtocol, level.Highest, sent},
-		{previousHostProtocol, wire.HostProtocol, level.L10, []wire.Message{&wire.Open{Cursor: 7}}},
-		{wire.HostProtocol, previousHostProtocol, level.L10, []wire.Message{&wire.Open{Cursor: 7}}},
+		{wire.HostProtocol, wire.HostProtocol, level.Highest},
+		{previousHostProtocol, wire.HostProtocol, level.L11},
+		{wire.HostProtocol, previousHostProtocol, level.L11},
 	} {
-		host, reflector := pairSpeaking(t, c.dialled, c.served)
-		for from, to := range map[*Conn]*Conn{host: reflector, reflector: host} {
-			for _, m := range sent {
-				from.Send(m)
-			}
-			for _, want := range c.want {
-				if got := must(to.Receive()); !reflect.DeepEqual(got, want) || from.Level() != c.level {
-					t.Errorf("%s to %s, at level %d: got %+v, want %+v", c.dialled, c.served, from.Level(), got, want)
-				}
+		if host, reflector := pairSpeaking(t, c.dialled, c.served); host.Level() != c.level || reflector.Level() != c.level {
+			t.Errorf("%s to %s is at levels %d and %d, want %d", c.dialled, c.served, host.Level(), reflector.Level(), c.level)
+		}
+	}
+}
+
+func TestASessionCarriesOnlyWhatBothEndsKnow(t *testing.T) {
+	sent := []wire.Message{&wire.ClusterLevel{Level: level.L11}, &wire.Open{Cursor: 7, Release: wire.OwnRelease("v2")}}
+	for at, wanted := range map[level.Level][]wire.Message{level.Highest: sent, level.L11: sent, level.L10: {&wire.Open{Cursor: 7}}} {
+		from, to := pair(t)
+		from.level = at
+		for _, m := range sent {
+			from.Send(m)
+		}
+		for _, want := range wanted {
+			if got := must(to.Receive()); !reflect.DeepEqual(got, want) {
+				t.Errorf("at level %d: got %+v, want %+v", at, got, want)
 			}
 		}
 	}
@@ -53,8 +59,10 @@ func TestASessionCarriesOnlyWhatBothEndsKnow(t *testing.T) {
 func TestOldSessionsShareADowngradedFrame(t *testing.T) {
 	var outbox Outbox
 	frame := wire.Encode(&wire.Open{Release: wire.OwnRelease("v2")})
-	_, first := pairSpeaking(t, previousHostProtocol, wire.HostProtocol)
-	_, second := pairSpeaking(t, previousHostProtocol, wire.HostProtocol)
+	_, first := pair(t)
+	_, second := pair(t)
+	first.level = level.L10
+	second.level = level.L10
 	_, current := pair(t)
 	for _, conn := range []*Conn{first, current, second} {
 		outbox.Link(conn).Queue(frame)
