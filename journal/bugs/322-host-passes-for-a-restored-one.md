@@ -54,3 +54,5 @@ Now a helper tells nothing of who is up to a host of a later epoch. `TestAHelper
 
 A fifth reader, the outside checker, only read that last change, and found nothing that it makes worse. By reading, its test fails without it. It compares the helper's epoch with the one in the pong, and the word itself names none.
 So by reading, a word still stands if it was given just before the host's table (with Linux, its kernel) passed into the new epoch, and no report or other word follows. No run has shown that.
+A table now forgets the word when it passes into a new epoch. `TestAWordFromBeforeARestoreLetsNoLockedOutMachineIn` fails without that.
+A datagram that is in flight at that moment still counts, until the next helper's ping or a reflector's report.

@@ -23,7 +23,10 @@ A checkpoint has a MAC, so a stolen host cannot bring that about. Changes of VMs
 A host that had booted had forgotten its checkpoint. Now it writes the first one of each later edition to `edits.json` in its node directory, within 0.5 s, and shows that to a restore too.
 Nothing else reads the file, so an old copy of it does no harm.
 
-**What is left cannot be fixed.** The snapshots have the backup's edition or a later one, and no host of the backup answers with a later one still. They are out of reach, or never heard of the revocation,
+Silence no longer counts as agreement. A witness says whether it has taken a note since it started. If one has not, its record may be a snapshot's, and then a host of the backup must prove
+that it holds the reflectors' edition. If none does, the restore revokes all tokens. The cost: after a loss of power on every machine, a restore that comes before any host is back revokes them too.
+
+**What is left cannot be fixed.** The snapshots have the backup's edition or a later one, and the hosts that answer have just that edition, or the backup has no host. They never heard of the revocation,
 or lost power before the file was on their disks. The token is then good again. Take snapshots of the reflectors at time T, and two runs.
 
 1. After T the token is revoked, while no host is connected. All servers are lost, and the reflectors go back to their snapshots.
@@ -34,7 +37,7 @@ So it keeps it in the first. To prevent the first run, a revocation would have t
 
 ## Test
 
-`TestReflectorsThatWentBackReviveNoToken` has a snapshot from before the backup with no host running, and one from after it with a host. Both fail without the fix, and so does one with a host that has booted. Its last case is what is left, and is expected to fail.
+`TestReflectorsThatWentBackReviveNoToken` has a snapshot from before the backup with no host running, and one from after it with a host. Both fail without the fix, and so do one with a host that has booted and one in which no host answers. Its last case is what is left, and is expected to fail.
 `TestOnlyALaterCheckpointWithAProofShowsAnEdit` tries a forged answer. The tester's script is `checks/run restore-beside-rolled-back-reflectors`, and passed in its one run with the fix.
 
 ## Cost

@@ -15,7 +15,7 @@ The restore asked the reflectors about tokens and members, and not about pods.
 ## Fix
 
 It asks each reflector for its latest statement of each pod. An edge stays removed if a signed statement that is newer than the backup's lacks it, or if its reflector has been removed.
-A pod that has ended has no statement. Then the word of the edge's own reflector counts, so a stolen reflector can remove no other's edges.
+A pod that has ended has no statement. Then the word of the edge's own reflector counts, so a stolen reflector can remove no other's edges. [Bug 1220](1220-restore-revives-the-edges-of-an-ended-pod.md) changed that.
 
 A removal is still undone if no such reflector had heard of it, and by an override after a rollback. The guides say to check.
 

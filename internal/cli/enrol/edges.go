@@ -7,8 +7,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kestrel-mobile/perch/internal/node"
-	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/store/witness"
 	"github.com/kestrel-mobile/perch/internal/transport/session"
@@ -29,16 +27,17 @@ func removedEdges(ctx context.Context, dialer session.Dialer, backup roster.Pods
 			continue
 		}
 		askers.Go(func() error {
-			heard := map[string]witness.PodTestimony{}
-			for _, m := range members.Reflectors {
+			heard := make([]witness.PodTestimony, len(members.Reflectors))
+			for j, m := range members.Reflectors {
 				var err error
-				heard[m.Name], err = witness.AskPod(ctx, dialer, m, pod.Name)
+				heard[j], err = witness.AskPod(ctx, dialer, m, pod.Name)
 				if err != nil {
 					return fmt.Errorf("%s does not say which edges were removed since the backup (%w). Nothing was changed: try again", m.Name, err)
 				}
 			}
 			for _, e := range pod.Edges {
-				if members.Removed(e.Reflector) || showsRemoval(heard, pod, e, dialer.Credentials) {
+				knows := func(t witness.PodTestimony) bool { return showsRemoval(t, pod, e) }
+				if members.Removed(e.Reflector) || slices.ContainsFunc(heard, knows) {
 					removed[i] = append(removed[i], e.Name)
 				}
 			}
@@ -49,19 +48,11 @@ func removedEdges(ctx context.Context, dialer session.Dialer, backup roster.Pods
 	return slices.Concat(removed...), err
 }
 
-// showsRemoval reports whether some reflector, by its name, knows that an edge has left a backup's pod. A pod that has ended has
-// no signed statement to show that. Then only the edge's own reflector is believed, so a stolen one can remove no other's edges.
-func showsRemoval(heard map[string]witness.PodTestimony, pod roster.Pod, e roster.Edge, self *pki.Credentials) bool {
-	for reflector, t := range heard {
-		if _, listed := t.Pod.EdgeWithID(e.ID); listed {
-			continue
-		}
-		if reflector == e.Reflector && t.ListVersion > pod.Version {
-			return true
-		}
-		if t.Pod.Name == pod.Name && t.Pod.Version > pod.Version && node.VerifyPod(self, t.Pod) == nil {
-			return true
-		}
-	}
-	return false
+// showsRemoval reports whether a reflector has a list of pods that is newer than a backup's pod, and lacks one of its edges.
+//
+// A pod that has ended has no signed statement, so the reflector's word is taken. A stolen reflector can thus have
+// a restore remove edges, as it can have one revoke tokens. To doubt that word would let a stolen edge back in.
+func showsRemoval(t witness.PodTestimony, pod roster.Pod, e roster.Edge) bool {
+	_, listed := t.Pod.EdgeWithID(e.ID)
+	return !listed && t.ListVersion > pod.Version
 }

@@ -228,6 +228,39 @@ func TestARestoreRevivesNoEdgeThatWasRemoved(t *testing.T) {
 	s.eventually("reflector-2 has given up edge-2", func() bool { return !strings.Contains(s.read("reflector-2/pods.json"), "edge-2") })
 }
 
+// Bug 1220. The pod has ended, so no signed statement lacks the edge, and the edge's own reflector never heard of that.
+func TestARestoreRevivesNoEdgeOfAPodThatEndedWhileItsReflectorWasDown(t *testing.T) {
+	s := newSite(t)
+	s.foundFleet(2, "")
+	s.run("perch backup before.zip")
+	s.stop("edge-1")
+	s.stop("edge-2")
+	s.stop("reflector-2")
+	for _, edge := range []string{"edge-1", "edge-2"} {
+		s.eventually(edge+" is removed", func() bool {
+			s.try("perch edge remove " + edge)
+			return !strings.Contains(s.read("reflector-1/pods.json"), edge)
+		})
+	}
+
+	s.stop("control-1")
+	s.start("reflector-2", s.advice["reflector-2"], "")
+	if advice := s.restoreOnceReflectorsAnswer("before.zip"); !strings.Contains(advice, "stay removed: edge-1, edge-2.") {
+		t.Fatalf("the restore says:\n%s", advice)
+	}
+}
+
+// restoreOnceReflectorsAnswer makes control-2 of a backup, and returns what the command has printed.
+func (s *site) restoreOnceReflectorsAnswer(file string) (advice string) {
+	s.Helper()
+	s.eventually("the restore succeeds", func() bool {
+		var err error
+		advice, err = s.try("perch restore " + file + " --node-dir control-2 --data-dir control-2-data --name control-2 --address IP.2")
+		return err == nil
+	})
+	return advice
+}
+
 // Bug 841.
 func TestAnOverrideRevivesNoEdgeThatWasRemoved(t *testing.T) {
 	s := newSite(t)

@@ -52,16 +52,24 @@ func tokensToKeep(ctx context.Context, dialer session.Dialer, c *backup.Contents
 
 // goneBack fails if the backup or a host has an edit that no reflector has noted. A reflector
 // that has come back from a snapshot of its file system does not know it, and says that it is whole.
+// So if one has restarted, it also fails unless a host that was up to date can be asked.
 func goneBack(ctx context.Context, c *backup.Contents, heard []witness.Testimony) error {
 	var noted uint64
 	for _, t := range heard {
 		noted = max(noted, t.Edition)
 	}
+	restarted := slices.ContainsFunc(heard, func(t witness.Testimony) bool { return t.Restarted })
+	hosts := hostsOf(c)
+	aHostIsPast := func(edition uint64) bool {
+		return renew.HostsHoldEditsAfter(ctx, hosts, edition, c.ProbeKey, c.Authority.Secret(lineage.ProverSecret))
+	}
 	switch {
 	case noted < c.State.Lineage().Edition():
 		return errors.New("the reflectors' records are older than the backup")
-	case renew.HostsHoldEditsAfter(ctx, hostsOf(c), noted, c.ProbeKey, c.Authority.Secret(lineage.ProverSecret)):
+	case aHostIsPast(noted):
 		return errors.New("a host knows of a change of tokens, members or limits that no reflector has noted")
+	case restarted && len(hosts) > 0 && noted > 0 && !aHostIsPast(noted-1):
+		return errors.New("a reflector has restarted, perhaps from a snapshot, and no host answers that could confirm its record")
 	}
 	return nil
 }

@@ -118,6 +118,17 @@ func TestTheOnlyReflectorThatNotedARevocationCannotHideIt(t *testing.T) {
 	})
 }
 
+// awaitSavedEdition waits until a host has on its disk the cluster's last change of tokens, members or limits.
+func (s *site) awaitSavedEdition(host string) {
+	s.run("perch backup later")
+	edition := must(backup.Open(filepath.Join(s.dir, "later"))).State.Lineage().Edition()
+	s.eventually("the host has saved that checkpoint", func() bool {
+		var saved route.Checkpoint
+		text, _ := os.ReadFile(filepath.Join(s.dir, host, node.EditsFile))
+		return json.Unmarshal(text, &saved) == nil && saved.Edition() >= edition
+	})
+}
+
 // Bug 350. The reflectors come back from snapshots, and so say that they are whole.
 func TestReflectorsThatWentBackReviveNoToken(t *testing.T) {
 	t.Parallel()
@@ -126,11 +137,13 @@ func TestReflectorsThatWentBackReviveNoToken(t *testing.T) {
 		olderThanBackup   bool
 		hostRuns, isFixed bool
 		hostBoots         bool
+		hostMissesIt      bool
 	}{
-		{"to before the backup", true, false, true, false},
-		{"to after it, and a host knows", false, true, true, false},
-		{"to after it, and a host that has booted knows", false, true, true, true},
-		{"to after it, and nobody knows", false, false, false, false},
+		{"to before the backup", true, false, true, false, false},
+		{"to after it, and a host knows", false, true, true, false, false},
+		{"to after it, and a host that has booted knows", false, true, true, true, false},
+		{"to after it, and no host answers", false, false, true, false, false},
+		{"to after it, and the host that answers never knew", false, true, false, false, true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			s := newSite(t)
@@ -155,16 +168,16 @@ func TestReflectorsThatWentBackReviveNoToken(t *testing.T) {
 				must(0, os.Remove(filepath.Join(s.dir, "backup")))
 				s.run("perch backup backup")
 			}
+			if c.hostMissesIt {
+				s.awaitSavedEdition("host-1")
+				s.stop("host-1")
+			}
 			s.run("perch token revoke leaked")
-			s.run("perch vm start blue/web host-1 --wait") // so the host has a later checkpoint
+			if !c.hostMissesIt {
+				s.run("perch vm start blue/web host-1 --wait") // so the host has a later checkpoint
+			}
 			if c.hostBoots {
-				s.run("perch backup later")
-				edition := must(backup.Open(filepath.Join(s.dir, "later"))).State.Lineage().Edition()
-				s.eventually("the host has saved that checkpoint", func() bool {
-					var saved route.Checkpoint
-					text, _ := os.ReadFile(filepath.Join(s.dir, "host-1", node.EditsFile))
-					return json.Unmarshal(text, &saved) == nil && saved.Edition() >= edition
-				})
+				s.awaitSavedEdition("host-1")
 			}
 
 			s.stop("control-1")
@@ -175,6 +188,8 @@ func TestReflectorsThatWentBackReviveNoToken(t *testing.T) {
 			if c.hostBoots {
 				s.stop("host-1")
 				must(0, os.RemoveAll(filepath.Join(s.dir, "host-1-run")))
+			}
+			if c.hostBoots || c.hostMissesIt {
 				s.again("host-1")
 				server := must(node.Open(filepath.Join(s.dir, "control-1"), pki.Control))
 				address := must(backup.Open(filepath.Join(s.dir, "backup"))).State.Registrations()[0].Address

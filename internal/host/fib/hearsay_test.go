@@ -125,3 +125,16 @@ func TestAStaleHelpersWordLetsNoLockedOutMachineIn(t *testing.T) {
 		t.Errorf("the helper says that %08b are up", headless.saidUp)
 	}
 }
+
+// Bug 322. The word was given just before the restore, when host 2 may have stood for the machine's last owner.
+func TestAWordFromBeforeARestoreLetsNoLockedOutMachineIn(t *testing.T) {
+	hosts := []route.Host{{ID: 2, Seq: 5, Addr: netip.MustParseAddrPort("192.0.2.9:4790")}}
+	table := New(1, 0)
+	table.Apply(&wire.Update{To: 5, Snapshot: true, Objects: route.ObjectsOf(nil, hosts)})
+	table.HearUp(&wire.HostsUp{Part: route.HostSet{0b0110}})
+	seq, _ := route.Epoch(1).RestoredStart()
+	table.Apply(&wire.Update{To: seq, Snapshot: true, Objects: route.ObjectsOf(nil, hosts)})
+	if !table.MayBeLockedOut(2) {
+		t.Error("the machine is heard on the strength of a word from the last epoch")
+	}
+}

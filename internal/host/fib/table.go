@@ -308,6 +308,7 @@ func (t *Table) replaceRoutes(routes *route.Table, owed []route.Route, at route.
 		t.listed = nil
 		t.heardOf = nil
 		t.seenUp = nil
+		t.ForgetHearsay()
 	}
 	old, wasOwed := t.routes, t.owed
 	t.routes = routes

@@ -86,6 +86,8 @@ type Testimony struct {
 	Edition  uint64      // likewise
 	List     TokenList   // may be older, or empty
 	Restored Restoration // of its roster
+	// Restarted says that the witness has taken no note since it started. Its record may then be that of a snapshot.
+	Restarted bool
 }
 
 // AskTestimony is for a control server that is not in the witness's roster.
@@ -103,7 +105,7 @@ func (s testifier) Testify(_ bool, t *Testimony) error {
 	w := s.w
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	*t = Testimony{Memory: w.record.Memory, Revision: w.record.Revision, Edition: w.record.Edition, List: w.list}
+	*t = Testimony{Memory: w.record.Memory, Revision: w.record.Revision, Edition: w.record.Edition, List: w.list, Restarted: w.unsure}
 	if w.rosters != nil {
 		r, _ := w.rosters.Roster()
 		t.Restored = RestoredAs(r)
