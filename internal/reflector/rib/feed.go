@@ -41,7 +41,8 @@ func (r *RIB) Reaches(p Position) bool {
 func (r *RIB) Earliest() route.Seq { return max(r.oldest, 1) }
 
 // Since returns what takes a session from p, which is no further than End, to
-// End. However long the backlog, it holds each address once, unless its route is pending.
+// End. However long the backlog, it holds each address once, unless its route is pending,
+// and of each object only its last body and its deletions.
 func (r *RIB) Since(p Position) *wire.Update {
 	u := &wire.Update{From: p.Cursor, To: r.cursor}
 	for _, s := range r.strays[max(0, p.strays-r.straysGone):] {
@@ -54,7 +55,7 @@ func (r *RIB) Since(p Position) *wire.Update {
 			r.prefetch(seq)
 		}
 		e := r.entry(seq)
-		if e.Object != nil {
+		if e.Object != nil && !r.isSuperseded(e.Object) {
 			u.Objects = append(u.Objects, *e.Object)
 		}
 		if e.Key != 0 {
@@ -62,6 +63,16 @@ func (r *RIB) Since(p Position) *wire.Update {
 		}
 	}
 	return u
+}
+
+// isSuperseded reports whether a later change, up to the cursor, makes a version of an object needless.
+// That never goes for a tenant or a host, whose coming and going also change which routes count.
+func (r *RIB) isSuperseded(o *route.Object) bool {
+	if o.Deleted() || o.Kind == route.KindTenant || o.Kind == route.KindHost {
+		return false
+	}
+	latest, _ := r.objects.Get(o.Kind, o.ID)
+	return latest.Deleted() || latest.Seq > o.Seq
 }
 
 // prefetched is how many changes have their routes fetched from memory together. A large table fits in no cache.

@@ -104,3 +104,23 @@ func TestAHostWithAWrongObjectIsFoundOut(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1223.
+func TestAHostThatIsBehindGetsNoOldVersionOfAnObject(t *testing.T) {
+	reflector := rib.New(&wire.Image{Seq: 1}, 0)
+	put := func(id uint64, body string) route.Object {
+		o := route.Object{Kind: newKind, ID: id, Seq: reflector.Intent() + 1, Body: body}
+		reflector.Extend(o.Change(), 0)
+		return o
+	}
+	for range 100 {
+		put(1, "old")
+		put(2, "old")
+	}
+	want := []route.Object{put(1, "last"), put(2, "")}
+	reflector.Publish(nil, 0, 0)
+	put(1, "not yet published")
+	if got := reflector.Since(reflector.Resume(1)).Objects; !slices.Equal(got, want) {
+		t.Errorf("it is sent %d objects, want %v", len(got), want)
+	}
+}
