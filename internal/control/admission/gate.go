@@ -1,10 +1,11 @@
 // Package admission decides which writes enter the log, and how fast.
 // Acknowledging a write promises that it converges, so writes are paced by what
-// hosts confirm, and not by what the log could take. A write passes three checks:
+// hosts confirm, and not by what the log could take. A write passes four checks:
 //
 //   - the window, which bounds what the fleet has yet to confirm (window.go, gauge.go);
 //   - its tenant's pace, which cuts a surge into slices (slices.go), and is higher for a job than for a flood (jobs.go);
-//   - if it is a single op, a seat, which bounds those in the log at once (seats.go).
+//   - if it is a single op, a seat, which bounds those in the log at once (seats.go);
+//   - if it is heavy, as a large group is, its tenant's budget of work (work.go).
 package admission
 
 import (
@@ -47,6 +48,8 @@ const (
 // A Gate stands before one server's log. Its measures come from the log and from
 // the reflectors, so every server comes to the same view without asking the others.
 type Gate struct {
+	work workBudget // has its own lock
+
 	mu sync.Mutex
 
 	// A load is the ops that are on their way through this server, plus those
@@ -103,6 +106,7 @@ func (l load) rate() float64 { return float64(l.pending) + l.recent }
 // New returns a gate that has seen no write.
 func New() *Gate {
 	return &Gate{
+		work:      workBudget{accounts: map[string]*account{}},
 		tenants:   map[string]*load{},
 		busiest:   new(load),
 		recentVMs: recentVMs{seed: maphash.MakeSeed()},
@@ -342,6 +346,7 @@ func (g *Gate) add(ops []intent.Op, each load) {
 // alone, hosts confirm only with their keepalives; Tick reports whether to hurry
 // them, before that delay turns a write away.
 func (g *Gate) Tick(seq, confirmed route.Seq) (hurry bool) {
+	hurry = g.work.tick(seq, confirmed)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.window.tick(seq, confirmed)
@@ -369,7 +374,7 @@ func (g *Gate) Tick(seq, confirmed route.Seq) (hurry bool) {
 			delete(g.tenants, name)
 		}
 	}
-	return g.window.wantsHaste()
+	return hurry || g.window.wantsHaste()
 }
 
 // Busy reports whether the cluster takes more writes than the rate that is always admitted.

@@ -189,29 +189,44 @@ type Propose func(context.Context, []intent.Op) (intent.Reply, error)
 
 // Commit proposes admitted ops at the pace of their tenants, and joins the replies.
 func (g *Gate) Commit(ctx context.Context, ops []intent.Op, propose Propose) (intent.Reply, error) {
-	return g.commit(ctx, ops, g.timed(propose))
+	return g.commit(ctx, ops, false, g.timed(propose))
 }
 
-func (g *Gate) commit(ctx context.Context, ops []intent.Op, propose Propose) (whole intent.Reply, _ error) {
+// commit is Commit. With atomic set, it reserves the work of all the ops at once.
+func (g *Gate) commit(ctx context.Context, ops []intent.Op, atomic bool, propose Propose) (whole intent.Reply, _ error) {
 	if len(ops) == 0 {
 		return whole, nil
 	}
+	fail := func(err error) (intent.Reply, error) {
+		g.done(ops)
+		if len(whole.Results) > 0 { // the cause may say "never saved", so it is not wrapped
+			err = fmt.Errorf("only the first %d ops are known to be done (then: %v)", len(whole.Results), err)
+		}
+		return whole, err
+	}
 	began := time.Now()
+	room := reservation{budget: &g.work}
+	defer room.end()
+	if err := room.begin(ctx, ops, atomic); err != nil {
+		return fail(err)
+	}
 	if len(ops) == 1 {
 		propose = g.seated(propose)
 	} else if !g.begin(ops) {
-		g.done(ops)
-		return whole, ErrNoSeat
+		return fail(ErrNoSeat)
 	}
 	for ; ; time.Sleep(slicePause) {
-		var n int
+		n, err := room.extend(ops)
+		if err != nil {
+			return fail(err)
+		}
 		switch waited := time.Since(began); {
 		case waited >= sliceFor:
-			n = g.rest(ops)
+			n = g.rest(ops[:n])
 		case waited >= sliceFor-drainFor && len(ops) > 1:
-			n = g.drain(ops)
+			n = g.drain(ops[:n])
 		default:
-			n = g.slice(ops, time.Now())
+			n = g.slice(ops[:n], time.Now())
 		}
 		if n == 0 {
 			continue
@@ -224,12 +239,9 @@ func (g *Gate) commit(ctx context.Context, ops []intent.Op, propose Propose) (wh
 		}
 		g.noteSaved(reply.Seq)
 		g.answered(ops[:n])
+		room.answered(n, reply.Seq)
 		if ops = ops[n:]; err != nil {
-			g.done(ops)
-			if len(whole.Results) > 0 { // the cause may say "never saved", so it is not wrapped
-				err = fmt.Errorf("only the first %d ops are known to be done (then: %v)", len(whole.Results), err)
-			}
-			return whole, err
+			return fail(err)
 		}
 		whole.Seq, whole.Results = reply.Seq, append(whole.Results, reply.Results...)
 		if len(ops) == 0 {

@@ -11,7 +11,7 @@ import (
 func (g *Gate) CommitWhole(ctx context.Context, ops []intent.Op, propose Propose) (intent.Reply, error) {
 	propose = g.timed(propose)
 	waiting := len(ops)
-	return g.commit(ctx, ops, func(ctx context.Context, slice []intent.Op) (intent.Reply, error) {
+	return g.commit(ctx, ops, true, func(ctx context.Context, slice []intent.Op) (intent.Reply, error) {
 		waiting -= len(slice)
 		if waiting > 0 {
 			return intent.Reply{}, nil

@@ -66,6 +66,9 @@ type Op struct {
 	// InBatch stands for the whole batch that the op came in, and its place there.
 	// It is zero for an op that came alone, or has no key. See MarkBatch.
 	InBatch uint64
+
+	// Work is what the op may cost beyond an ordinary one. It is not encoded: each server sets it, by State.Weigh.
+	Work Work
 }
 
 // A Reply answers a Command.

@@ -98,6 +98,11 @@ func (s *State) addsKeys(token *Token, batch *BatchKey, ops []Op) bool {
 	})
 }
 
+// IsRepeat reports whether all of a token's ops have keys, and the answers for those. batch may be nil.
+func (s *State) IsRepeat(token *Token, batch *BatchKey, ops []Op) bool {
+	return !slices.ContainsFunc(ops, func(op Op) bool { return op.Key == "" }) && !s.addsKeys(token, batch, ops)
+}
+
 // tokenOpNeedsRoom is false for a repeat. It is also false for the revocation
 // of a good token, since a flood must not keep out the write that would end it.
 func (s *State) tokenOpNeedsRoom(op TokenOp) bool {

@@ -79,6 +79,7 @@ func (m *Machine) Apply(term uint64, data []byte) []byte {
 	m.mu.Lock()
 	before := m.state.Seq()
 	step := m.state.Lineage().Step()
+	weigh := m.state.Weigh(cmd.Ops, cmd.Atomic)
 	reply := m.state.Apply(cmd)
 	if cmd.Claim == nil && cmd.Branch == nil { // all but the check's own commands wait for a check: see store/checked.go
 		m.noteChecked(term)
@@ -94,6 +95,8 @@ func (m *Machine) Apply(term uint64, data []byte) []byte {
 		} else {
 			m.admission.Applied(cmd.Ops, time.Now())
 		}
+		_ = weigh() // only the proposer refuses, so that every release applies the log alike
+		m.admission.Charge(cmd.Ops, reply.Seq)
 		if reply.Seq > before { // a new epoch skips seqs, and is one change
 			m.series.Applied(min(int(reply.Seq-before), max(1, len(cmd.Ops)+len(cmd.Release))), reply.Seq, time.Now())
 		}

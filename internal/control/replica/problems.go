@@ -31,6 +31,8 @@ func WriteFailure(err error) *api.Problem {
 		return ProblemIn(err)
 	case errors.Is(err, store.ErrOverloaded), errors.Is(err, admission.ErrNoSeat):
 		return Overloaded("the log has too many writes waiting")
+	case errors.Is(err, admission.ErrOverBudget):
+		return Overloaded(err.Error())
 	case errors.Is(err, store.ErrNoMajority), errors.Is(err, errTooLate):
 		return intent.Refusal(http.StatusServiceUnavailable, api.CodeNoMajority, "%v: try another control server, or again shortly", err)
 	case errors.Is(err, store.ErrRejected):

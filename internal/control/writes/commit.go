@@ -74,13 +74,21 @@ func (w *Writer) writePermitted(ctx context.Context, by Author, requested []api.
 	if problem := w.needsReflector("saves no tenant, host or VM"); problem != nil {
 		return nil, 0, problem
 	}
-	w.awaitSilentHosts(ctx, requested)
 	ops := make([]intent.Op, len(requested))
+	for i, op := range requested {
+		ops[i].Op = op
+	}
+	if inBatch { // a lone op has no later one that its repeat could overtake
+		intent.MarkBatch(ops)
+	}
+	if problem := w.weigh(ctx, by, batch, ops, options.Atomic); problem != nil {
+		return nil, 0, problem
+	}
+	w.awaitSilentHosts(ctx, requested)
 	var roomForKeys bool
 	w.machine.Read(func(state *intent.State) {
 		roomForKeys = state.HasRoomForKeys(by.Token)
 		for i, op := range requested {
-			ops[i].Op = op
 			ops[i].DownID = w.hostInTheWay(state, op)
 			ops[i].HostDown = ops[i].DownID != 0
 		}
@@ -88,9 +96,6 @@ func (w *Writer) writePermitted(ctx context.Context, by Author, requested []api.
 	// The whole request is refused. If only some ops were, a repeat after the upgrade would run those behind the others.
 	if err := w.replica.RequireLevel(ctx, intent.Command{By: by.Token.Hash, Ops: ops, Atomic: options.Atomic}); err != nil {
 		return nil, 0, replica.WriteFailure(err)
-	}
-	if inBatch { // a lone op has no later one that its repeat could overtake
-		intent.MarkBatch(ops)
 	}
 	// Single writes at the assured rate need no room: that rate bounds their keys.
 	if !roomForKeys && (inBatch || w.admission.Busy()) {

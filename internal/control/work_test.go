@@ -1,0 +1,65 @@
+package control
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
+)
+
+// withGateways gives the tenant blue 64 VMs that share 1,024 prefixes, and returns the ops that stop them, as JSON.
+func (r *rig) withGateways() (stops []string) {
+	var ops []intent.Op
+	var names []string
+	for i := range 64 {
+		names = append(names, fmt.Sprint("v", i))
+		ops = append(ops, intent.Op{Op: api.Op{Verb: api.Start, Tenant: "blue", VM: names[i], Host: "host-1"}})
+		stops = append(stops, fmt.Sprintf(`{"op": "stop", "tenant": "blue", "vm": "v%d"}`, i))
+	}
+	for i := range 1024 {
+		ops = append(ops, intent.Op{Op: api.Op{Verb: api.PutPrefix, Tenant: "blue", Name: fmt.Sprint("p", i),
+			CIDR: fmt.Sprintf("100.%d.%d.0/24", 64+i/256, i%256), Via: api.ListOf(names[:48]...), Standby: api.ListOf(names[48:]...)}})
+	}
+	r.machine.Change(func(state *intent.State) {
+		state.Apply(intent.Command{Raise: level.Highest})
+		state.Apply(intent.Command{At: time.Now(), Ops: ops})
+	})
+	return stops
+}
+
+// Bug 1221. Every server would rewrite a prefix 65,536 times, and then take that back.
+func TestABatchThatIsTooMuchWorkNeverEntersTheLog(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, time.Hour)
+	stops := r.withGateways()
+	seq := r.machine.Seq()
+	for _, atomic := range []bool{true, false} {
+		body := fmt.Sprintf(`{"atomic": %v, "ops": [%s, {"op": "stop", "tenant": "blue", "vm": "missing"}]}`, atomic, strings.Join(stops, ","))
+		if w := r.curl("POST /v1/batch", body); w.Code != http.StatusRequestEntityTooLarge || !strings.Contains(w.Body.String(), "split it") {
+			t.Errorf("atomic %v: %d %.200s", atomic, w.Code, w.Body)
+		}
+	}
+	if r.machine.Seq() != seq {
+		t.Error("something was saved")
+	}
+	if w := r.curl("POST /v1/batch", `{"atomic": true, "ops": [`+strings.Join(stops[:2], ",")+`]}`); w.Code != http.StatusOK || r.machine.Seq() != seq+2*1025 {
+		t.Errorf("two of the stops: %d %.200s", w.Code, w.Body)
+	}
+}
+
+// Bug 1221. The refused batches came through another server.
+func TestATenantPaysForRefusedWorkOnEveryServer(t *testing.T) {
+	t.Parallel()
+	r := newStillRig(t)
+	r.withGateways()
+	stop := func(vm string) intent.Op { return intent.Op{Op: api.Op{Verb: api.Stop, Tenant: "blue", VM: vm}} }
+	r.machine.Apply(1, intent.Command{At: time.Now(), Atomic: true, Ops: []intent.Op{stop("v0"), stop("missing")}}.Encode())
+	if w := r.curl("DELETE /v1/tenants/blue/vms/v0", ""); w.Code != http.StatusTooManyRequests || w.Header().Get("Retry-After") == "" {
+		t.Errorf("the tenant's next heavy op: %d %.200s", w.Code, w.Body)
+	}
+}
