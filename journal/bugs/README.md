@@ -345,6 +345,10 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [921](921-fragment-names-another-protocol.md) | a later IPv6 fragment passes by naming another protocol | fixed |
 | [922](922-port-is-read-as-a-protocol.md) | the command line reads a port as a protocol | fixed |
 | [1100](1100-packets-cross-tenants.md) | a packet goes on with another port's tenant | fixed |
+| [1220](1220-restore-revives-the-edges-of-an-ended-pod.md) | a restore revives the edges of a pod that has ended | fixed |
+| [1221](1221-refused-batches-stall-every-server.md) | one tenant's small, refused batches stall every control server | fixed |
+| [1222](1222-large-groups-make-other-tenants-late.md) | one tenant's edits of a large group make other tenants' changes late | fixed |
+| [1223](1223-returning-hosts-get-every-old-version.md) | a host that returns is sent every old version of a group | fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |
