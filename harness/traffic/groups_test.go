@@ -263,3 +263,19 @@ func TestManyFlowsFollowAVMThroughQuickMoves(t *testing.T) {
 		w.within(convergence, fmt.Sprint("flow ", i, " got an answer"), func() bool { return passes(answers, socket, 50*time.Millisecond) })
 	}
 }
+
+// A packet's receiver checks its sender's rules again, so a headless host must hear of a rule that lets more out.
+func TestAWaitForAWiderRuleIncludesAHeadlessReceiver(t *testing.T) {
+	w := newWorld(t, 4)
+	w.setGroup("blue/web", "out tcp 1-1000")
+	w.setGroup("blue/empty")
+	w.startIn("blue/open", "host-1")
+	w.startIn("blue/web", "host-2", "web")
+	w.cutFromReflectors("host-1")
+	w.within(patience, "host-1 was headless", func() bool { return w.state("host-1") == api.Headless })
+	w.setGroup("blue/web", "out tcp 80 to 10.0.0.0/8")
+	w.setGroup("blue/empty", "out")
+	if result, err := w.client.On(0).Converged().Do(t.Context(), w.groupOp("blue/web", "out")); err != nil || result.Status != http.StatusAccepted {
+		t.Errorf("a wider rule got %d, %v", result.Status, err)
+	}
+}

@@ -4,11 +4,12 @@ import (
 	"slices"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
 // This file puts VMs in security groups. A VM has the id of its set of groups, and only its own host is told.
-// The rule that it keeps: a combination exists for just as long as some VM is in it.
+// The rule that it keeps: a combination exists before its first VM is in it, and after its last has left; see idlesets.go.
 
 // groupNames is a route.Groups as users see it.
 type groupNames struct {
@@ -64,8 +65,10 @@ func (s *State) findSet(t *tenant, op api.Op, leaves *groupSet) (*groupSet, *api
 		combination.size = combination.size.plus(g.size, 1)
 	}
 	combination.GroupSet = route.NewCombination(t.ID, 0, ids)
-	if existing, ok := s.groups.byName.Get(combination); ok {
+	if existing, ok := s.groups.byName.Get(combination); ok && !existing.isIdle() {
 		return existing, nil
+	} else if ok { // the limits do not count it yet
+		combination = existing
 	}
 	if problem := checkCombinedRules(combination.names, combination.size); problem != nil {
 		return nil, problem
@@ -86,11 +89,12 @@ func (s *State) joinSet(t *tenant, set *groupSet, untracked bool) route.Groups {
 	}
 	joined := *set
 	joined.vms++
+	joined.idleSince = 0
 	if joined.ID == 0 {
 		joined.ID = s.issueSetID(t)
 		s.addGroupSet(t, &joined)
 	} else {
-		s.groups.update(&joined)
+		s.groups.replace(t, set, &joined)
 	}
 	return route.GroupsOf(joined.ID, untracked)
 }
@@ -99,8 +103,10 @@ func (s *State) joinSet(t *tenant, set *groupSet, untracked bool) route.Groups {
 func (s *State) leaveSet(t *tenant, groups route.Groups) {
 	switch set := s.groups.withID(t.ID, groups.Set()); {
 	case set == nil:
-	case set.endsWithNextVM():
+	case set.endsWithNextVM() && s.level < level.L12:
 		s.dropGroupSet(t, set)
+	case set.endsWithNextVM():
+		s.keepIdle(t, set)
 	default:
 		left := *set
 		left.vms--
@@ -151,95 +157,4 @@ func (s *State) hostOfVM(tenant, name string) route.HostID {
 	}
 	v, _ := s.findVM(t, name)
 	return v.Host
-}
-
-// GroupHosts returns a search for the absent hosts that go on enforcing old rules until they have some saved writes. Each has the seq that it lacks.
-// The search goes through the tenants' VMs, and writes need not wait for it.
-func (s *State) GroupHosts(ops []api.Op, results []api.Result) (search func() []route.Placement) {
-	epochStart, _ := s.Epoch().Start()
-	lacking := map[route.HostID]route.Seq{}
-	changed := map[route.TenantID]map[route.SetID]route.Seq{} // under id zero, for any set
-	for i, r := range results {
-		if r.Problem != nil || s.absence.Hosts.Len() == 0 {
-			continue
-		}
-		if ops[i].Verb == api.SetGroups {
-			h := s.HostID(r.VM.Host)
-			lacking[h] = max(lacking[h], route.Seq(r.VM.Seq))
-		}
-		t := s.tenants[ops[i].Tenant]
-		sets, seq := s.concernedSets(t, ops[i], r)
-		for _, id := range sets {
-			noteFirst(changed, t.ID, map[route.SetID]route.Seq{})
-			changed[t.ID][id] = max(changed[t.ID][id], seq)
-		}
-	}
-	if len(lacking)+len(changed) == 0 {
-		return func() []route.Placement { return nil }
-	}
-	vms, absent := s.vms.Clone(), slices.Clone(s.absence.Hosts)
-	return func() (needed []route.Placement) {
-		for id, seqs := range changed {
-			vms.AscendGreaterOrEqual(vmNamed(&tenant{Tenant: route.Tenant{ID: id}}, ""), func(v vm) bool {
-				if v.Key.Tenant() == id && v.Groups != 0 && absent.Has(v.Host) {
-					lacking[v.Host] = max(lacking[v.Host], seqs[0], seqs[v.Groups.Set()])
-				}
-				return v.Key.Tenant() == id
-			})
-		}
-		for h, seq := range lacking {
-			if seq != 0 && absent.Has(h) {
-				needed = append(needed, route.Placement{Host: h, Seq: max(seq, epochStart)})
-			}
-		}
-		return needed
-	}
-}
-
-// concernedSets returns the sets whose VMs' hosts need a seq before a saved write is in force. The tenant may be nil.
-func (s *State) concernedSets(t *tenant, op api.Op, r api.Result) ([]route.SetID, route.Seq) {
-	if t == nil {
-		return nil, 0
-	} else if op.Verb == api.PutGroup {
-		return s.enforcers(t, op.Name), route.Seq(r.Group.Seq)
-	}
-	// To a host that lacks a sender's set, the sender is in no group.
-	if joined, _ := s.findSet(t, op, nil); joined != nil && s.mattersToReceivers(joined) {
-		return []route.SetID{0}, joined.since
-	}
-	return nil, 0
-}
-
-// mattersToReceivers reports whether a rule names one of a set's groups, or one of those lets packets out to a group.
-func (s *State) mattersToReceivers(set *groupSet) bool {
-	for _, id := range set.Groups() {
-		g := s.groups.withID(set.Tenant, id)
-		for range s.groups.dependents(g, route.KindGroup) {
-			return true
-		}
-		for r := range g.Rules() {
-			if r.Group == id || r.Direction == route.Out && r.Group != 0 {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// enforcers returns the sets whose VMs' hosts enforce a group's rules. A rule that
-// lets packets out to a group is enforced by their receiver, so then it returns zero, for any set.
-func (s *State) enforcers(t *tenant, name string) (sets []route.SetID) {
-	g, problem := s.groupAt(t, name, 0)
-	if problem != nil {
-		return nil
-	}
-	for r := range g.Rules() {
-		if r.Direction == route.Out && r.Group != 0 {
-			return []route.SetID{0}
-		}
-	}
-	for c := range s.groups.dependents(g, route.KindCombination) {
-		sets = append(sets, c.ID)
-	}
-	return append(sets, g.ID)
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/policy"
 	"github.com/kestrel-mobile/perch/internal/protocol/policy/ruletext"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
@@ -18,7 +19,7 @@ import (
 const (
 	_ = uint(policy.MaxRules - api.MaxRules)
 	_ = uint(route.MaxCombined - api.MaxVMGroups)
-	_ = route.MaxSet - api.MaxTenantGroups - api.MaxTenantCombinations - 1
+	_ = route.MaxSet - api.MaxTenantGroups - 2*api.MaxTenantCombinations - 1 // idle ones too
 )
 
 // bytesPerSeq is how much of a group's body one seq stands for. Histories, backlogs and the admission window are
@@ -97,23 +98,22 @@ func (s *State) putGroup(t *tenant, op Op) (receipt, *api.Problem) {
 	}
 
 	growth := parsed.size.plus(g.size, -1)
+	more.cost = growth.cost
 	for _, c := range combinations {
+		if c.isIdle() {
+			continue
+		}
+		more.cost += growth.cost
 		if problem := checkCombinedRules(c.names, c.size.plus(growth, 1)); problem != nil {
 			return receipt{}, problem
 		}
 	}
-	more.cost = growth.cost * (1 + len(combinations))
 	if problem := s.checkGroupLimits(t, more); problem != nil {
 		return receipt{}, problem
 	}
 
-	for _, c := range combinations {
-		grown := *c
-		grown.size = c.size.plus(growth, 1)
-		s.groups.count(t, c, -1)
-		s.groups.count(t, &grown, 1)
-		s.groups.update(&grown)
-	}
+	s.groups.resize(t, combinations, growth)
+	s.trimIdleSets(t) // first, so that hosts never have more rules than the limits allow
 	if old != nil {
 		s.groups.remove(t, old)
 	} else {
@@ -123,6 +123,9 @@ func (s *State) putGroup(t *tenant, op Op) (receipt, *api.Problem) {
 	g.GroupSet = route.NewGroup(t.ID, g.ID, s.resolve(t, parsed, &g))
 	for range (len(g.Body) - 1) / bytesPerSeq {
 		s.emitEvent(skipped, 0)
+	}
+	if old != nil && s.level >= level.L12 && policy.Widens(parsed.rules, slices.Collect(old.Rules())) {
+		g.widened = s.nextSeq()
 	}
 	s.addGroupSet(t, &g)
 	return receipt{objectSeq: g.seq}, nil
@@ -162,7 +165,7 @@ func (s *State) checkGroupLimits(t *tenant, more groupUsage) *api.Problem {
 	case more.cost > 0 && has.cost+more.cost > api.MaxTenantRules:
 		return conflict(api.CodeOverQuota, "tenant %s would have %d rules, and may have %d. A group's count again for each combination that it is in, and a range of ports counts several times: use fewer",
 			t.name, has.cost+more.cost, api.MaxTenantRules)
-	case moreSets > 0 && has.groups+has.combinations >= api.AssuredGroups && s.groups.byName.Len() >= api.MaxClusterGroups,
+	case moreSets > 0 && has.groups+has.combinations >= api.AssuredGroups && s.groups.byName.Len()-s.groups.idle.Len() >= api.MaxClusterGroups,
 		more.cost > 0 && has.cost+more.cost > api.AssuredRules && s.groups.cost+more.cost > api.MaxClusterRules:
 		return conflict(api.CodeFull, "a cluster may have at most %d groups and %d rules, and beyond that only %d groups and %d rules for each tenant: delete some first",
 			api.MaxClusterGroups, api.MaxClusterRules, api.AssuredGroups, api.AssuredRules)
@@ -186,12 +189,16 @@ func (s *State) deleteGroup(t *tenant, op Op) (receipt, *api.Problem) {
 	for other := range s.groups.dependents(g, route.KindGroup) {
 		return receipt{}, conflict(api.CodeNeeded, "a rule of group %s names group %s: take that rule out first", other.name, g.name)
 	}
+	s.leaveIdleSets(t, g)
 	s.dropGroupSet(t, g)
 	return receipt{objectSeq: s.Seq()}, nil
 }
 
-// dropGroups comes just before the deletion of a tenant, which has no VMs and so no combinations.
+// dropGroups comes just before the deletion of a tenant, which has no VMs and so only idle combinations.
 func (s *State) dropGroups(t *tenant) {
+	for t.security.idle > 0 {
+		s.dropGroupSet(t, s.groups.oldestIdle(t.ID))
+	}
 	for _, g := range slices.Collect(s.groups.ofTenant(t.ID, "")) {
 		s.dropGroupSet(t, g)
 	}

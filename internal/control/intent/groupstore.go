@@ -23,7 +23,13 @@ type groupSet struct {
 	rules api.Rules // a group's, as answers spell them
 	size  ruleCount // a combination's is the sum of its groups'
 	vms   int       // that are in just this set, parked ones too
+	// idleSince is set while no VM is in a combination, to the seq at which the last left; see idlesets.go.
+	idleSince route.Seq
+	// widened is the seq of the last edit that had a group allow more, or zero. It is kept from level 12 on.
+	widened route.Seq
 }
+
+func (g *groupSet) isIdle() bool { return g.idleSince != 0 }
 
 // ruleCount measures rules for the limits.
 type ruleCount struct {
@@ -39,6 +45,7 @@ func (c ruleCount) plus(other ruleCount, times int) ruleCount {
 type groupUsage struct {
 	groups, combinations int
 	cost                 int
+	idle, idleCost       int    // of the idle combinations, which the fields above leave out
 	issued               uint64 // how far issueSetID has counted
 }
 
@@ -50,10 +57,11 @@ type reference struct {
 
 // A groupStore holds every tenant's sets, in trees whose clones cost nothing.
 type groupStore struct {
-	byID       *btree.BTreeG[*groupSet]
-	byName     *btree.BTreeG[*groupSet] // by tenant; then the combinations by their bodies, and the groups by name
-	references *btree.BTreeG[reference]
-	cost       int // of all tenants
+	byID           *btree.BTreeG[*groupSet]
+	byName         *btree.BTreeG[*groupSet] // by tenant; then the combinations by their bodies, and the groups by name
+	references     *btree.BTreeG[reference]
+	idle           *btree.BTreeG[*groupSet] // by tenant, and then oldest first
+	cost, idleCost int                      // of all tenants
 }
 
 func newGroupStore() groupStore {
@@ -68,11 +76,14 @@ func newGroupStore() groupStore {
 		references: btree.NewG(treeDegree, func(a, b reference) bool {
 			return cmp.Or(cmp.Compare(a.tenant, b.tenant), cmp.Compare(a.group, b.group), cmp.Compare(a.by, b.by)) < 0
 		}),
+		idle: btree.NewG(treeDegree, func(a, b *groupSet) bool {
+			return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.idleSince, b.idleSince), cmp.Compare(a.ID, b.ID)) < 0
+		}),
 	}
 }
 
 func (gs *groupStore) clone() groupStore {
-	return groupStore{gs.byID.Clone(), gs.byName.Clone(), gs.references.Clone(), gs.cost}
+	return groupStore{gs.byID.Clone(), gs.byName.Clone(), gs.references.Clone(), gs.idle.Clone(), gs.cost, gs.idleCost}
 }
 
 func (g *groupSet) object() route.Object {
@@ -117,7 +128,28 @@ func (gs *groupStore) update(g *groupSet) {
 	gs.byName.ReplaceOrInsert(g)
 }
 
+// replace stores a set in place of one that has the same body.
+func (gs *groupStore) replace(t *tenant, old, g *groupSet) {
+	gs.count(t, old, -1)
+	gs.count(t, g, 1)
+	gs.update(g)
+}
+
+// resize follows a change in the rules of a group that some combinations have.
+func (gs *groupStore) resize(t *tenant, combinations []*groupSet, growth ruleCount) {
+	for _, c := range combinations {
+		grown := *c
+		grown.size = c.size.plus(growth, 1)
+		gs.replace(t, c, &grown)
+	}
+}
+
+// count adds a set to the counts once, or takes it out with -1.
 func (gs *groupStore) count(t *tenant, g *groupSet, times int) {
+	if g.isIdle() {
+		gs.countIdle(t, g, times)
+		return
+	}
 	if g.Kind == route.KindGroup {
 		t.security.groups += times
 	} else {
@@ -160,6 +192,15 @@ func (gs *groupStore) dependents(g *groupSet, kind route.Kind) iter.Seq[*groupSe
 	}
 }
 
+// hasDependents reports whether any set refers to a group. Only an idle combination can refer to one that has been deleted.
+func (gs *groupStore) hasDependents(g *groupSet) (found bool) {
+	gs.references.AscendRange(reference{g.Tenant, g.ID, 0}, reference{g.Tenant, g.ID + 1, 0}, func(reference) bool {
+		found = true
+		return false
+	})
+	return found
+}
+
 // forgetIDs is for a tenant whose sets have all been deleted.
 func (gs *groupStore) forgetIDs(tenant route.TenantID) {
 	deleted := func(yield func(*groupSet) bool) {
@@ -179,7 +220,7 @@ func (s *State) issueSetID(t *tenant) route.SetID {
 		t.security.issued++
 		if g := s.groups.withID(t.ID, id); g == nil {
 			return id
-		} else if g.Body == "" {
+		} else if g.Body == "" && !s.groups.hasDependents(g) {
 			s.groups.byID.Delete(g)
 		}
 	}
@@ -199,6 +240,10 @@ func (c *coder) groupSet(g *groupSet) {
 	c.lists(&g.names, &g.rules.Fields)
 	for _, n := range []*int{&g.size.each[0], &g.size.each[1], &g.size.cost, &g.vms} {
 		number(c, n)
+	}
+	if c.since(level.L12, g.isIdle() || g.widened != 0) {
+		number(c, &g.idleSince)
+		number(c, &g.widened)
 	}
 }
 
@@ -223,7 +268,7 @@ func (s *State) restoreGroupSets(c *coder) {
 		exists[reference{tenant: g.Tenant, group: g.ID}] = true
 	}
 	for r := range all(s.groups.references) {
-		c.require(exists[reference{tenant: r.tenant, group: r.group}])
+		c.require(exists[reference{tenant: r.tenant, group: r.group}] || s.groups.withID(r.tenant, r.by).isIdle())
 	}
 	for v := range all(s.vms) {
 		c.require(v.Groups == 0 || exists[reference{tenant: v.Key.Tenant(), group: v.Groups.Set()}])

@@ -1,0 +1,143 @@
+package intent
+
+import (
+	"slices"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+// This file says which absent hosts a wait for a change of security groups must include.
+
+// needs has the seq that a host must have before a write is in force, by the set that a VM of that host is in.
+type needs map[route.SetID]route.Seq
+
+// These keys of needs stand for the VMs in any group, and for all of the tenant's.
+const (
+	anyGroup route.SetID = route.MaxSet + 1 + iota
+	anyVM
+)
+
+func (n needs) add(set route.SetID, seq route.Seq) {
+	if seq > n[set] {
+		n[set] = seq
+	}
+}
+
+func (n needs) of(v vm) route.Seq {
+	if v.Groups == 0 {
+		return n[anyVM]
+	}
+	return max(n[anyVM], n[anyGroup], n[v.Groups.Set()])
+}
+
+// GroupHosts returns a search for the absent hosts that go on enforcing old rules until they have some saved writes. Each has the seq that it lacks.
+// The search goes through the tenants' VMs, and writes need not wait for it.
+func (s *State) GroupHosts(ops []api.Op, results []api.Result) (search func() []route.Placement) {
+	epochStart, _ := s.Epoch().Start()
+	lacking := map[route.HostID]route.Seq{}
+	changed := map[route.TenantID]needs{}
+	for i, r := range results {
+		if r.Problem != nil || s.absence.Hosts.Len() == 0 {
+			continue
+		}
+		if ops[i].Verb == api.SetGroups {
+			h := s.HostID(r.VM.Host)
+			lacking[h] = max(lacking[h], route.Seq(r.VM.Seq))
+		}
+		t := s.tenants[ops[i].Tenant]
+		for id, seq := range s.needsOf(t, ops[i], r) {
+			noteFirst(changed, t.ID, needs{})
+			changed[t.ID].add(id, seq)
+		}
+	}
+	if len(lacking)+len(changed) == 0 {
+		return func() []route.Placement { return nil }
+	}
+	vms, absent := s.vms.Clone(), slices.Clone(s.absence.Hosts)
+	return func() (needed []route.Placement) {
+		for id, seqs := range changed {
+			vms.AscendGreaterOrEqual(vmNamed(&tenant{Tenant: route.Tenant{ID: id}}, ""), func(v vm) bool {
+				if v.Key.Tenant() == id && absent.Has(v.Host) {
+					lacking[v.Host] = max(lacking[v.Host], seqs.of(v))
+				}
+				return v.Key.Tenant() == id
+			})
+		}
+		for h, seq := range lacking {
+			if seq != 0 && absent.Has(h) {
+				needed = append(needed, route.Placement{Host: h, Seq: max(seq, epochStart)})
+			}
+		}
+		return needed
+	}
+}
+
+// needsOf returns what hosts need for a saved write. The tenant may be nil.
+func (s *State) needsOf(t *tenant, op api.Op, r api.Result) needs {
+	if t == nil {
+		return nil
+	} else if op.Verb == api.PutGroup {
+		return s.needsOfRules(t, op.Name, route.Seq(r.Group.Seq))
+	}
+	joined, _ := s.findSet(t, op, nil)
+	if joined == nil {
+		return nil
+	}
+	n := needs{}
+	if s.mattersToReceivers(joined) { // to a host that lacks a sender's set, the sender is in no group
+		n.add(anyGroup, joined.since)
+	}
+	for _, id := range joined.Groups() {
+		n.add(anyVM, s.lastWidened(s.groups.withID(t.ID, id)))
+	}
+	return n
+}
+
+// lastWidened returns the seq that a host needs to pass all that a group's VMs may send it, as it checks their rules again.
+// One that has never heard of the group takes the sender's host's word.
+func (s *State) lastWidened(g *groupSet) route.Seq {
+	if s.level < level.L12 && g.seq != g.since {
+		return g.seq
+	}
+	return g.widened
+}
+
+// mattersToReceivers reports whether a rule names one of a set's groups, or one of those lets packets out to a group.
+func (s *State) mattersToReceivers(set *groupSet) bool {
+	for _, id := range set.Groups() {
+		g := s.groups.withID(set.Tenant, id)
+		for range s.groups.dependents(g, route.KindGroup) {
+			return true
+		}
+		for r := range g.Rules() {
+			if r.Group == id || r.Direction == route.Out && r.Group != 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// needsOfRules returns what hosts need for the rules that a group was given at a seq.
+func (s *State) needsOfRules(t *tenant, name string, seq route.Seq) needs {
+	g, problem := s.groupAt(t, name, 0)
+	if problem != nil {
+		return nil
+	}
+	n, vms := needs{g.ID: seq}, g.vms
+	for c := range s.groups.dependents(g, route.KindCombination) {
+		n.add(c.ID, seq)
+		vms += c.vms
+	}
+	for r := range g.Rules() {
+		if r.Direction == route.Out && r.Group != 0 { // which only the receiver's host can enforce
+			n.add(anyGroup, seq)
+		}
+	}
+	if vms > 0 {
+		n.add(anyVM, s.lastWidened(g))
+	}
+	return n
+}

@@ -1,0 +1,88 @@
+package intent
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+// mustDo saves each op, and returns the set that the first VM is in afterwards.
+func mustDo(t *testing.T, s *State, ops ...api.Op) route.SetID {
+	t.Helper()
+	for _, op := range ops {
+		if r := do(s, op); r.Problem != nil {
+			t.Fatalf("%.200v got %v", op, r.Problem)
+		}
+	}
+	v, _ := s.findVM(s.tenants["blue"], "vm-1")
+	return v.Groups.Set()
+}
+
+func putFirstIn(groups ...string) api.Op { return inGroups(vmOp(api.SetGroups, 1, ""), groups...) }
+
+func deletionOf(group string) api.Op {
+	return api.Op{Verb: api.DeleteGroup, Tenant: "blue", Name: group}
+}
+
+// hostsHave reports whether a host that begins from a snapshot of the intent has a set.
+func hostsHave(s *State, id route.SetID) bool {
+	for _, o := range must(Restore(bytes.NewReader(written(s.Snapshot())))).Snapshot().Image().Objects {
+		if set, ok := o.GroupSet(); ok && set.ID == id {
+			return true
+		}
+	}
+	return false
+}
+
+// Bug 1151.
+func TestACombinationOutlastsItsLastVMAndAllButOneOfItsGroups(t *testing.T) {
+	s := withVMs(1)
+	raise(s, level.L12)
+	blue := s.tenants["blue"]
+	old := mustDo(t, s, setGroup("web"), setGroup("old", manyRules(5, api.In, "1")...), putFirstIn("web", "old"))
+	deleted, _ := s.groupAt(blue, "old", 0)
+	mustDo(t, s, putFirstIn("web"), deletionOf("old"))
+	if !hostsHave(s, old) {
+		t.Error("the combination has gone, though a group of it is left")
+	}
+	for range 2 * int(route.MaxSet) {
+		if s.issueSetID(blue) == deleted.ID {
+			t.Fatal("a new group would be in the old combination")
+		}
+	}
+	mustDo(t, s, putFirstIn(), deletionOf("web"))
+	if hostsHave(s, old) || blue.security != (groupUsage{issued: blue.security.issued}) {
+		t.Errorf("with no group left, the tenant has %+v", blue.security)
+	}
+}
+
+func TestIdleCombinationsAreBoundedAndGetNoWriteRefused(t *testing.T) {
+	s := withVMs(1)
+	raise(s, level.L12)
+	blue := s.tenants["blue"]
+	mustDo(t, s, setGroup("base"))
+	var ids []route.SetID
+	for n := range api.MaxTenantCombinations + 2 {
+		name := fmt.Sprint("g", n)
+		ids = append(ids, mustDo(t, s, setGroup(name, manyRules(1, api.In, "1")...), putFirstIn("base", name)))
+	}
+	if hostsHave(s, ids[0]) || !hostsHave(s, ids[1]) {
+		t.Error("it is not just the oldest that has gone")
+	}
+	mustDo(t, s, putFirstIn("base"), setGroup("base", manyRules(api.MaxRules, api.In, "2")...))
+	if blue.security.idleCost > api.MaxTenantRules || !hostsHave(s, ids[len(ids)-1]) {
+		t.Errorf("after a group of them all has grown, the tenant has %+v", blue.security)
+	}
+	if r := do(s, putFirstIn("base", fmt.Sprint("g", len(ids)-1))); r.Status != 409 {
+		t.Errorf("to join one that has too many rules got %d", r.Status)
+	}
+	mustDo(t, s, vmOp(api.Stop, 1, ""))
+	do(s, api.Op{Verb: api.DeleteTenant, Tenant: "blue"})
+	if s.groups.byID.Len()+s.groups.idle.Len()+s.groups.idleCost != 0 {
+		t.Error("a deleted tenant has left combinations")
+	}
+}
