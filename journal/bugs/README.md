@@ -345,6 +345,9 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [921](921-fragment-names-another-protocol.md) | a later IPv6 fragment passes by naming another protocol | fixed |
 | [922](922-port-is-read-as-a-protocol.md) | the command line reads a port as a protocol | fixed |
 | [1100](1100-packets-cross-tenants.md) | a packet goes on with another port's tenant | fixed |
+| [1150](1150-port-runs-ahead-of-its-rules.md) | a VM that joins a group is for a moment under rules that the group no longer has | fixed |
+| [1151](1151-combination-is-deleted-while-in-use.md) | a combination of groups is deleted while packets and flows still name it | fixed |
+| [1152](1152-change-of-groups-withdraws-a-route.md) | a change of a VM's groups, saved as its agent goes away, cuts the VM off | fixed |
 | [1220](1220-restore-revives-the-edges-of-an-ended-pod.md) | a restore revives the edges of a pod that has ended | fixed |
 | [1221](1221-refused-batches-stall-every-server.md) | one tenant's small, refused batches stall every control server | fixed |
 | [1222](1222-large-groups-make-other-tenants-late.md) | one tenant's edits of a large group make other tenants' changes late | fixed |

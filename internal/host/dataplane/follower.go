@@ -254,6 +254,7 @@ func (f *follower) apply() error {
 	var planned time.Duration
 	f.agent.Locked(func(_ *fib.Table, s *speaker.Speaker, now time.Duration) {
 		steps, checkpoint, planned = f.mirror.Plan(now), s.Checkpoint(), now
+		s.HoldBack(&checkpoint, f.mirror.Enforced())
 	})
 	began := time.Now()
 	if len(steps) > 0 {

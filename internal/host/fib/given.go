@@ -46,7 +46,8 @@ func (t *Table) Give(m *wire.SignedAssign) {
 	}
 	for _, vm := range m.VMs {
 		if vm.Seq > max(t.cursor, t.assigned, g.vms[vm.Key].placed) {
-			g.vms[vm.Key] = resident{vm.Seq, vm.Port, vm.MAC, vm.Groups, vm.Started}
+			// No feed is to come. So a reflector that does not say which rules the VM needs leaves it to those that the table has.
+			g.vms[vm.Key] = resident{vm.Seq, vm.Port, vm.MAC, vm.Groups, vm.Started, min(vm.Seq, m.RulesOf(vm.Key.Tenant()))}
 		}
 	}
 	g.through, g.asOf = m.Through, max(g.asOf, m.AsOf)

@@ -109,16 +109,21 @@ func (g *groupSets) clone() groupSets {
 // GroupSets yields a tenant's security groups and combinations, in order of id.
 func (t *Table) GroupSets(tenant route.TenantID) iter.Seq[route.GroupSet] { return t.groups.of(tenant) }
 
-// HasGroupSet reports whether the table has a set. A host can be given a VM before the feed brings that VM's set.
-func (t *Table) HasGroupSet(tenant route.TenantID, id route.SetID) (found bool) {
-	if pages, n := t.groups.pages[tenant], int(id/setsPerPage); n < len(pages) {
-		_, found = pages[n].find(id)
-	}
-	return found || id == 0
-}
-
 // Groups returns those of the VM that Port finds.
 func (t *Table) Groups(k route.Key) route.Groups {
 	vm, _ := t.resident(k, t.given.forAll)
 	return vm.groups
+}
+
+// IsRestored reports whether the VM that Port finds was placed in a later epoch than the table's.
+func (t *Table) IsRestored(k route.Key) bool {
+	vm, _ := t.resident(k, t.given.forAll)
+	return vm.placed.Epoch() > t.cursor.Epoch()
+}
+
+// RulesSeq returns the first cursor at which the table has every change of rules from before the VM that Port finds
+// was placed. A host hears of its own VMs ahead of the feed.
+func (t *Table) RulesSeq(k route.Key) route.Seq {
+	vm, _ := t.resident(k, t.given.forAll)
+	return vm.rules
 }

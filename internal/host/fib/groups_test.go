@@ -21,7 +21,7 @@ func TestPackedGroupsAreAsAnObjectSet(t *testing.T) {
 		table.putObject(set.Object())
 		twin.Put(set.Object())
 		want := slices.SortedFunc(slices.Values(twin.Sorted()), func(a, b route.Object) int { return cmp.Compare(a.ID, b.ID) })
-		if !slices.Equal(table.groups.objects(), want) || table.Progress().Digest != twin.Digest() || table.HasGroupSet(set.Tenant, id) != (set.Body != "") {
+		if !slices.Equal(table.groups.objects(), want) || table.Progress().Digest != twin.Digest() {
 			t.Fatalf("they differ after %+v", set)
 		}
 		if !slices.Equal(before.objects(), had) {

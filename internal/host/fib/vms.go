@@ -15,6 +15,7 @@ type resident struct {
 	mac     route.MAC // zero unless its start named one
 	groups  route.Groups
 	started route.Seq // see [route.VM.Started]
+	rules   route.Seq // see Table.RulesSeq
 }
 
 // A leaver is a VM that has moved away, to a host that has not announced it
@@ -67,7 +68,9 @@ func (t *Table) assign(a wire.Assignment) {
 	delete(t.leavers, a.Key)
 	switch {
 	case a.Action == wire.Run:
-		t.vms[a.Key] = resident{a.Seq, a.Port, a.MAC, a.Groups, a.Started}
+		rules := min(a.Seq, cmp.Or(a.Rules, a.Seq))
+		epochStart, _ := a.Seq.Epoch().Start() // a table from before that has the rules of another history
+		t.vms[a.Key] = resident{a.Seq, a.Port, a.MAC, a.Groups, a.Started, max(rules, epochStart)}
 	case a.Action == wire.Leave && running && a.Seq > max(t.cursor, t.ahead[a.Key].Seq):
 		t.leavers.set(a.Key, leaver{vm, a.Seq})
 	}

@@ -168,7 +168,7 @@ func (k *Kernel) Poll() (drift bool, err error) {
 	}
 	tunnel := k.settings.entries[0].Tunnel
 	drift = k.lacksProgram(tunnel) || k.shutOut(tunnel) || k.pollPorts() || slices.ContainsFunc(k.tables.all(), anyAudited.drifted)
-	return drift, errors.Join(err, k.pollMTUs(), k.pollAdvertisements(), k.policies.dropUnused())
+	return drift, errors.Join(err, k.pollMTUs(), k.pollAdvertisements(), k.policies.collect(k.wired))
 }
 
 // ErrNoTime says that nothing is wrong with a port, and that the next Apply may wire it.

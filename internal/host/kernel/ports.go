@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kestrel-mobile/perch/internal/host/kernel/firewall"
 	"github.com/kestrel-mobile/perch/internal/host/kernel/forward"
 	"github.com/kestrel-mobile/perch/internal/host/mirror"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
@@ -45,8 +46,9 @@ type guardedPort struct {
 // A wiredPort is an entry of the map of ports.
 type wiredPort struct {
 	mirror.Wiring
-	device int32
-	groups route.Groups
+	device  int32
+	groups  route.Groups
+	version firewall.Version
 }
 
 func (p wiredPort) vm() forward.VM { return forward.VM{Tenant: p.Tenant, Addr: p.Addr.As4()} }
@@ -54,7 +56,7 @@ func (p wiredPort) vm() forward.VM { return forward.VM{Tenant: p.Tenant, Addr: p
 func (p wiredPort) local() forward.LocalKey { return forward.KeyOfLocal(p.vm()) }
 
 func wiredPortOf(device int32, p forward.Port) wiredPort {
-	return wiredPort{mirror.Wiring{Port: p.Name, Tenant: p.VM.Tenant, Addr: netip.AddrFrom4(p.VM.Addr), MAC: p.MAC}, device, p.Groups}
+	return wiredPort{mirror.Wiring{Port: p.Name, Tenant: p.VM.Tenant, Addr: netip.AddrFrom4(p.VM.Addr), MAC: p.MAC}, device, p.Groups, p.Version}
 }
 
 // port returns the port that d is, by its name.
@@ -153,7 +155,7 @@ func (k *Kernel) wire(w mirror.Wiring, groups route.Groups) error {
 			return err
 		}
 	}
-	if err := k.enter(wiredPort{w, d.index, groups}); err != nil {
+	if err := k.enter(wiredPort{w, d.index, groups, k.policies.newest[w.Tenant]}); err != nil {
 		return err
 	}
 	return errors.Join(k.noteMTU(d), k.announcer.Announce(d.index), k.advertise(k.wired[w.Port]))
@@ -168,7 +170,7 @@ func (k *Kernel) enter(p wiredPort) error {
 		}
 	}
 	if was != p {
-		if err := k.ports.put(p.device, &forward.Port{Name: p.Port, VM: p.vm(), MAC: p.MAC, DeviceName: forward.NameOf(p.Port), Groups: p.groups}); err != nil {
+		if err := k.ports.put(p.device, &forward.Port{Name: p.Port, VM: p.vm(), MAC: p.MAC, DeviceName: forward.NameOf(p.Port), Groups: p.groups, Version: p.version}); err != nil {
 			return err
 		}
 	}

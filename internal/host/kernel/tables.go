@@ -70,13 +70,8 @@ func (t tables) apply(steps []mirror.Step) error {
 		return applyTo(t.groups, op == mirror.SetGroup, steps, groupEntry)
 	case mirror.AddSender, mirror.RemoveSender:
 		return applyTo(t.senders, op == mirror.AddSender, steps, senderEntry)
-	case mirror.SetGroupSets:
-		for _, s := range steps {
-			if err := t.policies.set(s.Tenant, *s.GroupSets); err != nil {
-				return err
-			}
-		}
-		return nil
+	case mirror.SetGroupSets, mirror.FillPolicies:
+		return t.policies.apply(steps)
 	default:
 		return applyTo(t.sources, op == mirror.AddSource, steps, func(s *mirror.Step) (forward.SourceKey, forward.Present) {
 			return forward.KeyOfSource(s.Source), 0

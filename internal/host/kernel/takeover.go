@@ -161,7 +161,7 @@ func (k *Kernel) readLegacy() (*legacyPlane, error) {
 				return nil, err
 			}
 			if d.usable() && slices.Equal(d.mac, GatewayMAC) { // or else it is not the device that was wired
-				legacy.ports = append(legacy.ports, wiredPort{mirror.Wiring{Port: p, Tenant: tenant, Addr: addr, MAC: route.MAC(p.MAC())}, d.index, 0})
+				legacy.ports = append(legacy.ports, wiredPort{mirror.Wiring{Port: p, Tenant: tenant, Addr: addr, MAC: route.MAC(p.MAC())}, d.index, 0, 0})
 			}
 		}
 	}

@@ -4,112 +4,153 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
-	"time"
 
 	"github.com/kestrel-mobile/perch/internal/protocol/policy"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
-// This file keeps the kernel's security groups. A port is wired with its groups, and only once the kernel has their rules.
+// This file keeps the kernel's security groups.
+//
+// A tenant's sets go to the kernel as a version: all of them, as the table had them at one cursor. A port is given its groups
+// and a version in one write, and only a version that has every change of rules from before its VM was placed. Until there is
+// one, a new port stays closed, and a wired one keeps both its old groups and its old version. So a port never has
+// a mix of groups and rules that the intent never had.
 
-// setPatience is how long a wired port keeps its old groups while the table lacks its new ones. The feed brings those within
-// a round, unless the host is cut off. Then the port gets its new set all the same, and passes nothing until the kernel has that.
-const setPatience = time.Second
-
-// A GroupSet is what a kernel needs of a group or a combination.
+// A GroupSet is what a kernel needs of a group or a combination. It has the rules of those that no VM of
+// this host is in too, as a packet's receiver checks the sender's rules again.
 type GroupSet struct {
-	// Policy has all its rules if a VM of this host is in it, and otherwise those that let packets out to a group.
 	policy.Policy
 	Groups []route.SetID // of a combination
 }
 
-// GroupSets are those of one tenant. If it has any groups, there is at least the empty set.
+// GroupSets are those of one tenant. If it has any groups, there is also the empty set.
 type GroupSets map[route.SetID]GroupSet
 
 // securityGroups is what the kernel has.
 type securityGroups struct {
-	portGroups map[Wiring]route.Groups // of the ports that are wired, or about to be; none is zero
-	lacksSince map[Wiring]time.Duration
-	groupSets  map[route.TenantID]tenantSets
+	portGroups map[Wiring]portGroups // of the ports that are wired, or about to be
+	groupSets  map[route.TenantID]*tenantSets
 }
 
+type portGroups struct {
+	groups  route.Groups
+	version int       // of its tenant's sets
+	asOf    route.Seq // that version was the table's up to this cursor
+}
+
+// tenantSets is the newest version of a tenant's sets that the kernel has.
 type tenantSets struct {
-	all      GroupSets            // nil if the kernel has only been read
-	local    map[route.SetID]bool // those that have all their rules
-	networks []netip.Prefix
+	version  int
+	asOf     route.Seq                     // it was the table's up to this cursor
+	digests  map[route.SetID]policy.Digest // nil until there is a version that a port may be given
+	inKernel bool                          // the kernel has any set of the tenant's
+
+	next     *nextVersion   // nil unless one is being filled
+	stale    bool           // the table has changed since the last version was begun
+	networks []netip.Prefix // of that version
+}
+
+// A nextVersion is one that no port has yet. One edit can change thousands of combinations, and
+// every other change waits for a plan. So their policies are filled a part at a time.
+type nextVersion struct {
+	sets    GroupSets
+	asOf    route.Seq
+	digests map[route.SetID]policy.Digest
+	due     []route.SetID // one set for each policy that the kernel may lack
 }
 
 func (g *securityGroups) adopt(s *State) {
-	g.portGroups = s.PortGroups
-	g.groupSets = map[route.TenantID]tenantSets{}
+	g.portGroups = make(map[Wiring]portGroups, len(s.PortGroups))
+	for w, groups := range s.PortGroups {
+		g.portGroups[w] = portGroups{groups: groups}
+	}
+	g.groupSets = map[route.TenantID]*tenantSets{}
 	for id := range s.WithGroups {
-		g.groupSets[id] = tenantSets{}
+		g.groupSets[id] = &tenantSets{inKernel: true, stale: true}
 	}
 }
 
-// knowsGroups reports whether the table has the set of a VM of this host.
-func (p *plan) knowsGroups(k route.Key) bool {
-	return p.table.HasGroupSet(k.Tenant(), p.table.Groups(k).Set())
+// Enforced returns the seq up to which every wired port has had each change of rules and groups, once the last plan is done.
+// The host must not report more progress than that.
+func (m *Mirror) Enforced() route.Seq {
+	enforced := route.MaxSeq
+	for w := range m.wirings {
+		enforced = min(enforced, m.portGroups[w].asOf)
+	}
+	return enforced
 }
 
-// compareGroups gives the ports their VMs' groups, and the kernel the sets that those and their peers need.
+// hasRulesFor reports whether the kernel's newest version is one that the port of a VM of this host may be given.
+func (p *plan) hasRulesFor(w Wiring, k route.Key) bool {
+	t, groups := p.groupSets[w.Tenant], p.table.Groups(k)
+	if t.digests == nil {
+		return false
+	}
+	if groups == 0 && p.portGroups[w].groups == 0 {
+		return true
+	}
+	_, hasSet := t.digests[groups.Set()]
+	// A headless host can be brought a set that only a backup has. That closes the port, as its old groups are of a history that was given up.
+	return (hasSet || groups == 0 || p.table.IsRestored(k)) && t.asOf >= p.table.RulesSeq(k)
+}
+
+// compareGroups gives the ports their VMs' groups, and the newest version of their tenants' sets.
 func (p *plan) compareGroups(wanted map[Wiring]route.Key) {
-	local := map[route.TenantID]map[route.SetID]bool{}
-	had, lackedSince := p.portGroups, p.lacksSince
-	p.portGroups, p.lacksSince = map[Wiring]route.Groups{}, map[Wiring]time.Duration{}
+	ports := make(map[Wiring]portGroups, len(wanted))
 	for w, k := range wanted {
-		groups := p.table.Groups(k)
-		if _, wired := p.wirings[w]; wired && groups != had[w] {
-			since, lacked := lackedSince[w]
-			if !lacked {
-				since = p.now
-			}
-			if p.knowsGroups(k) || p.now >= since+setPatience {
+		t, port := p.groupSets[w.Tenant], p.portGroups[w]
+		_, wired := p.wirings[w]
+		if p.hasRulesFor(w, k) {
+			groups := p.table.Groups(k)
+			if wired && (groups != port.groups || t.version != port.version) {
 				p.add(regroupPorts, Step{Op: Regroup, Wiring: w, Groups: groups})
-			} else {
-				p.lacksSince[w] = since
-				groups = had[w]
 			}
+			port.groups = groups
+			port.version = t.version
 		}
-		if groups != 0 {
-			p.portGroups[w] = groups
+		if port.version == t.version {
+			port.asOf = t.asOf
 		}
-		for _, set := range []route.SetID{groups.Set(), had[w].Set()} { // the old one is in use until the port is regrouped
-			if set != 0 && local[w.Tenant] == nil {
-				local[w.Tenant] = map[route.SetID]bool{set: true}
-			} else if set != 0 {
-				local[w.Tenant][set] = true
-			}
-		}
+		ports[w] = port
 	}
-	p.compareGroupSets(local)
+	p.portGroups = ports
 }
 
-func (p *plan) compareGroupSets(local map[route.TenantID]map[route.SetID]bool) {
+// compareGroupSets brings each tenant's sets up to the table, or a part of the way.
+func (p *plan) compareGroupSets() {
 	changed := maps.Clone(p.whole)
 	for _, o := range p.objects {
 		if set, ok := o.GroupSet(); ok {
 			changed[set.Tenant] = true
 		}
 	}
-	for id, t := range p.tenants {
-		had, hadAny := p.groupSets[id]
-		if !hadAny && !changed[id] {
-			continue
+	for id, tenant := range p.tenants {
+		t := p.groupSets[id]
+		if t == nil {
+			t = &tenantSets{stale: true}
+			p.groupSets[id] = t
 		}
-		want := tenantSets{local: local[id], networks: p.networksOf(t)}
-		if !changed[id] && maps.Equal(had.local, want.local) && slices.Equal(had.networks, want.networks) {
-			continue
+		t.stale = t.stale || changed[id] || t.inKernel && !slices.Equal(t.networks, p.networksOf(tenant))
+		if t.stale && t.next == nil { // one that has been begun is finished first, or constant edits would never take effect
+			p.beginVersion(tenant, t)
 		}
-		want.fill(slices.Collect(p.table.GroupSets(id)), had)
-		if len(want.all) > 0 || hadAny {
-			p.setGroupSets(id, want)
+		if t.next != nil {
+			p.fillVersion(id, t)
+		}
+		if t.stale || t.next != nil {
+			p.unfinished = true
+		} else {
+			t.asOf = p.table.Cursor()
 		}
 	}
-	for id := range p.groupSets {
-		if p.tenants[id] == nil {
-			p.setGroupSets(id, tenantSets{})
+	for id, t := range p.groupSets {
+		if p.tenants[id] != nil {
+			continue
 		}
+		if t.inKernel {
+			p.add(setGroupSets, Step{Op: SetGroupSets, Tenant: id, GroupSets: &GroupSets{}})
+		}
+		delete(p.groupSets, id)
 	}
 }
 
@@ -120,48 +161,70 @@ func (p *plan) networksOf(t *tenant) []netip.Prefix {
 	return []netip.Prefix{t.CIDR}
 }
 
-func (p *plan) setGroupSets(id route.TenantID, sets tenantSets) {
-	p.add(setGroupSets, Step{Op: SetGroupSets, Tenant: id, GroupSets: &sets.all})
-	p.groupSets[id] = sets
-	if len(sets.all) == 0 {
-		delete(p.groupSets, id)
+func (p *plan) beginVersion(tenant *tenant, t *tenantSets) {
+	t.stale = false
+	t.networks = p.networksOf(tenant)
+	t.next = &nextVersion{
+		sets:    groupSetsOf(slices.Collect(p.table.GroupSets(tenant.ID)), t.networks),
+		asOf:    p.table.Cursor(),
+		digests: map[route.SetID]policy.Digest{},
+	}
+	filled := make(map[policy.Digest]bool, len(t.digests))
+	for _, digest := range t.digests {
+		filled[digest] = true
+	}
+	for id, set := range t.next.sets {
+		digest := set.Digest(tenant.ID)
+		t.next.digests[id] = digest
+		if !filled[digest] {
+			filled[digest] = true
+			t.next.due = append(t.next.due, id)
+		}
 	}
 }
 
-// fill works out t.all from the tenant's sets in the table. A deleted one that a port has yet to leave stays as it was.
-func (t *tenantSets) fill(inTable []route.GroupSet, before tenantSets) {
-	t.all = GroupSets{}
-	byID := make(map[route.SetID]route.GroupSet, len(inTable))
-	outToGroups := map[route.SetID][]route.Rule{}
-	for _, s := range inTable {
-		t.all[0] = GroupSet{}
-		byID[s.ID] = s
-		for r := range s.Rules() {
-			if r.Direction == route.Out && r.Group != 0 {
-				outToGroups[s.ID] = append(outToGroups[s.ID], r)
-			}
+// fillVersion fills a part of the next version's policies. If that is all of them, it makes that version the newest.
+func (p *plan) fillVersion(id route.TenantID, t *tenantSets) {
+	next, some := t.next, GroupSets{}
+	for entries := 0; len(next.due) > 0 && entries < part; next.due = next.due[1:] {
+		set := next.sets[next.due[0]]
+		some[next.due[0]] = set
+		for _, r := range set.Rules {
+			entries += policy.Cost(r)
 		}
 	}
-	for id := range t.local {
-		if old, had := before.all[id]; had && before.local[id] {
-			t.all[id] = old
-		}
+	if len(next.due) > 0 {
+		p.add(fillPolicies, Step{Op: FillPolicies, Tenant: id, GroupSets: &some})
+		t.inKernel = true
+		return
+	}
+	if t.inKernel || len(next.sets) > 0 {
+		p.add(setGroupSets, Step{Op: SetGroupSets, Tenant: id, GroupSets: &next.sets})
+		t.version++
+	}
+	t.asOf = next.asOf
+	t.digests = next.digests
+	t.inKernel = len(next.sets) > 0
+	t.next = nil
+}
+
+// groupSetsOf gives each of a tenant's sets the rules of all its groups.
+func groupSetsOf(inTable []route.GroupSet, networks []netip.Prefix) GroupSets {
+	sets := GroupSets{}
+	rules := make(map[route.SetID][]route.Rule, len(inTable))
+	for _, s := range inTable {
+		sets[0] = GroupSet{}
+		rules[s.ID] = slices.Collect(s.Rules())
 	}
 	for _, s := range inTable {
-		var set GroupSet
+		set := GroupSet{Policy: policy.Policy{Rules: rules[s.ID], Networks: networks}}
 		if s.Kind == route.KindCombination {
 			set.Groups = s.Groups()
 		}
-		for _, group := range s.Groups() {
-			if t.local[s.ID] {
-				set.Networks = t.networks
-				set.Rules = slices.AppendSeq(set.Rules, byID[group].Rules())
-			} else {
-				set.Rules = append(set.Rules, outToGroups[group]...)
-			}
+		for _, group := range set.Groups {
+			set.Rules = append(set.Rules, rules[group]...)
 		}
-		if t.local[s.ID] || len(set.Groups)+len(set.Rules) > 0 {
-			t.all[s.ID] = set
-		}
+		sets[s.ID] = set
 	}
+	return sets
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -32,53 +31,126 @@ func groupSteps(steps []Step) string {
 				word += fmt.Sprintf(" %d:%d", id, len((*s.GroupSets)[id].Rules))
 			}
 			words = append(words, word)
+		case FillPolicies:
+			words = append(words, "fill")
 		}
 	}
 	return strings.Join(words, ", ")
 }
 
-func TestAPortNeverHasASetWhoseRulesTheKernelCouldLack(t *testing.T) {
-	const port = 7
-	w, key := newWorld(), route.KeyOf(1, 1)
+// A groupStory is a mirror with ports 1 and 2, for the VMs at those offsets.
+type groupStory struct {
+	*world
+	*Mirror
+	t *testing.T
+}
+
+func newGroupStory(t *testing.T) groupStory {
+	w := newWorld()
 	m := New(w.table)
-	m.SetPort(port, true)
-	run := func(set route.SetID) {
-		seq := w.next()
-		w.table.Assign(&wire.Assign{Through: seq, VMs: []wire.Assignment{{Key: key, Seq: seq, Port: port, Groups: route.GroupsOf(set, false)}}})
+	m.SetPort(1, true)
+	m.SetPort(2, true)
+	return groupStory{w, m, t}
+}
+
+// run places a VM, and says that its tenant's groups last changed at a seq.
+func (s groupStory) run(vm uint32, set route.SetID, rules route.Seq) {
+	seq := s.next()
+	s.world.table.Assign(&wire.Assign{Through: seq, VMs: []wire.Assignment{
+		{Key: route.KeyOf(1, vm), Seq: seq, Port: route.Port(vm), Groups: route.GroupsOf(set, false), Rules: rules}}})
+}
+
+// feed brings a change of a set that was made at a seq.
+func (s groupStory) feed(seq route.Seq, set route.GroupSet) {
+	o := set.Object()
+	o.Seq = seq
+	s.world.table.Apply(&wire.Update{From: s.world.table.Cursor(), To: seq, Objects: []route.Object{o}})
+}
+
+func (s groupStory) expect(when, want string) {
+	s.t.Helper()
+	if got := groupSteps(s.Plan(0)); got != want {
+		s.t.Fatalf("%s, the steps are %q, and not %q", when, got, want)
 	}
-	var now time.Duration
-	expect := func(when, want string) {
-		t.Helper()
-		if got := groupSteps(m.Plan(now)); got != want {
-			t.Fatalf("%s, the steps are %q, and not %q", when, got, want)
+}
+
+func groupWith(id route.SetID, rules int) route.GroupSet {
+	return route.NewGroup(1, id, slices.Repeat([]route.Rule{{Protocol: uint8(100 + id)}}, rules))
+}
+
+func TestAPortNeverHasASetWhoseRulesTheKernelCouldLack(t *testing.T) {
+	s := newGroupStory(t)
+	s.run(1, 1, 0)
+	s.expect("with a VM ahead of its group", "")
+	s.putSet(groupWith(1, 3))
+	s.putSet(groupWith(2, 1))
+	s.expect("once the group has come", "sets 0:0 1:3 2:1, wire 1")
+	s.putSet(route.NewGroup(2, 1, nil))
+	s.expect("after a change of a tenant with no VM here", "")
+
+	s.run(1, 3, 0)
+	s.expect("with a VM ahead of its new combination", "")
+	s.putSet(route.NewCombination(1, 3, []route.SetID{1, 2}))
+	s.expect("once that has come", "sets 0:0 1:3 2:1 3:4, regroup 3")
+	s.run(1, 2, 0)
+	s.putSet(route.GroupSet{Tenant: 1, ID: 3, Kind: route.KindCombination})
+	s.expect("when the VM leaves it", "sets 0:0 1:3 2:1, regroup 2")
+
+	s.run(1, 4, 0)
+	s.expect("with a set that never comes", "")
+	s.assign(route.KeyOf(1, 1), wire.Stop, 0)
+	s.setTenant(route.Tenant{ID: 1})
+	s.expect("when the tenant goes", "unwire 2, sets")
+	s.expect("in the end", "")
+}
+
+// Bug 1150.
+func TestAPortHasNoOlderRulesThanItsGroups(t *testing.T) {
+	s := newGroupStory(t)
+	s.putSet(groupWith(1, 1))
+	s.putSet(groupWith(2, 1))
+	s.run(1, 1, s.seq)
+	s.expect("with no newer rules than the table's", "sets 0:0 1:1 2:1, wire 1")
+
+	before := s.world.table.Cursor()
+	first, second := s.next(), s.next()
+	s.run(1, 2, second)
+	s.run(2, 2, second)
+	s.expect("with two VMs ahead of two edits", "")
+	s.feed(first, groupWith(1, 2))
+	s.expect("after the edit of the group that the first has left", "sets 0:0 1:2 2:1")
+	if s.Enforced() != before {
+		t.Errorf("a port has the rules of seq %d, and the host would report %d", before, s.Enforced())
+	}
+	s.feed(second, groupWith(2, 0))
+	s.expect("after both", "sets 0:0 1:2 2:0, regroup 2, wire 2")
+	if s.Enforced() != second {
+		t.Errorf("the ports have the rules of seq %d, and the host would report %d", second, s.Enforced())
+	}
+}
+
+// Bug 1153.
+func TestAnEditOfManyCombinationsIsDoneInParts(t *testing.T) {
+	const base, combinations = 1, 100
+	s := newGroupStory(t)
+	s.putSet(groupWith(base, 0))
+	for id := route.SetID(2); id < 2+combinations; id++ {
+		s.putSet(groupWith(id, 1))
+		s.putSet(route.NewCombination(1, id+combinations, []route.SetID{base, id}))
+	}
+	s.run(1, base, s.seq)
+	s.Plan(0)
+
+	before, plans := s.Enforced(), 0
+	s.putSet(groupWith(base, 499))
+	edited := s.seq
+	for ; groupSteps(s.Plan(0)) == "fill"; plans++ {
+		if !s.Unfinished() || s.Enforced() != before {
+			t.Fatalf("in part %d, unfinished is %v, and the host would report %d", plans, s.Unfinished(), s.Enforced())
 		}
+		s.putSet(groupWith(base, 498-plans)) // which must not put the first edit off
 	}
-	in, outToTwo := route.Rule{}, route.Rule{Direction: route.Out, Group: 2}
-
-	run(1)
-	expect("with a VM ahead of its group", "")
-	w.putSet(route.NewGroup(1, 1, []route.Rule{in, in, outToTwo}))
-	w.putSet(route.NewGroup(1, 2, []route.Rule{in}))
-	expect("once the group has come", "sets 0:0 1:3, wire 1")
-	w.putSet(route.NewGroup(2, 1, nil))
-	expect("after a change of a tenant with no VM here", "")
-
-	run(3)
-	expect("with a VM ahead of its new combination", "")
-	w.putSet(route.NewCombination(1, 3, []route.SetID{1, 2}))
-	expect("once that has come", "sets 0:0 1:3 3:4, regroup 3")
-	expect("next", "sets 0:0 1:1 3:4")
-	run(2)
-	w.putSet(route.GroupSet{Tenant: 1, ID: 3, Kind: route.KindCombination})
-	expect("when the VM leaves it", "sets 0:0 1:1 2:1 3:4, regroup 2")
-	expect("next", "sets 0:0 1:1 2:1")
-
-	run(4)
-	expect("with a set that never comes", "")
-	now += setPatience
-	expect("after a while", "sets 0:0 1:1 2:1, regroup 4")
-	w.assign(key, wire.Stop, 0)
-	w.setTenant(route.Tenant{ID: 1})
-	expect("when the tenant goes", "unwire 4, sets")
-	expect("in the end", "")
+	if want := combinations * 500 / part; plans < want-2 || plans > want || s.Enforced() != edited || !s.Unfinished() {
+		t.Errorf("after %d parts, the host would report %d for an edit at %d, and unfinished is %v", plans, s.Enforced(), edited, s.Unfinished())
+	}
 }

@@ -41,6 +41,7 @@ const (
 	deletePrefixes
 	removeSenders
 	deleteGroups
+	fillPolicies
 	setGroupSets // before any port is in them
 	regroupPorts
 	setDHCP // before a guest can ask
@@ -140,6 +141,7 @@ func (m *Mirror) Plan(now time.Duration) []Step {
 	}
 	p.compareDHCP()
 	p.compareIPv6()
+	p.compareGroupSets()
 	p.compareWirings()
 	p.comparePrefixes(changes.Objects, changes.Prefixes, all || changes.Hosts || inherits, changes.Keys, slices.Collect(maps.Keys(wasLocal)), slices.Collect(maps.Keys(m.local)))
 	m.adopted, m.planned = false, true
@@ -252,7 +254,7 @@ func (p *plan) compareWirings() {
 		port = p.table.PortMask.Flip(port)
 		w := Wiring{port, t.ID, t.Addr(k), p.table.GuestMAC(k)}
 		wanted[w] = k
-		if from, present := p.ports[port]; present && p.now >= from && !p.wirings[w] && p.knowsGroups(k) {
+		if from, present := p.ports[port]; present && p.now >= from && !p.wirings[w] && p.hasRulesFor(w, k) {
 			due[t.ID] = append(due[t.ID], w)
 		}
 	}
@@ -263,7 +265,7 @@ func (p *plan) compareWirings() {
 	for w := range p.wirings {
 		if _, stays := wanted[w]; !stays {
 			delete(p.wirings, w)
-			p.add(unwirePorts, Step{Op: Unwire, Wiring: w, Groups: hadGroups[w]})
+			p.add(unwirePorts, Step{Op: Unwire, Wiring: w, Groups: hadGroups[w].groups})
 		}
 	}
 }
@@ -279,7 +281,7 @@ func (p *plan) wireInTurns(due map[route.TenantID][]Wiring) {
 			}
 			room--
 			p.wirings[ports[0]] = true
-			p.add(wirePorts, Step{Op: Wire, Wiring: ports[0], Groups: p.portGroups[ports[0]]})
+			p.add(wirePorts, Step{Op: Wire, Wiring: ports[0], Groups: p.portGroups[ports[0]].groups})
 			if due[id] = ports[1:]; len(ports) == 1 {
 				delete(due, id)
 			}

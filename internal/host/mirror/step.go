@@ -96,13 +96,14 @@ const (
 	DeleteGroup
 	AddSender
 	RemoveSender
-	SetGroupSets // replaces all the GroupSets of Tenant
-	Regroup      // gives Wiring, if it is wired, other Groups
+	SetGroupSets // makes GroupSets the newest version of Tenant's, which Wire and Regroup give to ports
+	Regroup      // gives Wiring, if it is wired, Groups and the newest version of its tenant's sets, both at once
+	FillPolicies // does a part of the work of Tenant's next SetGroupSets, for these GroupSets, and changes no verdict
 )
 
 func (op Op) String() string {
 	return [...]string{"set", "delete", "open", "close", "wire", "unwire", "add", "remove", "note", "forget", "set", "delete", "set", "delete", "set", "delete",
-		"set", "delete", "set", "delete", "add", "remove", "set", "regroup"}[op]
+		"set", "delete", "set", "delete", "add", "remove", "set", "regroup", "fill"}[op]
 }
 
 // Step is one change to a kernel. Its Op says which fields are set.
@@ -159,6 +160,8 @@ func (s Step) String() string {
 		return fmt.Sprintf("%v sender %x", s.Op, s.Prefix.Sender)
 	case s.Op == SetGroupSets:
 		return fmt.Sprintf("set the security groups of tenant %d", s.Tenant)
+	case s.Op == FillPolicies:
+		return fmt.Sprintf("fill %d policies of tenant %d", len(*s.GroupSets), s.Tenant)
 	case s.Op == Wire || s.Op == Unwire || s.Op == Regroup:
 		return fmt.Sprintf("%v %s as %v of tenant %d", s.Op, w.Port.Name(), w.Addr, w.Tenant)
 	case s.Op == AddSource || s.Op == RemoveSource:

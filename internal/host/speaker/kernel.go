@@ -82,6 +82,16 @@ func (s *Speaker) Checkpoint() Checkpoint {
 	return c
 }
 
+// HoldBack keeps a checkpoint from settling any change after a seq, as the data plane has yet to enforce one of those.
+// It takes back nothing that has been reported.
+func (s *Speaker) HoldBack(c *Checkpoint, enforced route.Seq) {
+	enforced = max(enforced, s.kernel.applied.Settled)
+	c.progress.Settled = min(c.progress.Settled, enforced)
+	for i := range c.sessions {
+		c.sessions[i].progress.Settled = min(c.sessions[i].progress.Settled, enforced)
+	}
+}
+
 // Applied says that the data plane forwards as the table did at a checkpoint,
 // and which ports it has wired. Checkpoints must be applied in order.
 func (s *Speaker) Applied(c Checkpoint, wired func(route.Port) bool) {

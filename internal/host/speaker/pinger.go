@@ -193,11 +193,11 @@ func (s *Speaker) Pong(m *wire.Ping) *wire.Pong {
 	self.Given, self.AsOf = s.table.Given()
 	self.Renewed = s.table.Renewed()
 	for k, port := range s.table.Ports() {
-		self.Census.Add(k, port)
+		self.Census.Add(k, port, s.table.Groups(k))
 	}
 	if s.kernel != nil {
 		if self.Given != s.kernel.given {
-			self.Census.Add(0, 0) // the kernel has yet to follow the table, so this must match no intent
+			self.Census.Add(0, 0, 0) // the kernel has yet to follow the table, so this must match no intent
 		}
 		self.Given, self.AsOf = s.kernel.given, s.kernel.asOf
 		self.Renewed = s.kernel.renewed

@@ -13,7 +13,7 @@ func TestDigestsAreFrozen(t *testing.T) {
 	var vacant Vacancies
 	vacant.Add(key)
 	var census Census
-	census.Add(key, 9)
+	census.Add(key, 9, 0)
 	tenant := Tenant{ID: 300, Seq: 1, CIDR: netip.MustParsePrefix("10.0.0.0/8"), ShareBits: 12}
 	host := Host{ID: 4, Seq: 2, Addr: netip.MustParseAddrPort("192.0.2.4:4790"), Block: 5}
 	for _, c := range []struct{ what, got, want string }{

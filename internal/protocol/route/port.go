@@ -69,15 +69,18 @@ type VM struct {
 	Started Seq
 }
 
-// A Census is a digest of the VMs on one host, by their addresses and ports, in any order.
+// A Census is a digest of the VMs on one host, by their addresses, ports and groups, in any order.
 // Unlike their seqs, those stay the same in a new epoch.
 type Census uint64
 
 // Add counts one more VM.
-func (c *Census) Add(k Key, p Port) {
+func (c *Census) Add(k Key, p Port, groups Groups) {
 	var vm [16]byte
 	binary.BigEndian.PutUint64(vm[:], uint64(k))
 	binary.BigEndian.PutUint64(vm[8:], uint64(p))
 	sum := sha256.Sum256(vm[:])
+	if groups != 0 { // a VM in no group counts as it does in the last release
+		sum = sha256.Sum256(binary.BigEndian.AppendUint16(vm[:], uint16(groups)))
+	}
 	*c += Census(binary.BigEndian.Uint64(sum[:]))
 }

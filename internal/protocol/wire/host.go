@@ -29,6 +29,8 @@ type Assignment struct {
 	MAC     route.MAC    // likewise; zero unless the VM's start named one
 	Groups  route.Groups // likewise
 	Started route.Seq    // likewise: see [route.VM.Started]
+	// Rules is for Run too: a seq since which the tenant's security groups had not changed at Through. Zero is not known.
+	Rules route.Seq
 }
 
 // AssignmentOf tells a host what a change of a VM means for it.
@@ -115,6 +117,7 @@ func (m *Assign) fields(c *coder) {
 		number(c, &a.Action, Stop)
 		c.port(&a.Port)
 		c.named(&a.MAC, &a.Started, &a.Groups)
+		c.since(level.L12, func() { c.seq(&a.Rules) })
 	})
 }
 

@@ -28,7 +28,7 @@ func samples() []Message {
 	excuses := &SeqChanges{1, true, []route.Seq{2, route.MaxSeq}, []route.Seq{3}}
 	checkpoint := route.Checkpoint{Seq: 1, Branch: 1 << 63, Term: 5, LastHost: 3, Sum: 6, Proof: 4}
 	vacant := []route.VacancyPage{{Number: route.MaxVacancyPage, Bits: [64]uint64{1, 63: 1 << 63}}}
-	assign := SignedAssign{1, 2, 6, 7, []route.Tenant{tenant}, vms, true, []byte{1}, []byte{2}}
+	assign := SignedAssign{1, 2, 6, 7, []route.Tenant{tenant}, vms, nil, true, []byte{1}, []byte{2}}
 	release := Release{"v1.2.3", level.L11}
 	var routes Routes
 	routes.Add(route.Route{Key: key, Seq: 2, State: route.Vacant})

@@ -38,7 +38,7 @@ func newEpochStageAt(image *wire.Image) *stage {
 func (s *stage) pongWith(ports ...route.Port) (headless, confirmed bool) {
 	pong := wire.Reached{Host: missedHost, Ready: true, Cursor: 20, Holds: route.Checkpoint{Seq: 20}}
 	for i, port := range ports {
-		pong.Census.Add(key+route.Key(i), port)
+		pong.Census.Add(key+route.Key(i), port, 0)
 	}
 	for range 100 {
 		s.pass(50 * time.Millisecond)

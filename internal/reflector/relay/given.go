@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
@@ -50,6 +51,12 @@ func (r *Relay) assignment(h route.HostID, after route.Seq, vms []route.VM) wire
 			m.Tenants = append(m.Tenants, tenant)
 		}
 		m.VMs, m.Through = append(m.VMs, vm), vm.Seq
+	}
+	// A signed message cannot be lowered for a host of the last release, so this waits for the cluster's level.
+	if r.Level() >= level.L12 && slices.ContainsFunc(m.VMs, func(vm route.VM) bool { return vm.Groups != 0 }) {
+		for _, tenant := range m.Tenants {
+			m.Rules = append(m.Rules, r.rib.RulesSeq(tenant.ID))
+		}
 	}
 	return m
 }

@@ -242,6 +242,11 @@ func (h *hostSession) assign(r *Relay, m *wire.Assign) {
 		h.unanswered[n-1].seq = m.Through
 	}
 	r.judge.Expect(h.id, since+answerLimit)
+	for i, a := range m.VMs {
+		if a.Action == wire.Run {
+			m.VMs[i].Rules = r.rib.RulesSeq(a.Key.Tenant())
+		}
+	}
 	r.Counters.Assigned += uint64(len(m.VMs))
 	h.send(m)
 }

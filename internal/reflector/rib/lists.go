@@ -163,7 +163,7 @@ func (r *RIB) Census(h route.HostID) route.Census {
 	l := r.list(h)
 	if l.census == 0 {
 		for _, vm := range l.vms {
-			l.census.Add(vm.key, vm.port)
+			l.census.Add(vm.key, vm.port, vm.groups)
 		}
 	}
 	return l.census
@@ -171,6 +171,9 @@ func (r *RIB) Census(h route.HostID) route.Census {
 
 // Tenant returns a tenant that the intent has.
 func (r *RIB) Tenant(id route.TenantID) route.Tenant { return r.cidrs[id] }
+
+// RulesSeq returns the seq of the last change to a tenant's security groups, or zero if it has had none.
+func (r *RIB) RulesSeq(id route.TenantID) route.Seq { return r.rulesSeqs[id] }
 
 // Changed returns a seq since which a host's list of VMs has been the same.
 func (r *RIB) Changed(h route.HostID) route.Seq {

@@ -25,14 +25,15 @@ func InTurn(jobs ...func()) {
 // Load is New on several processors. The caller's run does the jobs in any order or at once, and returns when all are done.
 func Load(image *wire.Image, seed uint64, run func(jobs ...func())) *RIB {
 	r := &RIB{
-		oldest:  image.Seq - route.Seq(len(image.History)),
-		loaded:  image.Seq,
-		cursor:  image.Seq,
-		lastFed: image.Seq,
-		pending: pendingSet{loaded: image.Seq},
-		cidrs:   map[route.TenantID]route.Tenant{},
-		owners:  map[route.Share]route.HostID{},
-		excused: map[route.Seq]bool{},
+		oldest:    image.Seq - route.Seq(len(image.History)),
+		loaded:    image.Seq,
+		cursor:    image.Seq,
+		lastFed:   image.Seq,
+		pending:   pendingSet{loaded: image.Seq},
+		cidrs:     map[route.TenantID]route.Tenant{},
+		rulesSeqs: map[route.TenantID]route.Seq{},
+		owners:    map[route.Share]route.HostID{},
+		excused:   map[route.Seq]bool{},
 	}
 	run(
 		func() { r.loadTable(image, seed, run) },

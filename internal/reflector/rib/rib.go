@@ -39,6 +39,7 @@ type RIB struct {
 	cidrs      map[route.TenantID]route.Tenant
 	owners     map[route.Share]route.HostID
 	registered route.HostSet
+	rulesSeqs  map[route.TenantID]route.Seq // see RulesSeq
 
 	// At the cursor:
 	objects     route.ObjectSet
@@ -106,6 +107,8 @@ func (r *RIB) Extend(c route.Change, now time.Duration) {
 	if c.From != 0 {
 		from := r.list(c.From)
 		e.replaces = from.remove(c.Key)
+		// A change of groups leaves the VM where it is. If that were pending, hosts would give up a good route while its agent is away.
+		e.announced = c.To == c.From && r.isConfirmed(c.Key, e.replaces)
 		if c.To == 0 {
 			from.note(c, wire.Stop)
 		} else if c.To != c.From {
@@ -124,12 +127,25 @@ func (r *RIB) Extend(c route.Change, now time.Duration) {
 	r.history = append(r.history, e)
 }
 
+// isConfirmed reports whether the last change of an address needs no more word from its host.
+func (r *RIB) isConfirmed(k route.Key, last route.Seq) bool {
+	if last > r.cursor {
+		return r.entry(last).announced
+	}
+	rt, _ := r.route(k)
+	return last != 0 && !rt.Pending()
+}
+
 // index keeps track of the tenants and hosts at the intent, which say where each address is at home.
 func (r *RIB) index(o route.Object) {
 	if h, ok := o.Host(); ok {
 		r.register(h)
 	}
+	if set, ok := o.GroupSet(); ok {
+		r.rulesSeqs[set.Tenant] = max(r.rulesSeqs[set.Tenant], o.Seq)
+	}
 	if t, ok := o.Tenant(); ok && o.Deleted() {
+		delete(r.rulesSeqs, t.ID)
 		delete(r.cidrs, t.ID)
 		r.forgetStopsOf(t.ID)
 	} else if ok {

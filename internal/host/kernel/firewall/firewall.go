@@ -41,7 +41,8 @@ type Question struct {
 	peer           packet.Addr6
 	fragmentID     uint32
 	fragmentOffset uint16 // of a later fragment; for the first, see Flow.HeaderEnd
-	_              uint16
+
+	Version Version // the port's; the caller fills it in
 
 	// The rest is working memory, which is here as the stack has no room for each function's own.
 	policy policy.Digest

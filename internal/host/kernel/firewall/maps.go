@@ -20,13 +20,27 @@ type Maps struct {
 type SetKey struct {
 	Bits   uint32
 	Tenant route.TenantID
-	ID     uint32
+	ID     uint32 // the set's in the low half, and the Version in the high one
 }
 
-// KeyOfSet returns the key of a set.
+// A Version numbers one state of all of a tenant's sets. Each port names the one by which its packets are judged.
+type Version uint16
+
+const versionShift = 16
+
+// In returns the key of the same set in another version.
+func (k SetKey) In(v Version) SetKey {
+	k.ID = uint32(v)<<versionShift | uint32(uint16(k.ID))
+	return k
+}
+
+// Version returns the key's.
+func (k SetKey) Version() Version { return Version(k.ID >> versionShift) }
+
+// KeyOfSet returns the key of a set in version zero.
 func KeyOfSet(tenant route.TenantID, id route.SetID) SetKey { return SetKey{64, tenant, uint32(id)} }
 
-// A Set is a group or a combination. Its rules change in one write: a policy is filled before anything names it, and never changes.
+// A Set is a group or a combination. A policy is filled before anything names it, and never changes.
 type Set struct {
 	Policy policy.Digest
 	Groups [route.MaxCombined]uint16 // of a combination; zeros follow

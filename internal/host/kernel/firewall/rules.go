@@ -70,7 +70,7 @@ func (b builder) ifSet(id bpf.Value, then func(*Set)) {
 	b.Block(func(func()) {
 		key := bpf.Constant(b.Program, KeyOfSet(0, 0))
 		b.Set(&key.Tenant, &b.q.Tenant)
-		b.Set(&key.ID, id)
+		b.Set(&key.ID, bpf.Or(bpf.ShiftLeft(&b.q.Version, versionShift), id))
 		set, found := b.maps.Sets.Find(b.Program, key)
 		b.If(found, func() { then(set) })
 	})

@@ -42,6 +42,7 @@ func (b builder) judge(port *Port, d route.Direction, denied Reason) bpf.Value {
 	b.Set(&q.Port, &port.Name)
 	b.Set(&q.Tenant, &port.VM.Tenant)
 	b.Set(&q.Groups, &port.Groups)
+	b.Set(&q.Version, &port.Version)
 	b.Set(&q.Direction, int(d))
 	if d == route.In {
 		b.Set(&q.Sender, &b.skb.Priority)

@@ -95,7 +95,8 @@ type Port struct {
 	// DeviceName is Name as text; see LoadRenameFilter.
 	DeviceName DeviceName
 	Groups     route.Groups
-	_          [6]byte
+	Version    firewall.Version // of its tenant's sets
+	_          [4]byte
 	Counters
 }
 

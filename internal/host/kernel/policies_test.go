@@ -1,0 +1,67 @@
+package kernel
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/host/mirror"
+	"github.com/kestrel-mobile/perch/internal/protocol/policy"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+func setWith(rules ...route.Rule) mirror.GroupSet {
+	return mirror.GroupSet{Policy: policy.Policy{Rules: rules, Networks: securedNetworks}}
+}
+
+// Bug 1150. In each state the VM is in the closed group, and the other is open.
+func TestAPortTakesItsGroupsAndTheirRulesInOneWrite(t *testing.T) {
+	h := newSite(t, 1).hosts[0]
+	sender, guarded := h.start(blue, "10.0.0.1"), h.start(blue, "10.0.0.2")
+	enter := func(closed route.SetID) {
+		h.apply(mirror.Step{Op: mirror.SetGroupSets, Tenant: blue, GroupSets: &mirror.GroupSets{
+			0: {}, closed: setWith(allow(route.In, policy.TCP, 443)), 3 - closed: setWith(route.Rule{Direction: route.In})}},
+			mirror.Step{Op: mirror.Regroup, Wiring: guarded.Wiring, Groups: route.GroupsOf(closed, false)})
+	}
+	enter(1)
+	heard := guarded.tap("eth0")
+	stop := sender.flood(guarded)
+	rounds := 0
+	for began := time.Now(); time.Since(began) < time.Second || rounds < 200; rounds++ {
+		enter(route.SetID(1 + rounds%2))
+	}
+	stop()
+	counters := h.counters().Ports
+	if n := counters[guarded.Port].Received + uint64(len(heard.secrets())); n > 0 || counters[sender.Port].Sent == 0 {
+		t.Errorf("in %d changes, %d of %d packets arrived", rounds, n, counters[sender.Port].Sent)
+	}
+}
+
+func TestAVersionOfTheRulesLastsAsLongAsAPortHasIt(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 1)
+	s.rules[1] = []route.Rule{allow(route.In, policy.UDP, 1)}
+	sender, behind := s.add(0), s.add(0, 1)
+	h := behind.host
+	reaches := func(want uint16, when string) {
+		t.Helper()
+		for range 4 {
+			h.poll()
+		}
+		for port := range uint16(3) {
+			datagram := message{from: sender.at(4, 9), to: behind.at(4, 1+port), protocol: policy.UDP}
+			s.expect(1+port == want, when, sender, behind, datagram.whole(s.payload()))
+		}
+	}
+	second, third := mirror.GroupSets{0: {}, 1: setWith(allow(route.In, policy.UDP, 2))}, mirror.GroupSets{0: {}, 1: setWith(allow(route.In, policy.UDP, 3))}
+	h.apply(mirror.Step{Op: mirror.SetGroupSets, Tenant: blue, GroupSets: &second}, mirror.Step{Op: mirror.FillPolicies, Tenant: blue, GroupSets: &third})
+	reaches(1, "before the port is given a newer version")
+	if n := len(h.kernel.policies.rulesOf); n != 3 {
+		t.Errorf("the kernel has %d policies, and not those of the port, the newest version and the next", n)
+	}
+	s.rules[1] = third[1].Rules
+	s.enforce()
+	reaches(3, "after that")
+	if p := h.kernel.policies; len(p.rulesOf) != 1 || len(p.setsOf) != 2 {
+		t.Errorf("%d policies and %d versions are left", len(p.rulesOf), len(p.setsOf))
+	}
+}
