@@ -101,13 +101,15 @@ type Batch struct {
 	Atomic bool `json:"atomic,omitempty"`
 }
 
-// MarshalJSON writes out a quota of 0 and empty lists of rules or groups, since a server refuses to set those unless they are given.
+// MarshalJSON writes out a quota of 0 and the empty lists that an op needs, since a server refuses to set those unless they are given.
 func (b Batch) MarshalJSON() ([]byte, error) {
 	type sentOp struct {
 		Op
 		MaxVMs *uint32 `json:"max_vms,omitempty"`
 		Rules  *Rules  `json:"rules,omitempty"`
 		Groups *List   `json:"groups,omitempty"`
+		Via    *List   `json:"via,omitempty"`
+		DNS    *List   `json:"dns,omitempty"`
 	}
 	ops := make([]sentOp, len(b.Ops))
 	for i, op := range b.Ops {
@@ -120,6 +122,12 @@ func (b Batch) MarshalJSON() ([]byte, error) {
 		}
 		if !op.Groups.IsZero() || op.Verb == SetGroups {
 			ops[i].Groups = &b.Ops[i].Groups
+		}
+		if !op.Via.IsZero() || op.Verb == PutPrefix {
+			ops[i].Via = &b.Ops[i].Via
+		}
+		if !op.DNS.IsZero() || op.Verb == PutDHCP {
+			ops[i].DNS = &b.Ops[i].DNS
 		}
 	}
 	return json.Marshal(struct {

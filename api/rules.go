@@ -79,7 +79,7 @@ func (rs Rules) Items() []Rule {
 func (rs Rules) MarshalJSON() ([]byte, error) { return json.Marshal(rs.Items()) }
 
 // UnmarshalJSON implements json.Unmarshaler. It also takes a protocol or a port as a number, and ports as a list or as {"from", "to"}.
-// It refuses a field that is misspelt or empty, as the rule would then allow more than was meant.
+// It refuses a field that is misspelt, empty or null, as the rule would then allow more than was meant.
 func (rs *Rules) UnmarshalJSON(data []byte) error {
 	if len(data) > MaxRulesJSON {
 		return fmt.Errorf("a group's rules take over %d KiB: it may have at most %d in each direction", MaxRulesJSON>>10, MaxRules)
@@ -87,7 +87,7 @@ func (rs *Rules) UnmarshalJSON(data []byte) error {
 	var objects []map[string]any
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.UseNumber()
-	if decoder.Decode(&objects) != nil {
+	if decoder.Decode(&objects) != nil || objects == nil {
 		return errors.New(`the rules are not a list of objects: write them like [{"direction": "in", "protocol": "tcp", "ports": 443}]`)
 	}
 	if len(objects) > 2*MaxRules {
@@ -113,7 +113,11 @@ func (r *Rule) fill(object map[string]any) error {
 		switch text, ok := read(object[name]); {
 		case fields[name] == nil:
 			return fmt.Errorf("a rule has no field %.40q: use direction, protocol, ports, and cidr or group", name)
+		case object[name] == nil && namesOtherEnd(object, name):
 		case object[name] == nil:
+			return fmt.Errorf("its field %s is null: give a value, or leave it out to match all", name)
+		case name == "ports" && strings.TrimSpace(text) == "-1":
+			return errors.New("-1 is not a port: give ports from 1 to 65535, or leave them out to match all")
 		case !ok:
 			return fmt.Errorf("its %s cannot be read: give %s", name, forms)
 		case text == "" && name != "direction":
@@ -123,6 +127,11 @@ func (r *Rule) fill(object map[string]any) error {
 		}
 	}
 	return nil
+}
+
+// namesOtherEnd reports whether a field is cidr or group, and the other of the two has a value. A null there widens nothing.
+func namesOtherEnd(rule map[string]any, field string) bool {
+	return field == "cidr" && rule["group"] != nil || field == "group" && rule["cidr"] != nil
 }
 
 func scalarText(v any) (text string, ok bool) {

@@ -82,7 +82,10 @@ func (s *stream) follow(ctx context.Context, c *Client, server int) error {
 	silence := time.AfterFunc(streamSilence, func() { cancel(fmt.Errorf("the server fell silent: %w", context.DeadlineExceeded)) })
 	defer silence.Stop()
 
-	query := url.Values{"tenant": {s.Tenant}}
+	query := url.Values{}
+	if s.Tenant != "" {
+		query.Set("tenant", s.Tenant)
+	}
 	if s.After != nil {
 		query.Set("after", strconv.FormatUint(*s.After, 10))
 	}

@@ -125,13 +125,19 @@ func (r Result) markWait() {
 // Batch sends up to MaxBatch writes in one request. With a nil error there is
 // a Result for each, which says whether it was saved.
 func (c *Client) Batch(ctx context.Context, ops []Op) ([]Result, error) {
-	return c.batch(ctx, ops, false)
+	return c.batch(ctx, "", ops, false)
 }
 
 // Atomic sends up to MaxBatch writes, of which all are saved or none. A nil error means that all are.
 // If one is refused, the error is its Problem, and the results say which it was.
 func (c *Client) Atomic(ctx context.Context, ops []Op) ([]Result, error) {
-	results, err := c.batch(ctx, ops, true)
+	return c.AtomicWithKey(ctx, "", ops)
+}
+
+// AtomicWithKey is Atomic with one idempotency key for the whole batch, unless that is empty.
+// If any other write has had the key, nothing is saved. The ops then need no keys of their own.
+func (c *Client) AtomicWithKey(ctx context.Context, key string, ops []Op) ([]Result, error) {
+	results, err := c.batch(ctx, key, ops, true)
 	if err == nil {
 		err = causeOfRefusal(results)
 	}
@@ -148,14 +154,16 @@ func causeOfRefusal(results []Result) error {
 	return nil
 }
 
-func (c *Client) batch(ctx context.Context, ops []Op, atomic bool) ([]Result, error) {
-	ops = slices.Clone(ops)
-	for i := range ops {
-		ops[i].Key = c.keyFor(ops[i])
+func (c *Client) batch(ctx context.Context, key string, ops []Op, atomic bool) ([]Result, error) {
+	if key == "" {
+		ops = slices.Clone(ops)
+		for i := range ops {
+			ops[i].Key = c.keyFor(ops[i])
+		}
 	}
 	body, _ := json.Marshal(Batch{Ops: ops, Atomic: atomic}) // strings and numbers always encode
 	var answer BatchResults
-	r := request{method: http.MethodPost, path: "/v1/batch", body: body, slow: true}
+	r := request{method: http.MethodPost, path: "/v1/batch", body: body, key: key, slow: true}
 	r.paced = time.Duration(len(ops)) * batchOpTime // a second copy would count against the tenant too
 	// Servers remember the refusals of a longer batch, so all its attempts agree.
 	// A lone op or an atomic batch that this attempt refused may yet be saved by another.

@@ -51,6 +51,9 @@ func ParseRule(tenant, text string) (r api.Rule, err error) {
 		return r, nil
 	case len(peer) == 3 && is(peer[1], "group"):
 		r.Group = strings.TrimPrefix(peer[2], tenant+"/")
+		if r.Group == "" {
+			return r, fmt.Errorf("in the rule %q, the name of the group is empty: give one", text)
+		}
 		return r, nil
 	}
 	return r, fmt.Errorf("%q is not a rule: write one like 'in tcp 22 from 10.0.0.0/24' or 'out udp 53 to group dns', in quotes", text)
@@ -59,6 +62,9 @@ func ParseRule(tenant, text string) (r api.Rule, err error) {
 // ReadRules reads JSON: a list of rules, or a group as the API has it.
 func ReadRules(text []byte) (rules api.Rules, err error) {
 	text = input.Text(text)
+	if err := input.RefuseRepeatedFields(text); err != nil {
+		return rules, err
+	}
 	if !strings.HasPrefix(strings.TrimSpace(string(text)), "{") {
 		err = json.Unmarshal(text, &rules)
 		return rules, err

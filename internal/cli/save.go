@@ -22,19 +22,21 @@ type Timing struct {
 	waitFailed error // why no server said whether the write has converged
 }
 
-// save sends one op, or several as an atomic batch. With wait, it returns once every host
+// save sends one op, or several as an atomic batch under the first one's key. With wait, it returns once every host
 // that is up has them, or the server has tired of waiting: each result then says which.
 func (c *Cluster) save(ctx context.Context, ops []api.Op, wait bool) ([]api.Result, Timing, error) {
 	if wait {
 		_, _ = c.Status(ctx) // keeps the TLS handshake out of the times; a failure will show again
 	}
+	key := cmp.Or(ops[0].Key, rand.Text())
 	for i := range ops {
-		ops[i].Key = cmp.Or(ops[i].Key, rand.Text())
+		ops[i].Key = ""
 	}
 	send := func(client *api.Client) ([]api.Result, error) {
 		if len(ops) > 1 {
-			return client.Atomic(ctx, ops)
+			return client.AtomicWithKey(ctx, key, ops)
 		}
+		ops[0].Key = key
 		result, err := client.Do(ctx, ops[0])
 		return []api.Result{result}, err
 	}

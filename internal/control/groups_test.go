@@ -23,8 +23,8 @@ func TestRulesAsPeopleWriteThem(t *testing.T) {
 		`"ports": [80, "443", "8000:8080"]`:                `,"ports":"80,443,8000-8080"`,
 		`"ports": {"from": 0, "to": 65535}`:                `,"ports":"0-65535"`,
 		`"ports": [{"min": 22, "max": 22}]`:                `,"ports":"22"`,
-		`"protocol": -1, "ports": "any", "cidr": null`:     ``,
-		`"protocol": null, "ports": null, "group": "web"`:  `,"group":"web"`,
+		`"protocol": -1, "ports": "any"`:                   ``,
+		`"cidr": null, "group": "web"`:                     `,"group":"web"`,
 		`"protocol": "ipv6-icmp", "cidr": "FD00:0::/8"`:    `,"protocol":"icmpv6","cidr":"fd00::/8"`,
 		`"protocol": 253, "cidr": "10.0.0.7"`:              `,"protocol":"253","cidr":"10.0.0.7/32"`,
 	} {
@@ -38,6 +38,11 @@ func TestRulesAsPeopleWriteThem(t *testing.T) {
 		`"ports": []`:                          "ports is empty",
 		`"ports": [""]`:                        "ports is empty",
 		`"cidr": ""`:                           "cidr is empty",
+		`"cidr": null`:                         "cidr is null",
+		`"cidr": null, "group": null`:          "cidr is null",
+		`"protocol": null`:                     "protocol is null",
+		`"protocol": "tcp", "ports": null`:     "ports is null",
+		`"protocol": "tcp", "ports": -1`:       "not a port",
 		`"ports": 0`:                           "not a port",
 		`"ports": 65536`:                       "not a port",
 		`"ports": 22.5`:                        "not a port",
@@ -55,12 +60,14 @@ func TestRulesAsPeopleWriteThem(t *testing.T) {
 		`"cidr": "10.0.0.0/8", "group": "web"`: "both a cidr and a group",
 		`"protocol": 58, "cidr": "10.0.0.0/8"`: "no icmpv6 packet",
 		`"group": "red/web"`:                   "own groups",
-		`"direction": "ingress"`:               "not a direction",
 		`"ports": "` + strings.Repeat("1,", api.MaxRules) + `1"`: "use ranges",
 	} {
 		if status, answer := put(given); status != 422 || !strings.Contains(answer, cause) || !strings.Contains(answer, "rules[1]") {
 			t.Errorf("%.80s got %d %.600s", given, status, answer)
 		}
+	}
+	if w := r.curl("PUT /v1/tenants/blue/groups/web", `{"rules": [{"direction": "ingress"}]}`); w.Code != 422 || !strings.Contains(w.Body.String(), "not a direction") {
+		t.Errorf("an unknown direction got %d %s", w.Code, w.Body)
 	}
 	if now := must(r.client.Group(t.Context(), "blue", "web")); now != saved {
 		t.Errorf("a refused write left %+v", now)

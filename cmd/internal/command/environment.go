@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/kestrel-mobile/perch/internal/cli"
+	"github.com/kestrel-mobile/perch/internal/input"
 	"github.com/kestrel-mobile/perch/internal/node/settings"
 )
 
@@ -27,7 +28,34 @@ func withSettings(root *cobra.Command) {
 		flags := cmd.Flags()
 		return errors.Join(refuseEmptyFlags(flags), fillFromEnvironment(flags), trimLists(flags), refuseBadNumbers(flags))
 	}
-	readNumbersInDecimal(root)
+	wrapFlags(root)
+}
+
+// wrapFlags has every integer flag of cmd, and of the commands below it, read in decimal, and every list read all of its lines.
+func wrapFlags(cmd *cobra.Command) {
+	cmd.Flags().VisitAll(func(f *pflag.Flag) {
+		if items, isList := f.Value.(pflag.SliceValue); isList {
+			f.Value = list{f.Value, items}
+		} else if integerType.MatchString(f.Value.Type()) {
+			f.Value = decimal{input.Decimal{Value: f.Value}, f.Value.Type()}
+		}
+	})
+	for _, child := range cmd.Commands() {
+		wrapFlags(child)
+	}
+}
+
+// list is a flag whose items may be on lines of their own. Left to itself, pflag reads only the first line.
+type list struct {
+	pflag.Value
+	pflag.SliceValue
+}
+
+func (l list) Set(text string) error { return l.Value.Set(joinLines(text)) }
+
+// joinLines puts a comma in place of each line ending between two items.
+func joinLines(text string) string {
+	return strings.Join(strings.FieldsFunc(text, func(c rune) bool { return c == '\n' || c == '\r' }), ",")
 }
 
 // refuseEmptyFlags keeps a flag that is empty, as from a variable that was never set, from passing for none.
@@ -44,18 +72,18 @@ func refuseEmptyFlags(flags *pflag.FlagSet) (err error) {
 // trimLists reads "a, b" as "a,b", and refuses a list with an empty item.
 func trimLists(flags *pflag.FlagSet) (err error) {
 	flags.VisitAll(func(f *pflag.Flag) {
-		list, isList := f.Value.(pflag.SliceValue)
+		value, isList := f.Value.(pflag.SliceValue)
 		if !isList {
 			return
 		}
-		items := list.GetSlice()
+		items := value.GetSlice()
 		for i := range items {
 			items[i] = strings.TrimSpace(items[i])
 		}
 		if slices.Contains(items, "") {
 			err = errors.Join(err, fmt.Errorf("--%s has an empty item: fill it in, or take its comma out", f.Name))
 		}
-		err = errors.Join(err, list.Replace(items))
+		err = errors.Join(err, value.Replace(items))
 	})
 	return err
 }

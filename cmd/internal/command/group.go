@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -119,6 +120,7 @@ func vmGroupsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "groups TENANT/VM [GROUP...]",
 		Short:   "Replace a VM's security groups",
+		Long:    "Replace a VM's security groups. A VM that is untracked stays so, unless you give --untracked=false or --open.",
 		Example: "  perch vm groups blue/web web ssh --wait\n  perch vm groups blue/web --open",
 		Args:    WithUsage(cobra.MinimumNArgs(1)),
 	}
@@ -133,9 +135,19 @@ func vmGroupsCommand() *cobra.Command {
 		if named := len(args) > 1; named == *open {
 			return nil, errors.New("name all of the VM's groups, or give --open for none; 'perch vm list' shows those that it has")
 		}
-		op.Groups = cli.Members(op.Tenant, strings.FieldsFunc(strings.Join(args[1:], ","), func(c rune) bool { return c == ',' }))
-		if op.Groups.IsZero() && !*open {
-			return nil, errors.New("the name of the group is empty: give one, or give --open for none")
+		if *open {
+			return c.Change(ctx, []api.Op{op}, *wait)
+		}
+		op.Groups = cli.Members(op.Tenant, strings.Split(joinLines(strings.Join(args[1:], ",")), ","))
+		if slices.Contains(op.Groups.Items(), "") {
+			return nil, errors.New("the name of a group is empty: give one, or give --open for none")
+		}
+		if !cmd.Flags().Changed("untracked") {
+			vm, err := c.VM(ctx, op.Tenant, op.VM)
+			if err != nil {
+				return nil, err
+			}
+			op.Untracked = vm.Untracked
 		}
 		return c.Change(ctx, []api.Op{op}, *wait)
 	}, cli.PrintChanges)

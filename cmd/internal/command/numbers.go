@@ -26,18 +26,6 @@ type decimal struct {
 
 func (d decimal) Type() string { return d.typeName }
 
-// readNumbersInDecimal applies input.Decimal to every integer flag of cmd, and of the commands below it.
-func readNumbersInDecimal(cmd *cobra.Command) {
-	cmd.Flags().VisitAll(func(f *pflag.Flag) {
-		if integerType.MatchString(f.Value.Type()) {
-			f.Value = decimal{input.Decimal{Value: f.Value}, f.Value.Type()}
-		}
-	})
-	for _, child := range cmd.Commands() {
-		readNumbersInDecimal(child)
-	}
-}
-
 // RefuseZero marks flags whose variable is zero if they are left out. A zero that is typed must not pass
 // for that: --ttl 0s would make a token that never expires.
 func RefuseZero(cmd *cobra.Command, names ...string) {

@@ -92,13 +92,10 @@ func opForEach(op api.Op, vms []string) (ops []api.Op, err error) {
 	if strings.Contains(op.Host, "/") {
 		return nil, fmt.Errorf("%q is a VM: end the command with the name of a host", op.Host)
 	}
-	for i, vm := range vms {
+	for _, vm := range vms {
 		each := op
 		if each.Tenant, each.VM, err = cli.SplitVM(vm); err != nil {
 			return nil, err
-		}
-		if i > 0 && op.Key != "" { // the first has the key itself, so that its reuse is seen
-			each.Key = fmt.Sprint(api.HashSecret(op.Key), "-", i)
 		}
 		ops = append(ops, each)
 	}

@@ -35,7 +35,13 @@ type (
 )
 
 // Resolve implements huma.Resolver. A seq that is empty must not pass for none, or the changes until now would be skipped.
+// Nor must an empty tenant, or all tenants' changes would pass for its own.
 func (in *watchChanges) Resolve(ctx huma.Context) (problems []error) {
+	// The Go client of 87a1b11d, which has Go's own User-Agent, asks for all tenants in this way.
+	previousClient := strings.HasPrefix(ctx.Header("User-Agent"), "Go-http-client/")
+	if url := ctx.URL(); in.Tenant == "" && url.Query().Has("tenant") && !previousClient {
+		return []error{&huma.ErrorDetail{Location: "query.tenant", Message: "it is empty: name a tenant, or leave it out for all"}}
+	}
 	if in.After != "" || in.LastEventID != "" {
 		return nil
 	}

@@ -25,6 +25,8 @@ func decodeBody(body []byte, into any) error {
 	}
 	if _, toValidate := into.(*any); toValidate {
 		body = outline
+	} else if err := input.RefuseRepeatedFields(body); err != nil {
+		return err
 	}
 	err := json.Unmarshal(body, into)
 	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && strings.HasPrefix(wrong.Value, "number ") {

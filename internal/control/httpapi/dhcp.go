@@ -13,7 +13,7 @@ type (
 		TenantPath
 		WriteOptions
 		Body struct {
-			DNS []string `json:"dns" doc:"Up to 8 addresses of DNS servers, in order of preference. DHCP gives the IPv4 ones, and DHCPv6 the others."`
+			DNS given[api.List] `json:"dns" nullable:"false" doc:"Up to 8 addresses of DNS servers, in order of preference. DHCP gives the IPv4 ones, and DHCPv6 the others."`
 		}
 	}
 	deleteDHCP struct {
@@ -52,7 +52,7 @@ func (h *dhcpHandlers) getDHCP(ctx context.Context, in *TenantPath) (*found[api.
 }
 
 func (h *dhcpHandlers) putDHCP(ctx context.Context, in *putDHCP) (*saved[api.DHCP], error) {
-	r, err := writeOne(ctx, h.writer, in.WriteOptions, api.Op{Verb: api.PutDHCP, Tenant: in.Tenant, DNS: api.ListOf(in.Body.DNS...)})
+	r, err := writeGiven(ctx, h.writer, in.WriteOptions, Op{Op: api.Op{Verb: api.PutDHCP, Tenant: in.Tenant}, DNS: in.Body.DNS})
 	return &saved[api.DHCP]{r.Status, r.DHCP}, err
 }
 

@@ -29,8 +29,8 @@ type GivenRule struct {
 	Direction string  `json:"direction" doc:"in, to the group's VMs, or out, from them."`
 	Protocol  any     `json:"protocol,omitempty" doc:"tcp, udp, sctp, icmp (of both families) or a number. Leave it out for any. Answers have a string."`
 	Ports     any     `json:"ports,omitempty" doc:"Of the destination: 443, \"8000-8080\", {\"from\": 8000, \"to\": 8080}, or a list of those. Answers have a string, with commas."`
-	CIDR      *string `json:"cidr,omitempty" nullable:"true" doc:"The other end's addresses, of one family."`
-	Group     *string `json:"group,omitempty" nullable:"true" doc:"In place of a cidr: a group that the other end is in, which may be this one."`
+	CIDR      *string `json:"cidr,omitempty" nullable:"true" doc:"The other end's addresses, of one family. Null only beside a group."`
+	Group     *string `json:"group,omitempty" nullable:"true" doc:"In place of a cidr: a group that the other end is in, which may be this one. Null only beside a cidr."`
 }
 
 // VMGroups is the security groups of a VM.
@@ -48,7 +48,7 @@ type (
 		GroupPath
 		WriteOptions
 		Body struct {
-			Rules api.Rules `json:"rules" doc:"Each allows some packets, and their replies. With none, the group allows nothing."`
+			Rules given[api.Rules] `json:"rules" nullable:"false" doc:"Each allows some packets, and their replies. With none, the group allows nothing."`
 		}
 	}
 	deleteGroup struct {
@@ -58,7 +58,10 @@ type (
 	setVMGroups struct {
 		VMPath
 		WriteOptions
-		Body VMGroups
+		Body struct {
+			Groups    given[api.List] `json:"groups" nullable:"false" doc:"With none, the VM is open within its tenant."`
+			Untracked given[bool]     `json:"untracked,omitzero" doc:"Remember none of its flows, so that replies need rules too."`
+		}
 	}
 	clearVMGroups struct {
 		VMPath
@@ -143,7 +146,7 @@ func (h *groupHandlers) getGroup(ctx context.Context, in *GroupPath) (*foundWith
 }
 
 func (h *groupHandlers) putGroup(ctx context.Context, in *putGroup) (*saved[api.Group], error) {
-	r, err := writeOne(ctx, h.writer, in.WriteOptions, api.Op{Verb: api.PutGroup, Tenant: in.Tenant, Name: in.Name, Rules: in.Body.Rules})
+	r, err := writeGiven(ctx, h.writer, in.WriteOptions, Op{Op: api.Op{Verb: api.PutGroup, Tenant: in.Tenant, Name: in.Name}, Rules: in.Body.Rules})
 	return &saved[api.Group]{r.Status, r.Group}, err
 }
 
@@ -161,27 +164,13 @@ func (h *groupHandlers) getVMGroups(ctx context.Context, in *VMPath) (*foundWith
 }
 
 func (h *groupHandlers) setVMGroups(ctx context.Context, in *setVMGroups) (*saved[api.Change], error) {
-	r, err := writeOne(ctx, h.writer, in.WriteOptions, api.Op{
-		Verb: api.SetGroups, Tenant: in.Tenant, VM: in.VM, Groups: api.ListOf(in.Body.Groups...), Untracked: in.Body.Untracked,
+	r, err := writeGiven(ctx, h.writer, in.WriteOptions, Op{
+		Op: api.Op{Verb: api.SetGroups, Tenant: in.Tenant, VM: in.VM}, Groups: in.Body.Groups, Untracked: in.Body.Untracked,
 	})
 	return &saved[api.Change]{r.Status, r.VM}, err
 }
 
 func (h *groupHandlers) clearVMGroups(ctx context.Context, in *clearVMGroups) (*saved[api.Change], error) {
-	return h.setVMGroups(ctx, &setVMGroups{VMPath: in.VMPath, WriteOptions: in.WriteOptions})
-}
-
-// copyGroups copies the rules and the groups of a batch's op. A list that was left out must not pass for an empty one.
-func (op Op) copyGroups(into *api.Op) *api.Problem {
-	if op.Rules != nil {
-		into.Rules = *op.Rules
-	} else if op.Verb == api.PutGroup {
-		return intent.Refusal(http.StatusUnprocessableEntity, api.CodeInvalid, "the put_group has no rules: give a list, which may be empty")
-	}
-	if op.Groups != nil {
-		into.Groups = *op.Groups
-	} else if op.Verb == api.SetGroups {
-		return intent.Refusal(http.StatusUnprocessableEntity, api.CodeInvalid, "the set_groups has no groups: give a list, or an empty one to open the VM")
-	}
-	return nil
+	r, err := writeOne(ctx, h.writer, in.WriteOptions, api.Op{Verb: api.SetGroups, Tenant: in.Tenant, VM: in.VM})
+	return &saved[api.Change]{r.Status, r.VM}, err
 }

@@ -20,9 +20,9 @@ type (
 		HostPath
 		WriteOptions
 		Body struct {
-			ID      uint32 `json:"id" doc:"The id in the host's certificate."`
-			Address string `json:"address" example:"192.0.2.7:4790" doc:"Where other hosts send it packets."`
-			Pod     string `json:"pod,omitempty" minLength:"1" doc:"The pod to put it in, if any."`
+			ID      uint32        `json:"id" doc:"The id in the host's certificate."`
+			Address given[string] `json:"address" example:"192.0.2.7:4790" doc:"Where other hosts send it packets."`
+			Pod     given[string] `json:"pod,omitzero" minLength:"1" doc:"The pod to put it in, if any."`
 		}
 	}
 	deleteHost struct {
@@ -87,7 +87,9 @@ func (h *hostHandlers) getHost(ctx context.Context, in *HostPath) (*found[api.Ho
 }
 
 func (h *hostHandlers) putHost(ctx context.Context, in *putHost) (*saved[api.Registration], error) {
-	r, err := writeOne(ctx, h.writer, in.WriteOptions, api.Op{Verb: api.PutHost, Host: in.Host, ID: in.Body.ID, Address: in.Body.Address, Pod: in.Body.Pod})
+	r, err := writeGiven(ctx, h.writer, in.WriteOptions, Op{
+		Op: api.Op{Verb: api.PutHost, Host: in.Host, ID: in.Body.ID}, Address: in.Body.Address, Pod: in.Body.Pod,
+	})
 	return &saved[api.Registration]{r.Status, r.Host}, err
 }
 

@@ -25,6 +25,11 @@ func humaConfig() huma.Config {
 	config.OnAddOperation = append(config.OnAddOperation, describeAccepted)
 	config.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[api.List](), reflect.TypeFor[[]string]())
 	config.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[api.Rules](), reflect.TypeFor[[]GivenRule]())
+	describeGiven[string, string](config.Components.Schemas)
+	describeGiven[uint32, uint32](config.Components.Schemas)
+	describeGiven[bool, bool](config.Components.Schemas)
+	describeGiven[api.List, []string](config.Components.Schemas)
+	describeGiven[api.Rules, []GivenRule](config.Components.Schemas)
 	json := huma.Format{Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: decodeBody}
 	config.Formats = map[string]huma.Format{"application/json": json, "json": json}
 	return config

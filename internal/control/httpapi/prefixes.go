@@ -29,9 +29,9 @@ type (
 		PrefixPath
 		WriteOptions
 		Body struct {
-			CIDR    string   `json:"cidr" example:"100.64.0.0/16" doc:"Of any length, outside the tenant's CIDRs or around one. IPv6 only if the tenant has a cidr6. It cannot change."`
-			Via     []string `json:"via" doc:"The names of up to 48 VMs of the tenant, which share the prefix's flows. With no VM here or in standby, its packets are dropped."`
-			Standby []string `json:"standby,omitempty" doc:"Up to 16 more, which get its flows while none in via can."`
+			CIDR    string          `json:"cidr" example:"100.64.0.0/16" doc:"Of any length, outside the tenant's CIDRs or around one. IPv6 only if the tenant has a cidr6. It cannot change."`
+			Via     given[api.List] `json:"via" nullable:"false" doc:"The names of up to 48 VMs of the tenant, which share the prefix's flows. With no VM here or in standby, its packets are dropped."`
+			Standby []string        `json:"standby,omitempty" doc:"Up to 16 more, which get its flows while none in via can."`
 		}
 	}
 	deletePrefix struct {
@@ -100,9 +100,9 @@ func (h *prefixHandlers) getPrefix(ctx context.Context, in *PrefixPath) (*foundP
 }
 
 func (h *prefixHandlers) putPrefix(ctx context.Context, in *putPrefix) (*saved[api.Prefix], error) {
-	r, err := writeOne(ctx, h.writer, in.WriteOptions, api.Op{
-		Verb: api.PutPrefix, Tenant: in.Tenant, Name: in.Name,
-		CIDR: in.Body.CIDR, Via: api.ListOf(in.Body.Via...), Standby: api.ListOf(in.Body.Standby...),
+	r, err := writeGiven(ctx, h.writer, in.WriteOptions, Op{
+		Op:  api.Op{Verb: api.PutPrefix, Tenant: in.Tenant, Name: in.Name, CIDR: in.Body.CIDR, Standby: api.ListOf(in.Body.Standby...)},
+		Via: in.Body.Via,
 	})
 	return &saved[api.Prefix]{r.Status, r.Prefix}, err
 }

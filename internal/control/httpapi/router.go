@@ -157,8 +157,12 @@ func discardBody(w http.ResponseWriter, r *http.Request) {
 
 func refuseHuge(w http.ResponseWriter, r *http.Request) {
 	discardBody(w, r)
-	writeProblem(w, intent.Refusal(http.StatusRequestEntityTooLarge, api.CodeInvalid,
-		"the request body is too large: send at most %d bytes, or %d in a batch", DefaultMaxBody, MaxBatchBody))
+	writeProblem(w, tooLarge())
+}
+
+func tooLarge() *api.Problem {
+	return intent.Refusal(http.StatusRequestEntityTooLarge, api.CodeInvalid,
+		"the request body is too large: send at most %d bytes, or %d in a batch", DefaultMaxBody, MaxBatchBody)
 }
 
 // noRoute answers a request that no endpoint took.

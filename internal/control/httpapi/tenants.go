@@ -18,8 +18,8 @@ type (
 		TenantPath
 		WriteOptions
 		Body struct {
-			CIDR  string `json:"cidr" example:"10.0.0.0/16" doc:"IPv4, /8 to /29. All but its first and last address are usable."`
-			CIDR6 string `json:"cidr6,omitempty" example:"fd12:3456:789a:1::/64" doc:"An IPv6 /64. A tenant that has none can be given one at any time. To leave it out takes none away."`
+			CIDR  string        `json:"cidr" example:"10.0.0.0/16" doc:"IPv4, /8 to /29. All but its first and last address are usable."`
+			CIDR6 given[string] `json:"cidr6,omitzero" example:"fd12:3456:789a:1::/64" doc:"An IPv6 /64. A tenant that has none can be given one at any time. To leave it out takes none away."`
 		}
 	}
 	deleteTenant struct {
@@ -76,7 +76,7 @@ func (h *tenantHandlers) getTenant(ctx context.Context, in *TenantPath) (*found[
 }
 
 func (h *tenantHandlers) putTenant(ctx context.Context, in *putTenant) (*saved[api.Tenant], error) {
-	r, err := writeOne(ctx, h.writer, in.WriteOptions, api.Op{Verb: api.PutTenant, Tenant: in.Tenant, CIDR: in.Body.CIDR, CIDR6: in.Body.CIDR6})
+	r, err := writeGiven(ctx, h.writer, in.WriteOptions, Op{Op: api.Op{Verb: api.PutTenant, Tenant: in.Tenant, CIDR: in.Body.CIDR}, CIDR6: in.Body.CIDR6})
 	return &saved[api.Tenant]{r.Status, r.Tenant}, err
 }
 

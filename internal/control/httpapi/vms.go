@@ -5,6 +5,9 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/control/writes"
@@ -26,14 +29,14 @@ type (
 		TenantPath
 		WriteOptions
 		Body struct {
-			Name    string `json:"name"`
-			Host    string `json:"host"`
-			Address string `json:"address,omitempty" minLength:"1" doc:"Leave it out to get one from the host's block."`
-			MAC     string `json:"mac,omitempty" minLength:"1" doc:"The address that the VM's own interface has, like 52:54:00:12:34:56. Leave it out to get the one that goes with the port."`
-			Port    string `json:"port,omitempty" minLength:"1" doc:"Only with an admin's token: the name that Perch once gave the VM's tap or veth, as before a restore. Leave it out to get a new one."`
+			Name    string        `json:"name"`
+			Host    string        `json:"host"`
+			Address given[string] `json:"address,omitzero" minLength:"1" doc:"Leave it out to get one from the host's block."`
+			MAC     given[string] `json:"mac,omitzero" minLength:"1" doc:"The address that the VM's own interface has, like 52:54:00:12:34:56. Leave it out to get the one that goes with the port."`
+			Port    given[string] `json:"port,omitzero" minLength:"1" doc:"Only with an admin's token: the name that Perch once gave the VM's tap or veth, as before a restore. Leave it out to get a new one."`
 
-			Groups    []string `json:"groups,omitempty" doc:"The security groups that it is in from its first packet. Leave it out for a VM that is open within its tenant."`
-			Untracked bool     `json:"untracked,omitempty" doc:"Remember none of its flows, so that replies need rules too."`
+			Groups    given[api.List] `json:"groups,omitzero" nullable:"false" doc:"The security groups that it is in from its first packet. Leave it out for a VM that is open within its tenant."`
+			Untracked given[bool]     `json:"untracked,omitzero" doc:"Remember none of its flows, so that replies need rules too."`
 		}
 	}
 	moveVM struct {
@@ -52,6 +55,14 @@ type (
 		WriteOptions
 	}
 )
+
+// Resolve implements huma.Resolver. Only its groups may take a start past the usual size of a body.
+func (in *startVM) Resolve(ctx huma.Context) []error {
+	if r, _ := humago.Unwrap(ctx); r.ContentLength-int64(in.Body.Groups.size) > DefaultMaxBody {
+		return []error{failure(tooLarge())}
+	}
+	return in.WriteOptions.Resolve(ctx)
+}
 
 type foundVM struct {
 	ETag string `header:"ETag" doc:"The VM's seq, as If-Match takes it."`
@@ -118,10 +129,10 @@ func (h *vmHandlers) getVM(ctx context.Context, in *VMPath) (*foundVM, error) {
 }
 
 func (h *vmHandlers) startVM(ctx context.Context, in *startVM) (*saved[api.Change], error) {
-	r, err := writeOne(ctx, h.writer, in.WriteOptions, api.Op{
-		Verb: api.Start, Tenant: in.Tenant, VM: in.Body.Name, Host: in.Body.Host,
+	r, err := writeGiven(ctx, h.writer, in.WriteOptions, Op{
+		Op:      api.Op{Verb: api.Start, Tenant: in.Tenant, VM: in.Body.Name, Host: in.Body.Host},
 		Address: in.Body.Address, Port: in.Body.Port, MAC: in.Body.MAC,
-		Groups: api.ListOf(in.Body.Groups...), Untracked: in.Body.Untracked,
+		Groups: in.Body.Groups, Untracked: in.Body.Untracked,
 	})
 	return &saved[api.Change]{r.Status, r.VM}, err
 }

@@ -63,6 +63,15 @@ type saved[T any] struct {
 	Body   *T
 }
 
+// writeGiven is writeOne for an op with fields that may be missing, null or empty.
+func writeGiven(ctx context.Context, writer *writes.Writer, options WriteOptions, given Op) (api.Result, error) {
+	op, problem := given.read()
+	if problem != nil {
+		return api.Result{}, failure(problem)
+	}
+	return writeOne(ctx, writer, options, op)
+}
+
 // writeOne saves a single op.
 func writeOne(ctx context.Context, writer *writes.Writer, options WriteOptions, op api.Op) (api.Result, error) {
 	if problem := options.addTo(&op); problem != nil {
