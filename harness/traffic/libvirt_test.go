@@ -97,6 +97,9 @@ func (h *libvirtHost) migrate(domain string, to *libvirtHost) {
 	h.virsh("migrate", "--live", domain, to.uri(), "tcp://"+h.ip(to.name).String())
 }
 
+// soundCPU lacks cmpxchg16b, after which QEMU 7.2's emulator now and then has a pointer in the flags, and Linux panics (bug 1000).
+const soundCPU = "<cpu mode='custom'><model>qemu64</model><feature policy='disable' name='cx16'/></cpu>"
+
 // domainFile starts VMs with no ports, and writes the XML of a domain that has them. boot and devices are more XML.
 func (h *libvirtHost) domainFile(domain, boot, devices string, names ...string) (file string, vms []api.VM) {
 	for _, name := range names {
@@ -106,7 +109,7 @@ func (h *libvirtHost) domainFile(domain, boot, devices string, names ...string) 
 	parts, err := exec.CommandContext(h.Context(), filepath.Join(bin, "perch"), append([]string{"libvirt", "xml", "--lab", h.lab.Dir()}, names...)...).Output()
 	h.must(err)
 	file = filepath.Join(h.TempDir(), domain+".xml")
-	h.must(os.WriteFile(file, fmt.Appendf(nil, "<domain type='qemu'><name>%s</name><memory unit='MiB'>192</memory><features><acpi/></features><os><type arch='x86_64'>hvm</type>%s</os>%s</domain>",
+	h.must(os.WriteFile(file, fmt.Appendf(nil, "<domain type='qemu'><name>%s</name><memory unit='MiB'>192</memory><features><acpi/></features>"+soundCPU+"<os><type arch='x86_64'>hvm</type>%s</os>%s</domain>",
 		domain, boot, strings.NewReplacer("</devices>", devices+"</devices>", "</interface>", "<rom enabled='no'/></interface>").Replace(string(parts))), 0o600))
 	return file, vms
 }

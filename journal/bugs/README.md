@@ -352,6 +352,11 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1221](1221-refused-batches-stall-every-server.md) | one tenant's small, refused batches stall every control server | fixed |
 | [1222](1222-large-groups-make-other-tenants-late.md) | one tenant's edits of a large group make other tenants' changes late | fixed |
 | [1223](1223-returning-hosts-get-every-old-version.md) | a host that returns is sent every old version of a group | fixed |
+| [1250](1250-missing-value-passes-for-none.md) | a value that is missing, null or repeated empties a list or widens a rule | fixed |
+| [1251](1251-list-of-several-lines.md) | a list with an item on each line keeps only the first | fixed |
+| [1252](1252-key-of-one-move-for-several.md) | a key that is used again moves some VMs, and reports all | fixed |
+| [1253](1253-large-start-gets-422.md) | a start of 5 kB gets 422, and not 413 | fixed |
+| [1254](1254-stream-of-an-empty-tenant.md) | a stream of changes for an empty tenant has every tenant | fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

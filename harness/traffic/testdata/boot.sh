@@ -35,5 +35,6 @@ chmod +x "$root/init"
 (cd "$root" && find . | busybox cpio -o -H newc) >"$work/initrd"
 
 # One processor: with several, QEMU 7.2 now and then runs code that Linux has just patched away, and Linux panics.
-timeout 600 qemu-system-x86_64 -accel tcg -smp 1 -m 2G -nodefaults -display none -serial stdio -no-reboot \
+# No cmpxchg16b: after that it now and then has a pointer in the flags, with the same end (bug 1000).
+timeout 600 qemu-system-x86_64 -accel tcg -cpu qemu64,-cx16 -smp 1 -m 2G -nodefaults -display none -serial stdio -no-reboot \
 	-kernel "$kernel"/boot/vmlinuz-* -initrd "$work/initrd" -append 'console=ttyS0 quiet panic=-1 mitigations=off no_timer_check' </dev/null
