@@ -34,6 +34,7 @@ const (
 	CodeExists        = "exists"           // 409: the name, id or host address is in use
 	CodeAddressTaken  = "address_taken"    // 409
 	CodePortTaken     = "port_taken"       // 409: a VM has the port, or another tenant may have had it
+	CodeMoreOpen      = "more_open"        // 409: the start would bring a lost VM back more open than it was
 	CodeFull          = "full"             // 409: no address, no tenant id, or no room for a prefix or a group is left
 	CodeHostFull      = "host_full"        // 409: the host has as many VMs as a host may have
 	CodeOverQuota     = "over_quota"       // 409: the tenant has as many VMs as its quota allows, or as many prefixes, groups or rules as any may

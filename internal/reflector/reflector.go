@@ -89,8 +89,8 @@ func Run(ctx context.Context, config Config) error {
 	endpoint.HoldHosts(l.firstImage.await)
 
 	source := monitored{l, config.Node, endpoint}
-	serves := source.serves
-	tasks.Go(func() { stop(witness.Serve(running, config.DataDir, endpoint, config.Node, serves, config.Logger)) })
+	answers := witness.Reflector{Serves: source.serves, PortRules: l.portRules}
+	tasks.Go(func() { stop(witness.Serve(running, config.DataDir, endpoint, config.Node, answers, config.Logger)) })
 	tasks.Go(func() { monitor.Serve(running, config.Metrics, source, config.Logger) })
 	tasks.Go(func() { poller.Run(running) })
 	go session.Accept(endpoint.Listener(wire.HostProtocol, pki.Host), l.serveHost)

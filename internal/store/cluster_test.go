@@ -233,7 +233,9 @@ func (c *cluster) start(names ...string) {
 				}
 				return witness.Service{Protocol: "this version"}
 			}
-			serving.Go(func() { must(0, witness.Serve(ctx, c.path(name), ep, n.dir, serves, logger)) })
+			serving.Go(func() {
+				must(0, witness.Serve(ctx, c.path(name), ep, n.dir, witness.Reflector{Serves: serves}, logger))
+			})
 			n.stop = func() { ep.Close(); cancel(); serving.Wait() }
 		} else {
 			checked := func() bool {

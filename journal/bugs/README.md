@@ -352,6 +352,8 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1221](1221-refused-batches-stall-every-server.md) | one tenant's small, refused batches stall every control server | fixed |
 | [1222](1222-large-groups-make-other-tenants-late.md) | one tenant's edits of a large group make other tenants' changes late | fixed |
 | [1223](1223-returning-hosts-get-every-old-version.md) | a host that returns is sent every old version of a group | fixed |
+| [1224](1224-lost-vm-comes-back-open.md) | a VM that a restore has lost comes back more open than it was | fixed |
+| [1225](1225-restore-brings-back-old-rules.md) | a restore gives the backup's VMs the backup's rules, so what was closed since is open | open |
 | [1250](1250-missing-value-passes-for-none.md) | a value that is missing, null or repeated empties a list or widens a rule | fixed |
 | [1251](1251-list-of-several-lines.md) | a list with an item on each line keeps only the first | fixed |
 | [1252](1252-key-of-one-move-for-several.md) | a key that is used again moves some VMs, and reports all | fixed |

@@ -104,8 +104,13 @@ func Restore(ctx context.Context, c *backup.Contents, o Restoration) (Restored, 
 	if err != nil {
 		return Restored{}, err
 	}
+	lostRules, err := lostPortRules(ctx, dialer, c.State.Seq(), members.Reflectors)
+	if err != nil {
+		return Restored{}, err
+	}
 
 	c.State.BeginRestoredEpoch(route.Epoch(epoch))
+	c.State.NoteLostPorts(lostRules)
 	c.State.ForgetEdges(goneEdges)
 	c.State.SkipHosts(o.HostsSince)
 	for name, key := range keys {

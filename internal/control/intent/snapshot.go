@@ -186,6 +186,7 @@ func (c *coder) header(h *header) {
 	number(c, &h.vmsPerHost)
 	c.absence(&h.absence)
 	c.pods(&h.pods)
+	c.lostPorts(&h.lostPorts)
 	c.require(checkHostLimit(h.vmsPerHost) == nil)
 }
 

@@ -89,6 +89,8 @@ type header struct {
 	absence route.Absence
 	pods    pods
 
+	lostPorts lostPorts
+
 	tenantIDs tenantIDs
 	hostIDs   hostIDs
 	branches  route.Branches // of this epoch

@@ -33,7 +33,7 @@ func (s *State) start(t *tenant, op Op) (receipt, *api.Problem) {
 	if problem != nil {
 		return receipt{}, problem
 	}
-	if problem := cmp.Or(s.checkNotDrained(to), s.checkQuota(t), s.checkRoom(to), s.checkParkedRoom()); problem != nil {
+	if problem := cmp.Or(s.checkNoMoreOpen(t, port, op.Op), s.checkNotDrained(to), s.checkQuota(t), s.checkRoom(to), s.checkParkedRoom()); problem != nil {
 		return receipt{}, problem
 	}
 	if s.isAbsent(to, op) {

@@ -43,7 +43,7 @@ func (s *State) Weigh(ops []Op, atomic bool) (finish func() *api.Problem) {
 		return func() *api.Problem { return nil }
 	}
 	e := estimator{
-		view:    &State{header: s.header, prefixes: s.prefixes.clone(), groups: s.groups.clone()},
+		view:    &State{header: s.header, PortMask: s.PortMask, prefixes: s.prefixes.clone(), groups: s.groups.clone()},
 		tenants: map[string]*tenant{},
 		atomic:  atomic,
 		ofVM:    map[nameInTenant]Work{},
@@ -83,7 +83,7 @@ func (e *estimator) weigh(ops []Op, vms []vm) *api.Problem {
 func (s *State) mayBeHeavy(op Op) bool {
 	switch op.Verb {
 	case api.Start:
-		return !op.Groups.IsZero()
+		return !op.Groups.IsZero() || op.Port != "" && len(s.lostPorts.ports) > 0
 	case api.Stop:
 		t := s.tenants[op.Tenant]
 		return t != nil && t.memberships+t.security.combinations > 0
@@ -95,7 +95,7 @@ func (s *State) mayBeHeavy(op Op) bool {
 
 // An estimator goes through the ops of one command in order. It errs on the high side, as it takes every op to get as far as it can.
 type estimator struct {
-	view    *State             // has only the header, the prefixes and the groups
+	view    *State             // has only the header, the mask, the prefixes and the groups
 	tenants map[string]*tenant // copies, with no bitmaps
 	atomic  bool
 
@@ -129,7 +129,7 @@ func (e *estimator) workOf(op api.Op, v vm) Work {
 	}
 	switch op.Verb {
 	case api.Start, api.SetGroups:
-		return e.joinSet(t, op) + e.leaveSet(t, v)
+		return e.joinSet(t, op) + e.leaveSet(t, v) + e.checkNoMoreOpen(op)
 	case api.Stop:
 		return e.leavePrefixes(t, op.VM, v) + e.leaveSet(t, v)
 	case api.PutPrefix, api.DeletePrefix:
@@ -195,6 +195,12 @@ func (e *estimator) leaveSet(t *tenant, v vm) Work {
 		return groupWork * Work(len(set.Groups()))
 	}
 	return 0
+}
+
+func (e *estimator) checkNoMoreOpen(op api.Op) Work {
+	masked, _ := route.PortNamed(op.Port)
+	rules, _ := e.view.lostPorts.bodyOf(e.view.PortMask.Flip(masked))
+	return Work(len(rules))
 }
 
 // issueSetID counts only in an atomic batch. Any other passes each id once, but a rollback lets that be done again and again.

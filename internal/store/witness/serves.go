@@ -25,6 +25,6 @@ func Serves(ctx context.Context, l *link.Link) (Service, error) {
 
 // Serves answers the function of that name.
 func (w *witness) Serves(_ bool, s *Service) error {
-	*s = w.serves()
+	*s = w.reflector.Serves()
 	return nil
 }

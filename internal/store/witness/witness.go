@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/store/disk"
 	"github.com/kestrel-mobile/perch/internal/store/guard"
 	"github.com/kestrel-mobile/perch/internal/store/link"
@@ -70,15 +71,22 @@ func Call(ctx context.Context, l *link.Link, req Request) (Reply, error) {
 	return link.Call[Reply](ctx, l, "Note", req)
 }
 
+// A Reflector answers the questions that are not about the witness's own record.
+type Reflector struct {
+	Serves    func() Service
+	PortRules func(PortRulesQuery) route.PortRulesPage
+}
+
 // Serve runs a witness until ctx ends. It fails only if it cannot open its file.
-// The control servers also keep its roster up to date. Serves gives the answer to [Serves].
-func Serve(ctx context.Context, dataDir string, ep *session.Endpoint, rosters roster.Holder, serves func() Service, logger *slog.Logger) error {
+// The control servers also keep its roster up to date.
+func Serve(ctx context.Context, dataDir string, ep *session.Endpoint, rosters roster.Holder, reflector Reflector, logger *slog.Logger) error {
 	w, err := open(dataDir, logger)
 	if err != nil {
 		return err
 	}
 	defer w.cell.Close()
-	w.rosters, w.serves = rosters, serves
+	w.rosters = rosters
+	w.reflector = reflector
 	if !w.record.Whole {
 		logger.Info("the witness has no record, and cannot vouch for a control server until a leader has refilled it")
 	}
@@ -130,7 +138,8 @@ type witness struct {
 	dir     string
 	logger  *slog.Logger
 	rosters roster.Holder
-	serves  func() Service
+
+	reflector Reflector
 
 	mu      sync.Mutex
 	cell    *disk.Cell

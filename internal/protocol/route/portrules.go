@@ -1,0 +1,25 @@
+package route
+
+// PortRules says what some ports let through. A reflector tells a restore that of the VMs which its backup may lack.
+type PortRules struct {
+	Tenant TenantID
+	// Body has the rules of all the ports' groups, as one group's body would. It is empty if they are in no group.
+	Body  string
+	Ports []Port
+}
+
+// Group returns a group with the same rules, and no id.
+func (p PortRules) Group() GroupSet { return GroupSet{Tenant: p.Tenant, Kind: KindGroup, Body: p.Body} }
+
+// A PortRulesPage is one answer to a restore.
+type PortRulesPage struct {
+	Seq   Seq // how far the reflector's intent goes; zero if it has none
+	Rules []PortRules
+	Next  PortRulesCursor // zero on the last page
+}
+
+// A PortRulesCursor stands at a host's VMs that were placed after a seq. Later hosts' VMs follow.
+type PortRulesCursor struct {
+	Host  HostID
+	After Seq
+}

@@ -1,0 +1,53 @@
+package rib_test
+
+import (
+	"maps"
+	"net/netip"
+	"testing"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+	"github.com/kestrel-mobile/perch/internal/reflector/rib"
+)
+
+func TestPagesOfPortRulesHaveEachLaterVMOnce(t *testing.T) {
+	r := rib.New(&wire.Image{Seq: 1}, 0)
+	put := func(o route.Object) {
+		o.Seq = r.Intent() + 1
+		r.Extend(o.Change(), 0)
+	}
+	in, out := route.Rule{Direction: route.In, Protocol: 6}, route.Rule{Direction: route.Out}
+	put(route.Tenant{ID: 1, CIDR: netip.MustParsePrefix("10.0.0.0/16"), ShareBits: 4}.Object())
+	put(route.NewGroup(1, 1, []route.Rule{in}).Object())
+	put(route.NewGroup(1, 2, []route.Rule{out}).Object())
+	put(route.NewCombination(1, 3, []route.SetID{1, 2}).Object())
+	r.Publish(nil, 0, 0)
+	bodies := []string{"", route.NewGroup(0, 0, []route.Rule{in}).Body, route.NewGroup(0, 0, []route.Rule{out}).Body, route.NewGroup(0, 0, []route.Rule{in, out}).Body}
+
+	const backup = 10
+	want := map[route.Port]string{}
+	for i := range uint32(40) {
+		seq := r.Intent() + 1
+		r.Extend(route.Change{Seq: seq, Key: route.KeyOf(1, i+1), To: route.HostID(2*(i%3) + 1), Port: route.Port(seq), Groups: route.Groups(i % 4)}, 0)
+		if seq > backup {
+			want[route.Port(seq)] = bodies[i%4]
+		}
+	}
+	for _, size := range []int{1, 100, 1 << 20} {
+		got, count := map[route.Port]string{}, 0
+		for page := r.PortRules(backup, route.PortRulesCursor{}, size); ; page = r.PortRules(backup, page.Next, size) {
+			for _, rules := range page.Rules {
+				for _, port := range rules.Ports {
+					got[port] = rules.Body
+					count++
+				}
+			}
+			if page.Next == (route.PortRulesCursor{}) {
+				break
+			}
+		}
+		if !maps.Equal(got, want) || count != len(want) {
+			t.Errorf("pages of %d bytes have %d ports: %q", size, count, got)
+		}
+	}
+}
