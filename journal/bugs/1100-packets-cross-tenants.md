@@ -36,4 +36,4 @@ It also keeps two new hash tables in the old layout, which are bound to its prog
 ## Test
 
 `TestAPacketKeepsItsTenantWhilePortsChange` changes groups, MTUs and wirings under a flood. Without the fix, each of the three crossed packets within 40 ms, in three runs of three.
-`checks/security/changes-of-ports-cross-no-tenants` does the same from outside.
+`checks/security/changes-of-ports-cross-no-tenants` does the same from outside. `TestPortsOutlastAnUpgradeAndTheWayBack` runs the agent of 87a1b11d and this one in turn, under traffic.
