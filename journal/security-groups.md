@@ -75,6 +75,5 @@ and that the steps after a restore started VMs with no groups.
 ## Left open
 
 - [Bug 890](bugs/890-checksum-changes-a-port.md), and [bug 891](bugs/891-new-combination-is-unknown.md).
-- Over a veth underlay, which passes checksums on unwritten, a port in a group drops SCTP and ICMPv6 that have both an extension header and a late checksum. With the checksum written, as on a cable, they pass.
 - SCTP has been tested with packets that the test makes, and not with a stack.
 - The simulator and `perch check` use no groups.

@@ -28,7 +28,9 @@ func TestPortsOutlastAnUpgradeAndTheWayBack(t *testing.T) {
 
 	ports := func(programs string) []string {
 		lines := strings.Split(w.run("host-2", "%s/perch-host --show", programs), "\n")
-		return slices.DeleteFunc(lines, func(line string) bool { return !strings.Contains(line, " port ") && !strings.Contains(line, " groups of ") })
+		return slices.DeleteFunc(lines, func(line string) bool {
+			return !strings.Contains(line, " port ") && !strings.Contains(line, " groups of ")
+		})
 	}
 	withoutFlows := func(a, b string) bool {
 		a, _, _ = strings.Cut(a, " flows ")

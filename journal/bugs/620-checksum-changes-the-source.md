@@ -16,11 +16,13 @@ The program did not verify the IP header's checksum, as routing had. So the gues
 ## Fix
 
 The program drops an invalid header, from a port and from the tunnel. One that is valid at the port is then spoilt by any such change, but for 0x0000 and 0xffff, which sum alike.
-That leaves a VM whose address ends in .0.0 able to pass for .255.255, and the reverse, as routing did. The check's cost for a packet was not measured.
+That left 10.0.0.9 able to pass for 10.255.255.9. And a kernel that let the checksum fall ahead of the IP header would have let it fall on the tenant's id (U22).
 
-A kernel that let the checksum fall ahead of the IP header would let it fall on the tenant's id, with either data plane. Kernels before 6.12 were not tried.
+So the program now also drops an IPv4 frame whose checksum would land ahead of the transport's header, as it did for IPv6. Kernels before 6.12 were not tried.
+Neither check's cost for a packet was measured. By reading, a guest on a veth loses a packet that it bridges out of a tunnel of its own with the checksum unwritten.
 
 ## Test
 
 `TestAChecksumThatIsLeftToTheHostCannotChangeTheSource` failed before on 6.12 in QEMU, and passes there now. Linux 7.3 refuses the frame itself, so there the test rests on a plain invalid header.
+`TestAChecksumThatIsLeftToTheHostChangesNothingThatWasChecked` tries every place ahead of the transport's header.
 A veth passes a packet on with its checksum unwritten, which hid this from every other test.

@@ -1,30 +1,38 @@
 # Bug 890: a checksum that is left to the host changes a port
 
-State: open
+State: fixed
 
 Found by the author of security groups, by analogy with [bug 620](620-checksum-changes-the-source.md).
 
 ## How it showed
 
 A guest on a tap may send UDP only to port 53. It sends such a packet, and has its host write the checksum over the destination port. The packet leaves for port 22.
+A rule in was passed in the same way on the guest's own host, and beyond an underlay that leaves checksums unwritten. So could TCP's flags be changed, or the packet that an ICMP error quotes.
 
 ## Cause
 
 A virtio guest says where its checksum is to go, and Linux or the card writes it after the program has run. No helper tells a program that place.
-A host that gets the packet from the wire sees the final port, so its rules in hold.
 
-## Why it is open
+## Fix
 
-A kernel that refused to cut a packet short of that place would show it. The parent of `b6676485` asks the kernel at start, and then guards the ports so.
-It was removed, since Linux 6.12.124 cuts the packet and cancels the checksum, just as 7.3 does. We had taken it to refuse. With the cut one byte into the UDP header, it dropped an honest packet.
+The place shows when a packet is cut short. Some kernels refuse to cut the checksum off, and others then cancel it. Either way, it is still to be written after a cut only if its place is left.
+A cut spoils an honest packet, so it is made on a copy. The program sends that out by the tunnel's device, where a second program cuts it and drops it, within the same call. The call's result carries the answer.
+A packet is dropped if its checksum would land on any byte that rules or flows read. An honest one goes on untouched, with its checksum still left to the device.
 
-These were reasoned, and not built:
+A packet that is to be cut into segments is not copied. Linux drops one whose guest has named any place but the true one, on each kernel that was tried.
 
-- The program could cancel every such checksum and compute it. That means reading the whole payload, 64 bytes at a time, and is wrong for SCTP and for guests' own tunnels.
-- A changed packet's true checksum holds only if the old port equals a sum that the program can work out. But honest packets meet that by chance, and a receiver that colludes needs no true checksum.
+## What was tried and failed
 
-A cure needs Linux to check the place when a tap takes a frame, or a helper that reads it.
+- Cutting the packet itself (the parent of `b6676485`). Linux 6.12.124 and 7.3 cancel the checksum, and so that dropped honest packets.
+- Cancelling every such checksum and computing it was not built. It is wrong for SCTP, and for a guest's own tunnels.
+
+## What it cost
+
+- One copy of each packet that passes a port in a group with its checksum unwritten, and is not to be cut into segments. That was not measured.
+- A second program on `perch0`. While that device is missing, such packets are dropped, also between VMs of one host.
+- A monitor of dropped packets, such as `dropwatch`, sees the copies.
 
 ## Test
 
-`TestAChecksumThatIsLeftToTheHostCannotChangeAPort` is the expected failure. It also requires that a rule in, on another host, stops the packet.
+`TestAChecksumThatIsLeftToTheHostCannotChangeAPort` was the expected failure. `TestAChecksumThatIsLeftToTheHostChangesNothingThatWasChecked` tries every place in the headers of six kinds of packet, in both families.
+Both fail without the fix. `TestAChecksumOfSegmentsCannotChangeAPort` holds Linux to its part.

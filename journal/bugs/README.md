@@ -339,12 +339,13 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [871](871-downgrade-between-parts.md) | a follower that is downgraded between the parts of an entry takes its end for the whole | fixed |
 | [872](872-restore-revokes-a-large-fleets-tokens.md) | a restore revokes every token of a fleet with over 25,000 | fixed |
 | [873](873-too-few-streams-for-gateways.md) | a server has too few streams and connections for a large cloud's gateways and hosts | fixed |
-| [890](890-checksum-changes-a-port.md) | a checksum that is left to the host changes a port | open |
+| [890](890-checksum-changes-a-port.md) | a checksum that is left to the host changes a port | fixed |
 | [891](891-new-combination-is-unknown.md) | a host that lacks a sender's set takes it to be in no group | partly fixed |
 | [920](920-segmented-fragment.md) | a later fragment that the host cuts up reaches a closed port | fixed |
 | [921](921-fragment-names-another-protocol.md) | a later IPv6 fragment passes by naming another protocol | fixed |
 | [922](922-port-is-read-as-a-protocol.md) | the command line reads a port as a protocol | fixed |
 | [1100](1100-packets-cross-tenants.md) | a packet goes on with another port's tenant | fixed |
+| [1101](1101-late-checksum-behind-an-extension-header.md) | a port in a group drops honest SCTP and ICMPv6 that have an extension header | fixed |
 | [1150](1150-port-runs-ahead-of-its-rules.md) | a VM that joins a group is for a moment under rules that the group no longer has | fixed |
 | [1151](1151-combination-is-deleted-while-in-use.md) | a combination of groups is deleted while packets and flows still name it | fixed |
 | [1152](1152-change-of-groups-withdraws-a-route.md) | a change of a VM's groups, saved as its agent goes away, cuts the VM off | fixed |

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/host/kernel/firewall"
 	"github.com/kestrel-mobile/perch/internal/host/kernel/forward"
 	"github.com/kestrel-mobile/perch/internal/host/mirror"
@@ -478,45 +477,6 @@ func TestGroupsFailClosed(t *testing.T) {
 	if wired := server.host.read().Wirings; wired[server.Wiring] || !wired[open.Wiring] {
 		t.Errorf("after the kernel refused the server's rules, the ports are %v", wired)
 	}
-}
-
-// Bug 890. A guest says where its host is to write a checksum, which is written after the program has run.
-func TestAChecksumThatIsLeftToTheHostCannotChangeAPort(t *testing.T) {
-	t.Parallel()
-	const transportAt, destinationPort = 20, 2
-	s := newSecuredSite(t, 2)
-	s.rules = modelRules{1: {allow(route.Out, policy.UDP, 53)}, 2: {allow(route.In, policy.UDP, 53)}}
-	open, guarded := s.add(1), s.add(1, 2)
-	h := s.hosts[0]
-	h.leaveNoChecksumToTheDevice("eth0")
-	guest := h.startVirtioIn(1, "10.0.0.9")
-
-	// portsHeard sends a packet whose checksum comes out as 22 in its port, and then an honest one.
-	portsHeard := func(to *member) (ports []uint16) {
-		b := packet{from: guest.Addr, to: to.Addr, toPort: 53, payload: padded(20)}.bytes()
-		network.PutUint16(b[len(b)-2:], checksum(slices.Concat(b[transportAt:], port(22))))
-		for _, at := range []uint16{destinationPort, 6} {
-			must(t, guest.send(offload{flags: unix.VIRTIO_NET_HDR_F_NEEDS_CSUM, checksumFrom: 14 + transportAt, checksumAt: at}, b))
-		}
-		for deadline := time.Now().Add(5 * time.Second); !slices.Contains(ports, 53); {
-			for _, heard := range to.wire.secrets() {
-				ports = append(ports, network.Uint16(heard[transportAt+destinationPort:]))
-			}
-			if time.Now().After(deadline) {
-				t.Fatal("the honest packet did not arrive")
-			}
-		}
-		return ports
-	}
-	if ports := portsHeard(guarded); len(ports) != 1 {
-		t.Errorf("a rule in let the ports %v through", ports)
-	}
-	knownbug.Expect(t, knownbug.Bug{ID: "890", Failure: "22"}, func() error {
-		if ports := portsHeard(open); len(ports) != 1 {
-			return fmt.Errorf("a rule out let the ports %v through", ports)
-		}
-		return nil
-	})
 }
 
 // BenchmarkGroups times 64 bytes from one host's VM to another's, with the unit's capabilities.

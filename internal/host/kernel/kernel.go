@@ -167,7 +167,7 @@ func (k *Kernel) Poll() (drift bool, err error) {
 		_, err = k.tearDown()
 	}
 	tunnel := k.settings.entries[0].Tunnel
-	drift = k.lacksProgram(tunnel) || k.shutOut(tunnel) || k.pollPorts() || slices.ContainsFunc(k.tables.all(), anyAudited.drifted)
+	drift = k.lacksProgram(tunnel) || k.lacksInspector(tunnel) || k.shutOut(tunnel) || k.pollPorts() || slices.ContainsFunc(k.tables.all(), anyAudited.drifted)
 	return drift, errors.Join(err, k.pollMTUs(), k.pollAdvertisements(), k.policies.collect(k.wired))
 }
 

@@ -31,6 +31,7 @@ type program struct {
 	announcer  forward.Announcer
 	advertiser forward.Advertiser
 	renames    renames
+	inspector  ebpf.ProgramID // see inspector.go
 
 	filled bool // the maps are an earlier agent's, or have been filled from the data plane of the last release
 	pinned bool
@@ -67,11 +68,9 @@ func (p *program) load() (err error) {
 	if p.code, err = forward.Load(p.maps); err != nil {
 		return err
 	}
-	info, err := p.code.Info()
-	if err != nil {
+	if p.id, err = idOf(p.code); err != nil {
 		return err
 	}
-	p.id, _ = info.ID()
 	if p.renames, err = watchRenames(p.maps); err != nil {
 		return err
 	}
@@ -80,6 +79,15 @@ func (p *program) load() (err error) {
 	}
 	p.announcer, err = forward.NewAnnouncer()
 	return err
+}
+
+func idOf(p *ebpf.Program) (ebpf.ProgramID, error) {
+	info, err := p.Info()
+	if err != nil {
+		return 0, err
+	}
+	id, _ := info.ID()
+	return id, nil
 }
 
 func (p *program) close() error {
@@ -170,7 +178,11 @@ func (p *program) shutOut(device int32) bool {
 
 // programsOn returns the programs at a device's tcx ingress, in the order in which they run.
 func programsOn(device int32) ([]link.AttachedProgram, error) {
-	result, err := link.QueryPrograms(link.QueryOptions{Target: int(device), Attach: ebpf.AttachTCXIngress})
+	return programsAt(ebpf.AttachTCXIngress, device)
+}
+
+func programsAt(hook ebpf.AttachType, device int32) ([]link.AttachedProgram, error) {
+	result, err := link.QueryPrograms(link.QueryOptions{Target: int(device), Attach: hook})
 	if err != nil {
 		return nil, err
 	}
@@ -233,23 +245,30 @@ func (k *Kernel) moveToFront(d device) error {
 }
 
 func attachAt(d device, p *ebpf.Program, where link.Anchor) error {
-	err := link.RawAttachProgram(link.RawAttachProgramOptions{Target: int(d.index), Program: p, Attach: ebpf.AttachTCXIngress, Anchor: where})
+	return attachTo(ebpf.AttachTCXIngress, d, p, where)
+}
+
+func attachTo(hook ebpf.AttachType, d device, p *ebpf.Program, where link.Anchor) error {
+	err := link.RawAttachProgram(link.RawAttachProgramOptions{Target: int(d.index), Program: p, Attach: hook, Anchor: where})
 	if err != nil {
 		return fmt.Errorf("%v: %w", d, err)
 	}
 	return nil
 }
 
-// detachFrom takes away a device's programs that have no link, from a position on.
+// detachFrom takes away the programs at a device's ingress that have no link, from a position on.
+func detachFrom(d device, position int) error { return detachAt(ebpf.AttachTCXIngress, d, position) }
+
+// detachAt is detachFrom for either of a device's hooks.
 //
 // It names each by the one before it, which needs no right to open either. The library has no call for that.
-func detachFrom(d device, position int) error {
-	attached, err := programsOn(d.index)
+func detachAt(hook ebpf.AttachType, d device, position int) error {
+	attached, err := programsAt(hook, d.index)
 	for i := len(attached) - 1; i >= position && err == nil; i-- {
 		if !hasNoLink(attached[i]) {
 			continue
 		}
-		attr := struct{ device, _, attachType, flags, _, relativeID uint32 }{device: uint32(d.index), attachType: unix.BPF_TCX_INGRESS, flags: unix.BPF_F_BEFORE}
+		attr := struct{ device, _, attachType, flags, _, relativeID uint32 }{device: uint32(d.index), attachType: uint32(hook), flags: unix.BPF_F_BEFORE}
 		if i > 0 {
 			attr.flags, attr.relativeID = unix.BPF_F_AFTER|unix.BPF_F_ID, uint32(attached[i-1].ID)
 		}

@@ -65,7 +65,10 @@ func TestChangesOfWhichLinuxSaysNothingAreSeenAndRepaired(t *testing.T) {
 	const client route.Port = 1
 	toServer := forward.KeyOfRoute(mirror.Route{Tenant: blue, Layer: mirror.Exception, Prefix: netip.MustParsePrefix("10.0.0.2/32")})
 	for name, damage := range map[string]func(k *Kernel) error{
-		"the tunnel's program":   func(k *Kernel) error { return detachFrom(device{index: k.settings.entries[0].Tunnel}, 0) },
+		"the tunnel's program": func(k *Kernel) error { return detachFrom(device{index: k.settings.entries[0].Tunnel}, 0) },
+		"the inspector": func(k *Kernel) error {
+			return detachAt(ebpf.AttachTCXEgress, device{index: k.settings.entries[0].Tunnel}, 0)
+		},
 		"a port's program":       func(k *Kernel) error { return detachFrom(device{index: k.wired[client].device}, 0) },
 		"a route is gone":        func(k *Kernel) error { return k.maps.Routes.Delete(toServer) },
 		"a route is changed":     func(k *Kernel) error { return k.maps.Routes.Put(toServer, router.As4()) },

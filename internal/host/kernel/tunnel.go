@@ -65,7 +65,7 @@ func (k *Kernel) ensureTunnel() (changed bool, err error) {
 		s.Self = k.Listen.Addr().As4()
 		s.Tunnel = d.index
 	})
-	if err := errors.Join(err, k.admit(d.index)); err != nil {
+	if err := errors.Join(err, k.admit(d.index), k.ensureInspector(d)); err != nil {
 		return changed, err
 	}
 	added, err := k.attach(d)

@@ -86,9 +86,6 @@ func (b builder) ifOffloadChangesHeaders(ip packet.IP, t packet.Transport, drop 
 		b.If(bpf.Ne(&b.SKB.SegmentSize, 0), drop)
 		ip.IfChecksumIsLate(drop)
 	})
-	if ip.Is6() {
-		b.If(bpf.Above(t.At, ethernetSize+packet.IPv6Size), func() { ip.IfChecksumLandsBefore(t.At, drop) })
-	}
 }
 
 // setAddresses fills in the tuple's, for a packet that is on its way to the port if the question has a certain direction.

@@ -37,6 +37,7 @@ const Name = "perch"
 func Load(maps *Maps) (*ebpf.Program, error) {
 	b := newBuilder(maps)
 	b.firewall = firewall.New(maps.Firewall)
+	b.inspect = newFunction(maps, "perch_checksum", builder.inspectChecksum)
 	b.If(bpf.Eq(&b.skb.Device, &b.settings.Tunnel), b.fromTunnel)
 	b.fromPort()
 	program, err := b.load(Name)
@@ -92,13 +93,14 @@ func (b builder) sendFromPort(port *Port, device *Device, hasDetour bpf.Cond, ip
 		b.change(asm.FnSkbChangeType, unix.PACKET_OTHERHOST)
 		b.Return(toFilters)
 	})
+	ip.IfChecksumLandsBefore(ethernetSize+packet.Pick(ip.IP, packet.IPv4Size, packet.IPv6Size), func() { b.drop(Malformed) })
 	if ip.Is6() {
-		ip.IfChecksumLandsBefore(payload6At, func() { b.drop(Malformed) }) // no checksum guards this header's source; see readIPv4
 		b.dropIf(bpf.Not(bpf.Differ(ip.dst.v6, ip.src.v6)), NoRoute)
 	} else {
 		b.dropIf(bpf.Eq(ip.dst.vm, ip.src.vm), NoRoute)
 	}
 	b.countHop(ip)
+	b.checkSentChecksum(port)
 	b.filterSent(port)
 
 	tenant := &port.VM.Tenant
@@ -349,6 +351,7 @@ func (b builder) tunnel(tenant *route.TenantID, host *Addr, ip datagram) {
 }
 
 func (b builder) deliver(port *Port, device *Device, ip datagram) {
+	b.checkReceivedChecksum(port)
 	b.filterReceived(port)
 	b.Increment(&port.Received)
 	b.toVM(port, device, ip.EtherType())

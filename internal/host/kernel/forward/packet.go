@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/cilium/ebpf/asm"
+	"golang.org/x/sys/unix"
 
 	bpf "github.com/kestrel-mobile/perch/internal/host/kernel/bpfgen"
 	"github.com/kestrel-mobile/perch/internal/host/kernel/firewall"
@@ -74,7 +75,8 @@ type builder struct {
 	skb      *packet.SKB
 	settings *Settings
 	firewall firewall.Functions
-	counters *Counters // where a drop is counted: the port's, once that is known, and otherwise the host's
+	inspect  bpf.Function[route.Groups] // see inspectChecksum
+	counters *Counters                  // where a drop is counted: the port's, once that is known, and otherwise the host's
 }
 
 // newBuilder takes nil for a program that reads no map and counts nothing.
@@ -86,6 +88,29 @@ func newBuilder(maps *Maps) builder {
 		b.counters = maps.Host.Only(p)
 	}
 	return b
+}
+
+// newFunction builds a function of the program. It has no counters: its caller counts what it drops.
+func newFunction[T any](maps *Maps, name string, body func(b builder, arg *T)) bpf.Function[T] {
+	return bpf.NewFunction(name, func(p *bpf.Program, arg *T) {
+		body(builder{Program: p, maps: maps, skb: bpf.Context[packet.SKB](p), settings: maps.Settings.Only(p)}, arg)
+	})
+}
+
+// eitherFamily runs do with the packet in a frame whose IP header has been checked.
+func (b builder) eitherFamily(do func(packet.IP)) {
+	is4 := bpf.Eq(&b.skb.Protocol, packet.InNetworkOrder(unix.ETH_P_IP))
+	b.Block(func(done func()) {
+		b.If(is4, func() {
+			ip := packet.IP{Buffer: b.buffer(), At: ethernetSize, V4: bpf.Var[packet.IPv4](b.Program)}
+			load(b, ip.At, ip.V4)
+			do(ip)
+			done()
+		})
+		ip := packet.IP{Buffer: b.buffer(), At: ethernetSize, V6: bpf.Var[packet.IPv6](b.Program)}
+		load(b, ip.At, ip.V6)
+		do(ip)
+	})
 }
 
 func (b builder) buffer() packet.Buffer { return packet.Buffer{Program: b.Program, SKB: b.skb} }
@@ -127,9 +152,6 @@ func (b builder) change(helper asm.BuiltinFunc, args ...bpf.Value) {
 }
 
 // readIPv4 drops a packet whose header is not one that can be forwarded (RFC 1812 §5.2.2).
-//
-// The header's checksum also guards the source address. A guest that leaves a checksum to its host says where that is to go,
-// and may name the address. It is written after the program has run, and then spoils a header that was valid here.
 func (b builder) readIPv4(at int) datagram {
 	header := read[packet.IPv4](b, at)
 	ip := datagram{packet.IP{Buffer: b.buffer(), At: at, V4: header}, at, address{vm: &header.Src}, address{vm: &header.Dst}}

@@ -20,7 +20,9 @@ type SKB struct {
 	HasVLAN, _, _   uint32
 	Priority        uint32
 	_, Device       int32
-	_               [33]uint32
+	_               uint32
+	Scratch         [5]uint32 // for programs to pass to each other
+	_               [27]uint32
 	SegmentSize     uint32 // if not zero, the packet will be cut into segments with so much payload
 }
 
