@@ -212,6 +212,37 @@ func TestAWaitForARuleIncludesAHeadlessHostThatEnforcesIt(t *testing.T) {
 	}
 }
 
+// Bug 891, for a host that is connected, and a moment behind the sender's.
+func TestASenderThatGainsAGroupLosesNoPacketToASlowHost(t *testing.T) {
+	w := newWorld(t, 2)
+	w.setGroup("blue/web", "out")
+	w.setGroup("blue/db", "in from group web")
+	db, web := w.startIn("blue/db", "host-1", "db"), w.startIn("blue/web", "host-2", "web")
+	for try := range 10 {
+		more := fmt.Sprint("more-", try)
+		w.setGroup("blue/" + more)
+		pinger := w.pinger(web, db)
+		w.fault(lab.Pause, "host-1")
+		began, saved := time.Now(), make(chan error)
+		go func() {
+			_, err := w.client.SetGroups(t.Context(), "blue", "web", "web", more)
+			saved <- err
+		}()
+		time.Sleep(300 * time.Millisecond)
+		w.fault(lab.Resume, "host-1")
+		w.must(<-saved)
+		wasWaitedFor := time.Since(began) < time.Second // which a busy machine can spoil
+		w.putIn(web, "web", more)
+		if wasWaitedFor {
+			w.answered(pinger, time.Now())
+			w.lostNothing(pinger)
+			return
+		}
+		pinger.Stop()
+	}
+	t.Error("each change took a second or more")
+}
+
 // Bug 891.
 func TestASenderThatGainsAGroupStillReachesAHeadlessHost(t *testing.T) {
 	w := newWorld(t, 4)

@@ -19,7 +19,7 @@ From level 12 a combination stays when its last VM leaves, for as long as one of
 
 ## What it cost
 
-Hosts keep and compile up to as many sets and rules again. An id is still lost after 4,096 later ones of its tenant have become idle.
+Hosts keep and compile up to as many sets and rules again. An id is still lost after 4,096 later ones of its tenant have become idle, or a whole round of ids after one of its groups was deleted.
 
 ## Test
 

@@ -14,13 +14,20 @@ A packet carries the number of its sender's set, and the feed says which groups 
 
 ## Fix
 
-The wait for a start or a change of groups now includes each absent host that has a VM of the tenant in any group, and lacks the set, if a rule depends on that set.
+A change of a VM's groups is saved only once the connected hosts have the set that it enters, or after a second. From level 12 a new combination is saved first, by a rehearsal of the write, so one that is refused leaves no trace.
+That costs the first use of a combination a second entry in the log, and a round of the feed.
 
-The loss remains. These were reasoned, and not built:
+The wait for a start or a change of groups includes each absent host that has a VM of the tenant in any group, and lacks the set, if a rule depends on that set.
 
-- A receiver could keep a flow's last known set. But the next VM at that address, in a new set, would inherit the flow.
-- A sender could go on naming its old set to hosts that are cut off. It would have to know how far each had come, and its new host would too.
+## What is left
+
+The loss remains at a headless host, and for a moment if one batch both makes a group and puts a running VM in it. A packet has room for one id, and a host that hears nothing cannot learn what a new one means. So only an old id can help. These were designed, and not built:
+
+- **The sender names its old set to just the hosts that lack the new.** That keeps both halves of the promise, but only with exact knowledge of each absent host's cursor, which hosts lack. A guess that errs one way gives a VM back a group that it has left, after a 200. One that errs the other way drops what a converged change allows.
+- **Each set has a spare id, which hosts know to mean the same, and a new combination takes its first VM's old set's.** A VM from any other set would then pass for a member of that old one. So it needs a combination for each origin, until it is known that no absent host has the old meaning.
+- **A receiver keeps a source's last known set.** The next VM at that address would inherit it.
 
 ## Test
 
+`TestASenderThatGainsAGroupLosesNoPacketToASlowHost` and `TestARehearsalSavesOnlyTheCombinationsOfWritesThatWouldBeSaved`.
 `TestASenderThatGainsAGroupStillReachesAHeadlessHost` requires the 202, and has the loss as its expected failure.

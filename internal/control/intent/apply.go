@@ -21,6 +21,7 @@ type Command struct {
 	Ops       []Op
 	Batch     *BatchKey // of the request that Ops are from, if it has one
 	Atomic    bool      // the ops are all saved, or none is: see atomic.go
+	Rehearsal bool      // the ops are not saved, but the combinations that they need are: see rehearsal.go
 	Token     *TokenOp
 	Join      *Join
 	Branch    *NewBranch
@@ -111,9 +112,12 @@ func (s *State) applyCommand(cmd Command) Reply {
 	s.raise(cmd.Raise, founding)
 	s.decideAbsence(cmd.Absence)
 	keyring := s.keyring
-	if cmd.Atomic {
+	switch {
+	case cmd.Rehearsal:
+		s.rehearse(cmd)
+	case cmd.Atomic:
 		results = s.applyAtomically(cmd)
-	} else {
+	default:
 		s.applyEach(cmd, results)
 	}
 	for _, p := range cmd.Release {

@@ -71,6 +71,9 @@ func (c *coder) command(cmd *Command) {
 	if c.since(level.L11, cmd.Atomic) {
 		c.bool(&cmd.Atomic)
 	}
+	if c.since(level.L12, cmd.Rehearsal) {
+		c.bool(&cmd.Rehearsal)
+	}
 }
 
 func (c *coder) tokenOp(op *TokenOp) {

@@ -124,7 +124,7 @@ func (s *State) putGroup(t *tenant, op Op) (receipt, *api.Problem) {
 	for range (len(g.Body) - 1) / bytesPerSeq {
 		s.emitEvent(skipped, 0)
 	}
-	if old != nil && s.level >= level.L12 && policy.Widens(parsed.rules, slices.Collect(old.Rules())) {
+	if old != nil && s.level >= level.L12 && policy.LetsMoreOut(parsed.rules, slices.Collect(old.Rules())) {
 		g.widened = s.nextSeq()
 	}
 	s.addGroupSet(t, &g)

@@ -25,7 +25,7 @@ type groupSet struct {
 	vms   int       // that are in just this set, parked ones too
 	// idleSince is set while no VM is in a combination, to the seq at which the last left; see idlesets.go.
 	idleSince route.Seq
-	// widened is the seq of the last edit that had a group allow more, or zero. It is kept from level 12 on.
+	// widened is the seq of the last edit that had a group let more out, or zero. It is kept from level 12 on.
 	widened route.Seq
 }
 
@@ -192,15 +192,6 @@ func (gs *groupStore) dependents(g *groupSet, kind route.Kind) iter.Seq[*groupSe
 	}
 }
 
-// hasDependents reports whether any set refers to a group. Only an idle combination can refer to one that has been deleted.
-func (gs *groupStore) hasDependents(g *groupSet) (found bool) {
-	gs.references.AscendRange(reference{g.Tenant, g.ID, 0}, reference{g.Tenant, g.ID + 1, 0}, func(reference) bool {
-		found = true
-		return false
-	})
-	return found
-}
-
 // forgetIDs is for a tenant whose sets have all been deleted.
 func (gs *groupStore) forgetIDs(tenant route.TenantID) {
 	deleted := func(yield func(*groupSet) bool) {
@@ -212,7 +203,8 @@ func (gs *groupStore) forgetIDs(tenant route.TenantID) {
 }
 
 // issueSetID goes round a tenant's ids. A host that is far behind would take a new set for the last one with its id.
-// So a deleted set's id is passed over once, and each epoch starts far from where a history that was given up has counted.
+// So a deleted set's id is passed over once, which also ends the idle combinations that still have it,
+// and each epoch starts far from where a history that was given up has counted.
 func (s *State) issueSetID(t *tenant) route.SetID {
 	const epochStride = 12_007
 	for {
@@ -220,7 +212,10 @@ func (s *State) issueSetID(t *tenant) route.SetID {
 		t.security.issued++
 		if g := s.groups.withID(t.ID, id); g == nil {
 			return id
-		} else if g.Body == "" && !s.groups.hasDependents(g) {
+		} else if g.Body == "" {
+			for _, idle := range slices.Collect(s.groups.dependents(g, route.KindCombination)) {
+				s.dropGroupSet(t, idle)
+			}
 			s.groups.byID.Delete(g)
 		}
 	}

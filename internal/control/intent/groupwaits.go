@@ -89,19 +89,21 @@ func (s *State) needsOf(t *tenant, op api.Op, r api.Result) needs {
 	if s.mattersToReceivers(joined) { // to a host that lacks a sender's set, the sender is in no group
 		n.add(anyGroup, joined.since)
 	}
-	for _, id := range joined.Groups() {
-		n.add(anyVM, s.lastWidened(s.groups.withID(t.ID, id)))
-	}
+	n.add(anyVM, s.lastWidened(joined))
 	return n
 }
 
-// lastWidened returns the seq that a host needs to pass all that a group's VMs may send it, as it checks their rules again.
-// One that has never heard of the group takes the sender's host's word.
-func (s *State) lastWidened(g *groupSet) route.Seq {
-	if s.level < level.L12 && g.seq != g.since {
-		return g.seq
+// lastWidened returns the seq that a host needs to pass all that a set's VMs may send it, as it checks their rules again.
+// One that has never heard of the set takes the sender's host's word.
+func (s *State) lastWidened(set *groupSet) (seq route.Seq) {
+	for _, id := range set.Groups() {
+		g := s.groups.withID(set.Tenant, id)
+		if s.level < level.L12 && g.seq != g.since {
+			seq = max(seq, g.seq)
+		}
+		seq = max(seq, g.widened)
 	}
-	return g.widened
+	return seq
 }
 
 // mattersToReceivers reports whether a rule names one of a set's groups, or one of those lets packets out to a group.

@@ -49,10 +49,11 @@ func TestACombinationOutlastsItsLastVMAndAllButOneOfItsGroups(t *testing.T) {
 	if !hostsHave(s, old) {
 		t.Error("the combination has gone, though a group of it is left")
 	}
-	for range 2 * int(route.MaxSet) {
-		if s.issueSetID(blue) == deleted.ID {
-			t.Fatal("a new group would be in the old combination")
-		}
+	later := must(Restore(bytes.NewReader(written(s.Snapshot()))))
+	later.tenants["blue"].security.issued = uint64(deleted.ID - 1) // as after a whole round of ids
+	mustDo(t, later, setGroup("new"))
+	if hostsHave(later, old) {
+		t.Error("the combination still has an id that the next round would give to a new group")
 	}
 	mustDo(t, s, putFirstIn(), deletionOf("web"))
 	if hostsHave(s, old) || blue.security != (groupUsage{issued: blue.security.issued}) {
@@ -84,5 +85,32 @@ func TestIdleCombinationsAreBoundedAndGetNoWriteRefused(t *testing.T) {
 	do(s, api.Op{Verb: api.DeleteTenant, Tenant: "blue"})
 	if s.groups.byID.Len()+s.groups.idle.Len()+s.groups.idleCost != 0 {
 		t.Error("a deleted tenant has left combinations")
+	}
+}
+
+// Bug 891.
+func TestARehearsalSavesOnlyTheCombinationsOfWritesThatWouldBeSaved(t *testing.T) {
+	s := withVMs(1)
+	raise(s, level.L12)
+	mustDo(t, s, setGroup("a"), setGroup("b"), setGroup("c"))
+	noVM := inGroups(vmOp(api.SetGroups, 9, ""), "a", "c")
+	ops := []Op{{Op: putFirstIn("a", "b")}, {Op: noVM}}
+	ops[0].Key = "key"
+	for _, c := range []struct {
+		atomic  bool
+		changes route.Seq
+	}{{true, 0}, {false, 1}, {false, 0}} {
+		before := s.Seq()
+		s.Apply(must(DecodeCommand(Command{Ops: ops, Atomic: c.atomic, Rehearsal: true}.Encode())))
+		if s.Seq()-before != c.changes || mustDo(t, s) != 0 {
+			t.Errorf("%+v made %d changes", c, s.Seq()-before)
+		}
+	}
+	published := s.Seq()
+	if needed, again := s.Unprepared(ops[:1], false); needed != published || len(again) > 0 {
+		t.Errorf("the write needs seq %d, and a rehearsal of %v", needed, again)
+	}
+	if set := mustDo(t, s, ops[0].Op); set == 0 || s.Seq() != published+1 {
+		t.Errorf("the write itself made %d changes, and put the VM in set %d", s.Seq()-published, set)
 	}
 }

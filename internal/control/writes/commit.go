@@ -106,6 +106,7 @@ func (w *Writer) writePermitted(ctx context.Context, by Author, requested []api.
 	if why := w.admission.Admit(ctx, ops); why != nil {
 		return nil, 0, replica.Overloaded(why.Error())
 	}
+	w.publishSets(ctx, by, ops, options.Atomic)
 	commit := w.admission.Commit
 	if options.Atomic {
 		commit = w.admission.CommitWhole

@@ -57,10 +57,10 @@ func (p Packet) MatchesPeer(r route.Rule) bool {
 	return !r.CIDR.IsValid() || r.CIDR.Contains(p.Peer)
 }
 
-// Widens reports whether some rules may allow a packet that older ones do not.
-func Widens(rules, older []route.Rule) bool {
+// LetsMoreOut reports whether some rules may let a packet out that older ones do not.
+func LetsMoreOut(rules, older []route.Rule) bool {
 	return slices.ContainsFunc(rules, func(r route.Rule) bool {
-		return !slices.ContainsFunc(older, func(old route.Rule) bool { return covers(old, r) })
+		return r.Direction == route.Out && !slices.ContainsFunc(older, func(old route.Rule) bool { return covers(old, r) })
 	})
 }
 
