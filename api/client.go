@@ -55,6 +55,8 @@ type Client struct {
 
 	only      int  // if not anyServer, calls make one attempt, on this server
 	converged bool // writes ask for wait=converged
+
+	tickets []string // see WithTickets
 }
 
 const anyServer = -1

@@ -273,6 +273,9 @@ func (c *Client) attempt(t *transfer, server int, r request) outcome {
 	if r.key != "" {
 		req.Header.Set("Idempotency-Key", r.key)
 	}
+	if len(c.tickets) > 0 {
+		req.Header.Set(TicketsHeader, strings.Join(c.tickets, ","))
+	}
 	if r.ifMatch != 0 {
 		req.Header.Set("If-Match", `"`+strconv.FormatUint(r.ifMatch, 10)+`"`)
 	}

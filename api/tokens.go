@@ -19,7 +19,7 @@ const (
 	Admin     Role = "admin"  // anything
 	Reader    Role = "reader" // read about the cluster and every tenant
 	OneTenant Role = "tenant" // read one tenant, and change its VMs, prefixes and DHCP settings
-	OneHost   Role = "host"   // read a VM by its name, start or move VMs onto one host, and park those on it
+	OneHost   Role = "host"   // read, move onto one host and park there the VMs that it has, or whose tickets it shows
 	Invited   Role = "join"   // join a node to the cluster, and nothing else
 )
 

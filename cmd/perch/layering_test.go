@@ -15,7 +15,7 @@ const module = "github.com/kestrel-mobile/perch/"
 // own layer and those below. One that is not listed counts as part of its parent.
 var layers = [][]string{
 	{"api", "probe", "internal/input", "internal/transport/retransmit", "internal/transport/resolve"},
-	{"internal/protocol/level", "internal/protocol/printable", "internal/protocol/route", "internal/protocol/roster", "internal/protocol/wire"},
+	{"internal/protocol/level", "internal/protocol/printable", "internal/protocol/route", "internal/protocol/roster", "internal/protocol/ticket", "internal/protocol/wire"},
 	pure,
 	{"internal/node/pki", "internal/node", "internal/transport/listen", "internal/node/settings", "internal/node/monitor", "internal/transport/session", "internal/transport/allowance", "internal/node/renew", "internal/store/disk", "internal/store/link", "internal/store", "internal/store/witness", "internal/host/dhcp", "internal/host/kernel", "internal/host/dataplane"},
 	// The control server's parts. Only the API may use them all, and none may use the API.
@@ -47,7 +47,7 @@ var owners = map[string][]string{
 	"github.com/spf13":               {"cmd"},
 	"github.com/cilium/ebpf":         {"internal/host/kernel", "harness/lab", "harness/traffic"},
 	"github.com/google/nftables":     {"internal/host/kernel", "harness/lab"},
-	"github.com/vishvananda/netlink": {"internal/host/kernel", "harness/lab"},
+	"github.com/vishvananda/netlink": {"internal/host/kernel", "internal/libvirt", "harness/lab"},
 }
 
 func TestImportsPointDown(t *testing.T) {

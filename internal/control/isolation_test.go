@@ -46,6 +46,7 @@ var audiences = map[string]httpapi.Audience{
 	"GET /v1/tenants/{tenant}/quota":                  httpapi.Tenants,
 	"GET /v1/tenants/{tenant}/vms":                    httpapi.Tenants,
 	"GET /v1/tenants/{tenant}/vms/{vm}":               httpapi.Tenants,
+	"GET /v1/tenants/{tenant}/vms/{vm}/placement":     httpapi.Tenants,
 	"POST /v1/tenants/{tenant}/vms":                   httpapi.Tenants,
 	"POST /v1/tenants/{tenant}/vms/{vm}/move":         httpapi.Tenants,
 	"DELETE /v1/tenants/{tenant}/vms/{vm}":            httpapi.Tenants,
@@ -124,6 +125,7 @@ var tries = map[string][]try{
 	"GET /v1/tenants/{tenant}/quota":                  {{"GET /v1/tenants/T/quota", ""}},
 	"GET /v1/tenants/{tenant}/vms":                    {{"GET /v1/tenants/T/vms", ""}},
 	"GET /v1/tenants/{tenant}/vms/{vm}":               {{"GET /v1/tenants/T/vms/web", ""}},
+	"GET /v1/tenants/{tenant}/vms/{vm}/placement":     {{"GET /v1/tenants/T/vms/web/placement", ""}},
 	"POST /v1/tenants/{tenant}/vms":                   {{"POST /v1/tenants/T/vms", `{"name":"db","host":"host-1"}`}},
 	"POST /v1/tenants/{tenant}/vms/{vm}/move":         {{"POST /v1/tenants/T/vms/web/move", `{"host":"host-2"}`}},
 	"DELETE /v1/tenants/{tenant}/vms/{vm}":            {{"DELETE /v1/tenants/T/vms/web", ""}},
@@ -250,7 +252,7 @@ func blueWorld(t *testing.T, crowded bool) (*rig, string) {
 }
 
 // Seqs are the cluster's, and do tell that others write; see docs/access.md. A port and a MAC spell the seq of a start.
-var seqsAndTimes = regexp.MustCompile(`"seq":\d+|"port":"perch-\w{9}","mac":"[0-9a-f:]{17}"|"at":"[^"]*"|id: \d+|Etag:\S+`)
+var seqsAndTimes = regexp.MustCompile(`"seq":\d+|"port":"perch-\w{9}","mac":"[0-9a-f:]{17}"|"at":"[^"]*"|"age_ms":\d+,"ticket":"\w+"|id: \d+|Etag:\S+`)
 
 func TestATenantCannotTellThatAnotherExists(t *testing.T) {
 	eachEndpoint(t, func(t *testing.T, pattern string, who httpapi.Audience) {

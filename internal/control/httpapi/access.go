@@ -50,13 +50,14 @@ func (a Audience) includes(t *intent.Token, r *http.Request) bool {
 
 // openToHosts are the endpoints that a host's token may call. What its writes may do is for intent.Token.Permits to say.
 var openToHosts = []string{
-	"GET /v1/tenants/{tenant}/vms/{vm}", "POST /v1/tenants/{tenant}/vms",
+	"GET /v1/version", "GET /v1/tenants/{tenant}/vms/{vm}", "GET /v1/tenants/{tenant}/vms/{vm}/placement", "POST /v1/tenants/{tenant}/vms",
 	"POST /v1/tenants/{tenant}/vms/{vm}/move", "POST /v1/tenants/{tenant}/vms/{vm}/park", "POST /v1/batch",
 }
 
 // A requestInfo is what the router has found out about a request, and put in its context.
 type requestInfo struct {
 	token    *intent.Token
+	tickets  shownTickets
 	arrived  time.Time
 	lifetime context.Context // the request's context without its deadline, for a stream
 	local    *connection     // nil unless it came from this server's own machine
@@ -74,7 +75,7 @@ func callerOf(ctx context.Context) *intent.Token { return infoOf(ctx).token }
 // authorOf returns the author of the write that a request asks for.
 func authorOf(ctx context.Context) writes.Author {
 	lastBeat, _ := ctx.Value(lastBeatKey{}).(uint64)
-	return writes.Author{Token: callerOf(ctx), LastBeat: lastBeat}
+	return writes.Author{Token: callerOf(ctx), LastBeat: lastBeat, TicketFor: infoOf(ctx).tickets.find}
 }
 
 type connection struct {

@@ -42,6 +42,7 @@ var resources = []func(*router, Parts){
 	addTenantEndpoints,
 	addHostEndpoints,
 	addVMEndpoints,
+	addPlacementEndpoints,
 	addPrefixEndpoints,
 	addGroupEndpoints,
 	addDHCPEndpoints,

@@ -121,7 +121,12 @@ func (h *vmHandlers) getVM(ctx context.Context, in *VMPath) (*foundVM, error) {
 	if problem := cmp.Or(intent.CheckName("tenant", in.Tenant), intent.CheckName("VM", in.VM)); problem != nil {
 		return nil, failure(problem)
 	}
-	vm, err := latest(ctx, h.reads, func(state *intent.State) (api.VM, *api.Problem) { return state.VM(in.Tenant, in.VM) })
+	vm, err := latest(ctx, h.reads, func(state *intent.State) (api.VM, *api.Problem) {
+		if problem := state.CheckMeantFor(callerOf(ctx), infoOf(ctx).tickets.find(in.Tenant, in.VM), in.Tenant, in.VM); problem != nil {
+			return api.VM{}, problem
+		}
+		return state.VM(in.Tenant, in.VM)
+	})
 	if err != nil {
 		return nil, err
 	}

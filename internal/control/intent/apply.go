@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/ticket"
 )
 
 // A Command is one entry of the log. All that the proposer knows and the state
@@ -70,6 +71,8 @@ type Op struct {
 
 	// Work is what the op may cost beyond an ordinary one. It is not encoded: each server sets it, by State.Weigh.
 	Work Work
+	// Ticket is the one for the op's VM that a request with a host's token has shown. The proposer has checked its signature.
+	Ticket ticket.Ticket
 }
 
 // A Reply answers a Command.
@@ -198,7 +201,7 @@ func (s *State) applyUnderKey(keyText string, key, request uint64, apply func() 
 
 // apply takes only valid ops, so what it parses cannot fail to parse.
 func (s *State) apply(op Op, shareBits uint8) (receipt, *api.Problem) {
-	if problem := s.checkSeqsLeft(op.Verb); problem != nil {
+	if problem := cmp.Or(s.checkMeantForHost(op), s.checkSeqsLeft(op.Verb)); problem != nil {
 		return receipt{}, problem
 	}
 	switch op.Verb {
@@ -236,6 +239,9 @@ func (s *State) apply(op Op, shareBits uint8) (receipt, *api.Problem) {
 		s.edits++
 		return receipt{}, nil
 	case api.Start:
+		if op.Ticket.Port != 0 {
+			return s.startLostVM(t, op)
+		}
 		return s.start(t, op)
 	case api.Move:
 		return s.move(t, op)

@@ -67,7 +67,7 @@ func (s *State) tryAll(cmd Command) (receipts []receipt, refused int, _ *api.Pro
 		receipts = append(receipts, r)
 	}
 	for i, op := range slices.Backward(cmd.Ops) {
-		if problem := s.checkLimitsAfterAll(op.Op, receipts[i]); problem != nil {
+		if problem := s.checkLimitsAfterAll(op, receipts[i]); problem != nil {
 			return nil, i, problem
 		}
 	}
@@ -75,12 +75,12 @@ func (s *State) tryAll(cmd Command) (receipts []receipt, refused int, _ *api.Pro
 }
 
 // checkLimitsAfterAll refuses an op if the whole batch has added to a host or a tenant of the op, and left it over a limit.
-func (s *State) checkLimitsAfterAll(op api.Op, r receipt) *api.Problem {
+func (s *State) checkLimitsAfterAll(op Op, r receipt) *api.Problem {
 	if op.Verb == api.Start || op.Verb == api.Move {
 		before, changed := s.savepoint.vmsOnHost[r.host]
-		if now := s.vmsOnHost[r.host]; changed && now > max(before, int(s.vmsPerHost)) {
+		if now := s.vmsOnHost[r.host]; changed && now > max(before, s.hostLimitFor(op)) {
 			return conflict(api.CodeHostFull, "the batch would leave host %s with %d VMs, and the limit on a host is %d: choose another host, or ask an admin to raise the limit",
-				s.HostName(r.host), now, s.vmsPerHost)
+				s.HostName(r.host), now, s.hostLimitFor(op))
 		}
 	}
 	t := s.tenants[op.Tenant]

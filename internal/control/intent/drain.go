@@ -31,8 +31,8 @@ func (s *State) setDrained(name string, drain bool) (receipt, *api.Problem) {
 }
 
 // checkNotDrained refuses a start on a drained host, or a move to it.
-func (s *State) checkNotDrained(h host) *api.Problem {
-	if s.drained.Has(h.ID) {
+func (s *State) checkNotDrained(h host, op Op) *api.Problem {
+	if s.drained.Has(h.ID) && !s.reportsArrival(op) {
 		return conflict(api.CodeHostDrained, "host %s is drained, and takes no VM: choose another host, or have an admin run 'perch host undrain %[1]s'", h.name)
 	}
 	return nil

@@ -47,6 +47,7 @@ func (c *coder) command(cmd *Command) {
 			number(c, &op.DownID)
 		}
 		number(c, &op.InBatch)
+		c.ticket(&op.Ticket)
 	})
 	optional(c, &cmd.Batch, func(c *coder, b *BatchKey) {
 		text(c, &b.Text)

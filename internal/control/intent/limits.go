@@ -25,11 +25,19 @@ func checkHostLimit(maxVMs uint32) *api.Problem {
 }
 
 // checkRoom refuses one more VM on a host that is at the limit. An atomic batch is judged only at its end.
-func (s *State) checkRoom(h host) *api.Problem {
-	if s.savepoint == nil && s.vmsOnHost[h.ID] >= int(s.vmsPerHost) {
-		return conflict(api.CodeHostFull, "host %s has reached the limit of %d VMs on a host: choose another host, or ask an admin to raise the limit", h.name, s.vmsPerHost)
+func (s *State) checkRoom(h host, op Op) *api.Problem {
+	if limit := s.hostLimitFor(op); s.savepoint == nil && s.vmsOnHost[h.ID] >= limit {
+		return conflict(api.CodeHostFull, "host %s has reached the limit of %d VMs on a host: choose another host, or ask an admin to raise the limit", h.name, limit)
 	}
 	return nil
+}
+
+// hostLimitFor returns the most VMs that an op may leave on its host.
+func (s *State) hostLimitFor(op Op) int {
+	if s.ChecksTickets(s.author.Token) && op.Ticket.Port != 0 { // see reportsArrival
+		return api.MaxVMsPerHost
+	}
+	return int(s.vmsPerHost)
 }
 
 // checkQuota refuses one more VM of a tenant that has used up its quota.

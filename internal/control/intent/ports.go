@@ -91,7 +91,9 @@ func (s *State) namedPort(t *tenant, name string) (route.Port, *api.Problem) {
 	}
 	masked, _ := route.PortNamed(name)
 	port := s.PortMask.Flip(masked)
-	if user := s.ports.inUse[port]; user != 0 {
+	if user := s.ports.inUse[port]; user != 0 && s.ChecksTickets(s.author.Token) { // which is not to learn tenants' names
+		return 0, conflict(api.CodePortTaken, "another VM has the port %s: have an admin stop that VM first", name)
+	} else if user != 0 {
 		return 0, conflict(api.CodePortTaken, "a VM of tenant %s has the port %s: check the name, or stop that VM first", s.tenantByID[user].name, name)
 	}
 	last, known := s.ports.retired.Get(retiredPort{port: port})

@@ -232,6 +232,9 @@ func (c *coder) vm(v *vm) {
 	c.mac(&v.MAC)
 	c.groups(&v.Groups)
 	c.started(&v.Started)
+	if c.since(level.L12, v.parkedOn != 0) && v.isParked() {
+		number(c, &v.parkedOn)
+	}
 }
 
 func (c *coder) placement(p *route.Placement) {

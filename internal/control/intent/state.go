@@ -130,6 +130,7 @@ type usage struct {
 type vm struct {
 	name string
 	route.VM
+	parkedOn route.HostID // the host that it was on, while it is parked; zero if that was below level 12
 }
 
 // A marker keeps the block hidden for an address whose VM stopped away from home.
@@ -217,6 +218,11 @@ func (s *State) place(v vm, to route.HostID) {
 	s.countVMs(v.Host, -1)
 	s.countVMs(to, 1)
 	v.Seq = s.nextSeq()
+	if to != 0 {
+		v.parkedOn = 0
+	} else if s.level >= level.L12 {
+		v.parkedOn = cmp.Or(v.Host, v.parkedOn)
+	}
 	v.Host = to
 	s.vms.ReplaceOrInsert(v)
 }
@@ -255,7 +261,7 @@ func (s *State) findVM(t *tenant, name string) (vm, bool) { return s.vms.Get(vmN
 
 // vmNamed returns what to look for in State.vms.
 func vmNamed(t *tenant, name string) vm {
-	return vm{name, route.VM{Placement: route.Placement{Key: route.KeyOf(t.ID, 0)}}}
+	return vm{name: name, VM: route.VM{Placement: route.Placement{Key: route.KeyOf(t.ID, 0)}}}
 }
 
 func (s *State) hostWithID(id route.HostID) host { return s.hosts[s.hostByID[id]] }

@@ -33,7 +33,7 @@ func (s *State) start(t *tenant, op Op) (receipt, *api.Problem) {
 	if problem != nil {
 		return receipt{}, problem
 	}
-	if problem := cmp.Or(s.checkNoMoreOpen(t, port, op.Op), s.checkNotDrained(to), s.checkQuota(t), s.checkRoom(to), s.checkParkedRoom()); problem != nil {
+	if problem := cmp.Or(s.checkNoMoreOpen(t, port, op.Op), s.checkNotDrained(to, op), s.checkQuota(t), s.checkRoom(to, op), s.checkParkedRoom()); problem != nil {
 		return receipt{}, problem
 	}
 	if s.isAbsent(to, op) {
@@ -48,7 +48,7 @@ func (s *State) start(t *tenant, op Op) (receipt, *api.Problem) {
 		change.Started = s.nextSeq()
 	}
 	change.Effect = s.arrival(t, key, to, s.removeMarker(t, key) || s.vacant.Has(key))
-	s.addVM(t, vm{op.VM, route.VM{Placement: route.Placement{Key: key, Seq: s.nextSeq(), Host: to.ID}, Port: change.Port, MAC: change.MAC, Groups: groups, Started: change.Started}})
+	s.addVM(t, vm{name: op.VM, VM: route.VM{Placement: route.Placement{Key: key, Seq: s.nextSeq(), Host: to.ID}, Port: change.Port, MAC: change.MAC, Groups: groups, Started: change.Started}})
 	return s.record(t, op.VM, change, false), nil
 }
 
@@ -63,10 +63,10 @@ func (s *State) move(t *tenant, op Op) (receipt, *api.Problem) {
 	if problem != nil {
 		return receipt{}, problem
 	}
-	if problem := s.checkNotDrained(to); problem != nil {
+	if problem := s.checkNotDrained(to, op); problem != nil {
 		return receipt{}, problem
 	}
-	if problem := s.checkRoom(to); problem != nil && to.ID != v.Host {
+	if problem := s.checkRoom(to, op); problem != nil && to.ID != v.Host {
 		return receipt{}, problem
 	}
 	if s.isAbsent(to, op) {

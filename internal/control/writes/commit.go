@@ -85,14 +85,20 @@ func (w *Writer) writePermitted(ctx context.Context, by Author, requested []api.
 		return nil, 0, problem
 	}
 	w.awaitSilentHosts(ctx, requested)
-	var roomForKeys bool
+	var roomForKeys, checksTickets bool
 	w.machine.Read(func(state *intent.State) {
 		roomForKeys = state.HasRoomForKeys(by.Token)
+		checksTickets = state.ChecksTickets(by.Token)
 		for i, op := range requested {
 			ops[i].DownID = w.hostInTheWay(state, op)
 			ops[i].HostDown = ops[i].DownID != 0
 		}
 	})
+	if checksTickets {
+		for i, op := range requested {
+			ops[i].Ticket = by.TicketFor(op.Tenant, op.VM)
+		}
+	}
 	// The whole request is refused. If only some ops were, a repeat after the upgrade would run those behind the others.
 	if err := w.replica.RequireLevel(ctx, intent.Command{By: by.Token.Hash, Ops: ops, Atomic: options.Atomic}); err != nil {
 		return nil, 0, replica.WriteFailure(err)

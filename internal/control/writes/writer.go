@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/node/monitor"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/protocol/ticket"
 )
 
 // Config is a Writer's settings.
@@ -43,6 +44,8 @@ func New(local *replica.Replica, hosts *fleet.Fleet, gate *admission.Gate, cfg C
 type Author struct {
 	Token    *intent.Token
 	LastBeat uint64 // see intent.Command.LastBeat
+	// TicketFor returns the request's good ticket for a VM, or the zero one. It is set if the token is a host's.
+	TicketFor func(tenant, vm string) ticket.Ticket
 }
 
 // Propose commits a command in its author's name. It bypasses admission.

@@ -1,0 +1,33 @@
+package api
+
+import "context"
+
+const (
+	// TicketsHeader carries the tickets of the VMs that a request with a host's token is about, separated by commas.
+	TicketsHeader = "Perch-Tickets"
+	// MaxTickets is the most tickets that one request carries.
+	MaxTickets = 64
+)
+
+// A Placement is what the program that runs a VM needs in order to decide whether its host should take it.
+type Placement struct {
+	VM    *VM   `json:"vm,omitempty" doc:"Absent if there is no such VM, or no such tenant."`
+	Epoch uint8 `json:"epoch" doc:"Rises with each restore or override."`
+
+	AgeMillis *uint64 `json:"age_ms,omitempty" doc:"How long ago the VM was last started, moved or parked. Absent if the history no longer has that change."`
+	ByHost    bool    `json:"by_host,omitempty" doc:"A host's token made that change."`
+
+	Ticket string `json:"ticket,omitempty" doc:"With this, a host's token may read the VM, move it to its host, and start it again. A host's token is not given it."`
+}
+
+// Placement returns a VM, and how it came to be where it is. The read is linearizable.
+func (c *Client) Placement(ctx context.Context, tenant, vm string) (Placement, error) {
+	return get[Placement](ctx, c, request{path: vmPath(tenant, vm) + "/placement"})
+}
+
+// WithTickets returns a client that shows up to MaxTickets tickets in each call. A host's token needs them: see Placement.Ticket.
+func (c *Client) WithTickets(tickets ...string) *Client {
+	holder := *c
+	holder.tickets = tickets
+	return &holder
+}
