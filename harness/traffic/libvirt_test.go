@@ -3,6 +3,7 @@
 package traffic
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
@@ -130,6 +131,17 @@ func (w *world) areOn(host string, vms ...api.VM) {
 	}
 }
 
+// beginEpoch shows the service what a host sees of a restore: a roster of a later epoch.
+func (h *libvirtHost) beginEpoch() {
+	rosterFile := filepath.Join(h.nodeDir, "roster.json")
+	var roster map[string]json.RawMessage
+	text, err := os.ReadFile(rosterFile)
+	h.must(errors.Join(err, json.Unmarshal(text, &roster)))
+	roster["version"] = json.RawMessage(fmt.Sprint(1 << 50))
+	text, err = json.Marshal(roster)
+	h.must(errors.Join(err, os.WriteFile(rosterFile, text, 0o600)))
+}
+
 func TestPerchFollowsADomainsLife(t *testing.T) {
 	w := newWorld(t, 2)
 	one, two := w.withLibvirt("host-1"), w.withLibvirt("host-2")
@@ -148,15 +160,8 @@ func TestPerchFollowsADomainsLife(t *testing.T) {
 	one.startService()
 	w.areOn("host-1", vms...)
 
-	// This is what a host sees of a restore that has lost a VM: a roster of the next epoch.
 	w.stop(vms[1])
-	rosterFile := filepath.Join(one.nodeDir, "roster.json")
-	var roster map[string]json.RawMessage
-	text, err := os.ReadFile(rosterFile)
-	w.must(errors.Join(err, json.Unmarshal(text, &roster)))
-	roster["version"] = json.RawMessage(fmt.Sprint(1 << 50))
-	text, err = json.Marshal(roster)
-	w.must(errors.Join(err, os.WriteFile(rosterFile, text, 0o600)))
+	one.beginEpoch()
 	w.areOn("host-1", vms...)
 
 	one.virsh("destroy", "upf")
@@ -273,3 +278,83 @@ func TestAStockGuestBootsByDHCPAndMigratesDuringADownload(t *testing.T) {
 }
 
 var downtime = regexp.MustCompile(`(?i)downtime[^\n]*`)
+
+// Bugs 1180, 1181 and 1184.
+func TestOnlyADomainsArrivalTakesItsVMs(t *testing.T) {
+	w := newWorld(t, 2)
+	one, two := w.withLibvirt("host-1"), w.withLibvirt("host-2")
+	file, vms := one.domainFile("upf", "", "", "blue/upf")
+	one.virsh("define", file)
+	w.areOn("", vms...)
+	one.virsh("start", "upf")
+	w.areOn("host-1", vms...)
+
+	// The second copy has a tap that outlasts it.
+	w.shell("host-2", "ip tuntap add %s mode tap vnet_hdr; ip link set %[1]s up", vms[0].Port)
+	text, err := os.ReadFile(file)
+	w.must(errors.Join(err, os.WriteFile(file, bytes.Replace(text, []byte("<target "), []byte("<target managed='no' "), 1), 0o600)))
+	two.virsh("create", file)
+	w.areOn("host-2", vms...)
+	stays := func(h *libvirtHost, host string) {
+		t.Helper()
+		h.virsh("suspend", "upf")
+		h.virsh("resume", "upf")
+		h.stopService()
+		h.startService()
+		time.Sleep(time.Second)
+		if vm, err := w.client.VM(w.Context(), "blue", "upf"); err != nil || vm.Host != host {
+			t.Fatalf("after a pause on %s the VM is on %q, and not on %q: %v", h.name, vm.Host, host, err)
+		}
+	}
+	stays(one, "host-2")
+	w.save(op(api.Park, "blue/upf", ""))
+	stays(two, "")
+
+	for _, serviceIsAway := range []bool{false, true} {
+		two.virsh("destroy", "upf")
+		two.virsh("create", file)
+		w.areOn("host-2", vms...)
+		if serviceIsAway {
+			two.stopService()
+		}
+		two.virsh("destroy", "upf")
+		if serviceIsAway {
+			two.startService()
+		}
+		w.areOn("", vms...)
+		two.virsh("create", file)
+		w.areOn("host-2", vms...)
+	}
+}
+
+// Bug 1187. Only the agent tells the service that a VM's groups have changed.
+func TestALostVMComesBackInTheGroupsThatItHad(t *testing.T) {
+	w := newWorld(t, 1)
+	one := w.withLibvirt("host-1")
+	copied := one.nodeDir
+	one.stopService()
+	one.nodeDir = filepath.Join(w.lab.Dir(), "nodes", "host-1")
+	one.startService()
+	file, vms := one.domainFile("web", "", "", "blue/web")
+	one.virsh("define", file)
+	w.areOn("", vms...)
+	one.virsh("start", "web")
+	w.areOn("host-1", vms...)
+	w.setGroup("blue/front", "in tcp 443")
+	time.Sleep(time.Second) // for the comparisons that the start has caused
+	w.putIn(vms[0], "front")
+	w.within(patience, "the service had read the groups", func() bool {
+		return exec.CommandContext(t.Context(), "sh", "-c", `grep -q '"front"' "$0"/libvirt/domain-*`, one.nodeDir).Run() == nil
+	})
+
+	one.stopService()
+	w.must(errors.Join(os.RemoveAll(copied), exec.CommandContext(t.Context(), "cp", "-r", one.nodeDir+"/.", copied).Run()))
+	one.nodeDir = copied
+	w.stop(vms[0])
+	one.beginEpoch()
+	one.startService()
+	w.areOn("host-1", vms...)
+	if vm, err := w.client.VM(w.Context(), "blue", "web"); err != nil || vm.Groups != api.ListOf("front") {
+		t.Errorf("it came back in the groups %q: %v", vm.Groups, err)
+	}
+}

@@ -110,6 +110,7 @@ func Run(ctx context.Context, config Config) error {
 	tasks.Go(func() { a.seekRoster(ctx, dialer) })
 	tasks.Go(func() { a.pollRoster(ctx) })
 	go a.saveEdits(ctx)
+	go a.saveHostVMs(ctx)
 	ticks := time.Tick(liveness.Keepalive)
 	for n := id.ID; ; n++ { // from the id, so that the agents of a lab do not all tidy at once
 		select {

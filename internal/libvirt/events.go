@@ -38,7 +38,7 @@ func (s *service) followLibvirt(ctx context.Context) error {
 		case a := <-d.gone:
 			d.forget(a)
 		case <-tick.C:
-			if newEpoch, failure := s.followRoster(); failure != nil {
+			if newEpoch, failure := s.followAgent(); failure != nil {
 				s.Logger.Warn("keeping the control servers that were known", "error", failure)
 			} else if newEpoch {
 				err = d.compareAll(ctx)
@@ -82,10 +82,8 @@ type domains struct {
 }
 
 type running struct {
-	follower
+	*follower
 	stop func()
-	// active says that no stop of the domain has been heard since it was last known to run.
-	active bool
 }
 
 func (d *domains) compareAll(ctx context.Context) error {
@@ -94,44 +92,44 @@ func (d *domains) compareAll(ctx context.Context) error {
 		return err
 	}
 	d.Logger.Info("comparing all domains with Perch", "domains", len(all))
+	firstClaim := arrival
+	if !d.compared && d.machine.memory.noteStart() {
+		firstClaim = found
+	}
+	d.compared = true
 	for _, domain := range all {
-		d.followerOf(ctx, domain).nudge()
+		d.followerOf(ctx, domain, firstClaim).nudge()
+	}
+	for _, domain := range d.machine.memory.domains() {
+		unheard := d.followers[domain.UUID] == nil // It has gone while the service was away.
+		f := d.followerOf(ctx, domain, arrival)
+		f.hint(func(h *hints) { h.switchedOff = h.switchedOff || unheard })
 	}
 	return nil
 }
 
 func (d *domains) hear(ctx context.Context, event any) {
+	now := d.machine.now()
 	switch e := event.(type) {
 	case *virt.DomainEventCallbackDeviceAddedMsg:
-		d.followerOf(ctx, e.Dom).nudge()
+		d.followerOf(ctx, e.Dom, arrival).hint(func(h *hints) { h.arrivedAt = now })
 	case *virt.DomainEventCallbackDeviceRemovedMsg:
-		d.followerOf(ctx, e.Msg.Dom).nudge()
+		d.followerOf(ctx, e.Msg.Dom, arrival).nudge()
 	case *virt.DomainEventCallbackMetadataChangeMsg:
-		d.followerOf(ctx, e.Dom).nudge()
+		d.followerOf(ctx, e.Dom, arrival).nudge()
 	case *virt.DomainEventCallbackLifecycleMsg:
-		kind := virt.DomainEventType(e.Msg.Event)
-		if kind == virt.DomainEventShutdown { // A stop follows. Until then the domain runs, and a VM that was stopped on purpose would be started again.
-			return
-		}
-		f := d.followerOf(ctx, e.Msg.Dom)
-		if kind == virt.DomainEventStarted || kind == virt.DomainEventStopped {
-			f.switchedOff.Store(kind == virt.DomainEventStopped && virt.DomainEventStoppedDetailType(e.Msg.Detail) != virt.DomainEventStoppedMigrated)
-			f.active = kind == virt.DomainEventStarted
-		}
-		if kind == virt.DomainEventStarted || kind == virt.DomainEventResumed && virt.DomainEventResumedDetailType(e.Msg.Detail) != virt.DomainEventResumedUnpaused {
-			f.arrivals.Add(1)
-		}
-		f.nudge()
+		d.followerOf(ctx, e.Msg.Dom, arrival).hint(func(h *hints) { h.noteLifecycle(virt.DomainEventType(e.Msg.Event), e.Msg.Detail, now) })
 	}
 }
 
-func (d *domains) followerOf(ctx context.Context, domain virt.Domain) *running {
+// followerOf begins to follow a domain, unless that is being done.
+func (d *domains) followerOf(ctx context.Context, domain virt.Domain, firstClaim claim) *running {
 	if f := d.followers[domain.UUID]; f != nil {
 		return f
 	}
 	ctx, stop := context.WithCancel(ctx)
-	f := &running{stop: stop, active: domain.ID > 0}
-	f.follower = follower{service: d.service, libvirt: d.libvirt, domain: domain, log: d.Logger.With("domain", domain.Name), wake: make(chan struct{}, 1)}
+	f := &running{d.machine.newFollower(d.libvirt, domain, d.Logger), stop}
+	f.firstClaim = firstClaim
 	d.followers[domain.UUID] = f
 	d.tasks.Go(func() {
 		f.run(ctx, func(nudges uint64) {
@@ -144,15 +142,15 @@ func (d *domains) followerOf(ctx context.Context, domain virt.Domain) *running {
 	return f
 }
 
-// An absence says that a follower found no domain, in a comparison that began after so many nudges.
+// An absence says that a follower had neither a domain nor a record, after a comparison that began after so many nudges.
 type absence struct {
 	*running
 	after uint64
 }
 
-// forget ends the follower of a domain that it could not find. One whose stop has yet to be heard, or that has been nudged since, has more to do.
+// forget ends a follower that has nothing left to follow. One that has been nudged since has more to do.
 func (d *domains) forget(a absence) {
-	if !a.active && a.nudges.Load() == a.after && d.followers[a.domain.UUID] == a.running {
+	if a.nudges.Load() == a.after && d.followers[a.domain.UUID] == a.running {
 		a.stop()
 		delete(d.followers, a.domain.UUID)
 	}

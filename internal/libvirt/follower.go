@@ -2,17 +2,18 @@ package libvirt
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	virt "github.com/digitalocean/go-libvirt"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/node"
+	"github.com/kestrel-mobile/perch/internal/protocol/ticket"
 )
 
 // The pause after a failure doubles from the first of these to the second.
@@ -21,25 +22,71 @@ const (
 	longestPause = 5 * time.Second
 )
 
-// A follower keeps the VMs of one domain in step with it. Events only wake it: it goes by the domain's state.
+// A hypervisor is the part of libvirt that a follower reads.
+type hypervisor interface {
+	DomainGetXMLDesc(virt.Domain, virt.DomainXMLFlags) (string, error)
+	DomainGetState(domain virt.Domain, flags uint32) (state, reason int32, err error)
+}
+
+// A follower keeps the VMs of one domain in step with it. It goes by the domain's state and its own records, so it may miss any event.
 type follower struct {
-	*service
-	libvirt *virt.Libvirt
+	*machine
+	libvirt hypervisor
 	domain  virt.Domain
 	log     *slog.Logger
 
 	wake   chan struct{}
 	nudges atomic.Uint64
+	hints  hints
+
+	records  []*record
+	presence presence // as last observed
+	exists   bool
+	// firstClaim is the claim for an attachment that is new in the next observation: found, or else arrival.
+	firstClaim claim
+	// leftAt is when the domain's VMs were first read after it had left, or zero.
+	leftAt time.Duration
+	warned []string // the ports whose metadata is missing, or has no ticket
+}
+
+// hints is what events have told that a domain's state does not.
+type hints struct {
+	sync.Mutex
 	// switchedOff says that the last start or stop was a stop, other than by a migration.
 	// Nothing else can tell why a transient domain has gone.
-	switchedOff atomic.Bool
-	// arrivals counts the times that the domain has begun to run here. Its VMs have been moved for claimed of them.
-	arrivals atomic.Uint64
-	claimed  uint64
+	switchedOff bool
+	// These are since the last observation.
+	arrivedAt time.Duration // zero if the domain has neither begun to run nor gained a device
+	migrating bool          // it was paused for a migration
+}
 
-	// readings are from the last comparison. For a domain that migrates here, that is when the migration began.
-	readings []reading
-	warned   []string // the ports that have no metadata
+func (h *hints) noteLifecycle(kind virt.DomainEventType, detail int32, now time.Duration) {
+	switch kind {
+	case virt.DomainEventStarted:
+		h.switchedOff = false
+		h.arrivedAt = now
+	case virt.DomainEventResumed:
+		if virt.DomainEventResumedDetailType(detail) != virt.DomainEventResumedUnpaused {
+			h.arrivedAt = now
+		}
+	case virt.DomainEventSuspended:
+		h.migrating = h.migrating || virt.DomainEventSuspendedDetailType(detail) == virt.DomainEventSuspendedMigrated
+	case virt.DomainEventStopped:
+		h.switchedOff = virt.DomainEventStoppedDetailType(detail) != virt.DomainEventStoppedMigrated
+	}
+}
+
+// hint changes the hints, and has the domain compared.
+func (f *follower) hint(change func(*hints)) {
+	f.hints.Lock()
+	change(&f.hints)
+	f.hints.Unlock()
+	f.nudge()
+}
+
+func (m *machine) newFollower(l hypervisor, domain virt.Domain, log *slog.Logger) *follower {
+	return &follower{machine: m, libvirt: l, domain: domain, log: log.With("domain", domain.Name),
+		wake: make(chan struct{}, 1), records: m.memory.load(domain.UUID), firstClaim: arrival}
 }
 
 func (f *follower) nudge() {
@@ -50,26 +97,36 @@ func (f *follower) nudge() {
 	}
 }
 
-// run compares at each nudge, and again after a failure. It calls gone after each comparison that found no domain.
+// run compares at each nudge, and again while something is left to do. It calls gone after each comparison that leaves neither a domain nor a record.
 func (f *follower) run(ctx context.Context, gone func(nudges uint64)) {
 	var retry <-chan time.Time
 	var pause time.Duration
 	var lastFailure string
-	for {
+	var list *node.HostVMs
+	for ticks := time.Tick(checkInterval); ; {
 		select {
 		case <-f.wake:
 		case <-retry:
+		case <-ticks:
+			earlier := list
+			list = f.list.Load()
+			if !f.hasParkToMake() && (list == earlier || !f.differsFrom(*list)) || retry != nil {
+				continue
+			}
 		case <-ctx.Done():
 			return
 		}
 		nudges := f.nudges.Load()
-		exists, err := f.compare(ctx)
+		err := f.compare(ctx)
 		switch {
 		case ctx.Err() != nil:
 			return
 		case err == nil:
 			retry, pause, lastFailure = nil, 0, ""
-			if !exists {
+			if f.awaitsPark() {
+				retry = time.After(longestPause / 2)
+			}
+			if !f.exists && len(f.records) == 0 {
 				gone(nudges)
 			}
 		case api.CodeOf(err) == api.CodeSeqMismatch: // somebody else has changed a VM since it was read
@@ -85,119 +142,142 @@ func (f *follower) run(ctx context.Context, gone func(nudges uint64)) {
 	}
 }
 
-// compare makes the writes that a domain's state calls for, all or none.
-func (f *follower) compare(ctx context.Context) (exists bool, err error) {
-	arrivals := f.arrivals.Load()
-	// A guest that has just migrated here is cut off until its move is saved. So that goes first, by the readings at hand.
-	if p, err := f.presence(arrivals); err == nil && (p == here || p == arrived) {
-		ops, _ := plan(f.host, p, f.readings, hasCarrier)
-		onlyMoves := len(ops) > 0 && !slices.ContainsFunc(ops, func(op api.Op) bool { return op.Verb != api.Move })
-		if onlyMoves && f.write(ctx, ops) == nil { // what follows makes up for a failure
-			f.claimed = arrivals
-		}
-	}
-
-	exists, err = f.read(ctx)
-	if err != nil {
-		return exists, err
-	}
-	p, err := f.presence(arrivals)
-	if err != nil {
-		return exists, err
-	}
-	ops, problems := plan(f.host, p, f.readings, hasCarrier)
-	err = f.write(ctx, ops)
-	if p == arrived && api.CodeOf(err) == api.CodeHostDrained { // which may keep the VMs that it has, as after a failed migration
-		f.claimed = arrivals
-		return f.compare(ctx)
-	} else if err != nil {
-		return exists, err
-	}
-	if p == arrived {
-		f.claimed = arrivals
-	}
-	if p != undecided {
-		f.readings = slices.DeleteFunc(f.readings, func(r reading) bool { return !r.attached })
-	}
-	return exists, problems
+// awaitsPark reports whether a claim waits for another host to park its VM, of which no event would tell.
+func (f *follower) awaitsPark() bool {
+	return slices.ContainsFunc(f.records, func(r *record) bool { return r.Overtaken })
 }
 
-// read renews the readings: of the interfaces that the domain has, and of those that it had.
-func (f *follower) read(ctx context.Context) (exists bool, err error) {
-	interfaces, exists, err := f.interfaces()
-	if err != nil {
-		return true, err
-	}
-	var readings []reading
-	for _, i := range interfaces {
-		readings = append(readings, reading{Interface: i, attached: true})
-	}
-	for _, old := range f.readings {
-		if !slices.ContainsFunc(interfaces, func(i Interface) bool { return i.Port == old.Port }) {
-			readings = append(readings, reading{Interface: old.Interface})
-		}
-	}
-	for i, r := range readings {
-		vm, err := f.client.Load().VM(ctx, r.Tenant, r.VM)
-		if err == nil {
-			readings[i].vm = &vm
-		} else if code := api.CodeOf(err); code != api.CodeNoVM && code != api.CodeNoTenant {
-			return exists, err
-		}
-	}
-	f.readings = readings
-	return exists, nil
+// hasParkToMake reports whether a park that was put off is now due.
+func (f *follower) hasParkToMake() bool {
+	abandoned, _ := f.abandoned() // a comparison would fail in the same way
+	return len(abandoned) > 0
 }
 
-func (f *follower) interfaces() (interfaces []Interface, exists bool, err error) {
-	text, err := f.libvirt.DomainGetXMLDesc(f.domain, 0)
-	if virt.IsNotFound(err) {
-		return nil, false, nil
-	} else if err != nil {
-		return nil, false, err
-	}
-	interfaces, unnamed, err := ParseDomain(text)
-	if len(unnamed) > 0 && !slices.Equal(unnamed, f.warned) {
-		f.log.Warn("the domain's metadata does not name the VMs of these ports, so they are left alone: see 'perch libvirt xml --help'", "ports", unnamed)
-	}
-	f.warned = unnamed
-	return interfaces, true, err
+// differsFrom reports whether somebody else has changed a VM of a domain that is here. The records must keep up with that, in case of a restore.
+func (f *follower) differsFrom(list node.HostVMs) bool {
+	return f.presence == here && slices.ContainsFunc(f.records, func(r *record) bool { return !r.Unplugged && r.differsFrom(list) })
 }
 
-func (f *follower) presence(arrivals uint64) (presence, error) {
-	state, reason, err := f.libvirt.DomainGetState(f.domain, 0)
-	switch {
-	case virt.IsNotFound(err) && f.switchedOff.Load():
-		return off, nil
-	case virt.IsNotFound(err):
-		return undecided, nil
-	}
-	p := presenceOf(virt.DomainState(state), reason)
-	if p == here && arrivals != f.claimed {
-		p = arrived
-	}
-	return p, err
-}
+// observe brings the records up to date with the domain.
+func (f *follower) observe() error {
+	f.hints.Lock()
+	switchedOff, arrivedAt, migrating := f.hints.switchedOff, f.hints.arrivedAt, f.hints.migrating
+	f.hints.Unlock()
 
-func (f *follower) write(ctx context.Context, ops []api.Op) error {
-	if len(ops) == 0 {
-		return nil
-	}
-	results, err := f.client.Load().Atomic(ctx, ops)
-	if err != nil {
+	d, attachments, state, err := f.describe()
+	if err != nil && !virt.IsNotFound(err) {
 		return err
 	}
-	for i, result := range results {
-		if result.VM == nil {
-			return errors.New("the server's answer lacks a VM")
-		}
-		f.log.Info("saved", "op", ops[i].Verb, "vm", ops[i].Tenant+"/"+ops[i].VM, "seq", result.VM.Seq)
+	f.exists = err == nil
+	switch {
+	case f.exists:
+		f.presence = state.presence
+	case switchedOff:
+		f.presence = off
+	default:
+		f.presence = left
 	}
+	if f.presence != left {
+		f.leftAt = 0
+	}
+	if arrivedAt == 0 {
+		arrivedAt = f.now()
+	} else {
+		f.firstClaim = arrival
+	}
+
+	f.takeInterfaces(d.Interfaces)
+	for _, r := range f.records {
+		r.Migrating = r.Migrating || migrating && r.Seen.Held
+		switch a := attachments[r.Port]; {
+		case f.presence == undecided:
+		case f.presence != here || r.Unplugged:
+			r.Claim = noClaim
+			r.Overtaken = false
+		case a.follows(r.Attachment):
+			r.Attachment = a
+			r.beginClaim(f.firstClaim, arrivedAt)
+		case r.Migrating && state.running: // The migration has failed, perhaps after the other host had taken the VM.
+			r.beginClaim(arrival, arrivedAt)
+		}
+	}
+	f.firstClaim = arrival
+	f.hints.Lock()
+	defer f.hints.Unlock()
+	if f.hints.arrivedAt <= arrivedAt {
+		f.hints.arrivedAt = 0
+	}
+	f.hints.migrating = f.hints.migrating && !migrating
 	return nil
 }
 
-// hasCarrier reports whether some guest on this machine is attached to a port.
-func hasCarrier(port string) bool {
-	device, err := net.InterfaceByName(port)
-	return err == nil && device.Flags&net.FlagRunning != 0
+type domainState struct {
+	presence presence
+	running  bool
+}
+
+// describe reads the domain's state last, so that no attachment of a domain that is still migrating in counts as here.
+func (f *follower) describe() (d Domain, attachments map[string]attachment, s domainState, err error) {
+	text, err := f.libvirt.DomainGetXMLDesc(f.domain, 0)
+	if err != nil {
+		return d, nil, s, err
+	}
+	if d, err = ParseDomain(text); err != nil {
+		return d, nil, s, err
+	}
+	f.warnOfMetadata(d)
+	attachments = map[string]attachment{}
+	for _, i := range d.Interfaces {
+		l, err := f.link(i.Port)
+		if err != nil {
+			return d, nil, s, err
+		}
+		attachments[i.Port] = attachment{f.boot, d.ID, l.index, l.carrierUps}
+	}
+	state, reason, err := f.libvirt.DomainGetState(f.domain, 0)
+	if err != nil {
+		return Domain{}, nil, s, err
+	}
+	s = domainState{presenceOf(virt.DomainState(state), reason), virt.DomainState(state) == virt.DomainRunning}
+	if s.presence == here && d.ID <= 0 { // it has started since its XML was read, and an event will follow
+		s.presence = undecided
+	}
+	return d, attachments, s, nil
+}
+
+// takeInterfaces gives each interface a record. Any other record is of an interface that the domain has lost.
+func (f *follower) takeInterfaces(interfaces []Interface) {
+	for _, r := range f.records {
+		r.Unplugged = true
+		r.named = false
+	}
+	for _, i := range interfaces {
+		at := slices.IndexFunc(f.records, func(r *record) bool { return r.Port == i.Port && r.Tenant == i.Tenant && r.VM == i.VM })
+		if at < 0 {
+			at = len(f.records)
+			f.records = append(f.records, new(record))
+		}
+		f.records[at].Interface = i
+		f.records[at].named = true
+	}
+}
+
+func (f *follower) warnOfMetadata(d Domain) {
+	var ticketless []string
+	for _, i := range d.Interfaces {
+		if _, ok := ticket.Parse(i.Ticket); !ok && !i.Unplugged {
+			ticketless = append(ticketless, i.Port)
+		}
+	}
+	flawed := slices.Concat(d.Unnamed, []string{""}, ticketless)
+	if slices.Equal(flawed, f.warned) {
+		return
+	}
+	f.warned = flawed
+	if len(d.Unnamed) > 0 {
+		f.log.Warn("the domain's metadata does not name the VMs of these ports, so they are left alone: see 'perch libvirt xml --help'", "ports", d.Unnamed)
+	}
+	if len(ticketless) > 0 {
+		f.log.Warn("the domain's metadata has no good ticket for the VMs of these ports, which another host needs in order to take them: renew it with 'perch libvirt xml'", "ports", ticketless)
+	}
 }

@@ -1,25 +1,31 @@
 package libvirt
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"slices"
+	"time"
 
 	virt "github.com/digitalocean/go-libvirt"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/ticket"
 )
+
+// This file says who may take a VM, and when.
+//
+//   - Each arrival of a domain permits one claim: a start or a move. So does a new epoch, for a VM that this host had.
+//   - A claim gives way to a move or a park that came after the arrival, unless a host has parked the VM.
+//   - With no claim to make, a host only parks those of its own VMs that no guest here is attached to.
 
 // A presence says what a domain's state means for its VMs.
 type presence uint8
 
 const (
-	undecided presence = iota // it is on its way in or out, and the host where it ends up will say so
-	here                      // its VMs belong on this host
-	// arrived is here, for a domain that has just started or migrated. Its VMs are moved even if they are on this
-	// host. That gives them new seqs, and so ends any write that is still on its way from where the domain was before.
-	arrived
-	off // they belong on none
+	undecided presence = iota // it is on its way in or out
+	here                      // it runs on this host, or is paused here
+	left                      // it has migrated away, and the host where it is now should take its VMs
+	off                       // it runs on no host, as far as this one knows
 )
 
 func presenceOf(state virt.DomainState, reason int32) presence {
@@ -27,54 +33,115 @@ func presenceOf(state virt.DomainState, reason int32) presence {
 	case virt.DomainRunning, virt.DomainBlocked, virt.DomainPmsuspended:
 		return here
 	case virt.DomainPaused:
-		migrating := []virt.DomainPausedReason{virt.DomainPausedMigration, virt.DomainPausedStartingUp, virt.DomainPausedPostcopy, virt.DomainPausedPostcopyFailed}
-		if !slices.Contains(migrating, virt.DomainPausedReason(reason)) {
-			return here
+		switch virt.DomainPausedReason(reason) {
+		case virt.DomainPausedMigration, virt.DomainPausedStartingUp, virt.DomainPausedPostcopy, virt.DomainPausedPostcopyFailed:
+			return undecided
 		}
+		return here
 	case virt.DomainShutoff:
-		if virt.DomainShutoffReason(reason) != virt.DomainShutoffMigrated {
-			return off
+		if virt.DomainShutoffReason(reason) == virt.DomainShutoffMigrated {
+			return left
 		}
+		return off
 	}
 	return undecided
 }
 
-// A reading is an interface, and what Perch had for it at some time.
-type reading struct {
-	Interface
-	vm       *api.VM // nil if there was none
-	attached bool    // false once the interface has been taken out of the domain
+// promptly is how long after an arrival a claim gives way to nothing. So a claim that
+// nothing has held up does not depend on the control servers' clocks, which give a change its age.
+const promptly = time.Second
+
+// A verdict is what becomes of a claim on a VM that Perch has.
+type verdict uint8
+
+const (
+	take   verdict = iota
+	giveUp         // the VM is here already, or an operator has put it elsewhere since the arrival
+	wait           // another host has taken the VM since, and parks it if its own domain is gone
+)
+
+func (r *record) verdict(host string) verdict {
+	vm, byHost := r.vm(), r.reading.ByHost
+	switch {
+	case vm.Host == host && r.Claim != arrival:
+		return giveUp
+	case vm.Host == host, vm.Parked && byHost:
+		return take
+	case r.placedSinceArrival() && !byHost:
+		return giveUp
+	case r.placedSinceArrival() || r.Overtaken:
+		return wait
+	}
+	return take
 }
 
-// plan returns the writes that bring Perch in line with a domain. Each is for the very VM that was read, so a
-// reading that is out of date can only be refused. The presence must be from after the readings: a host that
-// saw its domain running, and then read that another has moved the VMs, would otherwise take them back.
-func plan(host string, p presence, readings []reading, inUse func(port string) bool) (ops []api.Op, problems error) {
-	for _, r := range readings {
-		op := api.Op{Tenant: r.Tenant, VM: r.VM}
-		wanted := (p == here || p == arrived) && r.attached
-		switch {
-		case p == undecided:
-			continue
-		case r.vm == nil && wanted:
-			op.Verb, op.Host = api.Start, host
-			op.Port, op.MAC, op.Address = r.Port, r.MAC, r.Address
-			op.Groups, op.Untracked = r.Groups, r.Untracked
-		case r.vm == nil:
-			continue
-		case r.vm.Port != r.Port: // another VM has taken the name
-			if wanted {
-				problems = errors.Join(problems, fmt.Errorf("%v has the port %s, and not %s: mend the domain with 'perch libvirt xml %[1]v'", r.Interface, r.vm.Port, r.Port))
-			}
-			continue
-		case wanted && (r.vm.Host != host || p == arrived):
-			op.Verb, op.Host, op.IfMatch = api.Move, host, r.vm.Seq
-		case !wanted && r.vm.Host == host && !inUse(r.Port): // a copy of the domain may be running
-			op.Verb, op.IfMatch = api.Park, r.vm.Seq
-		default:
+// placedSinceArrival reports whether the VM's last start, move or park came after the domain's arrival.
+func (r *record) placedSinceArrival() bool {
+	age := r.reading.AgeMillis
+	if r.Claim == found { // then any park may have, and any other host's claim
+		return r.vm().Parked && age != nil || r.reading.ByHost
+	}
+	waited := r.reading.asked - r.Arrived
+	return age != nil && waited > promptly && time.Duration(*age)*time.Millisecond < waited
+}
+
+// claimOp returns the write for a claim whose verdict is take, or whose VM Perch lacks. A move is for the very VM that
+// was read, so a reading that is out of date can only be refused. The domain must have been seen here after the
+// reading: a host that saw its domain running, and then read that another has moved the VM, would otherwise take it back.
+func (r *record) claimOp(host string) (api.Op, error) {
+	op := api.Op{Tenant: r.Tenant, VM: r.VM, Host: host}
+	if vm := r.vm(); vm != nil {
+		op.Verb = api.Move
+		op.IfMatch = vm.Seq
+		return op, nil
+	}
+	if r.reading.refusal != nil {
+		return op, r.reading.refusal
+	}
+	op.Verb = api.Start
+	op.Port, op.MAC, op.Address = r.Port, r.MAC, r.Address
+	issued, _ := ticket.Parse(r.Ticket)
+	lastKnownIn := max(r.Seen.Epoch, issued.Seq.Epoch())
+	switch {
+	case lastKnownIn >= r.reading.epoch(): // it was stopped, and no restore has lost it
+		op.Groups, op.Untracked = r.Groups, r.Untracked
+	case r.Seen.Epoch == lastKnownIn && r.Seen.Held && !r.Seen.Outdated:
+		op.Groups, op.Untracked = r.Seen.Groups, r.Seen.Untracked
+	default:
+		return op, fmt.Errorf("a restore has lost %v, and this host cannot tell which security groups it was in by then: "+
+			"have an admin run 'perch vm start %[1]v %s --port %s --mac %s --address %s', with its --groups", r.Interface, host, r.Port, r.MAC, cmp.Or(r.Address, "ADDRESS"))
+	}
+	return op, nil
+}
+
+// claims returns the writes for the claims of a domain that is here, and the records that they are for. They are all or none.
+func claims(host string, records []*record) (ops []api.Op, of []*record, problems error) {
+	for _, r := range records {
+		if r.Claim == noClaim || r.vm() != nil && r.verdict(host) != take {
 			continue
 		}
+		op, problem := r.claimOp(host)
 		ops = append(ops, op)
+		of = append(of, r)
+		problems = errors.Join(problems, problem)
 	}
-	return ops, problems
+	if problems != nil {
+		return nil, nil, problems
+	}
+	return ops, of, nil
+}
+
+// handoverLimit is how long a VM stays on the host that its domain has left. Until
+// it is parked, the host that takes it also gets its flows, and relays keep its packets.
+const handoverLimit = 30 * time.Second
+
+// isAbandoned reports whether a domain has no use for a VM on this host. waited is for how long a domain that has left has had its VMs here.
+func (r *record) isAbandoned(p presence, waited time.Duration) bool {
+	switch p {
+	case here:
+		return r.Unplugged
+	case left: // A claim that was saved too late may be in the way of the host where the domain is now.
+		return r.Sent || waited >= handoverLimit
+	}
+	return p == off
 }

@@ -1,26 +1,26 @@
 // Package libvirt keeps Perch in step with the libvirt domains of one host. It starts, moves and parks
-// all of a domain's interfaces together, as the domain's state calls for. It only reads from libvirt.
+// all of a domain's interfaces together. It only reads from libvirt. plan.go says when it may take a VM.
 package libvirt
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-mobile/perch/api"
+	"golang.org/x/sys/unix"
+
 	"github.com/kestrel-mobile/perch/internal/node"
-	"github.com/kestrel-mobile/perch/internal/node/pki"
-	"github.com/kestrel-mobile/perch/internal/protocol/roster"
-	"github.com/kestrel-mobile/perch/internal/store"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
 // DefaultSocket is libvirt's read-only socket, which any user may open.
 const DefaultSocket = "/run/libvirt/libvirt-sock-ro"
 
-// checkInterval is how often the service looks for a new roster, or for a libvirt that is away.
+// checkInterval is how often the service looks at the agent's files, or for a libvirt that is away.
 const checkInterval = time.Second
 
 // Config says which host, and which libvirt.
@@ -31,23 +31,47 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// idleTimeout keeps the leader from holding a connection for every host, and answering its pings.
-const idleTimeout = time.Second
+// A machine is what the followers of one host share.
+type machine struct {
+	host    string
+	nodeDir string
+	boot    string // the id of this boot
+	cluster cluster
+	memory  *memory
+	link    func(port string) (link, error)
+	now     func() time.Duration // since the boot
+
+	list atomic.Pointer[node.HostVMs] // the agent's latest; replaced only when it has changed
+}
+
+func (m *machine) lastList(epoch route.Epoch) node.HostVMs { return node.ReadHostVMs(m.nodeDir, epoch) }
+
+func (m *machine) followList(epoch route.Epoch) {
+	if list, old := m.lastList(epoch), m.list.Load(); old == nil || list.Through != old.Through {
+		m.list.Store(&list)
+	}
+}
 
 type service struct {
 	Config
-	host   string
-	client atomic.Pointer[api.Client]
-	roster roster.Roster // that client was made from
+	machine  *machine
+	controls *controls
+	compared bool // all domains have been compared since this process began
 }
 
 // Run follows libvirt until ctx ends. It outlasts restarts of libvirt, and any outage of the cluster.
 func Run(ctx context.Context, cfg Config) error {
-	s := &service{Config: cfg, host: cfg.Node.Name}
-	if _, err := s.followRoster(); err != nil {
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return fmt.Errorf("reading the id of this boot: %w", err)
+	}
+	s := &service{Config: cfg, controls: &controls{nodeDir: cfg.Node.Path, token: cfg.Token}}
+	s.machine = &machine{host: cfg.Node.Name, nodeDir: cfg.Node.Path, boot: string(boot), cluster: s.controls, link: linkNamed, now: sinceBoot,
+		memory: openMemory(filepath.Join(cfg.Node.Path, node.LibvirtDir), cfg.Logger)}
+	if _, err := s.followAgent(); err != nil {
 		return err
 	}
-	defer func() { s.client.Load().Close() }()
+	defer func() { s.controls.current.Load().Close() }()
 	var lastFailure string
 	for {
 		err := s.followLibvirt(ctx)
@@ -65,27 +89,16 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 }
 
-// followRoster makes the client use the control servers that the agent knows of.
-// It reports whether a new epoch has begun, in which a restore or an override may have lost changes.
-func (s *service) followRoster() (newEpoch bool, err error) {
-	r, err := node.ReadRoster(filepath.Join(s.Node.Path, node.RosterFile))
-	if err != nil {
-		return false, err
+// followAgent reads the files that the agent keeps, and reports whether a new epoch has begun.
+func (s *service) followAgent() (newEpoch bool, err error) {
+	if newEpoch, err = s.controls.followRoster(); err == nil {
+		s.machine.followList(s.controls.current.Load().epoch())
 	}
-	if s.client.Load() == nil || !slices.Equal(r.Controls, s.roster.Controls) {
-		cfg := api.Config{CAFile: filepath.Join(s.Node.Path, pki.AuthorityFile), Token: s.Token, IdleTimeout: idleTimeout}
-		for _, control := range r.Controls.Counted() {
-			cfg.Servers = append(cfg.Servers, "https://"+control.API)
-		}
-		client, err := api.New(cfg)
-		if err != nil {
-			return false, err
-		}
-		if old := s.client.Swap(client); old != nil {
-			old.Close()
-		}
-	}
-	newEpoch = store.EpochOf(r.Version) != store.EpochOf(s.roster.Version)
-	s.roster = r
-	return newEpoch, nil
+	return newEpoch, err
+}
+
+func sinceBoot() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // every Linux that Perch runs on has this clock
+	return time.Duration(now.Nano())
 }

@@ -17,20 +17,30 @@ func WriteOwnFile(path string, content []byte) error {
 	return writeFile(path, content, func(string) error { return nil })
 }
 
+// ReplaceFile is WriteFile without a sync, for a file that need not outlast a loss of power.
+func ReplaceFile(path string, content []byte) error {
+	return replaceFile(path, content, func(file *os.File) error { return inherit(file.Name()) })
+}
+
 func writeFile(path string, content []byte, handOver func(path string) error) error {
+	if err := replaceFile(path, content, func(file *os.File) error { return errors.Join(handOver(file.Name()), file.Sync()) }); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(path))
+}
+
+// replaceFile calls finish before the new file gets its name.
+func replaceFile(path string, content []byte, finish func(*os.File) error) error {
 	file, err := os.CreateTemp(filepath.Dir(path), ".new-*")
 	if err != nil {
 		return err
 	}
 	defer os.Remove(file.Name())
 	_, err = file.Write(content)
-	if err := errors.Join(err, handOver(file.Name()), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(err, finish(file), file.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	return syncDir(filepath.Dir(path))
+	return os.Rename(file.Name(), path)
 }
 
 func syncDir(path string) error {

@@ -349,6 +349,18 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1150](1150-port-runs-ahead-of-its-rules.md) | a VM that joins a group is for a moment under rules that the group no longer has | fixed |
 | [1151](1151-combination-is-deleted-while-in-use.md) | a combination of groups is deleted while packets and flows still name it | fixed |
 | [1152](1152-change-of-groups-withdraws-a-route.md) | a change of a VM's groups, saved as its agent goes away, cuts the VM off | fixed |
+| [1180](1180-old-copy-takes-the-vms.md) | an old copy of a libvirt domain takes the VMs from the one that runs | fixed |
+| [1181](1181-libvirt-undoes-a-park.md) | `perch libvirt` undoes a confirmed park | fixed |
+| [1182](1182-late-move-to-a-host-that-was-left.md) | a late move points a VM at the host that its domain has left | fixed |
+| [1183](1183-lost-interface-is-not-parked.md) | what ends while `perch libvirt` is away is never parked | fixed |
+| [1184](1184-own-tap-is-not-parked.md) | a destroyed domain whose tap was made beforehand is often not parked | fixed |
+| [1185](1185-half-a-domain-comes-back.md) | after a restore, half of a redeployed domain comes back | fixed |
+| [1186](1186-guest-on-a-drained-host.md) | a guest that has migrated to a drained or full host is cut off | fixed |
+| [1187](1187-lost-vm-comes-back-open.md) | `perch libvirt` brings a lost VM back in the groups of stale metadata | fixed |
+| [1188](1188-hosts-token-takes-any-vm.md) | a host's token can draw any tenant's VM to its host | fixed |
+| [1189](1189-hosts-token-stops-every-start.md) | a host's token can stop every start in the cluster | fixed |
+| [1190](1190-hosts-token-lists-tenants.md) | a host's token can learn the tenants' names | fixed |
+| [1191](1191-hosts-token-and-the-version.md) | a host's token gets 403 for the version | fixed |
 | [1220](1220-restore-revives-the-edges-of-an-ended-pod.md) | a restore revives the edges of a pod that has ended | fixed |
 | [1221](1221-refused-batches-stall-every-server.md) | one tenant's small, refused batches stall every control server | fixed |
 | [1222](1222-large-groups-make-other-tenants-late.md) | one tenant's edits of a large group make other tenants' changes late | fixed |

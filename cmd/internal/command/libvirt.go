@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/cli"
 	"github.com/kestrel-mobile/perch/internal/input"
 	"github.com/kestrel-mobile/perch/internal/libvirt"
@@ -56,23 +55,24 @@ func libvirtXMLCommand() *cobra.Command {
 		Short: "Print what a domain needs to have these VMs as its interfaces",
 		Long: `Print what a domain needs to have these VMs as its interfaces. Put the parts into
 its <metadata> and its <devices>. The metadata tells 'perch libvirt' which VM each
-interface is, and has the address with which to start it again after a restore.`,
+interface is. It has the ticket that lets a host take that VM, so give it only to
+the hosts that are to run the domain.`,
 		Example: "  perch libvirt xml n3/upf n6/upf",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	cmd.Flags().Uint16Var(&mtu, "mtu", usualMTU, "the interfaces' MTU: the underlay's, less 36 `BYTES`")
-	return clientCommand(cmd, func(ctx context.Context, c *cli.Cluster, args []string) (vms []api.VM, _ error) {
+	return clientCommand(cmd, func(ctx context.Context, c *cli.Cluster, args []string) (vms []libvirt.TicketedVM, _ error) {
 		for _, arg := range args {
 			tenant, name, err := cli.SplitVM(arg)
 			if err != nil {
 				return nil, err
 			}
-			vm, err := c.VM(ctx, tenant, name)
+			vm, err := libvirt.ReadTicketed(ctx, c.Client, tenant, name)
 			if err != nil {
 				return nil, err
 			}
 			vms = append(vms, vm)
 		}
 		return vms, nil
-	}, func(w io.Writer, vms []api.VM) { libvirt.WriteXML(w, vms, int(mtu)) })
+	}, func(w io.Writer, vms []libvirt.TicketedVM) { libvirt.WriteXML(w, vms, int(mtu)) })
 }
