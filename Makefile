@@ -121,7 +121,7 @@ outside: build
 	checks/audit/run.sh bin/perch bin/outside $(AUDIT); audit=$$?; checks/run && exit $$audit
 
 # The guides, word for word, on machines with a real systemd. It needs root, debootstrap and systemd-container.
-systemd-check: release previous
+systemd-check: release
 	checks/packages/install.py
 	checks/packages/upgrade.py
 

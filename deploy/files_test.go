@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -66,5 +67,26 @@ func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+// Bug 1258. To disable perch-host also disables perch-filter, and the host would boot with libvirt and open ports.
+func TestAHostKeepsItsFilterThroughTheGuidesDrain(t *testing.T) {
+	systemctl, root := labtest.Need(t, "systemctl", "systemd"), t.TempDir()
+	must(t, os.CopyFS(filepath.Join(root, "usr/lib/systemd/system"), os.DirFS("systemd")))
+	run(t, "", systemctl, "--root", root, "enable", "perch-host")
+	_, drain, _ := strings.Cut(read(t, "../docs/operations.md"), "\n## Drain a host\n")
+	drain, _, _ = strings.Cut(drain, "\n## ")
+	commands := regexp.MustCompile(`(?m)^systemctl (\w+) .*?(\S+)$`).FindAllStringSubmatch(drain, -1)
+	if len(commands) == 0 {
+		t.Fatal("the guide's drain has no systemctl")
+	}
+	for _, command := range commands {
+		if verb := command[1]; verb != "start" && verb != "stop" { // those change nothing that outlasts a boot
+			run(t, "", systemctl, "--root", root, verb, command[2])
+		}
+		if _, err := os.Lstat(filepath.Join(root, "etc/systemd/system/libvirtd.service.requires/perch-filter.service")); err != nil {
+			t.Errorf("after %q libvirt no longer requires the filter", command[0])
+		}
 	}
 }

@@ -99,10 +99,10 @@ func (s *site) mistake(machine, line, advice string) {
 }
 
 func (s *site) systemctl(machine, verb, unit string) {
-	if verb != "enable" {
+	if verb != "enable" && verb != "start" {
 		s.signal(machine, syscall.SIGTERM)
 	}
-	if verb == "disable" {
+	if verb == "disable" || verb == "stop" {
 		return
 	}
 	cmd := s.unitCommand(machine, unit)

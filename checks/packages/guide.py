@@ -24,7 +24,7 @@ class Guide:
     def machines_of(self, line):
         if named := re.findall(r"\w+-\d+", line) if line.startswith("# on ") else []:
             return [self.site[name] for name in named]
-        if each := re.match(r"# on each (control|reflector|host)", line):
+        if each := re.match(r"# on each (control|reflector|edge|host)", line):
             return self.site.nodes(each[1])
         if line == "# on every machine":
             return [self.site[DESK], *self.site.nodes()]
