@@ -88,9 +88,6 @@ If FILE is -, the backup is read from standard input.`,
 	settings := flags.String("config", "", "write the client settings to this `FILE`, not ~/.config/perch/client.json ($PERCH_CONFIG)")
 	check := flags.Bool("check", false, "only read the backup, and say what it holds")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if args[0] == "-" {
-			args[0] = os.Stdin.Name()
-		}
 		contents, err := backup.Open(args[0])
 		if err != nil {
 			return err

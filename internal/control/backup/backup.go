@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"sync"
 	"time"
@@ -63,9 +64,16 @@ type Contents struct {
 	ProbeKey  []byte
 }
 
-// Open reads all of a backup, and changes nothing.
+// Open reads all of a backup, and changes nothing. The path "-" stands for standard input.
 func Open(path string) (*Contents, error) {
-	text, err := input.ReadFile(path)
+	var text []byte
+	var err error
+	if path == "-" {
+		path = "standard input"
+		text, err = io.ReadAll(input.Reader(os.Stdin))
+	} else {
+		text, err = input.ReadFile(path)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: name a file that 'perch backup' wrote", err)
 	}
