@@ -29,7 +29,7 @@ def numbers(body):
 def protocol(family):
     """The version that this build speaks."""
     import re
-    return re.search(rf"`(perch-{family}/\d+)`", "".join(p.read_text() for p in pathlib.Path("docs").glob("*.md")))[1]
+    return re.search(rf"`(perch-{family}/\d+)`", "".join(p.read_text() for p in pathlib.Path("docs").rglob("*.md")))[1]
 
 
 class Thief:

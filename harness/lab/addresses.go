@@ -31,7 +31,7 @@ func loopbackRange(r addressRange) netip.Prefix {
 // addressIn returns a node's address in a lab's /16, such as 127.L.16.7 for host-7.
 func addressIn(addresses netip.Prefix, role string, id int) string {
 	first := addresses.Addr().As4()
-	block := map[string]int{Control: 0, Reflector: 1, Edge: 2, Host: firstHostBlock}[role]
+	block := map[string]int{Control: 0, Reflector: 1, Edge: 3, Host: firstHostBlock}[role] // the hypervisor has block 2
 	return fmt.Sprintf("%d.%d.%d.%d", first[0], first[1], block+id/256, id%256)
 }
 

@@ -202,12 +202,12 @@ func Run(ctx context.Context, cfg Config) error {
 	cfg.Logger.Info("control server started", "name", cfg.Node.Name, "api", clients.Addr(), "listen", endpoint.Addr())
 	go checked.Run(ctx, s.health.AskServer)
 	go membership.KeepOwnCertificate(ctx, cfg.Node, cfg.Logger)
-	go renew.ServeRoster(ctx, endpoint, cfg.Node)
+	go renew.ServeRoster(ctx, endpoint, cfg.Node, s.fleet.PodOf)
 	if polls, err := listen.UDP(endpoint.Addr().(*net.TCPAddr).AddrPort()); err != nil {
 		cfg.Logger.Warn("cannot take hosts' polls for the roster, so a large fleet would be slow to find new reflectors", "error", err)
 	} else {
 		defer polls.Close()
-		go renew.AnswerPolls(polls, cfg.Node)
+		go renew.AnswerPolls(polls, cfg.Node, s.fleet.PodOf)
 		go s.registrar.CallHosts(ctx, polls)
 	}
 	go s.registrar.WatchForReplacement(ctx)

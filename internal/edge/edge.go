@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/node"
@@ -55,11 +56,16 @@ func Run(ctx context.Context, config Config) error {
 	tasks.Go(func() { monitor.Serve(running, config.Metrics, hosts, config.Logger) })
 	tasks.Go(func() { stop(awaitRemoval(running, config.Node)) })
 
+	var hasTrunk atomic.Bool
+	tasks.Go(func() { askForRosters(running, config, endpoint.Dialer, hasTrunk.Load) })
+
 	reflector := config.Node.Reflector()
 	config.Logger.Info("serving a pod", "pod", config.Node.Pod().Name, "reflector", reflector.Name)
 	endpoint.Maintain(running, reflector, pki.Reflector, wire.EdgeProtocol, config.Logger, func(conn *session.Conn) error {
 		up, down := context.WithCancel(running)
 		defer down()
+		hasTrunk.Store(true)
+		defer hasTrunk.Store(false)
 		go describeSelf(up, config.Node, conn)
 		return hosts.trunk.Serve(conn)
 	})
@@ -67,6 +73,25 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	}
 	return context.Cause(running)
+}
+
+// askForRosters asks the control servers in turn while the edge has no trunk. A reflector that has been removed may never say so.
+func askForRosters(ctx context.Context, config Config, dialer session.Dialer, hasTrunk func() bool) {
+	const every = 2 * time.Second
+	for turn := int(config.Node.ID); ; turn++ {
+		select {
+		case <-time.After(every):
+		case <-ctx.Done():
+			return
+		}
+		known, _ := config.Node.Roster()
+		if hasTrunk() || len(known.Controls) == 0 {
+			continue
+		}
+		if members, _, err := renew.AskRoster(ctx, dialer, known.Controls[turn%len(known.Controls)]); err == nil {
+			config.Node.OfferAhead(members, config.Logger)
+		}
+	}
 }
 
 // describeSelf tells the reflector the edge's release, and when its certificate ends, whenever that changes.

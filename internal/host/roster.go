@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/node/renew"
@@ -20,8 +21,8 @@ const (
 	reflectorsFirst = 500 * time.Millisecond
 )
 
-// pollRoster asks the control servers who the reflectors are, at the ticks at which
-// none that the host knows reaches them.
+// pollRoster asks the control servers who the reflectors are, and for the host's pod, at the ticks at which
+// no reflector that the host knows reaches them.
 func (a *agent) pollRoster(ctx context.Context) {
 	var next time.Time
 	for {
@@ -37,9 +38,16 @@ func (a *agent) pollRoster(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		var podPoll sync.WaitGroup
+		podPoll.Go(func() {
+			if pod, found := renew.PollPod(ctx, a.Node, a.Listen.Addr()); found {
+				a.takePod(pod)
+			}
+		})
 		if members, found := renew.Poll(ctx, a.Node, a.Listen.Addr(), caller...); found {
 			a.takeRoster(members)
 		}
+		podPoll.Wait()
 	}
 }
 
@@ -114,12 +122,23 @@ func (a *agent) reflectorAnswers(ctx context.Context) (answers bool) {
 }
 
 func (a *agent) askRoster(ctx context.Context, dialer session.Dialer, server roster.Member) {
-	members, err := renew.AskRoster(ctx, dialer, server)
+	members, pod, err := renew.AskRoster(ctx, dialer, server)
 	if err != nil {
 		a.Logger.Debug("could not ask for the roster", "error", err)
 		return
 	}
 	a.takeRoster(members)
+	a.takePod(pod)
+}
+
+// takePod is for a statement whose signature has been checked.
+func (a *agent) takePod(pod roster.Pod) {
+	a.step(func(now time.Duration) {
+		if a.speaker.IsNewPod(pod) {
+			a.speaker.SetPod(pod, now)
+			a.savePod(pod)
+		}
+	})
 }
 
 func (a *agent) takeRoster(members roster.Roster) {

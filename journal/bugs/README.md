@@ -372,6 +372,11 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1252](1252-key-of-one-move-for-several.md) | a key that is used again moves some VMs, and reports all | fixed |
 | [1253](1253-large-start-gets-422.md) | a start of 5 kB gets 422, and not 413 | fixed |
 | [1254](1254-stream-of-an-empty-tenant.md) | a stream of changes for an empty tenant has every tenant | fixed |
+| [1255](1255-headless-host-misses-its-pod.md) | a host that reaches no reflector never hears of its new pod | fixed |
+| [1256](1256-edge-of-a-removed-reflector.md) | the edges of a removed reflector never stop | fixed |
+| [1257](1257-lab-with-pods-and-real-packets.md) | a lab with pods and real packets does not start | fixed |
+| [1258](1258-drain-disables-the-filter.md) | the guide's drain disables the filter, and the host boots with open ports | fixed |
+| [1259](1259-restore-from-a-socket.md) | perch restore - cannot read a socket, or another user's pipe | fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

@@ -321,3 +321,16 @@ func (s *site) fetch(url string) string {
 	text, _ := io.ReadAll(answer.Body)
 	return string(text)
 }
+
+// Bug 1256.
+func TestTheEdgeOfADeadReflectorStopsWhenThatIsRemoved(t *testing.T) {
+	s := newSite(t)
+	s.foundFleet(3, "")
+	s.awaitPods("east: 0 hosts, 0 direct, 0 0 0")
+	s.stop("reflector-3")
+	s.eventually("the reflector is removed", func() bool {
+		_, err := s.try("perch member remove reflector-3")
+		return err == nil
+	})
+	s.eventually("its edge has stopped", func() bool { return strings.Contains(s.read("edge-3.log"), "removed from the cluster") })
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
 
@@ -37,6 +38,9 @@ func (p *Publisher) renewPods() {
 	}
 	p.pods = signedPods{Pods: latest, frame: wire.Encode(&wire.Pods{Pods: latest}), renewed: true}
 }
+
+// PodOf returns the statement that lists a host, as the reflectors are sent it, or the zero one.
+func (p *Publisher) PodOf(host route.HostID) roster.Pod { return p.pods.Of(host) }
 
 func (p *Publisher) sendPods(s *Session) {
 	if s.pods != p.pods.Version && s.hasRoom() {

@@ -76,9 +76,9 @@ func (s *Speaker) IsNewPod(pod roster.Pod) bool {
 	return pod.Version > s.paths.pod.Version && pod.Hosts.Has(s.self)
 }
 
-// takePod follows a newer statement. An edge that its own pod has lost may be stolen, and is left at once.
+// SetPod follows a newer statement. An edge that its own pod has lost may be stolen, and is left at once.
 // Those of a pod that the host has left serve it until its new sessions work.
-func (s *Speaker) takePod(pod roster.Pod, now time.Duration) {
+func (s *Speaker) SetPod(pod roster.Pod, now time.Duration) {
 	if !s.IsNewPod(pod) {
 		return
 	}

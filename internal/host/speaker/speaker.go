@@ -257,7 +257,7 @@ func (s *Speaker) Receive(id uint32, m wire.Message, now time.Duration) error {
 	case *wire.ClusterLevel:
 		s.takeLevel(from, m.Level)
 	case *wire.Pod:
-		s.takePod(m.Pod, now)
+		s.SetPod(m.Pod, now)
 	case *wire.Roster:
 		if from.roster, from.latest.Current = m.Version, false; m.Version > s.roster.Version {
 			s.follow(m.Roster, now)

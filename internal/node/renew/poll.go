@@ -77,14 +77,14 @@ func ReadCall(datagram []byte, dir *node.Dir) (version uint64, ok bool) {
 }
 
 // AnswerPolls answers hosts until conn is closed.
-func AnswerPolls(conn *net.UDPConn, dir *node.Dir) {
-	in := make([]byte, pollSize+1)
+func AnswerPolls(conn *net.UDPConn, dir *node.Dir, podOf PodOf) {
+	in := make([]byte, podPollSize+1)
 	for {
 		n, from, err := conn.ReadFromUDPAddrPort(in)
 		if errors.Is(err, net.ErrClosed) {
 			return
-		} else if err == nil {
-			AnswerPoll(conn, dir, in[:n], from)
+		} else if err == nil && !AnswerPoll(conn, dir, in[:n], from) {
+			answerPodPoll(conn, dir.ProbeKey, podOf, in[:n], from)
 		}
 	}
 }
@@ -93,7 +93,7 @@ func AnswerPolls(conn *net.UDPConn, dir *node.Dir) {
 func AnswerPoll(conn *net.UDPConn, dir *node.Dir, datagram []byte, from netip.AddrPort) bool {
 	version, ok := readVersion(pollMagic, datagram, dir.ProbeKey)
 	if members, _ := dir.Roster(); ok && members.Version > version {
-		sendRoster(conn, members, from)
+		send(conn, &wire.Roster{Roster: members}, from)
 	}
 	return ok
 }
@@ -119,13 +119,13 @@ func AnswerServedPoll(conn *net.UDPConn, key, datagram []byte, from netip.AddrPo
 		return false
 	}
 	if members, atWork := served(); atWork && members.Version > version {
-		sendRoster(conn, members, from)
+		send(conn, &wire.Roster{Roster: members}, from)
 	}
 	return true
 }
 
-func sendRoster(conn *net.UDPConn, members roster.Roster, to netip.AddrPort) {
-	for _, part := range split(wire.Encode(&wire.Roster{Roster: members})) {
+func send(conn *net.UDPConn, m wire.Message, to netip.AddrPort) {
+	for _, part := range split(wire.Encode(m)) {
 		_, _ = conn.WriteToUDPAddrPort(part, to) // it is asked again
 	}
 }
@@ -135,25 +135,35 @@ func sendRoster(conn *net.UDPConn, members roster.Roster, to netip.AddrPort) {
 func Poll(ctx context.Context, dir *node.Dir, from netip.Addr, callers ...netip.AddrPort) (newer roster.Roster, found bool) {
 	known, _ := dir.Roster()
 	question := signedVersion(pollMagic, known.Version, dir.ProbeKey)
-	for _, server := range known.Controls {
-		if to, err := netip.ParseAddrPort(server.Addr); err == nil && !resolve.CanReach(from, to.Addr()) {
-			from = netip.Addr{}
-		}
-	}
+	from = sourceFor(known.Controls, from)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	return poll(ctx, from, known.Version, dir.Credentials, func(conn *net.UDPConn) {
 		for _, caller := range callers {
 			_, _ = conn.WriteToUDPAddrPort(question, caller)
 		}
-		for _, server := range known.Controls {
-			go func() { // a name may be slow to resolve
-				if to, err := resolve.Addresses(ctx, server.Addr, from); err == nil {
-					_, _ = conn.WriteToUDPAddrPort(question, preferIPv4(to))
-				}
-			}()
-		}
+		sendToServers(ctx, conn, question, known.Controls, from)
 	})
+}
+
+// sourceFor returns from, or the zero address if one of the servers is of the other family.
+func sourceFor(servers roster.Members, from netip.Addr) netip.Addr {
+	for _, server := range servers {
+		if to, err := netip.ParseAddrPort(server.Addr); err == nil && !resolve.CanReach(from, to.Addr()) {
+			return netip.Addr{}
+		}
+	}
+	return from
+}
+
+func sendToServers(ctx context.Context, conn *net.UDPConn, datagram []byte, servers roster.Members, from netip.Addr) {
+	for _, server := range servers {
+		go func() { // a name may be slow to resolve
+			if to, err := resolve.Addresses(ctx, server.Addr, from); err == nil {
+				_, _ = conn.WriteToUDPAddrPort(datagram, preferIPv4(to))
+			}
+		}()
+	}
 }
 
 func preferIPv4(all []netip.AddrPort) netip.AddrPort {

@@ -47,7 +47,7 @@ func TestAPollBringsOnlyANewerSignedRosterAndOnlyToTheCluster(t *testing.T) {
 			for id := range uint32(c.removed) {
 				members.RemovedControls = append(members.RemovedControls, roster.Member{Name: fmt.Sprint("control-", id), ID: 3 + id, Addr: "192.0.2.1:7401"})
 			}
-			go AnswerPolls(conn, open(t, node.SignRoster(c.signer, members), "key"))
+			go AnswerPolls(conn, open(t, node.SignRoster(c.signer, members), "key"), nil)
 
 			got, found := Poll(t.Context(), host, netip.Addr{})
 			for began := time.Now(); c.found && !found && time.Since(began) < time.Minute; { // as a host does
