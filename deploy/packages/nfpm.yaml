@@ -25,6 +25,7 @@ contents:
   - {src: completion/perch.zsh, dst: /usr/share/zsh/vendor-completions/_perch}
   - {src: completion/perch.fish, dst: /usr/share/fish/vendor_completions.d/perch.fish}
   - {src: deploy/gateway/perch-gateway-rules, dst: /usr/bin/perch-gateway-rules}
+  - {src: deploy/gateway/perch-gateway.tmpfiles, dst: /usr/lib/tmpfiles.d/perch-gateway.conf}
   - {src: deploy/gateway/bird.conf, dst: /usr/share/perch/gateway/bird.conf}
   - {src: deploy/gateway/bird6.conf, dst: /usr/share/perch/gateway/bird6.conf}
   - {src: deploy/prometheus/*, dst: /usr/share/perch/prometheus/}

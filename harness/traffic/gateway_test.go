@@ -263,6 +263,7 @@ func TestTwoTenantsWithTheSameAddressesLeaveByTheirOwnGateways(t *testing.T) {
 		b.setPrefix(tenant+"/pool", "100.64.0.0/16", "upf")
 		b.awaitRoute(tenant, "100.64.0.0/16", both...)
 	}
+	b.must(gateways["blue"][0].service.Process.Signal(syscall.SIGHUP)) // Bug 1301: it must live to leave, below.
 	talk("at first", "blue")
 	talk("at first", "red")
 	if b.pings(b.start("blue/nosy", "host-3"), b.ip(stranger)) {

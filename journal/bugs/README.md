@@ -377,6 +377,8 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1257](1257-lab-with-pods-and-real-packets.md) | a lab with pods and real packets does not start | fixed |
 | [1258](1258-drain-disables-the-filter.md) | the guide's drain disables the filter, and the host boots with open ports | fixed |
 | [1259](1259-restore-from-a-socket.md) | perch restore - cannot read a socket, or another user's pipe | fixed |
+| [1300](1300-no-bird-after-a-boot.md) | a gateway that is set up from the package has no BIRD after any boot | fixed |
+| [1301](1301-hangup-ends-a-gateway.md) | SIGHUP ends `perch gateway` | fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/cli"
 	"github.com/kestrel-mobile/perch/internal/gateway"
+	"github.com/kestrel-mobile/perch/internal/node/settings"
 )
 
 func gatewayCommand() *cobra.Command {
@@ -28,6 +29,7 @@ token. Run two for each tenant; see docs/gateway.md.`,
 	flags.StringVar(&config.BirdSocket, "bird-socket", "/run/bird/bird.ctl", "the `FILE` that is BIRD's control socket")
 	flags.StringVar(&config.RoutesFile, "routes-file", "/run/perch-gateway/routes.conf", "the `FILE` to write, which BIRD's configuration includes; for IPv6, routes.conf becomes routes6.conf")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		settings.IgnoreHangups()
 		if config.Tenant, config.VM, err = cli.SplitVM(vm); err != nil {
 			return err
 		}
