@@ -10,7 +10,7 @@ A VM away from home went from one group that allowed all to another, half a seco
 
 ## Cause
 
-The change looks like a move to the same host, so its route was pending until the agent announced it again. Senders gave up the old route after a second. A move to a VM's own host did the same.
+The change looks like a move to the same host, so its route was pending until the agent announced it again. Senders gave up the old route after a second.
 
 ## Fix
 
@@ -18,4 +18,4 @@ A reflector takes such a change as announced if the one before it was. The wait 
 
 ## Test
 
-`TestRaces/same-host.txt` in `reflector/rib`, and `security/change-of-groups-keeps-a-vm-reachable`. The model of `TestHostsForwardByTheInvariants` now asks for the announcement of the change that brought the VM to its host.
+`TestRaces/same-host.txt` in `reflector/rib`, and `security/change-of-groups-keeps-a-vm-reachable`.

@@ -62,15 +62,15 @@ func (l *list) runs(p route.Placement) bool {
 	return len(vms) > 0 && vms[0].seq == p.Seq && vms[0].key == p.Key
 }
 
-// remove takes out the VM that has an address, and returns the seq that had placed it.
-func (l *list) remove(k route.Key) route.Seq {
+// remove takes out the VM that has an address, and returns it, or zero.
+func (l *list) remove(k route.Key) placed {
 	for i, vm := range l.vms {
 		if vm.key == k {
 			l.vms = slices.Delete(l.vms, i, i+1)
-			return vm.seq
+			return vm
 		}
 	}
-	return 0
+	return placed{}
 }
 
 func (l *list) noteStop(k route.Key, seq route.Seq) {

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/harness/scripttest"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
@@ -65,6 +66,11 @@ func (s *script) play(t *testing.T, words []string) string {
 		return s.change(api.Op{Verb: api.Start, Tenant: "blue", VM: vm, Host: fmt.Sprint("h", n[0]), Address: addr.String()})
 	case "move":
 		return s.change(api.Op{Verb: api.Move, Tenant: "blue", VM: vm, Host: fmt.Sprint("h", n[0])})
+	case "regroup": // into a new group
+		group := fmt.Sprint("g", r.Intent())
+		s.apply(intent.Command{Raise: level.L11})
+		s.change(api.Op{Verb: api.PutGroup, Tenant: "blue", Name: group})
+		return s.change(api.Op{Verb: api.SetGroups, Tenant: "blue", VM: vm, Groups: api.ListOf(group)})
 	case "stop":
 		return s.change(api.Op{Verb: api.Stop, Tenant: "blue", VM: vm})
 	case "remove-host":

@@ -106,9 +106,10 @@ func (r *RIB) Extend(c route.Change, now time.Duration) {
 	}
 	if c.From != 0 {
 		from := r.list(c.From)
-		e.replaces = from.remove(c.Key)
+		before := from.remove(c.Key)
+		e.replaces = before.seq
 		// A change of groups leaves the VM where it is. If that were pending, hosts would give up a good route while its agent is away.
-		e.announced = c.To == c.From && r.isConfirmed(c.Key, e.replaces)
+		e.announced = c.To == c.From && c.Groups != before.groups && r.isConfirmed(c.Key, e.replaces)
 		if c.To == 0 {
 			from.note(c, wire.Stop)
 		} else if c.To != c.From {

@@ -305,11 +305,8 @@ func (w *world) check(t *rapid.T, a *twin) {
 // justifies reports whether a decision is that of the last of some changes, and its host has confirmed what it must.
 func (w *world) justifies(changes []route.Change, d fib.Decision) bool {
 	c, confirmed := changes[len(changes)-1], w.hosts[d.Next].Assigned()
-	for last := c; last.To != 0 && last.From == last.To; last = changes[len(changes)-1] {
-		changes = changes[:len(changes)-1] // a change that leaves the VM where it is needs no confirmation of its own
-	}
 	if d.Seq != 0 {
-		return d.Seq == c.Seq && d.Next == c.To && confirmed >= changes[len(changes)-1].Seq
+		return d.Seq == c.Seq && d.Next == c.To && confirmed >= c.Seq
 	}
 	if c.Effect == route.SetException || c.Effect == route.SetMarker || c.Effect == route.SetVacant {
 		return false
