@@ -48,26 +48,28 @@ func (d Dialer) Knock(ctx context.Context, to roster.Member) bool {
 }
 
 func (d Dialer) connect(ctx context.Context, to roster.Member, protocol string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: redial.ConnectTimeout, Control: retransmit.Sooner}
+	dialer := net.Dialer{}
+	setTimeout := retransmit.Sooner
 	if protocol == wire.HostProtocol {
 		dialer.KeepAliveConfig = quickKeepalive
-		dialer.Control = retransmit.AsUsual
+		setTimeout = retransmit.AsUsual
 	}
-	if !d.Fallback {
+	tcp, err := connectOrClaim(ctx, destination{d.From, to.Addr, protocol, d.Fallback}, func(ctx context.Context, timeout time.Duration, sent func()) (net.Conn, error) {
+		dialer.Timeout = timeout
+		dialer.Control = func(network, address string, raw syscall.RawConn) error {
+			sent()
+			if d.Fallback {
+				setTrafficClass(raw, lowerEffort)
+			}
+			return setTimeout(network, address, raw)
+		}
 		return resolve.Dial(ctx, dialer, d.From, to.Addr)
+	})
+	if err == nil && d.Fallback {
+		raw, _ := tcp.(*net.TCPConn).SyscallConn() // fails only for a nil connection
+		setTrafficClass(raw, 0)
 	}
-	setTimeout := dialer.Control
-	dialer.Control = func(network, address string, raw syscall.RawConn) error {
-		setTrafficClass(raw, lowerEffort)
-		return setTimeout(network, address, raw)
-	}
-	tcp, err := resolve.Dial(ctx, dialer, d.From, to.Addr)
-	if err != nil {
-		return nil, err
-	}
-	raw, _ := tcp.(*net.TCPConn).SyscallConn() // fails only for a nil connection
-	setTrafficClass(raw, 0)
-	return tcp, nil
+	return tcp, err
 }
 
 // Dial connects to a member, which must prove its role, its name, and its id if that is known.
