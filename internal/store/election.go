@@ -85,7 +85,7 @@ func (t *electionTimer) run() {
 }
 
 // giveUpOnLeader forgets the leader of a term, if it has one, and begins a pre-vote
-// for the next. The channel is closed if a majority would vote for this server.
+// for the next. The channel is closed if this server could win it.
 func (n *node) giveUpOnLeader(term uint64) <-chan struct{} {
 	if _, leader := n.raft.LeaderWithID(); leader != "" && string(leader) != n.store.name {
 		n.followNobody(term)
@@ -106,20 +106,37 @@ func (n *node) preVote(term uint64) bool {
 		return false
 	}
 	req := &raft.RequestPreVoteRequest{RPCHeader: n.header(), Term: term, LastLogTerm: last.Term, LastLogIndex: last.Index}
-	answers := make(chan bool, len(voters))
+	answers := make(chan raft.ServerID, len(voters)) // empty for a refusal
 	for _, id := range voters {
-		go func() { answers <- id == self || n.askPreVote(id, req) }()
+		go func() {
+			if id == self || n.askPreVote(id, req) {
+				answers <- id
+			} else {
+				answers <- ""
+			}
+		}()
 	}
-	granted := 0
+	var granted []raft.ServerID
 	for range voters {
-		if <-answers {
-			granted++
+		if id := <-answers; id != "" {
+			granted = append(granted, id)
 		}
-		if granted > len(voters)/2 {
+		if len(granted) > len(voters)/2 && n.couldBeFinal(voters, granted) {
 			return true
 		}
 	}
 	return false
+}
+
+// couldBeFinal reports whether a majority's votes would get past the gate: enough witnesses are in reach, or no vote is missing.
+// A term that cannot be won restarts every server's timer, and so holds up the one server that all would vote for.
+func (n *node) couldBeFinal(voters, granted []raft.ServerID) bool {
+	_, seating := n.disk.seated()
+	c := n.store.convene(seating.Roster)
+	return c.Witnessed(func(witness int) bool { return c.witnesses[witness].Up() }) || c.Unanimous(func(server int) bool {
+		id := raft.ServerID(c.servers[server].Name)
+		return slices.Contains(granted, id) || !slices.Contains(voters, id)
+	})
 }
 
 func (n *node) askPreVote(id raft.ServerID, req *raft.RequestPreVoteRequest) (granted bool) {
