@@ -86,8 +86,8 @@ func (r *reservation) tryToBegin(slice []intent.Op, needed map[string]intent.Wor
 	return true
 }
 
-// extend returns how many of the ops that are left of a request have room now.
-func (r *reservation) extend(ops []intent.Op) (int, error) {
+// extend returns how many of the ops that are left of a request have room now. A small rest may go so much earlier.
+func (r *reservation) extend(ops []intent.Op, early time.Duration) (int, error) {
 	if r.ops > 0 {
 		return r.ops, nil
 	}
@@ -97,11 +97,11 @@ func (r *reservation) extend(ops []intent.Op) (int, error) {
 	r.budget.mu.Lock()
 	defer r.budget.mu.Unlock()
 	r.release()
-	switch isLate := time.Now().After(r.restAt); {
-	case isLate && rest > largestRest:
-		return 0, errGivenUp
-	case isLate:
+	switch left := time.Until(r.restAt); {
+	case left < early && rest <= largestRest:
 		r.hold(ops)
+	case left < 0:
+		return 0, errGivenUp
 	case r.budget.hasRoom(needed):
 		r.hold(slice)
 	}

@@ -36,6 +36,9 @@ const (
 	// For the last drainFor of that it leaves its pace, and goes as fast as loneInLog allows.
 	// That clears what was admitted at a lone tenant's pace, once another begins to write.
 	drainFor = 400 * time.Millisecond
+	// A slice that takes longer than slowSlice, as on slow disks, brings both of those forward by twice the
+	// difference. Otherwise one more slice and then the rest would not be answered in time.
+	slowSlice = 250 * time.Millisecond
 	// So that such rests stay small, a batch begins only once its tenant has under maxBegun
 	// ops left of those that have begun. It is refused if that takes beginWait.
 	maxBegun  = 2000
@@ -215,12 +218,12 @@ func (g *Gate) commit(ctx context.Context, ops []intent.Op, atomic bool, propose
 	} else if !g.begin(ops) {
 		return fail(ErrNoSeat)
 	}
-	for ; ; time.Sleep(slicePause) {
-		n, err := room.extend(ops)
+	for early := time.Duration(0); ; time.Sleep(slicePause) {
+		n, err := room.extend(ops, early)
 		if err != nil {
 			return fail(err)
 		}
-		switch waited := time.Since(began); {
+		switch waited := time.Since(began) + early; {
 		case waited >= sliceFor:
 			n = g.rest(ops[:n])
 		case waited >= sliceFor-drainFor && len(ops) > 1:
@@ -231,7 +234,9 @@ func (g *Gate) commit(ctx context.Context, ops []intent.Op, atomic bool, propose
 		if n == 0 {
 			continue
 		}
+		proposed := time.Now()
 		reply, err := propose(ctx, ops[:n])
+		early = 2 * max(time.Since(proposed)-slowSlice, 0)
 		if err == nil && reply.Problem != nil {
 			// The log refused the slice before it looked at any key. As an op's result, that
 			// would pass for the answer to every attempt, and another may have saved the op.

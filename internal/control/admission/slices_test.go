@@ -311,3 +311,23 @@ func TestATenantIsAloneAgainOnceTheOthersHaveStopped(t *testing.T) {
 		g.Tick(0, 0)
 	}
 }
+
+// Bug 1229. Each write takes as long, as on slow disks.
+func TestABatchIsAnsweredInTimeHoweverLongEachSliceTakes(t *testing.T) {
+	const requestLimit = 4 * time.Second
+	for each := 100 * time.Millisecond; each < requestLimit/2; each += 100 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			g, ops, began := New(), by("blue", api.MaxBatch), time.Now()
+			if err := g.Admit(t.Context(), ops); err != nil {
+				t.Fatal(err)
+			}
+			g.Commit(t.Context(), ops, func(context.Context, []intent.Op) (intent.Reply, error) {
+				time.Sleep(each)
+				return intent.Reply{}, nil
+			})
+			if took := time.Since(began); took > max(requestLimit-each/2, 2*each+slicePause) {
+				t.Errorf("at %v for a slice, the batch took %v", each, took)
+			}
+		})
+	}
+}
