@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/store/witness"
 	"github.com/kestrel-mobile/perch/internal/transport/session"
 )
@@ -36,8 +37,7 @@ func removedEdges(ctx context.Context, dialer session.Dialer, backup roster.Pods
 				}
 			}
 			for _, e := range pod.Edges {
-				knows := func(t witness.PodTestimony) bool { return showsRemoval(t, pod, e) }
-				if members.Removed(e.Reflector) || slices.ContainsFunc(heard, knows) {
+				if members.Removed(e.Reflector) || showsRemoval(heard, pod, e) {
 					removed[i] = append(removed[i], e.Name)
 				}
 			}
@@ -48,11 +48,17 @@ func removedEdges(ctx context.Context, dialer session.Dialer, backup roster.Pods
 	return slices.Concat(removed...), err
 }
 
-// showsRemoval reports whether a reflector has a list of pods that is newer than a backup's pod, and lacks one of its edges.
+// showsRemoval reports whether some reflector saw an edge removed, or has a list of pods that lacks it and is newer than a backup's pod.
+// A list of a later epoch shows nothing if a reflector saw that epoch leave the edge out, as the restore of an older backup does.
 //
-// A pod that has ended has no signed statement, so the reflector's word is taken. A stolen reflector can thus have
+// A pod that has ended has no signed statement, so one reflector's word is taken. A stolen reflector can thus have
 // a restore remove edges, as it can have one revoke tokens. To doubt that word would let a stolen edge back in.
-func showsRemoval(t witness.PodTestimony, pod roster.Pod, e roster.Edge) bool {
-	_, listed := t.Pod.EdgeWithID(e.ID)
-	return !listed && t.ListVersion > pod.Version
+func showsRemoval(heard []witness.PodTestimony, pod roster.Pod, e roster.Edge) bool {
+	id := route.HostID(e.ID)
+	wasLost := slices.ContainsFunc(heard, func(t witness.PodTestimony) bool { return t.Lost.Has(id) })
+	return slices.ContainsFunc(heard, func(t witness.PodTestimony) bool {
+		_, listed := t.Pod.EdgeWithID(e.ID)
+		sameEpoch := route.Seq(t.ListVersion).Epoch() == route.Seq(pod.Version).Epoch()
+		return t.Removed.Has(id) || !listed && t.ListVersion > pod.Version && (sameEpoch || !wasLost)
+	})
 }

@@ -250,6 +250,28 @@ func TestARestoreRevivesNoEdgeOfAPodThatEndedWhileItsReflectorWasDown(t *testing
 	}
 }
 
+// Bug 1228. An older backup is restored by mistake. Of the two edges that it lacks, one had been removed.
+func TestASecondRestoreKeepsTheEdgesThatTheFirstLeftOut(t *testing.T) {
+	s := newSite(t)
+	s.foundFleet(1, "")
+	s.run("perch backup backup")
+	s.joinEdge("edge-2", "north", "reflector-1", 22)
+	s.joinEdge("edge-3", "west", "reflector-1", 23)
+	s.run("perch backup newer")
+	listed := func(edge string) bool { return strings.Contains(s.read("reflector-1/pods.json"), edge) }
+	s.eventually("the reflector knows edge-3", func() bool { return listed("edge-3") })
+	s.run("perch edge remove edge-3")
+	s.eventually("it knows of the removal", func() bool { return !listed("edge-3") })
+
+	s.stop("control-1")
+	s.restore(3, "epoch 1")
+	s.eventually("it has the older pods", func() bool { return !listed("edge-2") })
+	s.stop("control-3")
+	if advice := s.restoreOnceReflectorsAnswer("newer"); !strings.Contains(advice, "stay removed: edge-3.") {
+		t.Fatalf("the restore says:\n%s", advice)
+	}
+}
+
 // restoreOnceReflectorsAnswer makes control-2 of a backup, and returns what the command has printed.
 func (s *site) restoreOnceReflectorsAnswer(file string) (advice string) {
 	s.Helper()

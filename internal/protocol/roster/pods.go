@@ -105,14 +105,18 @@ type Pods struct {
 	Pods    []Pod  `json:"pods"`
 	// Removed is only in a reflector's list. It has the ids of the edges whose removal that reflector has seen: see Succeeding.
 	Removed IDs `json:"removed_edges,omitempty"`
+	// Lost is likewise, and has the edges that a new epoch has left out.
+	Lost IDs `json:"lost_edges,omitempty"`
 }
 
 // Succeeding returns the list as a reflector keeps it in place of an older one. No edge's id is used twice, so one that
 // has been removed stays so, even if an override lists it again. An edge that only a new epoch lacks was lost, and not removed.
 func (ps Pods) Succeeding(old Pods) Pods {
 	ps.Removed = merge(slices.Concat(ps.Removed, old.Removed))
+	ps.Lost = merge(slices.Concat(ps.Lost, old.Lost))
+	gone := &ps.Removed
 	if route.Seq(ps.Version).Epoch() != route.Seq(old.Version).Epoch() {
-		return ps
+		gone = &ps.Lost
 	}
 	for _, was := range old.Pods {
 		var now Pod
@@ -121,7 +125,7 @@ func (ps Pods) Succeeding(old Pods) Pods {
 		}
 		for _, e := range was.Edges {
 			if _, stays := now.EdgeWithID(e.ID); !stays {
-				ps.Removed = ps.Removed.With(route.HostID(e.ID))
+				*gone = gone.With(route.HostID(e.ID))
 			}
 		}
 	}

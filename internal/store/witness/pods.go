@@ -15,6 +15,8 @@ import (
 type PodTestimony struct {
 	ListVersion uint64     // of the reflector's list of pods; it has no signature
 	Pod         roster.Pod // zero if that list lacks the pod
+
+	Removed, Lost roster.IDs // of all pods' edges: see [roster.Pods]
 }
 
 // AskPod is for a control server that is not in the witness's roster. It asks for one pod, since all may not fit in an answer.
@@ -35,6 +37,8 @@ func (s testifier) TestifyOfPod(name string, t *PodTestimony) error {
 	}
 	pods, _ := holder.Pods()
 	t.ListVersion = pods.Version
+	t.Removed = pods.Removed
+	t.Lost = pods.Lost
 	if i, found := pods.Index(name); found {
 		t.Pod = pods.Pods[i]
 	}
