@@ -172,7 +172,8 @@ func TestACandidateThatHasBegunNoTermTriesAgainSoonHoweverSlowItsDisk(t *testing
 	n := c.node(leader).running()
 	c.cut(leader)
 	c.until(leader+" stands", func() bool { return n.raft.State() == raft.Candidate })
-	n.disk.took.add(time.Second) // it writes nothing while it is cut off
+	c.until("it allows for no round trip", func() bool { return n.store.RoundTrip() == 0 }) // on a busy machine it keeps the last one for longer
+	n.disk.took.add(time.Second)                                                            // it writes nothing while it is cut off
 	n.disk.took.add(time.Second)
 	time.Sleep(4 * watchEvery)
 	if limit := time.Duration(n.elections.wait.Load()); limit != silence {

@@ -367,6 +367,10 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1223](1223-returning-hosts-get-every-old-version.md) | a host that returns is sent every old version of a group | fixed |
 | [1224](1224-lost-vm-comes-back-open.md) | a VM that a restore has lost comes back more open than it was | fixed |
 | [1225](1225-restore-brings-back-old-rules.md) | a restore gives the backup's VMs the backup's rules, so what was closed since is open | open |
+| [1226](1226-no-dial-over-a-long-round-trip.md) | no dial succeeds over a round trip of more than 500 ms | fixed |
+| [1227](1227-elections-with-most-reflectors-away.md) | with most reflectors away, an election among all the servers can take 13 s | fixed |
+| [1228](1228-second-restore-drops-edges.md) | a second restore drops its backup's edges, and says that they were removed | fixed |
+| [1229](1229-slow-disks-fail-a-batch.md) | on slow disks a large batch gets 504 on an idle cluster | fixed |
 | [1250](1250-missing-value-passes-for-none.md) | a value that is missing, null or repeated empties a list or widens a rule | fixed |
 | [1251](1251-list-of-several-lines.md) | a list with an item on each line keeps only the first | fixed |
 | [1252](1252-key-of-one-move-for-several.md) | a key that is used again moves some VMs, and reports all | fixed |
