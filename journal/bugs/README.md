@@ -349,6 +349,9 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1150](1150-port-runs-ahead-of-its-rules.md) | a VM that joins a group is for a moment under rules that the group no longer has | fixed |
 | [1151](1151-combination-is-deleted-while-in-use.md) | a combination of groups is deleted while packets and flows still name it | fixed |
 | [1152](1152-change-of-groups-withdraws-a-route.md) | a change of a VM's groups, saved as its agent goes away, cuts the VM off | fixed |
+| [1154](1154-headless-host-keeps-lost-prefixes.md) | after a restore, a headless host keeps the prefixes of the lost history | fixed |
+| [1155](1155-prefixes-swamp-a-headless-host.md) | with many prefixes, one new prefix swamps a headless host | fixed |
+| [1156](1156-headless-host-keeps-lost-groups.md) | after a restore, a headless host's VMs keep the groups of the lost history | fixed |
 | [1180](1180-old-copy-takes-the-vms.md) | an old copy of a libvirt domain takes the VMs from the one that runs | fixed |
 | [1181](1181-libvirt-undoes-a-park.md) | `perch libvirt` undoes a confirmed park | fixed |
 | [1182](1182-late-move-to-a-host-that-was-left.md) | a late move points a VM at the host that its domain has left | fixed |

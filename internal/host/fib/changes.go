@@ -20,6 +20,8 @@ type Changes struct {
 	Objects []route.Object
 	// Prefixes says that any Routing may have changed, beside those of Objects.
 	Prefixes bool
+	// PrefixesOf says the same of only some tenants' prefixes.
+	PrefixesOf map[route.TenantID]bool
 }
 
 // TakeChanges returns what has changed since the last call. A table that is
@@ -51,6 +53,16 @@ func (c *Changes) allPrefixes() {
 	if c != nil {
 		c.Prefixes = true
 	}
+}
+
+func (c *Changes) prefixesOf(id route.TenantID) {
+	if c == nil {
+		return
+	}
+	if c.PrefixesOf == nil {
+		c.PrefixesOf = map[route.TenantID]bool{}
+	}
+	c.PrefixesOf[id] = true
 }
 
 func (c *Changes) hosts() {

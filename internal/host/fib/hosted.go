@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"net/netip"
+	"slices"
 
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -17,7 +18,7 @@ import (
 // hosted is what a table has heard, and what it has worked out for others.
 type hosted struct {
 	// heard is what hostedBy returns for this host, by hearsay. It is nil unless another host's word differed from the table.
-	heard map[prefixName]route.HostedPrefix
+	heard *heardPrefixes
 	asOf  route.Seq // of the latest word
 	age   int       // ticks since that
 	// digests saves a search of all prefixes for each pong. It is nil until it is needed, and lasts one tick.
@@ -38,13 +39,6 @@ func (h *hosted) tick() {
 	h.searched = 0
 	h.age++
 }
-
-type prefixName struct {
-	tenant route.TenantID
-	cidr   netip.Prefix
-}
-
-func nameOf(p route.Prefix) prefixName { return prefixName{p.ID.Tenant(), p.CIDR()} }
 
 const (
 	partBytes = 1000 // of prefixes in one datagram
@@ -116,12 +110,9 @@ func (t *Table) hostedDigests() map[route.HostID]uint64 {
 }
 
 // HostedDigest stands for what hostedBy returns. It is zero if no prefix leads to the host, and may be a tick old.
-func (t *Table) HostedDigest(h route.HostID) (digest uint64) {
+func (t *Table) HostedDigest(h route.HostID) uint64 {
 	if h == t.self && t.hosted.heard != nil {
-		for _, p := range t.hosted.heard {
-			digest += p.Digest()
-		}
-		return digest
+		return t.hosted.heard.digest
 	}
 	if t.hosted.digests == nil {
 		t.hosted.digests = t.hostedDigests()
@@ -130,9 +121,11 @@ func (t *Table) HostedDigest(h route.HostID) (digest uint64) {
 }
 
 // TellHosted returns the prefixes that lead to the sender of a pong, if its digest differs and its table is the older.
-// If they take too many datagrams, the pong's random token chooses some, and later pongs get the rest.
+// If they take too many datagrams, those with the latest changes come first, the pong's random token chooses more, and later pongs get the rest.
 func (t *Table) TellHosted(pong *wire.Pong) []wire.Message {
-	if pong.Cursor > t.cursor || pong.Cursor.Epoch() != t.cursor.Epoch() || pong.Hosted == t.HostedDigest(pong.Host) {
+	// A host that has missed a restore is sent packets only once it has let go of the VMs that were lost.
+	hasLostVMs := pong.Cursor.Epoch() != t.cursor.Epoch() && !t.reachable(pong.Host)
+	if pong.Cursor > t.cursor || hasLostVMs || pong.Hosted == t.HostedDigest(pong.Host) {
 		return nil
 	}
 	if t.hosted.searched >= mostSearched {
@@ -140,7 +133,7 @@ func (t *Table) TellHosted(pong *wire.Pong) []wire.Message {
 	}
 	t.hosted.searched += len(t.prefixes.pages)
 	part, size := &wire.HostedPrefixes{AsOf: t.cursor, Last: math.MaxUint64}, 0
-	parts := []wire.Message{part}
+	parts := []*wire.HostedPrefixes{part}
 	for _, p := range t.hostedBy(pong.Host) {
 		const overhead = 24 // the most that a prefix takes beside its body
 		needed := overhead + len(p.Object().Body)
@@ -153,7 +146,35 @@ func (t *Table) TellHosted(pong *wire.Pong) []wire.Message {
 		size += needed
 	}
 	first := int(pong.Token % uint64(len(parts)))
-	return append(parts[first:], parts[:first]...)[:min(len(parts), mostParts)]
+	var latest, others []wire.Message
+	for _, part := range slices.Concat(parts[first:], parts[:first]) {
+		if t.latestPrefixes.anyIn(part, pong.Cursor) {
+			latest = append(latest, part)
+		} else {
+			others = append(others, part)
+		}
+	}
+	return append(latest, others...)[:min(len(parts), mostParts)]
+}
+
+// latestPrefixes are the last few prefixes to have changed, oldest first. Among thousands, those are what a headless host is likely to lack.
+type latestPrefixes []changedPrefix
+
+type changedPrefix struct {
+	id  route.PrefixID
+	seq route.Seq
+}
+
+func (l *latestPrefixes) note(o route.Object) {
+	if len(*l) == mostParts/2 {
+		*l = slices.Delete(*l, 0, 1)
+	}
+	*l = append(*l, changedPrefix{route.PrefixID(o.ID), o.Seq})
+}
+
+// anyIn reports whether a part has one that changed after a seq.
+func (l latestPrefixes) anyIn(part *wire.HostedPrefixes, after route.Seq) bool {
+	return slices.ContainsFunc(l, func(c changedPrefix) bool { return c.seq > after && part.First <= c.id && c.id <= part.Last })
 }
 
 // HearHosted takes another host's word for the prefixes that lead here. The latest word counts, unless the table or a recent word has passed it.
@@ -162,28 +183,20 @@ func (t *Table) HearHosted(m *wire.HostedPrefixes) {
 		return
 	}
 	if t.hosted.heard == nil {
-		t.hosted.heard = map[prefixName]route.HostedPrefix{}
-		for _, p := range t.hostedBy(t.self) {
-			t.hosted.heard[nameOf(p.Prefix)] = p
-		}
+		t.hosted.heard = newHeardPrefixes(t.hostedBy(t.self))
+		t.changes.allPrefixes()
 	}
-	for name, p := range t.hosted.heard {
-		if m.First <= p.ID && p.ID <= m.Last {
-			delete(t.hosted.heard, name)
-		}
-	}
-	for _, p := range m.Prefixes {
-		if len(t.hosted.heard) < mostHeard {
-			t.hosted.heard[nameOf(p.Prefix)] = p
+	t.hosted.heard.replace(m.First, m.Last, m.Prefixes, t.changes.prefixesOf)
+	if m.AsOf != t.hosted.asOf { // which decides whether a VM is the one that other hosts mean
+		for k, vm := range t.residents {
+			if vm.existedAt(m.AsOf) != vm.existedAt(t.hosted.asOf) {
+				t.changes.prefixesOf(k.Tenant())
+			}
 		}
 	}
 	t.hosted.asOf = m.AsOf
 	t.hosted.age = 0
-	t.changes.allPrefixes()
 }
-
-// mostHeard bounds what a liar can make a host keep. No cluster has more prefixes.
-const mostHeard = 1 << 17
 
 // ForgetHosted is for a table that a reflector feeds again.
 func (t *Table) ForgetHosted() {
@@ -195,8 +208,8 @@ func (t *Table) ForgetHosted() {
 
 // heardFor returns the longest prefix that was heard of and covers a CIDR, or else a zero one.
 func (t *Table) heardFor(id route.TenantID, cidr netip.Prefix) route.HostedPrefix {
-	for length := cidr.Bits(); length >= 0 && len(t.hosted.heard) > 0; length-- {
-		if p, ok := t.hosted.heard[prefixName{id, netip.PrefixFrom(cidr.Addr(), length).Masked()}]; ok {
+	for length := cidr.Bits(); length >= 0 && t.hosted.heard != nil; length-- {
+		if p, ok := t.hosted.heard.get(id, netip.PrefixFrom(cidr.Addr(), length).Masked()); ok {
 			return p
 		}
 	}
@@ -238,18 +251,13 @@ func (t *Table) RoutedCIDRs(id route.TenantID) (cidrs []netip.Prefix) {
 	for p := range t.Prefixes(id) {
 		cidrs = append(cidrs, p.CIDR())
 	}
-	for name := range t.hosted.heard {
-		if name.tenant == id {
-			cidrs = append(cidrs, name.cidr)
-		}
-	}
-	return cidrs
+	return slices.AppendSeq(cidrs, t.hosted.heard.cidrsOf(id))
 }
 
 // Routing returns that of a masked CIDR, if the tenant has a prefix for it.
 func (t *Table) Routing(id route.TenantID, cidr netip.Prefix) (Routing, bool) {
 	own, found := t.Prefix(id, cidr)
-	if _, heard := t.hosted.heard[prefixName{id, cidr}]; !found && !heard {
+	if _, heard := t.hosted.heard.get(id, cidr); !found && !heard {
 		return Routing{}, false
 	}
 	for length := cidr.Bits() - 1; !found && length >= 0; length-- {

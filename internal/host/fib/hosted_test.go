@@ -113,8 +113,8 @@ func TestAHeadlessHostHearsOfThousandsOfPrefixesInParts(t *testing.T) {
 		}
 	}
 	feed(helper, nil, route.Route{Key: a, Host: 3})
-	if parts := pingHost(t, helper, headless, 1); parts != mostParts || len(headless.hosted.heard) != prefixes {
-		t.Fatalf("after %d parts it has %d prefixes", parts, len(headless.hosted.heard))
+	if parts := pingHost(t, helper, headless, 1); parts != mostParts || headless.hosted.heard.byID.Len() != prefixes {
+		t.Fatalf("after %d parts it has %d prefixes", parts, headless.hosted.heard.byID.Len())
 	}
 	wantSlots(t, "before the first part", received(headless, false), map[route.Key]int{a: 24, b: 24})
 	pingHost(t, helper, headless, mostParts)
@@ -122,4 +122,39 @@ func TestAHeadlessHostHearsOfThousandsOfPrefixesInParts(t *testing.T) {
 	if pingHost(t, helper, headless, 0) != 0 {
 		t.Error("it is told again")
 	}
+
+	// Bug 1155. The part with a new prefix comes at once, wherever it is. The others must not have a kernel's prefixes compared.
+	setPrefix(helper, "100.99.0.0/24", []route.Key{b})
+	again := helper.TellHosted(&wire.Pong{Reached: wire.Reached{Host: headless.self, Cursor: headless.Cursor()}})
+	headless.TakeChanges()
+	for _, part := range again[1:] {
+		headless.HearHosted(part.(*wire.HostedPrefixes))
+	}
+	if c := headless.TakeChanges(); c.Prefixes || len(c.PrefixesOf) > 0 {
+		t.Errorf("parts that it had are changes: %+v", c)
+	}
+	headless.HearHosted(again[0].(*wire.HostedPrefixes))
+	if c := headless.TakeChanges(); c.Prefixes || !c.PrefixesOf[blue.ID] || pingHost(t, helper, headless, 0) != 0 {
+		t.Errorf("after the first part, the changes are %+v", c)
+	}
+}
+
+// Bug 1154.
+func TestAHostThatMissedARestoreHearsOfTheBackupsPrefixes(t *testing.T) {
+	a, b := at(1, 1), at(1, 2)
+	tables := twoTablesWith(a, b)
+	helper, headless := tables[0], tables[1]
+	setPrefix(helper, "100.64.0.0/16", []route.Key{a})
+	setPrefix(headless, "100.64.0.0/16", []route.Key{b})
+	restored, _ := route.Epoch(1).RestoredStart()
+	helper.Apply(&wire.Update{From: helper.Cursor(), To: restored})
+	helper.SetUp(nil)
+	if pingHost(t, helper, headless, 0) != 0 {
+		t.Error("it is told while it may run VMs of the lost history")
+	}
+	var headlessHosts route.HostSet
+	headlessHosts.Add(headless.self)
+	helper.SetHeadless(headlessHosts)
+	pingHost(t, helper, headless, 0)
+	wantSlots(t, "once it is headless", received(headless, false), map[route.Key]int{a: 48})
 }

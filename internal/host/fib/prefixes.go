@@ -41,6 +41,7 @@ func (t *Table) putPrefix(o route.Object) {
 	}
 	t.ForgetHosted()
 	t.prefixes.put(o)
+	t.latestPrefixes.note(o)
 	t.changes.object(o)
 }
 

@@ -49,6 +49,8 @@ type Table struct {
 	unwired    map[route.Key]bool // see SetUnwired
 	hosted     hosted
 
+	latestPrefixes latestPrefixes
+
 	given given
 
 	up route.HostSet

@@ -143,7 +143,7 @@ func (m *Mirror) Plan(now time.Duration) []Step {
 	p.compareIPv6()
 	p.compareGroupSets()
 	p.compareWirings()
-	p.comparePrefixes(changes.Objects, changes.Prefixes, all || changes.Hosts || inherits, changes.Keys, slices.Collect(maps.Keys(wasLocal)), slices.Collect(maps.Keys(m.local)))
+	p.comparePrefixes(changes, all || changes.Hosts || inherits, changes.Keys, slices.Collect(maps.Keys(wasLocal)), slices.Collect(maps.Keys(m.local)))
 	m.adopted, m.planned = false, true
 	return slices.Concat(slices.Concat(p.steps[:]...)...)
 }

@@ -107,12 +107,12 @@ func (p *plan) noteUnwired(wanted map[Wiring]route.Key) {
 }
 
 // comparePrefixes sees to those that have changed, and to the groups of the VMs whose standing may have.
-func (p *plan) comparePrefixes(changed []route.Object, anyPrefix, anyVM bool, vms ...[]route.Key) {
+func (p *plan) comparePrefixes(changes fib.Changes, anyVM bool, vms ...[]route.Key) {
 	due := map[Group]bool{}
-	for _, id := range p.duePrefixes(changed, anyPrefix) {
+	for _, id := range p.duePrefixes(changes) {
 		p.comparePrefix(id, due)
 	}
-	if anyPrefix || anyVM {
+	if changes.Prefixes || len(changes.PrefixesOf) > 0 || anyVM {
 		vms = [][]route.Key{slices.Collect(maps.Keys(p.members))}
 	}
 	for _, keys := range vms {
@@ -142,25 +142,25 @@ func (p *plan) comparePrefixes(changed []route.Object, anyPrefix, anyVM bool, vm
 
 // duePrefixes returns each prefix that is to be compared once, in the order of its step. Those that stay come longest first,
 // and those that go shortest first. So no address is ever led by a prefix that is neither its old match nor its new one.
-func (p *plan) duePrefixes(changed []route.Object, all bool) []PrefixName {
+func (p *plan) duePrefixes(changes fib.Changes) []PrefixName {
 	due := map[PrefixName]bool{}
-	for _, o := range changed {
+	for _, o := range changes.Objects {
 		if prefix, ok := o.Prefix(); ok && p.tenants[prefix.ID.Tenant()] != nil {
 			due[PrefixName{prefix.ID.Tenant(), prefix.CIDR()}] = true
 		}
 	}
-	whole := maps.Keys(p.whole)
-	if all {
-		whole = maps.Keys(p.tenants)
-	}
-	for tenant := range whole {
+	isWhole := func(id route.TenantID) bool { return changes.Prefixes || changes.PrefixesOf[id] || p.whole[id] }
+	for tenant := range p.tenants {
+		if !isWhole(tenant) {
+			continue
+		}
 		for _, cidr := range p.table.RoutedCIDRs(tenant) {
 			due[PrefixName{tenant, cidr}] = true
 		}
 	}
-	if all || p.adopted || p.closed || len(p.whole) > 0 {
+	if changes.Prefixes || len(changes.PrefixesOf) > 0 || p.adopted || p.closed || len(p.whole) > 0 {
 		for id := range p.targets {
-			if all || p.whole[id.Tenant] || p.tenants[id.Tenant] == nil {
+			if isWhole(id.Tenant) || p.tenants[id.Tenant] == nil {
 				due[id] = true
 			}
 		}
