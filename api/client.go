@@ -122,7 +122,7 @@ func (c *Client) On(server int) *Client {
 
 // Converged returns a client whose writes answer only once every host that is
 // up has them. If a write is saved but the wait runs out, Result.Status is 202,
-// also for each such op of a batch, and Change.NotConverged is set.
+// also for each such op of a batch, and NotConverged is set in the document that the write returns.
 func (c *Client) Converged() *Client {
 	waiting := *c
 	waiting.converged = true

@@ -276,6 +276,29 @@ func TestAChangeShowsThatItsWaitRanOut(t *testing.T) {
 	}
 }
 
+// Bug 1260.
+func TestEveryDocumentShowsThatItsWaitRanOut(t *testing.T) {
+	for _, status := range []int{http.StatusOK, http.StatusAccepted} {
+		c := cluster(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(status)
+			w.Write([]byte("{}"))
+		}).Converged()
+		tenant, tenantErr := c.PutDualStackTenant(t.Context(), "blue", "10.0.0.0/16", "fd00::/64")
+		host, hostErr := c.Drain(t.Context(), "host-1")
+		edge, edgeErr := c.DeleteEdge(t.Context(), "edge-1")
+		limit, limitErr := c.SetQuota(t.Context(), "blue", 1)
+		version, versionErr := c.FinishUpgrade(t.Context())
+		if err := errors.Join(tenantErr, hostErr, edgeErr, limitErr, versionErr); err != nil {
+			t.Fatal(err)
+		}
+		for i, ranOut := range []bool{tenant.NotConverged, host.NotConverged, edge.NotConverged, limit.NotConverged, version.NotConverged} {
+			if ranOut != (status == http.StatusAccepted) {
+				t.Errorf("after a %d, document %d has NotConverged %v", status, i, ranOut)
+			}
+		}
+	}
+}
+
 // Bug 220. The answer takes longer than both the call's patience and an attempt's limit.
 func TestALargeAnswerThatKeepsComingIsWaitedFor(t *testing.T) {
 	t.Parallel()

@@ -17,6 +17,9 @@ const limitsPath = "/v1/limits"
 type Limit struct {
 	Tenant string  `json:"tenant,omitempty" doc:"Whose quota it is. Absent for the limit on each host."`
 	MaxVMs *uint32 `json:"max_vms" doc:"Null if the tenant has no quota."`
+
+	// NotConverged is set by the client, for 202: the change is saved, but the wait for it ran out.
+	NotConverged bool `json:"-"`
 }
 
 // A Quota is how many VMs a tenant may run, and how many it does.

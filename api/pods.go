@@ -13,6 +13,9 @@ type EdgeRegistration struct {
 	Pod       string `json:"pod" doc:"The pod whose hosts it carries."`
 	Reflector string `json:"reflector" doc:"The one reflector to which it carries them."`
 	Address   string `json:"address" doc:"Where hosts reach it."`
+
+	// NotConverged is set by the client, for 202: the change is saved, but the wait for it ran out.
+	NotConverged bool `json:"-"`
 }
 
 // An Edge carries the sessions of one pod's hosts to one reflector.

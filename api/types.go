@@ -19,6 +19,9 @@ type Tenant struct {
 	CIDR netip.Prefix `json:"cidr"`
 
 	CIDR6 netip.Prefix `json:"cidr6,omitzero" required:"false" doc:"Its IPv6 /64, if it has one."`
+
+	// NotConverged is set by the client, for 202: the change is saved, but the wait for it ran out.
+	NotConverged bool `json:"-"`
 }
 
 // Address6 returns the IPv6 address of the tenant's VM that has an IPv4 one, or the zero Addr if the tenant has no IPv6.
@@ -76,6 +79,9 @@ type Registration struct {
 	Share   int            `json:"share" doc:"Its block: this share of every tenant's CIDR, counting from 1. 0 if none was left."`
 	Drained bool           `json:"drained,omitempty" doc:"No VM can start on it or move to it."`
 	Pod     string         `json:"pod,omitempty" doc:"The pod through whose edges it reaches the reflectors. Absent if it dials them itself."`
+
+	// NotConverged is set by the client, for 202: the change is saved, but the wait for it ran out.
+	NotConverged bool `json:"-"`
 }
 
 // A Host is a server that runs VMs, as the reflectors last saw it.

@@ -11,6 +11,9 @@ import (
 type Version struct {
 	Version string `json:"version" doc:"The release of the server that answers."`
 	Level   int    `json:"level" doc:"The cluster's level, which says what features it has."`
+
+	// NotConverged is set by the client, for 202: the change is saved, but the wait for it ran out.
+	NotConverged bool `json:"-"`
 }
 
 // Version returns the cluster's level, and the release of the server that answers.
@@ -23,6 +26,7 @@ func (c *Client) Version(ctx context.Context) (Version, error) {
 func (c *Client) FinishUpgrade(ctx context.Context) (version Version, err error) {
 	// The server may wait for a silent node before it refuses. A second attempt meanwhile would leave the refusal in doubt.
 	const waitsForNodes = 4 * time.Second
-	_, err = c.write(ctx, request{method: http.MethodPost, path: "/v1/upgrade/finish", key: rand.Text(), paced: waitsForNodes}, &version)
+	status, err := c.write(ctx, request{method: http.MethodPost, path: "/v1/upgrade/finish", key: rand.Text(), paced: waitsForNodes}, &version)
+	version.NotConverged = status == http.StatusAccepted
 	return version, err
 }

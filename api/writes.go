@@ -119,6 +119,14 @@ func (r Result) markWait() {
 		r.Group.NotConverged = ranOut
 	case r.DHCP != nil:
 		r.DHCP.NotConverged = ranOut
+	case r.Tenant != nil:
+		r.Tenant.NotConverged = ranOut
+	case r.Host != nil:
+		r.Host.NotConverged = ranOut
+	case r.Edge != nil:
+		r.Edge.NotConverged = ranOut
+	case r.Limit != nil:
+		r.Limit.NotConverged = ranOut
 	}
 }
 

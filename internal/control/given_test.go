@@ -116,3 +116,23 @@ func TestAStreamOfAnEmptyTenantIsRefused(t *testing.T) {
 		t.Errorf("the previous release's Go client got %d %s", w.Code, w.Body)
 	}
 }
+
+// Bug 1261.
+func TestOpenAPIHasWhatTheAPITakes(t *testing.T) {
+	t.Parallel()
+	var document struct {
+		Paths      map[string]json.RawMessage
+		Components struct {
+			Schemas map[string]struct{ Properties map[string]struct{ Type any } }
+		}
+	}
+	must(0, json.Unmarshal(newRig(t, 0).curl("GET /openapi.json", "").Body.Bytes(), &document))
+	if document.Paths[api.CAPath] == nil {
+		t.Errorf("it lacks %s", api.CAPath)
+	}
+	for field, want := range map[string]string{"if_match": "[integer null]", "via": "array", "rules": "array", "address": "string", "max_vms": "integer"} {
+		if got := fmt.Sprint(document.Components.Schemas["Op"].Properties[field].Type); got != want {
+			t.Errorf("an op's %s is of the type %s, want %s", field, got, want)
+		}
+	}
+}

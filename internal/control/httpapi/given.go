@@ -46,7 +46,7 @@ type Op struct {
 	Port    given[string] `json:"port,omitzero" doc:"An admin's start may name the VM's port."`
 	Pod     given[string] `json:"pod,omitzero"`
 	MaxVMs  given[uint32] `json:"max_vms,omitzero" doc:"Needed for set_host_limit and set_quota."`
-	IfMatch *uint64       `json:"if_match,omitempty" doc:"As the If-Match header: refuse unless this is the seq of the VM, the prefix or the group."`
+	IfMatch *uint64       `json:"if_match,omitempty" nullable:"true" doc:"As the If-Match header: refuse unless this is the seq of the VM, the prefix or the group."`
 
 	Via       given[api.List]  `json:"via,omitzero" nullable:"false" doc:"Needed for put_prefix."`
 	DNS       given[api.List]  `json:"dns,omitzero" nullable:"false" doc:"Needed for put_dhcp."`

@@ -5,12 +5,16 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/danielgtaylor/huma/v2"
+
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/health"
 	"github.com/kestrel-mobile/perch/internal/control/membership"
 	"github.com/kestrel-mobile/perch/internal/control/replica"
 	"github.com/kestrel-mobile/perch/internal/node"
 )
+
+const pemType = "application/x-pem-file"
 
 type memberPath struct {
 	Name string `path:"name"`
@@ -41,10 +45,18 @@ func addMemberEndpoints(r *router, p Parts) {
 		id: "remove-member", summary: "Remove a control server or a reflector for good",
 	})
 	r.registerPlain(h.getAuthority, endpoint{route: "GET " + api.CAPath, who: Anyone, memory: noMemory})
+	r.operations.OpenAPI().AddOperation(&huma.Operation{
+		Method: http.MethodGet, Path: api.CAPath, OperationID: "get-ca", Summary: "Read the certificate of the cluster's CA",
+		Security: []map[string][]string{{}}, // it needs no token
+		Responses: map[string]*huma.Response{
+			"200":     {Description: "The certificate, in PEM.", Content: map[string]*huma.MediaType{pemType: {Schema: &huma.Schema{Type: huma.TypeString}}}},
+			"default": {Description: "Error", Content: map[string]*huma.MediaType{problemType: {Schema: &huma.Schema{Type: huma.TypeObject}}}},
+		},
+	})
 }
 
 func (h *memberHandlers) getAuthority(w http.ResponseWriter, _ *http.Request) {
-	w.Header().Set("Content-Type", "application/x-pem-file")
+	w.Header().Set("Content-Type", pemType)
 	w.Write(h.node.Authority.PEM())
 }
 
