@@ -136,15 +136,16 @@ func (b *tab) routeAPrefix(client *api.Client) {
 		{Verb: api.Start, Tenant: "blue", VM: "spare", Host: "host-2"},
 		{Verb: api.Park, Tenant: "blue", VM: "spare"},
 		{Verb: api.PutPrefix, Tenant: "blue", Name: "pool", CIDR: "100.64.0.0/16", Via: api.ListOf("web", "spare")},
+		{Verb: api.PutPrefix, Tenant: "blue", Name: "inner", CIDR: "100.64.0.0/24"}, // bug 1262
 	})
 	if err != nil {
 		b.Fatal(err)
 	}
-	b.sees("#figures", `VMs 1 \+ 1 parked Prefixes 1 `)
+	b.sees("#figures", `VMs 1 \+ 1 parked Prefixes 2 `)
 	b.press("/spare")
 	b.sees("#found", `VMs blue/spare \S+ parked Prefixes blue/pool 100.64.0.0/16 via web, spare`)
 	b.press(kb.ArrowDown + kb.Enter)
-	b.sees("#traced", `^Reachable: 100.64.0.0 of blue .* Prefix pool 100.64.0.0/16 web: 48 slots, on host-7 spare: parked .*flow via web`)
+	b.sees("#traced", `^Reachable: 100.64.1.0 of blue .* Prefix pool 100.64.0.0/16 web: 48 slots, on host-7 spare: parked .*flow via web`)
 	b.noErrors()
 }
 

@@ -20,7 +20,7 @@ type getTimeline struct {
 
 type getTrace struct {
 	Tenant  string `query:"tenant" required:"true" maxLength:"63"`
-	Address string `query:"address" required:"true" maxLength:"63" doc:"An address, or the name of a running VM."`
+	Address string `query:"address" required:"true" maxLength:"63" doc:"An address, the name of a running VM, or a prefix's CIDR."`
 	From    string `query:"from" maxLength:"63" doc:"The host that sends. By default, one that is up and does not run the VM."`
 	Flow    int    `query:"flow" minimum:"0" maximum:"65535" doc:"For an address in a prefix: which of its flows to follow."`
 

@@ -34,6 +34,11 @@ func (in *Inspector) locate(tenant, address string, flow uint16) (at target, pro
 	addr, _ := netip.ParseAddr(address) // or else it is a name, which no prefix holds
 	in.machine.Read(func(state *intent.State) {
 		at.seq = state.Seq()
+		if cidr, err := netip.ParsePrefix(address); err == nil {
+			if addr, problem = state.AddressOf(tenant, cidr); problem != nil {
+				return
+			}
+		}
 		match = state.Match(tenant, addr)
 		if match == nil {
 			at.Location, problem = state.Locate(tenant, address)

@@ -3,6 +3,7 @@ package intent
 import (
 	"bytes"
 	"fmt"
+	"net/netip"
 	"reflect"
 	"slices"
 	"strings"
@@ -192,6 +193,31 @@ func TestParkedVMsAreBounded(t *testing.T) {
 	for _, op := range []api.Op{park(most), move(0, 1), stop(1), startWith("blue", most+1, "", "")} {
 		if err := do(s, op).Err(); err != nil {
 			t.Errorf("%s of %s got %v", op.Verb, op.VM, err)
+		}
+	}
+}
+
+// Bug 1262.
+func TestAPrefixIsTracedAtAnAddressThatFollowsIt(t *testing.T) {
+	s := withVMs(1)
+	do(s, api.Op{Verb: api.PutTenant, Tenant: "blue", CIDR: "10.0.0.0/16", CIDR6: "fd00::/64"})
+	wanted := map[string]string{
+		"100.64.0.0/10": "100.65.0.0", "100.64.0.0/16": "100.64.0.0", "10.0.0.0/8": "10.1.0.0", "0.0.0.0/0": "1.0.0.0",
+		"::/0": "0:1::", "fd00::/48": "fd00:0:0:1::",
+		"192.0.2.0/31": api.CodeAddressUnfit, "192.0.2.0/32": "192.0.2.0", "192.0.2.1/32": "192.0.2.1",
+	}
+	for cidr := range wanted {
+		do(s, setPrefix("p"+strings.NewReplacer(".", "-", ":", "-", "/", "-").Replace(cidr), cidr, "vm-1", ""))
+	}
+	wanted["198.51.100.0/24"] = api.CodeNoPrefix
+	for cidr, want := range wanted {
+		addr, problem := s.AddressOf("blue", netip.MustParsePrefix(cidr))
+		got := addr.String()
+		if problem != nil {
+			got = problem.Code
+		}
+		if got != want {
+			t.Errorf("%s: got %s, want %s", cidr, got, want)
 		}
 	}
 }

@@ -1,9 +1,11 @@
 package speaker
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
@@ -51,4 +53,21 @@ func TestAHostDoesNotBlameItsEdgesForAReflectorsLag(t *testing.T) {
 	h.expect("-! - -!")
 	h.pass(liveness.Hold - liveness.Silence)
 	h.expect("-! -! -!")
+}
+
+func TestAHostLeavesEdgesOnWhichALargeFrameTricklesIn(t *testing.T) {
+	h := newPodded(t, podOf("east", 1, 11, 12, 13))
+	knownbug.Expect(t, knownbug.Bug{ID: "1263", Failure: "still waits"}, func() error {
+		for end := h.now + 3*time.Second; h.now < end; {
+			h.Tick(h.now)
+			h.now += 100 * time.Millisecond
+			for reflector := range uint32(3) {
+				h.Arriving(reflector+1, h.now)
+			}
+			if min(h.DirectWait(1, h.now), h.DirectWait(2, h.now), h.DirectWait(3, h.now)) <= 0 {
+				return nil
+			}
+		}
+		return errors.New("after 3 s the host still waits for its edges")
+	})
 }

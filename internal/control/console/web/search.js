@@ -5,9 +5,6 @@ import { $, el, muted, number } from './dom.js';
 
 const PAUSE = 120; // ms without a key, before asking
 
-/** Returns an address to trace in a prefix: its first, or for 0.0.0.0/0 and the like, one that is routed. */
-const within = (cidr) => cidr.split('/')[0].replace(/^0\./, '1.').replace(/^::$/, '2000::');
-
 /** choose has a function for a host's name, and one for a VM. Returns a function that starts a search. */
 export function search(choose) {
   const [input, list] = [$('#query'), $('#found')];
@@ -54,7 +51,7 @@ export function search(choose) {
       ...group('Tenants', tenants, (t) => option(t.name, t.cidr, () => find(`${t.name}/`))),
       ...group('Hosts', hosts, (h) => option(h.name, h.address, () => choose.host(h.name))),
       ...group('VMs', vms, (vm) => option(`${vm.tenant}/${vm.name}`, `${vm.address} ${vm.parked ? 'parked' : `on ${vm.host}`}`, () => choose.vm(vm))),
-      ...group('Prefixes', prefixes ?? {}, (p) => option(`${p.tenant}/${p.name}`, `${p.cidr} via ${p.via.join(', ') || 'no VM'}`, () => choose.vm({ tenant: p.tenant, address: within(p.cidr) }))),
+      ...group('Prefixes', prefixes ?? {}, (p) => option(`${p.tenant}/${p.name}`, `${p.cidr} via ${p.via.join(', ') || 'no VM'}`, () => choose.vm({ tenant: p.tenant, address: p.cidr }))),
     ];
     return groups.length ? groups : [el('p', {}, 'Nothing matches. Try part of a name, or the start of an address.')];
   }
