@@ -93,11 +93,16 @@ func TestEveryBugThatIsLeftIsAKnownIssueWithATest(t *testing.T) {
 		}
 	}
 	_, knownFaults, _ := strings.Cut(read(t, "docs/promises.md"), "\n## Known faults\n")
+	_, knownIssues, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
 	for id, isLeft := range left {
+		named := regexp.MustCompile(`[( ]` + id + `[,)]`).MatchString
+		if isLeft && !named(knownIssues) {
+			t.Errorf("bug %s is left, so the known issues in README.md must have a line with its number", id)
+		}
 		if isLeft && !tested[id] {
 			t.Errorf("bug %s is left, so docs/limits.md must describe it and end with ([bug %[1]s](FILE): `TEST`)", id)
 		}
-		if isLeft && !regexp.MustCompile(`[( ]`+id+`[,)]`).MatchString(knownFaults) {
+		if isLeft && !named(knownFaults) {
 			t.Errorf("bug %s is left, so the known faults in docs/promises.md must list it under the promise that it breaks", id)
 		}
 	}

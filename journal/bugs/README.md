@@ -384,6 +384,10 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1257](1257-lab-with-pods-and-real-packets.md) | a lab with pods and real packets does not start | fixed |
 | [1258](1258-drain-disables-the-filter.md) | the guide's drain disables the filter, and the host boots with open ports | fixed |
 | [1259](1259-restore-from-a-socket.md) | perch restore - cannot read a socket, or another user's pipe | fixed |
+| [1260](1260-client-hides-a-202.md) | the Go client hides that the wait for a tenant's /64 ran out | fixed |
+| [1261](1261-gaps-in-openapi.md) | the OpenAPI document lacks /v1/ca, and a null if_match | fixed |
+| [1262](1262-console-traces-another-prefix.md) | the console traces another prefix than the one that was chosen | fixed |
+| [1263](1263-large-frame-keeps-a-host-on-slow-edges.md) | hosts stay on slow edges while a large frame trickles in | open |
 | [1300](1300-no-bird-after-a-boot.md) | a gateway that is set up from the package has no BIRD after any boot | fixed |
 | [1301](1301-hangup-ends-a-gateway.md) | SIGHUP ends `perch gateway` | fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |

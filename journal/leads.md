@@ -1,0 +1,30 @@
+# Leads that nobody has followed
+
+Each of these was seen or reasoned once, and has no script that shows it. None has been ruled out.
+A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of the list of bugs that was made at 87a1b11d.
+
+| Id | What was seen | Next step |
+|---|---|---|
+| U1 | Live hosts were called down while 40,000 hosts started | Repeat it with thin hosts |
+| U4, U49 | One pod lost its edges, and other pods changed feeds together. A slow reflector kept its hosts for 12 s | Stagger the switches of `chooseFeed` |
+| U6 | `start-burst` at 40,000 hosts had 800 late changes with no fault. A second run had none | Profile it |
+| U11 | `TestASlowPort` lost 147 pings in one stressed run | Loop it, with a capture |
+| U14 | 55 of 159,129 packets for a prefix were dropped, in the audit's `cuts` with seed 1203 | Run it again |
+| U17, U18 | Routes of an absent agent's VMs after all reflectors restart; no pings while handshakes queue | Cases in the simulator |
+| U31, U46, 643 | Recovery took 15.6 s; changes took 17 s after a heal, and 3.27 s in `cuts` | Profile a reflector |
+| U32, M1 | Valid writes got 429 after a stall of 150 to 170 ms | Count the seats in a stall |
+| U42 | A cold start on 19 machines had 48 wrong answers | Repeat it with delay on the links |
+| U43 | A batch's wait got 200, and none of its VMs was reached, once in 12 | Loop it, and note each op's status |
+| U44 | One flow went to two VMs, in starved runs | Keep a record, and read it |
+| U45 | Servers lost their leader when all reflectors restarted | Profile the making of the image |
+| U51 | A late handshake can use up a host's time to show its checkpoint after a cold start | A case in the simulator |
+| U52 | A trace by address walks its tenant's VMs under the lock that writes need | Time it with 400,000 VMs |
+| M4 | At 4,000 hosts and five servers, 5,164 probes were lost after a loss of power, two emptied disks and a split | Rule out the recorder |
+| 782, 257 | Marked fixed, but the audit's `edges-flicker` and `store/server-catches-up-behind-slow-link` have failed since | Run each five times |
+| 1001, 1002 | Fixed in commits that were lost. 1002 may be a needless dial in the scenario `edge-lost`; nothing is known of 1001 | Loop `edge-lost` under load |
+| | A probe in flight was dropped as its VM moved to the sender's own host, in five records | Script it |
+| | With 0.3 s for each sync, 3 to 23% of reads got 503. A server with no free inodes exits at its start | Script them |
+| | An atomic batch that is refused before the log answers 424 for an op that its key has already saved | A test of `writes.Write` |
+| | `perch host drain --key`, repeated after an undrain, says that the host can be switched off | Read the host afresh |
+| | In an upgrade from 9c4be32 to 87a1b11d, a host whose agent is away for 5 s is called down, as only the new program echoes pings | None: this release has no sessions with 9c4be32 |
+| | At a load average of over 200, `TestAHostWithHalfAFrameLosesItsConnectionWithTheTrunk` and `TestABadTrunkEndsAndHarmsNobodyElse` each failed once. Both read a connection's last words, which a close can overtake | Have them wait for the words |
