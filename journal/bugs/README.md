@@ -346,6 +346,16 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [922](922-port-is-read-as-a-protocol.md) | the command line reads a port as a protocol | fixed |
 | [1100](1100-packets-cross-tenants.md) | a packet goes on with another port's tenant | fixed |
 | [1101](1101-late-checksum-behind-an-extension-header.md) | a port in a group drops honest SCTP and ICMPv6 that have an extension header | fixed |
+| [1120](1120-first-group-keeps-a-forbidden-connection.md) | a VM that joins its first group keeps a connection that the group forbids | fixed |
+| [1121](1121-udp-flow-outlives-its-rule.md) | a busy UDP flow outlives its rule | fixed |
+| [1122](1122-replies-reach-a-stranger.md) | replies reach a VM that has left its group, or the next VM at an address | fixed |
+| [1123](1123-flows-go-with-the-ports-name.md) | a VM that takes over a port inherits its flows, in any tenant | fixed |
+| [1124](1124-server-that-speaks-first-gets-no-replies-out.md) | a server's connections die when it joins its first group, or is parked | fixed |
+| [1125](1125-stray-reset-shortens-a-connection.md) | one stray reset cuts a connection's life to 3 minutes | fixed |
+| [1126](1126-flows-of-a-whole-host-are-lost.md) | most flows are lost when a host's VMs move at once | fixed |
+| [1127](1127-flows-give-up-on-a-late-port.md) | a VM whose port comes late loses its flows | fixed |
+| [1128](1128-low-default-ttl-drops-all.md) | a host's low default TTL drops its VMs' packets | fixed |
+| [1129](1129-rule-out-to-a-group-drops-errors.md) | a rule out to a gateway's group drops routers' ICMP errors | fixed |
 | [1150](1150-port-runs-ahead-of-its-rules.md) | a VM that joins a group is for a moment under rules that the group no longer has | fixed |
 | [1151](1151-combination-is-deleted-while-in-use.md) | a combination of groups is deleted while packets and flows still name it | fixed |
 | [1152](1152-change-of-groups-withdraws-a-route.md) | a change of a VM's groups, saved as its agent goes away, cuts the VM off | fixed |

@@ -34,6 +34,8 @@ type forwarder interface {
 	Setup() (changed bool, err error)
 	Read() (*mirror.State, error)
 	Apply([]mirror.Step) (refused map[route.Port]error, err error)
+	NoteVMs(*fib.Table)
+	FollowVMs(wired map[route.Port]bool) error
 	Poll() (drift bool, err error)
 	FollowPort(route.Port) error
 	ForgetPort(route.Port) error
@@ -252,9 +254,10 @@ func (f *follower) apply() error {
 	var steps []mirror.Step
 	var checkpoint speaker.Checkpoint
 	var planned time.Duration
-	f.agent.Locked(func(_ *fib.Table, s *speaker.Speaker, now time.Duration) {
+	f.agent.Locked(func(table *fib.Table, s *speaker.Speaker, now time.Duration) {
 		steps, checkpoint, planned = f.mirror.Plan(now), s.Checkpoint(), now
 		s.HoldBack(&checkpoint, f.mirror.Enforced())
+		f.kernel.NoteVMs(table)
 	})
 	began := time.Now()
 	if len(steps) > 0 {
@@ -272,6 +275,9 @@ func (f *follower) apply() error {
 		f.log.Info("the kernel has the table", "steps", len(steps), "took", time.Since(began))
 	}
 	wired := f.mirror.Wired()
+	if err := f.kernel.FollowVMs(wired); err != nil {
+		return err
+	}
 	withoutCarrier := f.kernel.PortsWithoutCarrier()
 	f.agent.Locked(func(table *fib.Table, s *speaker.Speaker, _ time.Duration) {
 		s.SetCarriers(carriersOf(withoutCarrier, table.PortMask))

@@ -50,6 +50,9 @@ func (k *fakeKernel) Close() error                { return nil }
 
 func (k *fakeKernel) PortsWithoutCarrier() map[route.Port]bool { return nil }
 
+func (k *fakeKernel) NoteVMs(*fib.Table)                  {}
+func (k *fakeKernel) FollowVMs(map[route.Port]bool) error { return nil }
+
 func (k *fakeKernel) FollowUplinks() error { return nil }
 
 func (k *fakeKernel) FollowPort(p route.Port) error {

@@ -3,7 +3,7 @@ package dataplane
 import (
 	"context"
 	"encoding/binary"
-	"maps"
+	"errors"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -13,33 +13,31 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-mobile/perch/internal/host/fib"
-	"github.com/kestrel-mobile/perch/internal/host/kernel"
 	"github.com/kestrel-mobile/perch/internal/host/kernel/firewall"
-	"github.com/kestrel-mobile/perch/internal/host/mirror"
 	"github.com/kestrel-mobile/perch/internal/host/speaker"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/probe"
 )
 
-// When a VM in a security group moves, its old host sends its flows to the new one, or the replies to its
-// connections would be denied there. They travel as pings do, signed and in the tunnel, and each datagram is acknowledged.
+// When a VM moves, its old host sends its flows to the new one, or the replies to its connections would be denied there.
+// They travel as pings do, signed and in the tunnel, and each datagram is acknowledged. custody.go says when.
 
 const (
-	flowsPerDatagram = 16 // about 1,250 bytes on the wire
-	datagramsAtOnce  = 16
-	resendAfter      = 100 * time.Millisecond
-	// handoverLimit ends a handover to a host that does not answer, or for a VM that has no route, as after its stop.
-	handoverLimit = 15 * time.Second
-	// confirmationDelay bounds how long the old host keeps from confirming a move until the flows have arrived.
-	confirmationDelay = 20 * time.Millisecond
+	flowsPerDatagram = 15 // with their owner, about 1,250 bytes on the wire
+	// window bounds the datagrams that are on their way to one host, for all VMs.
+	window = 64
+	// A datagram is sent again after resendAfter, and then ever less often.
+	resendAfter = 100 * time.Millisecond
 
-	sweepEvery = time.Minute
+	importers     = 8
+	waitingAtMost = 1024 // datagrams that wait for an importer; any more are dropped
 )
 
 // handoverAddr is the inner destination of those datagrams.
 var handoverAddr = netip.AddrFrom4([4]byte{169, 254, 0, 3})
 
 // handoverHead begins each datagram. Flows follow, unless it is an acknowledgement, and then the signature.
+// The first flow is the record of their owner, and the last datagram has only that. The previous release sends no such record, and ignores one.
 type handoverHead struct {
 	Format [4]byte
 	Serial uint64 // random
@@ -51,33 +49,52 @@ type handoverHead struct {
 // handoverFormat must change with the layout of firewall.Flow.
 var handoverFormat = [4]byte{'f', 'l', 'o', 1}
 
-// handovers is a kernel that hands over the flows of each port that it unwires.
+// A parcel is a datagram of flows that has come.
+type parcel struct {
+	from       netip.AddrPort
+	head       handoverHead
+	owner      firewall.Owner
+	namesOwner bool
+	flows      []firewall.Flow
+}
+
+func (p parcel) isLast() bool { return p.namesOwner && len(p.flows) == 0 }
+
+// handovers sends flows to other hosts, and receives theirs.
 type handovers struct {
-	*kernel.Kernel
 	config Config
-	agent  Agent
 	send   func(host netip.Addr, packet []byte) error
 
 	ctx     context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
+
+	windows sync.Map // from a host's address to a channel, which has an item for each datagram on its way there
 	unacked sync.Map // from a serial to a channel, which its acknowledgement closes
 
-	mu       sync.Mutex
-	arrivals map[route.Port]time.Time // when each port with groups was wired, unless that is long ago
+	waiting chan unopened
+	queued  sync.Map // the serials of those, so that a repeat adds no work
 }
 
-func newHandovers(k *kernel.Kernel, config Config, agent Agent, send func(netip.Addr, []byte) error) *handovers {
-	h := &handovers{Kernel: k, config: config, agent: agent, send: send, arrivals: map[route.Port]time.Time{}}
+type unopened struct {
+	from  netip.AddrPort
+	head  handoverHead
+	flows []byte
+}
+
+// newHandovers has take called, by several goroutines, for each parcel. One that is taken is acknowledged.
+func newHandovers(config Config, send func(netip.Addr, []byte) error, take func(parcel) (taken bool)) *handovers {
+	h := &handovers{config: config, send: send, waiting: make(chan unopened, waitingAtMost)}
 	h.ctx, h.stop = context.WithCancel(context.Background())
-	h.running.Go(func() {
-		for sleep(h.ctx, sweepEvery) {
-			if err := k.SweepFlows(); err != nil {
-				config.Logger.Warn("cannot free the memory of flows that have ended", "error", err)
-			}
-		}
-	})
+	for range importers {
+		h.running.Go(func() { h.importAll(take) })
+	}
 	return h
+}
+
+func (h *handovers) close() {
+	h.stop()
+	h.running.Wait()
 }
 
 func sleep(ctx context.Context, d time.Duration) (slept bool) {
@@ -89,99 +106,56 @@ func sleep(ctx context.Context, d time.Duration) (slept bool) {
 	}
 }
 
-func (h *handovers) Close() error {
-	h.stop()
-	h.running.Wait()
-	return h.Kernel.Close()
-}
+var errNotTaken = errors.New("that host does not take them")
 
-func (h *handovers) Apply(steps []mirror.Step) (refused map[route.Port]error, err error) {
-	refused, err = h.Kernel.Apply(steps)
-	h.noteArrivals(steps)
-	var moves []chan struct{}
-	for i := range steps {
-		if s := &steps[i]; s.Op == mirror.Unwire && s.Groups != 0 && !s.Groups.Untracked() {
-			w, done := s.Wiring, make(chan struct{})
-			h.running.Go(func() {
-				defer close(done)
-				h.handOver(w)
-			})
-			if h.whereIs(w).Result == probe.Forwarded {
-				moves = append(moves, done)
-			}
+// handOver returns once a host has all of a VM's flows. It gives up only if that host has left one datagram unanswered for acceptFor.
+func (h *handovers) handOver(ctx context.Context, to netip.Addr, owner firewall.Owner, flows []firewall.Flow) error {
+	// The first goes alone, so that a host which does not want this VM's flows holds up no other's.
+	first := min(len(flows), flowsPerDatagram)
+	if first > 0 {
+		if err := h.deliver(ctx, to, owner, flows[:first]); err != nil {
+			return err
 		}
 	}
-	deadline := time.Now().Add(confirmationDelay)
-	for _, done := range moves {
+	stored, _ := h.windows.LoadOrStore(to, make(chan struct{}, window))
+	onTheirWay := stored.(chan struct{})
+	sending, rest := errgroup.WithContext(ctx)
+	for some := range slices.Chunk(flows[first:], flowsPerDatagram) {
 		select {
-		case <-done:
-		case <-time.After(time.Until(deadline)):
+		case onTheirWay <- struct{}{}:
+		case <-rest.Done():
+			return errors.Join(sending.Wait(), ctx.Err())
 		}
+		sending.Go(func() error {
+			defer func() { <-onTheirWay }()
+			return h.deliver(rest, to, owner, some)
+		})
 	}
-	return refused, err
+	if err := sending.Wait(); err != nil {
+		return err
+	}
+	return h.deliver(ctx, to, owner, nil)
 }
 
-func (h *handovers) noteArrivals(steps []mirror.Step) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	maps.DeleteFunc(h.arrivals, func(_ route.Port, at time.Time) bool { return time.Since(at) > handoverLimit })
-	for i := range steps {
-		if s := &steps[i]; s.Op == mirror.Wire && s.Groups != 0 {
-			h.arrivals[s.Wiring.Port] = time.Now()
-		}
-	}
-}
-
-func (h *handovers) hasJustArrived(port route.Port) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return time.Since(h.arrivals[port]) <= handoverLimit
-}
-
-func (h *handovers) whereIs(w mirror.Wiring) fib.Decision {
-	return h.agent.Forward(w.Tenant, w.Addr, 0)
-}
-
-func (h *handovers) handOver(w mirror.Wiring) {
-	ctx, cancel := context.WithTimeout(h.ctx, handoverLimit)
-	defer cancel()
-	for h.whereIs(w).Result != probe.Forwarded {
-		if !sleep(ctx, resendAfter) {
-			return
-		}
-	}
-	flows, err := h.Flows().Export(w.Port)
-	var sending errgroup.Group
-	sending.SetLimit(datagramsAtOnce)
-	for some := range slices.Chunk(flows, flowsPerDatagram) {
-		sending.Go(func() error { return h.deliver(ctx, w, some) })
-	}
-	if failed := sending.Wait(); failed != nil {
-		err = failed
-	}
-	if err != nil && h.whereIs(w).Result == probe.Forwarded { // or else the VM has come back, or stopped
-		h.config.Logger.Warn("cannot hand a VM's flows to its new host, so it gets no replies in a flow until it next sends", "port", w.Port.Name(), "error", err)
-	}
-}
-
-// deliver sends one datagram until it is acknowledged, each time to where the VM then is.
-func (h *handovers) deliver(ctx context.Context, w mirror.Wiring, flows []firewall.Flow) error {
-	head := handoverHead{handoverFormat, rand.Uint64(), w.Tenant, w.Addr.As4(), w.Port}
+// deliver sends one datagram until it is acknowledged.
+func (h *handovers) deliver(ctx context.Context, to netip.Addr, owner firewall.Owner, flows []firewall.Flow) error {
+	head := handoverHead{handoverFormat, rand.Uint64(), owner.Tenant, owner.Addr, owner.Port}
 	acked := make(chan struct{})
 	h.unacked.Store(head.Serial, acked)
 	defer h.unacked.Delete(head.Serial)
-	for datagram := h.encode(head, flows); ctx.Err() == nil; {
-		if where := h.whereIs(w); where.Result == probe.Forwarded {
-			_ = h.send(where.Addr.Addr(), datagram) // like one that is lost, it is sent again
-		}
+	datagram := h.encode(head, append([]firewall.Flow{owner.Record()}, flows...))
+	for began := time.Now(); time.Since(began) < acceptFor; {
+		_ = h.send(to, datagram) // like one that is lost, it is sent again
+		waited := time.Since(began)
 		select {
 		case <-acked:
 			return nil
-		case <-time.After(resendAfter):
+		case <-time.After(max(resendAfter, min(waited, time.Second), waited/16)):
 		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
-	return ctx.Err()
+	return errNotTaken
 }
 
 func (h *handovers) encode(head handoverHead, flows []firewall.Flow) packet {
@@ -191,7 +165,7 @@ func (h *handovers) encode(head handoverHead, flows []firewall.Flow) packet {
 }
 
 // receive takes flows or an acknowledgement, and reports whether the datagram was well formed.
-// It takes flows only from a host of the fleet, and for a VM that has just come here. A stolen host could otherwise plant one at any time.
+// It never waits, as its caller also reads pings and probes.
 func (h *handovers) receive(p packet, from netip.AddrPort, signer *probe.Signer) (wellFormed bool) {
 	var head handoverHead
 	payload := p.probe()
@@ -199,27 +173,50 @@ func (h *handovers) receive(p packet, from netip.AddrPort, signer *probe.Signer)
 	if err != nil || len(payload) < n+probe.TagSize || head.Format != handoverFormat || !signer.Signed(payload) {
 		return false
 	}
-	flows := make([]firewall.Flow, (len(payload)-n-probe.TagSize)/binary.Size(firewall.Flow{}))
-	if len(flows) == 0 {
+	flows := payload[n : len(payload)-probe.TagSize]
+	if len(flows) < flowSize {
 		if acked, waits := h.unacked.LoadAndDelete(head.Serial); waits {
 			close(acked.(chan struct{}))
 		}
 		return true
 	}
-	_, _ = binary.Decode(payload[n:], binary.BigEndian, flows) // there are enough bytes for so many
-	if h.expects(head, from) && h.Flows().Import(head.Port, flows) == nil {
-		_ = h.send(from.Addr(), h.encode(head, nil)) // if that fails, the flows come again
+	if _, isRepeat := h.queued.LoadOrStore(head.Serial, nil); !isRepeat {
+		select {
+		case h.waiting <- unopened{from, head, flows}:
+		default:
+			h.queued.Delete(head.Serial)
+		}
 	}
 	return true
 }
 
-func (h *handovers) expects(head handoverHead, from netip.AddrPort) (expected bool) {
-	h.agent.Locked(func(table *fib.Table, _ *speaker.Speaker, _ time.Duration) {
-		_, ofFleet := table.HostAt(from)
-		tenant, _ := table.Tenant(head.Tenant)
-		key, _ := tenant.Key(netip.AddrFrom4(head.Addr))
-		port, here := table.Port(key)
-		expected = ofFleet && here && table.PortMask.Flip(port) == head.Port
-	})
-	return expected && h.hasJustArrived(head.Port) && h.ctx.Err() == nil
+var flowSize = binary.Size(firewall.Flow{})
+
+func (h *handovers) importAll(take func(parcel) bool) {
+	for {
+		select {
+		case u := <-h.waiting:
+			if take(u.open()) {
+				_ = h.send(u.from.Addr(), h.encode(u.head, nil)) // if that fails, the flows come again
+			}
+			h.queued.Delete(u.head.Serial)
+		case <-h.ctx.Done():
+			return
+		}
+	}
+}
+
+func (u unopened) open() parcel {
+	p := parcel{from: u.from, head: u.head, flows: make([]firewall.Flow, len(u.flows)/flowSize)}
+	_, _ = binary.Decode(u.flows, binary.BigEndian, p.flows) // there are enough bytes for so many
+	p.owner, p.namesOwner = p.flows[0].Owner(u.head.Port)
+	if p.namesOwner {
+		p.flows = p.flows[1:]
+	}
+	return p
+}
+
+func isOfFleet(agent Agent, host netip.AddrPort) (is bool) {
+	agent.Locked(func(table *fib.Table, _ *speaker.Speaker, _ time.Duration) { _, is = table.HostAt(host) })
+	return is
 }

@@ -33,8 +33,10 @@ func openLinux(config Config, agent Agent) (Plane, error) {
 		probes.Close()
 		return nil, err
 	}
-	probes.handovers = newHandovers(k, config, agent, probes.tunnel.Send)
-	f := follow(probes.handovers, agent, config.Logger, &probes.ready)
+	keeper := keepFlows(k, config, agent, probes.tunnel.Send)
+	probes.handovers = keeper.handovers
+	f := follow(keeper, agent, config.Logger, &probes.ready)
+	keeper.start(f.Follow)
 	probes.start(f.status)
 	return &linux{f, probes, k.Counters, &guests{read: k.Counters}}, nil
 }

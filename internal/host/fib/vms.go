@@ -115,6 +115,12 @@ func (t *Table) Port(k route.Key) (route.Port, bool) {
 	return vm.port, ok
 }
 
+// Started returns [route.VM.Started] of the VM that Port finds, and whether nothing has changed of that VM since its start.
+func (t *Table) Started(k route.Key) (started route.Seq, isNew bool) {
+	vm, _ := t.resident(k, t.given.forAll)
+	return vm.started, vm.placed == cmp.Or(vm.started, route.Seq(vm.port))
+}
+
 // GuestMAC returns the Ethernet address of the VM that Port finds, as its guest has it.
 func (t *Table) GuestMAC(k route.Key) route.MAC {
 	vm, _ := t.resident(k, t.given.forAll)

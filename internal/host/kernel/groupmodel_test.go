@@ -2,11 +2,14 @@ package kernel
 
 import (
 	"cmp"
+	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kestrel-mobile/perch/internal/host/kernel/firewall"
 	"github.com/kestrel-mobile/perch/internal/protocol/policy"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
@@ -107,8 +110,10 @@ type modelFlowKey struct {
 }
 
 type modelFlow struct {
-	opener     route.Direction
-	peerGroups []route.SetID // when the peer last sent a packet
+	opener            route.Direction
+	guessed, answered bool
+	ownRules          string        // when it began
+	peerGroups        []route.SetID // when the peer last sent a packet
 }
 
 func (m message) flowKey(d route.Direction) modelFlowKey {
@@ -123,57 +128,128 @@ func (m message) flowKey(d route.Direction) modelFlowKey {
 // modelRules are those of each group.
 type modelRules map[route.SetID][]route.Rule
 
+func anyRule(route.Rule) bool { return true }
+
 func (rules modelRules) allow(v *modelVM, d route.Direction, key modelFlowKey, peerGroups []route.SetID) bool {
+	return len(v.groups) == 0 || rules.allowBy(anyRule, v, d, key, peerGroups)
+}
+
+func (rules modelRules) allowBy(counts func(route.Rule) bool, v *modelVM, d route.Direction, key modelFlowKey, peerGroups []route.SetID) bool {
 	p := policy.Packet{Direction: d, Protocol: key.protocol, HasPort: policy.HasPorts(key.protocol), Port: key.remote.Port(), Peer: key.remote.Addr(), PeerGroups: peerGroups}
 	if d == route.In {
 		p.Port = key.local.Port()
 	}
-	return slices.ContainsFunc(v.groups, func(group route.SetID) bool { return slices.ContainsFunc(rules[group], p.Matches) })
+	matches := func(r route.Rule) bool { return counts(r) && p.Matches(r) }
+	return slices.ContainsFunc(v.groups, func(group route.SetID) bool { return slices.ContainsFunc(rules[group], matches) })
 }
+
+// of spells out a VM's groups and their rules.
+func (rules modelRules) of(v *modelVM) (text string) {
+	for _, group := range v.groups {
+		text += fmt.Sprint(group, rules[group])
+	}
+	return text
+}
+
+func (rules modelRules) allGroups() []route.SetID { return slices.Collect(maps.Keys(rules)) }
+
+func (m message) isConnection() bool { return m.protocol == policy.TCP || m.protocol == policy.SCTP }
 
 // arrives sends a message through the model.
 func (rules modelRules) arrives(m message, from, to *modelVM) bool {
-	// A sender notes a flow that a rule would let out to some group, whichever its receiver is in.
-	var anyGroup []route.SetID
-	for group := range rules {
-		anyGroup = append(anyGroup, group)
-	}
-	passes, isReply := rules.passes(from, route.Out, m, anyGroup)
-	if !passes || len(from.groups) > 0 && !isReply && !rules.allow(from, route.Out, m.flowKey(route.Out), to.groups) {
+	key := m.flowKey(route.Out)
+	why := rules.leaves(m, from)
+	switch flow := to.flows[m.flowKey(route.In)]; {
+	case why == firewall.Denied:
+		return false
+	case why == firewall.Allowed:
+	case why == firewall.Reply && !to.untracked && flow != nil && flow.opener == route.Out && flow.ownRules == rules.of(to):
+	case rules.allow(from, route.Out, key, to.groups):
+		if why == firewall.Unsettled {
+			why = firewall.FromOpener
+		}
+	case m.opens || m.quotes != nil || !rules.allow(from, route.In, key, to.groups):
+		return false
+	case why == firewall.Reply, !to.untracked && flow != nil && flow.opener == route.Out && !flow.guessed:
+		why = firewall.Reply
+	default:
 		return false
 	}
-	passes, _ = rules.passes(to, route.In, m, from.groups)
-	return passes
+	return rules.enters(m, to, from.groups, why)
 }
 
-func (rules modelRules) passes(v *modelVM, d route.Direction, m message, peerGroups []route.SetID) (passes, isReply bool) {
-	key := m.flowKey(d)
-	byRule := rules.allow(v, d, key, peerGroups)
-	switch {
-	case len(v.groups) == 0:
-		return true, false
-	case v.untracked:
-		return byRule, false
-	case m.quotes != nil:
-		related := rules.isRelated(v, d, m, peerGroups)
-		return related || byRule, related
+// leaves returns the verdict of the sender's port, which does not know the receiver's groups.
+func (rules modelRules) leaves(m message, v *modelVM) firewall.Verdict {
+	key := m.flowKey(route.Out)
+	var why firewall.Verdict = firewall.Denied
+	if rules.allow(v, route.Out, key, nil) {
+		why = firewall.ByRule
+	} else if rules.allow(v, route.Out, key, rules.allGroups()) {
+		why = firewall.Unsettled
 	}
-	flow := v.flows[key]
-	if flow != nil && d == route.In {
-		flow.peerGroups = peerGroups
+	if !v.untracked && m.quotes != nil && rules.isRelated(v, route.Out, m, nil) {
+		return firewall.Allowed
+	} else if v.untracked || m.quotes != nil {
+		return why
 	}
-	if flow != nil && flow.opener != d && !m.opens && rules.allow(v, flow.opener, key, flow.peerGroups) {
-		return true, true
-	}
-	if byRule && flow == nil {
-		v.flows[key] = &modelFlow{opener: d}
-		if d == route.In {
-			v.flows[key].peerGroups = peerGroups
+
+	if flow := v.flows[key]; flow != nil && flow.opener == route.In && !m.opens {
+		if rules.allow(v, route.In, key, flow.peerGroups) {
+			flow.answered = true
+			return firewall.Reply
 		}
-	} else if byRule && (m.opens || m.protocol != policy.TCP && m.protocol != policy.SCTP) {
-		flow.opener = d
+		if why != firewall.ByRule && rules.allow(v, route.In, key, rules.allGroups()) {
+			return firewall.Unsettled
+		}
 	}
-	return byRule, false
+	if why == firewall.Denied {
+		return why
+	}
+	rules.note(v, m, route.Out, rules.allowBy(policy.NamesFewPorts, v, route.Out, key, rules.allGroups()), nil)
+	if flow := v.flows[key]; why == firewall.ByRule && flow.opener == route.Out && !flow.guessed {
+		return firewall.FromOpener
+	}
+	return why
+}
+
+func (rules modelRules) enters(m message, v *modelVM, peerGroups []route.SetID, why firewall.Verdict) bool {
+	key := m.flowKey(route.In)
+	byRule := rules.allow(v, route.In, key, peerGroups)
+	if v.untracked || m.quotes != nil {
+		return byRule || !v.untracked && rules.isRelated(v, route.In, m, peerGroups)
+	}
+	if flow := v.flows[key]; flow != nil {
+		flow.peerGroups = peerGroups
+		flow.guessed = flow.guessed && why != firewall.Reply
+		if byRule && why == firewall.FromOpener && !flow.answered && !m.isConnection() {
+			flow.opener = route.In
+			flow.ownRules = rules.of(v)
+		}
+		if flow.opener == route.Out && !flow.guessed && !m.opens && rules.allow(v, route.Out, key, peerGroups) {
+			flow.answered = true
+			return true
+		}
+	}
+	if byRule && why != firewall.Reply {
+		rules.note(v, m, route.In, why == firewall.FromOpener || rules.allowBy(policy.NamesFewPorts, v, route.In, key, peerGroups), peerGroups)
+	}
+	return byRule
+}
+
+// note takes a packet that a rule has allowed. One from the middle of a connection begins a flow only if its sender is known to be the opener.
+func (rules modelRules) note(v *modelVM, m message, d route.Direction, isFromOpener bool, peerGroups []route.SetID) {
+	key := m.flowKey(d)
+	flow := v.flows[key]
+	if flow != nil && d == route.Out {
+		peerGroups = flow.peerGroups
+	}
+	switch {
+	case flow != nil && !flow.guessed && (flow.opener == d || !m.opens):
+	case m.opens || !m.isConnection() || isFromOpener:
+		v.flows[key] = &modelFlow{opener: d, ownRules: rules.of(v), peerGroups: peerGroups}
+	case flow == nil && d == route.Out:
+		v.flows[key] = &modelFlow{opener: d, ownRules: rules.of(v), guessed: true}
+	}
 }
 
 func (rules modelRules) isRelated(v *modelVM, d route.Direction, m message, peerGroups []route.SetID) bool {

@@ -73,11 +73,11 @@ func (k *Kernel) SweepFlows() error {
 	if err != nil {
 		return err
 	}
-	inGroups := map[route.Port]bool{}
+	tracked := map[route.Port]bool{}
 	for _, p := range ports {
-		inGroups[p.Name] = p.Groups != 0
+		tracked[p.Name] = !p.Groups.Untracked()
 	}
-	return k.flows.Sweep(inGroups)
+	return k.flows.Sweep(tracked)
 }
 
 func showGroups(w io.Writer, inspection *Inspection) {

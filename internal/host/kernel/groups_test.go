@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -118,6 +119,8 @@ func (s *securedSite) move(m *member, to *host) {
 	flows, err := from.kernel.Flows().Export(m.Port)
 	must(s.t, err)
 	must(s.t, to.kernel.Flows().Import(m.Port, flows))
+	must(s.t, from.kernel.Flows().Clear(m.Port))
+	maps.DeleteFunc(m.flows, func(_ modelFlowKey, flow *modelFlow) bool { return flow.guessed })
 	m.host = to
 }
 
@@ -248,7 +251,7 @@ func compareWithModel(t *testing.T, r *rand.Rand) {
 	s := newSecuredSite(t, 3)
 	regroup := func(m *member) {
 		m.groups = slices.DeleteFunc(slices.Clone(storyGroups), func(route.SetID) bool { return r.IntN(5) > 1 })
-		m.untracked = r.IntN(6) == 0
+		m.untracked = r.IntN(6) == 0 && len(m.groups) > 0
 	}
 	for _, group := range storyGroups {
 		s.rules[group] = randomRules(r)
@@ -385,12 +388,12 @@ func TestAFloodOfFlowsEndsNoConnectionAndKeepsToItsPortsBudget(t *testing.T) {
 		t.Errorf("the ports have the flows %v: %v", counts, err)
 	}
 
-	flooder.groups = nil
+	flooder.untracked = true
 	s.enforce()
 	must(t, k.SweepFlows())
 	must(t, k.SweepFlows())
-	if counts, err := k.Flows().Count(); err != nil || len(counts) != 1 || counts[neighbour.Port] != 1 {
-		t.Errorf("after a port has left its groups, there are the flows %v: %v", counts, err)
+	if counts, err := k.Flows().Count(); err != nil || counts[flooder.Port] != 0 || counts[neighbour.Port] != 1 {
+		t.Errorf("after a port has become untracked, there are the flows %v: %v", counts, err)
 	}
 }
 

@@ -43,6 +43,9 @@ type Kernel struct {
 	watch   *watch
 	*program
 
+	// BeforeWiring, if set, is called by Apply for each port that it is about to wire. An error refuses that port.
+	BeforeWiring func(mirror.Wiring) error
+
 	// inCharge is set by Setup. Until then nothing is changed, but for ports that appear.
 	inCharge bool
 

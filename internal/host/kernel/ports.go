@@ -155,6 +155,11 @@ func (k *Kernel) wire(w mirror.Wiring, groups route.Groups) error {
 			return err
 		}
 	}
+	if k.BeforeWiring != nil && k.wired[w.Port].Wiring != w {
+		if err := k.BeforeWiring(w); err != nil {
+			return err
+		}
+	}
 	if err := k.enter(wiredPort{w, d.index, groups, k.policies.newest[w.Tenant]}); err != nil {
 		return err
 	}

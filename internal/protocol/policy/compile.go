@@ -52,7 +52,16 @@ const (
 	Addresses6
 	PeerGroups // a group's id
 	Networks   // an address of either family, for direction In; its bitmaps mean nothing
+	FewPorts   // no data; its one entry has the rules that name up to fewPorts ports
 )
+
+// fewPorts is far less than any range from which a system draws its clients' ports.
+const fewPorts = 1024
+
+// NamesFewPorts reports whether the ports that a rule allows can be taken for those of servers.
+func NamesFewPorts(r route.Rule) bool {
+	return r.Ports != route.PortRange{} && r.Ports.Last-r.Ports.First < fewPorts
+}
 
 // AnyGroup is the entry of PeerGroups that has every rule which names a group.
 const AnyGroup = 0
@@ -68,7 +77,7 @@ type Match struct {
 // Compile returns a policy's tables. Rules beyond MaxRules allow nothing.
 func (p Policy) Compile() map[Match]Bitmap {
 	exact := map[Match]Bitmap{}
-	lengths := map[Table]map[int]bool{Services: {}, Addresses4: {}, Addresses6: {}, PeerGroups: {}}
+	lengths := map[Table]map[int]bool{Services: {}, Addresses4: {}, Addresses6: {}, PeerGroups: {}, FewPorts: {}}
 	var counts [2]int
 	for _, r := range p.Rules {
 		n := counts[r.Direction]
@@ -76,7 +85,11 @@ func (p Policy) Compile() map[Match]Bitmap {
 			continue
 		}
 		counts[r.Direction]++
-		for _, m := range append(services(r), peers(r)...) {
+		matches := append(services(r), peers(r)...)
+		if NamesFewPorts(r) {
+			matches = append(matches, Match{Table: FewPorts})
+		}
+		for _, m := range matches {
 			m.Direction = r.Direction
 			rules := exact[m]
 			rules[n/64] |= 1 << (n % 64)

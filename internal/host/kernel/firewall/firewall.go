@@ -3,8 +3,10 @@
 // A packet passes a port if a rule allows it, or if it is a reply in a flow whose first packet the rules would still allow.
 // So a rule that is taken away ends its connections. Sequence numbers and SCTP's tags are the guests' to check.
 //
-// A host does not know the groups of the VMs on other hosts, but every packet carries its sender's. So a rule that
-// lets packets out to a group is finished by their receiver's host: the sender's host passes them as Unsettled.
+// Ports in no group keep flows too, so that it is known who opened each when they join one.
+//
+// A host does not know the groups of the VMs on other hosts, but every packet carries its sender's, and the Verdict of
+// its sender's host. So what depends on the receiver's groups is finished by the receiver's host: see checkSender.
 package firewall
 
 import (
@@ -16,41 +18,45 @@ import (
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
-// A Verdict is what becomes of a packet. Zero is none.
+// A Verdict is what becomes of a packet. That of the sender's port travels with the packet, and says why it has passed.
 type Verdict = uint8
 
 const (
-	Denied = iota
-	Allowed
-	Unsettled // allowed out if its receiver is in the right group
+	Denied     = iota
+	Allowed    // for a reason that is not told, as by a host of the previous release
+	Unsettled  // if its receiver is in the right group
+	ByRule     // a rule lets it out
+	FromOpener // likewise, and its sender is known to have opened its flow
+	Reply      // in a flow that its receiver has opened
 )
 
 // A Question is about one frame at one port. The caller fills in the fields that are exported.
 type Question struct {
-	Port          route.Port
-	Tenant        route.TenantID
-	Groups        route.Groups // the port's
-	Sender        route.SetID  // only for a packet that comes in
-	FromUnsettled uint8        // likewise: 1 if that was the verdict of its sender's host
-	Direction     route.Direction
+	Port           route.Port
+	Tenant         route.TenantID
+	Addr           bpf.Net32    // the VM's own
+	Groups         route.Groups // the port's
+	Sender         route.SetID  // only for a packet that comes in
+	SendersVerdict Verdict      // likewise
+	Direction      route.Direction
+	facts          uint16
 
-	// What read finds.
+	// What read finds, besides most facts.
 	service        service
-	facts          uint8
-	_              uint8
-	peer           packet.Addr6
 	fragmentID     uint32
+	peer           packet.Addr6
 	fragmentOffset uint16 // of a later fragment; for the first, see Flow.HeaderEnd
 
 	Version Version // the port's; the caller fills it in
 
 	// The rest is working memory, which is here as the stack has no room for each function's own.
-	policy policy.Digest
-	flow   Flow // read sets its Tuple
-	slot   uint32
-	now    uint32
-	ask    ask
-	hash   uint64
+	saveFlags uint32 // for the write to the slot
+	policy    policy.Digest
+	flow      Flow // read sets its Tuple
+	slot      uint32
+	now       uint32
+	ask       ask
+	hash      uint64
 }
 
 // service is the data of a match in policy.Services.
@@ -69,6 +75,8 @@ const (
 	noFlow                    // any other ICMP but a ping
 	firstFragment             // of several
 	laterFragment
+	hasFlow     // Question.flow is a copy of one that was found
+	flowChanged // and has yet to be saved
 )
 
 // Functions are what a program calls to have a frame judged: first Read, which returns
@@ -110,20 +118,17 @@ func has(bits bpf.Value, any int) bpf.Cond { return bpf.Ne(bpf.And(bits, any), 0
 
 func (b builder) is(facts int) bpf.Cond { return has(&b.q.facts, facts) }
 
-func (b builder) add(bits *uint8, more int) { b.Set(bits, bpf.Or(bits, more)) }
+func (b builder) add(bits *uint16, more int) { b.Set(bits, bpf.Or(bits, more)) }
+
+func (b builder) isOpen() bpf.Cond { return bpf.Eq(&b.q.Groups, 0) }
+
+func (b builder) isUntracked() bpf.Cond { return has(&b.q.Groups, int(route.GroupsOf(0, true))) }
 
 // judge returns the verdict on a packet. A later fragment has no ports, and gets the verdict of its datagram's first.
 func (b builder) judge(d route.Direction) {
 	q := b.q
-	if d == route.In {
-		// No rule names a VM that is in no group. But in a tenant with no groups, only a very long path can make a packet look unsettled.
-		b.If(bpf.Eq(&q.Groups, 0), func() {
-			b.ifSet(0, func(*Set) { b.Return(Denied) })
-			b.If(bpf.Ne(&q.Sender, 0), func() { b.Return(Denied) })
-			b.Return(Allowed)
-		})
-	}
 	b.Block(func(known func()) {
+		b.If(b.isOpen(), known)
 		b.ifSet(b.ownSet(), func(own *Set) {
 			bpf.Copy(b.Program, &q.policy, &own.Policy)
 			known()
@@ -132,35 +137,36 @@ func (b builder) judge(d route.Direction) {
 	})
 	b.Set(&q.now, bpf.ShiftRight(b.Call(asm.FnKtimeGetCoarseNs), tickBits))
 
-	b.If(b.is(laterFragment), func() {
+	canBeDenied := bpf.Any(bpf.Not(b.isOpen()), bpf.Ne(&q.Sender, 0))
+	b.If(bpf.All(b.is(laterFragment), canBeDenied), func() {
 		b.nameFragments(d)
 		b.If(bpf.All(b.found(), bpf.Eq(&q.flow.Policy, &q.policy), bpf.Not(bpf.Below(&q.fragmentOffset, &q.flow.HeaderEnd))), func() { b.Return(&q.flow.Verdicts[d]) })
 	})
+	isTracked := bpf.Not(bpf.Any(b.is(laterFragment|noFlow), b.isUntracked()))
+	b.If(bpf.All(isTracked, b.found()), func() { b.add(&q.facts, hasFlow) })
 	if d == route.In {
-		b.If(bpf.Ne(&q.FromUnsettled, 0), b.settle)
+		b.checkSender()
 	}
-	verdict := &q.flow.Verdicts[d]
+	verdict := b.Let(Denied)
 	b.Block(func(judged func()) {
-		b.If(bpf.Not(bpf.Any(b.is(laterFragment|noFlow), has(&q.Groups, int(route.GroupsOf(0, true))))), func() {
-			b.If(bpf.Not(b.is(isError)), func() {
-				b.track(d)
-				judged()
-			})
-			b.allowIfRelated(d)
+		b.If(bpf.All(isTracked, bpf.Not(b.is(isError))), func() {
+			b.Set(verdict, b.track(d))
+			judged()
 		})
+		b.If(b.is(hasFlow), func() { b.allowIfRelated(d) })
 		b.Set(verdict, b.byRules(d))
 	})
-	result := b.Let(verdict)
-	b.If(bpf.All(b.is(firstFragment), bpf.Ne(result, Denied)), func() {
+	b.If(bpf.Eq(verdict, Allowed), func() { b.Set(verdict, ByRule) })
+	b.If(bpf.All(b.is(firstFragment), canBeDenied, bpf.Ne(verdict, Denied)), func() {
 		b.nameFragments(d)
 		b.findFlow.Call(b.Program, q)
-		b.Set(verdict, result)
+		b.Set(&q.flow.Verdicts[d], verdict)
 		b.Set(&q.flow.Policy, &q.policy)
 		b.Set(&q.flow.HeaderEnd, &q.fragmentOffset)
 		b.Set(&q.flow.Expires, bpf.Add(&q.now, fragmentLife))
 		b.saveFlow()
 	})
-	b.Return(result)
+	b.Return(verdict)
 }
 
 func (b builder) ownSet() bpf.Value { return bpf.And(&b.q.Groups, int(route.MaxSet)) }
@@ -179,12 +185,12 @@ func (b builder) nameFragments(d route.Direction) {
 func (b builder) allowIfRelated(d route.Direction) {
 	flow := &b.q.flow
 	b.Block(func(unrelated func()) {
-		b.If(bpf.Not(b.found()), unrelated)
 		if d == route.In {
 			fromThirdParty := bpf.Differ(&b.q.peer, &flow.Remote)
 			b.If(fromThirdParty, func() { b.ifVMsAddress(&flow.Remote, unrelated) })
-			b.If(bpf.Not(fromThirdParty), func() { b.Set(&flow.Peer, &b.q.Sender) })
+			// Until a reply comes, the flow's packets are taken to go by way of the VM that has passed the error on.
+			b.If(bpf.Any(bpf.Not(fromThirdParty), bpf.Eq(&flow.Peer, 0)), func() { b.Set(&flow.Peer, &b.q.Sender) })
 		}
-		b.If(bpf.Eq(b.byOpenersRules(), Allowed), func() { b.Return(Allowed) })
+		b.If(bpf.Eq(b.byOpenersRules(&flow.Peer), Allowed), func() { b.Return(Allowed) })
 	})
 }

@@ -69,7 +69,7 @@ const FlowsPerPort = 1 << 16
 // slotsPerFlow is how many of those a flow can be in. If all are taken, it replaces the flow that would end first.
 const slotsPerFlow = 8
 
-// FlowKey names one of a port's slots, which count from 1.
+// FlowKey names one of a port's slots, which count from 1. Slot zero says whose flows they are: see Owner.
 type FlowKey struct {
 	Bits uint32
 	Port [8]byte
@@ -97,12 +97,13 @@ type Tuple struct {
 	_             uint8
 }
 
-// The kinds of Tuple. The last two have a direction added: that of the request, or of the fragments.
+// The kinds of Tuple. The third and fourth have a direction added: that of the request, or of the fragments.
 const (
 	byAddresses = 0
 	byPorts     = 1
 	echo        = 2 // a ping, whose identifier is in both ports
 	fragments   = 4 // of one datagram, whose identification is in the two ports
+	ownerRecord = 8 // no flow: see Owner
 )
 
 // A Flow is one that a rule has allowed. It is replaced as a whole, so no processor sees half of a change.
@@ -112,13 +113,15 @@ type Flow struct {
 	Expires uint32 // in ticks of the monotonic clock
 	Peer    route.SetID
 	Opener  route.Direction // of its first packet; those of the other direction are replies
-	Seen    uint8           // answered, and what has closed it
+	Seen    uint8           // see finished
 
-	// Verdicts are those on its last packets, by direction, or zero. They hold while the Policy and the Peer stay the same.
-	Verdicts  [2]Verdict
-	HeaderEnd uint16 // for fragments: a later one that began before this offset could overwrite what rules have seen
-	Policy    policy.Digest
+	Verdicts  [2]Verdict    // for fragments: that on the first, by direction, which holds while the port's Policy stays the same
+	HeaderEnd uint16        // for fragments: a later one that began before this offset could overwrite what rules have seen
+	Policy    policy.Digest // the port's when it began
 }
+
+// ownSet is the set that the port was in when the flow began. It has the place of a field that only fragments use.
+func (f *Flow) ownSet() *uint16 { return &f.HeaderEnd }
 
 // A tick is about a second: the monotonic clock's nanoseconds, without so many bits.
 const tickBits = 30

@@ -74,7 +74,7 @@ func (b builder) readPacket(ip packet.IP, end bpf.Value) {
 			})
 		})
 	})
-	b.ifOffloadChangesHeaders(ip, t, unreadable)
+	b.If(bpf.Not(b.isOpen()), func() { b.ifOffloadChangesHeaders(ip, t, unreadable) })
 	ip.IfICMPError(t, func(quoted packet.IP) { b.readQuoted(ip, quoted) })
 	b.Return(1)
 }

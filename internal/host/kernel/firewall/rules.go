@@ -16,53 +16,69 @@ type ask struct {
 	service   service
 	peerSet   route.SetID
 	direction route.Direction
-	addresses policy.Table // the peer's; zero to leave out the rules that name no group
+	addresses policy.Table // the peer's
+	among     policy.Table // Services for all rules, or FewPorts
+	_         [7]byte
 }
 
 // unknownSet is the set of a VM that a packet has yet to reach.
 const unknownSet = 0xffff
 
 // byRules returns what the port's rules say of the packet itself.
-func (b builder) byRules(d route.Direction) bpf.Value {
+func (b builder) byRules(d route.Direction) bpf.Value { return b.bySomeRules(d, policy.Services) }
+
+// ifToNamedPort runs then if a rule allows the packet by naming its destination port, which is then taken to be a server's.
+func (b builder) ifToNamedPort(d route.Direction, then func()) {
+	b.If(bpf.Not(b.isOpen()), func() { b.If(bpf.Ne(b.bySomeRules(d, policy.FewPorts), Denied), then) })
+}
+
+func (b builder) bySomeRules(d route.Direction, among policy.Table) bpf.Value {
 	q := b.q
 	bpf.Copy(b.Program, &q.ask.service, &q.service)
+	b.Set(&q.ask.among, int(among))
 	if d == route.In {
 		return b.askOwnPolicy(int(d), &q.peer, &q.Sender)
 	}
 	return b.askOwnPolicy(int(d), &q.peer, unknownSet)
 }
 
-// byOpenersRules returns what the port's rules say of the first packet of the flow. That is never Unsettled.
-func (b builder) byOpenersRules() bpf.Value {
+// byOpenersRules returns what the port's rules say of the first packet of the flow, if the peer is in a set.
+func (b builder) byOpenersRules(peerSet bpf.Value) bpf.Value {
+	flow := &b.q.flow
+	b.askForFirstPacket(&flow.Opener)
+	return b.askOwnPolicy(&flow.Opener, &flow.Remote, peerSet)
+}
+
+// askForFirstPacket puts in the ask the service of the flow's packets that pass this port in a direction.
+func (b builder) askForFirstPacket(opener bpf.Value) {
 	flow, s := &b.q.flow, &b.q.ask.service
+	b.Set(&b.q.ask.among, int(policy.Services))
 	b.Set(s, 0)
 	b.Set(&s.protocol, &flow.Protocol)
 	b.If(bpf.Eq(&flow.Kind, byPorts), func() {
 		b.Set(&s.hasPort, 1)
 		b.Set(&s.port, &flow.Ports.Local)
-		b.If(bpf.Eq(&flow.Opener, int(route.Out)), func() { b.Set(&s.port, &flow.Ports.Remote) })
+		b.If(bpf.Eq(opener, int(route.Out)), func() { b.Set(&s.port, &flow.Ports.Remote) })
 	})
-	return b.askOwnPolicy(&flow.Opener, &flow.Remote, &flow.Peer)
 }
 
+// askOwnPolicy allows all at a port in no group. Its result is valid until the end of the Block.
 func (b builder) askOwnPolicy(direction bpf.Value, peer *packet.Addr6, peerSet bpf.Value) bpf.Value {
+	verdict := b.Let(Allowed)
+	b.If(bpf.Not(b.isOpen()), func() {
+		b.Set(&b.q.ask.policy, &b.q.policy)
+		b.Set(verdict, b.askPolicy(direction, peer, peerSet))
+	})
+	return verdict
+}
+
+func (b builder) askPolicy(direction bpf.Value, peer *packet.Addr6, peerSet bpf.Value) bpf.Value {
 	q := b.q
-	b.Set(&q.ask.policy, &q.policy)
 	b.Set(&q.ask.direction, direction)
 	b.Set(&q.ask.peerSet, peerSet)
 	b.Set(&q.ask.addresses, &q.flow.Family)
 	bpf.Copy(b.Program, &q.ask.peer, peer)
 	return b.lookUp.Call(b.Program, q)
-}
-
-// settle denies a packet unless a rule of its sender's lets it out to one of the port's groups.
-func (b builder) settle() {
-	q := b.q
-	b.ifSet(&q.Sender, func(sender *Set) { b.Set(&q.ask.policy, &sender.Policy) }) // or else it stays zero, which has no rules
-	bpf.Copy(b.Program, &q.ask.service, &q.service)
-	b.Set(&q.ask.direction, int(route.Out))
-	b.Set(&q.ask.peerSet, b.ownSet())
-	b.If(bpf.Ne(b.lookUp.Call(b.Program, q), Allowed), func() { b.Return(Denied) })
 }
 
 // ifSet runs then if the kernel has one of the tenant's sets.
@@ -100,14 +116,18 @@ func (b builder) lookUpRules() {
 	forService, found := b.maps.Rules.Find(b.Program, key)
 	b.If(bpf.Not(found), func() { b.Return(Denied) })
 
+	b.Set(&key.Table, &ask.among)
+	among, found := b.maps.Rules.Find(b.Program, key)
+	b.If(bpf.Not(found), func() { b.Return(Denied) })
+
 	try := func(verdict int) {
 		b.Block(func(func()) {
 			forPeer, found := b.maps.Rules.Find(b.Program, key)
-			var both bpf.Value = 0
+			var all bpf.Value = 0
 			for i := range forPeer {
-				both = bpf.Or(both, bpf.And(&forService[i], &forPeer[i]))
+				all = bpf.Or(all, bpf.And(bpf.And(&forService[i], &among[i]), &forPeer[i]))
 			}
-			b.If(bpf.All(found, bpf.Ne(both, 0)), func() { b.Return(verdict) })
+			b.If(bpf.All(found, bpf.Ne(all, 0)), func() { b.Return(verdict) })
 		})
 	}
 	tryGroup := func(id bpf.Value, verdict int) {
@@ -115,11 +135,9 @@ func (b builder) lookUpRules() {
 		try(verdict)
 	}
 
-	b.If(bpf.Ne(&ask.addresses, 0), func() {
-		b.Set(&key.Table, &ask.addresses)
-		bpf.Copy(b.Program, &key.Data, &ask.peer)
-		try(Allowed)
-	})
+	b.Set(&key.Table, &ask.addresses)
+	bpf.Copy(b.Program, &key.Data, &ask.peer)
+	try(Allowed)
 	b.If(bpf.Eq(&ask.peerSet, 0), func() { b.Return(Denied) })
 	b.Set(&key.Table, int(policy.PeerGroups))
 	b.If(bpf.Eq(&ask.peerSet, unknownSet), func() {

@@ -48,23 +48,48 @@ func (t *FlowTable) walk(after any, visit func(FlowKey, Flow) bool) error {
 	}
 }
 
-// Export returns a port's flows, for Import on another host. Each has in Expires the ticks that it has left.
-func (t *FlowTable) Export(port route.Port) (flows []Flow, err error) {
+// walkPort visits the slots of one port, but for that of its Owner.
+func (t *FlowTable) walkPort(port route.Port, visit func(FlowKey, Flow)) error {
 	t.deleting.RLock()
 	defer t.deleting.RUnlock()
 	start := keyOfFlow(port, 0) // a walk can only begin at a key that is there
-	if err := t.flows.Put(&start, &Flow{}); err != nil {
-		return nil, fmt.Errorf("%v: %w", t.flows, err)
+	if err := t.flows.Update(&start, &Flow{}, ebpf.UpdateNoExist); err != nil && !errors.Is(err, ebpf.ErrKeyExist) {
+		return fmt.Errorf("%v: %w", t.flows, err)
 	}
-	now := ticks()
-	err = t.walk(&start, func(key FlowKey, flow Flow) bool {
-		if key.port() == port && flow.Expires >= now && flow.Kind < fragments {
-			flow.Expires -= now
-			flows = append(flows, flow)
+	return t.walk(&start, func(key FlowKey, flow Flow) bool {
+		if key.port() == port {
+			visit(key, flow)
 		}
 		return key.port() == port
 	})
+}
+
+// Export returns a port's flows, for Import on another host. Each has in Expires the ticks that it has left.
+func (t *FlowTable) Export(port route.Port) (flows []Flow, err error) {
+	now := ticks()
+	err = t.walkPort(port, func(_ FlowKey, flow Flow) {
+		if flow.Expires >= now && flow.Kind < fragments && flow.Seen&guessed == 0 {
+			flow.Expires -= now
+			flows = append(flows, flow)
+		}
+	})
 	return flows, err
+}
+
+// Clear deletes a port's flows.
+func (t *FlowTable) Clear(port route.Port) error {
+	var keys []FlowKey
+	if err := t.walkPort(port, func(key FlowKey, _ Flow) { keys = append(keys, key) }); err != nil {
+		return err
+	}
+	t.deleting.Lock()
+	defer t.deleting.Unlock()
+	for _, key := range keys {
+		if err := t.flows.Delete(&key); err != nil && !errors.Is(err, ebpf.ErrKeyNotExist) {
+			return fmt.Errorf("%v: %w", t.flows, err)
+		}
+	}
+	return nil
 }
 
 // Import gives a port the flows that it had on another host. They replace any that the
@@ -72,30 +97,38 @@ func (t *FlowTable) Export(port route.Port) (flows []Flow, err error) {
 func (t *FlowTable) Import(port route.Port, flows []Flow) error {
 	now := ticks()
 	for _, flow := range flows {
+		if flow.Kind >= fragments { // the record of an Owner, which a host of the previous release has passed on
+			continue
+		}
 		flow.Expires = now + min(flow.Expires, connectionLife)
 		flow.Verdicts = [2]Verdict{} // this host's rules decide
-		if err := t.flows.Put(new(t.slotFor(port, flow)), &flow); err != nil {
+		if err := t.put(port, &flow); err != nil {
 			return fmt.Errorf("%v: %w", t.flows, err)
 		}
 	}
 	return nil
 }
 
-// slotFor returns the slot that has a flow's tuple, or else the one whose flow ends first.
-func (t *FlowTable) slotFor(port route.Port, flow Flow) (chosen FlowKey) {
+// put writes a flow to the first slot that is free or has its tuple, or else to the one whose flow ends first.
+// The program searches in the same order, so it will not find a later slot with that tuple.
+func (t *FlowTable) put(port route.Port, flow *Flow) error {
+	var chosen FlowKey
 	var soonest uint32
 	for try := range slotsPerFlow {
 		key := keyOfFlow(port, slotOf(flow.Hash, try))
+		if err := t.flows.Update(&key, flow, ebpf.UpdateNoExist); !errors.Is(err, ebpf.ErrKeyExist) {
+			return err
+		}
 		var there Flow
-		_ = t.flows.Lookup(&key, &there) // a slot that is free counts as a flow that ended long ago
+		_ = t.flows.Lookup(&key, &there) // a slot that has just been freed counts as a flow that ended long ago
 		if there.Tuple == flow.Tuple {
-			return key
+			return t.flows.Put(&key, flow)
 		}
 		if try == 0 || there.Expires < soonest {
 			chosen, soonest = key, there.Expires
 		}
 	}
-	return chosen
+	return t.flows.Put(&chosen, flow)
 }
 
 // Count returns how many flows each port has.
@@ -111,23 +144,39 @@ func (t *FlowTable) Count() (map[route.Port]int, error) {
 	})
 }
 
-// Sweep frees the memory of flows that have ended, and of those whose ports were in no group both at this call and at the last.
-// Only one goroutine may call it.
-func (t *FlowTable) Sweep(inGroups map[route.Port]bool) error {
+// Sweep frees the memory of flows that have ended, and of those that nobody had use for both at this call and at the last.
+// It takes the wired ports, and whether each is tracked. The flows of any other are kept while they have an Owner. Only one goroutine may call it.
+func (t *FlowTable) Sweep(tracked map[route.Port]bool) error {
 	wasUnused, now := t.unused, ticks()
 	t.unused = map[route.Port]bool{}
+	isUnused := func(port route.Port) bool {
+		isTracked, wired := tracked[port]
+		if wired {
+			return !isTracked
+		}
+		_, hasOwner := t.Owner(port)
+		return !hasOwner
+	}
 	isDoomed := func(key FlowKey, flow Flow) bool {
-		return flow.Expires < now || wasUnused[key.port()] && !inGroups[key.port()]
+		if flow.Kind == ownerRecord && key == keyOfFlow(key.port(), 0) {
+			return false
+		}
+		return flow.Expires < now || wasUnused[key.port()] && isUnused(key.port())
 	}
 	var doomed []FlowKey
+	var last route.Port
+	t.deleting.RLock()
 	err := t.walk(nil, func(key FlowKey, flow Flow) bool {
+		if key.port() != last {
+			last = key.port()
+			t.unused[last] = isUnused(last)
+		}
 		if isDoomed(key, flow) {
 			doomed = append(doomed, key)
-		} else if !inGroups[key.port()] {
-			t.unused[key.port()] = true
 		}
 		return true
 	})
+	t.deleting.RUnlock()
 	for _, key := range doomed {
 		var flow Flow
 		t.deleting.Lock()

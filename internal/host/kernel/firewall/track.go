@@ -2,6 +2,7 @@ package firewall
 
 import (
 	"github.com/cilium/ebpf/asm"
+	"golang.org/x/sys/unix"
 
 	bpf "github.com/kestrel-mobile/perch/internal/host/kernel/bpfgen"
 	"github.com/kestrel-mobile/perch/internal/protocol/policy"
@@ -10,73 +11,174 @@ import (
 
 // This file keeps a port's flows. It needs no agent: a flow that has ended is passed over, and its slot is taken again.
 
-// The bits of Flow.Seen. The first two are shifted by a direction.
+// The bits of Flow.Seen. Those of finished and reset are shifted by a direction.
 const (
-	finished = 1
-	closed   = finished<<route.In | finished<<route.Out
-	answered = 4
+	finished     = 1
+	bothFinished = finished<<route.In | finished<<route.Out
+	answered     = 4
+	// A reset sets both bits, and any other packet clears that of its direction: a guest ignores a reset with a wrong sequence number.
+	reset     = 8
+	bothReset = reset<<route.In | reset<<route.Out
+	// guessed marks a connection whose first known segment was not its first. It has no replies until the peer's host confirms its opener.
+	guessed = 32
 )
 
-// track puts the verdict on a packet in its flow, and saves what has changed of that.
-func (b builder) track(d route.Direction) {
-	q, flow := b.q, &b.q.flow
-	verdict := &flow.Verdicts[d]
-	isConnection := bpf.In(&flow.Protocol, policy.TCP, policy.SCTP)
-	isAgainstOpener := bpf.Ne(&flow.Opener, int(d))
-	changed := b.Let(0)
-	judgeAgain := func() {
-		b.Set(&flow.Verdicts, 0)
-		b.Set(changed, 1)
-	}
-	begin := func() {
-		b.Set(&flow.Opener, int(d))
-		b.Set(&flow.Seen, 0)
-		b.Set(&flow.Verdicts[d.Reverse()], 0)
-		b.Set(changed, 1)
-	}
-
-	b.If(bpf.Not(b.found()), begin)
-	b.If(bpf.Ne(&flow.Policy, &q.policy), judgeAgain)
-	b.Set(&flow.Policy, &q.policy)
-	if d == route.In {
-		b.If(bpf.Ne(&flow.Peer, &q.Sender), judgeAgain)
-		b.Set(&flow.Peer, &q.Sender)
-	}
-	b.If(bpf.Any(bpf.Eq(verdict, 0), bpf.All(b.is(opens), isAgainstOpener)), func() {
+// track returns the verdict on a packet that can belong to a flow, and saves what has changed of that flow.
+// The flow must have been looked for. Its verdict is valid until the end of the Block.
+func (b builder) track(d route.Direction) bpf.Value {
+	flow := &b.q.flow
+	verdict := b.Let(Denied)
+	b.Set(&flow.Verdicts, 0) // the previous release kept them for every flow, and would believe them
+	b.Block(func(unrenewed func()) {
 		b.Block(func(passes func()) {
-			b.If(bpf.All(isAgainstOpener, bpf.Not(b.is(opens))), func() {
-				b.Set(verdict, b.byOpenersRules())
-				b.If(bpf.Ne(verdict, Denied), func() {
-					b.add(&flow.Seen, answered)
-					passes()
+			b.If(b.is(hasFlow), func() {
+				if d == route.In {
+					b.hearPeer()
+				}
+				b.If(b.isAgainstOpener(d), func() {
+					b.Set(verdict, b.asReply(d))
+					b.If(bpf.Eq(verdict, Reply), func() {
+						b.note(answered)
+						passes()
+					})
 				})
 			})
-			b.Set(verdict, b.byRules(d))
-			b.If(bpf.Eq(verdict, Denied), func() {
-				b.If(bpf.All(bpf.Ne(changed, 0), bpf.Ne(&flow.Expires, 0)), b.saveFlow) // so that replies to a peer that has left its group end too
-				b.Return(Denied)
+			b.Block(func(func()) {
+				byRules := b.Let(b.byRules(d))
+				b.If(bpf.All(bpf.Eq(verdict, Unsettled), bpf.Ne(byRules, Allowed)), passes)
+				b.Set(verdict, byRules)
 			})
-			// A connection whose rule is gone must not be revived by the other end's packets.
-			b.If(bpf.All(isAgainstOpener, bpf.Any(b.is(opens), bpf.Not(isConnection))), begin)
+			b.If(bpf.Eq(verdict, Denied), unrenewed)
+			b.chooseOpener(d, unrenewed)
 		})
-		b.Set(changed, 1)
+		b.renew(d)
 	})
+	b.If(b.is(flowChanged), b.saveFlow)
+	if d == route.Out {
+		// A VM that forwards for others may see only one direction, and take a reply for the first datagram of a flow.
+		isSure := bpf.All(bpf.Not(has(&flow.Seen, guessed)), bpf.Any(b.isConnection(), b.isOwnAddress()))
+		b.If(bpf.All(bpf.Eq(verdict, Allowed), bpf.Eq(&flow.Opener, int(d)), isSure), func() { b.Set(verdict, FromOpener) })
+	}
+	return verdict
+}
 
-	expires := b.Let(bpf.Add(&q.now, shortLife))
-	b.If(isConnection, func() {
-		b.If(bpf.All(b.is(opens), has(&flow.Seen, closed)), begin)
-		for _, end := range []struct{ fact, seen int }{{finishes, finished << d}, {resets, closed}} {
-			b.If(b.is(end.fact), func() {
-				b.add(&flow.Seen, end.seen)
-				b.Set(changed, 1)
-			})
+func (b builder) isConnection() bpf.Cond { return bpf.In(&b.q.flow.Protocol, policy.TCP, policy.SCTP) }
+
+// isOwnAddress holds if the flow's local address is the VM's own, and not one of a prefix. Its IPv6 address ends in its IPv4 one.
+func (b builder) isOwnAddress() bpf.Cond {
+	return bpf.Not(bpf.Differ((*bpf.Net32)(b.q.flow.Local[12:]), &b.q.Addr))
+}
+
+// isAgainstOpener holds if the packet is a reply, should the rules still allow its flow.
+func (b builder) isAgainstOpener(d route.Direction) bpf.Cond {
+	return bpf.All(bpf.Ne(&b.q.flow.Opener, int(d)), bpf.Not(b.is(opens)), bpf.Not(has(&b.q.flow.Seen, guessed)))
+}
+
+// setSeen gives Flow.Seen a value. The flow is saved only if that is news.
+func (b builder) setSeen(seen bpf.Value) {
+	b.If(bpf.Ne(&b.q.flow.Seen, seen), func() {
+		b.Set(&b.q.flow.Seen, seen)
+		b.add(&b.q.facts, flowChanged)
+	})
+}
+
+func (b builder) note(seen int) { b.setSeen(bpf.Or(&b.q.flow.Seen, seen)) }
+
+// begin makes the packet the first of its flow.
+func (b builder) begin(d route.Direction) {
+	b.Set(&b.q.flow.Opener, int(d))
+	b.Set(&b.q.flow.Seen, 0)
+	b.Set(b.q.flow.ownSet(), b.ownSet())
+	b.Set(&b.q.flow.Policy, &b.q.policy)
+	if d == route.In {
+		b.Set(&b.q.flow.Peer, &b.q.Sender)
+	}
+	b.add(&b.q.facts, flowChanged)
+}
+
+// hearPeer corrects a flow by what the sender's host says of a packet that comes in. That host may have seen a beginning that this one has missed.
+func (b builder) hearPeer() {
+	q, flow := b.q, &b.q.flow
+	b.If(bpf.Ne(&flow.Peer, &q.Sender), func() {
+		b.Set(&flow.Peer, &q.Sender)
+		b.add(&q.facts, flowChanged)
+	})
+	b.If(bpf.Eq(&q.SendersVerdict, Reply), func() { b.setSeen(bpf.And(&flow.Seen, ^guessed)) })
+	bothOpened := bpf.All(bpf.Eq(&q.SendersVerdict, FromOpener), bpf.Eq(&flow.Opener, int(route.Out)), bpf.Not(has(&flow.Seen, answered)))
+	b.If(bpf.All(bothOpened, bpf.Not(b.isConnection())), func() {
+		b.If(bpf.Eq(b.byRules(route.In), Allowed), func() { b.begin(route.In) })
+		// While the VM's flows are on their way from its last host, what looked like a first datagram may have been an answer.
+		b.If(bpf.Eq(&flow.Opener, int(route.Out)), func() {
+			b.ifOwner(func(owner *Flow) { b.If(bpf.Below(&q.now, owner.acceptsUntil()), func() { b.Return(Denied) }) })
+		})
+	})
+}
+
+// asReply returns Reply if the rules would still allow the first packet of the flow. It returns Unsettled if they
+// would from some group: the peer may have joined that since its last packet, which only its own host can tell.
+func (b builder) asReply(d route.Direction) bpf.Value {
+	verdict := b.Let(Denied)
+	b.Block(func(done func()) {
+		b.If(bpf.Eq(b.byOpenersRules(&b.q.flow.Peer), Allowed), func() {
+			b.Set(verdict, Reply)
+			done()
+		})
+		if d == route.Out {
+			b.Set(verdict, b.byOpenersRules(unknownSet))
 		}
-		established := bpf.All(has(&flow.Seen, answered), bpf.Ne(&flow.Seen, answered|closed), bpf.Not(b.is(handshake)))
+	})
+	return verdict
+}
+
+// chooseOpener is for a packet that a rule allows. It runs unrenewed if the packet is neither to begin a flow nor to keep one alive.
+func (b builder) chooseOpener(d route.Direction, unrenewed func()) {
+	q, flow := b.q, &b.q.flow
+	b.Block(func(chosen func()) {
+		begin := func() {
+			b.begin(d)
+			chosen()
+		}
+		b.If(bpf.All(b.is(hasFlow), bpf.Not(has(&flow.Seen, guessed))), func() {
+			b.If(bpf.All(b.is(opens), bpf.Any(bpf.Ne(&flow.Opener, int(d)), has(&flow.Seen, bothFinished|bothReset))), begin)
+			// The flow's rule has gone. If this packet took the flow over, those of the opener would pass again, as replies.
+			b.If(bpf.All(bpf.Ne(&flow.Opener, int(d)), bpf.Not(b.isConnection())), unrenewed)
+			chosen()
+		})
+		if d == route.In {
+			b.If(bpf.Eq(&q.SendersVerdict, Reply), unrenewed) // in a flow that this port has lost, and that only its VM may begin again
+		}
+		b.If(bpf.Any(b.is(opens), bpf.Not(b.isConnection())), begin)
+
+		// The segment is from the middle of a connection, which either end may have opened.
+		if d == route.In {
+			b.If(bpf.Eq(&q.SendersVerdict, FromOpener), begin)
+		}
+		b.ifToNamedPort(d, begin)
+		if d == route.In {
+			unrenewed()
+		}
+		b.If(bpf.Not(b.is(hasFlow)), func() {
+			b.begin(d)
+			b.note(guessed)
+		})
+	})
+}
+
+// renew notes what closes a connection, and gives a flow its end if it has changed, or is due to get a later one.
+func (b builder) renew(d route.Direction) {
+	q, flow := b.q, &b.q.flow
+	expires := b.Let(bpf.Add(&q.now, shortLife))
+	b.If(b.isConnection(), func() {
+		b.If(b.is(finishes), func() { b.note(finished << d) })
+		b.If(b.is(resets), func() { b.note(bothReset) })
+		b.If(bpf.Not(b.is(resets)), func() { b.setSeen(bpf.And(&flow.Seen, ^(reset << d))) })
+		closed := bpf.Any(bpf.Eq(bpf.And(&flow.Seen, bothFinished), bothFinished), has(&flow.Seen, bothReset))
+		established := bpf.All(has(&flow.Seen, answered), bpf.Not(closed), bpf.Not(b.is(handshake)))
 		b.If(established, func() { b.Set(expires, bpf.Add(&q.now, connectionLife)) })
 	})
-	b.If(bpf.Any(bpf.Ne(changed, 0), bpf.Above(expires, bpf.Add(&flow.Expires, refreshAfter))), func() {
+	b.If(bpf.Any(b.is(flowChanged), bpf.Above(expires, bpf.Add(&flow.Expires, refreshAfter))), func() {
 		b.Set(&flow.Expires, expires)
-		b.saveFlow()
+		b.add(&q.facts, flowChanged)
 	})
 }
 
@@ -108,31 +210,43 @@ func (b builder) searchSlots() {
 		b.Set(&key.Slot, bpf.Add(bpf.And(bpf.Add(bpf.Mul(step, try), &q.flow.Hash), FlowsPerPort-1), 1))
 		b.Block(func(next func()) {
 			there, taken := b.maps.Flows.Find(b.Program, key)
-			offer := func(expires bpf.Value) {
+			offer := func(expires bpf.Value, saveFlags int) {
 				b.If(bpf.Below(expires, soonest), func() {
 					b.Set(soonest, expires)
 					b.Set(&q.slot, &key.Slot)
+					b.Set(&q.saveFlags, saveFlags)
 				})
 				next()
 			}
-			b.If(bpf.Any(bpf.Not(taken), bpf.Below(&there.Expires, &q.now)), func() { offer(0) })
-			b.If(bpf.Differ(&there.Tuple, &q.flow.Tuple), func() { offer(&there.Expires) })
+			b.If(bpf.Not(taken), func() { offer(0, unix.BPF_NOEXIST) }) // the agent may be importing this very flow
+			b.If(bpf.Below(&there.Expires, &q.now), func() { offer(0, unix.BPF_ANY) })
+			b.If(bpf.Differ(&there.Tuple, &q.flow.Tuple), func() { offer(&there.Expires, unix.BPF_ANY) })
 			bpf.Copy(b.Program, &q.flow, there)
 			b.Set(&q.slot, &key.Slot)
+			b.Set(&q.saveFlags, unix.BPF_ANY)
 			b.Return(1)
 		})
 	}
+	b.If(bpf.Ne(soonest, 0), func() { b.ifOwner(func(owner *Flow) { b.Set(&owner.Seen, bpf.And(&owner.Seen, ^hasAll)) }) }) // a live flow may be replaced
 	b.Return(0)
+}
+
+// ifOwner runs then with the record of the VM that the port's flows belong to, if the agent has written one.
+func (b builder) ifOwner(then func(*Flow)) {
+	b.Block(func(func()) {
+		owner, found := b.maps.Flows.Find(b.Program, b.flowKey())
+		b.If(found, func() { then(owner) })
+	})
 }
 
 // slotOf is the slot that searchSlots looks at in one of its tries.
 func slotOf(hash uint32, try int) uint32 { return (hash+uint32(try)*(hash>>16|1))%FlowsPerPort + 1 }
 
-// saveFlow fails only for want of memory. The flow's replies are then denied, until its next packet tries again.
+// saveFlow fails only for want of memory, or if a free slot has just been taken. The flow's replies are then denied, until its next packet tries again.
 func (b builder) saveFlow() {
 	b.Block(func(func()) {
 		key := b.flowKey()
 		b.Set(&key.Slot, &b.q.slot)
-		b.Call(asm.FnMapUpdateElem, bpf.PointerTo(b.maps.Flows.Map), bpf.AddressOf(key), bpf.AddressOf(&b.q.flow), 0)
+		b.Call(asm.FnMapUpdateElem, bpf.PointerTo(b.maps.Flows.Map), bpf.AddressOf(key), bpf.AddressOf(&b.q.flow), &b.q.saveFlags)
 	})
 }

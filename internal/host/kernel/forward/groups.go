@@ -1,8 +1,6 @@
 package forward
 
 import (
-	"math/bits"
-
 	bpf "github.com/kestrel-mobile/perch/internal/host/kernel/bpfgen"
 	"github.com/kestrel-mobile/perch/internal/host/kernel/firewall"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
@@ -11,14 +9,20 @@ import (
 // This file has packets judged by security groups, and carries their senders' sets through the tunnel.
 //
 // A set travels in the 16 reserved bits of the VXLAN-GPE header's first word. The tunnel's device neither writes nor accepts
-// those, so the nftables filter moves the set between them and the packet's priority. That a packet is
-// firewall.Unsettled travels as a low TTL. It needs no filter, so a sender that has lost its filter cannot let more out.
+// those, so the nftables filter moves the set between them and the packet's priority. The firewall.Verdict of the
+// sender's port travels in the outer TTL. That needs no filter, so a sender that has lost its filter cannot let more out.
 //
-// From filterSent or readSender on, the priority holds the sender's set, and this bit.
-const isUnsettled = 1 << 16
+// From filterSent or readSender on, the priority holds the sender's set, and from this bit on that verdict.
+const verdictShift = 16
 
-// unsettledTTL is far below what any path leaves of the usual 64.
-const unsettledTTL = 30
+// outerTTLs are those with which packets leave. A path may take up to mostHops from each.
+// A host of the previous release knows only the first, and sends any other packet with its default, such as 64, 128 or 255.
+var outerTTLs = []struct{ verdict, ttl int }{{firewall.Unsettled, 30}, {firewall.ByRule, 160}, {firewall.FromOpener, 192}, {firewall.Reply, 224}}
+
+const (
+	usualTTL = 64 // for firewall.Allowed
+	mostHops = 31
+)
 
 // The priority of a packet that enters the tunnel with a set has the set's high byte, with the top bit set,
 // in its first byte and its last. The two between have the low byte. So it reads the same in either byte order.
@@ -35,39 +39,52 @@ func PriorityOf(set route.SetID) uint32 {
 	return hasSet | uint32(set>>8)*highUnit | uint32(set&0xff)*lowUnit
 }
 
-// judge drops a frame that a port's groups do not allow. It returns the verdict, which is valid until the next call.
+// judge drops a frame that a port's groups do not allow. It returns the verdict, which is valid until the end of the Block.
 func (b builder) judge(port *Port, d route.Direction, denied Reason) bpf.Value {
 	b.counters = &port.Counters
-	q := bpf.Var[firewall.Question](b.Program)
-	b.Set(&q.Port, &port.Name)
-	b.Set(&q.Tenant, &port.VM.Tenant)
-	b.Set(&q.Groups, &port.Groups)
-	b.Set(&q.Version, &port.Version)
-	b.Set(&q.Direction, int(d))
-	if d == route.In {
-		b.Set(&q.Sender, &b.skb.Priority)
-		b.Set(&q.FromUnsettled, bpf.ShiftRight(&b.skb.Priority, bits.TrailingZeros(isUnsettled)))
-	}
-	b.dropIf(bpf.Eq(b.firewall.Read.Call(b.Program, q), 0), Malformed)
-	verdict := b.firewall.Judge[d].Call(b.Program, q)
-	b.dropIf(bpf.Eq(verdict, firewall.Denied), denied)
+	verdict := b.Let(firewall.Allowed)
+	b.Block(func(func()) {
+		q := bpf.Var[firewall.Question](b.Program)
+		b.Set(&q.Port, &port.Name)
+		b.Set(&q.Tenant, &port.VM.Tenant)
+		bpf.Copy(b.Program, &q.Addr, &port.VM.Addr)
+		b.Set(&q.Groups, &port.Groups)
+		b.Set(&q.Version, &port.Version)
+		b.Set(&q.Direction, int(d))
+		if d == route.In {
+			b.Set(&q.Sender, &b.skb.Priority)
+			b.Set(&q.SendersVerdict, b.sendersVerdict())
+		}
+		b.Block(func(unreadable func()) {
+			b.If(bpf.Eq(b.firewall.Read.Call(b.Program, q), 0), func() {
+				b.dropIf(bpf.Any(bpf.Ne(&q.Groups, 0), bpf.Eq(&q.SendersVerdict, firewall.Unsettled)), Malformed)
+				unreadable()
+			})
+			b.Set(verdict, b.firewall.Judge[d].Call(b.Program, q))
+			b.dropIf(bpf.Eq(verdict, firewall.Denied), denied)
+		})
+		if d == route.Out {
+			b.Set(&b.skb.Priority, bpf.And(&q.Groups, int(route.MaxSet)))
+		}
+	})
 	return verdict
 }
 
 // filterSent applies a port's groups to what its VM sends.
 func (b builder) filterSent(port *Port) {
-	b.Set(&b.skb.Priority, bpf.And(&port.Groups, int(route.MaxSet)))
-	b.If(bpf.Ne(&port.Groups, 0), func() {
-		b.If(bpf.Eq(b.judge(port, route.Out, DeniedOut), firewall.Unsettled), b.markUnsettled)
-	})
+	b.Block(func(func()) { b.addVerdict(b.judge(port, route.Out, DeniedOut)) })
 }
 
 // filterReceived applies a port's groups to a frame that is about to reach its VM.
 func (b builder) filterReceived(port *Port) {
-	b.If(bpf.Any(bpf.Ne(&port.Groups, 0), bpf.Above(&b.skb.Priority, isUnsettled-1)), func() { b.judge(port, route.In, DeniedIn) })
+	b.Block(func(func()) { b.judge(port, route.In, DeniedIn) })
 }
 
-func (b builder) markUnsettled() { b.Set(&b.skb.Priority, bpf.Or(&b.skb.Priority, isUnsettled)) }
+func (b builder) sendersVerdict() bpf.Value { return bpf.ShiftRight(&b.skb.Priority, verdictShift) }
+
+func (b builder) addVerdict(verdict bpf.Value) {
+	b.Set(&b.skb.Priority, bpf.Or(&b.skb.Priority, bpf.ShiftLeft(verdict, verdictShift)))
+}
 
 // readSender is for a packet from the tunnel. If that had a set, the filter has put the header's first word in the priority.
 func (b builder) readSender(outer *tunnelKey) {
@@ -78,13 +95,24 @@ func (b builder) readSender(outer *tunnelKey) {
 		b.Set(&b.skb.Priority, 0)
 		b.If(bpf.Eq(&word[0], gpeFlags), func() { b.Set(&b.skb.Priority, bpf.And(bpf.ShiftRight(word, 8), int(route.MaxSet))) })
 	})
-	b.If(bpf.Not(bpf.Above(&outer.TTL, unsettledTTL)), b.markUnsettled)
+	b.Block(func(done func()) {
+		for _, sent := range outerTTLs {
+			b.If(bpf.Not(bpf.Any(bpf.Above(&outer.TTL, sent.ttl), bpf.Below(&outer.TTL, max(sent.ttl-mostHops, 0)))), func() {
+				b.addVerdict(sent.verdict)
+				done()
+			})
+		}
+		b.addVerdict(firewall.Allowed)
+	})
 }
 
 // writeSender undoes readSender.
 func (b builder) writeSender(outer *tunnelKey) {
 	set := bpf.And(&b.skb.Priority, int(route.MaxSet))
-	b.If(bpf.Above(&b.skb.Priority, isUnsettled-1), func() { b.Set(&outer.TTL, unsettledTTL) })
+	b.Set(&outer.TTL, usualTTL)
+	for _, sent := range outerTTLs {
+		b.If(bpf.Eq(b.sendersVerdict(), sent.verdict), func() { b.Set(&outer.TTL, sent.ttl) })
+	}
 	b.Block(func(done func()) {
 		b.If(bpf.Ne(set, 0), func() {
 			high, low := bpf.Or(bpf.ShiftRight(set, 8), hasSet&0xff), bpf.And(set, 0xff)

@@ -1,0 +1,72 @@
+package dataplane
+
+import (
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/host/kernel/firewall"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/probe"
+)
+
+// Bug 1126. The new host is so slow that it takes minutes, and every seventh datagram is lost.
+func TestAHandoverGoesOnWhileItMakesProgressAndHoldsUpNoPing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const vms, flowsEach = 30, 2000
+		var oldHost, newHost *handovers
+		var datagrams, imports, lasts atomic.Int64
+		linkTo := func(to **handovers) func(netip.Addr, []byte) error {
+			return func(_ netip.Addr, datagram []byte) error {
+				began := time.Now()
+				if datagrams.Add(1)%7 != 0 && !(*to).receive(datagram, netip.AddrPort{}, probe.NewSigner(Config{}.ProbeKey)) || time.Since(began) > 0 {
+					t.Error("a datagram was malformed, or its reader had to wait")
+				}
+				return nil
+			}
+		}
+		var mu sync.Mutex
+		arrived := map[route.Port]map[uint32]bool{}
+		oldHost = newHandovers(Config{}, linkTo(&newHost), nil)
+		newHost = newHandovers(Config{}, linkTo(&oldHost), func(p parcel) bool {
+			time.Sleep(100 * time.Millisecond)
+			imports.Add(1)
+			mu.Lock()
+			defer mu.Unlock()
+			if arrived[p.head.Port] == nil {
+				arrived[p.head.Port] = map[uint32]bool{}
+			}
+			for _, flow := range p.flows {
+				arrived[p.head.Port][flow.Hash] = true
+			}
+			if p.isLast() && len(arrived[p.head.Port]) != flowsEach {
+				t.Errorf("the last datagram came after %d flows", len(arrived[p.head.Port]))
+			} else if p.isLast() {
+				lasts.Add(1)
+			}
+			return true
+		})
+		defer oldHost.close()
+		defer newHost.close()
+
+		flows := make([]firewall.Flow, flowsEach)
+		for i := range flows {
+			flows[i].Hash = uint32(i)
+		}
+		var moves sync.WaitGroup
+		for port := range route.Port(vms) {
+			moves.Go(func() {
+				if err := oldHost.handOver(t.Context(), netip.IPv4Unspecified(), firewall.Owner{VM: firewall.VM{Port: port}}, flows); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		moves.Wait()
+		if needed := int64(vms * flowsEach / flowsPerDatagram); lasts.Load() < vms || imports.Load() > needed*3/2 {
+			t.Errorf("%d handovers ended, after %d imports for %d datagrams", lasts.Load(), imports.Load(), needed)
+		}
+	})
+}

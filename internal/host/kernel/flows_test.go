@@ -1,0 +1,276 @@
+package kernel
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/host/kernel/firewall"
+	"github.com/kestrel-mobile/perch/internal/host/mirror"
+	"github.com/kestrel-mobile/perch/internal/protocol/policy"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+var allOut = route.Rule{Direction: route.Out}
+
+// A talk is one flow between two VMs.
+type talk struct {
+	s              *securedSite
+	client, server *member
+	request        message
+}
+
+// open has the client send a first packet, and the server answer.
+func (s *securedSite) open(client, server *member, protocol uint8, port uint16) talk {
+	s.t.Helper()
+	first := message{from: client.at(4, uint16(40000+s.sent)), to: server.at(4, port), protocol: protocol}
+	c := talk{s, client, server, first}
+	first.opens = true
+	s.expect(true, "a first packet", client, server, first.whole(s.payload()))
+	c.answers(true, "at first")
+	return c
+}
+
+func (c talk) asks(arrives bool, when string) {
+	c.s.t.Helper()
+	c.s.expect(arrives, fmt.Sprint("protocol ", c.request.protocol, " to ", c.request.to, " ", when), c.client, c.server, c.request.whole(c.s.payload()))
+}
+
+func (c talk) answers(arrives bool, when string) {
+	c.s.t.Helper()
+	c.s.expect(arrives, fmt.Sprint("protocol ", c.request.protocol, " from ", c.request.to, " ", when), c.server, c.client, c.request.reversed().whole(c.s.payload()))
+}
+
+func (s *securedSite) putIn(m *member, groups ...route.SetID) {
+	m.groups = groups
+	s.enforce()
+}
+
+// loseFlows is what a move from a host that is down does.
+func (s *securedSite) loseFlows(members ...*member) {
+	for _, m := range members {
+		must(s.t, m.host.kernel.Flows().Clear(m.Port))
+	}
+}
+
+// Bugs 1120 and 1124. The VM's own packet comes first in the one flow, and last in the other, so each would be taken for the other kind.
+func TestAFirstGroupEndsWhatItForbidsAndNothingElse(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 2)
+	vm := s.add(0)
+	var inbound, outbound []talk
+	for _, peer := range []*member{s.add(0), s.add(1)} {
+		for _, protocol := range []uint8{policy.TCP, policy.SCTP, policy.UDP} {
+			inbound = append(inbound, s.open(peer, vm, protocol, 50051))
+			outbound = append(outbound, s.open(vm, peer, protocol, 50051))
+		}
+	}
+	s.rules[1] = []route.Rule{allow(route.In, policy.TCP, 80), allOut}
+	s.putIn(vm, 1)
+	for i := range inbound {
+		inbound[i].answers(true, "by the rule out")
+		inbound[i].asks(false, "after the join")
+		outbound[i].answers(true, "after the join")
+	}
+}
+
+// Bugs 1120 and 1124.
+func TestAfterFlowsAreLostOnlyTheirTrueOpenersGetReplies(t *testing.T) {
+	t.Parallel()
+	outToGroup := route.Rule{Direction: route.Out, Group: 9}
+	ephemeral := route.Rule{Direction: route.Out, Ports: route.PortRange{First: 1024, Last: 65535}}
+	for _, out := range []route.Rule{allOut, outToGroup, ephemeral} {
+		s := newSecuredSite(t, 2)
+		s.rules = modelRules{1: {{Direction: route.In}, allOut}, 2: {{Direction: route.In}, allOut}, 9: nil}
+		vm, peer, gateway := s.add(0, 1), s.add(1), s.add(1, 2)
+		gateway.untracked = true
+		s.enforce()
+		forbidden := []talk{s.open(peer, vm, policy.TCP, 22), s.open(gateway, vm, policy.TCP, 22)}
+		allowed := []talk{s.open(peer, vm, policy.TCP, 80), s.open(gateway, vm, policy.TCP, 80), s.open(peer, vm, policy.TCP, 10000)}
+		outbound := s.open(vm, peer, policy.TCP, 5432)
+		s.rules[1] = []route.Rule{allow(route.In, policy.TCP, 80), {Direction: route.In, Ports: route.PortRange{First: 10000, Last: 20000}}, out}
+		s.enforce()
+
+		for i, losers := range [][]*member{{vm}, {vm, peer}} {
+			s.loseFlows(losers...)
+			when := fmt.Sprint("with ", out, " and the flows of ", len(losers), " lost")
+			for _, c := range forbidden {
+				c.answers(out != outToGroup, when)
+				c.asks(false, when)
+			}
+			for _, c := range allowed[:3-i] { // if both ends have lost a connection, only a rule that names its port tells who opened it
+				s.arrives(vm, c.client, c.request.reversed().whole(s.payload())) // the server speaks first, and may be denied
+				c.asks(true, when)
+			}
+			if i == 0 && out != outToGroup {
+				outbound.asks(true, when)
+				outbound.answers(true, when)
+			}
+			rules := s.rules[1]
+			s.rules[1] = rules[:2]
+			s.enforce()
+			for _, c := range allowed[:3-i] {
+				c.answers(true, when+", as a reply")
+			}
+			s.rules[1] = rules
+			s.enforce()
+		}
+	}
+}
+
+// Bug 1121.
+func TestALateAnswerDoesNotReviveAFlowWhoseRuleHasGone(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 2)
+	s.rules[1] = []route.Rule{allow(route.In, policy.UDP, 5060), allOut}
+	server, client := s.add(0, 1), s.add(1)
+	busy, lost := s.open(client, server, policy.UDP, 5060), s.open(client, s.add(0, 1), policy.UDP, 5060)
+	s.loseFlows(lost.server)
+	lost.answers(true, "with its flow lost")
+	lost.asks(true, "with its flow lost")
+	s.rules[1] = []route.Rule{allOut}
+	s.enforce()
+	for _, c := range []talk{busy, lost, busy, lost} {
+		c.answers(true, "by the rule out")
+		c.asks(false, "after its rule has gone")
+	}
+}
+
+// Bug 1121. Each VM has come from another host, and has a packet of a forbidden flow before its flows have followed.
+func TestAMoveRevivesNoFlowWhoseRuleHasGone(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 2)
+	all := []route.Rule{{Direction: route.In}, allOut}
+	s.rules = modelRules{1: all, 2: all}
+	open := s.add(0)
+	toServer, fromClient := s.open(open, s.add(1, 1), policy.UDP, 5060), s.open(s.add(1, 2), open, policy.UDP, 5060)
+	s.rules = modelRules{1: all[1:], 2: all[:1]}
+	s.enforce()
+	for _, m := range []*member{toServer.server, fromClient.client} {
+		s.loseFlows(m)
+		owner := firewall.Owner{VM: firewall.VM{Port: m.Port}}
+		owner.AcceptFor(time.Hour)
+		must(t, m.host.kernel.Flows().SetOwner(owner))
+	}
+	for _, c := range []talk{toServer, fromClient} {
+		c.answers(true, "by a rule")
+		c.asks(false, "after the move")
+	}
+}
+
+// Bug 1122.
+func TestRepliesGoByTheGroupsThatTheirReceiverIsNowIn(t *testing.T) {
+	t.Parallel()
+	for host := range 2 {
+		s := newSecuredSite(t, 2)
+		from := func(group route.SetID) []route.Rule { return []route.Rule{{Direction: route.In, Group: group}} }
+		s.rules = modelRules{1: from(2), 2: {allOut}, 3: {allOut}}
+		server, client := s.add(0, 1), s.add(host, 2)
+		for _, protocol := range []uint8{policy.TCP, policy.UDP} {
+			s.rules[1] = from(2)
+			s.putIn(client, 2)
+			c := s.open(client, server, protocol, 7000)
+			s.putIn(client, 3)
+			c.answers(false, "to a VM in another group")
+			s.putIn(client)
+			c.answers(false, "to a VM in no group")
+			s.rules[1] = from(3)
+			s.putIn(client, 3)
+			c.answers(true, "to a VM that has been silent since it joined the group")
+		}
+	}
+}
+
+// Bug 1122. The server's rule allows anybody, so only the receiver's own flows can tell.
+func TestAVMThatHasAllItsFlowsGetsNoReplyThatItNeverAskedFor(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 2)
+	s.rules[1] = []route.Rule{allow(route.In, policy.UDP, 7000)}
+	server, client := s.add(0, 1), s.add(1)
+	c := s.open(client, server, policy.UDP, 7000)
+	s.loseFlows(client)
+	c.answers(true, "to a VM that may have lost its flows")
+	s.loseFlows(client)
+	must(t, client.host.kernel.Flows().SetOwner(firewall.Owner{VM: firewall.VM{Port: client.Port}, HasAll: true}))
+	c.answers(false, "to a new VM")
+	c.asks(true, "from a new VM")
+	c.answers(true, "to a new VM that has asked")
+
+	for n := range firewall.FlowsPerPort {
+		client.emit(message{from: client.at(4, uint16(n)), to: netip.AddrPortFrom(server.Addr, 9), protocol: policy.UDP}.whole(nil))
+	}
+	if owner, _ := client.host.kernel.Flows().Owner(client.Port); owner.HasAll {
+		t.Error("a port whose flows have replaced each other is taken to have all")
+	}
+}
+
+// Bug 1125.
+func TestAResetThatBothEndsIgnoreLeavesAConnectionItsLife(t *testing.T) {
+	t.Parallel()
+	const rst = 4
+	s := newSecuredSite(t, 1)
+	s.rules[1] = []route.Rule{allOut}
+	c := s.open(s.add(0, 1), s.add(0), policy.TCP, 80)
+	lastsLong := func(want bool, when string) {
+		t.Helper()
+		if flows, err := s.hosts[0].kernel.Flows().Export(c.client.Port); err != nil || len(flows) != 1 || flows[0].Expires > 3600 != want {
+			t.Errorf("%s, the flows are %+v: %v", when, flows, err)
+		}
+	}
+	reset := c.request.reversed()
+	reset.flags = rst
+	s.expect(true, "a reset", c.server, c.client, reset.whole(s.payload()))
+	c.asks(true, "after the reset")
+	lastsLong(false, "while the end that has reset is silent")
+	c.answers(true, "after the reset")
+	lastsLong(true, "once both ends have gone on")
+}
+
+// Bug 1128.
+func TestAHostsDefaultTTLIsNotTakenForAVerdict(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 2)
+	s.rules[1] = []route.Rule{{Direction: route.In}}
+	client, server := s.add(0), s.add(1, 1)
+	for _, ttl := range []int{20, 150, 255} {
+		for _, h := range s.hosts {
+			h.sh("echo %d >/proc/sys/net/ipv4/ip_default_ttl", ttl)
+		}
+		s.open(client, server, policy.UDP, 9)
+	}
+}
+
+// Bug 1129.
+func TestARoutersErrorPassesARuleOutToItsGatewaysGroup(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 1)
+	s.rules = modelRules{1: {{Direction: route.Out, Group: 2}}, 2: {{Direction: route.In}, allOut}}
+	client, gateway, stranger := s.add(0, 1), s.add(0, 2), s.add(0)
+	sent := message{from: client.at(4, 9), to: netip.MustParseAddrPort("198.51.100.7:9"), protocol: policy.UDP}
+	client.emit(sent.whole(nil)) // it is noted before it is found to have no route
+	for _, router := range []*member{stranger, gateway} {
+		tooBig := message{from: router.at(4, 0), to: client.at(4, 0), protocol: policy.ICMP, quotes: &sent}
+		s.expect(router == gateway, fmt.Sprint("an error from ", router.Addr), router, client, tooBig.whole(s.payload()))
+	}
+}
+
+// The sender's host has the older rules, as when its agent is away.
+func TestHostsWithDifferentRulesPassWhatBothAllowAndNothingThatBothForbid(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		older, newer []route.Rule
+		arrives      bool
+	}{
+		{[]route.Rule{allOut}, []route.Rule{{Direction: route.In}}, false},
+		{[]route.Rule{{Direction: route.In}, {Direction: route.Out, Group: 1}}, []route.Rule{{Direction: route.In}, allOut}, true},
+	} {
+		s := newSecuredSite(t, 2)
+		s.rules[1] = c.older
+		sender, receiver := s.add(0, 1), s.add(1, 1)
+		sets := mirror.GroupSets{0: {}, 1: {Policy: policy.Policy{Rules: c.newer, Networks: securedNetworks}}}
+		receiver.host.apply(mirror.Step{Op: mirror.SetGroupSets, Tenant: blue, GroupSets: &sets})
+		datagram := message{from: sender.at(4, 9), to: receiver.at(4, 9), protocol: policy.UDP}
+		s.expect(c.arrives, fmt.Sprint("between ", c.older, " and ", c.newer), sender, receiver, datagram.whole(s.payload()))
+	}
+}

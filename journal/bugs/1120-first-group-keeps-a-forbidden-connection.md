@@ -1,0 +1,31 @@
+# Bug 1120: a VM that joins its first group keeps a connection that the group forbids
+
+State: fixed
+
+Found by two testers (packets-2, FIELD-2).
+
+## How it showed
+
+An open VM had a connection in to port 22, and joined a group with `in tcp 80,443` and `out`. Once the VM had sent a segment, 10 of 10 messages reached port 22.
+
+## Cause
+
+A port in no group kept no flows, and any packet with no flow began one. So the server counted as the opener, and its client's segments as replies. The same followed whenever flows were lost.
+
+## Fix
+
+Every port but an untracked one keeps flows, in every tenant: a tenant's first group can be newer than its connections.
+
+A segment from the middle of a connection no longer decides who opened it. Each packet carries in its outer TTL what the sender's host knows: that it is from the opener, or a reply.
+A connection with no flow gets replies once its opener has sent, and either the peer's host agrees or the rule names the port.
+
+## Test
+
+`TestAFirstGroupEndsWhatItForbidsAndNothingElse`, `TestAfterFlowsAreLostOnlyTheirTrueOpenersGetReplies`, and `checks/security/first-group-ends-a-forbidden-connection`.
+
+## What it cost
+
+Open VMs' packets are tracked, and their flows take memory. A flow no longer keeps its verdict, as that now depends on both ends' rules.
+
+If neither host knows who opened a connection, and its rule names no port, its replies are dropped. No design can do better: a VM with only `out` that sends from port A to port B
+looks the same whether it is a client, whose replies are allowed, or a server, whose client is forbidden. To take the lower port for the server's would let clients in to port 50051.
