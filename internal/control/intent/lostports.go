@@ -80,8 +80,8 @@ func (l lostPorts) bodyOf(port route.Port) (body string, known bool) {
 // checkNoMoreOpen is for a start that names a port, and whose groups exist.
 //
 // Nobody knows the rules of a port that an override has lost, or that was parked, or if every reflector had restarted.
-// Such a VM must then be in some group, if its tenant has any.
-func (s *State) checkNoMoreOpen(t *tenant, port route.Port, op api.Op) *api.Problem {
+// Such a VM must then be in some group, if its tenant has any, unless its own host starts it: 'perch libvirt' does so only if it knows the groups.
+func (s *State) checkNoMoreOpen(t *tenant, port route.Port, op Op) *api.Problem {
 	if s.level < level.L12 || port == 0 || s.ports.retired.Has(retiredPort{port: port}) { // a retired port has been back since
 		return nil
 	}
@@ -89,7 +89,7 @@ func (s *State) checkNoMoreOpen(t *tenant, port route.Port, op api.Op) *api.Prob
 	body, known := s.lostPorts.bodyOf(port)
 	isFromEarlierEpoch := route.Seq(port).Epoch() < s.Epoch()
 	switch {
-	case !known && isFromEarlierEpoch && op.Groups.IsZero() && t.security.groups > 0:
+	case !known && isFromEarlierEpoch && op.Groups.IsZero() && t.security.groups > 0 && op.Ticket.Port == 0:
 		return conflict(api.CodeMoreOpen, "the VM with the port %s may have been in security groups before the restore or the override: name its groups. %s", op.Port, onPurpose)
 	case body == "":
 		return nil
@@ -98,7 +98,7 @@ func (s *State) checkNoMoreOpen(t *tenant, port route.Port, op api.Op) *api.Prob
 	if op.Groups.IsZero() && !(allows(had, route.Rule{Direction: route.In}) && allows(had, route.Rule{Direction: route.Out})) {
 		return conflict(api.CodeMoreOpen, "the VM with the port %s was in security groups before the restore: make those again if they were lost, and name them. %s", op.Port, onPurpose)
 	}
-	for _, name := range sortedGroups(op) {
+	for _, name := range sortedGroups(op.Op) {
 		g, _ := s.groupAt(t, name, 0)
 		for r := range g.Rules() {
 			if !allows(had, r) {

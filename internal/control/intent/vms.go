@@ -33,7 +33,7 @@ func (s *State) start(t *tenant, op Op) (receipt, *api.Problem) {
 	if problem != nil {
 		return receipt{}, problem
 	}
-	if problem := cmp.Or(s.checkNoMoreOpen(t, port, op.Op), s.checkNotDrained(to, op), s.checkQuota(t), s.checkRoom(to, op), s.checkParkedRoom()); problem != nil {
+	if problem := cmp.Or(s.checkNoMoreOpen(t, port, op), s.checkNotDrained(to, op), s.checkQuota(t), s.checkRoom(to, op), s.checkParkedRoom()); problem != nil {
 		return receipt{}, problem
 	}
 	if s.isAbsent(to, op) {
