@@ -14,7 +14,7 @@ type Placement struct {
 	VM    *VM   `json:"vm,omitempty" doc:"Absent if there is no such VM, or no such tenant."`
 	Epoch uint8 `json:"epoch" doc:"Rises with each restore or override."`
 
-	AgeMillis *uint64 `json:"age_ms,omitempty" doc:"How long ago the VM was last started, moved or parked. Absent if the history no longer has that change."`
+	AgeMillis *uint64 `json:"age_ms,omitempty" doc:"How long ago the VM was last started, moved or parked. Absent if the history no longer has that change, or dates it in the future."`
 	ByHost    bool    `json:"by_host,omitempty" doc:"A host's token made that change."`
 
 	Ticket string `json:"ticket,omitempty" doc:"With this, a host's token may read the VM, move it to its host, and start it again. A host's token is not given it."`

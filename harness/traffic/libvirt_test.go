@@ -78,6 +78,13 @@ func (h *libvirtHost) startService() {
 		"--node-dir", h.nodeDir, "--token-file", filepath.Join(h.dir, "token"), "--socket", filepath.Join(h.dir, "libvirt-sock-ro"))
 }
 
+// shareAgentsDir has the service use the agent's own node directory, and not a copy.
+func (h *libvirtHost) shareAgentsDir() {
+	h.stopService()
+	h.nodeDir = filepath.Join(h.lab.Dir(), "nodes", h.name)
+	h.startService()
+}
+
 func (h *libvirtHost) uri() string { return "qemu+unix:///system?socket=" + h.dir + "/libvirt-sock" }
 
 func (h *libvirtHost) virsh(words ...string) string {
@@ -332,9 +339,7 @@ func TestALostVMComesBackInTheGroupsThatItHad(t *testing.T) {
 	w := newWorld(t, 1)
 	one := w.withLibvirt("host-1")
 	copied := one.nodeDir
-	one.stopService()
-	one.nodeDir = filepath.Join(w.lab.Dir(), "nodes", "host-1")
-	one.startService()
+	one.shareAgentsDir()
 	file, vms := one.domainFile("web", "", "", "blue/web")
 	one.virsh("define", file)
 	w.areOn("", vms...)
@@ -357,4 +362,27 @@ func TestALostVMComesBackInTheGroupsThatItHad(t *testing.T) {
 	if vm, err := w.client.VM(w.Context(), "blue", "web"); err != nil || vm.Groups != api.ListOf("front") {
 		t.Errorf("it came back in the groups %q: %v", vm.Groups, err)
 	}
+}
+
+// Bug 1181. Only the agent can tell the service when the domain started.
+func TestAStartThatTheServiceMissedUndoesNoLaterPark(t *testing.T) {
+	w := newWorld(t, 1)
+	one := w.withLibvirt("host-1")
+	one.shareAgentsDir()
+	file, vms := one.domainFile("upf", "", "", "blue/upf", "red/upf")
+	one.virsh("define", file)
+	w.areOn("", vms...)
+	one.stopService()
+	one.virsh("start", "upf")
+	w.within(patience, "the agent had noted the guest", func() bool {
+		text, _ := os.ReadFile(filepath.Join(one.nodeDir, "libvirt", "attachments.json"))
+		return bytes.Contains(text, []byte(vms[0].Port))
+	})
+	time.Sleep(2 * time.Second) // a claim that is under a second old gives way to nothing
+	w.save(op(api.Move, "blue/upf", "host-1"))
+	w.save(op(api.Park, "blue/upf", ""))
+	time.Sleep(2 * time.Second)
+	one.startService()
+	w.areOn("host-1", vms[1])
+	w.areOn("", vms[0])
 }

@@ -72,7 +72,7 @@ func Run(ctx context.Context, config Config) error {
 	a.speaker.Version = settings.Version()
 	a.speaker.HoldPod(config.Node.StartingPods(config.Logger).Of(self))
 	var err error
-	if a.floor, err = openFloor(config.RunDir, ownerOf(config.Node, bootID())); err != nil {
+	if a.floor, err = openFloor(config.RunDir, ownerOf(config.Node, node.BootID())); err != nil {
 		a.Logger.Warn("cannot note how far this host has come, so after a restart it will need a leader to get ready: see to --run-dir", "error", err)
 	}
 	a.speaker.Recall(a.floor.seq(), 0)
@@ -110,7 +110,7 @@ func Run(ctx context.Context, config Config) error {
 	tasks.Go(func() { a.seekRoster(ctx, dialer) })
 	tasks.Go(func() { a.pollRoster(ctx) })
 	go a.saveEdits(ctx)
-	go a.saveHostVMs(ctx)
+	go a.tellLibvirt(ctx)
 	ticks := time.Tick(liveness.Keepalive)
 	for n := id.ID; ; n++ { // from the id, so that the agents of a lab do not all tidy at once
 		select {

@@ -37,15 +37,10 @@ func DefaultRunDir(dir *node.Dir) string {
 }
 
 // ownerOf tells a host from any other, of its own cluster or not, and one boot of its machine from the next.
+// So a run directory that is on a disk after all is not believed after a boot.
 func ownerOf(dir *node.Dir, boot string) []byte {
 	sum := sha256.Sum256(fmt.Append(dir.Credentials.Files()[pki.AuthorityFile], dir.ID, boot))
 	return sum[:inUseAt-ownerAt]
-}
-
-// bootID keeps a run directory that is on a disk after all from being believed after a boot.
-func bootID() string {
-	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // if it is hidden, the directory must be as the flag says
-	return string(id)
 }
 
 // openFloor returns a floor that can be used even if it fails. That one is lost with the agent.

@@ -2,19 +2,29 @@ package host
 
 import (
 	"context"
+	"maps"
 	"os"
 	"path/filepath"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/host/dataplane"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
-// saveHostVMs keeps node.HostVMs current, on a host that runs 'perch libvirt'. The agent does not wait for it as it ends, since the disk may hang.
-func (a *agent) saveHostVMs(ctx context.Context) {
-	var saved route.Seq
+// tellLibvirt keeps the files of node.LibvirtDir current, on a host that runs 'perch libvirt'. The agent does not wait for it as it ends, since the disk may hang.
+func (a *agent) tellLibvirt(ctx context.Context) {
+	var listed route.Seq
+	var attached map[string]node.Attachment
 	warned := false
+	isSaved := func(err error) bool {
+		if err != nil && !warned {
+			warned = true
+			a.Logger.Warn("cannot save this host's VMs for 'perch libvirt', which will miss changes of their groups: see to the node directory", "error", err)
+		}
+		return err == nil
+	}
 	for ticks := time.Tick(liveness.Keepalive); ; {
 		select {
 		case <-ticks:
@@ -24,15 +34,14 @@ func (a *agent) saveHostVMs(ctx context.Context) {
 		if _, err := os.Stat(filepath.Join(a.Node.Path, node.LibvirtDir)); err != nil {
 			continue
 		}
-		list, changed := a.hostVMsAfter(saved)
-		if !changed {
-			continue
+		if list, changed := a.hostVMsAfter(listed); changed && isSaved(list.Save(a.Node.Path)) {
+			listed = list.Through
 		}
-		if err := list.Save(a.Node.Path); err == nil {
-			saved = list.Through
-		} else if !warned {
-			warned = true
-			a.Logger.Warn("cannot save the list of this host's VMs, so 'perch libvirt' will miss changes of their groups: see to the node directory", "error", err)
+		if plane, ok := a.plane.(dataplane.Checked); ok {
+			ports := plane.Attachments()
+			if !maps.Equal(ports, attached) && isSaved(node.Attachments{Boot: node.BootID(), Ports: ports}.Save(a.Node.Path)) {
+				attached = ports
+			}
 		}
 	}
 }

@@ -92,17 +92,17 @@ func (d *domains) compareAll(ctx context.Context) error {
 		return err
 	}
 	d.Logger.Info("comparing all domains with Perch", "domains", len(all))
-	firstClaim := arrival
+	missed := missedSome
 	if !d.compared && d.machine.memory.noteStart() {
-		firstClaim = found
+		missed = missedAll
 	}
 	d.compared = true
 	for _, domain := range all {
-		d.followerOf(ctx, domain, firstClaim).nudge()
+		d.followerOf(ctx, domain, missed).nudge()
 	}
 	for _, domain := range d.machine.memory.domains() {
 		unheard := d.followers[domain.UUID] == nil // It has gone while the service was away.
-		f := d.followerOf(ctx, domain, arrival)
+		f := d.followerOf(ctx, domain, missedNone)
 		f.hint(func(h *hints) { h.switchedOff = h.switchedOff || unheard })
 	}
 	return nil
@@ -112,24 +112,23 @@ func (d *domains) hear(ctx context.Context, event any) {
 	now := d.machine.now()
 	switch e := event.(type) {
 	case *virt.DomainEventCallbackDeviceAddedMsg:
-		d.followerOf(ctx, e.Dom, arrival).hint(func(h *hints) { h.arrivedAt = now })
+		d.followerOf(ctx, e.Dom, missedNone).hint(func(h *hints) { h.arrivedAt = now })
 	case *virt.DomainEventCallbackDeviceRemovedMsg:
-		d.followerOf(ctx, e.Msg.Dom, arrival).nudge()
+		d.followerOf(ctx, e.Msg.Dom, missedNone).nudge()
 	case *virt.DomainEventCallbackMetadataChangeMsg:
-		d.followerOf(ctx, e.Dom, arrival).nudge()
+		d.followerOf(ctx, e.Dom, missedNone).nudge()
 	case *virt.DomainEventCallbackLifecycleMsg:
-		d.followerOf(ctx, e.Msg.Dom, arrival).hint(func(h *hints) { h.noteLifecycle(virt.DomainEventType(e.Msg.Event), e.Msg.Detail, now) })
+		d.followerOf(ctx, e.Msg.Dom, missedNone).hint(func(h *hints) { h.noteLifecycle(virt.DomainEventType(e.Msg.Event), e.Msg.Detail, now) })
 	}
 }
 
 // followerOf begins to follow a domain, unless that is being done.
-func (d *domains) followerOf(ctx context.Context, domain virt.Domain, firstClaim claim) *running {
+func (d *domains) followerOf(ctx context.Context, domain virt.Domain, missed missed) *running {
 	if f := d.followers[domain.UUID]; f != nil {
 		return f
 	}
 	ctx, stop := context.WithCancel(ctx)
-	f := &running{d.machine.newFollower(d.libvirt, domain, d.Logger), stop}
-	f.firstClaim = firstClaim
+	f := &running{d.machine.newFollower(d.libvirt, domain, missed, d.Logger), stop}
 	d.followers[domain.UUID] = f
 	d.tasks.Go(func() {
 		f.run(ctx, func(nudges uint64) {

@@ -42,12 +42,20 @@ type follower struct {
 	records  []*record
 	presence presence // as last observed
 	exists   bool
-	// firstClaim is the claim for an attachment that is new in the next observation: found, or else arrival.
-	firstClaim claim
+	missed   missed // before the next observation
 	// leftAt is when the domain's VMs were first read after it had left, or zero.
 	leftAt time.Duration
 	warned []string // the ports whose metadata is missing, or has no ticket
 }
+
+// missed says which of a domain's events the service may not have heard.
+type missed uint8
+
+const (
+	missedNone missed = iota
+	missedSome        // it was away, or libvirt was
+	missedAll         // it has never run on this host
+)
 
 // hints is what events have told that a domain's state does not.
 type hints struct {
@@ -84,9 +92,9 @@ func (f *follower) hint(change func(*hints)) {
 	f.nudge()
 }
 
-func (m *machine) newFollower(l hypervisor, domain virt.Domain, log *slog.Logger) *follower {
+func (m *machine) newFollower(l hypervisor, domain virt.Domain, missed missed, log *slog.Logger) *follower {
 	return &follower{machine: m, libvirt: l, domain: domain, log: log.With("domain", domain.Name),
-		wake: make(chan struct{}, 1), records: m.memory.load(domain.UUID), firstClaim: arrival}
+		wake: make(chan struct{}, 1), records: m.memory.load(domain.UUID), missed: missed}
 }
 
 func (f *follower) nudge() {
@@ -183,7 +191,7 @@ func (f *follower) observe() error {
 	if arrivedAt == 0 {
 		arrivedAt = f.now()
 	} else {
-		f.firstClaim = arrival
+		f.missed = missedNone
 	}
 
 	f.takeInterfaces(d.Interfaces)
@@ -196,12 +204,12 @@ func (f *follower) observe() error {
 			r.Overtaken = false
 		case a.follows(r.Attachment):
 			r.Attachment = a
-			r.beginClaim(f.firstClaim, arrivedAt)
+			r.beginClaim(f.claimFor(r, arrivedAt))
 		case r.Migrating && state.running: // The migration has failed, perhaps after the other host had taken the VM.
 			r.beginClaim(arrival, arrivedAt)
 		}
 	}
-	f.firstClaim = arrival
+	f.missed = missedNone
 	f.hints.Lock()
 	defer f.hints.Unlock()
 	if f.hints.arrivedAt <= arrivedAt {
@@ -209,6 +217,20 @@ func (f *follower) observe() error {
 	}
 	f.hints.migrating = f.hints.migrating && !migrating
 	return nil
+}
+
+// claimFor returns the claim for a record's new attachment, and the time of its arrival. noticed is when the service learnt of that.
+func (f *follower) claimFor(r *record, noticed time.Duration) (claim, time.Duration) {
+	switch f.missed {
+	case missedAll:
+		return found, noticed
+	case missedSome:
+		all := node.ReadAttachments(f.nodeDir)
+		if a, ok := all.Ports[r.Port]; ok && r.Attachment == (attachment{all.Boot, r.Attachment.DomainID, a.Index, a.CarrierUps}) {
+			return arrival, a.At
+		}
+	}
+	return arrival, noticed
 }
 
 type domainState struct {

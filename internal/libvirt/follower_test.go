@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/node"
@@ -54,6 +55,32 @@ func TestAStartThatWasHeldUpGivesWayToALaterOne(t *testing.T) {
 	w.settlesOn("host-3")
 	w.do(api.Op{Verb: api.Stop, VM: "b"})
 	w.settlesOn("host-3", "missing")
+}
+
+func TestAStartWhileTheServiceIsAwayUndoesNothingLater(t *testing.T) {
+	w, one, two, _ := newWorld(t)
+	one.stopService()
+	one.destroy()
+	one.start()
+	w.pass(2)
+	two.start()
+	w.pass(2)
+	w.do(api.Op{Verb: api.Park, VM: "a"})
+	one.startService()
+	w.settlesOn("parked", "host-2")
+}
+
+func TestAClockThatWasAheadHoldsUpNoClaim(t *testing.T) {
+	w, one, two, _ := newWorld(t)
+	one.destroy()
+	w.now += time.Hour
+	w.do(api.Op{Verb: api.Move, VM: "a", Host: "host-3"})
+	w.now -= time.Hour
+	two.cut = true
+	two.start()
+	w.pass(5)
+	two.cut = false
+	w.settlesOn("host-2")
 }
 
 func TestAnOldCopyTakesNoVMAfterARestore(t *testing.T) {
@@ -270,6 +297,18 @@ func TestALostVMComesBackNoMoreOpenThanItWas(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALostVMThatWasInNoGroupComesBackSo(t *testing.T) {
+	w, one, _, _ := newWorld(t)
+	w.do(api.Op{Verb: api.PutGroup, Name: "closed"})
+	restore := w.backUp()
+	one.destroy()
+	w.deploy("c")
+	one.start()
+	w.settlesOn("host-1")
+	restore()
+	w.settlesOn("host-1")
 }
 
 func TestTheVMsFollowTheirDomainWhateverIsMissed(t *testing.T) {

@@ -4,14 +4,10 @@ package libvirt
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
@@ -61,12 +57,8 @@ type service struct {
 
 // Run follows libvirt until ctx ends. It outlasts restarts of libvirt, and any outage of the cluster.
 func Run(ctx context.Context, cfg Config) error {
-	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	if err != nil {
-		return fmt.Errorf("reading the id of this boot: %w", err)
-	}
 	s := &service{Config: cfg, controls: &controls{nodeDir: cfg.Node.Path, token: cfg.Token}}
-	s.machine = &machine{host: cfg.Node.Name, nodeDir: cfg.Node.Path, boot: string(boot), cluster: s.controls, link: linkNamed, now: sinceBoot,
+	s.machine = &machine{host: cfg.Node.Name, nodeDir: cfg.Node.Path, boot: node.BootID(), cluster: s.controls, link: linkNamed, now: node.SinceBoot,
 		memory: openMemory(filepath.Join(cfg.Node.Path, node.LibvirtDir), cfg.Logger)}
 	if _, err := s.followAgent(); err != nil {
 		return err
@@ -95,10 +87,4 @@ func (s *service) followAgent() (newEpoch bool, err error) {
 		s.machine.followList(s.controls.current.Load().epoch())
 	}
 	return newEpoch, err
-}
-
-func sinceBoot() time.Duration {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // every Linux that Perch runs on has this clock
-	return time.Duration(now.Nano())
 }

@@ -192,10 +192,10 @@ func (h *testHost) startService() {
 	log := slog.New(slog.NewTextHandler(h.Output(), nil)).With("host", h.name)
 	m := &machine{host: h.name, nodeDir: h.dir, cluster: h, memory: openMemory(filepath.Join(h.dir, node.LibvirtDir), log),
 		link: func(port string) (link, error) { return h.links[port], nil }, now: func() time.Duration { return h.now }}
-	h.follower = m.newFollower(h, testDomain, log)
+	h.follower = m.newFollower(h, testDomain, missedSome, log)
 	h.follower.hints.switchedOff = !h.exists
 	if m.memory.noteStart() && h.exists {
-		h.follower.firstClaim = found
+		h.follower.missed = missedAll
 	}
 	h.woken = true
 }
@@ -221,9 +221,15 @@ func (h *testHost) become(state virt.DomainState, reason int32, event virt.Domai
 // attach gives each run the id 1, as a libvirt does that restarts between them.
 func (h *testHost) attach() {
 	h.exists, h.id = true, 1
+	h.now += 10 * time.Millisecond
+	seen := node.Attachments{Ports: map[string]node.Attachment{}}
 	for _, vm := range h.vms {
 		h.lastIndex++
 		h.links[vm.Port] = link{index: h.lastIndex, carrier: true}
+		seen.Ports[vm.Port] = node.Attachment{Index: h.lastIndex, At: h.now}
+	}
+	if err := seen.Save(h.dir); err != nil {
+		h.Fatal(err)
 	}
 }
 

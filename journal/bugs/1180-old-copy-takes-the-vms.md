@@ -21,13 +21,13 @@ A claim can be held up for long. So the service reads how old the VM's last star
 
 ## Test
 
-`TestAnOldCopyTakesNoVM`, `TestAStartThatWasHeldUpGivesWayToALaterOne`, `TestAnOldCopyTakesNoVMAfterARestore` and `TestTheVMsFollowTheirDomainWhateverIsMissed` in `internal/libvirt`. `TestOnlyADomainsArrivalTakesItsVMs` in `harness/traffic` has real libvirts.
+`TestAnOldCopyTakesNoVM`, `TestAStartThatWasHeldUpGivesWayToALaterOne`, `TestAStartWhileTheServiceIsAwayUndoesNothingLater`, `TestAnOldCopyTakesNoVMAfterARestore` and `TestTheVMsFollowTheirDomainWhateverIsMissed` in `internal/libvirt`. `TestOnlyADomainsArrivalTakesItsVMs` in `harness/traffic` has real libvirts.
 The scripts are in `checks/libvirt`.
 
 ## Cost
 
 The service writes a small file for each domain. A VM that was parked by mistake waits for `perch vm move`.
-A claim that is over a second old depends on the control servers' clocks agreeing. libvirt does not tell when a domain started, so an arrival while the service was away counts from its return.
+A claim that is over a second old depends on the control servers' clocks agreeing. libvirt does not tell when a domain started, so the agent notes when each port gains its carrier. An arrival that both have missed counts from the service's return.
 
 ## Not chosen
 

@@ -18,4 +18,4 @@ Only an arrival takes or starts a VM, and one that was held up gives way to a la
 
 ## Test
 
-`TestAnOperatorsParkOrStopStays` and `TestAMoveThatWasHeldUpUndoesNoPark` in `internal/libvirt`, `TestOnlyADomainsArrivalTakesItsVMs` in `harness/traffic`, and `checks/libvirt/parked-guest-stays-parked`.
+`TestAnOperatorsParkOrStopStays` and `TestAMoveThatWasHeldUpUndoesNoPark` in `internal/libvirt`, `TestOnlyADomainsArrivalTakesItsVMs` and `TestAStartThatTheServiceMissedUndoesNoLaterPark` in `harness/traffic`, and `checks/libvirt/parked-guest-stays-parked`.

@@ -16,10 +16,11 @@ The metadata was all that the service had.
 
 The service records each VM's groups as it reads them. The agent keeps a file of its VMs' seqs for each epoch. That tells the service when to read a VM again, and after a restore whether its record is the VM's last state.
 If it is not, the service starts nothing, and logs the command for an admin.
+One later seq is taken for the service's own move, if that got no answer. After a restore, the servers' check for `more_open` covers that case too.
 
 ## Test
 
-`TestALostVMComesBackNoMoreOpenThanItWas` in `internal/libvirt`, and `TestALostVMComesBackInTheGroupsThatItHad` in `harness/traffic`.
+`TestALostVMComesBackNoMoreOpenThanItWas` and `TestALostVMThatWasInNoGroupComesBackSo` in `internal/libvirt`, and `TestALostVMComesBackInTheGroupsThatItHad` in `harness/traffic`.
 
 ## Cost
 

@@ -18,7 +18,9 @@ func (s *State) Placement(tenant, name string, now time.Time) (api.Placement, ti
 	p.VM = &document
 	v, _ := s.findVM(s.tenants[tenant], name)
 	if e := s.lastPlacing(v); e != nil {
-		p.AgeMillis = new(uint64(max(now.Sub(e.at.time()).Milliseconds(), 0)))
+		if age := now.Sub(e.at.time()); age > -time.Second { // or else some server's clock is wrong
+			p.AgeMillis = new(uint64(max(age.Milliseconds(), 0)))
+		}
 		author := s.keyring.last(func(t *Token) bool { return t.Name == e.by })
 		p.ByHost = author != nil && author.Role == api.OneHost
 	}

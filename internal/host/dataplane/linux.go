@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/host/kernel"
 	"github.com/kestrel-mobile/perch/internal/host/speaker"
+	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/monitor"
 	"github.com/kestrel-mobile/perch/probe"
 )
@@ -13,8 +14,9 @@ import (
 // linux is the plane in which the kernel forwards.
 type linux struct {
 	*follower
-	probes   *tunnelProbes
-	counters func() (kernel.Counters, error)
+	probes      *tunnelProbes
+	counters    func() (kernel.Counters, error)
+	attachments func() map[string]node.Attachment
 	*guests
 }
 
@@ -38,7 +40,7 @@ func openLinux(config Config, agent Agent) (Plane, error) {
 	f := follow(keeper, agent, config.Logger, &probes.ready)
 	keeper.start(f.Follow)
 	probes.start(f.status)
-	return &linux{f, probes, k.Counters, &guests{read: k.Counters}}, nil
+	return &linux{f, probes, k.Counters, k.Attachments, &guests{read: k.Counters}}, nil
 }
 
 // Close leaves the kernel forwarding by the routes that it has.

@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/host/kernel"
 	"github.com/kestrel-mobile/perch/internal/host/kernel/forward"
 	"github.com/kestrel-mobile/perch/internal/host/speaker"
+	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
@@ -23,6 +24,8 @@ type Checked interface {
 	// WatchGuests reads the ports' counters. GuestDrops returns what the readings have shown of one device.
 	WatchGuests(now time.Duration)
 	GuestDrops(route.Port) []wire.GuestDrops
+	// Attachments returns when guests attached to ports, by the ports' names.
+	Attachments() map[string]node.Attachment
 }
 
 // tunnelCounts is speaker.TunnelCounts, for several goroutines.
@@ -40,6 +43,8 @@ func (l *linux) TunnelCounts() speaker.TunnelCounts {
 	c := &l.probes.counts
 	return speaker.TunnelCounts{Sent: c.sent.Load(), Refused: c.refused.Load(), Arrived: c.arrived.Load(), Passed: c.passed.Load()}
 }
+
+func (l *linux) Attachments() map[string]node.Attachment { return l.attachments() }
 
 func (l *linux) Refusing() bool { return l.caughtUp.Load() && l.Unready() != "" }
 

@@ -150,6 +150,7 @@ func (w *watch) routingNotice(m syscall.NetlinkMessage) {
 func (w *watch) deviceNotice(now device, gone bool) {
 	w.carriers.note(now, gone)
 	before, known := w.devices[now.index]
+	w.carriers.noteAttachment(before, now, gone)
 	if !known && !w.whole && (gone || !now.usable()) { // the listing may have missed it, so it may have been in use
 		before = device{name: now.name, up: true}
 	}
