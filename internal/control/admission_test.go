@@ -97,7 +97,7 @@ func takeEverySeat(t *testing.T, g *admission.Gate, tenant string) chan<- struct
 			t.Fatal(err)
 		}
 		go func() {
-			if _, err := g.Commit(t.Context(), ops, hang); err != nil {
+			if _, err := must(g.Reserve(t.Context(), ops, false)).Commit(t.Context(), ops, hang); err != nil {
 				outcomes <- err
 			}
 		}()

@@ -63,3 +63,16 @@ func TestATenantPaysForRefusedWorkOnEveryServer(t *testing.T) {
 		t.Errorf("the tenant's next heavy op: %d %.200s", w.Code, w.Body)
 	}
 }
+
+// Bug 1221. A change of groups is first rehearsed, which costs the servers as much as the batch itself.
+func TestABatchThatGets429IsNotRehearsedEither(t *testing.T) {
+	t.Parallel()
+	r := newStillRig(t)
+	r.withGateways()
+	r.admission.Charge([]intent.Op{{Op: api.Op{Tenant: "blue"}, Work: 1 << 20}}, r.machine.Seq())
+	before := r.log.proposed()
+	w := r.curl("POST /v1/batch", `{"atomic": true, "ops": [{"op": "stop", "tenant": "blue", "vm": "v0"}, {"op": "set_groups", "tenant": "blue", "vm": "v1", "groups": ["a", "b"]}]}`)
+	if w.Code != http.StatusTooManyRequests || r.log.proposed() != before {
+		t.Errorf("%d, after %d commands", w.Code, r.log.proposed()-before)
+	}
+}

@@ -20,6 +20,7 @@ can pass thousands of ids that are in use. An op can name 64 groups or 64 member
 
 `State.Weigh` estimates each op's work before it is proposed, with what earlier ops of its batch add. A batch that is too much gets 413, and never enters the log.
 Each server weighs every command that it applies, saved or refused, and charges the op's tenant. A heavy op waits until its tenant's debt is paid, or gets 429: see `admission/work.go`.
+That wait comes first. Behind the search for hosts that are in the way, and the rehearsal of a change of groups, it let refused requests do both for nothing.
 
 The estimate is no part of the log, so this needs no new level. To charge only afterwards would leave the first stall of 1.7 s.
 To weigh the ops within the existing window was not tried: its credit of 6,000 changes is 1.5 MB, which is 5 s on the links of bug 1222.
@@ -28,7 +29,7 @@ An estimate can be outdated by a write that commits in between. That op then run
 
 ## Test
 
-`TestABatchThatIsTooMuchWorkNeverEntersTheLog`, `TestATenantPaysForRefusedWorkOnEveryServer`, `TestRefusedWorkIsChargedToo`, `TestOpsOnAGroupThatMuchDependsOnAreHeavy`, and `checks/run refused-batches-stop`.
+`TestABatchThatIsTooMuchWorkNeverEntersTheLog`, `TestATenantPaysForRefusedWorkOnEveryServer`, `TestRefusedWorkIsChargedToo`, `TestOpsOnAGroupThatMuchDependsOnAreHeavy`, `TestABatchThatGets429IsNotRehearsedEither`, and `checks/run refused-batches-stop heavy-floods`.
 
 ## Cost
 

@@ -134,7 +134,7 @@ func (g *Gate) SetRoundTrip(roundTrip time.Duration) {
 func (g *Gate) flightTime() time.Duration { return roundTripsInACommit * g.roundTrip }
 
 // Admit takes all of a request's ops, or says why it takes none. Those that it
-// takes must go on to Commit.
+// takes must go on to [Reservation.Commit].
 func (g *Gate) Admit(ctx context.Context, ops []intent.Op) error {
 	g.mu.Lock()
 	g.offered++

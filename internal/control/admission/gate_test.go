@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,6 +16,13 @@ import (
 
 func by(tenant string, n int) []intent.Op {
 	return slices.Repeat([]intent.Op{{Op: api.Op{Tenant: tenant}}}, n)
+}
+
+// Commit is for ordinary ops, which always have room in the budget of work.
+func (g *Gate) Commit(ctx context.Context, ops []intent.Op, propose Propose) (intent.Reply, error) {
+	room, _ := g.Reserve(ctx, ops, false)
+	defer room.End()
+	return room.Commit(ctx, ops, propose)
 }
 
 // crowd is n tenants that each write at a rate.

@@ -24,32 +24,43 @@ var ErrOverBudget = errors.New("the tenant's changes of groups and prefixes are 
 
 var errGivenUp = errors.New("the hosts take the batch's changes of groups and prefixes too slowly for one request, so it may have to be split")
 
-// A reservation is one request's way through the budget of work. It holds room for one slice at a time.
-type reservation struct {
+// A Reservation is one request's way through the budget of work. It holds room for one slice at a time.
+type Reservation struct {
+	gate   *Gate
 	budget *workBudget
-	restAt time.Time  // when the request leaves the budget's pace
-	large  []*account // of the tenants whose ops in the request are more than a bucket
+	atomic bool
+	waited time.Duration // for the first slice's room
+	restAt time.Time     // when the request leaves the budget's pace
+	large  []*account    // of the tenants whose ops in the request are more than a bucket
 
 	ops  int                    // how many of the slice's ops have yet to be answered
 	held map[string]intent.Work // for the whole slice, by tenant
 	seq  route.Seq              // of the last answer
 }
 
+// Reserve comes before all else that the server does for a request's weighed ops, since that is work too.
+// Unless it fails, End must follow.
+func (g *Gate) Reserve(ctx context.Context, ops []intent.Op, atomic bool) (*Reservation, error) {
+	r := &Reservation{gate: g, budget: &g.work, atomic: atomic}
+	return r, r.begin(ctx, ops)
+}
+
 // begin waits for room for a request's first slice, which is all of it if it is atomic.
 //
 // It waits until there would be room for the whole request. One that is larger than a bucket also waits
 // until its tenant's other large ones have ended, since side by side they would all run out of time.
-func (r *reservation) begin(ctx context.Context, ops []intent.Op, atomic bool) error {
+func (r *Reservation) begin(ctx context.Context, ops []intent.Op) error {
 	needed, sum := workByTenant(ops)
 	if sum == 0 {
 		r.ops = len(ops)
 		return nil
 	}
-	r.restAt = time.Now().Add(lastOpWait)
+	began := time.Now()
+	r.restAt = began.Add(lastOpWait)
 	if deadline, has := ctx.Deadline(); has && deadline.Add(-answerTime).Before(r.restAt) {
 		r.restAt = deadline.Add(-answerTime)
 	}
-	if !atomic {
+	if !r.atomic {
 		ops = firstSlice(ops)
 	}
 	for refuseAt := r.restAt.Add(firstOpWait - lastOpWait); !r.tryToBegin(ops, needed); time.Sleep(slicePause) {
@@ -57,10 +68,11 @@ func (r *reservation) begin(ctx context.Context, ops []intent.Op, atomic bool) e
 			return ErrOverBudget
 		}
 	}
+	r.waited = time.Since(began)
 	return nil
 }
 
-func (r *reservation) tryToBegin(slice []intent.Op, needed map[string]intent.Work) bool {
+func (r *Reservation) tryToBegin(slice []intent.Op, needed map[string]intent.Work) bool {
 	b := r.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -87,7 +99,7 @@ func (r *reservation) tryToBegin(slice []intent.Op, needed map[string]intent.Wor
 }
 
 // extend returns how many of the ops that are left of a request have room now. A small rest may go so much earlier.
-func (r *reservation) extend(ops []intent.Op, early time.Duration) (int, error) {
+func (r *Reservation) extend(ops []intent.Op, early time.Duration) (int, error) {
 	if r.ops > 0 {
 		return r.ops, nil
 	}
@@ -121,13 +133,13 @@ func firstSlice(ops []intent.Op) []intent.Op {
 }
 
 // answered takes the number of ops that the log has answered, and the seq of that answer.
-func (r *reservation) answered(ops int, seq route.Seq) {
+func (r *Reservation) answered(ops int, seq route.Seq) {
 	r.ops -= ops
 	r.seq = seq
 }
 
-// end must follow begin.
-func (r *reservation) end() {
+// End gives up the room that is still held, if any.
+func (r *Reservation) End() {
 	if r.held == nil && r.large == nil {
 		return
 	}
@@ -137,10 +149,11 @@ func (r *reservation) end() {
 	for _, a := range r.large {
 		a.large--
 	}
+	r.large = nil
 }
 
 // hold takes room for a slice. The budget's lock is held.
-func (r *reservation) hold(slice []intent.Op) {
+func (r *Reservation) hold(slice []intent.Op) {
 	r.ops = len(slice)
 	r.held, _ = workByTenant(slice)
 	for tenant, work := range r.held {
@@ -149,11 +162,15 @@ func (r *reservation) hold(slice []intent.Op) {
 }
 
 // release gives up the slice's room, from when this server has applied it. The budget's lock is held.
-func (r *reservation) release() {
+func (r *Reservation) release() {
 	for tenant, work := range r.held {
 		a := r.budget.account(tenant)
 		a.reserved -= work
-		a.unapplied.add(r.seq, work)
+		if r.seq == 0 { // the log may never charge for it, but this server has had work
+			a.servers += work
+		} else {
+			a.unapplied.add(r.seq, work)
+		}
 	}
 	r.held = nil
 }

@@ -191,12 +191,15 @@ func (g *Gate) pay(l *load, pace float64, now time.Time) {
 type Propose func(context.Context, []intent.Op) (intent.Reply, error)
 
 // Commit proposes admitted ops at the pace of their tenants, and joins the replies.
-func (g *Gate) Commit(ctx context.Context, ops []intent.Op, propose Propose) (intent.Reply, error) {
-	return g.commit(ctx, ops, false, g.timed(propose))
+func (r *Reservation) Commit(ctx context.Context, ops []intent.Op, propose Propose) (intent.Reply, error) {
+	propose = r.gate.timed(propose)
+	if r.atomic {
+		propose = asOneCommand(ops, propose)
+	}
+	return r.gate.commit(ctx, ops, r, propose)
 }
 
-// commit is Commit. With atomic set, it reserves the work of all the ops at once.
-func (g *Gate) commit(ctx context.Context, ops []intent.Op, atomic bool, propose Propose) (whole intent.Reply, _ error) {
+func (g *Gate) commit(ctx context.Context, ops []intent.Op, room *Reservation, propose Propose) (whole intent.Reply, _ error) {
 	if len(ops) == 0 {
 		return whole, nil
 	}
@@ -207,12 +210,7 @@ func (g *Gate) commit(ctx context.Context, ops []intent.Op, atomic bool, propose
 		}
 		return whole, err
 	}
-	began := time.Now()
-	room := reservation{budget: &g.work}
-	defer room.end()
-	if err := room.begin(ctx, ops, atomic); err != nil {
-		return fail(err)
-	}
+	began := time.Now().Add(-room.waited)
 	if len(ops) == 1 {
 		propose = g.seated(propose)
 	} else if !g.begin(ops) {

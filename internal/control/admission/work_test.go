@@ -60,14 +60,15 @@ func newNarrowFleet(t *testing.T, bytesPerSecond route.Seq) *narrowFleet {
 
 func (f *narrowFleet) write(ctx context.Context, via int, ops []intent.Op, atomic bool) error {
 	g := f.servers[via%len(f.servers)]
+	room, err := g.Reserve(ctx, ops, atomic)
+	if err != nil {
+		return err
+	}
+	defer room.End()
 	if err := g.Admit(ctx, ops); err != nil {
 		return err
 	}
-	commit := g.Commit
-	if atomic {
-		commit = g.CommitWhole
-	}
-	_, err := commit(ctx, ops, func(_ context.Context, ops []intent.Op) (intent.Reply, error) {
+	_, err = room.Commit(ctx, ops, func(_ context.Context, ops []intent.Op) (intent.Reply, error) {
 		time.Sleep(2 * time.Millisecond)
 		f.mu.Lock()
 		defer f.mu.Unlock()

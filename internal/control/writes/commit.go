@@ -84,6 +84,11 @@ func (w *Writer) writePermitted(ctx context.Context, by Author, requested []api.
 	if problem := w.weigh(ctx, by, batch, ops, options.Atomic); problem != nil {
 		return nil, 0, problem
 	}
+	room, err := w.admission.Reserve(ctx, ops, options.Atomic)
+	if err != nil {
+		return nil, 0, replica.WriteFailure(err)
+	}
+	defer room.End()
 	w.awaitSilentHosts(ctx, requested)
 	var roomForKeys, checksTickets bool
 	w.machine.Read(func(state *intent.State) {
@@ -113,13 +118,10 @@ func (w *Writer) writePermitted(ctx context.Context, by Author, requested []api.
 		return nil, 0, replica.Overloaded(why.Error())
 	}
 	w.publishSets(ctx, by, ops, options.Atomic)
-	commit := w.admission.Commit
-	if options.Atomic {
-		commit = w.admission.CommitWhole
-	}
-	reply, err := commit(ctx, ops, func(ctx context.Context, slice []intent.Op) (intent.Reply, error) {
+	reply, err := room.Commit(ctx, ops, func(ctx context.Context, slice []intent.Op) (intent.Reply, error) {
 		return w.Propose(ctx, by, intent.Command{Batch: batch, Ops: slice, Atomic: options.Atomic})
 	})
+	room.End() // before the wait for the hosts
 	if err != nil {
 		return nil, 0, replica.WriteFailure(err)
 	}
