@@ -21,8 +21,10 @@ release:
 release-test: release
 	deploy/packages/test.sh bin/release
 
-# An older stock kernel, which a test boots in QEMU. It is only unpacked.
-other-kernel: bin/other-kernel
+# Older stock kernels, which tests boot in QEMU: Debian's present 6.12, and the oldest from 6.6 on that it still serves. They are only unpacked.
+other-kernel: bin/other-kernel bin/oldest-kernel
+bin/oldest-kernel:
+	harness/traffic/testdata/fetch-kernel.sh --oldest $@
 bin/other-kernel:
 	harness/traffic/testdata/fetch-kernel.sh $@
 

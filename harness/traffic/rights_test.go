@@ -7,9 +7,11 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/harness/lab"
 	"github.com/kestrel-mobile/perch/harness/lab/labtest"
 )
@@ -37,7 +39,10 @@ func TestAnAgentNeedsOnlyTheCapabilitiesOfItsUnit(t *testing.T) {
 		agent, err := NewSuccessor(t.Context(), w.lab, host, wrapper...)
 		w.must(err)
 		pid = agent.Start()
-		w.within(patience, host.Name+" was ready", func() bool { return gone(pid) || w.ready(host.Name) })
+		w.within(3*patience, host.Name+" was ready", func() bool {
+			time.Sleep(200 * time.Millisecond) // An emulated processor needs its time to verify the program.
+			return gone(pid) || w.ready(host.Name)
+		})
 		if gone(pid) {
 			t.Fatalf("the agent of %s has ended", host.Name)
 		}
@@ -82,7 +87,24 @@ func TestAnAgentNeedsOnlyTheCapabilitiesOfItsUnit(t *testing.T) {
 
 	_, err = w.client.PutDualStackTenant(t.Context(), "blue", ipv4.cidr, ipv6.cidr)
 	w.must(err)
-	w.downloads(w.takeAddress6(a), w.takeAddress6(b), file)
+	a6, b6 := w.takeAddress6(a), w.takeAddress6(b)
+	w.downloads(a6, b6, file)
+
+	// With a group, a and b reach each other in both families, and c is kept out. These do not wait, as an emulated host may be slow to confirm.
+	for _, op := range []api.Op{
+		w.groupOp("blue/pair", "in from group pair", "out"),
+		{Verb: api.SetGroups, Tenant: "blue", VM: "a", Groups: api.ListOf("pair")},
+		{Verb: api.SetGroups, Tenant: "blue", VM: "b", Groups: api.ListOf("pair")},
+	} {
+		_, err = w.client.Do(t.Context(), op)
+		w.must(err)
+	}
+	w.within(patience, "the group kept another VM out", func() bool {
+		return !w.pings(c.VM, b.Address) && strings.Contains(w.show(b.Host), "count "+b.Port+" dropped denied_in")
+	})
+	w.within(patience, "the group's members reached each other", func() bool { return w.pings(a.VM, b.Address) && w.pings(b.VM, a.Address) })
+	w.downloads(a.VM, b.VM, file)
+	w.downloads(a6, b6, file)
 
 	if *police {
 		w.limit(b.VM, policeSending)

@@ -201,15 +201,21 @@ func AddressOf[T any](v *T) Expr {
 	}
 }
 
-// Element returns array[index], of an array in a map's value. If the index is too high it runs outside, which must not go on.
+// Element returns a copy of array[index], of an array in a map's value. If the index is too high it runs outside, which must not go on.
+//
+// The element's address is used where it is computed, and never stored or moved. Without CAP_PERFMON
+// the verifier also follows a speculative path from there, on which Linux 6.12.95 would then lose its bounds.
 func Element[T any](p *Program, array []T, index Value, outside func()) *T {
+	element := Unset[T](p)
 	inside := &label{}
 	p.load(asm.R3, index) // the verifier must see the very register checked that is then added
 	p.jump(asm.JLT.Imm(asm.R3, int32(len(array)), ""), inside)
 	p.Block(func(func()) { outside() })
 	p.mark(inside)
-	offset := Expr(func(p *Program, r asm.Register) { p.emit(asm.Mov.Reg(r, asm.R3)) })
-	return declare[T](p, p.keep(Add(AddressOf(&array[0]), Mul(offset, SizeOf(&array[0])))))
+	p.load(asm.R4, AddressOf(&array[0]))
+	p.emit(asm.Mul.Imm(asm.R3, int32(SizeOf(element))), asm.Add.Reg(asm.R4, asm.R3))
+	p.Block(func(func()) { Copy(p, element, declare[T](p, place{register: asm.R4})) })
+	return element
 }
 
 // keep holds a pointer until the end of the Block, and returns the place that it points at.
