@@ -344,8 +344,10 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [920](920-segmented-fragment.md) | a later fragment that the host cuts up reaches a closed port | fixed |
 | [921](921-fragment-names-another-protocol.md) | a later IPv6 fragment passes by naming another protocol | fixed |
 | [922](922-port-is-read-as-a-protocol.md) | the command line reads a port as a protocol | fixed |
+| [970](970-program-is-refused-on-an-older-kernel.md) | an older kernel refuses the program of an agent that has only its unit's capabilities | fixed |
 | [1100](1100-packets-cross-tenants.md) | a packet goes on with another port's tenant | fixed |
 | [1101](1101-late-checksum-behind-an-extension-header.md) | a port in a group drops honest SCTP and ICMPv6 that have an extension header | fixed |
+| [1102](1102-saved-ruleset-turns-ids-round.md) | loading a saved ruleset lets a stopped VM be heard again | fixed |
 | [1120](1120-first-group-keeps-a-forbidden-connection.md) | a VM that joins its first group keeps a connection that the group forbids | fixed |
 | [1121](1121-udp-flow-outlives-its-rule.md) | a busy UDP flow outlives its rule | fixed |
 | [1122](1122-replies-reach-a-stranger.md) | replies reach a VM that has left its group, or the next VM at an address | fixed |

@@ -157,7 +157,7 @@ func (k *Kernel) Setup() (changed bool, err error) {
 			return changed, err
 		}
 	}
-	return changed, errors.Join(k.ensurePins(), k.ensureMTUs(), k.FollowUplinks())
+	return changed, errors.Join(k.ensurePins(), k.ensureMTUs(), k.filter.sweepQuotable(), k.FollowUplinks())
 }
 
 // Poll is to be called every second, after Setup and Read. It sees to what Linux sends no notice of, and reports whether Setup is due.

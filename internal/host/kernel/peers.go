@@ -57,6 +57,22 @@ func (f *filter) changePeers(steps []mirror.Step) error {
 	return nil
 }
 
+// sweepQuotable removes the addresses that are no peer's, as a saved ruleset may have brought.
+func (f *filter) sweepQuotable() error {
+	peersAt, err := f.byAddress(peers)
+	listed, failed := f.elements(quotable)
+	if err := cmp.Or(err, failed); err != nil {
+		return err
+	}
+	strays := slices.DeleteFunc(listed, func(e nftables.SetElement) bool { return peersAt[netip.AddrFrom4([4]byte(e.Key))] != nil })
+	for strays := range slices.Chunk(strays, peersAtOnce) {
+		if err := cmp.Or(f.remove(quotable, strays...), f.commit()); err != nil {
+			return about(quotable.Name, err)
+		}
+	}
+	return nil
+}
+
 func (f *filter) byAddress(set *nftables.Set) (map[netip.Addr][]nftables.SetElement, error) {
 	elements, err := f.elements(set)
 	at := make(map[netip.Addr][]nftables.SetElement)

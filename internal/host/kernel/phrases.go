@@ -170,11 +170,13 @@ func markBy(set *nftables.Set, f field) phrase {
 	return phrase{f(1), &expr.Lookup{SourceRegister: 1, DestRegister: 1, IsDestRegSet: true, SetName: set.Name}, setMark}
 }
 
-// setSourcePort has no checksum to mend, as the tunnel sends none (RFC 7348 §5).
+// setSourcePort leaves no checksum, as the tunnel sends none (RFC 7348 §5). It clears that last, since nft has the first write mend it once it has loaded a saved ruleset.
 func setSourcePort(n uint16) phrase {
 	return phrase{
 		&expr.Immediate{Register: 1, Data: port(n)},
 		&expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: 1, Base: expr.PayloadBaseTransportHeader, Len: 2},
+		&expr.Immediate{Register: 1, Data: port(0)},
+		&expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: 6, Len: 2},
 	}
 }
 
@@ -186,8 +188,6 @@ func sendBack(self netip.Addr) phrase {
 	}
 	return all(phrase{
 		source(1), set(16), &expr.Immediate{Register: 1, Data: self.AsSlice()}, set(12),
-		&expr.Immediate{Register: 1, Data: port(0)},
-		&expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: 6, Len: 2},
 	}, setSourcePort(relayPort), phrase{destination(1), &expr.Dup{RegAddr: 1}})
 }
 

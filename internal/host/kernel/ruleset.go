@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"github.com/google/nftables"
+	"github.com/google/nftables/binaryutil"
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-mobile/perch/internal/host/kernel/forward"
@@ -16,9 +17,11 @@ var (
 	arpTable = &nftables.Table{Name: tableName, Family: nftables.TableFamilyARP}
 
 	// peers maps the address of every other host to its id.
-	peers = &nftables.Set{ID: 3, Table: ipTable, Name: "peers", KeyType: nftables.TypeIPAddr, IsMap: true, DataType: nftables.TypeMark}
+	// A set must state a byte order that is the machine's. Otherwise nft lists its numbers turned round, and loads them so.
+	peers = &nftables.Set{ID: 3, Table: ipTable, Name: "peers", KeyType: nftables.TypeIPAddr, IsMap: true,
+		DataType: nftables.TypeMark, DataByteOrder: binaryutil.NativeEndian}
 	// quotable has those addresses again, for quotesPeer.
-	quotable = &nftables.Set{ID: 8, Table: ipTable, Name: "quotable", KeyType: nftables.TypeClassID}
+	quotable = &nftables.Set{ID: 8, Table: ipTable, Name: "quotable", KeyType: nftables.TypeClassID, KeyByteOrder: binaryutil.NativeEndian}
 )
 
 const (

@@ -3,7 +3,10 @@ package kernel
 import (
 	"maps"
 	"net/netip"
+	"reflect"
 	"testing"
+
+	"github.com/google/nftables"
 
 	"github.com/kestrel-mobile/perch/internal/host/mirror"
 )
@@ -59,6 +62,33 @@ func TestAHostThatIsCutOffSendsOnlyForItsOwnVMs(t *testing.T) {
 
 	// Operators save the whole ruleset, and load it at the next boot.
 	b.sh("nft list ruleset | unshare --net nft --file -")
+
+	// Bug 1102. They also load it in place, with or without an agent.
+	elements := func() (all [2]map[netip.Addr][]nftables.SetElement) {
+		for i, set := range []*nftables.Set{peers, quotable} {
+			var err error
+			all[i], err = b.kernel.filter.byAddress(set)
+			must(t, err)
+		}
+		return all
+	}
+	before := elements()
+	for _, nft := range []string{"nft --json", "nft"} {
+		b.sh("%s list ruleset >%s; nft flush ruleset; %[1]s -f %[2]s", nft, t.TempDir()+"/saved")
+		if after := elements(); !reflect.DeepEqual(after, before) {
+			t.Errorf("%s has saved %v, and loaded %v", nft, before, after)
+		}
+		arrive(1, home, near, far)
+		arrive(0, stopped, near, far)
+	}
+	// This is what the filter of release 87a1b11d becomes when it is saved and loaded.
+	b.sh("nft 'delete element ip perch peers { %v }; add element ip perch peers { %[1]v : 0x01000000 }; add element ip perch quotable { c000:201 }'", a.addr)
+	arrive(1, home, near, far)
+	arrive(0, stopped, near, far)
+	b.setup()
+	if after := elements(); !reflect.DeepEqual(after[1], before[1]) {
+		t.Errorf("the agent has left %v quotable", after[1])
+	}
 
 	change(mirror.RemoveSource, mirror.CutOff, "")
 	arrive(1, gone, near)

@@ -158,6 +158,7 @@ func (b builder) checkSource(port *Port, source address) {
 func (b builder) fromTunnel() {
 	// This is the fence: "nft flush ruleset" closes the tunnel, instead of opening it to all.
 	b.dropIf(bpf.Eq(&b.skb.Mark, 0), NoFilter)
+	b.mendSavedMark()
 	outer := bpf.Var[tunnelKey](b.Program)
 	b.dropIf(bpf.Ne(b.Call(asm.FnSkbGetTunnelKey, bpf.AddressOf(b.skb), bpf.AddressOf(outer), bpf.SizeOf(outer), 0), 0), Malformed)
 	b.readSender(outer)

@@ -5,16 +5,16 @@ import (
 
 	"github.com/cilium/ebpf"
 
-	"github.com/kestrel-mobile/perch/internal/host/kernel/bpfgen"
+	bpf "github.com/kestrel-mobile/perch/internal/host/kernel/bpfgen"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
 // Previous has the wired ports as release 87a1b11d keeps them, in hash tables. No packet is forwarded by these.
 // They are bound to the program, so that an agent of that release finds the ports when a host goes back.
-// This file can go once no host can go back to that release.
+// This file can go once no host can come from that release, or go back to it.
 type Previous struct {
-	Ports  bpfgen.Map[Device, PreviousPort]
-	Locals bpfgen.Map[VM, Device]
+	Ports  bpf.Map[Device, PreviousPort]
+	Locals bpf.Map[VM, Device]
 }
 
 // PreviousPort is a Port in that release's layout, which must not change.
@@ -55,6 +55,17 @@ func OfPreviousRelease(maps map[string]*ebpf.Map) (p Previous, ok bool) {
 		}
 	}
 	return p, maps[portsName] == nil
+}
+
+// mendSavedMark turns a host's id back that has its bytes the wrong way round. It has if nft has saved
+// and loaded a filter which that release made, and such a filter lasts until the host boots.
+func (b builder) mendSavedMark() {
+	mark := &b.skb.Mark
+	b.If(bpf.All(bpf.Above(mark, int(route.MaxHost)), bpf.Ne(mark, RelayedMark), bpf.Ne(mark, DryRunMark)), func() {
+		turned := bpf.Var[bpf.Net32](b.Program)
+		bpf.CopyBytes(b.Program, turned, mark)
+		b.If(bpf.Not(bpf.Above(turned, int(route.MaxHost))), func() { b.Set(mark, turned) })
+	})
 }
 
 func (p *Previous) bindTo(program *ebpf.Program) error {
