@@ -361,6 +361,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1150](1150-port-runs-ahead-of-its-rules.md) | a VM that joins a group is for a moment under rules that the group no longer has | fixed |
 | [1151](1151-combination-is-deleted-while-in-use.md) | a combination of groups is deleted while packets and flows still name it | fixed |
 | [1152](1152-change-of-groups-withdraws-a-route.md) | a change of a VM's groups, saved as its agent goes away, cuts the VM off | fixed |
+| [1153](1153-edit-of-a-group-holds-up-a-host.md) | an edit of one security group makes a host headless | fixed |
 | [1154](1154-headless-host-keeps-lost-prefixes.md) | after a restore, a headless host keeps the prefixes of the lost history | fixed |
 | [1155](1155-prefixes-swamp-a-headless-host.md) | with many prefixes, one new prefix swamps a headless host | fixed |
 | [1156](1156-headless-host-keeps-lost-groups.md) | after a restore, a headless host's VMs keep the groups of the lost history | fixed |

@@ -93,7 +93,12 @@ func (s *securedSite) enforce() {
 	for i, groups := range s.combinations {
 		set := mirror.GroupSet{Policy: policy.Policy{Networks: securedNetworks}, Groups: groups}
 		for _, group := range groups {
-			set.Rules = append(set.Rules, s.rules[group]...)
+			own := sets[group].Policy
+			if i%2 == 0 {
+				set.Rules = append(set.Rules, own.Rules...)
+			} else if !own.IsEmpty() { // as for groups that are in very many combinations
+				set.Parts = append(set.Parts, policy.Part{Policy: own, Digest: own.Digest(blue)})
+			}
 		}
 		sets[route.MaxSet-route.SetID(i)] = set
 	}

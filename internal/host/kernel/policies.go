@@ -89,9 +89,11 @@ func (t *policyTables) fillAll(tenant route.TenantID, sets mirror.GroupSets) (ma
 			entry.Groups[i] = uint16(group)
 		}
 		entries[id] = entry
-		t.awaited[tenant] = append(t.awaited[tenant], entry.Policy)
-		if err := t.fill(entry.Policy, s.Policy); err != nil {
-			return nil, err
+		for _, p := range append(slices.Clip(s.Parts), policy.Part{Policy: s.Policy, Digest: entry.Policy}) {
+			t.awaited[tenant] = append(t.awaited[tenant], p.Digest)
+			if err := t.fill(p.Digest, p.Policy); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return entries, nil
@@ -99,7 +101,7 @@ func (t *policyTables) fillAll(tenant route.TenantID, sets mirror.GroupSets) (ma
 
 func (t *policyTables) fill(digest policy.Digest, p policy.Policy) error {
 	delete(t.garbagePolicies, digest)
-	if t.complete[digest] || len(p.Rules) == 0 {
+	if t.complete[digest] || p.IsEmpty() {
 		return nil
 	}
 	wanted := map[firewall.RuleKey]policy.Bitmap{}
@@ -209,6 +211,13 @@ func (t *policyTables) findGarbagePolicies() {
 	}
 	for _, set := range t.sets.entries {
 		delete(t.garbagePolicies, set.Policy)
+		for n := 1; ; n++ {
+			entry, isPart := t.rules.entries[firewall.KeyOfRule(set.Policy, policy.MatchOfPart(n))]
+			if !isPart {
+				break
+			}
+			delete(t.garbagePolicies, policy.PartIn(entry))
+		}
 	}
 	for _, digests := range t.awaited {
 		for _, digest := range digests {

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -63,5 +64,27 @@ func TestAVersionOfTheRulesLastsAsLongAsAPortHasIt(t *testing.T) {
 	reaches(3, "after that")
 	if p := h.kernel.policies; len(p.rulesOf) != 1 || len(p.setsOf) != 2 {
 		t.Errorf("%d policies and %d versions are left", len(p.rulesOf), len(p.setsOf))
+	}
+}
+
+func TestAPolicysPartsLastAsLongAsItDoes(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 1)
+	sender, guarded := s.add(0), s.add(0)
+	combination := setWith()
+	for port := range uint16(policy.MaxParts) {
+		part := setWith(allow(route.In, policy.UDP, 1+port)).Policy
+		combination.Parts = append(combination.Parts, policy.Part{Policy: part, Digest: part.Digest(blue)})
+	}
+	h := guarded.host
+	h.apply(mirror.Step{Op: mirror.SetGroupSets, Tenant: blue, GroupSets: &mirror.GroupSets{0: {}, 1: combination}},
+		mirror.Step{Op: mirror.Regroup, Wiring: guarded.Wiring, Groups: route.GroupsOf(1, false)})
+	h.read() // as the next agent does
+	for range 4 {
+		h.poll()
+	}
+	for port := range uint16(policy.MaxParts + 1) {
+		datagram := message{from: sender.at(4, 99), to: guarded.at(4, 1+port), protocol: policy.UDP}
+		s.expect(int(port) < policy.MaxParts, fmt.Sprint("to port ", 1+port), sender, guarded, datagram.whole(s.payload()))
 	}
 }

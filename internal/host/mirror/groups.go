@@ -41,9 +41,10 @@ type portGroups struct {
 // tenantSets is the newest version of a tenant's sets that the kernel has.
 type tenantSets struct {
 	version  int
-	asOf     route.Seq                     // it was the table's up to this cursor
-	digests  map[route.SetID]policy.Digest // nil until there is a version that a port may be given
-	inKernel bool                          // the kernel has any set of the tenant's
+	asOf     route.Seq            // it was the table's up to this cursor
+	ids      map[route.SetID]bool // nil until there is a version that a port may be given
+	policies map[policy.Digest]bool
+	inKernel bool // the kernel has any set of the tenant's
 
 	next     *nextVersion   // nil unless one is being filled
 	stale    bool           // the table has changed since the last version was begun
@@ -53,10 +54,16 @@ type tenantSets struct {
 // A nextVersion is one that no port has yet. One edit can change thousands of combinations, and
 // every other change waits for a plan. So their policies are filled a part at a time.
 type nextVersion struct {
-	sets    GroupSets
-	asOf    route.Seq
-	digests map[route.SetID]policy.Digest
-	due     []route.SetID // one set for each policy that the kernel may lack
+	sets     GroupSets
+	asOf     route.Seq
+	policies map[policy.Digest]bool
+	due      []dueSet
+}
+
+// A dueSet has a policy, or parts, that the kernel may lack.
+type dueSet struct {
+	id      route.SetID
+	entries int // roughly
 }
 
 func (g *securityGroups) adopt(s *State) {
@@ -83,15 +90,14 @@ func (m *Mirror) Enforced() route.Seq {
 // hasRulesFor reports whether the kernel's newest version is one that the port of a VM of this host may be given.
 func (p *plan) hasRulesFor(w Wiring, k route.Key) bool {
 	t, groups := p.groupSets[w.Tenant], p.table.Groups(k)
-	if t.digests == nil {
+	if t.ids == nil {
 		return false
 	}
 	if groups == 0 && p.portGroups[w].groups == 0 {
 		return true
 	}
-	_, hasSet := t.digests[groups.Set()]
 	// A headless host can be brought a set that only a backup has. That closes the port, as its old groups are of a history that was given up.
-	return (hasSet || groups == 0 || p.table.IsRestored(k)) && t.asOf >= p.table.RulesSeq(k)
+	return (t.ids[groups.Set()] || groups == 0 || p.table.IsRestored(k)) && t.asOf >= p.table.RulesSeq(k)
 }
 
 // compareGroups gives the ports their VMs' groups, and the newest version of their tenants' sets.
@@ -165,20 +171,20 @@ func (p *plan) beginVersion(tenant *tenant, t *tenantSets) {
 	t.stale = false
 	t.networks = p.networksOf(tenant)
 	t.next = &nextVersion{
-		sets:    groupSetsOf(slices.Collect(p.table.GroupSets(tenant.ID)), t.networks),
-		asOf:    p.table.Cursor(),
-		digests: map[route.SetID]policy.Digest{},
-	}
-	filled := make(map[policy.Digest]bool, len(t.digests))
-	for _, digest := range t.digests {
-		filled[digest] = true
+		sets:     groupSetsOf(tenant.ID, slices.Collect(p.table.GroupSets(tenant.ID)), t.networks),
+		asOf:     p.table.Cursor(),
+		policies: map[policy.Digest]bool{},
 	}
 	for id, set := range t.next.sets {
-		digest := set.Digest(tenant.ID)
-		t.next.digests[id] = digest
-		if !filled[digest] {
-			filled[digest] = true
-			t.next.due = append(t.next.due, id)
+		due := dueSet{id: id}
+		for _, p := range append(slices.Clip(set.Parts), policy.Part{Policy: set.Policy, Digest: set.Digest(tenant.ID)}) {
+			if !t.policies[p.Digest] && !t.next.policies[p.Digest] {
+				due.entries += 1 + costOf(p.Rules)
+			}
+			t.next.policies[p.Digest] = true
+		}
+		if due.entries > 0 {
+			t.next.due = append(t.next.due, due)
 		}
 	}
 }
@@ -187,11 +193,9 @@ func (p *plan) beginVersion(tenant *tenant, t *tenantSets) {
 func (p *plan) fillVersion(id route.TenantID, t *tenantSets) {
 	next, some := t.next, GroupSets{}
 	for entries := 0; len(next.due) > 0 && entries < part; next.due = next.due[1:] {
-		set := next.sets[next.due[0]]
-		some[next.due[0]] = set
-		for _, r := range set.Rules {
-			entries += policy.Cost(r)
-		}
+		due := next.due[0]
+		some[due.id] = next.sets[due.id]
+		entries += due.entries
 	}
 	if len(next.due) > 0 {
 		p.add(fillPolicies, Step{Op: FillPolicies, Tenant: id, GroupSets: &some})
@@ -203,28 +207,11 @@ func (p *plan) fillVersion(id route.TenantID, t *tenantSets) {
 		t.version++
 	}
 	t.asOf = next.asOf
-	t.digests = next.digests
+	t.ids = make(map[route.SetID]bool, len(next.sets))
+	for set := range next.sets {
+		t.ids[set] = true
+	}
+	t.policies = next.policies
 	t.inKernel = len(next.sets) > 0
 	t.next = nil
-}
-
-// groupSetsOf gives each of a tenant's sets the rules of all its groups.
-func groupSetsOf(inTable []route.GroupSet, networks []netip.Prefix) GroupSets {
-	sets := GroupSets{}
-	rules := make(map[route.SetID][]route.Rule, len(inTable))
-	for _, s := range inTable {
-		sets[0] = GroupSet{}
-		rules[s.ID] = slices.Collect(s.Rules())
-	}
-	for _, s := range inTable {
-		set := GroupSet{Policy: policy.Policy{Rules: rules[s.ID], Networks: networks}}
-		if s.Kind == route.KindCombination {
-			set.Groups = s.Groups()
-		}
-		for _, group := range set.Groups {
-			set.Rules = append(set.Rules, rules[group]...)
-		}
-		sets[s.ID] = set
-	}
-	return sets
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kestrel-mobile/perch/internal/protocol/policy"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
@@ -75,7 +76,7 @@ func (s groupStory) expect(when, want string) {
 }
 
 func groupWith(id route.SetID, rules int) route.GroupSet {
-	return route.NewGroup(1, id, slices.Repeat([]route.Rule{{Protocol: uint8(100 + id)}}, rules))
+	return route.NewGroup(1, id, slices.Repeat([]route.Rule{{Protocol: uint8(140 + id)}}, rules))
 }
 
 func TestAPortNeverHasASetWhoseRulesTheKernelCouldLack(t *testing.T) {
@@ -130,27 +131,60 @@ func TestAPortHasNoOlderRulesThanItsGroups(t *testing.T) {
 }
 
 // Bug 1153.
-func TestAnEditOfManyCombinationsIsDoneInParts(t *testing.T) {
+func TestAnEditOfAGroupOfManyCombinationsRewritesItsRulesOnce(t *testing.T) {
 	const base, combinations = 1, 100
 	s := newGroupStory(t)
-	s.putSet(groupWith(base, 0))
+	s.putSet(groupWith(base, 400))
 	for id := route.SetID(2); id < 2+combinations; id++ {
-		s.putSet(groupWith(id, 1))
+		s.putSet(groupWith(id, 100))
 		s.putSet(route.NewCombination(1, id+combinations, []route.SetID{base, id}))
 	}
 	s.run(1, base, s.seq)
+	had := map[policy.Digest]bool{}
+	newRules := func() (rules int) {
+		for more := true; more; more = s.Unfinished() {
+			for _, step := range s.Plan(0) {
+				if step.Op != SetGroupSets {
+					continue
+				}
+				for _, set := range *step.GroupSets {
+					for _, p := range append(set.Parts, policy.Part{Policy: set.Policy, Digest: set.Digest(1)}) {
+						if !had[p.Digest] {
+							rules += len(p.Rules)
+						}
+						had[p.Digest] = true
+					}
+				}
+			}
+		}
+		return rules
+	}
+	newRules()
+	s.putSet(groupWith(base, 399))
+	if n := newRules(); n != 399 {
+		t.Errorf("the kernel compiles %d rules", n)
+	}
+}
+
+func TestAnEditOfManyGroupsIsDoneInParts(t *testing.T) {
+	const groups, rules = 100, 500
+	s := newGroupStory(t)
+	s.putSet(groupWith(1, 1))
+	s.run(1, 1, s.seq)
 	s.Plan(0)
 
 	before, plans := s.Enforced(), 0
-	s.putSet(groupWith(base, 499))
+	for id := range route.SetID(groups) {
+		s.putSet(groupWith(1+id, rules))
+	}
 	edited := s.seq
 	for ; groupSteps(s.Plan(0)) == "fill"; plans++ {
 		if !s.Unfinished() || s.Enforced() != before {
 			t.Fatalf("in part %d, unfinished is %v, and the host would report %d", plans, s.Unfinished(), s.Enforced())
 		}
-		s.putSet(groupWith(base, 498-plans)) // which must not put the first edit off
+		s.putSet(groupWith(1, plans)) // which must not put the first edit off
 	}
-	if want := combinations * 500 / part; plans < want-2 || plans > want || s.Enforced() != edited || !s.Unfinished() {
+	if want := groups * rules / part; plans < want-2 || plans > want || s.Enforced() != edited || !s.Unfinished() {
 		t.Errorf("after %d parts, the host would report %d for an edit at %d, and unfinished is %v", plans, s.Enforced(), edited, s.Unfinished())
 	}
 }

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"iter"
 	"math/bits"
@@ -24,19 +25,42 @@ type Bitmap [MaxRules / 64]uint64
 type Policy struct {
 	Rules    []route.Rule
 	Networks []netip.Prefix // in which the tenant's VMs have their own addresses
+	// Parts stand in for Rules, so that many sets can share one group's tables. The policy allows what any of them does.
+	Parts []Part
 }
+
+// A Part is a policy that has no parts itself, and its Digest.
+type Part struct {
+	Policy
+	Digest Digest
+}
+
+// MaxParts bounds those of a Policy, as a packet may be looked up in each.
+const MaxParts = 8
+
+// IsEmpty reports whether a policy has no rules, and so no tables.
+func (p Policy) IsEmpty() bool { return len(p.Rules)+len(p.Parts) == 0 }
+
+// MatchOfPart returns the key of the entry that names a policy's nth part, counted from 1.
+func MatchOfPart(n int) Match { return Match{Table: Parts, Bits: 8, Data: [16]byte{byte(n)}} }
+
+// PartIn returns the digest in the value of such an entry.
+func PartIn(entry Bitmap) Digest { return Digest(binary.NativeEndian.AppendUint64(nil, entry[0])) }
 
 // A Digest names a Policy by its contents. Zero is one with no rules.
 type Digest [8]byte
 
 // Digest returns the name of a tenant's policy. Tenants share none.
 func (p Policy) Digest(tenant route.TenantID) Digest {
-	if len(p.Rules) == 0 {
+	if p.IsEmpty() {
 		return Digest{}
 	}
 	b := fmt.Append(nil, tenant, p.Networks)
 	for _, r := range p.Rules {
 		b = r.Append(b)
+	}
+	for _, part := range p.Parts {
+		b = append(append(b, "part"...), part.Digest[:]...)
 	}
 	sum := sha256.Sum256(b)
 	return Digest(sum[:])
@@ -53,6 +77,7 @@ const (
 	PeerGroups // a group's id
 	Networks   // an address of either family, for direction In; its bitmaps mean nothing
 	FewPorts   // no data; its one entry has the rules that name up to fewPorts ports
+	Parts      // a part's number, for direction In; the bitmap begins with its digest
 )
 
 // fewPorts is far less than any range from which a system draws its clients' ports.
@@ -114,6 +139,9 @@ func (p Policy) Compile() map[Match]Bitmap {
 		m := addresses(network)
 		m.Table = Networks
 		tables[m] = Bitmap{}
+	}
+	for i, part := range p.Parts {
+		tables[MatchOfPart(1+i)] = Bitmap{binary.NativeEndian.Uint64(part.Digest[:])}
 	}
 	return tables
 }

@@ -11,14 +11,16 @@ import (
 
 // An ask is a policy.Packet, and the policy to look it up in.
 type ask struct {
-	policy    policy.Digest
-	peer      packet.Addr6
-	service   service
-	peerSet   route.SetID
-	direction route.Direction
-	addresses policy.Table // the peer's
-	among     policy.Table // Services for all rules, or FewPorts
-	_         [7]byte
+	policy          policy.Digest
+	peer            packet.Addr6
+	service         service
+	peerSet         route.SetID
+	direction       route.Direction
+	addresses       policy.Table // the peer's
+	among           policy.Table // Services for all rules, or FewPorts
+	part            uint8        // which of the policy's parts, from 1; zero for its own rules
+	ofPart, verdict Verdict      // what that part says, and what all have said so far
+	_               [4]byte
 }
 
 // unknownSet is the set of a VM that a packet has yet to reach.
@@ -78,7 +80,18 @@ func (b builder) askPolicy(direction bpf.Value, peer *packet.Addr6, peerSet bpf.
 	b.Set(&q.ask.peerSet, peerSet)
 	b.Set(&q.ask.addresses, &q.flow.Family)
 	bpf.Copy(b.Program, &q.ask.peer, peer)
-	return b.lookUp.Call(b.Program, q)
+	// The stack has no room for a function that would go through the parts.
+	b.Set(&q.ask.verdict, Denied)
+	b.Block(func(done func()) {
+		for part := range 1 + policy.MaxParts {
+			b.Set(&q.ask.part, part)
+			b.Set(&q.ask.ofPart, b.lookUp.Call(b.Program, q))
+			b.If(bpf.Eq(&q.ask.ofPart, noSuchPart), done)
+			b.If(bpf.Ne(&q.ask.ofPart, Denied), func() { b.Set(&q.ask.verdict, &q.ask.ofPart) })
+			b.If(bpf.Eq(&q.ask.verdict, Allowed), done)
+		}
+	})
+	return &q.ask.verdict
 }
 
 // ifSet runs then if the kernel has one of the tenant's sets.
@@ -107,10 +120,21 @@ func (b builder) ifVMsAddress(addr *packet.Addr6, then func()) {
 	b.If(found, then)
 }
 
-// lookUpRules returns the verdict on the question's ask.
+// noSuchPart is what lookUpRules returns past a policy's last part. It is no Verdict.
+const noSuchPart = 0xff
+
+// lookUpRules returns the verdict of one part of a policy on the question's ask.
 func (b builder) lookUpRules() {
 	ask := &b.q.ask
 	key := b.ruleKey(&ask.policy)
+	b.If(bpf.Ne(&ask.part, 0), func() {
+		b.Set(&key.Table, int(policy.Parts))
+		b.Set(&key.Data[0], &ask.part)
+		entry, found := b.maps.Rules.Find(b.Program, key)
+		b.If(bpf.Not(found), func() { b.Return(noSuchPart) })
+		bpf.CopyBytes(b.Program, &key.Policy, &entry[0])
+		b.Set(&key.Table, int(policy.Services))
+	})
 	b.Set(&key.Direction, &ask.direction)
 	b.Set((*[4]byte)(key.Data[:]), &ask.service)
 	forService, found := b.maps.Rules.Find(b.Program, key)
