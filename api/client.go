@@ -13,6 +13,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 	"unicode"
 
@@ -42,6 +43,8 @@ type Config struct {
 	// IdleTimeout closes a connection that has carried no call for so long. It is for programs that run
 	// on every host, and call seldom. By default a connection stays until the server closes it.
 	IdleTimeout time.Duration
+	// Control, if it is set, is called for each socket before it connects, as that of a net.Dialer is.
+	Control func(network, address string, socket syscall.RawConn) error
 }
 
 // A Client talks to a cluster. It prefers the leader, turns to another server
@@ -89,7 +92,7 @@ func New(cfg Config) (*Client, error) {
 	// With HTTP/2 one warm connection carries a burst, and giving up on an
 	// attempt does not cost the connection. Pings find one that has died.
 	transport := &http.Transport{
-		DialContext:         dial,
+		DialContext:         cfg.dial,
 		TLSClientConfig:     &tls.Config{RootCAs: roots},
 		TLSHandshakeTimeout: 2 * time.Second,
 		ForceAttemptHTTP2:   true,
@@ -108,8 +111,14 @@ func New(cfg Config) (*Client, error) {
 	return &Client{cfg: cfg, http: &http.Client{Transport: conns}, servers: known, outage: new(outage), only: anyServer}, nil
 }
 
-func dial(ctx context.Context, _, address string) (net.Conn, error) {
-	return resolve.Dial(ctx, net.Dialer{Timeout: 2 * time.Second, Control: retransmit.Sooner}, netip.Addr{}, address)
+func (cfg Config) dial(ctx context.Context, _, address string) (net.Conn, error) {
+	control := func(network, address string, socket syscall.RawConn) error {
+		if err := retransmit.Sooner(network, address, socket); err != nil || cfg.Control == nil {
+			return err
+		}
+		return cfg.Control(network, address, socket)
+	}
+	return resolve.Dial(ctx, net.Dialer{Timeout: 2 * time.Second, Control: control}, netip.Addr{}, address)
 }
 
 // On returns a client whose every call makes exactly one attempt, on

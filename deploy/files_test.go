@@ -33,8 +33,8 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 			t.Errorf("%s", complaints) // a mistyped setting is only a warning
 		}
 		report := run(t, "", analyze, "security", "--offline=true", "--threshold=20", unit) // of 100, for a service with no limits
-		if strings.Contains(report, "Service has network configuration privileges") != (role == "host" || role == "filter") {
-			t.Errorf("a host needs CAP_NET_ADMIN, and no other role does; %s has:\n%s", name, report)
+		if strings.Contains(report, "Service has network configuration privileges") != (role == "host" || role == "filter" || role == "gateway") {
+			t.Errorf("a host and a gateway need CAP_NET_ADMIN, and no other role does; %s has:\n%s", name, report)
 		}
 	}
 }

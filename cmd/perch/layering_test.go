@@ -47,7 +47,7 @@ var owners = map[string][]string{
 	"github.com/spf13":               {"cmd"},
 	"github.com/cilium/ebpf":         {"internal/host/kernel", "harness/lab", "harness/traffic"},
 	"github.com/google/nftables":     {"internal/host/kernel", "harness/lab"},
-	"github.com/vishvananda/netlink": {"internal/host/kernel", "internal/libvirt", "harness/lab"},
+	"github.com/vishvananda/netlink": {"internal/host/kernel", "internal/libvirt", "internal/gateway", "harness/lab"},
 }
 
 func TestImportsPointDown(t *testing.T) {

@@ -121,29 +121,38 @@ func (f family) channel() string { return "ipv" + f.flag[1:] }
 // A gatewayVM runs the shipped files. Its uplink is the router's device.
 type gatewayVM struct {
 	api.VM
+	guest   string // where its programs run
 	uplink  string
+	socket  string // BIRD's
 	service *exec.Cmd
+	argv    []string // of the service
 }
 
+// addGateway starts a gateway that reaches the API by a management network.
 func (b *border) addGateway(name, host, token string) gatewayVM {
 	b.links++
-	g, dir := gatewayVM{VM: b.start(name, host), uplink: fmt.Sprint("up", b.links)}, b.TempDir()
+	g := gatewayVM{VM: b.start(name, host), guest: name, uplink: fmt.Sprint("up", b.links)}
 	b.cable(stranger, g.uplink, name, "admin")
 	admin := netip.AddrFrom4([4]byte{198, 18, byte(b.links), 1})
 	b.number(stranger, g.uplink, admin)
 	b.number(name, "admin", admin.Next())
 	b.run(name, "ip route add %v via %v", b.ip(stranger), admin)
+	return b.setUp(g, token)
+}
 
-	b.cable(b.router, g.uplink, name, "uplink")
+// setUp gives a gateway its uplink, and does what docs/gateway.md says.
+func (b *border) setUp(g gatewayVM, token string) gatewayVM {
+	b.cable(b.router, g.uplink, g.guest, "uplink")
 	var config string
 	for _, f := range b.families {
 		config += b.peer(g, f)
 	}
-	b.must(os.Mkdir(dir+"/routes", 0o700))
-	socket := b.bird(name, strings.NewReplacer("/run/perch-gateway", dir+"/routes", "log syslog", "log stderr").Replace(config))
-	b.run(name, "../../deploy/gateway/perch-gateway-rules")
-	g.service = b.daemon(name, bin+"/perch", "gateway", "--vm", name, "--server", b.lab.API[0], "--ca", b.lab.CA, "--token", token,
-		"--bird-socket", socket, "--routes-file", dir+"/routes/routes.conf")
+	dir := b.TempDir()
+	g.socket = b.bird(g.guest, strings.NewReplacer("/run/perch-gateway", dir, "log syslog", "log stderr").Replace(config))
+	b.run(g.guest, "../../deploy/gateway/perch-gateway-rules")
+	g.argv = []string{bin + "/perch", "gateway", "--vm", Name(g.VM), "--server", b.lab.API[0], "--ca", b.lab.CA, "--token", token,
+		"--bird-socket", g.socket, "--routes-file", dir + "/routes.conf"}
+	g.service = b.daemon(g.guest, g.argv...)
 	return g
 }
 
@@ -155,7 +164,7 @@ func (b *border) peer(g gatewayVM, f family) string {
 	}
 	router := netip.MustParseAddr(network + "1")
 	b.number(b.router, g.uplink, router)
-	b.number(Name(g.VM), "uplink", router.Next())
+	b.number(g.guest, "uplink", router.Next())
 	b.run(b.router, "ip %s rule add iif %s lookup %d", f.flag, g.uplink, b.ids[g.Tenant])
 	b.config += fmt.Sprintf(`protocol bgp %s_%s { local %s as 65000; neighbor %s as 65001; bfd on; connect delay time 1; error wait time 1, 2;
 		%s { table %s; import all; export where source = RTS_STATIC; }; }
@@ -186,17 +195,23 @@ func (b *border) awaitRoute(tenant, cidr string, by ...gatewayVM) {
 // awaitExit waits until a tenant's default route and the router both use just these gateways.
 func (b *border) awaitExit(tenant string, by ...gatewayVM) {
 	b.Helper()
+	b.awaitMembers(tenant, "default"+b.family.suffix, by...)
+	b.awaitRoute(tenant, b.family.cidr, by...)
+	b.tenant("later", "10.0.0.0/16") // A host that has a later change has the prefix too.
+	b.converge(api.Op{Verb: api.DeleteTenant, Tenant: "later"})
+}
+
+// awaitMembers waits until a prefix is via just these gateways.
+func (b *border) awaitMembers(tenant, prefix string, by ...gatewayVM) {
+	b.Helper()
 	var names []string
 	for _, g := range by {
 		names = append(names, g.Name)
 	}
-	b.within(patience, fmt.Sprintf("the default route of %s was via %v", tenant, names), func() bool {
-		p, err := b.client.Prefix(b.Context(), tenant, "default"+b.family.suffix)
+	b.within(patience, fmt.Sprintf("%s/%s was via %v", tenant, prefix, names), func() bool {
+		p, err := b.client.Prefix(b.Context(), tenant, prefix)
 		return err == nil && slices.Equal(slices.Sorted(slices.Values(p.Via)), names)
 	})
-	b.awaitRoute(tenant, b.family.cidr, by...)
-	b.tenant("later", "10.0.0.0/16") // A host that has a later change has the prefix too.
-	b.converge(api.Op{Verb: api.DeleteTenant, Tenant: "later"})
 }
 
 // introduce has a node or a VM answer HTTP with its name, the client's address, and enough for several packets.

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"syscall"
 	"time"
 	"unicode"
 
@@ -37,6 +38,8 @@ type Target struct {
 	CAFile    string
 	Token     string
 	TokenFile string
+
+	Control func(network, address string, socket syscall.RawConn) error // for api.Config; no flag sets it
 }
 
 // A Cluster is a client, and what else is known of the cluster that it reaches.
@@ -77,7 +80,7 @@ func Connect(t Target) (*Cluster, error) {
 	if t.Token == "" && t.TokenFile == "" {
 		t.Token, t.TokenFile = fallback.Token, fallback.TokenFile
 	}
-	config := api.Config{CAFile: cmp.Or(t.CAFile, fallback.CAFile), Patience: patience}
+	config := api.Config{CAFile: cmp.Or(t.CAFile, fallback.CAFile), Patience: patience, Control: t.Control}
 	if config.CAFile == "" { // the settings' token goes only to servers that their CA vouches for
 		if config.CA, err = c.complete(&t); err != nil {
 			return nil, err

@@ -1,6 +1,8 @@
 // Package gateway runs in a VM that joins a tenant to a router. Linux forwards the packets there, and a stock BIRD speaks BGP.
-// This package gives BIRD the tenant's routes, and keeps the VM in the tenant's default route for just as long as it has a router.
+// This package gives them the tenant's routes, and keeps the VM in the prefixes that lead out for just as long as it can carry packets.
 // It knows the cluster only by the API. See docs/gateway.md.
+//
+// To announce takes evidence: a router, and a VM that is placed and listed. To leave takes none. And it changes only what it owns.
 package gateway
 
 import (
@@ -8,9 +10,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http"
+	"maps"
 	"net/netip"
-	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -37,53 +39,94 @@ type Config struct {
 	Standby    bool   // the VM joins the prefix's standbys, and not its members
 	BirdSocket string
 	RoutesFile string // which BIRD's configuration includes
+	StateDir   string // for what it last knew of the tenant
 	Logger     *slog.Logger
 }
 
-// A gateway carries one family, by the prefix Config.Prefix. It belongs to the goroutine that calls step.
+func (c Config) role() role {
+	if c.Standby {
+		return standby
+	}
+	return member
+}
+
+// A gateway carries one family. It belongs to the goroutine that calls step.
 type gateway struct {
 	Config
 	family family
 	client *api.Client
-	bird   bird
+	bird   *bird
 
-	tenant tenant // as last read; zero until then
-	stale  bool   // it may have changed since
-	peers  *peers // nil until the VM's address is known
+	tenant  tenant // as last read, perhaps by an earlier process; zero until then
+	stale   bool   // it may have changed since
+	memory  memory
+	unsaved bool // memory may lack the latest tenant
+
+	device   int   // the index of the VM's interface, or 0 if that cannot carry packets
+	noDevice error // why not
+	// foundAt is the VM's address when an interface here last had it.
+	foundAt netip.Addr
+
+	forwarded, announced table
+	rescanDue            bool // BIRD may have missed a change of announced
+
+	peers    *peers              // nil while there is no device
+	requests map[netip.Addr]word // each gateway's last stay or leave, until it has been told that it is out
 
 	hadRouter bool
 	trouble   string // what the log last said was wrong
 }
 
 // Run returns once ctx has ended and the gateway has tried to hand its traffic to the others.
+// The client's connections should have AvoidTenant.
 func Run(ctx context.Context, client *api.Client, config Config) error {
+	if err := mayChangeRoutes(); err != nil {
+		return err
+	}
+	b := &bird{socket: config.BirdSocket, file: config.RoutesFile}
+	if err := b.writeFile(); err != nil {
+		return fmt.Errorf("writing the file for BIRD, which --routes-file names: %w", err)
+	}
 	config6 := config
 	config6.Prefix = config.Prefix6
 	config6.Logger = config.Logger.With("family", "IPv6")
 	changed4, changed6 := make(chan struct{}, 1), make(chan struct{}, 1)
 	var running sync.WaitGroup
 	var err4, err6 error
-	running.Go(func() { watch(ctx, client, config.Tenant, changed4, changed6) })
-	running.Go(func() { err4 = newGateway(client, config, ipv4).run(ctx, changed4) })
-	running.Go(func() { err6 = newGateway(client, config6, ipv6).run(ctx, changed6) })
+	running.Go(func() { watch(ctx, client, config, changed4, changed6) })
+	running.Go(func() { err4 = newGateway(client, b, config, ipv4).run(ctx, changed4) })
+	running.Go(func() { err6 = newGateway(client, b, config6, ipv6).run(ctx, changed6) })
 	running.Wait()
 	return errors.Join(err4, err6)
 }
 
-func newGateway(client *api.Client, config Config, f family) *gateway {
-	return &gateway{Config: config, family: f, client: client, bird: bird{family: f, socket: config.BirdSocket, file: f.file(config.RoutesFile)}, stale: true}
+func newGateway(client *api.Client, b *bird, config Config, f family) *gateway {
+	g := &gateway{Config: config, family: f, client: client, bird: b, stale: true, requests: map[netip.Addr]word{},
+		memory:    memory{file: filepath.Join(config.StateDir, "tenant"+f.suffix+".json"), owner: config.Tenant + "/" + config.VM + " in " + config.Prefix},
+		forwarded: table{id: forwardingTable, family: f, nextHop: f.nextHop},
+		announced: table{id: announcedTable, family: f},
+	}
+	var err error
+	if g.tenant, err = g.memory.load(); err != nil {
+		g.Logger.Warn("starting with no memory of the tenant", "because", err)
+	}
+	return g
 }
 
 func (g *gateway) run(ctx context.Context, changed <-chan struct{}) error {
+	defer func() { g.peers.close() }()
 	ticks, rereads := time.Tick(tick), time.Tick(rereadEvery)
 	for {
-		if g.isIdle() {
-			g.report(g.awaitPrefix())
-		} else {
-			hasRouter, err := g.bird.hasRouter()
-			g.noteRouter(hasRouter)
-			g.report(errors.Join(err, g.step(hasRouter)))
+		hasRouter, err := g.bird.hasRouter(g.family)
+		g.noteRouter(hasRouter)
+		limit := out
+		if hasRouter {
+			limit = member
 		}
+		if g.isIdle() {
+			err = nil
+		}
+		g.report(errors.Join(err, g.step(limit), g.unfit()))
 		select {
 		case <-changed:
 			g.stale = true
@@ -91,39 +134,26 @@ func (g *gateway) run(ctx context.Context, changed <-chan struct{}) error {
 			g.stale = true
 		case <-ticks:
 		case <-ctx.Done():
-			defer g.peers.close()
 			return g.stop()
 		}
 	}
 }
 
 // isIdle reports whether this is the gateway for IPv6, and the tenant is not known to want one.
-func (g *gateway) isIdle() bool { return g.family == ipv6 && !g.tenant.cidr.IsValid() }
-
-// awaitPrefix is the step of an idle gateway. If the tenant has no way out, it takes back any routes that BIRD was given earlier.
-func (g *gateway) awaitPrefix() error {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	defer cancel()
-	if err := g.refresh(ctx); err != nil || !g.isIdle() {
-		return err
-	}
-	if _, err := os.Stat(g.bird.file); err != nil {
-		return nil
-	}
-	return g.bird.load(g.tenant.birdConfig(g.family, false))
-}
+func (g *gateway) isIdle() bool { return g.family == ipv6 && len(g.tenant.Exits) == 0 }
 
 // refresh reads the tenant if it may have changed.
 func (g *gateway) refresh(ctx context.Context) (err error) {
 	if g.stale {
 		err = g.read(ctx)
 		g.stale = err != nil
+		g.findDevice()
 	}
 	return err
 }
 
-// watch says when the tenant's prefixes may have changed.
-func watch(ctx context.Context, client *api.Client, tenant string, changed ...chan<- struct{}) {
+// watch says when the tenant's prefixes, or this VM, may have changed.
+func watch(ctx context.Context, client *api.Client, config Config, changed ...chan<- struct{}) {
 	notify := func() {
 		for _, c := range changed {
 			select {
@@ -134,8 +164,8 @@ func watch(ctx context.Context, client *api.Client, tenant string, changed ...ch
 	}
 	for ctx.Err() == nil {
 		// Whatever ends the stream also fails the reads, which are logged.
-		_ = client.Watch(ctx, api.Watch{Tenant: tenant, Connected: func(string, uint64) { notify() }, Change: func(r api.Record) error {
-			if r.Verb == api.PutPrefix || r.Verb == api.DeletePrefix {
+		_ = client.Watch(ctx, api.Watch{Tenant: config.Tenant, Connected: func(string, uint64) { notify() }, Change: func(r api.Record) error {
+			if r.Verb == api.PutPrefix || r.Verb == api.DeletePrefix || r.VM == config.VM {
 				notify()
 			}
 			return nil
@@ -147,92 +177,143 @@ func watch(ctx context.Context, client *api.Client, tenant string, changed ...ch
 	}
 }
 
-// step brings the prefix and BIRD in line with whether the gateway is to carry traffic.
-func (g *gateway) step(carry bool) error {
+// step brings the prefixes and the routes in line with what the gateway can carry. It takes no greater role than limit.
+func (g *gateway) step(limit role) error {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	leaving, released := g.peers.hear()
-	if released { // another gateway has taken this one out
-		g.tenant.exit = without(g.tenant.exit, g.VM)
-		g.stale = true
+	g.findDevice()
+	g.noteAway(g.fitFor(limit))
+	notListening := g.talkToPeers(g.fitFor(limit))
+	err := g.followAPI(ctx, limit)
+	if err == nil {
+		err = g.answerPeers(ctx)
 	}
-	if !carry && g.listed() {
-		g.peers.askToLeave()
+	return errors.Join(notListening, err, g.setRoutes(limit == member), g.save())
+}
+
+// findDevice looks for the VM's interface.
+func (g *gateway) findDevice() {
+	self, exists := g.tenant.Gateways[g.VM]
+	g.device = 0
+	g.noDevice = nil
+	if exists {
+		g.device, g.noDevice = deviceWith(self)
 	}
-	err := g.followAPI(ctx, carry, leaving)
-	if !g.tenant.cidr.IsValid() { // BIRD keeps the routes that it has
-		return err
+	if !exists || g.device != 0 || errors.Is(g.noDevice, errDeviceDown) {
+		g.foundAt = self
 	}
+}
+
+// isInside is false until an interface has had the VM's address. This may be the wrong machine, so it then changes no prefix.
+func (g *gateway) isInside() bool { return g.foundAt.IsValid() && g.foundAt == g.tenant.Gateways[g.VM] }
+
+// fitFor returns the limit, or out if the VM has no interface to carry packets by.
+func (g *gateway) fitFor(limit role) role {
+	if g.device == 0 {
+		return out
+	}
+	return limit
+}
+
+// unfit says what keeps the VM from carrying packets, apart from its router.
+func (g *gateway) unfit() error {
+	_, exists := g.tenant.Gateways[g.VM]
+	switch {
+	case len(g.tenant.Exits) > 0 && !exists:
+		return fmt.Errorf("there is no VM %s/%s", g.Tenant, g.VM)
+	case g.tenant.Parked:
+		return fmt.Errorf("the VM %s/%s is parked", g.Tenant, g.VM)
+	}
+	return g.noDevice
+}
+
+// noteAway must come before the gateway leaves, or asks to. Otherwise it would take its absence for the operator's wish.
+func (g *gateway) noteAway(limit role) {
+	if limit < member && g.isInside() && !g.tenant.Away {
+		g.tenant.Away = true
+		g.unsaved = true
+		_ = g.save() // to leave matters more, and step tries again
+	}
+}
+
+func (g *gateway) save() (err error) {
+	if g.unsaved {
+		err = g.memory.save(g.tenant)
+		g.unsaved = err != nil
+	}
+	return err
+}
+
+// talkToPeers tells the other gateways whether this one can carry packets.
+func (g *gateway) talkToPeers(limit role) (err error) {
+	self := g.tenant.Gateways[g.VM]
+	if g.peers != nil && (g.peers.self != self || g.peers.device != g.device) {
+		g.peers.close()
+		g.peers = nil
+	}
+	if g.peers == nil && g.device != 0 {
+		g.peers, err = listenToPeers(self, g.device, g.Prefix)
+	}
+	state := stay
+	if limit == out {
+		state = leave
+	}
+	g.peers.tell(state, g.others())
+	return err
+}
+
+// others returns the addresses of the other gateways.
+func (g *gateway) others() []netip.Addr {
+	self := g.tenant.Gateways[g.VM]
+	return slices.DeleteFunc(slices.Collect(maps.Values(g.tenant.Gateways)), func(addr netip.Addr) bool { return addr == self })
+}
+
+// hearPeers takes in what the other gateways have said.
+func (g *gateway) hearPeers() {
+	others := g.others()
+	for _, m := range g.peers.hear() {
+		switch {
+		case !slices.Contains(others, m.from): // it has been stopped since
+		case m.word != left:
+			g.requests[m.from] = m.word
+		case g.tenant.lists(g.VM):
+			g.tenant.Exits[0] = with(g.tenant.Exits[0], g.VM, out)
+			g.unsaved = true
+			g.stale = true
+		}
+	}
+	maps.DeleteFunc(g.requests, func(addr netip.Addr, _ word) bool { return !slices.Contains(others, addr) })
+}
+
+// setRoutes routes the tenant's addresses to it and, if the gateway may, has BIRD announce them.
+func (g *gateway) setRoutes(hasRouter bool) error {
+	var all, served []netip.Prefix
+	if g.device != 0 {
+		all, served = g.tenant.routes()
+	}
+	_, notForwarded := g.forwarded.set(g.device, all)
 	// Perch drops what a VM that is not in the prefix sends from outside, so only one that is may draw the router's packets.
-	return errors.Join(err, g.bird.load(g.tenant.birdConfig(g.family, carry && g.listed())))
+	if !hasRouter || !g.tenant.lists(g.VM) || g.tenant.Parked {
+		served = nil
+	}
+	changed, notAnnounced := g.announced.set(g.device, served)
+	if changed || g.rescanDue {
+		g.rescanDue = g.bird.rescan(g.family) != nil // hasRouter reports what is wrong with BIRD
+	}
+	return errors.Join(notForwarded, notAnnounced)
 }
-
-// followAPI reads the tenant if it may have changed, and corrects the prefix. Each write names the version that it replaces, so no gateway undoes another's.
-func (g *gateway) followAPI(ctx context.Context, carry bool, leaving []netip.Addr) error {
-	for g.stale = g.stale || len(leaving) > 0; ; g.stale = true {
-		if err := g.refresh(ctx); err != nil || g.isIdle() {
-			return err
-		}
-		have, want := g.tenant.exit, g.wanted(carry, leaving)
-		if slices.Equal(have.Via, want.Via) && slices.Equal(have.Standby, want.Standby) {
-			g.peers.release(leaving)
-			return nil
-		}
-		g.stale = true
-		result, err := g.client.Do(ctx, api.Op{Verb: api.PutPrefix, Tenant: g.Tenant, Name: g.Prefix, CIDR: have.CIDR.String(),
-			Via: api.ListOf(want.Via...), Standby: api.ListOf(want.Standby...), IfMatch: have.Seq})
-		if err == nil {
-			g.tenant.exit = *result.Prefix
-			g.Logger.Info("changed the prefix", "prefix", g.Prefix, "via", want.Via, "standby", want.Standby)
-		} else if api.StatusOf(err) != http.StatusPreconditionFailed {
-			return fmt.Errorf("changing the prefix %s: %w", g.Prefix, err)
-		}
-	}
-}
-
-// wanted returns the prefix with this VM in its place or out, and without the gateways that have asked to leave.
-func (g *gateway) wanted(carry bool, leaving []netip.Addr) api.Prefix {
-	p := g.tenant.exit
-	for name, addr := range g.tenant.gateways {
-		if slices.Contains(leaving, addr) {
-			p = without(p, name)
-		}
-	}
-	list := &p.Via
-	if g.Standby {
-		list = &p.Standby
-	}
-	if carry && slices.Contains(*list, g.VM) {
-		return p
-	}
-	p = without(p, g.VM)
-	if carry {
-		*list = append(*list, g.VM)
-	}
-	return p
-}
-
-func without(p api.Prefix, vm string) api.Prefix {
-	isIt := func(name string) bool { return name == vm }
-	p.Via = slices.DeleteFunc(slices.Clone(p.Via), isIt)
-	p.Standby = slices.DeleteFunc(slices.Clone(p.Standby), isIt)
-	return p
-}
-
-// listed reports whether this VM was in the prefix when that was last read.
-func (g *gateway) listed() bool { return slices.Contains(vmsOf(g.tenant.exit), g.VM) }
 
 // stop loses no packet. The gateway first withdraws its routes and becomes a standby. As that it still
 // carries what the router and other hosts send before they have heard, which once it is out would be dropped.
 func (g *gateway) stop() error {
-	if !g.tenant.cidr.IsValid() {
+	if len(g.tenant.Exits) == 0 {
 		return nil
 	}
-	if g.hadRouter && g.listed() {
+	if g.hadRouter && g.tenant.lists(g.VM) {
 		g.report(g.drain())
 	}
 	g.stale = true
-	return g.step(false)
+	return g.step(out)
 }
 
 func (g *gateway) drain() error {
@@ -240,8 +321,7 @@ func (g *gateway) drain() error {
 	defer cancel()
 	defer func(client *api.Client) { g.client = client }(g.client)
 	g.client = g.client.Converged()
-	g.Standby = true
-	err := errors.Join(g.bird.load(g.tenant.birdConfig(g.family, false)), g.followAPI(ctx, true, nil))
+	err := errors.Join(g.setRoutes(false), g.followAPI(ctx, standby))
 	time.Sleep(routerDelay)
 	return err
 }
@@ -261,7 +341,7 @@ func (g *gateway) report(err error) {
 	if err != nil {
 		trouble = err.Error()
 	} else if !g.hadRouter && !g.isIdle() {
-		trouble = "no BGP session has brought a route: see 'birdc show protocols all'"
+		trouble = "no BGP session has brought a route that BIRD can use: see 'birdc show protocols all' and 'birdc show route'"
 	}
 	if trouble != "" && trouble != g.trouble {
 		g.Logger.Warn("waiting", "because", trouble)

@@ -3,88 +3,149 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
+	"strings"
+	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// A gateway often reaches the API by way of the router that it has just lost. So it also asks the tenant's other
-// gateways to take it out, and they say when they have. Perch checks each VM's source address, so no other VM can ask in its name.
+// A gateway often reaches the API by way of the router that it has just lost. So each tells the tenant's other gateways,
+// once a second, whether it can carry packets. They take out one that cannot, and tell one that is out that it is.
+// Perch checks each VM's source address, so no other VM can speak in a gateway's name.
 
-// peerPort is the UDP port for that, at each gateway's address in the tenant, of the prefix's family.
-const peerPort = 7430
+const (
+	// peerPort is the UDP port for that, at each gateway's address in the tenant, of the prefix's family.
+	peerPort   = 7430
+	speakEvery = time.Second
+)
+
+// A word begins a message, and the prefix's name ends it.
+type word string
+
+const (
+	stay  word = "stay"  // The sender can carry packets.
+	leave word = "leave" // It cannot, and asks to be taken out.
+	left  word = "left"  // The receiver is not in the prefix.
+)
 
 // peers is the socket for those messages. A nil one hears and says nothing.
 type peers struct {
-	conn        *net.UDPConn
-	leave, left string // the two messages
-	heard       chan message
-	others      []netip.Addr // the gateways that count
+	conn   *net.UDPConn
+	self   netip.Addr
+	device int
+	prefix string
+	heard  chan message
+
+	mu     sync.Mutex
+	state  word // this gateway's; empty until it has one
+	others []netip.Addr
 }
 
 type message struct {
-	from    netip.Addr
-	isLeave bool
+	from netip.Addr
+	word word
 }
 
 // listenToPeers binds to the tenant's device, so that nothing beyond the router can pass for a gateway.
-func listenToPeers(self netip.Addr, device, prefix string) (*peers, error) {
+func listenToPeers(self netip.Addr, device int, prefix string) (*peers, error) {
+	link, err := net.InterfaceByIndex(device)
+	if err != nil {
+		return nil, err
+	}
 	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) (err error) {
-		closed := raw.Control(func(fd uintptr) { err = unix.BindToDevice(int(fd), device) })
+		closed := raw.Control(func(fd uintptr) { err = unix.BindToDevice(int(fd), link.Name) })
 		return cmp.Or(closed, err)
 	}}
 	conn, err := config.ListenPacket(context.Background(), "udp", netip.AddrPortFrom(self, peerPort).String())
 	if err != nil {
 		return nil, err
 	}
-	p := &peers{conn: conn.(*net.UDPConn), leave: "leave " + prefix, left: "left " + prefix, heard: make(chan message, 256)}
-	go p.receive()
+	p := &peers{conn: conn.(*net.UDPConn), self: self, device: device, prefix: prefix, heard: make(chan message, 256)}
+	go p.run()
 	return p, nil
 }
 
-func (p *peers) receive() {
-	for b := make([]byte, 256); ; {
-		n, from, err := p.conn.ReadFromUDPAddrPort(b)
-		if err != nil { // it is closed
+// run has a goroutine of its own, so that a gateway that waits for the API does not fall silent.
+func (p *peers) run() {
+	for {
+		p.speak()
+		_ = p.conn.SetReadDeadline(time.Now().Add(speakEvery)) // if the socket is closed, the read says so too
+		if err := p.receive(); !errors.Is(err, os.ErrDeadlineExceeded) {
 			return
 		}
-		if text := string(b[:n]); from.Port() == peerPort && (text == p.leave || text == p.left) {
-			select {
-			case p.heard <- message{from.Addr(), text == p.leave}:
-			default: // it will be said again
-			}
+	}
+}
+
+func (p *peers) receive() error {
+	for b := make([]byte, 256); ; {
+		n, from, err := p.conn.ReadFromUDPAddrPort(b)
+		if err != nil {
+			return err
+		}
+		text, prefix, _ := strings.Cut(string(b[:n]), " ")
+		if from.Port() == peerPort && prefix == p.prefix {
+			p.take(message{from.Addr(), word(text)})
 		}
 	}
 }
 
-// hear returns the gateways that have asked to leave since the last call, and whether one has taken this gateway out.
-func (p *peers) hear() (leaving []netip.Addr, released bool) {
+func (p *peers) take(m message) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if slices.Contains(p.others, m.from) {
+		select {
+		case p.heard <- m:
+		default: // it will be said again
+		}
+	} else if m.word == stay && p.state == leave { // It may be a gateway that has joined since this one lost the API.
+		p.send(leave, m.from)
+	}
+}
+
+// hear returns what the known gateways have said since the last call, in order.
+func (p *peers) hear() (messages []message) {
 	if p == nil {
-		return nil, false
+		return nil
 	}
 	for range len(p.heard) {
-		switch m := <-p.heard; {
-		case !slices.Contains(p.others, m.from):
-		case m.isLeave:
-			leaving = append(leaving, m.from)
-		default:
-			released = true
-		}
+		messages = append(messages, <-p.heard)
 	}
-	return leaving, released
+	return messages
 }
 
-func (p *peers) askToLeave() { p.send(p.leave, p.others) }
+// tell sets what this gateway says, and to whom. News goes out at once.
+func (p *peers) tell(state word, others []netip.Addr) {
+	if p == nil {
+		return
+	}
+	p.mu.Lock()
+	isNews := state != p.state
+	p.state = state
+	p.others = others
+	p.mu.Unlock()
+	if isNews {
+		p.speak()
+	}
+}
 
-// release tells gateways that they are out of the prefix.
-func (p *peers) release(gateways []netip.Addr) { p.send(p.left, gateways) }
+func (p *peers) speak() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, addr := range p.others {
+		p.send(p.state, addr)
+	}
+}
 
-func (p *peers) send(text string, to []netip.Addr) {
-	for _, addr := range to {
-		_, _ = p.conn.WriteToUDPAddrPort([]byte(text), netip.AddrPortFrom(addr, peerPort)) // a gateway asks until it is answered
+func (p *peers) send(w word, to netip.Addr) {
+	if p != nil {
+		_, _ = p.conn.WriteToUDPAddrPort([]byte(string(w)+" "+p.prefix), netip.AddrPortFrom(to, peerPort)) // it will be said again
 	}
 }
 

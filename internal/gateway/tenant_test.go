@@ -7,7 +7,6 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"path"
-	"strings"
 	"sync"
 	"testing"
 
@@ -43,15 +42,16 @@ func TestAGatewayThatWasStoppedIsNoLongerHeard(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer client.Close()
-	g := &gateway{Config: Config{Tenant: "blue", VM: "self", Prefix: "default"}, client: client, peers: &peers{heard: make(chan message, 1)}}
+	g := newGateway(client, nil, Config{Tenant: "blue", VM: "self", Prefix: "default", StateDir: t.TempDir()}, ipv4)
+	g.peers = &peers{heard: make(chan message, 1)}
 	isHeard := func(from string) bool {
 		t.Helper()
 		if err := g.read(t.Context()); err != nil {
 			t.Fatal(err)
 		}
-		g.peers.heard <- message{from: netip.MustParseAddr(from)}
-		_, released := g.peers.hear()
-		return released
+		g.peers.heard <- message{netip.MustParseAddr(from), left}
+		g.hearPeers()
+		return !g.tenant.lists("self")
 	}
 	if !isHeard("10.0.0.2") {
 		t.Fatal("a gateway in the prefix is not heard")
@@ -65,15 +65,5 @@ func TestAGatewayThatWasStoppedIsNoLongerHeard(t *testing.T) {
 	}
 	if !isHeard("10.0.0.3") {
 		t.Error("a gateway that is only out of the prefix is not heard")
-	}
-}
-
-// Linux allows nearly any character in an interface's name.
-func TestOnlyAPlainInterfaceNameReachesBIRD(t *testing.T) {
-	for name, plain := range map[string]bool{"eth0": true, "n6.100": true, "to_core-1": true, "a'};b": false, "a+b": false, "é": false} {
-		err := checkDeviceName(name)
-		if plain != (err == nil) || !plain && !strings.Contains(err.Error(), name) {
-			t.Errorf("%s: %v", name, err)
-		}
 	}
 }

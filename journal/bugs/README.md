@@ -403,6 +403,14 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1263](1263-large-frame-keeps-a-host-on-slow-edges.md) | hosts stay on slow edges while a large frame trickles in | open |
 | [1300](1300-no-bird-after-a-boot.md) | a gateway that is set up from the package has no BIRD after any boot | fixed |
 | [1301](1301-hangup-ends-a-gateway.md) | SIGHUP ends `perch gateway` | fixed |
+| [1302](1302-gateway-overrides-birds-operator.md) | `perch gateway` undoes `birdc disable`, and cancels BIRD's undo timer | fixed |
+| [1303](1303-gateway-with-an-unreachable-route.md) | a gateway whose only route is unreachable joins the prefix | fixed |
+| [1304](1304-stopped-gateway-announces.md) | a gateway that is stopped or parked goes on announcing, and one whose interface is down stays in | fixed |
+| [1305](1305-prefix-cuts-gateways-from-the-api.md) | a prefix that covers the API's address cuts all gateways from the API for good | fixed |
+| [1306](1306-gateway-with-no-router-stays-in.md) | a gateway with no router and no API is not taken out, or only once | fixed |
+| [1307](1307-gateway-stays-in-other-prefixes.md) | a gateway that loses its router stays in every other prefix that leads out | fixed |
+| [1308](1308-gateway-restarts-with-no-api.md) | a restart of `perch gateway` while the API is away ends all incoming traffic | fixed |
+| [1309](1309-gateway-stops-in-an-outage.md) | a gateway that is stopped while the API is away stays in for good | fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

@@ -1,6 +1,9 @@
 package command
 
 import (
+	"cmp"
+	"path/filepath"
+
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-mobile/perch/internal/cli"
@@ -27,12 +30,15 @@ token. Run two for each tenant; see docs/gateway.md.`,
 	flags.StringVar(&config.Prefix6, "prefix6", "default6", "the `NAME` of the one for IPv6, which is carried only while that exists")
 	flags.BoolVar(&config.Standby, "standby", false, "join that prefix as a standby, which gets its packets only while no other gateway can")
 	flags.StringVar(&config.BirdSocket, "bird-socket", "/run/bird/bird.ctl", "the `FILE` that is BIRD's control socket")
-	flags.StringVar(&config.RoutesFile, "routes-file", "/run/perch-gateway/routes.conf", "the `FILE` to write, which BIRD's configuration includes; for IPv6, routes.conf becomes routes6.conf")
+	flags.StringVar(&config.RoutesFile, "routes-file", "/run/perch-gateway/routes.conf", "the `FILE` to write, which BIRD's configuration includes")
+	flags.StringVar(&config.StateDir, "state-dir", "", "the `DIR` in which to keep what it last knew of the tenant (default: that of --routes-file)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		settings.IgnoreHangups()
 		if config.Tenant, config.VM, err = cli.SplitVM(vm); err != nil {
 			return err
 		}
+		config.StateDir = cmp.Or(config.StateDir, filepath.Dir(config.RoutesFile))
+		target.Control = gateway.AvoidTenant
 		cluster, err := cli.Connect(*target)
 		if err != nil {
 			return err

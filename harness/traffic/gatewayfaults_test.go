@@ -1,0 +1,190 @@
+package traffic
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/harness/lab"
+)
+
+// twoGateways is the tenant blue with a VM, and two gateways that reach the API by way of their router.
+type twoGateways struct {
+	*border
+	vm       api.VM
+	server   string
+	token    string
+	one, two gatewayVM
+}
+
+func newTwoGateways(t *testing.T) *twoGateways {
+	b := &twoGateways{border: newWorldOf(t, lab.Options{Hosts: 3, Controls: 1}).newBorder(ipv4)}
+	b.server = b.addTenant("blue")
+	b.vm = b.start("blue/vm", "host-3")
+	b.introduce(b.server)
+	b.introduce("blue/vm")
+	b.cable(b.router, "api", stranger, "border")
+	b.number(b.router, "api", netip.MustParseAddr("198.19.0.1"))
+	b.number(stranger, "border", netip.MustParseAddr("198.19.0.2"))
+	b.run(stranger, "ip route add 198.51.0.0/16 via 198.19.0.1")
+	b.run(b.router, "ip route add %v via 198.19.0.2 table %d", b.ip(stranger), b.ids["blue"])
+	b.setPrefix("blue/default", "0.0.0.0/0")
+	var err error
+	_, b.token, err = b.client.CreateToken(t.Context(), "gateways", api.Grant{Role: "tenant", Tenant: "blue"})
+	b.must(err)
+	b.one = b.addLastingGateway("gw-1", "host-1")
+	b.two = b.addLastingGateway("gw-2", "host-2")
+	b.bird(b.router, strings.ReplaceAll(b.config, "bfd on;", "")) // BFD would take a busy machine for a failed router
+	b.awaitExit("blue", b.one, b.two)
+	return b
+}
+
+// addLastingGateway starts one whose guest, like a real one, outlasts a stop or a park of its VM.
+func (b *twoGateways) addLastingGateway(name, host string) gatewayVM {
+	b.links++
+	b.must(b.lab.HoldPort(b.Context(), "blue/"+name))
+	g := gatewayVM{VM: b.save(op(api.Start, "blue/"+name, host)), guest: b.machine(name), uplink: fmt.Sprint("up", b.links)}
+	b.cable(host, g.Port, g.guest, "eth0")
+	b.shell(g.guest, "ip link set eth0 address %s mtu 1464; ip address add %v/32 dev eth0; ip route add default via 169.254.0.1 dev eth0 onlink", g.MAC, g.Address)
+	return b.setUp(g, b.token)
+}
+
+// catchUp returns once both gateways have followed a new prefix, and so every earlier change.
+func (b *twoGateways) catchUp() {
+	b.Helper()
+	b.setPrefix("blue/pool", ipv4.pool, "vm")
+	b.awaitRoute("blue", ipv4.pool, b.one, b.two)
+}
+
+func (b *twoGateways) talk(when string) {
+	b.Helper()
+	b.talkThroughGateways(when, "blue/vm", b.vm.Address, b.server, internet)
+}
+
+func (b *twoGateways) birdc(g gatewayVM, command string) string {
+	b.Helper()
+	return b.run(g.guest, "birdc -s %s %s", g.socket, command)
+}
+
+func (b *twoGateways) setUplink(g gatewayVM, state string) {
+	b.run(b.router, "ip link set %s %s", g.uplink, state)
+}
+
+// cutAPI keeps both gateways from the API, and returns what undoes that.
+func (b *twoGateways) cutAPI() (heal func()) {
+	b.run(b.router, "ip rule add priority 1 to %v blackhole", b.ip(stranger))
+	return func() { b.run(b.router, "ip rule delete priority 1") }
+}
+
+func (b *twoGateways) endService(g gatewayVM, signal os.Signal) {
+	b.must(g.service.Process.Signal(signal))
+	_ = g.service.Wait() // with no API it fails
+}
+
+func (b *twoGateways) startService(g *gatewayVM) { g.service = b.daemon(g.guest, g.argv...) }
+
+// Bugs 1302 and 1303.
+func TestAGatewayLeavesBIRDToItsOperator(t *testing.T) {
+	b := newTwoGateways(t)
+	b.birdc(b.one, "disable bfd1")
+	b.birdc(b.one, "disable uplink")
+	b.awaitExit("blue", b.two)
+	b.birdc(b.one, "enable uplink")
+	b.awaitExit("blue", b.one, b.two)
+	b.catchUp()
+	b.endService(b.one, syscall.SIGTERM)
+	b.startService(&b.one)
+	b.awaitExit("blue", b.one, b.two)
+	if state := b.birdc(b.one, "show protocols bfd1"); !strings.Contains(state, " down ") {
+		t.Errorf("a protocol that the operator disabled runs again:\n%s", state)
+	}
+
+	file := strings.TrimSuffix(b.one.socket, "ctl") + "conf"
+	b.shell(b.one.guest, "sed -i 's/import all/import filter { dest = RTD_UNREACHABLE; accept; }/' %s", file)
+	b.birdc(b.one, "configure timeout 600")
+	b.awaitExit("blue", b.two)
+	b.talk("while a gateway's only route is unreachable")
+	b.birdc(b.one, "configure undo") // as BIRD's timer would
+	b.awaitExit("blue", b.one, b.two)
+}
+
+// Bug 1304.
+func TestAGatewayThatIsCutFromItsTenantAnnouncesNothing(t *testing.T) {
+	b := newTwoGateways(t)
+	b.converge(op(api.Park, "blue/gw-1", ""))
+	b.awaitRoute("blue", ipv4.cidr, b.two)
+	b.talk("with a gateway parked")
+	b.converge(op(api.Move, "blue/gw-1", "host-1"))
+	b.awaitExit("blue", b.one, b.two)
+
+	b.run(b.one.guest, "ip link set eth0 down")
+	b.awaitExit("blue", b.two)
+	b.run(b.one.guest, "ip link set eth0 up")
+	b.awaitExit("blue", b.one, b.two)
+	b.talk("after a gateway's interface was down")
+
+	b.stop(b.one.VM)
+	b.awaitExit("blue", b.two)
+	b.talk("with a gateway stopped")
+}
+
+// Bug 1305.
+func TestAPrefixCutsNoGatewayFromTheAPI(t *testing.T) {
+	b := newTwoGateways(t)
+	pool := lan(b.ip(stranger)).Masked().String()
+	b.setPrefix("blue/pool", pool, "vm")
+	b.awaitRoute("blue", pool, b.one, b.two)
+	b.converge(api.Op{Verb: api.DeletePrefix, Tenant: "blue", Name: "pool"})
+	b.awaitRoute("blue", pool)
+}
+
+// Bugs 1306 and 1307.
+func TestAGatewayWithNoRouterAndNoAPIIsKeptOutOfEveryWayOut(t *testing.T) {
+	b := newTwoGateways(t)
+	b.setPrefix("blue/partner", lan(internet).Masked().String(), "gw-1", "gw-2")
+	b.setPrefix("blue/own", "192.0.2.53/32", "gw-1")
+	b.catchUp()
+	isOut := func(when string) {
+		t.Helper()
+		b.awaitMembers("blue", "partner", b.two)
+		b.awaitExit("blue", b.two)
+		b.awaitMembers("blue", "own", b.one)
+		b.talk(when)
+	}
+	b.setUplink(b.one, "down")
+	isOut("with an uplink down")
+	b.setPrefix("blue/default", "0.0.0.0/0", "gw-1", "gw-2")
+	isOut("once the operator had put it back")
+
+	b.endService(b.one, syscall.SIGKILL)
+	b.startService(&b.one)
+	b.setPrefix("blue/default", "0.0.0.0/0", "gw-1", "gw-2")
+	isOut("after its service had crashed")
+
+	b.setUplink(b.one, "up")
+	b.awaitExit("blue", b.one, b.two)
+	b.awaitMembers("blue", "partner", b.one, b.two)
+	b.awaitRoute("blue", lan(internet).Masked().String())
+}
+
+// Bugs 1308 and 1309.
+func TestGatewaysRestartAndStopWithNoAPI(t *testing.T) {
+	b := newTwoGateways(t)
+	b.catchUp()
+	heal := b.cutAPI()
+	b.endService(b.one, syscall.SIGTERM)
+	b.awaitRoute("blue", ipv4.cidr, b.two)
+	b.startService(&b.one)
+	b.awaitExit("blue", b.one, b.two)
+
+	b.endService(b.two, syscall.SIGTERM)
+	time.Sleep(3 * time.Second) // in which the other gateway's first try to take it out fails
+	heal()
+	b.awaitExit("blue", b.one)
+	b.talk("once the API was back")
+}
