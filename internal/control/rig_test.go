@@ -136,6 +136,10 @@ func (*memoryLog) AskView(context.Context, string, []byte) ([]byte, error) {
 	return nil, store.ErrNoMajority
 }
 
+func (*memoryLog) AwaitAtLeader(context.Context, []byte) (bool, error) {
+	return false, store.ErrNoMajority
+}
+
 func (*memoryLog) Unreached() []string { return nil }
 
 func (l *memoryLog) UnreachedWitnesses() []string {

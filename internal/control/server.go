@@ -171,10 +171,15 @@ func Run(ctx context.Context, cfg Config) error {
 		l := check.Load()
 		return l != nil && l.Checked()
 	}
+	var writer atomic.Pointer[writes.Writer] // likewise
+	await := func(ctx context.Context, what []byte) bool {
+		w := writer.Load()
+		return w != nil && w.AwaitForPeer(ctx, what)
+	}
 	log, err := store.Open(store.Config{
 		Dir: cfg.DataDir, Claim: cfg.Node.Claim, Endpoint: endpoint, Rosters: cfg.Node, Authority: cfg.Node.Authority,
 		Lost: s.machine.LostEpoch, Checked: hasPassed, Withhold: s.machine.Withhold, OnceShown: s.machine.OnceShown,
-		Replayed: s.recallBeats, Lineage: s.machine, Tokens: s.machine.Tokens, View: s.fleet.View, Logger: cfg.Logger,
+		Replayed: s.recallBeats, Lineage: s.machine, Tokens: s.machine.Tokens, View: s.fleet.View, Await: await, Logger: cfg.Logger,
 	}, s.machine)
 	if err != nil {
 		return err
@@ -190,6 +195,7 @@ func Run(ctx context.Context, cfg Config) error {
 	checked := rollback.New(log, checkCfg)
 	check.Store(checked)
 	s.attach(checked, endpoint.Dialer)
+	writer.Store(s.writer)
 
 	go s.health.AnswerRollCalls(endpoint.Listener(health.RollCallProtocol, pki.Control))
 	ctx, stop := context.WithCancel(ctx)

@@ -84,7 +84,9 @@ type Config struct {
 	// Tokens, if not nil, is what the witnesses keep for a restore. See tokens.go.
 	Tokens Tokens
 	// View, if not nil, returns this server's answer to another's [Store.AskView]. It must not be empty.
-	View   func() []byte
+	View func() []byte
+	// Await, if not nil, answers another server's [Store.AwaitAtLeader].
+	Await  func(ctx context.Context, what []byte) bool
 	Logger *slog.Logger
 }
 
@@ -100,6 +102,7 @@ type Store struct {
 	lineage Lineage
 	tokens  Tokens
 	view    func() []byte
+	await   func(context.Context, []byte) bool
 	mesh    *link.Mesh
 
 	authority   *pki.Authority
@@ -147,6 +150,7 @@ func Open(cfg Config, machine Machine) (*Store, error) {
 		lineage:     cfg.Lineage,
 		tokens:      cfg.Tokens,
 		view:        cfg.View,
+		await:       cfg.Await,
 		authority:   cfg.Authority,
 		credentials: cfg.Endpoint.Credentials,
 		logger:      cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),

@@ -112,6 +112,13 @@ func (f *Fleet) State(h route.HostID) tally.State {
 	return f.tally.State(h)
 }
 
+// Headless returns the hosts whose State is that, or nil if there are none.
+func (f *Fleet) Headless() route.HostSet {
+	f.lockCurrent()
+	defer f.mu.Unlock()
+	return f.tally.Headless()
+}
+
 // RefusesAlone reports whether this server must refuse a host new VMs by its own view, with no decision in the log.
 func (f *Fleet) RefusesAlone(h route.HostID) bool {
 	f.lockCurrent()

@@ -31,10 +31,14 @@ func (c *coder) absence(a *route.Absence) {
 	if !c.since(level.L11, a.Number != 0 || len(a.Hosts) > 0) {
 		return
 	}
-	hosts := string(a.Hosts)
 	number(c, &a.Number)
+	c.hostSet(&a.Hosts)
+}
+
+func (c *coder) hostSet(set *route.HostSet) {
+	hosts := string(*set)
 	text(c, &hosts)
 	if c.reading && hosts != "" && c.require(len(hosts) <= int(route.MaxHost/8)+1) {
-		a.Hosts = route.HostSet(hosts)
+		*set = route.HostSet(hosts)
 	}
 }

@@ -41,6 +41,10 @@ type Command struct {
 	// Absence, unless its number is zero, is the leader's next decision on which hosts are absent.
 	Absence route.Absence
 
+	// Headless has the hosts that the proposer holds to be so, if some op changes a prefix. Unlike Op.HostDown,
+	// it does not depend on the proposer's copy of the prefix, which may be out of date.
+	Headless route.HostSet
+
 	// Release lists changes that their blocks' hosts have confirmed: see release.go.
 	Release []route.Placement
 	// ForgetKeys ends the idempotency keys up to this number, which was State.LastKey
@@ -103,6 +107,8 @@ func (s *State) applyCommand(cmd Command) Reply {
 	s.beat(cmd.Beat)
 	s.vmOnHost = nil
 	s.ownsHosts = false
+	s.headless = cmd.Headless
+	defer func() { s.headless = nil }()
 	results := make([]api.Result, len(cmd.Ops))
 	s.applyLineage(cmd)
 	problem := cmp.Or(s.authenticate(cmd), s.Halted(), s.tooLate(cmd), s.checkLevelOf(cmd), s.checkLogLimit(cmd))

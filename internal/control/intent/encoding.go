@@ -75,6 +75,9 @@ func (c *coder) command(cmd *Command) {
 	if c.since(level.L12, cmd.Rehearsal) {
 		c.bool(&cmd.Rehearsal)
 	}
+	if c.since(level.L12, len(cmd.Headless) > 0) {
+		c.hostSet(&cmd.Headless)
+	}
 }
 
 func (c *coder) tokenOp(op *TokenOp) {

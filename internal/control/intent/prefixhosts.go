@@ -74,14 +74,19 @@ func (s *State) choices(t *tenant, m *memberNames) map[route.HostID][]string {
 
 // checkMisledHosts goes by the proposer's word, since the log does not tell a headless host from a dead one, which gets no packets.
 func (s *State) checkMisledHosts(op Op) *api.Problem {
-	if !op.HostDown || !slices.Contains(s.MisledHosts(op.Op), op.DownID) {
+	if !op.HostDown && len(s.headless) == 0 {
+		return nil
+	}
+	misled := s.MisledHosts(op.Op)
+	i := slices.IndexFunc(misled, func(h route.HostID) bool { return op.HostDown && h == op.DownID || s.headless.Has(h) })
+	if i < 0 {
 		return nil
 	}
 	const why = "host %s is headless, and would go on giving packets to the VMs that prefix %s has now: "
 	if op.Verb == api.DeletePrefix {
-		return conflict(api.CodeHostDown, why+"first take that host's VMs out of the next shorter prefix, or wait for the host", s.HostName(op.DownID), op.Name)
+		return conflict(api.CodeHostDown, why+"first take that host's VMs out of the next shorter prefix, or wait for the host", s.HostName(misled[i]), op.Name)
 	}
-	return conflict(api.CodeHostDown, why+"take out all of that host's VMs or none, or wait for the host", s.HostName(op.DownID), op.Name)
+	return conflict(api.CodeHostDown, why+"take out all of that host's VMs or none, or wait for the host", s.HostName(misled[i]), op.Name)
 }
 
 // HostsNeeded returns the hosts that must be up for an op to be saved.

@@ -62,6 +62,7 @@ type State struct {
 	author  author // of the command that is being applied
 
 	vmOnHost  map[route.HostID]vm // lasts for one command: see exampleVM
+	headless  route.HostSet       // see Command.Headless
 	ownsHosts bool                // this command has copied hosts, so nothing shares it
 
 	savepoint *savepoint // nil unless an atomic batch is being applied

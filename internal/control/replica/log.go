@@ -27,6 +27,7 @@ type Log interface {
 	Unreached() []string
 	UnreachedWitnesses() []string
 	AskView(ctx context.Context, server string, last []byte) ([]byte, error)
+	AwaitAtLeader(ctx context.Context, what []byte) (bool, error)
 	HandOver()
 	RoundTrip() time.Duration
 }

@@ -64,6 +64,18 @@ func (t *Tally[R]) State(h route.HostID) State {
 	}
 }
 
+// Headless returns the hosts whose State is that, or nil if there are none.
+func (t *Tally[R]) Headless() (hosts route.HostSet) {
+	candidates := t.belief.Headless()
+	candidates.AddAll(t.current.headless)
+	for h := range candidates.All() {
+		if t.State(h) == Headless {
+			hosts.Add(h)
+		}
+	}
+	return hosts
+}
+
 // Blind reports whether sound reflectors say that no host is up. Then none can ping another,
 // and hosts that have died look the same as those that have only lost the reflectors.
 func (t *Tally[R]) Blind() bool { return t.current.sound && !t.current.anyUp }

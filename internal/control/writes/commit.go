@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/control/replica"
 	"github.com/kestrel-mobile/perch/internal/control/tally"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
@@ -119,7 +121,7 @@ func (w *Writer) writePermitted(ctx context.Context, by Author, requested []api.
 	}
 	w.publishSets(ctx, by, ops, options.Atomic)
 	reply, err := room.Commit(ctx, ops, func(ctx context.Context, slice []intent.Op) (intent.Reply, error) {
-		return w.Propose(ctx, by, intent.Command{Batch: batch, Ops: slice, Atomic: options.Atomic})
+		return w.Propose(ctx, by, intent.Command{Batch: batch, Ops: slice, Atomic: options.Atomic, Headless: w.headlessFor(slice)})
 	})
 	room.End() // before the wait for the hosts
 	if err != nil {
@@ -159,6 +161,15 @@ func (w *Writer) awaitSilentHosts(ctx context.Context, ops []api.Op) {
 		}
 	})
 	w.fleet.AwaitSilent(ctx, hosts, w.replica.Log.Waiting() == "")
+}
+
+// headlessFor returns the intent.Command.Headless for some ops.
+func (w *Writer) headlessFor(ops []intent.Op) route.HostSet {
+	changesPrefix := func(op intent.Op) bool { return op.Verb == api.PutPrefix || op.Verb == api.DeletePrefix }
+	if w.machine.Level() < level.L12 || !slices.ContainsFunc(ops, changesPrefix) {
+		return nil
+	}
+	return w.fleet.Headless()
 }
 
 // hostInTheWay returns a host for whose sake this server has the log refuse an op, or zero.

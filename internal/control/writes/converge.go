@@ -36,6 +36,15 @@ func (w *Writer) AwaitResults(ctx context.Context, ops []api.Op, reply intent.Re
 
 // AwaitConverged waits until saved ops have taken effect on every host that is up. It returns false if ctx ends first.
 func (w *Writer) AwaitConverged(ctx context.Context, ops []api.Op, reply intent.Reply) bool {
+	if w.isLeftBehind(ctx, reply.Seq) {
+		if converged, err := w.awaitAtLeader(ctx, ops, reply); err == nil {
+			return converged
+		}
+	}
+	return w.awaitHere(ctx, ops, reply)
+}
+
+func (w *Writer) awaitHere(ctx context.Context, ops []api.Op, reply intent.Reply) bool {
 	// A server that has just started can pass a write on before it knows of any host.
 	if !w.machine.Await(ctx, reply.Seq) {
 		return false
