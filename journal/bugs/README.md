@@ -387,6 +387,8 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1227](1227-elections-with-most-reflectors-away.md) | with most reflectors away, an election among all the servers can take 13 s | fixed |
 | [1228](1228-second-restore-drops-edges.md) | a second restore drops its backup's edges, and says that they were removed | fixed |
 | [1229](1229-slow-disks-fail-a-batch.md) | on slow disks a large batch gets 504 on an idle cluster | fixed |
+| [1230](1230-full-server-misleads-a-headless-host.md) | a server that is behind saves a change of a headless host's prefix, which every other refuses | fixed |
+| [1231](1231-wait-through-a-full-server.md) | every wait through a server with a full or hung disk gets 202 | fixed |
 | [1250](1250-missing-value-passes-for-none.md) | a value that is missing, null or repeated empties a list or widens a rule | fixed |
 | [1251](1251-list-of-several-lines.md) | a list with an item on each line keeps only the first | fixed |
 | [1252](1252-key-of-one-move-for-several.md) | a key that is used again moves some VMs, and reports all | fixed |

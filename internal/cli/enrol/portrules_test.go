@@ -34,7 +34,13 @@ func TestARestoreOpensNothingThatWasClosed(t *testing.T) {
 	s.awaitHosts(1)
 	bringBack := "perch vm start blue/db host-1 --port " + db.Port
 	s.fails(bringBack, "was in security groups before the restore")
-	s.fails(bringBack+" --groups db", "group db has a rule in that the VM with the port "+db.Port+" did not have")
+	refusal := "group db has a rule in that the VM with the port " + db.Port + " did not have"
+	s.fails(bringBack+" --groups db", refusal)
+
+	s.stop("control-2") // the same backup is restored again
+	s.restore(3, "epoch 2")
+	s.awaitHosts(1)
+	s.fails(bringBack+" --groups db", refusal)
 	s.run("perch vm start blue/desk host-1 --port " + desk.Port)
 
 	knownbug.Expect(t, knownbug.Bug{ID: "1225", Failure: "the backup's VM is open again"}, func() error {

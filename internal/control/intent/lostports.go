@@ -24,34 +24,38 @@ type lostPort struct {
 	body int // an index of bodies
 }
 
-// lostGroup stands in a rule for a group that the backup lacks. Reflectors know no names, so any group that is made again may be that one.
+// lostGroup stands in a rule for a group that the backup lacks. Reflectors know no names, so any group that has been made since the restore may be that one.
 const lostGroup = route.MaxSet
 
-// NoteLostPorts tells a state that has just been restored what the reflectors know of the VMs. That counts before what an earlier restore has noted.
+// NoteLostPorts tells a state that has just been restored what the reflectors know of the VMs.
+// For each port the first word counts, and last of all what an earlier restore has noted.
 func (s *State) NoteLostPorts(heard []route.PortRules) {
 	if s.level < level.L12 {
 		return
 	}
 	var lost lostPorts
-	for _, h := range heard {
-		before := len(lost.ports)
-		for _, port := range h.Ports {
-			if s.ports.inUse[port] == 0 {
-				lost.ports = append(lost.ports, lostPort{port, len(lost.bodies)})
-			}
+	noted, indexes := map[route.Port]bool{}, map[string]int{}
+	note := func(port route.Port, body string) {
+		if noted[port] || s.ports.inUse[port] != 0 {
+			return
 		}
-		if len(lost.ports) > before {
-			lost.bodies = append(lost.bodies, s.withLostGroups(h))
+		noted[port] = true
+		if _, listed := indexes[body]; !listed {
+			indexes[body] = len(lost.bodies)
+			lost.bodies = append(lost.bodies, body)
+		}
+		lost.ports = append(lost.ports, lostPort{port, indexes[body]})
+	}
+	for _, h := range heard {
+		body := s.withLostGroups(h)
+		for _, port := range h.Ports {
+			note(port, body)
 		}
 	}
 	for _, p := range s.lostPorts.ports {
-		if s.ports.inUse[p.port] == 0 {
-			lost.ports = append(lost.ports, lostPort{p.port, len(lost.bodies) + p.body})
-		}
+		note(p.port, s.lostPorts.bodies[p.body])
 	}
-	lost.bodies = append(lost.bodies, s.lostPorts.bodies...)
-	slices.SortStableFunc(lost.ports, func(a, b lostPort) int { return cmp.Compare(a.port, b.port) })
-	lost.ports = slices.CompactFunc(lost.ports, func(a, b lostPort) bool { return a.port == b.port })
+	slices.SortFunc(lost.ports, func(a, b lostPort) int { return cmp.Compare(a.port, b.port) })
 	s.lostPorts = lost
 }
 
@@ -95,13 +99,13 @@ func (s *State) checkNoMoreOpen(t *tenant, port route.Port, op Op) *api.Problem 
 		return nil
 	}
 	had := slices.Collect(route.PortRules{Body: body}.Group().Rules())
-	if op.Groups.IsZero() && !(allows(had, route.Rule{Direction: route.In}) && allows(had, route.Rule{Direction: route.Out})) {
+	if op.Groups.IsZero() && !(s.allows(t, had, route.Rule{Direction: route.In}) && s.allows(t, had, route.Rule{Direction: route.Out})) {
 		return conflict(api.CodeMoreOpen, "the VM with the port %s was in security groups before the restore: make those again if they were lost, and name them. %s", op.Port, onPurpose)
 	}
 	for _, name := range sortedGroups(op.Op) {
 		g, _ := s.groupAt(t, name, 0)
 		for r := range g.Rules() {
-			if !allows(had, r) {
+			if !s.allows(t, had, r) {
 				return conflict(api.CodeMoreOpen, "group %s has a rule %v that the VM with the port %s did not have before the restore: repeat the changes of groups since the backup, and name the groups that it had. %s",
 					name, r.Direction, op.Port, onPurpose)
 			}
@@ -111,9 +115,11 @@ func (s *State) checkNoMoreOpen(t *tenant, port route.Port, op Op) *api.Problem 
 }
 
 // allows reports whether one of a lost port's rules covers another rule.
-func allows(had []route.Rule, r route.Rule) bool {
+func (s *State) allows(t *tenant, had []route.Rule, r route.Rule) bool {
+	peer := s.groups.withID(t.ID, r.Group)
+	peerIsNew := peer != nil && peer.since.Epoch() == s.Epoch()
 	return slices.ContainsFunc(had, func(old route.Rule) bool {
-		if old.Group == lostGroup && r.Group != 0 {
+		if old.Group == lostGroup && peerIsNew {
 			old.Group = r.Group
 		}
 		return policy.Covers(old, r)

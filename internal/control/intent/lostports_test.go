@@ -43,7 +43,7 @@ func TestALostVMComesBackNoMoreOpenThanItWas(t *testing.T) {
 		{narrow, []string{"https"}, true}, {narrow, []string{"closed"}, true},
 		{open, nil, true}, {open, []string{"web"}, true},
 		{unknown, nil, false}, {unknown, []string{"web"}, true},
-		{toLostGroup, []string{"from-again"}, true}, {toLostGroup, []string{"web"}, false},
+		{toLostGroup, []string{"from-again"}, true}, {toLostGroup, []string{"web"}, false}, {toLostGroup, []string{"from-web"}, false},
 		{toWeb, []string{"from-web"}, true}, {toWeb, []string{"from-again"}, false},
 	} {
 		s := must(Restore(bytes.NewReader(snapshot)))

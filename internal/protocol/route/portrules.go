@@ -22,4 +22,6 @@ type PortRulesPage struct {
 type PortRulesCursor struct {
 	Host  HostID
 	After Seq
+	// Earlier, unless it is zero, stands in place of those for one of the pages of earlier epochs, which come last. It counts from 1.
+	Earlier int
 }

@@ -120,6 +120,8 @@ type Relay struct {
 	upward      upward
 	queries     queries
 	nextBeat    time.Duration
+
+	toldPages []toldPage // oldest first
 }
 
 // Counters count routes, once for each receiver, and faults.
