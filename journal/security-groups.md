@@ -31,7 +31,7 @@ The same check ends a connection when its rule goes, with no walk over the flows
 
 ## Rules
 
-A lookup by service and one by peer each give a bitmap of rules. Entries grow in step with the rules, and a flow keeps its verdict until its policy or its peer's set changes.
+A lookup by service and one by peer each give a bitmap of rules. Entries grow in step with the rules. A flow kept its verdict until [bug 1120](bugs/1120-first-group-keeps-a-forbidden-connection.md), and the figures below are from then.
 An entry for each pair of sets would need no loop over a combination's groups, but one tenant could make millions. Hence the limit of 64 groups.
 
 Histories and backlogs count changes, and a group can have 23 kB. So a group takes a seq for each 256 bytes, and every such bound holds in bytes too.

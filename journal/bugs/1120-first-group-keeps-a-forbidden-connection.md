@@ -27,5 +27,4 @@ A connection with no flow gets replies once its opener has sent, and either the 
 
 Open VMs' packets are tracked, and their flows take memory. A flow no longer keeps its verdict, as that now depends on both ends' rules.
 
-If neither host knows who opened a connection, and its rule names no port, its replies are dropped. No design can do better: a VM with only `out` that sends from port A to port B
-looks the same whether it is a client, whose replies are allowed, or a server, whose client is forbidden. To take the lower port for the server's would let clients in to port 50051.
+If neither host knows who opened a connection, and its rule names no port, its replies are dropped: [bug 1130](1130-connection-that-no-host-knows.md).

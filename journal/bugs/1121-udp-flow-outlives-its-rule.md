@@ -23,4 +23,4 @@ While a moved VM's flows are on their way, the peer's host says which end had op
 
 ## What it cost
 
-If the former server opens a flow with the very same addresses and ports, it gets no replies until the old one has ended, in about 3 minutes. No packet tells that from a late answer.
+[Bug 1131](1131-udp-flow-cannot-be-reversed-at-once.md).

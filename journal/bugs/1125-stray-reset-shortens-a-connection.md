@@ -14,7 +14,10 @@ A reset marked the flow as closed, and only a SYN cleared that.
 
 ## Fix
 
-A reset sets a bit for each direction, and any other packet clears its own.
+A flow keeps the high byte of each end's last acknowledgement, and a reset that is far from that is passed over. Any later packet undoes one that was believed.
+If the connection has really ended, that packet draws another reset. The first fix had only the second half, which left out a connection that stays idle.
+
+One in 128 resets with a random number is near enough to be believed, and draws no acknowledgement. To keep the whole number would take a write to the flow for each segment.
 
 ## Test
 

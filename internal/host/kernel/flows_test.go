@@ -1,11 +1,13 @@
 package kernel
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"testing"
 	"time"
 
+	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/host/kernel/firewall"
 	"github.com/kestrel-mobile/perch/internal/host/mirror"
 	"github.com/kestrel-mobile/perch/internal/protocol/policy"
@@ -218,13 +220,55 @@ func TestAResetThatBothEndsIgnoreLeavesAConnectionItsLife(t *testing.T) {
 			t.Errorf("%s, the flows are %+v: %v", when, flows, err)
 		}
 	}
-	reset := c.request.reversed()
-	reset.flags = rst
-	s.expect(true, "a reset", c.server, c.client, reset.whole(s.payload()))
+	reset := func(sequence uint32) {
+		m := c.request.reversed()
+		m.flags = rst
+		segment := m.whole(s.payload())
+		network.PutUint32(segment[24:], sequence)
+		s.expect(true, "a reset", c.server, c.client, segment)
+	}
+	c.asks(true, "with an acknowledgement of 1")
+	reset(1 << 31)
+	lastsLong(true, "after a reset from far off")
+	reset(1000)
+	lastsLong(false, "after a reset that may be right")
 	c.asks(true, "after the reset")
-	lastsLong(false, "while the end that has reset is silent")
-	c.answers(true, "after the reset")
-	lastsLong(true, "once both ends have gone on")
+	lastsLong(true, "once the connection has gone on")
+	reset(1)
+	lastsLong(false, "after a true reset")
+}
+
+// Bug 1130.
+func TestAConnectionThatNoHostKnowsGoesOnUnderARuleWithNoPort(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 1)
+	s.rules[1] = []route.Rule{allOut}
+	c := s.open(s.add(0, 1), s.add(0), policy.TCP, 443)
+	s.loseFlows(c.client, c.server)
+	c.asks(true, "with the flows lost")
+	c.answerIsKnownToBeLost("1130")
+}
+
+// Bug 1131.
+func TestAFormerServerCanOpenTheSameUDPFlowAtOnce(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 1)
+	s.rules[1] = []route.Rule{{Direction: route.In}}
+	old := s.open(s.add(0), s.add(0, 1), policy.UDP, 5060)
+	s.rules[1] = []route.Rule{allOut}
+	s.enforce()
+	c := talk{s, old.server, old.client, old.request.reversed()}
+	c.asks(true, "by the rule out")
+	c.answerIsKnownToBeLost("1131")
+}
+
+func (c talk) answerIsKnownToBeLost(bug string) {
+	knownbug.Expect(c.s.t, knownbug.Bug{ID: bug, Failure: "denied"}, func() error {
+		if !c.s.arrives(c.server, c.client, c.request.reversed().whole(c.s.payload())) {
+			return errors.New("the answer was denied")
+		}
+		return nil
+	})
 }
 
 // Bug 1128.

@@ -46,11 +46,14 @@ type Question struct {
 	fragmentID     uint32
 	peer           packet.Addr6
 	fragmentOffset uint16 // of a later fragment; for the first, see Flow.HeaderEnd
+	sequence       uint8  // the high byte of a reset's sequence number, or of another segment's acknowledgement
+	_              uint8
 
 	Version Version // the port's; the caller fills it in
 
 	// The rest is working memory, which is here as the stack has no room for each function's own.
-	saveFlags uint32 // for the write to the slot
+	saveFlags uint8 // for the write to the slot
+	_         uint8
 	policy    policy.Digest
 	flow      Flow // read sets its Tuple
 	slot      uint32
@@ -71,6 +74,7 @@ const (
 	handshake                 // of TCP or SCTP
 	finishes                  // its sender has no more to say
 	resets                    // it ends the connection
+	acknowledges              // a TCP segment that is no reset
 	isError                   // an ICMP error, and the Tuple is that of the packet which it quotes
 	noFlow                    // any other ICMP but a ping
 	firstFragment             // of several

@@ -117,11 +117,14 @@ type Flow struct {
 
 	Verdicts  [2]Verdict    // for fragments: that on the first, by direction, which holds while the port's Policy stays the same
 	HeaderEnd uint16        // for fragments: a later one that began before this offset could overwrite what rules have seen
-	Policy    policy.Digest // the port's when it began
+	Policy    policy.Digest // the port's when it began; see policyStamp
 }
 
 // ownSet is the set that the port was in when the flow began. It has the place of a field that only fragments use.
 func (f *Flow) ownSet() *uint16 { return &f.HeaderEnd }
+
+// acks has the high byte of TCP's last acknowledgement number in each direction, likewise.
+func (f *Flow) acks() *[2]uint8 { return &f.Verdicts }
 
 // A tick is about a second: the monotonic clock's nanoseconds, without so many bits.
 const tickBits = 30

@@ -17,10 +17,10 @@ const ethernetSize = 14
 type transport struct {
 	start struct {
 		src, dst bpf.Net16 // ICMP has its type in the first byte
-		echoID   bpf.Net16
+		echoID   bpf.Net16 // TCP has its sequence number from here on
 		_        [2]byte
 	}
-	_                   [4]byte
+	acknowledgement     bpf.Net32
 	chunkType, tcpFlags uint8
 	_                   [2]byte
 }
@@ -131,6 +131,9 @@ func (b builder) readTransport(ip packet.IP, header *transport) {
 		note(has(&header.tcpFlags, syn), handshake)
 		note(has(&header.tcpFlags, fin), finishes)
 		note(has(&header.tcpFlags, rst), resets)
+		note(bpf.Eq(bpf.And(&header.tcpFlags, ack|rst), ack), acknowledges)
+		b.Set(&q.sequence, &header.acknowledgement[0])
+		b.If(b.is(resets), func() { b.Set(&q.sequence, &header.start.echoID[0]) })
 	})
 	b.If(bpf.Eq(&q.flow.Protocol, policy.SCTP), func() {
 		note(bpf.Eq(&header.chunkType, init), opens)

@@ -101,7 +101,6 @@ func (t *FlowTable) Import(port route.Port, flows []Flow) error {
 			continue
 		}
 		flow.Expires = now + min(flow.Expires, connectionLife)
-		flow.Verdicts = [2]Verdict{} // this host's rules decide
 		if err := t.put(port, &flow); err != nil {
 			return fmt.Errorf("%v: %w", t.flows, err)
 		}

@@ -11,16 +11,17 @@ import (
 
 // This file keeps a port's flows. It needs no agent: a flow that has ended is passed over, and its slot is taken again.
 
-// The bits of Flow.Seen. Those of finished and reset are shifted by a direction.
+// The bits of Flow.Seen. Those of finished and acknowledged are shifted by a direction.
 const (
 	finished     = 1
 	bothFinished = finished<<route.In | finished<<route.Out
 	answered     = 4
-	// A reset sets both bits, and any other packet clears that of its direction: a guest ignores a reset with a wrong sequence number.
-	reset     = 8
-	bothReset = reset<<route.In | reset<<route.Out
+	// reset is cleared by any later packet. If the connection has really ended, that packet draws another reset.
+	reset = 8
 	// guessed marks a connection whose first known segment was not its first. It has no replies until the peer's host confirms its opener.
 	guessed = 32
+	// acknowledged says that Flow.acks has a number for a direction.
+	acknowledged = 64
 )
 
 // track returns the verdict on a packet that can belong to a flow, and saves what has changed of that flow.
@@ -28,7 +29,7 @@ const (
 func (b builder) track(d route.Direction) bpf.Value {
 	flow := &b.q.flow
 	verdict := b.Let(Denied)
-	b.Set(&flow.Verdicts, 0) // the previous release kept them for every flow, and would believe them
+	b.If(bpf.Ne(&flow.Policy, b.policyStamp()), func() { b.Set(&flow.Policy, otherPolicy) })
 	b.Block(func(unrenewed func()) {
 		b.Block(func(passes func()) {
 			b.If(b.is(hasFlow), func() {
@@ -62,6 +63,12 @@ func (b builder) track(d route.Direction) bpf.Value {
 	return verdict
 }
 
+// policyStamp is the Policy of a flow that begins now, and otherPolicy that of one whose port has had another since.
+// Neither is a digest, or the previous release would take Flow.acks for verdicts that it may believe.
+func (b builder) policyStamp() bpf.Value { return bpf.Xor(&b.q.policy, -1) }
+
+const otherPolicy = 1
+
 func (b builder) isConnection() bpf.Cond { return bpf.In(&b.q.flow.Protocol, policy.TCP, policy.SCTP) }
 
 // isOwnAddress holds if the flow's local address is the VM's own, and not one of a prefix. Its IPv6 address ends in its IPv4 one.
@@ -89,7 +96,7 @@ func (b builder) begin(d route.Direction) {
 	b.Set(&b.q.flow.Opener, int(d))
 	b.Set(&b.q.flow.Seen, 0)
 	b.Set(b.q.flow.ownSet(), b.ownSet())
-	b.Set(&b.q.flow.Policy, &b.q.policy)
+	b.Set(&b.q.flow.Policy, b.policyStamp())
 	if d == route.In {
 		b.Set(&b.q.flow.Peer, &b.q.Sender)
 	}
@@ -139,7 +146,7 @@ func (b builder) chooseOpener(d route.Direction, unrenewed func()) {
 			chosen()
 		}
 		b.If(bpf.All(b.is(hasFlow), bpf.Not(has(&flow.Seen, guessed))), func() {
-			b.If(bpf.All(b.is(opens), bpf.Any(bpf.Ne(&flow.Opener, int(d)), has(&flow.Seen, bothFinished|bothReset))), begin)
+			b.If(bpf.All(b.is(opens), bpf.Any(bpf.Ne(&flow.Opener, int(d)), has(&flow.Seen, bothFinished|reset))), begin)
 			// The flow's rule has gone. If this packet took the flow over, those of the opener would pass again, as replies.
 			b.If(bpf.All(bpf.Ne(&flow.Opener, int(d)), bpf.Not(b.isConnection())), unrenewed)
 			chosen()
@@ -170,9 +177,14 @@ func (b builder) renew(d route.Direction) {
 	expires := b.Let(bpf.Add(&q.now, shortLife))
 	b.If(b.isConnection(), func() {
 		b.If(b.is(finishes), func() { b.note(finished << d) })
-		b.If(b.is(resets), func() { b.note(bothReset) })
-		b.If(bpf.Not(b.is(resets)), func() { b.setSeen(bpf.And(&flow.Seen, ^(reset << d))) })
-		closed := bpf.Any(bpf.Eq(bpf.And(&flow.Seen, bothFinished), bothFinished), has(&flow.Seen, bothReset))
+		b.If(b.is(resets), func() { b.noteReset(d) })
+		b.If(bpf.Not(b.is(resets)), func() { b.setSeen(bpf.And(&flow.Seen, ^reset)) })
+		b.If(b.is(acknowledges), func() {
+			b.If(bpf.Ne(&flow.acks()[d], &q.sequence), func() { b.add(&q.facts, flowChanged) })
+			b.Set(&flow.acks()[d], &q.sequence)
+			b.note(acknowledged << d)
+		})
+		closed := bpf.Any(bpf.Eq(bpf.And(&flow.Seen, bothFinished), bothFinished), has(&flow.Seen, reset))
 		established := bpf.All(has(&flow.Seen, answered), bpf.Not(closed), bpf.Not(b.is(handshake)))
 		b.If(established, func() { b.Set(expires, bpf.Add(&q.now, connectionLife)) })
 	})
@@ -180,6 +192,14 @@ func (b builder) renew(d route.Direction) {
 		b.Set(&flow.Expires, expires)
 		b.add(&q.facts, flowChanged)
 	})
+}
+
+// noteReset passes over a reset that its receiver will ignore, as its sequence number is far from what that has last acknowledged.
+// One that is near but wrong draws an acknowledgement (RFC 5961 §3.2), which undoes it.
+func (b builder) noteReset(d route.Direction) {
+	flow := &b.q.flow
+	ahead := bpf.And(bpf.Add(&b.q.sequence, bpf.Mul(&flow.acks()[d.Reverse()], -1)), 0xff)
+	b.If(bpf.Any(bpf.Not(has(&flow.Seen, acknowledged<<d.Reverse())), bpf.Below(ahead, 2)), func() { b.note(reset) })
 }
 
 // found looks for the flow that has the question's tuple, and copies it there. The condition is valid until the next call.
@@ -227,8 +247,13 @@ func (b builder) searchSlots() {
 			b.Return(1)
 		})
 	}
-	b.If(bpf.Ne(soonest, 0), func() { b.ifOwner(func(owner *Flow) { b.Set(&owner.Seen, bpf.And(&owner.Seen, ^hasAll)) }) }) // a live flow may be replaced
+	b.If(bpf.Ne(soonest, 0), b.noteLoss) // a live flow may be replaced
 	b.Return(0)
+}
+
+// noteLoss clears Owner.HasAll.
+func (b builder) noteLoss() {
+	b.ifOwner(func(owner *Flow) { b.Set(&owner.Seen, bpf.And(&owner.Seen, ^hasAll)) })
 }
 
 // ifOwner runs then with the record of the VM that the port's flows belong to, if the agent has written one.
@@ -247,6 +272,7 @@ func (b builder) saveFlow() {
 	b.Block(func(func()) {
 		key := b.flowKey()
 		b.Set(&key.Slot, &b.q.slot)
-		b.Call(asm.FnMapUpdateElem, bpf.PointerTo(b.maps.Flows.Map), bpf.AddressOf(key), bpf.AddressOf(&b.q.flow), &b.q.saveFlags)
+		result := b.Call(asm.FnMapUpdateElem, bpf.PointerTo(b.maps.Flows.Map), bpf.AddressOf(key), bpf.AddressOf(&b.q.flow), &b.q.saveFlags)
+		b.If(bpf.All(bpf.Ne(result, 0), bpf.Not(b.is(hasFlow))), b.noteLoss)
 	})
 }
