@@ -28,6 +28,14 @@ func (w *world) settle(op api.Op) (result api.Result) {
 	return result
 }
 
+// settleIn starts a VM in some groups, or in none.
+func (w *world) settleIn(name, host string, groups ...string) api.VM {
+	w.Helper()
+	start := op(api.Start, name, host)
+	start.Groups = api.ListOf(groups...)
+	return w.settle(start).VM.VM
+}
+
 // carries reports whether a datagram that one socket sends now reaches the other.
 func carries(from, to *net.UDPConn, limit time.Duration) bool {
 	word := rand.Text()
@@ -60,8 +68,8 @@ func (w *world) goesOn(s subscription, when string) {
 func TestFlowsWaitForAVMThatIsParkedOrWhosePortIsLate(t *testing.T) {
 	w := newWorld(t, 3)
 	w.setGroup("blue/clients", "out")
-	server := w.start("blue/server", "host-3")
-	parked, late := w.startIn("blue/parked", "host-1", "clients"), w.startIn("blue/late", "host-1", "clients")
+	server := w.settleIn("blue/server", "host-3")
+	parked, late := w.settleIn("blue/parked", "host-1", "clients"), w.settleIn("blue/late", "host-1", "clients")
 	subscriptions := []subscription{w.subscribe(parked, server, 7001), w.subscribe(late, server, 7002)}
 	w.settle(op(api.Park, Name(parked), ""))
 	w.fault(lab.Restart, "host-1")
@@ -84,13 +92,11 @@ func TestTheFlowsOfAWholeHostMoveAtOnce(t *testing.T) {
 	const vms, flowsEach, samplesEach = 30, 20_000, 10
 	w := newWorld(t, 3)
 	w.setGroup("blue/clients", "out")
-	server := w.start("blue/server", "host-3")
+	server := w.settleIn("blue/server", "host-3")
 	var clients []api.VM
 	var samples []subscription
 	for i := range vms {
-		start := op(api.Start, fmt.Sprint("blue/client-", i), "host-1")
-		start.Groups = api.ListOf("clients")
-		client := w.settle(start).VM.VM
+		client := w.settleIn(fmt.Sprint("blue/client-", i), "host-1", "clients")
 		for range samplesEach {
 			samples = append(samples, w.subscribe(client, server, uint16(7000+len(samples))))
 		}
@@ -128,7 +134,7 @@ func TestANewVMInheritsNoFlow(t *testing.T) {
 		start.Address, start.Port, start.Groups = address, port, api.ListOf(groups...)
 		return w.settle(start).VM.VM
 	}
-	open, feed := w.start("blue/open", "host-3"), w.startIn("blue/feed", "host-3", "feeds")
+	open, feed := w.settleIn("blue/open", "host-3"), w.settleIn("blue/feed", "host-3", "feeds")
 	for i, c := range []struct {
 		server   api.VM
 		host     string
@@ -157,7 +163,7 @@ func TestFlowsOutlastAnUpgradeAndMoveBetweenReleases(t *testing.T) {
 	w := newWorldOf(t, lab.Options{Hosts: 3, NodeBin: previous})
 	w.setGroup("blue/clients", "out")
 	w.setGroup("blue/feeds", "in udp")
-	feed, client, open := w.startIn("blue/feed", "host-3", "feeds"), w.startIn("blue/client", "host-1", "clients"), w.start("blue/open", "host-1")
+	feed, client, open := w.settleIn("blue/feed", "host-3", "feeds"), w.settleIn("blue/client", "host-1", "clients"), w.settleIn("blue/open", "host-1")
 	subscriptions := []subscription{w.subscribe(client, feed, 7001), w.subscribe(open, feed, 7002)}
 	for _, step := range []string{"host-1 new", "host-2", "host-1", "host-3 new", "host-1 old", "host-2 new", "host-2", "host-1"} {
 		if host, release, restarts := strings.Cut(step, " "); restarts {

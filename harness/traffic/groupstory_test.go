@@ -165,9 +165,10 @@ func TestPacketsFareAsInAPlainModelWhileGroupsChangeUnderTraffic(t *testing.T) {
 }
 
 func (s *groupStory) startTenant(tenant string) tenantState {
-	s.converge(api.Op{Verb: api.PutTenant, Tenant: tenant, CIDR: "10.0.0.0/16", CIDR6: "fd00:b::/64"})
+	s.settle(api.Op{Verb: api.PutTenant, Tenant: tenant, CIDR: "10.0.0.0/16", CIDR6: "fd00:b::/64"})
 	for i := range 4 {
-		g := &guest{s.startAt(fmt.Sprint(tenant, "/vm-", i), fmt.Sprint("host-", i%3+1), fmt.Sprint("10.0.200.", i+1)), map[string]*net.IPConn{}}
+		start := api.Op{Verb: api.Start, Tenant: tenant, VM: fmt.Sprint("vm-", i), Host: fmt.Sprint("host-", i%3+1), Address: fmt.Sprint("10.0.200.", i+1)}
+		g := &guest{s.settle(start).VM.VM, map[string]*net.IPConn{}}
 		s.run(Name(g.VM), "ip address add %v dev lo", service)
 		for _, network := range []string{"ip4:tcp", "ip4:udp", "ip6:tcp", "ip6:udp"} {
 			s.listenRaw(g, network)
@@ -202,7 +203,7 @@ func (s *groupStory) startTenant(tenant string) tenantState {
 	}
 	for _, group := range storyGroups {
 		state.rules[group] = s.randomRules(tenant)
-		s.converge(s.rulesOp(tenant, group, state.rules[group]))
+		s.settle(s.rulesOp(tenant, group, state.rules[group]))
 	}
 	return state
 }
