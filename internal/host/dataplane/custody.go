@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/netip"
@@ -34,7 +35,8 @@ const (
 type resident struct {
 	firewall.VM
 	groups route.Groups
-	isNew  bool // it has not run anywhere else
+	epoch  route.Epoch // of its last change
+	isNew  bool        // that was its start, so it has not run anywhere else
 }
 
 // A holding is the flows that the kernel has for one port.
@@ -56,13 +58,15 @@ type flowKeeper struct {
 	planned  map[route.Port]resident
 	movedTo  map[firewall.VM]netip.Addr // of holdings whose VMs are not planned
 	portMask route.PortMask
+	// followsPrevious holds for the first plan after an upgrade. Owners may be left from before a way back, and have missed flows since.
+	followsPrevious bool
 
 	mu       sync.RWMutex // read-locked during an import, so no flow comes after its VM's have been sent on
 	holdings map[route.Port]*holding
 }
 
 func keepFlows(k *kernel.Kernel, config Config, agent Agent, send func(netip.Addr, []byte) error) *flowKeeper {
-	f := &flowKeeper{Kernel: k, agent: agent, holdings: map[route.Port]*holding{}}
+	f := &flowKeeper{Kernel: k, agent: agent, followsPrevious: k.IsUpgrading(), holdings: map[route.Port]*holding{}}
 	f.handovers = newHandovers(config, send, f.take)
 	k.BeforeWiring = f.arrive
 	return f
@@ -125,9 +129,9 @@ func (f *flowKeeper) NoteVMs(table *fib.Table) {
 	f.portMask = table.PortMask
 	for k, port := range table.Ports() {
 		if tenant, known := table.Tenant(k.Tenant()); known {
-			started, isNew := table.Started(k)
-			port = table.PortMask.Flip(port)
-			f.planned[port] = resident{firewall.VM{Port: port, Tenant: tenant.ID, Addr: tenant.Addr(k).As4(), Started: started}, table.Groups(k), isNew}
+			started, placed := table.Started(k)
+			vm := firewall.VM{Port: table.PortMask.Flip(port), Tenant: tenant.ID, Addr: tenant.Addr(k).As4(), Started: started}
+			f.planned[vm.Port] = resident{vm, table.Groups(k), placed.Epoch(), placed == cmp.Or(started, route.Seq(port))}
 		}
 	}
 	f.mu.RLock()
@@ -149,25 +153,39 @@ func (f *flowKeeper) arrive(w mirror.Wiring) error {
 	return f.own(f.planned[w.Port], true)
 }
 
+// takeOver returns the next owner of a port's flows, and whether those that it has are another VM's. If there is no owner, last is zero.
+func (vm resident) takeOver(last firewall.Owner, arrives bool) (next firewall.Owner, areAnothers bool) {
+	switch {
+	case last.VM == vm.VM:
+		next = last
+	case last.Port == 0: // the previous release noted no owners, and only a start that names a port can follow another VM there
+		areAnothers = arrives && vm.Started != 0
+		next.HasAll = arrives && vm.isNew
+	case last.Tenant == vm.Tenant && last.Addr == vm.Addr && last.Epoch < vm.Started.Epoch(): // a restore has lost the VM, and this start brings its guest back
+	default:
+		areAnothers = true
+		next.HasAll = vm.isNew
+	}
+	next.VM = vm.VM
+	next.Epoch = vm.epoch
+	if (arrives || areAnothers) && !vm.isNew {
+		next.HasAll = false
+		next.AcceptFor(acceptFor)
+	}
+	next.HasAll = next.HasAll && !vm.groups.Untracked()
+	return next, areAnothers
+}
+
 // own makes a VM the owner of its port's flows, having deleted any that are another VM's.
 func (f *flowKeeper) own(vm resident, arrives bool) error {
-	owner, hasOwner := f.Flows().Owner(vm.Port)
-	if !hasOwner || owner.VM != vm.VM {
-		// An agent of the previous release noted no owners. The flows of a port that it has wired are those of the VM.
-		isAnothers := hasOwner || arrives && vm.Started != 0
-		if isAnothers {
-			if err := f.Flows().Clear(vm.Port); err != nil {
-				return err
-			}
+	last, _ := f.Flows().Owner(vm.Port)
+	last.HasAll = last.HasAll && !f.followsPrevious
+	owner, areAnothers := vm.takeOver(last, arrives)
+	if areAnothers {
+		if err := f.Flows().Clear(vm.Port); err != nil {
+			return err
 		}
-		arrives = arrives || isAnothers
-		owner = firewall.Owner{VM: vm.VM, HasAll: arrives && vm.isNew}
 	}
-	if arrives && !vm.isNew {
-		owner.HasAll = false
-		owner.AcceptFor(acceptFor)
-	}
-	owner.HasAll = owner.HasAll && !vm.groups.Untracked()
 	if err := f.Flows().SetOwner(owner); err != nil {
 		return err
 	}
@@ -201,6 +219,7 @@ func (f *flowKeeper) compare(wired map[route.Port]bool) (awaited []<-chan struct
 			err = errors.Join(err, f.own(vm, false))
 		}
 	}
+	f.followsPrevious = false
 	for port, h := range f.holdings {
 		if f.planned[port].VM != h.VM && h.left.IsZero() {
 			h.left = time.Now()

@@ -115,10 +115,10 @@ func (t *Table) Port(k route.Key) (route.Port, bool) {
 	return vm.port, ok
 }
 
-// Started returns [route.VM.Started] of the VM that Port finds, and whether nothing has changed of that VM since its start.
-func (t *Table) Started(k route.Key) (started route.Seq, isNew bool) {
+// Started returns [route.VM.Started] of the VM that Port finds, and the seq of its last change.
+func (t *Table) Started(k route.Key) (started, placed route.Seq) {
 	vm, _ := t.resident(k, t.given.forAll)
-	return vm.started, vm.placed == cmp.Or(vm.started, route.Seq(vm.port))
+	return vm.started, vm.placed
 }
 
 // GuestMAC returns the Ethernet address of the VM that Port finds, as its guest has it.

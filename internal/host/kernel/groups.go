@@ -64,6 +64,9 @@ func (k *Kernel) isOutdated(port wiredPort, s mirror.Step) bool {
 	}
 }
 
+// IsUpgrading reports whether the program that Open found at work was that of the previous release.
+func (k *Kernel) IsUpgrading() bool { return k.upgrading }
+
 // Flows returns the table of the ports' flows, which any goroutine may use until Close.
 func (k *Kernel) Flows() *firewall.FlowTable { return k.flows }
 

@@ -23,6 +23,7 @@ type VM struct {
 // There it has the form of a Flow that has ended, which an agent of the previous release passes over.
 type Owner struct {
 	VM
+	Epoch route.Epoch // the last in which the VM was known to be here
 	// HasAll says that the port has every flow of the VM's since its start. So it can tell that a reply is meant for an earlier VM at its address.
 	HasAll bool
 	// acceptsUntil is the tick at which flows from other hosts are no longer taken.
@@ -46,6 +47,7 @@ func (o Owner) Record() Flow {
 	*f.acceptsUntil() = o.acceptsUntil
 	copy(f.Local[:], o.Addr[:])
 	binary.BigEndian.PutUint32(f.Remote[:], uint32(o.Tenant))
+	binary.BigEndian.PutUint32(f.Remote[4:], uint32(o.Epoch))
 	binary.BigEndian.PutUint64(f.Policy[:], uint64(o.Started))
 	if o.HasAll {
 		f.Seen = hasAll
@@ -53,10 +55,13 @@ func (o Owner) Record() Flow {
 	return f
 }
 
-// Owner undoes Owner.Record. It reports false for any other flow.
+// Owner undoes Owner.Record. It returns zero and false for any other flow.
 func (f Flow) Owner(port route.Port) (Owner, bool) {
+	if f.Kind != ownerRecord {
+		return Owner{}, false
+	}
 	vm := VM{port, route.TenantID(binary.BigEndian.Uint32(f.Remote[:])), [4]byte(f.Local[:]), route.Seq(binary.BigEndian.Uint64(f.Policy[:]))}
-	return Owner{vm, f.Seen&hasAll != 0, *f.acceptsUntil()}, f.Kind == ownerRecord
+	return Owner{vm, route.Epoch(binary.BigEndian.Uint32(f.Remote[4:])), f.Seen&hasAll != 0, *f.acceptsUntil()}, true
 }
 
 // Owner returns that of a port's flows, if they have one.
