@@ -18,7 +18,7 @@ On that path 6.12.95 leaves the pointer's bounds inconsistent. It notices when t
 
 The slot is copied through the register in which its address was computed, so that address is never stored. It cost nothing.
 
-No kernel from 6.6 to 6.11 could be tried, as Debian serves none.
+No kernel from 6.6 to 6.11 could be tried, as Debian serves none. Early ones round each function's stack up further, so `bpfgen` now refuses to build a program that would not fit by their count.
 
 ## Test
 

@@ -22,6 +22,7 @@ type device struct {
 	details  attributes // of that kind
 
 	carrier    bool
+	protoDown  bool   // another program has taken its carrier away
 	carrierUps uint32 // how often it has gained one
 }
 
@@ -40,6 +41,7 @@ func parseDevice(b []byte) device {
 		details:  info.nested(unix.IFLA_INFO_DATA),
 
 		carrier:    slices.Equal(attrs.bytes(unix.IFLA_CARRIER), []byte{1}),
+		protoDown:  slices.Equal(attrs.bytes(unix.IFLA_PROTO_DOWN), []byte{1}),
 		carrierUps: attrs.number(unix.IFLA_CARRIER_UP_COUNT),
 	}
 }

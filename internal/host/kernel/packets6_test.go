@@ -123,7 +123,9 @@ func (w wiretap) answers6(p packet6, want int) [][]byte {
 var lateUDPChecksum = offload{flags: unix.VIRTIO_NET_HDR_F_NEEDS_CSUM, checksumFrom: 14 + 40, checksumAt: 6}
 
 // receive6 returns the next IPv6 packet from the gateway. The tap takes no offload, so the host has written any checksum that was left to it.
-func (v virtioVM) receive6(t *testing.T) []byte {
+func (v virtioVM) receive6(t *testing.T) []byte { return v.receive(t, unix.ETH_P_IPV6) }
+
+func (v virtioVM) receive(t *testing.T, etherType uint16) []byte {
 	t.Helper()
 	const virtio, ethernet = 10, 14
 	for b := make([]byte, 2000); ; {
@@ -134,7 +136,7 @@ func (v virtioVM) receive6(t *testing.T) []byte {
 		}
 		n, err := v.tap.Read(b)
 		must(t, err)
-		if frame := b[virtio:n]; slices.Equal(frame[6:ethernet], slices.Concat(GatewayMAC, port(unix.ETH_P_IPV6))) {
+		if frame := b[virtio:n]; slices.Equal(frame[6:ethernet], slices.Concat(GatewayMAC, port(etherType))) {
 			return frame[ethernet:]
 		}
 	}

@@ -56,7 +56,7 @@ func (k *Kernel) ensureTunnel() (changed bool, err error) {
 		return false, err
 	case d.index != 0 && !d.isTunnel():
 		return false, errForeignTunnel
-	case !d.has(tunnelDetails(k.Listen.Port())) || d.refusesGPE():
+	case !d.has(tunnelDetails(k.Listen.Port())) || d.refusesGPE() || d.protoDown:
 		if d, err = k.remakeTunnel(); err != nil {
 			return true, err
 		}

@@ -289,6 +289,24 @@ func TestARetunedTunnelStillTakesPackets(t *testing.T) {
 	}
 }
 
+// Bug 1108.
+func TestATunnelThatIsSetProtoDownIsPutRight(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 2)
+	a := s.hosts[0]
+	client, server := a.start(blue, "10.0.0.1"), s.hosts[1].start(blue, "10.0.0.2")
+	a.news()
+	state := a.read()
+	a.sh("ip link set perch0 protodown on")
+	if !slices.Contains(a.news(), Event{Drift: true}) {
+		t.Error("it was not seen")
+	}
+	a.restore(state)
+	if !client.reaches(server) || a.setup() {
+		t.Error("the VMs do not reach each other, or there is more to put right")
+	}
+}
+
 // Bug 421.
 func TestANewAgentKnowsItsTunnelInAnotherGroup(t *testing.T) {
 	t.Parallel()

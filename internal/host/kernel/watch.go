@@ -160,7 +160,7 @@ func (w *watch) deviceNotice(now device, gone bool) {
 		now = device{}
 	}
 	if before.name == now.name && before.usable() == now.usable() {
-		if before.isTunnel() && (before.group != now.group && now.group != ours || now.refusesGPE()) {
+		if before.isTunnel() && (before.group != now.group && now.group != ours || now.refusesGPE() || now.protoDown) {
 			w.drift()
 		}
 		if p, isPort := now.port(); isPort && now.usable() && before.mtu != now.mtu {

@@ -34,6 +34,17 @@ func (f Function[T]) Call(p *Program, arg *T) Expr {
 	return func(p *Program, r asm.Register) { p.emit(asm.Mov.Reg(r, asm.R0)) }
 }
 
+const stackSize = 512
+
+// stackNeed counts as the oldest kernels do, which round each function's stack up to 32 bytes. So a program that fits here fits on all.
+func (p *Program) stackNeed() int {
+	called := 0
+	for _, f := range p.functions {
+		called = max(called, f.stackNeed())
+	}
+	return (max(p.deepest, 1)+31)&^31 + called
+}
+
 // withFunctions appends to a program's own code that of the functions which it calls.
 func (p *Program) withFunctions(code asm.Instructions) asm.Instructions {
 	if len(p.functions) > 0 {

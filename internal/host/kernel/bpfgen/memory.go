@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"reflect"
+	"slices"
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
@@ -160,6 +161,7 @@ func (p *Program) Let(v Value) *uint64 {
 
 func push[T any](p *Program) *T {
 	p.frame += (SizeOf[T](nil) + 7) &^ 7
+	p.deepest = max(p.deepest, p.frame)
 	return declare[T](p, place{register: asm.RFP, offset: -p.frame})
 }
 
@@ -244,7 +246,7 @@ type Map[K, V any] struct{ *ebpf.Map }
 // The value stays that key's until the program ends, even if the entry is replaced or deleted meanwhile. So the map must be of a type
 // whose memory Linux frees only once running programs have ended. A hash table is not: the next write, for any key, takes that memory at once.
 func (m Map[K, V]) Find(p *Program, key *K) (value *V, found Cond) {
-	if m.Type() != ebpf.LPMTrie && m.Type() != ebpf.DevMapHash {
+	if !slices.Contains([]ebpf.MapType{ebpf.Array, ebpf.LPMTrie, ebpf.DevMapHash}, m.Type()) {
 		panic(fmt.Sprintf("Linux may give an entry of %v to another key while the program uses it", m))
 	}
 	value = declare[V](p, p.keep(p.Call(asm.FnMapLookupElem, PointerTo(m.Map), AddressOf(key))))

@@ -25,6 +25,7 @@ type Program struct {
 
 	regions     []region
 	frame       int            // bytes of stack in use
+	deepest     int            // the most that have ever been
 	spare       []asm.Register // for the right operands of expressions
 	free        []asm.Register // for pointers; a call leaves these alone
 	heldPointer map[int]bool   // the offsets in the stack that have ever had one
@@ -51,7 +52,12 @@ func New() *Program {
 }
 
 // Instructions ends a program.
-func (p *Program) Instructions() asm.Instructions { return p.withFunctions(p.ownInstructions()) }
+func (p *Program) Instructions() asm.Instructions {
+	if need := p.stackNeed(); need > stackSize {
+		panic(fmt.Sprintf("the program and its functions need %d bytes of stack, as Linux 6.6 counts them", need))
+	}
+	return p.withFunctions(p.ownInstructions())
+}
 
 func (p *Program) ownInstructions() asm.Instructions {
 	if !p.unreachable {

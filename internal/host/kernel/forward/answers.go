@@ -54,67 +54,6 @@ func (b builder) answerARP(port *Port, device *Device) {
 	b.toVM(port, device, unix.ETH_P_ARP)
 }
 
-// tooBig is the ICMP error "fragmentation needed" of RFC 1191.
-type tooBig struct {
-	icmp
-	Quoted    packet.IPv4
-	Transport quotedTransport
-}
-
-// quotedTransport is the 8 bytes that RFC 792 has an error quote, and padding. The guest may have left its TCP or UDP checksum
-// to the device, and no program can cancel that. So the padding reaches past that checksum, and makes these bytes
-// sum to zero: filling the checksum in then changes no sum.
-type quotedTransport struct {
-	First struct {
-		ICMPType    uint8
-		_           [5]byte
-		UDPChecksum uint16
-	}
-	_       [14]byte
-	Balance uint16
-}
-
-// answerTooBig turns a packet into an error for the VM that sent it, and for nobody else. The error comes from the address that
-// the packet was for: the guest surely has a route to that by this interface, so its reverse path filter lets the error in.
-// A packet without "don't fragment" is answered too, since the program cannot cut it up.
-func (b builder) answerTooBig(port *Port, device *Device, ip datagram, mtu *uint32) {
-	// RFC 1122 §3.2.2 allows no error about a later fragment, or about another error.
-	t := ip.Transport()
-	b.If(bpf.Any(t.Unreadable, t.IsLaterFragment), func() { b.Return(dropped) })
-	b.If(bpf.Eq(t.Protocol, ip.ICMP()), func() {
-		echo, echoReply := ip.EchoTypes()
-		kind := bpf.Var[uint8](b.Program)
-		b.If(bpf.Any(load(b, t.At, kind), bpf.Not(bpf.In(kind, echo, echoReply))), func() { b.Return(dropped) })
-	})
-	if ip.Is6() {
-		b.turnIntoTooBig6(ip.V6, t, mtu)
-	} else {
-		b.turnIntoTooBig(ip.V4, mtu)
-	}
-	b.toVM(port, device, ip.EtherType())
-}
-
-func (b builder) turnIntoTooBig(ip *packet.IPv4, mtu *uint32) {
-	const unreachable, fragmentationNeeded = 3, 4
-	message := bpf.Var[tooBig](b.Program)
-	first := &message.Transport.First
-	b.change(asm.FnSkbLoadBytes, ethernetSize+packet.IPv4Size, bpf.AddressOf(first), bpf.SizeOf(first))
-	b.If(bpf.Eq(&ip.Protocol, unix.IPPROTO_UDP), func() { b.Set(&first.UDPChecksum, 0) })
-	b.Set(&message.Transport.Balance, checksum(b, &message.Transport))
-	b.Set(&message.Type, unreachable)
-	b.Set(&message.Code, fragmentationNeeded)
-	b.Set(&message.Value, mtu)
-	bpf.Copy(b.Program, &message.Quoted, ip)
-	b.Set(&message.Checksum, checksum(b, message))
-
-	// The packet grows at its head, so that the place of that checksum stays within the quoted bytes.
-	quoted := packet.IPv4Size + bpf.SizeOf(&message.Transport)
-	b.change(asm.FnSkbChangeTail, ethernetSize+quoted, 0)
-	b.change(asm.FnSkbChangeHead, packet.IPv4Size+bpf.SizeOf(message)-quoted, 0)
-	b.writeIPv4(ethernetSize, unix.IPPROTO_ICMP, &ip.Dst, &ip.Src)
-	write(b, ethernetSize+packet.IPv4Size, message)
-}
-
 // An Announcer tells VMs their gateway's MAC unasked. One that asked a moment before its port
 // was wired would otherwise wait a second to ask again. It is a program, as a packet socket would take CAP_NET_RAW.
 type Announcer struct{ program *ebpf.Program }

@@ -28,9 +28,9 @@ type inspection struct {
 
 func inspectionOf(skb *packet.SKB) inspection { return inspection{&skb.Scratch[0], &skb.Scratch[1]} }
 
-// harmless is what sending the copy returns if the inspector has dropped it: NET_XMIT_DROP.
+// harmless is what sending the copy returns if the inspector has dropped it.
 // Without an inspector the device discards the copy, which has no tunnel's key, and that counts as sent.
-const harmless = 1
+const harmless = notSent
 
 // longestCut is below the length to which Linux refuses to cut any packet, and above that of the longest headers but an ICMP error's.
 const longestCut = 12_000
@@ -83,7 +83,7 @@ func (b builder) inspectChecksum(*route.Groups) {
 	// Linux itself places the checksums of a packet that is to be cut into segments, and drops one whose guest has named another place.
 	b.If(bpf.Ne(&b.skb.SegmentSize, 0), func() { b.Return(1) })
 	b.buffer().IfChecksumIsLate(func() {
-		b.eitherFamily(b.describeHeaders)
+		b.eitherFamily(ethernetSize, b.describeHeaders)
 		_, exists := b.maps.Devices.Find(b.Program, &b.settings.Tunnel) // or another device may have its index
 		b.If(bpf.Not(exists), func() { b.Return(0) })
 		mark := b.Let(&b.skb.Mark)

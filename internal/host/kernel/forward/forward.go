@@ -38,6 +38,8 @@ func Load(maps *Maps) (*ebpf.Program, error) {
 	b := newBuilder(maps)
 	b.firewall = firewall.New(maps.Firewall)
 	b.inspect = newFunction(maps, "perch_checksum", builder.inspectChecksum)
+	b.tooBig = newFunction(maps, "perch_too_big", builder.makeTooBig)
+	b.hash = newFunction(maps, "perch_slot_of", builder.findSlot)
 	b.If(bpf.Eq(&b.skb.Device, &b.settings.Tunnel), b.fromTunnel)
 	b.fromPort()
 	program, err := b.load(Name)
@@ -306,37 +308,6 @@ func (b builder) ifInShare(layout *Layout, addr *Addr, then func(*route.Share)) 
 // has holds if one of the shares has an address.
 func (l *Layout) has(addr *Addr) bpf.Cond { return bpf.Below(bpf.Xor(addr, &l.First), &l.Size) }
 
-// ifTooBig counts a drop and runs then, if the packet or each of its segments would not fit the underlay.
-// No tunnelled packet may be a fragment: only the first would have the tenant's id, so it could end in another tenant's bytes.
-func (b builder) ifTooBig(host *Addr, ip datagram, then func(mtu *uint32)) {
-	const tcpDataOffset = 12
-	size := b.Let(bpf.Add(&b.skb.Len, -ip.at))
-	b.If(bpf.Ne(&b.skb.SegmentSize, 0), func() {
-		t := ip.Transport()
-		header := b.Let(udpSize) // or, of the same size, IPv6's fragment header
-		if !ip.Is6() {
-			// A guest may have the host cut UDP into datagrams, each with a header, or into fragments, whose size is a multiple of 8
-			// and which "don't fragment" rules out. If it could be either, the packet goes on, and at worst the uplink drops it.
-			fragments := bpf.All(bpf.Eq(bpf.And(&b.skb.SegmentSize, 7), 0), bpf.Eq(bpf.And(&ip.V4.Fragment, packet.DontFragment), 0))
-			b.If(fragments, func() { b.Set(header, 0) })
-		}
-		b.If(bpf.Eq(t.Protocol, unix.IPPROTO_TCP), func() {
-			b.Set(header, bpf.ShiftLeft(bpf.ShiftRight(read[uint8](b, bpf.Add(t.At, tcpDataOffset)), 4), 2))
-		})
-		b.Set(size, bpf.Add(bpf.Add(bpf.Add(t.At, -ip.at), header), &b.skb.SegmentSize))
-		// SCTP from a veth comes as a list of packets of various sizes (GSO_BY_FRAGS), which the program cannot see.
-		b.If(bpf.Eq(&b.skb.SegmentSize, 0xffff), func() { b.Set(size, 0) })
-	})
-	b.If(bpf.Above(size, &b.settings.LeastMTU), func() {
-		mtu, known := findWhole(b, b.maps.MTUs, host)
-		b.If(bpf.All(known, bpf.Above(size, mtu)), func() {
-			b.Set(&b.counters.LastSize, size)
-			b.Increment(&b.counters.Drops[TooBig])
-			then(mtu)
-		})
-	})
-}
-
 // tunnel sends a packet to another host. The outer header gets its DSCP, so that the underlay can favour it.
 func (b builder) tunnel(tenant *route.TenantID, host *Addr, ip datagram) {
 	const dscp = 0xfc // the device sees to ECN
@@ -355,7 +326,9 @@ func (b builder) deliver(port *Port, device *Device, ip datagram) {
 	b.checkReceivedChecksum(port)
 	b.filterReceived(port)
 	b.Increment(&port.Received)
-	b.toVM(port, device, ip.EtherType())
+	b.Block(func(func()) { b.addressToVM(port, ip.EtherType()) })
+	b.deliverIfLarge(port, device, ip)
+	b.Return(b.Call(asm.FnRedirect, device, 0))
 }
 
 // toVM sends a frame from the gateway. It passes the port's qdisc, where libvirt limits what a VM receives.
@@ -368,6 +341,15 @@ func (b builder) toVM(port *Port, device *Device, etherType int) {
 func (b builder) copyToVM(port *Port, device *Device, etherType int) {
 	b.addressToVM(port, etherType)
 	b.Call(asm.FnCloneRedirect, bpf.AddressOf(b.skb), device, 0)
+}
+
+// addressFromVM makes a frame look as if the VM had sent it, so that it can enter the VM's port.
+func (b builder) addressFromVM(port *Port, etherType int) {
+	frame := bpf.Unset[ethernet](b.Program)
+	bpf.Copy(b.Program, &frame.Dst, b.gatewayMAC())
+	bpf.Copy(b.Program, &frame.Src, &port.MAC)
+	b.Set(&frame.Type, etherType)
+	write(b, 0, frame)
 }
 
 func (b builder) addressToVM(port *Port, etherType int) {

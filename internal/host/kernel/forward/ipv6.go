@@ -106,16 +106,19 @@ const (
 // writeIPv6 gives a frame that the program has made its IP header, and its checksum of UDP or ICMP, which must be zero until now.
 func (b builder) writeIPv6(protocol int, from, to *packet.Addr6) {
 	b.Block(func(func()) {
-		header := bpf.Var[packet.IPv6](b.Program)
-		bpf.Copy(b.Program, &header.Src, from)
-		bpf.Copy(b.Program, &header.Dst, to)
-		b.Set(&header.Length, bpf.Add(&b.skb.Len, -payload6At))
-		b.Set(&header.HopLimit, protocol) // for the moment, so that it sums as the pseudo-header of RFC 8200 §8.1 does
-		pseudo := b.Let(sumOf(b, header))
-		b.Set(&header.VersionAndClass, 6<<12)
-		b.Set(&header.Next, protocol)
-		b.Set(&header.HopLimit, linkHopLimit)
-		write(b, ethernetSize, header)
+		pseudo := b.Let(0)
+		b.Block(func(func()) {
+			header := bpf.Var[packet.IPv6](b.Program)
+			bpf.Copy(b.Program, &header.Src, from)
+			bpf.Copy(b.Program, &header.Dst, to)
+			b.Set(&header.Length, bpf.Add(&b.skb.Len, -payload6At))
+			b.Set(&header.HopLimit, protocol) // for the moment, so that it sums as the pseudo-header of RFC 8200 §8.1 does
+			b.Set(pseudo, sumOf(b, header))
+			b.Set(&header.VersionAndClass, 6<<12)
+			b.Set(&header.Next, protocol)
+			b.Set(&header.HopLimit, linkHopLimit)
+			write(b, ethernetSize, header)
+		})
 
 		field := bpf.Var[uint16](b.Program)
 		b.Set(field, b.complement(bpf.Add(b.sumFrom(payload6At), pseudo)))
@@ -144,25 +147,4 @@ func (b builder) sumFrom(at bpf.Value) *uint64 {
 		b.change(asm.FnSkbChangeTail, length, 0)
 	})
 	return sum
-}
-
-// turnIntoTooBig6 makes the error "packet too big" of RFC 4443 §3.2. It quotes enough for a long routing header and the ports behind it.
-// As in quotedTransport, a checksum that was left to the device lands in the quoted bytes, and changes no sum.
-func (b builder) turnIntoTooBig6(ip *packet.IPv6, t packet.Transport, mtu *uint32) {
-	const packetTooBig, quoted = 2, 256
-	field := bpf.Var[uint16](b.Program)
-	balanceAt := ethernetSize + quoted - bpf.SizeOf(field)
-	b.change(asm.FnSkbChangeTail, balanceAt, 0)
-	b.If(bpf.Eq(t.Protocol, unix.IPPROTO_UDP), func() { write(b, bpf.Add(t.At, udpChecksumAt), field) })
-	b.If(bpf.Eq(t.Protocol, unix.IPPROTO_TCP), func() { write(b, bpf.Add(t.At, tcpChecksumAt), field) })
-	b.Set(field, b.complement(b.sumFrom(t.At)))
-	b.change(asm.FnSkbChangeTail, ethernetSize+quoted, 0)
-	write(b, balanceAt, field)
-
-	message := bpf.Var[icmp](b.Program)
-	b.Set(&message.Type, packetTooBig)
-	b.Set(&message.Value, mtu)
-	b.change(asm.FnSkbChangeHead, packet.IPv6Size+bpf.SizeOf(message), 0)
-	write(b, payload6At, message)
-	b.writeIPv6(unix.IPPROTO_ICMPV6, &ip.Dst, &ip.Src)
 }

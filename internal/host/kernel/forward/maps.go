@@ -23,7 +23,7 @@ type Addr = bpfgen.Net32
 // Device is the index of a network device.
 type Device = int32
 
-// Maps is all that the program knows. The agent writes them, and the program only counts and tracks flows.
+// Maps is all that the program knows. The agent writes them, and the program only counts, and tracks flows and fragments.
 //
 // What belongs to a port or a tenant is in tries, as a packet must keep the entry that it has found; see bpfgen.Map.Find.
 // A trie also has no fixed size: it takes memory as entries come, so it never has to be copied to grow, and no tenant can fill it for another.
@@ -52,6 +52,7 @@ type Maps struct {
 	Prefixes6 bpfgen.Map[PrefixKey6, Target]
 	Groups    bpfgen.Map[GroupKey, mirror.Slots]
 	Senders   bpfgen.Map[SenderKey, Present]
+	Fragments bpfgen.Map[uint32, FirstFragment] // which only the program reads and writes
 
 	Firewall firewall.Maps
 	Previous Previous
@@ -218,6 +219,7 @@ func (m *Maps) slots() []slot {
 		slotOf(&m.Prefixes, "perch_prefixes", ebpf.LPMTrie, math.MaxUint32),
 		slotOf(&m.Prefixes6, "perch_prefixes6", ebpf.LPMTrie, math.MaxUint32),
 		slotOf(&m.Groups, "perch_groups", ebpf.LPMTrie, math.MaxUint32),
+		slotOf(&m.Fragments, "perch_fragments", ebpf.Array, firstFragments),
 		slotOf(&m.Senders, "perch_senders", ebpf.LPMTrie, math.MaxUint32),
 		slotOf(&m.Firewall.Sets, "perch_sets", ebpf.LPMTrie, math.MaxUint32),
 		slotOf(&m.Firewall.Rules, "perch_rules", ebpf.LPMTrie, math.MaxUint32),

@@ -68,6 +68,9 @@ const (
 	dropped   = 2  // TCX_DROP
 )
 
+// notSent is what sending a copy of a packet returns if that was dropped: NET_XMIT_DROP.
+const notSent = 1
+
 // A builder writes the program.
 type builder struct {
 	*bpf.Program
@@ -76,6 +79,8 @@ type builder struct {
 	settings *Settings
 	firewall firewall.Functions
 	inspect  bpf.Function[route.Groups] // see inspectChecksum
+	tooBig   bpf.Function[uint64]       // see makeTooBig
+	hash     bpf.Function[slotQuestion] // see findSlot
 	counters *Counters                  // where a drop is counted: the port's, once that is known, and otherwise the host's
 }
 
@@ -90,24 +95,24 @@ func newBuilder(maps *Maps) builder {
 	return b
 }
 
-// newFunction builds a function of the program. It has no counters: its caller counts what it drops.
+// newFunction builds a function of the program. If that drops a packet it counts it for the host, and returns dropped.
 func newFunction[T any](maps *Maps, name string, body func(b builder, arg *T)) bpf.Function[T] {
 	return bpf.NewFunction(name, func(p *bpf.Program, arg *T) {
-		body(builder{Program: p, maps: maps, skb: bpf.Context[packet.SKB](p), settings: maps.Settings.Only(p)}, arg)
+		body(builder{Program: p, maps: maps, skb: bpf.Context[packet.SKB](p), settings: maps.Settings.Only(p), counters: maps.Host.Only(p)}, arg)
 	})
 }
 
-// eitherFamily runs do with the packet in a frame whose IP header has been checked.
-func (b builder) eitherFamily(do func(packet.IP)) {
+// eitherFamily runs do with the packet at an offset, whose IP header has been checked.
+func (b builder) eitherFamily(at bpf.Value, do func(packet.IP)) {
 	is4 := bpf.Eq(&b.skb.Protocol, packet.InNetworkOrder(unix.ETH_P_IP))
 	b.Block(func(done func()) {
 		b.If(is4, func() {
-			ip := packet.IP{Buffer: b.buffer(), At: ethernetSize, V4: bpf.Var[packet.IPv4](b.Program)}
+			ip := packet.IP{Buffer: b.buffer(), At: at, V4: bpf.Var[packet.IPv4](b.Program)}
 			load(b, ip.At, ip.V4)
 			do(ip)
 			done()
 		})
-		ip := packet.IP{Buffer: b.buffer(), At: ethernetSize, V6: bpf.Var[packet.IPv6](b.Program)}
+		ip := packet.IP{Buffer: b.buffer(), At: at, V6: bpf.Var[packet.IPv6](b.Program)}
 		load(b, ip.At, ip.V6)
 		do(ip)
 	})

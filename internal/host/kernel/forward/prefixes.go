@@ -3,8 +3,6 @@ package forward
 import (
 	"net/netip"
 
-	"golang.org/x/sys/unix"
-
 	bpf "github.com/kestrel-mobile/perch/internal/host/kernel/bpfgen"
 	"github.com/kestrel-mobile/perch/internal/host/kernel/packet"
 	"github.com/kestrel-mobile/perch/internal/host/mirror"
@@ -166,91 +164,36 @@ func (ip datagram) dryRunID() *bpf.Net16 {
 // If the prefix has nobody left the packet is dropped: by a shorter prefix it could circle between a gateway and its router.
 func (b builder) ifMember(tenant *route.TenantID, ip datagram, came Way, member *Addr, then func()) {
 	b.Block(func(noPrefix func()) {
-		key := bpf.Constant(b.Program, KeyOfGroup(mirror.Group{}))
-		slot, way := b.Let(0), b.Let(int(came))
-		b.setSlot(slot, ip.IP)
-		if came == FromTunnel {
-			b.If(bpf.Eq(&b.skb.Mark, DryRunMark), func() {
-				b.Set(slot, bpf.And(ip.dryRunID(), 0xff))
-				b.Set(way, bpf.ShiftRight(ip.dryRunID(), 8))
-			})
-		}
-		b.Block(func(chosen func()) {
-			for range tries {
-				b.Block(func(again func()) {
-					b.ifPrefix(tenant, ip.dst, &key.Group, func() {
-						slots, found := b.maps.Groups.Find(b.Program, key)
-						b.If(bpf.Not(found), again)
-						choice := bpf.Element(b.Program, slots[:], slot, func() { b.drop(Malformed) })
-						bpf.Copy(b.Program, member, (*Addr)(&choice.Sent))
-						b.If(bpf.Eq(way, int(FromTunnel)), func() { bpf.Copy(b.Program, member, (*Addr)(&choice.Received)) })
-						chosen()
-					})
-					noPrefix()
-				})
-			}
-			b.drop(NoMember)
-		})
+		b.Block(func(func()) { b.chooseMember(tenant, ip, came, member, noPrefix) })
 		b.dropIf(bpf.Eq(member, 0), NoMember)
 		then()
 	})
 }
 
-// ports begin the header of TCP, UDP and SCTP.
-type ports struct{ Src, Dst bpf.Net16 }
-
-// The ports of GTP's control plane and user plane (3GPP TS 29.274 and 29.281).
-const gtpControlPort, gtpUserPort = 2123, 2152
-
-// setSlot hashes a packet's flow to a slot. Hosts of different releases must agree on it, so this never changes.
-//
-// A flow is two addresses and two ports, in either order. An ICMP error belongs to the flow that it quotes.
-// Only the addresses count for a fragment, as later ones have no ports, and for protocols other than TCP, UDP and SCTP.
-// So it is for GTP: a tunnel's packets may come from any port and are often fragments, and must reach the VM that has its session.
-func (b builder) setSlot(slot *uint64, ip packet.IP) {
-	b.Block(func(done func()) {
-		t := ip.Transport()
-		ip.IfICMPError(t, func(quoted packet.IP) {
-			b.hashFlow(slot, quoted, quoted.Transport())
-			done()
+func (b builder) chooseMember(tenant *route.TenantID, ip datagram, came Way, member *Addr, noPrefix func()) {
+	key := bpf.Constant(b.Program, KeyOfGroup(mirror.Group{}))
+	slot, way := b.Let(0), b.Let(int(came))
+	b.setSlot(slot, tenant, ip, came)
+	if came == FromTunnel {
+		b.If(bpf.Eq(&b.skb.Mark, DryRunMark), func() {
+			b.Set(slot, bpf.And(ip.dryRunID(), 0xff))
+			b.Set(way, bpf.ShiftRight(ip.dryRunID(), 8))
 		})
-		b.hashFlow(slot, ip, t)
-	})
-}
-
-func (b builder) hashFlow(slot *uint64, ip packet.IP, t packet.Transport) {
-	ends := bpf.Var[ports](b.Program)
-	load(b, t.At, ends)
-	hasPorts := bpf.All(bpf.Not(t.Unreadable), bpf.Not(t.IsFragment), bpf.In(t.Protocol, unix.IPPROTO_TCP, unix.IPPROTO_UDP, unix.IPPROTO_SCTP))
-	isGTP := bpf.All(bpf.Eq(t.Protocol, unix.IPPROTO_UDP),
-		bpf.Any(bpf.In(&ends.Src, gtpControlPort, gtpUserPort), bpf.In(&ends.Dst, gtpControlPort, gtpUserPort)))
-	b.If(bpf.Any(bpf.Not(hasPorts), isGTP), func() {
-		b.Set(&ends.Src, 0)
-		b.Set(&ends.Dst, 0)
-	})
-
-	var src, dst bpf.Value
-	if ip.Is6() {
-		src = b.shorten(&ip.V6.Src)
-		dst = b.shorten(&ip.V6.Dst)
-	} else {
-		src = &ip.V4.Src
-		dst = &ip.V4.Dst
 	}
-	from := b.mix(bpf.Add(bpf.ShiftLeft(src, 16), &ends.Src))
-	to := b.mix(bpf.Add(bpf.ShiftLeft(dst, 16), &ends.Dst))
-	b.Set(slot, bpf.ShiftRight(bpf.Mul(bpf.ShiftRight(bpf.Add(from, to), 48), route.Slots), 16))
-}
-
-// shorten hashes an IPv6 address to 48 bits.
-func (b builder) shorten(addr *packet.Addr6) bpf.Value {
-	half := func(i int) bpf.Value { return bpf.Add(bpf.ShiftLeft(packet.Word(addr, i), 32), packet.Word(addr, i+1)) }
-	return bpf.ShiftRight(b.mix(bpf.Add(half(2), b.mix(half(0)))), 16)
-}
-
-func (b builder) mix(v bpf.Value) *uint64 {
-	const golden = -0x61c8864680b583eb // 2⁶⁴ divided by the golden ratio, as a signed number
-	n := b.Let(bpf.Mul(v, golden))
-	b.Set(n, bpf.Mul(bpf.Xor(n, bpf.ShiftRight(n, 32)), golden))
-	return n
+	b.Block(func(chosen func()) {
+		for range tries {
+			b.Block(func(again func()) {
+				b.ifPrefix(tenant, ip.dst, &key.Group, func() {
+					slots, found := b.maps.Groups.Find(b.Program, key)
+					b.If(bpf.Not(found), again)
+					choice := bpf.Element(b.Program, slots[:], slot, func() { b.drop(Malformed) })
+					bpf.Copy(b.Program, member, (*Addr)(&choice.Sent))
+					b.If(bpf.Eq(way, int(FromTunnel)), func() { bpf.Copy(b.Program, member, (*Addr)(&choice.Received)) })
+					chosen()
+				})
+				noPrefix()
+			})
+		}
+		b.drop(NoMember)
+	})
 }
