@@ -348,6 +348,13 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1100](1100-packets-cross-tenants.md) | a packet goes on with another port's tenant | fixed |
 | [1101](1101-late-checksum-behind-an-extension-header.md) | a port in a group drops honest SCTP and ICMPv6 that have an extension header | fixed |
 | [1102](1102-saved-ruleset-turns-ids-round.md) | loading a saved ruleset lets a stopped VM be heard again | fixed |
+| [1103](1103-too-big-for-a-port.md) | a packet that is too big for a veth is lost, with no answer | fixed |
+| [1104](1104-too-big-about-a-fragment.md) | "packet too big" about a fragment goes to the wrong member of a prefix | fixed |
+| [1105](1105-sctp-fragments-reach-another-member.md) | fragments of an SCTP association reach another member of a prefix | fixed |
+| [1106](1106-guests-own-tunnel-is-not-answered.md) | a guest at 1,500 bytes loses every large packet of its own overlay | fixed |
+| [1107](1107-host-never-fragments.md) | a socket that ignores the path's MTU loses every packet that is too big | open |
+| [1108](1108-tunnel-set-protodown.md) | a tunnel that is set `protodown` is never put right | fixed |
+| [1109](1109-unwired-port-is-forgotten.md) | a port that another program has unwired can stay so | fixed |
 | [1120](1120-first-group-keeps-a-forbidden-connection.md) | a VM that joins its first group keeps a connection that the group forbids | fixed |
 | [1121](1121-udp-flow-outlives-its-rule.md) | a busy UDP flow outlives its rule | fixed |
 | [1122](1122-replies-reach-a-stranger.md) | replies reach a VM that has left its group, or the next VM at an address | fixed |

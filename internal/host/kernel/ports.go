@@ -3,6 +3,7 @@ package kernel
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -253,15 +254,19 @@ func (k *Kernel) readWired() (all []wiredPort, err error) {
 
 // ensurePorts guards every port, and takes out of the maps what belongs to none.
 func (k *Kernel) ensurePorts() (changed bool, err error) {
+	believed := maps.Clone(k.wired)
 	wired, err := k.readWired()
 	if err != nil {
 		return false, err
+	}
+	for name, p := range believed {
+		changed = changed || k.wired[name] != p // by another program, which no Poll would now see
 	}
 	ports, err := k.listPorts()
 	if err != nil {
 		return false, err
 	}
-	changed = k.replacePrograms(wired)
+	changed = k.replacePrograms(wired) || changed
 	for _, p := range wired {
 		if ports[p.Port].index != p.device {
 			changed = true

@@ -99,6 +99,16 @@ func TestChangesOfWhichLinuxSaysNothingAreSeenAndRepaired(t *testing.T) {
 	}
 }
 
+// Bug 1109. Setup also runs by the clock, and may come between the damage and the next Poll.
+func TestSetupReportsAPortThatAnotherProgramHasUnwired(t *testing.T) {
+	m := newAmbush(t)
+	k, p := m.a.kernel, m.a.kernel.wired[m.hostile.Port]
+	must(t, errors.Join(k.maps.Ports.Delete(forward.WholeKey(p.device)), k.maps.Locals.Delete(p.local())))
+	if !m.a.setup() && !m.a.poll() {
+		t.Error("nothing asks for the kernel to be read again")
+	}
+}
+
 func TestOneWrongEntryLeadsToNoOtherTenant(t *testing.T) {
 	m := newAmbush(t)
 	k := m.a.kernel
