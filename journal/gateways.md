@@ -8,7 +8,7 @@ With its router silent and its way to the API cut, a gateway was out of the pref
 |---|---|---|
 | Who owns BIRD | The operator. Perch writes one included file, [which never changes](bugs/1302-gateway-overrides-birds-operator.md), so passwords, filters and more routers need no flag | Running BIRD as a child, with a generated configuration. FRR |
 | Two writers of one prefix | `If-Match` on its seq. The operator makes the prefix, as a creation cannot be made conditional | Each writes the whole list and corrects it later, which for a while puts back a gateway that has left |
-| A gateway that lost the API with its router | It asks the others to take it out | The others take out one that is silent. That would also catch a hung guest, but two that cannot hear each other would remove each other for ever |
+| A gateway that lost the API with its router | It asks the others to take it out | The others take out one that is silent. That would also catch a hung guest, but two that cannot hear each other would remove each other for ever. One that falls silent is [made a standby, once](bugs/1310-hung-gateway-keeps-its-share.md) |
 | The guest's own default route, which leads into Perch | Forwarded packets use only BIRD's table. That also keeps tenants out of the management network | Asking the operator to delete it |
 
 A gateway announces only while it is in the prefix, since Perch drops what any other VM sends from outside.

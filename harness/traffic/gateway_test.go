@@ -67,6 +67,7 @@ func lan(addr netip.Addr) netip.Prefix { return netip.PrefixFrom(addr, addr.BitL
 func (w *world) machine(name string) string {
 	w.must(w.lab.HoldPort(w.Context(), "outside/"+name))
 	w.save(op(api.Start, "outside/"+name, "host-1"))
+	w.within(patience, name+" was switched on", func() bool { return w.lab.Inside(w.Context(), "outside/"+name, func() error { return nil }) == nil })
 	w.run("outside/"+name, "ip link del eth0")
 	return "outside/" + name
 }

@@ -1,15 +1,18 @@
 package traffic
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/harness/lab"
 )
 
@@ -22,7 +25,9 @@ type twoGateways struct {
 	one, two gatewayVM
 }
 
-func newTwoGateways(t *testing.T) *twoGateways {
+func newTwoGateways(t *testing.T) *twoGateways { return newTwoGatewaysOn(t, "host-1", "host-2") }
+
+func newTwoGatewaysOn(t *testing.T, first, second string) *twoGateways {
 	b := &twoGateways{border: newWorldOf(t, lab.Options{Hosts: 3, Controls: 1}).newBorder(ipv4)}
 	b.server = b.addTenant("blue")
 	b.vm = b.start("blue/vm", "host-3")
@@ -37,8 +42,8 @@ func newTwoGateways(t *testing.T) *twoGateways {
 	var err error
 	_, b.token, err = b.client.CreateToken(t.Context(), "gateways", api.Grant{Role: "tenant", Tenant: "blue"})
 	b.must(err)
-	b.one = b.addLastingGateway("gw-1", "host-1")
-	b.two = b.addLastingGateway("gw-2", "host-2")
+	b.one = b.addLastingGateway("gw-1", first)
+	b.two = b.addLastingGateway("gw-2", second)
 	b.bird(b.router, strings.ReplaceAll(b.config, "bfd on;", "")) // BFD would take a busy machine for a failed router
 	b.awaitExit("blue", b.one, b.two)
 	return b
@@ -172,6 +177,22 @@ func TestAGatewayWithNoRouterAndNoAPIIsKeptOutOfEveryWayOut(t *testing.T) {
 	b.awaitRoute("blue", lan(internet).Masked().String())
 }
 
+// Bug 1306.
+func TestAGatewayIsTakenOutByOneThatItHasNeverHeardOf(t *testing.T) {
+	b := newTwoGateways(t)
+	b.catchUp()
+	b.setUplink(b.one, "down")
+	b.awaitExit("blue", b.two)
+	b.endService(b.two, syscall.SIGTERM)
+	b.two.argv = append(b.two.argv, "--state-dir", t.TempDir())
+	b.startService(&b.two)
+	b.awaitExit("blue", b.two)
+
+	b.setUplink(b.two, "down")
+	b.setUplink(b.one, "up")
+	b.awaitExit("blue", b.one)
+}
+
 // Bugs 1308 and 1309.
 func TestGatewaysRestartAndStopWithNoAPI(t *testing.T) {
 	b := newTwoGateways(t)
@@ -187,4 +208,67 @@ func TestGatewaysRestartAndStopWithNoAPI(t *testing.T) {
 	heal()
 	b.awaitExit("blue", b.one)
 	b.talk("once the API was back")
+}
+
+// Bug 1310.
+func TestAGatewayThatFallsSilentIsPassedOver(t *testing.T) {
+	b := newTwoGateways(t)
+	b.catchUp()
+	time.Sleep(2 * time.Second) // in which each hears the other
+	b.must(b.one.service.Process.Signal(syscall.SIGSTOP))
+	b.awaitMembers("blue", "default", b.two)
+	b.talk("with only a gateway's service frozen")
+
+	b.shell(b.one.guest, "nft 'add table t; add chain t c { type filter hook postrouting priority 0; policy drop; }'")
+	b.awaitExit("blue", b.two)
+	b.talk("with a gateway's guest hung")
+
+	b.run(b.one.guest, "nft delete table t")
+	b.must(b.one.service.Process.Signal(syscall.SIGCONT))
+	b.awaitExit("blue", b.one, b.two)
+}
+
+// soon returns an error unless something comes to hold within 10 s.
+func soon(what string, holds func() bool) error {
+	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if holds() {
+			return nil
+		}
+	}
+	return errors.New(what)
+}
+
+func (b *twoGateways) awaitHost(name, state string) {
+	b.Helper()
+	b.within(patience, name+" was "+state, func() bool {
+		host, err := b.client.Host(b.Context(), name)
+		return err == nil && string(host.State) == state
+	})
+}
+
+func TestAGatewayWhoseHostHasLostTheUnderlayAnnouncesNothing(t *testing.T) {
+	b := newTwoGateways(t)
+	b.run("host-1", "ip link set eth0 down")
+	b.awaitHost("host-1", "down")
+	const failure = "the router still sends by it"
+	knownbug.Expect(t, knownbug.Bug{ID: "1311", Failure: failure}, func() error {
+		return soon(failure, func() bool {
+			return !strings.Contains(b.run(b.router, "ip route show table %d exact %s", b.ids["blue"], ipv4.cidr), b.one.uplink)
+		})
+	})
+}
+
+func TestAGatewayThatSharesAHeadlessHostLeaves(t *testing.T) {
+	b := newTwoGatewaysOn(t, "host-1", "host-1")
+	b.fault(lab.Kill, "host-1")
+	b.awaitHost("host-1", "headless")
+	b.setUplink(b.one, "down")
+	const failure = "it is still in the prefix"
+	// On a busy machine the host may be called down for a moment, and then the gateway can leave.
+	knownbug.Expect(t, knownbug.Bug{ID: "1312", Failure: failure, Sometimes: true}, func() error {
+		return soon(failure, func() bool {
+			p, err := b.client.Prefix(t.Context(), "blue", "default")
+			return err == nil && !slices.Contains(p.Via, "gw-1")
+		})
+	})
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -75,6 +76,17 @@ func (b *bird) rescan(f family) error {
 
 // unicastRoute matches a line of 'show route', and captures the name of the route's protocol.
 var unicastRoute = regexp.MustCompile(`\sunicast \[(\S+) `)
+
+// awaitWithdrawal returns once BIRD has no route left to announce, cannot be asked, or ctx has ended.
+func (b *bird) awaitWithdrawal(ctx context.Context, f family) {
+	for ctx.Err() == nil {
+		lines, _ := b.askUntil("show route table perch_announced"+f.suffix, unicastRoute.MatchString)
+		if !slices.ContainsFunc(lines, unicastRoute.MatchString) {
+			return
+		}
+		time.Sleep(tick)
+	}
+}
 
 // hasRouter reports whether some BGP session is established, and has brought a route of the family that can carry packets.
 // One whose next hop BIRD cannot resolve is not unicast, but unreachable.

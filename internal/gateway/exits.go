@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/kestrel-mobile/perch/api"
 )
@@ -142,6 +143,27 @@ func (g *gateway) answerPeers(ctx context.Context) error {
 		addr := g.tenant.Gateways[name]
 		g.peers.send(left, addr)
 		delete(g.requests, addr)
+	}
+	return nil
+}
+
+// demoteSilentPeers makes a standby of each member of the first exit that has fallen silent, if this gateway is a member too.
+//
+// Silence proves nothing: only its service may have ended, or the way between the two. So it is not taken out, and can still pass on
+// what its router sends. And it is demoted only once for each silence, so that one that is well can put itself back for good.
+func (g *gateway) demoteSilentPeers(ctx context.Context) error {
+	if g.stale || !g.isInside() || g.tenant.Parked || roleIn(g.tenant.Exits[0], g.VM) != member {
+		return nil
+	}
+	for name, addr := range g.tenant.Gateways {
+		heardAt, wasHeard := g.heardAt[addr]
+		if !wasHeard || time.Since(heardAt) < silence {
+			continue
+		}
+		if err := g.setRole(ctx, 0, name, min(standby, roleIn(g.tenant.Exits[0], name))); err != nil {
+			return err
+		}
+		delete(g.heardAt, addr)
 	}
 	return nil
 }

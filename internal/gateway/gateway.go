@@ -70,8 +70,9 @@ type gateway struct {
 	forwarded, announced table
 	rescanDue            bool // BIRD may have missed a change of announced
 
-	peers    *peers              // nil while there is no device
-	requests map[netip.Addr]word // each gateway's last stay or leave, until it has been told that it is out
+	peers    *peers                   // nil while there is no device
+	requests map[netip.Addr]word      // each gateway's last stay or leave, until it has been told that it is out
+	heardAt  map[netip.Addr]time.Time // when each last said either, until it has been demoted for its silence
 
 	hadRouter bool
 	trouble   string // what the log last said was wrong
@@ -101,7 +102,8 @@ func Run(ctx context.Context, client *api.Client, config Config) error {
 }
 
 func newGateway(client *api.Client, b *bird, config Config, f family) *gateway {
-	g := &gateway{Config: config, family: f, client: client, bird: b, stale: true, requests: map[netip.Addr]word{},
+	g := &gateway{Config: config, family: f, client: client, bird: b, stale: true,
+		requests: map[netip.Addr]word{}, heardAt: map[netip.Addr]time.Time{},
 		memory:    memory{file: filepath.Join(config.StateDir, "tenant"+f.suffix+".json"), owner: config.Tenant + "/" + config.VM + " in " + config.Prefix},
 		forwarded: table{id: forwardingTable, family: f, nextHop: f.nextHop},
 		announced: table{id: announcedTable, family: f},
@@ -186,7 +188,7 @@ func (g *gateway) step(limit role) error {
 	notListening := g.talkToPeers(g.fitFor(limit))
 	err := g.followAPI(ctx, limit)
 	if err == nil {
-		err = g.answerPeers(ctx)
+		err = errors.Join(g.answerPeers(ctx), g.demoteSilentPeers(ctx))
 	}
 	return errors.Join(notListening, err, g.setRoutes(limit == member), g.save())
 }
@@ -276,6 +278,7 @@ func (g *gateway) hearPeers() {
 		case !slices.Contains(others, m.from): // it has been stopped since
 		case m.word != left:
 			g.requests[m.from] = m.word
+			g.heardAt[m.from] = time.Now()
 		case g.tenant.lists(g.VM):
 			g.tenant.Exits[0] = with(g.tenant.Exits[0], g.VM, out)
 			g.unsaved = true
@@ -283,6 +286,7 @@ func (g *gateway) hearPeers() {
 		}
 	}
 	maps.DeleteFunc(g.requests, func(addr netip.Addr, _ word) bool { return !slices.Contains(others, addr) })
+	maps.DeleteFunc(g.heardAt, func(addr netip.Addr, _ time.Time) bool { return !slices.Contains(others, addr) })
 }
 
 // setRoutes routes the tenant's addresses to it and, if the gateway may, has BIRD announce them.
@@ -322,6 +326,7 @@ func (g *gateway) drain() error {
 	defer func(client *api.Client) { g.client = client }(g.client)
 	g.client = g.client.Converged()
 	err := errors.Join(g.setRoutes(false), g.followAPI(ctx, standby))
+	g.bird.awaitWithdrawal(ctx, g.family) // thousands of routes take it a scan of the table
 	time.Sleep(routerDelay)
 	return err
 }

@@ -24,6 +24,8 @@ const (
 	// peerPort is the UDP port for that, at each gateway's address in the tenant, of the prefix's family.
 	peerPort   = 7430
 	speakEvery = time.Second
+	// silence is how long a gateway that has been heard may say nothing, before it is thought to hang.
+	silence = 5 * time.Second
 )
 
 // A word begins a message, and the prefix's name ends it.

@@ -19,4 +19,4 @@ It costs a read of the prefix each second, by each other gateway, while one is o
 
 ## Test
 
-`TestAGatewayWithNoRouterAndNoAPIIsKeptOutOfEveryWayOut` in `harness/traffic`, with real BIRD.
+`TestAGatewayWithNoRouterAndNoAPIIsKeptOutOfEveryWayOut` and `TestAGatewayIsTakenOutByOneThatItHasNeverHeardOf` in `harness/traffic`, with real BIRD.

@@ -422,6 +422,9 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1307](1307-gateway-stays-in-other-prefixes.md) | a gateway that loses its router stays in every other prefix that leads out | fixed |
 | [1308](1308-gateway-restarts-with-no-api.md) | a restart of `perch gateway` while the API is away ends all incoming traffic | fixed |
 | [1309](1309-gateway-stops-in-an-outage.md) | a gateway that is stopped while the API is away stays in for good | fixed |
+| [1310](1310-hung-gateway-keeps-its-share.md) | a gateway whose guest hangs keeps its share of the traffic | fixed |
+| [1311](1311-gateway-on-a-cut-off-host.md) | a gateway whose host has lost the underlay goes on announcing | open |
+| [1312](1312-gateways-share-a-headless-host.md) | a gateway that shares a headless host with another cannot leave | open |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |
