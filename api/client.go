@@ -59,7 +59,8 @@ type Client struct {
 	only      int  // if not anyServer, calls make one attempt, on this server
 	converged bool // writes ask for wait=converged
 
-	tickets []string // see WithTickets
+	tickets []string  // see WithTickets
+	arrived time.Time // see ArrivedAt
 }
 
 const anyServer = -1

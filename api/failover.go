@@ -273,6 +273,9 @@ func (c *Client) attempt(t *transfer, server int, r request) outcome {
 	if r.key != "" {
 		req.Header.Set("Idempotency-Key", r.key)
 	}
+	if !c.arrived.IsZero() {
+		req.Header.Set(HeldUpHeader, strconv.FormatInt(max(time.Since(c.arrived).Milliseconds(), 0), 10))
+	}
 	if len(c.tickets) > 0 {
 		req.Header.Set(TicketsHeader, strings.Join(c.tickets, ","))
 	}

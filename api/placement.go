@@ -1,12 +1,17 @@
 package api
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 const (
 	// TicketsHeader carries the tickets of the VMs that a request with a host's token is about, separated by commas.
 	TicketsHeader = "Perch-Tickets"
 	// MaxTickets is the most tickets that one request carries.
 	MaxTickets = 64
+	// HeldUpHeader says, with a move by a host's token, for how many milliseconds the guest has been on that host.
+	HeldUpHeader = "Perch-Held-Up"
 )
 
 // A Placement is what the program that runs a VM needs in order to decide whether its host should take it.
@@ -14,8 +19,10 @@ type Placement struct {
 	VM    *VM   `json:"vm,omitempty" doc:"Absent if there is no such VM, or no such tenant."`
 	Epoch uint8 `json:"epoch" doc:"Rises with each restore or override."`
 
-	AgeMillis *uint64 `json:"age_ms,omitempty" doc:"How long ago the VM was last started, moved or parked. Absent if the history no longer has that change, or dates it in the future."`
+	AgeMillis *uint64 `json:"age_ms,omitempty" doc:"How long ago the VM was last started, moved or parked. A host's move counts from the guest's arrival. Absent if the history no longer has that change, or dates it in the future."`
 	ByHost    bool    `json:"by_host,omitempty" doc:"A host's token made that change."`
+
+	OpenToHosts bool `json:"open_to_hosts,omitempty" doc:"The VM is from before the upgrade to level 12, and needs no ticket until a host's move has shown one."`
 
 	Ticket string `json:"ticket,omitempty" doc:"With this, a host's token may read the VM, move it to its host, and start it again. A host's token is not given it."`
 }
@@ -30,4 +37,11 @@ func (c *Client) WithTickets(tickets ...string) *Client {
 	holder := *c
 	holder.tickets = tickets
 	return &holder
+}
+
+// ArrivedAt returns a client whose moves say that the guest has been on its host since a time: see HeldUpHeader.
+func (c *Client) ArrivedAt(at time.Time) *Client {
+	late := *c
+	late.arrived = at
+	return &late
 }

@@ -158,6 +158,21 @@ func TestOnlyAHostsOwnWordPassesADrain(t *testing.T) {
 	}
 }
 
+// Bug 1194.
+func TestAHostsMoveCountsFromItsGuestsArrival(t *testing.T) {
+	t.Parallel()
+	r, _ := ticketWorld(t)
+	secret := r.grant("late", firstHost)
+	for text, status := range map[string]int{"3600000": 200, "-1": 400} {
+		if w := r.curl("POST /v1/tenants/blue/vms/web/move", `{"host":"host-1"}`, "Authorization: Bearer "+secret, api.HeldUpHeader+": "+text); w.Code != status {
+			t.Errorf("%s got %d %s", text, w.Code, w.Body)
+		}
+	}
+	if p := must(r.client.Placement(t.Context(), "blue", "web")); !p.ByHost || p.AgeMillis == nil || *p.AgeMillis < 3_600_000 {
+		t.Errorf("got %+v", p)
+	}
+}
+
 // Bug 1191.
 func TestAHostsTokenReadsTheVersion(t *testing.T) {
 	t.Parallel()

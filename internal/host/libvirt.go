@@ -39,7 +39,7 @@ func (a *agent) tellLibvirt(ctx context.Context) {
 		}
 		if plane, ok := a.plane.(dataplane.Checked); ok {
 			ports := plane.Attachments()
-			if !maps.Equal(ports, attached) && isSaved(node.Attachments{Boot: node.BootID(), Ports: ports}.Save(a.Node.Path)) {
+			if (attached == nil || !maps.Equal(ports, attached)) && isSaved(node.Attachments{Boot: node.BootID(), Ports: ports}.Save(a.Node.Path)) {
 				attached = ports
 			}
 		}

@@ -22,7 +22,8 @@ import (
 // A cluster is the part of the API that a follower calls. Each call shows the tickets of its interfaces.
 type cluster interface {
 	placement(context.Context, Interface) (api.Placement, error)
-	atomic(context.Context, []api.Op, []Interface) ([]api.Result, error)
+	// heldUp is for how long the domain has been here.
+	atomic(ctx context.Context, ops []api.Op, interfaces []Interface, heldUp time.Duration) ([]api.Result, error)
 }
 
 // idleTimeout keeps the leader from holding a connection for every host, and answering its pings.
@@ -85,8 +86,8 @@ func (c *controls) placement(ctx context.Context, i Interface) (api.Placement, e
 	return p, err
 }
 
-func (c *controls) atomic(ctx context.Context, ops []api.Op, interfaces []Interface) ([]api.Result, error) {
-	return c.current.Load().showing(interfaces...).Atomic(ctx, ops)
+func (c *controls) atomic(ctx context.Context, ops []api.Op, interfaces []Interface, heldUp time.Duration) ([]api.Result, error) {
+	return c.current.Load().showing(interfaces...).ArrivedAt(time.Now().Add(-heldUp)).Atomic(ctx, ops)
 }
 
 // readPlacement is Client.Placement. From a control server of the previous release, which lacks that endpoint, it gets the VM alone.

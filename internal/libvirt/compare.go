@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/ticket"
 )
 
 // compare makes the writes that a domain's state calls for.
@@ -73,10 +75,11 @@ func (f *follower) ask(ctx context.Context, r *record) (answer reading, err erro
 	return answer, err
 }
 
-// weighClaims ends the claims that are given up, and notes those that must wait.
+// weighClaims ends the claims that are given up, notes those that must wait, and begins those that guard a VM.
 func (f *follower) weighClaims() {
 	for _, r := range f.records {
-		if r.Overtaken && r.vm() == nil { // the VM was stopped or lost while another copy of the domain had it
+		// An arrival may start a VM, but not one that was stopped or lost while another copy of the domain had it.
+		if (r.Overtaken || r.Claim == guard) && r.vm() == nil {
 			r.endClaim()
 		}
 		if r.Claim == noClaim || r.vm() == nil {
@@ -90,6 +93,11 @@ func (f *follower) weighClaims() {
 			r.endClaim()
 		}
 		r.Overtaken = v == wait
+	}
+	for _, r := range f.records {
+		if _, hasTicket := ticket.Parse(r.Ticket); r.Claim == noClaim && hasTicket && !r.Unplugged && r.isOn(f.host) && r.reading.OpenToHosts {
+			r.Claim = guard
+		}
 	}
 }
 
@@ -164,10 +172,12 @@ func (f *follower) park(ctx context.Context) error {
 // write saves an op for each of some records, and takes the answers as their readings.
 func (f *follower) write(ctx context.Context, ops []api.Op, records []*record) error {
 	var interfaces []Interface
+	var arrived time.Duration
 	for _, r := range records {
+		arrived = max(arrived, r.Arrived)
 		interfaces = append(interfaces, r.Interface)
 	}
-	results, err := f.cluster.atomic(ctx, ops, interfaces)
+	results, err := f.cluster.atomic(ctx, ops, interfaces, f.now()-arrived)
 	if err != nil {
 		return err
 	}

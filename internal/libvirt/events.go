@@ -9,6 +9,8 @@ import (
 
 	virt "github.com/digitalocean/go-libvirt"
 	"github.com/digitalocean/go-libvirt/socket/dialers"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
 )
 
 var errHungUp = errors.New("libvirt has closed the connection")
@@ -91,11 +93,14 @@ func (d *domains) compareAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d.Logger.Info("comparing all domains with Perch", "domains", len(all))
 	missed := missedSome
 	if !d.compared && d.machine.memory.noteStart() {
 		missed = missedAll
+		if len(all) > 0 { // The agent has only now been asked for its files.
+			time.Sleep(3 * liveness.Keepalive)
+		}
 	}
+	d.Logger.Info("comparing all domains with Perch", "domains", len(all))
 	d.compared = true
 	for _, domain := range all {
 		d.followerOf(ctx, domain, missed).nudge()

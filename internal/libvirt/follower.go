@@ -188,10 +188,11 @@ func (f *follower) observe() error {
 	if f.presence != left {
 		f.leftAt = 0
 	}
-	if arrivedAt == 0 {
-		arrivedAt = f.now()
-	} else {
+	heardArrival := arrivedAt != 0
+	if heardArrival {
 		f.missed = missedNone
+	} else {
+		arrivedAt = f.now()
 	}
 
 	f.takeInterfaces(d.Interfaces)
@@ -205,6 +206,8 @@ func (f *follower) observe() error {
 		case a.follows(r.Attachment):
 			r.Attachment = a
 			r.beginClaim(f.claimFor(r, arrivedAt))
+		case heardArrival && (r.Claim == found || r.Claim == undated): // The first observation was ahead of the event.
+			r.beginClaim(arrival, arrivedAt)
 		case r.Migrating && state.running: // The migration has failed, perhaps after the other host had taken the VM.
 			r.beginClaim(arrival, arrivedAt)
 		}
@@ -221,16 +224,19 @@ func (f *follower) observe() error {
 
 // claimFor returns the claim for a record's new attachment, and the time of its arrival. noticed is when the service learnt of that.
 func (f *follower) claimFor(r *record, noticed time.Duration) (claim, time.Duration) {
-	switch f.missed {
-	case missedAll:
-		return found, noticed
-	case missedSome:
-		all := node.ReadAttachments(f.nodeDir)
-		if a, ok := all.Ports[r.Port]; ok && r.Attachment == (attachment{all.Boot, r.Attachment.DomainID, a.Index, a.CarrierUps}) {
-			return arrival, a.At
-		}
+	if f.missed == missedNone {
+		return arrival, noticed
 	}
-	return arrival, noticed
+	all := node.ReadAttachments(f.nodeDir)
+	switch a, ok := all.Ports[r.Port]; {
+	case ok && r.Attachment == attachment{all.Boot, r.Attachment.DomainID, a.Index, a.CarrierUps}:
+		return arrival, a.At
+	case f.missed == missedSome:
+		return arrival, noticed
+	case !ok && all.Ports != nil && all.Boot == f.boot:
+		return found, noticed
+	}
+	return undated, noticed
 }
 
 type domainState struct {

@@ -3,14 +3,15 @@ package libvirt
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/node"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 )
 
 // disturbances are what may happen on a host whose domain stays there.
@@ -19,9 +20,7 @@ var disturbances = map[string]func(*testHost){
 	"a dump":                   func(h *testHost) { h.suspend(); h.step(); h.resume() },
 	"a restart of the service": (*testHost).startService,
 	"the service's first run": func(h *testHost) {
-		if err := os.RemoveAll(filepath.Join(h.dir, node.LibvirtDir)); err != nil {
-			h.Fatal(err)
-		}
+		h.forget(func(a *node.Attachments) { clear(a.Ports) }) // as the agent is upgraded too
 		h.startService()
 	},
 }
@@ -68,6 +67,68 @@ func TestAStartWhileTheServiceIsAwayUndoesNothingLater(t *testing.T) {
 	w.do(api.Op{Verb: api.Park, VM: "a"})
 	one.startService()
 	w.settlesOn("parked", "host-2")
+}
+
+// Bug 1192.
+func TestADomainThatArrivesBeforeTheServicesFirstRunIsTaken(t *testing.T) {
+	for name, agent := range map[string]func(*node.Attachments){
+		"the agent has seen it": func(*node.Attachments) {},
+		"the agent is old":      func(a *node.Attachments) { a.Ports = nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, one, two, _ := newWorld(t)
+			one.stopService()
+			two.stopService()
+			one.migrate(two)
+			w.pass(5)
+			two.forget(agent)
+			two.startService()
+			w.settlesOn("host-2")
+		})
+	}
+}
+
+// Bug 1193.
+func TestADomainFromBeforeTheUpgradeNeedsNoTicketUntilItHasOne(t *testing.T) {
+	w, one, two, three := newWorldAt(t, level.L11)
+	renewed := slices.Clone(w.vms)
+	for i := range w.vms {
+		w.vms[i].Ticket = ""
+	}
+	one.destroy()
+	w.settlesOn("parked")
+	w.state.Apply(intent.Command{At: w.time(), Raise: level.L12})
+	one.start()
+	w.settlesOn("host-1")
+	one.migrate(two)
+	w.settlesOn("host-2")
+
+	ticketless := w.vms
+	w.vms = renewed
+	two.woken = true
+	w.settlesOn("host-2")
+	w.vms = ticketless
+	three.start()
+	w.settlesOn("host-2")
+	if api.CodeOf(three.failure) != api.CodeForbidden {
+		t.Errorf("a host with no ticket got %v", three.failure)
+	}
+}
+
+// Bug 1194.
+func TestOfTwoStartsThatWereHeldUpTheLaterWins(t *testing.T) {
+	w, one, two, three := newWorld(t)
+	one.destroy()
+	w.settlesOn("parked")
+	two.cut, three.cut = true, true
+	two.start()
+	w.pass(4)
+	three.start()
+	w.pass(4)
+	two.cut = false
+	w.settlesOn("host-2")
+	three.cut = false
+	w.settlesOn("host-3")
 }
 
 func TestAClockThatWasAheadHoldsUpNoClaim(t *testing.T) {

@@ -63,7 +63,7 @@ const (
 func (r *record) verdict(host string) verdict {
 	vm, byHost := r.vm(), r.reading.ByHost
 	switch {
-	case vm.Host == host && r.Claim != arrival:
+	case r.Claim == guard && vm.Host != host, vm.Host == host && r.Claim != arrival && r.Claim != guard:
 		return giveUp
 	case vm.Host == host, vm.Parked && byHost:
 		return take
@@ -78,8 +78,8 @@ func (r *record) verdict(host string) verdict {
 // placedSinceArrival reports whether the VM's last start, move or park came after the domain's arrival.
 func (r *record) placedSinceArrival() bool {
 	age := r.reading.AgeMillis
-	if r.Claim == found { // then any park may have, and any other host's claim
-		return r.vm().Parked && age != nil || r.reading.ByHost
+	if r.Claim == found || r.Claim == undated { // Any park may have. An earlier service would have taken the VM of a domain that is found.
+		return r.vm().Parked && age != nil || r.reading.ByHost && r.Claim == found
 	}
 	waited := r.reading.asked - r.Arrived
 	return age != nil && waited > promptly && time.Duration(*age)*time.Millisecond < waited

@@ -51,10 +51,14 @@ const (
 	// arrival is for a domain that has started or migrated here. Its VM is moved even if it is on this host.
 	// That gives it a new seq, and so ends any write that is still on its way from where the domain was before.
 	arrival
-	// found is for a domain that was here when the service first ran on this host. When it came is not known.
+	// found is for a domain that was here when the service first ran on this host, and before the agent started.
 	found
+	// undated is for one that was here when the service first ran, if the agent does not tell since when.
+	undated
 	// restored is for a domain whose VM was on this host in a history that has been given up.
 	restored
+	// guard moves a VM that is on this host, only to show its ticket. From then on other hosts need that too.
+	guard
 )
 
 // seen is the VM as Perch last had it. Its zero value says that the service has never seen it.
@@ -130,7 +134,7 @@ func (r *record) recall(now route.Epoch, lastList func(route.Epoch) node.HostVMs
 		r.Seen.Held = list.Seqs[r.Port] != 0
 		r.Seen.Outdated = !r.Sent // or else the change is the claim, whose answer was lost with the servers
 	}
-	if r.Seen.Held && r.Claim == noClaim {
+	if r.Seen.Held && (r.Claim == noClaim || r.Claim == guard) {
 		r.Claim = restored
 	}
 }

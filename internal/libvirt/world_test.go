@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -36,8 +37,12 @@ var key = ticket.Key("key")
 
 // newWorld returns three hosts, and a domain with the VMs blue/a and blue/b that runs on the first.
 func newWorld(t *testing.T) (w *world, one, two, three *testHost) {
+	return newWorldAt(t, level.Highest)
+}
+
+func newWorldAt(t *testing.T, l level.Level) (w *world, one, two, three *testHost) {
 	w = &world{T: t, state: intent.New(), now: time.Hour}
-	w.state.Apply(intent.Command{At: w.time(), Raise: level.Highest})
+	w.state.Apply(intent.Command{At: w.time(), Raise: l})
 	w.do(api.Op{Verb: api.PutTenant, CIDR: "10.0.0.0/16"})
 	for id := range uint32(3) {
 		h := &testHost{world: w, name: fmt.Sprint("host-", id+1), dir: t.TempDir(), links: map[string]link{}}
@@ -200,6 +205,15 @@ func (h *testHost) startService() {
 	h.woken = true
 }
 
+// forget leaves the host as if the service had never run there. The agent's attachments are kept, and then changed.
+func (h *testHost) forget(change func(*node.Attachments)) {
+	seen, dir := node.ReadAttachments(h.dir), filepath.Join(h.dir, node.LibvirtDir)
+	change(&seen)
+	if err := errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700), seen.Save(h.dir)); err != nil {
+		h.Fatal(err)
+	}
+}
+
 func (h *testHost) stopService() { h.follower = nil }
 
 func (h *testHost) step() {
@@ -301,14 +315,19 @@ func (h *testHost) placement(_ context.Context, i Interface) (api.Placement, err
 	if h.cut {
 		return api.Placement{}, errCut
 	}
+	shown := key.Find([]string{i.Ticket}, i.Tenant, i.VM)
+	if problem := h.world.state.CheckMeantFor(h.world.state.Keyring().Find(intent.HashOf(h.name)), shown, i.Tenant, i.VM); problem != nil && shown.Port == 0 {
+		return api.Placement{}, problem
+	}
 	p, _ := h.world.state.Placement(i.Tenant, i.VM, h.time())
 	return p, nil
 }
 
-func (h *testHost) atomic(_ context.Context, ops []api.Op, interfaces []Interface) ([]api.Result, error) {
+func (h *testHost) atomic(_ context.Context, ops []api.Op, interfaces []Interface, heldUp time.Duration) ([]api.Result, error) {
 	if h.cut {
 		return nil, errCut
 	}
+	arrived := h.now - heldUp
 	if meanwhile := h.beforeSave; meanwhile != nil {
 		h.beforeSave = nil
 		meanwhile()
@@ -316,7 +335,11 @@ func (h *testHost) atomic(_ context.Context, ops []api.Op, interfaces []Interfac
 	h.now += 10 * time.Millisecond
 	cmd := intent.Command{At: h.time(), By: intent.HashOf(h.name), Atomic: len(ops) > 1}
 	for i, op := range ops {
-		cmd.Ops = append(cmd.Ops, intent.Op{Op: op, Ticket: key.Find([]string{interfaces[i].Ticket}, op.Tenant, op.VM)})
+		if h.world.state.Level() < level.L12 {
+			cmd.Ops = append(cmd.Ops, intent.Op{Op: op})
+			continue
+		}
+		cmd.Ops = append(cmd.Ops, intent.Op{Op: op, HeldUpMillis: uint32((h.now - arrived).Milliseconds()), Ticket: key.Find([]string{interfaces[i].Ticket}, op.Tenant, op.VM)})
 	}
 	results := h.world.state.Apply(cmd).Results
 	for _, r := range results {

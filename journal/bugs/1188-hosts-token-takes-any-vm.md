@@ -24,7 +24,7 @@ From level 12 the token reaches only a VM that is on its host, was parked there,
 
 ## Cost
 
-The metadata of existing domains must be renewed before `perch upgrade finish`, and the token has its old reach until then. A host that once had a domain keeps its ticket. Each VM takes 8 more bytes of a control server's memory.
+The token has its old reach until `perch upgrade finish`, and to each older VM until [its domain has a ticket](1193-upgrade-cuts-a-domain-off.md). A host that once had a domain keeps its ticket. Each VM takes 8 more bytes of a control server's memory.
 
 ## Not chosen
 

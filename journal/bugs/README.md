@@ -386,6 +386,9 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1189](1189-hosts-token-stops-every-start.md) | a host's token can stop every start in the cluster | fixed |
 | [1190](1190-hosts-token-lists-tenants.md) | a host's token can learn the tenants' names | fixed |
 | [1191](1191-hosts-token-and-the-version.md) | a host's token gets 403 for the version | fixed |
+| [1192](1192-arrival-before-the-first-run.md) | a domain that arrives before `perch libvirt` first keeps records is cut off | fixed |
+| [1193](1193-upgrade-cuts-a-domain-off.md) | the upgrade cuts off a domain that has no ticket | fixed |
+| [1194](1194-earlier-start-wins-after-an-outage.md) | of two starts during an outage, the one that is saved first keeps the VMs | fixed |
 | [1220](1220-restore-revives-the-edges-of-an-ended-pod.md) | a restore revives the edges of a pod that has ended | fixed |
 | [1221](1221-refused-batches-stall-every-server.md) | one tenant's small, refused batches stall every control server | fixed |
 | [1222](1222-large-groups-make-other-tenants-late.md) | one tenant's edits of a large group make other tenants' changes late | fixed |

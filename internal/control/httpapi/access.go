@@ -57,7 +57,7 @@ var openToHosts = []string{
 // A requestInfo is what the router has found out about a request, and put in its context.
 type requestInfo struct {
 	token    *intent.Token
-	tickets  shownTickets
+	host     hostHeaders
 	arrived  time.Time
 	lifetime context.Context // the request's context without its deadline, for a stream
 	local    *connection     // nil unless it came from this server's own machine
@@ -75,7 +75,7 @@ func callerOf(ctx context.Context) *intent.Token { return infoOf(ctx).token }
 // authorOf returns the author of the write that a request asks for.
 func authorOf(ctx context.Context) writes.Author {
 	lastBeat, _ := ctx.Value(lastBeatKey{}).(uint64)
-	return writes.Author{Token: callerOf(ctx), LastBeat: lastBeat, TicketFor: infoOf(ctx).tickets.find}
+	return writes.Author{Token: callerOf(ctx), LastBeat: lastBeat, TicketFor: infoOf(ctx).host.ticketFor, GuestArrived: infoOf(ctx).host.guestArrived}
 }
 
 type connection struct {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -31,7 +32,7 @@ func (h *placementHandlers) getPlacement(ctx context.Context, in *VMPath) (*foun
 	if problem := cmp.Or(intent.CheckName("tenant", in.Tenant), intent.CheckName("VM", in.VM)); problem != nil {
 		return nil, failure(problem)
 	}
-	shown := infoOf(ctx).tickets.find(in.Tenant, in.VM)
+	shown := infoOf(ctx).host.ticketFor(in.Tenant, in.VM)
 	return latest(ctx, h.reads, func(state *intent.State) (api.Placement, *api.Problem) {
 		if problem := state.CheckMeantFor(callerOf(ctx), shown, in.Tenant, in.VM); problem != nil && shown.Port == 0 {
 			return api.Placement{}, problem
@@ -49,21 +50,32 @@ func (h *placementHandlers) getPlacement(ctx context.Context, in *VMPath) (*foun
 // ticketKey is the same on every control server, and after a restore.
 func ticketKey(self *node.Dir) ticket.Key { return self.Authority.Secret("ticket") }
 
-// shownTickets are the tickets of a request with a host's token. Their signatures have yet to be checked.
-type shownTickets struct {
-	key   ticket.Key
-	texts []string
+// hostHeaders is what only a request with a host's token may say.
+type hostHeaders struct {
+	key          ticket.Key
+	tickets      []string // whose signatures have yet to be checked
+	guestArrived time.Time
 }
 
-func ticketsOf(r *http.Request, token *intent.Token, self *node.Dir) (shownTickets, *api.Problem) {
+func hostHeadersOf(r *http.Request, token *intent.Token, self *node.Dir) (h hostHeaders, _ *api.Problem) {
 	if token.Role != api.OneHost {
-		return shownTickets{}, nil
+		return h, nil
 	}
-	texts := strings.Fields(strings.ReplaceAll(strings.Join(r.Header.Values(api.TicketsHeader), ","), ",", " "))
-	if len(texts) > api.MaxTickets {
-		return shownTickets{}, intent.Refusal(http.StatusBadRequest, api.CodeInvalid, "the request has %d tickets: show at most %d", len(texts), api.MaxTickets)
+	h.key = ticketKey(self)
+	h.tickets = strings.Fields(strings.ReplaceAll(strings.Join(r.Header.Values(api.TicketsHeader), ","), ",", " "))
+	if len(h.tickets) > api.MaxTickets {
+		return h, intent.Refusal(http.StatusBadRequest, api.CodeInvalid, "the request has %d tickets: show at most %d", len(h.tickets), api.MaxTickets)
 	}
-	return shownTickets{ticketKey(self), texts}, nil
+	if text := r.Header.Get(api.HeldUpHeader); text != "" {
+		millis, err := strconv.ParseUint(text, 10, 42) // which a Duration can hold
+		if err != nil {
+			return h, intent.Refusal(http.StatusBadRequest, api.CodeInvalid, "%s cannot be %.40q: give a number of milliseconds", api.HeldUpHeader, text)
+		}
+		h.guestArrived = time.Now().Add(-time.Duration(millis) * time.Millisecond)
+	}
+	return h, nil
 }
 
-func (s shownTickets) find(tenant, vm string) ticket.Ticket { return s.key.Find(s.texts, tenant, vm) }
+func (h hostHeaders) ticketFor(tenant, vm string) ticket.Ticket {
+	return h.key.Find(h.tickets, tenant, vm)
+}

@@ -92,13 +92,13 @@ func (rt *router) authorized(e endpoint, handler http.HandlerFunc) http.HandlerF
 			rt.deny(w, token.Forbidden())
 			return
 		}
-		tickets, problem := ticketsOf(r, token, rt.node)
+		host, problem := hostHeadersOf(r, token, rt.node)
 		if problem != nil {
 			rt.deny(w, problem)
 			return
 		}
 		w.Header().Set(api.ServersHeader, directory(rt.node).String())
-		info := &requestInfo{token: token, tickets: tickets, arrived: arrived, lifetime: r.Context(), local: fromThisMachine(r), budget: rt.budget}
+		info := &requestInfo{token: token, host: host, arrived: arrived, lifetime: r.Context(), local: fromThisMachine(r), budget: rt.budget}
 		limits.serve(callerFor(token), handler, w, r.WithContext(context.WithValue(r.Context(), requestInfoKey{}, info)))
 	}
 }

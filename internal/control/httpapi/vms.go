@@ -122,7 +122,7 @@ func (h *vmHandlers) getVM(ctx context.Context, in *VMPath) (*foundVM, error) {
 		return nil, failure(problem)
 	}
 	vm, err := latest(ctx, h.reads, func(state *intent.State) (api.VM, *api.Problem) {
-		if problem := state.CheckMeantFor(callerOf(ctx), infoOf(ctx).tickets.find(in.Tenant, in.VM), in.Tenant, in.VM); problem != nil {
+		if problem := state.CheckMeantFor(callerOf(ctx), infoOf(ctx).host.ticketFor(in.Tenant, in.VM), in.Tenant, in.VM); problem != nil {
 			return api.VM{}, problem
 		}
 		return state.VM(in.Tenant, in.VM)

@@ -48,6 +48,7 @@ func (c *coder) command(cmd *Command) {
 		}
 		number(c, &op.InBatch)
 		c.ticket(&op.Ticket)
+		c.heldUp(&op.HeldUpMillis)
 	})
 	optional(c, &cmd.Batch, func(c *coder, b *BatchKey) {
 		text(c, &b.Text)

@@ -33,12 +33,16 @@ func (s *State) CheckMeantFor(token *Token, shown ticket.Ticket, tenant, name st
 	}
 	if t := s.tenants[tenant]; t != nil {
 		v, exists := s.findVM(t, name)
-		if exists && (v.Port == shown.Port || cmp.Or(v.Host, v.parkedOn) == s.HostID(token.Node)) {
+		if exists && (v.Port == shown.Port || s.isOpenToHosts(v) || cmp.Or(v.Host, v.parkedOn) == s.HostID(token.Node)) {
 			return nil
 		}
 	}
 	return needsTicket(token, tenant, name)
 }
+
+// isOpenToHosts reports whether a VM is still under the rule of level 11. It may then have a domain with no ticket, which
+// would be cut off at its next migration. That ends when a move shows the VM's ticket.
+func (s *State) isOpenToHosts(v vm) bool { return s.hadHostTokens && !v.guarded }
 
 func needsTicket(token *Token, tenant, name string) *api.Problem {
 	return Refusal(http.StatusForbidden, api.CodeForbidden, "host %s has no VM %s/%s, so the token %s needs that VM's ticket: "+
@@ -126,5 +130,11 @@ func (c *coder) ticket(t *ticket.Ticket) {
 	number(c, &t.Seq)
 	for i := range t.Address {
 		number(c, &t.Address[i])
+	}
+}
+
+func (c *coder) heldUp(millis *uint32) {
+	if c.since(level.L12, *millis != 0) {
+		number(c, millis)
 	}
 }

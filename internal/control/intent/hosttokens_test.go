@@ -64,3 +64,27 @@ func TestATicketStopsOnlyAVMThatItOutlived(t *testing.T) {
 		t.Errorf("the start of a later VM got %v", err)
 	}
 }
+
+// Bug 1193.
+func TestOnlyAVMFromBeforeLevel12IsOpenToHosts(t *testing.T) {
+	s := cluster(2, "10.0.0.0/16")
+	s.Apply(Command{At: epoch, Raise: level.L11})
+	s.Apply(Command{At: epoch, Token: &TokenOp{Name: "libvirt", Grant: &api.Grant{Role: api.OneHost, Node: "host-1", SHA256: api.HashSecret("secret")}}})
+	do(s, start(1, 2))
+	do(s, start(2, 2))
+	s.Apply(Command{At: epoch, Raise: level.L12})
+	do(s, start(3, 2))
+	_, asHost := clusterWithHostsToken()
+	move := func(vm, host string) api.Op { return api.Op{Verb: api.Move, Tenant: "blue", VM: vm, Host: host} }
+	_, issued := s.Placement("blue", "vm-2", epoch)
+	if err := asHost(s, move("vm-2", "host-1"), issued); err != nil {
+		t.Fatal(err)
+	}
+	do(s, move("vm-2", "host-2"))
+	s = must(Restore(bytes.NewReader(written(s.Snapshot()))))
+	for vm, want := range map[string]string{"vm-1": "", "vm-2": api.CodeForbidden, "vm-3": api.CodeForbidden} {
+		if err := asHost(s, move(vm, "host-1"), ticket.Ticket{}); api.CodeOf(err) != want {
+			t.Errorf("the move of %s got %v", vm, err)
+		}
+	}
+}

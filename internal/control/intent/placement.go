@@ -17,9 +17,10 @@ func (s *State) Placement(tenant, name string, now time.Time) (api.Placement, ti
 	}
 	p.VM = &document
 	v, _ := s.findVM(s.tenants[tenant], name)
+	p.OpenToHosts = s.isOpenToHosts(v)
 	if e := s.lastPlacing(v); e != nil {
 		if age := now.Sub(e.at.time()); age > -time.Second { // or else some server's clock is wrong
-			p.AgeMillis = new(uint64(max(age.Milliseconds(), 0)))
+			p.AgeMillis = new(uint64(max(age.Milliseconds(), 0)) + uint64(e.heldUpMillis))
 		}
 		author := s.keyring.last(func(t *Token) bool { return t.Name == e.by })
 		p.ByHost = author != nil && author.Role == api.OneHost

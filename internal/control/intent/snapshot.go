@@ -187,6 +187,9 @@ func (c *coder) header(h *header) {
 	c.absence(&h.absence)
 	c.pods(&h.pods)
 	c.lostPorts(&h.lostPorts)
+	if c.since(level.L12, h.hadHostTokens) {
+		c.bool(&h.hadHostTokens)
+	}
 	c.require(checkHostLimit(h.vmsPerHost) == nil)
 }
 
@@ -234,6 +237,9 @@ func (c *coder) vm(v *vm) {
 	c.started(&v.Started)
 	if c.since(level.L12, v.parkedOn != 0) && v.isParked() {
 		number(c, &v.parkedOn)
+	}
+	if c.since(level.L12, v.guarded) {
+		c.bool(&v.guarded)
 	}
 }
 

@@ -92,6 +92,8 @@ type header struct {
 
 	lostPorts lostPorts
 
+	hadHostTokens bool // when the cluster was raised to level 12: see isOpenToHosts
+
 	tenantIDs tenantIDs
 	hostIDs   hostIDs
 	branches  route.Branches // of this epoch
@@ -132,6 +134,7 @@ type vm struct {
 	name string
 	route.VM
 	parkedOn route.HostID // the host that it was on, while it is parked; zero if that was below level 12
+	guarded  bool         // it was started at level 12, or a move has shown its ticket: see isOpenToHosts
 }
 
 // A marker keeps the block hidden for an address whose VM stopped away from home.

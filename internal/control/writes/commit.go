@@ -3,8 +3,10 @@ package writes
 import (
 	"cmp"
 	"context"
+	"math"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
@@ -104,6 +106,9 @@ func (w *Writer) writePermitted(ctx context.Context, by Author, requested []api.
 	if checksTickets {
 		for i, op := range requested {
 			ops[i].Ticket = by.TicketFor(op.Tenant, op.VM)
+			if op.Verb == api.Move && !by.GuestArrived.IsZero() {
+				ops[i].HeldUpMillis = uint32(min(time.Since(by.GuestArrived).Milliseconds(), math.MaxUint32))
+			}
 		}
 	}
 	// The whole request is refused. If only some ops were, a repeat after the upgrade would run those behind the others.

@@ -46,6 +46,8 @@ type Author struct {
 	LastBeat uint64 // see intent.Command.LastBeat
 	// TicketFor returns the request's good ticket for a VM, or the zero one. It is set if the token is a host's.
 	TicketFor func(tenant, vm string) ticket.Ticket
+	// GuestArrived is when a host's request says that its guest came there, or else zero.
+	GuestArrived time.Time
 }
 
 // Propose commits a command in its author's name. It bypasses admission.
