@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"unicode"
@@ -93,6 +94,21 @@ func (c *Cluster) ChangeGroup(ctx context.Context, op api.Op, wait bool) (GroupC
 		return GroupChange{}, err
 	}
 	return GroupChange{*results[0].Group, timing, op.Verb == api.DeleteGroup}, nil
+}
+
+// ChangeGroupsOnly is Change for a set_groups that leaves the VM tracked or untracked, as it is.
+func (c *Cluster) ChangeGroupsOnly(ctx context.Context, op api.Op, wait bool) (Changes, error) {
+	vm, err := c.VM(ctx, op.Tenant, op.VM)
+	if err != nil && api.StatusOf(err) != http.StatusNotFound { // a repeat gets its answer even if the VM has stopped since
+		return nil, err
+	}
+	op.Untracked = vm.Untracked
+	changes, err := c.Change(ctx, []api.Op{op}, wait)
+	if api.CodeOf(err) == api.CodeKeyReused { // this may be a repeat of a command that found the VM otherwise
+		op.Untracked = !op.Untracked
+		return c.Change(ctx, []api.Op{op}, wait)
+	}
+	return changes, err
 }
 
 // PrintGroupChange words a group's change.

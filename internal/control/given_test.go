@@ -62,6 +62,14 @@ func TestAValueThatIsMissingNullOrEmptyIsRefusedAloneAndInABatch(t *testing.T) {
 			}
 		}
 	}
+	for request, body := range map[string]string{
+		"POST /v1/batch":      `{"atomic": null, "ops": [{"op": "stop", "tenant": "blue", "vm": "a"}]}`,
+		"PUT /v1/tokens/desk": `{"role": "admin", "ttl_seconds": null, "sha256": "` + api.HashSecret("desk") + `"}`,
+	} {
+		if w := r.curl(request, body); w.Code != http.StatusUnprocessableEntity || !strings.Contains(w.Body.String(), "is null") {
+			t.Errorf("%s %s got %d %s", request, body, w.Code, w.Body)
+		}
+	}
 	if r.machine.Seq() != seq {
 		t.Error("a refused request changed something")
 	}

@@ -143,11 +143,7 @@ func vmGroupsCommand() *cobra.Command {
 			return nil, errors.New("the name of a group is empty: give one, or give --open for none")
 		}
 		if !cmd.Flags().Changed("untracked") {
-			vm, err := c.VM(ctx, op.Tenant, op.VM)
-			if err != nil {
-				return nil, err
-			}
-			op.Untracked = vm.Untracked
+			return c.ChangeGroupsOnly(ctx, op, *wait)
 		}
 		return c.Change(ctx, []api.Op{op}, *wait)
 	}, cli.PrintChanges)

@@ -2,10 +2,13 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-mobile/perch/api"
@@ -25,7 +28,7 @@ func decodeBody(body []byte, into any) error {
 	}
 	if _, toValidate := into.(*any); toValidate {
 		body = outline
-	} else if err := input.RefuseRepeatedFields(body); err != nil {
+	} else if err := cmp.Or(input.RefuseRepeatedFields(body), refuseNullFields(body)); err != nil {
 		return err
 	}
 	err := json.Unmarshal(body, into)
@@ -33,6 +36,21 @@ func decodeBody(body []byte, into any) error {
 		return fmt.Errorf("%s cannot be the %.40s: write a whole number with digits only, which fits in a %s", wrong.Field, wrong.Value, wrong.Type.Kind())
 	}
 	return err
+}
+
+// refuseNullFields keeps a null in one of a body's own fields from passing for its default, such as a token that never
+// expires. Op.read does that for a batch's ops, which are refused one by one.
+func refuseNullFields(body []byte) error {
+	var fields map[string]json.RawMessage
+	if !bytes.Contains(body, []byte("null")) || json.Unmarshal(body, &fields) != nil {
+		return nil
+	}
+	for _, name := range slices.Sorted(maps.Keys(fields)) {
+		if string(fields[name]) == "null" && name != "standby" {
+			return fmt.Errorf("the field %.40q is null: give a value, or leave it out", name)
+		}
+	}
+	return nil
 }
 
 // countJSONValues returns an upper bound on the elements of all arrays and objects.
