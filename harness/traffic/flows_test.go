@@ -165,11 +165,14 @@ func TestFlowsOutlastAnUpgradeAndMoveBetweenReleases(t *testing.T) {
 	w.setGroup("blue/feeds", "in udp")
 	feed, client, open := w.settleIn("blue/feed", "host-3", "feeds"), w.settleIn("blue/client", "host-1", "clients"), w.settleIn("blue/open", "host-1")
 	subscriptions := []subscription{w.subscribe(client, feed, 7001), w.subscribe(open, feed, 7002)}
+	restart := func(host, programs string) {
+		_, err := w.lab.Apply(t.Context(), lab.Fault{Op: lab.Restart, Nodes: []string{host}, Graceful: true, Bin: programs})
+		w.must(err)
+		w.within(patience, host+" was up", func() bool { return w.ready(host) && w.state(host) == api.Up })
+	}
 	for _, step := range []string{"host-1 new", "host-2", "host-1", "host-3 new", "host-1 old", "host-2 new", "host-2", "host-1"} {
 		if host, release, restarts := strings.Cut(step, " "); restarts {
-			_, err := w.lab.Apply(t.Context(), lab.Fault{Op: lab.Restart, Nodes: []string{host}, Graceful: true, Bin: map[string]string{"old": previous, "new": bin}[release]})
-			w.must(err)
-			w.within(patience, host+" was up", func() bool { return w.ready(host) && w.state(host) == api.Up })
+			restart(host, map[string]string{"old": previous, "new": bin}[release])
 		} else {
 			w.settle(op(api.Move, Name(client), host))
 			w.settle(op(api.Move, Name(open), host))
@@ -178,4 +181,12 @@ func TestFlowsOutlastAnUpgradeAndMoveBetweenReleases(t *testing.T) {
 			w.goesOn(s, "after the step "+step)
 		}
 	}
+
+	// Bug 1133. The previous release tracks no flow of an open VM's.
+	late := w.settleIn("blue/late", "host-2")
+	restart("host-2", previous)
+	s := w.subscribe(late, feed, 7003)
+	restart("host-2", bin)
+	w.settle(op(api.Move, Name(open), "host-2")) // so that its ports have the new agent's rules
+	w.goesOn(s, "after a second upgrade")
 }

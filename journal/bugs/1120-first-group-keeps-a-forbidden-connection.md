@@ -26,5 +26,7 @@ A connection with no flow gets replies once its opener has sent, and either the 
 ## What it cost
 
 Open VMs' packets are tracked, and their flows take memory. A flow no longer keeps its verdict, as that now depends on both ends' rules.
+`go test ./internal/host/kernel -run xxx -bench Groups -benchtime 300000x` ran twice before and after, on a crowded machine. It took 4.0 and 4.3 s of processor time for open VMs, and then 4.9 and 5.0.
+For tracked ones it took 5.6 and 5.5 s, and then 7.2 and 6.4. That is one flow: each new one also costs a write under a lock that the whole host shares.
 
 If neither host knows who opened a connection, and its rule names no port, its replies are dropped: [bug 1130](1130-connection-that-no-host-knows.md).

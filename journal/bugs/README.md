@@ -368,6 +368,8 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1129](1129-rule-out-to-a-group-drops-errors.md) | a rule out to a gateway's group drops routers' ICMP errors | fixed |
 | [1130](1130-connection-that-no-host-knows.md) | a connection that no host knows gets no replies under a rule with no port | open |
 | [1131](1131-udp-flow-cannot-be-reversed-at-once.md) | a UDP flow whose rule has gone cannot be opened from its other end at once | open |
+| [1132](1132-open-vm-on-a-headless-host-gets-no-replies.md) | an open VM that lacks a flow gets no replies by a rule that its host lacks | fixed |
+| [1133](1133-second-upgrade-drops-replies.md) | after an upgrade, the way back and another upgrade, an open VM gets no replies | fixed |
 | [1150](1150-port-runs-ahead-of-its-rules.md) | a VM that joins a group is for a moment under rules that the group no longer has | fixed |
 | [1151](1151-combination-is-deleted-while-in-use.md) | a combination of groups is deleted while packets and flows still name it | fixed |
 | [1152](1152-change-of-groups-withdraws-a-route.md) | a change of a VM's groups, saved as its agent goes away, cuts the VM off | fixed |

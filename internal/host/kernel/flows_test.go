@@ -299,6 +299,18 @@ func TestARoutersErrorPassesARuleOutToItsGatewaysGroup(t *testing.T) {
 	}
 }
 
+// Bug 1132. The receiver's host lacks the server's new rule, as when it is headless. Its VM lacks the flow, like a gateway that sees only replies.
+func TestAnOpenVMGetsRepliesByARuleThatItsHostLacks(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 2)
+	s.rules[1] = []route.Rule{allow(route.In, policy.UDP, 53)}
+	server, client := s.add(0, 1), s.add(1)
+	client.host.apply(mirror.Step{Op: mirror.SetGroupSets, Tenant: blue, GroupSets: &mirror.GroupSets{0: {}, 1: {}}}, mirror.Step{Op: mirror.Regroup, Wiring: client.Wiring})
+	c := s.open(client, server, policy.UDP, 53)
+	s.loseFlows(client)
+	c.answers(true, "with no flow")
+}
+
 // The sender's host has the older rules, as when its agent is away.
 func TestHostsWithDifferentRulesPassWhatBothAllowAndNothingThatBothForbid(t *testing.T) {
 	t.Parallel()

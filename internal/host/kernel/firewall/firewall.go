@@ -22,12 +22,13 @@ import (
 type Verdict = uint8
 
 const (
-	Denied     = iota
-	Allowed    // for a reason that is not told, as by a host of the previous release
-	Unsettled  // if its receiver is in the right group
-	ByRule     // a rule lets it out
-	FromOpener // likewise, and its sender is known to have opened its flow
-	Reply      // in a flow that its receiver has opened
+	Denied        = iota
+	Allowed       // for a reason that is not told, as by a host of the previous release
+	Unsettled     // if its receiver is in the right group
+	ByRule        // a rule lets it out
+	FromOpener    // likewise, and its sender is known to have opened its flow
+	Reply         // in a flow that its receiver has opened
+	ReplyToAnyone // likewise, by a rule that names no group
 )
 
 // A Question is about one frame at one port. The caller fills in the fields that are exported.

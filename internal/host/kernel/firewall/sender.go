@@ -13,6 +13,8 @@ func (b builder) checkSender() {
 	q := b.q
 	isUnsettled := bpf.Eq(&q.SendersVerdict, Unsettled)
 	b.Block(func(passes func()) {
+		told := b.Let(&q.SendersVerdict)
+		b.If(bpf.Eq(told, ReplyToAnyone), func() { b.Set(&q.SendersVerdict, Reply) })
 		b.If(bpf.Eq(&q.SendersVerdict, Allowed), passes)
 		b.If(bpf.All(bpf.Eq(&q.Version, 0), bpf.Not(isUnsettled)), passes) // the previous release left only the rules out to groups
 		// This host may be headless, and lack the rule that has let its VM in. So it believes a reply unless the port has changed since it opened the flow.
@@ -49,6 +51,7 @@ func (b builder) checkSender() {
 			b.If(bpf.Ne(&q.SendersVerdict, Reply), func() { b.Return(Denied) })
 			b.denyIfNeverAsked()
 		})
+		b.If(bpf.All(bpf.Eq(told, ReplyToAnyone), b.isOpen()), passes) // nothing that this host knows better can matter
 		b.askForFirstPacket(int(route.Out))
 		b.If(bpf.Not(allows(route.In)), func() { b.Return(Denied) })
 		b.Set(&q.SendersVerdict, Reply)

@@ -38,7 +38,7 @@ func (b builder) track(d route.Direction) bpf.Value {
 				}
 				b.If(b.isAgainstOpener(d), func() {
 					b.Set(verdict, b.asReply(d))
-					b.If(bpf.Eq(verdict, Reply), func() {
+					b.If(bpf.In(verdict, Reply, ReplyToAnyone), func() {
 						b.note(answered)
 						passes()
 					})
@@ -121,15 +121,21 @@ func (b builder) hearPeer() {
 	})
 }
 
-// asReply returns Reply if the rules would still allow the first packet of the flow. It returns Unsettled if they
+// asReply returns Reply or ReplyToAnyone if the rules would still allow the first packet of the flow. It returns Unsettled if they
 // would from some group: the peer may have joined that since its last packet, which only its own host can tell.
 func (b builder) asReply(d route.Direction) bpf.Value {
 	verdict := b.Let(Denied)
 	b.Block(func(done func()) {
-		b.If(bpf.Eq(b.byOpenersRules(&b.q.flow.Peer), Allowed), func() {
-			b.Set(verdict, Reply)
-			done()
-		})
+		try := func(peerSet bpf.Value, ifAllowed int) {
+			b.If(bpf.Eq(b.byOpenersRules(peerSet), Allowed), func() {
+				b.Set(verdict, ifAllowed)
+				done()
+			})
+		}
+		if d == route.Out {
+			try(0, ReplyToAnyone)
+		}
+		try(&b.q.flow.Peer, Reply)
 		if d == route.Out {
 			b.Set(verdict, b.byOpenersRules(unknownSet))
 		}

@@ -17,7 +17,7 @@ const verdictShift = 16
 
 // outerTTLs are those with which packets leave. A path may take up to mostHops from each.
 // A host of the previous release knows only the first, and sends any other packet with its default, such as 64, 128 or 255.
-var outerTTLs = []struct{ verdict, ttl int }{{firewall.Unsettled, 30}, {firewall.ByRule, 160}, {firewall.FromOpener, 192}, {firewall.Reply, 224}}
+var outerTTLs = []struct{ verdict, ttl int }{{firewall.Unsettled, 30}, {firewall.ReplyToAnyone, 96}, {firewall.ByRule, 160}, {firewall.FromOpener, 192}, {firewall.Reply, 224}}
 
 const (
 	usualTTL = 64 // for firewall.Allowed
