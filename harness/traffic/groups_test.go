@@ -243,6 +243,82 @@ func TestASenderThatGainsAGroupLosesNoPacketToASlowHost(t *testing.T) {
 	t.Error("each change took a second or more")
 }
 
+// leaksAtASlowHost has a receiver's agent stall while some requests take a rule for group b away, and put the sender in b.
+// No state allows the sender's datagrams. It returns how many arrived.
+func leaksAtASlowHost(t *testing.T, send func(w *world, edit, join api.Op) error) int {
+	w := newWorld(t, 2)
+	w.setGroup("blue/a", "out")
+	w.setGroup("blue/b", "out")
+	w.setGroup("blue/db")
+	db, web := w.startIn("blue/db", "host-1", "db"), w.startIn("blue/web", "host-2", "a")
+	edit, join := w.groupOp("blue/db"), api.Op{Verb: api.SetGroups, Tenant: "blue", VM: "web", Groups: api.ListOf("b")}
+	at := netip.AddrPortFrom(db.Address, 7000)
+	sender, receiver := w.udpSocket(web, netip.AddrPortFrom(web.Address, 7000)), w.udpSocket(db, at)
+	for range 10 {
+		w.putIn(web, "a")
+		w.setGroup("blue/db", "in from group b")
+		w.fault(lab.Pause, "host-1")
+		began, saved := time.Now(), make(chan error)
+		go func() { saved <- send(w, edit, join) }()
+		for time.Since(began) < 300*time.Millisecond {
+			_, err := sender.WriteToUDPAddrPort([]byte("forbidden"), at)
+			w.must(err)
+			time.Sleep(5 * time.Millisecond)
+		}
+		w.fault(lab.Resume, "host-1")
+		w.must(<-saved)
+		wasWaitedFor := time.Since(began) < time.Second // which a busy machine can spoil
+		w.converge(join)
+		arrived := 0
+		w.must(receiver.SetReadDeadline(time.Now().Add(silence)))
+		for ; ; arrived++ {
+			if _, err := receiver.Read(make([]byte, 16)); err != nil {
+				break
+			}
+		}
+		if wasWaitedFor {
+			return arrived
+		}
+	}
+	t.Fatal("each change took a second or more")
+	return 0
+}
+
+// Bug 1157.
+func TestAVMJoinsAGroupOnlyOnceHostsHaveEarlierRules(t *testing.T) {
+	for name, send := range map[string]func(w *world, edit, join api.Op) error{
+		"two writes": func(w *world, edit, join api.Op) error {
+			_, first := w.client.Do(t.Context(), edit)
+			_, second := w.client.Do(t.Context(), join)
+			return errors.Join(first, second)
+		},
+		"a batch": func(w *world, edit, join api.Op) error {
+			_, err := w.client.Batch(t.Context(), []api.Op{edit, join})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if n := leaksAtASlowHost(t, send); n > 0 {
+				t.Errorf("%d forbidden datagrams arrived", n)
+			}
+		})
+	}
+}
+
+// Bug 1157.
+func TestAnAtomicBatchMixesNoSendersNewGroupsWithOldRules(t *testing.T) {
+	n := leaksAtASlowHost(t, func(w *world, edit, join api.Op) error {
+		_, err := w.client.Atomic(t.Context(), []api.Op{edit, join})
+		return err
+	})
+	knownbug.Expect(t, knownbug.Bug{ID: "1157", Failure: "forbidden", Sometimes: true}, func() error {
+		if n > 0 {
+			return fmt.Errorf("%d forbidden datagrams arrived", n)
+		}
+		return nil
+	})
+}
+
 // Bug 891.
 func TestASenderThatGainsAGroupStillReachesAHeadlessHost(t *testing.T) {
 	w := newWorld(t, 4)
@@ -308,5 +384,20 @@ func TestAWaitForAWiderRuleIncludesAHeadlessReceiver(t *testing.T) {
 	w.setGroup("blue/empty", "out")
 	if result, err := w.client.On(0).Converged().Do(t.Context(), w.groupOp("blue/web", "out")); err != nil || result.Status != http.StatusAccepted {
 		t.Errorf("a wider rule got %d, %v", result.Status, err)
+	}
+}
+
+// An untracked port's host checks each reply by its sender's rules in.
+func TestAWaitForARuleInIncludesAHeadlessHostWithAnUntrackedVM(t *testing.T) {
+	w := newWorld(t, 4)
+	w.setGroup("blue/web")
+	w.startIn("blue/web", "host-2", "web")
+	w.setGroup("blue/gateways", "in", "out")
+	w.start("blue/gateway", "host-1")
+	w.converge(api.Op{Verb: api.SetGroups, Tenant: "blue", VM: "gateway", Groups: api.ListOf("gateways"), Untracked: true})
+	w.cutFromReflectors("host-1")
+	w.within(patience, "host-1 was headless", func() bool { return w.state("host-1") == api.Headless })
+	if result, err := w.client.On(0).Converged().Do(t.Context(), w.groupOp("blue/web", "in tcp 80")); err != nil || result.Status != http.StatusAccepted {
+		t.Errorf("a new rule got %d, %v", result.Status, err)
 	}
 }

@@ -21,7 +21,7 @@ The wait for a start or a change of groups includes each absent host that has a 
 
 ## What is left
 
-The loss remains at a headless host, and for a moment if one batch both makes a group and puts a running VM in it. A packet has room for one id, and a host that hears nothing cannot learn what a new one means. So only an old id can help. These were designed, and not built:
+The loss remains at a headless host, and for a moment if one atomic batch both makes a group and puts a running VM in it. A packet has room for one id, and a host that hears nothing cannot learn what a new one means. So only an old id can help. These were designed, and not built:
 
 - **The sender names its old set to just the hosts that lack the new.** That keeps both halves of the promise, but only with exact knowledge of each absent host's cursor, which hosts lack. A guess that errs one way gives a VM back a group that it has left, after a 200. One that errs the other way drops what a converged change allows.
 - **Each set has a spare id, which hosts know to mean the same, and a new combination takes its first VM's old set's.** A VM from any other set would then pass for a member of that old one. So it needs a combination for each origin, until it is known that no absent host has the old meaning.

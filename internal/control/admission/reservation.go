@@ -26,6 +26,9 @@ var errGivenUp = errors.New("the hosts take the batch's changes of groups and pr
 
 // A Reservation is one request's way through the budget of work. It holds room for one slice at a time.
 type Reservation struct {
+	// NextStage, unless nil, is given the ops that are yet to be proposed. It waits until the first few may be, and returns how many.
+	NextStage func(context.Context, []intent.Op) int
+
 	gate   *Gate
 	budget *workBudget
 	atomic bool

@@ -199,6 +199,13 @@ func (r *Reservation) Commit(ctx context.Context, ops []intent.Op, propose Propo
 	return r.gate.commit(ctx, ops, r, propose)
 }
 
+func (r *Reservation) nextStage(ctx context.Context, ops []intent.Op) int {
+	if r.NextStage == nil {
+		return len(ops)
+	}
+	return r.NextStage(ctx, ops)
+}
+
 func (g *Gate) commit(ctx context.Context, ops []intent.Op, room *Reservation, propose Propose) (whole intent.Reply, _ error) {
 	if len(ops) == 0 {
 		return whole, nil
@@ -216,11 +223,16 @@ func (g *Gate) commit(ctx context.Context, ops []intent.Op, room *Reservation, p
 	} else if !g.begin(ops) {
 		return fail(ErrNoSeat)
 	}
+	staged := 0 // the ops that are left of this stage
 	for early := time.Duration(0); ; time.Sleep(slicePause) {
+		if staged == 0 {
+			staged = room.nextStage(ctx, ops)
+		}
 		n, err := room.extend(ops, early)
 		if err != nil {
 			return fail(err)
 		}
+		n = min(n, staged)
 		switch waited := time.Since(began) + early; {
 		case waited >= sliceFor:
 			n = g.rest(ops[:n])
@@ -243,6 +255,7 @@ func (g *Gate) commit(ctx context.Context, ops []intent.Op, room *Reservation, p
 		g.noteSaved(reply.Seq)
 		g.answered(ops[:n])
 		room.answered(n, reply.Seq)
+		staged -= n
 		if ops = ops[n:]; err != nil {
 			return fail(err)
 		}

@@ -22,7 +22,7 @@ type Command struct {
 	Ops       []Op
 	Batch     *BatchKey // of the request that Ops are from, if it has one
 	Atomic    bool      // the ops are all saved, or none is: see atomic.go
-	Rehearsal bool      // the ops are not saved, but the combinations that they need are: see rehearsal.go
+	Rehearsal bool      // the ops are not saved, but the combinations that they need are: see grouporder.go
 	Token     *TokenOp
 	Join      *Join
 	Branch    *NewBranch

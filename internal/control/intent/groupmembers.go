@@ -145,6 +145,7 @@ func (s *State) setGroups(t *tenant, op Op) (receipt, *api.Problem) {
 	s.place(v, v.Host)
 	r := s.record(t, v.name, change, v.isParked())
 	s.history.at(uint64(r.seq)).regrouped = true
+	t.lastChanges.regrouped = r.seq
 	s.leaveSet(t, before)
 	return r, nil
 }

@@ -128,6 +128,9 @@ func (s *State) putGroup(t *tenant, op Op) (receipt, *api.Problem) {
 		g.widened = s.nextSeq()
 	}
 	s.addGroupSet(t, &g)
+	if old != nil {
+		t.lastChanges.edited = g.seq
+	}
 	return receipt{objectSeq: g.seq}, nil
 }
 

@@ -13,10 +13,12 @@ import (
 // needs has the seq that a host must have before a write is in force, by the set that a VM of that host is in.
 type needs map[route.SetID]route.Seq
 
-// These keys of needs stand for the VMs in any group, and for all of the tenant's.
+// These keys of needs stand for the VMs in any group, for all of the tenant's, and for those that are untracked.
+// An untracked port has no flow to vouch for a reply, so its host checks that by the sender's rules in.
 const (
 	anyGroup route.SetID = route.MaxSet + 1 + iota
 	anyVM
+	anyUntracked
 )
 
 func (n needs) add(set route.SetID, seq route.Seq) {
@@ -29,7 +31,11 @@ func (n needs) of(v vm) route.Seq {
 	if v.Groups == 0 {
 		return n[anyVM]
 	}
-	return max(n[anyVM], n[anyGroup], n[v.Groups.Set()])
+	seq := max(n[anyVM], n[anyGroup], n[v.Groups.Set()])
+	if v.Groups.Untracked() {
+		return max(seq, n[anyUntracked])
+	}
+	return seq
 }
 
 // GroupHosts returns a search for the absent hosts that go on enforcing old rules until they have some saved writes. Each has the seq that it lacks.
@@ -90,6 +96,11 @@ func (s *State) needsOf(t *tenant, op api.Op, r api.Result) needs {
 		n.add(anyGroup, joined.since)
 	}
 	n.add(anyVM, s.lastWidened(joined))
+	for _, id := range joined.Groups() {
+		if g := s.groups.withID(t.ID, id); g.seq != g.since {
+			n.add(anyUntracked, g.seq)
+		}
+	}
 	return n
 }
 
@@ -140,6 +151,7 @@ func (s *State) needsOfRules(t *tenant, name string, seq route.Seq) needs {
 	}
 	if vms > 0 {
 		n.add(anyVM, s.lastWidened(g))
+		n.add(anyUntracked, seq)
 	}
 	return n
 }

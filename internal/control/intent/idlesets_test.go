@@ -114,3 +114,21 @@ func TestARehearsalSavesOnlyTheCombinationsOfWritesThatWouldBeSaved(t *testing.T
 		t.Errorf("the write itself made %d changes, and put the VM in set %d", s.Seq()-published, set)
 	}
 }
+
+// Bug 1157.
+func TestAChangeOfGroupsAndAnEditWaitForEachOther(t *testing.T) {
+	s := withVMs(1)
+	mustDo(t, s, setGroup("a"), setGroup("b"))
+	edit, join, begin := Op{Op: setGroup("a", manyRules(1, api.In, "1")...)}, Op{Op: putFirstIn("b")}, Op{Op: inGroups(start(2, 1), "a")}
+	for _, c := range []struct {
+		first, second Op
+		waits         bool
+	}{{edit, join, true}, {join, edit, true}, {join, join, true}, {edit, begin, true}, {edit, edit, false}, {join, begin, false}} {
+		later := must(Restore(bytes.NewReader(written(s.Snapshot()))))
+		mustDo(t, later, c.first.Op)
+		needed, _ := later.Unprepared([]Op{c.second}, false)
+		if stage := FirstStage([]Op{c.first, c.second}); needed == later.Seq() != c.waits || len(stage) == 1 != c.waits {
+			t.Errorf("after a %s at seq %d, a %s needs seq %d, and the first stage has %d ops", c.first.Verb, later.Seq(), c.second.Verb, needed, len(stage))
+		}
+	}
+}

@@ -119,6 +119,8 @@ type tenant struct {
 	// Both sets also hold the CIDR's first and last address, so that no search finds them.
 	running  bitmap // offsets that a VM has
 	occupied bitmap // offsets that a VM or a marker has
+
+	lastChanges groupChanges
 }
 
 // usage is what a tenant has, and may have.

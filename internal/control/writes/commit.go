@@ -124,7 +124,7 @@ func (w *Writer) writePermitted(ctx context.Context, by Author, requested []api.
 	if why := w.admission.Admit(ctx, ops); why != nil {
 		return nil, 0, replica.Overloaded(why.Error())
 	}
-	w.publishSets(ctx, by, ops, options.Atomic)
+	room.NextStage = (&stages{Writer: w, by: by, atomic: options.Atomic}).next
 	reply, err := room.Commit(ctx, ops, func(ctx context.Context, slice []intent.Op) (intent.Reply, error) {
 		return w.Propose(ctx, by, intent.Command{Batch: batch, Ops: slice, Atomic: options.Atomic, Headless: w.headlessFor(slice)})
 	})
