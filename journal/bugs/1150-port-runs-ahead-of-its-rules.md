@@ -21,7 +21,7 @@ To wait for the VM's own seq would need no new field. But the feed holds that se
 
 ## What it cost
 
-Each change of a tenant's groups rewrites all its sets, and the entries of its ports, on each of its hosts. A VM that is placed on a host that has just been cut off stays closed if its tenant's groups have changed since the cut.
+Each change of a tenant's groups rewrites all its sets, and the entries of its ports, on each of its hosts. A VM that is placed on a host that has just been cut off stays closed if its own groups' rules have changed since the cut. At first any edit in its tenant did that, which a tester found.
 
 ## Test
 

@@ -14,7 +14,7 @@ Each combination had a policy with the rules of all its groups. So the edit rewr
 
 ## Fix
 
-A group whose combinations have over 16,384 rules in all is compiled once, as a part that their policies name. What remains is filled and deleted a few thousand entries at a time, between other changes.
+From level 12, a group whose combinations have over 16,384 rules in all is compiled once, as a part that their policies name. What remains is filled and deleted a few thousand entries at a time, between other changes.
 Meanwhile the ports keep their old rules, and the host reports no progress past the edit.
 
 Parts in time alone were tried first. On a crowded machine the host then lagged for long enough to turn headless all the same.
@@ -23,7 +23,7 @@ To compile every group by itself would cost a packet up to 64 searches for each 
 ## What it cost
 
 A packet that a policy does not allow outright takes one more lookup, and with parts up to eight searches. While a host fills hundreds of thousands of rules, other tenants' waits last as long, though their changes are in force.
-The program of 87a1b11d knows no parts. So on the way back, a VM in such a combination passes nothing until the agent has caught up.
+Parts wait for level 12 because the program of 87a1b11d cannot follow them: a tester lost packets on the way back.
 
 ## Test
 

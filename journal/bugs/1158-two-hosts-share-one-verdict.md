@@ -20,6 +20,8 @@ Every host of a tenant has all rules of all its sets, and a port goes by one ver
 
 Each packet from a VM in a group takes one more search at its receiver. A headless host drops what only a newer rule lets out to it. So the wait for a rule that lets more out includes every absent host with a VM of the tenant.
 
+A tenant's first VM on a host would wait seconds for all those rules, as a tester found. So a large tenant's first version has only the rules of the host's own VMs. Until the rest are filled, senders are not checked again, and what they may send only to a group is dropped, while waits go on.
+
 ## Test
 
-`TestAWaitForAWiderRuleIncludesAHeadlessReceiver`, `TestHostsWithDifferentRulesPassWhatBothAllowAndNothingThatBothForbid`, and in `security/`: `absent-host-passes-nothing-that-both-rules-forbid`, `absent-host-keeps-what-both-rules-allow`.
+`TestAWaitForAWiderRuleIncludesAHeadlessReceiver`, `TestAWaitForARuleInIncludesAHeadlessHostWithAnUntrackedVM`, `TestALargeTenantsFirstVMWaitsOnlyForItsOwnRules`, `TestHostsWithDifferentRulesPassWhatBothAllowAndNothingThatBothForbid`, and in `security/`: `absent-host-passes-nothing-that-both-rules-forbid`, `absent-host-keeps-what-both-rules-allow`.

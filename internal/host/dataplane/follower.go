@@ -255,6 +255,7 @@ func (f *follower) apply() error {
 	var checkpoint speaker.Checkpoint
 	var planned time.Duration
 	f.agent.Locked(func(table *fib.Table, s *speaker.Speaker, now time.Duration) {
+		f.mirror.SetLevel(s.Level())
 		steps, checkpoint, planned = f.mirror.Plan(now), s.Checkpoint(), now
 		s.HoldBack(&checkpoint, f.mirror.Enforced())
 		f.kernel.NoteVMs(table)

@@ -44,10 +44,18 @@ func (t *Table) Give(m *wire.SignedAssign) {
 	for _, tenant := range m.Tenants {
 		g.tenants[tenant.ID] = tenant
 	}
-	for _, vm := range m.VMs {
+	for i, vm := range m.VMs {
+		// No feed is to come. So a reflector that does not say which rules the VM needs leaves it to those that the table has.
+		var rules route.Seq
+		if i < len(m.Rules) {
+			rules = min(vm.Seq, m.Rules[i])
+		}
+		if own, ok := t.vms[vm.Key]; ok && own.placed == vm.Seq && rules != 0 { // the cut came between its assignment and the feed
+			own.rules = rules
+			t.vms[vm.Key] = own
+		}
 		if vm.Seq > max(t.cursor, t.assigned, g.vms[vm.Key].placed) {
-			// No feed is to come. So a reflector that does not say which rules the VM needs leaves it to those that the table has.
-			g.vms[vm.Key] = resident{vm.Seq, vm.Port, vm.MAC, vm.Groups, vm.Started, min(vm.Seq, m.RulesOf(vm.Key.Tenant()))}
+			g.vms[vm.Key] = resident{vm.Seq, vm.Port, vm.MAC, vm.Groups, vm.Started, rules}
 		}
 	}
 	g.through, g.asOf = m.Through, max(g.asOf, m.AsOf)

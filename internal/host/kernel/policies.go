@@ -85,6 +85,9 @@ func (t *policyTables) fillAll(tenant route.TenantID, sets mirror.GroupSets) (ma
 	entries := make(map[route.SetID]firewall.Set, len(sets))
 	for id, s := range sets {
 		entry := firewall.Set{Policy: s.Digest(tenant)}
+		if s.Unfilled {
+			entry.Policy = firewall.Unfilled
+		}
 		for i, group := range s.Groups {
 			entry.Groups[i] = uint16(group)
 		}

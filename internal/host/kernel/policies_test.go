@@ -88,3 +88,15 @@ func TestAPolicysPartsLastAsLongAsItDoes(t *testing.T) {
 		s.expect(int(port) < policy.MaxParts, fmt.Sprint("to port ", 1+port), sender, guarded, datagram.whole(s.payload()))
 	}
 }
+
+func TestASenderWhoseRulesAreYetToBeFilledIsBelieved(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 2)
+	s.rules = modelRules{1: {allow(route.Out, policy.UDP, 1), {Direction: route.Out, Group: 3}}, 2: {{Direction: route.In, Group: 1}}, 3: nil}
+	sender, receiver := s.add(0, 1), s.add(1, 2)
+	receiver.host.apply(mirror.Step{Op: mirror.SetGroupSets, Tenant: blue, GroupSets: &mirror.GroupSets{0: {}, 1: {Unfilled: true}, 2: setWith(s.rules[2]...)}},
+		mirror.Step{Op: mirror.Regroup, Wiring: receiver.Wiring, Groups: route.GroupsOf(2, false)})
+	for port, what := range map[uint16]string{1: "what its own host allows", 2: "what it may send only to another group"} {
+		s.expect(port == 1, what, sender, receiver, message{from: sender.at(4, 9), to: receiver.at(4, port), protocol: policy.UDP}.whole(s.payload()))
+	}
+}

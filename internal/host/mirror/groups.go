@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/policy"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
@@ -21,15 +22,23 @@ import (
 type GroupSet struct {
 	policy.Policy
 	Groups []route.SetID // of a combination
+	// Unfilled stands in for a Policy that the kernel has yet to be given. A sender in such a set is not checked again.
+	Unfilled bool
 }
 
 // GroupSets are those of one tenant. If it has any groups, there is also the empty set.
 type GroupSets map[route.SetID]GroupSet
 
+func (s GroupSets) has(id route.SetID) bool {
+	_, found := s[id]
+	return found
+}
+
 // securityGroups is what the kernel has.
 type securityGroups struct {
 	portGroups map[Wiring]portGroups // of the ports that are wired, or about to be
 	groupSets  map[route.TenantID]*tenantSets
+	level      level.Level // see SetLevel
 }
 
 type portGroups struct {
@@ -58,6 +67,8 @@ type nextVersion struct {
 	asOf     route.Seq
 	policies map[policy.Digest]bool
 	due      []dueSet
+	// previewSuffices is set if the kernel has a preview of it that drops nothing which it would pass; see previewVersion.
+	previewSuffices bool
 }
 
 // A dueSet has a policy, or parts, that the kernel may lack.
@@ -74,6 +85,16 @@ func (g *securityGroups) adopt(s *State) {
 	g.groupSets = map[route.TenantID]*tenantSets{}
 	for id := range s.WithGroups {
 		g.groupSets[id] = &tenantSets{inKernel: true, stale: true}
+	}
+}
+
+// SetLevel says which level the cluster is at. Below level 12 the host may go back to a release whose program cannot follow a policy's parts.
+func (m *Mirror) SetLevel(cluster level.Level) {
+	if cluster > m.level {
+		m.level = cluster
+		for _, t := range m.groupSets {
+			t.stale = true
+		}
 	}
 }
 
@@ -114,7 +135,7 @@ func (p *plan) compareGroups(wanted map[Wiring]route.Key) {
 			port.groups = groups
 			port.version = t.version
 		}
-		if port.version == t.version {
+		if port.version == t.version && port.groups == p.table.Groups(k) {
 			port.asOf = t.asOf
 		}
 		ports[w] = port
@@ -140,12 +161,15 @@ func (p *plan) compareGroupSets() {
 		if t.stale && t.next == nil { // one that has been begun is finished first, or constant edits would never take effect
 			p.beginVersion(tenant, t)
 		}
-		if t.next != nil {
+		if t.next != nil && !t.inKernel && t.next.entries() > part {
+			p.previewVersion(id, t)
+		} else if t.next != nil {
 			p.fillVersion(id, t)
 		}
 		if t.stale || t.next != nil {
 			p.unfinished = true
-		} else {
+		}
+		if !t.stale && (t.next == nil || t.next.previewSuffices) {
 			t.asOf = p.table.Cursor()
 		}
 	}
@@ -171,7 +195,7 @@ func (p *plan) beginVersion(tenant *tenant, t *tenantSets) {
 	t.stale = false
 	t.networks = p.networksOf(tenant)
 	t.next = &nextVersion{
-		sets:     groupSetsOf(tenant.ID, slices.Collect(p.table.GroupSets(tenant.ID)), t.networks),
+		sets:     groupSetsOf(tenant.ID, slices.Collect(p.table.GroupSets(tenant.ID)), t.networks, p.level >= level.L12),
 		asOf:     p.table.Cursor(),
 		policies: map[policy.Digest]bool{},
 	}
@@ -187,6 +211,44 @@ func (p *plan) beginVersion(tenant *tenant, t *tenantSets) {
 			t.next.due = append(t.next.due, due)
 		}
 	}
+}
+
+func (v *nextVersion) entries() (sum int) {
+	for _, due := range v.due {
+		sum += due.entries
+	}
+	return sum
+}
+
+// previewVersion gives the kernel a first version that has the rules of only this host's own VMs. So
+// a tenant's first VM here need not wait for seconds, while those of all the tenant's other sets are filled.
+func (p *plan) previewVersion(id route.TenantID, t *tenantSets) {
+	t.ids = map[route.SetID]bool{0: true}
+	for k := range p.local {
+		if set := p.table.Groups(k).Set(); k.Tenant() == id && t.next.sets.has(set) {
+			t.ids[set] = true
+		}
+	}
+	preview := maps.Clone(t.next.sets)
+	t.next.previewSuffices = true
+	for set, whole := range preview {
+		if t.ids[set] {
+			continue
+		}
+		preview[set] = GroupSet{Groups: whole.Groups, Unfilled: true}
+		if letsOutToAGroup(whole.Policy) {
+			t.next.previewSuffices = false // only the receiver's host can let such packets pass
+		}
+	}
+	p.add(setGroupSets, Step{Op: SetGroupSets, Tenant: id, GroupSets: &preview})
+	t.version++
+	t.asOf = t.next.asOf
+	t.inKernel = true
+}
+
+func letsOutToAGroup(p policy.Policy) bool {
+	return slices.ContainsFunc(p.Rules, func(r route.Rule) bool { return r.Direction == route.Out && r.Group != 0 }) ||
+		slices.ContainsFunc(p.Parts, func(part policy.Part) bool { return letsOutToAGroup(part.Policy) })
 }
 
 // fillVersion fills a part of the next version's policies. If that is all of them, it makes that version the newest.

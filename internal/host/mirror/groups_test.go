@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/policy"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -134,6 +135,7 @@ func TestAPortHasNoOlderRulesThanItsGroups(t *testing.T) {
 func TestAnEditOfAGroupOfManyCombinationsRewritesItsRulesOnce(t *testing.T) {
 	const base, combinations = 1, 100
 	s := newGroupStory(t)
+	s.SetLevel(level.L12)
 	s.putSet(groupWith(base, 400))
 	for id := route.SetID(2); id < 2+combinations; id++ {
 		s.putSet(groupWith(id, 100))
@@ -186,5 +188,51 @@ func TestAnEditOfManyGroupsIsDoneInParts(t *testing.T) {
 	}
 	if want := groups * rules / part; plans < want-2 || plans > want || s.Enforced() != edited || !s.Unfinished() {
 		t.Errorf("after %d parts, the host would report %d for an edit at %d, and unfinished is %v", plans, s.Enforced(), edited, s.Unfinished())
+	}
+}
+
+func TestNoPolicyHasPartsWhileTheHostMayGoBack(t *testing.T) {
+	s := newGroupStory(t)
+	s.SetLevel(level.L11)
+	s.putSet(groupWith(1, 499))
+	for id := route.SetID(2); id < 50; id++ {
+		s.putSet(groupWith(id, 1))
+		s.putSet(route.NewCombination(1, 100+id, []route.SetID{1, id}))
+	}
+	s.run(1, 1, s.seq)
+	anyParts := func() (found bool) {
+		for more := true; more; more = s.Unfinished() {
+			for _, step := range s.Plan(0) {
+				found = found || step.Op == SetGroupSets && len((*step.GroupSets)[102].Parts) > 0
+			}
+		}
+		return found
+	}
+	before := anyParts()
+	s.SetLevel(level.L12)
+	if after := anyParts(); before || !after {
+		t.Errorf("there are parts at level 11: %v; at level 12: %v", before, after)
+	}
+}
+
+func TestALargeTenantsFirstVMWaitsOnlyForItsOwnRules(t *testing.T) {
+	s := newGroupStory(t)
+	for id := range route.SetID(100) {
+		s.putSet(groupWith(1+id, 500))
+	}
+	s.run(1, 2, s.seq)
+	if got := groupSteps(s.Plan(0)); !strings.HasPrefix(got, "sets 0:0 1:0 2:500 3:0 ") || !strings.HasSuffix(got, " 100:0, wire 2") {
+		t.Fatalf("the first steps are %q", got)
+	}
+	s.set(route.KeyOf(2, 1), route.Announced, 2)
+	got := groupSteps(s.Plan(0))
+	if got != "fill" || s.Enforced() != s.seq {
+		t.Errorf("the next are %q, and the host would report %d of %d", got, s.Enforced(), s.seq)
+	}
+	for s.Unfinished() {
+		got = groupSteps(s.Plan(0))
+	}
+	if !strings.HasPrefix(got, "sets 0:0 1:500 2:500 3:500 ") || !strings.HasSuffix(got, "regroup 2") {
+		t.Errorf("the last are %q", got)
 	}
 }

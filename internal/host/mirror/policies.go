@@ -29,7 +29,7 @@ type securityGroup struct {
 	rewritten int // the cost of all its combinations
 }
 
-func groupSetsOf(tenant route.TenantID, inTable []route.GroupSet, networks []netip.Prefix) GroupSets {
+func groupSetsOf(tenant route.TenantID, inTable []route.GroupSet, networks []netip.Prefix, withParts bool) GroupSets {
 	partOf := func(rules []route.Rule) policy.Part {
 		p := policy.Policy{Rules: rules, Networks: networks}
 		return policy.Part{Policy: p, Digest: p.Digest(tenant)}
@@ -61,7 +61,10 @@ func groupSetsOf(tenant route.TenantID, inTable []route.GroupSet, networks []net
 	for i, s := range inTable {
 		set := GroupSet{Policy: policy.Policy{Networks: networks}, Groups: s.Groups()}
 		var rest []route.Rule
-		apart := costliest(members[i])
+		var apart []*securityGroup
+		if withParts {
+			apart = costliest(members[i])
+		}
 		for _, g := range members[i] {
 			if slices.Contains(apart, g) {
 				set.Parts = append(set.Parts, g.own)

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
@@ -77,21 +76,13 @@ type SignedAssign struct {
 	After, Through, AsOf route.Seq
 	Tenants              []route.Tenant // of the VMs, as the host may lack those too
 	VMs                  []route.VM     // oldest first
-	// Rules is empty, or has for each of the Tenants what Assignment.Rules is for a VM.
+	// Rules is empty, or has for each of the VMs the seq of the last change to its own groups' rules.
 	Rules []route.Seq
 	// Last ends the whole list of a host that has missed the beginning of the epoch. Its other VMs are lost.
 	Last bool
 
 	Certificate []byte // the reflector's, in DER
 	Signature   []byte // of Statement, with its key
-}
-
-// RulesOf returns the item of Rules for a tenant, or zero.
-func (m *SignedAssign) RulesOf(id route.TenantID) route.Seq {
-	if i := slices.IndexFunc(m.Tenants, func(t route.Tenant) bool { return t.ID == id }); i >= 0 && i < len(m.Rules) {
-		return m.Rules[i]
-	}
-	return 0
 }
 
 // Statement returns the bytes that are signed.

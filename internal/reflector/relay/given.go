@@ -54,8 +54,8 @@ func (r *Relay) assignment(h route.HostID, after route.Seq, vms []route.VM) wire
 	}
 	// A signed message cannot be lowered for a host of the last release, so this waits for the cluster's level.
 	if r.Level() >= level.L12 && slices.ContainsFunc(m.VMs, func(vm route.VM) bool { return vm.Groups != 0 }) {
-		for _, tenant := range m.Tenants {
-			m.Rules = append(m.Rules, r.rib.RulesSeq(tenant.ID))
+		for _, vm := range m.VMs {
+			m.Rules = append(m.Rules, r.rib.RulesSeqOf(vm))
 		}
 	}
 	return m

@@ -175,6 +175,20 @@ func (r *RIB) Tenant(id route.TenantID) route.Tenant { return r.cidrs[id] }
 // RulesSeq returns the seq of the last change to a tenant's security groups, or zero if it has had none.
 func (r *RIB) RulesSeq(id route.TenantID) route.Seq { return r.rulesSeqs[id] }
 
+// RulesSeqOf is RulesSeq for only a VM's own set and its groups.
+func (r *RIB) RulesSeqOf(vm route.VM) route.Seq {
+	find := func(id route.SetID) route.Object {
+		return r.groupSets[route.GroupSet{Tenant: vm.Key.Tenant(), ID: id}.Object().ID]
+	}
+	own := find(vm.Groups.Set())
+	set, _ := own.GroupSet()
+	seq := own.Seq
+	for _, group := range set.Groups() {
+		seq = max(seq, find(group).Seq)
+	}
+	return seq
+}
+
 // Changed returns a seq since which a host's list of VMs has been the same.
 func (r *RIB) Changed(h route.HostID) route.Seq {
 	if l := r.find(h); l != nil {

@@ -31,6 +31,7 @@ func Load(image *wire.Image, seed uint64, run func(jobs ...func())) *RIB {
 		lastFed:   image.Seq,
 		pending:   pendingSet{loaded: image.Seq},
 		cidrs:     map[route.TenantID]route.Tenant{},
+		groupSets: map[uint64]route.Object{},
 		rulesSeqs: map[route.TenantID]route.Seq{},
 		owners:    map[route.Share]route.HostID{},
 		excused:   map[route.Seq]bool{},

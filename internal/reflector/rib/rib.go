@@ -40,6 +40,7 @@ type RIB struct {
 	owners     map[route.Share]route.HostID
 	registered route.HostSet
 	rulesSeqs  map[route.TenantID]route.Seq // see RulesSeq
+	groupSets  map[uint64]route.Object      // by id; see RulesSeqOf
 
 	// At the cursor:
 	objects     route.ObjectSet
@@ -144,6 +145,10 @@ func (r *RIB) index(o route.Object) {
 	}
 	if set, ok := o.GroupSet(); ok {
 		r.rulesSeqs[set.Tenant] = max(r.rulesSeqs[set.Tenant], o.Seq)
+		r.groupSets[o.ID] = o
+		if o.Deleted() {
+			delete(r.groupSets, o.ID)
+		}
 	}
 	if t, ok := o.Tenant(); ok && o.Deleted() {
 		delete(r.rulesSeqs, t.ID)

@@ -46,6 +46,9 @@ type Set struct {
 	Groups [route.MaxCombined]uint16 // of a combination; zeros follow
 }
 
+// Unfilled is the Policy of a set whose rules the kernel has yet to be given. Each of its bytes is the same, so it is -1 in either byte order.
+var Unfilled = policy.Digest{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff}
+
 // RuleKey names an entry of one of a policy's tables.
 type RuleKey struct {
 	Bits      uint32

@@ -28,7 +28,7 @@ func (b builder) checkSender() {
 		b.Block(func(known func()) {
 			b.ifSet(&q.Sender, func(sender *Set) {
 				b.Set(&q.ask.policy, &sender.Policy)
-				known()
+				b.If(bpf.Ne(&q.ask.policy, -1), known) // see Unfilled
 			})
 			b.If(isUnsettled, func() { b.Return(Denied) })
 			passes()
