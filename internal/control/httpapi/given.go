@@ -29,6 +29,9 @@ func (g *given[T]) UnmarshalJSON(data []byte) error {
 	if g.null {
 		return nil
 	}
+	if reader, ok := any(&g.value).(json.Unmarshaler); ok { // which spares a large list two passes
+		return reader.UnmarshalJSON(data)
+	}
 	return json.Unmarshal(data, &g.value)
 }
 
