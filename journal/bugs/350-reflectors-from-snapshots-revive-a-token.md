@@ -23,10 +23,11 @@ A checkpoint has a MAC, so a stolen host cannot bring that about. Changes of VMs
 A host that had booted had forgotten its checkpoint. Now it writes the first one of each later edition to `edits.json` in its node directory, within 0.5 s, and shows that to a restore too.
 Nothing else reads the file, so an old copy of it does no harm.
 
-Silence no longer counts as agreement. A witness says whether it has taken a note since it started. If one has not, its record may be a snapshot's, and then a host of the backup must prove
-that it holds the reflectors' edition. If none does, the restore revokes all tokens. The cost: after a loss of power on every machine, a restore that comes before any host is back revokes them too.
+Silence no longer counts as agreement. A witness says whether it has taken a note since it started. If one has not, its record may be a snapshot's, and then a host of the backup must answer
+with a checkpoint. If none does, the restore revokes all tokens. To demand the reflectors' own edition of it was tried first, and revoked good tokens when the servers had died just after a revocation.
+The cost: after a loss of power on every machine, a restore that comes before any host is back revokes them too.
 
-**What is left cannot be fixed.** The snapshots have the backup's edition or a later one, and the hosts that answer have just that edition, or the backup has no host. They never heard of the revocation,
+**What is left cannot be fixed.** The snapshots have the backup's edition or a later one, and the hosts that answer have no later one, or the backup has no host. They never heard of the revocation,
 or lost power before the file was on their disks. The token is then good again. Take snapshots of the reflectors at time T, and two runs.
 
 1. After T the token is revoked, while no host is connected. All servers are lost, and the reflectors go back to their snapshots.

@@ -52,7 +52,8 @@ func tokensToKeep(ctx context.Context, dialer session.Dialer, c *backup.Contents
 
 // goneBack fails if the backup or a host has an edit that no reflector has noted. A reflector
 // that has come back from a snapshot of its file system does not know it, and says that it is whole.
-// So if one has restarted, it also fails unless a host that was up to date can be asked.
+// So if one has restarted, it also fails unless some host answers. That need not have the reflectors' last edit,
+// which the servers may have had no time to pass on.
 func goneBack(ctx context.Context, c *backup.Contents, heard []witness.Testimony) error {
 	var noted uint64
 	for _, t := range heard {
@@ -68,7 +69,7 @@ func goneBack(ctx context.Context, c *backup.Contents, heard []witness.Testimony
 		return errors.New("the reflectors' records are older than the backup")
 	case aHostIsPast(noted):
 		return errors.New("a host knows of a change of tokens, members or limits that no reflector has noted")
-	case restarted && len(hosts) > 0 && noted > 0 && !aHostIsPast(noted-1):
+	case restarted && len(hosts) > 0 && !aHostIsPast(0):
 		return errors.New("a reflector has restarted, perhaps from a snapshot, and no host answers that could confirm its record")
 	}
 	return nil

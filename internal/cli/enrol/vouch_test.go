@@ -191,12 +191,7 @@ func TestReflectorsThatWentBackReviveNoToken(t *testing.T) {
 			}
 			if c.hostBoots || c.hostMissesIt {
 				s.again("host-1")
-				server := must(node.Open(filepath.Join(s.dir, "control-1"), pki.Control))
-				address := must(backup.Open(filepath.Join(s.dir, "backup"))).State.Registrations()[0].Address
-				s.eventually("the host answers polls", func() bool {
-					_, answers := renew.PollHosts(t.Context(), []netip.AddrPort{address}, 0, server.ProbeKey, server.Credentials)
-					return answers
-				})
+				s.awaitAnswersToPolls()
 			}
 			putBack()
 			s.start("reflector-1", s.advice["reflector-1"], "")
@@ -219,4 +214,37 @@ func TestReflectorsThatWentBackReviveNoToken(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The reflector has only restarted. It has noted a revocation that the host was not there for.
+func TestAHostThatLacksTheLastEditCostsNoGoodToken(t *testing.T) {
+	s := newSite(t)
+	s.found("")
+	s.join("reflector-1", 5, "")
+	s.awaitReflectors("control-1")
+	s.join("host-1", 11, "")
+	s.awaitHosts(1)
+	s.run("perch token create leaked --role reader")
+	s.run("perch backup backup")
+	s.awaitSavedEdition("host-1")
+	s.stop("host-1")
+	s.run("perch token revoke leaked")
+	s.stop("control-1")
+	s.stop("reflector-1")
+	s.again("host-1")
+	s.awaitAnswersToPolls()
+	s.start("reflector-1", s.advice["reflector-1"], "")
+	if advice := s.restoreOnceReflectorsAnswer("backup"); !strings.Contains(advice, "stay revoked: leaked.") || !strings.Contains(advice, "still good: admin.") {
+		t.Error(advice)
+	}
+}
+
+// awaitAnswersToPolls waits until the first host of the backup answers a restore.
+func (s *site) awaitAnswersToPolls() {
+	server := must(node.Open(filepath.Join(s.dir, "control-1"), pki.Control))
+	address := must(backup.Open(filepath.Join(s.dir, "backup"))).State.Registrations()[0].Address
+	s.eventually("the host answers polls", func() bool {
+		_, answers := renew.PollHosts(s.Context(), []netip.AddrPort{address}, 0, server.ProbeKey, server.Credentials)
+		return answers
+	})
 }
