@@ -16,6 +16,8 @@ The change looks like a move to the same host, so its route was pending until th
 
 A reflector takes such a change as announced if the one before it was. The wait still needs the host's own progress, and gets 202.
 
+A move to a VM's own host still needs one, so it can lose its route in the same way. To treat it alike broke the simulator's invariant that every move is announced, and was undone.
+
 ## Test
 
 `TestRaces/same-host.txt` in `reflector/rib`, and `security/change-of-groups-keeps-a-vm-reachable`.

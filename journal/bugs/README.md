@@ -345,6 +345,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [921](921-fragment-names-another-protocol.md) | a later IPv6 fragment passes by naming another protocol | fixed |
 | [922](922-port-is-read-as-a-protocol.md) | the command line reads a port as a protocol | fixed |
 | [970](970-program-is-refused-on-an-older-kernel.md) | an older kernel refuses the program of an agent that has only its unit's capabilities | fixed |
+| [971](971-forbidden-packets-under-faults.md) | forbidden packets pass while groups change under faults | fixed |
 | [1000](1000-emulated-guest-panics.md) | the emulated guest now and then panics, and fails CI | fixed |
 | [1100](1100-packets-cross-tenants.md) | a packet goes on with another port's tenant | fixed |
 | [1101](1101-late-checksum-behind-an-extension-header.md) | a port in a group drops honest SCTP and ICMPv6 that have an extension header | fixed |
