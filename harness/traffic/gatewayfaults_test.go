@@ -66,6 +66,16 @@ func (b *twoGateways) catchUp() {
 	b.awaitRoute("blue", ipv4.pool, b.one, b.two)
 }
 
+// awaitOnly waits until one gateway carries all. The other must not even be a standby, as it would be for its silence alone.
+func (b *twoGateways) awaitOnly(g gatewayVM) {
+	b.Helper()
+	b.within(patience, "the default route had no VM but "+g.Name, func() bool {
+		p, err := b.client.Prefix(b.Context(), "blue", "default")
+		return err == nil && slices.Equal(p.Via, []string{g.Name}) && len(p.Standby) == 0
+	})
+	b.awaitExit("blue", g)
+}
+
 func (b *twoGateways) talk(when string) {
 	b.Helper()
 	b.talkThroughGateways(when, "blue/vm", b.vm.Address, b.server, internet)
@@ -157,7 +167,7 @@ func TestAGatewayWithNoRouterAndNoAPIIsKeptOutOfEveryWayOut(t *testing.T) {
 	isOut := func(when string) {
 		t.Helper()
 		b.awaitMembers("blue", "partner", b.two)
-		b.awaitExit("blue", b.two)
+		b.awaitOnly(b.two)
 		b.awaitMembers("blue", "own", b.one)
 		b.talk(when)
 	}
@@ -182,15 +192,15 @@ func TestAGatewayIsTakenOutByOneThatItHasNeverHeardOf(t *testing.T) {
 	b := newTwoGateways(t)
 	b.catchUp()
 	b.setUplink(b.one, "down")
-	b.awaitExit("blue", b.two)
+	b.awaitOnly(b.two)
 	b.endService(b.two, syscall.SIGTERM)
 	b.two.argv = append(b.two.argv, "--state-dir", t.TempDir())
 	b.startService(&b.two)
-	b.awaitExit("blue", b.two)
+	b.awaitOnly(b.two)
 
 	b.setUplink(b.two, "down")
 	b.setUplink(b.one, "up")
-	b.awaitExit("blue", b.one)
+	b.awaitOnly(b.one)
 }
 
 // Bugs 1308 and 1309.
@@ -206,7 +216,7 @@ func TestGatewaysRestartAndStopWithNoAPI(t *testing.T) {
 	b.endService(b.two, syscall.SIGTERM)
 	time.Sleep(3 * time.Second) // in which the other gateway's first try to take it out fails
 	heal()
-	b.awaitExit("blue", b.one)
+	b.awaitOnly(b.one)
 	b.talk("once the API was back")
 }
 
