@@ -193,10 +193,11 @@ func TestAGatewayIsTakenOutByOneThatItHasNeverHeardOf(t *testing.T) {
 	b.catchUp()
 	b.setUplink(b.one, "down")
 	b.awaitOnly(b.two)
-	b.endService(b.two, syscall.SIGTERM)
+	b.endService(b.two, syscall.SIGKILL) // so that it leaves no request behind
 	b.two.argv = append(b.two.argv, "--state-dir", t.TempDir())
 	b.startService(&b.two)
-	b.awaitOnly(b.two)
+	b.setPrefix("blue/second", "100.65.0.0/16", "vm")
+	b.awaitRoute("blue", "100.65.0.0/16", b.two) // so the new process has read the tenant
 
 	b.setUplink(b.two, "down")
 	b.setUplink(b.one, "up")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"net"
 	"net/netip"
 	"os"
@@ -48,6 +49,9 @@ type peers struct {
 	mu     sync.Mutex
 	state  word // this gateway's; empty until it has one
 	others []netip.Addr
+	// strangers have spoken since this gateway last did, and are not among others. Each may be a gateway that knows
+	// this one and is not known to it, so it is told this one's state too. But it is not believed.
+	strangers map[netip.Addr]bool
 }
 
 type message struct {
@@ -69,7 +73,7 @@ func listenToPeers(self netip.Addr, device int, prefix string) (*peers, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &peers{conn: conn.(*net.UDPConn), self: self, device: device, prefix: prefix, heard: make(chan message, 256)}
+	p := &peers{conn: conn.(*net.UDPConn), self: self, device: device, prefix: prefix, heard: make(chan message, 256), strangers: map[netip.Addr]bool{}}
 	go p.run()
 	return p, nil
 }
@@ -106,8 +110,8 @@ func (p *peers) take(m message) {
 		case p.heard <- m:
 		default: // it will be said again
 		}
-	} else if m.word == stay && p.state == leave { // It may be a gateway that has joined since this one lost the API.
-		p.send(leave, m.from)
+	} else if m.word != left {
+		p.strangers[m.from] = true
 	}
 }
 
@@ -140,9 +144,10 @@ func (p *peers) tell(state word, others []netip.Addr) {
 func (p *peers) speak() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, addr := range p.others {
+	for _, addr := range slices.AppendSeq(slices.Clone(p.others), maps.Keys(p.strangers)) {
 		p.send(p.state, addr)
 	}
+	clear(p.strangers)
 }
 
 func (p *peers) send(w word, to netip.Addr) {

@@ -14,7 +14,7 @@ It asked to leave only while it believed itself listed, and only those that this
 
 ## Fix
 
-Each gateway tells the others once a second whether it can carry packets. One that cannot also answers a gateway that it does not know. It keeps their addresses on disk.
+Each gateway tells the others once a second whether it can carry packets. It also tells any that has just spoken to it, though it does not know that one. It keeps their addresses on disk.
 It costs a read of the prefix each second, by each other gateway, while one is out.
 
 ## Test
