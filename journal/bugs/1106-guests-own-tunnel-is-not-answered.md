@@ -14,7 +14,8 @@ The error quoted 8 bytes behind the IP header, and Linux wants the VXLAN header 
 
 ## Fix
 
-The error quotes 16 bytes, and zeros up to 256, among which such a checksum changes no sum. A packet whose tail Linux will not cut off loses its middle instead. The error is 212 bytes longer.
+The error also quotes the next 8 bytes if they could be a header of VXLAN or Geneve. Other payload stays out, as `checks/security/giant-packets-stay-in-their-tenant` requires.
+Zeros follow up to 256 bytes, among which such a checksum changes no sum. A packet whose tail Linux will not cut off loses its middle instead. The error is 212 bytes longer.
 
 ## Test
 

@@ -114,7 +114,7 @@ func TestAnErrorAboutAGuestsOwnTunnelHasItsHeaderAndARightChecksum(t *testing.T)
 	const ethernet, innerTransport = 14, 20 + 8 + 8 + 14 + 20
 	s := newSite(t, 2)
 	guest, to := s.hosts[0].startVirtio(blue, "10.0.0.1"), s.hosts[1].start(blue, "10.0.0.2")
-	sent := packet{from: guest.Addr, to: to.Addr, payload: slices.Repeat(secret, 86)}.bytes()
+	sent := packet{from: guest.Addr, to: to.Addr, payload: append([]byte{8, 0, 0, 0, 0, 0, 1, 0}, slices.Repeat(secret, 86)...)}.bytes()
 	must(t, guest.send(offload{flags: unix.VIRTIO_NET_HDR_F_NEEDS_CSUM, checksumFrom: ethernet + innerTransport, checksumAt: 16}, sent))
 	if icmp := guest.receive(t, unix.ETH_P_IP)[20:]; icmp[0] != 3 || checksum(icmp) != 0xffff || !slices.Equal(icmp[8+12:8+36], sent[12:36]) {
 		t.Errorf("the error is %x", icmp)

@@ -115,7 +115,7 @@ type quotedTransport struct {
 	First struct {
 		_           [udpChecksumAt]byte
 		UDPChecksum uint16
-		_           [8]byte
+		Tunnel      [8]byte // a header of VXLAN or Geneve, whose last byte is reserved; otherwise zeros
 	}
 	_       [2]byte // TCP's checksum
 	Balance uint16
@@ -127,6 +127,9 @@ func (b builder) makeTooBig4(ip *packet.IPv4, mtu *uint64) {
 	first := &message.Transport.First
 	b.change(asm.FnSkbLoadBytes, ethernetSize+packet.IPv4Size, bpf.AddressOf(first), bpf.SizeOf(first))
 	b.If(bpf.Eq(&ip.Protocol, unix.IPPROTO_UDP), func() { b.Set(&first.UDPChecksum, 0) })
+	b.If(bpf.Any(bpf.Ne(&ip.Protocol, unix.IPPROTO_UDP), bpf.Ne(&first.Tunnel[7], 0)), func() {
+		bpf.Copy(b.Program, &first.Tunnel, bpf.Var[[8]byte](b.Program))
+	})
 	b.Set(&message.Transport.Balance, checksum(b, &message.Transport))
 	b.Set(&message.Type, unreachable)
 	b.Set(&message.Code, fragmentationNeeded)
