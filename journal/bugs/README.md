@@ -357,6 +357,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1107](1107-host-never-fragments.md) | a socket that ignores the path's MTU loses every packet that is too big | open |
 | [1108](1108-tunnel-set-protodown.md) | a tunnel that is set `protodown` is never put right | fixed |
 | [1109](1109-unwired-port-is-forgotten.md) | a port that another program has unwired can stay so | fixed |
+| [1110](1110-wiring-waits-for-a-crowd-of-programs.md) | a port that has many other programs holds up its host | fixed |
 | [1120](1120-first-group-keeps-a-forbidden-connection.md) | a VM that joins its first group keeps a connection that the group forbids | fixed |
 | [1121](1121-udp-flow-outlives-its-rule.md) | a busy UDP flow outlives its rule | fixed |
 | [1122](1122-replies-reach-a-stranger.md) | replies reach a VM that has left its group, or the next VM at an address | fixed |

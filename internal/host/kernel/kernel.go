@@ -53,6 +53,7 @@ type Kernel struct {
 	guarded   map[route.Port]guardedPort // the ports to which this agent has attached the program
 	postponed map[route.Port]bool        // those that wait their turn; see guardSoon
 	guarding  time.Duration              // spent in guardSoon since the last Poll
+	crowded   map[int32]device           // those on which other tools' programs have yet to be detached; see thinOut
 	// portsUnsure says that the last listing of devices was interrupted, and may have missed a port.
 	portsUnsure bool
 	unguarded   []int32 // the ports that the last Poll found without the program
@@ -102,7 +103,8 @@ func connect(cfg Config) (*Kernel, error) {
 	}
 	return &Kernel{
 		Config: cfg, routing: routing, filter: filter, program: new(program),
-		wired: map[route.Port]wiredPort{}, guarded: map[route.Port]guardedPort{}, postponed: map[route.Port]bool{}, inLegacyFilter: map[int32]bool{},
+		wired: map[route.Port]wiredPort{}, guarded: map[route.Port]guardedPort{}, postponed: map[route.Port]bool{}, crowded: map[int32]device{},
+		inLegacyFilter: map[int32]bool{},
 	}, nil
 }
 
@@ -171,7 +173,7 @@ func (k *Kernel) Poll() (drift bool, err error) {
 	}
 	tunnel := k.settings.entries[0].Tunnel
 	drift = k.lacksProgram(tunnel) || k.lacksInspector(tunnel) || k.shutOut(tunnel) || k.pollPorts() || slices.ContainsFunc(k.tables.all(), anyAudited.drifted)
-	return drift, errors.Join(err, k.pollMTUs(), k.pollAdvertisements(), k.policies.collect(k.wired))
+	return drift, errors.Join(err, k.pollCrowded(), k.pollMTUs(), k.pollAdvertisements(), k.policies.collect(k.wired))
 }
 
 // ErrNoTime says that nothing is wrong with a port, and that the next Apply may wire it.

@@ -228,7 +228,39 @@ func (k *Kernel) attach(d device) (added bool, err error) {
 	if err := attachAt(d, k.code, link.Head()); err != nil || len(attached) == 0 {
 		return true, err
 	}
-	return true, detachFrom(d, 1)
+	return true, k.thinOut(d)
+}
+
+// detachedAtOnce bounds how long wiring and other changes wait while others' programs are detached, as Linux takes 10 ms or more for each.
+const detachedAtOnce = 4
+
+// thinOut detaches some of the programs behind ours that have no link. It leaves the rest to later Polls.
+func (k *Kernel) thinOut(d device) error {
+	attached, _ := programsOn(d.index) // none if the device has gone
+	delete(k.crowded, d.index)
+	if len(attached) == 0 || attached[0].ID != k.id {
+		return nil
+	}
+	// The last ones go first.
+	left := detachedAtOnce
+	for position := len(attached) - 1; position > 1; position-- {
+		if hasNoLink(attached[position]) {
+			left--
+		}
+		if left == 0 {
+			k.crowded[d.index] = d
+			return detachFrom(d, position)
+		}
+	}
+	return detachFrom(d, 1)
+}
+
+// pollCrowded goes on with one of the devices that thinOut has not finished.
+func (k *Kernel) pollCrowded() error {
+	for _, d := range k.crowded {
+		return k.thinOut(d)
+	}
+	return nil
 }
 
 // moveToFront gets ahead of another's program. Linux takes a program only once on a device, so a copy stands in meanwhile.

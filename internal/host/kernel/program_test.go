@@ -133,6 +133,36 @@ func TestAnotherToolsProgramIsKeptBehindOurs(t *testing.T) {
 	m.nothingArrives()
 }
 
+// Bug 1110. Linux waits for each program that it detaches.
+func TestWiringDoesNotWaitUntilACrowdOfProgramsIsDetached(t *testing.T) {
+	t.Parallel()
+	const crowd = 3*detachedAtOnce - 1
+	h := newSite(t, 1).hosts[0]
+	client, server := h.plug(blue, "10.0.0.1"), h.start(blue, "10.0.0.2")
+	var first link.Link
+	for i := range 1 + crowd {
+		theirs, err := ebpf.NewProgram(&ebpf.ProgramSpec{Type: ebpf.SchedCLS, Instructions: asm.Instructions{asm.Mov.Imm(asm.R0, -1), asm.Return()}})
+		must(t, err)
+		must(t, h.Do(func() (err error) {
+			d := h.device(client.Port.Name())
+			if i > 0 {
+				return errors.Join(attachAt(d, theirs, link.Tail()), theirs.Close())
+			}
+			first, err = link.AttachTCX(link.TCXOptions{Interface: int(d.index), Program: theirs, Attach: ebpf.AttachTCXIngress})
+			return errors.Join(err, theirs.Close())
+		}))
+	}
+	defer first.Close()
+	h.apply(mirror.Step{Op: mirror.Wire, Wiring: client.Wiring})
+	if n := len(h.programsOn(client.Port.Name())); n != 2+crowd-detachedAtOnce || !client.reaches(server) {
+		t.Errorf("once it is wired, the port has %d programs, or its VM is cut off", n)
+	}
+	drift := h.poll()
+	if h.poll() || drift || len(h.programsOn(client.Port.Name())) != 2 {
+		t.Errorf("after two polls there is drift, or the port has the programs %v", h.programsOn(client.Port.Name()))
+	}
+}
+
 // Bug 625. "bpftool net attach" makes no link, just as an agent makes none.
 func TestAnotherToolsMapsAreNotTakenForAnEarlierAgents(t *testing.T) {
 	t.Parallel()
