@@ -19,3 +19,6 @@ All VMs share one window for each host, and repeats back off. Eight goroutines i
 ## Test
 
 `TestAHandoverGoesOnWhileItMakesProgressAndHoldsUpNoPing`, `TestTheFlowsOfAWholeHostMoveAtOnce`, `TestFlowsOutlastAnUpgradeAndMoveBetweenReleases`, and `checks/security/flows-of-a-whole-host-move-with-its-vms`.
+
+That script also wants every flow within 3 s, which has not been shown. Its one whole run, at a load average of 257, lacked 2,828 of 3,000 sampled flows after 3 s, 1,458 after 10 s, and none after 20 s.
+Imports have been made cheaper since. Run it on a quiet machine.
