@@ -22,6 +22,13 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | M4 | At 4,000 hosts and five servers, 5,164 probes were lost after a loss of power, two emptied disks and a split | Rule out the recorder |
 | 782, 257 | Marked fixed, but the audit's `edges-flicker` and `store/server-catches-up-behind-slow-link` have failed since | Run each five times |
 | 1001, 1002 | Fixed in commits that were lost. 1002 may be a needless dial in the scenario `edge-lost`; nothing is known of 1001 | Loop `edge-lost` under load |
+| | Going back to 87a1b11d with hundreds of ports, the old agent may delete versions of rules that ports still read | Go back with 500 ports under traffic |
+| | A host's census now has its VMs' groups, and 87a1b11d's does not | Restore while hosts of both releases are headless |
+| | A VM in no group is tracked, cannot be made `untracked`, and each new flow takes a lock of the whole host | Time an open UPF with many flows |
+| | One random reset in 128 is believed. A prefix whose VMs are all parked is still announced | Script them |
+| | Moves and parks of a VM with many prefixes are not weighed. A repeated batch pays again for the ops that it has saved | A flood of each |
+| | `perch restore` dials only once, and so may fail over a round trip of more than 500 ms | Script it |
+| | `TestDriftIsRepaired` and `TestPortsOutlastAnUpgradeAndTheWayBack` each failed once or twice at a load of over 150 | Loop them |
 | | A probe in flight was dropped as its VM moved to the sender's own host, in five records | Script it |
 | | With 0.3 s for each sync, 3 to 23% of reads got 503. A server with no free inodes exits at its start | Script them |
 | | An atomic batch that is refused before the log answers 424 for an op that its key has already saved | A test of `writes.Write` |

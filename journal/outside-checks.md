@@ -708,3 +708,17 @@ Of 215 runs of the others, 214 passed, and the one for bug 450 failed as it is k
 
 - D10: 792 of 145,196 changed their choice after a cut, as in bug P5.
 - D105: 55 of 159,129 packets for a prefix were dropped by way of a host that was not connected, in `cut-in-two-steps` and `island-amid-moves`. Not diagnosed.
+
+## Run 24: the scripts at c31facf1, on a crowded machine
+
+`checks/run -j 7`, at load averages of 120 to 200: 315 passed, and 8 failed. The audit was not run.
+
+| Script | What it showed |
+|---|---|
+| `documents/hung-server-forwards-to-a-new-leader` | Bug 450 |
+| `documents/restore-keeps-prefixes-parks-and-pods` | Its host's token moved another host's VM, which now takes a ticket. The script shows one now |
+| `security/groups-hold-under-faults` | Seed 44175 lost 36 packets. That was before the fixes of flows |
+| `documents/kernel-is-never-disturbed`, `routing/blocked-tunnel-is-named` | A wait ran out. Not traced |
+| `routing/devices-come-and-go-during-a-listing` | A host turned headless. Not traced |
+| `routing/scattered-vacant-addresses-hold-up-no-host` | A move took 6.9 s after a restart. Not traced |
+| `routing/networkd-reconfigures-a-device` | networkd did not configure the script's own device in time |

@@ -21,6 +21,14 @@ Each is all of `.ci/run` in a fresh clone, on 32 cores with Linux 7.3. A commit 
 `ba5dbd2`, the first commit with edges and prefixes to be run whole, passed in 2,364 s, with other work on eight of the cores. The race detector's part took 590 s of that, so five slow packages now run beside the others.
 `bc81fec` **failed** after 810 s, by [bug 740](bugs/740-refusal-loses-its-reason.md). Its race detector's part took 378 s.
 
+`ea0cc2e7` **failed**, with other labs beside it, at load averages of 60 to 200, and with a fifth to a third of the processors' time stolen:
+
+- `TestARestoreKeepsTheTokensThatWereNotRevokedSince` found a fault in the first fix of bug 350, and `TestAPortThatCannotBeWiredHoldsUpOnlyItsOwnVM` found bug 1110.
+- `TestAFullBatchHasRoomForGroupsWithRules` ran out of time with the race detector. The search for repeated fields had made it a third slower, and was rewritten.
+- Two tests of real packets had a wait run out, one of them for a port that the lab had not made. Four scripts and fourteen tests of `enrol` lost their leaders or timed out with the race detector, most within one minute. The scenario `seed-383` broke `available`. None of these was traced.
+
+Before it, the three scenarios of upgrades had broken `available` at a load of 240, with servers that took seconds to answer a handshake. In this run they passed.
+
 ## The pieces of CI on 8 crowded cores
 
 The code was that of `6b15de6` with the fixes of bugs 200 and 201, and for the later runs that of `602d786`. Tests and two labs ran at once, on cores that CI would give to one lab. The two checks at 4,000 hosts were not run.
