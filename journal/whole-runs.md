@@ -21,7 +21,7 @@ Each is all of `.ci/run` in a fresh clone, on 32 cores with Linux 7.3. A commit 
 `ba5dbd2`, the first commit with edges and prefixes to be run whole, passed in 2,364 s, with other work on eight of the cores. The race detector's part took 590 s of that, so five slow packages now run beside the others.
 `bc81fec` **failed** after 810 s, by [bug 740](bugs/740-refusal-loses-its-reason.md). Its race detector's part took 378 s.
 
-`ea0cc2e7` **failed**, with other labs beside it, at load averages of 60 to 200, and with a fifth to a third of the processors' time stolen:
+`ea0cc2e7` **failed**, with other labs beside it, at load averages of 60 to 200, and with a fifth to a third of the processors' time stolen. It was ended before the scenarios with pods:
 
 - `TestARestoreKeepsTheTokensThatWereNotRevokedSince` found a fault in the first fix of bug 350, and `TestAPortThatCannotBeWiredHoldsUpOnlyItsOwnVM` found bug 1110.
 - `TestAFullBatchHasRoomForGroupsWithRules` ran out of time with the race detector. The search for repeated fields had made it a third slower, and was rewritten.
