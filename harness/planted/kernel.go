@@ -65,7 +65,7 @@ var kernelBugs = []Bug{
 	},
 	{
 		Name: "answer-a-later-fragment", Traffic: "TestOnlyItsSenderIsToldThatAPacketIsTooBig",
-		Edits: []Edit{{answers, "bpf.Any(t.Unreadable, t.IsLaterFragment)", "t.Unreadable"}},
+		Edits: []Edit{{"internal/host/kernel/forward/toobig.go", "bpf.Any(t.Unreadable, t.IsLaterFragment)", "t.Unreadable"}},
 	},
 	{
 		Name: "a-tap-is-a-veth", Traffic: "TestGuestsOnTapsWithTheUsualMTUTalk",
