@@ -20,12 +20,14 @@ And when nft loads a rule that sets a UDP port, it has that mend the checksum. S
 Both sets state their byte order, which took version 0.4.0 of the nftables library. The agent sweeps `quotable`. The rules clear the checksum after they set the port.
 
 Linux cannot change that statement for a set that exists, and to replace the map could lose a packet. So a map that 87a1b11d made stays until the host boots, and the program turns a mark back that is no host's id.
-That leaves, until the boot and in files that were saved before it, the hosts with the ids 112, 128, 256, 512 and 768, whose turned ids mean something else.
+Turned round, the ids 112, 128, 256, 512 and 768, and a few above 65,535, are valid marks. For those hosts the program has the id by the sender's address, in a map that no ruleset touches.
+The mark of a relayed packet is now `0x80000080`, which is no turned id. While a filter of 87a1b11d is in place, what host 128 relays counts as its own, and so is dropped if that host is cut off.
 
 ## What it cost
 
-One comparison for each packet from the tunnel.
+One comparison for each packet from the tunnel, and one lookup for those of the five hosts.
 
 ## Test
 
 `TestAHostThatIsCutOffSendsOnlyForItsOwnVMs` now loads the ruleset in place, as text and as JSON, and with a turned id. It fails without the fix.
+`TestASavedRulesetOfThePreviousReleaseTakesNoHostForAnother` has the five ids.

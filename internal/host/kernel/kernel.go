@@ -227,7 +227,7 @@ func (k *Kernel) applyAlike(steps []mirror.Step, refused map[route.Port]error) (
 			err = errors.Join(err, k.regroup(s.Wiring, s.Groups))
 		}
 	case mirror.AddPeer, mirror.RemovePeer:
-		err = errors.Join(k.filter.changePeers(steps), k.changeMTUs(steps))
+		err = errors.Join(k.changePeerIDs(steps), k.filter.changePeers(steps), k.changeMTUs(steps))
 	default:
 		err = k.tables.apply(steps)
 	}

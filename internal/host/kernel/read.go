@@ -29,7 +29,7 @@ func (k *Kernel) read() (s *mirror.State, err error) {
 	if s.Peers, err = k.filter.peers(); err != nil {
 		return nil, err
 	}
-	return s, errors.Join(k.readPorts(s), k.readTables(s), k.readDHCP(s), k.readIPv6(s), k.readPrefixes(s), k.policies.read(s))
+	return s, errors.Join(k.readPeerIDs(s), k.readPorts(s), k.readTables(s), k.readDHCP(s), k.readIPv6(s), k.readPrefixes(s), k.policies.read(s))
 }
 
 func (k *Kernel) readPorts(s *mirror.State) error {

@@ -1,7 +1,9 @@
 package kernel
 
 import (
+	"fmt"
 	"maps"
+	"math/bits"
 	"net/netip"
 	"reflect"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"github.com/google/nftables"
 
 	"github.com/kestrel-mobile/perch/internal/host/mirror"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
 func TestAHostThatIsCutOffSendsOnlyForItsOwnVMs(t *testing.T) {
@@ -93,4 +96,39 @@ func TestAHostThatIsCutOffSendsOnlyForItsOwnVMs(t *testing.T) {
 	change(mirror.RemoveSource, mirror.CutOff, "")
 	arrive(1, gone, near)
 	arrive(1, namesake, redNear)
+}
+
+// Bug 1102. Turned round, these ids are the marks of a dry run, of a relayed packet, and of other hosts.
+func TestASavedRulesetOfThePreviousReleaseTakesNoHostForAnother(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	a, b, c := s.hosts[0], s.hosts[1], s.hosts[2]
+	running, stopped := a.start(blue, "10.0.0.1"), a.start(blue, "10.0.0.2")
+	near, far := b.start(blue, "10.0.1.1"), c.start(blue, "10.0.1.2")
+	a.point(blue, far.Addr, b) // which relays
+	taps := map[*vm]wiretap{near: near.tap("eth0"), far: far.tap("eth0")}
+	near.listen(9) // or they would answer with errors
+	far.listen(9)
+	for _, id := range []route.HostID{112, 128, 256, 512, 768, 1 << 16} {
+		peer := mirror.Peer{Addr: a.addr, ID: id}
+		b.apply(mirror.Step{Op: mirror.AddPeer, Peer: peer},
+			mirror.Step{Op: mirror.AddSource, Source: mirror.Source{Kind: mirror.Runs, Host: id, Tenant: blue, Prefix: netip.PrefixFrom(running.Addr, 32)}},
+			mirror.Step{Op: mirror.AddSource, Source: mirror.Source{Kind: mirror.CutOff, Host: id}})
+		for _, mark := range []uint32{bits.ReverseBytes32(uint32(id)), uint32(id)} {
+			b.sh("nft 'delete element ip perch peers { %v }; add element ip perch peers { %[1]v : %#x }'", a.addr, mark)
+			for to, tap := range taps {
+				stopped.send(packet{from: stopped.Addr, to: to.Addr})
+				running.send(packet{from: running.Addr, to: to.Addr})
+				running.send(packet{from: running.Addr, to: to.Addr})
+				tap.expect(2, fmt.Sprintf("with the mark %#x for host %d, %v", mark, id, to.Addr))
+			}
+		}
+		if !b.read().Peers[peer] {
+			t.Errorf("host %d is not read back", id)
+		}
+		must(t, b.kernel.changePeerIDs([]mirror.Step{{Op: mirror.RemovePeer, Peer: peer}})) // as just after an upgrade
+		if b.read().Peers[peer] {
+			t.Errorf("host %d counts as whole, though only the filter has it", id)
+		}
+	}
 }

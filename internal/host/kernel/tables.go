@@ -16,6 +16,7 @@ type tables struct {
 	locals   *audited[forward.LocalKey, int32]
 	detours  *audited[forward.Whole[int32], int32]
 	mtus     *audited[forward.Whole[forward.Addr], uint32]
+	peerIDs  *audited[forward.Whole[forward.Addr], route.HostID]
 	tenants  *audited[forward.Whole[route.TenantID], forward.Layout]
 	shares   *audited[forward.Whole[route.Share], forward.Addr]
 	routes   *audited[forward.RouteKey, forward.Addr]
@@ -29,12 +30,12 @@ type tables struct {
 }
 
 func tablesOf(m *forward.Maps) tables {
-	return tables{audit(m.Settings), audit(m.Locals), audit(m.Detours), audit(m.MTUs), audit(m.Tenants), audit(m.Shares), audit(m.Routes), audit(m.Sources),
+	return tables{audit(m.Settings), audit(m.Locals), audit(m.Detours), audit(m.MTUs), audit(m.PeerIDs), audit(m.Tenants), audit(m.Shares), audit(m.Routes), audit(m.Sources),
 		audit(m.DHCP), audit(m.IPv6), prefixTables{audit(m.Prefixes), audit(m.Prefixes6)}, audit(m.Groups), audit(m.Senders), policyTablesOf(m.Firewall)}
 }
 
 func (t tables) all() []anyAudited {
-	return []anyAudited{t.settings, t.locals, t.detours, t.mtus, t.tenants, t.shares, t.routes, t.sources, t.dhcp, t.ipv6, t.prefixes.v4, t.prefixes.v6, t.groups, t.senders,
+	return []anyAudited{t.settings, t.locals, t.detours, t.mtus, t.peerIDs, t.tenants, t.shares, t.routes, t.sources, t.dhcp, t.ipv6, t.prefixes.v4, t.prefixes.v6, t.groups, t.senders,
 		t.policies.sets, t.policies.rules}
 }
 

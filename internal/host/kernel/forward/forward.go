@@ -22,7 +22,7 @@ import (
 // The nftables filter guards the tunnel's socket, and marks each packet that it lets in:
 // with the id of the host that sent it, or with one of these, which are no host's id.
 const (
-	RelayedMark = 1 << 31    // the packet has been relayed once
+	RelayedMark = 0x80000080 // the packet has been relayed once
 	DryRunMark  = 0x70000000 // this host's agent sent it, to see where it would go
 )
 
@@ -160,9 +160,9 @@ func (b builder) checkSource(port *Port, source address) {
 func (b builder) fromTunnel() {
 	// This is the fence: "nft flush ruleset" closes the tunnel, instead of opening it to all.
 	b.dropIf(bpf.Eq(&b.skb.Mark, 0), NoFilter)
-	b.mendSavedMark()
 	outer := bpf.Var[tunnelKey](b.Program)
 	b.dropIf(bpf.Ne(b.Call(asm.FnSkbGetTunnelKey, bpf.AddressOf(b.skb), bpf.AddressOf(outer), bpf.SizeOf(outer), 0), 0), Malformed)
+	b.mendSavedMark(outer)
 	b.readSender(outer)
 	tenant := &outer.Tenant
 	b.If(bpf.Eq(&b.skb.Protocol, packet.InNetworkOrder(unix.ETH_P_IP)), func() { b.sendFromTunnel(outer, tenant, b.readIPv4(0)) })

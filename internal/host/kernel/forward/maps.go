@@ -40,6 +40,8 @@ type Maps struct {
 	Devices bpfgen.Map[Device, Device]
 
 	MTUs bpfgen.Map[Whole[Addr], uint32] // for each other host, the largest packet of a tenant's that fits the underlay
+	// PeerIDs has the id of each other host for which TurnsIntoAnotherMark holds.
+	PeerIDs bpfgen.Map[Whole[Addr], route.HostID]
 
 	Tenants bpfgen.Map[Whole[route.TenantID], Layout] // the open ones
 	Shares  bpfgen.Map[Whole[route.Share], Addr]      // the host whose block each is
@@ -210,6 +212,7 @@ func (m *Maps) slots() []slot {
 		slotOf(&m.Detours, "perch_detours", ebpf.LPMTrie, math.MaxUint32),
 		slotOf(&m.Devices, "perch_devices", ebpf.DevMapHash, mostPorts),
 		slotOf(&m.MTUs, "perch_mtus", ebpf.LPMTrie, math.MaxUint32),
+		slotOf(&m.PeerIDs, "perch_peer_ids", ebpf.LPMTrie, math.MaxUint32),
 		slotOf(&m.Tenants, "perch_tenants", ebpf.LPMTrie, math.MaxUint32),
 		slotOf(&m.Shares, "perch_shares", ebpf.LPMTrie, math.MaxUint32),
 		slotOf(&m.Routes, "perch_routes", ebpf.LPMTrie, math.MaxUint32),

@@ -2,6 +2,7 @@ package forward
 
 import (
 	"errors"
+	"math/bits"
 
 	"github.com/cilium/ebpf"
 
@@ -57,14 +58,34 @@ func OfPreviousRelease(maps map[string]*ebpf.Map) (p Previous, ok bool) {
 	return p, maps[portsName] == nil
 }
 
+// previousRelayedMark is that release's RelayedMark. It is also the id 128, turned round.
+const previousRelayedMark = 1 << 31
+
+// TurnsIntoAnotherMark reports whether a host's id, with its bytes the wrong way round, is a mark that a sound filter can give too.
+func TurnsIntoAnotherMark(id route.HostID) bool {
+	turned := bits.ReverseBytes32(uint32(id))
+	return turned <= uint32(route.MaxHost) || turned == DryRunMark || turned == previousRelayedMark
+}
+
 // mendSavedMark turns a host's id back that has its bytes the wrong way round. It has if nft has saved
-// and loaded a filter which that release made, and such a filter lasts until the host boots.
-func (b builder) mendSavedMark() {
-	mark := &b.skb.Mark
-	b.If(bpf.All(bpf.Above(mark, int(route.MaxHost)), bpf.Ne(mark, RelayedMark), bpf.Ne(mark, DryRunMark)), func() {
-		turned := bpf.Var[bpf.Net32](b.Program)
+// and loaded a filter which that release made. Such a filter lasts until the host boots, and a file for longer.
+func (b builder) mendSavedMark(outer *tunnelKey) {
+	b.Block(func(done func()) {
+		mark, turned := &b.skb.Mark, bpf.Var[bpf.Net32](b.Program)
+		setIf := func(c bpf.Cond, to bpf.Value) {
+			b.If(c, func() {
+				b.Set(mark, to)
+				done()
+			})
+		}
 		bpf.CopyBytes(b.Program, turned, mark)
-		b.If(bpf.Not(bpf.Above(turned, int(route.MaxHost))), func() { b.Set(mark, turned) })
+		b.If(bpf.Above(turned, int(route.MaxHost)), done)
+		sender := bpf.Var[Addr](b.Program)
+		b.Set(sender, &outer.Remote)
+		id, listed := findWhole(b, b.maps.PeerIDs, sender)
+		setIf(bpf.All(listed, bpf.Eq(id, turned)), turned)
+		setIf(bpf.Eq(mark, previousRelayedMark), RelayedMark)
+		setIf(bpf.All(bpf.Above(mark, int(route.MaxHost)), bpf.Ne(mark, DryRunMark)), turned)
 	})
 }
 
