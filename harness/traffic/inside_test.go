@@ -94,7 +94,7 @@ func TestAPortCountsItsPacketsAndItsDropsByReason(t *testing.T) {
 		"no_route":     {to: netip.MustParseAddr("192.0.2.7")},
 		"expired":      {to: web.Address, ttl: 1},
 		"malformed":    {to: web.Address, options: []byte{1, 1, 1, 0}},
-		"too_big":      sized(packet{from: client.Address, to: web.Address}, 1400-tagLength),
+		"too_big":      sized(packet{from: client.Address, to: web.Address, fragment: dontFragment}, 1400-tagLength),
 	} {
 		counts(p, "host-1", drops, client.Port, reason)
 	}

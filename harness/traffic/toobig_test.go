@@ -77,9 +77,8 @@ func TestOnlyItsSenderIsToldThatAPacketIsTooBig(t *testing.T) {
 	}
 	for what, p := range map[string]packet{
 		"a packet":                       honest,
-		"one that may be fragmented":     {from: vm.Address, to: far.Address},
-		"the first fragment of a packet": {from: vm.Address, to: far.Address, fragment: 0x2000},
-		"a ping":                         {from: vm.Address, to: far.Address, icmp: []byte{echoRequest, 7: 0}},
+		"the first fragment of a packet": {from: vm.Address, to: far.Address, fragment: dontFragment | 0x2000},
+		"a ping":                         {from: vm.Address, to: far.Address, fragment: dontFragment, icmp: []byte{echoRequest, 7: 0}},
 	} {
 		p = sized(p, 1464)
 		if got := send(p); len(got) != 1 || !saysTooBig(got[0], p, fits) {
@@ -100,8 +99,9 @@ func TestOnlyItsSenderIsToldThatAPacketIsTooBig(t *testing.T) {
 		}
 	}
 	for what, p := range map[string]packet{
-		"a later fragment that is too big":       sized(packet{from: vm.Address, to: far.Address, fragment: 200}, 1464),
-		"an ICMP error that is too big":          sized(packet{from: vm.Address, to: far.Address, icmp: []byte{3, 3, 7: 0}}, 1464),
+		"a later fragment that is too big":       sized(packet{from: vm.Address, to: far.Address, fragment: dontFragment | 200}, 1464),
+		"an ICMP error that is too big":          sized(packet{from: vm.Address, to: far.Address, fragment: dontFragment, icmp: []byte{3, 3, 7: 0}}, 1464),
+		"a packet that may be fragmented":        sized(packet{from: vm.Address, to: far.Address}, 1464),
 		"a packet that expires on the next host": {from: vm.Address, to: far.Address, ttl: 2},
 	} {
 		if got := send(p); len(got) > 0 {

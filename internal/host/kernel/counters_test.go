@@ -45,7 +45,7 @@ func TestEachDropIsCountedWithItsReason(t *testing.T) {
 	check(ofPort, forward.WrongGateway, func() { tap.send(broadcastMAC, unix.ETH_P_IP, good.bytes()) })
 	check(ofPort, forward.OtherARP, func() { tap.send(broadcastMAC, unix.ETH_P_ARP, arpRequest(m.hostile.MAC[:], self, self)) })
 	check(ofPort, forward.OtherARP, func() { tap.send(broadcastMAC, unix.ETH_P_ARP, arpRequest(m.hostile.MAC[:], ip("0.0.0.0"), self)) })
-	check(ofPort, forward.TooBig, sends(packet{from: self, to: to, payload: padded(1500 - 28)}))
+	check(ofPort, forward.TooBig, sends(packet{from: self, to: to, fragment: dontFragment, payload: padded(1500 - 28)}))
 	check(ofPort, forward.OtherProtocol, func() { tap.send(GatewayMAC, unix.ETH_P_IPV6, good.bytes()) })
 	check(ofPort, forward.OtherProtocol, func() {
 		tap.send(GatewayMAC, unix.ETH_P_8021Q, slices.Concat(port(0), port(unix.ETH_P_IP), good.bytes()))

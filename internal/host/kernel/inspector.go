@@ -8,7 +8,7 @@ import (
 )
 
 // The inspector is a second program, at the tunnel's egress; see forward.LoadInspector.
-// Without it, ports in security groups drop the packets whose checksums are left to the host.
+// Without it, ports in security groups drop the packets whose checksums are left to the host, and no packet is fragmented.
 
 // lacksInspector reports whether the tunnel exists, and this agent's inspector is not its first program at egress.
 func (k *Kernel) lacksInspector(tunnel int32) bool {

@@ -33,7 +33,7 @@ func TestAPacketThatIsTooBigIsAnsweredToItsSenderAlone(t *testing.T) {
 	m.victim.listen(9) // or it would answer with an error
 	m.taps["another tenant's VM with the sender's address"] = m.a.start(red, m.hostile.Addr.String()).tap("eth0")
 	m.hostile.sh("ip link set eth0 mtu 1500")
-	for _, flags := range []uint16{dontFragment, 0, moreFragments} {
+	for _, flags := range []uint16{dontFragment, dontFragment | moreFragments} {
 		p := packet{from: m.hostile.Addr, to: m.victim.Addr, fragment: flags, payload: padded(1465 - 28)}
 		m.hostile.send(p)
 		if quoted := m.taps["the sender"].expectTooBig(1464)[28:]; !slices.Equal(quoted[12:28], p.bytes()[12:28]) {
@@ -42,8 +42,8 @@ func TestAPacketThatIsTooBigIsAnsweredToItsSenderAlone(t *testing.T) {
 	}
 
 	// There is no error about a later fragment, or about an error.
-	m.hostile.send(packet{from: m.hostile.Addr, to: m.victim.Addr, fragment: 185, payload: padded(1465 - 28)})
-	unreachable := packet{from: m.hostile.Addr, to: m.victim.Addr, fromPort: 3 << 8, payload: padded(1465 - 28)}.bytes()
+	m.hostile.send(packet{from: m.hostile.Addr, to: m.victim.Addr, fragment: dontFragment | 185, payload: padded(1465 - 28)})
+	unreachable := packet{from: m.hostile.Addr, to: m.victim.Addr, fromPort: 3 << 8, fragment: dontFragment, payload: padded(1465 - 28)}.bytes()
 	copy(unreachable[9:], []byte{unix.IPPROTO_ICMP, 0, 0})
 	network.PutUint16(unreachable[10:], checksum(unreachable[:20]))
 	m.hostile.tap("eth0").send(GatewayMAC, unix.ETH_P_IP, unreachable)
@@ -87,7 +87,9 @@ func TestTheMTUFollowsTheRouteToEachHost(t *testing.T) {
 	client, near, far := a.start(blue, "10.0.0.1"), b.start(blue, "10.0.0.2"), c.start(blue, "10.0.0.3")
 	near.listen(9) // or it would answer with an error
 	atClient, atNear := client.tap("eth0"), near.tap("eth0")
-	send := func(to *vm) { client.send(packet{from: client.Addr, to: to.Addr, payload: padded(1464 - 28)}) }
+	send := func(to *vm) {
+		client.send(packet{from: client.Addr, to: to.Addr, fragment: dontFragment, payload: padded(1464 - 28)})
+	}
 
 	a.sh("ip route add %v dev eth0 mtu 1300", c.addr)
 	a.poll()

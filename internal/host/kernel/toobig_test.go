@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -11,7 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/host/kernel/forward"
 	"github.com/kestrel-mobile/perch/internal/host/mirror"
 	"github.com/kestrel-mobile/perch/internal/protocol/policy"
@@ -100,12 +98,9 @@ func TestAGuestAt1500AdaptsWithNoDontFragment(t *testing.T) {
 		t.Error("no large datagram passed the guests' own tunnel")
 	}
 	must(t, setOption(from, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_OMIT))
-	knownbug.Expect(t, knownbug.Bug{ID: "1107", Failure: "ignores"}, func() error {
-		if !getsThrough(from, to, guests[1].Addr, 2000) {
-			return errors.New("no large datagram arrived from a socket that ignores the path's MTU")
-		}
-		return nil
-	})
+	if !getsThrough(from, to, guests[1].Addr, 2000) {
+		t.Error("no large datagram arrived from a socket that ignores the path's MTU")
+	}
 }
 
 // Bug 1106. The checksum that a guest leaves to its host is then the inner packet's.

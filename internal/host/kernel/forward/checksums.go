@@ -35,9 +35,10 @@ const harmless = notSent
 // longestCut is below the length to which Linux refuses to cut any packet, and above that of the longest headers but an ICMP error's.
 const longestCut = 12_000
 
-// LoadInspector returns the program for tcx egress of the tunnel. It passes every packet but those copies.
+// LoadInspector returns the program for tcx egress of the tunnel. It also cuts fragments (fragments.go), and passes every other packet.
 func LoadInspector() (*ebpf.Program, error) {
 	b := newBuilder(nil)
+	b.If(bpf.Eq(&b.skb.Mark, fragmentMark), b.cutFragment)
 	b.If(bpf.Ne(&b.skb.Mark, inspectionMark), func() { b.Return(toFilters) })
 	asked := inspectionOf(b.skb)
 	isHarmless := func() { b.Return(dropped) }

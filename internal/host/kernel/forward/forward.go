@@ -39,6 +39,7 @@ func Load(maps *Maps) (*ebpf.Program, error) {
 	b.firewall = firewall.New(maps.Firewall)
 	b.inspect = newFunction(maps, "perch_checksum", builder.inspectChecksum)
 	b.tooBig = newFunction(maps, "perch_too_big", builder.makeTooBig)
+	b.fragment = newFunction(maps, "perch_fragment", builder.sendFragments)
 	b.hash = newFunction(maps, "perch_slot_of", builder.findSlot)
 	b.If(bpf.Eq(&b.skb.Device, &b.settings.Tunnel), b.fromTunnel)
 	b.fromPort()
@@ -112,10 +113,8 @@ func (b builder) sendFromPort(port *Port, device *Device, hasDetour bpf.Cond, ip
 		b.Increment(&port.Sent)
 		b.deliver(to, device, ip)
 	})
-	b.ifTooBig(host, ip, func(mtu *uint32) { b.answerTooBig(port, device, ip, mtu) })
-	b.Increment(&port.Sent)
 	b.Set(&b.skb.Mark, 0)
-	b.tunnel(tenant, host, ip)
+	b.tunnel(tenant, host, ip, func() { b.Increment(&port.Sent) }, func(mtu *uint32) { b.answerTooBig(port, device, ip, mtu) })
 }
 
 // checkFrame answers ARP, and lets only IP from the VM's MAC to the gateway's go on, and IPv4 broadcasts and IPv6 multicasts.
@@ -191,8 +190,7 @@ func (b builder) sendFromTunnel(outer *tunnelKey, tenant *route.TenantID, ip dat
 	// The VM is not here, so the packet is relayed. It keeps its mark, by which the filter knows to tell the next host so.
 	b.dropIf(bpf.Eq(&b.skb.Mark, RelayedMark), Loop)
 	b.dropIf(bpf.Eq(host, &outer.Remote), Loop)
-	b.ifTooBig(host, ip, func(*uint32) { b.Return(dropped) })
-	b.tunnel(tenant, host, ip)
+	b.tunnel(tenant, host, ip, func() {}, func(*uint32) { b.Return(dropped) })
 }
 
 func (ip datagram) isProbe() bpf.Cond {
@@ -308,8 +306,23 @@ func (b builder) ifInShare(layout *Layout, addr *Addr, then func(*route.Share)) 
 // has holds if one of the shares has an address.
 func (l *Layout) has(addr *Addr) bpf.Cond { return bpf.Below(bpf.Xor(addr, &l.First), &l.Size) }
 
-// tunnel sends a packet to another host. The outer header gets its DSCP, so that the underlay can favour it.
-func (b builder) tunnel(tenant *route.TenantID, host *Addr, ip datagram) {
+// tunnel sends a packet to another host, whole or in fragments, and runs count. If it cannot, it runs tooBig, which must end the program.
+func (b builder) tunnel(tenant *route.TenantID, host *Addr, ip datagram, count func(), tooBig func(mtu *uint32)) {
+	b.Block(func(func()) { b.addressToHost(tenant, host, ip) })
+	b.ifTooBig(host, ip, func(size bpf.Value, mtu *uint32) {
+		b.ifFragmented(ip, mtu, nil, nil, func() {
+			count()
+			b.Return(dropped)
+		})
+		b.countTooBig(size)
+		tooBig(mtu)
+	})
+	count()
+	b.Return(b.Call(asm.FnRedirect, &b.settings.Tunnel, 0))
+}
+
+// addressToHost sets the tunnel's key. The outer header gets the packet's DSCP, so that the underlay can favour it.
+func (b builder) addressToHost(tenant *route.TenantID, host *Addr, ip datagram) {
 	const dscp = 0xfc // the device sees to ECN
 	b.checkDevice(&b.settings.Tunnel)
 	outer := bpf.Var[tunnelKey](b.Program)
@@ -319,7 +332,6 @@ func (b builder) tunnel(tenant *route.TenantID, host *Addr, ip datagram) {
 	b.Set(&outer.TOS, bpf.And(ip.TrafficClass(), dscp))
 	b.writeSender(outer)
 	b.change(asm.FnSkbSetTunnelKey, bpf.AddressOf(outer), bpf.SizeOf(outer), unix.BPF_F_ZERO_CSUM_TX|unix.BPF_F_DONT_FRAGMENT)
-	b.Return(b.Call(asm.FnRedirect, &b.settings.Tunnel, 0))
 }
 
 func (b builder) deliver(port *Port, device *Device, ip datagram) {
@@ -352,9 +364,11 @@ func (b builder) addressFromVM(port *Port, etherType int) {
 	write(b, 0, frame)
 }
 
-func (b builder) addressToVM(port *Port, etherType int) {
+func (b builder) addressToVM(port *Port, etherType int) { b.addressTo(&port.MAC, etherType) }
+
+func (b builder) addressTo(guest *route.MAC, etherType int) {
 	frame := bpf.Unset[ethernet](b.Program)
-	bpf.Copy(b.Program, &frame.Dst, &port.MAC)
+	bpf.Copy(b.Program, &frame.Dst, guest)
 	bpf.Copy(b.Program, &frame.Src, b.gatewayMAC())
 	b.Set(&frame.Type, etherType)
 	write(b, 0, frame)

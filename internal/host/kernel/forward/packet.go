@@ -78,10 +78,11 @@ type builder struct {
 	skb      *packet.SKB
 	settings *Settings
 	firewall firewall.Functions
-	inspect  bpf.Function[route.Groups] // see inspectChecksum
-	tooBig   bpf.Function[uint64]       // see makeTooBig
-	hash     bpf.Function[slotQuestion] // see findSlot
-	counters *Counters                  // where a drop is counted: the port's, once that is known, and otherwise the host's
+	inspect  bpf.Function[route.Groups]    // see inspectChecksum
+	tooBig   bpf.Function[uint64]          // see makeTooBig
+	fragment bpf.Function[fragmentRequest] // see sendFragments
+	hash     bpf.Function[slotQuestion]    // see findSlot
+	counters *Counters                     // where a drop is counted: the port's, once that is known, and otherwise the host's
 }
 
 // newBuilder takes nil for a program that reads no map and counts nothing.
@@ -121,7 +122,9 @@ func (b builder) eitherFamily(at bpf.Value, do func(packet.IP)) {
 func (b builder) buffer() packet.Buffer { return packet.Buffer{Program: b.Program, SKB: b.skb} }
 
 func (b builder) drop(why Reason) {
-	b.Increment(&b.counters.Drops[why])
+	if b.counters != nil {
+		b.Increment(&b.counters.Drops[why])
+	}
 	b.Return(dropped)
 }
 

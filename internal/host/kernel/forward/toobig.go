@@ -10,9 +10,9 @@ import (
 
 // This file answers a packet that is too big for the underlay or for a port, so that its sender finds the path's MTU.
 
-// ifTooBig counts a drop and runs then, if the packet or each of its segments would not fit the underlay.
+// ifTooBig runs then if the packet or each of its segments would not fit the underlay.
 // No tunnelled packet may be a fragment: only the first would have the tenant's id, so it could end in another tenant's bytes.
-func (b builder) ifTooBig(host *Addr, ip datagram, then func(mtu *uint32)) {
+func (b builder) ifTooBig(host *Addr, ip datagram, then func(size bpf.Value, mtu *uint32)) {
 	const tcpDataOffset = 12
 	size := b.Let(bpf.Add(&b.skb.Len, -ip.at))
 	b.If(bpf.Ne(&b.skb.SegmentSize, 0), func() {
@@ -33,10 +33,7 @@ func (b builder) ifTooBig(host *Addr, ip datagram, then func(mtu *uint32)) {
 	})
 	b.If(bpf.Above(size, &b.settings.LeastMTU), func() {
 		mtu, known := findWhole(b, b.maps.MTUs, host)
-		b.If(bpf.All(known, bpf.Above(size, mtu)), func() {
-			b.countTooBig(size)
-			then(mtu)
-		})
+		b.If(bpf.All(known, bpf.Above(size, mtu)), func() { then(size, mtu) })
 	})
 }
 
@@ -54,7 +51,7 @@ func (b builder) answerTooBig(port *Port, device *Device, ip datagram, mtu *uint
 // deliverIfLarge ends the program for a frame that is addressed to a VM, and is larger than the MTU which that was told.
 //
 // A tap takes such a frame. A veth takes it only if its other end has room, which a program cannot see. So it sends a copy, for which
-// Linux reports the outcome. If that was dropped, the error enters the port as if the VM had sent it, and finds the sender from there.
+// Linux reports the outcome. If that was dropped and cannot be fragmented, the error enters the port as if the VM had sent it, and finds the sender from there.
 func (b builder) deliverIfLarge(port *Port, device *Device, ip datagram) {
 	b.Block(func(fits func()) {
 		mtu := bpf.Var[bpf.Net16](b.Program)
@@ -62,6 +59,7 @@ func (b builder) deliverIfLarge(port *Port, device *Device, ip datagram) {
 			size := bpf.Add(&b.skb.Len, -ethernetSize)
 			b.If(bpf.Any(bpf.Not(bpf.Above(size, mtu)), bpf.Ne(&b.skb.SegmentSize, 0)), fits) // both kinds take any frame that is to be cut into segments
 			b.If(bpf.Ne(b.Call(asm.FnCloneRedirect, bpf.AddressOf(b.skb), device, 0), notSent), func() { b.Return(dropped) })
+			b.ifFragmented(ip, mtu, port, device, func() { b.Return(dropped) })
 			b.countTooBig(size)
 			b.turnIntoTooBig(b.Let(mtu))
 			b.addressFromVM(port, ip.EtherType())
@@ -77,7 +75,7 @@ func (b builder) turnIntoTooBig(mtu *uint64) {
 
 // makeTooBig is the body of the function that turnIntoTooBig calls. The error comes from the address that the packet was for:
 // the guest surely has a route to that by this interface, so its reverse path filter lets the error in.
-// A packet without "don't fragment" is answered too, since the program cannot cut it up.
+// A packet without "don't fragment" is answered too, if sendFragments has refused it.
 func (b builder) makeTooBig(mtu *uint64) {
 	b.eitherFamily(ethernetSize, func(ip packet.IP) {
 		// RFC 1122 §3.2.2 allows no error about a later fragment, or about another error.

@@ -37,7 +37,7 @@ const IPv4Size, IPv6Size = 20, 40
 const PlainIPv4 = 0x45
 
 // The parts of IPv4.Fragment.
-const DontFragment, moreFragments, fragmentOffset = 0x4000, 0x2000, 0x1fff
+const DontFragment, MoreFragments, fragmentOffset = 0x4000, 0x2000, 0x1fff
 
 // An IP is a packet, or one that an ICMP error quotes, with a copy of its header. Exactly one of V4 and V6 is set.
 type IP struct {

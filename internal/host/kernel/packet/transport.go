@@ -37,7 +37,7 @@ func (ip IP) Transport() Transport {
 	}
 	return Transport{
 		At: bpf.Add(ip.At, IPv4Size), Protocol: &ip.V4.Protocol, FragmentID: &ip.V4.ID, Unreadable: ip.HasOddVersion(),
-		IsFragment:      bpf.Ne(bpf.And(&ip.V4.Fragment, moreFragments|fragmentOffset), 0),
+		IsFragment:      bpf.Ne(bpf.And(&ip.V4.Fragment, MoreFragments|fragmentOffset), 0),
 		IsLaterFragment: bpf.Ne(bpf.And(&ip.V4.Fragment, fragmentOffset), 0),
 		FragmentOffset:  bpf.Mul(bpf.And(&ip.V4.Fragment, fragmentOffset), 8),
 	}
