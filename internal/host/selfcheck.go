@@ -57,6 +57,7 @@ func (a *agent) checkForwarding(plane dataplane.Checked) {
 		}
 		tenant, vm = a.speaker.WiredVM()
 		a.speaker.SetFault(found.Fault, found.Pinged)
+		a.speaker.SetNoGuard(plane.LacksGuard())
 		before = a.check.logged
 		a.check.logged = found.Fault
 	})

@@ -53,3 +53,7 @@ The agent's own unit would not do: its store is emptied when it is stopped, whic
 
 The cost: nothing else can change those tables, so `perch-host --remove` asks for the unit to be stopped, and a saved `nft list ruleset` must leave them out.
 A host that is not run by systemd has no guard.
+
+## Status names a host that lacks it
+
+The agent looks for the guard's table each second, and `perch status` has the note `host_lacks_guard` (`TestStatusNamesAHostThatLacksTheGuard`). That closes nothing: without the unit, this bug and [623](623-renamed-port.md) remain.

@@ -68,6 +68,7 @@ type Host struct {
 
 	Program api.Program
 	Fault   wire.Fault // by its own check
+	NoGuard bool       // see wire.Ports.NoGuard
 
 	Drained  bool      // it takes no VMs. Its State says so only once it is also empty and off
 	Owed     bool      // it is behind only for want of announcements
@@ -101,6 +102,7 @@ func Health(c Cluster) api.Health {
 	}
 	r.standIns(c)
 	r.hostFaults(c)
+	r.missingGuards(c)
 	r.missingPorts(c.MissingPorts)
 	noCarrier(r.problem, c.LostCarrier)
 	noCarrier(r.note, c.NoCarrierYet)

@@ -37,3 +37,12 @@ func (r *report) notForwarding(fault wire.Fault, hosts ...string) {
 		r.problem("host_not_forwarding", what, faults[fault].advice, hosts...)
 	}
 }
+
+// missingGuards makes only a note: nothing is open until other faults follow, and a host that systemd does not run cannot have the guard.
+func (r *report) missingGuards(c Cluster) {
+	if hosts := c.hostsWith(func(h Host) bool { return h.NoGuard }); len(hosts) > 0 {
+		what := hostsAre(hosts) + " without the guard. While perch-host is stopped there, a port that is renamed keeps its old tenant, " +
+			"and after 'nft flush ruleset' a new port reaches its host"
+		r.note("host_lacks_guard", what, "Run 'systemctl enable --now perch-filter' there, and then restart perch-host. A lab's hosts have no guard.", hosts...)
+	}
+}

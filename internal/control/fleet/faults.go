@@ -22,6 +22,13 @@ func (f *Fleet) SelfChecks() SelfChecks {
 	return f.tally.Checks()
 }
 
+// WithoutGuard returns the Linux hosts on which perch-filter.service is not active.
+func (f *Fleet) WithoutGuard() route.HostSet {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.tally.WithoutGuard()
+}
+
 // LastingFault returns a host's fault. If that is in its tunnel, it first waits for the host's next ping, which may find it mended.
 func (f *Fleet) LastingFault(ctx context.Context, h route.HostID) wire.Fault {
 	if f.SelfChecks()[h].Fault.OfTunnel() {

@@ -99,9 +99,10 @@ func (ch *Checker) takeCensus() census {
 	var drained route.HostSet
 	ch.machine.Read(func(state *intent.State) { drained = state.Drained() })
 	checks := ch.fleet.SelfChecks()
+	noGuard := ch.fleet.WithoutGuard()
 	// Most hosts have nothing to be said of them, and are only counted.
 	notable := slices.Clone(differing)
-	for _, set := range []route.HostSet{repaired, owing, drained} {
+	for _, set := range []route.HostSet{repaired, owing, drained, noGuard} {
 		notable.AddAll(set)
 	}
 	for id := range expires {
@@ -138,6 +139,7 @@ func (ch *Checker) takeCensus() census {
 		h.Drained = drained.Has(id)
 		h.Program = fleet.DescribeRelease(s.Release)
 		h.Fault = checks[id].Fault
+		h.NoGuard = noGuard.Has(id)
 		c.hosts = append(c.hosts, h)
 		settled = append(settled, s.Report.Settled)
 	})

@@ -10,6 +10,11 @@ import (
 // This file has what hosts have found out about their own forwarding.
 
 func (s *source) takeCheck(p wire.HostPorts) {
+	if p.NoGuard {
+		s.noGuard.Add(p.Host)
+	} else {
+		s.noGuard.Remove(p.Host)
+	}
 	if p.Check.Equal(wire.SelfCheck{}) {
 		delete(s.checks, p.Host)
 		return
@@ -58,6 +63,18 @@ func (t *Tally[R]) Checks() map[route.HostID]wire.SelfCheck {
 		}
 	}
 	return all
+}
+
+// WithoutGuard returns the hosts that have said so to a reflector which hears them now.
+func (t *Tally[R]) WithoutGuard() (hosts route.HostSet) {
+	for _, s := range t.sources {
+		for h := range s.noGuard.All() {
+			if report, ok := s.hosts.get(h); ok && !report.Silent {
+				hosts.Add(h)
+			}
+		}
+	}
+	return hosts
 }
 
 // blackHole reports whether a VM's host has found that no packet reaches it. A port that has never had

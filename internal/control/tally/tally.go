@@ -46,6 +46,7 @@ type source struct {
 	excused  wire.SeqSet                     // what its hosts may have left out of Settled
 	unwired  map[route.HostID][]route.Seq    // by the hosts' own word
 	checks   map[route.HostID]wire.SelfCheck // of the hosts that have found anything
+	noGuard  route.HostSet                   // see wire.Ports.NoGuard
 
 	counts     bool // its verdicts carry weight: see liveness.Counts
 	up, absent listing

@@ -17,6 +17,7 @@ type linux struct {
 	probes      *tunnelProbes
 	counters    func() (kernel.Counters, error)
 	attachments func() map[string]node.Attachment
+	lacksGuard  func() bool
 	*guests
 }
 
@@ -40,7 +41,7 @@ func openLinux(config Config, agent Agent) (Plane, error) {
 	f := follow(keeper, agent, config.Logger, &probes.ready)
 	keeper.start(f.Follow)
 	probes.start(f.status)
-	return &linux{f, probes, k.Counters, k.Attachments, &guests{read: k.Counters}}, nil
+	return &linux{f, probes, k.Counters, k.Attachments, k.LacksGuard, &guests{read: k.Counters}}, nil
 }
 
 // Close leaves the kernel forwarding by the routes that it has.

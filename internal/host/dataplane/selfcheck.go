@@ -18,6 +18,8 @@ type Checked interface {
 	TunnelCounts() speaker.TunnelCounts
 	// Refusing reports whether the last attempt to program the kernel failed.
 	Refusing() bool
+	// LacksGuard is kernel.Kernel.LacksGuard.
+	LacksGuard() bool
 	// DryRun sends a packet for a VM of this host through the host's own tunnel. The returned
 	// function must be called once, and reports whether the packet has entered and not reached a port.
 	DryRun(route.TenantID, netip.Addr) (dropped func() bool)
@@ -45,6 +47,8 @@ func (l *linux) TunnelCounts() speaker.TunnelCounts {
 }
 
 func (l *linux) Attachments() map[string]node.Attachment { return l.attachments() }
+
+func (l *linux) LacksGuard() bool { return l.lacksGuard() }
 
 func (l *linux) Refusing() bool { return l.caughtUp.Load() && l.Unready() != "" }
 

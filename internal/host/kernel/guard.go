@@ -68,6 +68,9 @@ func Guard() (*os.File, error) {
 	return os.NewFile(uintptr(owner), guardName), nil
 }
 
+// LacksGuard reports whether the last Poll did not find the guard. Any goroutine may call it.
+func (k *Kernel) LacksGuard() bool { return k.noGuard.Load() }
+
 func (f *filter) guarded() bool {
 	t, err := f.nft.ListTableOfFamily(guardName, nftables.TableFamilyINet)
 	return err == nil && t.Flags != 0

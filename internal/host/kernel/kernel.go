@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -63,6 +64,8 @@ type Kernel struct {
 	inLegacyFilter map[int32]bool
 	// advertised is when every port last got a router advertisement.
 	advertised time.Time
+	// noGuard says that the last Poll did not find the guard.
+	noGuard atomic.Bool
 }
 
 // Open connects to the kernel, loads the program, and begins to watch. It changes nothing that a packet meets.
@@ -165,6 +168,7 @@ func (k *Kernel) Setup() (changed bool, err error) {
 // Poll is to be called every second, after Setup and Read. It sees to what Linux sends no notice of, and reports whether Setup is due.
 func (k *Kernel) Poll() (drift bool, err error) {
 	k.guardPostponed()
+	k.noGuard.Store(!k.filter.guarded())
 	if !k.inCharge {
 		return false, nil
 	}

@@ -23,6 +23,7 @@ type kernel struct {
 
 	carriers map[route.Port]Carrier // of the ports that lack one
 	check    wire.SelfCheck
+	noGuard  bool
 	wiredVM  route.Key // the oldest that had a port at the last checkpoint, or zero
 }
 
@@ -174,7 +175,7 @@ func (session *session) release(n int, running []route.Seq) {
 }
 
 func (k *kernel) ports() *wire.Ports {
-	return &wire.Ports{Unwired: k.unwired[:min(len(k.unwired), wire.MostUnwired)], Check: k.check}
+	return &wire.Ports{Unwired: k.unwired[:min(len(k.unwired), wire.MostUnwired)], Check: k.check, NoGuard: k.noGuard}
 }
 
 // limit keeps progress from passing a VM with no port that there is no room to name.

@@ -42,9 +42,20 @@ func (s *Speaker) SetFault(fault wire.Fault, pinged []route.HostID) {
 	before := s.kernel.check
 	s.kernel.check.Fault = fault
 	s.kernel.check.Pinged = pinged
-	if s.kernel.check.Equal(before) {
-		return
+	if !s.kernel.check.Equal(before) {
+		s.sendPorts()
 	}
+}
+
+// SetNoGuard tells the reflectors whether this host lacks the guard, if that is news.
+func (s *Speaker) SetNoGuard(lacks bool) {
+	if s.kernel.noGuard != lacks {
+		s.kernel.noGuard = lacks
+		s.sendPorts()
+	}
+}
+
+func (s *Speaker) sendPorts() {
 	for _, session := range s.sessions {
 		if session != nil {
 			send(session.link, s.kernel.ports())

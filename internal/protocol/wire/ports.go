@@ -19,6 +19,8 @@ const MostUnwired = 8192
 type Ports struct {
 	Unwired []route.Seq
 	Check   SelfCheck
+	// NoGuard says that the host lacks the tables which close a new port while it has neither an agent nor a filter.
+	NoGuard bool
 }
 
 // HostPorts is one host's Ports, in a Report.
@@ -60,6 +62,7 @@ func (*Ports) kind() kind { return kindPorts }
 func (m *Ports) fields(c *coder) {
 	c.rising(&m.Unwired, MostUnwired)
 	c.since(level.L11, func() { c.selfCheck(&m.Check) })
+	c.since(level.L12, func() { c.bool(&m.NoGuard) })
 }
 
 func (c *coder) seqChanges(m *SeqChanges) {
