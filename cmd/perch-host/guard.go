@@ -22,7 +22,7 @@ func leaveGuard() error {
 	}
 	defer owner.Close()
 	sockets := []int{int(owner.Fd())}
-	// A failure here must not keep VMs from starting: the host may run the release before, on a kernel that only that supports.
+	// A failure here must not keep VMs from starting, as a running agent closes such ports too.
 	if renames, err := kernel.WatchRenames(); err != nil {
 		fmt.Fprintln(os.Stderr, "perch-host: only a running agent will close a port that is renamed; install this release's perch-filter.service:", err)
 	} else {

@@ -64,8 +64,6 @@ func run(args []string) error {
 	log.AddFlags(flags)
 	remove := flags.Bool("remove", false, "take all that --dataplane linux has put in the kernel out of it, and exit; stop the agent first")
 	show := flags.Bool("show", false, "list the routes, ports and counters that --dataplane linux has in the kernel, and exit; it needs root, and no agent")
-	detach := flags.Bool("detach", false, "take only the eBPF program out of the kernel, and exit; the last step of going back to the release before, once its agent is ready")
-	detachLater := flags.Bool("detach-when-ready", false, "wait until the agent that runs is ready, and then do as --detach does")
 	closePorts := flags.Bool("close", false, "make the filter that keeps VMs' ports closed until they are wired, and exit; for a boot, before VMs can start")
 	if err := parse(flags, args); err != nil {
 		return err
@@ -75,9 +73,6 @@ func run(args []string) error {
 	}
 	if *show {
 		return kernel.Show(os.Stdout)
-	}
-	if *detach {
-		return kernel.Detach()
 	}
 
 	open := node.Open
@@ -109,9 +104,6 @@ func run(args []string) error {
 		config.Probe = netip.AddrPortFrom(config.Listen.Addr(), config.Listen.Port()+1)
 	}
 	config.Metrics, config.Logger = cmp.Or(config.Metrics, monitor.Beside(config.Listen.String(), 2)), log.Logger()
-	if *detachLater {
-		return detachWhenReady(config.Metrics)
-	}
 	config.RunDir = cmp.Or(config.RunDir, host.DefaultRunDir(config.Node))
 	config.CacheDir = cmp.Or(config.CacheDir, *dir)
 	if config.CacheDir == "off" {
@@ -175,7 +167,7 @@ func parse(flags *flag.FlagSet, args []string) error {
 	}
 
 	var err error
-	closed := map[string]bool{"version": true, "remove": true, "show": true, "detach": true, "detach-when-ready": true, "close": true}
+	closed := map[string]bool{"version": true, "remove": true, "show": true, "close": true}
 	flags.Visit(func(f *flag.Flag) {
 		closed[f.Name] = true
 		if _, holdsValue := f.Value.(flag.Getter); holdsValue && f.Value.String() == "" {

@@ -18,8 +18,6 @@ contents:
   - {src: bin/perch, dst: /usr/bin/perch}
   - {src: bin/perch-host, dst: /usr/bin/perch-host}
   - {src: deploy/systemd/perch-*, dst: /usr/lib/systemd/system/}
-  - {src: ../perch-detach.service, dst: /usr/lib/systemd/system/perch-detach.service, file_info: {mode: 0644}}
-  - {src: ../perch-detach.service, dst: /usr/lib/systemd/system/perch-host.service.wants/perch-detach.service, type: symlink}
   - {src: deploy/systemd/perch.sysusers, dst: /usr/lib/sysusers.d/perch.conf}
   - {src: completion/perch.bash, dst: /usr/share/bash-completion/completions/perch}
   - {src: completion/perch.zsh, dst: /usr/share/zsh/vendor-completions/_perch}

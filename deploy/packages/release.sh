@@ -33,7 +33,7 @@ export CGO_ENABLED=0
 
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
-cp "$here"/{postinst,prerm,postrm,perch-detach.service} "$work"
+cp "$here"/{postinst,prerm,postrm} "$work"
 go -C "$here/nfpm" build -o "$work/nfpm" github.com/goreleaser/nfpm/v2/cmd/nfpm
 
 mkdir -p "$work/common/completion" "$work/done"

@@ -28,3 +28,5 @@ The cost: until a port has moved, filters behind that one are skipped, such as l
 
 With the same sleep the agent was ready after 1.1 s, and no ping was lost, in one run of two takeovers. No real host with 100 VMs on a stock kernel was tried.
 `TestATakeoverWaitsForNoPortsAttachment` failed before and passes now, on Linux 7.3 and 6.12. `TestWiringEndsWhenItsTimeIsUp` and `TestPortsForWhichThereWasNoTimeAreWiredNext` cover the plans.
+
+The takeover from 9c4be32 has since been removed, with its tests.

@@ -19,3 +19,5 @@ It goes by the program's name. Such a program is still replaced, as the manual s
 ## Test
 
 `TestAnotherToolsMapsAreNotTakenForAnEarlierAgents` failed before.
+
+The takeover from 9c4be32 has since been removed. The test now has a host with no tunnel, whose port has such a program.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"strings"
 
 	"github.com/cilium/ebpf"
@@ -69,9 +70,16 @@ func (k *Kernel) checkTunnel() error {
 	return conn.Close()
 }
 
+var errSkippedARelease = errors.New("this kernel still forwards by the routes of release 9c4be32: " +
+	"run the agent of 87a1b11d until 'ip rule' no longer names " + Tunnel + ", or boot the host")
+
 func (k *Kernel) checkRouting() error {
-	if rules, err := k.routing.rules(); err != nil || len(rules) == 0 {
+	rules, err := k.routing.rules()
+	if err != nil || len(rules) == 0 {
 		return lacking("policy routing", "CONFIG_IP_MULTIPLE_TABLES", cmp.Or(err, error(unix.EOPNOTSUPP)))
+	}
+	if slices.ContainsFunc(rules, func(l listedRule) bool { return l.ours && l.iif == Tunnel }) {
+		return errSkippedARelease
 	}
 	return nil
 }

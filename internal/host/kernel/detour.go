@@ -21,7 +21,6 @@ func detourName(port int32) string { return fmt.Sprintf("%s%x", detourPrefix, po
 
 // From linux/pkt_sched.h and linux/if_link.h.
 const (
-	ingressQdisc   = 0xfffffff1
 	ingressFilters = 0xfffffff2 // right for the qdisc clsact too
 
 	macvlanPassThrough    = 8
@@ -37,26 +36,19 @@ func (d device) tcHeader(handle, parent, info uint32) []byte {
 	return header
 }
 
-// filtersOn reports whether a port has the tc filter of Perch's last release, and whether it has others.
-func (k *Kernel) filtersOn(d device) (legacy, others bool, err error) {
-	const sizeofTcmsg = 20
-	err = k.routing.dump(unix.RTM_GETTFILTER, d.tcHeader(0, ingressFilters, 0), func(b []byte) {
-		if native.Uint32(b[16:])>>16 == ours && parse(b[sizeofTcmsg:]).text(unix.TCA_KIND) == "bpf" {
-			legacy = true
-		} else {
-			others = true
-		}
-	})
+// hasFilters reports whether a port has tc filters at its ingress.
+func (k *Kernel) hasFilters(d device) (has bool, err error) {
+	err = k.routing.dump(unix.RTM_GETTFILTER, d.tcHeader(0, ingressFilters, 0), func([]byte) { has = true })
 	if errors.Is(err, unix.EOPNOTSUPP) { // the kernel has no tc filters at all
 		err = nil
 	}
-	return legacy, others, err
+	return has, err
 }
 
 // ensureDetour returns the index of a port's detour, or zero if it has none.
 // The device stays when the filters go, as libvirt deletes them each time that it changes a limit.
 func (k *Kernel) ensureDetour(name route.Port, port device) (int32, error) {
-	_, filtered, err := k.filtersOn(port)
+	filtered, err := k.hasFilters(port)
 	if err == nil && filtered && !port.enslaved {
 		var detour int32
 		if detour, err = k.makeDetour(port); err == nil {

@@ -8,7 +8,6 @@ import (
 	"os"
 
 	"github.com/google/nftables"
-	"github.com/google/nftables/expr"
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 )
@@ -26,18 +25,15 @@ const tableOwned = 2
 // ErrGuarded is what Remove says once it has taken out all but the guard.
 var ErrGuarded = errors.New("all is removed but the tables perch-guard, which systemd holds: run 'systemctl stop perch-filter'")
 
-// guardTables let through what release 9c4be32 routes, so that a host can go back to that without a boot.
-// That is ARP for the gateway, and the packets that its filter has marked.
 func guardTables() []table {
-	const unguarded, routedMark = "the port has no program yet", 0x70000000
-	arpTarget := header(expr.PayloadBaseNetworkHeader, 24, 4)
+	const unguarded = "the port has no program yet"
 	return []table{{&nftables.Table{Name: guardName, Family: nftables.TableFamilyINet}, nil, []chain{
-		hooked("prerouting", unix.NF_INET_PRE_ROUTING, first+1, line(unguarded, fromPort, isNot(mark, native.AppendUint32(nil, routedMark)), drop)),
+		hooked("prerouting", unix.NF_INET_PRE_ROUTING, first+1, line(unguarded, fromPort, drop)),
 		hooked("input", unix.NF_INET_LOCAL_IN, first+1, line(unguarded, fromPort, drop)),
-		hooked("forward", unix.NF_INET_FORWARD, first+1, line("the underlay must not reach a VM", toPort, isNot(inputName, []byte("perch")), drop)),
+		hooked("forward", unix.NF_INET_FORWARD, first+1, line("the underlay must not reach a VM", toPort, drop)),
 		hooked("output", unix.NF_INET_LOCAL_OUT, first+1, line("the host must not reach a VM", toPort, drop)),
 	}}, {&nftables.Table{Name: guardName, Family: nftables.TableFamilyARP}, nil, []chain{
-		hooked("input", arpIn, first+1, line(unguarded, fromPort, isNot(arpTarget, Gateway.AsSlice()), drop)),
+		hooked("input", arpIn, first+1, line(unguarded, fromPort, drop)),
 	}}}
 }
 

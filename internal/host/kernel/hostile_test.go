@@ -156,7 +156,7 @@ func TestOneDefenceIsEnough(t *testing.T) {
 	t.Parallel()
 	for name, damage := range map[string]func(*host){
 		"no filter":      func(h *host) { h.sh("nft flush ruleset; " + markAll) },
-		"no program":     func(h *host) { must(h.t, h.Do(Detach)) },
+		"no program":     func(h *host) { must(h.t, h.Do(h.kernel.detach)) },
 		"a foreign rule": func(h *host) { h.sh("ip rule add priority 100 to 192.0.2.0/24 lookup main") },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -58,10 +58,6 @@ type Kernel struct {
 	// portsUnsure says that the last listing of devices was interrupted, and may have missed a port.
 	portsUnsure bool
 	unguarded   []int32 // the ports that the last Poll found without the program
-	// teardown is what is left to do to remove the data plane of the last release; see takeover.go.
-	teardown []func() error
-	// inLegacyFilter has the ports on which, until then, the program runs in that plane's tc filter.
-	inLegacyFilter map[int32]bool
 	// advertised is when every port last got a router advertisement.
 	advertised time.Time
 	// noGuard says that the last Poll did not find the guard.
@@ -107,7 +103,6 @@ func connect(cfg Config) (*Kernel, error) {
 	return &Kernel{
 		Config: cfg, routing: routing, filter: filter, program: new(program),
 		wired: map[route.Port]wiredPort{}, guarded: map[route.Port]guardedPort{}, postponed: map[route.Port]bool{}, crowded: map[int32]device{},
-		inLegacyFilter: map[int32]bool{},
 	}, nil
 }
 
@@ -125,7 +120,7 @@ func CloseAllPorts(cfg Config) error {
 	if err := k.filter.permitted(); err != nil {
 		return err
 	}
-	if k.filter.isLegacy() { // It closes ports too, and running VMs need it until an agent has taken over.
+	if errors.Is(k.checkRouting(), errSkippedARelease) { // That release's filter closes ports too, and its running VMs need it.
 		return nil
 	}
 	if _, err := k.ensureFilter(); err != nil {
@@ -155,7 +150,7 @@ func (k *Kernel) Setup() (changed bool, err error) {
 	if err := errors.Join(k.settings.load(), k.detours.load()); err != nil {
 		return false, err
 	}
-	for _, ensure := range []func() (bool, error){k.takeOver, k.ensureFilter, k.ensureRules, k.ensureTunnel, k.ensurePorts, k.beginTearDown} {
+	for _, ensure := range []func() (bool, error){k.ensureFilter, k.ensureRules, k.ensureTunnel, k.ensurePorts, k.sweepRules} {
 		made, err := ensure()
 		changed = changed || made
 		if err != nil {
@@ -172,12 +167,9 @@ func (k *Kernel) Poll() (drift bool, err error) {
 	if !k.inCharge {
 		return false, nil
 	}
-	if len(k.teardown) > 0 && k.guarding <= guardingPerPoll { // or else changes have waited long enough
-		_, err = k.tearDown()
-	}
 	tunnel := k.settings.entries[0].Tunnel
 	drift = k.lacksProgram(tunnel) || k.lacksInspector(tunnel) || k.shutOut(tunnel) || k.pollPorts() || slices.ContainsFunc(k.tables.all(), anyAudited.drifted)
-	return drift, errors.Join(err, k.pollCrowded(), k.pollMTUs(), k.pollAdvertisements(), k.policies.collect(k.wired))
+	return drift, errors.Join(k.pollCrowded(), k.pollMTUs(), k.pollAdvertisements(), k.policies.collect(k.wired))
 }
 
 // ErrNoTime says that nothing is wrong with a port, and that the next Apply may wire it.

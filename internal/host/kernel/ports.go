@@ -277,10 +277,6 @@ func (k *Kernel) ensurePorts() (changed bool, err error) {
 	}
 	clear(k.guarded)
 	for p, d := range ports {
-		if k.inLegacyFilter[d.index] { // it works meanwhile, and the host is not ready until Setup is done
-			k.postponed[p] = true
-			continue
-		}
 		made, err := k.guardSoon(p, d)
 		changed = changed || made
 		if err != nil { // which holds up no other port

@@ -33,7 +33,7 @@ type program struct {
 	renames    renames
 	inspector  ebpf.ProgramID // see inspector.go
 
-	filled bool // the maps are an earlier agent's, or have been filled from the data plane of the last release
+	filled bool // the maps are an earlier agent's
 	pinned bool
 	// upgrading says that the program which forwarded when the maps were opened was of release 87a1b11d; see previous.go.
 	upgrading bool

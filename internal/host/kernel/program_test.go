@@ -166,7 +166,8 @@ func TestWiringDoesNotWaitUntilACrowdOfProgramsIsDetached(t *testing.T) {
 // Bug 625. "bpftool net attach" makes no link, just as an agent makes none.
 func TestAnotherToolsMapsAreNotTakenForAnEarlierAgents(t *testing.T) {
 	t.Parallel()
-	h, want := legacyHost(t)
+	h := newSite(t, 0).newHost(1)
+	h.plug(blue, "10.0.0.1")
 	counts, err := ebpf.NewMap(&ebpf.MapSpec{Name: "counts", Type: ebpf.Array, KeySize: 4, ValueSize: 8, MaxEntries: 1})
 	must(t, err)
 	defer counts.Close()
@@ -177,8 +178,22 @@ func TestAnotherToolsMapsAreNotTakenForAnEarlierAgents(t *testing.T) {
 	h.open()
 	must(t, h.Do(func() error { return attachAt(h.device(h.lastPort.Name()), theirs, link.Head()) }))
 	h.open()
-	h.setup()
-	if got := h.read(); !reflect.DeepEqual(got, want) {
-		t.Errorf("the takeover left the maps with %+v", got)
+	if h.kernel.filled {
+		t.Error("the agent takes the maps for an earlier agent's")
+	}
+}
+
+// Its VMs go on by its routes and its filter. An upgrade of the package may start the boot's unit again.
+func TestAKernelThatRelease9c4be32HasProgrammedIsRefusedAndLeftAlone(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 0).newHost(1)
+	h.sh("ip rule add priority 103 iif perch0 protocol 112 blackhole; nft 'add table perch; add chain perch from-port; add rule perch from-port drop'")
+	before := h.sh("nft list ruleset; ip rule")
+	must(t, h.Do(func() error { return CloseAllPorts(h.config()) }))
+	if err := h.Do(func() error { return Check(h.config()) }); !errors.Is(err, errSkippedARelease) {
+		t.Errorf("the check says %v", err)
+	}
+	if after := h.sh("nft list ruleset; ip rule"); after != before {
+		t.Errorf("before:\n%s\nafter:\n%s", before, after)
 	}
 }

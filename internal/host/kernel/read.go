@@ -44,7 +44,7 @@ func (k *Kernel) readPorts(s *mirror.State) error {
 	guarded := map[route.Port]bool{}
 	for p, d := range ports {
 		s.Ports[p] = d.usable()
-		guarded[p] = k.guarded[p].device == d.index || k.inLegacyFilter[d.index] || hasAnAgentsProgram(d.index)
+		guarded[p] = k.guarded[p].device == d.index || hasAnAgentsProgram(d.index)
 		s.Exposed = s.Exposed || !guarded[p]
 	}
 	for _, p := range wired {

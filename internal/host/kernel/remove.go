@@ -15,7 +15,7 @@ func Remove() error {
 	}
 	defer k.Close()
 	// The filter goes last, so that until then no packet gets further than it did before.
-	for _, step := range []func() error{k.removeTunnel, k.detach, k.removeLegacy, k.removeLegacyQdiscs, k.removeRules} {
+	for _, step := range []func() error{k.removeTunnel, k.detach, k.removeRules} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -29,29 +29,11 @@ func Remove() error {
 	return ErrGuarded
 }
 
-// Detach takes only the program out of the kernel. It is the last step of going back to the release that forwards by
-// routes: once that release's agent has made them, they take over from the program with no packet lost.
-func Detach() error {
-	k, err := connectAlone()
-	if err != nil {
-		return err
-	}
-	return errors.Join(k.detach(), k.Close())
-}
-
+// detach takes the program, the detours and the pins away.
 func (k *Kernel) detach() error {
-	if _, err := k.readWired(); err != nil {
-		return err
-	}
 	ports, err := k.listPorts()
 	if err != nil {
 		return err
-	}
-	// A detour would keep a port's frames from the host's routes, so it goes while the program still forwards.
-	for _, d := range ports {
-		if err := k.bypassDetour(d.index); err != nil {
-			return err
-		}
 	}
 	devices, err := k.routing.devices()
 	for _, d := range devices {

@@ -89,8 +89,7 @@ func (k *Kernel) ruleset() []table {
 			line("the underlay must not reach a VM", intoTunnel, drop),
 			line("what is masqueraded would pass for this host", toTunnel, drop)),
 
-		// While an agent of the last release replaces this table, a packet can meet its chain and ours. Its chain
-		// clears the priority that both ask for, so ours comes before it, and leaves the clearing to a later one.
+		// This chain and "sent" keep the priorities that they have in release 87a1b11d: to replace a chain could lose a packet.
 		hooked("output", unix.NF_INET_LOCAL_OUT, first-1,
 			line("", toOurs, jump("to-own-device")),
 			line("what nearly all of the tunnel's packets are", toTunnel, trusted, unmarked, fromSelf, notrack, accept),

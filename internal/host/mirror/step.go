@@ -14,7 +14,7 @@ import (
 type Layer uint8
 
 const (
-	// Block is one share of one tenant, as the last release had them. A kernel that took over from that
+	// Block is one share of one tenant, as release 9c4be32 had them. A kernel that 87a1b11d took over from that
 	// has these until the first plan, which sets the shares (blocks.go). They count only while their tenant has no Layout.
 	Block Layer = iota
 	// Vacancy drops a run of vacant addresses, within one block.
