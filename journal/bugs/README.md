@@ -354,7 +354,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1104](1104-too-big-about-a-fragment.md) | "packet too big" about a fragment goes to the wrong member of a prefix | fixed |
 | [1105](1105-sctp-fragments-reach-another-member.md) | fragments of an SCTP association reach another member of a prefix | fixed |
 | [1106](1106-guests-own-tunnel-is-not-answered.md) | a guest at 1,500 bytes loses every large packet of its own overlay | fixed |
-| [1107](1107-host-never-fragments.md) | a socket that ignores the path's MTU loses every packet that is too big | open |
+| [1107](1107-host-never-fragments.md) | a socket that ignores the path's MTU loses every packet that is too big | fixed |
 | [1108](1108-tunnel-set-protodown.md) | a tunnel that is set `protodown` is never put right | fixed |
 | [1109](1109-unwired-port-is-forgotten.md) | a port that another program has unwired can stay so | fixed |
 | [1110](1110-wiring-waits-for-a-crowd-of-programs.md) | a port that has many other programs holds up its host | fixed |
