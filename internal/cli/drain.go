@@ -8,33 +8,47 @@ import (
 	"github.com/kestrel-mobile/perch/api"
 )
 
-// A Drain is a host as a drain or an undrain left it.
+// A Drain is a host after a drain or an undrain.
 type Drain struct {
 	api.Registration
 	VMs []api.VM `json:"vms,omitzero"` // that are left on it; nil after an undrain, or if they could not be listed
 
-	listFailed error
+	readFailed error
+	undone     bool
 }
 
-// SetDrained sends a drain or an undrain. After a drain it lists the host's VMs.
+// SetDrained sends a drain or an undrain. It then reads the host, since a repeat gets its first answer whatever has been done since.
 func (c *Cluster) SetDrained(ctx context.Context, op api.Op) (Drain, error) {
 	result, err := c.Do(ctx, op)
 	if err != nil {
 		return Drain{}, err
 	}
 	d := Drain{Registration: *result.Host}
+	vms, err := c.HostVMs(ctx, d.Name) // first, as it also brings the server up to date
+	var now api.Host
+	if err == nil {
+		now, err = c.Host(ctx, d.Name)
+	}
+	if err != nil {
+		d.readFailed = err
+		return d, nil
+	}
+	d = Drain{Registration: now.Registration, undone: now.Drained != d.Drained}
 	if d.Drained {
-		d.VMs, d.listFailed = c.HostVMs(ctx, d.Name)
+		d.VMs = vms
 	}
 	return d, nil
 }
 
-// Problem says if the host's VMs are not known.
+// Problem says if the host is not known to be as the command asked.
 func (d Drain) Problem() string {
-	if d.listFailed == nil {
-		return ""
+	switch {
+	case d.undone:
+		return "the change was saved, but has been undone since; run the command again with a new key"
+	case d.readFailed != nil:
+		return fmt.Sprintf("the change is saved, but the host and its VMs could not be read (%v); run the command again", d.readFailed)
 	}
-	return fmt.Sprintf("the drain is saved, but the host's VMs could not be listed (%v); run the command again", d.listFailed)
+	return ""
 }
 
 // PrintDrain words a drain or an undrain.
@@ -42,7 +56,7 @@ func PrintDrain(w io.Writer, d Drain) {
 	switch {
 	case !d.Drained:
 		fmt.Fprintf(w, "%s is open to VMs again\n", d.Name)
-	case d.listFailed != nil:
+	case d.readFailed != nil:
 		fmt.Fprintf(w, "%s is drained\n", d.Name)
 	case len(d.VMs) == 0:
 		fmt.Fprintf(w, "%s is drained and empty, so it can be switched off\n", d.Name)
