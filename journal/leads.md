@@ -31,7 +31,5 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | | `TestDriftIsRepaired` and `TestPortsOutlastAnUpgradeAndTheWayBack` each failed once or twice at a load of over 150 | Loop them |
 | | A probe in flight was dropped as its VM moved to the sender's own host, in five records | Script it |
 | | With 0.3 s for each sync, 3 to 23% of reads got 503. A server with no free inodes exits at its start | Script them |
-| | An atomic batch that is refused before the log answers 424 for an op that its key has already saved | A test of `writes.Write` |
-| | `perch host drain --key`, repeated after an undrain, says that the host can be switched off | Read the host afresh |
 | | In an upgrade from 9c4be32 to 87a1b11d, a host whose agent is away for 5 s is called down, as only the new program echoes pings | None: this release has no sessions with 9c4be32 |
 | | At a load average of over 200, `TestAHostWithHalfAFrameLosesItsConnectionWithTheTrunk` and `TestABadTrunkEndsAndHarmsNobodyElse` each failed once. Both read a connection's last words, which a close can overtake | Have them wait for the words |

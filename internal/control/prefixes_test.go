@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -127,5 +128,26 @@ func TestAPrefixWithVMsOnAnAbsentHost(t *testing.T) {
 	}
 	if !r.fleet.AwaitUnlessDown(t.Context(), []route.Placement{{Host: 1, Seq: 1}}) {
 		t.Error("a wait needs a host that is down")
+	}
+}
+
+// Bug 1500.
+func TestAnAtomicBatchWithAnInvalidOpCallsNoSavedOpAborted(t *testing.T) {
+	t.Parallel()
+	r := newStillRig(t, api.Op{Verb: api.Start, Tenant: "blue", VM: "web", Host: "host-1", Key: "k"})
+	batch := api.Batch{Atomic: true, Ops: []api.Op{
+		{Verb: api.Start, Tenant: "blue", VM: "web", Host: "host-1", Key: "k"},
+		{Verb: api.Start, Tenant: "blue", VM: "db", Host: "host-1", Key: "new"},
+		{Verb: api.Start, Tenant: "blue", VM: "No Name", Host: "host-1"},
+	}}
+	w := r.curl("POST /v1/batch", string(must(json.Marshal(batch))))
+	var answer struct{ Results []api.Result }
+	if err := json.Unmarshal(w.Body.Bytes(), &answer); err != nil || len(answer.Results) != 3 {
+		t.Fatalf("the batch got %d %s", w.Code, w.Body)
+	}
+	for i, want := range []int{200, 424, 422} {
+		if got := answer.Results[i].Status; got != want {
+			t.Errorf("op %d got %d, and not %d", i, got, want)
+		}
 	}
 }

@@ -22,7 +22,7 @@ func (s *State) applyAtomically(cmd Command) []api.Result {
 	receipts, refused, problem := s.tryAll(cmd)
 	if problem != nil {
 		s.rollBack()
-		return s.withEarlierAnswers(cmd.Ops, AtomicRefusal(len(cmd.Ops), refused, problem))
+		return s.AtomicRefusal(s.author.Token, cmd.Ops, refused, problem)
 	}
 	s.releaseSavepoint()
 	if batchIsNew {
@@ -95,23 +95,20 @@ func (s *State) checkLimitsAfterAll(op Op, r receipt) *api.Problem {
 }
 
 // AtomicRefusal returns the results of an atomic batch of which one op was refused.
-func AtomicRefusal(ops, refused int, problem *api.Problem) []api.Result {
+// The ops that an earlier request has saved get the answers that they got then.
+func (s *State) AtomicRefusal(by *Token, ops []Op, refused int, problem *api.Problem) []api.Result {
 	aborted := Refusal(http.StatusFailedDependency, api.CodeAborted, "the batch is atomic and its ops[%d] was refused, so nothing was saved: mend that op, and send the batch again", refused)
-	results := slices.Repeat([]api.Result{{Status: aborted.Status, Problem: aborted}}, ops)
-	results[refused] = api.Result{Status: problem.Status, Problem: problem}
-	return results
-}
-
-// withEarlierAnswers gives the ops that an earlier request has saved the answers that they got then.
-func (s *State) withEarlierAnswers(ops []Op, results []api.Result) []api.Result {
+	results := slices.Repeat([]api.Result{{Status: aborted.Status, Problem: aborted}}, len(ops))
 	for i, op := range ops {
-		if op.Key == "" || results[i].Problem.Code != api.CodeAborted {
+		if op.Key == "" {
 			continue
 		}
-		key, request := digests(s.keyScope(), op.Op)
-		if r, seen := s.receipts.find(s.keyScope(), key); seen && r.request == request {
+		scope := s.keyScopeOf(by)
+		key, request := digests(scope, op.Op)
+		if r, seen := s.receipts.find(scope, key); seen && r.request == request {
 			results[i] = s.result(op.Op, r)
 		}
 	}
+	results[refused] = api.Result{Status: problem.Status, Problem: problem}
 	return results
 }

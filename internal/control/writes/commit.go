@@ -37,7 +37,7 @@ func (w *Writer) Write(ctx context.Context, by Author, requested []api.Op, refus
 		op.MAC = intent.CanonicalMAC(op.MAC)
 		requested[i] = op
 		if problem := cmp.Or(by.Token.Permits(op), intent.Validate(op), refusals[i], w.checkReflector(ctx, by, op)); problem != nil && options.Atomic {
-			return intent.AtomicRefusal(len(requested), i, problem), http.StatusOK, nil
+			return w.refuseAtomic(ctx, by, requested, i, problem)
 		} else if problem != nil {
 			results[i] = api.Result{Status: problem.Status, Problem: problem}
 		} else {
@@ -69,6 +69,25 @@ func (w *Writer) Write(ctx context.Context, by Author, requested []api.Op, refus
 		}
 	}
 	return results, status, nil
+}
+
+// refuseAtomic is Write, for an atomic batch with an op that cannot go to the log. An earlier request
+// may have saved another of its ops, so one with a key is called aborted only by a server that is up to date.
+func (w *Writer) refuseAtomic(ctx context.Context, by Author, requested []api.Op, refused int, why *api.Problem) (results []api.Result, status int, _ *api.Problem) {
+	ops := make([]intent.Op, len(requested))
+	for i, op := range requested {
+		op.MAC = intent.CanonicalMAC(op.MAC)
+		ops[i].Op = op
+	}
+	if slices.ContainsFunc(requested, func(op api.Op) bool { return op.Key != "" }) {
+		limited, cancel := context.WithTimeout(ctx, replica.BarrierLimit)
+		defer cancel()
+		if w.replica.Barrier(limited) != nil {
+			return nil, 0, replica.UnconfirmedRead()
+		}
+	}
+	w.machine.Read(func(state *intent.State) { results = state.AtomicRefusal(by.Token, ops, refused, why) })
+	return results, http.StatusOK, nil
 }
 
 // writePermitted is Write, for valid ops that the caller's role allows. With inBatch set, the request had two or more ops.
