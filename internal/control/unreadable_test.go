@@ -3,14 +3,13 @@ package control
 import (
 	"bufio"
 	"crypto/tls"
-	"fmt"
+	"encoding/json"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/harness/knownbug"
 )
 
 // Bug 443.
@@ -26,18 +25,26 @@ func TestAQueryThatCannotBeReadIsRefused(t *testing.T) {
 	}
 }
 
+// Bug 445.
 func TestARequestThatIsNoGoodHTTPGetsAProblemDocument(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 0)
-	conn := must(tls.Dial("tcp", r.addr.String(), &tls.Config{InsecureSkipVerify: true}))
-	defer conn.NetConn().Close()
-	must(io.WriteString(conn, "GET /v1/tenants/%zz HTTP/1.1\r\nHost: perch\r\n\r\n"))
-	answer := must(http.ReadResponse(bufio.NewReader(conn), nil))
-	defer answer.Body.Close()
-	knownbug.Expect(t, knownbug.Bug{ID: "445", Failure: "got 400 as text/plain"}, func() error {
-		if kind := answer.Header.Get("Content-Type"); kind != "application/problem+json" {
-			return fmt.Errorf("it got %d as %s", answer.StatusCode, kind)
+	for head, want := range map[string]int{
+		"GET /v1/tenants/%zz HTTP/1.1\r\nHost: perch":                                  400,
+		"GET /v1/tenants HTTP/1.1":                                                     400,
+		"GET /v1/tenants HTTP/1.1\r\nHost: perch\r\nX: " + strings.Repeat("x", 24<<10): 431,
+		"POST /v1/batch HTTP/1.1\r\nHost: perch\r\nTransfer-Encoding: gzip":            501,
+		"GET /v1/tenants HTTP/3.0\r\nHost: perch":                                      505,
+	} {
+		conn := must(tls.Dial("tcp", r.addr.String(), &tls.Config{InsecureSkipVerify: true}))
+		defer conn.NetConn().Close()
+		must(io.WriteString(conn, head+"\r\n\r\n"))
+		answer := must(http.ReadResponse(bufio.NewReader(conn), nil))
+		body := must(io.ReadAll(answer.Body))
+		var problem api.Problem
+		kind := answer.Header.Get("Content-Type")
+		if json.Unmarshal(body, &problem) != nil || kind != "application/problem+json" || answer.StatusCode != want || problem.Status != want || problem.Code != api.CodeInvalid {
+			t.Errorf("%.60q got %d as %s: %s", head, answer.StatusCode, kind, body)
 		}
-		return nil
-	})
+	}
 }

@@ -55,3 +55,8 @@ The first is [bug 256](256-first-connection-after-a-restart.md), which is fixed.
 The 503 does not take a whole minute: two missed beats are enough. It came after a cut of 50 s in 2 runs of 2, and not after one of 35 s. The README says so now. No cure for that was tried; it would take keys that last a beat longer.
 
 The 503's own text still said "for over a minute". It now names no time. A longer life for keys was weighed and left: it would move the 50 s to 80 s, and the refusal is true either way, as the write is not saved.
+
+## Closing idle connections was weighed, and not built
+
+A server that catches up could close its older connections at once, so that a new write never meets one. But it cannot tell an idle connection from one whose request has waited in the socket.
+That request would get a closed connection in place of a 503, so its outcome would be unknown. Go's HTTP client then sends a request that has an `Idempotency-Key` again by itself, on a new connection, however old it is. That is this bug again. This is by reading.

@@ -34,3 +34,5 @@ The fix held on both sides of the limit, in one run each. A table with 16 tenant
 The host logged nothing either time, and went on delivering.
 
 An empty table is not taken for one that was left out. A deleted tenant's vacant addresses leave the list, and a new tenant of that name has none. The limit of 32 MB was not tried.
+
+Listing such a table in pages would be a new feature of the API and of the hosts' protocol. The limit is stated, and the refusal is quick and loses nothing, so that was left.

@@ -275,7 +275,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [442](442-reflector-joined-since-the-backup.md) | after a restore, a reflector that joined since the backup cannot join again | fixed |
 | [443](443-query-that-cannot-be-read.md) | a query that cannot be read is ignored | fixed |
 | [444](444-no-join-beside-slow-witnesses.md) | no member can join while the reflectors' disks are slow | fixed |
-| [445](445-refusals-in-plain-text.md) | a request that is no good HTTP is refused in plain text | open |
+| [445](445-refusals-in-plain-text.md) | a request that is no good HTTP is refused in plain text | fixed |
 | [446](446-join-overwrites-another-clusters-key.md) | a join overwrites the CA's key of another cluster | fixed |
 | [447](447-rival-joins.md) | a join that loses to a rival has spent its invitation | partly fixed |
 | [448](448-status-with-a-dead-nameserver.md) | with a dead nameserver, status says that no control server answers | fixed |
@@ -435,6 +435,8 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1310](1310-hung-gateway-keeps-its-share.md) | a gateway whose guest hangs keeps its share of the traffic | fixed |
 | [1311](1311-gateway-on-a-cut-off-host.md) | a gateway whose host has lost the underlay goes on announcing | open |
 | [1312](1312-gateways-share-a-headless-host.md) | a gateway that shares a headless host with another cannot leave | open |
+| [1500](1500-saved-op-is-called-aborted.md) | an atomic batch with an invalid op calls a saved op aborted | fixed |
+| [1501](1501-repeated-drain-reports-an-old-state.md) | a repeated drain says that an open host can be switched off | fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

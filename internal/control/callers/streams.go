@@ -42,6 +42,10 @@ func (c *Conn) Write(p []byte) (int, error) {
 	if err := c.handshake(); err != nil {
 		return 0, err
 	}
+	if problem := asProblem(p); problem != nil && !c.in.isHTTP2.Load() {
+		_, err := c.Conn.Write(problem)
+		return len(p), err
+	}
 	n, err := c.Conn.Write(p)
 	if c.in.isHTTP2.Load() {
 		c.out.scan(p[:n], c.sent)
