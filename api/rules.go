@@ -20,7 +20,7 @@ const (
 // A Rule allows some packets. What it leaves out matches all.
 type Rule struct {
 	Direction string `json:"direction"`
-	Protocol  string `json:"protocol,omitempty"` // tcp, udp, sctp, icmp or a number
+	Protocol  string `json:"protocol,omitempty"` // tcp, udp, sctp, icmp, icmpv6, gre, esp or a number
 	Ports     string `json:"ports,omitempty"`    // of the destination, like "443" or "80,8000-8080"
 	CIDR      string `json:"cidr,omitempty"`     // of the other end
 	Group     string `json:"group,omitempty"`    // of the other end, in place of a CIDR

@@ -18,7 +18,7 @@ type Role string
 const (
 	Admin     Role = "admin"  // anything
 	Reader    Role = "reader" // read about the cluster and every tenant
-	OneTenant Role = "tenant" // read one tenant, and change its VMs, prefixes and DHCP settings
+	OneTenant Role = "tenant" // read one tenant, and change its VMs, prefixes, groups and DHCP settings
 	OneHost   Role = "host"   // read, move onto one host and park there the VMs that it has, or whose tickets it shows
 	Invited   Role = "join"   // join a node to the cluster, and nothing else
 )

@@ -27,7 +27,7 @@ type GroupPath struct {
 // GivenRule describes the forms of a rule that api.Rules reads.
 type GivenRule struct {
 	Direction string  `json:"direction" doc:"in, to the group's VMs, or out, from them."`
-	Protocol  any     `json:"protocol,omitempty" doc:"tcp, udp, sctp, icmp (of both families) or a number. Leave it out for any. Answers have a string."`
+	Protocol  any     `json:"protocol,omitempty" doc:"tcp, udp, sctp, icmp (of both families), icmpv6, gre, esp or a number. Leave it out for any. Answers have a string."`
 	Ports     any     `json:"ports,omitempty" doc:"Of the destination: 443, \"8000-8080\", {\"from\": 8000, \"to\": 8080}, or a list of those. Answers have a string, with commas."`
 	CIDR      *string `json:"cidr,omitempty" nullable:"true" doc:"The other end's addresses, of one family. Null only beside a group."`
 	Group     *string `json:"group,omitempty" nullable:"true" doc:"In place of a cidr: a group that the other end is in, which may be this one. Null only beside a cidr."`
