@@ -204,8 +204,7 @@ func (f *follower) observe() error {
 			r.Claim = noClaim
 			r.Overtaken = false
 		case a.follows(r.Attachment):
-			r.Attachment = a
-			r.beginClaim(f.claimFor(r, arrivedAt))
+			f.claimAttachment(r, a, arrivedAt)
 		case heardArrival && (r.Claim == found || r.Claim == undated): // The first observation was ahead of the event.
 			r.beginClaim(arrival, arrivedAt)
 		case r.Migrating && state.running: // The migration has failed, perhaps after the other host had taken the VM.
@@ -222,21 +221,28 @@ func (f *follower) observe() error {
 	return nil
 }
 
-// claimFor returns the claim for a record's new attachment, and the time of its arrival. noticed is when the service learnt of that.
-func (f *follower) claimFor(r *record, noticed time.Duration) (claim, time.Duration) {
+// claimAttachment gives a record its new attachment, and begins the claim for it. noticed is when the service learnt of that.
+func (f *follower) claimAttachment(r *record, next attachment, noticed time.Duration) {
+	var earliest time.Duration
+	if r.Attachment.Boot == next.Boot {
+		earliest = r.Arrived
+	}
+	r.Attachment = next
+	r.beginClaim(arrival, noticed)
 	if f.missed == missedNone {
-		return arrival, noticed
+		return
 	}
 	all := node.ReadAttachments(f.nodeDir)
 	switch a, ok := all.Ports[r.Port]; {
-	case ok && r.Attachment == attachment{all.Boot, r.Attachment.DomainID, a.Index, a.CarrierUps}:
-		return arrival, a.At
+	case ok && next == attachment{all.Boot, next.DomainID, a.Index, a.CarrierUps}:
+		r.Arrived = a.At
 	case f.missed == missedSome:
-		return arrival, noticed
+		r.Doubt = noticed - earliest
 	case !ok && all.Ports != nil && all.Boot == f.boot:
-		return found, noticed
+		r.Claim = found
+	default:
+		r.Claim = undated
 	}
-	return undated, noticed
 }
 
 type domainState struct {

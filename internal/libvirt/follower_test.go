@@ -69,6 +69,23 @@ func TestAStartWhileTheServiceIsAwayUndoesNothingLater(t *testing.T) {
 	w.settlesOn("parked", "host-2")
 }
 
+// Bug 1502.
+func TestAnArrivalThatNobodyTimedUndoesNoPark(t *testing.T) {
+	w, one, _, _ := newWorld(t)
+	before := node.ReadAttachments(one.dir)
+	one.stopService()
+	one.destroy()
+	one.start()
+	w.pass(5)
+	w.do(api.Op{Verb: api.Park, VM: "a"})
+	w.pass(5)
+	if err := before.Save(one.dir); err != nil { // as the agent was away too
+		t.Fatal(err)
+	}
+	one.startService()
+	w.settlesOn("parked", "host-1")
+}
+
 // Bug 1192.
 func TestADomainThatArrivesBeforeTheServicesFirstRunIsTaken(t *testing.T) {
 	for name, agent := range map[string]func(*node.Attachments){

@@ -82,6 +82,9 @@ func (r *record) placedSinceArrival() bool {
 		return r.vm().Parked && age != nil || r.reading.ByHost && r.Claim == found
 	}
 	waited := r.reading.asked - r.Arrived
+	if r.vm().Parked {
+		waited += r.Doubt
+	}
 	return age != nil && waited > promptly && time.Duration(*age)*time.Millisecond < waited
 }
 

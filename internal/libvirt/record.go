@@ -18,6 +18,7 @@ type record struct {
 
 	Claim   claim         // that the service may still make for that attachment
 	Arrived time.Duration // when the attachment began, or was first seen
+	Doubt   time.Duration // how much earlier it may have begun, if neither the service nor the agent saw that
 	// Sent says that the claim may have been saved, and that the domain has not been seen here since.
 	Sent bool
 	// Overtaken says that another host has taken the VM since the arrival. The claim then waits for that host to park it.
@@ -95,6 +96,7 @@ func (r *record) isOn(host string) bool { return r.vm() != nil && r.vm().Host ==
 func (r *record) beginClaim(c claim, arrived time.Duration) {
 	r.Claim = c
 	r.Arrived = arrived
+	r.Doubt = 0
 	r.Overtaken = false
 	r.Migrating = false
 }
