@@ -3,7 +3,7 @@
 One entry for each key decision: the problem and how it showed, the options with their numbers, the choice, and what
 failed or was guessed wrong. An option that lost names the commit that still has it.
 
-[bugs/](bugs/README.md) has a file for every known bug, with its state. [outside-checks.md](outside-checks.md) and [whole-runs.md](whole-runs.md) record the runs of the checks, bad ones too. [cost-of-fixes.md](cost-of-fixes.md) has what the fixes since 87a1b11d cost, and [leads.md](leads.md) what was seen once, and never followed.
+[bugs/](bugs/README.md) has a file for every known bug, with its state. [outside-checks.md](outside-checks.md) and [whole-runs.md](whole-runs.md) record the runs of the checks, bad ones too. [cost-of-fixes.md](cost-of-fixes.md) has what the fixes since 87a1b11d cost, and [leads.md](leads.md) what was seen once, and never followed. [contradictions.md](contradictions.md) has where the documents disagreed.
 
 ## The ten decisions that matter most
 
