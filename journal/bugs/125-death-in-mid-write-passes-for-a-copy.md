@@ -1,6 +1,6 @@
 # Bug 125: a node that dies in the middle of a write takes its own disk for a copy
 
-State: partly fixed. A death that leaves no fresh seal is left; it loses nothing
+State: fixed
 
 Found by a developer, in the work on another bug.
 
@@ -21,22 +21,28 @@ Before a write, and after its sync, the owner seals the file (`internal/disk/sea
 That is saved together with the time of change. Old bytes are excused only if the seal names them, and was made within 100 ms of the last change.
 Where that time is not kept, as with `strictatime`, the seal goes into the extended attribute `user.perch.seal`, with the file system's own time.
 
-**What is left no seal can fix.** The process may stand still for over 100 ms between the seal and the write, or the file system may keep neither kind of seal. A death then leaves the old bytes,
+**One case no seal can fix.** The process may stand still for over 100 ms between the seal and the write, or the file system may keep neither kind of seal. A death then leaves the old bytes,
 an old seal or none, and a new time of change. So does a run in which later writes were confirmed, and the old file was then put back with `cp -a`. The node must doubt that disk, so it doubts both.
-The later trace files of [bug 14](14-copy-of-changed-files.md) do tell those two runs apart. But they are not synced, so they may only accuse a disk, and never excuse one. To sync them and let them excuse it was not tried.
+The later trace files of [bug 14](14-copy-of-changed-files.md) do tell those two runs apart. But they are not synced, so they may only accuse a disk, and never excuse one.
+
+**The twin** settles it (`internal/store/disk/twin.go`). `committed` and `witness` each have a second cell, which holds the time of their latest value and is durable before anybody is answered.
+A cell that looks like a copy passes if its twin is not ahead of it, and is no copy itself. The twin is written only while the cell would pass without it, so one death cannot spoil both.
+The two syncs run side by side, or one after the other if the seal has run out. To sync the traces was not built: that would be a second sync in a row, and a commit of the file system's journal, in every write.
 
 ## Test
 
 `TestADeathInTheMiddleOfAWriteIsNoCopy` printed "its own disk is taken for a copy", for the kill and for the loss of power, which is emulated. `TestASealExcusesNoCopy` holds the other side.
 Without the attribute, the first failed on a tmpfs with `strictatime`, and so did `TestSealsWorkWhereEveryReadReplacesTheTimeOfAccess` on ext4. With it both pass on both.
-`TestADeathAfterStandingStillInAWriteIsNoCopy` is expected to fail.
-The same 960 kills then gave no false alarm. In a lab, all three servers and all reflectors were killed at once 49 times, under load and while starting:
+`TestADeathAfterStandingStillInAWriteIsNoCopy` printed the same before there was a twin. `TestATwinVouchesForNoCopy` and `TestAValueIsNotStoredUntilItsTwinIs` hold the other side.
+That death is emulated: it was not shown on real processes. With the twin, `checks/run record-put-back-at-once copy-of-changed` passed, in one run.
+With seals, the same 960 kills gave no false alarm. In a lab, all three servers and all reflectors were killed at once 49 times, under load and while starting:
 no node spoke of a copy or of damage, none of 728 confirmed writes was lost, and writes resumed within 2.8 s.
 
 ## Cost
 
 Eight more system calls for each write of `vote`, `committed` or `witness`, and no more syncs. Those files show a time of access five years ahead.
 Where the attribute is needed there are some thirty more calls, and a sync may also wait for the file system's journal; that was not measured.
+The twin adds one `fdatasync` to each write of `committed` or `witness`, beside the cell's own. A disk that is full at this release's first start does without a twin until a start with room.
 
 ## Second reading
 

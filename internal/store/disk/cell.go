@@ -33,6 +33,9 @@ type Cell struct {
 
 	traces []*os.File // both trace files, or nil: see trace.go
 	next   int        // the one that the next value names; the last durable value names the other
+
+	twin    *Cell // or nil: see twin.go
+	written int64 // the time in the sector that it last wrote
 }
 
 // OpenCell opens or creates a cell, and reads it into value unless it is empty.
@@ -85,11 +88,12 @@ func (c *Cell) read(value any) error {
 // Store returns once the value is durable.
 func (c *Cell) Store(value any) error {
 	sealed := c.seal()
+	old := c.own
 	began := time.Now()
 	if err := c.Write(value); err != nil {
 		return err
 	}
-	if err := c.Sync(); err != nil {
+	if err := c.syncWithTwin(sealed && sealNames(c.file, old)); err != nil {
 		return err
 	}
 	c.leaveTrace()
@@ -130,6 +134,7 @@ func (c *Cell) Write(value any) error {
 		if err := c.write(cellWrites(appendFrame(slices.Clip(frame), marks))[1:]); err != nil {
 			return err
 		}
+		c.written = began
 		// If this process stood still in between, its own write would look like a later one.
 		if ended, err := c.changed(); err != nil || time.Duration(ended-began) <= stampSlack || tries == 0 {
 			return err
@@ -161,12 +166,7 @@ func timeOfChange(file *os.File) (int64, error) {
 
 // marksOf returns the time and the trace that a cell holds. They are zero if the file is no cell, or cannot be read.
 func marksOf(path string) (written int64, named trace) {
-	var sector [sectorSize]byte
-	if file, err := os.Open(path); err == nil {
-		_, _ = file.ReadAt(sector[:], 0)
-		file.Close()
-	}
-	_, rest := unframe(sector[:])
+	_, rest := unframe(firstSector(path))
 	body, _ := unframe(rest)
 	if len(body) == 8 || len(body) == 16 {
 		written = int64(binary.BigEndian.Uint64(body))
@@ -175,6 +175,16 @@ func marksOf(path string) (written int64, named trace) {
 		named = trace(binary.BigEndian.Uint64(body[8:]))
 	}
 	return written, named
+}
+
+// firstSector returns zeros for what it cannot read.
+func firstSector(path string) []byte {
+	sector := make([]byte, sectorSize)
+	if file, err := os.Open(path); err == nil {
+		_, _ = file.ReadAt(sector, 0)
+		file.Close()
+	}
+	return sector
 }
 
 type cellWrite struct {
@@ -194,6 +204,9 @@ func cellWrites(frame []byte) []cellWrite {
 func (c *Cell) Close() error {
 	for _, file := range c.traces {
 		file.Close()
+	}
+	if c.twin != nil {
+		c.twin.Close()
 	}
 	return c.file.Close()
 }

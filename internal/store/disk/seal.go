@@ -30,8 +30,8 @@ var sealLead = 5 * 365 * 24 * time.Hour
 // coarsestTick is how far a file's time of change can lag behind the clock.
 const coarsestTick = 10 * time.Millisecond
 
-// seal reports whether the file system has kept the seal. If it keeps none, a cell still
-// works, but a death in the middle of a write can make it look like a copy.
+// seal reports whether the file system has kept the seal. If it keeps none,
+// only the cell's twin tells a death in the middle of a write from a copy.
 func (c *Cell) seal() bool {
 	for range 3 { // this process may stand still after it has read the clock
 		sum, err := sealSum(c.file)
@@ -70,8 +70,13 @@ func isSealed(path string) bool {
 // hasSeal reads the file first, so that it finds no seal where every read replaces it.
 func hasSeal(file *os.File) bool {
 	sum, err := sealSum(file)
+	return err == nil && sealNames(file, sum)
+}
+
+// sealNames reports whether a file's seal is for the bytes with that sum, and has not run out.
+func sealNames(file *os.File, sum time.Duration) bool {
 	var stat syscall.Stat_t
-	if err != nil || syscall.Fstat(int(file.Fd()), &stat) != nil {
+	if syscall.Fstat(int(file.Fd()), &stat) != nil {
 		return false
 	}
 	fits := func(made int64, of time.Duration) bool {

@@ -38,7 +38,7 @@ func (s Stamp) Renew() error {
 // WasPutBack reports whether the directory is a copy, given the stamp's time as the
 // owner recorded it. It also checks the files given, before the owner writes to them:
 // a tool may replace only those that differ. If it keeps their times of writing, those are
-// too early for their times of change. If not, the time that a [Cell] holds is, and it has no seal.
+// too early for their times of change. If not, the time that a [Cell] holds is, and no seal or twin vouches for it.
 // A cell that keeps traces is known by those, however soon it was put back.
 func (s Stamp) WasPutBack(recorded int64, files ...string) bool {
 	stamp := s.Time()
@@ -49,7 +49,7 @@ func (s Stamp) WasPutBack(recorded int64, files ...string) bool {
 		if hasBeenSucceeded(path, stamp) {
 			return true
 		}
-		if changed > stamp && time.Duration(changed-written) > stampSlack && !isSealed(path) {
+		if changed > stamp && time.Duration(changed-written) > stampSlack && !isSealed(path) && !twinVouches(path) {
 			return true
 		}
 	}

@@ -23,10 +23,15 @@ type trace uint64
 func (t trace) file() int      { return int(t >> 63) }
 func (t trace) changed() int64 { return int64(t << 1 >> 1) }
 
-// KeepTraces has every later [Cell.Store] leave a trace for [Stamp.WasPutBack], which must
-// have looked before. If there is no room for the files, the cell works without them.
+// KeepTraces has every later [Cell.Store] leave a trace, and write to a twin, for [Stamp.WasPutBack],
+// which must have looked before. If there is no room for the files, the cell works without them.
 func (c *Cell) KeepTraces() {
 	path := c.file.Name()
+	defer func() {
+		if c.twin == nil { // one that fell behind would vouch for old values
+			_ = os.Remove(path + twinExt)
+		}
+	}()
 	var files []*os.File
 	for _, ext := range traceExts {
 		if file, err := os.OpenFile(path+ext, os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
@@ -41,6 +46,7 @@ func (c *Cell) KeepTraces() {
 	}
 	written, last := marksOf(path)
 	c.traces = files
+	c.twin = openTwin(path)
 	c.next = 1 - last.file()
 
 	// If the last owner died just after its sync, the value before still names a file that has not
