@@ -183,7 +183,7 @@ func (a *acknowledger) callRoll(ctx context.Context, at guard.Position, noting N
 	s := a.store
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	_, changed := s.rosters.Roster()
+	_, changed := s.mesh.Roster()
 	current := s.rosterInForce()
 
 	// A council always counts its owner. But this server's disk may have failed, so it

@@ -68,7 +68,7 @@ func (s *Store) findLeader() {
 			continue
 		}
 		var found leadership
-		peers := s.convene(s.Roster()).servers
+		peers := s.convene(s.rosterInForce()).servers
 		poll(s.ctx, peers, func(peer int, status Status) bool {
 			if status.Leading {
 				found = leadership{peers[peer].Name, status.Term}

@@ -68,7 +68,7 @@ func (w *withholding) newestRoster() roster.Roster {
 // rosterInForce is the one to count by: the newest that is committed, whether or not it has been published.
 // The check that ends the withholding must itself be saved, and a server that is removed never answers.
 func (s *Store) rosterInForce() roster.Roster {
-	published := s.Roster()
+	published, _ := s.mesh.Roster()
 	if newest := s.machine.withholding.newestRoster(); newest.Version > published.Version {
 		return newest
 	}

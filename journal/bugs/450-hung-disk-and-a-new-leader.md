@@ -1,6 +1,6 @@
 # Bug 450: a control server whose disk hangs cannot forward writes to a leader that has joined since
 
-State: open
+State: fixed
 
 ## How it showed
 
@@ -13,15 +13,13 @@ A member takes a roster only after its save has returned (`Offer` in `internal/n
 
 ## Fix
 
-None was built. A host takes a roster before it is saved, but a member must not: what it says of its roster, the others take to be on its disk.
-A fix needs a second, unsaved roster that only links and forwarding follow, and a check of every use of the roster to see which of the two it needs.
-
-Replace the server with the hung disk first, or send writes to another.
+The links keep the newest signed roster that their pings have brought, in memory (`internal/store/link/heard.go`). The server dials by it, looks for the leader in it, and counts the answers to a write by it.
+What it tells others is still the roster that it has tried to save, for they take that to be on its disk.
 
 ## Test
 
-`TestAServerWhoseDiskHangsReachesOneThatJoinedSince` is expected to fail. The tester's script is `checks/run hung-server-forwards-to-a-new-leader`. It failed in one more run, with three 503s.
+`TestAServerWhoseDiskHangsReachesOneThatJoinedSince` failed without the fix: no call reached the new server. The tester's script, `checks/run hung-server-forwards-to-a-new-leader`, passed in its one run with it.
 
 ## Cost
 
-None, as nothing changed.
+One more check of a signature for each new roster.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -13,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
@@ -39,14 +37,15 @@ func TestAServerWhoseDiskHangsReachesOneThatJoinedSince(t *testing.T) {
 	mesh := NewMesh(t.Context(), hung.ep, hung, map[pki.Role]string{pki.Control: "echo"}, slog.New(slog.DiscardHandler))
 	until(t, "a call reaches the old server", func() bool { return echoes(t, mesh.Named("sound")) })
 	<-hung.offered
-	knownbug.Expect(t, knownbug.Bug{ID: "450", Failure: "no call reaches the new server"}, func() error {
-		for range 10 {
-			if time.Sleep(pingEvery); echoes(t, mesh.Named("new")) {
-				return nil
-			}
-		}
-		return errors.New("it has been sent the new roster, but no call reaches the new server")
-	})
+	until(t, "a call reaches the new server", func() bool { return echoes(t, mesh.Named("new")) })
+
+	sound.commit(roster.Roster{Version: 3, Controls: all})
+	heard := func() uint64 { r, _ := mesh.Roster(); return r.Version }
+	until(t, "it hears of a second roster", func() bool { return heard() == 3 })
+	mesh.hear(roster.Roster{Version: 4, Controls: all})
+	if heard() != 3 {
+		t.Error("it follows a roster that nobody has signed")
+	}
 }
 
 // A narrowPath is a proxy that acts like a path with a small MTU. Handshakes and pings pass,

@@ -47,6 +47,7 @@ type Link struct {
 	roster.Member
 	role    pki.Role
 	rosters roster.Holder
+	hear    func(roster.Roster) // is given each roster that the member sends, saved or not
 	logger  *slog.Logger
 	warned  sync.Once // about a bad roster, which would come again with every ping
 	ctx     context.Context
@@ -170,6 +171,9 @@ func (l *Link) use(ctx context.Context, p *path, conn net.Conn, took time.Durati
 		padding = nil
 		if err := taker.take(reply, askWait); err != nil {
 			l.warned.Do(func() { l.logger.Error("cannot use the roster that a member sent", "member", l.Name, "err", err) })
+		}
+		if reply.Roster != nil {
+			l.hear(*reply.Roster)
 		}
 		theirs = reply.Version
 		if !reply.Refused {

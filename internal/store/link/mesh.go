@@ -22,6 +22,7 @@ type Mesh struct {
 	rosters   roster.Holder
 	protocols map[pki.Role]string
 	logger    *slog.Logger
+	heard     heardRoster
 
 	mu    sync.Mutex
 	links map[string]*Link // by name; those of removed members stay, closed
@@ -30,7 +31,11 @@ type Mesh struct {
 // NewMesh follows the roster until ctx ends, speaking one protocol to each role.
 func NewMesh(ctx context.Context, ep *session.Endpoint, rosters roster.Holder, protocols map[pki.Role]string, logger *slog.Logger) *Mesh {
 	m := &Mesh{ctx: ctx, ep: ep, rosters: rosters, protocols: protocols, logger: logger, links: map[string]*Link{}}
-	go roster.Await(ctx, rosters, func(r roster.Roster) bool { m.follow(r); return false })
+	go roster.Await(ctx, rosters, func(r roster.Roster) bool {
+		m.heard.take(r)
+		m.follow(r)
+		return false
+	})
 	return m
 }
 
@@ -68,7 +73,7 @@ func (m *Mesh) To(role pki.Role, member roster.Member) *Link {
 	} else if l != nil { // it was to join at another address, and that came to nothing
 		l.close()
 	}
-	l := &Link{Member: member, role: role, rosters: m.rosters, logger: m.logger}
+	l := &Link{Member: member, role: role, rosters: m.rosters, hear: m.hear, logger: m.logger}
 	l.paths.Store(new([]*path))
 	l.ctx, l.close = context.WithCancel(m.ctx)
 	if m.removed(member.Name) {
