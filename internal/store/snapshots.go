@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -41,19 +40,20 @@ const (
 // And Raft's passes over a snapshot that it cannot read, as if there were none. So the
 // description of the latest is read once, and kept; and a failure to read the rest stops the node.
 type snapshots struct {
-	files *raft.FileSnapshotStore
-	dir   string
-	fail  func(error)
+	dir    string
+	logger hclog.Logger
+	fail   func(error)
 
+	creating  sync.Mutex   // see Create
 	replacing sync.RWMutex // locked while one snapshot takes another's place
 	latest    atomic.Pointer[raft.SnapshotMeta]
 }
 
 // openSnapshots removes those that were left unfinished.
 func openSnapshots(dataDir string, logger hclog.Logger, fail func(error)) (s *snapshots, err error) {
-	s = &snapshots{dir: filepath.Join(dataDir, snapshotsDir), fail: fail}
+	s = &snapshots{dir: filepath.Join(dataDir, snapshotsDir), logger: logger, fail: fail}
 	s.removeUnfinished("")
-	if s.files, err = raft.NewFileSnapshotStoreWithLogger(dataDir, 1, logger); err != nil {
+	if err := os.MkdirAll(s.dir, 0o755); err != nil {
 		return nil, err
 	}
 	dirs, err := snapshotDirs(dataDir)
@@ -139,7 +139,7 @@ func (s *snapshots) Open(id string) (*raft.SnapshotMeta, io.ReadCloser, error) {
 	if latest == nil || latest.ID != id {
 		return nil, nil, errReplaced
 	}
-	_, state, err := s.files.Open(id)
+	state, err := openState(filepath.Join(s.dir, id))
 	if err != nil {
 		err = fmt.Errorf("cannot read the snapshot in %s: %w", filepath.Join(s.dir, id), err)
 		s.fail(err)
@@ -148,8 +148,47 @@ func (s *snapshots) Open(id string) (*raft.SnapshotMeta, io.ReadCloser, error) {
 	return latest, state, nil
 }
 
+// openState returns a snapshot's state, once that has passed its checksum.
+func openState(dir string) (*os.File, error) {
+	var meta stateSum
+	text, err := os.ReadFile(filepath.Join(dir, metaFile))
+	if err := cmp.Or(err, json.Unmarshal(text, &meta)); err != nil {
+		return nil, err
+	}
+	state, err := os.Open(filepath.Join(dir, stateFile))
+	if err != nil {
+		return nil, err
+	}
+	if err = meta.check(dir, state); err == nil {
+		_, err = state.Seek(0, io.SeekStart)
+	}
+	if err != nil {
+		return nil, errors.Join(err, state.Close())
+	}
+	return state, nil
+}
+
+// stateSum is the part of a metaFile that has the checksum of the state.
+type stateSum struct{ CRC []byte }
+
+func (want stateSum) check(dir string, state io.Reader) error {
+	sum := crc64.New(crc64.MakeTable(crc64.ECMA))
+	if _, err := io.Copy(sum, state); err != nil || bytes.Equal(want.CRC, sum.Sum(nil)) {
+		return err
+	}
+	return disk.Damaged(filepath.Join(dir, stateFile), "it fails its checksum")
+}
+
+// Create is the only use of Raft's store. To open that makes and removes
+// a file, which a server must not need at its start: it may have no free inodes.
 func (s *snapshots) Create(v raft.SnapshotVersion, index, term uint64, c raft.Configuration, cIndex uint64, t raft.Transport) (raft.SnapshotSink, error) {
-	sink, err := s.files.Create(v, index, term, c, cIndex, t)
+	s.creating.Lock()
+	files, err := raft.NewFileSnapshotStoreWithLogger(filepath.Dir(s.dir), 1, s.logger)
+	s.creating.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	sink, err := files.Create(v, index, term, c, cIndex, t)
 	if err != nil {
 		s.removeUnfinished(fmt.Sprintf("%d-%d-", term, index))
 		return nil, err
@@ -197,7 +236,7 @@ func checkSnapshots(dataDir string) error {
 		return err
 	}
 	for _, dir := range dirs {
-		var meta struct{ CRC []byte }
+		var meta stateSum
 		text, metaErr := os.ReadFile(filepath.Join(dir, metaFile))
 		state, stateErr := os.ReadFile(filepath.Join(dir, stateFile))
 		seal, unsealed := os.ReadFile(filepath.Join(dir, sealFile))
@@ -206,12 +245,14 @@ func checkSnapshots(dataDir string) error {
 				return fmt.Errorf("%w. Nothing was changed: check the disk, and start again", err)
 			}
 		}
-		switch sum := crc64.Checksum(state, crc64.MakeTable(crc64.ECMA)); {
+		switch {
 		case metaErr != nil || stateErr != nil:
 		case json.Unmarshal(text, &meta) != nil || unsealed == nil && !bytes.Equal(seal, sealOf(text)):
 			return disk.Damaged(filepath.Join(dir, metaFile), "it cannot be read, or does not match "+sealFile)
-		case !bytes.Equal(meta.CRC, binary.BigEndian.AppendUint64(nil, sum)):
-			return disk.Damaged(filepath.Join(dir, stateFile), "it fails its checksum")
+		default:
+			if err := meta.check(dir, bytes.NewReader(state)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

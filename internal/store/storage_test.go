@@ -192,3 +192,15 @@ func TestASnapshotReplacesALongerLog(t *testing.T) {
 	c.start(deposed)
 	c.expect("19", deposed)
 }
+
+// Bug 1421. The disk may have no free inodes.
+func TestOpeningTheSnapshotsMakesNoFile(t *testing.T) {
+	data, longAgo := t.TempDir(), time.Unix(1, 0)
+	dir := filepath.Join(data, snapshotsDir)
+	must(0, os.Mkdir(dir, 0o700))
+	must(0, os.Chtimes(dir, longAgo, longAgo))
+	must(openSnapshots(data, raftLogger(quiet), func(error) {}))
+	if !must(os.Stat(dir)).ModTime().Equal(longAgo) {
+		t.Error("a file was made in the directory")
+	}
+}
