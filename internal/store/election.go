@@ -23,6 +23,8 @@ type electionTimer struct {
 	started atomic.Int64 // the running time of the last restart
 	// notBefore is the running time until which another candidate goes first.
 	notBefore atomic.Int64
+	// roundFailed is true while there is no result to wait for: see [Prospect].
+	roundFailed atomic.Bool
 }
 
 // restart is called when a leader speaks, and when this server has voted.
@@ -31,6 +33,14 @@ func (t *electionTimer) restart() { t.started.Store(int64(t.node.clock.now())) }
 // giveWay is called when this server has granted a pre-vote. To stand while
 // that candidate saves its term would split the vote.
 func (t *electionTimer) giveWay() { t.notBefore.Store(int64(t.node.clock.now() + silence/4)) }
+
+// timeout returns the least time without a leader after which this server stands.
+func (t *electionTimer) timeout() time.Duration {
+	if t.roundFailed.Load() {
+		return t.node.withDistance(silence)
+	}
+	return time.Duration(t.wait.Load())
+}
 
 // run also checks the lease while this server leads. It returns when the node ends.
 func (t *electionTimer) run() {
@@ -67,7 +77,7 @@ func (t *electionTimer) run() {
 		}
 
 		now, allowance := n.clock.read(time.Now())
-		due := time.Duration(t.started.Load()) + time.Duration(spread*float64(t.wait.Load()))
+		due := time.Duration(t.started.Load()) + time.Duration(spread*float64(t.timeout()))
 		if t.started.Load() != askedAt { // to repeat a pre-vote deposes nobody, and needs no allowance
 			due += allowance
 		}
@@ -121,7 +131,7 @@ func (n *node) preVote(term uint64) bool {
 		if id := <-answers; id != "" {
 			granted = append(granted, id)
 		}
-		if len(granted) > len(voters)/2 && n.couldBeFinal(voters, granted) {
+		if len(granted) > len(voters)/2 && n.couldBeFinal(voters, granted, (*link.Link).Up) {
 			return true
 		}
 	}
@@ -130,10 +140,10 @@ func (n *node) preVote(term uint64) bool {
 
 // couldBeFinal reports whether a majority's votes would get past the gate: enough witnesses are in reach, or no vote is missing.
 // A term that cannot be won restarts every server's timer, and so holds up the one server that all would vote for.
-func (n *node) couldBeFinal(voters, granted []raft.ServerID) bool {
+func (n *node) couldBeFinal(voters, granted []raft.ServerID, mayNote func(witness *link.Link) bool) bool {
 	_, seating := n.disk.seated()
 	c := n.store.convene(seating.Roster)
-	return c.Witnessed(func(witness int) bool { return c.witnesses[witness].Up() }) || c.Unanimous(func(server int) bool {
+	return c.Witnessed(func(witness int) bool { return mayNote(c.witnesses[witness]) }) || c.Unanimous(func(server int) bool {
 		id := raft.ServerID(c.servers[server].Name)
 		return slices.Contains(granted, id) || !slices.Contains(voters, id)
 	})
@@ -160,6 +170,7 @@ func (n *node) stand(term uint64, reply *Reply[raft.TimeoutNowResponse]) error {
 			n.followNobody(in)
 		}
 	}
+	n.round.join(n.raft.CurrentTerm()+1, n.store.name)
 	return pass(n, &raft.TimeoutNowRequest{RPCHeader: n.header()}, nil, reply)
 }
 

@@ -65,6 +65,7 @@ type node struct {
 	clock       runningClock
 	lease       lease
 	elections   electionTimer
+	round       electionRound
 	failover    failover
 	notary      *notary
 	yields      atomic.Int64 // a duration: see warnOfSlowElection
@@ -145,6 +146,7 @@ func (n *node) run() error {
 	chores.Go(func() { n.clock.run(n.ctx) })
 	chores.Go(n.sendHeartbeats)
 	chores.Go(n.elections.run)
+	chores.Go(n.watchRound)
 	chores.Go(n.failover.run)
 	chores.Go(n.yieldWhenSlow)
 	chores.Go(n.yieldWhenBadlyPlaced)
@@ -193,7 +195,8 @@ func (n *node) startRaft(floor guard.Mark, members roster.Roster) (err error) {
 	config := raft.DefaultConfig()
 	config.LocalID = raft.ServerID(n.store.name)
 	config.Logger = raftLogger(n.store.logger)
-	config.HeartbeatTimeout, config.ElectionTimeout, config.LeaderLeaseTimeout = raftTimeout, raftTimeout, raftTimeout
+	config.HeartbeatTimeout, config.LeaderLeaseTimeout = raftTimeout, raftTimeout
+	config.ElectionTimeout = longestRound // after which the library forgets the votes
 	if !floor.Admits(n.disk.current().Last) {
 		// Until catchUp. A log this short may end at a roster of this server alone,
 		// which would elect itself with no message for the transport to stop.

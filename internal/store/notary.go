@@ -73,6 +73,13 @@ func (no *notary) hearOut(ctx context.Context, c *council, term uint64, deadline
 	})
 }
 
+// declined reports whether a witness has answered in a term, and has not noted it.
+func (no *notary) declined(l *link.Link, term uint64) bool {
+	no.mu.Lock()
+	defer no.mu.Unlock()
+	return no.heard[l] >= term && no.noted[l].Term < term
+}
+
 // progress returns what the witnesses are being told, and what one of them has noted.
 func (no *notary) progress(l *link.Link) (wanted, noted guard.Mark) {
 	no.mu.Lock()

@@ -9,7 +9,8 @@ import (
 
 // A round of an election has three syncs in a row: the candidate's, the voter's and the
 // witness's. Raft forgets the votes of a round that it gives up, so with a fixed limit slow
-// disks would elect nobody, ever.
+// disks would elect nobody, ever. A round whose [Prospect] is known needs no limit. This file paces the
+// others: those in which the vote may be split, and those of a candidate of an earlier release.
 
 // longestGuess bounds the time that a round gets for the sake of other machines' disks.
 // Rounds also fail for want of a witness, and one split vote must not outlast a write's patience.
@@ -112,28 +113,19 @@ func (o *otherDisks) inARow(hasLeader bool) time.Duration {
 // paceElections sets how long a round may take. A leader's silence is noticed as soon as ever.
 func (n *node) paceElections(pace *electionPace, hasLeader bool, term uint64) {
 	round := pace.round(hasLeader, term, max(n.disk.took.usual(), time.Duration(n.yields.Load())), n.otherDisks.inARow(hasLeader))
-	withDistance := func(d time.Duration) time.Duration {
-		return max(d, min(d+roundTripsInAnElection*n.store.RoundTrip(), patience))
-	}
-	n.elections.wait.Store(int64(withDistance(pace.wait(round))))
-	round = withDistance(round)
-	// The library must keep the votes for a whole round. For a leader, the same setting bounds a handover.
-	keepVotes := raftTimeout
-	if n.raft.State() != raft.Leader {
-		keepVotes = max(keepVotes, round, min(round+2*n.clock.allowance(), patience))
-	}
-	n.tune(func(c *raft.ReloadableConfig) {
-		if c.HeartbeatTimeout != never {
-			c.ElectionTimeout = keepVotes
-		}
-	})
+	n.elections.wait.Store(int64(n.withDistance(pace.wait(round))))
+}
+
+// withDistance adds the round trips of an election to a wait.
+func (n *node) withDistance(d time.Duration) time.Duration {
+	return max(d, min(d+roundTripsInAnElection*n.store.RoundTrip(), patience))
 }
 
 // endNever lets a server that began below its floor stand for election.
 func (n *node) endNever() {
 	n.tune(func(c *raft.ReloadableConfig) {
 		if c.HeartbeatTimeout == never {
-			c.HeartbeatTimeout, c.ElectionTimeout = raftTimeout, raftTimeout
+			c.HeartbeatTimeout, c.ElectionTimeout = raftTimeout, longestRound
 		}
 	})
 }

@@ -34,6 +34,8 @@ type Status struct {
 	Disk           time.Duration // see [diskTimes.latest]
 	// SetAside says that its log is empty, and that it has an earlier one in set-aside/. It is only for surveys.
 	SetAside bool
+	// Round is how its candidacy stands. An earlier release does not say.
+	Round Prospect
 }
 
 // Reply is Raft's response, and the run that gave it.
@@ -103,6 +105,7 @@ func (v service) Status(survey bool, status *Status) error {
 		status.Run, status.Whole, status.Leading = n.id, n.floor.Load() == nil, n.raft.State() == raft.Leader && !n.disk.hangs()
 		status.HasLeader = v.store.Leader() != ""
 		status.SuspectsLeader = n.failover.suspectsLeader()
+		status.Round = n.ownProspect()
 	}
 	status.Waiting = *v.store.waiting.Load()
 	status.Doubted, status.DiskHangs, status.Disk = n.disk.doubted.Load(), n.disk.hangs(), n.disk.took.latest()
@@ -249,6 +252,10 @@ func (v service) PreVote(req *raft.RequestPreVoteRequest, reply *Reply[raft.Requ
 		req.Addr = []byte(leader) // the one candidate that Raft does not turn down while it has a leader
 	}
 	err = pass(n, req, nil, reply)
+	isAhead := n.disk.current().Last.Before(guard.Position{Term: req.LastLogTerm, Index: req.LastLogIndex})
+	if !isAhead && n.ownProspect() == winnable { // its round would need the same disks, from the start
+		reply.Response.Granted = false
+	}
 	if reply.Response.Granted {
 		n.elections.giveWay()
 	}
@@ -256,6 +263,7 @@ func (v service) PreVote(req *raft.RequestPreVoteRequest, reply *Reply[raft.Requ
 }
 
 func (v service) Vote(req *raft.RequestVoteRequest, reply *Reply[raft.RequestVoteResponse]) error {
+	candidate := string(req.ID)
 	n, err := v.voter(&req.RPCHeader, req.LastLogTerm, req.LastLogIndex)
 	if err != nil {
 		return err
@@ -263,6 +271,7 @@ func (v service) Vote(req *raft.RequestVoteRequest, reply *Reply[raft.RequestVot
 	req.LeadershipTransfer = req.LeadershipTransfer || n.leaderIsSilent()
 	err = pass(n, req, nil, reply)
 	if reply.Response.Granted {
+		n.round.join(req.Term, candidate)
 		n.elections.restart()
 	}
 	return err

@@ -201,6 +201,18 @@ func (transport) RequestPreVote(raft.ServerID, raft.ServerAddress, *raft.Request
 
 // RequestVote asks for a vote, and keeps it from Raft until it is final.
 func (t transport) RequestVote(id raft.ServerID, _ raft.ServerAddress, req *raft.RequestVoteRequest, resp *raft.RequestVoteResponse) error {
+	t.round.join(req.Term, t.store.name)
+	t.round.record(req.Term, id, unanswered)
+	err := t.requestVote(id, req, resp)
+	if err != nil {
+		t.round.record(req.Term, id, undelivered)
+	} else if !resp.Granted {
+		t.round.record(req.Term, id, against)
+	}
+	return err
+}
+
+func (t transport) requestVote(id raft.ServerID, req *raft.RequestVoteRequest, resp *raft.RequestVoteResponse) error {
 	if !t.admits(req.LastLogTerm, req.LastLogIndex) {
 		return errBelowFloor
 	}
@@ -213,8 +225,11 @@ func (t transport) RequestVote(id raft.ServerID, _ raft.ServerAddress, req *raft
 	if err != nil {
 		return err
 	}
-	if reply.Response.Granted && !g.hold(peer, guard.Promise{Run: reply.Run, Index: aVote}) {
-		return errNotFinal
+	if reply.Response.Granted {
+		t.round.record(req.Term, id, inFavour)
+		if !g.hold(peer, guard.Promise{Run: reply.Run, Index: aVote}) {
+			return errNotFinal
+		}
 	}
 	*resp = reply.Response
 	return nil

@@ -70,14 +70,28 @@ func TestAVerySlowDiskElsewhereLetsALeaderBeElected(t *testing.T) {
 			if !view.mu.await(ctx, func() bool { return view.current.name != "" && view.current.name != leader }) {
 				t.Fatal("nobody was elected")
 			}
-			knownbug.Expect(t, knownbug.Bug{ID: "48", Failure: "the election took", Sometimes: true}, func() error {
-				if took := time.Since(began); took > 3*time.Second {
-					return fmt.Errorf("the election took %v, and writes are owed after 3 s", took.Round(100*time.Millisecond))
-				}
-				return nil
-			})
+			if took := time.Since(began); took > 3*time.Second {
+				t.Errorf("the election took %v, and writes are owed after 3 s", took.Round(100*time.Millisecond))
+			}
 		})
 	}
+}
+
+// What is left of bug 48. The candidate, the voter and the witness sync one after another.
+func TestAnElectionAmongVerySlowDisksEndsInTime(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	leader, followers := c.roles()
+	c.slowSyncsOf(1100*time.Millisecond, append(followers, "r1")...)
+	began := time.Now()
+	c.kill(leader)
+	c.roles()
+	knownbug.Expect(t, knownbug.Bug{ID: "48", Failure: "the election took", Sometimes: true}, func() error {
+		if took := time.Since(began); took > 3*time.Second {
+			return fmt.Errorf("the election took %v, and writes are owed after 3 s", took.Round(100*time.Millisecond))
+		}
+		return nil
+	})
 }
 
 func TestARoundGetsLongerOnlyForSlowDisksOrAfterFailures(t *testing.T) {
@@ -181,16 +195,29 @@ func TestACandidateThatHasBegunNoTermTriesAgainSoonHoweverSlowItsDisk(t *testing
 	}
 }
 
-// What is left of bug 258.
+// Bug 258. The round waits for the witness's disk when the candidate loses its voter, and the voter its candidate.
 func TestACandidateThatIsCutOffInMidRoundStandsAgainInTime(t *testing.T) {
-	var pace electionPace
-	pace.round(true, 5, time.Second, 0)
-	knownbug.Expect(t, knownbug.Bug{ID: "258", Failure: "waits up to"}, func() error {
-		if longest := 2 * pace.wait(pace.round(false, 6, time.Second, 0)); longest > 3*time.Second { // as Raft draws it
-			return fmt.Errorf("it waits up to %v", longest)
-		}
-		return nil
-	})
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	leader, followers := c.roles()
+	stalled, release := context.WithCancel(t.Context())
+	defer release()
+	c.Cleanup(disk.BeforeSync(c.path("r1")+"/", func() error { <-stalled.Done(); return nil }))
+	term := c.node(leader).running().raft.CurrentTerm()
+	c.kill(leader)
+	both := func(holds func(*node) bool) func() bool {
+		return func() bool { return holds(c.node(followers[0]).running()) && holds(c.node(followers[1]).running()) }
+	}
+	c.until("both are in a long round", both(func(n *node) bool {
+		n.disk.took.add(time.Second)
+		n.disk.took.add(time.Second)
+		return n.raft.CurrentTerm() > term && n.elections.timeout() >= patience
+	}))
+	c.cut(followers[0])
+	c.until("neither waits that round out", both(func(n *node) bool { return 2*n.elections.timeout() < 3*time.Second }))
+	release()
+	c.heal()
+	c.write(followers[0], "after")
 }
 
 // What is left of bug 257. The link needs 4 s for this entry.
@@ -271,7 +298,7 @@ func TestTheElectionOfAHandoverAllowsForTheLeadersDisk(t *testing.T) {
 		old.disk.took.add(0)
 		old.warnOfSlowElection()
 		heir.paceElections(&electionPace{}, false, 1)
-		return heir.raft.ReloadableConfig().ElectionTimeout == patience && heir.elections.wait.Load() == int64(patience)
+		return heir.raft.ReloadableConfig().ElectionTimeout >= patience && heir.elections.wait.Load() == int64(patience)
 	})
 }
 

@@ -1,6 +1,6 @@
 # Bug 258: after a slow spell of its disk and a short cut, a former leader waits up to 4 s to stand again
 
-State: partly fixed. A cut in the middle of a round still costs that round
+State: fixed
 
 Found by the tester of the fix of [bug 185](185-one-slow-sync-stops-writes.md).
 
@@ -14,12 +14,12 @@ Two slow writes make a round of an election 2 to 4 s long. The server stood whil
 
 ## Fix
 
-Pre-votes need no disk. So a candidate gets the long round only once a term has begun. One that is cut off in the middle of such a round still waits it out.
+Pre-votes need no disk. So a candidate gets the long round only once a term has begun. That round ends as soon as too few members are in reach to win it (`internal/store/round.go`). A voter asks its candidate, and so does not wait it out either.
 
 ## Test
 
 `TestACandidateThatHasBegunNoTermTriesAgainSoonHoweverSlowItsDisk` printed `after a pre-vote that failed it waits 2s` without the fix. The script passed, in its one run: writes were saved again within 0.8 s, in all 8 rounds.
-`TestACandidateThatIsCutOffInMidRoundStandsAgainInTime` is expected to fail; it looks only at the limit.
+`TestACandidateThatIsCutOffInMidRoundStandsAgainInTime` cuts a candidate from its voter while the round waits for the witness. It replaces an expected failure that looked only at the limit.
 
 ## Cost
 

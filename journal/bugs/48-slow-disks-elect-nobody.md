@@ -1,6 +1,6 @@
 # Bug 48: with 100 ms for a sync, no leader is ever elected
 
-State: partly fixed. With syncs of 0.7 s or more an election has taken over 3 s
+State: partly fixed. An election still takes over 3 s if its three syncs do
 
 Found by the reviewer of CI, at `8e48481`.
 
@@ -22,6 +22,8 @@ the term, the vote's term and the vote's name, on the candidate and again on the
 - That still elected nobody if another machine's syncs took over 1.6 s. So a voter now says what its disk takes, and the candidate times the witnesses' notes.
   After two rounds that fail, a round gets at least that long, counting up to 2 s for each sync. A slower disk counts as hung.
 - Going by one write was itself [bug 185](185-one-slow-sync-stops-writes.md), and waiting out a round before any term had begun was [bug 258](258-candidate-waits-out-a-round.md).
+- Learning of a slow disk from rounds that failed took 7 to 18 s. So a round now lasts for as long as its calls can still win it, up to 6 s (`internal/store/round.go`).
+  Its voters ask the candidate, and wait. A server with a longer log is not held back, and a round that has met a refusal goes by the clock as before.
 - A node no longer holds the lock on its roster while it saves a new one. Every ping and every write needs that lock.
 
 ## Test
@@ -32,13 +34,17 @@ Both outside checks pass now: with 120 ms a sync, a write was saved 1.3 s after 
 
 `TestAVerySlowDiskElsewhereLetsALeaderBeElected` has a voter, and a reflector, with 1.8 s for each sync. Before the last part of the fix, none of 16 such clusters had a leader after 40 s. With it, all 16 had one after 7.2 to 14.5 s.
 It replaces an expected failure that waited only 8 s, too short for the rounds that it takes to learn of the disk.
-The outside audit pointed out that this left the 3 s untested. So the same test now also holds the election to 3 s, and that part is expected to fail.
-An election that needs such a disk takes a sync for the vote or the note, and the first write another: 3.6 s at the least. The rest of the wait could be shortened, and that was not tried.
+The outside audit pointed out that this left the 3 s untested. So the same test now also holds the election to 3 s.
+Before rounds went by their calls it took 7.4 and 7.9 s with the slow voter, and 12.6 and 14.2 s with the slow reflector. Now each whole case took 2.2 or 2.3 s.
+
+**What is left** is the three syncs in a row. With 1.1 s for each the election took 3.3 s, and `TestAnElectionAmongVerySlowDisksEndsInTime` is expected to fail.
+The library saves a candidate's term before it asks for votes, and a witness may note only what a majority has promised. To overlap them was not tried.
 
 ## Cost
 
 None known with syncs under 50 ms. After several failed rounds, a split vote costs up to 1.6 s in place of 0.4 s.
-Beside a disk that is slow again and again, it costs a round that is long enough for that disk. Replies between servers have one more field.
+Beside a disk that is slow again and again, it costs a round that is long enough for that disk. Replies between servers have one more field, and so has a status, which an earlier release ignores.
+A voter whose disk hangs holds a round open for 2 s, and witnesses whose disks hang for 6 s.
 
 ## Second reading
 
