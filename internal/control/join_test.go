@@ -5,13 +5,14 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/harness/knownbug"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 )
 
 func TestAJoinerGetsACertificateForItsOwnKeyAndRoleAlone(t *testing.T) {
@@ -66,6 +67,7 @@ func TestAJoinerGetsACertificateForItsOwnKeyAndRoleAlone(t *testing.T) {
 func TestAJoinThatLosesToARivalOnAnotherServerSpendsNothing(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 0)
+	must(r.log.Propose(t.Context(), intent.Command{At: time.Now(), Raise: level.L12}.Encode()))
 	secret := r.grant("one", api.Grant{Role: api.Invited, Joins: "reflector", TTLSeconds: 60})
 	joinWithANewKey := func() int {
 		csr := must(x509.CreateCertificateRequest(rand.Reader, new(x509.CertificateRequest), must(pki.NewKey())))
@@ -77,10 +79,7 @@ func TestAJoinThatLosesToARivalOnAnotherServerSpendsNothing(t *testing.T) {
 		t.Fatalf("the loser got %d", status)
 	}
 	r.log.rivalWon = false
-	knownbug.Expect(t, knownbug.Bug{ID: "447", Failure: "got 403"}, func() error {
-		if status := joinWithANewKey(); status != http.StatusOK {
-			return fmt.Errorf("another machine with the loser's invitation got %d", status)
-		}
-		return nil
-	})
+	if status := joinWithANewKey(); status != http.StatusOK {
+		t.Errorf("another machine with the loser's invitation got %d", status)
+	}
 }

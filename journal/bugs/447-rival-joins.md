@@ -1,6 +1,6 @@
 # Bug 447: a join that loses to a rival has spent its invitation
 
-State: partly fixed
+State: fixed
 
 ## How it showed
 
@@ -14,16 +14,17 @@ A join is checked, then spends its invitation, and then changes the roster. Both
 
 On each control server, members now join one at a time.
 
-Rivals that go to two servers can still both pass the check. The loser's command then works in the same directory with another `--address`; any other machine needs a new invitation and a new name.
-A full fix would spend the invitation and change the roster in one entry of the log, and Raft keeps those apart. Giving the invitation back afterwards could free one that a repeat of the same join has just used. Neither was built.
+Rivals that go to two servers can still both pass the check. From level 12, the loser's server then withdraws the join, which frees the invitation and the name, before it answers 409. If it cannot, it answers 504.
+A join that has been repeated is not withdrawn, since the roster may have taken the repeat. The same directory can still join with another `--address`.
 
 ## Test
 
-`TestAJoinThatLosesToARivalSpendsNothing`, and `checks/run refused-rival-join`. Both failed without the fix. `TestAJoinThatLosesToARivalOnAnotherServerSpendsNothing` is expected to fail.
+`TestAJoinThatLosesToARivalSpendsNothing`, and `checks/run refused-rival-join`. Both failed without the fix. `TestAJoinThatLosesToARivalOnAnotherServerSpendsNothing` got 403 without the withdrawal.
+`TestAJoinIsWithdrawnOnlyIfItWasNotRepeated` holds an invitation to one node.
 
 ## Cost
 
-A member's join can wait for another's, and gets 429 after 4 s. Hosts do not wait.
+A member's join can wait for another's, and gets 429 after 4 s. Hosts do not wait. A join has one more field at level 12, and the state has one more key for each member that repeated its join.
 
 ## Second reading
 

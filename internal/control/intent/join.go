@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
@@ -21,6 +22,8 @@ type Join struct {
 	// ID is zero unless the node has shown a certificate for this name, role and
 	// key, and only wants it signed again.
 	ID uint32
+	// Withdraw undoes a member's join that the roster has refused: the invitation and the name are free again.
+	Withdraw bool
 }
 
 // A nodeName is a role, a slash and a name.
@@ -29,6 +32,9 @@ type nodeName string
 const hostRole = "host"
 
 func nameOf(role, name string) nodeName { return nodeName(role + "/" + name) }
+
+// repeatOf is the name under which a member's key is tied a second time, once it has repeated its join.
+func repeatOf(node nodeName) nodeName { return "repeated/" + node }
 
 // Joined reports whether a name is tied to a key.
 func (s *State) Joined(role, name string, key Hash) bool {
@@ -51,6 +57,9 @@ func (s *State) join(j Join, shareBits uint8) (*api.Registration, *api.Problem) 
 	switch {
 	case invitation.Role != api.Invited:
 		return nil, invitation.Forbidden()
+	case j.Withdraw:
+		s.withdraw(j, invitation)
+		return nil, nil
 	case invitation.Node != "" && invitation.Node != j.Name:
 		return nil, Refusal(http.StatusForbidden, api.CodeForbidden, "the invitation is for %s alone: join under that name, or ask for another", invitation.Node)
 	case invitation.usedBy != Hash{} && (invitation.usedBy != j.Key || !known):
@@ -74,13 +83,33 @@ func (s *State) join(j Join, shareBits uint8) (*api.Registration, *api.Problem) 
 		}
 	}
 	s.nodeKeys[nameOf(role, j.Name)] = j.Key
+	if known && isMemberRole(role) && s.level >= level.L12 {
+		s.nodeKeys[repeatOf(nameOf(role, j.Name))] = j.Key
+	}
 	if forOne {
-		tokens := slices.Clone(s.keyring.tokens)
-		used := *invitation
-		used.usedBy, tokens[slices.Index(tokens, invitation)] = j.Key, &used
-		s.keyring = s.keyring.with(tokens)
+		s.markUsed(invitation, j.Key)
 	}
 	return registration, nil
+}
+
+func isMemberRole(role string) bool { return role != hostRole && role != edgeRole }
+
+// withdraw leaves a join that has been repeated, for the roster may take that other request.
+func (s *State) withdraw(j Join, invitation *Token) {
+	role := invitation.Joins
+	node := nameOf(role, j.Name)
+	if isMemberRole(role) && invitation.usedBy == j.Key && s.nodeKeys[node] == j.Key && s.nodeKeys[repeatOf(node)] != j.Key {
+		delete(s.nodeKeys, node)
+		s.markUsed(invitation, Hash{})
+	}
+}
+
+func (s *State) markUsed(invitation *Token, by Hash) {
+	used := *invitation
+	used.usedBy = by
+	tokens := slices.Clone(s.keyring.tokens)
+	tokens[slices.Index(tokens, invitation)] = &used
+	s.keyring = s.keyring.with(tokens)
 }
 
 func (s *State) joinHost(j Join, pod string, shareBits uint8) (receipt, *api.Problem) {
@@ -122,6 +151,9 @@ func (c *coder) join(j *Join) {
 	text(c, &j.Address)
 	c.hash(&j.Key)
 	number(c, &j.ID)
+	if c.since(level.L12, j.Withdraw) {
+		c.bool(&j.Withdraw)
+	}
 }
 
 func (c *coder) nodeKeys(keys map[nodeName]Hash) {

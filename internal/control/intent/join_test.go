@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 )
 
 func TestInvitations(t *testing.T) {
@@ -55,6 +56,29 @@ func TestInvitations(t *testing.T) {
 		}
 		if err := (api.Result{Problem: reply.Problem}).Err(); api.CodeOf(err) != step.code || id != step.gets {
 			t.Errorf("step %d, %+v: got id %d, %v", i, step, id, err)
+		}
+	}
+}
+
+// The roster may have taken the repeat, and the invitation would then serve two nodes.
+func TestAJoinIsWithdrawnOnlyIfItWasNotRepeated(t *testing.T) {
+	for joins, isFree := range map[int]bool{1: true, 2: false} {
+		s := cluster(2, "10.0.0.0/16")
+		s.Apply(Command{Raise: level.L12})
+		grant := api.Grant{Role: api.Invited, Joins: "reflector", TTLSeconds: 60, SHA256: api.HashSecret("one")}
+		s.Apply(Command{At: epoch, Token: &TokenOp{Name: "one", Grant: &grant}})
+		join := func(key string, withdraw bool) *api.Problem {
+			return s.Apply(Command{At: epoch, By: HashOf("one"), Join: &Join{Name: "r", Key: HashOf(key), Withdraw: withdraw}}).Problem
+		}
+		for range joins {
+			join("a", false)
+		}
+		if join("b", true); join("b", false) == nil {
+			t.Fatal("another key has withdrawn the join")
+		}
+		join("a", true)
+		if problem := join("b", false); (problem == nil) != isFree {
+			t.Errorf("after %d joins and a withdrawal, another key got %v", joins, problem)
 		}
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/control/writes"
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/store"
 )
@@ -40,7 +41,7 @@ func (reg *Registrar) Join(ctx context.Context, by writes.Author, request api.Jo
 	if problem != nil {
 		return nil, problem
 	}
-	if a.isMember() { // or else two rivals could both pass checkConflicts, and the loser would have spent its invitation
+	if a.isMember() { // or else two rivals could both pass checkConflicts, and the loser would have to withdraw
 		select {
 		case reg.joinTurn <- struct{}{}:
 			defer func() { <-reg.joinTurn }()
@@ -160,6 +161,7 @@ func (reg *Registrar) checkConflicts(a applicant) *api.Problem {
 // enrol spends the invitation, gives the applicant its id, and returns the roster for it.
 func (reg *Registrar) enrol(ctx context.Context, by writes.Author, a *applicant) (roster.Roster, *api.Problem) {
 	join := &intent.Join{Name: a.Name, Address: a.Addr, Key: a.keyHash, ID: a.ID}
+	mayWithdraw := reg.machine.Level() >= level.L12 // read first, as a lower level keeps no record of repeats
 	reply, err := reg.writer.Propose(ctx, by, intent.Command{Join: join})
 	members, _ := reg.node.Roster()
 	switch {
@@ -178,6 +180,12 @@ func (reg *Registrar) enrol(ctx context.Context, by writes.Author, a *applicant)
 	}
 	a.Member, members, err = reg.log.AddMember(ctx, a.role, a.Member)
 	if refusal, ok := errors.AsType[store.Refusal](err); ok {
+		if mayWithdraw { // a rival has come first, through another server
+			join.Withdraw = true
+			if _, err := reg.writer.Propose(ctx, by, intent.Command{Join: join}); err != nil {
+				return members, replica.WriteFailure(store.ErrUnknown) // a refusal would say that nothing has changed
+			}
+		}
 		return members, intent.Refusal(http.StatusConflict, api.CodeExists, "%v", refusal)
 	} else if err != nil {
 		return members, replica.WriteFailure(err)
