@@ -26,8 +26,13 @@ After 2 s of one message a host sets that reflector's report aside until the mes
 
 ## Cost
 
-None known. Bytes are seen a TLS record at a time, which is up to 16 KB, so a link below about 100 kbit/s still cannot carry a large message.
+None known.
 
 ## Second reading
 
 `slow-link.txt` fails with the host's part of the fix taken out. The test with real daemons passed 20 times with `-race`. Reading found nothing.
+
+## Below 100 kbit/s
+
+Bytes were seen a TLS record at a time, which is up to 16 KB. With `KBIT=48 checks/run host-gets-ready-behind-slow-link`, a host was sent 275 KB in 45 s and never got ready.
+The socket under TLS now reports them. That host got ready after 36.6 s and 221 KB, in one run. The test is `TestPartOfARecordIsASignOfLife`.

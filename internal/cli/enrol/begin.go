@@ -91,7 +91,7 @@ func BeginRestore(ctx context.Context, self *node.Dir, dataDir string, log *slog
 		}
 		return nil
 	}
-	t := takeover{self: self, dialer: session.Dialer{Credentials: self.Credentials}, log: log}
+	t := takeover{self: self, dialer: session.Dialer{Credentials: self.Credentials, Once: true}, log: log}
 	if err == nil {
 		err = json.Unmarshal(text, &t.pending)
 	}

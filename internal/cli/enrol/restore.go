@@ -76,7 +76,7 @@ func Restore(ctx context.Context, c *backup.Contents, o Restoration) (Restored, 
 	if err != nil {
 		return Restored{}, err
 	}
-	dialer := session.Dialer{Credentials: credentials}
+	dialer := session.Dialer{Credentials: credentials, Once: true}
 	last, err := lastRoster(ctx, dialer, c, o)
 	if err != nil {
 		return Restored{}, err

@@ -58,6 +58,8 @@ type Conn struct {
 	screened bool // Screen has seen the frame that is being read
 	lent     bool // the last frame was a snapshot, which a table goes on reading
 	keep     int  // the largest in that is worth keeping for the next frame
+	// toldArriving is when Arriving was last called for the frame that is being read.
+	toldArriving time.Time
 	// suspendable is set on a host's session through an edge, and suspended once a wire.Suspend has ended that.
 	suspendable, suspended bool
 
@@ -76,6 +78,7 @@ func NewConn(conn net.Conn) *Conn {
 	secure := conn.(*tls.Conn)
 	c := &Conn{Peer: Peer(conn), Limit: wire.MaxFrame, tls: secure, socket: secure.NetConn().(*socket), keep: 8 * bufferSize}
 	c.level = wire.ProtocolLevel(secure.ConnectionState().NegotiatedProtocol)
+	c.socket.arriving = nil
 	if !c.socket.eager { // it is already, if an earlier session had the connection
 		c.socket.eager = true
 	}

@@ -32,6 +32,8 @@ type Dialer struct {
 	// Fallback is for a host that has a pod, and dials a reflector itself. A reflector takes only so many of those.
 	Fallback bool
 	Gate     Gate // may be nil
+	// Once is for a caller that will not dial again soon, and so could not take the connection of a slow attempt. It waits for that.
+	Once bool
 
 	mismatches *mismatches // an Endpoint's
 	tickets    *ticketSlot // nil unless it keeps dialling one member
@@ -54,7 +56,11 @@ func (d Dialer) connect(ctx context.Context, to roster.Member, protocol string) 
 		dialer.KeepAliveConfig = quickKeepalive
 		setTimeout = retransmit.AsUsual
 	}
-	tcp, err := connectOrClaim(ctx, destination{d.From, to.Addr, protocol, d.Fallback}, func(ctx context.Context, timeout time.Duration, sent func()) (net.Conn, error) {
+	try := connectOrClaim
+	if d.Once {
+		try = connectOnce
+	}
+	tcp, err := try(ctx, destination{d.From, to.Addr, protocol, d.Fallback}, func(ctx context.Context, timeout time.Duration, sent func()) (net.Conn, error) {
 		dialer.Timeout = timeout
 		dialer.Control = func(network, address string, raw syscall.RawConn) error {
 			sent()

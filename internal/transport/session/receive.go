@@ -91,15 +91,22 @@ func (c *Conn) fill(size int) error {
 		return nil
 	}
 	c.in = slices.Grow(c.in, max(size, bufferSize)-have)
-	var told time.Time
+	if c.Arriving != nil && c.socket.arriving == nil {
+		c.socket.arriving = c.noteArriving // bound once, so that a frame allocates nothing
+	}
+	c.socket.midFrame = false
+	c.toldArriving = time.Time{}
 	for {
 		n, err := io.ReadAtLeast(c.tls, c.in[len(c.in):cap(c.in)], 1)
 		if c.in = c.in[:len(c.in)+n]; err != nil || len(c.in) >= size {
 			return err
 		}
-		if c.Arriving != nil && time.Since(told) >= arrivalGap {
-			told = time.Now()
-			c.Arriving()
-		}
+	}
+}
+
+func (c *Conn) noteArriving() {
+	if time.Since(c.toldArriving) >= arrivalGap {
+		c.toldArriving = time.Now()
+		c.Arriving()
 	}
 }

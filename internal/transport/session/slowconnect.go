@@ -73,6 +73,11 @@ func startAttempt(ctx context.Context, timeout time.Duration, connect connectFun
 	return a
 }
 
+// connectOnce makes one attempt, and waits until it ends.
+func connectOnce(ctx context.Context, _ destination, connect connectFunc) (net.Conn, error) {
+	return connect(ctx, slowConnectTimeout, func() {})
+}
+
 // connectOrClaim returns the connection of a new attempt or of an overdue one, whichever comes first.
 func connectOrClaim(ctx context.Context, to destination, connect connectFunc) (net.Conn, error) {
 	earlier, timeout := &attempt{cancel: func() {}}, slowConnectTimeout

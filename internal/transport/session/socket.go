@@ -31,6 +31,11 @@ type socket struct {
 	more    bool // the last read filled its buffer
 	taken   int  // the bytes read since the handshake
 
+	// TLS hands over only whole records, which can take seconds on a slow link. So arriving, if not nil, is
+	// called whenever a read has brought too little, just before the next.
+	arriving func()
+	midFrame bool // there has been a read since the Conn began to wait
+
 	toldInLine func() // if not nil, the first byte may be inLineNotice, and this is then called
 	closed     func() // if not nil, follows each Close
 
@@ -93,6 +98,10 @@ func (s *socket) Read(p []byte) (int, error) {
 	if !s.eager || len(p) == 0 {
 		return s.Conn.Read(p)
 	}
+	if s.midFrame && s.arriving != nil {
+		s.arriving()
+	}
+	s.midFrame = true
 	s.read.data = p
 	err := s.raw.Read(s.read.try)
 	s.read.data = nil
