@@ -27,9 +27,8 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | | A VM in no group is tracked, cannot be made `untracked`, and each new flow takes a lock of the whole host | Time an open UPF with many flows |
 | | One random reset in 128 is believed. A prefix whose VMs are all parked is still announced | Script them |
 | | Moves and parks of a VM with many prefixes are not weighed. A repeated batch pays again for the ops that it has saved | A flood of each |
-| | `perch restore` dials only once, and so may fail over a round trip of more than 500 ms | Script it |
 | | `TestDriftIsRepaired` and `TestPortsOutlastAnUpgradeAndTheWayBack` each failed once or twice at a load of over 150 | Loop them |
 | | A probe in flight was dropped as its VM moved to the sender's own host, in five records | Script it |
-| | With 0.3 s for each sync, 3 to 23% of reads got 503. A server with no free inodes exits at its start | Script them |
+| | With 0.3 s for each sync, 3 to 23% of reads got 503 | Script it |
 | | In an upgrade from 9c4be32 to 87a1b11d, a host whose agent is away for 5 s is called down, as only the new program echoes pings | None: this release has no sessions with 9c4be32 |
 | | At a load average of over 200, `TestAHostWithHalfAFrameLosesItsConnectionWithTheTrunk` and `TestABadTrunkEndsAndHarmsNobodyElse` each failed once. Both read a connection's last words, which a close can overtake | Have them wait for the words |

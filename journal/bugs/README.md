@@ -114,7 +114,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [120](120-headless-host-keeps-its-doubts.md) | a headless host does not hear a VM that moved to a host which has come back | fixed |
 | [121](121-a-packet-behind-a-probe.md) | any user's program on a host sends into any tenant, behind a probe | fixed |
 | [122](122-many-hosts-cut-off.md) | with most of a fleet cut off, an agent stalls on each verdict and for seconds on a reading | fixed |
-| [125](125-death-in-mid-write-passes-for-a-copy.md) | a node that dies in the middle of a write takes its own disk for a copy | partly fixed |
+| [125](125-death-in-mid-write-passes-for-a-copy.md) | a node that dies in the middle of a write takes its own disk for a copy | fixed |
 | [130](130-witness-is-outvoted.md) | one server and one reflector are resumed, and a confirmed write is lost although another reflector says so | partly fixed |
 | [131](131-all-resumed.md) | every server and reflector is resumed, and a host that holds a lost write cannot show it | partly fixed |
 | [132](132-resumed-single-server.md) | a single server that is resumed answers old reads, although a reflector is in reach | partly fixed |
@@ -181,7 +181,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [255](255-verdict-on-an-earlier-host.md) | a server whose disk has failed calls a replaced host down | fixed |
 | [256](256-first-connection-after-a-restart.md) | after a plain restart, a write on a server's first connections gets 503 | fixed |
 | [257](257-server-behind-a-slow-link.md) | a control server behind a link of 1 Mbit/s never catches up | fixed |
-| [258](258-candidate-waits-out-a-round.md) | after a slow spell of its disk and a short cut, a former leader waits up to 4 s to stand again | partly fixed |
+| [258](258-candidate-waits-out-a-round.md) | after a slow spell of its disk and a short cut, a former leader waits up to 4 s to stand again | fixed |
 | [259](259-second-restore-repeats-the-epoch.md) | a second restore that forgets every reflector begins the same epoch again | fixed |
 | [260](260-many-ports-hold-up-a-host.md) | hundreds of VMs that came to one Linux host at once held up every other change there | fixed |
 | [261](261-vacant-addresses-hold-up-a-host.md) | one VM of a tenant with very many vacant addresses held up every other change on its Linux host | partly fixed |
@@ -277,10 +277,10 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [444](444-no-join-beside-slow-witnesses.md) | no member can join while the reflectors' disks are slow | fixed |
 | [445](445-refusals-in-plain-text.md) | a request that is no good HTTP is refused in plain text | fixed |
 | [446](446-join-overwrites-another-clusters-key.md) | a join overwrites the CA's key of another cluster | fixed |
-| [447](447-rival-joins.md) | a join that loses to a rival has spent its invitation | partly fixed |
+| [447](447-rival-joins.md) | a join that loses to a rival has spent its invitation | fixed |
 | [448](448-status-with-a-dead-nameserver.md) | with a dead nameserver, status says that no control server answers | fixed |
 | [449](449-noted-servers-replace-the-settings.md) | a noted list of servers replaces those of read-only settings | fixed |
-| [450](450-hung-disk-and-a-new-leader.md) | a control server whose disk hangs cannot forward writes to a leader that has joined since | open |
+| [450](450-hung-disk-and-a-new-leader.md) | a control server whose disk hangs cannot forward writes to a leader that has joined since | fixed |
 | [451](451-many-leavers-hold-up-a-host.md) | stopping thousands of a Linux host's VMs at once holds up its other changes | open |
 | [452](452-link-that-drops-large-packets.md) | a link between control servers that drops only large packets gets no detour | fixed |
 | [460](460-lead-goes-to-and-fro.md) | the lead is handed to and fro without end | fixed |
@@ -438,6 +438,8 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1500](1500-saved-op-is-called-aborted.md) | an atomic batch with an invalid op calls a saved op aborted | fixed |
 | [1501](1501-repeated-drain-reports-an-old-state.md) | a repeated drain says that an open host can be switched off | fixed |
 | [1502](1502-untimed-arrival-undoes-a-park.md) | a domain's arrival that nobody timed undoes a later park | fixed |
+| [1420](1420-restore-dials-once.md) | over a round trip of more than 500 ms, a restore reaches no member | fixed |
+| [1421](1421-no-free-inodes.md) | a control server with no free inodes exits at its start | fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |
