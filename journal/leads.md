@@ -12,13 +12,12 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | U14 | 55 of 159,129 packets for a prefix were dropped, in the audit's `cuts` with seed 1203 | Run it again |
 | U17, U18 | Routes of an absent agent's VMs after all reflectors restart; no pings while handshakes queue | Cases in the simulator |
 | U31, U46, 643 | Recovery took 15.6 s; changes took 17 s after a heal, and 3.27 s in `cuts` | Profile a reflector |
-| U32, M1 | Valid writes got 429 after a stall of 150 to 170 ms | Count the seats in a stall |
 | U42 | A cold start on 19 machines had 48 wrong answers | Repeat it with delay on the links |
 | U43 | A batch's wait got 200, and none of its VMs was reached, once in 12 | Loop it, and note each op's status |
 | U44 | One flow went to two VMs, in starved runs | Keep a record, and read it |
 | U45 | Servers lost their leader when all reflectors restarted | Profile the making of the image |
 | U51 | A late handshake can use up a host's time to show its checkpoint after a cold start | A case in the simulator |
-| U52 | A trace by address walks its tenant's VMs under the lock that writes need | Time it with 400,000 VMs |
+| U52 | A trace by address walks its tenant's VMs under the lock that writes need | With 400,000 VMs it took 23 to 40 ms on a crowded machine, which breaks no deadline. Walk a copy |
 | M4 | At 4,000 hosts and five servers, 5,164 probes were lost after a loss of power, two emptied disks and a split | Rule out the recorder |
 | 782, 257 | Marked fixed, but the audit's `edges-flicker` and `store/server-catches-up-behind-slow-link` have failed since | Run each five times |
 | 1001, 1002 | Fixed in commits that were lost. 1002 may be a needless dial in the scenario `edge-lost`; nothing is known of 1001 | Loop `edge-lost` under load |

@@ -440,6 +440,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1500](1500-saved-op-is-called-aborted.md) | an atomic batch with an invalid op calls a saved op aborted | fixed |
 | [1501](1501-repeated-drain-reports-an-old-state.md) | a repeated drain says that an open host can be switched off | fixed |
 | [1502](1502-untimed-arrival-undoes-a-park.md) | a domain's arrival that nobody timed undoes a later park | fixed |
+| [1503](1503-stall-passes-for-a-flood.md) | writes below the assured rate get 429 after a stall | fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
 | [P4](P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

@@ -20,6 +20,7 @@ func TestABacklogQueuesForAWhileWhereAFloodIsRefused(t *testing.T) {
 		// write needs a seat, which comes free only after twice the usual wait.
 		write := func() error {
 			g.add(by("blue", 2*assuredRate), load{recent: 1})
+			g.offered += 2 * assuredRate
 			defer time.AfterFunc(2*seatWait, func() { <-g.seats }).Stop()
 			_, err := g.seated(func(context.Context, []intent.Op) (intent.Reply, error) { return intent.Reply{}, nil })(t.Context(), by("blue", 1))
 			return err

@@ -60,7 +60,7 @@ type Gate struct {
 	// excess is like total.recent, but fades by no less than the assured rate. So
 	// writes under that rate leave nothing over, even if they come in lumps.
 	excess float64
-	// offered is like total.recent, but counts the requests that came to this server, saved or not.
+	// offered is like excess, but counts the requests that came to this server, saved or not.
 	offered float64
 	// lately has the ops that were applied in each of the last few ticks, this one first.
 	lately [lullTicks + 1]int
@@ -360,9 +360,9 @@ func (g *Gate) Tick(seq, confirmed route.Seq) (hurry bool) {
 	}
 	fade := 1 - TickEvery.Seconds()
 	g.total.recent *= fade
-	g.offered *= fade
+	g.offered = g.fadeExcess(g.offered)
 	g.singlesSaved *= fade
-	g.excess = max(g.excess-max(g.excess, float64(g.window.assured))*TickEvery.Seconds(), 0)
+	g.excess = g.fadeExcess(g.excess)
 	g.answerRate += (float64(g.answers)/TickEvery.Seconds() - g.answerRate) / 3
 	g.answers = 0
 	g.recentVMs.tick++
@@ -375,6 +375,11 @@ func (g *Gate) Tick(seq, confirmed route.Seq) (hurry bool) {
 		}
 	}
 	return hurry || g.window.wantsHaste()
+}
+
+// fadeExcess returns what a tick leaves of a count that fades over a second, and by no less than the assured rate.
+func (g *Gate) fadeExcess(count float64) float64 {
+	return max(count-max(count, float64(g.window.assured))*TickEvery.Seconds(), 0)
 }
 
 // Busy reports whether the cluster takes more writes than the rate that is always admitted.

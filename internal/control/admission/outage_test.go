@@ -27,6 +27,7 @@ func TestTheBacklogOfAnOutageIsNotRefused(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		g.add(by("blue", 2*assuredRate), load{recent: 1})
+		g.offered += 2 * assuredRate
 		for range seats {
 			g.seats <- struct{}{}
 		}
@@ -44,6 +45,7 @@ func TestTheBacklogOfAnOutageIsNotRefused(t *testing.T) {
 			g.Tick(0, 0)
 		}
 		g.add(by("blue", 2*assuredRate), load{recent: 1})
+		g.offered += 2 * assuredRate
 		time.AfterFunc(2*seatWait, func() { <-g.seats })
 		if err := write(nil); err != ErrNoSeat {
 			t.Errorf("a later flood got %v", err)

@@ -24,9 +24,9 @@ const (
 // ErrNoSeat refuses a write that never entered the log.
 var ErrNoSeat = errors.New("no seat came free in time")
 
-// flooded reports whether writes come faster than the assured rate. A server that
+// flooded reports whether writes are a second ahead of the assured rate. A server that
 // lacks processors saves less than that, and so also counts what it is asked to save.
-func (g *Gate) flooded() bool { return max(g.total.recent, g.offered) >= float64(g.window.assured) }
+func (g *Gate) flooded() bool { return max(g.excess, g.offered) >= float64(g.window.assured) }
 
 // needsSeat spares the tenants that write less than most, and everyone while there is
 // no flood: a queue then means an election or a slow disk. The same goes for an outage of this server, which

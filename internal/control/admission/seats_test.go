@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,6 +34,7 @@ func TestWithNoSeatOnlyHeavyTenantsOfABusyLogAreRefused(t *testing.T) {
 
 	for i := range 4 {
 		g.add(by(fmt.Sprint("t", i), 50*assuredRate), load{recent: 1})
+		g.offered += 50 * assuredRate
 	}
 	if _, err := write("blue"); err != nil {
 		t.Errorf("a light tenant: %v", err)
@@ -119,6 +121,50 @@ func TestSeatsRunOutOnlyIfTheLogFallsBehind(t *testing.T) {
 			writes.Wait()
 			if refused > 0 != tc.refuses || slowest > 2*seatDelay {
 				t.Errorf("%s: %d writes were refused, and the slowest took %v in the log", tc.name, refused, slowest)
+			}
+		})
+	}
+}
+
+// Bug 1503. No tick fades the counts while the machine stands still, and then all the writes of that time come at once.
+func TestAStallRefusesNoWriteBelowTheAssuredRate(t *testing.T) {
+	for _, stall := range []time.Duration{170 * time.Millisecond, 400 * time.Millisecond, 800 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			g := New()
+			var refused atomic.Int32
+			var writes sync.WaitGroup
+			thaw := time.Now().Add(5*time.Second + stall)
+			write := func() {
+				inLog := 10 * time.Millisecond
+				if wait := time.Until(thaw); wait.Abs() < stall {
+					time.Sleep(wait)
+					inLog = 400 * time.Millisecond
+				}
+				ops := by("blue", 1)
+				err := g.Admit(t.Context(), ops)
+				if err == nil {
+					_, err = g.Commit(t.Context(), ops, func(context.Context, []intent.Op) (intent.Reply, error) {
+						time.Sleep(inLog)
+						g.count(ops)
+						return intent.Reply{}, nil
+					})
+				}
+				if err != nil {
+					refused.Add(1)
+				}
+			}
+			for ms := range 8000 {
+				if wait := time.Until(thaw); ms%int(TickEvery.Milliseconds()) == 0 && (wait <= 0 || wait >= stall) {
+					g.Tick(0, 0)
+				}
+				if ms%10 != 0 {
+					writes.Go(write)
+				}
+				time.Sleep(time.Millisecond)
+			}
+			writes.Wait()
+			if refused.Load() > 0 {
+				t.Errorf("at 900 writes a second, %d were refused after a stall of %v", refused.Load(), stall)
 			}
 		})
 	}
