@@ -19,8 +19,11 @@ type Placement struct {
 	VM    *VM   `json:"vm,omitempty" doc:"Absent if there is no such VM, or no such tenant."`
 	Epoch uint8 `json:"epoch" doc:"Rises with each restore or override."`
 
-	AgeMillis *uint64 `json:"age_ms,omitempty" doc:"How long ago the VM was last started, moved or parked. A host's move counts from the guest's arrival. Absent if the history no longer has that change, or dates it in the future."`
+	EpochEnds []uint64 `json:"epoch_ends,omitempty" doc:"The last seq that a restore or an override has kept of each earlier epoch, where that is known. No change of that epoch up to it was lost."`
+
+	AgeMillis *uint64 `json:"age_ms,omitempty" doc:"How long ago the VM was last started, moved or parked, or the VM of the request's ticket was stopped. A host's move counts from the guest's arrival. Absent if the time is no longer known, or lies in the future."`
 	ByHost    bool    `json:"by_host,omitempty" doc:"A host's token made that change."`
+	Inherited bool    `json:"inherited,omitempty" doc:"That change is from before the last restore or override."`
 
 	OpenToHosts bool `json:"open_to_hosts,omitempty" doc:"The VM is from before the upgrade to level 12, and needs no ticket until a host's move has shown one."`
 

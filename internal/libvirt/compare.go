@@ -18,7 +18,8 @@ func (f *follower) compare(ctx context.Context) error {
 		return err
 	}
 	// A guest that has just migrated here is cut off until its move is saved. So that goes first, by the readings at hand.
-	if f.presence == here && !slices.ContainsFunc(f.records, func(r *record) bool { return r.Claim != noClaim && r.vm() == nil }) {
+	// That of a parked VM is no use, since a second park leaves its seq as it is.
+	if f.presence == here && !slices.ContainsFunc(f.records, func(r *record) bool { return r.Claim != noClaim && r.isOnNoHost() }) {
 		_ = f.claim(ctx) // what follows makes up for a failure
 	}
 
@@ -78,8 +79,8 @@ func (f *follower) ask(ctx context.Context, r *record) (answer reading, err erro
 // weighClaims ends the claims that are given up, notes those that must wait, and begins those that guard a VM.
 func (f *follower) weighClaims() {
 	for _, r := range f.records {
-		// An arrival may start a VM, but not one that was stopped or lost while another copy of the domain had it.
-		if (r.Overtaken || r.Claim == guard) && r.vm() == nil {
+		// An arrival may start a VM, but not one that was stopped since, or was stopped or lost while another copy of the domain had it.
+		if r.Claim != noClaim && r.vm() == nil && (r.Overtaken || r.Claim == guard || r.placedSinceArrival()) {
 			r.endClaim()
 		}
 		if r.Claim == noClaim || r.vm() == nil {

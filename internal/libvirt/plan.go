@@ -15,7 +15,7 @@ import (
 // This file says who may take a VM, and when.
 //
 //   - Each arrival of a domain permits one claim: a start or a move. So does a new epoch, for a VM that this host had.
-//   - A claim gives way to a move or a park that came after the arrival, unless a host has parked the VM.
+//   - A claim gives way to a move, a park or a stop that came after the arrival, unless a host has parked the VM.
 //   - With no claim to make, a host only parks those of its own VMs that no guest here is attached to.
 
 // A presence says what a domain's state means for its VMs.
@@ -75,14 +75,17 @@ func (r *record) verdict(host string) verdict {
 	return take
 }
 
-// placedSinceArrival reports whether the VM's last start, move or park came after the domain's arrival.
+// placedSinceArrival reports whether the VM's last start, move, park or stop came after the domain's arrival.
 func (r *record) placedSinceArrival() bool {
 	age := r.reading.AgeMillis
+	if r.Claim == restored && r.reading.Inherited { // The host had the VM after that.
+		return false
+	}
 	if r.Claim == found || r.Claim == undated { // Any park may have. An earlier service would have taken the VM of a domain that is found.
-		return r.vm().Parked && age != nil || r.reading.ByHost && r.Claim == found
+		return r.isOnNoHost() && age != nil || r.reading.ByHost && r.Claim == found
 	}
 	waited := r.reading.asked - r.Arrived
-	if r.vm().Parked {
+	if r.isOnNoHost() {
 		waited += r.Doubt
 	}
 	return age != nil && waited > promptly && time.Duration(*age)*time.Millisecond < waited
@@ -108,6 +111,9 @@ func (r *record) claimOp(host string) (api.Op, error) {
 	switch {
 	case lastKnownIn >= r.reading.epoch(): // it was stopped, and no restore has lost it
 		op.Groups, op.Untracked = r.Groups, r.Untracked
+		if r.Seen.Seq > issued.Seq && !r.Seen.Groups.IsZero() {
+			op.Groups, op.Untracked = r.Seen.Groups, r.Seen.Untracked
+		}
 	case r.Seen.Epoch == lastKnownIn && r.Seen.Held && !r.Seen.Outdated:
 		op.Groups, op.Untracked = r.Seen.Groups, r.Seen.Untracked
 	default:

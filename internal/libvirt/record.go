@@ -1,6 +1,7 @@
 package libvirt
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
@@ -83,6 +84,11 @@ type reading struct {
 
 func (r *reading) epoch() route.Epoch { return route.Epoch(r.Epoch) }
 
+// hasKept reports whether a change of an earlier epoch is known not to have been lost.
+func (r *reading) hasKept(seq route.Seq) bool {
+	return slices.ContainsFunc(r.EpochEnds, func(end uint64) bool { return route.Seq(end).Epoch() == seq.Epoch() && route.Seq(end) >= seq })
+}
+
 // vm returns the interface's VM as it was last read, or nil if Perch lacks it. Another VM may have its name.
 func (r *record) vm() *api.VM {
 	if r.reading == nil || r.reading.VM == nil || r.reading.VM.Port != r.Port {
@@ -92,6 +98,8 @@ func (r *record) vm() *api.VM {
 }
 
 func (r *record) isOn(host string) bool { return r.vm() != nil && r.vm().Host == host }
+
+func (r *record) isOnNoHost() bool { return r.vm() == nil || r.vm().Parked }
 
 func (r *record) beginClaim(c claim, arrived time.Duration) {
 	r.Claim = c
@@ -132,11 +140,14 @@ func (r *record) recall(now route.Epoch, lastList func(route.Epoch) node.HostVMs
 	if r.Seen.Seq == 0 {
 		return
 	}
-	if list := lastList(r.Seen.Epoch); r.differsFrom(list) {
+	list := lastList(r.Seen.Epoch)
+	if r.differsFrom(list) {
 		r.Seen.Held = list.Seqs[r.Port] != 0
 		r.Seen.Outdated = !r.Sent // or else the change is the claim, whose answer was lost with the servers
 	}
-	if r.Seen.Held && (r.Claim == noClaim || r.Claim == guard) {
+	// If the last change that this host knows of was kept, it is the host that is behind.
+	isLost := !r.reading.hasKept(max(r.Seen.Seq, list.Seqs[r.Port]))
+	if r.Seen.Held && isLost && (r.Claim == noClaim || r.Claim == guard) {
 		r.Claim = restored
 	}
 }

@@ -318,6 +318,8 @@ func (h *testHost) placement(_ context.Context, i Interface) (api.Placement, err
 	shown := key.Find([]string{i.Ticket}, i.Tenant, i.VM)
 	if problem := h.world.state.CheckMeantFor(h.world.state.Keyring().Find(intent.HashOf(h.name)), shown, i.Tenant, i.VM); problem != nil && shown.Port == 0 {
 		return api.Placement{}, problem
+	} else if problem != nil {
+		return h.world.state.PlacementOfStopped(shown.Port, h.time()), nil
 	}
 	p, _ := h.world.state.Placement(i.Tenant, i.VM, h.time())
 	return p, nil

@@ -37,3 +37,7 @@ It also keeps two new hash tables in the old layout, which are bound to its prog
 
 `TestAPacketKeepsItsTenantWhilePortsChange` changes groups, MTUs and wirings under a flood. Without the fix, each of the three crossed packets within 40 ms, in three runs of three.
 `checks/security/changes-of-ports-cross-no-tenants` does the same from outside. `TestPortsOutlastAnUpgradeAndTheWayBack` runs the agent of 87a1b11d and this one in turn, under traffic.
+
+## Ten runs under load
+
+At f3440660, with load averages of 45 to 150, `security/changes-of-ports-cross-no-tenants` passed ten runs in a row. Each had changes of groups, of MTU, stops and starts, and moves, and sent 5.9 to 11.9 million datagrams.

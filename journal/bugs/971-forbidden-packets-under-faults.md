@@ -20,3 +20,7 @@ That of bug 1121: a packet never takes over a flow whose rule has gone.
 ## Test
 
 `TestALateAnswerDoesNotReviveAFlowWhoseRuleHasGone`, and the check itself, which is unchanged.
+
+## Twelve seeds under load
+
+At f3440660, with load averages of 44 to 133, each of these seeds passed its one run: 68945, 71636, 27754, 10925, 70818, 5476, 872, 19107, 36144, 32212, 33731, 37307. The last ten were drawn at random.

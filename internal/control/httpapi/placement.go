@@ -37,7 +37,7 @@ func (h *placementHandlers) getPlacement(ctx context.Context, in *VMPath) (*foun
 		if problem := state.CheckMeantFor(callerOf(ctx), shown, in.Tenant, in.VM); problem != nil && shown.Port == 0 {
 			return api.Placement{}, problem
 		} else if problem != nil { // The ticket's VM is gone, and another may have its name.
-			return api.Placement{Epoch: uint8(state.Epoch())}, nil
+			return state.PlacementOfStopped(shown.Port, time.Now()), nil
 		}
 		p, unsigned := state.Placement(in.Tenant, in.VM, time.Now())
 		if p.VM != nil && callerOf(ctx).Role != api.OneHost {

@@ -45,6 +45,7 @@ func (next *NextEpoch) Prepare() {
 	for v := range all(next.vms.Clone()) {
 		seq++
 		v.Seq = seq
+		v.placed.inherited = v.placed.at != 0
 		next.vms.ReplaceOrInsert(v)
 	}
 }
@@ -67,6 +68,9 @@ func (s *State) BeginRestoredEpoch(epoch route.Epoch) {
 func (s *State) Begin(next *NextEpoch) {
 	seq := next.start
 	epoch := seq.Epoch()
+	if s.level >= level.L12 && s.lost == (route.Checkpoint{}) { // after a rollback, a lower seq may be of another history
+		s.epochEnds = append(slices.Clip(s.epochEnds), s.Seq())
+	}
 	s.tenantIDs.used = nil
 	s.SkipHosts(s.lostHosts() * uint32(epoch-s.Epoch()))
 	s.branches = route.Branches{{ID: s.branchOfEpoch(epoch), After: seq - 1}}

@@ -28,8 +28,6 @@ type entry struct {
 	parked    bool         // the VM is so before the change, or after it
 	regrouped bool         // only the VM's groups change
 
-	heldUpMillis uint32 // of a move: see Op.HeldUpMillis
-
 	ipv6    route.IPv6    // the tenant's, just after the change
 	prefix6 *netip.Prefix // the CIDR of an IPv6 prefix that is deleted
 
@@ -340,7 +338,6 @@ func (c *historyCoder) entry(e *entry) {
 		c.cidr6(&e.prefix6)
 	}
 	c.ipv6(&e.ipv6)
-	c.heldUp(&e.heldUpMillis)
 
 	id := tenantOf(e.Change)
 	if id != 0 && c.seen[id] == nil {

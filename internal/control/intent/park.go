@@ -22,7 +22,7 @@ func (s *State) checkParkedRoom() *api.Problem {
 	return nil
 }
 
-// park changes nothing, and takes no seq, if the VM is parked already.
+// park takes no seq if the VM is parked already. An operator's park then only overrules the guests that have arrived before it.
 func (s *State) park(t *tenant, op Op) (receipt, *api.Problem) {
 	v, problem := s.vmAt(t, op.VM, op.IfMatch)
 	if problem != nil {
@@ -31,7 +31,11 @@ func (s *State) park(t *tenant, op Op) (receipt, *api.Problem) {
 	if problem := s.checkOwnHost(v); problem != nil {
 		return receipt{}, problem
 	}
+	if !v.isParked() || s.author.Role != api.OneHost {
+		v.placed = s.placingBy(op)
+	}
 	if v.isParked() {
+		s.vms.ReplaceOrInsert(v)
 		return s.unchanged(t, v), nil
 	}
 	change := route.Change{Key: v.Key, From: v.Host, Port: v.Port, MAC: v.MAC, Groups: v.Groups, Effect: route.SetMarker}

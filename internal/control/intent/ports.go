@@ -32,6 +32,7 @@ type ports struct {
 type retiredPort struct {
 	port   route.Port
 	tenant route.TenantID
+	at     instant // of the stop; zero if that was below level 12
 }
 
 func newPorts() ports {
@@ -68,7 +69,7 @@ func (s *State) mayHaveChosen(port route.Port) bool {
 // retirePort is for a VM that stops.
 func (s *State) retirePort(v vm) {
 	if s.level >= level.L11 && !s.mayHaveChosen(v.Port) {
-		s.ports.retired.ReplaceOrInsert(retiredPort{v.Port, v.Key.Tenant()})
+		s.ports.retired.ReplaceOrInsert(retiredPort{v.Port, v.Key.Tenant(), s.placingBy(Op{}).at})
 	}
 }
 
@@ -181,4 +182,7 @@ func (c *coder) started(seq *route.Seq) {
 func (c *coder) retiredPort(p *retiredPort) {
 	number(c, &p.port)
 	number(c, &p.tenant)
+	if c.since(level.L12, p.at != 0) {
+		number(c, &p.at)
+	}
 }

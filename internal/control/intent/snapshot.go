@@ -190,6 +190,9 @@ func (c *coder) header(h *header) {
 	if c.since(level.L12, h.hadHostTokens) {
 		c.bool(&h.hadHostTokens)
 	}
+	if c.since(level.L12, h.epochEnds != nil) {
+		list(c, &h.epochEnds, number)
+	}
 	c.require(checkHostLimit(h.vmsPerHost) == nil)
 }
 
@@ -241,6 +244,7 @@ func (c *coder) vm(v *vm) {
 	if c.since(level.L12, v.guarded) {
 		c.bool(&v.guarded)
 	}
+	c.placing(&v.placed)
 }
 
 func (c *coder) placement(p *route.Placement) {

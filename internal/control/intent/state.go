@@ -94,6 +94,8 @@ type header struct {
 
 	hadHostTokens bool // when the cluster was raised to level 12: see isOpenToHosts
 
+	epochEnds []route.Seq // see api.Placement; never changed in place
+
 	tenantIDs tenantIDs
 	hostIDs   hostIDs
 	branches  route.Branches // of this epoch
@@ -137,6 +139,7 @@ type vm struct {
 	route.VM
 	parkedOn route.HostID // the host that it was on, while it is parked; zero if that was below level 12
 	guarded  bool         // it was started at level 12, or a move has shown its ticket: see isOpenToHosts
+	placed   placing
 }
 
 // A marker keeps the block hidden for an address whose VM stopped away from home.

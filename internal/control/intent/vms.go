@@ -49,7 +49,7 @@ func (s *State) start(t *tenant, op Op) (receipt, *api.Problem) {
 		change.Started = s.nextSeq()
 	}
 	change.Effect = s.arrival(t, key, to, s.removeMarker(t, key) || s.vacant.Has(key))
-	s.addVM(t, vm{name: op.VM, guarded: s.level >= level.L12, VM: route.VM{Placement: route.Placement{Key: key, Seq: s.nextSeq(), Host: to.ID}, Port: change.Port, MAC: change.MAC, Groups: groups, Started: change.Started}})
+	s.addVM(t, vm{name: op.VM, guarded: s.level >= level.L12, placed: s.placingBy(op), VM: route.VM{Placement: route.Placement{Key: key, Seq: s.nextSeq(), Host: to.ID}, Port: change.Port, MAC: change.MAC, Groups: groups, Started: change.Started}})
 	return s.record(t, op.VM, change, false), nil
 }
 
@@ -78,10 +78,9 @@ func (s *State) move(t *tenant, op Op) (receipt, *api.Problem) {
 	change := route.Change{Key: v.Key, From: v.Host, To: to.ID, Port: v.Port, MAC: v.MAC, Groups: v.Groups, Started: v.Started}
 	change.Effect = s.arrival(t, v.Key, to, !s.isAtHome(t, v))
 	v.guarded = v.guarded || op.Ticket.Port == v.Port
+	v.placed = s.placingBy(op)
 	s.place(v, to.ID)
-	r := s.record(t, v.name, change, v.isParked())
-	s.history.at(uint64(r.seq)).heldUpMillis = op.HeldUpMillis
-	return r, nil
+	return s.record(t, v.name, change, v.isParked()), nil
 }
 
 func (s *State) stop(t *tenant, op Op) (receipt, *api.Problem) {

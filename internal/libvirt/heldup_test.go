@@ -1,0 +1,103 @@
+package libvirt
+
+import (
+	"testing"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+// restartBehindACut leaves a host with a claim that it cannot make yet.
+func (h *testHost) restartBehindACut() {
+	h.cut = true
+	h.destroy()
+	h.start()
+	h.pass(5)
+}
+
+// Bug 1504.
+func TestAHostThatIsBehindTheBackupTakesNoVM(t *testing.T) {
+	for name, cutOff := range map[string]func(*testHost){
+		"it has run all along": func(h *testHost) { h.cut = true },
+		"it has restarted":     (*testHost).restartBehindACut,
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, one, two, _ := newWorld(t)
+			cutOff(one)
+			two.start()
+			w.pass(3)
+			w.do(api.Op{Verb: api.Park, VM: "a"})
+			w.backUp()()
+			one.cut = false
+			w.settlesOn("parked", "host-2")
+		})
+	}
+}
+
+// Bug 1504.
+func TestAStopThatIsInTheBackupIsNotUndone(t *testing.T) {
+	w, one, _, _ := newWorld(t)
+	one.cut = true
+	w.do(api.Op{Verb: api.Stop, VM: "a"})
+	w.backUp()()
+	w.backUp()()
+	one.cut = false
+	w.settlesOn("missing", "host-1")
+}
+
+func TestADomainGetsBackAVMThatTheBackupHasAsParked(t *testing.T) {
+	w, _, _, _ := newWorld(t)
+	w.do(api.Op{Verb: api.Park, VM: "a"})
+	restore := w.backUp()
+	w.do(api.Op{Verb: api.Move, VM: "a", Host: "host-1"})
+	w.pass(3)
+	restore()
+	w.settlesOn("host-1")
+}
+
+// Bug 1505.
+func TestAHeldUpArrivalUndoesNoStop(t *testing.T) {
+	w, one, _, _ := newWorld(t)
+	w.do(api.Op{Verb: api.PutGroup, Name: "closed"})
+	w.do(api.Op{Verb: api.SetGroups, VM: "a", Groups: api.ListOf("closed")})
+	w.pass(3)
+	one.restartBehindACut()
+	w.do(api.Op{Verb: api.Stop, VM: "a"})
+	one.cut = false
+	w.settlesOn("missing", "host-1")
+
+	one.destroy()
+	one.start()
+	w.settlesOn("host-1")
+	if vm, _ := w.state.VM("blue", "a"); vm.Groups != api.ListOf("closed") {
+		t.Errorf("the VM has come back in the groups %q", vm.Groups)
+	}
+}
+
+// Bug 1506.
+func TestAHeldUpArrivalGivesWayAfterTheHistoryHasPassed(t *testing.T) {
+	w, one, two, _ := newWorld(t)
+	one.restartBehindACut()
+	two.start()
+	w.pass(3)
+	w.do(api.Op{Verb: api.Park, VM: "a"})
+	w.do(api.Op{Verb: api.Start, VM: "busy", Host: "host-3"})
+	for range route.HistoryFor(len(w.hosts)) {
+		w.do(api.Op{Verb: api.Move, VM: "busy", Host: "host-3"})
+	}
+	one.cut = false
+	w.settlesOn("parked", "host-2")
+}
+
+// Bug 1507.
+func TestAHeldUpStartUndoesNoSecondPark(t *testing.T) {
+	w, one, _, _ := newWorld(t)
+	one.destroy()
+	w.settlesOn("parked")
+	one.cut = true
+	one.start()
+	w.pass(5)
+	w.do(api.Op{Verb: api.Park, VM: "a"})
+	one.cut = false
+	w.settlesOn("parked", "host-1")
+}
