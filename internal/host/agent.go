@@ -81,7 +81,8 @@ func Run(ctx context.Context, config Config) error {
 	if held := a.speaker.History(); held.Step() != 0 {
 		a.Logger.Info("an earlier agent has run since the boot, and this one takes nothing older than what that held", "seq", held.Seq, "run-dir", config.RunDir)
 	}
-	a.edits.load(config.Node.Path)
+	a.edits.load(config.Node.Path, ownerOf(config.Node, ""))
+	a.speaker.RecallSaved(a.edits.intact())
 	if config.CacheDir != "" {
 		cache := newCacheFile(config.CacheDir)
 		a.readCache(cache)
@@ -109,7 +110,7 @@ func Run(ctx context.Context, config Config) error {
 	tasks.Go(func() { a.dial(ctx, dialer) })
 	tasks.Go(func() { a.seekRoster(ctx, dialer) })
 	tasks.Go(func() { a.pollRoster(ctx) })
-	go a.saveEdits(ctx)
+	defer a.keepEdits(ctx)()
 	go a.tellLibvirt(ctx)
 	ticks := time.Tick(liveness.Keepalive)
 	for n := id.ID; ; n++ { // from the id, so that the agents of a lab do not all tidy at once

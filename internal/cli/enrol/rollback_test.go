@@ -60,6 +60,11 @@ func (c *cloud) do(op string, nodes ...string) {
 	must(c.lab.Apply(c.Context(), lab.Fault{Op: op, Nodes: nodes}))
 }
 
+func (c *cloud) nodeDir(name string) string {
+	argv := must(c.lab.Select(name))[0].Argv
+	return argv[slices.Index(argv, "--node-dir")+1]
+}
+
 // boot starts hosts that were killed, as if their machines had lost power.
 func (c *cloud) boot(hosts ...string) {
 	for _, node := range must(c.lab.Select(hosts...)) {
@@ -271,7 +276,7 @@ func TestServersThatAreAllEmptiedAreNoNewCluster(t *testing.T) {
 	})
 }
 
-// The hosts that hold the lost changes are cut off, and the others have booted,
+// The hosts that hold the lost changes are cut off, and the others lost power before they had saved them,
 // so the servers cannot know. They find out when the cut heals.
 func TestAHostThatReturnsLateMixesNoHistories(t *testing.T) {
 	c := newCloud(t, 3)
@@ -282,6 +287,9 @@ func TestAHostThatReturnsLateMixesNoHistories(t *testing.T) {
 	must(c.lab.Apply(ctx, lab.Fault{Op: lab.Cut, Nodes: []string{"host-3", "host-4"}, From: []string{"reflectors"}}))
 	c.do(lab.Kill, "host-1", "host-2")
 	rollBack()
+	for _, host := range []string{"host-1", "host-2"} {
+		must(0, os.RemoveAll(filepath.Join(c.nodeDir(host), "edits.json")))
+	}
 	c.boot("host-1", "host-2")
 
 	red := c.putTenant("red")

@@ -123,10 +123,17 @@ func (s *site) awaitSavedEdition(host string) {
 	s.run("perch backup later")
 	edition := must(backup.Open(filepath.Join(s.dir, "later"))).State.Lineage().Edition()
 	s.eventually("the host has saved that checkpoint", func() bool {
-		var saved route.Checkpoint
-		text, _ := os.ReadFile(filepath.Join(s.dir, host, node.EditsFile))
-		return json.Unmarshal(text, &saved) == nil && saved.Edition() >= edition
+		return savedCheckpoint(filepath.Join(s.dir, host)).Edition() >= edition
 	})
+}
+
+// savedCheckpoint returns what a host has in its node directory, or zero.
+func savedCheckpoint(dir string) (saved route.Checkpoint) {
+	text, _ := os.ReadFile(filepath.Join(dir, node.EditsFile))
+	if json.Unmarshal(text, &saved) != nil {
+		return route.Checkpoint{}
+	}
+	return saved
 }
 
 // Bug 350. The reflectors come back from snapshots, and so say that they are whole.

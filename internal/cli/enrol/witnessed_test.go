@@ -102,13 +102,33 @@ func TestAgentsThatRestartStillShowARollback(t *testing.T) {
 	c.eventually("the hosts are back at the snapshot", func() bool { return c.delivers("host-3", c.blue, c.web.Address, 1) })
 }
 
-// Every node that knew of the write has gone back or forgotten it. What is left is, bit for bit,
+// Bug P3. The hosts have booted, but their disks have not gone back.
+func TestHostsThatHaveBootedStillShowARollback(t *testing.T) {
+	c := newCloud(t, 1)
+	rollBack := c.snapshot()
+	moved := must(c.client.Converged().Move(t.Context(), "blue", "web", "host-2"))
+	c.eventually("host-3 has saved the checkpoint", func() bool {
+		return uint64(savedCheckpoint(c.nodeDir("host-3")).Seq) >= moved.Seq
+	})
+	c.do(lab.Kill, "hosts")
+	rollBack()
+	c.boot("hosts")
+	c.staysHalted(4500*time.Millisecond, func() {
+		if c.delivers("host-3", c.blue, c.web.Address, 1) {
+			t.Fatal("host-3 has gone back, and delivers at the host that web had left")
+		}
+	})
+	c.override()
+	c.eventually("the hosts are back at the snapshot", func() bool { return c.delivers("host-3", c.blue, c.web.Address, 1) })
+}
+
+// Every node that knew of the write has gone back, as no host was running. What is left is, bit for bit,
 // the cluster before the write after a loss of power, which must go on: see journal/bugs/P3-nobody-knows.md.
 func TestAWriteSurvivesTheRollbackOfEveryNode(t *testing.T) {
 	c := newCloud(t, 1)
 	rollBack := c.snapshot()
-	c.putTenant("green")
 	c.do(lab.Kill, "hosts")
+	c.putTenant("green")
 	rollBack()
 	c.boot("hosts")
 	knownbug.Expect(t, knownbug.Bug{ID: "P3", Failure: "the confirmed tenant is gone"}, func() (lost error) {

@@ -22,6 +22,18 @@ func (s *Speaker) History() route.Lineage { return s.history.Lineage }
 // from a history that has gone back and grown again, and is no proof to show the servers.
 func (s *Speaker) RecallHistory(held route.Lineage) { s.history.Lineage = held }
 
+// RecallSaved takes a checkpoint that this host has once held, from its disk. The disk may be an old copy,
+// so this sets no floor. But the change was committed, and control servers that lack it have gone back.
+func (s *Speaker) RecallSaved(held route.Checkpoint) { s.saved = held }
+
+// furthestHeld returns the checkpoint to show to a reflector.
+func (s *Speaker) furthestHeld() route.Checkpoint {
+	if s.saved.Step() > s.history.Step() {
+		return s.saved
+	}
+	return s.history.Checkpoint
+}
+
 // ListedEpoch is the fib.Table.ListedEpoch of what the kernel has, for the host's next agent.
 func (s *Speaker) ListedEpoch() route.Epoch {
 	if s.kernel == nil {

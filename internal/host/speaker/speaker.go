@@ -28,6 +28,7 @@ type Speaker struct {
 	table *fib.Table
 	// history says which history the table belongs to. It is never behind the table.
 	history lineage.Follower
+	saved   route.Checkpoint // see RecallSaved
 	cache   cache
 
 	level        level.Level // see Level
@@ -117,7 +118,7 @@ func (s *Speaker) Connect(id uint32, link wire.Link, now time.Duration) {
 	s.sessions[reflector] = &session{link: link, heard: now, spoke: now}
 	send(link, &wire.Open{
 		Cursor: s.table.Assigned(), Fleet: uint32(s.table.FleetSize()), Waited: s.heldOff(now),
-		Holds: s.history.Checkpoint, Release: wire.OwnRelease(s.Version),
+		Holds: s.furthestHeld(), Release: wire.OwnRelease(s.Version),
 		PodVersion: s.paths.pod.Version, Edges: s.paths.pod.EdgesDigest(),
 	})
 	if s.kernel != nil {
