@@ -69,7 +69,7 @@ func TestARestoreBelievesNoForgedRoster(t *testing.T) {
 	const restore = "perch restore backup --node-dir control-2 --data-dir control-2-data --name control-2 --address IP.2"
 	s.fails(restore, `not signed \(reflector-1\)`)
 	s.fails(restore+" --forget reflector-1 --roster forged.json", "--roster is not signed")
-	if advice := s.run(restore + " --forget reflector-1"); !strings.Contains(advice, "epoch 1") {
+	if advice := s.run(restore + " --forget reflector-1"); !strings.Contains(advice, "epoch 2") {
 		t.Errorf("got: %s", advice)
 	}
 }

@@ -264,7 +264,7 @@ func TestASecondRestoreKeepsTheEdgesThatTheFirstLeftOut(t *testing.T) {
 	s.eventually("it knows of the removal", func() bool { return !listed("edge-3") })
 
 	s.stop("control-1")
-	s.restore(3, "epoch 1")
+	s.restore(3, "epoch 2")
 	s.eventually("it has the older pods", func() bool { return !listed("edge-2") })
 	s.stop("control-3")
 	if advice := s.restoreOnceReflectorsAnswer("newer"); !strings.Contains(advice, "stay removed: edge-3.") {

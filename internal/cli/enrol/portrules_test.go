@@ -30,7 +30,7 @@ func TestARestoreOpensNothingThatWasClosed(t *testing.T) {
 	db, desk := start("blue/db host-1 --groups db"), start("blue/desk host-1")
 
 	s.stop("control-1")
-	s.restore(2, "epoch 1")
+	s.restore(2, "epoch 2")
 	s.awaitHosts(1)
 	bringBack := "perch vm start blue/db host-1 --port " + db.Port
 	s.fails(bringBack, "was in security groups before the restore")
@@ -38,7 +38,7 @@ func TestARestoreOpensNothingThatWasClosed(t *testing.T) {
 	s.fails(bringBack+" --groups db", refusal)
 
 	s.stop("control-2") // the same backup is restored again
-	s.restore(3, "epoch 2")
+	s.restore(3, "epoch 4")
 	s.awaitHosts(1)
 	s.fails(bringBack+" --groups db", refusal)
 	s.run("perch vm start blue/desk host-1 --port " + desk.Port)

@@ -83,9 +83,9 @@ func Restore(ctx context.Context, c *backup.Contents, o Restoration) (Restored, 
 	}
 	// Should a reflector have witnessed an epoch too short to reach the roster, the
 	// new server finds that out as it starts, like any other with an old disk.
-	epoch := max(uint64(c.State.Epoch()), store.EpochOf(last.Version)) + 1
-	if epoch > uint64(route.MaxEpoch) {
-		return Restored{}, fmt.Errorf("this cluster has had all of its %d epochs: make a new one with 'perch init'", route.MaxEpoch)
+	epoch, err := epochAfter(max(uint64(c.State.Epoch()), store.EpochOf(last.Version)))
+	if err != nil {
+		return Restored{}, err
 	}
 	members, err := succeed(last, self, o.Forget, epoch)
 	if err != nil {
@@ -142,6 +142,15 @@ func Restore(ctx context.Context, c *backup.Contents, o Restoration) (Restored, 
 		made.Run += " --node-dir " + o.Dir + " --data-dir " + o.DataDir
 	}
 	return made, nil
+}
+
+// epochAfter returns the epoch that a restore begins. It leaves one out, while there is room,
+// as an override that no reflector and no host has seen may have begun that one.
+func epochAfter(known uint64) (uint64, error) {
+	if known >= uint64(route.MaxEpoch) {
+		return 0, fmt.Errorf("this cluster has had all of its %d epochs: make a new one with 'perch init'", route.MaxEpoch)
+	}
+	return min(known+2, uint64(route.MaxEpoch)), nil
 }
 
 func vacantData(dir string) error {

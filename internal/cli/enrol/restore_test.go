@@ -82,12 +82,12 @@ func TestHostsFollowAnOverrideAndTwoRestoresOfOneBackup(t *testing.T) {
 	ghost = goOn("host-1")
 	s.fails("perch restore backup --node-dir control-2 --data-dir control-2-data --name control-2 --address IP.2", "still has control servers that run")
 	s.stop("control-1")
-	s.restore(2, "epoch 2")
+	s.restore(2, "epoch 3")
 	wentBack(ghost, 1, 2)
 
 	ghost = goOn("host-1")
 	s.stop("control-2")
-	s.restore(3, "epoch 3")
+	s.restore(3, "epoch 5")
 	wentBack(ghost, 1, 2)
 
 	for _, name := range []string{"control-1", "control-2"} { // they come back with their data
@@ -130,8 +130,8 @@ func TestHostsFollowARestoreThatForgetsEveryReflector(t *testing.T) {
 		return err == nil && conn.Close() == nil
 	})
 	s.fails(strings.Split(again, " --forget")[0], `do not answer.*\(reflector-3\)`)
-	if advice := s.run(again + ",reflector-3"); !strings.Contains(advice, "epoch 2") {
-		t.Errorf("the second restore did not begin epoch 2: %s", advice)
+	if advice := s.run(again + ",reflector-3"); !strings.Contains(advice, "epoch 4") {
+		t.Errorf("the second restore did not begin epoch 4: %s", advice)
 	}
 }
 
@@ -350,7 +350,7 @@ func TestARestoreKeepsTheTokensThatWereNotRevokedSince(t *testing.T) {
 	must(client.DeleteTenant(t.Context(), "red"))
 	must(client.RevokeToken(t.Context(), "first"))
 	s.stop("control-1")
-	s.restore(2, "epoch 1")
+	s.restore(2, "epoch 2")
 	expect("kept", "second")
 
 	s.stop("reflector-2") // it misses the revocation
@@ -467,7 +467,7 @@ func TestAServerFromBeforeARestoreStopsOnceItReachesANodeThatKnows(t *testing.T)
 			frozen := s.daemons["control-1"].Process
 			frozen.Signal(syscall.SIGSTOP)
 			must(syscall.Wait4(frozen.Pid, nil, syscall.WUNTRACED, nil)) // until every thread has stopped
-			s.restore(2, "epoch 1")
+			s.restore(2, "epoch 2")
 			s.awaitHosts(3)
 			for _, name := range gone {
 				s.stop(name)

@@ -368,7 +368,7 @@ func TestTheNewerDisksOrABackupEndAHalt(t *testing.T) {
 	awaitHalt()
 	s.goesTo(blue, web, 3, 1, 2, 3)
 	s.stop("control-1")
-	s.restore(2, "epoch 1")
+	s.restore(2, "epoch 2")
 	s.goesTo(blue, web, 2, 1, 2, 3)
 	s.run("perch vm move blue/web host-1 --wait")
 }

@@ -17,9 +17,16 @@ func TestARestoreAfterAnOverrideThatNobodySawIssuesNoSeqAgain(t *testing.T) {
 	}
 }
 
-// What is left of bug 327. The second override begins an epoch above the restore's.
+// Bug 327. The second override begins the same epoch as the restore.
 func TestARestoreAfterTwoOverridesThatNobodySawIssuesLaterSeqs(t *testing.T) {
-	lost, next := restoreAfterUnseenOverrides(t, 2)
+	if err := isPast(restoreAfterUnseenOverrides(t, 2)); err != nil {
+		t.Error(err)
+	}
+}
+
+// What is left of bug 327. The third override begins an epoch above the restore's.
+func TestARestoreAfterThreeOverridesThatNobodySawIssuesLaterSeqs(t *testing.T) {
+	lost, next := restoreAfterUnseenOverrides(t, 3)
 	knownbug.Expect(t, knownbug.Bug{ID: "327", Failure: "is no later than"}, func() error { return isPast(lost, next) })
 }
 
