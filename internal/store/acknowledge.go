@@ -89,12 +89,11 @@ func (a *acknowledger) roundFor(at guard.Position) *round {
 			return r
 		}
 	}
-	if a.next != nil {
-		if a.next.at.Before(at) {
-			a.next.at = at
-		}
+	if a.next != nil && a.next.at.Term == at.Term {
+		a.next.at.Index = max(a.next.at.Index, at.Index)
 		return a.next
 	}
+	a.begin(a.next) // a round of another term says nothing of this entry
 	r := &round{at: at, done: make(chan struct{})}
 	a.next = r
 	spacing := roundSpacing(a.store.RoundTrip())
