@@ -97,6 +97,8 @@ func (l *memoryLog) Barrier(ctx context.Context) error {
 	return l.err
 }
 
+func (l *memoryLog) VouchedBarrier(ctx context.Context) error { return l.Barrier(ctx) }
+
 func (l *memoryLog) failAfter(grace int, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -241,9 +241,8 @@ func TestAResumedSingleServerAnswersNoReadOnceAWitnessShowsALaterEpoch(t *testin
 	}
 }
 
-// What is left of bug 132. It sees just what it would if the reflector had died, and no write had been made.
-func TestAResumedSingleServerThatReachesNoWitnessAnswersNoOldRead(t *testing.T) {
-	t.Parallel()
+// resumeWithNoWitness leaves a server that sees just what it would if the reflector had died, and no write had been made.
+func resumeWithNoWitness(t *testing.T) *cluster {
 	c := newCluster(t, 1, 1)
 	c.kill("r1")
 	life := c.loseLife(c.node("c1").running().disk.current(), "precious")
@@ -255,7 +254,22 @@ func TestAResumedSingleServerThatReachesNoWitnessAnswersNoOldRead(t *testing.T) 
 	cell := must(disk.OpenCell(filepath.Join(c.path("r1"), "witness"), &record))
 	record.Mark, record.Proof = life.mark, witness.Prove(c.authority, life.mark)
 	must(0, errors.Join(cell.Store(record), cell.Close()))
+	return c
+}
 
+// Bug 132.
+func TestAResumedSingleServerThatReachesNoWitnessAnswersNoOldRead(t *testing.T) {
+	t.Parallel()
+	n := resumeWithNoWitness(t).node("c1")
+	if n.VouchedBarrier(t.Context()) == nil {
+		t.Error(checkReadHas("precious", n.history.list()))
+	}
+}
+
+// What is left of bug 132: the barrier of a backup, and of the check of a token, needs no witness.
+func TestAResumedSingleServerThatReachesNoWitnessGivesNoOldBackup(t *testing.T) {
+	t.Parallel()
+	c := resumeWithNoWitness(t)
 	knownbug.Expect(t, knownbug.Bug{ID: "132", Failure: "lacks the confirmed write"}, func() error {
 		return checkReadHas("precious", c.read("c1"))
 	})

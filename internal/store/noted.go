@@ -148,6 +148,8 @@ const (
 	unnoted   Noting = iota
 	attested         // see [guard.Council.Attested]
 	witnessed        // see [guard.Council.Witnessed]
+	// unopposed is an answer only to [NoteRequest.ForRead]: no witness has noted the entry, and none is known to object.
+	unopposed
 )
 
 // NoteRequest asks the leader to have a final entry noted.
@@ -157,7 +159,7 @@ type NoteRequest struct {
 	// HasWaited is set once the caller has given a second witness its time: see awaitSecondWitness.
 	// Otherwise each later revocation would begin that wait afresh.
 	HasWaited bool
-	// ForRead asks only whether a read may be answered: see vouchedFor. Any answer but unnoted is a yes.
+	// ForRead asks only whether a read may be answered: see vouchFor.
 	ForRead bool
 }
 
@@ -205,10 +207,7 @@ func (v service) Note(req NoteRequest, noting *Noting) error {
 // case soon, so that calls do not pile up.
 func (s *Store) note(ctx context.Context, req NoteRequest) Noting {
 	if req.ForRead {
-		if s.vouch(ctx, req.At) {
-			return attested
-		}
-		return unnoted
+		return s.vouch(ctx, req.At)
 	}
 	n := s.running()
 	if n == nil || s.DoesWithoutReflectors() { // the caller may have reached a reflector that this server has not

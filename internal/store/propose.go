@@ -81,30 +81,6 @@ func (s *Store) propose(ctx context.Context, p proposal) ([]byte, error) {
 	}
 }
 
-// Barrier returns once the local machine holds all that was committed before
-// the call. It commits an empty entry, so a read is as safe as a write by the
-// same argument. Concurrent calls share one entry.
-func (s *Store) Barrier(ctx context.Context) error {
-	at := s.barriers.do(ctx, func() guard.Position {
-		ctx, cancel := context.WithTimeout(s.ctx, patience)
-		defer cancel()
-		for { // again if the leader is lost between the two steps
-			if at := s.submit(ctx, proposal{}).At; at.Index == 0 || s.vouchedFor(ctx, at) {
-				return at
-			}
-			if !sleep(ctx, retryEvery) {
-				return guard.Position{}
-			}
-		}
-	})
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	if at.Index == 0 || !s.machine.awaitApplied(ctx, at) {
-		return s.WhyRefused()
-	}
-	return nil
-}
-
 // submit returns the outcome that a client may be told.
 //
 // An attempt that was superseded is not in this log. But if this log was rolled

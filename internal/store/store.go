@@ -22,7 +22,6 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
-	"github.com/kestrel-mobile/perch/internal/store/guard"
 	"github.com/kestrel-mobile/perch/internal/store/link"
 	"github.com/kestrel-mobile/perch/internal/store/witness"
 	"github.com/kestrel-mobile/perch/internal/transport/session"
@@ -123,7 +122,8 @@ type Store struct {
 	gone sync.Map
 
 	proposals    budget
-	barriers     shared[guard.Position]
+	barriers     shared[passage]
+	reads        shared[passage] // see VouchedBarrier
 	reaches      shared[bool]
 	acknowledger acknowledger
 	withoutNote  acknowledger // for commands that need no note, and must not queue behind those that wait for one

@@ -86,35 +86,6 @@ func (g *forkGuard) vetoed() bool {
 	})
 }
 
-// vouchedFor reports whether a read may be answered from a committed entry. Servers commit with no
-// reflector's help, so if all have been resumed only a witness can stop them. Reads go on if none answers.
-func (s *Store) vouchedFor(ctx context.Context, at guard.Position) bool {
-	if _, halted := s.lostEpoch(); halted { // the machine refuses every read by itself
-		return true
-	}
-	return s.askForNote(ctx, NoteRequest{At: at, ForRead: true}) != unnoted
-}
-
-// vouch is the leader's side of vouchedFor. It waits for most witnesses, if they are in reach,
-// since the first to answer may have missed a lost write.
-func (s *Store) vouch(ctx context.Context, at guard.Position) bool {
-	n := s.running()
-	if n == nil {
-		return false
-	}
-	term := n.raft.CurrentTerm()
-	req := NoteRequest{At: at, Least: attested, HasWaited: true}
-	if c := s.convene(s.rosterInForce()); c.Witnessed(c.witnessUp) {
-		req.Least = witnessed
-	}
-	mayAnswer := s.reachesAnyWitness() || time.Since(*s.hadWitnesses.Load()) <= redial
-	noted := mayAnswer && s.note(ctx, req) != unnoted
-	if n.ctx.Err() != nil || !n.leads(term) || n.forks.witnesses.anyIsPast(at.Term) || n.forks.lacking().Index > 0 {
-		return false
-	}
-	return noted || !n.forks.witnesses.anyKnowsMore()
-}
-
 // note has a witness take a request. The reply says that it was declined if the
 // witness knows of a later term, or of an entry that this log should have and lacks.
 func (g *forkGuard) note(ctx context.Context, l *link.Link, req witness.Request) (witness.Reply, error) {

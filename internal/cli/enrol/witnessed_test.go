@@ -63,6 +63,28 @@ func TestAServerThatRanOnHaltsTheTwoThatWentBack(t *testing.T) {
 	c.haltsWithoutAWrite(1)
 }
 
+// Bug 132. The server cannot tell this from having been resumed from a snapshot.
+func TestWithNoReflectorNoVMIsReadAndTheClusterCanBeMended(t *testing.T) {
+	c := newCloud(t, 1)
+	c.do(lab.Kill, "reflectors")
+	c.eventually("a read is refused for want of a reflector", func() bool {
+		_, err := c.client.On(0).VM(t.Context(), "blue", "web")
+		if err == nil {
+			t.Fatal("a VM was read that no reflector had vouched for")
+		}
+		return api.CodeOf(err) == api.CodeNoMajority && strings.Contains(err.Error(), "start a reflector")
+	})
+	must(c.client.Status(t.Context()))
+	must(c.client.Backup(t.Context()))
+	_, _, err := c.client.CreateToken(t.Context(), "next", api.Grant{Role: api.Invited, Joins: "reflector", TTLSeconds: 60})
+	must(0, err)
+	c.do(lab.Restart, "reflectors")
+	c.eventually("the VM can be read", func() bool {
+		_, err := c.client.VM(t.Context(), "blue", "web")
+		return err == nil
+	})
+}
+
 func TestAnOverrideOutlivesEveryReflector(t *testing.T) {
 	c := newCloud(t, 3)
 	c.do(lab.Kill, "controls", "reflectors")

@@ -63,7 +63,7 @@ func (a *Authenticator) Recheck(caller *intent.Token) *api.Problem {
 // Confirm waits until this server has applied all that was committed before the call, and then checks the caller's token again.
 func (a *Authenticator) Confirm(ctx context.Context, caller *intent.Token) *api.Problem {
 	if err := a.replica.Barrier(ctx); err != nil {
-		return cmp.Or(replica.ProblemIn(err), replica.UnconfirmedRead())
+		return replica.ReadFailure(err)
 	}
 	return a.Recheck(caller)
 }

@@ -91,7 +91,7 @@ func (h *changeHandlers) getHistory(ctx context.Context, in *getHistory) (*found
 	} else if err != nil || addr.Zone() != "" {
 		return nil, failure(intent.Refusal(http.StatusUnprocessableEntity, api.CodeInvalid, "%.80q is not an IPv4 address or an IPv6 one: write one like 10.0.0.7", in.Address))
 	}
-	if err := h.reads.confirm(ctx); err != nil {
+	if err := h.reads.confirmLatest(ctx); err != nil {
 		return nil, err
 	}
 	history, problem := h.inspector.History(callerOf(ctx), in.Tenant, addr, in.Limit)
@@ -109,7 +109,7 @@ func (h *changeHandlers) watchChanges(ctx context.Context, in *watchChanges) (*h
 		return nil, failure(intent.Refusal(http.StatusUnprocessableEntity, api.CodeInvalid, "cannot begin after %.80q: give a seq, or leave it out to begin now", after))
 	}
 	// After the barrier, this server has every seq that another can have sent.
-	if err := h.reads.confirm(ctx); err != nil {
+	if err := h.reads.confirmLatest(ctx); err != nil {
 		return nil, err
 	}
 	problem := h.reads.readAsCaller(ctx, func(state *intent.State) (problem *api.Problem) {

@@ -34,6 +34,14 @@ func (r reader) confirm(ctx context.Context) error {
 	return failure(r.auth.Confirm(ctx, callerOf(ctx)))
 }
 
+// confirmLatest is confirm for a linearizable read, for which a reflector must vouch too.
+func (r reader) confirmLatest(ctx context.Context) error {
+	if err := r.replica.VouchedBarrier(ctx); err != nil {
+		return failure(replica.ReadFailure(err))
+	}
+	return failure(r.auth.Recheck(callerOf(ctx)))
+}
+
 // readAsCaller reads the state, provided that the caller's token is good in it.
 func (r reader) readAsCaller(ctx context.Context, read func(*intent.State) *api.Problem) *api.Problem {
 	return r.auth.ReadAs(callerOf(ctx), read)
@@ -41,9 +49,14 @@ func (r reader) readAsCaller(ctx context.Context, read func(*intent.State) *api.
 
 // latest is a linearizable read: its state has every write that was acknowledged before the call.
 func latest[T any](ctx context.Context, r reader, read func(*intent.State) (T, *api.Problem)) (*found[T], error) {
-	if err := r.confirm(ctx); err != nil {
+	if err := r.confirmLatest(ctx); err != nil {
 		return nil, err
 	}
+	return current(ctx, r, read)
+}
+
+// current reads the state as it is.
+func current[T any](ctx context.Context, r reader, read func(*intent.State) (T, *api.Problem)) (*found[T], error) {
 	var answer found[T]
 	problem := r.readAsCaller(ctx, func(state *intent.State) (problem *api.Problem) {
 		answer.Body, problem = read(state)

@@ -53,7 +53,10 @@ func (h *upgradeHandlers) getVersion(ctx context.Context, _ *struct{}) (*found[a
 	if known := h.machine.Level(); known == level.Highest { // it cannot have risen, so no majority is asked
 		return &found[api.Version]{versionAt(known)}, nil
 	}
-	return latest(ctx, h.reads, func(state *intent.State) (api.Version, *api.Problem) { return versionAt(state.Level()), nil })
+	if err := h.reads.confirm(ctx); err != nil { // not confirmLatest: whoever replaces dead reflectors needs the version
+		return nil, err
+	}
+	return current(ctx, h.reads, func(state *intent.State) (api.Version, *api.Problem) { return versionAt(state.Level()), nil })
 }
 
 // finish keeps no idempotency key, since a repeat finds the level raised and does nothing.

@@ -14,6 +14,7 @@ type Log interface {
 	ProposeToBringReflector(ctx context.Context, cmd []byte) ([]byte, error)
 	ProposeForCheck(ctx context.Context, cmd []byte) ([]byte, error)
 	Barrier(ctx context.Context) error
+	VouchedBarrier(ctx context.Context) error
 	AddMember(context.Context, pki.Role, roster.Member) (roster.Member, roster.Roster, error)
 	RemoveMember(ctx context.Context, name string) (roster.Roster, error)
 	RestartWaitsFor() []string

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"strings"
@@ -40,6 +41,14 @@ func WriteFailure(err error) *api.Problem {
 	default:
 		return intent.Refusal(http.StatusGatewayTimeout, api.CodeUnknown, "%v: send it again with the same Idempotency-Key", err)
 	}
+}
+
+// ReadFailure turns an error of a barrier into the client's answer.
+func ReadFailure(err error) *api.Problem {
+	if errors.Is(err, store.ErrUnvouched) {
+		return intent.Refusal(http.StatusServiceUnavailable, api.CodeNoMajority, "%v: start a reflector, or see 'perch status'", err)
+	}
+	return cmp.Or(ProblemIn(err), UnconfirmedRead())
 }
 
 // UnconfirmedRead is the answer to a read whose barrier failed.

@@ -24,7 +24,7 @@ const (
 )
 
 // A Replica joins a server's Machine to the log that drives it. Commands go into the log
-// through Propose, and a read that must be linearizable calls Barrier first.
+// through Propose, and a read that must be linearizable calls VouchedBarrier first.
 type Replica struct {
 	Machine *Machine
 	Log     CheckedLog
@@ -55,9 +55,14 @@ func (r *Replica) Run(ctx context.Context) {
 }
 
 // Barrier returns once the machine has applied all that was committed before the call.
-func (r *Replica) Barrier(ctx context.Context) error {
+func (r *Replica) Barrier(ctx context.Context) error { return r.pass(ctx, r.Log.Barrier) }
+
+// VouchedBarrier also needs a reflector's word that the servers have not all gone back.
+func (r *Replica) VouchedBarrier(ctx context.Context) error { return r.pass(ctx, r.Log.VouchedBarrier) }
+
+func (r *Replica) pass(ctx context.Context, barrier func(context.Context) error) error {
 	asked := time.Now()
-	err := r.Log.Barrier(ctx)
+	err := barrier(ctx)
 	if err == nil {
 		r.Uptime.NoteBarrier(asked)
 		r.Beats.Note(r.Machine.Beats(), asked, time.Now())

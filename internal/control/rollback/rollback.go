@@ -180,13 +180,18 @@ func (l *Guard) admit(ctx context.Context) (*checkRun, error) {
 }
 
 // Barrier implements replica.Log.
-func (l *Guard) Barrier(ctx context.Context) error {
+func (l *Guard) Barrier(ctx context.Context) error { return l.pass(ctx, l.Log.Barrier) }
+
+// VouchedBarrier implements replica.Log.
+func (l *Guard) VouchedBarrier(ctx context.Context) error { return l.pass(ctx, l.Log.VouchedBarrier) }
+
+func (l *Guard) pass(ctx context.Context, barrier func(context.Context) error) error {
 	for {
 		run, err := l.admit(ctx)
 		if err != nil {
 			return err
 		}
-		if err := l.Log.Barrier(ctx); err != nil {
+		if err := barrier(ctx); err != nil {
 			return err
 		}
 		l.endWithholding(run)
