@@ -111,6 +111,7 @@ type cluster struct {
 	roundTrip            atomic.Int64           // between the sites, of which c1 and r1 are one; a duration
 	unchecked            sync.Map               // the names of the servers that have not passed their check for a rollback
 	barred               sync.Map               // the pairs of which the first cannot dial the second
+	dialled              sync.Map               // each connection that a proxy has taken, and the pair at its ends
 	speaks               sync.Map               // what a reflector answers to [witness.Serves], if that is unusual
 	unreadable           map[string]string      // by server, from its next start: see history
 	log                  *logbook

@@ -99,7 +99,7 @@ func (g *gate) witness(ctx context.Context, index uint64) {
 		return ok
 	})
 	asked := time.Now()
-	if !atMajority || !g.node.notary.note(ctx, g.council, g.mark(index)) {
+	if !atMajority || !g.node.notary.note(ctx, g.council, g.mark(index)) || !g.awaitProbation(ctx, index) {
 		return
 	}
 	if g.votes {

@@ -25,12 +25,16 @@ type notary struct {
 	edited  map[*link.Link]uint64     // and the edition
 	heard   map[*link.Link]uint64     // the latest term in which each has answered, if only to decline
 
+	compared     map[*link.Link]time.Time // when each was last asked, in a call that compared its record with the log
+	willAskAgain bool                     // see askAgainSoon
+
 	listing sync.Mutex
 	latest  tokenRevision
 }
 
 func newNotary(n *node) *notary {
-	return &notary{node: n, noted: map[*link.Link]guard.Mark{}, revised: map[*link.Link]uint64{}, edited: map[*link.Link]uint64{}, heard: map[*link.Link]uint64{}}
+	return &notary{node: n, noted: map[*link.Link]guard.Mark{}, revised: map[*link.Link]uint64{}, edited: map[*link.Link]uint64{}, heard: map[*link.Link]uint64{},
+		compared: map[*link.Link]time.Time{}}
 }
 
 // trail has every witness told of a mark, and does not wait.
@@ -59,7 +63,7 @@ func (no *notary) await(ctx context.Context, c *council, mark guard.Mark, tokens
 	return no.mu.await(ctx, func() bool {
 		return enough(func(w int) bool {
 			l := c.witnesses[w]
-			return no.noted[l].Covers(mark) && no.revised[l] >= tokens.number && no.edited[l] >= tokens.edition
+			return no.noted[l].Covers(mark) && no.revised[l] >= tokens.number && no.edited[l] >= tokens.edition && no.counts(c, l)
 		})
 	})
 }
@@ -108,7 +112,12 @@ func (no *notary) tell(ctx context.Context, l *link.Link) {
 		told = push
 		took.add(time.Since(began))
 		no.node.otherDisks.saw(0, took.usual())
-		no.mu.update(func() { no.heard[l] = mark.Term })
+		no.mu.update(func() {
+			no.heard[l] = mark.Term
+			if reply.Term <= mark.Term {
+				no.compared[l] = began
+			}
+		})
 		if reply.Declined {
 			continue
 		}

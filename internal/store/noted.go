@@ -245,5 +245,8 @@ func (s *Store) note(ctx context.Context, req NoteRequest) Noting {
 		}
 		return noting >= req.Least
 	})
+	if n.ctx.Err() != nil || n.forks.lacking().Index > 0 { // as when another witness has shown a lost write meanwhile
+		return unnoted
+	}
 	return noting
 }

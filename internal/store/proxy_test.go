@@ -32,6 +32,15 @@ func (c *cluster) bar(name string, outward bool) {
 	}
 }
 
+// breakConnections closes the connections that a node has dialled to the others named.
+func (c *cluster) breakConnections(name string, to ...string) {
+	for conn, ends := range c.dialled.Range {
+		if pair := ends.([2]string); pair[0] == name && slices.Contains(to, pair[1]) {
+			conn.(net.Conn).Close()
+		}
+	}
+}
+
 func (c *cluster) heal() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -98,6 +107,7 @@ func (c *cluster) proxy(listener net.Listener, name string) {
 		if _, barred := c.barred.Load(pair); barred {
 			from.Close()
 		} else if to, err := net.Dial("tcp", addr); err == nil {
+			c.dialled.Store(from, pair)
 			go forward(pair, to, from)
 			go forward(pair, from, to)
 		} else {

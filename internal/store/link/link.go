@@ -58,6 +58,8 @@ type Link struct {
 	paths atomic.Pointer[[]*path]
 	// roundTrip is a duration: see RoundTrip.
 	roundTrip atomic.Int64
+	// began and ended are when a connection was last offered to callers, and last withdrawn.
+	began, ended atomic.Pointer[time.Time]
 }
 
 // A path holds nil while it is down.
@@ -72,6 +74,23 @@ func (l *Link) Direct() *Link {
 
 // Up reports whether a call would be sent.
 func (l *Link) Up() bool { return l.client() != nil }
+
+// ConnectedAt returns when the latest connection came into use, or zero if there has been none.
+func (l *Link) ConnectedAt() time.Time {
+	if began := l.began.Load(); began != nil {
+		return *began
+	}
+	return time.Time{}
+}
+
+// UpWithin reports whether the link is up, or was less than so long ago.
+func (l *Link) UpWithin(d time.Duration) bool {
+	if l.Up() {
+		return true
+	}
+	ended := l.ended.Load()
+	return ended != nil && time.Since(*ended) < d
+}
 
 // RoundTrip returns what the quickest of the latest pings took. It is zero for a nil link, and until one has been answered.
 func (l *Link) RoundTrip() time.Duration {
@@ -144,6 +163,9 @@ func (l *Link) use(ctx context.Context, p *path, conn net.Conn, took time.Durati
 	defer broken()
 	client := newClient(watchedConn{conn, broken}, l.role, maxWitnessReply)
 	hangUp := func() {
+		if p.Load() == client {
+			l.ended.Store(new(time.Now()))
+		}
 		p.CompareAndSwap(client, nil)
 		go conn.Close() // saying goodbye can block
 	}
@@ -176,7 +198,8 @@ func (l *Link) use(ctx context.Context, p *path, conn net.Conn, took time.Durati
 			l.hear(*reply.Roster)
 		}
 		theirs = reply.Version
-		if !reply.Refused {
+		if !reply.Refused && p.Load() != client {
+			l.began.Store(new(time.Now()))
 			p.Store(client)
 		}
 		pings = append(pings[max(len(pings)+1-pingsKept, 0):], took)

@@ -1,0 +1,64 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/store/guard"
+	"github.com/kestrel-mobile/perch/internal/store/link"
+)
+
+// A server that is resumed from a snapshot of its memory may see no gap in its clocks. But its connections to the members
+// that ran on are dead, and it dials them again. If those that missed a lost write answer first, they could outvote
+// the witness that knows of it. So a member with a new connection is on probation: its word counts only once every
+// witness in reach has been asked since. While no connection is new, nothing waits for the slowest witness.
+
+// longestProbation is how long a witness that does not answer can hold up a member with a new connection.
+const longestProbation = redial
+
+// counts reports whether a member's word may be relied on. If not, the witnesses are asked again shortly,
+// which also has every waiter look again. The caller holds mu.
+func (no *notary) counts(c *council, member *link.Link) bool {
+	connected := member.ConnectedAt()
+	if time.Since(connected) >= longestProbation {
+		return true
+	}
+	for w, l := range c.witnesses {
+		// A link that has just gone down may only be dialling again.
+		inReach := c.Witnesses[w] != guard.Out && l.UpWithin(redial) && !slices.Contains(c.stalled, l.Name)
+		if inReach && l != member && no.compared[l].Before(connected) {
+			no.askAgainSoon()
+			return false
+		}
+	}
+	return true
+}
+
+func (no *notary) askAgainSoon() {
+	if no.willAskAgain {
+		return
+	}
+	no.willAskAgain = true
+	time.AfterFunc(retryEvery, func() {
+		no.mu.update(func() {
+			no.willAskAgain = false
+			no.pushes++
+		})
+	})
+}
+
+// awaitProbation reports whether a majority that has promised an index came to count before ctx ended.
+func (g *gate) awaitProbation(ctx context.Context, index uint64) bool {
+	g.mu.Lock()
+	promises := slices.Clone(g.tally.Promises)
+	g.mu.Unlock()
+	no := g.node.notary
+	promised := func(peer int) bool { return promises[peer].Index >= index }
+	if !g.council.Majority(promised) { // one has restarted, and its next promise begins this afresh
+		return false
+	}
+	return no.mu.await(ctx, func() bool {
+		return g.council.Majority(func(peer int) bool { return promised(peer) && no.counts(g.council, g.council.servers[peer]) })
+	})
+}

@@ -1,0 +1,57 @@
+package store
+
+import (
+	"testing"
+	"time"
+)
+
+// Bug 130. The leader is resumed, and so has to dial everybody again. r1 has the only note of the lost write, and is the last to be reached.
+func TestAResumedLeaderWaitsForAWitnessThatIsLate(t *testing.T) {
+	t.Parallel()
+	for name, holderIsDown := range map[string]bool{"the other holder is down": true, "every server is resumed": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3, 3)
+			leader, followers := c.roles()
+			if holderIsDown {
+				c.kill(followers[0])
+			}
+			c.settle()
+			c.loseLife(c.node(leader).running().disk.current(), "precious").note(leader, "r2", "r3")
+
+			resumed := time.Now()
+			c.bar("r1", false)
+			c.breakConnections(leader, c.reflectors...)
+			time.AfterFunc(longestProbation/2, c.barred.Clear)
+			_, err := c.propose(leader, "older")
+			if err == nil && time.Since(resumed) < longestProbation { // a busy machine can make r1 later than that
+				t.Error("a write was confirmed on the older history")
+			}
+		})
+	}
+}
+
+// Bug 130. The servers that lack the write meet again, and reach r1 only half a second later.
+func TestAnElectionWaitsForAWitnessThatIsLate(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 3)
+	_, left := c.resumeWithAWitness()
+	for i, name := range left { // so that a dial fails at once, and they meet as soon as it may succeed
+		c.awaitOutOfReach(name, left[1-i])
+		c.bar(name, false)
+	}
+	c.heal()
+	time.Sleep(patience + silence) // the dials into the cut end
+
+	resumed := time.Now()
+	c.bar("r1", false)
+	for i, name := range left {
+		c.breakConnections(name, "r1")
+		c.barred.Delete([2]string{name, left[1-i]})
+	}
+	time.AfterFunc(3*longestProbation/4, c.barred.Clear)
+	_, err := c.propose(left[0], "older")
+	if err == nil && time.Since(resumed) < longestProbation { // as above
+		t.Error("a write was confirmed on the older history")
+	}
+}
