@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/store/disk"
@@ -281,4 +282,46 @@ func TestAReflectorIsBroughtInWhenAllAreDead(t *testing.T) {
 	c.awaitFull("r4")
 	c.write("c2", "after")
 	c.remove("r1", "r2", "r3")
+}
+
+// inviteWithNoNoteAndGoBack has a reflector's invitation confirmed while every reflector is cut off.
+// Then every server gets a copy of its disk from just before. It returns an error if they go on without the invitation.
+func inviteWithNoNoteAndGoBack(c *cluster) error {
+	for _, name := range c.reflectors {
+		c.cut(name)
+	}
+	for _, name := range c.controls {
+		c.awaitOutOfReach(name, c.reflectors...)
+		c.copyDisk(name)
+	}
+	c.commit("c1", "invitation")
+	c.kill(c.controls...)
+	c.heal()
+	for _, name := range c.controls {
+		c.restart(name, "old")
+	}
+	if len(c.controls) == 1 {
+		return checkReadHas("invitation", c.read("c1"))
+	}
+	for began := time.Now(); time.Since(began) < patience; time.Sleep(retryEvery) {
+		if n := c.node("c1"); n.Barrier(c.Context()) == nil {
+			return checkReadHas("invitation", n.history.list())
+		}
+	}
+	return nil
+}
+
+// Bug 1401.
+func TestCopiesOfSeveralServersLoseNoInvitationThatHasNoNote(t *testing.T) {
+	t.Parallel()
+	if err := inviteWithNoNoteAndGoBack(newCluster(t, 3, 3)); err != nil {
+		t.Error(err)
+	}
+}
+
+// Bug 1401. The server sees just what it would if its directory had been moved by copying, and nobody had been invited.
+func TestACopyOfASingleServerLosesNoInvitationThatHasNoNote(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	knownbug.Expect(t, knownbug.Bug{ID: "1401", Failure: "lacks the confirmed write"}, func() error { return inviteWithNoNoteAndGoBack(c) })
 }

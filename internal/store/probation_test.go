@@ -23,10 +23,7 @@ func TestAResumedLeaderWaitsForAWitnessThatIsLate(t *testing.T) {
 			c.bar("r1", false)
 			c.breakConnections(leader, c.reflectors...)
 			time.AfterFunc(longestProbation/2, c.barred.Clear)
-			_, err := c.propose(leader, "older")
-			if err == nil && time.Since(resumed) < longestProbation { // a busy machine can make r1 later than that
-				t.Error("a write was confirmed on the older history")
-			}
+			c.confirmsNothingInProbation(leader, resumed)
 		})
 	}
 }
@@ -50,8 +47,16 @@ func TestAnElectionWaitsForAWitnessThatIsLate(t *testing.T) {
 		c.barred.Delete([2]string{name, left[1-i]})
 	}
 	time.AfterFunc(3*longestProbation/4, c.barred.Clear)
-	_, err := c.propose(left[0], "older")
-	if err == nil && time.Since(resumed) < longestProbation { // as above
-		t.Error("a write was confirmed on the older history")
+	c.confirmsNothingInProbation(left[0], resumed)
+}
+
+// confirmsNothingInProbation judges no later answer, as a busy machine can make a witness later than is waited for.
+func (c *cluster) confirmsNothingInProbation(server string, resumed time.Time) {
+	c.Helper()
+	for ; time.Since(resumed) < longestProbation; time.Sleep(retryEvery) {
+		_, err := c.propose(server, "older")
+		if err == nil && time.Since(resumed) < longestProbation {
+			c.Fatal("a write was confirmed on the older history")
+		}
 	}
 }

@@ -69,7 +69,7 @@ func goneBack(ctx context.Context, c *backup.Contents, heard []witness.Testimony
 		return errors.New("the reflectors' records are older than the backup")
 	case aHostIsPast(noted):
 		return errors.New("a host knows of a change of tokens, members or limits that no reflector has noted")
-	case restarted && len(hosts) > 0 && !aHostIsPast(0):
+	case restarted && !aHostIsPast(0):
 		return errors.New("a reflector has restarted, perhaps from a snapshot, and no host answers that could confirm its record")
 	}
 	return nil

@@ -223,6 +223,31 @@ func TestReflectorsThatWentBackReviveNoToken(t *testing.T) {
 	}
 }
 
+// Bug 350. The backup has no host, so nobody can confirm the reflector's record.
+func TestAReflectorThatWentBackRevivesNoTokenOfABackupWithNoHost(t *testing.T) {
+	s := newSite(t)
+	s.found("")
+	s.join("reflector-1", 5, "")
+	s.awaitReflectors("control-1")
+	s.run("perch token create leaked --role admin")
+	s.run("perch backup backup")
+	s.eventually("the reflector is whole", func() bool { return s.testimony("reflector-1").Whole })
+	s.stop("reflector-1")
+	putBack := snapshotOf(t, filepath.Join(s.dir, "reflector-1-data"))
+	s.start("reflector-1", s.advice["reflector-1"], "")
+	s.eventually("the token is revoked", func() bool {
+		_, err := s.try("perch token revoke leaked")
+		return err == nil
+	})
+	s.stop("control-1")
+	s.stop("reflector-1")
+	putBack()
+	s.start("reflector-1", s.advice["reflector-1"], "")
+	if advice := s.restoreOnceReflectorsAnswer("backup"); !regexp.MustCompile(`all are revoked: .*leaked`).MatchString(advice) {
+		t.Error("the revoked token is good again: " + advice)
+	}
+}
+
 // The reflector has only restarted. It has noted a revocation that the host was not there for.
 func TestAHostThatLacksTheLastEditCostsNoGoodToken(t *testing.T) {
 	s := newSite(t)
