@@ -16,7 +16,6 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | U43 | A batch's wait got 200, and none of its VMs was reached, once in 12 | Loop it, and note each op's status |
 | U44 | One flow went to two VMs, in starved runs | Keep a record, and read it |
 | U45 | Servers lost their leader when all reflectors restarted | Profile the making of the image |
-| U51 | A late handshake can use up a host's time to show its checkpoint after a cold start | A case in the simulator |
 | U52 | A trace by address walks its tenant's VMs under the lock that writes need | With 400,000 VMs it took 23 to 40 ms on a crowded machine, which breaks no deadline. Walk a copy |
 | M4 | At 4,000 hosts and five servers, 5,164 probes were lost after a loss of power, two emptied disks and a split | Rule out the recorder |
 | 782, 257 | Marked fixed, but the audit's `edges-flicker` and `store/server-catches-up-behind-slow-link` have failed since | Run each five times |

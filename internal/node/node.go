@@ -33,7 +33,7 @@ const (
 	TokensFile     = "tokens.cache"       // a control server writes it, and can do without
 	StartedFile    = "started"            // empty; a control server writes it once it has been part of a cluster
 	AddressFile    = "address"            // where a host takes packets
-	EditsFile      = "edits.json"         // a host writes it for a restore, and can do without
+	EditsFile      = "edits.json"         // a host's last checkpoint, which it can do without
 )
 
 // ErrRemoved ends a control server, reflector or edge that can never run again.

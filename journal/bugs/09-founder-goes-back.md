@@ -23,6 +23,8 @@ It still gives invitations, lets nodes join, and removes members.
 2. The founder loses power at T, starts again, and is asked for an invitation.
 
 It has the same disk and gets the same packets in both runs. In the second it must invite, let the node join, and remove one that never starts, or no cluster could begin. So it does in the first.
+To refuse invitations once a lone founder has restarted would not end it. With T before its first start, the second run is the first start of every cluster, and that must invite.
+Only a cluster that is founded with several members is beyond this proof. That would replace `perch init` and `perch join` as they are released, and was not built.
 We tried to refuse a host's join as well, and undid that: hosts that join just after their first reflector, as in `internal/enrol`, then failed.
 
 ## Test

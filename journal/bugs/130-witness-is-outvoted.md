@@ -1,6 +1,6 @@
 # Bug 130: one server and one reflector are resumed, and a confirmed write is lost although another reflector says so
 
-State: partly fixed. Fixed if that reflector answers in time; if it is silent it cannot be
+State: partly fixed. Fixed if that reflector answers within a second; if it is silent it cannot be
 
 Found by a second reader of the fix of bug 2.
 
@@ -18,6 +18,13 @@ A server that restarts would have believed R1.
 
 One witness's signed entry that the candidate lacks now stops the election, unless the candidate has an entry of a later term (`forkGuard.vetoed`). An election waits up to 50 ms for the witnesses that are in reach.
 
+That left a reflector that is merely late, as it is likely to be: a resumed server has to dial again every member that ran on. Those new connections are also the one sign of the resumption that no clock can hide.
+So a member with a new connection is now *on probation* (`probation.go`). A reflector's note, or a server's promise that stands in for another server's, counts only once every other witness in reach has been asked since, or after 1 s.
+A witness whose connection ended under 1 s ago is in reach. That holds for elections, commits, answers and reads.
+
+To wait for every witness at every write would hold all writes for the slowest reflector, and for a second whenever one dies. It would add only the case in which every member that confirms the write
+was resumed too, or was frozen throughout the lost life, and so has kept its connection. That was not built.
+
 **What is left cannot be fixed.** In one run R1 is down, or later than that. In another, A and R1 die at the moment of the snapshot, no write is made, and B and R2 are only paused.
 B, C, R2 and R3 have the same memory and get the same packets in both. In the second they are a majority of each kind, and must go on ([P3](P3-nobody-knows.md)). A longer wait only moves the line.
 A, a host, or R1 if it has not restarted, halts the cluster when it returns. R1's record on disk alone does not, as a record can also name an entry that was never committed.
@@ -25,15 +32,18 @@ A, a host, or R1 if it has not restarted, halts the cluster when it returns. R1'
 ## Test
 
 `TestOneWitnessThatKnowsOfAWriteStopsAnElection` printed "a write was confirmed on the older history" in 3 runs of 3 without the fix.
-`TestAResumedServerAndWitnessLoseNothingWhileTheOtherWitnessIsDown` is expected to fail. Both play the lost life themselves; no real machine was resumed.
-With the fix both did as they should in 20 runs with the race detector. `checks/run store/resumed` passed, and so did seven scenarios of elections and bad disks, with 30 hosts.
+`TestAResumedLeaderWaitsForAWitnessThatIsLate` and `TestAnElectionWaitsForAWitnessThatIsLate` printed the same in 3 runs of 3 without the probation.
+`checks/run resumed-server-waits-for-a-late-reflector` has real processes, and a reflector that is 0.8 s late. Before the probation it confirmed writes on the older history, in 2 runs of 2.
+`TestAResumedServerAndWitnessLoseNothingWhileTheOtherWitnessIsDown` is expected to fail. The Go tests play the lost life themselves.
+With the veto, it and the first did as they should in 20 runs with the race detector. `checks/run store/resumed` passed, and so did seven scenarios of elections and bad disks, with 30 hosts.
 
 ## Cost
 
+An election or a write that needs a member which has just connected waits up to 1 s, if a reflector is slow or was lost just then.
 An election takes up to 50 ms longer while a reflector hangs or has just been cut off. If a server has lost its disk, one reflector's note of an entry that was never confirmed can make the rest wait for the server that has it.
 
 ## Second reading
 
 Without the veto, `TestOneWitnessThatKnowsOfAWriteStopsAnElection` failed in its one run.
 By reading: a resumed B that still leads needs no election, so nothing waits 50 ms for R1. If R2 and R3 note a write before R1 has declined, that write is confirmed on the older history, and B then stops.
-The proof covers that, as R1 is late; the README now says so. To wait for every reflector in reach would close it up to 50 ms, and hold each write for the slowest of them. That was not tried.
+The proof covers that, as R1 is late; the README now says so. The probation came after this reading.

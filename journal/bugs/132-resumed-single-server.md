@@ -1,6 +1,6 @@
 # Bug 132: a single server that is resumed answers old reads, although a reflector is in reach
 
-State: partly fixed. It cannot be if no reflector that has kept its note answers in time
+State: partly fixed. Fixed for linearizable reads. Backups and checks of tokens must work with no reflector
 
 Found by a developer, in the work on another bug.
 
@@ -14,22 +14,27 @@ A read commits an empty entry, and a single server does that with nobody's help.
 
 ## Fix
 
-The leader has that entry noted before any server answers (`Store.vouchedFor`), by most reflectors if they are in reach. A reflector that knows more declines, and the read gets 503.
+The leader has that entry noted before any server answers (`Store.vouchFor`), by most reflectors if they are in reach. A reflector that knows more declines, and the read gets 503.
 At first only a single server did this, so several that were all resumed still gave old reads. Now a cluster of any size does.
 
-It waits 0.2 s, and not at all once no reflector has been in reach for 1 s. **That cannot be fixed.** In one run the server is resumed, and its reflectors are silent. In another they die at the moment of the snapshot,
+If no reflector notes the entry, a linearizable read now gets 503 (`Store.VouchedBarrier`). It waits up to 2 s for those in reach. After an override that did without every reflector, it needs none.
+
+A backup, the version, and the check of a token for anything else still pass with no note. So a search, a trace or a list of hosts can be old. Their barrier waits 0.2 s, and not at all once no reflector has been in reach for 1 s. **That cannot be fixed.** In one run the server is resumed, and its reflectors are silent. In another they die at the moment of the snapshot,
 and the server is only paused. It has the same memory and gets the same packets in both. In the second it must still give a backup, and check the token of whoever invites a new reflector.
 
-The same holds if most reflectors missed the write, or were resumed too: they answer first, and the one that knows could as well be dead.
+The same holds if most reflectors missed the write, or were resumed too: they answer, and the one that knows is [silent for a second](130-witness-is-outvoted.md), so it could as well be dead. That holds for every read.
 
 ## Test
 
 `TestAResumedSingleServerAsksAWitnessBeforeItAnswersARead` printed `a read gave ["first"], which lacks the confirmed write` in 3 runs of 3 without the fix.
 `TestResumedServersAskTheWitnessesBeforeTheyAnswerARead` printed the same for three servers, on the leader and on a follower.
-`TestAResumedSingleServerThatReachesNoWitnessAnswersNoOldRead` is expected to fail.
+`TestAResumedSingleServerThatReachesNoWitnessAnswersNoOldRead` and `TestWithNoReflectorNoVMIsReadAndTheClusterCanBeMended` fail without the 503.
+`checks/run resumed-server-reads-nothing-alone` resumes a real server: it gave 179 and 162 old reads before, and none with the fix.
+`TestAResumedSingleServerThatReachesNoWitnessGivesNoOldBackup` is expected to fail.
 
 ## Cost
 
+With no reflector, tenants, VMs, groups, prefixes, tokens and limits cannot be read, and no stream of changes can be opened.
 A read waits for a sync on most reflectors, and on a follower for one more call to the leader; that was not measured. For a second or two after half of the reflectors have frozen, each waits 0.2 s.
 A read that the reflectors decline gets its 503 after 2 s.
 

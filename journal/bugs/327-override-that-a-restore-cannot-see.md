@@ -1,6 +1,6 @@
 # Bug 327: after an override that no reflector saw, the old server confirms writes beside a restored one
 
-State: partly fixed. A restore's tenant ids can be lower than such an override's, and its seqs lower than a second one's. No design with these epochs avoids all of that
+State: partly fixed. A restore's seqs are lower than those of a third such override. No design with these epochs passes every one
 
 Found by a reader of the code, and shown by a developer's tests.
 
@@ -11,7 +11,7 @@ When the old server thawed, the restored one reached it, and it still confirmed 
 
 ## Cause
 
-A restore takes the next epoch after any that the backup, the reflectors or the hosts know. So its roster was no newer than the old server's, which ignored it.
+A restore took the next epoch after any that the backup, the reflectors or the hosts knew. So its roster was no newer than the old server's, which ignored it.
 The reflectors refused the old server, but the override had let it do without them.
 
 ## Fix
@@ -23,31 +23,33 @@ A server that has reflectors does not give way to a lower version. A restored se
 A restore now begins far into its epoch, and an override at the start of one (`BeginRestoredEpoch`). The restore passes over half of the seqs, which is 14 years at the peak, and 1,024 more host ids.
 It passes over seven eighths of the tenant ids, as an override's count may jump by three quarters. So its seqs, and with them ports and MACs, are past those of an unseen override in the same epoch, and differ from those of any in later epochs.
 
-**What is left.** If the restored server cannot rule out a rollback, as when the reflectors have restarted, its count of tenant ids [jumps](../../docs/rollback.md#hosts-that-return-late) too, and wraps round.
-The test first demanded a higher id, and got 396944 after 428531. The ids are then in no order, and one is shared with the same small chance as after a rollback.
-There is no room in an epoch for two such jumps. To narrow them would make it likelier that ids which hosts do hold are shared, and that can lead packets to another tenant.
+A restore also leaves out one epoch (`epochAfter`). So all its numbers are past those of one unseen override, and its seqs are past those of two.
 
-And unseen overrides may have used up two epochs or more. The restore's numbers are then lower than their last, and a later override of the restored cluster can issue those again.
+**What is left.** Its count of tenant ids can [jump](../../docs/rollback.md#hosts-that-return-late) and wrap round, so they are in no order with a second override's. But a server that no reflector has answered since its override creates no tenant.
+
+And unseen overrides may have used up three epochs or more. The restore's numbers are then lower than their last, and a later override of the restored cluster can issue those again.
 No design puts a restore past every such override while there are 63 epochs of 262,143 tenants, which is all that the 24 bits of a tunnel's header hold. Take two runs.
 
 1. With no reflector and no host running, a server is overridden 63 times, as it may be (D20), and creates the last epoch's tenants. It is lost.
 2. It is lost before the first of those overrides.
 
 A restore sees the same in both, and issues the same ids. In the first run no id is left that is past all that were issued, and in the second the restored cluster must be able to create tenants.
-To skip some epochs at each restore would only move the case, and leave far fewer restores. To limit unseen overrides would leave a cluster with no reflector no way on after a restart ([bug 134](134-override-ends-at-a-restart.md)).
+To skip more epochs only moves the case, and leaves fewer restores. To limit unseen overrides would leave a cluster with no reflector no way on after a restart ([bug 134](134-override-ends-at-a-restart.md)).
 
-No host holds those ids, or it would have told the restore. Until the restored server reaches the old one, that one confirms writes, as in [bug 53](53-override-needs-a-reflector.md) and [bug P9](P9-old-site-with-a-forgotten-reflector.md).
+No host holds those ids, or it would have told the restore. Until the restored server reaches the old one, that one confirms invitations, joins and changes of members, as in [bug 53](53-override-needs-a-reflector.md) and [bug P9](P9-old-site-with-a-forgotten-reflector.md).
 
 ## Test
 
 `TestAnOverriddenServerWithNoReflectorStopsWhenARestoredOneReachesIt`. Without the fix it printed `c1 has not stopped (<nil>), and a write through it got the error <nil>`.
 `TestARestoreAfterAnOverrideThatNobodySawIssuesNoSeqAgain` does the same with real processes. It first showed the repeated seqs, and fails without the new start, as does `TestARestoredEpochBeginsPastAnOverridesOfTheSameNumber`.
-`TestARestoreAfterTwoOverridesThatNobodySawIssuesLaterSeqs` shows what is left, and is expected to fail.
+`TestARestoreAfterTwoOverridesThatNobodySawIssuesLaterSeqs` printed `the seq 412316860417 is no later than 549755813888` while no epoch was left out.
+`TestARestoreAfterThreeOverridesThatNobodySawIssuesLaterSeqs` shows what is left, and is expected to fail.
 
 ## Cost
 
 The restored server pings such an old one once a second, for as long as that keeps its roster.
-An epoch that a restore begins has half as many seqs, and its tenant ids go on from the epoch's first after 32,768. Each restore skips 2,048 host ids, and not 1,024.
+An epoch that a restore begins has half as many seqs, and its tenant ids go on from the epoch's first after 32,768. Each restore skips 3,072 host ids, and not 1,024.
+A cluster can be restored 32 times, and not 63.
 
 ## Second reading
 
@@ -56,4 +58,4 @@ In two of the runs the old ones first confirmed writes, for up to 0.43 s. That i
 
 Another reader tried the new start on real processes. All 35 scripts with a restore, an override or a rejoined machine in their names passed, once each. After a restore, 34,001 tenants got as many ids, and a second restore's seqs and ids were higher.
 Both restores' tenant ids jumped, to about 0.6 of their epochs, though no reflector had restarted. So the jump is no rare case, and the new start gives order to seqs and host ids alone.
-The proof holds, but only against passing *every* unseen override. To pass two would take two epochs for each restore: that is a choice, and the text says so.
+The proof holds, but only against passing *every* unseen override. To pass two would take two epochs for each restore: that has been done since.

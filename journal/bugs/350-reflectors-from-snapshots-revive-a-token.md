@@ -24,10 +24,10 @@ A host that had booted had forgotten its checkpoint. Now it writes the first one
 Nothing else reads the file, so an old copy of it does no harm.
 
 Silence no longer counts as agreement. A witness says whether it has taken a note since it started. If one has not, its record may be a snapshot's, and then a host of the backup must answer
-with a checkpoint. If none does, the restore revokes all tokens. To demand the reflectors' own edition of it was tried first, and revoked good tokens when the servers had died just after a revocation.
+with a checkpoint. If none does, or the backup has none, the restore revokes all tokens. To demand the reflectors' own edition of it was tried first, and revoked good tokens when the servers had died just after a revocation.
 The cost: after a loss of power on every machine, a restore that comes before any host is back revokes them too.
 
-**What is left cannot be fixed.** The snapshots have the backup's edition or a later one, and the hosts that answer have no later one, or the backup has no host. They never heard of the revocation,
+**What is left cannot be fixed.** The snapshots have the backup's edition or a later one, and the hosts that answer have no later one. They never heard of the revocation,
 or lost power before the file was on their disks. The token is then good again. Take snapshots of the reflectors at time T, and two runs.
 
 1. After T the token is revoked, while no host is connected. All servers are lost, and the reflectors go back to their snapshots.
@@ -39,6 +39,7 @@ So it keeps it in the first. To prevent the first run, a revocation would have t
 ## Test
 
 `TestReflectorsThatWentBackReviveNoToken` has a snapshot from before the backup with no host running, and one from after it with a host. Both fail without the fix, and so do one with a host that has booted and one in which no host answers. Its last case is what is left, and is expected to fail.
+`TestAReflectorThatWentBackRevivesNoTokenOfABackupWithNoHost` failed while a backup with no host was exempt.
 `TestOnlyALaterCheckpointWithAProofShowsAnEdit` tries a forged answer. The tester's script is `checks/run restore-beside-rolled-back-reflectors`, and passed in its one run with the fix.
 
 ## Cost

@@ -1,6 +1,6 @@
 # Bug P3: a write is lost without notice if every node that knew of it has gone back or is silent
 
-State: cannot be fixed
+State: partly fixed. Fixed for hosts that have only booted; the rest cannot be
 
 Found by a developer, by reading or reasoning.
 
@@ -12,7 +12,7 @@ By reasoning, and then in a lab: every server goes back to a snapshot while ever
 
 Take snapshots of all disks at time T, and compare two runs.
 
-1. A write is confirmed after T. Every node that heard of it then goes back to its snapshot, boots, or stays out of reach for good.
+1. A write is confirmed after T. Every node that heard of it then goes back to its snapshot, loses power before it has put that on its disk, or stays out of reach.
 2. The same nodes lose power at T, or go out of reach at T, and no write is made.
 
 The nodes that are left have the same disks and get the same packets in both runs, so they act alike. In the second run they must go on, or no cluster would survive a loss of power
@@ -24,16 +24,25 @@ Its checkpoint then halts them, unless the new history has passed it by 131,072 
 
 ## Fix
 
-None is possible. Perch makes the set of nodes that know as large as it can: one control server, one reflector or one host that has [not booted](135-restarted-agent-hides-a-rollback.md) since the write is enough to halt the cluster
+The proof once covered hosts that boot, but their disks do not go back. So a host now keeps its furthest checkpoint in `edits.json`, and shows it to the reflectors after a boot (`Speaker.RecallSaved`).
+The record has a checksum over the checkpoint, the cluster and the host, as no reflector would feed a host that showed a damaged or foreign one. Nothing new is sent.
+
+For the rest none is possible. Perch makes the set of nodes that know as large as it can: one control server, one reflector, or one host that [has not booted](135-restarted-agent-hides-a-rollback.md) or has saved such a checkpoint, is enough to halt the cluster
 ([bug 5](05-survivor-joins-older-history.md), [bug 6](06-only-hosts-know.md)). If such a node is only silent, the cluster halts when it returns. The exceptions are bug 131, and a reflector that has restarted ([bug 130](130-witness-is-outvoted.md)).
+
+**A host that is late is silent too** (the lead U51; reasoned, and never run). A handshake that is broken off, and then a frozen reflector, can use up the 2.5 s in which hosts are heard. Until its Open arrives,
+servers and reflectors get the same packets whether it holds a lost change or not. If it holds none, they owe writes after 3 s (D3). So they take them in both runs, and halt when it gets through.
 
 ## Test
 
-`TestAWriteSurvivesTheRollbackOfEveryNode`, in `internal/enrol`, is expected to fail with "the confirmed tenant is gone".
+`TestHostsThatHaveBootedStillShowARollback` has real processes. Without the fix it printed `control-1 answered a write from the older history`.
+`TestOnlyAnIntactCheckpointOfThisHostIsShownAfterABoot` holds the other side.
+`TestAWriteSurvivesTheRollbackOfEveryNode` is expected to fail with "the confirmed tenant is gone". Its hosts are now down while the write is made.
 
 ## Cost
 
-None known.
+While the intent changes, a host writes 256 bytes without a sync: twice a second in a fleet of up to 250, and every 8 s in one of 4,000. It also writes as it ends, and waits up to 0.1 s for that.
+To boot the hosts no longer makes a rolled-back cluster go on: that takes an override.
 
 ## Second reading
 

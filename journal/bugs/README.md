@@ -435,6 +435,8 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1310](1310-hung-gateway-keeps-its-share.md) | a gateway whose guest hangs keeps its share of the traffic | fixed |
 | [1311](1311-gateway-on-a-cut-off-host.md) | a gateway whose host has lost the underlay goes on announcing | open |
 | [1312](1312-gateways-share-a-headless-host.md) | a gateway that shares a headless host with another cannot leave | open |
+| [1400](1400-round-of-another-term.md) | a write can be confirmed by the round of an entry of another term | fixed |
+| [1401](1401-invitation-with-no-note.md) | a copy of a single server's disk loses an invitation that was confirmed with no reflector in reach | cannot be fixed |
 | [1420](1420-restore-dials-once.md) | over a round trip of more than 500 ms, a restore reaches no member | fixed |
 | [1421](1421-no-free-inodes.md) | a control server with no free inodes exits at its start | fixed |
 | [1500](1500-saved-op-is-called-aborted.md) | an atomic batch with an invalid op calls a saved op aborted | fixed |
@@ -446,7 +448,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1506](1506-held-up-claim-outlasts-the-history.md) | a claim that is held up for longer than the history takes a VM back | fixed |
 | [1507](1507-held-up-start-undoes-a-second-park.md) | a start that was held up undoes the park of a VM that was parked already | fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
-| [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | cannot be fixed |
+| [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | partly fixed |
 | [P4](P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |
 | [P5](P5-news-on-its-way.md) | a host takes news that was on its way as it was cut off | cannot be fixed |
 | [P6](P6-cut-off-host-and-its-vms.md) | a host that is cut off does not know that a VM has left it, or that it was given one | cannot be fixed |
