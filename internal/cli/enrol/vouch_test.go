@@ -104,12 +104,24 @@ func TestNoTestimonyOfOneReflectorRevivesAToken(t *testing.T) {
 
 func TestTheOnlyReflectorThatNotedARevocationCannotHideIt(t *testing.T) {
 	s := withTokens(t)
-	before := s.testimony("reflector-1")
+	s.join("host-1", 11, "") // which misses the revocation too, and so confirms the record of reflector-2
+	s.awaitHosts(1)
+	must(0, os.Remove(filepath.Join(s.dir, "backup")))
+	s.run("perch backup backup")
+	s.awaitSavedEdition("host-1")
+	s.stop("host-1")
+	var before witness.Testimony
+	s.eventually("reflector-1 has noted all that the host has", func() bool {
+		before = s.testimony("reflector-1")
+		return before.Edition >= savedCheckpoint(filepath.Join(s.dir, "host-1")).Edition()
+	})
 	s.stop("reflector-2")
 	s.run("perch token revoke leaked")
 	s.stop("control-1")
 	s.stop("reflector-1")
 	s.start("reflector-2", s.advice["reflector-2"], "")
+	s.again("host-1")
+	s.awaitAnswersToPolls()
 	knownbug.Expect(t, knownbug.Bug{ID: "88", Failure: "the revoked token is good again"}, func() error {
 		if strings.Contains(s.tryRestore("reflector-1", before), "still good: admin, leaked.") {
 			return errors.New("the revoked token is good again")
