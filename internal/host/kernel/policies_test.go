@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-mobile/perch/internal/host/kernel/firewall"
 	"github.com/kestrel-mobile/perch/internal/host/mirror"
 	"github.com/kestrel-mobile/perch/internal/protocol/policy"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
@@ -99,4 +100,20 @@ func TestASenderWhoseRulesAreYetToBeFilledIsBelieved(t *testing.T) {
 	for port, what := range map[uint16]string{1: "what its own host allows", 2: "what it may send only to another group"} {
 		s.expect(port == 1, what, sender, receiver, message{from: sender.at(4, 9), to: receiver.at(4, port), protocol: policy.UDP}.whole(s.payload()))
 	}
+}
+
+// Bug 1480. The agent of 87a1b11d deletes every version but zero in its first plan, and may replace a port's program seconds later.
+func TestAPortKeepsItsRulesWhileItsHostGoesBack(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 1).hosts[0]
+	sender, guarded := h.start(blue, "10.0.0.1"), h.start(blue, "10.0.0.2")
+	h.apply(mirror.Step{Op: mirror.SetGroupSets, Tenant: blue, GroupSets: &mirror.GroupSets{0: {}, 1: setWith(allow(route.In, policy.UDP, 9))}},
+		mirror.Step{Op: mirror.Regroup, Wiring: guarded.Wiring, Groups: route.GroupsOf(1, false)})
+	_, err := h.kernel.policies.sets.sweep(func(key firewall.SetKey, _ firewall.Set) bool { return key.Version() != 0 })
+	must(t, err)
+	heard := guarded.tap("eth0")
+	sender.send(packet{from: sender.Addr, to: guarded.Addr, toPort: 10})
+	heard.expect(0, "on a port that its group forbids, the VM")
+	sender.send(packet{from: sender.Addr, to: guarded.Addr, toPort: 9})
+	heard.expect(1, "on the port that its group allows, the VM")
 }

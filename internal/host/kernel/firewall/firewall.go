@@ -134,10 +134,15 @@ func (b builder) judge(d route.Direction) {
 	q := b.q
 	b.Block(func(known func()) {
 		b.If(b.isOpen(), known)
-		b.ifSet(b.ownSet(), func(own *Set) {
+		takePolicy := func(own *Set) {
 			bpf.Copy(b.Program, &q.policy, &own.Policy)
 			known()
-		})
+		}
+		b.ifSet(b.ownSet(), takePolicy)
+		b.ifSet(0, func(*Set) { b.Return(Denied) })
+		// The whole version has gone. When a host goes back, the agent of 87a1b11d keeps only version zero, and may get to this port seconds later.
+		b.Set(&q.Version, 0)
+		b.ifSet(b.ownSet(), takePolicy)
 		b.Return(Denied)
 	})
 	b.Set(&q.now, bpf.ShiftRight(b.Call(asm.FnKtimeGetCoarseNs), tickBits))
