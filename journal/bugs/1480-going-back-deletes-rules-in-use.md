@@ -2,7 +2,7 @@
 
 State: fixed
 
-Reasoned by a reviewer of the versions of rules, which caused it, and then shown with real packets.
+Found by reasoning about the versions of rules, which caused it, and then shown with real packets.
 
 ## How it showed
 

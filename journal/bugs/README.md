@@ -440,6 +440,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1420](1420-restore-dials-once.md) | over a round trip of more than 500 ms, a restore reaches no member | fixed |
 | [1421](1421-no-free-inodes.md) | a control server with no free inodes exits at its start | fixed |
 | [1480](1480-going-back-deletes-rules-in-use.md) | on a host that goes back to 87a1b11d, VMs in groups lose all packets for seconds | fixed |
+| [1481](1481-restart-waits-for-every-port.md) | a restarted agent follows no change until it has replaced every port's program | fixed |
 | [1500](1500-saved-op-is-called-aborted.md) | an atomic batch with an invalid op calls a saved op aborted | fixed |
 | [1501](1501-repeated-drain-reports-an-old-state.md) | a repeated drain says that an open host can be switched off | fixed |
 | [1502](1502-untimed-arrival-undoes-a-park.md) | a domain's arrival that nobody timed undoes a later park | fixed |

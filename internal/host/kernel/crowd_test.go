@@ -153,3 +153,43 @@ func TestWiringEndsWhenItsTimeIsUp(t *testing.T) {
 		t.Errorf("%v, and refused %v", err, refused)
 	}
 }
+
+// Bug 1481. Each look at a port waits for Linux's lock on all devices, and a restarted host follows no change until Setup is done.
+func TestAfterARestartPortsWaitTheirTurnForTheNewProgram(t *testing.T) {
+	t.Parallel()
+	h := newSite(t, 1).hosts[0]
+	client, server := h.start(blue, "10.0.0.1"), h.start(blue, "10.0.0.2")
+	outdated := func() (n int) {
+		must(t, h.Do(func() error {
+			for _, p := range h.kernel.wired {
+				if h.kernel.lacksProgram(p.device) {
+					n++
+				}
+			}
+			return nil
+		}))
+		return n
+	}
+	restartWithNoTime := func() {
+		h.open()
+		h.kernel.guarding = 2 * guardingPerPoll
+		for _, ensure := range []func() (bool, error){h.kernel.ensureTunnel, h.kernel.ensurePorts} {
+			must(t, h.Do(func() error { _, err := ensure(); return err }))
+		}
+	}
+	restartWithNoTime()
+	if n := outdated(); n != 2 || !client.reaches(server) {
+		t.Errorf("%d ports of 2 were left for later, or they do not forward meanwhile", n)
+	}
+	h.poll()
+	h.poll() // a slow machine may have time for only one
+	if n := outdated(); n > 0 {
+		t.Errorf("%d ports never got the program", n)
+	}
+
+	h.sh("ip link del %s", Tunnel) // so nothing says that all ports' programs read the same maps
+	restartWithNoTime()
+	if n := outdated(); n > 0 {
+		t.Errorf("%d ports were left with a program that may read other maps", n)
+	}
+}

@@ -266,7 +266,6 @@ func (k *Kernel) ensurePorts() (changed bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	changed = k.replacePrograms(wired) || changed
 	for _, p := range wired {
 		if ports[p.Port].index != p.device {
 			changed = true
@@ -293,13 +292,17 @@ func (k *Kernel) ensurePorts() (changed bool, err error) {
 	return changed || strays, errors.Join(err, failed, k.sweepDetours())
 }
 
-// replacePrograms puts this agent's program in place of an earlier agent's, on wired ports and their detours. That is never postponed,
-// as the earlier program may read other maps, which nothing keeps right. It is quick: Linux waits only when it adds a program.
-func (k *Kernel) replacePrograms(wired []wiredPort) (changed bool) {
-	var devices []int32
-	for _, p := range wired {
-		devices = append(devices, p.device)
+// replacePrograms puts this agent's program on wired ports and their detours, if an earlier agent's may read other maps, which nothing
+// keeps right. That is never postponed. It must come before the tunnel gets the program: see program.portsShareMaps.
+func (k *Kernel) replacePrograms() (changed bool, err error) {
+	if k.portsShareMaps {
+		return false, nil
 	}
+	wired, err := k.ports.all()
+	if err != nil {
+		return false, err
+	}
+	devices := slices.Collect(maps.Keys(wired))
 	for d, port := range k.detours.entries {
 		if d.Key != port {
 			devices = append(devices, d.Key)
@@ -312,7 +315,8 @@ func (k *Kernel) replacePrograms(wired []wiredPort) (changed bool) {
 		added, _ := k.attach(device{index: index}) // guard tries again, and reports a failure
 		changed = changed || added
 	}
-	return changed
+	k.portsShareMaps = true
+	return changed, nil
 }
 
 // pollPorts reports whether a port has lost its program, its detour or its entry, or has never had the program.

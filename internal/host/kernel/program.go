@@ -37,6 +37,9 @@ type program struct {
 	pinned bool
 	// upgrading says that the program which forwarded when the maps were opened was of release 87a1b11d; see previous.go.
 	upgrading bool
+	// portsShareMaps says that every wired port's program reads these maps, so there is no hurry to replace it. That holds
+	// if the tunnel's program does, as an agent gives the tunnel its program last.
+	portsShareMaps bool
 }
 
 // openMaps finds the maps by which the kernel forwards, or makes new ones.
@@ -57,6 +60,7 @@ func (k *Kernel) openMaps() error {
 	k.ports = &portTable{maps: k.maps}
 	if previous, ok := forward.OfPreviousRelease(earlier); ok {
 		k.upgrading = true
+		k.portsShareMaps = false
 		if err := k.ports.copyFromPrevious(previous); err != nil {
 			return fmt.Errorf("copying the ports of the last release: %w", err)
 		}
@@ -105,6 +109,7 @@ func (k *Kernel) earlierMaps() (map[string]*ebpf.Map, error) {
 	}
 	if tunnel.isTunnel() {
 		if found, err := k.mapsOn(tunnel); err != nil || len(found) > 0 {
+			k.portsShareMaps = true
 			return found, err
 		}
 	}

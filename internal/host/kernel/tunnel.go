@@ -68,6 +68,11 @@ func (k *Kernel) ensureTunnel() (changed bool, err error) {
 	if err := errors.Join(err, k.admit(d.index), k.ensureInspector(d)); err != nil {
 		return changed, err
 	}
+	replaced, err := k.replacePrograms()
+	changed = changed || replaced
+	if err != nil {
+		return changed, err
+	}
 	added, err := k.attach(d)
 	if err != nil || d.usable() {
 		return changed || added, err
