@@ -1,6 +1,6 @@
 # Bug 451: stopping thousands of a Linux host's VMs at once holds up its other changes
 
-State: open
+State: fixed
 
 ## How it showed
 
@@ -16,17 +16,16 @@ Each port takes one nftables transaction and several netlink calls.
 
 ## Fix
 
-None was built. A plain bound, as for wiring, is not safe: a stopped VM could go on sending, and its port would still be wired when the next VM gets its address, or its tenant is closed.
-A fix would bar all the plan's senders in one transaction, and do the rest in parts, keeping that order.
+The eBPF data plane took the cause away, and nobody had measured again. To unwire a port is now five deletions from maps, with no netlink call.
+One plan still unwires them all, as a stopped VM must not send.
 
-Keep the default limit of 1,000 VMs for a host, or stop a few hundred at a time.
+`VMS=2000 STOP=1 checks/run many-vms-that-leave` passed its one run, at a load average of over 100. The host stayed up, and followed another tenant's move in 0.1 s. Its agent worked for 0.5 s.
 
 ## Test
 
-`TestACrowdOfPortsIsUnwiredInParts` is expected to fail. It counts the ports of one plan, and measures no time.
-The tester's script is `VMS=2000 STOP=1 checks/run many-vms-that-leave`. Without those settings it moves 990 VMs, and passed.
-Of two more runs with 990, the first had not ended at a limit of 100 s, beside other tests on its four cores. The second passed, with 0.5 s for the move.
+The expected failure counted the ports of one plan, and so asked for a cure that would let stopped VMs send. `TestACrowdOfPortsIsUnwiredInAMoment` takes its place:
+it unwires 3,000 ports in a real kernel, with no netlink socket and within a second of processor time. `TestACrowdOfPortsIsUnwiredInOnePlan` has the order.
 
 ## Cost
 
-None, as nothing changed.
+None.

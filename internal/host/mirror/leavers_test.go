@@ -1,17 +1,15 @@
 package mirror
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
-	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
 
-// Every later change waits for the plan, and the kernel takes its ports one by one.
-func TestACrowdOfPortsIsUnwiredInParts(t *testing.T) {
+// A host must not confirm a stop while the VM can send. TestACrowdOfPortsIsUnwiredInAMoment, of package kernel, bounds how long that takes.
+func TestACrowdOfPortsIsUnwiredInOnePlan(t *testing.T) {
 	const crowd, others = 2000, 30
 	w, _ := largeFleet(0)
 	m := New(w.table)
@@ -28,10 +26,7 @@ func TestACrowdOfPortsIsUnwiredInParts(t *testing.T) {
 	for port := route.Port(others); port < others+crowd; port++ {
 		w.assign(route.KeyOf(1, uint32(port)), wire.Stop, 0)
 	}
-	knownbug.Expect(t, knownbug.Bug{ID: "451", Failure: "one plan unwires 2000 ports"}, func() error {
-		if n := len(slices.DeleteFunc(m.Plan(0), func(s Step) bool { return s.Op != Unwire })); n == 0 || n > mostWirings {
-			return fmt.Errorf("one plan unwires %d ports", n)
-		}
-		return nil
-	})
+	if n := len(slices.DeleteFunc(m.Plan(0), func(s Step) bool { return s.Op != Unwire })); n != crowd {
+		t.Errorf("one plan unwires %d ports", n)
+	}
 }
