@@ -281,8 +281,6 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [448](448-status-with-a-dead-nameserver.md) | with a dead nameserver, status says that no control server answers | fixed |
 | [449](449-noted-servers-replace-the-settings.md) | a noted list of servers replaces those of read-only settings | fixed |
 | [450](450-hung-disk-and-a-new-leader.md) | a control server whose disk hangs cannot forward writes to a leader that has joined since | fixed |
-| [451](451-many-leavers-hold-up-a-host.md) | stopping thousands of a Linux host's VMs at once holds up its other changes | open |
-| [450](450-hung-disk-and-a-new-leader.md) | a control server whose disk hangs cannot forward writes to a leader that has joined since | open |
 | [451](451-many-leavers-hold-up-a-host.md) | stopping thousands of a Linux host's VMs at once holds up its other changes | fixed |
 | [452](452-link-that-drops-large-packets.md) | a link between control servers that drops only large packets gets no detour | fixed |
 | [460](460-lead-goes-to-and-fro.md) | the lead is handed to and fro without end | fixed |
