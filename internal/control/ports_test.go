@@ -53,6 +53,31 @@ func TestAMissingPortIsSeenAndHoldsUpOnlyItsOwnWait(t *testing.T) {
 	}
 }
 
+// Bug 1508. A host lists a VM that has no port by the seq of its last change.
+func TestALaterChangeOnTheSameHostEndsNoWaitForAPort(t *testing.T) {
+	t.Parallel()
+	r, from := newRig(t, time.Hour), new(fleettest.Reflector)
+	from.Join(r.fleet)
+	from.Send(fleettest.Verdicts(1, 2))
+	lacksPort := func(seq uint64) {
+		report := fleettest.Settled(route.Seq(seq), 1, 2)
+		report.Ports = []wire.HostPorts{{Host: 1, Ports: wire.Ports{Unwired: []route.Seq{route.Seq(seq)}}}}
+		from.Send(report)
+	}
+	started := must(r.client.Start(t.Context(), "blue", "web", "host-1"))
+	lacksPort(started.Seq)
+	reply := intent.Reply{Seq: route.Seq(started.Seq), Results: []api.Result{{Status: http.StatusOK, VM: &started}}}
+	ctx, giveUp := context.WithCancel(t.Context())
+	status := make(chan int)
+	go func() { status <- r.writer.AwaitResults(ctx, []api.Op{{Verb: api.Start}}, reply) }()
+
+	lacksPort(must(r.client.Move(t.Context(), "blue", "web", "host-1")).Seq)
+	time.AfterFunc(100*time.Millisecond, giveUp)
+	if got := <-status; got != http.StatusAccepted || !started.PortMissing {
+		t.Errorf("the wait got %d, and port_missing is %v", got, started.PortMissing)
+	}
+}
+
 func TestAServerThatLacksAChangeDoesNotCallItConverged(t *testing.T) {
 	r, from := newRig(t, time.Hour), new(fleettest.Reflector)
 	r.fleet.Register(nil) // as before it has read its log

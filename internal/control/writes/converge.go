@@ -49,19 +49,37 @@ func (w *Writer) awaitHere(ctx context.Context, ops []api.Op, reply intent.Reply
 	if !w.machine.Await(ctx, reply.Seq) {
 		return false
 	}
-	var placed []route.Placement
 	var left []route.Placement
 	w.machine.Read(func(state *intent.State) {
 		for i, r := range reply.Results {
-			if r.VM != nil && (ops[i].Verb == api.Start || ops[i].Verb == api.Move) {
-				placed = append(placed, placementOf(r.VM.VM, state))
-			}
 			if r.VM != nil && ops[i].Verb != api.Start {
 				left = append(left, hostLeftAt(route.Seq(r.VM.Seq), state)...)
 			}
 		}
 	})
-	return w.fleet.Await(ctx, reply.Seq) && w.fleet.AwaitPorts(ctx, placed, left...) && w.awaitPrefixHosts(ctx, reply.Results) && w.awaitGroupHosts(ctx, ops, reply.Results)
+	return w.fleet.Await(ctx, reply.Seq) && w.awaitPorts(ctx, ops, reply.Results, left) && w.awaitPrefixHosts(ctx, reply.Results) && w.awaitGroupHosts(ctx, ops, reply.Results)
+}
+
+// awaitPorts is Fleet.AwaitPorts for the starts and moves among some ops. A VM that gets a new seq on the same host is waited for afresh.
+func (w *Writer) awaitPorts(ctx context.Context, ops []api.Op, results []api.Result, left []route.Placement) bool {
+	placements := func() (placed []route.Placement) {
+		w.machine.Read(func(state *intent.State) {
+			for i, r := range results {
+				if r.VM != nil && (ops[i].Verb == api.Start || ops[i].Verb == api.Move) {
+					placed = append(placed, placementOf(r.VM.VM, state))
+				}
+			}
+		})
+		return placed
+	}
+	for placed := placements(); w.fleet.AwaitPorts(ctx, placed, left...); {
+		now := placements()
+		if slices.Equal(now, placed) {
+			return true
+		}
+		placed = now
+	}
+	return false
 }
 
 // awaitGroupHosts waits for the headless hosts that still enforce what the ops have replaced. It returns false if ctx ends first.
@@ -92,14 +110,12 @@ func hostLeftAt(seq route.Seq, state *intent.State) []route.Placement {
 	return []route.Placement{{Seq: seq, Host: changes[0].From}}
 }
 
-// placementOf returns a start or a move as the hosts know it. The answer to a repeat
-// can have the seq of an earlier epoch, and the VM has had a new one since.
+// placementOf returns a start or a move as its host now knows it. A change of groups, a move to the
+// same host or a new epoch gives the VM a new seq, and the host then speaks only of that.
 func placementOf(answer api.VM, state *intent.State) route.Placement {
 	seq := route.Seq(answer.Seq)
-	if seq.Epoch() < state.Epoch() {
-		if now, problem := state.VM(answer.Tenant, answer.Name); problem == nil && now.Port == answer.Port && now.Host == answer.Host {
-			seq = route.Seq(now.Seq)
-		}
+	if now, problem := state.VM(answer.Tenant, answer.Name); problem == nil && now.Port == answer.Port && now.Host == answer.Host {
+		seq = route.Seq(now.Seq)
 	}
 	return route.Placement{Seq: seq, Host: state.HostID(answer.Host)}
 }
