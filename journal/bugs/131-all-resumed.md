@@ -84,3 +84,6 @@ A third reader only read the attempt and the proof. The attempt's code is not in
 **The proof does not cover every design.** Its counting is right, but it takes for granted that a reflector may give a change to a returning host without the servers' knowing, as Perch's do. It does not show that a promise demands that.
 The servers could instead record how far each host may be fed, before it is. They would keep sums only up to that limit for each absent host, which is bounded, and halt on any checkpoint beyond it.
 That puts a write to the servers' disks into every host's return, and changes three protocols. It has not been tried, so the rest of this bug is open, and not shown to be beyond repair.
+
+A second design has not been tried either. Resumed reflectors lose their sessions with every host that ran on, whatever the clocks say. They could report such a loss, and the servers then begin a branch,
+and keep for good the sums of the few seconds before it. That grows with such events, as the branches do, and not with the changes. It needs a new message, those sums in the state, and reflectors that pass on a checkpoint which is too old for their own sums.
