@@ -306,7 +306,11 @@ func (w *world) check(t *rapid.T, a *twin) {
 func (w *world) justifies(changes []route.Change, d fib.Decision) bool {
 	c, confirmed := changes[len(changes)-1], w.hosts[d.Next].Assigned()
 	if d.Seq != 0 {
-		return d.Seq == c.Seq && d.Next == c.To && confirmed >= c.Seq
+		arrival := len(changes) - 1 // the change that brought the VM to the host where it has been since
+		for changes[arrival].To != 0 && changes[arrival].From == changes[arrival].To {
+			arrival--
+		}
+		return d.Seq == c.Seq && d.Next == c.To && confirmed >= changes[arrival].Seq
 	}
 	if c.Effect == route.SetException || c.Effect == route.SetMarker || c.Effect == route.SetVacant {
 		return false
