@@ -64,6 +64,9 @@ type Change struct {
 	NotConverged bool `json:"-"`
 }
 
+// HostsCutApart is the code of a finding, and a Change's HostFault, if the tunnel fails between only some pairs of hosts.
+const HostsCutApart = "hosts_cut_apart"
+
 // The states of a host.
 const (
 	Up       = "up"

@@ -77,6 +77,8 @@ func (c Change) unreached() string {
 	switch {
 	case c.hostState != "":
 		return fmt.Sprintf("%s is %s, so the VM may not be reached. Check that perch-host runs there and reaches the reflectors, or move the VM", c.Host, c.hostState)
+	case c.HostFault == api.HostsCutApart && c.places():
+		return fmt.Sprintf("%s exchanges no packets with some other hosts, whose VMs cannot reach this one. See 'perch status'", c.Host)
 	case c.HostFault != "" && c.places():
 		return fmt.Sprintf("%s exchanges no packets with other hosts (%s), so the VM cannot be reached. See 'perch status', or move the VM", c.Host, c.HostFault)
 	case c.NoCarrier:

@@ -90,6 +90,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	a.pinger = speaker.NewPinger(a.table, rand.Uint64, a.credential) // which is ChaCha8, and cannot be predicted
 	a.check.tunnel = speaker.NewTunnelCheck(a.table, rand.Uint64)
+	a.check.pairs = speaker.NewPairCheck(a.table, rand.Uint64)
 	if config.Timeline > 0 {
 		a.timeline.ring = make([]event, config.Timeline)
 		a.table.Timeline = a.timeline.record

@@ -73,6 +73,7 @@ func (a *agent) TakePing(m wire.Message, from netip.AddrPort) []wire.Message {
 	a.takeCheckAnswer(m)
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.check.pairs.Take(m)
 	switch m := m.(type) {
 	case *wire.Ping:
 		if pong := a.speaker.Pong(m); pong != nil {

@@ -34,6 +34,7 @@ func readyAgent(t *testing.T, authority *pki.Authority, role pki.Role, id route.
 	a.speaker = speaker.New(id, a.table, roster.Roster{Reflectors: roster.Members{{ID: 1}}})
 	a.pinger = speaker.NewPinger(a.table, func() uint64 { return 1 }, a.credential)
 	a.check.tunnel = speaker.NewTunnelCheck(a.table, func() uint64 { return 2 })
+	a.check.pairs = speaker.NewPairCheck(a.table, func() uint64 { return 3 })
 	a.speaker.RecallHistory(route.Lineage{Checkpoint: route.Checkpoint{Seq: route.Seq(id), LastHost: id}})
 	snapshot := &wire.Update{To: route.Seq(id), Snapshot: true}
 	for h := route.HostID(1); h <= id; h++ {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/host/dataplane"
 	"github.com/kestrel-mobile/perch/internal/host/speaker"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
@@ -24,9 +25,10 @@ func (s *streak) lasts(holds bool) bool {
 	return *s >= kernelRounds
 }
 
-// selfCheck is the state by which a Linux host finds out whether it forwards. The tunnel's check needs the agent's lock.
+// selfCheck is the state by which a Linux host finds out whether it forwards. The checks of the tunnel and of pairs need the agent's lock.
 type selfCheck struct {
 	tunnel           *speaker.TunnelCheck
+	pairs            *speaker.PairCheck
 	refused, dropped streak
 	dryRun           func() (dropped bool) // the last round's, if it had one
 	logged           wire.Fault
@@ -55,8 +57,16 @@ func (a *agent) checkForwarding(plane dataplane.Checked) {
 		if refusing {
 			found = wire.SelfCheck{Fault: wire.KernelRefuses}
 		}
+		// A host of the previous release would count a large ping as malformed.
+		if a.speaker.Ready() && a.speaker.HasFeed() && found.Fault == wire.NoFault && a.speaker.Level() >= level.L12 {
+			var more []speaker.AddressedPing
+			found.Pairs, more = a.check.pairs.Round()
+			pings = append(pings, more...)
+		} else {
+			a.check.pairs.Reset()
+		}
 		tenant, vm = a.speaker.WiredVM()
-		a.speaker.SetFault(found.Fault, found.Pinged)
+		a.speaker.SetFault(found.Fault, found.Pinged, found.Pairs)
 		a.speaker.SetNoGuard(plane.LacksGuard())
 		before = a.check.logged
 		a.check.logged = found.Fault
@@ -84,7 +94,7 @@ func (a *agent) takeCheckAnswer(m wire.Message) {
 	a.step(func(time.Duration) {
 		a.check.tunnel.Take(from)
 		if a.speaker.SelfCheck().Fault.OfTunnel() {
-			a.speaker.SetFault(wire.NoFault, nil)
+			a.speaker.SetFault(wire.NoFault, nil, wire.PairFaults{})
 		}
 	})
 }

@@ -69,6 +69,8 @@ type Host struct {
 	Program api.Program
 	Fault   wire.Fault // by its own check
 	NoGuard bool       // see wire.Ports.NoGuard
+	// Unreached and OnlySmall are the names of the hosts in its wire.PairFaults.
+	Unreached, OnlySmall []string
 
 	Drained  bool      // it takes no VMs. Its State says so only once it is also empty and off
 	Owed     bool      // it is behind only for want of announcements

@@ -2,7 +2,10 @@ package diagnosis
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
+	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
 
@@ -29,6 +32,30 @@ func (r *report) hostFaults(c Cluster) {
 	for fault := wire.NoFault + 1; fault < wire.Faults; fault++ {
 		r.notForwarding(fault, c.hostsWith(func(h Host) bool { return h.Fault == fault })...)
 	}
+	if text, hosts := c.pairs(func(h Host) []string { return h.Unreached }); len(hosts) > 0 {
+		r.problem(api.HostsCutApart, "pings through the tunnel get no answer between some hosts, so their VMs do not reach each other: "+text, faults[wire.Unanswered].advice, hosts...)
+	}
+	if text, hosts := c.pairs(func(h Host) []string { return h.OnlySmall }); len(hosts) > 0 {
+		r.problem("large_packets_lost", "the tunnel carries small packets and loses large ones: "+text,
+			"Check the MTU of each link between these hosts. If the underlay's is below 1500, give the hosts' own devices that MTU too.", hosts...)
+	}
+}
+
+// pairs describes the first few pairs of a host and one of its peers, and returns the hosts of all.
+func (c Cluster) pairs(peersOf func(Host) []string) (text string, hosts []string) {
+	const most = 6
+	var each []string
+	for _, h := range c.Hosts {
+		for _, peer := range peersOf(h) {
+			each = append(each, fmt.Sprintf("from %s to %s", h.Name, peer))
+			hosts = append(hosts, h.Name, peer)
+		}
+	}
+	if len(each) > most {
+		each = append(each[:most], fmt.Sprintf("and %d more", len(each)-most))
+	}
+	slices.Sort(hosts)
+	return strings.Join(each, ", "), slices.Compact(hosts)
 }
 
 func (r *report) notForwarding(fault wire.Fault, hosts ...string) {

@@ -155,6 +155,13 @@ func (ch *Checker) takeCensus() census {
 			if h.State == api.Down || h.State == api.Headless || h.StandIn && c.inKernel {
 				c.hosts[i].VMs = state.CountVMsOn(route.HostID(h.ID))
 			}
+			pairs := checks[route.HostID(h.ID)].Pairs
+			for _, peer := range pairs.Unreached {
+				c.hosts[i].Unreached = append(c.hosts[i].Unreached, state.HostName(peer))
+			}
+			for _, peer := range pairs.OnlySmall {
+				c.hosts[i].OnlySmall = append(c.hosts[i].OnlySmall, state.HostName(peer))
+			}
 		}
 	})
 	return c

@@ -51,7 +51,18 @@ func (t *Tally[R]) Check(h route.HostID) wire.SelfCheck {
 	if check.Fault == wire.Unanswered && !slices.ContainsFunc(check.Pinged, shouldAnswer) {
 		check.Fault = wire.NoFault
 	}
+	check.Pairs = wire.PairFaults{Unreached: t.soundAmong(check.Pairs.Unreached), OnlySmall: t.soundAmong(check.Pairs.OnlySmall)}
 	return check
+}
+
+// soundAmong returns the Linux hosts that are still heard, and have found no fault of their own that would explain their silence.
+func (t *Tally[R]) soundAmong(peers []route.HostID) (sound []route.HostID) {
+	for _, peer := range peers {
+		if theirs, heard := t.check(peer); heard && t.wiring.Has(peer) && theirs.Fault == wire.NoFault {
+			sound = append(sound, peer)
+		}
+	}
+	return sound
 }
 
 // Checks returns Check for each host that has reported a finding. Its seqs are the host's word, and may name what is not its own.
@@ -77,10 +88,10 @@ func (t *Tally[R]) WithoutGuard() (hosts route.HostSet) {
 	return hosts
 }
 
-// blackHole reports whether a VM's host has found that no packet reaches it. A port that has never had
+// blackHole reports whether a VM's host has found that no packet reaches it, from all hosts or from some. A port that has never had
 // a carrier does not count, since an orchestrator may wait for the network before it boots the guest.
 func (t *Tally[R]) blackHole(h route.HostID, placed route.Seq) bool {
 	check := t.Check(h)
 	_, lost := slices.BinarySearch(check.LostCarrier, placed)
-	return lost || check.Fault != wire.NoFault
+	return lost || check.Fault != wire.NoFault || len(check.Pairs.Unreached) > 0
 }

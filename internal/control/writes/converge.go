@@ -137,6 +137,9 @@ func markFaults(results []api.Result, state *intent.State, checks fleet.SelfChec
 			placed := placementOf(r.VM.VM, state)
 			check := checks[placed.Host]
 			r.VM.HostFault = check.Fault.String()
+			if len(check.Pairs.Unreached) > 0 {
+				r.VM.HostFault = api.HostsCutApart
+			}
 			_, r.VM.NoCarrier = slices.BinarySearch(check.LostCarrier, placed.Seq)
 		}
 	}

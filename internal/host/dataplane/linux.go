@@ -52,6 +52,9 @@ func (l *linux) Ping(pings []speaker.AddressedPing) {
 	cluster := l.probes.agent.Level()
 	for _, ping := range pings {
 		for _, p := range pingPackets(cluster, signer, ping.Messages()...) {
+			if ping.Large {
+				p = p.paddedTo(min(l.probes.tunnel.MTUTo(ping.Addr.Addr()), largePing))
+			}
 			l.probes.counts.noteSend(l.probes.tunnel.Send(ping.Addr.Addr(), p))
 		}
 	}

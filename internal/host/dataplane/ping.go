@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"encoding/binary"
 	"net/netip"
 
 	"github.com/kestrel-mobile/perch/internal/host/kernel"
@@ -13,6 +14,27 @@ import (
 // same firewalls as the VMs' packets. They have the tenant id zero, which no tenant has.
 // The payload is a frame of package wire, and its signature with the probe key.
 const pingTenant = 0
+
+// largePing is the size of a guest's packet that fills an underlay of 1,500 bytes. A host may take larger ones that no guest sends.
+const largePing = 1464
+
+// paddedTo returns a ping whose IP packet has a size, unless it is larger. The padding lies beyond its UDP datagram.
+func (p packet) paddedTo(size int) packet {
+	p = append(p, make([]byte, max(0, gpeSize+size-len(p)))...)
+	binary.BigEndian.PutUint16(p.header()[2:], uint16(len(p)-gpeSize))
+	p.mendChecksum()
+	return p
+}
+
+// unpadded is probe, for a packet that may have been padded so.
+func (p packet) unpadded() []byte {
+	payload := p.probe()
+	if payload == nil {
+		return nil
+	}
+	length := int(binary.BigEndian.Uint16(p[gpeSize+len(p.header())+4:])) - udpSize
+	return payload[:max(0, min(length, len(payload)))]
+}
 
 // pingPackets encodes messages at the cluster's level. No handshake tells what the other host can read.
 func pingPackets(cluster level.Level, signer *probe.Signer, messages ...wire.Message) (packets []packet) {
@@ -35,7 +57,7 @@ func innerDestination(m wire.Message) netip.Addr {
 // takePing hands a ping, a pong or an answer to a pong to the router. It returns
 // the packets to send back, and whether the packet was well formed.
 func takePing(p packet, from netip.AddrPort, router Router, signer *probe.Signer) (replies []packet, ok bool) {
-	payload := p.probe()
+	payload := p.unpadded()
 	if len(payload) < wire.HeaderSize+probe.TagSize || !signer.Signed(payload) {
 		return nil, false
 	}

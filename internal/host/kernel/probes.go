@@ -133,6 +133,20 @@ func (p *Probes) Send(host netip.Addr, packet []byte) error {
 	return err
 }
 
+// MTUTo returns the largest packet of a tenant's that the route to a host takes, or zero if there is none. It sends nothing.
+func (p *Probes) MTUTo(host netip.Addr) int {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return 0
+	}
+	defer unix.Close(fd)
+	if unix.Bind(fd, &unix.SockaddrInet4{Addr: p.listen.Addr().As4()}) != nil || unix.Connect(fd, &unix.SockaddrInet4{Addr: host.As4(), Port: int(p.listen.Port())}) != nil {
+		return 0
+	}
+	mtu, _ := unix.GetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MTU)
+	return max(0, mtu-tunnelOverhead)
+}
+
 // Receive passes on each probe that the filter sees, until Close.
 func (p *Probes) Receive(each func(SeenProbe)) {
 	_ = p.log.raw.Read(func(fd uintptr) (done bool) { // its error says that the socket was closed

@@ -46,6 +46,7 @@ type AddressedPing struct {
 	wire.Ping
 	Addr    netip.AddrPort
 	Assigns []wire.SignedAssign // to send first, each in a packet of its own
+	Large   bool                // the ping is to be padded to the size of a guest's largest packets
 }
 
 // Messages returns all that is to be sent, in order.
@@ -85,7 +86,7 @@ func (p *Pinger) Begin(m *wire.PingRequest) *PingRound {
 			ping := wire.Ping{Token: p.token(), To: h, From: from[h]}
 			p.waiting[ping.Token] = awaitedPong{round: round, host: h}
 			p.echoes[ping.Token] = round
-			round.Pings = append(round.Pings, AddressedPing{ping, addr, assigns[h]})
+			round.Pings = append(round.Pings, AddressedPing{Ping: ping, Addr: addr, Assigns: assigns[h]})
 		}
 	}
 	return round

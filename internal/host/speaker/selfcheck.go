@@ -38,10 +38,11 @@ func (k *kernel) noteCarriers(vms []route.VM, wired func(route.Port) bool) (chan
 }
 
 // SetFault tells the reflectors what keeps this host from forwarding, if that is news.
-func (s *Speaker) SetFault(fault wire.Fault, pinged []route.HostID) {
+func (s *Speaker) SetFault(fault wire.Fault, pinged []route.HostID, pairs wire.PairFaults) {
 	before := s.kernel.check
 	s.kernel.check.Fault = fault
 	s.kernel.check.Pinged = pinged
+	s.kernel.check.Pairs = pairs
 	if !s.kernel.check.Equal(before) {
 		s.sendPorts()
 	}

@@ -48,13 +48,19 @@ func NewTunnelCheck(table *fib.Table, random func() uint64) *TunnelCheck {
 
 // Answered reports whether a message is an echo or a pong for this check, and from which host. It may be called concurrently.
 func (c *TunnelCheck) Answered(m wire.Message) (from route.HostID, ok bool) {
+	from, token := answerIn(m)
+	return from, from != 0 && token == c.token
+}
+
+// answerIn returns the host and the token of an echo or a pong, or else zeros.
+func answerIn(m wire.Message) (from route.HostID, token uint64) {
 	switch m := m.(type) {
 	case *wire.Ping:
-		return m.To, m.Token == c.token
+		return m.To, m.Token
 	case *wire.Pong:
-		return m.Host, m.Token == c.token
+		return m.Host, m.Token
 	}
-	return 0, false
+	return 0, 0
 }
 
 // Take notes such an answer.

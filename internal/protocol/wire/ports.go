@@ -63,6 +63,10 @@ func (m *Ports) fields(c *coder) {
 	c.rising(&m.Unwired, MostUnwired)
 	c.since(level.L11, func() { c.selfCheck(&m.Check) })
 	c.since(level.L12, func() { c.bool(&m.NoGuard) })
+	c.since(level.L12, func() {
+		shortList(c, &m.Check.Pairs.Unreached, MostPinged, (*coder).hostID)
+		shortList(c, &m.Check.Pairs.OnlySmall, MostPinged, (*coder).hostID)
+	})
 }
 
 func (c *coder) seqChanges(m *SeqChanges) {

@@ -44,11 +44,20 @@ type SelfCheck struct {
 	// Each is named by the seq of its placement, in order.
 	NoCarrier   []route.Seq
 	LostCarrier []route.Seq // those of them that have had one
+
+	Pairs PairFaults
+}
+
+// PairFaults are those of a tunnel that works in part. Each list has other hosts, in order of id.
+type PairFaults struct {
+	Unreached []route.HostID // they answer no ping of this host's
+	OnlySmall []route.HostID // they answer no large one
 }
 
 // Equal reports whether two checks have found the same.
 func (m SelfCheck) Equal(o SelfCheck) bool {
-	return m.Fault == o.Fault && slices.Equal(m.Pinged, o.Pinged) && slices.Equal(m.NoCarrier, o.NoCarrier) && slices.Equal(m.LostCarrier, o.LostCarrier)
+	return m.Fault == o.Fault && slices.Equal(m.Pinged, o.Pinged) && slices.Equal(m.NoCarrier, o.NoCarrier) && slices.Equal(m.LostCarrier, o.LostCarrier) &&
+		slices.Equal(m.Pairs.Unreached, o.Pairs.Unreached) && slices.Equal(m.Pairs.OnlySmall, o.Pairs.OnlySmall)
 }
 
 // A Mistake is a kind of frame that a guest sends only if it is set up wrongly.

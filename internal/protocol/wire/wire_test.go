@@ -62,7 +62,7 @@ func samples() []Message {
 		&Expiry{1},
 		&Roster{roster.Roster{Version: 1, Controls: roster.Members{{Name: "c", ID: 2, Addr: "c:1", API: "c:2"}}, Reflectors: roster.Members{{Name: "r", ID: 3, Addr: "r:1", State: roster.Joining}},
 			Signature: []byte{1, 2}, RemovedControls: roster.Members{{Name: "d"}}, RemovedReflectors: roster.Members{{Name: "s"}}}},
-		&Ports{[]route.Seq{1, 300}, SelfCheck{Unanswered, []route.HostID{2}, []route.Seq{4, 5}, []route.Seq{5}}, true},
+		&Ports{[]route.Seq{1, 300}, SelfCheck{Unanswered, []route.HostID{2}, []route.Seq{4, 5}, []route.Seq{5}, PairFaults{[]route.HostID{6}, []route.HostID{7}}}, true},
 		&DetourRequest{1, Stamp{2, 3}},
 		&Detour{1, Stamp{2, 3}, 4, Encode(&Summary{Path: Path{1}})},
 		&Checkpoint{checkpoint, route.Branches{{ID: 2, Term: 4, Span: 1, After: 3}}, route.Sums{5, 6}},
