@@ -29,6 +29,9 @@ type Prefix struct {
 	Standby []string     `json:"standby" nullable:"false" doc:"The VMs that get its flows while none in via can."`
 	Seq     uint64       `json:"seq" doc:"Numbers the prefix's last change. A VM's move does not change it."`
 
+	Parked   []string `json:"parked,omitempty" doc:"Only in a read: those of its VMs that are passed over because they are parked. The seq does not cover this."`
+	HostDown []string `json:"host_down,omitempty" doc:"Likewise, those whose hosts are down."`
+
 	// NotConverged is set by the client, for 202: the change is saved, but the wait for it ran out.
 	NotConverged bool `json:"-"`
 }

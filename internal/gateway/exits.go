@@ -152,7 +152,7 @@ func (g *gateway) answerPeers(ctx context.Context) error {
 // Silence proves nothing: only its service may have ended, or the way between the two. So it is not taken out, and can still pass on
 // what its router sends. And it is demoted only once for each silence, so that one that is well can put itself back for good.
 func (g *gateway) demoteSilentPeers(ctx context.Context) error {
-	if g.stale || !g.isInside() || g.tenant.Parked || roleIn(g.tenant.Exits[0], g.VM) != member {
+	if g.stale || !g.isInside() || g.tenant.Parked || g.host.down || roleIn(g.tenant.Exits[0], g.VM) != member {
 		return nil
 	}
 	for name, addr := range g.tenant.Gateways {

@@ -74,6 +74,9 @@ type gateway struct {
 	requests map[netip.Addr]word      // each gateway's last stay or leave, until it has been told that it is out
 	heardAt  map[netip.Addr]time.Time // when each last said either, until it has been demoted for its silence
 
+	host      ownHost
+	inwardVMs map[string]bool // those of the inward prefixes, at the last read
+
 	hadRouter bool
 	trouble   string // what the log last said was wrong
 }
@@ -91,7 +94,7 @@ func Run(ctx context.Context, client *api.Client, config Config) error {
 	config6 := config
 	config6.Prefix = config.Prefix6
 	config6.Logger = config.Logger.With("family", "IPv6")
-	changed4, changed6 := make(chan struct{}, 1), make(chan struct{}, 1)
+	changed4, changed6 := newNotices(), newNotices()
 	var running sync.WaitGroup
 	var err4, err6 error
 	running.Go(func() { watch(ctx, client, config, changed4, changed6) })
@@ -115,7 +118,7 @@ func newGateway(client *api.Client, b *bird, config Config, f family) *gateway {
 	return g
 }
 
-func (g *gateway) run(ctx context.Context, changed <-chan struct{}) error {
+func (g *gateway) run(ctx context.Context, changed notices) error {
 	defer func() { g.peers.close() }()
 	ticks, rereads := time.Tick(tick), time.Tick(rereadEvery)
 	for {
@@ -130,13 +133,18 @@ func (g *gateway) run(ctx context.Context, changed <-chan struct{}) error {
 		}
 		g.report(errors.Join(err, g.step(limit), g.unfit()))
 		select {
-		case <-changed:
+		case <-changed.stale:
 			g.stale = true
 		case <-rereads:
 			g.stale = true
 		case <-ticks:
 		case <-ctx.Done():
 			return g.stop()
+		}
+		for range len(changed.parks) {
+			if g.inwardVMs[<-changed.parks] {
+				g.stale = true
+			}
 		}
 	}
 }
@@ -154,14 +162,34 @@ func (g *gateway) refresh(ctx context.Context) (err error) {
 	return err
 }
 
-// watch says when the tenant's prefixes, or this VM, may have changed.
-func watch(ctx context.Context, client *api.Client, config Config, changed ...chan<- struct{}) {
+// notices carry what the stream of changes has said to one family's gateway.
+type notices struct {
+	stale chan struct{} // the tenant must be read again
+	parks chan string   // VMs that were parked, or brought back; that matters only for one in a prefix
+}
+
+func newNotices() notices { return notices{make(chan struct{}, 1), make(chan string, 256)} }
+
+func (n notices) noteStale() {
+	select {
+	case n.stale <- struct{}{}:
+	default:
+	}
+}
+
+func (n notices) notePark(vm string) {
+	select {
+	case n.parks <- vm:
+	default:
+		n.noteStale()
+	}
+}
+
+// watch says when the tenant's prefixes, their VMs, or this VM may have changed.
+func watch(ctx context.Context, client *api.Client, config Config, changed ...notices) {
 	notify := func() {
-		for _, c := range changed {
-			select {
-			case c <- struct{}{}:
-			default:
-			}
+		for _, n := range changed {
+			n.noteStale()
 		}
 	}
 	for ctx.Err() == nil {
@@ -169,6 +197,10 @@ func watch(ctx context.Context, client *api.Client, config Config, changed ...ch
 		_ = client.Watch(ctx, api.Watch{Tenant: config.Tenant, Connected: func(string, uint64) { notify() }, Change: func(r api.Record) error {
 			if r.Verb == api.PutPrefix || r.Verb == api.DeletePrefix || r.VM == config.VM {
 				notify()
+			} else if r.Verb == api.Park || r.Verb == api.Move && r.From == "" {
+				for _, n := range changed {
+					n.notePark(r.VM)
+				}
 			}
 			return nil
 		}})
@@ -188,7 +220,7 @@ func (g *gateway) step(limit role) error {
 	notListening := g.talkToPeers(g.fitFor(limit))
 	err := g.followAPI(ctx, limit)
 	if err == nil {
-		err = errors.Join(g.answerPeers(ctx), g.demoteSilentPeers(ctx))
+		err = errors.Join(g.checkHost(ctx), g.answerPeers(ctx), g.demoteSilentPeers(ctx))
 	}
 	return errors.Join(notListening, err, g.setRoutes(limit == member), g.save())
 }
@@ -225,6 +257,8 @@ func (g *gateway) unfit() error {
 		return fmt.Errorf("there is no VM %s/%s", g.Tenant, g.VM)
 	case g.tenant.Parked:
 		return fmt.Errorf("the VM %s/%s is parked", g.Tenant, g.VM)
+	case g.host.down:
+		return fmt.Errorf("the host of the VM %s/%s is down: other hosts do not reach it", g.Tenant, g.VM)
 	}
 	return g.noDevice
 }
@@ -279,6 +313,7 @@ func (g *gateway) hearPeers() {
 		case m.word != left:
 			g.requests[m.from] = m.word
 			g.heardAt[m.from] = time.Now()
+			g.host.notePeer(m.from)
 		case g.tenant.lists(g.VM):
 			g.tenant.Exits[0] = with(g.tenant.Exits[0], g.VM, out)
 			g.unsaved = true
@@ -297,7 +332,7 @@ func (g *gateway) setRoutes(hasRouter bool) error {
 	}
 	_, notForwarded := g.forwarded.set(g.device, all)
 	// Perch drops what a VM that is not in the prefix sends from outside, so only one that is may draw the router's packets.
-	if !hasRouter || !g.tenant.lists(g.VM) || g.tenant.Parked {
+	if !hasRouter || !g.tenant.lists(g.VM) || g.tenant.Parked || g.host.down {
 		served = nil
 	}
 	changed, notAnnounced := g.announced.set(g.device, served)

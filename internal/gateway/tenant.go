@@ -33,7 +33,7 @@ type tenant struct {
 // An inward prefix leads into the tenant.
 type inward struct {
 	CIDR   netip.Prefix
-	Served bool // it has a VM
+	Served bool // it has a VM that is not parked
 }
 
 // read changes nothing if the API does not answer. That the tenant or the VM does not exist is an answer.
@@ -62,6 +62,7 @@ func (g *gateway) read(ctx context.Context) error {
 	if err := g.readGateways(ctx, &t); err != nil {
 		return err
 	}
+	g.inwardVMs = map[string]bool{}
 	for _, p := range slices.Delete(prefixes, first, first+1) {
 		role := roleIn(p, g.VM)
 		if earlier := g.tenant.Roles[p.Name]; t.Away && earlier != out && g.tenant.hasExit(p) {
@@ -71,7 +72,10 @@ func (g *gateway) read(ctx context.Context) error {
 			t.Roles[p.Name] = role
 			t.Exits = append(t.Exits, p)
 		} else if p.CIDR.Bits() > 0 {
-			t.Inward = append(t.Inward, inward{p.CIDR, len(vmsOf(p)) > 0})
+			t.Inward = append(t.Inward, inward{p.CIDR, len(vmsOf(p)) > len(p.Parked)})
+			for _, vm := range vmsOf(p) {
+				g.inwardVMs[vm] = true
+			}
 		}
 	}
 	g.know(t)

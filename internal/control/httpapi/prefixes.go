@@ -4,11 +4,17 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/control/fleet"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/control/replica"
+	"github.com/kestrel-mobile/perch/internal/control/tally"
 	"github.com/kestrel-mobile/perch/internal/control/writes"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
 // maxPrefixBody has room for the most members, with the longest names, on lines of their own.
@@ -47,12 +53,14 @@ type foundPrefix struct {
 
 // prefixHandlers set, read and delete prefixes.
 type prefixHandlers struct {
-	reads  reader
-	writer *writes.Writer
+	reads   reader
+	writer  *writes.Writer
+	fleet   *fleet.Fleet
+	replica *replica.Replica
 }
 
 func addPrefixEndpoints(r *router, p Parts) {
-	h := &prefixHandlers{reads: newReader(p), writer: p.Writer}
+	h := &prefixHandlers{reads: newReader(p), writer: p.Writer, fleet: p.Fleet, replica: p.Replica}
 	register(r, h.listPrefixes, endpoint{
 		route: "GET /v1/tenants/{tenant}/prefixes", who: Tenants, memory: prefixPageMemory,
 		id: "list-prefixes", summary: "List a tenant's prefixes",
@@ -85,7 +93,22 @@ func (h *prefixHandlers) listPrefixes(ctx context.Context, in *listPrefixes) (*f
 	if err := takeTurn(ctx); err != nil {
 		return nil, err
 	}
-	return &found[api.Page[api.Prefix]]{list.Body.Page(in.After, in.Limit)}, nil
+	page := list.Body.Page(in.After, in.Limit)
+	for i := range page.Items {
+		h.notePassedOver(&page.Items[i])
+	}
+	return &found[api.Page[api.Prefix]]{page}, nil
+}
+
+// notePassedOver fills in which of a prefix's VMs get no packets. It takes one prefix, so that no write waits for a whole page.
+func (h *prefixHandlers) notePassedOver(p *api.Prefix) {
+	var absent map[string]route.HostID
+	h.replica.Machine.Read(func(state *intent.State) { p.Parked, absent = state.ParkedOrAbsent(*p) })
+	for _, vm := range slices.Sorted(maps.Keys(absent)) {
+		if h.fleet.State(absent[vm]) == tally.Down {
+			p.HostDown = append(p.HostDown, vm)
+		}
+	}
 }
 
 func (h *prefixHandlers) getPrefix(ctx context.Context, in *PrefixPath) (*foundPrefix, error) {
@@ -96,6 +119,7 @@ func (h *prefixHandlers) getPrefix(ctx context.Context, in *PrefixPath) (*foundP
 	if err != nil {
 		return nil, err
 	}
+	h.notePassedOver(&p.Body)
 	return &foundPrefix{ETag: fmt.Sprintf(`"%d"`, p.Body.Seq), Body: p.Body}, nil
 }
 
