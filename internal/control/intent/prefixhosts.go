@@ -6,11 +6,12 @@ import (
 	"slices"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
-// A packet does not say which member its sender chose, so the host that gets it chooses again, by its own
-// copy of the prefix. A headless host's copy stays as it was. This file says which hosts a write depends on.
+// A headless host's copy of a prefix stays as it was. Other hosts tell it which of its VMs are to get the
+// packets, but only the VMs in its own copy may send from the prefix. This file says which hosts a write depends on.
 
 // newMembers returns the running VMs that a put_prefix names, and that its prefix does not have yet.
 func (s *State) newMembers(op api.Op) (added []vm) {
@@ -38,7 +39,7 @@ func (s *State) checkNewMembers(op Op) *api.Problem {
 }
 
 // MisledHosts returns the hosts that would still get a prefix's packets after a put or a delete,
-// and would not give them to the right VM unless they heard of it.
+// and would not give them to the right VM, or let that answer, unless they heard of it.
 func (s *State) MisledHosts(op api.Op) []route.HostID {
 	t := s.tenants[op.Tenant]
 	if t == nil || op.Verb != api.PutPrefix && op.Verb != api.DeletePrefix {
@@ -54,7 +55,15 @@ func (s *State) MisledHosts(op api.Op) []route.HostID {
 		}
 	}
 	had, has := s.choices(t, before), s.choices(t, after)
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(has)), func(h route.HostID) bool { return slices.Equal(had[h], has[h]) })
+	isNew := func(name string) bool {
+		return !slices.Contains(before.via, name) && !slices.Contains(before.standby, name)
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(has)), func(h route.HostID) bool {
+		if s.level >= level.L12 { // from which on every sender tells a headless host which VM it chose
+			return !slices.ContainsFunc(has[h], isNew)
+		}
+		return slices.Equal(had[h], has[h])
+	})
 }
 
 // choices returns the VMs among which each host shares the packets that it gets: its own members, or else its own standbys.

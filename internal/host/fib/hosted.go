@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
 
-// A packet does not say which VM of which prefix its sender chose, so its receiver chooses again. A headless
+// A probe, and any packet with no tag (see forward/tags.go), does not say which VM of which prefix its sender chose, so its receiver chooses again. A headless
 // host would choose by an old table. So the hosts that ping it tell it which prefixes lead to it now (bug 781).
 // Their word only chooses among this host's own VMs, for packets that have arrived. It lets no VM send.
 

@@ -147,7 +147,7 @@ func (k *Kernel) Setup() (changed bool, err error) {
 	k.inCharge = true
 	k.guarding = 0
 	k.watch.drifted.Store(false)
-	if err := errors.Join(k.settings.load(), k.detours.load()); err != nil {
+	if err := errors.Join(k.settings.load(), k.detours.load(), k.tags.load()); err != nil {
 		return false, err
 	}
 	for _, ensure := range []func() (bool, error){k.ensureFilter, k.ensureRules, k.ensureTunnel, k.ensurePorts, k.sweepRules} {
@@ -157,7 +157,7 @@ func (k *Kernel) Setup() (changed bool, err error) {
 			return changed, err
 		}
 	}
-	return changed, errors.Join(k.ensurePins(), k.ensureMTUs(), k.filter.sweepQuotable(), k.FollowUplinks())
+	return changed, errors.Join(k.setTags(), k.ensurePins(), k.ensureMTUs(), k.filter.sweepQuotable(), k.FollowUplinks())
 }
 
 // Poll is to be called every second, after Setup and Read. It sees to what Linux sends no notice of, and reports whether Setup is due.
@@ -210,12 +210,14 @@ func (k *Kernel) applyAlike(steps []mirror.Step, refused map[route.Port]error) (
 				refused[s.Wiring.Port] = err
 			}
 		}
+		err = k.setTags()
 	case mirror.Unwire:
 		for _, s := range steps {
 			if port := k.wired[s.Wiring.Port]; port.Wiring == s.Wiring {
 				err = errors.Join(err, k.unwire(port))
 			}
 		}
+		err = errors.Join(err, k.setTags())
 	case mirror.SetIPv6:
 		err = k.setIPv6(steps)
 	case mirror.Regroup:

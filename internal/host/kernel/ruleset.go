@@ -72,6 +72,7 @@ func (k *Kernel) ruleset() []table {
 			line("the tunnel also listens on the host's other addresses", isNot(destination, self.Addr().AsSlice()), drop),
 			line("", carriesProbe, jump("probe")),
 			line("no tunnel sends a checksum: this is from a program on a host that has lost its filter", isNot(udpChecksum, port(0)), drop),
+			line("the VM of a prefix that the sender chose, for the program", hasTag, takeTagAndSet),
 			line("the sender's security groups, for the program", hasSet, takeSet),
 			line("", isNot(sourcePort, port(relayPort)), markBy(peers, source), accept),
 			line("relayed once already", markBy(peers, source), markAs(forward.RelayedMark), accept),
@@ -106,6 +107,7 @@ func (k *Kernel) ruleset() []table {
 		hooked("sent", unix.NF_INET_LOCAL_OUT, last, line("", toTunnel, clearPriority)),
 		plain("to-peer",
 			line("", unmarked, accept),
+			line("tells a host that is cut off which VM of a prefix was chosen", hasMark(forward.TaggedMark), isUDP, putTag, clearMark, accept),
 			line("", carriesProbe, jump("dry-run")),
 			line("tells the next host not to relay", isUDP, setSourcePort(relayPort), clearMark)),
 	}}, {ip6Table, nil, []chain{

@@ -26,16 +26,17 @@ type tables struct {
 	prefixes prefixTables
 	groups   *audited[forward.GroupKey, mirror.Slots]
 	senders  *audited[forward.SenderKey, forward.Present]
+	tags     *audited[forward.TagKey, forward.Addr]
 	policies *policyTables
 }
 
 func tablesOf(m *forward.Maps) tables {
 	return tables{audit(m.Settings), audit(m.Locals), audit(m.Detours), audit(m.MTUs), audit(m.PeerIDs), audit(m.Tenants), audit(m.Shares), audit(m.Routes), audit(m.Sources),
-		audit(m.DHCP), audit(m.IPv6), prefixTables{audit(m.Prefixes), audit(m.Prefixes6)}, audit(m.Groups), audit(m.Senders), policyTablesOf(m.Firewall)}
+		audit(m.DHCP), audit(m.IPv6), prefixTables{audit(m.Prefixes), audit(m.Prefixes6)}, audit(m.Groups), audit(m.Senders), audit(m.Tags), policyTablesOf(m.Firewall)}
 }
 
 func (t tables) all() []anyAudited {
-	return []anyAudited{t.settings, t.locals, t.detours, t.mtus, t.peerIDs, t.tenants, t.shares, t.routes, t.sources, t.dhcp, t.ipv6, t.prefixes.v4, t.prefixes.v6, t.groups, t.senders,
+	return []anyAudited{t.settings, t.locals, t.detours, t.mtus, t.peerIDs, t.tenants, t.shares, t.routes, t.sources, t.dhcp, t.ipv6, t.prefixes.v4, t.prefixes.v6, t.groups, t.senders, t.tags,
 		t.policies.sets, t.policies.rules}
 }
 

@@ -16,12 +16,7 @@ const Tunnel = "perch0"
 // Port is the UDP port of every host's tunnel.
 const Port = 4790
 
-// The tunnel picks the outer source port of each flow from this range, so that
-// the underlay can spread flows over its paths.
-const (
-	firstSourcePort = 49152
-	lastSourcePort  = 65535
-)
+const firstSourcePort, lastSourcePort = forward.FirstSourcePort, forward.LastSourcePort
 
 // relayPort is the outer source port of a packet that has been relayed, and of no other.
 const relayPort = firstSourcePort - 1

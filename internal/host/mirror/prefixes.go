@@ -46,13 +46,26 @@ type Target struct {
 // Slots has the own address of the VM that gets each slot's packets; see fib.Choice. Zero drops them.
 type Slots [route.Slots]struct{ Sent, Received [4]byte }
 
+// sendTo reports whether any packet of this host's VMs goes to a VM.
+func (s *Slots) sendTo(vm [4]byte) bool {
+	for _, slot := range s {
+		if slot.Sent == vm {
+			return true
+		}
+	}
+	return false
+}
+
 // A Sender may send from the addresses whose longest match leads to Group.
 // It is a VM of this host, or a host that is cut off: other hosts are not checked.
 type Sender struct {
 	Group Group
-	VM    [4]byte      // its own address; zero if Host is set
-	Host  route.HostID // zero for a VM
+	VM    [4]byte      // its own address; zero for a host
+	Host  route.HostID // zero for a VM of this host
 }
+
+// AnyCutOffHost is the Host of a Sender that is a VM on a host that is cut off. Packets for that VM say that it was chosen, as its host's prefixes may be old.
+const AnyCutOffHost = route.MaxHost + 1
 
 // A PrefixChange is what a step about prefixes changes. Its Op says which fields are set.
 type PrefixChange struct {
@@ -253,6 +266,9 @@ func (p *plan) compareGroup(name Group) {
 	for k := range g.prefix.Own.VMs() {
 		if p.table.Serves(g.prefix.Own, k) {
 			g.senders = append(g.senders, Sender{Group: name, VM: t.Addr(k).As4()})
+		}
+		if p.members[k].standing.cutOff[0] != 0 && p.slots[name].sendTo(t.Addr(k).As4()) {
+			g.senders = append(g.senders, Sender{Group: name, VM: t.Addr(k).As4(), Host: AnyCutOffHost})
 		}
 		for _, h := range p.members[k].standing.cutOff {
 			if h != 0 {

@@ -105,6 +105,7 @@ func (b builder) sendFromPort(port *Port, device *Device, hasDetour bpf.Cond, ip
 	b.countHop(ip)
 	b.checkSentChecksum(port)
 	b.filterSent(port)
+	b.Set(&b.skb.Mark, 0)
 
 	tenant := &port.VM.Tenant
 	host := b.deliverOrRoute(tenant, ip, FromPort, func(to *Port, device *Device) {
@@ -113,7 +114,6 @@ func (b builder) sendFromPort(port *Port, device *Device, hasDetour bpf.Cond, ip
 		b.Increment(&port.Sent)
 		b.deliver(to, device, ip)
 	})
-	b.Set(&b.skb.Mark, 0)
 	b.tunnel(tenant, host, ip, func() { b.Increment(&port.Sent) }, func(mtu *uint32) { b.answerTooBig(port, device, ip, mtu) })
 }
 
@@ -162,6 +162,7 @@ func (b builder) fromTunnel() {
 	outer := bpf.Var[tunnelKey](b.Program)
 	b.dropIf(bpf.Ne(b.Call(asm.FnSkbGetTunnelKey, bpf.AddressOf(b.skb), bpf.AddressOf(outer), bpf.SizeOf(outer), 0), 0), Malformed)
 	b.mendSavedMark(outer)
+	b.tag = b.readTag()
 	b.readSender(outer)
 	tenant := &outer.Tenant
 	b.If(bpf.Eq(&b.skb.Protocol, packet.InNetworkOrder(unix.ETH_P_IP)), func() { b.sendFromTunnel(outer, tenant, b.readIPv4(0)) })
@@ -212,6 +213,7 @@ func (b builder) checkSender(tenant *route.TenantID, source address) {
 			return found
 		}
 		b.If(bpf.Not(listed(mirror.CutOff, 0)), trust)
+		b.Set(b.tag, 0) // that host has the older table, and a VM that it chose may have stopped since
 		bpf.Copy(b.Program, &key.Addr, source.vm)
 		b.dropIf(listed(mirror.Left, tenant), CutOff)
 		b.If(listed(mirror.Runs, tenant), trust)

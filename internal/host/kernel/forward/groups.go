@@ -86,14 +86,16 @@ func (b builder) addVerdict(verdict bpf.Value) {
 	b.Set(&b.skb.Priority, bpf.Or(&b.skb.Priority, bpf.ShiftLeft(verdict, verdictShift)))
 }
 
+// GPEFlags begin the header of every packet of the tunnel.
+const GPEFlags = 0x0c
+
 // readSender is for a packet from the tunnel. If that had a set, the filter has put the header's first word in the priority.
 func (b builder) readSender(outer *tunnelKey) {
-	const gpeFlags = 0x0c
 	b.If(bpf.Ne(&b.skb.Priority, 0), func() {
 		word := bpf.Var[bpf.Net32](b.Program)
 		bpf.CopyBytes(b.Program, word, &b.skb.Priority)
 		b.Set(&b.skb.Priority, 0)
-		b.If(bpf.Eq(&word[0], gpeFlags), func() { b.Set(&b.skb.Priority, bpf.And(bpf.ShiftRight(word, 8), int(route.MaxSet))) })
+		b.If(bpf.Eq(&word[0], GPEFlags), func() { b.Set(&b.skb.Priority, bpf.And(bpf.ShiftRight(word, 8), int(route.MaxSet))) })
 	})
 	b.Block(func(done func()) {
 		for _, sent := range outerTTLs {

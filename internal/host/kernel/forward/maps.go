@@ -54,6 +54,7 @@ type Maps struct {
 	Prefixes6 bpfgen.Map[PrefixKey6, Target]
 	Groups    bpfgen.Map[GroupKey, mirror.Slots]
 	Senders   bpfgen.Map[SenderKey, Present]
+	Tags      bpfgen.Map[TagKey, Addr]          // the own addresses of this host's VMs
 	Fragments bpfgen.Map[uint32, FirstFragment] // which only the program reads and writes
 
 	Firewall firewall.Maps
@@ -224,6 +225,7 @@ func (m *Maps) slots() []slot {
 		slotOf(&m.Groups, "perch_groups", ebpf.LPMTrie, math.MaxUint32),
 		slotOf(&m.Fragments, "perch_fragments", ebpf.Array, firstFragments),
 		slotOf(&m.Senders, "perch_senders", ebpf.LPMTrie, math.MaxUint32),
+		slotOf(&m.Tags, "perch_tags", ebpf.LPMTrie, math.MaxUint32),
 		slotOf(&m.Firewall.Sets, "perch_sets", ebpf.LPMTrie, math.MaxUint32),
 		slotOf(&m.Firewall.Rules, "perch_rules", ebpf.LPMTrie, math.MaxUint32),
 		slotOf(&m.Firewall.Flows, "perch_flows", ebpf.LPMTrie, math.MaxUint32),

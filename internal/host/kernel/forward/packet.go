@@ -82,6 +82,7 @@ type builder struct {
 	tooBig   bpf.Function[uint64]          // see makeTooBig
 	fragment bpf.Function[fragmentRequest] // see sendFragments
 	hash     bpf.Function[slotQuestion]    // see findSlot
+	tag      *Tag                          // of a packet from the tunnel; see readTag
 	counters *Counters                     // where a drop is counted: the port's, once that is known, and otherwise the host's
 }
 

@@ -164,7 +164,12 @@ func (ip datagram) dryRunID() *bpf.Net16 {
 // If the prefix has nobody left the packet is dropped: by a shorter prefix it could circle between a gateway and its router.
 func (b builder) ifMember(tenant *route.TenantID, ip datagram, came Way, member *Addr, then func()) {
 	b.Block(func(noPrefix func()) {
-		b.Block(func(func()) { b.chooseMember(tenant, ip, came, member, noPrefix) })
+		b.Block(func(chosen func()) {
+			if came == FromTunnel {
+				b.ifTagged(tenant, member, chosen)
+			}
+			b.chooseMember(tenant, ip, came, member, noPrefix)
+		})
 		b.dropIf(bpf.Eq(member, 0), NoMember)
 		then()
 	})
@@ -196,4 +201,7 @@ func (b builder) chooseMember(tenant *route.TenantID, ip datagram, came Way, mem
 		}
 		b.drop(NoMember)
 	})
+	if came == FromPort {
+		b.tagIfCutOff(&key.Group, member)
+	}
 }
