@@ -1,7 +1,6 @@
 package traffic
 
 import (
-	"errors"
 	"fmt"
 	"net/netip"
 	"os"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/harness/lab"
 )
 
@@ -239,16 +237,6 @@ func TestAGatewayThatFallsSilentIsPassedOver(t *testing.T) {
 	b.awaitExit("blue", b.one, b.two)
 }
 
-// soon returns an error unless something comes to hold within 10 s.
-func soon(what string, holds func() bool) error {
-	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		if holds() {
-			return nil
-		}
-	}
-	return errors.New(what)
-}
-
 func (b *twoGateways) awaitHost(name, state string) {
 	b.Helper()
 	b.within(patience, name+" was "+state, func() bool {
@@ -257,29 +245,39 @@ func (b *twoGateways) awaitHost(name, state string) {
 	})
 }
 
+// Bug 1311.
 func TestAGatewayWhoseHostHasLostTheUnderlayAnnouncesNothing(t *testing.T) {
 	b := newTwoGateways(t)
-	b.run("host-1", "ip link set eth0 down")
+	routes := b.TempDir() + "/routes"
+	b.shell("host-1", "ip route save >%s; ip link set eth0 down", routes)
 	b.awaitHost("host-1", "down")
-	const failure = "the router still sends by it"
-	knownbug.Expect(t, knownbug.Bug{ID: "1311", Failure: failure}, func() error {
-		return soon(failure, func() bool {
-			return !strings.Contains(b.run(b.router, "ip route show table %d exact %s", b.ids["blue"], ipv4.cidr), b.one.uplink)
-		})
+	b.within(withdrawal, "the router no longer sent by it", func() bool {
+		return !strings.Contains(b.run(b.router, "ip route show table %d exact %s", b.ids["blue"], ipv4.cidr), b.one.uplink)
+	})
+	b.talk("with a gateway's host cut off")
+	b.shell("host-1", "ip link set eth0 up; ip route restore <%s", routes)
+	b.awaitHost("host-1", "up")
+	b.awaitExit("blue", b.one, b.two)
+}
+
+// Bug 1462.
+func TestAPrefixWhoseVMsAreAllParkedIsNotAnnounced(t *testing.T) {
+	b := newTwoGateways(t)
+	b.catchUp()
+	b.converge(op(api.Park, "blue/vm", ""))
+	b.awaitRoute("blue", ipv4.pool)
+	b.move(b.vm, "host-3")
+	b.within(withdrawal, "it was announced again", func() bool {
+		return b.run(b.router, "ip route show table %d exact %s", b.ids["blue"], ipv4.pool) != ""
 	})
 }
 
+// Bug 1312.
 func TestAGatewayThatSharesAHeadlessHostLeaves(t *testing.T) {
 	b := newTwoGatewaysOn(t, "host-1", "host-1")
 	b.fault(lab.Kill, "host-1")
 	b.awaitHost("host-1", "headless")
 	b.setUplink(b.one, "down")
-	const failure = "it is still in the prefix"
-	// On a busy machine the host may be called down for a moment, and then the gateway can leave.
-	knownbug.Expect(t, knownbug.Bug{ID: "1312", Failure: failure, Sometimes: true}, func() error {
-		return soon(failure, func() bool {
-			p, err := b.client.Prefix(t.Context(), "blue", "default")
-			return err == nil && !slices.Contains(p.Via, "gw-1")
-		})
-	})
+	b.awaitOnly(b.two)
+	b.talk("with one of a headless host's two gateways out")
 }

@@ -1,23 +1,31 @@
 # Bug 1311: a gateway whose host has lost the underlay goes on announcing
 
-State: open
+State: fixed
 
 Found by reading the documents' limits (U15).
 
-## How it shows
+## How it showed
 
-The host is down, so the tenant's packets leave by the other gateway. But the router still sends by both, and what it sends by this one is lost.
+The host was down, so the tenant's packets left by the other gateway. But the router still sent by both, and what it sent by this one was lost.
 
-## Why it is open
+## Cause
 
-The gateway has no evidence that its own host is the one that is cut off. These were weighed, and none was built:
+The gateway had no evidence that its own host was the one that was cut off. It hears no other gateway, but neither does the survivor of a death.
 
-- It withdraws when it hears no other gateway. Both sides of a cut see the same, and so does the survivor of a death.
-- It asks the API. A tenant's token may read neither a host's state nor a trace.
-- Each takes a silent gateway out, and the API refuses to put back one whose host is down. It also refuses one whose host is headless, so a gateway that was cut off could end all of a tenant's traffic.
+## Fix
 
-The cure is for the API to tell a tenant which of a prefix's VMs are passed over, as a trace's `passed_over` does. A gateway that has lost the API with the underlay would still not know.
+A read of a prefix lists the VMs whose hosts are down, in `host_down`. A gateway that misses another, or is alone, reads its prefix every 2 s. While it is listed there it announces nothing, and demotes nobody.
+It begins again when the API says so, or when it hears a gateway whose host was not down.
+
+## Cost
+
+One read every 2 s for such a gateway. A tenant can see that a VM's host is down, as 409 `host_down` told it before.
+
+## What cannot be fixed
+
+Take a gateway that has its router, hears no other gateway, and gets no answer from the API. In one run its host has lost the underlay. In another the other gateway has died while the control servers are away.
+It sees the same in both, and to withdraw in the second would end all of the tenant's incoming traffic. So it goes on announcing.
 
 ## Test
 
-`TestAGatewayWhoseHostHasLostTheUnderlayAnnouncesNothing` in `harness/traffic` is expected to fail.
+`TestAGatewayWhoseHostHasLostTheUnderlayAnnouncesNothing` in `harness/traffic`.

@@ -1,18 +1,21 @@
 # Bug 1312: a gateway that shares a headless host with another cannot leave
 
-State: open
+State: fixed
 
 Found by a tester (client-12).
 
-## How it shows
+## How it showed
 
-Both gateways are on one host, whose agent is away, and one loses its uplink. Its write gets 409 `host_down` until the agent returns, and 16 to 19 of 40 flows go out.
+Both gateways were on one host, whose agent was away, and one lost its uplink. Its write got 409 `host_down` until the agent returned, and 16 to 19 of 40 flows went out.
 
-## Why it is open
+## Cause
 
-The refusal is right: that host's kernel would go on choosing between the two ([bug 781](781-prefix-changes-behind-a-headless-host.md)). To take both out leaves the tenant no way out.
-Nor can one gateway hand the other a packet as it is, since Perch routes by the destination alone. It would take a tunnel between the two, which has not been tried.
+That host's kernel would have gone on choosing between the two ([bug 781](781-prefix-changes-behind-a-headless-host.md)).
+
+## Fix
+
+Senders now tell such a host which VM they chose. So from level 12, when all of them do, the log takes any change that gives the packets only to VMs which the prefix already had there.
 
 ## Test
 
-`TestAGatewayThatSharesAHeadlessHostLeaves` in `harness/traffic` is expected to fail.
+`TestAGatewayThatSharesAHeadlessHostLeaves` in `harness/traffic`, and `gateway/gateway-on-a-headless-host-leaves`.

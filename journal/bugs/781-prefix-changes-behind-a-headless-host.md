@@ -28,19 +28,28 @@ Now a pong has a digest of the prefixes that lead to its host, and a helper that
 
 | Who tells the host | |
 |---|---|
-| The packet names its member | It would also cover an agent that is away. But the tunnel's header has no 24 bits to spare, and a longer one lowers every guest's MTU. Not built |
+| The packet names its member in full | The tunnel's header has no 24 bits to spare, and a longer one lowers every guest's MTU. Not built |
 | A reflector signs the host's list | It knows no prefixes, so every headless host would get its list after every stop, and have to confirm it. Not built |
 | The host names its VMs that share a prefix, and the helper says which have gone (8947def) | It missed the second case. And I forgot to tell the kernel's mirror of the answer, which no test saw, as the check ran on stand-ins |
 | The helper sends only the prefixes that lead to the host (9664313) | I reasoned that senders choose no others. But one with an old table does, and seed 184 of `TestPrefixSeeds` failed. Nor did the digest change when a longer prefix elsewhere was deleted |
 | **The same, with the CIDRs of their tenants' other prefixes** | A helper searches its prefixes once a tick while it has pongs. Nothing is signed, since a lie only chooses among one tenant's VMs on that host, until the next ping |
 
+A kernel whose agent is away hears none of that. So a packet for a host that is cut off has a **tag** as its outer source port: 13 bits of a hash of the chosen VM's address.
+The receiving kernel gives the packet to the tenant's VM with that tag, unless it has the sender as cut off, and so has the newer table itself. A host of 87a1b11d ignores the port.
+The outer IP identification could not carry it, as segmentation counts that up. A first version took 14 bits, and misled 34 of 96 flows: Linux 7.3 scales a hash to one port more than I had assumed.
+The cost is one more lookup for each packet of a prefix, and that one host's flows to one member on a headless host share a path of the underlay.
+
 ## What is left
 
-A kernel whose agent is away learns nothing. A wait gets 202, and taking the host's VMs out of the prefix ends the loss.
-A headless host's VMs send by its old table, as they do for any address. So a VM that became a member just as the host was cut off gets packets, and cannot answer from the prefix.
+A headless host's VMs send by its old table, as they do for any address. So a VM that became a member just as the host was cut off gets packets, and cannot answer from the prefix. The same holds for one that the deletion of a longer prefix uncovered then.
+To let a tag or hearsay open that would let any host give a VM another's addresses.
+
+Two VMs of one tenant on one host have the same tag once in 8,192 pairs. Neither then has one, and a kernel with no agent gives their packets out by its old prefixes. So it does for a sender that was cut off when that agent went.
 
 ## Test
 
 `checks/run prefix-changes-behind` failed in two of its three cases when only new members were refused. `TestAPrefixWithVMsOnAnAbsentHost` has each rule.
 The audit's judge now takes such a 409 as deserved, if a VM that the write names or uncovers was on a host that was not connected.
 `checks/run member-leaves` failed at its first stop before helpers answered. `checks/run just-after-a-cut` has the second case, `TestAHeadlessHostGivesPacketsToTheVMsThatSendersChoose` has both, and the mirror's twin hears random prefixes.
+`TestAKernelWithNoAgentGivesAPrefixsPacketsToTheVMThatTheirSenderChose` has real packets, and failed at its first change before there were tags.
+`TestAVMThatJoinsAPrefixJustAsItsAgentGoesAnswersFromIt` is expected to fail.
