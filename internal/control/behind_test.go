@@ -46,19 +46,18 @@ func TestAServerThatIsBehindMisleadsNoHeadlessHost(t *testing.T) {
 	must(leader.client.Start(t.Context(), "blue", "a", "host-2"))
 	must(leader.client.Start(t.Context(), "blue", "b", "host-2"))
 	const put = "PUT /v1/tenants/blue/prefixes/p"
-	if w := leader.curl(put, `{"cidr": "100.64.0.0/24", "via": ["a", "b"]}`); w.Code != http.StatusOK {
-		t.Fatal(w.Body)
-	}
+	must(leader.client.PutPrefix(t.Context(), "blue", "p", "100.64.0.0/24", []string{"a"}, nil))
+	must(leader.client.PutPrefix(t.Context(), "blue", "shorter", "100.64.0.0/16", []string{"b"}, nil))
 	report := fleettest.Verdicts(1)
 	report.Headless.Add(2)
 	full.reflector(0).Send(report)
 	full.eventually("host-2 is headless", func(s api.Status) bool { return s.Hosts.Headless == 1 })
 
-	if status := full.forward(leader, put, `{"cidr": "100.64.0.0/24", "via": ["a"]}`); status != http.StatusConflict {
-		t.Errorf("to take out one of its two VMs gets %d", status)
+	if status := full.forward(leader, "DELETE /v1/tenants/blue/prefixes/p", ""); status != http.StatusConflict {
+		t.Errorf("to give the packets to its other VM gets %d", status)
 	}
 	if status := full.forward(leader, put, `{"cidr": "100.64.0.0/24", "via": []}`); status != http.StatusOK {
-		t.Errorf("to take out both gets %d", status)
+		t.Errorf("to take out its VM gets %d", status)
 	}
 }
 
