@@ -93,16 +93,16 @@ func TestAVMThatIsMovedToItsOwnHostJustAsThatAgentGoesIsStillReached(t *testing.
 	w.lostNothing(steady)
 }
 
-// finding returns the nodes of the finding of the cluster's health that has a code.
-func (w *world) finding(code string) []string {
+// finding returns the text of the finding of the cluster's health that has a code.
+func (w *world) finding(code string) string {
 	health, err := w.client.Health(w.Context())
 	w.must(err)
 	for _, f := range health.Problems {
 		if f.Code == code {
-			return slices.Sorted(slices.Values(f.Nodes))
+			return f.What
 		}
 	}
-	return nil
+	return ""
 }
 
 // Bug 1461.
@@ -112,7 +112,8 @@ func TestATunnelThatFailsInPartIsNamed(t *testing.T) {
 	mendPair := w.firewall("host-1", "input", fmt.Sprintf("ip saddr %v udp dport 4790 drop", w.ip("host-2")))
 	mendSize := w.firewall("host-3", "input", fmt.Sprintf("ip saddr %v udp dport 4790 ip length 1500 drop", w.ip("host-4")))
 	w.within(patience, "both pairs were named", func() bool {
-		return slices.Equal(w.finding("hosts_cut_apart"), []string{"host-1", "host-2"}) && slices.Equal(w.finding("large_packets_lost"), []string{"host-3", "host-4"})
+		return strings.HasSuffix(w.finding("hosts_cut_apart"), ": from host-1 to host-2, from host-2 to host-1") &&
+			strings.HasSuffix(w.finding("large_packets_lost"), ": from host-4 to host-3")
 	})
 	result, err := w.client.Converged().Do(t.Context(), op(api.Move, Name(vm), vm.Host))
 	if w.must(err); result.Status != http.StatusAccepted || result.VM.HostFault != "hosts_cut_apart" {
@@ -120,5 +121,5 @@ func TestATunnelThatFailsInPartIsNamed(t *testing.T) {
 	}
 	mendPair()
 	mendSize()
-	w.within(convergence, "neither was named", func() bool { return w.finding("hosts_cut_apart") == nil && w.finding("large_packets_lost") == nil })
+	w.within(convergence, "neither was named", func() bool { return w.finding("hosts_cut_apart") == "" && w.finding("large_packets_lost") == "" })
 }

@@ -15,7 +15,7 @@ Any answer cleared a host's self-check, and its pings were small.
 ## Fix
 
 From level 12, each round also sends a random host a ping that fills 1,500 bytes, or the route's MTU if that is less. Until that host answers one, it gets a small and a large ping in every round.
-After 14 rounds status names the pair, as `hosts_cut_apart` or `large_packets_lost`, unless the other host has found a fault in itself. With the first, a wait for a VM on either host gets 202.
+After 14 rounds status names the pair, as `hosts_cut_apart` or `large_packets_lost`, unless the other host has found a fault in itself. With the first, a wait for a VM on the host that found it gets 202.
 
 ## Cost
 
