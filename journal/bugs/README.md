@@ -433,19 +433,17 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1308](1308-gateway-restarts-with-no-api.md) | a restart of `perch gateway` while the API is away ends all incoming traffic | fixed |
 | [1309](1309-gateway-stops-in-an-outage.md) | a gateway that is stopped while the API is away stays in for good | fixed |
 | [1310](1310-hung-gateway-keeps-its-share.md) | a gateway whose guest hangs keeps its share of the traffic | fixed |
-| [1311](1311-gateway-on-a-cut-off-host.md) | a gateway whose host has lost the underlay goes on announcing | open |
-| [1312](1312-gateways-share-a-headless-host.md) | a gateway that shares a headless host with another cannot leave | open |
-| [1400](1400-round-of-another-term.md) | a write can be confirmed by the round of an entry of another term | fixed |
-| [1401](1401-invitation-with-no-note.md) | a copy of a single server's disk loses an invitation that was confirmed with no reflector in reach | cannot be fixed |
 | [1311](1311-gateway-on-a-cut-off-host.md) | a gateway whose host has lost the underlay goes on announcing | fixed |
 | [1312](1312-gateways-share-a-headless-host.md) | a gateway that shares a headless host with another cannot leave | fixed |
+| [1400](1400-round-of-another-term.md) | a write can be confirmed by the round of an entry of another term | fixed |
+| [1401](1401-invitation-with-no-note.md) | a copy of a single server's disk loses an invitation that was confirmed with no reflector in reach | cannot be fixed |
 | [1420](1420-restore-dials-once.md) | over a round trip of more than 500 ms, a restore reaches no member | fixed |
 | [1421](1421-no-free-inodes.md) | a control server with no free inodes exits at its start | fixed |
-| [1480](1480-going-back-deletes-rules-in-use.md) | on a host that goes back to 87a1b11d, VMs in groups lose all packets for seconds | fixed |
-| [1481](1481-restart-waits-for-every-port.md) | a restarted agent follows no change until it has replaced every port's program | fixed |
 | [1460](1460-move-to-own-host.md) | a move of a VM to its own host, just as that agent goes away, cuts it off | fixed |
 | [1461](1461-tunnel-fails-in-part.md) | a tunnel that fails between some hosts, or for large packets, is not noticed | fixed |
 | [1462](1462-parked-prefix-is-announced.md) | a prefix whose VMs are all parked is still announced | fixed |
+| [1480](1480-going-back-deletes-rules-in-use.md) | on a host that goes back to 87a1b11d, VMs in groups lose all packets for seconds | fixed |
+| [1481](1481-restart-waits-for-every-port.md) | a restarted agent follows no change until it has replaced every port's program | fixed |
 | [1500](1500-saved-op-is-called-aborted.md) | an atomic batch with an invalid op calls a saved op aborted | fixed |
 | [1501](1501-repeated-drain-reports-an-old-state.md) | a repeated drain says that an open host can be switched off | fixed |
 | [1502](1502-untimed-arrival-undoes-a-park.md) | a domain's arrival that nobody timed undoes a later park | fixed |
