@@ -237,6 +237,7 @@ func (n *node) watch() {
 		term := n.raft.CurrentTerm()
 		if _, name := n.raft.LeaderWithID(); name != "" && term == n.raft.CurrentTerm() {
 			now = leadership{string(name), term}
+			n.round.end(term)
 		}
 		if n.floor.Load() != nil && n.leaderIsSilent() { // Raft would never notice
 			now = leadership{}

@@ -45,6 +45,7 @@ type electionRound struct {
 	candidate string
 	asked     time.Time // when this server first asked for a vote; zero while it saves its term
 	ballots   map[raft.ServerID]ballot
+	ended     uint64 // the latest term whose round is over
 }
 
 // join records whom this server has voted for, which may be itself.
@@ -61,6 +62,13 @@ func (r *electionRound) join(term uint64, candidate string) {
 	}
 }
 
+// end is called once a term has a leader, or the library has forgotten its votes.
+func (r *electionRound) end(term uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.ended = max(r.ended, term)
+}
+
 func (r *electionRound) record(term uint64, voter raft.ServerID, b ballot) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -73,11 +81,11 @@ func (r *electionRound) record(term uint64, voter raft.ServerID, b ballot) {
 	}
 }
 
-// in returns what is known of a term's round. The candidate is empty if this server has no part in it.
+// in returns what is known of a term's round. The candidate is empty if this server has no part in it, or it is over.
 func (r *electionRound) in(term uint64) (candidate string, ballots map[raft.ServerID]ballot, age time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if term != r.term {
+	if term != r.term || term <= r.ended {
 		return "", nil, 0
 	}
 	if !r.asked.IsZero() {

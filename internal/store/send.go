@@ -195,7 +195,8 @@ func (g *gate) send(ctx context.Context, peer int, a Appending) (Appended, error
 }
 
 // RequestPreVote fails, so that the library's timer starts no election. See [electionTimer].
-func (transport) RequestPreVote(raft.ServerID, raft.ServerAddress, *raft.RequestPreVoteRequest, *raft.RequestPreVoteResponse) error {
+func (t transport) RequestPreVote(_ raft.ServerID, _ raft.ServerAddress, req *raft.RequestPreVoteRequest, _ *raft.RequestPreVoteResponse) error {
+	t.round.end(req.Term - 1)
 	return errNotDue
 }
 

@@ -227,6 +227,28 @@ func TestACandidateThatIsCutOffInMidRoundStandsAgainInTime(t *testing.T) {
 	c.write(followers[0], "after")
 }
 
+// Bug 1422. The library makes a server that has no leader a candidate, in the term that it once won.
+func TestARoundThatWasWonHoldsUpNoLaterElection(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	leader, followers := c.roles()
+	for _, name := range c.controls { // so that only the round could keep this term going
+		c.node(name).running().elections.notBefore.Store(int64(never))
+	}
+	c.kill(followers[1])
+	n := c.node(leader).running()
+	n.round.record(n.raft.CurrentTerm(), raft.ServerID(followers[0]), inFavour)
+	c.until(leader+" is a candidate", func() bool {
+		if n.raft.State() == raft.Leader {
+			n.followNobody(n.raft.CurrentTerm())
+		}
+		return n.raft.State() == raft.Candidate
+	})
+	if n.ownProspect() == winnable {
+		t.Error("it waits for the result of the election that it has won")
+	}
+}
+
 // What is left of bug 257. The link needs 4 s for this entry.
 func TestALargeEntryBreaksNoSlowLink(t *testing.T) {
 	t.Parallel()

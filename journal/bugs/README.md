@@ -439,6 +439,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1401](1401-invitation-with-no-note.md) | a copy of a single server's disk loses an invitation that was confirmed with no reflector in reach | cannot be fixed |
 | [1420](1420-restore-dials-once.md) | over a round trip of more than 500 ms, a restore reaches no member | fixed |
 | [1421](1421-no-free-inodes.md) | a control server with no free inodes exits at its start | fixed |
+| [1422](1422-won-round-holds-up-an-election.md) | a leader that loses its lease soon after its election waits for that election's result | fixed |
 | [1460](1460-move-to-own-host.md) | a move of a VM to its own host, just as that agent goes away, cuts it off | fixed |
 | [1461](1461-tunnel-fails-in-part.md) | a tunnel that fails between some hosts, or for large packets, is not noticed | fixed |
 | [1462](1462-parked-prefix-is-announced.md) | a prefix whose VMs are all parked is still announced | fixed |
