@@ -11,7 +11,7 @@ import (
 // The changes that no client asks for.
 const (
 	Release Verb = "release" // a marker leaves the tables, and its address is Vacant
-	Skip    Verb = "skip"    // nothing changes: the seq is passed over, because a start has named the port that goes with it, or ahead of a large group
+	Skip    Verb = "skip"    // nothing changes: the seq is passed over, because a start has named the port that goes with it, ahead of a large group, or while hosts follow a change of groups
 
 	PutCombination    Verb = "put_combination"    // a VM is about to be the first in this set of two or more groups
 	DeleteCombination Verb = "delete_combination" // the last one has left it

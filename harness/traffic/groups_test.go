@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/harness/lab"
 	"github.com/kestrel-mobile/perch/internal/cli"
 )
@@ -303,44 +302,6 @@ func TestAVMJoinsAGroupOnlyOnceHostsHaveEarlierRules(t *testing.T) {
 			}
 		})
 	}
-}
-
-// Bug 1157.
-func TestAnAtomicBatchMixesNoSendersNewGroupsWithOldRules(t *testing.T) {
-	n := leaksAtASlowHost(t, func(w *world, edit, join api.Op) error {
-		_, err := w.client.Atomic(t.Context(), []api.Op{edit, join})
-		return err
-	})
-	knownbug.Expect(t, knownbug.Bug{ID: "1157", Failure: "forbidden", Sometimes: true}, func() error {
-		if n > 0 {
-			return fmt.Errorf("%d forbidden datagrams arrived", n)
-		}
-		return nil
-	})
-}
-
-// Bug 891.
-func TestASenderThatGainsAGroupStillReachesAHeadlessHost(t *testing.T) {
-	w := newWorld(t, 4)
-	w.setGroup("blue/web", "out")
-	w.setGroup("blue/db", "in from group web")
-	w.setGroup("blue/more")
-	db, web := w.startIn("blue/db", "host-1", "db"), w.startIn("blue/web", "host-2", "web")
-	w.cutFromReflectors("host-1")
-	w.within(patience, "host-1 was headless", func() bool { return w.state("host-1") == api.Headless })
-	w.startIn("blue/second", "host-2", "web") // in a set that host-1 has, so the wait leaves that host out
-	w.within(convergence, "web reached db", func() bool { return w.pings(web, db.Address) })
-	if change, err := w.client.On(0).Converged().SetGroups(t.Context(), "blue", "web", "web", "more"); err != nil || !change.NotConverged {
-		t.Errorf("the wait for a combination that host-1 lacks got %+v, %v", change, err)
-	}
-	knownbug.Expect(t, knownbug.Bug{ID: "891", Failure: "no longer"}, func() error {
-		if !w.pings(web, db.Address) {
-			return errors.New("web no longer reaches db")
-		}
-		return nil
-	})
-	w.fault(lab.Heal)
-	w.within(patience, "web reached db again", func() bool { return w.pings(web, db.Address) })
 }
 
 func TestManyFlowsFollowAVMThroughQuickMoves(t *testing.T) {

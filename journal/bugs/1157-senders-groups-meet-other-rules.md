@@ -1,6 +1,6 @@
 # Bug 1157: a sender's new groups meet its receiver's old rules, or the reverse
 
-State: partly fixed
+State: fixed at level 12
 
 Found by a tester (break1-1).
 
@@ -15,24 +15,29 @@ A packet carries its sender's set as the sender's host has it. The receiver's ho
 
 ## Fix
 
-A change of a VM's groups is saved only once the connected hosts have its tenant's earlier edits and changes of groups. An edit waits for earlier changes of groups, and a start in a group for earlier edits.
-A batch is cut into up to eight stages for that. A request waits for a second at most.
+The receiver's host knows the sender's groups at its own cursor. A packet carries a label, which is mostly the id of its sender's set.
+
+- **Each change of a VM's groups is fed to every host,** as "from this address, the old label means the new set". The VM sends the old label until all hosts of its tenant have that. The leader then has it send the new one, and deletes the object.
+- **If every host has all that the change follows, the VM sends its new label at once.** To a host that lacks just this change, that is the new state. So a headless host still drops a VM that has left a group, and the wait gets 200.
+- **An atomic batch's changes lie between two marks,** and no host makes a version of its rules from a cursor between those.
+- **A prefix's address does not say which member sent a packet.** So each member has an id of its own, an alias, whose meaning is fed likewise.
+- **The next VM at an address** sends a label that no set has, for as long as a host might take it for the last one.
+
+The first fix only ordered the writes: each waits up to a second for the hosts to have the earlier ones. That left atomic batches, requests that overlap, and hosts that are further behind.
+The order stays. It is all that level 11 has, it covers starts, and it lets most changes send their new label at once.
+
+To give the VM an id of its own just before a batch was designed, and not built: a headless host would never learn it.
 
 ## What it cost
 
-Such writes take a read barrier, and a round of the feed if they closely follow each other.
+A change of groups is fed to every host, up to four times, and each time the tenant's hosts write a version of its sets. Watchers see those seqs as `skip`. Each packet takes one more lookup at each port, or two while its tenant has labels or aliases.
 
-## What is left
+A headless host that lacks an earlier edit goes by a VM's old groups, and so does any for what a VM sends from a prefix. The wait then gets 202. While a host is headless, every host keeps one object for each VM of its tenants that has changed its groups.
 
-It still shows for an atomic batch, past a batch's eighth stage, for requests that overlap, and with a host that is over a second behind or headless.
-
-No order of the two changes can help an atomic batch: either order is a state that the intent never had, and one batch can need both. The receiver must know the sender's groups in its own version. These were designed, and not built:
-
-- **Give the VM an id of its own first,** for the groups that it has, and let that converge. The batch then only edits what the id means, which every host takes in one step with the rules. Hosts need no change.
-  But the first step takes a seq of the VM's, which breaks the batch's own `if_match`, and is a trace if the batch is then refused. Combinations would no longer be unique.
-- **Feed each change of groups to every host,** and have the sender keep its old id. That would also end bug 891. A packet from a prefix's address does not say which VM sent it.
+A tenant has at most 8,000 aliases. Labels do not wait for a host that is down, as waits do not.
+A VM that starts has no old groups, so a host that is behind judges it by the rules that it last had (D124).
 
 ## Test
 
-`TestAVMJoinsAGroupOnlyOnceHostsHaveEarlierRules`, and `security/edit-and-regroup-pass-no-mixed-state`.
-`TestAnAtomicBatchMixesNoSendersNewGroupsWithOldRules` is expected to fail, as is that script with `ATOMIC=1`.
+`TestAnAtomicBatchMixesNoSendersNewGroupsWithOldRules`, `TestAVMThatJoinsAGroupGetsNoRightThatOnlyAHeadlessHostStillGivesIt` and `TestAVMJoinsAGroupOnlyOnceHostsHaveEarlierRules` with real packets.
+`TestAtAnyTwoCursorsALabelIsReadAsAStateThatTheIntentHad`, `TestNoVersionIsMadeFromTheMiddleOfAnAtomicBatch`, and `security/edit-and-regroup-pass-no-mixed-state`, also with `ATOMIC=1`.

@@ -19,15 +19,15 @@ That costs the first use of a combination a second entry in the log, and a round
 
 The wait for a start or a change of groups includes each absent host that has a VM of the tenant in any group, and lacks the set, if a rule depends on that set.
 
+A VM that enters a set which some host lacks goes on sending its old label, and the hosts that have the change read that as the new set: see [bug 1157](1157-senders-groups-meet-other-rules.md). So no change of groups drops what both states allow.
+
 ## What is left
 
-The loss remains at a headless host, and for a moment if one atomic batch both makes a group and puts a running VM in it. A packet has room for one id, and a host that hears nothing cannot learn what a new one means. So only an old id can help. These were designed, and not built:
+A VM that starts in a set which a headless host lacks has no old label. That host drops what only a rule for one of its groups allows, and the wait gets 202.
 
-- **The sender names its old set to just the hosts that lack the new.** That keeps both halves of the promise, but only with exact knowledge of each absent host's cursor, which hosts lack. A guess that errs one way gives a VM back a group that it has left, after a 200. One that errs the other way drops what a converged change allows.
-- **Each set has a spare id, which hosts know to mean the same, and a new combination takes its first VM's old set's.** A VM from any other set would then pass for a member of that old one. So it needs a combination for each origin, until it is known that no absent host has the old meaning.
-- **A receiver keeps a source's last known set.** The next VM at that address would inherit it.
+A host that hears nothing can read a label only by what it knew before. A label has 15 bits, and 16 groups have more combinations than that. So two of those must look the same to it, though a rule tells them apart. Only a longer header, or news by way of other hosts, could end this.
 
 ## Test
 
-`TestASenderThatGainsAGroupLosesNoPacketToASlowHost` and `TestARehearsalSavesOnlyTheCombinationsOfWritesThatWouldBeSaved`.
-`TestASenderThatGainsAGroupStillReachesAHeadlessHost` requires the 202, and has the loss as its expected failure.
+`TestASenderThatGainsAGroupLosesNoPacketToASlowHost`, `TestASenderThatGainsAGroupStillReachesAHeadlessHost` and `TestARehearsalSavesOnlyTheCombinationsOfWritesThatWouldBeSaved`.
+`TestAVMThatStartsInANewCombinationReachesAHeadlessHost` is expected to fail.

@@ -58,7 +58,7 @@ func releaseStep(hasTombstoneBefore func(time.Time) bool, before time.Time, span
 const maxConfirmations = 1 << 15
 
 // Tick has the leader propose one command, which records what hosts have confirmed, releases the tombstones that are due,
-// forgets old idempotency keys, and advances the log's clock. None of that is urgent, so a failure waits for the next tick.
+// settles labels, forgets old idempotency keys, and advances the log's clock. None of that is urgent, so a failure waits for the next tick.
 func (e *Expirer) Tick(ctx context.Context) {
 	var reached intent.Progress
 	e.machine.Read(func(state *intent.State) { reached = state.Progress() })
@@ -70,7 +70,10 @@ func (e *Expirer) Tick(ctx context.Context) {
 	cmd := intent.Command{At: now}
 	settled := e.fleet.Settled()
 	unconfirmed, window := e.admission.Backlog()
+	hosts := e.fleet.HostProgress()
+	var settledLabels func() []route.Placement
 	e.machine.Read(func(state *intent.State) {
+		settledLabels = state.SettledLabels(hosts, maxRelease)
 		cmd.Release = state.Confirmations(settled, maxConfirmations)
 		if unconfirmed <= window*4/5 { // releases are fed to every host, so they give way to clients
 			cmd.Release = append(cmd.Release, e.dueTombstones(state, settled, now)...)
@@ -83,7 +86,8 @@ func (e *Expirer) Tick(ctx context.Context) {
 			cmd.Beat = seen
 		}
 	})
-	if len(cmd.Release) == 0 && cmd.ForgetKeys == 0 && cmd.Beat == 0 {
+	cmd.Labels = settledLabels()
+	if len(cmd.Release)+len(cmd.Labels) == 0 && cmd.ForgetKeys == 0 && cmd.Beat == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, replica.RequestLimit)

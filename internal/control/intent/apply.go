@@ -47,6 +47,8 @@ type Command struct {
 
 	// Release lists changes that their blocks' hosts have confirmed: see release.go.
 	Release []route.Placement
+	// Labels lists the addresses whose labels every host has, each with the seq of that label: see labels.go.
+	Labels []route.Placement
 	// ForgetKeys ends the idempotency keys up to this number, which was State.LastKey
 	// long enough ago. The log's beats measure that time: At says nothing of ages,
 	// since the servers' clocks need not agree.
@@ -79,6 +81,8 @@ type Op struct {
 	Ticket ticket.Ticket
 	// HeldUpMillis is for how long the guest had been on its host when that host's token asked for a move.
 	HeldUpMillis uint32
+	// Reach is for a change of a VM's groups: see State.SetReach.
+	Reach Reach
 }
 
 // A Reply answers a Command.
@@ -133,6 +137,9 @@ func (s *State) applyCommand(cmd Command) Reply {
 	}
 	for _, p := range cmd.Release {
 		s.release(p)
+	}
+	for _, p := range cmd.Labels {
+		s.settleLabel(p)
 	}
 	reply := Reply{Seq: s.Seq(), Results: results}
 	if cmd.Token != nil {

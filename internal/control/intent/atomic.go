@@ -24,6 +24,7 @@ func (s *State) applyAtomically(cmd Command) []api.Result {
 		s.rollBack()
 		return s.AtomicRefusal(s.author.Token, cmd.Ops, refused, problem)
 	}
+	s.endBatch()
 	s.releaseSavepoint()
 	if batchIsNew {
 		s.keep(batchKey, cmd.Batch.Request, receipt{ofBatch: true})

@@ -49,6 +49,7 @@ func (c *coder) command(cmd *Command) {
 		number(c, &op.InBatch)
 		c.ticket(&op.Ticket)
 		c.heldUp(&op.HeldUpMillis)
+		c.reach(&op.Reach)
 	})
 	optional(c, &cmd.Batch, func(c *coder, b *BatchKey) {
 		text(c, &b.Text)
@@ -78,6 +79,9 @@ func (c *coder) command(cmd *Command) {
 	}
 	if c.since(level.L12, len(cmd.Headless) > 0) {
 		c.hostSet(&cmd.Headless)
+	}
+	if c.since(level.L12, len(cmd.Labels) > 0) {
+		list(c, &cmd.Labels, (*coder).placement)
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
-// This file puts VMs in security groups. A VM has the id of its set of groups, and only its own host is told.
+// This file puts VMs in security groups. A VM has the id of its set of groups. Other hosts than its own hear only of a change: see labels.go.
 // The rule that it keeps: a combination exists before its first VM is in it, and after its last has left; see idlesets.go.
 
 // groupNames is a route.Groups as users see it.
@@ -87,6 +87,7 @@ func (s *State) joinSet(t *tenant, set *groupSet, untracked bool) route.Groups {
 	if set == nil {
 		return 0
 	}
+	s.beginBatch(t)
 	joined := *set
 	joined.vms++
 	joined.idleSince = 0
@@ -139,7 +140,10 @@ func (s *State) setGroups(t *tenant, op Op) (receipt, *api.Problem) {
 		change.Started = v.Started
 		change.Effect = s.arrival(t, v.Key, h, !s.isAtHome(t, v))
 	}
+	s.beginBatch(t)
 	v.Groups = s.joinSet(t, set, op.Untracked)
+	s.relabel(t, v.Key, before.Set(), v.Groups.Set(), op.Reach)
+	s.updateAlias(v)
 	change.Groups = v.Groups
 	s.skipNamedPorts()
 	s.place(v, v.Host)

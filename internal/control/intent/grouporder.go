@@ -8,15 +8,14 @@ import (
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
-// A packet is judged by its sender's groups as the sender's host has them, and by all else as the receiver's host has it. If one host
-// had a change of a VM's groups and the other lacked an earlier change, or the reverse, that would be a state which the intent never had.
-// So such a write is saved only once the hosts have the changes that it follows. Changes of rules alone need no order.
+// This file says which earlier changes the hosts should have before a change of security groups is saved. Below level 12, only that keeps
+// a sender's new groups from a receiver's old rules. From then on labels.go does, and the order has two uses left: a VM that starts in a group
+// does not meet that group's former rights, and one that changes its groups can send its new label at once, which a headless host then enforces.
 //
-// To a host that lacks a sender's set, the sender is in no group. So a write that needs a new combination is first
-// rehearsed, which saves only that combination, and then follows it too.
+// A write that needs a new combination is first rehearsed, which saves only that combination, and then follows it too.
 
-// groupChanges has the last seq of each kind of change to a tenant's security groups. It only makes
-// writes wait, and decides nothing. So it is neither stored nor taken back, and servers need not agree on it.
+// groupChanges has the last seq of each kind of change to a tenant's security groups. Below level 12
+// it only makes writes wait, and is not stored, so servers need not agree on it.
 type groupChanges struct {
 	edited    route.Seq // the rules of a group that existed
 	regrouped route.Seq // the groups of a VM

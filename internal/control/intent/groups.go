@@ -19,7 +19,7 @@ import (
 const (
 	_ = uint(policy.MaxRules - api.MaxRules)
 	_ = uint(route.MaxCombined - api.MaxVMGroups)
-	_ = route.MaxSet - api.MaxTenantGroups - 2*api.MaxTenantCombinations - 1 // idle ones too
+	_ = route.MaxSet - api.MaxTenantGroups - 2*api.MaxTenantCombinations - mostAliases - 1 // idle ones too
 )
 
 // bytesPerSeq is how much of a group's body one seq stands for. Histories, backlogs and the admission window are
@@ -112,6 +112,7 @@ func (s *State) putGroup(t *tenant, op Op) (receipt, *api.Problem) {
 		return receipt{}, problem
 	}
 
+	s.beginBatch(t)
 	s.groups.resize(t, combinations, growth)
 	s.trimIdleSets(t) // first, so that hosts never have more rules than the limits allow
 	if old != nil {
@@ -130,6 +131,8 @@ func (s *State) putGroup(t *tenant, op Op) (receipt, *api.Problem) {
 	s.addGroupSet(t, &g)
 	if old != nil {
 		t.lastChanges.edited = g.seq
+	} else if t.security.groups == 1 {
+		s.giveAllAliases(t, true) // no host has a rule yet that names a group
 	}
 	return receipt{objectSeq: g.seq}, nil
 }

@@ -47,6 +47,7 @@ type groupUsage struct {
 	cost                 int
 	idle, idleCost       int    // of the idle combinations, which the fields above leave out
 	issued               uint64 // how far issueSetID has counted
+	aliases              int
 }
 
 // A reference says that a set depends on a group: it is a combination with that group, or another group whose rules name it.
@@ -210,6 +211,9 @@ func (s *State) issueSetID(t *tenant) route.SetID {
 	for {
 		id := route.SetID((t.security.issued+uint64(s.Epoch())*epochStride)%uint64(route.MaxSet)) + 1
 		t.security.issued++
+		if s.isAlias(t, id) {
+			continue
+		}
 		if g := s.groups.withID(t.ID, id); g == nil {
 			return id
 		} else if g.Body == "" {

@@ -64,12 +64,11 @@ func (s *State) GroupHosts(ops []api.Op, results []api.Result) (search func() []
 	vms, absent := s.vms.Clone(), slices.Clone(s.absence.Hosts)
 	return func() (needed []route.Placement) {
 		for id, seqs := range changed {
-			vms.AscendGreaterOrEqual(vmNamed(&tenant{Tenant: route.Tenant{ID: id}}, ""), func(v vm) bool {
-				if v.Key.Tenant() == id && absent.Has(v.Host) {
+			for v := range vmsOf(vms, id) {
+				if absent.Has(v.Host) {
 					lacking[v.Host] = max(lacking[v.Host], seqs.of(v))
 				}
-				return v.Key.Tenant() == id
-			})
+			}
 		}
 		for h, seq := range lacking {
 			if seq != 0 && absent.Has(h) {
@@ -88,10 +87,16 @@ func (s *State) needsOf(t *tenant, op api.Op, r api.Result) needs {
 		return s.needsOfRules(t, op.Name, route.Seq(r.Group.Seq))
 	}
 	joined, _ := s.findSet(t, op, nil)
-	if joined == nil {
+	if joined == nil && op.Verb != api.SetGroups {
 		return nil
 	}
 	n := needs{}
+	if v, exists := s.findVM(t, op.VM); exists && s.isMisjudgedBehind(v) {
+		n.add(anyVM, route.Seq(r.VM.Seq))
+	}
+	if joined == nil {
+		return n
+	}
 	if s.mattersToReceivers(joined) { // to a host that lacks a sender's set, the sender is in no group
 		n.add(anyGroup, joined.since)
 	}

@@ -196,6 +196,10 @@ func (e *entry) record(viewer *Token, hostWithID func(route.HostID) host, mask r
 		}
 		return r
 	}
+	if e.of == nil && e.Object != nil && e.Object.ConcernsGroupsOf() != 0 { // how hosts agree on groups is no change of the intent
+		r.Verb = api.Skip
+		return r
+	}
 	if e.of != nil {
 		r.Tenant = e.of.name
 	}

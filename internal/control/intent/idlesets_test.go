@@ -110,7 +110,7 @@ func TestARehearsalSavesOnlyTheCombinationsOfWritesThatWouldBeSaved(t *testing.T
 	if needed, again := s.Unprepared(ops[:1], false); needed != published || len(again) > 0 {
 		t.Errorf("the write needs seq %d, and a rehearsal of %v", needed, again)
 	}
-	if set := mustDo(t, s, ops[0].Op); set == 0 || s.Seq() != published+1 {
+	if set := mustDo(t, s, ops[0].Op); set == 0 || s.Seq() != published+2 { // its label, and the VM
 		t.Errorf("the write itself made %d changes, and put the VM in set %d", s.Seq()-published, set)
 	}
 }

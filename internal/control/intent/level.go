@@ -60,10 +60,12 @@ func (s *State) raise(to level.Level, founding bool) {
 	if to <= s.level {
 		return
 	}
-	if s.level < level.L12 && to >= level.L12 {
+	from := s.level
+	s.level = to
+	if from < level.L12 && to >= level.L12 {
+		s.beginLabels()
 		s.hadHostTokens = s.keyring.last(func(t *Token) bool { return t.Role == api.OneHost }) != nil
 	}
-	s.level = to
 	if !founding {
 		s.edits++
 	}

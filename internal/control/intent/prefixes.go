@@ -55,6 +55,7 @@ func (s *State) putPrefix(t *tenant, op Op) (receipt, *api.Problem) {
 			return receipt{}, problem
 		}
 	}
+	s.giveAliases(t, names, s.headless.Len() == 0) // a headless host hears of prefixes, but not of aliases
 	s.replacePrefix(t, old, p)
 	return prefixReceipt(p, p.seq), nil
 }

@@ -50,6 +50,7 @@ func RestoreWith(r io.Reader, workers Workers) (*State, error) {
 			s.addTenant(t.name, t.Tenant)
 			s.tenants[t.name].quota = t.quota
 			s.tenants[t.name].security.issued = t.issuedSets
+			s.tenants[t.name].lastChanges = t.lastChanges
 		}
 	})
 	c.each(func() {
@@ -167,6 +168,9 @@ func (s *State) indexVMs(vms *queue[vm], markers []marker, workers Workers) {
 		for v := range vms.all() {
 			t := s.tenantByID[v.Key.Tenant()]
 			t.vms++
+			if v.alias != 0 {
+				t.security.aliases++
+			}
 			t.running.set(v.Key.Offset())
 			s.vmsOnHost[v.Host]++
 		}

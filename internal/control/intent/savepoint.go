@@ -20,6 +20,8 @@ type savepoint struct {
 	undo      []func()             // to be run last first
 
 	receipts []receipt // to be kept if the ops are
+
+	changedInSteps map[string]bool // see groupbatch.go
 }
 
 // tenantVerbs change only what belongs to a tenant that exists, and are those that its own tokens may use.
@@ -27,7 +29,7 @@ var tenantVerbs = []api.Verb{api.Start, api.Move, api.Stop, api.Park, api.PutPre
 	api.PutGroup, api.DeleteGroup, api.SetGroups}
 
 func (s *State) setSavepoint(ops []Op) {
-	sp := &savepoint{before: *s, vmsOnHost: map[route.HostID]int{}, usage: map[*tenant]usage{}}
+	sp := &savepoint{before: *s, vmsOnHost: map[route.HostID]int{}, usage: map[*tenant]usage{}, changedInSteps: tenantsChangedInSteps(ops)}
 	before := &sp.before
 	before.vms = s.vms.Clone()
 	before.markers = s.markers.Clone()

@@ -44,8 +44,9 @@ type namedTenant struct {
 
 type savedTenant struct {
 	namedTenant
-	quota      *uint32
-	issuedSets uint64
+	quota       *uint32
+	issuedSets  uint64
+	lastChanges groupChanges
 }
 
 // Snapshot returns the state as it is now.
@@ -70,7 +71,11 @@ func (s *State) Snapshot() *Snapshot {
 		retiredPorts: s.ports.retired.Clone(),
 	}
 	for _, t := range s.tenants {
-		snap.tenants = append(snap.tenants, savedTenant{namedTenant{t.name, t.Tenant}, t.quota, t.security.issued})
+		saved := savedTenant{namedTenant: namedTenant{t.name, t.Tenant}, quota: t.quota, issuedSets: t.security.issued}
+		if s.level >= level.L12 {
+			saved.lastChanges = t.lastChanges
+		}
+		snap.tenants = append(snap.tenants, saved)
 	}
 	slices.SortFunc(snap.tenants, func(a, b savedTenant) int { return cmp.Compare(a.ID, b.ID) })
 	return snap
@@ -202,6 +207,10 @@ func (c *coder) savedTenant(t *savedTenant) {
 	if c.since(level.L11, t.issuedSets != 0) {
 		number(c, &t.issuedSets)
 	}
+	if c.since(level.L12, t.lastChanges != groupChanges{}) {
+		number(c, &t.lastChanges.edited)
+		number(c, &t.lastChanges.regrouped)
+	}
 }
 
 func (c *coder) namedTenant(t *namedTenant) {
@@ -245,6 +254,9 @@ func (c *coder) vm(v *vm) {
 		c.bool(&v.guarded)
 	}
 	c.placing(&v.placed)
+	if c.since(level.L12, v.alias != 0) {
+		number(c, &v.alias)
+	}
 }
 
 func (c *coder) placement(p *route.Placement) {

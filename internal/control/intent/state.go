@@ -121,8 +121,6 @@ type tenant struct {
 	// Both sets also hold the CIDR's first and last address, so that no search finds them.
 	running  bitmap // offsets that a VM has
 	occupied bitmap // offsets that a VM or a marker has
-
-	lastChanges groupChanges
 }
 
 // usage is what a tenant has, and may have.
@@ -132,6 +130,7 @@ type usage struct {
 	prefixes    int
 	memberships int
 	security    groupUsage
+	lastChanges groupChanges
 }
 
 type vm struct {
@@ -140,6 +139,7 @@ type vm struct {
 	parkedOn route.HostID // the host that it was on, while it is parked; zero if that was below level 12
 	guarded  bool         // it was started at level 12, or a move has shown its ticket: see isOpenToHosts
 	placed   placing
+	alias    route.SetID // see aliases.go
 }
 
 // A marker keeps the block hidden for an address whose VM stopped away from home.

@@ -42,6 +42,7 @@ func (s *State) start(t *tenant, op Op) (receipt, *api.Problem) {
 	}
 
 	groups := s.joinSet(t, set, op.Untracked)
+	s.labelNewVM(t, key, groups.Set())
 	s.skipNamedPorts()
 	change := route.Change{Key: key, To: to.ID, Groups: groups, Port: cmp.Or(port, route.Port(s.nextSeq()))}
 	change.MAC, _ = parseMAC(op.MAC)
@@ -98,8 +99,10 @@ func (s *State) stop(t *tenant, op Op) (receipt, *api.Problem) {
 		change.Effect = route.SetMarker
 		s.addMarker(t, marker{key: v.Key, seq: s.nextSeq()})
 	}
-	defer s.leaveSet(t, v.Groups)
-	return s.record(t, v.name, change, v.isParked()), nil
+	r := s.record(t, v.name, change, v.isParked())
+	s.leaveSet(t, v.Groups)
+	s.dropAlias(t, v)
+	return r, nil
 }
 
 func (s *State) isAtHome(t *tenant, v vm) bool {

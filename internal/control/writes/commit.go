@@ -145,6 +145,7 @@ func (w *Writer) writePermitted(ctx context.Context, by Author, requested []api.
 	}
 	room.NextStage = (&stages{Writer: w, by: by, atomic: options.Atomic}).next
 	reply, err := room.Commit(ctx, ops, func(ctx context.Context, slice []intent.Op) (intent.Reply, error) {
+		w.setReach(slice)
 		return w.Propose(ctx, by, intent.Command{Batch: batch, Ops: slice, Atomic: options.Atomic, Headless: w.headlessFor(slice)})
 	})
 	room.End() // before the wait for the hosts
@@ -194,6 +195,17 @@ func (w *Writer) headlessFor(ops []intent.Op) route.HostSet {
 		return nil
 	}
 	return w.fleet.Headless()
+}
+
+// setReach gives some ops their intent.Op.Reach.
+func (w *Writer) setReach(ops []intent.Op) {
+	if !slices.ContainsFunc(ops, func(op intent.Op) bool { return op.Verb == api.SetGroups }) {
+		return
+	}
+	hosts := w.fleet.HostProgress()
+	var search func()
+	w.machine.Read(func(state *intent.State) { search = state.SetReach(ops, hosts) })
+	search()
 }
 
 // hostInTheWay returns a host for whose sake this server has the log refuse an op, or zero.

@@ -50,12 +50,12 @@ func (t *Table) Give(m *wire.SignedAssign) {
 		if i < len(m.Rules) {
 			rules = min(vm.Seq, m.Rules[i])
 		}
-		if own, ok := t.vms[vm.Key]; ok && own.placed == vm.Seq && rules != 0 { // the cut came between its assignment and the feed
+		if own, ok := t.vms[vm.Key]; ok && own.placed == vm.Seq && (rules != 0 || own.hasLabel && own.groups == 0) { // the cut came between its assignment and the feed
 			own.rules = rules
 			t.vms[vm.Key] = own
 		}
 		if vm.Seq > max(t.cursor, t.assigned, g.vms[vm.Key].placed) {
-			g.vms[vm.Key] = resident{vm.Seq, vm.Port, vm.MAC, vm.Groups, vm.Started, rules}
+			g.vms[vm.Key] = resident{vm.Seq, vm.Port, vm.MAC, vm.Groups, vm.Started, rules, false}
 		}
 	}
 	g.through, g.asOf = m.Through, max(g.asOf, m.AsOf)

@@ -1,6 +1,7 @@
 package fib
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
 	"maps"
@@ -108,6 +109,38 @@ func (g *groupSets) clone() groupSets {
 
 // GroupSets yields a tenant's security groups and combinations, in order of id.
 func (t *Table) GroupSets(tenant route.TenantID) iter.Seq[route.GroupSet] { return t.groups.of(tenant) }
+
+// Labels returns a tenant's labels and aliases, in order of id.
+func (t *Table) Labels(tenant route.TenantID) ([]route.Label, []route.Alias) {
+	return objectsOf(t, tenant, route.KindLabel, route.Object.Label), objectsOf(t, tenant, route.KindAlias, route.Object.Alias)
+}
+
+func objectsOf[T any](t *Table, tenant route.TenantID, kind route.Kind, decode func(route.Object) (T, bool)) (all []T) {
+	var objects []route.Object
+	for o := range t.objects.Each(kind) {
+		if o.ConcernsGroupsOf() == tenant {
+			objects = append(objects, o)
+		}
+	}
+	slices.SortFunc(objects, func(a, b route.Object) int { return cmp.Compare(a.ID, b.ID) })
+	for _, o := range objects {
+		decoded, _ := decode(o)
+		all = append(all, decoded)
+	}
+	return all
+}
+
+// IsInBatch reports whether the cursor stands between two changes that one atomic batch makes to a tenant's security groups.
+func (t *Table) IsInBatch(tenant route.TenantID) bool {
+	_, is := t.objects.Get(route.KindBatch, uint64(tenant))
+	return is
+}
+
+// HasLabel reports whether the VM that Port finds had a route.Label when it was assigned.
+func (t *Table) HasLabel(k route.Key) bool {
+	vm, _ := t.resident(k, t.given.forAll)
+	return vm.hasLabel
+}
 
 // Groups returns those of the VM that Port finds.
 func (t *Table) Groups(k route.Key) route.Groups {

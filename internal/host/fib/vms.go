@@ -10,12 +10,13 @@ import (
 
 // A resident is a VM that gets its packets on this host.
 type resident struct {
-	placed  route.Seq
-	port    route.Port
-	mac     route.MAC // zero unless its start named one
-	groups  route.Groups
-	started route.Seq // see [route.VM.Started]
-	rules   route.Seq // see Table.RulesSeq
+	placed   route.Seq
+	port     route.Port
+	mac      route.MAC // zero unless its start named one
+	groups   route.Groups
+	started  route.Seq // see [route.VM.Started]
+	rules    route.Seq // see Table.RulesSeq
+	hasLabel bool
 }
 
 // A leaver is a VM that has moved away, to a host that has not announced it
@@ -70,7 +71,7 @@ func (t *Table) assign(a wire.Assignment) {
 	case a.Action == wire.Run:
 		rules := min(a.Seq, cmp.Or(a.Rules, a.Seq))
 		epochStart, _ := a.Seq.Epoch().Start() // a table from before that has the rules of another history
-		t.vms[a.Key] = resident{a.Seq, a.Port, a.MAC, a.Groups, a.Started, max(rules, epochStart)}
+		t.vms[a.Key] = resident{a.Seq, a.Port, a.MAC, a.Groups, a.Started, max(rules, epochStart), a.HasLabel}
 	case a.Action == wire.Leave && running && a.Seq > max(t.cursor, t.ahead[a.Key].Seq):
 		t.leavers.set(a.Key, leaver{vm, a.Seq})
 	}

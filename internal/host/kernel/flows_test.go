@@ -311,6 +311,37 @@ func TestAnOpenVMGetsRepliesByARuleThatItsHostLacks(t *testing.T) {
 	c.answers(true, "with no flow")
 }
 
+// Bug 1440. The gateway's host lacks the server's new rule. In the second case it also lacks the earlier end of the gateway's rule in, so no state allows the reply.
+func TestAnUntrackedVMGetsRepliesByARuleThatItsHostLacks(t *testing.T) {
+	t.Parallel()
+	all := []route.Rule{{Direction: route.In}, allOut}
+	for _, newer := range [][]route.Rule{all, {allOut}} {
+		s := newSecuredSite(t, 2)
+		s.rules = modelRules{1: {allow(route.In, policy.UDP, 53)}, 2: newer}
+		server, gateway := s.add(0, 1), s.add(1, 2)
+		older := mirror.GroupSets{0: {}, 1: {}, 2: {Policy: policy.Policy{Rules: all, Networks: securedNetworks}}}
+		gateway.host.apply(mirror.Step{Op: mirror.SetGroupSets, Tenant: blue, GroupSets: &older},
+			mirror.Step{Op: mirror.Regroup, Wiring: gateway.Wiring, Groups: route.GroupsOf(2, true)})
+		c := talk{s, gateway, server, message{from: gateway.at(4, 5000), to: server.at(4, 53), protocol: policy.UDP}}
+		c.asks(true, "by the new rule")
+		c.answers(len(newer) == len(all), fmt.Sprint("to a gateway with ", newer))
+	}
+}
+
+// Bug 1440.
+func TestAnUntrackedVMGetsRepliesByARuleForItsGroupThatItsHostLacks(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 2)
+	s.rules = modelRules{1: {{Direction: route.In, Group: 2}}, 2: {{Direction: route.In}, allOut}}
+	server, gateway := s.add(0, 1), s.add(1, 2)
+	older := mirror.GroupSets{0: {}, 1: {}, 2: {Policy: policy.Policy{Rules: s.rules[2], Networks: securedNetworks}}}
+	gateway.host.apply(mirror.Step{Op: mirror.SetGroupSets, Tenant: blue, GroupSets: &older},
+		mirror.Step{Op: mirror.Regroup, Wiring: gateway.Wiring, Groups: route.GroupsOf(2, true)})
+	c := talk{s, gateway, server, message{from: gateway.at(4, 5000), to: server.at(4, 53), protocol: policy.UDP}}
+	c.asks(true, "by the new rule")
+	c.answerIsKnownToBeLost("1440")
+}
+
 // The sender's host has the older rules, as when its agent is away.
 func TestHostsWithDifferentRulesPassWhatBothAllowAndNothingThatBothForbid(t *testing.T) {
 	t.Parallel()

@@ -114,7 +114,7 @@ func (p *plan) hasRulesFor(w Wiring, k route.Key) bool {
 	if t.ids == nil {
 		return false
 	}
-	if groups == 0 && p.portGroups[w].groups == 0 {
+	if groups == 0 && p.portGroups[w].groups == 0 && !p.table.HasLabel(k) {
 		return true
 	}
 	// A headless host can be brought a set that only a backup has. That closes the port, as its old groups are of a history that was given up.
@@ -147,9 +147,7 @@ func (p *plan) compareGroups(wanted map[Wiring]route.Key) {
 func (p *plan) compareGroupSets() {
 	changed := maps.Clone(p.whole)
 	for _, o := range p.objects {
-		if set, ok := o.GroupSet(); ok {
-			changed[set.Tenant] = true
-		}
+		changed[o.ConcernsGroupsOf()] = true
 	}
 	for id, tenant := range p.tenants {
 		t := p.groupSets[id]
@@ -158,7 +156,8 @@ func (p *plan) compareGroupSets() {
 			p.groupSets[id] = t
 		}
 		t.stale = t.stale || changed[id] || t.inKernel && !slices.Equal(t.networks, p.networksOf(tenant))
-		if t.stale && t.next == nil { // one that has been begun is finished first, or constant edits would never take effect
+		isInBatch := p.table.IsInBatch(id)
+		if t.stale && t.next == nil && !isInBatch { // one that has been begun is finished first, or constant edits would never take effect
 			p.beginVersion(tenant, t)
 		}
 		if t.next != nil && !t.inKernel && t.next.entries() > part {
@@ -166,7 +165,7 @@ func (p *plan) compareGroupSets() {
 		} else if t.next != nil {
 			p.fillVersion(id, t)
 		}
-		if t.stale || t.next != nil {
+		if t.stale && !isInBatch || t.next != nil {
 			p.unfinished = true
 		}
 		if !t.stale && (t.next == nil || t.next.previewSuffices) {
@@ -199,11 +198,15 @@ func (p *plan) beginVersion(tenant *tenant, t *tenantSets) {
 		asOf:     p.table.Cursor(),
 		policies: map[policy.Digest]bool{},
 	}
+	labels, aliases := p.table.Labels(tenant.ID)
+	if relabellings := relabellingsOf(tenant.Tenant, labels, aliases); len(relabellings) > 0 {
+		t.next.sets[0] = GroupSet{Policy: policy.Policy{Relabellings: relabellings}}
+	}
 	for id, set := range t.next.sets {
 		due := dueSet{id: id}
 		for _, p := range append(slices.Clip(set.Parts), policy.Part{Policy: set.Policy, Digest: set.Digest(tenant.ID)}) {
 			if !t.policies[p.Digest] && !t.next.policies[p.Digest] {
-				due.entries += 1 + costOf(p.Rules)
+				due.entries += 1 + costOf(p.Rules) + len(p.Relabellings)
 			}
 			t.next.policies[p.Digest] = true
 		}
@@ -227,6 +230,11 @@ func (p *plan) previewVersion(id route.TenantID, t *tenantSets) {
 	for k := range p.local {
 		if set := p.table.Groups(k).Set(); k.Tenant() == id && t.next.sets.has(set) {
 			t.ids[set] = true
+		}
+	}
+	for _, r := range t.next.sets[0].Relabellings {
+		if r.ReadsEmptySet() { // such a packet cannot say that it is unsettled
+			t.ids[r.With] = true
 		}
 	}
 	preview := maps.Clone(t.next.sets)

@@ -236,3 +236,27 @@ func TestALargeTenantsFirstVMWaitsOnlyForItsOwnRules(t *testing.T) {
 		t.Errorf("the last are %q", got)
 	}
 }
+
+func (s groupStory) feedObject(o route.Object) {
+	u := s.update()
+	o.Seq = u.To
+	u.Objects = append(u.Objects, o)
+	s.world.table.Apply(u)
+}
+
+// Bug 1157.
+func TestNoVersionIsMadeFromTheMiddleOfAnAtomicBatch(t *testing.T) {
+	s := newGroupStory(t)
+	s.putSet(route.NewGroup(1, 1, nil))
+	s.run(1, 1, s.world.table.Cursor())
+	s.expect("at first", "sets 0:0 1:0, wire 1")
+	s.feedObject(route.Object{Kind: route.KindBatch, ID: 1, Body: "\x00"})
+	s.putSet(route.NewGroup(1, 1, make([]route.Rule, 2)))
+	s.expect("inside the batch", "")
+	if s.Unfinished() || s.Enforced() >= s.world.table.Cursor() {
+		t.Errorf("inside the batch, unfinished is %v, and seq %d is enforced", s.Unfinished(), s.Enforced())
+	}
+	s.putSet(route.NewGroup(1, 1, make([]route.Rule, 1)))
+	s.feedObject(route.Object{Kind: route.KindBatch, ID: 1})
+	s.expect("after it", "sets 0:0 1:1, regroup 1")
+}

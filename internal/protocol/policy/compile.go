@@ -27,6 +27,8 @@ type Policy struct {
 	Networks []netip.Prefix // in which the tenant's VMs have their own addresses
 	// Parts stand in for Rules, so that many sets can share one group's tables. The policy allows what any of them does.
 	Parts []Part
+	// Relabellings are all that the policy of the empty set has.
+	Relabellings []Relabelling
 }
 
 // A Part is a policy that has no parts itself, and its Digest.
@@ -39,7 +41,7 @@ type Part struct {
 const MaxParts = 8
 
 // IsEmpty reports whether a policy has no rules, and so no tables.
-func (p Policy) IsEmpty() bool { return len(p.Rules)+len(p.Parts) == 0 }
+func (p Policy) IsEmpty() bool { return len(p.Rules)+len(p.Parts)+len(p.Relabellings) == 0 }
 
 // MatchOfPart returns the key of the entry that names a policy's nth part, counted from 1.
 func MatchOfPart(n int) Match { return Match{Table: Parts, Bits: 8, Data: [16]byte{byte(n)}} }
@@ -62,6 +64,10 @@ func (p Policy) Digest(tenant route.TenantID) Digest {
 	for _, part := range p.Parts {
 		b = append(append(b, "part"...), part.Digest[:]...)
 	}
+	for _, r := range p.Relabellings {
+		b = append(append(b, "label"...), byte(r.Direction), byte(r.Bits), byte(r.With>>8), byte(r.With))
+		b = append(b, r.Data[:]...)
+	}
 	sum := sha256.Sum256(b)
 	return Digest(sum[:])
 }
@@ -78,6 +84,7 @@ const (
 	Networks   // an address of either family, for direction In; its bitmaps mean nothing
 	FewPorts   // no data; its one entry has the rules that name up to fewPorts ports
 	Parts      // a part's number, for direction In; the bitmap begins with its digest
+	Labels     // see labels.go; the bitmap's first word is the new label
 )
 
 // fewPorts is far less than any range from which a system draws its clients' ports.
@@ -142,6 +149,9 @@ func (p Policy) Compile() map[Match]Bitmap {
 	}
 	for i, part := range p.Parts {
 		tables[MatchOfPart(1+i)] = Bitmap{binary.NativeEndian.Uint64(part.Digest[:])}
+	}
+	for _, r := range p.Relabellings {
+		tables[r.Match] = Bitmap{uint64(r.With)}
 	}
 	return tables
 }

@@ -9,7 +9,7 @@ import (
 // This file has security groups as hosts know them. Package policy says what their rules mean.
 
 // A SetID names a set of one tenant's security groups: a single group, or a combination of several that some VM is in.
-// Tunnelled packets carry their sender's. Zero is the empty set.
+// Tunnelled packets carry their sender's, or another label: see labels.go. Zero is the empty set.
 type SetID uint16
 
 const (
@@ -147,11 +147,23 @@ func NewGroup(tenant TenantID, id SetID, rules []Rule) GroupSet {
 
 // NewCombination returns the combination of two or more groups.
 func NewCombination(tenant TenantID, id SetID, groups []SetID) GroupSet {
-	var body []byte
-	for _, group := range groups {
-		body = binary.BigEndian.AppendUint16(body, uint16(group))
+	return GroupSet{tenant, id, KindCombination, string(appendSetIDs(nil, groups))}
+}
+
+func appendSetIDs(body []byte, ids []SetID) []byte {
+	for _, id := range ids {
+		body = binary.BigEndian.AppendUint16(body, uint16(id))
 	}
-	return GroupSet{tenant, id, KindCombination, string(body)}
+	return body
+}
+
+// setIDsIn undoes appendSetIDs.
+func setIDsIn(body string) []SetID {
+	ids := make([]SetID, len(body)/2)
+	for i := range ids {
+		ids[i] = SetID(body[2*i])<<8 | SetID(body[2*i+1])
+	}
+	return ids
 }
 
 // Rules yields those of a group. A combination has none of its own.
@@ -180,11 +192,7 @@ func (s GroupSet) Groups() []SetID {
 	if s.Kind == KindGroup {
 		return []SetID{s.ID}
 	}
-	groups := make([]SetID, len(s.Body)/2)
-	for i := range groups {
-		groups[i] = SetID(s.Body[2*i])<<8 | SetID(s.Body[2*i+1])
-	}
-	return groups
+	return setIDsIn(s.Body)
 }
 
 // Object returns the set as an object.

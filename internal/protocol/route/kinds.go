@@ -23,6 +23,9 @@ const (
 	KindIPv6   // see ipv6.go
 	KindGroup  // this and the next are in groups.go
 	KindCombination
+	KindLabel // this and the next are in labels.go
+	KindAlias
+	KindBatch // exists, with a tenant's id, from the first change that an atomic batch makes to its security groups until after the last
 )
 
 // kinds describes each kind. One that is not listed is carried like any other, and nothing reads it.
@@ -37,6 +40,9 @@ var kinds = [1 << 8]struct {
 	KindIPv6:        {"cidr6", func(o Object) bool { _, ok := o.IPv6(); return ok }},
 	KindGroup:       {"group", validGroupSet},
 	KindCombination: {"combination", validGroupSet},
+	KindLabel:       {"label", func(o Object) bool { _, ok := o.Label(); return ok }},
+	KindAlias:       {"alias", func(o Object) bool { _, ok := o.Alias(); return ok }},
+	KindBatch:       {name: "batch"},
 }
 
 func (k Kind) String() string { return cmp.Or(kinds[k].name, fmt.Sprint("kind_", uint8(k))) }

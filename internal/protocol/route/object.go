@@ -2,6 +2,7 @@ package route
 
 import (
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 )
@@ -85,6 +86,9 @@ func (s *ObjectSet) OfKind(kind Kind) []Object {
 	}
 	return objects
 }
+
+// Each yields the objects of a kind, in no order.
+func (s *ObjectSet) Each(kind Kind) iter.Seq[Object] { return maps.Values(s.byKind[kind]) }
 
 // Sorted returns all objects, in order of kind and then of id.
 func (s *ObjectSet) Sorted() (objects []Object) {

@@ -31,6 +31,8 @@ type Assignment struct {
 	Started route.Seq    // likewise: see [route.VM.Started]
 	// Rules is for Run too: a seq since which the tenant's security groups had not changed at Through. Zero is not known.
 	Rules route.Seq
+	// HasLabel says that the address has a route.Label, so that even a VM in no group needs Rules.
+	HasLabel bool
 }
 
 // AssignmentOf tells a host what a change of a VM means for it.
@@ -117,7 +119,10 @@ func (m *Assign) fields(c *coder) {
 		number(c, &a.Action, Stop)
 		c.port(&a.Port)
 		c.named(&a.MAC, &a.Started, &a.Groups)
-		c.since(level.L12, func() { c.seq(&a.Rules) })
+		c.since(level.L12, func() {
+			c.seq(&a.Rules)
+			c.bool(&a.HasLabel)
+		})
 	})
 }
 

@@ -245,6 +245,7 @@ func (h *hostSession) assign(r *Relay, m *wire.Assign) {
 	for i, a := range m.VMs {
 		if a.Action == wire.Run {
 			m.VMs[i].Rules = r.rib.RulesSeq(a.Key.Tenant())
+			m.VMs[i].HasLabel = r.rib.HasLabel(a.Key)
 		}
 	}
 	r.Counters.Assigned += uint64(len(m.VMs))

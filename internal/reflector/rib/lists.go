@@ -175,6 +175,12 @@ func (r *RIB) Tenant(id route.TenantID) route.Tenant { return r.cidrs[id] }
 // RulesSeq returns the seq of the last change to a tenant's security groups, or zero if it has had none.
 func (r *RIB) RulesSeq(id route.TenantID) route.Seq { return r.rulesSeqs[id] }
 
+// HasLabel reports whether an address has a route.Label.
+func (r *RIB) HasLabel(k route.Key) bool {
+	_, has := r.labels.Get(route.KindLabel, uint64(k))
+	return has
+}
+
 // RulesSeqOf is RulesSeq for only a VM's own set and its groups.
 func (r *RIB) RulesSeqOf(vm route.VM) route.Seq {
 	find := func(id route.SetID) route.Object {

@@ -41,6 +41,7 @@ type RIB struct {
 	registered route.HostSet
 	rulesSeqs  map[route.TenantID]route.Seq // see RulesSeq
 	groupSets  map[uint64]route.Object      // by id; see RulesSeqOf
+	labels     route.ObjectSet
 
 	// At the cursor:
 	objects     route.ObjectSet
@@ -143,8 +144,13 @@ func (r *RIB) index(o route.Object) {
 	if h, ok := o.Host(); ok {
 		r.register(h)
 	}
-	if set, ok := o.GroupSet(); ok {
-		r.rulesSeqs[set.Tenant] = max(r.rulesSeqs[set.Tenant], o.Seq)
+	if tenant := o.ConcernsGroupsOf(); tenant != 0 && !(o.Kind == route.KindLabel && o.Deleted()) { // which changes no verdict, and can follow its tenant's end
+		r.rulesSeqs[tenant] = max(r.rulesSeqs[tenant], o.Seq)
+	}
+	if o.Kind == route.KindLabel {
+		r.labels.Put(o)
+	}
+	if _, ok := o.GroupSet(); ok {
 		r.groupSets[o.ID] = o
 		if o.Deleted() {
 			delete(r.groupSets, o.ID)

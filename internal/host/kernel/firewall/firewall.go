@@ -5,7 +5,7 @@
 //
 // Ports in no group keep flows too, so that it is known who opened each when they join one.
 //
-// A host does not know the groups of the VMs on other hosts, but every packet carries its sender's, and the Verdict of
+// A host does not know the groups of the VMs on other hosts, but every packet carries a label for its sender's, and the Verdict of
 // its sender's host. So what depends on the receiver's groups is finished by the receiver's host: see checkSender.
 package firewall
 
@@ -28,7 +28,7 @@ const (
 	ByRule        // a rule lets it out
 	FromOpener    // likewise, and its sender is known to have opened its flow
 	Reply         // in a flow that its receiver has opened
-	ReplyToAnyone // likewise, by a rule that names no group
+	ReplyToAnyone // likewise, by a rule that names no group, to a VM that would take the packet with no flow
 )
 
 // A Question is about one frame at one port. The caller fills in the fields that are exported.
@@ -37,8 +37,8 @@ type Question struct {
 	Tenant         route.TenantID
 	Addr           bpf.Net32    // the VM's own
 	Groups         route.Groups // the port's
-	Sender         route.SetID  // only for a packet that comes in
-	SendersVerdict Verdict      // likewise
+	Sender         route.SetID  // see relabel
+	SendersVerdict Verdict      // only for a packet that comes in
 	Direction      route.Direction
 	facts          uint16
 
@@ -84,11 +84,12 @@ const (
 	flowChanged // and has yet to be saved
 )
 
-// Functions are what a program calls to have a frame judged: first Read, which returns
+// Functions are what a program calls to have a frame judged: first Relabel, then Read, which returns
 // zero if its headers are cut short or could hide something, and then Judge, which returns a Verdict.
 type Functions struct {
-	Read  bpf.Function[Question]
-	Judge [2]bpf.Function[Question] // by direction
+	Relabel bpf.Function[Question]
+	Read    bpf.Function[Question]
+	Judge   [2]bpf.Function[Question] // by direction
 }
 
 // A builder writes one of the functions.
@@ -113,7 +114,7 @@ func New(maps Maps) Functions {
 	}
 	s.lookUp = function("perch_rules", builder.lookUpRules)
 	s.findFlow = function("perch_find_flow", builder.searchSlots)
-	return Functions{function("perch_read", builder.read), [2]bpf.Function[Question]{
+	return Functions{function("perch_relabel", builder.relabel), function("perch_read", builder.read), [2]bpf.Function[Question]{
 		route.In:  function("perch_judge_in", func(b builder) { b.judge(route.In) }),
 		route.Out: function("perch_judge_out", func(b builder) { b.judge(route.Out) }),
 	}}

@@ -51,7 +51,7 @@ func (b builder) checkSender() {
 			b.If(bpf.Ne(&q.SendersVerdict, Reply), func() { b.Return(Denied) })
 			b.denyIfNeverAsked()
 		})
-		b.If(bpf.All(bpf.Eq(told, ReplyToAnyone), b.isOpen()), passes) // nothing that this host knows better can matter
+		b.If(bpf.All(bpf.Eq(told, ReplyToAnyone), bpf.Any(b.isOpen(), b.isUntracked())), passes) // the sender's host has judged both ends
 		b.askForFirstPacket(int(route.Out))
 		b.If(bpf.Not(allows(route.In)), func() { b.Return(Denied) })
 		b.Set(&q.SendersVerdict, Reply)

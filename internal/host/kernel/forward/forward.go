@@ -104,7 +104,7 @@ func (b builder) sendFromPort(port *Port, device *Device, hasDetour bpf.Cond, ip
 	}
 	b.countHop(ip)
 	b.checkSentChecksum(port)
-	b.filterSent(port)
+	b.filterSent(port, ip.src)
 	b.Set(&b.skb.Mark, 0)
 
 	tenant := &port.VM.Tenant
@@ -338,7 +338,7 @@ func (b builder) addressToHost(tenant *route.TenantID, host *Addr, ip datagram) 
 
 func (b builder) deliver(port *Port, device *Device, ip datagram) {
 	b.checkReceivedChecksum(port)
-	b.filterReceived(port)
+	b.filterReceived(port, ip.src)
 	b.Increment(&port.Received)
 	b.Block(func(func()) { b.addressToVM(port, ip.EtherType()) })
 	b.deliverIfLarge(port, device, ip)

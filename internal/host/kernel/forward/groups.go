@@ -40,7 +40,7 @@ func PriorityOf(set route.SetID) uint32 {
 }
 
 // judge drops a frame that a port's groups do not allow. It returns the verdict, which is valid until the end of the Block.
-func (b builder) judge(port *Port, d route.Direction, denied Reason) bpf.Value {
+func (b builder) judge(port *Port, source address, d route.Direction, denied Reason) bpf.Value {
 	b.counters = &port.Counters
 	verdict := b.Let(firewall.Allowed)
 	b.Block(func(func()) {
@@ -54,6 +54,14 @@ func (b builder) judge(port *Port, d route.Direction, denied Reason) bpf.Value {
 		if d == route.In {
 			b.Set(&q.Sender, &b.skb.Priority)
 			b.Set(&q.SendersVerdict, b.sendersVerdict())
+		} else {
+			b.Set(&q.Sender, bpf.And(&q.Groups, int(route.MaxSet)))
+		}
+		bpf.Copy(b.Program, q.Source(), source.vm)
+		b.firewall.Relabel.Call(b.Program, q)
+		if d == route.Out {
+			b.Set(&b.skb.Priority, &q.Sender)
+			b.Set(&q.Sender, 0)
 		}
 		b.Block(func(unreadable func()) {
 			b.If(bpf.Eq(b.firewall.Read.Call(b.Program, q), 0), func() {
@@ -64,20 +72,21 @@ func (b builder) judge(port *Port, d route.Direction, denied Reason) bpf.Value {
 			b.dropIf(bpf.Eq(verdict, firewall.Denied), denied)
 		})
 		if d == route.Out {
-			b.Set(&b.skb.Priority, bpf.And(&q.Groups, int(route.MaxSet)))
+			// A VM that has just joined its first group may still send the empty set's label. With that, Unsettled would mean a lost filter.
+			b.If(bpf.All(bpf.Eq(&b.skb.Priority, 0), bpf.Eq(verdict, firewall.Unsettled)), func() { b.Set(verdict, firewall.ByRule) })
 		}
 	})
 	return verdict
 }
 
 // filterSent applies a port's groups to what its VM sends.
-func (b builder) filterSent(port *Port) {
-	b.Block(func(func()) { b.addVerdict(b.judge(port, route.Out, DeniedOut)) })
+func (b builder) filterSent(port *Port, source address) {
+	b.Block(func(func()) { b.addVerdict(b.judge(port, source, route.Out, DeniedOut)) })
 }
 
 // filterReceived applies a port's groups to a frame that is about to reach its VM.
-func (b builder) filterReceived(port *Port) {
-	b.Block(func(func()) { b.judge(port, route.In, DeniedIn) })
+func (b builder) filterReceived(port *Port, source address) {
+	b.Block(func(func()) { b.judge(port, source, route.In, DeniedIn) })
 }
 
 func (b builder) sendersVerdict() bpf.Value { return bpf.ShiftRight(&b.skb.Priority, verdictShift) }

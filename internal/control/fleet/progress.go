@@ -1,0 +1,20 @@
+package fleet
+
+import (
+	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/control/tally"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+// HostProgress returns how far the hosts are known to have come.
+func (f *Fleet) HostProgress() intent.HostProgress {
+	f.lockCurrent()
+	defer f.mu.Unlock()
+	p := intent.HostProgress{Converged: f.tally.Converged(), Absent: map[route.HostID]intent.AbsentProgress{}}
+	for _, h := range f.tally.Registered() {
+		if f.tally.Absent(h) {
+			p.Absent[h] = intent.AbsentProgress{Seq: f.tally.Furthest(h), Down: f.tally.State(h) == tally.Down}
+		}
+	}
+	return p
+}

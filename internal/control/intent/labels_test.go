@@ -1,0 +1,111 @@
+package intent
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+// A viewAtCursor is what a host with some cursor knows of one address and of the rules, and who was at that address then.
+type viewAtCursor struct {
+	seq, rules route.Seq
+	label      route.Label
+	vm         vm
+}
+
+func (m viewAtCursor) sends() route.SetID {
+	if m.label.Sent != m.label.Set {
+		return m.label.Sent
+	}
+	return m.vm.Groups.Set()
+}
+
+func (m viewAtCursor) reads(label route.SetID) route.SetID {
+	if slices.Contains(m.label.Read, label) {
+		return m.label.Set
+	}
+	return label
+}
+
+// Bug 1157. VMs come and go at one address, and change their groups among edits. The hosts of a packet's two ends have any cursors that the server allows for.
+func TestAtAnyTwoCursorsALabelIsReadAsAStateThatTheIntentHad(t *testing.T) {
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		s := withVMs(1)
+		raise(s, level.L12)
+		mustDo(t, s, setGroup("a"), setGroup("b"), setGroup("c"))
+		blue := s.tenants["blue"]
+		first, _ := s.findVM(blue, "vm-1")
+		var past []viewAtCursor
+		slowest := 0 // an index of past
+		note := func() {
+			v, _ := s.findVM(blue, "vm-1")
+			past = append(past, viewAtCursor{s.Seq(), blue.lastChanges.edited, s.labelOf(first.Key), v})
+		}
+		progress := func() HostProgress { return HostProgress{Converged: past[slowest].seq} }
+		apply := func(ops ...api.Op) {
+			cmd := Command{Atomic: len(ops) > 1}
+			for _, op := range ops {
+				cmd.Ops = append(cmd.Ops, Op{Op: op})
+			}
+			s.SetReach(cmd.Ops, progress())()
+			if len(ops) == 0 {
+				cmd.Labels = s.SettledLabels(progress(), 1)()
+			}
+			for _, r := range s.Apply(must(DecodeCommand(cmd.Encode()))).Results {
+				if r.Problem != nil {
+					t.Fatal(r.Problem)
+				}
+			}
+			note()
+		}
+		note()
+		for step := range 40 {
+			groups := [][]string{nil, {"a"}, {"b"}, {"c"}}[random.IntN(4)]
+			edit := setGroup("a", manyRules(1+step, api.In, "1")...)
+			switch random.IntN(7) {
+			case 0, 1:
+				apply(putFirstIn(groups...))
+			case 2:
+				apply(edit)
+			case 3:
+				apply(putFirstIn(groups...), edit)
+			case 4:
+				again := inGroups(start(1, 1), groups...)
+				again.Address = blue.Addr(first.Key).String()
+				apply(vmOp(api.Stop, 1, ""))
+				apply(again)
+			default:
+				slowest = min(slowest+random.IntN(10), len(past)-1)
+				apply()
+			}
+			for _, sender := range past[slowest:] {
+				for _, receiver := range past[slowest:] {
+					read := receiver.reads(sender.sends())
+					wasSo := slices.ContainsFunc(past, func(m viewAtCursor) bool {
+						return m.vm.Port == sender.vm.Port && m.vm.Groups.Set() == read && (m.rules == receiver.rules || receiver.vm.Port != m.vm.Port)
+					})
+					isNoSet := read != 0 && s.groups.withID(blue.ID, read) == nil
+					if sender.vm.Port != 0 && (receiver.vm.Port == sender.vm.Port || receiver.seq < sender.seq && !isNoSet) && !wasSo {
+						t.Fatalf("seed %d: set %d is what\n%+v reads of\n%+v", seed, read, receiver, sender)
+					}
+				}
+			}
+		}
+		if snapshot := written(s.Snapshot()); !bytes.Equal(snapshot, written(must(Restore(bytes.NewReader(snapshot))).Snapshot())) {
+			t.Fatalf("seed %d: a snapshot does not come back whole", seed)
+		}
+		for range 3 {
+			slowest = len(past) - 1
+			apply()
+		}
+		if s.objects.Count(route.KindLabel)+s.objects.Count(route.KindBatch) > 0 {
+			t.Fatalf("seed %d: every host has every change, and %v are left", seed, s.objects.Sorted())
+		}
+	}
+}

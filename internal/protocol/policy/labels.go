@@ -1,0 +1,41 @@
+package policy
+
+import (
+	"encoding/binary"
+	"net/netip"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+// This file makes the entries of the table Labels, from route.Label and route.Alias.
+// Going in, its data are a packet's label and its source. Going out, they are the address of the port's VM and the packet's source.
+
+// A Relabelling replaces the label of the packets that it matches.
+type Relabelling struct {
+	Match
+	With route.SetID
+}
+
+// KeepLabel, in place of a set, leaves a packet's label as it is.
+const KeepLabel = route.MaxSet + 1
+
+func relabelling(d route.Direction, data []byte, with route.SetID) Relabelling {
+	m := Match{Direction: d, Table: Labels, Bits: 8 * len(data)}
+	copy(m.Data[:], data)
+	return Relabelling{m, with}
+}
+
+// ReadAs has a label stand for a set in the packets that come from a VM's address, or with the zero Addr from any.
+func ReadAs(label route.SetID, source netip.Addr, set route.SetID) Relabelling {
+	return relabelling(route.In, append(binary.BigEndian.AppendUint32(nil, uint32(label)), source.AsSlice()...), set)
+}
+
+// SendAs gives a label to the packets that a VM sends from a source, or with the zero Addr from any other.
+func SendAs(vm, source netip.Addr, label route.SetID) Relabelling {
+	return relabelling(route.Out, append(vm.AsSlice(), source.AsSlice()...), label)
+}
+
+// ReadsEmptySet reports whether the entry is one of ReadAs for the label zero.
+func (r Relabelling) ReadsEmptySet() bool {
+	return r.Direction == route.In && binary.BigEndian.Uint32(r.Data[:]) == 0
+}

@@ -1,0 +1,109 @@
+package route
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// This file has the objects by which a host knows a sender's groups as they are at its own cursor, and not at that of the sender's host.
+// A packet carries a label, which is mostly the id of its sender's set. These objects say when it is not.
+
+// A Label exists while some hosts may disagree about the groups of the VM at an address.
+type Label struct {
+	Key  Key
+	Set  SetID // that the VM is in
+	Sent SetID // that its packets are to carry
+	// Read has the earlier labels that the VM's host may still send. In a packet from this address they stand for Set.
+	Read []SetID
+	// Former has those that were in Read, and so may stand for another set on a host that is behind. Once it is full, any may.
+	Former []SetID
+	// NewAlias says that some host may lack the VM's Alias, which is not to be sent yet.
+	NewAlias bool
+}
+
+// MaxLabels bounds Label.Read, and Label.Former.
+const MaxLabels = 16
+
+// MayBeMisread reports whether a host that is behind may take a label from this address for another set than its own.
+func (l Label) MayBeMisread(label SetID) bool {
+	return len(l.Former) >= MaxLabels || slices.Contains(l.Former, label) || slices.Contains(l.Read, label)
+}
+
+// labelHead is the length of what comes before Read in a body.
+const labelHead = 2 + 2*2
+
+// Object returns the label as an object, which is a deletion if the label says nothing.
+// The body has NewAlias and the length of Read in a byte each, and then Set, Sent, Read and Former.
+func (l Label) Object() Object {
+	o := Object{Kind: KindLabel, ID: uint64(l.Key)}
+	if len(l.Read)+len(l.Former) == 0 && !l.NewAlias {
+		return o
+	}
+	body := []byte{0, byte(len(l.Read))}
+	if l.NewAlias {
+		body[0] = 1
+	}
+	o.Body = string(appendSetIDs(body, slices.Concat([]SetID{l.Set, l.Sent}, l.Read, l.Former)))
+	return o
+}
+
+// Label undoes Label.Object. It reports false for another kind, or a malformed object.
+func (o Object) Label() (Label, bool) {
+	l := Label{Key: Key(o.ID)}
+	if o.Kind != KindLabel || l.Key >= KeyOf(MaxTenant+1, 0) {
+		return Label{}, false
+	} else if len(o.Body) < labelHead || len(o.Body) < labelHead+2*int(o.Body[1]) {
+		return l, o.Deleted()
+	}
+	ids, endOfRead := setIDsIn(o.Body[2:]), 2+int(o.Body[1])
+	l.NewAlias = o.Body[0] != 0
+	l.Set = ids[0]
+	l.Sent = ids[1]
+	l.Read = slices.Clip(ids[2:endOfRead])
+	l.Former = ids[endOfRead:]
+	return l, slices.Max(ids) <= MaxSet
+}
+
+// An Alias is the label of all that one VM sends from its prefixes' addresses, as those do not tell it from the prefixes' other members.
+type Alias struct {
+	Key Key
+	ID  SetID // no set has the same
+	Set SetID // that the VM is in
+}
+
+// AliasID returns the id of an alias's object.
+func AliasID(tenant TenantID, id SetID) uint64 { return GroupSet{Tenant: tenant, ID: id}.Object().ID }
+
+// Object returns the alias as an object. Its body has the offset of Key, and Set.
+func (a Alias) Object() Object {
+	body := appendSetIDs(binary.BigEndian.AppendUint32(nil, a.Key.Offset()), []SetID{a.Set})
+	return Object{Kind: KindAlias, ID: AliasID(a.Key.Tenant(), a.ID), Body: string(body)}
+}
+
+// Alias undoes Alias.Object. It reports false for another kind, or a malformed object.
+func (o Object) Alias() (Alias, bool) {
+	named, _ := o.GroupSet()
+	a := Alias{Key: KeyOf(named.Tenant, 0), ID: named.ID}
+	if o.Kind != KindAlias || o.ID>>16 > uint64(MaxTenant) || !a.ID.valid() {
+		return Alias{}, false
+	} else if len(o.Body) != 6 {
+		return a, o.Deleted()
+	}
+	a.Key = KeyOf(named.Tenant, binary.BigEndian.Uint32([]byte(o.Body))&MaxOffset)
+	a.Set = setIDsIn(o.Body[4:])[0]
+	return a, a.Set <= MaxSet
+}
+
+// ConcernsGroupsOf returns the tenant whose security groups an object is about, or zero.
+func (o Object) ConcernsGroupsOf() TenantID {
+	switch o.Kind {
+	case KindGroup, KindCombination, KindAlias:
+		set, _ := o.GroupSet()
+		return set.Tenant
+	case KindLabel:
+		return Key(o.ID).Tenant()
+	case KindBatch:
+		return TenantID(o.ID)
+	}
+	return 0
+}
