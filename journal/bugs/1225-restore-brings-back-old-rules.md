@@ -1,6 +1,6 @@
 # Bug 1225: a restore gives the backup's VMs the backup's rules, so what was closed since is open
 
-State: open. No design keeps both this and D47
+State: partly fixed
 
 Found by reading the guide to a restore (U23).
 
@@ -12,14 +12,28 @@ A group was narrowed after the backup. After the restore its VMs took the packet
 
 D47: a restore gives the backup's state.
 
-## Why it is open
+## Fix
 
-Take a packet that the backup's rules allow and the last rules forbid. D47 and D126 have it delivered after the restore, and this bug has it dropped. An operator who restores in order to undo a bad change of rules relies on the first.
-So a fix must weaken those promises, which has not been decided.
+A packet that the backup allows and the last state forbids cannot be both delivered, as D47 has it, and dropped. The decision is that a VM which comes back must not be more open than it was. `--reopen` gives D47 to the letter.
 
-It could be built on [bug 1224](1224-lost-vm-comes-back-open.md): the reflectors know the last rules, and the restore could give each VM only what both sets of rules allow. That was not tried.
-To close every such port until an admin confirms would also drop what both allow, against N36.
+As for [bug 1224](1224-lost-vm-comes-back-open.md), the restore asks the reflectors. They tell it every group's rules, and the groups of each VM that has changed.
+
+- Each group keeps what it allowed both in the backup and at the end.
+- A VM stays in each of the backup's groups that it was still in, or that gives it nothing which it had lost.
+- If those lack something that it was allowed at both times, it also gets a group `restored-N` with that.
+
+The restore names the groups and the VMs that it has changed. To close those ports altogether would drop what both states allow, against N36.
+
+## What it cost
+
+Some packets that both states allow are dropped until the changes are made again: those that one allows by a group and the other by a CIDR or by another group, those of a rule that had moved between two groups of a VM, and those past a limit on rules.
+A headless host closes the port of a VM whose new set it lacks. A stolen reflector can have a restore close anything. A second restore keeps closed what the first has closed.
+
+## What is left
+
+The reflectors have this only in memory, and only for VMs that run. So nothing is kept closed if all have restarted, and a VM that was parked or stopped comes back in the backup's groups, though with those groups' narrowed rules.
+A backup of level 10 can hold no groups. Hosts have the last rules too, and reflectors could write them to their disks. Neither was tried.
 
 ## Test
 
-The last part of `TestARestoreOpensNothingThatWasClosed`, which is expected to fail.
+`TestARestoreOpensNothingThatWasClosed` on real processes, and `TestARestoredVMPassesOnlyWhatBothTheBackupAndTheLastStateAllow`. `TestARestoreOpensNothingOnceEveryReflectorHasRestarted` is expected to fail.

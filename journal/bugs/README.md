@@ -379,7 +379,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1154](1154-headless-host-keeps-lost-prefixes.md) | after a restore, a headless host keeps the prefixes of the lost history | fixed |
 | [1155](1155-prefixes-swamp-a-headless-host.md) | with many prefixes, one new prefix swamps a headless host | fixed |
 | [1156](1156-headless-host-keeps-lost-groups.md) | after a restore, a headless host's VMs keep the groups of the lost history | fixed |
-| [1157](1157-senders-groups-meet-other-rules.md) | a sender's new groups meet its receiver's old rules, or the reverse | partly fixed |
+| [1157](1157-senders-groups-meet-other-rules.md) | a sender's new groups meet its receiver's old rules, or the reverse | fixed |
 | [1158](1158-two-hosts-share-one-verdict.md) | two hosts judge one packet by two versions of the rules | fixed |
 | [1180](1180-old-copy-takes-the-vms.md) | an old copy of a libvirt domain takes the VMs from the one that runs | fixed |
 | [1181](1181-libvirt-undoes-a-park.md) | `perch libvirt` undoes a confirmed park | fixed |
@@ -401,7 +401,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1222](1222-large-groups-make-other-tenants-late.md) | one tenant's edits of a large group make other tenants' changes late | fixed |
 | [1223](1223-returning-hosts-get-every-old-version.md) | a host that returns is sent every old version of a group | fixed |
 | [1224](1224-lost-vm-comes-back-open.md) | a VM that a restore has lost comes back more open than it was | fixed |
-| [1225](1225-restore-brings-back-old-rules.md) | a restore gives the backup's VMs the backup's rules, so what was closed since is open | open |
+| [1225](1225-restore-brings-back-old-rules.md) | a restore gives the backup's VMs the backup's rules, so what was closed since is open | partly fixed |
 | [1226](1226-no-dial-over-a-long-round-trip.md) | no dial succeeds over a round trip of more than 500 ms | fixed |
 | [1227](1227-elections-with-most-reflectors-away.md) | with most reflectors away, an election among all the servers can take 13 s | fixed |
 | [1228](1228-second-restore-drops-edges.md) | a second restore drops its backup's edges, and says that they were removed | fixed |
@@ -440,6 +440,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1420](1420-restore-dials-once.md) | over a round trip of more than 500 ms, a restore reaches no member | fixed |
 | [1421](1421-no-free-inodes.md) | a control server with no free inodes exits at its start | fixed |
 | [1422](1422-won-round-holds-up-an-election.md) | a leader that loses its lease soon after its election waits for that election's result | fixed |
+| [1440](1440-untracked-vm-drops-replies.md) | an untracked VM on a headless host drops the replies that a new rule allows | partly fixed |
 | [1460](1460-move-to-own-host.md) | a move of a VM to its own host, just as that agent goes away, cuts it off | fixed |
 | [1461](1461-tunnel-fails-in-part.md) | a tunnel that fails between some hosts, or for large packets, is not noticed | fixed |
 | [1462](1462-parked-prefix-is-announced.md) | a prefix whose VMs are all parked is still announced | fixed |

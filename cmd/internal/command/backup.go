@@ -74,6 +74,7 @@ If FILE is -, the backup is read from standard input.`,
 	// revoked; that gain was not measured. It is off as it makes revoked tokens good again. Turn it on only if you
 	// know that none was revoked since the backup. See journal/bugs/87-restore-revokes-every-token.md.
 	flags.BoolVar(&o.KeepTokens, "keep-tokens", false, "leave the backup's tokens good, even those that were revoked since")
+	flags.BoolVar(&o.Reopen, "reopen", false, "give VMs the backup's security groups, even what has been closed since")
 	// --revoke-tokens is off by default. With it, no stolen reflector can hide a revocation; there is no figure for
 	// that. It is off as it locks every caller out until it has a new token. Turn it on if a reflector may have been
 	// stolen. See journal/bugs/88-only-witness-hides-a-revocation.md.
@@ -138,12 +139,20 @@ func describeRestored(w io.Writer, o enrol.Restoration, r enrol.Restored) {
 	if len(r.RemovedEdges) > 0 {
 		fmt.Fprintf(w, "These edges or their reflectors were removed since the backup, and stay removed: %s.\n\n", strings.Join(r.RemovedEdges, ", "))
 	}
+	if len(r.NarrowedGroups) > 0 {
+		fmt.Fprintf(w, "These security groups were narrowed since the backup, and stay so: %s.\n\n", strings.Join(r.NarrowedGroups, ", "))
+	}
+	if len(r.RegroupedVMs) > 0 {
+		fmt.Fprintf(w, "These VMs had changed their groups since the backup, and get only what both states allow: %s.\n\n", strings.Join(r.RegroupedVMs, ", "))
+	}
+	if r.MayReopen != "" {
+		fmt.Fprintf(w, "What security groups have closed since the backup is open again, because %s.\n\n", r.MayReopen)
+	}
 	fmt.Fprintf(w, `Start it:
 %s
 Then:
   - invite more control servers;
-  - repeat the changes of security groups since the backup: their old rules and
-    members are back;
+  - repeat the changes of security groups since the backup;
   - repeat the stops, moves and starts since the backup. Give each start its
     --groups, and the --address, --port and --mac that its guest has;
   - remove the hosts that you had removed since: they are back;

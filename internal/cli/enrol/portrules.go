@@ -15,9 +15,9 @@ import (
 // mostPortRulesPages bounds what a stolen reflector can have a restore read. It is twice what ten million VMs and all the rules of a cluster take.
 const mostPortRulesPages = 1024
 
-// lostPortRules returns the rules of the VMs that have changed since a backup's seq, first as the reflector that has come furthest
+// lostPortRules returns the rules of the groups, and of the VMs that have changed since a backup's seq, first as the reflector that has come furthest
 // knows them, and then as the others do. A reflector knows none if it has restarted since the servers were lost, or has the previous release.
-func lostPortRules(ctx context.Context, dialer session.Dialer, backup route.Seq, reflectors roster.Members) ([]route.PortRules, error) {
+func lostPortRules(ctx context.Context, dialer session.Dialer, backup route.Seq, reflectors roster.Members) (rules []route.PortRules, known bool, _ error) {
 	var heard []route.PortRulesPage // each with all the rules of one reflector
 	for _, m := range reflectors {
 		page, err := witness.AskPortRules(ctx, dialer, m, witness.PortRulesQuery{After: backup})
@@ -28,16 +28,15 @@ func lostPortRules(ctx context.Context, dialer session.Dialer, backup route.Seq,
 		for pages := 1; page.Next != (route.PortRulesCursor{}) && pages < mostPortRulesPages; pages++ {
 			page, err = witness.AskPortRules(ctx, dialer, m, witness.PortRulesQuery{After: backup, From: page.Next})
 			if err != nil {
-				return nil, fmt.Errorf("%s does not say which rules the VMs have that started since the backup (%w). Nothing was changed: try again", m.Name, err)
+				return nil, false, fmt.Errorf("%s does not say which rules the VMs last had (%w). Nothing was changed: try again", m.Name, err)
 			}
 			all.Rules = append(all.Rules, page.Rules...)
 		}
 		heard = append(heard, all)
 	}
 	slices.SortFunc(heard, func(a, b route.PortRulesPage) int { return cmp.Compare(b.Seq, a.Seq) })
-	var rules []route.PortRules
 	for _, h := range heard {
 		rules = append(rules, h.Rules...)
 	}
-	return rules, nil
+	return rules, len(heard) > 0 && heard[0].Seq >= backup, nil
 }

@@ -3,6 +3,7 @@ package enrol_test
 import (
 	"encoding/json"
 	"errors"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -10,7 +11,7 @@ import (
 	"github.com/kestrel-mobile/perch/harness/knownbug"
 )
 
-// Bugs 1224 and 1225. After the backup a group is narrowed, and two VMs start, of which one is in it.
+// Bugs 1224 and 1225. After the backup a group is narrowed, an open VM joins it, and two VMs start, of which one is in it.
 func TestARestoreOpensNothingThatWasClosed(t *testing.T) {
 	s := newSite(t)
 	s.found("")
@@ -21,8 +22,11 @@ func TestARestoreOpensNothingThatWasClosed(t *testing.T) {
 	s.run("perch tenant create blue 10.0.0.0/16")
 	s.run("perch group set blue/db in out")
 	s.run("perch vm start blue/old host-1 --groups db")
+	s.run("perch group set blue/wide in out")
+	s.run("perch vm start blue/joiner host-1")
 	s.run("perch backup backup")
 	s.run("perch group set blue/db out")
+	s.run("perch vm groups blue/joiner db")
 	start := func(line string) (vm api.VM) {
 		must(0, json.Unmarshal([]byte(s.run("perch vm start --wait --json "+line)), &vm))
 		return vm
@@ -30,25 +34,66 @@ func TestARestoreOpensNothingThatWasClosed(t *testing.T) {
 	db, desk := start("blue/db host-1 --groups db"), start("blue/desk host-1")
 
 	s.stop("control-1")
-	s.restore(2, "epoch 2")
+	s.restore(2, "narrowed since the backup, and stay so: blue/db.")
 	s.awaitHosts(1)
+	staysClosed := func() {
+		t.Helper()
+		vms := s.run("perch vm list blue")
+		for name, group := range map[string]string{"old": "db", "joiner": "restored-1"} {
+			if !regexp.MustCompile(name + ` .* ` + group).MatchString(vms) {
+				t.Fatalf("%s is not in the group %s: %s", name, group, vms)
+			}
+			if rules := s.run("perch group show --json blue/" + group); strings.Contains(rules, `"in"`) || !strings.Contains(rules, `"out"`) {
+				t.Errorf("%s has %s", name, rules)
+			}
+		}
+	}
+	staysClosed()
 	bringBack := "perch vm start blue/db host-1 --port " + db.Port
 	s.fails(bringBack, "was in security groups before the restore")
-	refusal := "group db has a rule in that the VM with the port " + db.Port + " did not have"
-	s.fails(bringBack+" --groups db", refusal)
+	refusal := "group wide has a rule in that the VM with the port " + db.Port + " did not have"
+	s.fails(bringBack+" --groups wide", refusal)
 
 	s.stop("control-2") // the same backup is restored again
 	s.restore(3, "epoch 4")
 	s.awaitHosts(1)
-	s.fails(bringBack+" --groups db", refusal)
+	s.fails(bringBack+" --groups wide", refusal)
 	s.run("perch vm start blue/desk host-1 --port " + desk.Port)
 
-	knownbug.Expect(t, knownbug.Bug{ID: "1225", Failure: "the backup's VM is open again"}, func() error {
+	staysClosed()
+	s.run(bringBack + " --groups db")
+
+	s.stop("control-3")
+	s.start("control-4", s.run("perch restore backup --reopen --node-dir control-4 --data-dir control-4-data --name control-4 --address IP.4"), "")
+	s.awaitHosts(1)
+	if !strings.Contains(s.run("perch group show blue/db --json"), `"in"`) {
+		t.Error("--reopen does not give the backup's rules")
+	}
+}
+
+// Bug 1225.
+func TestARestoreOpensNothingOnceEveryReflectorHasRestarted(t *testing.T) {
+	s := newSite(t)
+	s.found("")
+	s.join("reflector-1", 5, "")
+	s.awaitReflectors("control-1")
+	s.run("perch tenant create blue 10.0.0.0/16")
+	s.run("perch group set blue/db in out")
+	s.run("perch backup backup")
+	s.run("perch group set blue/db out")
+	s.stop("control-1")
+	s.stop("reflector-1")
+	s.again("reflector-1")
+	advice := s.restoreOnceReflectorsAnswer("backup")
+	if !strings.Contains(advice, "no reflector knows the last rules") {
+		t.Errorf("the restore does not say that it reopens: %s", advice)
+	}
+	s.start("control-2", advice, "")
+	s.awaitReflectors("control-2")
+	knownbug.Expect(t, knownbug.Bug{ID: "1225", Failure: "open again"}, func() error {
 		if strings.Contains(s.run("perch group list blue --json"), `"in"`) {
-			return errors.New("the backup's VM is open again")
+			return errors.New("the group is open again")
 		}
 		return nil
 	})
-	s.run("perch group set blue/db out")
-	s.run(bringBack + " --groups db")
 }

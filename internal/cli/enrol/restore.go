@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/node/renew"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/store"
@@ -43,6 +44,8 @@ type Restoration struct {
 	// KeepTokens leaves the backup's tokens good, even those that were revoked since. RevokeTokens
 	// revokes them all. With neither, those stay good for which the reflectors vouch.
 	KeepTokens, RevokeTokens bool
+	// Reopen gives the backup's VMs the backup's security groups, even where those allow what has been closed since.
+	Reopen bool
 }
 
 // Restored is the server that a backup has become.
@@ -57,6 +60,9 @@ type Restored struct {
 	Unvouched string `json:"unvouched,omitempty"`
 	// RemovedEdges are the backup's edges that have been removed since, and stay so.
 	RemovedEdges []string `json:"removed_edges,omitempty"`
+	intent.KeptClosed
+	// MayReopen says why what has been closed since the backup may be open again, if that is so.
+	MayReopen string `json:"may_reopen,omitempty"`
 }
 
 // Restore writes the directories of one control server, which takes the place
@@ -104,7 +110,8 @@ func Restore(ctx context.Context, c *backup.Contents, o Restoration) (Restored, 
 	if err != nil {
 		return Restored{}, err
 	}
-	lostRules, err := lostPortRules(ctx, dialer, c.State.Seq(), members.Reflectors)
+	backupSeq := c.State.Seq()
+	lostRules, rulesKnown, err := lostPortRules(ctx, dialer, backupSeq, members.Reflectors)
 	if err != nil {
 		return Restored{}, err
 	}
@@ -117,6 +124,16 @@ func Restore(ctx context.Context, c *backup.Contents, o Restoration) (Restored, 
 		c.State.TieKey(string(pki.Reflector), name, key)
 	}
 	made := Restored{Epoch: route.Epoch(epoch), Backup: c.BackupInfo, RemovedEdges: goneEdges}
+	switch {
+	case o.Reopen:
+		made.MayReopen = "--reopen was given"
+	case !rulesKnown:
+		made.MayReopen = "no reflector knows the last rules"
+	case c.State.Level() < level.L11:
+		made.MayReopen = "the backup's level has no groups"
+	default:
+		made.KeptClosed = c.State.KeepClosed(slices.DeleteFunc(lostRules, func(r route.PortRules) bool { return r.AsOf < backupSeq }))
+	}
 	made.KeptTokens, made.RevokedTokens = c.State.EndTokens(keep, time.Now())
 	if doubt != nil {
 		made.Unvouched = doubt.Error()

@@ -85,43 +85,17 @@ func (s *State) putGroup(t *tenant, op Op) (receipt, *api.Problem) {
 		}
 	}
 	g := groupSet{name: strings.Clone(op.Name), names: api.ListOf(op.Name)}
-	more := groupUsage{groups: 1}
-	var combinations []*groupSet
-	if old != nil {
-		g = *old
-		more.groups = 0
-		combinations = slices.Collect(s.groups.dependents(old, route.KindCombination))
-	}
-	g.rules = api.RulesOf(parsed.spelled...)
-	if old != nil && old.rules == g.rules {
+	if old != nil && old.rules == api.RulesOf(parsed.spelled...) {
 		return receipt{objectSeq: old.seq}, nil
+	} else if old != nil {
+		g = *old
 	}
-
-	growth := parsed.size.plus(g.size, -1)
-	more.cost = growth.cost
-	for _, c := range combinations {
-		if c.isIdle() {
-			continue
-		}
-		more.cost += growth.cost
-		if problem := checkCombinedRules(c.names, c.size.plus(growth, 1)); problem != nil {
-			return receipt{}, problem
-		}
-	}
-	if problem := s.checkGroupLimits(t, more); problem != nil {
+	if problem := s.makeRoomForRules(t, old, parsed.size); problem != nil {
 		return receipt{}, problem
 	}
-
 	s.beginBatch(t)
-	s.groups.resize(t, combinations, growth)
 	s.trimIdleSets(t) // first, so that hosts never have more rules than the limits allow
-	if old != nil {
-		s.groups.remove(t, old)
-	} else {
-		g.ID = s.issueSetID(t)
-	}
-	g.size = parsed.size
-	g.GroupSet = route.NewGroup(t.ID, g.ID, s.resolve(t, parsed, &g))
+	s.giveRules(t, old, &g, parsed)
 	for range (len(g.Body) - 1) / bytesPerSeq {
 		s.emitEvent(skipped, 0)
 	}
@@ -135,6 +109,42 @@ func (s *State) putGroup(t *tenant, op Op) (receipt, *api.Problem) {
 		s.giveAllAliases(t, true) // no host has a rule yet that names a group
 	}
 	return receipt{objectSeq: g.seq}, nil
+}
+
+// makeRoomForRules counts a group's next rules in its combinations, unless those would pass a limit. For a new group, old is nil.
+func (s *State) makeRoomForRules(t *tenant, old *groupSet, size ruleCount) *api.Problem {
+	if old == nil {
+		return s.checkGroupLimits(t, groupUsage{groups: 1, cost: size.cost})
+	}
+	growth := size.plus(old.size, -1)
+	more := groupUsage{cost: growth.cost}
+	combinations := slices.Collect(s.groups.dependents(old, route.KindCombination))
+	for _, c := range combinations {
+		if c.isIdle() {
+			continue
+		}
+		more.cost += growth.cost
+		if problem := checkCombinedRules(c.names, c.size.plus(growth, 1)); problem != nil {
+			return problem
+		}
+	}
+	if problem := s.checkGroupLimits(t, more); problem != nil {
+		return problem
+	}
+	s.groups.resize(t, combinations, growth)
+	return nil
+}
+
+// giveRules makes g ready to be added in place of old, which it removes. That may be nil.
+func (s *State) giveRules(t *tenant, old, g *groupSet, parsed parsedRules) {
+	if old != nil {
+		s.groups.remove(t, old)
+	} else {
+		g.ID = s.issueSetID(t)
+	}
+	g.rules = api.RulesOf(parsed.spelled...)
+	g.size = parsed.size
+	g.GroupSet = route.NewGroup(t.ID, g.ID, s.resolve(t, parsed, g))
 }
 
 // resolve gives a group's rules the ids of the groups that they name.

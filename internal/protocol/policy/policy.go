@@ -60,17 +60,6 @@ func (p Packet) MatchesPeer(r route.Rule) bool {
 // LetsMoreOut reports whether some rules may let a packet out that older ones do not.
 func LetsMoreOut(rules, older []route.Rule) bool {
 	return slices.ContainsFunc(rules, func(r route.Rule) bool {
-		return r.Direction == route.Out && !slices.ContainsFunc(older, func(old route.Rule) bool { return covers(old, r) })
+		return r.Direction == route.Out && !AnyCovers(older, r)
 	})
-}
-
-// covers reports whether one rule allows all that another does.
-func covers(wide, r route.Rule) bool {
-	if wide.Direction != r.Direction || !(Packet{Protocol: r.Protocol}).MatchesProtocol(wide) {
-		return false
-	}
-	anyPort := route.PortRange{}
-	ports := wide.Ports == anyPort || r.Ports != anyPort && wide.Ports.First <= r.Ports.First && r.Ports.Last <= wide.Ports.Last
-	addresses := !wide.CIDR.IsValid() || wide.CIDR.Contains(r.CIDR.Addr()) && wide.CIDR.Bits() <= r.CIDR.Bits()
-	return ports && addresses && (wide.Group == 0 || wide.Group == r.Group)
 }

@@ -1,11 +1,15 @@
 package route
 
-// PortRules says what some ports let through. A reflector tells a restore that of the VMs which its backup may lack.
+// PortRules says what some ports let through. A reflector tells a restore that of the VMs which have changed
+// since its backup, and with no ports of every group.
 type PortRules struct {
 	Tenant TenantID
 	// Body has the rules of all the ports' groups, as one group's body would. It is empty if they are in no group.
-	Body  string
-	Ports []Port
+	Body      string
+	Ports     []Port
+	Groups    []SetID
+	Untracked bool
+	AsOf      Seq
 }
 
 // Group returns a group with the same rules, and no id.
@@ -19,7 +23,9 @@ type PortRulesPage struct {
 }
 
 // A PortRulesCursor stands at a host's VMs that were placed after a seq. Later hosts' VMs follow.
+// With host zero it stands at the groups whose objects' ids are above Group, which come first.
 type PortRulesCursor struct {
+	Group uint64
 	Host  HostID
 	After Seq
 	// Earlier, unless it is zero, stands in place of those for one of the pages of earlier epochs, which come last. It counts from 1.

@@ -1,20 +1,33 @@
 package rib
 
 import (
+	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
-// PortRules returns the rules of the VMs that have started, moved or changed their groups after a seq.
+// PortRules returns the rules of every group, and of the VMs that have started, moved or changed their groups after a seq.
 // It begins at a cursor, and ends the page once that has about so many bytes.
 func (r *RIB) PortRules(after route.Seq, from route.PortRulesCursor, bytes int) route.PortRulesPage {
 	const bytesPerPort, bytesPerSet = 9, 16
 	type setOfTenant struct {
 		tenant route.TenantID
-		set    route.SetID
+		groups route.Groups
 	}
 	page := route.PortRulesPage{Seq: r.Intent()}
+	if from.Host == 0 {
+		for _, o := range r.groupsAfter(from.Group) {
+			group, _ := o.GroupSet()
+			page.Rules = append(page.Rules, r.rulesOf(group.Tenant, route.GroupsOf(group.ID, false)))
+			bytes -= bytesPerSet + len(group.Body)
+			if bytes <= 0 {
+				page.Next = route.PortRulesCursor{Group: o.ID}
+				return page
+			}
+		}
+	}
 	index := map[setOfTenant]int{}
 	for host := from.Host; int(host) < len(r.lists); host++ {
 		if r.lists[host] == nil {
@@ -24,13 +37,13 @@ func (r *RIB) PortRules(after route.Seq, from route.PortRulesCursor, bytes int) 
 			if host == from.Host && vm.seq <= from.After {
 				continue
 			}
-			key := setOfTenant{vm.key.Tenant(), vm.groups.Set()}
+			key := setOfTenant{vm.key.Tenant(), vm.groups}
 			i, listed := index[key]
 			if !listed {
 				i = len(page.Rules)
 				index[key] = i
-				page.Rules = append(page.Rules, route.PortRules{Tenant: key.tenant, Body: r.rulesOf(key.tenant, key.set)})
-				bytes -= bytesPerSet + len(page.Rules[i].Body)
+				page.Rules = append(page.Rules, r.rulesOf(key.tenant, key.groups))
+				bytes -= bytesPerSet + len(page.Rules[i].Body) + 3*len(page.Rules[i].Groups)
 			}
 			page.Rules[i].Ports = append(page.Rules[i].Ports, vm.port)
 			bytes -= bytesPerPort
@@ -43,24 +56,30 @@ func (r *RIB) PortRules(after route.Seq, from route.PortRulesCursor, bytes int) 
 	return page
 }
 
-// rulesOf returns a [route.PortRules.Body]. A set that the cursor has yet to reach allows nothing.
-func (r *RIB) rulesOf(tenant route.TenantID, id route.SetID) string {
-	if id == 0 {
-		return ""
+// groupsAfter returns the groups whose objects' ids are above one, in order.
+func (r *RIB) groupsAfter(id uint64) (groups []route.Object) {
+	for _, o := range r.groupSets {
+		if o.Kind == route.KindGroup && o.ID > id {
+			groups = append(groups, o)
+		}
 	}
-	find := func(kind route.Kind, id route.SetID) (route.GroupSet, bool) {
-		o, _ := r.objects.Get(kind, route.GroupSet{Tenant: tenant, ID: id}.Object().ID)
-		return o.GroupSet()
+	slices.SortFunc(groups, func(a, b route.Object) int { return cmp.Compare(a.ID, b.ID) })
+	return groups
+}
+
+// rulesOf returns the rules of a set, with no ports.
+func (r *RIB) rulesOf(tenant route.TenantID, groups route.Groups) route.PortRules {
+	if groups == 0 {
+		return route.PortRules{Tenant: tenant, AsOf: r.Intent()}
 	}
-	groups := []route.SetID{id}
-	if combination, found := find(route.KindCombination, id); found {
-		groups = combination.Groups()
+	find := func(id route.SetID) route.GroupSet {
+		set, _ := r.groupSets[route.GroupSet{Tenant: tenant, ID: id}.Object().ID].GroupSet()
+		return set
 	}
-	empty := route.NewGroup(tenant, id, nil).Body
-	body := empty
-	for _, id := range groups {
-		group, _ := find(route.KindGroup, id)
-		body += strings.TrimPrefix(group.Body, empty)
+	empty := route.NewGroup(0, 0, nil).Body
+	rules := route.PortRules{Tenant: tenant, Body: empty, Groups: find(groups.Set()).Groups(), Untracked: groups.Untracked(), AsOf: r.Intent()}
+	for _, id := range rules.Groups {
+		rules.Body += strings.TrimPrefix(find(id).Body, empty)
 	}
-	return body
+	return rules
 }

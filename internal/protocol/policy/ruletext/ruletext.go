@@ -139,3 +139,18 @@ func Parse(given api.Rule) (rules []route.Rule, spelled api.Rule, _ error) {
 	}
 	return rules, spelled, nil
 }
+
+// Spell undoes Parse for one rule, but for the name of its group.
+func Spell(r route.Rule) api.Rule {
+	rule := api.Rule{Direction: r.Direction.String()}
+	if r.Protocol != 0 {
+		rule.Protocol = ProtocolName(r.Protocol)
+	}
+	if r.Ports != (route.PortRange{}) {
+		rule.Ports = fmt.Sprintf("%d-%d", r.Ports.First, r.Ports.Last)
+	}
+	if r.CIDR.IsValid() {
+		rule.CIDR = r.CIDR.String()
+	}
+	return rule
+}
