@@ -23,7 +23,7 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | | Going back to 87a1b11d with hundreds of ports, the old agent may delete versions of rules that ports still read | Go back with 500 ports under traffic |
 | | A host's census now has its VMs' groups, and 87a1b11d's does not | Restore while hosts of both releases are headless |
 | | A VM in no group is tracked, cannot be made `untracked`, and each new flow takes a lock of the whole host | Time an open UPF with many flows |
-| | One random reset in 128 is believed. A prefix whose VMs are all parked is still announced | Script them |
+| | A prefix whose VMs are all parked is still announced | Script it |
 | | Moves and parks of a VM with many prefixes are not weighed. A repeated batch pays again for the ops that it has saved | A flood of each |
 | | `TestDriftIsRepaired` and `TestPortsOutlastAnUpgradeAndTheWayBack` each failed once or twice at a load of over 150 | Loop them |
 | | A probe in flight was dropped as its VM moved to the sender's own host, in five records | Script it |

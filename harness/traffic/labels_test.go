@@ -169,3 +169,21 @@ func TestAVMThatJoinsAGroupGetsNoRightThatOnlyAHeadlessHostStillGivesIt(t *testi
 		t.Error("web reaches db, which no state has allowed")
 	}
 }
+
+// Bug 1441.
+func TestANewSetsWiderRuleOutMeetsNoFormerRuleInOfAHeadlessHost(t *testing.T) {
+	w, db, web := withHeadlessDB(t, "in")
+	desk := w.start("blue/desk", "host-3")
+	w.setGroup("blue/new")
+	w.putIn(web, "new")
+	w.saveEach(w.groupOp("blue/db"), w.groupOp("blue/new", "out"))
+	w.within(convergence, "web reached a connected host", func() bool { return w.pings(web, desk.Address) })
+	knownbug.Expect(t, knownbug.Bug{ID: "1441", Failure: "no state"}, func() error {
+		for range 5 {
+			if w.pings(web, db.Address) {
+				return errors.New("web reaches db, which no state has allowed")
+			}
+		}
+		return nil
+	})
+}

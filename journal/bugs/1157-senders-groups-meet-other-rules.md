@@ -23,7 +23,7 @@ The receiver's host knows the sender's groups at its own cursor. A packet carrie
 - **A prefix's address does not say which member sent a packet.** So each member has an id of its own, an alias, whose meaning is fed likewise.
 - **The next VM at an address** sends a label that no set has, for as long as a host might take it for the last one.
 
-The first fix only ordered the writes: each waits up to a second for the hosts to have the earlier ones. That left atomic batches, requests that overlap, and hosts that are further behind.
+The first fix only ordered the writes: each waits up to a second for the hosts to have the earlier ones. That left atomic batches, requests that overlap, hosts that are further behind, and, as another tester found (record-2), a server whose disk is full.
 The order stays. It is all that level 11 has, it covers starts, and it lets most changes send their new label at once.
 
 To give the VM an id of its own just before a batch was designed, and not built: a headless host would never learn it.
@@ -35,9 +35,9 @@ A change of groups is fed to every host, up to four times, and each time the ten
 A headless host that lacks an earlier edit goes by a VM's old groups, and so does any for what a VM sends from a prefix. The wait then gets 202. While a host is headless, every host keeps one object for each VM of its tenants that has changed its groups.
 
 A tenant has at most 8,000 aliases. Labels do not wait for a host that is down, as waits do not.
-A VM that starts has no old groups, so a host that is behind judges it by the rules that it last had (D124).
+A VM that starts has no old groups, so a host that is behind judges it by the rules that it last had (D124). [Bug 1441](1441-headless-host-believes-a-new-set.md) has one more mix.
 
 ## Test
 
 `TestAnAtomicBatchMixesNoSendersNewGroupsWithOldRules`, `TestAVMThatJoinsAGroupGetsNoRightThatOnlyAHeadlessHostStillGivesIt` and `TestAVMJoinsAGroupOnlyOnceHostsHaveEarlierRules` with real packets.
-`TestAtAnyTwoCursorsALabelIsReadAsAStateThatTheIntentHad`, `TestNoVersionIsMadeFromTheMiddleOfAnAtomicBatch`, and `security/edit-and-regroup-pass-no-mixed-state`, also with `ATOMIC=1`.
+`TestAtAnyTwoCursorsALabelIsReadAsAStateThatTheIntentHad`, `TestNoVersionIsMadeFromTheMiddleOfAnAtomicBatch`, `security/batch-through-a-full-server-mixes-no-rules`, and `security/edit-and-regroup-pass-no-mixed-state`, also with `ATOMIC=1`.

@@ -23,18 +23,13 @@ type stages struct {
 	atomic bool
 	count  int
 	waited time.Duration
+	began  time.Time // of the last stage
 }
 
 // next waits until the first of some ops may be saved, and returns how many may.
 func (s *stages) next(ctx context.Context, ops []intent.Op) int {
-	s.count++
-	if s.waited >= stagePatience {
-		return len(ops)
-	}
-	if !s.atomic && s.count < mostStages {
-		ops = intent.FirstStage(ops)
-	}
-	if intent.ConcernGroups(ops) {
+	ops, mayWait := s.cut(ctx, ops)
+	if mayWait && intent.ConcernGroups(ops) {
 		began := time.Now()
 		limited, cancel := context.WithTimeout(ctx, stagePatience-s.waited)
 		defer cancel()
@@ -42,6 +37,21 @@ func (s *stages) next(ctx context.Context, ops []intent.Op) int {
 		s.waited += time.Since(began)
 	}
 	return len(ops)
+}
+
+// cut returns the next stage. That is all the ops, unless the request has time for three more stages like the last.
+func (s *stages) cut(ctx context.Context, ops []intent.Op) (stage []intent.Op, mayWait bool) {
+	deadline, hasDeadline := ctx.Deadline()
+	isLate := hasDeadline && s.count > 0 && time.Until(deadline) < 3*time.Since(s.began)
+	s.count++
+	s.began = time.Now()
+	if isLate || s.waited >= stagePatience {
+		return ops, false
+	}
+	if !s.atomic && s.count < mostStages {
+		ops = intent.FirstStage(ops)
+	}
+	return ops, true
 }
 
 // prepare gives up at any failure. The write itself will meet the same one, and report it.

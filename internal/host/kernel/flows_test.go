@@ -230,6 +230,15 @@ func TestAResetThatBothEndsIgnoreLeavesAConnectionItsLife(t *testing.T) {
 	c.asks(true, "with an acknowledgement of 1")
 	reset(1 << 31)
 	lastsLong(true, "after a reset from far off")
+	reset(1 << 23)
+	knownbug.Expect(t, knownbug.Bug{ID: "1442", Failure: "is believed"}, func() error {
+		if flows, _ := s.hosts[0].kernel.Flows().Export(c.client.Port); flows[0].Expires <= 3600 {
+			return errors.New("a reset from 8 MiB past the window is believed")
+		}
+		return nil
+	})
+	c.asks(true, "after that reset")
+	lastsLong(true, "once the connection has gone on")
 	reset(1000)
 	lastsLong(false, "after a reset that may be right")
 	c.asks(true, "after the reset")
