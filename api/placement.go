@@ -25,6 +25,9 @@ type Placement struct {
 	ByHost    bool    `json:"by_host,omitempty" doc:"A host's token made that change."`
 	Inherited bool    `json:"inherited,omitempty" doc:"That change is from before the last restore or override."`
 
+	LastGroups    List `json:"last_groups,omitzero" doc:"Those that the ticket's VM was in when it stopped, while the history has that."`
+	LastUntracked bool `json:"last_untracked,omitempty" doc:"That VM was untracked."`
+
 	OpenToHosts bool `json:"open_to_hosts,omitempty" doc:"The VM is from before the upgrade to level 12, and needs no ticket until a host's move has shown one."`
 
 	Ticket string `json:"ticket,omitempty" doc:"With this, a host's token may read the VM, move it to its host, and start it again. A host's token is not given it."`

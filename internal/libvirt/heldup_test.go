@@ -74,6 +74,23 @@ func TestAHeldUpArrivalUndoesNoStop(t *testing.T) {
 	}
 }
 
+// Bug 1505.
+func TestAStoppedVMComesBackInTheGroupsOfItsStop(t *testing.T) {
+	w, one, _, _ := newWorld(t)
+	w.do(api.Op{Verb: api.PutGroup, Name: "closed"})
+	w.do(api.Op{Verb: api.PutGroup, Name: "debug"})
+	w.do(api.Op{Verb: api.SetGroups, VM: "a", Groups: api.ListOf("debug")})
+	one.destroy()
+	w.settlesOn("parked")
+	w.do(api.Op{Verb: api.SetGroups, VM: "a", Groups: api.ListOf("closed")})
+	w.do(api.Op{Verb: api.Stop, VM: "a"})
+	one.start()
+	w.settlesOn("host-1")
+	if vm, _ := w.state.VM("blue", "a"); vm.Groups != api.ListOf("closed") {
+		t.Errorf("the VM has come back in the groups %q", vm.Groups)
+	}
+}
+
 // Bug 1506.
 func TestAHeldUpArrivalGivesWayAfterTheHistoryHasPassed(t *testing.T) {
 	w, one, two, _ := newWorld(t)

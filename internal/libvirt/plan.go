@@ -111,8 +111,8 @@ func (r *record) claimOp(host string) (api.Op, error) {
 	switch {
 	case lastKnownIn >= r.reading.epoch(): // it was stopped, and no restore has lost it
 		op.Groups, op.Untracked = r.Groups, r.Untracked
-		if r.Seen.Seq > issued.Seq && !r.Seen.Groups.IsZero() {
-			op.Groups, op.Untracked = r.Seen.Groups, r.Seen.Untracked
+		if !r.reading.LastGroups.IsZero() {
+			op.Groups, op.Untracked = r.reading.LastGroups, r.reading.LastUntracked
 		}
 	case r.Seen.Epoch == lastKnownIn && r.Seen.Held && !r.Seen.Outdated:
 		op.Groups, op.Untracked = r.Seen.Groups, r.Seen.Untracked

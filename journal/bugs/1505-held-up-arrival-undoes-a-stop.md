@@ -14,7 +14,9 @@ A read of a VM that is gone did not say when it went. And a start took its group
 
 ## Fix
 
-A read with a ticket gives the age of the stop, and a claim gives way to that as to a park. A stopped VM comes back in the groups that the host has seen it in since its ticket was issued, if there were any.
+A read with a ticket gives the age of the stop, and a claim gives way to that as to a park. A stopped VM comes back in the groups of its stop, if it had any and the history still has them.
+
+The first fix took the groups that the host had last seen. A tester showed that those can be older than the stop's, and more open: `TestAStoppedVMComesBackInTheGroupsOfItsStop` fails with that fix, as did `libvirt/stopped-vm-comes-back-in-no-group-that-it-had-left`.
 
 ## Test
 

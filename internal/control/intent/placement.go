@@ -48,7 +48,11 @@ func (s *State) PlacementOfStopped(port route.Port, now time.Time) api.Placement
 		p.EpochEnds = append(p.EpochEnds, uint64(seq))
 	}
 	if stop := s.ports.lastStop[port]; stop != 0 {
-		p.AgeMillis = s.history.at(uint64(stop)).at.age(now)
+		e := s.history.at(uint64(stop))
+		p.AgeMillis = e.at.age(now)
+		if e.groups != nil {
+			p.LastGroups, p.LastUntracked = e.groups.names, e.groups.untracked
+		}
 	} else if retired, known := s.ports.retired.Get(retiredPort{port: port}); known {
 		p.AgeMillis = retired.at.age(now)
 	}
