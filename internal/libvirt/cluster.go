@@ -82,7 +82,9 @@ func (c *controls) followRoster() (newEpoch bool, err error) {
 func (c *controls) placement(ctx context.Context, i Interface) (api.Placement, error) {
 	current := c.current.Load()
 	p, err := readPlacement(ctx, current.showing(i), i.Tenant, i.VM)
-	p.Epoch = max(p.Epoch, uint8(current.epoch()))
+	if epoch := uint8(current.epoch()); epoch > p.Epoch { // so what the answer says of the past is of a history that was given up
+		p = api.Placement{VM: p.VM, Epoch: epoch, OpenToHosts: p.OpenToHosts}
+	}
 	return p, err
 }
 

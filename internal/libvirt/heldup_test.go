@@ -1,9 +1,12 @@
 package libvirt
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/harness/knownbug"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
@@ -15,12 +18,15 @@ func (h *testHost) restartBehindACut() {
 	h.pass(5)
 }
 
+// cuts are the ways in which a domain can be behind a cut.
+var cuts = map[string]func(*testHost){
+	"it has run all along": func(h *testHost) { h.cut = true },
+	"it has restarted":     (*testHost).restartBehindACut,
+}
+
 // Bug 1504.
 func TestAHostThatIsBehindTheBackupTakesNoVM(t *testing.T) {
-	for name, cutOff := range map[string]func(*testHost){
-		"it has run all along": func(h *testHost) { h.cut = true },
-		"it has restarted":     (*testHost).restartBehindACut,
-	} {
+	for name, cutOff := range cuts {
 		t.Run(name, func(t *testing.T) {
 			w, one, two, _ := newWorld(t)
 			cutOff(one)
@@ -36,13 +42,32 @@ func TestAHostThatIsBehindTheBackupTakesNoVM(t *testing.T) {
 
 // Bug 1504.
 func TestAStopThatIsInTheBackupIsNotUndone(t *testing.T) {
-	w, one, _, _ := newWorld(t)
+	for name, cutOff := range cuts {
+		t.Run(name, func(t *testing.T) {
+			w, one, _, _ := newWorld(t)
+			cutOff(one)
+			w.do(api.Op{Verb: api.Stop, VM: "a"})
+			w.backUp()()
+			w.backUp()()
+			one.cut = false
+			w.settlesOn("missing", "host-1")
+		})
+	}
+}
+
+func TestAStopThatIsInABackupOfLevel11IsNotUndone(t *testing.T) {
+	w, one, _, _ := newWorldAt(t, level.L11)
 	one.cut = true
 	w.do(api.Op{Verb: api.Stop, VM: "a"})
 	w.backUp()()
-	w.backUp()()
 	one.cut = false
-	w.settlesOn("missing", "host-1")
+	w.pass(3)
+	knownbug.Expect(t, knownbug.Bug{ID: "1504", Failure: "host-1 host-1"}, func() error {
+		if got := w.places(); got != "missing host-1" {
+			return errors.New("the VMs are on " + got)
+		}
+		return nil
+	})
 }
 
 func TestADomainGetsBackAVMThatTheBackupHasAsParked(t *testing.T) {

@@ -117,7 +117,7 @@ func (r *record) claimOp(host string) (api.Op, error) {
 	case r.Seen.Epoch == lastKnownIn && r.Seen.Held && !r.Seen.Outdated:
 		op.Groups, op.Untracked = r.Seen.Groups, r.Seen.Untracked
 	default:
-		return op, fmt.Errorf("a restore has lost %v, and this host cannot tell which security groups it was in by then: "+
+		return op, fmt.Errorf("%v was stopped before a restore, or was lost by it, and this host cannot tell which security groups it was in by then: "+
 			"have an admin run 'perch vm start %[1]v %s --port %s --mac %s --address %s', with its --groups", r.Interface, host, r.Port, r.MAC, cmp.Or(r.Address, "ADDRESS"))
 	}
 	return op, nil

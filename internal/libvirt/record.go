@@ -146,8 +146,10 @@ func (r *record) recall(now route.Epoch, lastList func(route.Epoch) node.HostVMs
 		r.Seen.Outdated = !r.Sent // or else the change is the claim, whose answer was lost with the servers
 	}
 	// If the last change that this host knows of was kept, it is the host that is behind.
-	isLost := !r.reading.hasKept(max(r.Seen.Seq, list.Seqs[r.Port]))
-	if r.Seen.Held && isLost && (r.Claim == noClaim || r.Claim == guard) {
+	if r.reading.hasKept(max(r.Seen.Seq, list.Seqs[r.Port])) {
+		r.Seen.Held = false
+	}
+	if r.Seen.Held && (r.Claim == noClaim || r.Claim == guard) {
 		r.Claim = restored
 	}
 }

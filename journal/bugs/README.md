@@ -453,7 +453,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1501](1501-repeated-drain-reports-an-old-state.md) | a repeated drain says that an open host can be switched off | fixed |
 | [1502](1502-untimed-arrival-undoes-a-park.md) | a domain's arrival that nobody timed undoes a later park | fixed |
 | [1503](1503-stall-passes-for-a-flood.md) | writes below the assured rate get 429 after a stall | fixed |
-| [1504](1504-host-behind-the-backup-takes-vms.md) | a host that is behind the backup undoes a move, a park and a stop after a restore | fixed |
+| [1504](1504-host-behind-the-backup-takes-vms.md) | a host that is behind the backup undoes a move, a park and a stop after a restore | partly fixed |
 | [1505](1505-held-up-arrival-undoes-a-stop.md) | an arrival that was held up undoes a later stop | fixed |
 | [1506](1506-held-up-claim-outlasts-the-history.md) | a claim that is held up for longer than the history takes a VM back | fixed |
 | [1507](1507-held-up-start-undoes-a-second-park.md) | a start that was held up undoes the park of a VM that was parked already | fixed |
