@@ -113,10 +113,11 @@ func (s *site) checkStoredBytes() {
 		}
 
 		state.Apply(intent.Command{At: keyed[0].At, Raise: level.Highest})
+		raised := state.Seq() // the members of prefixes get their aliases with the level
 		state = must(intent.Restore(strings.NewReader(encoded(state.Snapshot()))))
 		state.PortMask = mask
 		for i, cmd := range keyed {
-			if got := state.Apply(cmd).Results; !reflect.DeepEqual(got, answers[i]) || state.Seq() != want.Seq {
+			if got := state.Apply(cmd).Results; !reflect.DeepEqual(got, answers[i]) || state.Seq() != raised {
 				s.Fatalf("%s: after a snapshot at the highest level, a repeat of %+v gets %+v", server, cmd.Ops, got)
 			}
 		}
