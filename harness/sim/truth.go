@@ -89,17 +89,6 @@ func (t *truth) commit(cmd intent.Command) []route.Change {
 	return changes
 }
 
-// announcedStay reports whether a host has announced the version of an address with a seq, or an earlier one since which the VM had not left it.
-func (t *truth) announcedStay(a *address, seq route.Seq, h route.HostID) (announced bool) {
-	for _, v := range a.history {
-		announced = v.host == h && (announced || t.announced[route.Placement{Key: a.key, Seq: v.seq, Host: h}])
-		if v.seq == seq {
-			return announced
-		}
-	}
-	return false
-}
-
 // giveBlock gives each address in a block a version with its new home.
 func (t *truth) giveBlock(h route.Host) {
 	t.owners[h.Block] = append(t.owners[h.Block], h.ID)

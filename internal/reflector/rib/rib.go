@@ -110,8 +110,8 @@ func (r *RIB) Extend(c route.Change, now time.Duration) {
 		from := r.list(c.From)
 		before := from.remove(c.Key)
 		e.replaces = before.seq
-		// A change of groups leaves the VM where it is, and so does a move to its own host. If that were pending, hosts would give up a good route while its agent is away.
-		e.announced = c.To == c.From && c.Port == before.port && r.isConfirmed(c.Key, e.replaces)
+		// A change of groups leaves the VM where it is. If that were pending, hosts would give up a good route while its agent is away.
+		e.announced = c.To == c.From && c.Groups != before.groups && r.isConfirmed(c.Key, e.replaces)
 		if c.To == 0 {
 			from.note(c, wire.Stop)
 		} else if c.To != c.From {

@@ -306,11 +306,7 @@ func (w *world) check(t *rapid.T, a *twin) {
 func (w *world) justifies(changes []route.Change, d fib.Decision) bool {
 	c, confirmed := changes[len(changes)-1], w.hosts[d.Next].Assigned()
 	if d.Seq != 0 {
-		arrival := len(changes) - 1 // the change that brought the VM to the host where it has been since
-		for changes[arrival].To != 0 && changes[arrival].From == changes[arrival].To {
-			arrival--
-		}
-		return d.Seq == c.Seq && d.Next == c.To && confirmed >= changes[arrival].Seq
+		return d.Seq == c.Seq && d.Next == c.To && confirmed >= c.Seq
 	}
 	if c.Effect == route.SetException || c.Effect == route.SetMarker || c.Effect == route.SetVacant {
 		return false
