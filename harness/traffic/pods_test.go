@@ -23,3 +23,14 @@ func TestAHeadlessHostFindsTheEdgesOfItsNewPod(t *testing.T) {
 		t.Errorf("a ping to a VM that has moved: %s", fate)
 	}
 }
+
+// Bug 1465.
+func TestAHostThatReachesNoServerFindsTheEdgesOfItsNewPod(t *testing.T) {
+	w := newWorldOf(t, lab.Options{Hosts: 4, Pods: 2})
+	_, err := w.lab.Apply(t.Context(), lab.Fault{Op: lab.Cut, Nodes: []string{"host-1"}, From: []string{"reflectors", "control-1..control-3", "edge-1..edge-3"}})
+	w.must(err)
+	w.within(withdrawal, "the host was headless", func() bool { return w.state("host-1") == api.Headless })
+	_, err = w.client.SetPod(t.Context(), "host-1", "pod-2")
+	w.must(err)
+	w.within(withdrawal, "the host was up", func() bool { return w.state("host-1") == api.Up })
+}

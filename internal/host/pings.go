@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/host/speaker"
+	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
@@ -49,6 +50,17 @@ func (a *agent) takeAssign(m *wire.SignedAssign, from netip.AddrPort) {
 	}
 }
 
+// takeBroughtPod checks the signature as takeAssign does.
+func (a *agent) takeBroughtPod(m *wire.Pod, from netip.AddrPort) {
+	a.mu.Lock()
+	_, known := a.table.HostAt(from)
+	news := known && a.speaker.IsNewPod(m.Pod)
+	a.mu.Unlock()
+	if news && node.VerifyPod(a.Node.Credentials, m.Pod) == nil {
+		a.takePod(m.Pod)
+	}
+}
+
 // Level implements dataplane.Router.
 func (a *agent) Level() level.Level {
 	a.mu.Lock()
@@ -68,6 +80,10 @@ func (a *agent) TakePing(m wire.Message, from netip.AddrPort) []wire.Message {
 	}
 	if m, ok := m.(*wire.SignedAssign); ok {
 		a.takeAssign(m, from)
+		return nil
+	}
+	if m, ok := m.(*wire.Pod); ok {
+		a.takeBroughtPod(m, from)
 		return nil
 	}
 	a.takeCheckAnswer(m)

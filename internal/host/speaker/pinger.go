@@ -34,6 +34,7 @@ type PingRound struct {
 
 	id      uint64
 	sender  []wire.SignedHost // see wire.PingRequest
+	pods    []roster.Pod      // likewise
 	reached []wire.Reached    // since the last result
 	echoed  route.HostSet     // the hosts whose kernels have echoed the ping
 	spoken  route.HostSet     // those for which a result has had a ready agent's pong, or the echo
@@ -71,7 +72,7 @@ func (p *Pinger) Begin(m *wire.PingRequest) *PingRound {
 	if p.echoes == nil {
 		p.echoes = map[uint64]*PingRound{}
 	}
-	round := &PingRound{id: m.ID, sender: m.Sender}
+	round := &PingRound{id: m.ID, sender: m.Sender, pods: m.Pods}
 	assigns := map[route.HostID][]wire.SignedAssign{}
 	for _, a := range m.Assigns {
 		assigns[a.To] = append(assigns[a.To], a)
@@ -116,6 +117,11 @@ func (p *Pinger) Take(m *wire.Pong) (replies []wire.Message) {
 	}
 	for hosts := range slices.Chunk(p.table.JoinedAfter(m.Cursor), wire.MostIntroduced) {
 		replies = append(replies, &wire.Introduction{Hosts: hosts})
+	}
+	for _, pod := range awaited.round.pods {
+		if !m.HasReport && pod.Hosts.Has(m.Host) {
+			replies = append(replies, &wire.Pod{Pod: pod})
+		}
 	}
 	if m.Cursor.Epoch() > p.table.Cursor().Epoch() { // this table may still believe in hosts that have long gone
 		return replies

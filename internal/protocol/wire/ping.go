@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
@@ -23,6 +24,7 @@ type PingRequest struct {
 	Assigns []SignedAssign // to send to some of them, ahead of their pings
 	Pages   []Page         // for those whose pings are to have a From
 	Sender  []SignedHost   // the host that is asked, if it joined after the cursor of one of them; at most one
+	Pods    []roster.Pod   // to send to those of them that each lists
 }
 
 // A Page is the Ping.From for one host.
@@ -182,6 +184,7 @@ func (m *PingRequest) fields(c *coder) {
 		c.seq(&p.From)
 	})
 	shortList(c, &m.Sender, 1, func(c *coder, h *SignedHost) { h.fields(c) })
+	c.since(level.L12, func() { shortList(c, &m.Pods, MostPings, (*coder).pod) })
 }
 
 func (*PingResult) kind() kind { return kindPingResult }

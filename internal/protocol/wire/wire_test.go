@@ -69,7 +69,7 @@ func samples() []Message {
 		&Claim{checkpoint},
 		&ClaimsSent{true, true},
 		&Halt{1},
-		&PingRequest{1, []route.HostID{2, 3}, []SignedAssign{assign}, []Page{{3, 4}}, []SignedHost{helper}},
+		&PingRequest{1, []route.HostID{2, 3}, []SignedAssign{assign}, []Page{{3, 4}}, []SignedHost{helper}, []roster.Pod{samplePod}},
 		&PingResult{1, 2, []Reached{{3, true, 4, route.Checkpoint{Seq: 5}, 6, 7, Spans{8, 9}, 10, 11}}},
 		&Ping{1, 2, 3},
 		&Pong{1, Reached{2, true, 3, route.Checkpoint{Seq: 4}, 5, 6, Spans{0, 7, 9}, 8, 9}, 5, true, 10},

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
+	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 	"github.com/kestrel-mobile/perch/internal/reflector/relay/progress"
@@ -59,7 +60,7 @@ func (p *pings) survey(steady route.HostSet, others iter.Seq[*hostSession], inte
 }
 
 // send sends the requests that are due, and returns how many pings they ask for.
-func (p *pings) send(evidence *liveness.Reachability, sessions []*hostSession, signHelper func(liveness.PingOrder) []wire.SignedHost, now time.Duration) (count uint64) {
+func (p *pings) send(evidence *liveness.Reachability, sessions []*hostSession, complete func(*liveness.PingOrder), now time.Duration) (count uint64) {
 	maps.DeleteFunc(p.lacking, func(h route.HostID, _ lacking) bool { return !evidence.Suspects(h) })
 	maps.DeleteFunc(p.pages, func(h route.HostID, _ route.Seq) bool { return !evidence.Suspects(h) })
 	maps.DeleteFunc(p.cursors, func(h route.HostID, _ route.Seq) bool { return !evidence.Suspects(h) })
@@ -76,11 +77,35 @@ func (p *pings) send(evidence *liveness.Reachability, sessions []*hostSession, s
 				order.Pages = append(order.Pages, wire.Page{Host: h, From: from})
 			}
 		}
-		order.Sender = signHelper(order)
+		complete(&order)
 		sessions[order.Helper].send(&order.PingRequest)
 		count += uint64(len(order.Hosts))
 	}
 	return count
+}
+
+// addStatements gives a helper the signed statements that the hosts which it is to ping may lack.
+func (r *Relay) addStatements(order *liveness.PingOrder) {
+	order.Sender = r.signHelper(*order)
+	order.Pods = r.podsToBring(order.Hosts)
+}
+
+// mostPodBytes fit in a datagram between hosts.
+const mostPodBytes = 1300
+
+// podsToBring returns the pods of those hosts whose agents answer pings. Such a host may reach no
+// reflector and no control server, and yet the edges of a pod that it has been put in since.
+func (r *Relay) podsToBring(hosts []route.HostID) (pods []roster.Pod) {
+	for _, h := range hosts {
+		_, answered := r.pings.cursors[h]
+		if !answered || slices.ContainsFunc(pods, func(p roster.Pod) bool { return p.Hosts.Has(h) }) {
+			continue
+		}
+		if i := r.pods.list.IndexOf(h); i >= 0 && r.pods.derived[i].hasEdge && len(r.pods.derived[i].frame) <= mostPodBytes {
+			pods = append(pods, r.pods.list.Pods[i])
+		}
+	}
+	return pods
 }
 
 // signHelper returns this reflector's word for a helper that is new to a host that it is to ping, or nothing.

@@ -237,7 +237,7 @@ func (r *Relay) Tick(now time.Duration) {
 		r.passVerdicts()
 		r.awaitStartingHosts()
 		r.pings.scheduler.Rush = r.now < r.handshakes.until
-		r.Counters.Pings += r.pings.send(&r.judge.Reachability, r.hosts, r.signHelper, r.now)
+		r.Counters.Pings += r.pings.send(&r.judge.Reachability, r.hosts, r.addStatements, r.now)
 		r.beatHosts()
 		r.beatLobby()
 		r.beatExcuses()
