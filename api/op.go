@@ -18,7 +18,7 @@ const (
 	Stop         Verb = "stop"          // Tenant, VM; IfMatch
 	Park         Verb = "park"          // Tenant, VM; IfMatch
 
-	PutPrefix    Verb = "put_prefix"    // Tenant, Name, CIDR, Via; Standby, IfMatch
+	PutPrefix    Verb = "put_prefix"    // Tenant, Name, CIDR, Via; Standby, DespiteHeadless, IfMatch
 	DeletePrefix Verb = "delete_prefix" // Tenant, Name; IfMatch
 	PutDHCP      Verb = "put_dhcp"      // Tenant, DNS
 	DeleteDHCP   Verb = "delete_dhcp"   // Tenant
@@ -61,6 +61,8 @@ type Op struct {
 	Via     List   `json:"via,omitzero" required:"false"`
 	Standby List   `json:"standby,omitzero" required:"false"`
 	DNS     List   `json:"dns,omitzero" required:"false"`
+
+	DespiteHeadless bool `json:"despite_headless,omitempty" doc:"For put_prefix, as in its own request."`
 
 	Rules     Rules `json:"rules,omitzero" required:"false"`
 	Groups    List  `json:"groups,omitzero" required:"false"`

@@ -71,6 +71,9 @@ func (c *Client) Do(ctx context.Context, op Op) (Result, error) {
 	case PutPrefix:
 		r.method, r.path, out = http.MethodPut, prefixPath(op.Tenant, op.Name), &result.Prefix
 		body = fields{"cidr": op.CIDR, "via": op.Via, "standby": op.Standby}
+		if op.DespiteHeadless {
+			body["despite_headless"] = true
+		}
 	case DeletePrefix:
 		r.method, r.path, out = http.MethodDelete, prefixPath(op.Tenant, op.Name), &result.Prefix
 	case PutDHCP:

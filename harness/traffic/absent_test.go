@@ -51,7 +51,7 @@ func TestAKernelWithNoAgentGivesAPrefixsPacketsToTheVMThatTheirSenderChose(t *te
 	w.answeredBy(f, convergence, "after a stop", "a", "b", "c")
 	w.save(op(api.Park, "blue/c", ""))
 	w.answeredBy(f, convergence, "after a park", "a", "b")
-	_, err = w.client.PutPrefix(t.Context(), "blue", "web", "100.64.0.0/16", []string{"a"}, nil)
+	_, err = w.client.Do(t.Context(), api.Op{Verb: api.PutPrefix, Tenant: "blue", Name: "web", CIDR: "100.64.0.0/16", Via: api.ListOf("a"), DespiteHeadless: true})
 	w.must(err)
 	w.answeredBy(f, convergence, "after one was taken out", "a")
 

@@ -46,18 +46,19 @@ func TestAServerThatIsBehindMisleadsNoHeadlessHost(t *testing.T) {
 	must(leader.client.Start(t.Context(), "blue", "a", "host-2"))
 	must(leader.client.Start(t.Context(), "blue", "b", "host-2"))
 	const put = "PUT /v1/tenants/blue/prefixes/p"
-	must(leader.client.PutPrefix(t.Context(), "blue", "p", "100.64.0.0/24", []string{"a"}, nil))
-	must(leader.client.PutPrefix(t.Context(), "blue", "shorter", "100.64.0.0/16", []string{"b"}, nil))
+	if w := leader.curl(put, `{"cidr": "100.64.0.0/24", "via": ["a", "b"]}`); w.Code != http.StatusOK {
+		t.Fatal(w.Body)
+	}
 	report := fleettest.Verdicts(1)
 	report.Headless.Add(2)
 	full.reflector(0).Send(report)
 	full.eventually("host-2 is headless", func(s api.Status) bool { return s.Hosts.Headless == 1 })
 
-	if status := full.forward(leader, "DELETE /v1/tenants/blue/prefixes/p", ""); status != http.StatusConflict {
-		t.Errorf("to give the packets to its other VM gets %d", status)
+	if status := full.forward(leader, put, `{"cidr": "100.64.0.0/24", "via": ["a"]}`); status != http.StatusConflict {
+		t.Errorf("to take out one of its two VMs gets %d", status)
 	}
 	if status := full.forward(leader, put, `{"cidr": "100.64.0.0/24", "via": []}`); status != http.StatusOK {
-		t.Errorf("to take out its VM gets %d", status)
+		t.Errorf("to take out both gets %d", status)
 	}
 }
 
@@ -81,4 +82,38 @@ func TestAWaitThroughAServerThatIsBehindEndsWhenTheChangeHasConverged(t *testing
 	if status := full.forward(leader, move, `{"host": "host-1"}`); status != http.StatusOK {
 		t.Errorf("a move that every host has gets %d", status)
 	}
+}
+
+// Bugs 1463 and 1464.
+func TestAServerWithNoVerdictsTakesAnAbsentHostForHeadless(t *testing.T) {
+	t.Parallel()
+	leader, restarted := leaderAndFullServer(t)
+	for _, vm := range []string{"a", "b", "parked"} {
+		must(leader.client.Start(t.Context(), "blue", vm, "host-2"))
+	}
+	must(leader.client.PutPrefix(t.Context(), "blue", "p", "100.64.0.0/24", []string{"a"}, nil))
+	must(leader.client.PutPrefix(t.Context(), "blue", "shorter", "100.64.0.0/16", []string{"b", "parked"}, nil))
+	absence := route.Absence{Number: 1}
+	absence.Hosts.Add(2)
+	must(leader.log.Propose(t.Context(), intent.Command{At: time.Now(), Absence: absence}.Encode()))
+
+	const uncoverB = "DELETE /v1/tenants/blue/prefixes/p"
+	if status := restarted.forward(leader, uncoverB, ""); status != http.StatusConflict {
+		t.Errorf("while the host's state is unknown, the delete gets %d", status)
+	}
+	report := fleettest.Verdicts(1)
+	report.Unreachable.Add(2)
+	restarted.reflector(0).Send(report)
+	restarted.eventually("host-2 is down", func(s api.Status) bool { return s.Hosts.Down == 1 })
+	if status := restarted.forward(leader, uncoverB, ""); status != http.StatusOK {
+		t.Errorf("once the host is down, the delete gets %d", status)
+	}
+
+	must(leader.client.Do(t.Context(), api.Op{Verb: api.Park, Tenant: "blue", VM: "parked"}))
+	stopped := must(leader.client.Do(t.Context(), api.Op{Verb: api.Stop, Tenant: "blue", VM: "parked"}))
+	leader.machine.Read(func(state *intent.State) {
+		if needed := state.PrefixHosts(stopped); len(needed) != 1 || needed[0].Host != 2 {
+			t.Errorf("the wait for a parked member's stop needs %v", needed)
+		}
+	})
 }

@@ -106,8 +106,9 @@ func (g *gateway) setRole(ctx context.Context, exit int, vm string, r role) erro
 	if roleIn(have, vm) == r || exit > 0 && len(vmsOf(want)) == 0 {
 		return nil
 	}
-	result, err := g.client.Do(ctx, api.Op{Verb: api.PutPrefix, Tenant: g.Tenant, Name: have.Name, CIDR: have.CIDR.String(),
-		Via: api.ListOf(want.Via...), Standby: api.ListOf(want.Standby...), IfMatch: have.Seq})
+	put := api.Op{Verb: api.PutPrefix, Tenant: g.Tenant, Name: have.Name, CIDR: have.CIDR.String(),
+		Via: api.ListOf(want.Via...), Standby: api.ListOf(want.Standby...), IfMatch: have.Seq}
+	result, err := g.putDespiteHeadless(ctx, put, r < roleIn(have, vm))
 	switch status := api.StatusOf(err); {
 	case err == nil:
 		g.tenant.Exits[exit] = *result.Prefix

@@ -2,9 +2,12 @@ package gateway
 
 import (
 	"context"
+	"net/http"
 	"net/netip"
 	"slices"
 	"time"
+
+	"github.com/kestrel-mobile/perch/api"
 )
 
 // A gateway whose host has lost the underlay may still have its router, and would draw packets that it cannot pass on.
@@ -52,4 +55,17 @@ func (g *gateway) checkHost(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// putDespiteHeadless lets a gateway step down although it shares a headless host with another.
+// It asks plainly first, since a cluster below level 12 knows no such request. The first refusal then stands.
+func (g *gateway) putDespiteHeadless(ctx context.Context, put api.Op, stepsDown bool) (api.Result, error) {
+	result, err := g.client.Do(ctx, put)
+	if stepsDown && api.CodeOf(err) == api.CodeHostDown {
+		put.DespiteHeadless = true
+		if result, err := g.client.Do(ctx, put); api.StatusOf(err) != http.StatusConflict && api.StatusOf(err) != http.StatusUnprocessableEntity {
+			return result, err
+		}
+	}
+	return result, err
 }

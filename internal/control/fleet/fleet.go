@@ -112,11 +112,11 @@ func (f *Fleet) State(h route.HostID) tally.State {
 	return f.tally.State(h)
 }
 
-// Headless returns the hosts whose State is that, or nil if there are none.
-func (f *Fleet) Headless() route.HostSet {
+// HeadlessAndDown returns the hosts that are known to have each of those states, or nil if there are none.
+func (f *Fleet) HeadlessAndDown() (headless, down route.HostSet) {
 	f.lockCurrent()
 	defer f.mu.Unlock()
-	return f.tally.Headless()
+	return f.tally.Headless(), f.tally.KnownDown()
 }
 
 // RefusesAlone reports whether this server must refuse a host new VMs by its own view, with no decision in the log.

@@ -42,3 +42,6 @@ func (c *coder) hostSet(set *route.HostSet) {
 		*set = route.HostSet(hosts)
 	}
 }
+
+// IsAbsent reports whether the log has a host as absent.
+func (s *State) IsAbsent(h route.HostID) bool { return s.absence.Hosts.Has(h) }

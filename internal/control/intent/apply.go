@@ -44,6 +44,8 @@ type Command struct {
 	// Headless has the hosts that the proposer holds to be so, if some op changes a prefix. Unlike Op.HostDown,
 	// it does not depend on the proposer's copy of the prefix, which may be out of date.
 	Headless route.HostSet
+	// Down likewise has those that it knows to be down. From level 12, any other absent host may be headless.
+	Down route.HostSet
 
 	// Release lists changes that their blocks' hosts have confirmed: see release.go.
 	Release []route.Placement
@@ -114,7 +116,8 @@ func (s *State) applyCommand(cmd Command) Reply {
 	s.vmOnHost = nil
 	s.ownsHosts = false
 	s.headless = cmd.Headless
-	defer func() { s.headless = nil }()
+	s.down = cmd.Down
+	defer func() { s.headless, s.down = nil, nil }()
 	results := make([]api.Result, len(cmd.Ops))
 	s.applyLineage(cmd)
 	problem := cmp.Or(s.authenticate(cmd), s.Halted(), s.tooLate(cmd), s.checkLevelOf(cmd), s.checkLogLimit(cmd))

@@ -83,6 +83,9 @@ func (c *coder) command(cmd *Command) {
 	if c.since(level.L12, len(cmd.Labels) > 0) {
 		list(c, &cmd.Labels, (*coder).placement)
 	}
+	if c.since(level.L12, len(cmd.Down) > 0) {
+		c.hostSet(&cmd.Down)
+	}
 }
 
 func (c *coder) tokenOp(op *TokenOp) {
@@ -117,6 +120,9 @@ func (c *coder) op(op *api.Op) {
 	c.lists(&op.Groups, &op.Rules.Fields)
 	if c.since(level.L11, op.Untracked) {
 		c.bool(&op.Untracked)
+	}
+	if c.since(level.L12, op.DespiteHeadless) {
+		c.bool(&op.DespiteHeadless)
 	}
 }
 

@@ -59,7 +59,7 @@ func (s *State) MisledHosts(op api.Op) []route.HostID {
 		return !slices.Contains(before.via, name) && !slices.Contains(before.standby, name)
 	}
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(has)), func(h route.HostID) bool {
-		if s.level >= level.L12 { // from which on every sender tells a headless host which VM it chose
+		if op.DespiteHeadless { // which needs level 12, at which every sender tells a headless host which VM it chose
 			return !slices.ContainsFunc(has[h], isNew)
 		}
 		return slices.Equal(had[h], has[h])
@@ -83,19 +83,24 @@ func (s *State) choices(t *tenant, m *memberNames) map[route.HostID][]string {
 
 // checkMisledHosts goes by the proposer's word, since the log does not tell a headless host from a dead one, which gets no packets.
 func (s *State) checkMisledHosts(op Op) *api.Problem {
-	if !op.HostDown && len(s.headless) == 0 {
+	if !op.HostDown && len(s.headless) == 0 && len(s.absence.Hosts) == 0 {
 		return nil
 	}
 	misled := s.MisledHosts(op.Op)
-	i := slices.IndexFunc(misled, func(h route.HostID) bool { return op.HostDown && h == op.DownID || s.headless.Has(h) })
+	i := slices.IndexFunc(misled, func(h route.HostID) bool { return op.HostDown && h == op.DownID || s.mayBeHeadless(h) })
 	if i < 0 {
 		return nil
 	}
-	const why = "host %s is headless, and would go on giving packets to the VMs that prefix %s has now: "
+	const why = "host %s is headless, or not known to be down, and would go on giving packets to the VMs that prefix %s has now: "
 	if op.Verb == api.DeletePrefix {
 		return conflict(api.CodeHostDown, why+"first take that host's VMs out of the next shorter prefix, or wait for the host", s.HostName(misled[i]), op.Name)
 	}
 	return conflict(api.CodeHostDown, why+"take out all of that host's VMs or none, or wait for the host", s.HostName(misled[i]), op.Name)
+}
+
+// mayBeHeadless also holds for a host of which the proposer knows nothing, as after its restart.
+func (s *State) mayBeHeadless(h route.HostID) bool {
+	return s.headless.Has(h) || s.level >= level.L12 && s.absence.Hosts.Has(h) && !s.down.Has(h)
 }
 
 // HostsNeeded returns the hosts that must be up for an op to be saved.
@@ -131,6 +136,15 @@ func (s *State) PrefixHosts(r api.Result) (needed []route.Placement) {
 		staysThere := func(p *prefix) bool { return slices.Contains(s.hostsOf(p), e.From) }
 		if s.absence.Hosts.Has(e.From) && e.From != e.To && slices.ContainsFunc(s.prefixesLeft(e), staysThere) {
 			needed = append(needed, route.Placement{Host: e.From, Seq: e.Seq})
+		}
+		if e.From == 0 && e.addressVerb() == api.Stop { // it was parked, perhaps on any of them
+			for _, p := range s.prefixesLeft(e) {
+				for _, h := range s.hostsOf(p) {
+					if placed := (route.Placement{Host: h, Seq: e.Seq}); s.absence.Hosts.Has(h) && !slices.Contains(needed, placed) {
+						needed = append(needed, placed)
+					}
+				}
+			}
 		}
 	}
 	return needed

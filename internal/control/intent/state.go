@@ -63,6 +63,7 @@ type State struct {
 
 	vmOnHost  map[route.HostID]vm // lasts for one command: see exampleVM
 	headless  route.HostSet       // see Command.Headless
+	down      route.HostSet       // see Command.Down
 	ownsHosts bool                // this command has copied hosts, so nothing shares it
 
 	savepoint *savepoint // nil unless an atomic batch is being applied

@@ -64,6 +64,7 @@ func Validate(op api.Op) *api.Problem {
 	case api.PutPrefix:
 		used.Tenant, used.Name, used.IfMatch = op.Tenant, op.Name, op.IfMatch
 		used.CIDR, used.Via, used.Standby = op.CIDR, op.Via, op.Standby
+		used.DespiteHeadless = op.DespiteHeadless
 		problem = cmp.Or(CheckName("tenant", op.Tenant), CheckName("prefix", op.Name), checkPrefix(op))
 	case api.DeletePrefix:
 		used.Tenant, used.Name, used.IfMatch = op.Tenant, op.Name, op.IfMatch

@@ -76,6 +76,18 @@ func (t *Tally[R]) Headless() (hosts route.HostSet) {
 	return hosts
 }
 
+// KnownDown returns the absent or unreachable hosts whose State is Down, or nil if there are none.
+func (t *Tally[R]) KnownDown() (hosts route.HostSet) {
+	for _, candidates := range []route.HostSet{t.absence.Hosts, t.current.unreachable} {
+		for h := range candidates.All() {
+			if t.State(h) == Down {
+				hosts.Add(h)
+			}
+		}
+	}
+	return hosts
+}
+
 // Blind reports whether sound reflectors say that no host is up. Then none can ping another,
 // and hosts that have died look the same as those that have only lost the reflectors.
 func (t *Tally[R]) Blind() bool { return t.current.sound && !t.current.anyUp }

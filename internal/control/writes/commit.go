@@ -146,7 +146,8 @@ func (w *Writer) writePermitted(ctx context.Context, by Author, requested []api.
 	room.NextStage = (&stages{Writer: w, by: by, atomic: options.Atomic}).next
 	reply, err := room.Commit(ctx, ops, func(ctx context.Context, slice []intent.Op) (intent.Reply, error) {
 		w.setReach(slice)
-		return w.Propose(ctx, by, intent.Command{Batch: batch, Ops: slice, Atomic: options.Atomic, Headless: w.headlessFor(slice)})
+		headless, down := w.hostStatesFor(slice)
+		return w.Propose(ctx, by, intent.Command{Batch: batch, Ops: slice, Atomic: options.Atomic, Headless: headless, Down: down})
 	})
 	room.End() // before the wait for the hosts
 	if err != nil {
@@ -188,13 +189,13 @@ func (w *Writer) awaitSilentHosts(ctx context.Context, ops []api.Op) {
 	w.fleet.AwaitSilent(ctx, hosts, w.replica.Log.Waiting() == "")
 }
 
-// headlessFor returns the intent.Command.Headless for some ops.
-func (w *Writer) headlessFor(ops []intent.Op) route.HostSet {
+// hostStatesFor returns intent.Command.Headless and Down for some ops.
+func (w *Writer) hostStatesFor(ops []intent.Op) (headless, down route.HostSet) {
 	changesPrefix := func(op intent.Op) bool { return op.Verb == api.PutPrefix || op.Verb == api.DeletePrefix }
 	if w.machine.Level() < level.L12 || !slices.ContainsFunc(ops, changesPrefix) {
-		return nil
+		return nil, nil
 	}
-	return w.fleet.Headless()
+	return w.fleet.HeadlessAndDown()
 }
 
 // setReach gives some ops their intent.Op.Reach.
@@ -216,7 +217,8 @@ func (w *Writer) hostInTheWay(state *intent.State, op api.Op) route.HostID {
 		}
 	}
 	for _, host := range state.MisledHosts(op) {
-		if w.fleet.State(host) == tally.Headless {
+		known := w.fleet.State(host)
+		if known == tally.Headless || known == tally.Unknown && state.IsAbsent(host) {
 			return host
 		}
 	}
