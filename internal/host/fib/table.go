@@ -34,7 +34,7 @@ type Table struct {
 	awaited bySeq
 	// previous has the route that an address used before its pending one, and goes on
 	// using: a host that is cut off just then would otherwise drop a running VM's packets
-	// for as long as the cut lasts. Each key is in owed, and that route's host is up, but see awaitsPongs.
+	// for as long as the cut lasts. Each key is in owed, and that route's host is up, but see awaitsPongs and earlier.stays.
 	previous overlay[earlier]
 
 	ahead    overlay[route.Route] // each is announced, and has a seq above the cursor
@@ -99,6 +99,9 @@ type earlier struct {
 	left route.Seq // the first of the moves that have been pending since
 	// renumbered is set if the VM has not left after all: the pending route only gives it the seq of a new epoch.
 	renumbered bool
+	// stays is set if every one of those moves was to the host that the VM was on. The route is then right
+	// whether or not that host's agent answers, so its silence is no reason to give the route up.
+	stays bool
 }
 
 // New returns the empty table of a host. The seed should be random.
@@ -138,7 +141,7 @@ func (t *Table) AssumeUp(up route.HostSet) {
 	t.started.AddAll(up)
 	t.changes.hosts()
 	if anyWentDown {
-		t.DropPrevious(func(pending route.Route) bool { return !up.Has(pending.Host) })
+		t.DropPrevious(func(pending route.Route) bool { return !up.Has(pending.Host) && !t.previous[pending.Key].stays })
 	}
 }
 
@@ -215,7 +218,7 @@ func (t *Table) WasDown(hosts route.HostSet) bool {
 // UsesPrevious reports whether a route that has been pending since a seq still sends packets the old way.
 func (t *Table) UsesPrevious(upTo route.Seq) bool {
 	for _, used := range t.previous {
-		if used.left <= upTo && !t.awaitsPongs(used) {
+		if used.left <= upTo && !used.stays && !t.awaitsPongs(used) {
 			return true
 		}
 	}
@@ -224,7 +227,10 @@ func (t *Table) UsesPrevious(upTo route.Seq) bool {
 
 // DropPreviousUpTo ends that, however many moves have followed.
 func (t *Table) DropPreviousUpTo(seq route.Seq) {
-	t.DropPrevious(func(pending route.Route) bool { return t.previous[pending.Key].left <= seq })
+	t.DropPrevious(func(pending route.Route) bool {
+		used := t.previous[pending.Key]
+		return used.left <= seq && !used.stays
+	})
 }
 
 // DropPrevious has some pending routes drop their packets, and not send them the old way.
@@ -375,13 +381,14 @@ func (t *Table) put(r route.Route) {
 		return
 	}
 	if tenant, known := t.tenants[r.Key.Tenant()]; known {
-		used := earlier{Route: t.lookup(tenant, r.Key), left: r.Seq}
+		used := earlier{Route: t.lookup(tenant, r.Key), left: r.Seq, stays: true}
 		if before, ok := t.previous[r.Key]; ok && before.Route == used.Route {
 			used = before
 		}
 		delete(t.previous, r.Key)
 		if used.State == route.Announced && t.up.Has(r.Host) {
 			used.renumbered = renumbers(r, used.Route)
+			used.stays = used.stays && r.State == route.Owed && r.Host == used.Host && used.Seq != 0 && !used.renumbered
 			t.previous.set(r.Key, used)
 		}
 	}
