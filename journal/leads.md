@@ -10,7 +10,8 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | U6 | `start-burst` at 40,000 hosts had 800 late changes with no fault. A second run had none | Profile it |
 | U11 | `TestASlowPort` lost 147 pings in one stressed run | Loop it, with a capture |
 | U14 | 55 of 159,129 packets for a prefix were dropped, in the audit's `cuts` with seed 1203 | Run it again |
-| U17, U18 | Routes of an absent agent's VMs after all reflectors restart; no pings while handshakes queue | Cases in the simulator |
+| U17 | Routes of an absent agent's VMs after all reflectors lose their disks. A restart alone loses none: `TestAHostThatStartsAfterAllReflectorsHaveRestartedReachesAnAbsentAgentsVMs` | Have helpers vouch for the routes that they hold |
+| U18 | Pongs that always take over 0.8 s may leave a headless host unreachable for a while. A queue for handshakes does not, in the six patterns of `TestAHeadlessHostKeepsItsTrafficWhileAFleetQueuesForHandshakes` | A case in the simulator |
 | U31, U46, 643 | Recovery took 15.6 s; changes took 17 s after a heal, and 3.27 s in `cuts` | Profile a reflector |
 | U42 | A cold start on 19 machines had 48 wrong answers | Repeat it with delay on the links |
 | U43 | A batch's wait got 200, and none of its VMs was reached, once in 12 | Loop it, and note each op's status |
@@ -26,7 +27,7 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | | A prefix whose VMs are all parked is still announced | Script it |
 | | Moves and parks of a VM with many prefixes are not weighed. A repeated batch pays again for the ops that it has saved | A flood of each |
 | | `TestDriftIsRepaired` and `TestPortsOutlastAnUpgradeAndTheWayBack` each failed once or twice at a load of over 150 | Loop them |
-| | A probe in flight was dropped as its VM moved to the sender's own host, in five records | Script it |
+| | A probe in flight was dropped as its VM moved to the sender's own host, in five records. By reading, the old host drops it on purpose: to relay it back would visit a host twice, which D8 forbids | Script it |
 | | With 0.3 s for each sync, 3 to 23% of reads got 503 | Script it |
 | | In an upgrade from 9c4be32 to 87a1b11d, a host whose agent is away for 5 s is called down, as only the new program echoes pings | None: this release has no sessions with 9c4be32 |
 | | At a load average of over 200, `TestAHostWithHalfAFrameLosesItsConnectionWithTheTrunk` and `TestABadTrunkEndsAndHarmsNobodyElse` each failed once. Both read a connection's last words, which a close can overtake | Have them wait for the words |

@@ -14,7 +14,8 @@ That host's kernel would have gone on choosing between the two ([bug 781](781-pr
 
 ## Fix
 
-Senders now tell such a host which VM they chose. So from level 12, when all of them do, the log takes any change that gives the packets only to VMs which the prefix already had there.
+Senders now tell such a host which VM they chose. So from level 12, when all of them do, a put with `despite_headless` may give the packets to fewer of the VMs that the prefix had there. A gateway sends that after a 409.
+At first every put could. That broke N76, which promises the refusal: the headless host's own VMs still send to the VM that was taken out.
 
 ## Test
 

@@ -14,12 +14,14 @@ The move made the route pending until its host announced it again, and senders g
 
 ## Fix
 
-A reflector takes any change that leaves a VM at its port on its host as announced, if the change before it was.
-To have senders keep the old route instead would not reach a host that starts meanwhile.
+A sender keeps the old route for as long as every pending move is to the host that the route leads to, unless that host says that the VM has no port.
 
-The simulator and the RIB's model asked for an announcement of the route's own seq, which is the bug stated as a rule.
-They now ask that the same host has announced the same VM, and that the VM has not left it since.
+At first a reflector took such a move as announced (ccc1094e). The simulator and the search of all states refused that: a VM whose port had gone kept its route.
+
+## What is left
+
+A host that starts, or learns of the move from a snapshot, has no old route to keep. It reaches the VM once that agent is back.
 
 ## Test
 
-`TestAVMThatIsMovedToItsOwnHostJustAsThatAgentGoesIsStillReached` in `harness/traffic`, and `TestRaces/own-host.txt` in `reflector/rib`.
+`TestAVMThatIsMovedToItsOwnHostJustAsThatAgentGoesIsStillReached` in `harness/traffic`.

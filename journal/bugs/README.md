@@ -447,6 +447,9 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1460](1460-move-to-own-host.md) | a move of a VM to its own host, just as that agent goes away, cuts it off | fixed |
 | [1461](1461-tunnel-fails-in-part.md) | a tunnel that fails between some hosts, or for large packets, is not noticed | fixed |
 | [1462](1462-parked-prefix-is-announced.md) | a prefix whose VMs are all parked is still announced | fixed |
+| [1463](1463-server-with-no-verdicts-misleads-a-host.md) | a server with no verdicts confirms a change of a prefix that a headless host cannot follow | fixed |
+| [1464](1464-stop-of-a-parked-member.md) | the wait for a parked member's stop leaves out a headless host | fixed |
+| [1465](1465-host-with-no-server-misses-its-pod.md) | a host that reaches no reflector and no control server never hears of its new pod | fixed |
 | [1480](1480-going-back-deletes-rules-in-use.md) | on a host that goes back to 87a1b11d, VMs in groups lose all packets for seconds | fixed |
 | [1481](1481-restart-waits-for-every-port.md) | a restarted agent follows no change until it has replaced every port's program | fixed |
 | [1500](1500-saved-op-is-called-aborted.md) | an atomic batch with an invalid op calls a saved op aborted | fixed |

@@ -1,0 +1,134 @@
+package traffic
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/harness/lab"
+)
+
+// The rows and columns are those of docs/internals/host-states.md. host-2 is the host in question.
+func TestEveryKindOfChangeInEveryStateOfAHost(t *testing.T) {
+	kill := func(w *world) { w.fault(lab.Kill, "host-2") }
+	restart := func(w *world) { w.restart("host-2") }
+	cut := func(w *world) { w.cutFromReflectors("host-2") }
+	heal := func(w *world) { w.fault(lab.Heal) }
+	for name, state := range map[string]struct {
+		enter, leave func(*world)
+		called       string
+	}{
+		"up":         {func(*world) {}, func(*world) {}, api.Up},
+		"cut off":    {cut, heal, api.Headless},
+		"agent away": {kill, restart, api.Headless},
+		"restarting": {func(w *world) { cut(w); w.fault(lab.Restart, "host-2") }, heal, api.Headless},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 4)
+			changes := w.changesAroundHost2()
+			steady := w.pinger(w.start("red/far", "host-1"), w.start("red/near", "host-2")) // at the addresses of two of blue's
+			state.enter(w)
+			w.within(withdrawal, "the host was "+state.called, func() bool { return w.state("host-2") == state.called })
+			var saved []hostChange
+			for _, c := range changes {
+				_, err := w.client.Do(t.Context(), c.op)
+				if c.when == refused && state.called != api.Up {
+					if api.CodeOf(err) != api.CodeHostDown {
+						t.Fatalf("%s: got %v", c.name, err)
+					}
+					continue
+				}
+				w.must(err)
+				saved = append(saved, c)
+				if c.when == atOnce || state.called == api.Up {
+					w.within(convergence, "this had taken effect: "+c.name, c.holds)
+				}
+			}
+			state.leave(w)
+			w.within(patience, "the host was up", func() bool { return w.ready("host-2") && w.state("host-2") == api.Up })
+			for _, c := range saved {
+				w.within(convergence, "this held with the host back: "+c.name, c.holds)
+			}
+			w.lostNothing(steady)
+		})
+	}
+}
+
+// An effect says what becomes of a change while a host is headless.
+type effect int
+
+const (
+	atOnce effect = iota
+	onReturn
+	refused
+)
+
+type hostChange struct {
+	name  string
+	op    api.Op
+	when  effect
+	holds func() bool
+}
+
+// changesAroundHost2 starts the VMs that the changes need. No change undoes another.
+func (w *world) changesAroundHost2() []hostChange {
+	far, near := w.start("blue/far", "host-1"), w.start("blue/near", "host-2")
+	guest := func(name string) api.VM { return w.move(w.start(name, "host-3"), "host-2") } // whose address no block leads there
+	stops, parks, leaves := guest("blue/stops"), guest("blue/parks"), w.start("blue/leaves", "host-2")
+	peer, comes := w.start("blue/peer", "host-3"), w.start("blue/comes", "host-3")
+	w.setGroup("blue/opens")
+	w.setGroup("blue/closed")
+	guarded, open := w.startIn("blue/guarded", "host-2", "opens"), w.start("blue/open", "host-2")
+	for _, name := range []string{"a", "b", "c"} {
+		w.startMember(name, "host-2")
+	}
+	w.setPrefix("blue/web", "100.64.0.0/16", "a", "b")
+	f := w.flowsOf(far)
+
+	reaches := func(from, to api.VM) func() bool { return func() bool { return w.pings(from, to.Address) } }
+	isDropped := func(to api.VM) func() bool { return func() bool { return w.fate(far, to.Address) == Drop } }
+	answers := func(member string) func() bool {
+		return func() bool {
+			got := tally(f.members(300 * time.Millisecond))
+			return got[member] > 0 && got[""] == 0 && got["b"] == 0
+		}
+	}
+	via := func(vms ...string) api.Op {
+		return api.Op{Verb: api.PutPrefix, Tenant: "blue", Name: "web", CIDR: "100.64.0.0/16", Via: api.ListOf(vms...), DespiteHeadless: true}
+	}
+	return []hostChange{
+		{"a VM starts there", op(api.Start, "blue/new", "host-2"), refused, func() bool {
+			vm, err := w.client.VM(w.Context(), "blue", "new")
+			return err == nil && w.pings(far, vm.Address)
+		}},
+		{"a VM moves there", op(api.Move, Name(comes), "host-2"), refused, func() bool { return w.fate(near, comes.Address) == "port "+comes.Port && w.pings(far, comes.Address) }},
+		{"its VM stops", op(api.Stop, Name(stops), ""), atOnce, isDropped(stops)},
+		{"its VM is parked", op(api.Park, Name(parks), ""), atOnce, isDropped(parks)},
+		{"its VM moves away", op(api.Move, Name(leaves), "host-1"), atOnce, func() bool { return w.fate(far, leaves.Address) == "port "+leaves.Port && w.pings(far, leaves.Address) }},
+		{"a peer moves", op(api.Move, Name(peer), "host-1"), atOnce, func() bool { return w.fate(far, peer.Address) == "port "+peer.Port && w.pings(near, peer.Address) }},
+		{"its VM leaves a prefix", via("a"), atOnce, answers("a")},
+		{"its VM joins a prefix", via("a", "c"), refused, answers("c")},
+		{"its VM's groups change", api.Op{Verb: api.SetGroups, Tenant: "blue", VM: open.Name, Groups: api.ListOf("closed")}, refused, func() bool { return !w.pings(far, open.Address) }},
+		{"its VM's rules change", w.groupOp("blue/opens", "in icmp"), onReturn, reaches(far, guarded)},
+	}
+}
+
+// Each reflector keeps on its disk which routes were announced, so it needs no agent to announce them again.
+func TestAHostThatStartsAfterAllReflectorsHaveRestartedReachesAnAbsentAgentsVMs(t *testing.T) {
+	w := newWorld(t, 5)
+	server := w.move(w.start("blue/server", "host-3"), "host-2")
+	w.killMachine("host-1")
+	w.fault(lab.Kill, "host-2")
+	w.within(withdrawal, "one host was down, and one headless", func() bool { return w.state("host-1") == api.Down && w.state("host-2") == api.Headless })
+	time.Sleep(convergence) // a reflector saves that every 2 s
+	for _, fault := range []string{lab.Kill, lab.Restart} {
+		for i := range w.lab.Reflectors() {
+			w.fault(fault, fmt.Sprint("reflector-", i+1))
+		}
+	}
+	w.restart("host-1")
+	w.within(patience, "the new host was up", func() bool { return w.state("host-1") == api.Up })
+	client := w.start("blue/client", "host-1")
+	w.within(withdrawal, "its VM reached the absent agent's", func() bool { return w.pings(client, server.Address) })
+}
