@@ -55,9 +55,11 @@ func (s *State) relabel(t *tenant, key route.Key, from, to route.SetID, reach Re
 // followsNothingUnheard reports whether every host has all the changes that a VM's entry into a set follows. The VM can then send its
 // new label at once: to a host that lacks this one change, that is the very state which the change makes. So even a headless host enforces it.
 func (s *State) followsNothingUnheard(t *tenant, to route.SetID, reach Reach) bool {
+	if t.lastChanges.edited > reach.Rules || t.lastChanges.regrouped > reach.Groups || s.isInBatch(t) {
+		return false
+	}
 	set := s.groups.withID(t.ID, to)
-	isKnown := set == nil || set.since <= reach.Rules || !s.mattersToReceivers(set)
-	return isKnown && t.lastChanges.edited <= reach.Rules && t.lastChanges.regrouped <= reach.Groups && !s.isInBatch(t)
+	return set == nil || set.since <= reach.Rules || !s.mattersToReceivers(set)
 }
 
 // labelNewVM comes just before a start. A host that is behind must not take the VM for the last one at its address.

@@ -207,6 +207,21 @@ func TestAVMThatHasAllItsFlowsGetsNoReplyThatItNeverAskedFor(t *testing.T) {
 	}
 }
 
+// Bug 1444. The client's rule out names a group that the server has left.
+func TestAServerThatHasJustMovedTakesNoForbiddenRequestForAReply(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 2)
+	s.rules = modelRules{1: {{Direction: route.In}, {Direction: route.Out, Group: 2}}, 2: {{Direction: route.In}}}
+	c := s.open(s.add(0, 1), s.add(1, 2), policy.UDP, 53)
+	s.putIn(c.server)
+	s.loseFlows(c.server)
+	owner := firewall.Owner{VM: firewall.VM{Port: c.server.Port}}
+	owner.AcceptFor(time.Hour)
+	must(t, c.server.host.kernel.Flows().SetOwner(owner))
+	c.answers(true, "by the client's rule in")
+	c.asks(false, "while the flows are on their way")
+}
+
 // Bug 1125.
 func TestAResetThatBothEndsIgnoreLeavesAConnectionItsLife(t *testing.T) {
 	t.Parallel()
@@ -365,7 +380,7 @@ func TestHostsWithDifferentRulesPassWhatBothAllowAndNothingThatBothForbid(t *tes
 		s.rules[1] = c.older
 		sender, receiver := s.add(0, 1), s.add(1, 1)
 		sets := mirror.GroupSets{0: {}, 1: {Policy: policy.Policy{Rules: c.newer, Networks: securedNetworks}}}
-		receiver.host.apply(mirror.Step{Op: mirror.SetGroupSets, Tenant: blue, GroupSets: &sets})
+		receiver.host.apply(mirror.Step{Op: mirror.SetGroupSets, Tenant: blue, GroupSets: &sets}, mirror.Step{Op: mirror.Regroup, Wiring: receiver.Wiring, Groups: 1})
 		datagram := message{from: sender.at(4, 9), to: receiver.at(4, 9), protocol: policy.UDP}
 		s.expect(c.arrives, fmt.Sprint("between ", c.older, " and ", c.newer), sender, receiver, datagram.whole(s.payload()))
 	}

@@ -51,6 +51,8 @@ func (b builder) checkSender() {
 			b.If(bpf.Ne(&q.SendersVerdict, Reply), func() { b.Return(Denied) })
 			b.denyIfNeverAsked()
 		})
+		isVouchedFor := bpf.Any(bpf.Eq(&q.SendersVerdict, Reply), has(&q.flow.Seen, answered), b.isConnection())
+		b.If(bpf.Not(isVouchedFor), b.denyWhileFlowsAreOnTheirWay)
 		b.If(bpf.All(bpf.Eq(told, ReplyToAnyone), bpf.Any(b.isOpen(), b.isUntracked())), passes) // the sender's host has judged both ends
 		b.askForFirstPacket(int(route.Out))
 		b.If(bpf.Not(allows(route.In)), func() { b.Return(Denied) })

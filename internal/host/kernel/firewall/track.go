@@ -114,11 +114,14 @@ func (b builder) hearPeer() {
 	bothOpened := bpf.All(bpf.Eq(&q.SendersVerdict, FromOpener), bpf.Eq(&flow.Opener, int(route.Out)), bpf.Not(has(&flow.Seen, answered)))
 	b.If(bpf.All(bothOpened, bpf.Not(b.isConnection())), func() {
 		b.If(bpf.Eq(b.byRules(route.In), Allowed), func() { b.begin(route.In) })
-		// While the VM's flows are on their way from its last host, what looked like a first datagram may have been an answer.
-		b.If(bpf.Eq(&flow.Opener, int(route.Out)), func() {
-			b.ifOwner(func(owner *Flow) { b.If(bpf.Below(&q.now, owner.acceptsUntil()), func() { b.Return(Denied) }) })
-		})
+		b.If(bpf.Eq(&flow.Opener, int(route.Out)), b.denyWhileFlowsAreOnTheirWay)
 	})
+}
+
+// denyWhileFlowsAreOnTheirWay is for a datagram that could pass only as a reply. Until the VM's
+// flows have come from its last host, what looked like its first datagram may have been an answer.
+func (b builder) denyWhileFlowsAreOnTheirWay() {
+	b.ifOwner(func(owner *Flow) { b.If(bpf.Below(&b.q.now, owner.acceptsUntil()), func() { b.Return(Denied) }) })
 }
 
 // asReply returns Reply or ReplyToAnyone if the rules would still allow the first packet of the flow. It returns Unsettled if they
