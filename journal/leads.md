@@ -30,4 +30,4 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | | A probe in flight was dropped as its VM moved to the sender's own host, in five records. By reading, the old host drops it on purpose: to relay it back would visit a host twice, which D8 forbids | Script it |
 | | With 0.3 s for each sync, 3 to 23% of reads got 503 | Script it |
 | | In an upgrade from 9c4be32 to 87a1b11d, a host whose agent is away for 5 s is called down, as only the new program echoes pings | None: this release has no sessions with 9c4be32 |
-| | At a load average of over 200, `TestAHostWithHalfAFrameLosesItsConnectionWithTheTrunk` and `TestABadTrunkEndsAndHarmsNobodyElse` each failed once. Both read a connection's last words, which a close can overtake | Have them wait for the words |
+| | At a load average of over 200, `TestABadTrunkEndsAndHarmsNobodyElse` failed once. It reads a connection's last words, which a close can overtake | Have it wait for the words |

@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/trunk"
@@ -184,8 +185,18 @@ func (r *rig) begin(line *session.EdgeLine, barrier uint64) *session.Conn {
 
 func (r *rig) expect(conn *session.Conn, frame []byte) {
 	r.Helper()
-	if _, err := conn.Receive(); err != nil || !bytes.Equal(conn.LastFrame(), frame) {
+	if _, err := fromReflector(conn); err != nil || !bytes.Equal(conn.LastFrame(), frame) {
 		r.Fatalf("a host got a frame of %d bytes in place of one of %d: %v", conn.LastSize(), len(frame), err)
+	}
+}
+
+// fromReflector passes over the keepalives that an edge sends by itself, once a session has gone unanswered for a while.
+func fromReflector(conn *session.Conn) (wire.Message, error) {
+	for {
+		m, err := conn.Receive()
+		if own, is := m.(*wire.Keepalive); !is || own.Lag < liveness.Keepalive {
+			return m, err
+		}
 	}
 }
 
@@ -267,7 +278,7 @@ func TestAHostWithHalfAFrameLosesItsConnectionWithTheTrunk(t *testing.T) {
 		reflector.end.Flush(0) // the first pieces
 		reflector.conn.Abort(errors.New("stopping"))
 	})
-	if m, err := conn.Receive(); err == nil || errors.Is(err, session.ErrSuspended) {
+	if m, err := fromReflector(conn); err == nil || errors.Is(err, session.ErrSuspended) {
 		t.Errorf("the host got %T, %v", m, err)
 	}
 }

@@ -462,6 +462,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1506](1506-held-up-claim-outlasts-the-history.md) | a claim that is held up for longer than the history takes a VM back | fixed |
 | [1507](1507-held-up-start-undoes-a-second-park.md) | a start that was held up undoes the park of a VM that was parked already | fixed |
 | [1508](1508-change-of-groups-ends-a-wait-for-a-port.md) | a change of a VM's groups ends the wait for its port | fixed |
+| [1509](1509-edges-tests-meet-its-own-keepalive.md) | two of the edge's tests fail if the reflector's first frame takes half a second | fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | partly fixed |
 | [P4](P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |
