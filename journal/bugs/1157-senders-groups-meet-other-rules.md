@@ -26,6 +26,9 @@ The receiver's host knows the sender's groups at its own cursor. A packet carrie
 The first fix only ordered the writes: each waits up to a second for the hosts to have the earlier ones. That left atomic batches, requests that overlap, hosts that are further behind, and, as another tester found (record-2), a server whose disk is full.
 The order stays. It is all that level 11 has, it covers starts, and it lets most changes send their new label at once.
 
+A tester found two ways round the first form of this (host-1, host-5). A VM that kept its old label sent its new set from a new prefix: it now sends its alias at once.
+And a headless host that was brought a VM's new groups lacked its label: the port now keeps its old groups, or stays closed if it is new there.
+
 To give the VM an id of its own just before a batch was designed, and not built: a headless host would never learn it.
 
 ## What it cost
@@ -40,4 +43,4 @@ A VM that starts has no old groups, so a host that is behind judges it by the ru
 ## Test
 
 `TestAnAtomicBatchMixesNoSendersNewGroupsWithOldRules`, `TestAVMThatJoinsAGroupGetsNoRightThatOnlyAHeadlessHostStillGivesIt` and `TestAVMJoinsAGroupOnlyOnceHostsHaveEarlierRules` with real packets.
-`TestAtAnyTwoCursorsALabelIsReadAsAStateThatTheIntentHad`, `TestNoVersionIsMadeFromTheMiddleOfAnAtomicBatch`, `security/batch-through-a-full-server-mixes-no-rules`, and `security/edit-and-regroup-pass-no-mixed-state`, also with `ATOMIC=1`.
+`TestAtAnyTwoCursorsALabelIsReadAsAStateThatTheIntentHad`, `TestAVMThatKeepsItsOldLabelSendsANewAliasAtOnce`, `TestAVMThatKeepsItsOldLabelNeedsThatWithItsRules`, `TestNoVersionIsMadeFromTheMiddleOfAnAtomicBatch`, `security/batch-through-a-full-server-mixes-no-rules`, and `security/edit-and-regroup-pass-no-mixed-state`, also with `ATOMIC=1`.

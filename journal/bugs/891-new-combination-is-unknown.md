@@ -27,7 +27,13 @@ A VM that starts in a set which a headless host lacks has no old label. That hos
 
 A host that hears nothing can read a label only by what it knew before. A label has 15 bits, and 16 groups have more combinations than that. So two of those must look the same to it, though a rule tells them apart. Only a longer header, or news by way of other hosts, could end this.
 
+A tester found two more senders whose labels a headless host has never heard of (host-2, host-3):
+
+- **A VM that joins its first prefix, and changes its groups,** sends from that prefix with its new alias. Its old set would not tell it from the other members, and its new one could leak.
+- **A VM that starts in a set which the last VM at its address has left** sends a label that no set has. This came with the fix of bug 1157: 87a1b11d passes those packets.
+  A host that had heard of that change would take the VM for the last one. Servers know only the least that a headless host has, and a cure needs the most. None was tried.
+
 ## Test
 
 `TestASenderThatGainsAGroupLosesNoPacketToASlowHost`, `TestASenderThatGainsAGroupStillReachesAHeadlessHost` and `TestARehearsalSavesOnlyTheCombinationsOfWritesThatWouldBeSaved`.
-`TestAVMThatStartsInANewCombinationReachesAHeadlessHost` is expected to fail.
+`TestAVMThatStartsInANewCombinationReachesAHeadlessHost` is expected to fail, as are the cases `new-member` and `replacement` of `security/labels-hold-at-headless-hosts`.

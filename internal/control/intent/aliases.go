@@ -26,7 +26,7 @@ func (s *State) giveAliases(t *tenant, names []string, atOnce bool) {
 		}
 		if !atOnce {
 			l := s.labelOf(v.Key)
-			l.NewAlias = true
+			l.NewAlias = l.Sent == l.Set // or else a host that lacks the alias would see the new set
 			s.putLabel(l)
 		}
 		t.security.aliases++

@@ -109,3 +109,16 @@ func TestAtAnyTwoCursorsALabelIsReadAsAStateThatTheIntentHad(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1157.
+func TestAVMThatKeepsItsOldLabelSendsANewAliasAtOnce(t *testing.T) {
+	s := withVMs(1)
+	raise(s, level.L12)
+	mustDo(t, s, setGroup("a"), setGroup("a", manyRules(1, api.In, "1")...), putFirstIn("a"))
+	blue := s.tenants["blue"]
+	s.giveAliases(blue, []string{"vm-1"}, false)
+	v, _ := s.findVM(blue, "vm-1")
+	if l := s.labelOf(v.Key); l.Sent == l.Set || l.NewAlias || v.alias == 0 {
+		t.Errorf("the VM has the alias %d, and the label %+v", v.alias, l)
+	}
+}

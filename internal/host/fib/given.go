@@ -55,7 +55,7 @@ func (t *Table) Give(m *wire.SignedAssign) {
 			t.vms[vm.Key] = own
 		}
 		if vm.Seq > max(t.cursor, t.assigned, g.vms[vm.Key].placed) {
-			g.vms[vm.Key] = resident{vm.Seq, vm.Port, vm.MAC, vm.Groups, vm.Started, rules, false}
+			g.vms[vm.Key] = resident{vm.Seq, vm.Port, vm.MAC, vm.Groups, vm.Started, rules, rules != 0} // in no group, only a label gives it rules to wait for
 		}
 	}
 	g.through, g.asOf = m.Through, max(g.asOf, m.AsOf)

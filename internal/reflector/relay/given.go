@@ -53,7 +53,7 @@ func (r *Relay) assignment(h route.HostID, after route.Seq, vms []route.VM) wire
 		m.VMs, m.Through = append(m.VMs, vm), vm.Seq
 	}
 	// A signed message cannot be lowered for a host of the last release, so this waits for the cluster's level.
-	if r.Level() >= level.L12 && slices.ContainsFunc(m.VMs, func(vm route.VM) bool { return vm.Groups != 0 }) {
+	if r.Level() >= level.L12 && slices.ContainsFunc(m.VMs, func(vm route.VM) bool { return vm.Groups != 0 || r.rib.RulesSeqOf(vm) != 0 }) {
 		for _, vm := range m.VMs {
 			m.Rules = append(m.Rules, r.rib.RulesSeqOf(vm))
 		}

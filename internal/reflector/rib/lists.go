@@ -181,7 +181,7 @@ func (r *RIB) HasLabel(k route.Key) bool {
 	return has
 }
 
-// RulesSeqOf is RulesSeq for only a VM's own set and its groups.
+// RulesSeqOf is RulesSeq for only a VM's own set and its groups, and for its label if it is not to send the id of that set.
 func (r *RIB) RulesSeqOf(vm route.VM) route.Seq {
 	find := func(id route.SetID) route.Object {
 		return r.groupSets[route.GroupSet{Tenant: vm.Key.Tenant(), ID: id}.Object().ID]
@@ -189,6 +189,10 @@ func (r *RIB) RulesSeqOf(vm route.VM) route.Seq {
 	own := find(vm.Groups.Set())
 	set, _ := own.GroupSet()
 	seq := own.Seq
+	o, _ := r.labels.Get(route.KindLabel, uint64(vm.Key))
+	if label, _ := o.Label(); label.Sent != label.Set {
+		seq = max(seq, o.Seq)
+	}
 	for _, group := range set.Groups() {
 		seq = max(seq, find(group).Seq)
 	}
