@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/harness/lab"
 	"github.com/kestrel-mobile/perch/internal/protocol/lineage"
 )
@@ -112,14 +113,17 @@ func TestAServerThatNeverRestartedWaitsWhenBothOthersWentBack(t *testing.T) {
 	}
 	must(c.lab.Apply(t.Context(), lab.Fault{Op: lab.Cut, Nodes: []string{"control-3"}, From: []string{"control-1", "control-2"}}))
 	c.do(lab.Resume, "controls", "reflectors")
-	// The leader's kernel goes on sending its one unanswered call to control-3 after the leader is
-	// killed. So the first write may still arrive when the cut heals, and only the second is sure to be lost.
-	for _, vm := range []string{"may-arrive", "db"} {
-		c.eventually("the other two save a write", func() bool {
-			_, err := c.client.On(0).Converged().Start(t.Context(), "blue", vm, "host-2")
-			return err == nil
+	// A killed leader's kernel goes on sending all that is in its connection to control-3. The write would arrive when the cut heals, and not be lost.
+	c.eventually("the other two have given up their connections to control-3", func() bool {
+		health, err := c.client.On(0).Health(t.Context())
+		return err == nil && !slices.ContainsFunc(health.Controls, func(s api.ControlHealth) bool {
+			return s.Name != "control-3" && !slices.Contains(s.Unreached, "control-3")
 		})
-	}
+	})
+	c.eventually("the other two save a write", func() bool {
+		_, err := c.client.On(0).Converged().Start(t.Context(), "blue", "db", "host-2")
+		return err == nil
+	})
 
 	c.do(lab.Pause, "hosts")
 	c.do(lab.Kill, "control-1", "control-2", "reflectors")
