@@ -70,7 +70,16 @@ func (s *Store) insistOnNote(ctx context.Context, at guard.Position) Noting {
 			noting = again
 		}
 	}
+	if noting == unopposed && s.anyDoesWithoutReflectors(ctx) { // the operator has given up whatever they know
+		return attested
+	}
 	return noting
+}
+
+// anyDoesWithoutReflectors asks the other servers too, as only the one that was overridden knows, and it need not lead.
+func (s *Store) anyDoesWithoutReflectors(ctx context.Context) bool {
+	says := func(_ int, status Status) bool { return status.DoesWithoutReflectors }
+	return s.DoesWithoutReflectors() || poll(ctx, s.convene(s.rosterInForce()).servers, says)
 }
 
 // vouchFor returns what the witnesses say to a read from a committed entry. It is unnoted if the read must not be answered.

@@ -261,8 +261,8 @@ func resumeWithNoWitness(t *testing.T) *cluster {
 func TestAResumedSingleServerThatReachesNoWitnessAnswersNoOldRead(t *testing.T) {
 	t.Parallel()
 	n := resumeWithNoWitness(t).node("c1")
-	if n.VouchedBarrier(t.Context()) == nil {
-		t.Error(checkReadHas("precious", n.history.list()))
+	if err := n.VouchedBarrier(t.Context()); !errors.Is(err, ErrUnvouched) {
+		t.Errorf("a read of %q got the error %v", n.history.list(), err)
 	}
 }
 

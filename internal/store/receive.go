@@ -36,6 +36,8 @@ type Status struct {
 	SetAside bool
 	// Round is how its candidacy stands. An earlier release does not say.
 	Round Prospect
+	// DoesWithoutReflectors is [Store.DoesWithoutReflectors]. An earlier release does not say.
+	DoesWithoutReflectors bool
 }
 
 // Reply is Raft's response, and the run that gave it.
@@ -108,6 +110,7 @@ func (v service) Status(survey bool, status *Status) error {
 		status.Round = n.ownProspect()
 	}
 	status.Waiting = *v.store.waiting.Load()
+	status.DoesWithoutReflectors = v.store.DoesWithoutReflectors()
 	status.Doubted, status.DiskHangs, status.Disk = n.disk.doubted.Load(), n.disk.hangs(), n.disk.took.latest()
 	mark, seating := n.disk.seated() // read last: it must be at least as new as Whole and Doubted
 	if survey {

@@ -1,6 +1,6 @@
 # Bug 09: the founder returns with its first disk, and confirms a revocation that is then lost
 
-State: partly fixed. Fixed for tokens; for invitations and joins it cannot be
+State: partly fixed. Fixed for tokens; for invitations and joins it cannot be while a cluster begins with one server
 
 Found by the reviewer of the known faults, at `8e48481`.
 

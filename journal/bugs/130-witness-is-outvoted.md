@@ -1,6 +1,6 @@
 # Bug 130: one server and one reflector are resumed, and a confirmed write is lost although another reflector says so
 
-State: partly fixed. Fixed if that reflector answers within a second; if it is silent it cannot be
+State: partly fixed. Fixed if the server needs a member that ran on, and that reflector answers within a second. If it is silent it cannot be. Two cases are open
 
 Found by a second reader of the fix of bug 2.
 
@@ -23,11 +23,11 @@ So a member with a new connection is now *on probation* (`probation.go`). A refl
 A witness whose connection ended under 1 s ago is in reach. That holds for elections, commits, answers and reads.
 
 To wait for every witness at every write would hold all writes for the slowest reflector, and for a second whenever one dies. It would add only the case in which every member that confirms the write
-was resumed too, or was frozen throughout the lost life, and so has kept its connection. That was not built.
+was resumed too, or was frozen throughout the lost life, and so has kept its connection. That was not built, so this case is open.
 
 **What is left cannot be fixed.** In one run R1 is down, or later than that. In another, A and R1 die at the moment of the snapshot, no write is made, and B and R2 are only paused.
 B, C, R2 and R3 have the same memory and get the same packets in both. In the second they are a majority of each kind, and must go on ([P3](P3-nobody-knows.md)). A longer wait only moves the line.
-A, a host, or R1 if it has not restarted, halts the cluster when it returns. R1's record on disk alone does not, as a record can also name an entry that was never committed.
+A, a host, or R1 if it has not restarted, halts the cluster when it returns. R1's record on disk alone does not, as a record can also name an entry that was never committed. The proof does not cover that, since the two runs differ once R1 is back: it is open too.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # Bug 131: every server and reflector is resumed, and a host that holds a lost write cannot show it
 
-State: partly fixed. An attempt at the rest failed. While reflectors feed hosts on their own, no fix has bounded storage
+State: partly fixed. An attempt at the rest failed. Two designs are left to try
 
 Found by a developer, by reading or reasoning.
 
@@ -81,7 +81,9 @@ Every server saved a write within 0.7 s of the thaw. No confirmed write was lost
 
 A third reader only read the attempt and the proof. The attempt's code is not in the repository, so its figures were not checked.
 
-**The proof does not cover every design.** Its counting is right, but it takes for granted that a reflector may give a change to a returning host without the servers' knowing, as Perch's do. It does not show that a promise demands that.
+**The proof does not cover every case.** It needs clocks that show no gap at all. The minute, and the 131,072 sums, are choices.
+
+**Nor does it cover every design.** Its counting is right, but it takes for granted that a reflector may give a change to a returning host without the servers' knowing, as Perch's do. It does not show that a promise demands that.
 The servers could instead record how far each host may be fed, before it is. They would keep sums only up to that limit for each absent host, which is bounded, and halt on any checkpoint beyond it.
 That puts a write to the servers' disks into every host's return, and changes three protocols. It has not been tried, so the rest of this bug is open, and not shown to be beyond repair.
 

@@ -1,6 +1,6 @@
 # Bug 132: a single server that is resumed answers old reads, although a reflector is in reach
 
-State: partly fixed. Fixed for linearizable reads. Backups and checks of tokens must work with no reflector
+State: partly fixed. Fixed for linearizable reads. Open for backups and checks of tokens, which work with no reflector
 
 Found by a developer, in the work on another bug.
 
@@ -17,10 +17,13 @@ A read commits an empty entry, and a single server does that with nobody's help.
 The leader has that entry noted before any server answers (`Store.vouchFor`), by most reflectors if they are in reach. A reflector that knows more declines, and the read gets 503.
 At first only a single server did this, so several that were all resumed still gave old reads. Now a cluster of any size does.
 
-If no reflector notes the entry, a linearizable read now gets 503 (`Store.VouchedBarrier`). It waits up to 2 s for those in reach. After an override that did without every reflector, it needs none.
+If no reflector notes the entry, a linearizable read now gets 503 (`Store.VouchedBarrier`). It waits as long as a write for those in reach. After an override that did without every reflector, it needs none.
 
-A backup, the version, and the check of a token for anything else still pass with no note. So a search, a trace or a list of hosts can be old. Their barrier waits 0.2 s, and not at all once no reflector has been in reach for 1 s. **That cannot be fixed.** In one run the server is resumed, and its reflectors are silent. In another they die at the moment of the snapshot,
+A backup, the version, and the check of a token for anything else still pass with no note. So a search, a trace or a list of hosts can be old. Their barrier waits 0.2 s, and not at all once no reflector has been in reach for 1 s. **With dead reflectors that cannot be fixed, if those are to work.** In one run the server is resumed, and its reflectors are silent. In another they die at the moment of the snapshot,
 and the server is only paused. It has the same memory and gets the same packets in both. In the second it must still give a backup, and check the token of whoever invites a new reflector.
+
+That proof covers less than is left. A reflector that is in reach, and 0.3 s late, can be told from a dead one. Searches, traces and lists of hosts could be refused. A backup with no note could need a flag,
+and as it is, a revoked admin's token can get one, with the CA's key. None of these was tried.
 
 The same holds if most reflectors missed the write, or were resumed too: they answer, and the one that knows is [silent for a second](130-witness-is-outvoted.md), so it could as well be dead. That holds for every read.
 

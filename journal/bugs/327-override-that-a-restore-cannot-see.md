@@ -34,6 +34,7 @@ No design puts a restore past every such override while there are 63 epochs of 2
 2. It is lost before the first of those overrides.
 
 A restore sees the same in both, and issues the same ids. In the first run no id is left that is past all that were issued, and in the second the restored cluster must be able to create tenants.
+That proves only that no restore passes *every* override, and the last of those needs a new reflector that the restore does not know of. For three overrides it is a choice.
 To skip more epochs only moves the case, and leaves fewer restores. To limit unseen overrides would leave a cluster with no reflector no way on after a restart ([bug 134](134-override-ends-at-a-restart.md)).
 
 No host holds those ids, or it would have told the restore. Until the restored server reaches the old one, that one confirms invitations, joins and changes of members, as in [bug 53](53-override-needs-a-reflector.md) and [bug P9](P9-old-site-with-a-forgotten-reflector.md).

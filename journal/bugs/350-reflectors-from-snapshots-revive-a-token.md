@@ -1,6 +1,6 @@
 # Bug 350: a restore revives a revoked token, if the reflectors came back from snapshots
 
-State: partly fixed. The rest cannot be fixed: no node that the restore reaches has a trace of the revocation
+State: partly fixed. It cannot be if no running node has a trace of the revocation. Hosts that joined since the backup are not asked
 
 Found by the tester of the operator's tools.
 
@@ -35,6 +35,8 @@ or lost power before the file was on their disks. The token is then good again. 
 
 The restore gets the same backup and the same answers in both, so it does the same. In the second it must keep the token: a restore gives the backup's state (D46, D47), and to revoke all was [bug 87](87-restore-revokes-every-token.md).
 So it keeps it in the first. To prevent the first run, a revocation would have to wait for a host, which breaks `available` (D3), and that host could go back too. This is [bug P3](P3-nobody-knows.md) for tokens. Give `--revoke-tokens` then.
+
+The proof does not cover a running host that joined since the backup, and holds the revocation's checkpoint. A restore asks only the backup's hosts. To ask the others through the reflectors was not tried.
 
 ## Test
 

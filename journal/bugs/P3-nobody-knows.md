@@ -1,6 +1,6 @@
 # Bug P3: a write is lost without notice if every node that knew of it has gone back or is silent
 
-State: partly fixed. Fixed for hosts that have only booted; the rest cannot be
+State: partly fixed. Fixed for hosts that have only booted, once they have saved the checkpoint. It cannot be for nodes that went back or are silent
 
 Found by a developer, by reading or reasoning.
 
@@ -26,6 +26,8 @@ Its checkpoint then halts them, unless the new history has passed it by 131,072 
 
 The proof once covered hosts that boot, but their disks do not go back. So a host now keeps its furthest checkpoint in `edits.json`, and shows it to the reflectors after a boot (`Speaker.RecallSaved`).
 The record has a checksum over the checkpoint, the cluster and the host, as no reflector would feed a host that showed a damaged or foreign one. Nothing new is sent.
+
+The time for which a host's disk lags is a choice: up to 8.5 s, and the kernel's write-back. A sync at every change would shorten it, and was not tried. A host that cannot write its node directory saves nothing.
 
 For the rest none is possible. Perch makes the set of nodes that know as large as it can: one control server, one reflector, or one host that [has not booted](135-restarted-agent-hides-a-rollback.md) or has saved such a checkpoint, is enough to halt the cluster
 ([bug 5](05-survivor-joins-older-history.md), [bug 6](06-only-hosts-know.md)). If such a node is only silent, the cluster halts when it returns. The exceptions are bug 131, and a reflector that has restarted ([bug 130](130-witness-is-outvoted.md)).

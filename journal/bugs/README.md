@@ -437,6 +437,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1312](1312-gateways-share-a-headless-host.md) | a gateway that shares a headless host with another cannot leave | fixed |
 | [1400](1400-round-of-another-term.md) | a write can be confirmed by the round of an entry of another term | fixed |
 | [1401](1401-invitation-with-no-note.md) | a copy of a single server's disk loses an invitation that was confirmed with no reflector in reach | cannot be fixed |
+| [1402](1402-override-allows-no-read.md) | after an override that does without the reflectors, reads get 503 unless that server leads | fixed |
 | [1420](1420-restore-dials-once.md) | over a round trip of more than 500 ms, a restore reaches no member | fixed |
 | [1421](1421-no-free-inodes.md) | a control server with no free inodes exits at its start | fixed |
 | [1422](1422-won-round-holds-up-an-election.md) | a leader that loses its lease soon after its election waits for that election's result | fixed |
