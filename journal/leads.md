@@ -8,26 +8,31 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | U1 | Live hosts were called down while 40,000 hosts started | Repeat it with thin hosts |
 | U4, U49 | One pod lost its edges, and other pods changed feeds together. A slow reflector kept its hosts for 12 s | Stagger the switches of `chooseFeed` |
 | U6 | `start-burst` at 40,000 hosts had 800 late changes with no fault. A second run had none | Profile it |
-| U11 | `TestASlowPort` lost 147 pings in one stressed run | Loop it, with a capture |
 | U14 | 55 of 159,129 packets for a prefix were dropped, in the audit's `cuts` with seed 1203 | Run it again |
 | U17 | Routes of an absent agent's VMs after all reflectors lose their disks. A restart alone loses none: `TestAHostThatStartsAfterAllReflectorsHaveRestartedReachesAnAbsentAgentsVMs` | Have helpers vouch for the routes that they hold |
 | U18 | Pongs that always take over 0.8 s may leave a headless host unreachable for a while. A queue for handshakes does not, in the six patterns of `TestAHeadlessHostKeepsItsTrafficWhileAFleetQueuesForHandshakes` | A case in the simulator |
 | U31, U46, 643 | Recovery took 15.6 s; changes took 17 s after a heal, and 3.27 s in `cuts` | Profile a reflector |
 | U42 | A cold start on 19 machines had 48 wrong answers | Repeat it with delay on the links |
-| U43 | A batch's wait got 200, and none of its VMs was reached, once in 12 | Loop it, and note each op's status |
 | U44 | One flow went to two VMs, in starved runs | Keep a record, and read it |
 | U45 | Servers lost their leader when all reflectors restarted | Profile the making of the image |
 | U52 | A trace by address walks its tenant's VMs under the lock that writes need | With 400,000 VMs it took 23 to 40 ms on a crowded machine, which breaks no deadline. Walk a copy |
 | M4 | At 4,000 hosts and five servers, 5,164 probes were lost after a loss of power, two emptied disks and a split | Rule out the recorder |
 | 782, 257 | Marked fixed, but the audit's `edges-flicker` and `store/server-catches-up-behind-slow-link` have failed since | Run each five times |
 | 1001, 1002 | Fixed in commits that were lost. 1002 may be a needless dial in the scenario `edge-lost`; nothing is known of 1001 | Loop `edge-lost` under load |
-| | Going back to 87a1b11d with hundreds of ports, the old agent may delete versions of rules that ports still read | Go back with 500 ports under traffic |
+| | `devices-come-and-go-during-a-listing` failed one run of two after the fix of bug 1481. A restarted agent still asks Linux once about each port before its first plan | Time `Read` while devices come and go |
 | | A host's census now has its VMs' groups, and 87a1b11d's does not | Restore while hosts of both releases are headless |
 | | A VM in no group is tracked, cannot be made `untracked`, and each new flow takes a lock of the whole host | Time an open UPF with many flows |
 | | A prefix whose VMs are all parked is still announced | Script it |
 | | Moves and parks of a VM with many prefixes are not weighed. A repeated batch pays again for the ops that it has saved | A flood of each |
-| | `TestDriftIsRepaired` and `TestPortsOutlastAnUpgradeAndTheWayBack` each failed once or twice at a load of over 150 | Loop them |
 | | A probe in flight was dropped as its VM moved to the sender's own host, in five records. By reading, the old host drops it on purpose: to relay it back would visit a host twice, which D8 forbids | Script it |
 | | With 0.3 s for each sync, 3 to 23% of reads got 503 | Script it |
 | | In an upgrade from 9c4be32 to 87a1b11d, a host whose agent is away for 5 s is called down, as only the new program echoes pings | None: this release has no sessions with 9c4be32 |
 | | At a load average of over 200, `TestABadTrunkEndsAndHarmsNobodyElse` failed once. It reads a connection's last words, which a close can overtake | Have it wait for the words |
+
+## Tried again, and not seen
+
+| Id | What was seen | The runs that did not show it |
+|---|---|---|
+| U11 | `TestASlowPort` lost 147 pings in one stressed run | Nine, on a crowded machine |
+| U43 | A batch's wait got 200, and none of its VMs was reached, once in 12 | 24 batches that each moved 900 VMs, at load averages of 129 to 168. Every op got 200, in 1.5 to 2.0 s, and all 100 probed VMs were reached |
+| | `TestDriftIsRepaired` and `TestPortsOutlastAnUpgradeAndTheWayBack` each failed once or twice at a load of over 150 | Nine of each, beside those of U11 |

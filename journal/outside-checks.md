@@ -719,6 +719,8 @@ Of 215 runs of the others, 214 passed, and the one for bug 450 failed as it is k
 | `documents/restore-keeps-prefixes-parks-and-pods` | Its host's token moved another host's VM, which now takes a ticket. The script shows one now |
 | `security/groups-hold-under-faults` | Seed 44175 lost 36 packets. That was before the fixes of flows |
 | `documents/kernel-is-never-disturbed`, `routing/blocked-tunnel-is-named` | A wait ran out. Not traced |
-| `routing/devices-come-and-go-during-a-listing` | A host turned headless. Not traced |
+| `routing/devices-come-and-go-during-a-listing` | A host turned headless: [bug 1481](bugs/1481-restart-waits-for-every-port.md) |
 | `routing/scattered-vacant-addresses-hold-up-no-host` | A move took 6.9 s after a restart. Not traced |
 | `routing/networkd-reconfigures-a-device` | networkd did not configure the script's own device in time |
+
+The scripts `kernel-is-never-disturbed`, `scattered-vacant-addresses-hold-up-no-host` and `networkd-reconfigures-a-device` later passed one run each, at load averages of 16 to 92, with no fix for them.

@@ -1,6 +1,6 @@
 # Bug 1126: most flows are lost when a host's VMs move at once
 
-State: fixed
+State: partly fixed. No flow is lost, but the last are late
 
 Found by a tester (packets-3).
 
@@ -20,5 +20,7 @@ All VMs share one window for each host, and repeats back off. Eight goroutines i
 
 `TestAHandoverGoesOnWhileItMakesProgressAndHoldsUpNoPing`, `TestTheFlowsOfAWholeHostMoveAtOnce`, `TestFlowsOutlastAnUpgradeAndMoveBetweenReleases`, and `checks/security/flows-of-a-whole-host-move-with-its-vms`.
 
-That script also wants every flow within 3 s, which has not been shown. Its one whole run, at a load average of 257, lacked 2,828 of 3,000 sampled flows after 3 s, 1,458 after 10 s, and none after 20 s.
-Imports have been made cheaper since. Run it on a quiet machine.
+## What is left
+
+That script also wants every flow within 3 s, and has never passed. On 8 cores, at a load average of 21, it lacked 612 of 3,000 sampled flows after 3 s, and none after 4 s.
+Two importers in place of eight were slower. A profile has the largest part of the new host's time in Linux's writes to the trie, which has one lock for all ports.

@@ -1,6 +1,6 @@
 # Bug 1480: on a host that goes back to 87a1b11d, VMs in groups lose all packets for seconds
 
-State: fixed
+State: partly fixed
 
 Found by reasoning about the versions of rules, which caused it, and then shown with real packets.
 

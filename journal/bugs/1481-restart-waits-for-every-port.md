@@ -15,7 +15,7 @@ Setup replaced the program on all wired ports at once, since 87a1b11d's reads ot
 ## Fix
 
 That is now done only if ports may read other maps. The tunnel gets its program after them, so the next agent can tell from the tunnel. Otherwise ports take turns, as before.
-The script then passed its one run, at a load average of 96 to 195.
+The script then passed one run, at a load average of 96 to 195. It failed a second, beside CI and all other scripts: a new VM was not reached in 3 s. That was not traced, and is among [the leads](../leads.md).
 
 ## What it cost
 

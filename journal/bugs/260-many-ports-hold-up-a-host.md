@@ -49,3 +49,7 @@ With real packets, and 900 VMs that one batch with `wait=converged` moved to one
 - Of 100 VMs that were probed, none lost a packet when the agent was killed and restarted (2 runs), or when a setting of every port was changed (1 run).
 - In 11 runs that noted each op's status, the 5 whose batch got 200 reached all 100 at once. The other 6 got 202 when the wait ran out, and reached them 0.5 to 7.9 s later still. **So the crowd itself can miss the 3 s on a crowded machine.**
 - **One run is not explained.** Its batch got 200, and none of the 100 was reached in 20 s. It did not note the ops' statuses, so they may all have been refused. The logs show nothing, and it did not repeat in those 11.
+
+## With the eBPF data plane
+
+On Linux 7.3, one run of the script reached all 900 VMs in 0.7 s, and followed the other move in 0.1 s. [24 more batches](../leads.md#tried-again-and-not-seen) each converged within 2 s, on a crowded machine.

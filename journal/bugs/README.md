@@ -364,7 +364,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1123](1123-flows-go-with-the-ports-name.md) | a VM that takes over a port inherits its flows, in any tenant | fixed |
 | [1124](1124-server-that-speaks-first-gets-no-replies-out.md) | a server's connections die when it joins its first group, or is parked | fixed |
 | [1125](1125-stray-reset-shortens-a-connection.md) | one stray reset cuts a connection's life to 3 minutes | fixed |
-| [1126](1126-flows-of-a-whole-host-are-lost.md) | most flows are lost when a host's VMs move at once | fixed |
+| [1126](1126-flows-of-a-whole-host-are-lost.md) | most flows are lost when a host's VMs move at once | partly fixed |
 | [1127](1127-flows-give-up-on-a-late-port.md) | a VM whose port comes late loses its flows | fixed |
 | [1128](1128-low-default-ttl-drops-all.md) | a host's low default TTL drops its VMs' packets | fixed |
 | [1129](1129-rule-out-to-a-group-drops-errors.md) | a rule out to a gateway's group drops routers' ICMP errors | fixed |
@@ -452,7 +452,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1463](1463-server-with-no-verdicts-misleads-a-host.md) | a server with no verdicts confirms a change of a prefix that a headless host cannot follow | fixed |
 | [1464](1464-stop-of-a-parked-member.md) | the wait for a parked member's stop leaves out a headless host | fixed |
 | [1465](1465-host-with-no-server-misses-its-pod.md) | a host that reaches no reflector and no control server never hears of its new pod | fixed |
-| [1480](1480-going-back-deletes-rules-in-use.md) | on a host that goes back to 87a1b11d, VMs in groups lose all packets for seconds | fixed |
+| [1480](1480-going-back-deletes-rules-in-use.md) | on a host that goes back to 87a1b11d, VMs in groups lose all packets for seconds | partly fixed |
 | [1481](1481-restart-waits-for-every-port.md) | a restarted agent follows no change until it has replaced every port's program | fixed |
 | [1500](1500-saved-op-is-called-aborted.md) | an atomic batch with an invalid op calls a saved op aborted | fixed |
 | [1501](1501-repeated-drain-reports-an-old-state.md) | a repeated drain says that an open host can be switched off | fixed |
