@@ -1,6 +1,6 @@
 # Bug 1157: a sender's new groups meet its receiver's old rules, or the reverse
 
-State: fixed at level 12
+State: partly fixed
 
 Found by a tester (break1-1).
 
@@ -37,7 +37,9 @@ A change of groups is fed to every host, up to four times, and each time the ten
 
 A headless host that lacks an earlier edit goes by a VM's old groups, and so does any for what a VM sends from a prefix. The wait then gets 202. While a host is headless, every host keeps one object for each VM of its tenants that has changed its groups.
 
-A tenant has at most 8,000 aliases. Labels do not wait for a host that is down, as waits do not.
+## What is left
+
+Labels need level 12. A tenant has at most 8,000 aliases. Labels do not wait for a host that is down, as waits do not. These were found by reading, and have no test.
 A VM that starts has no old groups, so a host that is behind judges it by the rules that it last had (D124). [Bug 1441](1441-headless-host-believes-a-new-set.md) has one more mix.
 
 ## Test

@@ -33,6 +33,8 @@ A tester found two more senders whose labels a headless host has never heard of 
 - **A VM that starts in a set which the last VM at its address has left** sends a label that no set has. This came with the fix of bug 1157: 87a1b11d passes those packets.
   A host that had heard of that change would take the VM for the last one. Servers know only the least that a headless host has, and a cure needs the most. None was tried.
 
+Aliases brought one more (host-6). After a restore of a backup from before level 12, a headless host goes on sending aliases that no other host has: `security/restore-keeps-a-headless-gateways-group`. It should send none until it has the new epoch's table. That was not built.
+
 ## Test
 
 `TestASenderThatGainsAGroupLosesNoPacketToASlowHost`, `TestASenderThatGainsAGroupStillReachesAHeadlessHost` and `TestARehearsalSavesOnlyTheCombinationsOfWritesThatWouldBeSaved`.

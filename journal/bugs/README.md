@@ -379,7 +379,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1154](1154-headless-host-keeps-lost-prefixes.md) | after a restore, a headless host keeps the prefixes of the lost history | fixed |
 | [1155](1155-prefixes-swamp-a-headless-host.md) | with many prefixes, one new prefix swamps a headless host | fixed |
 | [1156](1156-headless-host-keeps-lost-groups.md) | after a restore, a headless host's VMs keep the groups of the lost history | fixed |
-| [1157](1157-senders-groups-meet-other-rules.md) | a sender's new groups meet its receiver's old rules, or the reverse | fixed |
+| [1157](1157-senders-groups-meet-other-rules.md) | a sender's new groups meet its receiver's old rules, or the reverse | partly fixed |
 | [1158](1158-two-hosts-share-one-verdict.md) | two hosts judge one packet by two versions of the rules | fixed |
 | [1180](1180-old-copy-takes-the-vms.md) | an old copy of a libvirt domain takes the VMs from the one that runs | fixed |
 | [1181](1181-libvirt-undoes-a-park.md) | `perch libvirt` undoes a confirmed park | fixed |
