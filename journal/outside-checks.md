@@ -724,3 +724,19 @@ Of 215 runs of the others, 214 passed, and the one for bug 450 failed as it is k
 | `routing/networkd-reconfigures-a-device` | networkd did not configure the script's own device in time |
 
 The scripts `kernel-is-never-disturbed`, `scattered-vacant-addresses-hold-up-no-host` and `networkd-reconfigures-a-device` later passed one run each, at load averages of 16 to 92, with no fix for them.
+
+## Run 25: the scripts at 6c5a81fc, beside a whole run of CI
+
+`checks/run -j 5`, at a low priority and load averages of 60 to 190: 378 passed, and 8 failed. The audit was not run.
+
+| Script | What it showed |
+|---|---|
+| `api/full-server-refuses-a-headless-hosts-prefix` | The first fix of bug 1312 had dropped N76's 409, which is back |
+| `documents/status-and-trace-tell-the-truth` | It read a VM with no reflector, which gets 503 since bug 132's fix |
+| `documents/members-change-under-load`, `store/restore-over-a-long-round-trip` | Faults of the scripts |
+| `routing/slow-edges-delay-no-catch-up` | Bug 1263 |
+| `security/flows-of-a-whole-host-move-with-its-vms` | Bug 1126: 1,481 of 3,000 flows had no reply after 3 s. All had after 10 s |
+| `api/heavy-floods-stop-no-other-tenant` | The flood of refused combinations harmed another tenant. Not traced |
+| `routing/devices-come-and-go-during-a-listing` | A new VM was not reached in 3 s. Not traced |
+
+A tester ran the steps of `make systemd-check` at f3440660, and they passed.

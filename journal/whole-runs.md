@@ -29,6 +29,16 @@ Each is all of `.ci/run` in a fresh clone, on 32 cores with Linux 7.3. A commit 
 
 Before it, the three scenarios of upgrades had broken `available` at a load of 240, with servers that took seconds to answer a handshake. In this run they passed.
 
+`737b7f32` **failed** on a quiet machine, as a planted bug named a line that had moved. The machine was shut down during the scenarios. The part `large` then passed on `f3440660`, which mends that.
+
+`6c5a81fc`, which has nearly the code of `fb166419`, **failed** after 2,731 s, beside `checks/run` and other labs, at load averages of 60 to 210. Every scenario passed, and so did both checks at 4,000 hosts.
+
+- The simulator, the search and the RIB's model each refused the first fix of bug 1460.
+- The model of groups under traffic saw one forbidden datagram arrive, which `80723e94` mends.
+- Two tests with a real libvirt, which begin an epoch in the roster alone, failed by the fix of bug 1505.
+- `TestWhatAReleaseStoredOpensWhole` took the seqs of the raise to level 12 for a repeat's. `TestAServerThatNeverRestartedWaitsWhenBothOthersWentBack` failed once, and `2dc0111f` changed its set-up. The index of bugs was out of order.
+- With the race detector, a test of the edge failed by [bug 1509](bugs/1509-edges-tests-meet-its-own-keepalive.md). The script `demo` got no answer from any server for 15.9 s, which was not traced.
+
 ## The pieces of CI on 8 crowded cores
 
 The code was that of `6b15de6` with the fixes of bugs 200 and 201, and for the later runs that of `602d786`. Tests and two labs ran at once, on cores that CI would give to one lab. The two checks at 4,000 hosts were not run.
