@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/kestrel-mobile/perch/api"
 )
@@ -72,16 +71,11 @@ func (g *gateway) correctExits(ctx context.Context, limit role) error {
 	if !g.isInside() {
 		return nil
 	}
-	g.noteAway(limit)
 	var all error
 	for i := range g.tenant.Exits {
-		own := g.tenant.Roles[g.tenant.Exits[i].Name]
-		if i == 0 {
-			own = g.role()
-		}
-		err := g.setRole(ctx, i, g.VM, min(own, limit))
-		for name, addr := range g.tenant.Gateways {
-			if g.requests[addr] == leave && !g.stale {
+		err := g.takeOwnRole(ctx, i, limit)
+		for name := range g.tenant.Peers {
+			if g.isLeaving(name) && !g.stale {
 				err = errors.Join(err, g.setRole(ctx, i, name, out))
 			}
 		}
@@ -89,11 +83,20 @@ func (g *gateway) correctExits(ctx context.Context, limit role) error {
 			return all
 		}
 	}
-	if all == nil && limit == member && g.tenant.Away {
-		g.tenant.Away = false
+	return all
+}
+
+func (g *gateway) takeOwnRole(ctx context.Context, exit int, limit role) error {
+	if exit == 0 {
+		return g.setRole(ctx, exit, g.VM, min(g.role(), limit))
+	}
+	p := g.tenant.Places[g.tenant.Exits[exit].Name]
+	if p.Least < p.Given && limit == member && roleIn(g.tenant.Exits[exit], g.VM) == p.Given { // its write to leave was never saved
+		p.Least = p.Given
+		g.tenant.Places[p.Prefix] = p
 		g.unsaved = true
 	}
-	return all
+	return g.setRole(ctx, exit, g.VM, min(p.Given, limit))
 }
 
 var errOutdated = errors.New("the prefix has changed since it was read")
@@ -106,13 +109,24 @@ func (g *gateway) setRole(ctx context.Context, exit int, vm string, r role) erro
 	if roleIn(have, vm) == r || exit > 0 && len(vmsOf(want)) == 0 {
 		return nil
 	}
+	undoNote := func() {}
+	if exit > 0 {
+		undoNote = g.noteWrite(have, vm, r)
+	}
 	put := api.Op{Verb: api.PutPrefix, Tenant: g.Tenant, Name: have.Name, CIDR: have.CIDR.String(),
 		Via: api.ListOf(want.Via...), Standby: api.ListOf(want.Standby...), IfMatch: have.Seq}
 	result, err := g.putDespiteHeadless(ctx, put, r < roleIn(have, vm))
-	switch status := api.StatusOf(err); {
+	g.unsaved = true
+	status := api.StatusOf(err)
+	if status == http.StatusPreconditionFailed || api.CodeOf(err) == api.CodeHostDown {
+		undoNote()
+	}
+	switch {
 	case err == nil:
 		g.tenant.Exits[exit] = *result.Prefix
-		g.unsaved = true
+		if exit > 0 {
+			g.noteWritten(*result.Prefix, vm)
+		}
 		g.Logger.Info("changed the prefix", "prefix", have.Name, "via", want.Via, "standby", want.Standby)
 		return nil
 	case status == http.StatusPreconditionFailed:
@@ -144,27 +158,6 @@ func (g *gateway) answerPeers(ctx context.Context) error {
 		addr := g.tenant.Gateways[name]
 		g.peers.send(left, addr)
 		delete(g.requests, addr)
-	}
-	return nil
-}
-
-// demoteSilentPeers makes a standby of each member of the first exit that has fallen silent, if this gateway is a member too.
-//
-// Silence proves nothing: only its service may have ended, or the way between the two. So it is not taken out, and can still pass on
-// what its router sends. And it is demoted only once for each silence, so that one that is well can put itself back for good.
-func (g *gateway) demoteSilentPeers(ctx context.Context) error {
-	if g.stale || !g.isInside() || g.tenant.Parked || g.host.down || roleIn(g.tenant.Exits[0], g.VM) != member {
-		return nil
-	}
-	for name, addr := range g.tenant.Gateways {
-		heardAt, wasHeard := g.heardAt[addr]
-		if !wasHeard || time.Since(heardAt) < silence {
-			continue
-		}
-		if err := g.setRole(ctx, 0, name, min(standby, roleIn(g.tenant.Exits[0], name))); err != nil {
-			return err
-		}
-		delete(g.heardAt, addr)
 	}
 	return nil
 }

@@ -72,9 +72,11 @@ type gateway struct {
 
 	peers    *peers                   // nil while there is no device
 	requests map[netip.Addr]word      // each gateway's last stay or leave, until it has been told that it is out
-	heardAt  map[netip.Addr]time.Time // when each last said either, until it has been demoted for its silence
+	heardAt  map[netip.Addr]time.Time // when each last said either
+	deafAt   time.Time                // when this gateway last could not have heard them
 
 	host      ownHost
+	port      ownPort
 	inwardVMs map[string]bool // those of the inward prefixes, at the last read
 
 	hadRouter bool
@@ -105,7 +107,7 @@ func Run(ctx context.Context, client *api.Client, config Config) error {
 }
 
 func newGateway(client *api.Client, b *bird, config Config, f family) *gateway {
-	g := &gateway{Config: config, family: f, client: client, bird: b, stale: true,
+	g := &gateway{Config: config, family: f, client: client, bird: b, stale: true, deafAt: time.Now(),
 		requests: map[netip.Addr]word{}, heardAt: map[netip.Addr]time.Time{},
 		memory:    memory{file: filepath.Join(config.StateDir, "tenant"+f.suffix+".json"), owner: config.Tenant + "/" + config.VM + " in " + config.Prefix},
 		forwarded: table{id: forwardingTable, family: f, nextHop: f.nextHop},
@@ -216,13 +218,15 @@ func (g *gateway) step(limit role) error {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	g.findDevice()
-	g.noteAway(g.fitFor(limit))
+	if !g.canHear() {
+		g.deafAt = time.Now()
+	}
 	notListening := g.talkToPeers(g.fitFor(limit))
 	err := g.followAPI(ctx, limit)
 	if err == nil {
 		err = errors.Join(g.checkHost(ctx), g.answerPeers(ctx), g.demoteSilentPeers(ctx))
 	}
-	return errors.Join(notListening, err, g.setRoutes(limit == member), g.save())
+	return errors.Join(notListening, err, g.checkPort(), g.setRoutes(limit == member), g.save())
 }
 
 // findDevice looks for the VM's interface.
@@ -259,18 +263,14 @@ func (g *gateway) unfit() error {
 		return fmt.Errorf("the VM %s/%s is parked", g.Tenant, g.VM)
 	case g.host.down:
 		return fmt.Errorf("the host of the VM %s/%s is down: other hosts do not reach it", g.Tenant, g.VM)
+	case g.port.unwired:
+		return fmt.Errorf("the host does not answer for %v: the VM %s/%s may have been parked or stopped", g.family.nextHop, g.Tenant, g.VM)
 	}
 	return g.noDevice
 }
 
-// noteAway must come before the gateway leaves, or asks to. Otherwise it would take its absence for the operator's wish.
-func (g *gateway) noteAway(limit role) {
-	if limit < member && g.isInside() && !g.tenant.Away {
-		g.tenant.Away = true
-		g.unsaved = true
-		_ = g.save() // to leave matters more, and step tries again
-	}
-}
+// isCutOff reports whether the VM is known to get none of the tenant's packets, though it may be in the exits.
+func (g *gateway) isCutOff() bool { return g.tenant.Parked || g.host.down || g.port.unwired }
 
 func (g *gateway) save() (err error) {
 	if g.unsaved {
@@ -310,11 +310,11 @@ func (g *gateway) hearPeers() {
 	for _, m := range g.peers.hear() {
 		switch {
 		case !slices.Contains(others, m.from): // it has been stopped since
-		case m.word != left:
-			g.requests[m.from] = m.word
-			g.heardAt[m.from] = time.Now()
-			g.host.notePeer(m.from)
-		case g.tenant.lists(g.VM):
+		case m.word == stay || m.word == leave:
+			g.hearState(m)
+		case m.word == removed:
+			g.hearRemoval(m.place)
+		case m.word == left && g.tenant.lists(g.VM):
 			g.tenant.Exits[0] = with(g.tenant.Exits[0], g.VM, out)
 			g.unsaved = true
 			g.stale = true
@@ -322,6 +322,27 @@ func (g *gateway) hearPeers() {
 	}
 	maps.DeleteFunc(g.requests, func(addr netip.Addr, _ word) bool { return !slices.Contains(others, addr) })
 	maps.DeleteFunc(g.heardAt, func(addr netip.Addr, _ time.Time) bool { return !slices.Contains(others, addr) })
+}
+
+// hearState takes in another gateway's stay or leave.
+func (g *gateway) hearState(m message) {
+	g.requests[m.from] = m.word
+	g.heardAt[m.from] = time.Now()
+	g.host.notePeer(m.from)
+	for name, addr := range g.tenant.Gateways {
+		if addr != m.from {
+			continue
+		}
+		if p := g.tenant.Peers[name]; p == nil {
+			g.tenant.Peers[name] = &peer{Removals: map[string]removal{}}
+			g.unsaved = true
+			g.stale = g.stale || !g.tenant.lists(name) // its prefixes were taken for inward ones
+		} else if p.Demoted {
+			p.Demoted = false
+			g.unsaved = true
+		}
+		g.tellRemovals(name)
+	}
 }
 
 // setRoutes routes the tenant's addresses to it and, if the gateway may, has BIRD announce them.
@@ -332,7 +353,7 @@ func (g *gateway) setRoutes(hasRouter bool) error {
 	}
 	_, notForwarded := g.forwarded.set(g.device, all)
 	// Perch drops what a VM that is not in the prefix sends from outside, so only one that is may draw the router's packets.
-	if !hasRouter || !g.tenant.lists(g.VM) || g.tenant.Parked || g.host.down {
+	if !hasRouter || !g.tenant.lists(g.VM) || g.isCutOff() {
 		served = nil
 	}
 	changed, notAnnounced := g.announced.set(g.device, served)
@@ -349,10 +370,21 @@ func (g *gateway) stop() error {
 		return nil
 	}
 	if g.hadRouter && g.tenant.lists(g.VM) {
-		g.report(g.drain())
+		err := g.drain()
+		if err == nil {
+			err = g.leaveUnaided()
+		}
+		g.report(err)
 	}
 	g.stale = true
 	return g.step(out)
+}
+
+// leaveUnaided comes before the others are asked, since this process will not be there to hear what they took it out of.
+func (g *gateway) leaveUnaided() error {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	return g.followAPI(ctx, out)
 }
 
 func (g *gateway) drain() error {

@@ -35,7 +35,8 @@ func (m *memory) load() (tenant, error) {
 	if err != nil {
 		return tenant{}, fmt.Errorf("reading %s: %w", m.file, err)
 	}
-	if f.Owner != m.owner {
+	isWhole := f.Tenant.Places != nil && f.Tenant.Peers != nil
+	if f.Owner != m.owner || !isWhole {
 		return tenant{}, nil
 	}
 	m.saved = text

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"maps"
 	"net"
@@ -29,13 +30,15 @@ const (
 	silence = 5 * time.Second
 )
 
-// A word begins a message, and the prefix's name ends it.
+// A word begins a message, and the first exit's name follows it.
 type word string
 
 const (
 	stay  word = "stay"  // The sender can carry packets.
 	leave word = "leave" // It cannot, and asks to be taken out.
 	left  word = "left"  // The receiver is not in the prefix.
+
+	removed word = "removed" // The sender took the receiver out of another exit. The place that it had there follows, in JSON.
 )
 
 // peers is the socket for those messages. A nil one hears and says nothing.
@@ -55,8 +58,9 @@ type peers struct {
 }
 
 type message struct {
-	from netip.Addr
-	word word
+	from  netip.Addr
+	word  word
+	place place // only with removed
 }
 
 // listenToPeers binds to the tenant's device, so that nothing beyond the router can pass for a gateway.
@@ -90,14 +94,19 @@ func (p *peers) run() {
 }
 
 func (p *peers) receive() error {
-	for b := make([]byte, 256); ; {
+	for b := make([]byte, 1024); ; {
 		n, from, err := p.conn.ReadFromUDPAddrPort(b)
 		if err != nil {
 			return err
 		}
-		text, prefix, _ := strings.Cut(string(b[:n]), " ")
+		text, rest, _ := strings.Cut(string(b[:n]), " ")
+		prefix, body, _ := strings.Cut(rest, " ")
+		m := message{from: from.Addr(), word: word(text)}
+		if m.word == removed && json.Unmarshal([]byte(body), &m.place) != nil {
+			continue
+		}
 		if from.Port() == peerPort && prefix == p.prefix {
-			p.take(message{from.Addr(), word(text)})
+			p.take(m)
 		}
 	}
 }
@@ -110,7 +119,7 @@ func (p *peers) take(m message) {
 		case p.heard <- m:
 		default: // it will be said again
 		}
-	} else if m.word != left {
+	} else if m.word == stay || m.word == leave {
 		p.strangers[m.from] = true
 	}
 }
@@ -150,10 +159,16 @@ func (p *peers) speak() {
 	clear(p.strangers)
 }
 
-func (p *peers) send(w word, to netip.Addr) {
+func (p *peers) send(w word, to netip.Addr, body ...string) {
 	if p != nil {
-		_, _ = p.conn.WriteToUDPAddrPort([]byte(string(w)+" "+p.prefix), netip.AddrPortFrom(to, peerPort)) // it will be said again
+		text := strings.Join(append([]string{string(w), p.prefix}, body...), " ")
+		_, _ = p.conn.WriteToUDPAddrPort([]byte(text), netip.AddrPortFrom(to, peerPort)) // it will be said again
 	}
+}
+
+func (p *peers) sendRemoved(from place, to netip.Addr) {
+	body, _ := json.Marshal(from) // none of its fields can fail
+	p.send(removed, to, string(body))
 }
 
 func (p *peers) close() {

@@ -16,7 +16,7 @@ type tenant struct {
 	CIDR netip.Prefix
 	// Exits are the prefixes that lead out through this VM. The first is Config.Prefix, and without that one there are none.
 	Exits []api.Prefix
-	// Inward has the other prefixes, but for default routes.
+	// Inward has the other prefixes, but for default routes and those that name another gateway.
 	Inward []inward
 
 	// Gateways has the address of this VM, and of each that has been in the first exit. One that has left stays,
@@ -24,10 +24,10 @@ type tenant struct {
 	Gateways map[string]netip.Addr
 	Parked   bool // this VM is
 
-	// Roles has the role that the operator gave this VM in each exit but the first.
-	Roles map[string]role
-	// Away is true from before the gateway leaves until it is back in every exit. Meanwhile, to be missing from one does not change Roles.
-	Away bool
+	// Peers has those of the other Gateways that have been heard.
+	Peers map[string]*peer
+	// Places has this VM's in each other prefix that it is or was in, by name. Those that are not lost are the other Exits.
+	Places map[string]place
 }
 
 // An inward prefix leads into the tenant.
@@ -58,20 +58,25 @@ func (g *gateway) read(ctx context.Context) error {
 		}
 		return fmt.Errorf("there is no prefix %s/%s: make it with 'perch prefix set %[1]s/%[2]s 0.0.0.0/0 --via %s'", g.Tenant, g.Prefix, g.VM)
 	}
-	t := tenant{CIDR: pick(g.family, network.CIDR, network.CIDR6), Exits: []api.Prefix{prefixes[first]}, Roles: map[string]role{}, Away: g.tenant.Away}
+	t := tenant{CIDR: pick(g.family, network.CIDR, network.CIDR6), Exits: []api.Prefix{prefixes[first]}, Peers: map[string]*peer{}, Places: map[string]place{}}
 	if err := g.readGateways(ctx, &t); err != nil {
 		return err
 	}
+	for name, p := range g.tenant.Peers {
+		if t.Gateways[name] == g.tenant.Gateways[name] {
+			t.Peers[name] = &peer{Demoted: p.Demoted, Removals: g.openRemovals(name, prefixes)}
+		}
+	}
 	g.inwardVMs = map[string]bool{}
 	for _, p := range slices.Delete(prefixes, first, first+1) {
-		role := roleIn(p, g.VM)
-		if earlier := g.tenant.Roles[p.Name]; t.Away && earlier != out && g.tenant.hasExit(p) {
-			role = earlier
+		own := g.tenant.placeIn(p.Name, p.CIDR).seen(roleIn(p, g.VM), p.Seq)
+		hasPlace := own.Given != out && t.Gateways[g.VM].IsValid()
+		if hasPlace {
+			t.Places[p.Name] = own
 		}
-		if role != out && t.Gateways[g.VM].IsValid() {
-			t.Roles[p.Name] = role
+		if hasPlace && !own.Lost {
 			t.Exits = append(t.Exits, p)
-		} else if p.CIDR.Bits() > 0 {
+		} else if p.CIDR.Bits() > 0 && !slices.ContainsFunc(vmsOf(p), t.isGateway) {
 			t.Inward = append(t.Inward, inward{p.CIDR, len(vmsOf(p)) > len(p.Parked)})
 			for _, vm := range vmsOf(p) {
 				g.inwardVMs[vm] = true
@@ -107,9 +112,8 @@ func (g *gateway) know(t tenant) {
 	g.unsaved = true
 }
 
-func (t tenant) hasExit(p api.Prefix) bool {
-	return slices.ContainsFunc(t.Exits, func(exit api.Prefix) bool { return exit.Name == p.Name && exit.CIDR == p.CIDR })
-}
+// isGateway reports whether a VM passes its packets to a router. To announce one of its prefixes would send them round in a circle.
+func (t tenant) isGateway(vm string) bool { return t.lists(vm) || t.Peers[vm] != nil }
 
 // lists reports whether a VM is in the first exit.
 func (t tenant) lists(vm string) bool { return len(t.Exits) > 0 && roleIn(t.Exits[0], vm) != out }

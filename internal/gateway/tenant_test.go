@@ -49,7 +49,7 @@ func TestAGatewayThatWasStoppedIsNoLongerHeard(t *testing.T) {
 		if err := g.read(t.Context()); err != nil {
 			t.Fatal(err)
 		}
-		g.peers.heard <- message{netip.MustParseAddr(from), left}
+		g.peers.heard <- message{from: netip.MustParseAddr(from), word: left}
 		g.hearPeers()
 		return !g.tenant.lists("self")
 	}

@@ -464,6 +464,12 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1507](1507-held-up-start-undoes-a-second-park.md) | a start that was held up undoes the park of a VM that was parked already | fixed |
 | [1508](1508-change-of-groups-ends-a-wait-for-a-port.md) | a change of a VM's groups ends the wait for its port | fixed |
 | [1509](1509-edges-tests-meet-its-own-keepalive.md) | two of the edge's tests fail if the reflector's first frame takes half a second | fixed |
+| [1550](1550-gateway-announces-anothers-exit.md) | a gateway announces a prefix that leads out by another, and its packets circle | fixed |
+| [1551](1551-crashed-gateway-undoes-a-write.md) | a gateway that boots after a crash goes back into a prefix that the operator took it out of | fixed |
+| [1552](1552-stopped-last-gateway-stays-in.md) | a gateway that is stopped as the last VM of a second prefix stays in it | fixed |
+| [1553](1553-restarted-gateway-misses-a-hang.md) | a gateway that has restarted does not pass over one that hangs | fixed |
+| [1554](1554-gateway-parked-with-no-api.md) | a gateway that is parked while it has no API goes on announcing | fixed |
+| [1555](1555-gateway-on-a-headless-host-stays-out.md) | a gateway on a headless host cannot come back | open |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | partly fixed |
 | [P4](P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

@@ -1,0 +1,99 @@
+package traffic
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/harness/knownbug"
+	"github.com/kestrel-mobile/perch/harness/lab"
+)
+
+// Bug 1550.
+func TestAGatewayAnnouncesNoPrefixOfAnother(t *testing.T) {
+	b := newTwoGateways(t)
+	b.setPrefix("blue/partner", "192.0.2.0/24", "gw-2")
+	b.catchUp()
+	b.awaitRoute("blue", "192.0.2.0/24")
+}
+
+// Bug 1551.
+func TestAGatewayThatBootsAfterACrashUndoesNoWrite(t *testing.T) {
+	b := newTwoGateways(t)
+	b.setPrefix("blue/dns", "192.0.2.53/32", "gw-1")
+	b.catchUp()
+	b.endService(b.one, syscall.SIGKILL)
+	b.birdc(b.one, "disable uplink")
+	b.setPrefix("blue/dns", "192.0.2.53/32", "vm")
+	b.startService(&b.one)
+	b.awaitOnly(b.two)
+	b.birdc(b.one, "enable uplink")
+	b.awaitRoute("blue", "192.0.2.53/32", b.one, b.two)
+	b.awaitMembers("blue", "dns", gatewayVM{VM: b.vm})
+}
+
+// Bug 1552.
+func TestAGatewayThatEndsAsAPrefixsLastIsTakenOutLater(t *testing.T) {
+	b := newTwoGateways(t)
+	partner := lan(internet).Masked().String()
+	b.setPrefix("blue/partner", partner, "gw-2")
+	b.catchUp()
+	b.setUplink(b.two, "down")
+	b.awaitOnly(b.one)
+	b.endService(b.two, syscall.SIGTERM)
+	time.Sleep(time.Second) // in which the other gateway answers its last request
+	b.setPrefix("blue/partner", partner, "gw-1", "gw-2")
+	b.awaitMembers("blue", "partner", b.one)
+
+	b.setUplink(b.two, "up")
+	b.startService(&b.two)
+	b.awaitMembers("blue", "partner", b.one, b.two)
+}
+
+// Bug 1553.
+func TestAGatewayThatRestartsPassesOverOneThatHangs(t *testing.T) {
+	b := newTwoGateways(t)
+	b.setUplink(b.one, "down") // Only the other gateway can take it out, so that one has heard it.
+	b.awaitOnly(b.two)
+	b.setUplink(b.one, "up")
+	b.awaitExit("blue", b.one, b.two)
+	b.endService(b.two, syscall.SIGTERM)
+	b.endService(b.one, syscall.SIGKILL)
+	b.startService(&b.two)
+	b.awaitMembers("blue", "default", b.two)
+}
+
+// Bug 1554.
+func TestAGatewayThatIsParkedWithNoAPIAnnouncesNothing(t *testing.T) {
+	b := newTwoGateways(t)
+	b.catchUp()
+	b.cutAPI()
+	b.converge(op(api.Park, "blue/gw-1", ""))
+	b.awaitRoute("blue", ipv4.cidr, b.two)
+	b.talk("with a gateway parked")
+	b.converge(op(api.Move, "blue/gw-1", "host-1"))
+	b.awaitRoute("blue", ipv4.cidr, b.one, b.two)
+	b.talk("once it was back")
+}
+
+func TestAGatewayOnAHeadlessHostComesBack(t *testing.T) {
+	b := newTwoGateways(t)
+	b.fault(lab.Kill, "host-1")
+	b.awaitHost("host-1", "headless")
+	b.setUplink(b.one, "down")
+	b.awaitMembers("blue", "default", b.two)
+	b.setUplink(b.one, "up")
+	b.within(patience, "the gateway had its router again", func() bool { return strings.Contains(b.run(b.one.guest, "ip route show table 112"), "default via") })
+	knownbug.Expect(t, knownbug.Bug{ID: "1555", Failure: "is still out"}, func() error {
+		for began := time.Now(); time.Since(began) < withdrawal; time.Sleep(100 * time.Millisecond) {
+			if p, err := b.client.Prefix(t.Context(), "blue", "default"); err == nil && slices.Contains(p.Via, "gw-1") {
+				return nil
+			}
+		}
+		return errors.New("the gateway has its router again, and is still out of the prefix")
+	})
+}

@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"maps"
+	"net/netip"
+
+	"github.com/kestrel-mobile/perch/api"
+)
+
+// The operator says which VMs are in each exit but the first, so a gateway goes back only to those that a gateway took it out of.
+// The prefix does not show who wrote it. So the writer notes each such write on its disk first, and if that took another gateway out, tells that one.
+
+// A place is a gateway's part in one of those exits.
+type place struct {
+	Prefix string
+	CIDR   netip.Prefix
+	Seq    uint64 // the last version of the prefix that is known to have had the VM
+	Given  role   // by the operator
+	Least  role   // the least that a gateway's write may have made of that; Given if there was no such write
+	// Lost is true while the VM is out, and no gateway is known to have done that. The rest is kept, as one may yet say so.
+	Lost bool
+}
+
+// seen returns the place, once the VM has been found with a role in a version of the prefix. What no gateway has done, the operator has.
+func (p place) seen(r role, seq uint64) place {
+	if r == out {
+		p.Lost = p.Least != out
+		return p
+	}
+	isBack := r == p.Given && seq != p.Seq // in the same version, a write may still be on its way
+	if r < p.Least || r > p.Given || isBack || p.Lost {
+		p.Given = r
+		p.Least = r
+	}
+	p.Seq = seq
+	p.Lost = false
+	return p
+}
+
+// placeIn returns this VM's place. It has none in a prefix that only has the name of an earlier one.
+func (t tenant) placeIn(prefix string, cidr netip.Prefix) place {
+	if p, exists := t.Places[prefix]; exists && p.CIDR == cidr {
+		return p
+	}
+	return place{Prefix: prefix, CIDR: cidr}
+}
+
+// A removal is a write by which this gateway takes another out of an exit.
+type removal struct {
+	Place place // as it was in the version that the write replaces
+	Done  bool  // false while the write's outcome is unknown
+}
+
+// noteWrite must come before a write that gives a VM a role in an exit other than the first.
+// It returns what takes the note back, for when the write is refused.
+func (g *gateway) noteWrite(exit api.Prefix, vm string, r role) (undo func()) {
+	if vm == g.VM {
+		before := g.tenant.Places[exit.Name]
+		after := before
+		after.Least = min(before.Least, r)
+		g.tenant.Places[exit.Name] = after
+		undo = func() { g.tenant.Places[exit.Name] = before }
+	} else {
+		removals := g.tenant.Peers[vm].Removals
+		before := maps.Clone(removals)
+		removals[exit.Name] = removal{Place: place{Prefix: exit.Name, CIDR: exit.CIDR, Seq: exit.Seq, Given: roleIn(exit, vm), Least: r}}
+		undo = func() { g.tenant.Peers[vm].Removals = before }
+	}
+	g.unsaved = true
+	_ = g.save() // to leave matters more, and step tries again
+	return undo
+}
+
+// noteWritten is for when that write has been saved.
+func (g *gateway) noteWritten(exit api.Prefix, vm string) {
+	if vm != g.VM {
+		removals := g.tenant.Peers[vm].Removals
+		removals[exit.Name] = removal{Place: removals[exit.Name].Place, Done: true}
+		g.peers.sendRemoved(removals[exit.Name].Place, g.tenant.Gateways[vm])
+	}
+	g.tenant.Places[exit.Name] = g.tenant.Places[exit.Name].seen(roleIn(exit, g.VM), exit.Seq)
+}
+
+// tellRemovals answers each message of another gateway, which may have been off or out of reach at the time.
+func (g *gateway) tellRemovals(vm string) {
+	for _, r := range g.tenant.Peers[vm].Removals {
+		if r.Done {
+			g.peers.sendRemoved(r.Place, g.tenant.Gateways[vm])
+		}
+	}
+}
+
+// hearRemoval ignores one from before the VM was last in that exit, as the operator may have taken it out since.
+func (g *gateway) hearRemoval(told place) {
+	before := g.tenant.placeIn(told.Prefix, told.CIDR)
+	after := before
+	after.Lost = false
+	after = after.seen(told.Given, told.Seq)
+	after.Least = out
+	if told.Seq >= g.tenant.Places[told.Prefix].Seq && after != before {
+		g.tenant.Places[told.Prefix] = after
+		g.unsaved = true
+		g.stale = true
+	}
+}
+
+// openRemovals returns those of another gateway's that it has not yet undone, going by the prefixes that have just been read.
+func (g *gateway) openRemovals(vm string, prefixes []api.Prefix) map[string]removal {
+	open := map[string]removal{}
+	for _, p := range prefixes {
+		r, exists := g.tenant.Peers[vm].Removals[p.Name]
+		if !exists || r.Place.CIDR != p.CIDR {
+			continue
+		}
+		r.Done = roleIn(p, vm) == out
+		if r.Done || p.Seq == r.Place.Seq && g.isLeaving(vm) {
+			open[p.Name] = r
+		}
+	}
+	return open
+}

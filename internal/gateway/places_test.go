@@ -1,0 +1,230 @@
+package gateway
+
+import (
+	"encoding/json"
+	"encoding/pem"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"path"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-mobile/perch/api"
+)
+
+// A site is an API with the tenant blue, whose gateways one and two are in the prefixes default and partner.
+type site struct {
+	*testing.T
+	client *api.Client
+	disks  map[string]string
+
+	mu         sync.Mutex
+	prefixes   map[string]api.Prefix
+	seq        uint64
+	loseAnswer bool // the next write of partner is saved, and answered with an error
+}
+
+var siteAddrs = map[string]netip.Addr{"one": netip.MustParseAddr("10.0.0.1"), "two": netip.MustParseAddr("10.0.0.2")}
+
+func newSite(t *testing.T) *site {
+	s := &site{T: t, disks: map[string]string{"one": t.TempDir(), "two": t.TempDir()}, prefixes: map[string]api.Prefix{
+		"default": {Name: "default", CIDR: netip.MustParsePrefix("0.0.0.0/0")},
+		"partner": {Name: "partner", CIDR: netip.MustParsePrefix("192.0.2.0/24")},
+	}}
+	s.set("default", "one", "two")
+	s.set("partner", "one", "two")
+	server := httptest.NewTLSServer(s)
+	t.Cleanup(server.Close)
+	var err error
+	s.client, err = api.New(api.Config{Servers: []string{server.URL}, CA: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})})
+	s.must(err)
+	t.Cleanup(func() { s.client.Close() })
+	return s
+}
+
+func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	refuse := func(status int) any {
+		w.Header().Set("Content-Type", "application/problem+json")
+		w.WriteHeader(status)
+		return map[string]any{"status": status, "code": "refused"}
+	}
+	var answer any
+	switch name := path.Base(r.URL.Path); {
+	case name == "blue":
+		answer = api.Tenant{CIDR: netip.MustParsePrefix("10.0.0.0/16")}
+	case name == "prefixes":
+		answer = map[string]any{"items": []api.Prefix{s.prefixes["default"], s.prefixes["partner"]}}
+	case r.Method == http.MethodGet:
+		answer = api.VM{Address: siteAddrs[name]}
+	case r.Header.Get("If-Match") != fmt.Sprintf(`"%d"`, s.prefixes[name].Seq):
+		answer = refuse(http.StatusPreconditionFailed)
+	default:
+		var body api.Prefix
+		if err := json.NewDecoder(r.Body).Decode(&body); err != nil {
+			s.Error(err)
+		}
+		answer = s.write(name, body.Via, body.Standby)
+		if name == "partner" && s.loseAnswer {
+			s.loseAnswer = false
+			answer = refuse(http.StatusTeapot) // one that the client does not retry
+		}
+	}
+	json.NewEncoder(w).Encode(answer)
+}
+
+func (s *site) write(name string, via, standby []string) api.Prefix {
+	s.seq++
+	s.prefixes[name] = api.Prefix{Name: name, CIDR: s.prefixes[name].CIDR, Via: via, Standby: standby, Seq: s.seq}
+	return s.prefixes[name]
+}
+
+// set is the operator's write.
+func (s *site) set(name string, via ...string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.write(name, via, nil)
+}
+
+func (s *site) expect(name string, via ...string) {
+	s.Helper()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if got := slices.Sorted(slices.Values(s.prefixes[name].Via)); !slices.Equal(got, via) {
+		s.Fatalf("%s is via %v, and not %v", name, got, via)
+	}
+}
+
+func (s *site) must(err error) {
+	s.Helper()
+	if err != nil {
+		s.Fatal(err)
+	}
+}
+
+// boot returns a new process on the VM's disk.
+func (s *site) boot(vm string) *gateway {
+	return newGateway(s.client, nil, Config{Tenant: "blue", VM: vm, Prefix: "default", StateDir: s.disks[vm], Logger: slog.New(slog.DiscardHandler)}, ipv4)
+}
+
+// correct has a gateway correct the exits by what it last read.
+func (s *site) correct(g *gateway, limit role) error {
+	g.foundAt = siteAddrs[g.VM]
+	g.stale = false
+	defer func() { s.must(g.save()) }()
+	return g.correctExits(s.Context(), limit)
+}
+
+func (s *site) step(g *gateway, limit role) *gateway {
+	s.Helper()
+	s.must(g.read(s.Context()))
+	s.must(s.correct(g, limit))
+	return g
+}
+
+// takeOneOut has the gateway two do that on request, and returns what it would tell.
+func (s *site) takeOneOut() place {
+	s.Helper()
+	two := s.step(s.boot("two"), member)
+	two.hearState(message{from: siteAddrs["one"], word: leave})
+	s.step(two, member)
+	s.expect("partner", "two")
+	r := s.step(s.boot("two"), member).tenant.Peers["one"].Removals["partner"]
+	if !r.Done {
+		s.Fatal("after a restart, it has no removal to tell of")
+	}
+	return r.Place
+}
+
+// Bug 1551.
+func TestAGatewayGoesBackOnlyWhereAGatewayTookItOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(s *site, one *gateway)
+		via       []string
+	}{
+		"it left": {func(s *site, one *gateway) {
+			s.step(one, out)
+			s.expect("partner", "two")
+		}, []string{"one", "two"}},
+		"it left, and got no answer": {func(s *site, one *gateway) {
+			s.mu.Lock()
+			s.loseAnswer = true
+			s.mu.Unlock()
+			if s.correct(one, out) == nil {
+				s.Fatal("the write was answered")
+			}
+			s.expect("partner", "two")
+		}, []string{"one", "two"}},
+		"another gateway took it out, and says so late": {func(s *site, one *gateway) {
+			told := s.takeOneOut()
+			s.step(one, out).hearRemoval(told)
+			s.must(one.save())
+		}, []string{"one", "two"}},
+		"it stepped back to standby, and another gateway took it out": {func(s *site, one *gateway) {
+			s.step(one, standby)
+			told := s.takeOneOut()
+			s.step(one, member).hearRemoval(told)
+			s.must(one.save())
+		}, []string{"one", "two"}},
+		"the operator took it out after a crash": {func(s *site, _ *gateway) {
+			s.set("partner", "two")
+			s.step(s.boot("one"), out)
+		}, []string{"two"}},
+		"the operator took it out while it hung": {func(s *site, one *gateway) {
+			s.set("partner", "two")
+			if s.correct(one, out) == nil {
+				s.Fatal("a write by an old read was saved")
+			}
+		}, []string{"two"}},
+		"the operator replaced it as the last VM": {func(s *site, one *gateway) {
+			s.set("partner", "one")
+			s.step(s.step(one, standby), out)
+			s.set("partner", "upf")
+		}, []string{"upf"}},
+		"the operator took it out, and it hears of an earlier removal": {func(s *site, one *gateway) {
+			told := s.takeOneOut()
+			one.hearRemoval(told)
+			s.step(one, member)
+			s.expect("partner", "one", "two")
+			s.set("partner", "two")
+			s.step(one, member).hearRemoval(told)
+			s.must(one.save())
+		}, []string{"two"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			c.meanwhile(s, s.step(s.boot("one"), member))
+			s.step(s.boot("one"), member)
+			s.expect("default", "one", "two")
+			s.expect("partner", c.via...)
+		})
+	}
+}
+
+// Bug 1553.
+func TestASilenceIsJudgedOnceAcrossRestarts(t *testing.T) {
+	s := newSite(t)
+	one := s.step(s.boot("one"), member)
+	one.hearState(message{from: siteAddrs["two"], word: stay})
+	s.must(one.save())
+	restartAndListen := func(d time.Duration) {
+		one := s.step(s.boot("one"), member)
+		one.peers = &peers{}
+		one.deafAt = time.Now().Add(-d)
+		s.must(one.demoteSilentPeers(t.Context()))
+		s.must(one.save())
+	}
+	restartAndListen(0)
+	s.expect("default", "one", "two")
+	restartAndListen(silence)
+	s.expect("default", "one")
+	s.set("default", "one", "two")
+	restartAndListen(silence)
+	s.expect("default", "one", "two")
+}
