@@ -470,6 +470,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1553](1553-restarted-gateway-misses-a-hang.md) | a gateway that has restarted does not pass over one that hangs | fixed |
 | [1554](1554-gateway-parked-with-no-api.md) | a gateway that is parked while it has no API goes on announcing | fixed |
 | [1555](1555-gateway-on-a-headless-host-stays-out.md) | a gateway on a headless host cannot come back | open |
+| [1556](1556-no-bird-after-the-way-back.md) | the changelog's way back leaves a gateway with no BIRD | fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | partly fixed |
 | [P4](P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |
