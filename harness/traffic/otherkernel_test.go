@@ -30,7 +30,7 @@ func TestOnAnOlderStockKernel(t *testing.T) {
 	}{
 		"agents on the oldest":    {"oldest-kernel", ".", []string{*onOtherKernel, "-police"}},
 		"checksums on the oldest": {"oldest-kernel", kernelPackage, []string{lateChecksums}},
-		"checksums on 6.12":       {"other-kernel", kernelPackage, []string{lateChecksums}},
+		"checksums on 6.12":       {"other-kernel", kernelPackage, []string{lateChecksums + "|AreWiredInTime"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

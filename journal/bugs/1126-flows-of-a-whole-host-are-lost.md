@@ -24,3 +24,4 @@ All VMs share one window for each host, and repeats back off. Eight goroutines i
 
 That script also wants every flow within 3 s, and has never passed. On 8 cores, at a load average of 21, it lacked 612 of 3,000 sampled flows after 3 s, and none after 4 s.
 Two importers in place of eight were slower. A profile has the largest part of the new host's time in Linux's writes to the trie, which has one lock for all ports.
+`TestTheFlowsOfAWholeHostAreImportedInTime` is the expected failure, and times only those writes.

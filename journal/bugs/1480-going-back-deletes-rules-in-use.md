@@ -26,4 +26,4 @@ By reasoning, a port that it has yet to reach also does not follow its own VM's 
 
 ## Test
 
-`TestAPortKeepsItsRulesWhileItsHostGoesBack`.
+`TestAPortKeepsItsRulesWhileItsHostGoesBack`, which also has the expected failure.

@@ -24,7 +24,7 @@ One plan still unwires them all, as a stopped VM must not send.
 ## Test
 
 The expected failure counted the ports of one plan, and so asked for a cure that would let stopped VMs send. `TestACrowdOfPortsIsUnwiredInAMoment` takes its place:
-it unwires 3,000 ports in a real kernel, with no netlink socket and within a second of processor time. `TestACrowdOfPortsIsUnwiredInOnePlan` has the order.
+it unwires 3,000 ports in a real kernel, with no netlink socket and within 3 s. `TestACrowdOfPortsIsUnwiredInOnePlan` has the order.
 
 ## Cost
 

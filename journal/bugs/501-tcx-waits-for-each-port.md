@@ -23,4 +23,4 @@ Expedited grace periods shorten the wait. On Linux 6.12 in QEMU with an emulated
 
 ## Test
 
-None fails, as CI's kernel does not wait, and `TestOnAnOlderStockKernel` has no deadlines. `bench/linux/tables` prints the time.
+`TestHundredsOfNewPortsAreWiredInTime` is expected to fail where `TestOnAnOlderStockKernel` runs it. `bench/linux/tables` prints the time.

@@ -159,8 +159,11 @@ func (h *handovers) deliver(ctx context.Context, to netip.Addr, owner firewall.O
 }
 
 func (h *handovers) encode(head handoverHead, flows []firewall.Flow) packet {
-	payload, _ := binary.Append(nil, binary.BigEndian, head) // both have fixed sizes, so neither can fail
-	payload, _ = binary.Append(payload, binary.BigEndian, flows)
+	payload, _ := binary.Append(nil, binary.BigEndian, head) // it has a fixed size, so that cannot fail
+	payload = slices.Grow(payload, len(flows)*firewall.FlowSize+probe.TagSize)
+	for i := range flows {
+		payload = flows[i].AppendTo(payload)
+	}
 	return appendPacket(nil, pingTenant, handoverAddr, append(payload, probe.NewSigner(h.config.ProbeKey).Tag(payload)...))
 }
 
@@ -174,7 +177,7 @@ func (h *handovers) receive(p packet, from netip.AddrPort, signer *probe.Signer)
 		return false
 	}
 	flows := payload[n : len(payload)-probe.TagSize]
-	if len(flows) < flowSize {
+	if len(flows) < firewall.FlowSize {
 		if acked, waits := h.unacked.LoadAndDelete(head.Serial); waits {
 			close(acked.(chan struct{}))
 		}
@@ -189,8 +192,6 @@ func (h *handovers) receive(p packet, from netip.AddrPort, signer *probe.Signer)
 	}
 	return true
 }
-
-var flowSize = binary.Size(firewall.Flow{})
 
 func (h *handovers) importAll(take func(parcel) bool) {
 	for {
@@ -207,8 +208,10 @@ func (h *handovers) importAll(take func(parcel) bool) {
 }
 
 func (u unopened) open() parcel {
-	p := parcel{from: u.from, head: u.head, flows: make([]firewall.Flow, len(u.flows)/flowSize)}
-	_, _ = binary.Decode(u.flows, binary.BigEndian, p.flows) // there are enough bytes for so many
+	p := parcel{from: u.from, head: u.head, flows: make([]firewall.Flow, len(u.flows)/firewall.FlowSize)}
+	for i := range p.flows {
+		p.flows[i] = firewall.DecodeFlow((*[firewall.FlowSize]byte)(u.flows[i*firewall.FlowSize:]))
+	}
 	p.owner, p.namesOwner = p.flows[0].Owner(u.head.Port)
 	if p.namesOwner {
 		p.flows = p.flows[1:]

@@ -199,21 +199,29 @@ func TestAfterARestartPortsWaitTheirTurnForTheNewProgram(t *testing.T) {
 // Bug 451. Other changes wait meanwhile. With no netlink socket, the work cannot wait for Linux's locks on devices or on nftables.
 func TestACrowdOfPortsIsUnwiredInAMoment(t *testing.T) {
 	t.Parallel()
-	const crowd, firstDevice = 3000, 1000
+	const crowd, withDevices, firstDevice = 3000, 400, 1000
 	h := newSite(t, 1).hosts[0]
-	var steps []mirror.Step
-	for i := range crowd {
+	steps := h.crowd(withDevices) // enough to miss the deadline if Linux made each wait for a grace period
+	h.apply(steps...)
+	for i := range steps {
+		steps[i].Op = mirror.Unwire
+	}
+	for i := withDevices; i < crowd; i++ {
 		w := mirror.Wiring{Port: route.Port(i + 1), Tenant: blue, Addr: netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)})}
 		must(t, h.Do(func() error { return h.kernel.enter(wiredPort{Wiring: w, device: int32(firstDevice + i)}) }))
 		steps = append(steps, mirror.Step{Op: mirror.Unwire, Wiring: w})
 	}
 	must(t, errors.Join(h.kernel.routing.Close(), h.kernel.filter.Close()))
 	var began, ended unix.Timespec
+	deadline := time.Now().Add(convergence)
 	must(t, h.Do(func() error { // which keeps to one thread
 		untimed := unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &began)
 		_, err := h.kernel.Apply(steps)
 		return errors.Join(untimed, err, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &ended))
 	}))
+	if late := time.Since(deadline); late > 0 {
+		t.Errorf("the last port was unwired %v late", late)
+	}
 	took, left := time.Duration(ended.Nano()-began.Nano()), len(h.counters().Ports)
 	t.Logf("%d ports took %v of processor time", crowd, took)
 	if took > time.Second || left > 0 {

@@ -1,10 +1,12 @@
 package kernel
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/host/kernel/firewall"
 	"github.com/kestrel-mobile/perch/internal/host/mirror"
 	"github.com/kestrel-mobile/perch/internal/protocol/policy"
@@ -109,9 +111,18 @@ func TestAPortKeepsItsRulesWhileItsHostGoesBack(t *testing.T) {
 	sender, guarded := h.start(blue, "10.0.0.1"), h.start(blue, "10.0.0.2")
 	h.apply(mirror.Step{Op: mirror.SetGroupSets, Tenant: blue, GroupSets: &mirror.GroupSets{0: {}, 1: setWith(allow(route.In, policy.UDP, 9))}},
 		mirror.Step{Op: mirror.Regroup, Wiring: guarded.Wiring, Groups: route.GroupsOf(1, false)})
-	_, err := h.kernel.policies.sets.sweep(func(key firewall.SetKey, _ firewall.Set) bool { return key.Version() != 0 })
-	must(t, err)
 	heard := guarded.tap("eth0")
+	sets := h.kernel.policies.sets
+	must(t, sets.remove(firewall.KeyOfSet(blue, 1).In(h.kernel.wired[guarded.Port].version)))
+	knownbug.Expect(t, knownbug.Bug{ID: "1480", Failure: "half deleted"}, func() error {
+		sender.send(packet{from: sender.Addr, to: guarded.Addr, toPort: 9})
+		if len(heard.secrets()) == 0 {
+			return errors.New("a packet was lost while the port's version was half deleted")
+		}
+		return nil
+	})
+	_, err := sets.sweep(func(key firewall.SetKey, _ firewall.Set) bool { return key.Version() != 0 })
+	must(t, err)
 	sender.send(packet{from: sender.Addr, to: guarded.Addr, toPort: 10})
 	heard.expect(0, "on a port that its group forbids, the VM")
 	sender.send(packet{from: sender.Addr, to: guarded.Addr, toPort: 9})

@@ -167,7 +167,7 @@ func TestWiringDoesNotWaitUntilACrowdOfProgramsIsDetached(t *testing.T) {
 func TestAnotherToolsMapsAreNotTakenForAnEarlierAgents(t *testing.T) {
 	t.Parallel()
 	h := newSite(t, 0).newHost(1)
-	h.plug(blue, "10.0.0.1")
+	client := h.plug(blue, "10.0.0.1")
 	counts, err := ebpf.NewMap(&ebpf.MapSpec{Name: "counts", Type: ebpf.Array, KeySize: 4, ValueSize: 8, MaxEntries: 1})
 	must(t, err)
 	defer counts.Close()
@@ -180,6 +180,11 @@ func TestAnotherToolsMapsAreNotTakenForAnEarlierAgents(t *testing.T) {
 	h.open()
 	if h.kernel.filled {
 		t.Error("the agent takes the maps for an earlier agent's")
+	}
+	h.setup()
+	h.apply(mirror.Step{Op: mirror.Wire, Wiring: client.Wiring})
+	if !client.reaches(h.start(blue, "10.0.0.2")) {
+		t.Error("the port does not forward")
 	}
 }
 
