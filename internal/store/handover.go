@@ -50,13 +50,20 @@ func (n *node) yieldWhenSlow() {
 			continue
 		}
 		switch n.yields.Store(0); {
-		case n.disk.hangs():
+		case n.disk.hangs(), !n.disk.crawls() && !n.disk.took.lastingSlow():
+		case n.store.needsEveryServer(): // writes would wait for this disk all the same
 		case n.disk.crawls():
 			n.yieldInMidWrite()
-		case n.disk.took.lastingSlow():
+		default:
 			n.yieldBetweenWrites()
 		}
 	}
+}
+
+// needsEveryServer reports whether too few witnesses are at work to stand in for a server.
+func (s *Store) needsEveryServer() bool {
+	c := s.convene(s.rosterInForce())
+	return !c.Witnessed(c.witnessUp)
 }
 
 func (n *node) yieldBetweenWrites() {
@@ -77,10 +84,6 @@ func (n *node) yieldInMidWrite() {
 	heir := n.serverFasterThan(verySlowWrite, n.disk.current().Last)
 	if heir == "" {
 		return
-	}
-	// This election is lost if the write ends first. So it gets long rounds only if it needs this server's vote.
-	if c := n.store.convene(n.store.rosterInForce()); !c.Witnessed(c.witnessUp) {
-		n.warnOfSlowElection()
 	}
 	if !n.disk.crawls() {
 		return

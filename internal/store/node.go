@@ -51,12 +51,13 @@ type node struct {
 	raft    *raft.Raft
 	started atomic.Bool
 
-	inbox    chan raft.RPC
-	heard    atomic.Pointer[time.Time] // when a leader last spoke
-	heardAt  atomic.Int64              // the same in running time
-	incoming incomingSnapshot
-	parts    incomingEntry
-	logGrew  monitor
+	inbox     chan raft.RPC
+	heard     atomic.Pointer[time.Time]  // when a leader last spoke
+	heardAt   atomic.Int64               // the same in running time
+	announced atomic.Pointer[leadership] // who that was: see announcedLeader
+	incoming  incomingSnapshot
+	parts     incomingEntry
+	logGrew   monitor
 
 	gates       gates
 	fences      fences
@@ -242,10 +243,13 @@ func (n *node) watch() {
 		if n.floor.Load() != nil && n.leaderIsSilent() { // Raft would never notice
 			now = leadership{}
 		}
+		if announced, ok := n.announcedLeader(term); ok {
+			now = announced
+		}
 		n.paceElections(&pace, now.name != "", term)
 		leading := now.name == n.store.name
 		if n.store.leader.set(now) {
-			n.store.logger.Info("the leader has changed", "leader", now.name, "term", term)
+			n.store.logger.Info("the leader has changed", "leader", now.name, "term", max(term, now.term))
 			if leading { // Raft hides its own first entry, and attempts of earlier terms wait to see one
 				go n.store.append(blank(term))
 			}

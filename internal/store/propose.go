@@ -36,6 +36,8 @@ type Outcome struct {
 	Result []byte
 	// Confirmed says that the leader has seen to the acknowledgement: see [Forwarded.Confirm].
 	Confirmed bool
+	// Intact says that the leader's machine knew of no lost commands when it had applied this one. An earlier release does not say.
+	Intact bool
 }
 
 // A proposal is a command on its way to the log. The zero value is the empty entry of a read.
@@ -43,6 +45,7 @@ type proposal struct {
 	cmd        []byte
 	needsCheck bool // see checked.go
 	needsNote  bool // see noted.go
+	retried    bool // an earlier attempt was superseded
 }
 
 // Propose saves a command, which must not be empty, and returns what the machine
@@ -94,6 +97,9 @@ func (s *Store) submit(ctx context.Context, p proposal) Outcome {
 	if out.Fate != saved {
 		return Outcome{}
 	}
+	if _, lost := s.lostEpoch(); out.Intact && !lost {
+		return out
+	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	applied := s.machine.awaitApplied(ctx, out.At)
@@ -117,6 +123,7 @@ func (s *Store) tryLeaders(ctx context.Context, p proposal) (_ Outcome, retried 
 			case refused:
 			case superseded:
 				retried = true
+				p.retried = true
 			default:
 				return out, retried
 			}
@@ -147,9 +154,11 @@ func (s *Store) attempt(ctx context.Context, leader leadership, p proposal) Outc
 	// The leader's answer then comes later. So this server must be able to learn the entry's fate from its own log.
 	confirm := p.needsNote && leader.name != s.name && s.keepsUp(leader.term)
 
+	before := s.machine.position()
+	overdue := time.After(verySlowWrite)
 	fromLeader := make(chan Outcome, 1)
 	go func() {
-		fromLeader <- s.deliver(ctx, leader.name, Forwarded{Entry: entry, Confirm: confirm}, needsLeadersCheck)
+		fromLeader <- s.deliver(ctx, leader.name, Forwarded{Entry: entry, Confirm: confirm, Retried: p.retried && s.lags()}, needsLeadersCheck)
 	}()
 	var giveUp <-chan struct{}
 	for {
@@ -167,6 +176,10 @@ func (s *Store) attempt(ctx context.Context, leader leadership, p proposal) Outc
 			defer stop()
 			giveUp = asking.Done()
 			go s.fence(asking, leader.name, env)
+		case <-overdue:
+			asking, stop := context.WithCancel(ctx)
+			defer stop()
+			go s.askSuccessor(asking, env, before)
 		case <-giveUp:
 			return Outcome{}
 		case <-ctx.Done():

@@ -84,6 +84,8 @@ type Forwarded struct {
 	Holds Holding
 	// Confirm asks the leader to see to the acknowledgement too. The first release ignores it.
 	Confirm bool
+	// Retried says that an earlier attempt was superseded, and that the sender's disk lags. It asks for [Outcome.Intact].
+	Retried bool
 }
 
 // Piece is part of a snapshot.
@@ -138,6 +140,10 @@ func (s *Store) takeForwarded(f Forwarded, append func([]byte) Outcome) Outcome 
 		return Outcome{Fate: refused}
 	}
 	out := append(f.Entry)
+	if out.Fate == saved && f.Retried {
+		_, lost := s.lostEpoch()
+		out.Intact = !lost
+	}
 	if f.Confirm && out.Fate == saved {
 		ctx, cancel := context.WithTimeout(s.ctx, s.confirmWait())
 		defer cancel()
@@ -181,6 +187,7 @@ func (v service) follow(a Appending, reply *Reply[raft.AppendEntriesResponse]) e
 		n.heardAt.Store(int64(n.clock.now()))
 		n.elections.restart()
 		n.yields.Store(int64(a.Yields))
+		n.noteAnnounced(req)
 	}
 	if isHeartbeat(req) && req.Term == term {
 		// Answered here, so that a slow disk does not cost the leader its lease.

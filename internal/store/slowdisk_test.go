@@ -362,7 +362,7 @@ func (c *cluster) noWriteFails(through string) error {
 	return nil
 }
 
-// What is left of bug 347. The server learns what became of its writes from its own log, after three more syncs.
+// What is left of bug 347. The server gets the result of a write that it has itself committed only from its own machine, some syncs later.
 func TestNoWriteFailsWhileALeaderWithAVerySlowDiskGivesWay(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1)
@@ -371,7 +371,7 @@ func TestNoWriteFailsWhileALeaderWithAVerySlowDiskGivesWay(t *testing.T) {
 	knownbug.Expect(t, knownbug.Bug{ID: "347", Failure: "writes failed", Sometimes: true}, func() error { return c.noWriteFails(leader) })
 }
 
-// What is left of bug 347. With two reflectors down, the heir needs the vote of the slow server.
+// What is left of bug 347. With two reflectors down, every write needs the slow server, whoever leads.
 func TestNoWriteFailsInAHandoverWhoseElectionNeedsTheSlowDisk(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 3)

@@ -1,6 +1,6 @@
 # Bug 347: a leader with a slow disk keeps the lead for good
 
-State: partly fixed. Writes still fail meanwhile if they are sent to that server, or if the election needs a slow disk
+State: partly fixed. The last write that it committed can still fail, and so can writes that need its disk
 
 Found by the tester of the core.
 
@@ -24,10 +24,17 @@ Giving way at the first slow sync was not built: any disk has one now and then (
 The election may need the slow server's vote, or a witness that is as slow. Its rounds of 200 ms then failed one after another ([bug 48](48-slow-disks-elect-nobody.md)).
 So the leader's last heartbeats say what its disk takes, and the others give a round four times that, up to 2 s.
 
-**What is left.** The slow server learns what became of the writes that it took from its own log, some syncs later: 10 of 20 failed with 1.9 s for each. The Go client asks another server after 200 ms.
-And an election that needs a very slow disk is still slow. These are the writes that failed, of 60 in 12 s through a healthy server, in three runs each in one process:
+The slow server learnt what became of its writes from its own log, some syncs later: 10 or 20 of 20 failed with 1.9 s for each, in two runs.
+Now it takes the heir's word for who leads, asks it which attempts its log has passed over, and sends those again (`internal/store/deposed.go`). Then 1 of 20 failed, in each of three runs. An heir of an earlier release does not answer that.
 
-| Each sync | Other fault | With only the first fix | Now |
+A leader no longer hands over while too few witnesses are at work to do without it, as every write would still wait for its disk.
+With two reflectors down and 1 s for each sync, 6 to 10 of 20 writes failed in four runs, where all 20 had in two.
+
+**What is left.** Those writes, which need up to four syncs of that disk. And a write that the slow server had already committed gets its result only from that server's machine: the heir keeps none.
+
+The next table is from before those two changes. These are the writes that failed, of 60 in 12 s through a healthy server, in three runs each in one process:
+
+| Each sync | Other fault | With only the first fix | With long rounds in a handover |
 |---|---|---|---|
 | 0.5 s | two reflectors down | 20, 20, 20 | 0, 0, 1 |
 | 0.75 s | two reflectors down | 37, 50, 40 | 9, 8, 16 |
@@ -44,6 +51,7 @@ If most servers have slow disks, there is no better leader.
 `TestALeaderWithASlowDiskGivesWay`, `TestALeaderWithAVerySlowDiskGivesWayInMidWrite` and `TestTheElectionOfAHandoverAllowsForTheLeadersDisk` each fail without their part of the fix.
 `TestALeaderHasNoHeirWhileItWouldStillWaitForASlowDisk` and `TestOneVerySlowWriteCostsNoHandover` hold it to handovers that help.
 `TestNoWriteFailsWhileALeaderWithAVerySlowDiskGivesWay` passed through a follower, in its one run, and now writes through the slow server. It and `TestNoWriteFailsInAHandoverWhoseElectionNeedsTheSlowDisk` are expected to fail.
+`TestAWriteThatWaitsForASlowLeadersDiskGoesToItsHeir` fails unless the heir is asked, and `TestASuccessorCallsNoSavedAttemptSuperseded` holds its answer to the log.
 The tester's script is `checks/run leader-with-a-slow-disk`. With 1.1, 1.7 and 1.9 s for each sync, all 300 writes were saved and the host got ready, in one run each.
 
 ## Cost
