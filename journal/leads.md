@@ -17,7 +17,7 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | U45 | Servers lost their leader when all reflectors restarted | Profile the making of the image |
 | U52 | A trace by address walks its tenant's VMs under the lock that writes need | With 400,000 VMs it took 23 to 40 ms on a crowded machine, which breaks no deadline. Walk a copy |
 | M4 | At 4,000 hosts and five servers, 5,164 probes were lost after a loss of power, two emptied disks and a split | Rule out the recorder |
-| 782, 257 | Marked fixed, but the audit's `edges-flicker` and `store/server-catches-up-behind-slow-link` have failed since | Run each five times |
+| 782 | Marked fixed, but the audit's `edges-flicker` has failed since | Run it five times |
 | 1001, 1002 | Fixed in commits that were lost. 1002 may be a needless dial in the scenario `edge-lost`; nothing is known of 1001 | Loop `edge-lost` under load |
 | | `devices-come-and-go-during-a-listing` failed one run of two after the fix of bug 1481. A restarted agent still asks Linux once about each port before its first plan | Time `Read` while devices come and go |
 | | A host's census now has its VMs' groups, and 87a1b11d's does not | Restore while hosts of both releases are headless |
@@ -25,7 +25,6 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | | A prefix whose VMs are all parked is still announced | Script it |
 | | Moves and parks of a VM with many prefixes are not weighed. A repeated batch pays again for the ops that it has saved | A flood of each |
 | | A probe in flight was dropped as its VM moved to the sender's own host, in five records. By reading, the old host drops it on purpose: to relay it back would visit a host twice, which D8 forbids | Script it |
-| | With 0.3 s for each sync, 3 to 23% of reads got 503 | Script it |
 | | In an upgrade from 9c4be32 to 87a1b11d, a host whose agent is away for 5 s is called down, as only the new program echoes pings | None: this release has no sessions with 9c4be32 |
 | | At a load average of over 200, `TestABadTrunkEndsAndHarmsNobodyElse` failed once. It reads a connection's last words, which a close can overtake | Have it wait for the words |
 

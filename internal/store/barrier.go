@@ -37,8 +37,15 @@ func (s *Store) VouchedBarrier(ctx context.Context) error {
 
 // commitBlank commits an empty entry, and asks the witnesses about it.
 func (s *Store) commitBlank(ask func(context.Context, guard.Position) Noting) passage {
-	ctx, cancel := context.WithTimeout(s.ctx, patience)
+	ctx, cancel := context.WithTimeout(s.ctx, recordWait)
 	defer cancel()
+	// Slow disks get as long as they do for a write. An election does not.
+	first := s.leader.get()
+	defer time.AfterFunc(patience, func() {
+		if first.name == "" || s.leader.get() != first {
+			cancel()
+		}
+	}).Stop()
 	for { // again if the leader is lost between the two steps
 		at := s.submit(ctx, proposal{}).At
 		if at.Index == 0 {

@@ -343,6 +343,14 @@ func TestOneVerySlowWriteCostsNoHandover(t *testing.T) {
 	}
 }
 
+// Bug 1423. A read needs the leader's sync, a follower's and the witness's.
+func TestAReadGetsAsLongAsAWriteForSlowDisks(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	c.slowSyncsOf(680*time.Millisecond, c.everyone()...)
+	c.until("a read succeeds", func() bool { return c.node("c1").VouchedBarrier(t.Context()) == nil })
+}
+
 // noWriteFails sends 20 writes through a server, five a second.
 func (c *cluster) noWriteFails(through string) error {
 	var writes sync.WaitGroup

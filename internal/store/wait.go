@@ -58,10 +58,14 @@ func (m *monitor) await(ctx context.Context, ready func() bool) bool {
 
 // shared lets many callers use one run of a job, which begins after they called.
 type shared[T any] struct {
-	running sync.Mutex
-	mu      sync.Mutex
-	next    *sharedRun[T] // has not begun
+	mu   sync.Mutex
+	next *sharedRun[T] // has not begun
+	last *sharedRun[T] // began before it
 }
+
+// longestTurn is how long a run waits for the one before it. After that they overlap,
+// or with slow disks a caller would need time for two.
+const longestTurn = patience / 4
 
 type sharedRun[T any] struct {
 	done  chan struct{}
@@ -75,11 +79,17 @@ func (s *shared[T]) do(ctx context.Context, job func() T) (value T) {
 	if run == nil {
 		run = &sharedRun[T]{done: make(chan struct{})}
 		s.next = run
+		before := s.last
 		go func() {
-			s.running.Lock()
-			defer s.running.Unlock()
+			if before != nil {
+				select {
+				case <-before.done:
+				case <-time.After(longestTurn):
+				}
+			}
 			s.mu.Lock()
 			s.next = nil
+			s.last = run
 			s.mu.Unlock()
 			run.value = job()
 			close(run.done)

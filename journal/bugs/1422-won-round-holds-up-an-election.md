@@ -19,7 +19,7 @@ A round ends when its term has a leader, or when the library begins a pre-vote, 
 
 ## Test
 
-`TestARoundThatWasWonHoldsUpNoLaterElection` fails without the fix.
+`TestARoundThatWasWonHoldsUpNoLaterElection` fails without the fix. The script passed in 4 runs of 4 with it.
 
 ## Cost
 

@@ -446,6 +446,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1442](1442-stray-reset-is-believed.md) | one stray reset in 128 shortens a connection's life | open |
 | [1443](1443-staged-batch-runs-out-of-time.md) | on slow links, a batch that changes eight VMs' groups gets 504 | fixed |
 | [1444](1444-moved-server-takes-a-request-for-a-reply.md) | a server that has just moved takes a forbidden request for a reply | fixed |
+| [1423](1423-slow-disks-fail-reads.md) | with slow disks, reads get 503 while writes succeed | fixed |
 | [1460](1460-move-to-own-host.md) | a move of a VM to its own host, just as that agent goes away, cuts it off | fixed |
 | [1461](1461-tunnel-fails-in-part.md) | a tunnel that fails between some hosts, or for large packets, is not noticed | fixed |
 | [1462](1462-parked-prefix-is-announced.md) | a prefix whose VMs are all parked is still announced | fixed |
