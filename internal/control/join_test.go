@@ -5,11 +5,13 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
@@ -66,8 +68,15 @@ func TestAJoinerGetsACertificateForItsOwnKeyAndRoleAlone(t *testing.T) {
 
 func TestAJoinThatLosesToARivalOnAnotherServerSpendsNothing(t *testing.T) {
 	t.Parallel()
+	if err := loseToARival(t, level.L12); err != nil {
+		t.Error(err)
+	}
+	knownbug.Expect(t, knownbug.Bug{ID: "447", Failure: "got 403"}, func() error { return loseToARival(t, level.L11) })
+}
+
+func loseToARival(t *testing.T, at level.Level) error {
 	r := newRig(t, 0)
-	must(r.log.Propose(t.Context(), intent.Command{At: time.Now(), Raise: level.L12}.Encode()))
+	must(r.log.Propose(t.Context(), intent.Command{At: time.Now(), Raise: at}.Encode()))
 	secret := r.grant("one", api.Grant{Role: api.Invited, Joins: "reflector", TTLSeconds: 60})
 	joinWithANewKey := func() int {
 		csr := must(x509.CreateCertificateRequest(rand.Reader, new(x509.CertificateRequest), must(pki.NewKey())))
@@ -80,6 +89,7 @@ func TestAJoinThatLosesToARivalOnAnotherServerSpendsNothing(t *testing.T) {
 	}
 	r.log.rivalWon = false
 	if status := joinWithANewKey(); status != http.StatusOK {
-		t.Errorf("another machine with the loser's invitation got %d", status)
+		return fmt.Errorf("another machine with the loser's invitation got %d", status)
 	}
+	return nil
 }

@@ -327,7 +327,7 @@ func TestTheElectionOfAHandoverAllowsForTheLeadersDisk(t *testing.T) {
 		old.disk.took.add(0)
 		old.warnOfSlowElection()
 		heir.paceElections(&electionPace{}, false, 1)
-		return heir.raft.ReloadableConfig().ElectionTimeout >= patience && heir.elections.wait.Load() == int64(patience)
+		return heir.raft.ReloadableConfig().ElectionTimeout == longestRound && heir.elections.wait.Load() == int64(patience)
 	})
 }
 

@@ -19,6 +19,7 @@ It has 4 s, as long as the leader stays the same. It waits for the one before it
 ## Test
 
 `TestAReadGetsAsLongAsAWriteForSlowDisks` printed "gave up waiting until a read succeeds" without the fix. The script passed with 0.4 and 0.5 s, in one run each.
+The tester of the store found the same with 1.1 s on the only reflector: 12 of 22 reads got 503. With the fix, `checks/run slow-reflector-stops-no-reads` passed, in one run.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Bug 447: a join that loses to a rival has spent its invitation
 
-State: fixed
+State: partly fixed. It is left only below level 12, whose rules are frozen
 
 ## How it showed
 
@@ -19,7 +19,7 @@ A join that has been repeated is not withdrawn, since the roster may have taken 
 
 ## Test
 
-`TestAJoinThatLosesToARivalSpendsNothing`, and `checks/run refused-rival-join`. Both failed without the fix. `TestAJoinThatLosesToARivalOnAnotherServerSpendsNothing` got 403 without the withdrawal.
+`TestAJoinThatLosesToARivalSpendsNothing`, and `checks/run refused-rival-join`. Both failed without the fix. `TestAJoinThatLosesToARivalOnAnotherServerSpendsNothing` got 403 without the withdrawal, and is expected to at level 11.
 `TestAJoinIsWithdrawnOnlyIfItWasNotRepeated` holds an invitation to one node.
 
 ## Cost

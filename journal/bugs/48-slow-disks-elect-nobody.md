@@ -35,7 +35,7 @@ Both outside checks pass now: with 120 ms a sync, a write was saved 1.3 s after 
 `TestAVerySlowDiskElsewhereLetsALeaderBeElected` has a voter, and a reflector, with 1.8 s for each sync. Before the last part of the fix, none of 16 such clusters had a leader after 40 s. With it, all 16 had one after 7.2 to 14.5 s.
 It replaces an expected failure that waited only 8 s, too short for the rounds that it takes to learn of the disk.
 The outside audit pointed out that this left the 3 s untested. So the same test now also holds the election to 3 s.
-Before rounds went by their calls it took 7.4 and 7.9 s with the slow voter, and 12.6 and 14.2 s with the slow reflector. Now each whole case took 2.2 or 2.3 s, and the test fails if a second round is given up.
+Before rounds went by their calls it took 7.4 and 7.9 s with the slow voter, and 12.6 and 14.2 s with the slow reflector. Now each whole case took 2.2 or 2.3 s, and the test fails if the election takes more than three terms.
 With `-race` at a load average of 150, one election of 12 took 3.1 s. So the 3 s are still marked as failing now and then.
 
 **What is left** is the three syncs in a row. With 1.1 s for each the election took 3.3 s, and `TestAnElectionAmongVerySlowDisksEndsInTime` is expected to fail.

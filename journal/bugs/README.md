@@ -114,7 +114,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [120](120-headless-host-keeps-its-doubts.md) | a headless host does not hear a VM that moved to a host which has come back | fixed |
 | [121](121-a-packet-behind-a-probe.md) | any user's program on a host sends into any tenant, behind a probe | fixed |
 | [122](122-many-hosts-cut-off.md) | with most of a fleet cut off, an agent stalls on each verdict and for seconds on a reading | fixed |
-| [125](125-death-in-mid-write-passes-for-a-copy.md) | a node that dies in the middle of a write takes its own disk for a copy | fixed |
+| [125](125-death-in-mid-write-passes-for-a-copy.md) | a node that dies in the middle of a write takes its own disk for a copy | partly fixed |
 | [130](130-witness-is-outvoted.md) | one server and one reflector are resumed, and a confirmed write is lost although another reflector says so | partly fixed |
 | [131](131-all-resumed.md) | every server and reflector is resumed, and a host that holds a lost write cannot show it | partly fixed |
 | [132](132-resumed-single-server.md) | a single server that is resumed answers old reads, although a reflector is in reach | partly fixed |
@@ -277,7 +277,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [444](444-no-join-beside-slow-witnesses.md) | no member can join while the reflectors' disks are slow | fixed |
 | [445](445-refusals-in-plain-text.md) | a request that is no good HTTP is refused in plain text | fixed |
 | [446](446-join-overwrites-another-clusters-key.md) | a join overwrites the CA's key of another cluster | fixed |
-| [447](447-rival-joins.md) | a join that loses to a rival has spent its invitation | fixed |
+| [447](447-rival-joins.md) | a join that loses to a rival has spent its invitation | partly fixed |
 | [448](448-status-with-a-dead-nameserver.md) | with a dead nameserver, status says that no control server answers | fixed |
 | [449](449-noted-servers-replace-the-settings.md) | a noted list of servers replaces those of read-only settings | fixed |
 | [450](450-hung-disk-and-a-new-leader.md) | a control server whose disk hangs cannot forward writes to a leader that has joined since | fixed |
@@ -441,12 +441,12 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1420](1420-restore-dials-once.md) | over a round trip of more than 500 ms, a restore reaches no member | fixed |
 | [1421](1421-no-free-inodes.md) | a control server with no free inodes exits at its start | fixed |
 | [1422](1422-won-round-holds-up-an-election.md) | a leader that loses its lease soon after its election waits for that election's result | fixed |
+| [1423](1423-slow-disks-fail-reads.md) | with slow disks, reads get 503 while writes succeed | fixed |
 | [1440](1440-untracked-vm-drops-replies.md) | an untracked VM on a headless host drops the replies that a new rule allows | partly fixed |
 | [1441](1441-headless-host-believes-a-new-set.md) | a new set's wider rule out meets a headless host's former rule in | open |
 | [1442](1442-stray-reset-is-believed.md) | one stray reset in 128 shortens a connection's life | open |
 | [1443](1443-staged-batch-runs-out-of-time.md) | on slow links, a batch that changes eight VMs' groups gets 504 | fixed |
 | [1444](1444-moved-server-takes-a-request-for-a-reply.md) | a server that has just moved takes a forbidden request for a reply | fixed |
-| [1423](1423-slow-disks-fail-reads.md) | with slow disks, reads get 503 while writes succeed | fixed |
 | [1460](1460-move-to-own-host.md) | a move of a VM to its own host, just as that agent goes away, cuts it off | fixed |
 | [1461](1461-tunnel-fails-in-part.md) | a tunnel that fails between some hosts, or for large packets, is not noticed | fixed |
 | [1462](1462-parked-prefix-is-announced.md) | a prefix whose VMs are all parked is still announced | fixed |

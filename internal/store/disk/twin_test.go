@@ -1,10 +1,13 @@
 package disk
 
 import (
+	"errors"
 	"os"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/kestrel-mobile/perch/harness/knownbug"
 )
 
 // twinnedCell is stampedCell, for a cell that is kept as the commit record and the witness's are.
@@ -98,4 +101,19 @@ func TestADamagedTwinIsReplaced(t *testing.T) {
 	if !twinVouches(path) {
 		t.Error("the cell has no twin")
 	}
+}
+
+// What is left of bug 125: the disk had no room for a twin.
+func TestADeathInAWriteWithNoTwinIsNoCopy(t *testing.T) {
+	stamp, cell, path, _ := stampedCell(t)
+	_ = cell.Store(dying(func() {
+		time.Sleep(2 * stampSlack)
+		must(0, cell.write(cellWrites(appendFrame(nil, []byte(`"new"`)))[:1]))
+	}))
+	knownbug.Expect(t, knownbug.Bug{ID: "125", Failure: "taken for a copy"}, func() error {
+		if stamp.WasPutBack(stamp.Time(), path) {
+			return errors.New("its own disk is taken for a copy")
+		}
+		return nil
+	})
 }
