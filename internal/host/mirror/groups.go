@@ -90,7 +90,7 @@ func (g *securityGroups) adopt(s *State) {
 
 // SetLevel says which level the cluster is at. Below level 12 the host may go back to a release whose program cannot follow a policy's parts.
 func (m *Mirror) SetLevel(cluster level.Level) {
-	if cluster > m.level {
+	if cluster != m.level { // a restore can lower it
 		m.level = cluster
 		for _, t := range m.groupSets {
 			t.stale = true

@@ -213,6 +213,11 @@ func TestNoPolicyHasPartsWhileTheHostMayGoBack(t *testing.T) {
 	if after := anyParts(); before || !after {
 		t.Errorf("there are parts at level 11: %v; at level 12: %v", before, after)
 	}
+	s.SetLevel(level.L11) // bug 1574
+	version := s.groupSets[1].version
+	if anyParts() || s.groupSets[1].version == version {
+		t.Error("the kernel keeps its parts after a restore to level 11")
+	}
 }
 
 func TestALargeTenantsFirstVMWaitsOnlyForItsOwnRules(t *testing.T) {
