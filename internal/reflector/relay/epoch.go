@@ -21,8 +21,39 @@ type carried struct {
 type renewal struct {
 	changed  route.Seq // the last change to the list
 	parts    []wire.SignedAssign
-	due      []wire.SignedAssign // those that go with the next pings
+	plain    []wire.SignedAssign // the same parts with no Rules, which a host of the last release cannot read
+	due      int                 // the first of those that go with the next pings
+	sent     int                 // how often they have gone
+	cursor   route.Seq           // the host's, in its own history
 	hastened int                 // how often
+}
+
+// triesWithRules is how often a host that answers pings must have ignored a part before it is taken to have the last release.
+const triesWithRules = 3
+
+// next returns the parts that go with a ping. A host that missed the end of an upgrade may have the last release, and its
+// pongs do not say. So the plain form follows, unless the host lacks some of the rules and may yet take the form that tells it so.
+func (list *renewal) next() (parts []wire.SignedAssign) {
+	for i := list.due; i < min(list.due+mostSignedAssigns, len(list.parts)); i++ {
+		m := list.parts[i]
+		parts = append(parts, m)
+		if len(m.Rules) > 0 && (slices.Max(m.Rules) <= list.cursor || list.sent >= triesWithRules) {
+			parts = append(parts, list.plain[i])
+		}
+	}
+	list.sent++
+	return parts
+}
+
+// dueRenewal returns what the next ping of a host brings of its whole list.
+func (p *pings) dueRenewal(h route.HostID) []wire.SignedAssign {
+	list, ok := p.renewals[h]
+	if !ok {
+		return nil
+	}
+	parts := list.next()
+	p.renewals[h] = list
+	return parts
 }
 
 // carryOver takes the pong of a host that has missed the beginning of the epoch, and reports whether it counts.
@@ -34,7 +65,7 @@ func (r *Relay) carryOver(pong *wire.Reached) bool {
 	}
 	if pong.Renewed == r.history.Seq.Epoch() {
 		if list, ok := r.pings.renewals[h]; ok {
-			list.due = nil
+			list.due = len(list.parts)
 			r.pings.renewals[h] = list
 		}
 		pong.Cursor = givenUpTo(pong, r.intent())
@@ -46,7 +77,7 @@ func (r *Relay) carryOver(pong *wire.Reached) bool {
 		return true
 	}
 	if pong.Ready && !r.history.halted() {
-		r.renew(h, pong.Given)
+		r.renew(h, pong.Cursor, pong.Given)
 	}
 	pong.Cursor, pong.Unwired = 0, nil // by the old seqs, nobody can tell which VMs have no port
 	return matches
@@ -62,15 +93,27 @@ func (r *Relay) matchedAt(h route.HostID, census route.Census) (route.Seq, bool)
 }
 
 // renew sees to it that the next pings of a host bring its whole list, from as far as it has been given that.
-func (r *Relay) renew(h route.HostID, given route.Seq) {
+func (r *Relay) renew(h route.HostID, cursor, given route.Seq) {
 	list := r.pings.renewals[h]
 	if changed := r.rib.Changed(h); list.parts == nil || list.changed != changed {
 		list = renewal{changed: changed, parts: r.wholeList(h)}
+		for _, m := range list.parts {
+			if len(m.Rules) > 0 {
+				m.Rules = nil
+				m = r.sign(m)
+			}
+			list.plain = append(list.plain, m)
+		}
 	}
-	list.due = nil
-	if i := slices.IndexFunc(list.parts, func(m wire.SignedAssign) bool { return m.Through > given }); i >= 0 {
-		list.due = list.parts[i:min(i+mostSignedAssigns, len(list.parts))]
+	due := slices.IndexFunc(list.parts, func(m wire.SignedAssign) bool { return m.Through > given })
+	if due < 0 {
+		due = len(list.parts)
 	}
+	if due != list.due {
+		list.due = due
+		list.sent = 0
+	}
+	list.cursor = cursor
 	if list.hastened < mostHastened+len(list.parts) {
 		list.hastened++
 		r.pings.scheduler.Hasten(h)

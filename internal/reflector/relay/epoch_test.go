@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-mobile/perch/internal/host/fib"
 	"github.com/kestrel-mobile/perch/internal/host/speaker"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 	"github.com/kestrel-mobile/perch/probe"
@@ -81,6 +82,7 @@ type missed struct {
 	*speaker.Speaker
 	table *fib.Table
 	wired func(route.Port) bool // nil for a stand-in
+	isOld bool                  // it has the last release
 }
 
 type noLink struct{ wire.Link }
@@ -120,7 +122,9 @@ func (h *missed) answer(t *testing.T, s *stage) {
 			for _, m := range asked {
 				if ping, ok := m.(*wire.PingRequest); ok {
 					for _, assign := range ping.Assigns {
-						h.Give(&assign, 1)
+						if !h.isOld || wire.FrameLevel(wire.Encode(&assign)) <= level.L11 {
+							h.Give(&assign, 1)
+						}
 					}
 					helper.say(&wire.PingResult{ID: ping.ID, Reached: []wire.Reached{h.Pong(&wire.Ping{To: missedHost}).Reached}})
 				}
@@ -185,6 +189,29 @@ func TestAHeadlessHostsVMWithNoPortGetsNoRouteInANewEpoch(t *testing.T) {
 		headless, confirmed := s.relay.verdicts.Headless.Has(missedHost), len(s.relay.rib.Unannounced(missedHost, route.MaxSeq)) == 0
 		if !headless || confirmed != hasPort {
 			t.Errorf("the VM has a port: %v; its host is headless: %v; its route is confirmed: %v", hasPort, headless, confirmed)
+		}
+	}
+}
+
+// Bug 1571.
+func TestAHostOfTheLastReleaseIsBroughtItsGroupedVMsInANewEpoch(t *testing.T) {
+	for _, edited := range []route.Seq{8000, 9500} { // before the host's cursor, and after it
+		for _, isOld := range []bool{true, false} {
+			seq, _ := route.Epoch(1).Start()
+			group := route.NewGroup(key.Tenant(), 1, nil).Object()
+			group.Seq = edited
+			vm := route.VM{Placement: route.Placement{Key: key, Seq: seq + 1, Host: missedHost}, Port: 3, Groups: route.GroupsOf(1, false)}
+			s := newEpochStageAt(&wire.Image{Seq: seq + 1, Away: []route.VM{vm}, Objects: []route.Object{group}})
+			s.relay.level.Level = level.L12
+			h := newMissed(func(route.Port) bool { return true }, 3)
+			h.isOld = isOld
+			h.answer(t, s)
+			if !s.relay.verdicts.Headless.Has(missedHost) || h.table.Groups(key) != vm.Groups {
+				t.Errorf("edited at %d, old %v: the host is not headless with the backup's groups", edited, isOld)
+			}
+			if !isOld && h.table.RulesSeq(key) != edited {
+				t.Errorf("a host of this release waits for the rules of seq %d, not %d", h.table.RulesSeq(key), edited)
+			}
 		}
 	}
 }

@@ -68,7 +68,7 @@ func (p *pings) send(evidence *liveness.Reachability, sessions []*hostSession, c
 	maps.DeleteFunc(p.renewals, func(h route.HostID, _ renewal) bool { return !evidence.Suspects(h) })
 	for _, order := range p.scheduler.Due(evidence, p.helpers, now) {
 		for _, h := range order.Hosts {
-			if due := p.renewals[h].due; len(due) > 0 {
+			if due := p.dueRenewal(h); len(due) > 0 {
 				order.Assigns = append(order.Assigns, due...)
 			} else {
 				order.Assigns = append(order.Assigns, p.lacking[h].assigns...)
