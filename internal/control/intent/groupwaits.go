@@ -117,9 +117,26 @@ func (s *State) lastWidened(set *groupSet) (seq route.Seq) {
 		if s.level < level.L12 && g.seq != g.since {
 			seq = max(seq, g.seq)
 		}
+		if g.since.Epoch() < s.Epoch() && letsAnyOut(g) { // the history that was given up may have narrowed it
+			start, _ := s.Epoch().Start()
+			seq = max(seq, start)
+		}
 		seq = max(seq, g.widened)
 	}
 	return seq
+}
+
+func letsAnyOut(g *groupSet) bool { return g.size.each[route.Out] > 0 }
+
+// assumeWidened is for a cluster that has just been raised to level 12. Any edit until now may have let more out.
+func (s *State) assumeWidened() {
+	for _, g := range slices.Collect(all(s.groups.byName)) {
+		if g.Kind == route.KindGroup && g.seq != g.since {
+			edited := *g
+			edited.widened = g.seq
+			s.groups.update(&edited)
+		}
+	}
 }
 
 // mattersToReceivers reports whether a rule names one of a set's groups, or one of those lets packets out to a group.

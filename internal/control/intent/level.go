@@ -63,6 +63,7 @@ func (s *State) raise(to level.Level, founding bool) {
 	from := s.level
 	s.level = to
 	if from < level.L12 && to >= level.L12 {
+		s.assumeWidened()
 		s.beginLabels()
 		s.hadHostTokens = s.keyring.last(func(t *Token) bool { return t.Role == api.OneHost }) != nil
 	}
