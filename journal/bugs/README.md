@@ -472,6 +472,10 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1554](1554-gateway-parked-with-no-api.md) | a gateway that is parked while it has no API goes on announcing | fixed |
 | [1555](1555-gateway-on-a-headless-host-stays-out.md) | a gateway on a headless host cannot come back | open |
 | [1556](1556-no-bird-after-the-way-back.md) | the changelog's way back leaves a gateway with no BIRD | fixed |
+| [1570](1570-two-ways-round-more-open.md) | a lost VM comes back more open by a port that it had taken over, or by a second new group | fixed |
+| [1571](1571-restore-cuts-off-an-old-host.md) | a restore cuts off every VM of an old host that missed the end of an upgrade | fixed |
+| [1573](1573-wait-forgets-a-wider-rule.md) | after a finish or a restore, a wait for a rule that lets more out passes over a headless host | fixed |
+| [1574](1574-parts-outlast-a-restore.md) | after a restore to level 11, a host that goes back drops allowed packets | fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | partly fixed |
 | [P4](P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

@@ -2,6 +2,7 @@ package intent
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/kestrel-mobile/perch/api"
@@ -15,17 +16,22 @@ import (
 
 // lostPorts has the rules that lost VMs had. It is part of the header, so snapshots share it: nothing in it is changed in place.
 type lostPorts struct {
-	ports  []lostPort // in order
-	bodies []string   // as in route.PortRules, with lostGroup for each group that was lost too
+	ports []lostPort // in order
+	rules []lostRules
+	epoch route.Epoch // in which they were noted
 }
 
 type lostPort struct {
-	port route.Port
-	body int // an index of bodies
+	port  route.Port
+	rules int // an index of lostPorts.rules
 }
 
-// lostGroup stands in a rule for a group that the backup lacks. Reflectors know no names, so any group that has been made since the restore may be that one.
-const lostGroup = route.MaxSet
+type lostRules struct {
+	body string // as in route.PortRules
+	// lostGroups are those that the body names and the backup lacks, in order. Reflectors know
+	// no names, so each may be any one of the groups that have been made since the restore.
+	lostGroups []route.SetID
+}
 
 // NoteLostPorts tells a state that has just been restored what the reflectors know of the VMs.
 // For each port the first word counts, and last of all what an earlier restore has noted.
@@ -33,52 +39,80 @@ func (s *State) NoteLostPorts(heard []route.PortRules) {
 	if s.level < level.L12 {
 		return
 	}
-	var lost lostPorts
+	lost := lostPorts{epoch: s.Epoch()}
 	noted, indexes := map[route.Port]bool{}, map[string]int{}
-	note := func(port route.Port, body string) {
-		if noted[port] || s.ports.inUse[port] != 0 {
-			return
+	note := func(ports []route.Port, rules lostRules) {
+		key := fmt.Sprint(rules.lostGroups) + rules.body
+		for _, port := range ports {
+			if noted[port] {
+				continue
+			}
+			noted[port] = true
+			if _, listed := indexes[key]; !listed {
+				indexes[key] = len(lost.rules)
+				lost.rules = append(lost.rules, rules)
+			}
+			lost.ports = append(lost.ports, lostPort{port, indexes[key]})
 		}
-		noted[port] = true
-		if _, listed := indexes[body]; !listed {
-			indexes[body] = len(lost.bodies)
-			lost.bodies = append(lost.bodies, body)
-		}
-		lost.ports = append(lost.ports, lostPort{port, indexes[body]})
 	}
 	for _, h := range heard {
-		body := s.withLostGroups(h)
-		for _, port := range h.Ports {
-			note(port, body)
-		}
+		free := slices.DeleteFunc(slices.Clone(h.Ports), func(port route.Port) bool { return s.ports.inUse[port] != 0 })
+		note(append(free, h.Named...), s.lostRulesOf(h))
 	}
-	for _, p := range s.lostPorts.ports {
-		note(p.port, s.lostPorts.bodies[p.body])
+	for i, ports := range s.stillLostPorts() {
+		note(ports, s.lostPorts.rules[i])
 	}
 	slices.SortFunc(lost.ports, func(a, b lostPort) int { return cmp.Compare(a.port, b.port) })
 	s.lostPorts = lost
 }
 
-func (s *State) withLostGroups(heard route.PortRules) (body string) {
-	if heard.Body == "" {
-		return ""
+// stillLostPorts returns, for each of lostPorts.rules, the ports whose VMs are not back.
+func (s *State) stillLostPorts() [][]route.Port {
+	if len(s.lostPorts.ports) == 0 {
+		return nil
 	}
-	rules := slices.Collect(heard.Group().Rules())
-	for i, r := range rules {
-		if peer := s.groups.withID(heard.Tenant, r.Group); r.Group != 0 && (peer == nil || peer.name == "") {
-			rules[i].Group = lostGroup
+	isBack := map[route.Port]bool{}
+	for v := range all(s.vms) {
+		if v.Started.Epoch() >= s.lostPorts.epoch {
+			isBack[v.Port] = true
 		}
 	}
-	return route.NewGroup(0, 0, rules).Body
+	ports := make([][]route.Port, len(s.lostPorts.rules))
+	for _, p := range s.lostPorts.ports {
+		if !isBack[p.port] {
+			ports[p.rules] = append(ports[p.rules], p.port)
+		}
+	}
+	return ports
 }
 
-// bodyOf returns the rules that a port had, if a reflector knew them.
-func (l lostPorts) bodyOf(port route.Port) (body string, known bool) {
+func (s *State) lostRulesOf(heard route.PortRules) lostRules {
+	if heard.Body == "" {
+		return lostRules{}
+	}
+	var lost []route.SetID
+	for r := range heard.Group().Rules() {
+		if peer := s.groups.withID(heard.Tenant, r.Group); r.Group != 0 && (peer == nil || peer.name == "") {
+			lost = append(lost, r.Group)
+		}
+	}
+	slices.Sort(lost)
+	return lostRules{heard.Body, slices.Compact(lost)}
+}
+
+// rulesOf returns the rules that a port had, if a reflector knew them.
+func (l lostPorts) rulesOf(port route.Port) (_ lostRules, known bool) {
 	i, known := slices.BinarySearchFunc(l.ports, port, func(p lostPort, port route.Port) int { return cmp.Compare(p.port, port) })
 	if !known {
-		return "", false
+		return lostRules{}, false
 	}
-	return l.bodies[l.ports[i].body], true
+	return l.rules[l.ports[i].rules], true
+}
+
+// hasSuccessorOf reports whether a VM is one of the backup's, whose port a lost VM had taken over.
+func (l lostPorts) hasSuccessorOf(v vm) bool {
+	_, known := l.rulesOf(v.Port)
+	return known && v.Started.Epoch() < l.epoch
 }
 
 // checkNoMoreOpen is for a start that names a port, and whose groups exist.
@@ -86,54 +120,52 @@ func (l lostPorts) bodyOf(port route.Port) (body string, known bool) {
 // Nobody knows the rules of a port that an override has lost, or that was parked, or if every reflector had restarted.
 // Such a VM must then be in some group, if its tenant has any, unless its own host starts it: 'perch libvirt' does so only if it knows the groups.
 func (s *State) checkNoMoreOpen(t *tenant, port route.Port, op Op) *api.Problem {
-	if s.level < level.L12 || port == 0 || s.ports.retired.Has(retiredPort{port: port}) { // a retired port has been back since
+	last, isRetired := s.ports.retired.Get(retiredPort{port: port})
+	hasBeenBack := isRetired && !last.awaitsLostVM
+	if s.level < level.L12 || port == 0 || hasBeenBack {
 		return nil
 	}
 	const onPurpose = "To open it on purpose, start it in a group with no rules, and then change its groups"
-	body, known := s.lostPorts.bodyOf(port)
+	lost, known := s.lostPorts.rulesOf(port)
 	isFromEarlierEpoch := route.Seq(port).Epoch() < s.Epoch()
 	switch {
 	case !known && isFromEarlierEpoch && op.Groups.IsZero() && t.security.groups > 0 && op.Ticket.Port == 0:
 		return conflict(api.CodeMoreOpen, "the VM with the port %s may have been in security groups before the restore or the override: name its groups. %s", op.Port, onPurpose)
-	case body == "":
+	case lost.body == "":
 		return nil
 	}
-	had := slices.Collect(route.PortRules{Body: body}.Group().Rules())
-	if op.Groups.IsZero() && !(s.allows(t, had, route.Rule{Direction: route.In}) && s.allows(t, had, route.Rule{Direction: route.Out})) {
+	had := newCover(lost)
+	if op.Groups.IsZero() && !policy.CoverAll(had.certain, allowAll) {
 		return conflict(api.CodeMoreOpen, "the VM with the port %s was in security groups before the restore: make those again if they were lost, and name them. %s", op.Port, onPurpose)
 	}
 	for _, name := range sortedGroups(op.Op) {
 		g, _ := s.groupAt(t, name, 0)
 		for r := range g.Rules() {
-			if !s.allows(t, had, r) {
+			peer := s.groups.withID(t.ID, r.Group)
+			if !had.add(r, peer != nil && peer.since.Epoch() == s.Epoch()) {
 				return conflict(api.CodeMoreOpen, "group %s has a rule %v that the VM with the port %s did not have before the restore: repeat the changes of groups since the backup, and name the groups that it had. %s",
 					name, r.Direction, op.Port, onPurpose)
 			}
 		}
 	}
+	if !had.isOneToOne() {
+		return conflict(api.CodeMoreOpen, "the rules name more new groups than those of the VM with the port %s did before the restore: repeat the changes of groups since the backup, and name the groups that it had. %s", op.Port, onPurpose)
+	}
 	return nil
 }
 
-// allows reports whether one of a lost port's rules covers another rule.
-func (s *State) allows(t *tenant, had []route.Rule, r route.Rule) bool {
-	peer := s.groups.withID(t.ID, r.Group)
-	peerIsNew := peer != nil && peer.since.Epoch() == s.Epoch()
-	return slices.ContainsFunc(had, func(old route.Rule) bool {
-		if old.Group == lostGroup && peerIsNew {
-			old.Group = r.Group
-		}
-		return policy.Covers(old, r)
-	})
-}
-
 func (c *coder) lostPorts(l *lostPorts) {
-	if !c.since(level.L12, len(l.bodies) > 0) {
+	if !c.since(level.L12, len(l.rules) > 0) {
 		return
 	}
-	list(c, &l.bodies, text)
+	number(c, &l.epoch)
+	list(c, &l.rules, func(c *coder, r *lostRules) {
+		text(c, &r.body)
+		list(c, &r.lostGroups, number)
+	})
 	list(c, &l.ports, func(c *coder, p *lostPort) {
 		number(c, &p.port)
-		number(c, &p.body)
-		c.require(p.body >= 0 && p.body < len(l.bodies))
+		number(c, &p.rules)
+		c.require(p.rules >= 0 && p.rules < len(l.rules))
 	})
 }

@@ -61,3 +61,61 @@ func TestALostVMComesBackNoMoreOpenThanItWas(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1570.
+func TestALostVMThatHadTakenOverAPortComesBackNoMoreOpen(t *testing.T) {
+	s := withVMs(2)
+	raise(s, level.L12)
+	do(s, setGroup("closed"))
+	onPort := func(vm int, port route.Port, groups ...string) *api.Problem {
+		op := inGroups(start(vm, 1), groups...)
+		op.Port = port.Name()
+		return do(s, op).Problem
+	}
+	const takenOver, onlyMoved = 1001, 1002
+	onPort(7, takenOver)
+	onPort(8, onlyMoved)
+	s.BeginRestoredEpoch(1)
+	s.NoteLostPorts([]route.PortRules{{Tenant: s.tenants["blue"].ID, Body: route.NewGroup(0, 0, nil).Body, Ports: []route.Port{takenOver, onlyMoved}, Named: []route.Port{takenOver}}})
+	s.BeginRestoredEpoch(2)
+	s.NoteLostPorts(nil)
+	do(s, vmOp(api.Stop, 7, ""))
+	do(s, vmOp(api.Stop, 8, ""))
+	s = must(Restore(bytes.NewReader(written(s.Snapshot()))))
+	if problem := onPort(9, takenOver); problem == nil || problem.Code != api.CodeMoreOpen {
+		t.Fatalf("a start in no group gets %v", problem)
+	}
+	if problem := onPort(9, takenOver, "closed"); problem != nil {
+		t.Fatal(problem)
+	}
+	do(s, vmOp(api.Stop, 9, ""))
+	if back, neverLost := onPort(9, takenOver), onPort(8, onlyMoved); back != nil || neverLost != nil {
+		t.Errorf("a port that has been back gets %v, and one that was never lost %v", back, neverLost)
+	}
+}
+
+// Bug 1570.
+func TestALostGroupStandsForOnlyOneNewGroup(t *testing.T) {
+	for name, c := range map[string]struct {
+		had     []route.Rule
+		isSaved bool
+	}{
+		"one group":               {[]route.Rule{{Group: 998}}, false},
+		"two":                     {[]route.Rule{{Group: 998}, {Group: 999}}, true},
+		"two, in the other order": {[]route.Rule{{Group: 998}, {Group: 999, Protocol: 6}}, true},
+		"two, of which one fits":  {[]route.Rule{{Group: 998}, {Group: 999, Protocol: 17}}, false},
+	} {
+		s := withVMs(2)
+		raise(s, level.L12)
+		s.BeginRestoredEpoch(1)
+		s.NoteLostPorts([]route.PortRules{{Tenant: s.tenants["blue"].ID, Body: route.NewGroup(0, 0, c.had).Body, Ports: []route.Port{1001}}})
+		do(s, setGroup("admins"))
+		do(s, setGroup("guests"))
+		do(s, setGroup("db", api.Rule{Direction: "in", Protocol: "tcp", Group: "admins"}, api.Rule{Direction: "in", Group: "guests"}))
+		op := inGroups(start(9, 1), "db")
+		op.Port = route.Port(1001).Name()
+		if problem := do(s, op).Problem; (problem == nil) != c.isSaved || problem != nil && problem.Code != api.CodeMoreOpen {
+			t.Errorf("%s: %v", name, problem)
+		}
+	}
+}

@@ -33,6 +33,8 @@ type retiredPort struct {
 	port   route.Port
 	tenant route.TenantID
 	at     instant // of the stop; zero if that was below level 12
+	// awaitsLostVM is set if the VM was one of a backup's, and a VM that the restore has lost had the port after it.
+	awaitsLostVM bool
 }
 
 func newPorts() ports {
@@ -69,7 +71,7 @@ func (s *State) mayHaveChosen(port route.Port) bool {
 // retirePort is for a VM that stops.
 func (s *State) retirePort(v vm) {
 	if s.level >= level.L11 && !s.mayHaveChosen(v.Port) {
-		s.ports.retired.ReplaceOrInsert(retiredPort{v.Port, v.Key.Tenant(), s.placingBy(Op{}).at})
+		s.ports.retired.ReplaceOrInsert(retiredPort{v.Port, v.Key.Tenant(), s.placingBy(Op{}).at, s.lostPorts.hasSuccessorOf(v)})
 	}
 }
 
@@ -182,7 +184,8 @@ func (c *coder) started(seq *route.Seq) {
 func (c *coder) retiredPort(p *retiredPort) {
 	number(c, &p.port)
 	number(c, &p.tenant)
-	if c.since(level.L12, p.at != 0) {
+	if c.since(level.L12, p.at != 0 || p.awaitsLostVM) {
 		number(c, &p.at)
+		c.bool(&p.awaitsLostVM)
 	}
 }

@@ -199,8 +199,8 @@ func (e *estimator) leaveSet(t *tenant, v vm) Work {
 
 func (e *estimator) checkNoMoreOpen(op api.Op) Work {
 	masked, _ := route.PortNamed(op.Port)
-	rules, _ := e.view.lostPorts.bodyOf(e.view.PortMask.Flip(masked))
-	return Work(len(rules))
+	rules, _ := e.view.lostPorts.rulesOf(e.view.PortMask.Flip(masked))
+	return Work(len(rules.body))
 }
 
 // issueSetID counts only in an atomic batch. Any other passes each id once, but a rollback lets that be done again and again.

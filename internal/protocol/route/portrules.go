@@ -5,8 +5,10 @@ package route
 type PortRules struct {
 	Tenant TenantID
 	// Body has the rules of all the ports' groups, as one group's body would. It is empty if they are in no group.
-	Body      string
-	Ports     []Port
+	Body  string
+	Ports []Port
+	// Named are those of Ports that a start has named since the backup. A VM that has one in the backup is another VM.
+	Named     []Port
 	Groups    []SetID
 	Untracked bool
 	AsOf      Seq

@@ -47,6 +47,10 @@ func (r *RIB) PortRules(after route.Seq, from route.PortRulesCursor, bytes int) 
 			}
 			page.Rules[i].Ports = append(page.Rules[i].Ports, vm.port)
 			bytes -= bytesPerPort
+			if vm.started > after {
+				page.Rules[i].Named = append(page.Rules[i].Named, vm.port)
+				bytes -= bytesPerPort
+			}
 			if bytes <= 0 {
 				page.Next = route.PortRulesCursor{Host: host, After: vm.seq}
 				return page
