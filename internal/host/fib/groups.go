@@ -41,6 +41,15 @@ func (p groupPage) find(id route.SetID) (at int, found bool) {
 	return at, at < len(p) && p[at:].id() == id
 }
 
+func (g *groupSets) get(tenant route.TenantID, id route.SetID) (route.GroupSet, bool) {
+	if pages, n := g.pages[tenant], int(id/setsPerPage); n < len(pages) {
+		if at, found := pages[n].find(id); found {
+			return pages[n][at:].set(tenant), true
+		}
+	}
+	return route.GroupSet{}, false
+}
+
 // put adds, replaces or deletes a set.
 func (g *groupSets) put(s route.GroupSet) {
 	n := int(s.ID / setsPerPage)

@@ -29,6 +29,9 @@ func (t *Table) putObject(o route.Object) {
 		t.putPrefix(o)
 	case route.KindGroup, route.KindCombination:
 		set, _ := o.GroupSet()
+		if t.given.forAll {
+			t.deletedSets.note(&t.groups, set, o.Seq)
+		}
 		t.groups.put(set)
 		t.changes.object(o)
 	default:
@@ -52,6 +55,7 @@ func (t *Table) loadObjects(objects []route.Object) {
 	t.fleet = newFleet(route.CountKind(objects, route.KindHost))
 	t.objects = route.ObjectSet{}
 	t.groups = groupSets{}
+	t.deletedSets = deletedSets{} // the host may have missed another set with the id of one of those
 	t.ForgetHosted()
 	t.prefixes = prefixSet{}
 	t.prefixes.load(objects)

@@ -86,11 +86,12 @@ type Table struct {
 
 // An objectTable has the objects at the cursor.
 type objectTable struct {
-	tenants  map[route.TenantID]route.Tenant
-	fleet    fleet
-	objects  route.ObjectSet // of the kinds that have no field here
-	prefixes prefixSet
-	groups   groupSets
+	tenants     map[route.TenantID]route.Tenant
+	fleet       fleet
+	objects     route.ObjectSet // of the kinds that have no field here
+	prefixes    prefixSet
+	groups      groupSets
+	deletedSets deletedSets
 }
 
 // An earlier route is still used, though its VM has left.

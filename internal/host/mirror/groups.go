@@ -55,9 +55,10 @@ type tenantSets struct {
 	policies map[policy.Digest]bool
 	inKernel bool // the kernel has any set of the tenant's
 
-	next     *nextVersion   // nil unless one is being filled
-	stale    bool           // the table has changed since the last version was begun
-	networks []netip.Prefix // of that version
+	next     *nextVersion     // nil unless one is being filled
+	stale    bool             // the table has changed since the last version was begun
+	networks []netip.Prefix   // of that version
+	revived  []route.GroupSet // see fib.Table.RevivedSets
 }
 
 // A nextVersion is one that no port has yet. One edit can change thousands of combinations, and
@@ -156,6 +157,10 @@ func (p *plan) compareGroupSets() {
 			p.groupSets[id] = t
 		}
 		t.stale = t.stale || changed[id] || t.inKernel && !slices.Equal(t.networks, p.networksOf(tenant))
+		if revived := p.table.RevivedSets(id); !slices.Equal(revived, t.revived) {
+			t.revived = revived
+			t.stale = true
+		}
 		isInBatch := p.table.IsInBatch(id)
 		if t.stale && t.next == nil && !isInBatch { // one that has been begun is finished first, or constant edits would never take effect
 			p.beginVersion(tenant, t)
@@ -194,7 +199,7 @@ func (p *plan) beginVersion(tenant *tenant, t *tenantSets) {
 	t.stale = false
 	t.networks = p.networksOf(tenant)
 	t.next = &nextVersion{
-		sets:     groupSetsOf(tenant.ID, slices.Collect(p.table.GroupSets(tenant.ID)), t.networks, p.level >= level.L12),
+		sets:     groupSetsOf(tenant.ID, slices.AppendSeq(slices.Clone(t.revived), p.table.GroupSets(tenant.ID)), t.networks, p.level >= level.L12),
 		asOf:     p.table.Cursor(),
 		policies: map[policy.Digest]bool{},
 	}
