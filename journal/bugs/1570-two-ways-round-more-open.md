@@ -1,6 +1,6 @@
 # Bug 1570: a lost VM comes back more open by a port that it had taken over, or by a second new group
 
-State: fixed
+State: partly fixed
 
 Found by a tester (ops-5).
 
@@ -25,3 +25,4 @@ A byte for each retired port in a snapshot of level 12.
 ## Test
 
 `TestALostVMThatHadTakenOverAPortComesBackNoMoreOpen`, `TestALostGroupStandsForOnlyOneNewGroup`, and `security/lost-vm-comes-back-no-more-open`.
+`TestALostGroupStandsForNoGroupOfAnotherName` is expected to fail.

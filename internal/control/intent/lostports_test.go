@@ -2,9 +2,11 @@ package intent
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
@@ -118,4 +120,22 @@ func TestALostGroupStandsForOnlyOneNewGroup(t *testing.T) {
 			t.Errorf("%s: %v", name, problem)
 		}
 	}
+}
+
+func TestALostGroupStandsForNoGroupOfAnotherName(t *testing.T) {
+	const admins = 998 // the id of a group that was lost
+	s := withVMs(2)
+	raise(s, level.L12)
+	s.BeginRestoredEpoch(1)
+	s.NoteLostPorts([]route.PortRules{{Tenant: s.tenants["blue"].ID, Body: route.NewGroup(0, 0, []route.Rule{{Group: admins}}).Body, Ports: []route.Port{1001}}})
+	do(s, setGroup("guests"))
+	do(s, setGroup("db", api.Rule{Direction: "in", Group: "guests"}))
+	op := inGroups(start(9, 1), "db")
+	op.Port = route.Port(1001).Name()
+	knownbug.Expect(t, knownbug.Bug{ID: "1570", Failure: "open to guests"}, func() error {
+		if do(s, op).Problem == nil {
+			return errors.New("a VM that was open only to admins has come back open to guests")
+		}
+		return nil
+	})
 }
