@@ -1,6 +1,6 @@
 # What the fixes since 87a1b11d cost
 
-Many bugs were fixed without regard to speed, and this file has what that cost. The data plane's fixes took about a sixth from the rate of small packets between VMs in groups.
+Many bugs were fixed without regard to speed, and this file has what that cost. The data plane's fixes took about a quarter from the rate of small packets between VMs in groups.
 Each figure is from 87a1b11d and the newer commit in turn, on an EPYC with 32 cores that ran nothing else.
 
 ## Real packets, at 50a0b158
@@ -17,3 +17,23 @@ That has ports in tries (bug 1100), the check of late checksums (890), versions 
 | One TCP stream, no group | 104, 96, 92 | 93, 94, 89 |
 | The same, in a group | 98, 91, 85 | 83, 87, 80 |
 | The same, untracked | 100, 85, 90 | 77, 86, 78 |
+
+## The control plane and real packets, at 0fb26777
+
+That adds labels of groups (bug 1157), a second sync beside each seal (125), and the time of each VM's placing (1506), among others. They were not timed one by one.
+Each of three turns ran `bin/linux -runs 1 throughput`, and then `bin/perch bench --hosts 4000 --aged`. No change was wrong, late or refused.
+The machine's processors waited for their host longer in the newer commit's turns: 29, 18 and 42 s, against 18, 15 and 4.
+
+| | 87a1b11d | 0fb26777 |
+|---|--:|--:|
+| To the last host, p50, ms | 35.3, 35.6, 35.0 | 36.1, 35.7, 35.6 |
+| The same, p99 | 45.9, 51.7, 47.0 | 58.9, 62.6, 74.7 |
+| Until saved, p50, ms | 7.4, 7.9, 7.0 | 8.8, 8.4, 8.4 |
+| The same, p99 | 14.1, 20.2, 17.7 | 26.8, 33.4, 41.4 |
+| Control servers' memory, MiB | 543, 544, 543 | 603, 606, 600 |
+| Datagrams of 64 bytes, no group, % | 92, 88, 85 | 86, 77, 75 |
+| The same, in a group | 81, 82, 76 | 74, 59, 61 |
+| The same, untracked | 81, 80, 73 | 68, 64, 62 |
+| One TCP stream, no group, % | 100, 97, 95 | 97, 94, 88 |
+| The same, in a group | 99, 93, 92 | 88, 84, 74 |
+| The same, untracked | 99, 88, 92 | 83, 83, 82 |
