@@ -39,6 +39,8 @@ Before it, the three scenarios of upgrades had broken `available` at a load of 2
 - `TestWhatAReleaseStoredOpensWhole` took the seqs of the raise to level 12 for a repeat's. `TestAServerThatNeverRestartedWaitsWhenBothOthersWentBack` failed once, and `2dc0111f` changed its set-up. The index of bugs was out of order.
 - With the race detector, a test of the edge failed by [bug 1509](bugs/1509-edges-tests-meet-its-own-keepalive.md). The script `demo` got no answer from any server for 15.9 s, which was not traced.
 
+`0fb26777` passed in 2,552 s, on a quiet machine.
+
 ## The pieces of CI on 8 crowded cores
 
 The code was that of `6b15de6` with the fixes of bugs 200 and 201, and for the later runs that of `602d786`. Tests and two labs ran at once, on cores that CI would give to one lab. The two checks at 4,000 hosts were not run.
