@@ -40,3 +40,4 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | | The repeat of a heavy batch that was half saved may get 413, "Nothing was saved" | A test of `writes.Write` |
 | | `perch vm groups` reads `untracked`, and writes it back with no condition. A transient domain that ends after a backup is not parked after the restore | Script them |
 | | On a crowded machine `perch lab up` once had none of 3 hosts up after 60 s, and `site-lost` failed twice as all delayed traffic stopped | Keep the logs; time the delay line |
+| | Three scripts of gateways have each timed out once under load, since the fixes of bugs 1550 to 1554 | Loop them, and look for a false withdrawal by the check of ARP |

@@ -740,3 +740,12 @@ The scripts `kernel-is-never-disturbed`, `scattered-vacant-addresses-hold-up-no-
 | `routing/devices-come-and-go-during-a-listing` | A new VM was not reached in 3 s. Not traced |
 
 A tester ran the steps of `make systemd-check` at f3440660, and they passed.
+
+## Run 26: the scripts of the finds at 87a1b11d, on the code of 0fb26777
+
+Nine at a time: 51 passed, and 3 failed.
+
+- `flows-of-a-whole-host-move-with-its-vms` showed bug 1126: 1,647 of 3,000 flows had no reply after 3 s, and all had after 10 s.
+- `late-move-takes-no-vm` could not set up, as its migrations took 23 s. It then passed on a quiet machine.
+- In `prefix-cuts-no-gateway-from-the-api`, a new prefix was not announced within 5 s. It then passed on a quiet machine, and the failure was not traced.
+  Two other scripts of gateways have each timed out once under load since the fixes of bugs 1550 to 1554.
