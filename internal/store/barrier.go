@@ -21,7 +21,7 @@ type passage struct {
 }
 
 // Barrier returns once the local machine holds all that was committed before the call. Concurrent calls share one entry.
-// It passes if no witness answers, since dead reflectors must be replaceable.
+// It passes if no witness answers, since dead reflectors must be replaceable. So it is for no answer that shows a VM or a secret.
 func (s *Store) Barrier(ctx context.Context) error {
 	return s.awaitPassage(ctx, s.barriers.do(ctx, func() passage { return s.commitBlank(s.vouchFor) }))
 }

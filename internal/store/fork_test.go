@@ -266,8 +266,8 @@ func TestAResumedSingleServerThatReachesNoWitnessAnswersNoOldRead(t *testing.T) 
 	}
 }
 
-// What is left of bug 132: the barrier of a backup, and of the check of a token, needs no witness.
-func TestAResumedSingleServerThatReachesNoWitnessGivesNoOldBackup(t *testing.T) {
+// What is left of bug 132: the barrier that checks the token of whoever replaces the reflectors needs no witness.
+func TestAResumedSingleServerThatReachesNoWitnessChecksNoTokenByAnOldState(t *testing.T) {
 	t.Parallel()
 	c := resumeWithNoWitness(t)
 	knownbug.Expect(t, knownbug.Bug{ID: "132", Failure: "lacks the confirmed write"}, func() error {

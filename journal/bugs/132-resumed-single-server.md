@@ -1,6 +1,6 @@
 # Bug 132: a single server that is resumed answers old reads, although a reflector is in reach
 
-State: partly fixed. Fixed for linearizable reads. Open for backups and checks of tokens, which work with no reflector
+State: partly fixed. Fixed for every answer that shows a VM or a secret. What is left is what replaces dead reflectors, and the lists that need no majority
 
 Found by a developer, in the work on another bug.
 
@@ -19,11 +19,20 @@ At first only a single server did this, so several that were all resumed still g
 
 If no reflector notes the entry, a linearizable read now gets 503 (`Store.VouchedBarrier`). It waits as long as a write for those in reach. After an override that did without every reflector, it needs none.
 
-A backup, the version, and the check of a token for anything else still pass with no note. So a search, a trace or a list of hosts can be old. Their barrier waits 0.2 s, and not at all once no reflector has been in reach for 1 s. **With dead reflectors that cannot be fixed, if those are to work.** In one run the server is resumed, and its reflectors are silent. In another they die at the moment of the snapshot,
-and the server is only paused. It has the same memory and gets the same packets in both. In the second it must still give a backup, and check the token of whoever invites a new reflector.
+A backup takes the same barrier, and so does the check of a token for a search, a trace, and a host's routes. At first those passed with no note, so a revoked admin's token could get a backup, with the CA's key.
+An admin on the server's own machine who can read its disk is still shown VMs, in an answer that is not called confirmed ([bug 140](140-revoked-admin-on-the-servers-machine.md)).
 
-That proof covers less than is left. A reflector that is in reach, and 0.3 s late, can be told from a dead one. Searches, traces and lists of hosts could be refused. A backup with no note could need a flag,
-and as it is, a revoked admin's token can get one, with the CA's key. None of these was tried.
+**What is left.** With no note, a token whose revocation was lost can still invite a reflector and remove a member, and read the version, the status, and the lists of hosts, pods and members.
+Those lists need no majority either (D35), and were never promised to be current. For the rest take two runs, with a snapshot of every server's memory at time T.
+
+1. The token is revoked. The reflectors die, and the servers are resumed. The token's holder invites a reflector.
+2. The reflectors die at T, and the servers are only paused. The token's holder invites a reflector.
+
+The servers have the same memory and get the same packets in both. In the second they must invite, or dead reflectors could not be replaced (D21). So they do in the first.
+That reflector counts, and so vouches for a backup, only after an override, which takes a login on a server's machine.
+
+Two more cases need no note. Servers that are resumed to a time after an override that did without every reflector, and before any reflector answered, read as they did then (D20): the same two runs show it.
+And a leader of 87a1b11d calls every read noted, until it is upgraded.
 
 The same holds if most reflectors missed the write, or were resumed too: they answer, and the one that knows is [silent for a second](130-witness-is-outvoted.md), so it could as well be dead. That holds for every read.
 
@@ -33,11 +42,13 @@ The same holds if most reflectors missed the write, or were resumed too: they an
 `TestResumedServersAskTheWitnessesBeforeTheyAnswerARead` printed the same for three servers, on the leader and on a follower.
 `TestAResumedSingleServerThatReachesNoWitnessAnswersNoOldRead` and `TestWithNoReflectorNoVMIsReadAndTheClusterCanBeMended` fail without the 503.
 `checks/run resumed-server-reads-nothing-alone` resumes a real server: it gave 179 and 162 old reads before, and none with the fix.
-`TestAResumedSingleServerThatReachesNoWitnessGivesNoOldBackup` is expected to fail.
+The script now also revokes two tokens in the lost life. Before backups needed a note it printed `a revoked token got /v1/backup`, and that Go test printed `a backup that no reflector had vouched for got the error <nil>`, and the same of a search.
+`TestAResumedSingleServerThatReachesNoWitnessChecksNoTokenByAnOldState` is expected to fail.
 
 ## Cost
 
-With no reflector, tenants, VMs, groups, prefixes, tokens and limits cannot be read, and no stream of changes can be opened.
+With no reflector, tenants, VMs, groups, prefixes, tokens and limits cannot be read, no stream of changes can be opened, and no backup taken. A trace or a search then takes `sudo` on a server's machine.
+If every reflector is gone for good, a backup waits for a new one, or for an override.
 A read waits for a sync on most reflectors, and on a follower for one more call to the leader; that was not measured. For a second or two after half of the reflectors have frozen, each waits 0.2 s.
 A read that the reflectors decline gets its 503 after 2 s.
 

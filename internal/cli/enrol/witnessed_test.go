@@ -66,6 +66,11 @@ func TestAServerThatRanOnHaltsTheTwoThatWentBack(t *testing.T) {
 // Bug 132. The server cannot tell this from having been resumed from a snapshot.
 func TestWithNoReflectorNoVMIsReadAndTheClusterCanBeMended(t *testing.T) {
 	c := newCloud(t, 1)
+	_, secret, err := c.client.CreateToken(t.Context(), "viewer", api.Grant{Role: api.Reader})
+	must(0, err)
+	viewer := must(api.New(api.Config{Servers: c.lab.API, CAFile: c.lab.CA, Token: secret}))
+	defer viewer.Close()
+	must(viewer.Search(t.Context(), "web"))
 	c.do(lab.Kill, "reflectors")
 	c.eventually("a read is refused for want of a reflector", func() bool {
 		_, err := c.client.On(0).VM(t.Context(), "blue", "web")
@@ -75,8 +80,13 @@ func TestWithNoReflectorNoVMIsReadAndTheClusterCanBeMended(t *testing.T) {
 		return api.CodeOf(err) == api.CodeNoMajority && strings.Contains(err.Error(), "start a reflector")
 	})
 	must(c.client.Status(t.Context()))
-	must(c.client.Backup(t.Context()))
-	_, _, err := c.client.CreateToken(t.Context(), "next", api.Grant{Role: api.Invited, Joins: "reflector", TTLSeconds: 60})
+	if _, err := c.client.On(0).Backup(t.Context()); api.CodeOf(err) != api.CodeNoMajority {
+		t.Errorf("a backup that no reflector had vouched for got the error %v", err)
+	}
+	if _, err := viewer.On(0).Search(t.Context(), "web"); api.CodeOf(err) != api.CodeNoMajority {
+		t.Errorf("a search by a token that no reflector had vouched for got the error %v", err)
+	}
+	_, _, err = c.client.CreateToken(t.Context(), "next", api.Grant{Role: api.Invited, Joins: "reflector", TTLSeconds: 60})
 	must(0, err)
 	c.do(lab.Restart, "reflectors")
 	c.eventually("the VM can be read", func() bool {

@@ -27,7 +27,7 @@ func addBackupEndpoints(r *router, p Parts) {
 }
 
 func (h *backupHandlers) getBackup(ctx context.Context, _ *struct{}) (*found[api.Backup], error) {
-	if err := h.reads.confirm(ctx); err != nil {
+	if err := h.reads.confirmLatest(ctx); err != nil {
 		return nil, err
 	}
 	var snap *intent.Snapshot

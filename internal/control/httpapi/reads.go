@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/control/inspect"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/control/replica"
+	"github.com/kestrel-mobile/perch/internal/store"
 )
 
 // Paging selects part of a list.
@@ -66,8 +68,8 @@ func current[T any](ctx context.Context, r reader, read func(*intent.State) (T, 
 }
 
 // maySeeVMs guards the endpoints that show VMs, and would otherwise need no majority. A server that is cut off never
-// hears that a token was revoked. So without a majority it shows VMs only to a local admin who could as well read
-// its disk. confirmed says that a majority answered within the limit.
+// hears that a token was revoked, and servers that were all resumed from snapshots have forgotten it. So without a majority and
+// a reflector it shows VMs only to a local admin who could as well read its disk. confirmed says that those answered within the limit.
 func (r reader) maySeeVMs(ctx context.Context, limit time.Duration) (confirmed bool, err error) {
 	local := infoOf(ctx).local
 	localAdmin := local != nil && callerOf(ctx).Role == api.Admin
@@ -76,13 +78,13 @@ func (r reader) maySeeVMs(ctx context.Context, limit time.Duration) (confirmed b
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	switch err := r.replica.Barrier(ctx); {
+	switch err := r.replica.VouchedBarrier(ctx); {
 	case err == nil:
 		return true, failure(r.auth.Recheck(callerOf(ctx)))
 	case localAdmin && local.mayReadTheDisk():
 		return false, nil
-	case replica.ProblemIn(err) != nil:
-		return false, failure(replica.ProblemIn(err))
+	case replica.ProblemIn(err) != nil, errors.Is(err, store.ErrUnvouched):
+		return false, failure(replica.ReadFailure(err))
 	}
 	return false, failure(intent.Refusal(http.StatusServiceUnavailable, api.CodeNoMajority,
 		"no majority confirmed that this token is still good, so no VMs are shown: try another control server, or ask as an admin on this server's own machine, with sudo"))
