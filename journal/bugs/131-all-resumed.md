@@ -1,6 +1,6 @@
 # Bug 131: every server and reflector is resumed, and a host that holds a lost write cannot show it
 
-State: partly fixed. An attempt at the rest failed. Two designs are left to try
+State: partly fixed. Fixed for a host that was there at the snapshot, if at most 32,768 changes were lost. One design for the rest is left to try
 
 Found by a developer, by reading or reasoning.
 
@@ -23,8 +23,18 @@ A checkpoint that is older than the kept sums is judged by its branch and term. 
 A resumed machine sees such a gap as soon as its date is set. Branches are kept for the whole epoch, so a host can then show the loss however late it returns.
 As after a restart, the next tenant id jumps too. Before, the resumed servers gave the id of a lost tenant to another, and that could mix their packets until the halt.
 
-**What is left.** The snapshot is under a minute old, or the servers write again before their date is set. Then the lost changes that have the same seqs as those writes are known only by the sums.
-Resumed reflectors have lost every session, so hosts that are not cut off dial within seconds.
+If the snapshot is under a minute old, or the servers write again before their date is set, the lost changes are known only by the sums. Resumed reflectors have lost every session, so a host either dials within seconds, or the log finds it absent.
+From level 12 the servers then **keep the sums around that step for as long as the host stays away** (`internal/control/intent/oldsums.go`): at least 16,384 before it and 32,768 after. A minute at the peak of 4,000 hosts has 18,000 changes.
+Reflectors pass on every checkpoint that is older than their own sums. They cannot judge it, so such a host may get the older routes just before the halt.
+
+**What is left** takes a snapshot that the clocks hide or that is under a minute old, a host that then stays away for 131,072 changes, and one of these:
+
+- The host holds over 32,768 lost changes.
+- It was absent at the snapshot too, and returned only during the lost life.
+- Hosts that are still absent left at so many later times, 32 or more, that the 8 MB for these sums are used up.
+- The cluster is below level 12.
+
+The numbers are choices. The proof below says only that some limit remains while hosts are fed as they are.
 
 ### The attempt: keep the sums for absent hosts
 
@@ -61,12 +71,15 @@ Without the comparison they printed `has not halted` and `the host got routes: t
 `TestNoCheckpointOfTheOnlyLifeHaltsIt` holds the other side. No real machine was resumed.
 `TestAHostShowsALostChangeForGoodIfTheResumedServerSeesTheGap` printed `a tenant has got the id of one that was lost` and `has not halted` without the new branch. `TestAFreezeThatLostNothingCostsOneBranch` holds its other side.
 So does `checks/run long-freeze`, which freezes real servers for 63 s. Its first run failed by a mistake in it: it wrote on a connection from before the freeze ([bug 18](18-thawed-server.md)). It passed in its one run since.
+`TestAHostThatIsAwayForLongStillShowsALostChange` printed `has not halted` before sums were kept for absent hosts. `TestTheSumsAroundAHostsAbsenceAreKeptUntilItReturns` tries every kept step both ways,
+and `TestHostsThatNeverReturnKeepABoundedNumberOfSums` holds the bound. That case was not shown on real processes.
 `TestAHostShowsALostChangeHoweverFarTheSameLeaderHasPassedIt` is expected to fail.
 
 ## Cost
 
 The intent's format is 8, and the protocols are `perch-host/8` and `perch-control/8`. A checkpoint is up to 6 bytes longer. Each command that makes a change is encoded once more.
 The sums add up to 640 kB to a snapshot, and to the start of each session between a reflector and a control server.
+A host that is absent for over 100,000 changes adds 256 kB to the servers' state. Hosts that left together share that, and all take 8 MB at most.
 After a freeze of over a minute, or a step of the date by that much, a server's first write takes one more commit. The next tenant id then jumps, and the next host id skips 64.
 
 ## Second reading
@@ -87,5 +100,4 @@ A third reader only read the attempt and the proof. The attempt's code is not in
 The servers could instead record how far each host may be fed, before it is. They would keep sums only up to that limit for each absent host, which is bounded, and halt on any checkpoint beyond it.
 That puts a write to the servers' disks into every host's return, and changes three protocols. It has not been tried, so the rest of this bug is open, and not shown to be beyond repair.
 
-A second design has not been tried either. Resumed reflectors lose their sessions with every host that ran on, whatever the clocks say. They could report such a loss, and the servers then begin a branch,
-and keep for good the sums of the few seconds before it. That grows with such events, as the branches do, and not with the changes. It needs a new message, those sums in the state, and reflectors that pass on a checkpoint which is too old for their own sums.
+A second design was to begin a branch whenever hosts are lost, and keep the sums before it. Its second half has been built since. The branch was left out, as every host is sent the whole list of branches, and each long absence would add one.

@@ -1,6 +1,8 @@
 package intent
 
 import (
+	"slices"
+
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
@@ -13,6 +15,9 @@ func (h History) Absence() route.Absence { return h.absence }
 // decideAbsence ignores a decision whose proposer had not seen the one before it.
 func (s *State) decideAbsence(next route.Absence) {
 	if next.Number == s.absence.Number+1 {
+		gone := slices.Clone(next.Hosts)
+		gone.RemoveAll(s.absence.Hosts)
+		s.wantSumsFor(gone)
 		s.absence = next
 	}
 }

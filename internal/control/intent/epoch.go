@@ -76,6 +76,7 @@ func (s *State) Begin(next *NextEpoch) {
 	s.branches = route.Branches{{ID: s.branchOfEpoch(epoch), After: seq - 1}}
 	s.forgetAbsence()
 	s.sums = nil
+	s.oldSums = oldSums{}
 	s.lost, s.edits = route.Checkpoint{}, 0
 	s.vms = next.vms
 	seq += route.Seq(s.vms.Len())
@@ -152,6 +153,7 @@ func (snap Snapshot) WithoutPast() *Snapshot {
 	snap.receipts = nil
 	snap.retiredPorts = newPorts().retired
 	snap.sums = nil
+	snap.oldSums = oldSums{}
 	snap.history = queue[entry]{first: snap.history.next, next: snap.history.next}
 	return &snap
 }

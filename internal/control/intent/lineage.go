@@ -30,6 +30,7 @@ func (s *State) Lineage() route.Lineage {
 		Checkpoint: route.Checkpoint{Seq: s.Seq(), Edits: s.edits, Branch: last.ID, Term: last.Term, LastHost: s.hostIDs.last, Sum: s.sums.Last()},
 		Branches:   branches,
 		Sums:       s.sums,
+		Older:      s.oldSums.kept,
 	}
 }
 
@@ -43,8 +44,11 @@ func (s *State) addSums(cmd Command, steps route.Seq) {
 	}
 	digest := sha256.Sum256(cmd.Encode())
 	sum := 31*s.sums.Last() + binary.BigEndian.Uint32(digest[:]) // an odd factor keeps two sums apart
-	for range steps {
+	for step := s.step() - steps + 1; step <= s.step(); step++ {
 		s.sums = s.sums.Append(sum)
+		if step%rangeSteps == 0 {
+			s.keepOldestSums(step)
+		}
 	}
 }
 

@@ -192,6 +192,7 @@ func (c *coder) header(h *header) {
 	c.absence(&h.absence)
 	c.pods(&h.pods)
 	c.lostPorts(&h.lostPorts)
+	c.oldSums(&h.oldSums)
 	if c.since(level.L12, h.hadHostTokens) {
 		c.bool(&h.hadHostTokens)
 	}

@@ -101,6 +101,7 @@ type header struct {
 	hostIDs   hostIDs
 	branches  route.Branches // of this epoch
 	sums      route.Sums     // likewise
+	oldSums   oldSums        // likewise
 	edits     route.Seq      // see [route.Checkpoint]
 	// lost is a checkpoint that some node holds and this history lacks, or zero.
 	// While there is one the cluster is halted: only a new epoch goes on.

@@ -12,19 +12,26 @@ import (
 // that lies can hide no claim but its own. The zero value has none.
 type Claims struct {
 	byHost map[route.HostID]route.Checkpoint
+	// tooOld has each host's last checkpoint that was older than the reflector's sums. The control servers may still have its sum.
+	tooOld map[route.HostID]route.Checkpoint
 	unsent route.HostSet
 	step   route.Seq // of the reflector's history, at the last TakeNew
 }
 
 // Add notes the checkpoint that a host holds. Host zero stands for the reflector's own past.
 func (cs *Claims) Add(host route.HostID, c route.Checkpoint, own route.Lineage) {
-	if own.Covers(c) {
-		return
-	}
 	if cs.byHost == nil {
 		cs.byHost = map[route.HostID]route.Checkpoint{}
+		cs.tooOld = map[route.HostID]route.Checkpoint{}
 	}
-	cs.byHost[host] = c
+	switch {
+	case !own.Covers(c):
+		cs.byHost[host] = c
+	case own.Outgrows(c):
+		cs.tooOld[host] = c
+	default:
+		return
+	}
 	cs.unsent.Add(host)
 }
 
@@ -44,16 +51,20 @@ func (cs *Claims) TakeNew(own route.Lineage) []route.Checkpoint {
 }
 
 // All returns every claim, for a control server that has just connected.
-func (cs *Claims) All() []route.Checkpoint { return cs.distinct(slices.Sorted(maps.Keys(cs.byHost))) }
+func (cs *Claims) All() []route.Checkpoint {
+	return cs.distinct(append(slices.Sorted(maps.Keys(cs.byHost)), slices.Sorted(maps.Keys(cs.tooOld))...))
+}
 
 // distinct returns the claims of some hosts. Most of a fleet holds the same few.
 func (cs *Claims) distinct(hosts []route.HostID) (claims []route.Checkpoint) {
 	seen := map[route.Checkpoint]bool{}
 	for _, host := range hosts {
-		c, open := cs.byHost[host]
-		if open && !seen[c] {
-			seen[c] = true
-			claims = append(claims, c)
+		for _, held := range []map[route.HostID]route.Checkpoint{cs.byHost, cs.tooOld} {
+			c, open := held[host]
+			if open && !seen[c] {
+				seen[c] = true
+				claims = append(claims, c)
+			}
 		}
 	}
 	return claims

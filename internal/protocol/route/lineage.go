@@ -120,11 +120,19 @@ func (ss Sums) Last() uint32 {
 	return ss[len(ss)-1]
 }
 
+// A SumRange has the sums of the steps that follow one step. It is never changed in place.
+type SumRange struct {
+	After Seq
+	Sums  Sums
+}
+
 // A Lineage identifies a whole history: its last change, and the branches that led there.
 type Lineage struct {
 	Checkpoint
 	Branches Branches
 	Sums     Sums // they end with the checkpoint's; a host keeps none
+	// Older has the earlier sums that are kept for absent hosts. Only control servers have those.
+	Older []SumRange
 }
 
 // Contains reports whether a checkpoint is part of this history. That is false
@@ -139,7 +147,20 @@ func (l Lineage) sumAgrees(c Checkpoint) bool {
 	if back == 0 {
 		return c.Sum == l.Sum
 	}
-	return back >= Seq(len(l.Sums)) || c.Sum == l.Sums[len(l.Sums)-1-int(back)]
+	if back < Seq(len(l.Sums)) {
+		return c.Sum == l.Sums[len(l.Sums)-1-int(back)]
+	}
+	for _, r := range l.Older {
+		if r.After < c.Step() && c.Step() <= r.After+Seq(len(r.Sums)) {
+			return c.Sum == r.Sums[c.Step()-r.After-1]
+		}
+	}
+	return true
+}
+
+// Outgrows reports whether a checkpoint of this epoch is older than all of the latest sums.
+func (l Lineage) Outgrows(c Checkpoint) bool {
+	return c.Step() != 0 && !l.Replaces(c) && c.Step()+KeptSums <= l.Step()
 }
 
 // Replaces reports whether a checkpoint is from an earlier epoch, whose history
