@@ -126,6 +126,7 @@ func (n *node) append(entry []byte) Outcome {
 		defer n.uncommitted.give(len(entry))
 	}
 
+	n.notary.echoFarWitnesses()
 	done := make(chan Outcome, 1)
 	go func() { // Raft leaves some futures unanswered when it shuts down
 		future := n.fences.apply(n.raft, env, entry)

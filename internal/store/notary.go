@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/store/guard"
@@ -28,13 +29,17 @@ type notary struct {
 	compared     map[*link.Link]time.Time // when each was last asked, in a call that compared its record with the log
 	willAskAgain bool                     // see askAgainSoon
 
+	echoes      map[*link.Link]echoState
+	earlyEchoes uint64      // see echoFarWitnesses
+	anyIsFar    atomic.Bool // some witness's round trip has been longer than one within a site
+
 	listing sync.Mutex
 	latest  tokenRevision
 }
 
 func newNotary(n *node) *notary {
 	return &notary{node: n, noted: map[*link.Link]guard.Mark{}, revised: map[*link.Link]uint64{}, edited: map[*link.Link]uint64{}, heard: map[*link.Link]uint64{},
-		compared: map[*link.Link]time.Time{}}
+		compared: map[*link.Link]time.Time{}, echoes: map[*link.Link]echoState{}}
 }
 
 // trail has every witness told of a mark, and does not wait.
@@ -46,6 +51,7 @@ func (no *notary) trail(c *council, mark guard.Mark) {
 			if _, told := no.noted[l]; !told {
 				no.noted[l] = guard.Mark{}
 				go no.tell(no.node.ctx, l)
+				go no.echo(no.node.ctx, l)
 			}
 		}
 	})

@@ -238,6 +238,9 @@ func (s *Store) note(ctx context.Context, req NoteRequest) Noting {
 	}
 	noting := unnoted
 	n.notary.await(ctx, g.council, g.mark(at.Index), tokens, func(noted func(int) bool) bool {
+		if !n.notary.allEchoed(g.council, at) {
+			return false
+		}
 		if g.council.Witnessed(noted) {
 			noting = witnessed
 		} else if g.council.Attested(noted) {

@@ -12,7 +12,8 @@ import (
 // A server that is resumed from a snapshot of its memory may see no gap in its clocks. But its connections to the members
 // that ran on are dead, and it dials them again. If those that missed a lost write answer first, they could outvote
 // the witness that knows of it. So a member with a new connection is on probation: its word counts only once every
-// witness in reach has been asked since. While no connection is new, nothing waits for the slowest witness.
+// witness in reach has been asked since. Members that were resumed with the server have kept their connections,
+// so all are on probation too while a witness that has reset its connection has not been asked since: see echo.go.
 
 // longestProbation is how long a witness that does not answer can hold up a member with a new connection.
 const longestProbation = redial
@@ -21,13 +22,13 @@ const longestProbation = redial
 // which also has every waiter look again. The caller holds mu.
 func (no *notary) counts(c *council, member *link.Link) bool {
 	connected := member.ConnectedAt()
-	if time.Since(connected) >= longestProbation {
-		return true
-	}
 	for w, l := range c.witnesses {
+		unaskedSince := func(t time.Time) bool { return time.Since(t) < longestProbation && no.compared[l].Before(t) }
+		if l == member || !unaskedSince(connected) && !unaskedSince(l.ResetAt()) {
+			continue
+		}
 		// A link that has just gone down may only be dialling again.
-		inReach := c.Witnesses[w] != guard.Out && l.UpWithin(redial) && !slices.Contains(c.stalled, l.Name)
-		if inReach && l != member && no.compared[l].Before(connected) {
+		if c.Witnesses[w] != guard.Out && l.UpWithin(redial) && !slices.Contains(c.stalled, l.Name) {
 			no.askAgainSoon()
 			return false
 		}

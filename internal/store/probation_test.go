@@ -28,6 +28,37 @@ func TestAResumedLeaderWaitsForAWitnessThatIsLate(t *testing.T) {
 	}
 }
 
+// Bug 130. All but r1 are resumed together, and so keep their connections. The leader finds out that the one to r1 is dead
+// only when it uses it, and the reset takes a moment.
+func TestAResumedLeaderWaitsForAWitnessThatResetsItsConnection(t *testing.T) {
+	t.Parallel()
+	for _, servers := range []int{1, 3} {
+		c := newCluster(t, servers, 3)
+		leader, _ := c.roles()
+		time.Sleep(longestProbation)
+		c.settle()
+		c.loseLife(c.node(leader).running().disk.current(), "precious").note(leader, "r2", "r3")
+
+		c.cut(leader, "r1")
+		resumed := time.Now()
+		reset := make(chan time.Duration, 1)
+		time.AfterFunc(echoWait/2, func() {
+			c.heal()
+			c.breakConnections(leader, "r1")
+			for l := c.node(leader).mesh.Named("r1"); l.ResetAt().Before(resumed) && time.Since(resumed) < echoWait; {
+				time.Sleep(time.Millisecond)
+			}
+			reset <- time.Since(resumed)
+		})
+		_, err := c.propose(leader, "older")
+		// A busy machine can make the witness later than is waited for.
+		inTime := time.Since(resumed) < longestProbation
+		if <-reset < echoWait && inTime && err == nil {
+			t.Errorf("with %d servers, a write was confirmed on the older history", servers)
+		}
+	}
+}
+
 // Bug 130. The servers that lack the write meet again, and reach r1 only half a second later.
 func TestAnElectionWaitsForAWitnessThatIsLate(t *testing.T) {
 	t.Parallel()

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"net"
 	"net/rpc"
 	"os"
@@ -60,6 +61,13 @@ type Link struct {
 	roundTrip atomic.Int64
 	// began and ended are when a connection was last offered to callers, and last withdrawn.
 	began, ended atomic.Pointer[time.Time]
+	reset        atomic.Pointer[reset] // see ResetAt
+}
+
+// A reset is the end of the connection that was in use, for any reason but silence.
+type reset struct {
+	path *path
+	at   time.Time
 }
 
 // A path holds nil while it is down.
@@ -81,6 +89,24 @@ func (l *Link) ConnectedAt() time.Time {
 		return *began
 	}
 	return time.Time{}
+}
+
+// ResetAt returns when the far end last closed or reset the connection that was in use.
+// It is zero once a dial has failed since, as the member is then down.
+func (l *Link) ResetAt() time.Time {
+	if r := l.reset.Load(); r != nil {
+		return r.at
+	}
+	return time.Time{}
+}
+
+// Echo returns once the far end has answered on the connection that is in use, or that has failed. It waits for no disk.
+func (l *Link) Echo() error {
+	client := l.client()
+	if client == nil {
+		return ErrDown
+	}
+	return client.Call(pingerName+".Ping", Ping{Version: math.MaxUint64}, new(Ping))
 }
 
 // UpWithin reports whether the link is up, or was less than so long ago.
@@ -149,6 +175,8 @@ func (l *Link) addPath(ctx context.Context, redial time.Duration, dial func(cont
 			began := time.Now()
 			if conn, err := dial(ctx); err == nil {
 				l.use(ctx, p, conn, time.Since(began), wanted)
+			} else if r := l.reset.Load(); r != nil && r.path == p {
+				l.reset.CompareAndSwap(r, nil)
 			}
 		}
 	}()
@@ -161,7 +189,14 @@ func (l *Link) use(ctx context.Context, p *path, conn net.Conn, took time.Durati
 	// rpc.ErrShutdown is returned for no call that was sent.
 	ctx, broken := context.WithCancel(ctx)
 	defer broken()
-	client := newClient(watchedConn{conn, broken}, l.role, maxWitnessReply)
+	failed := func(err error) {
+		inUse := ctx.Err() == nil && p.Load() != nil && p.Load() == l.client()
+		if inUse && !errors.Is(err, os.ErrDeadlineExceeded) {
+			l.reset.Store(&reset{p, time.Now()})
+		}
+		broken()
+	}
+	client := newClient(watchedConn{conn, failed}, l.role, maxWitnessReply)
 	hangUp := func() {
 		if p.Load() == client {
 			l.ended.Store(new(time.Now()))
@@ -241,13 +276,13 @@ func expireAfterRunning(conn net.Conn, limit time.Duration) (stop func() time.Du
 // goes down as soon as the far end closes or resets it, and not at the next ping.
 type watchedConn struct {
 	net.Conn
-	failed func()
+	failed func(error)
 }
 
 func (c watchedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if err != nil {
-		c.failed()
+		c.failed(err)
 	}
 	return n, err
 }
