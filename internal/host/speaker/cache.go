@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/host/fib"
-	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
@@ -42,9 +41,6 @@ func (s *Speaker) CacheOutcome() CacheOutcome { return s.cache.outcome }
 
 // subscribe starts the feed on a session.
 func (s *Speaker) subscribe(feed *session) {
-	if feed.link.Level() < level.L11 {
-		s.cache.table = nil
-	}
 	cursor := s.table.Cursor()
 	if s.cache.table != nil {
 		cursor = s.cache.table.Cursor()

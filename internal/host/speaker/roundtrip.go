@@ -3,7 +3,6 @@ package speaker
 import (
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
 
@@ -76,9 +75,7 @@ func (s *Speaker) sendKeepalives(now time.Duration) {
 		if session.unread {
 			continue
 		}
-		if session.link.Level() >= level.L11 {
-			session.roundTrip.flip(session.latest.Lag, now)
-		}
+		session.roundTrip.flip(session.latest.Lag, now)
 		s.report(session)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 	"github.com/kestrel-mobile/perch/internal/reflector/relay/upstream"
@@ -194,8 +193,7 @@ func (r *Relay) sendHeard() {
 		Boot: r.Seed, Count: f.beats, Cursor: r.offered(), Intent: r.intent(),
 		Hosts: r.judge.Heard(r.readUntil), Stranded: stranded.hosts, StrandedAt: stranded.from,
 	}
-	anyOld := slices.ContainsFunc(r.peers, func(p *peerSession) bool { return p.link.Level() < level.L11 })
-	m.SameFed = f.allToldFed && !anyOld && f.toldFed.Equal(r.paths.subscribers)
+	m.SameFed = f.allToldFed && f.toldFed.Equal(r.paths.subscribers)
 	if !m.SameFed {
 		f.toldFed = slices.Clone(r.paths.subscribers)
 		f.allToldFed = true

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
 
@@ -30,10 +29,10 @@ func encodeReport(m *wire.Verdicts, form reportForm) *encodedReport {
 	return &encodedReport{Verdicts: m, form: form, whole: wire.Encode(m), after: map[reportName][]byte{}}
 }
 
-// frameAfter returns the shortest frame for a session of some level, whose last report may be nil.
+// frameAfter returns the shortest frame for a session whose last report may be nil.
 // A death is then a few bytes, however large the fleet.
-func (e *encodedReport) frameAfter(last *encodedReport, at level.Level) []byte {
-	if last == nil || at < level.L11 {
+func (e *encodedReport) frameAfter(last *encodedReport) []byte {
+	if last == nil {
 		return e.whole
 	}
 	name := reportName{last.Number, last.form}

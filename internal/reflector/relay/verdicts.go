@@ -123,7 +123,7 @@ func (h *hostSession) sendVerdicts(r *Relay) {
 		}
 	}
 	if latest != h.report {
-		h.link.Queue(latest.frameAfter(h.report, h.checkpoints.level))
+		h.link.Queue(latest.frameAfter(h.report))
 		h.report = latest
 		h.toldUpOnly = latest.form.upOnly
 	}
