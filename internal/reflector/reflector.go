@@ -89,7 +89,7 @@ func Run(ctx context.Context, config Config) error {
 	endpoint.HoldHosts(l.firstImage.await)
 
 	source := monitored{l, config.Node, endpoint}
-	answers := witness.Reflector{Serves: source.serves, PortRules: l.portRules}
+	answers := witness.Reflector{Serves: source.serves, PortRules: l.portRules, Held: l.heldCheckpoints}
 	tasks.Go(func() { stop(witness.Serve(running, config.DataDir, endpoint, config.Node, answers, config.Logger)) })
 	tasks.Go(func() { monitor.Serve(running, config.Metrics, source, config.Logger) })
 	tasks.Go(func() { poller.Run(running) })

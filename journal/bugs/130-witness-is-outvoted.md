@@ -1,6 +1,6 @@
 # Bug 130: one server and one reflector are resumed, and a confirmed write is lost although another reflector says so
 
-State: partly fixed. Fixed if the server needs a member that ran on, and that reflector answers within a second. If it is silent it cannot be. Two cases are open
+State: partly fixed. Fixed while the reflector that knows runs and is in reach. If it is silent it cannot be
 
 Found by a second reader of the fix of bug 2.
 
@@ -22,23 +22,35 @@ That left a reflector that is merely late, as it is likely to be: a resumed serv
 So a member with a new connection is now *on probation* (`probation.go`). A reflector's note, or a server's promise that stands in for another server's, counts only once every other witness in reach has been asked since, or after 1 s.
 A witness whose connection ended under 1 s ago is in reach. That holds for elections, commits, answers and reads.
 
-To wait for every witness at every write would hold all writes for the slowest reflector, and for a second whenever one dies. It would add only the case in which every member that confirms the write
-was resumed too, or was frozen throughout the lost life, and so has kept its connection. That was not built, so this case is open.
+That left the case in which every member that confirms the write was resumed too, or was frozen throughout the lost life, and so has kept its connection. Only the connection to R1 is dead, and the leader finds that out when it uses it.
+So no write or read is confirmed until every witness in reach has answered an *echo*, which waits for no disk (`echo.go`). It gets 50 ms and two round trips: its kernel resets a dead connection, however busy the reflector is.
+A reset puts every other member on probation, until that witness has been asked, a dial to it has failed, or 1 s has passed. To wait for every witness's *note* would hold all writes for the slowest disk.
+
+A reflector also saves its checkpoint once a second. It used to do so only for a new host id, so one that had restarted reported no loss.
 
 **What is left cannot be fixed.** In one run R1 is down, or later than that. In another, A and R1 die at the moment of the snapshot, no write is made, and B and R2 are only paused.
 B, C, R2 and R3 have the same memory and get the same packets in both. In the second they are a majority of each kind, and must go on ([P3](P3-nobody-knows.md)). A longer wait only moves the line.
-A, a host, or R1 if it has not restarted, halts the cluster when it returns. R1's record on disk alone does not, as a record can also name an entry that was never committed. The proof does not cover that, since the two runs differ once R1 is back: it is open too.
+A, a host, or R1 halts the cluster when it returns. R1 does not if it died within a second or so of the write, and so has only its note. Nor may a note alone halt it. Take two runs in which C and R3 are cut off, and A stays dead.
+
+1. R1 and R2 note the write, and A confirms it. A and R1 die before R1 has the change. B and R2 are resumed.
+2. R1 alone notes it, and A dies before it has confirmed it. R1 dies. B is resumed, and R2 is only paused.
+
+B, C and the reflectors are the same in both. In the second nothing confirmed is lost, and only one server went back, so the cluster must go on.
 
 ## Test
 
 `TestOneWitnessThatKnowsOfAWriteStopsAnElection` printed "a write was confirmed on the older history" in 3 runs of 3 without the fix.
 `TestAResumedLeaderWaitsForAWitnessThatIsLate` and `TestAnElectionWaitsForAWitnessThatIsLate` printed the same in 3 runs of 3 without the probation.
 `checks/run resumed-server-waits-for-a-late-reflector` has real processes, and a reflector that is 0.8 s late. Before the probation it confirmed writes on the older history, in 2 runs of 2.
+`TestAResumedLeaderWaitsForAWitnessThatResetsItsConnection` printed the same without the echo, for one server and for three. That case was not shown on real processes.
+`TestAReflectorThatHasRestartedShowsALostChange`, and `checks/run restarted-reflector-shows-a-lost-write` with real processes, both failed while the checkpoint was not saved.
 `TestAResumedServerAndWitnessLoseNothingWhileTheOtherWitnessIsDown` is expected to fail. The Go tests play the lost life themselves.
 With the veto, it and the first did as they should in 20 runs with the race detector. `checks/run store/resumed` passed, and so did seven scenarios of elections and bad disks, with 30 hosts.
 
 ## Cost
 
+Every write and read waits for a round trip to the furthest reflector, which overlaps its commit. A reflector that freezes or dies holds them up once, for about 50 ms. The leader makes one more call to each reflector for each round of notes.
+While the intent changes, a reflector replaces one small file each second.
 An election or a write that needs a member which has just connected waits up to 1 s, if a reflector is slow or was lost just then.
 An election takes up to 50 ms longer while a reflector hangs or has just been cut off. If a server has lost its disk, one reflector's note of an entry that was never confirmed can make the rest wait for the server that has it.
 

@@ -1,6 +1,6 @@
 # Bug 350: a restore revives a revoked token, if the reflectors came back from snapshots
 
-State: partly fixed. It cannot be if no running node has a trace of the revocation. Hosts that joined since the backup are not asked
+State: partly fixed. It cannot be if no host that is in reach has a trace of the revocation
 
 Found by the tester of the operator's tools.
 
@@ -36,17 +36,19 @@ or lost power before the file was on their disks. The token is then good again. 
 The restore gets the same backup and the same answers in both, so it does the same. In the second it must keep the token: a restore gives the backup's state (D46, D47), and to revoke all was [bug 87](87-restore-revokes-every-token.md).
 So it keeps it in the first. To prevent the first run, a revocation would have to wait for a host, which breaks `available` (D3), and that host could go back too. This is [bug P3](P3-nobody-knows.md) for tokens. Give `--revoke-tokens` then.
 
-The proof does not cover a running host that joined since the backup, and holds the revocation's checkpoint. A restore asks only the backup's hosts. To ask the others through the reflectors was not tried.
+A restore cannot ask a host that joined since the backup. But that host dials the reflectors, and shows them its checkpoint. So their testimony now has every checkpoint that is past their notes, and the restore checks the proofs.
+It waits until a reflector that has restarted has listened for 2.5 s. A reflector of 87a1b11d passes on none.
 
 ## Test
 
 `TestReflectorsThatWentBackReviveNoToken` has a snapshot from before the backup with no host running, and one from after it with a host. Both fail without the fix, and so do one with a host that has booted and one in which no host answers. Its last case is what is left, and is expected to fail.
 `TestAReflectorThatWentBackRevivesNoTokenOfABackupWithNoHost` failed while a backup with no host was exempt.
+`TestAHostThatJoinedSinceTheBackupShowsARevocation` has real processes, and printed `the revoked token is good again` before the reflectors passed checkpoints on.
 `TestOnlyALaterCheckpointWithAProofShowsAnEdit` tries a forged answer. The tester's script is `checks/run restore-beside-rolled-back-reflectors`, and passed in its one run with the fix.
 
 ## Cost
 
-- A restore that keeps tokens takes 0.75 s longer.
+- A restore that keeps tokens takes 0.75 s longer, and up to 2.5 s more just after a reflector has started.
 - It revokes all tokens needlessly if the servers were lost in the middle of such a change, which a host had heard of and no reflector had noted.
 - One more number in a note and in a witness's record, and one more datagram that hosts answer, `PRE1`. An older host does not answer it. The witnesses' protocol is `perch-witness/4`.
 - Whoever has the probe key can now read a host's checkpoint.

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kestrel-mobile/perch/internal/control/backup"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/node/renew"
 	"github.com/kestrel-mobile/perch/internal/protocol/lineage"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/store"
 	"github.com/kestrel-mobile/perch/internal/store/witness"
 	"github.com/kestrel-mobile/perch/internal/transport/session"
@@ -31,7 +33,7 @@ func tokensToKeep(ctx context.Context, dialer session.Dialer, c *backup.Contents
 	heard, errs := make([]witness.Testimony, len(reflectors)), make([]error, len(reflectors))
 	var askers sync.WaitGroup
 	for i, m := range reflectors {
-		askers.Go(func() { heard[i], errs[i] = witness.AskTestimony(ctx, dialer, m) })
+		askers.Go(func() { heard[i], errs[i] = testimonyOnceHostsAreHeard(ctx, dialer, m) })
 	}
 	askers.Wait()
 	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil }); i >= 0 {
@@ -50,6 +52,20 @@ func tokensToKeep(ctx context.Context, dialer session.Dialer, c *backup.Contents
 	}, nil, nil
 }
 
+// testimonyOnceHostsAreHeard waits for a reflector that has just restarted. The hosts that
+// joined since the backup cannot be asked, but they show their checkpoints to the reflectors.
+func testimonyOnceHostsAreHeard(ctx context.Context, dialer session.Dialer, reflector roster.Member) (witness.Testimony, error) {
+	for began := time.Now(); ; time.Sleep(lineage.ListenTime / 10) {
+		t, err := witness.AskTestimony(ctx, dialer, reflector)
+		if err != nil || !t.Restarted || !t.Held.Listening {
+			return t, err
+		}
+		if time.Since(began) > 4*lineage.ListenTime {
+			return t, errors.New("it has not yet heard the hosts")
+		}
+	}
+}
+
 // goneBack fails if the backup or a host has an edit that no reflector has noted. A reflector
 // that has come back from a snapshot of its file system does not know it, and says that it is whole.
 // So if one has restarted, it also fails unless some host answers. That need not have the reflectors' last edit,
@@ -61,13 +77,15 @@ func goneBack(ctx context.Context, c *backup.Contents, heard []witness.Testimony
 	}
 	restarted := slices.ContainsFunc(heard, func(t witness.Testimony) bool { return t.Restarted })
 	hosts := hostsOf(c)
-	aHostIsPast := func(edition uint64) bool {
-		return renew.HostsHoldEditsAfter(ctx, hosts, edition, c.ProbeKey, c.Authority.Secret(lineage.ProverSecret))
+	prover := lineage.Prover(c.Authority.Secret(lineage.ProverSecret))
+	aHostIsPast := func(edition uint64) bool { return renew.HostsHoldEditsAfter(ctx, hosts, edition, c.ProbeKey, prover) }
+	wasShownMore := func(t witness.Testimony) bool {
+		return slices.ContainsFunc(t.Held.Checkpoints, func(held route.Checkpoint) bool { return held.Edition() > noted && held.Proof == prover.Proof(held) })
 	}
 	switch {
 	case noted < c.State.Lineage().Edition():
 		return errors.New("the reflectors' records are older than the backup")
-	case aHostIsPast(noted):
+	case restarted && slices.ContainsFunc(heard, wasShownMore), aHostIsPast(noted):
 		return errors.New("a host knows of a change of tokens, members or limits that no reflector has noted")
 	case restarted && !aHostIsPast(0):
 		return errors.New("a reflector has restarted, perhaps from a snapshot, and no host answers that could confirm its record")

@@ -134,6 +134,7 @@ func TestTheOnlyReflectorThatNotedARevocationCannotHideIt(t *testing.T) {
 func (s *site) awaitSavedEdition(host string) {
 	s.run("perch backup later")
 	edition := must(backup.Open(filepath.Join(s.dir, "later"))).State.Lineage().Edition()
+	must(0, os.Remove(filepath.Join(s.dir, "later")))
 	s.eventually("the host has saved that checkpoint", func() bool {
 		return savedCheckpoint(filepath.Join(s.dir, host)).Edition() >= edition
 	})
@@ -232,6 +233,40 @@ func TestReflectorsThatWentBackReviveNoToken(t *testing.T) {
 				t.Error(advice)
 			}
 		})
+	}
+}
+
+// Bug 350. The backup's only host answers, and never heard of the revocation. The host that did is not in the backup.
+func TestAHostThatJoinedSinceTheBackupShowsARevocation(t *testing.T) {
+	s := newSite(t)
+	s.found("")
+	s.join("reflector-1", 5, "")
+	s.awaitReflectors("control-1")
+	s.join("host-1", 11, "")
+	s.awaitHosts(1)
+	s.run("perch tenant create blue 10.0.0.0/16")
+	s.run("perch token create leaked --role admin")
+	s.run("perch backup backup")
+	s.awaitSavedEdition("host-1")
+	s.join("host-2", 12, "")
+	s.awaitHosts(2)
+	s.eventually("the reflector is whole", func() bool { return s.testimony("reflector-1").Whole })
+	s.stop("reflector-1")
+	putBack := snapshotOf(t, filepath.Join(s.dir, "reflector-1-data"))
+	s.start("reflector-1", s.advice["reflector-1"], "")
+	s.run("perch status --wait 30s")
+	s.stop("host-1")
+	s.run("perch token revoke leaked")
+	s.awaitSavedEdition("host-2")
+
+	s.stop("control-1")
+	s.stop("reflector-1")
+	s.again("host-1")
+	s.awaitAnswersToPolls()
+	putBack()
+	s.start("reflector-1", s.advice["reflector-1"], "")
+	if advice := s.restoreOnceReflectorsAnswer("backup"); !regexp.MustCompile(`(?s)a host knows.*all are revoked: .*leaked`).MatchString(advice) {
+		t.Error("the revoked token is good again: " + advice)
 	}
 }
 

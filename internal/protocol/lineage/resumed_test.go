@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/control/publisher"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/lineage"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -56,15 +57,20 @@ type feed struct {
 	now       time.Duration
 	server    *publisher.Publisher
 	reflector *relay.Relay
+	saved     route.Checkpoint // on the reflector's disk
 
 	atServer              *publisher.Session
 	atReflector           relay.Session
 	toServer, toReflector *link
 }
 
-func newFeed(l life) *feed {
+func newFeed(l life) *feed { return newFeedAfter(l, route.Checkpoint{}) }
+
+// newFeedAfter takes the checkpoint that the reflector finds on its disk.
+func newFeedAfter(l life, saved route.Checkpoint) *feed {
 	f := &feed{life: l, server: publisher.New(key), toServer: new(link), toReflector: new(link)}
-	f.reflector = relay.New(relay.Config{ID: 1, Roster: oneOfEach, Logger: slog.New(slog.DiscardHandler)}, 0)
+	save := func(c route.Checkpoint) { f.saved = c }
+	f.reflector = relay.New(relay.Config{ID: 1, Roster: oneOfEach, Checkpoint: saved, SaveCheckpoint: save, Logger: slog.New(slog.DiscardHandler)}, 0)
 	f.server.Publish(l.History(), oneOfEach)
 	f.atServer = f.server.Add("r", 1, f.toReflector, 0)
 	f.atReflector = f.reflector.AddControl(1, f.toServer, 0)
@@ -122,6 +128,43 @@ func TestAResumedReflectorGivesAHostOfTheLostLifeNothingAndTheClusterHalts(t *te
 				t.Errorf("%d changes later, with a new reflector (%v): the host got routes: %v, halted: %v", more, startsLate, greeted, halted)
 			}
 		}
+	}
+}
+
+// Bug 131. The host stays away until its checkpoint is older than all of the reflector's sums.
+func TestAHostThatIsAwayForLongStillShowsALostChange(t *testing.T) {
+	lost := newLife()
+	lost.Apply(intent.Command{Term: 2, Raise: level.L12})
+	resumed := lost.copy(t)
+	held := lost.addTenant("precious")
+	own := resumed.addTenant("another")
+	resumed.Apply(intent.Command{Term: 2, Absence: route.Absence{Number: 1, Hosts: route.HostSet{1 << 1}}})
+	for range 2 * route.KeptSums {
+		resumed.Apply(intent.Command{Term: 2, Members: true})
+	}
+	f := newFeed(resumed.copy(t))
+	if greeted, halted := f.dial(own); !greeted || halted {
+		t.Fatalf("a host of this history got routes: %v, halted: %v", greeted, halted)
+	}
+	if _, halted := f.dial(held); !halted {
+		t.Error("a history without the host's last change has not halted")
+	}
+}
+
+// Bug 130.
+func TestAReflectorThatHasRestartedShowsALostChange(t *testing.T) {
+	before := newFeed(newLife())
+	resumed := before.copy(t)
+	before.addTenant("precious")
+	for range 11 {
+		before.run()
+	}
+	resumed.addTenant("another")
+	if _, halted := newFeedAfter(before.life, before.saved).dial(route.Checkpoint{}); halted {
+		t.Error("the history that has the change has halted")
+	}
+	if _, halted := newFeedAfter(resumed, before.saved).dial(route.Checkpoint{}); !halted {
+		t.Error("a history without the reflector's last change has not halted")
 	}
 }
 

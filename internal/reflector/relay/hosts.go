@@ -88,7 +88,7 @@ func (r *Relay) AddHostOn(edge *Edge, id route.HostID, link wire.Link, now time.
 	r.advance(now)
 	r.Counters.Sessions++
 	h := &hostSession{conn: conn{heard: r.now}, id: id, edge: edge, release: wire.PeerRelease(link, wire.Release{})}
-	h.checkpoints = checkpointLink{Link: link, level: link.Level(), host: h, history: &r.history}
+	h.checkpoints = checkpointLink{Link: link, host: h, history: &r.history}
 	h.link = &h.checkpoints
 	h.round = r.paths.roundOf(edge)
 	h.answerFrom = r.now + liveness.Keepalive

@@ -3,7 +3,6 @@ package relay
 import (
 	"time"
 
-	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/lineage"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -19,12 +18,16 @@ type history struct {
 	told         wire.ClaimsSent // what every control server was last told
 	halt         *wire.Halt      // the latest; nil if there was none
 
-	save  func(route.Checkpoint) // may be nil
-	saved route.HostID           // the LastHost of the checkpoint that was last saved
+	save    func(route.Checkpoint) // may be nil
+	saved   route.Checkpoint
+	savedAt time.Duration
 }
 
+// saveCheckpointEvery bounds how far the checkpoint on disk is behind, and how often it is written for any change but a new host id.
+const saveCheckpointEvery = time.Second
+
 func newHistory(config Config) history {
-	hi := history{save: config.SaveCheckpoint, saved: config.Checkpoint.LastHost}
+	hi := history{save: config.SaveCheckpoint, saved: config.Checkpoint}
 	hi.claims.Add(0, config.Checkpoint, hi.Lineage)
 	return hi
 }
@@ -58,11 +61,28 @@ func (hi *history) accept(from *controlSession) error {
 	}
 	hi.announcement = lineage.Announce(hi.Lineage)
 	hi.claims.Add(0, before, hi.Lineage) // a new epoch must skip the host ids of the last
-	if hi.save != nil && hi.LastHost > hi.saved {
-		hi.saved = hi.LastHost
+	if hi.save != nil && hi.LastHost > hi.saved.LastHost {
+		hi.saved = hi.Checkpoint
 		hi.save(hi.Checkpoint)
 	}
 	return nil
+}
+
+// saveIfDue keeps the checkpoint for the next start, when it may be all that shows a rollback of the servers.
+// It gives up no higher host id, and no change that the history lacks.
+func (hi *history) saveIfDue(now time.Duration) {
+	isDue := hi.save != nil && hi.Checkpoint != hi.saved && now-hi.savedAt >= saveCheckpointEvery
+	if isDue && hi.LastHost >= hi.saved.LastHost && (hi.Contains(hi.saved) || hi.Replaces(hi.saved)) {
+		hi.saved = hi.Checkpoint
+		hi.savedAt = now
+		hi.save(hi.Checkpoint)
+	}
+}
+
+// HeldCheckpoints returns the reflector's checkpoint, and those that hosts have shown beyond it.
+// listening is true until the hosts have had their time to do that.
+func (r *Relay) HeldCheckpoints() (held []route.Checkpoint, listening bool) {
+	return append(r.history.claims.All(), r.history.Checkpoint), !r.history.told.Listened
 }
 
 // claim takes the checkpoint that a host holds.
@@ -107,7 +127,6 @@ func (hi *history) report(toControls func(wire.Message), current bool, hostsRead
 // the proof that it was committed.
 type checkpointLink struct {
 	wire.Link
-	level   level.Level // of the Link
 	host    *hostSession
 	history *history
 	sender  lineage.Sender
@@ -122,7 +141,7 @@ func (l *checkpointLink) Queue(frame []byte) {
 
 // advance returns the checkpoint that the next frame must carry in its short form, or nil if Queue is to see to it.
 func (l *checkpointLink) advance() *lineage.Announcement {
-	if l.level >= level.L11 && l.sender.Advance(l.history.announcement) {
+	if l.sender.Advance(l.history.announcement) {
 		return l.history.announcement
 	}
 	return nil

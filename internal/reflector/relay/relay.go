@@ -58,7 +58,7 @@ type Config struct {
 	AlwaysReload bool          // from a newer image, so that a short simulated history has reflectors start over too
 	PacePerHost  time.Duration // replaces the default, where each simulated host stands for several
 
-	// SaveCheckpoint, if not nil, is given a checkpoint whenever a host id has been
+	// SaveCheckpoint, if not nil, is given the latest checkpoint once a second, and whenever a host id has been
 	// issued. It must neither wait nor call back. Checkpoint is the last that it saved.
 	SaveCheckpoint func(route.Checkpoint)
 	Checkpoint     route.Checkpoint
@@ -248,6 +248,7 @@ func (r *Relay) Tick(now time.Duration) {
 		r.beatPods()
 		r.beatVouches()
 		r.history.report(r.toControls, r.current(), r.readUntil)
+		r.history.saveIfDue(r.now)
 		r.paths.adjustRounds(r.intent(), len(r.hosts), r.now)
 		r.beatSnapshots()
 		r.feed.spans.Expire(r.feed.end.Cursor, r.now)

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/store/guard"
 	"github.com/kestrel-mobile/perch/internal/store/link"
 	"github.com/kestrel-mobile/perch/internal/transport/session"
@@ -88,6 +89,14 @@ type Testimony struct {
 	Restored Restoration // of its roster
 	// Restarted says that the witness has taken no note since it started. Its record may then be that of a snapshot.
 	Restarted bool
+	Held      Held // only the checkpoints that are past Edition
+}
+
+// Held has the checkpoints that a reflector and its hosts hold. A reflector cannot check their proofs.
+type Held struct {
+	Checkpoints []route.Checkpoint
+	// Listening says that the reflector has just started, so not all hosts have had time to dial it.
+	Listening bool
 }
 
 // AskTestimony is for a control server that is not in the witness's roster.
@@ -103,9 +112,14 @@ type testifier struct{ w *witness }
 // Testify answers [AskTestimony].
 func (s testifier) Testify(_ bool, t *Testimony) error {
 	w := s.w
+	var held Held
+	if w.reflector.Held != nil {
+		held = w.reflector.Held()
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	*t = Testimony{Memory: w.record.Memory, Revision: w.record.Revision, Edition: w.record.Edition, List: w.list, Restarted: w.unsure}
+	held.Checkpoints = slices.DeleteFunc(held.Checkpoints, func(c route.Checkpoint) bool { return c.Edition() <= w.record.Edition })
+	*t = Testimony{Memory: w.record.Memory, Revision: w.record.Revision, Edition: w.record.Edition, List: w.list, Restarted: w.unsure, Held: held}
 	if w.rosters != nil {
 		r, _ := w.rosters.Roster()
 		t.Restored = RestoredAs(r)

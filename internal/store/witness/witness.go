@@ -75,6 +75,7 @@ func Call(ctx context.Context, l *link.Link, req Request) (Reply, error) {
 type Reflector struct {
 	Serves    func() Service
 	PortRules func(PortRulesQuery) route.PortRulesPage
+	Held      func() Held // may be nil
 }
 
 // Serve runs a witness until ctx ends. It fails only if it cannot open its file.
