@@ -28,6 +28,8 @@ type Config struct {
 	CAFile  string   // the cluster's ca.pem; the system's roots if empty
 	CA      []byte   // its contents, in place of CAFile
 	Token   string
+	// KnownRoster is the Directory.Version that an earlier client of this cluster has seen, if any.
+	KnownRoster uint64
 
 	// Patience bounds a call with all its attempts. The default is 15 s. After that, only
 	// a large answer that has begun to arrive is waited for, while it keeps coming.

@@ -9,6 +9,10 @@ import (
 // ServersHeader is on every answer to a good token. It holds a Directory.
 const ServersHeader = "Perch-Servers"
 
+// KnownRosterHeader is on a request, and holds the highest Directory.Version that its sender has seen. By that, a cluster's
+// first server finds out that its disk has gone back to when it was alone.
+const KnownRosterHeader = "Perch-Known-Roster"
+
 // A Directory lists a cluster's control servers, so that a client which keeps it
 // can outlive those that it was first told of.
 type Directory struct {

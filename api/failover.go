@@ -267,6 +267,9 @@ func (c *Client) attempt(t *transfer, server int, r request) outcome {
 		return outcome{server: server, err: err}
 	}
 	req.Header.Set("Authorization", "Bearer "+c.cfg.Token)
+	if known := max(c.cfg.KnownRoster, c.Directory().Version); known != 0 {
+		req.Header.Set(KnownRosterHeader, strconv.FormatUint(known, 10))
+	}
 	if r.body != nil {
 		req.Header.Set("Content-Type", "application/json")
 	}

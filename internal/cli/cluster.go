@@ -45,10 +45,11 @@ type Target struct {
 // A Cluster is a client, and what else is known of the cluster that it reaches.
 type Cluster struct {
 	*api.Client
-	servers  []string
-	lab      *labfile.Lab // nil if the cluster was not named as one
-	settings string       // the file, if the CA is from there
-	tokenIn  string       // says so if the token is from there too
+	servers     []string
+	lab         *labfile.Lab // nil if the cluster was not named as one
+	settings    string       // the file, if the CA is from there
+	knownRoster uint64       // the version in those settings
+	tokenIn     string       // says so if the token is from there too
 }
 
 // Connect returns the cluster that a target names. It sends nothing yet.
@@ -85,6 +86,7 @@ func Connect(t Target) (*Cluster, error) {
 		if config.CA, err = c.complete(&t); err != nil {
 			return nil, err
 		}
+		config.KnownRoster = c.knownRoster
 	}
 	if len(t.Servers) == 0 {
 		return nil, fmt.Errorf("say which cluster, for there is no %s:\n"+

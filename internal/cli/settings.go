@@ -221,6 +221,7 @@ func (c *Cluster) complete(t *Target) ([]byte, error) {
 		t.Token, c.tokenIn = s.Token, "the token in "+SettingsPath(t.Settings)
 	}
 	c.settings = SettingsPath(t.Settings)
+	c.knownRoster = s.newest().Version
 	return []byte(s.CA), err
 }
 

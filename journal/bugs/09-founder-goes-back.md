@@ -1,6 +1,6 @@
 # Bug 09: the founder returns with its first disk, and confirms a revocation that is then lost
 
-State: partly fixed. Fixed for tokens; for invitations and joins it cannot be while a cluster begins with one server
+State: partly fixed. Fixed for tokens, and for any client that has seen the cluster grow. For another client it cannot be while a cluster begins with one server
 
 Found by the reviewer of the known faults, at `8e48481`.
 
@@ -16,11 +16,14 @@ On that disk it is the only server, and has no reflector, so it has nobody to as
 
 It now refuses to create or revoke a token too (409 `needed`), until a reflector or a second server counts.
 
-It still gives invitations, lets nodes join, and removes members.
+The client may know what the founder has forgotten. Every answer has the roster's version, and `perch` keeps the highest in its settings. It and the Go client now send that back, as `Perch-Known-Roster`.
+A founder that is alone makes every roster itself. So if the caller has seen a later one it has gone back, and answers 503 (`httpapi/founder.go`). The caller's word decides only its own request.
+
+For a caller that sends no later version it still gives invitations, lets nodes join, and removes members. That is `perch join`, settings that have not been used since the snapshot, and clients that do not send the header.
 **That cannot be fixed** while a cluster begins with one server. Take a snapshot of the founder's file system at time T, before any other member has joined.
 
-1. The cluster grows. The founder returns from that snapshot, is cut off from the members, and is asked for an invitation.
-2. The founder loses power at T, starts again, and is asked for an invitation.
+1. The cluster grows. The founder returns from that snapshot, is cut off from the members, and is asked for an invitation by a client that has not heard from the cluster since T.
+2. The founder loses power at T, starts again, and is asked the same by that client.
 
 It has the same disk and gets the same packets in both runs. In the second it must invite, let the node join, and remove one that never starts, or no cluster could begin. So it does in the first.
 To refuse invitations once a lone founder has restarted would not end it. With T before its first start, the second run is the first start of every cluster, and that must invite.
@@ -31,11 +34,14 @@ We tried to refuse a host's join as well, and undid that: hosts that join just a
 
 `TestAFounderWithNoReflectorChangesNoToken`. Without the fix: `a new admin's token got <nil>`, and the revocation got 200. `TestAFounderWithNoReflectorConfirmsNothing` is expected to fail.
 
+`TestAFounderThatWentBackInvitesNobodyForAClientThatKnowsBetter` has real processes. Without the header it printed `an invitation was confirmed that only an old disk has`.
+
 `known/founder` passed, in its one run.
 
 ## Cost
 
 In a new cluster, no token can be created, and no invitation revoked, until the first reflector runs.
+To start afresh from a founder's first disk on purpose, set `version` to 0 in the client's settings.
 
 ## Second reading
 

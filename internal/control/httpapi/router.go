@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -93,6 +94,7 @@ func (rt *router) authorized(e endpoint, handler http.HandlerFunc) http.HandlerF
 			return
 		}
 		host, problem := hostHeadersOf(r, token, rt.node)
+		problem = cmp.Or(problem, checkFounderIsCurrent(r, rt.node))
 		if problem != nil {
 			rt.deny(w, problem)
 			return
