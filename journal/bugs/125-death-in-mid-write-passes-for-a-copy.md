@@ -1,6 +1,6 @@
 # Bug 125: a node that dies in the middle of a write takes its own disk for a copy
 
-State: partly fixed. It is left only on a disk that has been full at every start of this release
+State: partly fixed. It is left only on a disk that has been full ever since this release first started
 
 Found by a developer, in the work on another bug.
 
@@ -42,7 +42,7 @@ no node spoke of a copy or of damage, none of 728 confirmed writes was lost, and
 
 Eight more system calls for each write of `vote`, `committed` or `witness`, and no more syncs. Those files show a time of access five years ahead.
 Where the attribute is needed there are some thirty more calls, and a sync may also wait for the file system's journal; that was not measured.
-The twin adds one `fdatasync` to each write of `committed` or `witness`, beside the cell's own. A disk that is full at this release's first start does without a twin until a start with room: `TestADeathInAWriteWithNoTwinIsNoCopy` is expected to fail.
+The twin adds one `fdatasync` to each write of `committed` or `witness`, beside the cell's own. A disk that is full at this release's first start does without a twin, and tries again every 10 s (`TestACellGetsItsTwinOnceThereIsRoom`); one with no inodes for the traces waits for its next start. Meanwhile `TestADeathInAWriteWithNoTwinIsNoCopy` is expected to fail.
 
 ## Second reading
 

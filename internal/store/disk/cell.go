@@ -34,8 +34,9 @@ type Cell struct {
 	traces []*os.File // both trace files, or nil: see trace.go
 	next   int        // the one that the next value names; the last durable value names the other
 
-	twin    *Cell // or nil: see twin.go
-	written int64 // the time in the sector that it last wrote
+	twin      *Cell     // or nil: see twin.go
+	twinTried time.Time // when it was last opened, or that failed
+	written   int64     // the time in the sector that it last wrote
 }
 
 // OpenCell opens or creates a cell, and reads it into value unless it is empty.
@@ -87,6 +88,7 @@ func (c *Cell) read(value any) error {
 
 // Store returns once the value is durable.
 func (c *Cell) Store(value any) error {
+	c.retryTwin()
 	sealed := c.seal()
 	old := c.own
 	began := time.Now()

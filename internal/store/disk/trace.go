@@ -47,6 +47,7 @@ func (c *Cell) KeepTraces() {
 	written, last := marksOf(path)
 	c.traces = files
 	c.twin = openTwin(path)
+	c.twinTried = time.Now()
 	c.next = 1 - last.file()
 
 	// If the last owner died just after its sync, the value before still names a file that has not

@@ -37,6 +37,16 @@ func openTwin(path string) *Cell {
 	return twin
 }
 
+// retryTwinEvery is how often a cell whose twin found no room tries again.
+const retryTwinEvery = 10 * time.Second
+
+func (c *Cell) retryTwin() {
+	if c.twin == nil && c.traces != nil && time.Since(c.twinTried) >= retryTwinEvery {
+		c.twin = openTwin(c.file.Name())
+		c.twinTried = time.Now()
+	}
+}
+
 // syncWithTwin makes a value that has been written durable, and the twin's record of it. While a seal
 // vouches for the bytes that a loss of power would bring back, the two syncs can run side by side.
 func (c *Cell) syncWithTwin(oldIsSealed bool) error {

@@ -103,6 +103,25 @@ func TestADamagedTwinIsReplaced(t *testing.T) {
 	}
 }
 
+// Bug 125. The twin could not be made at the start.
+func TestACellGetsItsTwinOnceThereIsRoom(t *testing.T) {
+	stamp, cell, path, _ := stampedCell(t)
+	must(0, os.Mkdir(path+twinExt, 0o700)) // KeepTraces fails to open that, and removes it
+	cell.KeepTraces()
+	if cell.twin != nil {
+		t.Fatal("the cell has a twin already")
+	}
+	cell.twinTried = cell.twinTried.Add(-retryTwinEvery)
+	must(0, cell.Store("old"))
+	_ = cell.Store(dying(func() {
+		time.Sleep(2 * stampSlack)
+		must(0, cell.write(cellWrites(appendFrame(nil, []byte(`"new"`)))[:1]))
+	}))
+	if stamp.WasPutBack(stamp.Time(), path) {
+		t.Error("its own disk is taken for a copy")
+	}
+}
+
 // What is left of bug 125: the disk had no room for a twin.
 func TestADeathInAWriteWithNoTwinIsNoCopy(t *testing.T) {
 	stamp, cell, path, _ := stampedCell(t)
