@@ -47,3 +47,6 @@ A later reader: a revoked admin's token was used on a real server that was cut o
 Nine other endpoints showed it no VM's name. Root got the VMs, as is known.
 
 Another reader checked the proof, by reading. It holds on its two stated terms: the server cannot tell the runs apart, and D35 has it answer in one.
+
+A third reader agrees. The same callers are also served, with no reflector's word, by servers that were all resumed ([bug 132](132-resumed-single-server.md)).
+Status and the list of hosts are open to any revoked token on a cut-off server by the same two runs, as D35 has those answered from anywhere.

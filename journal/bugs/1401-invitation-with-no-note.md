@@ -33,3 +33,8 @@ And in the first it must invite, as it cannot tell the cut from the death of eve
 ## Cost
 
 None.
+
+## Second reading
+
+The proof holds, by reading. It rests on two promises: a single server invites with no reflector in reach (D21), and goes on from a copy if no reflector has restarted (D17).
+The second is a choice, for the server does know that its disk is a copy. If every copy waited for an override, the invitation would be lost all the same, but with the operator's consent. No node holds it, so no design could bring it back.

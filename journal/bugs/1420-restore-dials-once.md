@@ -18,7 +18,7 @@ A restore, and a restored server's first start, wait for the whole attempt, whic
 
 ## Test
 
-The script failed without the fix, and passed with it, in one run each.
+The script failed without the fix, and passed with it, in one run each. In CI, `TestARestoreFindsAServerThatIsSlowToConnectTo` holds up TCP's handshake for 600 ms.
 
 ## Cost
 

@@ -28,14 +28,15 @@ A restore also leaves out one epoch (`epochAfter`). So all its numbers are past 
 **What is left.** Its count of tenant ids can [jump](../../docs/rollback.md#hosts-that-return-late) and wrap round, so they are in no order with a second override's. But a server that no reflector has answered since its override creates no tenant.
 
 And unseen overrides may have used up three epochs or more. The restore's numbers are then lower than their last, and a later override of the restored cluster can issue those again.
-No design puts a restore past every such override while there are 63 epochs of 262,143 tenants, which is all that the 24 bits of a tunnel's header hold. Take two runs.
+Some number of overrides defeats any restore, while each override begins an epoch (D20) and seqs have room for 63. Let a restore that knows of no override begin the epoch e, and take two runs.
 
-1. With no reflector and no host running, a server is overridden 63 times, as it may be (D20), and creates the last epoch's tenants. It is lost.
+1. With no reflector and no host running, a server is overridden e + 1 times, and a client reads its seq. It is lost.
 2. It is lost before the first of those overrides.
 
-A restore sees the same in both, and issues the same ids. In the first run no id is left that is past all that were issued, and in the second the restored cluster must be able to create tenants.
-That proves only that no restore passes *every* override, and the last of those needs a new reflector that the restore does not know of. For three overrides it is a choice.
-To skip more epochs only moves the case, and leaves fewer restores. To limit unseen overrides would leave a cluster with no reflector no way on after a restart ([bug 134](134-override-ends-at-a-restart.md)).
+The restore sees the same in both, so it begins e in both. In the second the restored cluster must be able to take an override or another restore, so e is below 63, and the first run is possible. There its seqs are lower than the one that was read.
+That e is 2 is a choice, and the proof does not cover it: a cluster can be restored about 63 / e times, and a restore is far likelier than a third override in a row with every reflector and host down.
+To limit unseen overrides would leave a cluster with no reflector no way on after a restart ([bug 134](134-override-ends-at-a-restart.md)).
+To let a repeated override keep its epoch was not built. The server cannot tell its restart from a rollback that has undone a new reflector's joining and later writes, and would issue their seqs again.
 
 No host holds those ids, or it would have told the restore. Until the restored server reaches the old one, that one confirms invitations, joins and changes of members, as in [bug 53](53-override-needs-a-reflector.md) and [bug P9](P9-old-site-with-a-forgotten-reflector.md).
 

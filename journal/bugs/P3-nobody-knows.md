@@ -30,7 +30,7 @@ The record has a checksum over the checkpoint, the cluster and the host, as no r
 The time for which a host's disk lags is a choice: up to 8.5 s, and the kernel's write-back. A sync at every change would shorten it, and was not tried. A host that cannot write its node directory saves nothing.
 
 For the rest none is possible. Perch makes the set of nodes that know as large as it can: one control server, one reflector, or one host that [has not booted](135-restarted-agent-hides-a-rollback.md) or has saved such a checkpoint, is enough to halt the cluster
-([bug 5](05-survivor-joins-older-history.md), [bug 6](06-only-hosts-know.md)). If such a node is only silent, the cluster halts when it returns. The exceptions are bug 131, and a reflector that has restarted ([bug 130](130-witness-is-outvoted.md)).
+([bug 5](05-survivor-joins-older-history.md), [bug 6](06-only-hosts-know.md)). If such a node is only silent, the cluster halts when it returns. The exceptions are bug 131, and a reflector that died before it had saved its checkpoint ([bug 130](130-witness-is-outvoted.md)).
 
 **A host that is late is silent too** (the lead U51; reasoned, and never run). A handshake that is broken off, and then a frozen reflector, can use up the 2.5 s in which hosts are heard. Until its Open arrives,
 servers and reflectors get the same packets whether it holds a lost change or not. If it holds none, they owe writes after 3 s (D3). So they take them in both runs, and halt when it gets through.
@@ -49,3 +49,6 @@ To boot the hosts no longer makes a rolled-back cluster go on: that takes an ove
 ## Second reading
 
 The proof holds. But two cases had been put under it, or missed, in which a node that knows is running: [bug 130](130-witness-is-outvoted.md) and [bug 131](131-all-resumed.md).
+
+A later reader checked the proof as it now stands. It holds for the nodes. A client that was given the write also knows of it, and is not asked, except by a [lone founder](09-founder-goes-back.md): its word has no proof, so it could halt nothing.
+A host that heard of the write and lost power before it saved it is covered only because no write waits for a host (D3). A reflector that has restarted is no longer an exception, once it has saved its checkpoint.
