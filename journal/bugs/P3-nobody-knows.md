@@ -32,8 +32,9 @@ The time for which a host's disk lags is a choice: up to 8.5 s, and the kernel's
 For the rest none is possible. Perch makes the set of nodes that know as large as it can: one control server, one reflector, or one host that [has not booted](135-restarted-agent-hides-a-rollback.md) or has saved such a checkpoint, is enough to halt the cluster
 ([bug 5](05-survivor-joins-older-history.md), [bug 6](06-only-hosts-know.md)). If such a node is only silent, the cluster halts when it returns. The exceptions are bug 131, and a reflector that died before it had saved its checkpoint ([bug 130](130-witness-is-outvoted.md)).
 
-**A host that is late is silent too** (the lead U51; reasoned, and never run). A handshake that is broken off, and then a frozen reflector, can use up the 2.5 s in which hosts are heard. Until its Open arrives,
-servers and reflectors get the same packets whether it holds a lost change or not. If it holds none, they owe writes after 3 s (D3). So they take them in both runs, and halt when it gets through.
+**A host that is late is silent too** (the lead U51). Until its Open arrives, servers and reflectors get the same packets whether it holds a lost change or not. If it holds none, and every reflector is in touch, they owe writes after 3 s (D3).
+So they take them in both runs, and halt when it gets through. `checks/run late-host-shows-a-rollback` shows that with a host that is cut off for 3.5 s.
+This does not cover a host that is late because reflectors are frozen, for no writes are owed then: that was [bug 1640](1640-frozen-reflectors-use-up-the-hearing.md).
 
 ## Test
 

@@ -17,6 +17,10 @@ import (
 // go on meanwhile. Writes are owed after 3 s.
 const ListenTime = 2500 * time.Millisecond
 
+// silentReflectorTime is added for each reflector but one that has not listened. ListenTime allows for one that is frozen,
+// and a host may lose 0.75 s on each further one. Servers that have just started owe no writes while a reflector is out of touch.
+const silentReflectorTime = time.Second
+
 // A Hearing is what one control server has been told since it started, about
 // the history that reflectors and hosts hold.
 type Hearing struct {
@@ -91,15 +95,17 @@ const (
 // Outcome judges the hearing of a server that has run for some time.
 func (h *Hearing) Outcome(reflectors roster.Members, uptime time.Duration) Outcome {
 	allCurrent := true
-	anyListened := false
+	silent := 0
 	for _, r := range reflectors {
 		allCurrent = allCurrent && h.reflectors[r.ID].Current
-		anyListened = anyListened || h.reflectors[r.ID].Listened
+		if !h.reflectors[r.ID].Listened {
+			silent++
+		}
 	}
 	switch {
 	case allCurrent:
 		return Complete
-	case anyListened && uptime >= ListenTime:
+	case silent < len(reflectors) && uptime >= ListenTime+time.Duration(max(silent-1, 0))*silentReflectorTime:
 		return TimeUp
 	}
 	return Listening
