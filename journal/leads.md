@@ -14,6 +14,7 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | U31, U46, 643 | Recovery took 15.6 s; changes took 17 s after a heal, and 3.27 s in `cuts` | Profile a reflector |
 | U42 | A cold start on 19 machines had 48 wrong answers | Repeat it with delay on the links |
 | U44 | One flow went to two VMs, in starved runs | Keep a record, and read it |
+| U60 | With 0.6 s for every sync, a change of a VM's groups got 504 once in six, while moves succeeded | It first waits up to 1 s for a barrier and a rehearsal. Run `slow-disks-fail-no-request` with `CASE=groups` |
 | U45 | Servers lost their leader when all reflectors restarted | Profile the making of the image |
 | U52 | A trace by address walks its tenant's VMs under the lock that writes need | With 400,000 VMs it took 23 to 40 ms on a crowded machine, which breaks no deadline. Walk a copy |
 | M4 | At 4,000 hosts and five servers, 5,164 probes were lost after a loss of power, two emptied disks and a split | Rule out the recorder |

@@ -138,6 +138,8 @@ func (*memoryLog) AskView(context.Context, string, []byte) ([]byte, error) {
 	return nil, store.ErrNoMajority
 }
 
+func (*memoryLog) FindTokenAtLeader(context.Context, [32]byte) ([]byte, error) { return nil, nil }
+
 func (*memoryLog) AwaitAtLeader(context.Context, []byte) (bool, error) {
 	return false, store.ErrNoMajority
 }

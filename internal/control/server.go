@@ -179,7 +179,7 @@ func Run(ctx context.Context, cfg Config) error {
 	log, err := store.Open(store.Config{
 		Dir: cfg.DataDir, Claim: cfg.Node.Claim, Endpoint: endpoint, Rosters: cfg.Node, Authority: cfg.Node.Authority,
 		Lost: s.machine.LostEpoch, Checked: hasPassed, Withhold: s.machine.Withhold, OnceShown: s.machine.OnceShown,
-		Replayed: s.recallBeats, Lineage: s.machine, Tokens: s.machine.Tokens, View: s.fleet.View, Await: await, Logger: cfg.Logger,
+		Replayed: s.recallBeats, Lineage: s.machine, Tokens: s.machine.Tokens, View: s.fleet.View, Await: await, FindToken: auth.TokenFinder(s.machine), Logger: cfg.Logger,
 	}, s.machine)
 	if err != nil {
 		return err

@@ -61,7 +61,11 @@ func (s *Store) commitBlank(ask func(context.Context, guard.Position) Noting) pa
 }
 
 func (s *Store) awaitPassage(ctx context.Context, p passage) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	wait := patience
+	if s.running() != nil { // its disk may only be slow, and an entry waits for several syncs
+		wait = recordWait
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	if p.at.Index == 0 || !s.machine.awaitApplied(ctx, p.at) {
 		return s.WhyRefused()

@@ -2,7 +2,9 @@ package store
 
 import (
 	"errors"
+	"sync"
 	"testing"
+	"time"
 )
 
 // Bug 1402.
@@ -22,4 +24,24 @@ func TestAFollowersOverrideWithNoReflectorLetsEveryServerRead(t *testing.T) {
 	c.awaitOutOfReach(followers[0], "r1")
 	c.node(followers[0]).waivers.names.Store("r1", true) // as its override does; a real one would leave to chance who leads
 	everyRead(nil)
+}
+
+// Bug 1642. The follower's disk is busy with other entries all the time.
+func TestAFollowerWithASlowDiskFailsNoRead(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 3)
+	leader, followers := c.roles()
+	c.slowSyncsOf(1200*time.Millisecond, followers[0])
+	var reads sync.WaitGroup
+	for range 20 {
+		c.write(leader, "load")
+		reads.Go(func() {
+			began := time.Now()
+			if err := c.node(followers[0]).VouchedBarrier(t.Context()); err != nil && c.node(leader).IsLeader() && time.Since(began) < recordWait {
+				t.Errorf("a read gave up after %v: %v", time.Since(began), err)
+			}
+		})
+		time.Sleep(silence / 2)
+	}
+	reads.Wait()
 }

@@ -84,6 +84,8 @@ type Config struct {
 	Tokens Tokens
 	// View, if not nil, returns this server's answer to another's [Store.AskView]. It must not be empty.
 	View func() []byte
+	// FindToken, if not nil, answers another server's [Store.FindTokenAtLeader].
+	FindToken func(hash [32]byte) []byte
 	// Await, if not nil, answers another server's [Store.AwaitAtLeader].
 	Await  func(ctx context.Context, what []byte) bool
 	Logger *slog.Logger
@@ -91,18 +93,19 @@ type Config struct {
 
 // Store is one server's part of the cluster.
 type Store struct {
-	name    string
-	dir     string
-	claim   func(dir string) error
-	logger  *slog.Logger
-	rosters roster.Holder
-	lost    func() (epoch uint64, lost bool)
-	checked func() bool
-	lineage Lineage
-	tokens  Tokens
-	view    func() []byte
-	await   func(context.Context, []byte) bool
-	mesh    *link.Mesh
+	name      string
+	dir       string
+	claim     func(dir string) error
+	logger    *slog.Logger
+	rosters   roster.Holder
+	lost      func() (epoch uint64, lost bool)
+	checked   func() bool
+	lineage   Lineage
+	tokens    Tokens
+	view      func() []byte
+	await     func(context.Context, []byte) bool
+	findToken func(hash [32]byte) []byte
+	mesh      *link.Mesh
 
 	authority   *pki.Authority
 	credentials *pki.Credentials
@@ -150,6 +153,7 @@ func Open(cfg Config, machine Machine) (*Store, error) {
 		lineage:     cfg.Lineage,
 		tokens:      cfg.Tokens,
 		view:        cfg.View,
+		findToken:   cfg.FindToken,
 		await:       cfg.Await,
 		authority:   cfg.Authority,
 		credentials: cfg.Endpoint.Credentials,

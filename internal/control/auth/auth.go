@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
@@ -23,6 +24,8 @@ type Authenticator struct {
 	first  intent.Hash     // of the node directory's token, which is an admin's if the cluster has never known it
 	cached *intent.Keyring // see loadCachedTokens
 	shared sharedBarrier
+
+	fromLeader sync.Map // from intent.Hash to leadersToken
 }
 
 // New reads the tokens that are cached in the node directory. first may be zero.
@@ -34,7 +37,7 @@ func New(local *replica.Replica, self *node.Dir, first intent.Hash, logger *slog
 func (a *Authenticator) Identify(ctx context.Context, hash intent.Hash) (*intent.Token, *api.Problem) {
 	t := a.find(hash)
 	if t == nil {
-		if problem := a.AwaitSharedBarrier(ctx); problem != nil {
+		if problem := a.AwaitSharedBarrier(ctx); problem != nil && !a.askLeaderFor(ctx, hash) {
 			return nil, problem
 		}
 		t = a.find(hash)
@@ -48,6 +51,9 @@ func (a *Authenticator) find(hash intent.Hash) *intent.Token {
 	t := keyring.Find(hash)
 	if !a.replica.CaughtUp() && (t == nil || t.Revoked.IsZero()) {
 		t = cmp.Or(a.cached.Find(hash), t)
+	}
+	if t == nil {
+		t = a.foundAtLeader(hash)
 	}
 	if t != nil || hash != a.first {
 		return t

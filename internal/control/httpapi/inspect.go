@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"time"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/auth"
@@ -110,7 +111,7 @@ func (h *inspectionHandlers) getTimeline(ctx context.Context, in *getTimeline) (
 }
 
 func (h *inspectionHandlers) getTrace(ctx context.Context, in *getTrace) (*found[api.Trace], error) {
-	confirmed, err := h.reads.maySeeVMs(ctx, inspect.ConfirmLimit)
+	confirmed, err := h.reads.maySeeVMs(ctx, replica.RequestLimit-time.Second) // slow disks need that long, and the trace needs the rest
 	if err != nil {
 		return nil, err
 	}

@@ -29,6 +29,7 @@ type Log interface {
 	UnreachedWitnesses() []string
 	AskView(ctx context.Context, server string, last []byte) ([]byte, error)
 	AwaitAtLeader(ctx context.Context, what []byte) (bool, error)
+	FindTokenAtLeader(ctx context.Context, hash [32]byte) ([]byte, error)
 	HandOver()
 	RoundTrip() time.Duration
 }

@@ -92,6 +92,9 @@ func (r *Replica) CaughtUpWithin(age time.Duration) bool {
 	return r.Uptime.sinceBarrier(time.Now()) < age
 }
 
+// CaughtUpSince reports whether a barrier that was asked for after a time has passed.
+func (r *Replica) CaughtUpSince(t time.Time) bool { return r.Uptime.sinceBarrier(t) < 0 }
+
 // CheckNotRolledBack is for reads of VMs that pass no barrier. It refuses them
 // until the start-up check has ruled out a rollback, and after one has halted the cluster.
 func (r *Replica) CheckNotRolledBack() *api.Problem {
