@@ -87,6 +87,7 @@ func (h *host) checkAnnounced(p route.Placement) {
 // checkWaits runs whenever a control server's tally changes, and judges each
 // wait=converged that it would now answer with 200.
 func (c *control) checkWaits() {
+	c.checkRuleWaits()
 	for a := range c.eachArrival {
 		if a.answered[c] || !c.tally.Arrived(a.Host, a.Seq) {
 			continue

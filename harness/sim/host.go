@@ -53,6 +53,9 @@ func (h *host) boot() {
 		h.kernel.busy = false
 		h.speaker.Defer()
 	}
+	if h.groups != nil {
+		h.readFirewall()
+	}
 	h.every(liveness.Keepalive, func() { h.speaker.Tick(h.now); h.program(); h.seekRoster() })
 	h.speaker.HoldPod(h.pod)
 	h.followRoster()

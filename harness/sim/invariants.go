@@ -21,7 +21,7 @@ func (w *world) checkHost(h *host, m wire.Message) {
 		d := h.table.Forward(a.key.Tenant(), a.ip)
 		w.checkNoRevert(h, a, d)
 		w.checkCovered(h, a, d)
-		if d.Result == probe.Forwarded && d.Seq != 0 && !w.truth.announced[route.Placement{Key: a.key, Seq: d.Seq, Host: d.Next}] {
+		if d.Result == probe.Forwarded && d.Seq != 0 && !w.truth.isAnnounced(route.Placement{Key: a.key, Seq: d.Seq, Host: d.Next}) {
 			w.failf("%s sends %v to host-%d, which never announced it", h.name, a, d.Next)
 		}
 		w.follow(h, a)

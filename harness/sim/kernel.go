@@ -14,6 +14,8 @@ type kernel struct {
 	wired map[route.Port]bool
 	has   map[route.Key]route.Seq // the latest change that it has ever forwarded an address by
 
+	firewall *firewall // nil unless the world has groups
+
 	busy, again bool
 }
 
@@ -32,7 +34,12 @@ func (h *host) program() {
 	}
 	k.busy, k.again = true, false
 	checkpoint, ports, has := h.speaker.Checkpoint(), maps.Clone(k.ports), h.usable()
+	wire := func() map[route.Port]bool { return ports }
+	if k.firewall != nil {
+		wire = h.planFirewall(&checkpoint)
+	}
 	h.later(h.kernelDelay(), func() {
+		ports := wire()
 		k.busy, k.wired = false, ports
 		for a := range h.eachArrival {
 			a.wired = a.wired || a.Host == h.id && ports[a.Port]
@@ -60,6 +67,9 @@ func (h *host) usable() map[route.Key]route.Seq {
 	}
 	return has
 }
+
+// slowestKernel bounds a kernel's delay in most worlds.
+const slowestKernel = 300 * time.Millisecond
 
 // kernelDelay is mostly short, but a tenant's first VM has thousands of routes to wait for.
 func (w *world) kernelDelay() time.Duration {

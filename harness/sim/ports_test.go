@@ -12,7 +12,7 @@ import (
 
 // withKernels gives every host a kernel, and every VM a port that may be late.
 func (w *world) withKernels() *world {
-	w.arrivals, w.portDelay, w.slowestKernel = map[route.Key]*arrival{}, w.anyPortDelay, 300*time.Millisecond
+	w.arrivals, w.portDelay, w.slowestKernel = map[route.Key]*arrival{}, w.anyPortDelay, slowestKernel
 	for _, h := range w.hosts {
 		h.kernel = newKernel()
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/host/fib"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/probe"
@@ -68,7 +67,7 @@ func (w *world) notePrefixes(c route.Change) {
 		return
 	}
 	if c.To != 0 {
-		if record, _, _ := w.truth.state.Records(&intent.Token{}, "", c.Seq-1, 1); record[0].Verb == api.Start {
+		if w.truth.verbAt(c.Seq) == api.Start {
 			w.prefixes.startAt[c.Key] = c.Seq
 		}
 		w.prefixes.startOf[c.Seq] = w.prefixes.startAt[c.Key]

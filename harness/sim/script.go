@@ -20,8 +20,16 @@ const (
 // untouched hosts are spared every fault, and must never lose each other.
 const untouched = 2
 
-// play starts a cluster, torments it under load, heals it, and then kills a host.
+// play torments a cluster, and then may kill a host.
 func (w *world) play() {
+	w.torment()
+	if w.IntN(4) == 0 {
+		w.killForGood(w.hosts[hosts-1])
+	}
+}
+
+// torment starts a cluster, gives it faults under load, and heals it.
+func (w *world) torment() {
 	w.setUp()
 	w.run(convergeWithin)
 	w.checkConverged()
@@ -41,10 +49,6 @@ func (w *world) play() {
 
 	w.heal()
 	w.checkConverged()
-
-	if w.IntN(4) == 0 {
-		w.killForGood(w.hosts[hosts-1])
-	}
 }
 
 // writeInBursts writes for some time.
@@ -154,7 +158,9 @@ func (w *world) commit(op api.Op) {
 // agree stands in for consensus: the command is in the log at once, and each server hears of it later.
 func (w *world) agree(cmd intent.Command) {
 	cmd.At, cmd.ShareBits = startOfTime.Add(w.now), 4
-	for _, c := range w.truth.commit(cmd) {
+	changes := w.truth.commit(cmd)
+	w.noteRights(changes)
+	for _, c := range changes {
 		w.logf("committed %v", c)
 		w.notePrefixes(c)
 		if w.arrivals != nil {

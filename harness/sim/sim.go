@@ -40,6 +40,7 @@ type world struct {
 	turnover       bool          // members come and go
 	amend          func(*api.Op) // if set, it may change each write of the load
 	prefixes       *prefixTruth  // nil unless the load has prefixes
+	groups         *groupTruth   // nil unless the load has security groups
 	everyControl   []*control    // that there has been, by id
 	everyReflector []*reflector
 

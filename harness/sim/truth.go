@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
@@ -22,7 +23,8 @@ type truth struct {
 	table     map[route.Key]route.Route
 	digests   []uint64 // of the table, by seq
 	announced map[route.Placement]bool
-	steady    bool // the untouched hosts have found each other
+	regrouped map[route.Seq]route.Seq // each change of a VM's groups, and the change of that VM before it
+	steady    bool                    // the untouched hosts have found each other
 }
 
 // An address is one that has had a VM.
@@ -47,7 +49,8 @@ type version struct {
 }
 
 func newTruth() truth {
-	return truth{state: intent.New(), owners: map[route.Share][]route.HostID{}, table: map[route.Key]route.Route{}, digests: []uint64{0}, announced: map[route.Placement]bool{}}
+	return truth{state: intent.New(), owners: map[route.Share][]route.HostID{}, table: map[route.Key]route.Route{}, digests: []uint64{0}, announced: map[route.Placement]bool{},
+		regrouped: map[route.Seq]route.Seq{}}
 }
 
 func (t *truth) commit(cmd intent.Command) []route.Change {
@@ -80,6 +83,9 @@ func (t *truth) commit(cmd intent.Command) []route.Change {
 		if c.Key != 0 {
 			_, hidden := t.table[c.Key]
 			a := t.address(c.Key)
+			if c.To != 0 && c.To == c.From && t.verbAt(c.Seq) == api.SetGroups {
+				t.regrouped[c.Seq] = a.history[len(a.history)-1].seq
+			}
 			a.history = append(a.history, version{c.Seq, c.To, !hidden, a.history[len(a.history)-1].home, c.Effect == route.SetVacant})
 		}
 		if h, ok := c.Host(); ok && h.Block != route.NoShare {
@@ -87,6 +93,21 @@ func (t *truth) commit(cmd intent.Command) []route.Change {
 		}
 	}
 	return changes
+}
+
+func (t *truth) verbAt(seq route.Seq) api.Verb {
+	records, _, _ := t.state.Records(&intent.Token{}, "", seq-1, 1)
+	return records[0].Verb
+}
+
+// isAnnounced reports whether a host has announced a VM. A change of groups leaves the VM where it was, and needs no new announcement.
+func (t *truth) isAnnounced(p route.Placement) bool {
+	for ; p.Seq != 0; p.Seq = t.regrouped[p.Seq] {
+		if t.announced[p] {
+			return true
+		}
+	}
+	return false
 }
 
 // giveBlock gives each address in a block a version with its new home.

@@ -34,6 +34,17 @@ func (t *Table) letGo(k route.Key, by route.Seq) {
 	}
 }
 
+// MayHaveOtherGroups reports whether the VM that Port finds is a leaver which has changed again since. Its old host is not told its new groups.
+func (t *Table) MayHaveOtherGroups(k route.Key) bool {
+	l, isLeaver := t.leavers[k]
+	if !isLeaver {
+		return false
+	}
+	o, isLabelled := t.objects.Get(route.KindLabel, uint64(k))
+	label, _ := o.Label()
+	return t.owed[k].Seq > l.left || isLabelled && label.Set != l.groups.Set()
+}
+
 // Assigned returns the seq at which the host's list of VMs is known.
 func (t *Table) Assigned() route.Seq { return t.assigned }
 

@@ -112,7 +112,7 @@ func (m *Mirror) Enforced() route.Seq {
 // hasRulesFor reports whether the kernel's newest version is one that the port of a VM of this host may be given.
 func (p *plan) hasRulesFor(w Wiring, k route.Key) bool {
 	t, groups := p.groupSets[w.Tenant], p.table.Groups(k)
-	if t.ids == nil {
+	if t.ids == nil || p.table.MayHaveOtherGroups(k) {
 		return false
 	}
 	if groups == 0 && p.portGroups[w].groups == 0 && !p.table.HasLabel(k) {
