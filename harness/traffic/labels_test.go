@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -89,15 +90,39 @@ func TestAnAtomicBatchMixesNoSendersNewGroupsWithOldRules(t *testing.T) {
 	}
 }
 
-// withHeadlessDB returns a world whose VM db, in the group of that name, is on a headless host. The VM web is in the group web, which lets all out.
-func withHeadlessDB(t *testing.T, rules ...string) (w *world, db, web api.VM) {
+// withDB returns a world whose VM db, in the group of that name, is on host-1. The VM web is in the group web, which lets all out.
+func withDB(t *testing.T, rules ...string) (w *world, db, web api.VM) {
 	w = newWorld(t, 4)
 	w.setGroup("blue/web", "out")
 	w.setGroup("blue/more", "out")
 	w.setGroup("blue/db", rules...)
-	db, web = w.startIn("blue/db", "host-1", "db"), w.startIn("blue/web", "host-2", "web")
+	return w, w.startIn("blue/db", "host-1", "db"), w.startIn("blue/web", "host-2", "web")
+}
+
+// withHeadlessDB also cuts host-1 from the reflectors.
+func withHeadlessDB(t *testing.T, rules ...string) (w *world, db, web api.VM) {
+	w, db, web = withDB(t, rules...)
 	w.behead("host-1")
 	return w, db, web
+}
+
+// withAgentlessDB kills its agent instead, so that no helper can bring it anything.
+func withAgentlessDB(t *testing.T, rules ...string) (w *world, db, web api.VM) {
+	w, db, web = withDB(t, rules...)
+	w.fault(lab.Kill, "host-1")
+	w.within(patience, "host-1 was headless", func() bool { return w.state("host-1") == api.Headless })
+	return w, db, web
+}
+
+// startUnconverged starts a VM on host-2, and returns once it runs there.
+func (w *world) startUnconverged(name string, groups ...string) api.VM {
+	w.Helper()
+	start := op(api.Start, name, "host-2")
+	start.Groups = api.ListOf(groups...)
+	vm := w.save(start)
+	w.within(patience, name+" had its address", func() bool { return w.pings(vm, vm.Address) })
+	w.saveEach()
+	return vm
 }
 
 func (w *world) behead(host string) {
@@ -147,9 +172,42 @@ func TestASenderThatGainsAGroupStillReachesAHeadlessHost(t *testing.T) {
 // Bug 891.
 func TestAVMThatStartsInANewCombinationReachesAHeadlessHost(t *testing.T) {
 	w, db, _ := withHeadlessDB(t, "in from group web")
-	start := op(api.Start, "blue/new", "host-2")
-	start.Groups = api.ListOf("web", "more")
-	vm := w.save(start)
+	long := w.groupOp("blue/long", slices.Repeat([]string{"in tcp 80 from 2001:db8::/32"}, 200)...) // which takes many datagrams
+	w.saveEach(long)
+	vm := w.startUnconverged("blue/new", "web", "long")
+	w.within(convergence, "the new VM reached db", func() bool { return w.pings(vm, db.Address) })
+	stranger := w.startUnconverged("blue/stranger", "more", "long")
+	pinger := w.pinger(vm, db)
+	w.fault(lab.Heal)
+	w.within(patience, "host-1 was up", func() bool {
+		if w.pings(stranger, db.Address) {
+			t.Fatal("a VM that is not in web reaches db")
+		}
+		return w.state("host-1") == api.Up
+	})
+	w.answered(pinger, time.Now())
+	w.lostNothing(pinger)
+	w.setGroup("blue/db")
+	if w.pings(vm, db.Address) {
+		t.Error("host-1 is back, and still goes by the groups that it was brought")
+	}
+}
+
+// Bug 1440.
+func TestAnUntrackedVMOnAHeadlessHostGetsRepliesByANewRuleForItsGroup(t *testing.T) {
+	w, gateway, server := withDB(t, "in", "out")
+	untrack := joinOp(gateway, "db")
+	untrack.Untracked = true
+	w.converge(untrack)
+	w.behead("host-1")
+	w.saveEach(w.groupOp("blue/web", "in from group db"))
+	w.within(convergence, "the gateway got replies", func() bool { return w.pings(gateway, server.Address) })
+}
+
+// Bug 891.
+func TestAVMThatStartsInANewCombinationReachesAHostWithNoAgent(t *testing.T) {
+	w, db, _ := withAgentlessDB(t, "in from group web")
+	vm := w.startUnconverged("blue/new", "web", "more")
 	desk := w.start("blue/desk", "host-3")
 	w.within(convergence, "the new VM reached a connected host", func() bool { return w.pings(vm, desk.Address) })
 	knownbug.Expect(t, knownbug.Bug{ID: "891", Failure: "does not reach"}, func() error {
@@ -170,20 +228,37 @@ func TestAVMThatJoinsAGroupGetsNoRightThatOnlyAHeadlessHostStillGivesIt(t *testi
 	}
 }
 
-// Bug 1441.
+// Bug 1157.
+func TestAHostThatWasDownDuringAChangeOfGroupsMixesNoStates(t *testing.T) {
+	w, db, web := withAgentlessDB(t, "in from group more")
+	member := w.startIn("blue/member", "host-2", "more")
+	w.fault(lab.Cut, "host-1")
+	w.within(patience, "host-1 was down", func() bool { return w.state("host-1") == api.Down })
+	w.saveEach(w.groupOp("blue/db"), joinOp(web, "more"))
+	w.fault(lab.Heal)
+	w.within(patience, "host-1 took packets by its old rules", func() bool { return w.pings(member, db.Address) })
+	if w.pings(web, db.Address) {
+		t.Error("web reaches db, which no state has allowed")
+	}
+}
+
+// Bug 1441. The sender has a label that db's host lacks, and may send to only one port. Then db loses all other ports, and the sender gains them.
 func TestANewSetsWiderRuleOutMeetsNoFormerRuleInOfAHeadlessHost(t *testing.T) {
-	w, db, web := withHeadlessDB(t, "in")
-	desk := w.start("blue/desk", "host-3")
-	w.setGroup("blue/new")
+	const datagrams = 10
+	w, db, web := withAgentlessDB(t, "in")
+	w.setGroup("blue/new", "out udp 7000")
+	w.setGroup("blue/other", "out udp 7000")
 	w.putIn(web, "new")
-	w.saveEach(w.groupOp("blue/db"), w.groupOp("blue/new", "out"))
-	w.within(convergence, "web reached a connected host", func() bool { return w.pings(web, desk.Address) })
-	knownbug.Expect(t, knownbug.Bug{ID: "1441", Failure: "no state"}, func() error {
-		for range 5 {
-			if w.pings(web, db.Address) {
-				return errors.New("web reaches db, which no state has allowed")
-			}
+	joiner := w.startUnconverged("blue/joiner", "other")
+	w.saveEach(w.groupOp("blue/db", "in udp 7000"), w.groupOp("blue/new", "out"), joinOp(joiner, "more"))
+	always, never := w.udpSocket(db, netip.AddrPortFrom(db.Address, 7000)), w.udpSocket(db, netip.AddrPortFrom(db.Address, 7001))
+	desk := w.start("blue/desk", "host-3")
+	elsewhere := w.udpSocket(desk, netip.AddrPortFrom(desk.Address, 7001))
+	for _, vm := range []api.VM{web, joiner} {
+		from := w.udpSocket(vm, netip.AddrPortFrom(vm.Address, 5000))
+		got := w.arrivals(datagrams, []datagramPath{{from, always}, {from, never}, {from, elsewhere}})
+		if !slices.Equal(got, []int{datagrams, 0, datagrams}) {
+			t.Errorf("from %s, db got %d that every state allows and %d that none does, and a connected host got %d", vm.Name, got[0], got[1], got[2])
 		}
-		return nil
-	})
+	}
 }

@@ -50,6 +50,21 @@ func (a *agent) takeAssign(m *wire.SignedAssign, from netip.AddrPort) {
 	}
 }
 
+// takeGroups checks the signatures as takeAssign does.
+func (a *agent) takeGroups(m *wire.SignedGroups, from netip.AddrPort) {
+	a.mu.Lock()
+	news := a.speaker.OfferGroups(m, from)
+	a.mu.Unlock()
+	if !news {
+		return
+	}
+	who, err := a.Node.Signer(m.Certificate, pki.AssignPurpose, m.Statement(), m.Signature)
+	if err == nil && who.Role == pki.Reflector {
+		a.step(func(time.Duration) { a.speaker.TakeGroups(m, who.ID) })
+		a.plane.Follow()
+	}
+}
+
 // takeBroughtPod checks the signature as takeAssign does.
 func (a *agent) takeBroughtPod(m *wire.Pod, from netip.AddrPort) {
 	a.mu.Lock()
@@ -80,6 +95,10 @@ func (a *agent) TakePing(m wire.Message, from netip.AddrPort) []wire.Message {
 	}
 	if m, ok := m.(*wire.SignedAssign); ok {
 		a.takeAssign(m, from)
+		return nil
+	}
+	if m, ok := m.(*wire.SignedGroups); ok {
+		a.takeGroups(m, from)
 		return nil
 	}
 	if m, ok := m.(*wire.Pod); ok {

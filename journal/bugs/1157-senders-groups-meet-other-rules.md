@@ -29,20 +29,22 @@ The order stays. It is all that level 11 has, it covers starts, and it lets most
 A tester found two ways round the first form of this (host-1, host-5). A VM that kept its old label sent its new set from a new prefix: it now sends its alias at once.
 And a headless host that was brought a VM's new groups lacked its label: the port now keeps its old groups, or stays closed if it is new there.
 
+At first labels did not wait for a host that was down. One that returned headless then read a new label by its old rules. They now wait for every host that has a VM of the tenant.
+
 To give the VM an id of its own just before a batch was designed, and not built: a headless host would never learn it.
 
 ## What it cost
 
 A change of groups is fed to every host, up to four times, and each time the tenant's hosts write a version of its sets. Watchers see those seqs as `skip`. Each packet takes one more lookup at each port, or two while its tenant has labels or aliases.
 
-A headless host that lacks an earlier edit goes by a VM's old groups, and so does any for what a VM sends from a prefix. The wait then gets 202. While a host is headless, every host keeps one object for each VM of its tenants that has changed its groups.
+A headless host that lacks an earlier edit goes by a VM's old groups, and so does any for what a VM sends from a prefix. The wait then gets 202. While a host is headless or down, every host keeps one object for each VM of its tenants that has changed its groups.
 
 ## What is left
 
-Labels need level 12. A tenant has at most 8,000 aliases. Labels do not wait for a host that is down, as waits do not. These were found by reading, and have no test.
-A VM that starts has no old groups, so a host that is behind judges it by the rules that it last had (D124). [Bug 1441](1441-headless-host-believes-a-new-set.md) has one more mix.
+Labels need level 12. A tenant has at most 8,000 aliases. A label has 15 bits, and groups and combinations may take the rest. These were found by reading, and have no test.
+A VM that starts has no old groups, so a host that is behind judges it by the rules that it last had (D124).
 
 ## Test
 
-`TestAnAtomicBatchMixesNoSendersNewGroupsWithOldRules`, `TestAVMThatJoinsAGroupGetsNoRightThatOnlyAHeadlessHostStillGivesIt` and `TestAVMJoinsAGroupOnlyOnceHostsHaveEarlierRules` with real packets.
+`TestAnAtomicBatchMixesNoSendersNewGroupsWithOldRules`, `TestAHostThatWasDownDuringAChangeOfGroupsMixesNoStates`, `TestAVMThatJoinsAGroupGetsNoRightThatOnlyAHeadlessHostStillGivesIt` and `TestAVMJoinsAGroupOnlyOnceHostsHaveEarlierRules` with real packets.
 `TestAtAnyTwoCursorsALabelIsReadAsAStateThatTheIntentHad`, `TestAVMThatKeepsItsOldLabelSendsANewAliasAtOnce`, `TestAVMThatKeepsItsOldLabelNeedsThatWithItsRules`, `TestNoVersionIsMadeFromTheMiddleOfAnAtomicBatch`, `security/batch-through-a-full-server-mixes-no-rules`, and `security/edit-and-regroup-pass-no-mixed-state`, also with `ATOMIC=1`.

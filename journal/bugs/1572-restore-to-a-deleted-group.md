@@ -16,14 +16,15 @@ The host is brought the id of the backup's set, and no longer has that set. So i
 
 A Linux host keeps the last 1 MiB of deleted sets in memory. It gives one to the kernel again if a restored VM needs it, and its last edit is one that the backup has.
 
+From level 12, helpers then bring it all of the backup's groups: see [bug 891](891-new-combination-is-unknown.md). So a port whose set it has forgotten, or has seen edited, is closed only until the next pings.
+
 ## Cost
 
 That memory, and the seq of each set that exists.
 
 ## What is left
 
-The port stays closed if the group was edited between the backup and its deletion, if the agent has restarted since the group's last edit, if it has taken a snapshot since its deletion, or if the backup is below level 12.
-The cure is to bring the rules with the list, in as many datagrams as they take. That was not tried.
+The port stays closed if the backup is below level 12. Such a cluster may have helpers of the last release, which cannot pass groups on.
 
 ## Test
 

@@ -21,21 +21,32 @@ The wait for a start or a change of groups includes each absent host that has a 
 
 A VM that enters a set which some host lacks goes on sending its old label, and the hosts that have the change read that as the new set: see [bug 1157](1157-senders-groups-meet-other-rules.md). So no change of groups drops what both states allow.
 
+A VM that starts has no old label, and a tester found three more senders whose labels a host had never heard of (host-2, host-3, host-6). Those came with the fix of bug 1157:
+
+- A VM that joins its first prefix, and changes its groups, sends from that prefix with its new alias.
+- A VM that starts in a set which the last VM at its address has left sends a label that no set has.
+- After a restore of a backup from before level 12, a headless host went on sending aliases that no other host had.
+
+So the helpers that ping a headless host now bring it all of such a tenant's groups and labels, at one seq and with a reflector's signature. Labels are right at any cursor, so that needs no rule for each case.
+To bring only the meaning of the new label would mix it with old rules. To bring every edit too was left out, as D124 has a headless host go by the rules that it last had.
+
+After a restore to level 11 nothing can be brought. The host is then sent its list of VMs even if that is the same, and from then on sends only the ids of sets.
+
+## What it cost
+
+Reflectors keep an index of each tenant's groups, and up to 32 MiB of parts. They sign each part that they send.
+
 ## What is left
 
-A VM that starts in a set which a headless host lacks has no old label. That host drops what only a rule for one of its groups allows, and the wait gets 202.
+A host with no ready agent can be brought nothing, and nor can any below level 12. It drops what only a rule for one of the sender's groups allows, and the wait gets 202. With an agent, that lasts until the next pings.
 
-A host that hears nothing can read a label only by what it knew before. A label has 15 bits, and 16 groups have more combinations than that. So two of those must look the same to it, though a rule tells them apart. Only a longer header, or news by way of other hosts, could end this.
+A host that hears nothing can read a label only by what it knew before. A label has 15 bits, and 16 groups have more combinations than that. So two of those must look the same to it, though a rule tells them apart. Only a longer header could end this.
 
-A tester found two more senders whose labels a headless host has never heard of (host-2, host-3):
-
-- **A VM that joins its first prefix, and changes its groups,** sends from that prefix with its new alias. Its old set would not tell it from the other members, and its new one could leak.
-- **A VM that starts in a set which the last VM at its address has left** sends a label that no set has. This came with the fix of bug 1157: 87a1b11d passes those packets.
-  A host that had heard of that change would take the VM for the last one. Servers know only the least that a headless host has, and a cure needs the most. None was tried.
-
-Aliases brought one more (host-6). After a restore of a backup from before level 12, a headless host goes on sending aliases that no other host has: `security/restore-keeps-a-headless-gateways-group`. It should send none until it has the new epoch's table. That was not built.
+The next VM at an address is still worse off there than with 87a1b11d. Take two hosts whose agents die, one just before its kernel has the last VM's change and one just after, before it has reported that.
+No server can tell them apart. The first passes the new VM only by its set's id, and the second reads that id as the last VM's groups. The drop was chosen over the leak.
 
 ## Test
 
-`TestASenderThatGainsAGroupLosesNoPacketToASlowHost`, `TestASenderThatGainsAGroupStillReachesAHeadlessHost` and `TestARehearsalSavesOnlyTheCombinationsOfWritesThatWouldBeSaved`.
-`TestAVMThatStartsInANewCombinationReachesAHeadlessHost` is expected to fail, as are the cases `new-member` and `replacement` of `security/labels-hold-at-headless-hosts`.
+`TestASenderThatGainsAGroupLosesNoPacketToASlowHost`, `TestASenderThatGainsAGroupStillReachesAHeadlessHost`, `TestAVMThatStartsInANewCombinationReachesAHeadlessHost` and `TestARehearsalSavesOnlyTheCombinationsOfWritesThatWouldBeSaved`.
+`TestBroughtGroupsCountOnlyWholeAndUntilTheCursorHasThem`, `security/labels-hold-at-headless-hosts` and `security/restore-keeps-a-headless-gateways-group`.
+`TestAVMThatStartsInANewCombinationReachesAHostWithNoAgent` is expected to fail.

@@ -443,7 +443,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1422](1422-won-round-holds-up-an-election.md) | a leader that loses its lease soon after its election waits for that election's result | fixed |
 | [1423](1423-slow-disks-fail-reads.md) | with slow disks, reads get 503 while writes succeed | fixed |
 | [1440](1440-untracked-vm-drops-replies.md) | an untracked VM on a headless host drops the replies that a new rule allows | partly fixed |
-| [1441](1441-headless-host-believes-a-new-set.md) | a new set's wider rule out meets a headless host's former rule in | open |
+| [1441](1441-headless-host-believes-a-new-set.md) | a new set's wider rule out meets a headless host's former rule in | fixed |
 | [1442](1442-stray-reset-is-believed.md) | one stray reset in 128 shortens a connection's life | open |
 | [1443](1443-staged-batch-runs-out-of-time.md) | on slow links, a batch that changes eight VMs' groups gets 504 | fixed |
 | [1444](1444-moved-server-takes-a-request-for-a-reply.md) | a server that has just moved takes a forbidden request for a reply | fixed |

@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"github.com/kestrel-mobile/perch/internal/control/intent"
-	"github.com/kestrel-mobile/perch/internal/control/tally"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
@@ -10,10 +9,10 @@ import (
 func (f *Fleet) HostProgress() intent.HostProgress {
 	f.lockCurrent()
 	defer f.mu.Unlock()
-	p := intent.HostProgress{Converged: f.tally.Converged(), Absent: map[route.HostID]intent.AbsentProgress{}}
+	p := intent.HostProgress{Converged: f.tally.Converged(), Absent: map[route.HostID]route.Seq{}}
 	for _, h := range f.tally.Registered() {
 		if f.tally.Absent(h) {
-			p.Absent[h] = intent.AbsentProgress{Seq: f.tally.Furthest(h), Down: f.tally.State(h) == tally.Down}
+			p.Absent[h] = f.tally.Furthest(h)
 		}
 	}
 	return p

@@ -26,6 +26,13 @@ const (
 // all bounded by counts of changes. A larger group takes more seqs, so that those bound the bytes too.
 const bytesPerSeq = 256
 
+// skipSeqsFor comes just before the change that has a body of rules.
+func (s *State) skipSeqsFor(body string) {
+	for range (len(body) - 1) / bytesPerSeq {
+		s.emitEvent(skipped, 0)
+	}
+}
+
 // parsedRules are a group's rules, with names in place of groups' ids.
 type parsedRules struct {
 	rules   []route.Rule
@@ -95,11 +102,13 @@ func (s *State) putGroup(t *tenant, op Op) (receipt, *api.Problem) {
 	}
 	s.beginBatch(t)
 	s.trimIdleSets(t) // first, so that hosts never have more rules than the limits allow
-	s.giveRules(t, old, &g, parsed)
-	for range (len(g.Body) - 1) / bytesPerSeq {
-		s.emitEvent(skipped, 0)
+	widens := old != nil && s.level >= level.L12 && policy.LetsMoreOut(s.resolve(t, parsed, old), slices.Collect(old.Rules()))
+	if widens {
+		s.keepBaselinesOfGroup(t, old, op.Reach)
 	}
-	if old != nil && s.level >= level.L12 && policy.LetsMoreOut(parsed.rules, slices.Collect(old.Rules())) {
+	s.giveRules(t, old, &g, parsed)
+	s.skipSeqsFor(g.Body)
+	if widens {
 		g.widened = s.nextSeq()
 	}
 	s.addGroupSet(t, &g)

@@ -33,22 +33,26 @@ func (s *State) putLabel(l route.Label) {
 }
 
 // relabel comes just before the change that takes a VM from one set to another.
-func (s *State) relabel(t *tenant, key route.Key, from, to route.SetID, reach Reach) {
+func (s *State) relabel(t *tenant, v vm, from, to route.SetID, reach Reach) {
 	if s.level < level.L12 || from == to {
 		return
 	}
-	l := s.labelOf(key)
+	l := s.labelOf(v.Key)
 	if l.Sent == l.Set {
 		l.Sent = from
 	}
 	if !slices.Contains(l.Read, l.Sent) {
 		l.Read = append(l.Read, l.Sent)
 	}
+	kept := []route.SetID{v.alias}
 	if s.followsNothingUnheard(t, to, reach) && !l.MayBeMisread(to) && len(l.Read) < route.MaxLabels {
 		l.Sent = to
+	} else {
+		kept = append(kept, l.Sent)
 	}
 	l.Set = to
 	l.NewAlias = l.NewAlias && l.Sent == to // a host that lacks the alias must not see the new set either
+	s.keepBaselinesOfVM(t, from, to, reach, kept)
 	s.putLabel(l)
 }
 
@@ -79,8 +83,11 @@ func (s *State) labelNewVM(t *tenant, key route.Key, set route.SetID) {
 	s.putLabel(l)
 }
 
-// settleLabel takes a label one step towards its end, if it is still as it was at a seq that every host has.
+// settleLabel takes a label one step towards its end, or deletes a baseline, if it is still as it was at a seq that every host has.
 func (s *State) settleLabel(had route.Placement) {
+	if o, exists := s.objects.Get(route.KindBaseline, uint64(had.Key)); exists && o.Seq == had.Seq {
+		s.putObject(o.Kind, o.ID, "")
+	}
 	if o, exists := s.objects.Get(route.KindLabel, uint64(had.Key)); !exists || o.Seq != had.Seq {
 		return
 	}

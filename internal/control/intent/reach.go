@@ -16,13 +16,8 @@ import (
 // HostProgress is what one server knows of the hosts. Hosts may have come further.
 type HostProgress struct {
 	Converged route.Seq // of all that are not absent
-	Absent    map[route.HostID]AbsentProgress
-}
-
-// AbsentProgress is how far an absent host has come.
-type AbsentProgress struct {
-	Seq  route.Seq
-	Down bool // so no other host sends to it, though its kernel may still send
+	// Absent has how far each of the others has come. One that is down counts too, as it may return headless.
+	Absent map[route.HostID]route.Seq
 }
 
 // A survey looks for tenants' VMs on absent hosts. Writes need not wait for it.
@@ -46,36 +41,30 @@ func vmsOf(vms *btree.BTreeG[vm], id route.TenantID) iter.Seq[vm] {
 	}
 }
 
-// tenantProgress is what a survey finds of one tenant.
-type tenantProgress struct {
-	Reach
-	onDownHosts map[route.Key]route.Seq // how far the host of each such VM has come
-}
-
-func (sv survey) of(id route.TenantID) tenantProgress {
-	p := tenantProgress{Reach{sv.Converged, sv.Converged}, map[route.Key]route.Seq{}}
+func (sv survey) of(id route.TenantID) Reach {
+	reach := Reach{sv.Converged, sv.Converged}
 	if sv.vms == nil {
-		return p
+		return reach
 	}
 	for v := range vmsOf(sv.vms, id) {
-		switch h, isAbsent := sv.Absent[v.Host]; {
-		case h.Down:
-			p.onDownHosts[v.Key] = h.Seq
-		case isAbsent:
-			p.Rules = min(p.Rules, h.Seq)
-			if v.Seq > h.Seq {
-				p.Groups = min(p.Groups, h.Seq)
+		if seq, isAbsent := sv.Absent[v.Host]; isAbsent {
+			reach.Rules = min(reach.Rules, seq)
+			if v.Seq > seq {
+				reach.Groups = min(reach.Groups, seq)
 			}
 		}
 	}
-	return p
+	return reach
 }
 
-// SetReach returns a search that gives each change of a VM's groups among some ops its Op.Reach. Writes need not wait for the search.
+// NeedsReach reports whether an op does something else by its Op.Reach.
+func NeedsReach(op Op) bool { return op.Verb == api.SetGroups || op.Verb == api.PutGroup }
+
+// SetReach returns a search that gives each change of rules or of a VM's groups among some ops its Op.Reach. Writes need not wait for the search.
 func (s *State) SetReach(ops []Op, hosts HostProgress) (search func()) {
 	byTenant := map[route.TenantID][]*Op{}
 	for i, op := range ops {
-		if t := s.tenants[op.Tenant]; t != nil && op.Verb == api.SetGroups && s.level >= level.L12 {
+		if t := s.tenants[op.Tenant]; t != nil && NeedsReach(op) && s.level >= level.L12 {
 			byTenant[t.ID] = append(byTenant[t.ID], &ops[i])
 		}
 	}
@@ -83,7 +72,7 @@ func (s *State) SetReach(ops []Op, hosts HostProgress) (search func()) {
 	sv := s.survey(hosts)
 	return func() {
 		for id, ops := range byTenant {
-			reach := sv.of(id).Reach
+			reach := sv.of(id)
 			for _, op := range ops {
 				op.Reach = reach
 			}
@@ -93,13 +82,13 @@ func (s *State) SetReach(ops []Op, hosts HostProgress) (search func()) {
 
 // SettledLabels returns a search for up to limit entries of Command.Labels. Writes need not wait for the search.
 func (s *State) SettledLabels(hosts HostProgress, limit int) (search func() []route.Placement) {
-	labels := slices.Collect(s.objects.Each(route.KindLabel))
+	labels := slices.AppendSeq(slices.Collect(s.objects.Each(route.KindLabel)), s.objects.Each(route.KindBaseline))
 	if len(labels) == 0 {
 		return func() []route.Placement { return nil }
 	}
 	sv := s.survey(hosts)
 	return func() (settled []route.Placement) {
-		tenants := map[route.TenantID]tenantProgress{}
+		tenants := map[route.TenantID]Reach{}
 		for _, o := range labels {
 			key := route.Key(o.ID)
 			p, surveyed := tenants[key.Tenant()]
@@ -107,8 +96,7 @@ func (s *State) SettledLabels(hosts HostProgress, limit int) (search func() []ro
 				p = sv.of(key.Tenant())
 				tenants[key.Tenant()] = p
 			}
-			own, isDown := p.onDownHosts[key]
-			if o.Seq <= p.Rules && (!isDown || o.Seq <= own) && len(settled) < limit {
+			if o.Seq <= p.Rules && len(settled) < limit {
 				settled = append(settled, route.Placement{Key: key, Seq: o.Seq})
 			}
 		}

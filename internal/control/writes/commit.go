@@ -200,7 +200,7 @@ func (w *Writer) hostStatesFor(ops []intent.Op) (headless, down route.HostSet) {
 
 // setReach gives some ops their intent.Op.Reach.
 func (w *Writer) setReach(ops []intent.Op) {
-	if !slices.ContainsFunc(ops, func(op intent.Op) bool { return op.Verb == api.SetGroups }) {
+	if !slices.ContainsFunc(ops, intent.NeedsReach) {
 		return
 	}
 	hosts := w.fleet.HostProgress()

@@ -22,6 +22,8 @@ type Changes struct {
 	Prefixes bool
 	// PrefixesOf says the same of only some tenants' prefixes.
 	PrefixesOf map[route.TenantID]bool
+	// GroupsOf has the tenants whose security groups may have changed, beside those of Objects.
+	GroupsOf []route.TenantID
 }
 
 // TakeChanges returns what has changed since the last call. A table that is
@@ -63,6 +65,12 @@ func (c *Changes) prefixesOf(id route.TenantID) {
 		c.PrefixesOf = map[route.TenantID]bool{}
 	}
 	c.PrefixesOf[id] = true
+}
+
+func (c *Changes) groupsOf(id route.TenantID) {
+	if c != nil {
+		c.GroupsOf = append(c.GroupsOf, id)
+	}
 }
 
 func (c *Changes) hosts() {

@@ -55,7 +55,7 @@ func (d *deletedSets) note(live *groupSets, set route.GroupSet, seq route.Seq) {
 
 // RevivedSets returns the deleted sets that a restore has given a tenant's VMs again, in order of id.
 func (t *Table) RevivedSets(tenant route.TenantID) (sets []route.GroupSet) {
-	if t.given.asOf.Epoch() <= t.cursor.Epoch() {
+	if !t.HasGivenUpGroups(tenant) {
 		return nil
 	}
 	deleted, revived := map[route.SetID]deletedSet{}, map[route.SetID]bool{}
@@ -65,7 +65,7 @@ func (t *Table) RevivedSets(tenant route.TenantID) (sets []route.GroupSet) {
 		}
 	}
 	find := func(id route.SetID, inBackup route.Seq) route.GroupSet {
-		set, isLive := t.groups.get(tenant, id)
+		set, isLive := t.groupsOf(tenant).sets.get(tenant, id)
 		if last, kept := deleted[id]; !isLive && kept && last.edited <= inBackup {
 			revived[id] = true
 			return last.GroupSet

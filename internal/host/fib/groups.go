@@ -116,17 +116,24 @@ func (g *groupSets) clone() groupSets {
 	return clone
 }
 
-// GroupSets yields a tenant's security groups and combinations, in order of id.
-func (t *Table) GroupSets(tenant route.TenantID) iter.Seq[route.GroupSet] { return t.groups.of(tenant) }
+// GroupSets yields a tenant's security groups and combinations, in order of id. Like the next three, it goes by GroupsCursor.
+func (t *Table) GroupSets(tenant route.TenantID) iter.Seq[route.GroupSet] {
+	return t.groupsOf(tenant).sets.of(tenant)
+}
 
 // Labels returns a tenant's labels and aliases, in order of id.
 func (t *Table) Labels(tenant route.TenantID) ([]route.Label, []route.Alias) {
 	return objectsOf(t, tenant, route.KindLabel, route.Object.Label), objectsOf(t, tenant, route.KindAlias, route.Object.Alias)
 }
 
+// Baselines returns those of a tenant.
+func (t *Table) Baselines(tenant route.TenantID) []route.Baseline {
+	return objectsOf(t, tenant, route.KindBaseline, route.Object.Baseline)
+}
+
 func objectsOf[T any](t *Table, tenant route.TenantID, kind route.Kind, decode func(route.Object) (T, bool)) (all []T) {
 	var objects []route.Object
-	for o := range t.objects.Each(kind) {
+	for o := range t.groupsOf(tenant).others.Each(kind) {
 		if o.ConcernsGroupsOf() == tenant {
 			objects = append(objects, o)
 		}
@@ -141,7 +148,7 @@ func objectsOf[T any](t *Table, tenant route.TenantID, kind route.Kind, decode f
 
 // IsInBatch reports whether the cursor stands between two changes that one atomic batch makes to a tenant's security groups.
 func (t *Table) IsInBatch(tenant route.TenantID) bool {
-	_, is := t.objects.Get(route.KindBatch, uint64(tenant))
+	_, is := t.groupsOf(tenant).others.Get(route.KindBatch, uint64(tenant))
 	return is
 }
 
@@ -157,10 +164,10 @@ func (t *Table) Groups(k route.Key) route.Groups {
 	return vm.groups
 }
 
-// IsRestored reports whether the VM that Port finds was placed in a later epoch than the table's.
+// IsRestored reports whether the VM that Port finds was placed in a later epoch than that of its tenant's GroupsCursor.
 func (t *Table) IsRestored(k route.Key) bool {
 	vm, _ := t.resident(k, t.given.forAll)
-	return vm.placed.Epoch() > t.cursor.Epoch()
+	return vm.placed.Epoch() > t.GroupsCursor(k.Tenant()).Epoch()
 }
 
 // RulesSeq returns the first cursor at which the table has every change of rules from before the VM that Port finds

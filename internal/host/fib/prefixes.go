@@ -148,6 +148,7 @@ func (t *Table) noteDeparture(k route.Key) {
 // Tick is called once in each keepalive interval.
 func (t *Table) Tick() {
 	t.hosted.tick()
+	t.brought.tick()
 	for k := range t.departures {
 		t.departures[k]--
 		if t.departures[k] == 0 {

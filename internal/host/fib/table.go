@@ -51,7 +51,8 @@ type Table struct {
 
 	latestPrefixes latestPrefixes
 
-	given given
+	given   given
+	brought brought
 
 	up route.HostSet
 	// headless hosts are sent packets as those that are up are. But they confirm nothing,
@@ -455,6 +456,7 @@ func (t *Table) advance(to route.Seq) {
 	}
 	t.dropLeavers()
 	t.dropGiven()
+	t.dropBrought()
 	t.trimOverlays()
 }
 

@@ -59,6 +59,7 @@ type tenantSets struct {
 	stale    bool             // the table has changed since the last version was begun
 	networks []netip.Prefix   // of that version
 	revived  []route.GroupSet // see fib.Table.RevivedSets
+	givenUp  bool             // see fib.Table.HasGivenUpGroups
 }
 
 // A nextVersion is one that no port has yet. One edit can change thousands of combinations, and
@@ -145,8 +146,11 @@ func (p *plan) compareGroups(wanted map[Wiring]route.Key) {
 }
 
 // compareGroupSets brings each tenant's sets up to the table, or a part of the way.
-func (p *plan) compareGroupSets() {
+func (p *plan) compareGroupSets(brought []route.TenantID) {
 	changed := maps.Clone(p.whole)
+	for _, id := range brought {
+		changed[id] = true
+	}
 	for _, o := range p.objects {
 		changed[o.ConcernsGroupsOf()] = true
 	}
@@ -159,6 +163,10 @@ func (p *plan) compareGroupSets() {
 		t.stale = t.stale || changed[id] || t.inKernel && !slices.Equal(t.networks, p.networksOf(tenant))
 		if revived := p.table.RevivedSets(id); !slices.Equal(revived, t.revived) {
 			t.revived = revived
+			t.stale = true
+		}
+		if givenUp := p.table.HasGivenUpGroups(id); givenUp != t.givenUp {
+			t.givenUp = givenUp
 			t.stale = true
 		}
 		isInBatch := p.table.IsInBatch(id)
@@ -174,7 +182,7 @@ func (p *plan) compareGroupSets() {
 			p.unfinished = true
 		}
 		if !t.stale && (t.next == nil || t.next.previewSuffices) {
-			t.asOf = p.table.Cursor()
+			t.asOf = p.table.GroupsCursor(id)
 		}
 	}
 	for id, t := range p.groupSets {
@@ -200,11 +208,18 @@ func (p *plan) beginVersion(tenant *tenant, t *tenantSets) {
 	t.networks = p.networksOf(tenant)
 	t.next = &nextVersion{
 		sets:     groupSetsOf(tenant.ID, slices.AppendSeq(slices.Clone(t.revived), p.table.GroupSets(tenant.ID)), t.networks, p.level >= level.L12),
-		asOf:     p.table.Cursor(),
+		asOf:     p.table.GroupsCursor(tenant.ID),
 		policies: map[policy.Digest]bool{},
 	}
+	for _, b := range p.table.Baselines(tenant.ID) {
+		t.next.sets[b.ID+policy.BaselineSet] = GroupSet{Policy: policy.Policy{Rules: slices.Collect(b.Rules())}}
+	}
 	labels, aliases := p.table.Labels(tenant.ID)
-	if relabellings := relabellingsOf(tenant.Tenant, labels, aliases); len(relabellings) > 0 {
+	relabellings := relabellingsOf(tenant.Tenant, labels, aliases)
+	if t.givenUp { // the other hosts may have none of these labels
+		relabellings = slices.DeleteFunc(relabellings, func(r policy.Relabelling) bool { return r.Direction == route.Out })
+	}
+	if len(relabellings) > 0 {
 		t.next.sets[0] = GroupSet{Policy: policy.Policy{Relabellings: relabellings}}
 	}
 	for id, set := range t.next.sets {
@@ -245,7 +260,7 @@ func (p *plan) previewVersion(id route.TenantID, t *tenantSets) {
 	preview := maps.Clone(t.next.sets)
 	t.next.previewSuffices = true
 	for set, whole := range preview {
-		if t.ids[set] {
+		if t.ids[set] || set >= policy.BaselineSet {
 			continue
 		}
 		preview[set] = GroupSet{Groups: whole.Groups, Unfilled: true}

@@ -141,7 +141,7 @@ func (m *Mirror) Plan(now time.Duration) []Step {
 	}
 	p.compareDHCP()
 	p.compareIPv6()
-	p.compareGroupSets()
+	p.compareGroupSets(changes.GroupsOf)
 	p.compareWirings()
 	p.comparePrefixes(changes, all || changes.Hosts || inherits, changes.Keys, slices.Collect(maps.Keys(wasLocal)), slices.Collect(maps.Keys(m.local)))
 	m.adopted, m.planned = false, true

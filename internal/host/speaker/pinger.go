@@ -47,6 +47,7 @@ type AddressedPing struct {
 	wire.Ping
 	Addr    netip.AddrPort
 	Assigns []wire.SignedAssign // to send first, each in a packet of its own
+	Groups  []wire.SignedGroups // likewise
 	Large   bool                // the ping is to be padded to the size of a guest's largest packets
 }
 
@@ -54,6 +55,9 @@ type AddressedPing struct {
 func (p *AddressedPing) Messages() (all []wire.Message) {
 	for i := range p.Assigns {
 		all = append(all, &p.Assigns[i])
+	}
+	for i := range p.Groups {
+		all = append(all, &p.Groups[i])
 	}
 	return append(all, &p.Ping)
 }
@@ -77,6 +81,10 @@ func (p *Pinger) Begin(m *wire.PingRequest) *PingRound {
 	for _, a := range m.Assigns {
 		assigns[a.To] = append(assigns[a.To], a)
 	}
+	groups := map[route.HostID][]wire.SignedGroups{}
+	for _, g := range m.Groups {
+		groups[g.To] = append(groups[g.To], g)
+	}
 	from := map[route.HostID]route.Seq{}
 	for _, page := range m.Pages {
 		from[page.Host] = page.From
@@ -87,7 +95,7 @@ func (p *Pinger) Begin(m *wire.PingRequest) *PingRound {
 			ping := wire.Ping{Token: p.token(), To: h, From: from[h]}
 			p.waiting[ping.Token] = awaitedPong{round: round, host: h}
 			p.echoes[ping.Token] = round
-			round.Pings = append(round.Pings, AddressedPing{Ping: ping, Addr: addr, Assigns: assigns[h]})
+			round.Pings = append(round.Pings, AddressedPing{Ping: ping, Addr: addr, Assigns: assigns[h], Groups: groups[h]})
 		}
 	}
 	return round
@@ -199,6 +207,7 @@ func (s *Speaker) Pong(m *wire.Ping) *wire.Pong {
 	self := wire.Reached{Host: s.self, Ready: s.ready, Cursor: s.table.Cursor(), Holds: s.history.Checkpoint}
 	self.Given, self.AsOf = s.table.Given()
 	self.Renewed = s.table.Renewed()
+	self.Groups = s.table.BroughtGroups()
 	for k, port := range s.table.Ports() {
 		self.Census.Add(k, port, s.table.Groups(k))
 	}
@@ -229,6 +238,19 @@ func (s *Speaker) Lacks(m *wire.SignedAssign, from netip.AddrPort) bool {
 func (s *Speaker) Give(m *wire.SignedAssign, reflector uint32) {
 	if s.index(reflector) != none {
 		s.table.Give(m)
+	}
+}
+
+// OfferGroups is Lacks for a part of security groups.
+func (s *Speaker) OfferGroups(m *wire.SignedGroups, from netip.AddrPort) bool {
+	_, known := s.table.HostAt(from)
+	return known && s.ready && s.table.OfferGroups(m)
+}
+
+// TakeGroups is Give for such a part.
+func (s *Speaker) TakeGroups(m *wire.SignedGroups, reflector uint32) {
+	if s.index(reflector) != none {
+		s.table.TakeGroups(m, reflector)
 	}
 }
 

@@ -39,3 +39,6 @@ func SendAs(vm, source netip.Addr, label route.SetID) Relabelling {
 func (r Relabelling) ReadsEmptySet() bool {
 	return r.Direction == route.In && binary.BigEndian.Uint32(r.Data[:]) == 0
 }
+
+// BaselineSet is added to a label to give the id under which a kernel has its route.Baseline, among the tenant's sets.
+const BaselineSet = route.MaxSet + 1

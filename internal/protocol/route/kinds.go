@@ -25,7 +25,8 @@ const (
 	KindCombination
 	KindLabel // this and the next are in labels.go
 	KindAlias
-	KindBatch // exists, with a tenant's id, from the first change that an atomic batch makes to its security groups until after the last
+	KindBatch    // exists, with a tenant's id, from the first change that an atomic batch makes to its security groups until after the last
+	KindBaseline // see baselines.go
 )
 
 // kinds describes each kind. One that is not listed is carried like any other, and nothing reads it.
@@ -43,6 +44,7 @@ var kinds = [1 << 8]struct {
 	KindLabel:       {"label", func(o Object) bool { _, ok := o.Label(); return ok }},
 	KindAlias:       {"alias", func(o Object) bool { _, ok := o.Alias(); return ok }},
 	KindBatch:       {name: "batch"},
+	KindBaseline:    {"baseline", func(o Object) bool { _, ok := o.Baseline(); return ok }},
 }
 
 func (k Kind) String() string { return cmp.Or(kinds[k].name, fmt.Sprint("kind_", uint8(k))) }

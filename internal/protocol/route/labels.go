@@ -100,7 +100,7 @@ func (o Object) ConcernsGroupsOf() TenantID {
 	case KindGroup, KindCombination, KindAlias:
 		set, _ := o.GroupSet()
 		return set.Tenant
-	case KindLabel:
+	case KindLabel, KindBaseline:
 		return Key(o.ID).Tenant()
 	case KindBatch:
 		return TenantID(o.ID)

@@ -25,6 +25,7 @@ type PingRequest struct {
 	Pages   []Page         // for those whose pings are to have a From
 	Sender  []SignedHost   // the host that is asked, if it joined after the cursor of one of them; at most one
 	Pods    []roster.Pod   // to send to those of them that each lists
+	Groups  []SignedGroups // to send to some of them, as Assigns are
 }
 
 // A Page is the Ping.From for one host.
@@ -60,6 +61,8 @@ type Reached struct {
 	// Renewed is the latest epoch in which SignedAssigns have brought the host its whole list, or zero.
 	// It delivers to no VM of an earlier epoch.
 	Renewed route.Epoch
+	// Groups is the AsOf of the last SignedGroups that the host has taken whole. It is zero unless the host has just been sent some.
+	Groups route.Seq
 }
 
 // EchoOf is what a helper reports of a host whose kernel has echoed its ping, and whose agent is silent or not ready.
@@ -184,7 +187,10 @@ func (m *PingRequest) fields(c *coder) {
 		c.seq(&p.From)
 	})
 	shortList(c, &m.Sender, 1, func(c *coder, h *SignedHost) { h.fields(c) })
-	c.since(level.L12, func() { shortList(c, &m.Pods, MostPings, (*coder).pod) })
+	c.since(level.L12, func() {
+		shortList(c, &m.Pods, MostPings, (*coder).pod)
+		list(c, &m.Groups, func(c *coder, g *SignedGroups) { g.fields(c) })
+	})
 }
 
 func (*PingResult) kind() kind { return kindPingResult }
@@ -243,4 +249,5 @@ func (c *coder) reached(r *Reached, mostBounds uint32) {
 	c.rising((*[]route.Seq)(&r.Unwired), mostBounds)
 	c.uint64((*uint64)(&r.Census))
 	number(c, &r.Renewed, route.MaxEpoch)
+	c.since(level.L12, func() { c.seq(&r.Groups) })
 }

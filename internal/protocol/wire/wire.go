@@ -100,7 +100,8 @@ const (
 	kindCacheVerdict
 	kindHostedPrefixes
 
-	// Level 12 begins here.
+	// Level 12:
+	kindSignedGroups
 )
 
 // Encode returns m's frame, at the lowest level that holds all of it.
@@ -281,6 +282,8 @@ func (d *Decoder) blank(k kind) Message {
 		return new(CacheCheck)
 	case kindCacheVerdict:
 		return new(CacheVerdict)
+	case kindSignedGroups:
+		return new(SignedGroups)
 	case kindHostedPrefixes:
 		return new(HostedPrefixes)
 	case kindAbsence:

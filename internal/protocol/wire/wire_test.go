@@ -69,10 +69,10 @@ func samples() []Message {
 		&Claim{checkpoint},
 		&ClaimsSent{true, true},
 		&Halt{1},
-		&PingRequest{1, []route.HostID{2, 3}, []SignedAssign{assign}, []Page{{3, 4}}, []SignedHost{helper}, []roster.Pod{samplePod}},
-		&PingResult{1, 2, []Reached{{3, true, 4, route.Checkpoint{Seq: 5}, 6, 7, Spans{8, 9}, 10, 11}}},
+		&PingRequest{1, []route.HostID{2, 3}, []SignedAssign{assign}, []Page{{3, 4}}, []SignedHost{helper}, []roster.Pod{samplePod}, []SignedGroups{sampleGroups}},
+		&PingResult{1, 2, []Reached{{3, true, 4, route.Checkpoint{Seq: 5}, 6, 7, Spans{8, 9}, 10, 11, 0}}},
 		&Ping{1, 2, 3},
-		&Pong{1, Reached{2, true, 3, route.Checkpoint{Seq: 4}, 5, 6, Spans{0, 7, 9}, 8, 9}, 5, true, 10},
+		&Pong{1, Reached{2, true, 3, route.Checkpoint{Seq: 4}, 5, 6, Spans{0, 7, 9}, 8, 9, 11}, 5, true, 10},
 		&Introduction{[]route.Host{{ID: 7, Seq: 9, Addr: netip.MustParseAddrPort("192.0.2.7:4790")}}},
 		&Credential{[]byte{1}, []byte{2}},
 		&HostsUp{1024, route.HostSet{0b110}},
@@ -89,6 +89,7 @@ func samples() []Message {
 		&CacheCheck{route.Checkpoint{Seq: 1}, 2, 3},
 		&CacheVerdict{true},
 		&HostedPrefixes{7, 1, 1 << 62, []route.HostedPrefix{{Prefix: route.NewPrefix(1, netip.MustParsePrefix("100.64.0.0/16")).With([]route.Key{route.KeyOf(1, 2)}, nil), There: 1}}},
+		&sampleGroups,
 	}
 }
 
@@ -195,3 +196,5 @@ func TestBadRowsAreMalformed(t *testing.T) {
 		}
 	}
 }
+
+var sampleGroups = SignedGroups{1, 2, 3, 4, 5, []byte("part"), []byte("certificate"), []byte("signature")}

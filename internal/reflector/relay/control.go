@@ -205,6 +205,7 @@ func (r *Relay) load(image *PreparedImage) {
 	r.fleetStart.loadedAt = r.now
 	clear(r.pings.lacking)
 	clear(r.pings.renewals)
+	clear(r.pings.groups)
 	r.restartFeed()
 	r.reviewHosts()
 	for _, seq := range slices.Sorted(maps.Keys(r.reflection.held)) {

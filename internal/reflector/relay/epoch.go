@@ -73,6 +73,9 @@ func (r *Relay) carryOver(pong *wire.Reached) bool {
 	}
 	at, matches := r.matchedAt(h, pong.Census)
 	if matches && len(pong.Unwired) == 0 {
+		if pong.Ready && !r.history.halted() && r.maySendLostLabels(h) {
+			r.renew(h, pong.Cursor, pong.Given)
+		}
 		pong.Cursor = at
 		return true
 	}

@@ -21,13 +21,16 @@ const helperSilence = 2 * liveness.Keepalive
 // that the reflector hears ping those that it does not.
 type pings struct {
 	scheduler *liveness.PingScheduler
-	helpers   []route.HostID             // in order
-	fleet     route.HostSet              // all the hosts that there may be
-	lacking   map[route.HostID]lacking   // only for hosts that are being pinged
-	pages     map[route.HostID]route.Seq // the same: the From of their next pings, unless zero
-	cursors   map[route.HostID]route.Seq // the same: those of their last pongs
-	carried   map[route.HostID]carried   // the same: those that are of an earlier epoch, and count all the same
-	renewals  map[route.HostID]renewal   // the same: those that are of an earlier epoch, and are brought their lists
+	helpers   []route.HostID                   // in order
+	fleet     route.HostSet                    // all the hosts that there may be
+	lacking   map[route.HostID]lacking         // only for hosts that are being pinged
+	pages     map[route.HostID]route.Seq       // the same: the From of their next pings, unless zero
+	cursors   map[route.HostID]route.Seq       // the same: those of their last pongs
+	carried   map[route.HostID]carried         // the same: those that are of an earlier epoch, and count all the same
+	renewals  map[route.HostID]renewal         // the same: those that are of an earlier epoch, and are brought their lists
+	groups    map[route.HostID]*groupsTransfer // the same: those that are brought security groups
+
+	encodedUntil time.Duration // no such transfer begins before this: see encodedPerSecond
 }
 
 // survey finds the helpers, the hosts that are catching up, and the fleet. The RIB may be nil.
@@ -66,6 +69,7 @@ func (p *pings) send(evidence *liveness.Reachability, sessions []*hostSession, c
 	maps.DeleteFunc(p.cursors, func(h route.HostID, _ route.Seq) bool { return !evidence.Suspects(h) })
 	maps.DeleteFunc(p.carried, func(h route.HostID, _ carried) bool { return !evidence.Suspects(h) })
 	maps.DeleteFunc(p.renewals, func(h route.HostID, _ renewal) bool { return !evidence.Suspects(h) })
+	maps.DeleteFunc(p.groups, func(h route.HostID, _ *groupsTransfer) bool { return !evidence.Suspects(h) })
 	for _, order := range p.scheduler.Due(evidence, p.helpers, now) {
 		for _, h := range order.Hosts {
 			if due := p.dueRenewal(h); len(due) > 0 {
@@ -88,6 +92,7 @@ func (p *pings) send(evidence *liveness.Reachability, sessions []*hostSession, c
 func (r *Relay) addStatements(order *liveness.PingOrder) {
 	order.Sender = r.signHelper(*order)
 	order.Pods = r.podsToBring(order.Hosts)
+	order.Groups = r.groupsToBring(order.Hosts)
 }
 
 // mostPodBytes fit in a datagram between hosts.
@@ -140,6 +145,7 @@ func (h *hostSession) takePingResult(r *Relay, m *wire.PingResult) {
 		}
 		if pong.Ready && r.judge.Reachability.Suspects(pong.Host) {
 			r.pings.cursors[pong.Host] = pong.Cursor
+			r.pings.groups[pong.Host].takePong(pong, r.now)
 		}
 		if !r.carryOver(pong) {
 			screenPong(pong, r.history.Lineage, r.intent())
@@ -152,6 +158,7 @@ func (h *hostSession) takePingResult(r *Relay, m *wire.PingResult) {
 		}
 		if r.rib.Registered(reached.Host) && !r.history.halted() {
 			r.noteLacking(reached.Host, reached.Cursor)
+			r.noteLackingGroups(reached.Host, reached.Cursor)
 		}
 		r.takeAsAnnounced(reached)
 	}

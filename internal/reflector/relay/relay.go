@@ -186,6 +186,7 @@ func New(config Config, now time.Duration) *Relay {
 	r.pings.lacking = map[route.HostID]lacking{}
 	r.pings.cursors = map[route.HostID]route.Seq{}
 	r.pings.carried = map[route.HostID]carried{}
+	r.pings.groups = map[route.HostID]*groupsTransfer{}
 	r.pings.renewals = map[route.HostID]renewal{}
 	r.pings.pages = map[route.HostID]route.Seq{}
 	return r

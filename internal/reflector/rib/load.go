@@ -33,6 +33,7 @@ func Load(image *wire.Image, seed uint64, run func(jobs ...func())) *RIB {
 		cidrs:     map[route.TenantID]route.Tenant{},
 		groupSets: map[uint64]route.Object{},
 		rulesSeqs: map[route.TenantID]route.Seq{},
+		security:  map[route.TenantID]*tenantSecurity{},
 		owners:    map[route.Share]route.HostID{},
 		excused:   map[route.Seq]bool{},
 	}

@@ -42,6 +42,7 @@ type RIB struct {
 	rulesSeqs  map[route.TenantID]route.Seq // see RulesSeq
 	groupSets  map[uint64]route.Object      // by id; see RulesSeqOf
 	labels     route.ObjectSet
+	security   map[route.TenantID]*tenantSecurity
 
 	// At the cursor:
 	objects     route.ObjectSet
@@ -144,7 +145,9 @@ func (r *RIB) index(o route.Object) {
 	if h, ok := o.Host(); ok {
 		r.register(h)
 	}
-	if tenant := o.ConcernsGroupsOf(); tenant != 0 && !(o.Kind == route.KindLabel && o.Deleted()) { // which changes no verdict, and can follow its tenant's end
+	r.indexSecurity(o)
+	isSettled := o.Deleted() && (o.Kind == route.KindLabel || o.Kind == route.KindBaseline)
+	if tenant := o.ConcernsGroupsOf(); tenant != 0 && !isSettled { // which changes no verdict, and can follow its tenant's end
 		r.rulesSeqs[tenant] = max(r.rulesSeqs[tenant], o.Seq)
 	}
 	if o.Kind == route.KindLabel {
@@ -158,6 +161,7 @@ func (r *RIB) index(o route.Object) {
 	}
 	if t, ok := o.Tenant(); ok && o.Deleted() {
 		delete(r.rulesSeqs, t.ID)
+		delete(r.security, t.ID)
 		delete(r.cidrs, t.ID)
 		r.forgetStopsOf(t.ID)
 	} else if ok {

@@ -168,6 +168,9 @@ func (b builder) judge(d route.Direction) {
 		b.Set(verdict, b.byRules(d))
 	})
 	b.If(bpf.Eq(verdict, Allowed), func() { b.Set(verdict, ByRule) })
+	if d == route.Out {
+		b.checkBaseline(verdict)
+	}
 	b.If(bpf.All(b.is(firstFragment), canBeDenied, bpf.Ne(verdict, Denied)), func() {
 		b.nameFragments(d)
 		b.findFlow.Call(b.Program, q)

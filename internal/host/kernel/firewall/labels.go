@@ -28,5 +28,18 @@ func (b builder) relabel() {
 	b.Return(0)
 }
 
+// checkBaseline leaves a packet that a rule lets out for its receiver's host to settle, if its label has a route.Baseline that does not allow it.
+func (b builder) checkBaseline(verdict bpf.Value) {
+	q := b.q
+	b.If(bpf.All(bpf.Ne(&b.SKB.Priority, 0), bpf.In(verdict, ByRule, FromOpener)), func() { // the priority has the label
+		b.ifSet(bpf.Or(&b.SKB.Priority, int(policy.BaselineSet)), func(baseline *Set) {
+			b.Set(&q.ask.policy, &baseline.Policy)
+			bpf.Copy(b.Program, &q.ask.service, &q.service)
+			b.Set(&q.ask.among, int(policy.Services))
+			b.If(bpf.Ne(b.askPolicy(int(route.Out), &q.peer, 0), Allowed), func() { b.Set(verdict, Unsettled) })
+		})
+	})
+}
+
 // Source is for Functions.Relabel: the IPv4 address of the VM that has the packet's source, or else one that no VM has. It shares the working memory.
 func (q *Question) Source() *bpf.Net32 { return (*bpf.Net32)(q.ask.peer[:]) }
