@@ -58,6 +58,8 @@ func Run(ctx context.Context, config Config) error {
 	tasks.Go(func() { checkpoint.run(running) })
 	summary := newSummaryFile(config.DataDir, config.Logger)
 	tasks.Go(func() { summary.run(running) })
+	groups := newGroupsFile(config.DataDir, config.Logger)
+	tasks.Go(func() { groups.run(running) })
 	var clusterLevel atomic.Uint32
 	tasks.Go(func() {
 		config.Node.KeepLabel(running, config.DataDir, func() level.Level { return level.Level(clusterLevel.Load()) }, config.Logger)
@@ -81,6 +83,8 @@ func Run(ctx context.Context, config Config) error {
 		SaveCheckpoint:  checkpoint.save,
 		Summary:         summary.load(),
 		SaveSummary:     summary.save,
+		Groups:          groups.load(),
+		SaveGroups:      groups.save,
 		ExpectFallbacks: endpoint.ExpectFallbacks,
 		SaveLevel:       func(l level.Level) { clusterLevel.Store(uint32(l)) },
 	}, poller)

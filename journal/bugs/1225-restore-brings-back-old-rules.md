@@ -24,16 +24,23 @@ As for [bug 1224](1224-lost-vm-comes-back-open.md), the restore asks the reflect
 
 The restore names the groups and the VMs that it has changed. To close those ports altogether would drop what both states allow, against N36.
 
+At first the reflectors had this only in memory, and only for VMs that run. They now remember each VM whose groups have changed, also once it is parked or stopped, and keep those and all rules in a file.
+
+A tester found two drops that the fix had brought (ops-1, ops-3). A headless host closed the port of a VM in `restored-N`: helpers now [bring it that group](891-new-combination-is-unknown.md).
+And a VM that was untracked at only one of the two times came back with neither flows nor rules for its replies. It is now tracked, if its untracked rules allowed all of those replies. ICMP errors about its flows then pass too.
+
 ## What it cost
 
-Some packets that both states allow are dropped until the changes are made again: those that one allows by a group and the other by a CIDR or by another group, those of a rule that had moved between two groups of a VM, and those past a limit on rules.
-A headless host closes the port of a VM whose new set it lacks. A stolen reflector can have a restore close anything. A second restore keeps closed what the first has closed.
+Some packets that both states allow are dropped until the changes are made again: those that one allows by a group and the other by a CIDR or by another group, those of a rule that had moved between two groups of a VM, those past a limit on rules, and the replies of such a VM if its untracked rules allowed only some.
+While groups change, each reflector rewrites and syncs its file up to once a second. A stolen reflector can have a restore close anything. A second restore keeps closed what the first has closed.
 
 ## What is left
 
-The reflectors have this only in memory, and only for VMs that run. So nothing is kept closed if all have restarted, and a VM that was parked or stopped comes back in the backup's groups, though with those groups' narrowed rules.
-A backup of level 10 can hold no groups. Hosts have the last rules too, and reflectors could write them to their disks. Neither was tried.
+Nothing is kept closed if every reflector has restarted and lost its file, nor what was closed in the last moments before all of them stopped. To write the file before each confirmation would put all rules through a sync for every write.
+A backup of level 10 can hold no groups. Hosts have the last rules too, but a restore cannot believe one host, and to ask many was not tried.
 
 ## Test
 
-`TestARestoreOpensNothingThatWasClosed` on real processes, and `TestARestoredVMPassesOnlyWhatBothTheBackupAndTheLastStateAllow`. `TestARestoreOpensNothingOnceEveryReflectorHasRestarted` is expected to fail.
+`TestARestoreOpensNothingThatWasClosed` and `TestARestoreOpensNothingOnceEveryReflectorHasRestarted` on real processes, and `TestARestoredVMPassesOnlyWhatBothTheBackupAndTheLastStateAllow`.
+`security/restore-keeps-a-headless-vm-that-joined-a-group-reachable`, `security/restore-keeps-the-replies-of-a-vm-that-was-untracked` and `TestAVMThatWasUntrackedAtOneTimeKeepsItsReplies`.
+`TestARestoreOpensNothingOnceEveryReflectorHasLostTheGroups` is expected to fail.

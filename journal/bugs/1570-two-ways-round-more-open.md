@@ -1,6 +1,6 @@
 # Bug 1570: a lost VM comes back more open by a port that it had taken over, or by a second new group
 
-State: partly fixed
+State: fixed
 
 Found by a tester (ops-5).
 
@@ -16,13 +16,15 @@ The fix of [bug 1224](1224-lost-vm-comes-back-open.md) noted nothing for a port 
 ## Fix
 
 Reflectors say which ports a start has named since the backup. Those are noted even while the backup's VM has them, and its stop leaves the note in force.
-Each lost group stands for at most one new group. Reflectors know no names, so which one that is cannot be checked: a VM that had only `admins` can still come back with only `guests`, if both were lost.
+They remember that for a parked VM too, and across a restart. Where nobody knows, the stop of a VM that was in a group does not count as the lost one's return (ops-5 of a later tester).
+
+From level 12 a group's body has a digest of its name, and a lost group stands only for the new group of that name. The first fix matched lost groups to new ones one to one, which still let `guests` stand for `admins`.
 
 ## Cost
 
-A byte for each retired port in a snapshot of level 12.
+A byte for each retired port in a snapshot of level 12, and eight for each group on every host. A group must be made again under its old name.
 
 ## Test
 
-`TestALostVMThatHadTakenOverAPortComesBackNoMoreOpen`, `TestALostGroupStandsForOnlyOneNewGroup`, and `security/lost-vm-comes-back-no-more-open`.
-`TestALostGroupStandsForNoGroupOfAnotherName` is expected to fail.
+`TestALostVMThatHadTakenOverAPortComesBackNoMoreOpen`, `TestALostGroupStandsForOnlyOneNewGroup`, `TestALostGroupStandsForNoGroupOfAnotherName`, `TestAPortThatNoReflectorKnewComesBackInAGroup` and `TestARestoreOpensNothingOnceEveryReflectorHasRestarted`.
+`security/lost-vm-comes-back-no-more-open` and `security/parked-lost-vm-comes-back-no-more-open`.

@@ -472,7 +472,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1554](1554-gateway-parked-with-no-api.md) | a gateway that is parked while it has no API goes on announcing | fixed |
 | [1555](1555-gateway-on-a-headless-host-stays-out.md) | a gateway on a headless host cannot come back | open |
 | [1556](1556-no-bird-after-the-way-back.md) | the changelog's way back leaves a gateway with no BIRD | fixed |
-| [1570](1570-two-ways-round-more-open.md) | a lost VM comes back more open by a port that it had taken over, or by a second new group | partly fixed |
+| [1570](1570-two-ways-round-more-open.md) | a lost VM comes back more open by a port that it had taken over, or by a second new group | fixed |
 | [1571](1571-restore-cuts-off-an-old-host.md) | a restore cuts off every VM of an old host that missed the end of an upgrade | fixed |
 | [1572](1572-restore-to-a-deleted-group.md) | a restore cuts off a headless host's VM whose group has been deleted since the backup | partly fixed |
 | [1573](1573-wait-forgets-a-wider-rule.md) | after a finish or a restore, a wait for a rule that lets more out passes over a headless host | fixed |

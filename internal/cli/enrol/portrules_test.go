@@ -3,9 +3,13 @@ package enrol_test
 import (
 	"encoding/json"
 	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/harness/knownbug"
@@ -71,8 +75,61 @@ func TestARestoreOpensNothingThatWasClosed(t *testing.T) {
 	}
 }
 
-// Bug 1225.
+// Bugs 1225 and 1570. After the backup a group is narrowed, and three open VMs join it, of which one is then parked and one stopped.
 func TestARestoreOpensNothingOnceEveryReflectorHasRestarted(t *testing.T) {
+	s := newSite(t)
+	s.found("")
+	s.join("reflector-1", 5, "")
+	s.awaitReflectors("control-1")
+	s.join("host-1", 11, "")
+	s.awaitHosts(1)
+	s.run("perch tenant create blue 10.0.0.0/16")
+	s.run("perch group set blue/db in out")
+	vms := []string{"running", "parked", "stopped"}
+	for _, name := range vms {
+		s.run("perch vm start blue/" + name + " host-1")
+	}
+	s.run("perch backup backup")
+	letIn := func(group string) {
+		s.run("perch group set --no-rules blue/" + group)
+		set := s.command("perch group set blue/lost")
+		set.Args = append(set.Args, "in from group "+group)
+		must(0, set.Run())
+	}
+	letIn("admins")
+	var lost api.VM
+	must(0, json.Unmarshal([]byte(s.run("perch vm start --json blue/lost host-1")), &lost))
+	s.run("perch vm groups blue/lost lost")
+	for _, name := range vms {
+		s.run("perch vm groups blue/" + name + " db")
+	}
+	s.run("perch vm park blue/parked")
+	s.run("perch vm stop blue/stopped")
+	s.run("perch group set blue/db out --wait")
+	s.stop("control-1")
+	time.Sleep(3 * time.Second) // by which the reflector has saved the groups
+	s.stop("reflector-1")
+	s.again("reflector-1")
+	advice := s.restoreOnceReflectorsAnswer("backup")
+	s.start("control-2", advice, "")
+	s.awaitHosts(1)
+	if groups := s.run("perch group list blue --json"); strings.Contains(groups, `"in"`) {
+		t.Errorf("a group is open again: %s", groups)
+	}
+	for _, name := range vms {
+		if list := s.run("perch vm list blue"); !regexp.MustCompile(`(?m)^\S*` + name + ` .* restored-1`).MatchString(list) {
+			t.Errorf("%s is open again: %s", name, list)
+		}
+	}
+	bringBack := "perch vm start blue/lost host-1 --groups lost --port " + lost.Port
+	letIn("guests")
+	s.fails(bringBack, "did not have")
+	letIn("admins")
+	s.run(bringBack)
+}
+
+// Bug 1225.
+func TestARestoreOpensNothingOnceEveryReflectorHasLostTheGroups(t *testing.T) {
 	s := newSite(t)
 	s.found("")
 	s.join("reflector-1", 5, "")
@@ -83,6 +140,12 @@ func TestARestoreOpensNothingOnceEveryReflectorHasRestarted(t *testing.T) {
 	s.run("perch group set blue/db out")
 	s.stop("control-1")
 	s.stop("reflector-1")
+	must(0, filepath.WalkDir(s.dir, func(path string, _ fs.DirEntry, _ error) error {
+		if filepath.Base(path) == "groups" {
+			return os.Remove(path)
+		}
+		return nil
+	}))
 	s.again("reflector-1")
 	advice := s.restoreOnceReflectorsAnswer("backup")
 	if !strings.Contains(advice, "no reflector knows the last rules") {

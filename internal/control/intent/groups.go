@@ -154,6 +154,9 @@ func (s *State) giveRules(t *tenant, old, g *groupSet, parsed parsedRules) {
 	g.rules = api.RulesOf(parsed.spelled...)
 	g.size = parsed.size
 	g.GroupSet = route.NewGroup(t.ID, g.ID, s.resolve(t, parsed, g))
+	if s.level >= level.L12 {
+		g.GroupSet = g.Named(g.name)
+	}
 }
 
 // resolve gives a group's rules the ids of the groups that they name.

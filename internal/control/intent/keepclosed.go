@@ -189,7 +189,26 @@ func (n *narrowing) choose(backup route.Groups, last *route.PortRules) route.Gro
 		set.since = n.t.Seq
 		n.s.groups.add(n.t, set)
 	}
-	return route.GroupsOf(set.ID, backup.Untracked() || last.Untracked && !isOpen)
+	untracked := backup.Untracked() || last.Untracked && !isOpen
+	if untracked && backup.Untracked() != last.Untracked {
+		withoutFlows := has
+		if backup.Untracked() {
+			withoutFlows = had
+		}
+		untracked = !needsFlows(append(allowed, wanted...), withoutFlows)
+	}
+	return route.GroupsOf(set.ID, untracked)
+}
+
+// needsFlows reports whether some rules lack those for their replies, and the rules that the VM had while it was untracked allow all of those.
+func needsFlows(rules, withoutFlows []route.Rule) bool {
+	var replies []route.Rule
+	for _, r := range rules {
+		r.Direction = r.Direction.Reverse()
+		r.Ports = route.PortRange{}
+		replies = append(replies, r)
+	}
+	return !policy.CoverAll(rules, replies) && policy.CoverAll(withoutFlows, replies)
 }
 
 // groupWith returns the name of a new group that has some rules, or none if the tenant has no room for those.

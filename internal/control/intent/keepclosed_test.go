@@ -100,3 +100,21 @@ func TestARestoredVMPassesOnlyWhatBothTheBackupAndTheLastStateAllow(t *testing.T
 		}
 	}
 }
+
+// Bug 1225. In the backup the VM is untracked, with a rule out for its replies. At the end it is tracked, and has no such rule.
+func TestAVMThatWasUntrackedAtOneTimeKeepsItsReplies(t *testing.T) {
+	for ports, isTracked := range map[string]bool{"": true, "53": false} {
+		s := withVMs(1)
+		raise(s, level.L12)
+		untrack := putFirstIn("dns")
+		untrack.Untracked = true
+		mustDo(t, s, setGroup("dns", api.Rule{Direction: "in", Protocol: "udp"}, api.Rule{Direction: "out", Protocol: "udp", Ports: ports}), untrack)
+		blue := s.tenants["blue"]
+		v, _ := s.findVM(blue, "vm-1")
+		s.BeginRestoredEpoch(1)
+		s.KeepClosed([]route.PortRules{{Tenant: blue.ID, Body: route.NewGroup(0, 0, []route.Rule{{Protocol: 17}}).Body, Ports: []route.Port{v.Port}, Groups: []route.SetID{v.Groups.Set()}}})
+		if v, _ = s.findVM(blue, "vm-1"); v.Groups.Untracked() == isTracked {
+			t.Errorf("with replies to the ports %q, the VM is untracked: %v", ports, v.Groups.Untracked())
+		}
+	}
+}

@@ -28,9 +28,27 @@ type lostPort struct {
 
 type lostRules struct {
 	body string // as in route.PortRules
-	// lostGroups are those that the body names and the backup lacks, in order. Reflectors know
-	// no names, so each may be any one of the groups that have been made since the restore.
-	lostGroups []route.SetID
+	// lostGroups are those that the body names and the backup lacks, in order of id.
+	lostGroups []lostGroup
+}
+
+// A lostGroup stands for the group of its name that has been made since the restore.
+type lostGroup struct {
+	id   route.SetID
+	name route.NameDigest
+}
+
+// noGroup is named by no rule.
+const noGroup = route.MaxSet + 1
+
+// formerID returns the id that a group which has been made again had.
+func (l lostRules) formerID(g *groupSet) route.SetID {
+	for _, lost := range l.lostGroups {
+		if lost.name == g.Name() {
+			return lost.id
+		}
+	}
+	return noGroup
 }
 
 // NoteLostPorts tells a state that has just been restored what the reflectors know of the VMs.
@@ -90,13 +108,13 @@ func (s *State) lostRulesOf(heard route.PortRules) lostRules {
 	if heard.Body == "" {
 		return lostRules{}
 	}
-	var lost []route.SetID
+	var lost []lostGroup
 	for r := range heard.Group().Rules() {
 		if peer := s.groups.withID(heard.Tenant, r.Group); r.Group != 0 && (peer == nil || peer.name == "") {
-			lost = append(lost, r.Group)
+			lost = append(lost, lostGroup{r.Group, heard.Peers[r.Group]})
 		}
 	}
-	slices.Sort(lost)
+	slices.SortFunc(lost, func(a, b lostGroup) int { return cmp.Compare(a.id, b.id) })
 	return lostRules{heard.Body, slices.Compact(lost)}
 }
 
@@ -109,10 +127,13 @@ func (l lostPorts) rulesOf(port route.Port) (_ lostRules, known bool) {
 	return l.rules[l.ports[i].rules], true
 }
 
-// hasSuccessorOf reports whether a VM is one of the backup's, whose port a lost VM had taken over.
-func (l lostPorts) hasSuccessorOf(v vm) bool {
-	_, known := l.rulesOf(v.Port)
-	return known && v.Started.Epoch() < l.epoch
+// mayHaveLostSuccessor reports whether a VM is one of the backup's, whose port a lost VM has taken over.
+// If no reflector knew the port, that is assumed of a VM in a group.
+func (s *State) mayHaveLostSuccessor(v vm) bool {
+	if _, known := s.lostPorts.rulesOf(v.Port); known {
+		return v.Started.Epoch() < s.lostPorts.epoch
+	}
+	return s.level >= level.L12 && v.Groups != 0 && cmp.Or(v.Started, route.Seq(v.Port)).Epoch() < s.Epoch()
 }
 
 // checkNoMoreOpen is for a start that names a port, and whose groups exist.
@@ -134,22 +155,21 @@ func (s *State) checkNoMoreOpen(t *tenant, port route.Port, op Op) *api.Problem 
 	case lost.body == "":
 		return nil
 	}
-	had := newCover(lost)
-	if op.Groups.IsZero() && !policy.CoverAll(had.certain, allowAll) {
+	had := slices.Collect(route.PortRules{Body: lost.body}.Group().Rules())
+	if op.Groups.IsZero() && !policy.CoverAll(had, allowAll) {
 		return conflict(api.CodeMoreOpen, "the VM with the port %s was in security groups before the restore: make those again if they were lost, and name them. %s", op.Port, onPurpose)
 	}
 	for _, name := range sortedGroups(op.Op) {
 		g, _ := s.groupAt(t, name, 0)
 		for r := range g.Rules() {
-			peer := s.groups.withID(t.ID, r.Group)
-			if !had.add(r, peer != nil && peer.since.Epoch() == s.Epoch()) {
+			if peer := s.groups.withID(t.ID, r.Group); peer != nil && peer.since.Epoch() == s.Epoch() {
+				r.Group = lost.formerID(peer)
+			}
+			if !policy.AnyCovers(had, r) {
 				return conflict(api.CodeMoreOpen, "group %s has a rule %v that the VM with the port %s did not have before the restore: repeat the changes of groups since the backup, and name the groups that it had. %s",
 					name, r.Direction, op.Port, onPurpose)
 			}
 		}
-	}
-	if !had.isOneToOne() {
-		return conflict(api.CodeMoreOpen, "the rules name more new groups than those of the VM with the port %s did before the restore: repeat the changes of groups since the backup, and name the groups that it had. %s", op.Port, onPurpose)
 	}
 	return nil
 }
@@ -161,7 +181,10 @@ func (c *coder) lostPorts(l *lostPorts) {
 	number(c, &l.epoch)
 	list(c, &l.rules, func(c *coder, r *lostRules) {
 		text(c, &r.body)
-		list(c, &r.lostGroups, number)
+		list(c, &r.lostGroups, func(c *coder, g *lostGroup) {
+			number(c, &g.id)
+			number(c, &g.name)
+		})
 	})
 	list(c, &l.ports, func(c *coder, p *lostPort) {
 		number(c, &p.port)

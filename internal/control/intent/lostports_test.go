@@ -2,11 +2,9 @@ package intent
 
 import (
 	"bytes"
-	"errors"
 	"testing"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
@@ -22,7 +20,7 @@ func TestALostVMComesBackNoMoreOpenThanItWas(t *testing.T) {
 	blue := s.tenants["blue"]
 	web, _ := s.groupAt(blue, "web", 0)
 	had := func(port route.Port, rules ...route.Rule) route.PortRules {
-		return route.PortRules{Tenant: blue.ID, Body: route.NewGroup(0, 0, rules).Body, Ports: []route.Port{port}}
+		return route.PortRules{Tenant: blue.ID, Body: route.NewGroup(0, 0, rules).Body, Ports: []route.Port{port}, Peers: lostNames("other", "again")}
 	}
 	s.BeginRestoredEpoch(1)
 	s.NoteLostPorts([]route.PortRules{
@@ -110,7 +108,7 @@ func TestALostGroupStandsForOnlyOneNewGroup(t *testing.T) {
 		s := withVMs(2)
 		raise(s, level.L12)
 		s.BeginRestoredEpoch(1)
-		s.NoteLostPorts([]route.PortRules{{Tenant: s.tenants["blue"].ID, Body: route.NewGroup(0, 0, c.had).Body, Ports: []route.Port{1001}}})
+		s.NoteLostPorts([]route.PortRules{{Tenant: s.tenants["blue"].ID, Body: route.NewGroup(0, 0, c.had).Body, Ports: []route.Port{1001}, Peers: lostNames("guests", "admins")}})
 		do(s, setGroup("admins"))
 		do(s, setGroup("guests"))
 		do(s, setGroup("db", api.Rule{Direction: "in", Protocol: "tcp", Group: "admins"}, api.Rule{Direction: "in", Group: "guests"}))
@@ -127,15 +125,33 @@ func TestALostGroupStandsForNoGroupOfAnotherName(t *testing.T) {
 	s := withVMs(2)
 	raise(s, level.L12)
 	s.BeginRestoredEpoch(1)
-	s.NoteLostPorts([]route.PortRules{{Tenant: s.tenants["blue"].ID, Body: route.NewGroup(0, 0, []route.Rule{{Group: admins}}).Body, Ports: []route.Port{1001}}})
+	s.NoteLostPorts([]route.PortRules{{Tenant: s.tenants["blue"].ID, Body: route.NewGroup(0, 0, []route.Rule{{Group: admins}}).Body, Ports: []route.Port{1001}, Peers: lostNames("admins", "guests")}})
 	do(s, setGroup("guests"))
 	do(s, setGroup("db", api.Rule{Direction: "in", Group: "guests"}))
 	op := inGroups(start(9, 1), "db")
 	op.Port = route.Port(1001).Name()
-	knownbug.Expect(t, knownbug.Bug{ID: "1570", Failure: "open to guests"}, func() error {
-		if do(s, op).Problem == nil {
-			return errors.New("a VM that was open only to admins has come back open to guests")
-		}
-		return nil
-	})
+	if do(s, op).Problem == nil {
+		t.Error("a VM that was open only to admins has come back open to guests")
+	}
+}
+
+// lostNames names the groups 998 and 999.
+func lostNames(first, second string) map[route.SetID]route.NameDigest {
+	return map[route.SetID]route.NameDigest{998: route.DigestOfName(first), 999: route.DigestOfName(second)}
+}
+
+// Bug 1570.
+func TestAPortThatNoReflectorKnewComesBackInAGroup(t *testing.T) {
+	s := withVMs(1)
+	raise(s, level.L12)
+	mustDo(t, s, setGroup("closed"), putFirstIn("closed"))
+	first, _ := s.findVM(s.tenants["blue"], "vm-1")
+	s.BeginRestoredEpoch(1)
+	s.NoteLostPorts(nil)
+	mustDo(t, s, vmOp(api.Stop, 1, ""))
+	op := start(9, 1)
+	op.Port = first.Port.Name()
+	if problem := do(s, op).Problem; problem == nil || problem.Code != api.CodeMoreOpen {
+		t.Errorf("a start in no group got %v", problem)
+	}
 }

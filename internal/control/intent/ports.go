@@ -71,7 +71,7 @@ func (s *State) mayHaveChosen(port route.Port) bool {
 // retirePort is for a VM that stops.
 func (s *State) retirePort(v vm) {
 	if s.level >= level.L11 && !s.mayHaveChosen(v.Port) {
-		s.ports.retired.ReplaceOrInsert(retiredPort{v.Port, v.Key.Tenant(), s.placingBy(Op{}).at, s.lostPorts.hasSuccessorOf(v)})
+		s.ports.retired.ReplaceOrInsert(retiredPort{v.Port, v.Key.Tenant(), s.placingBy(Op{}).at, s.mayHaveLostSuccessor(v)})
 	}
 }
 

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"iter"
 	"net/netip"
@@ -132,7 +133,8 @@ type GroupSet struct {
 	Tenant TenantID
 	ID     SetID
 	Kind   Kind // KindGroup or KindCombination
-	// A group's body is a zero, so that one with no rules is no deletion, and its rules. A combination's is two bytes for each group.
+	// A group's body is a zero, so that one with no rules is no deletion, and its rules. From level 12,
+	// a one and its NameDigest stand in place of the zero. A combination's is two bytes for each group.
 	Body string
 }
 
@@ -143,6 +145,43 @@ func NewGroup(tenant TenantID, id SetID, rules []Rule) GroupSet {
 		body = r.Append(body)
 	}
 	return GroupSet{tenant, id, KindGroup, string(body)}
+}
+
+// A NameDigest stands for a group's name. By that, a restore knows a lost group when it is made again.
+type NameDigest uint64
+
+const namedHead = 1 + 8
+
+// DigestOfName returns that of a name.
+func DigestOfName(name string) NameDigest {
+	sum := sha256.Sum256([]byte(name))
+	return NameDigest(binary.BigEndian.Uint64(sum[:]))
+}
+
+// Named returns the group with the digest of a name.
+func (s GroupSet) Named(name string) GroupSet {
+	s.Body = string(binary.BigEndian.AppendUint64([]byte{1}, uint64(DigestOfName(name)))) + s.EncodedRules()
+	return s
+}
+
+func (s GroupSet) isNamed() bool {
+	return s.Kind == KindGroup && len(s.Body) >= namedHead && s.Body[0] == 1
+}
+
+// Name returns what Named has given a group, or zero.
+func (s GroupSet) Name() NameDigest {
+	if !s.isNamed() {
+		return 0
+	}
+	return NameDigest(binary.BigEndian.Uint64([]byte(s.Body[1:namedHead])))
+}
+
+// EncodedRules returns the part of a group's body that has its rules.
+func (s GroupSet) EncodedRules() string {
+	if s.isNamed() {
+		return s.Body[namedHead:]
+	}
+	return s.Body[min(1, len(s.Body)):]
 }
 
 // NewCombination returns the combination of two or more groups.
@@ -177,7 +216,7 @@ func (s GroupSet) Rules() iter.Seq[Rule] {
 
 // eachRule reports whether it got to the end.
 func (s GroupSet) eachRule(yield func(Rule) bool) bool {
-	for rules := s.Body[min(1, len(s.Body)):]; rules != ""; {
+	for rules := s.EncodedRules(); rules != ""; {
 		r, rest, ok := cutRule(rules)
 		if !ok || !yield(r) {
 			return false

@@ -12,6 +12,7 @@ type PortRules struct {
 	Groups    []SetID
 	Untracked bool
 	AsOf      Seq
+	Peers     map[SetID]NameDigest // of the groups that the rules name
 }
 
 // Group returns a group with the same rules, and no id.

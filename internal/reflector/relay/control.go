@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -198,6 +199,8 @@ func (r *Relay) load(image *PreparedImage) {
 	if image.Seq.Epoch() > r.intent().Epoch() {
 		r.judge.ForgetEchoes()
 	}
+	image.rib.Inherit(cmp.Or(r.rib, r.lastGroups.recalled), image.Image)
+	r.lastGroups.recalled = nil
 	r.rib = image.rib
 	r.recallSummary()
 	r.Logger.Info("loaded the intent", "seq", image.Seq, "hosts", r.rib.FleetSize(), "routes", len(image.Away), "pending", r.rib.Owed())

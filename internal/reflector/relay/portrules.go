@@ -1,9 +1,12 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/reflector/rib"
 )
 
 // portRulesPage bounds, in bytes, what one question of a restore holds up the reflector for.
@@ -18,18 +21,19 @@ type toldPage struct {
 
 // PortRules answers a restore: first by RIB.PortRules, and then with what the last restore of each earlier epoch was told, newest first.
 func (r *Relay) PortRules(after route.Seq, from route.PortRulesCursor) route.PortRulesPage {
-	if r.rib == nil {
+	known := cmp.Or(r.rib, r.lastGroups.recalled)
+	if known == nil {
 		return route.PortRulesPage{}
 	}
-	epoch := r.rib.Intent().Epoch()
+	epoch := known.Intent().Epoch()
 	earlier := slices.DeleteFunc(slices.Clone(r.toldPages), func(p toldPage) bool { return p.epoch >= epoch })
 	if from == (route.PortRulesCursor{}) {
 		r.toldPages = earlier
 	}
 
-	page := route.PortRulesPage{Seq: r.rib.Intent()}
+	page := route.PortRulesPage{Seq: known.Intent()}
 	if from.Earlier == 0 {
-		page = r.rib.PortRules(after, from, portRulesPage)
+		page = known.PortRules(after, from, portRulesPage)
 		r.toldPages = append(r.toldPages, toldPage{epoch, page.Rules})
 	} else if i := len(earlier) - from.Earlier; 0 <= i && i < len(earlier) {
 		page.Rules = earlier[i].rules
@@ -38,4 +42,22 @@ func (r *Relay) PortRules(after route.Seq, from route.PortRulesCursor) route.Por
 		page.Next.Earlier = from.Earlier + 1
 	}
 	return page
+}
+
+// lastGroups keeps rib.LastGroups on the disk, for a reflector that restarts after the control servers are lost.
+type lastGroups struct {
+	recalled *rib.RIB  // from the disk; nil once there is an intent
+	saved    route.Seq // see rib.GroupsChanged
+	dueAt    time.Duration
+}
+
+func (r *Relay) beatLastGroups() {
+	if r.rib == nil || r.SaveGroups == nil || r.now < r.lastGroups.dueAt || r.rib.GroupsChanged() == r.lastGroups.saved {
+		return
+	}
+	image := r.rib.LastGroups()
+	r.SaveGroups(image)
+	r.lastGroups.saved = r.rib.GroupsChanged()
+	const restPerItem = 50 * time.Microsecond // so that a large file takes a small part of the loop's time, and of the disk's
+	r.lastGroups.dueAt = r.now + restPerItem*time.Duration(len(image.Objects)+len(image.Away))
 }

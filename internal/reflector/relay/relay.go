@@ -65,6 +65,9 @@ type Config struct {
 	// SaveSummary, if not nil, is given each summary for the next start. It must neither wait nor call back. Summary is one that it saved.
 	SaveSummary func(SavedSummary)
 	Summary     SavedSummary
+	// SaveGroups and Groups are the same for rib.LastGroups.
+	SaveGroups func(*wire.Image)
+	Groups     *wire.Image
 	// SaveLevel, if not nil, is told the cluster's level whenever there is news of it. It must neither wait nor call back.
 	SaveLevel func(level.Level)
 	// ExpectFallbacks, if not nil, is told how many hosts have lost their edges for this reflector. It must neither wait nor call back.
@@ -117,6 +120,7 @@ type Relay struct {
 	freight     freight
 	reflection  reflection
 	summaries   summaries
+	lastGroups  lastGroups
 	upward      upward
 	queries     queries
 	nextBeat    time.Duration
@@ -175,6 +179,10 @@ func New(config Config, now time.Duration) *Relay {
 	r.rosterFrame = wire.Encode(&wire.Roster{Roster: config.Roster})
 	r.history = newHistory(config)
 	r.barriers = upstream.NewBarriers()
+	if config.Groups != nil {
+		r.lastGroups.recalled = rib.OfLastGroups(config.Groups)
+		r.Groups = nil
+	}
 	r.summaries = newSummaries(config.Summary)
 	r.unreported = progress.NewUnreported()
 	r.paths = newPaths(config.PacePerHost)
@@ -248,6 +256,7 @@ func (r *Relay) Tick(now time.Duration) {
 		r.beatControls()
 		r.beatPods()
 		r.beatVouches()
+		r.beatLastGroups()
 		r.history.report(r.toControls, r.current(), r.readUntil)
 		r.history.saveIfDue(r.now)
 		r.paths.adjustRounds(r.intent(), len(r.hosts), r.now)

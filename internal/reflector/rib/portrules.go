@@ -3,7 +3,6 @@ package rib
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
@@ -11,7 +10,7 @@ import (
 // PortRules returns the rules of every group, and of the VMs that have started, moved or changed their groups after a seq.
 // It begins at a cursor, and ends the page once that has about so many bytes.
 func (r *RIB) PortRules(after route.Seq, from route.PortRulesCursor, bytes int) route.PortRulesPage {
-	const bytesPerPort, bytesPerSet = 9, 16
+	const bytesPerPort, bytesPerSet, bytesPerPeer = 9, 16, 12
 	type setOfTenant struct {
 		tenant route.TenantID
 		groups route.Groups
@@ -21,7 +20,7 @@ func (r *RIB) PortRules(after route.Seq, from route.PortRulesCursor, bytes int) 
 		for _, o := range r.groupsAfter(from.Group) {
 			group, _ := o.GroupSet()
 			page.Rules = append(page.Rules, r.rulesOf(group.Tenant, route.GroupsOf(group.ID, false)))
-			bytes -= bytesPerSet + len(group.Body)
+			bytes -= bytesPerSet + len(group.Body) + bytesPerPeer*len(page.Rules[len(page.Rules)-1].Peers)
 			if bytes <= 0 {
 				page.Next = route.PortRulesCursor{Group: o.ID}
 				return page
@@ -29,11 +28,13 @@ func (r *RIB) PortRules(after route.Seq, from route.PortRulesCursor, bytes int) 
 		}
 	}
 	index := map[setOfTenant]int{}
-	for host := from.Host; int(host) < len(r.lists); host++ {
-		if r.lists[host] == nil {
+	// Those whose groups have changed come last, as if on one more host. Host zero would stand for the groups.
+	lists := append(reach(slices.Clone(r.lists), 0), r.regrouped.list())
+	for host := from.Host; int(host) < len(lists); host++ {
+		if lists[host] == nil {
 			continue
 		}
-		for _, vm := range r.lists[host].after(after) {
+		for _, vm := range lists[host].after(after) {
 			if host == from.Host && vm.seq <= from.After {
 				continue
 			}
@@ -43,7 +44,7 @@ func (r *RIB) PortRules(after route.Seq, from route.PortRulesCursor, bytes int) 
 				i = len(page.Rules)
 				index[key] = i
 				page.Rules = append(page.Rules, r.rulesOf(key.tenant, key.groups))
-				bytes -= bytesPerSet + len(page.Rules[i].Body) + 3*len(page.Rules[i].Groups)
+				bytes -= bytesPerSet + len(page.Rules[i].Body) + 3*len(page.Rules[i].Groups) + bytesPerPeer*len(page.Rules[i].Peers)
 			}
 			page.Rules[i].Ports = append(page.Rules[i].Ports, vm.port)
 			bytes -= bytesPerPort
@@ -80,10 +81,17 @@ func (r *RIB) rulesOf(tenant route.TenantID, groups route.Groups) route.PortRule
 		set, _ := r.groupSets[route.GroupSet{Tenant: tenant, ID: id}.Object().ID].GroupSet()
 		return set
 	}
-	empty := route.NewGroup(0, 0, nil).Body
-	rules := route.PortRules{Tenant: tenant, Body: empty, Groups: find(groups.Set()).Groups(), Untracked: groups.Untracked(), AsOf: r.Intent()}
+	rules := route.PortRules{Tenant: tenant, Body: route.NewGroup(0, 0, nil).Body, Groups: find(groups.Set()).Groups(), Untracked: groups.Untracked(), AsOf: r.Intent()}
 	for _, id := range rules.Groups {
-		rules.Body += strings.TrimPrefix(find(id).Body, empty)
+		rules.Body += find(id).EncodedRules()
+	}
+	for rule := range rules.Group().Rules() {
+		if name := find(rule.Group).Name(); name != 0 {
+			if rules.Peers == nil {
+				rules.Peers = map[route.SetID]route.NameDigest{}
+			}
+			rules.Peers[rule.Group] = name
+		}
 	}
 	return rules
 }

@@ -43,6 +43,7 @@ type RIB struct {
 	groupSets  map[uint64]route.Object      // by id; see RulesSeqOf
 	labels     route.ObjectSet
 	security   map[route.TenantID]*tenantSecurity
+	regrouped  regrouped
 
 	// At the cursor:
 	objects     route.ObjectSet
@@ -107,9 +108,10 @@ func (r *RIB) Extend(c route.Change, now time.Duration) {
 	if _, needsHost := c.Pending(); needsHost {
 		e.waitUntil = now + Wait
 	}
+	var before placed
 	if c.From != 0 {
 		from := r.list(c.From)
-		before := from.remove(c.Key)
+		before = from.remove(c.Key)
 		e.replaces = before.seq
 		// A change of groups leaves the VM where it is. If that were pending, hosts would give up a good route while its agent is away.
 		e.announced = c.To == c.From && c.Groups != before.groups && r.isConfirmed(c.Key, e.replaces)
@@ -125,6 +127,7 @@ func (r *RIB) Extend(c route.Change, now time.Duration) {
 		to.note(c, wire.Run)
 	}
 	r.noteStop(c)
+	r.regrouped.note(c, before)
 	if c.Object != nil {
 		r.index(*c.Object)
 	}

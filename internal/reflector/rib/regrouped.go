@@ -1,0 +1,106 @@
+package rib
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+)
+
+// This file remembers the last groups of the ports whose groups may have changed, as only those can be more open in a backup.
+// No host's list has such a VM once it is parked or stopped, or the reflector has restarted.
+
+// mostRegrouped bounds those. Past that, the older half is forgotten.
+const mostRegrouped = 1 << 16
+
+type regrouped struct {
+	byPort  map[route.Port]placed
+	changed route.Seq // the last change to those, or to any tenant's rules
+}
+
+func placedOf(vm route.VM) placed {
+	return placed{vm.Key, vm.Seq, vm.Port, vm.MAC, vm.Groups, vm.Started}
+}
+
+// note takes a change, and what its VM's host had been given before.
+func (g *regrouped) note(c route.Change, before placed) {
+	if c.Object != nil {
+		if _, isSet := c.Object.GroupSet(); isSet {
+			g.changed = c.Seq
+		}
+	}
+	last, known := g.byPort[c.Port]
+	mayDiffer := c.Groups != before.groups
+	if c.From == 0 { // it was parked, or it starts, maybe with another VM's port
+		mayDiffer = c.Groups != 0 && (c.To == 0 || c.Started != 0)
+	}
+	if c.Port == 0 || !known && !mayDiffer {
+		return
+	}
+	g.put(placed{c.Key, c.Seq, c.Port, c.MAC, c.Groups, cmp.Or(c.Started, last.started)})
+	if !known || last.groups != c.Groups {
+		g.changed = c.Seq
+	}
+}
+
+func (g *regrouped) put(vm placed) {
+	if g.byPort == nil {
+		g.byPort = map[route.Port]placed{}
+	}
+	g.byPort[vm.port] = vm
+	if len(g.byPort) > mostRegrouped {
+		for _, old := range g.list().vms[:mostRegrouped/2] {
+			delete(g.byPort, old.port)
+		}
+	}
+}
+
+func (g *regrouped) list() *list {
+	return &list{vms: slices.SortedFunc(maps.Values(g.byPort), func(a, b placed) int { return cmp.Compare(a.seq, b.seq) })}
+}
+
+// GroupsChanged returns a seq since which LastGroups has had the same rules and groups.
+func (r *RIB) GroupsChanged() route.Seq { return max(r.regrouped.changed, r.loaded) }
+
+// LastGroups returns what a reflector must keep for a restore: an image with only the security groups, and the VMs whose groups have changed. It is in no order.
+func (r *RIB) LastGroups() *wire.Image {
+	image := &wire.Image{Seq: r.Intent(), Objects: slices.Collect(maps.Values(r.groupSets))}
+	for _, vm := range r.regrouped.byPort {
+		image.Away = append(image.Away, route.VM{Placement: route.Placement{Key: vm.key, Seq: vm.seq}, Port: vm.port, Groups: vm.groups, Started: vm.started})
+	}
+	return image
+}
+
+// OfLastGroups returns a RIB that is good only for PortRules and Inherit.
+func OfLastGroups(saved *wire.Image) *RIB {
+	r := New(&wire.Image{Seq: saved.Seq, Objects: saved.Objects}, 0)
+	for _, vm := range saved.Away {
+		r.regrouped.put(placedOf(vm))
+	}
+	return r
+}
+
+// Inherit is for a RIB that has just been loaded from an image. It takes over which VMs an earlier one, which may be nil, knew to have changed their groups.
+// Any VM that is parked, or that the image's history has placed where it was, may have too.
+func (r *RIB) Inherit(earlier *RIB, image *wire.Image) {
+	if earlier != nil && earlier.Intent().Epoch() == image.Seq.Epoch() {
+		r.regrouped.byPort = earlier.regrouped.byPort
+	}
+	if len(r.groupSets) == 0 {
+		return
+	}
+	for _, c := range image.History {
+		if c.From == c.To {
+			r.regrouped.note(c, placed{})
+		}
+	}
+	for _, vms := range [][]route.VM{image.Home, image.Away} {
+		for _, vm := range vms {
+			if _, known := r.regrouped.byPort[vm.Port]; known || vm.Host == 0 && vm.Groups != 0 {
+				r.regrouped.put(placedOf(vm))
+			}
+		}
+	}
+}
