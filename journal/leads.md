@@ -37,8 +37,7 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | U43 | A batch's wait got 200, and none of its VMs was reached, once in 12 | 24 batches that each moved 900 VMs, at load averages of 129 to 168. Every op got 200, in 1.5 to 2.0 s, and all 100 probed VMs were reached |
 | | `TestDriftIsRepaired` and `TestPortsOutlastAnUpgradeAndTheWayBack` each failed once or twice at a load of over 150 | Nine of each, beside those of U11 |
 | | Six probes were dropped at a VM's old host during one move, 0.65 s after a web of cuts began | Script it |
-| | A parked VM's return is not ordered behind edits of rules. The wait for a stop after a park does not wait for the host that the VM left to be checked | Script them |
-| | The repeat of a heavy batch that was half saved may get 413, "Nothing was saved" | A test of `writes.Write` |
+| | The wait for a stop after a park does not wait for the host that the VM left to be checked | Script them |
 | | `perch vm groups` reads `untracked`, and writes it back with no condition. A transient domain that ends after a backup is not parked after the restore | Script them |
 | | On a crowded machine `perch lab up` once had none of 3 hosts up after 60 s, and `site-lost` failed twice as all delayed traffic stopped | Keep the logs; time the delay line |
 | | Three scripts of gateways have each timed out once under load, since the fixes of bugs 1550 to 1554 | Loop them, and look for a false withdrawal by the check of ARP |

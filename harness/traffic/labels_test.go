@@ -262,3 +262,32 @@ func TestANewSetsWiderRuleOutMeetsNoFormerRuleInOfAHeadlessHost(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1600. While db's agent stalls, the group of a parked VM loses its right, and the VM returns.
+func TestAParkedVMReturnsToNoRightThatItsGroupHasLost(t *testing.T) {
+	w, db, web := withDB(t)
+	receiver := w.udpSocket(db, netip.AddrPortFrom(db.Address, 7000))
+	for range 10 {
+		w.converge(op(api.Park, Name(web), ""))
+		w.setGroup("blue/db", "in from group web")
+		w.fault(lab.Pause, "host-1")
+		began, saved := time.Now(), make(chan error, 1)
+		go func() {
+			_, err := w.client.Batch(t.Context(), []api.Op{w.groupOp("blue/db"), op(api.Move, Name(web), "host-2")})
+			saved <- err
+		}()
+		time.Sleep(500 * time.Millisecond)
+		isEarly := len(saved) > 0
+		isInTime := time.Since(began) < time.Second // a request waits no longer, and a busy machine can spoil that
+		if isEarly && isInTime {
+			sender := w.udpSocket(web, netip.AddrPortFrom(web.Address, 7000))
+			t.Fatal("web is back before db's host has the edit. Of 10 datagrams these arrived:", w.arrivals(10, []datagramPath{{sender, receiver}}))
+		}
+		w.fault(lab.Resume, "host-1")
+		w.must(<-saved)
+		if isInTime {
+			return
+		}
+	}
+	t.Fatal("each try took a second or more")
+}

@@ -1,8 +1,10 @@
 package control
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -74,5 +76,42 @@ func TestABatchThatGets429IsNotRehearsedEither(t *testing.T) {
 	w := r.curl("POST /v1/batch", `{"atomic": true, "ops": [{"op": "stop", "tenant": "blue", "vm": "v0"}, {"op": "set_groups", "tenant": "blue", "vm": "v1", "groups": ["a", "b"]}]}`)
 	if w.Code != http.StatusTooManyRequests || r.log.proposed() != before {
 		t.Errorf("%d, after %d commands", w.Code, r.log.proposed()-before)
+	}
+}
+
+// Bug 1601. The batch only just fits, and its first attempt has saved all but its last op.
+func TestTheRepeatOfAHalfSavedBatchIsNotTooMuchWork(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, time.Hour)
+	var starts, ops []intent.Op
+	var names []string
+	for i := range 64 {
+		names = append(names, fmt.Sprint("v", i))
+		starts = append(starts, intent.Op{Op: api.Op{Verb: api.Start, Tenant: "blue", VM: names[i], Host: "host-1"}})
+	}
+	var batch api.Batch
+	add := func(op api.Op) {
+		op.Tenant = "blue"
+		op.Key = fmt.Sprint("key-", len(ops))
+		batch.Ops = append(batch.Ops, op)
+		ops = append(ops, intent.Op{Op: op})
+	}
+	for i := range 100 {
+		add(api.Op{Verb: api.PutPrefix, Name: fmt.Sprint("p", i), CIDR: fmt.Sprintf("100.64.%d.0/24", i), Via: api.ListOf(names[:48]...), Standby: api.ListOf(names[48:]...)})
+	}
+	for _, name := range names[:46] {
+		add(api.Op{Verb: api.Stop, VM: name})
+	}
+	r.machine.Change(func(state *intent.State) {
+		state.Apply(intent.Command{Raise: level.Highest})
+		state.Apply(intent.Command{At: time.Now(), Ops: starts})
+		if problem := state.Weigh(ops, false)(); problem != nil {
+			t.Error("the first attempt does not fit:", problem)
+		}
+		state.Apply(intent.Command{At: time.Now(), Ops: ops[:len(ops)-1]})
+	})
+	w := r.curl("POST /v1/batch", string(must(json.Marshal(batch))))
+	if !slices.Equal(statusesOf(w), slices.Repeat([]int{http.StatusOK}, len(ops))) {
+		t.Errorf("the repeat got %d %.300s", w.Code, w.Body)
 	}
 }

@@ -83,8 +83,10 @@ type Op struct {
 	Ticket ticket.Ticket
 	// HeldUpMillis is for how long the guest had been on its host when that host's token asked for a move.
 	HeldUpMillis uint32
-	// Reach is for a change of a VM's groups: see State.SetReach.
+	// Reach is for a change of rules or of a VM's groups: see State.SetReach.
 	Reach Reach
+	// returnsInGroups is not encoded, and only makes a write wait: see State.MarkReturns.
+	returnsInGroups bool
 }
 
 // A Reply answers a Command.

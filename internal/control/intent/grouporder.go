@@ -23,16 +23,30 @@ type groupChanges struct {
 
 func startsInGroups(op Op) bool { return op.Verb == api.Start && !op.Groups.IsZero() }
 
+// MarkReturns marks the moves that bring back a parked VM which is in a group. They are ordered as its start would be.
+func (s *State) MarkReturns(ops []Op) {
+	followsPark := false
+	for i, op := range ops {
+		followsPark = followsPark || op.Verb == api.Park
+		if t := s.tenants[op.Tenant]; op.Verb == api.Move && t != nil && t.security.groups > 0 {
+			v, _ := s.findVM(t, op.VM)
+			ops[i].returnsInGroups = v.Groups != 0 && (v.isParked() || followsPark)
+		}
+	}
+}
+
+func arrivesInGroups(op Op) bool { return startsInGroups(op) || op.returnsInGroups }
+
 // ConcernGroups reports whether any of some ops may have to wait for an earlier change of security groups.
 func ConcernGroups(ops []Op) bool {
-	return slices.ContainsFunc(ops, func(op Op) bool { return op.Verb == api.SetGroups || op.Verb == api.PutGroup || startsInGroups(op) })
+	return slices.ContainsFunc(ops, func(op Op) bool { return op.Verb == api.SetGroups || op.Verb == api.PutGroup || arrivesInGroups(op) })
 }
 
 // FirstStage returns the ops of a batch up to the first that must wait for an earlier one of them.
 func FirstStage(ops []Op) []Op {
 	edited, regrouped := map[string]bool{}, map[string]bool{}
 	for i, op := range ops {
-		followsRules := op.Verb == api.SetGroups || startsInGroups(op)
+		followsRules := op.Verb == api.SetGroups || arrivesInGroups(op)
 		followsGroups := op.Verb == api.SetGroups || op.Verb == api.PutGroup
 		if followsRules && edited[op.Tenant] || followsGroups && regrouped[op.Tenant] {
 			return ops[:i]
@@ -53,7 +67,7 @@ func (s *State) Unprepared(ops []Op, atomic bool) (needed route.Seq, rehearse []
 		case t == nil:
 		case op.Verb == api.PutGroup:
 			needed = max(needed, t.lastChanges.regrouped)
-		case startsInGroups(op):
+		case arrivesInGroups(op):
 			needed = max(needed, t.lastChanges.edited)
 		case op.Verb == api.SetGroups:
 			needed = max(needed, t.lastChanges.regrouped, t.lastChanges.edited)

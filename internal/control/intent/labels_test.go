@@ -122,3 +122,24 @@ func TestAVMThatKeepsItsOldLabelSendsANewAliasAtOnce(t *testing.T) {
 		t.Errorf("the VM has the alias %d, and the label %+v", v.alias, l)
 	}
 }
+
+// Bug 1600.
+func TestAParkedVMsReturnFollowsEarlierEditsOfRules(t *testing.T) {
+	s := withVMs(2)
+	raise(s, level.L12)
+	mustDo(t, s, setGroup("a"), putFirstIn("a"), setGroup("a", manyRules(1, api.In, "1")...))
+	edited := s.Seq()
+	waitsFor := func() (needed route.Seq, firstStage int) {
+		ops := []Op{{Op: setGroup("a")}, {Op: vmOp(api.Move, 1, "host-2")}}
+		s.MarkReturns(ops)
+		needed, _ = s.Unprepared(ops[1:], false)
+		return needed, len(FirstStage(ops))
+	}
+	if needed, stage := waitsFor(); needed != 0 || stage != 2 {
+		t.Errorf("a plain move waits for seq %d, and the first stage has %d ops", needed, stage)
+	}
+	mustDo(t, s, vmOp(api.Park, 1, ""))
+	if needed, stage := waitsFor(); needed != edited || stage != 1 {
+		t.Errorf("a return waits for seq %d and not %d, and the first stage has %d ops", needed, edited, stage)
+	}
+}

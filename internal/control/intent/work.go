@@ -39,16 +39,32 @@ const (
 // Weigh sets the Work of a command's ops, by the state as it is now. It leaves all that takes time to finish, for which writes need not wait.
 // If the ops are too much for one batch, finish stops there, and returns a refusal for the proposer to give.
 func (s *State) Weigh(ops []Op, atomic bool) (finish func() *api.Problem) {
+	return s.weigh(ops, atomic, nil)
+}
+
+// WeighRepeat is Weigh for a token's ops, of which an earlier request may have saved some. Those are only read again.
+func (s *State) WeighRepeat(token *Token, ops []Op, atomic bool) (finish func() *api.Problem) {
+	answered := map[int]bool{}
+	for i := range ops {
+		if s.IsRepeat(token, nil, ops[i:i+1]) {
+			answered[i] = true
+		}
+	}
+	return s.weigh(ops, atomic, answered)
+}
+
+func (s *State) weigh(ops []Op, atomic bool, answered map[int]bool) (finish func() *api.Problem) {
 	if !slices.ContainsFunc(ops, s.mayBeHeavy) {
 		return func() *api.Problem { return nil }
 	}
 	e := estimator{
-		view:    &State{header: s.header, PortMask: s.PortMask, prefixes: s.prefixes.clone(), groups: s.groups.clone()},
-		tenants: map[string]*tenant{},
-		atomic:  atomic,
-		ofVM:    map[nameInTenant]Work{},
-		ofGroup: map[nameInTenant]Work{},
-		counted: map[counted]bool{},
+		view:     &State{header: s.header, PortMask: s.PortMask, prefixes: s.prefixes.clone(), groups: s.groups.clone()},
+		tenants:  map[string]*tenant{},
+		atomic:   atomic,
+		answered: answered,
+		ofVM:     map[nameInTenant]Work{},
+		ofGroup:  map[nameInTenant]Work{},
+		counted:  map[counted]bool{},
 	}
 	vms := make([]vm, len(ops))
 	for i, op := range ops {
@@ -68,13 +84,21 @@ func (e *estimator) weigh(ops []Op, vms []vm) *api.Problem {
 	if e.atomic {
 		left, kind = largestAtomic, "an atomic"
 	}
+	outcome := "Nothing was saved"
+	if len(e.answered) > 0 {
+		outcome = "Some of its keys were used before, and nothing more was saved"
+	}
 	for i := range ops {
-		ops[i].Work = max(e.workOf(ops[i].Op, vms[i])-ordinaryWork, 0)
+		if e.answered[i] {
+			ops[i].Work = max(workToRead(ops[i].Op)-ordinaryWork, 0)
+		} else {
+			ops[i].Work = max(e.workOf(ops[i].Op, vms[i])-ordinaryWork, 0)
+		}
 		left -= ops[i].Work
 		if left < 0 && len(ops) > 1 {
 			return Refusal(http.StatusRequestEntityTooLarge, api.CodeInvalid,
-				"the batch would rewrite more prefixes and rules than %s batch may, as a stop rewrites each prefix of its VM. Nothing was saved: split it, before ops[%d] at the latest",
-				kind, max(i, 1))
+				"the batch would rewrite more prefixes and rules than %s batch may, as a stop rewrites each prefix of its VM. %s: split it, before ops[%d] at the latest",
+				kind, outcome, max(i, 1))
 		}
 	}
 	return nil
@@ -95,9 +119,10 @@ func (s *State) mayBeHeavy(op Op) bool {
 
 // An estimator goes through the ops of one command in order. It errs on the high side, as it takes every op to get as far as it can.
 type estimator struct {
-	view    *State             // has only the header, the mask, the prefixes and the groups
-	tenants map[string]*tenant // copies, with no bitmaps
-	atomic  bool
+	view     *State             // has only the header, the mask, the prefixes and the groups
+	tenants  map[string]*tenant // copies, with no bitmaps
+	atomic   bool
+	answered map[int]bool // the indexes of the ops whose keys have answers
 
 	// ofVM has what the prefixes of earlier ops add to a VM's stop.
 	ofVM map[nameInTenant]Work
@@ -142,6 +167,14 @@ func (e *estimator) workOf(op api.Op, v vm) Work {
 		return objectWork*Work(t.prefixes+t.security.groups+t.security.combinations) + memberWork*Work(t.memberships)
 	}
 	return 0
+}
+
+func workToRead(op api.Op) Work {
+	work := memberWork*Work(len(op.Via.Items())+len(op.Standby.Items())) + groupWork*Work(len(op.Groups.Items()))
+	for _, rule := range op.Rules.Items() {
+		work += workOfRule(rule)
+	}
+	return work
 }
 
 func prefixWork(members int) Work { return objectWork + memberWork*Work(members) }

@@ -116,6 +116,7 @@ func (w *Writer) writePermitted(ctx context.Context, by Author, requested []api.
 	var roomForKeys, checksTickets bool
 	w.machine.Read(func(state *intent.State) {
 		roomForKeys = state.HasRoomForKeys(by.Token)
+		state.MarkReturns(ops)
 		checksTickets = state.ChecksTickets(by.Token)
 		for i, op := range requested {
 			ops[i].DownID = w.hostInTheWay(state, op)

@@ -12,12 +12,9 @@ import (
 //
 // That refusal is final, so only a server that is up to date gives it. One that is behind may lack the first attempt of a repeat.
 func (w *Writer) weigh(ctx context.Context, by Author, batch *intent.BatchKey, ops []intent.Op, atomic bool) *api.Problem {
-	check := func() *api.Problem {
-		var finish func() *api.Problem
-		w.machine.Read(func(state *intent.State) { finish = state.Weigh(ops, atomic) })
-		return finish()
-	}
-	if check() == nil {
+	var finish func() *api.Problem
+	w.machine.Read(func(state *intent.State) { finish = state.Weigh(ops, atomic) })
+	if finish() == nil {
 		return nil
 	}
 	limited, cancel := context.WithTimeout(ctx, replica.BarrierLimit)
@@ -25,7 +22,8 @@ func (w *Writer) weigh(ctx context.Context, by Author, batch *intent.BatchKey, o
 	if w.replica.Barrier(limited) != nil {
 		return replica.UnconfirmedRead()
 	}
-	problem := check()
+	w.machine.Read(func(state *intent.State) { finish = state.WeighRepeat(by.Token, ops, atomic) })
+	problem := finish()
 	if problem == nil {
 		return nil
 	}
