@@ -29,6 +29,14 @@ func (h *host) ping(reflector wire.Link, signer uint32, request *wire.PingReques
 				}
 			})
 		}
+		for _, m := range ping.Groups {
+			h.datagram(target, func() {
+				if target.speaker.OfferGroups(&m, h.address()) {
+					target.speaker.TakeGroups(&m, signer)
+					target.program()
+				}
+			})
+		}
 		h.datagram(target, func() { target.pong(&ping.Ping, h) })
 	}
 	h.reportPongsAfter(liveness.PingWait, reflector, round)

@@ -31,6 +31,7 @@ type tenantGroups struct {
 	asOf   route.Seq
 	sets   *groupSets
 	others *route.ObjectSet
+	vms    map[route.Key]bool // that were on this host then; nil for the table's own groups
 }
 
 type partialGroups struct {
@@ -53,7 +54,7 @@ func (t *Table) groupsOf(tenant route.TenantID) tenantGroups {
 	if groups, isBrought := t.brought.tenants[tenant]; isBrought {
 		return groups
 	}
-	return tenantGroups{t.cursor, &t.groups, &t.objects}
+	return tenantGroups{t.cursor, &t.groups, &t.objects, nil}
 }
 
 // GroupsCursor returns the seq at which the table has a tenant's security groups. It is Cursor, unless later ones were brought.
@@ -62,6 +63,16 @@ func (t *Table) GroupsCursor(tenant route.TenantID) route.Seq { return t.groupsO
 // HasGivenUpGroups reports whether a tenant's security groups are known to be of a history that has been given up.
 func (t *Table) HasGivenUpGroups(tenant route.TenantID) bool {
 	return t.given.asOf.Epoch() > t.GroupsCursor(tenant).Epoch()
+}
+
+// leftBeforeBrought reports whether the VM that Port finds had gone, unheard, by the seq of the groups that were brought.
+func (t *Table) leftBeforeBrought(k route.Key) bool {
+	groups, isBrought := t.brought.tenants[k.Tenant()]
+	if !isBrought || groups.vms[k] {
+		return false
+	}
+	placed, _ := t.local(k)
+	return placed <= groups.asOf
 }
 
 // BroughtGroups returns wire.Reached.Groups.
@@ -114,7 +125,10 @@ func (t *Table) TakeGroups(m *wire.SignedGroups, reflector uint32) {
 }
 
 func (t *Table) bring(m wire.TenantGroups, asOf route.Seq) {
-	groups := tenantGroups{asOf, new(groupSets), new(route.ObjectSet)}
+	groups := tenantGroups{asOf, new(groupSets), new(route.ObjectSet), map[route.Key]bool{}}
+	for _, k := range m.VMs {
+		groups.vms[k] = true
+	}
 	for _, id := range m.Kept {
 		if set, found := t.groups.get(m.Tenant, id); found {
 			groups.sets.put(set)

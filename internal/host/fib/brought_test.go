@@ -31,13 +31,15 @@ func TestBroughtGroupsCountOnlyWholeAndUntilTheCursorHasThem(t *testing.T) {
 			t.Fatalf("%s, the table has the sets %v as of %d", when, ids, table.GroupsCursor(1))
 		}
 	}
-	data := wire.EncodeGroups([]wire.TenantGroups{{Tenant: 1, Kept: []route.SetID{1}, Objects: []route.Object{group(5)}}})
+	stays, gone := route.KeyOf(1, 1), route.KeyOf(1, 2)
+	data := wire.EncodeGroups([]wire.TenantGroups{{Tenant: 1, VMs: []route.Key{stays}, Kept: []route.SetID{1}, Objects: []route.Object{group(5)}}})
 	bring := func(reflector uint32, to route.HostID, after, asOf route.Seq, parts ...uint32) {
 		for _, n := range parts {
 			table.TakeGroups(&wire.SignedGroups{To: to, After: after, AsOf: asOf, Part: n, Parts: 2, Data: [][]byte{data[:3], data[3:]}[n]}, reflector)
 		}
 	}
 	feed(2, group(1), group(2))
+	table.Assign(&wire.Assign{Through: 2, VMs: []wire.Assignment{{Key: stays, Seq: 1, Action: wire.Run}, {Key: gone, Seq: 2, Action: wire.Run}}})
 	bring(1, 2, 2, 6, 0, 1)
 	has("with another host's parts", 2, 1, 2)
 	bring(1, 1, 3, 6, 0, 1)
@@ -47,6 +49,9 @@ func TestBroughtGroupsCountOnlyWholeAndUntilTheCursorHasThem(t *testing.T) {
 	has("with one part from each reflector", 2, 1, 2)
 	bring(1, 1, 2, 6, 0)
 	has("with both parts", 6, 1, 5)
+	if table.MayHaveOtherGroups(stays) || !table.MayHaveOtherGroups(gone) {
+		t.Error("those rules are for the VM that stays, and not for the one that has gone")
+	}
 	bring(2, 1, 2, 5, 1)
 	has("with older ones too", 6, 1, 5)
 	confirmed := table.BroughtGroups()

@@ -12,12 +12,14 @@ type TenantGroups struct {
 	Tenant  route.TenantID
 	Kept    []route.SetID  // the sets that have not changed since that table
 	Objects []route.Object // the other sets, and all labels, aliases and baselines
+	VMs     []route.Key    // those of the tenant that are still on the host
 }
 
 func (c *coder) tenantGroups(g *TenantGroups) {
 	number(c, &g.Tenant, route.MaxTenant)
 	list(c, &g.Kept, func(c *coder, id *route.SetID) { number(c, id, route.MaxSet) })
 	c.objects(&g.Objects)
+	list(c, &g.VMs, (*coder).key)
 }
 
 // EncodeGroups returns the bytes that SignedGroups carry.

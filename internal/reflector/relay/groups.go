@@ -66,7 +66,7 @@ func (r *Relay) noteLackingGroups(h route.HostID, runs route.Seq) {
 	}
 	var groups []wire.TenantGroups
 	for _, id := range tenants {
-		groups = append(groups, r.rib.GroupsAfter(id, cursor))
+		groups = append(groups, r.rib.GroupsAfter(h, id, cursor))
 	}
 	data := wire.EncodeGroups(groups)
 	r.pings.encodedUntil = max(r.pings.encodedUntil, r.now-liveness.PingWait) + time.Duration(len(data))*time.Second/encodedPerSecond

@@ -65,9 +65,14 @@ func (r *RIB) IsInBatch(id route.TenantID) bool {
 	return r.security[id].objects.Count(route.KindBatch) > 0
 }
 
-// GroupsAfter returns such a tenant's security groups at the intent, for a table of this epoch with a cursor, or for any with zero.
-func (r *RIB) GroupsAfter(id route.TenantID, cursor route.Seq) wire.TenantGroups {
+// GroupsAfter returns such a tenant's security groups at the intent, for a host's table of this epoch with a cursor, or for any with zero.
+func (r *RIB) GroupsAfter(h route.HostID, id route.TenantID, cursor route.Seq) wire.TenantGroups {
 	groups := wire.TenantGroups{Tenant: id}
+	for _, vm := range r.list(h).vms {
+		if vm.key.Tenant() == id {
+			groups.VMs = append(groups.VMs, vm.key)
+		}
+	}
 	for _, o := range r.security[id].objects.Sorted() {
 		if set, isSet := o.GroupSet(); isSet && o.Seq <= cursor {
 			groups.Kept = append(groups.Kept, set.ID)
