@@ -477,12 +477,12 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1572](1572-restore-to-a-deleted-group.md) | a restore cuts off a headless host's VM whose group has been deleted since the backup | partly fixed |
 | [1573](1573-wait-forgets-a-wider-rule.md) | after a finish or a restore, a wait for a rule that lets more out passes over a headless host | fixed |
 | [1574](1574-parts-outlast-a-restore.md) | after a restore to level 11, a host that goes back drops allowed packets | fixed |
+| [1600](1600-parked-vm-returns-to-old-rules.md) | a parked VM returns to a right that its group has just lost | fixed |
+| [1601](1601-repeat-of-a-half-saved-batch.md) | the repeat of a heavy batch that was half saved gets 413, "Nothing was saved" | fixed |
 | [1640](1640-frozen-reflectors-use-up-the-hearing.md) | frozen reflectors use up the time in which a host can show a rollback | fixed |
 | [1641](1641-full-disk-knows-no-new-token.md) | a server with a full disk forwards no write of a token that was made since | fixed |
 | [1642](1642-reads-give-up-before-slow-disks.md) | traces, and reads on a slow follower, give up while writes succeed | fixed |
 | [1700](1700-leaver-mixes-groups-and-rules.md) | the host that a VM is leaving gives it its old groups with newer rules | fixed |
-| [1600](1600-parked-vm-returns-to-old-rules.md) | a parked VM returns to a right that its group has just lost | fixed |
-| [1601](1601-repeat-of-a-half-saved-batch.md) | the repeat of a heavy batch that was half saved gets 413, "Nothing was saved" | fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | partly fixed |
 | [P4](P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |
