@@ -51,19 +51,12 @@ func (n *node) yieldWhenSlow() {
 		}
 		switch n.yields.Store(0); {
 		case n.disk.hangs(), !n.disk.crawls() && !n.disk.took.lastingSlow():
-		case n.store.needsEveryServer(): // writes would wait for this disk all the same
 		case n.disk.crawls():
 			n.yieldInMidWrite()
 		default:
 			n.yieldBetweenWrites()
 		}
 	}
-}
-
-// needsEveryServer reports whether too few witnesses are at work to stand in for a server.
-func (s *Store) needsEveryServer() bool {
-	c := s.convene(s.rosterInForce())
-	return !c.Witnessed(c.witnessUp)
 }
 
 func (n *node) yieldBetweenWrites() {

@@ -389,3 +389,16 @@ func TestNoWriteFailsInAHandoverWhoseElectionNeedsTheSlowDisk(t *testing.T) {
 	c.slowSyncsOf(time.Second, leader)
 	knownbug.Expect(t, knownbug.Bug{ID: "347", Failure: "writes failed", Sometimes: true}, func() error { return c.noWriteFails(followers[0]) })
 }
+
+// Bug 347. Every write still waits for the slow disk, but for fewer of its syncs than if it leads.
+func TestALeaderWithASlowDiskGivesWayWhileMostWitnessesAreDown(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 3)
+	c.kill("r2", "r3")
+	slow, followers := c.roles()
+	c.slowSyncsOf(400*time.Millisecond, slow)
+	c.until("another server leads, and saves a write", func() bool {
+		_, err := c.propose(followers[0], "load")
+		return err == nil && !c.node(slow).IsLeader()
+	})
+}

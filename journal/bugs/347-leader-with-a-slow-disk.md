@@ -27,10 +27,10 @@ So the leader's last heartbeats say what its disk takes, and the others give a r
 The slow server learnt what became of its writes from its own log, some syncs later: 10 or 20 of 20 failed with 1.9 s for each, in two runs.
 Now it takes the heir's word for who leads, asks it which attempts its log has passed over, and sends those again (`internal/store/deposed.go`). Then 1 of 20 failed, in each of three runs. An heir of an earlier release does not answer that.
 
-A leader no longer hands over while too few witnesses are at work to do without it, as every write would still wait for its disk.
-With two reflectors down and 1 s for each sync, 6 to 10 of 20 writes failed in four runs, where all 20 had in two.
+For a while a leader did not hand over if too few witnesses were at work to do without it. With two reflectors down and 1 s for each sync, 6 to 10 of the first 20 writes then failed, where all 20 had.
+That was undone, as the tester of the core found that they went on failing for good. After a handover none does (`checks/run slow-leader-gives-way`, `TestALeaderWithASlowDiskGivesWayWhileMostWitnessesAreDown`).
 
-**What is left.** Those writes, which need up to four syncs of that disk. And a write that the slow server had already committed gets its result only from that server's machine: the heir keeps none.
+**What is left.** The writes during such a handover, whose election needs that disk. And a write that the slow server had already committed gets its result only from that server's machine: the heir keeps none.
 
 The next table is from before those two changes. These are the writes that failed, of 60 in 12 s through a healthy server, in three runs each in one process:
 
