@@ -95,7 +95,7 @@ func (s *Store) request(ctx context.Context, c Change) (roster.Roster, error) {
 }
 
 func (v service) Change(c Change, answer *Changed) error {
-	ctx, cancel := context.WithTimeout(v.store.ctx, patience)
+	ctx, cancel := context.WithTimeout(v.store.ctx, 2*patience)
 	defer cancel()
 	*answer = v.store.change(ctx, c)
 	return nil

@@ -402,3 +402,17 @@ func TestALeaderWithASlowDiskGivesWayWhileMostWitnessesAreDown(t *testing.T) {
 		return err == nil && !c.node(slow).IsLeader()
 	})
 }
+
+// What is left of bug 1643.
+func TestAMemberIsRemovedInOneRequestOnSlowDisks(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 3)
+	leader, _ := c.roles()
+	c.slowSyncsOf(600*time.Millisecond, c.everyone()...)
+	knownbug.Expect(t, knownbug.Bug{ID: "1643", Failure: "the removal failed"}, func() error {
+		if _, err := c.node(leader).RemoveMember(t.Context(), "r1"); err != nil {
+			return fmt.Errorf("the removal failed: %w", err)
+		}
+		return nil
+	})
+}

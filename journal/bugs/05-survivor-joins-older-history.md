@@ -44,3 +44,7 @@ The store's two random tests could not see a false halt, as their machine goes o
 
 One false halt was found by reading. A founder that had strayed still showed its entries in its status for up to 50 ms after it learnt of the newer roster, and a leader reads that before it sends a snapshot.
 That is mended. `TestAFounderThatStrayedShowsNothingInItsStatus` printed "it shows entry 4 of term 2" before.
+
+A later reader checked the change that `2dc0111f` made to that test, after it had once printed "confirmed a write on the older history". The set-up was at fault, and not the elections.
+A leader overlaps its calls once a round trip seems to take 2 ms, as on a busy machine. With 30 ms to control-3, and 1.5 s between the heal and the restarts, the old form failed in 3 runs of 6.
+In just those three, control-3's disk had both writes before any server restarted, and the VM could be read: nothing was lost. The new form passed 6 of 6 there, with no write on that disk. It asks the same as before.

@@ -70,6 +70,12 @@ func Join(ctx context.Context, text string, o Options) (Node, error) {
 	}
 	defer client.Close()
 	joined, err := client.Join(ctx, request)
+	if api.CodeOf(err) == api.CodeUnknown { // with slow disks the servers are still at it, and a repeat waits for them
+		joined, err = client.Join(ctx, request)
+		if err != nil {
+			err = fmt.Errorf("an earlier attempt may or may not have been saved: %w", err)
+		}
+	}
 	if err != nil {
 		return Node{}, t.explain(err)
 	}

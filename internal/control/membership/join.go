@@ -59,7 +59,7 @@ func (reg *Registrar) Join(ctx context.Context, by writes.Author, request api.Jo
 		return nil, intent.Refusal(http.StatusServiceUnavailable, api.CodeNoMajority,
 			"a host shows that this control server has been replaced, as by a restore: ask one of the new servers for an invitation")
 	}
-	members, problem := reg.enrol(ctx, by, &a)
+	members, problem := reg.awaitEnrolment(ctx, by, &a)
 	if problem != nil {
 		return nil, problem
 	}
@@ -158,6 +158,30 @@ func (reg *Registrar) checkConflicts(a applicant) *api.Problem {
 	return nil
 }
 
+type joinKey struct {
+	token, key intent.Hash
+	member     roster.Member
+}
+
+type enrolled struct {
+	member  roster.Member
+	members roster.Roster
+}
+
+// awaitEnrolment is enrol, which for a member may outlast the request.
+func (reg *Registrar) awaitEnrolment(ctx context.Context, by writes.Author, a *applicant) (roster.Roster, *api.Problem) {
+	if !a.isMember() {
+		return reg.enrol(ctx, by, a)
+	}
+	own := *a
+	done, problem := reg.joins.await(ctx, joinKey{by.Token.Hash, a.keyHash, a.Member}, func(ctx context.Context) (enrolled, *api.Problem) {
+		members, problem := reg.enrol(ctx, by, &own)
+		return enrolled{own.Member, members}, problem
+	})
+	a.Member = done.member
+	return done.members, problem
+}
+
 // enrol spends the invitation, gives the applicant its id, and returns the roster for it.
 func (reg *Registrar) enrol(ctx context.Context, by writes.Author, a *applicant) (roster.Roster, *api.Problem) {
 	join := &intent.Join{Name: a.Name, Address: a.Addr, Key: a.keyHash, ID: a.ID}
@@ -178,7 +202,11 @@ func (reg *Registrar) enrol(ctx context.Context, by writes.Author, a *applicant)
 	case a.role == pki.Edge:
 		return members, reg.findEdge(ctx, a, reply.Seq)
 	}
-	a.Member, members, err = reg.log.AddMember(ctx, a.role, a.Member)
+	asked := a.Member
+	err = untilKnown(ctx, func() (err error) {
+		a.Member, members, err = reg.log.AddMember(ctx, a.role, asked)
+		return err
+	})
 	if refusal, ok := errors.AsType[store.Refusal](err); ok {
 		if mayWithdraw { // a rival has come first, through another server
 			join.Withdraw = true

@@ -24,12 +24,14 @@ type Registrar struct {
 	logger  *slog.Logger
 
 	joinTurn chan struct{} // a lock, which is held while a control server or a reflector joins
+	joins    jobs[joinKey, enrolled]
+	removals jobs[removalKey, struct{}]
 }
 
 // New returns a Registrar that signs with the authority in the server's node directory.
 func New(local *replica.Replica, hosts *fleet.Fleet, tokens *auth.Authenticator, writer *writes.Writer, self *node.Dir, dialer session.Dialer, logger *slog.Logger) *Registrar {
 	return &Registrar{
 		machine: local.Machine, log: local.Log, fleet: hosts, auth: tokens, writer: writer, node: self, dialer: dialer, logger: logger,
-		joinTurn: make(chan struct{}, 1),
+		removals: jobs[removalKey, struct{}]{isFinal: true}, joinTurn: make(chan struct{}, 1),
 	}
 }

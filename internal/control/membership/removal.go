@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/control/writes"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/store"
 )
 
@@ -30,24 +31,43 @@ func (reg *Registrar) Remove(ctx context.Context, by writes.Author, name string)
 		return nil, intent.Refusal(http.StatusNotFound, api.CodeNoMember,
 			"no control server or reflector is named %.80q: see 'perch member list', or use 'perch host remove' or 'perch edge remove'", name)
 	}
-	if name == reg.node.Name { // it will have stopped afterwards
-		if err := reg.showRemovalToHosts(ctx); err != nil {
-			return nil, replica.WriteFailure(err)
-		}
+	_, problem := reg.removals.await(ctx, removalKey{caller.Hash, name, reg.machine.Seq().Epoch()}, func(ctx context.Context) (struct{}, *api.Problem) {
+		return struct{}{}, reg.remove(ctx, by, name)
+	})
+	if problem != nil {
+		return nil, problem
 	}
-	_, err := reg.log.RemoveMember(ctx, name)
-	if err != nil {
-		return nil, rosterFailure(err)
-	}
-	if name != reg.node.Name && reg.showRemovalToHosts(ctx) != nil { // a repeat finishes the job
-		return nil, replica.WriteFailure(store.ErrUnknown)
-	}
-	if reg.removeEdgesOf(ctx, by, name) != nil { // likewise
-		return nil, replica.WriteFailure(store.ErrUnknown)
-	}
-	reg.logger.Info("removed a member", "member", name, "by", caller.Name)
 	all[i].State = "removed"
 	return &all[i], nil
+}
+
+type removalKey struct {
+	token intent.Hash
+	name  string
+	epoch route.Epoch // an override can undo a removal
+}
+
+func (reg *Registrar) remove(ctx context.Context, by writes.Author, name string) *api.Problem {
+	if name == reg.node.Name { // it will have stopped afterwards
+		if err := reg.showRemovalToHosts(ctx); err != nil {
+			return replica.WriteFailure(err)
+		}
+	}
+	err := untilKnown(ctx, func() error {
+		_, err := reg.log.RemoveMember(ctx, name)
+		return err
+	})
+	if err != nil {
+		return rosterFailure(err)
+	}
+	if name != reg.node.Name && reg.showRemovalToHosts(ctx) != nil { // a repeat finishes the job
+		return replica.WriteFailure(store.ErrUnknown)
+	}
+	if reg.removeEdgesOf(ctx, by, name) != nil { // likewise
+		return replica.WriteFailure(store.ErrUnknown)
+	}
+	reg.logger.Info("removed a member", "member", name, "by", by.Token.Name)
+	return nil
 }
 
 // showRemovalToHosts gives them a checkpoint that a history without the removal lacks.
