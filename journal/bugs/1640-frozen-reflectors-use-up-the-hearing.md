@@ -19,7 +19,7 @@ They get a second more for each reflector but one that has not listened. Servers
 
 ## Test
 
-`TestHostsGetBackTheTimeThatTheyLoseOnSilentReflectors`, and the script.
+`TestHostsGetBackTheTimeThatTheyLoseOnSilentReflectors` fails without the fix. With it the script passed, in one run.
 
 ## Cost
 
