@@ -20,8 +20,22 @@ All VMs share one window for each host, and repeats back off. Eight goroutines i
 
 `TestAHandoverGoesOnWhileItMakesProgressAndHoldsUpNoPing`, `TestTheFlowsOfAWholeHostMoveAtOnce`, `TestFlowsOutlastAnUpgradeAndMoveBetweenReleases`, and `checks/security/flows-of-a-whole-host-move-with-its-vms`.
 
+## Where the time went
+
+That script also wants every flow within 3 s. `perf record` and counters in a patched agent, on 8 shared cores at load averages of 120 to 520, showed these. The trie's one lock, which had been blamed, was not the first.
+
+| Cost | Cure |
+|---|---|
+| The old host read each flow with two system calls: two fifths of the agents' time | 256 in one call |
+| 64 datagrams of 15 flows for each round trip | 256, and from level 12 a flow is sent as its difference from the one before, so about 60 fit |
+| Importers spent half their time outside the import, and queued for the agent's lock and the socket's | One goroutine sends, and the table is asked ten times a second |
+| The library's reflection: a third of an import | Direct system calls |
+
+Two guesses were wrong: that the lab's agents had one processor, and that one importer would beat eight. By itself, an import of 750,000 took 2.4 and 4.1 s with one, and 0.9 and 1.3 s with eight.
+`TestTheFlowsOfAWholeHostCrossASlowRoundTripInTime` has the second row.
+
 ## What is left
 
-That script also wants every flow within 3 s, and has never passed. On 8 cores, at a load average of 21, it lacked 612 of 3,000 sampled flows after 3 s, and none after 4 s.
-Two importers in place of eight were slower. A profile has the largest part of the new host's time in Linux's writes to the trie, which has one lock for all ports.
-`TestTheFlowsOfAWholeHostAreImportedInTime` is the expected failure, and times only those writes.
+The time still grows with the flows, and needs processors. `TestTheFlowsOfAWholeHostAreImportedInTime` is the expected failure.
+Two designs would not wait for the copy, and neither was built. To pass what could be a reply meanwhile would pass forbidden packets, and the sender's host cannot vouch for a flow that it has lost too, as in this script.
+To fetch a flow when its packet comes would still lose that packet, as the program cannot hold one back.

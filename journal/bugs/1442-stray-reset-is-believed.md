@@ -1,6 +1,6 @@
 # Bug 1442: one stray reset in 128 shortens a connection's life
 
-State: open
+State: fixed
 
 Found by reading the fix of bug 1125.
 
@@ -10,12 +10,19 @@ After a reset whose sequence number was 8 MiB ahead, a connection's flow had 3 m
 
 ## Cause
 
-A flow has only the high byte of each end's last acknowledgement.
+A flow had only the high byte of each end's last acknowledgement.
 
-## Why it is open
+## Fix
 
-An exact check needs the whole number and the window, and so a write for each packet and a larger flow. That would be a new map, which a host of 87a1b11d cannot share. To believe no reset would keep every reset connection for 5 days, and crowd live flows out. Neither was built.
+It has three bytes of each, in the same 64: a flow's stamp of its policy gave up four of its eight. A reset is believed only up to 10 KiB past that number.
+That lies within a receiver's window, so a wrong one draws an acknowledgement, which undoes it.
+
+## What it cost
+
+- Most acknowledgements take one more lookup, for a write in place. That was not measured.
+- If a true reset follows more than 10 KiB that its receiver never acknowledges, the flow is kept for 5 days.
+- A receiver whose window is nearly closed still ignores in silence a reset that is believed: one random number in 400,000.
 
 ## Test
 
-A part of `TestAResetThatBothEndsIgnoreLeavesAConnectionItsLife` is expected to fail.
+`TestAResetThatBothEndsIgnoreLeavesAConnectionItsLife`, a part of which was the expected failure.

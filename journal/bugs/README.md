@@ -444,7 +444,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1423](1423-slow-disks-fail-reads.md) | with slow disks, reads get 503 while writes succeed | fixed |
 | [1440](1440-untracked-vm-drops-replies.md) | an untracked VM on a headless host drops the replies that a new rule allows | partly fixed |
 | [1441](1441-headless-host-believes-a-new-set.md) | a new set's wider rule out meets a headless host's former rule in | fixed |
-| [1442](1442-stray-reset-is-believed.md) | one stray reset in 128 shortens a connection's life | open |
+| [1442](1442-stray-reset-is-believed.md) | one stray reset in 128 shortens a connection's life | fixed |
 | [1443](1443-staged-batch-runs-out-of-time.md) | on slow links, a batch that changes eight VMs' groups gets 504 | fixed |
 | [1444](1444-moved-server-takes-a-request-for-a-reply.md) | a server that has just moved takes a forbidden request for a reply | fixed |
 | [1460](1460-move-to-own-host.md) | a move of a VM to its own host, just as that agent goes away, cuts it off | fixed |
@@ -479,6 +479,9 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1574](1574-parts-outlast-a-restore.md) | after a restore to level 11, a host that goes back drops allowed packets | fixed |
 | [1600](1600-parked-vm-returns-to-old-rules.md) | a parked VM returns to a right that its group has just lost | fixed |
 | [1601](1601-repeat-of-a-half-saved-batch.md) | the repeat of a heavy batch that was half saved gets 413, "Nothing was saved" | fixed |
+| [1620](1620-udp-fragments-miss-their-member.md) | a UDP flow with some fragments reaches two members of a prefix | partly fixed |
+| [1621](1621-move-loses-flows-of-a-crowded-port.md) | a VM with tens of thousands of flows loses some at each move | fixed |
+| [1622](1622-open-vms-answers-are-dropped.md) | an open VM that has lost a flow cannot answer a VM that has just moved | fixed |
 | [1640](1640-frozen-reflectors-use-up-the-hearing.md) | frozen reflectors use up the time in which a host can show a rollback | fixed |
 | [1641](1641-full-disk-knows-no-new-token.md) | a server with a full disk forwards no write of a token that was made since | fixed |
 | [1642](1642-reads-give-up-before-slow-disks.md) | traces, and reads on a slow follower, give up while writes succeed | fixed |

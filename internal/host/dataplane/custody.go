@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/host/kernel"
 	"github.com/kestrel-mobile/perch/internal/host/kernel/firewall"
 	"github.com/kestrel-mobile/perch/internal/host/mirror"
+	"github.com/kestrel-mobile/perch/internal/host/speaker"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/probe"
 )
@@ -52,7 +53,8 @@ type holding struct {
 type flowKeeper struct {
 	*kernel.Kernel
 	*handovers
-	agent Agent
+	agent        Agent
+	foundInFleet sync.Map // from a sender's address to the time at which the table last had it
 
 	// The follower's goroutine sets these in NoteVMs, for the plan that it then applies.
 	planned  map[route.Port]resident
@@ -170,6 +172,7 @@ func (vm resident) takeOver(last firewall.Owner, arrives bool) (next firewall.Ow
 	next.Epoch = vm.epoch
 	if (arrives || areAnothers) && !vm.isNew {
 		next.HasAll = false
+		next.HandedOver = false
 		next.AcceptFor(acceptFor)
 	}
 	next.HasAll = next.HasAll && !vm.groups.Untracked()
@@ -247,9 +250,10 @@ func (f *flowKeeper) sendOn(h *holding, to netip.Addr) <-chan struct{} {
 		defer stop()
 		owner, _ := f.Flows().Owner(vm.Port)
 		owner.VM = vm
+		owner.HandedOver = owner.HandedOver || !owner.Accepts()
 		flows, err := f.Flows().Export(vm.Port)
 		if err == nil {
-			err = f.handOver(ctx, to, owner, flows)
+			err = f.handOver(ctx, to, formatAt(f.agent.Level()), owner, flows)
 		}
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -265,7 +269,7 @@ func (f *flowKeeper) sendOn(h *holding, to netip.Addr) <-chan struct{} {
 
 // take imports flows, if they are from a host of the fleet, and for a VM that has just come here.
 func (f *flowKeeper) take(p parcel) (taken bool) {
-	if !isOfFleet(f.agent, p.from) {
+	if !f.isOfFleet(p.from) {
 		return false
 	}
 	if !f.importFlows(p) {
@@ -278,8 +282,21 @@ func (f *flowKeeper) take(p parcel) (taken bool) {
 	defer f.mu.Unlock()
 	owner, expected := f.expects(p)
 	owner.HasAll = owner.HasAll || p.owner.HasAll && expected && !f.holdings[owner.Port].groups.Untracked()
+	owner.HandedOver = owner.HandedOver || p.owner.HandedOver
 	owner.AcceptFor(stragglersTime)
 	return expected && f.Flows().SetOwner(owner) == nil
+}
+
+// isOfFleet asks the table about a host only ten times a second, or the importers would spend half their time queueing for the agent's lock.
+func (f *flowKeeper) isOfFleet(host netip.AddrPort) (is bool) {
+	if at, found := f.foundInFleet.Load(host); found && time.Since(at.(time.Time)) < time.Second/10 {
+		return true
+	}
+	f.agent.Locked(func(table *fib.Table, _ *speaker.Speaker, _ time.Duration) { _, is = table.HostAt(host) })
+	if is {
+		f.foundInFleet.Store(host, time.Now())
+	}
+	return is
 }
 
 // stragglersTime is acceptFor once one host has sent all that it had. After quick moves, another may have more.

@@ -12,9 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kestrel-mobile/perch/internal/host/fib"
 	"github.com/kestrel-mobile/perch/internal/host/kernel/firewall"
-	"github.com/kestrel-mobile/perch/internal/host/speaker"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/probe"
 )
@@ -23,9 +21,8 @@ import (
 // They travel as pings do, signed and in the tunnel, and each datagram is acknowledged. custody.go says when.
 
 const (
-	flowsPerDatagram = 15 // with their owner, about 1,250 bytes on the wire
-	// window bounds the datagrams that are on their way to one host, for all VMs.
-	window = 64
+	// window bounds the datagrams that are on their way to one host, for all VMs. Between busy hosts, each round trip takes milliseconds.
+	window = 256
 	// A datagram is sent again after resendAfter, and then ever less often.
 	resendAfter = 100 * time.Millisecond
 
@@ -39,15 +36,12 @@ var handoverAddr = netip.AddrFrom4([4]byte{169, 254, 0, 3})
 // handoverHead begins each datagram. Flows follow, unless it is an acknowledgement, and then the signature.
 // The first flow is the record of their owner, and the last datagram has only that. The previous release sends no such record, and ignores one.
 type handoverHead struct {
-	Format [4]byte
+	Format flowFormat
 	Serial uint64 // random
 	Tenant route.TenantID
 	Addr   [4]byte
 	Port   route.Port
 }
-
-// handoverFormat must change with the layout of firewall.Flow.
-var handoverFormat = [4]byte{'f', 'l', 'o', 1}
 
 // A parcel is a datagram of flows that has come.
 type parcel struct {
@@ -63,7 +57,8 @@ func (p parcel) isLast() bool { return p.namesOwner && len(p.flows) == 0 }
 // handovers sends flows to other hosts, and receives theirs.
 type handovers struct {
 	config Config
-	send   func(host netip.Addr, packet []byte) error
+	// outbox is sent by one goroutine. Many would queue for the socket's lock, and on a busy host each then waits for a processor in turn.
+	outbox chan outgoing
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -76,6 +71,11 @@ type handovers struct {
 	queued  sync.Map // the serials of those, so that a repeat adds no work
 }
 
+type outgoing struct {
+	to       netip.Addr
+	datagram packet
+}
+
 type unopened struct {
 	from  netip.AddrPort
 	head  handoverHead
@@ -84,8 +84,9 @@ type unopened struct {
 
 // newHandovers has take called, by several goroutines, for each parcel. One that is taken is acknowledged.
 func newHandovers(config Config, send func(netip.Addr, []byte) error, take func(parcel) (taken bool)) *handovers {
-	h := &handovers{config: config, send: send, waiting: make(chan unopened, waitingAtMost)}
+	h := &handovers{config: config, outbox: make(chan outgoing, waitingAtMost), waiting: make(chan unopened, waitingAtMost)}
 	h.ctx, h.stop = context.WithCancel(context.Background())
+	h.running.Go(func() { h.sendAll(send) })
 	for range importers {
 		h.running.Go(func() { h.importAll(take) })
 	}
@@ -95,6 +96,24 @@ func newHandovers(config Config, send func(netip.Addr, []byte) error, take func(
 func (h *handovers) close() {
 	h.stop()
 	h.running.Wait()
+}
+
+func (h *handovers) send(to netip.Addr, datagram packet) {
+	select {
+	case h.outbox <- outgoing{to, datagram}:
+	case <-h.ctx.Done():
+	}
+}
+
+func (h *handovers) sendAll(send func(netip.Addr, []byte) error) {
+	for {
+		select {
+		case o := <-h.outbox:
+			_ = send(o.to, o.datagram) // flows are sent again until they are acknowledged
+		case <-h.ctx.Done():
+			return
+		}
+	}
 }
 
 func sleep(ctx context.Context, d time.Duration) (slept bool) {
@@ -109,18 +128,23 @@ func sleep(ctx context.Context, d time.Duration) (slept bool) {
 var errNotTaken = errors.New("that host does not take them")
 
 // handOver returns once a host has all of a VM's flows. It gives up only if that host has left one datagram unanswered for acceptFor.
-func (h *handovers) handOver(ctx context.Context, to netip.Addr, owner firewall.Owner, flows []firewall.Flow) error {
+func (h *handovers) handOver(ctx context.Context, to netip.Addr, format flowFormat, owner firewall.Owner, flows []firewall.Flow) error {
+	head := handoverHead{Format: format, Tenant: owner.Tenant, Addr: owner.Addr, Port: owner.Port}
+	nextBody := func() (body []byte) {
+		body, flows = format.encode(owner, flows)
+		return body
+	}
 	// The first goes alone, so that a host which does not want this VM's flows holds up no other's.
-	first := min(len(flows), flowsPerDatagram)
-	if first > 0 {
-		if err := h.deliver(ctx, to, owner, flows[:first]); err != nil {
+	if len(flows) > 0 {
+		if err := h.deliver(ctx, to, head, nextBody()); err != nil {
 			return err
 		}
 	}
 	stored, _ := h.windows.LoadOrStore(to, make(chan struct{}, window))
 	onTheirWay := stored.(chan struct{})
 	sending, rest := errgroup.WithContext(ctx)
-	for some := range slices.Chunk(flows[first:], flowsPerDatagram) {
+	for len(flows) > 0 {
+		body := nextBody()
 		select {
 		case onTheirWay <- struct{}{}:
 		case <-rest.Done():
@@ -128,24 +152,24 @@ func (h *handovers) handOver(ctx context.Context, to netip.Addr, owner firewall.
 		}
 		sending.Go(func() error {
 			defer func() { <-onTheirWay }()
-			return h.deliver(rest, to, owner, some)
+			return h.deliver(rest, to, head, body)
 		})
 	}
 	if err := sending.Wait(); err != nil {
 		return err
 	}
-	return h.deliver(ctx, to, owner, nil)
+	return h.deliver(ctx, to, head, nextBody())
 }
 
 // deliver sends one datagram until it is acknowledged.
-func (h *handovers) deliver(ctx context.Context, to netip.Addr, owner firewall.Owner, flows []firewall.Flow) error {
-	head := handoverHead{handoverFormat, rand.Uint64(), owner.Tenant, owner.Addr, owner.Port}
+func (h *handovers) deliver(ctx context.Context, to netip.Addr, head handoverHead, body []byte) error {
+	head.Serial = rand.Uint64()
 	acked := make(chan struct{})
 	h.unacked.Store(head.Serial, acked)
 	defer h.unacked.Delete(head.Serial)
-	datagram := h.encode(head, append([]firewall.Flow{owner.Record()}, flows...))
+	datagram := h.encode(head, body)
 	for began := time.Now(); time.Since(began) < acceptFor; {
-		_ = h.send(to, datagram) // like one that is lost, it is sent again
+		h.send(to, datagram)
 		waited := time.Since(began)
 		select {
 		case <-acked:
@@ -158,12 +182,9 @@ func (h *handovers) deliver(ctx context.Context, to netip.Addr, owner firewall.O
 	return errNotTaken
 }
 
-func (h *handovers) encode(head handoverHead, flows []firewall.Flow) packet {
+func (h *handovers) encode(head handoverHead, body []byte) packet {
 	payload, _ := binary.Append(nil, binary.BigEndian, head) // it has a fixed size, so that cannot fail
-	payload = slices.Grow(payload, len(flows)*firewall.FlowSize+probe.TagSize)
-	for i := range flows {
-		payload = flows[i].AppendTo(payload)
-	}
+	payload = append(slices.Grow(payload, len(body)+probe.TagSize), body...)
 	return appendPacket(nil, pingTenant, handoverAddr, append(payload, probe.NewSigner(h.config.ProbeKey).Tag(payload)...))
 }
 
@@ -173,11 +194,11 @@ func (h *handovers) receive(p packet, from netip.AddrPort, signer *probe.Signer)
 	var head handoverHead
 	payload := p.probe()
 	n, err := binary.Decode(payload, binary.BigEndian, &head)
-	if err != nil || len(payload) < n+probe.TagSize || head.Format != handoverFormat || !signer.Signed(payload) {
+	if err != nil || len(payload) < n+probe.TagSize || head.Format != plainFlows && head.Format != packedFlows || !signer.Signed(payload) {
 		return false
 	}
 	flows := payload[n : len(payload)-probe.TagSize]
-	if len(flows) < firewall.FlowSize {
+	if len(flows) == 0 {
 		if acked, waits := h.unacked.LoadAndDelete(head.Serial); waits {
 			close(acked.(chan struct{}))
 		}
@@ -198,7 +219,7 @@ func (h *handovers) importAll(take func(parcel) bool) {
 		select {
 		case u := <-h.waiting:
 			if take(u.open()) {
-				_ = h.send(u.from.Addr(), h.encode(u.head, nil)) // if that fails, the flows come again
+				h.send(u.from.Addr(), h.encode(u.head, nil))
 			}
 			h.queued.Delete(u.head.Serial)
 		case <-h.ctx.Done():
@@ -208,18 +229,12 @@ func (h *handovers) importAll(take func(parcel) bool) {
 }
 
 func (u unopened) open() parcel {
-	p := parcel{from: u.from, head: u.head, flows: make([]firewall.Flow, len(u.flows)/firewall.FlowSize)}
-	for i := range p.flows {
-		p.flows[i] = firewall.DecodeFlow((*[firewall.FlowSize]byte)(u.flows[i*firewall.FlowSize:]))
+	p := parcel{from: u.from, head: u.head, flows: u.head.Format.decode(u.flows)}
+	if len(p.flows) > 0 {
+		p.owner, p.namesOwner = p.flows[0].Owner(u.head.Port)
 	}
-	p.owner, p.namesOwner = p.flows[0].Owner(u.head.Port)
 	if p.namesOwner {
 		p.flows = p.flows[1:]
 	}
 	return p
-}
-
-func isOfFleet(agent Agent, host netip.AddrPort) (is bool) {
-	agent.Locked(func(table *fib.Table, _ *speaker.Speaker, _ time.Duration) { _, is = table.HostAt(host) })
-	return is
 }

@@ -222,7 +222,7 @@ func TestAServerThatHasJustMovedTakesNoForbiddenRequestForAReply(t *testing.T) {
 	c.asks(false, "while the flows are on their way")
 }
 
-// Bug 1125.
+// Bugs 1125 and 1442.
 func TestAResetThatBothEndsIgnoreLeavesAConnectionItsLife(t *testing.T) {
 	t.Parallel()
 	const rst = 4
@@ -243,15 +243,10 @@ func TestAResetThatBothEndsIgnoreLeavesAConnectionItsLife(t *testing.T) {
 		s.expect(true, "a reset", c.server, c.client, segment)
 	}
 	c.asks(true, "with an acknowledgement of 1")
-	reset(1 << 31)
-	lastsLong(true, "after a reset from far off")
-	reset(1 << 23)
-	knownbug.Expect(t, knownbug.Bug{ID: "1442", Failure: "is believed"}, func() error {
-		if flows, _ := s.hosts[0].kernel.Flows().Export(c.client.Port); flows[0].Expires <= 3600 {
-			return errors.New("a reset from 8 MiB past the window is believed")
-		}
-		return nil
-	})
+	for _, stray := range []uint32{1 << 31, 1 << 23, 1 << 14, 1<<32 - 1000} {
+		reset(stray)
+		lastsLong(true, fmt.Sprint("after a stray reset at ", stray))
+	}
 	c.asks(true, "after that reset")
 	lastsLong(true, "once the connection has gone on")
 	reset(1000)
@@ -260,6 +255,19 @@ func TestAResetThatBothEndsIgnoreLeavesAConnectionItsLife(t *testing.T) {
 	lastsLong(true, "once the connection has gone on")
 	reset(1)
 	lastsLong(false, "after a true reset")
+
+	// Within each pair the first byte is the same, so only a write in place keeps the second number.
+	for _, acks := range [][2]uint32{{1, 0x00abcdef}, {0x7f000000, 0x7fffff00}, {0xff000000, 0xffffffff}} {
+		for _, ack := range acks {
+			segment := c.request.whole(s.payload())
+			network.PutUint32(segment[28:], ack)
+			s.expect(true, "an acknowledgement", c.client, c.server, segment)
+		}
+		reset(acks[0])
+		lastsLong(true, fmt.Sprintf("after a reset at the first of %x", acks))
+		reset(acks[1] + 9000)
+		lastsLong(false, fmt.Sprintf("after a reset one segment past %x", acks))
+	}
 }
 
 // Bug 1130.

@@ -3,9 +3,13 @@ package kernel
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-mobile/perch/harness/knownbug"
 )
 
 // newService6 has three members that share an address of each family, behind the ambush's sender as their gateway.
@@ -44,11 +48,14 @@ func TestAnErrorAboutAFragmentReachesTheMemberThatSentIt(t *testing.T) {
 	}
 }
 
-// Bug 1105. SCTP sends a chunk again in fragments once it has been too big.
+// Bugs 1105 and 1620. SCTP sends a chunk again in fragments once it has been too big, and SIP has both short and long datagrams.
 func TestFragmentsOfAConnectionReachItsMember(t *testing.T) {
 	gateway, members := newService6(t)
-	for n := range uint16(8) {
+	for n := range uint16(16) {
 		protocol := []byte{unix.IPPROTO_SCTP, unix.IPPROTO_TCP}[n%2]
+		if n >= 8 {
+			protocol = unix.IPPROTO_UDP
+		}
 		client, client6 := netip.AddrPortFrom(ip("198.51.100.1"), 1000+n), netip.AddrPortFrom(ip("3fff::1"), 1000+n)
 		service, service6 := netip.MustParseAddrPort("100.64.0.1:38412"), netip.MustParseAddrPort("[2001:db8::1]:38412")
 		first := packet{from: client.Addr(), to: service.Addr(), fromPort: client.Port(), toPort: service.Port(), fragment: moreFragments}
@@ -71,4 +78,45 @@ func TestFragmentsOfAConnectionReachItsMember(t *testing.T) {
 			member.expect(want[i], fmt.Sprint("from port ", client.Port(), ", member ", i))
 		}
 	}
+}
+
+// Bug 1620. Each client has used the identification before, from another port.
+func TestADatagramWhoseFirstFragmentIsOvertakenReachesItsFlowsMember(t *testing.T) {
+	gateway, members := newService6(t)
+	service := netip.MustParseAddrPort("100.64.0.1:5060")
+	var firsts []packet
+	for n := range byte(8) {
+		first := packet{from: netip.AddrFrom4([4]byte{198, 51, 100, n}), to: service.Addr(), toPort: service.Port(), fragment: moreFragments}
+		gateway.send(GatewayMAC, unix.ETH_P_IP, first.bytes())
+		first.fromPort = 5060
+		firsts = append(firsts, first)
+	}
+	time.Sleep(2200 * time.Millisecond) // for which a host remembers a datagram
+	for _, member := range members {
+		member.secrets()
+	}
+	strays := 0
+	for _, first := range firsts {
+		for _, p := range []packet{{from: first.from, to: first.to, fragment: 200}, first, {from: first.from, to: first.to, fragment: moreFragments | 100}} {
+			gateway.send(GatewayMAC, unix.ETH_P_IP, p.bytes())
+		}
+		got := make([]int, len(members))
+		for deadline := time.Now().Add(10 * time.Second); got[0]+got[1]+got[2] < 3 && time.Now().Before(deadline); {
+			for i, member := range members {
+				got[i] += len(member.secrets())
+			}
+		}
+		if !slices.Contains(got, 3) {
+			t.Errorf("of the fragments from %v, the members got %v", first.from, got)
+		}
+		if got[slotOf(netip.AddrPortFrom(first.from, first.fromPort), service)%len(members)] == 0 {
+			strays++
+		}
+	}
+	knownbug.Expect(t, knownbug.Bug{ID: "1620", Failure: "another member"}, func() error {
+		if strays > 0 {
+			return fmt.Errorf("%d datagrams reached another member than their flow's", strays)
+		}
+		return nil
+	})
 }

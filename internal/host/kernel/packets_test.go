@@ -26,6 +26,7 @@ type packet struct {
 	fromPort, toPort uint16 // 9 unless set
 	ttl              byte   // 64 unless set
 	tos              byte
+	id               uint16 // 1 unless set
 	fragment         uint16 // flags and offset
 	options          []byte
 	payload          []byte // the secret unless set
@@ -39,7 +40,7 @@ func (p packet) bytes() []byte {
 	}
 	b := []byte{0x45 + byte(len(p.options)/4), p.tos}
 	b = network.AppendUint16(b, uint16(28+len(p.options)+len(p.payload)))
-	b = network.AppendUint16(append(b, 0, 1), p.fragment)
+	b = network.AppendUint16(network.AppendUint16(b, cmp.Or(p.id, 1)), p.fragment)
 	b = slices.Concat(b, []byte{cmp.Or(p.ttl, 64), unix.IPPROTO_UDP, 0, 0}, p.from.AsSlice(), p.to.AsSlice(), p.options)
 	network.PutUint16(b[10:], checksum(b))
 	return slices.Concat(b, port(cmp.Or(p.fromPort, 9)), port(cmp.Or(p.toPort, 9)), port(uint16(8+len(p.payload))), port(0), p.payload)

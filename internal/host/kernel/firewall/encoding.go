@@ -19,7 +19,7 @@ func (f *Flow) AppendTo(b []byte) []byte {
 	b = append(b, f.Remote[:]...)
 	b = append(b, f.Ports.Local[:]...)
 	b = append(b, f.Ports.Remote[:]...)
-	b = append(b, f.Protocol, f.Kind, byte(f.Family), 0)
+	b = append(b, f.Protocol, f.Kind, byte(f.Family), f.Try)
 	b = binary.BigEndian.AppendUint32(b, f.Hash)
 	b = binary.BigEndian.AppendUint32(b, f.Expires)
 	b = binary.BigEndian.AppendUint16(b, uint16(f.Peer))
@@ -43,7 +43,8 @@ func DecodeFlow(encoded *[FlowSize]byte) (f Flow) {
 	fill(f.Ports.Remote[:])
 	f.Protocol = next(1)[0]
 	f.Kind = next(1)[0]
-	f.Family = policy.Table(next(2)[0])
+	f.Family = policy.Table(next(1)[0])
+	f.Try = next(1)[0]
 	f.Hash = binary.BigEndian.Uint32(next(4))
 	f.Expires = binary.BigEndian.Uint32(next(4))
 	f.Peer = route.SetID(binary.BigEndian.Uint16(next(2)))

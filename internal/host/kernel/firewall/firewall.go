@@ -46,21 +46,21 @@ type Question struct {
 	service        service
 	fragmentID     uint32
 	peer           packet.Addr6
-	fragmentOffset uint16 // of a later fragment; for the first, see Flow.HeaderEnd
-	sequence       uint8  // the high byte of a reset's sequence number, or of another segment's acknowledgement
-	_              uint8
+	fragmentOffset uint16    // of a later fragment; for the first, see Flow.HeaderEnd
+	sequenceMiddle bpf.Net16 // see sequence
+	sequenceHigh   uint8
+
+	saveFlags uint8 // working memory, for the write to the slot
 
 	Version Version // the port's; the caller fills it in
 
 	// The rest is working memory, which is here as the stack has no room for each function's own.
-	saveFlags uint8 // for the write to the slot
-	_         uint8
-	policy    policy.Digest
-	flow      Flow // read sets its Tuple
-	slot      uint32
-	now       uint32
-	ask       ask
-	hash      uint64
+	policy policy.Digest
+	flow   Flow // read sets its Tuple
+	slot   uint32
+	now    uint32
+	ask    ask
+	hash   uint64
 }
 
 // service is the data of a match in policy.Services.

@@ -97,7 +97,8 @@ type Tuple struct {
 	Protocol      uint8
 	Kind          uint8
 	Family        policy.Table // Addresses4 or Addresses6
-	_             uint8
+	// Try is zero in the kernel. In a flow that has been exported, it says which of its slots the flow had: see slotOf.
+	Try uint8
 }
 
 // The kinds of Tuple. The third and fourth have a direction added: that of the request, or of the fragments.
@@ -110,6 +111,7 @@ const (
 )
 
 // A Flow is one that a rule has allowed. It is replaced as a whole, so no processor sees half of a change.
+// Only noteAcknowledgement writes in place, and only one word.
 type Flow struct {
 	Tuple
 	Hash    uint32 // chooses its slots
@@ -120,14 +122,14 @@ type Flow struct {
 
 	Verdicts  [2]Verdict    // for fragments: that on the first, by direction, which holds while the port's Policy stays the same
 	HeaderEnd uint16        // for fragments: a later one that began before this offset could overwrite what rules have seen
-	Policy    policy.Digest // the port's when it began; see policyStamp
+	Policy    policy.Digest // for fragments: the port's when the first came
 }
 
 // ownSet is the set that the port was in when the flow began. It has the place of a field that only fragments use.
 func (f *Flow) ownSet() *uint16 { return &f.HeaderEnd }
 
-// acks has the high byte of TCP's last acknowledgement number in each direction, likewise.
-func (f *Flow) acks() *[2]uint8 { return &f.Verdicts }
+// stamp stands for the policy that the port had when the flow began: see policyStamp. Only fragments need all of Policy.
+func (f *Flow) stamp() *[4]byte { return (*[4]byte)(f.Policy[:]) }
 
 // A tick is about a second: the monotonic clock's nanoseconds, without so many bits.
 const tickBits = 30

@@ -26,12 +26,17 @@ type Owner struct {
 	Epoch route.Epoch // the last in which the VM was known to be here
 	// HasAll says that the port has every flow of the VM's since its start. So it can tell that a reply is meant for an earlier VM at its address.
 	HasAll bool
+	// HandedOver says that the VM's last host has sent all its flows, and was not itself waiting for any.
+	HandedOver bool
 	// acceptsUntil is the tick at which flows from other hosts are no longer taken.
 	acceptsUntil uint32
 }
 
-// hasAll is Owner.HasAll in Flow.Seen. The program clears it when it has to replace a flow.
-const hasAll = 1
+// These bits of Flow.Seen are fields of an Owner.
+const (
+	hasAll = 1 << iota // the program clears it when it has to replace a flow
+	handedOver
+)
 
 func (f *Flow) acceptsUntil() *uint32 { return &f.Hash }
 
@@ -50,7 +55,10 @@ func (o Owner) Record() Flow {
 	binary.BigEndian.PutUint32(f.Remote[4:], uint32(o.Epoch))
 	binary.BigEndian.PutUint64(f.Policy[:], uint64(o.Started))
 	if o.HasAll {
-		f.Seen = hasAll
+		f.Seen |= hasAll
+	}
+	if o.HandedOver {
+		f.Seen |= handedOver
 	}
 	return f
 }
@@ -61,7 +69,7 @@ func (f Flow) Owner(port route.Port) (Owner, bool) {
 		return Owner{}, false
 	}
 	vm := VM{port, route.TenantID(binary.BigEndian.Uint32(f.Remote[:])), [4]byte(f.Local[:]), route.Seq(binary.BigEndian.Uint64(f.Policy[:]))}
-	return Owner{vm, route.Epoch(binary.BigEndian.Uint32(f.Remote[4:])), f.Seen&hasAll != 0, *f.acceptsUntil()}, true
+	return Owner{vm, route.Epoch(binary.BigEndian.Uint32(f.Remote[4:])), f.Seen&hasAll != 0, f.Seen&handedOver != 0, *f.acceptsUntil()}, true
 }
 
 // Owner returns that of a port's flows, if they have one.

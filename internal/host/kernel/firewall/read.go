@@ -16,9 +16,9 @@ const ethernetSize = 14
 // transport is the start of a header of TCP, UDP, SCTP or ICMP.
 type transport struct {
 	start struct {
-		src, dst bpf.Net16 // ICMP has its type in the first byte
-		echoID   bpf.Net16 // TCP has its sequence number from here on
-		_        [2]byte
+		src, dst    bpf.Net16 // ICMP has its type in the first byte
+		echoID      bpf.Net16 // TCP has its sequence number from here on
+		sequenceEnd bpf.Net16
 	}
 	acknowledgement     bpf.Net32
 	chunkType, tcpFlags uint8
@@ -132,8 +132,10 @@ func (b builder) readTransport(ip packet.IP, header *transport) {
 		note(has(&header.tcpFlags, fin), finishes)
 		note(has(&header.tcpFlags, rst), resets)
 		note(bpf.Eq(bpf.And(&header.tcpFlags, ack|rst), ack), acknowledges)
-		b.Set(&q.sequence, &header.acknowledgement[0])
-		b.If(b.is(resets), func() { b.Set(&q.sequence, &header.start.echoID[0]) })
+		b.setSequence(q.sequence(), &header.acknowledgement)
+		b.If(b.is(resets), func() {
+			b.setSequence(q.sequence(), bpf.Or(bpf.ShiftLeft(&header.start.echoID, 16), &header.start.sequenceEnd))
+		})
 	})
 	b.If(bpf.Eq(&q.flow.Protocol, policy.SCTP), func() {
 		note(bpf.Eq(&header.chunkType, init), opens)

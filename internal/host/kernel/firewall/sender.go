@@ -18,7 +18,7 @@ func (b builder) checkSender() {
 		b.If(bpf.Eq(&q.SendersVerdict, Allowed), passes)
 		b.If(bpf.All(bpf.Eq(&q.Version, 0), bpf.Not(isUnsettled)), passes) // the previous release left only the rules out to groups
 		// This host may be headless, and lack the rule that has let its VM in. So it believes a reply unless the port has changed since it opened the flow.
-		isAsItOpened := bpf.All(b.is(hasFlow), bpf.Eq(&q.flow.Opener, int(route.Out)), bpf.Eq(q.flow.ownSet(), b.ownSet()), bpf.Eq(&q.flow.Policy, b.policyStamp()))
+		isAsItOpened := bpf.All(b.is(hasFlow), bpf.Eq(&q.flow.Opener, int(route.Out)), bpf.Eq(q.flow.ownSet(), b.ownSet()), bpf.Eq(q.flow.stamp(), b.policyStamp()))
 		b.If(bpf.All(bpf.Eq(&q.SendersVerdict, Reply), isAsItOpened), passes)
 		b.If(bpf.Eq(&q.Sender, 0), func() {
 			// The sender's host has lost its filter. In a tenant with no groups, only a very long path can make a packet look unsettled.

@@ -30,24 +30,6 @@ func ticks() uint32 {
 	return uint32(now.Nano() >> tickBits)
 }
 
-// walk visits the slots that follow a key, or with nil all, in order, for as long as visit returns true.
-func (t *FlowTable) walk(after any, visit func(FlowKey, Flow) bool) error {
-	for {
-		var key FlowKey
-		var flow Flow
-		err := t.flows.NextKey(after, &key)
-		if errors.Is(err, ebpf.ErrKeyNotExist) {
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("%v: %w", t.flows, err)
-		}
-		if t.flows.Lookup(&key, &flow) == nil && !visit(key, flow) {
-			return nil
-		}
-		after = &key
-	}
-}
-
 // walkPort visits the slots of one port, but for that of its Owner.
 func (t *FlowTable) walkPort(port route.Port, visit func(FlowKey, Flow)) error {
 	t.deleting.RLock()
@@ -67,9 +49,12 @@ func (t *FlowTable) walkPort(port route.Port, visit func(FlowKey, Flow)) error {
 // Export returns a port's flows, for Import on another host. Each has in Expires the ticks that it has left.
 func (t *FlowTable) Export(port route.Port) (flows []Flow, err error) {
 	now := ticks()
-	err = t.walkPort(port, func(_ FlowKey, flow Flow) {
+	err = t.walkPort(port, func(key FlowKey, flow Flow) {
 		if flow.Expires >= now && flow.Kind < fragments && flow.Seen&guessed == 0 {
 			flow.Expires -= now
+			for flow.Try < slotsPerFlow-1 && key != keyOfFlow(port, slotOf(flow.Hash, int(flow.Try))) {
+				flow.Try++
+			}
 			flows = append(flows, flow)
 		}
 	})
@@ -101,33 +86,47 @@ func (t *FlowTable) Import(port route.Port, flows []Flow) error {
 			continue
 		}
 		flow.Expires = now + min(flow.Expires, connectionLife)
-		if err := t.put(port, &flow); err != nil {
+		try := int(flow.Try % slotsPerFlow)
+		flow.Try = 0
+		if err := t.put(port, &flow, try); err != nil {
 			return fmt.Errorf("%v: %w", t.flows, err)
 		}
 	}
 	return nil
 }
 
-// put writes a flow to the first slot that is free or has its tuple, or else to the one whose flow ends first.
-// The program searches in the same order, so it will not find a later slot with that tuple.
-func (t *FlowTable) put(port route.Port, flow *Flow) error {
-	var chosen FlowKey
-	var soonest uint32
-	for try := range slotsPerFlow {
-		key := keyOfFlow(port, slotOf(flow.Hash, try))
-		if err := t.flows.Update(&key, flow, ebpf.UpdateNoExist); !errors.Is(err, ebpf.ErrKeyExist) {
-			return err
-		}
-		var there Flow
-		_ = t.flows.Lookup(&key, &there) // a slot that has just been freed counts as a flow that ended long ago
-		if there.Tuple == flow.Tuple {
-			return t.flows.Put(&key, flow)
-		}
-		if try == 0 || there.Expires < soonest {
-			chosen, soonest = key, there.Expires
+// put writes a flow to the slot that it had. If each took its first free slot, the last flows of a crowded port would find none.
+// The program stops at the first slot with a tuple, so any that it has given this one before that slot is emptied.
+func (t *FlowTable) put(port route.Port, flow *Flow, try int) error {
+	written, err := t.putFrom(port, flow, try)
+	for earlier := 0; earlier < written && err == nil; earlier++ {
+		key := keyOfFlow(port, slotOf(flow.Hash, earlier))
+		if t.at(&key).Tuple == flow.Tuple {
+			err = t.flows.Put(&key, &Flow{})
 		}
 	}
-	return t.flows.Put(&chosen, flow)
+	return err
+}
+
+// putFrom goes round a flow's slots, from one try on. It writes the flow to the first that is
+// free or has its tuple, or else to the one whose flow ends first, and returns that slot's try.
+func (t *FlowTable) putFrom(port route.Port, flow *Flow, first int) (chosen int, err error) {
+	var soonest uint32
+	for i := range slotsPerFlow {
+		try := (first + i) % slotsPerFlow
+		key := keyOfFlow(port, slotOf(flow.Hash, try))
+		if err := t.insert(&key, flow); !errors.Is(err, unix.EEXIST) {
+			return try, err
+		}
+		there := t.at(&key)
+		if there.Tuple == flow.Tuple || there.Expires < ticks() {
+			return try, t.flows.Put(&key, flow)
+		}
+		if i == 0 || there.Expires < soonest {
+			chosen, soonest = try, there.Expires
+		}
+	}
+	return chosen, t.flows.Put(new(keyOfFlow(port, slotOf(flow.Hash, chosen))), flow)
 }
 
 // Count returns how many flows each port has.

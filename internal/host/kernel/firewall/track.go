@@ -1,6 +1,8 @@
 package firewall
 
 import (
+	"math"
+
 	"github.com/cilium/ebpf/asm"
 	"golang.org/x/sys/unix"
 
@@ -20,7 +22,7 @@ const (
 	reset = 8
 	// guessed marks a connection whose first known segment was not its first. It has no replies until the peer's host confirms its opener.
 	guessed = 32
-	// acknowledged says that Flow.acks has a number for a direction.
+	// acknowledged says that Flow.lastAck has a number for a direction.
 	acknowledged = 64
 )
 
@@ -29,7 +31,7 @@ const (
 func (b builder) track(d route.Direction) bpf.Value {
 	flow := &b.q.flow
 	verdict := b.Let(Denied)
-	b.If(bpf.Ne(&flow.Policy, b.policyStamp()), func() { b.Set(&flow.Policy, otherPolicy) })
+	b.If(bpf.Ne(flow.stamp(), b.policyStamp()), func() { b.Set(flow.stamp(), otherPolicy) })
 	b.Block(func(unrenewed func()) {
 		b.Block(func(passes func()) {
 			b.If(b.is(hasFlow), func() {
@@ -63,9 +65,9 @@ func (b builder) track(d route.Direction) bpf.Value {
 	return verdict
 }
 
-// policyStamp is the Policy of a flow that begins now, and otherPolicy that of one whose port has had another since.
-// Neither is a digest, or the previous release would take Flow.acks for verdicts that it may believe.
-func (b builder) policyStamp() bpf.Value { return bpf.Xor(&b.q.policy, -1) }
+// policyStamp is the stamp of a flow that begins now, and otherPolicy that of one whose port has had another policy since.
+// Neither is the start of the port's digest, or the previous release could take Flow.Verdicts for verdicts that it may believe.
+func (b builder) policyStamp() bpf.Value { return bpf.Xor((*[4]byte)(b.q.policy[:]), math.MaxUint32) }
 
 const otherPolicy = 1
 
@@ -96,7 +98,7 @@ func (b builder) begin(d route.Direction) {
 	b.Set(&b.q.flow.Opener, int(d))
 	b.Set(&b.q.flow.Seen, 0)
 	b.Set(b.q.flow.ownSet(), b.ownSet())
-	b.Set(&b.q.flow.Policy, b.policyStamp())
+	b.Set(b.q.flow.stamp(), b.policyStamp())
 	if d == route.In {
 		b.Set(&b.q.flow.Peer, &b.q.Sender)
 	}
@@ -121,7 +123,9 @@ func (b builder) hearPeer() {
 // denyWhileFlowsAreOnTheirWay is for a datagram that could pass only as a reply. Until the VM's
 // flows have come from its last host, what looked like its first datagram may have been an answer.
 func (b builder) denyWhileFlowsAreOnTheirWay() {
-	b.ifOwner(func(owner *Flow) { b.If(bpf.Below(&b.q.now, owner.acceptsUntil()), func() { b.Return(Denied) }) })
+	b.ifOwner(func(owner *Flow) {
+		b.If(bpf.All(bpf.Below(&b.q.now, owner.acceptsUntil()), bpf.Not(has(&owner.Seen, handedOver))), func() { b.Return(Denied) })
+	})
 }
 
 // asReply returns Reply or ReplyToAnyone if the rules would still allow the first packet of the flow. It returns Unsettled if they
@@ -204,11 +208,7 @@ func (b builder) renew(d route.Direction) {
 		b.If(b.is(finishes), func() { b.note(finished << d) })
 		b.If(b.is(resets), func() { b.noteReset(d) })
 		b.If(bpf.Not(b.is(resets)), func() { b.setSeen(bpf.And(&flow.Seen, ^reset)) })
-		b.If(b.is(acknowledges), func() {
-			b.If(bpf.Ne(&flow.acks()[d], &q.sequence), func() { b.add(&q.facts, flowChanged) })
-			b.Set(&flow.acks()[d], &q.sequence)
-			b.note(acknowledged << d)
-		})
+		b.If(b.is(acknowledges), func() { b.noteAcknowledgement(d) })
 		closed := bpf.Any(bpf.Eq(bpf.And(&flow.Seen, bothFinished), bothFinished), has(&flow.Seen, reset))
 		established := bpf.All(has(&flow.Seen, answered), bpf.Not(closed), bpf.Not(b.is(handshake)))
 		b.If(established, func() { b.Set(expires, bpf.Add(&q.now, connectionLife)) })
@@ -217,14 +217,6 @@ func (b builder) renew(d route.Direction) {
 		b.Set(&flow.Expires, expires)
 		b.add(&q.facts, flowChanged)
 	})
-}
-
-// noteReset passes over a reset that its receiver will ignore, as its sequence number is far from what that has last acknowledged.
-// One that is near but wrong draws an acknowledgement (RFC 5961 §3.2), which undoes it.
-func (b builder) noteReset(d route.Direction) {
-	flow := &b.q.flow
-	ahead := bpf.And(bpf.Add(&b.q.sequence, bpf.Mul(&flow.acks()[d.Reverse()], -1)), 0xff)
-	b.If(bpf.Any(bpf.Not(has(&flow.Seen, acknowledged<<d.Reverse())), bpf.Below(ahead, 2)), func() { b.note(reset) })
 }
 
 // found looks for the flow that has the question's tuple, and copies it there. The condition is valid until the next call.
