@@ -85,8 +85,8 @@ type Op struct {
 	HeldUpMillis uint32
 	// Reach is for a change of rules or of a VM's groups: see State.SetReach.
 	Reach Reach
-	// returnsInGroups is not encoded, and only makes a write wait: see State.MarkReturns.
-	returnsInGroups bool
+	// ReturnsInGroups is not encoded, and only makes a write wait: see State.MarkReturns.
+	ReturnsInGroups bool
 }
 
 // A Reply answers a Command.

@@ -30,12 +30,12 @@ func (s *State) MarkReturns(ops []Op) {
 		followsPark = followsPark || op.Verb == api.Park
 		if t := s.tenants[op.Tenant]; op.Verb == api.Move && t != nil && t.security.groups > 0 {
 			v, _ := s.findVM(t, op.VM)
-			ops[i].returnsInGroups = v.Groups != 0 && (v.isParked() || followsPark)
+			ops[i].ReturnsInGroups = v.Groups != 0 && (v.isParked() || followsPark)
 		}
 	}
 }
 
-func arrivesInGroups(op Op) bool { return startsInGroups(op) || op.returnsInGroups }
+func arrivesInGroups(op Op) bool { return startsInGroups(op) || op.ReturnsInGroups }
 
 // ConcernGroups reports whether any of some ops may have to wait for an earlier change of security groups.
 func ConcernGroups(ops []Op) bool {

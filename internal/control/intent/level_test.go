@@ -82,7 +82,7 @@ func TestEachFieldOfACommandIsCodedByItself(t *testing.T) {
 	fields := 0
 	setEachField(t, reflect.ValueOf(&cmd).Elem(), "Command", func(path string) {
 		fields++
-		if path == "Command.Term" || path == "Command.Ops[0].Work" || path == "Command.Ops[0].DownID" { // the first two are never encoded, and the third only with HostDown
+		if path == "Command.Term" || path == "Command.Ops[0].Work" || path == "Command.Ops[0].ReturnsInGroups" || path == "Command.Ops[0].DownID" { // the first three are never encoded, and the last only with HostDown
 			return
 		}
 		if got, err := DecodeCommand(cmd.Encode()); err != nil || !reflect.DeepEqual(got, cmd) {
