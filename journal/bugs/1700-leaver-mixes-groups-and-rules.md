@@ -21,7 +21,7 @@ A change of only `untracked`, on the host that has the VM's block, is in no feed
 
 ## Test
 
-`TestGroupSeeds` in `harness/sim`. Without the fix 77 of the first 300 seeds failed, and with it none of 1,200.
+`TestGroupSeeds` in `harness/sim`. Without the fix 78 of the first 300 seeds failed, and with it none of 1,200.
 
 ## Cost
 
