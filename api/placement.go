@@ -26,6 +26,7 @@ type Placement struct {
 	Inherited bool    `json:"inherited,omitempty" doc:"That change is from before the last restore or override."`
 
 	LastGroups    List `json:"last_groups,omitzero" doc:"Those that the ticket's VM was in when it stopped, while the history has that."`
+	LastOpen      bool `json:"last_open,omitempty" doc:"The history has that stop, and the VM was in no group."`
 	LastUntracked bool `json:"last_untracked,omitempty" doc:"That VM was untracked."`
 
 	OpenToHosts bool `json:"open_to_hosts,omitempty" doc:"The VM is from before the upgrade to level 12, and needs no ticket until a host's move has shown one."`

@@ -116,6 +116,21 @@ func TestAStoppedVMComesBackInTheGroupsOfItsStop(t *testing.T) {
 	}
 }
 
+// Bug 1702. A group can also give rights, by other groups' rules that name it.
+func TestAVMThatWasStoppedInNoGroupComesBackInNone(t *testing.T) {
+	w, one, _, _ := newWorld(t)
+	w.do(api.Op{Verb: api.PutGroup, Name: "admin"})
+	w.vms[0].Groups = api.ListOf("admin")
+	one.destroy()
+	w.settlesOn("parked")
+	w.do(api.Op{Verb: api.Stop, VM: "a"})
+	one.start()
+	w.settlesOn("host-1")
+	if vm, _ := w.state.VM("blue", "a"); !vm.Groups.IsZero() {
+		t.Errorf("the VM has come back in the groups %q", vm.Groups)
+	}
+}
+
 // Bug 1506.
 func TestAHeldUpArrivalGivesWayAfterTheHistoryHasPassed(t *testing.T) {
 	w, one, two, _ := newWorld(t)

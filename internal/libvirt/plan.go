@@ -111,7 +111,7 @@ func (r *record) claimOp(host string) (api.Op, error) {
 	switch {
 	case lastKnownIn >= r.reading.epoch(): // it was stopped, and no restore has lost it
 		op.Groups, op.Untracked = r.Groups, r.Untracked
-		if !r.reading.LastGroups.IsZero() {
+		if r.reading.LastOpen || !r.reading.LastGroups.IsZero() {
 			op.Groups, op.Untracked = r.reading.LastGroups, r.reading.LastUntracked
 		}
 	case r.Seen.Epoch == lastKnownIn && r.Seen.Held && !r.Seen.Outdated:

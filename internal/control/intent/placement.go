@@ -50,6 +50,7 @@ func (s *State) PlacementOfStopped(port route.Port, now time.Time) api.Placement
 	if stop := s.ports.lastStop[port]; stop != 0 {
 		e := s.history.at(uint64(stop))
 		p.AgeMillis = e.at.age(now)
+		p.LastOpen = e.groups == nil
 		if e.groups != nil {
 			p.LastGroups, p.LastUntracked = e.groups.names, e.groups.untracked
 		}
