@@ -50,6 +50,7 @@ type agent struct {
 	table     *fib.Table
 	speaker   *speaker.Speaker
 	pinger    *speaker.Pinger
+	podParts  wire.PodJoiner
 	check     selfCheck
 	signed    []byte // this host's address, once a credential has needed it
 	floor     floorFile

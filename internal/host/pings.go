@@ -65,14 +65,14 @@ func (a *agent) takeGroups(m *wire.SignedGroups, from netip.AddrPort) {
 	}
 }
 
-// takeBroughtPod checks the signature as takeAssign does.
-func (a *agent) takeBroughtPod(m *wire.Pod, from netip.AddrPort) {
+// takeBroughtPod checks the signature as takeAssign does. It takes any sender's word, as an agent that has just started knows none.
+func (a *agent) takeBroughtPod(m *wire.PodPart) {
 	a.mu.Lock()
-	_, known := a.table.HostAt(from)
-	news := known && a.speaker.IsNewPod(m.Pod)
+	pod, whole := a.podParts.Take(m)
+	news := whole && a.speaker.IsNewPod(pod)
 	a.mu.Unlock()
-	if news && node.VerifyPod(a.Node.Credentials, m.Pod) == nil {
-		a.takePod(m.Pod)
+	if news && node.VerifyPod(a.Node.Credentials, pod) == nil {
+		a.takePod(pod)
 	}
 }
 
@@ -101,8 +101,8 @@ func (a *agent) TakePing(m wire.Message, from netip.AddrPort) []wire.Message {
 		a.takeGroups(m, from)
 		return nil
 	}
-	if m, ok := m.(*wire.Pod); ok {
-		a.takeBroughtPod(m, from)
+	if m, ok := m.(*wire.PodPart); ok {
+		a.takeBroughtPod(m)
 		return nil
 	}
 	a.takeCheckAnswer(m)

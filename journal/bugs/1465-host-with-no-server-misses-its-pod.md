@@ -15,7 +15,7 @@ Only those servers told a host of its pod ([bug 1255](1255-headless-host-misses-
 ## Fix
 
 A reflector gives the pod's signed statement to the helpers that ping the host, and they answer its pongs with it.
-A statement of over 1,300 bytes is not brought, as it must fit a datagram. That takes a pod whose hosts' ids form hundreds of separate runs.
+That left out an agent that is not ready, and a statement that fits no datagram: see [bug 1701](1701-pod-is-not-always-brought.md).
 
 ## Cost
 

@@ -75,5 +75,5 @@ func takePing(p packet, from netip.AddrPort, router Router, signer *probe.Signer
 func betweenHosts(frame []byte) bool {
 	return wire.Holds[*wire.Ping](frame) || wire.Holds[*wire.Pong](frame) || wire.Holds[*wire.SignedAssign](frame) || wire.Holds[*wire.SignedHost](frame) ||
 		wire.Holds[*wire.Introduction](frame) || wire.Holds[*wire.Credential](frame) || wire.Holds[*wire.HostsUp](frame) ||
-		wire.Holds[*wire.HostedPrefixes](frame) || wire.Holds[*wire.Pod](frame) || wire.Holds[*wire.SignedGroups](frame)
+		wire.Holds[*wire.HostedPrefixes](frame) || wire.Holds[*wire.PodPart](frame) || wire.Holds[*wire.SignedGroups](frame)
 }

@@ -113,10 +113,15 @@ func (p *Pinger) Take(m *wire.Pong) (replies []wire.Message) {
 		return p.takePage(awaited, m.Reached)
 	}
 	awaited.round.reached = append(awaited.round.reached, m.Reached)
-	if !m.Ready {
-		return nil
+	for _, pod := range awaited.round.pods {
+		if !m.HasReport && pod.Hosts.Has(m.Host) {
+			replies = append(replies, wire.PodParts(pod)...)
+		}
 	}
-	replies = p.askForRest(awaited, m.Unwired)
+	if !m.Ready {
+		return replies
+	}
+	replies = append(replies, p.askForRest(awaited, m.Unwired)...)
 	if p.table.NewTo(m.Cursor) {
 		for i := range awaited.round.sender {
 			replies = append(replies, &awaited.round.sender[i])
@@ -125,11 +130,6 @@ func (p *Pinger) Take(m *wire.Pong) (replies []wire.Message) {
 	}
 	for hosts := range slices.Chunk(p.table.JoinedAfter(m.Cursor), wire.MostIntroduced) {
 		replies = append(replies, &wire.Introduction{Hosts: hosts})
-	}
-	for _, pod := range awaited.round.pods {
-		if !m.HasReport && pod.Hosts.Has(m.Host) {
-			replies = append(replies, &wire.Pod{Pod: pod})
-		}
 	}
 	if m.Cursor.Epoch() > p.table.Cursor().Epoch() { // this table may still believe in hosts that have long gone
 		return replies

@@ -102,6 +102,7 @@ const (
 
 	// Level 12:
 	kindSignedGroups
+	kindPodPart
 )
 
 // Encode returns m's frame, at the lowest level that holds all of it.
@@ -288,6 +289,8 @@ func (d *Decoder) blank(k kind) Message {
 		return new(HostedPrefixes)
 	case kindAbsence:
 		return new(Absence)
+	case kindPodPart:
+		return new(PodPart)
 	case kindBundle:
 		return new(Bundle)
 	case kindBegin:

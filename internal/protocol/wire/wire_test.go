@@ -90,6 +90,7 @@ func samples() []Message {
 		&CacheVerdict{true},
 		&HostedPrefixes{7, 1, 1 << 62, []route.HostedPrefix{{Prefix: route.NewPrefix(1, netip.MustParsePrefix("100.64.0.0/16")).With([]route.Key{route.KeyOf(1, 2)}, nil), There: 1}}},
 		&sampleGroups,
+		&PodPart{3, true, []byte("part")},
 	}
 }
 

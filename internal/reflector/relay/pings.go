@@ -24,6 +24,7 @@ type pings struct {
 	helpers   []route.HostID                   // in order
 	fleet     route.HostSet                    // all the hosts that there may be
 	lacking   map[route.HostID]lacking         // only for hosts that are being pinged
+	answered  route.HostSet                    // the same: those that have answered, if only by an echo or before they were ready
 	pages     map[route.HostID]route.Seq       // the same: the From of their next pings, unless zero
 	cursors   map[route.HostID]route.Seq       // the same: those of their last pongs
 	carried   map[route.HostID]carried         // the same: those that are of an earlier epoch, and count all the same
@@ -70,6 +71,11 @@ func (p *pings) send(evidence *liveness.Reachability, sessions []*hostSession, c
 	maps.DeleteFunc(p.carried, func(h route.HostID, _ carried) bool { return !evidence.Suspects(h) })
 	maps.DeleteFunc(p.renewals, func(h route.HostID, _ renewal) bool { return !evidence.Suspects(h) })
 	maps.DeleteFunc(p.groups, func(h route.HostID, _ *groupsTransfer) bool { return !evidence.Suspects(h) })
+	for _, h := range slices.Collect(p.answered.All()) {
+		if !evidence.Suspects(h) {
+			p.answered.Remove(h)
+		}
+	}
 	for _, order := range p.scheduler.Due(evidence, p.helpers, now) {
 		for _, h := range order.Hosts {
 			if due := p.dueRenewal(h); len(due) > 0 {
@@ -95,18 +101,14 @@ func (r *Relay) addStatements(order *liveness.PingOrder) {
 	order.Groups = r.groupsToBring(order.Hosts)
 }
 
-// mostPodBytes fit in a datagram between hosts.
-const mostPodBytes = 1300
-
-// podsToBring returns the pods of those hosts whose agents answer pings. Such a host may reach no
+// podsToBring returns the pods of those hosts that answer pings. Such a host may reach no
 // reflector and no control server, and yet the edges of a pod that it has been put in since.
 func (r *Relay) podsToBring(hosts []route.HostID) (pods []roster.Pod) {
 	for _, h := range hosts {
-		_, answered := r.pings.cursors[h]
-		if !answered || slices.ContainsFunc(pods, func(p roster.Pod) bool { return p.Hosts.Has(h) }) {
+		if !r.pings.answered.Has(h) || slices.ContainsFunc(pods, func(p roster.Pod) bool { return p.Hosts.Has(h) }) {
 			continue
 		}
-		if i := r.pods.list.IndexOf(h); i >= 0 && r.pods.derived[i].hasEdge && len(r.pods.derived[i].frame) <= mostPodBytes {
+		if i := r.pods.list.IndexOf(h); i >= 0 && r.pods.derived[i].hasEdge {
 			pods = append(pods, r.pods.list.Pods[i])
 		}
 	}
@@ -138,6 +140,9 @@ func (r *Relay) signHelper(order liveness.PingOrder) []wire.SignedHost {
 func (h *hostSession) takePingResult(r *Relay, m *wire.PingResult) {
 	for i := range m.Reached {
 		pong := &m.Reached[i]
+		if r.judge.Reachability.Suspects(pong.Host) {
+			r.pings.answered.Add(pong.Host)
+		}
 		if pong.IsEcho() {
 			// The helper vouches that the kernel is of its own epoch, which must be this reflector's.
 			pong.Ready = !r.history.Replaces(route.Checkpoint{Seq: h.progress.Cursor})
