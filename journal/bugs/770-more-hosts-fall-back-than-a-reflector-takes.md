@@ -18,17 +18,18 @@ The cap protects the pods that still have edges. It was a fixed number: what the
 Beyond 4,096, a reflector takes a host that has no feed if it is at most 100 ms behind with its reading, and its link has no queue. Half of its limit on open files is the ceiling.
 
 Handshakes were also held to 500 a second, since [faster ones starved the trunks](../pods.md#when-to-fall-back). But a reflector knows when it has no trunks to protect.
-It now takes 4,096 more a second, up to the number of hosts whose edges it does not hear.
+It now takes 4,096 more a second, up to the number of hosts that it does not hear through their edges.
+At first it counted only the hosts of silent edges, so those that were cut from live ones got in at 500 a second: the last of 40,000 after 18.5 s, by arithmetic. It now counts each host.
+Hosts that are only slow count too, but are let in only while the reflector keeps up.
 
 ## What is left
 
 - **Processors and packets.** A host has no TLS ticket for a reflector that it has never dialled. A third of 40,000 is 13,334 full handshakes in under 3 s, and then 27,000 keepalives a second, which alone nearly fill a link that carries 35,000 packets.
-- **Hosts that are cut from edges which still have their trunks** get in at 500 a second. The reflector cannot tell that from hosts that are only slow. By arithmetic the last of 40,000 gets in after 18.5 s.
 - A reflector that is overloaded takes no more, and sheds none that it took in a quiet time. It sees its link's queue only while there are changes.
 
 ## Test
 
-`TestAReflectorThatKeepsUpTakesEveryHostThatHasNoFeed` and `TestAFleetThatLosesEveryEdgeIsFedInTime`. `TestAFleetThatIsCutFromEveryEdgeIsFedInTime` is expected to fail. All drive only the rule of admission, on a simulated clock.
+`TestAReflectorThatKeepsUpTakesEveryHostThatHasNoFeed`, `TestHostsThatAreCutFromLiveEdgesAreExpectedToFallBack` and `TestAFleetThatLosesEveryEdgeIsFedInTime`. `TestAFleetThatLosesEveryEdgeIsFedInTimeByReflectorsThatAreBehind` is expected to fail. All drive only the rule of admission, on a simulated clock.
 
 In `perch lab up --hosts 13334 --thin 13314 --pods 13 --reflectors 1`, with no VMs, every edge was killed. The reflector fed 10,000 hosts within 2.5 s, and used up to 9 cores. It took no more, since it could open only 20,000 files. That is one run.
 

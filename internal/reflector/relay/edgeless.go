@@ -1,30 +1,18 @@
 package relay
 
-import (
-	"time"
+import "github.com/kestrel-mobile/perch/internal/protocol/liveness"
 
-	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
-)
+// edgeLostAfter is how long a host goes unheard through its edge before it is expected to fall back. It does so a little later.
+const edgeLostAfter = liveness.Keepalive * 3 / 2
 
-// edgeLostAfter is how long an edge goes unheard before its hosts are expected to fall back. One that runs has dialled again by then.
-const edgeLostAfter = liveness.Keepalive
-
-// edgelessHosts returns how many hosts are in pods whose edge for this reflector is lost. It must be called regularly.
-func (r *Relay) edgelessHosts() (hosts int) {
-	heard := make(map[uint32]time.Duration, len(r.paths.edges))
-	for _, e := range r.paths.edges {
-		heard[e.ID] = e.heard
-	}
-	for i, pod := range r.pods.list.Pods {
-		if len(pod.Edges) == 0 {
-			continue
-		}
-		own, _ := pod.EdgeFor(r.name())
-		derived := &r.pods.derived[i]
-		derived.edgeHeard = max(derived.edgeHeard, heard[own.ID])
-		if r.readUntil-derived.edgeHeard >= edgeLostAfter {
-			hosts += pod.Hosts.Len()
+// edgelessHosts returns how many hosts are in pods, and are not heard through their edges: those
+// have failed, or the hosts are cut from them. It follows triageHosts.
+func (r *Relay) edgelessHosts() int {
+	inPods := 0
+	for _, pod := range r.pods.list.Pods {
+		if len(pod.Edges) > 0 {
+			inPods += pod.Hosts.Len()
 		}
 	}
-	return hosts
+	return max(inPods-r.triage.carried, 0)
 }

@@ -25,8 +25,6 @@ type derivedPod struct {
 	frame   []byte // a wire.Pod, which all its hosts share
 	edges   uint64 // its EdgesDigest
 	hasEdge bool   // for this reflector
-
-	edgeHeard time.Duration // when that edge last was: see edgelessHosts
 }
 
 // heldPod is what a host holds of its pod, or has been sent.

@@ -7,6 +7,8 @@ type triage struct {
 	// steady has the hosts for which no step has anything to do: they keep up, were heard lately, and are owed no message.
 	steady route.HostSet
 	others []*hostSession // in order of id
+
+	carried int // how many hosts have lately been heard through their edges
 }
 
 func (r *Relay) triageHosts() {
@@ -14,9 +16,13 @@ func (r *Relay) triageHosts() {
 	clear(t.steady)
 	clear(t.others)
 	t.others = t.others[:0]
+	t.carried = 0
 	for _, h := range r.hosts {
 		if h == nil {
 			continue
+		}
+		if h.edge != nil && r.readUntil-h.heard < edgeLostAfter {
+			t.carried++
 		}
 		heardLately := r.readUntil-h.heard < helperSilence && !r.upward.silent.Has(h.id)
 		owedMessage := r.now >= h.keepaliveAt || h.greetingDue || h.toldUpOnly

@@ -130,10 +130,10 @@ func TestAFleetThatLosesEveryEdgeIsFedInTime(t *testing.T) {
 	})
 }
 
-// The edges still have their trunks, so the reflector does not expect the hosts.
-func TestAFleetThatIsCutFromEveryEdgeIsFedInTime(t *testing.T) {
+// What is left of bug 770.
+func TestAFleetThatLosesEveryEdgeIsFedInTimeByReflectorsThatAreBehind(t *testing.T) {
 	var left int
-	synctest.Test(t, func(*testing.T) { left = fallBack(thirdOfAFleet, 0, 3*time.Second, true) })
+	synctest.Test(t, func(*testing.T) { left = fallBack(thirdOfAFleet, 3*thirdOfAFleet, 3*time.Second, false) })
 	knownbug.Expect(t, knownbug.Bug{ID: "770", Failure: "have no feed after 3 s"}, func() error {
 		if left > 0 {
 			return fmt.Errorf("%d of %d hosts have no feed after 3 s", left, thirdOfAFleet)
