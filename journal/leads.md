@@ -6,7 +6,6 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | Id | What was seen | Next step |
 |---|---|---|
 | U1 | Live hosts were called down while 40,000 hosts started | Repeat it with thin hosts |
-| U4, U49 | One pod lost its edges, and other pods changed feeds together. A slow reflector kept its hosts for 12 s | Stagger the switches of `chooseFeed` |
 | U6 | `start-burst` at 40,000 hosts had 800 late changes with no fault. A second run had none | Profile it |
 | U14 | 55 of 159,129 packets for a prefix were dropped, in the audit's `cuts` with seed 1203 | Run it again |
 | U17 | Routes of an absent agent's VMs after all reflectors lose their disks. A restart alone loses none: `TestAHostThatStartsAfterAllReflectorsHaveRestartedReachesAnAbsentAgentsVMs` | Have helpers vouch for the routes that they hold |
@@ -19,7 +18,7 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | U52 | A trace by address walks its tenant's VMs under the lock that writes need | With 400,000 VMs it took 23 to 40 ms on a crowded machine, which breaks no deadline. Walk a copy |
 | M4 | At 4,000 hosts and five servers, 5,164 probes were lost after a loss of power, two emptied disks and a split | Rule out the recorder |
 | 782 | Marked fixed, but the audit's `edges-flicker` has failed since | Run it five times |
-| 1001, 1002 | Fixed in commits that were lost. 1002 may be a needless dial in the scenario `edge-lost`; nothing is known of 1001 | Loop `edge-lost` under load |
+| 1001 | Fixed in commits that were lost. Nothing is known of it | None |
 | | `devices-come-and-go-during-a-listing` failed one run of two after the fix of bug 1481. A restarted agent still asks Linux once about each port before its first plan | Time `Read` while devices come and go |
 | | A host's census now has its VMs' groups, and 87a1b11d's does not | Restore while hosts of both releases are headless |
 | | A VM in no group is tracked, cannot be made `untracked`, and each new flow takes a lock of the whole host. The one loss that was found is [bug 1622](bugs/1622-open-vms-answers-are-dropped.md) | Time an open UPF with many flows |

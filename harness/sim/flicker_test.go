@@ -60,3 +60,42 @@ func playWithSlowEdges(t *testing.T, slowDown func(*world)) {
 		return w.verdict(seed)
 	})
 }
+
+// Bug 782 again. At one thaw an echo gets through in both directions, but the answers to the
+// assignments that come with it do not. At the next, the edges may read nothing of what hosts have sent.
+func TestEdgesThatFlickerUnevenlyGetNoHostCalledDown(t *testing.T) {
+	playSeeds(t, func(seed uint64, trace io.Writer) error {
+		if seed%6 != 0 && trace == nil {
+			return nil
+		}
+		w := newWorld(seed, 3, 3, trace)
+		w.hasPods = true
+		w.setUp()
+		w.run(2*convergeWithin + w.upTo(time.Second))
+		for _, h := range w.hosts {
+			h.reading.delay = 5 * time.Millisecond
+		}
+		frozen := 800*time.Millisecond + w.upTo(190*time.Millisecond)
+		for range 8 {
+			thaw := w.now + frozen
+			deaf := w.IntN(2) == 0
+			for _, e := range w.edges {
+				e.frozenUntil = thaw
+				if deaf {
+					e.deafUntil = thaw + frozen
+				}
+			}
+			for range 6 {
+				w.write()
+			}
+			for range 20 {
+				w.run(frozen / 20)
+				if up := w.controls[0].tally.Up().Len(); up != len(w.hosts) {
+					w.failf("only %d hosts are up", up)
+				}
+			}
+			w.run(time.Millisecond + w.upTo(4*time.Millisecond))
+		}
+		return w.verdict(seed)
+	})
+}

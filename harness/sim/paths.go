@@ -46,6 +46,7 @@ func (p *directPath) review(dial func()) {
 		dial()
 	case !knock:
 		p.speaker.FallingBack(p.now)
+		p.fallbacks++
 		dial()
 	case p.linked(p.node, p.to.node):
 		p.logf("%s finds the port of %s open", p.name, p.to.name)

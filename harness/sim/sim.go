@@ -61,6 +61,8 @@ type world struct {
 	refreshes     int  // that hosts have sent
 	unwatched     bool // there are too many addresses to check each after every message
 
+	fallbacks int // dials of a reflector by hosts in pods
+
 	cacheOutcomes map[speaker.CacheOutcome]int // of the hosts that have become ready, if nodes have disks
 
 	truth truth

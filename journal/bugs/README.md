@@ -347,6 +347,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [970](970-program-is-refused-on-an-older-kernel.md) | an older kernel refuses the program of an agent that has only its unit's capabilities | fixed |
 | [971](971-forbidden-packets-under-faults.md) | forbidden packets pass while groups change under faults | fixed |
 | [1000](1000-emulated-guest-panics.md) | the emulated guest now and then panics, and fails CI | fixed |
+| [1002](1002-needless-dial-when-one-edge-is-lost.md) | a host dials a reflector though one of its edges works | fixed |
 | [1100](1100-packets-cross-tenants.md) | a packet goes on with another port's tenant | fixed |
 | [1101](1101-late-checksum-behind-an-extension-header.md) | a port in a group drops honest SCTP and ICMPv6 that have an extension header | fixed |
 | [1102](1102-saved-ruleset-turns-ids-round.md) | loading a saved ruleset lets a stopped VM be heard again | fixed |
@@ -421,7 +422,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1260](1260-client-hides-a-202.md) | the Go client hides that the wait for a tenant's /64 ran out | fixed |
 | [1261](1261-gaps-in-openapi.md) | the OpenAPI document lacks /v1/ca, and a null if_match | fixed |
 | [1262](1262-console-traces-another-prefix.md) | the console traces another prefix than the one that was chosen | fixed |
-| [1263](1263-large-frame-keeps-a-host-on-slow-edges.md) | hosts stay on slow edges while a large frame trickles in | open |
+| [1263](1263-large-frame-keeps-a-host-on-slow-edges.md) | hosts stay on slow edges while a large frame trickles in | fixed |
 | [1300](1300-no-bird-after-a-boot.md) | a gateway that is set up from the package has no BIRD after any boot | fixed |
 | [1301](1301-hangup-ends-a-gateway.md) | SIGHUP ends `perch gateway` | fixed |
 | [1302](1302-gateway-overrides-birds-operator.md) | `perch gateway` undoes `birdc disable`, and cancels BIRD's undo timer | fixed |
@@ -489,6 +490,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1700](1700-leaver-mixes-groups-and-rules.md) | the host that a VM is leaving gives it its old groups with newer rules | fixed |
 | [1701](1701-pod-is-not-always-brought.md) | a host with no server misses its new pod if its agent has restarted, or the pod's ids are scattered | fixed |
 | [1702](1702-stopped-open-vm-regains-a-group.md) | a VM that was stopped in no group comes back in the groups of its domain's metadata | fixed |
+| [1680](1680-a-fleet-changes-feeds-all-at-once.md) | when one pod loses its edges, the whole fleet changes feeds at once | fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | partly fixed |
 | [P4](P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

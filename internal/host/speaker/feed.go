@@ -1,6 +1,7 @@
 package speaker
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
@@ -17,6 +18,11 @@ const (
 	// holdDown keeps a host from going straight back to a feed that failed it.
 	holdDown = 5 * time.Second
 
+	// Any reflector can feed smallFleet hosts by itself. In a larger fleet each host puts up with a feed
+	// that is behind for a time of its own, of up to longestPatience at largeFleet hosts: see patience.
+	smallFleet, largeFleet = 4096, 4 * smallFleet
+	longestPatience        = 2 * liveness.Keepalive
+
 	none = -1
 )
 
@@ -28,6 +34,10 @@ type feed struct {
 	began     route.Seq // the cursor that the host subscribed with
 	trial     time.Duration
 	stayUntil time.Duration // before which it is not left merely for a preferred one
+
+	// missed is a seq that another reflector has said was due, and that the feed had not reached at missedAt.
+	missed   route.Seq
+	missedAt time.Duration
 }
 
 // Feed returns the name of the reflector that carries the feed, if any does.
@@ -49,6 +59,29 @@ func (s *Speaker) feedReached() route.Seq {
 // The table may have, with a standby's backup feed, but that does not last.
 func (s *Speaker) feedIsBehind(due route.Seq) bool {
 	return due > max(s.feed.began, s.sessions[s.feed.from].reached)
+}
+
+// feedStaysBehind takes another reflector's word on what is due, and reports whether the feed has failed
+// to bring some such seq for as long as the host's patience. So it measures the feed's delay, and not how long that has lasted.
+func (s *Speaker) feedStaysBehind(due route.Seq, now time.Duration) bool {
+	if !s.feedIsBehind(due) {
+		return false
+	}
+	if !s.feedIsBehind(s.feed.missed) {
+		s.feed.missed = due
+		s.feed.missedAt = now
+	}
+	return now-s.feed.missedAt >= s.patience()
+}
+
+// patience differs between hosts, so a slow reflector loses hosts in proportion to its delay. If all left at
+// once, the reflector that they chose would be slower still, and the fleet would go round from one to the next.
+func (s *Speaker) patience() time.Duration {
+	fleet := cmp.Or(s.table.FleetSize(), int(s.history.LastHost)) // with no table, it knows only how far the ids go
+	beyondSmall := min(max(fleet, smallFleet), largeFleet) - smallFleet
+	longest := longestPatience * time.Duration(beyondSmall) / (largeFleet - smallFleet)
+	const steps = 61 // a prime, so that they do not follow the hosts' preferences
+	return longest * time.Duration(s.self%steps) / steps
 }
 
 // feedLeftHostBehind reports whether the feed has fallen silent before it brought the table as far as due.
@@ -81,7 +114,7 @@ func (s *Speaker) chooseFeed(now time.Duration) {
 			s.feed.stayUntil = now + holdDown
 		case s.isQuickerThanFeed(candidate, now):
 			s.feed.stayUntil = now + holdDown
-		case s.feedIsBehind(candidate.latest.Due) && now-s.feed.since >= s.trial():
+		case s.feedStaysBehind(candidate.latest.Due, now) && now-s.feed.since >= s.trial():
 			if now >= s.feed.stayUntil {
 				s.feed.trial = 0
 			}
@@ -108,6 +141,7 @@ func (s *Speaker) switchFeed(to int, now time.Duration) {
 	}
 	s.feed.from, s.feed.since = to, now
 	s.feed.began = s.table.Cursor()
+	s.feed.missed = 0
 	s.headlessOwed.restart()
 	s.askNewFeed(s.sessions[to])
 	s.subscribe(s.sessions[to])

@@ -142,7 +142,7 @@ func (s *Speaker) DirectWait(id uint32, now time.Duration) time.Duration {
 	if !s.isFallback(reflector) {
 		return max(s.MoveWait(id, now), s.FirstDialWait(id, now))
 	}
-	if needless := max(s.feedTrusted(now), s.hearsFor(reflector, now)); needless > 0 {
+	if needless := max(s.feedTrusted(now), s.standbyTrusted(now), s.hearsFor(reflector, now)); needless > 0 {
 		// A timer that is a little late lets the reflector that the host prefers go first.
 		return needless + time.Duration(s.rank(reflector))*5*time.Millisecond
 	}
@@ -154,6 +154,19 @@ func (s *Speaker) DirectWait(id uint32, now time.Duration) time.Duration {
 		until = max(until, s.paths.fellBackAt+fallbackGap)
 	}
 	return max(until-now, 0)
+}
+
+// standbyTrusted returns for how much longer a host whose feed has failed can count on another session. It switches at that one's next keepalive.
+func (s *Speaker) standbyTrusted(now time.Duration) (longest time.Duration) {
+	if !s.ready || s.feed.from == none || s.sessions[s.feed.from].edge == Direct || s.hearsFor(s.feed.from, now) > 0 {
+		return 0
+	}
+	for i, session := range s.sessions {
+		if session != nil && s.couldFeed(i, now) {
+			longest = max(longest, session.worksFor(now))
+		}
+	}
+	return longest
 }
 
 // FallingBack notes that the host is about to dial a reflector for which IsFallback is true.
@@ -185,10 +198,12 @@ func (s *Speaker) EdgeWait(id uint32, now time.Duration) time.Duration {
 	if !s.HasSession(id) || s.sessions[s.index(id)].edge != Direct {
 		return 0
 	}
+	direct := s.sessions[s.index(id)]
+	wait := direct.worksFor(now)
 	if !slices.ContainsFunc(s.sessions, func(other *session) bool { return other != nil && other.isSlow(now) }) {
-		return 0
+		wait = min(wait, direct.keepUntil-now)
 	}
-	return max(s.hearsFor(s.index(id), now), 0)
+	return max(wait, 0)
 }
 
 // Hears reports whether the host's session with a reflector works, so that no direct one may take its place.
@@ -231,11 +246,15 @@ func (s *Speaker) ConnectVia(id, edge uint32, link wire.Link, now time.Duration)
 	case edge == Direct && s.isFallback(reflector) && s.hearsFor(reflector, now) > 0:
 		link.Abort(errOtherPath)
 	default:
-		if s.sessions[reflector] != nil {
+		old := s.sessions[reflector]
+		if old != nil {
 			s.endSession(reflector, errOtherPath, now)
 		}
 		s.Connect(id, link, now)
 		s.sessions[reflector].edge = edge
+		if edge == Direct && old != nil && old.frameIsLate(now) {
+			s.sessions[reflector].keepUntil = now + holdDown
+		}
 	}
 }
 
@@ -264,7 +283,7 @@ func (s *Speaker) reviewPaths(now time.Duration) {
 	}
 	for i, session := range s.sessions {
 		// One that is about to move to its edge is left to do that.
-		if session != nil && session.edge == Direct && (s.paths.changedAt == 0 || now-s.paths.changedAt >= roster.LeaveGrace) {
+		if session != nil && session.edge == Direct && now >= session.keepUntil && (s.paths.changedAt == 0 || now-s.paths.changedAt >= roster.LeaveGrace) {
 			s.endSession(i, errOtherPath, now)
 		}
 	}

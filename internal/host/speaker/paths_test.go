@@ -37,8 +37,10 @@ func podOf(name string, version uint64, edges ...uint32) roster.Pod {
 }
 
 // newPodded returns a host that is ready, and has a session with each reflector by its pod's path.
-func newPodded(t *testing.T, pod roster.Pod) *podded {
-	h := &podded{Speaker: New(3, fib.New(3, 0), rosterOf(0, 1, 2, 3)), t: t, now: time.Minute, links: map[uint32]*pathLink{}}
+func newPodded(t *testing.T, pod roster.Pod) *podded { return newPoddedAs(t, 3, pod) }
+
+func newPoddedAs(t *testing.T, id route.HostID, pod roster.Pod) *podded {
+	h := &podded{Speaker: New(id, fib.New(id, 0), rosterOf(0, 1, 2, 3)), t: t, now: time.Minute, links: map[uint32]*pathLink{}}
 	h.HoldPod(pod)
 	for i := range 3 {
 		h.connect(uint32(i+1), h.edgeFor(i))

@@ -56,12 +56,15 @@ func (session *session) worksFor(now time.Duration) time.Duration {
 	if session.edge != Direct {
 		left = min(left, session.roundTrip.timeLeft(now))
 	}
+	if session.frameDue != 0 {
+		left = min(left, session.frameDue-now)
+	}
 	return left
 }
 
 // isSlow reports whether a session's edge holds its messages up, or lately has.
 func (session *session) isSlow(now time.Duration) bool {
-	return session.edge != Direct && (session.roundTrip.timeLeft(now) <= 0 || now < session.roundTrip.lateUntil)
+	return session.edge != Direct && (session.roundTrip.timeLeft(now) <= 0 || now < session.roundTrip.lateUntil || session.frameIsLate(now))
 }
 
 // sendKeepalives sends each reflector the progress of a tick, unless it is overloaded, and has just said that it has yet to read an earlier tick's.
@@ -80,7 +83,9 @@ func (s *Speaker) sendKeepalives(now time.Duration) {
 	}
 }
 
-// isQuickerThanFeed reports whether the feed's edge is slow, and another session is not, and has as much to give.
+// isQuickerThanFeed reports whether the feed's edge is slow or silent, and another session is not, and has as much to give.
 func (s *Speaker) isQuickerThanFeed(other *session, now time.Duration) bool {
-	return s.ready && s.sessions[s.feed.from].isSlow(now) && !other.isSlow(now) && other.worksFor(now) > 0 && other.reached >= s.feedReached()
+	feed := s.sessions[s.feed.from]
+	fails := feed.isSlow(now) || feed.edge != Direct && feed.worksFor(now) <= 0
+	return fails && (s.ready || feed.frameIsLate(now)) && !other.isSlow(now) && other.worksFor(now) > 0 && other.reached >= s.feedReached()
 }

@@ -1,11 +1,9 @@
 package speaker
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
@@ -55,19 +53,45 @@ func TestAHostDoesNotBlameItsEdgesForAReflectorsLag(t *testing.T) {
 	h.expect("-! -! -!")
 }
 
+// trickle lets time go by, in which only parts of frames come from some reflectors, and keepalives from others.
+func (h *podded) trickle(d time.Duration, from []uint32, heard ...uint32) {
+	for end := h.now + d; h.now < end; {
+		for _, reflector := range from {
+			h.Arriving(reflector, h.now)
+		}
+		h.pass(100*time.Millisecond, heard...)
+	}
+}
+
+// Bug 1263.
 func TestAHostLeavesEdgesOnWhichALargeFrameTricklesIn(t *testing.T) {
 	h := newPodded(t, podOf("east", 1, 11, 12, 13))
-	knownbug.Expect(t, knownbug.Bug{ID: "1263", Failure: "still waits"}, func() error {
-		for end := h.now + 3*time.Second; h.now < end; {
-			h.Tick(h.now)
-			h.now += 100 * time.Millisecond
-			for reflector := range uint32(3) {
-				h.Arriving(reflector+1, h.now)
-			}
-			if min(h.DirectWait(1, h.now), h.DirectWait(2, h.now), h.DirectWait(3, h.now)) <= 0 {
-				return nil
-			}
-		}
-		return errors.New("after 3 s the host still waits for its edges")
-	})
+	h.trickle(800*time.Millisecond, []uint32{1}, 2, 3)
+	h.trickle(200*time.Millisecond, []uint32{1, 2, 3})
+	h.expect("11 12 13")
+	h.trickle(100*time.Millisecond, []uint32{1, 2, 3})
+	h.expect("11! 12! 13!")
+
+	h.connect(2, Direct)
+	if h.Feed() != "2" {
+		t.Fatalf("the feed is from %q", h.Feed())
+	}
+	h.trickle(time.Minute, []uint32{2}, 1, 3) // the host's own link is the narrow one
+	h.expect("11 direct 13")
+	if h.EdgeWait(2, h.now) <= 0 {
+		t.Error("the host would go back to its edge with half a frame")
+	}
+	h.pass(holdDown, 1, 2, 3)
+	h.expect("11 - 13")
+}
+
+func TestOneNarrowEdgeMakesNoHostFallBack(t *testing.T) {
+	h := newPodded(t, podOf("east", 1, 11, 12, 13))
+	for range 30 {
+		h.trickle(100*time.Millisecond, []uint32{1}, 2, 3)
+		h.expect("11 12 13")
+	}
+	if h.Feed() == "1" {
+		t.Error("the host has stayed with the narrow edge")
+	}
 }

@@ -39,6 +39,7 @@ type Speaker struct {
 	tickedAt     route.Seq // the cursor at the last Tick
 	headlessOwed headlessOwed
 	overdue      overdue
+	longFrames   longFrames
 
 	belief   liveness.Belief
 	verdicts []*wire.Verdicts // in the order of the sessions
@@ -89,6 +90,10 @@ type session struct {
 	announced  lastAnnouncement
 	roundTrip  roundTrip
 	unread     bool // the reflector is sent nothing at this tick: see sendKeepalives
+	// frameDue is when the long frames that are coming through the session's edge should have ended. It is zero if none is coming.
+	frameDue time.Duration
+	// keepUntil is the time before which a direct session is not given up for an edge.
+	keepUntil time.Duration
 	held
 }
 
@@ -171,6 +176,7 @@ func (s *Speaker) Arriving(id uint32, now time.Duration) {
 	}
 	from.heard = now
 	from.roundTrip.since = now // the echo waits behind that message
+	s.longFrames.arriving(from, now)
 	if now-from.spoke >= liveness.Silence && s.verdicts[reflector] != nil {
 		from.shelved, s.verdicts[reflector] = s.verdicts[reflector], nil
 	}
@@ -238,6 +244,7 @@ func (s *Speaker) Receive(id uint32, m wire.Message, now time.Duration) error {
 	case *wire.Keepalive:
 		from.latest, from.reached = *m, max(from.reached, m.Cursor)
 		from.roundTrip.take(m, now)
+		s.longFrames.keepalive(from)
 		s.paths.noteLoad(id, m.Overloaded, now)
 		s.floorFromAll()
 		s.chooseFeed(now)
