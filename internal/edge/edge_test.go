@@ -273,14 +273,23 @@ func TestAHostWithHalfAFrameLosesItsConnectionWithTheTrunk(t *testing.T) {
 	r := newRig(t)
 	reflector := r.acceptTrunk()
 	conn := r.begin(r.line(1), 1)
+	reading, stopWaiting := context.WithCancel(t.Context())
+	conn.Arriving = stopWaiting
+	var host sync.WaitGroup
+	host.Go(func() {
+		defer stopWaiting()
+		if m, err := fromReflector(conn); err == nil || errors.Is(err, session.ErrSuspended) {
+			t.Errorf("the host got %T, %v", m, err)
+		}
+	})
 	reflector.with(1, func(h *heard) {
 		h.Queue(frameOf(8 << 20))
 		reflector.end.Flush(0) // the first pieces
+		reflector.conn.Flush()
+		<-reading.Done() // or the close could overtake them all
 		reflector.conn.Abort(errors.New("stopping"))
 	})
-	if m, err := fromReflector(conn); err == nil || errors.Is(err, session.ErrSuspended) {
-		t.Errorf("the host got %T, %v", m, err)
-	}
+	host.Wait()
 }
 
 func TestAHostIsToldWhyItIsRefused(t *testing.T) {

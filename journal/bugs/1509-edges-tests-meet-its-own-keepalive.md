@@ -23,3 +23,10 @@ Those two.
 ## Cost
 
 None.
+
+## Second reading
+
+Both are as strict as before. The played reflector sends no keepalive to a host, and the edge's own have a lag of 0.5 s or more, so no other frame is passed over.
+
+`TestAHostWithHalfAFrameLosesItsConnectionWithTheTrunk` failed again under load, with `the session is suspended`. By reading, the trunk's close had overtaken all pieces of the frame, and the edge was then right to keep the connection.
+The test now ends the trunk only once the host has a part of the frame.
