@@ -28,15 +28,22 @@ type stages struct {
 
 // next waits until the first of some ops may be saved, and returns how many may.
 func (s *stages) next(ctx context.Context, ops []intent.Op) int {
-	ops, mayWait := s.cut(ctx, ops)
-	if mayWait && intent.ConcernGroups(ops) {
+	return s.nextWith(ctx, ops, s.prepare)
+}
+
+func (s *stages) nextWith(ctx context.Context, ops []intent.Op, prepare func(context.Context, []intent.Op)) int {
+	stage, mayWait := s.cut(ctx, ops)
+	if mayWait && intent.ConcernGroups(stage) {
 		began := time.Now()
 		limited, cancel := context.WithTimeout(ctx, stagePatience-s.waited)
 		defer cancel()
-		s.prepare(limited, ops)
+		prepare(limited, stage)
 		s.waited += time.Since(began)
 	}
-	return len(ops)
+	if s.waited >= stagePatience { // the rest would follow with no wait, and only cost another commit
+		return len(ops)
+	}
+	return len(stage)
 }
 
 // cut returns the next stage. That is all the ops, unless the request has time for three more stages like the last.

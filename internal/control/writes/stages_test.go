@@ -29,3 +29,15 @@ func TestABatchIsCutIntoOnlyAsManyStagesAsItHasTimeFor(t *testing.T) {
 		})
 	}
 }
+
+// Bug 1703.
+func TestABatchWhoseFirstWaitRunsOutIsSavedInOneCommit(t *testing.T) {
+	regroup := intent.Op{Op: api.Op{Verb: api.SetGroups, Tenant: "blue"}}
+	ops := []intent.Op{regroup, regroup, regroup}
+	if n := new(stages).nextWith(t.Context(), ops, func(context.Context, []intent.Op) {}); n != 1 {
+		t.Errorf("after a quick wait, the stage has %d ops", n)
+	}
+	if n := new(stages).nextWith(t.Context(), ops, func(ctx context.Context, _ []intent.Op) { <-ctx.Done() }); n != len(ops) {
+		t.Errorf("after a wait that ran out, the stage has %d ops", n)
+	}
+}
