@@ -270,6 +270,38 @@ func TestAResetThatBothEndsIgnoreLeavesAConnectionItsLife(t *testing.T) {
 	}
 }
 
+// Bug 1623. No path here has had an INIT, and both ends test each.
+func TestAFurtherPathOfAnAssociationComesUp(t *testing.T) {
+	t.Parallel()
+	const heartbeat, heartbeatAck = 4, 5
+	s := newSecuredSite(t, 2)
+	s.rules = modelRules{1: {allOut}, 2: {{Direction: route.In}}, 3: {{Direction: route.In}, allOut}}
+	client, gateway := s.add(0, 1), s.add(1, 3)
+	gateway.untracked = true
+	chunk := func(m message, kind uint8) []byte {
+		m.chunk = kind
+		return m.whole(s.payload())
+	}
+	for _, server := range []*member{s.add(1, 2), s.add(1), gateway} {
+		c := talk{s, client, server, message{from: client.at(4, 40000), to: server.at(4, 38412), protocol: policy.SCTP}}
+		s.expect(false, "the server's heartbeat", server, client, chunk(c.request.reversed(), heartbeat))
+		s.expect(false, "an answer to no heartbeat", server, client, chunk(c.request.reversed(), heartbeatAck))
+		s.expect(true, "the client's heartbeat", client, server, chunk(c.request, heartbeat))
+		s.expect(true, "its answer", server, client, chunk(c.request.reversed(), heartbeatAck))
+		c.answers(true, "on the new path")
+	}
+
+	// A heartbeat revives no forbidden association that either host knows.
+	c := s.open(s.add(0), s.add(1, 3), policy.SCTP, 38412)
+	s.putIn(c.server, 1)
+	for _, when := range []string{"after its rule has gone", "after its server has lost the flow"} {
+		s.expect(true, "a heartbeat "+when, c.server, c.client, chunk(c.request.reversed(), heartbeat))
+		s.expect(false, "its answer "+when, c.client, c.server, chunk(c.request, heartbeatAck))
+		c.asks(false, when)
+		s.loseFlows(c.server)
+	}
+}
+
 // Bug 1130.
 func TestAConnectionThatNoHostKnowsGoesOnUnderARuleWithNoPort(t *testing.T) {
 	t.Parallel()

@@ -26,6 +26,7 @@ type message struct {
 
 	extensions []uint8 // of IPv6, behind any fragment header
 	flags      uint8   // more of TCP's
+	chunk      uint8   // the type of SCTP's first, unless the message opens
 }
 
 func icmpOf(addr netip.Addr) uint8 {
@@ -55,7 +56,7 @@ func (m message) body(payload []byte) (b []byte, next uint8) {
 	case m.protocol == policy.TCP:
 		b = append(b, 0, 0, 0, 1, 0, 0, 0, 1, 5<<4, pick(0x02, 0x10)|m.flags, 1, 0, 0, 0, 0, 0)
 	case m.protocol == policy.SCTP:
-		b = append(b, 0, 0, 0, 1, 0, 0, 0, 0, pick(1, 0), 0, 0, 4)
+		b = append(b, 0, 0, 0, 1, 0, 0, 0, 0, pick(1, m.chunk), 0, 0, 4)
 	case m.protocol == policy.ICMP:
 		b = slices.Concat([]byte{pick(8, 0), 0, 0, 0}, b)
 	case m.protocol == policy.ICMPv6:

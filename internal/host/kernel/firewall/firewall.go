@@ -76,6 +76,8 @@ const (
 	finishes                  // its sender has no more to say
 	resets                    // it ends the connection
 	acknowledges              // a TCP segment that is no reset
+	testsPath                 // SCTP's HEARTBEAT, with which each further path of an association begins
+	confirmsPath              // its HEARTBEAT ACK
 	isError                   // an ICMP error, and the Tuple is that of the packet which it quotes
 	noFlow                    // any other ICMP but a ping
 	firstFragment             // of several

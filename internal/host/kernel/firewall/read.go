@@ -117,8 +117,8 @@ func (b builder) setPorts(ip packet.IP, header *transport, arrivesIf route.Direc
 }
 
 func (b builder) readTransport(ip packet.IP, header *transport) {
-	const fin, syn, rst, ack = 0x01, 0x02, 0x04, 0x10          // RFC 9293 §3.1
-	const init, initAck, abort, shutdownComplete = 1, 2, 6, 14 // RFC 9260 §3.2
+	const fin, syn, rst, ack = 0x01, 0x02, 0x04, 0x10                                         // RFC 9293 §3.1
+	const init, initAck, heartbeat, heartbeatAck, abort, shutdownComplete = 1, 2, 4, 5, 6, 14 // RFC 9260 §3.2
 	q := b.q
 	note := func(c bpf.Cond, fact int) { b.If(c, func() { b.add(&q.facts, fact) }) }
 	b.setPorts(ip, header, route.In)
@@ -140,6 +140,8 @@ func (b builder) readTransport(ip packet.IP, header *transport) {
 	b.If(bpf.Eq(&q.flow.Protocol, policy.SCTP), func() {
 		note(bpf.Eq(&header.chunkType, init), opens)
 		note(bpf.In(&header.chunkType, init, initAck), handshake)
+		note(bpf.Eq(&header.chunkType, heartbeat), testsPath)
+		note(bpf.Eq(&header.chunkType, heartbeatAck), confirmsPath)
 		note(bpf.In(&header.chunkType, abort, shutdownComplete), resets)
 	})
 	b.If(bpf.Eq(&q.flow.Protocol, ip.ICMP()), func() {
