@@ -59,7 +59,11 @@ func (s *State) BeginRestoredEpoch(epoch route.Epoch) {
 	seq, tenant := epoch.RestoredStart()
 	next := &NextEpoch{seq, s.vms.Clone()}
 	next.Prepare()
+	ends := append(s.knownEpochEnds(), s.lastSharedSeq())
 	s.Begin(next)
+	if s.level == level.L11 {
+		s.markEpochEnds(ends)
+	}
 	s.tenantIDs.note(tenant)
 	s.SkipHosts(s.lostHosts())
 }
@@ -68,8 +72,8 @@ func (s *State) BeginRestoredEpoch(epoch route.Epoch) {
 func (s *State) Begin(next *NextEpoch) {
 	seq := next.start
 	epoch := seq.Epoch()
-	if s.level >= level.L12 && s.lost == (route.Checkpoint{}) { // after a rollback, a lower seq may be of another history
-		s.epochEnds = append(slices.Clip(s.epochEnds), s.Seq())
+	if s.level >= level.L12 {
+		s.epochEnds = append(s.knownEpochEnds(), s.lastSharedSeq())
 	}
 	s.tenantIDs.used = nil
 	s.SkipHosts(s.lostHosts() * uint32(epoch-s.Epoch()))

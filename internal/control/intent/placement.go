@@ -44,7 +44,7 @@ func (s *State) Placement(tenant, name string, now time.Time) (api.Placement, ti
 // PlacementOfStopped is Placement for a VM that is gone. It tells when the VM with a port stopped, if that is known.
 func (s *State) PlacementOfStopped(port route.Port, now time.Time) api.Placement {
 	p := api.Placement{Epoch: uint8(s.Epoch())}
-	for _, seq := range s.epochEnds {
+	for _, seq := range s.knownEpochEnds() {
 		p.EpochEnds = append(p.EpochEnds, uint64(seq))
 	}
 	if stop := s.ports.lastStop[port]; stop != 0 {

@@ -99,8 +99,8 @@ type header struct {
 
 	tenantIDs tenantIDs
 	hostIDs   hostIDs
-	branches  route.Branches // of this epoch
-	sums      route.Sums     // likewise
+	branches  route.Branches // of this epoch, after any that endMarker has made
+	sums      route.Sums     // of this epoch
 	oldSums   oldSums        // likewise
 	edits     route.Seq      // see [route.Checkpoint]
 	// lost is a checkpoint that some node holds and this history lacks, or zero.
