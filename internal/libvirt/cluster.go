@@ -21,6 +21,7 @@ import (
 
 // A cluster is the part of the API that a follower calls. Each call shows the tickets of its interfaces.
 type cluster interface {
+	epoch() route.Epoch // as far as the host's agent knows
 	placement(context.Context, Interface) (api.Placement, error)
 	// heldUp is for how long the domain has been here.
 	atomic(ctx context.Context, ops []api.Op, interfaces []Interface, heldUp time.Duration) ([]api.Result, error)
@@ -78,6 +79,8 @@ func (c *controls) followRoster() (newEpoch bool, err error) {
 	c.current.Store(next)
 	return old != nil && next.epoch() != old.epoch(), nil
 }
+
+func (c *controls) epoch() route.Epoch { return c.current.Load().epoch() }
 
 func (c *controls) placement(ctx context.Context, i Interface) (api.Placement, error) {
 	current := c.current.Load()

@@ -14,6 +14,7 @@ import (
 // compare makes the writes that a domain's state calls for.
 func (f *follower) compare(ctx context.Context) error {
 	defer f.save()
+	f.recallDepartures()
 	if err := f.observe(); err != nil {
 		return err
 	}
@@ -44,7 +45,7 @@ func (f *follower) compare(ctx context.Context) error {
 	if err := errors.Join(err, f.park(ctx)); err != nil {
 		return err
 	}
-	f.records = slices.DeleteFunc(f.records, func(r *record) bool { return !r.named && !r.isOn(f.host) })
+	f.endRecords()
 	return nil
 }
 
@@ -143,7 +144,7 @@ func (f *follower) abandoned() (abandoned []*record, err error) {
 		waited = 0
 	}
 	for _, r := range f.records {
-		if !r.isOn(f.host) || !r.isAbandoned(f.presence, waited) {
+		if !r.isOn(f.host) || r.PutBack || !r.isAbandoned(f.presence, waited) {
 			continue
 		}
 		l, err := f.link(r.Port)

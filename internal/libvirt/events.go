@@ -105,7 +105,7 @@ func (d *domains) compareAll(ctx context.Context) error {
 	for _, domain := range all {
 		d.followerOf(ctx, domain, missed).nudge()
 	}
-	for _, domain := range d.machine.memory.domains() {
+	for _, domain := range append(d.machine.memory.domains(), d.machine.memory.departedDomains(d.controls.epoch())...) {
 		unheard := d.followers[domain.UUID] == nil // It has gone while the service was away.
 		f := d.followerOf(ctx, domain, missedNone)
 		f.hint(func(h *hints) { h.switchedOff = h.switchedOff || unheard })

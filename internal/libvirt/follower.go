@@ -293,6 +293,8 @@ func (f *follower) takeInterfaces(interfaces []Interface) {
 		}
 		f.records[at].Interface = i
 		f.records[at].named = true
+		f.records[at].Departed = false
+		f.records[at].PutBack = false
 	}
 }
 

@@ -86,6 +86,25 @@ func TestAnArrivalThatNobodyTimedUndoesNoPark(t *testing.T) {
 	w.settlesOn("parked", "host-1")
 }
 
+// Bug 1663.
+func TestAnArrivalThatNobodyTimedUndoesNoMove(t *testing.T) {
+	w, one, two, _ := newWorld(t)
+	before := node.ReadAttachments(one.dir)
+	one.stopService()
+	one.destroy()
+	one.start()
+	w.pass(5)
+	two.start()
+	w.pass(3)
+	w.do(api.Op{Verb: api.Move, VM: "a", Host: "host-3"})
+	w.pass(5)
+	if err := before.Save(one.dir); err != nil { // as the agent was away too
+		t.Fatal(err)
+	}
+	one.startService()
+	w.settlesOn("host-3", "host-2")
+}
+
 // Bug 1192.
 func TestADomainThatArrivesBeforeTheServicesFirstRunIsTaken(t *testing.T) {
 	for name, agent := range map[string]func(*node.Attachments){

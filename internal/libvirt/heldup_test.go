@@ -1,11 +1,14 @@
 package libvirt
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/harness/knownbug"
+	"github.com/kestrel-mobile/perch/internal/control/intent"
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
@@ -24,42 +27,100 @@ var cuts = map[string]func(*testHost){
 	"it has restarted":     (*testHost).restartBehindACut,
 }
 
+// override halts the cluster, as servers do that have started from disks which lack its last change, and then begins a new epoch.
+func (w *world) override() {
+	var disk bytes.Buffer
+	_, err := w.state.Snapshot().WriteTo(&disk)
+	w.do(api.Op{Verb: api.Start, VM: "lost", Host: "host-3"})
+	lost := w.state.Lineage().Checkpoint
+	w.tellAgents()
+	if err == nil {
+		w.state, err = intent.Restore(&disk)
+	}
+	if err != nil {
+		w.Fatal(err)
+	}
+	w.state.Apply(intent.Command{At: w.time(), Branch: &intent.NewBranch{ID: uint64(w.now)}})
+	w.state.Apply(intent.Command{At: w.time(), Claim: &lost})
+	if w.state.Halted() == nil {
+		w.Fatal("the cluster has not halted")
+	}
+	w.state.BeginEpoch(w.state.Epoch() + 1)
+	for _, h := range w.hosts {
+		h.woken = true
+	}
+}
+
+// behindEachNewEpoch runs a test for each way in which the first host can be cut off while an epoch ends.
+func behindEachNewEpoch(t *testing.T, test func(w *world, newEpoch func())) {
+	restore := func(w *world) { w.backUp()() }
+	for how, c := range map[string]struct {
+		level    level.Level
+		newEpoch func(*world)
+	}{"a restore": {level.Highest, restore}, "a restore at level 11": {level.L11, restore}, "an override": {level.Highest, (*world).override}} {
+		for name, cutOff := range cuts {
+			t.Run(how+", and "+name, func(t *testing.T) {
+				w, one, _, _ := newWorldAt(t, c.level)
+				cutOff(one)
+				test(w, func() { c.newEpoch(w) })
+			})
+		}
+	}
+}
+
 // Bug 1504.
 func TestAHostThatIsBehindTheBackupTakesNoVM(t *testing.T) {
-	for name, cutOff := range cuts {
-		t.Run(name, func(t *testing.T) {
-			w, one, two, _ := newWorld(t)
-			cutOff(one)
-			two.start()
-			w.pass(3)
-			w.do(api.Op{Verb: api.Park, VM: "a"})
-			w.backUp()()
-			one.cut = false
-			w.settlesOn("parked", "host-2")
-		})
-	}
+	behindEachNewEpoch(t, func(w *world, newEpoch func()) {
+		w.hosts[1].start()
+		w.pass(3)
+		w.do(api.Op{Verb: api.Park, VM: "a"})
+		newEpoch()
+		w.hosts[0].cut = false
+		w.settlesOn("parked", "host-2")
+	})
 }
 
 // Bug 1504.
 func TestAStopThatIsInTheBackupIsNotUndone(t *testing.T) {
-	for name, cutOff := range cuts {
-		t.Run(name, func(t *testing.T) {
-			w, one, _, _ := newWorld(t)
-			cutOff(one)
-			w.do(api.Op{Verb: api.Stop, VM: "a"})
-			w.backUp()()
-			w.backUp()()
-			one.cut = false
-			w.settlesOn("missing", "host-1")
-		})
+	behindEachNewEpoch(t, func(w *world, newEpoch func()) {
+		w.do(api.Op{Verb: api.Stop, VM: "a"})
+		newEpoch()
+		newEpoch()
+		w.hosts[0].cut = false
+		w.settlesOn("missing", "host-1")
+	})
+}
+
+// Bug 1662.
+func TestATransientDomainThatEndedAfterTheBackupIsParkedAgain(t *testing.T) {
+	for _, l := range []level.Level{level.L11, level.Highest} {
+		for putBack, want := range map[string]string{"never": "parked", "before the backup": "host-1", "after the restore": "host-1"} {
+			t.Run(fmt.Sprintf("level %d, put back %s", l, putBack), func(t *testing.T) {
+				w, one, _, _ := newWorldAt(t, l)
+				restore := w.backUp()
+				one.destroy()
+				one.exists = false
+				w.settlesOn("parked")
+				if putBack == "before the backup" {
+					w.do(api.Op{Verb: api.Move, VM: "a", Host: "host-1"})
+					restore = w.backUp()
+				}
+				restore()
+				if putBack == "after the restore" {
+					w.do(api.Op{Verb: api.Move, VM: "a", Host: "host-1"})
+				}
+				one.startService()
+				w.settlesOn(want, "parked")
+			})
+		}
 	}
 }
 
-func TestAStopThatIsInABackupOfLevel11IsNotUndone(t *testing.T) {
+func TestAStopBeforeAnOverrideAtLevel11IsNotUndone(t *testing.T) {
 	w, one, _, _ := newWorldAt(t, level.L11)
 	one.cut = true
 	w.do(api.Op{Verb: api.Stop, VM: "a"})
-	w.backUp()()
+	w.override()
 	one.cut = false
 	w.pass(3)
 	knownbug.Expect(t, knownbug.Bug{ID: "1504", Failure: "host-1 host-1"}, func() error {

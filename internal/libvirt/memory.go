@@ -29,8 +29,9 @@ type memory struct {
 	log    *slog.Logger
 	warned sync.Once
 
-	mu    sync.Mutex
-	texts map[virt.UUID][]byte
+	mu         sync.Mutex
+	texts      map[virt.UUID][]byte
+	departures []departure // oldest first
 }
 
 type savedDomain struct {
@@ -39,7 +40,7 @@ type savedDomain struct {
 }
 
 func openMemory(dir string, log *slog.Logger) *memory {
-	m := &memory{dir: dir, log: log, texts: map[virt.UUID][]byte{}}
+	m := &memory{dir: dir, log: log, texts: map[virt.UUID][]byte{}, departures: readDepartures(dir)}
 	m.warnOf(node.Writable(dir, "--node-dir"))
 	files, _ := os.ReadDir(dir) // Writable has reported any failure
 	for _, file := range files {

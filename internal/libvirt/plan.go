@@ -84,11 +84,11 @@ func (r *record) placedSinceArrival() bool {
 	if r.Claim == found || r.Claim == undated { // Any park may have. An earlier service would have taken the VM of a domain that is found.
 		return r.isOnNoHost() && age != nil || r.reading.ByHost && r.Claim == found
 	}
-	waited := r.reading.asked - r.Arrived
-	if r.isOnNoHost() {
-		waited += r.Doubt
+	waited := r.reading.asked - r.Arrived + r.Doubt
+	if age == nil { // A backup of level 11 has no times.
+		return waited > promptly && r.Behind
 	}
-	return age != nil && waited > promptly && time.Duration(*age)*time.Millisecond < waited
+	return waited > promptly && time.Duration(*age)*time.Millisecond < waited
 }
 
 // claimOp returns the write for a claim whose verdict is take, or whose VM Perch lacks. A move is for the very VM that

@@ -26,6 +26,10 @@ type record struct {
 	Overtaken bool
 	// Migrating says that the domain was paused for a migration, while this host had the VM.
 	Migrating bool
+	// Behind says that the claim is from before a restore, whose backup may have changes of the VM that this host never heard of.
+	Behind bool
+	// Departed says that the record had ended, and a new epoch has brought it back. PutBack says that its VM is then to be left where it is.
+	Departed, PutBack bool
 
 	named   bool     // the domain's metadata names the interface
 	reading *reading // from the last comparison. For a domain that migrates here, that is when the migration began
@@ -107,6 +111,7 @@ func (r *record) beginClaim(c claim, arrived time.Duration) {
 	r.Doubt = 0
 	r.Overtaken = false
 	r.Migrating = false
+	r.Behind = false
 }
 
 func (r *record) endClaim() {
@@ -119,7 +124,9 @@ func (r *record) endClaim() {
 func (r *record) learn(host string, answer reading, lastList func(route.Epoch) node.HostVMs) {
 	r.reading = &answer
 	newEpoch := answer.epoch() > r.Seen.Epoch
-	if newEpoch {
+	if newEpoch && r.Departed {
+		r.PutBack = r.outlastsDeparture()
+	} else if newEpoch {
 		r.recall(answer.epoch(), lastList)
 	}
 	if vm := r.vm(); vm != nil {
@@ -147,6 +154,7 @@ func (r *record) recall(now route.Epoch, lastList func(route.Epoch) node.HostVMs
 	}
 	// If the last change that this host knows of was kept, it is the host that is behind.
 	if r.reading.hasKept(max(r.Seen.Seq, list.Seqs[r.Port])) {
+		r.Behind = r.Behind || r.Seen.Held && r.Claim == arrival
 		r.Seen.Held = false
 	}
 	if r.Seen.Held && (r.Claim == noClaim || r.Claim == guard) {

@@ -84,7 +84,7 @@ func Run(ctx context.Context, cfg Config) error {
 // followAgent reads the files that the agent keeps, and reports whether a new epoch has begun.
 func (s *service) followAgent() (newEpoch bool, err error) {
 	if newEpoch, err = s.controls.followRoster(); err == nil {
-		s.machine.followList(s.controls.current.Load().epoch())
+		s.machine.followList(s.controls.epoch())
 	}
 	return newEpoch, err
 }

@@ -311,6 +311,8 @@ func (h *testHost) DomainGetState(virt.Domain, uint32) (state, reason int32, err
 
 var errCut = errors.New("no control server answered")
 
+func (h *testHost) epoch() route.Epoch { return h.world.state.Epoch() }
+
 func (h *testHost) placement(_ context.Context, i Interface) (api.Placement, error) {
 	if h.cut {
 		return api.Placement{}, errCut

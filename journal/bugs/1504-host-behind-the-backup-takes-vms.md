@@ -14,14 +14,15 @@ A host claimed whatever it had last seen itself holding, as if its view were alw
 
 ## Fix
 
-From level 12 the intent has the last seq that it kept of each earlier epoch. A host claims a VM only if the last change that it knows of is later. After a rollback that seq proves nothing, and is left out.
+From level 12 the intent has the last seq that it kept of each earlier epoch. A host claims a VM only if the last change that it knows of is later. After a rollback it is the seq at which the servers began a branch that the lost history lacks.
 
 A tester then showed that an arrival which is held up through a stop and a restore still started the VM. A VM that is gone, though the host's last change of it was kept, now needs an admin's start.
 
+A snapshot of level 11 has no field for that seq, so a restore puts it in the list of branches, where 87a1b11d carries it along. That level has no times either. So an arrival that was held up through such a restore gives way if the VM has left the host.
+
 ## What is left
 
-A snapshot of level 11 has no room for that seq, as 87a1b11d must read it. So the bug stays for a backup of that level, and after a halt. `TestAStopThatIsInABackupOfLevel11IsNotUndone` is expected to fail.
-The seq could travel in the roster, and a host could show its checkpoint in place of a seq. Neither was built.
+An override at level 11. Every server applies that for itself, and one of 87a1b11d would keep no seq, so their states would differ. `TestAStopBeforeAnOverrideAtLevel11IsNotUndone` is expected to fail.
 
 ## Test
 
