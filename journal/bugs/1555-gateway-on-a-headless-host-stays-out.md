@@ -1,6 +1,6 @@
 # Bug 1555: a gateway on a headless host cannot come back
 
-State: open
+State: fixed
 
 Found by a tester, as a lead.
 
@@ -11,17 +11,16 @@ A gateway's host was headless while its router went and returned. It stayed out.
 ## Cause
 
 To add a VM on a headless host to a prefix gets 409 `host_down`, as that host's kernel may not let it send from the prefix ([bug 781](781-prefix-changes-behind-a-headless-host.md)).
-That is right if the gateway left before the agent did. If it left later, the kernel still has it, but the log does not keep which VMs an absent host's copy has.
+That is right if the gateway left before the agent did. If it left later, the kernel still has it, but the log did not keep which VMs an absent host's copy has.
 
-## Possible fixes
+## Fix
 
-Neither of these has been tried. The log could keep the VMs that leave a prefix while their host is absent, and take those back.
-Or such a gateway could stay as a standby. But a tenant cannot read that a host is headless, and a standby with no router would share the flows of other standbys.
+From level 12 the log keeps the VMs that leave a prefix while their host is absent, until that host is back. A put with `despite_headless` takes those back, and a gateway asks for that.
 
-## What to do
+## Cost
 
-Start the host's agent, or move the VM. The gateway then joins by itself.
+One record for each such VM and prefix. A gateway that left before its host was known to be headless is still refused, as nobody can tell whether the kernel heard of that.
 
 ## Test
 
-`TestAGatewayOnAHeadlessHostComesBack` in `harness/traffic` is expected to fail, as is `gateway/gateway-on-a-headless-host-comes-back`.
+`TestAGatewayOnAHeadlessHostComesBack` in `harness/traffic`, `TestAVMReturnsToAPrefixOnlyWhileItsAbsentHostStillHasItThere`, and `gateway/gateway-on-a-headless-host-comes-back`.

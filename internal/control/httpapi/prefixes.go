@@ -39,7 +39,7 @@ type (
 			Via     given[api.List] `json:"via" nullable:"false" doc:"The names of up to 48 VMs of the tenant, which share the prefix's flows. With no VM here or in standby, its packets are dropped."`
 			Standby []string        `json:"standby,omitempty" doc:"Up to 16 more, which get its flows while none in via can."`
 
-			DespiteHeadless bool `json:"despite_headless,omitempty" doc:"Takes some of a headless host's VMs out, where that would get 409. The other VMs on that host go on sending to them. Needs level 12."`
+			DespiteHeadless bool `json:"despite_headless,omitempty" doc:"Takes some of a headless host's VMs out, or puts back one that left while it was headless, where that would get 409. The other VMs on that host go on sending as before. Needs level 12."`
 		}
 	}
 	deletePrefix struct {

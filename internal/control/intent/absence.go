@@ -19,6 +19,7 @@ func (s *State) decideAbsence(next route.Absence) {
 		gone.RemoveAll(s.absence.Hosts)
 		s.wantSumsFor(gone)
 		s.absence = next
+		s.pruneFormerMembers()
 	}
 }
 
@@ -26,6 +27,7 @@ func (s *State) decideAbsence(next route.Absence) {
 func (s *State) forgetAbsence() {
 	if s.absence.Number != 0 {
 		s.absence = route.Absence{Number: s.absence.Number + 1}
+		s.pruneFormerMembers()
 	}
 }
 

@@ -42,3 +42,29 @@ func (s *State) park(t *tenant, op Op) (receipt, *api.Problem) {
 	s.place(v, 0)
 	return s.record(t, v.name, change, true), nil
 }
+
+// HostsLeft returns a search for the hosts that some changes have taken VMs from, each with the seq that did it. For a VM
+// that was parked before its change, that is the park. What the history lacks is long past. Writes need not wait for the search.
+func (s *State) HostsLeft(changes []route.Seq) (search func() []route.Placement) {
+	history := s.history.view()
+	return func() (left []route.Placement) {
+		wasParked := map[route.Key]route.Seq{}
+		for _, seq := range changes {
+			if uint64(seq) < history.first || uint64(seq) >= history.next {
+				continue
+			}
+			if e := history.at(uint64(seq)); e.From == 0 && e.parked {
+				wasParked[e.Key] = seq
+			} else if e.From != 0 && e.From != e.To {
+				left = append(left, route.Placement{Seq: seq, Host: e.From})
+			}
+		}
+		for seq := history.next - 1; len(wasParked) > 0 && seq >= history.first; seq-- {
+			if e := history.at(seq); e.parked && e.From != 0 && e.Seq < wasParked[e.Key] {
+				left = append(left, route.Placement{Seq: e.Seq, Host: e.From})
+				delete(wasParked, e.Key)
+			}
+		}
+		return left
+	}
+}

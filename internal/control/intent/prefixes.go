@@ -56,6 +56,7 @@ func (s *State) putPrefix(t *tenant, op Op) (receipt, *api.Problem) {
 		}
 	}
 	s.giveAliases(t, names, s.headless.Len() == 0) // a headless host hears of prefixes, but not of aliases
+	s.noteFormerMembers(t, old, p)
 	s.replacePrefix(t, old, p)
 	return prefixReceipt(p, p.seq), nil
 }
@@ -127,6 +128,7 @@ func (s *State) deletePrefix(t *tenant, op Op) (receipt, *api.Problem) {
 // leavePrefixes comes just before a VM's stop, or the next VM at its address would inherit its flows.
 // A prefix that is left with nobody stays, and drops its packets.
 func (s *State) leavePrefixes(t *tenant, v vm) {
+	s.forgetFormerMember(v.Key)
 	if t.memberships == 0 {
 		return
 	}

@@ -221,3 +221,55 @@ func TestAPrefixIsTracedAtAnAddressThatFollowsIt(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1555.
+func TestAVMReturnsToAPrefixOnlyWhileItsAbsentHostStillHasItThere(t *testing.T) {
+	setAbsent := func(s *State, hosts ...route.HostID) {
+		next := route.Absence{Number: s.absence.Number + 1}
+		for _, h := range hosts {
+			next.Hosts.Add(h)
+		}
+		s.Apply(Command{Absence: next})
+	}
+	via := func(vms string) api.Op { return setPrefix("pool", "100.64.0.0/16", vms, "") }
+	for name, c := range map[string]struct {
+		meanwhile      func(*State)
+		isDown, isBack bool
+	}{
+		"nothing happens":   {meanwhile: func(*State) {}, isBack: true},
+		"another host goes": {meanwhile: func(s *State) { setAbsent(s, 1, 3) }, isBack: true},
+		"the host is down":  {meanwhile: func(*State) {}, isDown: true},
+		"the host was back": {meanwhile: func(s *State) { setAbsent(s); setAbsent(s, 1) }},
+		"the VM has moved":  {meanwhile: func(s *State) { do(s, vmOp(api.Move, 1, "host-3")); setAbsent(s, 1, 3) }},
+		"a new epoch began": {meanwhile: func(s *State) { s.BeginEpoch(1); setAbsent(s, 1) }},
+	} {
+		s := withVMs(3)
+		raise(s, level.L12)
+		do(s, via("vm-1 vm-2"))
+		setAbsent(s, 1)
+		do(s, via("vm-2"))
+		c.meanwhile(s)
+		s = must(Restore(bytes.NewReader(written(s.Snapshot()))))
+		back := Command{Ops: []Op{{Op: via("vm-1 vm-2")}}}
+		back.Ops[0].DespiteHeadless = true
+		if c.isDown {
+			back.Down.Add(1)
+		}
+		if err := s.Apply(back).Results[0].Err(); c.isBack && err != nil || !c.isBack && api.CodeOf(err) != api.CodeHostDown {
+			t.Errorf("%s: the put got %v", name, err)
+		}
+	}
+}
+
+// Bug 1666.
+func TestAChangeOfAParkedVMNeedsTheHostThatItLeft(t *testing.T) {
+	for _, next := range []api.Op{vmOp(api.Stop, 1, ""), vmOp(api.Move, 1, "host-3")} {
+		s := withVMs(3)
+		park := route.Seq(do(s, vmOp(api.Park, 1, "")).VM.Seq)
+		do(s, vmOp(api.Park, 2, ""))
+		left := s.HostsLeft([]route.Seq{route.Seq(do(s, next).VM.Seq)})()
+		if !slices.Equal(left, []route.Placement{{Host: 1, Seq: park}}) {
+			t.Errorf("a wait for a %s needs %v", next.Verb, left)
+		}
+	}
+}

@@ -13,7 +13,7 @@ import (
 // A headless host's copy of a prefix stays as it was. Other hosts tell it which of its VMs are to get the
 // packets, but only the VMs in its own copy may send from the prefix. This file says which hosts a write depends on.
 
-// newMembers returns the running VMs that a put_prefix names, and that its prefix does not have yet.
+// newMembers returns the running VMs that a put_prefix names, and that their hosts' copies of its prefix lack.
 func (s *State) newMembers(op api.Op) (added []vm) {
 	t := s.tenants[op.Tenant]
 	if t == nil {
@@ -21,7 +21,7 @@ func (s *State) newMembers(op api.Op) (added []vm) {
 	}
 	old, exists := s.prefixes.byName.Get(prefixNamed(t, op.Name))
 	for _, name := range slices.Concat(op.Via.Items(), op.Standby.Items()) {
-		if v, found := s.findVM(t, name); found && !v.isParked() && !(exists && old.Has(v.Key)) {
+		if v, found := s.findVM(t, name); found && !v.isParked() && !(exists && old.Has(v.Key)) && !s.mayReturn(op, v, old) {
 			added = append(added, v)
 		}
 	}
@@ -55,8 +55,9 @@ func (s *State) MisledHosts(op api.Op) []route.HostID {
 		}
 	}
 	had, has := s.choices(t, before), s.choices(t, after)
+	added := s.newMembers(op)
 	isNew := func(name string) bool {
-		return !slices.Contains(before.via, name) && !slices.Contains(before.standby, name)
+		return slices.ContainsFunc(added, func(v vm) bool { return v.name == name })
 	}
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(has)), func(h route.HostID) bool {
 		if op.DespiteHeadless { // which needs level 12, at which every sender tells a headless host which VM it chose

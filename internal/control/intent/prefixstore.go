@@ -36,11 +36,16 @@ type membership struct {
 	prefix route.PrefixID
 }
 
+func (a membership) isBefore(b membership) bool {
+	return cmp.Or(cmp.Compare(a.vm, b.vm), cmp.Compare(a.prefix, b.prefix)) < 0
+}
+
 // A prefixStore holds every tenant's prefixes. They are many, so unlike other objects they are in trees, whose clones cost nothing.
 type prefixStore struct {
 	byID        *btree.BTreeG[*prefix]
 	byName      *btree.BTreeG[*prefix] // by tenant, and then by name
 	memberships *btree.BTreeG[membership]
+	former      *btree.BTreeG[formerMember]
 }
 
 func newPrefixStore() prefixStore {
@@ -49,14 +54,13 @@ func newPrefixStore() prefixStore {
 		byName: btree.NewG(treeDegree, func(a, b *prefix) bool {
 			return cmp.Or(cmp.Compare(a.ID.Tenant(), b.ID.Tenant()), cmp.Compare(a.name, b.name)) < 0
 		}),
-		memberships: btree.NewG(treeDegree, func(a, b membership) bool {
-			return cmp.Or(cmp.Compare(a.vm, b.vm), cmp.Compare(a.prefix, b.prefix)) < 0
-		}),
+		memberships: btree.NewG(treeDegree, membership.isBefore),
+		former:      btree.NewG(treeDegree, func(a, b formerMember) bool { return a.isBefore(b.membership) }),
 	}
 }
 
 func (ps prefixStore) clone() prefixStore {
-	return prefixStore{ps.byID.Clone(), ps.byName.Clone(), ps.memberships.Clone()}
+	return prefixStore{ps.byID.Clone(), ps.byName.Clone(), ps.memberships.Clone(), ps.former.Clone()}
 }
 
 func (ps prefixStore) add(t *tenant, p *prefix) {

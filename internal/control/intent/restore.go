@@ -137,6 +137,7 @@ func RestoreWith(r io.Reader, workers Workers) (*State, error) {
 			s.ports.retired.ReplaceOrInsert(p)
 		})
 		c.each(func() { s.restorePrefix(c, &past.names) })
+		s.restoreFormerMembers(c)
 		s.restoreGroupSets(c)
 	}
 	if err := c.end(); err != nil {

@@ -153,6 +153,9 @@ func (snap *Snapshot) WriteTo(w io.Writer) (written int64, err error) {
 			flushAbove(bufferSize)
 		}
 	}
+	if c.since(level.L12, snap.prefixes.former.Len() > 0) {
+		list(c, new(slices.Collect(all(snap.prefixes.former))), (*coder).formerMember)
+	}
 	if c.since(level.L11, snap.groups.byID.Len() > 0) {
 		number(c, new(snap.groups.byID.Len()))
 		for g := range all(snap.groups.byID) {

@@ -49,14 +49,15 @@ func (w *Writer) awaitHere(ctx context.Context, ops []api.Op, reply intent.Reply
 	if !w.machine.Await(ctx, reply.Seq) {
 		return false
 	}
-	var left []route.Placement
-	w.machine.Read(func(state *intent.State) {
-		for i, r := range reply.Results {
-			if r.VM != nil && ops[i].Verb != api.Start {
-				left = append(left, hostLeftAt(route.Seq(r.VM.Seq), state)...)
-			}
+	var changes []route.Seq
+	for i, r := range reply.Results {
+		if r.VM != nil && ops[i].Verb != api.Start {
+			changes = append(changes, route.Seq(r.VM.Seq))
 		}
-	})
+	}
+	var search func() []route.Placement
+	w.machine.Read(func(state *intent.State) { search = state.HostsLeft(changes) })
+	left := search()
 	return w.fleet.Await(ctx, reply.Seq) && w.awaitPorts(ctx, ops, reply.Results, left) && w.awaitPrefixHosts(ctx, reply.Results) && w.awaitGroupHosts(ctx, ops, reply.Results)
 }
 
@@ -99,15 +100,6 @@ func (w *Writer) awaitPrefixHosts(ctx context.Context, results []api.Result) boo
 		}
 	}
 	return true
-}
-
-// hostLeftAt returns the host that a change took a VM from, if there is one. A change that the history lacks is long past.
-func hostLeftAt(seq route.Seq, state *intent.State) []route.Placement {
-	changes, _ := state.Since(seq-1, 1)
-	if len(changes) == 0 || changes[0].Seq != seq || changes[0].From == 0 || changes[0].From == changes[0].To {
-		return nil
-	}
-	return []route.Placement{{Seq: seq, Host: changes[0].From}}
 }
 
 // placementOf returns a start or a move as its host now knows it. A change of groups, a move to the
