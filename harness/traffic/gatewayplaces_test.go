@@ -2,8 +2,6 @@ package traffic
 
 import (
 	"errors"
-	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -80,6 +78,7 @@ func TestAGatewayThatIsParkedWithNoAPIAnnouncesNothing(t *testing.T) {
 	b.talk("once it was back")
 }
 
+// Bug 1555.
 func TestAGatewayOnAHeadlessHostComesBack(t *testing.T) {
 	b := newTwoGateways(t)
 	b.fault(lab.Kill, "host-1")
@@ -87,13 +86,46 @@ func TestAGatewayOnAHeadlessHostComesBack(t *testing.T) {
 	b.setUplink(b.one, "down")
 	b.awaitMembers("blue", "default", b.two)
 	b.setUplink(b.one, "up")
-	b.within(patience, "the gateway had its router again", func() bool { return strings.Contains(b.run(b.one.guest, "ip route show table 112"), "default via") })
-	knownbug.Expect(t, knownbug.Bug{ID: "1555", Failure: "is still out"}, func() error {
-		for began := time.Now(); time.Since(began) < withdrawal; time.Sleep(100 * time.Millisecond) {
-			if p, err := b.client.Prefix(t.Context(), "blue", "default"); err == nil && slices.Contains(p.Via, "gw-1") {
-				return nil
+	b.awaitMembers("blue", "default", b.one, b.two)
+	b.setUplink(b.two, "down")
+	b.awaitOnly(b.one)
+	b.talk("by the gateway that had come back")
+}
+
+// Bug 1660.
+func TestAGatewayThatMayBeCutOffIsALastResort(t *testing.T) {
+	b := newTwoGateways(t)
+	b.catchUp()
+	b.run(b.router, "ip rule add priority 1 iif %s to %v blackhole", b.one.uplink, b.ip(stranger))
+	routes := b.TempDir() + "/routes"
+	b.shell("host-1", "ip route save >%s; ip link set eth0 down", routes)
+	b.awaitRoute("blue", ipv4.cidr, b.two)
+	b.awaitHost("host-1", "down")
+	b.talk("with a gateway's host cut off")
+
+	b.birdc(b.two, "disable uplink")
+	b.awaitRoute("blue", ipv4.cidr, b.one)
+	b.birdc(b.two, "enable uplink")
+	b.shell("host-1", "ip link set eth0 up; ip route restore <%s", routes)
+	b.awaitRoute("blue", ipv4.cidr, b.one, b.two)
+}
+
+func TestAGatewayWithNoRouterIsLeftWhileTheServersAreAway(t *testing.T) {
+	b := newTwoGateways(t)
+	b.catchUp()
+	b.fault(lab.Kill, "control-1")
+	b.setUplink(b.one, "down")
+	b.awaitRoute("blue", ipv4.cidr, b.two)
+	const failure = "flows still go to the gateway that has no router"
+	knownbug.Expect(t, knownbug.Bug{ID: "1661", Failure: failure}, func() error {
+		for began, passed := time.Now(), 0; passed < 40; passed++ {
+			if _, err := b.try("blue/vm", "curl -sf -o /dev/null -m 0.5 http://%v/", internet); err != nil {
+				if time.Since(began) > convergence {
+					return errors.New(failure)
+				}
+				passed = 0
 			}
 		}
-		return errors.New("the gateway has its router again, and is still out of the prefix")
+		return nil
 	})
 }

@@ -29,11 +29,12 @@ type bird struct {
 	configured bool // This process has had BIRD read the file. From then on BIRD does so unasked, whenever it starts.
 }
 
-// protocols is the included file's text for one family: the suffix, the channel, the main table, announcedTable and routersTable.
+// protocols is the included file's text for one family: the suffix, the channel, the main table, announcedTable, routersTable and lastResortHops.
 const protocols = `
 # The routes to announce, which perch gateway puts into a table of Linux's.
 %[2]s table perch_announced%[1]s;
-protocol kernel perch%[1]s { kernel table %[4]d; learn; %[2]s { table perch_announced%[1]s; import all; export none; preference 210; }; }
+filter perch_origin%[1]s { if defined(krt_hoplimit) && krt_hoplimit = %[6]d then bgp_origin = ORIGIN_INCOMPLETE; accept; } # a last resort
+protocol kernel perch%[1]s { kernel table %[4]d; learn; %[2]s { table perch_announced%[1]s; import filter perch_origin%[1]s; export none; preference 210; }; }
 protocol pipe perch_announced_pipe%[1]s { table %[3]s; peer table perch_announced%[1]s; import all; export none; }
 
 # All other routes, for its connections to the API.
@@ -51,7 +52,7 @@ func (b *bird) writeFile() error {
 	}
 	text := "# perch gateway writes this file.\n"
 	for _, f := range []family{ipv4, ipv6} {
-		text += fmt.Sprintf(protocols, f.suffix, f.channel, f.master, announcedTable, routersTable)
+		text += fmt.Sprintf(protocols, f.suffix, f.channel, f.master, announcedTable, routersTable, lastResortHops)
 	}
 	return replaceFile(b.file, []byte(text))
 }

@@ -96,17 +96,20 @@ func (g *gateway) takeOwnRole(ctx context.Context, exit int, limit role) error {
 		g.tenant.Places[p.Prefix] = p
 		g.unsaved = true
 	}
+	if limit < member { // It joins nothing on its way out.
+		limit = min(limit, roleIn(g.tenant.Exits[exit], g.VM))
+	}
 	return g.setRole(ctx, exit, g.VM, min(p.Given, limit))
 }
 
 var errOutdated = errors.New("the prefix has changed since it was read")
 
 // setRole names the version that it replaces, so no gateway undoes another's write.
-// Any exit but the first keeps its last VM: that may serve it with no router, and to leave it empty would help nobody.
+// Any exit but the first keeps its last VM, in its role: that may serve it with no router, and to leave it empty would help nobody.
 func (g *gateway) setRole(ctx context.Context, exit int, vm string, r role) error {
 	have := g.tenant.Exits[exit]
 	want := with(have, vm, r)
-	if roleIn(have, vm) == r || exit > 0 && len(vmsOf(want)) == 0 {
+	if roleIn(have, vm) == r || exit > 0 && r < roleIn(have, vm) && len(vmsOf(have)) == 1 {
 		return nil
 	}
 	undoNote := func() {}
@@ -115,7 +118,7 @@ func (g *gateway) setRole(ctx context.Context, exit int, vm string, r role) erro
 	}
 	put := api.Op{Verb: api.PutPrefix, Tenant: g.Tenant, Name: have.Name, CIDR: have.CIDR.String(),
 		Via: api.ListOf(want.Via...), Standby: api.ListOf(want.Standby...), IfMatch: have.Seq}
-	result, err := g.putDespiteHeadless(ctx, put, r < roleIn(have, vm))
+	result, err := g.putDespiteHeadless(ctx, put)
 	g.unsaved = true
 	status := api.StatusOf(err)
 	if status == http.StatusPreconditionFailed || api.CodeOf(err) == api.CodeHostDown {

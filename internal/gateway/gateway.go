@@ -143,12 +143,20 @@ func (g *gateway) run(ctx context.Context, changed notices) error {
 		case <-ctx.Done():
 			return g.stop()
 		}
-		for range len(changed.parks) {
-			if g.inwardVMs[<-changed.parks] {
-				g.stale = true
-			}
+		for range len(changed.vms) {
+			g.noteVM(<-changed.vms)
 		}
 	}
+}
+
+// noteVM takes another VM's park, return or stop. A read would miss a stop if the VM has started again at its address.
+func (g *gateway) noteVM(n vmNotice) {
+	endsGateway := n.stopped && g.tenant.Gateways[n.name].IsValid()
+	if endsGateway {
+		delete(g.tenant.Gateways, n.name)
+		delete(g.tenant.Peers, n.name)
+	}
+	g.stale = g.stale || endsGateway || g.inwardVMs[n.name]
 }
 
 // isIdle reports whether this is the gateway for IPv6, and the tenant is not known to want one.
@@ -167,10 +175,16 @@ func (g *gateway) refresh(ctx context.Context) (err error) {
 // notices carry what the stream of changes has said to one family's gateway.
 type notices struct {
 	stale chan struct{} // the tenant must be read again
-	parks chan string   // VMs that were parked, or brought back; that matters only for one in a prefix
+	vms   chan vmNotice
 }
 
-func newNotices() notices { return notices{make(chan struct{}, 1), make(chan string, 256)} }
+// A vmNotice says that a VM was parked, brought back or stopped. That matters only for a gateway, or a VM in a prefix.
+type vmNotice struct {
+	name    string
+	stopped bool
+}
+
+func newNotices() notices { return notices{make(chan struct{}, 1), make(chan vmNotice, 256)} }
 
 func (n notices) noteStale() {
 	select {
@@ -179,9 +193,9 @@ func (n notices) noteStale() {
 	}
 }
 
-func (n notices) notePark(vm string) {
+func (n notices) noteVM(vm vmNotice) {
 	select {
-	case n.parks <- vm:
+	case n.vms <- vm:
 	default:
 		n.noteStale()
 	}
@@ -199,9 +213,9 @@ func watch(ctx context.Context, client *api.Client, config Config, changed ...no
 		_ = client.Watch(ctx, api.Watch{Tenant: config.Tenant, Connected: func(string, uint64) { notify() }, Change: func(r api.Record) error {
 			if r.Verb == api.PutPrefix || r.Verb == api.DeletePrefix || r.VM == config.VM {
 				notify()
-			} else if r.Verb == api.Park || r.Verb == api.Move && r.From == "" {
+			} else if r.Verb == api.Stop || r.Verb == api.Park || r.Verb == api.Move && r.From == "" {
 				for _, n := range changed {
-					n.notePark(r.VM)
+					n.noteVM(vmNotice{r.VM, r.Verb == api.Stop})
 				}
 			}
 			return nil
@@ -223,8 +237,8 @@ func (g *gateway) step(limit role) error {
 	}
 	notListening := g.talkToPeers(g.fitFor(limit))
 	err := g.followAPI(ctx, limit)
-	if err == nil {
-		err = errors.Join(g.checkHost(ctx), g.answerPeers(ctx), g.demoteSilentPeers(ctx))
+	if !g.stale {
+		err = errors.Join(err, g.checkHost(ctx), g.answerPeers(ctx), g.demoteSilentPeers(ctx))
 	}
 	return errors.Join(notListening, err, g.checkPort(), g.setRoutes(limit == member), g.save())
 }
@@ -314,6 +328,8 @@ func (g *gateway) hearPeers() {
 			g.hearState(m)
 		case m.word == removed:
 			g.hearRemoval(m.place)
+		case m.word == gone:
+			g.hearDeparture(m)
 		case m.word == left && g.tenant.lists(g.VM):
 			g.tenant.Exits[0] = with(g.tenant.Exits[0], g.VM, out)
 			g.unsaved = true
@@ -356,6 +372,7 @@ func (g *gateway) setRoutes(hasRouter bool) error {
 	if !hasRouter || !g.tenant.lists(g.VM) || g.isCutOff() {
 		served = nil
 	}
+	g.announced.setLastResort(g.mayBeCutOff())
 	changed, notAnnounced := g.announced.set(g.device, served)
 	if changed || g.rescanDue {
 		g.rescanDue = g.bird.rescan(g.family) != nil // hasRouter reports what is wrong with BIRD

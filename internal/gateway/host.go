@@ -18,9 +18,10 @@ const askEvery = 2 * speakEvery
 
 // ownHost is what a gateway knows of the host that its VM is on.
 type ownHost struct {
-	down    bool
-	sound   []netip.Addr // the gateways whose hosts were not down, by the same answer
-	askedAt time.Time
+	down       bool
+	sound      []netip.Addr // the gateways whose hosts were not down, by the same answer
+	askedAt    time.Time
+	unanswered bool // the API did not answer the last question
 }
 
 // notePeer is for a message from another gateway. Hosts send nothing to one that is down, so it needs no API to show that this one is back.
@@ -37,13 +38,24 @@ func (g *gateway) hearsAllPeers() bool {
 	return len(vms) > 1 && !slices.ContainsFunc(vms, isSilent)
 }
 
-// checkHost changes nothing if the API does not answer.
+// mayBeCutOff reports whether the gateway misses another, and has no API to tell it whose fault that is. It then announces its
+// routes as a last resort. A router so uses another gateway if there is one, and this one if the others have died.
+func (g *gateway) mayBeCutOff() bool {
+	return g.tenant.lists(g.VM) && len(vmsOf(g.tenant.Exits[0])) > 1 && !g.hearsAllPeers() && (g.stale || g.host.unanswered)
+}
+
+// checkHost keeps the last answer if the API gives none.
 func (g *gateway) checkHost(ctx context.Context) error {
-	if !g.tenant.lists(g.VM) || time.Since(g.host.askedAt) < askEvery || !g.host.down && g.hearsAllPeers() {
+	if !g.tenant.lists(g.VM) || !g.host.down && g.hearsAllPeers() {
+		g.host.unanswered = false
+		return nil
+	}
+	if time.Since(g.host.askedAt) < askEvery {
 		return nil
 	}
 	exit, err := g.client.Prefix(ctx, g.Tenant, g.Prefix)
 	g.host.askedAt = time.Now()
+	g.host.unanswered = err != nil
 	if err != nil {
 		return err
 	}
@@ -57,11 +69,11 @@ func (g *gateway) checkHost(ctx context.Context) error {
 	return nil
 }
 
-// putDespiteHeadless lets a gateway step down although it shares a headless host with another.
+// putDespiteHeadless lets a gateway on a headless host step down beside another, and come back.
 // It asks plainly first, since a cluster below level 12 knows no such request. The first refusal then stands.
-func (g *gateway) putDespiteHeadless(ctx context.Context, put api.Op, stepsDown bool) (api.Result, error) {
+func (g *gateway) putDespiteHeadless(ctx context.Context, put api.Op) (api.Result, error) {
 	result, err := g.client.Do(ctx, put)
-	if stepsDown && api.CodeOf(err) == api.CodeHostDown {
+	if api.CodeOf(err) == api.CodeHostDown {
 		put.DespiteHeadless = true
 		if result, err := g.client.Do(ctx, put); api.StatusOf(err) != http.StatusConflict && api.StatusOf(err) != http.StatusUnprocessableEntity {
 			return result, err

@@ -25,6 +25,8 @@ const (
 	ownProtocol = 112
 	// ownMetric is below BIRD's 32, so that a router's route never replaces the tenant's own.
 	ownMetric = 16
+	// lastResortHops is the hop limit by which BIRD knows a route that it is to announce as a last resort.
+	lastResortHops = 255
 	// apiMark is on the packets that go to the API, which so use routersTable.
 	apiMark = 112
 )
@@ -54,17 +56,27 @@ type table struct {
 	known  bool // Linux was given just these routes, by this device.
 	device int
 	cidrs  []netip.Prefix
+
+	lastResort bool
+	marked     bool // All of Linux's routes agree with lastResort.
+}
+
+// setLastResort takes effect at the next call of set.
+func (t *table) setLastResort(is bool) {
+	t.marked = t.marked && t.lastResort == is
+	t.lastResort = is
 }
 
 // set makes the table have just these routes, by the device with this index. It reports whether it may have changed any.
 func (t *table) set(device int, cidrs []netip.Prefix) (changed bool, err error) {
 	t.known = t.known && t.device == device && t.isIntact()
-	if t.known && slices.Equal(cidrs, t.cidrs) {
+	if t.known && t.marked && slices.Equal(cidrs, t.cidrs) {
 		return false, nil
 	}
 	t.device = device
 	err = t.write(cidrs)
 	t.known = err == nil
+	t.marked = err == nil
 	t.cidrs = cidrs
 	if err != nil {
 		err = fmt.Errorf("changing the routes of table %d: %w", t.id, err)
@@ -88,8 +100,12 @@ func (t *table) write(cidrs []netip.Prefix) error {
 		return err
 	}
 	for _, cidr := range cidrs {
-		if have[cidr] != t.device {
-			if err := linux.RouteReplace(t.route(cidr)); err != nil {
+		if have[cidr] != t.device || !t.marked {
+			route := t.route(cidr)
+			if t.lastResort {
+				route.Hoplimit = lastResortHops
+			}
+			if err := linux.RouteReplace(route); err != nil {
 				return err
 			}
 		}

@@ -39,6 +39,7 @@ const (
 	left  word = "left"  // The receiver is not in the prefix.
 
 	removed word = "removed" // The sender took the receiver out of another exit. The place that it had there follows, in JSON.
+	gone    word = "gone"    // The sender has left another exit. Its place follows likewise.
 )
 
 // peers is the socket for those messages. A nil one hears and says nothing.
@@ -60,7 +61,7 @@ type peers struct {
 type message struct {
 	from  netip.Addr
 	word  word
-	place place // only with removed
+	place place // only with removed and gone
 }
 
 // listenToPeers binds to the tenant's device, so that nothing beyond the router can pass for a gateway.
@@ -102,7 +103,7 @@ func (p *peers) receive() error {
 		text, rest, _ := strings.Cut(string(b[:n]), " ")
 		prefix, body, _ := strings.Cut(rest, " ")
 		m := message{from: from.Addr(), word: word(text)}
-		if m.word == removed && json.Unmarshal([]byte(body), &m.place) != nil {
+		if (m.word == removed || m.word == gone) && json.Unmarshal([]byte(body), &m.place) != nil {
 			continue
 		}
 		if from.Port() == peerPort && prefix == p.prefix {
@@ -166,9 +167,9 @@ func (p *peers) send(w word, to netip.Addr, body ...string) {
 	}
 }
 
-func (p *peers) sendRemoved(from place, to netip.Addr) {
+func (p *peers) sendPlace(w word, from place, to netip.Addr) {
 	body, _ := json.Marshal(from) // none of its fields can fail
-	p.send(removed, to, string(body))
+	p.send(w, to, string(body))
 }
 
 func (p *peers) close() {

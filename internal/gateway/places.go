@@ -3,6 +3,7 @@ package gateway
 import (
 	"maps"
 	"net/netip"
+	"slices"
 
 	"github.com/kestrel-mobile/perch/api"
 )
@@ -19,22 +20,38 @@ type place struct {
 	Least  role   // the least that a gateway's write may have made of that; Given if there was no such write
 	// Lost is true while the VM is out, and no gateway is known to have done that. The rest is kept, as one may yet say so.
 	Lost bool
+	// Left is true once the VM has been seen to be out. Whatever role it is then found in is the operator's.
+	Left bool
+	// Mixed is true if the prefix also had a VM that is no gateway.
+	Mixed bool
 }
 
 // seen returns the place, once the VM has been found with a role in a version of the prefix. What no gateway has done, the operator has.
 func (p place) seen(r role, seq uint64) place {
 	if r == out {
 		p.Lost = p.Least != out
+		p.Left = true
 		return p
 	}
 	isBack := r == p.Given && seq != p.Seq // in the same version, a write may still be on its way
-	if r < p.Least || r > p.Given || isBack || p.Lost {
+	if r < p.Least || r > p.Given || isBack || p.Left {
 		p.Given = r
 		p.Least = r
 	}
 	p.Seq = seq
 	p.Lost = false
+	p.Left = false
 	return p
+}
+
+// isMixed reports whether a prefix names a VM that is no gateway.
+func (t tenant) isMixed(p api.Prefix) bool {
+	return slices.ContainsFunc(vmsOf(p), func(vm string) bool { return !t.Gateways[vm].IsValid() })
+}
+
+// isGivenAway reports whether a prefix that had only gateways now has only other VMs. No gateway's write does that.
+func (t tenant) isGivenAway(p api.Prefix, was place) bool {
+	return !was.Mixed && t.isMixed(p) && !slices.ContainsFunc(vmsOf(p), func(vm string) bool { return t.Gateways[vm].IsValid() })
 }
 
 // placeIn returns this VM's place. It has none in a prefix that only has the name of an earlier one.
@@ -63,7 +80,7 @@ func (g *gateway) noteWrite(exit api.Prefix, vm string, r role) (undo func()) {
 	} else {
 		removals := g.tenant.Peers[vm].Removals
 		before := maps.Clone(removals)
-		removals[exit.Name] = removal{Place: place{Prefix: exit.Name, CIDR: exit.CIDR, Seq: exit.Seq, Given: roleIn(exit, vm), Least: r}}
+		removals[exit.Name] = removal{Place: place{Prefix: exit.Name, CIDR: exit.CIDR, Seq: exit.Seq, Given: roleIn(exit, vm), Least: r, Mixed: g.tenant.isMixed(exit)}}
 		undo = func() { g.tenant.Peers[vm].Removals = before }
 	}
 	g.unsaved = true
@@ -76,16 +93,31 @@ func (g *gateway) noteWritten(exit api.Prefix, vm string) {
 	if vm != g.VM {
 		removals := g.tenant.Peers[vm].Removals
 		removals[exit.Name] = removal{Place: removals[exit.Name].Place, Done: true}
-		g.peers.sendRemoved(removals[exit.Name].Place, g.tenant.Gateways[vm])
+		g.peers.sendPlace(removed, removals[exit.Name].Place, g.tenant.Gateways[vm])
 	}
 	g.tenant.Places[exit.Name] = g.tenant.Places[exit.Name].seen(roleIn(exit, g.VM), exit.Seq)
+	if vm == g.VM && roleIn(exit, vm) == out {
+		for _, addr := range g.others() {
+			g.peers.sendPlace(gone, g.tenant.Places[exit.Name], addr)
+		}
+	}
+}
+
+// hearDeparture keeps another gateway's own write as if this one had made it, since that one may return with an empty disk.
+func (g *gateway) hearDeparture(m message) {
+	for name, p := range g.tenant.Peers {
+		if g.tenant.Gateways[name] == m.from {
+			p.Removals[m.place.Prefix] = removal{Place: m.place}
+			g.stale = true // the read sees that it is done
+		}
+	}
 }
 
 // tellRemovals answers each message of another gateway, which may have been off or out of reach at the time.
 func (g *gateway) tellRemovals(vm string) {
 	for _, r := range g.tenant.Peers[vm].Removals {
 		if r.Done {
-			g.peers.sendRemoved(r.Place, g.tenant.Gateways[vm])
+			g.peers.sendPlace(removed, r.Place, g.tenant.Gateways[vm])
 		}
 	}
 }
@@ -94,9 +126,11 @@ func (g *gateway) tellRemovals(vm string) {
 func (g *gateway) hearRemoval(told place) {
 	before := g.tenant.placeIn(told.Prefix, told.CIDR)
 	after := before
-	after.Lost = false
+	after.Left = false
 	after = after.seen(told.Given, told.Seq)
 	after.Least = out
+	after.Left = true
+	after.Mixed = told.Mixed
 	if told.Seq >= g.tenant.Places[told.Prefix].Seq && after != before {
 		g.tenant.Places[told.Prefix] = after
 		g.unsaved = true
@@ -109,7 +143,7 @@ func (g *gateway) openRemovals(vm string, prefixes []api.Prefix) map[string]remo
 	open := map[string]removal{}
 	for _, p := range prefixes {
 		r, exists := g.tenant.Peers[vm].Removals[p.Name]
-		if !exists || r.Place.CIDR != p.CIDR {
+		if !exists || r.Place.CIDR != p.CIDR || g.tenant.isGivenAway(p, r.Place) {
 			continue
 		}
 		r.Done = roleIn(p, vm) == out

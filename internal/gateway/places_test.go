@@ -92,6 +92,12 @@ func (s *site) set(name string, via ...string) {
 	s.write(name, via, nil)
 }
 
+func (s *site) setStandby(name, via, standby string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.write(name, []string{via}, []string{standby})
+}
+
 func (s *site) expect(name string, via ...string) {
 	s.Helper()
 	s.mu.Lock()
@@ -142,7 +148,7 @@ func (s *site) takeOneOut() place {
 	return r.Place
 }
 
-// Bug 1551.
+// Bugs 1551 and 1664.
 func TestAGatewayGoesBackOnlyWhereAGatewayTookItOut(t *testing.T) {
 	for name, c := range map[string]struct {
 		meanwhile func(s *site, one *gateway)
@@ -187,6 +193,33 @@ func TestAGatewayGoesBackOnlyWhereAGatewayTookItOut(t *testing.T) {
 			s.step(s.step(one, standby), out)
 			s.set("partner", "upf")
 		}, []string{"upf"}},
+		"the operator made it a standby while it was the last VM": {func(s *site, one *gateway) {
+			s.set("partner", "one")
+			s.step(s.step(one, standby), out)
+			s.setStandby("partner", "upf", "one")
+		}, []string{"upf"}},
+		"the operator made it a standby after it left": {func(s *site, one *gateway) {
+			s.step(one, out)
+			s.setStandby("partner", "two", "one")
+		}, []string{"two"}},
+		"the operator gave the prefix to another VM after it left": {func(s *site, one *gateway) {
+			s.step(one, out)
+			s.set("partner", "upf")
+		}, []string{"upf"}},
+		"it left another VM behind": {func(s *site, one *gateway) {
+			s.set("partner", "one", "upf")
+			s.step(one, out)
+			s.expect("partner", "upf")
+		}, []string{"one", "upf"}},
+		"it left, and lost its disk": {func(s *site, one *gateway) {
+			two := s.step(s.boot("two"), member)
+			two.hearState(message{from: siteAddrs["one"], word: stay})
+			two.hearDeparture(message{from: siteAddrs["one"], word: gone, place: s.step(one, out).tenant.Places["partner"]})
+			s.disks["one"] = s.TempDir()
+			one = s.step(s.boot("one"), member)
+			one.hearRemoval(s.step(two, member).tenant.Peers["one"].Removals["partner"].Place)
+			s.must(one.save())
+		}, []string{"one", "two"}},
 		"the operator took it out, and it hears of an earlier removal": {func(s *site, one *gateway) {
 			told := s.takeOneOut()
 			one.hearRemoval(told)
@@ -204,6 +237,19 @@ func TestAGatewayGoesBackOnlyWhereAGatewayTookItOut(t *testing.T) {
 			s.expect("default", "one", "two")
 			s.expect("partner", c.via...)
 		})
+	}
+}
+
+// Bug 1664.
+func TestAVMThatIsStoppedAndStartedAgainIsNoGateway(t *testing.T) {
+	s := newSite(t)
+	two := s.step(s.boot("two"), member)
+	two.hearState(message{from: siteAddrs["one"], word: stay})
+	s.set("default", "two")
+	s.set("partner", "one")
+	s.step(two, member).noteVM(vmNotice{name: "one", stopped: true})
+	if inward := s.step(two, member).tenant.Inward; len(inward) != 1 {
+		t.Errorf("the prefixes that lead in are %v", inward)
 	}
 }
 

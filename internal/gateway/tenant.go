@@ -70,7 +70,10 @@ func (g *gateway) read(ctx context.Context) error {
 	g.inwardVMs = map[string]bool{}
 	for _, p := range slices.Delete(prefixes, first, first+1) {
 		own := g.tenant.placeIn(p.Name, p.CIDR).seen(roleIn(p, g.VM), p.Seq)
-		hasPlace := own.Given != out && t.Gateways[g.VM].IsValid()
+		if !own.Left {
+			own.Mixed = t.isMixed(p)
+		}
+		hasPlace := own.Given != out && t.Gateways[g.VM].IsValid() && !t.isGivenAway(p, own)
 		if hasPlace {
 			t.Places[p.Name] = own
 		}

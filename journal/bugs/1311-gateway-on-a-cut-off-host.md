@@ -24,7 +24,7 @@ One read every 2 s for such a gateway. A tenant can see that a VM's host is down
 ## What cannot be fixed
 
 Take a gateway that has its router, hears no other gateway, and gets no answer from the API. In one run its host has lost the underlay. In another the other gateway has died while the control servers are away.
-It sees the same in both, and to withdraw in the second would end all of the tenant's incoming traffic. So it goes on announcing.
+It sees the same in both, and to withdraw in the second would end all of the tenant's incoming traffic. So it goes on announcing, but [as a last resort](1660-cut-off-gateway-with-no-api-draws-packets.md).
 
 ## Test
 
