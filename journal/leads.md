@@ -22,7 +22,6 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | | `devices-come-and-go-during-a-listing` failed one run of two after the fix of bug 1481. A restarted agent still asks Linux once about each port before its first plan | Time `Read` while devices come and go |
 | | A host's census now has its VMs' groups, and 87a1b11d's does not | Restore while hosts of both releases are headless |
 | | A VM in no group is tracked, cannot be made `untracked`, and each new flow takes a lock of the whole host. The one loss that was found is [bug 1622](bugs/1622-open-vms-answers-are-dropped.md) | Time an open UPF with many flows |
-| | A prefix whose VMs are all parked is still announced | Script it |
 | | Moves and parks of a VM with many prefixes are not weighed. A repeated batch pays again for the ops that it has saved | A flood of each |
 | | A probe in flight was dropped as its VM moved to the sender's own host, in five records. By reading, the old host drops it on purpose: to relay it back would visit a host twice, which D8 forbids | Script it |
 | | In an upgrade from 9c4be32 to 87a1b11d, a host whose agent is away for 5 s is called down, as only the new program echoes pings | None: this release has no sessions with 9c4be32 |
@@ -36,7 +35,7 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | U43 | A batch's wait got 200, and none of its VMs was reached, once in 12 | 24 batches that each moved 900 VMs, at load averages of 129 to 168. Every op got 200, in 1.5 to 2.0 s, and all 100 probed VMs were reached |
 | | `TestDriftIsRepaired` and `TestPortsOutlastAnUpgradeAndTheWayBack` each failed once or twice at a load of over 150 | Nine of each, beside those of U11 |
 | | Six probes were dropped at a VM's old host during one move, 0.65 s after a web of cuts began | Script it |
-| | The wait for a stop after a park does not wait for the host that the VM left to be checked | Script them |
-| | `perch vm groups` reads `untracked`, and writes it back with no condition. A transient domain that ends after a backup is not parked after the restore | Script them |
+| | `perch vm groups` reads `untracked`, and writes it back with no condition | Script it |
 | | On a crowded machine `perch lab up` once had none of 3 hosts up after 60 s, and `site-lost` failed twice as all delayed traffic stopped | Keep the logs; time the delay line |
-| | Three scripts of gateways have each timed out once under load, since the fixes of bugs 1550 to 1554 | Loop them, and look for a false withdrawal by the check of ARP |
+| | Three scripts of gateways each timed out once under load, after the fixes of bugs 1550 to 1554 | `gateway-with-an-unreachable-route-stays-out` failed 5 of 13 runs by a race in its own set-up, now mended: it waited for a route that the router had, and did not prefer. `gateway-leaves-birds-undo-timer-alone` passed 12 of 12, and `prefix-cuts-no-gateway-from-the-api` 9 of 9, with nine labs on four cores. Its step that had failed took 0.06 to 2.4 s in 25 more tries, and has 5 s. With twelve labs on two cores, the API stopped answering and all three timed out. No log has a withdrawal by the check of ARP |
+| | Gateways were untried with IPv6, a dead host or failing control servers | With each server paused or killed in turn, a new prefix was announced, and a gateway with no router left, within 0.3 s. After a host's death all 40 flows passed both ways in both families |

@@ -471,7 +471,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1552](1552-stopped-last-gateway-stays-in.md) | a gateway that is stopped as the last VM of a second prefix stays in it | fixed |
 | [1553](1553-restarted-gateway-misses-a-hang.md) | a gateway that has restarted does not pass over one that hangs | fixed |
 | [1554](1554-gateway-parked-with-no-api.md) | a gateway that is parked while it has no API goes on announcing | fixed |
-| [1555](1555-gateway-on-a-headless-host-stays-out.md) | a gateway on a headless host cannot come back | open |
+| [1555](1555-gateway-on-a-headless-host-stays-out.md) | a gateway on a headless host cannot come back | fixed |
 | [1556](1556-no-bird-after-the-way-back.md) | the changelog's way back leaves a gateway with no BIRD | fixed |
 | [1570](1570-two-ways-round-more-open.md) | a lost VM comes back more open by a port that it had taken over, or by a second new group | fixed |
 | [1571](1571-restore-cuts-off-an-old-host.md) | a restore cuts off every VM of an old host that missed the end of an upgrade | fixed |
@@ -493,6 +493,13 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1701](1701-pod-is-not-always-brought.md) | a host with no server misses its new pod if its agent has restarted, or the pod's ids are scattered | fixed |
 | [1702](1702-stopped-open-vm-regains-a-group.md) | a VM that was stopped in no group comes back in the groups of its domain's metadata | fixed |
 | [1703](1703-first-stage-costs-a-commit.md) | over slow links, a batch that puts VMs in new combinations gets 504 from a follower | fixed |
+| [1660](1660-cut-off-gateway-with-no-api-draws-packets.md) | a gateway that has lost both the underlay and the API draws packets | fixed |
+| [1661](1661-gateway-is-not-left-with-no-servers.md) | a gateway that loses its router is not left while the control servers are away | open |
+| [1662](1662-ended-transient-domain-after-a-restore.md) | a transient domain that ended after a backup is not parked after the restore | fixed |
+| [1663](1663-untimed-arrival-undoes-a-move.md) | a domain whose start nobody timed takes its VM from a later copy | fixed |
+| [1664](1664-returning-gateway-misjudges-a-second-prefix.md) | a gateway that returns misjudges its part in a second prefix | fixed |
+| [1665](1665-restored-server-gives-a-headless-host-a-vm.md) | a restored server starts a VM on a host that it calls headless | fixed |
+| [1666](1666-wait-after-a-park-misses-the-old-host.md) | a wait for a parked VM's stop or move does not wait for the host that it left | fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | partly fixed |
 | [P4](P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

@@ -48,6 +48,8 @@ type decision struct {
 	peers    map[string]peerView // by the server's name
 	upAtPeer route.HostSet
 	wanted   route.HostSet // the hosts that should be absent, by all the views
+
+	hasHadView bool // This server has had a report that it could decide by, since it started.
 }
 
 // Follow takes the cluster's level, and the log's latest decision.
@@ -96,8 +98,10 @@ func (t *Tally[R]) NextDecision() (next route.Absence, due bool) {
 func (t *Tally[R]) Absent(h route.HostID) bool { return t.absence.Hosts.Has(h) }
 
 // DecisionDue reports whether the leader should soon make a host absent, or present.
+// A restored log has no host as absent, and its server can know that one is not up before it can decide so.
 func (t *Tally[R]) DecisionDue(h route.HostID) bool {
-	return t.logDecides() && t.wanted.Has(h) != t.Absent(h)
+	awaitsView := !t.hasHadView && t.Down(h) && !t.Absent(h) && !t.upAtPeer.Has(h)
+	return t.logDecides() && (t.wanted.Has(h) != t.Absent(h) || awaitsView)
 }
 
 // RefusesAlone reports whether this server is to refuse a host VMs on its own word, so that no write overtakes
@@ -119,6 +123,7 @@ func (t *Tally[R]) logDecides() bool { return t.level >= level.L11 }
 func (t *Tally[R]) weighViews() {
 	t.own = View{Up: t.current.up}
 	if t.current.decisive {
+		t.hasHadView = true
 		t.own.Missing = slices.Clone(t.fleet)
 		t.own.Missing.RemoveAll(t.own.Up)
 	}

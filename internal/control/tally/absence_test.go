@@ -126,3 +126,20 @@ func BenchmarkDecision(b *testing.B) {
 		slices.Reverse(reports)
 	}
 }
+
+// Bug 1665.
+func TestAWriteWaitsForANewServersFirstDecisionOnAHeadlessHost(t *testing.T) {
+	f := newFleet(t)
+	f.Follow(level.L11, route.Absence{})
+	report := complete(1)
+	report.Informed = false
+	report.Headless = setOf(2)
+	f.Judge("a", report)
+	if f.State(2) != Headless || !f.DecisionDue(2) || f.DecisionDue(1) {
+		t.Fatalf("the host is %v, and a decision is due: %v", f.State(2), f.DecisionDue(2))
+	}
+	f.Judge("a", complete(1))
+	if !decide(f.Tally) || f.DecisionDue(2) {
+		t.Error("the wait outlasts the decision")
+	}
+}
