@@ -75,7 +75,7 @@ func tryEveryChange(t *testing.T, state hostState, event clusterEvent) {
 	w.within(withdrawal, "the host was "+called, func() bool { return w.state("host-2") == called })
 	switch event {
 	case aRestore:
-		w.backUp()()
+		w.backUp()(bin)
 		if !state.hasAgent {
 			called = api.Down
 		}
@@ -136,14 +136,15 @@ func (w *world) upgrade(names ...string) {
 }
 
 // backUp returns a function that kills the control servers, and restores the cluster as it is now on the machine of the first.
-func (w *world) backUp() (restore func()) {
+// The restored server runs from the programs in a directory.
+func (w *world) backUp() (restore func(programs string)) {
 	dir := w.TempDir()
 	w.run(stranger, "%s/perch backup %s/backup --lab %s", bin, dir, w.lab.Dir())
-	return func() {
+	return func(programs string) {
 		w.fault(lab.Kill, "controls")
 		places := fmt.Sprintf("--node-dir %s/node --data-dir %[1]s/data", dir)
 		w.run(stranger, "%s/perch restore %s/backup --name control-9 --address %v --config %[2]s/client.json %[4]s", bin, dir, w.ip(stranger), places)
-		w.daemon(stranger, strings.Fields(bin+"/perch control "+places)...)
+		w.daemon(stranger, strings.Fields(programs+"/perch control "+places)...)
 		w.within(patience, "the restored server had heard the other hosts", func() bool {
 			hosts, err := w.client.Hosts(w.Context())
 			return err == nil && !slices.ContainsFunc(hosts, func(h api.Host) bool { return h.Name != "host-2" && h.State != api.Up })

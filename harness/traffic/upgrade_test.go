@@ -78,3 +78,13 @@ func TestHostsOfBothReleasesRelayOnce(t *testing.T) {
 		w.reachNone(tags{"a packet that both would have to relay": tag}, inbox)
 	}
 }
+
+// A restore at level 11 notes where the backup ended (bug 1504), and that must not bar the way back.
+func TestThePreviousReleaseRunsOnWhatThisOneHasRestored(t *testing.T) {
+	previous := labtest.Previous(t)
+	w := newWorldOf(t, lab.Options{Hosts: 3, NodeBin: previous})
+	client, server := w.start("blue/client", "host-1"), w.start("blue/server", "host-2")
+	w.backUp()(previous)
+	w.move(server, "host-3")
+	w.within(convergence, "the VM was reached", func() bool { return w.pings(client, server.Address) })
+}
