@@ -488,11 +488,6 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1641](1641-full-disk-knows-no-new-token.md) | a server with a full disk forwards no write of a token that was made since | fixed |
 | [1642](1642-reads-give-up-before-slow-disks.md) | traces, and reads on a slow follower, give up while writes succeed | fixed |
 | [1643](1643-members-do-not-change-on-slow-disks.md) | with syncs of 0.4 s, no member can join, and no removal is confirmed | partly fixed |
-| [1680](1680-a-fleet-changes-feeds-all-at-once.md) | when one pod loses its edges, the whole fleet changes feeds at once | fixed |
-| [1700](1700-leaver-mixes-groups-and-rules.md) | the host that a VM is leaving gives it its old groups with newer rules | fixed |
-| [1701](1701-pod-is-not-always-brought.md) | a host with no server misses its new pod if its agent has restarted, or the pod's ids are scattered | fixed |
-| [1702](1702-stopped-open-vm-regains-a-group.md) | a VM that was stopped in no group comes back in the groups of its domain's metadata | fixed |
-| [1703](1703-first-stage-costs-a-commit.md) | over slow links, a batch that puts VMs in new combinations gets 504 from a follower | fixed |
 | [1660](1660-cut-off-gateway-with-no-api-draws-packets.md) | a gateway that has lost both the underlay and the API draws packets | fixed |
 | [1661](1661-gateway-is-not-left-with-no-servers.md) | a gateway that loses its router is not left while the control servers are away | open |
 | [1662](1662-ended-transient-domain-after-a-restore.md) | a transient domain that ended after a backup is not parked after the restore | fixed |
@@ -500,6 +495,11 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1664](1664-returning-gateway-misjudges-a-second-prefix.md) | a gateway that returns misjudges its part in a second prefix | fixed |
 | [1665](1665-restored-server-gives-a-headless-host-a-vm.md) | a restored server starts a VM on a host that it calls headless | fixed |
 | [1666](1666-wait-after-a-park-misses-the-old-host.md) | a wait for a parked VM's stop or move does not wait for the host that it left | fixed |
+| [1680](1680-a-fleet-changes-feeds-all-at-once.md) | when one pod loses its edges, the whole fleet changes feeds at once | fixed |
+| [1700](1700-leaver-mixes-groups-and-rules.md) | the host that a VM is leaving gives it its old groups with newer rules | fixed |
+| [1701](1701-pod-is-not-always-brought.md) | a host with no server misses its new pod if its agent has restarted, or the pod's ids are scattered | fixed |
+| [1702](1702-stopped-open-vm-regains-a-group.md) | a VM that was stopped in no group comes back in the groups of its domain's metadata | fixed |
+| [1703](1703-first-stage-costs-a-commit.md) | over slow links, a batch that puts VMs in new combinations gets 504 from a follower | fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | partly fixed |
 | [P4](P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |
