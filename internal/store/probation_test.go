@@ -12,6 +12,8 @@ func TestAResumedLeaderWaitsForAWitnessThatIsLate(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, 3, 3)
+			c.settle()
+			time.Sleep(1500 * time.Millisecond) // until the detours of the start have ended, which breakConnections would leave working
 			leader, followers := c.roles()
 			if holderIsDown {
 				c.kill(followers[0])

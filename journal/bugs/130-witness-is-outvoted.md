@@ -59,3 +59,6 @@ An election takes up to 50 ms longer while a reflector hangs or has just been cu
 Without the veto, `TestOneWitnessThatKnowsOfAWriteStopsAnElection` failed in its one run.
 By reading: a resumed B that still leads needs no election, so nothing waits 50 ms for R1. If R2 and R3 note a write before R1 has declined, that write is confirmed on the older history, and B then stops.
 The proof covers that, as R1 is late; the README now says so. The probation came after this reading.
+
+`TestAResumedLeaderWaitsForAWitnessThatIsLate` failed once with the race detector, and not in 86 more runs of its cases. It broke only the direct connections, and a detour from the cluster's start can last a second, which no resumption would leave working.
+With such detours made on purpose it failed in 2 runs of 6, and in 6 of 6 without the echo. It now waits for them to end. That change has had no second reader.
