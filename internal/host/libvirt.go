@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
 	"time"
@@ -17,6 +18,7 @@ import (
 func (a *agent) tellLibvirt(ctx context.Context) {
 	var listed route.Seq
 	var attached map[string]node.Attachment
+	inherited := inheritedAttachments(a.Node.Path)
 	warned := false
 	isSaved := func(err error) bool {
 		if err != nil && !warned {
@@ -38,12 +40,29 @@ func (a *agent) tellLibvirt(ctx context.Context) {
 			listed = list.Through
 		}
 		if plane, ok := a.plane.(dataplane.Checked); ok {
-			ports := plane.Attachments()
+			ports := maps.Clone(inherited)
+			maps.Copy(ports, plane.Attachments())
 			if (attached == nil || !maps.Equal(ports, attached)) && isSaved(node.Attachments{Boot: node.BootID(), Ports: ports}.Save(a.Node.Path)) {
 				attached = ports
 			}
 		}
 	}
+}
+
+// inheritedAttachments returns those that earlier agents have timed since the machine booted, if their devices are still there.
+func inheritedAttachments(nodeDir string) map[string]node.Attachment {
+	kept := map[string]node.Attachment{}
+	saved := node.ReadAttachments(nodeDir)
+	if len(saved.Ports) == 0 || saved.Boot != node.BootID() {
+		return kept
+	}
+	devices, _ := net.Interfaces() // an attachment that is left out counts as one that nobody has timed
+	for _, d := range devices {
+		if a, ok := saved.Ports[d.Name]; ok && int(a.Index) == d.Index {
+			kept[d.Name] = a
+		}
+	}
+	return kept
 }
 
 func (a *agent) hostVMsAfter(seq route.Seq) (list node.HostVMs, changed bool) {
