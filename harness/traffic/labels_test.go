@@ -199,6 +199,7 @@ func TestAnUntrackedVMOnAHeadlessHostGetsRepliesByANewRuleForItsGroup(t *testing
 	untrack := joinOp(gateway, "db")
 	untrack.Untracked = true
 	w.converge(untrack)
+	w.setGroup("blue/web")
 	w.behead("host-1")
 	w.saveEach(w.groupOp("blue/web", "in from group db"))
 	w.within(convergence, "the gateway got replies", func() bool { return w.pings(gateway, server.Address) })
