@@ -9,7 +9,7 @@ A reader of all the documents listed twenty places. This is what became of each.
 | C3 | A renamed port is closed with no agent, but not on a host that has not booted since an upgrade | That was the upgrade from 9c4be32, whose hosts lack the filter's unit until they boot |
 | C4 | Tenant ids are never reused, yet a restore can | The promise stands. See bug 327 |
 | C5 | A fleet starts with no control server, yet a host that boots waits for a leader | Two senses of "starts". pods.md now says which, and names P7 |
-| C6 | An atomic batch's limits are judged at its end, but those of groups at each op | Open. Hosts take a batch's ops a moment apart, and their kernels have no room beyond those limits |
+| C6 | An atomic batch's limits are judged at its end, but those of groups at each op | Mended at level 12: see bug 1602 |
 | C7 | No guest passes a group, and no change drops what both states allow, yet three cases did | 890 and the replies to a VM that has left a group are mended. See bug 891 for the third |
 | C8 | The way back loses no packet, yet may lose one | That was the way back to 9c4be32, which this release does not have |
 | C9 | A host with no agent keeps its traffic however long, yet not through a restore | The promise stands, and liveness.md has the exception |

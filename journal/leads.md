@@ -20,7 +20,6 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | 782 | Marked fixed, but the audit's `edges-flicker` has failed since | Run it five times |
 | 1001 | Fixed in commits that were lost. Nothing is known of it | None |
 | | `devices-come-and-go-during-a-listing` failed one run of two after the fix of bug 1481. A restarted agent still asks Linux once about each port before its first plan | Time `Read` while devices come and go |
-| | A host's census now has its VMs' groups, and 87a1b11d's does not | Restore while hosts of both releases are headless |
 | | A VM in no group is tracked, cannot be made `untracked`, and each new flow takes a lock of the whole host. The one loss that was found is [bug 1622](bugs/1622-open-vms-answers-are-dropped.md) | Time an open UPF with many flows |
 | | Moves and parks of a VM with many prefixes are not weighed. A repeated batch pays again for the ops that it has saved | A flood of each |
 | | A probe in flight was dropped as its VM moved to the sender's own host, in five records. By reading, the old host drops it on purpose: to relay it back would visit a host twice, which D8 forbids | Script it |
@@ -39,6 +38,7 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | Id | What was seen | The runs that did not show it |
 |---|---|---|
 | U11 | `TestASlowPort` lost 147 pings in one stressed run | Nine, on a crowded machine |
+| | A host's census now has its VMs' groups, and 87a1b11d's does not | `security/restore-keeps-headless-hosts-of-both-releases-reachable`, once at each level |
 | U43 | A batch's wait got 200, and none of its VMs was reached, once in 12 | 24 batches that each moved 900 VMs, at load averages of 129 to 168. Every op got 200, in 1.5 to 2.0 s, and all 100 probed VMs were reached |
 | | `TestDriftIsRepaired` and `TestPortsOutlastAnUpgradeAndTheWayBack` each failed once or twice at a load of over 150 | Nine of each, beside those of U11 |
 | | Six probes were dropped at a VM's old host during one move, 0.65 s after a web of cuts began | Script it |

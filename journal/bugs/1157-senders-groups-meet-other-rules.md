@@ -27,7 +27,7 @@ The first fix only ordered the writes: each waits up to a second for the hosts t
 The order stays. It is all that level 11 has, it covers starts, and it lets most changes send their new label at once.
 
 A tester found two ways round the first form of this (host-1, host-5). A VM that kept its old label sent its new set from a new prefix: it now sends its alias at once.
-And a headless host that was brought a VM's new groups lacked its label: the port now keeps its old groups, or stays closed if it is new there.
+And a headless host that was brought a VM's new groups lacked its label: the port now keeps its old groups, or stays closed if it is new there, until [helpers have brought the label too](891-new-combination-is-unknown.md) (`security/given-vm-at-a-used-address-is-reached`).
 
 At first labels did not wait for a host that was down. One that returned headless then read a new label by its old rules. They now wait for every host that has a VM of the tenant.
 
@@ -41,7 +41,7 @@ A headless host that lacks an earlier edit goes by a VM's old groups, and so doe
 
 ## What is left
 
-Labels need level 12. A tenant has at most 8,000 aliases. A label has 15 bits, and groups and combinations may take the rest. These were found by reading, and have no test.
+Labels need level 12. A tenant has at most 8,000 aliases. A label has 15 bits, and groups and combinations may take the rest. Its prefixes may have 65,536 members, so a cure must let different prefixes share aliases. That was not tried, and `TestEveryMemberOfAPrefixHasAnAlias` is expected to fail.
 A VM that starts has no old groups, so a host that is behind judges it by the rules that it last had (D124).
 
 ## Test

@@ -48,5 +48,5 @@ No server can tell them apart. The first passes the new VM only by its set's id,
 ## Test
 
 `TestASenderThatGainsAGroupLosesNoPacketToASlowHost`, `TestASenderThatGainsAGroupStillReachesAHeadlessHost`, `TestAVMThatStartsInANewCombinationReachesAHeadlessHost` and `TestARehearsalSavesOnlyTheCombinationsOfWritesThatWouldBeSaved`.
-`TestBroughtGroupsCountOnlyWholeAndUntilTheCursorHasThem`, `security/labels-hold-at-headless-hosts` and `security/restore-keeps-a-headless-gateways-group`.
+`TestAHeadlessHostDoesNotGoOnByTheGroupsOfALostHistory`, `TestBroughtGroupsCountOnlyWholeAndUntilTheCursorHasThem`, `security/labels-hold-at-headless-hosts` and `security/restore-keeps-a-headless-gateways-group`.
 `TestAVMThatStartsInANewCombinationReachesAHostWithNoAgent` is expected to fail.

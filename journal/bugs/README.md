@@ -480,6 +480,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1574](1574-parts-outlast-a-restore.md) | after a restore to level 11, a host that goes back drops allowed packets | fixed |
 | [1600](1600-parked-vm-returns-to-old-rules.md) | a parked VM returns to a right that its group has just lost | fixed |
 | [1601](1601-repeat-of-a-half-saved-batch.md) | the repeat of a heavy batch that was half saved gets 413, "Nothing was saved" | fixed |
+| [1602](1602-limits-on-groups-at-each-op.md) | an atomic batch that ends within the limits on groups is refused | fixed |
 | [1620](1620-udp-fragments-miss-their-member.md) | a UDP flow with some fragments reaches two members of a prefix | partly fixed |
 | [1621](1621-move-loses-flows-of-a-crowded-port.md) | a VM with tens of thousands of flows loses some at each move | fixed |
 | [1622](1622-open-vms-answers-are-dropped.md) | an open VM that has lost a flow cannot answer a VM that has just moved | fixed |

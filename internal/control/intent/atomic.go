@@ -54,6 +54,7 @@ func (s *State) findBatchKey(batch *BatchKey) (key uint64, isNew bool, _ *api.Pr
 
 // tryAll returns each op's receipt, or else the index of an op that is refused.
 func (s *State) tryAll(cmd Command) (receipts []receipt, refused int, _ *api.Problem) {
+	s.savepoint.overdrawn = map[*tenant]bool{}
 	keys := map[string]bool{}
 	for i, op := range cmd.Ops {
 		if op.Key != "" && keys[op.Key] { // the first one's receipt is not kept until the end
@@ -86,6 +87,12 @@ func (s *State) checkLimitsAfterAll(op Op, r receipt) *api.Problem {
 	}
 	t := s.tenants[op.Tenant]
 	before, changed := s.savepoint.usage[t]
+	if s.savepoint.overdrawn[t] && (op.Verb == api.PutGroup || !op.Groups.IsZero()) {
+		delete(s.savepoint.overdrawn, t)
+		if problem := s.checkOverdrawnGroups(t, before.security); problem != nil {
+			return problem
+		}
+	}
 	switch {
 	case changed && op.Verb == api.Start && t.quota != nil && t.vms > max(before.vms, int(*t.quota)):
 		return conflict(api.CodeOverQuota, "the batch would leave tenant %s with %d VMs, and its quota is %d: stop a VM, or ask an admin to raise the quota", t.name, t.vms, *t.quota)

@@ -70,7 +70,7 @@ func (s *State) findSet(t *tenant, op api.Op, leaves *groupSet) (*groupSet, *api
 	} else if ok { // the limits do not count it yet
 		combination = existing
 	}
-	if problem := checkCombinedRules(combination.names, combination.size); problem != nil {
+	if problem := s.unlessJudgedAtEnd(t, checkCombinedRules(combination.names, combination.size)); problem != nil {
 		return nil, problem
 	}
 	more := groupUsage{combinations: 1, cost: combination.size.cost}

@@ -19,7 +19,7 @@ import (
 const (
 	_ = uint(policy.MaxRules - api.MaxRules)
 	_ = uint(route.MaxCombined - api.MaxVMGroups)
-	_ = route.MaxSet - api.MaxTenantGroups - 2*api.MaxTenantCombinations - mostAliases - 1 // idle ones too
+	_ = route.MaxSet - api.MaxTenantGroups - 2*api.MaxTenantCombinations - 2*mostOverdrawn - mostAliases - 1 // idle ones too
 )
 
 // bytesPerSeq is how much of a group's body one seq stands for. Histories, backlogs and the admission window are
@@ -133,7 +133,7 @@ func (s *State) makeRoomForRules(t *tenant, old *groupSet, size ruleCount) *api.
 			continue
 		}
 		more.cost += growth.cost
-		if problem := checkCombinedRules(c.names, c.size.plus(growth, 1)); problem != nil {
+		if problem := s.unlessJudgedAtEnd(t, checkCombinedRules(c.names, c.size.plus(growth, 1))); problem != nil {
 			return problem
 		}
 	}
@@ -170,35 +170,6 @@ func (s *State) resolve(t *tenant, parsed parsedRules, own *groupSet) []route.Ru
 		}
 	}
 	return parsed.rules
-}
-
-func checkCombinedRules(groups api.List, size ruleCount) *api.Problem {
-	for d, n := range size.each {
-		if n > api.MaxRules {
-			return conflict(api.CodeOverQuota, "a VM in the groups %.300s would have %d rules %v, and may have %d: use fewer rules, or fewer groups",
-				groups, n, route.Direction(d), api.MaxRules)
-		}
-	}
-	return nil
-}
-
-// checkGroupLimits refuses a tenant's growth past a limit.
-func (s *State) checkGroupLimits(t *tenant, more groupUsage) *api.Problem {
-	has, moreSets := t.security, more.groups+more.combinations
-	switch {
-	case more.groups > 0 && has.groups >= api.MaxTenantGroups:
-		return conflict(api.CodeOverQuota, "tenant %s may have at most %d groups: delete one", t.name, api.MaxTenantGroups)
-	case more.combinations > 0 && has.combinations >= api.MaxTenantCombinations:
-		return conflict(api.CodeOverQuota, "the VMs of tenant %s may be in at most %d different combinations of groups: put more of them in the same groups", t.name, api.MaxTenantCombinations)
-	case more.cost > 0 && has.cost+more.cost > api.MaxTenantRules:
-		return conflict(api.CodeOverQuota, "tenant %s would have %d rules, and may have %d. A group's count again for each combination that it is in, and a range of ports counts several times: use fewer",
-			t.name, has.cost+more.cost, api.MaxTenantRules)
-	case moreSets > 0 && has.groups+has.combinations >= api.AssuredGroups && s.groups.byName.Len()-s.groups.idle.Len() >= api.MaxClusterGroups,
-		more.cost > 0 && has.cost+more.cost > api.AssuredRules && s.groups.cost+more.cost > api.MaxClusterRules:
-		return conflict(api.CodeFull, "a cluster may have at most %d groups and %d rules, and beyond that only %d groups and %d rules for each tenant: delete some first",
-			api.MaxClusterGroups, api.MaxClusterRules, api.AssuredGroups, api.AssuredRules)
-	}
-	return nil
 }
 
 // deleteGroup refuses one that is in use. To take a VM out of its last group would open it.

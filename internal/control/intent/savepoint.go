@@ -21,7 +21,8 @@ type savepoint struct {
 
 	receipts []receipt // to be kept if the ops are
 
-	changedInSteps map[string]bool // see groupbatch.go
+	changedInSteps map[string]bool  // see groupbatch.go
+	overdrawn      map[*tenant]bool // see grouplimits.go; nil unless the ops are an atomic batch
 }
 
 // tenantVerbs change only what belongs to a tenant that exists, and are those that its own tokens may use.

@@ -126,6 +126,11 @@ func (h *missed) answer(t *testing.T, s *stage) {
 							h.Give(&assign, 1)
 						}
 					}
+					for _, part := range ping.Groups {
+						if !h.isOld {
+							h.TakeGroups(&part, 1)
+						}
+					}
 					helper.say(&wire.PingResult{ID: ping.ID, Reached: []wire.Reached{h.Pong(&wire.Ping{To: missedHost}).Reached}})
 				}
 			}
@@ -212,6 +217,28 @@ func TestAHostOfTheLastReleaseIsBroughtItsGroupedVMsInANewEpoch(t *testing.T) {
 			if !isOld && h.table.RulesSeq(key) != edited {
 				t.Errorf("a host of this release waits for the rules of seq %d, not %d", h.table.RulesSeq(key), edited)
 			}
+		}
+	}
+}
+
+// Bugs 891 and 1572. The host has just the backup's VMs. At level 12 it is brought the backup's groups, and below that it must learn that its own were given up.
+func TestAHeadlessHostDoesNotGoOnByTheGroupsOfALostHistory(t *testing.T) {
+	for _, cluster := range []level.Level{level.L11, level.L12} {
+		seq, _ := route.Epoch(1).Start()
+		group := route.NewGroup(key.Tenant(), 1, make([]route.Rule, partsPerPing*wire.GroupsPartBytes)) // which takes several pings
+		object := group.Object()
+		object.Seq = 8000
+		vm := route.VM{Placement: route.Placement{Key: key, Seq: seq + 1, Host: missedHost}, Port: 3}
+		s := newEpochStageAt(&wire.Image{Seq: seq + 1, Away: []route.VM{vm}, Objects: []route.Object{object}})
+		s.relay.level.Level = cluster
+		h := newMissed(func(route.Port) bool { return true }, 3)
+		h.answer(t, s)
+		isBrought := slices.Contains(slices.Collect(h.table.GroupSets(key.Tenant())), group)
+		if isGivenUp := h.table.HasGivenUpGroups(key.Tenant()); isBrought != (cluster == level.L12) || isGivenUp == isBrought {
+			t.Errorf("at level %d it has the backup's group: %v; it knows its own to be given up: %v", cluster, isBrought, isGivenUp)
+		}
+		if parts := s.relay.groupsToBring([]route.HostID{missedHost}); len(parts) > 0 {
+			t.Errorf("at level %d it is still sent %d parts", cluster, len(parts))
 		}
 	}
 }
