@@ -29,4 +29,4 @@ One change copies rules for at most 1,024 entries. Its further baselines are emp
 
 ## Test
 
-`TestANewSetsWiderRuleOutMeetsNoFormerRuleInOfAHeadlessHost`.
+`TestANewSetsWiderRuleOutMeetsNoFormerRuleInOfAHeadlessHost`, and `TestAPreviewIsNotReportedWhileItsTenantHasABaseline`.

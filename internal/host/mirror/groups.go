@@ -260,7 +260,11 @@ func (p *plan) previewVersion(id route.TenantID, t *tenantSets) {
 	preview := maps.Clone(t.next.sets)
 	t.next.previewSuffices = true
 	for set, whole := range preview {
-		if t.ids[set] || set >= policy.BaselineSet {
+		if set >= policy.BaselineSet {
+			t.next.previewSuffices = false // what that does not allow comes unsettled
+			continue
+		}
+		if t.ids[set] {
 			continue
 		}
 		preview[set] = GroupSet{Groups: whole.Groups, Unfilled: true}

@@ -265,3 +265,18 @@ func TestNoVersionIsMadeFromTheMiddleOfAnAtomicBatch(t *testing.T) {
 	s.feedObject(route.Object{Kind: route.KindBatch, ID: 1})
 	s.expect("after it", "sets 0:0 1:1, regroup 1")
 }
+
+// Bug 1441. What a baseline does not allow comes unsettled, and a set with no rules yet cannot settle it.
+func TestAPreviewIsNotReportedWhileItsTenantHasABaseline(t *testing.T) {
+	s := newGroupStory(t)
+	for id := range route.SetID(100) {
+		s.putSet(groupWith(1+id, 500))
+	}
+	s.feedObject(route.Baseline{GroupSet: route.NewGroup(1, 3, nil)}.Object())
+	s.run(1, 2, s.seq)
+	s.Plan(0)
+	s.set(route.KeyOf(2, 1), route.Announced, 2)
+	if got := groupSteps(s.Plan(0)); got != "fill" || s.Enforced() == s.seq {
+		t.Errorf("the steps are %q, and the host would report %d of %d", got, s.Enforced(), s.seq)
+	}
+}
