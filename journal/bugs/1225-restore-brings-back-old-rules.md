@@ -25,6 +25,7 @@ As for [bug 1224](1224-lost-vm-comes-back-open.md), the restore asks the reflect
 The restore names the groups and the VMs that it has changed. To close those ports altogether would drop what both states allow, against N36.
 
 At first the reflectors had this only in memory, and only for VMs that run. They now remember each VM whose groups have changed, also once it is parked or stopped, and keep those and all rules in a file.
+A tester found that a restore emptied that list, so a second one reopened the VM if the reflectors had restarted in between. It now keeps the VMs that the backup has (`TestARegroupedVMIsRememberedThroughARestore`, `security/second-restore-keeps-a-vm-closed`).
 
 A tester found two drops that the fix had brought (ops-1, ops-3). A headless host closed the port of a VM in `restored-N`: helpers now [bring it that group](891-new-combination-is-unknown.md).
 And a VM that was untracked at only one of the two times came back with neither flows nor rules for its replies. It is now tracked, if its untracked rules allowed all of those replies. ICMP errors about its flows then pass too.

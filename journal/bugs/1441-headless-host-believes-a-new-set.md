@@ -19,6 +19,9 @@ The same happened if the VM went on into a wider group and kept the new set's la
 Just before a change lets more out of a VM whose label some host may lack, the label gets a baseline: the rules out that it has had until then. The sender's host marks as unsettled whatever the baseline does not allow.
 A host that knows the label settles that by its own rules, and one that does not drops it. What every state allows still passes. The leader deletes the baseline once every host has it.
 
+A tester found that a set with no VM got no baseline, though a VM that had left it still sent its label, and could come back. It now gets one.
+By reading, servers could also have chosen different baselines for a label that VMs of several sets send, as they went by the order of a map. They now go by address. That has no test.
+
 This needs no agent on the receiver's host. To drop all that an unknown set sends would have cut every VM in a new group off from such a host, though nothing had been closed.
 
 ## What it cost
@@ -30,3 +33,4 @@ One change copies rules for at most 1,024 entries. Its further baselines are emp
 ## Test
 
 `TestANewSetsWiderRuleOutMeetsNoFormerRuleInOfAHeadlessHost`, and `TestAPreviewIsNotReportedWhileItsTenantHasABaseline`.
+`TestALabelThatIsStillSentGetsABaselineThoughItsSetIsEmpty`, and `security/return-to-a-widened-group-keeps-its-baseline`.

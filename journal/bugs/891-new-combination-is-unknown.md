@@ -30,6 +30,9 @@ A VM that starts has no old label, and a tester found three more senders whose l
 So the helpers that ping a headless host now bring it all of such a tenant's groups and labels, at one seq and with a reflector's signature. Labels are right at any cursor, so that needs no rule for each case.
 To bring only the meaning of the new label would mix it with old rules. To bring every edit too was left out, as D124 has a headless host go by the rules that it last had.
 
+A tester found two faults in the first form of this. A host was brought a new group and not its later edits, so it stayed in a passing state: once it is brought a tenant's groups, it is now brought each change of them.
+And the guest of a VM that had been stopped there gained its neighbours' later rules: the port of a VM that has left is now closed first. So its neighbours no longer reach that old copy.
+
 After a restore to level 11 nothing can be brought. The host is then sent its list of VMs even if that is the same, and from then on sends only the ids of sets.
 
 ## What it cost
@@ -49,4 +52,5 @@ No server can tell them apart. The first passes the new VM only by its set's id,
 
 `TestASenderThatGainsAGroupLosesNoPacketToASlowHost`, `TestASenderThatGainsAGroupStillReachesAHeadlessHost`, `TestAVMThatStartsInANewCombinationReachesAHeadlessHost` and `TestARehearsalSavesOnlyTheCombinationsOfWritesThatWouldBeSaved`.
 `TestAHeadlessHostDoesNotGoOnByTheGroupsOfALostHistory`, `TestBroughtGroupsCountOnlyWholeAndUntilTheCursorHasThem`, `security/labels-hold-at-headless-hosts` and `security/restore-keeps-a-headless-gateways-group`.
+`TestAHostThatIsBroughtANewGroupIsBroughtItsEditsToo`, `TestAVMThatHasLeftLosesItsPortBeforeBroughtRulesTakeEffect`, `security/brought-groups-get-their-later-edits` and `security/gone-vm-gets-no-brought-right`.
 `TestAVMThatStartsInANewCombinationReachesAHostWithNoAgent` is expected to fail.

@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -18,19 +19,22 @@ const baselineCost = 1024
 func (s *State) keepBaselinesOfGroup(t *tenant, g *groupSet, reach Reach) {
 	senders, widened := map[route.SetID]route.SetID{}, map[route.SetID]bool{}
 	for _, set := range slices.AppendSeq([]*groupSet{g}, s.groups.dependents(g, route.KindCombination)) {
+		widened[set.ID] = true
 		if set.vms > 0 {
-			widened[set.ID] = true
 			senders[set.ID] = set.ID
 		}
 	}
-	if len(widened) == 0 {
-		return
-	}
+	var labels []route.Object
 	for o := range s.objects.Each(route.KindLabel) {
-		if o.ConcernsGroupsOf() != t.ID {
-			continue
+		if o.ConcernsGroupsOf() == t.ID {
+			labels = append(labels, o)
 		}
-		if l, _ := o.Label(); widened[l.Set] {
+	}
+	slices.SortFunc(labels, func(a, b route.Object) int { return cmp.Compare(a.ID, b.ID) }) // all servers must choose the same sender
+	for _, o := range labels {
+		if l, _ := o.Label(); widened[l.Sent] { // the VM may come back to that set
+			senders[l.Sent] = l.Sent
+		} else if widened[l.Set] {
 			senders[l.Sent] = l.Set
 		}
 	}

@@ -143,3 +143,19 @@ func TestAParkedVMsReturnFollowsEarlierEditsOfRules(t *testing.T) {
 		t.Errorf("a return waits for seq %d and not %d, and the first stage has %d ops", needed, edited, stage)
 	}
 }
+
+// Bug 1441. No host has heard of the group new, and the VM still sends its label after it has left.
+func TestALabelThatIsStillSentGetsABaselineThoughItsSetIsEmpty(t *testing.T) {
+	s := withVMs(1)
+	raise(s, level.L12)
+	mustDo(t, s, setGroup("new"), setGroup("closed"), putFirstIn("closed"))
+	for _, group := range []string{"new", "closed"} {
+		s.Apply(Command{Ops: []Op{{Op: putFirstIn(group), Reach: Reach{Groups: s.Seq()}}}})
+	}
+	mustDo(t, s, setGroup("new", api.Rule{Direction: "out"}), putFirstIn("new"))
+	v, _ := s.findVM(s.tenants["blue"], "vm-1")
+	o, _ := s.Object(route.KindBaseline, uint64(route.BaselineKey(v.Key.Tenant(), v.Groups.Set())))
+	if b, _ := o.Baseline(); o.Deleted() || b.EncodedRules() != "" {
+		t.Errorf("the label is %+v, and its baseline %v", s.labelOf(v.Key), o)
+	}
+}

@@ -65,8 +65,8 @@ func (t *Table) HasGivenUpGroups(tenant route.TenantID) bool {
 	return t.given.asOf.Epoch() > t.GroupsCursor(tenant).Epoch()
 }
 
-// leftBeforeBrought reports whether the VM that Port finds had gone, unheard, by the seq of the groups that were brought.
-func (t *Table) leftBeforeBrought(k route.Key) bool {
+// LeftBeforeBrought reports whether the VM that Port finds had gone, unheard, by the seq of the groups that were brought.
+func (t *Table) LeftBeforeBrought(k route.Key) bool {
 	groups, isBrought := t.brought.tenants[k.Tenant()]
 	if !isBrought || groups.vms[k] {
 		return false

@@ -49,7 +49,7 @@ func TestBroughtGroupsCountOnlyWholeAndUntilTheCursorHasThem(t *testing.T) {
 	has("with one part from each reflector", 2, 1, 2)
 	bring(1, 1, 2, 6, 0)
 	has("with both parts", 6, 1, 5)
-	if table.MayHaveOtherGroups(stays) || !table.MayHaveOtherGroups(gone) {
+	if table.LeftBeforeBrought(stays) || !table.LeftBeforeBrought(gone) {
 		t.Error("those rules are for the VM that stays, and not for the one that has gone")
 	}
 	bring(2, 1, 2, 5, 1)

@@ -34,11 +34,8 @@ func (t *Table) letGo(k route.Key, by route.Seq) {
 	}
 }
 
-// MayHaveOtherGroups reports whether the VM that Port finds has left, and may have changed again since. Its old host is not told its new groups.
+// MayHaveOtherGroups reports whether the VM that Port finds is a leaver which has changed again since. Its old host is not told its new groups.
 func (t *Table) MayHaveOtherGroups(k route.Key) bool {
-	if t.leftBeforeBrought(k) {
-		return true
-	}
 	l, isLeaver := t.leavers[k]
 	if !isLeaver {
 		return false

@@ -280,3 +280,17 @@ func TestAPreviewIsNotReportedWhileItsTenantHasABaseline(t *testing.T) {
 		t.Errorf("the steps are %q, and the host would report %d of %d", got, s.Enforced(), s.seq)
 	}
 }
+
+// Bug 891. The second VM was stopped before those rules were made, and its guest runs on.
+func TestAVMThatHasLeftLosesItsPortBeforeBroughtRulesTakeEffect(t *testing.T) {
+	s := newGroupStory(t)
+	s.putSet(groupWith(1, 1))
+	s.putSet(groupWith(2, 1))
+	rules := s.seq
+	s.run(1, 1, rules)
+	s.run(2, 2, rules)
+	s.Plan(0)
+	data := wire.EncodeGroups([]wire.TenantGroups{{Tenant: 1, Kept: []route.SetID{2}, Objects: []route.Object{groupWith(1, 2).Object()}, VMs: []route.Key{route.KeyOf(1, 1)}}})
+	s.world.table.TakeGroups(&wire.SignedGroups{To: self, AsOf: s.seq + 9, Parts: 1, Data: data}, 1)
+	s.expect("with the brought groups", "unwire 2, sets 0:0 1:2 2:1, regroup 1")
+}

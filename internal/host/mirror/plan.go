@@ -251,6 +251,9 @@ func (p *plan) compareWirings() {
 		if t == nil || !t.open { // a VM can come before its tenant does, or its table is being filled
 			continue
 		}
+		if p.table.LeftBeforeBrought(k) { // its guest may run on, and must gain nothing by its neighbours' later rules
+			continue
+		}
 		port = p.table.PortMask.Flip(port)
 		w := Wiring{port, t.ID, t.Addr(k), p.table.GuestMAC(k)}
 		wanted[w] = k

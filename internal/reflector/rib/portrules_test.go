@@ -51,3 +51,42 @@ func TestPagesOfPortRulesHaveEachLaterVMOnce(t *testing.T) {
 		}
 	}
 }
+
+// withGroupedVM returns a RIB at a seq, and its image. Host 1 has one VM, with port 2, in the only group.
+func withGroupedVM(seq route.Seq) (*rib.RIB, *wire.Image) {
+	group := route.NewGroup(1, 1, nil).Object()
+	group.Seq = 1
+	vm := route.VM{Placement: route.Placement{Key: route.KeyOf(1, 1), Seq: seq, Host: 1}, Port: 2, Groups: 1}
+	image := &wire.Image{Seq: seq, Objects: []route.Object{group}, Away: []route.VM{vm}}
+	return rib.New(image, 0), image
+}
+
+// Bug 1225. Port 3 is that of a VM which the restore has lost, so its set is no longer known.
+func TestARegroupedVMIsRememberedThroughARestore(t *testing.T) {
+	saved := &wire.Image{Seq: 9}
+	for port := range route.Port(2) {
+		saved.Away = append(saved.Away, route.VM{Placement: route.Placement{Key: route.KeyOf(1, 1), Seq: 9}, Port: 2 + port, Groups: 7})
+	}
+	seq, _ := route.Epoch(1).Start()
+	r, image := withGroupedVM(seq)
+	r.Inherit(rib.OfLastGroups(saved), image)
+	if vms := r.LastGroups().Away; len(vms) != 1 || vms[0].Port != 2 || vms[0].Groups != 1 {
+		t.Errorf("the reflector would save %+v", vms)
+	}
+}
+
+// Bug 891.
+func TestAHostThatIsBroughtANewGroupIsBroughtItsEditsToo(t *testing.T) {
+	r, _ := withGroupedVM(2)
+	for i, c := range []struct {
+		group  route.SetID
+		needed route.Seq
+	}{{1, 0}, {2, 4}, {2, 5}, {1, 6}} {
+		o := route.NewGroup(1, c.group, make([]route.Rule, 1+i)).Object()
+		o.Seq = r.Intent() + 1
+		r.Extend(o.Change(), 0)
+		if _, needed := r.GroupsNeeded(1, 2); needed != c.needed {
+			t.Errorf("at seq %d the host needs the groups of %d, not %d", o.Seq, needed, c.needed)
+		}
+	}
+}

@@ -85,8 +85,12 @@ func OfLastGroups(saved *wire.Image) *RIB {
 // Inherit is for a RIB that has just been loaded from an image. It takes over which VMs an earlier one, which may be nil, knew to have changed their groups.
 // Any VM that is parked, or that the image's history has placed where it was, may have too.
 func (r *RIB) Inherit(earlier *RIB, image *wire.Image) {
-	if earlier != nil && earlier.Intent().Epoch() == image.Seq.Epoch() {
-		r.regrouped.byPort = earlier.regrouped.byPort
+	var inherited map[route.Port]placed
+	if earlier != nil {
+		inherited = earlier.regrouped.byPort
+	}
+	if earlier != nil && earlier.Intent().Epoch() == image.Seq.Epoch() { // or else only those of the image count, as the others' sets may be lost
+		r.regrouped.byPort = inherited
 	}
 	if len(r.groupSets) == 0 {
 		return
@@ -98,7 +102,7 @@ func (r *RIB) Inherit(earlier *RIB, image *wire.Image) {
 	}
 	for _, vms := range [][]route.VM{image.Home, image.Away} {
 		for _, vm := range vms {
-			if _, known := r.regrouped.byPort[vm.Port]; known || vm.Host == 0 && vm.Groups != 0 {
+			if _, known := r.regrouped.byPort[vm.Port]; known || inherited[vm.Port].port != 0 || vm.Host == 0 && vm.Groups != 0 {
 				r.regrouped.put(placedOf(vm))
 			}
 		}

@@ -53,7 +53,7 @@ func (r *RIB) GroupsNeeded(h route.HostID, cursor route.Seq) (tenants []route.Te
 		}
 		if needed > cursor {
 			tenants = append(tenants, id)
-			asOf = max(asOf, needed, vm.seq)
+			asOf = max(asOf, needed, vm.seq, r.RulesSeq(id)) // or it would stay in a state that may have lasted for a moment
 		}
 	}
 	slices.Sort(tenants)
