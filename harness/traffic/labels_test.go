@@ -245,8 +245,12 @@ func TestAHostThatWasDownDuringAChangeOfGroupsMixesNoStates(t *testing.T) {
 
 // Bug 1441. The sender has a label that db's host lacks, and may send to only one port. Then db loses all other ports, and the sender gains them.
 func TestANewSetsWiderRuleOutMeetsNoFormerRuleInOfAHeadlessHost(t *testing.T) {
+	t.Run("cut off", func(t *testing.T) { widenANewSet(withHeadlessDB(t, "in")) })
+	t.Run("no agent", func(t *testing.T) { widenANewSet(withAgentlessDB(t, "in")) })
+}
+
+func widenANewSet(w *world, db, web api.VM) {
 	const datagrams = 10
-	w, db, web := withAgentlessDB(t, "in")
 	w.setGroup("blue/new", "out udp 7000")
 	w.setGroup("blue/other", "out udp 7000")
 	w.putIn(web, "new")
@@ -259,7 +263,7 @@ func TestANewSetsWiderRuleOutMeetsNoFormerRuleInOfAHeadlessHost(t *testing.T) {
 		from := w.udpSocket(vm, netip.AddrPortFrom(vm.Address, 5000))
 		got := w.arrivals(datagrams, []datagramPath{{from, always}, {from, never}, {from, elsewhere}})
 		if !slices.Equal(got, []int{datagrams, 0, datagrams}) {
-			t.Errorf("from %s, db got %d that every state allows and %d that none does, and a connected host got %d", vm.Name, got[0], got[1], got[2])
+			w.Errorf("from %s, db got %d that every state allows and %d that none does, and a connected host got %d", vm.Name, got[0], got[1], got[2])
 		}
 	}
 }

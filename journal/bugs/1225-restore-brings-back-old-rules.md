@@ -37,7 +37,7 @@ While groups change, each reflector rewrites and syncs its file up to once a sec
 
 ## What is left
 
-Nothing is kept closed if every reflector has restarted and lost its file, nor what was closed in the last moments before all of them stopped. To write the file before each confirmation would put all rules through a sync for every write.
+Nothing is kept closed if every reflector has restarted and lost its file, nor what was closed in the last moments before all of them stopped. That second case has no test. To write the file before each confirmation would put all rules through a sync for every write.
 A backup of level 10 can hold no groups. Hosts have the last rules too, but a restore cannot believe one host, and to ask many was not tried.
 
 ## Test

@@ -28,7 +28,7 @@ A VM that starts has no old label, and a tester found three more senders whose l
 - After a restore of a backup from before level 12, a headless host went on sending aliases that no other host had.
 
 So the helpers that ping a headless host now bring it all of such a tenant's groups and labels, at one seq and with a reflector's signature. Labels are right at any cursor, so that needs no rule for each case.
-To bring only the meaning of the new label would mix it with old rules. To bring every edit too was left out, as D124 has a headless host go by the rules that it last had.
+To bring only the meaning of the new label would mix it with old rules. Edits alone bring nothing, as D124 has a headless host go by the rules that it last had.
 
 A tester found two faults in the first form of this. A host was brought a new group and not its later edits, so it stayed in a passing state: once it is brought a tenant's groups, it is now brought each change of them.
 And the guest of a VM that had been stopped there gained its neighbours' later rules: the port of a VM that has left is now closed first. So its neighbours no longer reach that old copy.
@@ -44,6 +44,7 @@ Reflectors keep an index of each tenant's groups, and up to 32 MiB of parts. The
 A host with no ready agent can be brought nothing, and nor can any below level 12. It drops what only a rule for one of the sender's groups allows, and the wait gets 202. With an agent, that lasts until the next pings.
 
 A host that hears nothing can read a label only by what it knew before. A label has 15 bits, and 16 groups have more combinations than that. So two of those must look the same to it, though a rule tells them apart. Only a longer header could end this.
+Many cases could be mended short of that, the expected failure among them: a VM could start with the label of a known set that has some of its groups. That was not built.
 
 The next VM at an address is still worse off there than with 87a1b11d. Take two hosts whose agents die, one just before its kernel has the last VM's change and one just after, before it has reported that.
 No server can tell them apart. The first passes the new VM only by its set's id, and the second reads that id as the last VM's groups. The drop was chosen over the leak.
