@@ -12,7 +12,7 @@ import (
 // were resumed with it could confirm a write before that. So no entry is confirmed until every witness in reach has answered
 // an echo since it was appended. An echo waits for no disk. A reset in its place begins a probation: see probation.go.
 
-// echoWait is how long a witness gets to answer an echo, beyond two round trips. Its machine resets a dead connection at once, however busy the reflector is.
+// echoWait is how long a witness gets to answer an echo, beyond two round trips. Its machine resets a connection that it has forgotten at once, however busy the reflector is.
 const echoWait = vetoWait
 
 // An echoState is what the echoes have shown of one witness's connection.

@@ -1,6 +1,6 @@
 # Bug 130: one server and one reflector are resumed, and a confirmed write is lost although another reflector says so
 
-State: partly fixed. Fixed while the reflector that knows runs and is in reach. If it is silent it cannot be
+State: partly fixed. It cannot be if the reflector that knows is silent. If its machine does not reset the old connection, a cure is left to try
 
 Found by a second reader of the fix of bug 2.
 
@@ -23,8 +23,11 @@ So a member with a new connection is now *on probation* (`probation.go`). A refl
 A witness whose connection ended under 1 s ago is in reach. That holds for elections, commits, answers and reads.
 
 That left the case in which every member that confirms the write was resumed too, or was frozen throughout the lost life, and so has kept its connection. Only the connection to R1 is dead, and the leader finds that out when it uses it.
-So no write or read is confirmed until every witness in reach has answered an *echo*, which waits for no disk (`echo.go`). It gets 50 ms and two round trips: its kernel resets a dead connection, however busy the reflector is.
+So no write or read is confirmed until every witness in reach has answered an *echo*, which waits for no disk (`echo.go`). It gets 50 ms and two round trips, in which a kernel that has forgotten the connection resets it, however busy the reflector is.
 A reset puts every other member on probation, until that witness has been asked, a dial to it has failed, or 1 s has passed. To wait for every witness's *note* would hold all writes for the slowest disk.
+
+**One case is open.** A kernel that still has the connection, or is still closing it, ignores the old packets, as the tester of the store showed. That is so after a short lost life. The reflector then passes for frozen, and the write is confirmed after 50 ms.
+To wait until the link has timed out and been dialled again would cure that, and hold all writes for about a second whenever a reflector freezes. It was not tried.
 
 A reflector also saves its checkpoint once a second. It used to do so only for a new host id, so one that had restarted reported no loss.
 

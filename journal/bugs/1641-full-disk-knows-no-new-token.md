@@ -14,7 +14,7 @@ A server passes a barrier before it judges a token that it does not know. One th
 
 ## Fix
 
-It then asks the leader for the token (`internal/control/auth/leader.go`). The answer counts until the server passes a barrier again. The log checks the token of each write in any case.
+It then asks the leader for the token (`internal/control/auth/leader.go`). It asks again at each request, until it passes a barrier. At first it asked once, and the tester of the store read the status with a token that had been revoked since. The log checks the token of each write in any case.
 
 ## Test
 

@@ -14,7 +14,7 @@ A follower had 2 s to apply a read's entry, which waits for several of its syncs
 
 ## Fix
 
-A follower that is at work now has as long as the request, and such a trace has 3 s.
+A follower that is at work now has as long as the request, and such a trace has 3 s. So has that of an admin on the server's machine who cannot read its disk (`checks/run local-admin-waits`).
 
 ## Test
 

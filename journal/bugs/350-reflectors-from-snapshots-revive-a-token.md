@@ -37,7 +37,7 @@ The restore gets the same backup and the same answers in both, so it does the sa
 So it keeps it in the first. To prevent the first run, a revocation would have to wait for a host, which breaks `available` (D3), and that host could go back too. This is [bug P3](P3-nobody-knows.md) for tokens. Give `--revoke-tokens` then.
 
 A restore cannot ask a host that joined since the backup. But that host dials the reflectors, and shows them its checkpoint. So their testimony now has every checkpoint that is past their notes, and the restore checks the proofs.
-It waits until a reflector that has restarted has listened for 2.5 s. A reflector of 87a1b11d passes on none.
+It waits until a reflector that has restarted has listened for 2.5 s. One that was resumed with its memory cannot know to wait, so start no restore in the seconds after that. A reflector of 87a1b11d passes on none.
 
 ## Test
 
@@ -63,3 +63,5 @@ The other tokens stayed good in the other six: plain, under writes, after a chan
 
 Another reader tried the file, in one run (`checks/run booted-hosts-vouch-for-a-restore`). Every host booted before each of three restores. Two kept the tokens, though one host's file was torn and another's forged.
 In the third the reflectors came back from snapshots, and the revoked token got 401. By reading, a host whose file has too high an edition never writes it again, and is then no more help than before. The reader found no gap in the proof.
+
+The tester of the store found that the checkpoints in a testimony counted only if a reflector had restarted. Now they always do: `checks/run restore-beside-a-resumed-reflector`.

@@ -37,4 +37,7 @@ func TestAServerWithAFullDiskForwardsTheWritesOfANewToken(t *testing.T) {
 		}
 		return api.CodeOf(err) == api.CodeUnauthorized
 	})
+	if _, err := client.On(full).Status(t.Context()); err == nil {
+		t.Error("a revoked token read the status")
+	}
 }

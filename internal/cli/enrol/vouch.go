@@ -85,7 +85,7 @@ func goneBack(ctx context.Context, c *backup.Contents, heard []witness.Testimony
 	switch {
 	case noted < c.State.Lineage().Edition():
 		return errors.New("the reflectors' records are older than the backup")
-	case restarted && slices.ContainsFunc(heard, wasShownMore), aHostIsPast(noted):
+	case slices.ContainsFunc(heard, wasShownMore), aHostIsPast(noted):
 		return errors.New("a host knows of a change of tokens, members or limits that no reflector has noted")
 	case restarted && !aHostIsPast(0):
 		return errors.New("a reflector has restarted, perhaps from a snapshot, and no host answers that could confirm its record")

@@ -36,6 +36,12 @@ func New(local *replica.Replica, self *node.Dir, first intent.Hash, logger *slog
 // Identify returns the token with a hash, or why it is not good. It passes a shared barrier before it calls a token unknown.
 func (a *Authenticator) Identify(ctx context.Context, hash intent.Hash) (*intent.Token, *api.Problem) {
 	t := a.find(hash)
+	if a.foundAtLeader(hash) != nil { // this server would never hear of its revocation
+		t = nil
+		if a.askLeaderFor(ctx, hash) {
+			t = a.find(hash)
+		}
+	}
 	if t == nil {
 		if problem := a.AwaitSharedBarrier(ctx); problem != nil && !a.askLeaderFor(ctx, hash) {
 			return nil, problem

@@ -9,7 +9,7 @@ import (
 )
 
 // A server whose disk is full passes no barrier, and still forwards writes. So it takes the leader's word for a token
-// that is newer than its state. That word ages like the rest of its state, and the log checks the token of each write again.
+// that is newer than its state. It asks at every request, and the log checks the token of each write again.
 
 type leadersToken struct {
 	token *intent.Token

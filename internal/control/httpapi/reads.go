@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
@@ -73,15 +74,18 @@ func current[T any](ctx context.Context, r reader, read func(*intent.State) (T, 
 func (r reader) maySeeVMs(ctx context.Context, limit time.Duration) (confirmed bool, err error) {
 	local := infoOf(ctx).local
 	localAdmin := local != nil && callerOf(ctx).Role == api.Admin
-	if localAdmin {
-		limit = min(limit, inspect.ConfirmLimit)
-	}
+	canDoWithout := sync.OnceValue(func() bool { return localAdmin && local.mayReadTheDisk() })
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
+	defer time.AfterFunc(inspect.ConfirmLimit, func() {
+		if canDoWithout() {
+			cancel()
+		}
+	}).Stop()
 	switch err := r.replica.VouchedBarrier(ctx); {
 	case err == nil:
 		return true, failure(r.auth.Recheck(callerOf(ctx)))
-	case localAdmin && local.mayReadTheDisk():
+	case canDoWithout():
 		return false, nil
 	case replica.ProblemIn(err) != nil, errors.Is(err, store.ErrUnvouched):
 		return false, failure(replica.ReadFailure(err))

@@ -79,10 +79,10 @@ func (hi *history) saveIfDue(now time.Duration) {
 	}
 }
 
-// HeldCheckpoints returns the reflector's checkpoint, and those that hosts have shown beyond it.
+// HeldCheckpoints returns the checkpoints that the reflector's history lacks: those that hosts have shown, and the one on its disk.
 // listening is true until the hosts have had their time to do that.
 func (r *Relay) HeldCheckpoints() (held []route.Checkpoint, listening bool) {
-	return append(r.history.claims.All(), r.history.Checkpoint), !r.history.told.Listened
+	return r.history.claims.All(), !r.history.told.Listened
 }
 
 // claim takes the checkpoint that a host holds.
