@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -33,15 +34,21 @@ func TestAFollowerWithASlowDiskFailsNoRead(t *testing.T) {
 	leader, followers := c.roles()
 	c.slowSyncsOf(1200*time.Millisecond, followers[0])
 	var reads sync.WaitGroup
+	var anyPassed atomic.Bool
 	for range 20 {
 		c.write(leader, "load")
 		reads.Go(func() {
 			began := time.Now()
-			if err := c.node(followers[0]).VouchedBarrier(t.Context()); err != nil && c.node(leader).IsLeader() && time.Since(began) < recordWait {
+			if err := c.node(followers[0]).VouchedBarrier(t.Context()); err == nil {
+				anyPassed.Store(true)
+			} else if c.node(leader).IsLeader() && time.Since(began) < recordWait {
 				t.Errorf("a read gave up after %v: %v", time.Since(began), err)
 			}
 		})
 		time.Sleep(silence / 2)
 	}
 	reads.Wait()
+	if !anyPassed.Load() {
+		t.Error("no read passed")
+	}
 }

@@ -11,9 +11,14 @@ import (
 // A resumed leader learns that its connection to a witness is dead only when it sends something, and is reset. Members that
 // were resumed with it could confirm a write before that. So no entry is confirmed until every witness in reach has answered
 // an echo since it was appended. An echo waits for no disk. A reset in its place begins a probation: see probation.go.
+// A kernel that still has the old connection sends no reset, and ignores the echo. So a witness that is silent is also dialled afresh.
 
-// echoWait is how long a witness gets to answer an echo, beyond two round trips. Its machine resets a connection that it has forgotten at once, however busy the reflector is.
-const echoWait = vetoWait
+const (
+	// echoWait is how long a witness gets to answer an echo, beyond two round trips.
+	echoWait = vetoWait
+	// freshDialWait is how long it then gets for a handshake, beyond three.
+	freshDialWait = silence / 2
+)
 
 // An echoState is what the echoes have shown of one witness's connection.
 type echoState struct {
@@ -21,6 +26,8 @@ type echoState struct {
 	aliveAt guard.Position
 	// overdue is true while an echo has been unanswered for too long. Nothing waits for the witness meanwhile.
 	overdue bool
+	// ignored is true while an echo is unanswered, although the witness has answered a new dial.
+	ignored bool
 }
 
 // echoFarWitnesses is for an entry that is about to be appended. Echoes that take long then travel while it is committed.
@@ -33,7 +40,9 @@ func (no *notary) echoFarWitnesses() {
 // allEchoed reports whether every witness in reach has answered since an entry was appended, or is overdue. The caller holds mu.
 func (no *notary) allEchoed(c *council, at guard.Position) bool {
 	for w, l := range c.witnesses {
-		if echo := no.echoes[l]; c.Witnesses[w] != guard.Out && l.Up() && !echo.overdue && !covers(echo.aliveAt, at) {
+		echo := no.echoes[l]
+		isAwaited := echo.ignored || l.Up() && !echo.overdue && !covers(echo.aliveAt, at)
+		if isAwaited && c.Witnesses[w] != guard.Out {
 			return false
 		}
 	}
@@ -44,7 +53,7 @@ func (no *notary) allEchoed(c *council, at guard.Position) bool {
 func (no *notary) echo(ctx context.Context, l *link.Link) {
 	var answered, asked uint64
 	for !l.Closed() && no.mu.await(ctx, func() bool { asked = no.pushes + no.earlyEchoes; return asked > answered }) {
-		if no.awaitEcho(l) != nil {
+		if no.awaitEcho(ctx, l) != nil {
 			no.mu.update(func() { delete(no.echoes, l) }) // which has the waiters look at the link again
 			if !sleep(ctx, retryEvery) {
 				return
@@ -60,14 +69,32 @@ func (no *notary) echo(ctx context.Context, l *link.Link) {
 	}
 }
 
-func (no *notary) awaitEcho(l *link.Link) error {
+func (no *notary) awaitEcho(ctx context.Context, l *link.Link) error {
+	pending, end := context.WithCancel(ctx)
 	done := make(chan error, 1)
-	go func() { done <- l.Echo() }()
-	select {
-	case err := <-done:
-		return err
-	case <-time.After(echoWait + 2*l.RoundTrip()):
-		no.mu.update(func() { no.echoes[l] = echoState{overdue: true} })
-		return <-done
+	go func() {
+		done <- l.Echo()
+		end()
+	}()
+	if sleep(pending, echoWait+2*l.RoundTrip()) && no.answersAfresh(pending, l) {
+		no.mu.update(func() { no.echoes[l] = echoState{ignored: true} })
+		select {
+		case err := <-done:
+			if err != nil { // the link has timed out, and is about to dial again
+				no.mu.update(func() { no.doubt(l, time.Now()) })
+			}
+			return err
+		case <-time.After(longestProbation + silence):
+		}
 	}
+	if pending.Err() == nil {
+		no.mu.update(func() { no.echoes[l] = echoState{overdue: true} })
+	}
+	return <-done
+}
+
+func (no *notary) answersAfresh(ctx context.Context, l *link.Link) bool {
+	ctx, cancel := context.WithTimeout(ctx, freshDialWait+3*l.RoundTrip())
+	defer cancel()
+	return no.node.store.mesh.AnswersAfresh(ctx, l)
 }

@@ -27,6 +27,7 @@ type notary struct {
 	heard   map[*link.Link]uint64     // the latest term in which each has answered, if only to decline
 
 	compared     map[*link.Link]time.Time // when each was last asked, in a call that compared its record with the log
+	doubts       map[*link.Link]time.Time // see doubt
 	willAskAgain bool                     // see askAgainSoon
 
 	echoes      map[*link.Link]echoState
@@ -39,7 +40,7 @@ type notary struct {
 
 func newNotary(n *node) *notary {
 	return &notary{node: n, noted: map[*link.Link]guard.Mark{}, revised: map[*link.Link]uint64{}, edited: map[*link.Link]uint64{}, heard: map[*link.Link]uint64{},
-		compared: map[*link.Link]time.Time{}, echoes: map[*link.Link]echoState{}}
+		compared: map[*link.Link]time.Time{}, doubts: map[*link.Link]time.Time{}, echoes: map[*link.Link]echoState{}}
 }
 
 // trail has every witness told of a mark, and does not wait.

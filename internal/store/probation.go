@@ -24,7 +24,7 @@ func (no *notary) counts(c *council, member *link.Link) bool {
 	connected := member.ConnectedAt()
 	for w, l := range c.witnesses {
 		unaskedSince := func(t time.Time) bool { return time.Since(t) < longestProbation && no.compared[l].Before(t) }
-		if l == member || !unaskedSince(connected) && !unaskedSince(l.ResetAt()) {
+		if l == member || !unaskedSince(connected) && !unaskedSince(no.doubtedSince(l)) {
 			continue
 		}
 		// A link that has just gone down may only be dialling again.
@@ -34,6 +34,23 @@ func (no *notary) counts(c *council, member *link.Link) bool {
 		}
 	}
 	return true
+}
+
+// doubt records that a witness's connection has died while the witness ran. That counts only once
+// in three probations, or one witness whose connections keep dying would stop all writes. The caller holds mu.
+func (no *notary) doubt(l *link.Link, at time.Time) {
+	if at.After(no.doubts[l].Add(3 * longestProbation)) {
+		no.doubts[l] = at
+	}
+}
+
+// doubtedSince returns when that last counted, or zero if the witness has been found to be down since. The caller holds mu.
+func (no *notary) doubtedSince(l *link.Link) time.Time {
+	no.doubt(l, l.ResetAt())
+	if !l.Up() && l.DialFailedAt().After(no.doubts[l]) {
+		return time.Time{}
+	}
+	return no.doubts[l]
 }
 
 func (no *notary) askAgainSoon() {

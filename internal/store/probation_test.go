@@ -34,7 +34,12 @@ func TestAResumedLeaderWaitsForAWitnessThatIsLate(t *testing.T) {
 // only when it uses it, and the reset takes a moment.
 func TestAResumedLeaderWaitsForAWitnessThatResetsItsConnection(t *testing.T) {
 	t.Parallel()
-	for _, servers := range []int{1, 3} {
+	// Each size is tried again until a run has been in time to be judged.
+	for sizes, tries := []int{1, 3}, 0; len(sizes) > 0; tries++ {
+		if tries == 12 {
+			t.Fatal("the witness was never in time")
+		}
+		servers := sizes[0]
 		c := newCluster(t, servers, 3)
 		leader, _ := c.roles()
 		time.Sleep(longestProbation)
@@ -55,10 +60,51 @@ func TestAResumedLeaderWaitsForAWitnessThatResetsItsConnection(t *testing.T) {
 		_, err := c.propose(leader, "older")
 		// A busy machine can make the witness later than is waited for.
 		inTime := time.Since(resumed) < longestProbation
-		if <-reset < echoWait && inTime && err == nil {
+		inTime = <-reset < echoWait && inTime
+		if err == nil && !inTime {
+			continue
+		}
+		sizes = sizes[1:]
+		if err == nil {
 			t.Errorf("with %d servers, a write was confirmed on the older history", servers)
 		}
 	}
+}
+
+// Bug 130. As above, but r1's kernel still has the old connection, and ignores what comes on it.
+// A busy machine can make r1's handshake later than is waited for, so it takes three failures in a row.
+func TestAResumedLeaderWaitsForAWitnessThatIgnoresItsConnection(t *testing.T) {
+	for range 3 {
+		c := newCluster(t, 1, 3)
+		c.settle()
+		time.Sleep(longestProbation)
+		c.loseLife(c.node("c1").running().disk.current(), "precious").note("c1", "r2", "r3")
+		c.cut("c1", "r1")
+		go c.node("c1").mesh.Named("r1").Echo() // the connection that carries something during a cut stays dead
+		time.Sleep(echoWait)
+		c.heal()
+		if _, err := c.propose("c1", "older"); err != nil {
+			return
+		}
+	}
+	t.Error("a write was confirmed on the older history")
+}
+
+func TestAWitnessWhoseConnectionsKeepDyingStopsNoWrites(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 3)
+	c.settle()
+	c.stallSyncs("r1/")
+	go func() {
+		for l := c.node("c1").mesh.Named("r1"); sleep(t.Context(), retryEvery); {
+			if l.Up() {
+				c.breakConnections("c1", "r1")
+			}
+		}
+	}()
+	time.Sleep(silence)
+	c.write("c1", "first")
+	c.write("c1", "second")
 }
 
 // Bug 130. The servers that lack the write meet again, and reach r1 only half a second later.

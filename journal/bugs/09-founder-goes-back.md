@@ -1,6 +1,6 @@
 # Bug 09: the founder returns with its first disk, and confirms a revocation that is then lost
 
-State: partly fixed. Fixed for tokens, and for any client that has seen the cluster grow. For another client it cannot be while a cluster begins with one server
+State: partly fixed. Fixed for tokens, and for a client that sends a later version of the roster. For another it cannot be while a cluster begins with one server
 
 Found by the reviewer of the known faults, at `8e48481`.
 
@@ -19,7 +19,7 @@ It now refuses to create or revoke a token too (409 `needed`), until a reflector
 The client may know what the founder has forgotten. Every answer has the roster's version, and `perch` keeps the highest in its settings. It and the Go client now send that back, as `Perch-Known-Roster`.
 A founder that is alone makes every roster itself. So if the caller has seen a later one it has gone back, and answers 503 (`httpapi/founder.go`). The caller's word decides only its own request.
 
-For a caller that sends no later version it still gives invitations, lets nodes join, and removes members. That is `perch join`, settings that have not been used since the snapshot, and clients that do not send the header.
+For a caller that sends no later version it still gives invitations, lets nodes join, and removes members. That is `perch join`, settings that have not been used since the snapshot, `perch` with `--ca`, and clients that do not send the header. Versions are only counted, so such callers' joins can raise the founder's until no client's is later.
 **That cannot be fixed** while a cluster begins with one server. Take a snapshot of the founder's file system at time T, before any other member has joined.
 
 1. The cluster grows. The founder returns from that snapshot, is cut off from the members, and is asked for an invitation by a client that has not heard from the cluster since T.

@@ -1,6 +1,6 @@
 # Bug 130: one server and one reflector are resumed, and a confirmed write is lost although another reflector says so
 
-State: partly fixed. It cannot be if the reflector that knows is silent. If its machine does not reset the old connection, a cure is left to try
+State: partly fixed. Fixed while the reflector that knows answers in time. If it is silent it cannot be
 
 Found by a second reader of the fix of bug 2.
 
@@ -26,8 +26,9 @@ That left the case in which every member that confirms the write was resumed too
 So no write or read is confirmed until every witness in reach has answered an *echo*, which waits for no disk (`echo.go`). It gets 50 ms and two round trips, in which a kernel that has forgotten the connection resets it, however busy the reflector is.
 A reset puts every other member on probation, until that witness has been asked, a dial to it has failed, or 1 s has passed. To wait for every witness's *note* would hold all writes for the slowest disk.
 
-**One case is open.** A kernel that still has the connection, or is still closing it, ignores the old packets, as the tester of the store showed. That is so after a short lost life. The reflector then passes for frozen, and the write is confirmed after 50 ms.
-To wait until the link has timed out and been dialled again would cure that, and hold all writes for about a second whenever a reflector freezes. It was not tried.
+A kernel that still has the connection, as after a short lost life, ignores the old packets. The tester of the store showed that with plain sockets.
+So a witness that leaves an echo unanswered is dialled afresh. If it finishes a handshake within 100 ms and three round trips, the leader waits for the old connection to time out, and takes that for a reset.
+These times are choices: a longer one would hold all writes for as long whenever a reflector freezes. One witness begins a probation once in 3 s at most. At first there was no such limit, and one whose connections kept dying stopped all writes.
 
 A reflector also saves its checkpoint once a second. It used to do so only for a new host id, so one that had restarted reported no loss.
 
@@ -45,14 +46,15 @@ B, C and the reflectors are the same in both. In the second nothing confirmed is
 `TestOneWitnessThatKnowsOfAWriteStopsAnElection` printed "a write was confirmed on the older history" in 3 runs of 3 without the fix.
 `TestAResumedLeaderWaitsForAWitnessThatIsLate` and `TestAnElectionWaitsForAWitnessThatIsLate` printed the same in 3 runs of 3 without the probation.
 `checks/run resumed-server-waits-for-a-late-reflector` has real processes, and a reflector that is 0.8 s late. Before the probation it confirmed writes on the older history, in 2 runs of 2.
-`TestAResumedLeaderWaitsForAWitnessThatResetsItsConnection` printed the same without the echo, for one server and for three. That case was not shown on real processes.
+`TestAResumedLeaderWaitsForAWitnessThatResetsItsConnection` printed the same without the echo, for one server and for three. So did `TestAResumedLeaderWaitsForAWitnessThatIgnoresItsConnection` without the new dial. Neither case was shown on real processes.
+`TestAWitnessWhoseConnectionsKeepDyingStopsNoWrites` failed without the limit.
 `TestAReflectorThatHasRestartedShowsALostChange`, and `checks/run restarted-reflector-shows-a-lost-write` with real processes, both failed while the checkpoint was not saved.
 `TestAResumedServerAndWitnessLoseNothingWhileTheOtherWitnessIsDown` is expected to fail. The Go tests play the lost life themselves.
 With the veto, it and the first did as they should in 20 runs with the race detector. `checks/run store/resumed` passed, and so did seven scenarios of elections and bad disks, with 30 hosts.
 
 ## Cost
 
-Every write and read waits for a round trip to the furthest reflector, which overlaps its commit. A reflector that freezes or dies holds them up once, for about 50 ms. The leader makes one more call to each reflector for each round of notes.
+Every write and read waits for a round trip to the furthest reflector, which overlaps its commit. A reflector that freezes or dies holds them up once, for 50 to 150 ms. With one reflector of three at a round trip of 0.3 to 1 s, every write took that long, where 87a1b11d took 0.03 s. The leader makes one more call to each reflector for each round of notes.
 While the intent changes, a reflector replaces one small file each second.
 An election or a write that needs a member which has just connected waits up to 1 s, if a reflector is slow or was lost just then.
 An election takes up to 50 ms longer while a reflector hangs or has just been cut off. If a server has lost its disk, one reflector's note of an entry that was never confirmed can make the rest wait for the server that has it.
@@ -64,4 +66,4 @@ By reading: a resumed B that still leads needs no election, so nothing waits 50 
 The proof covers that, as R1 is late; the README now says so. The probation came after this reading.
 
 `TestAResumedLeaderWaitsForAWitnessThatIsLate` failed once with the race detector, and not in 86 more runs of its cases. It broke only the direct connections, and a detour from the cluster's start can last a second, which no resumption would leave working.
-With such detours made on purpose it failed in 2 runs of 6, and in 6 of 6 without the echo. It now waits for them to end. That change has had no second reader.
+With such detours made on purpose it failed in 2 runs of 6, and in 6 of 6 without the echo. It now waits for them to end. A second reader found it as strict.

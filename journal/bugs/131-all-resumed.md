@@ -1,6 +1,6 @@
 # Bug 131: every server and reflector is resumed, and a host that holds a lost write cannot show it
 
-State: partly fixed. Fixed for a host that was there at the snapshot, if at most 32,768 changes were lost. One design for the rest is left to try
+State: partly fixed. Fixed for a host that was there and current at the snapshot, if at most 32,768 changes were lost. One design for the rest is left to try
 
 Found by a developer, by reading or reasoning.
 
@@ -29,7 +29,7 @@ Reflectors pass on every checkpoint that is older than their own sums. They cann
 
 **What is left** takes a snapshot that the clocks hide or that is under a minute old, a host that then stays away for 131,072 changes, and one of these:
 
-- The host holds over 32,768 lost changes.
+- The host holds over 32,768 lost changes, or was over 16,384 changes behind when it was found absent.
 - It was absent at the snapshot too, and returned only during the lost life.
 - Hosts that are still absent left at so many later times, 32 or more, that the 8 MB for these sums are used up.
 - The cluster is below level 12.
@@ -51,7 +51,7 @@ So they need every sum since it left, and one dead host that is still registered
 It finds the loss. But on the third day that message passes the 268 MB that a session takes, and no reflector could connect again. If only the servers kept the sums, their memory, disks and snapshots would still grow by over 100 MB a day, until they failed.
 One dead host in 4,000 would then stop the control plane, which is worse than this bug. It was not kept.
 
-### Why no design with bounded storage can
+### Why bounded storage cannot do, while hosts are fed as they are
 
 Let the servers make n changes while a host is away, each one of two possible writes. That gives 2^n histories. Take any of them, any change i in it, and two runs:
 

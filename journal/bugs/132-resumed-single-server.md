@@ -1,6 +1,6 @@
 # Bug 132: a single server that is resumed answers old reads, although a reflector is in reach
 
-State: partly fixed. Fixed for every answer that shows a VM or a secret. What is left is what replaces dead reflectors, and the lists that need no majority
+State: partly fixed. Fixed for backups, searches and traces, with the exceptions below. What is left is changes of members, and the lists that need no majority
 
 Found by a developer, in the work on another bug.
 
@@ -29,7 +29,8 @@ Those lists need no majority either (D35), and were never promised to be current
 2. The reflectors die at T, and the servers are only paused. The token's holder invites a reflector.
 
 The servers have the same memory and get the same packets in both. In the second they must invite, or dead reflectors could not be replaced (D21). So they do in the first.
-That reflector counts, and so vouches for a backup, only after an override, which takes a login on a server's machine.
+The same holds for the removal of a dead reflector. It does not for a control server's: to refuse that with no note was not tried.
+The new reflector counts, and so vouches for a backup, only after an override, which takes a login on a server's machine.
 
 Two more cases need no note. Servers that are resumed to a time after an override that did without every reflector, and before any reflector answered, read as they did then (D20): the same two runs show it.
 And a leader of 87a1b11d calls every read noted, until it is upgraded.

@@ -15,7 +15,7 @@ The hosts had 2.5 s, however many reflectors had listened. A host loses up to 0.
 
 ## Fix
 
-They get a second more for each reflector but one that has not listened. Servers that have just started owe no writes while a reflector is out of touch (D3). A host that is later still is [bug P3](P3-nobody-knows.md).
+They get a second more for each reflector but one that has not listened. Servers that have just started owe no writes while a reflector is out of touch (D3). A server that had passed the check before, or knows of one that has, gives no more than 2.5 s. A host that is later still is [bug P3](P3-nobody-knows.md).
 
 ## Test
 

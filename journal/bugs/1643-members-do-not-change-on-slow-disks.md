@@ -26,4 +26,4 @@ The leader gives a forwarded change 4 s in place of 2 s. `perch join` asks for a
 
 ## Cost
 
-A change of members that got 504 can take effect up to 30 s later.
+A change of members that got 504 can take effect up to 30 s later. A removal checks its token before each attempt of 4 s. Below level 12, a join that goes on like that can meet a rival on its own server ([bug 447](447-rival-joins.md)).

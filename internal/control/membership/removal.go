@@ -54,6 +54,9 @@ func (reg *Registrar) remove(ctx context.Context, by writes.Author, name string)
 		}
 	}
 	err := untilKnown(ctx, func() error {
+		if reg.auth.Recheck(by.Token) != nil { // it has been revoked since an earlier attempt, or since the request came
+			return store.ErrUnknown
+		}
 		_, err := reg.log.RemoveMember(ctx, name)
 		return err
 	})

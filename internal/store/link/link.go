@@ -61,6 +61,7 @@ type Link struct {
 	roundTrip atomic.Int64
 	// began and ended are when a connection was last offered to callers, and last withdrawn.
 	began, ended atomic.Pointer[time.Time]
+	dialFailed   atomic.Pointer[time.Time]
 	reset        atomic.Pointer[reset] // see ResetAt
 }
 
@@ -96,6 +97,14 @@ func (l *Link) ConnectedAt() time.Time {
 func (l *Link) ResetAt() time.Time {
 	if r := l.reset.Load(); r != nil {
 		return r.at
+	}
+	return time.Time{}
+}
+
+// DialFailedAt returns when a direct dial last failed, or zero.
+func (l *Link) DialFailedAt() time.Time {
+	if at := l.dialFailed.Load(); at != nil {
+		return *at
 	}
 	return time.Time{}
 }
@@ -175,7 +184,12 @@ func (l *Link) addPath(ctx context.Context, redial time.Duration, dial func(cont
 			began := time.Now()
 			if conn, err := dial(ctx); err == nil {
 				l.use(ctx, p, conn, time.Since(began), wanted)
-			} else if r := l.reset.Load(); r != nil && r.path == p {
+				continue
+			}
+			if p == paths[0] {
+				l.dialFailed.Store(new(time.Now()))
+			}
+			if r := l.reset.Load(); r != nil && r.path == p {
 				l.reset.CompareAndSwap(r, nil)
 			}
 		}

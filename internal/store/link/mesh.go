@@ -100,3 +100,14 @@ func (m *Mesh) dial(ctx context.Context, l *Link) (net.Conn, error) {
 	}
 	return conn, err
 }
+
+// AnswersAfresh reports whether a member finishes a handshake on a new connection before ctx ends.
+func (m *Mesh) AnswersAfresh(ctx context.Context, l *Link) bool {
+	dialer := m.ep.Dialer
+	dialer.Once = true
+	conn, err := dialer.Dial(ctx, l.Member, l.role, m.protocols[l.role])
+	if err == nil {
+		go conn.Close() // saying goodbye can block
+	}
+	return err == nil
+}
