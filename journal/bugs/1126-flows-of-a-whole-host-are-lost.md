@@ -1,6 +1,6 @@
 # Bug 1126: most flows are lost when a host's VMs move at once
 
-State: partly fixed. No flow is lost, but the last are late
+State: partly fixed. No flow is lost, but on a busy host the last can be late
 
 Found by a tester (packets-3).
 
@@ -33,6 +33,8 @@ That script also wants every flow within 3 s. `perf record` and counters in a pa
 
 Two guesses were wrong: that the lab's agents had one processor, and that one importer would beat eight. By itself, an import of 750,000 took 2.4 and 4.1 s with one, and 0.9 and 1.3 s with eight.
 `TestTheFlowsOfAWholeHostCrossASlowRoundTripInTime` has the second row.
+
+The script then passed for the first time, at a load average of 23. Without the third row's cure it had failed three runs, at 113 to 205.
 
 ## What is left
 

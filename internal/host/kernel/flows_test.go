@@ -270,6 +270,41 @@ func TestAResetThatBothEndsIgnoreLeavesAConnectionItsLife(t *testing.T) {
 	}
 }
 
+// Bug 1624. The rule out is about other VMs, so it must not let an untracked port answer this one.
+func TestAnUntrackedVMAnswersOnlyByItsRulesOut(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 2)
+	s.rules = modelRules{1: {{Direction: route.In}, {Direction: route.Out, Group: 2}}, 2: {allOut}}
+	server := s.add(0, 1)
+	server.untracked = true
+	for host := range s.hosts {
+		client := s.add(host)
+		c := talk{s, client, server, message{from: client.at(4, 5000), to: server.at(4, 53), protocol: policy.UDP}}
+		c.asks(true, "by the rule in")
+		c.answers(false, "to a VM in no group")
+		s.putIn(client, 2)
+		c.answers(true, "to a VM in the group")
+	}
+}
+
+// Bug 1624. Only the tunnel's header tells the last host that the server's port has the flow.
+func TestAReplyToAVMThatHasChangedItsGroupsCanBeRelayed(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 3)
+	for _, group := range []route.SetID{1, 0x7f80} {
+		s.rules = modelRules{group: {{Direction: route.In, Group: 2}}, 2: {allOut}, 3: {allOut}}
+		c := s.open(s.add(1, 2), s.add(0, group), policy.TCP, 7000)
+		s.move(c.client, s.hosts[2])
+		s.rules[group] = []route.Rule{{Direction: route.In, Group: 3}}
+		s.putIn(c.client, 3)
+		c.answers(true, "by way of the client's old host")
+		for _, h := range s.hosts {
+			h.sh("nft list ruleset >%s; nft flush ruleset; nft -f %[1]s", t.TempDir()+"/saved")
+		}
+		c.answers(true, "with saved rulesets")
+	}
+}
+
 // Bug 1623. No path here has had an INIT, and both ends test each.
 func TestAFurtherPathOfAnAssociationComesUp(t *testing.T) {
 	t.Parallel()

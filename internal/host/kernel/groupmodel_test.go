@@ -169,6 +169,8 @@ func (rules modelRules) arrives(m message, from, to *modelVM) bool {
 		if why == firewall.Unsettled {
 			why = firewall.FromOpener
 		}
+	case why == firewall.Unsettled && (from.untracked || from.flows[key] == nil || from.flows[key].opener == route.Out):
+		return false
 	case m.opens || m.quotes != nil || !rules.allow(from, route.In, key, to.groups):
 		return false
 	case why == firewall.Reply, !to.untracked && flow != nil && flow.opener == route.Out && !flow.guessed:

@@ -1,6 +1,8 @@
 package kernel
 
 import (
+	"math/bits"
+
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
 
@@ -43,8 +45,12 @@ func constantElements(set *nftables.Set) (elements []nftables.SetElement) {
 	for b := range route.SetID(256) {
 		if set.Name == lowBytes.Name {
 			add(forward.PriorityOf(b)&forward.LowByteMask, b)
-		} else if set.Name == highBytes.Name && b<<8 <= route.MaxSet {
-			add(forward.PriorityOf(b<<8)&forward.HighByteMask, b)
+		} else if set.Name == highBytes.Name {
+			key := forward.PriorityOf(b<<8) & forward.HighByteMask
+			add(key, b)
+			if turned := bits.ReverseBytes32(key); turned != key { // as nft may load it from a saved ruleset
+				add(turned, b)
+			}
 		}
 	}
 	return elements

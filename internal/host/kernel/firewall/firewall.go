@@ -172,6 +172,7 @@ func (b builder) judge(d route.Direction) {
 	b.If(bpf.Eq(verdict, Allowed), func() { b.Set(verdict, ByRule) })
 	if d == route.Out {
 		b.checkBaseline(verdict)
+		b.markIfAgainstOpener(verdict)
 	}
 	b.If(bpf.All(b.is(firstFragment), canBeDenied, bpf.Ne(verdict, Denied)), func() {
 		b.nameFragments(d)

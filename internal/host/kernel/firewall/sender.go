@@ -6,6 +6,18 @@ import (
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
+// MayBeReply is a bit beside the sender's label, in a packet's priority and in the tunnel's header. An Unsettled packet
+// has it if its sender's port has a flow that its receiver has opened. The previous release ignores it.
+const MayBeReply = route.MaxSet + 1
+
+// markIfAgainstOpener gives MayBeReply to a packet that goes out.
+func (b builder) markIfAgainstOpener(verdict bpf.Value) {
+	label := &b.SKB.Priority
+	b.If(bpf.All(bpf.Eq(verdict, Unsettled), bpf.Ne(label, 0), b.is(hasFlow), b.isAgainstOpener(route.Out)), func() {
+		b.Set(label, bpf.Or(label, int(MayBeReply)))
+	})
+}
+
 // checkSender denies a packet that comes in unless its sender's rules let it out to this VM, or it is a reply in a flow that they let this VM open.
 // The sender's host has checked that, but could not know this VM's groups, nor whether it is still the VM that had opened the flow.
 // A packet that passes gets the verdict that the sender's host would have given it, had it known what this one does.
@@ -46,6 +58,7 @@ func (b builder) checkSender() {
 
 		// A packet that has left by a rule which this host lacks may be a reply all the same.
 		b.If(b.is(opens|isError|laterFragment), func() { b.Return(Denied) })
+		b.If(bpf.All(isUnsettled, bpf.Not(has(&b.SKB.Priority, int(MayBeReply)))), func() { b.Return(Denied) })
 		hasOpened := bpf.All(b.is(hasFlow), bpf.Eq(&q.flow.Opener, int(route.Out)), bpf.Not(has(&q.flow.Seen, guessed)))
 		b.If(bpf.Not(hasOpened), func() {
 			b.If(bpf.Ne(&q.SendersVerdict, Reply), func() { b.Return(Denied) })

@@ -12,8 +12,11 @@ import (
 // those, so the nftables filter moves the set between them and the packet's priority. The firewall.Verdict of the
 // sender's port travels in the outer TTL. That needs no filter, so a sender that has lost its filter cannot let more out.
 //
-// From filterSent or readSender on, the priority holds the sender's set, and from this bit on that verdict.
+// From filterSent or readSender on, the priority holds the sender's set, then firewall.MayBeReply, and from this bit on that verdict.
 const verdictShift = 16
+
+// inHeader masks the bits of the priority that travel in the header.
+const inHeader = 1<<verdictShift - 1
 
 // outerTTLs are those with which packets leave. A path may take up to mostHops from each.
 // A host of the previous release knows only the first, and sends any other packet with its default, such as 64, 128 or 255.
@@ -26,6 +29,7 @@ const (
 
 // The priority of a packet that enters the tunnel with a set has the set's high byte, with the top bit set,
 // in its first byte and its last. The two between have the low byte. So it reads the same in either byte order.
+// For firewall.MayBeReply, one of the two top bits is clear.
 const (
 	HighByteMask = 0xff0000ff
 	LowByteMask  = 0x00ffff00
@@ -36,7 +40,7 @@ const (
 
 // PriorityOf returns that priority.
 func PriorityOf(set route.SetID) uint32 {
-	return hasSet | uint32(set>>8)*highUnit | uint32(set&0xff)*lowUnit
+	return (hasSet | uint32(set>>8)*highUnit | uint32(set&0xff)*lowUnit) ^ uint32(set&firewall.MayBeReply)>>8
 }
 
 // judge drops a frame that a port's groups do not allow. It returns the verdict, which is valid until the end of the Block.
@@ -52,7 +56,7 @@ func (b builder) judge(port *Port, source address, d route.Direction, denied Rea
 		b.Set(&q.Version, &port.Version)
 		b.Set(&q.Direction, int(d))
 		if d == route.In {
-			b.Set(&q.Sender, &b.skb.Priority)
+			b.Set(&q.Sender, bpf.And(&b.skb.Priority, int(route.MaxSet)))
 			b.Set(&q.SendersVerdict, b.sendersVerdict())
 		} else {
 			b.Set(&q.Sender, bpf.And(&q.Groups, int(route.MaxSet)))
@@ -104,7 +108,7 @@ func (b builder) readSender(outer *tunnelKey) {
 		word := bpf.Var[bpf.Net32](b.Program)
 		bpf.CopyBytes(b.Program, word, &b.skb.Priority)
 		b.Set(&b.skb.Priority, 0)
-		b.If(bpf.Eq(&word[0], GPEFlags), func() { b.Set(&b.skb.Priority, bpf.And(bpf.ShiftRight(word, 8), int(route.MaxSet))) })
+		b.If(bpf.Eq(&word[0], GPEFlags), func() { b.Set(&b.skb.Priority, bpf.And(bpf.ShiftRight(word, 8), inHeader)) })
 	})
 	b.Block(func(done func()) {
 		for _, sent := range outerTTLs {
@@ -119,7 +123,7 @@ func (b builder) readSender(outer *tunnelKey) {
 
 // writeSender undoes readSender.
 func (b builder) writeSender(outer *tunnelKey) {
-	set := bpf.And(&b.skb.Priority, int(route.MaxSet))
+	set := bpf.And(&b.skb.Priority, inHeader)
 	b.Set(&outer.TTL, usualTTL)
 	for _, sent := range outerTTLs {
 		b.If(bpf.Eq(b.sendersVerdict(), sent.verdict), func() { b.Set(&outer.TTL, sent.ttl) })
@@ -127,7 +131,8 @@ func (b builder) writeSender(outer *tunnelKey) {
 	b.Block(func(done func()) {
 		b.If(bpf.Ne(set, 0), func() {
 			high, low := bpf.Or(bpf.ShiftRight(set, 8), hasSet&0xff), bpf.And(set, 0xff)
-			b.Set(&b.skb.Priority, bpf.Or(bpf.Mul(high, highUnit), bpf.Mul(low, lowUnit)))
+			cleared := bpf.ShiftRight(bpf.And(set, int(firewall.MayBeReply)), 8)
+			b.Set(&b.skb.Priority, bpf.Xor(bpf.Or(bpf.Mul(high, highUnit), bpf.Mul(low, lowUnit)), cleared))
 			done()
 		})
 		b.Set(&b.skb.Priority, TrustedPriority)
