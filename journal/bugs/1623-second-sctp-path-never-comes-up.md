@@ -23,4 +23,4 @@ That takes lost flows at the server, and lost flows or an untracked port at the 
 
 ## Test
 
-`TestAFurtherPathOfAnAssociationComesUp`.
+`TestAFurtherPathOfAnAssociationComesUp` fails without the fix. `checks/security/second-sctp-path-comes-up` is the tester's script.
