@@ -21,7 +21,7 @@ That lies within a receiver's window, so a wrong one draws an acknowledgement, w
 
 - Most acknowledgements take one more lookup, for a write in place. That was not measured.
 - If a true reset follows more than 10 KiB that its receiver never acknowledges, the flow is kept for 5 days.
-- A receiver whose window is nearly closed still ignores in silence a reset that is believed: one random number in 400,000.
+- A receiver whose window is nearly closed still ignores in silence a reset that is believed: one random number in 400,000. Any receiver does for the up to 255 numbers just behind its acknowledgement, whose last byte is not kept. No test has these.
 
 ## Test
 

@@ -484,7 +484,8 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1620](1620-udp-fragments-miss-their-member.md) | a UDP flow with some fragments reaches two members of a prefix | partly fixed |
 | [1621](1621-move-loses-flows-of-a-crowded-port.md) | a VM with tens of thousands of flows loses some at each move | fixed |
 | [1622](1622-open-vms-answers-are-dropped.md) | an open VM that has lost a flow cannot answer a VM that has just moved | fixed |
-| [1623](1623-second-sctp-path-never-comes-up.md) | the second path of an SCTP association never comes up under rules with no port | fixed |
+| [1623](1623-second-sctp-path-never-comes-up.md) | the second path of an SCTP association never comes up under rules with no port | partly fixed |
+| [1624](1624-untracked-vm-answers-by-no-rule.md) | an untracked VM with a rule out to a group answers VMs that are not in it | fixed |
 | [1640](1640-frozen-reflectors-use-up-the-hearing.md) | frozen reflectors use up the time in which a host can show a rollback | fixed |
 | [1641](1641-full-disk-knows-no-new-token.md) | a server with a full disk forwards no write of a token that was made since | fixed |
 | [1642](1642-reads-give-up-before-slow-disks.md) | traces, and reads on a slow follower, give up while writes succeed | fixed |

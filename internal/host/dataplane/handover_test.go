@@ -18,8 +18,13 @@ import (
 
 // Bug 1126. The new host is so slow that it takes minutes, and every seventh datagram is lost.
 func TestAHandoverGoesOnWhileItMakesProgressAndHoldsUpNoPing(t *testing.T) {
+	handOverSlowly(t, plainFlows, 15)
+	handOverSlowly(t, packedFlows, 100)
+}
+
+func handOverSlowly(t *testing.T, format flowFormat, flowsPerDatagram int) {
 	synctest.Test(t, func(t *testing.T) {
-		const vms, flowsEach, flowsPerDatagram = 30, 2000, 15
+		const vms, flowsEach = 30, 2000
 		var oldHost, newHost *handovers
 		var datagrams, imports, lasts atomic.Int64
 		linkTo := func(to **handovers) func(netip.Addr, []byte) error {
@@ -62,7 +67,7 @@ func TestAHandoverGoesOnWhileItMakesProgressAndHoldsUpNoPing(t *testing.T) {
 		var moves sync.WaitGroup
 		for port := range route.Port(vms) {
 			moves.Go(func() {
-				if err := oldHost.handOver(t.Context(), netip.IPv4Unspecified(), plainFlows, firewall.Owner{VM: firewall.VM{Port: port}}, flows); err != nil {
+				if err := oldHost.handOver(t.Context(), netip.IPv4Unspecified(), format, firewall.Owner{VM: firewall.VM{Port: port}}, flows); err != nil {
 					t.Error(err)
 				}
 			})

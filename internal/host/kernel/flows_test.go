@@ -337,6 +337,37 @@ func TestAFurtherPathOfAnAssociationComesUp(t *testing.T) {
 	}
 }
 
+// Bug 1623. Both ends are in no group when the path comes up, so nothing says who opened its association.
+func TestAPathWhoseServerSentTheFirstHeartbeatIsNotTakenForItsOwn(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 2)
+	s.rules = modelRules{1: {allow(route.In, policy.SCTP, 3868)}, 2: {allOut}}
+	isAnswered := func(c talk) bool { // the server's heartbeat
+		heartbeat, answer := c.request.reversed(), c.request
+		heartbeat.chunk, answer.chunk = 4, 5
+		return s.arrives(c.server, c.client, heartbeat.whole(s.payload())) && s.arrives(c.client, c.server, answer.whole(s.payload()))
+	}
+	var c talk
+	for _, group := range []route.SetID{1, 2} {
+		client, server := s.add(0), s.add(1)
+		c = talk{s, client, server, message{from: client.at(4, 40000), to: server.at(4, 3868), protocol: policy.SCTP}}
+		if !isAnswered(c) {
+			t.Fatal("the path did not come up")
+		}
+		s.putIn(server, group)
+		isAnswered(c)
+		c.asks(group == 1, fmt.Sprint("under ", s.rules[group]))
+		c.answers(true, fmt.Sprint("under ", s.rules[group]))
+	}
+	s.loseFlows(c.server)
+	knownbug.Expect(t, knownbug.Bug{ID: "1623", Failure: "came up again"}, func() error {
+		if isAnswered(c) {
+			return errors.New("a forbidden path that no host knew came up again")
+		}
+		return nil
+	})
+}
+
 // Bug 1130.
 func TestAConnectionThatNoHostKnowsGoesOnUnderARuleWithNoPort(t *testing.T) {
 	t.Parallel()

@@ -112,9 +112,9 @@ func (b builder) hearPeer() {
 		b.Set(&flow.Peer, &q.Sender)
 		b.add(&q.facts, flowChanged)
 	})
-	// An untracked port cannot say that it sends a reply, so SCTP's own word counts, unless the sender's host knows better.
-	isReply := bpf.Any(bpf.Eq(&q.SendersVerdict, Reply), bpf.All(b.is(confirmsPath), bpf.Ne(&q.SendersVerdict, FromOpener)))
-	b.If(isReply, func() { b.setSeen(bpf.And(&flow.Seen, ^guessed)) })
+	confirm := func() { b.setSeen(bpf.And(&flow.Seen, ^guessed)) }
+	b.If(bpf.Eq(&q.SendersVerdict, Reply), confirm)
+	b.ifConfirmsPath(confirm)
 	bothOpened := bpf.All(bpf.Eq(&q.SendersVerdict, FromOpener), bpf.Eq(&flow.Opener, int(route.Out)), bpf.Not(has(&flow.Seen, answered)))
 	b.If(bpf.All(bothOpened, bpf.Not(b.isConnection())), func() {
 		b.If(bpf.Eq(b.byRules(route.In), Allowed), func() { b.begin(route.In) })
@@ -189,8 +189,8 @@ func (b builder) chooseOpener(d route.Direction, unrenewed func()) {
 
 		// The segment is from the middle of a connection, which either end may have opened.
 		if d == route.In {
-			// Only the first path of an SCTP association has an INIT (RFC 9260 §5.4).
-			b.If(bpf.Any(bpf.Eq(&q.SendersVerdict, FromOpener), b.is(testsPath)), begin)
+			b.If(bpf.Eq(&q.SendersVerdict, FromOpener), begin)
+			b.ifOpensPath(begin)
 		}
 		b.ifToNamedPort(d, begin)
 		if d == route.In {
