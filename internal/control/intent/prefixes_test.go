@@ -273,3 +273,18 @@ func TestAChangeOfAParkedVMNeedsTheHostThatItLeft(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1667.
+func TestAWaitNeedsTheAbsentHostThatAMemberLeftInTwoSteps(t *testing.T) {
+	move, park := vmOp(api.Move, 2, "host-2"), vmOp(api.Park, 2, "")
+	for _, steps := range [][2]api.Op{{move, vmOp(api.Stop, 2, "")}, {park, move}, {move, park}, {move, vmOp(api.Move, 2, "host-3")}} {
+		s := withVMs(3)
+		do(s, vmOp(api.Move, 2, "host-1"))
+		do(s, setPrefix("pool", "100.64.0.0/16", "vm-1 vm-2", ""))
+		s.Apply(Command{Absence: route.Absence{Number: 1, Hosts: route.HostSet{0b10}}})
+		do(s, steps[0])
+		if needed := s.PrefixHosts(do(s, steps[1])); len(needed) != 1 || needed[0].Host != 1 {
+			t.Errorf("a wait for a %s after a %s needs %v", steps[1].Verb, steps[0].Verb, needed)
+		}
+	}
+}

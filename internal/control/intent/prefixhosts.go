@@ -123,28 +123,25 @@ func (s *State) HostsNeeded(op api.Op) (hosts []route.HostID) {
 
 // PrefixHosts returns the absent hosts that may give a prefix's packets to the wrong VM, or to none, until they have a saved write. Each has the write's seq.
 func (s *State) PrefixHosts(r api.Result) (needed []route.Placement) {
+	var changed []*prefix
+	var seq route.Seq
 	switch {
 	case r.Prefix != nil:
 		epochStart, _ := s.Epoch().Start()
-		for _, h := range s.hostsOf(s.prefixCovering(s.tenants[r.Prefix.Tenant], r.Prefix.CIDR.Addr(), r.Prefix.CIDR.Bits())) {
-			if s.absence.Hosts.Has(h) {
-				needed = append(needed, route.Placement{Host: h, Seq: max(route.Seq(r.Prefix.Seq), epochStart)})
-			}
-		}
+		seq = max(route.Seq(r.Prefix.Seq), epochStart)
+		changed = append(changed, s.prefixCovering(s.tenants[r.Prefix.Tenant], r.Prefix.CIDR.Addr(), r.Prefix.CIDR.Bits()))
 	case r.VM != nil && s.history.first <= r.VM.Seq && r.VM.Seq < s.history.next:
-		// The host that a member has left still gives it the flows that are now for another member there.
-		e := s.history.at(r.VM.Seq)
-		staysThere := func(p *prefix) bool { return slices.Contains(s.hostsOf(p), e.From) }
-		if s.absence.Hosts.Has(e.From) && e.From != e.To && slices.ContainsFunc(s.prefixesLeft(e), staysThere) {
-			needed = append(needed, route.Placement{Host: e.From, Seq: e.Seq})
+		// A host that a member has left still gives it the flows that are now for another member there.
+		// That can be any of them, as the VM may have left in several steps.
+		if e := s.history.at(r.VM.Seq); e.From != e.To || e.addressVerb() == api.Stop {
+			seq = e.Seq
+			changed = s.prefixesLeft(e)
 		}
-		if e.From == 0 && e.addressVerb() == api.Stop { // it was parked, perhaps on any of them
-			for _, p := range s.prefixesLeft(e) {
-				for _, h := range s.hostsOf(p) {
-					if placed := (route.Placement{Host: h, Seq: e.Seq}); s.absence.Hosts.Has(h) && !slices.Contains(needed, placed) {
-						needed = append(needed, placed)
-					}
-				}
+	}
+	for _, p := range changed {
+		for _, h := range s.hostsOf(p) {
+			if placed := (route.Placement{Host: h, Seq: seq}); s.absence.Hosts.Has(h) && !slices.Contains(needed, placed) {
+				needed = append(needed, placed)
 			}
 		}
 	}
