@@ -2,6 +2,11 @@ package traffic
 
 import (
 	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -65,13 +70,22 @@ func TestAGatewayThatRestartsPassesOverOneThatHangs(t *testing.T) {
 	b.awaitMembers("blue", "default", b.two)
 }
 
-// Bug 1554.
+// Bugs 1554 and 1669.
 func TestAGatewayThatIsParkedWithNoAPIAnnouncesNothing(t *testing.T) {
 	b := newTwoGateways(t)
 	b.catchUp()
 	b.cutAPI()
 	b.converge(op(api.Park, "blue/gw-1", ""))
+	announces := func() bool { return b.run(b.one.guest, "ip route show table 113") != "" } // even as a last resort, which the router's table may not show
+	b.within(patience, "it had withdrawn its routes", func() bool { return !announces() })
 	b.awaitRoute("blue", ipv4.cidr, b.two)
+	b.endService(b.one, syscall.SIGKILL)
+	b.startService(&b.one)
+	for began := time.Now(); time.Since(began) < 2*convergence; time.Sleep(50 * time.Millisecond) { // its first step waits 2 s for the API
+		if announces() {
+			t.Fatal("it announced again after a restart")
+		}
+	}
 	b.talk("with a gateway parked")
 	b.converge(op(api.Move, "blue/gw-1", "host-1"))
 	b.awaitRoute("blue", ipv4.cidr, b.one, b.two)
@@ -128,4 +142,59 @@ func TestAGatewayWithNoRouterIsLeftWhileTheServersAreAway(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// Bug 1670.
+func TestAGatewayAnnouncesNoFirstExitOfAnother(t *testing.T) {
+	b := newTwoGateways(t)
+	partner := lan(internet).Masked().String()
+	for _, g := range []gatewayVM{b.one, b.two} { // they start afresh, as if they had never met
+		b.endService(g, syscall.SIGTERM)
+	}
+	b.one.argv = append(b.one.argv, "--state-dir", t.TempDir())
+	b.two.argv = append(b.two.argv, "--state-dir", t.TempDir(), "--prefix", "partner")
+	b.setPrefix("blue/partner", partner, "gw-2")
+	b.startService(&b.one)
+	b.within(patience, "it was taken for a prefix that leads in", func() bool { return strings.Contains(b.run(b.one.guest, "ip route show table 113"), partner) })
+	b.startService(&b.two)
+	b.within(withdrawal, "it was withdrawn", func() bool {
+		routes := b.run(b.one.guest, "ip route show table 113")
+		return strings.Contains(routes, ipv4.cidr) && !strings.Contains(routes, partner)
+	})
+}
+
+// Bug 1671.
+func TestAGatewayLeavesManyPrefixesInFewRequests(t *testing.T) {
+	b := newTwoGateways(t)
+	puts := make([]api.Op, 300)
+	for i := range puts {
+		puts[i] = api.Op{Verb: api.PutPrefix, Tenant: "blue", Name: fmt.Sprint("p", i), CIDR: fmt.Sprintf("172.%d.%d.0/24", 100+i/256, i%256), Via: api.ListOf("gw-1", "gw-2")}
+	}
+	_, err := b.client.Atomic(t.Context(), puts)
+	b.must(err)
+	b.catchUp()
+	requests := func() int {
+		text, err := b.lab.Metrics(t.Context(), b.lab.Node("control-1"))
+		b.must(err)
+		count := 0
+		for _, match := range regexp.MustCompile(`(?m)^perch_api_requests_total\{.*put-prefix.*\} (\d+)$`).FindAllStringSubmatch(text, -1) {
+			n, _ := strconv.Atoi(match[1])
+			count += n
+		}
+		return count
+	}
+	before := requests()
+	for _, step := range []struct {
+		command string
+		in      int
+	}{{"disable uplink", 0}, {"enable uplink", len(puts) + 1}} {
+		b.birdc(b.one, step.command)
+		b.within(patience, fmt.Sprintf("it was in %d prefixes", step.in), func() bool {
+			all, err := b.client.Prefixes(t.Context(), "blue")
+			return err == nil && len(slices.DeleteFunc(all, func(p api.Prefix) bool { return !slices.Contains(p.Via, "gw-1") })) == step.in
+		})
+	}
+	if made := requests() - before; made == 0 || made > len(puts)/10 {
+		t.Errorf("%d prefixes were written one at a time", made)
+	}
 }

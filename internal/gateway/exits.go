@@ -3,8 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"fmt"
-	"net/http"
 	"slices"
 
 	"github.com/kestrel-mobile/perch/api"
@@ -66,79 +64,47 @@ func (g *gateway) followAPI(ctx context.Context, limit role) error {
 	}
 }
 
-// correctExits makes one write for each exit and VM, so that one that is refused holds up no other.
+// correctExits sees to the first exit before the others, which may be thousands.
 func (g *gateway) correctExits(ctx context.Context, limit role) error {
 	if !g.isInside() {
 		return nil
 	}
-	var all error
-	for i := range g.tenant.Exits {
-		err := g.takeOwnRole(ctx, i, limit)
-		for name := range g.tenant.Peers {
-			if g.isLeaving(name) && !g.stale {
-				err = errors.Join(err, g.setRole(ctx, i, name, out))
-			}
-		}
-		if all = errors.Join(all, err); g.stale {
-			return all
-		}
-	}
-	return all
+	return errors.Join(g.correctRange(ctx, 0, 1, limit), g.correctRange(ctx, 1, len(g.tenant.Exits), limit))
 }
 
-func (g *gateway) takeOwnRole(ctx context.Context, exit int, limit role) error {
-	if exit == 0 {
-		return g.setRole(ctx, exit, g.VM, min(g.role(), limit))
+// correctRange is for the exits from first up to end.
+func (g *gateway) correctRange(ctx context.Context, first, end int, limit role) error {
+	var own, leaving []roleChange
+	for exit := first; exit < end && !g.stale; exit++ {
+		own = append(own, roleChange{exit, g.dueRole(exit, limit)})
+		leaving = append(leaving, roleChange{exit, out})
 	}
-	p := g.tenant.Places[g.tenant.Exits[exit].Name]
-	if p.Least < p.Given && limit == member && roleIn(g.tenant.Exits[exit], g.VM) == p.Given { // its write to leave was never saved
+	err := g.setRoles(ctx, g.VM, own...)
+	for name := range g.tenant.Peers {
+		if g.isLeaving(name) {
+			err = errors.Join(err, g.setRoles(ctx, name, slices.Clone(leaving)...))
+		}
+	}
+	return err
+}
+
+// dueRole returns the role that this VM should have in an exit.
+func (g *gateway) dueRole(exit int, limit role) role {
+	if exit == 0 {
+		return min(g.role(), limit)
+	}
+	p, has := g.tenant.Places[g.tenant.Exits[exit].Name], roleIn(g.tenant.Exits[exit], g.VM)
+	switch {
+	case p.Lost:
+		return out
+	case limit < member: // It joins nothing on its way out.
+		return min(p.Given, limit, has)
+	case p.Least < p.Given && has == p.Given: // its write to leave was never saved
 		p.Least = p.Given
 		g.tenant.Places[p.Prefix] = p
 		g.unsaved = true
 	}
-	if limit < member { // It joins nothing on its way out.
-		limit = min(limit, roleIn(g.tenant.Exits[exit], g.VM))
-	}
-	return g.setRole(ctx, exit, g.VM, min(p.Given, limit))
-}
-
-var errOutdated = errors.New("the prefix has changed since it was read")
-
-// setRole names the version that it replaces, so no gateway undoes another's write.
-// Any exit but the first keeps its last VM, in its role: that may serve it with no router, and to leave it empty would help nobody.
-func (g *gateway) setRole(ctx context.Context, exit int, vm string, r role) error {
-	have := g.tenant.Exits[exit]
-	want := with(have, vm, r)
-	if roleIn(have, vm) == r || exit > 0 && r < roleIn(have, vm) && len(vmsOf(have)) == 1 {
-		return nil
-	}
-	undoNote := func() {}
-	if exit > 0 {
-		undoNote = g.noteWrite(have, vm, r)
-	}
-	put := api.Op{Verb: api.PutPrefix, Tenant: g.Tenant, Name: have.Name, CIDR: have.CIDR.String(),
-		Via: api.ListOf(want.Via...), Standby: api.ListOf(want.Standby...), IfMatch: have.Seq}
-	result, err := g.putDespiteHeadless(ctx, put)
-	g.unsaved = true
-	status := api.StatusOf(err)
-	if status == http.StatusPreconditionFailed || api.CodeOf(err) == api.CodeHostDown {
-		undoNote()
-	}
-	switch {
-	case err == nil:
-		g.tenant.Exits[exit] = *result.Prefix
-		if exit > 0 {
-			g.noteWritten(*result.Prefix, vm)
-		}
-		g.Logger.Info("changed the prefix", "prefix", have.Name, "via", want.Via, "standby", want.Standby)
-		return nil
-	case status == http.StatusPreconditionFailed:
-		g.stale = true
-		return errOutdated
-	case api.CodeOf(err) != api.CodeHostDown: // that refusal says nothing of the tenant
-		g.stale = true
-	}
-	return fmt.Errorf("changing the prefix %s: %w", have.Name, err)
+	return p.Given
 }
 
 // answerPeers tells each gateway that has spoken, and is not in the first exit, that it is out.

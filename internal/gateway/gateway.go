@@ -77,6 +77,7 @@ type gateway struct {
 
 	host      ownHost
 	port      ownPort
+	foreign   foreigners
 	inwardVMs map[string]bool // those of the inward prefixes, at the last read
 
 	hadRouter bool
@@ -109,6 +110,7 @@ func Run(ctx context.Context, client *api.Client, config Config) error {
 func newGateway(client *api.Client, b *bird, config Config, f family) *gateway {
 	g := &gateway{Config: config, family: f, client: client, bird: b, stale: true, deafAt: time.Now(),
 		requests: map[netip.Addr]word{}, heardAt: map[netip.Addr]time.Time{},
+		foreign:   foreigners{claims: map[netip.Addr]string{}},
 		memory:    memory{file: filepath.Join(config.StateDir, "tenant"+f.suffix+".json"), owner: config.Tenant + "/" + config.VM + " in " + config.Prefix},
 		forwarded: table{id: forwardingTable, family: f, nextHop: f.nextHop},
 		announced: table{id: announcedTable, family: f},
@@ -138,6 +140,7 @@ func (g *gateway) run(ctx context.Context, changed notices) error {
 		case <-changed.stale:
 			g.stale = true
 		case <-rereads:
+			clear(g.foreign.claims)
 			g.stale = true
 		case <-ticks:
 		case <-ctx.Done():
@@ -151,10 +154,11 @@ func (g *gateway) run(ctx context.Context, changed notices) error {
 
 // noteVM takes another VM's park, return or stop. A read would miss a stop if the VM has started again at its address.
 func (g *gateway) noteVM(n vmNotice) {
-	endsGateway := n.stopped && g.tenant.Gateways[n.name].IsValid()
+	endsGateway := n.stopped && (g.tenant.Gateways[n.name].IsValid() || g.tenant.Foreign[n.name].IsValid())
 	if endsGateway {
 		delete(g.tenant.Gateways, n.name)
 		delete(g.tenant.Peers, n.name)
+		delete(g.tenant.Foreign, n.name)
 	}
 	g.stale = g.stale || endsGateway || g.inwardVMs[n.name]
 }
@@ -308,7 +312,7 @@ func (g *gateway) talkToPeers(limit role) (err error) {
 	if limit == out {
 		state = leave
 	}
-	g.peers.tell(state, g.others())
+	g.peers.tell(state, append(g.others(), g.foreign.toTell...))
 	return err
 }
 
@@ -323,6 +327,8 @@ func (g *gateway) hearPeers() {
 	others := g.others()
 	for _, m := range g.peers.hear() {
 		switch {
+		case m.word == claim:
+			g.hearClaim(m)
 		case !slices.Contains(others, m.from): // it has been stopped since
 		case m.word == stay || m.word == leave:
 			g.hearState(m)
@@ -352,7 +358,7 @@ func (g *gateway) hearState(m message) {
 		if p := g.tenant.Peers[name]; p == nil {
 			g.tenant.Peers[name] = &peer{Removals: map[string]removal{}}
 			g.unsaved = true
-			g.stale = g.stale || !g.tenant.lists(name) // its prefixes were taken for inward ones
+			g.stale = true // its prefixes are exits now
 		} else if p.Demoted {
 			p.Demoted = false
 			g.unsaved = true

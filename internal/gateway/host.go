@@ -2,12 +2,9 @@ package gateway
 
 import (
 	"context"
-	"net/http"
 	"net/netip"
 	"slices"
 	"time"
-
-	"github.com/kestrel-mobile/perch/api"
 )
 
 // A gateway whose host has lost the underlay may still have its router, and would draw packets that it cannot pass on.
@@ -67,17 +64,4 @@ func (g *gateway) checkHost(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// putDespiteHeadless lets a gateway on a headless host step down beside another, and come back.
-// It asks plainly first, since a cluster below level 12 knows no such request. The first refusal then stands.
-func (g *gateway) putDespiteHeadless(ctx context.Context, put api.Op) (api.Result, error) {
-	result, err := g.client.Do(ctx, put)
-	if api.CodeOf(err) == api.CodeHostDown {
-		put.DespiteHeadless = true
-		if result, err := g.client.Do(ctx, put); api.StatusOf(err) != http.StatusConflict && api.StatusOf(err) != http.StatusUnprocessableEntity {
-			return result, err
-		}
-	}
-	return result, err
 }

@@ -40,6 +40,8 @@ const (
 
 	removed word = "removed" // The sender took the receiver out of another exit. The place that it had there follows, in JSON.
 	gone    word = "gone"    // The sender has left another exit. Its place follows likewise.
+
+	claim word = "claim" // It is never sent, and stands for a stay that names another first exit.
 )
 
 // peers is the socket for those messages. A nil one hears and says nothing.
@@ -61,7 +63,7 @@ type peers struct {
 type message struct {
 	from  netip.Addr
 	word  word
-	place place // only with removed and gone
+	place place // only with removed and gone; a claim has its Prefix
 }
 
 // listenToPeers binds to the tenant's device, so that nothing beyond the router can pass for a gateway.
@@ -106,8 +108,12 @@ func (p *peers) receive() error {
 		if (m.word == removed || m.word == gone) && json.Unmarshal([]byte(body), &m.place) != nil {
 			continue
 		}
-		if from.Port() == peerPort && prefix == p.prefix {
+		switch {
+		case from.Port() != peerPort:
+		case prefix == p.prefix:
 			p.take(m)
+		case m.word == stay:
+			p.take(message{from: m.from, word: claim, place: place{Prefix: prefix}})
 		}
 	}
 }
@@ -115,7 +121,7 @@ func (p *peers) receive() error {
 func (p *peers) take(m message) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if slices.Contains(p.others, m.from) {
+	if slices.Contains(p.others, m.from) || m.word == claim && len(p.heard) < cap(p.heard)/2 {
 		select {
 		case p.heard <- m:
 		default: // it will be said again

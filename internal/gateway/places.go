@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"maps"
 	"net/netip"
 	"slices"
 
@@ -68,7 +67,7 @@ type removal struct {
 	Done  bool  // false while the write's outcome is unknown
 }
 
-// noteWrite must come before a write that gives a VM a role in an exit other than the first.
+// noteWrite must be saved before a write that gives a VM a role in an exit other than the first.
 // It returns what takes the note back, for when the write is refused.
 func (g *gateway) noteWrite(exit api.Prefix, vm string, r role) (undo func()) {
 	if vm == g.VM {
@@ -79,12 +78,14 @@ func (g *gateway) noteWrite(exit api.Prefix, vm string, r role) (undo func()) {
 		undo = func() { g.tenant.Places[exit.Name] = before }
 	} else {
 		removals := g.tenant.Peers[vm].Removals
-		before := maps.Clone(removals)
+		before, had := removals[exit.Name]
 		removals[exit.Name] = removal{Place: place{Prefix: exit.Name, CIDR: exit.CIDR, Seq: exit.Seq, Given: roleIn(exit, vm), Least: r, Mixed: g.tenant.isMixed(exit)}}
-		undo = func() { g.tenant.Peers[vm].Removals = before }
+		undo = func() { delete(removals, exit.Name) }
+		if had {
+			undo = func() { removals[exit.Name] = before }
+		}
 	}
 	g.unsaved = true
-	_ = g.save() // to leave matters more, and step tries again
 	return undo
 }
 

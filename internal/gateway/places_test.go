@@ -26,6 +26,7 @@ type site struct {
 	mu         sync.Mutex
 	prefixes   map[string]api.Prefix
 	seq        uint64
+	vmSeq      uint64
 	loseAnswer bool // the next write of partner is saved, and answered with an error
 }
 
@@ -62,7 +63,7 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case name == "prefixes":
 		answer = map[string]any{"items": []api.Prefix{s.prefixes["default"], s.prefixes["partner"]}}
 	case r.Method == http.MethodGet:
-		answer = api.VM{Address: siteAddrs[name]}
+		answer = api.VM{Address: siteAddrs[name], Seq: s.vmSeq}
 	case r.Header.Get("If-Match") != fmt.Sprintf(`"%d"`, s.prefixes[name].Seq):
 		answer = refuse(http.StatusPreconditionFailed)
 	default:
@@ -273,4 +274,29 @@ func TestASilenceIsJudgedOnceAcrossRestarts(t *testing.T) {
 	s.set("default", "one", "two")
 	restartAndListen(silence)
 	s.expect("default", "one", "two")
+}
+
+// Bug 1668.
+func TestASilentGatewayThatARestorePutsBackIsPassedOver(t *testing.T) {
+	s := newSite(t)
+	one := s.step(s.boot("one"), member)
+	one.tenant.Peers["two"] = &peer{Demoted: true}
+	s.mu.Lock()
+	s.vmSeq++
+	s.mu.Unlock()
+	s.step(one, member)
+	one.peers = &peers{}
+	one.deafAt = time.Now().Add(-silence)
+	s.must(one.demoteSilentPeers(t.Context()))
+	s.expect("default", "one")
+}
+
+// Bug 1668.
+func TestAGatewayTakesAnotherOutOfAPrefixThatItIsNotIn(t *testing.T) {
+	s := newSite(t)
+	s.set("partner", "one", "vpn")
+	two := s.step(s.boot("two"), member)
+	two.hearState(message{from: siteAddrs["one"], word: leave})
+	s.step(two, member)
+	s.expect("partner", "vpn")
 }

@@ -14,7 +14,7 @@ import (
 // ownPort is what a gateway knows of its VM's port.
 type ownPort struct {
 	unwired  bool
-	probedAt time.Time // zero unless an answer is awaited
+	probedAt time.Time
 }
 
 // checkPort judges the last probe, and starts the next.
@@ -27,10 +27,14 @@ func (g *gateway) checkPort() error {
 		return nil
 	}
 	unanswered, err := probeNextHop(g.device, g.family)
+	if unanswered && !g.port.unwired { // Linux may never have asked before
+		time.Sleep(tick)
+		unanswered, err = probeNextHop(g.device, g.family)
+	}
 	if err != nil {
 		return fmt.Errorf("asking the host for the MAC of %v: %w", g.family.nextHop, err)
 	}
-	g.port.unwired = unanswered && !g.port.probedAt.IsZero()
+	g.port.unwired = unanswered
 	g.port.probedAt = time.Now()
 	return nil
 }
@@ -56,5 +60,5 @@ func probeNextHop(device int, f family) (unanswered bool, err error) {
 	default:
 		probe.Flags = netlink.NTF_USE
 	}
-	return known.State == netlink.NUD_FAILED || known.State == netlink.NUD_INCOMPLETE, netlink.NeighSet(&probe)
+	return probe.State != netlink.NUD_PROBE, netlink.NeighSet(&probe)
 }

@@ -37,7 +37,7 @@ func (g *gateway) demoteSilentPeers(ctx context.Context) error {
 		if p.Demoted || !g.isSilent(name) {
 			continue
 		}
-		if err := g.setRole(ctx, 0, name, min(standby, roleIn(g.tenant.Exits[0], name))); err != nil {
+		if err := g.setRoles(ctx, name, roleChange{0, min(standby, roleIn(g.tenant.Exits[0], name))}); err != nil {
 			return err
 		}
 		p.Demoted = true

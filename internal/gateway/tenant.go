@@ -14,7 +14,7 @@ import (
 // tenant is what a gateway knows of its tenant, in one family. It is kept on disk: see memory.
 type tenant struct {
 	CIDR netip.Prefix
-	// Exits are the prefixes that lead out through this VM. The first is Config.Prefix, and without that one there are none.
+	// Exits are the prefixes that lead out through this VM, or through one of Peers. The first is Config.Prefix, and without that one there are none.
 	Exits []api.Prefix
 	// Inward has the other prefixes, but for default routes and those that name another gateway.
 	Inward []inward
@@ -22,11 +22,15 @@ type tenant struct {
 	// Gateways has the address of this VM, and of each that has been in the first exit. One that has left stays,
 	// as it may not know that yet. One that was stopped does not, as any VM may get its address.
 	Gateways map[string]netip.Addr
-	Parked   bool // this VM is
+	Parked   bool   // this VM is
+	VMSeq    uint64 // of this VM; a restore changes it
+
+	// Foreign has the addresses of the gateways that have another first exit: see foreign.go.
+	Foreign map[string]netip.Addr
 
 	// Peers has those of the other Gateways that have been heard.
 	Peers map[string]*peer
-	// Places has this VM's in each other prefix that it is or was in, by name. Those that are not lost are the other Exits.
+	// Places has this VM's in each other prefix that it is or was in, by name. Those that are not lost are among the Exits.
 	Places map[string]place
 }
 
@@ -62,9 +66,13 @@ func (g *gateway) read(ctx context.Context) error {
 	if err := g.readGateways(ctx, &t); err != nil {
 		return err
 	}
+	if err := g.readForeign(ctx, &t, prefixes); err != nil {
+		return err
+	}
 	for name, p := range g.tenant.Peers {
 		if t.Gateways[name] == g.tenant.Gateways[name] {
-			t.Peers[name] = &peer{Demoted: p.Demoted, Removals: g.openRemovals(name, prefixes)}
+			staysDemoted := p.Demoted && t.VMSeq == g.tenant.VMSeq // or else a restore may have put it back
+			t.Peers[name] = &peer{Demoted: staysDemoted, Removals: g.openRemovals(name, prefixes)}
 		}
 	}
 	g.inwardVMs = map[string]bool{}
@@ -77,7 +85,7 @@ func (g *gateway) read(ctx context.Context) error {
 		if hasPlace {
 			t.Places[p.Name] = own
 		}
-		if hasPlace && !own.Lost {
+		if hasPlace && !own.Lost || slices.ContainsFunc(vmsOf(p), t.isPeer) {
 			t.Exits = append(t.Exits, p)
 		} else if p.CIDR.Bits() > 0 && !slices.ContainsFunc(vmsOf(p), t.isGateway) {
 			t.Inward = append(t.Inward, inward{p.CIDR, len(vmsOf(p)) > len(p.Parked)})
@@ -104,6 +112,7 @@ func (g *gateway) readGateways(ctx context.Context, t *tenant) error {
 		t.Gateways[name] = pick(g.family, vm.Address, vm.Address6)
 		if name == g.VM {
 			t.Parked = vm.Parked
+			t.VMSeq = vm.Seq
 		}
 	}
 	return nil
@@ -116,7 +125,11 @@ func (g *gateway) know(t tenant) {
 }
 
 // isGateway reports whether a VM passes its packets to a router. To announce one of its prefixes would send them round in a circle.
-func (t tenant) isGateway(vm string) bool { return t.lists(vm) || t.Peers[vm] != nil }
+func (t tenant) isGateway(vm string) bool {
+	return t.lists(vm) || t.isPeer(vm) || t.Foreign[vm].IsValid()
+}
+
+func (t tenant) isPeer(vm string) bool { return t.Peers[vm] != nil }
 
 // lists reports whether a VM is in the first exit.
 func (t tenant) lists(vm string) bool { return len(t.Exits) > 0 && roleIn(t.Exits[0], vm) != out }

@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by a tester (conn-2), with a real BIRD.
+Found by a tester (conn-2, conn-7, conn-10), with a real BIRD.
 
 ## How it showed
 
