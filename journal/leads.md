@@ -8,7 +8,6 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | U1 | Live hosts were called down while 40,000 hosts started | Repeat it with thin hosts |
 | U6 | `start-burst` at 40,000 hosts had 800 late changes with no fault. A second run had none | Profile it |
 | U14 | 55 of 159,129 packets for a prefix were dropped, in the audit's `cuts` with seed 1203 | Run it again |
-| U17 | Routes of an absent agent's VMs after all reflectors lose their disks. A restart alone loses none: `TestAHostThatStartsAfterAllReflectorsHaveRestartedReachesAnAbsentAgentsVMs` | Have helpers vouch for the routes that they hold |
 | U18 | Pongs that always take over 0.8 s may leave a headless host unreachable for a while. A queue for handshakes does not, in the six patterns of `TestAHeadlessHostKeepsItsTrafficWhileAFleetQueuesForHandshakes` | A case in the simulator |
 | U31, U46, 643 | Recovery took 15.6 s; changes took 17 s after a heal, and 3.27 s in `cuts` | Profile a reflector |
 | U42 | A cold start on 19 machines had 48 wrong answers | Repeat it with delay on the links |

@@ -123,3 +123,23 @@ func TestATunnelThatFailsInPartIsNamed(t *testing.T) {
 	mendSize()
 	w.within(convergence, "neither was named", func() bool { return w.finding("hosts_cut_apart") == "" && w.finding("large_packets_lost") == "" })
 }
+
+func TestAHostThatStartsReachesAVMThatWasMovedToItsOwnHostAsThatAgentWent(t *testing.T) {
+	w := newWorld(t, 5)
+	server := w.move(w.start("blue/server", "host-3"), "host-2")
+	w.killMachine("host-1")
+	w.within(withdrawal, "one host was down", func() bool { return w.state("host-1") == api.Down })
+	w.fault(lab.Kill, "host-2")
+	w.save(op(api.Move, Name(server), "host-2"))
+	w.within(withdrawal, "the other was headless", func() bool { return w.state("host-2") == api.Headless })
+	w.restart("host-1")
+	w.within(patience, "the new host was up", func() bool { return w.state("host-1") == api.Up })
+	client := w.start("blue/client", "host-1")
+	const failure = "the new host drops its packets"
+	knownbug.Expect(t, knownbug.Bug{ID: "1460", Failure: failure}, func() error {
+		if w.fate(client, server.Address) == Drop {
+			return errors.New(failure)
+		}
+		return nil
+	})
+}

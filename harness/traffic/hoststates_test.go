@@ -214,16 +214,27 @@ func (w *world) changesAroundHost2() []hostChange {
 
 // Each reflector keeps on its disk which routes were announced, so it needs no agent to announce them again.
 func TestAHostThatStartsAfterAllReflectorsHaveRestartedReachesAnAbsentAgentsVMs(t *testing.T) {
+	startAHostAfterAllReflectors(t, lab.DiskKept)
+}
+
+// Bug 1672.
+func TestAHostThatStartsAfterAllReflectorsHaveLostTheirDisksReachesAnAbsentAgentsVMs(t *testing.T) {
+	startAHostAfterAllReflectors(t, lab.DiskEmpty)
+}
+
+func startAHostAfterAllReflectors(t *testing.T, disk string) {
 	w := newWorld(t, 5)
 	server := w.move(w.start("blue/server", "host-3"), "host-2")
 	w.killMachine("host-1")
 	w.fault(lab.Kill, "host-2")
 	w.within(withdrawal, "one host was down, and one headless", func() bool { return w.state("host-1") == api.Down && w.state("host-2") == api.Headless })
 	time.Sleep(convergence) // a reflector saves that every 2 s
-	for _, fault := range []string{lab.Kill, lab.Restart} {
-		for i := range w.lab.Reflectors() {
-			w.fault(fault, fmt.Sprint("reflector-", i+1))
-		}
+	w.fault(lab.Kill, "reflectors")
+	_, err := w.lab.Apply(t.Context(), lab.Fault{Op: lab.Restart, Nodes: []string{"reflectors"}, Disk: disk})
+	w.must(err)
+	if disk == lab.DiskEmpty { // The new host must not be drawn as a helper, as it has nothing to vouch for.
+		w.must(w.lab.AwaitReady(t.Context(), w.lab.Reflectors()...))
+		w.within(withdrawal, "the host was headless again", func() bool { return w.state("host-2") == api.Headless && w.state("host-1") == api.Down })
 	}
 	w.restart("host-1")
 	w.within(patience, "the new host was up", func() bool { return w.state("host-1") == api.Up })

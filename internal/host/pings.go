@@ -27,6 +27,9 @@ func (a *agent) reportPongsAfter(wait time.Duration, reflector *session.Conn, ro
 	time.AfterFunc(wait, func() {
 		a.mu.Lock()
 		result, again := a.pinger.Result(round)
+		if result != nil && a.speaker.Level() >= level.L12 {
+			a.pinger.Vouch(result)
+		}
 		a.mu.Unlock()
 		if result != nil {
 			reflector.Send(result)

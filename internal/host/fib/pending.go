@@ -58,6 +58,23 @@ func (t *Table) OwedByHeadless() iter.Seq[route.Route] {
 	}
 }
 
+// mostOwedSearched bounds the work of FirstOwed.
+const mostOwedSearched = 4096
+
+// FirstOwed returns the seq of each host's first VM whose route is pending. It returns nil if too many routes are.
+func (t *Table) FirstOwed() map[route.HostID]route.Seq {
+	if len(t.owed) > mostOwedSearched {
+		return nil
+	}
+	first := map[route.HostID]route.Seq{}
+	for _, r := range t.owed {
+		if seq, has := first[r.Host]; r.State == route.Owed && (!has || r.Seq < seq) {
+			first[r.Host] = r.Seq
+		}
+	}
+	return first
+}
+
 // settled returns the seq up to which no route is awaited.
 func (t *Table) settled() route.Seq {
 	settled := t.cursor

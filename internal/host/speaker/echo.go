@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
 
@@ -33,6 +34,28 @@ func (round *PingRound) countEchoes() {
 		if !round.spoken.Has(h) {
 			round.spoken.Add(h)
 			round.reached = append(round.reached, wire.EchoOf(h))
+		}
+	}
+}
+
+// Vouch adds to each echo of a result how far this host's table has that host's routes as confirmed. It needs level 12.
+func (p *Pinger) Vouch(result *wire.PingResult) {
+	var firstOwed map[route.HostID]route.Seq
+	for i := range result.Reached {
+		echo := &result.Reached[i]
+		if !echo.IsEcho() {
+			continue
+		}
+		if firstOwed == nil {
+			firstOwed = p.table.FirstOwed()
+		}
+		if firstOwed == nil {
+			return
+		}
+		echo.AsOf = p.table.Cursor()
+		echo.Given = echo.AsOf
+		if first, isOwed := firstOwed[echo.Host]; isOwed {
+			echo.Given = min(echo.Given, first-1)
 		}
 	}
 }

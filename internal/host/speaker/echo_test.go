@@ -57,3 +57,17 @@ func TestAKernelsEchoSpeaksOnlyForAnAgentThatCannot(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1672.
+func TestAHelperVouchesForNoRouteThatItHasAsPending(t *testing.T) {
+	table := fib.New(1, 0)
+	update := wire.Update{To: 9, Snapshot: true}
+	update.Routes.Add(route.Route{Key: 1 << 32, Seq: 5, Host: 2, State: route.Owed})
+	table.Apply(&update)
+	result := wire.PingResult{Reached: []wire.Reached{wire.EchoOf(2), wire.EchoOf(3), {Host: 4, Ready: true, Cursor: 1}}}
+	NewPinger(table, nil, nil).Vouch(&result)
+	want := []wire.Reached{{Host: 2, Ready: true, Given: 4, AsOf: 9}, {Host: 3, Ready: true, Given: 9, AsOf: 9}, {Host: 4, Ready: true, Cursor: 1}}
+	if !reflect.DeepEqual(result.Reached, want) {
+		t.Errorf("the helper reports %+v", result.Reached)
+	}
+}

@@ -201,6 +201,12 @@ func regularHelpers(e *evidence, pingedAt, now time.Duration) (regular []route.H
 	return regular, leastVouchers + leastDeniers - 1
 }
 
+// HasAsked reports whether a request asked a helper to ping a host.
+func (p *PingScheduler) HasAsked(helper route.HostID, request uint64, h route.HostID) bool {
+	order := p.sent[request]
+	return order != nil && order.Helper == helper && slices.Contains(order.Hosts, h)
+}
+
 // Take passes on a helper's result, as far as it is about pings that this helper was asked
 // for. It returns the hosts that enough helpers have now reached, each with its Cursor and Unwired.
 func (p *PingScheduler) Take(r *Reachability, helper route.HostID, m *wire.PingResult, now time.Duration) (confirmed []wire.Reached) {

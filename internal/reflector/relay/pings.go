@@ -27,6 +27,7 @@ type pings struct {
 	answered  route.HostSet                    // the same: those that have answered, if only by an echo or before they were ready
 	pages     map[route.HostID]route.Seq       // the same: the From of their next pings, unless zero
 	cursors   map[route.HostID]route.Seq       // the same: those of their last pongs
+	vouchers  map[route.HostID]voucher         // the same: the last for each whose kernel echoes
 	carried   map[route.HostID]carried         // the same: those that are of an earlier epoch, and count all the same
 	renewals  map[route.HostID]renewal         // the same: those that are of an earlier epoch, and are brought their lists
 	groups    map[route.HostID]*groupsTransfer // the same: those that are brought security groups
@@ -68,6 +69,7 @@ func (p *pings) send(evidence *liveness.Reachability, sessions []*hostSession, c
 	maps.DeleteFunc(p.lacking, func(h route.HostID, _ lacking) bool { return !evidence.Suspects(h) })
 	maps.DeleteFunc(p.pages, func(h route.HostID, _ route.Seq) bool { return !evidence.Suspects(h) })
 	maps.DeleteFunc(p.cursors, func(h route.HostID, _ route.Seq) bool { return !evidence.Suspects(h) })
+	maps.DeleteFunc(p.vouchers, func(h route.HostID, _ voucher) bool { return !evidence.Suspects(h) })
 	maps.DeleteFunc(p.carried, func(h route.HostID, _ carried) bool { return !evidence.Suspects(h) })
 	maps.DeleteFunc(p.renewals, func(h route.HostID, _ renewal) bool { return !evidence.Suspects(h) })
 	maps.DeleteFunc(p.groups, func(h route.HostID, _ *groupsTransfer) bool { return !evidence.Suspects(h) })
@@ -146,6 +148,9 @@ func (h *hostSession) takePingResult(r *Relay, m *wire.PingResult) {
 		if pong.IsEcho() {
 			// The helper vouches that the kernel is of its own epoch, which must be this reflector's.
 			pong.Ready = !r.history.Replaces(route.Checkpoint{Seq: h.progress.Cursor})
+			if r.pings.scheduler.HasAsked(h.id, m.ID, pong.Host) {
+				r.takeVoucher(h, *pong)
+			}
 			continue
 		}
 		if pong.Ready && r.judge.Reachability.Suspects(pong.Host) {

@@ -193,6 +193,7 @@ func New(config Config, now time.Duration) *Relay {
 	r.pings.scheduler.PodOf = r.podOf
 	r.pings.lacking = map[route.HostID]lacking{}
 	r.pings.cursors = map[route.HostID]route.Seq{}
+	r.pings.vouchers = map[route.HostID]voucher{}
 	r.pings.carried = map[route.HostID]carried{}
 	r.pings.groups = map[route.HostID]*groupsTransfer{}
 	r.pings.renewals = map[route.HostID]renewal{}
