@@ -40,6 +40,7 @@ func (s *service) followLibvirt(ctx context.Context) error {
 		case a := <-d.gone:
 			d.forget(a)
 		case <-tick.C:
+			d.noteWatched()
 			if newEpoch, failure := s.followAgent(); failure != nil {
 				s.Logger.Warn("keeping the control servers that were known", "error", failure)
 			} else if newEpoch {

@@ -43,6 +43,8 @@ type follower struct {
 	presence presence // as last observed
 	exists   bool
 	missed   missed // before the next observation
+	// missedSince is when the service may have begun to miss them.
+	missedSince time.Duration
 	// leftAt is when the domain's VMs were first read after it had left, or zero.
 	leftAt time.Duration
 	warned []string // the ports whose metadata is missing, or has no ticket
@@ -94,7 +96,7 @@ func (f *follower) hint(change func(*hints)) {
 
 func (m *machine) newFollower(l hypervisor, domain virt.Domain, missed missed, log *slog.Logger) *follower {
 	return &follower{machine: m, libvirt: l, domain: domain, log: log.With("domain", domain.Name),
-		wake: make(chan struct{}, 1), records: m.memory.load(domain.UUID), missed: missed}
+		wake: make(chan struct{}, 1), records: m.memory.load(domain.UUID), missed: missed, missedSince: m.memory.watchedUntil(m.boot)}
 }
 
 func (f *follower) nudge() {
@@ -223,9 +225,9 @@ func (f *follower) observe() error {
 
 // claimAttachment gives a record its new attachment, and begins the claim for it. noticed is when the service learnt of that.
 func (f *follower) claimAttachment(r *record, next attachment, noticed time.Duration) {
-	var earliest time.Duration
+	earliest := f.missedSince
 	if r.Attachment.Boot == next.Boot {
-		earliest = r.Arrived
+		earliest = max(earliest, r.Arrived)
 	}
 	r.Attachment = next
 	r.beginClaim(arrival, noticed)

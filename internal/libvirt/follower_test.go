@@ -105,6 +105,22 @@ func TestAnArrivalThatNobodyTimedUndoesNoMove(t *testing.T) {
 	w.settlesOn("host-3", "host-2")
 }
 
+// Bug 1663.
+func TestAnArrivalThatNobodyTimedTakesAVMThatWasPlacedWhileTheServiceStillWatched(t *testing.T) {
+	w, one, two, _ := newWorld(t)
+	one.stopService()
+	w.pass(10)
+	two.follower.memory.noteWatched(two.follower.boot, w.now)
+	two.stopService()
+	two.start()
+	w.pass(3)
+	if err := (node.Attachments{}).Save(two.dir); err != nil { // as the agent was away too
+		t.Fatal(err)
+	}
+	two.startService()
+	w.settlesOn("host-2")
+}
+
 // Bug 1192.
 func TestADomainThatArrivesBeforeTheServicesFirstRunIsTaken(t *testing.T) {
 	for name, agent := range map[string]func(*node.Attachments){

@@ -16,10 +16,12 @@ Such an arrival gave way to any park or stop that may have come after it, but ag
 
 It gives way to any change that may have come after it.
 
+At first that was any change since the boot, and a tester showed that a domain which failed over from a dead host never got its VM (edge-1). The service now notes each second until when it has heard libvirt.
+
 ## Cost
 
-If it really was the later one, it waits for the other host to park the VM, which takes 30 s after a migration. After an operator's move it needs `perch vm move`.
+If it really was the later one, it waits for the other host to park the VM, which takes 30 s after a migration. If that host is dead, or an operator placed the VM while the service was away, it needs `perch vm move`.
 
 ## Test
 
-`TestAnArrivalThatNobodyTimedUndoesNoMove` in `internal/libvirt`, and `libvirt/untimed-arrival-takes-no-vm`.
+`TestAnArrivalThatNobodyTimedUndoesNoMove` in `internal/libvirt`, `TestAnArrivalThatNobodyTimedTakesAVMThatWasPlacedWhileTheServiceStillWatched`, `libvirt/untimed-arrival-takes-no-vm` and `libvirt/untimed-arrival-takes-a-dead-hosts-vm`.
