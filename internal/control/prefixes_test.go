@@ -151,3 +151,31 @@ func TestAnAtomicBatchWithAnInvalidOpCallsNoSavedOpAborted(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1555.
+func TestAVMReturnsToAPrefixOnlyIfItsHostsCopyHasIt(t *testing.T) {
+	t.Parallel()
+	for ahead, want := range map[int]string{-1: api.CodeHostDown, 0: "", 1: api.CodeHostDown} {
+		t.Run(fmt.Sprintf("the host is %d changes past the join", ahead), func(t *testing.T) {
+			t.Parallel()
+			r, from := newRig(t, 0), new(fleettest.Reflector)
+			must(r.replica.Propose(t.Context(), intent.Command{Raise: level.L12}))
+			via := func(vms ...string) api.Op {
+				return api.Op{Verb: api.PutPrefix, Tenant: "blue", Name: "pool", CIDR: "100.64.0.0/16", Via: api.ListOf(vms...), DespiteHeadless: true}
+			}
+			must(r.client.Start(t.Context(), "blue", "a", "host-1"))
+			must(r.client.Start(t.Context(), "blue", "far", "host-2"))
+			joined := must(r.client.Do(t.Context(), via("a", "far"))).Prefix.Seq
+			headless := fleettest.Verdicts(2)
+			headless.Headless.Add(1)
+			must(r.replica.Propose(t.Context(), intent.Command{Absence: route.Absence{Number: 1, Hosts: headless.Headless}}))
+			from.Join(r.fleet)
+			from.Send(headless)
+			must(r.client.Do(t.Context(), via("far")))
+			from.Send(fleettest.Settled(route.Seq(int(joined)+ahead), 1))
+			if _, err := r.client.Do(t.Context(), via("a", "far")); api.CodeOf(err) != want || (err == nil) != (want == "") {
+				t.Errorf("the put got %v", err)
+			}
+		})
+	}
+}

@@ -126,6 +126,13 @@ func (f *Fleet) RefusesAlone(h route.HostID) bool {
 	return f.tally.RefusesAlone(h)
 }
 
+// Furthest returns the last change that a host is known to have.
+func (f *Fleet) Furthest(h route.HostID) route.Seq {
+	f.lockCurrent()
+	defer f.mu.Unlock()
+	return f.tally.Furthest(h)
+}
+
 // HearsNoHost reports whether sound reflectors say that no host at all is up. Dead hosts then look like ones that are only cut off.
 func (f *Fleet) HearsNoHost() bool {
 	f.lockCurrent()

@@ -47,7 +47,7 @@ func (s *State) putPrefix(t *tenant, op Op) (receipt, *api.Problem) {
 	if p.Prefix == earlier {
 		return prefixReceipt(old, old.seq), nil
 	}
-	if problem := cmp.Or(s.checkNewMembers(op), s.checkMisledHosts(op)); problem != nil {
+	if problem := cmp.Or(s.checkNewMembers(op), s.checkReturns(op), s.checkMisledHosts(op)); problem != nil {
 		return receipt{}, problem
 	}
 	if s.savepoint == nil {

@@ -223,7 +223,7 @@ func TestAPrefixIsTracedAtAnAddressThatFollowsIt(t *testing.T) {
 }
 
 // Bug 1555.
-func TestAVMReturnsToAPrefixOnlyWhileItsAbsentHostStillHasItThere(t *testing.T) {
+func TestAVMReturnsToAPrefixOnlyWhileItsHostStaysAbsent(t *testing.T) {
 	setAbsent := func(s *State, hosts ...route.HostID) {
 		next := route.Absence{Number: s.absence.Number + 1}
 		for _, h := range hosts {

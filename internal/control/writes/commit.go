@@ -217,6 +217,11 @@ func (w *Writer) hostInTheWay(state *intent.State, op api.Op) route.HostID {
 			return host
 		}
 	}
+	for _, r := range state.Returns(op) {
+		if has := w.fleet.Furthest(r.Host); has < r.Had || has >= r.Left {
+			return r.Host
+		}
+	}
 	for _, host := range state.MisledHosts(op) {
 		known := w.fleet.State(host)
 		if known == tally.Headless || known == tally.Unknown && state.IsAbsent(host) {
