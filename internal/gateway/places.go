@@ -48,9 +48,9 @@ func (t tenant) isMixed(p api.Prefix) bool {
 	return slices.ContainsFunc(vmsOf(p), func(vm string) bool { return !t.Gateways[vm].IsValid() })
 }
 
-// isGivenAway reports whether a prefix that had only gateways now has only other VMs. No gateway's write does that.
+// isGivenAway reports whether a prefix that had only gateways now has only other VMs, and not just as standbys.
 func (t tenant) isGivenAway(p api.Prefix, was place) bool {
-	return !was.Mixed && t.isMixed(p) && !slices.ContainsFunc(vmsOf(p), func(vm string) bool { return t.Gateways[vm].IsValid() })
+	return !was.Mixed && len(p.Via) > 0 && !slices.ContainsFunc(vmsOf(p), func(vm string) bool { return t.Gateways[vm].IsValid() })
 }
 
 // placeIn returns this VM's place. It has none in a prefix that only has the name of an earlier one.

@@ -207,6 +207,13 @@ func TestAGatewayGoesBackOnlyWhereAGatewayTookItOut(t *testing.T) {
 			s.step(one, out)
 			s.set("partner", "upf")
 		}, []string{"upf"}},
+		"the operator added a standby, and the other gateway left too": {func(s *site, one *gateway) {
+			s.step(one, out)
+			s.setStandby("partner", "two", "upf")
+			s.step(s.boot("two"), out)
+			s.step(one, out)
+			s.step(s.boot("two"), member)
+		}, []string{"one", "two"}},
 		"it left another VM behind": {func(s *site, one *gateway) {
 			s.set("partner", "one", "upf")
 			s.step(one, out)

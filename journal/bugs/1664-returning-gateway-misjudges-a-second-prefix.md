@@ -22,7 +22,7 @@ It took any lesser role for its own doing, and only its own disk knew what it ha
 
 ## Cost
 
-A prefix that is given to another gateway alone, while this one is out, is still joined again: the write changes nothing that shows.
+A prefix that is given to another gateway alone, while this one is out, is still joined again: the write changes nothing that shows. And a gateway that is out forgets a prefix if the operator adds a plain member, and the other gateways then leave.
 
 ## Test
 
