@@ -20,6 +20,9 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | 1001 | Fixed in commits that were lost. Nothing is known of it | None |
 | | `devices-come-and-go-during-a-listing` failed one run of two after the fix of bug 1481. A restarted agent still asks Linux once about each port before its first plan | Time `Read` while devices come and go |
 | | A VM in no group is tracked, cannot be made `untracked`, and each new flow takes a lock of the whole host. The one loss that was found is [bug 1622](bugs/1622-open-vms-answers-are-dropped.md) | Time an open UPF with many flows |
+| | By reading, a gateway still prefers its router's default route to its own. So it loses an API that only a management network's default route reaches | Script it. A route for the API's addresses avoids it |
+| | By reading, `countHop` lowers IPv6's hop limit with no `BPF_F_RECOMPUTE_CSUM`, and DHCPv6 gives no NoPrefixAvail for an IA_PD. klibc's ipconfig and connman are untried | A NIC that gives whole checksums; those clients |
+| | An interface that passes between two domains of one host could be taken by a late park. By reading, its arrival now gives it a new seq, which ends that park | Script it |
 | | Parks and returns of a VM with many prefixes are not weighed. With 16,384 that each have other VMs, a host's plan had 16,385 steps, and took 0.48 s for a park and 0.13 s for a return. A move took one step. A repeated batch pays again for the ops that it has saved | A flood of each |
 | | A probe in flight was dropped as its VM moved to the sender's own host, in five records. By reading, the old host drops it on purpose: to relay it back would visit a host twice, which D8 forbids | Script it |
 | | In an upgrade from 9c4be32 to 87a1b11d, a host whose agent is away for 5 s is called down, as only the new program echoes pings | None: this release has no sessions with 9c4be32 |

@@ -100,7 +100,11 @@ func TestAGatewayOnAHeadlessHostComesBack(t *testing.T) {
 	b.setUplink(b.one, "down")
 	b.awaitMembers("blue", "default", b.two)
 	b.setUplink(b.one, "up")
-	b.awaitMembers("blue", "default", b.one, b.two)
+	b.within(patience, "the gateway had its router again", func() bool { return strings.Contains(b.run(b.one.guest, "ip route show table 112"), "default via") })
+	b.within(withdrawal, "it was back in the prefix", func() bool {
+		p, err := b.client.Prefix(t.Context(), "blue", "default")
+		return err == nil && slices.Contains(p.Via, "gw-1")
+	})
 	b.setUplink(b.two, "down")
 	b.awaitOnly(b.one)
 	b.talk("by the gateway that had come back")

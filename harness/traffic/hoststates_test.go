@@ -29,7 +29,7 @@ func hostStates() map[string]hostState {
 	return map[string]hostState{
 		"up":         {nothing, nothing, api.Up, true},
 		"cut off":    {cut, heal, api.Headless, true},
-		"agent away": {kill, func(w *world) { w.fault(lab.Restart, "host-2") }, api.Headless, false},
+		"agent away": {kill, func(w *world) { w.restart("host-2") }, api.Headless, false},
 		"restarting": {func(w *world) { cut(w); w.fault(lab.Restart, "host-2") }, heal, api.Headless, false},
 	}
 }
@@ -110,9 +110,11 @@ func tryEveryChange(t *testing.T, state hostState, event clusterEvent) {
 			w.within(convergence, "this had taken effect: "+c.name, c.holds)
 		}
 	}
-	state.leave(w)
 	if event == anUpgradeWithout {
+		w.fault(lab.Heal)
 		w.upgrade("host-2")
+	} else {
+		state.leave(w)
 	}
 	w.within(patience, "the host was up", func() bool { return w.ready("host-2") && w.state("host-2") == api.Up })
 	for _, c := range saved {
@@ -120,7 +122,15 @@ func tryEveryChange(t *testing.T, state hostState, event clusterEvent) {
 	}
 	if called != api.Down {
 		w.lostNothing(steady)
+		return
 	}
+	const failure = "the restore cut off the host's VMs"
+	knownbug.Expect(t, knownbug.Bug{ID: "1673", Failure: failure, Sometimes: true}, func() error {
+		if len(Lost(steady.Stop())) > 0 {
+			return errors.New(failure)
+		}
+		return nil
+	})
 }
 
 // upgrade restarts some nodes with this release, one at a time.

@@ -1,6 +1,6 @@
 # Bug 1460: a move of a VM to its own host, just as that agent goes away, cuts it off
 
-State: fixed
+State: partly fixed
 
 Found by reading, while [bug 1152](1152-change-of-groups-withdraws-a-route.md) was fixed.
 
@@ -20,7 +20,7 @@ At first a reflector took such a move as announced (ccc1094e). The simulator and
 
 ## What is left
 
-A host that starts, or learns of the move from a snapshot, has no old route to keep. It reaches the VM once that agent is back.
+A host that starts, or learns of the move from a snapshot, has no old route to keep. It reaches the VM once that agent is back. `TestAHostThatStartsReachesAVMThatWasMovedToItsOwnHostAsThatAgentWent` is expected to fail.
 
 ## Test
 

@@ -22,7 +22,7 @@ A snapshot of level 11 has no field for that seq, so a restore puts it in the li
 
 ## What is left
 
-An override at level 11. Every server applies that for itself, and one of 87a1b11d would keep no seq, so their states would differ. `TestAStopBeforeAnOverrideAtLevel11IsNotUndone` is expected to fail.
+An override at level 11. Every server applies that for itself, and one of 87a1b11d would keep no seq, so their states would differ. The seq could travel in the roster, or a host could show its checkpoint. Neither was built. `TestAStopBeforeAnOverrideAtLevel11IsNotUndone` is expected to fail.
 
 ## Test
 

@@ -14,8 +14,10 @@ To leave a prefix is a write, and none is saved with no majority.
 
 ## Why it is not fixed
 
-Hosts cannot pass the gateway over: with no majority, `static` has them forward as before, and the gateway's host and port are sound.
-Only the gateway could help, by passing its packets to another through a tunnel of their own. That needs a rule in their security groups and lowers the MTU. It was not built.
+Two ways are left to try, and both are new mechanisms. The gateway could pass its packets to another through a tunnel, which needs a rule in their security groups and lowers the MTU.
+Or it could have its host withdraw it by way of the reflectors, which need no majority.
+
+With no API, a gateway whose host loses the underlay likewise keeps its incoming flows ([bug 1660](1660-cut-off-gateway-with-no-api-draws-packets.md)). No test shows that.
 
 ## Test
 

@@ -46,6 +46,7 @@ To let a tag or hearsay open that would let any host give a VM another's address
 
 Two VMs of one tenant on one host have the same tag once in 8,192 pairs. Neither then has one, and a kernel with no agent gives their packets out by its old prefixes. So it does for a sender that was cut off when that agent went.
 And so does a kernel that 87a1b11d has programmed, which nobody can change while its agent is away. Two cases of `TestEveryKindOfChangeInEveryStateOfAHost` are expected to fail by that.
+The server could refuse `despite_headless` for a host that is not known to have run level 12, though not a stop or a park. That was not tried.
 
 ## Test
 
