@@ -448,7 +448,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1442](1442-stray-reset-is-believed.md) | one stray reset in 128 shortens a connection's life | fixed |
 | [1443](1443-staged-batch-runs-out-of-time.md) | on slow links, a batch that changes eight VMs' groups gets 504 | fixed |
 | [1444](1444-moved-server-takes-a-request-for-a-reply.md) | a server that has just moved takes a forbidden request for a reply | fixed |
-| [1460](1460-move-to-own-host.md) | a move of a VM to its own host, just as that agent goes away, cuts it off | fixed |
+| [1460](1460-move-to-own-host.md) | a move of a VM to its own host, just as that agent goes away, cuts it off | partly fixed |
 | [1461](1461-tunnel-fails-in-part.md) | a tunnel that fails between some hosts, or for large packets, is not noticed | fixed |
 | [1462](1462-parked-prefix-is-announced.md) | a prefix whose VMs are all parked is still announced | fixed |
 | [1463](1463-server-with-no-verdicts-misleads-a-host.md) | a server with no verdicts confirms a change of a prefix that a headless host cannot follow | fixed |
@@ -497,6 +497,13 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1664](1664-returning-gateway-misjudges-a-second-prefix.md) | a gateway that returns misjudges its part in a second prefix | fixed |
 | [1665](1665-restored-server-gives-a-headless-host-a-vm.md) | a restored server starts a VM on a host that it calls headless | fixed |
 | [1666](1666-wait-after-a-park-misses-the-old-host.md) | a wait for a parked VM's stop or move does not wait for the host that it left | fixed |
+| [1667](1667-wait-for-a-member-that-left-in-two-steps.md) | a wait leaves out the headless host that a member left in two steps | fixed |
+| [1668](1668-gateway-is-not-passed-over.md) | a gateway that cannot carry packets is not passed over, after a restore or in a prefix of its own | fixed |
+| [1669](1669-parked-gateway-announces-after-a-restart.md) | a parked gateway with no API announces again when its service restarts | fixed |
+| [1670](1670-gateway-announces-another-first-exit.md) | packets circle when a tenant has a gateway with another `--prefix` | fixed |
+| [1671](1671-gateway-leaves-many-prefixes-slowly.md) | a gateway with hundreds of prefixes that lead out takes many seconds to leave them | fixed |
+| [1672](1672-emptied-reflectors-lack-an-absent-agents-routes.md) | after all reflectors lose their disks, a host that starts lacks an absent agent's routes | fixed |
+| [1673](1673-restore-cuts-off-a-host-with-no-agent.md) | a restore cuts off the VMs of a host that has no ready agent | open |
 | [1680](1680-a-fleet-changes-feeds-all-at-once.md) | when one pod loses its edges, the whole fleet changes feeds at once | fixed |
 | [1700](1700-leaver-mixes-groups-and-rules.md) | the host that a VM is leaving gives it its old groups with newer rules | fixed |
 | [1701](1701-pod-is-not-always-brought.md) | a host with no server misses its new pod if its agent has restarted, or the pod's ids are scattered | fixed |
