@@ -65,7 +65,7 @@ func (d Dialer) connect(ctx context.Context, to roster.Member, protocol string) 
 		dialer.Control = func(network, address string, raw syscall.RawConn) error {
 			sent()
 			if d.Fallback {
-				setTrafficClass(raw, lowerEffort)
+				markAsFallback(raw)
 			}
 			return setTimeout(network, address, raw)
 		}

@@ -1,12 +1,15 @@
 package session
 
 import (
+	"net"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
+	"github.com/kestrel-mobile/perch/internal/transport/listen"
 	"github.com/kestrel-mobile/perch/internal/transport/redial"
 )
 
@@ -49,6 +52,38 @@ func TestASwampedReflectorLeavesFallbacksToItsKernel(t *testing.T) {
 		e.shedder.endIfDue()
 		if !(Dialer{}).Knock(t.Context(), reflector) {
 			t.Errorf("%s: the port stays closed", addr)
+		}
+	}
+}
+
+// Bug 1681.
+func TestEitherMarkOfAFallbackIsEnoughForTheKernel(t *testing.T) {
+	t.Parallel()
+	for _, addr := range []string{"127.0.0.1:0", "[::1]:0"} {
+		listener := must(listen.TCP(addr))
+		defer listener.Close()
+		s := newShedder(listener)
+		s.noteRefusal(true)
+		s.mu.Lock()
+		s.until = time.Now().Add(time.Hour)
+		s.mu.Unlock()
+
+		connects := func(timeout time.Duration, mark func(syscall.RawConn)) bool {
+			d := net.Dialer{Timeout: timeout, Control: func(_, _ string, raw syscall.RawConn) error { mark(raw); return nil }}
+			conn, err := d.Dial("tcp", listener.Addr().String())
+			if err == nil {
+				conn.Close()
+			}
+			return err == nil
+		}
+		if connects(redial.ConnectTimeout, func(raw syscall.RawConn) { markAsFallback(raw); setTrafficClass(raw, 0) }) {
+			t.Errorf("%s: a fallback whose class was cleared got in", addr)
+		}
+		if connects(redial.ConnectTimeout, func(raw syscall.RawConn) { setTrafficClass(raw, lowerEffort) }) {
+			t.Errorf("%s: a fallback of the last release got in", addr)
+		}
+		if !connects(time.Minute, func(syscall.RawConn) {}) {
+			t.Errorf("%s: a dial with no mark was dropped", addr)
 		}
 	}
 }
