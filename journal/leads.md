@@ -5,7 +5,8 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 
 | Id | What was seen | Next step |
 |---|---|---|
-| U1 | Live hosts were called down while 40,000 hosts started | Repeat it with thin hosts |
+| U1 | Live hosts were called down while 40,000 hosts started | Two fills of 120,000 VMs on 40,000 thin hosts ended no session, and had no host pinged. Repeat it with real agents, or 1.2 million VMs |
+| | A pod of 1,994 thin hosts took about 10 s to fall back on a crowded machine, and hosts were called down. Many dialled two reflectors or three, as their dials are only 200 ms apart | Time it on a quiet machine, with certificates made beforehand |
 | U6 | `start-burst` at 40,000 hosts had 800 late changes with no fault. A second run had none | Profile it |
 | U14 | 55 of 159,129 packets for a prefix were dropped, in the audit's `cuts` with seed 1203 | Run it again |
 | U18 | Pongs that always take over 0.8 s may leave a headless host unreachable for a while. A queue for handshakes does not, in the six patterns of `TestAHeadlessHostKeepsItsTrafficWhileAFleetQueuesForHandshakes` | A case in the simulator |
@@ -16,7 +17,7 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | U45 | Servers lost their leader when all reflectors restarted | Profile the making of the image |
 | U52 | A trace by address walks its tenant's VMs under the lock that writes need | With 400,000 VMs it took 23 to 40 ms on a crowded machine, which breaks no deadline. Walk a copy |
 | M4 | At 4,000 hosts and five servers, 5,164 probes were lost after a loss of power, two emptied disks and a split | Rule out the recorder |
-| 782 | Marked fixed, but the audit's `edges-flicker` has failed since | Run it five times |
+| 782 | In one of five runs of the audit's `edges-flicker`, on a crowded machine, a host was absent for 1.4 s | Log when each host falls back. One whose answer misses a thaw may have no time to spare |
 | 1001 | Fixed in commits that were lost. Nothing is known of it | None |
 | | `devices-come-and-go-during-a-listing` failed one run of two after the fix of bug 1481. A restarted agent still asks Linux once about each port before its first plan | Time `Read` while devices come and go |
 | | A VM in no group is tracked, cannot be made `untracked`, and each new flow takes a lock of the whole host. The one loss that was found is [bug 1622](bugs/1622-open-vms-answers-are-dropped.md) | Time an open UPF with many flows |

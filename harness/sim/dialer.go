@@ -118,7 +118,7 @@ type listener struct {
 
 // A doorway orders a listener's handshakes, as that of package session does. It computes one at a time.
 type doorway struct {
-	cost     time.Duration // of each; those that hosts have given up cost nothing
+	cost     time.Duration // of each; one that its host has given up costs a quarter, for the accept and the hello
 	line     []queued
 	standbys []queued // only one at a time stands in line with the others
 	busy     bool
@@ -147,8 +147,13 @@ func (l listener) enqueue(h *handshake) {
 // shakeHands computes the next handshake, and goes on until none waits.
 func (l listener) shakeHands() {
 	d := l.handshakes
+	waiting := len(d.line) + len(d.standbys)
 	d.line = slices.DeleteFunc(d.line, queued.abandoned)
 	d.standbys = slices.DeleteFunc(d.standbys, queued.abandoned)
+	if wasted := time.Duration(waiting-len(d.line)-len(d.standbys)) * d.cost / 4; wasted > 0 && !l.freeHellos {
+		l.later(wasted, l.shakeHands)
+		return
+	}
 	if len(d.standbys) > 0 && !slices.ContainsFunc(d.line, func(q queued) bool { return q.standby }) {
 		d.line = append(d.line, d.standbys[0])
 		d.standbys = d.standbys[1:]

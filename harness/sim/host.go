@@ -103,7 +103,11 @@ func (h *host) address() netip.AddrPort {
 func (h *host) followRoster() {
 	for _, m := range h.listed().Reflectors {
 		r := h.everyReflector[m.ID-1]
-		h.keep(listener{r.node, &r.handshakes}, &directPath{host: h, to: r})
+		if h.plainDials {
+			h.dialPlainly(r)
+		} else {
+			h.keep(listener{r.node, &r.handshakes}, &directPath{host: h, to: r})
+		}
 	}
 }
 

@@ -23,6 +23,8 @@ type node struct {
 
 	packets line // that it sends, which take no time unless they are given a cost
 	reading reading
+
+	plainHandshakes line // of the nodes that call dial
 }
 
 // A line does one thing at a time.
@@ -212,8 +214,17 @@ func (n *node) dial(server *node, dialled, accepted func(*end) handler) {
 		again(0)
 	case n.now < server.frozenUntil:
 		again(min(redial.HandshakeTimeout, server.frozenUntil-n.now))
-	default:
+	case server.plainHandshakes.cost == 0:
 		n.connect(server, dialled, accepted, func() { again(0) })
+	default:
+		life := server.life
+		n.later(server.plainHandshakes.wait(n.now), func() {
+			if server.life != life || n.severed(n, server) {
+				again(0)
+			} else {
+				n.connect(server, dialled, accepted, func() { again(0) })
+			}
+		})
 	}
 }
 

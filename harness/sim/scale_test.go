@@ -16,8 +16,9 @@ const standsFor = 10
 
 const largeSeed = 1
 
-func newLargeWorld() *world {
-	w := newWorld(largeSeed, 3, 3, nil)
+func newLargeWorld() *world { return enlarge(newWorld(largeSeed, 3, 3, nil)) }
+
+func enlarge(w *world) *world {
 	w.unwatched = true
 	for len(w.hosts) < 4000/standsFor {
 		w.addHost()
@@ -58,7 +59,7 @@ func playAtBothCosts(t *testing.T, ample, scarce time.Duration, play func(w *wor
 // cutFleet cuts every host from every reflector, and says what each handshake will cost one.
 func (w *world) cutFleet(handshake time.Duration) {
 	for _, r := range w.reflectors {
-		r.handshakes.cost = handshake * standsFor
+		r.setHandshakeCost(handshake * standsFor)
 		for _, h := range w.hosts {
 			w.cut(h.node, r.node)
 		}
@@ -87,17 +88,27 @@ func TestABusyFleetThatReturnsAtOnceWithdrawsADeadHostInTime(t *testing.T) {
 // Agents that have restarted need a full handshake with each reflector, and then a snapshot.
 func TestAFleetThatRestartedBehindACutCatchesUpInTime(t *testing.T) {
 	playAtBothCosts(t, resumedHandshake, 4*resumedHandshake, func(w *world, handshake time.Duration) {
-		w.cutFleet(handshake)
-		for _, h := range w.hosts {
-			h.touched = true
-			h.kill()
-			h.start()
-		}
-		w.run(convergeWithin)
-		clear(w.cuts)
-		w.run(convergeWithin)
-		w.checkConverged()
+		w.freeHellos = true
+		restartBehindACut(w, handshake)
 	})
+}
+
+// Bug 55. Hosts that wait for long dial the other reflectors too, and each hello costs those time.
+func TestAFleetThatRestartedBehindACutIsNotMadeLateByItsOwnDials(t *testing.T) {
+	expectWhenSlow(t, "55", "is not ready", resumedHandshake, 4*resumedHandshake, restartBehindACut)
+}
+
+func restartBehindACut(w *world, handshake time.Duration) {
+	w.cutFleet(handshake)
+	for _, h := range w.hosts {
+		h.touched = true
+		h.kill()
+		h.start()
+	}
+	w.run(convergeWithin)
+	clear(w.cuts)
+	w.run(convergeWithin)
+	w.checkConverged()
 }
 
 // A reflector that says that it is busy keeps hosts from the others for a while. That must leave them time to catch up.
@@ -106,7 +117,7 @@ func TestOneSlowReflectorDoesNotMakeAReturningFleetLate(t *testing.T) {
 		w.quietVMsOn(w.hosts[1])
 		w.run(convergeWithin)
 		w.cutFleet(resumedHandshake)
-		w.reflectors[0].handshakes.cost = handshake * standsFor
+		w.reflectors[0].setHandshakeCost(handshake * standsFor)
 		w.run(withdrawWithin)
 		w.commit(api.Op{Verb: api.Move, Tenant: "still", VM: "home-host-2", Host: "host-4"})
 		clear(w.cuts)
@@ -118,7 +129,7 @@ func TestOneSlowReflectorDoesNotMakeAReturningFleetLate(t *testing.T) {
 // restartReflectorsInTurn restarts one each second, twice round, so that two always run. It calls look now and then.
 func (w *world) restartReflectorsInTurn(handshake time.Duration, look func()) {
 	for _, r := range w.reflectors {
-		r.handshakes.cost = handshake * standsFor
+		r.setHandshakeCost(handshake * standsFor)
 	}
 	for i := range 2 * len(w.reflectors) {
 		r := w.reflectors[i%len(w.reflectors)]
@@ -131,32 +142,63 @@ func (w *world) restartReflectorsInTurn(handshake time.Duration, look func()) {
 }
 
 func TestABusyFleetThatKeepsChangingReflectorsConvergesInTime(t *testing.T) {
-	playAtBothCosts(t, resumedHandshake, 4*resumedHandshake, func(w *world, handshake time.Duration) {
-		w.quietVMsOn(w.hosts[1])
-		w.run(convergeWithin)
-		w.restartReflectorsInTurn(handshake, func() {})
-		w.commit(api.Op{Verb: api.Move, Tenant: "still", VM: "home-host-2", Host: "host-4"})
-		w.run(convergeWithin)
-		w.checkConverged()
-	})
+	playAtBothCosts(t, resumedHandshake, 4*resumedHandshake, moveAfterRestarts)
+}
+
+func moveAfterRestarts(w *world, handshake time.Duration) {
+	w.quietVMsOn(w.hosts[1])
+	w.run(convergeWithin)
+	w.restartReflectorsInTurn(handshake, func() {})
+	w.commit(api.Op{Verb: api.Move, Tenant: "still", VM: "home-host-2", Host: "host-4"})
+	w.run(convergeWithin)
+	w.checkConverged()
 }
 
 func TestABusyFleetThatKeepsChangingReflectorsIsRefusedNoVM(t *testing.T) {
-	playAtBothCosts(t, resumedHandshake, 4*resumedHandshake, func(w *world, handshake time.Duration) {
-		look := func() {
-			for _, h := range w.hosts {
-				if c := w.controls[0]; c.tally.Down(h.id) || c.tally.Absent(h.id) {
-					w.failf("%s would refuse a VM for %s, which runs and is not cut off", c.name, h.name)
-					return
-				}
+	playAtBothCosts(t, resumedHandshake, 4*resumedHandshake, watchHostsThroughRestarts)
+}
+
+func watchHostsThroughRestarts(w *world, handshake time.Duration) {
+	look := func() {
+		for _, h := range w.hosts {
+			if c := w.controls[0]; c.tally.Down(h.id) || c.tally.Absent(h.id) {
+				w.failf("%s would refuse a VM for %s, which runs and is not cut off", c.name, h.name)
+				return
 			}
 		}
-		w.restartReflectorsInTurn(handshake, look)
-		for range 6 {
-			w.run(time.Second / 2)
-			look()
-		}
-	})
+	}
+	w.restartReflectorsInTurn(handshake, look)
+	for range 6 {
+		w.run(time.Second / 2)
+		look()
+	}
+}
+
+// Bug 55. These are the same cases as they were first written, when the simulator's hosts had none of Perch's rules for dialling.
+func TestAFleetThatDialsPlainlyKeepsItsDeadlines(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		play    func(w *world, handshake time.Duration)
+		failure string
+	}{
+		"restart behind a cut":   {restartBehindACut, "is not ready"},
+		"move after restarts":    {moveAfterRestarts, "has not converged"},
+		"hosts through restarts": {watchHostsThroughRestarts, "would refuse a VM"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			outcome := func(handshake time.Duration) error {
+				w := newWorld(largeSeed, 3, 3, nil)
+				w.plainDials = true
+				c.play(enlarge(w), handshake)
+				return w.verdict(largeSeed)
+			}
+			if err := outcome(resumedHandshake); err != nil {
+				t.Fatalf("at the measured cost: %v", err)
+			}
+			knownbug.Expect(t, knownbug.Bug{ID: "55", Failure: c.failure}, func() error { return outcome(4 * resumedHandshake) })
+		})
+	}
 }
 
 // With a tenth of a processor, a reflector's handshakes alone take longer than the deadline.

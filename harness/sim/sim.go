@@ -51,6 +51,8 @@ type world struct {
 	// connections. Real TCP soon stalls the other way too, as it does with cuts.
 	oneWayCuts map[[2]*node]bool
 
+	freeHellos   bool // a handshake that its host has given up costs nothing
+	plainDials   bool // see dialPlainly
 	wholeHistory bool // no image leaves any out, as if the run were far shorter than route.HistoryLimit
 	noHistory    bool // whoever is behind gets an image with none, as if every cut were far longer
 

@@ -47,3 +47,7 @@ A stalled reflector is stood in for up to a round later. The quickest pace of 4,
 ## Second reading
 
 Only read. Nothing was found, and no narrow link was tried.
+
+## With 4,000 sessions
+
+`bench/narrow-link` ran once with `scale=1` and `--thin 3900`: the unchanged programs, 4,000 TCP sessions for each reflector, and 35,000 packets a second on its link. No change was late, and the worst took 705 ms. The link was still `tc` on one machine.

@@ -48,3 +48,8 @@ That of [the pings](../headless.md#the-numbers).
 The first test fails with the pings' verdict taken out. The proof and the attempt above are the second reader's, and nobody else has checked them.
 
 A later reader checked both proofs, by reading, and they hold. The second shows that some wait is needed after a reflector's return, and not that 2.5 s is the least.
+
+## Later runs
+
+`perch bench --hosts 4000 --duration 14s --experiment crash-unseen` withdrew the dead host 2.8 s after one reflector's return. With `--thin 3900 --aged` it took 2.3 s. These are single runs, on a shared machine.
+They kill one host, where the audit kills a rack, so they do not rule out its 4.1 s.

@@ -57,3 +57,21 @@ The one for the 409 looks at `Down`, while since bug 434 a refusal needs `Surely
 
 A second reader compared the simulator's new dialling with the old. It is nearer to a real host's, but not as hard: pauses are shorter, standbys go last, and an abandoned handshake costs nothing.
 So the three tests that pass by that alone are no evidence that Perch got better. Only the runs with real processes are.
+
+## The simulator is as hard again
+
+`TestAFleetThatDialsPlainlyKeepsItsDeadlines` plays those three cases with the old dialling: its pauses, one plain queue, and every handshake paid for. All pass at the measured cost of a handshake. At four times that they fail as they first did, and are expected to.
+
+With Perch's own dialling, an abandoned handshake now costs a quarter of a whole one. The fourth case then fails again at four times the cost: `TestAFleetThatRestartedBehindACutIsNotMadeLateByItsOwnDials` is expected to fail.
+A host that has waited in line for 1.25 s dials both other reflectors, and gives those dials up when its turn comes. Two cures were tried, and neither was kept:
+
+| Cure | Result |
+|---|---|
+| A head start of 2.5 s | That case passes, and `TestOneSlowReflectorDoesNotMakeAReturningFleetLate` fails |
+| The second reflector gets a head start too | Both pass. But by arithmetic the third may then be dialled only after the 2.5 s in which a host must show its checkpoint, so a rollback could go unseen |
+
+Tables still cost nothing in the simulator.
+
+## Later runs
+
+`perch bench --hosts 4000 --thin 3900 --aged --duration 14s` ran once, on a crowded machine, with no wrong answer. Every host was current after 1.2 s in `reflectors-down`, and after **4.2 s** in `reflectors-return`, where 211 changes were late by up to 0.6 s. No profile was taken.

@@ -21,3 +21,11 @@ A host times the round trip of each session with a spin bit, and takes one throu
 ## Test
 
 Before the fix, `TestEdgesThatAreSlowButNeverSilent` failed for 18 of its 20 seeds, and `TestEdgesThatFlicker` for 2. `TestAHostLeavesEdgesThatSpeakButAreSlow` has the rule alone.
+
+## Later runs
+
+`checks/audit/run.sh bin/perch OUT --seed N edges-flicker` has 48 hosts. With the seeds 1, 2 and 3, no change was late.
+Seed 3 had one host absent for 1.4 s, and one write got 409. A lab of 40,000 hosts was starting beside it, and writes took up to 3.9 s.
+With the fix of [bug 1002](1002-needless-dial-when-one-edge-is-lost.md), the seeds 3 and 4 were clean.
+
+`TestEdgesThatFlickerUnevenlyGetNoHostCalledDown` was written to show that absence in the simulator, and passed with 150 seeds. So its cause is not established.

@@ -505,6 +505,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1672](1672-emptied-reflectors-lack-an-absent-agents-routes.md) | after all reflectors lose their disks, a host that starts lacks an absent agent's routes | fixed |
 | [1673](1673-restore-cuts-off-a-host-with-no-agent.md) | a restore cuts off the VMs of a host that has no ready agent | open |
 | [1680](1680-a-fleet-changes-feeds-all-at-once.md) | when one pod loses its edges, the whole fleet changes feeds at once | fixed |
+| [1681](1681-cleared-dscp-keeps-a-reflector-down.md) | where the network clears the DSCP, hosts that fall back keep a slow reflector down | fixed |
 | [1700](1700-leaver-mixes-groups-and-rules.md) | the host that a VM is leaving gives it its old groups with newer rules | fixed |
 | [1701](1701-pod-is-not-always-brought.md) | a host with no server misses its new pod if its agent has restarted, or the pod's ids are scattered | fixed |
 | [1702](1702-stopped-open-vm-regains-a-group.md) | a VM that was stopped in no group comes back in the groups of its domain's metadata | fixed |
