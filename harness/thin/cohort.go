@@ -72,7 +72,7 @@ func (c *cohort) disconnected(h *host, reflector uint32) {
 
 func (c *cohort) arriving(h *host, reflector uint32) {
 	if h == c.members[0] {
-		c.listener.Arriving(reflector, c.now)
+		c.listener.Arriving(reflector, 0, c.now)
 	}
 }
 

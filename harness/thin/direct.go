@@ -145,9 +145,9 @@ func (d *dialler) serve(reflector uint32, conn *session.Conn) error {
 	}
 	defer d.step(l.end)
 	conn.SmallRecords = true
-	conn.Arriving = func() {
+	conn.Arriving = func(left time.Duration) {
 		d.step(func() {
-			d.speaker.Arriving(reflector, h.now)
+			d.speaker.Arriving(reflector, left, h.now)
 			h.cohort.arriving(h, reflector)
 		})
 	}

@@ -101,7 +101,7 @@ func (r *receiver) Deliver(frame []byte, _, to int) {
 		return
 	}
 	if to < len(frame) {
-		h.speaker.Arriving(r.link.reflector, h.now)
+		h.speaker.Arriving(r.link.reflector, 0, h.now)
 		h.cohort.arriving(h, r.link.reflector)
 		return
 	}

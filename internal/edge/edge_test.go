@@ -274,7 +274,7 @@ func TestAHostWithHalfAFrameLosesItsConnectionWithTheTrunk(t *testing.T) {
 	reflector := r.acceptTrunk()
 	conn := r.begin(r.line(1), 1)
 	reading, stopWaiting := context.WithCancel(t.Context())
-	conn.Arriving = stopWaiting
+	conn.Arriving = func(time.Duration) { stopWaiting() }
 	var host sync.WaitGroup
 	host.Go(func() {
 		defer stopWaiting()

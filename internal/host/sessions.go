@@ -29,10 +29,10 @@ func (a *agent) serve(conn *session.Conn, reflector, edge uint32) (err error) {
 		link = a.outbox.Link(conn)
 		a.speaker.ConnectVia(reflector, edge, link, now)
 	})
-	conn.Arriving = func() {
+	conn.Arriving = func(left time.Duration) {
 		a.step(func(now time.Duration) {
 			if a.speaker.Uses(reflector, link) {
-				a.speaker.Arriving(reflector, now)
+				a.speaker.Arriving(reflector, left, now)
 			}
 		})
 	}

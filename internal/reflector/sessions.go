@@ -1,6 +1,8 @@
 package reflector
 
 import (
+	"time"
+
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -28,7 +30,7 @@ func (l *loop) serve(conn *session.Conn) error {
 		return s
 	})
 	if isControl { // whose image can take seconds, and hold up its keepalives
-		conn.Arriving = func() {
+		conn.Arriving = func(time.Duration) {
 			take(&wire.Keepalive{})
 			if asksFirst {
 				l.firstImage.arriving()

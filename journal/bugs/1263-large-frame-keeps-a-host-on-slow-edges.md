@@ -14,16 +14,20 @@ With all of a pod's edges at 10 Mbit/s and the direct paths fast, 15 hosts that 
 
 ## Fix
 
-Long frames through edges have 1.1 s and the reflector's lag, as an echo has. All edges share that time, since a host that is behind asks each in turn. The host then falls back.
+A host measures how fast a frame comes in. It falls back after 1.1 s and the reflector's lag if the frame would not be whole within 3 s, and after 3 s in any case. All edges share that time.
 
-The narrow link may be the host's own. So it keeps that direct session until no long frame has come for 5 s, or each move would begin the frame again.
+The narrow link may be the host's own. So a late frame moves the feed only to a direct session, and the host keeps that until no long frame has come for 5 s.
+
+A first fix, fc927482, gave every frame 1.1 s, and tried the other edges first. Each sent a copy. A tester (edge-3) showed that a host behind its own link of 11 Mbit/s then needed up to 5.2 s, in place of 1.9 s.
 
 We had feared that a pod which fetches whole tables through healthy edges would fall back together. By reading it does not: a reflector gives an edge only 32 MB at a time, or what that has passed on in 300 ms, and a host that waits for its turn gets keepalives.
 
 ## Test
 
-`TestAHostLeavesEdgesOnWhichALargeFrameTricklesIn`, and `TestOneNarrowEdgeMakesNoHostFallBack`. In `checks/routing/slow-edges-delay-no-catch-up` the hosts now caught up after 1.7 to 2.5 s, in one run at a load average of 132.
+`TestAHostLeavesEdgesOnWhichALargeFrameTricklesIn`, `TestALateFrameIsAskedOfNoOtherEdge` and `TestAHostWaitsForAFrameThatWillComeInTime`.
+In one run each, on a crowded machine, the hosts of `checks/routing/slow-edges-delay-no-catch-up` caught up after 1.8 to 2.6 s, and those of `checks/routing/narrow-host-in-a-pod-catches-up` after 1.9 to 2.7 s.
 
 ## Cost
 
-A host whose own link is narrow, or that lacks processor time, dials a reflector to no purpose, and loses what it had of the frame.
+A host whose own link needs over 3 s for a frame dials a reflector to no purpose, and begins the frame again. It is late either way, and now by about a second more.
+A backlog of many small frames gives no such forecast, so the host falls back only after 3 s.

@@ -106,6 +106,8 @@ func (s *Speaker) chooseFeed(now time.Duration) {
 			continue
 		case candidate == nil || !candidate.greeted:
 			continue
+		case s.feed.from == none && candidate.edge != Direct && now < s.longFrames.directUntil:
+			continue
 		case s.feed.from == none:
 		case s.withholds(i):
 			continue

@@ -158,7 +158,10 @@ func (s *Speaker) DirectWait(id uint32, now time.Duration) time.Duration {
 
 // standbyTrusted returns for how much longer a host whose feed has failed can count on another session. It switches at that one's next keepalive.
 func (s *Speaker) standbyTrusted(now time.Duration) (longest time.Duration) {
-	if !s.ready || s.feed.from == none || s.sessions[s.feed.from].edge == Direct || s.hearsFor(s.feed.from, now) > 0 {
+	if !s.ready || s.feed.from == none {
+		return 0
+	}
+	if feed := s.sessions[s.feed.from]; feed.edge == Direct || feed.worksFor(now) > 0 || feed.frameIsLate(now) {
 		return 0
 	}
 	for i, session := range s.sessions {
@@ -247,12 +250,16 @@ func (s *Speaker) ConnectVia(id, edge uint32, link wire.Link, now time.Duration)
 		link.Abort(errOtherPath)
 	default:
 		old := s.sessions[reflector]
+		forLateFrame := edge == Direct && old != nil && old.frameDue != 0
+		if forLateFrame {
+			s.longFrames.directUntil = now + quiet
+		}
 		if old != nil {
 			s.endSession(reflector, errOtherPath, now)
 		}
 		s.Connect(id, link, now)
 		s.sessions[reflector].edge = edge
-		if edge == Direct && old != nil && old.frameIsLate(now) {
+		if forLateFrame {
 			s.sessions[reflector].keepUntil = now + holdDown
 		}
 	}

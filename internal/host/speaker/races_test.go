@@ -103,7 +103,7 @@ func (s *script) play(words []string) {
 	case "disconnect":
 		s.Disconnect(uint32(n[0]), s.now)
 	case "arriving":
-		s.Arriving(uint32(n[0]), s.now)
+		s.Arriving(uint32(n[0]), 0, s.now)
 	case "recall":
 		s.Recall(n[0], s.now)
 	case "wait":

@@ -86,6 +86,9 @@ func (s *Speaker) sendKeepalives(now time.Duration) {
 // isQuickerThanFeed reports whether the feed's edge is slow or silent, and another session is not, and has as much to give.
 func (s *Speaker) isQuickerThanFeed(other *session, now time.Duration) bool {
 	feed := s.sessions[s.feed.from]
-	fails := feed.isSlow(now) || feed.edge != Direct && feed.worksFor(now) <= 0
-	return fails && (s.ready || feed.frameIsLate(now)) && !other.isSlow(now) && other.worksFor(now) > 0 && other.reached >= s.feedReached()
+	leave := s.ready && (feed.isSlow(now) || feed.edge != Direct && feed.worksFor(now) <= 0)
+	if feed.frameIsLate(now) {
+		leave = other.edge == Direct
+	}
+	return leave && !other.isSlow(now) && other.worksFor(now) > 0 && other.reached >= s.feedReached()
 }

@@ -57,7 +57,7 @@ func TestAHostDoesNotBlameItsEdgesForAReflectorsLag(t *testing.T) {
 func (h *podded) trickle(d time.Duration, from []uint32, heard ...uint32) {
 	for end := h.now + d; h.now < end; {
 		for _, reflector := range from {
-			h.Arriving(reflector, h.now)
+			h.Arriving(reflector, time.Minute, h.now)
 		}
 		h.pass(100*time.Millisecond, heard...)
 	}
@@ -85,13 +85,25 @@ func TestAHostLeavesEdgesOnWhichALargeFrameTricklesIn(t *testing.T) {
 	h.expect("11 - 13")
 }
 
-func TestOneNarrowEdgeMakesNoHostFallBack(t *testing.T) {
+// The narrow link may be the host's own, and must then carry only one copy of the frame at a time.
+func TestALateFrameIsAskedOfNoOtherEdge(t *testing.T) {
 	h := newPodded(t, podOf("east", 1, 11, 12, 13))
-	for range 30 {
-		h.trickle(100*time.Millisecond, []uint32{1}, 2, 3)
-		h.expect("11 12 13")
+	h.trickle(3*time.Second, []uint32{1}, 2, 3)
+	h.expect("11! 12 13")
+	if h.Feed() != "1" {
+		t.Fatalf("while it dials, the feed is from %q", h.Feed())
 	}
-	if h.Feed() == "1" {
-		t.Error("the host has stayed with the narrow edge")
+	h.connect(1, Direct)
+	if h.Feed() != "1" {
+		t.Errorf("with a direct session, the feed is from %q", h.Feed())
+	}
+}
+
+func TestAHostWaitsForAFrameThatWillComeInTime(t *testing.T) {
+	h := newPodded(t, podOf("east", 1, 11, 12, 13))
+	for end := h.now + 2800*time.Millisecond; h.now < end; {
+		h.Arriving(1, end-h.now, h.now)
+		h.pass(100*time.Millisecond, 2, 3)
+		h.expect("11 12 13")
 	}
 }

@@ -91,7 +91,8 @@ type session struct {
 	roundTrip  roundTrip
 	unread     bool // the reflector is sent nothing at this tick: see sendKeepalives
 	// frameDue is when the long frames that are coming through the session's edge should have ended. It is zero if none is coming.
-	frameDue time.Duration
+	frameDue   time.Duration
+	frameSince time.Duration // when they began
 	// keepUntil is the time before which a direct session is not given up for an edge.
 	keepUntil time.Duration
 	held
@@ -163,9 +164,9 @@ func (s *Speaker) Disconnect(id uint32, now time.Duration) {
 	s.chooseFeed(now)
 }
 
-// Arriving notes that a long message from a reflector is still coming in. That keeps the
-// session, but not the report: a host that it lists may have died since.
-func (s *Speaker) Arriving(id uint32, now time.Duration) {
+// Arriving notes that a long message from a reflector is still coming in, and is likely to take left more.
+// That keeps the session, but not the report: a host that it lists may have died since.
+func (s *Speaker) Arriving(id uint32, left, now time.Duration) {
 	reflector := s.index(id)
 	if reflector == none {
 		return
@@ -176,7 +177,7 @@ func (s *Speaker) Arriving(id uint32, now time.Duration) {
 	}
 	from.heard = now
 	from.roundTrip.since = now // the echo waits behind that message
-	s.longFrames.arriving(from, now)
+	s.longFrames.arriving(from, left, now)
 	if now-from.spoke >= liveness.Silence && s.verdicts[reflector] != nil {
 		from.shelved, s.verdicts[reflector] = s.verdicts[reflector], nil
 	}

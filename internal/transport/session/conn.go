@@ -40,7 +40,8 @@ type Conn struct {
 	Weigh  func(wire.Message) error
 	// Arriving, if not nil, is called now and then while the bytes of a frame keep
 	// coming. A frame can take longer than the silence that ends a session.
-	Arriving func()
+	// It is given how long the rest is likely to take, or zero if that is not known.
+	Arriving func(left time.Duration)
 	// SmallRecords is for a peer that has thousands of sessions. Its TLS keeps,
 	// for each and for good, a buffer of up to four times the largest record.
 	SmallRecords bool
@@ -60,6 +61,7 @@ type Conn struct {
 	keep     int  // the largest in that is worth keeping for the next frame
 	// toldArriving is when Arriving was last called for the frame that is being read.
 	toldArriving time.Time
+	arrival      arrival
 	// suspendable is set on a host's session through an edge, and suspended once a wire.Suspend has ended that.
 	suspendable, suspended bool
 

@@ -96,6 +96,7 @@ func (c *Conn) fill(size int) error {
 	}
 	c.socket.midFrame = false
 	c.toldArriving = time.Time{}
+	c.arrival = arrival{size: size}
 	for {
 		n, err := io.ReadAtLeast(c.tls, c.in[len(c.in):cap(c.in)], 1)
 		if c.in = c.in[:len(c.in)+n]; err != nil || len(c.in) >= size {
@@ -107,6 +108,26 @@ func (c *Conn) fill(size int) error {
 func (c *Conn) noteArriving() {
 	if time.Since(c.toldArriving) >= arrivalGap {
 		c.toldArriving = time.Now()
-		c.Arriving()
+		c.Arriving(c.arrival.timeLeft(len(c.in), c.toldArriving))
 	}
+}
+
+// An arrival measures how fast a frame comes in.
+type arrival struct {
+	size  int
+	since time.Time
+	had   int // bytes, at that time
+}
+
+// timeLeft returns how long the rest of the frame will take at the rate so far, or zero if no rate is known.
+func (a *arrival) timeLeft(have int, now time.Time) time.Duration {
+	if a.since.IsZero() {
+		a.since = now
+		a.had = have
+	}
+	if have == a.had {
+		return 0
+	}
+	seconds := now.Sub(a.since).Seconds() * float64(a.size-have) / float64(have-a.had)
+	return time.Duration(min(seconds, time.Hour.Seconds()) * float64(time.Second))
 }
