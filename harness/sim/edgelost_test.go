@@ -4,6 +4,8 @@ import (
 	"io"
 	"testing"
 	"time"
+
+	"github.com/kestrel-mobile/perch/harness/knownbug"
 )
 
 // Bug 1002. A pod that still has one edge must cost the reflectors no handshake.
@@ -29,4 +31,27 @@ func TestNoHostDialsAReflectorWhileOneOfItsEdgesWorks(t *testing.T) {
 		}
 		return w.verdict(seed)
 	})
+}
+
+// What is left of bug 770.
+func TestARegionThatLosesEveryEdgeConvergesInTime(t *testing.T) {
+	t.Parallel()
+	outcome := func(coresForHandshakes time.Duration) error {
+		g := newRegion()
+		g.giveReflectors(1)
+		for _, r := range g.reflectors {
+			r.handshakes.cost /= coresForHandshakes
+		}
+		for _, e := range g.edges {
+			e.kill()
+		}
+		g.load(400 * time.Millisecond)
+		g.run(convergeWithin)
+		g.checkConverged()
+		return g.verdict(largeSeed)
+	}
+	if err := outcome(8); err != nil {
+		t.Fatalf("with eight cores: %v", err)
+	}
+	knownbug.Expect(t, knownbug.Bug{ID: "770", Failure: "has not converged"}, func() error { return outcome(1) })
 }

@@ -21,6 +21,7 @@ Handshakes were also held to 500 a second, since [faster ones starved the trunks
 It now takes 4,096 more a second, up to the number of hosts that it does not hear through their edges.
 At first it counted only the hosts of silent edges, so those that were cut from live ones got in at 500 a second: the last of 40,000 after 18.5 s, by arithmetic. It now counts each host.
 Hosts that are only slow count too, but are let in only while the reflector keeps up.
+So do hosts that are off. That is a cost: with 100 of them, the higher rate holds whenever fewer than 100 hosts are on fallback or in a handshake.
 
 ## What is left
 
@@ -29,7 +30,8 @@ Hosts that are only slow count too, but are let in only while the reflector keep
 
 ## Test
 
-`TestAReflectorThatKeepsUpTakesEveryHostThatHasNoFeed`, `TestHostsThatAreCutFromLiveEdgesAreExpectedToFallBack` and `TestAFleetThatLosesEveryEdgeIsFedInTime`. `TestAFleetThatLosesEveryEdgeIsFedInTimeByReflectorsThatAreBehind` is expected to fail. All drive only the rule of admission, on a simulated clock.
+`TestAReflectorThatKeepsUpTakesEveryHostThatHasNoFeed`, `TestHostsThatAreCutFromLiveEdgesAreExpectedToFallBack` and `TestAFleetThatLosesEveryEdgeIsFedInTime`. They drive only the rule of admission, on a simulated clock.
+`TestARegionThatLosesEveryEdgeConvergesInTime` passes with eight cores for each reflector's handshakes, and is expected to fail with one.
 
 In `perch lab up --hosts 13334 --thin 13314 --pods 13 --reflectors 1`, with no VMs, every edge was killed. The reflector fed 10,000 hosts within 2.5 s, and used up to 9 cores. It took no more, since it could open only 20,000 files. That is one run.
 

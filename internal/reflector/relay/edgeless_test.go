@@ -43,7 +43,7 @@ func (s *twoPods) check(when string, want int, hosts []*puppet, edges ...*Edge) 
 }
 
 // Bug 770.
-func TestOnlyTheHostsOfALostEdgeAreExpectedToFallBack(t *testing.T) {
+func TestTheHostsOfALostEdgeAreExpectedToFallBack(t *testing.T) {
 	s := newTwoPods(t)
 	s.check("while one edge is frozen", 3, s.inEast, s.east)
 	s.relay.RemoveEdge(s.east, s.now)

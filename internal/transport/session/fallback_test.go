@@ -1,13 +1,11 @@
 package session
 
 import (
-	"fmt"
 	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/protocol/roster"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -127,18 +125,6 @@ func TestAFleetThatLosesEveryEdgeIsFedInTime(t *testing.T) {
 		if left := fallBack(thirdOfAFleet, 3*thirdOfAFleet, 3*time.Second, false); left != thirdOfAFleet-assuredFallbacks {
 			t.Errorf("a reflector that is behind has refused %d hosts", left)
 		}
-	})
-}
-
-// What is left of bug 770.
-func TestAFleetThatLosesEveryEdgeIsFedInTimeByReflectorsThatAreBehind(t *testing.T) {
-	var left int
-	synctest.Test(t, func(*testing.T) { left = fallBack(thirdOfAFleet, 3*thirdOfAFleet, 3*time.Second, false) })
-	knownbug.Expect(t, knownbug.Bug{ID: "770", Failure: "have no feed after 3 s"}, func() error {
-		if left > 0 {
-			return fmt.Errorf("%d of %d hosts have no feed after 3 s", left, thirdOfAFleet)
-		}
-		return nil
 	})
 }
 
