@@ -17,6 +17,7 @@ With all of a pod's edges at 10 Mbit/s and the direct paths fast, 15 hosts that 
 A host measures how fast a frame comes in. It falls back after 1.1 s and the reflector's lag if the frame would not be whole within 3 s, and after 3 s in any case. All edges share that time.
 
 The narrow link may be the host's own. So a late frame moves the feed only to a direct session, and the host keeps that until no long frame has come for 5 s.
+Nor does a host that is behind go back to the edge that it prefers, which sent a second copy in 87a1b11d too.
 
 A first fix, fc927482, gave every frame 1.1 s, and tried the other edges first. Each sent a copy. A tester (edge-3) showed that a host behind its own link of 11 Mbit/s then needed up to 5.2 s, in place of 1.9 s.
 
@@ -25,7 +26,7 @@ We had feared that a pod which fetches whole tables through healthy edges would 
 ## Test
 
 `TestAHostLeavesEdgesOnWhichALargeFrameTricklesIn`, `TestALateFrameIsAskedOfNoOtherEdge` and `TestAHostWaitsForAFrameThatWillComeInTime`.
-In one run each, on a crowded machine, the hosts of `checks/routing/slow-edges-delay-no-catch-up` caught up after 1.8 to 2.6 s, and those of `checks/routing/narrow-host-in-a-pod-catches-up` after 1.9 to 2.7 s.
+On a crowded machine, the hosts of `checks/routing/slow-edges-delay-no-catch-up` caught up after 1.4 to 2.7 s in one run, and those of `checks/routing/narrow-host-in-a-pod-catches-up` after 1.7 to 2.1 s in three.
 
 ## Cost
 
