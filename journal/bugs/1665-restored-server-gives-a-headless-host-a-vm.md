@@ -16,10 +16,13 @@ A new epoch begins with no host absent. A server decides that only by the report
 
 Until a server has had such a report, a write that needs a host which is known not to be up waits for the decision.
 
+That still failed 1 run of 12, with no wait at all. By reading, a first report can come before there is a leader, and cease to be complete with the new epoch.
+So the wait now applies until the log has agreed with such a report, and a headless host is refused if the wait runs out. The start was then refused in 42 runs of 42.
+
 ## Cost
 
 Such a write can wait about 3 s.
 
 ## Test
 
-`TestAWriteWaitsForANewServersFirstDecisionOnAHeadlessHost`, and `TestEveryKindOfChangeInEveryStateOfAHost` with real packets.
+`TestAWriteWaitsForANewServersFirstDecisionOnAHeadlessHost`, `TestAReportThatTheLogNeverFollowedEndsNoWaitForAHeadlessHost`, and `TestEveryKindOfChangeInEveryStateOfAHost` with real packets.

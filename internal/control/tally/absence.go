@@ -49,7 +49,7 @@ type decision struct {
 	upAtPeer route.HostSet
 	wanted   route.HostSet // the hosts that should be absent, by all the views
 
-	hasHadView bool // This server has had a report that it could decide by, since it started.
+	hasAgreed bool // Since this server started, the log has agreed with a report that it could decide by.
 }
 
 // Follow takes the cluster's level, and the log's latest decision.
@@ -98,10 +98,13 @@ func (t *Tally[R]) NextDecision() (next route.Absence, due bool) {
 func (t *Tally[R]) Absent(h route.HostID) bool { return t.absence.Hosts.Has(h) }
 
 // DecisionDue reports whether the leader should soon make a host absent, or present.
-// A restored log has no host as absent, and its server can know that one is not up before it can decide so.
 func (t *Tally[R]) DecisionDue(h route.HostID) bool {
-	awaitsView := !t.hasHadView && t.Down(h) && !t.Absent(h) && !t.upAtPeer.Has(h)
-	return t.logDecides() && (t.wanted.Has(h) != t.Absent(h) || awaitsView)
+	return t.logDecides() && (t.wanted.Has(h) != t.Absent(h) || t.awaitsFirstDecision(h))
+}
+
+// awaitsFirstDecision is for a restored log, which has no host as absent. Its server can know that one is not up before it can decide so.
+func (t *Tally[R]) awaitsFirstDecision(h route.HostID) bool {
+	return !t.hasAgreed && t.Down(h) && !t.Absent(h) && !t.upAtPeer.Has(h)
 }
 
 // RefusesAlone reports whether this server is to refuse a host VMs on its own word, so that no write overtakes
@@ -110,7 +113,7 @@ func (t *Tally[R]) RefusesAlone(h route.HostID) bool {
 	if !t.logDecides() {
 		return t.Down(h) && t.current.majority
 	}
-	return t.wanted.Has(h) && !t.Absent(h)
+	return t.wanted.Has(h) && !t.Absent(h) || t.current.majority && t.awaitsFirstDecision(h) && t.State(h) == Headless
 }
 
 // Disputed reports whether a host is missing for this server, and up for another.
@@ -123,7 +126,6 @@ func (t *Tally[R]) logDecides() bool { return t.level >= level.L11 }
 func (t *Tally[R]) weighViews() {
 	t.own = View{Up: t.current.up}
 	if t.current.decisive {
-		t.hasHadView = true
 		t.own.Missing = slices.Clone(t.fleet)
 		t.own.Missing.RemoveAll(t.own.Up)
 	}
@@ -141,6 +143,9 @@ func (t *Tally[R]) weighViews() {
 	unregistered.RemoveAll(t.fleet)
 	wanted.RemoveAll(unregistered)
 	t.wanted = bytes.TrimRight(wanted, "\x00")
+	if t.current.decisive && t.logDecides() && t.fleet.Len() > 0 && t.absence.Hosts.HasAll(t.wanted) {
+		t.hasAgreed = true
+	}
 }
 
 // leftOut reports whether waits do without a host. One that is up is waited for even before the log has it back.

@@ -143,3 +143,18 @@ func TestAWriteWaitsForANewServersFirstDecisionOnAHeadlessHost(t *testing.T) {
 		t.Error("the wait outlasts the decision")
 	}
 }
+
+// Bug 1665. A reflector's report is complete until it takes the new epoch, which can be before there is a leader to decide.
+func TestAReportThatTheLogNeverFollowedEndsNoWaitForAHeadlessHost(t *testing.T) {
+	f := newFleet(t)
+	f.Follow(level.L11, route.Absence{})
+	for _, isComplete := range []bool{true, false} {
+		report := complete(1)
+		report.Complete = isComplete
+		report.Headless = setOf(2)
+		f.Judge("a", report)
+	}
+	if f.State(2) != Headless || !f.DecisionDue(2) || !f.RefusesAlone(2) || f.RefusesAlone(1) {
+		t.Errorf("the host is %v; a decision is due: %v; it is refused: %v", f.State(2), f.DecisionDue(2), f.RefusesAlone(2))
+	}
+}
