@@ -37,3 +37,16 @@ The machine's processors waited for their host longer in the newer commit's turn
 | One TCP stream, no group, % | 100, 97, 95 | 97, 94, 88 |
 | The same, in a group | 99, 93, 92 | 88, 84, 74 |
 | The same, untracked | 99, 88, 92 | 83, 83, 82 |
+
+## The control plane, at 60407a89
+
+That adds an echo from every reflector before a write is confirmed (bug 130), among others. Each of three turns ran `bin/perch bench --hosts 4000 --aged`. No change was wrong, late or refused.
+The processors waited 63 s for their host in the first turn of 87a1b11d, and 1 to 2 s in the others. Real packets were not timed.
+
+| | 87a1b11d | 60407a89 |
+|---|--:|--:|
+| To the last host, p50, ms | 35.3, 34.8, 34.7 | 35.2, 34.8, 35.2 |
+| The same, p99 | 54.5, 45.1, 46.7 | 51.2, 45.5, 48.0 |
+| Until saved, p50, ms | 7.5, 6.9, 6.8 | 7.9, 7.4, 7.8 |
+| The same, p99 | 19.9, 15.0, 16.7 | 26.6, 17.5, 17.5 |
+| Control servers' memory, MiB | 542, 540, 545 | 608, 608, 603 |

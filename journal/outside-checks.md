@@ -749,3 +749,24 @@ Nine at a time: 51 passed, and 3 failed.
 - `late-move-takes-no-vm` could not set up, as its migrations took 23 s. It then passed on a quiet machine.
 - In `prefix-cuts-no-gateway-from-the-api`, a new prefix was not announced within 5 s. It then passed on a quiet machine, and the failure was not traced.
   Two other scripts of gateways have each timed out once under load since the fixes of bugs 1550 to 1554.
+
+## Run 27: the audit's `pods` at 4,000 hosts, on 54f1d9a9
+
+**Void**, with seed 58260. It ran at a lowered priority beside other labs, at load averages of about 250, and the kernel dropped 2.7 million datagrams. So it shows nothing about deadlines.
+It broke B3, B8 to B11, B13, D3 to D5, D10, D11, D100, D105, D107 and D110. Among those are 65 changes of a cut-off host's forwarding, and 642 flows that went to two members, which nobody has traced.
+It lost no write, and none of 9.8 million probes crossed tenants, went back or looped.
+
+## Run 28: the scripts at 89aa79b9, beside a whole run of CI
+
+Eight at a time, at load averages of up to 270: 421 passed, and 4 failed.
+
+- `members-change-with-slow-disks` showed bug 1643.
+- `guard-outlasts-a-flush` was wrong. It counted every datagram that the host refused, and the control servers send some to an agent that is away. It failed 3 more runs of 12.
+  It now looks for the port's own datagram, which came in none of 18 runs with the guard, and in all without it.
+- `slow-edges-delay-no-catch-up`: one host of 15 took 3.3 s.
+- `address-is-used-again` read a frame for another MAC. It passed six more runs, and the failure was not traced.
+
+## Run 29: `record/run.sh`
+
+Twelve runs on 54f1d9a9 showed no lost write, old read or crossing. Seed 12 had [504s that are not explained](leads.md), and in seed 10 a wait got 202 beside two very slow disks.
+One run on the code of 04f15e99, with seed 21 and at idle priority beside CI, had 61 of 2,744 answers take over 5 s, and nothing else wrong.

@@ -41,6 +41,9 @@ Before it, the three scenarios of upgrades had broken `available` at a load of 2
 
 `0fb26777` passed in 2,552 s, on a quiet machine.
 
+`ebccc5c4` **failed** after 2,948 s, in 7 scenarios of 91, while all the scripts of `checks/` ran beside it at load averages of 140 to 270. All seven broke `available`, and `last-edge` also `converged` and `steady`.
+In `old-disk` a restarted server took 3.9 s to start. The seven then passed in one run on b99f1cef. Every other step had passed.
+
 ## The pieces of CI on 8 crowded cores
 
 The code was that of `6b15de6` with the fixes of bugs 200 and 201, and for the later runs that of `602d786`. Tests and two labs ran at once, on cores that CI would give to one lab. The two checks at 4,000 hosts were not run.
