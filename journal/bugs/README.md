@@ -511,6 +511,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1702](1702-stopped-open-vm-regains-a-group.md) | a VM that was stopped in no group comes back in the groups of its domain's metadata | fixed |
 | [1703](1703-first-stage-costs-a-commit.md) | over slow links, a batch that puts VMs in new combinations gets 504 from a follower | fixed |
 | [1704](1704-restart-erases-arrivals.md) | an agent's restart erases the times at which domains arrived | fixed |
+| [1705](1705-helpers-vouch-for-a-move-home.md) | helpers vouch for a move home that its host never had | fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | partly fixed |
 | [P4](P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

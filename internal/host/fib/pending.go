@@ -68,7 +68,7 @@ func (t *Table) FirstOwed() map[route.HostID]route.Seq {
 	}
 	first := map[route.HostID]route.Seq{}
 	for _, r := range t.owed {
-		if seq, has := first[r.Host]; r.State == route.Owed && (!has || r.Seq < seq) {
+		if seq, has := first[r.Host]; !has || r.Seq < seq {
 			first[r.Host] = r.Seq
 		}
 	}

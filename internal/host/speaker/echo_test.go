@@ -71,3 +71,16 @@ func TestAHelperVouchesForNoRouteThatItHasAsPending(t *testing.T) {
 		t.Errorf("the helper reports %+v", result.Reached)
 	}
 }
+
+// Bug 1705. A VM's arrival at the host that has its block is pending as a marker.
+func TestAHelperVouchesForNoPendingMoveHome(t *testing.T) {
+	table := fib.New(1, 0)
+	update := wire.Update{To: 9, Snapshot: true}
+	update.Routes.Add(route.Route{Key: 1 << 32, Seq: 5, Host: 2, State: route.Marker})
+	table.Apply(&update)
+	result := wire.PingResult{Reached: []wire.Reached{wire.EchoOf(2)}}
+	NewPinger(table, nil, nil).Vouch(&result)
+	if given := result.Reached[0].Given; given != 4 {
+		t.Errorf("the helper vouches up to seq %d", given)
+	}
+}
