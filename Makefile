@@ -82,12 +82,15 @@ test: build
 # These run no clusters, and with the race detector each computes for minutes. So they run beside the others.
 computing = ./harness/check/judge ./internal/reflector/relay ./internal/control/intent ./internal/host/mirror ./internal/control/admission
 
+# The scripts' labs run with the race detector too, and the demo's then needs more than 4 shared cores for its 300 changes a second.
+scripts = ./internal/cli
+
 race:
 	@$(forget-skips)
 	status=0; \
-		go test -race -count=1 $(alone) || status=1; \
+		go test -race -count=1 -p 1 $(alone) $(scripts) || status=1; \
 		go test -race -count=1 -p 2 -timeout 15m $(computing) & beside=$$!; \
-		go test -race -count=1 -p $(at-once) -timeout 15m $(filter-out $(computing),$(others)) || status=1; \
+		go test -race -count=1 -p $(at-once) -timeout 15m $(filter-out $(computing) $(scripts),$(others)) || status=1; \
 		wait $$beside && exit $$status
 	@$(report-known-bugs)
 	@$(report-skips)
