@@ -202,3 +202,25 @@ func TestAGatewayLeavesManyPrefixesInFewRequests(t *testing.T) {
 		t.Errorf("%d prefixes were written one at a time", made)
 	}
 }
+
+func TestAGatewayTakesNoPlainVMOfADefaultRouteForAnother(t *testing.T) {
+	b := newTwoGateways(t)
+	const pool = "100.99.0.0/24"
+	b.endService(b.two, syscall.SIGTERM)
+	b.endService(b.one, syscall.SIGTERM)
+	b.start("blue/firewall", "host-1")
+	b.setPrefix("blue/partner", lan(internet).Masked().String(), "gw-2")
+	b.setPrefix("blue/default", "0.0.0.0/0", "firewall")
+	b.setPrefix("blue/behind", pool, "firewall")
+	b.two.argv = append(b.two.argv, "--state-dir", t.TempDir(), "--prefix", "partner")
+	b.startService(&b.two)
+	announces := func(cidr string) bool { return strings.Contains(b.run(b.two.guest, "ip route show table 113"), cidr) }
+	b.within(patience, "the tenant was announced", func() bool { return announces(ipv4.cidr) })
+	time.Sleep(convergence)
+	knownbug.Expect(t, knownbug.Bug{ID: "1710", Failure: "not announced"}, func() error {
+		if !announces(pool) {
+			return fmt.Errorf("%s is not announced", pool)
+		}
+		return nil
+	})
+}

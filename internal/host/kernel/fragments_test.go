@@ -120,3 +120,37 @@ func TestADatagramWhoseFirstFragmentIsOvertakenReachesItsFlowsMember(t *testing.
 		return nil
 	})
 }
+
+func TestFragmentsThatComeSecondsAfterTheirFirstFollowIt(t *testing.T) {
+	gateway, members := newService6(t)
+	service := netip.MustParseAddrPort("100.64.0.1:5060")
+	from := netip.MustParseAddr("198.51.100.1")
+	memberOf := func(p packet) int {
+		gateway.send(GatewayMAC, unix.ETH_P_IP, p.bytes())
+		for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); {
+			for i, member := range members {
+				if len(member.secrets()) > 0 {
+					return i
+				}
+			}
+		}
+		t.Fatal("no member got a fragment")
+		return 0
+	}
+	const remembered = 2200 * time.Millisecond
+	later := packet{from: from, to: service.Addr(), fragment: 100}
+	byAddresses := memberOf(later)
+	first := packet{from: from, to: service.Addr(), toPort: service.Port(), fragment: moreFragments}
+	for slotOf(netip.AddrPortFrom(from, first.fromPort), service)%len(members) == byAddresses {
+		first.fromPort++
+	}
+	time.Sleep(remembered)
+	byPorts := memberOf(first)
+	time.Sleep(remembered)
+	knownbug.Expect(t, knownbug.Bug{ID: "1709", Failure: "went to two members"}, func() error {
+		if got := memberOf(later); got != byPorts {
+			return fmt.Errorf("one datagram went to two members, %d and %d", byPorts, got)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,21 @@
+# Bug 1706: an untracked VM that joins its first group beside a headless host answers by no rule
+
+State: open
+
+Found by a tester, with real packets, at 60407a89.
+
+## How it showed
+
+A host of the tenant had no agent. An open VM joined a new group with `in` and `out to group db`, untracked. 10 of 10 of its answers reached VMs outside `db`, between connected hosts. 87a1b11d passes none.
+
+## Cause
+
+By reading: the VM goes on sending the label 0, with which `forward/groups.go` turns `Unsettled` into `ByRule`. The check of bug 1624's fix applies only to `Unsettled`.
+
+## Fix
+
+None has been tried.
+
+## Test
+
+`TestAnUntrackedVMInItsFirstGroupAnswersOnlyByItsRulesOut` is expected to fail, and so is `security/first-group-untracked-vm-answers-by-no-rule`.
