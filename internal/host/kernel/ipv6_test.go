@@ -154,7 +154,7 @@ func TestAnIPv6PacketThatIsTooBigIsAnsweredToItsSenderAlone(t *testing.T) {
 
 func TestAGuestsOwnStackFindsItsIPv6NeighboursAndItsPathsMTU(t *testing.T) {
 	m := newAmbush6(t)
-	m.hostile.sh("echo 0 >/proc/sys/net/ipv6/conf/eth0/accept_ra; ip link set eth0 mtu 1500")
+	m.hostile.sh("ip link set eth0 mtu 1500")
 	m.hostile.useIPv6()
 	m.victim.useIPv6()
 	m.victim.sh("ip route add %v dev eth0 metric 1", cidr6.CIDR()) // so it asks for the peer, and not for the gateway

@@ -40,9 +40,11 @@ func newAmbush6(t *testing.T) *ambush {
 	return m
 }
 
-// useIPv6 has a guest's own stack take its address.
+// useIPv6 has a guest's own stack take its address. The guest ignores advertisements, which would change its MTU at some later time.
 func (v *vm) useIPv6() {
-	v.sh("echo 0 >/proc/sys/net/ipv6/conf/eth0/disable_ipv6; ip addr add %v dev eth0 nodad; ip -6 route add default via %v dev eth0 metric 1", v.addr6(), forward.Gateway6)
+	v.sh("cd /proc/sys/net/ipv6/conf/eth0; echo 0 >accept_ra; echo 0 >disable_ipv6")
+	v.sh("ip addr add %v dev eth0 nodad; ip -6 route add default via %v dev eth0 metric 1", v.addr6(), forward.Gateway6)
+	v.sh("until ip -6 route show table local %v | grep -q .; do sleep 0.01; done", v.addr6()) // Linux adds it in the background
 }
 
 // packet6 is a UDP datagram with no checksum, unless it has an ICMP message.

@@ -21,8 +21,15 @@ func getsThrough(from, to *net.UDPConn, at netip.Addr, size int) bool {
 	for range 5 {
 		// This fails once for each error that the stack has had.
 		_, _ = from.WriteToUDPAddrPort(padded(size), netip.AddrPortFrom(at, to.LocalAddr().(*net.UDPAddr).AddrPort().Port()))
-		if receives(to, 400*time.Millisecond) {
-			return true
+		to.SetReadDeadline(time.Now().Add(400 * time.Millisecond))
+		for datagram := make([]byte, size+1); ; {
+			n, err := to.Read(datagram)
+			if err != nil {
+				break
+			}
+			if n == size { // and not a spare one of an earlier call
+				return true
+			}
 		}
 	}
 	return false
