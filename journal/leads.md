@@ -49,7 +49,6 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | U43 | A batch's wait got 200, and none of its VMs was reached, once in 12 | 24 batches that each moved 900 VMs, at load averages of 129 to 168. Every op got 200, in 1.5 to 2.0 s, and all 100 probed VMs were reached |
 | | `TestDriftIsRepaired` and `TestPortsOutlastAnUpgradeAndTheWayBack` each failed once or twice at a load of over 150 | Nine of each, beside those of U11 |
 | | Six probes were dropped at a VM's old host during one move, 0.65 s after a web of cuts began | Script it |
-| | `perch vm groups` reads `untracked`, and writes it back with no condition | Script it |
 | | On a crowded machine `perch lab up` once had none of 3 hosts up after 60 s, and `site-lost` failed twice as all delayed traffic stopped | Keep the logs; time the delay line |
 | | Three scripts of gateways each timed out once under load, after the fixes of bugs 1550 to 1554 | `gateway-with-an-unreachable-route-stays-out` failed 5 of 13 runs by a race in its own set-up, now mended: it waited for a route that the router had, and did not prefer. `gateway-leaves-birds-undo-timer-alone` passed 12 of 12, and `prefix-cuts-no-gateway-from-the-api` 9 of 9, with nine labs on four cores. Its step that had failed took 0.06 to 2.4 s in 25 more tries, and has 5 s. With twelve labs on two cores, the API stopped answering and all three timed out. No log has a withdrawal by the check of ARP |
 | | Gateways were untried with IPv6, a dead host or failing control servers | With each server paused or killed in turn, a new prefix was announced, and a gateway with no router left, within 0.3 s. After a host's death all 40 flows passed both ways in both families |

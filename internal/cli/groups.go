@@ -98,17 +98,27 @@ func (c *Cluster) ChangeGroup(ctx context.Context, op api.Op, wait bool) (GroupC
 
 // ChangeGroupsOnly is Change for a set_groups that leaves the VM tracked or untracked, as it is.
 func (c *Cluster) ChangeGroupsOnly(ctx context.Context, op api.Op, wait bool) (Changes, error) {
-	vm, err := c.VM(ctx, op.Tenant, op.VM)
-	if err != nil && api.StatusOf(err) != http.StatusNotFound { // a repeat gets its answer even if the VM has stopped since
-		return nil, err
+	const mostTries = 10
+	// A key stands for the condition too, and a repeat of the command could not know the seq that was read.
+	addsCondition := op.IfMatch == 0 && op.Key == ""
+	for try := 1; ; try++ {
+		vm, err := c.VM(ctx, op.Tenant, op.VM)
+		if err != nil && api.StatusOf(err) != http.StatusNotFound { // a repeat gets its answer even if the VM has stopped since
+			return nil, err
+		}
+		op.Untracked = vm.Untracked
+		if addsCondition {
+			op.IfMatch = vm.Seq
+		}
+		changes, err := c.Change(ctx, []api.Op{op}, wait)
+		if api.CodeOf(err) == api.CodeKeyReused { // this may be a repeat of a command that found the VM otherwise
+			op.Untracked = !op.Untracked
+			return c.Change(ctx, []api.Op{op}, wait)
+		}
+		if api.CodeOf(err) != api.CodeSeqMismatch || !addsCondition || try == mostTries {
+			return changes, err
+		}
 	}
-	op.Untracked = vm.Untracked
-	changes, err := c.Change(ctx, []api.Op{op}, wait)
-	if api.CodeOf(err) == api.CodeKeyReused { // this may be a repeat of a command that found the VM otherwise
-		op.Untracked = !op.Untracked
-		return c.Change(ctx, []api.Op{op}, wait)
-	}
-	return changes, err
 }
 
 // PrintGroupChange words a group's change.
