@@ -165,6 +165,12 @@ func TestAGatewayAnnouncesNoFirstExitOfAnother(t *testing.T) {
 		routes := b.run(b.one.guest, "ip route show table 113")
 		return strings.Contains(routes, ipv4.cidr) && !strings.Contains(routes, partner)
 	})
+	b.setPrefix("blue/dns", "192.0.2.0/24", "gw-1")
+	b.setPrefix("blue/pool", "100.99.0.0/24", "vm")
+	b.within(patience, "the default route's gateway was known to the other", func() bool {
+		routes := b.run(b.two.guest, "ip route show table 113")
+		return strings.Contains(routes, "100.99.0.0/24") && !strings.Contains(routes, "192.0.2.0/24")
+	})
 }
 
 // Bug 1671.
@@ -203,6 +209,7 @@ func TestAGatewayLeavesManyPrefixesInFewRequests(t *testing.T) {
 	}
 }
 
+// Bug 1710.
 func TestAGatewayTakesNoPlainVMOfADefaultRouteForAnother(t *testing.T) {
 	b := newTwoGateways(t)
 	const pool = "100.99.0.0/24"
@@ -214,13 +221,5 @@ func TestAGatewayTakesNoPlainVMOfADefaultRouteForAnother(t *testing.T) {
 	b.setPrefix("blue/behind", pool, "firewall")
 	b.two.argv = append(b.two.argv, "--state-dir", t.TempDir(), "--prefix", "partner")
 	b.startService(&b.two)
-	announces := func(cidr string) bool { return strings.Contains(b.run(b.two.guest, "ip route show table 113"), cidr) }
-	b.within(patience, "the tenant was announced", func() bool { return announces(ipv4.cidr) })
-	time.Sleep(convergence)
-	knownbug.Expect(t, knownbug.Bug{ID: "1710", Failure: "not announced"}, func() error {
-		if !announces(pool) {
-			return fmt.Errorf("%s is not announced", pool)
-		}
-		return nil
-	})
+	b.within(patience, "the plain VM's prefix was announced", func() bool { return strings.Contains(b.run(b.two.guest, "ip route show table 113"), pool) })
 }

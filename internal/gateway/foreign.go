@@ -12,10 +12,11 @@ import (
 
 // A gateway's first exit need not be a default route. To the gateways of other prefixes it would then look like one that leads
 // into the tenant. So it speaks to the VMs of the default route too, and they take it for a gateway if it is in the prefix that it names.
+// Those then speak to it, and are checked likewise. A VM that has said nothing is no gateway, even in a default route.
 
 // foreigners is what a gateway knows of those with other first exits, apart from tenant.Foreign.
 type foreigners struct {
-	toTell []netip.Addr          // the VMs of the default route, unless that is the first exit
+	toTell []netip.Addr          // those gateways, and the VMs of the default route unless that is the first exit
 	claims map[netip.Addr]string // the first exit that each VM has named
 }
 
@@ -30,27 +31,33 @@ func (g *gateway) hearClaim(m message) {
 // readForeign checks the claims, and finds the VMs that are to hear this gateway's.
 func (g *gateway) readForeign(ctx context.Context, t *tenant, prefixes []api.Prefix) error {
 	t.Foreign = map[string]netip.Addr{}
-	maps.Copy(t.Foreign, g.tenant.Foreign)
-	var toTell []netip.Addr
 	claimed := slices.Collect(maps.Values(g.foreign.claims))
+	candidates := map[string][]api.Prefix{} // the default routes and claimed prefixes that each VM is in
+	for name := range g.tenant.Foreign {
+		candidates[name] = nil
+	}
 	for _, p := range prefixes {
-		isDefault := p.CIDR.Bits() == 0
-		if p.Name == g.Prefix || !isDefault && !slices.Contains(claimed, p.Name) {
-			continue
+		if p.Name != g.Prefix && (p.CIDR.Bits() == 0 || slices.Contains(claimed, p.Name)) {
+			for _, name := range vmsOf(p) {
+				candidates[name] = append(candidates[name], p)
+			}
 		}
-		for _, name := range vmsOf(p) {
-			vm, err := g.client.VM(ctx, g.Tenant, name)
-			if api.StatusOf(err) == http.StatusNotFound {
-				continue
-			} else if err != nil {
-				return err
-			}
-			if addr := pick(g.family, vm.Address, vm.Address6); isDefault {
-				toTell = append(toTell, addr)
-				t.Foreign[name] = addr
-			} else if g.foreign.claims[addr] == p.Name {
-				t.Foreign[name] = addr
-			}
+	}
+	var toTell []netip.Addr
+	for name, in := range candidates {
+		vm, err := g.client.VM(ctx, g.Tenant, name)
+		if api.StatusOf(err) == http.StatusNotFound {
+			continue
+		} else if err != nil {
+			return err
+		}
+		addr := pick(g.family, vm.Address, vm.Address6)
+		isGateway := g.tenant.Foreign[name] == addr || slices.ContainsFunc(in, func(p api.Prefix) bool { return p.Name == g.foreign.claims[addr] })
+		if isGateway {
+			t.Foreign[name] = addr
+		}
+		if isGateway || slices.ContainsFunc(in, func(p api.Prefix) bool { return p.CIDR.Bits() == 0 }) {
+			toTell = append(toTell, addr)
 		}
 	}
 	g.foreign.toTell = toTell

@@ -1,6 +1,6 @@
 # Bug 1710: a gateway with another `--prefix` withdraws the prefixes of a plain VM in a default route
 
-State: open
+State: fixed
 
 Found by a tester, with real packets, at 60407a89.
 
@@ -10,12 +10,16 @@ None of 40 flows came in, also after that route was deleted and the services res
 
 ## Cause
 
-By reading: `readForeign` takes every VM of a default route for a gateway, with no word from it, and keeps that until it sees the VM stop.
+`readForeign` took every VM of a default route for a gateway, with no word from it, and kept that until it saw the VM stop.
 
 ## Fix
 
-None has been tried.
+A VM counts as a gateway only once it has spoken as one. The default route's gateways now speak to each that has made itself known to them. Each read forgets one whose VM has gone, or has another address.
+
+## What it cost
+
+Until two gateways have first met, which takes a second or two, each announces the other's prefixes, as 87a1b11d always does.
 
 ## Test
 
-`TestAGatewayTakesNoPlainVMOfADefaultRouteForAnother` is expected to fail, and so is `gateway/plain-vm-of-the-default-route`.
+`TestAGatewayTakesNoPlainVMOfADefaultRouteForAnother` and `gateway/plain-vm-of-the-default-route` fail without the fix. `TestAGatewayAnnouncesNoFirstExitOfAnother` now has both directions.
