@@ -17,7 +17,7 @@ A reader of all the documents listed twenty places. This is what became of each.
 | C11 | Every request is answered in 5 s, but not in a flood | The promise stands. See bug 54 |
 | C12 | A refusal is not remembered, but a batch's is | The promise stands. Bug 03 has why a repeat is unsafe without that |
 | C13 | A trace needs no majority, yet does from another machine | The promise stands. Bug 30 has the proof |
-| C14 | One flow goes to one VM, yet a UDP flow with some fragments can reach two | Mended for fragments that come in order: [bug 1620](bugs/1620-udp-fragments-miss-their-member.md) |
+| C14 | One flow goes to one VM, yet a UDP flow with some fragments can reach two | Open. A cure lost datagrams, and was undone: [bug 1620](bugs/1620-udp-fragments-miss-their-member.md) |
 | C15 | A gateway whose router is lost is left, but not while the servers are down | Open. To leave is a write, and B2 has none saved with no majority: [bug 1661](bugs/1661-gateway-is-not-left-with-no-servers.md) |
 | C16 | Every host is right in tens of milliseconds, which was a p99 on one machine | The README gives the promise of 3 s, and says where the figure is from |
 | C17 | A host's token changes nothing on another host, yet could take any VM | Mended by tickets, for every VM from level 12 on |

@@ -481,7 +481,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1600](1600-parked-vm-returns-to-old-rules.md) | a parked VM returns to a right that its group has just lost | fixed |
 | [1601](1601-repeat-of-a-half-saved-batch.md) | the repeat of a heavy batch that was half saved gets 413, "Nothing was saved" | fixed |
 | [1602](1602-limits-on-groups-at-each-op.md) | an atomic batch that ends within the limits on groups is refused | fixed |
-| [1620](1620-udp-fragments-miss-their-member.md) | a UDP flow with some fragments reaches two members of a prefix | partly fixed |
+| [1620](1620-udp-fragments-miss-their-member.md) | a UDP flow with some fragments reaches two members of a prefix | open |
 | [1621](1621-move-loses-flows-of-a-crowded-port.md) | a VM with tens of thousands of flows loses some at each move | fixed |
 | [1622](1622-open-vms-answers-are-dropped.md) | an open VM that has lost a flow cannot answer a VM that has just moved | fixed |
 | [1623](1623-second-sctp-path-never-comes-up.md) | the second path of an SCTP association never comes up under rules with no port | partly fixed |
@@ -515,11 +515,10 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1706](1706-first-group-answers-by-no-rule.md) | an untracked VM that joins its first group beside a headless host answers by no rule | open |
 | [1707](1707-untracked-packet-passes-for-a-reply.md) | a headless host takes an untracked VM's packet for a reply | open |
 | [1708](1708-sctp-path-under-a-rule-out-to-a-group.md) | a second SCTP path never comes up if the server has a rule out to the client's group | open |
-| [1709](1709-fragments-part-from-their-first.md) | since bug 1620's fix, a prefix's fragments can part from their first | open |
-| [1710](1710-plain-vm-passes-for-a-gateway.md) | a gateway with another `--prefix` withdraws the prefixes of a plain VM in a default route | open |
+| [1709](1709-fragments-part-from-their-first.md) | since bug 1620's fix, a prefix's fragments can part from their first | fixed |
+| [1710](1710-plain-vm-passes-for-a-gateway.md) | a gateway with another `--prefix` withdraws the prefixes of a plain VM in a default route | fixed |
 | [1900](1900-advertisement-changes-a-tests-mtu.md) | a router advertisement changes a test's MTU, and fails CI | fixed |
 | [1901](1901-vm-groups-undoes-a-rivals-untracked.md) | `perch vm groups` undoes a change of `untracked` that is made at the same moment | partly fixed |
-| [1710](1710-plain-vm-passes-for-a-gateway.md) | a gateway with another `--prefix` withdraws the prefixes of a plain VM in a default route | fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | partly fixed |
 | [P4](P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

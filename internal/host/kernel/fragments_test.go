@@ -1,9 +1,9 @@
 package kernel
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
-	"slices"
 	"testing"
 	"time"
 
@@ -48,14 +48,11 @@ func TestAnErrorAboutAFragmentReachesTheMemberThatSentIt(t *testing.T) {
 	}
 }
 
-// Bugs 1105 and 1620. SCTP sends a chunk again in fragments once it has been too big, and SIP has both short and long datagrams.
+// Bug 1105. SCTP sends a chunk again in fragments once it has been too big.
 func TestFragmentsOfAConnectionReachItsMember(t *testing.T) {
 	gateway, members := newService6(t)
 	for n := range uint16(16) {
 		protocol := []byte{unix.IPPROTO_SCTP, unix.IPPROTO_TCP}[n%2]
-		if n >= 8 {
-			protocol = unix.IPPROTO_UDP
-		}
 		client, client6 := netip.AddrPortFrom(ip("198.51.100.1"), 1000+n), netip.AddrPortFrom(ip("3fff::1"), 1000+n)
 		service, service6 := netip.MustParseAddrPort("100.64.0.1:38412"), netip.MustParseAddrPort("[2001:db8::1]:38412")
 		first := packet{from: client.Addr(), to: service.Addr(), fromPort: client.Port(), toPort: service.Port(), fragment: moreFragments}
@@ -80,76 +77,78 @@ func TestFragmentsOfAConnectionReachItsMember(t *testing.T) {
 	}
 }
 
-// Bug 1620. Each client has used the identification before, from another port.
-func TestADatagramWhoseFirstFragmentIsOvertakenReachesItsFlowsMember(t *testing.T) {
-	gateway, members := newService6(t)
-	service := netip.MustParseAddrPort("100.64.0.1:5060")
-	var firsts []packet
-	for n := range byte(8) {
-		first := packet{from: netip.AddrFrom4([4]byte{198, 51, 100, n}), to: service.Addr(), toPort: service.Port(), fragment: moreFragments}
-		gateway.send(GatewayMAC, unix.ETH_P_IP, first.bytes())
-		first.fromPort = 5060
-		firsts = append(firsts, first)
-	}
-	time.Sleep(2200 * time.Millisecond) // for which a host remembers a datagram
-	for _, member := range members {
-		member.secrets()
-	}
-	strays := 0
-	for _, first := range firsts {
-		for _, p := range []packet{{from: first.from, to: first.to, fragment: 200}, first, {from: first.from, to: first.to, fragment: moreFragments | 100}} {
-			gateway.send(GatewayMAC, unix.ETH_P_IP, p.bytes())
-		}
-		got := make([]int, len(members))
-		for deadline := time.Now().Add(10 * time.Second); got[0]+got[1]+got[2] < 3 && time.Now().Before(deadline); {
-			for i, member := range members {
-				got[i] += len(member.secrets())
-			}
-		}
-		if !slices.Contains(got, 3) {
-			t.Errorf("of the fragments from %v, the members got %v", first.from, got)
-		}
-		if got[slotOf(netip.AddrPortFrom(first.from, first.fromPort), service)%len(members)] == 0 {
-			strays++
-		}
-	}
-	knownbug.Expect(t, knownbug.Bug{ID: "1620", Failure: "another member"}, func() error {
-		if strays > 0 {
-			return fmt.Errorf("%d datagrams reached another member than their flow's", strays)
-		}
-		return nil
-	})
+// A splitFlow is an IPv4 flow whose ports lead to one member, and whose addresses alone lead to another.
+type splitFlow struct {
+	t                    *testing.T
+	gateway              wiretap
+	members              []wiretap
+	first, later         packet // fragments of one datagram
+	byPorts, byAddresses int
 }
 
-func TestFragmentsThatComeSecondsAfterTheirFirstFollowIt(t *testing.T) {
-	gateway, members := newService6(t)
-	service := netip.MustParseAddrPort("100.64.0.1:5060")
-	from := netip.MustParseAddr("198.51.100.1")
-	memberOf := func(p packet) int {
-		gateway.send(GatewayMAC, unix.ETH_P_IP, p.bytes())
-		for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); {
-			for i, member := range members {
-				if len(member.secrets()) > 0 {
-					return i
-				}
+func newSplitFlow(t *testing.T) splitFlow {
+	f := splitFlow{t: t}
+	f.gateway, f.members = newService6(t)
+	from, service := ip("198.51.100.1"), netip.MustParseAddrPort("100.64.0.1:5060")
+	f.first = packet{from: from, to: service.Addr(), toPort: service.Port(), fragment: moreFragments}
+	f.later = packet{from: from, to: service.Addr(), fragment: 100}
+	f.byAddresses = slotOf(netip.AddrPortFrom(from, 0), netip.AddrPortFrom(service.Addr(), 0)) % len(f.members)
+	for f.byPorts = f.byAddresses; f.byPorts == f.byAddresses; {
+		f.first.fromPort++
+		f.byPorts = slotOf(netip.AddrPortFrom(from, f.first.fromPort), service) % len(f.members)
+	}
+	return f
+}
+
+// send returns the member that gets the packet.
+func (f splitFlow) send(p packet, protocol byte) int {
+	f.gateway.send(GatewayMAC, unix.ETH_P_IP, p.as(protocol))
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); {
+		for i, member := range f.members {
+			if len(member.secrets()) > 0 {
+				return i
 			}
 		}
-		t.Fatal("no member got a fragment")
-		return 0
 	}
-	const remembered = 2200 * time.Millisecond
-	later := packet{from: from, to: service.Addr(), fragment: 100}
-	byAddresses := memberOf(later)
-	first := packet{from: from, to: service.Addr(), toPort: service.Port(), fragment: moreFragments}
-	for slotOf(netip.AddrPortFrom(from, first.fromPort), service)%len(members) == byAddresses {
-		first.fromPort++
+	f.t.Fatal("no member got a fragment")
+	return 0
+}
+
+// Bug 1709. Each fragment's member depends on no other, so a datagram arrives whole in any order, and by any gateways.
+func TestFragmentsOfUDPGoByTheirAddressesInAnyOrder(t *testing.T) {
+	f := newSplitFlow(t)
+	for id, order := range [][]packet{{f.first, f.later}, {f.later, f.first, f.first, f.later}} {
+		for i, p := range order {
+			p.id = uint16(id + 1)
+			if got := f.send(p, unix.IPPROTO_UDP); got != f.byAddresses {
+				t.Errorf("member %d got packet %d of datagram %d, which is for member %d", got, i, p.id, f.byAddresses)
+			}
+		}
 	}
-	time.Sleep(remembered)
-	byPorts := memberOf(first)
-	time.Sleep(remembered)
-	knownbug.Expect(t, knownbug.Bug{ID: "1709", Failure: "went to two members"}, func() error {
-		if got := memberOf(later); got != byPorts {
-			return fmt.Errorf("one datagram went to two members, %d and %d", byPorts, got)
+}
+
+// Bug 1709. Other protocols use the same identification meanwhile.
+func TestFragmentsThatComeSecondsAfterTheirFirstFollowIt(t *testing.T) {
+	f := newSplitFlow(t)
+	expect := func(what string, p packet, protocol byte, want int) {
+		if got := f.send(p, protocol); got != want {
+			t.Errorf("member %d got %s, which is for member %d", got, what, want)
+		}
+	}
+	expect("SCTP's first fragment", f.first, unix.IPPROTO_SCTP, f.byPorts)
+	expect("TCP's lone fragment", f.later, unix.IPPROTO_TCP, f.byAddresses)
+	expect("ESP's first fragment", f.first, unix.IPPROTO_ESP, f.byAddresses)
+	expect("SCTP's later fragment", f.later, unix.IPPROTO_SCTP, f.byPorts)
+	expect("TCP's first fragment", f.first, unix.IPPROTO_TCP, f.byPorts)
+	time.Sleep(2200 * time.Millisecond)
+	expect("TCP's late fragment", f.later, unix.IPPROTO_TCP, f.byPorts)
+}
+
+func TestAFragmentedUDPDatagramReachesItsFlowsMember(t *testing.T) {
+	f := newSplitFlow(t)
+	knownbug.Expect(t, knownbug.Bug{ID: "1620", Failure: "another member"}, func() error {
+		if f.send(f.first, unix.IPPROTO_UDP) != f.byPorts || f.send(f.later, unix.IPPROTO_UDP) != f.byPorts {
+			return errors.New("the datagram reached another member than its flow's")
 		}
 		return nil
 	})

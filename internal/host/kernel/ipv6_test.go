@@ -231,10 +231,8 @@ func TestEveryIPv6PacketOfAFlowReachesOneMember(t *testing.T) {
 		}
 		answer := packet6{from: service, to: client.Addr(), fromPort: 80, toPort: client.Port()}
 		byPorts := []packet6{with(), with(options(unix.IPPROTO_HOPOPTS, 8), options(unix.IPPROTO_ROUTING, 40), fragmentAt(0)),
-			with(fragmentAt(1)), with(fragmentAt(1448)), {from: ip("3fff:9::9"), to: service, icmp: append([]byte{2, 7: 0}, answer.bytes()...)}}
-		lone := fragmentAt(1448)
-		lone.rest[len(lone.rest)-1] = 2 // another identification
-		byAddresses := []packet6{with(lone), with(slices.Repeat([]extension{options(unix.IPPROTO_DSTOPTS, 8)}, 6)...),
+			{from: ip("3fff:9::9"), to: service, icmp: append([]byte{2, 7: 0}, answer.bytes()...)}}
+		byAddresses := []packet6{with(fragmentAt(1)), with(fragmentAt(1448)), with(slices.Repeat([]extension{options(unix.IPPROTO_DSTOPTS, 8)}, 6)...),
 			{from: client.Addr(), to: service, fromPort: client.Port(), toPort: 2152}}
 		want := make([]int, len(members))
 		want[slotOf6(client, netip.AddrPortFrom(service, 80))%len(members)] += len(byPorts)

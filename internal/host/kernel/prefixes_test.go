@@ -138,8 +138,8 @@ func TestEveryPacketOfAFlowReachesOneMember(t *testing.T) {
 		},
 		"ESP":              func(p packet) ([]byte, bool) { return p.as(unix.IPPROTO_ESP), false },
 		"an echo":          func(p packet) ([]byte, bool) { p.fromPort = 8 << 8; return p.as(unix.IPPROTO_ICMP), false },
-		"a first fragment": func(p packet) ([]byte, bool) { p.fragment = moreFragments; return p.bytes(), true },
-		"a lone fragment":  func(p packet) ([]byte, bool) { p.id = 2; p.fragment = 100; return p.bytes(), false },
+		"a first fragment": func(p packet) ([]byte, bool) { p.fragment = moreFragments; return p.bytes(), false },
+		"a last fragment":  func(p packet) ([]byte, bool) { p.fragment = 100; return p.bytes(), false },
 		"GTP-U":            func(p packet) ([]byte, bool) { p.toPort = 2152; return p.bytes(), false },
 		"GTP-C":            func(p packet) ([]byte, bool) { p.fromPort = 2123; return p.bytes(), false },
 	}

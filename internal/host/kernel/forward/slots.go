@@ -12,10 +12,10 @@ import (
 // This file hashes a packet's flow to one of a prefix's slots. Hosts of different releases must agree on a flow's slot, so the hash never changes.
 //
 // A flow is two addresses and two ports, in either order. An ICMP error belongs to the flow that it quotes.
-// Only the addresses count for protocols other than TCP, UDP and SCTP.
-// So it is for GTP: a tunnel's packets may come from any port, and must reach the VM that has its session.
+// Only the addresses count for protocols other than TCP, UDP and SCTP, and for UDP's fragments, as later ones have no ports.
+// So it is for GTP: a tunnel's packets may come from any port and are often fragments, and must reach the VM that has its session.
 //
-// A fragment must reach the VM that has the rest of its flow. So the first goes by its ports, and the host remembers its slot for the later ones, which have none.
+// A fragment of TCP or SCTP must reach the VM that has its connection. So the first goes by its ports, and the host remembers its slot for the later ones.
 
 // ports begin the header of TCP, UDP and SCTP.
 type ports struct{ Src, Dst bpf.Net16 }
@@ -23,7 +23,7 @@ type ports struct{ Src, Dst bpf.Net16 }
 // The ports of GTP's control plane and user plane (3GPP TS 29.274 and 29.281).
 const gtpControlPort, gtpUserPort = 2123, 2152
 
-// A FirstFragment has, from its high bits down: 32 of a hash of a datagram's tenant, addresses and identification, 23 of the time, the bit overtaken, and its slot.
+// A FirstFragment has, from its high bits down: 32 of a hash of a datagram's tenant, addresses, protocol and identification, 24 of the time, and its slot.
 // It is one word, so a packet that reads it while it is overwritten gets its own datagram's slot or none.
 type FirstFragment = uint64
 
@@ -44,8 +44,8 @@ const byAddresses = 0xadd5
 
 // setSlot finds a packet's slot.
 //
-// An IPv6 error about a first fragment of UDP has two: the VM that sent the fragment got its request by the ports,
-// or in fragments that went by the addresses, as at a host of 87a1b11d. That VM must learn the path's MTU, so a copy of the error enters the port again, for the other slot.
+// An IPv6 error about a first fragment of UDP has two: the VM that sent the fragment got its request either whole,
+// and so by the ports, or in fragments. That VM must learn the path's MTU, so a copy of the error enters the port again, for the other slot.
 func (b builder) setSlot(slot *uint64, tenant *route.TenantID, ip datagram, came Way) {
 	b.Block(func(func()) {
 		q := bpf.Var[slotQuestion](b.Program)
@@ -80,13 +80,16 @@ func (b builder) findSlot(q *slotQuestion) {
 						b.clear(ends)
 					})
 				})
+			} else { // where routers cut fragments up, and send no error
+				b.clearOfUDPFragment(ends, t)
 			}
 			b.Set(&q.slot, slotOfHash(b.hashFlow(quoted, ends)))
 			b.Return(0)
 		})
 		ends := b.portsOf(t)
+		b.clearOfUDPFragment(ends, t)
 		b.Block(func(func()) { b.Set(&q.slot, slotOfHash(b.hashFlow(ip, ends))) })
-		b.If(bpf.All(t.IsFragment, bpf.Not(t.Unreadable)), func() {
+		b.If(bpf.All(t.IsFragment, bpf.Not(t.Unreadable), bpf.In(t.Protocol, unix.IPPROTO_TCP, unix.IPPROTO_SCTP)), func() {
 			b.clear(ends)
 			b.followFirstFragment(q, t, b.hashFlow(ip, ends))
 		})
@@ -94,26 +97,22 @@ func (b builder) findSlot(q *slotQuestion) {
 	b.Return(0)
 }
 
-// followFirstFragment remembers a first fragment's slot for a second or two, and gives it to a later one.
-//
-// One that overtakes its first keeps the slot of its addresses. UDP's first then follows it there, or the datagram would be lost.
-// That of a connection does not, as another VM would answer with a reset.
+// followFirstFragment remembers a first fragment's slot, and gives it to a later one. One that overtakes its first keeps the slot of its addresses.
 func (b builder) followFirstFragment(q *slotQuestion, t packet.Transport, addresses bpf.Value) {
-	const slotMask, overtaken, timeShift, timeMask = 0xff, 1 << 8, 9, 1<<23 - 1
-	own := b.mix(bpf.Xor(b.mix(bpf.Or(bpf.ShiftLeft(&q.tenant, 32), t.FragmentID)), addresses))
+	const slotMask, timeShift, timeMask = 0xff, 8, 1<<24 - 1
+	const reassemblySeconds = 60 // RFC 8200 §4.5. After that, the identification may be another datagram's.
+	own := b.mix(bpf.Xor(b.mix(bpf.Or(bpf.ShiftLeft(bpf.Or(bpf.ShiftLeft(&q.tenant, 8), t.Protocol), 32), t.FragmentID)), addresses))
 	index := bpf.Var[uint32](b.Program)
 	b.Set(index, bpf.And(bpf.ShiftRight(own, 48), firstFragments-1))
 	seconds := bpf.And(bpf.ShiftRight(b.Call(asm.FnKtimeGetCoarseNs), 30), timeMask)
 	b.Set(own, bpf.Or(bpf.ShiftLeft(seconds, timeShift), bpf.ShiftLeft(bpf.ShiftRight(own, 16), 32)))
 	entry, exists := b.maps.Fragments.Find(b.Program, index)
 	b.If(exists, func() {
-		last := b.Let(entry)
-		age := bpf.And(bpf.Add(bpf.ShiftRight(own, timeShift), bpf.Mul(bpf.ShiftRight(last, timeShift), -1)), timeMask)
-		isKnown := bpf.All(bpf.Eq(bpf.ShiftRight(bpf.Xor(last, own), 32), 0), bpf.Below(age, 2))
-		follows := bpf.Any(t.IsLaterFragment, bpf.All(bpf.Eq(t.Protocol, unix.IPPROTO_UDP), bpf.Ne(bpf.And(last, overtaken), 0)))
-		b.If(bpf.All(isKnown, follows), func() { b.Set(&q.slot, bpf.And(last, slotMask)) })
 		b.If(bpf.Not(t.IsLaterFragment), func() { b.Set(entry, bpf.Or(own, &q.slot)) })
-		b.If(bpf.All(t.IsLaterFragment, bpf.Not(isKnown)), func() { b.Set(entry, bpf.Or(bpf.Or(own, &q.slot), overtaken)) })
+		first := b.Let(entry)
+		age := bpf.And(bpf.Add(bpf.ShiftRight(own, timeShift), bpf.Mul(bpf.ShiftRight(first, timeShift), -1)), timeMask)
+		isKnown := bpf.All(bpf.Eq(bpf.ShiftRight(bpf.Xor(first, own), 32), 0), bpf.Below(age, reassemblySeconds))
+		b.If(bpf.All(t.IsLaterFragment, isKnown), func() { b.Set(&q.slot, bpf.And(first, slotMask)) })
 	})
 }
 
@@ -133,6 +132,10 @@ func (p *ports) areSet() bpf.Cond { return bpf.Any(bpf.Ne(&p.Src, 0), bpf.Ne(&p.
 func (b builder) clear(ends *ports) {
 	b.Set(&ends.Src, 0)
 	b.Set(&ends.Dst, 0)
+}
+
+func (b builder) clearOfUDPFragment(ends *ports, t packet.Transport) {
+	b.If(bpf.All(t.IsFragment, bpf.Eq(t.Protocol, unix.IPPROTO_UDP)), func() { b.clear(ends) })
 }
 
 // hashFlow returns a hash that lasts until the end of the Block.
