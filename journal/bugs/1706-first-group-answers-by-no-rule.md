@@ -1,6 +1,6 @@
 # Bug 1706: an untracked VM that joins its first group beside a headless host answers by no rule
 
-State: open
+State: fixed
 
 Found by a tester, with real packets, at 60407a89.
 
@@ -10,12 +10,12 @@ A host of the tenant had no agent. An open VM joined a new group with `in` and `
 
 ## Cause
 
-By reading: the VM goes on sending the label 0, with which `forward/groups.go` turns `Unsettled` into `ByRule`. The check of bug 1624's fix applies only to `Unsettled`.
+The VM goes on sending the label 0, with which `forward/groups.go` turns `Unsettled` into `ByRule`. The check of bug 1624's fix applied only to `Unsettled`.
 
 ## Fix
 
-None has been tried.
+That of [bug 1707](1707-untracked-packet-passes-for-a-reply.md), with its cost: no packet passes as a reply unless its sender's port is tracked.
 
 ## Test
 
-`TestAnUntrackedVMInItsFirstGroupAnswersOnlyByItsRulesOut` is expected to fail, and so is `security/first-group-untracked-vm-answers-by-no-rule`.
+`TestAnUntrackedVMInItsFirstGroupAnswersOnlyByItsRulesOut`, `TestBetweenTwoStatesPacketsFareAsBothSay` and `security/first-group-untracked-vm-answers-by-no-rule`.

@@ -1,6 +1,6 @@
 # Bug 1707: a headless host takes an untracked VM's packet for a reply
 
-State: open
+State: fixed
 
 Found by a tester, with real packets, at 60407a89.
 
@@ -10,12 +10,19 @@ A client on a cut-off host lost its rule out, and its untracked server then gain
 
 ## Cause
 
-By reading: `checkSender` tries a packet that left by a rule which this host lacks as a reply, and asks for `MayBeReply` only if it is `Unsettled`. To send and ask for that bit with every verdict may also mend bug 1706.
+`checkSender` tried as a reply any packet that had left by a rule which this host lacks. It did not know whether the sender's port was tracked.
 
 ## Fix
 
-None has been tried.
+A packet that a rule lets out, in a flow that its receiver opened, now leaves as a reply. Nothing else is tried as one.
+
+That alone would drop answers while a VM goes from tracked with `in` to untracked with `in` and `out`, or back. So a change of tracking now has a label, as [a change of groups](1157-senders-groups-meet-other-rules.md) has.
+A host that has the label goes by that. For those that lack it, the sender's host speaks as the port was before.
+
+## What it cost
+
+A change of tracking alone is fed to every host, and its wait gets 202 while a host of the tenant is absent. During one, answers to a port with no flow can be lost: [bug 1800](1800-answer-that-no-port-vouches-for.md).
 
 ## Test
 
-`TestAHeadlessHostTakesNoUntrackedPacketForAReply` is expected to fail, and so is `security/headless-host-takes-no-untracked-packet-for-a-reply`.
+`TestAHeadlessHostTakesNoUntrackedPacketForAReply`, `TestBetweenTwoStatesPacketsFareAsBothSay`, `TestAVMThatBecomesUntrackedStillAnswersAHostWithNoAgent` and `security/headless-host-takes-no-untracked-packet-for-a-reply`.

@@ -512,11 +512,13 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1703](1703-first-stage-costs-a-commit.md) | over slow links, a batch that puts VMs in new combinations gets 504 from a follower | fixed |
 | [1704](1704-restart-erases-arrivals.md) | an agent's restart erases the times at which domains arrived | fixed |
 | [1705](1705-helpers-vouch-for-a-move-home.md) | helpers vouch for a move home that its host never had | fixed |
-| [1706](1706-first-group-answers-by-no-rule.md) | an untracked VM that joins its first group beside a headless host answers by no rule | open |
-| [1707](1707-untracked-packet-passes-for-a-reply.md) | a headless host takes an untracked VM's packet for a reply | open |
-| [1708](1708-sctp-path-under-a-rule-out-to-a-group.md) | a second SCTP path never comes up if the server has a rule out to the client's group | open |
+| [1706](1706-first-group-answers-by-no-rule.md) | an untracked VM that joins its first group beside a headless host answers by no rule | fixed |
+| [1707](1707-untracked-packet-passes-for-a-reply.md) | a headless host takes an untracked VM's packet for a reply | fixed |
+| [1708](1708-sctp-path-under-a-rule-out-to-a-group.md) | a second SCTP path never comes up if the server has a rule out to the client's group | fixed |
 | [1709](1709-fragments-part-from-their-first.md) | since bug 1620's fix, a prefix's fragments can part from their first | fixed |
 | [1710](1710-plain-vm-passes-for-a-gateway.md) | a gateway with another `--prefix` withdraws the prefixes of a plain VM in a default route | fixed |
+| [1800](1800-answer-that-no-port-vouches-for.md) | a port with no flow drops an answer that its sender's host cannot call a reply | open |
+| [1801](1801-reply-judged-by-two-states.md) | each end of a reply is judged by another state | fixed |
 | [1900](1900-advertisement-changes-a-tests-mtu.md) | a router advertisement changes a test's MTU, and fails CI | fixed |
 | [1901](1901-vm-groups-undoes-a-rivals-untracked.md) | `perch vm groups` undoes a change of `untracked` that is made at the same moment | partly fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |

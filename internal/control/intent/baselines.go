@@ -32,10 +32,11 @@ func (s *State) keepBaselinesOfGroup(t *tenant, g *groupSet, reach Reach) {
 	}
 	slices.SortFunc(labels, func(a, b route.Object) int { return cmp.Compare(a.ID, b.ID) }) // all servers must choose the same sender
 	for _, o := range labels {
-		if l, _ := o.Label(); widened[l.Sent] { // the VM may come back to that set
-			senders[l.Sent] = l.Sent
-		} else if widened[l.Set] {
-			senders[l.Sent] = l.Set
+		l, _ := o.Label()
+		if sent := l.Sent.Set(); widened[sent] { // the VM may come back to that set
+			senders[sent] = sent
+		} else if widened[l.Set.Set()] {
+			senders[sent] = l.Set.Set()
 		}
 	}
 	for o := range s.objects.Each(route.KindAlias) {

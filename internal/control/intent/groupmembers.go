@@ -142,7 +142,7 @@ func (s *State) setGroups(t *tenant, op Op) (receipt, *api.Problem) {
 	}
 	s.beginBatch(t)
 	v.Groups = s.joinSet(t, set, op.Untracked)
-	s.relabel(t, v, before.Set(), v.Groups.Set(), op.Reach)
+	s.relabel(t, v, before, v.Groups, op.Reach)
 	s.updateAlias(v)
 	change.Groups = v.Groups
 	s.skipNamedPorts()

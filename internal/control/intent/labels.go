@@ -32,8 +32,8 @@ func (s *State) putLabel(l route.Label) {
 	s.putObject(o.Kind, o.ID, o.Body)
 }
 
-// relabel comes just before the change that takes a VM from one set to another.
-func (s *State) relabel(t *tenant, v vm, from, to route.SetID, reach Reach) {
+// relabel comes just before the change that takes a VM from one set to another, or makes it tracked or untracked.
+func (s *State) relabel(t *tenant, v vm, from, to route.Groups, reach Reach) {
 	if s.level < level.L12 || from == to {
 		return
 	}
@@ -41,18 +41,21 @@ func (s *State) relabel(t *tenant, v vm, from, to route.SetID, reach Reach) {
 	if l.Sent == l.Set {
 		l.Sent = from
 	}
-	if !slices.Contains(l.Read, l.Sent) {
-		l.Read = append(l.Read, l.Sent)
+	if len(l.Read) == 0 {
+		l.WasUntracked = from.Untracked()
+	}
+	if !slices.Contains(l.Read, l.Sent.Set()) {
+		l.Read = append(l.Read, l.Sent.Set())
 	}
 	kept := []route.SetID{v.alias}
-	if s.followsNothingUnheard(t, to, reach) && !l.MayBeMisread(to) && len(l.Read) < route.MaxLabels {
+	if s.followsNothingUnheard(t, to.Set(), reach) && !l.MayBeMisread(to.Set()) && len(l.Read) < route.MaxLabels {
 		l.Sent = to
 	} else {
-		kept = append(kept, l.Sent)
+		kept = append(kept, l.Sent.Set())
 	}
 	l.Set = to
 	l.NewAlias = l.NewAlias && l.Sent == to // a host that lacks the alias must not see the new set either
-	s.keepBaselinesOfVM(t, from, to, reach, kept)
+	s.keepBaselinesOfVM(t, from.Set(), to.Set(), reach, kept)
 	s.putLabel(l)
 }
 
@@ -68,17 +71,17 @@ func (s *State) followsNothingUnheard(t *tenant, to route.SetID, reach Reach) bo
 
 // labelNewVM comes just before a start. A host that is behind must not take the VM for the last one at its address.
 // If it could, the VM sends a label that no set has, which is to that host a sender in no group.
-func (s *State) labelNewVM(t *tenant, key route.Key, set route.SetID) {
+func (s *State) labelNewVM(t *tenant, key route.Key, groups route.Groups) {
 	last := s.labelOf(key)
-	l := route.Label{Key: key, Set: set, Sent: set, Former: last.Former}
+	l := route.Label{Key: key, Set: groups, Sent: groups, Former: last.Former, WasUntracked: groups.Untracked()}
 	for _, label := range last.Read {
 		if !l.MayBeMisread(label) {
 			l.Former = append(l.Former, label)
 		}
 	}
-	if l.MayBeMisread(set) {
-		l.Sent = s.issueSetID(t)
-		l.Read = []route.SetID{l.Sent}
+	if l.MayBeMisread(groups.Set()) {
+		l.Sent = route.GroupsOf(s.issueSetID(t), groups.Untracked())
+		l.Read = []route.SetID{l.Sent.Set()}
 	}
 	s.putLabel(l)
 }
@@ -92,12 +95,13 @@ func (s *State) settleLabel(had route.Placement) {
 		return
 	}
 	l := s.labelOf(had.Key)
-	if l.Sent == l.Set {
+	if len(l.Read) == 0 || l.Sent == l.Set && l.WasUntracked == l.Set.Untracked() {
 		l.Former = l.Read
 		l.Read = nil
 	} else {
 		l.Former = nil
 		l.Sent = l.Set
+		l.WasUntracked = l.Set.Untracked()
 	}
 	l.NewAlias = false
 	s.putLabel(l)

@@ -20,14 +20,14 @@ type viewAtCursor struct {
 
 func (m viewAtCursor) sends() route.SetID {
 	if m.label.Sent != m.label.Set {
-		return m.label.Sent
+		return m.label.Sent.Set()
 	}
 	return m.vm.Groups.Set()
 }
 
 func (m viewAtCursor) reads(label route.SetID) route.SetID {
 	if slices.Contains(m.label.Read, label) {
-		return m.label.Set
+		return m.label.Set.Set()
 	}
 	return label
 }

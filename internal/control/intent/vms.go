@@ -42,7 +42,7 @@ func (s *State) start(t *tenant, op Op) (receipt, *api.Problem) {
 	}
 
 	groups := s.joinSet(t, set, op.Untracked)
-	s.labelNewVM(t, key, groups.Set())
+	s.labelNewVM(t, key, groups)
 	s.skipNamedPorts()
 	change := route.Change{Key: key, To: to.ID, Groups: groups, Port: cmp.Or(port, route.Port(s.nextSeq()))}
 	change.MAC, _ = parseMAC(op.MAC)

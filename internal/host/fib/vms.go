@@ -42,7 +42,7 @@ func (t *Table) MayHaveOtherGroups(k route.Key) bool {
 	}
 	o, isLabelled := t.objects.Get(route.KindLabel, uint64(k))
 	label, _ := o.Label()
-	return t.owed[k].Seq > l.left || isLabelled && label.Set != l.groups.Set()
+	return t.owed[k].Seq > l.left || isLabelled && label.Set != l.groups
 }
 
 // Assigned returns the seq at which the host's list of VMs is known.

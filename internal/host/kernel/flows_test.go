@@ -342,11 +342,7 @@ func TestAPathWhoseServerSentTheFirstHeartbeatIsNotTakenForItsOwn(t *testing.T) 
 	t.Parallel()
 	s := newSecuredSite(t, 2)
 	s.rules = modelRules{1: {allow(route.In, policy.SCTP, 3868)}, 2: {allOut}}
-	isAnswered := func(c talk) bool { // the server's heartbeat
-		heartbeat, answer := c.request.reversed(), c.request
-		heartbeat.chunk, answer.chunk = 4, 5
-		return s.arrives(c.server, c.client, heartbeat.whole(s.payload())) && s.arrives(c.client, c.server, answer.whole(s.payload()))
-	}
+	isAnswered := func(c talk) bool { return c.reversed().heartbeatIsAnswered() } // the server's heartbeat
 	var c talk
 	for _, group := range []route.SetID{1, 2} {
 		client, server := s.add(0), s.add(1)

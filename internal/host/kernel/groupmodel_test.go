@@ -211,6 +211,8 @@ func (rules modelRules) leaves(m message, v *modelVM) firewall.Verdict {
 	rules.note(v, m, route.Out, rules.allowBy(policy.NamesFewPorts, v, route.Out, key, rules.allGroups()), nil)
 	if flow := v.flows[key]; why == firewall.ByRule && flow.opener == route.Out && !flow.guessed {
 		return firewall.FromOpener
+	} else if why == firewall.ByRule && flow.opener == route.In {
+		return firewall.Reply
 	}
 	return why
 }

@@ -1,14 +1,13 @@
 package kernel
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/protocol/policy"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
+// Bug 1707.
 func TestAHeadlessHostTakesNoUntrackedPacketForAReply(t *testing.T) {
 	t.Parallel()
 	s := newSecuredSite(t, 2)
@@ -25,28 +24,70 @@ func TestAHeadlessHostTakesNoUntrackedPacketForAReply(t *testing.T) {
 	s.rules = modelRules{1: {{Direction: route.In}, allOut}, 2: {}}
 	s.enforce()
 	s.hosts, s.members = hosts, members
-	knownbug.Expect(t, knownbug.Bug{ID: "1707", Failure: "every state forbids"}, func() error {
-		if s.arrives(server, client, c.request.reversed().whole(s.payload())) {
-			return errors.New("a packet arrived that every state forbids")
-		}
-		return nil
-	})
+	c.answers(false, "by a rule out that came after the client had lost its own")
 }
 
-func TestAFurtherPathComesUpUnderARuleOutToAGroup(t *testing.T) {
+// heartbeatIsAnswered has the client test an SCTP path.
+func (c talk) heartbeatIsAnswered() bool {
+	heartbeat, answer := c.request, c.request.reversed()
+	heartbeat.chunk, answer.chunk = 4, 5
+	return c.s.arrives(c.client, c.server, heartbeat.whole(c.s.payload())) && c.s.arrives(c.server, c.client, answer.whole(c.s.payload()))
+}
+
+func (c talk) reversed() talk { return talk{c.s, c.server, c.client, c.request.reversed()} }
+
+// Bugs 1623 and 1708. The table is that of twostates_test.go, with no change, and with rules that name no port.
+func TestAFurtherPathComesUpJustIfOneEndMayOpenIt(t *testing.T) {
 	t.Parallel()
-	const heartbeat, heartbeatAck = 4, 5
 	s := newSecuredSite(t, 2)
-	s.rules = modelRules{1: {allOut}, 2: {{Direction: route.In, Group: 1}, {Direction: route.Out, Group: 1}}}
-	client, server := s.add(0, 1), s.add(1, 2)
-	request := message{from: client.at(4, 40000), to: server.at(4, 38412), protocol: policy.SCTP, chunk: heartbeat}
-	s.expect(true, "the client's heartbeat", client, server, request.whole(s.payload()))
-	answer := request.reversed()
-	answer.chunk = heartbeatAck
-	knownbug.Expect(t, knownbug.Bug{ID: "1708", Failure: "was dropped"}, func() error {
-		if !s.arrives(server, client, answer.whole(s.payload())) {
-			return errors.New("the heartbeat's answer was dropped")
+	client, server := s.add(theClient), s.add(theServer)
+	path := talk{s, client, server, message{from: client.at(4, 40000), to: server.at(4, 38412), protocol: policy.SCTP}}
+	mayOpen := func(s stances) bool { return s.allowRequest() && s.allowAnswer([2]bool{true, true}) }
+	for _, state := range steadyStates() {
+		for vm, m := range s.members {
+			set := state[vm].groups.Set()
+			m.groups = nil
+			m.untracked = state[vm].groups.Untracked()
+			if set != 0 {
+				m.groups = []route.SetID{set}
+				s.rules[set] = state.rulesOf(vm, route.PortRange{})
+			}
 		}
-		return nil
-	})
+		s.enforce()
+		s.loseFlows(client, server)
+		path.heartbeatIsAnswered()
+		path.reversed().heartbeatIsAnswered()
+		isUp := path.heartbeatIsAnswered() && path.reversed().heartbeatIsAnswered()
+		if isUp != (mayOpen(state) || mayOpen(stances{state[theServer], state[theClient]})) {
+			t.Errorf("under %v, the path is up is %v", state, isUp)
+		}
+	}
+}
+
+func steadyStates() (all []stances) {
+	for _, client := range regroupings(theClient) {
+		for _, server := range regroupings(theServer) {
+			for _, c := range cellsOf(client, server) {
+				if c[older] == c[newer] {
+					all = append(all, c[older])
+				}
+			}
+		}
+	}
+	return all
+}
+
+// Bug 1708. Only the client's host knows who opened the association, and its verdict is Unsettled.
+func TestAHeartbeatRevivesNoPathOfAClientWithARuleOutToAGroup(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 2)
+	s.rules = modelRules{1: {{Direction: route.In}, {Direction: route.Out, Group: 2}}, 2: {{Direction: route.In}}}
+	c := s.open(s.add(0, 1), s.add(1, 2), policy.SCTP, 38412)
+	s.rules[2] = []route.Rule{allOut}
+	s.enforce()
+	s.loseFlows(c.server)
+	if c.reversed().heartbeatIsAnswered() {
+		t.Error("the server's heartbeat was answered")
+	}
+	c.asks(false, "after its rule has gone")
 }

@@ -215,7 +215,7 @@ func (p *plan) beginVersion(tenant *tenant, t *tenantSets) {
 		t.next.sets[b.ID+policy.BaselineSet] = GroupSet{Policy: policy.Policy{Rules: slices.Collect(b.Rules())}}
 	}
 	labels, aliases := p.table.Labels(tenant.ID)
-	relabellings := relabellingsOf(tenant.Tenant, labels, aliases)
+	relabellings := RelabellingsOf(tenant.Tenant, labels, aliases)
 	if t.givenUp { // the other hosts may have none of these labels
 		relabellings = slices.DeleteFunc(relabellings, func(r policy.Relabelling) bool { return r.Direction == route.Out })
 	}

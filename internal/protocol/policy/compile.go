@@ -65,7 +65,7 @@ func (p Policy) Digest(tenant route.TenantID) Digest {
 		b = append(append(b, "part"...), part.Digest[:]...)
 	}
 	for _, r := range p.Relabellings {
-		b = append(append(b, "label"...), byte(r.Direction), byte(r.Bits), byte(r.With>>8), byte(r.With))
+		b = append(append(b, "label"...), byte(r.Direction), byte(r.Bits), byte(r.With>>8), byte(r.With), byte(r.Tracking))
 		b = append(b, r.Data[:]...)
 	}
 	sum := sha256.Sum256(b)
@@ -84,7 +84,7 @@ const (
 	Networks   // an address of either family, for direction In; its bitmaps mean nothing
 	FewPorts   // no data; its one entry has the rules that name up to fewPorts ports
 	Parts      // a part's number, for direction In; the bitmap begins with its digest
-	Labels     // see labels.go; the bitmap's first word is the new label
+	Labels     // see labels.go; the bitmap's first word is the new label, and its second the Tracking
 )
 
 // fewPorts is far less than any range from which a system draws its clients' ports.
@@ -151,7 +151,7 @@ func (p Policy) Compile() map[Match]Bitmap {
 		tables[MatchOfPart(1+i)] = Bitmap{binary.NativeEndian.Uint64(part.Digest[:])}
 	}
 	for _, r := range p.Relabellings {
-		tables[r.Match] = Bitmap{uint64(r.With)}
+		tables[r.Match] = Bitmap{uint64(r.With), uint64(r.Tracking)}
 	}
 	return tables
 }

@@ -13,16 +13,35 @@ import (
 // A Relabelling replaces the label of the packets that it matches.
 type Relabelling struct {
 	Match
-	With route.SetID
+	With     route.SetID
+	Tracking Tracking
+}
+
+// Tracking says whether a sender's port has flows in the state that a label is read as. A label itself does not say that.
+type Tracking uint8
+
+const (
+	AsSendersPort Tracking = iota
+	Tracked
+	Untracked
+)
+
+// As returns the entry with another Tracking.
+func (r Relabelling) As(tracking Tracking) Relabelling {
+	r.Tracking = tracking
+	return r
 }
 
 // KeepLabel, in place of a set, leaves a packet's label as it is.
 const KeepLabel = route.MaxSet + 1
 
+// NoLabel, in place of a label, has ReadAs tell the set of a VM that has sent nothing.
+const NoLabel = route.MaxSet + 1
+
 func relabelling(d route.Direction, data []byte, with route.SetID) Relabelling {
 	m := Match{Direction: d, Table: Labels, Bits: 8 * len(data)}
 	copy(m.Data[:], data)
-	return Relabelling{m, with}
+	return Relabelling{Match: m, With: with}
 }
 
 // ReadAs has a label stand for a set in the packets that come from a VM's address, or with the zero Addr from any.

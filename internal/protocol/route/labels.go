@@ -11,15 +11,23 @@ import (
 // A Label exists while some hosts may disagree about the groups of the VM at an address.
 type Label struct {
 	Key  Key
-	Set  SetID // that the VM is in
-	Sent SetID // that its packets are to carry
+	Set  Groups // that the VM is in
+	Sent Groups // whose label its packets are to carry
 	// Read has the earlier labels that the VM's host may still send. In a packet from this address they stand for Set.
 	Read []SetID
 	// Former has those that were in Read, and so may stand for another set on a host that is behind. Once it is full, any may.
 	Former []SetID
 	// NewAlias says that some host may lack the VM's Alias, which is not to be sent yet.
 	NewAlias bool
+	// WasUntracked is what the VM is to a host that lacks all the changes in Read. It means nothing while that is empty.
+	WasUntracked bool
 }
+
+// The bits of the first byte of a label's body.
+const (
+	labelNewAlias = 1 << iota
+	labelWasUntracked
+)
 
 // MaxLabels bounds Label.Read, and Label.Former.
 const MaxLabels = 16
@@ -33,7 +41,7 @@ func (l Label) MayBeMisread(label SetID) bool {
 const labelHead = 2 + 2*2
 
 // Object returns the label as an object, which is a deletion if the label says nothing.
-// The body has NewAlias and the length of Read in a byte each, and then Set, Sent, Read and Former.
+// The body has the flags and the length of Read in a byte each, and then Set, Sent, Read and Former.
 func (l Label) Object() Object {
 	o := Object{Kind: KindLabel, ID: uint64(l.Key)}
 	if len(l.Read)+len(l.Former) == 0 && !l.NewAlias {
@@ -41,9 +49,12 @@ func (l Label) Object() Object {
 	}
 	body := []byte{0, byte(len(l.Read))}
 	if l.NewAlias {
-		body[0] = 1
+		body[0] |= labelNewAlias
 	}
-	o.Body = string(appendSetIDs(body, slices.Concat([]SetID{l.Set, l.Sent}, l.Read, l.Former)))
+	if l.WasUntracked {
+		body[0] |= labelWasUntracked
+	}
+	o.Body = string(appendSetIDs(body, slices.Concat([]SetID{SetID(l.Set), SetID(l.Sent)}, l.Read, l.Former)))
 	return o
 }
 
@@ -56,12 +67,13 @@ func (o Object) Label() (Label, bool) {
 		return l, o.Deleted()
 	}
 	ids, endOfRead := setIDsIn(o.Body[2:]), 2+int(o.Body[1])
-	l.NewAlias = o.Body[0] != 0
-	l.Set = ids[0]
-	l.Sent = ids[1]
+	l.NewAlias = o.Body[0]&labelNewAlias != 0
+	l.WasUntracked = o.Body[0]&labelWasUntracked != 0
+	l.Set = Groups(ids[0])
+	l.Sent = Groups(ids[1])
 	l.Read = slices.Clip(ids[2:endOfRead])
 	l.Former = ids[endOfRead:]
-	return l, slices.Max(ids) <= MaxSet
+	return l, !slices.ContainsFunc(ids[2:], func(id SetID) bool { return id > MaxSet })
 }
 
 // An Alias is the label of all that one VM sends from its prefixes' addresses, as those do not tell it from the prefixes' other members.

@@ -84,6 +84,7 @@ const (
 	laterFragment
 	hasFlow     // Question.flow is a copy of one that was found
 	flowChanged // and has yet to be saved
+	needsRuleIn // see checkReceiver
 )
 
 // Functions are what a program calls to have a frame judged: first Relabel, then Read, which returns
@@ -172,7 +173,8 @@ func (b builder) judge(d route.Direction) {
 	b.If(bpf.Eq(verdict, Allowed), func() { b.Set(verdict, ByRule) })
 	if d == route.Out {
 		b.checkBaseline(verdict)
-		b.markIfAgainstOpener(verdict)
+		b.describeReply(verdict)
+		b.markKnownPath(verdict)
 	}
 	b.If(bpf.All(b.is(firstFragment), canBeDenied, bpf.Ne(verdict, Denied)), func() {
 		b.nameFragments(d)

@@ -2,6 +2,7 @@ package firewall
 
 import (
 	bpf "github.com/kestrel-mobile/perch/internal/host/kernel/bpfgen"
+	"github.com/kestrel-mobile/perch/internal/protocol/policy"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
@@ -27,4 +28,13 @@ func (b builder) ifConfirmsPath(then func()) {
 	b.If(bpf.All(b.is(confirmsPath), b.isNewPath(), bpf.Ne(&b.q.SendersVerdict, FromOpener)), func() {
 		b.If(bpf.Ne(b.byRules(route.In), Allowed), then)
 	})
+}
+
+// markKnownPath is for a packet that goes out. The Unsettled answer to a heartbeat has MayBeReply whichever end is known to have opened its flow.
+func (b builder) markKnownPath(verdict bpf.Value) {
+	b.If(bpf.All(bpf.Eq(verdict, Unsettled), b.is(confirmsPath), b.hasOpened()), b.setMayBeReply)
+}
+
+func (b builder) senderKnowsPath() bpf.Cond {
+	return bpf.All(b.mayBeReply(), bpf.Not(b.isLabelled(policy.Untracked)))
 }

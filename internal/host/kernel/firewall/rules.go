@@ -16,11 +16,12 @@ type ask struct {
 	service         service
 	peerSet         route.SetID
 	direction       route.Direction
-	addresses       policy.Table // the peer's
-	among           policy.Table // Services for all rules, or FewPorts
-	part            uint8        // which of the policy's parts, from 1; zero for its own rules
-	ofPart, verdict Verdict      // what that part says, and what all have said so far
-	_               [4]byte
+	addresses       policy.Table    // the peer's
+	among           policy.Table    // Services for all rules, or FewPorts
+	part            uint8           // which of the policy's parts, from 1; zero for its own rules
+	ofPart, verdict Verdict         // what that part says, and what all have said so far
+	tracking        policy.Tracking // no part of the ask, but the Question has no other room for what relabel finds
+	_               [3]byte
 }
 
 // unknownSet is the set of a VM that a packet has yet to reach.
@@ -36,8 +37,7 @@ func (b builder) ifToNamedPort(d route.Direction, then func()) {
 
 func (b builder) bySomeRules(d route.Direction, among policy.Table) bpf.Value {
 	q := b.q
-	bpf.Copy(b.Program, &q.ask.service, &q.service)
-	b.Set(&q.ask.among, int(among))
+	b.askForPacket(among)
 	if d == route.In {
 		return b.askOwnPolicy(int(d), &q.peer, &q.Sender)
 	}
@@ -49,6 +49,12 @@ func (b builder) byOpenersRules(peerSet bpf.Value) bpf.Value {
 	flow := &b.q.flow
 	b.askForFirstPacket(&flow.Opener)
 	return b.askOwnPolicy(&flow.Opener, &flow.Remote, peerSet)
+}
+
+// askForPacket puts in the ask the packet's own service.
+func (b builder) askForPacket(among policy.Table) {
+	bpf.Copy(b.Program, &b.q.ask.service, &b.q.service)
+	b.Set(&b.q.ask.among, int(among))
 }
 
 // askForFirstPacket puts in the ask the service of the flow's packets that pass this port in a direction.
@@ -72,6 +78,11 @@ func (b builder) askOwnPolicy(direction bpf.Value, peer *packet.Addr6, peerSet b
 		b.Set(verdict, b.askPolicy(direction, peer, peerSet))
 	})
 	return verdict
+}
+
+// peerAllows looks this VM up in the ask's policy, which is that of the other end. The condition is valid until the next ask.
+func (b builder) peerAllows(d route.Direction) bpf.Cond {
+	return bpf.Eq(b.askPolicy(int(d), &b.q.flow.Local, b.ownSet()), Allowed)
 }
 
 func (b builder) askPolicy(direction bpf.Value, peer *packet.Addr6, peerSet bpf.Value) bpf.Value {

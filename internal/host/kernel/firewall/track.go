@@ -149,23 +149,7 @@ func (b builder) asReply(d route.Direction) bpf.Value {
 			b.Set(verdict, b.byOpenersRules(unknownSet))
 		}
 	})
-	if d == route.Out {
-		b.If(bpf.All(bpf.Eq(verdict, ReplyToAnyone), bpf.Ne(&b.q.flow.Peer, 0)), func() {
-			b.Set(verdict, Reply)
-			b.ifPeersRulesLetIn(func() { b.Set(verdict, ReplyToAnyone) })
-		})
-	}
 	return verdict
-}
-
-// ifPeersRulesLetIn runs then if a rule of the flow's peer allows the packet, which is going out. This host has then
-// judged both ends by one version, so the peer's host can believe it, though that lacks the rule by which the flow began.
-func (b builder) ifPeersRulesLetIn(then func()) {
-	q := b.q
-	b.Set(&q.ask.policy, 0)
-	b.ifSet(&q.flow.Peer, func(peer *Set) { b.Set(&q.ask.policy, &peer.Policy) })
-	bpf.Copy(b.Program, &q.ask.service, &q.service)
-	b.If(bpf.Eq(b.askPolicy(int(route.In), &q.flow.Local, b.ownSet()), Allowed), then)
 }
 
 // chooseOpener is for a packet that a rule allows. It runs unrenewed if the packet is neither to begin a flow nor to keep one alive.

@@ -56,7 +56,7 @@ func (b builder) judge(port *Port, source address, d route.Direction, denied Rea
 		b.Set(&q.Version, &port.Version)
 		b.Set(&q.Direction, int(d))
 		if d == route.In {
-			b.Set(&q.Sender, bpf.And(&b.skb.Priority, int(route.MaxSet)))
+			b.Set(&q.Sender, b.label())
 			b.Set(&q.SendersVerdict, b.sendersVerdict())
 		} else {
 			b.Set(&q.Sender, bpf.And(&q.Groups, int(route.MaxSet)))
@@ -77,7 +77,7 @@ func (b builder) judge(port *Port, source address, d route.Direction, denied Rea
 		})
 		if d == route.Out {
 			// A VM that has just joined its first group may still send the empty set's label. With that, Unsettled would mean a lost filter.
-			b.If(bpf.All(bpf.Eq(&b.skb.Priority, 0), bpf.Eq(verdict, firewall.Unsettled)), func() { b.Set(verdict, firewall.ByRule) })
+			b.If(bpf.All(bpf.Eq(b.label(), 0), bpf.Eq(verdict, firewall.Unsettled)), func() { b.Set(verdict, firewall.ByRule) })
 		}
 	})
 	return verdict
@@ -92,6 +92,8 @@ func (b builder) filterSent(port *Port, source address) {
 func (b builder) filterReceived(port *Port, source address) {
 	b.Block(func(func()) { b.judge(port, source, route.In, DeniedIn) })
 }
+
+func (b builder) label() bpf.Value { return bpf.And(&b.skb.Priority, int(route.MaxSet)) }
 
 func (b builder) sendersVerdict() bpf.Value { return bpf.ShiftRight(&b.skb.Priority, verdictShift) }
 
