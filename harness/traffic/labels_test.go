@@ -219,6 +219,14 @@ func TestAVMThatStartsInANewCombinationReachesAHostWithNoAgent(t *testing.T) {
 	})
 }
 
+// Bug 891. If host-1 had the last VM's change, it would take web's label from that address for more.
+func TestTheVMThatReplacesARegroupedOneReachesAHostWithNoAgent(t *testing.T) {
+	w, db, web := withAgentlessDB(t, "in from group web")
+	w.saveEach(joinOp(web, "more"), op(api.Stop, Name(web), ""))
+	next := w.startUnconverged("blue/next", "web")
+	w.within(convergence, "the next VM reached db", func() bool { return w.pings(next, db.Address) })
+}
+
 // Bug 1157.
 func TestAVMThatJoinsAGroupGetsNoRightThatOnlyAHeadlessHostStillGivesIt(t *testing.T) {
 	w, db, web := withHeadlessDB(t, "in from group more")

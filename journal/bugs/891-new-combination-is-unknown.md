@@ -46,7 +46,8 @@ A host with no ready agent can be brought nothing, and nor can any below level 1
 A host that hears nothing can read a label only by what it knew before. A label has 15 bits, and 16 groups have more combinations than that. So two of those must look the same to it, though a rule tells them apart. Only a longer header could end this.
 Many cases could be mended short of that, the expected failure among them: a VM could start with the label of a known set that has some of its groups. That was not built.
 
-The next VM at an address is still worse off there than with 87a1b11d. Take two hosts whose agents die, one just before its kernel has the last VM's change and one just after, before it has reported that.
+A start now passes over an address at which its label may be misread (`TestTheVMThatReplacesARegroupedOneReachesAHostWithNoAgent`, `TestAStartTakesAnAddressWhereItWouldBeMisreadOnlyIfItsBlockHasNoOther`).
+A VM that chooses such an address, or whose block has no other, is still worse off there than with 87a1b11d. Take two hosts whose agents die, one just before its kernel has the last VM's change and one just after, before it has reported that.
 No server can tell them apart. The first passes the new VM only by its set's id, and the second reads that id as the last VM's groups. The drop was chosen over the leak.
 
 ## Test

@@ -2,6 +2,7 @@ package intent
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -157,5 +158,21 @@ func TestALabelThatIsStillSentGetsABaselineThoughItsSetIsEmpty(t *testing.T) {
 	o, _ := s.Object(route.KindBaseline, uint64(route.BaselineKey(v.Key.Tenant(), v.Groups.Set())))
 	if b, _ := o.Baseline(); o.Deleted() || b.EncodedRules() != "" {
 		t.Errorf("the label is %+v, and its baseline %v", s.labelOf(v.Key), o)
+	}
+}
+
+// Bug 891.
+func TestAStartTakesAnAddressWhereItWouldBeMisreadOnlyIfItsBlockHasNoOther(t *testing.T) {
+	s := withVMs(1)
+	raise(s, level.L12)
+	blue := s.tenants["blue"]
+	first, _ := s.findVM(blue, "vm-1")
+	mustDo(t, s, setGroup("a"), putFirstIn("a"), putFirstIn(), vmOp(api.Stop, 1, ""))
+	last := int(blue.BlockSize() - first.Key.Offset()%blue.BlockSize())
+	for n := 1; n <= last; n++ {
+		mustDo(t, s, inGroups(start(n, 1), "a"))
+		if v, _ := s.findVM(blue, fmt.Sprint("vm-", n)); (v.Key == first.Key) != (n == last) {
+			t.Errorf("VM %d of %d has %v", n, last, blue.Addr(v.Key))
+		}
 	}
 }

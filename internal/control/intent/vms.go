@@ -22,7 +22,8 @@ func (s *State) start(t *tenant, op Op) (receipt, *api.Problem) {
 	if problem != nil {
 		return receipt{}, problem
 	}
-	key, problem := s.address(t, to, op.Address)
+	set, setProblem := s.findSet(t, op.Op, nil)
+	key, problem := s.address(t, to, op.Address, set)
 	if problem != nil {
 		return receipt{}, problem
 	}
@@ -30,9 +31,8 @@ func (s *State) start(t *tenant, op Op) (receipt, *api.Problem) {
 	if problem != nil {
 		return receipt{}, problem
 	}
-	set, problem := s.findSet(t, op.Op, nil)
-	if problem != nil {
-		return receipt{}, problem
+	if setProblem != nil {
+		return receipt{}, setProblem
 	}
 	if problem := cmp.Or(s.checkNoMoreOpen(t, port, op), s.checkNotDrained(to, op), s.checkQuota(t), s.checkRoom(to, op), s.checkParkedRoom()); problem != nil {
 		return receipt{}, problem
@@ -148,9 +148,9 @@ func (s *State) unchanged(t *tenant, v vm) receipt {
 }
 
 // address returns the key for a new VM: the chosen address, or else a free one.
-func (s *State) address(t *tenant, h host, chosen string) (route.Key, *api.Problem) {
+func (s *State) address(t *tenant, h host, chosen string, set *groupSet) (route.Key, *api.Problem) {
 	if chosen == "" {
-		offset, ok := s.allocate(t, h)
+		offset, ok := s.allocate(t, h, set)
 		if !ok {
 			return 0, conflict(api.CodeFull, "all %d addresses of tenant %s (%s) are in use: stop a VM, or use a tenant with a larger CIDR", t.vms, t.name, t.CIDR)
 		}
