@@ -30,7 +30,6 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | | At a load average of over 200, `TestABadTrunkEndsAndHarmsNobodyElse` failed once. It reads a connection's last words, which a close can overtake | Have it wait for the words |
 | | Seven batches with a move and a change of groups got 504 on a crowded machine, while restarted hosts were silent. By reading, they wait 2 s for those hosts and 1 s for the fleet, which leaves 1 s for the commits. A script with two hosts that die in turn did not show it | `checks/record/run.sh 12 --faults pods --pods 2 --tangle 8 --seconds 120` |
 | | A qdisc on `perch0` that drops everything was not repaired in 8 s, and status said healthy | Script it |
-| | A group that was deleted and made again, narrower, since a backup may come back wide, unnamed by the restore | Script it |
 | | SCTP to an IPv6 prefix's address timed out once the VMs were in groups, and IPv6 SCTP with an MTU of 9,000 stalled for 3 s | Capture it |
 | | `perch vm move --key K`, repeated after a later move, prints the first answer as if it were the present state | Read the VM, as for bug 1501 |
 | | After a restore, a domain with an older ticket may be refused the start of a VM that was stopped in the new epoch | Script it |

@@ -59,7 +59,12 @@ func Run(ctx context.Context, config Config) error {
 	summary := newSummaryFile(config.DataDir, config.Logger)
 	tasks.Go(func() { summary.run(running) })
 	groups := newGroupsFile(config.DataDir, config.Logger)
-	tasks.Go(func() { groups.run(running) })
+	saving, stopSaving := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopSaving()
+	tasks.Go(func() {
+		groups.run(saving)
+		groups.flush()
+	})
 	var clusterLevel atomic.Uint32
 	tasks.Go(func() {
 		config.Node.KeepLabel(running, config.DataDir, func() level.Level { return level.Level(clusterLevel.Load()) }, config.Logger)
@@ -109,6 +114,7 @@ func Run(ctx context.Context, config Config) error {
 	tasks.Go(func() { l.dial(config, endpoint.Dialer, pki.Reflector, wire.PeerProtocol) })
 
 	l.run()
+	l.relay.SaveLastGroups()
 	if ctx.Err() != nil {
 		return nil
 	}

@@ -19,6 +19,8 @@ type savedFile[T any] struct {
 	logger *slog.Logger
 
 	pending chan T // holds one
+	written string
+	failing bool
 }
 
 // load returns the zero value if there is no good file.
@@ -47,21 +49,12 @@ func (f *savedFile[T]) save(value T) {
 
 // run writes what is saved, until ctx ends.
 func (f *savedFile[T]) run(ctx context.Context) {
-	var written string
-	for failing := false; ; {
+	for {
 		select {
 		case value := <-f.pending:
-			data := f.encode(value)
-			if string(data) == written {
+			if !f.write(value) {
 				continue
 			}
-			err := node.WriteFile(f.path, data)
-			if err == nil {
-				written = string(data)
-			} else if !failing {
-				f.logger.Error("cannot save a file: see to the data directory", "file", f.path, "err", err)
-			}
-			failing = err != nil
 		case <-ctx.Done():
 			return
 		}
@@ -71,4 +64,29 @@ func (f *savedFile[T]) run(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// flush writes what run has left.
+func (f *savedFile[T]) flush() {
+	select {
+	case value := <-f.pending:
+		f.write(value)
+	default:
+	}
+}
+
+// write reports false if the file has the value already.
+func (f *savedFile[T]) write(value T) bool {
+	data := f.encode(value)
+	if string(data) == f.written {
+		return false
+	}
+	err := node.WriteFile(f.path, data)
+	if err == nil {
+		f.written = string(data)
+	} else if !f.failing {
+		f.logger.Error("cannot save a file: see to the data directory", "file", f.path, "err", err)
+	}
+	f.failing = err != nil
+	return true
 }

@@ -37,8 +37,11 @@ While groups change, each reflector rewrites and syncs its file up to once a sec
 
 ## What is left
 
-Nothing is kept closed if every reflector has restarted and lost its file, nor what was closed in the last moments before all of them stopped. That second case has no test. To write the file before each confirmation would put all rules through a sync for every write.
-A backup of level 10 can hold no groups. Hosts have the last rules too, but a restore cannot believe one host, and to ask many was not tried.
+Nothing is kept closed if every reflector has restarted and lost its file, nor what was closed in the last moments before all of them were killed. One that is asked to stop writes its file first (`TestARestoreOpensNoGroupThatWasDeletedOrMadeAgain`). To write the file before each confirmation would put all rules through a sync for every write.
+A backup of level 10 can hold no groups.
+
+No cure covers the expected failure. Its cluster has no host, so the backup and every disk that is left are the same whether that write narrowed the group or left it as wide.
+Where hosts run, they have the last rules too. But a restore cannot believe one host, and to ask many was not tried.
 
 ## Test
 

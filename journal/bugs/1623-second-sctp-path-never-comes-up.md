@@ -22,7 +22,10 @@ The first fix believed every heartbeat. A tester (host-2) showed that between op
 ## What is left
 
 A path that neither host knows looks just like a new one. So it comes up if the rules allow the end that sends a heartbeat to open it, though the other end did, by a rule that has since gone. That is as in 87a1b11d.
-It takes lost flows, or a move or 3 minutes of silence on a path that came up while either end could open it. To refuse it is this bug.
+It takes lost flows, or a move or 3 minutes of silence on a path that came up while either end could open it.
+
+No host can refuse it. Take a VM with `out` and an open one, whose hosts have no flow. In one history the first opened an association in another tenant, and this is its new path. In the other the second opened it, by a rule that has gone.
+The rules, the flows and the heartbeats are the same, and the first must pass.
 
 If such a path's rules are then narrowed to one direction with no port, it is cut, as in [bug 1130](1130-connection-that-no-host-knows.md).
 

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -159,4 +160,42 @@ func TestARestoreOpensNothingOnceEveryReflectorHasLostTheGroups(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// Bugs 1225 and 1802. The reflector is stopped just after the last change. The group early was made again before the backup.
+func TestARestoreOpensNoGroupThatWasDeletedOrMadeAgain(t *testing.T) {
+	s := newSite(t)
+	s.found("")
+	s.join("reflector-1", 5, "")
+	s.awaitReflectors("control-1")
+	s.join("host-1", 11, "")
+	s.awaitHosts(1)
+	s.run("perch tenant create blue 10.0.0.0/16")
+	change := func(commands ...string) {
+		for _, command := range commands {
+			s.run("perch group " + command)
+		}
+	}
+	change("set blue/early out", "delete blue/early", "set blue/early in out", "set blue/remade in out", "set blue/deleted in out")
+	makeSame := func() {
+		set := s.command("perch group set blue/same out")
+		set.Args = append(set.Args, "in from group same")
+		must(0, set.Run())
+	}
+	makeSame()
+	s.run("perch backup backup")
+	change("delete blue/same")
+	makeSame()
+	change("delete blue/early", "set blue/deleted out", "delete blue/deleted", "delete blue/remade", "set blue/remade out --wait")
+	s.stop("control-1")
+	must(0, s.daemons["reflector-1"].Process.Signal(syscall.SIGTERM))
+	must(0, s.daemons["reflector-1"].Wait())
+	s.again("reflector-1")
+	s.start("control-2", s.restoreOnceReflectorsAnswer("backup"), "")
+	s.awaitReflectors("control-2")
+	for name, letsIn := range map[string]bool{"early": true, "same": true, "remade": false, "deleted": false} {
+		if group := s.run("perch group show --json blue/" + name); strings.Contains(group, `"in"`) != letsIn || !strings.Contains(group, `"out"`) {
+			t.Errorf("after the restore, %s is %s", name, group)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -48,20 +49,24 @@ type narrowing struct {
 	kept   *KeptClosed
 	backup groupStore
 
-	lastRules map[route.SetID][]route.Rule    // by group
-	lastOf    map[route.Port]*route.PortRules // of the VMs that have changed since the backup
-	made      map[string]string               // the names of the groups that have been made, by their bodies
-	named     map[route.SetID]bool            // the groups that a rule has named at either time
+	lastRules map[route.SetID][]route.Rule          // by group
+	lastOf    map[route.Port]*route.PortRules       // of the VMs that have changed since the backup
+	lastNamed map[route.NameDigest]*route.PortRules // a group that has been made again has another id
+	made      map[string]string                     // the names of the groups that have been made, by their bodies
+	named     map[route.SetID]bool                  // the groups that a rule has named at either time
 }
 
 func newNarrowing(s *State, t *tenant, kept *KeptClosed) *narrowing {
-	return &narrowing{s, t, kept, s.groups.clone(), map[route.SetID][]route.Rule{}, map[route.Port]*route.PortRules{}, map[string]string{}, map[route.SetID]bool{}}
+	return &narrowing{s, t, kept, s.groups.clone(), map[route.SetID][]route.Rule{}, map[route.Port]*route.PortRules{}, map[route.NameDigest]*route.PortRules{}, map[string]string{}, map[route.SetID]bool{}}
 }
 
 func (n *narrowing) hear(h *route.PortRules) {
 	n.noteNamed(h.Group())
 	if len(h.Groups) == 1 {
 		noteFirst(n.lastRules, h.Groups[0], slices.Collect(h.Group().Rules()))
+	}
+	if h.Name != 0 {
+		noteFirst(n.lastNamed, h.Name, h)
 	}
 	for _, port := range h.Ports {
 		noteFirst(n.lastOf, port, h)
@@ -74,20 +79,45 @@ func (n *narrowing) noteNamed(by route.GroupSet) {
 	}
 }
 
-// narrowGroups leaves each group what it allowed both in the backup and at the end.
+// narrowGroups leaves each group what it allowed both in the backup and at its end, and what any later group of its name allows.
 func (n *narrowing) narrowGroups() {
+	ids := map[route.NameDigest]route.SetID{}
+	for old := range n.backup.ofTenant(n.t.ID, "") {
+		ids[route.DigestOfName(old.name)] = old.ID
+	}
 	for old := range n.backup.ofTenant(n.t.ID, "") {
 		n.noteNamed(old.GroupSet)
 		last, known := n.lastRules[old.ID]
-		rules := slices.Collect(old.Rules())
-		if !known || policy.CoverAll(last, rules) {
-			continue
+		narrowed := known && n.narrow(old.ID, last)
+		if later := n.lastNamed[route.DigestOfName(old.name)]; later != nil && !slices.Contains(later.Groups, old.ID) {
+			narrowed = n.narrow(old.ID, rulesByName(later, ids)) || narrowed
 		}
-		if !n.store(*old, policy.Common(rules, last, api.MaxRules)) { // the parts of rules can be more than the limits allow
-			n.store(*old, slices.DeleteFunc(rules, func(r route.Rule) bool { return !policy.AnyCovers(last, r) }))
+		if narrowed {
+			n.kept.NarrowedGroups = append(n.kept.NarrowedGroups, n.t.name+"/"+old.name)
 		}
-		n.kept.NarrowedGroups = append(n.kept.NarrowedGroups, n.t.name+"/"+old.name)
 	}
+}
+
+// rulesByName returns a later group's rules. Each group that they name gets the id that the backup has for its name.
+func rulesByName(later *route.PortRules, ids map[route.NameDigest]route.SetID) (rules []route.Rule) {
+	for r := range later.Group().Rules() {
+		r.Group = cmp.Or(ids[later.Peers[r.Group]], r.Group)
+		rules = append(rules, r)
+	}
+	return rules
+}
+
+// narrow leaves a group only what some rules allow too, and reports whether it had more.
+func (n *narrowing) narrow(id route.SetID, last []route.Rule) bool {
+	g := *n.s.groups.withID(n.t.ID, id)
+	rules := slices.Collect(g.Rules())
+	if policy.CoverAll(last, rules) {
+		return false
+	}
+	if !n.store(g, policy.Common(rules, last, api.MaxRules)) { // the parts of rules can be more than the limits allow
+		n.store(g, slices.DeleteFunc(rules, func(r route.Rule) bool { return !policy.AnyCovers(last, r) }))
+	}
+	return true
 }
 
 // store gives a group some rules, unless that would pass a limit. A group with no id is a new one.

@@ -91,3 +91,17 @@ func TestAHeartbeatRevivesNoPathOfAClientWithARuleOutToAGroup(t *testing.T) {
 	}
 	c.asks(false, "after its rule has gone")
 }
+
+// Bugs 1122 and 1440. The server's host still takes the gateway to be in its first group.
+func TestAnUntrackedVMThatHasLeftAGroupGetsNoMoreReplies(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 2)
+	all := []route.Rule{{Direction: route.In}, allOut}
+	s.rules = modelRules{1: {{Direction: route.In, Group: 2}}, 2: all, 3: all}
+	server, gateway := s.add(0, 1), s.add(1)
+	gateway.untracked = true
+	s.putIn(gateway, 2)
+	c := s.open(gateway, server, policy.UDP, 53)
+	s.putIn(gateway, 3)
+	c.answers(false, "to a VM in another group")
+}

@@ -10,6 +10,7 @@ type PortRules struct {
 	// Named are those of Ports that a start has named since the backup. A VM that has one in the backup is another VM.
 	Named     []Port
 	Groups    []SetID
+	Name      NameDigest // of a group that still exists, if there are no Ports
 	Untracked bool
 	AsOf      Seq
 	Peers     map[SetID]NameDigest // of the groups that the rules name

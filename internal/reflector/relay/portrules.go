@@ -52,7 +52,14 @@ type lastGroups struct {
 }
 
 func (r *Relay) beatLastGroups() {
-	if r.rib == nil || r.SaveGroups == nil || r.now < r.lastGroups.dueAt || r.rib.GroupsChanged() == r.lastGroups.saved {
+	if r.now >= r.lastGroups.dueAt {
+		r.SaveLastGroups()
+	}
+}
+
+// SaveLastGroups calls SaveGroups if they have changed. A reflector does so last of all, as it stops.
+func (r *Relay) SaveLastGroups() {
+	if r.rib == nil || r.SaveGroups == nil || r.rib.GroupsChanged() == r.lastGroups.saved {
 		return
 	}
 	image := r.rib.LastGroups()

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
-// PortRules returns the rules of every group, and of the VMs that have started, moved or changed their groups after a seq.
+// PortRules returns the last rules of every group, deleted ones too, and of the VMs that have started, moved or changed their groups after a seq.
 // It begins at a cursor, and ends the page once that has about so many bytes.
 func (r *RIB) PortRules(after route.Seq, from route.PortRulesCursor, bytes int) route.PortRulesPage {
 	const bytesPerPort, bytesPerSet, bytesPerPeer = 9, 16, 12
@@ -19,8 +19,10 @@ func (r *RIB) PortRules(after route.Seq, from route.PortRulesCursor, bytes int) 
 	if from.Host == 0 {
 		for _, o := range r.groupsAfter(from.Group) {
 			group, _ := o.GroupSet()
-			page.Rules = append(page.Rules, r.rulesOf(group.Tenant, route.GroupsOf(group.ID, false)))
-			bytes -= bytesPerSet + len(group.Body) + bytesPerPeer*len(page.Rules[len(page.Rules)-1].Peers)
+			body := route.NewGroup(0, 0, nil).Body + group.EncodedRules()
+			peers := r.peersOf(group)
+			page.Rules = append(page.Rules, route.PortRules{Tenant: group.Tenant, Body: body, Groups: group.Groups(), Name: group.Name(), AsOf: r.Intent(), Peers: peers})
+			bytes -= bytesPerSet + len(group.Body) + bytesPerPeer*len(peers)
 			if bytes <= 0 {
 				page.Next = route.PortRulesCursor{Group: o.ID}
 				return page
@@ -63,7 +65,7 @@ func (r *RIB) PortRules(after route.Seq, from route.PortRulesCursor, bytes int) 
 
 // groupsAfter returns the groups whose objects' ids are above one, in order.
 func (r *RIB) groupsAfter(id uint64) (groups []route.Object) {
-	for _, o := range r.groupSets {
+	for _, o := range r.lastSets() {
 		if o.Kind == route.KindGroup && o.ID > id {
 			groups = append(groups, o)
 		}
@@ -77,21 +79,28 @@ func (r *RIB) rulesOf(tenant route.TenantID, groups route.Groups) route.PortRule
 	if groups == 0 {
 		return route.PortRules{Tenant: tenant, AsOf: r.Intent()}
 	}
-	find := func(id route.SetID) route.GroupSet {
-		set, _ := r.groupSets[route.GroupSet{Tenant: tenant, ID: id}.Object().ID].GroupSet()
-		return set
-	}
-	rules := route.PortRules{Tenant: tenant, Body: route.NewGroup(0, 0, nil).Body, Groups: find(groups.Set()).Groups(), Untracked: groups.Untracked(), AsOf: r.Intent()}
+	rules := route.PortRules{Tenant: tenant, Body: route.NewGroup(0, 0, nil).Body, Groups: r.groupSet(tenant, groups.Set()).Groups(), Untracked: groups.Untracked(), AsOf: r.Intent()}
 	for _, id := range rules.Groups {
-		rules.Body += find(id).EncodedRules()
+		rules.Body += r.groupSet(tenant, id).EncodedRules()
 	}
-	for rule := range rules.Group().Rules() {
-		if name := find(rule.Group).Name(); name != 0 {
-			if rules.Peers == nil {
-				rules.Peers = map[route.SetID]route.NameDigest{}
+	rules.Peers = r.peersOf(rules.Group())
+	return rules
+}
+
+func (r *RIB) groupSet(tenant route.TenantID, id route.SetID) route.GroupSet {
+	set, _ := r.groupSets[route.GroupSet{Tenant: tenant, ID: id}.Object().ID].GroupSet()
+	return set
+}
+
+// peersOf returns route.PortRules.Peers.
+func (r *RIB) peersOf(group route.GroupSet) (peers map[route.SetID]route.NameDigest) {
+	for rule := range group.Rules() {
+		if name := r.groupSet(group.Tenant, rule.Group).Name(); name != 0 {
+			if peers == nil {
+				peers = map[route.SetID]route.NameDigest{}
 			}
-			rules.Peers[rule.Group] = name
+			peers[rule.Group] = name
 		}
 	}
-	return rules
+	return peers
 }

@@ -66,7 +66,7 @@ func (r *RIB) GroupsChanged() route.Seq { return max(r.regrouped.changed, r.load
 
 // LastGroups returns what a reflector must keep for a restore: an image with only the security groups, and the VMs whose groups have changed. It is in no order.
 func (r *RIB) LastGroups() *wire.Image {
-	image := &wire.Image{Seq: r.Intent(), Objects: slices.Collect(maps.Values(r.groupSets))}
+	image := &wire.Image{Seq: r.Intent(), Objects: slices.Collect(maps.Values(r.lastSets()))}
 	for _, vm := range r.regrouped.byPort {
 		image.Away = append(image.Away, route.VM{Placement: route.Placement{Key: vm.key, Seq: vm.seq}, Port: vm.port, Groups: vm.groups, Started: vm.started})
 	}
@@ -75,15 +75,21 @@ func (r *RIB) LastGroups() *wire.Image {
 
 // OfLastGroups returns a RIB that is good only for PortRules and Inherit.
 func OfLastGroups(saved *wire.Image) *RIB {
-	r := New(&wire.Image{Seq: saved.Seq, Objects: saved.Objects}, 0)
+	isDeleted := func(o route.Object) bool { return o.Kind == route.KindGroup && o.Seq == 0 }
+	r := New(&wire.Image{Seq: saved.Seq, Objects: slices.DeleteFunc(slices.Clone(saved.Objects), isDeleted)}, 0)
+	for _, o := range saved.Objects {
+		if isDeleted(o) {
+			r.deleted.note(o)
+		}
+	}
 	for _, vm := range saved.Away {
 		r.regrouped.put(placedOf(vm))
 	}
 	return r
 }
 
-// Inherit is for a RIB that has just been loaded from an image. It takes over which VMs an earlier one, which may be nil, knew to have changed their groups.
-// Any VM that is parked, or that the image's history has placed where it was, may have too.
+// Inherit is for a RIB that has just been loaded from an image. It takes over which VMs an earlier one, which may be nil, knew to have changed their groups, and its deleted groups.
+// Any VM that is parked, or that the image's history has placed where it was, may have changed its groups too.
 func (r *RIB) Inherit(earlier *RIB, image *wire.Image) {
 	var inherited map[route.Port]placed
 	if earlier != nil {
@@ -91,6 +97,7 @@ func (r *RIB) Inherit(earlier *RIB, image *wire.Image) {
 	}
 	if earlier != nil && earlier.Intent().Epoch() == image.Seq.Epoch() { // or else only those of the image count, as the others' sets may be lost
 		r.regrouped.byPort = inherited
+		r.deleted = earlier.deleted
 	}
 	if len(r.groupSets) == 0 {
 		return

@@ -44,6 +44,7 @@ type RIB struct {
 	labels     route.ObjectSet
 	security   map[route.TenantID]*tenantSecurity
 	regrouped  regrouped
+	deleted    deletedGroups
 
 	// At the cursor:
 	objects     route.ObjectSet
@@ -157,9 +158,11 @@ func (r *RIB) index(o route.Object) {
 		r.labels.Put(o)
 	}
 	if _, ok := o.GroupSet(); ok {
-		r.groupSets[o.ID] = o
 		if o.Deleted() {
+			r.deleted.note(r.groupSets[o.ID])
 			delete(r.groupSets, o.ID)
+		} else {
+			r.groupSets[o.ID] = o
 		}
 	}
 	if t, ok := o.Tenant(); ok && o.Deleted() {

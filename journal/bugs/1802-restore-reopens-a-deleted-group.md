@@ -1,0 +1,25 @@
+# Bug 1802: a restore gives a group that was deleted, or made again, the backup's wider rules
+
+State: fixed
+
+Found by following a tester's lead, on real processes.
+
+## How it showed
+
+After a backup, one group was deleted and made again without its rule in. Another lost that rule, and was then deleted. The restore gave both their rule back.
+
+## Cause
+
+The restore [narrows each group](1225-restore-brings-back-old-rules.md) by the rules that the reflectors have for its id. They forgot a deleted group, and one that is made again has another id.
+
+## Fix
+
+Reflectors keep the last rules of deleted groups, in their file too. They also tell the digest of each group's name, and a backup's group keeps only what a later one of its name allows.
+
+## What it cost
+
+Up to 1 MiB at each reflector, past which it forgets the oldest. A group that was emptied before its deletion comes back empty, unless `--reopen` is given. Names have digests only from level 12.
+
+## Test
+
+`TestARestoreOpensNoGroupThatWasDeletedOrMadeAgain` fails without the fix.
