@@ -28,7 +28,8 @@ One more search for each reply to a VM that is in a group.
 A new rule that names the gateway's group, while its host has no ready agent. The server's host knows only which groups the gateway had at its last packet.
 Take a host that lacks the rule, and one that has put its VM in another group since that packet. Each has a port whose set no rule of the server's allows, and gets the same packet. The second must drop it.
 To tell them apart, the packet would need to carry its receiver's set too, and the header has no room for that.
-Or the server's agent could correct its flows at each change of groups, which it hears of from level 12. That was not built.
+To believe each reply that the server's host has judged at both ends was tried. The expected failure then passed, and `TestAnUntrackedVMThatHasLeftAGroupGetsNoMoreReplies` showed the leak of bug 1122 again.
+The server's agent could correct its flows at each change of groups, which it hears of from level 12. That was not built.
 
 ## Test
 
