@@ -34,7 +34,6 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | | `perch vm move --key K`, repeated after a later move, prints the first answer as if it were the present state | Read the VM, as for bug 1501 |
 | | After a restore, a domain with an older ticket may be refused the start of a VM that was stopped in the new epoch | Script it |
 | | After an override that does without only some reflectors, the other servers may refuse writes | Script it |
-| 1263 | A restarted host that reaches no reflector stays on a narrow edge, as in 87a1b11d: 9.7 s. Only `routing/host-with-no-reflector-stays-on-a-narrow-edge` shows it. fcbc9ff4 replaced `TestOneNarrowEdgeMakesNoHostFallBack` with a test of the opposite, which a second reader did not find as strict | Let a late frame move the feed to another edge |
 | | By a second reader: `TestAResumedLeaderWaitsForAWitnessThatResetsItsConnection` can fail on a crowded machine; its twin for a connection that is ignored passes on any one error in three tries; `TestAGatewayOnAHeadlessHostComesBack` no longer checks both members | Tighten them |
 | | By reading: `doubt` ignores a second reset within 3 s. A gateway rejoins a prefix that was given only to a plain standby. `noteWatched` can pass an arrival that is not yet recorded | Script them |
 | | When a VM's new port never appeared, its old port carried only the first 32 to 44 of some 170 packets | Compare with 87a1b11d |

@@ -121,7 +121,7 @@ func (s *Speaker) chooseFeed(now time.Duration) {
 				s.feed.trial = 0
 			}
 			s.feed.trial, s.feed.stayUntil = min(max(2*s.feed.trial, trial), longestTrial), now+holdDown
-		case s.sessions[s.feed.from].edge != Direct && s.table.Cursor() < candidate.latest.Due:
+		case s.sessions[s.feed.from].frameDue != 0, s.sessions[s.feed.from].edge != Direct && s.table.Cursor() < candidate.latest.Due:
 			continue // a backlog is on its way, and a preferred edge would send it again
 		case better && s.ready && now >= s.feed.stayUntil && candidate.reached >= s.feedReached() && !candidate.isSlow(now):
 			s.feed.trial = 0

@@ -1,30 +1,42 @@
 package speaker
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
 
 // catchUpTime is what a host has in order to catch up. To fall back begins a frame again, perhaps over the
 // same narrow link. So a host does that only if the frame would otherwise come too late.
 const catchUpTime = 3 * time.Second
+
+// directTrial is how long a host that falls back waits for a direct session before it tries another edge, which puts its dials off.
+const directTrial = 300 * time.Millisecond
 
 // longFrames times a host's wait for a backlog or a table. An echo waits behind such a frame, and so cannot time
 // an edge meanwhile (roundtrip.go). A reflector gives an edge only as many as that has lately passed on in 300 ms,
 // so one that takes far longer shows a narrow link.
 //
 // All edges share one wait, since a host that is behind may ask each in turn, and has no time to try each for that long.
-// A late frame moves the feed only to a direct session. The narrow link may be the host's own, and each edge would send one more copy.
+// The narrow link may be the host's own. So it ends the session that it leaves, which stops that copy, and leaves each edge only once.
 type longFrames struct {
 	waitingSince time.Duration // zero while the host waits for none
 	lastBytes    time.Duration
 	directUntil  time.Duration // before then, a host with no feed waits for the greeting of its direct session
+
+	abandoned   []uint32  // the edges that the host has left in mid-frame, until it gets further
+	abandonedAt route.Seq // its cursor then
 }
 
 // arriving notes that a part of a frame has come on a session, and how long the rest is likely to take.
-func (l *longFrames) arriving(on *session, left, now time.Duration) {
+// It reports whether another edge is worth a try: just before the host would fall back, or once that has brought nothing.
+func (l *longFrames) arriving(on *session, left, now time.Duration) (tryAnother bool) {
 	if on.edge == Direct {
 		if now < on.keepUntil { // the narrow link may be the host's own, and each move would begin the frame again
 			on.keepUntil = now + holdDown
 		}
-		return
+		return false
 	}
 	if on.frameDue == 0 {
 		if l.waitingSince == 0 || now-l.lastBytes >= quiet {
@@ -32,16 +44,44 @@ func (l *longFrames) arriving(on *session, left, now time.Duration) {
 		}
 		on.frameSince = now
 	}
+	tooLate := now+left > l.waitingSince+catchUpTime
 	allowed := catchUpTime
-	if now+left > l.waitingSince+catchUpTime {
+	if tooLate || len(l.abandoned) > 0 {
 		allowed = longestEcho
 	}
 	on.frameDue = max(l.waitingSince+allowed, on.frameSince+trial) + on.latest.Lag
 	l.lastBytes = now
+
+	fallBackAt := l.waitingSince + allowed + on.latest.Lag
+	aboutToFallBack := now >= fallBackAt-trial && now < fallBackAt && now >= on.frameSince+trial
+	return tooLate && left > trial && (aboutToFallBack || now >= on.frameDue+directTrial)
+}
+
+// tryAnotherEdge abandons the feed's frame, if an idle edge that has not had its try could send it instead.
+func (s *Speaker) tryAnotherEdge(now time.Duration) {
+	narrow := s.feed.from
+	for rank := range s.sessions {
+		i := s.roster.Preference(uint32(s.self), rank)
+		other := s.sessions[i]
+		if other == nil || other.frameDue != 0 || slices.Contains(s.longFrames.abandoned, other.edge) {
+			continue
+		}
+		if s.couldFeed(i, now) && !s.withholds(i) && other.reached >= s.feedReached() {
+			s.longFrames.abandoned = append(s.longFrames.abandoned, s.sessions[narrow].edge)
+			s.longFrames.abandonedAt = s.table.Cursor()
+			s.feed.stayUntil = now + holdDown
+			s.switchFeed(i, now)
+			s.endSession(narrow, errOtherPath, now)
+			return
+		}
+	}
 }
 
 // keepalive ends a session's wait, since that follows the frames.
-func (l *longFrames) keepalive(on *session) {
+func (l *longFrames) keepalive(on *session, cursor route.Seq) {
+	if cursor != l.abandonedAt {
+		l.abandoned = nil
+	}
 	if on.frameDue != 0 {
 		on.frameDue = 0
 		l.waitingSince = 0

@@ -1,10 +1,12 @@
 package speaker
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
 
@@ -63,6 +65,20 @@ func (h *podded) trickle(d time.Duration, from []uint32, heard ...uint32) {
 	}
 }
 
+// trickleFrom lets 100 ms go by, in which a frame trickles in if the feed is from one of the narrow reflectors.
+// The others send keepalives, and a session that the host ends is opened again.
+func (h *podded) trickleFrom(narrow ...uint32) {
+	heard := []uint32{1, 2, 3}
+	if feed := uint32(h.feed.from + 1); slices.Contains(narrow, feed) {
+		h.Arriving(feed, time.Minute, h.now)
+		heard = slices.Delete(heard, int(feed-1), int(feed))
+		if !h.HasSession(feed) {
+			h.connect(feed, 10+feed)
+		}
+	}
+	h.pass(100*time.Millisecond, heard...)
+}
+
 // Bug 1263.
 func TestAHostLeavesEdgesOnWhichALargeFrameTricklesIn(t *testing.T) {
 	h := newPodded(t, podOf("east", 1, 11, 12, 13))
@@ -85,18 +101,76 @@ func TestAHostLeavesEdgesOnWhichALargeFrameTricklesIn(t *testing.T) {
 	h.expect("11 - 13")
 }
 
-// The narrow link may be the host's own, and must then carry only one copy of the frame at a time.
-func TestALateFrameIsAskedOfNoOtherEdge(t *testing.T) {
+func TestOneNarrowEdgeMakesNoHostFallBack(t *testing.T) {
 	h := newPodded(t, podOf("east", 1, 11, 12, 13))
-	h.trickle(3*time.Second, []uint32{1}, 2, 3)
-	h.expect("11! 12 13")
-	if h.Feed() != "1" {
-		t.Fatalf("while it dials, the feed is from %q", h.Feed())
+	for range 30 {
+		h.trickleFrom(1)
+		h.expect("11 12 13")
 	}
-	h.connect(1, Direct)
-	if h.Feed() != "1" {
+	if h.Feed() == "1" {
+		t.Error("the host has stayed with the narrow edge")
+	}
+}
+
+func TestAHostFindsItsOneFastEdgeWithNoDirectSession(t *testing.T) {
+	h := newPodded(t, podOf("east", 1, 11, 12, 13))
+	for backlog := range route.Seq(2) {
+		for range 16 {
+			h.trickleFrom(1, 2)
+		}
+		if h.Feed() != "3" {
+			t.Fatalf("1.6 s into backlog %d, the feed is from %q", backlog, h.Feed())
+		}
+		h.tell(3, &wire.Update{From: backlog, To: backlog + 1})
+		h.tell(1, &wire.Keepalive{Cursor: backlog + 1})
+		h.tell(2, &wire.Keepalive{Cursor: backlog + 1})
+		h.pass(holdDown, 1, 2, 3)
+		if h.Feed() != "1" {
+			t.Fatalf("having caught up, the host is fed by %q", h.Feed())
+		}
+	}
+}
+
+// The narrow link may be the host's own. It must then carry only one copy of the frame at a time, and the last to its end.
+func TestALateFrameIsAskedOfOneEdgeAtATimeAndOfEachOnce(t *testing.T) {
+	h := newPodded(t, podOf("east", 1, 11, 12, 13))
+	feeds := []*pathLink{h.links[1]}
+	for step := range 100 {
+		h.trickleFrom(1, 2, 3)
+		last := feeds[len(feeds)-1]
+		if feed := h.links[uint32(h.feed.from+1)]; feed != last {
+			if last.ended == nil {
+				t.Fatal("two edges send the frame")
+			}
+			feeds = append(feeds, feed)
+		}
+		if step >= 11 && step < 15 { // the second edge has had its trial, and a direct dial has its own
+			h.expect("11 12! 13")
+		} else if step >= 17 {
+			h.expect("11 12 13!")
+		}
+	}
+	if len(feeds) != 3 {
+		t.Errorf("the frame was begun %d times", len(feeds))
+	}
+	h.connect(3, Direct)
+	if h.Feed() != "3" {
 		t.Errorf("with a direct session, the feed is from %q", h.Feed())
 	}
+}
+
+// The host may have been slow to connect, so it cannot spend the rest of its 3 s on a second edge that is only less narrow.
+func TestASecondEdgePutsFallingBackOffByOneTrial(t *testing.T) {
+	h := newPodded(t, podOf("east", 1, 11, 12, 13))
+	for range 10 {
+		h.trickleFrom(1)
+	}
+	for range 2 {
+		h.expect("11 12 13")
+		h.Arriving(2, 1500*time.Millisecond, h.now)
+		h.pass(100*time.Millisecond, 1, 3)
+	}
+	h.expect("11 12! 13")
 }
 
 func TestAHostWaitsForAFrameThatWillComeInTime(t *testing.T) {

@@ -177,9 +177,12 @@ func (s *Speaker) Arriving(id uint32, left, now time.Duration) {
 	}
 	from.heard = now
 	from.roundTrip.since = now // the echo waits behind that message
-	s.longFrames.arriving(from, left, now)
+	tryAnother := s.longFrames.arriving(from, left, now)
 	if now-from.spoke >= liveness.Silence && s.verdicts[reflector] != nil {
 		from.shelved, s.verdicts[reflector] = s.verdicts[reflector], nil
+	}
+	if tryAnother && reflector == s.feed.from {
+		s.tryAnotherEdge(now)
 	}
 }
 
@@ -245,7 +248,7 @@ func (s *Speaker) Receive(id uint32, m wire.Message, now time.Duration) error {
 	case *wire.Keepalive:
 		from.latest, from.reached = *m, max(from.reached, m.Cursor)
 		from.roundTrip.take(m, now)
-		s.longFrames.keepalive(from)
+		s.longFrames.keepalive(from, s.table.Cursor())
 		s.paths.noteLoad(id, m.Overloaded, now)
 		s.floorFromAll()
 		s.chooseFeed(now)
