@@ -8,15 +8,15 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | U1 | Live hosts were called down while 40,000 hosts started | Two fills of 120,000 VMs on 40,000 thin hosts ended no session, and had no host pinged. Repeat it with real agents, or 1.2 million VMs |
 | | A pod of 1,994 thin hosts took about 10 s to fall back on a crowded machine, and hosts were called down. Many dialled two reflectors or three, as their dials are only 200 ms apart | Time it on a quiet machine, with certificates made beforehand |
 | U6 | `start-burst` at 40,000 hosts had 800 late changes with no fault. A second run had none | Profile it |
-| U14 | 55 of 159,129 packets for a prefix were dropped, in the audit's `cuts` with seed 1203 | Run it again |
+| U14 | 55 of 159,129 packets for a prefix were dropped, in the audit's `cuts` with seed 1203. With seed 41739 none was | Run it with the first seed |
 | U18 | Pongs that always take over 0.8 s may leave a headless host unreachable for a while. A queue for handshakes does not, in the six patterns of `TestAHeadlessHostKeepsItsTrafficWhileAFleetQueuesForHandshakes` | A case in the simulator |
-| U31, U46, 643 | Recovery took 15.6 s; changes took 17 s after a heal, and 3.27 s in `cuts` | Profile a reflector |
+| U31, U46, 643 | Recovery took 15.6 s; changes took 17 s after a heal, and 3.27 s in `cuts`. [Run 30](outside-checks.md) had no late change in `cuts`, but such collapses in two other workloads. In one, the reflectors were measured to get under half of their usual processor time | Give the servers and reflectors cores of their own, and repeat it |
 | U42 | A cold start on 19 machines had 48 wrong answers | Repeat it with delay on the links |
-| U44 | One flow went to two VMs, in starved runs | Keep a record, and read it |
+| U44 | One flow went to two VMs, in starved runs. [In three records](outside-checks.md), 1,156 of 1,266 came with other signs of a host that had not converged | Find one in a run that misses no deadline |
 | U60 | With 0.6 s for every sync, a change of a VM's groups got 504 once in six, while moves succeeded | It first waits up to 1 s for a barrier and a rehearsal. Run `slow-disks-fail-no-request` with `CASE=groups` |
 | U45 | Servers lost their leader when all reflectors restarted | Profile the making of the image |
 | U52 | A trace by address walks its tenant's VMs under the lock that writes need | With 400,000 VMs it took 23 to 40 ms on a crowded machine, which breaks no deadline. Walk a copy |
-| M4 | At 4,000 hosts and five servers, 5,164 probes were lost after a loss of power, two emptied disks and a split | Rule out the recorder |
+| M4 | At 4,000 hosts and five servers, 5,164 probes were lost after a loss of power, two emptied disks and a split. The recorder's [bug 1860](bugs/1860-audit-chases-flood-a-host.md) has that symptom | Run `five-servers` with its fix |
 | 782 | In one of five runs of the audit's `edges-flicker`, on a crowded machine, a host was absent for 1.4 s | Log when each host falls back. One whose answer misses a thaw may have no time to spare |
 | 1001 | Fixed in commits that were lost. Nothing is known of it | None |
 | | `devices-come-and-go-during-a-listing` failed one run of two after the fix of bug 1481. A restarted agent still asks Linux once about each port before its first plan | Time `Read` while devices come and go |

@@ -770,3 +770,91 @@ Eight at a time, at load averages of up to 270: 421 passed, and 4 failed.
 
 Twelve runs on 54f1d9a9 showed no lost write, old read or crossing. Seed 12 had [504s that are not explained](leads.md), and in seed 10 a wait got 202 beside two very slow disks.
 One run on the code of 04f15e99, with seed 21 and at idle priority beside CI, had 61 of 2,744 answers take over 5 s, and nothing else wrong.
+
+## Run 30: five workloads of the full audit, on fed3fe0a
+
+    checks/audit/run.sh bin/perch OUT --full --seed 41739
+
+**All five were void, and none was clean.** Builds, tests and small labs ran beside it at idle priority. It was stopped after 21 minutes, before `floods`, `five-servers`, `pods` and `trace-reflectors-freeze-repeatedly`.
+No write was lost, and no probe crossed tenants, went back or looped.
+
+| Promise | Checks | Violations | Where |
+|---|--:|--:|---|
+| B1 saved | 1,563,494 | 0 |  |
+| B2 no-majority | 30,143 | 0 |  |
+| B3 3-seconds | 14,731,682 | 1,338,822 | `one-at-a-time` 7, `reflectors` 986,594, `returns` 346,741, `waits` 5,480 |
+| B4 no-revert | 7,143,285 | 0 |  |
+| B5 no-crossing | 17,649,730 | 0 |  |
+| B6 no-loop | 15,823,578 | 0 |  |
+| B7 crash-10s | 134,757 | 5,985 | `reflectors` 5,985 |
+| B8 cut-off | 588,842 | 4,504 | `reflectors` 2,206, `returns` 1,239, `waits` 1,059 |
+| B9 catch-up | 549,341 | 33,527 | `one-at-a-time` 4, `returns` 33,523 |
+| B10 move-race | 4,170,674 | 99,322 | `reflectors` 87,848, `returns` 10,482, `waits` 992 |
+| B11 resync | 4,931,867 | 975,886 | `reflectors` 671,770, `returns` 298,636, `waits` 5,480 |
+| B12 blocks | 25 | 0 |  |
+| B13 full-scale | 57,665,536 | 1,349,311 | `one-at-a-time` 7, `reflectors` 994,785, `returns` 347,980, `waits` 6,539 |
+| D1 saved | 1,582,195 | 0 |  |
+| D2 majority | 30,143 | 0 |  |
+| D3 available | 217,619 | 43,386 | `reflectors` 42,064, `returns` 1,322 |
+| D4 converged | 13,968,053 | 1,595,957 | `one-at-a-time` 7, `reflectors` 1,140,093, `returns` 447,320, `waits` 8,537 |
+| D5 steady | 4,194,300 | 870,390 | `one-at-a-time` 3, `reflectors` 866,557, `waits` 3,830 |
+| D6 no-revert | 7,143,285 | 0 |  |
+| D7 isolated | 17,649,730 | 0 |  |
+| D8 loop-free | 18,474,444 | 0 |  |
+| D9 withdrawn | 121,149 | 32 | `reflectors` 32 |
+| D10 static | 476,303 | 1,952 | `reflectors` 18, `cuts` 695, `returns` 1,239 |
+| D11 caught-up | 549,166 | 33,530 | `one-at-a-time` 4, `returns` 33,526 |
+| D12 wait | 75,778 | 0 |  |
+| D13 overload | 4,584 | 0 |  |
+| D14 right-answer | 26,399,540 | 1 | `returns` 1 |
+| D15 copied-disks | 7,996,370 | 0 |  |
+| D16 rollback | 18,378,840 | 0 |  |
+| D100 edges | 0 | 0 |  |
+| D105 prefix | 678,360 | 6,633 | `reflectors` 3,590, `returns` 3,034, `waits` 9 |
+| D106 members | 882,929 | 0 |  |
+| D107 flows | 316,535 | 625 | `reflectors` 286, `returns` 338, `waits` 1 |
+| D110 parked | 131,054 | 1,382 | `reflectors` 801, `returns` 581 |
+| D111 atomic | 42,005 | 0 |  |
+
+| Workload; how late a deadline's probes left | Schedule | What was seen | Bug |
+|---|---|---|---|
+| `one-at-a-time`; 319 ms | `leader-lost`, `hosts-lost` | Seven probes were lost at two hosts that the recorder was flooding | [1860](bugs/1860-audit-chases-flood-a-host.md) |
+| `reflectors`; 1,707 ms | `reflectors-stutter` to `back-as-all-restart` | After the last thaw the lab did not catch up for over a minute, while more faults came. Changes took up to 21 s after their answer, writes up to 75 s, and live hosts were called down | 55, P8, 1860 |
+| | `death-in-the-dark` | B7: hosts that died with the reflectors were still sent to 10 s after those had restarted. Run 19 had 4.7 s | 42, 55 |
+| | `back-as-all-restart` | D9: a dead host was sent to 6 s after the restart. One reflector's log has it wait 5 s for the intent | 55 |
+| | `rollback-all` | D4, D10, D105: in the examples, hosts lacked writes that were confirmed under 80 ms before every server and reflector was killed | 151 |
+| `cuts`; 421 ms | `cut-in-two-steps`, `island-amid-moves`, `late-news` | D10: 594 probes followed a change from before the fault, 100 one from the 3 s after it, and one a block. No pair of probes differed unless the first was within 3 s of the fault | P5 |
+| `returns`; 501 ms | `empty-tables` | 4,000 emptied agents were ready only 7.4 s after the heal | 55 |
+| | `rollback-minority`, `rollback-all-but-one-cut` | Once writes went on again, changes took up to 15 s. D10: 1,227 probes went by a route older than was owed, and 12 met a withdrawal from before the fault | 55, P8, 1860 |
+| | `rollback-all-but-one-cut` | D14: a reflector that was started 2 ms after a kill found its port held for 3 s, and gave up. By reading, the recorder waits only for a killed process's first thread | P8 |
+| `waits`; 402 ms | `old-copy`, `old-copies` | In the examples, hosts lacked writes that were confirmed just before their holders were killed. So did the one flow of D107. Two probes were lost in a flood | 151, 1860 |
+
+`cuts` had no late change and no dropped packet of a prefix, so leads 643, U46 and U14 did not repeat.
+
+**Processors were measured** during `returns` and `waits`, from each thread's `schedstat`. While `returns` was behind, the three reflectors together mostly got 1.1 to 2.0 cores, with 13 to 19 of their threads waiting for one.
+The recorder took 3.2 to 6.7 cores. Earlier in that run, with changes on time, the reflectors got 4.0 to 4.2 with 9 to 14 waiting, and the recorder took 2.0 to 3.4.
+So the reflectors get less just when they have most to do. Whether they would recover with cores of their own was not tried.
+
+**Flows (D107)** were sorted by a script, here and in run 27. For each pair of probes that disagreed, it looked in the record for other signs that one of them came from a host that had not converged.
+The last column shows how often a single flow of run 27, of every twentieth, had that sign.
+
+| The first sign that applied | `reflectors` | `returns` | Run 27 | Of 6,371 flows |
+|---|--:|--:|--:|--:|
+| Then or later, the sender lacked a change no newer than the prefix's or its members' | 97 | 167 | 293 | 430 |
+| Hosts lacked a route to the member's host that was as old | 7 | 22 | 42 | 39 |
+| Within 2 s, the member's host had no routes, or was called down | 53 | 69 | 109 | 233 |
+| Within 2 s, the sender was late with another change | 66 | 59 | 172 | 1,313 |
+| None | 63 | 21 | 26 | 4,356 |
+
+Seventeen of those with no sign were read. In 15, one probe left 3.0 s after a change of the prefix or of a member. The other two came while emptied agents were getting ready.
+So none shows converged hosts that disagree, though that is not proved of each. One late probe counts many times, as others are compared with it.
+
+**Run 27's 65 violations of D10** were lateness too. In 58 the host had a route older than it was owed when it was cut off, in five a withdrawal without the new route, and in two it took news from before the cut (P5).
+
+## Run 31: three schedules of pods at 400 hosts, on a crowded machine
+
+`--seed 58260 --hosts 400 edges-lost+edges-flicker+pod-cut-off`, with the fixes of bugs 1263 and 1860, at a lowered priority and load averages of 180 to 290. It was not void. A try of all of `pods` before it ran out of time.
+
+- `edges-lost` was clean, and no flow broke D107.
+- `edges-flicker` broke B3, B10, D4, D5, D100 and D105. Of D4's, 784 were late changes, all from the last phase, whose freezes last 700 ms. In those seconds 547 packets took over 1 s from host to host, so the hosts lacked processors too.
+- `pod-cut-off` broke D10 four times, by bug P5.

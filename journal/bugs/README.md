@@ -520,6 +520,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1800](1800-answer-that-no-port-vouches-for.md) | a port with no flow drops an answer that its sender's host cannot call a reply | open |
 | [1801](1801-reply-judged-by-two-states.md) | each end of a reply is judged by another state | fixed |
 | [1802](1802-restore-reopens-a-deleted-group.md) | a restore gives a group that was deleted, or made again, the backup's wider rules | fixed |
+| [1860](1860-audit-chases-flood-a-host.md) | the audit's chases keep a slow host flooded | fixed |
 | [1900](1900-advertisement-changes-a-tests-mtu.md) | a router advertisement changes a test's MTU, and fails CI | fixed |
 | [1901](1901-vm-groups-undoes-a-rivals-untracked.md) | `perch vm groups` undoes a change of `untracked` that is made at the same moment | partly fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
