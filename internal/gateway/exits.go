@@ -95,7 +95,7 @@ func (g *gateway) dueRole(exit int, limit role) role {
 	}
 	p, has := g.tenant.Places[g.tenant.Exits[exit].Name], roleIn(g.tenant.Exits[exit], g.VM)
 	switch {
-	case p.Lost:
+	case p.Lost, g.tenant.hasLostItsGateways(g.tenant.Exits[exit], p): // If a gateway left it last, that one comes back first.
 		return out
 	case limit < member: // It joins nothing on its way out.
 		return min(p.Given, limit, has)

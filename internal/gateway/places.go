@@ -48,9 +48,14 @@ func (t tenant) isMixed(p api.Prefix) bool {
 	return slices.ContainsFunc(vmsOf(p), func(vm string) bool { return !t.Gateways[vm].IsValid() })
 }
 
-// isGivenAway reports whether a prefix that had only gateways now has only other VMs, and not just as standbys.
+// hasLostItsGateways reports whether a prefix that had only gateways now has only other VMs.
+func (t tenant) hasLostItsGateways(p api.Prefix, was place) bool {
+	return !was.Mixed && len(vmsOf(p)) > 0 && !slices.ContainsFunc(vmsOf(p), func(vm string) bool { return t.Gateways[vm].IsValid() })
+}
+
+// isGivenAway reports whether that is surely the operator's doing. If only standbys are left, the last gateway may have left them behind.
 func (t tenant) isGivenAway(p api.Prefix, was place) bool {
-	return !was.Mixed && len(p.Via) > 0 && !slices.ContainsFunc(vmsOf(p), func(vm string) bool { return t.Gateways[vm].IsValid() })
+	return len(p.Via) > 0 && t.hasLostItsGateways(p, was)
 }
 
 // placeIn returns this VM's place. It has none in a prefix that only has the name of an earlier one.

@@ -149,7 +149,7 @@ func (s *site) takeOneOut() place {
 	return r.Place
 }
 
-// Bugs 1551 and 1664.
+// Bugs 1551, 1664 and 1820.
 func TestAGatewayGoesBackOnlyWhereAGatewayTookItOut(t *testing.T) {
 	for name, c := range map[string]struct {
 		meanwhile func(s *site, one *gateway)
@@ -214,6 +214,12 @@ func TestAGatewayGoesBackOnlyWhereAGatewayTookItOut(t *testing.T) {
 			s.step(one, out)
 			s.step(s.boot("two"), member)
 		}, []string{"one", "two"}},
+		"the operator gave the prefix to another VM as its standby": {func(s *site, one *gateway) {
+			s.step(one, out)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.write("partner", nil, []string{"upf"})
+		}, nil},
 		"it left another VM behind": {func(s *site, one *gateway) {
 			s.set("partner", "one", "upf")
 			s.step(one, out)
